@@ -1,0 +1,41 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+)
+
+// ErrorCode classifies a refusal. Its value is the HTTP status.
+type ErrorCode int
+
+// Refusals. CodeOverloaded and CodeUnavailable may succeed later or on another node.
+const (
+	CodeInvalid     ErrorCode = 400
+	CodeForbidden   ErrorCode = 403
+	CodeNotFound    ErrorCode = 404
+	CodeConflict    ErrorCode = 409
+	CodePruned      ErrorCode = 410
+	CodeTooLarge    ErrorCode = 413
+	CodeOverloaded  ErrorCode = 429
+	CodeInternal    ErrorCode = 500
+	CodeUnavailable ErrorCode = 503
+)
+
+// Error is a node's refusal of a request. It is unsigned and proves nothing.
+type Error struct {
+	Code    ErrorCode
+	Message string
+}
+
+// Errorf returns an *Error.
+func Errorf(code ErrorCode, format string, arguments ...any) error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// HasCode reports whether err wraps an *Error with the given code.
+func HasCode(err error, code ErrorCode) bool {
+	refusal, ok := errors.AsType[*Error](err)
+	return ok && refusal.Code == code
+}

@@ -1,0 +1,141 @@
+package protocol
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"sync"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// zip215 is the single verification rule. Under it, batch and individual
+// verification agree on every input, so all validators judge evidence alike.
+var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
+
+// PublicKey is an Ed25519 public key. Its text form is hexadecimal.
+type PublicKey [ed25519.PublicKeySize]byte
+
+// Signature is an Ed25519 signature. Its text form is hexadecimal.
+type Signature [ed25519.SignatureSize]byte
+
+// PrivateKey is an Ed25519 signing key.
+type PrivateKey struct {
+	key [ed25519.PrivateKeySize]byte
+}
+
+// GenerateKey returns a random key.
+func GenerateKey() *PrivateKey {
+	var seed [32]byte
+	_, _ = rand.Read(seed[:]) // crypto/rand.Read never returns an error
+	return NewKeyFromSeed(seed)
+}
+
+// NewKeyFromSeed returns the RFC 8032 key for seed.
+func NewKeyFromSeed(seed [32]byte) *PrivateKey {
+	return &PrivateKey{key: [ed25519.PrivateKeySize]byte(ed25519.NewKeyFromSeed(seed[:]))}
+}
+
+// Seed returns the RFC 8032 secret.
+func (k *PrivateKey) Seed() [32]byte { return [32]byte(k.key[:32]) }
+
+// Public returns the public key.
+func (k *PrivateKey) Public() PublicKey { return PublicKey(k.key[32:]) }
+
+// Sign signs message, which is a Statement or a checkpoint body.
+func (k *PrivateKey) Sign(message []byte) Signature {
+	return Signature(ed25519.Sign(k.key[:], message))
+}
+
+// Verify reports whether signature is valid for message under ZIP-215.
+func (k PublicKey) Verify(message []byte, signature Signature) bool {
+	return ed25519.VerifyWithOptions(k[:], message, signature[:], zip215)
+}
+
+// Validate rejects a key that must not be registered. ZIP-215 accepts
+// small-order keys, for which anyone can forge a signature.
+func (k PublicKey) Validate() error {
+	var point curve.EdwardsPoint
+	if err := point.UnmarshalBinary(k[:]); err != nil || point.IsSmallOrder() {
+		return fmt.Errorf("public key %s is not an Ed25519 point of large order", k)
+	}
+	return nil
+}
+
+// SignatureCache remembers valid signatures in a direct-mapped table. It is
+// safe for concurrent use. A nil *SignatureCache verifies without caching.
+type SignatureCache struct {
+	locks   [256]sync.Mutex
+	digests []Hash
+}
+
+// NewSignatureCache returns a cache of capacity signatures, 32 bytes each.
+func NewSignatureCache(capacity int) *SignatureCache {
+	return &SignatureCache{digests: make([]Hash, capacity)}
+}
+
+// Verify is PublicKey.Verify with memoization.
+func (c *SignatureCache) Verify(key PublicKey, message []byte, signature Signature) bool {
+	if c == nil {
+		return key.Verify(message, signature)
+	}
+	var buffer [384]byte
+	digest := HashBytes(append(append(append(buffer[:0], key[:]...), signature[:]...), message...))
+	slot := binary.LittleEndian.Uint64(digest[:]) % uint64(len(c.digests))
+	lock := &c.locks[slot%uint64(len(c.locks))]
+	lock.Lock()
+	cached := c.digests[slot] == digest
+	lock.Unlock()
+	if cached {
+		return true
+	}
+	if !key.Verify(message, signature) {
+		return false
+	}
+	lock.Lock()
+	c.digests[slot] = digest
+	lock.Unlock()
+	return true
+}
+
+// SignatureBatch verifies many signatures at less than half their individual cost.
+// The zero value is an empty batch.
+type SignatureBatch struct {
+	verifier ed25519.BatchVerifier
+}
+
+// Add appends a signature to the batch.
+func (b *SignatureBatch) Add(key PublicKey, message []byte, signature Signature) {
+	b.verifier.ForceNoPublicKeyExpansion().AddWithOptions(key[:], message, signature[:], zip215)
+}
+
+// Verify returns the validity of each added signature, in order, and empties the batch.
+func (b *SignatureBatch) Verify() []bool {
+	_, valid := b.verifier.Verify(rand.Reader)
+	b.verifier.Reset()
+	return valid
+}
+
+// Code implements wire.Message.
+func (k *PublicKey) Code(c *wire.Codec) { c.Fixed(k[:]) }
+
+func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (k PublicKey) MarshalText() ([]byte, error) { return Bytes(k[:]).MarshalText() }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *PublicKey) UnmarshalText(text []byte) error { return decodeHex(k[:], text) }
+
+// Code implements wire.Message.
+func (s *Signature) Code(c *wire.Codec) { c.Fixed(s[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Signature) MarshalText() ([]byte, error) { return Bytes(s[:]).MarshalText() }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Signature) UnmarshalText(text []byte) error { return decodeHex(s[:], text) }

@@ -1,0 +1,177 @@
+package protocol
+
+import (
+	"fmt"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// Size limits of keys and values.
+const (
+	MaxKeyBytes   = 1024
+	MaxValueBytes = 16 << 20
+)
+
+// RegistrationPrefix starts the key whose value is a publisher's 32-byte public key.
+const RegistrationPrefix = "_publishers/"
+
+// OperationID is random for each write and is reused only for its retries.
+type OperationID [16]byte
+
+// MarshalText implements encoding.TextMarshaler.
+func (o OperationID) MarshalText() ([]byte, error) { return Bytes(o[:]).MarshalText() }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (o *OperationID) UnmarshalText(text []byte) error { return decodeHex(o[:], text) }
+
+// Write is a signed change to one key. A key's latest write is its record in the state trie.
+type Write struct {
+	Key string `json:"key"`
+	// Version is the key's previous version plus 1. A key never written has version 0.
+	Version   uint64 `json:"version"`
+	Tombstone bool   `json:"tombstone"`
+	// ValueHash is the SHA-256 of the value, and zero for a tombstone.
+	ValueHash Hash `json:"value_hash"`
+	// RegistrationVersion is the version of the publisher's registration, and 0 if the owner signs.
+	RegistrationVersion uint64      `json:"registration_version"`
+	OperationID         OperationID `json:"operation_id"`
+	Signer              PublicKey   `json:"signer"`
+	Signature           Signature   `json:"signature"`
+}
+
+func (w *Write) codeSigned(c *wire.Codec) {
+	c.String(&w.Key, MaxKeyBytes)
+	c.Uint(&w.Version)
+	if c.Bool(&w.Tombstone); !w.Tombstone {
+		w.ValueHash.Code(c)
+	}
+	c.Uint(&w.RegistrationVersion)
+	c.Fixed(w.OperationID[:])
+	w.Signer.Code(c)
+}
+
+// Code implements wire.Message.
+func (w *Write) Code(c *wire.Codec) {
+	w.codeSigned(c)
+	w.Signature.Code(c)
+}
+
+// Hash returns the record hash that the state trie stores.
+func (w *Write) Hash() Hash { return HashBytes(wire.Encode(w)) }
+
+// GetVersion returns the version of a record, or 0 if w is nil.
+func (w *Write) GetVersion() uint64 {
+	if w == nil {
+		return 0
+	}
+	return w.Version
+}
+
+// ValidateKey accepts 1 to MaxKeyBytes bytes of UTF-8 without ASCII control characters.
+func ValidateKey(key string) error {
+	if key == "" || len(key) > MaxKeyBytes {
+		return fmt.Errorf("key has %d bytes; expected 1 to %d", len(key), MaxKeyBytes)
+	}
+	if !utf8.ValidString(key) || strings.ContainsFunc(key, func(r rune) bool { return r < 0x20 || r == 0x7f }) {
+		return fmt.Errorf("key %q is not UTF-8 text without control characters", key)
+	}
+	return nil
+}
+
+// GetRegistrationKey returns the key under which the publisher of key is
+// registered, or false if only the owner may write key.
+func GetRegistrationKey(key string) (string, bool) {
+	name, _, found := strings.Cut(key, "/")
+	if !found || name == "" || strings.HasPrefix(key, RegistrationPrefix) {
+		return "", false
+	}
+	return RegistrationPrefix + name, true
+}
+
+// WriteStatement returns the bytes that the signer of write signs. They name
+// the directory rather than the log, so records stay valid in a successor log.
+func (l *Log) WriteStatement(write *Write) []byte {
+	return Statement("write", &l.DirectoryID, Layout(write.codeSigned))
+}
+
+// SignWrite sets write.Signer and write.Signature.
+func (l *Log) SignWrite(write *Write, key *PrivateKey) {
+	write.Signer = key.Public()
+	write.Signature = key.Sign(l.WriteStatement(write))
+}
+
+// VerifyWriteSignature checks the signature of write.Signer.
+func (l *Log) VerifyWriteSignature(write *Write) error {
+	if !l.Cache.Verify(write.Signer, l.WriteStatement(write), write.Signature) {
+		return fmt.Errorf("write of key %q version %d has an invalid signature", write.Key, write.Version)
+	}
+	return nil
+}
+
+// CheckWrite is the transition rule for a write, apart from its signature,
+// which callers may verify in batches. currentVersion is the key's version and
+// registration is the record at GetRegistrationKey(write.Key), or nil.
+// The error has CodeInvalid, CodeForbidden, or CodeConflict for a version out of order.
+func (l *Log) CheckWrite(write *Write, currentVersion uint64, registration *Write) error {
+	if err := ValidateKey(write.Key); err != nil {
+		return Errorf(CodeInvalid, "%v", err)
+	}
+	if err := l.checkSigner(write, registration); err != nil {
+		return err
+	}
+	if write.Version != currentVersion+1 {
+		return Errorf(CodeConflict, "write of key %q has version %d; expected %d", write.Key, write.Version, currentVersion+1)
+	}
+	return nil
+}
+
+func (l *Log) checkSigner(write, registration *Write) error {
+	if write.Signer == l.Owner && write.RegistrationVersion == 0 {
+		return nil
+	}
+	registrationKey, delegable := GetRegistrationKey(write.Key)
+	switch {
+	case !delegable:
+		return Errorf(CodeForbidden, "only the directory owner may write key %q", write.Key)
+	case registration == nil || registration.Tombstone:
+		return Errorf(CodeForbidden, "key %q has no publisher: %q is absent or revoked", write.Key, registrationKey)
+	case registration.Version != write.RegistrationVersion || registration.ValueHash != HashBytes(write.Signer[:]):
+		return Errorf(CodeForbidden, "signer %s with registration version %d is not the publisher in %q version %d",
+			write.Signer, write.RegistrationVersion, registrationKey, registration.Version)
+	}
+	return nil
+}
+
+// Endorsement is the owner's signature on a publisher's registration. The other
+// fields of that registration follow from any write made under it.
+type Endorsement struct {
+	OperationID OperationID
+	Signature   Signature
+}
+
+// Code implements wire.Message.
+func (e *Endorsement) Code(c *wire.Codec) {
+	c.Fixed(e.OperationID[:])
+	e.Signature.Code(c)
+}
+
+// VerifyRecord checks that record was signed by the owner, or by a publisher
+// whom the owner registered. Whether that registration was current is left to the audit.
+func (l *Log) VerifyRecord(record *Write, endorsement *Endorsement) error {
+	var registration *Write
+	if registrationKey, delegable := GetRegistrationKey(record.Key); delegable && endorsement != nil {
+		registration = &Write{
+			Key: registrationKey, Version: record.RegistrationVersion, ValueHash: HashBytes(record.Signer[:]),
+			OperationID: endorsement.OperationID, Signer: l.Owner, Signature: endorsement.Signature,
+		}
+		if err := l.VerifyWriteSignature(registration); err != nil {
+			return err
+		}
+	}
+	if err := l.checkSigner(record, registration); err != nil {
+		return fmt.Errorf("record is unauthorized: %s", err.Error())
+	}
+	return l.VerifyWriteSignature(record)
+}
