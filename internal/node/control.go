@@ -1,0 +1,107 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"runtime"
+	"runtime/pprof"
+	"strings"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	controlRoutePrefix     = "/control/"
+	faultsRoute            = controlRoutePrefix + "faults"
+	profileRoute           = controlRoutePrefix + "profile"
+	maxControlRequestBytes = 1 << 20
+	maxProfileDuration     = 5 * time.Minute
+)
+
+type profileRequest struct {
+	Name     string
+	Duration time.Duration
+}
+
+// isControlEnabled implies a devnet, because Open refuses a control key otherwise.
+func (n *Node) isControlEnabled() bool { return n.Config.ControlKey != (protocol.PublicKey{}) }
+
+// HandleControl registers a route that only the control key may call, with
+// [ControlClient]. It does nothing unless this is a devnet node with a control
+// key. It panics unless route starts with "/control/".
+func (n *Node) HandleControl(route string, handler transport.Handler) {
+	if !strings.HasPrefix(route, controlRoutePrefix) {
+		panic(fmt.Sprintf("node: control route %q does not start with %q", route, controlRoutePrefix))
+	}
+	if n.isControlEnabled() {
+		n.PeerServer.Handle(route, maxControlRequestBytes, handler)
+	}
+}
+
+func (n *Node) registerControlRoutes() {
+	n.HandleControl(profileRoute, transport.BlockingCBOR(collectProfile))
+	n.HandleControl(faultsRoute, transport.BlockingCBOR(func(_ context.Context, faults Faults) (struct{}, error) {
+		n.faults.Store(&faults)
+		n.Logger.Warn("network faults set", "faults", faults)
+		return struct{}{}, nil
+	}))
+}
+
+func collectProfile(ctx context.Context, request profileRequest) ([]byte, error) {
+	if request.Name == "cpu" {
+		return collectCPUProfile(ctx, request.Duration)
+	}
+	profile := pprof.Lookup(request.Name)
+	if profile == nil {
+		return nil, protocol.Errorf(protocol.CodeInvalid, "unknown profile %q: expected cpu, heap, allocs or goroutine", request.Name)
+	}
+	runtime.GC() // a heap profile describes the last completed collection
+	var buffer bytes.Buffer
+	err := profile.WriteTo(&buffer, 0)
+	return buffer.Bytes(), err
+}
+
+func collectCPUProfile(ctx context.Context, duration time.Duration) ([]byte, error) {
+	if duration <= 0 || duration > maxProfileDuration {
+		return nil, protocol.Errorf(protocol.CodeInvalid, "CPU profile duration %s is not in (0, %s]", duration, maxProfileDuration)
+	}
+	var buffer bytes.Buffer
+	if err := pprof.StartCPUProfile(&buffer); err != nil {
+		return nil, protocol.Errorf(protocol.CodeConflict, "start CPU profile: %v", err)
+	}
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	pprof.StopCPUProfile()
+	return buffer.Bytes(), ctx.Err()
+}
+
+// ControlClient calls the control routes of one devnet node. As a
+// [transport.Caller] it also reaches those registered with [Node.HandleControl].
+type ControlClient struct{ *transport.Peer }
+
+// NewControlClient returns a client of target's peer port, without connecting.
+// The caller must close it.
+func NewControlClient(controlKey *protocol.PrivateKey, target PeerConfig) (*ControlClient, error) {
+	peer, err := transport.NewPeer(controlKey, target.PublicKey, target.Address, transport.ClientOptions{})
+	if err != nil {
+		return nil, err
+	}
+	return &ControlClient{peer}, nil
+}
+
+// SetFaults replaces the node's network faults. A restart clears them.
+func (c *ControlClient) SetFaults(ctx context.Context, faults Faults) error {
+	_, err := transport.CallCBOR[struct{}](ctx, c, faultsRoute, faults)
+	return err
+}
+
+// FetchProfile returns the profile name ("cpu", "heap", "allocs" or
+// "goroutine") in pprof format. duration applies to "cpu" only.
+func (c *ControlClient) FetchProfile(ctx context.Context, name string, duration time.Duration) ([]byte, error) {
+	return transport.CallCBOR[[]byte](ctx, c, profileRoute, profileRequest{name, duration})
+}

@@ -1,0 +1,70 @@
+package node
+
+import (
+	"io"
+	"net/http"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tallyrod/tallyrod/internal/transport"
+)
+
+// Paths of the monitoring endpoints on the public port.
+const (
+	MetricsPath   = "/metrics"
+	HealthPath    = "/healthz"
+	ReadinessPath = "/readyz"
+)
+
+// SetReady makes /readyz return status 200.
+func (n *Node) SetReady() { n.notReadyReason.Store(nil) }
+
+// SetNotReady makes /readyz return status 503 with reason as its body.
+func (n *Node) SetNotReady(reason string) { n.notReadyReason.Store(&reason) }
+
+func (n *Node) mountMonitoring(role string) {
+	n.Registry = prometheus.NewRegistry()
+	n.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	version := "unknown"
+	if info, ok := debug.ReadBuildInfo(); ok {
+		version = info.Main.Version
+	}
+	promauto.With(n.Registry).NewGauge(prometheus.GaugeOpts{
+		Name:        "tallyrod_build_info",
+		Help:        "Constant 1, labelled with the role and the build.",
+		ConstLabels: prometheus.Labels{"role": role, "version": version, "go_version": runtime.Version()},
+	}).Set(1)
+	registerTransportMetrics(n.Registry, "public", n.PublicServer)
+	registerTransportMetrics(n.Registry, "peer", n.PeerServer)
+
+	n.PublicServer.Mount(MetricsPath, promhttp.HandlerFor(n.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
+	n.PublicServer.Mount(HealthPath, http.HandlerFunc(writeOK))
+	n.PublicServer.Mount(ReadinessPath, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if reason := n.notReadyReason.Load(); reason != nil {
+			http.Error(writer, *reason, http.StatusServiceUnavailable)
+			return
+		}
+		writeOK(writer, request)
+	}))
+}
+
+func writeOK(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "ok\n") }
+
+func registerTransportMetrics(registry *prometheus.Registry, port string, server *transport.Server) {
+	factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"port": port}, registry))
+	addGauge := func(name, help string, get func() int64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(get()) })
+	}
+	addGauge("tallyrod_transport_connections", "Open inbound connections.", func() int64 { return server.Stats().Connections })
+	addGauge("tallyrod_transport_calls_in_flight", "Unanswered calls.", func() int64 { return server.Stats().Calls })
+	addGauge("tallyrod_transport_request_bytes", "Request bytes of unanswered calls.", func() int64 { return server.Stats().RequestBytes })
+	addGauge("tallyrod_transport_response_bytes", "Unsent response bytes.", func() int64 { return server.Stats().ResponseBytes })
+	factory.NewCounterFunc(
+		prometheus.CounterOpts{Name: "tallyrod_transport_overloads_total", Help: "Calls and connections refused by a limit."},
+		func() float64 { return float64(server.Stats().Overloads) })
+}

@@ -1,0 +1,81 @@
+package node
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// Peer returns the client of the peer with key, or nil if there is no such peer.
+func (n *Node) Peer(key protocol.PublicKey) *transport.Peer {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	return n.peers[key]
+}
+
+// PeerKeys returns the sorted keys of all peers, without this node's own.
+func (n *Node) PeerKeys() []protocol.PublicKey {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	return slices.SortedFunc(maps.Keys(n.peers), func(a, b protocol.PublicKey) int { return bytes.Compare(a[:], b[:]) })
+}
+
+// SetPeers replaces the peers and the allow-list of the peer port. A peer whose
+// address is unchanged keeps its client; the other old clients are closed.
+func (n *Node) SetPeers(configs []PeerConfig) error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	peers := map[protocol.PublicKey]*transport.Peer{}
+	for index, config := range configs {
+		if config.PublicKey == n.Key.Public() {
+			continue
+		}
+		if peers[config.PublicKey] != nil {
+			return fmt.Errorf("peers[%d]: duplicate public_key %s", index, config.PublicKey)
+		}
+		peer, err := transport.NewPeer(n.Key, config.PublicKey, config.Address, transport.ClientOptions{Filter: n.newOutboundFilter(config.PublicKey)})
+		if err != nil {
+			return fmt.Errorf("peers[%d]: %w", index, err)
+		}
+		if old := n.peers[config.PublicKey]; old != nil && old.Endpoint() == peer.Endpoint() {
+			peer = old
+		}
+		peers[config.PublicKey] = peer
+	}
+	for key, old := range n.peers {
+		if peers[key] != old {
+			old.Close()
+		}
+	}
+	n.peers = peers
+	allowedKeys := slices.Collect(maps.Keys(peers))
+	if n.isControlEnabled() {
+		allowedKeys = append(allowedKeys, n.Config.ControlKey)
+	}
+	n.PeerServer.SetAllowedPeers(allowedKeys)
+	return nil
+}
+
+// Dial returns the client of another node's public endpoint, without
+// connecting. The client uses one stream, obeys devnet faults by
+// endpoint.PublicKey, and is shared by all callers; only [Node.Close] closes it.
+func (n *Node) Dial(endpoint protocol.Endpoint) (*transport.Client, error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, client := range n.clients {
+		if client.Endpoint() == endpoint {
+			return client, nil
+		}
+	}
+	options := transport.ClientOptions{Stream: true, MaxConnections: 1, Filter: n.newOutboundFilter(endpoint.PublicKey)}
+	client, err := transport.NewClient(endpoint, options)
+	if err != nil {
+		return nil, err
+	}
+	n.clients = append(n.clients, client)
+	return client, nil
+}

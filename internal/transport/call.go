@@ -1,0 +1,153 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	// smallMessageBytes is the size up to which a request is reserved in one
+	// step and a response is exempt from ServerOptions.MaxResponseBytes.
+	smallMessageBytes = 16 << 10
+	maxErrorBytes     = 1024
+)
+
+// Handler starts one call. It runs on the connection's goroutine, in arrival
+// order, and must not block. It must arrange for [Call.Respond] or [Call.Fail]
+// to be called; until then the call counts against the server's limits. A
+// message from [Peer.Send] needs no response.
+type Handler func(call *Call)
+
+// Call is one request that awaits its response. Its methods may be called from
+// any goroutine. Only the first Respond or Fail has an effect.
+type Call struct {
+	// Request belongs to the handler. It is never reused, so it may be retained
+	// and aliased for any time.
+	Request []byte
+
+	conn          *serverConn
+	route         *route
+	id            uint64
+	reservedBytes int64
+	oneWay        bool
+	blocking      bool
+	finished      atomic.Bool
+}
+
+// Peer returns the authenticated key of the caller on a peer server, and the
+// zero key on a public server.
+func (c *Call) Peer() protocol.PublicKey { return c.conn.peer }
+
+// Context ends when the server stops or notices that the connection is closed.
+// It does not end when the caller merely abandons the call.
+func (c *Call) Context() context.Context { return c.conn.ctx }
+
+// Respond completes the call. It copies response and never blocks. If the
+// caller has a backlog of unread responses it receives CodeOverloaded instead.
+func (c *Call) Respond(response []byte) {
+	if !c.finish() {
+		return
+	}
+	if err := c.checkResponse(len(response)); err != nil {
+		c.conn.sendError(c.id, err)
+		return
+	}
+	c.conn.sendResponse(c.id, statusOK, response)
+}
+
+// Fail completes the call with err. The caller receives the code of the
+// *protocol.Error that err wraps, CodeUnavailable for a context error, and
+// otherwise CodeInternal.
+func (c *Call) Fail(err error) {
+	if c.finish() {
+		c.conn.sendError(c.id, err)
+	}
+}
+
+// finish releases the call's reservation and reports whether a response is due.
+func (c *Call) finish() bool {
+	if c.finished.Swap(true) {
+		return false
+	}
+	c.conn.server.callCount.Add(-1)
+	c.conn.server.requestBytes.Add(-c.reservedBytes)
+	return !c.oneWay
+}
+
+func (c *Call) checkResponse(size int) error {
+	server := c.conn.server
+	if size > MaxMessageBytes {
+		return protocol.Errorf(protocol.CodeTooLarge, "response of %d bytes on route %s exceeds the limit of %d", size, c.route.name, MaxMessageBytes)
+	}
+	// Connections without a backlog keep receiving small responses while
+	// stalled readers hold the shared budget.
+	backlog := c.conn.getBacklogBytes()
+	if backlog >= maxQueuedBytes ||
+		(backlog+int64(size) > smallMessageBytes && server.responseBytes.Load() >= server.options.MaxResponseBytes) {
+		return server.recordOverload(errResponseBacklog)
+	}
+	return server.filterCall(c.conn.peer, c.route.name)
+}
+
+// readRequest reads until EOF or limit bytes. The buffer and its reservation
+// grow with the bytes received, so announcing a large request reserves little.
+// It returns the count of bytes consumed.
+func (c *Call) readRequest(reader io.Reader, limit int) (int, error) {
+	server := c.conn.server
+	for len(c.Request) < limit {
+		filled := len(c.Request)
+		size := min(limit, max(smallMessageBytes, 4*filled))
+		c.reservedBytes += int64(size - filled)
+		if server.requestBytes.Add(int64(size-filled)) > server.options.MaxRequestBytes {
+			return filled, server.recordOverload(errRequestBacklog)
+		}
+		grown := make([]byte, size)
+		copy(grown, c.Request)
+		count, err := io.ReadFull(reader, grown[filled:])
+		c.Request = grown[:filled+count]
+		if err != nil {
+			return len(c.Request), err
+		}
+	}
+	return len(c.Request), nil
+}
+
+// Blocking adapts a function that may block, such as a long poll, by running
+// each call on its own goroutine. ctx is [Call.Context], so the function must
+// set its own timeout. [Server.Serve] waits for it to return.
+func Blocking(handle func(ctx context.Context, request []byte) ([]byte, error)) Handler {
+	return func(call *Call) {
+		call.blocking = true
+		call.conn.server.goroutines.Go(func() {
+			response, err := handle(context.WithValue(call.Context(), peerContextKey{}, call.Peer()), call.Request)
+			if err != nil {
+				call.Fail(err)
+				return
+			}
+			call.Respond(response)
+		})
+	}
+}
+
+type peerContextKey struct{}
+
+// PeerFromContext returns [Call.Peer] inside a [Blocking] or [BlockingCBOR] function.
+func PeerFromContext(ctx context.Context) protocol.PublicKey {
+	peer, _ := ctx.Value(peerContextKey{}).(protocol.PublicKey)
+	return peer
+}
+
+// encodeError returns the status and body that represent err on the wire.
+func encodeError(err error) (status uint16, body []byte) {
+	code, message := protocol.CodeInternal, err.Error()
+	if refusal, ok := errors.AsType[*protocol.Error](err); ok && refusal.Code >= 400 && refusal.Code <= 599 {
+		code = refusal.Code
+	} else if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		code = protocol.CodeUnavailable
+	}
+	return uint16(code), []byte(message[:min(len(message), maxErrorBytes)])
+}

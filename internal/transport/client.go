@@ -1,0 +1,162 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const dialTimeout = 5 * time.Second
+
+var errClientClosed = errors.New("client is closed")
+
+// Caller is the request/response method of [Client] and [Peer].
+type Caller interface {
+	Call(ctx context.Context, route string, request []byte) ([]byte, error)
+}
+
+// ClientOptions configures a [Client] or a [Peer]. The zero value is valid.
+type ClientOptions struct {
+	// Stream selects multiplexed frames instead of one HTTP request per call.
+	// It costs several times less CPU per call (journal/transport.md). It is
+	// off by default because an HTTP proxy may not forward the upgrade; turn it
+	// on for a direct connection that carries many calls.
+	Stream bool
+	// MaxConnections bounds the connections (default: 256 for HTTP, 2 for streams).
+	MaxConnections int
+	// MaxResponseBytes bounds one response (default MaxMessageBytes).
+	MaxResponseBytes int
+	// IdleTimeout replaces a stream on which not even a heartbeat has arrived
+	// (default 5 s; must exceed 1 s).
+	IdleTimeout time.Duration
+	// Filter, if set, fails a call by returning an error. It runs before the
+	// request is sent and again when the response has arrived.
+	Filter func(route string) error
+}
+
+// roundTripper is a pool of connections to one server.
+type roundTripper interface {
+	roundTrip(ctx context.Context, route string, request []byte) (response, error)
+	close()
+}
+
+type response struct {
+	status int
+	body   []byte
+}
+
+// Client calls one endpoint. It connects on demand, replaces failed
+// connections, and is meant to be shared by any number of goroutines.
+type Client struct {
+	endpoint protocol.Endpoint
+	filter   func(route string) error
+	pool     roundTripper
+}
+
+// NewClient validates endpoint and returns a client without connecting. An
+// https endpoint with a PublicKey pins that key; without one it is verified
+// against the system roots. An http endpoint must be a loopback address.
+func NewClient(endpoint protocol.Endpoint, options ClientOptions) (*Client, error) {
+	target, err := parseEndpoint(endpoint)
+	if err != nil {
+		return nil, err
+	}
+	client := &Client{endpoint: endpoint, filter: options.Filter}
+	if options.Stream {
+		client.pool = newStreamPool(target, options, publicFlushInterval)
+	} else {
+		client.pool = newHTTPPool(target, options)
+	}
+	return client, nil
+}
+
+// Endpoint returns the endpoint that the client calls.
+func (c *Client) Endpoint() protocol.Endpoint { return c.endpoint }
+
+// Call sends request and returns the response, which the caller owns. request
+// is not retained. The error is ctx.Err() if ctx ended, and otherwise a
+// *protocol.Error: the server's refusal, or CodeUnavailable if the connection failed.
+func (c *Client) Call(ctx context.Context, route string, request []byte) ([]byte, error) {
+	if err := cmp.Or(ctx.Err(), checkRequest(route, len(request)), c.filterCall(route)); err != nil {
+		return nil, err
+	}
+	result, err := c.pool.roundTrip(ctx, route, request)
+	if err != nil {
+		if _, refused := errors.AsType[*protocol.Error](err); !refused {
+			err = protocol.Errorf(protocol.CodeUnavailable, "call %s%s: %v", c.endpoint.URL, route, err)
+		}
+		return nil, cmp.Or(ctx.Err(), err)
+	}
+	if err := c.filterCall(route); err != nil {
+		return nil, err
+	}
+	if result.status != statusOK {
+		message := strings.ToValidUTF8(string(result.body[:min(len(result.body), maxErrorBytes)]), "?")
+		return nil, &protocol.Error{Code: protocol.ErrorCode(result.status), Message: message}
+	}
+	return result.body, nil
+}
+
+// Close closes all connections and fails current and later calls.
+func (c *Client) Close() { c.pool.close() }
+
+func (c *Client) filterCall(route string) error {
+	if c.filter == nil {
+		return nil
+	}
+	return c.filter(route)
+}
+
+func newResponseSizeError(limit int) error {
+	return protocol.Errorf(protocol.CodeTooLarge, "response exceeds the client's limit of %d bytes", limit)
+}
+
+// target is a parsed endpoint.
+type target struct {
+	address    string // host:port
+	hostHeader string
+	pathPrefix string
+	tlsConfig  *tls.Config // nil for plaintext
+}
+
+func parseEndpoint(endpoint protocol.Endpoint) (target, error) {
+	parsed, err := url.Parse(endpoint.URL)
+	if err != nil || parsed.Hostname() == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+		return target{}, fmt.Errorf("endpoint URL %q: expected https://HOST[:PORT] or http://LOOPBACK[:PORT]", endpoint.URL)
+	}
+	result := target{hostHeader: parsed.Host, pathPrefix: strings.TrimSuffix(parsed.EscapedPath(), "/")}
+	defaultPort := "80"
+	if parsed.Scheme == "https" {
+		defaultPort = "443"
+		result.tlsConfig = newClientTLSConfig(parsed.Hostname(), endpoint.PublicKey)
+	} else if !isLoopbackHost(parsed.Hostname()) {
+		return target{}, fmt.Errorf("endpoint URL %q: plaintext is allowed only on a loopback address", endpoint.URL)
+	}
+	result.address = net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), defaultPort))
+	return result, nil
+}
+
+// dial returns the connection to use and the socket beneath it. Closing the
+// socket never blocks, whereas closing a TLS connection writes an alert.
+func (t target) dial(ctx context.Context) (conn, socket net.Conn, err error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	socket, err = new(net.Dialer).DialContext(ctx, "tcp", t.address)
+	if err != nil || t.tlsConfig == nil {
+		return socket, socket, err
+	}
+	secured := tls.Client(socket, t.tlsConfig)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		_ = socket.Close()
+		return nil, nil, err
+	}
+	return secured, socket, nil
+}

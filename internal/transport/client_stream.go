@@ -1,0 +1,213 @@
+package transport
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	// redialInterval is the minimum time between two connection attempts of one
+	// slot. In between, calls fail at once with the previous error.
+	redialInterval     = 100 * time.Millisecond
+	streamWriteTimeout = 20 * time.Second
+)
+
+var errSendBacklog = protocol.Errorf(protocol.CodeOverloaded, "the client's limit of %d unsent request bytes is reached", maxQueuedBytes)
+
+// streamPool spreads calls over a fixed number of slots with one stream each.
+type streamPool struct {
+	target           target
+	maxResponseBytes int
+	idleTimeout      time.Duration
+	flushInterval    time.Duration
+	ctx              context.Context
+	cancel           context.CancelCauseFunc
+	slots            []atomic.Pointer[clientStream]
+}
+
+func newStreamPool(target target, options ClientOptions, flushInterval time.Duration) *streamPool {
+	pool := &streamPool{
+		target:           target,
+		maxResponseBytes: cmp.Or(options.MaxResponseBytes, MaxMessageBytes),
+		idleTimeout:      cmp.Or(options.IdleTimeout, 5*time.Second),
+		flushInterval:    flushInterval,
+		slots:            make([]atomic.Pointer[clientStream], cmp.Or(options.MaxConnections, 2)),
+	}
+	pool.ctx, pool.cancel = context.WithCancelCause(context.Background())
+	return pool
+}
+
+func (p *streamPool) roundTrip(ctx context.Context, route string, request []byte) (response, error) {
+	return p.getStream(rand.IntN(len(p.slots))).roundTrip(ctx, route, request)
+}
+
+func (p *streamPool) close() { p.cancel(errClientClosed) }
+
+// getStream returns the stream of a slot, replacing it if it has failed.
+func (p *streamPool) getStream(slotIndex int) *clientStream {
+	slot := &p.slots[slotIndex]
+	current := slot.Load()
+	if current != nil && (current.ctx.Err() == nil || time.Since(current.startTime) < redialInterval) {
+		return current
+	}
+	stream := &clientStream{
+		pool:      p,
+		startTime: time.Now(),
+		writer:    newFrameWriter(p.flushInterval, new(atomic.Int64)),
+		waiters:   map[uint64]chan callResult{},
+	}
+	stream.ctx, stream.cancel = context.WithCancelCause(p.ctx)
+	if !slot.CompareAndSwap(current, stream) {
+		stream.cancel(nil)
+		return slot.Load()
+	}
+	go stream.run()
+	return stream
+}
+
+type callResult struct {
+	response response
+	err      error
+}
+
+var waiterPool = sync.Pool{New: func() any { return make(chan callResult, 1) }}
+
+// clientStream is one connection. It queues frames from its creation, while
+// the connection is still being established.
+type clientStream struct {
+	pool      *streamPool
+	startTime time.Time
+	writer    *frameWriter
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+
+	mutex      sync.Mutex
+	lastCallID uint64
+	waiters    map[uint64]chan callResult
+}
+
+func (s *clientStream) roundTrip(ctx context.Context, route string, request []byte) (response, error) {
+	waiter := waiterPool.Get().(chan callResult)
+	s.mutex.Lock()
+	if s.ctx.Err() != nil {
+		s.mutex.Unlock()
+		return response{}, context.Cause(s.ctx)
+	}
+	s.lastCallID++
+	callID := s.lastCallID
+	s.waiters[callID] = waiter
+	s.mutex.Unlock()
+
+	if !s.enqueue(frameRequest, callID, route, request) {
+		s.takeWaiter(callID)
+		return response{}, cmp.Or(context.Cause(s.ctx), error(errSendBacklog))
+	}
+	select {
+	case result := <-waiter:
+		waiterPool.Put(waiter) // only here is it certain that no result is still to arrive
+		return result.response, result.err
+	case <-ctx.Done():
+		s.takeWaiter(callID)
+		return response{}, ctx.Err()
+	}
+}
+
+func (s *clientStream) enqueue(kind frameKind, callID uint64, route string, payload []byte) bool {
+	header := frameHeader{kind: kind, callID: callID, argument: uint16(len(route))}
+	return s.writer.enqueue(header, route, payload, maxQueuedBytes)
+}
+
+func (s *clientStream) takeWaiter(callID uint64) chan callResult {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	waiter := s.waiters[callID]
+	delete(s.waiters, callID)
+	return waiter
+}
+
+// run owns the connection and fails the remaining calls when it ends.
+func (s *clientStream) run() {
+	var writing sync.WaitGroup
+	s.cancel(s.connectAndRead(&writing))
+	writing.Wait()
+	s.writer.close()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, waiter := range s.waiters {
+		waiter <- callResult{err: context.Cause(s.ctx)}
+	}
+	s.waiters = nil
+}
+
+func (s *clientStream) connectAndRead(writing *sync.WaitGroup) error {
+	conn, socket, err := s.pool.target.dial(s.ctx)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(s.ctx, func() { _ = socket.Close() })
+	reader := bufio.NewReaderSize(idleTimeoutReader{conn, s.pool.idleTimeout}, chunkBytes)
+	if err := s.upgradeConn(conn, reader); err != nil {
+		return fmt.Errorf("stream upgrade: %w", err)
+	}
+	writing.Go(func() { s.cancel(s.writer.run(s.ctx, conn, streamWriteTimeout)) })
+	for {
+		if err := s.readResponse(reader); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *clientStream) upgradeConn(conn net.Conn, reader *bufio.Reader) error {
+	target := s.pool.target
+	_, err := fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n",
+		target.pathPrefix+streamPath, target.hostHeader, streamProtocol)
+	if err != nil {
+		return err
+	}
+	var header fasthttp.ResponseHeader
+	if err := header.Read(reader); err != nil {
+		return err
+	}
+	if header.StatusCode() != http.StatusSwitchingProtocols {
+		return fmt.Errorf("HTTP status %d for protocol %s, expected 101", header.StatusCode(), streamProtocol)
+	}
+	return nil
+}
+
+func (s *clientStream) readResponse(reader *bufio.Reader) error {
+	header, err := readFrameHeader(reader)
+	if err != nil {
+		return err
+	}
+	if header.kind != frameResponse {
+		return fmt.Errorf("invalid server frame: kind %d", header.kind)
+	}
+	result := callResult{response: response{status: int(header.argument)}}
+	if size := int(header.payloadBytes); size > s.pool.maxResponseBytes {
+		result.err = newResponseSizeError(s.pool.maxResponseBytes)
+		_, err = reader.Discard(size)
+	} else {
+		result.response.body = make([]byte, size)
+		_, err = io.ReadFull(reader, result.response.body)
+	}
+	if err != nil {
+		return err
+	}
+	if waiter := s.takeWaiter(header.callID); waiter != nil {
+		waiter <- result
+	}
+	return nil
+}

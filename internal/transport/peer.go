@@ -1,0 +1,63 @@
+package transport
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// Peer is a client of a PeersOnly server. Calls and one-way messages use
+// separate connections, so a bulk transfer does not delay consensus messages;
+// there is no ordering between the two.
+type Peer struct {
+	*Client
+	messages *streamPool
+}
+
+// NewPeer returns a client that authenticates as key to the server with
+// peerKey at address (host:port). It does not connect. options.Stream and
+// options.MaxConnections are ignored.
+func NewPeer(key *protocol.PrivateKey, peerKey protocol.PublicKey, address string, options ClientOptions) (*Peer, error) {
+	if _, _, err := net.SplitHostPort(address); err != nil {
+		return nil, fmt.Errorf("peer address %q: expected HOST:PORT: %w", address, err)
+	}
+	if peerKey == (protocol.PublicKey{}) {
+		return nil, fmt.Errorf("peer at %q has no public key", address)
+	}
+	endpoint := protocol.Endpoint{URL: "https://" + address, PublicKey: peerKey}
+	target, err := parseEndpoint(endpoint)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := newCertificate(key)
+	if err != nil {
+		return nil, err
+	}
+	target.tlsConfig.Certificates = []tls.Certificate{certificate}
+	options.MaxConnections = 1
+	return &Peer{
+		Client:   &Client{endpoint: endpoint, filter: options.Filter, pool: newStreamPool(target, options, 0)},
+		messages: newStreamPool(target, options, 0),
+	}, nil
+}
+
+// Send copies message into the send queue and returns without blocking. It
+// returns false if the message was dropped because the queue is full or the
+// last connection attempt has just failed. An accepted message is still lost if
+// the connection fails. The messages of one connection reach the handler in
+// order; across a reconnection, messages of the old connection may arrive late.
+func (p *Peer) Send(route string, message []byte) bool {
+	if checkRequest(route, len(message)) != nil || p.filterCall(route) != nil {
+		return false
+	}
+	stream := p.messages.getStream(0)
+	return stream.ctx.Err() == nil && stream.enqueue(frameMessage, 0, route, message)
+}
+
+// Close closes both connections.
+func (p *Peer) Close() {
+	p.Client.Close()
+	p.messages.close()
+}

@@ -1,0 +1,241 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const acceptRetryDelay = 20 * time.Millisecond
+
+var (
+	errCallBacklog     = protocol.Errorf(protocol.CodeOverloaded, "the limit of calls in flight is reached")
+	errRequestBacklog  = protocol.Errorf(protocol.CodeOverloaded, "the limit of request bytes in flight is reached")
+	errResponseBacklog = protocol.Errorf(protocol.CodeOverloaded, "the limit of unsent response bytes is reached")
+)
+
+// ServerOptions configures a [Server]. A zero limit selects its default.
+type ServerOptions struct {
+	// Key is the TLS identity that clients pin. Nil selects plaintext, which
+	// is allowed only on a loopback address.
+	Key *protocol.PrivateKey
+	// Certificates are served to clients whose SNI name they match.
+	Certificates []tls.Certificate
+	// PeersOnly requires mutual TLS with a key from [Server.SetAllowedPeers].
+	PeersOnly bool
+	// Filter, if set, refuses a call by returning an error. It runs before the
+	// handler and again before the response is sent. For a mounted handler,
+	// route is the prefix.
+	Filter func(peer protocol.PublicKey, route string) error
+
+	// MaxConnections bounds open connections (default 16,384). Further
+	// connections are closed at once.
+	MaxConnections int
+	// MaxCalls bounds unanswered calls (default 65,536).
+	MaxCalls int64
+	// MaxRequestBytes bounds the total size of their requests (default 256 MiB).
+	MaxRequestBytes int64
+	// MaxResponseBytes bounds the total size of unsent responses (default 256 MiB).
+	MaxResponseBytes int64
+	// IOTimeout closes a connection whose handshake, read or write stalls
+	// (default 20 s).
+	IOTimeout time.Duration
+}
+
+// Stats is a snapshot of a server's load.
+type Stats struct {
+	Connections   int64
+	Calls         int64 // unanswered
+	RequestBytes  int64 // of unanswered calls
+	ResponseBytes int64 // unsent
+	Overloads     int64 // calls and connections refused by a limit since the start
+}
+
+type route struct {
+	name            string
+	maxRequestBytes int
+	handler         Handler
+}
+
+// Server serves routes over HTTP and streams on one port. Register all routes
+// before calling Serve.
+type Server struct {
+	options    ServerOptions
+	listener   net.Listener
+	tlsConfig  *tls.Config
+	httpServer *fasthttp.Server
+	routes     map[string]*route
+	mounts     []mount
+	goroutines sync.WaitGroup
+
+	callCount     atomic.Int64
+	requestBytes  atomic.Int64
+	responseBytes atomic.Int64
+	overloadCount atomic.Int64
+
+	mutex        sync.Mutex
+	conns        map[*serverConn]struct{}
+	allowedPeers []protocol.PublicKey
+}
+
+// Listen binds address (host:port; port 0 selects a free port).
+func Listen(address string, options ServerOptions) (*Server, error) {
+	options.MaxConnections = cmp.Or(options.MaxConnections, 16384)
+	options.MaxCalls = cmp.Or(options.MaxCalls, 65536)
+	options.MaxRequestBytes = cmp.Or(options.MaxRequestBytes, 256<<20)
+	options.MaxResponseBytes = cmp.Or(options.MaxResponseBytes, 256<<20)
+	options.IOTimeout = cmp.Or(options.IOTimeout, 20*time.Second)
+	s := &Server{options: options, routes: map[string]*route{}, conns: map[*serverConn]struct{}{}}
+	s.httpServer = s.newHTTPServer()
+
+	host, _, err := net.SplitHostPort(address)
+	switch {
+	case err != nil:
+	case options.Key != nil:
+		s.tlsConfig, err = s.newTLSConfig()
+	case options.PeersOnly || len(options.Certificates) > 0:
+		err = errors.New("plaintext cannot be combined with peer authentication or certificates")
+	case !isLoopbackHost(host):
+		err = errors.New("plaintext is allowed only on a loopback address")
+	}
+	if err == nil {
+		s.listener, err = new(net.ListenConfig).Listen(context.Background(), "tcp", address)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("listen address %q: %w", address, err)
+	}
+	return s, nil
+}
+
+// Address returns the bound host:port.
+func (s *Server) Address() string { return s.listener.Addr().String() }
+
+// Endpoint returns the endpoint of the bound address.
+func (s *Server) Endpoint() protocol.Endpoint {
+	if s.options.Key == nil {
+		return protocol.Endpoint{URL: "http://" + s.Address()}
+	}
+	return protocol.Endpoint{URL: "https://" + s.Address(), PublicKey: s.options.Key.Public()}
+}
+
+// Handle registers handler for the route name. Requests larger than
+// maxRequestBytes get CodeTooLarge. It panics on an invalid or duplicate route.
+func (s *Server) Handle(name string, maxRequestBytes int, handler Handler) {
+	if checkRequest(name, maxRequestBytes) != nil || s.routes[name] != nil {
+		panic(fmt.Sprintf("transport: route %q with maxRequestBytes %d is invalid or already registered", name, maxRequestBytes))
+	}
+	s.routes[name] = &route{name: name, maxRequestBytes: maxRequestBytes, handler: handler}
+}
+
+// SetAllowedPeers replaces the allow-list of a PeersOnly server and closes the
+// connections of keys that are no longer listed.
+func (s *Server) SetAllowedPeers(keys []protocol.PublicKey) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.allowedPeers = slices.Clone(keys)
+	for conn := range s.conns {
+		if conn.peer != (protocol.PublicKey{}) && !slices.Contains(keys, conn.peer) {
+			conn.cancel()
+		}
+	}
+}
+
+// Stats returns the current load.
+func (s *Server) Stats() Stats {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return Stats{
+		Connections:   int64(len(s.conns)),
+		Calls:         s.callCount.Load(),
+		RequestBytes:  s.requestBytes.Load(),
+		ResponseBytes: s.responseBytes.Load(),
+		Overloads:     s.overloadCount.Load(),
+	}
+}
+
+// Serve accepts connections until ctx ends or Close is called. It then closes
+// all connections and waits until no handler is running.
+func (s *Server) Serve(ctx context.Context) error {
+	defer s.goroutines.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, s.Close)
+	for {
+		socket, err := s.listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return nil
+		case isTransientAcceptError(err):
+			time.Sleep(acceptRetryDelay)
+		case err != nil:
+			return fmt.Errorf("accept on %s: %w", s.Address(), err)
+		default:
+			s.startConn(ctx, socket)
+		}
+	}
+}
+
+// Close releases the port, which also ends Serve.
+func (s *Server) Close() { _ = s.listener.Close() }
+
+// startCall admits a call of requestBytes bytes on the route name.
+func (s *Server) startCall(conn *serverConn, name []byte, requestBytes int) (*Call, error) {
+	route := s.routes[string(name)]
+	if route == nil {
+		return nil, protocol.Errorf(protocol.CodeNotFound, "unknown route %q", string(name))
+	}
+	if err := s.filterCall(conn.peer, route.name); err != nil {
+		return nil, err
+	}
+	if err := route.checkRequestSize(requestBytes); err != nil {
+		return nil, err
+	}
+	if s.callCount.Add(1) > s.options.MaxCalls {
+		s.callCount.Add(-1)
+		return nil, s.recordOverload(errCallBacklog)
+	}
+	return &Call{conn: conn, route: route}, nil
+}
+
+func (r *route) checkRequestSize(size int) error {
+	if size > r.maxRequestBytes {
+		return protocol.Errorf(protocol.CodeTooLarge, "request of %d bytes on route %s exceeds the limit of %d", size, r.name, r.maxRequestBytes)
+	}
+	return nil
+}
+
+func (s *Server) filterCall(peer protocol.PublicKey, route string) error {
+	if s.options.Filter == nil {
+		return nil
+	}
+	return s.options.Filter(peer, route)
+}
+
+func (s *Server) recordOverload(err error) error {
+	s.overloadCount.Add(1)
+	return err
+}
+
+// checkRequest reports whether a route name and a request size are representable.
+func checkRequest(route string, size int) error {
+	isInvalid := func(r rune) bool { return r <= ' ' || r > '~' || r == '?' || r == '#' || r == '%' }
+	if !strings.HasPrefix(route, "/") || len(route) > maxRouteBytes || strings.ContainsFunc(route, isInvalid) {
+		return protocol.Errorf(protocol.CodeInvalid, "route %q is not an ASCII path of at most %d bytes", route, maxRouteBytes)
+	}
+	if size > MaxMessageBytes {
+		return protocol.Errorf(protocol.CodeTooLarge, "request of %d bytes on route %s exceeds the limit of %d", size, route, MaxMessageBytes)
+	}
+	return nil
+}
