@@ -1,0 +1,159 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// Limits of a finality proof and of one ledger record.
+const (
+	MaxFinalityDescendants = 1024
+	MaxLedgerRecordBytes   = 1 << 20
+)
+
+// ValidatorSignature is a signature by the validator at index Validator in the genesis file.
+type ValidatorSignature struct {
+	Validator uint64    `json:"validator"`
+	Signature Signature `json:"signature"`
+}
+
+// Code implements wire.Message.
+func (s *ValidatorSignature) Code(c *wire.Codec) {
+	c.Uint(&s.Validator)
+	s.Signature.Code(c)
+}
+
+// FinalityProof proves that Header is final.
+//
+// In quorum mode, Signatures holds exactly a quorum of votes, in ascending
+// validator order, for the last descendant with its parent as the source.
+//
+// In depth mode, Signatures[i] is the leader's signature on Descendants[i], and
+// Descendants is the shortest chain that has at least k blocks and whose
+// leaders are more than one third of the validators.
+type FinalityProof struct {
+	Header Header `json:"header"`
+	// Descendants is a chain of one or more headers, starting at a child of Header.
+	Descendants []Header             `json:"descendants"`
+	Signatures  []ValidatorSignature `json:"signatures"`
+}
+
+// Code implements wire.Message.
+func (p *FinalityProof) Code(c *wire.Codec) {
+	p.Header.Code(c)
+	wire.List(c, &p.Descendants, MaxFinalityDescendants)
+	wire.List(c, &p.Signatures, MaxFinalityDescendants)
+}
+
+// Verify checks that the proof shows Header to be final on the ledger of genesis. cache may be nil.
+func (p *FinalityProof) Verify(genesis *Genesis, cache *SignatureCache) error {
+	if len(p.Descendants) == 0 || len(p.Descendants) > MaxFinalityDescendants {
+		return fmt.Errorf("finality proof has %d descendants; expected 1 to %d", len(p.Descendants), MaxFinalityDescendants)
+	}
+	hashes := make([]Hash, len(p.Descendants))
+	parent, parentHash := &p.Header, p.Header.Hash()
+	for index := range p.Descendants {
+		child := &p.Descendants[index]
+		if child.Parent != parentHash || child.Height != parent.Height+1 || child.Slot <= parent.Slot {
+			return fmt.Errorf("descendant %d of the finality proof is not a child of block %s at height %d", index, parentHash, parent.Height)
+		}
+		parent, parentHash = child, child.Hash()
+		hashes[index] = parentHash
+	}
+	if genesis.Ledger.Finality == FinalityDepth {
+		return p.verifyDepth(genesis, cache, hashes)
+	}
+	return p.verifyVotes(genesis, cache, VoteStatement(genesis.ID(), parent.Height-1, parentHash))
+}
+
+func (p *FinalityProof) verifyVotes(genesis *Genesis, cache *SignatureCache, statement []byte) error {
+	if len(p.Signatures) != genesis.GetValidatorQuorum() {
+		return fmt.Errorf("finality proof has %d votes; expected %d", len(p.Signatures), genesis.GetValidatorQuorum())
+	}
+	for index, vote := range p.Signatures {
+		if vote.Validator >= uint64(len(genesis.Validators)) || (index > 0 && vote.Validator <= p.Signatures[index-1].Validator) {
+			return fmt.Errorf("vote %d names validator %d; expected ascending indexes below %d", index, vote.Validator, len(genesis.Validators))
+		}
+		if !cache.Verify(genesis.Validators[vote.Validator].PublicKey, statement, vote.Signature) {
+			return fmt.Errorf("the vote of validator %d has an invalid signature", vote.Validator)
+		}
+	}
+	return nil
+}
+
+func (p *FinalityProof) verifyDepth(genesis *Genesis, cache *SignatureCache, hashes []Hash) error {
+	getSlot := func(index int) uint64 { return p.Descendants[index].Slot }
+	if genesis.CountConfirmations(len(hashes), getSlot) != len(hashes) || len(p.Signatures) != len(hashes) {
+		return fmt.Errorf("finality proof has %d descendants and %d signatures; expected the shortest signed chain of at least %d blocks by %d leaders",
+			len(hashes), len(p.Signatures), genesis.Ledger.ConfirmationDepth, genesis.GetValidatorWitnessCount())
+	}
+	ledgerID := genesis.ID()
+	for index, signed := range p.Signatures {
+		leader := genesis.GetLeader(getSlot(index))
+		if signed.Validator != uint64(leader) ||
+			!cache.Verify(genesis.Validators[leader].PublicKey, BlockStatement(ledgerID, hashes[index]), signed.Signature) {
+			return fmt.Errorf("descendant %d is not signed by validator %d, the leader of slot %d", index, leader, getSlot(index))
+		}
+	}
+	return nil
+}
+
+// CountConfirmations returns how many of a block's descendantCount descendants
+// make it final in depth mode, or 0 if they do not suffice. getSlot returns the
+// slot of the descendant at an index.
+func (g *Genesis) CountConfirmations(descendantCount int, getSlot func(index int) uint64) int {
+	var isLeader [MaxValidators]bool
+	leaderCount := 0
+	for index := range min(descendantCount, MaxFinalityDescendants) {
+		if leader := g.GetLeader(getSlot(index)); !isLeader[leader] {
+			isLeader[leader] = true
+			leaderCount++
+		}
+		if uint64(index+1) >= g.Ledger.ConfirmationDepth && leaderCount >= g.GetValidatorWitnessCount() {
+			return index + 1
+		}
+	}
+	return 0
+}
+
+// RecordProof proves offline that Record is the final ledger record at Index
+// and that Block emitted it. Block is the same in every validator's proof;
+// Range and Finality depend on when the proof was made.
+type RecordProof struct {
+	Record Bytes  `json:"record"`
+	Index  uint64 `json:"index"`
+	Block  Header `json:"block"`
+	// Range has the cuts Index, Index+1, Block.Records.Size and Finality.Header.Records.Size.
+	Range    RangeProof    `json:"range"`
+	Finality FinalityProof `json:"finality"`
+}
+
+// Code implements wire.Message.
+func (p *RecordProof) Code(c *wire.Codec) {
+	wire.Bytes(c, &p.Record, MaxLedgerRecordBytes)
+	c.Uint(&p.Index)
+	p.Block.Code(c)
+	p.Range.Code(c)
+	p.Finality.Code(c)
+}
+
+// Verify checks every field of the proof against genesis. cache may be nil.
+func (p *RecordProof) Verify(genesis *Genesis, cache *SignatureCache) error {
+	records := p.Finality.Header.Records
+	if expected := NormalizeCuts(records.Size, p.Index, p.Index+1, p.Block.Records.Size); !slices.Equal(p.Range.Cuts, expected) {
+		return fmt.Errorf("record proof has cuts %v; expected %v", p.Range.Cuts, expected)
+	}
+	proven, err := p.Range.Verify(records)
+	if err != nil {
+		return fmt.Errorf("record proof: %w", err)
+	}
+	if err := proven.CheckLeaf(p.Index, p.Block.HashRecord(p.Record)); err != nil {
+		return fmt.Errorf("record proof: %w", err)
+	}
+	if head, found := proven.PrefixHead(p.Block.Records.Size); !found || head != p.Block.Records {
+		return fmt.Errorf("the record list of the block at height %d is not a prefix of the final list", p.Block.Height)
+	}
+	return p.Finality.Verify(genesis, cache)
+}
