@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -77,8 +78,12 @@ func LoadYAML[T any](path string) (T, error) {
 		return config, err
 	}
 	content = bytes.ReplaceAll(bytes.TrimPrefix(content, []byte("\uFEFF")), []byte("\r\n"), []byte("\n"))
-	if err := yaml.UnmarshalWithOptions(content, &config, yaml.Strict()); err != nil {
+	decoder := yaml.NewDecoder(bytes.NewReader(content), yaml.Strict())
+	if err := decoder.Decode(&config); err != nil && !errors.Is(err, io.EOF) {
 		return config, fmt.Errorf("%s: %s", path, yaml.FormatError(err, false, false))
+	}
+	if err := decoder.Decode(new(any)); !errors.Is(err, io.EOF) {
+		return config, fmt.Errorf("%s: more than one YAML document", path)
 	}
 	resolvePaths(reflect.ValueOf(&config), filepath.Dir(absolutePath), false)
 	return config, nil

@@ -26,11 +26,12 @@ type Caller interface {
 // ClientOptions configures a [Client] or a [Peer]. The zero value is valid.
 type ClientOptions struct {
 	// Stream selects multiplexed frames instead of one HTTP request per call.
-	// It costs several times less CPU per call (journal/transport.md). It is
+	// It costs about a third of the server CPU (journal/transport.md). It is
 	// off by default because an HTTP proxy may not forward the upgrade; turn it
 	// on for a direct connection that carries many calls.
 	Stream bool
-	// MaxConnections bounds the connections (default: 256 for HTTP, 2 for streams).
+	// MaxConnections bounds the connections (default: 256 for HTTP, 4 for
+	// streams). A further stream opens only when the earlier ones are busy.
 	MaxConnections int
 	// MaxResponseBytes bounds one response (default MaxMessageBytes).
 	MaxResponseBytes int
@@ -153,7 +154,7 @@ func (t target) dial(ctx context.Context) (conn, socket net.Conn, err error) {
 	if err != nil || t.tlsConfig == nil {
 		return socket, socket, err
 	}
-	secured := tls.Client(socket, t.tlsConfig)
+	secured := tls.Client(&gatheringConn{Conn: socket}, t.tlsConfig)
 	if err := secured.HandshakeContext(ctx); err != nil {
 		_ = socket.Close()
 		return nil, nil, err

@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
@@ -23,6 +22,8 @@ const (
 	// slot. In between, calls fail at once with the previous error.
 	redialInterval     = 100 * time.Millisecond
 	streamWriteTimeout = 20 * time.Second
+	// busyStreamCalls is the count of unanswered calls at which the next slot is used.
+	busyStreamCalls = 1024
 )
 
 var errSendBacklog = protocol.Errorf(protocol.CodeOverloaded, "the client's limit of %d unsent request bytes is reached", maxQueuedBytes)
@@ -44,14 +45,29 @@ func newStreamPool(target target, options ClientOptions, flushInterval time.Dura
 		maxResponseBytes: cmp.Or(options.MaxResponseBytes, MaxMessageBytes),
 		idleTimeout:      cmp.Or(options.IdleTimeout, 5*time.Second),
 		flushInterval:    flushInterval,
-		slots:            make([]atomic.Pointer[clientStream], cmp.Or(options.MaxConnections, 2)),
+		slots:            make([]atomic.Pointer[clientStream], cmp.Or(options.MaxConnections, 4)),
 	}
 	pool.ctx, pool.cancel = context.WithCancelCause(context.Background())
 	return pool
 }
 
 func (p *streamPool) roundTrip(ctx context.Context, route string, request []byte) (response, error) {
-	return p.getStream(rand.IntN(len(p.slots))).roundTrip(ctx, route, request)
+	stream := p.selectStream()
+	stream.callCount.Add(1)
+	defer stream.callCount.Add(-1)
+	return stream.roundTrip(ctx, route, request)
+}
+
+// selectStream returns the first stream that is not busy, or else the least
+// busy one. Concentrating the calls coalesces more frames per system call.
+func (p *streamPool) selectStream() *clientStream {
+	best := p.getStream(0)
+	for index := 1; index < len(p.slots) && best.callCount.Load() >= busyStreamCalls; index++ {
+		if stream := p.getStream(index); stream.callCount.Load() < best.callCount.Load() {
+			best = stream
+		}
+	}
+	return best
 }
 
 func (p *streamPool) close() { p.cancel(errClientClosed) }
@@ -93,6 +109,7 @@ type clientStream struct {
 	writer    *frameWriter
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
+	callCount atomic.Int64
 
 	mutex      sync.Mutex
 	lastCallID uint64

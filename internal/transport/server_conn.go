@@ -61,7 +61,7 @@ func (c *serverConn) runHandshake() error {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, server.options.IOTimeout)
 	defer cancel()
-	secured := tls.Server(c.Conn, server.tlsConfig)
+	secured := tls.Server(&gatheringConn{Conn: c.Conn}, server.tlsConfig)
 	c.Conn = secured
 	if err := secured.HandshakeContext(ctx); err != nil || !server.options.PeersOnly {
 		return err
@@ -93,7 +93,7 @@ func (c *serverConn) sendError(callID uint64, err error) {
 
 func (c *serverConn) sendResponse(callID uint64, status uint16, body []byte) {
 	if c.stream == nil {
-		c.httpResponse.set(status, body)
+		c.setHTTPResponse(status, body)
 		return
 	}
 	// Past maxQueuedBytes only refusals are enqueued. A client that keeps

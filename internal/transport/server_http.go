@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"log"
@@ -127,7 +128,7 @@ func (c *serverConn) servePost(request *fasthttp.RequestCtx) error {
 	call.route.handler(call)
 	select {
 	case <-c.httpResponse.ready:
-		c.httpResponse.moveTo(request, &c.server.responseBytes)
+		c.httpResponse.moveTo(request)
 		return nil
 	case <-c.ctx.Done():
 		request.SetConnectionClose()
@@ -178,35 +179,49 @@ func (r *truncationReader) Read(buffer []byte) (int, error) {
 // httpResponse passes the response of a connection's single outstanding call
 // to the connection's goroutine.
 type httpResponse struct {
-	ready  chan struct{}
-	status uint16
-	body   []byte
+	ready     chan struct{}
+	status    uint16
+	smallBody []byte // reused for the next call
+	largeBody *countedBody
 }
 
-func (r *httpResponse) set(status uint16, body []byte) {
-	r.status, r.body = status, append(r.body[:0], body...)
-	r.ready <- struct{}{}
+func (c *serverConn) setHTTPResponse(status uint16, body []byte) {
+	response := &c.httpResponse
+	response.status = status
+	if len(body) <= smallMessageBytes {
+		response.smallBody = append(response.smallBody[:0], body...)
+	} else {
+		response.largeBody = newCountedBody(c.ctx, body, &c.server.responseBytes)
+	}
+	response.ready <- struct{}{}
 }
 
-// moveTo hands the body to fasthttp. A small buffer is reused for the next
-// call; a large one counts in unsentBytes until it has been written.
-func (r *httpResponse) moveTo(request *fasthttp.RequestCtx, unsentBytes *atomic.Int64) {
+func (r *httpResponse) moveTo(request *fasthttp.RequestCtx) {
 	setHTTPStatus(request, r.status)
-	if len(r.body) <= smallMessageBytes {
-		request.Response.SetBodyRaw(r.body)
+	if r.largeBody == nil {
+		request.Response.SetBodyRaw(r.smallBody)
 		return
 	}
-	unsentBytes.Add(int64(len(r.body)))
-	request.SetBodyStream(&countedBody{bytes.NewReader(r.body), unsentBytes}, len(r.body))
-	r.body = nil
+	request.SetBodyStream(r.largeBody, r.largeBody.Len())
+	r.largeBody = nil
 }
 
+// countedBody is a copy of a response that counts in unsentBytes until it has
+// been written or its connection has ended.
 type countedBody struct {
 	*bytes.Reader
-	unsentBytes *atomic.Int64
+	release context.CancelFunc
+}
+
+func newCountedBody(connCtx context.Context, body []byte, unsentBytes *atomic.Int64) *countedBody {
+	size := int64(len(body))
+	unsentBytes.Add(size)
+	ctx, release := context.WithCancel(connCtx)
+	context.AfterFunc(ctx, func() { unsentBytes.Add(-size) })
+	return &countedBody{bytes.NewReader(bytes.Clone(body)), release}
 }
 
 func (b *countedBody) Close() error {
-	b.unsentBytes.Add(-b.Size())
+	b.release()
 	return nil
 }

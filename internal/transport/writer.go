@@ -121,7 +121,7 @@ func (w *frameWriter) writeChunks(conn net.Conn, chunks [][]byte, timeout time.D
 		if err := conn.SetWriteDeadline(time.Now().Add(timeout)); err != nil {
 			return err
 		}
-		if _, err := conn.Write(chunk); err != nil {
+		if err := writeGathered(conn, chunk); err != nil {
 			return err
 		}
 		w.addQueuedBytes(-int64(len(chunk)))

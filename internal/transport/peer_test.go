@@ -1,0 +1,118 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func TestPlaintextRequiresLoopback(t *testing.T) {
+	if _, err := Listen(":0", ServerOptions{}); err == nil || !strings.Contains(err.Error(), "loopback") {
+		t.Errorf("Listen returned %v", err)
+	}
+	if _, err := NewClient(protocol.Endpoint{URL: "http://node.invalid"}, ClientOptions{}); err == nil {
+		t.Error("NewClient accepted plaintext to a remote host")
+	}
+}
+
+func TestServerIdentityIsVerified(t *testing.T) {
+	server := listenLoopback(t, ServerOptions{Key: newTestKey(1)})
+	startServer(t, server)
+	for _, stream := range []bool{false, true} {
+		// The zero key selects the system roots, which reject a self-signed certificate.
+		for _, key := range []protocol.PublicKey{newTestKey(2).Public(), {}} {
+			client := newTestClient(t, protocol.Endpoint{URL: server.Endpoint().URL, PublicKey: key}, ClientOptions{Stream: stream})
+			if _, err := callRoute(client, "/echo", nil); err == nil || !strings.Contains(err.Error(), "certificate") {
+				t.Errorf("stream %t, key %s: Call returned %v", stream, key, err)
+			}
+		}
+	}
+}
+
+func TestCertificateSelectionAndResumption(t *testing.T) {
+	issuer := httptest.NewTLSServer(nil)
+	issuer.Close()
+	server := listenLoopback(t, ServerOptions{Key: newTestKey(1), Certificates: issuer.TLS.Certificates})
+	startServer(t, server)
+
+	browser := &tls.Config{ServerName: issuer.Certificate().DNSNames[0], RootCAs: x509.NewCertPool()}
+	browser.RootCAs.AddCert(issuer.Certificate())
+	_, socket, err := target{address: server.Address(), tlsConfig: browser}.dial(t.Context())
+	if err != nil {
+		t.Fatalf("handshake with the operator's certificate: %v", err)
+	}
+	_ = socket.Close()
+
+	pinned := newTestClient(t, server.Endpoint(), ClientOptions{})
+	expectEcho(t, pinned)
+	conn, socket, err := pinned.pool.(*httpPool).target.dial(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = socket.Close()
+	if !conn.(*tls.Conn).ConnectionState().DidResume {
+		t.Error("the second connection did not resume the session")
+	}
+}
+
+func TestPeerAllowList(t *testing.T) {
+	server := listenLoopback(t, ServerOptions{Key: newTestKey(1), PeersOnly: true})
+	server.Handle("/identity", 16, BlockingCBOR(func(ctx context.Context, _ struct{}) (protocol.PublicKey, error) {
+		return PeerFromContext(ctx), nil
+	}))
+	server.SetAllowedPeers([]protocol.PublicKey{newTestKey(2).Public()})
+	startServer(t, server)
+	listed, unlisted := newTestPeer(t, newTestKey(2), server), newTestPeer(t, newTestKey(3), server)
+	if key, err := CallCBOR[protocol.PublicKey](t.Context(), listed, "/identity", struct{}{}); err != nil || key != newTestKey(2).Public() {
+		t.Fatalf("/identity returned %s, %v", key, err)
+	}
+	expectCode(t, listed, "/identity", []byte{0xff}, protocol.CodeInvalid)
+	expectCode(t, unlisted, "/echo", nil, protocol.CodeUnavailable)
+	expectCode(t, newTestClient(t, server.Endpoint(), ClientOptions{}), "/echo", nil, protocol.CodeUnavailable)
+
+	server.SetAllowedPeers([]protocol.PublicKey{newTestKey(3).Public()})
+	waitUntil(t, "the revoked connection is closed", func() bool { return server.Stats().Connections == 0 })
+	waitUntil(t, "the new peer is accepted", func() bool { _, err := callRoute(unlisted, "/echo", nil); return err == nil })
+	for range 2 { // the second call reconnects with a session ticket
+		expectCode(t, listed, "/echo", nil, protocol.CodeUnavailable)
+	}
+}
+
+func TestSendIsOrderedAndBounded(t *testing.T) {
+	server := listenLoopback(t, ServerOptions{Key: newTestKey(1), PeersOnly: true})
+	var receivedCount atomic.Int64
+	server.Handle("/sequence", 16, ReceiveCBOR(func(_ protocol.PublicKey, sequence int64) {
+		if expected := receivedCount.Add(1) - 1; sequence != expected {
+			t.Errorf("message %d arrived at index %d", sequence, expected)
+		}
+	}))
+	var bulkCount atomic.Int64
+	server.Handle("/bulk", 1<<20, func(*Call) { bulkCount.Add(1) })
+	server.SetAllowedPeers([]protocol.PublicKey{newTestKey(2).Public()})
+	peer := newTestPeer(t, newTestKey(2), server)
+
+	// The server is not accepting yet, so everything stays in the queue.
+	const messageCount = 5000
+	for sequence := range messageCount {
+		if !SendCBOR(peer, "/sequence", sequence) {
+			t.Fatalf("message %d was dropped", sequence)
+		}
+	}
+	var acceptedCount int64
+	for bulk := make([]byte, 1<<20); peer.Send("/bulk", bulk); acceptedCount++ {
+		if acceptedCount > maxQueuedBytes>>20 {
+			t.Fatal("the send queue exceeds maxQueuedBytes")
+		}
+	}
+	startServer(t, server)
+	waitUntil(t, "all accepted messages arrive", func() bool {
+		return receivedCount.Load() == messageCount && bulkCount.Load() == acceptedCount
+	})
+	waitUntilDrained(t, server)
+}
