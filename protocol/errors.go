@@ -3,6 +3,8 @@ package protocol
 import (
 	"errors"
 	"fmt"
+
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // ErrorCode classifies a refusal. Its value is the HTTP status.
@@ -38,4 +40,18 @@ func (e *Error) Error() string { return e.Message }
 func HasCode(err error, code ErrorCode) bool {
 	refusal, ok := errors.AsType[*Error](err)
 	return ok && refusal.Code == code
+}
+
+// Refusal is the wire form of an Error inside a response.
+type Refusal struct {
+	Error Error
+}
+
+// Code implements wire.Message.
+func (r *Refusal) Code(c *wire.Codec) {
+	const maxCode, maxMessageBytes = 599, 16 * MaxKeyBytes
+	if code := c.Count(int(r.Error.Code), maxCode); c.Decoding() {
+		r.Error.Code = ErrorCode(code)
+	}
+	c.String(&r.Error.Message, maxMessageBytes)
 }

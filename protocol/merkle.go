@@ -265,3 +265,10 @@ func (t PartialTree) ReadNode(node NodeID) (Hash, error) {
 	right, err := t.ReadNode(NodeID{Level: node.Level - 1, Index: 2*node.Index + 1})
 	return HashChildren(left, right), err
 }
+
+// Narrow returns the proof with only the given positions as cuts, which must be among its own.
+func (r ProvenRanges) Narrow(positions ...uint64) (RangeProof, error) {
+	tree := PartialTree{}
+	tree.AddProof(r)
+	return ProveRanges(NormalizeCuts(r.Frontier.Size, positions...), tree.ReadNode)
+}

@@ -1,0 +1,113 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// InvalidEntry shows an entry that breaks the transition rule.
+type InvalidEntry struct {
+	Checkpoint Checkpoint `json:"checkpoint"`
+	Index      uint64     `json:"index"`
+	// Previous is the encoded entry at Index-1; empty if Index is 0.
+	Previous Bytes `json:"previous"`
+	Entry    Bytes `json:"entry"`
+	// Proof includes the leaves at Index-1 and Index.
+	Proof RangeProof `json:"proof"`
+	// Key and Registration are under the previous state root. A write needs Key,
+	// and Registration if GetRegistrationKey names one.
+	Key          *StateProof `json:"key,omitempty"`
+	Registration *StateProof `json:"registration,omitempty"`
+}
+
+// Code implements wire.Message.
+func (e *InvalidEntry) Code(c *wire.Codec) {
+	e.Checkpoint.Code(c)
+	c.Uint(&e.Index)
+	CodeEntryBytes(c, &e.Previous)
+	CodeEntryBytes(c, &e.Entry)
+	e.Proof.Code(c)
+	wire.Optional(c, &e.Key)
+	wire.Optional(c, &e.Registration)
+}
+
+func (*InvalidEntry) kind() string { return "invalid_entry" }
+
+func (e *InvalidEntry) subject() []wire.Message {
+	leaf := HashLeaf(e.Entry)
+	return []wire.Message{Uint(3), Uint(e.Index), &leaf}
+}
+
+func (e *InvalidEntry) verify(log *Log) error {
+	_, err := e.FindViolation(log)
+	return err
+}
+
+// FindViolation describes the rule that the entry breaks. It returns an error
+// if the evidence is incomplete or the entry is valid.
+func (e *InvalidEntry) FindViolation(log *Log) (string, error) {
+	previousRoot, err := e.verifyPosition(log)
+	if err != nil {
+		return "", err
+	}
+	var entry Entry
+	if malformed := wire.Decode(e.Entry, &entry); malformed != nil {
+		return "the entry is malformed: " + malformed.Error(), nil //nolint:nilerr // the decoding error is the violation
+	}
+	expectedRoot := previousRoot
+	if write := entry.Write; write != nil {
+		registration, err := e.verifyStateProofs(write.Key, previousRoot)
+		if err != nil {
+			return "", err
+		}
+		violation := log.VerifyWriteSignature(write)
+		if violation == nil {
+			violation = log.CheckWrite(write, e.Key.Record.GetVersion(), registration)
+		}
+		if violation != nil {
+			return violation.Error(), nil //nolint:nilerr // the refusal is the violation
+		}
+		expectedRoot = e.Key.ComputeRootAfter(write)
+	}
+	if entry.StateRoot == expectedRoot {
+		return "", fmt.Errorf("entry %d is valid", e.Index)
+	}
+	return fmt.Sprintf("the entry has state root %s; its transition gives %s", entry.StateRoot, expectedRoot), nil
+}
+
+// verifyPosition checks that both entries are under the checkpoint and returns the state root before Entry.
+func (e *InvalidEntry) verifyPosition(log *Log) (Hash, error) {
+	if err := log.VerifyCheckpoint(e.Checkpoint); err != nil {
+		return Hash{}, err
+	}
+	proven, err := e.Proof.Verify(e.Checkpoint.TreeHead)
+	if err != nil {
+		return Hash{}, err
+	}
+	if err := proven.CheckLeaf(e.Index, HashLeaf(e.Entry)); err != nil {
+		return Hash{}, err
+	}
+	if e.Index == 0 {
+		return log.InitialStateRoot, nil
+	}
+	if err := proven.CheckLeaf(e.Index-1, HashLeaf(e.Previous)); err != nil {
+		return Hash{}, err
+	}
+	var previous Entry
+	err = wire.Decode(e.Previous, &previous)
+	return previous.StateRoot, err
+}
+
+// verifyStateProofs checks the proofs that a write of key needs and returns its publisher's registration.
+func (e *InvalidEntry) verifyStateProofs(key string, stateRoot Hash) (registration *Write, err error) {
+	registrationKey, delegable := GetRegistrationKey(key)
+	if e.Key == nil || (delegable && e.Registration == nil) {
+		return nil, errors.New("a state proof for the write is missing")
+	}
+	if delegable {
+		registration, err = e.Registration.Record, e.Registration.Verify(stateRoot, registrationKey)
+	}
+	return registration, errors.Join(err, e.Key.Verify(stateRoot, key))
+}

@@ -1,0 +1,350 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// Limits of one request.
+const (
+	MaxViews         = 16
+	MaxReadKeys      = 64
+	MaxRequestWrites = 128
+	// MaxMessageBytes bounds a request or response. Its values total at most MaxValueBytes.
+	MaxMessageBytes = MaxValueBytes + 2<<20
+)
+
+// ViewList names the checkpoints that a response must extend.
+type ViewList struct {
+	// Sizes is ascending. Two conflicting views may have the same size.
+	Sizes []uint64
+	// HoldsPrefix says that the client has the frontier at Sizes[0], so the proof omits that range.
+	HoldsPrefix bool
+}
+
+// Code implements wire.Message.
+func (v *ViewList) Code(c *wire.Codec) {
+	wire.Uints(c, &v.Sizes, MaxViews)
+	c.Bool(&v.HoldsPrefix)
+}
+
+func (v *ViewList) omitsPrefix(cuts []uint64) bool {
+	return v.HoldsPrefix && len(v.Sizes) > 0 && len(cuts) > 0 && cuts[0] == v.Sizes[0]
+}
+
+// Prove builds the proof of a receipt: under the tree of the given size, it
+// links the named views and includes the leaves at indexes.
+func (v *ViewList) Prove(size uint64, indexes []uint64, readNode NodeReader) (RangeProof, error) {
+	var buffer [MaxViews + 2]uint64
+	positions := append(buffer[:0], v.Sizes...)
+	for _, index := range indexes {
+		positions = append(positions, index, index+1)
+	}
+	cuts := NormalizeCuts(size, positions...)
+	if v.omitsPrefix(cuts) {
+		return proveRangesFrom(cuts[0], cuts, readNode)
+	}
+	return ProveRanges(cuts, readNode)
+}
+
+// Views is what a client knows when it sends a request.
+type Views struct {
+	// Checkpoints is ascending by size and has at most MaxViews elements.
+	Checkpoints []Checkpoint
+	// Prefix is the frontier of Checkpoints[0], or nil.
+	Prefix []Hash
+}
+
+// List returns the part of v that a request carries.
+func (v Views) List() ViewList {
+	list := ViewList{Sizes: make([]uint64, len(v.Checkpoints)), HoldsPrefix: v.Prefix != nil}
+	for index, view := range v.Checkpoints {
+		list.Sizes[index] = view.Size
+	}
+	return list
+}
+
+// verifyExtension restores an omitted prefix in proof and checks that checkpoint extends every view.
+func (l *Log) verifyExtension(views Views, list *ViewList, checkpoint Checkpoint, proof *RangeProof) (ProvenRanges, error) {
+	if err := l.VerifyCheckpoint(checkpoint); err != nil {
+		return ProvenRanges{}, err
+	}
+	if list.omitsPrefix(proof.Cuts) {
+		proof.Hashes = slices.Concat(views.Prefix, proof.Hashes)
+	}
+	proven, err := proof.Verify(checkpoint.TreeHead)
+	if err != nil {
+		return ProvenRanges{}, err
+	}
+	for _, view := range views.Checkpoints {
+		if head, _ := proven.PrefixHead(view.Size); head != view.TreeHead {
+			return ProvenRanges{}, fmt.Errorf("checkpoint of size %d is not shown to extend the view of size %d", checkpoint.Size, view.Size)
+		}
+	}
+	return proven, nil
+}
+
+// DeriveNonce returns a read nonce that cannot have existed before view was
+// signed. salt is fresh and random; a client without a view passes the zero Checkpoint.
+func DeriveNonce(salt Hash, view Checkpoint) Hash {
+	return HashBytes(Statement("nonce", &salt, &view))
+}
+
+// HashReadLeaf returns the leaf of a read request under a tick's ReadsRoot.
+func HashReadLeaf(nonce Hash, keyHashes ...Hash) Hash {
+	var buffer [128]byte
+	input := append(buffer[:0], nonce[:]...)
+	for index := range keyHashes {
+		input = append(input, keyHashes[index][:]...)
+	}
+	return hashPrefixed(prefixBatchLeaf, input)
+}
+
+// KeyQuery is one key of a read.
+type KeyQuery struct {
+	Key string
+	// KnownVersion, if it is the current version, makes the server omit the value.
+	KnownVersion uint64
+}
+
+// Code implements wire.Message.
+func (q *KeyQuery) Code(c *wire.Codec) {
+	c.String(&q.Key, MaxKeyBytes)
+	c.Uint(&q.KnownVersion)
+}
+
+// ReadRequest reads several keys at one log position.
+type ReadRequest struct {
+	Nonce   Hash
+	Queries []KeyQuery
+	Views   ViewList
+}
+
+// Code implements wire.Message.
+func (r *ReadRequest) Code(c *wire.Codec) {
+	r.Nonce.Code(c)
+	wire.List(c, &r.Queries, MaxReadKeys)
+	r.Views.Code(c)
+}
+
+// HashKeys returns the hash of each queried key.
+func (r *ReadRequest) HashKeys() []Hash {
+	keyHashes := make([]Hash, len(r.Queries))
+	for index, query := range r.Queries {
+		keyHashes[index] = HashKey(query.Key)
+	}
+	return keyHashes
+}
+
+// ReadResult answers one KeyQuery.
+type ReadResult struct {
+	State StateProof
+	// Endorsement is nil unless a publisher signed the record.
+	Endorsement *Endorsement
+	// Value is empty for an absent key, a tombstone or the query's KnownVersion.
+	Value Bytes
+}
+
+// Code implements wire.Message.
+func (r *ReadResult) Code(c *wire.Codec) {
+	r.State.Code(c)
+	wire.Optional(c, &r.Endorsement)
+	wire.Bytes(c, &r.Value, MaxValueBytes)
+}
+
+// ReadResponse is the receipt of a read. Tick is the last entry under Checkpoint.
+type ReadResponse struct {
+	Checkpoint Checkpoint
+	Tick       Entry
+	Path       BatchPath
+	Proof      RangeProof
+	Results    []ReadResult
+}
+
+// Code implements wire.Message.
+func (r *ReadResponse) Code(c *wire.Codec) {
+	r.Checkpoint.Code(c)
+	r.Tick.Code(c)
+	r.Path.Code(c)
+	r.Proof.Code(c)
+	wire.List(c, &r.Results, MaxReadKeys)
+}
+
+// VerifyRead checks the whole receipt of a request that was made with views,
+// completes response.Proof, and returns the frontier of response.Checkpoint.
+func (l *Log) VerifyRead(views Views, request *ReadRequest, response *ReadResponse) (Frontier, error) {
+	proven, err := l.verifyExtension(views, &request.Views, response.Checkpoint, &response.Proof)
+	if err != nil {
+		return Frontier{}, err
+	}
+	if err := proven.CheckLeaf(response.Checkpoint.Size-1, response.Tick.LeafHash()); err != nil {
+		return Frontier{}, err
+	}
+	witness := ReadWitness{Nonce: request.Nonce, KeyHashes: request.HashKeys(), Path: response.Path}
+	if err := witness.verify(&response.Tick); err != nil {
+		return Frontier{}, err
+	}
+	if len(response.Results) != len(request.Queries) {
+		return Frontier{}, fmt.Errorf("response has %d results; expected %d", len(response.Results), len(request.Queries))
+	}
+	for index, query := range request.Queries {
+		if err := l.verifyResult(query, &response.Results[index], response.Tick.StateRoot); err != nil {
+			return Frontier{}, err
+		}
+	}
+	return proven.Frontier, nil
+}
+
+func (l *Log) verifyResult(query KeyQuery, result *ReadResult, stateRoot Hash) error {
+	if err := result.State.Verify(stateRoot, query.Key); err != nil {
+		return err
+	}
+	record := result.State.Record
+	if record == nil || record.Tombstone || record.Version == query.KnownVersion {
+		if len(result.Value) > 0 {
+			return fmt.Errorf("response has an unexpected value for key %q", query.Key)
+		}
+	} else if HashBytes(result.Value) != record.ValueHash {
+		return fmt.Errorf("value of key %q does not match the hash in version %d", query.Key, record.Version)
+	}
+	if record == nil {
+		return nil
+	}
+	return l.VerifyRecord(record, result.Endorsement)
+}
+
+// Observe returns what the response shows about request.Queries[index].
+// response.Proof must be complete, as it is after VerifyRead.
+func (r *ReadResponse) Observe(request *ReadRequest, index int) Observation {
+	return Observation{
+		Checkpoint: r.Checkpoint, Index: r.Checkpoint.Size - 1, Entry: r.Tick, Proof: r.Proof,
+		Key: request.Queries[index].Key, State: &r.Results[index].State,
+		Read: &ReadWitness{Nonce: request.Nonce, KeyHashes: request.HashKeys(), Path: r.Path},
+	}
+}
+
+// WriteWithValue is a signed write and the value that it hashes.
+type WriteWithValue struct {
+	Write Write
+	Value Bytes
+}
+
+// Code implements wire.Message.
+func (w *WriteWithValue) Code(c *wire.Codec) {
+	w.Write.Code(c)
+	wire.Bytes(c, &w.Value, MaxValueBytes)
+}
+
+// CheckValue returns an error unless Value is what Write names.
+func (w *WriteWithValue) CheckValue() error {
+	if (w.Write.Tombstone && len(w.Value) > 0) || (!w.Write.Tombstone && HashBytes(w.Value) != w.Write.ValueHash) {
+		return Errorf(CodeInvalid, "value of key %q does not match the hash in version %d", w.Write.Key, w.Write.Version)
+	}
+	return nil
+}
+
+// WriteRequest submits writes, which succeed or fail independently, in order.
+type WriteRequest struct {
+	Writes []WriteWithValue
+	Views  ViewList
+}
+
+// Code implements wire.Message.
+func (r *WriteRequest) Code(c *wire.Codec) {
+	wire.List(c, &r.Writes, MaxRequestWrites)
+	r.Views.Code(c)
+}
+
+// IndexedEntry is an entry and its position in the log.
+type IndexedEntry struct {
+	Index uint64
+	Entry Entry
+}
+
+// Code implements wire.Message.
+func (e *IndexedEntry) Code(c *wire.Codec) {
+	c.Uint(&e.Index)
+	e.Entry.Code(c)
+}
+
+// WriteResult answers one write; exactly one field is set.
+type WriteResult struct {
+	// Holder is the entry that holds the write's key and version. If it holds
+	// the submitted write, this is its receipt, also for a retry. If it holds
+	// another, it proves a conflict: the submitted write can never be applied.
+	Holder *IndexedEntry
+	// Refusal is unsigned, so it leaves the outcome unknown.
+	Refusal *Refusal
+}
+
+// Code implements wire.Message.
+func (r *WriteResult) Code(c *wire.Codec) { wire.Union(c, wire.Case(&r.Holder), wire.Case(&r.Refusal)) }
+
+// WriteResponse is the receipt of a WriteRequest.
+type WriteResponse struct {
+	Checkpoint Checkpoint
+	Proof      RangeProof
+	Results    []WriteResult
+}
+
+// Code implements wire.Message.
+func (r *WriteResponse) Code(c *wire.Codec) {
+	r.Checkpoint.Code(c)
+	r.Proof.Code(c)
+	wire.List(c, &r.Results, MaxRequestWrites)
+}
+
+// VerifyWrite checks the whole receipt of a request that was made with views,
+// completes response.Proof, and returns the frontier of response.Checkpoint.
+func (l *Log) VerifyWrite(views Views, request *WriteRequest, response *WriteResponse) (Frontier, error) {
+	proven, err := l.verifyExtension(views, &request.Views, response.Checkpoint, &response.Proof)
+	if err != nil {
+		return Frontier{}, err
+	}
+	if len(response.Results) != len(request.Writes) {
+		return Frontier{}, fmt.Errorf("response has %d results; expected %d", len(response.Results), len(request.Writes))
+	}
+	for index, result := range response.Results {
+		if result.Holder == nil {
+			continue
+		}
+		submitted, held := &request.Writes[index].Write, result.Holder.Entry.Write
+		if held == nil || held.Key != submitted.Key || held.Version != submitted.Version {
+			return Frontier{}, fmt.Errorf("receipt does not hold key %q version %d", submitted.Key, submitted.Version)
+		}
+		if err := proven.CheckLeaf(result.Holder.Index, result.Holder.Entry.LeafHash()); err != nil {
+			return Frontier{}, err
+		}
+	}
+	return proven.Frontier, nil
+}
+
+// Observe returns what Results[index], which must have a Holder, shows about its key.
+func (r *WriteResponse) Observe(index int) Observation {
+	holder := r.Results[index].Holder
+	return Observation{Checkpoint: r.Checkpoint, Index: holder.Index, Entry: holder.Entry, Proof: r.Proof, Key: holder.Entry.Write.Key}
+}
+
+// ReadWitness shows that a tick answered a read request.
+type ReadWitness struct {
+	Nonce     Hash      `json:"nonce"`
+	KeyHashes []Hash    `json:"key_hashes"`
+	Path      BatchPath `json:"path"`
+}
+
+// Code implements wire.Message.
+func (w *ReadWitness) Code(c *wire.Codec) {
+	w.Nonce.Code(c)
+	wire.List(c, &w.KeyHashes, MaxReadKeys)
+	w.Path.Code(c)
+}
+
+func (w *ReadWitness) verify(tick *Entry) error {
+	if tick.Write != nil || w.Path.ComputeRoot(HashReadLeaf(w.Nonce, w.KeyHashes...)) != tick.ReadsRoot {
+		return errors.New("entry is not a tick that contains this read request")
+	}
+	return nil
+}
