@@ -50,7 +50,7 @@ func PlanFork(genesis *protocol.Genesis, running []int, earliestSlot, depth uint
 		}
 	}
 	fork := Fork{StartSlot: slots[0], Depth: depth, Losers: []int{genesis.GetLeader(slots[0])}}
-	fork.EndSlot = fork.StartSlot + (2*depth+2)*uint64(len(genesis.Validators))
+	fork.EndSlot = slots[2*depth] + 2*(slots[2*depth]-slots[0]+uint64(len(genesis.Validators)))
 	lastLeader := genesis.GetLeader(slots[2*depth])
 	losingSlotCount := slotCounts[fork.Losers[0]]
 	for _, parity := range []int{0, 1} {
@@ -62,10 +62,12 @@ func PlanFork(genesis *protocol.Genesis, running []int, earliestSlot, depth uint
 			}
 		}
 	}
-	// Validators without a slot balance the sets, so that posters can follow either branch.
-	for _, validator := range running {
-		if slotCounts[validator] == 0 && len(fork.Losers) < len(running)/2 {
-			fork.Losers = append(fork.Losers, validator)
+	// The validators without a slot balance the sets, so that posters can follow
+	// either branch. They alternate, so that a missed slot is soon made up for.
+	for offset := uint64(1); offset < uint64(len(genesis.Validators)); offset += 2 {
+		leader := genesis.GetLeader(slots[2*depth] + offset)
+		if slices.Contains(running, leader) && slotCounts[leader] == 0 && len(fork.Losers) < len(running)/2 {
+			fork.Losers = append(fork.Losers, leader)
 		}
 	}
 	return fork

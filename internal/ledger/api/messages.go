@@ -15,7 +15,12 @@ const (
 	RouteFinal   = "/v1/ledger/final"   // block hash, FinalState
 	RouteRecords = "/v1/ledger/records" // protocol.RecordRequest, RecordPage
 	RouteStatus  = "/v1/ledger/status"  // empty or JSON StatusRequest, JSON Status
-	RouteFault   = "/v1/ledger/fault"   // JSON Fault, empty; devnet only
+)
+
+// Control routes on the peer port of a devnet validator.
+const (
+	RouteControlFault  = "/control/ledger/fault"  // JSON Fault, empty
+	RouteControlStatus = "/control/ledger/status" // as RouteStatus
 )
 
 // Limits of the messages.

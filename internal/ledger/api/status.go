@@ -15,7 +15,9 @@ type Status struct {
 	Validator int    `json:"validator"`
 	Slot      uint64 `json:"slot"`
 	// Recovering is true until the validator has caught up with a quorum.
-	Recovering      bool        `json:"recovering"`
+	Recovering bool `json:"recovering"`
+	// Forking is true from the injection of a fork until its end.
+	Forking         bool        `json:"forking"`
 	Tip             BlockStatus `json:"tip"`
 	Final           BlockStatus `json:"final"`
 	JustifiedHeight uint64      `json:"justified_height"`

@@ -1,0 +1,167 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const (
+	// maxBlocksPerSlot bounds the work that an equivocating leader causes. A
+	// further block of the slot is imported only as another block's ancestor.
+	maxBlocksPerSlot = 2
+	// maxUnfinalizedBlocks stops a leader that cannot reach a quorum, which
+	// bounds memory in a partition of any length.
+	maxUnfinalizedBlocks = 1024
+)
+
+// transactionID identifies a transaction in the mempool.
+type transactionID = protocol.Hash
+
+// appliedTransaction is a transaction that had an effect in its block.
+type appliedTransaction struct {
+	id   transactionID
+	data []byte
+}
+
+func hashTransactions(transactions [][]byte) protocol.Hash {
+	return protocol.HashBytes(protocol.Statement("transactions", protocol.Layout(func(c *wire.Codec) {
+		api.CodeTransactions(c, &transactions)
+	})))
+}
+
+func countWrites(transactions [][]byte) (writeCount uint64) {
+	for _, transaction := range transactions {
+		writeCount += protocol.CountWrites(len(transaction))
+	}
+	return writeCount
+}
+
+func applyTransaction(execution api.Execution, transaction []byte) error {
+	if api.IsUnrelated(transaction) {
+		return nil
+	}
+	return execution.Apply(transaction)
+}
+
+func (c *Core) beginBlock(parent *node) api.Execution {
+	return c.config.Application.BeginBlock(parent.state, parent.Header.Height+1)
+}
+
+// endBlock returns the unsigned node that results from execution, or nil if
+// the state or a record exceeds its size limit.
+func endBlock(parent *node, slot uint64, transactions [][]byte, execution api.Execution) *node {
+	state, records := execution.End()
+	child := &node{parent: parent, state: state, encodedState: state.Encode(), records: records, frontier: parent.frontier}
+	if len(child.encodedState) > api.MaxStateBytes ||
+		slices.ContainsFunc(records, func(record []byte) bool { return len(record) > protocol.MaxLedgerRecordBytes }) {
+		return nil
+	}
+	header := protocol.Header{
+		Height: parent.Header.Height + 1, Slot: slot, Parent: parent.hash,
+		TransactionsHash: hashTransactions(transactions), TotalWrites: parent.Header.TotalWrites + countWrites(transactions),
+		StateRoot: protocol.HashBytes(child.encodedState), Records: parent.Header.Records,
+	}
+	if len(records) > 0 {
+		header.Records.Size += uint64(len(records))
+		child.frontier = parent.frontier.Clone()
+		for _, record := range records {
+			child.frontier.Append(header.HashRecord(record))
+		}
+		header.Records = child.frontier.Head()
+	}
+	child.Block, child.hash, child.hasBody = &Block{Header: header, Transactions: transactions}, header.Hash(), true
+	return child
+}
+
+// executeBlock returns the node of block, or nil if its header is not the result of its transactions.
+func (c *Core) executeBlock(parent *node, block *Block) *node {
+	execution := c.beginBlock(parent)
+	var applied []appliedTransaction
+	for _, transaction := range block.Transactions {
+		if applyTransaction(execution, transaction) == nil {
+			applied = append(applied, appliedTransaction{id: protocol.HashBytes(transaction), data: transaction})
+		}
+	}
+	child := endBlock(parent, block.Header.Slot, block.Transactions, execution)
+	if child == nil || child.Header != block.Header {
+		return nil
+	}
+	child.Block, child.applied = block, applied
+	return child
+}
+
+// isAuthentic checks what needs no parent: the slot, the capacity and the
+// leader's signature. One slot of tolerance covers clock skew.
+func (c *Core) isAuthentic(block *Block, hash protocol.Hash) bool {
+	return block.Header.Slot <= c.slot+1 &&
+		countWrites(block.Transactions) <= c.genesis.Ledger.WritesPerBlock &&
+		hashTransactions(block.Transactions) == block.Header.TransactionsHash &&
+		c.verifySignature(c.genesis.GetLeader(block.Header.Slot), protocol.BlockStatement(c.ledgerID, hash), block.Signature)
+}
+
+// importBlock executes an authentic block and adds it to the tree. It reports whether it did.
+func (c *Core) importBlock(block *Block) bool {
+	parent := c.tree.nodes[block.Header.Parent]
+	if parent == nil || parent.state == nil || block.Header.Slot <= parent.Header.Slot {
+		return false
+	}
+	c.tree.slotBlockCounts[block.Header.Slot]++
+	child := c.executeBlock(parent, block)
+	if child == nil {
+		return false
+	}
+	c.addNode(child)
+	c.write(getBlockKey(child), child.Block)
+	return true
+}
+
+func (c *Core) isWithinSlotQuota(block *Block, hash protocol.Hash) bool {
+	return c.tree.slotBlockCounts[block.Header.Slot] < maxBlocksPerSlot || hash == c.votes.justifiedHash
+}
+
+func (c *Core) receiveBlock(from int, block *Block) {
+	hash := block.Header.Hash()
+	if c.tree.nodes[hash] != nil || !c.isWithinSlotQuota(block, hash) || !c.isAuthentic(block, hash) {
+		return
+	}
+	if c.tree.nodes[block.Header.Parent] == nil {
+		c.startSync(from, hash, block.Header.Height)
+	} else if c.importBlock(block) {
+		c.advance()
+	}
+}
+
+func (c *Core) proposeBlock() {
+	parent := c.tree.getTip()
+	mayPropose, mayInclude := c.getFaultPermissions()
+	isAtLimit := parent.Header.Height-c.tree.final.Header.Height >= maxUnfinalizedBlocks && !c.isQuorumReachable()
+	if !mayPropose || isAtLimit || parent.Header.Slot >= c.slot {
+		return
+	}
+	execution := c.beginBlock(parent)
+	var selected, failed []*mempoolEntry
+	if mayInclude {
+		selected, failed = c.mempool.selectEntries(execution, c.genesis.Ledger.WritesPerBlock)
+	}
+	var transactions [][]byte
+	var applied []appliedTransaction
+	for _, entry := range selected {
+		transactions, applied = append(transactions, entry.data), append(applied, entry.appliedTransaction)
+	}
+	c.mempool.removeEntries(failed)
+	child := endBlock(parent, c.slot, transactions, execution)
+	if child == nil {
+		c.mempool.removeEntries(selected)
+		return
+	}
+	child.applied = applied
+	child.Signature = c.config.Key.Sign(protocol.BlockStatement(c.ledgerID, child.hash))
+	c.tree.slotBlockCounts[c.slot]++
+	c.addNode(child)
+	c.write(getBlockKey(child), child.Block)
+	c.send(Broadcast, &Message{Block: child.Block})
+	c.advance()
+}

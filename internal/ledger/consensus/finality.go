@@ -1,0 +1,88 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// advanceFinal makes final the highest canonical block that is k deep and has a finality proof.
+func (c *Core) advanceFinal() {
+	height := subtractSaturating(c.tree.getTip().Header.Height, c.genesis.Ledger.ConfirmationDepth)
+	if c.genesis.Ledger.Finality == protocol.FinalityQuorum {
+		height = min(height, c.getLockedHeight())
+	}
+	for ; height > c.tree.final.Header.Height; height-- {
+		candidate := c.tree.getCanonical(height)
+		if proof := c.proveFinal(candidate); proof != nil {
+			c.setFinal(candidate, proof)
+			return
+		}
+	}
+}
+
+// getLockedHeight returns the height of the highest canonical block that a certificate locks.
+func (c *Core) getLockedHeight() uint64 {
+	for _, certificate := range slices.Backward(c.votes.locking) {
+		if c.tree.isCanonical(c.tree.nodes[certificate.targetHash]) {
+			return certificate.Target.Height - 1
+		}
+	}
+	return 0
+}
+
+// proveFinal returns the finality proof of the canonical block n, or nil if there is none.
+func (c *Core) proveFinal(n *node) *protocol.FinalityProof {
+	if n == c.tree.final {
+		return c.tree.finalProof
+	}
+	descendants := c.tree.getDescendants(n.Header.Height)
+	var signatures []protocol.ValidatorSignature
+	if c.genesis.Ledger.Finality == protocol.FinalityQuorum {
+		descendants, signatures = c.findLockingVotes(n, descendants)
+	} else {
+		descendants, signatures = c.findConfirmations(descendants)
+	}
+	if len(descendants) == 0 || len(descendants) > protocol.MaxFinalityDescendants {
+		return nil
+	}
+	proof := &protocol.FinalityProof{Header: n.Header, Descendants: make([]protocol.Header, len(descendants)), Signatures: signatures}
+	for index, descendant := range descendants {
+		proof.Descendants[index] = descendant.Header
+	}
+	return proof
+}
+
+func (c *Core) findLockingVotes(n *node, descendants []*node) ([]*node, []protocol.ValidatorSignature) {
+	for _, certificate := range c.votes.locking {
+		if certificate.Target.Height > n.Header.Height && c.tree.isCanonical(c.tree.nodes[certificate.targetHash]) {
+			signatures := make([]protocol.ValidatorSignature, len(certificate.Votes))
+			for index, vote := range certificate.Votes {
+				signatures[index] = vote.ValidatorSignature
+			}
+			return descendants[:certificate.Target.Height-n.Header.Height], signatures
+		}
+	}
+	return nil, nil
+}
+
+func (c *Core) findConfirmations(descendants []*node) ([]*node, []protocol.ValidatorSignature) {
+	descendants = descendants[:c.genesis.CountConfirmations(len(descendants), func(index int) uint64 { return descendants[index].Header.Slot })]
+	signatures := make([]protocol.ValidatorSignature, len(descendants))
+	for index, descendant := range descendants {
+		signatures[index] = protocol.ValidatorSignature{Validator: uint64(c.genesis.GetLeader(descendant.Header.Slot)), Signature: descendant.Signature}
+	}
+	return descendants, signatures
+}
+
+// adoptProofVotes adopts the certificate inside a valid quorum-mode proof.
+func (c *Core) adoptProofVotes(proof *protocol.FinalityProof) {
+	if c.genesis.Ledger.Finality != protocol.FinalityQuorum {
+		return
+	}
+	certificate := &Certificate{Target: proof.Descendants[len(proof.Descendants)-1]}
+	for _, signature := range proof.Signatures {
+		certificate.Votes = append(certificate.Votes, CertifiedVote{signature, certificate.Target.Height - 1})
+	}
+	c.adoptCertificate(certificate)
+}

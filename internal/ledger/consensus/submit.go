@@ -1,0 +1,118 @@
+package consensus
+
+import (
+	"errors"
+	"math"
+
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// forwardedSlots is the number of coming slots whose leaders receive a new transaction at once.
+const forwardedSlots = 2
+
+// Submit adds a client's transaction to the mempool and forwards it to the next
+// leaders. It retains transaction. The error is a *protocol.Error. Success
+// promises no inclusion: a poster resubmits until the final state shows the effect.
+func (c *Core) Submit(transaction []byte) error {
+	if err := c.CheckReady(); err != nil {
+		return err
+	}
+	entry, err := c.addTransaction(transaction)
+	if entry == nil || entry.isLocal {
+		return err
+	}
+	entry.isLocal = true
+	for slot := c.slot + 1; slot <= c.slot+forwardedSlots; slot++ {
+		c.forward(slot, [][]byte{transaction})
+	}
+	return nil
+}
+
+func (c *Core) receiveForward(forward *Forward) {
+	if countWrites(forward.Transactions) > forwardedSlots*c.genesis.Ledger.WritesPerBlock {
+		return
+	}
+	for _, transaction := range forward.Transactions {
+		_, _ = c.addTransaction(transaction) // the forwarding validator keeps a refused transaction and retries
+	}
+}
+
+func (c *Core) forward(slot uint64, transactions [][]byte) {
+	if leader := c.genesis.GetLeader(slot); leader != c.index && len(transactions) > 0 {
+		c.send(leader, &Message{Forward: &Forward{Transactions: transactions}})
+	}
+}
+
+// forwardPending sends the next leader those local transactions that would fill the next two blocks.
+func (c *Core) forwardPending() {
+	if len(c.mempool.entries) == 0 || c.isInOutage() {
+		return
+	}
+	selected, _ := c.mempool.selectEntries(c.beginBlock(c.tree.getTip()), forwardedSlots*c.genesis.Ledger.WritesPerBlock)
+	var transactions [][]byte
+	for _, entry := range selected {
+		if entry.isLocal {
+			transactions = append(transactions, entry.data)
+		}
+	}
+	c.forward(c.slot+1, transactions)
+}
+
+func newMempoolEntry(transaction appliedTransaction, admission api.Admission) *mempoolEntry {
+	return &mempoolEntry{appliedTransaction: transaction, admission: admission, writes: protocol.CountWrites(len(transaction.data))}
+}
+
+// addTransaction returns the transaction's entry. It returns nil and no error
+// if the chain already includes the transaction.
+func (c *Core) addTransaction(transaction []byte) (*mempoolEntry, error) {
+	if len(transaction) > protocol.MaxTransactionBytes {
+		return nil, protocol.Errorf(protocol.CodeTooLarge, "transaction of %d bytes exceeds the limit of %d", len(transaction), protocol.MaxTransactionBytes)
+	}
+	if c.isInOutage() {
+		return nil, protocol.Errorf(protocol.CodeUnavailable, "the ledger accepts no writes before slot %d: injected outage", c.outage.EndSlot)
+	}
+	m := &c.mempool
+	id := protocol.HashBytes(transaction)
+	if entry := m.entries[id]; entry != nil {
+		return entry, nil
+	}
+	tip := c.tree.getTip()
+	// The application decides about a repetition, because the same bytes can have an effect again.
+	if m.included[id] && (api.IsUnrelated(transaction) || c.beginBlock(tip).Apply(transaction) != nil) {
+		return nil, nil
+	}
+	admission, err := c.admit(tip, transaction)
+	if err != nil {
+		return nil, err
+	}
+	entry := newMempoolEntry(appliedTransaction{id: id, data: transaction}, admission)
+	if admission != unrelatedAdmission && (!m.hasSenderCapacity(entry) || !m.hasClassCapacity(entry)) {
+		c.purgeMempool()
+	}
+	if !m.addPending(entry) {
+		return nil, protocol.Errorf(protocol.CodeOverloaded, "the mempool is full for sender %x in class %d", admission.Sender, admission.Class)
+	}
+	return entry, nil
+}
+
+func (c *Core) admit(parent *node, transaction []byte) (api.Admission, error) {
+	if api.IsUnrelated(transaction) {
+		return unrelatedAdmission, nil
+	}
+	admission, err := c.config.Application.Admit(parent.state, parent.Header.Height+1, transaction)
+	if _, isRefusal := errors.AsType[*protocol.Error](err); err != nil && !isRefusal {
+		err = protocol.Errorf(protocol.CodeInvalid, "%v", err)
+	}
+	return admission, err
+}
+
+// purgeMempool removes the entries that would have no effect on the tip, so
+// that replays of a sender's old transactions cannot fill its limit.
+func (c *Core) purgeMempool() {
+	if !c.mempool.isPurged {
+		_, failed := c.mempool.selectEntries(c.beginBlock(c.tree.getTip()), math.MaxUint64)
+		c.mempool.removeEntries(failed)
+		c.mempool.isPurged = true
+	}
+}

@@ -1,0 +1,217 @@
+package consensus
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	// retainedStates is the number of heights below the final block whose states are kept.
+	retainedStates     = 32
+	maxReorganizations = 1024
+)
+
+// node is one block of the tree.
+type node struct {
+	*Block
+	hash protocol.Hash
+	// parent is nil for the oldest retained block of a branch.
+	parent *node
+	// hasBody is false for the genesis block and for a snapshot's block.
+	hasBody  bool
+	sequence uint64
+
+	// state and encodedState are nil more than retainedStates below the final block.
+	state        api.State
+	encodedState []byte
+	frontier     protocol.Frontier
+	records      [][]byte
+	applied      []appliedTransaction
+
+	// isMarked is the result of the last markDescendants.
+	isMarked bool
+}
+
+// tree holds the retained blocks of all branches.
+type tree struct {
+	nodes map[protocol.Hash]*node
+	// imported lists all nodes, parents before children.
+	imported []*node
+	// candidates lists the final block and its descendants, parents before children.
+	candidates []*node
+	// chain is the canonical chain from the oldest retained block to the tip.
+	chain      []*node
+	final      *node
+	finalProof *protocol.FinalityProof // nil at height 0
+	// sideBlocks were imported or disconnected since the last returnOrphans.
+	sideBlocks []*node
+	// slotBlockCounts counts executed blocks, valid or not.
+	slotBlockCounts map[uint64]int
+}
+
+func (t *tree) getTip() *node { return t.chain[len(t.chain)-1] }
+
+// getCanonical returns the canonical block at height, or nil.
+func (t *tree) getCanonical(height uint64) *node {
+	if firstHeight := t.chain[0].Header.Height; height >= firstHeight && height-firstHeight < uint64(len(t.chain)) {
+		return t.chain[height-firstHeight]
+	}
+	return nil
+}
+
+func (t *tree) isCanonical(n *node) bool { return n != nil && t.getCanonical(n.Header.Height) == n }
+
+// getDescendants returns the canonical blocks above height, which must be on the chain.
+func (t *tree) getDescendants(height uint64) []*node {
+	return t.chain[height+1-t.chain[0].Header.Height:]
+}
+
+func (t *tree) isCandidate(n *node) bool { return slices.Contains(t.candidates, n) }
+
+// markDescendants sets isMarked on exactly those candidates that are root or descend from it.
+func (t *tree) markDescendants(root *node) {
+	for index, candidate := range t.candidates {
+		candidate.isMarked = candidate == root || (index > 0 && candidate.parent.isMarked)
+	}
+}
+
+// resetTree replaces the tree by chain, whose last block is final.
+func (c *Core) resetTree(chain []*node, proof *protocol.FinalityProof) {
+	final := chain[len(chain)-1]
+	c.tree = tree{
+		nodes: map[protocol.Hash]*node{}, imported: slices.Clone(chain), candidates: []*node{final}, chain: chain,
+		final: final, finalProof: proof, slotBlockCounts: map[uint64]int{},
+	}
+	for _, n := range chain {
+		c.sequence++
+		c.tree.nodes[n.hash], n.sequence = n, c.sequence
+	}
+}
+
+func (c *Core) addNode(n *node) {
+	t := &c.tree
+	c.sequence++
+	t.nodes[n.hash], n.sequence = n, c.sequence
+	t.imported, t.sideBlocks = append(t.imported, n), append(t.sideBlocks, n)
+	if t.isCandidate(n.parent) {
+		t.candidates = append(t.candidates, n)
+	}
+}
+
+// chooseTip returns the best chain that contains the highest justified block.
+// While that block is missing, the final block takes its role and the
+// validator does not vote.
+func (c *Core) chooseTip() *node {
+	t := &c.tree
+	best := t.nodes[c.votes.justifiedHash]
+	if !t.isCandidate(best) {
+		best = t.final
+	}
+	t.markDescendants(best)
+	if tip := c.chooseForkTip(); tip != nil {
+		return tip
+	}
+	for _, candidate := range t.candidates {
+		if candidate.isMarked && api.CompareTips(&candidate.Header, &best.Header) > 0 {
+			best = candidate
+		}
+	}
+	return best
+}
+
+// setTip makes the chain end in tip, which must be a candidate.
+func (c *Core) setTip(tip *node) {
+	t := &c.tree
+	oldTip := t.getTip()
+	if tip == oldTip {
+		return
+	}
+	var connected []*node
+	base := tip
+	for ; !t.isCanonical(base); base = base.parent {
+		connected = append(connected, base)
+	}
+	if disconnected := t.getDescendants(base.Header.Height); len(disconnected) > 0 {
+		for _, n := range disconnected {
+			c.mempool.forgetIncluded(n.applied)
+		}
+		t.sideBlocks = slices.Concat(disconnected, t.sideBlocks)
+		t.chain = t.chain[:len(t.chain)-len(disconnected)]
+		c.reorganizationCount++
+		c.reorganizations = append(c.reorganizations[max(0, len(c.reorganizations)+1-maxReorganizations):], api.Reorganization{
+			Slot: c.slot, BaseHeight: base.Header.Height, Depth: uint64(len(disconnected)), OldTipSlot: oldTip.Header.Slot,
+		})
+	}
+	for _, n := range slices.Backward(connected) {
+		t.chain = append(t.chain, n)
+		c.mempool.markIncluded(n.applied)
+	}
+	c.sequence++
+}
+
+// returnOrphans puts the transactions of side branches into the mempool. Each
+// is classified on its own branch, so it keeps its original priority.
+func (c *Core) returnOrphans() {
+	for _, n := range c.tree.sideBlocks {
+		if c.tree.isCanonical(n) {
+			continue
+		}
+		for _, transaction := range n.applied {
+			admission, err := c.admit(n.parent, transaction.data)
+			if err != nil {
+				admission = api.Admission{Class: api.ClassOther}
+			}
+			c.mempool.addOrphan(transaction, admission)
+		}
+	}
+	c.tree.sideBlocks = nil
+}
+
+// setFinal stores the records up to final, which must be a canonical candidate, and prunes.
+func (c *Core) setFinal(final *node, proof *protocol.FinalityProof) {
+	t := &c.tree
+	for _, n := range t.getDescendants(t.final.Header.Height)[:final.Header.Height-t.final.Header.Height] {
+		if len(n.records) > 0 {
+			frontier := n.parent.frontier.Clone()
+			for _, data := range n.records {
+				c.writeRecord(&frontier, &api.Record{Index: frontier.Size, Block: n.Header, Data: data})
+			}
+			n.records = nil
+		}
+	}
+	t.markDescendants(final)
+	t.candidates = slices.DeleteFunc(t.candidates, func(n *node) bool { return !n.isMarked })
+	t.final, t.finalProof = final, proof
+	c.writeFinal()
+	c.pruneTree()
+	c.sequence++
+}
+
+func (c *Core) pruneTree() {
+	t := &c.tree
+	firstHeight := subtractSaturating(t.final.Header.Height, c.config.RetainedBlocks)
+	for t.chain[0].Header.Height < firstHeight {
+		c.mempool.forgetIncluded(t.chain[0].applied)
+		t.chain = slices.Delete(t.chain, 0, 1)
+	}
+	t.imported = slices.DeleteFunc(t.imported, func(n *node) bool {
+		if n.Header.Height+retainedStates < t.final.Header.Height {
+			n.state, n.encodedState = nil, nil
+		}
+		if n.Header.Height <= firstHeight {
+			n.parent = nil
+		}
+		if n.Header.Height >= firstHeight {
+			return false
+		}
+		delete(t.nodes, n.hash)
+		c.erase(getBlockKey(n))
+		return true
+	})
+	// No block can be imported at or before the slot of the oldest block with a state.
+	oldestSlot := t.getCanonical(max(t.chain[0].Header.Height, subtractSaturating(t.final.Header.Height, retainedStates))).Header.Slot
+	maps.DeleteFunc(t.slotBlockCounts, func(slot uint64, _ int) bool { return slot <= oldestSlot })
+}
