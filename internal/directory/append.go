@@ -1,0 +1,167 @@
+package directory
+
+import (
+	"errors"
+
+	"github.com/tallyrod/tallyrod/internal/directory/trie"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// maxBatchEntries keeps the uncommitted tiles of one batch within recentTileCount.
+const maxBatchEntries = recentTileCount * TileWidth / 2
+
+// stagedEntry is an entry that passed the transition rule.
+type stagedEntry struct {
+	entry  *protocol.Entry
+	stored storedEntry
+	// leaf is the key's leaf after a write.
+	leaf trie.Leaf
+	// isSuperseded is true if a later entry of the batch writes the same key.
+	isSuperseded bool
+}
+
+// appender stages and applies one batch. Sequence and Replay both append through it.
+type appender struct {
+	store   *Store
+	current *generation
+	next    *state
+	entries []stagedEntry
+	// latest maps a key hash to the position in entries of its latest write.
+	latest        map[protocol.Hash]int
+	registrations map[string]*protocol.Write
+	buffer        []byte
+}
+
+// newAppender starts a batch of at most entryCount entries. The caller is the writer.
+func (s *Store) newAppender(current *generation, entryCount int, commit Commit) (*appender, error) {
+	if entryCount > maxBatchEntries {
+		return nil, protocol.Errorf(protocol.CodeTooLarge, "batch has %d entries; the limit is %d", entryCount, maxBatchEntries)
+	}
+	if s.NeedsInitialState() {
+		return nil, errors.New("the initial records of this successor log have not been loaded")
+	}
+	next, err := current.makeNextState(commit)
+	return &appender{
+		store: s, current: current, next: next,
+		entries: make([]stagedEntry, 0, entryCount), latest: make(map[protocol.Hash]int, entryCount),
+	}, err
+}
+
+// getNextIndex returns the log index of the next staged entry.
+func (a *appender) getNextIndex() uint64 { return a.next.Head.Size + uint64(len(a.entries)) }
+
+// findLeaf returns the leaf of keyHash after the staged entries; only KeyHash is set for a new key.
+func (a *appender) findLeaf(keyHash protocol.Hash) trie.Leaf {
+	if position, found := a.latest[keyHash]; found {
+		return a.entries[position].leaf
+	}
+	if leaf := a.current.trie.Find(&keyHash); leaf != nil {
+		return *leaf
+	}
+	return trie.Leaf{TrieLeaf: protocol.TrieLeaf{KeyHash: keyHash}}
+}
+
+// checkWrite applies the transition rule after the staged entries, and returns the key's leaf before write.
+func (a *appender) checkWrite(write *protocol.Write) (trie.Leaf, error) {
+	leaf, name := a.findLeaf(protocol.HashKey(write.Key)), getPublisherName(write.Key)
+	registration, found := a.registrations[name]
+	if !found {
+		registration = a.current.registry.current[name]
+	}
+	return leaf, a.store.options.Log.CheckWrite(write, leaf.Version, registration)
+}
+
+// stageWrite stages an entry whose write passed checkWrite. encoded is nil if the state root is not known yet.
+func (a *appender) stageWrite(entry *protocol.Entry, encoded []byte, leaf trie.Leaf, value []byte) error {
+	write := entry.Write
+	storedValue, err := a.store.storeValue(write, value)
+	if err != nil {
+		return err
+	}
+	stored := storedEntry{encoded, links{leaf.EntryLink, leaf.SkipLink}, storedValue}
+	a.buffer = wire.Append(a.buffer[:0], write)
+	leaf.RecordHash, leaf.Version, leaf.EntryLink = protocol.HashBytes(a.buffer), write.Version, a.getNextIndex()+1
+	if write.Version%skipInterval == 0 {
+		leaf.SkipLink = leaf.EntryLink
+	}
+	if name, isRegistration := getRegisteredName(write.Key); isRegistration {
+		if a.registrations == nil {
+			a.registrations = map[string]*protocol.Write{}
+		}
+		a.registrations[name] = write
+	}
+	if position, found := a.latest[leaf.KeyHash]; found {
+		a.entries[position].isSuperseded = true
+	}
+	a.latest[leaf.KeyHash] = len(a.entries)
+	a.entries = append(a.entries, stagedEntry{entry: entry, stored: stored, leaf: leaf})
+	return nil
+}
+
+func (a *appender) stageTick(entry *protocol.Entry, encoded []byte) {
+	a.entries = append(a.entries, stagedEntry{entry: entry, stored: storedEntry{encoded: encoded}})
+}
+
+// truncate keeps the first entryCount staged entries. No entry may be staged afterwards.
+func (a *appender) truncate(entryCount int) {
+	a.entries = a.entries[:entryCount]
+	for position := range a.entries {
+		a.entries[position].isSuperseded = false
+	}
+}
+
+// updateTrie applies the staged writes and returns the state root after each staged entry. The caller holds stateMutex.
+func (a *appender) updateTrie() []protocol.Hash {
+	leaves := make([]trie.Leaf, 0, len(a.entries))
+	for position := range a.entries {
+		if staged := &a.entries[position]; staged.entry.Write != nil {
+			leaves = append(leaves, staged.leaf)
+		}
+	}
+	a.current.cache.putPending(a.current.trie)
+	root, roots := a.current.trie.Root(), make([]protocol.Hash, len(a.entries))
+	writeRoots := a.current.trie.Apply(leaves)
+	for position := range a.entries {
+		if a.entries[position].entry.Write != nil {
+			root, writeRoots = writeRoots[0], writeRoots[1:]
+		}
+		roots[position] = root
+	}
+	return roots
+}
+
+// commit persists and publishes the staged entries, which are encoded and in the trie. The caller holds stateMutex.
+func (a *appender) commit(leafHashes []protocol.Hash, sync bool) error {
+	current, changes := a.current, a.store.database.newBatch()
+	frontier, err := readFrontier(a.next.Head.Size, current.hashes.readNode)
+	if err == nil {
+		entries := make([]storedEntry, len(a.entries))
+		for position := range a.entries {
+			staged := &a.entries[position]
+			frontier.Append(leafHashes[position])
+			if entries[position] = staged.stored; staged.entry.Write != nil {
+				a.putWrite(changes, staged)
+			}
+		}
+		current.keyspace.putEntries(changes, a.next.Head.Size, entries)
+		current.hashes.appendLeaves(leafHashes, changes)
+		a.next.Head, a.next.StateRoot, a.next.KeyCount = frontier.Head(), current.trie.Root(), current.trie.CountLeaves()
+		err = current.commit(changes, a.next, sync)
+	}
+	a.store.unusable = err
+	return err
+}
+
+func (a *appender) putWrite(changes *batch, staged *stagedEntry) {
+	current, write, value := a.current, staged.entry.Write, staged.stored.value
+	current.keyspace.putRegistration(changes, write)
+	current.registry.setCurrent(write)
+	if staged.isSuperseded && !value.isBlob() {
+		return
+	}
+	record := storedRecord{*write, links{staged.leaf.EntryLink, staged.leaf.SkipLink}, value}
+	current.keyspace.putRecord(changes, &staged.leaf.KeyHash, &record)
+	leaf := current.trie.Find(&staged.leaf.KeyHash)
+	leaf.CacheOffset = current.cache.put(leaf.CacheOffset, write, value)
+}

@@ -1,0 +1,113 @@
+package directory
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// MaxInlineValueBytes is the size of the largest value kept in the database. Larger ones are blobs.
+const MaxInlineValueBytes = 32 << 10
+
+// BlobStore holds large values under their SHA-256. It belongs to one Store,
+// which checks the hash of what it reads. Calls may be concurrent.
+type BlobStore interface {
+	// Put is durable when it returns. It replaces any blob with this hash atomically.
+	Put(hash protocol.Hash, value []byte) error
+	Get(hash protocol.Hash) ([]byte, error)
+	// Delete succeeds if the blob is absent.
+	Delete(hash protocol.Hash) error
+	List() ([]protocol.Hash, error)
+}
+
+const temporarySuffix = ".tmp"
+
+// fileBlobStore keeps one file per blob in one directory.
+type fileBlobStore struct {
+	fileSystem vfs.FS
+	path       string
+}
+
+func openFileBlobStore(fileSystem vfs.FS, path string) (*fileBlobStore, error) {
+	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	names, err := fileSystem.List(path)
+	for _, name := range names {
+		if strings.HasSuffix(name, temporarySuffix) {
+			err = errors.Join(err, fileSystem.Remove(fileSystem.PathJoin(path, name)))
+		}
+	}
+	return &fileBlobStore{fileSystem, path}, errors.Join(err, syncDirectory(fileSystem, fileSystem.PathDir(path)))
+}
+
+func syncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func (b *fileBlobStore) getPath(hash protocol.Hash) string {
+	return b.fileSystem.PathJoin(b.path, hash.String())
+}
+
+func (b *fileBlobStore) Put(hash protocol.Hash, value []byte) error {
+	temporaryPath := fmt.Sprintf("%s.%x%s", b.getPath(hash), rand.Uint64(), temporarySuffix)
+	file, err := b.fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// A vfs.File may modify the slice that it writes, so copy through a buffer.
+	_, err = io.Copy(file, struct{ io.Reader }{bytes.NewReader(value)})
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, b.fileSystem.Remove(temporaryPath))
+	}
+	if err := b.fileSystem.Rename(temporaryPath, b.getPath(hash)); err != nil {
+		return err
+	}
+	return syncDirectory(b.fileSystem, b.path)
+}
+
+func (b *fileBlobStore) Get(hash protocol.Hash) (value []byte, err error) {
+	file, err := b.fileSystem.Open(b.getPath(hash))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	value = make([]byte, min(info.Size(), protocol.MaxValueBytes))
+	_, err = io.ReadFull(file, value)
+	return value, err
+}
+
+func (b *fileBlobStore) Delete(hash protocol.Hash) error {
+	if err := b.fileSystem.Remove(b.getPath(hash)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (b *fileBlobStore) List() ([]protocol.Hash, error) {
+	names, err := b.fileSystem.List(b.path)
+	hashes := make([]protocol.Hash, 0, len(names))
+	for _, name := range names {
+		var hash protocol.Hash
+		if hash.UnmarshalText([]byte(name)) == nil {
+			hashes = append(hashes, hash)
+		}
+	}
+	return hashes, err
+}

@@ -1,0 +1,164 @@
+package directory
+
+import (
+	"encoding/binary"
+
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// maxChainSteps bounds the entries that FindWrite reads, which reaches about 60,000 versions back.
+const maxChainSteps = 1024
+
+// IndexedEntry is an entry with its index in the log.
+type IndexedEntry struct {
+	Index uint64
+	Entry protocol.Entry
+}
+
+// putEntries adds entries, the first at firstIndex, to changes.
+func (k keyspace) putEntries(changes *batch, firstIndex uint64, entries []storedEntry) {
+	begin, byteCount := 0, 0
+	for offset := range entries {
+		byteCount += len(entries[offset].encoded) + len(entries[offset].value.inline)
+		if byteCount >= segmentBytes || offset == len(entries)-1 {
+			changes.set(k.makeSegmentKey(firstIndex+uint64(offset)), new(segment(entries[begin:offset+1])))
+			begin, byteCount = offset+1, 0
+		}
+	}
+}
+
+// scanEntries visits the entries in [begin, end) without checking their hashes. It returns CodePruned at a missing one.
+func (g *generation) scanEntries(begin, end uint64, visit func(index uint64, entry *storedEntry) error) error {
+	if begin >= end {
+		return nil
+	}
+	index, isStopped := begin, false
+	_, upperBound := g.keyspace.getKindBounds(kindSegment)
+	err := g.database.scan(g.keyspace.makeSegmentKey(begin), upperBound, func(key, value []byte) error {
+		var entries segment
+		if err := decodeStored(key, value, &entries); err != nil {
+			return err
+		}
+		if len(key) != 2+8 {
+			return corruptf("segment has database key %x", key)
+		}
+		segmentEnd := binary.BigEndian.Uint64(key[2:]) + 1
+		if segmentEnd-index > uint64(len(entries)) {
+			return errStopScan
+		}
+		for ; index < min(end, segmentEnd); index++ {
+			if err := visit(index, &entries[uint64(len(entries))-(segmentEnd-index)]); err != nil {
+				isStopped = true
+				return err
+			}
+		}
+		if index == end {
+			return errStopScan
+		}
+		return nil
+	})
+	if err == nil && index < end && !isStopped {
+		return protocol.Errorf(protocol.CodePruned, "entry %d is not retained", index)
+	}
+	return err
+}
+
+func (g *generation) checkLeafHash(index uint64, entry *storedEntry) error {
+	leaf, err := g.hashes.readNode(protocol.NodeID{Index: index})
+	if err == nil && leaf != protocol.HashLeaf(entry.encoded) {
+		return corruptf("entry %d does not match its leaf hash", index)
+	}
+	return err
+}
+
+func decodeEntry(index uint64, stored *storedEntry) (entry protocol.Entry, err error) {
+	if err := wire.Decode(stored.encoded, &entry); err != nil {
+		return entry, corruptf("entry %d: %w", index, err)
+	}
+	return entry, nil
+}
+
+// readEntry returns the checked entry at index, which is below the log's size.
+func (g *generation) readEntry(index uint64) (entry protocol.Entry, stored *storedEntry, err error) {
+	err = g.scanEntries(index, index+1, func(_ uint64, found *storedEntry) error {
+		stored = found
+		return g.checkLeafHash(index, found)
+	})
+	if err == nil {
+		entry, err = decodeEntry(index, stored)
+	}
+	return entry, stored, err
+}
+
+// ReadEntry returns the entry at index, CodeNotFound beyond the log, or CodePruned. The last entry is never pruned.
+func (s *Store) ReadEntry(index uint64) (protocol.Entry, error) {
+	current := s.current.Load()
+	status := current.state.Load()
+	if index >= status.Head.Size {
+		return protocol.Entry{}, protocol.Errorf(protocol.CodeNotFound, "entry %d is beyond log size %d", index, status.Head.Size)
+	}
+	if index < min(status.FirstIndex, status.Head.Size-1) {
+		return protocol.Entry{}, status.makePrunedError(index)
+	}
+	entry, _, err := current.readEntry(index)
+	return entry, err
+}
+
+func (s *state) makePrunedError(index uint64) error {
+	return protocol.Errorf(protocol.CodePruned, "entry %d is not retained; the first retained entry is %d", index, s.FirstIndex)
+}
+
+// LatestVersion makes FindWrite return a key's current record.
+const LatestVersion = 0
+
+// FindWrite returns the entry that wrote version of key. It returns
+// CodeNotFound if the key has not reached that version, and CodePruned if the
+// entry is not retained or is more than about 60,000 versions old.
+func (s *Store) FindWrite(key string, version uint64) (IndexedEntry, error) {
+	var holder *generation
+	var position links
+	var positionVersion uint64
+	keyHash := protocol.HashKey(key)
+	if err := s.runReader(func(current *generation) error {
+		if leaf := current.trie.Find(&keyHash); leaf != nil {
+			holder, position, positionVersion = current, links{leaf.EntryLink, leaf.SkipLink}, leaf.Version
+		}
+		return nil
+	}); err != nil {
+		return IndexedEntry{}, err
+	}
+	if holder == nil || version > positionVersion {
+		return IndexedEntry{}, protocol.Errorf(protocol.CodeNotFound, "key %q has version %d; requested version %d", key, positionVersion, version)
+	}
+	if version == LatestVersion {
+		version = positionVersion
+	}
+	return holder.followLinks(key, version, position, positionVersion)
+}
+
+// followLinks walks back to version from position, which holds the links of key at positionVersion.
+func (g *generation) followLinks(key string, version uint64, position links, positionVersion uint64) (IndexedEntry, error) {
+	isReachable := (positionVersion-version)/skipInterval+skipInterval < maxChainSteps
+	for isReachable {
+		link := position.entry
+		if skipVersion := positionVersion / skipInterval * skipInterval; skipVersion >= version {
+			link, positionVersion = position.skip, skipVersion
+		}
+		if link <= g.state.Load().FirstIndex {
+			break
+		}
+		entry, stored, err := g.readEntry(link - 1)
+		if err != nil {
+			return IndexedEntry{}, err
+		}
+		if entry.Write == nil || entry.Write.Key != key || entry.Write.Version != positionVersion {
+			return IndexedEntry{}, corruptf("entry %d is not version %d of key %q", link-1, positionVersion, key)
+		}
+		if positionVersion == version {
+			return IndexedEntry{link - 1, entry}, nil
+		}
+		position, positionVersion = stored.previous, positionVersion-1
+	}
+	return IndexedEntry{}, protocol.Errorf(protocol.CodePruned, "the entry of key %q version %d is not retained", key, version)
+}

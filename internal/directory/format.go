@@ -1,0 +1,141 @@
+package directory
+
+import (
+	"encoding/binary"
+
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// storageVersion covers every database key and value, and the snapshot stream.
+const storageVersion = 1
+
+// MaxMetadataBytes bounds Commit.Metadata.
+const MaxMetadataBytes = 64 << 10
+
+// stateKey holds the state, which names the current generation.
+var stateKey = []byte{0}
+
+// keyspace is the first byte, 1 to lastKeyspace, of every database key of one generation.
+type keyspace uint8
+
+const lastKeyspace keyspace = 254
+
+// The second byte of a database key.
+const (
+	kindBlobReference = 'b' // value hash, key hash, version: links
+	kindSegment       = 'e' // index of the last entry: segment
+	kindRegistration  = 'g' // key hash, version: protocol.Write
+	kindRecord        = 'r' // key hash: storedRecord
+	kindTile          = 't' // tile level, tile index: tileHashes
+)
+
+func (k keyspace) getBounds() (begin, end []byte) { return []byte{byte(k)}, []byte{byte(k) + 1} }
+
+func (k keyspace) getKindBounds(kind byte) (begin, end []byte) {
+	return []byte{byte(k), kind}, []byte{byte(k), kind + 1}
+}
+
+func (k keyspace) makeHashKey(kind byte, hash *protocol.Hash) []byte {
+	return append(append(make([]byte, 0, 2+2*len(hash)+8), byte(k), kind), hash[:]...)
+}
+
+func (k keyspace) makeSegmentKey(lastIndex uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{byte(k), kindSegment}, lastIndex)
+}
+
+func (k keyspace) makeTileKey(id tileID) []byte {
+	return binary.BigEndian.AppendUint64([]byte{byte(k), kindTile, id.level}, id.index)
+}
+
+// state is rewritten by every commit.
+type state struct {
+	keyspace keyspace
+	logID    protocol.Hash
+	// hasValues is false for a store that holds no values.
+	hasValues bool
+	// base is the part of the log that a bootstrap skipped.
+	base protocol.Frontier
+	// suffix is the compact range from the log's size to the size of Checkpoint.
+	suffix []protocol.Hash
+	Status
+}
+
+func (s *state) Code(c *wire.Codec) {
+	c.Version(storageVersion)
+	wire.Enum(c, &s.keyspace, lastKeyspace)
+	s.logID.Code(c)
+	c.Bool(&s.hasValues)
+	s.base.Code(c)
+	wire.List(c, &s.suffix, 2*protocol.MaxTreeHeight)
+	s.Head.Code(c)
+	s.StateRoot.Code(c)
+	c.Uint(&s.FirstIndex)
+	s.Checkpoint.Code(c)
+	wire.Bytes(c, &s.Metadata, MaxMetadataBytes)
+}
+
+// storedValue is a value of at most MaxInlineValueBytes, or the length of one in the blob store.
+// It is zero for a tombstone and in a store without values.
+type storedValue struct {
+	length uint64
+	inline []byte
+}
+
+func (v *storedValue) isBlob() bool { return v.length > MaxInlineValueBytes }
+
+func (v *storedValue) Code(c *wire.Codec) {
+	c.Uint(&v.length)
+	wire.Bytes(c, &v.inline, MaxInlineValueBytes)
+}
+
+// skipInterval is the distance in versions between the targets of skip links.
+const skipInterval = 64
+
+// links locate writes of one key in the log. A link is an entry index plus 1, or 0 if unknown.
+type links struct {
+	// entry links the key's latest write, and skip its latest write whose version is a multiple of skipInterval.
+	entry, skip uint64
+}
+
+func (l *links) Code(c *wire.Codec) {
+	c.Uint(&l.entry)
+	c.Uint(&l.skip)
+}
+
+type storedRecord struct {
+	write protocol.Write
+	links links
+	value storedValue
+}
+
+func (r *storedRecord) Code(c *wire.Codec) {
+	r.write.Code(c)
+	r.links.Code(c)
+	r.value.Code(c)
+}
+
+type storedEntry struct {
+	encoded protocol.Bytes
+	// previous holds the links of the written key before this entry.
+	previous links
+	value    storedValue
+}
+
+func (e *storedEntry) Code(c *wire.Codec) {
+	protocol.CodeEntryBytes(c, &e.encoded)
+	e.previous.Code(c)
+	e.value.Code(c)
+}
+
+// A segment is consecutive entries of one commit. It ends once it holds segmentBytes.
+type segment []storedEntry
+
+const segmentBytes = 16 << 10
+
+func (s *segment) Code(c *wire.Codec) { wire.List(c, (*[]storedEntry)(s), segmentBytes) }
+
+// tileHashes is the bottom row of a tile. A hash that a bootstrap skipped is zero.
+type tileHashes []protocol.Hash
+
+func (h *tileHashes) Code(c *wire.Codec) { wire.List(c, (*[]protocol.Hash)(h), TileWidth) }

@@ -1,0 +1,219 @@
+package directory
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyrod/tallyrod/internal/directory/trie"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// generation is the whole content of a store. A Loader or Import fills the next
+// generation in its own keyspace, and one commit of the state replaces the current one.
+type generation struct {
+	database *database
+	keyspace keyspace
+	state    atomic.Pointer[state]
+	hashes   *hashTree
+	trie     *trie.Trie
+	cache    *recordCache
+	registry registry
+}
+
+func (g *generation) free() {
+	g.trie.Free()
+	g.cache.free()
+}
+
+func (g *generation) makeNextState(commit Commit) (*state, error) {
+	next := *g.state.Load()
+	return &next, next.setMetadata(commit.Metadata)
+}
+
+// commit stores changes with next, then publishes next.
+func (g *generation) commit(changes *batch, next *state, sync bool) error {
+	changes.set(stateKey, next)
+	if err := g.database.commit(changes, sync); err != nil {
+		return err
+	}
+	g.hashes.size.Store(next.Head.Size)
+	g.state.Store(next)
+	return nil
+}
+
+// activate makes next the current generation, durably, and deletes every other. The caller is the writer.
+func (s *Store) activate(next *generation) error {
+	changes := s.database.newBatch()
+	begin, end := next.keyspace.getBounds()
+	if next.keyspace > 1 {
+		changes.deleteRange([]byte{1}, begin)
+	}
+	changes.deleteRange(end, []byte{byte(lastKeyspace) + 1, 0})
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	if err := next.commit(changes, next.state.Load(), true); err != nil {
+		return err
+	}
+	if previous := s.current.Swap(next); previous != nil {
+		previous.free()
+	}
+	return nil
+}
+
+// loadGeneration rebuilds the memory structures from disk and checks them against stored.
+func (s *Store) loadGeneration(stored state) (*generation, error) {
+	loaded := &generation{
+		database: s.database, keyspace: stored.keyspace,
+		hashes: newHashTree(s.database, stored.keyspace, stored.base),
+		trie:   trie.New(), cache: newRecordCache(s.options.CacheBytes),
+		registry: registry{map[registrationID]*protocol.Write{}, map[string]*protocol.Write{}},
+	}
+	for _, step := range []func(*generation, *state) error{s.loadLog, s.loadRegistrations, s.loadRecords} {
+		if err := step(loaded, &stored); err != nil {
+			loaded.free()
+			return nil, err
+		}
+	}
+	stored.KeyCount, stored.BaseSize = loaded.trie.CountLeaves(), stored.base.Size
+	loaded.state.Store(&stored)
+	return loaded, nil
+}
+
+// getFirstNeededIndex returns the index of the first entry that loadLog reads.
+func (s *state) getFirstNeededIndex() uint64 {
+	return max(s.base.Size, (max(s.Head.Size, 1)-1)/TileWidth*TileWidth)
+}
+
+func (s *Store) loadLog(loaded *generation, stored *state) error {
+	size := stored.Head.Size
+	var lastLeaves []protocol.Hash
+	err := loaded.scanEntries(stored.getFirstNeededIndex(), size, func(index uint64, entry *storedEntry) error {
+		if index/TileWidth == size/TileWidth {
+			lastLeaves = append(lastLeaves, protocol.HashLeaf(entry.encoded))
+		}
+		return nil
+	})
+	if err != nil {
+		return corruptf("last entries of the log: %w", err)
+	}
+	if err := loaded.hashes.openPartialTiles(size, lastLeaves); err != nil {
+		return err
+	}
+	if frontier, err := readFrontier(size, loaded.hashes.readNode); err != nil || frontier.Head() != stored.Head {
+		return corruptf("log hashes do not match root %s at size %d", stored.Head.Root, size)
+	}
+	expected := s.options.Log.InitialStateRoot
+	if size > 0 {
+		last, _, err := loaded.readEntry(size - 1)
+		if err != nil {
+			return err
+		}
+		expected = last.StateRoot
+	} else if stored.StateRoot == (protocol.Hash{}) {
+		return nil // A successor has yet to load its initial records.
+	}
+	if stored.StateRoot != expected {
+		return corruptf("state root is %s; the log of size %d has %s", stored.StateRoot, size, expected)
+	}
+	return nil
+}
+
+// loadRegistrations checks the owner's signatures, because no root covers a superseded registration.
+func (s *Store) loadRegistrations(loaded *generation, _ *state) error {
+	var registrations []*protocol.Write
+	begin, end := loaded.keyspace.getKindBounds(kindRegistration)
+	err := s.database.scan(begin, end, func(key, value []byte) error {
+		registrations = append(registrations, new(protocol.Write))
+		return decodeStored(key, value, registrations[len(registrations)-1])
+	})
+	if err != nil {
+		return err
+	}
+	for index, isValid := range verifySignatures(s.options.Log, registrations) {
+		registration := registrations[index]
+		name, isRegistration := getRegisteredName(registration.Key)
+		if !isValid || !isRegistration || registration.Signer != s.options.Log.Owner {
+			return corruptf("registration %q version %d is not signed by the owner", registration.Key, registration.Version)
+		}
+		loaded.registry.versions[registrationID{name, registration.Version}] = registration
+	}
+	return nil
+}
+
+func (s *Store) loadRecords(loaded *generation, stored *state) error {
+	var group errgroup.Group
+	var currentMutex sync.Mutex
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for shard := range trie.ShardCount {
+		group.Go(func() error {
+			return s.loadShard(loaded, shard, func(name string, registration *protocol.Write) {
+				currentMutex.Lock()
+				defer currentMutex.Unlock()
+				loaded.registry.current[name] = registration
+			})
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if loaded.trie.Rehash(); loaded.trie.Root() != stored.StateRoot {
+		return corruptf("%d records hash to state root %s; expected %s", loaded.trie.CountLeaves(), loaded.trie.Root(), stored.StateRoot)
+	}
+	return nil
+}
+
+func (s *Store) loadShard(loaded *generation, shard int, setCurrent func(name string, registration *protocol.Write)) error {
+	begin, end := loaded.keyspace.getKindBounds(kindRecord)
+	if shard < trie.ShardCount-1 {
+		end = []byte{begin[0], begin[1], byte((shard + 1) * 256 / trie.ShardCount)}
+	}
+	begin = append(begin, byte(shard*256/trie.ShardCount))
+	var record storedRecord
+	var buffer []byte
+	hasSpace := true
+	return s.database.scan(begin, end, func(key, value []byte) error {
+		record = storedRecord{}
+		if err := decodeStored(key, value, &record); err != nil {
+			return err
+		}
+		buffer = wire.Append(buffer[:0], &record.write)
+		leaf := trie.Leaf{Version: record.write.Version, EntryLink: record.links.entry, SkipLink: record.links.skip}
+		leaf.KeyHash, leaf.RecordHash = protocol.HashKey(record.write.Key), protocol.HashBytes(buffer)
+		if string(key[2:]) != string(leaf.KeyHash[:]) {
+			return corruptf("record of key %q is at database key %x", record.write.Key, key)
+		}
+		if err := s.checkRecord(loaded, &record); err != nil {
+			return err
+		}
+		if name, isRegistration := getRegisteredName(record.write.Key); isRegistration {
+			setCurrent(name, new(record.write))
+		}
+		if hasSpace {
+			leaf.CacheOffset = loaded.cache.preload(&record)
+			hasSpace = leaf.CacheOffset != 0
+		}
+		loaded.trie.Load(&leaf)
+		return nil
+	})
+}
+
+// checkRecord checks what the state root does not cover: the inline value and the registration.
+func (s *Store) checkRecord(holder *generation, record *storedRecord) error {
+	write, value := &record.write, record.value
+	if value.isBlob() != (value.length != uint64(len(value.inline))) || value.length > protocol.MaxValueBytes {
+		return corruptf("value of key %q has length %d and %d inline bytes", write.Key, value.length, len(value.inline))
+	}
+	if !s.options.OmitValues && !value.isBlob() {
+		if _, err := s.loadValue(write, value); err != nil {
+			return err
+		}
+	}
+	if err := s.options.Log.CheckWrite(write, write.Version-1, holder.registry.findRegistration(write)); err != nil {
+		return corruptf("record lacks its registration: %s", err.Error())
+	}
+	return nil
+}

@@ -1,0 +1,284 @@
+package directory
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// Dimensions of a tile, as in C2SP tlog-tiles.
+const (
+	TileHeight = 8
+	TileWidth  = 1 << TileHeight
+)
+
+const (
+	tileLevelCount = protocol.MaxTreeHeight/TileHeight + 1
+	// recentTileCount tiles of each level stay in memory: 16 KiB each, and on level 0 about a million entries.
+	recentTileCount = 4096
+	cachedTileCount = 2048
+)
+
+type tileID struct {
+	level uint8
+	index uint64
+}
+
+// locateNode returns the tile that holds node and the position in tile.nodes.
+func locateNode(node protocol.NodeID) (tileID, uint64) {
+	rowBits := TileHeight - node.Level%TileHeight
+	return tileID{node.Level / TileHeight, node.Index >> rowBits}, 1<<rowBits | node.Index&(1<<rowBits-1)
+}
+
+// getRoot returns the root of the full tile, which is in the bottom row of the next level.
+func (id tileID) getRoot() protocol.NodeID {
+	return protocol.NodeID{Level: (id.level + 1) * TileHeight, Index: id.index}
+}
+
+// getWidth returns the length of the tile's bottom row in a log of size entries.
+func (id tileID) getWidth(size uint64) uint64 {
+	count, first := size>>(id.level*TileHeight), id.index*TileWidth
+	return min(TileWidth, count-min(count, first))
+}
+
+type tile struct {
+	id tileID
+	// nodes is a binary heap whose bottom row starts at TileWidth. An unknown node is zero.
+	nodes [2 * TileWidth]protocol.Hash
+}
+
+// hashTree holds every node of the log. Only bottom rows of tiles are on disk.
+// Readers take no lock: the writer sets only nodes beyond the published size.
+type hashTree struct {
+	database *database
+	keyspace keyspace
+	base     protocol.Frontier
+	size     atomic.Uint64
+	recent   [tileLevelCount][recentTileCount]atomic.Pointer[tile]
+	cached   *lru.Cache[tileID, *tile]
+	// importMutex keeps a reader from caching a tile that importTile is replacing.
+	importMutex sync.RWMutex
+}
+
+func newHashTree(database *database, keyspace keyspace, base protocol.Frontier) *hashTree {
+	cached, _ := lru.New[tileID, *tile](cachedTileCount) // The only error is a size below 1.
+	return &hashTree{database: database, keyspace: keyspace, base: base, cached: cached}
+}
+
+func (t *hashTree) getRecentSlot(id tileID) *atomic.Pointer[tile] {
+	return &t.recent[id.level][id.index%recentTileCount]
+}
+
+// expandTile computes the nodes above bottomRow.
+func expandTile(id tileID, bottomRow []protocol.Hash, base protocol.Frontier) *tile {
+	expanded := &tile{id: id}
+	baseHashes := base.Hashes
+	for node := range protocol.RangeNodes(0, base.Size) {
+		if nodeTile, position := locateNode(node); nodeTile == id {
+			expanded.nodes[position] = baseHashes[0]
+		}
+		baseHashes = baseHashes[1:]
+	}
+	for offset, hash := range bottomRow {
+		if hash != (protocol.Hash{}) {
+			expanded.nodes[TileWidth+offset] = hash
+		}
+	}
+	for position := TileWidth - 1; position > 0; position-- {
+		left, right := expanded.nodes[2*position], expanded.nodes[2*position+1]
+		if left != (protocol.Hash{}) && right != (protocol.Hash{}) {
+			expanded.nodes[position] = protocol.HashChildren(left, right)
+		}
+	}
+	return expanded
+}
+
+// openPartialTiles loads the rightmost tile of each level. lastLeaves are the
+// final leaf hashes of the log, which are not on disk until their tile is full.
+func (t *hashTree) openPartialTiles(size uint64, lastLeaves []protocol.Hash) error {
+	for level := range uint8(tileLevelCount) {
+		id := tileID{level, size >> ((level + 1) * TileHeight)}
+		var stored tileHashes
+		if _, err := t.database.get(t.keyspace.makeTileKey(id), &stored); err != nil {
+			return err
+		}
+		bottomRow := make([]protocol.Hash, id.getWidth(size))
+		if copy(bottomRow, stored); level == 0 {
+			copy(bottomRow[len(bottomRow)-len(lastLeaves):], lastLeaves)
+		}
+		t.getRecentSlot(id).Store(expandTile(id, bottomRow, t.base))
+	}
+	t.size.Store(size)
+	return nil
+}
+
+// appendLeaves adds leaves at the published size, and the changed tiles to
+// changes. The caller publishes the new size after it commits.
+func (t *hashTree) appendLeaves(leaves []protocol.Hash, changes *batch) {
+	first := t.size.Load()
+	for offset, leaf := range leaves {
+		t.setNode(protocol.NodeID{Index: first + uint64(offset)}, leaf, changes)
+	}
+}
+
+func (t *hashTree) setNode(node protocol.NodeID, hash protocol.Hash, changes *batch) {
+	id, position := locateNode(node)
+	current := t.getRecentSlot(id).Load()
+	if current == nil || current.id != id {
+		current = &tile{id: id}
+		t.getRecentSlot(id).Store(current)
+	}
+	current.nodes[position] = hash
+	if bottomRow := tileHashes(current.nodes[TileWidth : position+1]); id.level > 0 || len(bottomRow) == TileWidth {
+		changes.set(t.keyspace.makeTileKey(id), &bottomRow)
+	}
+	for ; position > 1 && position%2 == 1; position /= 2 {
+		current.nodes[position/2] = protocol.HashChildren(current.nodes[position-1], current.nodes[position])
+	}
+	if position == 1 {
+		t.setNode(id.getRoot(), current.nodes[1], changes)
+	}
+}
+
+func (t *hashTree) readNode(node protocol.NodeID) (protocol.Hash, error) {
+	if size := t.size.Load(); node.Index >= size>>node.Level {
+		return protocol.Hash{}, protocol.Errorf(protocol.CodeNotFound, "log node %d of level %d is beyond size %d", node.Index, node.Level, size)
+	}
+	id, position := locateNode(node)
+	holder, err := t.getTile(id)
+	if err != nil {
+		return protocol.Hash{}, err
+	}
+	if holder.nodes[position] == (protocol.Hash{}) {
+		return protocol.Hash{}, t.makePrunedError()
+	}
+	return holder.nodes[position], nil
+}
+
+func (t *hashTree) makePrunedError() error {
+	return protocol.Errorf(protocol.CodePruned, "this node started from a snapshot and lacks the log hashes below index %d", t.base.Size)
+}
+
+// getTile returns a tile that is not beyond the log. One from disk is checked against its parent.
+func (t *hashTree) getTile(id tileID) (*tile, error) {
+	if recent := t.getRecentSlot(id).Load(); recent != nil && recent.id == id {
+		return recent, nil
+	}
+	if cached, found := t.cached.Get(id); found {
+		return cached, nil
+	}
+	root, err := t.readNode(id.getRoot())
+	if err != nil {
+		return nil, err
+	}
+	t.importMutex.RLock()
+	defer t.importMutex.RUnlock()
+	var bottomRow tileHashes
+	found, err := t.database.get(t.keyspace.makeTileKey(id), &bottomRow)
+	if err != nil {
+		return nil, err
+	}
+	if !found && id.index < t.base.Size>>id.getRoot().Level {
+		return nil, t.makePrunedError()
+	}
+	loaded := expandTile(id, bottomRow, t.base)
+	if loaded.nodes[1] != root {
+		return nil, corruptf("tile %d of level %d does not hash to its parent node", id.index, id.level)
+	}
+	t.cached.Add(id, loaded)
+	return loaded, nil
+}
+
+// importTile stores the first hashes of a tile's bottom row, after checking them against known nodes.
+func (t *hashTree) importTile(id tileID, bottomRow tileHashes) error {
+	offered := expandTile(id, bottomRow, protocol.Frontier{})
+	for node := range protocol.RangeNodes(0, uint64(len(bottomRow))) {
+		rowBits := TileHeight - node.Level
+		known, err := t.readNode(protocol.NodeID{Level: id.level*TileHeight + node.Level, Index: id.index<<rowBits + node.Index})
+		if err != nil {
+			return err
+		}
+		if known != offered.nodes[1<<rowBits+node.Index] {
+			return protocol.Errorf(protocol.CodeInvalid, "tile %d of level %d is not part of this log", id.index, id.level)
+		}
+	}
+	if width := id.getWidth(t.size.Load()); uint64(len(bottomRow)) < width {
+		existing, err := t.getTile(id)
+		if err != nil {
+			return err
+		}
+		bottomRow = slices.Concat(bottomRow, existing.nodes[TileWidth+len(bottomRow):TileWidth+width])
+	}
+	t.importMutex.Lock()
+	defer t.importMutex.Unlock()
+	changes := t.database.newBatch()
+	changes.set(t.keyspace.makeTileKey(id), &bottomRow)
+	if err := t.database.commit(changes, false); err != nil {
+		return err
+	}
+	if recent := t.getRecentSlot(id).Load(); recent != nil && recent.id == id {
+		t.getRecentSlot(id).Store(expandTile(id, bottomRow, t.base))
+	}
+	t.cached.Remove(id)
+	return nil
+}
+
+func readFrontier(size uint64, readNode protocol.NodeReader) (protocol.Frontier, error) {
+	proof, err := protocol.ProveRanges([]uint64{size}, readNode)
+	if err != nil {
+		return protocol.Frontier{}, fmt.Errorf("read the log frontier at size %d: %w", size, err)
+	}
+	return protocol.Frontier{Size: size, Hashes: proof.Hashes}, nil
+}
+
+// ReadNode is a protocol.NodeReader. It returns CodeNotFound beyond the log's
+// size, and CodePruned for a node that a bootstrap skipped.
+func (s *Store) ReadNode(node protocol.NodeID) (protocol.Hash, error) {
+	return s.current.Load().hashes.readNode(node)
+}
+
+// HeadAt returns the tree head of the first size entries.
+func (s *Store) HeadAt(size uint64) (protocol.TreeHead, error) {
+	frontier, err := readFrontier(size, s.current.Load().hashes.readNode)
+	if err != nil {
+		return protocol.TreeHead{}, err
+	}
+	return frontier.Head(), nil
+}
+
+func checkTile(level uint8, index uint64, width int) error {
+	if level >= tileLevelCount-1 || index >= protocol.MaxTreeSize/TileWidth || width < 1 || width > TileWidth {
+		return protocol.Errorf(protocol.CodeInvalid, "tile of level %d, index %d and width %d is out of range", level, index, width)
+	}
+	return nil
+}
+
+// ReadTile returns the first width hashes of a C2SP tile.
+func (s *Store) ReadTile(level uint8, index uint64, width int) ([]protocol.Hash, error) {
+	if err := checkTile(level, index, width); err != nil {
+		return nil, err
+	}
+	hashes := make([]protocol.Hash, width)
+	for offset := range hashes {
+		var err error
+		if hashes[offset], err = s.ReadNode(protocol.NodeID{Level: level * TileHeight, Index: index*TileWidth + uint64(offset)}); err != nil {
+			return nil, err
+		}
+	}
+	return hashes, nil
+}
+
+// ImportTile verifies and stores a C2SP tile that a bootstrap skipped. Import
+// the tiles of a tree of size Status.BaseSize or more, higher levels first: a
+// tile whose parent node is unknown is refused with CodePruned.
+func (s *Store) ImportTile(level uint8, index uint64, hashes []protocol.Hash) error {
+	if err := checkTile(level, index, len(hashes)); err != nil {
+		return err
+	}
+	return s.runWriter(func(current *generation) error { return current.hashes.importTile(tileID{level, index}, hashes) })
+}

@@ -1,0 +1,90 @@
+package directory
+
+import (
+	"github.com/tallyrod/tallyrod/internal/directory/trie"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// Lookup is the result of Read. Reusing one avoids every allocation, but each
+// Read overwrites everything that the previous result points to.
+type Lookup struct {
+	// Size is the log size at which Proof holds: it hashes to the state root of entry Size-1.
+	Size  uint64
+	Proof protocol.StateProof
+	// Endorsement is set if Proof.Record is signed by a publisher.
+	Endorsement *protocol.Endorsement
+	// Value is the record's value. It is empty for a tombstone, an absent key, and a blob until LoadBlob.
+	Value []byte
+	// BlobBytes is the length of a value that LoadBlob has yet to load, otherwise 0.
+	BlobBytes int
+
+	record      protocol.Write
+	neighbor    protocol.TrieLeaf
+	endorsement protocol.Endorsement
+}
+
+// Read fills lookup with the current record of key, or its absence. It reads
+// the database on a cache miss, and never the blob store.
+func (s *Store) Read(key string, lookup *Lookup) error {
+	keyHash := protocol.HashKey(key)
+	return s.runReader(func(current *generation) error { return s.read(current, key, &keyHash, lookup) })
+}
+
+func (s *Store) read(current *generation, key string, keyHash *protocol.Hash, lookup *Lookup) error {
+	if lookup.Proof.Siblings == nil {
+		lookup.Proof.Siblings = make([]protocol.Hash, 0, 28)
+	}
+	siblings, leaf := current.trie.Prove(keyHash, lookup.Proof.Siblings[:0])
+	lookup.Size, lookup.Proof = current.state.Load().Head.Size, protocol.StateProof{Siblings: siblings}
+	lookup.Endorsement, lookup.Value, lookup.BlobBytes = nil, lookup.Value[:0], 0
+	if leaf == nil {
+		return nil
+	}
+	if leaf.KeyHash != *keyHash {
+		lookup.neighbor, lookup.Proof.Neighbor = leaf.TrieLeaf, &lookup.neighbor
+		return nil
+	}
+	value, found := current.cache.get(leaf, &lookup.record)
+	if !found {
+		record, err := s.readRecord(current, leaf)
+		if err != nil {
+			return err
+		}
+		current.cache.queue(record)
+		lookup.record, value = record.write, record.value
+	}
+	lookup.record.Key, lookup.Proof.Record = key, &lookup.record
+	if lookup.Value = append(lookup.Value, value.inline...); value.isBlob() {
+		lookup.BlobBytes = int(value.length)
+	}
+	if registration := current.registry.findRegistration(&lookup.record); registration != nil {
+		lookup.endorsement = protocol.Endorsement{OperationID: registration.OperationID, Signature: registration.Signature}
+		lookup.Endorsement = &lookup.endorsement
+	}
+	return nil
+}
+
+func (s *Store) readRecord(current *generation, leaf *trie.Leaf) (*storedRecord, error) {
+	record := new(storedRecord)
+	found, err := s.database.get(current.keyspace.makeHashKey(kindRecord, &leaf.KeyHash), record)
+	if err != nil {
+		return nil, err
+	}
+	if !found || record.write.Hash() != leaf.RecordHash {
+		return nil, corruptf("record of key hash %s is missing or does not match the state trie", leaf.KeyHash)
+	}
+	return record, s.checkRecord(current, record)
+}
+
+// LoadBlob sets lookup.Value if Read left it in the blob store. It takes no
+// lock, so it may run while later batches are appended.
+func (s *Store) LoadBlob(lookup *Lookup) error {
+	if lookup.BlobBytes == 0 {
+		return nil
+	}
+	value, err := s.loadValue(&lookup.record, storedValue{length: uint64(lookup.BlobBytes)})
+	if err == nil {
+		lookup.Value, lookup.BlobBytes = value, 0
+	}
+	return err
+}

@@ -1,0 +1,98 @@
+package directory
+
+import (
+	"fmt"
+
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// Record is a write with its value. The value is empty for a tombstone.
+type Record struct {
+	Write *protocol.Write
+	Value []byte
+}
+
+// Batch is the input of Sequence.
+type Batch struct {
+	// Writes have signatures that the caller has verified.
+	Writes          []Record
+	TimestampMillis uint64
+	ReadsRoot       protocol.Hash
+}
+
+// WriteResult is the entry of an accepted write, or the refusal of another.
+type WriteResult struct {
+	IndexedEntry
+	// Refusal is a *protocol.Error: CodeConflict, CodeForbidden, CodeInvalid or CodeTooLarge.
+	Refusal error
+}
+
+// Sequenced is the result of Sequence.
+type Sequenced struct {
+	// Results has one element for each of Batch.Writes.
+	Results []WriteResult
+	// Tick is the last entry under Head.
+	Tick IndexedEntry
+	Head protocol.TreeHead
+}
+
+// Sequence appends each write that matches its value and passes the transition
+// rule, in order, and then a tick. The result depends only on the log and on
+// batch. An error is a local fault; the batch is then not visible.
+func (s *Store) Sequence(batch Batch, commit Commit) (*Sequenced, error) {
+	if batch.TimestampMillis > wire.MaxUint {
+		return nil, fmt.Errorf("timestamp %d exceeds the limit %d", batch.TimestampMillis, uint64(wire.MaxUint))
+	}
+	result := &Sequenced{Results: make([]WriteResult, len(batch.Writes))}
+	err := s.runWriter(func(current *generation) error {
+		appender, err := s.newAppender(current, len(batch.Writes)+1, commit)
+		if err != nil {
+			return err
+		}
+		for position, record := range batch.Writes {
+			if err := appender.sequenceWrite(record, batch.TimestampMillis, &result.Results[position]); err != nil {
+				return err
+			}
+		}
+		result.Tick = IndexedEntry{appender.getNextIndex(), protocol.Entry{TimestampMillis: batch.TimestampMillis, ReadsRoot: batch.ReadsRoot}}
+		appender.stageTick(&result.Tick.Entry, nil)
+
+		s.stateMutex.Lock()
+		defer s.stateMutex.Unlock()
+		err = appender.commit(appender.encodeEntries(appender.updateTrie()), commit.Sync)
+		result.Head = appender.next.Head
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+func (a *appender) sequenceWrite(record Record, timestampMillis uint64, result *WriteResult) error {
+	leaf, refusal := a.checkWrite(record.Write)
+	if refusal == nil {
+		refusal = checkValue(record.Write, record.Value)
+	}
+	if result.Refusal = refusal; refusal != nil {
+		return nil //nolint:nilerr // A refusal is a result, not a fault.
+	}
+	result.IndexedEntry = IndexedEntry{a.getNextIndex(), protocol.Entry{TimestampMillis: timestampMillis, Write: record.Write}}
+	return a.stageWrite(&result.Entry, nil, leaf, record.Value)
+}
+
+// encodeEntries completes the staged entries with their state roots and returns their leaf hashes.
+func (a *appender) encodeEntries(stateRoots []protocol.Hash) []protocol.Hash {
+	const typicalEntryBytes = 256
+	buffer := make([]byte, 0, typicalEntryBytes*len(a.entries))
+	leafHashes := make([]protocol.Hash, len(a.entries))
+	for position := range a.entries {
+		staged, begin := &a.entries[position], len(buffer)
+		staged.entry.StateRoot = stateRoots[position]
+		buffer = wire.Append(buffer, staged.entry)
+		staged.stored.encoded = buffer[begin:]
+		leafHashes[position] = protocol.HashLeaf(staged.stored.encoded)
+	}
+	return leafHashes
+}

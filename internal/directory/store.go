@@ -1,0 +1,214 @@
+// Package directory stores one log and its state trie, for servers, aggregators and mirrors.
+//
+// A server appends with Sequence; a follower of the log appends with Replay.
+// Every method is safe for concurrent use. Changes are serialized and atomic:
+// no reader sees part of one, and a crash keeps a prefix of them. Read waits
+// while a batch is applied; readers of log hashes and entries never wait.
+package directory
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// DefaultCacheBytes holds about 1,250,000 records with 256-byte values.
+const DefaultCacheBytes = 512 << 20
+
+// Options configure a Store.
+type Options struct {
+	// Path is the store's own directory. It is created if it is absent.
+	Path string
+	// FileSystem defaults to the operating system's.
+	FileSystem vfs.FS
+	Log        *protocol.Log
+	// OmitValues makes a store of records and entries only, as an aggregator needs. It is fixed at creation.
+	OmitValues bool
+	// CacheBytes bounds the record and value cache. The default is DefaultCacheBytes, or the minimum with OmitValues.
+	CacheBytes int
+	// Blobs holds values above MaxInlineValueBytes. The default is files under Path.
+	Blobs BlobStore
+}
+
+// Commit says how a change is persisted.
+type Commit struct {
+	// Metadata is opaque and is stored atomically with the change. nil keeps the previous value.
+	Metadata []byte
+	// Sync makes this change and all earlier ones durable before they become visible.
+	Sync bool
+}
+
+// Status describes the store after its latest change.
+type Status struct {
+	Head      protocol.TreeHead
+	StateRoot protocol.Hash
+	// FirstIndex is the index of the first retained entry.
+	FirstIndex uint64
+	// BaseSize is the number of leaf hashes that a bootstrap skipped.
+	BaseSize uint64
+	KeyCount uint64
+	// Checkpoint is the latest one under which Replay or a Loader stored entries,
+	// or zero. It is larger than Head if entries under it are missing or invalid.
+	Checkpoint protocol.Checkpoint
+	// Metadata is the latest Commit.Metadata. Callers must not modify it.
+	Metadata []byte
+}
+
+// Store is one log with its state.
+type Store struct {
+	options  Options
+	database *database
+	current  atomic.Pointer[generation]
+
+	// writerMutex serializes changes and guards the fields up to stateMutex.
+	writerMutex sync.Mutex
+	// isStaging is true while a Loader or Import fills the next generation.
+	isStaging bool
+	// snapshotCount open snapshots keep blobs from being deleted.
+	snapshotCount int
+
+	// stateMutex guards the trie, cache and registry against the writer, and unusable.
+	stateMutex sync.RWMutex
+	// unusable is ErrClosed, or the commit failure after which the trie is ahead of the disk.
+	unusable error
+}
+
+// Open opens or creates a store. It rebuilds the trie from the stored records
+// and returns ErrCorrupt unless they and the log hashes match the stored roots.
+func Open(options Options) (*Store, error) {
+	options.FileSystem = cmp.Or(options.FileSystem, vfs.Default)
+	if options.CacheBytes == 0 && !options.OmitValues {
+		options.CacheBytes = DefaultCacheBytes
+	}
+	database, err := openDatabase(options.FileSystem.PathJoin(options.Path, "database"), options.FileSystem)
+	if err != nil {
+		return nil, err
+	}
+	store := &Store{options: options, database: database}
+	if err := store.load(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open directory store %q: %w", options.Path, err), database.close())
+	}
+	return store, nil
+}
+
+func (s *Store) load() (err error) {
+	if s.options.Blobs == nil {
+		fileSystem := s.options.FileSystem
+		if s.options.Blobs, err = openFileBlobStore(fileSystem, fileSystem.PathJoin(s.options.Path, "blobs")); err != nil {
+			return err
+		}
+	}
+	var stored state
+	if found, err := s.database.get(stateKey, &stored); err != nil {
+		return err
+	} else if !found {
+		stored = s.makeEmptyState(1)
+	}
+	if err := s.checkState(&stored); err != nil {
+		return err
+	}
+	loaded, err := s.loadGeneration(stored)
+	if err != nil {
+		return err
+	}
+	if err := s.activate(loaded); err != nil {
+		loaded.free()
+		return err
+	}
+	return nil
+}
+
+func (s *Store) makeEmptyState(keyspace keyspace) state {
+	empty := state{keyspace: keyspace, logID: s.options.Log.ID, hasValues: !s.options.OmitValues}
+	empty.Head = new(protocol.Frontier).Head()
+	return empty
+}
+
+func (s *Store) checkState(stored *state) error {
+	if stored.logID != s.options.Log.ID {
+		return fmt.Errorf("stored data belongs to log %s; expected log %s", stored.logID, s.options.Log.ID)
+	}
+	if stored.hasValues == s.options.OmitValues {
+		return fmt.Errorf("stored data was written with OmitValues %t; expected %t", !stored.hasValues, s.options.OmitValues)
+	}
+	return nil
+}
+
+// Close waits for running calls and open snapshots, syncs, and releases the store.
+func (s *Store) Close() error {
+	s.writerMutex.Lock()
+	s.stateMutex.Lock()
+	wasClosed := errors.Is(s.unusable, ErrClosed)
+	if s.unusable = ErrClosed; !wasClosed {
+		s.current.Load().free()
+	}
+	s.stateMutex.Unlock()
+	s.writerMutex.Unlock()
+	if wasClosed {
+		return nil
+	}
+	return s.database.close()
+}
+
+// GetStatus returns the state after the latest change.
+func (s *Store) GetStatus() Status { return s.current.Load().state.Load().Status }
+
+// Size returns the number of entries in the log.
+func (s *Store) Size() uint64 { return s.current.Load().state.Load().Head.Size }
+
+// NeedsInitialState reports whether the log is a successor whose initial records a Loader has yet to load.
+func (s *Store) NeedsInitialState() bool {
+	status := s.GetStatus()
+	return status.Head.Size == 0 && status.StateRoot != s.options.Log.InitialStateRoot
+}
+
+// Sync makes every earlier change durable. It does not block the writer.
+func (s *Store) Sync() error { return s.database.commit(s.database.newBatch(), true) }
+
+// SaveMetadata commits without appending.
+func (s *Store) SaveMetadata(commit Commit) error {
+	return s.runWriter(func(current *generation) error {
+		next, err := current.makeNextState(commit)
+		if err != nil {
+			return err
+		}
+		return current.commit(s.database.newBatch(), next, commit.Sync)
+	})
+}
+
+// runWriter runs change as the only writer, which may read the trie without stateMutex.
+func (s *Store) runWriter(change func(current *generation) error) error {
+	s.writerMutex.Lock()
+	defer s.writerMutex.Unlock()
+	if err := cmp.Or(s.unusable, s.database.getFailure()); err != nil {
+		return err
+	}
+	return change(s.current.Load())
+}
+
+// runReader runs read while the trie, cache and registry do not change.
+func (s *Store) runReader(read func(current *generation) error) error {
+	s.stateMutex.RLock()
+	defer s.stateMutex.RUnlock()
+	if s.unusable != nil {
+		return s.unusable
+	}
+	return read(s.current.Load())
+}
+
+func (s *state) setMetadata(metadata []byte) error {
+	if len(metadata) > MaxMetadataBytes {
+		return fmt.Errorf("metadata has %d bytes; the limit is %d", len(metadata), MaxMetadataBytes)
+	}
+	if metadata != nil {
+		s.Metadata = bytes.Clone(metadata)
+	}
+	return nil
+}

@@ -1,0 +1,173 @@
+package trie
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// parallelThreshold is the smallest batch whose shards are updated in
+// parallel. See journal/directory-storage.md.
+const parallelThreshold = 512
+
+// change records what one update replaced: the reference at slot, and the leaf if the key existed.
+type change struct {
+	slot      *reference
+	reference reference
+	leaf      Leaf
+	root      subtree // of the shard, after the update
+}
+
+type undoLog struct {
+	updates                []Leaf
+	changes                []change
+	shards                 [ShardCount]shard
+	nodeBlocks, leafBlocks uint32
+}
+
+// Apply stores each leaf in order and returns the state root after each one.
+// It retains updates until the next call.
+func (t *Trie) Apply(updates []Leaf) []protocol.Hash {
+	return t.apply(updates, len(updates) >= parallelThreshold && runtime.GOMAXPROCS(0) > 1)
+}
+
+func (t *Trie) apply(updates []Leaf, inParallel bool) []protocol.Hash {
+	changes := slices.Grow(t.undo.changes[:0], len(updates))[:len(updates)]
+	t.undo = undoLog{updates, changes, t.shards, t.nodeAllocator.blockCount, t.leafAllocator.blockCount}
+	if inParallel {
+		forEachShard(func(shardIndex int) {
+			for index := range updates {
+				if GetShard(&updates[index].KeyHash) == shardIndex {
+					t.update(&updates[index], &changes[index])
+				}
+			}
+		})
+	}
+	roots := make([]protocol.Hash, len(updates))
+	for index := range updates {
+		if !inParallel {
+			t.update(&updates[index], &changes[index])
+		}
+		t.setShardRoot(GetShard(&updates[index].KeyHash), changes[index].root)
+		roots[index] = t.Root()
+	}
+	return roots
+}
+
+// Undo reverts the latest Apply. It may be called once.
+func (t *Trie) Undo() {
+	for index, change := range slices.Backward(t.undo.changes) {
+		keyHash := &t.undo.updates[index].KeyHash
+		if *change.slot = change.reference; change.reference.isLeaf() {
+			*t.getLeaf(change.reference) = change.leaf
+		}
+		t.rehashPath(keyHash)
+	}
+	t.shards = t.undo.shards
+	t.nodeAllocator.blockCount, t.leafAllocator.blockCount = t.undo.nodeBlocks, t.undo.leafBlocks
+	for index := range t.shards {
+		t.setShardRoot(index, t.shards[index].subtree)
+	}
+}
+
+func (t *Trie) update(leaf *Leaf, change *change) {
+	t.insert(leaf, change)
+	change.root = t.rehashPath(&leaf.KeyHash)
+}
+
+// insert stores leaf. Of the hashes, it sets only those beside the leaf's path.
+func (t *Trie) insert(leaf *Leaf, change *change) {
+	shard := &t.shards[GetShard(&leaf.KeyHash)]
+	slot, depth := &shard.reference, shardBits
+	for ; slot.isNode(); depth++ {
+		slot = &t.children.get(uint32(*slot))[getBit(&leaf.KeyHash, depth)]
+	}
+	change.slot, change.reference = slot, *slot
+	if slot.isLeaf() {
+		occupant := t.getLeaf(*slot)
+		if change.leaf = *occupant; occupant.KeyHash == leaf.KeyHash {
+			*occupant = *leaf
+			return
+		}
+		slot = t.splitLeaf(shard, slot, depth, &leaf.KeyHash)
+	}
+	*slot = leafFlag | reference(t.leafAllocator.allocate(&shard.leafCursor, t.leaves.grow))
+	*t.getLeaf(*slot) = *leaf
+	shard.leafCount++
+}
+
+// splitLeaf moves the leaf at slot down to the depth where it differs from keyHash, and returns the slot beside it.
+func (t *Trie) splitLeaf(shard *shard, slot *reference, depth int, keyHash *protocol.Hash) *reference {
+	moved := *slot
+	occupant := t.getLeaf(moved)
+	for ; ; depth++ {
+		node := t.nodeAllocator.allocate(&shard.nodeCursor, t.growNodes)
+		children, hashes, bit := t.children.get(node), t.hashes.get(node), getBit(keyHash, depth)
+		*children, *hashes, *slot = [2]reference{}, [2]protocol.Hash{}, reference(node)
+		if slot = &children[bit]; getBit(&occupant.KeyHash, depth) != bit {
+			children[bit^1], hashes[bit^1] = moved, protocol.HashTrieLeaf(&occupant.KeyHash, &occupant.RecordHash)
+			return slot
+		}
+	}
+}
+
+func (t *Trie) growNodes(index uint32) {
+	t.children.grow(index)
+	t.hashes.grow(index)
+}
+
+// rehashPath recomputes the hashes on the path of keyHash and returns the root of its shard.
+func (t *Trie) rehashPath(keyHash *protocol.Hash) subtree {
+	shard := &t.shards[GetShard(keyHash)]
+	path := make([]*[2]protocol.Hash, 0, 40)
+	current := shard.reference
+	for current.isNode() {
+		hashes := t.hashes.get(uint32(current))
+		current = t.children.get(uint32(current))[getBit(keyHash, shardBits+len(path))]
+		path = append(path, hashes)
+	}
+	hash := t.rehashSubtree(current)
+	for step, hashes := range slices.Backward(path) {
+		hashes[getBit(keyHash, shardBits+step)] = hash
+		hash = protocol.HashTrieNode(&hashes[0], &hashes[1])
+	}
+	shard.hash = hash
+	return shard.subtree
+}
+
+func (t *Trie) rehashSubtree(root reference) protocol.Hash {
+	switch {
+	case root == empty:
+		return protocol.Hash{}
+	case root.isLeaf():
+		leaf := t.getLeaf(root)
+		return protocol.HashTrieLeaf(&leaf.KeyHash, &leaf.RecordHash)
+	}
+	hashes := t.hashes.get(uint32(root))
+	for bit, child := range t.children.get(uint32(root)) {
+		hashes[bit] = t.rehashSubtree(child)
+	}
+	return protocol.HashTrieNode(&hashes[0], &hashes[1])
+}
+
+// Load stores leaf without updating the root; call Rehash before Root, Prove or
+// Apply. Calls for different shards may run concurrently.
+func (t *Trie) Load(leaf *Leaf) { t.insert(leaf, new(change)) }
+
+// Rehash recomputes every hash, the shards in parallel.
+func (t *Trie) Rehash() {
+	forEachShard(func(index int) { t.shards[index].hash = t.rehashSubtree(t.shards[index].reference) })
+	for index := range t.shards {
+		t.setShardRoot(index, t.shards[index].subtree)
+	}
+}
+
+func forEachShard(visit func(shardIndex int)) {
+	var group sync.WaitGroup
+	for shardIndex := range ShardCount {
+		group.Go(func() { visit(shardIndex) })
+	}
+	group.Wait()
+}

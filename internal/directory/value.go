@@ -1,0 +1,59 @@
+package directory
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// checkValue returns an error unless value is the one that write signs.
+func checkValue(write *protocol.Write, value []byte) error {
+	switch {
+	case len(value) > protocol.MaxValueBytes:
+		return protocol.Errorf(protocol.CodeTooLarge, "value of key %q has %d bytes; the limit is %d", write.Key, len(value), protocol.MaxValueBytes)
+	case write.Tombstone && len(value) > 0:
+		return protocol.Errorf(protocol.CodeInvalid, "tombstone of key %q has a value of %d bytes", write.Key, len(value))
+	case !write.Tombstone && protocol.HashBytes(value) != write.ValueHash:
+		return protocol.Errorf(protocol.CodeInvalid, "value of key %q version %d does not hash to %s", write.Key, write.Version, write.ValueHash)
+	}
+	return nil
+}
+
+// storeValue returns the stored form of a checked value, after putting a large one in the blob store.
+func (s *Store) storeValue(write *protocol.Write, value []byte) (storedValue, error) {
+	if s.options.OmitValues {
+		return storedValue{}, nil
+	}
+	stored := storedValue{length: uint64(len(value))}
+	if !stored.isBlob() {
+		stored.inline = value
+	} else if err := s.options.Blobs.Put(write.ValueHash, value); err != nil {
+		return stored, fmt.Errorf("store the value of key %q: %w", write.Key, err)
+	}
+	return stored, nil
+}
+
+// loadValue returns the value that write signs, checked against its hash.
+func (s *Store) loadValue(write *protocol.Write, stored storedValue) ([]byte, error) {
+	value := stored.inline
+	if stored.isBlob() {
+		var err error
+		if value, err = s.options.Blobs.Get(write.ValueHash); err != nil {
+			return nil, fmt.Errorf("load the value of key %q version %d: %w", write.Key, write.Version, err)
+		}
+	}
+	if err := checkValue(write, value); err != nil {
+		return nil, corruptf("%s", err.Error())
+	}
+	return value, nil
+}
+
+// putRecord adds record to changes, with the reference that keeps its blob.
+func (k keyspace) putRecord(changes *batch, keyHash *protocol.Hash, record *storedRecord) {
+	changes.set(k.makeHashKey(kindRecord, keyHash), record)
+	if record.value.isBlob() {
+		key := append(k.makeHashKey(kindBlobReference, &record.write.ValueHash), keyHash[:]...)
+		changes.set(binary.BigEndian.AppendUint64(key, record.write.Version), &record.links)
+	}
+}
