@@ -22,7 +22,6 @@ type Transaction struct {
 	Evidence          *Evidence
 	// Configure is sent by the directory owner. Log is the ID of its descriptor.
 	Configure *LogConfiguration
-	Unrelated *Unrelated
 
 	Signature Signature
 }
@@ -33,7 +32,7 @@ func (t *Transaction) codeSigned(c *wire.Codec) {
 	t.Log.Code(c)
 	t.Sender.Code(c)
 	wire.Union(c, wire.Case(&t.Bundle), wire.Case(&t.DirectAttestation), wire.Case(&t.Commitment), wire.Case(&t.CrossCheck),
-		wire.Case(&t.Report), wire.Case(&t.Evidence), wire.Case(&t.Configure), wire.Case(&t.Unrelated))
+		wire.Case(&t.Report), wire.Case(&t.Evidence), wire.Case(&t.Configure))
 }
 
 // Code implements wire.Message.
@@ -146,9 +145,9 @@ func (p *ProvenCommitment) Code(c *wire.Codec) {
 	p.Proof.Code(c)
 }
 
-// CrossCheck compares each open view whose size is a cut of Proof with a committed checkpoint.
+// CrossCheck compares each open view whose size is a cut of Proof with a recent commitment.
 type CrossCheck struct {
-	Commitment Checkpoint
+	Commitment TreeHead
 	Proof      RangeProof
 }
 
@@ -200,11 +199,3 @@ func (r *OverdueReport) Code(c *wire.Codec) {
 	wire.Enum(c, &r.Reason, ReasonLogWithheld)
 	wire.Optional(c, &r.Unaccounted)
 }
-
-// Unrelated is other traffic on the ledger. It uses capacity and has no effect.
-type Unrelated struct {
-	Data Bytes
-}
-
-// Code implements wire.Message.
-func (u *Unrelated) Code(c *wire.Codec) { wire.Bytes(c, &u.Data, MaxTransactionBytes) }
