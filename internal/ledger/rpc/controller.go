@@ -1,0 +1,186 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const (
+	// probeTimeout is the time after which a validator counts as down.
+	probeTimeout = time.Second
+	// instructionLeadTime lets an instruction reach every validator before it applies.
+	instructionLeadTime = 100 * time.Millisecond
+	maxForkDepth        = 256
+)
+
+// Controller injects faults into the validators of a devnet.
+type Controller struct {
+	genesis    *protocol.Genesis
+	validators []transport.Caller
+}
+
+// NewController takes a node.ControlClient for each validator, in the order of the genesis file.
+func NewController(genesis *protocol.Genesis, validators []transport.Caller) *Controller {
+	return &Controller{genesis: genesis, validators: validators}
+}
+
+// ForkOptions are the parameters of [Controller.InjectFork].
+type ForkOptions struct {
+	// Depth is the number of blocks that the losing set abandons.
+	Depth uint64
+	// WinnersIncludeTransactions is api.Fork.WinnersIncludeTransactions.
+	WinnersIncludeTransactions bool
+	// OnStart, if set, is called once the last common block exists, up to one
+	// slot before the first losing block. Whatever is submitted from then until
+	// the last losing block is orphaned. It must not block.
+	OnStart func()
+}
+
+// InjectFork makes two sets of the running validators build competing
+// branches. It returns after the reorganization, with the greatest depth that
+// a loser observed. A depth other than options.Depth is also an error.
+func (c *Controller) InjectFork(ctx context.Context, options ForkOptions) (observedDepth uint64, err error) {
+	if options.Depth == 0 || options.Depth > maxForkDepth {
+		return 0, fmt.Errorf("fork depth is %d; expected 1 to %d", options.Depth, maxForkDepth)
+	}
+	running, err := c.waitUntilNoFork(ctx)
+	if err != nil {
+		return 0, err
+	}
+	fork := api.PlanFork(c.genesis, running, c.genesis.GetSlot(time.Now().Add(instructionLeadTime))+1, options.Depth)
+	fork.WinnersIncludeTransactions = options.WinnersIncludeTransactions
+	if err := c.sendFault(ctx, running, api.Fault{Fork: &fork}); err != nil {
+		return 0, err
+	}
+	if err := c.waitForForkBase(ctx, &fork); err != nil {
+		return 0, err
+	}
+	if options.OnStart != nil {
+		options.OnStart()
+	}
+	if observedDepth, err = c.waitForReorganization(ctx, &fork); err == nil && observedDepth != fork.Depth {
+		err = fmt.Errorf("the fork from slot %d reorganized %d blocks; expected %d", fork.StartSlot, observedDepth, fork.Depth)
+	}
+	return observedDepth, err
+}
+
+// InjectOutage makes the validators refuse submissions and produce empty
+// blocks, or none if haltBlocks is set. It returns at once; the outage lasts
+// for duration, rounded up to the end of a slot. A validator that restarts forgets it.
+func (c *Controller) InjectOutage(ctx context.Context, duration time.Duration, haltBlocks bool) error {
+	if duration <= 0 {
+		return fmt.Errorf("outage duration is %s; expected more than 0", duration)
+	}
+	now := time.Now()
+	outage := api.Outage{StartSlot: c.genesis.GetSlot(now), EndSlot: c.genesis.GetSlot(now.Add(duration)) + 1, HaltBlocks: haltBlocks}
+	return c.sendFault(ctx, c.listValidators(), api.Fault{Outage: &outage})
+}
+
+func (c *Controller) listValidators() []int {
+	validators := make([]int, len(c.validators))
+	for index := range validators {
+		validators[index] = index
+	}
+	return validators
+}
+
+// callEach calls the validators concurrently. It returns the results of those
+// that answer within probeTimeout, and an error only if none does.
+func callEach[T any](ctx context.Context, validators []int, call func(ctx context.Context, validator int) (T, error)) ([]T, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	values, errs := make([]T, len(validators)), make([]error, len(validators))
+	var calls sync.WaitGroup
+	for index, validator := range validators {
+		calls.Go(func() { values[index], errs[index] = call(ctx, validator) })
+	}
+	calls.Wait()
+	var answers []T
+	for index, err := range errs {
+		if err == nil {
+			answers = append(answers, values[index])
+		}
+	}
+	if len(answers) == 0 {
+		return nil, fmt.Errorf("none of the validators %v answers: %w", validators, errors.Join(errs...))
+	}
+	return answers, nil
+}
+
+func (c *Controller) sendFault(ctx context.Context, validators []int, fault api.Fault) error {
+	_, err := callEach(ctx, validators, func(ctx context.Context, validator int) ([]byte, error) {
+		return callJSON(ctx, c.validators[validator], api.RouteControlFault, fault)
+	})
+	return err
+}
+
+// waitForStatuses polls the validators until isDone accepts the statuses of those that answer.
+func (c *Controller) waitForStatuses(ctx context.Context, validators []int, isDone func([]*api.Status) bool) ([]*api.Status, error) {
+	noBlocks := uint64(wire.MaxUint)
+	for {
+		statuses, err := callEach(ctx, validators, func(ctx context.Context, validator int) (*api.Status, error) {
+			return fetchStatus(ctx, c.validators[validator], api.RouteControlStatus, api.StatusRequest{FromHeight: &noBlocks})
+		})
+		if err != nil || isDone(statuses) {
+			return statuses, err
+		}
+		if err := sleep(ctx, c.genesis.Ledger.BlockInterval()/8); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func haveNoFork(statuses []*api.Status) bool {
+	return !slices.ContainsFunc(statuses, func(status *api.Status) bool { return status.Forking })
+}
+
+// waitUntilNoFork returns the running validators once an earlier fork has ended.
+func (c *Controller) waitUntilNoFork(ctx context.Context) (running []int, err error) {
+	statuses, err := c.waitForStatuses(ctx, c.listValidators(), haveNoFork)
+	for _, status := range statuses {
+		if !status.Recovering {
+			running = append(running, status.Validator)
+		}
+	}
+	if err == nil && len(running) < 2 {
+		err = fmt.Errorf("%d validators are running; a fork needs at least 2", len(running))
+	}
+	return running, err
+}
+
+// waitForForkBase returns when no further block can precede the fork.
+func (c *Controller) waitForForkBase(ctx context.Context, fork *api.Fork) error {
+	if err := sleep(ctx, time.Until(c.genesis.GetSlotStart(fork.StartSlot-1))); err != nil {
+		return err
+	}
+	// A validator makes its block before it reports the slot, and one that does not answer makes none.
+	leader := []int{c.genesis.GetLeader(fork.StartSlot - 1)}
+	probeCtx, cancel := context.WithDeadline(ctx, c.genesis.GetSlotStart(fork.StartSlot))
+	defer cancel()
+	_, _ = c.waitForStatuses(probeCtx, leader, func(statuses []*api.Status) bool { return statuses[0].Slot+1 >= fork.StartSlot })
+	return ctx.Err()
+}
+
+func (c *Controller) waitForReorganization(ctx context.Context, fork *api.Fork) (depth uint64, err error) {
+	if err := sleep(ctx, time.Until(c.genesis.GetSlotStart(fork.StartSlot+2*fork.Depth))); err != nil {
+		return 0, err
+	}
+	statuses, err := c.waitForStatuses(ctx, fork.Losers, haveNoFork)
+	for _, status := range statuses {
+		for _, reorganization := range status.Reorganizations {
+			if reorganization.OldTipSlot >= fork.StartSlot {
+				depth = max(depth, reorganization.Depth)
+			}
+		}
+	}
+	return depth, err
+}

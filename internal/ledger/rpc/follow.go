@@ -1,0 +1,220 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/time/rate"
+
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const (
+	// maxPollsPerSlot bounds the work that one faulty validator causes.
+	maxPollsPerSlot  = 8
+	maxRetryDelay    = 250 * time.Millisecond
+	rememberedBlocks = 4 * api.MaxSeenBlocks
+	// maxUndeliveredBytes bounds the blocks that wait for the first Update.
+	maxUndeliveredBytes = 64 << 20
+)
+
+// BlockState is a block and the application's encoded state after it. The
+// state has been checked against the header and must not be modified.
+type BlockState struct {
+	Header protocol.Header
+	Hash   protocol.Hash
+	State  []byte
+}
+
+// Update is the ledger as a poster sees it.
+type Update struct {
+	// Tip is the best block that more than a third of the validators vouch for.
+	// A reorganization may lower it, but never below Final.
+	Tip BlockState
+	// Final is the highest final block that as many vouch for. Its height never decreases.
+	Final BlockState
+	// FinalProof is the verified proof of Final, or nil at height 0.
+	FinalProof *protocol.FinalityProof
+	// Blocks were first seen since the previous Update, on any branch. A block
+	// comes no later than the first Tip that contains it, unless the validators
+	// had pruned it. The first Update has all retained blocks.
+	Blocks []api.SeenBlock
+}
+
+// startPollers long-polls every validator until ctx ends. handle runs on the
+// validator's own goroutine, and gets empty heads after a failed poll.
+func (c *Client) startPollers(ctx context.Context, pollers *sync.WaitGroup, handle func(validator int, heads *api.Heads)) {
+	interval := c.genesis.Ledger.BlockInterval()
+	for validator := range c.validators {
+		pollers.Go(func() {
+			limiter := rate.NewLimiter(rate.Every(interval/maxPollsPerSlot), maxPollsPerSlot)
+			var request api.HeadsRequest
+			for limiter.Wait(ctx) == nil {
+				heads := new(api.Heads)
+				if err := c.callWire(ctx, validator, api.RouteHeads, &request, heads); err != nil {
+					handle(validator, new(api.Heads))
+					_ = sleep(ctx, min(interval, maxRetryDelay)) // the limiter reports the end of ctx
+					continue
+				}
+				request.Sequence = heads.Sequence
+				handle(validator, heads)
+			}
+		})
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func sendOrCancel[T any](ctx context.Context, channel chan<- T, value T) {
+	select {
+	case channel <- value:
+	case <-ctx.Done():
+	}
+}
+
+type headsReport struct {
+	validator int
+	heads     *api.Heads
+}
+
+type follower struct {
+	client       *Client
+	tips, finals [][]protocol.Header
+	seen         *simplelru.LRU[protocol.Hash, struct{}]
+	update       Update
+	// undeliveredBytes is the encoded size of update.Blocks.
+	undeliveredBytes int
+}
+
+// Follow calls handle, on the calling goroutine, whenever the tip or the final
+// block changes or new blocks are seen. While handle runs, changes accumulate.
+// Follow outlasts any outage and returns ctx.Err().
+func (c *Client) Follow(ctx context.Context, handle func(Update)) error {
+	seen, err := simplelru.NewLRU[protocol.Hash, struct{}](rememberedBlocks, nil)
+	if err != nil {
+		return err
+	}
+	f := &follower{client: c, seen: seen, tips: make([][]protocol.Header, len(c.validators)), finals: make([][]protocol.Header, len(c.validators))}
+	var pollers sync.WaitGroup
+	defer pollers.Wait()
+	reports := make(chan headsReport, len(c.validators))
+	c.startPollers(ctx, &pollers, func(validator int, heads *api.Heads) { sendOrCancel(ctx, reports, headsReport{validator, heads}) })
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case report := <-reports:
+			f.addReport(report)
+		}
+		for range len(reports) {
+			f.addReport(<-reports)
+		}
+		hasNewFinal, hasNewTip := f.refreshFinal(ctx), f.refreshTip(ctx)
+		if f.update.Final.Hash != (protocol.Hash{}) && f.update.Tip.Hash != (protocol.Hash{}) && (hasNewFinal || hasNewTip || len(f.update.Blocks) > 0) {
+			handle(f.update)
+			f.update.Blocks, f.undeliveredBytes = nil, 0
+		}
+	}
+}
+
+func (f *follower) addReport(report headsReport) {
+	f.tips[report.validator], f.finals[report.validator] = report.heads.Tips, report.heads.Finals
+	for _, block := range report.heads.Blocks {
+		// The key covers the transactions, so a truncated copy cannot suppress the complete one.
+		encoded := wire.Encode(&block)
+		if key := protocol.HashBytes(encoded); !f.seen.Contains(key) && f.undeliveredBytes < maxUndeliveredBytes {
+			f.seen.Add(key, struct{}{})
+			f.update.Blocks, f.undeliveredBytes = append(f.update.Blocks, block), f.undeliveredBytes+len(encoded)
+		}
+	}
+}
+
+// refreshFinal reports whether the final block has advanced. After a failed fetch, the next report retries.
+func (f *follower) refreshFinal(ctx context.Context) bool {
+	header, witnesses := api.ChooseHeader(f.finals, f.client.genesis.GetValidatorWitnessCount())
+	if witnesses == nil || (f.update.Final.Hash != protocol.Hash{} && header.Height <= f.update.Final.Header.Height) {
+		return false
+	}
+	hash := header.Hash()
+	final, err := callValidators(ctx, newWitnessPlan(witnesses), func(ctx context.Context, validator int) (*api.FinalState, error) {
+		return f.client.fetchFinalState(ctx, validator, &header)
+	})
+	if err != nil {
+		return false
+	}
+	f.update.Final = BlockState{Header: header, Hash: hash, State: final.State}
+	if header.Height > 0 {
+		f.update.FinalProof = &final.Proof
+	}
+	if f.update.Tip.Hash != (protocol.Hash{}) && f.update.Tip.Header.Height <= header.Height {
+		f.update.Tip = f.update.Final
+	}
+	return true
+}
+
+// refreshTip reports whether the tip has changed.
+func (f *follower) refreshTip(ctx context.Context) bool {
+	header, witnesses := api.ChooseHeader(f.tips, f.client.genesis.GetValidatorWitnessCount())
+	if witnesses == nil || header == f.update.Tip.Header || header.Height < f.update.Final.Header.Height {
+		return false
+	}
+	state := f.update.Tip.State
+	if header.StateRoot != f.update.Tip.Header.StateRoot {
+		var err error
+		state, err = callValidators(ctx, newWitnessPlan(witnesses), func(ctx context.Context, validator int) ([]byte, error) {
+			return f.client.fetchState(ctx, validator, &header)
+		})
+		if err != nil {
+			return false
+		}
+	}
+	f.update.Tip = BlockState{Header: header, Hash: header.Hash(), State: state}
+	return true
+}
+
+func newWitnessPlan(witnesses []int) callPlan {
+	rand.Shuffle(len(witnesses), func(i, j int) { witnesses[i], witnesses[j] = witnesses[j], witnesses[i] })
+	return callPlan{validators: witnesses, fanout: 1, maxRefusals: len(witnesses)}
+}
+
+func (c *Client) fetchState(ctx context.Context, validator int, header *protocol.Header) ([]byte, error) {
+	hash := header.Hash()
+	state, err := c.call(ctx, validator, api.RouteState, hash[:])
+	if err != nil {
+		return nil, err
+	}
+	return state, api.CheckState(header, state)
+}
+
+// fetchFinalState returns the verified state and proof of header. Height 0 has no proof.
+func (c *Client) fetchFinalState(ctx context.Context, validator int, header *protocol.Header) (_ *api.FinalState, err error) {
+	final := new(api.FinalState)
+	if header.Height == 0 {
+		final.State, err = c.fetchState(ctx, validator, header)
+		return final, err
+	}
+	hash := header.Hash()
+	if err := c.callWire(ctx, validator, api.RouteFinal, &hash, final); err != nil {
+		return nil, err
+	}
+	if final.Proof.Header != *header {
+		return nil, fmt.Errorf("validator %d sent the proof of another block than %s", validator, hash)
+	}
+	if err := final.Proof.Verify(c.genesis, c.cache); err != nil {
+		return nil, err
+	}
+	return final, api.CheckState(header, final.State)
+}

@@ -1,0 +1,115 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// newReadPlan accepts "not found" only from more than a third of the
+// validators, or from all that answer.
+func (c *Client) newReadPlan() callPlan {
+	return callPlan{validators: rand.Perm(len(c.validators)), fanout: 1, maxRefusals: c.genesis.GetValidatorWitnessCount()}
+}
+
+// GetRecordProof returns the verified proof of the final record at index. It
+// fails with protocol.CodeNotFound if there is no such record yet.
+func (c *Client) GetRecordProof(ctx context.Context, index uint64) (*protocol.RecordProof, error) {
+	return callValidators(ctx, c.newReadPlan(), func(ctx context.Context, validator int) (*protocol.RecordProof, error) {
+		proof := new(protocol.RecordProof)
+		if err := c.callWire(ctx, validator, protocol.RouteRecordProof, &protocol.RecordRequest{Index: index}, proof); err != nil {
+			return nil, err
+		}
+		if proof.Index != index {
+			return nil, fmt.Errorf("validator %d sent record %d; expected %d", validator, proof.Index, index)
+		}
+		return proof, proof.Verify(c.genesis, c.cache)
+	})
+}
+
+// GetRecordPage returns verified final records from firstIndex on, as the
+// validator at an index reports them. It fails with protocol.CodeNotFound if there are none.
+func (c *Client) GetRecordPage(ctx context.Context, validator int, firstIndex uint64) ([]api.Record, error) {
+	var page api.RecordPage
+	if err := c.callWire(ctx, validator, api.RouteRecords, &protocol.RecordRequest{Index: firstIndex}, &page); err != nil {
+		return nil, err
+	}
+	if _, err := page.Verify(c.genesis, c.cache, firstIndex); err != nil {
+		return nil, fmt.Errorf("validator %d: %w", validator, err)
+	}
+	if len(page.Records) == 0 {
+		return nil, protocol.Errorf(protocol.CodeNotFound, "validator %d has no final record at index %d", validator, firstIndex)
+	}
+	return page.Records, nil
+}
+
+// ListRecords returns the verified final records from firstIndex on.
+func (c *Client) ListRecords(ctx context.Context, firstIndex uint64) (records []api.Record, err error) {
+	for {
+		page, err := c.fetchRecordPage(ctx, firstIndex+uint64(len(records)))
+		if protocol.HasCode(err, protocol.CodeNotFound) {
+			return records, nil
+		} else if err != nil {
+			return nil, err
+		}
+		records = append(records, page...)
+	}
+}
+
+func (c *Client) fetchRecordPage(ctx context.Context, firstIndex uint64) ([]api.Record, error) {
+	return callValidators(ctx, c.newReadPlan(), func(ctx context.Context, validator int) ([]api.Record, error) {
+		return c.GetRecordPage(ctx, validator, firstIndex)
+	})
+}
+
+// FollowRecords calls handle once for each verified final record from
+// firstIndex on, in order, as soon as any validator has it. It outlasts any
+// outage, and returns handle's error or ctx.Err().
+func (c *Client) FollowRecords(ctx context.Context, firstIndex uint64, handle func(api.Record) error) error {
+	var nextIndex atomic.Uint64
+	nextIndex.Store(firstIndex)
+	deliver := func(page []api.Record) error {
+		for _, record := range page {
+			if record.Index == nextIndex.Load() {
+				if err := handle(record); err != nil {
+					return err
+				}
+				nextIndex.Add(1)
+			}
+		}
+		return nil
+	}
+	// The backlog comes from one validator at a time. After any error the long polls take over.
+	for page, err := c.fetchRecordPage(ctx, firstIndex); err == nil; page, err = c.fetchRecordPage(ctx, nextIndex.Load()) {
+		if err := deliver(page); err != nil {
+			return err
+		}
+	}
+	var pollers sync.WaitGroup
+	defer pollers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	pages := make(chan []api.Record)
+	c.startPollers(ctx, &pollers, func(validator int, heads *api.Heads) {
+		if index := nextIndex.Load(); len(heads.Finals) > 0 && heads.Finals[0].Records.Size > index {
+			if page, err := c.GetRecordPage(ctx, validator, index); err == nil {
+				sendOrCancel(ctx, pages, page)
+			}
+		}
+	})
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case page := <-pages:
+			if err := deliver(page); err != nil {
+				return err
+			}
+		}
+	}
+}

@@ -1,0 +1,200 @@
+// Package ledger runs one validator: it connects a consensus.Core to the
+// clock, to Pebble and to the network. docs/ledger.md describes the ledger.
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/internal/ledger/consensus"
+	"github.com/tallyrod/tallyrod/internal/node"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	signatureCacheCapacity = 1 << 14
+	// maxQueuedSyncs blocks the core when the disk falls behind, so a block is
+	// durable well before it is k deep.
+	maxQueuedSyncs = 2
+)
+
+// Config is the configuration of a validator. Peers must list every other validator.
+type Config struct {
+	node.Config `yaml:",inline"`
+	// RetainedBlocks is the number of blocks kept below the final one (default
+	// 512). A peer that is further behind receives a snapshot instead.
+	RetainedBlocks uint64 `yaml:"retained_blocks,omitempty"`
+}
+
+// NewApplication constructs the application. cache is shared with the ledger.
+type NewApplication func(genesis *protocol.Genesis, cache *protocol.SignatureCache) api.Application
+
+// generation is one value of the core's sequence number. Long polls wait until ended is closed.
+type generation struct {
+	sequence uint64
+	ended    chan struct{}
+}
+
+type validator struct {
+	node    *node.Node
+	index   int
+	store   *store
+	network *network
+	metrics *metrics
+	// syncs holds the messages of each step that waits for a sync.
+	syncs chan []consensus.Envelope
+	// ctx ends when the validator stops. stop ends it with the cause.
+	ctx  context.Context
+	stop context.CancelCauseFunc
+
+	submitLane, queryLane lane
+	generation            atomic.Pointer[generation]
+
+	mutex   sync.Mutex // guards the fields below
+	core    *consensus.Core
+	isReady bool
+}
+
+// Run runs a validator until ctx ends, and then returns nil. It returns an
+// error if it cannot start, if its storage fails, or with
+// consensus.ErrFinalityConflict.
+func Run(ctx context.Context, config Config, newApplication NewApplication) (err error) {
+	shell, err := node.Open(config.Config, "validator")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, shell.Close()) }()
+	v := &validator{node: shell, syncs: make(chan []consensus.Envelope, maxQueuedSyncs)}
+	v.generation.Store(&generation{ended: make(chan struct{})})
+	v.ctx, v.stop = context.WithCancelCause(ctx)
+	defer v.stop(nil)
+	if v.store, err = openStore(filepath.Join(config.DataDirectory, "ledger"), shell.Logger); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, v.store.close()) }()
+	if err := v.open(config, newApplication); err != nil {
+		return err
+	}
+
+	var goroutines sync.WaitGroup
+	for _, run := range []func() error{v.runCore, v.runSyncs, func() error { return shell.Serve(v.ctx) }} {
+		goroutines.Go(func() { v.stop(run()) })
+	}
+	goroutines.Wait()
+	if ctx.Err() != nil {
+		return nil
+	}
+	err = context.Cause(v.ctx)
+	shell.Logger.Error("validator halted", "error", err)
+	return err
+}
+
+func (v *validator) open(config Config, newApplication NewApplication) (err error) {
+	genesis, now := v.node.Genesis, time.Now()
+	cache := protocol.NewSignatureCache(signatureCacheCapacity)
+	v.core, err = consensus.New(consensus.Config{
+		Genesis: genesis, Key: v.node.Key, Application: newApplication(genesis, cache), Storage: v.store, Cache: cache,
+		StartSlot: genesis.GetSlot(now), Incarnation: uint64(now.UnixMicro()), RetainedBlocks: config.RetainedBlocks,
+	})
+	if err != nil {
+		return err
+	}
+	v.index = slices.IndexFunc(genesis.Validators, func(endpoint protocol.Endpoint) bool { return endpoint.PublicKey == v.node.Key.Public() })
+	if v.network, err = newNetwork(v.node, v.index); err != nil {
+		return err
+	}
+	v.node.SetNotReady("catching up with a quorum of validators")
+	v.metrics = newMetrics(v)
+	v.registerRoutes()
+	return nil
+}
+
+// runCore feeds the core with peer messages and with the start of each slot.
+func (v *validator) runCore() error {
+	genesis := v.node.Genesis
+	timer := time.NewTimer(0)
+	for {
+		select {
+		case <-v.ctx.Done():
+			return nil
+		case <-timer.C:
+			slot := genesis.GetSlot(time.Now())
+			v.step(func(*consensus.Core) {})
+			timer.Reset(time.Until(genesis.GetSlotStart(slot + 1)))
+		case received := <-v.network.inbox:
+			if message, err := v.network.decodeMessage(received); err != nil {
+				v.node.Logger.Warn("malformed peer message", "validator", received.from, "error", err)
+			} else {
+				v.step(func(core *consensus.Core) { core.Receive(received.from, message) })
+			}
+		}
+	}
+}
+
+// step brings the core to the current slot, calls use, and carries out the
+// effects. It does nothing and returns false once the validator has stopped.
+func (v *validator) step(use func(*consensus.Core)) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	tick := func(core *consensus.Core) { core.Tick(v.node.Genesis.GetSlot(time.Now())) }
+	for _, call := range []func(*consensus.Core){tick, use} {
+		if v.ctx.Err() != nil {
+			return false
+		}
+		call(v.core)
+		if err := errors.Join(v.core.Err(), v.applyEffects(v.core.TakeEffects())); err != nil {
+			v.stop(err)
+		}
+	}
+	if sequence := v.core.GetSequence(); sequence != v.generation.Load().sequence {
+		close(v.generation.Swap(&generation{sequence: sequence, ended: make(chan struct{})}).ended)
+	}
+	if !v.isReady && v.core.CheckReady() == nil {
+		v.isReady = true
+		tip, _ := v.core.GetTip()
+		v.node.Logger.Info("caught up", "validator", v.index, "height", tip.Height)
+		v.node.SetReady()
+	}
+	return true
+}
+
+func (v *validator) applyEffects(effects consensus.Effects) error {
+	v.network.sendAll(effects.Messages)
+	if err := v.store.apply(effects.Writes); err != nil {
+		return fmt.Errorf("write to the ledger's storage: %w", err)
+	}
+	if effects.Sync {
+		select {
+		case v.syncs <- effects.MessagesAfterSync:
+		case <-v.ctx.Done():
+		}
+	}
+	return nil
+}
+
+// runSyncs keeps fsync off the core's goroutine, so a slow disk delays votes but not blocks.
+func (v *validator) runSyncs() error {
+	for {
+		select {
+		case <-v.ctx.Done():
+			return nil
+		case envelopes := <-v.syncs:
+			for range len(v.syncs) {
+				envelopes = append(envelopes, <-v.syncs...)
+			}
+			start := time.Now()
+			if err := v.store.sync(); err != nil {
+				return fmt.Errorf("sync the ledger's storage: %w", err)
+			}
+			v.metrics.syncDuration.Observe(time.Since(start).Seconds())
+			v.network.sendAll(envelopes)
+		}
+	}
+}
