@@ -10,12 +10,6 @@ import (
 // maxChainSteps bounds the entries that FindWrite reads, which reaches about 60,000 versions back.
 const maxChainSteps = 1024
 
-// IndexedEntry is an entry with its index in the log.
-type IndexedEntry struct {
-	Index uint64
-	Entry protocol.Entry
-}
-
 // putEntries adds entries, the first at firstIndex, to changes.
 func (k keyspace) putEntries(changes *batch, firstIndex uint64, entries []storedEntry) {
 	begin, byteCount := 0, 0
@@ -115,7 +109,7 @@ const LatestVersion = 0
 // FindWrite returns the entry that wrote version of key. It returns
 // CodeNotFound if the key has not reached that version, and CodePruned if the
 // entry is not retained or is more than about 60,000 versions old.
-func (s *Store) FindWrite(key string, version uint64) (IndexedEntry, error) {
+func (s *Store) FindWrite(key string, version uint64) (protocol.IndexedEntry, error) {
 	var holder *generation
 	var position links
 	var positionVersion uint64
@@ -126,10 +120,10 @@ func (s *Store) FindWrite(key string, version uint64) (IndexedEntry, error) {
 		}
 		return nil
 	}); err != nil {
-		return IndexedEntry{}, err
+		return protocol.IndexedEntry{}, err
 	}
 	if holder == nil || version > positionVersion {
-		return IndexedEntry{}, protocol.Errorf(protocol.CodeNotFound, "key %q has version %d; requested version %d", key, positionVersion, version)
+		return protocol.IndexedEntry{}, protocol.Errorf(protocol.CodeNotFound, "key %q has version %d; requested version %d", key, positionVersion, version)
 	}
 	if version == LatestVersion {
 		version = positionVersion
@@ -138,7 +132,7 @@ func (s *Store) FindWrite(key string, version uint64) (IndexedEntry, error) {
 }
 
 // followLinks walks back to version from position, which holds the links of key at positionVersion.
-func (g *generation) followLinks(key string, version uint64, position links, positionVersion uint64) (IndexedEntry, error) {
+func (g *generation) followLinks(key string, version uint64, position links, positionVersion uint64) (protocol.IndexedEntry, error) {
 	isReachable := (positionVersion-version)/skipInterval+skipInterval < maxChainSteps
 	for isReachable {
 		link := position.entry
@@ -150,15 +144,15 @@ func (g *generation) followLinks(key string, version uint64, position links, pos
 		}
 		entry, stored, err := g.readEntry(link - 1)
 		if err != nil {
-			return IndexedEntry{}, err
+			return protocol.IndexedEntry{}, err
 		}
 		if entry.Write == nil || entry.Write.Key != key || entry.Write.Version != positionVersion {
-			return IndexedEntry{}, corruptf("entry %d is not version %d of key %q", link-1, positionVersion, key)
+			return protocol.IndexedEntry{}, corruptf("entry %d is not version %d of key %q", link-1, positionVersion, key)
 		}
 		if positionVersion == version {
-			return IndexedEntry{link - 1, entry}, nil
+			return protocol.IndexedEntry{Index: link - 1, Entry: entry}, nil
 		}
 		position, positionVersion = stored.previous, positionVersion-1
 	}
-	return IndexedEntry{}, protocol.Errorf(protocol.CodePruned, "the entry of key %q version %d is not retained", key, version)
+	return protocol.IndexedEntry{}, protocol.Errorf(protocol.CodePruned, "the entry of key %q version %d is not retained", key, version)
 }

@@ -160,6 +160,9 @@ func (s *Store) loadRecords(loaded *generation, stored *state) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	for _, registration := range loaded.registry.current {
+		loaded.registry.setCurrent(registration)
+	}
 	if loaded.trie.Rehash(); loaded.trie.Root() != stored.StateRoot {
 		return corruptf("%d records hash to state root %s; expected %s", loaded.trie.CountLeaves(), loaded.trie.Root(), stored.StateRoot)
 	}

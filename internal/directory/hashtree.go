@@ -98,11 +98,25 @@ func expandTile(id tileID, bottomRow []protocol.Hash, base protocol.Frontier) *t
 	return expanded
 }
 
+// openBase makes the tree the base frontier alone.
+func (t *hashTree) openBase() {
+	for level := range uint8(tileLevelCount) {
+		id := getPartialTile(level, t.base.Size)
+		t.getRecentSlot(id).Store(expandTile(id, nil, t.base))
+	}
+	t.size.Store(t.base.Size)
+}
+
+// getPartialTile returns the first tile of level that is not full in a log of size entries.
+func getPartialTile(level uint8, size uint64) tileID {
+	return tileID{level, size >> ((level + 1) * TileHeight)}
+}
+
 // openPartialTiles loads the rightmost tile of each level. lastLeaves are the
 // final leaf hashes of the log, which are not on disk until their tile is full.
 func (t *hashTree) openPartialTiles(size uint64, lastLeaves []protocol.Hash) error {
 	for level := range uint8(tileLevelCount) {
-		id := tileID{level, size >> ((level + 1) * TileHeight)}
+		id := getPartialTile(level, size)
 		var stored tileHashes
 		if _, err := t.database.get(t.keyspace.makeTileKey(id), &stored); err != nil {
 			return err

@@ -7,23 +7,17 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// Record is a write with its value. The value is empty for a tombstone.
-type Record struct {
-	Write *protocol.Write
-	Value []byte
-}
-
 // Batch is the input of Sequence.
 type Batch struct {
-	// Writes have signatures that the caller has verified.
-	Writes          []Record
+	// Writes have signatures that the caller has verified. The results point into this slice.
+	Writes          []protocol.WriteWithValue
 	TimestampMillis uint64
 	ReadsRoot       protocol.Hash
 }
 
 // WriteResult is the entry of an accepted write, or the refusal of another.
 type WriteResult struct {
-	IndexedEntry
+	protocol.IndexedEntry
 	// Refusal is a *protocol.Error: CodeConflict, CodeForbidden, CodeInvalid or CodeTooLarge.
 	Refusal error
 }
@@ -33,7 +27,7 @@ type Sequenced struct {
 	// Results has one element for each of Batch.Writes.
 	Results []WriteResult
 	// Tick is the last entry under Head.
-	Tick IndexedEntry
+	Tick protocol.IndexedEntry
 	Head protocol.TreeHead
 }
 
@@ -50,12 +44,14 @@ func (s *Store) Sequence(batch Batch, commit Commit) (*Sequenced, error) {
 		if err != nil {
 			return err
 		}
-		for position, record := range batch.Writes {
-			if err := appender.sequenceWrite(record, batch.TimestampMillis, &result.Results[position]); err != nil {
+		for position := range batch.Writes {
+			if err := appender.sequenceWrite(&batch.Writes[position], batch.TimestampMillis, &result.Results[position]); err != nil {
 				return err
 			}
 		}
-		result.Tick = IndexedEntry{appender.getNextIndex(), protocol.Entry{TimestampMillis: batch.TimestampMillis, ReadsRoot: batch.ReadsRoot}}
+		result.Tick = protocol.IndexedEntry{
+			Index: appender.getNextIndex(), Entry: protocol.Entry{TimestampMillis: batch.TimestampMillis, ReadsRoot: batch.ReadsRoot},
+		}
 		appender.stageTick(&result.Tick.Entry, nil)
 
 		s.stateMutex.Lock()
@@ -70,15 +66,15 @@ func (s *Store) Sequence(batch Batch, commit Commit) (*Sequenced, error) {
 	return result, nil
 }
 
-func (a *appender) sequenceWrite(record Record, timestampMillis uint64, result *WriteResult) error {
-	leaf, refusal := a.checkWrite(record.Write)
+func (a *appender) sequenceWrite(record *protocol.WriteWithValue, timestampMillis uint64, result *WriteResult) error {
+	leaf, refusal := a.checkWrite(&record.Write)
 	if refusal == nil {
-		refusal = checkValue(record.Write, record.Value)
+		refusal = checkValue(&record.Write, record.Value)
 	}
 	if result.Refusal = refusal; refusal != nil {
 		return nil //nolint:nilerr // A refusal is a result, not a fault.
 	}
-	result.IndexedEntry = IndexedEntry{a.getNextIndex(), protocol.Entry{TimestampMillis: timestampMillis, Write: record.Write}}
+	result.Index, result.Entry = a.getNextIndex(), protocol.Entry{TimestampMillis: timestampMillis, Write: &record.Write}
 	return a.stageWrite(&result.Entry, nil, leaf, record.Value)
 }
 

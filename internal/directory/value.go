@@ -9,15 +9,10 @@ import (
 
 // checkValue returns an error unless value is the one that write signs.
 func checkValue(write *protocol.Write, value []byte) error {
-	switch {
-	case len(value) > protocol.MaxValueBytes:
+	if len(value) > protocol.MaxValueBytes {
 		return protocol.Errorf(protocol.CodeTooLarge, "value of key %q has %d bytes; the limit is %d", write.Key, len(value), protocol.MaxValueBytes)
-	case write.Tombstone && len(value) > 0:
-		return protocol.Errorf(protocol.CodeInvalid, "tombstone of key %q has a value of %d bytes", write.Key, len(value))
-	case !write.Tombstone && protocol.HashBytes(value) != write.ValueHash:
-		return protocol.Errorf(protocol.CodeInvalid, "value of key %q version %d does not hash to %s", write.Key, write.Version, write.ValueHash)
 	}
-	return nil
+	return (&protocol.WriteWithValue{Write: *write, Value: value}).CheckValue()
 }
 
 // storeValue returns the stored form of a checked value, after putting a large one in the blob store.

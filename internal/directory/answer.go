@@ -1,0 +1,230 @@
+package directory
+
+import (
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// pageBytes bounds a page of entries or records, unless its first item is larger.
+const pageBytes = 2 << 20
+
+// extendReader reads nodes within the first size entries from the log, and later ones from beyond.
+func (g *generation) extendReader(size uint64, beyond protocol.PartialTree) protocol.NodeReader {
+	var readNode protocol.NodeReader
+	readNode = func(node protocol.NodeID) (protocol.Hash, error) {
+		switch {
+		case node.Index < size>>node.Level:
+			return g.hashes.readNode(node)
+		case node.Index<<node.Level >= size:
+			hash, err := beyond.ReadNode(node)
+			if err != nil {
+				return hash, protocol.Errorf(protocol.CodeNotFound, "proof needs a node beyond log size %d", size)
+			}
+			return hash, nil
+		}
+		left, err := readNode(protocol.NodeID{Level: node.Level - 1, Index: 2 * node.Index})
+		if err != nil {
+			return left, err
+		}
+		right, err := readNode(protocol.NodeID{Level: node.Level - 1, Index: 2*node.Index + 1})
+		return protocol.HashChildren(left, right), err
+	}
+	return readNode
+}
+
+// signedView is one state of the store with a checkpoint under which it can prove.
+type signedView struct {
+	generation *generation
+	state      *state
+	checkpoint protocol.Checkpoint
+}
+
+// getSignedView uses checkpoint if it is within the log, and the stored checkpoint otherwise.
+func (s *Store) getSignedView(checkpoint protocol.Checkpoint) (signedView, error) {
+	view := signedView{generation: s.current.Load(), checkpoint: checkpoint}
+	if view.state = view.generation.state.Load(); checkpoint.Size == 0 || checkpoint.Size > view.state.Head.Size {
+		view.checkpoint = view.state.Checkpoint
+	}
+	if view.checkpoint.Size == 0 {
+		return view, protocol.Errorf(protocol.CodeUnavailable, "this node has no checkpoint yet")
+	}
+	return view, nil
+}
+
+func (v signedView) prove(size uint64, positions ...uint64) (protocol.RangeProof, error) {
+	cuts, logSize := protocol.NormalizeCuts(size, positions...), v.state.Head.Size
+	if size <= logSize {
+		return protocol.ProveRanges(cuts, v.generation.hashes.readNode)
+	}
+	beyond := protocol.PartialTree{}
+	for node := range protocol.RangeNodes(logSize, v.state.Checkpoint.Size) {
+		beyond[node] = v.state.suffix[len(beyond)]
+	}
+	return protocol.ProveRanges(cuts, v.generation.extendReader(logSize, beyond))
+}
+
+// AnswerProof answers RouteProof. In this and the other answers, a server
+// passes its latest checkpoint, and a store filled by Replay passes the zero
+// Checkpoint, which selects Status.Checkpoint.
+func (s *Store) AnswerProof(request *protocol.ProofRequest, checkpoint protocol.Checkpoint) (*protocol.ProofResponse, error) {
+	view, err := s.getSignedView(checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	size := request.Size
+	if size == 0 {
+		size = view.checkpoint.Size
+	} else if size > view.checkpoint.Size {
+		return nil, protocol.Errorf(protocol.CodeNotFound, "size %d is beyond this node's checkpoint of size %d", size, view.checkpoint.Size)
+	}
+	proof, err := view.prove(size, request.Positions...)
+	if err != nil {
+		return nil, err
+	}
+	return &protocol.ProofResponse{Checkpoint: view.checkpoint, Proof: proof}, nil
+}
+
+func (s *Store) checkValuesRequest(withValues bool) error {
+	if withValues && s.options.OmitValues {
+		return protocol.Errorf(protocol.CodeNotFound, "this node does not store values")
+	}
+	return nil
+}
+
+// AnswerEntries answers RouteEntries without waiting: a Start at or beyond the
+// checkpoint gets no entries. It returns CodePruned below Status.FirstIndex.
+func (s *Store) AnswerEntries(request *protocol.EntriesRequest, checkpoint protocol.Checkpoint) (*protocol.EntriesResponse, error) {
+	if err := s.checkValuesRequest(request.WithValues); err != nil {
+		return nil, err
+	}
+	view, err := s.getSignedView(checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	if request.Start < view.state.FirstIndex {
+		return nil, view.state.makePrunedError(request.Start)
+	}
+	response := &protocol.EntriesResponse{Checkpoint: view.checkpoint}
+	end, byteCount := min(view.checkpoint.Size, view.state.Head.Size, request.Start+protocol.MaxPageItems), 0
+	err = view.generation.scanEntries(request.Start, end, func(index uint64, stored *storedEntry) error {
+		if byteCount += len(stored.encoded); request.WithValues {
+			byteCount += int(stored.value.length)
+		}
+		if byteCount > pageBytes && index > request.Start {
+			return errStopScan
+		}
+		response.Entries = append(response.Entries, stored.encoded)
+		if err := view.generation.checkLeafHash(index, stored); err != nil || !request.WithValues {
+			return err
+		}
+		value, err := s.loadEntryValue(index, stored)
+		response.Values = append(response.Values, value)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	start := min(request.Start, view.state.Head.Size)
+	if response.Proof, err = view.prove(view.checkpoint.Size, start, start+uint64(len(response.Entries))); err != nil {
+		return nil, err
+	}
+	if start < request.Start && request.Start < view.checkpoint.Size {
+		return nil, protocol.Errorf(protocol.CodeUnavailable, "start %d is beyond the %d entries that this node has replayed", request.Start, start)
+	}
+	return response, nil
+}
+
+func (s *Store) loadEntryValue(index uint64, stored *storedEntry) ([]byte, error) {
+	entry, err := decodeEntry(index, stored)
+	if err != nil || entry.Write == nil {
+		return nil, err
+	}
+	return s.loadValue(entry.Write, stored.value)
+}
+
+// AnswerRecords answers RouteRecords. The next page starts after the key hash of the last record.
+func (s *Store) AnswerRecords(request *protocol.RecordsRequest) (*protocol.RecordsResponse, error) {
+	if err := s.checkValuesRequest(request.WithValues); err != nil {
+		return nil, err
+	}
+	const registrationBytes = 256 // apart from the publisher's name, which is part of the record's key
+	listed, response, byteCount := s.current.Load(), new(protocol.RecordsResponse), 0
+	_, end := listed.keyspace.getKindBounds(kindRecord)
+	err := s.database.scan(append(listed.keyspace.makeHashKey(kindRecord, &request.After), 0), end, func(key, value []byte) (err error) {
+		var record storedRecord
+		if err := decodeStored(key, value, &record); err != nil {
+			return err
+		}
+		if byteCount += 2 * (len(record.write.Key) + registrationBytes); request.WithValues {
+			byteCount += int(record.value.length)
+		}
+		if count := len(response.Records); count == protocol.MaxPageItems || (count > 0 && byteCount > pageBytes) {
+			return errStopScan
+		}
+		item := protocol.WriteWithValue{Write: record.write}
+		if request.WithValues {
+			item.Value, err = s.loadValue(&record.write, record.value)
+		}
+		response.Records = append(response.Records, item)
+		return err
+	})
+	if err == nil {
+		err = s.runReader(func(current *generation) error { return current.addRegistrations(listed, response) })
+	}
+	if err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+func (g *generation) addRegistrations(listed *generation, response *protocol.RecordsResponse) error {
+	if g != listed {
+		return protocol.Errorf(protocol.CodeUnavailable, "this node replaced its state during the request")
+	}
+	isAdded := map[*protocol.Write]bool{nil: true}
+	for position := range response.Records {
+		if registration := g.registry.findRegistration(&response.Records[position].Write); !isAdded[registration] {
+			isAdded[registration] = true
+			response.Registrations = append(response.Registrations, *registration)
+		}
+	}
+	return nil
+}
+
+// ObserveWrite returns the observation of the entry that FindWrite(key, version)
+// returns. It returns CodeNotFound if that entry is not under the checkpoint.
+func (s *Store) ObserveWrite(key string, version uint64, checkpoint protocol.Checkpoint) (*protocol.Observation, error) {
+	found, err := s.FindWrite(key, version)
+	if err != nil {
+		return nil, err
+	}
+	return s.observe(key, found, nil, checkpoint)
+}
+
+// ObserveState returns the observation of key, or of its absence, at the log's
+// last entry under Status.Checkpoint. Unlike ObserveWrite, it needs no retained write.
+func (s *Store) ObserveState(key string) (*protocol.Observation, error) {
+	lookup := new(Lookup)
+	if err := s.Read(key, lookup); err != nil {
+		return nil, err
+	}
+	entry, err := s.ReadEntry(lookup.Size - 1)
+	if err != nil {
+		return nil, err
+	}
+	return s.observe(key, protocol.IndexedEntry{Index: lookup.Size - 1, Entry: entry}, &lookup.Proof, protocol.Checkpoint{})
+}
+
+func (s *Store) observe(key string, at protocol.IndexedEntry, state *protocol.StateProof, checkpoint protocol.Checkpoint) (*protocol.Observation, error) {
+	view, err := s.getSignedView(checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	if at.Index >= view.checkpoint.Size {
+		return nil, protocol.Errorf(protocol.CodeNotFound, "entry %d is beyond the checkpoint of size %d", at.Index, view.checkpoint.Size)
+	}
+	proof, err := view.prove(view.checkpoint.Size, at.Index, at.Index+1)
+	if err != nil {
+		return nil, err
+	}
+	return &protocol.Observation{Checkpoint: view.checkpoint, Index: at.Index, Entry: at.Entry, Proof: proof, Key: key, State: state}, nil
+}

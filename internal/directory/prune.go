@@ -1,0 +1,97 @@
+package directory
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// Prune drops the entries below belowIndex, the superseded values that they
+// hold, and every unreferenced blob. Log hashes, current records and
+// registrations stay. It blocks the writer only for single commits and
+// deletions, so it may run in its own goroutine.
+func (s *Store) Prune(belowIndex uint64) error {
+	err := s.runWriter(func(current *generation) error {
+		next := *current.state.Load()
+		// The previous call kept at most one tile of entries below FirstIndex.
+		begin := next.FirstIndex - min(next.FirstIndex, TileWidth)
+		next.FirstIndex = max(next.FirstIndex, min(belowIndex, next.Head.Size))
+		changes := s.database.newBatch()
+		if end := min(next.FirstIndex, next.getFirstNeededIndex()); begin < end {
+			changes.deleteRange(current.keyspace.makeSegmentKey(begin), current.keyspace.makeSegmentKey(end))
+		}
+		return current.commit(changes, &next, false)
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.deleteBlobReferences(); err != nil {
+		return err
+	}
+	return s.deleteUnreferencedBlobs()
+}
+
+// blobReference is the database key of kindBlobReference.
+type blobReference []byte
+
+const blobReferenceBytes = 2 + 32 + 32 + 8
+
+func (r blobReference) getValueHash() protocol.Hash { return protocol.Hash(r[2:]) }
+func (r blobReference) getKeyHash() *protocol.Hash  { return (*protocol.Hash)(r[2+32:]) }
+func (r blobReference) getVersion() uint64          { return binary.BigEndian.Uint64(r[2+32+32:]) }
+
+// deleteBlobReferences drops the references of superseded writes whose entries are pruned.
+func (s *Store) deleteBlobReferences() error {
+	scanned, changes := s.current.Load(), s.database.newBatch()
+	firstIndex := scanned.state.Load().FirstIndex
+	begin, end := scanned.keyspace.getKindBounds(kindBlobReference)
+	err := s.database.scan(begin, end, func(key, value []byte) error {
+		var position links
+		if err := decodeStored(key, value, &position); err != nil || position.entry > firstIndex {
+			return err
+		}
+		if len(key) != blobReferenceBytes {
+			return corruptf("blob reference has database key %x", key)
+		}
+		reference := blobReference(bytes.Clone(key))
+		return s.runReader(func(current *generation) error {
+			if leaf := current.trie.Find(reference.getKeyHash()); current == scanned && leaf != nil && leaf.Version > reference.getVersion() {
+				changes.delete(reference)
+			}
+			return nil
+		})
+	})
+	if err != nil || changes.pebble.Empty() {
+		return err
+	}
+	// The writes that superseded these values must be durable before any blob is deleted.
+	return s.runWriter(func(*generation) error { return s.database.commit(changes, true) })
+}
+
+func (s *Store) deleteUnreferencedBlobs() error {
+	hashes, err := s.options.Blobs.List()
+	if err != nil {
+		return err
+	}
+	for _, hash := range hashes {
+		if err := s.runWriter(func(current *generation) error { return s.deleteBlobIfUnreferenced(current, hash) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) deleteBlobIfUnreferenced(current *generation, hash protocol.Hash) error {
+	isReferenced := s.isStaging || s.snapshotCount > 0
+	begin := current.keyspace.makeHashKey(kindBlobReference, &hash)
+	_, end := current.keyspace.getKindBounds(kindBlobReference)
+	err := s.database.scan(begin, end, func(key, _ []byte) error {
+		isReferenced = isReferenced || bytes.HasPrefix(key, begin)
+		return errStopScan
+	})
+	if err != nil || isReferenced {
+		return err
+	}
+	return s.options.Blobs.Delete(hash)
+}

@@ -1,0 +1,220 @@
+package directory
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// Errors that fault the source of the data. The store is unchanged after either.
+var (
+	// ErrWrongData means that a signature, proof, entry, record or value does not match what was signed.
+	ErrWrongData = errors.New("data does not match its checkpoint")
+	// ErrOtherBranch means that a validly signed checkpoint is not on one log with the stored entries.
+	ErrOtherBranch = errors.New("checkpoint is on another branch of the log")
+)
+
+// wrongData does not wrap cause, whose error code or ErrCorrupt would describe a local fault.
+func wrongData(cause error) error { return fmt.Errorf("%w: %s", ErrWrongData, cause.Error()) }
+
+// page is an EntriesResponse whose entries are proven to follow the local log.
+type page struct {
+	*protocol.EntriesResponse
+	start      uint64
+	leafHashes []protocol.Hash
+	// nodes holds the proof's nodes.
+	nodes protocol.PartialTree
+}
+
+// Replay appends the entries of response, which answers a request with Start
+// equal to Size, and with values unless the store omits them. It checks every
+// signature, the transition rule and every state root. At the first invalid
+// entry it stores the entries before it and returns the evidence. A response
+// without entries changes nothing, but its checkpoint is still compared with the log.
+func (s *Store) Replay(response *protocol.EntriesResponse, commit Commit) (invalid *protocol.InvalidEntry, err error) {
+	if err := s.options.Log.VerifyCheckpoint(response.Checkpoint); err != nil {
+		return nil, wrongData(err)
+	}
+	err = s.runWriter(func(current *generation) error {
+		if len(response.Entries) == 0 && response.Checkpoint.Size <= s.Size() {
+			return s.checkPrefix(response.Checkpoint.TreeHead)
+		}
+		verified, err := current.verifyPage(response)
+		if err != nil || len(response.Entries) == 0 {
+			return err
+		}
+		appender, err := s.newAppender(current, len(response.Entries), commit)
+		if err != nil {
+			return err
+		}
+		if err := appender.replayPage(verified, commit.Sync); err != nil || len(appender.entries) == len(response.Entries) {
+			return err
+		}
+		invalid, err = s.buildInvalidEntry(current, verified)
+		return err
+	})
+	return invalid, err
+}
+
+// checkPrefix compares head, which is no larger than the log, with the log if the hashes are retained.
+func (s *Store) checkPrefix(head protocol.TreeHead) error {
+	local, err := s.HeadAt(head.Size)
+	switch {
+	case protocol.HasCode(err, protocol.CodePruned):
+		return nil
+	case err == nil && local != head:
+		return fmt.Errorf("%w: its root at size %d is %s; the local root is %s", ErrOtherBranch, head.Size, head.Root, local.Root)
+	}
+	return err
+}
+
+func (g *generation) verifyPage(response *protocol.EntriesResponse) (*page, error) {
+	local := g.state.Load()
+	start := local.Head.Size
+	proven, err := response.Proof.Verify(response.Checkpoint.TreeHead)
+	if err != nil {
+		return nil, wrongData(err)
+	}
+	if prefix, found := proven.PrefixHead(start); start > 0 && !found {
+		return nil, wrongData(fmt.Errorf("proof has no cut at the local size %d", start))
+	} else if start > 0 && prefix != local.Head {
+		return nil, fmt.Errorf("%w: its root at size %d is %s; the local root is %s", ErrOtherBranch, start, prefix.Root, local.Head.Root)
+	}
+	frontier, err := readFrontier(start, g.hashes.readNode)
+	if err != nil {
+		return nil, err
+	}
+	verified := &page{response, start, make([]protocol.Hash, len(response.Entries)), protocol.PartialTree{}}
+	for offset, encoded := range response.Entries {
+		if len(encoded) > protocol.MaxEntryBytes {
+			return nil, wrongData(fmt.Errorf("entry %d has %d bytes; the limit is %d", frontier.Size, len(encoded), protocol.MaxEntryBytes))
+		}
+		verified.leafHashes[offset] = protocol.HashLeaf(encoded)
+		frontier.Append(verified.leafHashes[offset])
+	}
+	if end, _ := proven.PrefixHead(frontier.Size); frontier.Size > 0 && end != frontier.Head() {
+		return nil, wrongData(fmt.Errorf("entries %d to %d are not under the checkpoint", start, frontier.Size))
+	}
+	if local.hasValues && len(response.Values) != len(response.Entries) {
+		return nil, wrongData(fmt.Errorf("response has %d values; expected %d", len(response.Values), len(response.Entries)))
+	}
+	verified.nodes.AddProof(proven)
+	return verified, nil
+}
+
+// decodeSignedEntries returns the entries before the first that is malformed or has an invalid signature.
+func decodeSignedEntries(log *protocol.Log, encoded []protocol.Bytes) []protocol.Entry {
+	entries := make([]protocol.Entry, len(encoded))
+	writes, writeOffsets := make([]*protocol.Write, 0, len(encoded)), make([]int, 0, len(encoded))
+	for offset := range entries {
+		if wire.Decode(encoded[offset], &entries[offset]) != nil {
+			entries = entries[:offset]
+			break
+		}
+		if write := entries[offset].Write; write != nil {
+			writes, writeOffsets = append(writes, write), append(writeOffsets, offset)
+		}
+	}
+	for position, isValid := range verifySignatures(log, writes) {
+		if !isValid {
+			return entries[:writeOffsets[position]]
+		}
+	}
+	return entries
+}
+
+// stagePage stages the entries before the first that breaks a rule other than the state root's.
+func (a *appender) stagePage(page *page) error {
+	entries := decodeSignedEntries(a.store.options.Log, page.Entries)
+	for offset := range entries {
+		entry := &entries[offset]
+		if entry.Write == nil {
+			a.stageTick(entry, page.Entries[offset])
+			continue
+		}
+		leaf, violation := a.checkWrite(entry.Write)
+		if violation != nil {
+			break
+		}
+		var value []byte
+		if a.next.hasValues {
+			value = page.Values[offset]
+			if err := checkValue(entry.Write, value); err != nil {
+				return wrongData(err)
+			}
+		}
+		if err := a.stageWrite(entry, page.Entries[offset], leaf, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// replayPage commits the valid prefix of page, which it leaves in a.entries.
+func (a *appender) replayPage(page *page, sync bool) error {
+	if err := a.stagePage(page); err != nil {
+		return err
+	}
+	a.store.stateMutex.Lock()
+	defer a.store.stateMutex.Unlock()
+	for offset, stateRoot := range a.updateTrie() {
+		if a.entries[offset].entry.StateRoot != stateRoot {
+			a.current.trie.Undo()
+			a.truncate(offset)
+			a.updateTrie()
+			break
+		}
+	}
+	if len(a.entries) < len(page.Entries) {
+		page.nodes.AddLeaves(page.start, page.leafHashes...)
+	}
+	a.next.Checkpoint, a.next.suffix = page.Checkpoint, nil
+	for node := range protocol.RangeNodes(a.getNextIndex(), page.Checkpoint.Size) {
+		hash, err := page.nodes.ReadNode(node)
+		if err != nil {
+			panic(err) // verifyPage found a cut at the end of the entries.
+		}
+		a.next.suffix = append(a.next.suffix, hash)
+	}
+	return a.commit(page.leafHashes[:len(a.entries)], sync)
+}
+
+// buildInvalidEntry returns the evidence against the entry of page that follows the log.
+func (s *Store) buildInvalidEntry(current *generation, page *page) (*protocol.InvalidEntry, error) {
+	index := s.Size()
+	invalid := &protocol.InvalidEntry{Checkpoint: page.Checkpoint, Index: index, Entry: page.Entries[index-page.start]}
+	cuts := protocol.NormalizeCuts(page.Checkpoint.Size, max(index, 1)-1, index, index+1)
+	var err error
+	if invalid.Proof, err = protocol.ProveRanges(cuts, current.extendReader(index, page.nodes)); err != nil {
+		return nil, err
+	}
+	if index > 0 {
+		_, previous, err := current.readEntry(index - 1)
+		if err != nil {
+			return nil, err
+		}
+		invalid.Previous = previous.encoded
+	}
+	var entry protocol.Entry
+	if wire.Decode(invalid.Entry, &entry) == nil && entry.Write != nil {
+		if invalid.Key, err = s.proveState(entry.Write.Key); err != nil {
+			return nil, err
+		}
+		if registrationKey, isDelegable := protocol.GetRegistrationKey(entry.Write.Key); isDelegable {
+			if invalid.Registration, err = s.proveState(registrationKey); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if _, err := invalid.FindViolation(s.options.Log); err != nil {
+		return nil, corruptf("replay refused entry %d, but its evidence does not convict: %w", index, err)
+	}
+	return invalid, nil
+}
+
+func (s *Store) proveState(key string) (*protocol.StateProof, error) {
+	lookup := new(Lookup)
+	return &lookup.Proof, s.Read(key, lookup)
+}

@@ -1,0 +1,77 @@
+package directory
+
+import (
+	"errors"
+	"strings"
+)
+
+// stagingBatchBytes is the size at which a staging commits its batch.
+const stagingBatchBytes = 4 << 20
+
+// staging fills the keyspace of the next generation. The store serves its current one meanwhile.
+type staging struct {
+	store    *Store
+	keyspace keyspace
+	changes  *batch
+	isEnded  bool
+}
+
+func (s *Store) beginStaging() (*staging, error) {
+	next := &staging{store: s, changes: s.database.newBatch()}
+	return next, s.runWriter(func(current *generation) error {
+		if s.isStaging {
+			return errors.New("another Loader or Import is running")
+		}
+		s.isStaging, next.keyspace = true, current.keyspace%lastKeyspace+1
+		next.changes.deleteRange(next.keyspace.getBounds())
+		return nil
+	})
+}
+
+// flush commits the batch if it has at least minimumBytes.
+func (t *staging) flush(minimumBytes int) error {
+	if t.isEnded {
+		return errors.New("the load has ended")
+	}
+	full := t.changes
+	if full.pebble.Len() < minimumBytes {
+		return nil
+	}
+	t.changes = t.store.database.newBatch()
+	return t.store.database.commit(full, false)
+}
+
+// finish verifies the staged data against next, and replaces the store's content with it.
+func (t *staging) finish(next state, metadata []byte) error {
+	next.keyspace = t.keyspace
+	if err := errors.Join(next.setMetadata(metadata), t.store.checkState(&next), t.flush(0)); err != nil {
+		return err
+	}
+	loaded, err := t.store.loadGeneration(next)
+	if errors.Is(err, ErrCorrupt) {
+		return wrongData(errors.New(strings.TrimPrefix(err.Error(), ErrCorrupt.Error()+": ")))
+	} else if err != nil {
+		return err
+	}
+	if err = t.store.runWriter(func(*generation) error { return t.store.activate(loaded) }); err != nil {
+		loaded.free()
+	}
+	return err
+}
+
+// end deletes the staged data unless finish activated it. It is idempotent.
+func (t *staging) end() {
+	if t.isEnded {
+		return
+	}
+	t.isEnded = true
+	// After an error the store is unusable, and the next Open deletes the staged data.
+	_ = t.store.runWriter(func(current *generation) error {
+		if t.store.isStaging = false; current.keyspace == t.keyspace {
+			return nil
+		}
+		changes := t.store.database.newBatch()
+		changes.deleteRange(t.keyspace.getBounds())
+		return t.store.database.commit(changes, false)
+	})
+}
