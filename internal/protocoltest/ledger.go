@@ -1,0 +1,35 @@
+package protocoltest
+
+import (
+	"fmt"
+
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// ProveRecords returns quorum-mode finality proofs for one block that emits records, signed by the validators of NewGenesis.
+func ProveRecords(genesis *protocol.Genesis, records ...protocol.Record) []*protocol.RecordProof {
+	block := protocol.Header{Height: 80, Slot: 81, Parent: protocol.Hash{1}, Records: protocol.TreeHead{Size: uint64(len(records))}}
+	var frontier protocol.Frontier
+	tree := protocol.PartialTree{}
+	for index := range records {
+		leaf := block.HashRecord(wire.Encode(&records[index]))
+		tree.AddLeaves(frontier.Size, leaf)
+		frontier.Append(leaf)
+	}
+	block.Records = frontier.Head()
+	child := protocol.Header{Height: 81, Slot: 82, Parent: block.Hash(), Records: block.Records}
+	finality := protocol.FinalityProof{Header: block, Descendants: []protocol.Header{child}}
+	for validator := range genesis.GetValidatorQuorum() {
+		signature := NewKey(fmt.Sprint("validator", validator)).Sign(protocol.VoteStatement(genesis.ID(), block.Height, child.Hash()))
+		finality.Signatures = append(finality.Signatures, protocol.ValidatorSignature{Validator: uint64(validator), Signature: signature})
+	}
+	var proofs []*protocol.RecordProof
+	for index := range frontier.Size {
+		proofs = append(proofs, &protocol.RecordProof{
+			Record: wire.Encode(&records[index]), Index: index, Block: block, Finality: finality,
+			Range: must(protocol.ProveRanges(protocol.NormalizeCuts(frontier.Size, index, index+1), tree.ReadNode)),
+		})
+	}
+	return proofs
+}
