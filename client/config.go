@@ -1,0 +1,98 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/goccy/go-yaml"
+
+	"github.com/tallyrod/tallyrod/internal/keyfile"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// Transport selects how requests are carried.
+type Transport string
+
+// Transports.
+const (
+	// TransportHTTP sends one HTTP request per call. It is the default.
+	TransportHTTP Transport = "http"
+	// TransportStream multiplexes calls on a few connections, for about a third
+	// of the server CPU (journal/transport.md). It is not the default because an
+	// HTTP proxy may not forward it; select it for a busy direct connection.
+	TransportStream Transport = "stream"
+)
+
+func (t Transport) validate() error {
+	if t != "" && t != TransportHTTP && t != TransportStream {
+		return fmt.Errorf("transport is %q; expected %q or %q", t, TransportHTTP, TransportStream)
+	}
+	return nil
+}
+
+// Config is the content of client.yaml.
+type Config struct {
+	// FormatVersion may be omitted; it is then 1.
+	FormatVersion uint64 `yaml:"format_version"`
+	// GenesisFile and KeyFile are relative to the directory of client.yaml.
+	GenesisFile string `yaml:"genesis_file"`
+	// KeyFile holds the key that signs writes: a publisher's or the owner's. A reader has none.
+	KeyFile string `yaml:"key_file,omitempty"`
+	// Publisher is the name under which KeyFile is registered.
+	Publisher string    `yaml:"publisher,omitempty"`
+	Transport Transport `yaml:"transport,omitempty"`
+	// EndpointOverrides maps a node's published URL to the URL to connect to.
+	EndpointOverrides map[string]string `yaml:"endpoint_overrides,omitempty"`
+}
+
+// LoadConfig reads client.yaml and resolves its relative paths.
+func LoadConfig(path string) (*Config, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("client configuration: %w", err)
+	}
+	config, err := parseConfig(data)
+	if err != nil {
+		return nil, fmt.Errorf("client configuration %s: %w", path, err)
+	}
+	for _, file := range []*string{&config.GenesisFile, &config.KeyFile} {
+		if *file != "" && !filepath.IsAbs(*file) {
+			*file = filepath.Join(filepath.Dir(path), *file)
+		}
+	}
+	return config, nil
+}
+
+func parseConfig(data []byte) (*Config, error) {
+	config := &Config{FormatVersion: protocol.FormatVersion}
+	if err := yaml.UnmarshalWithOptions(bytes.TrimPrefix(data, []byte("\ufeff")), config, yaml.Strict()); err != nil {
+		return nil, errors.New(yaml.FormatError(err, false, false))
+	}
+	if config.GenesisFile == "" {
+		return nil, errors.New("genesis_file is required")
+	}
+	if config.FormatVersion != protocol.FormatVersion {
+		return nil, fmt.Errorf("format_version is %d; this release reads version %d", config.FormatVersion, protocol.FormatVersion)
+	}
+	return config, config.Transport.validate()
+}
+
+// LoadGenesis reads and validates GenesisFile.
+func (c *Config) LoadGenesis() (*protocol.Genesis, error) {
+	data, err := os.ReadFile(c.GenesisFile)
+	if err != nil {
+		return nil, fmt.Errorf("genesis_file: %w", err)
+	}
+	return protocol.ParseGenesis(data)
+}
+
+// LoadKey reads KeyFile. It returns nil if there is none.
+func (c *Config) LoadKey() (*protocol.PrivateKey, error) {
+	if c.KeyFile == "" {
+		return nil, nil
+	}
+	return keyfile.Load(c.KeyFile)
+}

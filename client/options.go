@@ -1,0 +1,81 @@
+package client
+
+import (
+	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// NetworkOptions configures a [Network]. The zero value is valid.
+type NetworkOptions struct {
+	Transport Transport
+	// EndpointOverrides maps a node's published URL to the URL to connect to. The key pin is unchanged.
+	EndpointOverrides map[string]string
+	// SignatureCache, if set, saves verifying one signature twice, in any of the network's clients.
+	SignatureCache *protocol.SignatureCache
+	// MaxConnections bounds the connections to each node (default: 1,024 for HTTP, 4 for streams).
+	MaxConnections int
+}
+
+// Options configures a [Client]. The zero value is a reader whose state lives in memory.
+type Options struct {
+	// AttestationKey signs attestations. By default it is generated, and kept in Store.
+	AttestationKey *protocol.PrivateKey
+	// SigningKey signs writes. It is a registered publisher's key or the owner's.
+	SigningKey *protocol.PrivateKey
+	// Publisher, if set, restricts writes to keys that start with Publisher + "/".
+	Publisher string
+	// Store keeps the state across restarts, and the operation log for
+	// [Client.ProveOperation]. It serves one Client at a time, and the caller closes it.
+	// Without it, the state lasts as long as the Client.
+	Store Store
+	// Clock drives the attestation schedule (default: the system's monotonic clock).
+	Clock Clock
+
+	// ManualAttestation turns the schedule off: only Attest and Close attest.
+	ManualAttestation bool
+	// DirectAttestation posts attestations to the ledger without trying the
+	// aggregators. It needs no aggregator quorum, but the ledger takes fewer than
+	// 200 a second in total, so it is off by default; turn it on only as a
+	// baseline for measurements (journal/client.md).
+	DirectAttestation bool
+	// ContinueAfterViolation keeps operations working after a conviction or a
+	// conflict, instead of failing with ErrViolation.
+	ContinueAfterViolation bool
+	// MaxReceipts is the number of recent receipts kept for an aggregator that
+	// cannot confirm a view (default and maximum 64, about 1.7 KB each). They name
+	// the keys that were read. A negative value keeps and uploads none.
+	MaxReceipts int
+	// MaxOutboxBytes bounds the writes that no consistent epoch covers yet (default 1 GiB).
+	MaxOutboxBytes int64
+	// RetainedOperations bounds the attested operations kept in Store (default 100,000).
+	RetainedOperations uint64
+
+	// OnWriteState is called after each change of a write's state. It must not block.
+	OnWriteState func(WriteStatus)
+	// OnAttestation is called when an attestation has been acknowledged or posted to the ledger. It must not block.
+	OnAttestation func(AttestationResult)
+}
+
+// Clock measures time. Only differences between its readings are used, so its offset has no effect.
+type Clock interface {
+	Now() time.Time
+	// AfterFunc calls function on its own goroutine after delay, unless the timer is stopped.
+	AfterFunc(delay time.Duration, function func()) Timer
+}
+
+// Timer is a pending call of [Clock.AfterFunc]. *time.Timer implements it.
+type Timer interface {
+	Stop() bool
+}
+
+// SystemClock is the default Clock.
+type SystemClock struct{}
+
+// Now implements Clock.
+func (SystemClock) Now() time.Time { return time.Now() }
+
+// AfterFunc implements Clock.
+func (SystemClock) AfterFunc(delay time.Duration, function func()) Timer {
+	return time.AfterFunc(delay, function)
+}

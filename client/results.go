@@ -1,0 +1,113 @@
+package client
+
+import "github.com/tallyrod/tallyrod/protocol"
+
+// Query is one key of a read.
+type Query struct {
+	Key string
+	// KnownVersion, if it is the current version, makes the server omit the value.
+	KnownVersion uint64
+}
+
+// Item is the verified state of one key.
+type Item struct {
+	Key string `json:"key"`
+	// Found is false for a key that was deleted or never written.
+	Found bool `json:"found"`
+	// Version is 0 for a key that was never written. A deleted key keeps its version.
+	Version uint64 `json:"version"`
+	// ValueHash is the SHA-256 of the value, and zero unless Found.
+	ValueHash protocol.Hash `json:"value_hash,omitzero"`
+	// Unchanged says that Version is the query's KnownVersion, so Value is nil.
+	Unchanged bool   `json:"unchanged,omitempty"`
+	Value     []byte `json:"value,omitempty"`
+	// Head is the log position of the read.
+	Head protocol.TreeHead `json:"head"`
+	// Operation numbers this read in the client's operation log, from 1.
+	Operation uint64 `json:"operation"`
+}
+
+// Mutation is one write of a batch.
+type Mutation struct {
+	Key   string
+	Value []byte
+	// Delete writes a tombstone; Value must be empty.
+	Delete bool
+	// Conditional applies the write only if the key's version is ExpectedVersion.
+	Conditional     bool
+	ExpectedVersion uint64
+}
+
+// WriteState is the stage that a write has reached.
+type WriteState string
+
+// Write states. A write normally goes from pending to receipted to saved.
+const (
+	// WritePending is in the outbox and has no receipt.
+	WritePending WriteState = "pending"
+	// WriteReceipted is in a log that the server signed.
+	WriteReceipted WriteState = "receipted"
+	// WriteSaved is in a final commitment that 2f+1 aggregators hold.
+	WriteSaved WriteState = "saved"
+	// WriteDropped has a receipt that a final commitment contradicts.
+	WriteDropped WriteState = "dropped"
+	// WriteFailed was pending and is proven never to apply: another write took
+	// its version, or its publisher's registration changed first.
+	WriteFailed WriteState = "failed"
+	// WriteSuperseded was pending for so long that its key has a later version
+	// and the server no longer has the entry that would tell whether it was applied.
+	WriteSuperseded WriteState = "superseded"
+)
+
+// WriteStatus describes one write at one time.
+type WriteStatus struct {
+	Key     string     `json:"key"`
+	Version uint64     `json:"version"`
+	State   WriteState `json:"state"`
+	// ValueHash is zero for a deletion.
+	ValueHash   protocol.Hash        `json:"value_hash,omitzero"`
+	OperationID protocol.OperationID `json:"operation_id"`
+	// Receipt is zero while the write is pending.
+	Receipt WriteReceipt `json:"receipt,omitzero"`
+	// Operation numbers the write in the client's operation log, from 1. It is 0 without a receipt.
+	Operation uint64 `json:"operation,omitempty"`
+}
+
+// WriteReceipt locates the entry that shows a write in a signed log.
+type WriteReceipt struct {
+	Log      protocol.Hash     `json:"log"`
+	Head     protocol.TreeHead `json:"head"`
+	Index    uint64            `json:"index"`
+	LeafHash protocol.Hash     `json:"leaf_hash"`
+}
+
+// WriteResult is the outcome of one Mutation.
+type WriteResult struct {
+	WriteStatus
+	Err error
+}
+
+// AttestationResult describes an attestation that has been handed over.
+type AttestationResult struct {
+	Hash protocol.Hash `json:"hash"`
+	// The attestation covers the operations numbered from FirstOperation to FirstOperation+OperationCount-1.
+	FirstOperation uint64 `json:"first_operation"`
+	OperationCount uint64 `json:"operation_count"`
+	RejectedCount  uint64 `json:"rejected_count"`
+	// ByteCount is the size of the encoded attestation.
+	ByteCount int `json:"byte_count"`
+	// Direct says that a validator accepted the attestation. It then has no
+	// acknowledgments and no Epoch, and stays in the outbox until it is known to be covered.
+	Direct bool `json:"direct,omitempty"`
+	// Epoch is the covering epoch: the largest in Acknowledgments.
+	Epoch           uint64           `json:"epoch"`
+	Acknowledgments []Acknowledgment `json:"acknowledgments,omitempty"`
+}
+
+// Acknowledgment is one aggregator's verified promise to bundle an attestation.
+type Acknowledgment struct {
+	Aggregator protocol.PublicKey `json:"aggregator"`
+	Epoch      uint64             `json:"epoch"`
+	// Statuses is that aggregator's unproven opinion of each view.
+	Statuses []protocol.ViewStatus `json:"-"`
+}
