@@ -216,6 +216,21 @@ func (r ProvenRanges) PrefixHead(size uint64) (TreeHead, bool) {
 	return frontier.Head(), true
 }
 
+// PrefixHeads yields the head of the prefix at every cut, in one pass.
+func (r ProvenRanges) PrefixHeads() iter.Seq[TreeHead] {
+	return func(yield func(TreeHead) bool) {
+		frontier, cuts := Frontier{Hashes: make([]Hash, 0, MaxTreeHeight)}, r.proof.Cuts
+		for node, hash := range r.proof.nodes() {
+			if frontier.appendNode(node.Level, *hash); frontier.Size < cuts[0] {
+				continue
+			}
+			if cuts = cuts[1:]; !yield(frontier.Head()) {
+				return
+			}
+		}
+	}
+}
+
 // CheckLeaf returns an error unless the proof shows leaf as the leaf hash at index.
 func (r ProvenRanges) CheckLeaf(index uint64, leaf Hash) error {
 	for node, hash := range r.proof.nodes() {

@@ -62,6 +62,19 @@ func (r *ProofResponse) Code(c *wire.Codec) {
 	r.Proof.Code(c)
 }
 
+// HolderRequest asks for the entry that wrote Version of Key. The answer is
+// unproven until a range proof includes it.
+type HolderRequest struct {
+	Key     string
+	Version uint64
+}
+
+// Code implements wire.Message.
+func (r *HolderRequest) Code(c *wire.Codec) {
+	c.String(&r.Key, MaxKeyBytes)
+	c.Uint(&r.Version)
+}
+
 // RecordsRequest asks for current records in key-hash order, after the key hash After.
 type RecordsRequest struct {
 	After      Hash

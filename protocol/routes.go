@@ -14,6 +14,7 @@ const (
 	RouteEntries = "/v1/entries" // EntriesRequest, EntriesResponse
 	RouteProof   = "/v1/proof"   // ProofRequest, ProofResponse
 	RouteRecords = "/v1/records" // RecordsRequest, RecordsResponse
+	RouteHolder  = "/v1/holder"  // HolderRequest, IndexedEntry
 )
 
 // Routes of an aggregator.
