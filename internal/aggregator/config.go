@@ -1,0 +1,20 @@
+package aggregator
+
+import (
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/node"
+)
+
+// Config is the content of an aggregator's YAML file. Only the fields of
+// node.Config are required. Peers is ignored: aggregators find each other in the
+// ledger's configuration, and exchange only server-signed or self-signed data.
+type Config struct {
+	node.Config `yaml:",inline"`
+	// Generation selects the log to audit: 0 for the first, 1 for its successor, and so on.
+	Generation uint64 `yaml:"generation,omitempty"`
+	// AttestationRetention is how long the attestations of a decided epoch stay provable (default 24h).
+	AttestationRetention time.Duration `yaml:"attestation_retention,omitempty"`
+	// EntryRetention is how long audited log entries are kept (default 1h). Log hashes are never deleted.
+	EntryRetention time.Duration `yaml:"entry_retention,omitempty"`
+}
