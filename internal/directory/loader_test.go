@@ -1,0 +1,177 @@
+package directory
+
+import (
+	"bytes"
+	"errors"
+	"reflect"
+	"testing"
+
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// loadRecords lists source into a new Loader of target, calling betweenPages after each page.
+func loadRecords(t *testing.T, source, target *Store, betweenPages func(*protocol.RecordsResponse)) *Loader {
+	loader, err := target.NewLoader()
+	requireNoError(t, err)
+	t.Cleanup(loader.Close)
+	for request := (protocol.RecordsRequest{WithValues: !target.options.OmitValues}); ; {
+		page, err := source.AnswerRecords(&request)
+		requireNoError(t, err)
+		if len(page.Records) == 0 {
+			return loader
+		}
+		request.After = protocol.HashKey(page.Records[len(page.Records)-1].Write.Key)
+		betweenPages(page)
+		requireNoError(t, loader.AddRecords(copyMessage(t, page)))
+	}
+}
+
+func makeAnchor(t *testing.T, source *Store) Anchor {
+	last, err := source.ReadEntry(source.Size() - 1)
+	requireNoError(t, err)
+	answer, err := source.AnswerProof(&protocol.ProofRequest{Positions: []uint64{source.Size() - 1}}, signHead(source))
+	requireNoError(t, err)
+	return Anchor{Checkpoint: answer.Checkpoint, LastEntry: wire.Encode(&last), Proof: answer.Proof}
+}
+
+func TestBootstrapFromLiveStore(t *testing.T) {
+	for _, size := range []int{767, 768, 769, 1000} {
+		f, target := newFixture(t, 30), openFollower(t, false)
+		replayAll(t, f.store, target)
+		f.appendBatches(30)
+		f.sequence(f.makeWrite("large", f.drawBytes(pageBytes)))
+		start := f.store.Size()
+		loader := loadRecords(t, f.store, target, func(*protocol.RecordsResponse) { f.appendBatches(3) })
+		f.appendTicks(size)
+		page, err := f.store.AnswerEntries(&protocol.EntriesRequest{Start: start, WithValues: true}, signHead(f.store))
+		requireNoError(t, err)
+		requireNoError(t, loader.AddEntries(page, size-int(start)))
+		requireNoError(t, target.Prune(0)) // Must keep the loader's blobs.
+		requireNoError(t, loader.Finish(makeAnchor(t, f.store), []byte("loaded")))
+		f.checkRecords(target)
+		_, err = target.HeadAt(100)
+		requireCode(t, err, protocol.CodePruned)
+		_, err = target.AnswerEntries(&protocol.EntriesRequest{Start: uint64(size) - 1}, protocol.Checkpoint{})
+		requireCode(t, err, protocol.CodePruned)
+
+		target = reopenStore(t, target)
+		f.appendBatches(size % 7 * 5)
+		replayAll(t, f.store, target)
+		importTiles(t, f.store, target)
+		for range 2 {
+			for prefix := range target.Size() {
+				expected, _ := f.store.HeadAt(prefix)
+				if head, err := target.HeadAt(prefix); err != nil || head != expected {
+					t.Fatalf("bootstrap at %d: HeadAt(%d) is %+v, %v; expected %+v", size, prefix, head, err, expected)
+				}
+			}
+			target = reopenStore(t, target)
+		}
+		f.checkRecords(target)
+	}
+}
+
+func importTiles(t *testing.T, source, target *Store) {
+	for _, level := range []uint8{1, 0} {
+		for id := (tileID{level: level}); id.getWidth(target.GetStatus().BaseSize) > 0; id.index++ {
+			hashes, err := source.ReadTile(level, id.index, int(id.getWidth(target.GetStatus().BaseSize)))
+			requireNoError(t, err)
+			hashes[0][0] ^= 1
+			requireCode(t, target.ImportTile(level, id.index, hashes), protocol.CodeInvalid)
+			hashes[0][0] ^= 1
+			requireNoError(t, target.ImportTile(level, id.index, hashes))
+		}
+	}
+}
+
+func TestBootstrapRefusesWrongData(t *testing.T) {
+	f, target := newFixture(t, 31), openFollower(t, true)
+	replayAll(t, f.store, target)
+	f.appendBatches(30)
+	before := target.GetStatus()
+	for name, change := range map[string]func(*protocol.RecordsResponse, *Anchor){
+		"missing record":       func(page *protocol.RecordsResponse, _ *Anchor) { page.Records = page.Records[1:] },
+		"changed record":       func(page *protocol.RecordsResponse, _ *Anchor) { page.Records[0].Write.Version++ },
+		"missing registration": func(page *protocol.RecordsResponse, _ *Anchor) { page.Registrations = nil },
+		"forged registration": func(page *protocol.RecordsResponse, _ *Anchor) {
+			page.Registrations = append(page.Registrations, protocol.Write{Key: registrationKey, Version: 99, Signer: testLog.Owner})
+		},
+		"last entry": func(_ *protocol.RecordsResponse, anchor *Anchor) { anchor.LastEntry[1] ^= 1 },
+	} {
+		anchor := makeAnchor(t, f.store)
+		loader := loadRecords(t, f.store, target, func(page *protocol.RecordsResponse) { change(page, &anchor) })
+		if err := loader.Finish(anchor, nil); !errors.Is(err, ErrWrongData) || errors.Is(err, ErrCorrupt) {
+			t.Errorf("%s: error is %v; expected ErrWrongData", name, err)
+		}
+	}
+	if target = reopenStore(t, target); !reflect.DeepEqual(target.GetStatus(), before) {
+		t.Fatalf("status is %+v; expected %+v", target.GetStatus(), before)
+	}
+	replayAll(t, f.store, target)
+}
+
+func TestSuccessorLog(t *testing.T) {
+	f, options := newFixture(t, 32), makeOptions()
+	f.appendBatches(30)
+	descriptor := testLog.LogDescriptor
+	descriptor.Generation, descriptor.InitialStateRoot = 1, f.store.GetStatus().StateRoot
+	options.Log = protocol.NewLog(descriptor, nil)
+	successor := reopenStore(t, openStore(t, options))
+	if _, err := successor.Sequence(Batch{}, Commit{}); err == nil || !successor.NeedsInitialState() {
+		t.Fatal("the successor accepted a batch before its initial records")
+	}
+	requireNoError(t, loadRecords(t, f.store, successor, func(*protocol.RecordsResponse) {}).FinishInitialState(nil))
+	f.store, f.entries = reopenStore(t, successor), nil
+	f.appendBatches(10)
+	f.checkRecords(reopenStore(t, f.store))
+}
+
+func exportSnapshot(t testing.TB, source *Store, afterSnapshot func()) []byte {
+	snapshot, err := source.NewSnapshot()
+	requireNoError(t, err)
+	afterSnapshot()
+	var stream bytes.Buffer
+	requireNoError(t, errors.Join(snapshot.Export(&stream), snapshot.Close()))
+	return stream.Bytes()
+}
+
+func TestExportAndImport(t *testing.T) {
+	f, target := newFixture(t, 33), newFixture(t, 34)
+	f.appendBatches(50)
+	target.appendBatches(5)
+	requireNoError(t, f.store.SaveMetadata(Commit{Metadata: []byte("exported")}))
+	expected, model := f.store.GetStatus(), newFixture(t, 33)
+	model.appendBatches(50)
+	stream := exportSnapshot(t, f.store, func() {
+		f.appendBatches(50)
+		requireNoError(t, f.store.Prune(f.store.Size()))
+	})
+	flipped := bytes.Clone(stream)
+	flipped[len(flipped)/2] ^= 1
+	for _, damaged := range [][]byte{nil, stream[:len(stream)-1], flipped} {
+		if target.store.Import(bytes.NewReader(damaged)) == nil {
+			t.Fatalf("imported a damaged stream of %d bytes", len(damaged))
+		}
+		target.checkRecords(target.store)
+	}
+	requireNoError(t, target.store.Import(bytes.NewReader(stream)))
+	for _, store := range []*Store{target.store, target.crashStore(0)} {
+		if status := store.GetStatus(); !reflect.DeepEqual(status, expected) {
+			t.Fatalf("status is %+v; expected %+v", status, expected)
+		}
+		model.checkRecords(store)
+		replayAll(t, store, openFollower(t, false))
+	}
+}
+
+func FuzzImport(fuzz *testing.F) {
+	f := newFixture(fuzz, 35)
+	fuzz.Add(exportSnapshot(fuzz, f.store, func() {}))
+	fuzz.Fuzz(func(t *testing.T, stream []byte) {
+		target := openFollower(t, false)
+		if target.Import(bytes.NewReader(stream)) != nil && target.Size() != 0 {
+			t.Fatal("a failed import changed the store")
+		}
+	})
+}
