@@ -16,6 +16,8 @@ type peerState struct {
 	nextSyncSlot uint64
 	// syncRequest is the unanswered request, or nil.
 	syncRequest *SyncRequest
+	// syncedHeight is the end of the last incomplete transfer of blocks from the peer.
+	syncedHeight uint64
 }
 
 type recoveryState struct {

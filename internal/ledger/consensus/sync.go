@@ -14,27 +14,28 @@ const (
 	maxPageBytes = 1 << 20
 	// syncOverlap is how far below the tip a first request starts, to cover a usual fork.
 	syncOverlap = voteDepth + 1
+	// syncTimeoutSlots is how long an unanswered request excludes a new synchronization with its peer.
+	syncTimeoutSlots = 4
 )
 
 // startSync asks a peer, at most once per slot, for the chain that ends in the block target at height.
 func (c *Core) startSync(to int, target protocol.Hash, height uint64) {
 	finalHeight := c.tree.final.Header.Height
-	if peer := &c.peers[to]; height > finalHeight && c.slot >= peer.nextSyncSlot {
-		peer.nextSyncSlot = c.slot + 1
+	if height > finalHeight && c.slot >= c.peers[to].nextSyncSlot {
 		c.requestBlocks(to, target, max(finalHeight, subtractSaturating(min(height, c.tree.getTip().Header.Height), syncOverlap)))
 	}
 }
 
 func (c *Core) requestBlocks(to int, target protocol.Hash, afterHeight uint64) {
 	request := &SyncRequest{Target: target, AfterHeight: afterHeight, RecordCount: c.getStoredRecords().Size}
-	c.peers[to].syncRequest = request
+	c.peers[to].syncRequest, c.peers[to].nextSyncSlot = request, c.slot+syncTimeoutSlots
 	c.send(to, &Message{SyncRequest: request})
 }
 
 // takeSyncRequest returns and clears the unanswered request to a peer, or returns nil.
 func (c *Core) takeSyncRequest(from int) *SyncRequest {
 	request := c.peers[from].syncRequest
-	c.peers[from].syncRequest = nil
+	c.peers[from].syncRequest, c.peers[from].nextSyncSlot = nil, c.slot+1
 	return request
 }
 
@@ -69,19 +70,26 @@ func (c *Core) receiveSyncRequest(from int, request *SyncRequest) {
 }
 
 func (c *Core) receiveBlocks(from int, response *Blocks) {
-	request := c.takeSyncRequest(from)
-	if request == nil || len(response.Blocks) == 0 || response.Blocks[0].Header.Height != request.AfterHeight+1 {
+	peer := &c.peers[from]
+	if peer.syncRequest == nil || len(response.Blocks) == 0 || response.Blocks[0].Header.Height != peer.syncRequest.AfterHeight+1 {
 		return
 	}
-	if finalHeight := c.tree.final.Header.Height; c.tree.nodes[response.Blocks[0].Header.Parent] == nil {
-		if request.AfterHeight > finalHeight {
-			c.requestBlocks(from, response.Target, finalHeight)
+	request := c.takeSyncRequest(from)
+	if c.tree.nodes[response.Blocks[0].Header.Parent] == nil {
+		// The chains diverge earlier. Resume an interrupted transfer, or else start at the final block.
+		finalHeight := c.tree.final.Header.Height
+		for _, height := range []uint64{max(peer.syncedHeight, finalHeight), finalHeight} {
+			if height < request.AfterHeight {
+				c.requestBlocks(from, response.Target, height)
+				break
+			}
 		}
 		return
 	}
 	last := c.importChain(response.Blocks)
 	c.advance()
 	if last != nil && c.tree.nodes[response.Target] == nil {
+		peer.syncedHeight = last.Height
 		c.requestBlocks(from, response.Target, last.Height)
 	}
 }

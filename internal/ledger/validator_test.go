@@ -1,0 +1,228 @@
+package ledger_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/keyfile"
+	"github.com/tallyrod/tallyrod/internal/ledger"
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/internal/ledger/ledgertest"
+	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/node"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// cluster runs validators in this process, on real sockets and disks.
+type cluster struct {
+	t          *testing.T
+	ctx        context.Context
+	genesis    *protocol.Genesis
+	configs    []ledger.Config
+	stops      []func()
+	client     *rpc.Client
+	controller *rpc.Controller
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// reserveAddresses returns distinct free loopback addresses.
+func reserveAddresses(t *testing.T, count int) (addresses []string) {
+	for range count {
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		requireNoError(t, err)
+		defer func() { requireNoError(t, listener.Close()) }()
+		addresses = append(addresses, listener.Addr().String())
+	}
+	return addresses
+}
+
+func startCluster(t *testing.T, mode protocol.FinalityMode) *cluster {
+	const validatorCount = 7
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	t.Cleanup(cancel)
+	c := &cluster{t: t, ctx: ctx, genesis: ledgertest.NewGenesis(validatorCount, mode), stops: make([]func(), validatorCount)}
+	c.genesis.StartTime, c.genesis.Ledger.BlockIntervalMillis = time.Now().Truncate(time.Millisecond), 100
+	directory, controlKey, addresses := t.TempDir(), protocol.GenerateKey(), reserveAddresses(t, 2*validatorCount)
+	var peers []node.PeerConfig
+	var controls []transport.Caller
+	for index := range validatorCount {
+		c.genesis.Validators[index].URL = "https://" + addresses[index]
+		peers = append(peers, node.PeerConfig{PublicKey: c.genesis.Validators[index].PublicKey, Address: addresses[validatorCount+index]})
+		control, err := node.NewControlClient(controlKey, peers[index])
+		requireNoError(t, err)
+		t.Cleanup(control.Close)
+		controls = append(controls, control)
+	}
+	encoded, err := json.Marshal(c.genesis)
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "genesis.json"), encoded, 0o600))
+	for index := range validatorCount {
+		config := ledger.Config{RetainedBlocks: 8, Config: node.Config{
+			GenesisFile: filepath.Join(directory, "genesis.json"), KeyFile: filepath.Join(directory, fmt.Sprint(index, ".key")),
+			DataDirectory: filepath.Join(directory, fmt.Sprint(index)), ListenAddress: addresses[index], PeerListenAddress: peers[index].Address,
+			Peers: peers, ControlKey: controlKey.Public(), LogLevel: "error",
+		}}
+		requireNoError(t, keyfile.Save(config.KeyFile, ledgertest.NewKey(index)))
+		c.configs = append(c.configs, config)
+		c.start(index)
+	}
+	c.controller = rpc.NewController(c.genesis, controls)
+	c.client, err = rpc.NewClient(c.genesis, rpc.Options{})
+	requireNoError(t, err)
+	t.Cleanup(c.client.Close)
+	return c
+}
+
+// runInBackground returns a function that cancels run and waits for it. The end of the test does the same.
+func (c *cluster) runInBackground(run func(context.Context) error) (stop func()) {
+	ctx, cancel := context.WithCancel(c.ctx)
+	done := make(chan error, 1)
+	go func() { done <- run(ctx) }()
+	stop = sync.OnceFunc(func() {
+		cancel()
+		if err := <-done; err != nil && !errors.Is(err, context.Canceled) {
+			c.t.Error(err)
+		}
+	})
+	c.t.Cleanup(stop)
+	return stop
+}
+
+func (c *cluster) start(index int) {
+	c.stops[index] = c.runInBackground(func(ctx context.Context) error {
+		return ledger.Run(ctx, c.configs[index], func(*protocol.Genesis, *protocol.SignatureCache) api.Application { return ledgertest.Application{} })
+	})
+}
+
+func (c *cluster) waitUntil(description string, isDone func() bool) {
+	c.t.Helper()
+	for !isDone() {
+		if c.ctx.Err() != nil {
+			c.t.Fatalf("timeout while waiting until %s", description)
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+func (c *cluster) waitUntilFinal(validator int, height uint64) (status *api.Status) {
+	c.t.Helper()
+	c.waitUntil(fmt.Sprintf("validator %d has final height %d", validator, height), func() bool {
+		status, _ = c.client.GetStatus(c.ctx, validator, api.StatusRequest{})
+		return status != nil && !status.Recovering && status.Final.Height >= height
+	})
+	return status
+}
+
+func receiveMatching[T any](c *cluster, channel <-chan T, matches func(T) bool) (value T) {
+	c.t.Helper()
+	for {
+		select {
+		case value = <-channel:
+			if matches(value) {
+				return value
+			}
+		case <-c.ctx.Done():
+			c.t.Fatalf("timeout while waiting for a %T", value)
+		}
+	}
+}
+
+// checkFork posts a transaction into a 6-block fork and returns its final record.
+func (c *cluster) checkFork(transaction []byte) api.Record {
+	t := c.t
+	updates, records := make(chan rpc.Update, 4096), make(chan api.Record, 16)
+	defer c.runInBackground(func(ctx context.Context) error {
+		return c.client.Follow(ctx, func(update rpc.Update) { updates <- update })
+	})()
+	defer c.runInBackground(func(ctx context.Context) error {
+		return c.client.FollowRecords(ctx, 0, func(record api.Record) error { records <- record; return nil })
+	})()
+	submitted := make(chan error, 1)
+	_, err := c.controller.InjectFork(c.ctx, rpc.ForkOptions{Depth: 6, OnStart: func() {
+		go func() { submitted <- c.client.Submit(c.ctx, transaction) }()
+	}})
+	requireNoError(t, errors.Join(err, <-submitted))
+
+	record := receiveMatching(c, records, func(api.Record) bool { return true })
+	var holders []protocol.Header
+	last := receiveMatching(c, updates, func(update rpc.Update) bool {
+		for _, block := range update.Blocks {
+			holders = append(holders, block.Header)
+		}
+		return update.Final.Header.Height >= record.Block.Height
+	})
+	if len(holders) < 2 || holders[0] == record.Block || !slices.Contains(holders, record.Block) {
+		t.Errorf("the follower saw the transaction in %+v; expected an orphaned block, then %+v", holders, record.Block)
+	}
+	if expected := (ledgertest.State{1}).Encode(); !bytes.Equal(last.Final.State, expected) || !bytes.Equal(last.Tip.State, expected) || !bytes.Equal(record.Data, transaction) {
+		t.Errorf("the update is %+v and the record is %+v", last, record)
+	}
+	return record
+}
+
+func (c *cluster) checkRefusals() {
+	if err := c.client.Submit(c.ctx, []byte("malformed")); !protocol.HasCode(err, protocol.CodeInvalid) {
+		c.t.Errorf("malformed transaction: %v", err)
+	}
+	if _, err := c.client.GetRecordProof(c.ctx, 99); !protocol.HasCode(err, protocol.CodeNotFound) {
+		c.t.Errorf("missing record: %v", err)
+	}
+	requireNoError(c.t, c.controller.InjectOutage(c.ctx, time.Hour, false))
+	if err := c.client.Submit(c.ctx, api.NewUnrelatedTransaction(nil)); !protocol.HasCode(err, protocol.CodeUnavailable) {
+		c.t.Errorf("submission during an outage: %v", err)
+	}
+}
+
+func TestClusterSurvivesForkWipeAndRestart(t *testing.T) {
+	for _, mode := range []protocol.FinalityMode{protocol.FinalityQuorum, protocol.FinalityDepth} {
+		t.Run(string(mode), func(t *testing.T) {
+			c := startCluster(t, mode)
+			c.waitUntilFinal(0, 1)
+			c.stops[3]()
+			requireNoError(t, os.RemoveAll(c.configs[3].DataDirectory))
+			record := c.checkFork(ledgertest.NewTransaction(api.ClassRegistered, 0, 0, 1))
+			c.checkRefusals()
+
+			finalHeight := c.waitUntilFinal(0, record.Block.Height+c.configs[0].RetainedBlocks+1).Final.Height
+			for _, stop := range c.stops {
+				stop()
+			}
+			for index := range c.stops {
+				c.start(index)
+			}
+			c.waitUntilFinal(3, finalHeight+5)
+			page, err := c.client.GetRecordPage(c.ctx, 3, 0)
+			requireNoError(t, err)
+			all, err := c.client.ListRecords(c.ctx, 0)
+			requireNoError(t, err)
+			proof, err := c.client.GetRecordProof(c.ctx, 0)
+			requireNoError(t, err)
+			if len(all) != 1 || page[0].Block != record.Block || proof.Block != record.Block {
+				t.Fatalf("after the restart: records %+v, page %+v, proof %+v; expected %+v", all, page, proof, record)
+			}
+
+			encoded, err := json.Marshal(proof)
+			requireNoError(t, err)
+			var decoded protocol.RecordProof
+			requireNoError(t, protocol.DecodeJSON(encoded, &decoded))
+			requireNoError(t, decoded.Verify(c.genesis, nil))
+		})
+	}
+}
