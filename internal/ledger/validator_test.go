@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -42,13 +43,14 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-// reserveAddresses returns distinct free loopback addresses.
-func reserveAddresses(t *testing.T, count int) (addresses []string) {
-	for range count {
-		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-		requireNoError(t, err)
-		defer func() { requireNoError(t, listener.Close()) }()
-		addresses = append(addresses, listener.Addr().String())
+// findFreeAddresses returns loopback addresses below the ephemeral port range,
+// so that no outgoing connection takes one while its validator is down.
+func findFreeAddresses(t *testing.T, count int) (addresses []string) {
+	for port := 10_000 + rand.IntN(10_000); len(addresses) < count && port < 30_000; port++ {
+		if listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
+			addresses = append(addresses, listener.Addr().String())
+			requireNoError(t, listener.Close())
+		}
 	}
 	return addresses
 }
@@ -59,7 +61,7 @@ func startCluster(t *testing.T, mode protocol.FinalityMode) *cluster {
 	t.Cleanup(cancel)
 	c := &cluster{t: t, ctx: ctx, genesis: ledgertest.NewGenesis(validatorCount, mode), stops: make([]func(), validatorCount)}
 	c.genesis.StartTime, c.genesis.Ledger.BlockIntervalMillis = time.Now().Truncate(time.Millisecond), 100
-	directory, controlKey, addresses := t.TempDir(), protocol.GenerateKey(), reserveAddresses(t, 2*validatorCount)
+	directory, controlKey, addresses := t.TempDir(), protocol.GenerateKey(), findFreeAddresses(t, 2*validatorCount)
 	var peers []node.PeerConfig
 	var controls []transport.Caller
 	for index := range validatorCount {
@@ -79,7 +81,7 @@ func startCluster(t *testing.T, mode protocol.FinalityMode) *cluster {
 			DataDirectory: filepath.Join(directory, fmt.Sprint(index)), ListenAddress: addresses[index], PeerListenAddress: peers[index].Address,
 			Peers: peers, ControlKey: controlKey.Public(), LogLevel: "error",
 		}}
-		requireNoError(t, keyfile.Save(config.KeyFile, ledgertest.NewKey(index)))
+		requireNoError(t, keyfile.Create(config.KeyFile, ledgertest.NewKey(index)))
 		c.configs = append(c.configs, config)
 		c.start(index)
 	}
@@ -106,8 +108,9 @@ func (c *cluster) runInBackground(run func(context.Context) error) (stop func())
 }
 
 func (c *cluster) start(index int) {
+	config := c.configs[index]
 	c.stops[index] = c.runInBackground(func(ctx context.Context) error {
-		return ledger.Run(ctx, c.configs[index], func(*protocol.Genesis, *protocol.SignatureCache) api.Application { return ledgertest.Application{} })
+		return ledger.Run(ctx, config, func(*protocol.Genesis, *protocol.SignatureCache) api.Application { return ledgertest.Application{} })
 	})
 }
 

@@ -100,6 +100,16 @@ func TestJustifiedBlockOutranksALongerChain(t *testing.T) {
 	}
 }
 
+func TestPeersOnALongerAbandonedChainDoNotHaltQuorumMode(t *testing.T) {
+	core := newRunningCluster(t).members[0].core
+	for from := 1; from < len(core.peers); from++ {
+		core.Receive(from, &Message{StatusReply: &StatusReply{Incarnation: core.config.Incarnation, Tip: protocol.Header{Height: 100}, HasConflict: true}})
+	}
+	if err := core.Err(); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestVoteIsStoredBeforeItIsSentAndNeverRepeatedAfterAWipe(t *testing.T) {
 	c := newRunningCluster(t)
 	m := c.members[0]

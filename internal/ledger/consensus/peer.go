@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 type peerState struct {
@@ -72,7 +73,8 @@ func (c *Core) receiveStatusReply(from int, reply *StatusReply) {
 	}
 	peer := &c.peers[from]
 	peer.hasReplied, peer.tipHeight = true, reply.Tip.Height
-	peer.hasConflict = reply.HasConflict && api.CompareTips(&reply.Tip, &c.tree.getTip().Header) > 0
+	// In quorum mode a longer conflicting chain only shows that the peer lacks the certificates.
+	peer.hasConflict = c.genesis.Ledger.Finality == protocol.FinalityDepth && reply.HasConflict && api.CompareTips(&reply.Tip, &c.tree.getTip().Header) > 0
 	if c.countPeers(func(peer *peerState) bool { return peer.hasConflict }) >= c.genesis.GetValidatorWitnessCount() {
 		c.halt(fmt.Errorf("%w: more than a third of the validators follow a better chain without block %s at height %d",
 			ErrFinalityConflict, c.tree.final.hash, c.tree.final.Header.Height))
