@@ -90,6 +90,9 @@ func runWithCPU(b *testing.B, name string, run func(b *testing.B)) {
 func BenchmarkServer(b *testing.B) {
 	w := newWorkload(b, false)
 	w.writeEveryKey(b)
+	for w.store.database.pebble.Metrics().Compact.NumInProgress > 0 {
+		time.Sleep(100 * time.Millisecond)
+	}
 	keys := make([]string, 1<<21)
 	for index := range keys {
 		keys[index] = formatKey(w.drawKey())

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -38,10 +39,11 @@ func openDatabase(path string, fileSystem vfs.FS) (*database, error) {
 	options := &pebble.Options{
 		FS: fileSystem, Logger: quietLogger{}, FormatMajorVersion: pebble.FormatNewest,
 		CacheSize: 32 << 20, MemTableSize: 64 << 20, MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold: 4, L0StopWritesThreshold: 64, LBaseMaxBytes: 512 << 20,
+		L0CompactionThreshold: 16, L0StopWritesThreshold: 64, LBaseMaxBytes: 512 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 4 },
 	}
 	options.TargetFileSizes[0] = 16 << 20
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Hashes and signatures do not compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	opened, err := pebble.Open(path, options)

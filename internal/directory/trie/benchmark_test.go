@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/protocol"
@@ -16,9 +17,11 @@ var keyCount = flag.Uint64("keys", 1_000_000, "number of keys in the benchmarked
 func BenchmarkTrie(b *testing.B) {
 	trie := New()
 	defer trie.Free()
-	for number := range *keyCount {
-		trie.Load(new(makeLeaf(number)))
-	}
+	forEachShard(func(shardIndex int) {
+		for number := uint64(shardIndex); number < *keyCount; number += ShardCount {
+			trie.Load(new(makeLeaf(number)))
+		}
+	})
 	trie.Rehash()
 	leaves := make([]Leaf, 1<<20)
 	random := rand.New(rand.NewPCG(1, 0))
@@ -33,6 +36,11 @@ func BenchmarkTrie(b *testing.B) {
 		})
 	}
 	b.Run("prove", func(b *testing.B) {
+		var usage syscall.Rusage
+		if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+			b.Fatal(err)
+		}
+		b.ReportMetric(1024*float64(usage.Maxrss)/float64(*keyCount), "peak-B/key") // Linux reports KiB.
 		var siblings []protocol.Hash
 		for index := range b.N {
 			siblings, _ = trie.Prove(&leaves[index%len(leaves)].KeyHash, siblings[:0])

@@ -55,7 +55,7 @@ func (m model) checkKey(t *testing.T, trie *Trie, keyHash protocol.Hash) {
 // drawLeaf favors repeated keys, shared prefixes of any length, and empty shards.
 func drawLeaf(random *rand.Rand) Leaf {
 	leaf := Leaf{Version: random.Uint64()}
-	leaf.KeyHash[0] = byte(random.IntN(256)) & byte(random.IntN(256)) & 0xf8
+	leaf.KeyHash[0] = byte(random.IntN(1+random.IntN(256))) & 0xf8
 	if random.IntN(2) == 0 {
 		leaf.KeyHash[[]int{1, 9, 31}[random.IntN(3)]] = byte(random.IntN(3))
 	}
@@ -84,7 +84,7 @@ func TestApplyAndUndoMatchModel(t *testing.T) {
 			if trie.Root() != expected.computeRoot() || trie.CountLeaves() != uint64(len(expected)) {
 				t.Fatalf("seed %d round %d: wrong root or leaf count", seed, round)
 			}
-			for _, leaf := range append(updates, drawLeaf(random), drawLeaf(random)) {
+			for _, leaf := range slices.Concat(updates, []Leaf{drawLeaf(random), drawLeaf(random)}) {
 				expected.checkKey(t, trie, leaf.KeyHash)
 			}
 		}
@@ -92,8 +92,10 @@ func TestApplyAndUndoMatchModel(t *testing.T) {
 	}
 }
 
+// makeLeaf returns a random key in shard number%ShardCount.
 func makeLeaf(number uint64) Leaf {
 	keyHash := protocol.HashBytes(binary.BigEndian.AppendUint64(make([]byte, 0, 8), number))
+	keyHash[0] = keyHash[0]>>shardBits | byte(number<<(8-shardBits))
 	return Leaf{TrieLeaf: protocol.TrieLeaf{KeyHash: keyHash, RecordHash: keyHash}}
 }
 
