@@ -1,0 +1,156 @@
+// Package report turns a checked history into report.json and a short summary.
+package report
+
+import (
+	"encoding/json"
+	"os"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/check"
+	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// FileName is the name of a report in an output directory.
+const FileName = "report.json"
+
+// Report is the content of report.json. Rates and latencies are those of the scheduled traffic.
+type Report struct {
+	Scenario        string         `json:"scenario"`
+	Passed          bool           `json:"passed"`
+	Checks          []check.Result `json:"checks"`
+	DurationSeconds float64        `json:"duration_seconds"`
+	Operations      Operations     `json:"operations"`
+
+	ReadLatencyMillis         Distribution `json:"read_latency_ms"`
+	WriteReceiptLatencyMillis Distribution `json:"write_receipt_latency_ms"`
+	WriteSavedSeconds         Distribution `json:"write_saved_seconds"`
+	// OperationToVerdictSeconds leaves out the operations of abandoned sessions.
+	OperationToVerdictSeconds Distribution `json:"operation_to_verdict_seconds"`
+	AttestationLatencyMillis  Distribution `json:"attestation_latency_ms"`
+	// AttestationToConvictionSeconds is over the Cheats that were convicted.
+	AttestationToConvictionSeconds Distribution `json:"attestation_to_conviction_seconds"`
+	// LongestGapMillis is the longest time in which no read, or no write, completed.
+	LongestGapMillis  Gaps               `json:"longest_gap_ms"`
+	AttestationBursts []AttestationBurst `json:"attestation_bursts"`
+	// ProofBytesPerRead is the mean size of a read response without its value.
+	ProofBytesPerRead float64      `json:"proof_bytes_per_read"`
+	AttestationBytes  Distribution `json:"attestation_bytes"`
+
+	CPUSeconds            CPU  `json:"cpu_seconds"`
+	CPUMicrosPerOperation CPU  `json:"cpu_microseconds_per_operation"`
+	SharedSignatureCache  bool `json:"shared_signature_cache"`
+
+	Ledger Ledger  `json:"ledger"`
+	Epochs []Epoch `json:"epochs"`
+	Cheats []Cheat `json:"cheats"`
+}
+
+// Operations counts the scheduled reads and writes.
+type Operations struct {
+	Offered   uint64 `json:"offered"`
+	Completed uint64 `json:"completed"`
+	// Audited operations have an attestation under a final consistent or convicted verdict.
+	Audited          uint64  `json:"audited"`
+	AuditedPerSecond float64 `json:"audited_per_second"`
+	// Abandoned operations completed in a session that did not attest and had no successor that did.
+	Abandoned uint64 `json:"abandoned"`
+	// Shed operations were never sent, because too many were in flight.
+	Shed      uint64 `json:"shed"`
+	Conflicts uint64 `json:"conflicts"`
+	Rejected  uint64 `json:"rejected"`
+	Unknown   uint64 `json:"unknown"`
+}
+
+// Distribution sums up a set of measurements. Each percentile is at most 0.4% too high.
+type Distribution struct {
+	Count uint64  `json:"count"`
+	P50   float64 `json:"p50"`
+	P99   float64 `json:"p99"`
+	P999  float64 `json:"p999"`
+	Max   float64 `json:"max"`
+}
+
+// Gaps holds one duration for reads and one for writes.
+type Gaps struct {
+	Reads  float64 `json:"reads"`
+	Writes float64 `json:"writes"`
+}
+
+// AttestationBurst is the attestations that all shards sent at one boundary.
+type AttestationBurst struct {
+	Epoch        uint64 `json:"epoch"`
+	Acknowledged uint64 `json:"acknowledged"`
+	Failed       uint64 `json:"failed"`
+	// Seconds runs from the boundary to the last acknowledgment.
+	Seconds float64 `json:"seconds"`
+}
+
+// CPU is the processor time of each role during the load.
+type CPU struct {
+	Server     float64 `json:"server"`
+	Aggregator float64 `json:"aggregator"`
+	Validator  float64 `json:"validator"`
+	Clients    float64 `json:"clients"`
+}
+
+// Ledger describes the use of the ledger.
+type Ledger struct {
+	WritesPerSecond      float64  `json:"writes_per_second"`
+	ReorgDepths          []uint64 `json:"reorg_depths"`
+	RepostedTransactions uint64   `json:"reposted_transactions"`
+}
+
+// Epoch is one final verdict.
+type Epoch struct {
+	Epoch   uint64           `json:"epoch"`
+	Outcome protocol.Outcome `json:"outcome"`
+	Reason  protocol.Reason  `json:"reason,omitempty"`
+	// Attestations counts the recorded attestations whose covering epoch this is.
+	Attestations      uint64 `json:"attestations"`
+	LedgerWrites      uint64 `json:"ledger_writes"`
+	ContractHashCount uint64 `json:"contract_hash_count"`
+}
+
+// Cheat is the result of one cheat.
+type Cheat struct {
+	Kind                        scenario.CheatKind `json:"kind"`
+	Outcome                     string             `json:"outcome"`
+	CheatToVerdictSeconds       float64            `json:"cheat_to_verdict_seconds"`
+	AttestationToVerdictSeconds float64            `json:"attestation_to_verdict_seconds"`
+	DuringFork                  bool               `json:"during_fork"`
+	Detail                      string             `json:"detail,omitempty"`
+}
+
+// AddChecks appends results and updates Passed.
+func (r *Report) AddChecks(results ...check.Result) {
+	r.Checks = append(r.Checks, results...)
+	r.Passed = check.HaveAllPassed(r.Checks)
+}
+
+// SetNodeCPU stores the processor seconds that the nodes of each role used during the load.
+func (r *Report) SetNodeCPU(server, aggregator, validator float64) {
+	r.CPUSeconds.Server, r.CPUSeconds.Aggregator, r.CPUSeconds.Validator = server, aggregator, validator
+	scale := 1e6 / float64(max(1, r.Operations.Completed))
+	r.CPUMicrosPerOperation = CPU{server * scale, aggregator * scale, validator * scale, r.CPUSeconds.Clients * scale}
+}
+
+// SetCheats stores the results of the cheats and their distribution.
+func (r *Report) SetCheats(cheats []Cheat) {
+	r.Cheats = append([]Cheat{}, cheats...)
+	var micros histogram
+	for _, cheat := range cheats {
+		if cheat.Outcome == protocol.Convicted.String() {
+			micros.add(int64(cheat.AttestationToVerdictSeconds * 1e6))
+		}
+	}
+	r.AttestationToConvictionSeconds = micros.summarize(1e6)
+}
+
+// Write stores the report as indented JSON.
+func (r *Report) Write(path string) error {
+	data, err := json.MarshalIndent(r, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(data, '\n'), 0o644)
+}

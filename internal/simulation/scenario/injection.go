@@ -1,0 +1,213 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// FaultKind names a fault.
+type FaultKind string
+
+// Fault kinds.
+const (
+	FaultFork           FaultKind = "fork"
+	FaultPartition      FaultKind = "partition"
+	FaultPause          FaultKind = "pause"
+	FaultKill           FaultKind = "kill"
+	FaultWipeDisk       FaultKind = "wipe_disk"
+	FaultRestoreOldDisk FaultKind = "restore_old_disk"
+	FaultFullDisk       FaultKind = "full_disk"
+	FaultLedgerOutage   FaultKind = "ledger_outage"
+	FaultLedgerFlood    FaultKind = "ledger_flood"
+	FaultRestartCluster FaultKind = "restart_cluster"
+)
+
+var (
+	nodeFaultKinds = []FaultKind{FaultPartition, FaultPause, FaultKill, FaultWipeDisk, FaultRestoreOldDisk, FaultFullDisk}
+	faultKinds     = append([]FaultKind{FaultFork, FaultLedgerOutage, FaultLedgerFlood, FaultRestartCluster}, nodeFaultKinds...)
+)
+
+// HasRole reports whether a fault of this kind hits some nodes of one role.
+func (k FaultKind) HasRole() bool { return slices.Contains(nodeFaultKinds, k) }
+
+// Role names a type of node.
+type Role string
+
+// Roles.
+const (
+	RoleValidator  Role = "validator"
+	RoleServer     Role = "server"
+	RoleAggregator Role = "aggregator"
+)
+
+// Fault is one element of faults.
+type Fault struct {
+	At   time.Duration `yaml:"at"`
+	Kind FaultKind     `yaml:"kind"`
+	// Every repeats the fault until the load ends.
+	Every Period `yaml:"every"`
+	Role  Role   `yaml:"role"`
+	// Count is the number of nodes that are hit at once.
+	Count    int           `yaml:"count"`
+	Duration time.Duration `yaml:"duration"`
+	// Depth is that of a fork.
+	Depth Range `yaml:"depth"`
+	// HaltBlocks makes a ledger outage stop block production too.
+	HaltBlocks bool `yaml:"halt_blocks"`
+}
+
+// Period is a duration, or the word "epoch". The zero value means no repetition.
+type Period struct {
+	Duration time.Duration
+	IsEpoch  bool
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (p *Period) UnmarshalText(text []byte) error {
+	duration, err := time.ParseDuration(string(text))
+	*p = Period{Duration: duration, IsEpoch: string(text) == "epoch"}
+	if !p.IsEpoch && (err != nil || duration <= 0) {
+		return fmt.Errorf("every is %q; expected a positive duration such as 20s, or epoch", text)
+	}
+	return nil
+}
+
+// Range is an inclusive range of integers, written as 6 or as [3, 6].
+type Range struct{ Min, Max int }
+
+// UnmarshalYAML implements yaml.BytesUnmarshaler.
+func (r *Range) UnmarshalYAML(source []byte) error {
+	text := strings.TrimSpace(string(source))
+	first, second, isPair := strings.Cut(strings.Trim(text, "[]"), ",")
+	if !isPair {
+		second = first
+	}
+	low, lowErr := strconv.Atoi(strings.TrimSpace(first))
+	high, highErr := strconv.Atoi(strings.TrimSpace(second))
+	if lowErr != nil || highErr != nil || low > high {
+		return fmt.Errorf("depth is %q; expected an integer or a range such as [3, 6]", text)
+	}
+	*r = Range{low, high}
+	return nil
+}
+
+// CheatKind names a cheat.
+type CheatKind string
+
+// Cheats by the server.
+const (
+	CheatStaleRead              CheatKind = "stale_read"
+	CheatRollback               CheatKind = "rollback"
+	CheatSplitView              CheatKind = "split_view"
+	CheatReorderWrites          CheatKind = "reorder_writes"
+	CheatDropWrite              CheatKind = "drop_write"
+	CheatFalseNotFound          CheatKind = "false_not_found"
+	CheatForgeValue             CheatKind = "forge_value"
+	CheatEquivocateCommitment   CheatKind = "equivocate_commitment"
+	CheatWithholdLog            CheatKind = "withhold_log"
+	CheatWithholdCommitment     CheatKind = "withhold_commitment"
+	CheatPaddedBranch           CheatKind = "padded_branch"
+	CheatInvalidStateRoot       CheatKind = "invalid_state_root"
+	CheatHiddenRollback         CheatKind = "hidden_rollback"
+	CheatLosingBranchCommitment CheatKind = "losing_branch_commitment"
+	CheatOldCommitment          CheatKind = "old_commitment"
+	CheatStallVictim            CheatKind = "stall_victim"
+)
+
+// Cheats by other parties, which must change no verdict.
+const (
+	CheatFalseAccusation   CheatKind = "false_accusation"
+	CheatReplayAttestation CheatKind = "replay_attestation"
+	CheatDropAttestation   CheatKind = "drop_attestation"
+	CheatLyingAggregator   CheatKind = "lying_aggregator"
+)
+
+var (
+	serverCheatKinds = []CheatKind{
+		CheatStaleRead, CheatRollback, CheatSplitView, CheatReorderWrites, CheatDropWrite, CheatFalseNotFound,
+		CheatForgeValue, CheatEquivocateCommitment, CheatWithholdLog, CheatWithholdCommitment, CheatPaddedBranch,
+		CheatInvalidStateRoot, CheatHiddenRollback, CheatLosingBranchCommitment, CheatOldCommitment, CheatStallVictim,
+	}
+	cheatKinds = slices.Concat(serverCheatKinds,
+		[]CheatKind{CheatFalseAccusation, CheatReplayAttestation, CheatDropAttestation, CheatLyingAggregator})
+)
+
+// IsByServer reports whether the server is the party that cheats.
+func (k CheatKind) IsByServer() bool { return slices.Contains(serverCheatKinds, k) }
+
+// StopsSaving reports whether the cheat keeps later writes from being saved.
+func (k CheatKind) StopsSaving() bool {
+	return k == CheatWithholdLog || k == CheatWithholdCommitment || k == CheatHiddenRollback || k == CheatOldCommitment
+}
+
+// Target selects the key of a cheat.
+type Target string
+
+// Targets.
+const (
+	TargetHotKey     Target = "hot_key"
+	TargetColdKey    Target = "cold_key"
+	TargetRevokedKey Target = "revoked_key"
+)
+
+// Cheat is one element of cheats.
+type Cheat struct {
+	At   time.Duration `yaml:"at"`
+	Kind CheatKind     `yaml:"kind"`
+	// Count is the number of instances. They are Every apart, or simultaneous without it.
+	Count  int    `yaml:"count"`
+	Every  Period `yaml:"every"`
+	Target Target `yaml:"target"`
+	// DuringFork puts the first transaction that exposes the cheat on a losing branch.
+	DuringFork bool `yaml:"during_fork"`
+}
+
+// getInterval returns the time between two repetitions. An epoch lasts
+// lostBlocks slots longer than its nominal duration.
+func (s *Scenario) getInterval(period Period, lostBlocks int) time.Duration {
+	if period.IsEpoch {
+		return time.Duration(int(s.Ledger.EpochBlocks)+lostBlocks) * s.Ledger.BlockInterval
+	}
+	return period.Duration
+}
+
+// ListFaults returns each instance of each fault in order of At, with no Every
+// and with Depth.Min equal to Depth.Max. The seed determines the depths.
+func (s *Scenario) ListFaults() []Fault {
+	const depthStream = 0xfa
+	random := rand.New(rand.NewPCG(s.Seed, depthStream))
+	var instances []Fault
+	for _, fault := range s.Faults {
+		for at := fault.At; at <= s.Duration; {
+			instance := fault
+			depth := fault.Depth.Min + random.IntN(fault.Depth.Max-fault.Depth.Min+1)
+			instance.At, instance.Every, instance.Depth = at, Period{}, Range{depth, depth}
+			instances = append(instances, instance)
+			if at += s.getInterval(fault.Every, depth); at == instance.At || at == s.Duration {
+				break
+			}
+		}
+	}
+	slices.SortStableFunc(instances, func(left, right Fault) int { return cmp.Compare(left.At, right.At) })
+	return instances
+}
+
+// ListCheats returns each instance of each cheat in order of At, with Count 1 and no Every.
+func (s *Scenario) ListCheats() []Cheat {
+	var instances []Cheat
+	for _, cheat := range s.Cheats {
+		for index := range cheat.Count {
+			instance := cheat
+			instance.At += time.Duration(index) * s.getInterval(cheat.Every, 0)
+			instance.Count, instance.Every = 1, Period{}
+			instances = append(instances, instance)
+		}
+	}
+	slices.SortStableFunc(instances, func(left, right Cheat) int { return cmp.Compare(left.At, right.At) })
+	return instances
+}
