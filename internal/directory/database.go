@@ -31,12 +31,19 @@ type database struct {
 	pebble *pebble.DB
 	// gate is read-locked by each call and write-locked for ever by close.
 	gate sync.RWMutex
-	// failure is the first commit error. The state of the disk is unknown after it.
+	// failure is a commit error or a checksum mismatch. No commit follows it.
 	failure atomic.Pointer[error]
+	// hasPanicked means that Pebble may still hold a lock that its Close needs.
+	hasPanicked atomic.Bool
 }
 
 func openDatabase(path string, fileSystem vfs.FS) (*database, error) {
+	opened := new(database)
 	options := &pebble.Options{
+		// The default listener panics; with this one, the read that found the mismatch returns an error.
+		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+			opened.failure.Store(new(corruptf("file %q: %w", info.Path, info.Details)))
+		}},
 		FS: fileSystem, Logger: quietLogger{}, FormatMajorVersion: pebble.FormatNewest,
 		CacheSize: 32 << 20, MemTableSize: 64 << 20, MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold: 16, L0StopWritesThreshold: 64, LBaseMaxBytes: 512 << 20,
@@ -46,11 +53,11 @@ func openDatabase(path string, fileSystem vfs.FS) (*database, error) {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Hashes and signatures do not compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	opened, err := pebble.Open(path, options)
-	if err != nil {
+	var err error
+	if opened.pebble, err = pebble.Open(path, options); err != nil {
 		return nil, fmt.Errorf("open directory store %q: %w", path, err)
 	}
-	return &database{pebble: opened}, nil
+	return opened, nil
 }
 
 // acquire delays close until release. Calls may nest.
@@ -65,10 +72,10 @@ func (d *database) release() { d.gate.RUnlock() }
 
 func (d *database) close() error {
 	d.gate.Lock()
-	if err := d.getFailure(); err != nil {
-		return err // Pebble may have panicked while holding a lock that its Close needs.
+	if d.hasPanicked.Load() {
+		return d.getFailure()
 	}
-	return d.pebble.Close()
+	return errors.Join(d.getFailure(), d.pebble.Close())
 }
 
 func (d *database) getFailure() error {
@@ -84,7 +91,14 @@ type batch struct {
 	buffer []byte
 }
 
-func (d *database) newBatch() *batch { return &batch{pebble: d.pebble.NewBatch()} }
+// batchPool keeps the buffers of committed batches.
+var batchPool = sync.Pool{New: func() any { return new(batch) }}
+
+func (d *database) newBatch() *batch {
+	changes := batchPool.Get().(*batch)
+	changes.pebble = d.pebble.NewBatch()
+	return changes
+}
 
 // The methods of an unindexed pebble.Batch never return an error.
 
@@ -108,6 +122,7 @@ func (d *database) commit(changes *batch, sync bool) (err error) {
 	}
 	defer func() {
 		if cause := recover(); cause != nil {
+			d.hasPanicked.Store(true)
 			err = fmt.Errorf("%v", cause)
 		}
 		if err != nil {
@@ -116,6 +131,7 @@ func (d *database) commit(changes *batch, sync bool) (err error) {
 			err = failure
 		}
 	}()
+	defer batchPool.Put(changes)
 	if changes.pebble.Empty() {
 		_ = changes.pebble.LogData(nil, nil) // Pebble does not sync for an empty batch.
 	}

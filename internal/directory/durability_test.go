@@ -3,6 +3,7 @@ package directory
 import (
 	"bytes"
 	"errors"
+	"io"
 	"maps"
 	"strconv"
 	"strings"
@@ -148,5 +149,32 @@ func TestCorruptionAfterOpenIsAnError(t *testing.T) {
 		if err := errors.Join(f.store.Read(key, &lookup), f.store.LoadBlob(&lookup)); !errors.Is(err, ErrCorrupt) {
 			t.Errorf("key %q: error is %v; expected ErrCorrupt", key, err)
 		}
+	}
+}
+
+func TestCorruptTableIsAnError(t *testing.T) {
+	f := newFixture(t, 24)
+	value := f.drawBytes(100)
+	f.sequence(f.makeWrite("acme/a", value))
+	requireNoError(t, f.store.database.pebble.Flush())
+	requireNoError(t, f.store.Close())
+	fileSystem := f.store.options.FileSystem
+	names, err := fileSystem.List("store/database")
+	requireNoError(t, err)
+	for _, name := range names {
+		if !strings.HasSuffix(name, ".sst") {
+			continue
+		}
+		file, err := fileSystem.OpenReadWrite("store/database/"+name, vfs.WriteCategoryUnspecified)
+		requireNoError(t, err)
+		content, err := io.ReadAll(file)
+		requireNoError(t, err)
+		if offset := bytes.Index(content, value); offset >= 0 {
+			_, err = file.WriteAt([]byte{^value[0]}, int64(offset))
+		}
+		requireNoError(t, errors.Join(err, file.Close()))
+	}
+	if _, err := Open(f.store.options); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("error is %v; expected ErrCorrupt", err)
 	}
 }
