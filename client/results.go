@@ -96,9 +96,11 @@ type AttestationResult struct {
 	RejectedCount  uint64 `json:"rejected_count"`
 	// ByteCount is the size of the encoded attestation.
 	ByteCount int `json:"byte_count"`
-	// Direct says that a validator accepted the attestation. It then has no
-	// acknowledgments and no Epoch, and stays in the outbox until it is known to be covered.
+	// Direct says that the attestation went to the ledger, so it has no acknowledgments.
 	Direct bool `json:"direct,omitempty"`
+	// Covered is false for a direct attestation that a validator has merely accepted. It
+	// then has no Epoch, stays in the outbox, and is reported again once it is covered.
+	Covered bool `json:"covered"`
 	// Epoch is the covering epoch: the largest in Acknowledgments.
 	Epoch           uint64           `json:"epoch"`
 	Acknowledgments []Acknowledgment `json:"acknowledgments,omitempty"`

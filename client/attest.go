@@ -1,0 +1,221 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// maxSealedAttestations stops new attestations while so many are undelivered. The session then grows instead.
+const maxSealedAttestations = 64
+
+// sealedAttestation is a signed attestation, in the outbox or retained for ProveOperation.
+type sealedAttestation struct {
+	protocol.Attestation
+	FirstOperation uint64
+	// Receipts are encoded observations.
+	Receipts [][]byte
+	// Posted says that a validator has accepted the attestation.
+	Posted bool
+	// Acknowledgments is set when the attestation leaves the outbox.
+	Acknowledgments []Acknowledgment
+}
+
+// Code implements wire.Message.
+func (s *sealedAttestation) Code(c *wire.Codec) {
+	s.Attestation.Code(c)
+	c.Uint(&s.FirstOperation)
+	codeReceipts(c, &s.Receipts)
+	c.Bool(&s.Posted)
+	wire.Slice(c, &s.Acknowledgments, protocol.MaxGroupSize, func(c *wire.Codec, acknowledgment *Acknowledgment) {
+		acknowledgment.Aggregator.Code(c)
+		c.Uint(&acknowledgment.Epoch)
+	})
+}
+
+func codeReceipts(c *wire.Codec, receipts *[][]byte) {
+	wire.Slice(c, receipts, protocol.MaxUploadedReceipts, func(c *wire.Codec, receipt *[]byte) { wire.Bytes(c, receipt, protocol.MaxMessageBytes) })
+}
+
+func (s *sealedAttestation) getStoreKey() string { return attestationPrefix + s.Hash().String() }
+
+// Attest signs what the client has seen since its last attestation, and
+// delivers it with any that are still in the outbox. It does not wait for
+// running operations or for a block. It returns those that it handed over.
+func (c *Client) Attest(ctx context.Context) ([]AttestationResult, error) {
+	c.mutex.Lock()
+	closed := c.closed
+	if !closed {
+		c.followDirectory()
+	}
+	c.mutex.Unlock()
+	if closed {
+		return nil, ErrClosed
+	}
+	return c.sealAndDeliver(ctx)
+}
+
+func (c *Client) sealAndDeliver(ctx context.Context) ([]AttestationResult, error) {
+	c.mutex.Lock()
+	c.stopTimer()
+	isBacklogged := len(c.attestations) >= maxSealedAttestations
+	if !isBacklogged {
+		c.sealSession()
+	}
+	outbox := slices.Clone(c.attestations)
+	c.mutex.Unlock()
+
+	// A failing store must not keep the views from the audit.
+	persistErr := c.persist()
+	results, err := c.deliverAll(ctx, outbox)
+	if isBacklogged && len(results) == len(outbox) && results[0].Covered {
+		laterResults, err := c.sealAndDeliver(ctx)
+		return append(results, laterResults...), err
+	}
+	c.mutex.Lock()
+	c.scheduleRetry()
+	c.mutex.Unlock()
+	return results, errors.Join(err, cmp.Or(persistErr, c.persist()))
+}
+
+// sealSession moves the session into the outbox, as one attestation for each
+// MaxViews views. Without any view there is nothing to audit, and the count of
+// rejected responses waits for the next attestation. The caller holds the mutex.
+func (c *Client) sealSession() {
+	s := &c.session
+	if !s.Unattested {
+		return
+	}
+	views := slices.Clone(s.Views.checkpoints)
+	for _, view := range s.UnlinkedViews {
+		if !containsHead(views, view.TreeHead) {
+			views = append(views, view)
+		}
+	}
+	if len(views) == 0 {
+		return
+	}
+	slices.SortFunc(views, compareSizes)
+	for chunk := range slices.Chunk(views, protocol.MaxViews) {
+		sealed := &sealedAttestation{
+			Attestation:    protocol.Attestation{Log: s.Log, Operations: s.Operations.Head(), RejectedCount: s.RejectedCount, Views: chunk},
+			FirstOperation: s.FirstOperation, Receipts: s.receipts,
+		}
+		sealed.Sign(c.options.AttestationKey)
+		c.attestations = append(c.attestations, sealed)
+		c.journal.putMessage(sealed.getStoreKey, sealed)
+		s.FirstOperation, s.Operations, s.RejectedCount = s.FirstOperation+s.Operations.Size, protocol.Frontier{}, 0
+	}
+	for slot := range s.receipts {
+		c.journal.put(receiptPrefix, uint64(slot), nil)
+	}
+	s.UnlinkedViews, s.receipts, s.ReceiptCount, s.Unattested = nil, nil, 0, false
+	c.noteSessionChange()
+}
+
+// deliverAll delivers each attestation independently, so that one bad view blocks no other.
+func (c *Client) deliverAll(ctx context.Context, outbox []*sealedAttestation) ([]AttestationResult, error) {
+	results, errs := make([]AttestationResult, len(outbox)), make([]error, len(outbox))
+	var group sync.WaitGroup
+	for index, sealed := range outbox {
+		deliver := func() { results[index], errs[index] = c.deliverAttestation(ctx, sealed) }
+		if index+1 < len(outbox) {
+			group.Go(deliver)
+		} else {
+			deliver()
+		}
+	}
+	group.Wait()
+	return slices.DeleteFunc(results, func(result AttestationResult) bool { return result.ByteCount == 0 }), cmp.Or(errs...)
+}
+
+func (c *Client) deliverAttestation(ctx context.Context, sealed *sealedAttestation) (AttestationResult, error) {
+	log, err := c.network.findLog(sealed.Log)
+	if err != nil {
+		return AttestationResult{}, err
+	}
+	select {
+	case c.network.deliveries <- struct{}{}:
+		defer func() { <-c.network.deliveries }()
+	case <-ctx.Done():
+		return AttestationResult{}, fmt.Errorf("attest: %w", newUnavailableError(ctx, nil))
+	}
+	c.mutex.Lock()
+	wasPosted := sealed.Posted
+	c.mutex.Unlock()
+	delivery := delivery{log: log, attestation: &sealed.Attestation, encoded: wire.Encode(&sealed.Attestation), receipts: sealed.Receipts, seed: c.seed}
+	result := AttestationResult{
+		Hash: protocol.HashLeaf(delivery.encoded), FirstOperation: sealed.FirstOperation, OperationCount: sealed.Operations.Size,
+		RejectedCount: sealed.RejectedCount, ByteCount: len(delivery.encoded), Covered: true,
+	}
+	quorumErr := errors.New("DirectAttestation is set")
+	if !c.options.DirectAttestation {
+		result.Acknowledgments, quorumErr = delivery.collectAcknowledgments(ctx)
+	}
+	if quorumErr == nil {
+		result.Epoch = result.Acknowledgments[len(result.Acknowledgments)-1].Epoch
+	} else if result.Direct, result.Covered = true, false; wasPosted {
+		result.Epoch, result.Covered = delivery.findCoveringEpoch(ctx)
+	}
+	if !result.Covered {
+		if err := delivery.postToLedger(ctx, c.options.AttestationKey); err != nil && !wasPosted {
+			return AttestationResult{}, fmt.Errorf("attest: no aggregator quorum (%w), and the ledger did not accept the attestation (%w)", quorumErr, err)
+		}
+	}
+	if c.recordDelivery(sealed, result) && c.options.OnAttestation != nil {
+		c.options.OnAttestation(result)
+	}
+	return result, nil
+}
+
+// recordDelivery updates the outbox, and returns false if result is not news.
+func (c *Client) recordDelivery(sealed *sealedAttestation, result AttestationResult) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index := slices.Index(c.attestations, sealed)
+	if index < 0 || (sealed.Posted && !result.Covered) {
+		return false
+	}
+	if !result.Covered {
+		sealed.Posted = true
+		c.journal.putMessage(sealed.getStoreKey, sealed)
+		return true
+	}
+	if c.attestations = slices.Delete(c.attestations, index, index+1); len(c.attestations) == 0 {
+		c.attestations = nil
+	}
+	c.journal.putMessage(sealed.getStoreKey, nil)
+	if c.journal != nil && sealed.Operations.Size > 0 {
+		retained := &sealedAttestation{Attestation: sealed.Attestation, FirstOperation: sealed.FirstOperation, Acknowledgments: result.Acknowledgments}
+		c.journal.put(attestedPrefix, sealed.FirstOperation, wire.Encode(retained))
+		c.pruneOperations()
+	}
+	if sealed.Log == c.log.ID {
+		c.checkStatuses(sealed.Views, result.Acknowledgments)
+	}
+	return true
+}
+
+// checkStatuses fails closed if f+1 of the 2f+1 acknowledgments call a view conflicting. The caller holds the mutex.
+func (c *Client) checkStatuses(views []protocol.Checkpoint, acknowledgments []Acknowledgment) {
+	for index, view := range views {
+		conflictCount := 0
+		for _, acknowledgment := range acknowledgments {
+			if acknowledgment.Statuses[index] == protocol.ViewConflicting {
+				conflictCount++
+			}
+		}
+		if conflictCount > len(acknowledgments)/2 {
+			c.recordViolation(fmt.Sprintf("%d aggregators report that its checkpoint of size %d conflicts with its log", conflictCount, view.Size))
+			// The audit now holds the view, and the server could never extend it.
+			c.session.Views = c.session.Views.remove(view)
+			c.noteSessionChange()
+		}
+	}
+}

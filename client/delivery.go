@@ -1,0 +1,142 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const (
+	// quorumTimeout bounds the wait for one group's acknowledgments.
+	quorumTimeout = 5 * time.Second
+	uploadTimeout = time.Second
+)
+
+// delivery hands one attestation to the audit.
+type delivery struct {
+	log         *auditedLog
+	attestation *protocol.Attestation
+	encoded     []byte
+	receipts    [][]byte
+	seed        uint32
+}
+
+// collectAcknowledgments returns 2f+1 acknowledgments, ascending by epoch, from the group that audits the last one's epoch.
+func (d *delivery) collectAcknowledgments(ctx context.Context) ([]Acknowledgment, error) {
+	nodes := d.log.roster.Load()
+	acknowledgments, err := d.collectFromRoster(ctx, nodes)
+	if err != nil && d.log.roster.Load() != nodes {
+		return d.collectFromRoster(ctx, d.log.roster.Load())
+	}
+	return acknowledgments, err
+}
+
+func (d *delivery) collectFromRoster(ctx context.Context, nodes *roster) (acknowledgments []Acknowledgment, err error) {
+	for index := nodes.findConfiguration(d.log.epoch.Load()); index < len(nodes.configurations); index++ {
+		configuration := &nodes.configurations[index]
+		groupIndex := configuration.SelectGroup(d.attestation.Client)
+		acknowledgments, err = d.collectFromGroup(ctx, nodes.groups[index][groupIndex], configuration.AggregatorGroups[groupIndex].Quorum())
+		if err == nil && nodes.findConfiguration(acknowledgments[len(acknowledgments)-1].Epoch) <= index {
+			break
+		}
+	}
+	return acknowledgments, err
+}
+
+func (d *delivery) collectFromGroup(ctx context.Context, group []*node, quorum int) ([]Acknowledgment, error) {
+	timeout := quorumTimeout
+	if deadline, found := ctx.Deadline(); found {
+		timeout = min(timeout, time.Until(deadline)*2/3) // the rest is for the ledger
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	defer time.AfterFunc(timeout/2, func() { d.log.network.startRefresh() }).Stop()
+	acknowledgments, err := hedgedCall[Acknowledgment]{
+		nodes: orderNodes(group, d.seed), neededCount: quorum, delay: hedgeDelay, waitsForBusy: true,
+		attempt: d.requestAcknowledgment,
+		// One aggregator must not delay the verdict by naming a distant epoch.
+		isComplete: func(acknowledgments []Acknowledgment) bool {
+			slices.SortFunc(acknowledgments, compareEpochs)
+			return acknowledgments[quorum-1].Epoch <= acknowledgments[quorum/2].Epoch+1
+		},
+	}.run(ctx)
+	if len(acknowledgments) < quorum {
+		d.log.network.startRefresh()
+		return nil, fmt.Errorf("%d of %d acknowledgments: %w", len(acknowledgments), quorum, err)
+	}
+	// An outlier that nobody could replace still makes a quorum, for a later epoch.
+	return acknowledgments[:quorum], nil
+}
+
+func compareEpochs(a, b Acknowledgment) int { return cmp.Compare(a.Epoch, b.Epoch) }
+
+func (d *delivery) requestAcknowledgment(ctx context.Context, aggregator *node) (Acknowledgment, error) {
+	var response protocol.Acknowledgment
+	if err := aggregator.callWire(ctx, protocol.RouteAttest, d.encoded, &response); err != nil {
+		return Acknowledgment{}, err
+	}
+	key := aggregator.Endpoint().PublicKey
+	if err := d.log.VerifyAcknowledgment(key, d.attestation, &response); err != nil {
+		return Acknowledgment{}, fmt.Errorf("aggregator %s: %w", aggregator.Endpoint().URL, err)
+	}
+	isUnconfirmed := slices.ContainsFunc(response.Statuses, func(status protocol.ViewStatus) bool { return status != protocol.ViewConfirmed })
+	if response.RequestsReceipts && isUnconfirmed && len(d.receipts) > 0 {
+		d.uploadReceipts(ctx, aggregator)
+	}
+	return Acknowledgment{Aggregator: key, Epoch: response.Epoch, Statuses: response.Statuses}, nil
+}
+
+// uploadReceipts is best effort: the acknowledgment stands without the receipts.
+func (d *delivery) uploadReceipts(ctx context.Context, aggregator *node) {
+	upload := protocol.ReceiptUpload{AttestationHash: protocol.HashLeaf(d.encoded)}
+	for _, receipt := range d.receipts {
+		var observation protocol.Observation
+		if wire.Decode(receipt, &observation) == nil {
+			upload.Observations = append(upload.Observations, observation)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+	defer cancel()
+	_, _ = aggregator.call(ctx, protocol.RouteReceipts, wire.Encode(&upload))
+}
+
+func (d *delivery) postToLedger(ctx context.Context, key *protocol.PrivateKey) error {
+	network := d.log.network
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	return network.ledger.Submit(ctx, protocol.Transaction{DirectAttestation: d.attestation}.Seal(network.ledgerID, d.log.ID, key))
+}
+
+// findCoveringEpoch reports whether the final ledger state holds a posted
+// attestation, or makes it redundant: a consistent epoch covers all its views,
+// or its log is no longer audited.
+func (d *delivery) findCoveringEpoch(ctx context.Context) (epoch uint64, found bool) {
+	state, err := d.log.network.startRefresh().wait(ctx)
+	if err != nil {
+		return 0, false
+	}
+	audit := state.final.FindLog(d.log.ID)
+	if audit == nil {
+		return 0, d.log.Generation < state.final.LatestLog().Descriptor().Generation
+	}
+	if epoch, found := audit.FindDirectAttestation(protocol.HashLeaf(d.encoded)); found {
+		return epoch, true
+	}
+	var sizes []uint64
+	for _, view := range d.attestation.Views {
+		sizes = append(sizes, view.Size)
+	}
+	if slices.Max(sizes) > audit.Progress.ConsistentSize {
+		return 0, false
+	}
+	prefixes, err := (&progressPoller{log: d.log}).findPrefixes(ctx, audit.Progress.Saved, sizes)
+	if err != nil || slices.ContainsFunc(d.attestation.Views, func(view protocol.Checkpoint) bool { return !prefixes[view.TreeHead] }) {
+		return 0, false
+	}
+	return audit.Progress.DecidedEpochs - 1, true
+}

@@ -1,0 +1,146 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// hedgeDelay is how long a node may be silent before another is tried too.
+	hedgeDelay = 200 * time.Millisecond
+	// maxBusyWait bounds the wait for a node that is slow but answers other calls.
+	// Hedging such calls at once would multiply the load of an overloaded cluster.
+	maxBusyWait = 1500 * time.Millisecond
+	minBackoff  = 25 * time.Millisecond
+	maxBackoff  = time.Second
+)
+
+var errNoNodeLeft = errors.New("no node is left to try")
+
+// hedgedCall tries nodes in order until enough of them succeed. Each failure,
+// and each delay without a result, starts one more node. A node that fails is
+// retried with backoff unless it refuses. No call is canceled before the end.
+type hedgedCall[T any] struct {
+	nodes []*node
+	// neededCount is the number of successes needed, and of nodes started at once.
+	neededCount int
+	delay       time.Duration
+	// waitsForBusy postpones hedging, up to maxBusyWait, while the nodes answer other calls.
+	waitsForBusy bool
+	attempt      func(context.Context, *node) (T, error)
+	// isFatal, if set, selects the errors that end the whole call.
+	isFatal func(error) bool
+	// isComplete, if set, can ask for more than neededCount results.
+	isComplete func([]T) bool
+}
+
+type attemptOutcome[T any] struct {
+	node  *node
+	value T
+	err   error
+}
+
+// run returns the results so far even when it fails.
+func (h hedgedCall[T]) run(ctx context.Context) (results []T, lastErr error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes, unstarted, startedAt := make(chan attemptOutcome[T]), h.nodes, time.Now()
+	var running []*node
+	startNext := func() {
+		if len(unstarted) > 0 {
+			go h.repeatAttempt(ctx, unstarted[0], outcomes)
+			running, unstarted = append(running, unstarted[0]), unstarted[1:]
+		}
+	}
+	for range h.neededCount {
+		startNext()
+	}
+	ticker := time.NewTicker(h.delay)
+	defer ticker.Stop()
+	for len(running) > 0 && len(results)+len(running)+len(unstarted) >= h.neededCount {
+		select {
+		case <-ctx.Done():
+			return results, newUnavailableError(ctx, lastErr)
+		case <-ticker.C:
+			if !h.waitsForBusy || time.Since(startedAt) > maxBusyWait || h.suspendSilentNodes(running) {
+				startNext()
+			}
+		case outcome := <-outcomes:
+			if outcome.err == nil || isRefusal(outcome.err) {
+				running = slices.DeleteFunc(running, func(n *node) bool { return n == outcome.node })
+			}
+			if outcome.err == nil {
+				if results = append(results, outcome.value); len(results) < h.neededCount {
+					continue
+				}
+				if h.isComplete == nil || h.isComplete(results) {
+					return results, nil
+				}
+			} else if ctx.Err() == nil {
+				if lastErr = outcome.err; h.isFatal != nil && h.isFatal(lastErr) {
+					return results, lastErr
+				}
+			}
+			startNext()
+		}
+	}
+	return results, cmp.Or(lastErr, errNoNodeLeft)
+}
+
+// getFirst runs a call that needs one result.
+func (h hedgedCall[T]) getFirst(ctx context.Context) (zero T, err error) {
+	h.neededCount = 1
+	results, err := h.run(ctx)
+	if err != nil {
+		return zero, err
+	}
+	return results[0], nil
+}
+
+// suspendSilentNodes reports whether any of nodes has answered nothing for the delay.
+func (h hedgedCall[T]) suspendSilentNodes(nodes []*node) (found bool) {
+	for _, target := range nodes {
+		if !target.isAnswering(h.delay) {
+			target.suspend()
+			found = true
+		}
+	}
+	return found
+}
+
+func (h hedgedCall[T]) repeatAttempt(ctx context.Context, target *node, outcomes chan<- attemptOutcome[T]) {
+	for startedAt := time.Now(); ; {
+		value, err := h.attempt(ctx, target)
+		select {
+		case outcomes <- attemptOutcome[T]{target, value, err}:
+		case <-ctx.Done():
+			return
+		}
+		backoff := min(max(time.Since(startedAt)/6, minBackoff), maxBackoff)
+		if err == nil || isRefusal(err) || !sleep(ctx, backoff+rand.N(backoff)) {
+			return
+		}
+	}
+}
+
+// sleep returns false if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func newUnavailableError(ctx context.Context, lastErr error) error {
+	if lastErr == nil {
+		return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+	}
+	return fmt.Errorf("%w: %w; last error: %s", ErrUnavailable, ctx.Err(), lastErr.Error())
+}

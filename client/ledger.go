@@ -1,0 +1,119 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	ledgerTimeout = 5 * time.Second
+	// refreshIntervalBlocks bounds how often a Network reads the contract state.
+	refreshIntervalBlocks = 2
+)
+
+// ledgerState is the contract state as the validators last showed it.
+type ledgerState struct {
+	tipHeight, finalHeight uint64
+	// final has a verified finality proof. More than a third of the validators vouch for tip.
+	tip, final *contract.State
+}
+
+// startRefresh reads the final contract state and adopts its configurations and progress.
+func (n *Network) startRefresh() *fetchResult[*ledgerState] {
+	return n.refresh.start(refreshIntervalBlocks*n.genesis.Ledger.BlockInterval(), func() (*ledgerState, error) {
+		state, err := n.fetchLedgerState()
+		if err != nil {
+			return nil, fmt.Errorf("read the contract state from the validators: %w", err)
+		}
+		for index := range state.final.Logs {
+			logState := &state.final.Logs[index]
+			log, err := n.adoptConfigurations(logState.Configurations)
+			if err != nil {
+				return nil, err
+			}
+			log.noteEpoch(n.genesis.Ledger.OpenEpochAt(state.finalHeight))
+			log.noteProgress(logState.Progress)
+		}
+		return state, nil
+	})
+}
+
+func (n *Network) fetchLedgerState() (state *ledgerState, err error) {
+	ctx, cancel := context.WithTimeout(n.ctx, ledgerTimeout)
+	defer cancel()
+	var first *rpc.Update
+	_ = n.ledger.Follow(ctx, func(update rpc.Update) { // Follow only returns ctx.Err()
+		first = &update
+		cancel()
+	})
+	if first == nil {
+		return nil, newUnavailableError(ctx, nil)
+	}
+	state = &ledgerState{tipHeight: first.Tip.Header.Height, finalHeight: first.Final.Header.Height}
+	if state.tip, err = contract.DecodeState(first.Tip.State); err != nil {
+		return nil, err
+	}
+	state.final, err = contract.DecodeState(first.Final.State)
+	return state, err
+}
+
+// AuditStatus is the state of the audit of the directory's latest log.
+type AuditStatus struct {
+	Log         protocol.Hash `json:"log"`
+	Generation  uint64        `json:"generation"`
+	TipHeight   uint64        `json:"tip_height"`
+	FinalHeight uint64        `json:"final_height"`
+	// Epoch contains the tip.
+	Epoch uint64 `json:"epoch"`
+	// Progress and ConvictionCount are final.
+	Progress        protocol.Progress `json:"progress"`
+	ConvictionCount uint64            `json:"conviction_count"`
+	// DecidedEpochsAtTip exceeds Progress.DecidedEpochs while a verdict waits for finality.
+	DecidedEpochsAtTip uint64 `json:"decided_epochs_at_tip"`
+	// Delay is nil unless the attestation window of an undecided epoch has ended.
+	Delay *AuditDelay `json:"delay,omitempty"`
+}
+
+// AuditDelay names the parties for whom the verdict of an epoch waits.
+type AuditDelay struct {
+	Epoch uint64 `json:"epoch"`
+	// Blocks counts the blocks since the epoch's attestation window ended.
+	Blocks uint64 `json:"blocks"`
+	// MissingBundles lists the aggregators without a bundle, while the epoch is not closed.
+	MissingBundles []protocol.Endpoint `json:"missing_bundles,omitempty"`
+	// Server is what the server owes for the closed epoch, or 0.
+	Server protocol.Reason `json:"server,omitempty"`
+	// MissingReports lists the aggregators without a report, once the server owes nothing.
+	MissingReports []protocol.Endpoint `json:"missing_reports,omitempty"`
+}
+
+// GetAuditStatus asks the validators for the state of the audit.
+func (n *Network) GetAuditStatus(ctx context.Context) (*AuditStatus, error) {
+	state, err := n.startRefresh().wait(ctx)
+	if err != nil {
+		return nil, err
+	}
+	final := state.final.LatestLog()
+	tip := state.tip.FindLog(final.ID)
+	if tip == nil {
+		tip = final
+	}
+	status := &AuditStatus{
+		Log: final.ID, Generation: final.Descriptor().Generation, TipHeight: state.tipHeight, FinalHeight: state.finalHeight,
+		Epoch: n.genesis.Ledger.EpochAt(state.tipHeight), Progress: final.Progress, ConvictionCount: final.ConvictionCount,
+		DecidedEpochsAtTip: tip.NextEpoch,
+	}
+	if windowEnd := n.genesis.Ledger.WindowEndHeight(tip.NextEpoch); state.tipHeight >= windowEnd {
+		delay := tip.GetDelay(tip.NextEpoch)
+		status.Delay = &AuditDelay{
+			Epoch: delay.Epoch, Blocks: state.tipHeight - windowEnd,
+			MissingBundles: delay.MissingBundles, Server: delay.Server, MissingReports: delay.MissingReports,
+		}
+	}
+	return status, nil
+}

@@ -1,0 +1,230 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	defaultHTTPConnections = 1024
+	// maxConcurrentDeliveries bounds the attestations that a process has in flight.
+	maxConcurrentDeliveries = 4096
+)
+
+// Network is what the clients of one process share: the genesis, the
+// connections, the health of each node and the verified state of the audit.
+// It is safe for concurrent use.
+type Network struct {
+	genesis  *protocol.Genesis
+	ledgerID protocol.Hash
+	options  NetworkOptions
+	ledger   *rpc.Client
+	// ctx bounds background work; Close ends it.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	deliveries chan struct{}
+	// current is the directory's latest known log.
+	current atomic.Pointer[auditedLog]
+	refresh sharedFetch[*ledgerState]
+
+	nodesMutex sync.Mutex
+	nodes      map[protocol.Endpoint]*node
+
+	logsMutex sync.Mutex
+	logs      map[protocol.Hash]*auditedLog
+}
+
+// auditedLog is one log of the directory and what the process knows about it.
+type auditedLog struct {
+	*protocol.Log
+	network   *Network
+	roster    atomic.Pointer[roster]
+	convicted atomic.Bool
+	// epoch is a lower bound of the ledger's current epoch.
+	epoch         atomic.Uint64
+	boundary      sharedFetch[boundaryTime]
+	progressCheck sharedFetch[protocol.Progress]
+
+	mutex    sync.Mutex
+	progress protocol.Progress
+	// writers are the clients with receipted or saved writes. It is nil unless trackWrites runs.
+	writers map[*Client]struct{}
+}
+
+// roster is the immutable set of a log's nodes.
+type roster struct {
+	// configurations starts with one that is or was in force; later ones follow in order.
+	configurations []protocol.LogConfiguration
+	servers        []*node
+	// groups is indexed by configuration, then by group.
+	groups [][][]*node
+}
+
+func (r *roster) getSequence() uint64 { return r.configurations[len(r.configurations)-1].Sequence }
+
+// NewNetwork returns a Network for the ledger and directory of genesis. It connects on demand.
+func NewNetwork(genesis *protocol.Genesis, options NetworkOptions) (*Network, error) {
+	if err := cmp.Or(genesis.Validate(), options.Transport.validate()); err != nil {
+		return nil, err
+	}
+	if options.MaxConnections < 0 {
+		return nil, fmt.Errorf("%w: MaxConnections is %d", ErrInvalid, options.MaxConnections)
+	}
+	if options.MaxConnections == 0 && options.Transport != TransportStream {
+		options.MaxConnections = defaultHTTPConnections
+	}
+	n := &Network{
+		genesis: genesis, ledgerID: genesis.ID(), options: options, deliveries: make(chan struct{}, maxConcurrentDeliveries),
+		nodes: map[protocol.Endpoint]*node{}, logs: map[protocol.Hash]*auditedLog{},
+	}
+	_, err := n.adoptConfigurations([]protocol.LogConfiguration{genesis.Log})
+	if err != nil {
+		return nil, err
+	}
+	if n.ledger, err = rpc.NewClient(genesis, rpc.Options{Dial: n.dialValidator, Cache: options.SignatureCache}); err != nil {
+		return nil, err
+	}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	return n, nil
+}
+
+// Genesis returns the genesis, which must not be modified.
+func (n *Network) Genesis() *protocol.Genesis { return n.genesis }
+
+// Close ends background work and closes the connections. Close the clients first, so that they can attest.
+func (n *Network) Close() {
+	n.cancel()
+	n.nodesMutex.Lock()
+	defer n.nodesMutex.Unlock()
+	for _, connected := range n.nodes {
+		connected.Close()
+	}
+	n.nodes = nil
+}
+
+func (n *Network) dialValidator(endpoint protocol.Endpoint) (*transport.Client, error) {
+	validator, err := n.getNode(endpoint)
+	if err != nil {
+		return nil, err
+	}
+	return validator.Client, nil
+}
+
+func (n *Network) getNode(endpoint protocol.Endpoint) (*node, error) {
+	n.nodesMutex.Lock()
+	defer n.nodesMutex.Unlock()
+	if n.nodes == nil {
+		return nil, ErrClosed
+	}
+	if n.nodes[endpoint] == nil {
+		target := protocol.Endpoint{URL: cmp.Or(n.options.EndpointOverrides[endpoint.URL], endpoint.URL), PublicKey: endpoint.PublicKey}
+		connection, err := transport.NewClient(target, transport.ClientOptions{
+			Stream: n.options.Transport == TransportStream, MaxConnections: n.options.MaxConnections,
+		})
+		if err != nil {
+			return nil, err
+		}
+		n.nodes[endpoint] = &node{Client: connection}
+	}
+	return n.nodes[endpoint], nil
+}
+
+func (n *Network) getNodes(endpoints []protocol.Endpoint) (nodes []*node, err error) {
+	nodes = make([]*node, len(endpoints))
+	for index, endpoint := range endpoints {
+		if nodes[index], err = n.getNode(endpoint); err != nil {
+			return nil, err
+		}
+	}
+	return nodes, nil
+}
+
+func (n *Network) newRoster(configurations []protocol.LogConfiguration) (*roster, error) {
+	servers, err := n.getNodes(configurations[len(configurations)-1].Servers)
+	if err != nil {
+		return nil, err
+	}
+	result := &roster{configurations: configurations, servers: servers, groups: make([][][]*node, len(configurations))}
+	for index, configuration := range configurations {
+		for _, group := range configuration.AggregatorGroups {
+			members, err := n.getNodes(group)
+			if err != nil {
+				return nil, err
+			}
+			result.groups[index] = append(result.groups[index], members)
+		}
+	}
+	return result, nil
+}
+
+// adoptConfigurations takes the verified configurations of one log, unless later ones are known.
+func (n *Network) adoptConfigurations(configurations []protocol.LogConfiguration) (*auditedLog, error) {
+	next, err := n.newRoster(configurations)
+	if err != nil {
+		return nil, err
+	}
+	n.logsMutex.Lock()
+	defer n.logsMutex.Unlock()
+	identity := protocol.NewLog(configurations[0].Descriptor, n.options.SignatureCache)
+	log := n.logs[identity.ID]
+	if log == nil {
+		log = &auditedLog{Log: identity, network: n}
+		n.logs[identity.ID] = log
+	}
+	if known := log.roster.Load(); known == nil || next.getSequence() > known.getSequence() {
+		log.roster.Store(next)
+	}
+	if current := n.current.Load(); current == nil || log.Generation > current.Generation {
+		n.current.Store(log)
+	}
+	return log, nil
+}
+
+func (n *Network) findLog(id protocol.Hash) (*auditedLog, error) {
+	n.logsMutex.Lock()
+	defer n.logsMutex.Unlock()
+	if n.logs[id] == nil {
+		return nil, fmt.Errorf("%w: log %s is not a known log of this directory", ErrNotFound, id)
+	}
+	return n.logs[id], nil
+}
+
+func (l *auditedLog) noteEpoch(epoch uint64) {
+	for known := l.epoch.Load(); epoch > known && !l.epoch.CompareAndSwap(known, epoch); {
+		known = l.epoch.Load()
+	}
+}
+
+// findConfiguration returns the index of the configuration that audits epoch.
+func (r *roster) findConfiguration(epoch uint64) (index int) {
+	for index+1 < len(r.configurations) && r.configurations[index+1].FirstEpoch <= epoch {
+		index++
+	}
+	return index
+}
+
+// listAggregators returns the aggregators in force, in the order that seed selects, then the scheduled ones.
+func (l *auditedLog) listAggregators(seed uint32) (aggregators []*node) {
+	nodes := l.roster.Load()
+	for _, groups := range nodes.groups[nodes.findConfiguration(l.epoch.Load()):] {
+		for _, member := range orderNodes(slices.Concat(groups...), seed) {
+			if !slices.Contains(aggregators, member) {
+				aggregators = append(aggregators, member)
+			}
+		}
+	}
+	return aggregators
+}
+
+// listHolders returns every node that holds the log, the aggregators first.
+func (l *auditedLog) listHolders(seed uint32) []*node {
+	return append(l.listAggregators(seed), orderNodes(l.roster.Load().servers, seed)...)
+}

@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// probeInterval is how often a suspended node receives a call, to see whether it has recovered.
+const probeInterval = 500 * time.Millisecond
+
+var processStart = time.Now()
+
+func readUptime() time.Duration { return time.Since(processStart) }
+
+// node is the connection to one server, aggregator or validator, and its
+// health as all the clients of a Network have seen it.
+type node struct {
+	*transport.Client
+	// answeredAt and suspendedUntil are uptimes; 0 means never and not suspended.
+	answeredAt, suspendedUntil atomic.Int64
+}
+
+func (n *node) call(ctx context.Context, route string, request []byte) ([]byte, error) {
+	response, err := n.Call(ctx, route, request)
+	switch {
+	case err == nil:
+		n.answeredAt.Store(int64(readUptime()))
+		n.suspendedUntil.Store(0)
+	case protocol.HasCode(err, protocol.CodeUnavailable):
+		n.suspend()
+	}
+	return response, err
+}
+
+func (n *node) callWire(ctx context.Context, route string, request []byte, response wire.Message) error {
+	encoded, err := n.call(ctx, route, request)
+	if err != nil {
+		return err
+	}
+	return wire.Decode(encoded, response)
+}
+
+func (n *node) suspend() { n.suspendedUntil.Store(int64(readUptime() + probeInterval)) }
+
+// isAnswering reports whether the node has answered any call within window.
+func (n *node) isAnswering(window time.Duration) bool {
+	answeredAt := time.Duration(n.answeredAt.Load())
+	return answeredAt != 0 && readUptime()-answeredAt < window
+}
+
+// admitCall reports whether the node is healthy, or this caller is the one to probe it.
+func (n *node) admitCall() bool {
+	until := n.suspendedUntil.Load()
+	if until == 0 {
+		return true
+	}
+	now := readUptime()
+	return int64(now) >= until && n.suspendedUntil.CompareAndSwap(until, int64(now+probeInterval))
+}
+
+// getPreferredNode returns the node at rank in the order that seed selects. The
+// clients of a failed node spread evenly over the others.
+func getPreferredNode(nodes []*node, seed uint32, rank int) *node {
+	count := uint32(len(nodes))
+	index := seed % count
+	if rank > 0 {
+		index = (index + 1 + (seed/count+uint32(rank))%(count-1)) % count
+	}
+	return nodes[index]
+}
+
+// selectNode returns the most preferred node that is not suspended.
+func selectNode(nodes []*node, seed uint32) *node {
+	for rank := range nodes {
+		if candidate := getPreferredNode(nodes, seed, rank); candidate.admitCall() {
+			return candidate
+		}
+	}
+	return getPreferredNode(nodes, seed, 0)
+}
+
+// orderNodes returns all nodes by preference, the suspended ones last.
+func orderNodes(nodes []*node, seed uint32) []*node {
+	ordered := make([]*node, 0, len(nodes))
+	var suspended []*node
+	for rank := range nodes {
+		if candidate := getPreferredNode(nodes, seed, rank); candidate.admitCall() {
+			ordered = append(ordered, candidate)
+		} else {
+			suspended = append(suspended, candidate)
+		}
+	}
+	return append(ordered, suspended...)
+}
+
+// isRefusal reports whether err is an answer that repeating the request would not change.
+func isRefusal(err error) bool {
+	refusal, ok := errors.AsType[*protocol.Error](err)
+	return ok && refusal.Code < protocol.CodeInternal && refusal.Code != protocol.CodeOverloaded
+}

@@ -1,0 +1,290 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const (
+	// pollTimeout bounds one wait for a new Progress record.
+	pollTimeout = 10 * time.Second
+	// pollHedgeBlocks exceeds the 3 blocks between the commitments of a growing log.
+	pollHedgeBlocks = 4
+	// progressTimeout is how long GetProgress waits for the aggregators before it asks the validators.
+	progressTimeout = time.Second
+)
+
+var errNoNewProgress = errors.New("aggregator has no newer progress record")
+
+// provenProgress is a final Progress record and the aggregator that served it.
+type provenProgress struct {
+	protocol.Progress
+	recordIndex uint64
+	source      *node
+}
+
+// noteProgress merges verified progress, whose fields only move forward, and returns the latest known.
+func (l *auditedLog) noteProgress(progress protocol.Progress) protocol.Progress {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	known := &l.progress
+	if progress.Saved.Size > known.Saved.Size {
+		known.Saved = progress.Saved
+	}
+	known.ConsistentSize = max(known.ConsistentSize, progress.ConsistentSize)
+	known.DecidedEpochs = max(known.DecidedEpochs, progress.DecidedEpochs)
+	known.ConfigurationSequence = max(known.ConfigurationSequence, progress.ConfigurationSequence)
+	known.Convicted = known.Convicted || progress.Convicted
+	l.convicted.Store(known.Convicted)
+	l.noteEpoch(known.DecidedEpochs)
+	return *known
+}
+
+func (l *auditedLog) getProgress() protocol.Progress { return l.noteProgress(protocol.Progress{}) }
+
+// followConfiguration adopts the directory's latest configuration if progress shows that there is a newer one.
+func (l *auditedLog) followConfiguration(ctx context.Context) error {
+	if l.getProgress().ConfigurationSequence <= l.network.current.Load().roster.Load().getSequence() {
+		return nil
+	}
+	_, err := l.network.startRefresh().wait(ctx)
+	return err
+}
+
+// requestProgress asks one aggregator for its latest Progress record, and verifies it.
+func (l *auditedLog) requestProgress(ctx context.Context, aggregator *node, minimumIndex uint64) (provenProgress, error) {
+	var response protocol.ProgressResponse
+	var record protocol.Record
+	if err := aggregator.callWire(ctx, protocol.RouteProgress, wire.Encode(&protocol.ProgressRequest{MinimumIndex: minimumIndex}), &response); err != nil {
+		return provenProgress{}, err
+	}
+	if err := response.Record.Verify(l.network.genesis, l.Cache); err != nil {
+		return provenProgress{}, err
+	}
+	if err := wire.Decode(response.Record.Record, &record); err != nil {
+		return provenProgress{}, err
+	}
+	if record.Progress == nil || record.Log != l.ID {
+		return provenProgress{}, fmt.Errorf("record %d is not a progress record of log %s", response.Record.Index, l.ID)
+	}
+	return provenProgress{Progress: l.noteProgress(*record.Progress), recordIndex: response.Record.Index, source: aggregator}, nil
+}
+
+// fetchProgress returns the latest progress that any of aggregatorCount
+// aggregators proves, or that the validators do if too few answer.
+func (l *auditedLog) fetchProgress(ctx context.Context, aggregatorCount int) (protocol.Progress, error) {
+	aggregatorCtx, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
+	_, err := hedgedCall[provenProgress]{
+		nodes: l.listAggregators(rand.Uint32()), neededCount: aggregatorCount, delay: hedgeDelay,
+		attempt: func(ctx context.Context, aggregator *node) (provenProgress, error) {
+			return l.requestProgress(ctx, aggregator, 0)
+		},
+	}.run(aggregatorCtx)
+	if err != nil {
+		_, err = l.network.startRefresh().wait(ctx)
+	} else {
+		err = l.followConfiguration(ctx)
+	}
+	return l.getProgress(), err
+}
+
+// fetchRecentProgress asks f+1 aggregators, so that a faulty one cannot hide a record.
+func (l *auditedLog) fetchRecentProgress(ctx context.Context) (protocol.Progress, error) {
+	group := l.roster.Load().configurations[0].AggregatorGroups[0]
+	return l.fetchProgress(ctx, len(group)-group.Quorum()+1)
+}
+
+// startProgressCheck looks for a conviction or a new configuration, at most twice an epoch.
+func (l *auditedLog) startProgressCheck() {
+	l.progressCheck.start(l.network.genesis.Ledger.EpochDuration()/2, func() (protocol.Progress, error) {
+		return l.fetchProgress(l.network.ctx, 1)
+	})
+}
+
+// GetProgress returns the verified, final state of the audit of the directory's
+// latest log. Sessions check it in the background; a process that makes only
+// one operation calls it first, to learn of a conviction or a new configuration.
+func (n *Network) GetProgress(ctx context.Context) (protocol.Progress, error) {
+	for {
+		log := n.current.Load()
+		if progress, err := log.fetchRecentProgress(ctx); err != nil || n.current.Load() == log {
+			return progress, err
+		}
+	}
+}
+
+// progressPoller follows the Progress records of one log. It stays with the
+// aggregator that answered last, and adds another whenever a record is overdue.
+type progressPoller struct {
+	log       *auditedLog
+	nextIndex uint64
+	source    *node
+}
+
+// poll returns the latest progress when there is a new record, or after pollTimeout.
+func (p *progressPoller) poll(ctx context.Context) protocol.Progress {
+	log, minimumIndex := p.log, p.nextIndex
+	pollCtx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	var answered atomic.Bool
+	next, err := hedgedCall[provenProgress]{
+		nodes: p.preferSource(log.listAggregators(rand.Uint32())), delay: pollHedgeBlocks * log.network.genesis.Ledger.BlockInterval(),
+		attempt: func(ctx context.Context, aggregator *node) (provenProgress, error) {
+			progress, err := log.requestProgress(ctx, aggregator, minimumIndex)
+			if err == nil && progress.recordIndex < minimumIndex {
+				answered.Store(true)
+				return progress, errNoNewProgress
+			}
+			return progress, err
+		},
+	}.getFirst(pollCtx)
+	// A failed refresh is repeated by the next poll.
+	switch {
+	case err == nil:
+		p.nextIndex, p.source = next.recordIndex+1, next.source
+		_ = log.followConfiguration(ctx)
+	case ctx.Err() == nil && (!answered.Load() || log.convicted.Load()):
+		_, _ = log.network.startRefresh().wait(ctx)
+		sleep(ctx, log.network.genesis.Ledger.BlockInterval())
+	}
+	return log.getProgress()
+}
+
+func (p *progressPoller) preferSource(nodes []*node) []*node {
+	if index := slices.Index(nodes, p.source); index > 0 {
+		nodes[0], nodes[index] = nodes[index], nodes[0]
+	}
+	return nodes
+}
+
+// proveRanges obtains verified proofs under saved that together have cuts at all positions.
+func (p *progressPoller) proveRanges(ctx context.Context, saved protocol.TreeHead, positions []uint64) (proofs []protocol.ProvenRanges, err error) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	for chunk := range slices.Chunk(positions, protocol.MaxProofCuts-2) { // an even length keeps pairs together
+		request, cuts := wire.Encode(&protocol.ProofRequest{Size: saved.Size, Positions: chunk}), protocol.NormalizeCuts(saved.Size, chunk...)
+		proven, err := hedgedCall[protocol.ProvenRanges]{
+			nodes: p.preferSource(p.log.listHolders(rand.Uint32())), delay: hedgeDelay,
+			attempt: func(ctx context.Context, holder *node) (protocol.ProvenRanges, error) {
+				response := new(protocol.ProofResponse)
+				if err := holder.callWire(ctx, protocol.RouteProof, request, response); err != nil {
+					return protocol.ProvenRanges{}, err
+				}
+				if !slices.Equal(response.Proof.Cuts, cuts) {
+					return protocol.ProvenRanges{}, errors.New("range proof does not have the requested cuts")
+				}
+				return response.Proof.Verify(saved)
+			},
+		}.getFirst(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("range proof under the commitment of size %d: %w", saved.Size, err)
+		}
+		proofs = append(proofs, proven)
+	}
+	return proofs, nil
+}
+
+// findPrefixes returns the heads of the log under saved at those of sizes that are within it.
+func (p *progressPoller) findPrefixes(ctx context.Context, saved protocol.TreeHead, sizes []uint64) (map[protocol.TreeHead]bool, error) {
+	slices.Sort(sizes)
+	end, _ := slices.BinarySearch(sizes, saved.Size)
+	proofs, err := p.proveRanges(ctx, saved, slices.Compact(sizes[:end]))
+	prefixes := map[protocol.TreeHead]bool{saved: true}
+	for _, proven := range proofs {
+		for head := range proven.PrefixHeads() {
+			prefixes[head] = true
+		}
+	}
+	return prefixes, err
+}
+
+// judgeReceipts returns WriteSaved or WriteDropped for each receipt that progress decides.
+func (p *progressPoller) judgeReceipts(ctx context.Context, progress protocol.Progress, receipts []WriteReceipt) (map[WriteReceipt]WriteState, error) {
+	sizes := make([]uint64, len(receipts))
+	for index, receipt := range receipts {
+		sizes[index] = receipt.Head.Size
+	}
+	prefixes, err := p.findPrefixes(ctx, progress.Saved, sizes)
+	if err != nil {
+		return nil, err
+	}
+	// A receipt on another branch of the log may still name an entry that both branches share.
+	states, doubtful, positions := map[WriteReceipt]WriteState{}, []WriteReceipt{}, []uint64{}
+	for _, receipt := range receipts {
+		if prefixes[receipt.Head] {
+			states[receipt] = WriteSaved
+		} else if receipt.Index < progress.Saved.Size && (receipt.Head.Size <= progress.Saved.Size || progress.Convicted) {
+			doubtful, positions = append(doubtful, receipt), append(positions, receipt.Index, receipt.Index+1)
+		}
+	}
+	proofs, err := p.proveRanges(ctx, progress.Saved, positions)
+	if err != nil {
+		return nil, err
+	}
+	for _, receipt := range doubtful {
+		states[receipt] = WriteDropped
+		if slices.ContainsFunc(proofs, func(proven protocol.ProvenRanges) bool {
+			return proven.CheckLeaf(receipt.Index, receipt.LeafHash) == nil
+		}) {
+			states[receipt] = WriteSaved
+		}
+	}
+	return states, nil
+}
+
+// addWriter has the log's tracker follow the writes of c. One long poll serves all clients.
+func (l *auditedLog) addWriter(c *Client) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.writers == nil {
+		l.writers = map[*Client]struct{}{}
+		go l.trackWrites()
+	}
+	l.writers[c] = struct{}{}
+}
+
+func (l *auditedLog) removeWriter(c *Client) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.writers, c)
+}
+
+// listWriters returns nil, and ends the tracker, if there are none.
+func (l *auditedLog) listWriters() []*Client {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.writers) == 0 {
+		l.writers = nil
+	}
+	return slices.Collect(maps.Keys(l.writers))
+}
+
+func (l *auditedLog) trackWrites() {
+	ctx, poller := l.network.ctx, progressPoller{log: l}
+	for ctx.Err() == nil {
+		progress := poller.poll(ctx)
+		writers := l.listWriters()
+		if writers == nil {
+			return
+		}
+		var receipts []WriteReceipt
+		for _, writer := range writers {
+			receipts = writer.appendUnsavedReceipts(receipts, l, progress.Saved.Size)
+		}
+		// After an error the writes stay receipted, and the next round asks again.
+		states, _ := poller.judgeReceipts(ctx, progress, receipts)
+		for _, writer := range writers {
+			writer.applyProgress(l, progress, states)
+		}
+	}
+}

@@ -1,0 +1,152 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+	"github.com/tallyrod/tallyrod/verify"
+)
+
+// ErrNotFinal reports that an operation is not attested yet, or that no final verdict lists a bundle with its attestation yet.
+var ErrNotFinal = errors.New("no final verdict covers the operation yet")
+
+// LoggedOperation is a retained operation and its number.
+type LoggedOperation struct {
+	Number uint64
+	protocol.Operation
+}
+
+// pruneOperations drops the oldest attestations with their operations while
+// RetainedOperations later ones remain. The caller holds the mutex.
+func (c *Client) pruneOperations() {
+	for s := &c.session; s.FirstOperation-s.OldestOperation > c.options.RetainedOperations; {
+		var oldest sealedAttestation
+		// An attestation that is undelivered or unreadable is left for a later call.
+		found, _ := loadMessage(c.journal.store, formatKey(attestedPrefix, s.OldestOperation), &oldest)
+		end := s.OldestOperation + oldest.Operations.Size
+		if !found || end == s.OldestOperation || end+c.options.RetainedOperations > s.FirstOperation {
+			return
+		}
+		c.journal.put(attestedPrefix, s.OldestOperation, nil)
+		for ; s.OldestOperation < end; s.OldestOperation++ {
+			c.journal.put(operationPrefix, s.OldestOperation, nil)
+		}
+		c.noteSessionChange()
+	}
+}
+
+func (c *Client) checkStore() error {
+	if c.journal == nil {
+		return fmt.Errorf("%w: a client without a Store keeps no operation log", ErrInvalid)
+	}
+	return c.persist()
+}
+
+// ListOperations returns the retained operations, oldest first. It needs a Store.
+func (c *Client) ListOperations() (operations []LoggedOperation, err error) {
+	if err := c.checkStore(); err != nil {
+		return nil, err
+	}
+	err = c.journal.store.Scan(operationPrefix, func(key string, value []byte) error {
+		var logged LoggedOperation
+		_, err := fmt.Sscanf(key, operationPrefix+"%x", &logged.Number)
+		err = errors.Join(err, wire.Decode(value, &logged.Operation))
+		operations = append(operations, logged)
+		return err
+	})
+	return operations, err
+}
+
+// ProveOperation returns the offline proof that links the operation of that
+// number to an attestation, a bundle and a final verdict. It needs a Store. It
+// fails with ErrNotFinal until that verdict is final.
+func (c *Client) ProveOperation(ctx context.Context, number uint64) (*verify.AttestationFile, error) {
+	if err := c.checkStore(); err != nil {
+		return nil, err
+	}
+	sealed, err := c.findAttestation(number)
+	if err != nil {
+		return nil, err
+	}
+	file := verify.AttestationFile{FormatVersion: protocol.FormatVersion, OperationIndex: number - sealed.FirstOperation, Attestation: sealed.Attestation}
+	tree := protocol.PartialTree{}
+	for index := range sealed.Operations.Size {
+		var operation protocol.Operation
+		if found, err := loadMessage(c.journal.store, formatKey(operationPrefix, sealed.FirstOperation+index), &operation); !found {
+			return nil, errors.Join(fmt.Errorf("%w: operation %d is not retained", ErrNotFound, sealed.FirstOperation+index), err)
+		}
+		if tree.AddLeaves(index, operation.LeafHash()); index == file.OperationIndex {
+			file.Operation = operation
+		}
+	}
+	cuts := protocol.NormalizeCuts(sealed.Operations.Size, file.OperationIndex, file.OperationIndex+1)
+	if file.OperationProof, err = protocol.ProveRanges(cuts, tree.ReadNode); err != nil {
+		return nil, err
+	}
+	return c.network.completeProof(ctx, file, sealed.Acknowledgments)
+}
+
+func (c *Client) findAttestation(number uint64) (found *sealedAttestation, err error) {
+	err = scanMessages(c.journal.store, attestedPrefix, func(sealed *sealedAttestation) error {
+		if number >= sealed.FirstOperation && number-sealed.FirstOperation < sealed.Operations.Size {
+			found = sealed
+		}
+		return nil
+	})
+	c.mutex.Lock()
+	oldest, end := c.session.OldestOperation, c.session.FirstOperation+c.session.Operations.Size
+	c.mutex.Unlock()
+	switch {
+	case err != nil:
+		return nil, err
+	case number < oldest || number >= end:
+		return nil, fmt.Errorf("%w: operation %d; the store has %d operations, from number %d", ErrNotFound, number, end-oldest, oldest)
+	case found == nil:
+		return nil, fmt.Errorf("%w: operation %d is not in an acknowledged attestation", ErrNotFinal, number)
+	case len(found.Acknowledgments) == 0:
+		return nil, fmt.Errorf("%w: operation %d was attested directly to the ledger, so no bundle holds it", ErrNotFound, number)
+	}
+	return found, nil
+}
+
+// completeProof adds the bundle and verdict from any aggregator that acknowledged the attestation.
+func (n *Network) completeProof(ctx context.Context, file verify.AttestationFile, acknowledgments []Acknowledgment) (*verify.AttestationFile, error) {
+	log, err := n.findLog(file.Attestation.Log)
+	if err != nil {
+		return nil, err
+	}
+	epochs, aggregators := map[*node]uint64{}, []*node{}
+	for _, groups := range log.roster.Load().groups {
+		for _, aggregator := range slices.Concat(groups...) {
+			index := slices.IndexFunc(acknowledgments, func(a Acknowledgment) bool { return a.Aggregator == aggregator.Endpoint().PublicKey })
+			if index >= 0 && !slices.Contains(aggregators, aggregator) {
+				epochs[aggregator], aggregators = acknowledgments[index].Epoch, append(aggregators, aggregator)
+			}
+		}
+	}
+	ctx, cancel := withDefaultTimeout(ctx)
+	defer cancel()
+	progress, err := log.fetchRecentProgress(ctx)
+	if covering := acknowledgments[len(acknowledgments)-1].Epoch; err == nil && progress.DecidedEpochs <= covering {
+		return nil, fmt.Errorf("%w: epoch %d is not decided", ErrNotFinal, covering)
+	}
+	complete, err := hedgedCall[*verify.AttestationFile]{
+		nodes: aggregators, delay: hedgeDelay,
+		attempt: func(ctx context.Context, aggregator *node) (*verify.AttestationFile, error) {
+			var proof protocol.BundleProof
+			request := protocol.BundleProofRequest{Epoch: epochs[aggregator], AttestationHash: file.Attestation.Hash()}
+			if err := aggregator.callWire(ctx, protocol.RouteBundleProof, wire.Encode(&request), &proof); err != nil {
+				return nil, err
+			}
+			return file.WithBundleProof(n.genesis, &proof)
+		},
+	}.getFirst(ctx)
+	if protocol.HasCode(err, protocol.CodeNotFound) {
+		return nil, fmt.Errorf("%w: %w", ErrNotFinal, err)
+	}
+	return complete, err
+}

@@ -1,0 +1,148 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// Get reads key. An absent key is not an error: Item.Found is false.
+func (c *Client) Get(ctx context.Context, key string) (Item, error) {
+	return c.GetIfChanged(ctx, key, 0)
+}
+
+// GetIfChanged is Get, but if knownVersion is current the value is not transferred and Item.Unchanged is set.
+func (c *Client) GetIfChanged(ctx context.Context, key string, knownVersion uint64) (Item, error) {
+	var items [1]Item
+	if err := c.readItems(ctx, []protocol.KeyQuery{{Key: key, KnownVersion: knownVersion}}, items[:]); err != nil {
+		return Item{}, err
+	}
+	return items[0], nil
+}
+
+// GetMany reads up to 64 keys at one log position. Their values may total 16 MiB.
+func (c *Client) GetMany(ctx context.Context, queries []Query) ([]Item, error) {
+	if len(queries) == 0 || len(queries) > protocol.MaxReadKeys {
+		return nil, fmt.Errorf("%w: GetMany has %d queries; expected 1 to %d", ErrInvalid, len(queries), protocol.MaxReadKeys)
+	}
+	keyQueries, items := make([]protocol.KeyQuery, len(queries)), make([]Item, len(queries))
+	for index, query := range queries {
+		keyQueries[index] = protocol.KeyQuery(query)
+	}
+	if err := c.readItems(ctx, keyQueries, items); err != nil {
+		return nil, err
+	}
+	return items, nil
+}
+
+func (c *Client) readItems(ctx context.Context, queries []protocol.KeyQuery, items []Item) error {
+	for _, query := range queries {
+		if err := protocol.ValidateKey(query.Key); err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalid, err)
+		}
+		if query.KnownVersion > wire.MaxUint {
+			return fmt.Errorf("%w: known version %d of key %q is too large", ErrInvalid, query.KnownVersion, query.Key)
+		}
+	}
+	return c.read(ctx, queries, func(exchange *readExchange) {
+		for index, query := range queries {
+			result := &exchange.response.Results[index]
+			item := Item{Key: query.Key, Value: result.Value, Head: exchange.response.Checkpoint.TreeHead}
+			if record := result.State.Record; record != nil {
+				item.Found, item.Version, item.ValueHash = !record.Tombstone, record.Version, record.ValueHash
+				item.Unchanged = record.Version == query.KnownVersion
+			}
+			item.Operation = c.logOperation(protocol.Operation{Key: item.Key, Version: item.Version, ValueHash: item.ValueHash, Head: item.Head})
+			c.keepReceipt(exchange.response.Observe(&exchange.request, index))
+			c.outbox.refreshVersion(item.Key, item.Version)
+			items[index] = item
+		}
+	})
+}
+
+// readExchange is a read request and its verified response.
+type readExchange struct {
+	request  protocol.ReadRequest
+	response protocol.ReadResponse
+}
+
+// read makes one verified read, calls record with the mutex held, and makes the session durable.
+func (c *Client) read(ctx context.Context, queries []protocol.KeyQuery, record func(*readExchange)) error {
+	for {
+		if err := c.tryRead(ctx, queries, record); !errors.Is(err, errReconfigured) {
+			return err
+		}
+	}
+}
+
+func (c *Client) tryRead(ctx context.Context, queries []protocol.KeyQuery, record func(*readExchange)) error {
+	log, views, err := c.beginOperation(ctx)
+	if err != nil {
+		return err
+	}
+	var largestView protocol.Checkpoint
+	if count := len(views.Checkpoints); count > 0 {
+		largestView = views.Checkpoints[count-1]
+	}
+	exchange := &readExchange{request: protocol.ReadRequest{Nonce: protocol.DeriveNonce(newSalt(), largestView), Queries: queries, Views: views.List()}}
+	encoded, err := c.callServer(ctx, log, protocol.RouteRead, wire.Encode(&exchange.request))
+	if err != nil {
+		return err
+	}
+	if err := wire.Decode(encoded, &exchange.response); err != nil {
+		return c.rejectResponse(log, rejection{checkpoint: exchange.response.Checkpoint}, err)
+	}
+	frontier, err := log.VerifyRead(views, &exchange.request, &exchange.response)
+	if err != nil {
+		return c.rejectResponse(log, exchange.salvage(), err)
+	}
+	c.mutex.Lock()
+	if err = c.checkResponseLog(log); err == nil {
+		c.acceptCheckpoint(views, exchange.response.Checkpoint, frontier)
+		if err = c.checkViolation(); err == nil {
+			record(exchange)
+		}
+	}
+	c.mutex.Unlock()
+	if persistErr := c.persist(); err == nil {
+		return persistErr
+	}
+	return err
+}
+
+func (e *readExchange) salvage() rejection {
+	salvaged := rejection{checkpoint: e.response.Checkpoint, proof: e.response.Proof}
+	for index := range min(len(e.request.Queries), len(e.response.Results)) {
+		salvaged.observations = append(salvaged.observations, e.response.Observe(&e.request, index))
+	}
+	return salvaged
+}
+
+// readRecords calls record, with the mutex held, for the current record of each
+// key. These reads serve the client's own writes and are not in the operation log.
+func (c *Client) readRecords(ctx context.Context, keys []string, record func(key string, current *protocol.Write, exchange *readExchange)) error {
+	for batchSize := protocol.MaxReadKeys; len(keys) > 0; {
+		queries := make([]protocol.KeyQuery, min(batchSize, len(keys)))
+		for index := range queries {
+			queries[index].Key = keys[index]
+		}
+		err := c.read(ctx, queries, func(exchange *readExchange) {
+			c.keepReceipt(exchange.response.Observe(&exchange.request, 0))
+			for index, query := range queries {
+				record(query.Key, exchange.response.Results[index].State.Record, exchange)
+			}
+		})
+		switch {
+		case err == nil:
+			keys = keys[len(queries):]
+		case protocol.HasCode(err, protocol.CodeTooLarge) && len(queries) > 1:
+			batchSize = len(queries) / 2
+		default:
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// The schedule is in fractions of an epoch. The comments give the times for a 30 s epoch.
+const (
+	boundaryQueryDivisor = 16 // 1.9 s: from a session's first operation to the query, and the query's timeout
+	fallbackDivisor      = 4  // 7.5 s: from the first operation to the attestation if the query fails, and between retries
+)
+
+// boundaryTime is the end of an epoch on this process's monotonic clock.
+type boundaryTime struct {
+	epoch uint64
+	at    time.Time
+	// configurationSequence is an unproven hint.
+	configurationSequence uint64
+}
+
+// fetchBoundary returns the median answer of 2f+1 aggregators, which a faulty one cannot move past an honest one's.
+func (l *auditedLog) fetchBoundary() (boundaryTime, error) {
+	epochDuration := l.network.genesis.Ledger.EpochDuration()
+	ctx, cancel := context.WithTimeout(l.network.ctx, epochDuration/boundaryQueryDivisor)
+	defer cancel()
+	nodes, seed := l.roster.Load(), rand.Uint32()
+	index := nodes.findConfiguration(l.epoch.Load())
+	groupIndex := int(seed>>16) % len(nodes.groups[index])
+	answers, err := hedgedCall[boundaryTime]{
+		nodes: orderNodes(nodes.groups[index][groupIndex], seed), neededCount: nodes.configurations[index].AggregatorGroups[groupIndex].Quorum(),
+		delay: min(hedgeDelay, epochDuration/boundaryQueryDivisor/4),
+		attempt: func(ctx context.Context, aggregator *node) (boundaryTime, error) {
+			var response protocol.EpochResponse
+			err := aggregator.callWire(ctx, protocol.RouteEpoch, nil, &response)
+			remaining := time.Duration(min(response.MillisToBoundary, uint64(epochDuration.Milliseconds()))) * time.Millisecond
+			return boundaryTime{epoch: response.Epoch, at: time.Now().Add(remaining), configurationSequence: response.ConfigurationSequence}, err
+		},
+	}.run(ctx)
+	if err != nil {
+		return boundaryTime{}, err
+	}
+	slices.SortFunc(answers, func(a, b boundaryTime) int { return cmp.Compare(a.configurationSequence, b.configurationSequence) })
+	if answers[len(answers)/2].configurationSequence > l.network.current.Load().roster.Load().getSequence() {
+		l.network.startRefresh()
+	}
+	slices.SortFunc(answers, func(a, b boundaryTime) int { return cmp.Or(cmp.Compare(a.epoch, b.epoch), a.at.Compare(b.at)) })
+	median := answers[len(answers)/2]
+	l.noteEpoch(median.epoch)
+	return median, nil
+}
+
+// getAttestationDelay returns the time until the first boundary after an operation made sessionAge ago.
+func (l *auditedLog) getAttestationDelay(getSessionAge func() time.Duration) time.Duration {
+	epochDuration := l.network.genesis.Ledger.EpochDuration()
+	boundary, err := l.boundary.start(epochDuration/boundaryQueryDivisor/2, l.fetchBoundary).wait(l.network.ctx)
+	if err != nil {
+		return epochDuration/fallbackDivisor - getSessionAge()
+	}
+	if remaining := time.Until(boundary.at); remaining+getSessionAge() <= epochDuration {
+		return remaining
+	}
+	return 0 // a boundary has passed since the operation, and its window is still open
+}
+
+// markUnattested records that the session has something to attest. The caller holds the mutex.
+func (c *Client) markUnattested() {
+	c.session.Unattested = true
+	c.noteSessionChange()
+	c.scheduleAttestation()
+}
+
+// scheduleAttestation starts the schedule unless it is running. The caller holds the mutex.
+func (c *Client) scheduleAttestation() {
+	if c.timer != nil {
+		return
+	}
+	log, clock := c.log, c.options.Clock
+	if log.startProgressCheck(); c.options.ManualAttestation {
+		return
+	}
+	startedAt := clock.Now()
+	c.setTimer(c.network.genesis.Ledger.EpochDuration()/boundaryQueryDivisor, func(generation uint32) {
+		delay := log.getAttestationDelay(func() time.Duration { return clock.Now().Sub(startedAt) })
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.timerGeneration == generation {
+			c.setTimer(delay, c.attestOnSchedule)
+		}
+	})
+}
+
+// scheduleRetry attests again later if the outbox is not empty. The caller holds the mutex.
+func (c *Client) scheduleRetry() {
+	if len(c.attestations) > 0 && !c.options.ManualAttestation {
+		c.setTimer(c.network.genesis.Ledger.EpochDuration()/fallbackDivisor, c.attestOnSchedule)
+	}
+}
+
+func (c *Client) attestOnSchedule(uint32) {
+	_, _ = c.Attest(c.network.ctx) // what fails stays in the outbox, and Attest schedules the retry
+}
+
+// setTimer replaces the attestation timer. The caller holds the mutex.
+func (c *Client) setTimer(delay time.Duration, fire func(generation uint32)) {
+	if c.stopTimer(); c.closed || c.network.ctx.Err() != nil {
+		return
+	}
+	generation := c.timerGeneration
+	c.timer = c.options.Clock.AfterFunc(max(delay, 0), func() {
+		c.mutex.Lock()
+		isCurrent := c.timerGeneration == generation
+		c.mutex.Unlock()
+		if isCurrent {
+			fire(generation)
+		}
+	})
+}
+
+func (c *Client) stopTimer() {
+	if c.timerGeneration++; c.timer != nil {
+		c.timer.Stop()
+		c.timer = nil
+	}
+}
+
+// Abandon ends the session without attesting, as a crash would. The client
+// stays usable, and its next attestation covers this session too.
+func (c *Client) Abandon() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.stopTimer()
+}

@@ -1,0 +1,201 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// WaitForWrite returns when write, a status from this client or an earlier one
+// on its Store, has reached state: WriteReceipted or WriteSaved. It fails with
+// ErrDropped, ErrConflict or ErrUnknownOutcome if the write never will.
+func (c *Client) WaitForWrite(ctx context.Context, write WriteStatus, state WriteState) (WriteStatus, error) {
+	if state != WriteReceipted && state != WriteSaved {
+		return write, fmt.Errorf("%w: cannot wait for state %q; expected %q or %q", ErrInvalid, state, WriteReceipted, WriteSaved)
+	}
+	for {
+		latest, changed, err := c.watchWrite(write.OperationID)
+		if err != nil {
+			return write, err
+		}
+		if changed == nil {
+			return c.waitOutsideOutbox(ctx, write, state)
+		}
+		if write = latest; write.State == state || (write.State != WritePending && write.State != WriteReceipted) {
+			return write, explainFinalState(write)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return write, ctx.Err()
+		}
+	}
+}
+
+// watchWrite returns a write's status and a channel that is closed at the next change, or nil if the outbox lacks it.
+func (c *Client) watchWrite(id protocol.OperationID) (WriteStatus, <-chan struct{}, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.closed {
+		return WriteStatus{}, nil, ErrClosed
+	}
+	c.createOutbox()
+	for _, write := range slices.Backward(c.outbox.writes) {
+		if write.Write.OperationID == id {
+			if c.outbox.changed == nil {
+				c.outbox.changed = make(chan struct{})
+			}
+			return write.getStatus(), c.outbox.changed, nil
+		}
+	}
+	return WriteStatus{}, nil, nil
+}
+
+func (c *Client) waitOutsideOutbox(ctx context.Context, write WriteStatus, state WriteState) (WriteStatus, error) {
+	if write.State == WritePending {
+		holder, err := c.GetWriteStatus(ctx, write.Key, write.Version)
+		if err != nil {
+			return write, err
+		}
+		if holder.OperationID == write.OperationID {
+			write = holder
+		} else {
+			write.State = WriteFailed
+		}
+	}
+	if write.State == WriteReceipted && state == WriteSaved {
+		return c.network.WaitUntilSaved(ctx, write)
+	}
+	return write, explainFinalState(write)
+}
+
+func explainFinalState(write WriteStatus) error {
+	causes := map[WriteState]error{WriteDropped: ErrDropped, WriteFailed: ErrConflict, WriteSuperseded: ErrUnknownOutcome}
+	if cause := causes[write.State]; cause != nil {
+		return fmt.Errorf("%w: key %q version %d is %s", cause, write.Key, write.Version, write.State)
+	}
+	return nil
+}
+
+// WaitUntilSaved follows a receipted write without a Client, so that a process
+// can release its Store first. It fails with ErrDropped if the write is dropped.
+func (n *Network) WaitUntilSaved(ctx context.Context, write WriteStatus) (WriteStatus, error) {
+	if write.Receipt == (WriteReceipt{}) {
+		return write, fmt.Errorf("%w: key %q version %d has no receipt", ErrInvalid, write.Key, write.Version)
+	}
+	log, err := n.findLog(write.Receipt.Log)
+	if err != nil {
+		return write, err
+	}
+	for poller := (progressPoller{log: log}); ctx.Err() == nil && n.ctx.Err() == nil; {
+		// After an error the next round asks again.
+		if states, _ := poller.judgeReceipts(ctx, poller.poll(ctx), []WriteReceipt{write.Receipt}); states[write.Receipt] != "" {
+			write.State = states[write.Receipt]
+			return write, explainFinalState(write)
+		}
+		if n.current.Load() != log {
+			return write, fmt.Errorf("%w: a successor log replaced that of the receipt", ErrUnknownOutcome)
+		}
+	}
+	return write, errors.Join(ctx.Err(), n.ctx.Err())
+}
+
+// GetWriteStatus returns the state of the write of key and version: the
+// client's own if its outbox has one, and otherwise whichever the log holds.
+// It fails with ErrNotFound if the key has not reached that version.
+func (c *Client) GetWriteStatus(ctx context.Context, key string, version uint64) (WriteStatus, error) {
+	if err := protocol.ValidateKey(key); err != nil {
+		return WriteStatus{}, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if version == 0 || version > wire.MaxUint {
+		return WriteStatus{}, fmt.Errorf("%w: version is %d; the first write of a key has version 1", ErrInvalid, version)
+	}
+	own, isOwn := c.findOwnWrite(key, version)
+	if isOwn && own.State != WriteReceipted {
+		return own, nil
+	}
+	ctx, cancel := withDefaultTimeout(ctx)
+	defer cancel()
+	progress, err := c.network.GetProgress(ctx)
+	if err != nil {
+		return own, err
+	}
+	poller := progressPoller{log: c.network.current.Load()}
+	if !isOwn || own.Receipt.Log != poller.log.ID {
+		return c.findWriteInLog(ctx, poller, progress.Saved, key, version)
+	}
+	states, err := poller.judgeReceipts(ctx, progress, []WriteReceipt{own.Receipt})
+	if state := states[own.Receipt]; state != "" {
+		own.State = state
+	}
+	return own, err
+}
+
+// findOwnWrite prefers the write that got a receipt, because several may have competed for one version.
+func (c *Client) findOwnWrite(key string, version uint64) (own WriteStatus, found bool) {
+	for _, status := range c.ListWrites() {
+		if status.Key == key && status.Version == version && own.Receipt == (WriteReceipt{}) {
+			own, found = status, true
+		}
+	}
+	return own, found
+}
+
+// findWriteInLog reports a write as saved if a holder of the log proves its
+// entry under saved, and as receipted if only under a signed checkpoint. A verified read proves absence.
+func (c *Client) findWriteInLog(ctx context.Context, poller progressPoller, saved protocol.TreeHead, key string, version uint64) (WriteStatus, error) {
+	log, request := poller.log, wire.Encode(&protocol.HolderRequest{Key: key, Version: version})
+	holderCtx, cancel := context.WithTimeout(ctx, DefaultTimeout/4)
+	defer cancel()
+	status, holderErr := hedgedCall[WriteStatus]{
+		nodes: log.listHolders(rand.Uint32()), delay: hedgeDelay,
+		attempt: func(ctx context.Context, holder *node) (WriteStatus, error) {
+			return proveHolder(ctx, log, holder, request, saved, key, version)
+		},
+	}.getFirst(holderCtx)
+	if holderErr == nil {
+		return status, nil
+	}
+	var current *protocol.Write
+	if err := c.readRecords(ctx, []string{key}, func(_ string, record *protocol.Write, _ *readExchange) { current = record }); err != nil {
+		return WriteStatus{}, err
+	}
+	if current.GetVersion() < version {
+		return WriteStatus{}, fmt.Errorf("%w: key %q has version %d, so version %d was not written", ErrNotFound, key, current.GetVersion(), version)
+	}
+	return WriteStatus{}, fmt.Errorf("key %q has reached version %d, but no node proves the entry of version %d: %w", key, current.Version, version, holderErr)
+}
+
+// proveHolder obtains the entry of key and version from holder, with its proof under saved or else under a signed checkpoint.
+func proveHolder(ctx context.Context, log *auditedLog, holder *node, request []byte, saved protocol.TreeHead, key string, version uint64) (WriteStatus, error) {
+	var held protocol.IndexedEntry
+	if err := holder.callWire(ctx, protocol.RouteHolder, request, &held); err != nil {
+		return WriteStatus{}, err
+	}
+	write := held.Entry.Write
+	if write == nil || write.Key != key || write.Version != version {
+		return WriteStatus{}, fmt.Errorf("entry %d does not hold key %q version %d", held.Index, key, version)
+	}
+	status := WriteStatus{Key: key, Version: version, State: WriteSaved, ValueHash: write.ValueHash, OperationID: write.OperationID}
+	proofRequest := protocol.ProofRequest{Size: saved.Size, Positions: []uint64{held.Index, held.Index + 1}}
+	if held.Index >= saved.Size {
+		status.State, proofRequest.Size = WriteReceipted, 0
+	}
+	var response protocol.ProofResponse
+	if err := holder.callWire(ctx, protocol.RouteProof, wire.Encode(&proofRequest), &response); err != nil {
+		return WriteStatus{}, err
+	}
+	status.Receipt = WriteReceipt{Log: log.ID, Head: saved, Index: held.Index, LeafHash: held.Entry.LeafHash()}
+	if status.State == WriteReceipted {
+		if err := errors.Join(log.VerifyCheckpoint(response.Checkpoint), log.VerifyWriteSignature(write)); err != nil {
+			return WriteStatus{}, err
+		}
+		status.Receipt.Head = response.Checkpoint.TreeHead
+	}
+	return status, response.Proof.VerifyInclusion(status.Receipt.Head, held.Index, status.Receipt.LeafHash)
+}
