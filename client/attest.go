@@ -136,6 +136,7 @@ func (c *Client) deliverAll(ctx context.Context, outbox []*sealedAttestation) ([
 }
 
 func (c *Client) deliverAttestation(ctx context.Context, sealed *sealedAttestation) (AttestationResult, error) {
+	sentAt := c.options.Clock.Now()
 	log, err := c.network.findLog(sealed.Log)
 	if err != nil {
 		return AttestationResult{}, err
@@ -152,7 +153,7 @@ func (c *Client) deliverAttestation(ctx context.Context, sealed *sealedAttestati
 	delivery := delivery{log: log, attestation: &sealed.Attestation, encoded: wire.Encode(&sealed.Attestation), receipts: sealed.Receipts, seed: c.seed}
 	result := AttestationResult{
 		Hash: protocol.HashLeaf(delivery.encoded), FirstOperation: sealed.FirstOperation, OperationCount: sealed.Operations.Size,
-		RejectedCount: sealed.RejectedCount, ByteCount: len(delivery.encoded), Covered: true,
+		RejectedCount: sealed.RejectedCount, ByteCount: len(delivery.encoded), SentAt: sentAt, Covered: true,
 	}
 	quorumErr := errors.New("DirectAttestation is set")
 	if !c.options.DirectAttestation {

@@ -48,9 +48,13 @@ func (c *Client) readItems(ctx context.Context, queries []protocol.KeyQuery, ite
 		}
 	}
 	return c.read(ctx, queries, func(exchange *readExchange) {
+		proofByteCount := exchange.responseByteCount
+		for index := range queries {
+			proofByteCount -= len(exchange.response.Results[index].Value)
+		}
 		for index, query := range queries {
 			result := &exchange.response.Results[index]
-			item := Item{Key: query.Key, Value: result.Value, Head: exchange.response.Checkpoint.TreeHead}
+			item := Item{Key: query.Key, Value: result.Value, Head: exchange.response.Checkpoint.TreeHead, ProofByteCount: proofByteCount}
 			if record := result.State.Record; record != nil {
 				item.Found, item.Version, item.ValueHash = !record.Tombstone, record.Version, record.ValueHash
 				item.Unchanged = record.Version == query.KnownVersion
@@ -65,8 +69,9 @@ func (c *Client) readItems(ctx context.Context, queries []protocol.KeyQuery, ite
 
 // readExchange is a read request and its verified response.
 type readExchange struct {
-	request  protocol.ReadRequest
-	response protocol.ReadResponse
+	request           protocol.ReadRequest
+	response          protocol.ReadResponse
+	responseByteCount int
 }
 
 // read makes one verified read, calls record with the mutex held, and makes the session durable.
@@ -92,6 +97,7 @@ func (c *Client) tryRead(ctx context.Context, queries []protocol.KeyQuery, recor
 	if err != nil {
 		return err
 	}
+	exchange.responseByteCount = len(encoded)
 	if err := wire.Decode(encoded, &exchange.response); err != nil {
 		return c.rejectResponse(log, rejection{checkpoint: exchange.response.Checkpoint}, err)
 	}

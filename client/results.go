@@ -1,6 +1,10 @@
 package client
 
-import "github.com/tallyrod/tallyrod/protocol"
+import (
+	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
 
 // Query is one key of a read.
 type Query struct {
@@ -23,6 +27,8 @@ type Item struct {
 	Value     []byte `json:"value,omitempty"`
 	// Head is the log position of the read.
 	Head protocol.TreeHead `json:"head"`
+	// ProofByteCount is the size of the whole response without its values.
+	ProofByteCount int `json:"proof_byte_count"`
 	// Operation numbers this read in the client's operation log, from 1.
 	Operation uint64 `json:"operation"`
 }
@@ -94,6 +100,8 @@ type AttestationResult struct {
 	FirstOperation uint64 `json:"first_operation"`
 	OperationCount uint64 `json:"operation_count"`
 	RejectedCount  uint64 `json:"rejected_count"`
+	// SentAt is the client's Clock at the start of this delivery.
+	SentAt time.Time `json:"sent_at"`
 	// ByteCount is the size of the encoded attestation.
 	ByteCount int `json:"byte_count"`
 	// Direct says that the attestation went to the ledger, so it has no acknowledgments.

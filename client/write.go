@@ -49,17 +49,25 @@ func (c *Client) WriteBatch(ctx context.Context, mutations []Mutation) []WriteRe
 	}
 	for len(tasks) > 0 {
 		count := countFitting(tasks, func(task *writeTask) uint64 { return uint64(len(task.Value)) })
-		// A retry after a conflict must not overtake a later mutation of its key.
-		for index, task := range tasks[:count] {
-			if slices.ContainsFunc(tasks[:index], func(earlier *writeTask) bool { return earlier.Key == task.Key }) {
-				count = index
-				break
-			}
-		}
+		count = countOrdered(tasks[:count])
 		c.runTasks(ctx, tasks[:count])
 		tasks = tasks[count:]
 	}
 	return results
+}
+
+// countOrdered returns how many of the leading tasks may share a request. A
+// retry after a conflict must not overtake a later mutation of its key, so one
+// key may repeat only as conditional mutations of consecutive versions.
+func countOrdered(tasks []*writeTask) int {
+	previous := make(map[string]*writeTask, len(tasks))
+	for index, task := range tasks {
+		if earlier := previous[task.Key]; earlier != nil && (!earlier.Conditional || task.ExpectedVersion != earlier.ExpectedVersion+1) {
+			return index
+		}
+		previous[task.Key] = task
+	}
+	return len(tasks)
 }
 
 // countFitting returns how many of the leading items fit in one request; at least one does.

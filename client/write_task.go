@@ -122,7 +122,10 @@ func (c *Client) learnVersions(ctx context.Context, tasks []*writeTask) (map[str
 			unknownKeys = append(unknownKeys, key)
 		}
 	}
-	for _, task := range tasks {
+	for index, task := range tasks {
+		if slices.ContainsFunc(tasks[:index], func(earlier *writeTask) bool { return earlier.Key == task.Key }) {
+			continue // its version follows the earlier task's
+		}
 		// A write whose version skips ahead could be applied later, so a nonzero expectation is checked first.
 		if !task.Conditional || task.ExpectedVersion > 0 {
 			lookUp(task.Key, func(version uint64) bool { return !task.Conditional || version == task.ExpectedVersion })
