@@ -16,8 +16,6 @@ import (
 const (
 	defaultMaxOutboxBytes     = 1 << 30
 	defaultRetainedOperations = 100_000
-	// signatureCacheCapacity serves one client: 128 KiB.
-	signatureCacheCapacity = 4096
 )
 
 // Client is one identity that reads, writes and attests. It is safe for
@@ -78,20 +76,14 @@ func (n *Network) NewClient(options Options) (*Client, error) {
 // options.SigningKey and options.Publisher if they are not set. ctx bounds the
 // wait for another process that has the state directory open.
 func Open(ctx context.Context, config *Config, stateDirectory string, options Options) (*Client, error) {
-	genesis, err := config.LoadGenesis()
-	if err != nil {
-		return nil, err
-	}
 	if options.SigningKey == nil {
-		if options.SigningKey, err = config.LoadKey(); err != nil {
+		key, err := config.LoadKey()
+		if err != nil {
 			return nil, err
 		}
-		options.Publisher = cmp.Or(options.Publisher, config.Publisher)
+		options.SigningKey, options.Publisher = key, cmp.Or(options.Publisher, config.Publisher)
 	}
-	network, err := NewNetwork(genesis, NetworkOptions{
-		Transport: config.Transport, EndpointOverrides: config.EndpointOverrides,
-		SignatureCache: protocol.NewSignatureCache(signatureCacheCapacity),
-	})
+	network, err := config.NewNetwork()
 	if err != nil {
 		return nil, err
 	}
@@ -196,4 +188,12 @@ func (c *Client) checkViolation() error {
 		return nil
 	}
 	return fmt.Errorf("%w: %s", ErrViolation, c.session.Violation)
+}
+
+// CheckViolation returns ErrViolation, with the reason, if the client fails
+// closed. An attestation can reveal a violation after the operation returned.
+func (c *Client) CheckViolation() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.checkViolation()
 }

@@ -89,6 +89,18 @@ func (c *Config) LoadGenesis() (*protocol.Genesis, error) {
 	return protocol.ParseGenesis(data)
 }
 
+// NewNetwork returns the configured Network, with a signature cache that suits one client.
+func (c *Config) NewNetwork() (*Network, error) {
+	const cacheCapacity = 4096
+	genesis, err := c.LoadGenesis()
+	if err != nil {
+		return nil, err
+	}
+	return NewNetwork(genesis, NetworkOptions{
+		Transport: c.Transport, EndpointOverrides: c.EndpointOverrides, SignatureCache: protocol.NewSignatureCache(cacheCapacity),
+	})
+}
+
 // LoadKey reads KeyFile. It returns nil if there is none.
 func (c *Config) LoadKey() (*protocol.PrivateKey, error) {
 	if c.KeyFile == "" {

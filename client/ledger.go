@@ -18,7 +18,7 @@ const (
 
 // ledgerState is the contract state as the validators last showed it.
 type ledgerState struct {
-	tipHeight, finalHeight uint64
+	tipSlot, tipHeight, finalHeight uint64
 	// final has a verified finality proof. More than a third of the validators vouch for tip.
 	tip, final *contract.State
 }
@@ -54,7 +54,7 @@ func (n *Network) fetchLedgerState() (state *ledgerState, err error) {
 	if first == nil {
 		return nil, newUnavailableError(ctx, nil)
 	}
-	state = &ledgerState{tipHeight: first.Tip.Header.Height, finalHeight: first.Final.Header.Height}
+	state = &ledgerState{tipSlot: first.Tip.Header.Slot, tipHeight: first.Tip.Header.Height, finalHeight: first.Final.Header.Height}
 	if state.tip, err = contract.DecodeState(first.Tip.State); err != nil {
 		return nil, err
 	}
@@ -68,6 +68,8 @@ type AuditStatus struct {
 	Generation  uint64        `json:"generation"`
 	TipHeight   uint64        `json:"tip_height"`
 	FinalHeight uint64        `json:"final_height"`
+	// IsLedgerStalled says that the tip is more than 2k slots behind the local clock, or more than 3k blocks above the final block.
+	IsLedgerStalled bool `json:"ledger_stalled"`
 	// Epoch contains the tip.
 	Epoch uint64 `json:"epoch"`
 	// Progress and ConvictionCount are final.
@@ -108,6 +110,8 @@ func (n *Network) GetAuditStatus(ctx context.Context) (*AuditStatus, error) {
 		Epoch: n.genesis.Ledger.EpochAt(state.tipHeight), Progress: final.Progress, ConvictionCount: final.ConvictionCount,
 		DecidedEpochsAtTip: tip.NextEpoch,
 	}
+	depth := n.genesis.Ledger.ConfirmationDepth
+	status.IsLedgerStalled = n.genesis.GetSlot(time.Now()) > state.tipSlot+2*depth || state.tipHeight > state.finalHeight+3*depth
 	if windowEnd := n.genesis.Ledger.WindowEndHeight(tip.NextEpoch); state.tipHeight >= windowEnd {
 		delay := tip.GetDelay(tip.NextEpoch)
 		status.Delay = &AuditDelay{

@@ -89,12 +89,18 @@ func (n *Network) WaitUntilSaved(ctx context.Context, write WriteStatus) (WriteS
 		return write, fmt.Errorf("%w: key %q version %d has no receipt", ErrInvalid, write.Key, write.Version)
 	}
 	log, err := n.findLog(write.Receipt.Log)
+	if err != nil { // the receipt may be from a successor log
+		if _, err = n.startRefresh().wait(ctx); err == nil {
+			log, err = n.findLog(write.Receipt.Log)
+		}
+	}
 	if err != nil {
 		return write, err
 	}
-	for poller := (progressPoller{log: log}); ctx.Err() == nil && n.ctx.Err() == nil; {
+	poller := progressPoller{log: log}
+	for progress := log.getProgress(); ctx.Err() == nil && n.ctx.Err() == nil; progress = poller.poll(ctx) {
 		// After an error the next round asks again.
-		if states, _ := poller.judgeReceipts(ctx, poller.poll(ctx), []WriteReceipt{write.Receipt}); states[write.Receipt] != "" {
+		if states, _ := poller.judgeReceipts(ctx, progress, []WriteReceipt{write.Receipt}); states[write.Receipt] != "" {
 			write.State = states[write.Receipt]
 			return write, explainFinalState(write)
 		}

@@ -14,6 +14,6 @@ func addClientFlags(command *cobra.Command) *clientFlags {
 	var flags clientFlags
 	command.PersistentFlags().StringVar(&flags.configPath, "config", "client.yaml", "client configuration `file`")
 	command.PersistentFlags().StringVar(&flags.stateDirectory, "state-directory", "",
-		"`directory` that keeps this client's state between runs")
+		"`directory` that keeps this client's state between runs (default: "+defaultStateDirectoryName+" beside the configuration file)")
 	return &flags
 }

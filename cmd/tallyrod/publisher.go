@@ -1,0 +1,123 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func init() { registerCommand(groupClient, newPublisherCommand) }
+
+func newPublisherCommand() *cobra.Command {
+	add := &cobra.Command{
+		Use:   "add {NAME PUBLIC_KEY | --file FILE}",
+		Short: "Let a key write the keys under NAME/",
+		Long: `Register a publisher. PUBLIC_KEY is hexadecimal, as 'tallyrod keygen' prints it.
+Adding a publisher again with the same key changes nothing.`,
+		Example: "  tallyrod publisher add alice \"$PUBLIC_KEY\" --key-file owner.key",
+	}
+	rotate := &cobra.Command{Use: "rotate NAME PUBLIC_KEY", Short: "Replace a publisher's key; its records stay valid", Args: cobra.ExactArgs(2)}
+	revoke := &cobra.Command{Use: "revoke NAME", Short: "Stop a publisher's writes; its records stay valid", Args: cobra.ExactArgs(1)}
+	command := newParentCommand("publisher", "Add, rotate or revoke a publisher, with the directory owner's key", add, rotate, revoke)
+	flags := addWriteFlags(command)
+
+	listPath := add.Flags().String("file", "", "`file` with a line 'NAME PUBLIC_KEY' for each publisher; - is standard input")
+	add.Args = func(command *cobra.Command, arguments []string) error {
+		if *listPath != "" {
+			return cobra.NoArgs(command, arguments)
+		}
+		return cobra.ExactArgs(2)(command, arguments)
+	}
+	add.RunE = func(command *cobra.Command, arguments []string) error {
+		if *listPath != "" {
+			return addPublisherList(command, flags, *listPath)
+		}
+		return setPublisherKey(command, flags, arguments, (*client.Client).AddPublisher)
+	}
+	rotate.RunE = func(command *cobra.Command, arguments []string) error {
+		return setPublisherKey(command, flags, arguments, (*client.Client).RotatePublisher)
+	}
+	revoke.RunE = func(command *cobra.Command, arguments []string) error {
+		return flags.runWrites(command, func(ctx context.Context, c *client.Client) []client.WriteResult {
+			return newWriteResults(c.RevokePublisher(ctx, arguments[0]))
+		})
+	}
+	return command
+}
+
+func newWriteResults(status client.WriteStatus, err error) []client.WriteResult {
+	return []client.WriteResult{{WriteStatus: status, Err: err}}
+}
+
+func parsePublisherKey(text string) (key protocol.PublicKey, err error) {
+	if err := key.UnmarshalText([]byte(text)); err != nil {
+		return key, newUsageError("PUBLIC_KEY %q: %w", text, err)
+	}
+	return key, nil
+}
+
+func setPublisherKey(command *cobra.Command, flags *writeFlags, arguments []string,
+	set func(*client.Client, context.Context, string, protocol.PublicKey) (client.WriteStatus, error),
+) error {
+	key, err := parsePublisherKey(arguments[1])
+	if err != nil {
+		return err
+	}
+	return flags.runWrites(command, func(ctx context.Context, c *client.Client) []client.WriteResult {
+		return newWriteResults(set(c, ctx, arguments[0], key))
+	})
+}
+
+// addPublisherList registers nobody unless every line is valid. A second run completes an interrupted one.
+func addPublisherList(command *cobra.Command, flags *writeFlags, path string) error {
+	input, err := openInput(command, []string{path})
+	if err != nil {
+		return markUsageError(err)
+	}
+	defer input.Close()
+	registrations, err := parsePublisherList(input)
+	if err != nil {
+		return newUsageError("%s: %w", path, err)
+	}
+	return flags.runWrites(command, func(ctx context.Context, c *client.Client) []client.WriteResult {
+		results := c.WriteBatch(ctx, registrations)
+		for index, registration := range registrations {
+			if result := &results[index]; errors.Is(result.Err, client.ErrConflict) {
+				name := strings.TrimPrefix(registration.Key, protocol.RegistrationPrefix)
+				result.WriteStatus, result.Err = c.AddPublisher(ctx, name, protocol.PublicKey(registration.Value))
+			}
+		}
+		return results
+	})
+}
+
+func parsePublisherList(input io.Reader) (registrations []client.Mutation, err error) {
+	scanner := bufio.NewScanner(input)
+	for lineNumber := 1; scanner.Scan(); lineNumber++ {
+		fields := strings.Fields(strings.TrimPrefix(scanner.Text(), "\ufeff"))
+		if len(fields) == 0 {
+			continue
+		}
+		if len(fields) != 2 {
+			return nil, fmt.Errorf("line %d has %d fields; expected NAME PUBLIC_KEY", lineNumber, len(fields))
+		}
+		key, err := parsePublisherKey(fields[1])
+		var registration client.Mutation
+		if err == nil {
+			registration, err = client.NewRegistration(fields[0], key)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", lineNumber, err)
+		}
+		registrations = append(registrations, registration)
+	}
+	return registrations, scanner.Err()
+}

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyrod/tallyrod/client"
+)
+
+const (
+	// defaultStateDirectoryName is beside the configuration file.
+	defaultStateDirectoryName = "client-state"
+	stateLockTimeout          = 60 * time.Second
+	// catchUpTimeout bounds the check for a conviction and the resending of earlier runs' writes.
+	catchUpTimeout = 2 * time.Second
+)
+
+// sessionFlags holds the flags of a command that runs a client.
+type sessionFlags struct {
+	*clientFlags
+	keyFile                string
+	continueAfterViolation bool
+}
+
+func addSessionFlags(command *cobra.Command) *sessionFlags {
+	flags := &sessionFlags{clientFlags: addClientFlags(command)}
+	command.PersistentFlags().BoolVar(&flags.continueAfterViolation, "continue-after-violation", false,
+		"use the server even if it is convicted or has signed conflicting checkpoints")
+	return flags
+}
+
+func (f *sessionFlags) loadConfig() (*client.Config, error) {
+	config, err := client.LoadConfig(f.configPath)
+	if err == nil && f.keyFile != "" {
+		config.KeyFile, config.Publisher = f.keyFile, ""
+	}
+	return config, markUsageError(err)
+}
+
+// runSession opens the client, calls operate and attests. The caller prints its
+// result afterwards, because the attestation may reveal that the server cheated.
+func (f *sessionFlags) runSession(command *cobra.Command, operate func(context.Context, *client.Client) error) error {
+	ctx := command.Context()
+	c, err := f.openClient(ctx)
+	if err != nil {
+		return err
+	}
+	catchUp(ctx, c)
+	err = operate(ctx, c)
+	if closeErr := c.Close(context.WithoutCancel(ctx)); closeErr != nil {
+		printProgress(command, "warning: %v; the next run with this state directory attests again", closeErr)
+	}
+	if errors.Is(err, client.ErrInvalid) {
+		return markUsageError(err)
+	}
+	return cmp.Or(err, c.CheckViolation())
+}
+
+func (f *sessionFlags) openClient(ctx context.Context) (*client.Client, error) {
+	config, err := f.loadConfig()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, stateLockTimeout)
+	defer cancel()
+	stateDirectory := cmp.Or(f.stateDirectory, filepath.Join(filepath.Dir(f.configPath), defaultStateDirectoryName))
+	c, err := client.Open(ctx, config, stateDirectory, client.Options{ManualAttestation: true, ContinueAfterViolation: f.continueAfterViolation})
+	if ctx.Err() != nil {
+		return c, err
+	}
+	return c, markUsageError(err)
+}
+
+// catchUp does what a long-running client does in the background. A failure delays nothing else.
+func catchUp(ctx context.Context, c *client.Client) {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	_, _ = c.Network().GetProgress(ctx)
+	for _, write := range c.ListWrites() {
+		if write.State == client.WritePending {
+			_, _ = c.WaitForWrite(ctx, write, client.WriteReceipted)
+		}
+	}
+}
+
+// runWithNetwork calls use without opening the state directory, so other runs are not kept waiting.
+func (f *sessionFlags) runWithNetwork(use func(*client.Network) error) error {
+	config, err := f.loadConfig()
+	if err != nil {
+		return err
+	}
+	network, err := config.NewNetwork()
+	if err != nil {
+		return markUsageError(err)
+	}
+	defer network.Close()
+	return use(network)
+}
