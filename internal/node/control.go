@@ -43,10 +43,11 @@ func (n *Node) HandleControl(route string, handler transport.Handler) {
 
 func (n *Node) registerControlRoutes() {
 	n.HandleControl(profileRoute, transport.BlockingCBOR(collectProfile))
-	n.HandleControl(faultsRoute, transport.BlockingCBOR(func(_ context.Context, faults Faults) (struct{}, error) {
-		n.faults.Store(&faults)
-		n.Logger.Warn("network faults set", "faults", faults)
-		return struct{}{}, nil
+	n.HandleControl(faultsRoute, transport.BlockingCBOR(func(_ context.Context, faults Faults) (uint64, error) {
+		if previous := n.faults.Swap(&faults); previous != nil || !faults.isEmpty() {
+			n.Logger.Warn("network faults set", "faults", faults)
+		}
+		return n.blockedCount.Load(), nil
 	}))
 }
 
@@ -94,10 +95,10 @@ func NewControlClient(controlKey *protocol.PrivateKey, target PeerConfig) (*Cont
 	return &ControlClient{peer}, nil
 }
 
-// SetFaults replaces the node's network faults. A restart clears them.
-func (c *ControlClient) SetFaults(ctx context.Context, faults Faults) error {
-	_, err := transport.CallCBOR[struct{}](ctx, c, faultsRoute, faults)
-	return err
+// SetFaults replaces the node's network faults, and returns the number of calls
+// and messages that it has blocked since it started. A restart clears the faults.
+func (c *ControlClient) SetFaults(ctx context.Context, faults Faults) (blockedCount uint64, err error) {
+	return transport.CallCBOR[uint64](ctx, c, faultsRoute, faults)
 }
 
 // FetchProfile returns the profile name ("cpu", "heap", "allocs" or

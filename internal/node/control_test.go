@@ -104,7 +104,8 @@ func TestFaultsBlockTheSelectedTraffic(t *testing.T) {
 		{"cleared", Faults{}, open, open, open},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			requireNoError(t, control.SetFaults(t.Context(), test.faults))
+			_, setError := control.SetFaults(t.Context(), test.faults)
+			requireNoError(t, setError)
 			expectCode(t, outboundPeer, "/echo", test.outbound)
 			expectCode(t, outboundPublic, "/echo", test.outbound)
 			expectCode(t, inboundPeer, "/echo", test.inboundPeer)

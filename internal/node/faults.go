@@ -26,8 +26,13 @@ type Faults struct {
 
 var errBlocked = protocol.Errorf(protocol.CodeUnavailable, "blocked by an injected network fault")
 
-func (f *Faults) checkTraffic(key protocol.PublicKey, blockedRoutes []string, route string) error {
-	if f.Isolated || slices.Contains(f.BlockedKeys, key) || slices.Contains(blockedRoutes, route) {
+func (f *Faults) isEmpty() bool {
+	return !f.Isolated && len(f.BlockedKeys)+len(f.BlockedInboundRoutes)+len(f.BlockedOutboundRoutes) == 0
+}
+
+func (n *Node) checkTraffic(faults *Faults, key protocol.PublicKey, blockedRoutes []string, route string) error {
+	if faults.Isolated || slices.Contains(faults.BlockedKeys, key) || slices.Contains(blockedRoutes, route) {
+		n.blockedCount.Add(1)
 		return errBlocked
 	}
 	return nil
@@ -35,7 +40,7 @@ func (f *Faults) checkTraffic(key protocol.PublicKey, blockedRoutes []string, ro
 
 func (n *Node) filterInbound(key protocol.PublicKey, route string) error {
 	if faults := n.faults.Load(); faults != nil {
-		return faults.checkTraffic(key, faults.BlockedInboundRoutes, route)
+		return n.checkTraffic(faults, key, faults.BlockedInboundRoutes, route)
 	}
 	return nil
 }
@@ -66,7 +71,7 @@ func (n *Node) newOutboundFilter(key protocol.PublicKey) func(route string) erro
 	}
 	return func(route string) error {
 		if faults := n.faults.Load(); faults != nil {
-			return faults.checkTraffic(key, faults.BlockedOutboundRoutes, route)
+			return n.checkTraffic(faults, key, faults.BlockedOutboundRoutes, route)
 		}
 		return nil
 	}

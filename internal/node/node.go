@@ -43,18 +43,26 @@ type Node struct {
 	lock           *flock.Flock
 	notReadyReason atomic.Pointer[string] // nil when ready
 	faults         atomic.Pointer[Faults] // nil until the control key sets any
+	blockedCount   atomic.Uint64          // calls and messages that faults have blocked
 
 	mutex   sync.RWMutex
 	peers   map[protocol.PublicKey]*transport.Peer
 	clients []*transport.Client
 }
 
+// ConfigError says that a node cannot start with its configuration. Every error of [Open] is one.
+type ConfigError struct{ Err error }
+
+func (e ConfigError) Error() string { return e.Err.Error() }
+
+func (e ConfigError) Unwrap() error { return e.Err }
+
 // Open loads the genesis and key files, locks the data directory and binds both
 // ports. role is "validator", "server" or "aggregator". The node starts not ready.
 func Open(config Config, role string) (*Node, error) {
 	n := &Node{Config: config}
 	if err := n.open(role); err != nil {
-		return nil, errors.Join(err, n.Close())
+		return nil, ConfigError{errors.Join(err, n.Close())}
 	}
 	return n, nil
 }

@@ -100,10 +100,14 @@ func (c *Client) Call(ctx context.Context, route string, request []byte) ([]byte
 		return nil, err
 	}
 	if result.status != statusOK {
-		message := strings.ToValidUTF8(string(result.body[:min(len(result.body), maxErrorBytes)]), "?")
-		return nil, &protocol.Error{Code: protocol.ErrorCode(result.status), Message: message}
+		return nil, newRefusal(result.status, result.body)
 	}
 	return result.body, nil
+}
+
+func newRefusal(status int, body []byte) error {
+	message := strings.ToValidUTF8(string(body[:min(len(body), maxErrorBytes)]), "?")
+	return &protocol.Error{Code: protocol.ErrorCode(status), Message: message}
 }
 
 // Close closes all connections and fails current and later calls.

@@ -1,0 +1,40 @@
+package main
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyrod/tallyrod/internal/deployment"
+	"github.com/tallyrod/tallyrod/internal/node"
+)
+
+// newNodeCommand returns the command that loads a Config from --config and runs one node with it.
+func newNodeCommand[Config any](role deployment.Role, summary string, run func(context.Context, Config) error) *cobra.Command {
+	var configPath string
+	command := &cobra.Command{
+		Use:   string(role) + " --config FILE",
+		Short: summary,
+		Long: summary + `.
+
+'tallyrod init' writes the configuration. The node logs JSON lines to standard
+error, serves /metrics, /healthz and /readyz on its public port, and stops on
+SIGINT or SIGTERM.`,
+		Example: "  tallyrod " + string(role) + " --config " + string(role) + "-0/node.yaml",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config, err := node.LoadYAML[Config](configPath)
+			if err != nil {
+				return markUsageError(err)
+			}
+			err = run(command.Context(), config)
+			if _, isConfigError := errors.AsType[node.ConfigError](err); isConfigError {
+				return markUsageError(err)
+			}
+			return err
+		},
+	}
+	command.Flags().StringVar(&configPath, "config", "node.yaml", "node configuration `file`")
+	return command
+}

@@ -1,0 +1,149 @@
+package deployment
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// firstPorts leave room for the largest cluster on one host, below the ephemeral range.
+var firstPorts = map[Role]uint16{RoleValidator: 7400, RoleServer: 7600, RoleAggregator: 7700}
+
+// KeyFile is a private key file that a configuration names.
+type KeyFile struct {
+	Path      string             `json:"path"`
+	PublicKey protocol.PublicKey `json:"public_key"`
+	// IsGenerated is false if the key's holder has to put the file at Path.
+	IsGenerated bool `json:"generated"`
+	privateKey  *protocol.PrivateKey
+}
+
+// Create writes the deployment of description into directory, and also returns
+// its key files. If description is invalid or any of the files exists, it writes nothing.
+func Create(directory string, description Description) (*Deployment, []KeyFile, error) {
+	if err := description.validate(); err != nil {
+		return nil, nil, err
+	}
+	description.FormatVersion = protocol.FormatVersion
+	d := newDeployment(directory, description)
+	if err := d.assignPorts(); err != nil {
+		return nil, nil, err
+	}
+	keyFiles, err := d.assignKeys()
+	if err != nil {
+		return nil, nil, err
+	}
+	d.setEndpoints()
+	if d.Genesis, err = d.buildGenesis(); err != nil {
+		return nil, nil, err
+	}
+	if err := d.writeFiles(keyFiles); err != nil {
+		return nil, nil, err
+	}
+	return d, keyFiles, nil
+}
+
+func (d *Deployment) assignPorts() error {
+	type hostRole struct {
+		host string
+		role Role
+	}
+	nodeCounts, nameByAddress := map[hostRole]uint16{}, map[string]string{}
+	for _, n := range d.Nodes {
+		if err := n.validateHosts(); err != nil {
+			return fmt.Errorf("%s: %w", n.Name, err)
+		}
+		if d.Description.Plaintext && (!n.isLoopback() || n.getListenHost() != n.Host) {
+			return fmt.Errorf("%s: plaintext needs a loopback host and no listen_host; host is %q", n.Name, n.Host)
+		}
+		key := hostRole{strings.ToLower(n.Host), n.Role}
+		n.Port = cmp.Or(n.Port, firstPorts[n.Role]+2*nodeCounts[key])
+		nodeCounts[key]++
+		if n.Port == math.MaxUint16 && n.PeerPort == 0 {
+			return fmt.Errorf("%s: port is %d, so peer_port is required", n.Name, n.Port)
+		}
+		n.PeerPort = cmp.Or(n.PeerPort, n.Port+1)
+		for _, port := range []uint16{n.Port, n.PeerPort} {
+			address := joinHostPort(key.host, port)
+			if name, isUsed := nameByAddress[address]; isUsed {
+				return fmt.Errorf("%s and %s both use %s; a node needs its port and its peer_port (default: port+1)", name, n.Name, address)
+			}
+			nameByAddress[address] = n.Name
+		}
+	}
+	return nil
+}
+
+// assignKeys generates the omitted keys and checks that no two parties share one.
+func (d *Deployment) assignKeys() (keyFiles []KeyFile, err error) {
+	type party struct {
+		name  string
+		key   *protocol.PublicKey
+		paths []string
+	}
+	signer := party{name: "signing_key", key: &d.Description.SigningKey}
+	for _, server := range d.ListNodes(RoleServer) {
+		signer.paths = append(signer.paths, filepath.Join(server.Directory, signingKeyFileName))
+	}
+	parties := []party{{"owner_key", &d.Description.OwnerKey, []string{filepath.Join(d.Directory, OwnerKeyFileName)}}, signer}
+	if d.Description.Devnet {
+		parties = append(parties, party{"control_key", &d.Description.ControlKey, []string{filepath.Join(d.Directory, ControlKeyFileName)}})
+	}
+	for _, n := range d.Nodes {
+		parties = append(parties, party{n.Name, &n.PublicKey, []string{filepath.Join(n.Directory, nodeKeyFileName)}})
+	}
+
+	nameByKey := map[protocol.PublicKey]string{}
+	for _, party := range parties {
+		var privateKey *protocol.PrivateKey
+		if *party.key == (protocol.PublicKey{}) {
+			privateKey = protocol.GenerateKey()
+			*party.key = privateKey.Public()
+		}
+		if err := party.key.Validate(); err != nil {
+			return nil, fmt.Errorf("%s: %w", party.name, err)
+		}
+		if name, isUsed := nameByKey[*party.key]; isUsed {
+			return nil, fmt.Errorf("%s and %s both have public key %s", name, party.name, party.key)
+		}
+		nameByKey[*party.key] = party.name
+		for _, path := range party.paths {
+			keyFiles = append(keyFiles, KeyFile{Path: path, PublicKey: *party.key, IsGenerated: privateKey != nil, privateKey: privateKey})
+		}
+	}
+	return keyFiles, nil
+}
+
+func (d *Deployment) buildGenesis() (*protocol.Genesis, error) {
+	description := &d.Description
+	parameters, err := description.Ledger.ApplyTo(protocol.DefaultLedgerParameters())
+	if err != nil {
+		return nil, fmt.Errorf("ledger: %w", err)
+	}
+	listEndpoints := func(members []Member) (endpoints []protocol.Endpoint) {
+		for index := range members {
+			endpoints = append(endpoints, d.getEndpoint(&members[index]))
+		}
+		return endpoints
+	}
+	genesis := &protocol.Genesis{
+		FormatVersion: protocol.FormatVersion,
+		Devnet:        description.Devnet,
+		StartTime:     time.Now().UTC().Truncate(time.Millisecond),
+		Ledger:        parameters,
+		Validators:    listEndpoints(description.Validators),
+		Log: protocol.LogConfiguration{
+			Descriptor: protocol.LogDescriptor{Directory: description.Name, Owner: description.OwnerKey, ServerKey: description.SigningKey},
+			Servers:    append(listEndpoints(description.Servers), listEndpoints(description.ReadReplicas)...),
+		},
+	}
+	for _, group := range description.AggregatorGroups {
+		genesis.Log.AggregatorGroups = append(genesis.Log.AggregatorGroups, listEndpoints(group))
+	}
+	return genesis, genesis.Validate()
+}

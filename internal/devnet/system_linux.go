@@ -1,0 +1,44 @@
+package devnet
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// chooseLoopbackHost gives each cluster its own address; Linux routes all of 127.0.0.0/8.
+func chooseLoopbackHost() string {
+	return fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
+}
+
+func readProcessUsage(pid int) (Usage, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return Usage{}, err
+	}
+	stat, err := process.Stat()
+	return Usage{CPUSeconds: stat.CPUTime(), ResidentBytes: int64(stat.ResidentMemory())}, err
+}
+
+// isProcessStopped reports whether every thread has stopped, so that no write is in progress.
+func isProcessStopped(pid int) bool {
+	threads, err := procfs.AllThreads(pid)
+	for _, thread := range threads {
+		if stat, err := thread.Stat(); err != nil || stat.State != "T" {
+			return false
+		}
+	}
+	return err == nil
+}
+
+// blockFileWrites makes every write of the process to a regular file fail with EFBIG, until unblock is called.
+func blockFileWrites(pid int) (unblock func(), err error) {
+	var original unix.Rlimit
+	if err := unix.Prlimit(pid, unix.RLIMIT_FSIZE, nil, &original); err != nil {
+		return nil, err
+	}
+	unblock = func() { _ = unix.Prlimit(pid, unix.RLIMIT_FSIZE, &original, nil) } // fails if the process has exited
+	return unblock, unix.Prlimit(pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 0, Max: original.Max}, nil)
+}

@@ -1,0 +1,35 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// Get fetches a path that the server registered with [Server.Mount], on a new
+// connection that is authenticated as by [NewClient]. A status other than 200
+// is a *protocol.Error.
+func Get(ctx context.Context, endpoint protocol.Endpoint, path string) ([]byte, error) {
+	target, err := parseEndpoint(endpoint)
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(endpoint.URL, "/")+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	result, err := (&http.Transport{TLSClientConfig: target.tlsConfig, DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	defer result.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(result.Body, MaxMessageBytes))
+	if err == nil && result.StatusCode != statusOK {
+		return nil, newRefusal(result.StatusCode, bytes.TrimSpace(body))
+	}
+	return body, err
+}
