@@ -1,10 +1,231 @@
-// Package aggregator is the node that collects attestations, replays the log and posts to the ledger.
+// Package aggregator is the node that collects attestations, replays the log and
+// posts to the ledger. It connects an audit.Core to the clock, the disk and the
+// network. docs/aggregator.md describes it.
 package aggregator
 
 import (
 	"context"
 	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/node"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// Run runs an aggregator until ctx ends.
-func Run(context.Context, Config) error { return errors.New("the aggregator is not implemented yet") }
+const (
+	signatureCacheCapacity = 1 << 16
+	tickInterval           = 20 * time.Millisecond
+	// maxBackgroundCalls bounds the submissions, gossip and probes in flight. The core repeats what is dropped.
+	maxBackgroundCalls = 1024
+)
+
+type aggregator struct {
+	config    Config
+	node      *node.Node
+	cache     *protocol.SignatureCache
+	ledger    *rpc.Client
+	identity  *protocol.Log
+	log       *replayedLog
+	database  *database
+	intake    *intake
+	metrics   *metrics
+	startTime time.Time
+
+	// ctx ends when the aggregator stops. stop ends it with the cause.
+	ctx             context.Context
+	stop            context.CancelCauseFunc
+	goroutines      sync.WaitGroup
+	backgroundSlots chan struct{}
+
+	ledgerView  broadcast[ledgerView]
+	progress    broadcast[progress]
+	lastVerdict atomic.Pointer[VerdictStatus]
+	status      atomic.Pointer[audit.Status]
+	bundleTrees bundleTreeCache
+
+	mutex   sync.Mutex // guards the fields below
+	core    *audit.Core
+	archive *archive
+}
+
+// Run runs an aggregator until ctx ends, and then returns nil. It returns an
+// error if it cannot start or if its storage fails.
+func Run(ctx context.Context, config Config) (err error) {
+	if err := config.applyDefaults(); err != nil {
+		return err
+	}
+	shell, err := node.Open(config.Config, "aggregator")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, shell.Close()) }()
+	a := &aggregator{
+		config: config, node: shell, cache: protocol.NewSignatureCache(signatureCacheCapacity),
+		startTime: time.Now(), backgroundSlots: make(chan struct{}, maxBackgroundCalls),
+	}
+	a.ctx, a.stop = context.WithCancelCause(ctx)
+	defer a.stop(nil)
+	if a.ledger, err = rpc.NewClient(shell.Genesis, rpc.Options{Dial: shell.Dial, Cache: a.cache}); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, a.closeStorage()) }()
+	if err = a.open(); err == nil {
+		err = a.serve()
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func (a *aggregator) open() error {
+	descriptor, err := a.findDescriptor()
+	if err != nil {
+		return err
+	}
+	a.identity = protocol.NewLog(descriptor, a.cache)
+	path := filepath.Join(a.config.DataDirectory, fmt.Sprint("generation-", descriptor.Generation))
+	store, err := directory.Open(directory.Options{Path: filepath.Join(path, "log"), Log: a.identity, OmitValues: true})
+	if err != nil {
+		return err
+	}
+	a.log = &replayedLog{Store: store}
+	if a.database, err = openDatabase(filepath.Join(path, "audit"), a.node.Logger); err != nil {
+		return err
+	}
+	if a.archive, err = openArchive(filepath.Join(path, "attestations")); err != nil {
+		return err
+	}
+	stored, err := a.database.listCoreValues()
+	if err != nil {
+		return err
+	}
+	a.core, err = audit.New(audit.Config{
+		Genesis: a.node.Genesis, Identity: a.identity, Key: a.node.Key, Log: a.log, SummarizeEpoch: a.archive.summarizeEpoch,
+	}, stored)
+	if err != nil {
+		return err
+	}
+	a.status.Store(new(a.core.GetStatus()))
+	a.intake, a.metrics = newIntake(a), newMetrics(a)
+	a.registerRoutes()
+	a.node.SetNotReady("recovering: waiting for the ledger and for a quorum of aggregators")
+	return nil
+}
+
+func (a *aggregator) closeStorage() (err error) {
+	if a.archive != nil {
+		err = a.archive.close()
+	}
+	if a.database != nil {
+		err = errors.Join(err, a.database.Close())
+	}
+	if a.log != nil {
+		err = errors.Join(err, a.log.Close())
+	}
+	return err
+}
+
+// serve runs every task until one fails or the context ends.
+func (a *aggregator) serve() error {
+	for _, run := range []func() error{
+		func() error { return a.node.Serve(a.ctx) },
+		a.runTicks, a.followLedger, a.followRecords, a.followLog, a.pollPeers, a.runRetention,
+		a.intake.runVerification, a.intake.runWaiting, a.intake.runCommits,
+	} {
+		a.goroutines.Go(func() { a.stop(run()) })
+	}
+	a.goroutines.Wait()
+	return context.Cause(a.ctx)
+}
+
+func (a *aggregator) runTicks() error {
+	for a.sleep(tickInterval) {
+		a.step(func(*audit.Core) {})
+	}
+	return nil
+}
+
+// sleep reports whether the aggregator is still running after duration.
+func (a *aggregator) sleep(duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-a.ctx.Done():
+		return false
+	}
+}
+
+// step gives use access to the core. It returns true once the resulting state and
+// every attestation added to the archive are durable, and false if the aggregator has stopped.
+func (a *aggregator) step(use func(*audit.Core)) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.ctx.Err() != nil {
+		return false
+	}
+	a.core.Tick(uint64(time.Since(a.startTime).Milliseconds()))
+	use(a.core)
+	effects, err := a.core.TakeEffects()
+	if err == nil {
+		err = a.database.applyCoreWrites(effects.Writes, effects.Sync)
+	}
+	// Views come first: a stored attestation is acknowledged again with its old epoch.
+	if err == nil {
+		err = a.archive.sync()
+	}
+	if err != nil {
+		a.stop(fmt.Errorf("storage failed, so nothing more is acknowledged: %w", err))
+		return false
+	}
+	a.sendEffects(&effects)
+	status := a.core.GetStatus()
+	if previous := a.status.Swap(&status); status.IsRecovered && !previous.IsRecovered {
+		a.node.Logger.Info("recovered", "acknowledgment_epoch", status.AcknowledgmentEpoch, "open_views", status.OpenViewCount)
+		a.node.SetReady()
+	}
+	return true
+}
+
+func (a *aggregator) sendEffects(effects *audit.Effects) {
+	for _, transaction := range effects.Transactions {
+		a.startCall(func(ctx context.Context) error { return a.ledger.Submit(ctx, transaction) })
+	}
+	if !effects.Gossip.IsEmpty() {
+		a.sendGossip(&effects.Gossip, a.core.ListPeers())
+	}
+	for _, view := range effects.Probes {
+		a.startCall(func(ctx context.Context) error { return a.probeServer(ctx, view) })
+	}
+	for _, request := range effects.ProofRequests {
+		a.requestProof(request)
+	}
+	if effects.NeedsCommitment {
+		a.requestCommitment()
+	}
+}
+
+// startCall runs call in the background with a timeout, unless too many are running.
+func (a *aggregator) startCall(call func(context.Context) error) {
+	const timeout = 3 * time.Second
+	select {
+	case a.backgroundSlots <- struct{}{}:
+	default:
+		return
+	}
+	a.goroutines.Go(func() {
+		defer func() { <-a.backgroundSlots }()
+		ctx, cancel := context.WithTimeout(a.ctx, timeout)
+		defer cancel()
+		if err := call(ctx); err != nil {
+			a.node.Logger.Debug("background call failed", "error", err)
+		}
+	})
+}

@@ -1,6 +1,8 @@
 package aggregator
 
 import (
+	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/node"
@@ -17,4 +19,12 @@ type Config struct {
 	AttestationRetention time.Duration `yaml:"attestation_retention,omitempty"`
 	// EntryRetention is how long audited log entries are kept (default 1h). Log hashes are never deleted.
 	EntryRetention time.Duration `yaml:"entry_retention,omitempty"`
+}
+
+func (c *Config) applyDefaults() error {
+	if c.AttestationRetention < 0 || c.EntryRetention < 0 {
+		return fmt.Errorf("attestation_retention is %s and entry_retention is %s; expected positive durations", c.AttestationRetention, c.EntryRetention)
+	}
+	c.AttestationRetention, c.EntryRetention = cmp.Or(c.AttestationRetention, 24*time.Hour), cmp.Or(c.EntryRetention, time.Hour)
+	return nil
 }

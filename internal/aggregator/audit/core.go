@@ -1,0 +1,192 @@
+// Package audit is the aggregator's deterministic core. It assigns
+// acknowledgment epochs, tracks the views that are not in the replayed log,
+// builds evidence, and derives the transactions that the ledger's tip lacks.
+//
+// It has no clock, disk, network or goroutine. Its owner calls event methods,
+// then [Core.TakeEffects], and makes Effects.Writes durable before it sends
+// anything that the core returned since the previous call.
+package audit
+
+import (
+	"cmp"
+
+	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/poster"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// DefaultMaxViews is the default of Config.MaxViews.
+const DefaultMaxViews = 1 << 17
+
+// LogStatus describes the replayed log.
+type LogStatus struct {
+	// Size counts the entries, which are all valid and durable.
+	Size uint64
+	// Checkpoint extends all Size entries and may be larger. It is zero for an empty log.
+	Checkpoint protocol.Checkpoint
+	// IsLagging says that this node, not the source of the entries, limits the replay.
+	IsLagging bool
+}
+
+// Log is the replayed log. It only grows, possibly during a call to the core.
+// A method fails with protocol.CodeNotFound for what lies beyond the log and
+// with protocol.CodePruned for what is not retained. Any other error halts the core.
+type Log interface {
+	GetStatus() LogStatus
+	HeadAt(size uint64) (protocol.TreeHead, error)
+	ReadNode(protocol.NodeID) (protocol.Hash, error)
+	// Prove proves positions within the log under the size of a LogStatus.Checkpoint.
+	Prove(size uint64, positions ...uint64) (protocol.RangeProof, error)
+	// ObserveWrite returns the entry that wrote version of key, under LogStatus.Checkpoint.
+	ObserveWrite(key string, version uint64) (*protocol.Observation, error)
+	// ObserveState returns the latest record of key, under LogStatus.Checkpoint.
+	ObserveState(key string) (*protocol.Observation, error)
+}
+
+// Config is the fixed input of a Core.
+type Config struct {
+	Genesis *protocol.Genesis
+	// Identity verifies the server's signatures.
+	Identity *protocol.Log
+	Key      *protocol.PrivateKey
+	Log      Log
+	// SummarizeEpoch describes the attestations that are durably stored for an epoch.
+	SummarizeEpoch func(epoch uint64) protocol.BundleSummary
+	// MaxViews bounds the views that are not in the log. The default is DefaultMaxViews.
+	MaxViews int
+}
+
+// Effects is the output of the events since the previous TakeEffects.
+type Effects struct {
+	// Writes are applied atomically. They must be durable before any other effect if Sync is set.
+	Writes []Write
+	Sync   bool
+	// Transactions are sealed and go to the ledger.
+	Transactions [][]byte
+	// Gossip goes to every peer, unless it is empty.
+	Gossip Gossip
+	// Probes go to the server; see NewProbe.
+	Probes []protocol.Checkpoint
+	// ProofRequests go to any holder of the log; the answers go to AddProof.
+	ProofRequests []ProofRequest
+	// NeedsCommitment asks for the server's latest commitment, which goes to AddCommitment.
+	NeedsCommitment bool
+}
+
+// Core audits one log for one aggregator. It is not safe for concurrent use.
+type Core struct {
+	config     Config
+	parameters protocol.LedgerParameters
+	ledgerID   protocol.Hash
+	self       protocol.PublicKey
+	reconciler *poster.Reconciler
+
+	// Durable state.
+	header      header
+	views       []*view // ascending by size, then by root
+	bundles     []*protocol.Bundle
+	accusations []*accusation
+
+	nowMillis              uint64
+	log                    LogStatus
+	tip, final             *contract.LogState
+	tipHeight, finalHeight uint64
+
+	isRecovered bool
+	// peerEpochs holds the acknowledgment epoch in each peer's latest complete summary.
+	peerEpochs map[protocol.PublicKey]uint64
+	receipts   receiptIndex
+	// adoptedAccusationCount counts the accusations from adopted views in the acknowledgment epoch.
+	adoptedAccusationCount int
+	nextProbeRoundMillis   uint64
+	relay                  relay
+	deadline               deadline
+
+	// needsReconcile says that the missing transactions may have changed.
+	needsReconcile bool
+	effects        Effects
+	err            error
+}
+
+// New returns a recovering core. stored is the result of all earlier Effects.Writes, in key order.
+func New(config Config, stored []Write) (*Core, error) {
+	config.MaxViews = cmp.Or(config.MaxViews, DefaultMaxViews)
+	c := &Core{
+		config: config, parameters: config.Genesis.Ledger, ledgerID: config.Genesis.ID(), self: config.Key.Public(),
+		log: config.Log.GetStatus(), peerEpochs: map[protocol.PublicKey]uint64{},
+	}
+	c.reconciler = poster.NewReconciler(c.ledgerID, config.Identity.ID, config.Key)
+	if err := c.restore(stored); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Tick sets the time, on any monotonic scale, and compares what the log has reached.
+func (c *Core) Tick(nowMillis uint64) {
+	c.nowMillis = nowMillis
+	c.refreshLog()
+	c.examinePendingReceipts()
+	c.accuseConflictingViews()
+	c.scheduleProbes()
+}
+
+// TakeEffects returns and clears the pending effects. After an error, which is
+// a fault of the local log, the core must be discarded.
+func (c *Core) TakeEffects() (Effects, error) {
+	if c.needsReconcile && c.tip != nil {
+		c.refreshLog()
+		c.effects.Transactions = c.reconciler.Reconcile(c.tipHeight, c.finalHeight, c.listMissingTransactions())
+		c.needsReconcile = false
+	}
+	if c.err != nil {
+		return Effects{}, c.err
+	}
+	effects := c.effects
+	c.effects = Effects{}
+	return effects, nil
+}
+
+// checkLogError reports whether err is nil, and records it unless it only says that data is absent.
+func (c *Core) checkLogError(err error) bool {
+	if err != nil && !isAbsent(err) {
+		c.err = cmp.Or(c.err, err)
+	}
+	return err == nil
+}
+
+func isAbsent(err error) bool {
+	return protocol.HasCode(err, protocol.CodeNotFound) || protocol.HasCode(err, protocol.CodePruned)
+}
+
+// Status is a snapshot of a Core for monitoring.
+type Status struct {
+	IsRecovered         bool   `json:"recovered"`
+	AcknowledgmentEpoch uint64 `json:"acknowledgment_epoch"`
+	// OpenViewCount counts unknown and conflicting views.
+	OpenViewCount int `json:"open_views"`
+	// HasLostViews says that the view limit was exceeded, so this node reports ok no more.
+	HasLostViews  bool   `json:"lost_views"`
+	BundleCount   int    `json:"pending_bundles"`
+	EvidenceCount int    `json:"pending_evidence"`
+	RepostedCount uint64 `json:"reposted_transactions"`
+	// Overdue is what the server owes for the first undecided epoch, or 0.
+	Overdue protocol.Reason `json:"overdue,omitempty"`
+	// IsLogBehind says that the next view beyond the log has been unknown for 250 ms.
+	IsLogBehind bool `json:"log_behind"`
+}
+
+// GetStatus returns the current status.
+func (c *Core) GetStatus() Status {
+	status := Status{
+		IsRecovered: c.isRecovered, AcknowledgmentEpoch: c.header.epoch, OpenViewCount: len(c.views), HasLostViews: c.header.hasLostViews,
+		BundleCount: len(c.bundles), EvidenceCount: len(c.accusations), RepostedCount: c.reconciler.RepostedCount,
+	}
+	if next := c.searchViews(c.log.Size + 1); next < len(c.views) {
+		status.IsLogBehind = c.nowMillis >= c.views[next].addedMillis+probeDelayMillis/2
+	}
+	if c.deadline.report != nil {
+		status.Overdue = c.deadline.report.Reason
+	}
+	return status
+}

@@ -1,0 +1,160 @@
+package audit
+
+import (
+	"slices"
+
+	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// LedgerUpdate is the ledger as this node sees it.
+type LedgerUpdate struct {
+	TipHeight, FinalHeight uint64
+	Tip, Final             *contract.LogState
+	// Transactions are those of the blocks first seen since the previous update, on any branch. They are untrusted.
+	Transactions [][]byte
+}
+
+// UpdateLedger adopts what the ledger shows, and signs the bundles that are due.
+func (c *Core) UpdateLedger(update LedgerUpdate) {
+	// A new block opened its views no earlier than this epoch, unless a fork reopened one; Tip then lists them.
+	var openEpoch uint64
+	if c.tip != nil {
+		openEpoch = min(c.tip.OpenEpoch, update.Tip.OpenEpoch, c.header.epoch)
+	}
+	c.tip, c.final, c.tipHeight, c.finalHeight = update.Tip, update.Final, update.TipHeight, update.FinalHeight
+	c.refreshLog()
+	for _, data := range update.Transactions {
+		c.adoptTransaction(data, openEpoch)
+	}
+	// An ok report names a commitment, so it covers the resolved views and the earlier commitments.
+	for _, opened := range slices.Concat(c.final.Views, c.tip.Views) {
+		if !opened.Resolved {
+			_ = c.requireView(opened.Checkpoint, min(opened.Epoch, c.header.epoch)) // requireView records a refusal.
+		}
+	}
+	if latest := c.tip.LatestCommitment(); latest.Size > 0 {
+		c.AdoptView(latest.Checkpoint)
+	}
+	c.forgetAfterConviction()
+	c.forgetBundles()
+	c.advanceEpoch()
+	c.needsReconcile = true
+}
+
+// adoptTransaction needs no sender signature: only the server's signatures count.
+func (c *Core) adoptTransaction(data []byte, epoch uint64) {
+	var transaction protocol.Transaction
+	if wire.Decode(data, &transaction) != nil || transaction.Log != c.config.Identity.ID {
+		return
+	}
+	var checkpoints []*protocol.Checkpoint
+	switch {
+	case transaction.Bundle != nil:
+		checkpoints = append(checkpoints, transaction.Bundle.Folded, transaction.Bundle.Unknown)
+	case transaction.Commitment != nil:
+		checkpoints = append(checkpoints, &transaction.Commitment.Checkpoint)
+	case transaction.Report != nil && transaction.Report.Overdue != nil:
+		checkpoints = append(checkpoints, transaction.Report.Overdue.Unaccounted)
+	case transaction.DirectAttestation != nil:
+		for index := range transaction.DirectAttestation.Views {
+			checkpoints = append(checkpoints, &transaction.DirectAttestation.Views[index])
+		}
+	case transaction.Evidence != nil:
+		accused := Accusation{Evidence: *transaction.Evidence}
+		if equivocation := accused.Evidence.Equivocation; equivocation != nil {
+			accused.Views = []protocol.Checkpoint{equivocation.Smaller, equivocation.Larger}
+		}
+		c.addAccusation(accused, false)
+	}
+	for _, checkpoint := range checkpoints {
+		if checkpoint != nil {
+			_, _ = c.openView(*checkpoint, epoch, c.getAdoptedLimit()) // UpdateLedger requires those that stay unresolved.
+		}
+	}
+}
+
+// advanceEpoch completes recovery if it can, raises the acknowledgment epoch, and signs the missing bundles below it.
+func (c *Core) advanceEpoch() {
+	if c.tip == nil {
+		return
+	}
+	epoch := max(c.parameters.OpenEpochAt(c.tipHeight), c.findFirstEpoch())
+	if !c.isRecovered {
+		peerEpoch, hasQuorum := c.findRecoveredEpoch()
+		if !hasQuorum {
+			return
+		}
+		c.isRecovered, c.needsReconcile, epoch = true, true, max(epoch, peerEpoch)
+	}
+	if epoch > c.header.epoch {
+		c.signBundle(c.header.epoch)
+		c.header.epoch, c.adoptedAccusationCount = epoch, 0
+		c.putHeader()
+	}
+	// Epochs that passed while this node was down have no attestations, but their bundles help to close them.
+	for epoch := c.tip.NextEpoch; epoch < min(c.header.epoch, c.tip.NextEpoch+contract.MaxPendingEpochs); epoch++ {
+		if c.findBundle(epoch) == nil && c.tip.NeedsBundle(c.self, epoch) {
+			c.signBundle(epoch)
+		}
+	}
+}
+
+// findFirstEpoch returns the first epoch of the earliest final configuration that lists this node, or 0.
+func (c *Core) findFirstEpoch() uint64 {
+	for index := range c.final.Configurations {
+		if _, _, found := c.final.Configurations[index].FindAggregator(c.self); found {
+			return c.final.Configurations[index].FirstEpoch
+		}
+	}
+	return 0
+}
+
+func (c *Core) findBundle(epoch uint64) *protocol.Bundle {
+	if index := slices.IndexFunc(c.bundles, func(bundle *protocol.Bundle) bool { return bundle.Epoch == epoch }); index >= 0 {
+		return c.bundles[index]
+	}
+	return nil
+}
+
+// signBundle fixes the bundle of epoch. Its folded view is the log's own
+// checkpoint, which extends every confirmed view.
+func (c *Core) signBundle(epoch uint64) {
+	c.refreshLog()
+	bundle := &protocol.Bundle{BundleSummary: c.config.SummarizeEpoch(epoch)}
+	bundle.Unknown = c.findLargestView(func(held *view) bool {
+		// A cross-check of an accused view would record a second conviction for one cheat.
+		return held.epoch <= epoch && (!held.isAccused || c.tip.ConvictionCount == 0)
+	})
+	if c.log.Checkpoint.Size > 0 {
+		bundle.Folded = new(c.log.Checkpoint)
+		_ = c.requireView(c.log.Checkpoint, epoch) // requireView records a refusal.
+	}
+	c.bundles, c.needsReconcile = append(c.bundles, bundle), true
+	c.putValue(makeBundleKey(bundle), bundle)
+}
+
+func (c *Core) needsBundle(state *contract.LogState, bundle *protocol.Bundle) bool {
+	return state.NeedsBundle(c.self, bundle.Epoch) && (bundle.Epoch >= state.NextEpoch || bundle.Attestations.Size > 0)
+}
+
+func (c *Core) forgetBundles() {
+	c.bundles = slices.DeleteFunc(c.bundles, func(bundle *protocol.Bundle) bool {
+		isDone := bundle.Epoch < c.final.NextEpoch && !c.needsBundle(c.final, bundle)
+		if isDone {
+			c.deleteValue(makeBundleKey(bundle))
+		}
+		return isDone
+	})
+}
+
+func (c *Core) listMissingBundles() (missing []protocol.Transaction) {
+	for _, bundle := range c.bundles {
+		isDue := c.tipHeight+1 >= c.parameters.WindowEndHeight(bundle.Epoch) && bundle.Epoch < c.tip.NextEpoch+contract.MaxPendingEpochs
+		if isDue && c.needsBundle(c.tip, bundle) {
+			missing = append(missing, protocol.Transaction{Bundle: bundle})
+		}
+	}
+	return missing
+}

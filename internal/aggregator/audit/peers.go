@@ -1,0 +1,188 @@
+package audit
+
+import (
+	"slices"
+
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const (
+	// briefSummaryViews bounds the views in a summary that is not complete.
+	briefSummaryViews = 64
+	maxGossipReceipts = 1024
+)
+
+// Gossip is server-signed data for peers, who verify all of it.
+type Gossip struct {
+	Views       []protocol.Checkpoint
+	Accusations []Accusation
+	Receipts    []Receipts
+}
+
+// IsEmpty reports whether there is nothing to send.
+func (g *Gossip) IsEmpty() bool { return len(g.Views)+len(g.Accusations)+len(g.Receipts) == 0 }
+
+// Code implements wire.Message.
+func (g *Gossip) Code(c *wire.Codec) {
+	wire.List(c, &g.Views, DefaultMaxViews+1)
+	wire.List(c, &g.Accusations, maxAccusations)
+	wire.List(c, &g.Receipts, maxGossipReceipts)
+}
+
+// Summary is what an aggregator knows. Peers poll it, which repairs lost gossip
+// and is how a node recovers.
+type Summary struct {
+	AcknowledgmentEpoch uint64
+	// IsComplete says that Views stand for every view that the sender holds.
+	IsComplete bool
+	// Views are the checkpoint of the sender's log and its open views.
+	Views []protocol.Checkpoint
+	// Accusations has the sender's oldest evidence that is not final.
+	Accusations []Accusation
+}
+
+// Code implements wire.Message.
+func (s *Summary) Code(c *wire.Codec) {
+	c.Version(protocol.FormatVersion)
+	c.Uint(&s.AcknowledgmentEpoch)
+	c.Bool(&s.IsComplete)
+	wire.List(c, &s.Views, DefaultMaxViews+1)
+	wire.List(c, &s.Accusations, 1)
+}
+
+// ReceiveGossip adopts a peer's gossip, whose Receipts have passed Verify.
+func (c *Core) ReceiveGossip(gossip *Gossip) {
+	for _, accused := range gossip.Accusations {
+		if !c.addAccusation(accused, false) {
+			return
+		}
+	}
+	for _, checkpoint := range gossip.Views {
+		if _, err := c.openView(checkpoint, c.header.epoch, c.getAdoptedLimit()); err != nil {
+			break
+		}
+	}
+	for index := range gossip.Receipts {
+		c.addReceipts(&gossip.Receipts[index])
+	}
+}
+
+// Summarize answers a peer, also during recovery. needsAll is the peer's NeedsCompleteSummary.
+func (c *Core) Summarize(needsAll bool) *Summary {
+	summary := &Summary{AcknowledgmentEpoch: c.header.epoch, IsComplete: !c.header.hasLostViews}
+	if checkpoint := c.config.Log.GetStatus().Checkpoint; checkpoint.Size > 0 {
+		summary.Views = append(summary.Views, checkpoint)
+	}
+	for _, held := range slices.Backward(c.views) {
+		if !needsAll && len(summary.Views) == briefSummaryViews {
+			summary.IsComplete = false
+			break
+		}
+		// The evidence stands for an accused view, which would otherwise return to peers that have dropped it.
+		if !held.isAccused {
+			summary.Views = append(summary.Views, held.Checkpoint)
+		}
+	}
+	if len(c.accusations) > 0 {
+		summary.Accusations = []Accusation{c.accusations[0].Accusation}
+	}
+	return summary
+}
+
+// NeedsCompleteSummary reports whether recovery or a handover still waits for peer.
+func (c *Core) NeedsCompleteSummary(peer protocol.PublicKey) bool {
+	epoch, hasAnswered := c.peerEpochs[peer]
+	if !hasAnswered || c.tip == nil {
+		return true
+	}
+	return slices.ContainsFunc(c.tip.Configurations, func(configuration protocol.LogConfiguration) bool {
+		return epoch < configuration.FirstEpoch && configuration.FirstEpoch <= c.parameters.OpenEpochAt(c.tipHeight) && !c.hasHandover(configuration.FirstEpoch)
+	})
+}
+
+// ReceiveSummary adopts the answer of peer to a request made since this core was created.
+func (c *Core) ReceiveSummary(peer protocol.PublicKey, summary *Summary) {
+	if !summary.IsComplete || !c.NeedsCompleteSummary(peer) {
+		c.ReceiveGossip(&Gossip{Views: summary.Views, Accusations: summary.Accusations})
+		return
+	}
+	c.ReceiveGossip(&Gossip{Accusations: summary.Accusations})
+	for _, checkpoint := range summary.Views {
+		// This node may have acknowledged the view in any epoch, so it applies to all.
+		// Without room the summary does not count, and is requested again.
+		if _, err := c.openView(checkpoint, 0, c.getAttestedLimit()+c.getAdoptedLimit()); err != nil && !c.isConvicted() {
+			return
+		}
+	}
+	c.peerEpochs[peer], c.needsReconcile = summary.AcknowledgmentEpoch, true
+	c.advanceEpoch()
+}
+
+// listConfigurations returns the retired configuration whose views may be unaudited, the one in force, and the scheduled ones.
+func (c *Core) listConfigurations() []protocol.LogConfiguration {
+	return c.tip.Configurations
+}
+
+// ListPeers returns the other aggregators of every current configuration.
+func (c *Core) ListPeers() (peers []protocol.Endpoint) {
+	if c.tip == nil {
+		return nil
+	}
+	// The latest configuration has the current address of a node that has moved.
+	for _, configuration := range slices.Backward(c.listConfigurations()) {
+		for _, member := range slices.Concat(configuration.AggregatorGroups...) {
+			if member.PublicKey != c.self && !slices.ContainsFunc(peers, func(peer protocol.Endpoint) bool { return peer.PublicKey == member.PublicKey }) {
+				peers = append(peers, member)
+			}
+		}
+	}
+	return peers
+}
+
+// hasQuorum reports whether a quorum of group, this node included, has shown all its views at minimumEpoch or later.
+func (c *Core) hasQuorum(group protocol.AggregatorGroup, minimumEpoch uint64) bool {
+	answerCount := 0
+	for _, member := range group {
+		epoch, hasAnswered := c.peerEpochs[member.PublicKey]
+		if member.PublicKey == c.self {
+			epoch, hasAnswered = c.header.epoch, true
+		}
+		if hasAnswered && epoch >= minimumEpoch {
+			answerCount++
+		}
+	}
+	return answerCount >= group.Quorum()
+}
+
+// findRecoveredEpoch returns the highest acknowledgment epoch among the peers,
+// once a quorum of this node's group has answered.
+func (c *Core) findRecoveredEpoch() (epoch uint64, hasQuorum bool) {
+	for _, configuration := range c.final.Configurations {
+		groupIndex, _, found := configuration.FindAggregator(c.self)
+		if !found {
+			continue
+		}
+		group := configuration.AggregatorGroups[groupIndex]
+		for _, member := range group {
+			epoch = max(epoch, c.peerEpochs[member.PublicKey])
+		}
+		// A fork is shallower than k, so no honest peer is further ahead, unless it is new and waits for its first epoch.
+		return min(epoch, c.parameters.OpenEpochAt(c.tipHeight+c.parameters.ConfirmationDepth)), c.hasQuorum(group, 0)
+	}
+	return 0, false
+}
+
+// hasHandover reports whether this node has the views that the aggregators before those of epoch acknowledged.
+// Only an answer from after their last epoch contains all of them.
+func (c *Core) hasHandover(epoch uint64) bool {
+	configurations := c.listConfigurations()
+	for index := 1; index < len(configurations) && configurations[index].FirstEpoch <= epoch; index++ {
+		for _, group := range configurations[index-1].AggregatorGroups {
+			if !c.hasQuorum(group, configurations[index].FirstEpoch) {
+				return false
+			}
+		}
+	}
+	return true
+}

@@ -1,0 +1,113 @@
+package audit
+
+import (
+	"slices"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	// probeDelayMillis is how long a view is unknown before the server is asked about it.
+	probeDelayMillis    = 500
+	probeIntervalMillis = 2000
+	// maxProbesPerRound bounds the reads in each probeRoundMillis.
+	maxProbesPerRound = 4
+	probeRoundMillis  = 100
+	maxProofPositions = 64
+)
+
+// Probe is a read whose nonce cannot have existed before View was signed. An
+// answer at a size no larger than View convicts a branch that the log never reaches.
+type Probe struct {
+	View    protocol.Checkpoint
+	Salt    protocol.Hash
+	Request protocol.ReadRequest
+}
+
+// NewProbe returns a read of key, as a new client would send it. salt is fresh and random.
+func NewProbe(view protocol.Checkpoint, salt protocol.Hash, key string) *Probe {
+	request := protocol.ReadRequest{Nonce: protocol.DeriveNonce(salt, view), Queries: []protocol.KeyQuery{{Key: key}}}
+	return &Probe{View: view, Salt: salt, Request: request}
+}
+
+// AddProbeAnswer examines the server's unverified response to probe.
+func (c *Core) AddProbeAnswer(probe *Probe, response *protocol.ReadResponse) {
+	index, found := c.findView(probe.View.TreeHead)
+	if !found || c.views[index].isAccused || len(response.Results) == 0 || response.Checkpoint.Size > probe.View.Size {
+		return
+	}
+	observation := response.Observe(&probe.Request, 0)
+	if answer, err := c.config.Identity.VerifyObservation(&observation); err == nil && c.reserveAccusation(c.views[index]) {
+		c.AddEvidence(&protocol.Evidence{Rollback: &protocol.Rollback{View: probe.View, Salt: probe.Salt, Answer: *answer}}, probe.View)
+	}
+}
+
+// ProofRequest asks for a proof with cuts at Positions under Checkpoint, or under the holder's latest if that is zero.
+type ProofRequest struct {
+	Checkpoint protocol.Checkpoint
+	Positions  []uint64
+}
+
+// scheduleProbes asks about views that replay does not reach: with reads about
+// those beyond the log, and with proofs about those and the ones below its retained hashes.
+func (c *Core) scheduleProbes() {
+	if c.nowMillis < c.nextProbeRoundMillis {
+		return
+	}
+	c.nextProbeRoundMillis = c.nowMillis + probeRoundMillis
+	below, beyond := ProofRequest{Checkpoint: c.log.Checkpoint}, ProofRequest{}
+	for _, held := range slices.Backward(c.views) {
+		if held.isAccused || held.isConflicting || c.nowMillis < held.nextProbeMillis {
+			continue
+		}
+		switch isBelow := held.Size <= c.log.Size; {
+		case isBelow && len(below.Positions) < maxProofPositions:
+			below.Positions = append(below.Positions, held.Size)
+		case !isBelow && !c.log.IsLagging && len(beyond.Positions) < maxProbesPerRound && c.nowMillis >= held.addedMillis+probeDelayMillis:
+			beyond.Positions = append(beyond.Positions, held.Size)
+			c.effects.Probes = append(c.effects.Probes, held.Checkpoint)
+		default:
+			continue
+		}
+		held.nextProbeMillis = c.nowMillis + probeIntervalMillis
+	}
+	if len(beyond.Positions) > 0 {
+		beyond.Positions = append(beyond.Positions, c.log.Checkpoint.Size)
+		c.effects.ProofRequests = append(c.effects.ProofRequests, beyond)
+	}
+	if len(below.Positions) > 0 {
+		c.effects.ProofRequests = append(c.effects.ProofRequests, below)
+	}
+}
+
+// AddProof compares the log's checkpoint and the open views with an unverified
+// proof under checkpoint. A difference convicts. A match resolves a view if checkpoint is on the log.
+func (c *Core) AddProof(checkpoint protocol.Checkpoint, proof *protocol.RangeProof) {
+	proven, err := proof.Verify(checkpoint.TreeHead)
+	if err != nil || c.config.Identity.VerifyCheckpoint(checkpoint) != nil {
+		return
+	}
+	c.refreshLog()
+	isOnLog := checkpoint == c.log.Checkpoint || c.compareView(checkpoint.TreeHead) == protocol.ViewConfirmed
+	var differing []*view
+	c.removeViews(c.searchViews(checkpoint.Size+1), func(held *view) bool {
+		prefix, hasCut := proven.PrefixHead(held.Size)
+		if hasCut && prefix != held.TreeHead && !held.isAccused {
+			differing = append(differing, held)
+		}
+		return hasCut && prefix == held.TreeHead && isOnLog && held.Size <= c.log.Size
+	})
+	accuse := func(smaller protocol.Checkpoint) {
+		if narrowed, err := proven.Narrow(smaller.Size); err == nil {
+			c.AddEvidence(&protocol.Evidence{Equivocation: &protocol.Equivocation{Smaller: smaller, Larger: checkpoint, Proof: narrowed}}, smaller)
+		}
+	}
+	for _, held := range differing {
+		if c.reserveAccusation(held) {
+			accuse(held.Checkpoint)
+		}
+	}
+	if prefix, hasCut := proven.PrefixHead(c.log.Checkpoint.Size); hasCut && prefix != c.log.Checkpoint.TreeHead {
+		accuse(c.log.Checkpoint)
+	}
+}

@@ -1,0 +1,226 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const (
+	// maxPendingObservations bounds the receipts that wait for the log to about 40 MiB.
+	maxPendingObservations = 1 << 14
+	// reexamineDelayMillis is when pending receipts are compared once more with a log that has not reached them.
+	reexamineDelayMillis = 250
+)
+
+// Receipts is a client's upload, with the views of its attestation that were not confirmed.
+type Receipts struct {
+	protocol.ReceiptUpload
+	Views []protocol.Checkpoint
+}
+
+// Code implements wire.Message.
+func (r *Receipts) Code(c *wire.Codec) {
+	r.ReceiptUpload.Code(c)
+	wire.List(c, &r.Views, protocol.MaxViews)
+}
+
+// Verify checks every observation and narrows its proof. It is the costly part
+// of handling receipts, so the owner of a Core calls it, on any goroutine.
+func (r *Receipts) Verify(identity *protocol.Log) error {
+	for index := range r.Observations {
+		narrowed, err := identity.VerifyObservation(&r.Observations[index])
+		if err != nil {
+			return fmt.Errorf("observation %d: %w", index, err)
+		}
+		r.Observations[index] = *narrowed
+	}
+	return nil
+}
+
+// pendingReceipts has checkpoints beyond the log, the largest of size dueSize.
+type pendingReceipts struct {
+	*Receipts
+	dueSize, dueMillis uint64
+}
+
+// receiptIndex holds pending receipts, oldest first. They are not durable: the
+// views are, and those alone prevent a consistent verdict.
+type receiptIndex struct {
+	uploads          []*pendingReceipts
+	byKey            map[string][]*protocol.Observation
+	observationCount int
+}
+
+func (r *receiptIndex) addUpload(upload *pendingReceipts) {
+	if r.byKey == nil {
+		r.byKey = map[string][]*protocol.Observation{}
+	}
+	for r.observationCount+len(upload.Observations) > maxPendingObservations {
+		r.removeObservations(r.uploads[0])
+		r.uploads = slices.Delete(r.uploads, 0, 1)
+	}
+	r.uploads, r.observationCount = append(r.uploads, upload), r.observationCount+len(upload.Observations)
+	for index := range upload.Observations {
+		observation := &upload.Observations[index]
+		r.byKey[observation.Key] = append(r.byKey[observation.Key], observation)
+	}
+}
+
+func (r *receiptIndex) removeObservations(upload *pendingReceipts) {
+	r.observationCount -= len(upload.Observations)
+	for index := range upload.Observations {
+		removed := &upload.Observations[index]
+		r.byKey[removed.Key] = slices.DeleteFunc(r.byKey[removed.Key], func(held *protocol.Observation) bool { return held == removed })
+		if len(r.byKey[removed.Key]) == 0 {
+			delete(r.byKey, removed.Key)
+		}
+	}
+}
+
+// findContradiction compares upload, which is in the index, with every pending receipt.
+func (r *receiptIndex) findContradiction(upload *Receipts) *protocol.StaleRead {
+	for index := range upload.Observations {
+		added := &upload.Observations[index]
+		for _, held := range r.byKey[added.Key] {
+			if added.Contradicts(held) {
+				return &protocol.StaleRead{Served: *added, Current: *held}
+			}
+			if held.Contradicts(added) {
+				return &protocol.StaleRead{Served: *held, Current: *added}
+			}
+		}
+	}
+	return nil
+}
+
+// AddReceipts examines a client's receipts, which have passed Verify.
+func (c *Core) AddReceipts(receipts *Receipts) {
+	if c.addReceipts(receipts) {
+		c.effects.Gossip.Receipts = append(c.effects.Gossip.Receipts, *receipts)
+	}
+}
+
+// addReceipts reports whether the receipts are new and neither convict nor match the log.
+func (c *Core) addReceipts(receipts *Receipts) (isPending bool) {
+	c.refreshLog()
+	upload := &pendingReceipts{Receipts: receipts, dueMillis: c.nowMillis + reexamineDelayMillis}
+	for index := range receipts.Observations {
+		upload.dueSize = max(upload.dueSize, receipts.Observations[index].Checkpoint.Size)
+	}
+	isSame := func(held *pendingReceipts) bool {
+		return held.AttestationHash == upload.AttestationHash && held.dueSize == upload.dueSize && len(held.Observations) == len(upload.Observations)
+	}
+	if slices.ContainsFunc(c.receipts.uploads, isSame) || c.examineReceipts(receipts) || upload.dueSize <= c.log.Size {
+		return false
+	}
+	c.receipts.addUpload(upload)
+	if evidence := c.receipts.findContradiction(receipts); evidence != nil {
+		c.AddEvidence(&protocol.Evidence{StaleRead: evidence}, evidence.Served.Checkpoint)
+	}
+	return true
+}
+
+func (c *Core) examinePendingReceipts() {
+	c.receipts.uploads = slices.DeleteFunc(c.receipts.uploads, func(upload *pendingReceipts) bool {
+		isReached := upload.dueSize <= c.log.Size
+		if !isReached && c.nowMillis < upload.dueMillis {
+			return false
+		}
+		upload.dueMillis = wire.MaxUint
+		isDone := c.examineReceipts(upload.Receipts) || isReached
+		if isDone {
+			c.receipts.removeObservations(upload)
+		}
+		return isDone
+	})
+}
+
+// divergence ranks how a receipt differs from the log.
+type divergence int
+
+const (
+	divergenceNone divergence = iota
+	// divergenceSuperseded: the log has the next version, at a later index.
+	divergenceSuperseded
+	// divergenceStale: the log has the next version at the same or an earlier index.
+	divergenceStale
+	// divergenceRecord: the log lacks the served version or has another record for it.
+	divergenceRecord
+)
+
+// comparison is a receipt and the observation of the log that differs from it.
+type comparison struct {
+	served, current *protocol.Observation
+	divergence      divergence
+	isConflicting   bool
+}
+
+// outranks prefers the greater divergence, then the write that was missed for longest.
+func (m *comparison) outranks(other *comparison) bool {
+	if m.divergence != other.divergence {
+		return m.divergence > other.divergence
+	}
+	return m.divergence == divergenceSuperseded && m.current.Index < other.current.Index
+}
+
+// examineReceipts accuses with the receipt that differs most from the log, and reports whether there is one.
+// The choice is the same on every aggregator, so their evidence has one ID.
+func (c *Core) examineReceipts(receipts *Receipts) bool {
+	var best *comparison
+	for index := range receipts.Observations {
+		served := &receipts.Observations[index]
+		status := c.compareView(served.Checkpoint.TreeHead)
+		if status == protocol.ViewConfirmed {
+			continue
+		}
+		compared := c.compareReceipt(served)
+		compared.isConflicting = status == protocol.ViewConflicting
+		if compared.current != nil && (compared.isConflicting || served.Contradicts(compared.current)) && (best == nil || compared.outranks(best)) {
+			best = compared
+		}
+	}
+	if best == nil {
+		return false
+	}
+	if !best.isConflicting {
+		return c.AddEvidence(&protocol.Evidence{StaleRead: &protocol.StaleRead{Served: *best.served, Current: *best.current}}, receipts.Views...)
+	}
+	evidence := c.buildEquivocation(best.served.Checkpoint, best.current.Checkpoint)
+	if evidence == nil {
+		return false
+	}
+	evidence.Served, evidence.Current = best.served, best.current
+	return c.AddEvidence(&protocol.Evidence{Equivocation: evidence}, receipts.Views...)
+}
+
+func (c *Core) compareReceipt(served *protocol.Observation) *comparison {
+	compared, record := &comparison{served: served}, served.Record()
+	if c.log.Size == 0 {
+		return compared
+	}
+	if record != nil {
+		if same, err := c.config.Log.ObserveWrite(served.Key, record.Version); c.checkLogError(err) && *same.Record() != *record {
+			compared.current, compared.divergence = same, divergenceRecord
+			return compared
+		}
+	}
+	current, err := c.config.Log.ObserveWrite(served.Key, record.GetVersion()+1)
+	if !c.checkLogError(err) {
+		if current, err = c.config.Log.ObserveState(served.Key); !c.checkLogError(err) {
+			return compared
+		}
+	}
+	compared.current = current
+	switch currentVersion := current.Record().GetVersion(); {
+	case currentVersion < record.GetVersion():
+		compared.divergence = divergenceRecord
+	case served.Contradicts(current):
+		compared.divergence = divergenceStale
+	case currentVersion > record.GetVersion():
+		compared.divergence = divergenceSuperseded
+	}
+	return compared
+}

@@ -1,0 +1,182 @@
+package audit
+
+import (
+	"slices"
+
+	"github.com/tallyrod/tallyrod/internal/poster"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	// maxGraceBlocks is how long the server may owe something before the first overdue report.
+	maxGraceBlocks = 4
+	// staleCommitmentBlocks is the age at which a commitment that the log has passed is fetched and relayed.
+	staleCommitmentBlocks = 8
+)
+
+// relay holds the server's commitments that this node may post.
+type relay struct {
+	// replayed is in the log. pending is beyond it, and is kept until the log
+	// reaches it, because every newer one would be beyond the log too.
+	replayed, pending *protocol.Commitment
+	requestedHeight   uint64
+}
+
+// deadline tracks the overdue reports for the first undecided epoch.
+type deadline struct {
+	epoch uint64
+	// startHeight is the tip height at which the server first owed something for epoch, or 0.
+	startHeight uint64
+	report      *protocol.OverdueReport
+}
+
+// AddCommitment takes an unverified commitment from the server.
+func (c *Core) AddCommitment(commitment *protocol.Commitment) {
+	if c.tip == nil || c.config.Identity.VerifyCommitment(c.ledgerID, commitment) != nil {
+		return
+	}
+	c.AdoptView(commitment.Checkpoint)
+	if commitment.Epoch <= c.parameters.EpochAt(c.tipHeight+1) && c.tip.NeedsCommitment(commitment) &&
+		(c.relay.pending == nil || commitment.Checkpoint.Size <= c.relay.pending.Checkpoint.Size) {
+		c.relay.pending, c.needsReconcile = commitment, true
+	}
+}
+
+func (c *Core) listMissingTransactions() []protocol.Transaction {
+	missing := c.listMissingEvidence()
+	if !c.isRecovered {
+		return missing
+	}
+	missing = append(missing, c.listMissingBundles()...)
+	held := c.findHeldCommitment()
+	proofs := c.listMissingProofs(held)
+	missing = append(missing, proofs...)
+	if held.Size > c.tip.GetAggregator(c.self).Held.Size && c.tip.IsAggregator(c.self, c.tip.NextEpoch) {
+		missing = append(missing, protocol.Transaction{Report: &protocol.Report{Held: &held}})
+	}
+	for epoch := c.tip.NextEpoch; epoch < c.tip.OpenEpoch; epoch++ {
+		if requiredSize := c.getRequiredSize(epoch); c.tip.GetSlot(c.self, epoch).OK.Size < requiredSize && held.Size >= requiredSize && c.canReportOK(epoch) {
+			missing = append(missing, protocol.Transaction{Report: &protocol.Report{OK: &protocol.OKReport{Epoch: epoch, Commitment: held}}})
+		}
+	}
+	reason, unaccounted := c.findServerDebt(held)
+	c.requestCommitment(reason)
+	if report := c.updateDeadline(reason, unaccounted, len(proofs) > 0); report != nil {
+		missing = append(missing, protocol.Transaction{Report: &protocol.Report{Overdue: report}})
+	}
+	return missing
+}
+
+// findHeldCommitment returns the largest commitment at the tip that the log contains, or zero.
+func (c *Core) findHeldCommitment() protocol.TreeHead {
+	for _, commitment := range slices.Backward(c.tip.Commitments) {
+		if commitment.Size <= c.log.Size && c.compareView(commitment.TreeHead) == protocol.ViewConfirmed {
+			return commitment.TreeHead
+		}
+	}
+	return protocol.TreeHead{}
+}
+
+// listMissingProofs returns the relayed commitment and the cross-checks that the tip lacks.
+func (c *Core) listMissingProofs(held protocol.TreeHead) []protocol.Transaction {
+	if pending := c.relay.pending; pending != nil && pending.Checkpoint.Size <= c.log.Size {
+		if c.relay.pending = nil; c.compareView(pending.Checkpoint.TreeHead) == protocol.ViewConfirmed {
+			c.relay.replayed = pending
+		}
+	}
+	// Proofs from a log that the commitments have left would be invalid.
+	size := held.Size
+	if held == c.tip.LatestCommitment().TreeHead {
+		size = c.log.Size
+	}
+	proofs, err := poster.ListMissingProofs(c.tip, c.relay.replayed, size, c.config.Log.ReadNode)
+	c.checkLogError(err)
+	return proofs
+}
+
+// getRequiredSize returns the least commitment size that covers the ledger's views and this node's bundle.
+func (c *Core) getRequiredSize(epoch uint64) uint64 {
+	size := c.tip.GetRequiredSize(epoch)
+	if bundle := c.findBundle(epoch); bundle != nil && bundle.Folded != nil {
+		size = max(size, bundle.Folded.Size)
+	}
+	return size
+}
+
+// canReportOK reports whether the log contains every view through epoch, and no further one can be acknowledged for it.
+func (c *Core) canReportOK(epoch uint64) bool {
+	return epoch < c.header.epoch && c.tip.IsAggregator(c.self, epoch) && !c.header.hasLostViews && !c.isConvicted() && c.hasHandover(epoch) &&
+		!slices.ContainsFunc(c.views, func(held *view) bool { return held.epoch <= epoch || held.isConflicting })
+}
+
+// findServerDebt returns what the server owes for the first undecided epoch, if that is closed.
+func (c *Core) findServerDebt(held protocol.TreeHead) (protocol.Reason, *protocol.Checkpoint) {
+	epoch, latest := c.tip.NextEpoch, c.tip.LatestCommitment()
+	if epoch >= c.tip.OpenEpoch || !c.tip.IsAggregator(c.self, epoch) || c.isConvicted() {
+		return 0, nil
+	}
+	requiredSize := c.getRequiredSize(epoch)
+	unknown := c.findLargestView(func(open *view) bool { return open.epoch <= epoch && !open.isConflicting })
+	switch {
+	case !c.tip.HasCommitmentFor(epoch):
+		return protocol.ReasonCommitmentMissing, unknown
+	case unknown != nil && unknown.Size > latest.Size:
+		return protocol.ReasonViewUnresolved, unknown
+	case unknown != nil:
+		return protocol.ReasonLogWithheld, unknown
+	case latest.Size < requiredSize:
+		return protocol.ReasonCommitmentMissing, nil
+	case held.Size < requiredSize:
+		return protocol.ReasonLogWithheld, &latest.Checkpoint
+	case len(c.tip.ListUnresolvedViews(epoch)) > 0:
+		return protocol.ReasonViewUnresolved, nil
+	}
+	return 0, nil
+}
+
+// requestCommitment asks, once per block, for a commitment that the server has not got onto the ledger.
+func (c *Core) requestCommitment(debt protocol.Reason) {
+	latest := c.tip.LatestCommitment()
+	isStale := c.log.Size > latest.Size && c.tipHeight > latest.Height+staleCommitmentBlocks
+	if (debt != 0 || isStale) && c.relay.requestedHeight != c.tipHeight {
+		c.relay.requestedHeight, c.effects.NeedsCommitment = c.tipHeight, true
+	}
+}
+
+// updateDeadline returns the overdue report for the tip, or nil. isPostingProofs says that this node relays a proof.
+func (c *Core) updateDeadline(reason protocol.Reason, unaccounted *protocol.Checkpoint, isPostingProofs bool) *protocol.OverdueReport {
+	epoch, deadline := c.tip.NextEpoch, &c.deadline
+	previous := deadline.report
+	if deadline.report = nil; deadline.epoch != epoch {
+		deadline.epoch, deadline.startHeight = epoch, 0
+	}
+	if reason == 0 || c.log.IsLagging || (isPostingProofs && c.canSettle(epoch)) {
+		return nil
+	}
+	if deadline.startHeight == 0 {
+		deadline.startHeight = c.tipHeight
+	}
+	if c.tipHeight < deadline.startHeight+c.getGraceBlocks() {
+		return nil
+	}
+	if deadline.report = previous; previous == nil || previous.Epoch != epoch || previous.Height != c.tipHeight {
+		deadline.report = &protocol.OverdueReport{Epoch: epoch, Height: c.tipHeight, Reason: reason, Unaccounted: unaccounted}
+	}
+	return deadline.report
+}
+
+// canSettle reports whether this node holds everything that epoch needs from
+// the server, so that any further delay is the ledger's.
+func (c *Core) canSettle(epoch uint64) bool {
+	size, hasCommitment := c.findHeldCommitment().Size, c.tip.HasCommitmentFor(epoch)
+	if replayed := c.relay.replayed; replayed != nil && c.tip.NeedsCommitment(replayed) {
+		size, hasCommitment = replayed.Checkpoint.Size, hasCommitment || replayed.Epoch >= epoch
+	}
+	return hasCommitment && size >= c.getRequiredSize(epoch) && c.findLargestView(func(open *view) bool { return open.epoch <= epoch }) == nil
+}
+
+// getGraceBlocks uses at most half of the blocks that an epoch has beyond the window, the deadline, finality and a fork.
+func (c *Core) getGraceBlocks() uint64 {
+	p := c.parameters
+	return min(maxGraceBlocks, (p.EpochBlocks-p.WindowBlocks-p.DeadlineBlocks-p.ConfirmationDepth-protocol.MaxForkDepth)/2)
+}

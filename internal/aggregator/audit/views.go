@@ -1,0 +1,209 @@
+package audit
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// view is a server-signed checkpoint that is not known to be in the log. Until
+// the log is convicted, only a match with the log removes it.
+type view struct {
+	protocol.Checkpoint
+	// epoch is the first epoch whose ok report must cover the view.
+	epoch uint64
+	// isAttested says that a client showed it to this aggregator.
+	isAttested bool
+	// isAccused says that it needs no further evidence.
+	isAccused bool
+
+	isConflicting bool
+	// isCompared says that the log has reached its size.
+	isCompared      bool
+	addedMillis     uint64
+	nextProbeMillis uint64
+}
+
+// Code implements wire.Message.
+func (v *view) Code(c *wire.Codec) {
+	v.Checkpoint.Code(c)
+	c.Uint(&v.epoch)
+	c.Bool(&v.isAttested)
+	c.Bool(&v.isAccused)
+}
+
+// CompareView returns the status of view in log, without checking its signature.
+// A view below the hashes that the log retains is unknown.
+func CompareView(log Log, view protocol.TreeHead) (protocol.ViewStatus, error) {
+	switch head, err := log.HeadAt(view.Size); {
+	case isAbsent(err):
+		return protocol.ViewUnknown, nil
+	case err != nil:
+		return 0, err
+	case head != view:
+		return protocol.ViewConflicting, nil
+	}
+	return protocol.ViewConfirmed, nil
+}
+
+func (c *Core) compareView(head protocol.TreeHead) protocol.ViewStatus {
+	status, err := CompareView(c.config.Log, head)
+	c.checkLogError(err)
+	return status
+}
+
+// searchViews returns the index of the first view of at least size.
+func (c *Core) searchViews(size uint64) int {
+	index, _ := slices.BinarySearchFunc(c.views, size, func(held *view, size uint64) int { return cmp.Compare(held.Size, size) })
+	return index
+}
+
+func (c *Core) findView(head protocol.TreeHead) (index int, found bool) {
+	return slices.BinarySearchFunc(c.views, head, func(held *view, head protocol.TreeHead) int {
+		return cmp.Or(cmp.Compare(held.Size, head.Size), bytes.Compare(held.Root[:], head.Root[:]))
+	})
+}
+
+// The limits on len(views) are nested, so that gossip cannot displace
+// attestations and neither can displace the views that must not be refused.
+func (c *Core) getAdoptedLimit() int  { return c.config.MaxViews / 4 }
+func (c *Core) getAttestedLimit() int { return c.config.MaxViews / 2 }
+
+// openView makes ok reports from epoch on depend on checkpoint. It returns nil
+// if the log contains checkpoint, CodeInvalid if the server did not sign it, and
+// CodeOverloaded if limit views are open.
+func (c *Core) openView(checkpoint protocol.Checkpoint, epoch uint64, limit int) (*view, error) {
+	index, found := c.findView(checkpoint.TreeHead)
+	if found {
+		held := c.views[index]
+		if epoch < held.epoch {
+			held.epoch = epoch
+			c.putValue(makeViewKey(held), held)
+		}
+		return held, nil
+	}
+	status := c.compareView(checkpoint.TreeHead)
+	if status == protocol.ViewConfirmed {
+		return nil, nil
+	}
+	if err := c.config.Identity.VerifyCheckpoint(checkpoint); err != nil {
+		return nil, protocol.Errorf(protocol.CodeInvalid, "%v", err)
+	}
+	if len(c.views) >= limit {
+		return nil, protocol.Errorf(protocol.CodeOverloaded, "%d views await log entries; the limit is %d", len(c.views), limit)
+	}
+	opened := &view{Checkpoint: checkpoint, epoch: epoch, addedMillis: c.nowMillis, isConflicting: status == protocol.ViewConflicting}
+	c.views = slices.Insert(c.views, index, opened)
+	c.putValue(makeViewKey(opened), opened)
+	c.accuseEqualSizes(opened)
+	return opened, nil
+}
+
+// AdoptView opens any checkpoint that this node has seen, if there is room.
+func (c *Core) AdoptView(checkpoint protocol.Checkpoint) {
+	_, _ = c.openView(checkpoint, c.header.epoch, c.getAdoptedLimit()) // No promise depends on it.
+}
+
+// RetainLog opens the log's own checkpoint. Call it before the log is replaced
+// by a snapshot, because it stands for every view that was confirmed.
+func (c *Core) RetainLog() {
+	c.refreshLog()
+	if checkpoint := c.log.Checkpoint; checkpoint.Size > 0 {
+		if index, found := c.findView(checkpoint.TreeHead); !found {
+			// isCompared defers the comparison, which would resolve the view, until the log has changed.
+			c.views = slices.Insert(c.views, index, &view{Checkpoint: checkpoint, addedMillis: c.nowMillis, isCompared: true})
+			c.putValue(makeViewKey(c.views[index]), c.views[index])
+		}
+	}
+}
+
+// requireView opens a view that cannot be refused. Without room, this node never reports ok again.
+func (c *Core) requireView(checkpoint protocol.Checkpoint, epoch uint64) error {
+	_, err := c.openView(checkpoint, epoch, c.config.MaxViews)
+	if protocol.HasCode(err, protocol.CodeOverloaded) && !c.header.hasLostViews && !c.isConvicted() {
+		c.header.hasLostViews = true
+		c.putHeader()
+	}
+	return err
+}
+
+// CheckClient returns the epoch to acknowledge, or an error unless this node serves client now.
+func (c *Core) CheckClient(client protocol.PublicKey) (epoch uint64, err error) {
+	if !c.isRecovered {
+		return 0, protocol.Errorf(protocol.CodeUnavailable, "this aggregator is recovering its views from its peers")
+	}
+	configuration := c.tip.ConfigurationAt(c.header.epoch)
+	group, _, found := configuration.FindAggregator(c.self)
+	if !found {
+		return 0, protocol.Errorf(protocol.CodeUnavailable, "this aggregator is not in configuration %d, which audits epoch %d", configuration.Sequence, c.header.epoch)
+	}
+	if len(configuration.AggregatorGroups) > 1 {
+		if clientGroup := configuration.SelectGroup(client); clientGroup != group {
+			return 0, protocol.Errorf(protocol.CodeForbidden, "client %s belongs to aggregator group %d; this is group %d", client, clientGroup, group)
+		}
+	}
+	return c.header.epoch, nil
+}
+
+// AcceptViews returns the status of each view of an attestation that passed
+// CheckClient, and opens those that are not confirmed. After an error the
+// attestation must not be acknowledged. The call may be omitted if CompareView
+// confirms every view, because the durable log then stands for them.
+func (c *Core) AcceptViews(views []protocol.Checkpoint) ([]protocol.ViewStatus, error) {
+	statuses := make([]protocol.ViewStatus, len(views))
+	for index, checkpoint := range views {
+		opened, err := c.openView(checkpoint, c.header.epoch, c.getAttestedLimit())
+		if err != nil && (!c.isConvicted() || protocol.HasCode(err, protocol.CodeInvalid)) {
+			return nil, err
+		}
+		statuses[index] = c.compareView(checkpoint.TreeHead)
+		if opened != nil && !opened.isAttested {
+			opened.isAttested, opened.addedMillis = true, c.nowMillis
+			c.putValue(makeViewKey(opened), opened)
+			c.effects.Gossip.Views = append(c.effects.Gossip.Views, opened.Checkpoint)
+		}
+	}
+	return statuses, nil
+}
+
+// refreshLog reads the log's status and resolves the views that it contains.
+func (c *Core) refreshLog() {
+	previousSize := c.log.Size
+	c.log = c.config.Log.GetStatus()
+	hasGrown := c.log.Size != previousSize
+	c.needsReconcile = c.needsReconcile || hasGrown
+	c.removeViews(c.searchViews(c.log.Size+1), func(held *view) bool {
+		if held.isConflicting || (held.isCompared && !hasGrown) {
+			return false
+		}
+		status := c.compareView(held.TreeHead)
+		held.isCompared, held.isConflicting = true, status == protocol.ViewConflicting
+		return status == protocol.ViewConfirmed
+	})
+}
+
+// removeViews removes the views below endIndex for which isRemoved returns true.
+func (c *Core) removeViews(endIndex int, isRemoved func(*view) bool) {
+	kept := slices.DeleteFunc(c.views[:endIndex], func(held *view) bool {
+		if !isRemoved(held) {
+			return false
+		}
+		c.deleteValue(makeViewKey(held))
+		c.needsReconcile = true
+		return true
+	})
+	c.views = slices.Delete(c.views, len(kept), endIndex)
+}
+
+// findLargestView returns the largest view that satisfies matches, or nil.
+func (c *Core) findLargestView(matches func(*view) bool) *protocol.Checkpoint {
+	for _, held := range slices.Backward(c.views) {
+		if matches(held) {
+			return new(held.Checkpoint)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,156 @@
+package aggregator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// initialRecordCount is how far back an empty node reads records; that includes the latest verdict.
+const initialRecordCount = 1024
+
+// ledgerView is the latest update of the ledger. It is immutable.
+type ledgerView struct {
+	tipHeader, finalHeader protocol.Header
+	tip, final             *contract.LogState
+	peers                  []protocol.Endpoint
+}
+
+// listServers returns the servers of the configuration in force and of the scheduled ones.
+func (v *ledgerView) listServers() (servers []protocol.Endpoint) {
+	for _, configuration := range v.tip.Configurations {
+		for _, server := range configuration.Servers {
+			if !slices.Contains(servers, server) {
+				servers = append(servers, server)
+			}
+		}
+	}
+	return servers
+}
+
+// waitForLedger returns nil if the aggregator stops before the first update.
+func (a *aggregator) waitForLedger() *ledgerView {
+	return a.ledgerView.waitUntil(a.ctx, func(*ledgerView) bool { return true })
+}
+
+// findDescriptor returns the descriptor of the configured generation. For a successor it waits until that is final.
+func (a *aggregator) findDescriptor() (descriptor protocol.LogDescriptor, err error) {
+	if descriptor = a.node.Genesis.Log.Descriptor; descriptor.Generation == a.config.Generation {
+		return descriptor, nil
+	}
+	a.node.Logger.Info("waiting for the log to be registered on the ledger", "generation", a.config.Generation)
+	ctx, cancel := context.WithCancel(a.ctx)
+	defer cancel()
+	_ = a.ledger.Follow(ctx, func(update rpc.Update) { // It returns only ctx.Err().
+		var state *contract.State
+		if state, err = contract.DecodeState(update.Final.State); err != nil {
+			cancel()
+		} else if log := state.FindGeneration(a.config.Generation); log != nil {
+			descriptor = log.Descriptor()
+			cancel()
+		}
+	})
+	if err != nil {
+		return descriptor, err
+	}
+	return descriptor, a.ctx.Err()
+}
+
+func (a *aggregator) decodeLogState(block *rpc.BlockState) (*contract.LogState, error) {
+	state, err := contract.DecodeState(block.State)
+	if err != nil {
+		return nil, fmt.Errorf("contract state at height %d: %w", block.Header.Height, err)
+	}
+	return state.FindLog(a.identity.ID), nil
+}
+
+func (a *aggregator) followLedger() error {
+	return a.ledger.Follow(a.ctx, func(update rpc.Update) {
+		if err := a.applyUpdate(&update); err != nil {
+			a.stop(err)
+		}
+	})
+}
+
+func (a *aggregator) applyUpdate(update *rpc.Update) (err error) {
+	view := &ledgerView{tipHeader: update.Tip.Header, finalHeader: update.Final.Header}
+	if view.tip, err = a.decodeLogState(&update.Tip); err != nil {
+		return err
+	}
+	if view.final, err = a.decodeLogState(&update.Final); err != nil {
+		return err
+	}
+	if view.tip == nil || view.final == nil {
+		a.node.SetNotReady(fmt.Sprintf("the ledger does not list the log of generation %d", a.config.Generation))
+		return nil
+	}
+	event := audit.LedgerUpdate{TipHeight: view.tipHeader.Height, FinalHeight: view.finalHeader.Height, Tip: view.tip, Final: view.final}
+	for _, block := range update.Blocks {
+		event.Transactions = append(event.Transactions, block.Transactions...)
+	}
+	a.step(func(core *audit.Core) {
+		core.UpdateLedger(event)
+		view.peers = core.ListPeers()
+		a.ledgerView.setValue(view)
+	})
+	return nil
+}
+
+// VerdictStatus is the latest final verdict.
+type VerdictStatus struct {
+	Epoch   uint64           `json:"epoch"`
+	Outcome protocol.Outcome `json:"outcome"`
+	// Time is the start of the slot whose block decided it.
+	Time time.Time `json:"time"`
+}
+
+// followRecords indexes the log's final verdicts and publishes its latest Progress record.
+func (a *aggregator) followRecords() error {
+	view := a.waitForLedger()
+	firstIndex, found, err := a.database.getIndex([]byte{prefixCursor})
+	if view == nil || err != nil {
+		return err
+	}
+	if recordCount := view.finalHeader.Records.Size; !found {
+		firstIndex = recordCount - min(recordCount, initialRecordCount)
+	}
+	var progressIndex broadcast[uint64]
+	a.goroutines.Go(func() { a.publishProgress(&progressIndex) })
+	return a.ledger.FollowRecords(a.ctx, firstIndex, func(final api.Record) error {
+		var record protocol.Record
+		if err := wire.Decode(final.Data, &record); err != nil || record.Log != a.identity.ID {
+			return err
+		}
+		switch {
+		case record.Progress != nil:
+			progressIndex.setValue(&final.Index)
+		case record.Conviction != nil:
+			a.node.Logger.Error("the server is convicted", "kind", record.Conviction.Evidence.Kind(), "record_index", final.Index)
+		case record.Verdict != nil:
+			return a.recordVerdict(record.Verdict, &final)
+		}
+		return nil
+	})
+}
+
+func (a *aggregator) recordVerdict(verdict *protocol.Verdict, final *api.Record) error {
+	a.lastVerdict.Store(&VerdictStatus{Epoch: verdict.Epoch, Outcome: verdict.Outcome, Time: a.node.Genesis.GetSlotStart(final.Block.Slot)})
+	a.metrics.verdicts.WithLabelValues(verdict.Outcome.String()).Inc()
+	a.node.Logger.Info("final verdict", "epoch", verdict.Epoch, "outcome", verdict.Outcome, "record_index", final.Index)
+	for _, bundle := range verdict.Bundles {
+		if bundle.Aggregator == a.node.Key.Public() && bundle.Attestations.Size > 0 {
+			if err := a.database.putIndex(makeVerdictKey(bundle.Epoch), final.Index); err != nil {
+				return err
+			}
+		}
+	}
+	return a.database.putIndex([]byte{prefixCursor}, final.Index)
+}

@@ -1,0 +1,53 @@
+package aggregator
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+type metrics struct {
+	attestations, refusedAttestations prometheus.Counter
+	verdicts                          *prometheus.CounterVec
+	commitDuration                    prometheus.Histogram
+}
+
+func newMetrics(a *aggregator) *metrics {
+	factory := promauto.With(prometheus.WrapRegistererWithPrefix("tallyrod_", a.node.Registry))
+	m := &metrics{
+		attestations:        factory.NewCounter(prometheus.CounterOpts{Name: "attestations_total", Help: "Distinct attestations stored."}),
+		refusedAttestations: factory.NewCounter(prometheus.CounterOpts{Name: "attestations_refused_total", Help: "Attestations refused for any reason."}),
+		verdicts:            factory.NewCounterVec(prometheus.CounterOpts{Name: "verdicts_total", Help: "Final verdicts read since the start."}, []string{"outcome"}),
+		commitDuration: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "attestation_commit_duration_seconds", Help: "Time to store one batch of attestations.", Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
+		}),
+	}
+	for outcome := protocol.Consistent; outcome <= protocol.Unverified; outcome++ {
+		m.verdicts.WithLabelValues(outcome.String())
+	}
+	addGauge := func(name, help string, get func(Status) uint64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(get(a.getStatus())) })
+	}
+	addGauge("convictions", "Final convictions of the log.", func(status Status) uint64 { return status.ConvictionCount })
+	addGauge("decided_epochs", "First epoch without a final verdict.", func(status Status) uint64 { return status.Progress.DecidedEpochs })
+	addGauge("replayed_entries", "Size of the replayed log.", func(status Status) uint64 { return status.Replayed.Size })
+	addGauge("replay_lag_entries", "Signed entries that are not replayed yet.", func(status Status) uint64 { return status.ReplayLag })
+	addGauge("open_views", "Unknown and conflicting views.", func(status Status) uint64 { return uint64(status.OpenViewCount) })
+	addGauge("pending_evidence", "Evidence that is not final yet.", func(status Status) uint64 { return uint64(status.EvidenceCount) })
+	addGauge("queued_attestations", "Attestations that await their acknowledgment.", func(Status) uint64 { return uint64(a.intake.queuedCount.Load()) })
+	factory.NewCounterFunc(
+		prometheus.CounterOpts{Name: "reposted_transactions_total", Help: "Transactions submitted again after a fork orphaned them."},
+		func() float64 { return float64(a.status.Load().RepostedCount) })
+	factory.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "last_verdict_age_seconds", Help: "Time since the latest final verdict was decided, or since this node started if it knows none."},
+		func() float64 {
+			if verdict := a.lastVerdict.Load(); verdict != nil {
+				return time.Since(verdict.Time).Seconds()
+			}
+			return time.Since(a.startTime).Seconds()
+		})
+	return m
+}

@@ -1,0 +1,149 @@
+package aggregator
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// Routes between aggregators. They are on the public port, because the ledger's
+// configuration has no other address; the pinned TLS key authenticates the
+// response, and a signature the request.
+const (
+	routeGossip  = "/v1/aggregator/gossip"  // peerRequest with audit.Gossip, empty
+	routeSummary = "/v1/aggregator/summary" // peerRequest with a flag that asks for all views, audit.Summary
+)
+
+const (
+	maxGossipBytes = 4 << 20
+	// summaryInterval is the period of polling a peer, and recoveryInterval that during recovery.
+	summaryInterval  = time.Second
+	recoveryInterval = 100 * time.Millisecond
+)
+
+// peerRequest is a payload signed by an aggregator for one route.
+type peerRequest struct {
+	sender    protocol.PublicKey
+	payload   []byte
+	signature protocol.Signature
+}
+
+// Code implements wire.Message.
+func (r *peerRequest) Code(c *wire.Codec) {
+	c.Version(protocol.FormatVersion)
+	r.sender.Code(c)
+	wire.Bytes(c, &r.payload, maxGossipBytes)
+	r.signature.Code(c)
+}
+
+func (a *aggregator) makePeerStatement(route string, payload []byte) []byte {
+	digest := protocol.HashBytes(payload)
+	return protocol.Statement("peer"+route, &a.identity.ID, &digest)
+}
+
+func (a *aggregator) sealPeerRequest(route string, message wire.Message) *peerRequest {
+	payload := wire.Encode(message)
+	return &peerRequest{sender: a.node.Key.Public(), payload: payload, signature: a.node.Key.Sign(a.makePeerStatement(route, payload))}
+}
+
+func (a *aggregator) openPeerRequest(route string, request *peerRequest, message wire.Message) error {
+	view := a.ledgerView.getValue()
+	if view == nil {
+		return errNoLedger
+	}
+	isPeer := slices.ContainsFunc(view.peers, func(peer protocol.Endpoint) bool { return peer.PublicKey == request.sender })
+	if !isPeer || !a.cache.Verify(request.sender, a.makePeerStatement(route, request.payload), request.signature) {
+		return protocol.Errorf(protocol.CodeForbidden, "request is not signed by an aggregator of this log; its sender is %s", request.sender)
+	}
+	if err := wire.Decode(request.payload, message); err != nil {
+		return protocol.Errorf(protocol.CodeInvalid, "%v", err)
+	}
+	return nil
+}
+
+func (a *aggregator) sendGossip(gossip *audit.Gossip, peers []protocol.Endpoint) {
+	seal := sync.OnceValue(func() *peerRequest { return a.sealPeerRequest(routeGossip, gossip) })
+	for _, peer := range peers {
+		a.startCall(func(ctx context.Context) error { return a.callNode(ctx, peer, routeGossip, seal(), emptyMessage) })
+	}
+}
+
+func (a *aggregator) handleGossip(_ context.Context, request *peerRequest) (wire.Message, error) {
+	var gossip audit.Gossip
+	if err := a.openPeerRequest(routeGossip, request, &gossip); err != nil {
+		return nil, err
+	}
+	for index := range gossip.Receipts {
+		if err := gossip.Receipts[index].Verify(a.identity); err != nil {
+			return nil, protocol.Errorf(protocol.CodeInvalid, "%v", err)
+		}
+	}
+	a.step(func(core *audit.Core) { core.ReceiveGossip(&gossip) })
+	return emptyMessage, nil
+}
+
+func codeFlag(flag *bool) wire.Message { return protocol.Layout(func(c *wire.Codec) { c.Bool(flag) }) }
+
+func (a *aggregator) handleSummary(_ context.Context, request *peerRequest) (wire.Message, error) {
+	var needsAll bool
+	if err := a.openPeerRequest(routeSummary, request, codeFlag(&needsAll)); err != nil {
+		return nil, err
+	}
+	var summary *audit.Summary
+	if !a.step(func(core *audit.Core) { summary = core.Summarize(needsAll) }) {
+		return nil, errStopped
+	}
+	return summary, nil
+}
+
+// pollPeers keeps one goroutine polling each current peer.
+func (a *aggregator) pollPeers() error {
+	cancels := map[protocol.Endpoint]context.CancelFunc{}
+	for {
+		view, changed := a.ledgerView.watchValue()
+		var peers []protocol.Endpoint
+		if view != nil {
+			peers = view.peers
+		}
+		for peer, cancel := range cancels {
+			if !slices.Contains(peers, peer) {
+				cancel()
+				delete(cancels, peer)
+			}
+		}
+		for _, peer := range peers {
+			if cancels[peer] == nil {
+				var ctx context.Context
+				ctx, cancels[peer] = context.WithCancel(a.ctx)
+				a.goroutines.Go(func() { a.pollPeer(ctx, peer) })
+			}
+		}
+		select {
+		case <-a.ctx.Done():
+			return nil
+		case <-changed:
+		}
+	}
+}
+
+func (a *aggregator) pollPeer(ctx context.Context, peer protocol.Endpoint) {
+	var needsAll bool
+	for ctx.Err() == nil && a.step(func(core *audit.Core) { needsAll = core.NeedsCompleteSummary(peer.PublicKey) }) {
+		var summary audit.Summary
+		callContext, cancel := context.WithTimeout(ctx, fetchTimeout)
+		err := a.callNode(callContext, peer, routeSummary, a.sealPeerRequest(routeSummary, codeFlag(&needsAll)), &summary)
+		if cancel(); err == nil {
+			a.step(func(core *audit.Core) { core.ReceiveSummary(peer.PublicKey, &summary) })
+		}
+		if a.status.Load().IsRecovered {
+			a.sleep(min(summaryInterval, 2*a.node.Genesis.Ledger.BlockInterval()))
+		} else {
+			a.sleep(recoveryInterval)
+		}
+	}
+}

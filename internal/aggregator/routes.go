@@ -1,0 +1,150 @@
+package aggregator
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// StatusPath answers GET with a JSON Status.
+const StatusPath = "/v1/status"
+
+const (
+	maxQueryBytes = 8 << 10
+	// entriesTimeout is how long a request for entries waits for the log to grow.
+	entriesTimeout = 500 * time.Millisecond
+	// Bounds on the concurrent requests of routes whose responses are large.
+	maxPageCalls  = 32
+	maxProofCalls = 4096
+)
+
+var (
+	errStopped  = protocol.Errorf(protocol.CodeUnavailable, "this aggregator is stopping")
+	errNoLedger = protocol.Errorf(protocol.CodeUnavailable, "this aggregator has not reached the ledger yet")
+
+	emptyMessage = protocol.Layout(func(*wire.Codec) {})
+)
+
+func (a *aggregator) registerRoutes() {
+	server := a.node.PublicServer
+	server.Handle(protocol.RouteAttest, maxAttestationBytes, a.intake.handleAttest)
+	server.Handle(protocol.RouteEpoch, 0, a.handleEpoch)
+	server.Handle(protocol.RouteReceipts, maxUploadBytes, handleWire(uploadBurst, a.intake.handleReceipts))
+	server.Handle(protocol.RouteProgress, maxQueryBytes, handleWire(maxProgressWaiters, a.handleProgress))
+	server.Handle(protocol.RouteBundleProof, maxQueryBytes, handleWire(maxPageCalls, a.handleBundleProof))
+	server.Handle(protocol.RouteEntries, maxQueryBytes, handleWire(maxPageCalls+protocol.MaxAggregatorGroups*protocol.MaxGroupSize, a.handleEntries))
+	server.Handle(protocol.RouteProof, maxQueryBytes, handleWire(maxProofCalls, func(_ context.Context, request *protocol.ProofRequest) (wire.Message, error) {
+		return a.log.AnswerProof(request, protocol.Checkpoint{})
+	}))
+	server.Handle(protocol.RouteRecords, maxQueryBytes, handleWire(maxPageCalls, func(_ context.Context, request *protocol.RecordsRequest) (wire.Message, error) {
+		return a.log.AnswerRecords(request)
+	}))
+	server.Handle(protocol.RouteHolder, maxQueryBytes, handleWire(maxPageCalls, func(_ context.Context, request *protocol.HolderRequest) (wire.Message, error) {
+		holder, err := a.log.FindWrite(request.Key, request.Version)
+		return &holder, err
+	}))
+	server.Handle(routeGossip, maxGossipBytes, handleWire(maxBackgroundCalls, a.handleGossip))
+	server.Handle(routeSummary, maxQueryBytes, handleWire(maxBackgroundCalls, a.handleSummary))
+	server.Mount(StatusPath, http.HandlerFunc(a.handleStatus))
+}
+
+// handleWire runs handle on at most maxCalls goroutines, with a decoded request.
+func handleWire[Request any, P wire.Pointer[Request]](maxCalls int, handle func(context.Context, P) (wire.Message, error)) transport.Handler {
+	slots := make(chan struct{}, maxCalls)
+	return transport.Blocking(func(ctx context.Context, encoded []byte) ([]byte, error) {
+		select {
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
+		default:
+			return nil, protocol.Errorf(protocol.CodeOverloaded, "%d calls of this route are running; retry later", maxCalls)
+		}
+		request := P(new(Request))
+		if err := wire.Decode(encoded, request); err != nil {
+			return nil, protocol.Errorf(protocol.CodeInvalid, "%v", err)
+		}
+		response, err := handle(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return wire.Encode(response), nil
+	})
+}
+
+func (a *aggregator) callNode(ctx context.Context, endpoint protocol.Endpoint, route string, request, response wire.Message) error {
+	client, err := a.node.Dial(endpoint)
+	if err != nil {
+		return err
+	}
+	encoded, err := client.Call(ctx, route, wire.Encode(request))
+	if err != nil {
+		return err
+	}
+	return wire.Decode(encoded, response)
+}
+
+func (a *aggregator) handleEntries(ctx context.Context, request *protocol.EntriesRequest) (wire.Message, error) {
+	if a.log.Size() <= request.Start {
+		ctx, cancel := context.WithTimeout(ctx, entriesTimeout)
+		defer cancel()
+		a.log.size.waitUntil(ctx, func(size *uint64) bool { return *size > request.Start })
+	}
+	return a.log.AnswerEntries(request, protocol.Checkpoint{})
+}
+
+// handleEpoch assumes that no slot is missed, and that the next block is due no earlier than now.
+func (a *aggregator) handleEpoch(call *transport.Call) {
+	view, genesis := a.ledgerView.getValue(), a.node.Genesis
+	if view == nil {
+		call.Fail(errNoLedger)
+		return
+	}
+	epoch := genesis.Ledger.EpochAt(view.tipHeader.Height)
+	laterBlockCount := genesis.Ledger.BoundaryHeight(epoch) - view.tipHeader.Height - 1
+	untilNextBlock := min(max(0, time.Until(genesis.GetSlotStart(view.tipHeader.Slot+1))), genesis.Ledger.BlockInterval())
+	call.Respond(wire.Encode(&protocol.EpochResponse{
+		Epoch: epoch, MillisToBoundary: uint64(untilNextBlock.Milliseconds()) + laterBlockCount*genesis.Ledger.BlockIntervalMillis,
+		ConfigurationSequence: view.final.Progress.ConfigurationSequence,
+	}))
+}
+
+// Status is an aggregator's unproven report about itself and the audit.
+type Status struct {
+	audit.Status
+	PublicKey   protocol.PublicKey `json:"public_key"`
+	Log         protocol.Hash      `json:"log"`
+	Replayed    protocol.TreeHead  `json:"replayed"`
+	ReplayLag   uint64             `json:"replay_lag_entries"`
+	TipHeight   uint64             `json:"tip_height"`
+	FinalHeight uint64             `json:"final_height"`
+	// Progress and ConvictionCount are final.
+	Progress        protocol.Progress `json:"progress"`
+	ConvictionCount uint64            `json:"convictions"`
+	LastVerdict     *VerdictStatus    `json:"last_verdict,omitempty"`
+	// Delay is what the first undecided epoch waits for at the tip.
+	Delay *contract.Delay `json:"delay,omitempty"`
+}
+
+func (a *aggregator) getStatus() Status {
+	log := a.log.Store.GetStatus()
+	status := Status{Status: *a.status.Load(), PublicKey: a.node.Key.Public(), Log: a.identity.ID, Replayed: log.Head, LastVerdict: a.lastVerdict.Load()}
+	knownSize := max(log.Head.Size, log.Checkpoint.Size)
+	if view := a.ledgerView.getValue(); view != nil {
+		status.TipHeight, status.FinalHeight, status.Delay = view.tipHeader.Height, view.finalHeader.Height, new(view.tip.GetDelay(view.tip.NextEpoch))
+		status.Progress, status.ConvictionCount = view.final.Progress, view.final.ConvictionCount
+		knownSize = max(knownSize, view.tip.LatestCommitment().Size)
+	}
+	status.ReplayLag = knownSize - log.Head.Size
+	return status
+}
+
+func (a *aggregator) handleStatus(writer http.ResponseWriter, _ *http.Request) {
+	writer.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(writer).Encode(a.getStatus()) // It fails only if the client has gone.
+}
