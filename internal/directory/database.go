@@ -45,7 +45,8 @@ func openDatabase(path string, fileSystem vfs.FS) (*database, error) {
 			opened.failure.Store(new(corruptf("file %q: %w", info.Path, info.Details)))
 		}},
 		FS: fileSystem, Logger: quietLogger{}, FormatMajorVersion: pebble.FormatNewest,
-		CacheSize: 32 << 20, MemTableSize: 64 << 20, MemTableStopWritesThreshold: 4,
+		// Pebble deducts its memtables, usually two, from the block cache.
+		CacheSize: 320 << 20, MemTableSize: 64 << 20, MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold: 16, L0StopWritesThreshold: 64, LBaseMaxBytes: 512 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 4 },
 	}
