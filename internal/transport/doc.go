@@ -20,7 +20,8 @@
 //	payload length  uint32
 //
 // The payload of a response whose status is not 200 is the error message. Each
-// side sends a heartbeat every second and closes a connection that stays silent.
+// side sends a heartbeat after a second without a frame, and closes a connection
+// that stays silent.
 //
 // After a timeout or a connection failure the request may or may not have been
 // executed, and the HTTP client repeats a request once when an idle connection

@@ -107,6 +107,7 @@ func (w *frameWriter) run(ctx context.Context, conn net.Conn, timeout time.Durat
 		if err := w.writeChunks(conn, batch, timeout); err != nil {
 			return err
 		}
+		heartbeat.Reset(heartbeatInterval) // any frame shows that the connection is alive
 		// Sleeping after the write leaves an isolated frame undelayed and
 		// coalesces the frames of a busy connection.
 		if w.queuedBytes.Load() < chunkBytes {
