@@ -1,6 +1,9 @@
 package check
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // Result is the outcome of one named check.
 type Result struct {
@@ -12,4 +15,35 @@ type Result struct {
 // HaveAllPassed reports whether no result is a failure.
 func HaveAllPassed(results []Result) bool {
 	return !slices.ContainsFunc(results, func(result Result) bool { return !result.Passed })
+}
+
+// failures counts the failures of one check and describes the first.
+type failures struct {
+	count int
+	first string
+}
+
+func (f *failures) addf(format string, arguments ...any) {
+	if f.count++; f.count == 1 {
+		f.first = fmt.Sprintf(format, arguments...)
+	}
+}
+
+func (f *failures) merge(other failures) {
+	if f.count == 0 {
+		f.first = other.first
+	}
+	f.count += other.count
+}
+
+// getResult returns the first failure, or else the description of what was checked.
+func (f *failures) getResult(name, format string, arguments ...any) Result {
+	switch f.count {
+	case 0:
+		return Result{Name: name, Passed: true, Detail: fmt.Sprintf(format, arguments...)}
+	case 1:
+		return Result{Name: name, Detail: f.first}
+	default:
+		return Result{Name: name, Detail: fmt.Sprintf("%s (first of %d failures)", f.first, f.count)}
+	}
 }

@@ -199,3 +199,18 @@ func groupRows[R any](chunks [][]R, keyCount int, getPosition func(*R) (keyIndex
 	}
 	return groups
 }
+
+// FindStatus returns the earliest report that write entered state, or nil. A
+// report that names no client matches any write of its version.
+func (k *KeyHistory) FindStatus(write *OperationRow, state client.WriteState) *StatusRow {
+	var earliest *StatusRow
+	index, _ := slices.BinarySearchFunc(k.Statuses, write.Version, func(row StatusRow, version uint32) int { return cmp.Compare(row.Version, version) })
+	for ; index < len(k.Statuses) && k.Statuses[index].Version == write.Version; index++ {
+		status := &k.Statuses[index]
+		if status.GetState() == state && (status.Client == 0 || status.Client == write.Client) &&
+			(earliest == nil || status.Observed < earliest.Observed) {
+			earliest = status
+		}
+	}
+	return earliest
+}

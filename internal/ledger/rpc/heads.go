@@ -1,0 +1,17 @@
+package rpc
+
+import (
+	"context"
+	"sync"
+
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
+)
+
+// PollHeads calls handle with each validator's unproven Heads whenever they
+// change, and with empty Heads after a failed call. Calls for one validator are
+// serial. It returns when ctx ends.
+func (c *Client) PollHeads(ctx context.Context, handle func(validator int, heads *api.Heads)) {
+	var pollers sync.WaitGroup
+	c.startPollers(ctx, &pollers, handle)
+	pollers.Wait()
+}

@@ -1,0 +1,73 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/history"
+	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
+)
+
+// checkCoverage counts a key's successful operations, and checks the part of G5
+// that says that one attestation is enough: each has one, unless its session was abandoned.
+func (c *checker) checkCoverage(totals *keyTotals, key history.KeyHistory) {
+	// The ledger refuses most direct attestations; that is what the mode measures.
+	isRequired := c.hasRunEvent() && c.run.Attest != scenario.AttestDirect
+	for index := range key.Operations {
+		operation := &key.Operations[index]
+		if !operation.IsOK() {
+			continue
+		}
+		totals.operationCount++
+		if attestation, isAbandoned := c.coverage.Find(operation); isRequired && attestation == nil && !isAbandoned {
+			totals.g5.addf("key %q: %s is in no attestation", key.Key, describeRow(operation))
+		}
+	}
+}
+
+// checkAttestations completes G5: a client attests each operation once, only
+// after it has operated, and once per epoch apart from the ends of its sessions.
+func (c *checker) checkAttestations(totals *keyTotals) Result {
+	for client, attestations := range c.coverage.Clients {
+		var endOperation uint32
+		var scheduledTimes []history.Time
+		for _, attestation := range attestations {
+			switch {
+			case attestation.IsDirect || !c.hasRunEvent():
+				continue
+			case attestation.OperationCount == 0 && attestation.RejectedCount == 0 && !c.victims[client]:
+				totals.g5.addf("client %d attested in epoch %d without an operation", client, attestation.Epoch)
+			case attestation.OperationCount > 0 && attestation.FirstOperation < endOperation:
+				totals.g5.addf("client %d attested its operation %d twice", client, attestation.FirstOperation)
+			}
+			endOperation = max(endOperation, attestation.GetEndOperation())
+			if !attestation.EndsSession && !c.isNearAggregatorOutage(attestation) {
+				scheduledTimes = append(scheduledTimes, attestation.Invoked)
+			}
+		}
+		c.checkAttestationRate(&totals.g5, client, scheduledTimes)
+	}
+	return totals.g5.getResult("G5", "%d attestations by %d clients cover every operation outside %d abandoned sessions, at one per epoch or session",
+		len(c.Attestations), len(c.coverage.Clients), len(c.Abandonments))
+}
+
+// checkAttestationRate allows one attestation per epoch duration in every
+// interval. One more is allowed, because a late one is close to its successor.
+func (c *checker) checkAttestationRate(found *failures, client history.ClientID, times []history.Time) {
+	slices.Sort(times)
+	epochDuration := c.run.Ledger.EpochDuration()
+	earliestTime := -never
+	for _, instant := range times {
+		if instant+epochDuration < earliestTime {
+			found.addf("client %d attested more than once per epoch within one session, last at %.3fs", client, instant.Seconds())
+			return
+		}
+		earliestTime = max(earliestTime, instant) + epochDuration
+	}
+}
+
+// isNearAggregatorOutage selects the attestations of a client that could not learn the epoch boundary.
+func (c *checker) isNearAggregatorOutage(attestation history.Attestation) bool {
+	return slices.ContainsFunc(c.Faults, func(fault history.Fault) bool {
+		return fault.Started <= attestation.Returned && attestation.Invoked <= fault.Ended+c.run.Ledger.EpochDuration() && c.stopsAggregators(fault)
+	})
+}

@@ -1,0 +1,215 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/history"
+)
+
+type row = history.OperationRow
+
+// violation is an operation that no linearization admits, alone or together with a witness.
+type violation struct {
+	operation, witness *row
+	// reason completes a sentence that starts with operation and ends with witness.
+	reason string
+}
+
+func (v violation) describe(key string) string {
+	text := fmt.Sprintf("key %q: %s %s", key, describeRow(v.operation), v.reason)
+	if v.witness != nil {
+		text += " " + describeRow(v.witness)
+	}
+	return text
+}
+
+func describeRow(operation *row) string {
+	kind := "read"
+	if operation.IsWrite {
+		kind = "write"
+	}
+	return fmt.Sprintf("client %d's %s of version %d (%s, %.6fs to %.6fs)", operation.Client, kind,
+		operation.Version, operation.GetOutcome(), operation.Invoked.Seconds(), operation.Returned.Seconds())
+}
+
+// linearizer decides whether the operations on one key are linearizable.
+//
+// Versions fix the order of the writes, so no search is needed. An operation
+// that returned version v proves that the key had reached v by its return. A
+// read of v proves that the key was at most at v at its invocation, and a write
+// of v that it was below v. Since the version only grows, the operations are
+// linearizable if and only if no such bound contradicts another, and each
+// version has one write, whose value all its reads returned. One sweep from the
+// highest version down checks that.
+type linearizer struct {
+	// tolerance bounds the error between the clocks of two operations.
+	tolerance time.Duration
+	// isExcluded selects the operations whose outcome is treated as unknown.
+	isExcluded func(*row) bool
+	// getRank orders the possible witnesses of a violation; the lowest is reported.
+	getRank func(*row) uint64
+	report  func(violation)
+
+	// witnesses are the swept operations, without those for which another has
+	// neither a later return nor a higher rank.
+	witnesses []rankedRow
+}
+
+type rankedRow struct {
+	*row
+	rank uint64
+}
+
+func (l *linearizer) getOutcome(operation *row) history.Outcome {
+	if l.isExcluded != nil && l.isExcluded(operation) {
+		return history.OutcomeUnknown
+	}
+	return operation.GetOutcome()
+}
+
+func (l *linearizer) rankRow(operation *row) rankedRow {
+	if l.getRank == nil {
+		return rankedRow{row: operation}
+	}
+	return rankedRow{operation, l.getRank(operation)}
+}
+
+// checkKey reports the violations among operations, which are in ascending order of version.
+func (l *linearizer) checkKey(operations []row) {
+	l.witnesses = l.witnesses[:0]
+	initialVersion := findInitialVersion(operations)
+	for end := len(operations); end > 0; {
+		version, start := operations[end-1].Version, end-1
+		for start > 0 && operations[start-1].Version == version {
+			start--
+		}
+		l.checkVersion(operations[start:end], version <= initialVersion)
+		lowerVersion := initialVersion
+		if end = start; end > 0 {
+			lowerVersion = max(lowerVersion, operations[end-1].Version)
+		}
+		if version > 0 && version-1 > lowerVersion {
+			l.reportUnwritten(version - 1)
+		}
+	}
+}
+
+// findInitialVersion returns the version that a key had before the run. It is
+// 0 unless the preload overwrote a key that an earlier run left behind.
+func findInitialVersion(operations []row) uint32 {
+	for index := range operations {
+		if operation := &operations[index]; operation.IsWrite && operation.IsOK() && operation.Version > 0 {
+			if operation.GetPhase() == history.PhasePreload {
+				return operation.Version - 1
+			}
+			break
+		}
+	}
+	return 0
+}
+
+// checkVersion sweeps the operations of one version. An initial version needs no write.
+func (l *linearizer) checkVersion(group []row, isInitial bool) {
+	for index := range group {
+		if read := &group[index]; !read.IsWrite && l.getOutcome(read) == history.OutcomeOK {
+			l.checkOrder(read)
+		}
+	}
+	reference := l.checkValues(group)
+	for index := range group {
+		operation := &group[index]
+		if outcome := l.getOutcome(operation); outcome == history.OutcomeOK || outcome == history.OutcomeConflict {
+			l.addWitness(operation)
+		}
+	}
+	write := l.selectWrite(group, reference)
+	switch {
+	case reference != nil && reference.Version == 0 && (reference.ValueDigest != 0 || write != nil && write.IsOK()):
+		l.report(violation{operation: reference, reason: "has a value or a write, which version 0 cannot have"})
+	case isInitial:
+	case write != nil:
+		l.checkOrder(write)
+	case reference != nil:
+		l.report(violation{operation: reference, reason: "returned a value that no client wrote at that version"})
+	default:
+		l.reportUnwritten(group[0].Version)
+	}
+}
+
+// checkValues reports the successful operations that disagree on the value,
+// and returns the one of lowest rank, or nil.
+func (l *linearizer) checkValues(group []row) *row {
+	var reference rankedRow
+	for index := range group {
+		if l.getOutcome(&group[index]) == history.OutcomeOK {
+			if ranked := l.rankRow(&group[index]); reference.row == nil || ranked.rank < reference.rank {
+				reference = ranked
+			}
+		}
+	}
+	for index := range group {
+		if operation := &group[index]; l.getOutcome(operation) == history.OutcomeOK && operation.ValueDigest != reference.ValueDigest {
+			l.report(violation{operation, reference.row, "has another value than"})
+		}
+	}
+	return reference.row
+}
+
+// selectWrite returns the write that created a version: the successful one, or
+// else the earliest of unknown outcome that has the value of reference.
+func (l *linearizer) selectWrite(group []row, reference *row) *row {
+	var successful, unknown *row
+	for index := range group {
+		switch write := &group[index]; {
+		case !write.IsWrite || write.GetOutcome() == history.OutcomeConflict:
+		case l.getOutcome(write) == history.OutcomeOK && successful != nil:
+			l.report(violation{write, successful, "has the same version as"})
+		case l.getOutcome(write) == history.OutcomeOK:
+			successful = write
+		case (reference == nil || write.ValueDigest == reference.ValueDigest) && (unknown == nil || write.Invoked < unknown.Invoked):
+			unknown = write
+		}
+	}
+	if successful != nil {
+		return successful
+	}
+	return unknown
+}
+
+func (l *linearizer) addWitness(operation *row) {
+	added := l.rankRow(operation)
+	for _, witness := range l.witnesses {
+		if witness.rank <= added.rank && witness.Returned <= added.Returned {
+			return
+		}
+	}
+	l.witnesses = append(slices.DeleteFunc(l.witnesses, func(witness rankedRow) bool {
+		return added.rank <= witness.rank && added.Returned <= witness.Returned
+	}), added)
+}
+
+// findWitness returns the witness of lowest rank that returned before limit, or nil.
+func (l *linearizer) findWitness(limit history.Time) *row {
+	var best rankedRow
+	for _, witness := range l.witnesses {
+		if witness.Returned < limit && (best.row == nil || witness.rank < best.rank) {
+			best = witness
+		}
+	}
+	return best.row
+}
+
+func (l *linearizer) checkOrder(operation *row) {
+	if witness := l.findWitness(operation.Invoked - l.tolerance); witness != nil {
+		l.report(violation{operation, witness, "started after the end of"})
+	}
+}
+
+// reportUnwritten reports a version without a write, if any operation proves that it existed.
+func (l *linearizer) reportUnwritten(version uint32) {
+	if witness := l.findWitness(never); witness != nil {
+		l.report(violation{operation: witness, reason: fmt.Sprintf("implies version %d, which no client wrote", version)})
+	}
+}
