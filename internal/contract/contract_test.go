@@ -244,6 +244,9 @@ func TestConfigureReplacesAggregatorAndRegistersSuccessor(t *testing.T) {
 	c.expectRefusal("a configuration by the server", c.seal("server", protocol.Transaction{Configure: &replaced}))
 	c.addBlock(c.seal("owner", protocol.Transaction{Configure: &replaced}))
 	c.runHonestEpoch(0)
+	if predecessor := c.getLogState().Predecessor; predecessor == nil || predecessor.Sequence != 0 {
+		t.Fatalf("predecessor is %+v; expected the genesis configuration", predecessor)
+	}
 	c.advanceToWindowEnd(1)
 	c.expectRefusal("a bundle of a replaced aggregator", c.sealBundles(1, c.log.Checkpoint(), 0)[0])
 	c.addBlock(c.sealBundles(1, c.forkView(1), 4, 5, 6)...)

@@ -138,8 +138,14 @@ func (l *LogState) retireEpoch(verdict *protocol.Verdict) {
 	l.Progress.ConsistentSize = max(l.Progress.ConsistentSize, verdict.Audited.Size)
 	l.RequiredSize = l.GetRequiredSize(epoch)
 	l.NextEpoch++
+	if verdict.Outcome == protocol.Consistent {
+		l.Predecessor = nil
+	}
 	l.Slots = slices.DeleteFunc(l.Slots, func(slot Slot) bool { return slot.Epoch == epoch })
 	if len(l.Configurations) > 1 && l.Configurations[1].FirstEpoch <= l.NextEpoch {
+		if replaced := l.Configurations[0]; l.Predecessor == nil {
+			l.Predecessor = &replaced
+		}
 		l.Configurations = l.Configurations[1:]
 		l.Aggregators = slices.DeleteFunc(l.Aggregators, func(aggregator AggregatorState) bool { return !l.isRegistered(aggregator.Key) })
 	}

@@ -44,6 +44,9 @@ type LogState struct {
 	ID protocol.Hash
 	// Configurations starts with the one in force at NextEpoch; later ones are scheduled.
 	Configurations []protocol.LogConfiguration
+	// Predecessor is the replaced configuration whose aggregators may hold views
+	// that no consistent verdict covers yet. A new aggregator recovers them.
+	Predecessor *protocol.LogConfiguration
 	// NextEpoch is the first epoch without a verdict, and OpenEpoch the first that is not closed.
 	NextEpoch, OpenEpoch uint64
 	// RequiredSize is the size of the largest view opened in a decided epoch.
@@ -163,6 +166,7 @@ func (l *LogState) Code(c *wire.Codec) {
 	if wire.List(c, &l.Configurations, maxConfigurations); len(l.Configurations) == 0 {
 		c.Failf("log has no configuration")
 	}
+	wire.Optional(c, &l.Predecessor)
 	for _, counter := range []*uint64{
 		&l.NextEpoch, &l.OpenEpoch, &l.RequiredSize, &l.CommitmentEpoch, &l.ConvictionCount,
 		&l.FirstConvictionIndex, &l.EpochConvictionCount, &l.LedgerWrites, &l.HashCount,
