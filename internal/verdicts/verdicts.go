@@ -6,6 +6,7 @@ package verdicts
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
@@ -116,3 +117,8 @@ func (r *Reader) Follow(ctx context.Context, firstIndex uint64, handle func(*Ent
 		return handle(entry)
 	})
 }
+
+var idPattern = regexp.MustCompile(`^(epoch|conviction)-(0|[1-9][0-9]*)(-[0-9a-f]{8})?$`)
+
+// IsID reports whether text has the form of Entry.ID.
+func IsID(text string) bool { return idPattern.MatchString(text) }

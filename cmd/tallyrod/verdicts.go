@@ -1,0 +1,195 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/deployment"
+	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/verdicts"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func init() { registerCommand(groupAudit, newVerdictsCommand) }
+
+type verdictsFlags struct {
+	*clientFlags
+	genesisPath string
+	follow      bool
+	webhookURL  string
+}
+
+func newVerdictsCommand() *cobra.Command {
+	var flags verdictsFlags
+	command := &cobra.Command{
+		Use:   "verdicts",
+		Short: "List the final verdicts and convictions",
+		Long: `List the final verdicts and convictions in ledger order, after verifying their
+finality proofs. An unverified epoch names the later consistent epoch that covers it.
+
+With --follow --webhook URL, each one is also sent as a JSON POST until the
+receiver answers 2xx. A cursor in the state directory makes a restart continue
+where delivery stopped. A repeated delivery has the same Idempotency-Key header.`,
+		Example: "  tallyrod verdicts --config client.yaml\n  tallyrod verdicts --follow --webhook https://alerts.example.com/tallyrod",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if flags.webhookURL != "" && !flags.follow {
+				return newUsageError("--webhook needs --follow")
+			}
+			return flags.runWithReader(func(genesis *protocol.Genesis, reader *verdicts.Reader) error {
+				if flags.follow {
+					return flags.followVerdicts(command, genesis, reader)
+				}
+				return listVerdicts(command, reader)
+			})
+		},
+	}
+	flags.clientFlags = addClientFlags(command)
+	command.PersistentFlags().StringVar(&flags.genesisPath, "genesis", "", "genesis `file` to use instead of --config")
+	command.Flags().BoolVar(&flags.follow, "follow", false, "keep running, and print each one as it becomes final")
+	command.Flags().StringVar(&flags.webhookURL, "webhook", "", "`URL` that receives each one at least once")
+	command.AddCommand(newExportVerdictCommand(&flags))
+	return command
+}
+
+func (f *verdictsFlags) loadGenesis() (*protocol.Genesis, error) {
+	if f.genesisPath != "" {
+		return deployment.LoadGenesis(f.genesisPath)
+	}
+	config, err := client.LoadConfig(f.configPath)
+	if err != nil {
+		return nil, err
+	}
+	genesis, err := config.LoadGenesis()
+	if err != nil {
+		return nil, err
+	}
+	for index, validator := range genesis.Validators { // the ledger ID does not depend on these URLs
+		genesis.Validators[index].URL = cmp.Or(config.EndpointOverrides[validator.URL], validator.URL)
+	}
+	return genesis, nil
+}
+
+func (f *verdictsFlags) runWithReader(use func(*protocol.Genesis, *verdicts.Reader) error) error {
+	genesis, err := f.loadGenesis()
+	if err != nil {
+		return markUsageError(err)
+	}
+	ledger, err := rpc.NewClient(genesis, rpc.Options{})
+	if err != nil {
+		return markUsageError(err)
+	}
+	defer ledger.Close()
+	return use(genesis, verdicts.NewReader(genesis, ledger))
+}
+
+func listVerdicts(command *cobra.Command, reader *verdicts.Reader) error {
+	entries, err := reader.List(command.Context())
+	if err != nil {
+		return err
+	}
+	if len(entries) == 0 {
+		printProgress(command, "no verdict is final yet")
+	}
+	for _, entry := range entries {
+		if err := printEntry(command, entry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *verdictsFlags) followVerdicts(command *cobra.Command, genesis *protocol.Genesis, reader *verdicts.Reader) error {
+	ctx := command.Context()
+	firstIndex, handle := uint64(0), func(entry *verdicts.Entry) error { return printEntry(command, entry) }
+	if f.webhookURL != "" {
+		stateDirectory := cmp.Or(f.stateDirectory, filepath.Join(filepath.Dir(cmp.Or(f.genesisPath, f.configPath)), defaultStateDirectoryName))
+		webhook, err := verdicts.OpenWebhook(genesis, f.webhookURL, stateDirectory)
+		if err != nil {
+			return markUsageError(err)
+		}
+		webhook.OnRetry = func(entry *verdicts.Entry, err error, delay time.Duration) {
+			printProgress(command, "delivery of %s failed: %v; retrying in %s", entry.ID, err, delay.Round(time.Millisecond))
+		}
+		firstIndex, handle = webhook.GetNextIndex(), func(entry *verdicts.Entry) error {
+			if err := printEntry(command, entry); err != nil {
+				return err
+			}
+			return webhook.Deliver(ctx, entry)
+		}
+	}
+	if err := reader.Follow(ctx, firstIndex, handle); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func printEntry(command *cobra.Command, entry *verdicts.Entry) error {
+	var outcome, detail string
+	switch verdict := entry.Verdict; {
+	case verdict == nil:
+		outcome, detail = entry.Conviction.Evidence.Kind(), "\n  "+strings.Join(entry.Explanation, "\n  ")
+	case verdict.Outcome == protocol.Consistent:
+		outcome, detail = verdict.Outcome.String(), fmt.Sprintf("  %d entries audited", verdict.Audited.Size)
+	case verdict.Outcome == protocol.Convicted:
+		outcome = verdict.Outcome.String()
+	case entry.CoveredBy != nil:
+		outcome, detail = verdict.Outcome.String(), fmt.Sprintf("  %s, covered_by epoch-%d", verdict.Reason, *entry.CoveredBy)
+	default:
+		outcome, detail = verdict.Outcome.String(), fmt.Sprintf("  %s, not covered yet", verdict.Reason)
+	}
+	return printResult(command, entry, fmt.Sprintf("%-13s %-13s block %d  %s%s", entry.ID, outcome, entry.Height, entry.Time.Format(time.RFC3339), detail))
+}
+
+func newExportVerdictCommand(flags *verdictsFlags) *cobra.Command {
+	var outputDirectory string
+	command := &cobra.Command{
+		Use:   "export ID",
+		Short: "Write a verdict or conviction as a self-contained verdict file",
+		Long: `Write the verdict file of ID (epoch-N or conviction-N) to standard output, or
+to DIRECTORY/ID.json. 'tallyrod verify' checks it offline.`,
+		Example: "  tallyrod verdicts export conviction-0 > conviction-0.json",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			id := arguments[0]
+			if !verdicts.IsID(id) {
+				return newUsageError("ID is %q; expected epoch-N or conviction-N, as 'tallyrod verdicts' lists them", id)
+			}
+			return flags.runWithReader(func(_ *protocol.Genesis, reader *verdicts.Reader) error {
+				return exportVerdict(command, reader, id, outputDirectory)
+			})
+		},
+	}
+	command.Flags().StringVar(&outputDirectory, "output-directory", "", "write ID.json into this `directory`")
+	return command
+}
+
+func exportVerdict(command *cobra.Command, reader *verdicts.Reader, id, outputDirectory string) error {
+	entries, err := reader.List(command.Context())
+	if err != nil {
+		return err
+	}
+	index := slices.IndexFunc(entries, func(entry *verdicts.Entry) bool { return entry.ID == id })
+	if index < 0 {
+		return fmt.Errorf("%s is not among the %d final verdicts and convictions", id, len(entries))
+	}
+	if outputDirectory != "" {
+		paths, err := reader.WriteFiles(command.Context(), outputDirectory, entries[index])
+		if err != nil {
+			return err
+		}
+		return printResult(command, map[string]string{"id": id, "file": paths[0]}, paths[0])
+	}
+	content, err := reader.BuildFile(command.Context(), entries[index])
+	if err == nil {
+		_, err = command.OutOrStdout().Write(content)
+	}
+	return err
+}
