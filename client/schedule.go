@@ -70,20 +70,20 @@ func (l *auditedLog) getAttestationDelay(getSessionAge func() time.Duration) tim
 
 // markUnattested records that the session has something to attest. The caller holds the mutex.
 func (c *Client) markUnattested() {
-	c.session.Unattested = true
+	if !c.session.Unattested {
+		c.session.Unattested = true
+		c.log.startProgressCheck()
+	}
 	c.noteSessionChange()
 	c.scheduleAttestation()
 }
 
 // scheduleAttestation starts the schedule unless it is running. The caller holds the mutex.
 func (c *Client) scheduleAttestation() {
-	if c.timer != nil {
+	if c.timer != nil || c.options.ManualAttestation {
 		return
 	}
 	log, clock := c.log, c.options.Clock
-	if log.startProgressCheck(); c.options.ManualAttestation {
-		return
-	}
 	startedAt := clock.Now()
 	c.setTimer(c.network.genesis.Ledger.EpochDuration()/boundaryQueryDivisor, func(generation uint32) {
 		delay := log.getAttestationDelay(func() time.Duration { return clock.Now().Sub(startedAt) })

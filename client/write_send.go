@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/tallyrod/tallyrod/protocol"
@@ -180,8 +181,9 @@ func (c *Client) stopResendingIfDone() bool {
 func (c *Client) claimPendingWrites(firstSequence uint64) (writes []*outboxWrite, nextSequence uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, write := range c.outbox.writes {
-		if write.Sequence >= firstSequence && isResendable(write) {
+	first := sort.Search(len(c.outbox.writes), func(index int) bool { return c.outbox.writes[index].Sequence >= firstSequence })
+	for _, write := range c.outbox.writes[first:] {
+		if isResendable(write) {
 			if writes = append(writes, write); len(writes) == protocol.MaxRequestWrites {
 				break
 			}

@@ -1,0 +1,230 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/verify"
+)
+
+func TestAttestationIsSmallAndKeepsReceiptsPrivate(t *testing.T) {
+	f := newFixture(t)
+	var reported []client.AttestationResult
+	c := f.newClient(client.Options{OnAttestation: func(result client.AttestationResult) { reported = append(reported, result) }})
+	for range 20 {
+		f.get(c, "key")
+	}
+	result := f.attest(c)
+	expectEqual(t, "operations", [2]uint64{result.FirstOperation, result.OperationCount}, [2]uint64{1, 20})
+	expectEqual(t, "acknowledgment count", len(result.Acknowledgments), 3)
+	expectEqual(t, "under 400 bytes", result.ByteCount < 400, true)
+	expectEqual(t, "uploads for confirmed views", f.countCalls(protocol.RouteReceipts, f.aggregators...), 0)
+	expectEqual(t, "attestations without an operation", len(must(c.Attest(f.ctx))), 0)
+	f.get(c, "key")
+	expectError(t, c.Close(f.ctx), nil)
+	expectEqual(t, "callback count", len(reported), 2)
+	expectEqual(t, "first operation", reported[1].FirstOperation, 21)
+	expectError(t, getError(c.Get(f.ctx, "key")), client.ErrClosed)
+}
+
+func TestOneFaultyAggregatorChangesNothing(t *testing.T) {
+	for name, breakNode := range map[string]func(*fixture, *mockNode){
+		"paused":        func(f *fixture, node *mockNode) { f.intercept(stallCall, node) },
+		"refusing":      func(f *fixture, node *mockNode) { f.intercept(failWith(protocol.CodeInvalid), node) },
+		"distant epoch": func(f *fixture, node *mockNode) { f.change(func() { node.epoch = 50 }) },
+		"false conflict": func(f *fixture, node *mockNode) {
+			f.change(func() {
+				node.log = f.log.Fork()
+				for range 20 {
+					node.log.AppendTick(protocol.Hash{1})
+				}
+			})
+		},
+		"unsigned epoch": func(f *fixture, node *mockNode) {
+			f.intercept(editResponse(protocol.RouteAttest, func(a *protocol.Acknowledgment) { a.Epoch++ }), node)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			breakNode(f, f.aggregators[0])
+			for range 8 { // each client prefers other aggregators
+				c := f.newClient(client.Options{})
+				f.get(c, "key")
+				result := f.attest(c)
+				expectEqual(t, "covering epoch", result.Epoch, 0)
+				expectEqual(t, "acknowledgment count", len(result.Acknowledgments), 3)
+				expectError(t, c.CheckViolation(), nil)
+			}
+		})
+	}
+}
+
+func TestCoveringEpochIsTheMaximum(t *testing.T) {
+	f := newFixture(t)
+	f.change(func() { f.aggregators[0].epoch, f.aggregators[1].epoch = 1, 1 })
+	c := f.newClient(client.Options{})
+	f.get(c, "key")
+	expectEqual(t, "covering epoch", f.attest(c).Epoch, 1)
+}
+
+func TestVictimUploadsReceiptsAfterARestartAndFailsClosed(t *testing.T) {
+	for maxReceipts, expectedUploads := range map[int]int{0: 3, 2: 2, -1: 0} {
+		t.Run(fmt.Sprint("MaxReceipts=", maxReceipts), func(t *testing.T) {
+			f := newFixture(t)
+			options, fork := client.Options{Store: client.NewMemoryStore(), MaxReceipts: maxReceipts}, f.startFork()
+			f.appendWrite("alice", "alice/key", "current")
+			f.appendWrite("alice", "alice/key", "newer")
+			c := f.newClient(options)
+			c.SetServer(&fork.endpoint)
+			for range 3 {
+				f.get(c, "alice/key")
+			}
+			f.restartProcess()
+			c = f.newClient(options)
+			result := f.attest(c)
+			expectEqual(t, "operation count", result.OperationCount, 3)
+			expectError(t, getError(c.Get(f.ctx, "alice/key")), client.ErrViolation)
+			f.change(func() {
+				index := slices.IndexFunc(f.aggregators, func(n *mockNode) bool { return n.endpoint.PublicKey == result.Acknowledgments[0].Aggregator })
+				expectEqual(t, "uploaded receipts", len(f.aggregators[index].uploads), expectedUploads)
+				for _, observation := range f.aggregators[index].uploads {
+					expectError(t, getError(f.log.VerifyObservation(&observation)), nil)
+				}
+			})
+		})
+	}
+}
+
+func TestAttestationStaysInTheOutboxUntilItIsCovered(t *testing.T) {
+	for name, cover := range map[string]func(*fixture, protocol.Hash){
+		"by aggregators": func(f *fixture, _ protocol.Hash) { f.intercept(nil, f.aggregators...) },
+		"by the ledger": func(f *fixture, hash protocol.Hash) {
+			f.change(func() { f.state.Logs[0].DirectReceipts = []contract.DirectReceipt{{AttestationHash: hash}} })
+		},
+		"by a consistent epoch": func(f *fixture, _ protocol.Hash) { f.change(func() { f.commit(true) }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			options := client.Options{Store: client.NewMemoryStore()}
+			c := f.newClient(options)
+			f.get(c, "key")
+			f.intercept(failWith(protocol.CodeForbidden), f.aggregators[:2]...)
+			f.intercept(onRoute(protocol.RouteSubmit, failWith(protocol.CodeOverloaded)), f.validators...)
+			if err := c.Close(f.ctx); err == nil {
+				t.Fatal("Close succeeded although the ledger refused the attestation")
+			}
+
+			f.intercept(nil, f.validators...)
+			c = f.newClient(options)
+			var posted client.AttestationResult
+			for range 2 {
+				posted = f.attest(c)
+				expectEqual(t, "direct and covered", [2]bool{posted.Direct, posted.Covered}, [2]bool{true, false})
+			}
+			f.change(func() { expectEqual(t, "posted attestation", f.direct[0].Hash(), posted.Hash) })
+
+			cover(f, posted.Hash)
+			f.restartProcess()
+			expectEqual(t, "covered", f.attest(f.newClient(options)).Covered, true)
+			expectEqual(t, "stored attestations", countKeys(options.Store, "attestation/"), 0)
+		})
+	}
+}
+
+func TestCloseDoesNotWaitForAStalledServer(t *testing.T) {
+	f := newFixture(t)
+	c := f.newClient(client.Options{})
+	f.get(c, "key")
+	release, errs := make(chan struct{}), make(chan error)
+	f.intercept(func(_ context.Context, _ string, answer func() ([]byte, error)) ([]byte, error) {
+		<-release
+		return answer()
+	}, f.servers...)
+	callCount := f.countCalls(protocol.RouteRead, f.servers...)
+	go func() { errs <- getError(c.Get(f.ctx, "key")) }()
+	waitUntil(t, "the read is stalled", func() bool { return f.countCalls(protocol.RouteRead, f.servers...) > callCount })
+	expectError(t, c.Close(f.ctx), nil)
+	expectEqual(t, "attestation count", len(f.listAttestations(f.aggregators...)), 1)
+	close(release)
+	expectError(t, <-errs, client.ErrClosed)
+}
+
+func TestScheduleFollowsTheBoundaryOnAnyClock(t *testing.T) {
+	lie := editResponse(protocol.RouteEpoch, func(r *protocol.EpochResponse) { r.Epoch, r.MillisToBoundary = 9, 1<<40 })
+	for name, test := range map[string]struct {
+		prepare            func(*fixture)
+		minDelay, maxDelay time.Duration
+	}{
+		"boundary":        {func(*fixture) {}, 18 * time.Second, 22 * time.Second},
+		"one liar":        {func(f *fixture) { f.intercept(lie, f.aggregators[0]) }, 18 * time.Second, 22 * time.Second},
+		"boundary passed": {func(f *fixture) { f.change(func() { f.millisToBoundary = 29_990 }) }, 0, 2 * time.Second},
+		"no answer":       {func(f *fixture) { f.intercept(onRoute(protocol.RouteEpoch, stallCall), f.aggregators[:2]...) }, 0, 7500 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, clock := newFixture(t), new(manualClock) // the clock starts in year 1
+			test.prepare(f)
+			c := f.newClient(client.Options{Clock: clock})
+			f.get(c, "key")
+			f.get(c, "key")
+			if delay := clock.fireTimer(t) + clock.fireTimer(t); delay < test.minDelay || delay > test.maxDelay {
+				t.Fatalf("attested after %s; expected %s to %s", delay, test.minDelay, test.maxDelay)
+			}
+			expectEqual(t, "operation count", f.listAttestations(f.aggregators...)[0].Operations.Size, 2)
+			expectEqual(t, "timers of an idle client", len(clock.timers), 0)
+		})
+	}
+}
+
+func TestNextSessionCoversAnAbandonedOne(t *testing.T) {
+	f, clock := newFixture(t), new(manualClock)
+	c := f.newClient(client.Options{Clock: clock})
+	f.get(c, "key")
+	c.Abandon()
+	expectEqual(t, "timer count", len(clock.timers), 0)
+	f.get(c, "key")
+	clock.fireTimer(t)
+	clock.fireTimer(t)
+	expectEqual(t, "operation count", f.listAttestations(f.aggregators...)[0].Operations.Size, 2)
+}
+
+func TestProveOperation(t *testing.T) {
+	f := newFixture(t)
+	c := f.newClient(client.Options{Store: client.NewMemoryStore(), RetainedOperations: 4})
+	for session := range 3 {
+		for index := range 3 {
+			f.get(c, fmt.Sprint("key", 3*session+index+1))
+		}
+		f.attest(c)
+	}
+	f.get(c, "unattested")
+	expectEqual(t, "oldest retained operation", must(c.ListOperations())[0].Number, 4)
+	expectError(t, getError(c.ProveOperation(f.ctx, 3)), client.ErrNotFound)
+	expectError(t, getError(c.ProveOperation(f.ctx, 5)), client.ErrNotFinal)
+	f.change(func() { f.commit(true) })
+	expectError(t, getError(c.ProveOperation(f.ctx, 10)), client.ErrNotFinal)
+
+	document := must(json.Marshal(must(c.ProveOperation(f.ctx, 5))))
+	expectEqual(t, "is an attestation file", verify.IsAttestationFile(document), true)
+	file := must(verify.CheckAttestation(f.genesis, document))
+	expectEqual(t, "explanation names the key", bytes.Contains([]byte(file.Explain()[0]), []byte(`read key "key5"`)), true)
+
+	// Change the last digit of each number, hash, key and signature in turn.
+	for _, match := range regexp.MustCompile(`[0-9a-f]{8}"|key5"|[0-9][,\]}]`).FindAllIndex(document, -1) {
+		changed, index := bytes.Clone(document), match[1]-2
+		if changed[index] = '1'; document[index] == '1' {
+			changed[index] = '2'
+		}
+		if _, err := verify.CheckAttestation(f.genesis, changed); err == nil {
+			t.Errorf("accepted a change at ...%s", changed[max(0, index-90):index+1])
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package client_test
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/protocoltest"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// startReplacements returns the next configuration and its new nodes.
+func (f *fixture) startReplacements() (configuration protocol.LogConfiguration, servers, aggregators []*mockNode) {
+	configuration = protocol.LogConfiguration{
+		Sequence: 1, Descriptor: f.genesis.Log.Descriptor,
+		Servers: make([]protocol.Endpoint, 1), AggregatorGroups: []protocol.AggregatorGroup{make(protocol.AggregatorGroup, 4)},
+	}
+	return configuration, f.startNodes("new server", configuration.Servers), f.startNodes("new aggregator", configuration.AggregatorGroups[0])
+}
+
+func TestAggregatorsAreReplacedFromTheirFirstEpoch(t *testing.T) {
+	f := newFixture(t)
+	options := client.Options{Store: client.NewMemoryStore()}
+	configuration, _, replacements := f.startReplacements()
+	configuration.FirstEpoch = 2
+	f.change(func() {
+		f.state.Logs[0].Configurations = append(f.state.Logs[0].Configurations, configuration)
+		f.publishProgress(func(progress *protocol.Progress) { progress.ConfigurationSequence = 1 })
+	})
+	c := f.newClient(options)
+	must(f.network.GetProgress(f.ctx))
+	f.get(c, "key")
+	f.attest(c)
+	expectEqual(t, "attestations at the new group before its first epoch", len(f.listAttestations(replacements...)), 0)
+
+	// The stored configuration suffices without the validators.
+	f.intercept(failWith(protocol.CodeUnavailable), f.validators...)
+	f.restartProcess()
+	f.change(func() {
+		for index := range replacements {
+			f.aggregators[index].epoch, replacements[index].epoch = 2, 2
+		}
+	})
+	c = f.newClient(options)
+	f.get(c, "key")
+	f.attest(c)
+	expectEqual(t, "attestations at the new group", len(f.listAttestations(replacements...)), 1)
+}
+
+func TestOperationFindsMovedServers(t *testing.T) {
+	f := newFixture(t)
+	configuration, servers, _ := f.startReplacements()
+	f.change(func() { f.state.Logs[0].Configurations[0] = configuration })
+	for _, server := range f.servers {
+		server.server.Close()
+	}
+	f.get(f.newClient(client.Options{}), "key")
+	expectEqual(t, "the new server answered", f.countCalls(protocol.RouteRead, servers...) > 0, true)
+}
+
+func TestClientFollowsASuccessorLog(t *testing.T) {
+	f := newFixture(t)
+	options := client.Options{Store: client.NewMemoryStore()}
+	c := f.newClient(options)
+	migrated := f.put(c, "alice/migrated", "value")
+	successor := protocoltest.NewLog()
+	f.change(func() { successor.Records, successor.Values = maps.Clone(f.log.Records), f.log.Values })
+	lost := f.put(c, "alice/lost", "first")
+	f.put(c, "alice/lost", "second")
+	f.change(func() { f.publishProgress(func(progress *protocol.Progress) { progress.Convicted = true }) })
+	must(f.network.GetProgress(f.ctx))
+	expectError(t, getError(c.Get(f.ctx, "key")), client.ErrViolation)
+
+	f.restartProcess()
+	configuration, servers, aggregators := f.startReplacements()
+	configuration.Descriptor.Generation = 1
+	successor.Log = protocol.NewLog(configuration.Descriptor, nil)
+	f.change(func() {
+		f.state.Logs = append(f.state.Logs, contract.LogState{ID: successor.ID, Configurations: []protocol.LogConfiguration{configuration}})
+		for _, node := range append(servers, aggregators...) {
+			node.log = successor
+		}
+	})
+	c = f.newClient(options)
+	f.get(c, "key")
+	for _, write := range []client.WriteStatus{migrated, lost} {
+		expectEqual(t, "log of the receipt", must(c.WaitForWrite(f.ctx, write, client.WriteReceipted)).Receipt.Log, successor.ID)
+	}
+	item := f.get(c, "alice/lost")
+	expectEqual(t, "value", string(item.Value), "second")
+	expectEqual(t, "version", item.Version, 2)
+
+	expectError(t, c.Close(f.ctx), nil)
+	expectEqual(t, "operations attested to the old log", f.listAttestations(f.aggregators...)[0].Operations.Size, 3)
+	expectEqual(t, "attestations of the successor", len(f.listAttestations(aggregators...)), 1)
+}
+
+func TestAuditStatusHasNoDelayDuringTheWindow(t *testing.T) {
+	f := newFixture(t)
+	f.change(func() { f.commit(true) })
+	status := must(f.network.GetAuditStatus(f.ctx))
+	expectEqual(t, "saved head", status.Progress.Saved, f.log.Checkpoint().TreeHead)
+	expectEqual(t, "delay", status.Delay, nil)
+}

@@ -1,0 +1,149 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/protocoltest"
+)
+
+// fixture is a mock cluster and a Network for it.
+type fixture struct {
+	*mockCluster
+	t       *testing.T
+	ctx     context.Context
+	network *client.Network
+}
+
+func newFixture(t *testing.T) *fixture {
+	t.Parallel()
+	f := &fixture{mockCluster: startMockCluster(), t: t, ctx: t.Context()}
+	t.Cleanup(f.stop)
+	f.restartProcess()
+	return f
+}
+
+// restartProcess ends the background work of all clients, as a crash would, and starts a new Network.
+func (f *fixture) restartProcess() {
+	if f.network != nil {
+		f.network.Close()
+	}
+	f.network = must(client.NewNetwork(f.genesis, client.NetworkOptions{}))
+	f.t.Cleanup(f.network.Close)
+}
+
+// newClient returns a client of publisher alice that attests manually unless options has a Clock.
+func (f *fixture) newClient(options client.Options) *client.Client {
+	f.t.Helper()
+	if options.ManualAttestation = options.Clock == nil; options.SigningKey == nil {
+		options.SigningKey = protocoltest.NewKey("alice")
+	}
+	c, err := f.network.NewClient(options)
+	expectError(f.t, err, nil)
+	return c
+}
+
+// withTimeout returns a context for a call that is expected to run into its deadline.
+func (f *fixture) withTimeout() context.Context {
+	ctx, cancel := context.WithTimeout(f.ctx, time.Second)
+	f.t.Cleanup(cancel)
+	return ctx
+}
+
+func (f *fixture) get(c *client.Client, key string) client.Item {
+	f.t.Helper()
+	item, err := c.Get(f.ctx, key)
+	expectError(f.t, err, nil)
+	return item
+}
+
+func (f *fixture) put(c *client.Client, key, value string) client.WriteStatus {
+	f.t.Helper()
+	status, err := c.Put(f.ctx, key, []byte(value))
+	expectError(f.t, err, nil)
+	return status
+}
+
+func (f *fixture) attest(c *client.Client) client.AttestationResult {
+	f.t.Helper()
+	results, err := c.Attest(f.ctx)
+	expectError(f.t, err, nil)
+	expectEqual(f.t, "attestation count", len(results), 1)
+	return results[0]
+}
+
+func getError[T any](_ T, err error) error { return err }
+
+func expectError(t *testing.T, err, expected error) {
+	t.Helper()
+	if !errors.Is(err, expected) {
+		t.Fatalf("error is %v; expected %v", err, expected)
+	}
+}
+
+func expectEqual[T comparable](t *testing.T, name string, actual, expected T) {
+	t.Helper()
+	if actual != expected {
+		t.Fatalf("%s is %v; expected %v", name, actual, expected)
+	}
+}
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", description)
+		}
+	}
+}
+
+// manualClock advances only in fireTimer.
+type manualClock struct {
+	mutex  sync.Mutex
+	now    time.Time
+	timers []*manualTimer
+}
+
+type manualTimer struct {
+	clock    *manualClock
+	delay    time.Duration
+	function func()
+}
+
+func (c *manualClock) Now() time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.now
+}
+
+func (c *manualClock) AfterFunc(delay time.Duration, function func()) client.Timer {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	timer := &manualTimer{c, delay, function}
+	c.timers = append(c.timers, timer)
+	return timer
+}
+
+func (t *manualTimer) Stop() bool {
+	t.clock.mutex.Lock()
+	defer t.clock.mutex.Unlock()
+	wasPending := slices.Contains(t.clock.timers, t)
+	t.clock.timers = slices.DeleteFunc(t.clock.timers, func(other *manualTimer) bool { return other == t })
+	return wasPending
+}
+
+// fireTimer advances the clock to the only pending timer, runs it and returns its delay.
+func (c *manualClock) fireTimer(t *testing.T) time.Duration {
+	t.Helper()
+	expectEqual(t, "timer count", len(c.timers), 1)
+	timer := c.timers[0]
+	timer.Stop()
+	c.now = c.now.Add(timer.delay)
+	timer.function()
+	return timer.delay
+}
