@@ -15,8 +15,8 @@ import (
 // configuration has no other address; the pinned TLS key authenticates the
 // response, and a signature the request.
 const (
-	routeGossip  = "/v1/aggregator/gossip"  // peerRequest with audit.Gossip, empty
-	routeSummary = "/v1/aggregator/summary" // peerRequest with a flag that asks for all views, audit.Summary
+	RouteGossip  = "/v1/aggregator/gossip"  // peerRequest with audit.Gossip, empty
+	RouteSummary = "/v1/aggregator/summary" // peerRequest with a flag that asks for all views, audit.Summary
 )
 
 const (
@@ -41,14 +41,15 @@ func (r *peerRequest) Code(c *wire.Codec) {
 	r.signature.Code(c)
 }
 
-func (a *aggregator) makePeerStatement(route string, payload []byte) []byte {
+func makePeerStatement(logID protocol.Hash, route string, payload []byte) []byte {
 	digest := protocol.HashBytes(payload)
-	return protocol.Statement("peer"+route, &a.identity.ID, &digest)
+	return protocol.Statement("peer"+route, &logID, &digest)
 }
 
-func (a *aggregator) sealPeerRequest(route string, message wire.Message) *peerRequest {
+// SealPeerRequest returns the request for a route between aggregators, signed by senderKey.
+func SealPeerRequest(logID protocol.Hash, senderKey *protocol.PrivateKey, route string, message wire.Message) wire.Message {
 	payload := wire.Encode(message)
-	return &peerRequest{sender: a.node.Key.Public(), payload: payload, signature: a.node.Key.Sign(a.makePeerStatement(route, payload))}
+	return &peerRequest{sender: senderKey.Public(), payload: payload, signature: senderKey.Sign(makePeerStatement(logID, route, payload))}
 }
 
 func (a *aggregator) openPeerRequest(route string, request *peerRequest, message wire.Message) error {
@@ -57,7 +58,7 @@ func (a *aggregator) openPeerRequest(route string, request *peerRequest, message
 		return errNoLedger
 	}
 	isPeer := slices.ContainsFunc(view.peers, func(peer protocol.Endpoint) bool { return peer.PublicKey == request.sender })
-	if !isPeer || !a.cache.Verify(request.sender, a.makePeerStatement(route, request.payload), request.signature) {
+	if !isPeer || !a.cache.Verify(request.sender, makePeerStatement(a.identity.ID, route, request.payload), request.signature) {
 		return protocol.Errorf(protocol.CodeForbidden, "request is not signed by an aggregator of this log; its sender is %s", request.sender)
 	}
 	if err := wire.Decode(request.payload, message); err != nil {
@@ -67,15 +68,15 @@ func (a *aggregator) openPeerRequest(route string, request *peerRequest, message
 }
 
 func (a *aggregator) sendGossip(gossip *audit.Gossip, peers []protocol.Endpoint) {
-	seal := sync.OnceValue(func() *peerRequest { return a.sealPeerRequest(routeGossip, gossip) })
+	seal := sync.OnceValue(func() wire.Message { return SealPeerRequest(a.identity.ID, a.node.Key, RouteGossip, gossip) })
 	for _, peer := range peers {
-		a.startCall(func(ctx context.Context) error { return a.callNode(ctx, peer, routeGossip, seal(), emptyMessage) })
+		a.startCall(func(ctx context.Context) error { return a.callNode(ctx, peer, RouteGossip, seal(), emptyMessage) })
 	}
 }
 
 func (a *aggregator) handleGossip(_ context.Context, request *peerRequest) (wire.Message, error) {
 	var gossip audit.Gossip
-	if err := a.openPeerRequest(routeGossip, request, &gossip); err != nil {
+	if err := a.openPeerRequest(RouteGossip, request, &gossip); err != nil {
 		return nil, err
 	}
 	for index := range gossip.Receipts {
@@ -91,7 +92,7 @@ func codeFlag(flag *bool) wire.Message { return protocol.Layout(func(c *wire.Cod
 
 func (a *aggregator) handleSummary(_ context.Context, request *peerRequest) (wire.Message, error) {
 	var needsAll bool
-	if err := a.openPeerRequest(routeSummary, request, codeFlag(&needsAll)); err != nil {
+	if err := a.openPeerRequest(RouteSummary, request, codeFlag(&needsAll)); err != nil {
 		return nil, err
 	}
 	var summary *audit.Summary
@@ -136,7 +137,7 @@ func (a *aggregator) pollPeer(ctx context.Context, peer protocol.Endpoint) {
 	for ctx.Err() == nil && a.step(func(core *audit.Core) { needsAll = core.NeedsCompleteSummary(peer.PublicKey) }) {
 		var summary audit.Summary
 		callContext, cancel := context.WithTimeout(ctx, fetchTimeout)
-		err := a.callNode(callContext, peer, routeSummary, a.sealPeerRequest(routeSummary, codeFlag(&needsAll)), &summary)
+		err := a.callNode(callContext, peer, RouteSummary, SealPeerRequest(a.identity.ID, a.node.Key, RouteSummary, codeFlag(&needsAll)), &summary)
 		if cancel(); err == nil {
 			a.step(func(core *audit.Core) { core.ReceiveSummary(peer.PublicKey, &summary) })
 		}

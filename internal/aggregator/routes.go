@@ -50,8 +50,8 @@ func (a *aggregator) registerRoutes() {
 		holder, err := a.log.FindWrite(request.Key, request.Version)
 		return &holder, err
 	}))
-	server.Handle(routeGossip, maxGossipBytes, handleWire(maxBackgroundCalls, a.handleGossip))
-	server.Handle(routeSummary, maxQueryBytes, handleWire(maxBackgroundCalls, a.handleSummary))
+	server.Handle(RouteGossip, maxGossipBytes, handleWire(maxBackgroundCalls, a.handleGossip))
+	server.Handle(RouteSummary, maxQueryBytes, handleWire(maxBackgroundCalls, a.handleSummary))
 	server.Mount(StatusPath, http.HandlerFunc(a.handleStatus))
 }
 

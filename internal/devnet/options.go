@@ -36,8 +36,8 @@ type Options struct {
 	// ServerCount is the number of Raft voters: 3 or 5.
 	ServerCount      int
 	ReadReplicaCount int
-	// AggregatorGroupCount is the number of groups of 4 aggregators.
-	AggregatorGroupCount int
+	// AggregatorGroupCount is the number of groups, each of AggregatorGroupSize (default 4) aggregators.
+	AggregatorGroupCount, AggregatorGroupSize int
 	deployment.Settings
 
 	// MaxProcs overrides GOMAXPROCS for the nodes of a role.
@@ -66,8 +66,8 @@ func (o *Options) getMaxProcs(role deployment.Role) int {
 func (o *Options) buildDescription(block *portBlock) (deployment.Description, error) {
 	validatorCount, serverCount := cmp.Or(o.ValidatorCount, DefaultValidatorCount), cmp.Or(o.ServerCount, DefaultServerCount)
 	groupCount := cmp.Or(o.AggregatorGroupCount, 1)
-	counts := []int{validatorCount, serverCount, o.ReadReplicaCount, groupCount}
-	for index, name := range []string{"validator", "server", "read replica", "aggregator group"} {
+	counts := []int{validatorCount, serverCount, o.ReadReplicaCount, groupCount, o.AggregatorGroupSize}
+	for index, name := range []string{"validator", "server", "read replica", "aggregator group", "aggregator"} {
 		if counts[index] < 0 || counts[index] > portsPerBlock {
 			return deployment.Description{}, fmt.Errorf("%s count %d is out of range", name, counts[index])
 		}
@@ -85,7 +85,7 @@ func (o *Options) buildDescription(block *portBlock) (deployment.Description, er
 		Validators: newMembers(validatorCount), Servers: newMembers(serverCount), ReadReplicas: newMembers(o.ReadReplicaCount),
 	}
 	for range groupCount {
-		description.AggregatorGroups = append(description.AggregatorGroups, newMembers(aggregatorGroupSize))
+		description.AggregatorGroups = append(description.AggregatorGroups, newMembers(cmp.Or(o.AggregatorGroupSize, aggregatorGroupSize)))
 	}
 	return description, nil
 }
@@ -102,6 +102,7 @@ func (o *Options) checkCompatible(existing *deployment.Deployment) error {
 		checkOption("server count", o.ServerCount, len(description.Servers)),
 		checkOption("read replica count", o.ReadReplicaCount, len(description.ReadReplicas)),
 		checkOption("aggregator group count", o.AggregatorGroupCount, len(description.AggregatorGroups)),
+		checkOption("aggregator group size", o.AggregatorGroupSize, len(description.AggregatorGroups[0])),
 		checkOption("plaintext", o.Plaintext, description.Plaintext),
 		checkOption("tick interval", o.TickInterval, description.TickInterval),
 		checkOption("retention", o.Retention, description.Retention),

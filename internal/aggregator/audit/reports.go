@@ -156,7 +156,7 @@ func (c *Core) updateDeadline(reason protocol.Reason, unaccounted *protocol.Chec
 	if deadline.startHeight == 0 {
 		deadline.startHeight = c.tipHeight
 	}
-	if c.tipHeight < deadline.startHeight+c.getGraceBlocks() {
+	if c.tipHeight < deadline.startHeight+GetGraceBlocks(c.parameters) {
 		return nil
 	}
 	if deadline.report = previous; previous == nil || previous.Epoch != epoch || previous.Height != c.tipHeight {
@@ -175,8 +175,8 @@ func (c *Core) canSettle(epoch uint64) bool {
 	return hasCommitment && size >= c.getRequiredSize(epoch) && c.findLargestView(func(open *view) bool { return open.epoch <= epoch }) == nil
 }
 
-// getGraceBlocks uses at most half of the blocks that an epoch has beyond the window, the deadline, finality and a fork.
-func (c *Core) getGraceBlocks() uint64 {
-	p := c.parameters
+// GetGraceBlocks returns how long the server may owe something before the first overdue report.
+// It uses at most half of the blocks that an epoch has beyond the window, the deadline, finality and a fork.
+func GetGraceBlocks(p protocol.LedgerParameters) uint64 {
 	return min(maxGraceBlocks, (p.EpochBlocks-p.WindowBlocks-p.DeadlineBlocks-p.ConfirmationDepth-protocol.MaxForkDepth)/2)
 }

@@ -12,6 +12,14 @@ type Result struct {
 	Detail string `json:"detail"`
 }
 
+// NewResult returns a failure that quotes err, or if that is nil a success with the formatted detail.
+func NewResult(name string, err error, format string, arguments ...any) Result {
+	if err != nil {
+		return Result{Name: name, Detail: err.Error()}
+	}
+	return Result{Name: name, Passed: true, Detail: fmt.Sprintf(format, arguments...)}
+}
+
 // HaveAllPassed reports whether no result is a failure.
 func HaveAllPassed(results []Result) bool {
 	return !slices.ContainsFunc(results, func(result Result) bool { return !result.Passed })

@@ -113,12 +113,28 @@ type Epoch struct {
 
 // Cheat is the result of one cheat.
 type Cheat struct {
-	Kind                        scenario.CheatKind `json:"kind"`
-	Outcome                     string             `json:"outcome"`
-	CheatToVerdictSeconds       float64            `json:"cheat_to_verdict_seconds"`
-	AttestationToVerdictSeconds float64            `json:"attestation_to_verdict_seconds"`
-	DuringFork                  bool               `json:"during_fork"`
-	Detail                      string             `json:"detail,omitempty"`
+	Kind scenario.CheatKind `json:"kind"`
+	// Outcome is what the audit concluded about this cheat, or "missed" if a conviction was due and none came.
+	Outcome string `json:"outcome"`
+	Passed  bool   `json:"passed"`
+	// Detail says why the cheat failed the run.
+	Detail string `json:"detail,omitempty"`
+	// Both times end when the first conviction, or else the verdict, is final. The second is 0 without a victim.
+	CheatToVerdictSeconds       float64 `json:"cheat_to_verdict_seconds"`
+	AttestationToVerdictSeconds float64 `json:"attestation_to_verdict_seconds"`
+	// Epoch is the covering epoch.
+	Epoch      uint64 `json:"epoch"`
+	DuringFork bool   `json:"during_fork"`
+	// LosingBlock is the position from 1, in the losing branch, of the block with the first exposing transaction.
+	LosingBlock int `json:"losing_block,omitempty"`
+	// Evidence is the kind of the first conviction's evidence.
+	Evidence string `json:"evidence,omitempty"`
+	// Conviction is the number of the conviction that names Key if there is one, and otherwise of the first.
+	Conviction *uint64 `json:"conviction,omitempty"`
+	// Key and the versions are those that the conviction names.
+	Key            string `json:"key,omitempty"`
+	ServedVersion  uint64 `json:"served_version,omitempty"`
+	CurrentVersion uint64 `json:"current_version,omitempty"`
 }
 
 // AddChecks appends results and updates Passed.
@@ -139,7 +155,7 @@ func (r *Report) SetCheats(cheats []Cheat) {
 	r.Cheats = append([]Cheat{}, cheats...)
 	var micros histogram
 	for _, cheat := range cheats {
-		if cheat.Outcome == protocol.Convicted.String() {
+		if cheat.Outcome == protocol.Convicted.String() && cheat.AttestationToVerdictSeconds > 0 {
 			micros.add(int64(cheat.AttestationToVerdictSeconds * 1e6))
 		}
 	}

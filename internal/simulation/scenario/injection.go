@@ -165,6 +165,8 @@ type Cheat struct {
 	Target Target `yaml:"target"`
 	// DuringFork puts the first transaction that exposes the cheat on a losing branch.
 	DuringFork bool `yaml:"during_fork"`
+	// WithoutReceipts turns off the victim's upload of receipts, so a conviction cannot name the key.
+	WithoutReceipts bool `yaml:"without_receipts"`
 }
 
 // getInterval returns the time between two repetitions. An epoch lasts
