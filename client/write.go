@@ -104,7 +104,7 @@ func (c *Client) checkMutation(mutation Mutation) error {
 	case publisher != "" && !strings.HasPrefix(key, publisher+"/"):
 		return fmt.Errorf("%w: key %q does not start with %q, and the signing key is not the directory owner's", ErrUnauthorized, key, publisher+"/")
 	case !delegable:
-		return fmt.Errorf("%w: only the directory owner may write key %q; a publisher's keys are NAME/...", ErrUnauthorized, key)
+		return fmt.Errorf("%w: only the directory owner may write key %q; a publisher's keys start with its name and a slash", ErrUnauthorized, key)
 	}
 	return nil
 }
