@@ -1,0 +1,168 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyrod/tallyrod/internal/server/queue"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const (
+	snapshotChunkBytes = 2 << 20
+	// exportIdleTimeout ends an export whose reader has stopped.
+	exportIdleTimeout = 20 * time.Second
+	// importAllowance is how long after an export the follower may still be verifying it.
+	importAllowance = 2 * time.Minute
+)
+
+// resolveSnapshot turns the leader's offer into a MsgSnap of the local store, if
+// that is recent enough. Otherwise it starts a download and returns false.
+func (d *driver) resolveSnapshot(offer *raftpb.Message) bool {
+	applied := d.applied.Load()
+	if offer.GetTerm() < d.current.Term {
+		return false
+	}
+	if applied.Index < offer.GetSnapshot().GetMetadata().GetIndex() {
+		if !d.isDownloading.Swap(true) {
+			d.applications.Add(offer)
+		}
+		return false
+	}
+	offer.Snapshot = &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
+		Index: new(applied.Index), Term: new(applied.Term), ConfState: applied.Membership.makeConfState(),
+	}}
+	return true
+}
+
+// downloadSnapshot replaces the store with that of the offer's sender. A failed
+// transfer leaves the store unchanged, and the leader repeats its offer.
+func (c *Cluster) downloadSnapshot(ctx context.Context, offer *raftpb.Message) error {
+	defer c.isDownloading.Store(false)
+	logger, start := c.options.Node.Logger, time.Now()
+	peer := c.options.Node.Peer(c.findKey(offer.GetFrom()))
+	if peer == nil || c.applied.Load().Index >= offer.GetSnapshot().GetMetadata().GetIndex() {
+		return nil
+	}
+	source := &download{fetch: func(offset uint64) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, exportIdleTimeout)
+		defer cancel()
+		return peer.Call(ctx, routeSnapshot, wire.Encode(protocol.Uint(offset)))
+	}}
+	if err := c.options.Store.Import(source); err != nil {
+		logger.Warn("snapshot transfer failed", "error", err)
+		queue.Sleep(ctx, c.options.ElectionTimeout)
+		return c.options.Store.Sync() // It fails if the cause is the local disk.
+	}
+	logger.Info("loaded a snapshot", "bytes", source.offset, "size", c.options.Store.Size(), "duration", time.Since(start))
+	c.enqueue(offer)
+	return c.loadAppliedState()
+}
+
+// download reads a peer's export chunk by chunk.
+type download struct {
+	fetch  func(offset uint64) ([]byte, error)
+	offset uint64
+	chunk  []byte
+}
+
+func (d *download) Read(buffer []byte) (count int, err error) {
+	if len(d.chunk) == 0 {
+		if d.chunk, err = d.fetch(d.offset); err != nil {
+			return 0, err
+		}
+		if len(d.chunk) == 0 {
+			return 0, io.EOF
+		}
+	}
+	count = copy(buffer, d.chunk)
+	d.chunk, d.offset = d.chunk[count:], d.offset+uint64(count)
+	return count, nil
+}
+
+// export streams one snapshot of the store to one peer.
+type export struct {
+	reader *io.PipeReader
+	writer sync.WaitGroup
+	// offset and lastUse are guarded by Cluster.exportMutex.
+	offset  uint64
+	lastUse time.Time
+}
+
+func (e *export) close() {
+	_ = e.reader.Close() // A pipe's Close never fails.
+	e.writer.Wait()
+}
+
+// answerSnapshot returns the chunk at the requested offset. Offset 0 starts a new export.
+func (c *Cluster) answerSnapshot(ctx context.Context, request []byte) ([]byte, error) {
+	var offset uint64
+	if err := wire.Decode(request, protocol.Layout(func(c *wire.Codec) { c.Uint(&offset) })); err != nil {
+		return nil, err
+	}
+	peer := transport.PeerFromContext(ctx)
+	if offset == 0 {
+		if err := c.startExport(ctx, peer); err != nil {
+			return nil, err
+		}
+	}
+	c.exportMutex.Lock()
+	current := c.exports[peer]
+	if current == nil || current.offset != offset {
+		c.exportMutex.Unlock()
+		return nil, fmt.Errorf("no snapshot export is at offset %d", offset)
+	}
+	current.offset, current.lastUse, c.lastExport = offset+snapshotChunkBytes, time.Now(), time.Now()
+	c.exportMutex.Unlock()
+	chunk := make([]byte, snapshotChunkBytes)
+	count, err := io.ReadFull(current.reader, chunk)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		err = nil
+	}
+	return chunk[:count], err
+}
+
+func (c *Cluster) startExport(ctx context.Context, peer protocol.PublicKey) error {
+	snapshot, err := c.options.Store.NewSnapshot()
+	if err != nil {
+		return err
+	}
+	status := snapshot.GetStatus()
+	if len(status.Metadata) == 0 {
+		return errors.Join(errors.New("this replica has no state to export"), snapshot.Close())
+	}
+	if err := c.options.StateMachine.CheckExport(ctx, status.Head.Size); err != nil {
+		return errors.Join(err, snapshot.Close())
+	}
+	reader, writer := io.Pipe()
+	next := &export{reader: reader, lastUse: time.Now()}
+	next.writer.Go(func() { writer.CloseWithError(errors.Join(snapshot.Export(writer), snapshot.Close())) })
+	c.exportMutex.Lock()
+	defer c.exportMutex.Unlock()
+	if previous := c.exports[peer]; previous != nil {
+		previous.close()
+	}
+	c.exports[peer] = next
+	return nil
+}
+
+// closeExports ends the exports that have been idle for idleTimeout, and reports whether a follower may still be loading one.
+func (c *Cluster) closeExports(idleTimeout time.Duration) bool {
+	c.exportMutex.Lock()
+	defer c.exportMutex.Unlock()
+	for peer, current := range c.exports {
+		if time.Since(current.lastUse) >= idleTimeout {
+			current.close()
+			delete(c.exports, peer)
+		}
+	}
+	return time.Since(c.lastExport) < importAllowance
+}

@@ -1,0 +1,111 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/server/raftlog"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// exportRetentionFactor multiplies the retained log while a follower loads a snapshot that it must continue from.
+const exportRetentionFactor = 8
+
+// persist writes a group of MsgStorageAppend with one sync, then sends their responses.
+func (c *Cluster) persist(messages []*raftpb.Message) error {
+	for _, message := range messages {
+		if metadata := message.GetSnapshot().GetMetadata(); metadata.GetIndex() > 0 {
+			if err := c.log.Reset(raftlog.Position{Term: metadata.GetTerm(), Index: metadata.GetIndex()}); err != nil {
+				return err
+			}
+		}
+		if err := c.log.Append(message.GetEntries()); err != nil {
+			return err
+		}
+		if message.GetTerm() > 0 {
+			c.log.SetState(&raftpb.HardState{Term: message.Term, Vote: message.Vote, Commit: message.Commit})
+		}
+	}
+	if err := c.log.Sync(); err != nil {
+		return err
+	}
+	for _, message := range messages {
+		for _, response := range message.GetResponses() {
+			c.send(response)
+		}
+	}
+	return nil
+}
+
+// apply handles MsgStorageApply, and MsgSnap for which the store is too old.
+func (c *Cluster) apply(ctx context.Context, messages []*raftpb.Message) error {
+	for _, message := range messages {
+		if message.GetType() == raftpb.MsgSnap {
+			if err := c.downloadSnapshot(ctx, message); err != nil {
+				return err
+			}
+			continue
+		}
+		for _, entry := range message.GetEntries() {
+			if ctx.Err() != nil {
+				return nil //nolint:nilerr // The replica is stopping.
+			}
+			if err := c.applyEntry(entry); err != nil {
+				return fmt.Errorf("apply Raft entry %d: %w", entry.GetIndex(), err)
+			}
+		}
+		for _, response := range message.GetResponses() {
+			c.completions.Add(response)
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) applyEntry(entry *raftpb.Entry) error {
+	next := *c.applied.Load()
+	if entry.GetIndex() <= next.Index {
+		return nil // A downloaded snapshot includes it.
+	}
+	next.Position = raftlog.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
+	if entry.GetType() == raftpb.EntryConfChange {
+		change := new(raftpb.ConfChange)
+		if err := proto.Unmarshal(entry.GetData(), change); err != nil {
+			return err
+		}
+		next.MembershipIndex, next.Membership = next.Index, Membership{}
+		if err := wire.Decode(change.GetContext(), &next.Membership); err != nil {
+			return err
+		}
+		c.options.Node.Logger.Info("membership changed", "voters", next.Membership.Voters, "read_replicas", next.Membership.ReadReplicas)
+	}
+	var err error
+	if entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
+		err = c.options.StateMachine.Apply(next.Index, entry.GetData(), wire.Encode(&next))
+	} else {
+		err = c.options.Store.SaveMetadata(directory.Commit{Metadata: wire.Encode(&next)})
+	}
+	if err == nil {
+		c.applied.Store(&next)
+	}
+	return err
+}
+
+// compact syncs the store and removes the log that it no longer needs.
+func (c *Cluster) compact() error {
+	factor := int64(1)
+	if c.closeExports(exportIdleTimeout) {
+		factor = exportRetentionFactor
+	}
+	durableIndex := c.raftAppliedIndex.Load()
+	if durableIndex != c.syncedIndex {
+		if err := c.options.Store.Sync(); err != nil {
+			return err
+		}
+		c.syncedIndex = durableIndex
+	}
+	return c.log.Compact(durableIndex, factor)
+}

@@ -1,0 +1,93 @@
+// Package queue hands items from many goroutines to one, in batches.
+package queue
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// Queue is a first-in, first-out list whose Add never blocks. It has no limit
+// of its own: each user bounds what it adds.
+type Queue[T any] struct {
+	wakeup chan struct{}
+	mutex  sync.Mutex
+	items  []T
+	// taken is the result of the previous Take, whose memory the next one reuses.
+	taken []T
+}
+
+// New returns an empty queue.
+func New[T any]() *Queue[T] { return &Queue[T]{wakeup: make(chan struct{}, 1)} }
+
+// Add appends item.
+func (q *Queue[T]) Add(item T) {
+	q.mutex.Lock()
+	q.items = append(q.items, item)
+	wasEmpty := len(q.items) == 1
+	q.mutex.Unlock()
+	if wasEmpty {
+		select {
+		case q.wakeup <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Ready receives a value when Take may have items.
+func (q *Queue[T]) Ready() <-chan struct{} { return q.wakeup }
+
+// Take removes all items. The result is valid until the next call.
+func (q *Queue[T]) Take() []T {
+	clear(q.taken)
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.taken, q.items = q.items, q.taken[:0]
+	return q.taken
+}
+
+// Consume passes the items to handle until ctx ends or handle fails. Calls
+// start at least interval apart, so an item that follows a pause is not delayed.
+func (q *Queue[T]) Consume(ctx context.Context, interval time.Duration, handle func([]T) error) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-q.wakeup:
+		}
+		if items := q.Take(); len(items) > 0 {
+			start := time.Now()
+			if err := handle(items); err != nil {
+				return err
+			}
+			clear(items)
+			time.Sleep(interval - time.Since(start))
+		}
+	}
+}
+
+// Repeat calls handle every interval until ctx ends or handle fails.
+func Repeat(ctx context.Context, interval time.Duration, handle func() error) error {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+			if err := handle(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// Sleep waits for duration and returns true, or returns false when ctx ends.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
