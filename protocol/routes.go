@@ -24,6 +24,7 @@ const (
 	RouteEpoch       = "/v1/epoch"        // empty, EpochResponse
 	RouteProgress    = "/v1/progress"     // ProgressRequest, ProgressResponse
 	RouteBundleProof = "/v1/bundle-proof" // BundleProofRequest, BundleProof
+	RouteLargestView = "/v1/largest-view" // empty, LargestViewResponse
 )
 
 // Routes of a validator.

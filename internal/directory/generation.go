@@ -133,7 +133,7 @@ func (s *Store) loadRegistrations(loaded *generation, _ *state) error {
 	if err != nil {
 		return err
 	}
-	for index, isValid := range verifySignatures(s.options.Log, registrations) {
+	for index, isValid := range VerifySignatures(s.options.Log, registrations) {
 		registration := registrations[index]
 		name, isRegistration := getRegisteredName(registration.Key)
 		if !isValid || !isRegistration || registration.Signer != s.options.Log.Owner {

@@ -117,7 +117,7 @@ func decodeSignedEntries(log *protocol.Log, encoded []protocol.Bytes) []protocol
 			writes, writeOffsets = append(writes, write), append(writeOffsets, offset)
 		}
 	}
-	for position, isValid := range verifySignatures(log, writes) {
+	for position, isValid := range VerifySignatures(log, writes) {
 		if !isValid {
 			return entries[:writeOffsets[position]]
 		}

@@ -10,8 +10,8 @@ import (
 
 const signatureBatchLength = 256
 
-// verifySignatures returns the validity of each write's signature, using every core for a long list.
-func verifySignatures(log *protocol.Log, writes []*protocol.Write) []bool {
+// VerifySignatures returns the validity of each write's signature, using every core for a long list.
+func VerifySignatures(log *protocol.Log, writes []*protocol.Write) []bool {
 	isValid := make([]bool, len(writes))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
