@@ -59,7 +59,7 @@ type aggregator struct {
 // error if it cannot start or if its storage fails.
 func Run(ctx context.Context, config Config) (err error) {
 	if err := config.applyDefaults(); err != nil {
-		return err
+		return node.ConfigError{Err: err}
 	}
 	shell, err := node.Open(config.Config, "aggregator")
 	if err != nil {

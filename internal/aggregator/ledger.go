@@ -104,7 +104,7 @@ func (a *aggregator) applyUpdate(update *rpc.Update) (err error) {
 	return nil
 }
 
-// VerdictStatus is the latest final verdict.
+// VerdictStatus describes the latest final verdict.
 type VerdictStatus struct {
 	Epoch   uint64           `json:"epoch"`
 	Outcome protocol.Outcome `json:"outcome"`

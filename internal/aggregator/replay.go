@@ -23,8 +23,6 @@ const (
 	// surveyInterval is how often all sources are compared while a view stays unknown.
 	surveyInterval = 250 * time.Millisecond
 	fetchTimeout   = 10 * time.Second
-	// roundDuration is how long silent sources are awaited once another has answered without entries.
-	roundDuration = time.Second
 	// stallDuration is how long a fetch may take before the backlog is the sources' fault.
 	stallDuration = 2 * time.Second
 	// penaltyDuration is how long a source of wrong data is skipped.
@@ -43,9 +41,10 @@ type fetchResult struct {
 // follower replays the log from whichever server or peer provides it.
 type follower struct {
 	*aggregator
-	preferred    protocol.Endpoint
-	skippedUntil map[protocol.Endpoint]time.Time
-	surveyTime   time.Time
+	preferred     protocol.Endpoint
+	skippedUntil  map[protocol.Endpoint]time.Time
+	surveyTime    time.Time
+	preferredTime time.Time
 }
 
 func (a *aggregator) followLog() error {
@@ -70,7 +69,11 @@ func (f *follower) listSources() []protocol.Endpoint {
 	view := f.ledgerView.getValue()
 	servers := view.listServers()
 	rand.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
-	sources := slices.DeleteFunc(append(servers, view.peers...), func(source protocol.Endpoint) bool { return time.Now().Before(f.skippedUntil[source]) })
+	sources := slices.DeleteFunc(slices.Concat(servers, view.peers), func(source protocol.Endpoint) bool { return time.Now().Before(f.skippedUntil[source]) })
+	// A peer is one hop further from the log, so the servers get another attempt.
+	if time.Since(f.preferredTime) > stallDuration && !slices.Contains(servers, f.preferred) {
+		f.preferred = protocol.Endpoint{}
+	}
 	if index := slices.Index(sources, f.preferred); index > 0 {
 		sources[0], sources[index] = sources[index], sources[0]
 	}
@@ -102,18 +105,24 @@ func (f *follower) runRound() error {
 			}
 		}
 		if size := f.log.Size(); size > previousSize {
-			f.preferred = result.source
+			if result.source != f.preferred {
+				f.preferred, f.preferredTime = result.source, time.Now()
+			}
 			f.log.hasBacklog.Store(size-previousSize >= backlogEntryCount && size < result.page.Checkpoint.Size)
 			return nil
 		}
 	}
+	f.preferred = protocol.Endpoint{}
 	f.log.hasBacklog.Store(false)
+	if !isSurvey {
+		return nil // A source that was not asked may still have the entries.
+	}
 	_, err := f.bootstrap(pruned)
 	return err
 }
 
 // fetchPages asks the sources in turn, without abandoning earlier calls, until one
-// has entries. A survey asks all at once and gives the slower ones hedgeDelay more.
+// answers. A survey asks all at once, and ends hedgeDelay after the first entries.
 func (f *follower) fetchPages(isSurvey bool) (results []*fetchResult) {
 	ctx, cancel := context.WithTimeout(f.ctx, fetchTimeout)
 	defer cancel()
@@ -132,15 +141,13 @@ func (f *follower) fetchPages(isSurvey bool) (results []*fetchResult) {
 		}
 		select {
 		case result := <-answers:
-			if results = append(results, result); hasEntries(result) && !isSurvey {
+			if results = append(results, result); result.err == nil && !isSurvey {
 				return results
 			}
 		case <-time.After(f.getHedgeDelay()):
-			if isSurvey && slices.ContainsFunc(results, hasEntries) {
-				return results
-			}
-			// A paused source must not keep the others, which had nothing at the time, from being asked again.
-			if startedCount == len(sources) && len(results) > 0 && time.Since(start) > roundDuration && !f.log.hasBacklog.Load() {
+			// A paused source must not keep the others from being asked again.
+			isLate := startedCount == len(sources) && len(results) > 0 && time.Since(start) > stallDuration
+			if isLate || slices.ContainsFunc(results, hasEntries) {
 				return results
 			}
 		}

@@ -1,0 +1,69 @@
+package audit_test
+
+import (
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/protocoltest"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// memoryLog is an audit.Log that copies a server's log.
+type memoryLog struct {
+	entries *protocoltest.Log
+	status  audit.LogStatus
+	// baseSize is the size below which hashes count as pruned.
+	baseSize uint64
+}
+
+func (l *memoryLog) replayFrom(server *protocoltest.Log) {
+	if server.Size() > l.status.Size {
+		l.entries = server.Fork()
+		l.status.Size, l.status.Checkpoint = server.Size(), server.Checkpoint()
+	}
+}
+
+func (l *memoryLog) GetStatus() audit.LogStatus { return l.status }
+
+func (l *memoryLog) HeadAt(size uint64) (protocol.TreeHead, error) {
+	switch {
+	case size > l.status.Size:
+		return protocol.TreeHead{}, protocol.Errorf(protocol.CodeNotFound, "size %d is beyond the log", size)
+	case size < l.baseSize:
+		return protocol.TreeHead{}, protocol.Errorf(protocol.CodePruned, "size %d is pruned", size)
+	case size == l.status.Size:
+		return l.status.Checkpoint.TreeHead, nil
+	}
+	frontier := protocol.Frontier{Size: size, Hashes: l.entries.Prove(size).Hashes}
+	return frontier.Head(), nil
+}
+
+func (l *memoryLog) ReadNode(node protocol.NodeID) (protocol.Hash, error) {
+	return l.entries.ReadNode(node)
+}
+
+func (l *memoryLog) Prove(size uint64, positions ...uint64) (protocol.RangeProof, error) {
+	return l.entries.Prove(size, positions...), nil
+}
+
+func (l *memoryLog) observeEntry(key string, index uint64) (*protocol.Observation, error) {
+	observation := &protocol.Observation{Checkpoint: l.status.Checkpoint, Index: index, Key: key}
+	return observation, wire.Decode(l.entries.Entries[index], &observation.Entry)
+}
+
+func (l *memoryLog) ObserveWrite(key string, version uint64) (*protocol.Observation, error) {
+	for index := range l.status.Size {
+		if observation, err := l.observeEntry(key, index); err != nil {
+			return nil, err
+		} else if write := observation.Entry.Write; write != nil && write.Key == key && write.Version == version {
+			observation.Proof = l.entries.Prove(l.status.Size, index, index+1)
+			return observation, nil
+		}
+	}
+	return nil, protocol.Errorf(protocol.CodeNotFound, "key %q has no version %d", key, version)
+}
+
+func (l *memoryLog) ObserveState(key string) (*protocol.Observation, error) {
+	observation, err := l.observeEntry(key, l.status.Size-1)
+	observation.State, observation.Proof = l.entries.ProveState(key), l.entries.Prove(l.status.Size, l.status.Size-1)
+	return observation, err
+}

@@ -1,0 +1,53 @@
+package aggregator
+
+import (
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tallyrod/tallyrod/internal/protocoltest"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// BenchmarkIntake sends distinct clients' attestations to one aggregator over
+// loopback streams, 8,192 at a time. Run it with -benchtime 100000x.
+func BenchmarkIntake(b *testing.B) {
+	c := newCluster(b)
+	c.startAggregators(0, 1, 2)
+	var views []protocol.Checkpoint
+	for range 1000 {
+		views = append(views, c.server.editLog(func(*protocoltest.Log) {}))
+	}
+	c.waitUntil("the replay", func() bool { return c.getStatus(0).Replayed.Size >= views[len(views)-1].Size })
+	requests := make([][]byte, b.N)
+	runConcurrently(runtime.GOMAXPROCS(0), b.N, func(index int) {
+		attestation := &protocol.Attestation{Log: c.server.log.ID, Views: views[index%len(views):][:1]}
+		attestation.Sign(protocoltest.NewKey(fmt.Sprint("client", index)))
+		requests[index] = wire.Encode(attestation)
+	})
+	b.ReportAllocs()
+	b.ResetTimer()
+	runConcurrently(8192, b.N, func(index int) {
+		if _, err := c.clients[0].Call(c.ctx, protocol.RouteAttest, requests[index]); err != nil {
+			b.Error(err)
+		}
+	})
+	b.StopTimer()
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "attestations/s")
+}
+
+func runConcurrently(workerCount, taskCount int, run func(index int)) {
+	var workers sync.WaitGroup
+	var nextIndex atomic.Int64
+	for range workerCount {
+		workers.Go(func() {
+			for index := int(nextIndex.Add(1)) - 1; index < taskCount; index = int(nextIndex.Add(1)) - 1 {
+				run(index)
+			}
+		})
+	}
+	workers.Wait()
+}

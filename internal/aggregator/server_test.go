@@ -1,0 +1,125 @@
+package aggregator
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// replicaMode is how one replica of the mock server answers.
+type replicaMode int32
+
+const (
+	modeServing replicaMode = iota
+	modePaused
+	// modeWithholding answers requests for entries with none.
+	modeWithholding
+)
+
+// mockServer serves a protocoltest.Log on several replicas. It never posts to
+// the ledger, so every commitment and cross-check there is an aggregator's.
+type mockServer struct {
+	*cluster
+	modes [2]atomic.Int32
+	// commitmentEpoch follows the ledger.
+	commitmentEpoch atomic.Uint64
+
+	mutex sync.Mutex
+	log   *protocoltest.Log
+	store *directory.Store
+}
+
+func startMockServer(c *cluster) *mockServer {
+	s := &mockServer{cluster: c, log: protocoltest.NewLog()}
+	var err error
+	s.store, err = directory.Open(directory.Options{Path: "server", FileSystem: vfs.NewMem(), Log: s.log.Log, OmitValues: true})
+	c.requireNoError(err)
+	c.Cleanup(func() { c.requireNoError(s.store.Close()) })
+	c.genesis.Log.Servers = nil
+	for index := range s.modes {
+		listener, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{Key: protocol.GenerateKey()})
+		c.requireNoError(err)
+		s.registerRoutes(listener, &s.modes[index])
+		c.genesis.Log.Servers = append(c.genesis.Log.Servers, listener.Endpoint())
+		c.runInBackground(listener.Serve)
+	}
+	s.writeKey("key", "first")
+	return s
+}
+
+func handleMock[Request any, P wire.Pointer[Request]](s *mockServer, mode *atomic.Int32, handle func(P) (wire.Message, error)) transport.Handler {
+	return handleWire(1000, func(ctx context.Context, request P) (wire.Message, error) {
+		if replicaMode(mode.Load()) == modePaused {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return handle(request)
+	})
+}
+
+type emptyRequest struct{}
+
+func (*emptyRequest) Code(*wire.Codec) {}
+
+func (s *mockServer) registerRoutes(listener *transport.Server, mode *atomic.Int32) {
+	listener.Handle(protocol.RouteEntries, maxQueryBytes, handleMock(s, mode, func(request *protocol.EntriesRequest) (wire.Message, error) {
+		if replicaMode(mode.Load()) == modeWithholding {
+			return &protocol.EntriesResponse{Checkpoint: s.log.Checkpoint(), Proof: s.log.Prove(s.log.Size(), request.Start)}, nil
+		}
+		if request.Start >= s.store.Size() && request.Start < s.log.Size() {
+			return s.buildPage(request.Start), nil
+		}
+		return s.store.AnswerEntries(request, protocol.Checkpoint{})
+	}))
+	listener.Handle(protocol.RouteProof, maxQueryBytes, handleMock(s, mode, func(request *protocol.ProofRequest) (wire.Message, error) {
+		return s.store.AnswerProof(request, protocol.Checkpoint{})
+	}))
+	listener.Handle(protocol.RouteRecords, maxQueryBytes, handleMock(s, mode, func(request *protocol.RecordsRequest) (wire.Message, error) {
+		return s.store.AnswerRecords(request)
+	}))
+	listener.Handle(protocol.RouteCommitment, maxQueryBytes, handleMock(s, mode, func(*emptyRequest) (wire.Message, error) {
+		return new(s.log.SignCommitment(s.genesis.ID(), s.commitmentEpoch.Load(), s.log.Checkpoint(), protocoltest.NewKey("server"))), nil
+	}))
+	listener.Handle(protocol.RouteRead, maxQueryBytes, handleMock(s, mode, func(request *protocol.ReadRequest) (wire.Message, error) {
+		defer s.storeEntries()
+		return s.log.Read(request), nil
+	}))
+}
+
+func (s *mockServer) buildPage(start uint64) *protocol.EntriesResponse {
+	return &protocol.EntriesResponse{Checkpoint: s.log.Checkpoint(), Entries: s.log.Entries[start:], Proof: s.log.Prove(s.log.Size(), start)}
+}
+
+func (s *mockServer) storeEntries() {
+	if _, err := s.store.Replay(s.buildPage(s.store.Size()), directory.Commit{}); err != nil {
+		s.Error(err)
+	}
+}
+
+// editLog returns the checkpoint after edit and a tick.
+func (s *mockServer) editLog(edit func(*protocoltest.Log)) protocol.Checkpoint {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	defer s.storeEntries()
+	edit(s.log)
+	return s.log.AppendTick(protocol.Hash{})
+}
+
+func (s *mockServer) writeKey(key, value string) protocol.Checkpoint {
+	return s.editLog(func(log *protocoltest.Log) { log.AppendWrite(log.NewWrite("owner", key, []byte(value))) })
+}
+
+func (s *mockServer) forkLog() (branch *protocoltest.Log) {
+	s.editLog(func(log *protocoltest.Log) { branch = log.Fork() })
+	return branch
+}
