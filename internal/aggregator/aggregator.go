@@ -49,6 +49,7 @@ type aggregator struct {
 	lastVerdict atomic.Pointer[VerdictStatus]
 	status      atomic.Pointer[audit.Status]
 	bundleTrees bundleTreeCache
+	peerBudgets sync.Map // of protocol.PublicKey to *rate.Limiter
 
 	mutex   sync.Mutex // guards the fields below
 	core    *audit.Core

@@ -82,7 +82,7 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		"forged view":        {protocol.RouteAttest, c.newAttestation(1, forgedView), protocol.CodeInvalid},
 		"malformed":          {protocol.RouteAttest, &view, protocol.CodeInvalid},
 		"unrequested upload": {protocol.RouteReceipts, &protocol.ReceiptUpload{}, protocol.CodeNotFound},
-		"unsigned gossip":    {routeGossip, &peerRequest{sender: c.clients[1].Endpoint().PublicKey, payload: wire.Encode(&audit.Gossip{})}, protocol.CodeForbidden},
+		"unsigned gossip":    {RouteGossip, &peerRequest{sender: c.clients[1].Endpoint().PublicKey, payload: wire.Encode(&audit.Gossip{})}, protocol.CodeForbidden},
 		"unknown bundle":     {protocol.RouteBundleProof, &protocol.BundleProofRequest{Epoch: 99}, protocol.CodeNotFound},
 	} {
 		if err := c.callAggregator(0, test.route, test.request, emptyMessage); !protocol.HasCode(err, test.expected) {

@@ -83,7 +83,7 @@ func (c *cluster) runInBackground(run func(context.Context) error) (stop func())
 
 // newCluster starts everything except the aggregators.
 func newCluster(t testing.TB) *cluster {
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	c := &cluster{TB: t, ctx: ctx, genesis: protocoltest.NewGenesis(1), stops: make([]func(), 4), clientKey: protocoltest.NewKey("client")}
 	c.genesis.StartTime = time.Now().Truncate(time.Millisecond)

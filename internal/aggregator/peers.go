@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -21,6 +23,9 @@ const (
 
 const (
 	maxGossipBytes = 4 << 20
+	// peerBytesPerSecond bounds the core's time that a faulty peer can take. Each request costs peerRequestCostBytes more.
+	peerBytesPerSecond   = 2 << 20
+	peerRequestCostBytes = 2 << 10
 	// summaryInterval is the period of polling a peer, and recoveryInterval that during recovery.
 	summaryInterval  = time.Second
 	recoveryInterval = 100 * time.Millisecond
@@ -60,6 +65,10 @@ func (a *aggregator) openPeerRequest(route string, request *peerRequest, message
 	isPeer := slices.ContainsFunc(view.peers, func(peer protocol.Endpoint) bool { return peer.PublicKey == request.sender })
 	if !isPeer || !a.cache.Verify(request.sender, makePeerStatement(a.identity.ID, route, request.payload), request.signature) {
 		return protocol.Errorf(protocol.CodeForbidden, "request is not signed by an aggregator of this log; its sender is %s", request.sender)
+	}
+	budget, _ := a.peerBudgets.LoadOrStore(request.sender, rate.NewLimiter(peerBytesPerSecond, 2*maxGossipBytes))
+	if !budget.(*rate.Limiter).AllowN(time.Now(), len(request.payload)+peerRequestCostBytes) {
+		return protocol.Errorf(protocol.CodeOverloaded, "peer %s exceeds %d bytes per second", request.sender, peerBytesPerSecond)
 	}
 	if err := wire.Decode(request.payload, message); err != nil {
 		return protocol.Errorf(protocol.CodeInvalid, "%v", err)

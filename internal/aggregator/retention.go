@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"sort"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,9 +15,12 @@ const maxRetentionInterval = time.Minute
 
 func (a *aggregator) runRetention() error {
 	interval := min(maxRetentionInterval, max(a.node.Genesis.Ledger.BlockInterval(), min(a.config.AttestationRetention, a.config.EntryRetention)/4))
+	var samples []auditedSample
 	for a.sleep(interval) {
 		if view := a.ledgerView.getValue(); view != nil {
-			if err := errors.Join(a.pruneAttestations(view.final), a.pruneEntries(view.final)); err != nil {
+			var err error
+			samples, err = a.pruneEntries(append(samples, auditedSample{time.Now(), min(view.final.Progress.ConsistentSize, a.log.Size())}))
+			if err := errors.Join(err, a.pruneAttestations(view.final)); err != nil {
 				return fmt.Errorf("retention: %w", err)
 			}
 		}
@@ -45,21 +47,21 @@ func (a *aggregator) pruneAttestations(final *contract.LogState) error {
 	return nil
 }
 
-// pruneEntries drops the entries that are older than EntryRetention and under a
-// consistent verdict. Later ones stay, because a migration after a conviction needs them.
-func (a *aggregator) pruneEntries(final *contract.LogState) error {
-	status := a.log.Store.GetStatus()
-	auditedSize := min(final.Progress.ConsistentSize, status.Head.Size)
-	if auditedSize <= status.FirstIndex {
-		return nil
+// auditedSample is the size under a consistent verdict at a local time. The server's timestamps are not trusted.
+type auditedSample struct {
+	time time.Time
+	size uint64
+}
+
+// pruneEntries drops the entries that have been under a consistent verdict for EntryRetention, and returns the
+// samples that are still needed. Later entries stay, because a migration after a conviction needs them.
+func (a *aggregator) pruneEntries(samples []auditedSample) ([]auditedSample, error) {
+	var size uint64
+	for len(samples) > 0 && time.Since(samples[0].time) >= a.config.EntryRetention {
+		size, samples = samples[0].size, samples[1:]
 	}
-	cutoffMillis := time.Now().Add(-a.config.EntryRetention).UnixMilli()
-	expiredCount := sort.Search(int(auditedSize-status.FirstIndex), func(offset int) bool {
-		entry, err := a.log.ReadEntry(status.FirstIndex + uint64(offset))
-		return err != nil || int64(entry.TimestampMillis) > cutoffMillis
-	})
-	if expiredCount == 0 {
-		return nil
+	if size <= a.log.Store.GetStatus().FirstIndex {
+		return samples, nil
 	}
-	return a.log.Prune(status.FirstIndex + uint64(expiredCount))
+	return samples, a.log.Prune(size)
 }

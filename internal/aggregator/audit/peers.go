@@ -111,7 +111,7 @@ func (c *Core) ReceiveSummary(peer protocol.PublicKey, summary *Summary) {
 	for _, checkpoint := range summary.Views {
 		// This node may have acknowledged the view in any epoch, so it applies to all.
 		// Without room the summary does not count, and is requested again.
-		if _, err := c.openView(checkpoint, 0, c.getAttestedLimit()+c.getAdoptedLimit()); err != nil && !c.isConvicted() {
+		if _, err := c.openView(checkpoint, 0, c.getAttestedLimit()+c.getAdoptedLimit()); c.isRefusal(err) {
 			return
 		}
 	}
@@ -121,7 +121,10 @@ func (c *Core) ReceiveSummary(peer protocol.PublicKey, summary *Summary) {
 
 // listConfigurations returns the retired configuration whose views may be unaudited, the one in force, and the scheduled ones.
 func (c *Core) listConfigurations() []protocol.LogConfiguration {
-	return c.tip.Configurations
+	if c.tip.Predecessor == nil {
+		return c.tip.Configurations
+	}
+	return append([]protocol.LogConfiguration{*c.tip.Predecessor}, c.tip.Configurations...)
 }
 
 // ListPeers returns the other aggregators of every current configuration.
@@ -158,7 +161,8 @@ func (c *Core) hasQuorum(group protocol.AggregatorGroup, minimumEpoch uint64) bo
 // findRecoveredEpoch returns the highest acknowledgment epoch among the peers,
 // once a quorum of this node's group has answered.
 func (c *Core) findRecoveredEpoch() (epoch uint64, hasQuorum bool) {
-	for _, configuration := range c.final.Configurations {
+	// A replaced aggregator recovers too, because the handover counts only answers from after its last epoch.
+	for _, configuration := range slices.Concat(c.final.Configurations, c.listConfigurations()) {
 		groupIndex, _, found := configuration.FindAggregator(c.self)
 		if !found {
 			continue

@@ -170,19 +170,22 @@ func (m *comparison) outranks(other *comparison) bool {
 // The choice is the same on every aggregator, so their evidence has one ID.
 func (c *Core) examineReceipts(receipts *Receipts) bool {
 	var best *comparison
+	hasUnknown := false
 	for index := range receipts.Observations {
 		served := &receipts.Observations[index]
 		status := c.compareView(served.Checkpoint.TreeHead)
 		if status == protocol.ViewConfirmed {
 			continue
 		}
+		hasUnknown = hasUnknown || served.Checkpoint.Size > c.log.Size
 		compared := c.compareReceipt(served)
 		compared.isConflicting = status == protocol.ViewConflicting
 		if compared.current != nil && (compared.isConflicting || served.Contradicts(compared.current)) && (best == nil || compared.outranks(best)) {
 			best = compared
 		}
 	}
-	if best == nil {
+	// A receipt that the log has yet to reach may be the one that differs.
+	if best == nil || (best.divergence == divergenceNone && hasUnknown) {
 		return false
 	}
 	if !best.isConflicting {

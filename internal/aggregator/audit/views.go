@@ -102,6 +102,11 @@ func (c *Core) openView(checkpoint protocol.Checkpoint, epoch uint64, limit int)
 	return opened, nil
 }
 
+// isRefusal reports whether an error of openView must be passed on. A convicted log needs no further view.
+func (c *Core) isRefusal(err error) bool {
+	return err != nil && (!c.isConvicted() || protocol.HasCode(err, protocol.CodeInvalid))
+}
+
 // AdoptView opens any checkpoint that this node has seen, if there is room.
 func (c *Core) AdoptView(checkpoint protocol.Checkpoint) {
 	_, _ = c.openView(checkpoint, c.header.epoch, c.getAdoptedLimit()) // No promise depends on it.
@@ -156,7 +161,7 @@ func (c *Core) AcceptViews(views []protocol.Checkpoint) ([]protocol.ViewStatus, 
 	statuses := make([]protocol.ViewStatus, len(views))
 	for index, checkpoint := range views {
 		opened, err := c.openView(checkpoint, c.header.epoch, c.getAttestedLimit())
-		if err != nil && (!c.isConvicted() || protocol.HasCode(err, protocol.CodeInvalid)) {
+		if c.isRefusal(err) {
 			return nil, err
 		}
 		statuses[index] = c.compareView(checkpoint.TreeHead)
