@@ -28,6 +28,9 @@ SIGINT or SIGTERM.`,
 			if err != nil {
 				return markUsageError(err)
 			}
+			if reloadable, ok := any(&config).(interface{ WatchFile(path string) }); ok {
+				reloadable.WatchFile(configPath)
+			}
 			err = run(command.Context(), config)
 			if _, isConfigError := errors.AsType[node.ConfigError](err); isConfigError {
 				return markUsageError(err)

@@ -2,13 +2,18 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/node"
+	"github.com/tallyrod/tallyrod/internal/server/cluster"
+	"github.com/tallyrod/tallyrod/internal/server/queue"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -22,26 +27,36 @@ type Config struct {
 	Generation uint64 `yaml:"generation,omitempty"`
 	// Voters are the node keys of the 3 or 5 voters. Every other peer is a read replica.
 	Voters []protocol.PublicKey `yaml:"voters"`
+	// MembershipVersion must grow with each change of Peers or Voters.
+	MembershipVersion uint64 `yaml:"membership_version,omitempty"`
 	// TickInterval is the minimum time between two batches (default 4 ms).
 	TickInterval time.Duration `yaml:"tick_interval,omitempty"`
 	// ElectionTimeout is the minimum time without a leader before an election (default 400 ms).
 	ElectionTimeout time.Duration `yaml:"election_timeout,omitempty"`
 	// Retention is the minimum age at which audited entries and superseded values are deleted (default 7 days).
 	Retention time.Duration `yaml:"retention,omitempty"`
-	// RaftLogBytes is how much applied Raft log is kept for lagging replicas (default 256 MiB).
+	// RaftLogBytes is how much applied Raft log is kept for lagging replicas (default 128 MiB).
 	RaftLogBytes int64 `yaml:"raft_log_bytes,omitempty"`
 	// CacheBytes bounds the record and value cache (default 512 MiB).
 	CacheBytes int `yaml:"cache_bytes,omitempty"`
 	// BlobStore holds large values. The default is files in the data directory.
 	BlobStore directory.BlobStore `yaml:"-"`
+
+	watchedFile string
+	fileSystem  vfs.FS
 }
+
+// WatchFile makes the replica read the configuration at path every second. A
+// higher MembershipVersion there replaces Peers and Voters without a restart.
+func (c *Config) WatchFile(path string) { c.watchedFile = path }
 
 // normalize applies the defaults and validates the fields that node.Open does not.
 func (c *Config) normalize() error {
 	c.TickInterval = cmp.Or(c.TickInterval, 4*time.Millisecond)
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 400*time.Millisecond)
 	c.Retention = cmp.Or(c.Retention, 7*24*time.Hour)
-	c.RaftLogBytes = cmp.Or(c.RaftLogBytes, 256<<20)
+	c.RaftLogBytes = cmp.Or(c.RaftLogBytes, 128<<20)
+	c.fileSystem = cmp.Or(c.fileSystem, vfs.Default)
 	switch {
 	case c.SigningKeyFile == "":
 		return errors.New("signing_key_file is required")
@@ -53,13 +68,62 @@ func (c *Config) normalize() error {
 		return fmt.Errorf("tick_interval is %s; expected 0 to 1s", c.TickInterval)
 	case c.ElectionTimeout < 50*time.Millisecond:
 		return fmt.Errorf("election_timeout is %s; expected at least 50ms", c.ElectionTimeout)
-	case c.Retention < 0 || c.RaftLogBytes < 0 || c.CacheBytes < 0:
-		return fmt.Errorf("retention is %s, raft_log_bytes is %d and cache_bytes is %d; expected no negative value", c.Retention, c.RaftLogBytes, c.CacheBytes)
+	case c.Retention < time.Second:
+		return fmt.Errorf("retention is %s; expected at least 1s", c.Retention)
+	case c.RaftLogBytes < 64<<10:
+		return fmt.Errorf("raft_log_bytes is %d; expected at least 65536", c.RaftLogBytes)
+	case c.CacheBytes < 0:
+		return fmt.Errorf("cache_bytes is %d; expected a positive size", c.CacheBytes)
 	}
-	for index, voter := range c.Voters {
-		if slices.Contains(c.Voters[:index], voter) {
-			return fmt.Errorf("voters lists key %s twice", voter)
+	return nil
+}
+
+// makeMembership returns the replicas that the configuration names.
+func (c *Config) makeMembership(ownKey protocol.PublicKey) (cluster.Membership, error) {
+	others := []protocol.PublicKey{ownKey}
+	for _, peer := range c.Peers {
+		if peer.PublicKey != ownKey {
+			others = append(others, peer.PublicKey)
 		}
 	}
+	for _, voter := range c.Voters {
+		index := slices.Index(others, voter)
+		if index < 0 {
+			return cluster.Membership{}, fmt.Errorf("voters lists key %s twice, or peers does not list it", voter)
+		}
+		others = slices.Delete(others, index, index+1)
+	}
+	return cluster.Membership{Version: c.MembershipVersion, Voters: c.Voters, ReadReplicas: others}, nil
+}
+
+// reloadMembership applies each new membership version. An invalid configuration changes nothing.
+func (r *replica) reloadMembership(ctx context.Context) error {
+	if r.config.watchedFile == "" {
+		return nil
+	}
+	version := r.config.MembershipVersion
+	return queue.Repeat(ctx, time.Second, func() error {
+		next, err := node.LoadYAML[Config](r.config.watchedFile)
+		if err == nil && next.MembershipVersion > version {
+			if err = r.setMembership(&next); err == nil {
+				version = next.MembershipVersion
+			}
+		}
+		if err != nil {
+			r.node.Logger.Error("ignored the changed configuration", "error", err)
+		}
+		return nil
+	})
+}
+
+func (r *replica) setMembership(config *Config) error {
+	membership, err := config.makeMembership(r.key)
+	if err := cmp.Or(err, config.normalize()); err != nil {
+		return err
+	}
+	if err := r.node.SetPeers(config.Peers); err != nil {
+		return err
+	}
+	r.cluster.Configure(membership)
 	return nil
 }

@@ -1,12 +1,173 @@
 // Package server is one replica of the storage provider's cluster.
+//
+// A request is admitted, grouped with others into a submission, ordered by the
+// leader in a batch, applied after the batch is committed, confirmed when
+// another replica reports the same root, and then signed and answered.
 package server
 
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/keyfile"
+	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/node"
+	"github.com/tallyrod/tallyrod/internal/server/cluster"
+	"github.com/tallyrod/tallyrod/internal/server/queue"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// Run serves until ctx ends or the replica fails.
-func Run(_ context.Context, config Config) error {
-	return errors.Join(config.normalize(), errors.ErrUnsupported)
+// divergedFileName marks a data directory whose replica was outvoted on a root.
+const divergedFileName = "diverged"
+
+// replica is the state that the stages of a request share.
+type replica struct {
+	config     Config
+	node       *node.Node
+	key        protocol.PublicKey
+	signingKey *protocol.PrivateKey
+	log        *protocol.Log
+	store      *directory.Store
+	cluster    *cluster.Cluster
+	ledger     *ledgerFollower
+	sequencer  *sequencer
+	signer     *signer
+	metrics    *metrics
+
+	reads  *queue.Queue[*readCall]
+	writes *queue.Queue[*writeCall]
+	// pendingKeys, pendingWriteBytes and responseBytes count what admitted, unanswered requests hold.
+	pendingKeys, pendingWriteBytes, responseBytes atomic.Int64
+	// slowCalls answers the requests that need the disk after their batch is signed.
+	slowCalls errgroup.Group
+	blobBytes *semaphore.Weighted
+	pageSlots *semaphore.Weighted
+
+	// isHistoryChecked is true once the log is known to contain what the cluster signed before this start.
+	isHistoryChecked atomic.Bool
+	// refusal is why requests are not admitted, or nil.
+	refusal atomic.Pointer[protocol.Error]
+	// stop ends Run with an error.
+	stop context.CancelCauseFunc
+}
+
+// Run serves until ctx ends, or until the disk fails or the other replicas outvote this one.
+func Run(ctx context.Context, config Config) (err error) {
+	if err := config.normalize(); err != nil {
+		return node.ConfigError{Err: err}
+	}
+	r := &replica{
+		config: config, reads: queue.New[*readCall](), writes: queue.New[*writeCall](),
+		blobBytes: semaphore.NewWeighted(maxBlobBytes), pageSlots: semaphore.NewWeighted(maxConcurrentPages),
+	}
+	if r.signingKey, err = keyfile.Load(config.SigningKeyFile); err != nil {
+		return node.ConfigError{Err: fmt.Errorf("signing_key_file: %w", err)}
+	}
+	if r.node, err = node.Open(config.Config, "server"); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.close()) }()
+	if err := r.open(ctx); err != nil {
+		if ctx.Err() != nil {
+			return nil //nolint:nilerr // The caller stopped the replica.
+		}
+		return err
+	}
+	return r.run(ctx)
+}
+
+func (r *replica) getPath(name string) string { return filepath.Join(r.config.DataDirectory, name) }
+
+func (r *replica) open(ctx context.Context) error {
+	r.key = r.node.Key.Public()
+	if cause, err := os.ReadFile(r.getPath(divergedFileName)); err == nil {
+		return fmt.Errorf("data_directory %s is corrupt; delete it and restart: %s", r.config.DataDirectory, cause)
+	}
+	membership, err := r.config.makeMembership(r.key)
+	if err != nil {
+		return node.ConfigError{Err: err}
+	}
+	client, err := rpc.NewClient(r.node.Genesis, rpc.Options{Dial: r.node.Dial})
+	if err != nil {
+		return err
+	}
+	configuration, err := findLogConfiguration(ctx, r.node, client, r.config.Generation)
+	if err != nil {
+		return err
+	}
+	if actual, expected := r.signingKey.Public(), configuration.Descriptor.ServerKey; actual != expected {
+		return node.ConfigError{Err: fmt.Errorf("signing_key_file holds key %s; generation %d has server key %s", actual, r.config.Generation, expected)}
+	}
+	r.log = protocol.NewLog(configuration.Descriptor, nil)
+	r.ledger, r.sequencer, r.signer = newLedgerFollower(r, client, configuration), newSequencer(r), newSigner(r)
+	if err := r.openStorage(membership); err != nil {
+		return err
+	}
+	r.slowCalls.SetLimit(maxSlowCalls)
+	r.metrics = newMetrics(r)
+	r.setRefusal("starting")
+	r.registerRoutes()
+	return nil
+}
+
+func (r *replica) openStorage(membership cluster.Membership) (err error) {
+	r.store, err = directory.Open(directory.Options{
+		Path: r.getPath("directory"), FileSystem: r.config.fileSystem, Log: r.log, CacheBytes: r.config.CacheBytes, Blobs: r.config.BlobStore,
+	})
+	if err != nil {
+		return err
+	}
+	r.cluster, err = cluster.Open(cluster.Options{
+		Node: r.node, Store: r.store, StateMachine: r, Configured: membership, ElectionTimeout: r.config.ElectionTimeout,
+		FileSystem: r.config.fileSystem, LogPath: r.getPath("raft"), LogBytes: r.config.RaftLogBytes,
+	})
+	return err
+}
+
+func (r *replica) run(ctx context.Context) error {
+	ctx, r.stop = context.WithCancelCause(ctx)
+	defer r.stop(nil)
+	group, ctx := errgroup.WithContext(ctx)
+	for _, task := range []func(context.Context) error{
+		r.node.Serve, r.cluster.Run, r.signer.run, r.ledger.run, r.checkHistory, r.monitorAvailability, r.enforceRetention, r.reloadMembership,
+		r.sequencer.resendSubmissions, r.sequencer.verifySubmissions, r.sequencer.proposeBatches,
+		func(ctx context.Context) error { return r.reads.Consume(ctx, r.config.TickInterval, r.submitReads) },
+		func(ctx context.Context) error { return r.writes.Consume(ctx, r.config.TickInterval, r.submitWrites) },
+	} {
+		group.Go(func() error { return task(ctx) })
+	}
+	err := errors.Join(group.Wait(), r.slowCalls.Wait())
+	if cause := context.Cause(ctx); err == nil && errors.Is(cause, directory.ErrCorrupt) {
+		err = cause
+	}
+	if err != nil {
+		r.node.Logger.Error("replica stopped", "error", err)
+	}
+	if errors.Is(err, errDiverged) {
+		return errors.Join(err, keyfile.CreatePrivateFile(r.getPath(divergedFileName), []byte(err.Error())))
+	}
+	return err
+}
+
+func (r *replica) close() (err error) {
+	if r.cluster != nil {
+		err = r.cluster.Close()
+	}
+	if r.store != nil {
+		err = errors.Join(err, r.store.Close())
+	}
+	return errors.Join(err, r.node.Close())
+}
+
+// startSlowCall runs answer on its own goroutine, or reports that too many are running.
+func (r *replica) startSlowCall(answer func()) bool {
+	return r.slowCalls.TryGo(func() error { answer(); return nil })
 }

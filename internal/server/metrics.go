@@ -1,0 +1,54 @@
+package server
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	reads, writes, batches, commitments prometheus.Counter
+	resends, overloaded, unavailable    prometheus.Counter
+	latency                             prometheus.Histogram
+}
+
+func newMetrics(r *replica) *metrics {
+	factory := promauto.With(prometheus.WrapRegistererWithPrefix("tallyrod_server_", r.node.Registry))
+	addGauge := func(name, help string, get func() uint64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(get()) })
+	}
+	addFlag := func(name, help string, get func() bool) {
+		addGauge(name, help, func() uint64 {
+			if get() {
+				return 1
+			}
+			return 0
+		})
+	}
+	addFlag("leader", "1 on the leader.", func() bool { return r.cluster.GetState().Leader == r.key })
+	addFlag("serving", "1 while requests are admitted.", func() bool { return r.refusal.Load() == nil })
+	addFlag("root_disputed", "1 while a peer reports another root and none agrees.", r.signer.isDisputed.Load)
+	addGauge("term", "Raft term.", func() uint64 { return r.cluster.GetState().Term })
+	addGauge("checkpoint_entries", "Size of the latest signed checkpoint.", func() uint64 { return r.signer.getCheckpoint().Size })
+	addGauge("first_retained_index", "Index of the first retained entry.", func() uint64 { return r.store.GetStatus().FirstIndex })
+	addGauge("keys", "Keys in the state trie.", func() uint64 { return r.store.GetStatus().KeyCount })
+	addGauge("pending_read_keys", "Keys of unanswered reads.", func() uint64 { return uint64(r.pendingKeys.Load()) })
+	addGauge("pending_write_bytes", "Admission cost of unanswered writes.", func() uint64 { return uint64(r.pendingWriteBytes.Load()) })
+
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	refusals := factory.NewCounterVec(prometheus.CounterOpts{Name: "refusals_total", Help: "Refused requests."}, []string{"reason"})
+	return &metrics{
+		reads:       newCounter("reads_total", "Read requests that reached a signed tick."),
+		writes:      newCounter("writes_total", "Writes that reached a signed tick."),
+		batches:     newCounter("batches_total", "Applied batches."),
+		commitments: newCounter("commitments_total", "Commitments signed for posting."),
+		resends:     newCounter("resends_total", "Submissions sent again after a timeout or a change of leader."),
+		overloaded:  refusals.WithLabelValues("overloaded"),
+		unavailable: refusals.WithLabelValues("unavailable"),
+		latency: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "submission_duration_seconds", Help: "Time from submitting a group of requests to answering it.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 12),
+		}),
+	}
+}

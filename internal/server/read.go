@@ -1,0 +1,256 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"math/bits"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const (
+	maxReadRequestBytes = protocol.MaxReadKeys*(protocol.MaxKeyBytes+16) + 1<<10
+	maxPendingKeys      = 32768
+	// maxResponseBytes bounds the responses that wait for a signature, and maxBlobBytes the large values being loaded.
+	maxResponseBytes = 256 << 20
+	maxBlobBytes     = 128 << 20
+	maxSlowCalls     = 4096
+	// readsPerWorker is the least number of proofs that pays for a goroutine.
+	readsPerWorker = 256
+	// bufferStepBytes is the unit in which a response buffer counts against maxResponseBytes.
+	bufferStepBytes = 64 << 10
+)
+
+var errOverloaded = protocol.Errorf(protocol.CodeOverloaded, "this replica has too many unanswered requests")
+
+// readCall is an admitted read. Applying its batch sets one of the last three fields.
+type readCall struct {
+	call    *transport.Call
+	request protocol.ReadRequest
+	leaf    protocol.Hash
+
+	// encoded is the response with a zero signature.
+	encoded []byte
+	// deferred is a response that needs the blob store.
+	deferred *readAnswer
+	err      error
+}
+
+// readAnswer is a response and the lookups that it points into.
+type readAnswer struct {
+	response protocol.ReadResponse
+	lookups  []directory.Lookup
+}
+
+// responseBuffer holds the encoded responses of one worker for one tick.
+type responseBuffer struct {
+	data []byte
+	// deferredBytes is the size of the inline values in responses that wait for a blob.
+	deferredBytes int
+	reservedBytes int64
+	answer        *readAnswer
+}
+
+var bufferPool = sync.Pool{New: func() any { return &responseBuffer{answer: new(readAnswer)} }}
+
+func (r *replica) releaseBuffer(buffer *responseBuffer) {
+	r.responseBytes.Add(-buffer.reservedBytes)
+	if buffer.data, buffer.deferredBytes, buffer.reservedBytes = buffer.data[:0], 0, 0; cap(buffer.data) <= 64*bufferStepBytes {
+		bufferPool.Put(buffer)
+	}
+}
+
+// admitRead runs on the connection's goroutine.
+func (r *replica) admitRead(call *transport.Call) {
+	read := &readCall{call: call}
+	if err := r.decodeRequest(call, &read.request); err != nil {
+		call.Fail(err)
+		return
+	}
+	var buffer [4]protocol.Hash
+	keyHashes := buffer[:0]
+	for _, query := range read.request.Queries {
+		keyHashes = append(keyHashes, protocol.HashKey(query.Key))
+	}
+	read.leaf = protocol.HashReadLeaf(read.request.Nonce, keyHashes...)
+	switch keyCount := int64(len(keyHashes)); {
+	case keyCount == 0:
+		call.Fail(protocol.Errorf(protocol.CodeInvalid, "read request has no key"))
+	case r.pendingKeys.Add(keyCount) > maxPendingKeys:
+		r.pendingKeys.Add(-keyCount)
+		r.refuseOverload(call)
+	default:
+		r.reads.Add(read)
+	}
+}
+
+// decodeRequest fails unless the replica admits requests and the call has a valid one.
+func (r *replica) decodeRequest(call *transport.Call, request wire.Message) error {
+	if refusal := r.refusal.Load(); refusal != nil {
+		r.metrics.unavailable.Inc()
+		return refusal
+	}
+	if err := wire.Decode(call.Request, request); err != nil {
+		return protocol.Errorf(protocol.CodeInvalid, "%v", err)
+	}
+	return nil
+}
+
+func (r *replica) refuseOverload(call *transport.Call) {
+	r.metrics.overloaded.Inc()
+	call.Fail(errOverloaded)
+}
+
+func (r *replica) submitReads(reads []*readCall) error {
+	leaves := make([]protocol.Hash, len(reads))
+	for index, read := range reads {
+		leaves[index] = read.leaf
+	}
+	tree := protocol.NewBatchTree(leaves)
+	r.sequencer.submit(&pendingSubmission{reads: slices.Clone(reads), readsTree: tree}, &submission{ReadsRoot: tree.Root()})
+	return nil
+}
+
+// proveReads builds the responses of own from the current state. An error means that the store is corrupt.
+func (r *replica) proveReads(own claimedSubmission, batchTree protocol.BatchTree, sequenced *directory.Sequenced) error {
+	readCount := len(own.reads)
+	workerCount := min(runtime.GOMAXPROCS(0), (readCount+readsPerWorker-1)/readsPerWorker)
+	for range workerCount {
+		own.buffers = append(own.buffers, bufferPool.Get().(*responseBuffer))
+	}
+	prove := func(worker int) error {
+		buffer := own.buffers[worker]
+		for index := worker * readCount / workerCount; index < (worker+1)*readCount/workerCount; index++ {
+			read, response := own.reads[index], &buffer.answer.response
+			response.Checkpoint, response.Tick = protocol.Checkpoint{TreeHead: sequenced.Head}, sequenced.Tick.Entry
+			response.Path = protocol.BatchPath{Siblings: response.Path.Siblings[:0]}
+			own.readsTree.ExtendPath(&response.Path, index)
+			batchTree.ExtendPath(&response.Path, own.readsRootIndex)
+			if read.err = r.proveRead(read, buffer); errors.Is(read.err, directory.ErrCorrupt) {
+				return read.err
+			}
+		}
+		return nil
+	}
+	if workerCount == 1 {
+		return prove(0)
+	}
+	var workers errgroup.Group
+	for worker := range workerCount {
+		workers.Go(func() error { return prove(worker) })
+	}
+	return workers.Wait()
+}
+
+// proveRead completes buffer.answer, and encodes it unless it needs a blob.
+func (r *replica) proveRead(read *readCall, buffer *responseBuffer) (err error) {
+	answer, request := buffer.answer, &read.request
+	size := answer.response.Checkpoint.Size
+	if err := checkViews(&request.Views, size); err != nil {
+		return err
+	}
+	if answer.response.Proof, err = request.Views.Prove(size, []uint64{size - 1}, r.store.ReadNode); err != nil {
+		return err
+	}
+	inlineBytes, blobBytes, err := answer.lookUp(r.store, request.Queries)
+	switch {
+	case err != nil:
+		return err
+	case inlineBytes+blobBytes > protocol.MaxValueBytes:
+		return protocol.Errorf(protocol.CodeTooLarge, "the values of the read total %d bytes; the limit is %d", inlineBytes+blobBytes, protocol.MaxValueBytes)
+	case !r.reserveResponse(buffer, inlineBytes):
+		r.metrics.overloaded.Inc()
+		return errOverloaded
+	case blobBytes > 0:
+		read.deferred, buffer.answer = answer, new(readAnswer)
+		buffer.deferredBytes += inlineBytes
+		return nil
+	}
+	begin := len(buffer.data)
+	buffer.data = wire.Append(buffer.data, &answer.response)
+	read.encoded = buffer.data[begin:]
+	return nil
+}
+
+// reserveResponse reports whether buffer may grow by a response with valueBytes of values.
+func (r *replica) reserveResponse(buffer *responseBuffer, valueBytes int) bool {
+	missingBytes := int64(len(buffer.data)+buffer.deferredBytes+valueBytes) - buffer.reservedBytes
+	if missingBytes <= 0 {
+		return true
+	}
+	if r.responseBytes.Load() > maxResponseBytes {
+		return false
+	}
+	buffer.reservedBytes += missingBytes + bufferStepBytes
+	r.responseBytes.Add(missingBytes + bufferStepBytes)
+	return true
+}
+
+// lookUp sets the response's results and returns the size of their values.
+func (a *readAnswer) lookUp(store *directory.Store, queries []protocol.KeyQuery) (inlineBytes, blobBytes int, err error) {
+	a.lookups = slices.Grow(a.lookups[:0], len(queries))[:len(queries)]
+	a.response.Results = a.response.Results[:0]
+	for index, query := range queries {
+		lookup := &a.lookups[index]
+		if err := store.Read(query.Key, lookup); err != nil {
+			return 0, 0, err
+		}
+		if lookup.Proof.Record.GetVersion() == query.KnownVersion {
+			lookup.Value, lookup.BlobBytes = lookup.Value[:0], 0
+		}
+		inlineBytes, blobBytes = inlineBytes+len(lookup.Value), blobBytes+lookup.BlobBytes
+		a.response.Results = append(a.response.Results, protocol.ReadResult{State: lookup.Proof, Endorsement: lookup.Endorsement, Value: lookup.Value})
+	}
+	return inlineBytes, blobBytes, nil
+}
+
+// answerReads completes the responses of a tick with its signature.
+func (r *replica) answerReads(reads []*readCall, checkpoint protocol.Checkpoint) {
+	// A response starts with its checkpoint: the size in LEB128, the root and the signature.
+	signatureOffset := (bits.Len64(checkpoint.Size)+6)/7 + len(checkpoint.Root)
+	for _, read := range reads {
+		switch {
+		case read.err != nil:
+			read.call.Fail(read.err)
+		case read.deferred != nil:
+			if read.deferred.response.Checkpoint = checkpoint; !r.startSlowCall(func() { r.answerBlobRead(read) }) {
+				r.refuseOverload(read.call)
+			}
+		default:
+			copy(read.encoded[signatureOffset:], checkpoint.Signature[:])
+			read.call.Respond(read.encoded)
+		}
+	}
+	r.metrics.reads.Add(float64(len(reads)))
+}
+
+func (r *replica) answerBlobRead(read *readCall) {
+	answer, valueBytes := read.deferred, 0
+	for index := range answer.lookups {
+		valueBytes += answer.lookups[index].BlobBytes + len(answer.lookups[index].Value)
+	}
+	ctx, cancel := context.WithTimeout(read.call.Context(), requestTimeout)
+	defer cancel()
+	if r.blobBytes.Acquire(ctx, int64(valueBytes)) != nil {
+		r.refuseOverload(read.call)
+		return
+	}
+	defer r.blobBytes.Release(int64(valueBytes))
+	for index := range answer.lookups {
+		if err := r.store.LoadBlob(&answer.lookups[index]); err != nil {
+			r.node.Logger.Error("cannot load a value", "error", err)
+			read.call.Fail(protocol.Errorf(protocol.CodeUnavailable, "%v", err))
+			return
+		}
+		answer.response.Results[index].Value = answer.lookups[index].Value
+	}
+	read.call.Respond(wire.Append(make([]byte, 0, valueBytes+len(answer.lookups)<<12), &answer.response))
+}

@@ -1,0 +1,121 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/server/queue"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const (
+	maxQueryBytes      = 8 << 10
+	maxConcurrentPages = 16
+	// A follower of the log gets a page every pageInterval, or at once if fullPageEntries are waiting.
+	pageInterval    = 25 * time.Millisecond
+	fullPageEntries = 1024
+	longPollTimeout = time.Second
+)
+
+func (r *replica) registerRoutes() {
+	public, peers := r.node.PublicServer, r.node.PeerServer
+	public.Handle(protocol.RouteRead, maxReadRequestBytes, r.admitRead)
+	public.Handle(protocol.RouteWrite, protocol.MaxMessageBytes, r.admitWrite)
+	public.Handle(protocol.RouteCommitment, 0, transport.Blocking(r.ledger.answerCommitment))
+	public.Handle(protocol.RouteEntries, maxQueryBytes, serveQuery(r, r.answerEntries))
+	public.Handle(protocol.RouteProof, maxQueryBytes, serveQuery(r, r.answerProof))
+	public.Handle(protocol.RouteRecords, maxQueryBytes, serveQuery(r, r.answerRecords))
+	public.Handle(protocol.RouteHolder, maxQueryBytes, serveQuery(r, r.answerHolder))
+	public.Mount(StatusPath, http.HandlerFunc(r.serveStatus))
+
+	peers.Handle(routeVerify, maxEncodedSubmissionBytes, r.sequencer.makeReceiver(r.sequencer.unverified))
+	peers.Handle(routePropose, maxEncodedSubmissionBytes, r.sequencer.makeReceiver(r.sequencer.unproposed))
+	peers.Handle(routeRoot, maxQueryBytes, r.signer.receiveReport)
+	peers.Handle(routeServing, 0, r.answerServing)
+}
+
+// serveQuery adapts a function that reads the store. A local fault is CodeUnavailable, because another replica can answer.
+func serveQuery[T any, Request wire.Pointer[T], Response wire.Message](r *replica, answer func(context.Context, Request) (Response, error)) transport.Handler {
+	return transport.Blocking(func(ctx context.Context, encoded []byte) ([]byte, error) {
+		request := Request(new(T))
+		if err := wire.Decode(encoded, request); err != nil {
+			return nil, protocol.Errorf(protocol.CodeInvalid, "%v", err)
+		}
+		if r.signer.getCheckpoint().Size == 0 {
+			return nil, protocol.Errorf(protocol.CodeUnavailable, "this replica has no checkpoint yet")
+		}
+		response, err := answer(ctx, request)
+		if errors.Is(err, directory.ErrCorrupt) {
+			r.stop(err)
+			err = protocol.Errorf(protocol.CodeUnavailable, "%v", err)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return wire.Encode(response), nil
+	})
+}
+
+// readPage bounds the memory of concurrent pages.
+func readPage[Response any](ctx context.Context, r *replica, read func() (*Response, error)) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, longPollTimeout)
+	defer cancel()
+	if r.pageSlots.Acquire(ctx, 1) != nil {
+		r.metrics.overloaded.Inc()
+		return nil, errOverloaded
+	}
+	defer r.pageSlots.Release(1)
+	return read()
+}
+
+// waitForCheckpoint polls until the latest checkpoint has at least size entries.
+func (r *replica) waitForCheckpoint(ctx context.Context, size uint64, interval time.Duration) error {
+	for deadline := time.Now().Add(longPollTimeout); r.signer.getCheckpoint().Size < size; {
+		if time.Now().After(deadline) || !queue.Sleep(ctx, interval) {
+			return protocol.Errorf(protocol.CodeUnavailable, "this replica has no checkpoint of size %d yet", size)
+		}
+	}
+	return nil
+}
+
+func (r *replica) answerEntries(ctx context.Context, request *protocol.EntriesRequest) (*protocol.EntriesResponse, error) {
+	if r.signer.getCheckpoint().Size < request.Start+fullPageEntries {
+		queue.Sleep(ctx, pageInterval)
+	}
+	// A replica that is cut off must not let a follower believe that the log has stopped growing.
+	if r.waitForCheckpoint(ctx, request.Start+1, pageInterval) != nil {
+		if refusal := r.refusal.Load(); refusal != nil {
+			return nil, refusal
+		}
+	}
+	return readPage(ctx, r, func() (*protocol.EntriesResponse, error) {
+		return r.store.AnswerEntries(request, r.signer.getCheckpoint())
+	})
+}
+
+func (r *replica) answerProof(_ context.Context, request *protocol.ProofRequest) (*protocol.ProofResponse, error) {
+	return r.store.AnswerProof(request, r.signer.getCheckpoint())
+}
+
+func (r *replica) answerRecords(ctx context.Context, request *protocol.RecordsRequest) (*protocol.RecordsResponse, error) {
+	return readPage(ctx, r, func() (*protocol.RecordsResponse, error) {
+		response, err := r.store.AnswerRecords(request)
+		if err != nil {
+			return nil, err
+		}
+		return response, r.waitForCheckpoint(ctx, r.store.Size(), r.config.TickInterval)
+	})
+}
+
+func (r *replica) answerHolder(ctx context.Context, request *protocol.HolderRequest) (*protocol.IndexedEntry, error) {
+	holder, err := r.store.FindWrite(request.Key, request.Version)
+	if err != nil {
+		return nil, err
+	}
+	return &holder, r.waitForCheckpoint(ctx, holder.Index+1, r.config.TickInterval)
+}

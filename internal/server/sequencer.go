@@ -1,0 +1,255 @@
+package server
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/server/queue"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// Routes on the peer port.
+const (
+	// routeVerify takes a submission whose writes only its origin has verified.
+	routeVerify = "/v1/server/verify"
+	// routePropose takes a submission that has no writes, or whose writes two replicas have verified.
+	routePropose = "/v1/server/propose"
+	routeRoot    = "/v1/server/root"
+	routeServing = "/v1/server/serving"
+)
+
+const (
+	// requestTimeout bounds each of two waits: for the commit, and for the confirmation.
+	requestTimeout = 2 * time.Second
+	resendTimeout  = 300 * time.Millisecond
+	// transferBytesPerSecond extends both timeouts for a large submission.
+	transferBytesPerSecond = 4 << 20
+	maxQueuedBytes         = 128 << 20
+)
+
+var errTimeout = protocol.Errorf(protocol.CodeUnavailable, "the cluster did not commit and confirm the request in time; a write may still be applied")
+
+// pendingSubmission is a submission of this replica with the requests that wait for it.
+type pendingSubmission struct {
+	reads     []*readCall
+	readsTree protocol.BatchTree
+	writes    []*writeCall
+	// buffers hold the responses of reads.
+	buffers []*responseBuffer
+
+	encoded                []byte
+	submitTime, resendTime time.Time
+}
+
+// sequencer gets submissions into the Raft log. A submission may be committed
+// twice: the first copy answers its requests, and the writes of the second conflict.
+type sequencer struct {
+	replica *replica
+
+	unverified, unproposed *queue.Queue[[]byte]
+	// queuedBytes is the total in both queues.
+	queuedBytes atomic.Int64
+
+	mutex        sync.Mutex
+	nextSequence uint64
+	pending      map[uint64]*pendingSubmission
+}
+
+func newSequencer(r *replica) *sequencer {
+	return &sequencer{
+		replica: r, unverified: queue.New[[]byte](), unproposed: queue.New[[]byte](),
+		nextSequence: rand.Uint64N(wire.MaxUint / 2), pending: map[uint64]*pendingSubmission{},
+	}
+}
+
+// submit sends content toward the leader and keeps pending until it is applied or expires.
+func (s *sequencer) submit(pending *pendingSubmission, content *submission) {
+	s.mutex.Lock()
+	content.submissionHeader = submissionHeader{s.replica.key, s.nextSequence}
+	s.nextSequence++
+	s.mutex.Unlock()
+	sizeHint := 0
+	for _, write := range pending.writes {
+		sizeHint += len(write.call.Request)
+	}
+	pending.encoded, pending.submitTime = content.encode(sizeHint), time.Now()
+	pending.resendTime = pending.submitTime.Add(resendTimeout + pending.getTransferTime())
+	s.mutex.Lock()
+	s.pending[content.Sequence] = pending
+	s.mutex.Unlock()
+	s.send(pending)
+}
+
+func (p *pendingSubmission) getTransferTime() time.Duration {
+	return time.Duration(len(p.encoded)) * time.Second / transferBytesPerSecond
+}
+
+// claim removes and returns the pending submission that header names, or nil.
+func (s *sequencer) claim(header submissionHeader) *pendingSubmission {
+	if header.Origin != s.replica.key {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	pending := s.pending[header.Sequence]
+	delete(s.pending, header.Sequence)
+	return pending
+}
+
+// send passes writes to a second replica: the leader, or a follower if this replica leads.
+func (s *sequencer) send(pending *pendingSubmission) {
+	r := s.replica
+	if len(pending.writes) == 0 {
+		s.sendToLeader(pending.encoded)
+		return
+	}
+	verifier := r.cluster.GetState().Leader
+	if verifier == r.key {
+		verifier = r.signer.getActivePeer()
+	}
+	if peer := r.node.Peer(verifier); peer != nil {
+		peer.Send(routeVerify, pending.encoded)
+	}
+}
+
+func (s *sequencer) sendToLeader(encoded []byte) {
+	r := s.replica
+	if leader := r.cluster.GetState().Leader; leader == r.key {
+		s.enqueue(s.unproposed, encoded)
+	} else if peer := r.node.Peer(leader); peer != nil {
+		peer.Send(routePropose, encoded)
+	}
+}
+
+// enqueue drops encoded when the queues are full; its origin sends it again.
+func (s *sequencer) enqueue(target *queue.Queue[[]byte], encoded []byte) {
+	if s.queuedBytes.Load() < maxQueuedBytes {
+		s.queuedBytes.Add(int64(len(encoded)))
+		target.Add(encoded)
+	}
+}
+
+func (s *sequencer) makeReceiver(target *queue.Queue[[]byte]) transport.Handler {
+	return func(call *transport.Call) {
+		s.enqueue(target, call.Request)
+		call.Respond(nil)
+	}
+}
+
+// resendSubmissions repeats pending submissions after a change of leader or a timeout, and expires old ones.
+func (s *sequencer) resendSubmissions(ctx context.Context) error {
+	ticker := time.NewTicker(resendTimeout / 6)
+	defer ticker.Stop()
+	for {
+		var hasNewLeader bool
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.replica.cluster.LeaderChanges():
+			hasNewLeader = true
+		case <-ticker.C:
+		}
+		due, expired := s.collectOverdue(time.Now(), hasNewLeader)
+		for _, pending := range expired {
+			s.replica.failSubmission(pending, errTimeout)
+		}
+		for _, pending := range due {
+			s.send(pending)
+		}
+		s.replica.metrics.resends.Add(float64(len(due)))
+	}
+}
+
+func (s *sequencer) collectOverdue(now time.Time, hasNewLeader bool) (due, expired []*pendingSubmission) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for sequence, pending := range s.pending {
+		if age := now.Sub(pending.submitTime); age > requestTimeout+pending.getTransferTime() {
+			delete(s.pending, sequence)
+			expired = append(expired, pending)
+		} else if hasNewLeader || now.After(pending.resendTime) {
+			pending.resendTime = now.Add(max(age, resendTimeout) + pending.getTransferTime())
+			due = append(due, pending)
+		}
+	}
+	slices.SortFunc(due, func(a, b *pendingSubmission) int { return a.submitTime.Compare(b.submitTime) })
+	return due, expired
+}
+
+// verifySubmissions is the second signature check of other replicas' writes.
+func (s *sequencer) verifySubmissions(ctx context.Context) error {
+	return s.unverified.Consume(ctx, 0, func(group [][]byte) error {
+		var writes []*protocol.Write
+		decoded, errs := make([]submission, len(group)), make([]error, len(group))
+		for index, encoded := range group {
+			s.queuedBytes.Add(-int64(len(encoded)))
+			errs[index] = decoded[index].decode(encoded)
+			for position := range decoded[index].Writes {
+				writes = append(writes, &decoded[index].Writes[position].Write)
+			}
+		}
+		isValid := directory.VerifySignatures(s.replica.log, writes)
+		for index, encoded := range group {
+			count := len(decoded[index].Writes)
+			if errs[index] == nil && !slices.Contains(isValid[:count], false) {
+				s.sendToLeader(encoded)
+			} else {
+				s.replica.node.Logger.Error("a replica submitted corrupt data or an invalid signature", "origin", decoded[index].Origin, "error", errs[index])
+			}
+			isValid = isValid[count:]
+		}
+		return nil
+	})
+}
+
+// proposeBatches makes one Raft entry of the submissions of each tick interval, or several if they are large.
+func (s *sequencer) proposeBatches(ctx context.Context) error {
+	return s.unproposed.Consume(ctx, s.replica.config.TickInterval, func(group [][]byte) error {
+		for len(group) > 0 {
+			count, byteCount := 1, len(group[0])
+			for ; count < min(len(group), maxBatchSubmissions) && byteCount+len(group[count]) <= maxBatchBytes; count++ {
+				byteCount += len(group[count])
+			}
+			next := batch{TimestampMillis: uint64(max(0, time.Now().UnixMilli())), Submissions: group[:count]}
+			s.replica.cluster.Propose(wire.Append(make([]byte, 0, byteCount+16+4*count), &next))
+			s.queuedBytes.Add(-int64(byteCount))
+			group = group[count:]
+		}
+		return nil
+	})
+}
+
+// failSubmission refuses the requests of pending.
+func (r *replica) failSubmission(pending *pendingSubmission, err error) {
+	for _, read := range pending.reads {
+		read.call.Fail(err)
+	}
+	for _, write := range pending.writes {
+		write.call.Fail(err)
+	}
+	r.metrics.unavailable.Add(float64(len(pending.reads) + len(pending.writes)))
+	r.releaseSubmission(pending)
+}
+
+// releaseSubmission returns what the requests of pending hold of the admission limits.
+func (r *replica) releaseSubmission(pending *pendingSubmission) {
+	var keyCount, writeBytes int64
+	for _, read := range pending.reads {
+		keyCount += int64(len(read.request.Queries))
+	}
+	for _, write := range pending.writes {
+		writeBytes += write.getCost()
+	}
+	r.pendingKeys.Add(-keyCount)
+	r.pendingWriteBytes.Add(-writeBytes)
+	for _, buffer := range pending.buffers {
+		r.releaseBuffer(buffer)
+	}
+}

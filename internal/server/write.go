@@ -1,0 +1,172 @@
+package server
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const (
+	// A write counts its bytes and writeOverheadBytes against maxPendingWriteBytes, which admits about 15,000 small ones.
+	maxPendingWriteBytes = 64 << 20
+	writeOverheadBytes   = 4 << 10
+)
+
+// writeCall is an admitted write request.
+type writeCall struct {
+	call    *transport.Call
+	request protocol.WriteRequest
+	// results has one element per write. One that is refused at admission is not submitted.
+	results []directory.WriteResult
+	// hasOmittedValue is true if a write was submitted without its value.
+	hasOmittedValue bool
+}
+
+func (w *writeCall) getCost() int64 {
+	return int64(len(w.call.Request) + writeOverheadBytes*len(w.request.Writes))
+}
+
+// admitWrite runs on the connection's goroutine.
+func (r *replica) admitWrite(call *transport.Call) {
+	write := &writeCall{call: call}
+	if err := r.decodeRequest(call, &write.request); err != nil {
+		call.Fail(err)
+		return
+	}
+	switch cost := write.getCost(); {
+	case len(write.request.Writes) == 0:
+		call.Fail(protocol.Errorf(protocol.CodeInvalid, "write request has no write"))
+	case r.pendingWriteBytes.Add(cost) > maxPendingWriteBytes:
+		r.pendingWriteBytes.Add(-cost)
+		r.refuseOverload(call)
+	default:
+		r.writes.Add(write)
+	}
+}
+
+// submitWrites is the first signature check. It submits the writes that pass.
+func (r *replica) submitWrites(calls []*writeCall) error {
+	var writes []*protocol.Write
+	for _, call := range calls {
+		for index := range call.request.Writes {
+			writes = append(writes, &call.request.Writes[index].Write)
+		}
+	}
+	isValid := directory.VerifySignatures(r.log, writes)
+	pending, content, byteCount := new(pendingSubmission), new(submission), 0
+	for _, call := range calls {
+		count := len(call.request.Writes)
+		if byteCount > 0 && (len(content.Writes)+count > maxSubmissionWrites || byteCount+len(call.call.Request) > maxSubmissionBytes) {
+			r.sequencer.submit(pending, content)
+			pending, content, byteCount = new(pendingSubmission), new(submission), 0
+		}
+		pending.writes, byteCount = append(pending.writes, call), byteCount+len(call.call.Request)
+		content.Writes, isValid = r.appendValidWrites(content.Writes, call, isValid[:count]), isValid[count:]
+	}
+	r.sequencer.submit(pending, content)
+	return nil
+}
+
+func (r *replica) appendValidWrites(valid []protocol.WriteWithValue, call *writeCall, isValid []bool) []protocol.WriteWithValue {
+	call.results = make([]directory.WriteResult, len(isValid))
+	for index, next := range call.request.Writes {
+		if !isValid[index] {
+			call.results[index].Refusal = protocol.Errorf(protocol.CodeInvalid, "write of key %q version %d has an invalid signature", next.Write.Key, next.Write.Version)
+			continue
+		}
+		// Only the committed order decides authorization, but a stranger's large value need not be replicated to be refused.
+		if len(next.Value) > directory.MaxInlineValueBytes && !r.isAuthorized(&next.Write) {
+			next.Value, call.hasOmittedValue = nil, true
+		}
+		valid = append(valid, next)
+	}
+	return valid
+}
+
+// isAuthorized reports whether the signer may write the key in this replica's current state.
+func (r *replica) isAuthorized(write *protocol.Write) bool {
+	var registration directory.Lookup
+	if key, isDelegable := protocol.GetRegistrationKey(write.Key); isDelegable && r.store.Read(key, &registration) != nil {
+		return false
+	}
+	return r.log.CheckWrite(write, write.Version-1, registration.Proof.Record) == nil
+}
+
+// takeResults consumes the results of the writes that were submitted, and returns the rest.
+func (w *writeCall) takeResults(results []directory.WriteResult) []directory.WriteResult {
+	for index := range w.results {
+		if w.results[index].Refusal != nil {
+			continue
+		}
+		if w.results[index], results = results[0], results[1:]; w.hasOmittedValue && protocol.HasCode(w.results[index].Refusal, protocol.CodeInvalid) {
+			w.results[index].Refusal = protocol.Errorf(protocol.CodeUnavailable, "the publisher's registration is newer than the request; send it again")
+		}
+	}
+	return results
+}
+
+// mayHaveHolder reports whether an earlier entry may hold the write's key and
+// version. A retry is forbidden if the publisher was revoked after the original.
+func mayHaveHolder(result directory.WriteResult) bool {
+	return result.Refusal != nil && (protocol.HasCode(result.Refusal, protocol.CodeConflict) || protocol.HasCode(result.Refusal, protocol.CodeForbidden))
+}
+
+func (r *replica) answerWrites(calls []*writeCall, checkpoint protocol.Checkpoint) {
+	writeCount := 0
+	for _, call := range calls {
+		writeCount += len(call.results)
+		if !slices.ContainsFunc(call.results, mayHaveHolder) {
+			r.answerWrite(call, checkpoint)
+		} else if !r.startSlowCall(func() { r.findHolders(call, checkpoint.Size); r.answerWrite(call, checkpoint) }) {
+			r.refuseOverload(call.call)
+		}
+	}
+	r.metrics.writes.Add(float64(writeCount))
+}
+
+// findHolders replaces each refusal for which an entry below size holds the key and version.
+func (r *replica) findHolders(call *writeCall, size uint64) {
+	for index, result := range call.results {
+		write := &call.request.Writes[index].Write
+		if !mayHaveHolder(result) || write.Version == directory.LatestVersion {
+			continue
+		}
+		holder, err := r.store.FindWrite(write.Key, write.Version)
+		switch {
+		case err == nil && holder.Index < size:
+			// An unauthorized write is told so, unless it is a retry.
+			if protocol.HasCode(result.Refusal, protocol.CodeConflict) || *holder.Entry.Write == *write {
+				call.results[index] = directory.WriteResult{IndexedEntry: holder}
+			}
+		case err != nil && !protocol.HasCode(err, protocol.CodeNotFound):
+			call.results[index].Refusal = err
+		}
+	}
+}
+
+func (r *replica) answerWrite(call *writeCall, checkpoint protocol.Checkpoint) {
+	response := protocol.WriteResponse{Checkpoint: checkpoint, Results: make([]protocol.WriteResult, len(call.results))}
+	indexes := make([]uint64, 0, len(call.results))
+	for position := range call.results {
+		if result := &call.results[position]; result.Refusal == nil {
+			response.Results[position].Holder, indexes = &result.IndexedEntry, append(indexes, result.Index)
+		} else if refusal, ok := errors.AsType[*protocol.Error](result.Refusal); ok {
+			response.Results[position].Refusal = &protocol.Refusal{Error: *refusal}
+		} else {
+			response.Results[position].Refusal = &protocol.Refusal{Error: protocol.Error{Code: protocol.CodeUnavailable, Message: result.Refusal.Error()}}
+		}
+	}
+	err := checkViews(&call.request.Views, checkpoint.Size)
+	if err == nil {
+		response.Proof, err = call.request.Views.Prove(checkpoint.Size, indexes, r.store.ReadNode)
+	}
+	if err != nil {
+		call.call.Fail(err)
+		return
+	}
+	call.call.Respond(wire.Append(make([]byte, 0, 256+32*len(response.Proof.Hashes)+256*len(indexes)), &response))
+}
