@@ -32,7 +32,7 @@ func (c *checker) checkAttestations(totals *keyTotals) Result {
 		var scheduledTimes []history.Time
 		for _, attestation := range attestations {
 			switch {
-			case attestation.IsDirect || !c.hasRunEvent():
+			case !c.hasRunEvent():
 				continue
 			case attestation.OperationCount == 0 && attestation.RejectedCount == 0 && !c.victims[client]:
 				totals.g5.addf("client %d attested in epoch %d without an operation", client, attestation.Epoch)
@@ -40,7 +40,7 @@ func (c *checker) checkAttestations(totals *keyTotals) Result {
 				totals.g5.addf("client %d attested its operation %d twice", client, attestation.FirstOperation)
 			}
 			endOperation = max(endOperation, attestation.GetEndOperation())
-			if !attestation.EndsSession && !c.isNearAggregatorOutage(attestation) {
+			if !attestation.EndsSession && !attestation.IsDirect && !c.isNearAggregatorOutage(attestation) {
 				scheduledTimes = append(scheduledTimes, attestation.Invoked)
 			}
 		}

@@ -35,7 +35,7 @@ func (c *checker) checkLinearizability(totals *keyTotals, key history.KeyHistory
 }
 
 func (c *checker) getCoveringEpoch(operation *row) uint64 {
-	if attestation, _ := c.coverage.Find(operation); operation.IsOK() && attestation != nil && !attestation.IsDirect {
+	if attestation, _ := c.coverage.Find(operation); operation.IsOK() && attestation != nil {
 		return attestation.Epoch
 	}
 	return noEpoch

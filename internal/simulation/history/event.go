@@ -107,15 +107,17 @@ type WriteStatus struct {
 	Version  uint32            `json:"version"`
 	State    client.WriteState `json:"status"`
 	Observed Time              `json:"observed_ns"`
-	Client   ClientID          `json:"client,omitempty"`
+	// Client and ValueHash tell apart the writes that competed for one version.
+	Client    ClientID       `json:"client,omitempty"`
+	ValueHash *protocol.Hash `json:"value_hash,omitempty"`
 	// LogSize is the size of the shortest log that contains the write's entry.
 	LogSize uint64 `json:"log_size,omitempty"`
 }
 
-// Attestation is an attestation that a quorum acknowledged or a validator accepted.
+// Attestation is an attestation that a quorum acknowledged or, if IsDirect, that is final on the ledger.
 type Attestation struct {
 	Client ClientID `json:"client"`
-	// Epoch is the covering epoch, and meaningless if IsDirect.
+	// Epoch is the covering epoch.
 	Epoch    uint64 `json:"epoch"`
 	Invoked  Time   `json:"invoked_ns"`
 	Returned Time   `json:"returned_ns"`

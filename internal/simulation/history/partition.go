@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 const (
@@ -59,14 +60,15 @@ func (r *OperationRow) GetScheduled() Time {
 	return r.Invoked - time.Duration(r.delayMicros)*time.Microsecond
 }
 
-// StatusRow is a [WriteStatus] in 32 bytes that hold no pointer.
+// StatusRow is a [WriteStatus] in 40 bytes that hold no pointer.
 type StatusRow struct {
-	Observed Time
-	LogSize  uint64
-	Client   ClientID
-	Version  uint32
-	keyIndex uint32
-	state    uint8
+	Observed    Time
+	LogSize     uint64
+	valueDigest uint64
+	Client      ClientID
+	Version     uint32
+	keyIndex    uint32
+	state       uint8
 }
 
 // GetState returns the state that the write entered.
@@ -107,17 +109,22 @@ func appendRow[R any](chunks [][]R, row R) [][]R {
 	return chunks
 }
 
+// digestHash folds every bit of hash into a number that is 0 only for nil.
+func digestHash(hash *protocol.Hash) (digest uint64) {
+	if hash == nil {
+		return 0
+	}
+	for offset := 0; offset < len(hash); offset += 8 {
+		digest = digest*1_000_003 + binary.LittleEndian.Uint64(hash[offset:])
+	}
+	return max(digest, 1)
+}
+
 func (o *Operation) addTo(h *History, offset Time) {
 	row := OperationRow{
 		Invoked: o.Invoked + offset, Returned: o.Returned + offset, Client: o.Client, Version: o.Version,
-		Number: o.Number, delayMicros: uint32(max(0, o.Delay.Microseconds())), IsWrite: o.IsWrite,
+		Number: o.Number, delayMicros: uint32(max(0, o.Delay.Microseconds())), IsWrite: o.IsWrite, ValueDigest: digestHash(o.ValueHash),
 		outcome: uint8(slices.Index(outcomes, o.Outcome)), phase: uint8(slices.Index(phases, o.Phase)),
-	}
-	if o.ValueHash != nil {
-		for word := range slices.Chunk(o.ValueHash[:], 8) {
-			row.ValueDigest = row.ValueDigest*1_000_003 + binary.LittleEndian.Uint64(word)
-		}
-		row.ValueDigest = max(row.ValueDigest, 1)
 	}
 	p, keyIndex := h.lockPartition(o.Key)
 	defer p.mutex.Unlock()
@@ -130,7 +137,7 @@ func (s *WriteStatus) addTo(h *History, offset Time) {
 	defer p.mutex.Unlock()
 	p.statuses = appendRow(p.statuses, StatusRow{
 		Observed: s.Observed + offset, LogSize: s.LogSize, Client: s.Client, Version: s.Version,
-		keyIndex: keyIndex, state: uint8(slices.Index(writeStates, s.State)),
+		valueDigest: digestHash(s.ValueHash), keyIndex: keyIndex, state: uint8(slices.Index(writeStates, s.State)),
 	})
 }
 
@@ -207,7 +214,7 @@ func (k *KeyHistory) FindStatus(write *OperationRow, state client.WriteState) *S
 	index, _ := slices.BinarySearchFunc(k.Statuses, write.Version, func(row StatusRow, version uint32) int { return cmp.Compare(row.Version, version) })
 	for ; index < len(k.Statuses) && k.Statuses[index].Version == write.Version; index++ {
 		status := &k.Statuses[index]
-		if status.GetState() == state && (status.Client == 0 || status.Client == write.Client) &&
+		if status.GetState() == state && (status.Client == 0 || status.Client == write.Client && status.valueDigest == write.ValueDigest) &&
 			(earliest == nil || status.Observed < earliest.Observed) {
 			earliest = status
 		}

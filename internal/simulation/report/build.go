@@ -128,7 +128,7 @@ func (c *operationCounter) countCompleted(totals *operationTotals, key *history.
 	if attestation == nil && isAbandoned {
 		totals.Abandoned++
 	}
-	if attestation == nil || attestation.IsDirect {
+	if attestation == nil {
 		return
 	}
 	if audited, found := c.auditTimes[attestation.Epoch]; found {
@@ -159,9 +159,7 @@ func (r *Report) addAttestations(h *history.History) {
 	for _, attestation := range h.Attestations {
 		latencies.add(int64(attestation.Returned - attestation.Invoked))
 		byteCounts.add(int64(attestation.ByteCount))
-		if !attestation.IsDirect {
-			epochCounts[attestation.Epoch]++
-		}
+		epochCounts[attestation.Epoch]++
 	}
 	r.AttestationLatencyMillis, r.AttestationBytes = latencies.summarize(float64(time.Millisecond)), byteCounts.summarize(1)
 	r.Epochs = []Epoch{}

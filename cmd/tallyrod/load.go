@@ -1,0 +1,137 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/simulation/check"
+	"github.com/tallyrod/tallyrod/internal/simulation/history"
+	"github.com/tallyrod/tallyrod/internal/simulation/load"
+	"github.com/tallyrod/tallyrod/internal/simulation/report"
+	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
+)
+
+func init() { registerCommand(groupTesting, newLoadCommand) }
+
+type loadFlags struct {
+	configPath, outputDirectory, shard, startTime string
+	writesHistory                                 bool
+}
+
+func newLoadCommand() *cobra.Command {
+	var flags loadFlags
+	command := &cobra.Command{
+		Use:   "load SCENARIO.yaml",
+		Short: "Run a scenario's simulated clients against a running cluster",
+		Long: `Load preloads the scenario's keys, sends its traffic, waits for the verdicts and
+checks every guarantee. It ignores the scenario's cluster, faults, cheats and
+expectations. It overwrites keys named pN/kM, under NAME/ if the configuration
+has the key of publisher NAME and not the owner's.
+
+To share one scenario among N machines, give each its own --shard and the same
+--start-time, then pass all output directories to 'tallyrod check'.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			config, start, err := flags.buildConfig(arguments[0])
+			if err != nil {
+				return markUsageError(err)
+			}
+			return flags.runLoad(command, config, start)
+		},
+	}
+	command.Flags().StringVar(&flags.configPath, "config", "client.yaml", "client configuration `file` with the owner's or a publisher's key")
+	command.Flags().StringVar(&flags.outputDirectory, "output-directory", "", "`directory` for report.json and history.jsonl")
+	command.Flags().BoolVar(&flags.writesHistory, "history", true, "write history.jsonl to the output directory")
+	command.Flags().StringVar(&flags.shard, "shard", "0/1", "run share I of N, written `I/N` with I from 0")
+	command.Flags().StringVar(&flags.startTime, "start-time", "", "RFC 3339 `time` at which the traffic starts (default: after the preload)")
+	return command
+}
+
+// buildConfig returns the configuration without its recorder, and the start time or zero.
+func (f *loadFlags) buildConfig(scenarioPath string) (config load.Config, start time.Time, err error) {
+	indexText, countText, _ := strings.Cut(f.shard, "/")
+	index, indexErr := strconv.Atoi(indexText)
+	count, countErr := strconv.Atoi(countText)
+	if indexErr != nil || countErr != nil || index < 0 || index >= count {
+		return config, start, fmt.Errorf("--shard is %q; expected I/N with 0 <= I < N", f.shard)
+	}
+	if count > 1 && (f.startTime == "" || f.outputDirectory == "" || !f.writesHistory) {
+		return config, start, fmt.Errorf("--shard %s needs --start-time, and --output-directory for its history", f.shard)
+	}
+	if f.startTime != "" {
+		if start, err = time.Parse(time.RFC3339, f.startTime); err != nil || start.Before(time.Now()) {
+			return config, start, fmt.Errorf("--start-time is %q; expected a future time such as %s", f.startTime, time.Now().Add(time.Minute).UTC().Format(time.RFC3339))
+		}
+	}
+	if config.Scenario, err = scenario.Load(scenarioPath); err != nil {
+		return config, start, err
+	}
+	clientConfig, err := client.LoadConfig(f.configPath)
+	if err != nil {
+		return config, start, err
+	}
+	config.Shard, config.Publisher, config.EndpointOverrides = load.Shard{Index: index, Count: count}, clientConfig.Publisher, clientConfig.EndpointOverrides
+	config.Scenario.Faults, config.Scenario.Cheats = nil, nil
+	if config.Genesis, err = clientConfig.LoadGenesis(); err == nil {
+		config.SigningKey, err = clientConfig.LoadKey()
+	}
+	return config, start, err
+}
+
+func (f *loadFlags) runLoad(command *cobra.Command, config load.Config, start time.Time) (err error) {
+	historyPath := ""
+	if f.outputDirectory != "" {
+		if err := os.MkdirAll(f.outputDirectory, 0o755); err != nil {
+			return markUsageError(err)
+		}
+		if f.writesHistory {
+			historyPath = filepath.Join(f.outputDirectory, history.FileName)
+		}
+	}
+	if config.Recorder, err = history.NewRecorder(historyPath); err != nil {
+		return markUsageError(err)
+	}
+	config.Progress = func(line string) { printProgress(command, "%s", line) }
+	loadErr := generateLoad(command, config, start)
+	recorded, err := config.Recorder.Close()
+	if err = cmp.Or(loadErr, err); err != nil {
+		return err
+	}
+	if config.Shard.Count > 1 {
+		return printResult(command, map[string]string{"history": historyPath},
+			fmt.Sprintf("Wrote %s. Pass the directories of all %d shards to 'tallyrod check'.", historyPath, config.Shard.Count))
+	}
+	result := report.Build(recorded, check.Options{})
+	if f.outputDirectory != "" {
+		err = result.Write(filepath.Join(f.outputDirectory, report.FileName))
+	}
+	return cmp.Or(printCheckedReport(command, result), err)
+}
+
+func generateLoad(command *cobra.Command, config load.Config, start time.Time) error {
+	generator, err := load.New(config)
+	if err != nil {
+		return markUsageError(err)
+	}
+	defer generator.Close()
+	if err := generator.Preload(command.Context()); err != nil {
+		return err
+	}
+	if start.IsZero() {
+		start = time.Now()
+	} else if delay := time.Since(start); delay > 0 {
+		return fmt.Errorf("the preload ended %s after --start-time; choose a later time", delay.Round(time.Millisecond))
+	}
+	if err := generator.Run(command.Context(), start); err != nil {
+		return err
+	}
+	return generator.Drain(command.Context())
+}

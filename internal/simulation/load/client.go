@@ -1,0 +1,214 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/simulation/history"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// Client is an SDK client whose operations, attestations and write states are recorded.
+type Client struct {
+	ID history.ClientID
+	// SDK is the client itself. Operations made directly on it are not recorded.
+	SDK *client.Client
+
+	generator *Generator
+	phase     history.Phase
+	clock     skewedClock
+	// lastOperation is the largest operation number that a call has returned.
+	lastOperation atomic.Uint32
+	// sessionEnd is the last operation number that the end of a session accounts for.
+	sessionEnd atomic.Uint32
+	// needsAttestation is set while an operation is neither attested nor abandoned.
+	needsAttestation atomic.Bool
+	// sessionReferences counts a reader's open session and its reads in flight.
+	sessionReferences atomic.Int32
+	abandonsSession   atomic.Bool
+}
+
+// skewedClock is the system clock with a constant offset.
+type skewedClock struct {
+	client.SystemClock
+	offset time.Duration
+}
+
+func (c *skewedClock) Now() time.Time { return time.Now().Add(c.offset) }
+
+// newClient creates the client with a global index, from which the seed derives its key and clock offset.
+func (g *Generator) newClient(index int, phase history.Phase, options client.Options) (_ *Client, err error) {
+	c := &Client{ID: history.ClientID(index + 1), generator: g, phase: phase}
+	random := newRandom(g.scenario.Seed, streamClients, index)
+	c.clock.offset = time.Duration((2*random.Float64() - 1) * float64(g.scenario.Readers.ClockSkew))
+	options.AttestationKey = protocol.NewKeyFromSeed([32]byte(generateBytes(random.Uint64(), 32)))
+	options.Clock, options.ContinueAfterViolation = &c.clock, true
+	if options.SigningKey != nil {
+		options.OnWriteState = c.recordWriteState
+	}
+	onAttestation := options.OnAttestation
+	options.OnAttestation = func(result client.AttestationResult) {
+		if c.recordAttestation(result); onAttestation != nil {
+			onAttestation(result)
+		}
+	}
+	c.SDK, err = g.network.NewClient(options)
+	return c, err
+}
+
+// Get reads key.
+func (c *Client) Get(ctx context.Context, key string) (client.Item, error) {
+	return c.read(ctx, key, c.generator.recorder.Now())
+}
+
+// Put writes the next version of key.
+func (c *Client) Put(ctx context.Context, key string, value []byte) (client.WriteStatus, error) {
+	return c.write(ctx, client.Mutation{Key: key, Value: value}, c.generator.recorder.Now())
+}
+
+// Delete writes a tombstone as the next version of key.
+func (c *Client) Delete(ctx context.Context, key string) (client.WriteStatus, error) {
+	return c.write(ctx, client.Mutation{Key: key, Delete: true}, c.generator.recorder.Now())
+}
+
+// Attest ends the client's session with an attestation.
+func (c *Client) Attest(ctx context.Context) ([]client.AttestationResult, error) {
+	c.sessionEnd.Store(math.MaxUint32)
+	defer func() { c.sessionEnd.Store(c.lastOperation.Load()) }()
+	return c.sendAttestations(ctx)
+}
+
+// sendAttestations leaves needsAttestation set if an attestation stays in the outbox.
+func (c *Client) sendAttestations(ctx context.Context) ([]client.AttestationResult, error) {
+	c.needsAttestation.Store(false)
+	results, err := c.SDK.Attest(ctx)
+	isCovered := err == nil
+	for _, result := range results {
+		isCovered = isCovered && result.Covered
+	}
+	if !isCovered {
+		c.needsAttestation.Store(true)
+	}
+	return results, err
+}
+
+// abandon ends the client's session without an attestation.
+func (c *Client) abandon() {
+	c.needsAttestation.Store(false)
+	c.SDK.Abandon()
+	c.generator.recorder.Record(&history.Abandonment{Client: c.ID, LastOperation: c.lastOperation.Load()})
+}
+
+func (c *Client) read(ctx context.Context, key string, scheduled history.Time) (client.Item, error) {
+	operation := c.startOperation(scheduled)
+	item, err := c.SDK.Get(ctx, key)
+	operation.Returned, item.Key = c.generator.recorder.Now(), key
+	c.recordRead(operation, item, err)
+	return item, err
+}
+
+func (c *Client) write(ctx context.Context, mutation client.Mutation, scheduled history.Time) (client.WriteStatus, error) {
+	operation := c.startOperation(scheduled)
+	var result client.WriteResult
+	if mutation.Delete {
+		result.WriteStatus, result.Err = c.SDK.Delete(ctx, mutation.Key)
+	} else {
+		result.WriteStatus, result.Err = c.SDK.Put(ctx, mutation.Key, mutation.Value)
+	}
+	operation.Returned = c.generator.recorder.Now()
+	c.recordWrite(operation, mutation, result)
+	return result.WriteStatus, result.Err
+}
+
+func (c *Client) startOperation(scheduled history.Time) history.Operation {
+	now := c.generator.recorder.Now()
+	return history.Operation{Client: c.ID, Invoked: now, Delay: now - scheduled, Phase: c.phase}
+}
+
+// recordRead hashes the value that the application got, and does not take the SDK's hash.
+func (c *Client) recordRead(operation history.Operation, item client.Item, err error) {
+	operation.Key, operation.Version = item.Key, uint32(item.Version)
+	if item.Found {
+		operation.ValueHash = new(protocol.HashBytes(item.Value))
+	}
+	c.recordOperation(&operation, item.Operation, err)
+}
+
+func (c *Client) recordWrite(operation history.Operation, mutation client.Mutation, result client.WriteResult) {
+	operation.IsWrite, operation.Key, operation.Version = true, mutation.Key, uint32(result.Version)
+	if !mutation.Delete {
+		operation.ValueHash = new(protocol.HashBytes(mutation.Value))
+	}
+	if c.phase != history.PhaseLoad {
+		c.generator.mutex.Lock()
+		c.generator.extraKeys[mutation.Key] = true
+		c.generator.mutex.Unlock()
+	}
+	c.recordOperation(&operation, result.Operation, result.Err)
+}
+
+func (c *Client) recordOperation(operation *history.Operation, number uint64, err error) {
+	switch {
+	case err == nil:
+		operation.Outcome, operation.Number = history.OutcomeOK, uint32(number)
+		raiseTo(&c.lastOperation, operation.Number)
+	case errors.Is(err, client.ErrConflict):
+		operation.Outcome = history.OutcomeConflict
+	case errors.Is(err, client.ErrRejected):
+		operation.Outcome = history.OutcomeRejected
+	default:
+		operation.Outcome = history.OutcomeUnknown
+	}
+	c.needsAttestation.Store(true)
+	c.generator.recorder.Record(operation)
+}
+
+func (c *Client) recordWriteState(write client.WriteStatus) {
+	if write.State == client.WritePending {
+		return
+	}
+	status := &history.WriteStatus{
+		Key: write.Key, Version: uint32(write.Version), State: write.State, Observed: c.generator.recorder.Now(), Client: c.ID,
+	}
+	if write.ValueHash != (protocol.Hash{}) {
+		status.ValueHash = &write.ValueHash
+	}
+	if write.Receipt != (client.WriteReceipt{}) {
+		status.LogSize = write.Receipt.Index + 1
+	}
+	if write.State == client.WriteReceipted {
+		c.needsAttestation.Store(true) // the SDK may have resent the write after its call returned
+	}
+	c.generator.recorder.Record(status)
+}
+
+func (c *Client) recordAttestation(result client.AttestationResult) {
+	if !result.Covered {
+		return
+	}
+	recorder := c.generator.recorder
+	attestation := &history.Attestation{
+		Client: c.ID, Epoch: result.Epoch, Invoked: recorder.ConvertTime(result.SentAt.Add(-c.clock.offset)), Returned: recorder.Now(),
+		FirstOperation: uint32(result.FirstOperation), OperationCount: uint32(result.OperationCount),
+		RejectedCount: uint32(result.RejectedCount), ByteCount: uint32(result.ByteCount), IsDirect: result.Direct,
+	}
+	attestation.EndsSession = attestation.GetEndOperation()-1 <= c.sessionEnd.Load()
+	if !result.Direct {
+		raiseTo(&c.generator.lastEpoch, result.Epoch)
+	}
+	recorder.Record(attestation)
+}
+
+// raiseTo sets an atomic integer to value unless it is already larger.
+func raiseTo[T uint32 | uint64](target interface {
+	Load() T
+	CompareAndSwap(old, value T) bool
+}, value T) {
+	for old := target.Load(); old < value && !target.CompareAndSwap(old, value); {
+		old = target.Load()
+	}
+}

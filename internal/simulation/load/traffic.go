@@ -1,0 +1,251 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/simulation/history"
+	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
+)
+
+const (
+	// An operation is shed if maxBacklog of traffic, and minInFlight operations, are in flight.
+	maxBacklog  = 3 * time.Second
+	minInFlight = 20_000
+	// minSleep batches the sends of a high rate, so that each does not cost a timer.
+	minSleep = 100 * time.Microsecond
+	// maxSleep bounds the delay of a session's end and of a cancellation.
+	maxSleep = 50 * time.Millisecond
+	// attestationWorkers clients attest at once at a boundary. The others wait, and that time is counted.
+	attestationWorkers = 1024
+)
+
+// traffic is the state of one call of Run.
+type traffic struct {
+	*Generator
+	schedule schedule
+	pool     *workerPool
+	start    history.Time
+}
+
+// Run sends the scheduled operations from start on, whatever their latency.
+// It returns when they have finished and every session has ended.
+func (g *Generator) Run(ctx context.Context, start time.Time) error {
+	s := g.scenario
+	rate := (s.Readers.ReadsPerSecond + s.Publishers.WritesPerSecond) / float64(g.config.Shard.Count)
+	t := &traffic{
+		Generator: g, schedule: schedule{Scenario: s, keys: g.keys, shard: g.config.Shard},
+		pool: newWorkerPool(max(minInFlight, int64(rate*maxBacklog.Seconds()))), start: g.recorder.ConvertTime(start),
+	}
+	t.sleepUntil(ctx, 0, nil)
+	cpuSeconds, ledgerWrites := getCPUSeconds(), g.monitor.getState().tip.TotalWrites
+	stopProgress := t.startProgress()
+
+	var senders sync.WaitGroup
+	boundaryCtx, stopBoundaries := context.WithCancel(ctx)
+	senders.Go(func() { t.sendWrites(ctx) })
+	if s.Readers.Attest == scenario.AttestEpochBoundary {
+		senders.Go(func() { t.attestAtBoundaries(ctx, boundaryCtx) })
+	}
+	openReaders := t.sendReads(ctx)
+	cpuSeconds, ledgerWrites = getCPUSeconds()-cpuSeconds, max(ledgerWrites, g.monitor.getState().tip.TotalWrites)-ledgerWrites
+	stopBoundaries()
+	senders.Wait()
+	t.pool.close()
+	stopProgress()
+	g.recorder.Record(&history.Load{
+		Started: t.start, Ended: t.start + s.Duration, OfferedCount: g.counters.offered.Load(), ShedCount: g.counters.shed.Load(),
+		ProofBytes: g.counters.proofBytes.Load(), LedgerWrites: ledgerWrites, CPUSeconds: cpuSeconds,
+	})
+
+	for _, reader := range openReaders {
+		if reader.abandonsSession.Load() {
+			reader.abandon()
+		}
+	}
+	g.attestAll(ctx, g.listScheduledClients(), (*Client).Attest)
+	return ctx.Err()
+}
+
+// getCPUSeconds returns the user and system time of this process.
+func getCPUSeconds() float64 {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for an invalid argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+}
+
+// sleepUntil waits until the load is elapsed old, and returns false if ctx has
+// ended. It passes the load's age to onWake, if set, while it waits.
+func (t *traffic) sleepUntil(ctx context.Context, elapsed time.Duration, onWake func(time.Duration)) bool {
+	for age := t.recorder.Now() - t.start; age < elapsed && ctx.Err() == nil; age = t.recorder.Now() - t.start {
+		if onWake != nil {
+			onWake(age)
+		}
+		time.Sleep(min(max(elapsed-age, minSleep), maxSleep))
+	}
+	return ctx.Err() == nil
+}
+
+// offer starts operation unless the pool is full.
+func (t *traffic) offer(operation func()) bool {
+	t.counters.offered.Add(1)
+	isStarted := t.pool.tryStart(operation)
+	if !isStarted {
+		t.counters.shed.Add(1)
+	}
+	return isStarted
+}
+
+func (c *counters) countResult(err error) {
+	if err == nil {
+		c.completed.Add(1)
+		return
+	}
+	c.failed.Add(1)
+	c.firstError.CompareAndSwap(nil, new(err))
+}
+
+// sendWrites leaves concurrent writes of one key to the SDK, which sends them in one request with consecutive versions.
+func (t *traffic) sendWrites(ctx context.Context) {
+	for write := range t.schedule.generateWrites() {
+		if !t.sleepUntil(ctx, write.at, nil) {
+			return
+		}
+		t.offer(func() {
+			mutation := client.Mutation{Key: t.keys.formatKey(write.keyIndex), Delete: write.isDelete}
+			if !write.isDelete {
+				mutation.Value = generateBytes(write.valueSeed, write.valueSize)
+			}
+			_, err := t.getPublisher(write.keyIndex).write(ctx, mutation, t.start+write.at)
+			t.counters.countResult(err)
+		})
+	}
+}
+
+// sendReads returns at the end of the load, with the readers whose sessions are still open.
+func (t *traffic) sendReads(ctx context.Context) (openReaders []*Client) {
+	sessions := t.schedule.newSessionWindow()
+	getReader := func(session int) *Client { return t.readers[session%len(t.readers)] }
+	release := func(reader *Client) {
+		// A session that the full pool cannot end attests with its client's next one, or in the drain.
+		if reader.sessionReferences.Add(-1) == 0 {
+			t.pool.tryStart(func() { reader.endSession(ctx) })
+		}
+	}
+	endSession := func(session int) { release(getReader(session)) }
+	advance := func(elapsed time.Duration) { sessions.advance(elapsed, endSession) }
+	for read := range t.schedule.generateReads() {
+		if !t.sleepUntil(ctx, read.at, advance) {
+			return nil
+		}
+		advance(read.at)
+		session, isFirstRead := sessions.selectSession()
+		reader := getReader(session)
+		if reader.sessionReferences.Add(1); isFirstRead {
+			reader.sessionReferences.Add(1)
+			reader.abandonsSession.Store(sessions.random.Float64() < t.scenario.Readers.AbandonFraction)
+		}
+		if !t.offer(func() { t.performRead(ctx, reader, read) }) {
+			release(reader)
+		}
+	}
+	t.sleepUntil(ctx, t.scenario.Duration, advance)
+	for session := sessions.firstOpen; session < sessions.nextUnopened; session++ {
+		openReaders = append(openReaders, getReader(session))
+	}
+	return openReaders
+}
+
+// performRead also ends the reader's session if only this read kept it open.
+func (t *traffic) performRead(ctx context.Context, reader *Client, read scheduledRead) {
+	item, err := reader.read(ctx, t.keys.formatKey(read.keyIndex), t.start+read.at)
+	t.counters.proofBytes.Add(uint64(item.ProofByteCount))
+	t.counters.countResult(err)
+	if reader.sessionReferences.Add(-1) == 0 {
+		reader.endSession(ctx)
+	}
+}
+
+func (c *Client) endSession(ctx context.Context) {
+	if c.abandonsSession.Load() {
+		c.abandon()
+	} else {
+		_, _ = c.Attest(ctx) // a failed attestation stays in the outbox, and needsAttestation stays set
+	}
+}
+
+// attestAtBoundaries makes all clients with unattested operations attest as
+// soon as any validator reaches a boundary, until boundaryCtx ends.
+func (t *traffic) attestAtBoundaries(ctx, boundaryCtx context.Context) {
+	ledger, clients := t.config.Genesis.Ledger, t.listScheduledClients()
+	for {
+		epoch := ledger.EpochAt(t.GetTipHeight())
+		if _, err := t.monitor.waitUntil(boundaryCtx, func(state *ledgerState) bool { return ledger.EpochAt(state.tip.Height) > epoch }); err != nil {
+			return
+		}
+		burst := &history.AttestationBurst{Epoch: epoch, Started: t.recorder.Now()}
+		burst.AcknowledgedCount, burst.FailedCount = t.attestAll(ctx, clients, (*Client).sendAttestations)
+		burst.Ended = t.recorder.Now()
+		t.recorder.Record(burst)
+		t.printProgress("epoch %d ended: %d attestations acknowledged in %.2f s, %d failed",
+			epoch, burst.AcknowledgedCount, (burst.Ended - burst.Started).Seconds(), burst.FailedCount)
+	}
+}
+
+func (g *Generator) listScheduledClients() []*Client { return slices.Concat(g.publishers, g.readers) }
+
+func (g *Generator) listExtraClients() []*Client {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return slices.Clone(g.extraClients)
+}
+
+// attestAll calls attest for each of clients that needs it now, for at most an epoch and the SDK's timeout.
+func (g *Generator) attestAll(ctx context.Context, clients []*Client,
+	attest func(*Client, context.Context) ([]client.AttestationResult, error)) (acknowledgedCount, failedCount uint64) {
+	ctx, cancel := context.WithTimeout(ctx, g.config.Genesis.Ledger.EpochDuration()+client.DefaultTimeout)
+	defer cancel()
+	var due []*Client
+	for _, candidate := range clients {
+		if candidate.needsAttestation.Load() {
+			due = append(due, candidate)
+		}
+	}
+	var acknowledged, succeeded atomic.Uint64
+	// The only error is the timeout, whose clients are counted as failed.
+	_ = runEach(ctx, len(due), attestationWorkers, func(ctx context.Context, index int) error {
+		if !due[index].needsAttestation.Load() { // its session has ended meanwhile
+			succeeded.Add(1)
+			return nil
+		}
+		results, err := attest(due[index], ctx)
+		if !slices.ContainsFunc(results, func(result client.AttestationResult) bool { return !result.Covered }) && err == nil {
+			succeeded.Add(1)
+			acknowledged.Add(uint64(len(results)))
+		}
+		return nil
+	})
+	return acknowledged.Load(), uint64(len(due)) - succeeded.Load()
+}
+
+func (t *traffic) startProgress() (stop func()) {
+	var previousCount uint64
+	return startProgress(func() {
+		completedCount, state := t.counters.completed.Load(), t.monitor.getState()
+		line := fmt.Sprintf("load: %.0f of %.0f s, %.0f operations/s, %d in flight, %d failed, %d shed; height %d, %s",
+			(t.recorder.Now() - t.start).Seconds(), t.scenario.Duration.Seconds(), float64(completedCount-previousCount)/progressInterval.Seconds(),
+			t.pool.countRunning(), t.counters.failed.Load(), t.counters.shed.Load(), state.tip.Height, state.describeLastVerdict())
+		if err := *cmp.Or(t.counters.firstError.Swap(nil), new(error)); err != nil {
+			line += "; error: " + err.Error()
+		}
+		previousCount = completedCount
+		t.printProgress("%s", line)
+	})
+}
