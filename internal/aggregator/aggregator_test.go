@@ -135,7 +135,12 @@ func TestWithheldEntriesComeFromPeerOrAreReported(t *testing.T) {
 	c.startAggregators(3)
 	c.waitUntil("entries from a peer", func() bool { return c.getStatus(3).Replayed.Size >= view.Size })
 
-	epoch := c.sendAttestation(c.newAttestation(1, c.server.writeKey("key", "third")), 0, 1, 2).Epoch
+	view = c.server.writeKey("key", "third")
+	epoch := c.sendAttestation(c.newAttestation(1, view), 0, 1, 2).Epoch
+	var largest protocol.LargestViewResponse
+	if c.requireNoError(c.callAggregator(0, protocol.RouteLargestView, emptyMessage, &largest)); largest.View.Size < view.Size {
+		t.Errorf("the largest view has size %d; expected at least %d", largest.View.Size, view.Size)
+	}
 	c.requireOutcome(epoch, protocol.Unverified)
 	c.server.modes[1].Store(int32(modeServing))
 	c.requireOutcome(c.getStatus(0).AcknowledgmentEpoch, protocol.Consistent)

@@ -29,8 +29,14 @@ var (
 	errStopped  = protocol.Errorf(protocol.CodeUnavailable, "this aggregator is stopping")
 	errNoLedger = protocol.Errorf(protocol.CodeUnavailable, "this aggregator has not reached the ledger yet")
 
-	emptyMessage = protocol.Layout(func(*wire.Codec) {})
+	emptyMessage = new(emptyBody)
 )
+
+// emptyBody is a request or response without content.
+type emptyBody struct{}
+
+// Code implements wire.Message.
+func (*emptyBody) Code(*wire.Codec) {}
 
 func (a *aggregator) registerRoutes() {
 	server := a.node.PublicServer
@@ -50,6 +56,7 @@ func (a *aggregator) registerRoutes() {
 		holder, err := a.log.FindWrite(request.Key, request.Version)
 		return &holder, err
 	}))
+	server.Handle(protocol.RouteLargestView, 0, handleWire(maxPageCalls, a.handleLargestView))
 	server.Handle(RouteGossip, maxGossipBytes, handleWire(maxBackgroundCalls, a.handleGossip))
 	server.Handle(RouteSummary, maxQueryBytes, handleWire(maxBackgroundCalls, a.handleSummary))
 	server.Mount(StatusPath, http.HandlerFunc(a.handleStatus))
@@ -96,6 +103,21 @@ func (a *aggregator) handleEntries(ctx context.Context, request *protocol.Entrie
 		a.log.size.waitUntil(ctx, func(size *uint64) bool { return *size > request.Start })
 	}
 	return a.log.AnswerEntries(request, protocol.Checkpoint{})
+}
+
+// handleLargestView lets a restarted server check that it is not behind what it has signed.
+func (a *aggregator) handleLargestView(context.Context, *emptyBody) (wire.Message, error) {
+	var summary *audit.Summary
+	if !a.step(func(core *audit.Core) { summary = core.Summarize(false) }) {
+		return nil, errStopped
+	}
+	response := new(protocol.LargestViewResponse)
+	for index, view := range summary.Views {
+		if response.View == nil || view.Size > response.View.Size {
+			response.View = &summary.Views[index]
+		}
+	}
+	return response, nil
 }
 
 // handleEpoch assumes that no slot is missed, and that the next block is due no earlier than now.

@@ -67,10 +67,6 @@ func handleMock[Request any, P wire.Pointer[Request]](s *mockServer, mode *atomi
 	})
 }
 
-type emptyRequest struct{}
-
-func (*emptyRequest) Code(*wire.Codec) {}
-
 func (s *mockServer) registerRoutes(listener *transport.Server, mode *atomic.Int32) {
 	listener.Handle(protocol.RouteEntries, maxQueryBytes, handleMock(s, mode, func(request *protocol.EntriesRequest) (wire.Message, error) {
 		if replicaMode(mode.Load()) == modeWithholding {
@@ -87,7 +83,7 @@ func (s *mockServer) registerRoutes(listener *transport.Server, mode *atomic.Int
 	listener.Handle(protocol.RouteRecords, maxQueryBytes, handleMock(s, mode, func(request *protocol.RecordsRequest) (wire.Message, error) {
 		return s.store.AnswerRecords(request)
 	}))
-	listener.Handle(protocol.RouteCommitment, maxQueryBytes, handleMock(s, mode, func(*emptyRequest) (wire.Message, error) {
+	listener.Handle(protocol.RouteCommitment, maxQueryBytes, handleMock(s, mode, func(*emptyBody) (wire.Message, error) {
 		return new(s.log.SignCommitment(s.genesis.ID(), s.commitmentEpoch.Load(), s.log.Checkpoint(), protocoltest.NewKey("server"))), nil
 	}))
 	listener.Handle(protocol.RouteRead, maxQueryBytes, handleMock(s, mode, func(request *protocol.ReadRequest) (wire.Message, error) {

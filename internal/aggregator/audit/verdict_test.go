@@ -140,6 +140,27 @@ func TestFullViewTableRefusesAndForgetsNothing(t *testing.T) {
 	c.requireEvidence("equivocation")
 }
 
+func TestLostLedgerViewEndsOKReports(t *testing.T) {
+	c := newCluster(t, 4)
+	c.setReplayStopped(true)
+	attestation := &protocol.Attestation{Log: c.identity.ID}
+	for range 5 {
+		attestation.Views = append(attestation.Views, c.server.AppendTick(protocol.Hash{}))
+	}
+	attestation.Sign(protocoltest.NewKey("client"))
+	c.isPostingStopped = true
+	c.submitTransaction("client", protocol.Transaction{DirectAttestation: attestation})
+	c.runBlocks(1)
+	c.setReplayStopped(false)
+	for _, m := range c.members[:2] {
+		c.startMember(m)
+	}
+	c.finishEpoch(0)
+	if okCount := c.countReports(func(report *protocol.Report) bool { return report.OK != nil }); okCount > 0 || !c.members[0].core.GetStatus().HasLostViews {
+		t.Fatalf("%d ok reports with status %+v; expected none, and lost views", okCount, c.members[0].core.GetStatus())
+	}
+}
+
 func TestOldDiskRecoversViewsBeforeAcknowledging(t *testing.T) {
 	c := newCluster(t, 0)
 	restored, oldDisk := c.members[0], maps.Clone(c.members[0].disk)
