@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"io"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -64,16 +63,12 @@ Exit codes: 0 valid, 1 invalid, 2 a file cannot be read.`,
 
 // readProofFile stops one byte past the limit, which package verify then reports.
 func readProofFile(command *cobra.Command, path string) ([]byte, error) {
-	reader := command.InOrStdin()
-	if path != "-" {
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		reader = file
+	input, err := openInput(command, []string{path})
+	if err != nil {
+		return nil, err
 	}
-	return io.ReadAll(io.LimitReader(reader, verify.MaxFileBytes+1))
+	defer input.Close()
+	return io.ReadAll(io.LimitReader(input, verify.MaxFileBytes+1))
 }
 
 func checkProofFile(genesis *protocol.Genesis, content []byte) (*verifyResult, error) {

@@ -99,10 +99,10 @@ func (c *Cluster) open(options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	if c.Controller, err = NewController(d); err != nil {
+	if c.Controller, err = newController(d); err != nil {
 		return err
 	}
-	c.cleanups = append(c.cleanups, c.Controller.Close)
+	c.cleanups = append(c.cleanups, c.closeConnections)
 	if c.OwnerKey, err = d.LoadOwnerKey(); err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ const leaderTimeout = 10 * time.Second
 // Controller reaches the nodes of a devnet through the network. It is safe for concurrent use.
 type Controller struct {
 	*deployment.Deployment
-	// Ledger calls the validators. Close closes it.
+	// Ledger calls the validators. It lasts as long as the Controller.
 	Ledger *rpc.Client
 
 	clients          map[*deployment.Node]*node.ControlClient
@@ -36,8 +36,8 @@ type Controller struct {
 	networkFaults map[*networkFault]bool
 }
 
-// NewController loads the control key of d, without connecting. The caller must close the result.
-func NewController(d *deployment.Deployment) (*Controller, error) {
+// newController loads the control key of d, without connecting.
+func newController(d *deployment.Deployment) (*Controller, error) {
 	controlKey, err := d.LoadControlKey()
 	if err != nil {
 		return nil, err
@@ -62,8 +62,7 @@ func NewController(d *deployment.Deployment) (*Controller, error) {
 	return c, nil
 }
 
-// Close closes all connections.
-func (c *Controller) Close() {
+func (c *Controller) closeConnections() {
 	c.Ledger.Close()
 	for _, client := range c.clients {
 		client.Close()

@@ -96,11 +96,11 @@ func InjectInDirectory(ctx context.Context, directory string, fault Fault) (Obse
 	if err != nil {
 		return Observation{}, OptionsError{err}
 	}
-	controller, err := NewController(d)
+	controller, err := newController(d)
 	if err != nil {
 		return Observation{}, OptionsError{err}
 	}
-	defer controller.Close()
+	defer controller.closeConnections()
 	return controller.Inject(ctx, fault)
 }
 

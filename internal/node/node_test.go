@@ -152,7 +152,7 @@ func TestLoadYAML(t *testing.T) {
 	}
 	for content, expected := range map[string]string{
 		"key_fle: a\n":            `"key_fle"`,
-		"peers: [{adress: a}]\n":  `"adress"`,
+		"peers: [{location: a}]\n":  `"location"`,
 		"name: a\nname: b\n":      `"name"`,
 		"name: a\n---\nname: b\n": "more than one",
 	} {

@@ -130,7 +130,7 @@ func (s *clientStream) roundTrip(ctx context.Context, route string, request []by
 
 	if !s.enqueue(frameRequest, callID, route, request) {
 		s.takeWaiter(callID)
-		return response{}, cmp.Or(context.Cause(s.ctx), error(errSendBacklog))
+		return response{}, cmp.Or(context.Cause(s.ctx), errSendBacklog)
 	}
 	select {
 	case result := <-waiter:

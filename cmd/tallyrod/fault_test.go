@@ -1,0 +1,55 @@
+package main
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+)
+
+type faultCase struct{ arguments, expectedDetail string }
+
+// checkFaults writes during each fault, and then requires every value and a consistent verdict.
+func checkFaults(t *testing.T, cases ...faultCase) {
+	t.Parallel()
+	d := newTestDirectory(t)
+	d.startDevnet(smallDevnetFlags)
+	values := map[string]string{}
+	for index, test := range cases {
+		if strings.HasPrefix(test.arguments, "full-disk") && runtime.GOOS != "linux" {
+			continue
+		}
+		fault := d.startProcess("fault --json --directory . " + test.arguments)
+		key := fmt.Sprint("demo/", index)
+		values[key] = test.arguments
+		d.runWithCode(0, test.arguments, "put --wait receipted "+key)
+		var observation struct{ Detail string }
+		fault.readResult(&observation)
+		d.expectContains(observation.Detail, test.expectedDetail)
+	}
+	for key, value := range values {
+		d.expectValue(key, value)
+	}
+	d.waitForAudit("demo/0")
+}
+
+func TestLedgerAndNetworkFaults(t *testing.T) {
+	checkFaults(t,
+		faultCase{"fork --depth 6", "reorganized 6 blocks"},
+		faultCase{"outage --duration 500ms", "took no write"},
+		faultCase{"flood --duration 1s", "blocks were full"},
+		faultCase{"partition --role validator --count 2 --scope role --duration 1s", "were blocked"},
+		faultCase{"partition --role server --duration 1s", "were blocked"},
+		faultCase{"partition --role aggregator --scope all --duration 500ms", "were blocked"},
+		faultCase{"block-routes --inbound /v1/entries --duration 1s", "were blocked"},
+		faultCase{"full-disk --role validator --duration 1s", "failed write"})
+}
+
+func TestProcessFaults(t *testing.T) {
+	checkFaults(t,
+		faultCase{"kill --role server --duration 500ms", "died of SIGKILL"},
+		faultCase{"pause --role server --duration 1s", "were stopped"},
+		faultCase{"wipe-disk --nodes validator-0,server-0,aggregator-0", "lost all"},
+		faultCase{"restore-old-disk --nodes validator-1,server-1,aggregator-0 --age 500ms", "got back their data"},
+		faultCase{"restart", "died of SIGKILL"})
+}
