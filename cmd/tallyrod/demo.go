@@ -1,0 +1,140 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyrod/tallyrod/internal/deployment"
+	"github.com/tallyrod/tallyrod/internal/simulation"
+	"github.com/tallyrod/tallyrod/internal/simulation/report"
+	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func init() { registerCommand(groupTesting, newDemoCommand) }
+
+// demoScenario is light enough for 2 cores. The cheat waits for the first verdict.
+const demoScenario = `
+name: demo
+duration: 14s
+ledger: {block_interval: 150ms}
+keys: {count: 200}
+publishers: {count: 5, writes_per_second: 10}
+readers: {count: 50, reads_per_second: 100, session_duration: 2s}
+cheats:
+  - {at: 0s, kind: stale_read, target: revoked_key, during_fork: true}
+expect: {convicted: true, unverified: false}
+`
+
+func newDemoCommand() *cobra.Command {
+	var outputDirectory string
+	command := &cobra.Command{
+		Use:   "demo",
+		Short: "Watch a cheating server get convicted, in under a minute",
+		Long: `Start a local cluster and run light traffic until an epoch is consistent. The
+server then gives one reader a revoked key while the ledger forks. Show the
+final conviction, and verify its evidence offline.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			directory, err := selectOutputDirectory(command, outputDirectory)
+			if err != nil {
+				return err
+			}
+			return runDemo(command, directory)
+		},
+	}
+	addOutputDirectoryFlag(command, &outputDirectory)
+	return command
+}
+
+// demoNarrator prints the steps of the demo as they become final.
+type demoNarrator struct {
+	output io.Writer
+	start  time.Time
+	// hasShownEpoch is set once the consistent epoch is printed.
+	hasShownEpoch bool
+}
+
+// printStep prints the elapsed time and the formatted text, whose further lines are indented.
+func (n *demoNarrator) printStep(format string, arguments ...any) {
+	text := strings.ReplaceAll(fmt.Sprintf(format, arguments...), "\n", "\n       ")
+	fmt.Fprintf(n.output, "%3.0f s  %s\n", time.Since(n.start).Seconds(), text)
+}
+
+func (n *demoNarrator) printRecord(record *protocol.Record) {
+	verdict := record.Verdict
+	if verdict == nil || verdict.Outcome != protocol.Consistent || n.hasShownEpoch {
+		return
+	}
+	n.hasShownEpoch = true
+	n.printStep("Epoch %d is consistent: all that clients have attested lies on one valid log of %d entries.", verdict.Epoch, verdict.Audited.Size)
+}
+
+func (n *demoNarrator) printCheat(cheat report.Cheat) {
+	if cheat.Key == "" {
+		return
+	}
+	n.printStep(`The server cheated, and is convicted:
+- The publisher revoked key %q: version %d is current.
+- The server gave one reader the old version %d, with valid proofs. The reader attested and went offline.
+- The evidence landed on the losing branch of a %d-block fork, and was posted again.
+- The conviction was final %.1f s after the read.`,
+		cheat.Key, cheat.CurrentVersion, cheat.ServedVersion, protocol.MaxForkDepth, cheat.CheatToVerdictSeconds)
+	n.printStep("Waiting for the verdicts of the remaining epochs.")
+}
+
+func runDemo(command *cobra.Command, outputDirectory string) error {
+	demo, err := scenario.Parse([]byte(demoScenario))
+	if err != nil {
+		return err
+	}
+	narrator := &demoNarrator{output: command.OutOrStdout(), start: time.Now()}
+	if isJSONOutput(command) {
+		narrator.output = command.ErrOrStderr()
+	}
+	narrator.printStep("Starting %d validators, %d servers and %d aggregators. %d publishers write keys, and %d clients read them.\nThe ledger decides one verdict for each epoch of %s.",
+		demo.Validators, demo.Servers.Voters, demo.Aggregators.Count, demo.Publishers.Count, demo.Readers.Count, demo.Ledger.GetParameters().EpochDuration())
+	result, err := simulation.Run(command.Context(), simulation.Options{
+		Scenario: demo, OutputDirectory: outputDirectory, DelaysCheats: true, OnRecord: narrator.printRecord, OnCheat: narrator.printCheat,
+	})
+	if err == nil {
+		err = listFailedChecks(result)
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nThe logs are in %s", err, outputDirectory)
+	}
+	path := filepath.Join(outputDirectory, simulation.VerdictsDirectoryName, fmt.Sprintf("conviction-%d.json", *result.Cheats[0].Conviction))
+	verified, err := simulation.VerifyFile(outputDirectory, path)
+	if err != nil {
+		return err
+	}
+	narrator.printStep("The cluster is stopped. The conviction verifies offline, from the genesis file alone:\n- %s", strings.Join(verified.Explain(), "\n- "))
+	genesisPath := filepath.Join(outputDirectory, deployment.GenesisFileName)
+	return printResult(command, result, fmt.Sprintf("\nVerdicts, logs and report.json are in %s\nTo verify the conviction again:\n  %s verify %s --genesis %s",
+		outputDirectory, getProgramInvocation(), quoteShellWord(path), quoteShellWord(genesisPath)))
+}
+
+// getProgramInvocation returns the words that run this program again. "go run" builds it under a directory named go-build.
+func getProgramInvocation() string {
+	if strings.Contains(os.Args[0], "go-build") {
+		return "go run ./cmd/tallyrod"
+	}
+	return quoteShellWord(os.Args[0])
+}
+
+var plainShellWordPattern = regexp.MustCompile(`^[\w./-]+$`)
+
+// quoteShellWord returns word in a form that a POSIX shell reads back unchanged.
+func quoteShellWord(word string) string {
+	if plainShellWordPattern.MatchString(word) {
+		return word
+	}
+	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+}

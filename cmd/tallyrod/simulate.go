@@ -1,0 +1,104 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/simulation"
+	"github.com/tallyrod/tallyrod/internal/simulation/report"
+	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func init() { registerCommand(groupTesting, newSimulateCommand) }
+
+// scenarioOverrides are flags that replace fields of a scenario file. A zero value keeps the file's.
+type scenarioOverrides struct {
+	blockInterval       time.Duration
+	validatorCount      int
+	finality, transport string
+}
+
+func (o *scenarioOverrides) applyTo(s *scenario.Scenario) error {
+	s.Ledger.BlockInterval = cmp.Or(o.blockInterval, s.Ledger.BlockInterval)
+	s.Ledger.Finality = cmp.Or(protocol.FinalityMode(o.finality), s.Ledger.Finality)
+	s.Validators = cmp.Or(o.validatorCount, s.Validators)
+	s.Transport = cmp.Or(client.Transport(o.transport), s.Transport)
+	return s.Validate()
+}
+
+func newSimulateCommand() *cobra.Command {
+	var options simulation.Options
+	var overrides scenarioOverrides
+	command := &cobra.Command{
+		Use:   "simulate SCENARIO.yaml",
+		Short: "Run a scenario on a local cluster and check every guarantee",
+		Long: `Start a local cluster, load the keys, run the scenario's traffic, faults and
+cheats, wait for the final verdicts with all clients offline, check every
+guarantee, and stop the cluster. The exit code is 0 only if all checks pass.`,
+		Example: "  tallyrod simulate scenarios/cheats/stale_read.yaml --finality depth",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if options.Scenario, err = scenario.Load(arguments[0]); err != nil {
+				return markUsageError(err)
+			}
+			if err := overrides.applyTo(options.Scenario); err != nil {
+				return markUsageError(err)
+			}
+			return runSimulate(command, options)
+		},
+	}
+	flags := command.Flags()
+	addOutputDirectoryFlag(command, &options.OutputDirectory)
+	flags.BoolVar(&options.WritesHistory, "history", false, "also write history.jsonl, every operation as its client saw it")
+	flags.BoolVar(&options.WritesProfiles, "cpu-profiles", false, "also write profiles/, the CPU profile of each process over the first minute of the load")
+	flags.DurationVar(&overrides.blockInterval, "block-interval", 0, "replace ledger.block_interval; the scenario's other times stay as they are")
+	flags.IntVar(&overrides.validatorCount, "validators", 0, "replace the `count` of validators")
+	flags.StringVar(&overrides.finality, "finality", "", "replace ledger.finality with `mode` quorum or depth")
+	flags.StringVar(&overrides.transport, "transport", "", "replace the transport with `name` http or stream")
+	return command
+}
+
+func addOutputDirectoryFlag(command *cobra.Command, directory *string) {
+	command.Flags().StringVar(directory, "output-directory", "",
+		"`directory` for genesis.json, verdicts/, logs/ and report.json (default: a new temporary directory)")
+}
+
+// selectOutputDirectory checks the directory that the user named, or creates a temporary one.
+func selectOutputDirectory(command *cobra.Command, directory string) (string, error) {
+	if directory == "" {
+		return os.MkdirTemp("", "tallyrod-"+command.Name()+"-")
+	}
+	return directory, markUsageError(simulation.CheckOutputDirectory(directory))
+}
+
+func runSimulate(command *cobra.Command, options simulation.Options) (err error) {
+	if options.OutputDirectory, err = selectOutputDirectory(command, options.OutputDirectory); err != nil {
+		return err
+	}
+	start := time.Now()
+	options.OnProgress = func(line string) { printProgress(command, "%6.1fs  %s", time.Since(start).Seconds(), line) }
+	options.OnProgress("writing to " + options.OutputDirectory)
+	result, err := simulation.Run(command.Context(), options)
+	if err != nil {
+		return err
+	}
+	summary := fmt.Sprintf("%s\nOutput: %s", result.FormatSummary(), options.OutputDirectory)
+	return errors.Join(printResult(command, result, summary), listFailedChecks(result))
+}
+
+// listFailedChecks returns one error for each failed check, or nil.
+func listFailedChecks(result *report.Report) (err error) {
+	for _, check := range result.Checks {
+		if !check.Passed {
+			err = errors.Join(err, fmt.Errorf("check %s failed: %s", check.Name, check.Detail))
+		}
+	}
+	return err
+}

@@ -1,0 +1,101 @@
+package cheat
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/tallyrod/tallyrod/internal/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// startHonestServer serves a log with keys "key/0" to "key/39", and returns its provider.
+func startHonestServer(t *testing.T) (*protocoltest.Log, *provider) {
+	t.Helper()
+	log := protocoltest.NewLog()
+	for index := range 40 {
+		log.AppendWrite(log.NewWrite("owner", fmt.Sprintf("key/%d", index), []byte("first")))
+	}
+	server, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{})
+	requireNoError(t, err)
+	handleWire(server, protocol.RouteRead, func(_ context.Context, request *protocol.ReadRequest) (wire.Message, error) {
+		return log.Read(request), nil
+	})
+	handleWire(server, protocol.RouteProof, func(_ context.Context, request *protocol.ProofRequest) (wire.Message, error) {
+		return &protocol.ProofResponse{Checkpoint: log.Checkpoint(), Proof: log.Prove(request.Size, request.Positions...)}, nil
+	})
+	go func() { _ = server.Serve(t.Context()) }()
+	servers, err := newClients([]protocol.Endpoint{server.Endpoint()})
+	requireNoError(t, err)
+	t.Cleanup(servers[0].Close)
+	return log, &provider{log: log.Log, signingKey: protocoltest.NewKey("server"), servers: servers}
+}
+
+func forkTestLog(t *testing.T, provider *provider, keys ...string) *branch {
+	t.Helper()
+	base, err := provider.fetchReceipt(t.Context(), protocol.Hash{}, keys...)
+	requireNoError(t, err)
+	return newBranch(provider, base.response.Checkpoint.Size, base.getState(), func(protocol.Checkpoint) {})
+}
+
+// readFromBranch reads key as a client that holds views, and requires the response to verify.
+func readFromBranch(t *testing.T, private *branch, key string, views ...protocol.Checkpoint) *protocol.ReadResponse {
+	t.Helper()
+	held := protocol.Views{Checkpoints: views}
+	request := &protocol.ReadRequest{Nonce: protocol.Hash{1}, Queries: []protocol.KeyQuery{{Key: key}}, Views: held.List()}
+	answer, err := private.answerRead(t.Context(), request)
+	requireNoError(t, err)
+	response := new(protocol.ReadResponse)
+	requireNoError(t, wire.Decode(wire.Encode(answer), response))
+	_, err = private.provider.log.VerifyRead(held, request, response)
+	requireNoError(t, err)
+	return response
+}
+
+func TestBranchExtendsEarlierViewsAndDivergesFromTheLog(t *testing.T) {
+	for _, isPadded := range []bool{false, true} {
+		log, provider := startHonestServer(t)
+		earlierView := log.AppendTick(protocol.Hash{})
+		private := forkTestLog(t, provider, "key/7")
+		log.AppendWrite(log.NewWrite("owner", "key/7", nil))
+		log.AppendTick(protocol.Hash{})
+		if isPadded {
+			private.appendPadding()
+		}
+		first := readFromBranch(t, private, "key/7", earlierView)
+		second := readFromBranch(t, private, "key/7", earlierView, first.Checkpoint)
+		if version := second.Results[0].State.Record.Version; version != 1 {
+			t.Fatalf("the branch served version %d; expected 1", version)
+		}
+		if isBeyondLog := first.Checkpoint.Size > log.Size(); isBeyondLog != isPadded {
+			t.Fatalf("the branch has size %d and the log %d with isPadded %t", first.Checkpoint.Size, log.Size(), isPadded)
+		}
+		if !isPadded {
+			requireNoError(t, log.VerifyEvidence(log.Accuse(first.Checkpoint)))
+		}
+	}
+}
+
+func TestBranchWriteKeepsOtherKeysProvable(t *testing.T) {
+	log, provider := startHonestServer(t)
+	for index := 1; index < 40; index++ {
+		writtenKey := fmt.Sprintf("key/%d", index)
+		private := forkTestLog(t, provider, "key/0", writtenKey)
+		write := log.NewWrite("owner", writtenKey, []byte("second"))
+		private.appendWrite(protocol.ReadResult{State: protocol.StateProof{Record: write}, Value: []byte("second")})
+		if expected := log.AppendWrite(write).StateRoot; private.state.root != expected {
+			t.Fatalf("the branch has state root %s after writing %q; expected %s", private.state.root, writtenKey, expected)
+		}
+		readFromBranch(t, private, "key/0")
+		readFromBranch(t, private, writtenKey)
+	}
+}

@@ -1,0 +1,85 @@
+package cheat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+
+	"github.com/tallyrod/tallyrod/internal/deployment"
+	"github.com/tallyrod/tallyrod/internal/node"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// addFaults blocks routes on every node of role until lift is called.
+func (i *Injector) addFaults(ctx context.Context, role deployment.Role, faults node.Faults) (lift func() (blockedCount uint64, err error), err error) {
+	byNode := map[*deployment.Node]node.Faults{}
+	for _, target := range i.options.Cluster.ListNodes(role) {
+		byNode[target] = faults
+	}
+	return i.options.Cluster.AddNetworkFaults(ctx, byNode)
+}
+
+func (t *trial) addFaultsUntilScored(ctx context.Context, role deployment.Role, faults node.Faults) error {
+	lift, err := t.addFaults(ctx, role, faults)
+	if err == nil {
+		t.cleanups = append(t.cleanups, func(context.Context) error {
+			_, err := lift()
+			return err
+		})
+	}
+	return err
+}
+
+// impostor is a listener on the public port of one of the devnet's own nodes, with that node's key.
+type impostor struct {
+	server *transport.Server
+	key    *protocol.PrivateKey
+	// restartNode brings the honest node back, once server is closed.
+	restartNode func(context.Context) error
+}
+
+// replaceNode kills target and binds its public port.
+func (i *Injector) replaceNode(ctx context.Context, target *deployment.Node) (*impostor, error) {
+	key, keyErr := target.LoadKey()
+	address, err := url.Parse(target.Endpoint.URL)
+	if err := errors.Join(keyErr, err); err != nil {
+		return nil, err
+	}
+	options := transport.ServerOptions{Key: key}
+	if address.Scheme == "http" {
+		options.Key = nil
+	}
+	replacement := &impostor{key: key}
+	if replacement.restartNode, err = i.options.Cluster.KillNode(ctx, target); err != nil {
+		return nil, err
+	}
+	if replacement.server, err = transport.Listen(address.Host, options); err != nil {
+		return nil, errors.Join(err, replacement.restartNode(ctx))
+	}
+	return replacement, nil
+}
+
+// replaceFollower replaces a server other than the leader. One trial at a time
+// may do so, which leaves the honest servers a majority.
+func (t *trial) replaceFollower(ctx context.Context) (*impostor, error) {
+	select {
+	case t.serverTakeover <- struct{}{}:
+	case <-ctx.Done():
+		return nil, fmt.Errorf("another cheat has replaced a server: %w", context.Cause(ctx))
+	}
+	t.cleanups = append(t.cleanups, func(context.Context) error {
+		<-t.serverTakeover
+		return nil
+	})
+	leader, err := t.options.Cluster.FindLeader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	servers := t.options.Cluster.ListNodes(deployment.RoleServer)
+	if servers[0] == leader {
+		return t.replaceNode(ctx, servers[1])
+	}
+	return t.replaceNode(ctx, servers[0])
+}

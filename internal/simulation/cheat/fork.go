@@ -1,0 +1,82 @@
+package cheat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// forkLeadTime is about how long a fork instruction takes to apply, apart from the wait for the next slot.
+const forkLeadTime = 150 * time.Millisecond
+
+// runDuringFork starts the trials' actions just before the first losing block
+// of a fork, which is at about height or as soon as possible, and confirms that the fork orphaned them.
+func (i *Injector) runDuringFork(ctx context.Context, height uint64, trials []*trial) {
+	leadBlocks := 1 + uint64(forkLeadTime/i.genesis.Ledger.BlockInterval())
+	_, err := i.monitor.waitUntil(ctx, func(view ledgerView) bool { return view.height+leadBlocks >= height })
+	var actions sync.WaitGroup
+	if err == nil {
+		err = i.options.InjectFork(ctx, protocol.MaxForkDepth, func() {
+			for _, t := range trials {
+				actions.Go(func() { t.runAction(ctx) })
+			}
+		})
+	}
+	var losingBlocks map[protocol.Hash]int
+	if err == nil {
+		losingBlocks, err = i.fetchLosingBlocks(ctx)
+	}
+	actions.Wait()
+	for _, t := range trials {
+		if t.err = errors.Join(t.err, err); t.err == nil {
+			t.forkErr = t.confirmOrphaned(ctx, losingBlocks)
+		}
+	}
+}
+
+// fetchLosingBlocks returns the position from 1 in its side branch of each recent block that a validator reports as orphaned.
+func (i *Injector) fetchLosingBlocks(ctx context.Context) (map[protocol.Hash]int, error) {
+	positions := map[protocol.Hash]int{}
+	err := retry(ctx, func(attemptIndex int) error {
+		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		status, err := i.ledger.GetStatus(attemptCtx, attemptIndex%len(i.genesis.Validators), api.StatusRequest{})
+		if err != nil {
+			return err
+		}
+		if status.Forking || status.Recovering {
+			return fmt.Errorf("validator %d has not left the fork", status.Validator)
+		}
+		for _, block := range status.Blocks {
+			if !block.Canonical {
+				positions[block.Hash] = positions[block.Parent] + 1
+			}
+		}
+		return nil
+	})
+	return positions, err
+}
+
+// confirmOrphaned checks that the first transaction that exposes the cheat is in one of losingBlocks.
+func (t *trial) confirmOrphaned(ctx context.Context, losingBlocks map[protocol.Hash]int) error {
+	if t.isExposing == nil {
+		return nil
+	}
+	view, err := t.monitor.getView(ctx)
+	if err != nil {
+		return err
+	}
+	first := view.findTransaction(t.isExposing)
+	if first == nil {
+		return errors.New("no transaction exposed the cheat during the fork")
+	}
+	if t.result.LosingBlock = losingBlocks[first.blockHash]; t.result.LosingBlock == 0 {
+		return fmt.Errorf("the first exposing transaction is in block %d of the winning chain", first.height)
+	}
+	return nil
+}

@@ -1,0 +1,59 @@
+package cheat
+
+import (
+	"context"
+
+	"github.com/tallyrod/tallyrod/internal/aggregator"
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// forgeAccusation returns false evidence that claims to account for a genuine checkpoint.
+func forgeAccusation(view ledgerView) audit.Accusation {
+	genuine := view.audit.LatestCommitment().Checkpoint
+	forged := genuine
+	forged.Root = newRandomHash()
+	return audit.Accusation{
+		Evidence: protocol.Evidence{Equivocation: &protocol.Equivocation{Smaller: forged, Larger: genuine}},
+		Views:    []protocol.Checkpoint{genuine},
+	}
+}
+
+// handlePeerRoutes discards the peers' gossip, and tells them that it holds no view, or only forged ones.
+func (l *lyingAggregator) handlePeerRoutes(server *transport.Server) {
+	server.Handle(aggregator.RouteGossip, protocol.MaxMessageBytes, func(call *transport.Call) { call.Respond(nil) })
+	server.Handle(aggregator.RouteSummary, protocol.MaxMessageBytes, transport.Blocking(func(ctx context.Context, _ []byte) ([]byte, error) {
+		view, err := l.monitor.getView(ctx)
+		if err != nil {
+			return nil, err
+		}
+		summary := &audit.Summary{AcknowledgmentEpoch: l.genesis.Ledger.OpenEpochAt(view.height), IsComplete: true}
+		if l.tellsAllLies.Load() {
+			summary.AcknowledgmentEpoch += 1000
+			summary.Views, summary.Accusations = []protocol.Checkpoint{forgeCheckpoint(view)}, []audit.Accusation{forgeAccusation(view)}
+		}
+		return wire.Encode(summary), nil
+	}))
+}
+
+// gossipLies sends each honest peer a forged view or a false accusation at each height.
+func (l *lyingAggregator) gossipLies(ctx context.Context) error {
+	return l.monitor.runAtEachHeight(ctx, func(view ledgerView) bool {
+		if !l.tellsAllLies.Load() {
+			return false
+		}
+		gossip := &audit.Gossip{Views: []protocol.Checkpoint{forgeCheckpoint(view)}}
+		if view.height%2 == 0 {
+			gossip = &audit.Gossip{Accusations: []audit.Accusation{forgeAccusation(view)}}
+		}
+		request := aggregator.SealPeerRequest(l.provider.log.ID, l.key, aggregator.RouteGossip, gossip)
+		for _, peer := range l.aggregators[0] {
+			if peer.Endpoint().PublicKey != l.key.Public() && callWire(ctx, peer, aggregator.RouteGossip, request, new(emptyMessage)) == nil {
+				l.toldLies.Store(lieGossip, true)
+			}
+		}
+		return false
+	})
+}

@@ -1,0 +1,179 @@
+package cheat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/deployment"
+	"github.com/tallyrod/tallyrod/internal/node"
+	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// forkBeforeUpdate starts the branch and then updates the key on the real log only.
+func (s *targetedSession) forkBeforeUpdate(ctx context.Context) (currentVersion uint64, err error) {
+	if err := s.startBranch(ctx); err != nil {
+		return 0, err
+	}
+	status, err := s.updateKey(ctx, s.honest)
+	return status.Version, err
+}
+
+func (s *targetedSession) newStaleReadAction(currentVersion uint64) action {
+	return s.newAction(func(ctx context.Context) error { return s.readStaleVersion(ctx, currentVersion) })
+}
+
+// prepareStaleRead serves a new client the version before a receipted update.
+func prepareStaleRead(ctx context.Context, t *trial) (action, error) {
+	session, err := t.newTargetedSession(ctx, true)
+	if err != nil {
+		return nil, err
+	}
+	currentVersion, err := session.forkBeforeUpdate(ctx)
+	if err == nil && t.cheat.Kind == scenario.CheatPaddedBranch {
+		session.branch.appendPadding()
+	}
+	return session.newStaleReadAction(currentVersion), err
+}
+
+// prepareRollback serves a returning client from an earlier copy of the log, after another client has read the update.
+func prepareRollback(ctx context.Context, t *trial) (action, error) {
+	session, err := t.newTargetedSession(ctx, true)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := session.victim.Get(ctx, session.key); err != nil {
+		return nil, err
+	}
+	if _, err := session.forkBeforeUpdate(ctx); err != nil {
+		return nil, err
+	}
+	current, err := session.honest.Get(ctx, session.key)
+	return session.newStaleReadAction(current.Version), err
+}
+
+// prepareFalseNotFound denies that a key exists. For a key of the load, which
+// has existed from the start, that takes the state root of an empty directory.
+func prepareFalseNotFound(ctx context.Context, t *trial) (action, error) {
+	session, err := t.newTargetedSession(ctx, false)
+	if err != nil {
+		return nil, err
+	}
+	if err := session.startBranch(ctx); err != nil {
+		return nil, err
+	}
+	if session.branch.state.results[session.key].State.Record != nil {
+		session.branch.setState(state{results: map[string]protocol.ReadResult{session.key: {}}})
+	}
+	_, err = putRandomValue(ctx, session.honest, session.key)
+	return session.newStaleReadAction(1), err
+}
+
+// prepareHiddenRollback shows the victim an update and then, under an invalid
+// state root, the version before it. The branch is padded, and the servers give
+// out no entries and answer no probes, so only the victim's receipts can convict.
+func prepareHiddenRollback(ctx context.Context, t *trial) (action, error) {
+	session, err := t.newTargetedSession(ctx, true)
+	if err != nil {
+		return nil, err
+	}
+	if t.cheat.WithoutReceipts {
+		t.expectedOutcome = protocol.Unverified
+	}
+	before, err := t.provider.fetchReceipt(ctx, newRandomHash(), session.key)
+	if err != nil {
+		return nil, err
+	}
+	if err := t.addFaultsUntilScored(ctx, deployment.RoleAggregator, node.Faults{BlockedOutboundRoutes: []string{protocol.RouteRead}}); err != nil {
+		return nil, err
+	}
+	if err := t.addFaultsUntilScored(ctx, deployment.RoleServer, node.Faults{BlockedInboundRoutes: logRoutes}); err != nil {
+		return nil, err
+	}
+	if _, err := session.updateKey(ctx, session.honest); err != nil {
+		return nil, err
+	}
+	if err := session.startBranch(ctx); err != nil {
+		return nil, err
+	}
+	session.branch.appendPadding()
+	current, err := session.victim.Get(session.redirect(ctx), session.key)
+	session.branch.setState(before.getState())
+	return session.newStaleReadAction(current.Version), err
+}
+
+// prepareForgeValue serves a record that its publisher never signed, under a signed state root.
+func prepareForgeValue(ctx context.Context, t *trial) (action, error) {
+	session, err := t.newTargetedSession(ctx, true)
+	if err != nil {
+		return nil, err
+	}
+	t.namedKeys = nil // a rejected response is no receipt
+	if err := session.startBranch(ctx); err != nil {
+		return nil, err
+	}
+	result := session.branch.state.results[session.key]
+	forged := *result.State.Record
+	result.State.Record, result.Value = &forged, []byte("forged value")
+	forged.Version, forged.Tombstone, forged.ValueHash = forged.Version+1, false, protocol.HashBytes(result.Value)
+	session.branch.appendWrite(result)
+	return session.newAction(func(ctx context.Context) error {
+		if _, err := session.victim.Get(session.redirect(ctx), session.key); !errors.Is(err, client.ErrRejected) {
+			return fmt.Errorf("the victim's read ended with error %v; expected %q", err, client.ErrRejected) //nolint:errorlint // err may be nil
+		}
+		return nil
+	}), nil
+}
+
+// prepareStallVictim serves a stale read and never answers the victim's next
+// request. The attestation goes out on the SDK's own schedule, or at once during a fork.
+func prepareStallVictim(ctx context.Context, t *trial) (action, error) {
+	session, err := t.newTargetedSession(ctx, true)
+	if err != nil {
+		return nil, err
+	}
+	currentVersion, err := session.forkBeforeUpdate(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := session.honest.Attest(ctx); err != nil {
+		return nil, err
+	}
+	return func(ctx context.Context) error {
+		if err := session.readStaleVersion(ctx, currentVersion); err != nil {
+			return err
+		}
+		stalledReads, readEnded := make(chan struct{}, 1), make(chan struct{})
+		session.stalledReads.Store(&stalledReads)
+		readCtx, cancel := context.WithCancel(client.WithServer(ctx, session.endpoint))
+		defer func() { cancel(); <-readEnded }()
+		go func() {
+			defer close(readEnded)
+			for readCtx.Err() == nil {
+				_, _ = session.victim.Get(readCtx, session.key) // it can only time out
+			}
+		}()
+		select {
+		case <-stalledReads:
+			return session.waitForStalledAttestation(ctx)
+		case <-ctx.Done():
+			return fmt.Errorf("the victim sent no request to stall: %w", context.Cause(ctx))
+		}
+	}, nil
+}
+
+func (s *targetedSession) waitForStalledAttestation(ctx context.Context) error {
+	if s.cheat.DuringFork {
+		return s.attestAsVictim(ctx, s.victim)
+	}
+	select {
+	case result := <-s.attestations:
+		s.attestationTime, s.epoch = time.Now(), max(s.epoch, result.Epoch)
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("the stalled victim did not attest: %w", context.Cause(ctx))
+	}
+}

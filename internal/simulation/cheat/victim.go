@@ -1,0 +1,138 @@
+package cheat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/simulation/history"
+	"github.com/tallyrod/tallyrod/internal/simulation/load"
+	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// targetedSession is the set-up that the cheats against a client share.
+type targetedSession struct {
+	*trial
+	// key is the target. The honest client updates it on the real log.
+	key            string
+	victim, honest *load.Client
+	// attestations receives what the victim hands over.
+	attestations chan client.AttestationResult
+
+	branch *branch
+	// endpoint serves branch.
+	endpoint protocol.Endpoint
+	// stalledReads, once set, receives each further read, which then gets no answer.
+	stalledReads atomic.Pointer[chan struct{}]
+}
+
+// newTargetedSession selects the key, gives it a value if isWritten, and creates both clients as its publisher.
+func (t *trial) newTargetedSession(ctx context.Context, isWritten bool) (_ *targetedSession, err error) {
+	generator := t.options.Generator
+	session := &targetedSession{trial: t, key: t.getOwnKey(0), attestations: make(chan client.AttestationResult, 1)}
+	switch t.cheat.Target {
+	case scenario.TargetHotKey:
+		session.key = generator.GetHotKey(0)
+	case scenario.TargetColdKey:
+		session.key = generator.GetColdKey(t.number)
+	case scenario.TargetRevokedKey:
+	}
+	if !t.cheat.WithoutReceipts {
+		t.namedKeys = []string{session.key}
+	}
+	if session.honest, err = generator.NewClient(load.ClientOptions{PublisherOf: session.key, ManualAttestation: true}); err != nil {
+		return nil, err
+	}
+	session.victim, err = generator.NewClient(load.ClientOptions{
+		PublisherOf: session.key, WithoutReceipts: t.cheat.WithoutReceipts,
+		ManualAttestation: t.cheat.Kind != scenario.CheatStallVictim || t.cheat.DuringFork,
+		OnAttestation: func(result client.AttestationResult) {
+			select {
+			case session.attestations <- result:
+			default:
+			}
+		},
+	})
+	if err == nil && isWritten {
+		_, err = putRandomValue(ctx, session.honest, session.key)
+	}
+	return session, err
+}
+
+func putRandomValue(ctx context.Context, writer *load.Client, key string) (client.WriteStatus, error) {
+	value := newRandomHash()
+	return writer.Put(ctx, key, value[:])
+}
+
+// updateKey revokes the key, or replaces its value if it is one of the load's.
+func (s *targetedSession) updateKey(ctx context.Context, writer *load.Client) (client.WriteStatus, error) {
+	if s.cheat.Target == scenario.TargetRevokedKey {
+		return writer.Delete(ctx, s.key)
+	}
+	return putRandomValue(ctx, writer, s.key)
+}
+
+// startBranch forks the log and serves the branch for the key and otherKeys on a new loopback port.
+func (s *targetedSession) startBranch(ctx context.Context, otherKeys ...string) (err error) {
+	if s.branch, err = s.forkLog(ctx, append(otherKeys, s.key)...); err != nil {
+		return err
+	}
+	server, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{Key: s.provider.signingKey})
+	if err != nil {
+		return err
+	}
+	handleWire(server, protocol.RouteRead, func(ctx context.Context, request *protocol.ReadRequest) (wire.Message, error) {
+		if stalledReads := s.stalledReads.Load(); stalledReads != nil {
+			select {
+			case *stalledReads <- struct{}{}:
+			default:
+			}
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		return s.branch.answerRead(ctx, request)
+	})
+	handleWire(server, protocol.RouteWrite, s.branch.answerWrite)
+	s.endpoint = server.Endpoint()
+	s.startServer(server, nil)
+	return nil
+}
+
+// redirect sends the operations made with the returned context to the branch, and notes the time of the cheat.
+func (s *targetedSession) redirect(ctx context.Context) context.Context {
+	s.cheatTime, s.victims = time.Now(), []history.ClientID{s.victim.ID}
+	return client.WithServer(ctx, s.endpoint)
+}
+
+// readStaleVersion has the victim read the key from the branch and accept a version below currentVersion.
+func (s *targetedSession) readStaleVersion(ctx context.Context, currentVersion uint64) error {
+	item, err := s.victim.Get(s.redirect(ctx), s.key)
+	if err != nil {
+		return fmt.Errorf("the victim did not accept the response: %w", err)
+	}
+	if item.Version >= currentVersion {
+		return fmt.Errorf("the victim read version %d of key %q; expected less than %d", item.Version, s.key, currentVersion)
+	}
+	return nil
+}
+
+// newAction returns the action that runs steps and then has both clients attest, the victim first.
+func (s *targetedSession) newAction(steps action) action {
+	return func(ctx context.Context) error {
+		if err := steps(ctx); err != nil {
+			return err
+		}
+		victimErr := s.attestAsVictim(ctx, s.victim)
+		results, err := s.honest.Attest(ctx)
+		for _, result := range results {
+			s.epoch = max(s.epoch, result.Epoch)
+		}
+		return errors.Join(victimErr, err)
+	}
+}

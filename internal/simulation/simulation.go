@@ -1,0 +1,212 @@
+// Package simulation runs a scenario from start to end: a local cluster, the
+// load, the scheduled faults and cheats, the checks, and the output directory.
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyrod/tallyrod/internal/deployment"
+	"github.com/tallyrod/tallyrod/internal/devnet"
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/internal/simulation/cheat"
+	"github.com/tallyrod/tallyrod/internal/simulation/check"
+	"github.com/tallyrod/tallyrod/internal/simulation/history"
+	"github.com/tallyrod/tallyrod/internal/simulation/load"
+	"github.com/tallyrod/tallyrod/internal/simulation/report"
+	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// Options configures Run. Callbacks may be nil, are called one at a time, and must not block.
+type Options struct {
+	Scenario *scenario.Scenario
+	// OutputDirectory is created if it is absent. It must pass CheckOutputDirectory.
+	OutputDirectory string
+	// Executable is the tallyrod binary for the nodes (default: the running one).
+	Executable string
+	// WritesHistory adds history.jsonl to the output.
+	WritesHistory bool
+	// WritesProfiles adds the CPU profile of each node and of the clients during the load.
+	WritesProfiles bool
+	// DelaysCheats holds every cheat back until an epoch with traffic has its final verdict.
+	DelaysCheats bool
+
+	OnProgress func(line string)
+	// OnRecord receives each final record once.
+	OnRecord func(*protocol.Record)
+	// OnCheat receives each cheat as soon as its outcome is final; later checks may still fail it.
+	OnCheat func(report.Cheat)
+}
+
+// run is the state of one call of Run.
+type run struct {
+	Options
+	cluster   *devnet.Cluster
+	recorder  *history.Recorder
+	generator *load.Generator
+	injector  *cheat.Injector
+
+	callbackMutex sync.Mutex
+	// forkMutex keeps a scheduled fork and a cheat's fork apart.
+	forkMutex   sync.Mutex
+	faultsMutex sync.Mutex
+	faultErrors []error
+	faultCount  int
+	cpuSeconds  map[deployment.Role]float64
+}
+
+// Run runs options.Scenario and writes the output directory. A failed check is
+// in the report; an error means that the run could not be completed.
+func Run(ctx context.Context, options Options) (_ *report.Report, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer func() {
+		if cause := context.Cause(ctx); err != nil && cause != nil {
+			err = cause
+		}
+	}()
+	if err := prepareOutputDirectory(options.OutputDirectory); err != nil {
+		return nil, err
+	}
+	r := &run{Options: options}
+	defer func() { err = errors.Join(err, os.RemoveAll(r.getPath(devnet.NodesDirectoryName))) }()
+	if err := r.startCluster(ctx, cancel); err != nil {
+		return nil, err
+	}
+	defer r.cluster.Stop()
+	historyPath := ""
+	if r.WritesHistory {
+		historyPath = r.getPath(history.FileName)
+	}
+	if r.recorder, err = history.NewRecorder(historyPath); err != nil {
+		return nil, err
+	}
+	defer func() { _, _ = r.recorder.Close() }() // buildReport reports the error of a completed run
+	cheats, checks, err := r.runClients(ctx)
+	if err != nil {
+		return nil, err
+	}
+	checks = append(checks, r.checkFaults(), r.writeVerdictFiles(ctx))
+	r.cluster.Stop()
+	if err := errors.Join(ctx.Err(), r.cluster.CheckExits()); err != nil {
+		return nil, err
+	}
+	return r.buildReport(cheats, checks)
+}
+
+func (r *run) getPath(name string) string { return filepath.Join(r.OutputDirectory, name) }
+
+// invokeCallback calls callback unless it is nil.
+func invokeCallback[T any](r *run, callback func(T), argument T) {
+	if callback != nil {
+		r.callbackMutex.Lock()
+		defer r.callbackMutex.Unlock()
+		callback(argument)
+	}
+}
+
+func (r *run) printProgress(format string, arguments ...any) {
+	invokeCallback(r, r.OnProgress, fmt.Sprintf(format, arguments...))
+}
+
+func (r *run) startCluster(ctx context.Context, onUnexpectedExit func(error)) (err error) {
+	s := r.Scenario
+	r.printProgress("starting %d validators, %d servers and %d aggregators",
+		s.Validators, s.CountNodes(scenario.RoleServer), s.CountNodes(scenario.RoleAggregator))
+	r.cluster, err = devnet.Start(ctx, devnet.Options{
+		Directory: r.OutputDirectory, LogDirectory: r.getPath(logsDirectoryName), Executable: r.Executable,
+		ValidatorCount: s.Validators, ServerCount: s.Servers.Voters, ReadReplicaCount: s.Servers.Replicas,
+		AggregatorGroupCount: s.Aggregators.Groups, AggregatorGroupSize: s.Aggregators.Count,
+		Settings: deployment.Settings{
+			Ledger: deployment.NewLedger(s.Ledger.GetParameters()), Plaintext: !s.TLS,
+			TickInterval: s.Servers.TickInterval, Retention: s.Retention,
+		},
+		OnUnexpectedExit: onUnexpectedExit,
+	})
+	return err
+}
+
+// runClients preloads, runs the load with its faults and cheats, drains, and returns the scored cheats.
+func (r *run) runClients(ctx context.Context) (_ []report.Cheat, _ []check.Result, err error) {
+	if err := deployment.CreateFile(r.getPath(deployment.GenesisFileName), r.cluster.Genesis); err != nil {
+		return nil, nil, err
+	}
+	r.generator, err = load.New(load.Config{
+		Scenario: r.Scenario, Genesis: r.cluster.Genesis, SigningKey: r.cluster.OwnerKey, Recorder: r.recorder,
+		Progress: func(line string) { r.printProgress("%s", line) },
+		OnRecord: func(_ api.Record, record *protocol.Record, _ history.Time) { invokeCallback(r, r.OnRecord, record) },
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	defer r.generator.Close()
+	r.injector, err = cheat.NewInjector(cheat.Options{
+		Cluster: r.cluster, Generator: r.generator, Recorder: r.recorder,
+		InjectFork: r.injectFork, FaultDuration: sumFaultDurations(r.Scenario), OnResult: r.printCheat,
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	defer r.injector.Close()
+	if err := r.generator.Preload(ctx); err != nil {
+		return nil, nil, fmt.Errorf("preload: %w", err)
+	}
+	if err := r.runLoad(ctx); err != nil {
+		return nil, nil, err
+	}
+	if err := r.generator.Drain(ctx); err != nil {
+		return nil, nil, fmt.Errorf("drain: %w", err)
+	}
+	return r.injector.WaitForResults(ctx)
+}
+
+// runLoad returns when the traffic, every fault and every cheat's actions have ended.
+func (r *run) runLoad(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	before, start := r.cluster.GetUsage(), time.Now()
+	group.Go(func() error { return r.generator.Run(ctx, start) })
+	group.Go(func() error {
+		err := sleepUntil(ctx, start.Add(r.Scenario.Duration))
+		r.cpuSeconds = map[deployment.Role]float64{}
+		for role, usage := range r.cluster.GetUsage() {
+			r.cpuSeconds[role] = usage.CPUSeconds - before[role].CPUSeconds
+		}
+		return err
+	})
+	if r.WritesProfiles {
+		group.Go(func() error { return r.writeProfiles(ctx) })
+	}
+	r.scheduleFaults(ctx, group, start)
+	r.scheduleCheats(ctx, group, start)
+	return group.Wait()
+}
+
+func (r *run) buildReport(cheats []report.Cheat, checks []check.Result) (*report.Report, error) {
+	recorded, err := r.recorder.Close()
+	if err != nil {
+		return nil, err
+	}
+	r.printProgress("checking the history")
+	result := report.Build(recorded, check.Options{})
+	result.SetNodeCPU(r.cpuSeconds[deployment.RoleServer], r.cpuSeconds[deployment.RoleAggregator], r.cpuSeconds[deployment.RoleValidator])
+	result.SetCheats(cheats)
+	result.AddChecks(append(checks, check.CheckExpectation(recorded, r.Scenario.Expect))...)
+	return result, result.Write(r.getPath(report.FileName))
+}
+
+func sleepUntil(ctx context.Context, instant time.Time) error {
+	select {
+	case <-time.After(time.Until(instant)):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

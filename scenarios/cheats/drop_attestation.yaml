@@ -1,0 +1,9 @@
+# One aggregator acknowledges attestations and leaves them out of its bundles.
+duration: 6s
+ledger: {block_interval: 200ms}
+keys: {count: 500}
+publishers: {count: 10, writes_per_second: 20}
+readers: {count: 100, reads_per_second: 200, session_duration: 2s}
+cheats:
+  - {at: 2s, kind: drop_attestation}
+expect: {convicted: false, unverified: false}

@@ -1,0 +1,9 @@
+# The server accepts two different writes as one version, and shows each client its own.
+duration: 6s
+ledger: {block_interval: 200ms}
+keys: {count: 500}
+publishers: {count: 10, writes_per_second: 20}
+readers: {count: 100, reads_per_second: 200, session_duration: 2s}
+cheats:
+  - {at: 2s, kind: split_view, target: cold_key}
+expect: {convicted: true, unverified: false}

@@ -1,0 +1,9 @@
+# A stale read, after which the server never answers its victim again. The attestation still goes out.
+duration: 6s
+ledger: {block_interval: 200ms}
+keys: {count: 500}
+publishers: {count: 10, writes_per_second: 20}
+readers: {count: 100, reads_per_second: 200, session_duration: 2s}
+cheats:
+  - {at: 2s, kind: stall_victim, target: hot_key}
+expect: {convicted: true, unverified: false}
