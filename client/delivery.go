@@ -40,7 +40,7 @@ func (d *delivery) collectFromRoster(ctx context.Context, nodes *roster) (acknow
 	for index := nodes.findConfiguration(d.log.epoch.Load()); index < len(nodes.configurations); index++ {
 		configuration := &nodes.configurations[index]
 		groupIndex := configuration.SelectGroup(d.attestation.Client)
-		acknowledgments, err = d.collectFromGroup(ctx, nodes.groups[index][groupIndex], configuration.AggregatorGroups[groupIndex].Quorum())
+		acknowledgments, err = d.collectFromGroup(ctx, nodes.groups[index][groupIndex], configuration.AggregatorGroups[groupIndex])
 		if err == nil && nodes.findConfiguration(acknowledgments[len(acknowledgments)-1].Epoch) <= index {
 			break
 		}
@@ -48,7 +48,7 @@ func (d *delivery) collectFromRoster(ctx context.Context, nodes *roster) (acknow
 	return acknowledgments, err
 }
 
-func (d *delivery) collectFromGroup(ctx context.Context, group []*node, quorum int) ([]Acknowledgment, error) {
+func (d *delivery) collectFromGroup(ctx context.Context, nodes []*node, group protocol.AggregatorGroup) ([]Acknowledgment, error) {
 	timeout := quorumTimeout
 	if deadline, found := ctx.Deadline(); found {
 		timeout = min(timeout, time.Until(deadline)*2/3) // the rest is for the ledger
@@ -57,23 +57,33 @@ func (d *delivery) collectFromGroup(ctx context.Context, group []*node, quorum i
 	defer cancel()
 	defer time.AfterFunc(timeout/2, func() { d.log.network.startRefresh() }).Stop()
 	acknowledgments, err := hedgedCall[Acknowledgment]{
-		nodes: orderNodes(group, d.seed), neededCount: quorum, delay: hedgeDelay, waitsForBusy: true,
+		nodes: orderNodes(nodes, d.seed), neededCount: group.Quorum(), delay: hedgeDelay, waitsForBusy: true,
 		attempt: d.requestAcknowledgment,
 		// One aggregator must not delay the verdict by naming a distant epoch.
 		isComplete: func(acknowledgments []Acknowledgment) bool {
-			slices.SortFunc(acknowledgments, compareEpochs)
-			return acknowledgments[quorum-1].Epoch <= acknowledgments[quorum/2].Epoch+1
+			_, hasOutlier := selectAcknowledgments(group, acknowledgments)
+			return !hasOutlier
 		},
 	}.run(ctx)
-	if len(acknowledgments) < quorum {
+	selected, _ := selectAcknowledgments(group, acknowledgments)
+	if len(selected) == 0 {
 		d.log.network.startRefresh()
-		return nil, fmt.Errorf("%d of %d acknowledgments: %w", len(acknowledgments), quorum, err)
+		return nil, fmt.Errorf("%d of %d acknowledgments: %w", len(acknowledgments), group.Quorum(), err)
 	}
 	// An outlier that nobody could replace still makes a quorum, for a later epoch.
-	return acknowledgments[:quorum], nil
+	return selected, nil
 }
 
-func compareEpochs(a, b Acknowledgment) int { return cmp.Compare(a.Epoch, b.Epoch) }
+// selectAcknowledgments sorts acknowledgments by epoch and returns those that cover the attestation, if any.
+func selectAcknowledgments(group protocol.AggregatorGroup, acknowledgments []Acknowledgment) (selected []Acknowledgment, hasOutlier bool) {
+	slices.SortFunc(acknowledgments, func(a, b Acknowledgment) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	epochs := make([]uint64, len(acknowledgments))
+	for index := range acknowledgments {
+		epochs[index] = acknowledgments[index].Epoch
+	}
+	count, hasOutlier := group.SelectAcknowledgments(epochs)
+	return acknowledgments[:count], hasOutlier
+}
 
 func (d *delivery) requestAcknowledgment(ctx context.Context, aggregator *node) (Acknowledgment, error) {
 	var response protocol.Acknowledgment

@@ -1,0 +1,280 @@
+package deterministic
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/ledger/consensus"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// aggregatorStorage is everything in an aggregator's data directory.
+type aggregatorStorage struct {
+	disk disk
+	// log is synced before it becomes visible, as in production.
+	log replica
+	// archive holds the acknowledged epoch of each client's attestation.
+	archive map[*client]uint64
+}
+
+func newAggregatorStorage() aggregatorStorage {
+	return aggregatorStorage{disk: newDisk(consensus.MemoryStorage{}), archive: map[*client]uint64{}}
+}
+
+func (s *aggregatorStorage) clone() aggregatorStorage {
+	return aggregatorStorage{disk: newDisk(maps.Clone(s.disk.durable)), log: s.log, archive: maps.Clone(s.archive)}
+}
+
+// aggregator runs a production audit.Core the way internal/aggregator does.
+type aggregator struct {
+	*process
+	aggregatorStorage
+	world    *world
+	index    int
+	core     *audit.Core
+	follower *follower
+	// startStep is the origin of the core's clock.
+	startStep uint64
+
+	// lostLogs and unsignedEpoch are the state of the checks. unsignedEpoch
+	// follows the last epoch of any bundle or ok report since the disk was replaced.
+	lostLogs      []replica
+	unsignedEpoch uint64
+}
+
+func newAggregator(w *world, index int) *aggregator {
+	a := &aggregator{world: w, index: index, aggregatorStorage: newAggregatorStorage()}
+	a.process = w.addProcess(fmt.Sprint("aggregator", index), a)
+	return a
+}
+
+func (a *aggregator) start() {
+	w := a.world
+	a.disk.reopen(w)
+	var stored []audit.Write
+	for _, key := range slices.Sorted(maps.Keys(a.disk.durable)) {
+		stored = append(stored, audit.Write{Key: key, Value: a.disk.durable[key]})
+	}
+	config := audit.Config{Genesis: w.genesis, Identity: w.identity, Key: aggregatorKeys[a.index], Log: &a.log, SummarizeEpoch: a.summarizeEpoch}
+	core, err := audit.New(config, stored)
+	if err != nil {
+		w.failf(Progress, "%s does not start: %v", a.name, err)
+		a.isRunning = false
+	}
+	a.core, a.follower, a.startStep = core, newFollower(w, a.process), w.step
+}
+
+func (a *aggregator) replaceStorage(storage aggregatorStorage) {
+	a.lostLogs = append(a.lostLogs, a.log)
+	a.aggregatorStorage, a.unsignedEpoch = storage, 0
+}
+
+func (a *aggregator) summarizeEpoch(epoch uint64) protocol.BundleSummary {
+	summary := protocol.BundleSummary{Epoch: epoch}
+	for _, acknowledged := range a.archive {
+		if acknowledged == epoch {
+			summary.Attestations.Size++
+		}
+	}
+	return summary
+}
+
+func (a *aggregator) tick() {
+	w := a.world
+	if update, hasUpdate := a.follower.takeUpdate(); hasUpdate {
+		isHidden := func(transaction []byte) bool { return bytes.Equal(transaction, w.server.hiddenCommitment) }
+		if a.step(func() { a.core.UpdateLedger(update) }) && slices.ContainsFunc(update.Transactions, isHidden) {
+			w.server.isExposed = true
+		}
+	}
+	elapsedSteps := w.step - a.startStep
+	if !a.isRunning || elapsedSteps%5 != 0 || !a.step(func() {}) {
+		return
+	}
+	a.fetchPages()
+	if elapsedSteps%(2*stepsPerSlot) == 0 || !a.core.GetStatus().IsRecovered {
+		a.pollPeers()
+	}
+}
+
+// step runs use on the core. It returns true once the effects are durable and sent, and false after a crash.
+func (a *aggregator) step(use func()) bool {
+	w := a.world
+	a.core.Tick((w.step - a.startStep) * w.genesis.Ledger.BlockIntervalMillis / stepsPerSlot)
+	use()
+	effects, err := a.core.TakeEffects()
+	if err != nil {
+		w.failf(Progress, "%s halted: %v", a.name, err)
+	}
+	batch := make([]consensus.Write, len(effects.Writes))
+	for index, write := range effects.Writes {
+		batch[index] = consensus.Write(write)
+	}
+	if !a.disk.write(w, a.process, batch, effects.Sync) {
+		return false
+	}
+	a.recordSignedEpochs(effects.Transactions)
+	w.submitTransactions(a.process, effects.Transactions)
+	a.sendRequests(&effects)
+	return true
+}
+
+func (a *aggregator) recordSignedEpochs(transactions [][]byte) {
+	for _, data := range transactions {
+		var transaction protocol.Transaction
+		must(data, wire.Decode(data, &transaction))
+		if transaction.Bundle != nil {
+			a.unsignedEpoch = max(a.unsignedEpoch, transaction.Bundle.Epoch+1)
+		} else if transaction.Report != nil && transaction.Report.OK != nil {
+			a.unsignedEpoch = max(a.unsignedEpoch, transaction.Report.OK.Epoch+1)
+		}
+	}
+}
+
+func (a *aggregator) listPeers() []*aggregator {
+	return slices.DeleteFunc(slices.Clone(a.world.aggregators), func(peer *aggregator) bool { return peer == a })
+}
+
+func (a *aggregator) sendRequests(effects *audit.Effects) {
+	w, s := a.world, a.world.server
+	if !effects.Gossip.IsEmpty() {
+		for _, peer := range a.listPeers() {
+			gossip := copyMessage(&effects.Gossip)
+			w.send(a.process, peer.process, func() { peer.step(func() { peer.core.ReceiveGossip(gossip) }) })
+		}
+	}
+	for _, view := range effects.Probes {
+		probe := audit.NewProbe(view, w.drawHash(), recordKey)
+		call(w, a.process, s.process, func() (*protocol.ReadResponse, bool) {
+			if served := s.selectBranch(a.index); served != nil {
+				return served.answerRead(probe.Request.Nonce), true
+			}
+			return nil, false
+		}, func(response *protocol.ReadResponse) { a.step(func() { a.core.AddProbeAnswer(probe, response) }) })
+	}
+	for _, request := range effects.ProofRequests {
+		a.readSources(func(source replica) {
+			checkpoint := request.Checkpoint
+			if checkpoint.Size == 0 {
+				checkpoint = source.checkpoint
+			}
+			if proof, err := source.Prove(checkpoint.Size, request.Positions...); err == nil {
+				a.step(func() { a.core.AddProof(checkpoint, &proof) })
+			}
+		})
+	}
+	if effects.NeedsCommitment {
+		call(w, a.process, s.process, func() (*protocol.Commitment, bool) { return s.commitment, s.commitment != nil },
+			func(commitment *protocol.Commitment) { a.step(func() { a.core.AddCommitment(commitment) }) })
+	}
+}
+
+// copyMessage passes message through its encoding, so that no two cores share it.
+func copyMessage[T any, P wire.Pointer[T]](message P) P {
+	copied := P(new(T))
+	return must(copied, wire.Decode(wire.Encode(message), copied))
+}
+
+// readSources calls receive with the log of the server and with that of one random peer.
+func (a *aggregator) readSources(receive func(replica)) {
+	w := a.world
+	call(w, a.process, w.server.process, func() (replica, bool) {
+		if served := w.server.selectBranch(a.index); served != nil {
+			return served.getReplica(), true
+		}
+		return replica{}, false
+	}, receive)
+	peer := drawElement(w.random, a.listPeers()...)
+	call(w, a.process, peer.process, func() (replica, bool) { return peer.log, peer.log.size > 0 }, receive)
+}
+
+func (a *aggregator) fetchPages() {
+	a.readSources(func(source replica) {
+		if source.checkpoint != a.log.checkpoint || source.size > a.log.size {
+			a.replayPage(source)
+		}
+	})
+}
+
+// replayPage has the outcomes of directory.Store.Replay for one page from source.
+func (a *aggregator) replayPage(source replica) {
+	size, checkpoint := a.log.size, source.checkpoint
+	switch {
+	case checkpoint.Size <= size || source.size < size:
+		if checkpoint.Size <= size && !a.log.contains(checkpoint.TreeHead) {
+			a.step(func() { a.core.AdoptView(checkpoint) })
+		}
+	case size > 0 && !source.contains(a.log.branch.heads[size-1]):
+		a.step(func() {
+			a.core.AddProof(checkpoint, new(source.branch.prove(checkpoint.Size, size)))
+			a.core.AdoptView(checkpoint)
+		})
+	case source.size == size:
+		a.step(func() { a.core.AdoptView(checkpoint) })
+	default:
+		a.log = replica{source.branch, min(source.size, size+a.world.drawBetween(1, 32)), checkpoint}
+		if invalidIndex := source.branch.invalidIndex; invalidIndex > 0 && a.log.size > invalidIndex {
+			a.log.size = invalidIndex
+			a.step(func() { a.core.AddEvidence(source.accuseEntry(invalidIndex)) })
+		}
+	}
+}
+
+func (a *aggregator) pollPeers() {
+	for _, peer := range a.listPeers() {
+		needsAll := a.core.NeedsCompleteSummary(aggregatorKeys[peer.index].Public())
+		a.requestSummary(peer.process, peer.index, func() (summary *audit.Summary, isDurable bool) {
+			isDurable = peer.step(func() { summary = copyMessage(peer.core.Summarize(needsAll)) })
+			return summary, isDurable
+		})
+	}
+	if faulty := a.world.byzantine; faulty != nil {
+		a.requestSummary(faulty.process, 0, faulty.summarize)
+	}
+}
+
+func (a *aggregator) requestSummary(peer *process, peerIndex int, answer func() (*audit.Summary, bool)) {
+	call(a.world, a.process, peer, answer, func(summary *audit.Summary) {
+		a.step(func() { a.core.ReceiveSummary(aggregatorKeys[peerIndex].Public(), summary) })
+	})
+}
+
+// acknowledge returns the acknowledgment of c's attestation. A duplicate keeps its first epoch.
+func (a *aggregator) acknowledge(c *client) (acknowledgment protocol.Acknowledgment, isAcknowledged bool) {
+	var err error
+	var statuses []protocol.ViewStatus
+	unsignedEpoch := a.unsignedEpoch
+	isDurable := a.step(func() {
+		if acknowledgment.Epoch, err = a.core.CheckClient(clientKey.Public()); err == nil {
+			statuses, err = a.core.AcceptViews([]protocol.Checkpoint{c.receipt.Checkpoint})
+		}
+	})
+	if !isDurable || err != nil {
+		return acknowledgment, false
+	}
+	if acknowledgment.Epoch < unsignedEpoch {
+		a.world.failf(Rule, "%s acknowledges for epoch %d after it signed for epoch %d", a.name, acknowledgment.Epoch, unsignedEpoch-1)
+	}
+	if _, isDuplicate := a.archive[c]; !isDuplicate {
+		a.archive[c] = acknowledgment.Epoch
+	}
+	return protocol.Acknowledgment{Epoch: a.archive[c], RequestsReceipts: statuses[0] != protocol.ViewConfirmed}, true
+}
+
+func (a *aggregator) addReceipt(c *client) {
+	receipts := &audit.Receipts{
+		ReceiptUpload: protocol.ReceiptUpload{AttestationHash: c.receipt.Checkpoint.Root, Observations: []protocol.Observation{c.receipt}},
+		Views:         []protocol.Checkpoint{c.receipt.Checkpoint},
+	}
+	must(receipts, receipts.Verify(a.world.identity))
+	a.step(func() { a.core.AddReceipts(receipts) })
+}
+
+// hasHeld reports whether the aggregator has ever had head in its durable log.
+func (a *aggregator) hasHeld(head protocol.TreeHead) bool {
+	return a.log.contains(head) || slices.ContainsFunc(a.lostLogs, func(log replica) bool { return log.contains(head) })
+}

@@ -1,0 +1,117 @@
+package deterministic
+
+import (
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/poster"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// byzantineAggregator is the faulty aggregator. It stores nothing and serves no
+// log. Each seed selects which of its lies it tells.
+type byzantineAggregator struct {
+	*process
+	world      *world
+	follower   *follower
+	reconciler *poster.Reconciler
+
+	// acknowledgedEpoch is what it tells clients and peers: 0 or a distant epoch.
+	acknowledgedEpoch uint64
+	answers           bool
+	// postsBundles omits every client's view. postsOK and postsHeld vouch for a log that it never read.
+	postsBundles, postsOK, postsHeld bool
+	// postsOverdue and forgesEvidence accuse the server whatever it does.
+	postsOverdue, forgesEvidence bool
+}
+
+func newByzantineAggregator(w *world) *byzantineAggregator {
+	b := &byzantineAggregator{
+		world: w, acknowledgedEpoch: drawElement[uint64](w.random, 0, 0, 1000), answers: w.drawChance(0.9),
+		postsBundles: w.drawChance(0.8), postsOK: w.drawChance(0.7), postsHeld: w.drawChance(0.5),
+		postsOverdue: w.drawChance(0.5), forgesEvidence: w.drawChance(0.3),
+	}
+	w.tracef("faulty aggregator: %+v", struct{ Epoch, Lies any }{b.acknowledgedEpoch, []bool{b.answers, b.postsBundles, b.postsOK, b.postsHeld, b.postsOverdue, b.forgesEvidence}})
+	w.countEvent("faulty aggregator")
+	b.process = w.addProcess("aggregator0/faulty", b)
+	return b
+}
+
+func (b *byzantineAggregator) start() {
+	b.follower, b.reconciler = newFollower(b.world, b.process), poster.NewReconciler(b.world.ledgerID, b.world.identity.ID, aggregatorKeys[0])
+}
+
+func (b *byzantineAggregator) tick() {
+	w := b.world
+	if update, hasUpdate := b.follower.takeUpdate(); hasUpdate {
+		transactions := b.listReports(&update)
+		if b.forgesEvidence && w.drawChance(0.1) {
+			transactions = append(transactions, b.forgeTransaction(update.Tip.OpenEpoch))
+		}
+		w.submitTransactions(b.process, b.reconciler.Reconcile(update.TipHeight, update.FinalHeight, transactions))
+	}
+}
+
+func (b *byzantineAggregator) listReports(update *audit.LedgerUpdate) (transactions []protocol.Transaction) {
+	tip, self := update.Tip, aggregatorKeys[0].Public()
+	latest := tip.LatestCommitment().TreeHead
+	addReport := func(report protocol.Report) {
+		transactions = append(transactions, protocol.Transaction{Report: &report})
+	}
+	if b.postsBundles && tip.NeedsBundle(self, tip.OpenEpoch) && update.TipHeight+2 >= b.world.genesis.Ledger.WindowEndHeight(tip.OpenEpoch) {
+		transactions = append(transactions, protocol.Transaction{Bundle: &protocol.Bundle{BundleSummary: protocol.BundleSummary{Epoch: tip.OpenEpoch}}})
+	}
+	if b.postsHeld && tip.GetAggregator(self).Held.Size < latest.Size {
+		addReport(protocol.Report{Held: &latest})
+	}
+	if tip.NextEpoch == tip.OpenEpoch {
+		return transactions
+	}
+	if b.postsOK && tip.GetSlot(self, tip.NextEpoch).OK.Size < latest.Size {
+		addReport(protocol.Report{OK: &protocol.OKReport{Epoch: tip.NextEpoch, Commitment: latest}})
+	}
+	if b.postsOverdue {
+		addReport(protocol.Report{Overdue: &protocol.OverdueReport{Epoch: tip.NextEpoch, Height: update.TipHeight, Reason: protocol.ReasonLogWithheld}})
+	}
+	return transactions
+}
+
+// forgeEvidence returns evidence from the server's real signatures on its main log. None is valid against an honest server.
+func (b *byzantineAggregator) forgeEvidence() *protocol.Evidence {
+	w, log := b.world, b.world.server.main.getReplica()
+	earlier := replica{log.branch, 2, w.identity.SignCheckpoint(log.branch.heads[1], serverKey)}
+	altered := earlier.checkpoint
+	altered.Root[0]++
+	proof, current := log.branch.prove(log.size, earlier.size), must(log.ObserveState(recordKey))
+	return drawElement(w.random,
+		&protocol.Evidence{Equivocation: &protocol.Equivocation{Smaller: earlier.checkpoint, Larger: log.checkpoint, Proof: proof}},
+		&protocol.Evidence{Equivocation: &protocol.Equivocation{Smaller: altered, Larger: log.checkpoint, Proof: proof}},
+		&protocol.Evidence{StaleRead: &protocol.StaleRead{Served: *must(earlier.ObserveState(recordKey)), Current: *current}},
+		&protocol.Evidence{Rollback: &protocol.Rollback{View: log.checkpoint, Answer: *current}},
+		log.accuseEntry(log.size-1))
+}
+
+// forgeView returns a checkpoint that the server did not sign.
+func (b *byzantineAggregator) forgeView() protocol.Checkpoint {
+	view := b.world.server.main.checkpoint
+	view.Root[0]++
+	return view
+}
+
+func (b *byzantineAggregator) forgeTransaction(epoch uint64) protocol.Transaction {
+	b.world.countEvent("forged transaction")
+	if b.world.drawChance(0.2) {
+		return protocol.Transaction{Bundle: &protocol.Bundle{BundleSummary: protocol.BundleSummary{Epoch: epoch}, Unknown: new(b.forgeView())}}
+	}
+	return protocol.Transaction{Evidence: b.forgeEvidence()}
+}
+
+func (b *byzantineAggregator) summarize() (*audit.Summary, bool) {
+	summary := &audit.Summary{AcknowledgmentEpoch: b.acknowledgedEpoch, IsComplete: true}
+	if b.forgesEvidence && b.world.drawChance(0.05) {
+		summary.Views, summary.Accusations = []protocol.Checkpoint{b.forgeView()}, []audit.Accusation{{Evidence: *b.forgeEvidence()}}
+	}
+	return summary, b.answers
+}
+
+func (b *byzantineAggregator) acknowledge() (protocol.Acknowledgment, bool) {
+	return protocol.Acknowledgment{Epoch: b.acknowledgedEpoch}, b.answers
+}

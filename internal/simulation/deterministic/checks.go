@@ -1,0 +1,176 @@
+package deterministic
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// maxStateBytes is what the lists in docs/contract.md allow for one group of four aggregators at this workload's commitment rate.
+const maxStateBytes = 32 << 10
+
+// checkRecord checks a record of any branch against what the server, the clients and the aggregators really did.
+func (o *observer) checkRecord(block *observedBlock, record *protocol.Record) {
+	w := o.world
+	switch {
+	case record.Conviction != nil:
+		if !w.server.cheat.forks && !w.server.cheat.rollsBack {
+			w.failf(NoFalseAlarm, "a server with one valid log is convicted by %s evidence", record.Conviction.Evidence.Kind())
+		}
+	case record.Progress != nil:
+		if saved := record.Progress.Saved; saved != block.parent.getLog().Progress.Saved {
+			o.checkSaved(block, saved)
+		}
+	case record.Verdict != nil:
+		w.tracef("verdict of epoch %d at height %d: %s, audited size %d", record.Verdict.Epoch, block.header.Height, record.Verdict.Outcome, record.Verdict.Audited.Size)
+		o.checkVerdict(observedVerdict{record.Verdict, block})
+	}
+}
+
+func (o *observer) checkSaved(block *observedBlock, saved protocol.TreeHead) {
+	w := o.world
+	if previous := block.parent.getLog().Progress.Saved; previous.Size > 0 && !w.server.isValidPrefix(previous, saved) {
+		w.failf(Saved, "saved size %d does not extend saved size %d with valid entries", saved.Size, previous.Size)
+	}
+	isCommitment := func(t *protocol.Transaction) bool {
+		return t.Commitment != nil && t.Commitment.Checkpoint.TreeHead == saved
+	}
+	if countSenders(block, 1, isCommitment) == 0 {
+		w.failf(Saved, "saved size %d is no commitment on the chain of slot %d", saved.Size, block.header.Slot)
+	}
+	holderCount := aggregatorCount - len(w.aggregators) // the faulty one may claim to
+	for _, a := range w.aggregators {
+		if a.hasHeld(saved) {
+			holderCount++
+		}
+	}
+	if holderCount < aggregatorQuorum {
+		w.failf(Saved, "size %d is saved, but %d aggregators hold it", saved.Size, holderCount)
+	}
+}
+
+// countSenders counts the senders with a matching transaction in at least blockCount blocks of the chain that ends in tip.
+func countSenders(tip *observedBlock, blockCount uint64, matches func(*protocol.Transaction) bool) (senderCount int) {
+	blockCounts, lastBlocks := map[protocol.PublicKey]uint64{}, map[protocol.PublicKey]*observedBlock{}
+	for block := tip; block != nil; block = block.parent {
+		for _, transaction := range block.transactions {
+			if sender := transaction.Sender; matches(transaction) && lastBlocks[sender] != block {
+				lastBlocks[sender] = block
+				if blockCounts[sender]++; blockCounts[sender] == blockCount {
+					senderCount++
+				}
+			}
+		}
+	}
+	return senderCount
+}
+
+func (o *observer) checkVerdict(verdict observedVerdict) {
+	w, epoch := o.world, verdict.Epoch
+	if len(verdict.block.transactions) == 0 {
+		w.failf(NoGuess, "epoch %d is decided in a block that took no write", epoch)
+	}
+	switch verdict.Outcome {
+	case protocol.Convicted:
+		if verdict.block.getLog().ConvictionCount == 0 {
+			w.failf(NoFalseAlarm, "epoch %d is convicted without evidence", epoch)
+		}
+	case protocol.Consistent:
+		if !w.server.isValidPrefix(verdict.Audited, verdict.Audited) {
+			w.failf(Detection, "epoch %d is consistent on an invalid log of size %d", epoch, verdict.Audited.Size)
+		}
+		o.consistentVerdicts = append(o.consistentVerdicts, verdict)
+		for _, c := range w.clients {
+			o.checkCoverage(c, verdict)
+		}
+		o.requireQuorum(verdict, "an ok report", 1, func(t *protocol.Transaction) bool {
+			return t.Report != nil && t.Report.OK != nil && t.Report.OK.Epoch == epoch
+		})
+	case protocol.Unverified:
+		if w.plan.isServerAccountable() {
+			w.failf(NoGuess, "epoch %d is unverified (%s), although only the ledger had faults", epoch, verdict.Reason)
+		}
+		o.requireQuorum(verdict, "overdue reports in deadline_blocks blocks", w.genesis.Ledger.DeadlineBlocks, func(t *protocol.Transaction) bool {
+			return t.Report != nil && t.Report.Overdue != nil && t.Report.Overdue.Epoch == epoch
+		})
+	}
+	o.requireQuorum(verdict, "a bundle", 1, func(t *protocol.Transaction) bool { return t.Bundle != nil && t.Bundle.Epoch == epoch })
+}
+
+func (o *observer) requireQuorum(verdict observedVerdict, description string, blockCount uint64, matches func(*protocol.Transaction) bool) {
+	if count := countSenders(verdict.block, blockCount, matches); count < aggregatorQuorum {
+		o.world.failf(Rule, "epoch %d is %s, but only %d aggregators posted %s", verdict.Epoch, verdict.Outcome, count, description)
+	}
+}
+
+// checkCoverage requires that a consistent verdict at or after c's covering epoch audited c's view.
+// Acknowledgments bind every branch; a direct attestation binds only the final chain.
+func (o *observer) checkCoverage(c *client, verdict observedVerdict) {
+	if verdict.Outcome != protocol.Consistent || !c.isCovered || verdict.Epoch < c.coveringEpoch || (c.isDirect && !o.isFinal(verdict.block)) {
+		return
+	}
+	if view := c.receipt.Checkpoint; !o.world.server.isValidPrefix(view.TreeHead, verdict.Audited) {
+		o.world.failf(Detection, "epoch %d is consistent at size %d without the view of %s (size %d, cheated %t), which epoch %d covers",
+			verdict.Epoch, verdict.Audited.Size, c.name, view.Size, c.isCheated(), c.coveringEpoch)
+	}
+}
+
+// checkStateBounds requires that the working state is small and keeps nothing per decided epoch.
+func (o *observer) checkStateBounds(block *observedBlock, byteCount int) {
+	w, log := o.world, block.getLog()
+	decidedViewCount := 0
+	for _, view := range log.Views {
+		if view.Epoch < log.NextEpoch {
+			decidedViewCount++
+		}
+	}
+	isOutsideWindow := func(slot contract.Slot) bool {
+		return slot.Epoch < log.NextEpoch || slot.Epoch >= log.NextEpoch+contract.MaxPendingEpochs
+	}
+	if byteCount > maxStateBytes || decidedViewCount > aggregatorCount+1 || slices.ContainsFunc(log.Slots, isOutsideWindow) {
+		w.failf(BoundedState, "the state at height %d has %d bytes, %d slots and %d views of decided epochs", block.header.Height, byteCount, len(log.Slots), decidedViewCount)
+	}
+}
+
+// findMissingProgress describes what the system still owes after the faults have ended, or returns "".
+func (w *world) findMissingProgress() string {
+	final, s := w.observer.getFinal().getLog(), w.server
+	lastEpoch, mustConvict := w.genesis.Ledger.OpenEpochAt(w.faults.endHeight), s.isExposed && w.faults.lostAggregator == nil
+	for _, c := range w.clients {
+		if !c.isCovered {
+			return c.name + " has no covering epoch"
+		}
+		mustConvict = mustConvict || c.isCheated()
+		// A client that settled for the faulty aggregator's distant epoch is audited sooner all the same.
+		if w.byzantine == nil || c.coveringEpoch != w.byzantine.acknowledgedEpoch {
+			lastEpoch = max(lastEpoch, c.coveringEpoch)
+		}
+	}
+	verdicts := w.observer.finalVerdicts
+	switch {
+	case uint64(len(verdicts)) <= lastEpoch:
+		return fmt.Sprintf("epoch %d has no final verdict", len(verdicts))
+	case mustConvict && !s.cheat.withholds && final.ConvictionCount == 0:
+		return "a cheater that serves its log is not convicted"
+	case s.cheat == cheat{} && verdicts[len(verdicts)-1].Outcome != protocol.Consistent:
+		return "the honest server is not consistent"
+	}
+	for _, c := range w.clients {
+		if s.cheat == (cheat{}) && c.receipt.Checkpoint.Size > final.Progress.Saved.Size {
+			return "the operation of " + c.name + " is not saved"
+		}
+	}
+	for _, v := range w.validators {
+		if header, _ := v.core.GetFinal(); !v.isFaulty && (v.core.CheckReady() != nil || header.Height <= w.faults.endHeight) {
+			return v.name + " has not caught up"
+		}
+	}
+	for _, a := range w.aggregators {
+		if !a.core.GetStatus().IsRecovered {
+			return a.name + " has not recovered"
+		}
+	}
+	return ""
+}

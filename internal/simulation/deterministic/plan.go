@@ -1,0 +1,109 @@
+package deterministic
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/protocoltest"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// The quorum is stated here, not imported, so that the checks notice a change to the production value.
+const (
+	aggregatorCount  = 4
+	aggregatorQuorum = 3
+	epochBlocks      = 24
+)
+
+var (
+	ownerKey       = protocoltest.NewKey("owner")
+	serverKey      = protocoltest.NewKey("server")
+	clientKey      = protocoltest.NewKey("client")
+	validatorKeys  = deriveKeys("validator", 7)
+	aggregatorKeys = deriveKeys("aggregator", aggregatorCount)
+)
+
+func deriveKeys(role string, count int) (keys []*protocol.PrivateKey) {
+	for index := range count {
+		keys = append(keys, protocoltest.NewKey(fmt.Sprint(role, index)))
+	}
+	return keys
+}
+
+// plan is what a seed fixes before the run starts.
+type plan struct {
+	finality          protocol.FinalityMode
+	confirmationDepth uint64
+	retainedBlocks    uint64
+	validatorCount    int
+	// The validators at the lowest indexes are faulty, and so is the aggregator at index 0.
+	faultyValidatorCount int
+	hasFaultyAggregator  bool
+
+	cheat     cheat
+	cheatSlot uint64
+	// clientRate and faultRate are per slot.
+	clientRate, faultRate float64
+	// faultKinds is a random subset, because a run with every kind rarely gets far with any one.
+	faultKinds []faultKind
+	faultSlots uint64
+}
+
+func drawPlan(random *rand.Rand) plan {
+	p := plan{
+		finality:          drawElement(random, protocol.FinalityQuorum, protocol.FinalityQuorum, protocol.FinalityDepth),
+		confirmationDepth: drawElement[uint64](random, 7, 8, 9),
+		retainedBlocks:    drawElement[uint64](random, 8, 40, 512),
+		validatorCount:    drawElement(random, 4, 4, 4, 4, 5, 7),
+		clientRate:        drawElement(random, 0.1, 0.3, 0.6),
+		faultRate:         drawElement(random, 0.04, 0.1, 0.25),
+		faultSlots:        4 * epochBlocks,
+	}
+	p.faultyValidatorCount = random.IntN(p.getValidatorFaultLimit() + 1)
+	p.hasFaultyAggregator = random.IntN(2) == 0
+	if random.IntN(20) == 0 {
+		p.faultSlots = 14 * epochBlocks // more epochs than the contract keeps pending
+	}
+	if random.IntN(3) > 0 {
+		p.cheat = drawElement(random, cheats...)
+	}
+	p.cheatSlot = 5 + random.Uint64N(p.faultSlots-20)
+	isLedgerOnly := random.IntN(6) == 0
+	for _, kind := range faultKinds {
+		if random.IntN(2) == 0 && (!isLedgerOnly || kind.isLedgerOnly()) {
+			p.faultKinds = append(p.faultKinds, kind)
+		}
+	}
+	return p
+}
+
+func (p *plan) getValidatorFaultLimit() int { return (p.validatorCount - 1) / 3 }
+
+// isServerAccountable reports whether the server is honest and no fault keeps it from the ledger or the aggregators.
+func (p *plan) isServerAccountable() bool {
+	return p.cheat == cheat{} && !slices.ContainsFunc(p.faultKinds, func(kind faultKind) bool { return !kind.isLedgerOnly() })
+}
+
+func (p *plan) newGenesis() *protocol.Genesis {
+	listEndpoints := func(keys ...*protocol.PrivateKey) (endpoints []protocol.Endpoint) {
+		for _, key := range keys {
+			endpoints = append(endpoints, protocol.Endpoint{URL: "https://node.invalid", PublicKey: key.Public()})
+		}
+		return endpoints
+	}
+	parameters := protocol.DefaultLedgerParameters()
+	parameters.Finality, parameters.ConfirmationDepth = p.finality, p.confirmationDepth
+	parameters.EpochBlocks, parameters.WindowBlocks, parameters.DeadlineBlocks = epochBlocks, 2, 4
+	genesis := &protocol.Genesis{
+		FormatVersion: protocol.FormatVersion, Devnet: true, StartTime: time.UnixMilli(1), Ledger: parameters,
+		Validators: listEndpoints(validatorKeys[:p.validatorCount]...),
+		Log: protocol.LogConfiguration{
+			Descriptor:       protocol.LogDescriptor{Directory: "simulated", Owner: ownerKey.Public(), ServerKey: serverKey.Public()},
+			Servers:          listEndpoints(serverKey),
+			AggregatorGroups: []protocol.AggregatorGroup{listEndpoints(aggregatorKeys...)},
+		},
+	}
+	return must(genesis, genesis.Validate())
+}

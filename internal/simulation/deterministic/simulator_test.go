@@ -1,0 +1,90 @@
+package deterministic
+
+import (
+	"flag"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	firstSeed   = flag.Uint64("seed", 0, "first seed")
+	seedCount   = flag.Uint64("seeds", 300, "number of seeds")
+	printsTrace = flag.Bool("trace", false, "run only -seed and print its trace")
+	ignoreRules = flag.Bool("ignore-rules", false, "report only violations of guarantees, not of the protocol rules behind them")
+	maxFailures = flag.Uint64("max-failures", 10, "stop after so many failed seeds")
+)
+
+// TestSeeds runs a range of seeds on all cores.
+func TestSeeds(t *testing.T) {
+	options, count := Options{IgnoreRules: *ignoreRules}, *seedCount
+	if *printsTrace {
+		options.Trace, count = os.Stdout, 1
+	}
+	var startedCount, failureCount atomic.Uint64
+	var workers sync.WaitGroup
+	var mutex sync.Mutex
+	totals := map[string]int{}
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for offset := startedCount.Add(1) - 1; offset < count && failureCount.Load() < *maxFailures; offset = startedCount.Add(1) - 1 {
+				result := Run(*firstSeed+offset, options)
+				if result.Violation != nil {
+					failureCount.Add(1)
+					t.Errorf("seed %d: %v", *firstSeed+offset, result.Violation)
+				}
+				mutex.Lock()
+				totals["seed"]++
+				for name, eventCount := range result.EventCounts {
+					totals[name] += eventCount
+				}
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		t.Logf("%9d %s", totals[name], name)
+	}
+	if count >= 300 && !t.Failed() {
+		requireCoverage(t, totals)
+	}
+}
+
+// requireCoverage fails if the workload no longer reaches a case that the checks are for.
+func requireCoverage(t *testing.T, totals map[string]int) {
+	expected := []string{
+		"finality quorum", "finality depth", "faulty validator process", "faulty aggregator", "forged transaction", "crash during a sync",
+		"poster's tip height decreased", "direct attestation", "cheated client attested", "verdict consistent", "verdict convicted", "verdict unverified",
+		"evidence equivocation", "evidence invalid_entry", "evidence stale_read", "evidence rollback",
+	}
+	for _, kind := range faultKinds {
+		expected = append(expected, "fault "+string(kind))
+	}
+	for _, cheat := range cheats {
+		expected = append(expected, "cheat "+cheat.name)
+	}
+	for _, name := range expected {
+		if totals[name] == 0 {
+			t.Errorf("no seed had the event %q", name)
+		}
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	traceSeed := func(seed uint64) string {
+		var trace strings.Builder
+		Run(seed, Options{Trace: &trace})
+		return trace.String()
+	}
+	for seed := range uint64(10) {
+		if first, second := traceSeed(seed), traceSeed(seed); first != second || !strings.Contains(first, "is final") {
+			t.Errorf("seed %d has traces of %d and %d bytes that differ or lack a final verdict", seed, len(first), len(second))
+		}
+	}
+}

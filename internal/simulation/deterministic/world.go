@@ -1,0 +1,207 @@
+// Package deterministic runs the production ledger core, contract, poster and
+// aggregator core on a virtual clock, network and disk, with models of the
+// server and the clients. One seed determines the deployment, the faults and
+// every interleaving. A run checks safety after each step, then ends all faults
+// and requires progress.
+package deterministic
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+
+	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	stepsPerSlot = 10
+	// recoveryEpochs is the timeout for progress after the last fault.
+	recoveryEpochs = 10
+)
+
+// signatureCache only saves time, so sharing it between runs changes no result.
+var signatureCache = protocol.NewSignatureCache(1 << 18)
+
+// Property names what a Violation breaks.
+type Property string
+
+// Properties. Each is a guarantee, except Rule.
+const (
+	Saved        Property = "G1"
+	Detection    Property = "G2"
+	NoFalseAlarm Property = "G3"
+	Finality     Property = "G4"
+	NoGuess      Property = "G6"
+	BoundedState Property = "G7"
+	Progress     Property = "progress"
+	// Rule is a protocol rule on which a guarantee rests. Breaking it harms a guarantee only in some schedules.
+	Rule Property = "rule"
+)
+
+// Violation is the first failed check of a run.
+type Violation struct {
+	Property Property
+	Slot     uint64
+	Message  string
+}
+
+func (v *Violation) Error() string {
+	return fmt.Sprintf("%s violated in slot %d: %s", v.Property, v.Slot, v.Message)
+}
+
+// Options are the parameters of Run besides the seed. They do not change the schedule.
+type Options struct {
+	// Trace, if set, receives one line per fault, block, record and attestation.
+	Trace io.Writer
+	// IgnoreRules continues after a Rule violation, to show whether a guarantee breaks too.
+	IgnoreRules bool
+}
+
+// Result describes one run.
+type Result struct {
+	// Violation is nil if every check passed.
+	Violation *Violation
+	// EventCounts counts the faults, cheats and outcomes by name.
+	EventCounts map[string]int
+}
+
+// world is the state of one run.
+type world struct {
+	options  Options
+	result   Result
+	random   *rand.Rand
+	plan     plan
+	genesis  *protocol.Genesis
+	ledgerID protocol.Hash
+	identity *protocol.Log
+	contract *contract.Contract
+
+	step     uint64
+	queue    map[uint64][]func()
+	network  network
+	faults   faultState
+	observer *observer
+
+	validators  []*validator
+	aggregators []*aggregator
+	// byzantine is the faulty aggregator, or nil. It is not in aggregators.
+	byzantine *byzantineAggregator
+	server    *server
+	clients   []*client
+}
+
+// Run simulates seed.
+func Run(seed uint64, options Options) Result {
+	w := newWorld(seed, options)
+	for w.getSlot() < w.plan.faultSlots && w.result.Violation == nil {
+		w.runStep()
+	}
+	w.endFaults()
+	timeoutSlot := w.getSlot() + recoveryEpochs*w.genesis.Ledger.EpochBlocks
+	for w.result.Violation == nil {
+		missing := w.findMissingProgress()
+		if missing == "" {
+			break
+		}
+		if w.getSlot() >= timeoutSlot {
+			w.failf(Progress, "%d epochs after the last fault, %s", recoveryEpochs, missing)
+		}
+		for range stepsPerSlot {
+			w.runStep()
+		}
+	}
+	w.result.EventCounts["slot"] = int(w.getSlot())
+	return w.result
+}
+
+func newWorld(seed uint64, options Options) *world {
+	w := &world{options: options, random: rand.New(rand.NewPCG(seed, 0)), queue: map[uint64][]func(){}, result: Result{EventCounts: map[string]int{}}}
+	w.plan = drawPlan(w.random)
+	w.genesis = w.plan.newGenesis()
+	w.ledgerID, w.identity = w.genesis.ID(), protocol.NewLog(w.genesis.Log.Descriptor, signatureCache)
+	w.contract = contract.New(w.genesis, signatureCache)
+	w.tracef("seed %d: %+v", seed, w.plan)
+	w.countEvent("finality " + string(w.plan.finality))
+	w.network.cutCounts = map[link]int{}
+	for index := range w.plan.validatorCount {
+		w.validators = append(w.validators, newValidator(w, index, index < w.plan.faultyValidatorCount))
+	}
+	for index := range w.plan.faultyValidatorCount {
+		w.validators = append(w.validators, newValidator(w, index, true))
+	}
+	w.server = newServer(w)
+	for index := range aggregatorCount {
+		if index == 0 && w.plan.hasFaultyAggregator {
+			w.byzantine = newByzantineAggregator(w)
+		} else {
+			w.aggregators = append(w.aggregators, newAggregator(w, index))
+		}
+	}
+	for _, p := range w.network.processes {
+		w.startProcess(p)
+	}
+	w.observer = newObserver(w)
+	return w
+}
+
+func (w *world) getSlot() uint64 { return w.step / stepsPerSlot }
+
+// runStep runs the events that are due, and then each running process's timers.
+func (w *world) runStep() {
+	w.step++
+	for _, event := range w.queue[w.step] {
+		event()
+	}
+	delete(w.queue, w.step)
+	if w.step%stepsPerSlot == 0 && !w.faults.hasEnded {
+		w.injectFaults()
+	}
+	if !w.faults.hasEnded && w.drawChance(w.plan.clientRate/stepsPerSlot) {
+		w.startClient()
+	}
+	for _, p := range w.network.processes {
+		if p.isRunning {
+			p.node.tick()
+		}
+	}
+}
+
+// schedule runs event after delaySteps, which must be positive.
+func (w *world) schedule(delaySteps uint64, event func()) {
+	w.queue[w.step+delaySteps] = append(w.queue[w.step+delaySteps], event)
+}
+
+func (w *world) drawChance(probability float64) bool { return w.random.Float64() < probability }
+
+// drawBetween returns a number from lowest to highest, inclusive.
+func (w *world) drawBetween(lowest, highest uint64) uint64 {
+	return lowest + w.random.Uint64N(highest-lowest+1)
+}
+
+func drawElement[T any](random *rand.Rand, elements ...T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+func (w *world) countEvent(name string) { w.result.EventCounts[name]++ }
+
+func (w *world) tracef(format string, arguments ...any) {
+	if w.options.Trace != nil {
+		fmt.Fprintf(w.options.Trace, "%d.%d %s\n", w.getSlot(), w.step%stepsPerSlot, fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (w *world) failf(property Property, format string, arguments ...any) {
+	if w.result.Violation == nil && (property != Rule || !w.options.IgnoreRules) {
+		w.result.Violation = &Violation{Property: property, Slot: w.getSlot(), Message: fmt.Sprintf(format, arguments...)}
+		w.tracef("%v", w.result.Violation)
+	}
+}
+
+// must is for errors that only a bug in the simulator can cause.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
