@@ -140,6 +140,22 @@ func TestFullViewTableRefusesAndForgetsNothing(t *testing.T) {
 	c.requireEvidence("equivocation")
 }
 
+// The bundles are signed before the view appears, so only the withheld ok reports protect its client.
+func TestOrphanedViewPreventsConsistentVerdict(t *testing.T) {
+	c := newCluster(t, 0)
+	c.runToHeight(c.genesis.Ledger.WindowEndHeight(0))
+	attestation := &protocol.Attestation{Log: c.identity.ID, Views: []protocol.Checkpoint{c.signPaddedView(50)}}
+	attestation.Sign(protocoltest.NewKey("client"))
+	orphaned := protocol.Transaction{DirectAttestation: attestation}.Seal(c.genesis.ID(), c.identity.ID, protocoltest.NewKey("client"))
+	for _, m := range c.members {
+		m.core.UpdateLedger(audit.LedgerUpdate{
+			TipHeight: c.getHeight(), FinalHeight: c.finalHeight, Tip: c.getState(c.getHeight()), Final: c.getState(c.finalHeight), Transactions: [][]byte{orphaned},
+		})
+	}
+	c.finishEpoch(0)
+	c.requireOutcomes("unverified:view_unresolved")
+}
+
 func TestLostLedgerViewEndsOKReports(t *testing.T) {
 	c := newCluster(t, 4)
 	c.setReplayStopped(true)
