@@ -22,8 +22,8 @@ type writeCall struct {
 	request protocol.WriteRequest
 	// results has one element per write. One that is refused at admission is not submitted.
 	results []directory.WriteResult
-	// hasOmittedValue is true if a write was submitted without its value.
-	hasOmittedValue bool
+	// omittedValues lists the writes that were submitted without their value.
+	omittedValues []int
 }
 
 func (w *writeCall) getCost() int64 {
@@ -80,7 +80,7 @@ func (r *replica) appendValidWrites(valid []protocol.WriteWithValue, call *write
 		}
 		// Only the committed order decides authorization, but a stranger's large value need not be replicated to be refused.
 		if len(next.Value) > directory.MaxInlineValueBytes && !r.isAuthorized(&next.Write) {
-			next.Value, call.hasOmittedValue = nil, true
+			next.Value, call.omittedValues = nil, append(call.omittedValues, index)
 		}
 		valid = append(valid, next)
 	}
@@ -102,7 +102,8 @@ func (w *writeCall) takeResults(results []directory.WriteResult) []directory.Wri
 		if w.results[index].Refusal != nil {
 			continue
 		}
-		if w.results[index], results = results[0], results[1:]; w.hasOmittedValue && protocol.HasCode(w.results[index].Refusal, protocol.CodeInvalid) {
+		w.results[index], results = results[0], results[1:]
+		if slices.Contains(w.omittedValues, index) && protocol.HasCode(w.results[index].Refusal, protocol.CodeInvalid) {
 			w.results[index].Refusal = protocol.Errorf(protocol.CodeUnavailable, "the publisher's registration is newer than the request; send it again")
 		}
 	}

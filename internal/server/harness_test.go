@@ -1,0 +1,313 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/goccy/go-yaml"
+
+	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/keyfile"
+	"github.com/tallyrod/tallyrod/internal/ledger"
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/internal/node"
+	"github.com/tallyrod/tallyrod/internal/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const testTimeout = 30 * time.Second
+
+// testCluster is a set of replicas, four validators and four mock aggregators, on loopback sockets and real files.
+type testCluster struct {
+	testing.TB
+	directory string
+	genesis   *protocol.Genesis
+	log       *protocol.Log
+	replicas  []*testReplica
+	// largestView is the mock aggregators' answer.
+	largestView atomic.Pointer[protocol.Checkpoint]
+	stopLedger  func()
+}
+
+type testReplica struct {
+	config Config
+	key    protocol.PublicKey
+	client *transport.Client
+	cancel context.CancelFunc
+	exited chan error
+}
+
+var nextPort atomic.Uint32
+
+// allocateAddress returns an unused address below the ephemeral ports, so that it stays free while its node is down.
+func allocateAddress(t testing.TB) string {
+	nextPort.CompareAndSwap(0, 1+rand.Uint32N(8000))
+	for range 1000 {
+		address := fmt.Sprintf("127.0.0.1:%d", 10000+nextPort.Add(1)%8000)
+		if listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", address); err == nil {
+			requireNoError(t, listener.Close())
+			return address
+		}
+	}
+	t.Fatal("no free port")
+	return ""
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func waitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout: %s", description)
+		}
+	}
+}
+
+// startCluster starts voterCount voters and readReplicaCount read replicas, and waits until all serve.
+func startCluster(t testing.TB, voterCount, readReplicaCount int, options ...func(*Config)) *testCluster {
+	c := newCluster(t, voterCount, readReplicaCount, options...)
+	c.start(c.replicas...)
+	c.waitUntilServing(c.replicas...)
+	return c
+}
+
+// newCluster starts everything but the replicas.
+func newCluster(t testing.TB, voterCount, readReplicaCount int, options ...func(*Config)) *testCluster {
+	c := &testCluster{TB: t, directory: t.TempDir(), genesis: protocoltest.NewGenesis(1)}
+	c.log = protocol.NewLog(c.genesis.Log.Descriptor, protocol.NewSignatureCache(1<<16))
+	c.genesis.Devnet, c.genesis.StartTime, c.genesis.Ledger.BlockIntervalMillis = true, time.Now().Truncate(time.Millisecond), 100
+	c.startAggregators()
+	c.startLedger()
+	requireNoError(t, keyfile.Create(c.getPath("signing.key"), protocoltest.NewKey("server")))
+	t.Cleanup(c.stopAll)
+	for range voterCount + readReplicaCount {
+		c.addReplica(options...)
+	}
+	c.configure(c.replicas, c.replicas[:voterCount])
+	return c
+}
+
+func (c *testCluster) getPath(name string) string { return filepath.Join(c.directory, name) }
+
+func (c *testCluster) makeNodeConfig(name string) node.Config {
+	requireNoError(c, keyfile.Create(c.getPath(name+".key"), protocoltest.NewKey(name)))
+	return node.Config{
+		GenesisFile: c.getPath("genesis.json"), KeyFile: c.getPath(name + ".key"), DataDirectory: c.getPath(name),
+		ListenAddress: allocateAddress(c), PeerListenAddress: allocateAddress(c), LogLevel: "error", ControlKey: protocoltest.NewKey("control").Public(),
+	}
+}
+
+func (c *testCluster) startAggregators() {
+	var servers sync.WaitGroup
+	c.Cleanup(servers.Wait)
+	for index := range c.genesis.Log.AggregatorGroups[0] {
+		server, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{Key: protocoltest.NewKey(fmt.Sprint("aggregator", index))})
+		requireNoError(c, err)
+		server.Handle(protocol.RouteLargestView, 0, func(call *transport.Call) {
+			call.Respond(wire.Encode(&protocol.LargestViewResponse{View: c.largestView.Load()}))
+		})
+		c.genesis.Log.AggregatorGroups[0][index] = server.Endpoint()
+		servers.Go(func() { _ = server.Serve(c.Context()) })
+	}
+}
+
+func (c *testCluster) startLedger() {
+	var configs []node.Config
+	var peers []node.PeerConfig
+	for index := range c.genesis.Validators {
+		config := c.makeNodeConfig(fmt.Sprint("validator", index))
+		c.genesis.Validators[index].URL = "https://" + config.ListenAddress
+		configs, peers = append(configs, config), append(peers, node.PeerConfig{PublicKey: c.genesis.Validators[index].PublicKey, Address: config.PeerListenAddress})
+	}
+	encoded, err := json.Marshal(c.genesis)
+	requireNoError(c, err)
+	requireNoError(c, os.WriteFile(c.getPath("genesis.json"), encoded, 0o600))
+	ctx, cancel := context.WithCancel(c.Context())
+	var validators sync.WaitGroup
+	c.stopLedger = func() { cancel(); validators.Wait() }
+	c.Cleanup(c.stopLedger)
+	for _, config := range configs {
+		config.Peers = peers
+		validators.Go(func() {
+			newContract := func(genesis *protocol.Genesis, cache *protocol.SignatureCache) api.Application {
+				return contract.New(genesis, cache)
+			}
+			if err := ledger.Run(ctx, ledger.Config{Config: config}, newContract); err != nil {
+				c.Error(err)
+			}
+		})
+	}
+}
+
+func (c *testCluster) addReplica(options ...func(*Config)) *testReplica {
+	name := fmt.Sprint("replica", len(c.replicas))
+	added := &testReplica{key: protocoltest.NewKey(name).Public()}
+	added.config = Config{Config: c.makeNodeConfig(name), SigningKeyFile: c.getPath("signing.key"), CacheBytes: 64 << 20, RaftLogBytes: 4 << 20}
+	added.config.WatchFile(c.getPath(name + ".yaml"))
+	for _, option := range options {
+		option(&added.config)
+	}
+	added.client = c.dial(added, transport.ClientOptions{Stream: true})
+	c.replicas = append(c.replicas, added)
+	return added
+}
+
+func (c *testCluster) dial(target *testReplica, options transport.ClientOptions) *transport.Client {
+	client, err := transport.NewClient(protocol.Endpoint{URL: "https://" + target.config.ListenAddress, PublicKey: target.key}, options)
+	requireNoError(c, err)
+	c.Cleanup(client.Close)
+	return client
+}
+
+// configure writes the next membership version into the configuration file of each member.
+func (c *testCluster) configure(members, voters []*testReplica) {
+	version := members[0].config.MembershipVersion + 1
+	for _, member := range members {
+		config := &member.config
+		config.MembershipVersion, config.Peers, config.Voters = version, nil, nil
+		for _, peer := range members {
+			config.Peers = append(config.Peers, node.PeerConfig{PublicKey: peer.key, Address: peer.config.PeerListenAddress})
+		}
+		for _, voter := range voters {
+			config.Voters = append(config.Voters, voter.key)
+		}
+		encoded, err := yaml.Marshal(config)
+		requireNoError(c, err)
+		requireNoError(c, os.WriteFile(config.watchedFile, encoded, 0o600))
+	}
+}
+
+func (c *testCluster) start(targets ...*testReplica) {
+	for _, target := range targets {
+		ctx, cancel := context.WithCancel(context.Background())
+		config, exited := target.config, make(chan error, 1)
+		target.cancel, target.exited = cancel, exited
+		go func() { exited <- Run(ctx, config) }()
+	}
+}
+
+func (c *testCluster) stop(targets ...*testReplica) {
+	for _, target := range targets {
+		if target.exited != nil {
+			target.cancel()
+			if err := c.waitForExit(target); err != nil {
+				c.Errorf("%s: %v", target.config.DataDirectory, err)
+			}
+		}
+	}
+}
+
+func (c *testCluster) stopAll() { c.stop(c.replicas...) }
+
+func (c *testCluster) waitForExit(target *testReplica) error {
+	select {
+	case err := <-target.exited:
+		target.exited = nil
+		return err
+	case <-time.After(testTimeout):
+		c.Fatalf("timeout: exit of %s", target.config.DataDirectory)
+		return nil
+	}
+}
+
+func (c *testCluster) getPage(target *testReplica, path string) ([]byte, error) {
+	client := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}}
+	request, err := http.NewRequestWithContext(c.Context(), http.MethodGet, "https://"+target.config.ListenAddress+path, nil)
+	requireNoError(c, err)
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	body, err := io.ReadAll(response.Body)
+	return body, errors.Join(err, response.Body.Close())
+}
+
+// getStatus returns a Status with a Reason if the replica does not answer.
+func (c *testCluster) getStatus(target *testReplica) (status Status) {
+	body, err := c.getPage(target, StatusPath)
+	if err != nil {
+		return Status{Reason: err.Error()}
+	}
+	requireNoError(c, json.Unmarshal(body, &status))
+	return status
+}
+
+func (c *testCluster) waitUntilServing(targets ...*testReplica) {
+	c.Helper()
+	for _, target := range targets {
+		waitUntil(c, target.config.DataDirectory+" serves", func() bool {
+			status := c.getStatus(target)
+			return status.Reason == "" && status.Leader != protocol.PublicKey{}
+		})
+	}
+}
+
+// findLeader returns the leader and the other replicas.
+func (c *testCluster) findLeader() (leader *testReplica, others []*testReplica) {
+	index := -1
+	waitUntil(c, "a leader is elected", func() bool {
+		index = slices.IndexFunc(c.replicas, func(next *testReplica) bool { return c.getStatus(next).Role == RoleLeader })
+		return index >= 0
+	})
+	return c.replicas[index], slices.Delete(slices.Clone(c.replicas), index, index+1)
+}
+
+func (c *testCluster) wipeDisk(targets ...*testReplica) {
+	for _, target := range targets {
+		requireNoError(c, os.RemoveAll(target.config.DataDirectory))
+	}
+}
+
+// backUpDisks copies the data of stopped replicas and returns the function that restores it.
+func (c *testCluster) backUpDisks(targets ...*testReplica) (restore func()) {
+	backup := c.TempDir()
+	for index, target := range targets {
+		requireNoError(c, os.CopyFS(filepath.Join(backup, fmt.Sprint(index)), os.DirFS(target.config.DataDirectory)))
+	}
+	return func() {
+		c.wipeDisk(targets...)
+		for index, target := range targets {
+			requireNoError(c, os.CopyFS(target.config.DataDirectory, os.DirFS(filepath.Join(backup, fmt.Sprint(index)))))
+		}
+	}
+}
+
+func (c *testCluster) setFaults(target *testReplica, faults node.Faults) {
+	control, err := node.NewControlClient(protocoltest.NewKey("control"), node.PeerConfig{PublicKey: target.key, Address: target.config.PeerListenAddress})
+	requireNoError(c, err)
+	defer control.Close()
+	_, err = control.SetFaults(c.Context(), faults)
+	requireNoError(c, err)
+}
+
+// dialAsPeer connects to target's peer port with the key of source.
+func (c *testCluster) dialAsPeer(source, target *testReplica) *transport.Peer {
+	key, err := keyfile.Load(source.config.KeyFile)
+	requireNoError(c, err)
+	peer, err := transport.NewPeer(key, target.key, target.config.PeerListenAddress, transport.ClientOptions{})
+	requireNoError(c, err)
+	c.Cleanup(peer.Close)
+	return peer
+}

@@ -1,0 +1,257 @@
+package server
+
+import (
+	"errors"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/node"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// requireRefusal checks for several election timeouts that no target signs.
+func (c *testCluster) requireRefusal(duration time.Duration, targets ...*testReplica) {
+	c.Helper()
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		for _, target := range targets {
+			if _, err := (&session{cluster: c}).read(target, protocol.KeyQuery{Key: "key"}); !protocol.HasCode(err, protocol.CodeUnavailable) {
+				c.Fatalf("%s: read has error %v; expected CodeUnavailable", target.config.DataDirectory, err)
+			}
+		}
+	}
+}
+
+func TestLeaderLossUnderLoad(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1)
+	load := c.startWorkload()
+	load.waitForProgress()
+	leader, _ := c.findLeader()
+	c.stop(leader)
+	load.waitForProgress()
+	c.start(leader)
+	c.waitUntilServing(leader)
+
+	leader, _ = c.findLeader()
+	c.setFaults(leader, node.Faults{BlockedKeys: []protocol.PublicKey{c.replicas[0].key, c.replicas[1].key, c.replicas[2].key}})
+	waitUntil(t, "the isolated leader refuses", func() bool { return c.getStatus(leader).Reason != "" })
+	load.waitForProgress()
+	c.setFaults(leader, node.Faults{})
+	load.verify(c.replicas...)
+}
+
+func TestWipedAndOldDisksUnderLoad(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1)
+	load := c.startWorkload()
+	load.waitForProgress()
+	leader, others := c.findLeader()
+	for _, target := range []*testReplica{others[0], others[2], leader} {
+		c.stop(target)
+		restore := c.backUpDisks(target)
+		for _, damage := range []func(){func() { c.wipeDisk(target) }, restore} {
+			c.stop(target)
+			damage()
+			c.start(target)
+			c.waitUntilServing(c.replicas...)
+			load.waitForProgress()
+		}
+	}
+	load.verify(c.replicas...)
+}
+
+// A lagging follower and a replica with an old disk form a majority, but must not sign a second history.
+func TestOldDiskDoesNotFormQuorumWithLaggingFollower(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	leader, followers := c.findLeader()
+	c.stop(followers[0])
+	restore := c.backUpDisks(followers[0])
+	c.start(followers[0])
+	c.waitUntilServing(followers[0])
+	c.setFaults(followers[1], node.Faults{Isolated: true})
+	client := &session{cluster: c}
+	client.requireWrite(leader, c.makeOwnerWrite("key", 1, []byte("value")))
+	c.stop(leader, followers[0])
+	restore()
+	c.start(followers[0])
+	c.setFaults(followers[1], node.Faults{})
+	c.requireRefusal(2*time.Second, followers...)
+
+	c.start(leader)
+	c.waitUntilServing(c.replicas...)
+	for _, target := range c.replicas {
+		client.requireValue(target, "key", []byte("value"))
+	}
+}
+
+func TestColdStartTakesTheOnlyCurrentDisk(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	client := &session{cluster: c}
+	leader, followers := c.findLeader()
+	client.requireWrite(leader, c.makeOwnerWrite("key", 1, []byte("value")))
+	c.stopAll()
+	c.wipeDisk(followers...)
+	c.start(followers...)
+	c.requireRefusal(time.Second, followers...)
+	c.start(leader)
+	c.waitUntilServing(c.replicas...)
+	client.requireValue(followers[0], "key", []byte("value"))
+}
+
+func TestRestoredClusterRefusesToServe(t *testing.T) {
+	t.Parallel()
+	for name, publish := range map[string]func(*testCluster, protocol.Checkpoint){
+		"commitment on the ledger": func(c *testCluster, view protocol.Checkpoint) {
+			c.waitForLedger(c.dialLedger(), func(state *contract.LogState) bool { return state.LatestCommitment().Size >= view.Size })
+		},
+		"view at the aggregators": func(c *testCluster, view protocol.Checkpoint) { c.stopLedger(); c.largestView.Store(&view) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3, 0)
+			c.stopAll()
+			restoreOld := c.backUpDisks(c.replicas...)
+			c.start(c.replicas...)
+			c.waitUntilServing(c.replicas...)
+			client := &session{cluster: c}
+			client.requireWrite(c.replicas[0], c.makeOwnerWrite("key", 1, []byte("value")))
+			publish(c, client.views.Checkpoints[0])
+			c.stopAll()
+			restoreCurrent := c.backUpDisks(c.replicas...)
+			restoreOld()
+			c.start(c.replicas...)
+			c.findLeader()
+			c.requireRefusal(historyGracePeriod+time.Second, c.replicas...)
+
+			c.stopAll()
+			restoreCurrent()
+			c.start(c.replicas...)
+			c.waitUntilServing(c.replicas...)
+			client.requireValue(c.replicas[1], "key", []byte("value"))
+		})
+	}
+}
+
+func TestCorruptReplicaStopsWithoutSigning(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	load := c.startWorkload()
+	load.waitForProgress()
+	target := c.replicas[0]
+	c.stop(target)
+	// The extra entry is valid, so only the comparison of roots can reveal it.
+	store, err := directory.Open(directory.Options{Path: filepath.Join(target.config.DataDirectory, "directory"), Log: c.log})
+	requireNoError(t, err)
+	_, err = store.Sequence(directory.Batch{}, directory.Commit{Sync: true})
+	requireNoError(t, errors.Join(err, store.Close()))
+	c.start(target)
+	if err := c.waitForExit(target); !errors.Is(err, errDiverged) {
+		t.Fatalf("replica exited with %v; expected %v", err, errDiverged)
+	}
+	c.start(target)
+	if err := c.waitForExit(target); err == nil || !strings.Contains(err.Error(), "delete it") {
+		t.Fatalf("second start has error %v", err)
+	}
+	c.wipeDisk(target)
+	c.start(target)
+	load.verify(c.replicas...)
+}
+
+func TestFullDisksGiveNoReceiptAndRecover(t *testing.T) {
+	t.Parallel()
+	var isFull atomic.Bool
+	fileSystem := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFull.Load() && operation.Kind == errorfs.OpFileWriteAt {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	c := startCluster(t, 3, 0, func(config *Config) { config.fileSystem = fileSystem })
+	client := &session{cluster: c}
+	client.requireWrite(c.replicas[0], c.makeOwnerWrite("key", 1, []byte("one")))
+	leader, _ := c.findLeader()
+	isFull.Store(true)
+	_, err := client.write(leader, c.makeOwnerWrite("key", 2, []byte("two")))
+	requireCode(t, err, protocol.CodeUnavailable)
+	for _, target := range c.replicas {
+		if err := c.waitForExit(target); !errors.Is(err, syscall.ENOSPC) {
+			t.Errorf("replica exited with %v; expected ENOSPC", err)
+		}
+	}
+	isFull.Store(false)
+	c.start(c.replicas...)
+	c.waitUntilServing(c.replicas...)
+	client.requireValue(c.replicas[2], "key", []byte("one"))
+}
+
+func TestLaggingReplicaLoadsSnapshotAfterCompaction(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0, func(config *Config) { config.RaftLogBytes = 64 << 10 })
+	leader, followers := c.findLeader()
+	client, value := &session{cluster: c}, make([]byte, 3<<20)
+	c.setFaults(followers[0], node.Faults{Isolated: true})
+	load := c.startWorkload()
+	client.requireWrite(leader, c.makeOwnerWrite("blob", 1, value))
+	listSegments := func() []string {
+		names, err := filepath.Glob(filepath.Join(leader.config.DataDirectory, "raft", "0*"))
+		requireNoError(t, err)
+		return names
+	}
+	lastSegment := slices.Max(listSegments())
+	waitUntil(t, "the leader compacts its log", func() bool { return !slices.Contains(listSegments(), lastSegment) })
+	c.setFaults(followers[0], node.Faults{})
+	load.verify(c.replicas...)
+	client.requireValue(followers[0], "blob", value)
+}
+
+func TestReplacingVotersUnderLoad(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	load := c.startWorkload()
+	leader, followers := c.findLeader()
+	c.stop(followers[0])
+	first := c.addReplica()
+	members := []*testReplica{leader, followers[1], first}
+	c.configure(members, members)
+	c.start(first)
+	waitUntil(t, "the first new voter is promoted", func() bool { return slices.Contains(c.getStatus(first).Voters, first.key) })
+	load.waitForProgress()
+	// The old leader keeps running and takes part in its own replacement.
+	second := c.addReplica()
+	members = []*testReplica{followers[1], first, second, leader}
+	c.configure(members, members[:3])
+	c.start(second)
+	waitUntil(t, "the old leader is a read replica", func() bool { return c.getStatus(leader).Role == RoleReadReplica })
+	waitUntil(t, "the second new voter is promoted", func() bool { return slices.Contains(c.getStatus(second).Voters, second.key) })
+	c.stop(leader, first)
+	load.verify(followers[1], second)
+}
+
+func TestFiveVotersSurviveRandomPairsOfFaults(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, 0)
+	load, random := c.startWorkload(), rand.New(rand.NewPCG(1, 2))
+	for range 3 {
+		leader, others := c.findLeader()
+		follower := others[random.IntN(len(others))]
+		c.stop(leader, follower)
+		c.wipeDisk([]*testReplica{leader, follower}[random.IntN(2)])
+		load.waitForProgress()
+		c.start(leader, follower)
+		c.waitUntilServing(c.replicas...)
+	}
+	load.verify(c.replicas...)
+}

@@ -1,0 +1,220 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// session is a sequential client that verifies every receipt. An invalid one fails the test.
+type session struct {
+	cluster *testCluster
+	views   protocol.Views
+}
+
+func (c *testCluster) call(client transport.Caller, route string, request, response wire.Message) error {
+	ctx, cancel := context.WithTimeout(c.Context(), testTimeout)
+	defer cancel()
+	encoded, err := client.Call(ctx, route, wire.Encode(request))
+	if err != nil {
+		return err
+	}
+	return wire.Decode(encoded, response)
+}
+
+func (s *session) accept(checkpoint protocol.Checkpoint, frontier protocol.Frontier, err error) error {
+	if err != nil {
+		s.cluster.Errorf("invalid receipt: %v", err)
+		return err
+	}
+	s.views = protocol.Views{Checkpoints: []protocol.Checkpoint{checkpoint}, Prefix: frontier.Hashes}
+	return nil
+}
+
+var nextOperation atomic.Uint64
+
+func (s *session) read(target *testReplica, queries ...protocol.KeyQuery) ([]protocol.ReadResult, error) {
+	request := protocol.ReadRequest{Nonce: protocol.HashBytes(fmt.Append(nil, nextOperation.Add(1))), Queries: queries, Views: s.views.List()}
+	var response protocol.ReadResponse
+	if err := s.cluster.call(target.client, protocol.RouteRead, &request, &response); err != nil {
+		return nil, err
+	}
+	frontier, err := s.cluster.log.VerifyRead(s.views, &request, &response)
+	return response.Results, s.accept(response.Checkpoint, frontier, err)
+}
+
+func (s *session) write(target *testReplica, writes ...protocol.WriteWithValue) ([]protocol.WriteResult, error) {
+	request := protocol.WriteRequest{Writes: writes, Views: s.views.List()}
+	var response protocol.WriteResponse
+	if err := s.cluster.call(target.client, protocol.RouteWrite, &request, &response); err != nil {
+		return nil, err
+	}
+	frontier, err := s.cluster.log.VerifyWrite(s.views, &request, &response)
+	return response.Results, s.accept(response.Checkpoint, frontier, err)
+}
+
+// requireWrite fails the test unless write gets its receipt.
+func (s *session) requireWrite(target *testReplica, write protocol.WriteWithValue) *protocol.IndexedEntry {
+	s.cluster.Helper()
+	results, err := s.write(target, write)
+	requireNoError(s.cluster, err)
+	if results[0].Holder == nil || *results[0].Holder.Entry.Write != write.Write {
+		s.cluster.Fatalf("write of %q got holder %v and refusal %v", write.Write.Key, results[0].Holder, results[0].Refusal)
+	}
+	return results[0].Holder
+}
+
+// requireValue fails the test unless key has the expected value.
+func (s *session) requireValue(target *testReplica, key string, expected []byte) {
+	s.cluster.Helper()
+	results, err := s.read(target, protocol.KeyQuery{Key: key})
+	requireNoError(s.cluster, err)
+	if !slices.Equal(results[0].Value, expected) {
+		s.cluster.Fatalf("key %q has a value of %d bytes that differs from the expected %d bytes", key, len(results[0].Value), len(expected))
+	}
+}
+
+var ownerKey = protocoltest.NewKey("owner")
+
+func (c *testCluster) makeOwnerWrite(key string, version uint64, value []byte) protocol.WriteWithValue {
+	return c.makeWrite(ownerKey, 0, key, version, value)
+}
+
+func (c *testCluster) makeWrite(signer *protocol.PrivateKey, registrationVersion uint64, key string, version uint64, value []byte) protocol.WriteWithValue {
+	write := protocol.Write{Key: key, Version: version, Tombstone: value == nil, RegistrationVersion: registrationVersion}
+	if value != nil {
+		write.ValueHash = protocol.HashBytes(value)
+	}
+	copy(write.OperationID[:], fmt.Sprint(nextOperation.Add(1)))
+	c.log.SignWrite(&write, signer)
+	return protocol.WriteWithValue{Write: write, Value: value}
+}
+
+// workload has sessions that read a few shared keys and write their next
+// versions through random replicas. It checks linearizability by version.
+type workload struct {
+	cluster   *testCluster
+	workers   sync.WaitGroup
+	isStopped atomic.Bool
+	// completedCount counts operations with a receipt.
+	completedCount atomic.Int64
+
+	mutex sync.Mutex
+	// versions holds the highest version of each key that a completed operation has seen.
+	versions map[string]uint64
+	records  map[string]protocol.Write
+	heads    map[uint64]protocol.TreeHead
+}
+
+func (c *testCluster) startWorkload() *workload {
+	w := &workload{cluster: c, versions: map[string]uint64{}, records: map[string]protocol.Write{}, heads: map[uint64]protocol.TreeHead{}}
+	targets := slices.Clone(c.replicas)
+	c.Cleanup(w.stop)
+	for seed := range uint64(12) {
+		w.workers.Go(func() {
+			random, client := rand.New(rand.NewPCG(seed, 0)), &session{cluster: c}
+			for !w.isStopped.Load() {
+				if err := w.runOperations(client, targets[random.IntN(len(targets))], fmt.Sprint("load/", random.IntN(8))); err != nil {
+					if !protocol.HasCode(err, protocol.CodeUnavailable) && c.Context().Err() == nil {
+						c.Errorf("unexpected refusal: %v", err)
+					}
+					time.Sleep(5 * time.Millisecond)
+				}
+			}
+		})
+	}
+	return w
+}
+
+func (w *workload) runOperations(client *session, target *testReplica, key string) error {
+	w.mutex.Lock()
+	minimumVersion := w.versions[key]
+	w.mutex.Unlock()
+	reads, err := client.read(target, protocol.KeyQuery{Key: key})
+	if err != nil {
+		return err
+	}
+	version := reads[0].State.Record.GetVersion()
+	if version < minimumVersion {
+		w.cluster.Errorf("stale read of %q: version %d after version %d had completed", key, version, minimumVersion)
+	}
+	w.record(client, reads[0].State.Record)
+	writes, err := client.write(target, w.cluster.makeOwnerWrite(key, version+1, fmt.Appendf(nil, "%0500d", version)))
+	if err != nil {
+		return err
+	}
+	if writes[0].Holder == nil {
+		w.cluster.Errorf("write of %q version %d has no holder: %v", key, version+1, writes[0].Refusal)
+		return nil
+	}
+	w.record(client, writes[0].Holder.Entry.Write)
+	return nil
+}
+
+func (w *workload) record(client *session, write *protocol.Write) {
+	w.completedCount.Add(1)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	head := client.views.Checkpoints[0].TreeHead
+	if other, found := w.heads[head.Size]; found && other != head {
+		w.cluster.Errorf("two roots were signed at size %d", head.Size)
+	}
+	if w.heads[head.Size] = head; write == nil {
+		return
+	}
+	id := fmt.Sprint(write.Key, "@", write.Version)
+	if other, found := w.records[id]; found && other != *write {
+		w.cluster.Errorf("%s has two records", id)
+	}
+	w.records[id], w.versions[write.Key] = *write, max(w.versions[write.Key], write.Version)
+}
+
+func (w *workload) waitForProgress() {
+	w.cluster.Helper()
+	expected := w.completedCount.Load() + 200
+	waitUntil(w.cluster, "operations complete", func() bool { return w.completedCount.Load() >= expected })
+}
+
+func (w *workload) stop() {
+	w.isStopped.Store(true)
+	w.workers.Wait()
+}
+
+// verify stops the workload and checks that each target has every completed write and every signed head.
+func (w *workload) verify(targets ...*testReplica) {
+	c := w.cluster
+	c.Helper()
+	c.waitUntilServing(targets...)
+	w.waitForProgress()
+	w.stop()
+	for _, target := range targets {
+		for key, version := range w.versions {
+			results, err := (&session{cluster: c}).read(target, protocol.KeyQuery{Key: key})
+			requireNoError(c, err)
+			if actual := results[0].State.Record.GetVersion(); actual < version {
+				c.Errorf("%q has version %d; version %d had a receipt", key, actual, version)
+			}
+		}
+		for sizes := range slices.Chunk(slices.Sorted(maps.Keys(w.heads)), 256) {
+			var response protocol.ProofResponse
+			requireNoError(c, c.call(target.client, protocol.RouteProof, &protocol.ProofRequest{Positions: sizes}, &response))
+			proven, err := response.Proof.Verify(response.Checkpoint.TreeHead)
+			requireNoError(c, err)
+			for _, size := range sizes {
+				if head, _ := proven.PrefixHead(size); head != w.heads[size] {
+					c.Fatalf("the signed head of size %d is not a prefix of the log", size)
+				}
+			}
+		}
+	}
+}
