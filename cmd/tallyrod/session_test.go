@@ -1,0 +1,92 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func TestClientCommands(t *testing.T) {
+	d := newTestDirectory(t)
+	_, nodes := d.startDevnet(smallDevnetFlags)
+	checkWritesAndStatus(d)
+	checkPublisherList(d)
+	checkSharedStateDirectory(d)
+
+	signalAggregators(nodes, 2, syscall.SIGSTOP)
+	defer signalAggregators(nodes, 2, syscall.SIGCONT)
+	d.expectValue("demo/key", "second")
+	waitUntil(t, "status names the paused aggregators", func() bool { return strings.Contains(d.runCommand("status"), "from the aggregators https://") })
+}
+
+func signalAggregators(nodes []nodeSummary, count int, signal syscall.Signal) {
+	for _, n := range nodes {
+		if strings.HasPrefix(n.Name, "aggregator") && count > 0 {
+			_ = syscall.Kill(n.PID, signal)
+			count--
+		}
+	}
+}
+
+func checkWritesAndStatus(d *testDirectory) {
+	d.runWithCode(0, "first", "put demo/key --if-version 0")
+	_, message := d.runWithCode(exitFailure, "other", "put demo/key --if-version 0")
+	d.expectContains(message, "version conflict")
+	d.runWithCode(0, "second", "put demo/key --wait saved")
+	d.expectContains(d.runCommand("status demo/key --version 1"), "demo/key version 1: saved")
+	d.expectContains(d.runCommand("status demo/key --json --state-directory stranger"), `"version":2,"state":"saved"`)
+	_, message = d.runWithCode(exitFailure, "", "status demo/key --version 3")
+	d.expectContains(message, "version 3 was not written")
+
+	largest := strings.Repeat("x", protocol.MaxValueBytes)
+	d.runWithCode(0, largest, "put demo/large")
+	if value := d.runCommand("get demo/large"); value != largest {
+		d.Fatalf("value has %d bytes, expected %d", len(value), len(largest))
+	}
+	d.runWithCode(exitUsage, largest+"x", "put demo/large")
+	for _, arguments := range []string{"put demo/key --wait audited", "put demo/key absent.txt", "get demo/\x01", "get key --config absent.yaml", "status --version 1"} {
+		d.runWithCode(exitUsage, "", arguments)
+	}
+}
+
+func checkPublisherList(d *testDirectory) {
+	const addList = "publisher add --file - --config owner.yaml"
+	key := strings.TrimSpace(d.runCommand("keygen bob.key"))
+	list := fmt.Sprintf("\ufeffbob %s\r\n\r\ncarol %s\r\n", key, key)
+	_, message := d.runWithCode(exitUsage, list+"dave 00\n", addList)
+	d.expectContains(message, "line 4")
+	d.runWithCode(exitFailure, "", "get _publishers/bob")
+	for range 2 {
+		output, _ := d.runWithCode(0, list, addList)
+		d.expectContains(output, "_publishers/carol version 1")
+	}
+	d.runWithCode(0, "value", "put bob/key --key-file bob.key")
+	d.runCommand("publisher rotate bob --config owner.yaml " + d.runCommand("keygen next.key"))
+	_, message = d.runWithCode(exitFailure, "value", "put bob/key --key-file bob.key")
+	d.expectContains(message, `not registered as publisher "bob"`)
+	d.runCommand("publisher revoke bob --config owner.yaml")
+	d.runWithCode(exitFailure, "value", "put bob/key --key-file next.key")
+	d.expectValue("bob/key", "value")
+}
+
+func checkSharedStateDirectory(d *testDirectory) {
+	const runCount = 6
+	var runs []*backgroundProcess
+	for range runCount {
+		runs = append(runs, d.startProcess("put --json --state-directory shared demo/counter "+os.DevNull))
+	}
+	versions := map[uint64]bool{}
+	for _, run := range runs {
+		var status client.WriteStatus
+		run.readResult(&status)
+		versions[status.Version] = true
+	}
+	if len(versions) != runCount {
+		d.Fatalf("%d concurrent runs wrote the versions %v", runCount, versions)
+	}
+}
