@@ -53,3 +53,15 @@ func TestProcessFaults(t *testing.T) {
 		faultCase{"restore-old-disk --nodes validator-1,server-1,aggregator-0 --age 500ms", "got back their data"},
 		faultCase{"restart", "died of SIGKILL"})
 }
+
+// The nodes directory of a devnet is the output of init, so it stands for a cluster on other machines.
+func TestControlKeyAloneInjectsNetworkFaults(t *testing.T) {
+	d := newTestDirectory(t)
+	d.startDevnet(smallDevnetFlags)
+	d.expectContains(d.runCommand("fault fork --depth 3 --directory nodes"), "reorganized 3 blocks")
+	d.expectContains(d.runCommand("fault partition --duration 500ms --directory nodes"), "were blocked")
+	_, message := d.runWithCode(exitFailure, "", "fault kill --directory nodes")
+	d.expectContains(message, "only on a local devnet")
+	_, message = d.runWithCode(exitFailure, "", "fault block-routes --inbound /v1/unused --duration 100ms --directory nodes")
+	d.expectContains(message, "no effect")
+}
