@@ -184,6 +184,19 @@ func TestScheduleFollowsTheBoundaryOnAnyClock(t *testing.T) {
 	}
 }
 
+func TestScheduleAttestsOnceForABoundaryThatIsDelayed(t *testing.T) {
+	f, clock := newFixture(t), new(manualClock)
+	f.change(func() { f.millisToBoundary = 3000 })
+	c := f.newClient(client.Options{Clock: clock})
+	for _, minDelay := range []time.Duration{0, 30 * time.Second} {
+		f.get(c, "key")
+		clock.fireTimer(t)
+		if delay := clock.fireTimer(t); delay < minDelay || delay > minDelay+3*time.Second {
+			t.Fatalf("attested %s after the query; expected %s plus at most 3s", delay, minDelay)
+		}
+	}
+}
+
 func TestNextSessionCoversAnAbandonedOne(t *testing.T) {
 	f, clock := newFixture(t), new(manualClock)
 	c := f.newClient(client.Options{Clock: clock})

@@ -36,8 +36,10 @@ type Client struct {
 	closed          bool
 	timerGeneration uint32
 	timer           Timer
-	log             *auditedLog
-	session         session
+	// attestedEpoch is the epoch at whose start the schedule last attested.
+	attestedEpoch uint64
+	log           *auditedLog
+	session       session
 	// attestations are signed and not known to be covered.
 	attestations []*sealedAttestation
 	// outbox is nil until the first write.

@@ -14,6 +14,7 @@ import (
 const (
 	boundaryQueryDivisor = 16 // 1.9 s: from a session's first operation to the query, and the query's timeout
 	fallbackDivisor      = 4  // 7.5 s: from the first operation to the attestation if the query fails, and between retries
+	earlyDivisor         = 3  // 10 s: how much a boundary may be delayed before the client attests for it again
 )
 
 // boundaryTime is the end of an epoch on this process's monotonic clock.
@@ -55,17 +56,23 @@ func (l *auditedLog) fetchBoundary() (boundaryTime, error) {
 	return median, nil
 }
 
-// getAttestationDelay returns the time until the first boundary after an operation made sessionAge ago.
-func (l *auditedLog) getAttestationDelay(getSessionAge func() time.Duration) time.Duration {
+// planAttestation returns the time until the first boundary after a session's
+// first operation, and the epoch that starts there, or 0 if that is unknown.
+// It skips the start of attestedEpoch, for which the client has attested: a
+// fork delays a boundary after its time was announced.
+func (l *auditedLog) planAttestation(getSessionAge func() time.Duration, attestedEpoch uint64) (delay time.Duration, epoch uint64) {
 	epochDuration := l.network.genesis.Ledger.EpochDuration()
 	boundary, err := l.boundary.start(epochDuration/boundaryQueryDivisor/2, l.fetchBoundary).wait(l.network.ctx)
-	if err != nil {
-		return epochDuration/fallbackDivisor - getSessionAge()
+	remaining := time.Until(boundary.at)
+	switch {
+	case err != nil:
+		return epochDuration/fallbackDivisor - getSessionAge(), 0
+	case boundary.epoch+1 == attestedEpoch && remaining+getSessionAge() < epochDuration/earlyDivisor:
+		return remaining + epochDuration, boundary.epoch + 2
+	case remaining+getSessionAge() > epochDuration && (attestedEpoch == 0 || boundary.epoch != attestedEpoch):
+		return 0, boundary.epoch // that boundary has just passed, and its window is still open
 	}
-	if remaining := time.Until(boundary.at); remaining+getSessionAge() <= epochDuration {
-		return remaining
-	}
-	return 0 // a boundary has passed since the operation, and its window is still open
+	return remaining, boundary.epoch + 1
 }
 
 // markUnattested records that the session has something to attest. The caller holds the mutex.
@@ -84,13 +91,18 @@ func (c *Client) scheduleAttestation() {
 		return
 	}
 	log, clock := c.log, c.options.Clock
-	startedAt := clock.Now()
+	startedAt, attestedEpoch := clock.Now(), c.attestedEpoch
 	c.setTimer(c.network.genesis.Ledger.EpochDuration()/boundaryQueryDivisor, func(generation uint32) {
-		delay := log.getAttestationDelay(func() time.Duration { return clock.Now().Sub(startedAt) })
+		delay, epoch := log.planAttestation(func() time.Duration { return clock.Now().Sub(startedAt) }, attestedEpoch)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if c.timerGeneration == generation {
-			c.setTimer(delay, c.attestOnSchedule)
+			c.setTimer(delay, func(generation uint32) {
+				c.mutex.Lock()
+				c.attestedEpoch = epoch
+				c.mutex.Unlock()
+				c.attestOnSchedule(generation)
+			})
 		}
 	})
 }

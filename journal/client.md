@@ -49,6 +49,11 @@ Under 128 readers, no read failed when a server was paused (two runs; slowest re
 Two changes to `protocol` were measured together, three alternating runs each: pooling `wire.Codec`, and hashing the first range in place in `PrefixHead`.
 A stream read went from 58 allocations and 11.3 KB to 49 and 9.5 KB. Its CPU was 73, 76 and 65 µs before and 68, 68 and 65 µs after, which is within the noise.
 
+## A wrong first schedule
+
+The first schedule did not remember the boundary that it had attested for. In a load test with 100 ms blocks and two 6-block forks, the checker counted 128 cases of a session attesting twice in one epoch.
+The likely cause is that a fork delays the boundary after its time was announced, so the next operation is scheduled for the same boundary. The schedule now skips that boundary unless it has moved by a third of an epoch.
+
 ## Open
 
 - Most remaining allocations are in decoding and in building signed statements. A decoder that aliases the response would remove several.
