@@ -123,6 +123,9 @@ func (b *SignatureBatch) Verify() []bool {
 // Code implements wire.Message.
 func (k *PublicKey) Code(c *wire.Codec) { c.Fixed(k[:]) }
 
+// IsZero reports whether the key is unset.
+func (k PublicKey) IsZero() bool { return k == PublicKey{} }
+
 func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
 
 // MarshalText implements encoding.TextMarshaler.

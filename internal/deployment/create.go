@@ -101,7 +101,7 @@ func (d *Deployment) assignKeys() (keyFiles []KeyFile, err error) {
 	nameByKey := map[protocol.PublicKey]string{}
 	for _, party := range parties {
 		var privateKey *protocol.PrivateKey
-		if *party.key == (protocol.PublicKey{}) {
+		if party.key.IsZero() {
 			privateKey = protocol.GenerateKey()
 			*party.key = privateKey.Public()
 		}

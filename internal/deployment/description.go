@@ -159,7 +159,7 @@ func (d *Description) validate() error {
 		return errors.New("name is required")
 	case len(d.Servers) != 3 && len(d.Servers) != 5:
 		return fmt.Errorf("servers has %d entries; expected 3 or 5", len(d.Servers))
-	case d.ControlKey != (protocol.PublicKey{}) && !d.Devnet:
+	case !d.ControlKey.IsZero() && !d.Devnet:
 		return errors.New("control_key is set, but devnet is not")
 	case d.TickInterval < 0 || d.TickInterval > time.Second:
 		return fmt.Errorf("tick_interval is %s; expected 0 to 1s", d.TickInterval)

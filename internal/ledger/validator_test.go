@@ -213,7 +213,11 @@ func TestClusterSurvivesForkWipeAndRestart(t *testing.T) {
 			c.waitUntilFinal(3, finalHeight+5)
 			page, err := c.client.GetRecordPage(c.ctx, 3, 0)
 			requireNoError(t, err)
-			all, err := c.client.ListRecords(c.ctx, 0)
+			var all []api.Record
+			err = c.client.VisitRecords(c.ctx, 0, func(record api.Record) error {
+				all = append(all, record)
+				return nil
+			})
 			requireNoError(t, err)
 			proof, err := c.client.GetRecordProof(c.ctx, 0)
 			requireNoError(t, err)

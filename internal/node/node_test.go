@@ -151,10 +151,10 @@ func TestLoadYAML(t *testing.T) {
 		t.Errorf("config is %+v", config)
 	}
 	for content, expected := range map[string]string{
-		"key_fle: a\n":            `"key_fle"`,
-		"peers: [{location: a}]\n":  `"location"`,
-		"name: a\nname: b\n":      `"name"`,
-		"name: a\n---\nname: b\n": "more than one",
+		"key_fle: a\n":             `"key_fle"`,
+		"peers: [{location: a}]\n": `"location"`,
+		"name: a\nname: b\n":       `"name"`,
+		"name: a\n---\nname: b\n":  "more than one",
 	} {
 		_, err := loadContent(content)
 		expectErrorText(t, err, expected)

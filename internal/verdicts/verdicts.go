@@ -73,16 +73,17 @@ func (r *Reader) List(ctx context.Context) ([]*Entry, error) {
 // listFrom also returns the index after the last record that it read, even after an error.
 func (r *Reader) listFrom(ctx context.Context, firstIndex uint64) (entries []*Entry, nextIndex uint64, err error) {
 	nextIndex = firstIndex
-	records, err := r.ledger.ListRecords(ctx, firstIndex)
-	for _, record := range records {
+	err = r.ledger.VisitRecords(ctx, firstIndex, func(record api.Record) error {
 		entry, err := r.Decode(record)
 		if err != nil {
-			return entries, nextIndex, err
+			return err
 		}
-		if nextIndex++; entry != nil {
+		if entry != nil {
 			entries = append(entries, entry)
 		}
-	}
+		nextIndex++
+		return nil
+	})
 	setCoveredBy(entries)
 	return entries, nextIndex, err
 }

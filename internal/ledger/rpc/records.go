@@ -48,16 +48,22 @@ func (c *Client) GetRecordPage(ctx context.Context, validator int, firstIndex ui
 	return page.Records, nil
 }
 
-// ListRecords returns the verified final records from firstIndex on.
-func (c *Client) ListRecords(ctx context.Context, firstIndex uint64) (records []api.Record, err error) {
+// VisitRecords calls visit for each verified record from firstIndex on that is
+// final now, in order. It holds one page in memory.
+func (c *Client) VisitRecords(ctx context.Context, firstIndex uint64, visit func(api.Record) error) error {
 	for {
-		page, err := c.fetchRecordPage(ctx, firstIndex+uint64(len(records)))
+		page, err := c.fetchRecordPage(ctx, firstIndex)
 		if protocol.HasCode(err, protocol.CodeNotFound) {
-			return records, nil
+			return nil
 		} else if err != nil {
-			return nil, err
+			return err
 		}
-		records = append(records, page...)
+		for _, record := range page {
+			if err := visit(record); err != nil {
+				return err
+			}
+		}
+		firstIndex += uint64(len(page))
 	}
 }
 
