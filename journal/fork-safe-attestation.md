@@ -70,6 +70,9 @@ Only views that stay unresolved on the ledger cannot be refused. They have reser
   It now samples the audited size by local time.
 - **The first fetch loop waited for every source** when the first had no entries. On an idle log it would have sat in the peers' long polls while the server
   already had more. A round now ends at the first answer, and all sources are compared only while a view stays unknown.
+- **Evidence was built too early.** On real processes under load, 85 cheats were all convicted, but 5 convictions did not name the
+  cheated key. A view conflicts as soon as the replay passes its size, which can be before the replay reaches the hidden write, or the write that the
+  branch moved forward. Receipts that show no difference, or only a missing version, now wait up to 400 ms for more entries.
 
 ## Left open
 

@@ -59,13 +59,41 @@ func TestConvictionNamesTheReceiptThatDiffers(t *testing.T) {
 			observations := cheat(c.server, c.server.Fork())
 			c.appendTicks(4)
 			c.uploadReceipts(observations, 0, 1, 2)
-			c.runBlocks(c.genesis.Ledger.ConfirmationDepth + 1)
+			c.runBlocks(c.genesis.Ledger.ConfirmationDepth + 2)
 			c.requireEvidence(expected)
 			c.finishEpoch(0)
 			c.requireEvidence(expected)
 			c.requireOutcomes("convicted")
 		})
 	}
+}
+
+func TestReceiptsWaitForTheHiddenWrite(t *testing.T) {
+	for expected, isWritten := range map[string]bool{"equivocation key 1 2": true, "equivocation other 1 1": false} {
+		t.Run(expected, func(t *testing.T) {
+			c := newCluster(t, 0)
+			observations := readKeys(c.server.Fork(), "other", "key")
+			c.appendTicks(2)
+			c.uploadReceipts(observations, 0, 1, 2)
+			if isWritten {
+				writeKey(c.server, "key", "revoked")
+			}
+			c.finishEpoch(0)
+			c.requireEvidence(expected)
+		})
+	}
+}
+
+func TestReorderedWriteIsNotNamedAsDropped(t *testing.T) {
+	c := newCluster(t, 0)
+	branch := c.server.Fork()
+	writeKey(branch, "other", "second")
+	c.appendTicks(4)
+	c.uploadReceipts(readKeys(branch, "other", "key"), 0, 1, 2)
+	writeKey(c.server, "key", "second")
+	writeKey(c.server, "other", "second")
+	c.finishEpoch(0)
+	c.requireEvidence("equivocation key 1 2")
 }
 
 func TestLateReceiptsFollowBareEvidence(t *testing.T) {

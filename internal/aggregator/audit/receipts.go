@@ -11,8 +11,8 @@ import (
 const (
 	// maxPendingObservations bounds the receipts that wait for the log to about 40 MiB.
 	maxPendingObservations = 1 << 14
-	// reexamineDelayMillis is when pending receipts are compared once more with a log that has not reached them.
-	reexamineDelayMillis = 250
+	// differenceTimeoutMillis is how long receipts wait for the log to show a record that differs from theirs.
+	differenceTimeoutMillis = 400
 )
 
 // Receipts is a client's upload, with the views of its attestation that were not confirmed.
@@ -40,10 +40,12 @@ func (r *Receipts) Verify(identity *protocol.Log) error {
 	return nil
 }
 
-// pendingReceipts has checkpoints beyond the log, the largest of size dueSize.
+// pendingReceipts waits for the log. Its largest checkpoint has size dueSize.
 type pendingReceipts struct {
 	*Receipts
 	dueSize, dueMillis uint64
+	examinedSize       uint64
+	hasTimedOut        bool
 }
 
 // receiptIndex holds pending receipts, oldest first. They are not durable: the
@@ -103,17 +105,17 @@ func (c *Core) AddReceipts(receipts *Receipts) {
 	}
 }
 
-// addReceipts reports whether the receipts are new and neither convict nor match the log.
+// addReceipts reports whether the receipts are new and have to wait for the log.
 func (c *Core) addReceipts(receipts *Receipts) (isPending bool) {
 	c.refreshLog()
-	upload := &pendingReceipts{Receipts: receipts, dueMillis: c.nowMillis + reexamineDelayMillis}
+	upload := &pendingReceipts{Receipts: receipts, dueMillis: c.nowMillis + differenceTimeoutMillis}
 	for index := range receipts.Observations {
 		upload.dueSize = max(upload.dueSize, receipts.Observations[index].Checkpoint.Size)
 	}
 	isSame := func(held *pendingReceipts) bool {
 		return held.AttestationHash == upload.AttestationHash && held.dueSize == upload.dueSize && len(held.Observations) == len(upload.Observations)
 	}
-	if slices.ContainsFunc(c.receipts.uploads, isSame) || c.examineReceipts(receipts) || upload.dueSize <= c.log.Size {
+	if slices.ContainsFunc(c.receipts.uploads, isSame) || c.examineUpload(upload) {
 		return false
 	}
 	c.receipts.addUpload(upload)
@@ -123,19 +125,31 @@ func (c *Core) addReceipts(receipts *Receipts) (isPending bool) {
 	return true
 }
 
+// examinePendingReceipts examines an upload when the log grows beyond its checkpoints, and once at its timeout.
 func (c *Core) examinePendingReceipts() {
 	c.receipts.uploads = slices.DeleteFunc(c.receipts.uploads, func(upload *pendingReceipts) bool {
-		isReached := upload.dueSize <= c.log.Size
-		if !isReached && c.nowMillis < upload.dueMillis {
-			return false
-		}
-		upload.dueMillis = wire.MaxUint
-		isDone := c.examineReceipts(upload.Receipts) || isReached
+		hasNewEntries := upload.dueSize <= c.log.Size && upload.examinedSize < c.log.Size
+		isDone := (hasNewEntries || (!upload.hasTimedOut && c.nowMillis >= upload.dueMillis)) && c.examineUpload(upload)
 		if isDone {
 			c.receipts.removeObservations(upload)
 		}
 		return isDone
 	})
+}
+
+// examineUpload reports whether upload has convicted or needs no further examination.
+func (c *Core) examineUpload(upload *pendingReceipts) bool {
+	upload.examinedSize, upload.hasTimedOut = c.log.Size, c.nowMillis >= upload.dueMillis
+	best, isReached := c.selectReceipt(upload.Receipts), upload.dueSize <= c.log.Size
+	if best == nil {
+		return isReached
+	}
+	// The replay diverges from a branch before it reaches the write that the branch hides or has moved.
+	isLastAttempt := isReached && upload.hasTimedOut
+	if (best.divergence == divergenceNone || best.divergence == divergenceMissing) && !isLastAttempt {
+		return false
+	}
+	return c.accuseWithReceipt(best, upload.Views) || isLastAttempt
 }
 
 // divergence ranks how a receipt differs from the log.
@@ -147,7 +161,9 @@ const (
 	divergenceSuperseded
 	// divergenceStale: the log has the next version at the same or an earlier index.
 	divergenceStale
-	// divergenceRecord: the log lacks the served version or has another record for it.
+	// divergenceMissing: the log lacks the served version.
+	divergenceMissing
+	// divergenceRecord: the log has another record for the served version.
 	divergenceRecord
 )
 
@@ -166,37 +182,34 @@ func (m *comparison) outranks(other *comparison) bool {
 	return m.divergence == divergenceSuperseded && m.current.Index < other.current.Index
 }
 
-// examineReceipts accuses with the receipt that differs most from the log, and reports whether there is one.
+// selectReceipt returns the convicting receipt that differs most from the log, or nil.
 // The choice is the same on every aggregator, so their evidence has one ID.
-func (c *Core) examineReceipts(receipts *Receipts) bool {
-	var best *comparison
-	hasUnknown := false
+func (c *Core) selectReceipt(receipts *Receipts) (best *comparison) {
 	for index := range receipts.Observations {
 		served := &receipts.Observations[index]
 		status := c.compareView(served.Checkpoint.TreeHead)
 		if status == protocol.ViewConfirmed {
 			continue
 		}
-		hasUnknown = hasUnknown || served.Checkpoint.Size > c.log.Size
 		compared := c.compareReceipt(served)
 		compared.isConflicting = status == protocol.ViewConflicting
 		if compared.current != nil && (compared.isConflicting || served.Contradicts(compared.current)) && (best == nil || compared.outranks(best)) {
 			best = compared
 		}
 	}
-	// A receipt that the log has yet to reach may be the one that differs.
-	if best == nil || (best.divergence == divergenceNone && hasUnknown) {
-		return false
+	return best
+}
+
+func (c *Core) accuseWithReceipt(selected *comparison, views []protocol.Checkpoint) bool {
+	if !selected.isConflicting {
+		return c.AddEvidence(&protocol.Evidence{StaleRead: &protocol.StaleRead{Served: *selected.served, Current: *selected.current}}, views...)
 	}
-	if !best.isConflicting {
-		return c.AddEvidence(&protocol.Evidence{StaleRead: &protocol.StaleRead{Served: *best.served, Current: *best.current}}, receipts.Views...)
-	}
-	evidence := c.buildEquivocation(best.served.Checkpoint, best.current.Checkpoint)
+	evidence := c.buildEquivocation(selected.served.Checkpoint, selected.current.Checkpoint)
 	if evidence == nil {
 		return false
 	}
-	evidence.Served, evidence.Current = best.served, best.current
-	return c.AddEvidence(&protocol.Evidence{Equivocation: evidence}, receipts.Views...)
+	evidence.Served, evidence.Current = selected.served, selected.current
+	return c.AddEvidence(&protocol.Evidence{Equivocation: evidence}, views...)
 }
 
 func (c *Core) compareReceipt(served *protocol.Observation) *comparison {
@@ -219,7 +232,7 @@ func (c *Core) compareReceipt(served *protocol.Observation) *comparison {
 	compared.current = current
 	switch currentVersion := current.Record().GetVersion(); {
 	case currentVersion < record.GetVersion():
-		compared.divergence = divergenceRecord
+		compared.divergence = divergenceMissing
 	case served.Contradicts(current):
 		compared.divergence = divergenceStale
 	case currentVersion > record.GetVersion():
