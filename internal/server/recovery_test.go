@@ -71,6 +71,23 @@ func TestWipedAndOldDisksUnderLoad(t *testing.T) {
 	load.verify(c.replicas...)
 }
 
+func TestIdleClusterRecoversOldAndWipedDisks(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	leader, followers := c.findLeader()
+	client, target := &session{cluster: c}, followers[0]
+	c.stop(target)
+	restore := c.backUpDisks(target)
+	client.requireWrite(leader, c.makeOwnerWrite("key", 1, []byte("value")))
+	for _, damage := range []func(){func() {}, restore, func() { c.wipeDisk(target) }} {
+		damage()
+		c.start(target)
+		c.waitUntilServing(c.replicas...)
+		client.requireValue(target, "key", []byte("value"))
+		c.stop(target)
+	}
+}
+
 // A lagging follower and a replica with an old disk form a majority, but must not sign a second history.
 func TestOldDiskDoesNotFormQuorumWithLaggingFollower(t *testing.T) {
 	t.Parallel()

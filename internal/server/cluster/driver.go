@@ -113,6 +113,9 @@ func (d *driver) step(message *raftpb.Message) {
 		}
 	case raftpb.MsgSnap:
 		isAccepted = d.resolveSnapshot(message)
+	case raftpb.MsgUnreachable:
+		d.raft.ReportUnreachable(message.GetFrom())
+		return
 	default:
 	}
 	if isAccepted {

@@ -50,7 +50,12 @@ type recoveryOutcome struct {
 }
 
 func (c *Cluster) answerRecovery(ctx context.Context, request recoveryRequest) (recoveryAnswer, error) {
-	c.incarnations.merge(incarnationMap{deriveID(transport.PeerFromContext(ctx)): request.Incarnation})
+	id := deriveID(transport.PeerFromContext(ctx))
+	c.incarnations.merge(incarnationMap{id: request.Incarnation})
+	if c.GetState().Leader == c.key {
+		// This makes an idle leader probe the replica's log, which it may believe to be complete.
+		c.enqueue(&raftpb.Message{Type: raftpb.MsgUnreachable.Enum(), From: &id})
+	}
 	return c.makeRecoveryAnswer(), nil
 }
 
