@@ -296,6 +296,10 @@ func TestOutageAndCostChecks(t *testing.T) {
 		{"too many ledger writes", "G7", "601 ledger writes", func(f *fixture) {
 			f.editVerdicts(3, 4, func(verdict *history.Verdict) { verdict.LedgerWrites = 601 })
 		}},
+		{"ledger writes of the direct lane", "", "", func(f *fixture) {
+			f.editVerdicts(3, 4, func(verdict *history.Verdict) { verdict.LedgerWrites = 1200 })
+			f.add(&history.DirectPost{Client: reader, Observed: 110 * second})
+		}},
 		{"too much contract work", "G7", "100000 hashes", func(f *fixture) {
 			f.editVerdicts(3, 4, func(verdict *history.Verdict) { verdict.HashCount = 100_000 })
 		}},

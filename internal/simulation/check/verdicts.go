@@ -113,6 +113,8 @@ func (c *checker) checkOutages() Result {
 const (
 	// writesPerSenderAndBlock bounds the mean ledger writes of one aggregator or of the server.
 	writesPerSenderAndBlock = 2
+	// directWritesPerBlock bounds the ledger's lane for direct attestations: 8 a block, with their cross-checks.
+	directWritesPerBlock = 32
 	// hashesPerWrite bounds the contract's hashing: a write holds 16 hashes, and each is used in a few proofs.
 	hashesPerWrite = 64
 	// maxCostGrowth bounds the ratio of late to early epochs. Proofs grow with the logarithm of the log.
@@ -122,14 +124,15 @@ const (
 // checkAuditCost checks G7: a fixed bound on each epoch, and no growth from the early to the late epochs of the load.
 func (c *checker) checkAuditCost() Result {
 	var found failures
-	var maxWrites, maxHashes, previousHeight uint64
+	var maxWrites, maxHashes uint64
+	var previous history.FinalRecord
 	for _, verdict := range c.verdicts {
-		limit := c.getWriteLimit(previousHeight, verdict.Height)
+		limit := c.getWriteLimit(previous, verdict.FinalRecord)
 		if verdict.LedgerWrites > limit || verdict.HashCount > limit*hashesPerWrite {
 			found.addf("epoch %d took %d ledger writes and %d hashes; the limits are %d and %d",
 				verdict.Epoch, verdict.LedgerWrites, verdict.HashCount, limit, limit*hashesPerWrite)
 		}
-		maxWrites, maxHashes, previousHeight = max(maxWrites, verdict.LedgerWrites), max(maxHashes, verdict.HashCount), verdict.Height
+		maxWrites, maxHashes, previous = max(maxWrites, verdict.LedgerWrites), max(maxHashes, verdict.HashCount), verdict.FinalRecord
 	}
 	steady := c.listSteadyVerdicts()
 	if third := len(steady) / 3; third >= 2 {
@@ -143,20 +146,20 @@ func (c *checker) checkAuditCost() Result {
 			}
 		}
 	}
-	return found.getResult("G7", "at most %d ledger writes and %d contract hashes per epoch; the limit is %d writes",
-		maxWrites, maxHashes, c.getWriteLimit(0, 0))
+	return found.getResult("G7", "at most %d ledger writes and %d contract hashes per epoch, within the fixed bound and without growth", maxWrites, maxHashes)
 }
 
-// getWriteLimit bounds the ledger writes between two verdicts' heights.
-func (c *checker) getWriteLimit(previousHeight, height uint64) uint64 {
-	blockCount := max(c.run.Ledger.EpochBlocks, height-min(height, previousHeight))
-	if c.run.Attest == scenario.AttestDirect {
-		return blockCount * c.run.Ledger.WritesPerBlock
-	}
+// getWriteLimit bounds the ledger writes between two verdicts.
+func (c *checker) getWriteLimit(previous, verdict history.FinalRecord) uint64 {
+	blockCount := max(c.run.Ledger.EpochBlocks, verdict.Height-min(verdict.Height, previous.Height))
 	senderCount := uint64(c.run.AggregatorGroupCount*c.run.AggregatorGroupSize + 1)
 	// Each sender may post evidence of each cheat, and a cheating party may post anything once.
 	evidenceWrites := uint64(len(c.Cheats)) * senderCount * protocol.CountWrites(protocol.MaxTransactionBytes)
-	return blockCount*senderCount*writesPerSenderAndBlock + evidenceWrites
+	writesPerBlock := senderCount * writesPerSenderAndBlock
+	if slices.ContainsFunc(c.DirectPosts, func(post history.DirectPost) bool { return post.Observed <= verdict.Observed }) {
+		writesPerBlock += directWritesPerBlock
+	}
+	return blockCount*writesPerBlock + evidenceWrites
 }
 
 // listSteadyVerdicts returns the consistent verdicts whose cost accrued during the load and before any cheat.

@@ -131,6 +131,12 @@ type Attestation struct {
 	EndsSession bool `json:"ends_session,omitempty"`
 }
 
+// DirectPost is an attestation that a validator accepted instead of a quorum of aggregators.
+type DirectPost struct {
+	Client   ClientID `json:"client"`
+	Observed Time     `json:"observed_ns"`
+}
+
 // Abandonment is a session that ended without an attestation.
 type Abandonment struct {
 	Client ClientID `json:"client"`

@@ -18,6 +18,7 @@ type History struct {
 	Runs              []Run
 	Loads             []Load
 	Attestations      []Attestation
+	DirectPosts       []DirectPost
 	Abandonments      []Abandonment
 	AttestationBursts []AttestationBurst
 	Verdicts          []Verdict

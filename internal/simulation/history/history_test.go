@@ -60,7 +60,7 @@ func TestFileHoldsWhatMemoryHolds(t *testing.T) {
 		&Operation{IsWrite: true, Key: key, Version: 1, ValueHash: &protocol.Hash{31: 1}, Outcome: OutcomeUnknown, Phase: PhaseExtra},
 		&WriteStatus{Key: key, Version: 1, State: client.WriteDropped, Observed: 8, Client: 1, LogSize: 4},
 		&Attestation{Client: 1, Epoch: 2, FirstOperation: 6, OperationCount: 1, EndsSession: true}, &Abandonment{Client: 1, LastOperation: 5},
-		&AttestationBurst{Epoch: 1}, &Verdict{Outcome: protocol.Unverified, Reason: protocol.ReasonLogWithheld, FinalRecord: final},
+		&DirectPost{Client: 1}, &AttestationBurst{Epoch: 1}, &Verdict{Outcome: protocol.Unverified, Reason: protocol.ReasonLogWithheld, FinalRecord: final},
 		&Conviction{Number: 1, FinalRecord: final}, &Commitment{LogSize: 4, FinalRecord: final},
 		&LedgerStatus{Reorganizations: []Reorganization{{1, 2}}}, &Fault{Kind: "kill", Ended: 1}, &Cheat{Kind: "rollback", Victims: []ClientID{1}},
 	}
@@ -142,7 +142,7 @@ func TestReadNamesTheInvalidLine(t *testing.T) {
 		"":                                     "no event",
 		`{"type": "run", "format_version": 2}`: "line 1: format_version is 2",
 		minimalLines + `{"type": "reed"}`:      `line 5: type "reed"`,
-		minimalLines + `{"type": "read", "cli`: "line 5: unexpected end",
+		minimalLines + `{"type": "read", "cli`: "line 5: invalid character",
 		minimalLines + `{"type": "read", "outcome": "fine"}`:                `line 5: outcome is "fine"`,
 		minimalLines + `{"type": "read", "outcome": "ok", "invoked_ns": 1}`: "line 5: returned_ns 0 is before",
 		minimalLines + `{"type": "write_status", "status": "lost"}`:         `line 5: status is "lost"`,

@@ -4,6 +4,7 @@ func (*Run) getType() string              { return "run" }
 func (*Load) getType() string             { return "load" }
 func (*WriteStatus) getType() string      { return "write_status" }
 func (*Attestation) getType() string      { return "attestation" }
+func (*DirectPost) getType() string       { return "direct_post" }
 func (*Abandonment) getType() string      { return "abandonment" }
 func (*AttestationBurst) getType() string { return "attestation_burst" }
 func (*Verdict) getType() string          { return "verdict" }
@@ -28,6 +29,7 @@ var eventConstructors = map[string]func() Event{
 	"write":             func() Event { return &Operation{IsWrite: true} },
 	"write_status":      func() Event { return new(WriteStatus) },
 	"attestation":       func() Event { return new(Attestation) },
+	"direct_post":       func() Event { return new(DirectPost) },
 	"abandonment":       func() Event { return new(Abandonment) },
 	"attestation_burst": func() Event { return new(AttestationBurst) },
 	"verdict":           func() Event { return new(Verdict) },
@@ -57,6 +59,10 @@ func (e *Load) addTo(h *History, offset Time) {
 
 func (e *Attestation) addTo(h *History, offset Time) {
 	appendEvent(h, &h.Attestations, e, offset, &e.Invoked, &e.Returned)
+}
+
+func (e *DirectPost) addTo(h *History, offset Time) {
+	appendEvent(h, &h.DirectPosts, e, offset, &e.Observed)
 }
 
 func (e *Abandonment) addTo(h *History, offset Time) { appendEvent(h, &h.Abandonments, e, offset) }

@@ -187,10 +187,11 @@ func (c *Client) recordWriteState(write client.WriteStatus) {
 }
 
 func (c *Client) recordAttestation(result client.AttestationResult) {
+	recorder := c.generator.recorder
 	if !result.Covered {
+		recorder.Record(&history.DirectPost{Client: c.ID, Observed: recorder.Now()})
 		return
 	}
-	recorder := c.generator.recorder
 	attestation := &history.Attestation{
 		Client: c.ID, Epoch: result.Epoch, Invoked: recorder.ConvertTime(result.SentAt.Add(-c.clock.offset)), Returned: recorder.Now(),
 		FirstOperation: uint32(result.FirstOperation), OperationCount: uint32(result.OperationCount),

@@ -8,54 +8,57 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// maxIdleWorkers bounds the goroutines that a pool keeps after a stall has ended.
-const maxIdleWorkers = 2048
-
-// workerPool runs each job at once, on a goroutine that it reuses: a new one
-// would grow its stack again for every signature and TLS record.
+// workerPool runs jobs on a bounded number of goroutines, and queues the rest.
+// A queued job costs nothing, whereas every call inside the SDK has timers and a
+// stack: without the bound, a backlog slows the process and so grows itself
+// (journal/history-checker.md). Reuse also saves growing a stack for each job.
 type workerPool struct {
-	jobs                   chan func()
-	workers                sync.WaitGroup
-	maxWorkers             int64
-	workerCount, idleCount atomic.Int64
+	jobs       chan func()
+	maxWorkers int64
+	// pendingCount counts the queued and running jobs.
+	pendingCount atomic.Int64
+	// mutex guards workerCount and isClosed.
+	mutex       sync.Mutex
+	workerCount int64
+	isClosed    bool
+	workers     sync.WaitGroup
 }
 
-func newWorkerPool(maxWorkers int64) *workerPool {
-	return &workerPool{jobs: make(chan func()), maxWorkers: maxWorkers}
+func newWorkerPool(maxWorkers, queueLength int) *workerPool {
+	return &workerPool{jobs: make(chan func(), queueLength), maxWorkers: int64(maxWorkers)}
 }
 
-// tryStart starts job and returns true, unless maxWorkers jobs are running.
-func (p *workerPool) tryStart(job func()) bool {
-	select {
-	case p.jobs <- job:
-		return true
-	default:
-	}
-	if p.workerCount.Add(1) > p.maxWorkers {
-		p.workerCount.Add(-1)
+// trySubmit returns false if the queue is full or the pool is closed.
+func (p *workerPool) trySubmit(job func()) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isClosed || len(p.jobs) == cap(p.jobs) {
 		return false
 	}
-	p.workers.Go(func() { p.runWorker(job) })
+	pendingCount := p.pendingCount.Add(1)
+	if p.jobs <- job; min(pendingCount, p.maxWorkers) > p.workerCount {
+		p.workerCount++
+		p.workers.Go(func() {
+			for job := range p.jobs {
+				job()
+				p.pendingCount.Add(-1)
+			}
+		})
+	}
 	return true
 }
 
-func (p *workerPool) runWorker(job func()) {
-	defer p.workerCount.Add(-1)
-	for job != nil {
-		job()
-		if job = nil; p.idleCount.Add(1) <= maxIdleWorkers {
-			job = <-p.jobs
-		}
-		p.idleCount.Add(-1)
-	}
-}
-
-func (p *workerPool) countRunning() int64 { return p.workerCount.Load() - p.idleCount.Load() }
-
-// close waits for the running jobs.
-func (p *workerPool) close() {
+// close waits for all jobs. If ctx has ended, it discards the queue instead.
+func (p *workerPool) close(ctx context.Context) {
+	p.mutex.Lock()
+	p.isClosed = true
 	close(p.jobs)
-	p.workers.Wait()
+	p.mutex.Unlock()
+	if ctx.Err() == nil {
+		p.workers.Wait()
+	}
+	for range p.jobs { //nolint:revive // receiving a job discards it
+	}
 }
 
 // runEach calls run for every index below count on at most workerCount

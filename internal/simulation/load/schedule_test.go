@@ -135,8 +135,8 @@ func TestSessionsKeepTheOnlineShareAndDuration(t *testing.T) {
 	for read := range s.generateReads() {
 		window.advance(read.at, func(session int) {
 			opened, isOpen := openedAt[session]
-			// The first 400 sessions were already under way at time 0.
-			if length := read.at - opened; !isOpen || session >= 400 && (length-2*time.Second).Abs() > 10*time.Millisecond {
+			// The first 400 sessions were under way at time 0, and their first reads delay those of the next.
+			if length := read.at - opened; !isOpen || session >= 500 && (length-2*time.Second).Abs() > 10*time.Millisecond {
 				t.Fatalf("session %d ended after %s, open %t", session, length, isOpen)
 			}
 			delete(openedAt, session)
@@ -158,15 +158,18 @@ func TestSessionsKeepTheOnlineShareAndDuration(t *testing.T) {
 	}
 }
 
-func TestWorkerPoolRefusesJobsBeyondItsLimit(t *testing.T) {
-	pool, release, finished := newWorkerPool(3), make(chan struct{}), make(chan struct{}, 4)
-	for index := range 4 {
-		if isStarted := pool.tryStart(func() { <-release; finished <- struct{}{} }); isStarted != (index < 3) {
-			t.Errorf("job %d: started is %t with a limit of 3", index, isStarted)
+func TestWorkerPoolQueuesAndThenRefusesJobs(t *testing.T) {
+	pool, release, started := newWorkerPool(2, 3), make(chan struct{}), make(chan struct{}, 6)
+	for index := range 6 {
+		if isAccepted := pool.trySubmit(func() { started <- struct{}{}; <-release }); isAccepted != (index < 5) {
+			t.Errorf("job %d: accepted is %t with 2 workers and a queue of 3", index, isAccepted)
+		}
+		if index < 2 {
+			<-started
 		}
 	}
 	close(release)
-	if pool.close(); len(finished) != 3 {
-		t.Errorf("%d jobs had finished when close returned; expected 3", len(finished))
+	if pool.close(t.Context()); len(started) != 3 || pool.pendingCount.Load() != 0 {
+		t.Errorf("%d queued jobs had run when close returned; expected 3", len(started))
 	}
 }

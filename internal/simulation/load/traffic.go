@@ -16,9 +16,13 @@ import (
 )
 
 const (
-	// An operation is shed if maxBacklog of traffic, and minInFlight operations, are in flight.
-	maxBacklog  = 3 * time.Second
-	minInFlight = 20_000
+	// The SDK has at most inFlightSpan of one kind of traffic in flight, or
+	// minInFlight calls if that is more. A further maxBacklog of it waits, with
+	// its latency running, and the rest is shed.
+	inFlightSpan   = 100 * time.Millisecond
+	minInFlight    = 2048
+	maxBacklog     = 10 * time.Second
+	maxQueueLength = 8 << 20
 	// minSleep batches the sends of a high rate, so that each does not cost a timer.
 	minSleep = 100 * time.Microsecond
 	// maxSleep bounds the delay of a session's end and of a cancellation.
@@ -31,18 +35,21 @@ const (
 type traffic struct {
 	*Generator
 	schedule schedule
-	pool     *workerPool
-	start    history.Time
+	// Each kind of call has its own pool, so that a stall of one does not delay the others.
+	reads, writes, sessionEnds *workerPool
+	// callCtx is not derived from a cancellable context, whose lock all calls would share.
+	callCtx context.Context
+	start   history.Time
 }
 
 // Run sends the scheduled operations from start on, whatever their latency.
 // It returns when they have finished and every session has ended.
 func (g *Generator) Run(ctx context.Context, start time.Time) error {
 	s := g.scenario
-	rate := (s.Readers.ReadsPerSecond + s.Publishers.WritesPerSecond) / float64(g.config.Shard.Count)
 	t := &traffic{
 		Generator: g, schedule: schedule{Scenario: s, keys: g.keys, shard: g.config.Shard},
-		pool: newWorkerPool(max(minInFlight, int64(rate*maxBacklog.Seconds()))), start: g.recorder.ConvertTime(start),
+		reads: g.newPoolForRate(s.Readers.ReadsPerSecond), writes: g.newPoolForRate(s.Publishers.WritesPerSecond),
+		sessionEnds: newWorkerPool(attestationWorkers, len(g.readers)+1), callCtx: context.WithoutCancel(ctx), start: g.recorder.ConvertTime(start),
 	}
 	t.sleepUntil(ctx, 0, nil)
 	cpuSeconds, ledgerWrites := getCPUSeconds(), g.monitor.getState().tip.TotalWrites
@@ -58,7 +65,9 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 	cpuSeconds, ledgerWrites = getCPUSeconds()-cpuSeconds, max(ledgerWrites, g.monitor.getState().tip.TotalWrites)-ledgerWrites
 	stopBoundaries()
 	senders.Wait()
-	t.pool.close()
+	for _, pool := range []*workerPool{t.reads, t.writes, t.sessionEnds} {
+		pool.close(ctx)
+	}
 	stopProgress()
 	g.recorder.Record(&history.Load{
 		Started: t.start, Ended: t.start + s.Duration, OfferedCount: g.counters.offered.Load(), ShedCount: g.counters.shed.Load(),
@@ -72,6 +81,12 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 	}
 	g.attestAll(ctx, g.listScheduledClients(), (*Client).Attest)
 	return ctx.Err()
+}
+
+func (g *Generator) newPoolForRate(perSecond float64) *workerPool {
+	perSecond /= float64(g.config.Shard.Count)
+	maxWorkers := max(minInFlight, int(perSecond*inFlightSpan.Seconds()))
+	return newWorkerPool(maxWorkers, min(maxQueueLength, minInFlight+int(perSecond*maxBacklog.Seconds())))
 }
 
 // getCPUSeconds returns the user and system time of this process.
@@ -93,14 +108,14 @@ func (t *traffic) sleepUntil(ctx context.Context, elapsed time.Duration, onWake 
 	return ctx.Err() == nil
 }
 
-// offer starts operation unless the pool is full.
-func (t *traffic) offer(operation func()) bool {
+// offer submits operation, or counts it as shed.
+func (t *traffic) offer(pool *workerPool, operation func()) bool {
 	t.counters.offered.Add(1)
-	isStarted := t.pool.tryStart(operation)
-	if !isStarted {
+	isAccepted := pool.trySubmit(operation)
+	if !isAccepted {
 		t.counters.shed.Add(1)
 	}
-	return isStarted
+	return isAccepted
 }
 
 func (c *counters) countResult(err error) {
@@ -118,12 +133,12 @@ func (t *traffic) sendWrites(ctx context.Context) {
 		if !t.sleepUntil(ctx, write.at, nil) {
 			return
 		}
-		t.offer(func() {
+		t.offer(t.writes, func() {
 			mutation := client.Mutation{Key: t.keys.formatKey(write.keyIndex), Delete: write.isDelete}
 			if !write.isDelete {
 				mutation.Value = generateBytes(write.valueSeed, write.valueSize)
 			}
-			_, err := t.getPublisher(write.keyIndex).write(ctx, mutation, t.start+write.at)
+			_, err := t.getPublisher(write.keyIndex).write(t.callCtx, mutation, t.start+write.at)
 			t.counters.countResult(err)
 		})
 	}
@@ -133,13 +148,7 @@ func (t *traffic) sendWrites(ctx context.Context) {
 func (t *traffic) sendReads(ctx context.Context) (openReaders []*Client) {
 	sessions := t.schedule.newSessionWindow()
 	getReader := func(session int) *Client { return t.readers[session%len(t.readers)] }
-	release := func(reader *Client) {
-		// A session that the full pool cannot end attests with its client's next one, or in the drain.
-		if reader.sessionReferences.Add(-1) == 0 {
-			t.pool.tryStart(func() { reader.endSession(ctx) })
-		}
-	}
-	endSession := func(session int) { release(getReader(session)) }
+	endSession := func(session int) { t.releaseSession(getReader(session)) }
 	advance := func(elapsed time.Duration) { sessions.advance(elapsed, endSession) }
 	for read := range t.schedule.generateReads() {
 		if !t.sleepUntil(ctx, read.at, advance) {
@@ -152,8 +161,8 @@ func (t *traffic) sendReads(ctx context.Context) (openReaders []*Client) {
 			reader.sessionReferences.Add(1)
 			reader.abandonsSession.Store(sessions.random.Float64() < t.scenario.Readers.AbandonFraction)
 		}
-		if !t.offer(func() { t.performRead(ctx, reader, read) }) {
-			release(reader)
+		if !t.offer(t.reads, func() { t.performRead(reader, read) }) {
+			t.releaseSession(reader)
 		}
 	}
 	t.sleepUntil(ctx, t.scenario.Duration, advance)
@@ -163,13 +172,18 @@ func (t *traffic) sendReads(ctx context.Context) (openReaders []*Client) {
 	return openReaders
 }
 
-// performRead also ends the reader's session if only this read kept it open.
-func (t *traffic) performRead(ctx context.Context, reader *Client, read scheduledRead) {
-	item, err := reader.read(ctx, t.keys.formatKey(read.keyIndex), t.start+read.at)
+func (t *traffic) performRead(reader *Client, read scheduledRead) {
+	item, err := reader.read(t.callCtx, t.keys.formatKey(read.keyIndex), t.start+read.at)
 	t.counters.proofBytes.Add(uint64(item.ProofByteCount))
 	t.counters.countResult(err)
+	t.releaseSession(reader)
+}
+
+// releaseSession ends the reader's session once it is over and has no read in
+// flight. If the pool is full, the client attests in its next session or the drain.
+func (t *traffic) releaseSession(reader *Client) {
 	if reader.sessionReferences.Add(-1) == 0 {
-		reader.endSession(ctx)
+		t.sessionEnds.trySubmit(func() { reader.endSession(t.callCtx) })
 	}
 }
 
@@ -241,7 +255,7 @@ func (t *traffic) startProgress() (stop func()) {
 		completedCount, state := t.counters.completed.Load(), t.monitor.getState()
 		line := fmt.Sprintf("load: %.0f of %.0f s, %.0f operations/s, %d in flight, %d failed, %d shed; height %d, %s",
 			(t.recorder.Now() - t.start).Seconds(), t.scenario.Duration.Seconds(), float64(completedCount-previousCount)/progressInterval.Seconds(),
-			t.pool.countRunning(), t.counters.failed.Load(), t.counters.shed.Load(), state.tip.Height, state.describeLastVerdict())
+			t.reads.pendingCount.Load()+t.writes.pendingCount.Load(), t.counters.failed.Load(), t.counters.shed.Load(), state.tip.Height, state.describeLastVerdict())
 		if err := *cmp.Or(t.counters.firstError.Swap(nil), new(error)); err != nil {
 			line += "; error: " + err.Error()
 		}

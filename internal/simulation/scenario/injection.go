@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 )
 
@@ -80,19 +78,19 @@ func (p *Period) UnmarshalText(text []byte) error {
 // Range is an inclusive range of integers, written as 6 or as [3, 6].
 type Range struct{ Min, Max int }
 
-// UnmarshalYAML implements yaml.BytesUnmarshaler.
-func (r *Range) UnmarshalYAML(source []byte) error {
-	text := strings.TrimSpace(string(source))
-	first, second, isPair := strings.Cut(strings.Trim(text, "[]"), ",")
-	if !isPair {
-		second = first
+// UnmarshalYAML implements yaml.InterfaceUnmarshaler.
+func (r *Range) UnmarshalYAML(decode func(any) error) error {
+	if decode(&r.Min) == nil {
+		r.Max = r.Min
+		return nil
 	}
-	low, lowErr := strconv.Atoi(strings.TrimSpace(first))
-	high, highErr := strconv.Atoi(strings.TrimSpace(second))
-	if lowErr != nil || highErr != nil || low > high {
-		return fmt.Errorf("depth is %q; expected an integer or a range such as [3, 6]", text)
+	var bounds []int
+	if err := decode(&bounds); err != nil || len(bounds) != 2 || bounds[0] > bounds[1] {
+		var value any
+		_ = decode(&value) // only for the message
+		return fmt.Errorf("depth is %v; expected an integer or a range such as [3, 6]", value)
 	}
-	*r = Range{low, high}
+	*r = Range{bounds[0], bounds[1]}
 	return nil
 }
 

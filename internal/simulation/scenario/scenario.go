@@ -12,13 +12,19 @@ import (
 	"time"
 
 	"github.com/goccy/go-yaml"
+	"github.com/goccy/go-yaml/lexer"
+	"github.com/goccy/go-yaml/token"
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// maxFileBytes bounds a scenario file.
-const maxFileBytes = 1 << 20
+// Limits of a scenario file. The YAML parser takes quadratic time in the nesting depth.
+const (
+	maxFileBytes    = 256 << 10
+	maxBracketDepth = 16
+	maxColumn       = 2048
+)
 
 // Scenario is a scenario file with its defaults applied.
 type Scenario struct {
@@ -188,6 +194,9 @@ func Parse(data []byte) (*Scenario, error) {
 		return nil, fmt.Errorf("file has %d bytes; the limit is %d", len(data), maxFileBytes)
 	}
 	data = bytes.ReplaceAll(bytes.TrimPrefix(data, []byte("\ufeff")), []byte("\r\n"), []byte("\n"))
+	if err := checkNesting(string(data)); err != nil {
+		return nil, err
+	}
 	scenario := NewDefault()
 	if err := yaml.UnmarshalWithOptions(data, scenario, yaml.Strict()); err != nil {
 		return nil, errors.New(yaml.FormatError(err, false, false))
@@ -196,4 +205,21 @@ func Parse(data []byte) (*Scenario, error) {
 		return nil, err
 	}
 	return scenario, nil
+}
+
+// checkNesting bounds the depth of brackets, and through the column that of indented blocks.
+func checkNesting(text string) error {
+	depth := 0
+	for _, element := range lexer.Tokenize(text) {
+		switch element.Type {
+		case token.SequenceStartType, token.MappingStartType:
+			depth++
+		case token.SequenceEndType, token.MappingEndType:
+			depth = max(0, depth-1)
+		}
+		if depth > maxBracketDepth || element.Position.Column > maxColumn {
+			return fmt.Errorf("line %d has more than %d nested brackets or %d columns", element.Position.Line, maxBracketDepth, maxColumn)
+		}
+	}
+	return nil
 }

@@ -19,6 +19,7 @@ const (
 	maxRate              = 100_000_000.0
 	maxMultiplier        = 100.0
 	maxZipfExponent      = 2.0
+	maxValueSizeCount    = 100
 	maxCheatCount        = 10_000
 	minFaultInterval     = 100 * time.Millisecond
 	defaultFaultDuration = 5 * time.Second
@@ -87,9 +88,6 @@ func (s *Scenario) validateCluster() error {
 }
 
 func (s *Scenario) validateTraffic() error {
-	if len(s.Keys.ValueBytes) == 0 {
-		return errors.New("keys.value_bytes is empty; expected at least one size")
-	}
 	minReaderCount := 0
 	if s.Readers.ReadsPerSecond > 0 {
 		minReaderCount = 1
@@ -98,6 +96,7 @@ func (s *Scenario) validateTraffic() error {
 		checkRange("duration", s.Duration, time.Millisecond, maxDuration),
 		checkRange("keys.count", s.Keys.Count, 1, maxKeyCount),
 		checkRange("keys.zipf", s.Keys.Zipf, 0, maxZipfExponent),
+		checkRange("the length of keys.value_bytes", len(s.Keys.ValueBytes), 1, maxValueSizeCount),
 		checkEach("keys.value_bytes", s.Keys.ValueBytes, func(size *ValueSize) error {
 			return cmp.Or(checkRange("size", size.Size, 0, protocol.MaxValueBytes), checkRange("weight", size.Weight, 1e-9, 1e9))
 		}),
