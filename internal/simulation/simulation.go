@@ -198,7 +198,7 @@ func (r *run) buildReport(cheats []report.Cheat, checks []check.Result) (*report
 	result := report.Build(recorded, check.Options{})
 	result.SetNodeCPU(r.cpuSeconds[deployment.RoleServer], r.cpuSeconds[deployment.RoleAggregator], r.cpuSeconds[deployment.RoleValidator])
 	result.SetCheats(cheats)
-	result.AddChecks(append(checks, check.CheckExpectation(recorded, r.Scenario.Expect))...)
+	result.AddChecks(append(checks, check.CompareExpectation(recorded, r.Scenario.Expect))...)
 	return result, result.Write(r.getPath(report.FileName))
 }
 

@@ -17,7 +17,7 @@ import (
 // never is later than every time in a history.
 const never history.Time = math.MaxInt64
 
-// Options configures [CheckHistory]. The zero value suits a history from one process.
+// Options configures [RunChecks]. The zero value suits a history from one process.
 type Options struct {
 	// ClockTolerance bounds the error between the clocks of two shards. Events
 	// closer than this count as concurrent.
@@ -58,8 +58,8 @@ func (t *keyTotals) merge(other *keyTotals) {
 	t.keyCount += other.keyCount
 }
 
-// CheckHistory returns the results named "linearizability" and "G1" to "G7".
-func CheckHistory(h *history.History, coverage *history.Coverage, options Options) []Result {
+// RunChecks returns the results named "linearizability" and "G1" to "G7".
+func RunChecks(h *history.History, coverage *history.Coverage, options Options) []Result {
 	c := &checker{
 		History: h, Options: options, run: h.GetRun(), coverage: coverage, verdicts: h.ListFirstVerdicts(),
 		firstConviction: never, victims: map[history.ClientID]bool{},
@@ -121,8 +121,8 @@ func (c *checker) hasServerCheatBefore(instant history.Time) bool {
 // need not list its cheats, number its operations or read its keys back.
 func (c *checker) hasRunEvent() bool { return len(c.Runs) > 0 }
 
-// CheckExpectation compares the verdicts with a scenario's expect field.
-func CheckExpectation(h *history.History, expect scenario.Expect) Result {
+// CompareExpectation compares the verdicts with a scenario's expect field.
+func CompareExpectation(h *history.History, expect scenario.Expect) Result {
 	isConvicted := len(h.Convictions) > 0
 	isUnverified := slices.ContainsFunc(h.Verdicts, func(verdict history.Verdict) bool { return verdict.Outcome == protocol.Unverified })
 	var found failures

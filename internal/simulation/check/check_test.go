@@ -131,7 +131,7 @@ func runCheckCases(t *testing.T, cases []checkCase) {
 			f := newFixture()
 			test.edit(f)
 			recorded := f.buildHistory()
-			results := CheckHistory(recorded, history.NewCoverage(recorded), f.options)
+			results := RunChecks(recorded, history.NewCoverage(recorded), f.options)
 			var failedNames []string
 			var lastDetail string
 			for _, result := range results {
@@ -309,12 +309,12 @@ func TestOutageAndCostChecks(t *testing.T) {
 	})
 }
 
-func TestCheckExpectation(t *testing.T) {
+func TestCompareExpectation(t *testing.T) {
 	recorded := newFixture().buildHistory()
 	for expect, hasPassed := range map[scenario.Expect]bool{
 		{}: true, {Convicted: new(false), Unverified: new(false)}: true, {Convicted: new(true)}: false, {Unverified: new(true)}: false,
 	} {
-		if result := CheckExpectation(recorded, expect); result.Passed != hasPassed {
+		if result := CompareExpectation(recorded, expect); result.Passed != hasPassed {
 			t.Errorf("result is %+v; expected passed %t", result, hasPassed)
 		}
 	}

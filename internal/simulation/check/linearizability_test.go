@@ -139,8 +139,8 @@ func TestLinearizerAgreesWithPorcupine(t *testing.T) {
 	})
 }
 
-// BenchmarkCheckHistory checks 4,000,000 operations on 100,000 keys, a sixteenth of them writes.
-func BenchmarkCheckHistory(b *testing.B) {
+// BenchmarkRunChecks checks 4,000,000 operations on 100,000 keys, a sixteenth of them writes.
+func BenchmarkRunChecks(b *testing.B) {
 	const operationCount, keyCount = 4_000_000, 100_000
 	recorded, versions := new(history.History), make([]uint32, keyCount)
 	keys := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.01, 1, keyCount-1)
@@ -154,7 +154,7 @@ func BenchmarkCheckHistory(b *testing.B) {
 		recorded.Add(&operation)
 	}
 	for b.Loop() {
-		if result := CheckHistory(recorded, history.NewCoverage(recorded), Options{})[0]; !result.Passed {
+		if result := RunChecks(recorded, history.NewCoverage(recorded), Options{})[0]; !result.Passed {
 			b.Fatal(result.Detail)
 		}
 	}

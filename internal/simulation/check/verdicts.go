@@ -153,8 +153,12 @@ func (c *checker) checkAuditCost() Result {
 func (c *checker) getWriteLimit(previous, verdict history.FinalRecord) uint64 {
 	blockCount := max(c.run.Ledger.EpochBlocks, verdict.Height-min(verdict.Height, previous.Height))
 	senderCount := uint64(c.run.AggregatorGroupCount*c.run.AggregatorGroupSize + 1)
-	// Each sender may post evidence of each cheat, and a cheating party may post anything once.
-	evidenceWrites := uint64(len(c.Cheats)) * senderCount * protocol.CountWrites(protocol.MaxTransactionBytes)
+	var evidenceWrites uint64
+	for _, cheat := range c.Cheats {
+		if cheat.Started <= verdict.Observed { // each sender may post the largest evidence of it
+			evidenceWrites += senderCount * protocol.CountWrites(protocol.MaxTransactionBytes)
+		}
+	}
 	writesPerBlock := senderCount * writesPerSenderAndBlock
 	if slices.ContainsFunc(c.DirectPosts, func(post history.DirectPost) bool { return post.Observed <= verdict.Observed }) {
 		writesPerBlock += directWritesPerBlock

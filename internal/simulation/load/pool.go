@@ -57,7 +57,7 @@ func (p *workerPool) close(ctx context.Context) {
 	if ctx.Err() == nil {
 		p.workers.Wait()
 	}
-	for range p.jobs { //nolint:revive // receiving a job discards it
+	for range p.jobs {
 	}
 }
 

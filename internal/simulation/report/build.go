@@ -16,7 +16,7 @@ import (
 func Build(h *history.History, options check.Options) *Report {
 	run, coverage := h.GetRun(), history.NewCoverage(h)
 	report := &Report{Scenario: run.Scenario, SharedSignatureCache: run.SharedSignatureCache, Cheats: []Cheat{}}
-	report.AddChecks(check.CheckHistory(h, coverage, options)...)
+	report.AddChecks(check.RunChecks(h, coverage, options)...)
 	load := sumLoads(h.Loads)
 	report.DurationSeconds = (load.Ended - load.Started).Seconds()
 	report.addOperations(h, coverage, load)
