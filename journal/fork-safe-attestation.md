@@ -73,6 +73,7 @@ Only views that stay unresolved on the ledger cannot be refused. They have reser
 - **Evidence was built too early.** On real processes under load, 85 cheats were all convicted, but 5 convictions did not name the
   cheated key. A view conflicts as soon as the replay passes its size, which can be before the replay reaches the hidden write, or the write that the
   branch moved forward. Receipts that show no difference, or only a missing version, now wait up to 400 ms for more entries.
+  After that, one run with 100 cheats at 4,000 operations/s gave exactly 100 convictions, each naming its key, 6.0 to 7.0 s after the attestation.
 
 ## Left open
 
