@@ -2,6 +2,9 @@ module github.com/tallyrod/tallyrod
 
 go 1.26.0
 
+// One npm package ships Go files.
+ignore ./sdk/typescript/node_modules
+
 require (
 	github.com/anishathalye/porcupine v1.3.1
 	github.com/cockroachdb/pebble/v2 v2.1.7

@@ -97,7 +97,11 @@ func (c *Core) GetState(hash protocol.Hash) ([]byte, error) {
 }
 
 // GetFinalState returns the state and the proof of the recent final block with hash.
+// The zero hash selects the latest final block.
 func (c *Core) GetFinalState(hash protocol.Hash) (*api.FinalState, error) {
+	if hash == (protocol.Hash{}) {
+		hash = c.tree.final.Header.Hash()
+	}
 	n, err := c.findNodeWithState(hash)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,81 @@
+import { TallyrodError } from "../errors.js";
+import type { Hex } from "../protocol/bytes.js";
+import { describeError } from "../protocol/check.js";
+import type { TreeHead } from "../protocol/merkle.js";
+
+/** One key of a read. */
+export interface Query {
+  key: string;
+  /** If this is the current version, the server omits the value. */
+  knownVersion?: number | undefined;
+}
+
+/** The verified state of one key. */
+export interface Item {
+  key: string;
+  /** False for a key that was deleted or never written. */
+  found: boolean;
+  /** 0 for a key that was never written. A deleted key keeps its version. */
+  version: number;
+  /** Whether `version` is the query's `knownVersion`. */
+  unchanged: boolean;
+  /** Undefined if the key is not found or is unchanged. */
+  value: Uint8Array | undefined;
+  /** The SHA-256 of the value, and zeros unless `found`. */
+  valueHash: Hex;
+  /** The log position of the read. */
+  head: TreeHead;
+}
+
+/** The stages of a write, which normally goes from `pending` to `receipted` to `saved`. */
+export const WRITE_STATES = [
+  "pending", // in the outbox, without a receipt
+  "receipted", // in a log that the server signed
+  "saved", // in a final commitment that 2f + 1 aggregators hold
+  "dropped", // a final commitment contradicts its receipt
+  "failed", // was pending, and is proven never to apply
+  "superseded", // was pending for so long that the server no longer has the entry that would tell its outcome
+] as const;
+export type WriteState = (typeof WRITE_STATES)[number];
+
+/** Locates the entry that shows a write in a signed log. */
+export interface WriteReceipt {
+  log: Hex;
+  head: TreeHead;
+  index: number;
+  leafHash: Hex;
+}
+
+/** One write at one time. It is plain data, so an application can store it and wait for it later. */
+export interface WriteStatus {
+  key: string;
+  version: number;
+  state: WriteState;
+  /** Zeros for a deletion. */
+  valueHash: Hex;
+  operationId: Hex;
+  receipt: WriteReceipt | undefined;
+}
+
+/** Reports a write that may or may not have been applied. */
+export class UnknownOutcomeError extends TallyrodError {
+  constructor(
+    readonly write: WriteStatus,
+    cause: unknown,
+  ) {
+    super("unknown_outcome", `key ${JSON.stringify(write.key)} version ${write.version} is ${write.state}: ${describeError(cause)}`, {
+      cause,
+    });
+  }
+}
+
+/** An attestation that has been handed over. */
+export interface AttestationResult {
+  hash: Hex;
+  operationCount: number;
+  rejectedCount: number;
+  /** Whether it went to the ledger because no aggregator quorum answered. */
+  direct: boolean;
+  /** The covering epoch. It is undefined while a validator has merely accepted it; it then stays in the outbox. */
+  epoch: number | undefined;
+}

@@ -1,0 +1,60 @@
+import { EpochResponse } from "../protocol/attestation.js";
+import { getElement } from "../protocol/check.js";
+import { decode } from "../protocol/codec.js";
+import { getQuorum, selectGroup } from "../protocol/configuration.js";
+import type { Context } from "./context.js";
+import { runDetached, type Scope } from "./scope.js";
+
+// The schedule is in fractions of an epoch. The comments give the times for a 30 s epoch.
+/** 1.9 s: from a session's first operation to the boundary query, and the query's timeout. */
+const QUERY_FRACTION = 1 / 16;
+/** 7.5 s: from the first operation to the attestation if the query fails, and between retries. */
+export const FALLBACK_FRACTION = 1 / 4;
+/** 10 s: how much a boundary may be delayed before the client attests for it again. */
+const EARLY_FRACTION = 1 / 3;
+
+function findMedian<T>(items: T[], compare: (first: T, second: T) => number): T {
+  return getElement([...items].sort(compare), items.length >> 1);
+}
+
+/** Returns the end of the epoch on the monotonic clock: the median of 2f + 1 aggregators, which a faulty one cannot move past a correct one's. */
+async function fetchBoundary({ network, state }: Context, scope: Scope): Promise<{ epoch: number; endsAt: number }> {
+  const group = selectGroup(getElement(network.listConfigurations(network.log.id), 0), state.key.publicKey);
+  const answers = await network.nodes.callMany(scope, {
+    endpoints: network.nodes.rotateEndpoints(group),
+    neededCount: getQuorum(group),
+    hedgeDelayMs: (network.epochMs * QUERY_FRACTION) / 4,
+    route: "/v1/epoch",
+    parse(response) {
+      const answer = decode(EpochResponse, response);
+      return { ...answer, endsAt: performance.now() + Math.min(answer.msToBoundary, network.epochMs) };
+    },
+  });
+  const { configurationSequence } = findMedian(answers, (first, second) => first.configurationSequence - second.configurationSequence);
+  if (configurationSequence > network.configuration.sequence) runDetached(network.refreshState());
+  const { epoch, endsAt } = findMedian(answers, (first, second) => first.epoch - second.epoch || first.endsAt - second.endsAt);
+  network.noteEpoch(epoch);
+  return { epoch, endsAt };
+}
+
+/**
+ * Returns at the first epoch boundary after the call, with the epoch that starts there, or within a quarter of an epoch if the
+ * aggregators do not name it. It skips the start of `attestedEpoch`, because a fork delays a boundary after its time was announced.
+ */
+export async function waitForBoundary(context: Context, attestedEpoch: number | undefined): Promise<number | undefined> {
+  const {
+    scope,
+    network: { epochMs },
+  } = context;
+  const startedAt = performance.now();
+  const sleepUntil = (time: number, epoch?: number) => scope.sleep(time - performance.now()).then(() => epoch);
+  await scope.sleep(epochMs * QUERY_FRACTION);
+  const boundary = await scope
+    .run((query) => fetchBoundary(context, query), { timeoutMs: epochMs * QUERY_FRACTION })
+    .catch(() => undefined);
+  if (!boundary) return sleepUntil(startedAt + epochMs * FALLBACK_FRACTION);
+  const { epoch, endsAt } = boundary;
+  if (epoch + 1 === attestedEpoch && endsAt - startedAt < epochMs * EARLY_FRACTION) return sleepUntil(endsAt + epochMs, epoch + 2);
+  const hasBoundaryPassed = endsAt - startedAt > epochMs && epoch !== attestedEpoch;
+  return hasBoundaryPassed ? epoch : sleepUntil(endsAt, epoch + 1);
+}

@@ -1,0 +1,74 @@
+import { TallyrodError } from "../errors.js";
+
+const FINISHED = new TallyrodError("unavailable", "the call has finished");
+
+/** What ends a scope besides its parent. */
+export interface ScopeLimits {
+  timeoutMs?: number | undefined;
+  signal?: AbortSignal | undefined;
+}
+
+/** A node in a tree of cancellation. Unlike `AbortSignal.any`, it leaves nothing behind in a long-lived parent. */
+export class Scope {
+  readonly #controller = new AbortController();
+  readonly #children = new Set<Scope>();
+
+  /** Aborts with the error that canceled the scope. */
+  get signal(): AbortSignal {
+    return this.#controller.signal;
+  }
+
+  /** Cancels this scope and its descendants. */
+  cancel(reason: Error): void {
+    this.#controller.abort(reason);
+    for (const child of this.#children) child.cancel(reason);
+  }
+
+  /** Runs `task` in a child scope, which is canceled when the task settles. */
+  async run<T>(task: (scope: Scope) => Promise<T>, { timeoutMs, signal }: ScopeLimits = {}): Promise<T> {
+    const child = new Scope();
+    const cancelOnAbort = () => child.cancel(new TallyrodError("unavailable", "the operation was aborted", { cause: signal?.reason }));
+    const cancelOnTimeout = () => child.cancel(new TallyrodError("unavailable", `timeout after ${timeoutMs} ms`));
+    const timer = timeoutMs === undefined ? undefined : setTimeout(cancelOnTimeout, timeoutMs);
+    signal?.addEventListener("abort", cancelOnAbort);
+    this.#children.add(child);
+    try {
+      this.signal.throwIfAborted();
+      if (signal?.aborted) cancelOnAbort();
+      child.signal.throwIfAborted();
+      return await task(child);
+    } finally {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", cancelOnAbort);
+      this.#children.delete(child);
+      child.cancel(FINISHED);
+    }
+  }
+
+  /** Settles as `promise` does, unless the scope is canceled first. */
+  wait<T>(promise: Promise<T>): Promise<T> {
+    promise.catch(() => undefined); // a canceled scope does not observe the rejection
+    return this.run(
+      ({ signal }) =>
+        new Promise<T>((resolve, reject) => {
+          signal.addEventListener("abort", () => reject(signal.reason as Error));
+          promise.then(resolve, reject);
+        }),
+    );
+  }
+
+  /** Fulfills after `delayMs`, unless the scope is canceled first. */
+  async sleep(delayMs: number): Promise<void> {
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    try {
+      await this.wait(new Promise((resolve) => (timer = setTimeout(resolve, Math.max(0, delayMs)))));
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+}
+
+/** Runs `work` without waiting for it. Its failure is dropped: the caller must have another path that retries or reports it. */
+export function runDetached(work: Promise<unknown>): void {
+  work.catch(() => undefined);
+}

@@ -1,0 +1,17 @@
+export { Client } from "./client/client.js";
+export type { CallOptions, ClientOptions, GetOptions, WriteOptions } from "./client/options.js";
+export { UnknownOutcomeError } from "./client/results.js";
+export type { AttestationResult, Item, Query, WriteReceipt, WriteState, WriteStatus } from "./client/results.js";
+export type { Transport, TransportRequest, TransportResponse } from "./client/transport.js";
+export { type ErrorCode, hasCode, TallyrodError } from "./errors.js";
+export type { Hex } from "./protocol/bytes.js";
+export type { Evidence } from "./protocol/evidence.js";
+export type { Genesis } from "./protocol/genesis.js";
+export type { TreeHead } from "./protocol/merkle.js";
+export { getObservedRecord, type Observation } from "./protocol/observation.js";
+export type { Conviction, LedgerRecord, Progress, Verdict } from "./protocol/record.js";
+export { createSigner, importSigner, type Signer } from "./signer.js";
+export { openIndexedDbStore } from "./store/indexeddb.js";
+export { MemoryStore } from "./store/memory.js";
+export type { Changes, Store } from "./store/store.js";
+export { parseGenesis, type ProvenRecord, type VerdictFile, verifyVerdictFile } from "./verify.js";

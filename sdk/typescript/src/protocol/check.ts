@@ -1,0 +1,33 @@
+/** Throws an Error with `message` unless `condition` holds. */
+export function check(condition: unknown, message: string): asserts condition {
+  if (!condition) throw new Error(message);
+}
+
+/** Returns `items[index]`, which must exist. A negative index counts from the end. */
+export function getElement<T>(items: readonly T[], index: number): T {
+  const item = items.at(index);
+  if (item === undefined) throw new RangeError(`list of ${items.length} elements has no index ${index}`);
+  return item;
+}
+
+/** Returns the message of a thrown value. */
+export function describeError(error: unknown): string {
+  return error instanceof Error ? error.message : String(error);
+}
+
+/** Returns the result of `attempt`, or undefined if it throws. */
+export function tryCall<T>(attempt: () => T): T | undefined {
+  try {
+    return attempt();
+  } catch {
+    return undefined;
+  }
+}
+
+/** Reports whether `verification` fulfills. */
+export function isFulfilled(verification: Promise<unknown>): Promise<boolean> {
+  return verification.then(
+    () => true,
+    () => false,
+  );
+}

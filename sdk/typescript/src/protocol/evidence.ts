@@ -1,0 +1,118 @@
+import { type Hex, hexToBytes } from "./bytes.js";
+import { check, tryCall } from "./check.js";
+import { decode, hash, hexBytes, type Infer, optional, struct, uint, union } from "./codec.js";
+import { hashHex, Prefix } from "./hash.js";
+import { Checkpoint, type Log } from "./log.js";
+import { isSameHead, ProvenRanges, RangeProof } from "./merkle.js";
+import { getObservedRecord, Observation, verifyObservation } from "./observation.js";
+import { deriveNonce } from "./receipt.js";
+import { computeRootAfter, StateProof, verifyStateProof } from "./trie.js";
+import { Entry, findKeyProblem, getRegistrationKey, hashWrite, type Write } from "./write.js";
+
+const EntryBytes = hexBytes(2048);
+
+/** Two checkpoints that are not on one log. The observations only name a key and its versions. */
+const Equivocation = struct({
+  smaller: Checkpoint,
+  larger: Checkpoint,
+  proof: RangeProof,
+  served: optional(Observation),
+  current: optional(Observation),
+});
+
+/** An entry that breaks the transition rule. The state proofs are under the previous state root. */
+const InvalidEntry = struct({
+  checkpoint: Checkpoint,
+  index: uint,
+  previous: EntryBytes,
+  entry: EntryBytes,
+  proof: RangeProof,
+  key: optional(StateProof),
+  registration: optional(StateProof),
+});
+
+/** Two observations of one key that no valid log contains. */
+const StaleRead = struct({ served: Observation, current: Observation });
+
+/** A read that was made after `view` was signed, yet answered at a size no larger than it. */
+const Rollback = struct({ view: Checkpoint, salt: hash, answer: Observation });
+
+/** Proves a violation from the server's own signatures. Exactly one field is set. */
+export const Evidence = union({ equivocation: Equivocation, invalidEntry: InvalidEntry, staleRead: StaleRead, rollback: Rollback });
+export type Evidence = Infer<typeof Evidence>;
+
+/** Fulfills only if the server of `log` broke the protocol. */
+export async function verifyEvidence(log: Log, { equivocation, invalidEntry, staleRead, rollback }: Evidence): Promise<void> {
+  if (equivocation) return verifyEquivocation(log, equivocation);
+  if (invalidEntry) return verifyInvalidEntry(log, invalidEntry);
+  if (staleRead) return verifyStaleRead(log, staleRead);
+  check(rollback, "evidence is empty");
+  return verifyRollback(log, rollback);
+}
+
+function isSameCheckpoint(first: Checkpoint, second: Checkpoint): boolean {
+  return isSameHead(first, second) && first.signature === second.signature;
+}
+
+async function verifyEquivocation(log: Log, { smaller, larger, proof, served, current }: Infer<typeof Equivocation>): Promise<void> {
+  await Promise.all([log.verifyCheckpoint(smaller), log.verifyCheckpoint(larger)]);
+  const needsProof = smaller.size !== larger.size || proof.cuts.length + proof.hashes.length > 0;
+  const prefixRoot = needsProof ? new ProvenRanges(proof, larger).getPrefixRoot(smaller.size) : larger.root;
+  check(prefixRoot, `proof has no cut at size ${smaller.size}`);
+  check(prefixRoot !== smaller.root, `checkpoint of size ${smaller.size} is a prefix of the checkpoint of size ${larger.size}`);
+  if (!served) return check(!current, "current observation has no served observation");
+  const [servedUnder, other] = isSameCheckpoint(served.checkpoint, smaller) ? [smaller, larger] : [larger, smaller];
+  check(isSameCheckpoint(served.checkpoint, servedUnder), "served observation is under neither checkpoint");
+  await verifyObservation(log, served);
+  if (!current) return;
+  check(
+    isSameCheckpoint(current.checkpoint, other) && current.key === served.key,
+    "current observation is not of the served key under the other checkpoint",
+  );
+  await verifyObservation(log, current);
+}
+
+async function verifyInvalidEntry(log: Log, evidence: Infer<typeof InvalidEntry>): Promise<void> {
+  const { checkpoint, index, previous } = evidence;
+  await log.verifyCheckpoint(checkpoint);
+  const proven = new ProvenRanges(evidence.proof, checkpoint);
+  proven.checkLeaf(index, hashHex(Prefix.logLeaf, evidence.entry));
+  if (index > 0) proven.checkLeaf(index - 1, hashHex(Prefix.logLeaf, previous));
+  const previousRoot = index > 0 ? decode(Entry, hexToBytes(previous)).stateRoot : log.descriptor.initialStateRoot;
+  const entry = tryCall(() => decode(Entry, hexToBytes(evidence.entry)));
+  if (!entry) return; // a malformed entry is the violation
+  const expectedRoot = entry.write ? await applyWrite(log, entry.write, evidence, previousRoot) : previousRoot;
+  check(entry.stateRoot !== expectedRoot, `entry ${index} is valid`);
+}
+
+/** Returns the state root after `write`, or undefined if the transition rule forbids it. Throws if a proof is missing or invalid. */
+async function applyWrite(log: Log, write: Write, proofs: Infer<typeof InvalidEntry>, stateRoot: Hex): Promise<Hex | undefined> {
+  check(proofs.key, "the state proof of the written key is missing");
+  verifyStateProof(proofs.key, stateRoot, write.key);
+  const registrationKey = getRegistrationKey(write.key);
+  if (registrationKey) {
+    check(proofs.registration, "the state proof of the registration is missing");
+    verifyStateProof(proofs.registration, stateRoot, registrationKey);
+  }
+  const isValid =
+    !findKeyProblem(write.key) &&
+    log.isAuthorized(write, registrationKey ? proofs.registration?.record : undefined) &&
+    write.version === (proofs.key.record?.version ?? 0) + 1 &&
+    (await log.isSigned(write));
+  return isValid ? computeRootAfter(proofs.key, write) : undefined;
+}
+
+async function verifyStaleRead(log: Log, { served, current }: Infer<typeof StaleRead>): Promise<void> {
+  await Promise.all([verifyObservation(log, served), verifyObservation(log, current)]);
+  const [servedRecord, currentRecord] = [getObservedRecord(served), getObservedRecord(current)];
+  const hasLowerVersion = (servedRecord?.version ?? 0) < (currentRecord?.version ?? 0) && served.index >= current.index;
+  const hasAnotherRecord =
+    servedRecord && servedRecord.version === currentRecord?.version && hashWrite(servedRecord) !== hashWrite(currentRecord);
+  check(served.key === current.key && (hasLowerVersion || hasAnotherRecord), "the observations do not contradict each other");
+}
+
+async function verifyRollback(log: Log, { view, salt, answer }: Infer<typeof Rollback>): Promise<void> {
+  await Promise.all([log.verifyCheckpoint(view), verifyObservation(log, answer)]);
+  check(answer.read?.nonce === deriveNonce(salt, view), "the answered nonce is not derived from the view");
+  check(answer.checkpoint.size <= view.size, `the answer at size ${answer.checkpoint.size} is later than the view of size ${view.size}`);
+}

@@ -1,0 +1,90 @@
+import type { Hex } from "./bytes.js";
+import { check, getElement } from "./check.js";
+import { encode, hash, hexBytes, type Infer, list, signature, struct, uint, versioned } from "./codec.js";
+import { type Genesis, getWitnessCount } from "./genesis.js";
+import { buildStatement, hashBytes, hashHex, hashLeaf } from "./hash.js";
+import { normalizeCuts, ProvenRanges, RangeProof, TreeHead } from "./merkle.js";
+import { verifySignature } from "./signature.js";
+
+const MAX_DESCENDANTS = 1024;
+const HASH_BYTES = 32;
+
+/** The content of a ledger block without its transactions. */
+export const Header = versioned(
+  struct({ height: uint, slot: uint, parent: hash, transactionsHash: hash, totalWrites: uint, stateRoot: hash, records: TreeHead }),
+);
+export type Header = Infer<typeof Header>;
+
+/** Proves that `header` is final, by votes for its last descendant or by the signature of each descendant's leader. */
+export const FinalityProof = struct({
+  header: Header,
+  descendants: list(Header, MAX_DESCENDANTS),
+  signatures: list(struct({ validator: uint, signature }), MAX_DESCENDANTS),
+});
+export type FinalityProof = Infer<typeof FinalityProof>;
+
+/** Proves that `record` is the final ledger record at `index`, and that `block` emitted it. */
+export const RecordProof = struct({ record: hexBytes(1 << 20), index: uint, block: Header, range: RangeProof, finality: FinalityProof });
+export type RecordProof = Infer<typeof RecordProof>;
+
+function hashHeader(header: Header): Hex {
+  return hashBytes(buildStatement("header", encode(Header, header)));
+}
+
+/** Throws unless `proof` shows its header to be final on the ledger of `genesis`. */
+export async function verifyFinality(genesis: Genesis, proof: FinalityProof): Promise<void> {
+  check(proof.descendants.length > 0, "finality proof has no descendants");
+  let parent = proof.header;
+  for (const child of proof.descendants) {
+    const isChild = child.parent === hashHeader(parent) && child.height === parent.height + 1 && child.slot > parent.slot;
+    check(isChild, `a descendant in the finality proof is not a child of the block at height ${parent.height}`);
+    parent = child;
+  }
+  const statements = genesis.ledger.finality === "depth" ? listBlockStatements(genesis, proof) : listVoteStatements(genesis, proof);
+  await Promise.all(
+    proof.signatures.map(async ({ validator, signature }, index) => {
+      const isValid = await verifySignature(getElement(genesis.validators, validator).publicKey, getElement(statements, index), signature);
+      check(isValid, `the signature of validator ${validator} is invalid`);
+    }),
+  );
+}
+
+function listVoteStatements(genesis: Genesis, { descendants, signatures }: FinalityProof): Uint8Array[] {
+  const quorum = Math.floor((2 * genesis.validators.length) / 3) + 1;
+  check(signatures.length === quorum, `finality proof has ${signatures.length} votes; expected ${quorum}`);
+  const target = getElement(descendants, -1);
+  const statement = buildStatement("vote", genesis.id, encode(uint, target.height - 1), hashHeader(target));
+  return signatures.map(({ validator }, index) => {
+    const isAscending = validator > (signatures[index - 1]?.validator ?? -1) && validator < genesis.validators.length;
+    check(isAscending, `vote ${index} names validator ${validator}; expected ascending indexes below ${genesis.validators.length}`);
+    return statement;
+  });
+}
+
+function listBlockStatements(genesis: Genesis, { descendants, signatures }: FinalityProof): Uint8Array[] {
+  const leaders = descendants.map((header) => header.slot % genesis.validators.length);
+  const isSufficient = (chain: number[]) =>
+    chain.length >= genesis.ledger.confirmationDepth && new Set(chain).size >= getWitnessCount(genesis);
+  check(
+    isSufficient(leaders) && !isSufficient(leaders.slice(0, -1)) && signatures.length === leaders.length,
+    `finality proof is not the shortest signed chain of at least ${genesis.ledger.confirmationDepth} blocks by ${getWitnessCount(genesis)} leaders`,
+  );
+  return descendants.map((header, index) => {
+    check(signatures[index]?.validator === leaders[index], `descendant ${index} is not signed by the leader of slot ${header.slot}`);
+    return buildStatement("block", genesis.id, hashHeader(header));
+  });
+}
+
+/** Checks every field of `proof` against `genesis`. */
+export async function verifyRecordProof(genesis: Genesis, { record, index, block, range, finality }: RecordProof): Promise<void> {
+  const expectedCuts = normalizeCuts(finality.header.records.size, [index, index + 1, block.records.size]).join();
+  check(range.cuts.join() === expectedCuts, `record proof has cuts [${range.cuts.join()}]; expected [${expectedCuts}]`);
+  const proven = new ProvenRanges(range, finality.header.records);
+  const headerWithoutRecordsRoot = encode(Header, block).subarray(0, -HASH_BYTES);
+  proven.checkLeaf(index, hashLeaf(buildStatement("ledger-record", headerWithoutRecordsRoot, hashHex(record))));
+  check(
+    proven.getPrefixRoot(block.records.size) === block.records.root,
+    `the record list of block ${block.height} is not a prefix of the final list`,
+  );
+  await verifyFinality(genesis, finality);
+}

@@ -1,0 +1,78 @@
+import { encodeText, type Hex, ZERO_HASH } from "./bytes.js";
+import {
+  bool,
+  bytes,
+  conditional,
+  encode,
+  fixed,
+  hash,
+  type Infer,
+  merge,
+  optional,
+  publicKey,
+  signature,
+  string,
+  struct,
+  uint,
+  versioned,
+} from "./codec.js";
+import { hashBytes, hashLeaf } from "./hash.js";
+
+/** Size limits of keys and values. */
+export const MAX_KEY_BYTES = 1024;
+export const MAX_VALUE_BYTES = 16 << 20;
+
+const REGISTRATION_PREFIX = "_publishers/";
+
+/** Layouts of a key, a value and an operation ID. */
+export const Key = string(MAX_KEY_BYTES);
+export const Value = bytes(MAX_VALUE_BYTES);
+export const OperationId = fixed(16);
+
+/** The signed fields of a {@link Write}. */
+export const UnsignedWrite = struct({
+  key: Key,
+  version: uint,
+  tombstone: bool,
+  valueHash: conditional((write) => !write.tombstone, hash, ZERO_HASH),
+  registrationVersion: uint,
+  operationId: OperationId,
+  signer: publicKey,
+});
+export type UnsignedWrite = Infer<typeof UnsignedWrite>;
+
+/** A signed change to one key. A key's latest write is its record. */
+export const Write = merge(UnsignedWrite, struct({ signature }));
+export type Write = Infer<typeof Write>;
+
+/** One leaf of the log: a write, or a tick if `write` is undefined. */
+export const Entry = versioned(
+  struct({ timestampMs: uint, stateRoot: hash, write: optional(Write), readsRoot: conditional((entry) => !entry.write, hash, ZERO_HASH) }),
+);
+export type Entry = Infer<typeof Entry>;
+
+/** Returns the record hash that the state trie stores. */
+export function hashWrite(write: Write): Hex {
+  return hashBytes(encode(Write, write));
+}
+
+/** Returns the RFC 6962 hash of `entry`. */
+export function hashEntry(entry: Entry): Hex {
+  return hashLeaf(encode(Entry, entry));
+}
+
+/** Returns why `key` is not 1 to {@link MAX_KEY_BYTES} bytes of UTF-8 without ASCII control characters, or undefined if it is. */
+export function findKeyProblem(key: string): string | undefined {
+  if (typeof key !== "string") return `key has type ${typeof key}; expected a string`;
+  const byteCount = encodeText(key).length;
+  if (byteCount === 0 || byteCount > MAX_KEY_BYTES) return `key has ${byteCount} bytes; expected 1 to ${MAX_KEY_BYTES}`;
+  return /[^ -~\x80-\u{10ffff}]|\p{Surrogate}/u.test(key)
+    ? `key ${JSON.stringify(key)} is not UTF-8 text without control characters`
+    : undefined;
+}
+
+/** Returns the key under which the publisher of `key` is registered, or undefined if only the owner may write it. */
+export function getRegistrationKey(key: string): string | undefined {
+  const slashIndex = key.indexOf("/");
+  return slashIndex > 0 && !key.startsWith(REGISTRATION_PREFIX) ? REGISTRATION_PREFIX + key.slice(0, slashIndex) : undefined;
+}

@@ -1,0 +1,33 @@
+import { TallyrodError } from "./errors.js";
+import { bytesToHex, type Hex, parseLatin1 } from "./protocol/bytes.js";
+import { check, describeError } from "./protocol/check.js";
+
+/** Signs writes with a publisher's or the owner's Ed25519 key. */
+export interface Signer {
+  readonly publicKey: Hex;
+  sign(message: Uint8Array<ArrayBuffer>): Promise<Uint8Array>;
+}
+
+/** Returns the signer of a WebCrypto Ed25519 key pair, whose private key may be non-extractable. */
+export async function createSigner({ publicKey, privateKey }: CryptoKeyPair): Promise<Signer> {
+  return {
+    publicKey: bytesToHex(new Uint8Array(await crypto.subtle.exportKey("raw", publicKey))),
+    sign: async (message) => new Uint8Array(await crypto.subtle.sign("Ed25519", privateKey, message)),
+  };
+}
+
+/** Returns the signer of a PKCS #8 PEM key, the format of `tallyrod keygen`. */
+export async function importSigner(pem: string): Promise<Signer> {
+  try {
+    const base64 = /-----BEGIN PRIVATE KEY-----([^-]+)-----END PRIVATE KEY-----/.exec(pem)?.[1];
+    check(base64, 'no PEM block of type "PRIVATE KEY"');
+    const privateKey = await crypto.subtle.importKey("pkcs8", parseLatin1(atob(base64)), "Ed25519", true, ["sign"]);
+    const { kty, crv, x } = await crypto.subtle.exportKey("jwk", privateKey);
+    return await createSigner({
+      privateKey,
+      publicKey: await crypto.subtle.importKey("jwk", { kty, crv, x }, "Ed25519", true, ["verify"]),
+    });
+  } catch (error) {
+    throw new TallyrodError("invalid", `Ed25519 signing key: ${describeError(error)}`, { cause: error });
+  }
+}
