@@ -34,8 +34,11 @@ func (c *checker) checkAttestations(totals *keyTotals) Result {
 			switch {
 			case !c.hasRunEvent():
 				continue
-			case attestation.OperationCount == 0 && attestation.RejectedCount == 0 && !c.victims[client]:
-				totals.g5.addf("client %d attested in epoch %d without an operation", client, attestation.Epoch)
+			case isEmpty(attestation):
+				if !c.victims[client] && !isContinuation(attestation, attestations) {
+					totals.g5.addf("client %d attested in epoch %d without an operation", client, attestation.Epoch)
+				}
+				continue
 			case attestation.OperationCount > 0 && attestation.FirstOperation < endOperation:
 				totals.g5.addf("client %d attested its operation %d twice", client, attestation.FirstOperation)
 			}
@@ -48,6 +51,18 @@ func (c *checker) checkAttestations(totals *keyTotals) Result {
 	}
 	return totals.g5.getResult("G5", "%d attestations by %d clients cover every operation outside %d abandoned sessions, at one per epoch or session",
 		len(c.Attestations), len(c.coverage.Clients), len(c.Abandonments))
+}
+
+func isEmpty(attestation history.Attestation) bool {
+	return attestation.OperationCount == 0 && attestation.RejectedCount == 0
+}
+
+// isContinuation reports whether an empty attestation accompanies another of its
+// client's. The SDK sends one with the views that do not fit in the first.
+func isContinuation(empty history.Attestation, attestations []history.Attestation) bool {
+	return slices.ContainsFunc(attestations, func(other history.Attestation) bool {
+		return !isEmpty(other) && max(other.Epoch, empty.Epoch)-min(other.Epoch, empty.Epoch) <= 1
+	})
 }
 
 // checkAttestationRate allows one attestation per epoch duration in every

@@ -282,7 +282,8 @@ func TestAttestationsCheck(t *testing.T) {
 	}
 	runCheckCases(t, []checkCase{
 		{"operation without an attestation", "G5", "is in no attestation", func(f *fixture) { f.remove(&f.readAttestation) }},
-		{"attestation without an operation", "G5", "without an operation", func(f *fixture) { f.add(new(newAttestation(reader, 1, 2, 0))) }},
+		{"attestation without an operation", "G5", "without an operation", func(f *fixture) { f.add(new(newAttestation(reader, 2, 2, 0))) }},
+		{"views that need a second attestation", "", "", func(f *fixture) { f.add(new(newAttestation(reader, 0, 2, 0))) }},
 		{"operation attested twice", "G5", "twice", func(f *fixture) { f.add(new(newAttestation(reader, 1, 1, 1))) }},
 		{"three attestations in one epoch and session", "G5", "more than once per epoch", func(f *fixture) { attestOften(f, false) }},
 		{"three sessions in one epoch", "", "", func(f *fixture) { attestOften(f, true) }},
