@@ -131,6 +131,15 @@ func (a *aggregator) recordSignedEpochs(transactions [][]byte) {
 			a.unsignedEpoch = max(a.unsignedEpoch, transaction.Bundle.Epoch+1)
 		} else if transaction.Report != nil && transaction.Report.OK != nil {
 			a.unsignedEpoch = max(a.unsignedEpoch, transaction.Report.OK.Epoch+1)
+			a.checkOKReport(transaction.Report.OK.Epoch)
+		}
+	}
+}
+
+func (a *aggregator) checkOKReport(epoch uint64) {
+	for _, c := range a.world.clients {
+		if acknowledged, found := a.archive[c]; found && acknowledged <= epoch && !a.log.contains(c.receipt.Checkpoint.TreeHead) {
+			a.world.failf(Rule, "%s reports ok for epoch %d without the view of %s, which it acknowledged for epoch %d", a.name, epoch, c.name, acknowledged)
 		}
 	}
 }

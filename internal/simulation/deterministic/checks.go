@@ -17,7 +17,7 @@ func (o *observer) checkRecord(block *observedBlock, record *protocol.Record) {
 	switch {
 	case record.Conviction != nil:
 		if !w.server.cheat.forks && !w.server.cheat.rollsBack {
-			w.failf(NoFalseAlarm, "a server with one valid log is convicted by %s evidence", record.Conviction.Evidence.Kind())
+			w.failf(NoFalseConviction, "a server with one valid log is convicted by %s evidence", record.Conviction.Evidence.Kind())
 		}
 	case record.Progress != nil:
 		if saved := record.Progress.Saved; saved != block.parent.getLog().Progress.Saved {
@@ -75,7 +75,7 @@ func (o *observer) checkVerdict(verdict observedVerdict) {
 	switch verdict.Outcome {
 	case protocol.Convicted:
 		if verdict.block.getLog().ConvictionCount == 0 {
-			w.failf(NoFalseAlarm, "epoch %d is convicted without evidence", epoch)
+			w.failf(NoFalseConviction, "epoch %d is convicted without evidence", epoch)
 		}
 	case protocol.Consistent:
 		if !w.server.isValidPrefix(verdict.Audited, verdict.Audited) {

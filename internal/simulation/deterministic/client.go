@@ -52,7 +52,8 @@ func (c *client) attest() {
 	}
 	c.side = w.drawSide()
 	for position, index := range c.order {
-		if _, isAcknowledged := c.epochs[index]; !isAcknowledged && (c.attemptCount > 1 || position < aggregatorQuorum) {
+		_, isAcknowledged := c.epochs[index]
+		if !isAcknowledged && (c.attemptCount > 1 || position < aggregatorQuorum) && !w.drawChance(w.plan.clientLossRate) {
 			c.requestAcknowledgment(index)
 		}
 	}
@@ -80,6 +81,9 @@ func (c *client) requestAcknowledgment(index int) {
 			w.send(c.process, a.process, func() { a.addReceipt(c) })
 		}
 		addEpoch(acknowledgment)
+		if c.isCheated() {
+			w.crashWitness(a)
+		}
 	})
 }
 

@@ -21,13 +21,15 @@ const (
 	faultValidatorDisk   faultKind = "validator disk loss"
 	faultAggregatorCrash faultKind = "aggregator crash"
 	faultAggregatorDisk  faultKind = "aggregator disk loss"
+	faultNoGossip        faultKind = "no gossip"
+	faultWitnessCrash    faultKind = "witness crash"
 	faultServerCrash     faultKind = "server crash"
 	faultClusterRestart  faultKind = "cluster restart"
 )
 
 var faultKinds = []faultKind{
 	faultFork, faultOutage, faultPartition, faultLossAndDelay, faultLinkCut, faultValidatorCrash, faultValidatorDisk,
-	faultAggregatorCrash, faultAggregatorDisk, faultServerCrash, faultClusterRestart,
+	faultAggregatorCrash, faultAggregatorDisk, faultNoGossip, faultWitnessCrash, faultServerCrash, faultClusterRestart,
 }
 
 func (k faultKind) isLedgerOnly() bool { return k == faultFork || k == faultOutage }
@@ -53,6 +55,9 @@ type faultState struct {
 func (w *world) injectFaults() {
 	if w.getSlot()%30 == 1 {
 		w.takeBackups()
+	}
+	if w.getSlot() == w.plan.cheatSlot && w.plan.hasFault(faultNoGossip) {
+		w.cutGossip()
 	}
 	if len(w.plan.faultKinds) == 0 || !w.drawChance(w.plan.faultRate) {
 		return
@@ -83,11 +88,35 @@ func (w *world) injectFault(kind faultKind, durationSlots uint64) bool {
 	case faultAggregatorCrash:
 		return w.injectCrash(drawElement(w.random, w.aggregators...).process, durationSlots)
 	case faultAggregatorDisk:
-		return w.replaceAggregatorDisk(durationSlots)
+		return w.replaceAggregatorDisk(drawElement(w.random, w.aggregators...), durationSlots)
 	case faultServerCrash:
 		return w.injectCrash(w.server.process, durationSlots)
-	default:
+	case faultClusterRestart:
 		return w.reserveLedger(&durationSlots) && w.restartCluster(durationSlots)
+	default:
+		return false // the cheat triggers the other kinds
+	}
+}
+
+// cutGossip keeps the correct aggregators apart until the faults end, so that each knows only what it acknowledged itself.
+func (w *world) cutGossip() {
+	w.tracef("the correct aggregators are cut off from each other")
+	w.countEvent("fault " + string(faultNoGossip))
+	for _, a := range w.aggregators {
+		for _, peer := range a.listPeers() {
+			w.network.cutCounts[link{a.process, peer.process}]++
+		}
+	}
+}
+
+// crashWitness may crash an aggregator that has just acknowledged a victim's view, before it can post evidence.
+func (w *world) crashWitness(a *aggregator) {
+	if w.faults.hasEnded || !w.plan.hasFault(faultWitnessCrash) || !a.isRunning || !w.drawChance(0.7) {
+		return
+	}
+	w.countEvent("fault " + string(faultWitnessCrash))
+	if downtimeSlots := drawElement[uint64](w.random, 0, 3*epochBlocks); !w.plan.hasFault(faultAggregatorDisk) || !w.replaceAggregatorDisk(a, 0) {
+		w.crashProcess(a.process, downtimeSlots)
 	}
 }
 
@@ -272,8 +301,8 @@ func (w *world) replaceValidatorDisk(downtimeSlots uint64) bool {
 	return true
 }
 
-func (w *world) replaceAggregatorDisk(downtimeSlots uint64) bool {
-	f, a := &w.faults, drawElement(w.random, w.aggregators...)
+func (w *world) replaceAggregatorDisk(a *aggregator, downtimeSlots uint64) bool {
+	f := &w.faults
 	if lost := f.lostAggregator; lost != nil && lost != a &&
 		(!lost.isRunning || !lost.core.GetStatus().IsRecovered || w.observer.getFinal().getLog().NextEpoch <= f.lostEpoch) {
 		return false

@@ -44,6 +44,10 @@ type plan struct {
 
 	cheat     cheat
 	cheatSlot uint64
+	// maxVictims bounds the clients that read the side branch. With one, a single lost view hides the cheat.
+	maxVictims int
+	// clientLossRate is the chance that a client cannot reach an aggregator in one attempt.
+	clientLossRate float64
 	// clientRate and faultRate are per slot.
 	clientRate, faultRate float64
 	// faultKinds is a random subset, because a run with every kind rarely gets far with any one.
@@ -59,6 +63,8 @@ func drawPlan(random *rand.Rand) plan {
 		validatorCount:    drawElement(random, 4, 4, 4, 4, 5, 7),
 		clientRate:        drawElement(random, 0.1, 0.3, 0.6),
 		faultRate:         drawElement(random, 0.04, 0.1, 0.25),
+		maxVictims:        drawElement(random, 1, 1, 1000),
+		clientLossRate:    drawElement(random, 0, 0.3, 0.6),
 		faultSlots:        4 * epochBlocks,
 	}
 	p.faultyValidatorCount = random.IntN(p.getValidatorFaultLimit() + 1)
@@ -78,6 +84,8 @@ func drawPlan(random *rand.Rand) plan {
 	}
 	return p
 }
+
+func (p *plan) hasFault(kind faultKind) bool { return slices.Contains(p.faultKinds, kind) }
 
 func (p *plan) getValidatorFaultLimit() int { return (p.validatorCount - 1) / 3 }
 

@@ -60,6 +60,7 @@ type server struct {
 	// cheat is the zero value until the cheat starts.
 	cheat         cheat
 	oldCheckpoint protocol.Checkpoint
+	victimCount   int
 	// isTargeted selects the aggregators that get the side branch or nothing.
 	isTargeted [aggregatorCount]bool
 	// hiddenCommitment is the transaction on the losing branch, and isExposed says that a correct aggregator has seen it.
@@ -198,8 +199,9 @@ func (s *server) selectBranch(index int) *branch {
 // serveClient performs one operation and returns its receipt.
 func (s *server) serveClient() protocol.Observation {
 	w, served := s.world, s.main
-	if s.side != nil && w.drawChance(0.3) {
+	if s.side != nil && s.victimCount < w.plan.maxVictims && w.drawChance(0.3) {
 		served = s.side
+		s.victimCount++
 	} else if w.drawChance(0.2) {
 		served.appendWrite(w.drawHash())
 	}

@@ -13,16 +13,16 @@ import (
 )
 
 var (
-	firstSeed   = flag.Uint64("seed", 0, "first seed")
-	seedCount   = flag.Uint64("seeds", 300, "number of seeds")
-	printsTrace = flag.Bool("trace", false, "run only -seed and print its trace")
-	ignoreRules = flag.Bool("ignore-rules", false, "report only violations of guarantees, not of the protocol rules behind them")
-	maxFailures = flag.Uint64("max-failures", 10, "stop after so many failed seeds")
+	firstSeed    = flag.Uint64("seed", 0, "first seed")
+	seedCount    = flag.Uint64("seeds", 300, "number of seeds")
+	printsTrace  = flag.Bool("trace", false, "run only -seed and print its trace")
+	onlyProperty = flag.String("property", "", "report only violations of this property, such as G2")
+	maxFailures  = flag.Uint64("max-failures", 10, "stop after so many failed seeds")
 )
 
 // TestSeeds runs a range of seeds on all cores.
 func TestSeeds(t *testing.T) {
-	options, count := Options{IgnoreRules: *ignoreRules}, *seedCount
+	options, count := Options{Only: Property(*onlyProperty)}, *seedCount
 	if *printsTrace {
 		options.Trace, count = os.Stdout, 1
 	}

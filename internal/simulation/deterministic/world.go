@@ -28,13 +28,13 @@ type Property string
 
 // Properties. Each is a guarantee, except Rule.
 const (
-	Saved        Property = "G1"
-	Detection    Property = "G2"
-	NoFalseAlarm Property = "G3"
-	Finality     Property = "G4"
-	NoGuess      Property = "G6"
-	BoundedState Property = "G7"
-	Progress     Property = "progress"
+	Saved             Property = "G1"
+	Detection         Property = "G2"
+	NoFalseConviction Property = "G3"
+	Finality          Property = "G4"
+	NoGuess           Property = "G6"
+	BoundedState      Property = "G7"
+	Progress          Property = "progress"
 	// Rule is a protocol rule on which a guarantee rests. Breaking it harms a guarantee only in some schedules.
 	Rule Property = "rule"
 )
@@ -54,8 +54,8 @@ func (v *Violation) Error() string {
 type Options struct {
 	// Trace, if set, receives one line per fault, block, record and attestation.
 	Trace io.Writer
-	// IgnoreRules continues after a Rule violation, to show whether a guarantee breaks too.
-	IgnoreRules bool
+	// Only, if set, ignores violations of other properties. It shows whether a broken Rule also breaks a guarantee.
+	Only Property
 }
 
 // Result describes one run.
@@ -106,6 +106,7 @@ func Run(seed uint64, options Options) Result {
 		}
 		if w.getSlot() >= timeoutSlot {
 			w.failf(Progress, "%d epochs after the last fault, %s", recoveryEpochs, missing)
+			break
 		}
 		for range stepsPerSlot {
 			w.runStep()
@@ -192,7 +193,7 @@ func (w *world) tracef(format string, arguments ...any) {
 }
 
 func (w *world) failf(property Property, format string, arguments ...any) {
-	if w.result.Violation == nil && (property != Rule || !w.options.IgnoreRules) {
+	if w.result.Violation == nil && (w.options.Only == "" || w.options.Only == property) {
 		w.result.Violation = &Violation{Property: property, Slot: w.getSlot(), Message: fmt.Sprintf(format, arguments...)}
 		w.tracef("%v", w.result.Violation)
 	}
