@@ -28,6 +28,9 @@ type deadline struct {
 	// startHeight is the tip height at which the server first owed something for epoch, or 0.
 	startHeight uint64
 	report      *protocol.OverdueReport
+	// laterView is the result of findLaterView since the tip was at laterHeight.
+	laterView   protocol.Checkpoint
+	laterHeight uint64
 }
 
 // AddCommitment takes an unverified commitment from the server.
@@ -131,7 +134,38 @@ func (c *Core) findServerDebt(held protocol.TreeHead) (protocol.Reason, *protoco
 	case len(c.tip.ListUnresolvedViews(epoch)) > 0:
 		return protocol.ReasonViewUnresolved, nil
 	}
-	return 0, nil
+	return c.findLaterDebt(held)
+}
+
+// findLaterDebt returns what the server has owed for a later epoch for the whole
+// grace period. A peer may count that view in this epoch and withhold its ok.
+// With another peer down, neither ok nor overdue reports would then ever reach a quorum.
+func (c *Core) findLaterDebt(held protocol.TreeHead) (protocol.Reason, *protocol.Checkpoint) {
+	later, deadline := c.findLaterView(held), &c.deadline
+	if later != deadline.laterView {
+		deadline.laterView, deadline.laterHeight = later, c.tipHeight
+	}
+	switch {
+	case later.Size == 0 || c.tipHeight < deadline.laterHeight+GetGraceBlocks(c.parameters):
+		return 0, nil
+	case later.Size > c.tip.LatestCommitment().Size:
+		return protocol.ReasonViewUnresolved, &later
+	}
+	return protocol.ReasonLogWithheld, &later
+}
+
+// findLaterView returns the smallest view that is on the ledger and beyond held,
+// or that is bundled and not in the log. It returns zero if there is none.
+func (c *Core) findLaterView(held protocol.TreeHead) (smallest protocol.Checkpoint) {
+	if index := slices.IndexFunc(c.views, func(open *view) bool { return open.epoch < c.header.epoch && !open.isConflicting }); index >= 0 {
+		smallest = c.views[index].Checkpoint
+	}
+	for _, opened := range c.tip.Views {
+		if size := opened.Checkpoint.Size; size > held.Size && (smallest.Size == 0 || size < smallest.Size) {
+			smallest = opened.Checkpoint
+		}
+	}
+	return smallest
 }
 
 // requestCommitment asks, once per block, for a commitment that the server has not got onto the ledger.

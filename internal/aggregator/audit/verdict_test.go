@@ -279,3 +279,23 @@ func TestUnknownStoredVersionIsRefused(t *testing.T) {
 		t.Fatalf("error is %v; expected one that names format version 2", err)
 	}
 }
+
+// With one aggregator down, two ok reports and one overdue report decide nothing.
+// The two must therefore join the third, although its view belongs to their next epoch.
+func TestViewOfALateBundleDoesNotStallTheEpoch(t *testing.T) {
+	c := newCluster(t, 0)
+	c.runToHeight(c.genesis.Ledger.BoundaryHeight(0))
+	committed, late := c.server.Fork(), c.members[2]
+	c.isPostingStopped, c.isCommitmentHidden = true, true
+	c.postProofs(committed)
+	c.runToHeight(c.genesis.Ledger.WindowEndHeight(0) - 1)
+	late.core = nil
+	c.runBlocks(1)
+	c.members[3].core = nil // after it has sent the bundle that closes the epoch
+	c.runBlocks(1)
+	writeKey(c.server, "key", "never committed")
+	late.log.replayFrom(c.server)
+	c.startMember(late)
+	c.finishEpoch(0)
+	c.requireOutcomes("unverified:view_unresolved")
+}

@@ -225,7 +225,9 @@ func (a *aggregator) replayPage(source replica) {
 	case source.size == size:
 		a.step(func() { a.core.AdoptView(checkpoint) })
 	default:
-		a.log = replica{source.branch, min(source.size, size+a.world.drawBetween(1, 32)), checkpoint}
+		if a.log = source; a.world.drawChance(0.3) {
+			a.log.size = a.world.drawBetween(size+1, source.size) // a page limit
+		}
 		if invalidIndex := source.branch.invalidIndex; invalidIndex > 0 && a.log.size > invalidIndex {
 			a.log.size = invalidIndex
 			a.step(func() { a.core.AddEvidence(source.accuseEntry(invalidIndex)) })

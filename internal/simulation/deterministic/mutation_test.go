@@ -69,10 +69,10 @@ var mutants = map[string]mutant{
 	"vote_ignores_earlier_votes": {Rule, []patch{{votePath, "source.Header.Slot >= c.votes.lastTargetSlot && ", "c.tree.getCanonical(min(source.Header.Height+1, eligibleHeight)).Header.Slot != c.votes.lastTargetSlot && "}}},
 	"vote_after_restart":         {Rule, []patch{{"internal/ledger/consensus/core.go", ", lastTargetSlot: config.StartSlot", ""}}},
 
-	"acknowledgment_epoch_decreases": {Detection, []patch{{auditPath + "ledger.go", "if epoch > c.header.epoch {\n\t\tc.signBundle(c.header.epoch)", "if epoch != c.header.epoch {\n\t\tif epoch > c.header.epoch && c.findBundle(c.header.epoch) == nil {\n\t\t\tc.signBundle(c.header.epoch)\n\t\t}"}}},
+	"acknowledgment_epoch_decreases": {Rule, []patch{{auditPath + "ledger.go", "if epoch > c.header.epoch {\n\t\tc.signBundle(c.header.epoch)", "if epoch != c.header.epoch {\n\t\tif epoch > c.header.epoch && c.findBundle(c.header.epoch) == nil {\n\t\t\tc.signBundle(c.header.epoch)\n\t\t}"}}},
 	"no_reposting":                   {Progress, []patch{{"internal/poster/reconciler.go", "if !entry.missing || tipHeight >= entry.submittedHeight+resubmitBlocks || tipHeight < entry.submittedHeight {", "if !known {"}}},
-	"aggregator_does_not_sync":       {Detection, []patch{{auditPath + "storage.go", "c.effects.Sync = true", ""}}},
-	"aggregator_skips_recovery":      {Detection, []patch{{auditPath + "peers.go", "c.hasQuorum(group, 0)", "true"}}},
+	"aggregator_does_not_sync":       {Rule, []patch{{auditPath + "storage.go", "c.effects.Sync = true", ""}}},
+	"aggregator_skips_recovery":      {Rule, []patch{{auditPath + "peers.go", "c.hasQuorum(group, 0)", "true"}}},
 	"ok_ignores_open_views":          {Rule, []patch{{auditPath + "reports.go", "held.epoch <= epoch || held.isConflicting", "held == nil"}}},
 	"prefix_convicts":                {NoFalseConviction, []patch{{"protocol/evidence.go", "if prefix == e.Smaller.TreeHead {", "if prefix == e.Larger.TreeHead && e.Smaller == e.Larger {"}}},
 	"deadline_of_one_block":          {Rule, []patch{{decidePath, "slot.OverdueCount >= deadlineBlocks", "slot.OverdueCount > 0"}}},
