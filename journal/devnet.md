@@ -50,4 +50,5 @@ The control key can halt the audit, so a genesis file has to declare `devnet`, a
 - The first start took 2.7 s, of which the servers spent 2 s in a grace period, waiting for a route that the aggregators
   did not serve yet. With the route, 4 validators, 3 servers and 4 aggregators are ready in 1.1 to 1.3 s on 2 cores.
 - A follower that restarted on an old disk stayed in recovery for 47 s, until the next write. The idle leader believed that
-  it had every entry, and so sent only heartbeats. Under constant load this cannot be seen.
+  it had every entry, and so sent only heartbeats. It needs an idle cluster and a restart so quick that no heartbeat
+  fails; the leader now probes every replica that asks for recovery.
