@@ -12,8 +12,12 @@ type clientFlags struct {
 // subcommands.
 func addClientFlags(command *cobra.Command) *clientFlags {
 	var flags clientFlags
-	command.PersistentFlags().StringVar(&flags.configPath, "config", "client.yaml", "client configuration `file`")
+	addConfigFlag(command, &flags.configPath)
 	command.PersistentFlags().StringVar(&flags.stateDirectory, "state-directory", "",
 		"`directory` that keeps this client's state between runs (default: "+defaultStateDirectoryName+" beside the configuration file)")
 	return &flags
+}
+
+func addConfigFlag(command *cobra.Command, path *string) {
+	command.PersistentFlags().StringVar(path, "config", "client.yaml", "client configuration `file`")
 }

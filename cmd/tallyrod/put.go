@@ -87,10 +87,17 @@ func (f *writeFlags) runMutation(command *cobra.Command, mutation client.Mutatio
 	})
 }
 
+func checkWaitFlag(wait string) error {
+	if state := client.WriteState(wait); state != "" && state != client.WriteReceipted && state != client.WriteSaved {
+		return newUsageError("--wait is %q; expected %q or %q", wait, client.WriteReceipted, client.WriteSaved)
+	}
+	return nil
+}
+
 // runWrites runs write in a session, waits for the state in --wait, and prints each write that exists.
 func (f *writeFlags) runWrites(command *cobra.Command, write func(context.Context, *client.Client) []client.WriteResult) error {
-	if state := client.WriteState(f.wait); state != "" && state != client.WriteReceipted && state != client.WriteSaved {
-		return newUsageError("--wait is %q; expected %q or %q", f.wait, client.WriteReceipted, client.WriteSaved)
+	if err := checkWaitFlag(f.wait); err != nil {
+		return err
 	}
 	var results []client.WriteResult
 	err := f.runSession(command, func(ctx context.Context, c *client.Client) (err error) {
