@@ -191,12 +191,14 @@ func (i *Injector) addTrials(cheats []scenario.Cheat) (trials []*trial) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	for _, cheat := range cheats {
-		cheat.DuringFork = cheat.DuringFork || cheat.Kind == scenario.CheatLosingBranchCommitment
 		t := &trial{
 			Injector: i, cheat: cheat, number: len(i.trials), kind: kinds[cheat.Kind],
 			result: report.Cheat{Kind: cheat.Kind, DuringFork: cheat.DuringFork},
 		}
 		t.isExposing = t.showsOwnCheckpoint
+		if cheat.Kind == scenario.CheatLosingBranchCommitment {
+			t.cheat.DuringFork, t.result.DuringFork = false, true // it causes its own fork
+		}
 		i.trials, trials = append(i.trials, t), append(trials, t)
 	}
 	return trials

@@ -29,7 +29,7 @@ func (i *Injector) runDuringFork(ctx context.Context, height uint64, trials []*t
 	}
 	var losingBlocks map[protocol.Hash]int
 	if err == nil {
-		losingBlocks, err = i.fetchLosingBlocks(ctx)
+		losingBlocks, err = i.fetchLosingBlocks(ctx, 0)
 	}
 	actions.Wait()
 	for _, t := range trials {
@@ -39,13 +39,14 @@ func (i *Injector) runDuringFork(ctx context.Context, height uint64, trials []*t
 	}
 }
 
-// fetchLosingBlocks returns the position from 1 in its side branch of each recent block that a validator reports as orphaned.
-func (i *Injector) fetchLosingBlocks(ctx context.Context) (map[protocol.Hash]int, error) {
+// fetchLosingBlocks returns the position from 1 in its side branch of each recent block
+// that the first validator to answer, from firstValidator on, reports as orphaned.
+func (i *Injector) fetchLosingBlocks(ctx context.Context, firstValidator int) (map[protocol.Hash]int, error) {
 	positions := map[protocol.Hash]int{}
 	err := retry(ctx, func(attemptIndex int) error {
 		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
-		status, err := i.ledger.GetStatus(attemptCtx, attemptIndex%len(i.genesis.Validators), api.StatusRequest{})
+		status, err := i.ledger.GetStatus(attemptCtx, (firstValidator+attemptIndex)%len(i.genesis.Validators), api.StatusRequest{})
 		if err != nil {
 			return err
 		}

@@ -80,7 +80,9 @@ func (s *targetedSession) updateKey(ctx context.Context, writer *load.Client) (c
 
 // startBranch forks the log and serves the branch for the key and otherKeys on a new loopback port.
 func (s *targetedSession) startBranch(ctx context.Context, otherKeys ...string) (err error) {
-	if s.branch, err = s.forkLog(ctx, append(otherKeys, s.key)...); err != nil {
+	// A publisher reads its registration before its first write.
+	registrationKey, _ := protocol.GetRegistrationKey(s.key)
+	if s.branch, err = s.forkLog(ctx, append(otherKeys, s.key, registrationKey)...); err != nil {
 		return err
 	}
 	server, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{Key: s.provider.signingKey})
