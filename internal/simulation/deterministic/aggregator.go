@@ -40,9 +40,10 @@ type aggregator struct {
 	// startStep is the origin of the core's clock.
 	startStep uint64
 
-	// lostLogs and unsignedEpoch are the state of the checks. unsignedEpoch
-	// follows the last epoch of any bundle or ok report since the disk was replaced.
-	lostLogs      []replica
+	// The other fields are the state of the checks.
+	lostLogs          []replica
+	isRecoveryChecked bool
+	// unsignedEpoch follows the last epoch of any bundle or ok report since the disk was replaced.
 	unsignedEpoch uint64
 }
 
@@ -65,7 +66,7 @@ func (a *aggregator) start() {
 		w.failf(Progress, "%s does not start: %v", a.name, err)
 		a.isRunning = false
 	}
-	a.core, a.follower, a.startStep = core, newFollower(w, a.process), w.step
+	a.core, a.follower, a.startStep, a.isRecoveryChecked = core, newFollower(w, a.process), w.step, false
 }
 
 func (a *aggregator) replaceStorage(storage aggregatorStorage) {
@@ -117,35 +118,26 @@ func (a *aggregator) step(use func()) bool {
 	if !a.disk.write(w, a.process, batch, effects.Sync) {
 		return false
 	}
-	a.recordSignedEpochs(effects.Transactions)
+	a.checkRecovery()
+	a.checkTransactions(effects.Transactions)
 	w.submitTransactions(a.process, effects.Transactions)
 	a.sendRequests(&effects)
 	return true
 }
 
-func (a *aggregator) recordSignedEpochs(transactions [][]byte) {
-	for _, data := range transactions {
-		var transaction protocol.Transaction
-		must(data, wire.Decode(data, &transaction))
-		if transaction.Bundle != nil {
-			a.unsignedEpoch = max(a.unsignedEpoch, transaction.Bundle.Epoch+1)
-		} else if transaction.Report != nil && transaction.Report.OK != nil {
-			a.unsignedEpoch = max(a.unsignedEpoch, transaction.Report.OK.Epoch+1)
-			a.checkOKReport(transaction.Report.OK.Epoch)
+// listPeers returns the correct aggregators among the core's peers.
+func (a *aggregator) listPeers() (peers []*aggregator) {
+	for _, endpoint := range a.core.ListPeers() {
+		if peer := a.world.findAggregator(endpoint.PublicKey); peer != nil {
+			peers = append(peers, peer)
 		}
 	}
+	return peers
 }
 
-func (a *aggregator) checkOKReport(epoch uint64) {
-	for _, c := range a.world.clients {
-		if acknowledged, found := a.archive[c]; found && acknowledged <= epoch && !a.log.contains(c.receipt.Checkpoint.TreeHead) {
-			a.world.failf(Rule, "%s reports ok for epoch %d without the view of %s, which it acknowledged for epoch %d", a.name, epoch, c.name, acknowledged)
-		}
-	}
-}
-
-func (a *aggregator) listPeers() []*aggregator {
-	return slices.DeleteFunc(slices.Clone(a.world.aggregators), func(peer *aggregator) bool { return peer == a })
+// servePeer is step for a request that only a peer may make.
+func (a *aggregator) servePeer(sender *aggregator, use func()) bool {
+	return slices.Contains(a.listPeers(), sender) && a.step(use)
 }
 
 func (a *aggregator) sendRequests(effects *audit.Effects) {
@@ -153,7 +145,7 @@ func (a *aggregator) sendRequests(effects *audit.Effects) {
 	if !effects.Gossip.IsEmpty() {
 		for _, peer := range a.listPeers() {
 			gossip := copyMessage(&effects.Gossip)
-			w.send(a.process, peer.process, func() { peer.step(func() { peer.core.ReceiveGossip(gossip) }) })
+			w.send(a.process, peer.process, func() { peer.servePeer(a, func() { peer.core.ReceiveGossip(gossip) }) })
 		}
 	}
 	for _, view := range effects.Probes {
@@ -197,8 +189,10 @@ func (a *aggregator) readSources(receive func(replica)) {
 		}
 		return replica{}, false
 	}, receive)
-	peer := drawElement(w.random, a.listPeers()...)
-	call(w, a.process, peer.process, func() (replica, bool) { return peer.log, peer.log.size > 0 }, receive)
+	if peers := a.listPeers(); len(peers) > 0 {
+		peer := drawElement(w.random, peers...)
+		call(w, a.process, peer.process, func() (replica, bool) { return peer.log, peer.log.size > 0 }, receive)
+	}
 }
 
 func (a *aggregator) fetchPages() {
@@ -239,7 +233,7 @@ func (a *aggregator) pollPeers() {
 	for _, peer := range a.listPeers() {
 		needsAll := a.core.NeedsCompleteSummary(aggregatorKeys[peer.index].Public())
 		a.requestSummary(peer.process, peer.index, func() (summary *audit.Summary, isDurable bool) {
-			isDurable = peer.step(func() { summary = copyMessage(peer.core.Summarize(needsAll)) })
+			isDurable = peer.servePeer(a, func() { summary = copyMessage(peer.core.Summarize(needsAll)) })
 			return summary, isDurable
 		})
 	}
@@ -283,9 +277,4 @@ func (a *aggregator) addReceipt(c *client) {
 	}
 	must(receipts, receipts.Verify(a.world.identity))
 	a.step(func() { a.core.AddReceipts(receipts) })
-}
-
-// hasHeld reports whether the aggregator has ever had head in its durable log.
-func (a *aggregator) hasHeld(head protocol.TreeHead) bool {
-	return a.log.contains(head) || slices.ContainsFunc(a.lostLogs, func(log replica) bool { return log.contains(head) })
 }

@@ -40,7 +40,10 @@ func (o *observer) checkSaved(block *observedBlock, saved protocol.TreeHead) {
 	if countSenders(block, 1, isCommitment) == 0 {
 		w.failf(Saved, "saved size %d is no commitment on the chain of slot %d", saved.Size, block.header.Slot)
 	}
-	holderCount := aggregatorCount - len(w.aggregators) // the faulty one may claim to
+	holderCount := 0
+	if w.byzantine != nil {
+		holderCount++
+	}
 	for _, a := range w.aggregators {
 		if a.hasHeld(saved) {
 			holderCount++
@@ -129,7 +132,7 @@ func (o *observer) checkStateBounds(block *observedBlock, byteCount int) {
 	isOutsideWindow := func(slot contract.Slot) bool {
 		return slot.Epoch < log.NextEpoch || slot.Epoch >= log.NextEpoch+contract.MaxPendingEpochs
 	}
-	if byteCount > maxStateBytes || decidedViewCount > aggregatorCount+1 || slices.ContainsFunc(log.Slots, isOutsideWindow) {
+	if byteCount > maxStateBytes || decidedViewCount > groupSize+w.plan.replacedCount+1 || slices.ContainsFunc(log.Slots, isOutsideWindow) {
 		w.failf(BoundedState, "the state at height %d has %d bytes, %d slots and %d views of decided epochs", block.header.Height, byteCount, len(log.Slots), decidedViewCount)
 	}
 }
@@ -138,6 +141,7 @@ func (o *observer) checkStateBounds(block *observedBlock, byteCount int) {
 func (w *world) findMissingProgress() string {
 	final, s := w.observer.getFinal().getLog(), w.server
 	lastEpoch, mustConvict := w.genesis.Ledger.OpenEpochAt(w.faults.endHeight), s.isExposed && w.faults.lostAggregator == nil
+	lastEpoch = max(lastEpoch, final.LatestConfiguration().FirstEpoch)
 	for _, c := range w.clients {
 		if !c.isCovered {
 			return c.name + " has no covering epoch"
@@ -152,6 +156,8 @@ func (w *world) findMissingProgress() string {
 	switch {
 	case uint64(len(verdicts)) <= lastEpoch:
 		return fmt.Sprintf("epoch %d has no final verdict", len(verdicts))
+	case w.plan.replacedCount > 0 && final.Configurations[0].Sequence == 0:
+		return "the replacement is not in force"
 	case mustConvict && !s.cheat.withholds && final.ConvictionCount == 0:
 		return "a cheater that serves its log is not convicted"
 	case s.cheat == cheat{} && verdicts[len(verdicts)-1].Outcome != protocol.Consistent:
@@ -168,7 +174,7 @@ func (w *world) findMissingProgress() string {
 		}
 	}
 	for _, a := range w.aggregators {
-		if !a.core.GetStatus().IsRecovered {
+		if final.IsAggregator(aggregatorKeys[a.index].Public(), final.NextEpoch) && !a.core.GetStatus().IsRecovered {
 			return a.name + " has not recovered"
 		}
 	}

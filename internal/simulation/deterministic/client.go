@@ -2,7 +2,6 @@ package deterministic
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/tallyrod/tallyrod/protocol"
@@ -17,7 +16,9 @@ type client struct {
 	world           *world
 	receipt         protocol.Observation
 	uploadsReceipts bool
-	// order lists the aggregators in the order of the attempts, and epochs their acknowledgments.
+	// configurations are the final ones that the client has learned. It refreshes them only when attempts fail.
+	configurations []protocol.LogConfiguration
+	// order lists a group's members in the order of the attempts. epochs has the acknowledgments by index in aggregatorKeys.
 	order        []int
 	epochs       map[int]uint64
 	attemptCount int
@@ -25,15 +26,16 @@ type client struct {
 	direct     []byte
 	directHash protocol.Hash
 
-	isCovered, isDirect bool
-	coveringEpoch       uint64
+	isCovered, isDirect        bool
+	coveringEpoch, coveredStep uint64
 }
 
 func (w *world) startClient() {
 	c := &client{
 		process: &process{name: fmt.Sprint("client", w.result.EventCounts["client"]), isRunning: true, side: w.drawSide()},
-		world:   w, uploadsReceipts: w.drawChance(0.5), order: w.random.Perm(aggregatorCount), epochs: map[int]uint64{},
+		world:   w, uploadsReceipts: w.drawChance(0.5), order: w.random.Perm(groupSize), epochs: map[int]uint64{},
 	}
+	c.configurations = w.observer.finalConfigurations[:1+w.random.IntN(len(w.observer.finalConfigurations))]
 	w.countEvent("client")
 	call(w, c.process, w.server.process, func() (protocol.Observation, bool) { return w.server.serveClient(), true }, func(receipt protocol.Observation) {
 		c.receipt, w.clients = receipt, append(w.clients, c)
@@ -51,10 +53,16 @@ func (c *client) attest() {
 		return
 	}
 	c.side = w.drawSide()
-	for position, index := range c.order {
-		_, isAcknowledged := c.epochs[index]
-		if !isAcknowledged && (c.attemptCount > 1 || position < aggregatorQuorum) && !w.drawChance(w.plan.clientLossRate) {
-			c.requestAcknowledgment(index)
+	if c.attemptCount%(quorumTimeoutSlots/2) == 0 {
+		c.configurations = w.observer.finalConfigurations
+	}
+	for _, configuration := range c.configurations {
+		for position, index := range c.order {
+			key := configuration.AggregatorGroups[0][index].PublicKey
+			_, isAcknowledged := c.epochs[findAggregatorIndex(key)]
+			if !isAcknowledged && (c.attemptCount > 1 || position < aggregatorQuorum) && !w.drawChance(w.plan.clientLossRate) {
+				c.requestAcknowledgment(key)
+			}
 		}
 	}
 	if c.attemptCount%quorumTimeoutSlots == 0 {
@@ -63,19 +71,18 @@ func (c *client) attest() {
 	w.schedule(stepsPerSlot, c.attest)
 }
 
-func (c *client) requestAcknowledgment(index int) {
-	w := c.world
+func (c *client) requestAcknowledgment(key protocol.PublicKey) {
+	w, a := c.world, c.world.findAggregator(key)
 	addEpoch := func(acknowledgment protocol.Acknowledgment) {
 		if !c.isCovered {
-			c.epochs[index] = acknowledgment.Epoch
+			c.epochs[findAggregatorIndex(key)] = acknowledgment.Epoch
 			c.selectCoveringEpoch()
 		}
 	}
-	if index == 0 && w.byzantine != nil {
+	if a == nil {
 		call(w, c.process, w.byzantine.process, w.byzantine.acknowledge, addEpoch)
 		return
 	}
-	a := w.aggregators[index-w.aggregators[0].index]
 	call(w, c.process, a.process, func() (protocol.Acknowledgment, bool) { return a.acknowledge(c) }, func(acknowledgment protocol.Acknowledgment) {
 		if acknowledgment.RequestsReceipts && c.uploadsReceipts {
 			w.send(c.process, a.process, func() { a.addReceipt(c) })
@@ -87,12 +94,25 @@ func (c *client) requestAcknowledgment(index int) {
 	})
 }
 
-// selectCoveringEpoch applies the SDK's rule to the acknowledgments so far.
+// selectCoveringEpoch applies the SDK's rule: a quorum of one group, for an epoch before the next known configuration.
 func (c *client) selectCoveringEpoch() {
-	epochs := slices.Sorted(maps.Values(c.epochs))
-	count, hasOutlier := c.world.genesis.Log.AggregatorGroups[0].SelectAcknowledgments(epochs)
-	if count > 0 && (!hasOutlier || c.attemptCount > quorumTimeoutSlots) {
-		c.cover(epochs[count-1])
+	for index, configuration := range c.configurations {
+		var epochs []uint64
+		group := configuration.AggregatorGroups[0]
+		for _, member := range group {
+			if epoch, found := c.epochs[findAggregatorIndex(member.PublicKey)]; found {
+				epochs = append(epochs, epoch)
+			}
+		}
+		slices.Sort(epochs)
+		count, hasOutlier := group.SelectAcknowledgments(epochs)
+		if count == 0 || (hasOutlier && c.attemptCount <= quorumTimeoutSlots) {
+			continue
+		}
+		if epoch := epochs[count-1]; index+1 == len(c.configurations) || epoch < c.configurations[index+1].FirstEpoch {
+			c.cover(epoch)
+			return
+		}
 	}
 }
 
@@ -114,7 +134,7 @@ func (c *client) postToLedger() {
 
 func (c *client) cover(epoch uint64) {
 	w := c.world
-	c.isCovered, c.coveringEpoch = true, epoch
+	c.isCovered, c.coveringEpoch, c.coveredStep = true, epoch, w.step
 	w.tracef("%s: view of size %d, cheated %t, covered by epoch %d, direct %t, acknowledgments %v", c.name, c.receipt.Checkpoint.Size, c.isCheated(), epoch, c.isDirect, c.epochs)
 	if c.isCheated() {
 		w.countEvent("cheated client attested")

@@ -19,7 +19,7 @@ func newDisk(durable consensus.MemoryStorage) disk {
 
 // reopen loses a random suffix of the unsynced batches, as a power loss does.
 func (d *disk) reopen(w *world) {
-	d.persist(w.random.IntN(len(d.unsynced) + 1))
+	d.persist(drawElement(w.random, 0, w.random.IntN(len(d.unsynced)+1)))
 	*d = newDisk(d.durable)
 }
 

@@ -103,7 +103,7 @@ func (w *world) cutGossip() {
 	w.tracef("the correct aggregators are cut off from each other")
 	w.countEvent("fault " + string(faultNoGossip))
 	for _, a := range w.aggregators {
-		for _, peer := range a.listPeers() {
+		for _, peer := range w.aggregators {
 			w.network.cutCounts[link{a.process, peer.process}]++
 		}
 	}
@@ -177,7 +177,8 @@ func (w *world) drawSide() int {
 
 // injectPartition splits the validators in two, with a faulty one on both sides. The other processes keep changing sides.
 func (w *world) injectPartition(durationSlots uint64) bool {
-	w.faults.isPartitioned = true
+	w.faults.isPartitioned, w.network.partitionsLedgerOnly = true, w.drawChance(0.5)
+	maxMoveSlots := drawElement(w.random, 20, 20+durationSlots)
 	firstSideCount := drawElement(w.random, 1, w.plan.validatorCount/2, w.plan.validatorCount/2)
 	for position, index := range w.random.Perm(w.plan.validatorCount) {
 		w.validators[index].side = 1
@@ -205,8 +206,8 @@ func (w *world) injectPartition(durationSlots uint64) bool {
 			}
 			sides = append(sides, p.side)
 		}
-		w.tracef("partition with sides %v", sides)
-		w.schedule(min(endStep-w.step, w.drawBetween(3, 20)*stepsPerSlot), moveProcesses)
+		w.tracef("partition with sides %v, of the ledger only %t", sides, w.network.partitionsLedgerOnly)
+		w.schedule(min(endStep-w.step, w.drawBetween(3, maxMoveSlots)*stepsPerSlot), moveProcesses)
 	}
 	moveProcesses()
 	return true

@@ -32,6 +32,8 @@ type network struct {
 	cutCounts       map[link]int
 	extraDelaySteps uint64
 	lossRate        float64
+	// partitionsLedgerOnly exempts the links between processes that are not validators from the partition.
+	partitionsLedgerOnly bool
 }
 
 func (w *world) addProcess(name string, program node) *process {
@@ -56,7 +58,10 @@ func (w *world) crashProcess(p *process, downtimeSlots uint64) {
 }
 
 func (n *network) isConnected(from, to *process) bool {
-	return (from.side == to.side || from.side == everySide || to.side == everySide) && (len(n.cutCounts) == 0 || n.cutCounts[link{from, to}] == 0)
+	_, isFromValidator := from.node.(*validator)
+	_, isToValidator := to.node.(*validator)
+	isSeparated := from.side != to.side && from.side != everySide && to.side != everySide && (isFromValidator || isToValidator || !n.partitionsLedgerOnly)
+	return !isSeparated && (len(n.cutCounts) == 0 || n.cutCounts[link{from, to}] == 0)
 }
 
 // send runs receive after a random delay, unless the message is lost or the receiver has crashed by then.

@@ -27,12 +27,13 @@ func (b *observedBlock) getLog() *contract.LogState { return getLogState(b.state
 
 // observer sees every block that is sent and every block that a correct validator makes final.
 type observer struct {
-	world          *world
-	blocks         map[protocol.Hash]*observedBlock
-	greatestHeight uint64
-	finalChain     []*observedBlock
-	finalRecords   [][]byte
-	finalVerdicts  []*protocol.Verdict
+	world               *world
+	blocks              map[protocol.Hash]*observedBlock
+	greatestHeight      uint64
+	finalChain          []*observedBlock
+	finalRecords        [][]byte
+	finalVerdicts       []*protocol.Verdict
+	finalConfigurations []protocol.LogConfiguration
 	// consistentVerdicts are those of every branch.
 	consistentVerdicts []observedVerdict
 }
@@ -45,7 +46,7 @@ type observedVerdict struct {
 func newObserver(w *world) *observer {
 	header, state := w.validators[0].core.GetFinal()
 	root := &observedBlock{header: header, state: state}
-	return &observer{world: w, blocks: map[protocol.Hash]*observedBlock{header.Hash(): root}, finalChain: []*observedBlock{root}}
+	return &observer{world: w, blocks: map[protocol.Hash]*observedBlock{header.Hash(): root}, finalChain: []*observedBlock{root}, finalConfigurations: []protocol.LogConfiguration{w.genesis.Log}}
 }
 
 func (o *observer) getFinal() *observedBlock { return o.finalChain[len(o.finalChain)-1] }
@@ -137,6 +138,9 @@ func (o *observer) extendFinalChain(block *observedBlock) {
 			for _, c := range w.clients {
 				o.checkCoverage(c, observedVerdict{record.Verdict, block})
 			}
+		case record.Configuration != nil:
+			w.tracef("the replacement from epoch %d is final", record.Configuration.FirstEpoch)
+			o.finalConfigurations = append(o.finalConfigurations, *record.Configuration)
 		case record.Conviction != nil:
 			w.countEvent("evidence " + record.Conviction.Evidence.Kind())
 		}
@@ -161,10 +165,8 @@ func (o *observer) checkStoredRecords(v *validator) {
 func describeTransactions(transactions []*protocol.Transaction) (descriptions []string) {
 	for _, transaction := range transactions {
 		sender := "other"
-		for index, key := range aggregatorKeys {
-			if key.Public() == transaction.Sender {
-				sender = fmt.Sprint("aggregator", index)
-			}
+		if index := findAggregatorIndex(transaction.Sender); index >= 0 {
+			sender = fmt.Sprint("aggregator", index)
 		}
 		descriptions = append(descriptions, sender+":"+describeBody(transaction))
 	}
@@ -187,6 +189,8 @@ func describeBody(t *protocol.Transaction) string {
 		return fmt.Sprintf("commitment(epoch=%d,size=%d)", t.Commitment.Epoch, t.Commitment.Checkpoint.Size)
 	case t.CrossCheck != nil:
 		return fmt.Sprintf("cross-check(cuts=%v)", t.CrossCheck.Proof.Cuts)
+	case t.Configure != nil:
+		return fmt.Sprintf("configure(first_epoch=%d)", t.Configure.FirstEpoch)
 	case t.Evidence != nil:
 		return t.Evidence.Kind()
 	case t.Report.OK != nil:

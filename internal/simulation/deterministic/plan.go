@@ -12,7 +12,7 @@ import (
 
 // The quorum is stated here, not imported, so that the checks notice a change to the production value.
 const (
-	aggregatorCount  = 4
+	groupSize        = 4
 	aggregatorQuorum = 3
 	epochBlocks      = 24
 )
@@ -22,7 +22,7 @@ var (
 	serverKey      = protocoltest.NewKey("server")
 	clientKey      = protocoltest.NewKey("client")
 	validatorKeys  = deriveKeys("validator", 7)
-	aggregatorKeys = deriveKeys("aggregator", aggregatorCount)
+	aggregatorKeys = deriveKeys("aggregator", 2*groupSize)
 )
 
 func deriveKeys(role string, count int) (keys []*protocol.PrivateKey) {
@@ -41,6 +41,9 @@ type plan struct {
 	// The validators at the lowest indexes are faulty, and so is the aggregator at index 0.
 	faultyValidatorCount int
 	hasFaultyAggregator  bool
+	// replacedCount aggregators, those at the group's highest indexes, are replaced during the run.
+	replacedCount   int
+	replacementSlot uint64
 
 	cheat     cheat
 	cheatSlot uint64
@@ -76,6 +79,9 @@ func drawPlan(random *rand.Rand) plan {
 		p.cheat = drawElement(random, cheats...)
 	}
 	p.cheatSlot = 5 + random.Uint64N(p.faultSlots-20)
+	if random.IntN(5) == 0 {
+		p.replacedCount, p.replacementSlot = drawElement(random, 1, 2, groupSize), random.Uint64N(p.faultSlots-epochBlocks)
+	}
 	isLedgerOnly := random.IntN(6) == 0
 	for _, kind := range faultKinds {
 		if random.IntN(2) == 0 && (!isLedgerOnly || kind.isLedgerOnly()) {
@@ -94,13 +100,23 @@ func (p *plan) isServerAccountable() bool {
 	return p.cheat == cheat{} && !slices.ContainsFunc(p.faultKinds, func(kind faultKind) bool { return !kind.isLedgerOnly() })
 }
 
-func (p *plan) newGenesis() *protocol.Genesis {
-	listEndpoints := func(keys ...*protocol.PrivateKey) (endpoints []protocol.Endpoint) {
-		for _, key := range keys {
-			endpoints = append(endpoints, protocol.Endpoint{URL: "https://node.invalid", PublicKey: key.Public()})
-		}
-		return endpoints
+func (p *plan) listReplacementKeys() []*protocol.PrivateKey {
+	return slices.Concat(aggregatorKeys[:groupSize-p.replacedCount], aggregatorKeys[groupSize:groupSize+p.replacedCount])
+}
+
+func listEndpoints(keys ...*protocol.PrivateKey) (endpoints []protocol.Endpoint) {
+	for _, key := range keys {
+		endpoints = append(endpoints, protocol.Endpoint{URL: "https://node.invalid", PublicKey: key.Public()})
 	}
+	return endpoints
+}
+
+// findAggregatorIndex returns the index of key in aggregatorKeys, or -1.
+func findAggregatorIndex(key protocol.PublicKey) int {
+	return slices.IndexFunc(aggregatorKeys, func(candidate *protocol.PrivateKey) bool { return candidate.Public() == key })
+}
+
+func (p *plan) newGenesis() *protocol.Genesis {
 	parameters := protocol.DefaultLedgerParameters()
 	parameters.Finality, parameters.ConfirmationDepth = p.finality, p.confirmationDepth
 	parameters.EpochBlocks, parameters.WindowBlocks, parameters.DeadlineBlocks = epochBlocks, 2, 4
@@ -110,7 +126,7 @@ func (p *plan) newGenesis() *protocol.Genesis {
 		Log: protocol.LogConfiguration{
 			Descriptor:       protocol.LogDescriptor{Directory: "simulated", Owner: ownerKey.Public(), ServerKey: serverKey.Public()},
 			Servers:          listEndpoints(serverKey),
-			AggregatorGroups: []protocol.AggregatorGroup{listEndpoints(aggregatorKeys...)},
+			AggregatorGroups: []protocol.AggregatorGroup{listEndpoints(aggregatorKeys[:groupSize]...)},
 		},
 	}
 	return must(genesis, genesis.Validate())

@@ -62,7 +62,7 @@ type server struct {
 	oldCheckpoint protocol.Checkpoint
 	victimCount   int
 	// isTargeted selects the aggregators that get the side branch or nothing.
-	isTargeted [aggregatorCount]bool
+	isTargeted [2 * groupSize]bool
 	// hiddenCommitment is the transaction on the losing branch, and isExposed says that a correct aggregator has seen it.
 	hiddenCommitment []byte
 	isExposed        bool

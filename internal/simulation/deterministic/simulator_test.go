@@ -59,7 +59,7 @@ func TestSeeds(t *testing.T) {
 // requireCoverage fails if the workload no longer reaches a case that the checks are for.
 func requireCoverage(t *testing.T, totals map[string]int) {
 	expected := []string{
-		"finality quorum", "finality depth", "faulty validator process", "faulty aggregator", "forged transaction", "crash during a sync",
+		"finality quorum", "finality depth", "faulty validator process", "faulty aggregator", "forged transaction", "aggregator replacement", "crash during a sync",
 		"poster's tip height decreased", "direct attestation", "cheated client attested", "verdict consistent", "verdict convicted", "verdict unverified",
 		"evidence equivocation", "evidence invalid_entry", "evidence stale_read", "evidence rollback",
 	}

@@ -132,18 +132,29 @@ func newWorld(seed uint64, options Options) *world {
 		w.validators = append(w.validators, newValidator(w, index, true))
 	}
 	w.server = newServer(w)
-	for index := range aggregatorCount {
+	for index := range groupSize + w.plan.replacedCount {
 		if index == 0 && w.plan.hasFaultyAggregator {
 			w.byzantine = newByzantineAggregator(w)
 		} else {
 			w.aggregators = append(w.aggregators, newAggregator(w, index))
 		}
 	}
+	if w.plan.replacedCount > 0 {
+		addOwner(w)
+	}
 	for _, p := range w.network.processes {
 		w.startProcess(p)
 	}
 	w.observer = newObserver(w)
 	return w
+}
+
+// findAggregator returns the correct aggregator with key, or nil for the faulty one.
+func (w *world) findAggregator(key protocol.PublicKey) *aggregator {
+	if position := findAggregatorIndex(key) - w.aggregators[0].index; position >= 0 {
+		return w.aggregators[position]
+	}
+	return nil
 }
 
 func (w *world) getSlot() uint64 { return w.step / stepsPerSlot }

@@ -1,0 +1,60 @@
+package deterministic
+
+import (
+	"slices"
+
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// checkRecovery requires that a recovered aggregator still accounts for the views that it acknowledged:
+// all of those on its disk, and those of a quorum unless another member has lost its disk too.
+func (a *aggregator) checkRecovery() {
+	if a.isRecoveryChecked || !a.core.GetStatus().IsRecovered {
+		return
+	}
+	a.isRecoveryChecked = true
+	w, summary := a.world, a.core.Summarize(true)
+	if len(summary.Accusations) > 0 || w.observer.getFinal().getLog().ConvictionCount > 0 {
+		return
+	}
+	hasIntactPeers := !slices.ContainsFunc(w.aggregators, func(peer *aggregator) bool { return peer != a && len(peer.lostLogs) > 0 })
+	for _, c := range w.clients {
+		view := c.receipt.Checkpoint.TreeHead
+		_, isStored := a.archive[c]
+		_, isAcknowledged := c.epochs[a.index]
+		isOwed := isStored || (hasIntactPeers && isAcknowledged && c.isCovered && !c.isDirect && c.coveredStep < a.startStep && w.plan.replacedCount == 0)
+		extendsView := func(held protocol.Checkpoint) bool {
+			return w.server.findBranch(held.TreeHead).contains(view, held.Size)
+		}
+		if isOwed && !slices.ContainsFunc(summary.Views, extendsView) {
+			w.failf(Rule, "%s has recovered without the view of %s, which it acknowledged", a.name, c.name)
+		}
+	}
+}
+
+func (a *aggregator) checkTransactions(transactions [][]byte) {
+	for _, data := range transactions {
+		var transaction protocol.Transaction
+		must(data, wire.Decode(data, &transaction))
+		if transaction.Bundle != nil {
+			a.unsignedEpoch = max(a.unsignedEpoch, transaction.Bundle.Epoch+1)
+		} else if transaction.Report != nil && transaction.Report.OK != nil {
+			a.unsignedEpoch = max(a.unsignedEpoch, transaction.Report.OK.Epoch+1)
+			a.checkOKReport(transaction.Report.OK.Epoch)
+		}
+	}
+}
+
+func (a *aggregator) checkOKReport(epoch uint64) {
+	for _, c := range a.world.clients {
+		if acknowledged, found := a.archive[c]; found && acknowledged <= epoch && !a.log.contains(c.receipt.Checkpoint.TreeHead) {
+			a.world.failf(Rule, "%s reports ok for epoch %d without the view of %s, which it acknowledged for epoch %d", a.name, epoch, c.name, acknowledged)
+		}
+	}
+}
+
+// hasHeld reports whether the aggregator has ever had head in its durable log.
+func (a *aggregator) hasHeld(head protocol.TreeHead) bool {
+	return a.log.contains(head) || slices.ContainsFunc(a.lostLogs, func(log replica) bool { return log.contains(head) })
+}
