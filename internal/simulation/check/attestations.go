@@ -10,8 +10,7 @@ import (
 // checkCoverage counts a key's successful operations, and checks the part of G5
 // that says that one attestation is enough: each has one, unless its session was abandoned.
 func (c *checker) checkCoverage(totals *keyTotals, key history.KeyHistory) {
-	// The ledger refuses most direct attestations; that is what the mode measures.
-	isRequired := c.hasRunEvent() && c.run.Attest != scenario.AttestDirect
+	isRequired := c.requiresAttestations()
 	for index := range key.Operations {
 		operation := &key.Operations[index]
 		if !operation.IsOK() {
@@ -49,8 +48,17 @@ func (c *checker) checkAttestations(totals *keyTotals) Result {
 		}
 		c.checkAttestationRate(&totals.g5, client, scheduledTimes)
 	}
+	if !c.requiresAttestations() {
+		return totals.g5.getResult("G5", "%d attestations by %d clients; coverage is not checked in direct mode or without a run event",
+			len(c.Attestations), len(c.coverage.Clients))
+	}
 	return totals.g5.getResult("G5", "%d attestations by %d clients cover every operation outside %d abandoned sessions, at one per epoch or session",
 		len(c.Attestations), len(c.coverage.Clients), len(c.Abandonments))
+}
+
+// requiresAttestations is false in direct mode, which measures how many attestations the ledger refuses.
+func (c *checker) requiresAttestations() bool {
+	return c.hasRunEvent() && c.run.Attest != scenario.AttestDirect
 }
 
 func isEmpty(attestation history.Attestation) bool {
