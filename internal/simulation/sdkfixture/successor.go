@@ -1,0 +1,81 @@
+package main
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/deployment"
+	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// startSuccessor serves generation 1 from memory and submits its configuration.
+// It lists the devnet's aggregators, which audit only generation 0, so a client must attest on the ledger.
+func startSuccessor(ctx context.Context, server *transport.Server, cluster *deployment.Deployment) error {
+	genesis, configuration := cluster.Genesis, cluster.Genesis.Log
+	configuration.Sequence, configuration.Servers = 1, []protocol.Endpoint{server.Endpoint()}
+	configuration.Descriptor.Generation, configuration.Descriptor.ServerKey = 1, protocoltest.NewKey("server").Public()
+	configuration.FirstEpoch = genesis.Ledger.EpochAt(genesis.GetSlot(time.Now())) + 1
+	log := protocoltest.NewLog()
+	log.Log = protocol.NewLog(configuration.Descriptor, nil)
+	handleLog(server, log)
+
+	ownerKey, err := cluster.LoadOwnerKey()
+	if err != nil {
+		return err
+	}
+	ledger, err := rpc.NewClient(genesis, rpc.Options{})
+	if err != nil {
+		return err
+	}
+	defer ledger.Close()
+	return ledger.Submit(ctx, protocol.Transaction{Configure: &configuration}.Seal(genesis.ID(), log.ID, ownerKey))
+}
+
+// handleLog answers reads from log, and appends every write without checking it.
+func handleLog(server *transport.Server, log *protocoltest.Log) {
+	var mutex sync.Mutex
+	handleRoute := func(route string, answer func([]byte) (wire.Message, error)) {
+		server.Handle(route, protocol.MaxMessageBytes, transport.Blocking(func(_ context.Context, request []byte) ([]byte, error) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			response, err := answer(request)
+			if err != nil {
+				return nil, err
+			}
+			return wire.Encode(response), nil
+		}))
+	}
+	handleRoute(protocol.RouteRead, func(encoded []byte) (wire.Message, error) {
+		var request protocol.ReadRequest
+		if err := wire.Decode(encoded, &request); err != nil {
+			return nil, err
+		}
+		return log.Read(&request), nil
+	})
+	handleRoute(protocol.RouteWrite, func(encoded []byte) (wire.Message, error) {
+		var request protocol.WriteRequest
+		if err := wire.Decode(encoded, &request); err != nil {
+			return nil, err
+		}
+		return appendWrites(log, &request)
+	})
+}
+
+func appendWrites(log *protocoltest.Log, request *protocol.WriteRequest) (response *protocol.WriteResponse, err error) {
+	response = new(protocol.WriteResponse)
+	var indexes []uint64
+	for _, submitted := range request.Writes {
+		index := log.Size()
+		log.Values[submitted.Write.ValueHash] = submitted.Value
+		holder := &protocol.IndexedEntry{Index: index, Entry: log.AppendWrite(&submitted.Write)}
+		response.Results, indexes = append(response.Results, protocol.WriteResult{Holder: holder}), append(indexes, index)
+	}
+	response.Checkpoint = log.AppendTick(protocol.Hash{})
+	response.Proof, err = request.Views.Prove(log.Size(), indexes, log.ReadNode)
+	return response, err
+}

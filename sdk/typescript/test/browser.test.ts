@@ -1,0 +1,89 @@
+// The SDK in Chromium against a devnet. The tests share it and run in order; the last one convicts its server.
+import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { after, test, type TestContext } from "node:test";
+import { openPageClient, startBrowser } from "./browser.js";
+import { Devnet, waitUntil } from "./devnet.js";
+
+const timeout = 90_000;
+const browser = await startBrowser();
+// The epoch is far longer than the tests, so the SDK's schedule sends no attestation.
+const devnet = await Devnet.start("--plaintext", "--epoch-blocks", "100000");
+after(() => Promise.all([devnet.stop(), browser.stop()]));
+
+const { genesisText } = devnet;
+const pem = await readFile(devnet.getPath("nodes/demo.key"), "utf8");
+
+async function openProfile(context: TestContext, name: string) {
+  const profile = await browser.openProfile(devnet.getPath(name));
+  context.after(() => profile.close());
+  return profile;
+}
+
+test("a page writes, and another tab sees the write become saved after the first has closed", { timeout }, async (context) => {
+  const profile = await openProfile(context, "publisher-profile");
+  const [first, second] = [await browser.openTab(profile), await browser.openTab(profile)];
+  for (const page of [first, second]) await openPageClient(page, { genesisText, pem });
+  const write = await first.evaluate(() => client.put("demo/page", "hello"));
+  await first.close();
+  assert.equal((await second.evaluate(() => client.listWrites()))[0]?.operationId, write.operationId);
+  assert.equal((await second.evaluate((status) => client.waitForWrite(status, "saved"), write)).state, "saved");
+  assert.equal(await devnet.runCommand(["get", "demo/page"]), "hello");
+});
+
+test("two tabs share one identity and one attestation, and lose no operation", { timeout }, async (context) => {
+  const profile = await openProfile(context, "tabs-profile");
+  const pages = [await browser.openTab(profile), await browser.openTab(profile)] as const;
+  await Promise.all(pages.map((page) => openPageClient(page, { genesisText })));
+  const readMany = async () => {
+    await Promise.all(Array.from({ length: 40 }, (_, index) => client.get(`demo/${index}`)));
+    return client.publicKey;
+  };
+  const [firstKey, secondKey] = await Promise.all(pages.map((page) => page.evaluate(readMany)));
+  assert.equal(firstKey, secondKey);
+  const results = await pages[0].evaluate(() => client.attest());
+  assert.equal(
+    results.reduce((sum, { operationCount }) => sum + operationCount, 0),
+    80,
+  );
+  assert.deepEqual(await pages[1].evaluate(() => client.attest()), []);
+});
+
+test(
+  "a page reads a revoked key from a cheating server and closes, and the conviction follows with no client online",
+  { timeout },
+  async (context) => {
+    await devnet.runCommand(["put", "demo/signing-key", devnet.getPath("client.yaml")]);
+    const endpointOverrides = await devnet.startBranch("demo/signing-key");
+    await devnet.runCommand(["delete", "demo/signing-key", "--wait", "saved"]);
+
+    const profile = await openProfile(context, "victim-profile");
+    const page = await browser.openTab(profile);
+    await openPageClient(page, { genesisText, endpointOverrides });
+    const { found, version } = await page.evaluate(() => client.get("demo/signing-key"));
+    assert.deepEqual({ found, version }, { found: true, version: 1 });
+    assert.doesNotMatch(await devnet.runCommand(["verdicts"]), /convict/);
+    await page.close();
+    await waitUntil("the conviction", () => devnet.exportVerdict("conviction-0"));
+    await profile.close();
+
+    // After a restart of the browser, the attestation is still in the outbox, because no page saw it acknowledged.
+    const nextPage = await browser.openTab(await openProfile(context, "victim-profile"));
+    const outcome = await nextPage.evaluate(
+      async ([text, verdictFile]) => {
+        const genesis = tallyrod.parseGenesis(text);
+        const { operationCount } = await new Promise<{ operationCount: number }>((onAttestation) => {
+          void tallyrod.Client.open({ genesis, onAttestation }).then((opened) => (globalThis.client = opened));
+        });
+        const code = await client.get("demo/signing-key").catch((error: unknown) => tallyrod.hasCode(error, "violation") && error.code);
+        return {
+          operationCount,
+          code,
+          convictionNumber: (await tallyrod.verifyVerdictFile(genesis, verdictFile)).record.conviction?.number,
+        };
+      },
+      [genesisText, await devnet.runCommand(["verdicts", "export", "conviction-0"])] as const,
+    );
+    assert.deepEqual(outcome, { operationCount: 1, code: "violation", convictionNumber: 0 });
+  },
+);

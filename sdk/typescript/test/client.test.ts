@@ -1,0 +1,284 @@
+// Operations in Node.js against an honest devnet with TLS.
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { Client, createSigner, MemoryStore, type Store, UnknownOutcomeError, type WriteState } from "../src/index.js";
+import { openClient, openDirectoryStore, sendWithNode } from "../src/node.js";
+import { Acknowledgment, Attestation, hashAttestation } from "../src/protocol/attestation.js";
+import { bytesToHex, hexToBytes } from "../src/protocol/bytes.js";
+import { getElement } from "../src/protocol/check.js";
+import { decode, encode, uint } from "../src/protocol/codec.js";
+import { buildStatement, hashHex, Prefix } from "../src/protocol/hash.js";
+import { ReadRequest } from "../src/protocol/receipt.js";
+import { decodeValue, interceptRequests, loadSigner, openTestClient, waitForAbort } from "./clients.js";
+import { Devnet, waitUntil } from "./devnet.js";
+import { genesis as otherGenesis } from "./vectors.js";
+
+const devnet = await Devnet.start();
+after(() => devnet.stop());
+
+const failRequest = () => Promise.reject(new Error("injected network error"));
+
+async function catchUnknownOutcome(operation: Promise<unknown>): Promise<UnknownOutcomeError> {
+  const error = await operation.catch((thrown: unknown) => thrown);
+  assert.ok(error instanceof UnknownOutcomeError, String(error));
+  return error;
+}
+
+test("against an honest devnet", { concurrency: 4, timeout: 150_000 }, async (suite) => {
+  const subtests: Promise<void>[] = [];
+  const addTest = (...testArguments: [string, Parameters<typeof suite.test>[0]]) => void subtests.push(suite.test(...testArguments));
+
+  addTest("a write goes from pending to saved, and leaves the outbox after a consistent epoch", async (context) => {
+    const states: WriteState[] = [];
+    const store = new MemoryStore();
+    const client = await openTestClient(context, devnet, { store, onWriteState: ({ state }) => states.push(state) });
+    const write = await client.put("demo/saved", "é");
+    assert.equal(await devnet.runCommand(["get", "demo/saved"]), "é");
+    assert.equal((await client.waitForWrite(write, "saved")).state, "saved");
+    await waitUntil("an empty outbox", async () => (await client.listWrites()).length === 0);
+    assert.deepEqual(states, ["pending", "receipted", "saved"]);
+    assert.equal((await client.waitForWrite(write, "saved")).state, "saved");
+    await client.close();
+    assert.deepEqual(await store.listKeys(""), ["state"]);
+  });
+
+  addTest("a running client attests at the boundary, and its covering epoch is consistent", async (context) => {
+    const epochs: (number | undefined)[] = [];
+    const client = await openTestClient(context, devnet, {
+      onAttestation: ({ epoch, operationCount }) => epochs.push(operationCount && epoch),
+    });
+    await client.get("demo/absent");
+    await waitUntil("the attestation", () => epochs.length);
+    const { record } = await waitUntil("the verdict", () => devnet.exportVerdict(`epoch-${epochs[0]}`));
+    assert.equal(record.verdict?.outcome, "consistent");
+    assert.ok(record.verdict.bundles.some(({ operationCount }) => operationCount > 0));
+    assert.deepEqual(await client.attest(), []);
+  });
+
+  addTest("without an aggregator quorum, the attestation goes to the ledger and stays until it is covered", async (context) => {
+    const transport = interceptRequests((request, forward) => (/attest|epoch/.test(request.url) ? failRequest() : forward()));
+    const isCovered: boolean[] = [];
+    const client = await openTestClient(context, devnet, {
+      transport,
+      onAttestation: ({ direct, epoch }) => direct && isCovered.push(epoch !== undefined),
+    });
+    await client.get("demo/absent");
+    await waitUntil("a covering epoch", () => isCovered.includes(true));
+    assert.deepEqual(isCovered, [false, true]);
+  });
+
+  addTest("get, getMany, put and delete", async (context) => {
+    const client = await openTestClient(context, devnet);
+    const large = new Uint8Array(3 << 20).map((_, index) => index % 251);
+    await Promise.all([
+      client.put("demo/a", "one"),
+      client.put("demo/empty", ""),
+      client.put("demo/large", large),
+      client.put("demo/gone", "x"),
+    ]);
+    assert.equal((await client.delete("demo/gone")).version, 2);
+    const items = await client.getMany(["demo/a", { key: "demo/a", knownVersion: 1 }, "demo/empty", "demo/gone", "demo/never"]);
+    assert.deepEqual(
+      items.map(({ found, version, unchanged, value }) => [found, version, unchanged, decodeValue(value)]),
+      [
+        [true, 1, false, "one"],
+        [true, 1, true, undefined],
+        [true, 1, false, ""],
+        [false, 2, false, undefined],
+        [false, 0, false, undefined],
+      ],
+    );
+    assert.deepEqual((await client.get("demo/large")).value, large);
+  });
+
+  addTest("writes of one key keep their order, and conflicts are proven", async (context) => {
+    const [client, rival] = [await openTestClient(context, devnet), await openTestClient(context, devnet)];
+    const writes = await Promise.all(["1", "2", "3"].map((value) => client.put("demo/order", value)));
+    assert.deepEqual(
+      writes.map(({ version }) => version),
+      [1, 2, 3],
+    );
+    await rival.put("demo/order", "4", { expectedVersion: 3 });
+    for (const expectedVersion of [3, 0, 9]) await assert.rejects(client.put("demo/order", "x", { expectedVersion }), { code: "conflict" });
+    await client.put("demo/order", "5");
+    assert.equal((await rival.put("demo/order", "6")).version, 6);
+    assert.ok((await rival.listWrites()).every(({ state }) => state !== "failed"));
+  });
+
+  addTest("concurrent views are all linked by the next request", async (context) => {
+    const viewCounts: number[] = [];
+    const transport = interceptRequests(({ url, body }, forward) => {
+      if (url.endsWith("/read")) viewCounts.push(decode(ReadRequest, body).views.sizes.length);
+      return forward();
+    });
+    const client = await openTestClient(context, devnet, { transport });
+    await Promise.all(Array.from({ length: 100 }, (_, index) => client.get(`demo/${index}`)));
+    for (let count = 0; count < 3; count++) await client.get("demo/absent");
+    assert.ok(Math.max(...viewCounts) > 1);
+    assert.equal(viewCounts.at(-1), 1);
+  });
+
+  addTest("bad input is refused before any request", async (context) => {
+    const transport = context.mock.fn(failRequest);
+    const client = await openTestClient(context, devnet, { transport });
+    const invalidCalls = [
+      client.get(""),
+      client.get("a\n"),
+      client.get("\ud800"),
+      client.get("a", { knownVersion: -1 }),
+      client.getMany([]),
+      client.getMany(new Array<string>(65).fill("a")),
+      client.put("demo/a", new Uint8Array((16 << 20) + 1)),
+      client.put("demo/a", undefined as never),
+      client.delete("demo/a", { expectedVersion: 0.5 }),
+      Client.open({ genesis: devnet.genesis }),
+      Client.open({ genesis: {} as never }),
+    ];
+    await Promise.all(invalidCalls.map((call) => assert.rejects(call, { code: "invalid" })));
+    await assert.rejects(client.put("root", "x"), { code: "unauthorized" });
+    await client.close();
+    await assert.rejects(client.get("a"), { code: "closed" });
+    assert.equal(transport.mock.callCount(), 0);
+  });
+
+  addTest("a revoked publisher's write is proven unauthorized", async (context) => {
+    const signer = await createSigner((await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"])) as CryptoKeyPair);
+    const owner = await openTestClient(context, devnet, { signer: await loadSigner(devnet, "owner") });
+    const publisher = await openTestClient(context, devnet, { signer });
+    await assert.rejects(publisher.put("acme/key", "0"), { code: "unauthorized" });
+    await owner.put("_publishers/acme", hexToBytes(signer.publicKey));
+    await publisher.put("acme/key", "1");
+    await owner.delete("_publishers/acme");
+    await assert.rejects(publisher.put("acme/key", "2"), { code: "unauthorized" });
+    assert.equal(decodeValue((await owner.get("acme/key")).value), "1");
+  });
+
+  addTest("a full outbox refuses a write", async (context) => {
+    const client = await openTestClient(context, devnet, { maxOutboxBytes: 2000 });
+    await assert.rejects(client.put("demo/full", new Uint8Array(2000)), { code: "outbox_full" });
+    assert.equal((await client.get("demo/full")).version, 0);
+  });
+
+  addTest("one paused and one failing node of each role delay nothing for long", async (context) => {
+    const seenOrigins = new Map<string, string[]>();
+    const transport = interceptRequests((request, forward) => {
+      const { origin, pathname } = new URL(request.url);
+      const origins = [...new Set([...(seenOrigins.get(pathname) ?? []), origin])];
+      seenOrigins.set(pathname, origins);
+      if (origin === origins[0]) return waitForAbort(request);
+      return origin === origins[1] && pathname === "/v1/read" ? failRequest() : forward();
+    });
+    const client = await openTestClient(context, devnet, { transport });
+    assert.equal((await client.get("demo/absent")).found, false);
+    assert.equal((await client.attest())[0]?.direct, false);
+  });
+
+  addTest("an acknowledgment of a distant epoch is replaced", async (context) => {
+    const [distantEpoch, aggregators] = [1_000_000, getElement(devnet.genesis.log.aggregatorGroups, 0)];
+    let liarUrl: string | undefined;
+    const transport = interceptRequests(async ({ url, body }, forward) => {
+      if (!url.endsWith("/attest") || url !== (liarUrl ??= url)) return forward();
+      const liar = await loadSigner(devnet, `aggregator-${aggregators.findIndex((member) => url.startsWith(member.url))}/node`);
+      const attestation = decode(Attestation, body);
+      const root = hashHex(Prefix.batchLeaf, hashAttestation(attestation), "0101");
+      const signature = bytesToHex(
+        await liar.sign(new Uint8Array(buildStatement("acknowledgment", attestation.log, encode(uint, distantEpoch), root))),
+      );
+      return encode(Acknowledgment, {
+        epoch: distantEpoch,
+        statuses: ["confirmed"],
+        path: { directions: 0, siblings: [] },
+        signature,
+        requestsReceipts: false,
+      });
+    });
+    const client = await openTestClient(context, devnet, { transport });
+    await client.get("demo/absent");
+    assert.ok(((await client.attest())[0]?.epoch ?? Infinity) < distantEpoch);
+  });
+
+  addTest("a changed, replayed or truncated response is rejected and counted", async (context) => {
+    const writer = await openTestClient(context, devnet);
+    await writer.put("demo/tampered", "value");
+    let tamper = (response: Uint8Array) => response;
+    let rejectedCount = 0;
+    const transport = interceptRequests(async ({ url }, forward) => (url.endsWith("/read") ? tamper(await forward()) : forward()));
+    const client = await openTestClient(context, devnet, { transport, onAttestation: (result) => (rejectedCount += result.rejectedCount) });
+    let original: Uint8Array = new Uint8Array();
+    const changeValue = (response: Uint8Array) => (original = response).with(-1, 0);
+    for (tamper of [changeValue, () => original, (response: Uint8Array) => response.subarray(0, 150)]) {
+      await assert.rejects(client.get("demo/tampered"), { code: "rejected" });
+    }
+    tamper = (response) => response;
+    assert.equal(decodeValue((await client.get("demo/tampered")).value), "value");
+    await client.close();
+    assert.equal(rejectedCount, 3);
+  });
+
+  addTest("a write without a response and an unsent attestation survive a restart", async (context) => {
+    const stateDirectory = devnet.getPath("restart-state");
+    let isOffline = false;
+    const transport = interceptRequests(async (request, forward) => {
+      if (isOffline) return failRequest();
+      const response = await forward();
+      if (!request.url.endsWith("/write")) return response;
+      isOffline = true;
+      interruption.abort();
+      return failRequest();
+    });
+    const interruption = new AbortController();
+    const first = await openTestClient(context, devnet, { transport, store: await openDirectoryStore(stateDirectory) });
+    await assert.rejects(openDirectoryStore(stateDirectory), { code: "invalid" });
+    await first.get("demo/restart");
+    const { write } = await catchUnknownOutcome(first.put("demo/restart", "once", { signal: interruption.signal }));
+    await assert.rejects(first.close({ signal: AbortSignal.timeout(200) }), { code: "unavailable" });
+
+    const attestedCounts: number[] = [];
+    const second = await openClient({
+      genesisFile: devnet.getPath("genesis.json"),
+      stateDirectory,
+      onAttestation: (result) => attestedCounts.push(result.operationCount),
+    });
+    assert.equal(second.publicKey, first.publicKey);
+    assert.equal((await second.waitForWrite(write, "receipted")).version, 1);
+    await waitUntil("the first client's attestation", () => attestedCounts.length);
+    assert.equal((await second.get("demo/restart")).version, 1);
+    await second.close();
+    assert.equal(
+      attestedCounts.reduce((sum, count) => sum + count),
+      3,
+    );
+  });
+
+  addTest("a failing store withholds responses and writes, but not the attestation", async (context) => {
+    const store: Store = new MemoryStore();
+    const attestationUrls = new Set<string>();
+    const transport = interceptRequests(({ url }, forward) => (url.endsWith("/attest") && attestationUrls.add(url), forward()));
+    const client = await openTestClient(context, devnet, { store, transport });
+    await client.put("demo/store", "1");
+    const update = context.mock.method(store, "update", () => Promise.reject(new Error("disk is full")));
+    await assert.rejects(client.get("demo/store"), /disk is full/);
+    await catchUnknownOutcome(client.put("demo/store", "2"));
+    await assert.rejects(client.attest(), /disk is full/);
+    assert.ok(attestationUrls.size >= 3);
+    update.mock.restore();
+    await client.close();
+  });
+
+  addTest("a store of another ledger or format version is refused", async (context) => {
+    const store = new MemoryStore();
+    await (await openTestClient(context, devnet, { store })).close();
+    await assert.rejects(Client.open({ genesis: otherGenesis, store }), /belongs to ledger/);
+    await store.update("state", (value) => new Map([["state", value?.with(0, 2)]]));
+    await assert.rejects(Client.open({ genesis: devnet.genesis, store }), /format version 2 is not supported/);
+  });
+
+  addTest("TLS is pinned to the node's key", async () => {
+    const { url } = getElement(devnet.genesis.log.servers, 0);
+    const request = { url: `${url}/v1/commitment`, body: new Uint8Array(), signal: new AbortController().signal };
+    await assert.rejects(sendWithNode({ ...request, pinnedKey: devnet.genesis.log.descriptor.owner }), /does not have key/);
+    await assert.rejects(sendWithNode({ ...request, pinnedKey: undefined }), /certificate/);
+  });
+
+  await Promise.all(subtests);
+});

@@ -1,0 +1,92 @@
+// A real devnet for tests. `npm run build:fixtures` builds its programs.
+import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { setTimeout } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import { type Genesis, parseGenesis, type VerdictFile, verifyVerdictFile } from "../src/index.js";
+
+const WAIT_TIMEOUT_MS = 60_000;
+
+export const runProgram = promisify(execFile);
+
+function findProgram(name: string): string {
+  return fileURLToPath(new URL(`../../../bin/${name}`, import.meta.url));
+}
+
+/** Polls until `getResult` returns a truthy value. */
+export async function waitUntil<T>(description: string, getResult: () => T | Promise<T>): Promise<NonNullable<T>> {
+  for (const deadline = Date.now() + WAIT_TIMEOUT_MS; Date.now() < deadline; await setTimeout(100)) {
+    const result = await getResult();
+    if (result) return result;
+  }
+  throw new Error(`timeout after ${WAIT_TIMEOUT_MS} ms while waiting for ${description}`);
+}
+
+export class Devnet {
+  genesisText = "";
+  genesis!: Genesis;
+  readonly #processes: ChildProcess[] = [];
+
+  private constructor(readonly directory: string) {}
+
+  static async start(...flags: string[]): Promise<Devnet> {
+    const devnet = new Devnet(await mkdtemp(join(tmpdir(), "tallyrod-typescript-")));
+    const sizeFlags = ["--validators", "4", "--block-interval", "100ms", "--epoch-blocks", "46"];
+    await devnet.#startProcess("tallyrod", ["devnet", "--directory", devnet.directory, ...sizeFlags, ...flags]);
+    devnet.genesisText = await readFile(devnet.getPath("genesis.json"), "utf8");
+    devnet.genesis = parseGenesis(devnet.genesisText);
+    return devnet;
+  }
+
+  getPath(name: string): string {
+    return join(this.directory, name);
+  }
+
+  /** Runs a client command of the Go program, as the publisher "demo" unless `configFile` names another identity. */
+  async runCommand(commandArguments: string[], configFile = "client.yaml"): Promise<string> {
+    return (await runProgram(findProgram("tallyrod"), [...commandArguments, "--config", this.getPath(configFile)])).stdout;
+  }
+
+  async injectFault(...faultArguments: string[]): Promise<void> {
+    await runProgram(findProgram("tallyrod"), ["fault", ...faultArguments, "--directory", this.directory]);
+  }
+
+  /** Forks the log, and returns the endpoint overrides that send a client to the cheating server of that branch. */
+  async startBranch(...keys: string[]): Promise<Record<string, string>> {
+    const branchUrl = await this.#startProcess("sdkfixture", [this.directory, "branch", ...keys]);
+    return Object.fromEntries(this.genesis.log.servers.map(({ url }) => [url, branchUrl]));
+  }
+
+  async startSuccessor(): Promise<void> {
+    await this.#startProcess("sdkfixture", [this.directory, "successor"]);
+  }
+
+  /** Returns the verified verdict file `name`, such as "epoch-3" or "conviction-0", or undefined if it is not final. */
+  async exportVerdict(name: string): Promise<VerdictFile | undefined> {
+    const text = await this.runCommand(["verdicts", "export", name]).catch(() => undefined);
+    return text === undefined ? undefined : verifyVerdictFile(this.genesis, text);
+  }
+
+  async stop(): Promise<void> {
+    const running = this.#processes.filter(({ exitCode }) => exitCode === null);
+    await Promise.all(running.map((child) => (child.kill("SIGINT"), once(child, "exit"))));
+    await rm(this.directory, { recursive: true });
+  }
+
+  /** Returns the first line of output, which the programs print when they are ready. */
+  async #startProcess(name: string, programArguments: string[]): Promise<string> {
+    const child = spawn(findProgram(name), programArguments);
+    this.#processes.push(child);
+    let errorOutput = "";
+    child.stderr.on("data", (chunk: Buffer) => (errorOutput += chunk.toString()));
+    return new Promise((resolve, reject) => {
+      createInterface(child.stdout).once("line", resolve);
+      child.on("error", reject).on("close", (code) => reject(new Error(`${name} exited with code ${code}: ${errorOutput}`)));
+    });
+  }
+}

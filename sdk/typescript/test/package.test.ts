@@ -1,0 +1,50 @@
+import assert from "node:assert/strict";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { gzipSync } from "node:zlib";
+import { buildBundle } from "./browser.js";
+import { runProgram } from "./devnet.js";
+import { vectors } from "./vectors.js";
+
+const MAX_GZIPPED_BYTES = 40_000;
+const packageDirectory = fileURLToPath(new URL("..", import.meta.url));
+
+const CONSUMER_SOURCE = `
+import { type Item, parseGenesis, verifyVerdictFile } from "@tallyrod/client";
+import { openClient } from "@tallyrod/client/node";
+
+const genesis = parseGenesis(${JSON.stringify(vectors.genesisFiles[0]?.text)});
+const { record } = await verifyVerdictFile(genesis, ${JSON.stringify(vectors.verdictFiles[0]?.text)});
+const client = await openClient({ genesisFile: "genesis.json", stateDirectory: "state" });
+// @ts-expect-error The declarations must reject a number as a key.
+const outcome: Item | string = await client.get(1).catch((error: { code: string }) => error.code);
+await client.close();
+console.log(record.conviction?.evidence.staleRead?.served.key, outcome);
+`;
+
+test("the browser bundle with its dependencies is under 40 KB gzipped", async (context) => {
+  const byteCount = gzipSync(await buildBundle()).length;
+  context.diagnostic(`${byteCount} bytes`);
+  assert.ok(byteCount > 0 && byteCount < MAX_GZIPPED_BYTES, `${byteCount} bytes`);
+});
+
+test("the lock file names no registry", async () => {
+  assert.doesNotMatch(await readFile(join(packageDirectory, "package-lock.json"), "utf8"), /"resolved"/);
+});
+
+test("the packed package works, with its types, in a project outside the checkout", { timeout: 120_000 }, async (context) => {
+  const cwd = await mkdtemp(join(tmpdir(), "tallyrod-consumer-"));
+  context.after(() => rm(cwd, { recursive: true }));
+  const { stdout: archiveName } = await runProgram("npm", ["pack", "--silent", "--pack-destination", cwd], { cwd: packageDirectory });
+  await writeFile(join(cwd, "package.json"), '{ "type": "module" }');
+  await writeFile(join(cwd, "genesis.json"), vectors.genesisFiles[0]?.text ?? "");
+  await writeFile(join(cwd, "main.ts"), CONSUMER_SOURCE);
+  await runProgram("npm", ["install", "--prefer-offline", "--no-audit", `./${archiveName.trim()}`], { cwd });
+  await runProgram(join(packageDirectory, "node_modules/.bin/tsc"), ["--strict", "--module", "nodenext", "--target", "es2022", "main.ts"], {
+    cwd,
+  });
+  assert.equal((await runProgram("node", ["main.js"], { cwd })).stdout, "acme/key invalid\n");
+});
