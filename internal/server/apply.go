@@ -26,7 +26,7 @@ func (r *replica) Apply(index uint64, proposal, metadata []byte) error {
 	if err != nil {
 		return err
 	}
-	tick := &appliedTick{rootReport: rootReport{index, sequenced.Head}, applyTime: time.Now()}
+	tick := &appliedTick{rootReport: rootReport{index, sequenced.Head}, deadline: time.Now().Add(requestTimeout + getTransferTime(len(proposal)))}
 	r.signer.broadcast(tick.rootReport)
 	for _, own := range claimed {
 		results := sequenced.Results[own.firstWrite:]

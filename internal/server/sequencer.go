@@ -29,8 +29,9 @@ const (
 	// requestTimeout bounds each of two waits: for the commit, and for the confirmation.
 	requestTimeout = 2 * time.Second
 	resendTimeout  = 300 * time.Millisecond
-	// transferBytesPerSecond extends both timeouts for a large submission.
-	transferBytesPerSecond = 4 << 20
+	// transferBytesPerSecond extends both timeouts for large data, which crosses the network up to three times.
+	transferBytesPerSecond = 1 << 20
+	maxOneWayBytes         = 512 << 10
 	maxQueuedBytes         = 128 << 20
 )
 
@@ -80,15 +81,15 @@ func (s *sequencer) submit(pending *pendingSubmission, content *submission) {
 		sizeHint += len(write.call.Request)
 	}
 	pending.encoded, pending.submitTime = content.encode(sizeHint), time.Now()
-	pending.resendTime = pending.submitTime.Add(resendTimeout + pending.getTransferTime())
+	pending.resendTime = pending.submitTime.Add(resendTimeout + getTransferTime(len(pending.encoded)))
 	s.mutex.Lock()
 	s.pending[content.Sequence] = pending
 	s.mutex.Unlock()
 	s.send(pending)
 }
 
-func (p *pendingSubmission) getTransferTime() time.Duration {
-	return time.Duration(len(p.encoded)) * time.Second / transferBytesPerSecond
+func getTransferTime(byteCount int) time.Duration {
+	return time.Duration(byteCount) * time.Second / transferBytesPerSecond
 }
 
 // claim removes and returns the pending submission that header names, or nil.
@@ -114,8 +115,31 @@ func (s *sequencer) send(pending *pendingSubmission) {
 	if verifier == r.key {
 		verifier = r.signer.getActivePeer()
 	}
-	if peer := r.node.Peer(verifier); peer != nil {
-		peer.Send(routeVerify, pending.encoded)
+	s.sendToPeer(verifier, routeVerify, pending.encoded, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		pending.resendTime = time.Now().Add(reportInterval)
+	})
+}
+
+// sendToPeer keeps a large submission off the connection that carries Raft's heartbeats.
+// It calls onFailure if it learns that the submission was not delivered.
+func (s *sequencer) sendToPeer(key protocol.PublicKey, route string, encoded []byte, onFailure func()) {
+	switch peer := s.replica.node.Peer(key); {
+	case peer == nil:
+		onFailure()
+	case len(encoded) <= maxOneWayBytes:
+		if !peer.Send(route, encoded) {
+			onFailure()
+		}
+	default:
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), requestTimeout+getTransferTime(len(encoded)))
+			defer cancel()
+			if _, err := peer.Call(ctx, route, encoded); err != nil {
+				onFailure()
+			}
+		}()
 	}
 }
 
@@ -123,8 +147,8 @@ func (s *sequencer) sendToLeader(encoded []byte) {
 	r := s.replica
 	if leader := r.cluster.GetState().Leader; leader == r.key {
 		s.enqueue(s.unproposed, encoded)
-	} else if peer := r.node.Peer(leader); peer != nil {
-		peer.Send(routePropose, encoded)
+	} else {
+		s.sendToPeer(leader, routePropose, encoded, func() {})
 	}
 }
 
@@ -171,11 +195,11 @@ func (s *sequencer) collectOverdue(now time.Time, hasNewLeader bool) (due, expir
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for sequence, pending := range s.pending {
-		if age := now.Sub(pending.submitTime); age > requestTimeout+pending.getTransferTime() {
+		if age := now.Sub(pending.submitTime); age > requestTimeout+getTransferTime(len(pending.encoded)) {
 			delete(s.pending, sequence)
 			expired = append(expired, pending)
 		} else if hasNewLeader || now.After(pending.resendTime) {
-			pending.resendTime = now.Add(max(age, resendTimeout) + pending.getTransferTime())
+			pending.resendTime = now.Add(max(age, resendTimeout) + getTransferTime(len(pending.encoded)))
 			due = append(due, pending)
 		}
 	}

@@ -66,9 +66,9 @@ func TestRetriesConflictsAndRefusals(t *testing.T) {
 	}
 }
 
+// This test is not parallel: under the race detector, its 16 MiB copies stall every cluster in the process.
 func TestLargeConditionalAndMultiKeyReads(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, 0, func(config *Config) { config.ElectionTimeout = time.Second })
+	c := startCluster(t, 3, 0)
 	leader, followers := c.findLeader()
 	client, large := &session{cluster: c}, bytes.Repeat([]byte("16 bytes of data"), protocol.MaxValueBytes/16)
 	client.requireWrite(leader, c.makeOwnerWrite("large", 1, large))

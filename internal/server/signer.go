@@ -39,7 +39,7 @@ func (r *rootReport) Code(c *wire.Codec) {
 // appliedTick is a batch that waits for another replica's root.
 type appliedTick struct {
 	rootReport
-	applyTime   time.Time
+	deadline    time.Time
 	submissions []*pendingSubmission
 }
 
@@ -65,8 +65,10 @@ type signer struct {
 	// Only run uses the remaining fields.
 	latest         rootReport
 	confirmedIndex uint64
-	ticks          []*appliedTick
-	reports        map[uint64][]signerEvent
+	// reportedIndex is the highest in any peer's report.
+	reportedIndex uint64
+	ticks         []*appliedTick
+	reports       map[uint64][]signerEvent
 }
 
 func newSigner(r *replica) *signer {
@@ -78,7 +80,7 @@ func newSigner(r *replica) *signer {
 // getCheckpoint returns the latest signed checkpoint, whose size is 0 before the first.
 func (s *signer) getCheckpoint() protocol.Checkpoint { return *s.checkpoint.Load() }
 
-// getActivePeer returns the voter that last reported a current root, or else any peer.
+// getActivePeer returns the voter that last reported the newest root, or else any peer.
 func (s *signer) getActivePeer() protocol.PublicKey {
 	if peer := s.activePeer.Load(); peer != nil {
 		return *peer
@@ -140,7 +142,8 @@ func (s *signer) handleEvent(event signerEvent) error {
 		}
 		return s.compareReports(len(s.ticks) - 1)
 	}
-	if event.index >= s.latest.index {
+	if event.index >= s.reportedIndex {
+		s.reportedIndex = event.index
 		s.activePeer.Store(new(event.peer))
 	}
 	isRepeated := slices.ContainsFunc(s.reports[event.index], func(other signerEvent) bool { return other.peer == event.peer })
@@ -239,7 +242,7 @@ func (s *signer) failTick(tick *appliedTick, err error) {
 
 func (s *signer) expireTicks(now time.Time) {
 	for _, tick := range s.ticks {
-		if now.Sub(tick.applyTime) > requestTimeout {
+		if now.After(tick.deadline) {
 			s.failTick(tick, errTimeout)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,15 @@ const (
 	routeRaft     = "/v1/raft/message"
 	routeRecovery = "/v1/raft/recovery"
 	routeSnapshot = "/v1/raft/snapshot"
+)
+
+// A proposal is split into consecutive entries, so that a large one never keeps
+// a follower from hearing its leader. The first byte of each says whether more follow.
+const (
+	maxFragmentBytes = 512 << 10
+
+	fragmentLast      = 0
+	fragmentContinued = 1
 )
 
 // StateMachine turns committed proposals into changes of the store.
@@ -86,6 +96,9 @@ type Cluster struct {
 	// control bounds the other queues: completions, appends and applications.
 	inbox                              chan *raftpb.Message
 	completions, appends, applications *queue.Queue[*raftpb.Message]
+
+	// fragments are the committed parts of an incomplete proposal. The applied position stays before them.
+	fragments [][]byte
 
 	isDownloading atomic.Bool
 	exportMutex   sync.Mutex
@@ -165,9 +178,14 @@ func (c *Cluster) GetMembership() *Membership { return &c.applied.Load().Members
 // LeaderChanges receives a value after the term or the leader has changed.
 func (c *Cluster) LeaderChanges() <-chan struct{} { return c.leaderChanges }
 
-// Propose appends proposal to the log if this replica leads. It may be lost in any case.
+// Propose appends proposal, which is not empty, to the log if this replica leads. It may be lost in any case.
 func (c *Cluster) Propose(proposal []byte) {
-	c.enqueue(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &c.id, Entries: []*raftpb.Entry{{Data: proposal}}})
+	var entries []*raftpb.Entry
+	for fragment := range slices.Chunk(proposal, maxFragmentBytes) {
+		entries = append(entries, &raftpb.Entry{Data: slices.Concat([]byte{fragmentContinued}, fragment)})
+	}
+	entries[len(entries)-1].Data[0] = fragmentLast
+	c.enqueue(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &c.id, Entries: entries})
 }
 
 func (c *Cluster) enqueue(message *raftpb.Message) {

@@ -55,7 +55,7 @@ func (c *Cluster) newDriver() (*driver, error) {
 		ID: c.id, Storage: storage{c.log, c.GetMembership()}, Applied: c.applied.Load().Index, Logger: &raft.DefaultLogger{Logger: logger},
 		ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks, PreVote: true, CheckQuorum: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
-		MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 512, MaxInflightBytes: 12 << 20,
+		MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 512, MaxInflightBytes: 4 << 20,
 		MaxCommittedSizePerReady: 64 << 20, MaxUncommittedEntriesSize: 128 << 20,
 	})
 	return &driver{Cluster: c, raft: rawNode, current: *c.GetState()}, err

@@ -63,7 +63,8 @@ func (c *Cluster) downloadSnapshot(ctx context.Context, offer *raftpb.Message) e
 		return c.options.Store.Sync() // It fails if the cause is the local disk.
 	}
 	logger.Info("loaded a snapshot", "bytes", source.offset, "size", c.options.Store.Size(), "duration", time.Since(start))
-	c.enqueue(offer)
+	c.fragments = nil
+	defer c.enqueue(offer)
 	return c.loadAppliedState()
 }
 

@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -70,6 +71,13 @@ func (c *Cluster) applyEntry(entry *raftpb.Entry) error {
 	if entry.GetIndex() <= next.Index {
 		return nil // A downloaded snapshot includes it.
 	}
+	data, fragments := entry.GetData(), c.fragments
+	isFragment := entry.GetType() == raftpb.EntryNormal && len(data) > 0
+	if isFragment && data[0] == fragmentContinued {
+		c.fragments = append(fragments, data[1:])
+		return nil
+	}
+	c.fragments = nil // A new leader's empty entry ends a truncated proposal.
 	next.Position = raftlog.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
 	if entry.GetType() == raftpb.EntryConfChange {
 		change := new(raftpb.ConfChange)
@@ -83,8 +91,12 @@ func (c *Cluster) applyEntry(entry *raftpb.Entry) error {
 		c.options.Node.Logger.Info("membership changed", "voters", next.Membership.Voters, "read_replicas", next.Membership.ReadReplicas)
 	}
 	var err error
-	if entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
-		err = c.options.StateMachine.Apply(next.Index, entry.GetData(), wire.Encode(&next))
+	if isFragment {
+		proposal := data[1:]
+		if len(fragments) > 0 {
+			proposal = slices.Concat(append(fragments, proposal)...)
+		}
+		err = c.options.StateMachine.Apply(next.Index, proposal, wire.Encode(&next))
 	} else {
 		err = c.options.Store.SaveMetadata(directory.Commit{Metadata: wire.Encode(&next)})
 	}
@@ -100,7 +112,7 @@ func (c *Cluster) compact() error {
 	if c.closeExports(exportIdleTimeout) {
 		factor = exportRetentionFactor
 	}
-	durableIndex := c.raftAppliedIndex.Load()
+	durableIndex := min(c.raftAppliedIndex.Load(), c.applied.Load().Index)
 	if durableIndex != c.syncedIndex {
 		if err := c.options.Store.Sync(); err != nil {
 			return err

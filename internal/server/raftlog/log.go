@@ -199,7 +199,7 @@ func (l *Log) Compact(durableIndex uint64, factor int64) error {
 // Close releases the files without syncing.
 func (l *Log) Close() error {
 	if l.spare != nil {
-		<-l.spare
+		_ = <-l.spare // An unused spare file may be incomplete.
 	}
 	if l.file == nil {
 		return nil

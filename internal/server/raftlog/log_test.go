@@ -1,0 +1,182 @@
+package raftlog
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func openLog(t testing.TB, fileSystem vfs.FS, path string, applied Position) *Log {
+	log, err := Open(Options{FileSystem: fileSystem, Path: path, RetainedBytes: 8 << 10, Applied: applied})
+	requireNoError(t, err)
+	return log
+}
+
+func makeEntry(term, index uint64) *raftpb.Entry {
+	return &raftpb.Entry{Term: &term, Index: &index, Data: fmt.Appendf(nil, "%d/%0200d", term, index)}
+}
+
+// checkEntries compares every stored entry with terms, which is indexed by Raft index, and returns the log's bounds.
+func checkEntries(t *testing.T, log *Log, terms []uint64) (base, last Position) {
+	t.Helper()
+	if base, last = log.GetBounds(); base == last {
+		return base, last
+	}
+	entries, err := log.Entries(base.Index+1, last.Index+1, math.MaxUint64)
+	requireNoError(t, err)
+	for offset, entry := range entries {
+		index := base.Index + 1 + uint64(offset)
+		if expected := makeEntry(terms[index], index); entry.GetTerm() != terms[index] || !bytes.Equal(entry.GetData(), expected.GetData()) {
+			t.Fatalf("entry %d has term %d; expected %d", index, entry.GetTerm(), terms[index])
+		}
+	}
+	return base, last
+}
+
+func TestSyncedChangesSurvivePowerLoss(t *testing.T) {
+	for seed := range uint64(20) {
+		random, fileSystem := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem()
+		log, terms, applied, term := openLog(t, fileSystem, "/raft", Position{}), []uint64{0}, Position{}, uint64(1)
+		for range 300 {
+			switch lastIndex := uint64(len(terms) - 1); random.IntN(20) {
+			case 0: // a new leader replaces the unapplied entries
+				term++
+				terms = terms[:applied.Index+1]
+			case 1:
+				applied = Position{terms[lastIndex], lastIndex}
+				requireNoError(t, log.Compact(applied.Index, 1))
+			case 2:
+				terms = append(terms, term, term)
+				applied = Position{term, lastIndex + 2}
+				requireNoError(t, log.Reset(applied))
+			case 3:
+				crashed := fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
+				expected := log.GetState()
+				requireNoError(t, log.Close())
+				fileSystem, log = crashed, openLog(t, crashed, "/raft", applied)
+				if state := log.GetState(); log.IsDamaged || state.GetTerm() != expected.GetTerm() || state.GetVote() != expected.GetVote() {
+					t.Fatalf("seed %d: state is %v; expected %v", seed, state, expected)
+				}
+				if base, last := checkEntries(t, log, terms); last.Index != lastIndex || base.Index > applied.Index {
+					t.Fatalf("seed %d: log is (%d, %d]; expected (at most %d, %d]", seed, base.Index, last.Index, applied.Index, lastIndex)
+				}
+			}
+			terms = append(terms, term)
+			log.SetState(&raftpb.HardState{Term: new(term), Vote: new(term + 7), Commit: new(applied.Index)})
+			requireNoError(t, log.Append([]*raftpb.Entry{makeEntry(term, uint64(len(terms)-1))}))
+			requireNoError(t, log.Sync())
+		}
+		requireNoError(t, log.Close())
+	}
+}
+
+// writeLog stores entries 1 to 100 of term 1 and returns their terms and the segment files.
+func writeLog(t *testing.T, path string) (terms []uint64, files []string) {
+	log := openLog(t, vfs.Default, path, Position{})
+	for terms = []uint64{0}; len(terms) <= 100; terms = append(terms, 1) {
+		requireNoError(t, log.Append([]*raftpb.Entry{makeEntry(1, uint64(len(terms)))}))
+		requireNoError(t, log.Sync())
+	}
+	requireNoError(t, log.Close())
+	files, err := filepath.Glob(filepath.Join(path, "0*"))
+	requireNoError(t, err)
+	return terms, files
+}
+
+func changeByte(t *testing.T, path string, offset int) {
+	data, err := os.ReadFile(path)
+	requireNoError(t, err)
+	data[offset] ^= 2
+	requireNoError(t, os.WriteFile(path, data, 0o600))
+}
+
+func TestDamageLeavesAValidPrefix(t *testing.T) {
+	path := t.TempDir()
+	terms, files := writeLog(t, path)
+	changeByte(t, files[len(files)/2], 500)
+	for _, isFirstOpen := range []bool{true, false} {
+		log := openLog(t, vfs.Default, path, Position{1, 10})
+		if _, last := checkEntries(t, log, terms); log.IsDamaged != isFirstOpen || last.Index < 30 || last.Index > 60 {
+			t.Errorf("IsDamaged is %t and the last index is %d", log.IsDamaged, last.Index)
+		}
+		requireNoError(t, log.Close())
+	}
+}
+
+func TestLogRestartsAtAnAppliedPositionThatItLacks(t *testing.T) {
+	for _, applied := range []Position{{1, 200}, {2, 50}} {
+		path := t.TempDir()
+		writeLog(t, path)
+		log := openLog(t, vfs.Default, path, applied)
+		if base, last := log.GetBounds(); base != applied || last != applied || log.GetState().GetCommit() != applied.Index {
+			t.Errorf("log is (%v, %v]; expected it to be empty at %v", base, last, applied)
+		}
+		requireNoError(t, log.Close())
+	}
+}
+
+func TestCompactionKeepsUnsyncedAndRecentEntries(t *testing.T) {
+	path := t.TempDir()
+	terms, _ := writeLog(t, path)
+	log := openLog(t, vfs.Default, path, Position{1, 100})
+	defer func() { requireNoError(t, log.Close()) }()
+	for _, step := range []struct{ durableIndex, minimumBase, maximumBase uint64 }{{30, 20, 29}, {100, 70, 85}} {
+		requireNoError(t, log.Compact(step.durableIndex, 1))
+		if base, _ := checkEntries(t, log, terms); base.Index < step.minimumBase || base.Index > step.maximumBase {
+			t.Errorf("%+v: base index is %d", step, base.Index)
+		}
+	}
+}
+
+func TestUnknownVersionIsRefused(t *testing.T) {
+	path := t.TempDir()
+	_, files := writeLog(t, path)
+	changeByte(t, files[0], 11)
+	if _, err := Open(Options{FileSystem: vfs.Default, Path: path, RetainedBytes: 8 << 10}); !strings.Contains(fmt.Sprint(err), "format version 3") {
+		t.Errorf("error is %v", err)
+	}
+}
+
+func FuzzReplaySegment(f *testing.F) {
+	var seed encoder
+	seed.appendSegmentHeader()
+	seed.appendRecord(record{kind: kindReset, fields: [3]uint64{1, 1}})
+	seed.appendRecord(record{kindEntry, [3]uint64{1, 2}, []byte("data")})
+	f.Add(seed.buffer)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var replayed contents
+		_, _ = replayed.replaySegment(data, new(segment))
+		for offset, entry := range replayed.entries {
+			if entry.GetIndex() != replayed.entries[0].GetIndex()+uint64(offset) {
+				t.Fatalf("entry %d is at offset %d", entry.GetIndex(), offset)
+			}
+		}
+	})
+}
+
+// BenchmarkSync appends the batch of one tick at 4,000 writes/s.
+func BenchmarkSync(b *testing.B) {
+	log, err := Open(Options{FileSystem: vfs.Default, Path: b.TempDir(), RetainedBytes: 128 << 20})
+	requireNoError(b, err)
+	data := make([]byte, 7<<10)
+	for index := uint64(1); b.Loop(); index++ {
+		requireNoError(b, log.Append([]*raftpb.Entry{{Term: new(uint64(1)), Index: new(index), Data: data}}))
+		requireNoError(b, log.Sync())
+	}
+	requireNoError(b, log.Close())
+}
