@@ -27,7 +27,7 @@ func (r *replica) Apply(index uint64, proposal, metadata []byte) error {
 		return err
 	}
 	tick := &appliedTick{rootReport: rootReport{index, sequenced.Head}, deadline: time.Now().Add(requestTimeout + getTransferTime(len(proposal)))}
-	r.signer.broadcast(tick.rootReport)
+	r.signer.report(tick.rootReport)
 	for _, own := range claimed {
 		results := sequenced.Results[own.firstWrite:]
 		for _, write := range own.writes {

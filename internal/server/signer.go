@@ -18,7 +18,7 @@ import (
 
 const (
 	maxUnconfirmedTicks = 4096
-	// reportInterval is how often a voter repeats its latest root.
+	// reportInterval is how often a voter sends its latest root to every member.
 	reportInterval = 100 * time.Millisecond
 )
 
@@ -92,6 +92,17 @@ func (s *signer) getActivePeer() protocol.PublicKey {
 }
 
 func (s *signer) addTick(tick *appliedTick) { s.events.Add(signerEvent{tick: tick}) }
+
+// report sends the root of a new batch from the leader to every member, and from
+// another voter to the leader. The periodic broadcast covers a faulty leader.
+func (s *signer) report(report rootReport) {
+	r := s.replica
+	if leader := r.cluster.GetState().Leader; leader == r.key {
+		s.broadcast(report)
+	} else if peer := r.node.Peer(leader); peer != nil && slices.Contains(r.cluster.GetMembership().Voters, r.key) {
+		peer.Send(routeRoot, wire.Encode(&report))
+	}
+}
 
 // broadcast sends a voter's root to every member. Read replicas only receive.
 func (s *signer) broadcast(report rootReport) {

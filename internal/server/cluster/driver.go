@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -173,7 +174,32 @@ func (d *driver) handleReady(ready raft.Ready) {
 	// Recovery answers must include every term and entry that a message reveals.
 	d.publish()
 	for _, message := range ready.Messages {
-		d.dispatch(message)
+		if message.GetType() == raftpb.MsgStorageAppend {
+			d.dispatchAppend(message, ready.MustSync)
+		} else {
+			d.dispatch(message)
+		}
+	}
+}
+
+// dispatchAppend skips the work that a new commit index alone would cause: a
+// write, and a repeated acknowledgment. If the leader lacks that acknowledgment, its next heartbeat leads to another.
+func (d *driver) dispatchAppend(message *raftpb.Message, mustSync bool) {
+	isCommitOnly := !mustSync && message.Commit != nil && message.Snapshot == nil
+	message.Responses = slices.DeleteFunc(message.Responses, func(response *raftpb.Message) bool {
+		if response.GetType() != raftpb.MsgAppResp || response.GetReject() {
+			return false
+		}
+		if accepted := (raftlog.Position{Term: response.GetTerm(), Index: response.GetIndex()}); d.acknowledged.IsBefore(accepted) {
+			d.acknowledged = accepted
+			return false
+		}
+		return isCommitOnly
+	})
+	if !isCommitOnly || len(message.Responses) > 0 {
+		state := d.raft.BasicStatus().HardState
+		message.Term, message.Vote, message.Commit = state.Term, state.Vote, state.Commit
+		d.appends.Add(message)
 	}
 }
 
@@ -198,14 +224,6 @@ func (d *driver) publish() {
 
 func (d *driver) dispatch(message *raftpb.Message) {
 	switch message.GetType() {
-	case raftpb.MsgStorageAppend:
-		for _, response := range message.GetResponses() {
-			accepted := raftlog.Position{Term: response.GetTerm(), Index: response.GetIndex()}
-			if response.GetType() == raftpb.MsgAppResp && !response.GetReject() && d.acknowledged.IsBefore(accepted) {
-				d.acknowledged = accepted
-			}
-		}
-		d.appends.Add(message)
 	case raftpb.MsgStorageApply:
 		d.applications.Add(message)
 	case raftpb.MsgPreVote:

@@ -27,9 +27,7 @@ func (c *Cluster) persist(messages []*raftpb.Message) error {
 		if err := c.log.Append(message.GetEntries()); err != nil {
 			return err
 		}
-		if message.GetTerm() > 0 {
-			c.log.SetState(&raftpb.HardState{Term: message.Term, Vote: message.Vote, Commit: message.Commit})
-		}
+		c.log.SetState(&raftpb.HardState{Term: message.Term, Vote: message.Vote, Commit: message.Commit})
 	}
 	if err := c.log.Sync(); err != nil {
 		return err
