@@ -38,7 +38,7 @@ func (o *Operation) Code(c *wire.Codec) {
 }
 
 // LeafHash returns the operation's hash in the operation log.
-func (o *Operation) LeafHash() Hash { return HashLeaf(wire.Encode(o)) }
+func (o *Operation) LeafHash() Hash { return wire.Transform(o, HashLeaf) }
 
 // Attestation is a client's signed commitment to its operations since its previous attestation.
 type Attestation struct {
@@ -79,7 +79,7 @@ func (a *Attestation) Sign(clientKey *PrivateKey) {
 }
 
 // Hash returns the attestation's identity, which is also its leaf hash in a bundle.
-func (a *Attestation) Hash() Hash { return HashLeaf(wire.Encode(a)) }
+func (a *Attestation) Hash() Hash { return wire.Transform(a, HashLeaf) }
 
 // ViewStatus is an aggregator's unproven opinion of a view.
 type ViewStatus uint8
@@ -125,10 +125,10 @@ func (a *Acknowledgment) Code(c *wire.Codec) {
 
 // HashAcknowledgmentLeaf returns an attestation's leaf in a batch of acknowledgments.
 func HashAcknowledgmentLeaf(attestationHash Hash, statuses []ViewStatus) Hash {
-	return hashPrefixed(prefixBatchLeaf, wire.Encode(Layout(func(c *wire.Codec) {
+	return wire.Transform(Layout(func(c *wire.Codec) {
 		attestationHash.Code(c)
 		codeStatuses(c, &statuses)
-	})))
+	}), func(encoded []byte) Hash { return hashPrefixed(prefixBatchLeaf, encoded) })
 }
 
 // AcknowledgmentStatement returns the bytes that an aggregator signs for one batch.

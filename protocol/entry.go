@@ -28,7 +28,7 @@ func (e *Entry) Code(c *wire.Codec) {
 }
 
 // LeafHash returns the RFC 6962 hash of the entry's encoding.
-func (e *Entry) LeafHash() Hash { return HashLeaf(wire.Encode(e)) }
+func (e *Entry) LeafHash() Hash { return wire.Transform(e, HashLeaf) }
 
 // CodeEntryBytes codes an encoded entry, which may be malformed, as a byte string.
 func CodeEntryBytes(c *wire.Codec, entry *Bytes) { wire.Bytes(c, entry, MaxEntryBytes) }

@@ -40,12 +40,19 @@ func hashPrefixed(prefix byte, data []byte) Hash {
 // Statement returns the bytes that are signed or hashed for one purpose:
 // "tallyrod/1/", purpose, a zero byte, and the encoding of each part.
 func Statement(purpose string, parts ...wire.Message) []byte {
-	statement := append(make([]byte, 0, 256), "tallyrod/1/"...)
-	statement = append(append(statement, purpose...), 0)
-	for _, part := range parts {
-		statement = wire.Append(statement, part)
-	}
-	return statement
+	return wire.Encode(Layout(func(c *wire.Codec) {
+		codePurpose(c, purpose)
+		for _, part := range parts {
+			part.Code(c)
+		}
+	}))
+}
+
+// codePurpose encodes the start of a Statement.
+func codePurpose(c *wire.Codec, purpose string) {
+	c.Fixed([]byte("tallyrod/1/"))
+	c.Fixed([]byte(purpose))
+	c.Fixed([]byte{0})
 }
 
 // Uint adapts an integer to wire.Message, for use in a Statement.

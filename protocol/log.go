@@ -91,7 +91,11 @@ func (p *Checkpoint) Code(c *wire.Codec) {
 
 // formatCheckpointBody returns the C2SP tlog-checkpoint text that the server signs.
 func (l *Log) formatCheckpointBody(head TreeHead) []byte {
-	body := append(append(make([]byte, 0, 192), l.Origin...), '\n')
+	return l.appendCheckpointBody(make([]byte, 0, 256), head)
+}
+
+func (l *Log) appendCheckpointBody(body []byte, head TreeHead) []byte {
+	body = append(append(body, l.Origin...), '\n')
 	body = append(strconv.AppendUint(body, head.Size, 10), '\n')
 	return append(base64.StdEncoding.AppendEncode(body, head.Root[:]), '\n')
 }

@@ -207,7 +207,10 @@ func (r ProvenRanges) PrefixHead(size uint64) (TreeHead, bool) {
 	if _, found := slices.BinarySearch(r.proof.Cuts, size); !found {
 		return TreeHead{}, false
 	}
-	frontier := Frontier{Hashes: make([]Hash, 0, MaxTreeHeight)}
+	if size == r.proof.Cuts[0] { // the first range is already a frontier
+		return (&Frontier{Size: size, Hashes: r.proof.Hashes[:bits.OnesCount64(size)]}).Head(), true
+	}
+	frontier := Frontier{Hashes: make([]Hash, 0, bits.Len64(size))}
 	for node, hash := range r.proof.nodes() {
 		if frontier.appendNode(node.Level, *hash); frontier.Size == size {
 			break

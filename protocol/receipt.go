@@ -90,7 +90,11 @@ func (l *Log) verifyExtension(views Views, list *ViewList, checkpoint Checkpoint
 // DeriveNonce returns a read nonce that cannot have existed before view was
 // signed. salt is fresh and random; a client without a view passes the zero Checkpoint.
 func DeriveNonce(salt Hash, view Checkpoint) Hash {
-	return HashBytes(Statement("nonce", &salt, &view))
+	return wire.Transform(Layout(func(c *wire.Codec) {
+		codePurpose(c, "nonce")
+		salt.Code(c)
+		view.Code(c)
+	}), HashBytes)
 }
 
 // HashReadLeaf returns the leaf of a read request under a tick's ReadsRoot.

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/hex"
@@ -53,7 +54,8 @@ func (k *PrivateKey) Sign(message []byte) Signature {
 
 // Verify reports whether signature is valid for message under ZIP-215.
 func (k PublicKey) Verify(message []byte, signature Signature) bool {
-	return ed25519.VerifyWithOptions(k[:], message, signature[:], zip215)
+	// The library's arguments escape. Passing copies keeps those of callers, which a cache mostly answers, on the stack.
+	return ed25519.VerifyWithOptions(bytes.Clone(k[:]), bytes.Clone(message), bytes.Clone(signature[:]), zip215)
 }
 
 // Validate rejects a key that must not be registered. ZIP-215 accepts

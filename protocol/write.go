@@ -59,7 +59,7 @@ func (w *Write) Code(c *wire.Codec) {
 }
 
 // Hash returns the record hash that the state trie stores.
-func (w *Write) Hash() Hash { return HashBytes(wire.Encode(w)) }
+func (w *Write) Hash() Hash { return wire.Transform(w, HashBytes) }
 
 // GetVersion returns the version of a record, or 0 if w is nil.
 func (w *Write) GetVersion() uint64 {
@@ -92,8 +92,14 @@ func GetRegistrationKey(key string) (string, bool) {
 
 // WriteStatement returns the bytes that the signer of write signs. They name
 // the directory rather than the log, so records stay valid in a successor log.
-func (l *Log) WriteStatement(write *Write) []byte {
-	return Statement("write", &l.DirectoryID, Layout(write.codeSigned))
+func (l *Log) WriteStatement(write *Write) []byte { return wire.Encode(l.layOutWriteStatement(write)) }
+
+func (l *Log) layOutWriteStatement(write *Write) Layout {
+	return func(c *wire.Codec) {
+		codePurpose(c, "write")
+		l.DirectoryID.Code(c)
+		write.codeSigned(c)
+	}
 }
 
 // SignWrite sets write.Signer and write.Signature.
@@ -104,7 +110,8 @@ func (l *Log) SignWrite(write *Write, key *PrivateKey) {
 
 // VerifyWriteSignature checks the signature of write.Signer.
 func (l *Log) VerifyWriteSignature(write *Write) error {
-	if !l.Cache.Verify(write.Signer, l.WriteStatement(write), write.Signature) {
+	verify := func(statement []byte) bool { return l.Cache.Verify(write.Signer, statement, write.Signature) }
+	if !wire.Transform(l.layOutWriteStatement(write), verify) {
 		return fmt.Errorf("write of key %q version %d has an invalid signature", write.Key, write.Version)
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"sync"
 )
 
 // MaxUint is the largest encodable integer. JavaScript numbers hold it exactly.
@@ -34,29 +35,57 @@ type Codec struct {
 	err      error
 }
 
+// maxPooledBytes bounds the buffer that an idle Codec keeps.
+const maxPooledBytes = 64 << 10
+
+// codecs saves two allocations per message: a buffer, and the Codec, which escapes through the Message interface.
+var codecs = sync.Pool{New: func() any { return new(Codec) }}
+
 // Encode returns the encoding of message. Limits are enforced by Decode only.
-func Encode(message Message) []byte {
-	return Append(make([]byte, 0, 256), message)
+func Encode(message Message) []byte { return Transform(message, bytes.Clone) }
+
+// Transform returns what function makes of the encoding of message, such as a
+// hash. function must not retain its argument.
+func Transform[T any](message Message, function func(encoded []byte) T) T {
+	codec := codecs.Get().(*Codec)
+	if codec.data == nil {
+		codec.data = make([]byte, 0, 2048)
+	}
+	message.Code(codec)
+	result := function(codec.data)
+	if codec.data = codec.data[:0]; cap(codec.data) <= maxPooledBytes {
+		codecs.Put(codec)
+	}
+	return result
 }
 
 // Append appends the encoding of message to buffer.
 func Append(buffer []byte, message Message) []byte {
-	codec := Codec{data: buffer}
-	message.Code(&codec)
-	return codec.data
+	buffer, _ = runCodec(Codec{data: buffer}, message)
+	return buffer
 }
 
 // Decode fills message, which must be a zero value, from data. It retains no reference to data.
 func Decode(data []byte, message Message) error {
-	codec := Codec{data: data, decoding: true}
-	message.Code(&codec)
-	if len(codec.data) > 0 {
-		codec.Failf("%d trailing bytes", len(codec.data))
+	rest, err := runCodec(Codec{data: data, decoding: true}, message)
+	if len(rest) > 0 {
+		err = fmt.Errorf("%d trailing bytes", len(rest))
 	}
-	if codec.err != nil {
-		return fmt.Errorf("decode %T: %w", message, codec.err)
+	if err != nil {
+		return fmt.Errorf("decode %T: %w", message, err)
 	}
 	return nil
+}
+
+// runCodec makes one pass from the initial state, and returns the final data and error.
+func runCodec(initial Codec, message Message) (data []byte, err error) {
+	codec := codecs.Get().(*Codec)
+	idle := *codec
+	*codec = initial
+	message.Code(codec)
+	data, err, *codec = codec.data, codec.err, idle
+	codecs.Put(codec)
+	return data, err
 }
 
 // Decoding reports whether the pass reads rather than writes.
