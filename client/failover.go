@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/tallyrod/tallyrod/protocol"
@@ -59,9 +59,12 @@ type serverCall struct {
 	route   string
 	request []byte
 
-	firstFailed atomic.Bool
-	// done is closed when a concurrent failover has set response and err.
-	done     chan struct{}
+	startedAt time.Time
+
+	// firstFailed is closed when the first replica's call fails during a concurrent failover.
+	firstFailed chan struct{}
+	// failover is done when a concurrent failover has set response and err.
+	failover sync.WaitGroup
 	response []byte
 	err      error
 }
@@ -69,7 +72,7 @@ type serverCall struct {
 // callServer returns the first response of any replica. The usual call is
 // answered by the client's own replica, on the calling goroutine.
 func (c *Client) callServer(ctx context.Context, log *auditedLog, route string, request []byte) ([]byte, error) {
-	call := &serverCall{log: log, roster: log.roster.Load(), seed: c.seed, route: route, request: request, done: make(chan struct{})}
+	call := &serverCall{log: log, roster: log.roster.Load(), seed: c.seed, route: route, request: request, startedAt: time.Now(), firstFailed: make(chan struct{})}
 	call.servers = call.roster.servers
 	override := getServerOverride(ctx)
 	if override == nil {
@@ -82,12 +85,14 @@ func (c *Client) callServer(ctx context.Context, log *auditedLog, route string, 
 		}
 		call.servers = []*node{server}
 	}
-	ctx, cancel := withDefaultTimeout(ctx)
+	// The default timeout belongs to the failover, whose end cancels the first call, so the usual call has one timer.
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	first := selectNode(call.servers, c.seed)
+	call.failover.Add(1)
 	timer := time.AfterFunc(call.getDelay(), func() {
 		defer cancel()
-		defer close(call.done)
+		defer call.failover.Done()
 		call.waitWhileBusy(ctx, first)
 		call.response, call.err = call.failOver(ctx, first)
 	})
@@ -98,8 +103,8 @@ func (c *Client) callServer(ctx context.Context, log *auditedLog, route string, 
 	case stopped:
 		return call.failOver(ctx, first)
 	}
-	call.firstFailed.Store(true)
-	<-call.done
+	close(call.firstFailed)
+	call.failover.Wait()
 	return call.response, call.err
 }
 
@@ -107,13 +112,19 @@ func (s *serverCall) getDelay() time.Duration {
 	return hedgeDelay + time.Duration(len(s.request))*hedgeDelayPerByte
 }
 
+// waitWhileBusy wakes only when first could next count as silent, because an overload has thousands of such waits.
 func (s *serverCall) waitWhileBusy(ctx context.Context, first *node) {
-	for deadline := time.Now().Add(maxBusyWait); time.Now().Before(deadline) && !s.firstFailed.Load(); {
-		if !first.isAnswering(hedgeDelay) {
+	for deadline := time.Now().Add(maxBusyWait); time.Now().Before(deadline); {
+		untilSilent := hedgeDelay - first.getSilence()
+		if untilSilent <= 0 {
 			first.suspend()
 			return
 		}
-		if !sleep(ctx, minBackoff) {
+		select {
+		case <-time.After(min(untilSilent, time.Until(deadline))):
+		case <-s.firstFailed:
+			return
+		case <-ctx.Done():
 			return
 		}
 	}
@@ -123,6 +134,11 @@ func (s *serverCall) waitWhileBusy(ctx context.Context, first *node) {
 func (s *serverCall) failOver(ctx context.Context, first *node) ([]byte, error) {
 	if ctx.Err() != nil {
 		return nil, newUnavailableError(ctx, nil)
+	}
+	if _, found := ctx.Deadline(); !found {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, s.startedAt.Add(DefaultTimeout))
+		defer cancel()
 	}
 	network := s.log.network
 	defer time.AfterFunc(serverOutageDelay, func() { network.startRefresh() }).Stop()

@@ -105,7 +105,7 @@ func (h hedgedCall[T]) getFirst(ctx context.Context) (zero T, err error) {
 // suspendSilentNodes reports whether any of nodes has answered nothing for the delay.
 func (h hedgedCall[T]) suspendSilentNodes(nodes []*node) (found bool) {
 	for _, target := range nodes {
-		if !target.isAnswering(h.delay) {
+		if target.getSilence() >= h.delay {
 			target.suspend()
 			found = true
 		}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -48,10 +49,13 @@ func (n *node) callWire(ctx context.Context, route string, request []byte, respo
 
 func (n *node) suspend() { n.suspendedUntil.Store(int64(readUptime() + probeInterval)) }
 
-// isAnswering reports whether the node has answered any call within window.
-func (n *node) isAnswering(window time.Duration) bool {
+// getSilence returns the time since the node last answered any call.
+func (n *node) getSilence() time.Duration {
 	answeredAt := time.Duration(n.answeredAt.Load())
-	return answeredAt != 0 && readUptime()-answeredAt < window
+	if answeredAt == 0 {
+		return math.MaxInt64
+	}
+	return readUptime() - answeredAt
 }
 
 // admitCall reports whether the node is healthy, or this caller is the one to probe it.

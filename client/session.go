@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -73,16 +72,6 @@ func newSalt() (salt protocol.Hash) {
 	return salt
 }
 
-var encodingBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-// encodeExactly is wire.Encode with one allocation of the exact size.
-func encodeExactly(message wire.Message) []byte {
-	buffer := encodingBuffers.Get().(*[]byte)
-	defer encodingBuffers.Put(buffer)
-	*buffer = wire.Append((*buffer)[:0], message)
-	return slices.Clone(*buffer)
-}
-
 // The caller of each method below holds the mutex.
 
 // checkResponseLog returns an error unless a response from log may still be given to the application.
@@ -129,7 +118,7 @@ func (c *Client) keepReceipt(observation protocol.Observation) {
 	if s.ReceiptCount++; slot == uint64(len(s.receipts)) {
 		s.receipts = append(s.receipts, nil)
 	}
-	s.receipts[slot] = encodeExactly(&observation)
+	s.receipts[slot] = wire.Encode(&observation)
 	c.journal.put(receiptPrefix, slot, s.receipts[slot])
 }
 
