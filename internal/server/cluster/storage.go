@@ -72,7 +72,7 @@ func (c *Cluster) applyEntry(entry *raftpb.Entry) error {
 	data, fragments := entry.GetData(), c.fragments
 	isFragment := entry.GetType() == raftpb.EntryNormal && len(data) > 0
 	if isFragment && data[0] == fragmentContinued {
-		c.fragments = append(fragments, data[1:])
+		c.fragments = append(c.fragments, data[1:])
 		return nil
 	}
 	c.fragments = nil // A new leader's empty entry ends a truncated proposal.

@@ -197,12 +197,12 @@ func (l *Log) Compact(durableIndex uint64, factor int64) error {
 }
 
 // Close releases the files without syncing.
-func (l *Log) Close() error {
+func (l *Log) Close() (err error) {
 	if l.spare != nil {
-		_ = <-l.spare // An unused spare file may be incomplete.
+		err = <-l.spare
 	}
-	if l.file == nil {
-		return nil
+	if l.file != nil {
+		err = errors.Join(err, l.file.Close())
 	}
-	return l.file.Close()
+	return err
 }
