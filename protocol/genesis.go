@@ -3,7 +3,9 @@ package protocol
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -138,7 +140,7 @@ func DecodeJSON(data []byte, value any) error {
 	if err := decoder.Decode(value); err != nil {
 		return err
 	}
-	if decoder.More() {
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return fmt.Errorf("unexpected data after the JSON document at offset %d", decoder.InputOffset())
 	}
 	return nil

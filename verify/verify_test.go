@@ -143,6 +143,7 @@ func TestCheckRejectsMisleadingFiles(t *testing.T) {
 		"final record with false evidence": encodeVerdictFile(t, proofs[0], nil),
 		"convicted verdict without cause":  encodeVerdictFile(t, proofs[1], nil),
 		"repeated field":                   bytes.Replace(valid, []byte(`"outcome"`), []byte(`"outcome": "convicted", "outcome"`), 1),
+		"data after the document":          append(bytes.Clone(valid), "} convicted"...),
 		"another ledger":                   buildVerdictFiles(t, protocoltest.NewGenesis(2))["consistent"],
 	} {
 		if _, err := verify.Check(genesis, data); err == nil {
