@@ -46,11 +46,11 @@ type mockNode struct {
 	server    *transport.Server
 	intercept interceptor
 	// log, if set, is served instead of the cluster's.
-	log          *protocoltest.Log
-	callCounts   map[string]int
-	epoch        uint64
-	attestations []*protocol.Attestation
-	uploads      []protocol.Observation
+	log                          *protocoltest.Log
+	callCounts                   map[string]int
+	epoch, configurationSequence uint64
+	attestations                 []*protocol.Attestation
+	uploads                      []protocol.Observation
 }
 
 func must[T any](value T, err error) T {
@@ -235,7 +235,7 @@ func (n *mockNode) acknowledge(log *protocoltest.Log, attestation *protocol.Atte
 		return nil, protocol.Errorf(protocol.CodeInvalid, "attestation has another log or an invalid signature")
 	}
 	n.attestations = append(n.attestations, attestation)
-	acknowledgment := &protocol.Acknowledgment{Epoch: n.epoch, RequestsReceipts: true}
+	acknowledgment := &protocol.Acknowledgment{Epoch: n.epoch, RequestsReceipts: true, ConfigurationSequence: n.configurationSequence}
 	for _, view := range attestation.Views {
 		status := protocol.ViewUnknown
 		if view.Size <= log.Size() {

@@ -48,6 +48,22 @@ func TestAggregatorsAreReplacedFromTheirFirstEpoch(t *testing.T) {
 	expectEqual(t, "attestations at the new group", len(f.listAttestations(replacements...)), 1)
 }
 
+// Members of both groups still acknowledge, but the old group's quorum does not bind the new group.
+func TestAcknowledgmentUnderAnUnknownConfigurationIsNotCounted(t *testing.T) {
+	f := newFixture(t)
+	c := f.newClient(client.Options{})
+	f.get(c, "key")
+	configuration, _, replacements := f.startReplacements()
+	f.change(func() {
+		f.state.Logs[0].Configurations[0] = configuration
+		for _, aggregator := range f.aggregators {
+			aggregator.configurationSequence = 1
+		}
+	})
+	f.attest(c)
+	expectEqual(t, "attestations at the new group", len(f.listAttestations(replacements...)), 1)
+}
+
 func TestOperationFindsMovedServers(t *testing.T) {
 	f := newFixture(t)
 	configuration, servers, _ := f.startReplacements()

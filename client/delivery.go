@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -16,6 +17,9 @@ const (
 	quorumTimeout = 5 * time.Second
 	uploadTimeout = time.Second
 )
+
+// errRosterChanged ends a collection whose configurations are out of date.
+var errRosterChanged = errors.New("the aggregators have been replaced")
 
 // delivery hands one attestation to the audit.
 type delivery struct {
@@ -40,15 +44,15 @@ func (d *delivery) collectFromRoster(ctx context.Context, nodes *roster) (acknow
 	for index := nodes.findConfiguration(d.log.epoch.Load()); index < len(nodes.configurations); index++ {
 		configuration := &nodes.configurations[index]
 		groupIndex := configuration.SelectGroup(d.attestation.Client)
-		acknowledgments, err = d.collectFromGroup(ctx, nodes.groups[index][groupIndex], configuration.AggregatorGroups[groupIndex])
-		if err == nil && nodes.findConfiguration(acknowledgments[len(acknowledgments)-1].Epoch) <= index {
+		acknowledgments, err = d.collectFromGroup(ctx, nodes, nodes.groups[index][groupIndex], configuration.AggregatorGroups[groupIndex])
+		if errors.Is(err, errRosterChanged) || (err == nil && nodes.findConfiguration(acknowledgments[len(acknowledgments)-1].Epoch) <= index) {
 			break
 		}
 	}
 	return acknowledgments, err
 }
 
-func (d *delivery) collectFromGroup(ctx context.Context, nodes []*node, group protocol.AggregatorGroup) ([]Acknowledgment, error) {
+func (d *delivery) collectFromGroup(ctx context.Context, known *roster, nodes []*node, group protocol.AggregatorGroup) ([]Acknowledgment, error) {
 	timeout := quorumTimeout
 	if deadline, found := ctx.Deadline(); found {
 		timeout = min(timeout, time.Until(deadline)*2/3) // the rest is for the ledger
@@ -58,7 +62,10 @@ func (d *delivery) collectFromGroup(ctx context.Context, nodes []*node, group pr
 	defer time.AfterFunc(timeout/2, func() { d.log.network.startRefresh() }).Stop()
 	acknowledgments, err := hedgedCall[Acknowledgment]{
 		nodes: orderNodes(nodes, d.seed), neededCount: group.Quorum(), delay: hedgeDelay, waitsForBusy: true,
-		attempt: d.requestAcknowledgment,
+		attempt: func(ctx context.Context, aggregator *node) (Acknowledgment, error) {
+			return d.requestAcknowledgment(ctx, known, aggregator)
+		},
+		isFatal: func(err error) bool { return errors.Is(err, errRosterChanged) },
 		// One aggregator must not delay the verdict by naming a distant epoch.
 		isComplete: func(acknowledgments []Acknowledgment) bool {
 			_, hasOutlier := selectAcknowledgments(group, acknowledgments)
@@ -85,7 +92,7 @@ func selectAcknowledgments(group protocol.AggregatorGroup, acknowledgments []Ack
 	return acknowledgments[:count], hasOutlier
 }
 
-func (d *delivery) requestAcknowledgment(ctx context.Context, aggregator *node) (Acknowledgment, error) {
+func (d *delivery) requestAcknowledgment(ctx context.Context, known *roster, aggregator *node) (Acknowledgment, error) {
 	var response protocol.Acknowledgment
 	if err := aggregator.callWire(ctx, protocol.RouteAttest, d.encoded, &response); err != nil {
 		return Acknowledgment{}, err
@@ -93,6 +100,13 @@ func (d *delivery) requestAcknowledgment(ctx context.Context, aggregator *node) 
 	key := aggregator.Endpoint().PublicKey
 	if err := d.log.VerifyAcknowledgment(key, d.attestation, &response); err != nil {
 		return Acknowledgment{}, fmt.Errorf("aggregator %s: %w", aggregator.Endpoint().URL, err)
+	}
+	// The old group's quorum need not intersect the new one's in a correct member.
+	if response.ConfigurationSequence > known.getSequence() {
+		if _, err := d.log.network.startRefresh().wait(ctx); err == nil && d.log.roster.Load() != known {
+			return Acknowledgment{}, errRosterChanged
+		}
+		return Acknowledgment{}, fmt.Errorf("aggregator %s acknowledges under configuration %d; the latest known is %d", aggregator.Endpoint().URL, response.ConfigurationSequence, known.getSequence())
 	}
 	isUnconfirmed := slices.ContainsFunc(response.Statuses, func(status protocol.ViewStatus) bool { return status != protocol.ViewConfirmed })
 	if response.RequestsReceipts && isUnconfirmed && len(d.receipts) > 0 {

@@ -108,6 +108,9 @@ type Acknowledgment struct {
 	Signature Signature
 	// RequestsReceipts asks for a ReceiptUpload. It is not signed.
 	RequestsReceipts bool
+	// ConfigurationSequence is that of the final configuration under which the aggregator acknowledges.
+	// A client that does not know it yet must not count the acknowledgment. It is not signed.
+	ConfigurationSequence uint64
 }
 
 func codeStatuses(c *wire.Codec, statuses *[]ViewStatus) {
@@ -121,6 +124,7 @@ func (a *Acknowledgment) Code(c *wire.Codec) {
 	a.Path.Code(c)
 	a.Signature.Code(c)
 	c.Bool(&a.RequestsReceipts)
+	c.Uint(&a.ConfigurationSequence)
 }
 
 // HashAcknowledgmentLeaf returns an attestation's leaf in a batch of acknowledgments.

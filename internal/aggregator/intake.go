@@ -41,7 +41,8 @@ type submission struct {
 	// awaitedSize is the largest view size, and deadline the end of the wait for it.
 	awaitedSize uint64
 	deadline    time.Time
-	epoch       uint64
+	// epoch and configurationSequence go into the acknowledgment.
+	epoch, configurationSequence uint64
 }
 
 func (s *submission) isConfirmed() bool {
@@ -259,6 +260,7 @@ func (i *intake) acceptSubmission(core *audit.Core, submitted *submission) error
 		return err
 	}
 	var isNew bool
+	submitted.configurationSequence = core.GetConfigurationSequence()
 	if submitted.epoch, isNew, err = i.archive.addAttestation(epoch, submitted); isNew {
 		i.metrics.attestations.Inc()
 	}
@@ -282,6 +284,7 @@ func (i *intake) acknowledgeBatch(batch []*submission) {
 		for index, submitted := range members {
 			acknowledgment.Statuses, acknowledgment.Path = submitted.statuses, protocol.BatchPath{Siblings: acknowledgment.Path.Siblings[:0]}
 			acknowledgment.RequestsReceipts = !submitted.isConfirmed() && i.receiptRequests.addRequest(submitted)
+			acknowledgment.ConfigurationSequence = submitted.configurationSequence
 			tree.ExtendPath(&acknowledgment.Path, index)
 			buffer = wire.Append(buffer[:0], &acknowledgment)
 			submitted.call.Respond(buffer)

@@ -93,9 +93,9 @@ type Core struct {
 	tipHeight, finalHeight uint64
 
 	isRecovered bool
-	// peerEpochs holds the acknowledgment epoch in each peer's latest complete summary.
-	peerEpochs map[protocol.PublicKey]uint64
-	receipts   receiptIndex
+	// peerHeaders holds the acknowledgment epoch and final sequence in each peer's latest complete summary.
+	peerHeaders map[protocol.PublicKey]header
+	receipts    receiptIndex
 	// adoptedAccusationCount counts the accusations from adopted views in the acknowledgment epoch.
 	adoptedAccusationCount int
 	nextProbeRoundMillis   uint64
@@ -113,7 +113,7 @@ func New(config Config, stored []Write) (*Core, error) {
 	config.MaxViews = cmp.Or(config.MaxViews, DefaultMaxViews)
 	c := &Core{
 		config: config, parameters: config.Genesis.Ledger, ledgerID: config.Genesis.ID(), self: config.Key.Public(),
-		log: config.Log.GetStatus(), peerEpochs: map[protocol.PublicKey]uint64{},
+		log: config.Log.GetStatus(), peerHeaders: map[protocol.PublicKey]header{},
 	}
 	c.reconciler = poster.NewReconciler(c.ledgerID, config.Identity.ID, config.Key)
 	if err := c.restore(stored); err != nil {

@@ -24,6 +24,10 @@ func (c *Core) UpdateLedger(update LedgerUpdate) {
 		openEpoch = min(c.tip.OpenEpoch, update.Tip.OpenEpoch, c.header.epoch)
 	}
 	c.tip, c.final, c.tipHeight, c.finalHeight = update.Tip, update.Final, update.TipHeight, update.FinalHeight
+	if sequence := c.final.LatestConfiguration().Sequence; sequence > c.header.finalSequence {
+		c.header.finalSequence = sequence
+		c.putHeader()
+	}
 	c.refreshLog()
 	for _, data := range update.Transactions {
 		c.adoptTransaction(data, openEpoch)

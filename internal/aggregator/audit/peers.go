@@ -34,6 +34,8 @@ func (g *Gossip) Code(c *wire.Codec) {
 // and is how a node recovers.
 type Summary struct {
 	AcknowledgmentEpoch uint64
+	// FinalSequence is that of the latest configuration that the sender knows to be final.
+	FinalSequence uint64
 	// IsComplete says that Views stand for every view that the sender holds.
 	IsComplete bool
 	// Views are the checkpoint of the sender's log and its open views.
@@ -46,6 +48,7 @@ type Summary struct {
 func (s *Summary) Code(c *wire.Codec) {
 	c.Version(protocol.FormatVersion)
 	c.Uint(&s.AcknowledgmentEpoch)
+	c.Uint(&s.FinalSequence)
 	c.Bool(&s.IsComplete)
 	wire.List(c, &s.Views, DefaultMaxViews+1)
 	wire.List(c, &s.Accusations, 1)
@@ -70,7 +73,7 @@ func (c *Core) ReceiveGossip(gossip *Gossip) {
 
 // Summarize answers a peer, also during recovery. needsAll is the peer's NeedsCompleteSummary.
 func (c *Core) Summarize(needsAll bool) *Summary {
-	summary := &Summary{AcknowledgmentEpoch: c.header.epoch, IsComplete: !c.header.hasLostViews}
+	summary := &Summary{AcknowledgmentEpoch: c.header.epoch, FinalSequence: c.header.finalSequence, IsComplete: !c.header.hasLostViews}
 	if checkpoint := c.config.Log.GetStatus().Checkpoint; checkpoint.Size > 0 {
 		summary.Views = append(summary.Views, checkpoint)
 	}
@@ -92,12 +95,12 @@ func (c *Core) Summarize(needsAll bool) *Summary {
 
 // NeedsCompleteSummary reports whether recovery or a handover still waits for peer.
 func (c *Core) NeedsCompleteSummary(peer protocol.PublicKey) bool {
-	epoch, hasAnswered := c.peerEpochs[peer]
+	answer, hasAnswered := c.peerHeaders[peer]
 	if !hasAnswered || c.tip == nil {
 		return true
 	}
 	return slices.ContainsFunc(c.tip.Configurations, func(configuration protocol.LogConfiguration) bool {
-		return epoch < configuration.FirstEpoch && configuration.FirstEpoch <= c.parameters.OpenEpochAt(c.tipHeight) && !c.hasHandover(configuration.FirstEpoch)
+		return !answer.hasReached(&configuration) && configuration.FirstEpoch <= c.parameters.OpenEpochAt(c.tipHeight) && !c.hasHandover(configuration.FirstEpoch)
 	})
 }
 
@@ -115,7 +118,7 @@ func (c *Core) ReceiveSummary(peer protocol.PublicKey, summary *Summary) {
 			return
 		}
 	}
-	c.peerEpochs[peer], c.needsReconcile = summary.AcknowledgmentEpoch, true
+	c.peerHeaders[peer], c.needsReconcile = header{epoch: summary.AcknowledgmentEpoch, finalSequence: summary.FinalSequence}, true
 	c.advanceEpoch()
 }
 
@@ -143,15 +146,20 @@ func (c *Core) ListPeers() (peers []protocol.Endpoint) {
 	return peers
 }
 
-// hasQuorum reports whether a quorum of group, this node included, has shown all its views at minimumEpoch or later.
-func (c *Core) hasQuorum(group protocol.AggregatorGroup, minimumEpoch uint64) bool {
+// hasReached reports whether a node acknowledges nothing more under the configurations before configuration, on any branch.
+func (h header) hasReached(configuration *protocol.LogConfiguration) bool {
+	return h.epoch >= configuration.FirstEpoch && h.finalSequence >= configuration.Sequence
+}
+
+// hasQuorum reports whether a quorum of group, this node included, has shown all its views after it reached successor, if that is set.
+func (c *Core) hasQuorum(group protocol.AggregatorGroup, successor *protocol.LogConfiguration) bool {
 	answerCount := 0
 	for _, member := range group {
-		epoch, hasAnswered := c.peerEpochs[member.PublicKey]
+		answer, hasAnswered := c.peerHeaders[member.PublicKey]
 		if member.PublicKey == c.self {
-			epoch, hasAnswered = c.header.epoch, true
+			answer, hasAnswered = c.header, true
 		}
-		if hasAnswered && epoch >= minimumEpoch {
+		if hasAnswered && (successor == nil || answer.hasReached(successor)) {
 			answerCount++
 		}
 	}
@@ -169,21 +177,21 @@ func (c *Core) findRecoveredEpoch() (epoch uint64, hasQuorum bool) {
 		}
 		group := configuration.AggregatorGroups[groupIndex]
 		for _, member := range group {
-			epoch = max(epoch, c.peerEpochs[member.PublicKey])
+			epoch = max(epoch, c.peerHeaders[member.PublicKey].epoch)
 		}
 		// A fork is shallower than k, so no honest peer is further ahead, unless it is new and waits for its first epoch.
-		return min(epoch, c.parameters.OpenEpochAt(c.tipHeight+c.parameters.ConfirmationDepth)), c.hasQuorum(group, 0)
+		return min(epoch, c.parameters.OpenEpochAt(c.tipHeight+c.parameters.ConfirmationDepth)), c.hasQuorum(group, nil)
 	}
 	return 0, false
 }
 
 // hasHandover reports whether this node has the views that the aggregators before those of epoch acknowledged.
-// Only an answer from after their last epoch contains all of them.
+// Only an answer from after their last epoch, and after the replacement is final, contains all of them.
 func (c *Core) hasHandover(epoch uint64) bool {
 	configurations := c.listConfigurations()
 	for index := 1; index < len(configurations) && configurations[index].FirstEpoch <= epoch; index++ {
 		for _, group := range configurations[index-1].AggregatorGroups {
-			if !c.hasQuorum(group, configurations[index].FirstEpoch) {
+			if !c.hasQuorum(group, &configurations[index]) {
 				return false
 			}
 		}

@@ -27,6 +27,8 @@ const (
 type header struct {
 	// epoch is the acknowledgment epoch. It never decreases.
 	epoch uint64
+	// finalSequence is the highest configuration sequence in any final state that this node has seen.
+	finalSequence uint64
 	// hasLostViews says that a view of the ledger could not be stored.
 	hasLostViews bool
 }
@@ -34,6 +36,7 @@ type header struct {
 // Code implements wire.Message.
 func (h *header) Code(c *wire.Codec) {
 	c.Uint(&h.epoch)
+	c.Uint(&h.finalSequence)
 	c.Bool(&h.hasLostViews)
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -298,4 +299,50 @@ func TestViewOfALateBundleDoesNotStallTheEpoch(t *testing.T) {
 	c.startMember(late)
 	c.finishEpoch(0)
 	c.requireOutcomes("unverified:view_unresolved")
+}
+
+// showBranch gives m a tip after the window of epoch 0, and a final state.
+func (c *cluster) showBranch(m *member, tip, final *contract.LogState) {
+	m.core.UpdateLedger(audit.LedgerUpdate{TipHeight: c.genesis.Ledger.WindowEndHeight(0), Tip: tip, Final: final})
+	c.applyEffects(m)
+}
+
+func TestReplacedAggregatorDoesNotAcknowledgeOnABranchWithoutTheReplacement(t *testing.T) {
+	c := newCluster(t, 0)
+	old, unaware := c.replaceAllMembers(), c.getState(0)
+	c.finishEpoch(0)
+	requireRefusal := func(description string) {
+		if _, err := old[0].core.CheckClient(protocol.PublicKey{}); !protocol.HasCode(err, protocol.CodeUnavailable) {
+			t.Errorf("%s, a replaced aggregator returns error %v; expected CodeUnavailable", description, err)
+		}
+	}
+	c.showBranch(old[0], unaware, c.getState(c.finalHeight))
+	requireRefusal("with its tip on another branch")
+	c.startMember(old[0])
+	c.showBranch(old[0], unaware, unaware)
+	for _, peer := range old[1:] {
+		old[0].core.ReceiveSummary(peer.key.Public(), peer.core.Summarize(true))
+	}
+	requireRefusal("restarted among validators with an earlier final block")
+}
+
+func TestHandoverWaitsUntilTheOldAggregatorsKnowTheReplacement(t *testing.T) {
+	c := newCluster(t, 0)
+	unaware, old := c.getState(0), slices.Clone(c.replaceAllMembers())
+	var summaries []*audit.Summary
+	for _, m := range old {
+		c.showBranch(m, unaware, unaware)
+		summaries, m.isMuted = append(summaries, m.core.Summarize(true)), true
+		c.addMember()
+	}
+	c.finishEpoch(0)
+	for _, m := range c.members[len(old):] {
+		for index, summary := range summaries {
+			m.core.ReceiveSummary(old[index].key.Public(), summary)
+		}
+	}
+	c.finishEpoch(1)
+	if verdicts, _ := c.listFinalRecords(); len(verdicts) > 1 {
+		t.Fatalf("epoch 1 is %s while the old aggregators may still acknowledge for it", verdicts[1].Outcome)
+	}
 }

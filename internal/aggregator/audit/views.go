@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -140,17 +141,33 @@ func (c *Core) CheckClient(client protocol.PublicKey) (epoch uint64, err error) 
 	if !c.isRecovered {
 		return 0, protocol.Errorf(protocol.CodeUnavailable, "this aggregator is recovering its views from its peers")
 	}
-	configuration := c.tip.ConfigurationAt(c.header.epoch)
+	if sequence := c.final.LatestConfiguration().Sequence; sequence < c.header.finalSequence {
+		return 0, protocol.Errorf(protocol.CodeUnavailable, "the validators show configuration %d, but %d is final", sequence, c.header.finalSequence)
+	}
+	// The tip may be on a branch that lacks a final configuration. The successors would never learn of a view acknowledged there.
+	if err := cmp.Or(c.checkMembership(c.final, client), c.checkMembership(c.tip, client)); err != nil {
+		return 0, err
+	}
+	return c.header.epoch, nil
+}
+
+func (c *Core) checkMembership(state *contract.LogState, client protocol.PublicKey) error {
+	configuration := state.ConfigurationAt(c.header.epoch)
 	group, _, found := configuration.FindAggregator(c.self)
 	if !found {
-		return 0, protocol.Errorf(protocol.CodeUnavailable, "this aggregator is not in configuration %d, which audits epoch %d", configuration.Sequence, c.header.epoch)
+		return protocol.Errorf(protocol.CodeUnavailable, "this aggregator is not in configuration %d, which audits epoch %d", configuration.Sequence, c.header.epoch)
 	}
 	if len(configuration.AggregatorGroups) > 1 {
 		if clientGroup := configuration.SelectGroup(client); clientGroup != group {
-			return 0, protocol.Errorf(protocol.CodeForbidden, "client %s belongs to aggregator group %d; this is group %d", client, clientGroup, group)
+			return protocol.Errorf(protocol.CodeForbidden, "client %s belongs to aggregator group %d; this is group %d", client, clientGroup, group)
 		}
 	}
-	return c.header.epoch, nil
+	return nil
+}
+
+// GetConfigurationSequence returns Acknowledgment.ConfigurationSequence for an attestation that passed CheckClient.
+func (c *Core) GetConfigurationSequence() uint64 {
+	return c.final.ConfigurationAt(c.header.epoch).Sequence
 }
 
 // AcceptViews returns the status of each view of an attestation that passed

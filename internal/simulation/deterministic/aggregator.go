@@ -255,6 +255,7 @@ func (a *aggregator) acknowledge(c *client) (acknowledgment protocol.Acknowledgm
 	unsignedEpoch := a.unsignedEpoch
 	isDurable := a.step(func() {
 		if acknowledgment.Epoch, err = a.core.CheckClient(clientKey.Public()); err == nil {
+			acknowledgment.ConfigurationSequence = a.core.GetConfigurationSequence()
 			statuses, err = a.core.AcceptViews([]protocol.Checkpoint{c.receipt.Checkpoint})
 		}
 	})
@@ -267,7 +268,8 @@ func (a *aggregator) acknowledge(c *client) (acknowledgment protocol.Acknowledgm
 	if _, isDuplicate := a.archive[c]; !isDuplicate {
 		a.archive[c] = acknowledgment.Epoch
 	}
-	return protocol.Acknowledgment{Epoch: a.archive[c], RequestsReceipts: statuses[0] != protocol.ViewConfirmed}, true
+	acknowledgment.Epoch, acknowledgment.RequestsReceipts = a.archive[c], statuses[0] != protocol.ViewConfirmed
+	return acknowledgment, true
 }
 
 func (a *aggregator) addReceipt(c *client) {

@@ -74,7 +74,9 @@ func (c *client) attest() {
 func (c *client) requestAcknowledgment(key protocol.PublicKey) {
 	w, a := c.world, c.world.findAggregator(key)
 	addEpoch := func(acknowledgment protocol.Acknowledgment) {
-		if !c.isCovered {
+		if acknowledgment.ConfigurationSequence >= uint64(len(c.configurations)) {
+			c.configurations = w.observer.finalConfigurations
+		} else if !c.isCovered {
 			c.epochs[findAggregatorIndex(key)] = acknowledgment.Epoch
 			c.selectCoveringEpoch()
 		}

@@ -72,7 +72,7 @@ var mutants = map[string]mutant{
 	"acknowledgment_epoch_decreases": {Rule, []patch{{auditPath + "ledger.go", "if epoch > c.header.epoch {\n\t\tc.signBundle(c.header.epoch)", "if epoch != c.header.epoch {\n\t\tif epoch > c.header.epoch && c.findBundle(c.header.epoch) == nil {\n\t\t\tc.signBundle(c.header.epoch)\n\t\t}"}}},
 	"no_reposting":                   {Progress, []patch{{"internal/poster/reconciler.go", "if !entry.missing || tipHeight >= entry.submittedHeight+resubmitBlocks || tipHeight < entry.submittedHeight {", "if !known {"}}},
 	"aggregator_does_not_sync":       {Rule, []patch{{auditPath + "storage.go", "c.effects.Sync = true", ""}}},
-	"aggregator_skips_recovery":      {Rule, []patch{{auditPath + "peers.go", "c.hasQuorum(group, 0)", "true"}}},
+	"aggregator_skips_recovery":      {Rule, []patch{{auditPath + "peers.go", "c.hasQuorum(group, nil)", "true"}}},
 	"ok_ignores_open_views":          {Rule, []patch{{auditPath + "reports.go", "held.epoch <= epoch || held.isConflicting", "held == nil"}}},
 	"prefix_convicts":                {NoFalseConviction, []patch{{"protocol/evidence.go", "if prefix == e.Smaller.TreeHead {", "if prefix == e.Larger.TreeHead && e.Smaller == e.Larger {"}}},
 	"deadline_of_one_block":          {Rule, []patch{{decidePath, "slot.OverdueCount >= deadlineBlocks", "slot.OverdueCount > 0"}}},

@@ -190,6 +190,7 @@ test("against an honest devnet", { concurrency: 4, timeout: 150_000 }, async (su
         path: { directions: 0, siblings: [] },
         signature,
         requestsReceipts: false,
+        configurationSequence: 0,
       });
     });
     const client = await openTestClient(context, devnet, { transport });

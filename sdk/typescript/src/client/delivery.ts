@@ -69,7 +69,8 @@ export class Delivery {
     for (const [index, configuration] of configurations.entries()) {
       const successor = configurations[index + 1];
       try {
-        const acknowledgments = await this.#collectFromGroup(selectGroup(configuration, this.#attestation.client));
+        const group = selectGroup(configuration, this.#attestation.client);
+        const acknowledgments = await this.#collectFromGroup(group, getElement(configurations, -1).sequence);
         if (!successor || getElement(acknowledgments, -1).epoch < successor.firstEpoch) return acknowledgments;
       } catch (error) {
         if (!successor) throw error;
@@ -78,7 +79,7 @@ export class Delivery {
     throw new TallyrodError("unavailable", `log ${this.#attestation.log} is no longer audited`);
   }
 
-  async #collectFromGroup(group: Endpoint[]): Promise<Acknowledgment[]> {
+  async #collectFromGroup(group: Endpoint[], knownSequence: number): Promise<Acknowledgment[]> {
     const { nodes } = this.context.network;
     const quorum = getQuorum(group);
     const selectEarliest = (acknowledgments: Acknowledgment[]) =>
@@ -88,7 +89,7 @@ export class Delivery {
       neededCount: quorum,
       route: "/v1/attest",
       request: encode(Attestation, this.#attestation),
-      parse: (response: Uint8Array, aggregator: Endpoint) => this.#parseAcknowledgment(response, aggregator),
+      parse: (response: Uint8Array, aggregator: Endpoint) => this.#parseAcknowledgment(response, aggregator, knownSequence),
       // One aggregator must not delay the verdict by naming a distant epoch. An outlier that nobody replaces still makes a quorum.
       isComplete(acknowledgments: Acknowledgment[]) {
         const epochs = selectEarliest(acknowledgments).map(({ epoch }) => epoch);
@@ -98,9 +99,14 @@ export class Delivery {
     return selectEarliest(await this.scope.run((scope) => nodes.callMany(scope, call), { timeoutMs: QUORUM_TIMEOUT_MS }));
   }
 
-  async #parseAcknowledgment(response: Uint8Array, aggregator: Endpoint): Promise<Acknowledgment> {
+  async #parseAcknowledgment(response: Uint8Array, aggregator: Endpoint, knownSequence: number): Promise<Acknowledgment> {
     const acknowledgment = decode(Acknowledgment, response);
     await verifyAcknowledgment(aggregator.publicKey, this.#attestation, acknowledgment);
+    // The old group's quorum need not intersect the new one's in a correct member.
+    if (acknowledgment.configurationSequence > knownSequence) {
+      const message = `the aggregator acknowledges under configuration ${acknowledgment.configurationSequence}; the latest known is ${knownSequence}`;
+      throw new TallyrodError("unavailable", message);
+    }
     const isUnconfirmed = acknowledgment.statuses.some((status) => status !== "confirmed");
     if (acknowledgment.requestsReceipts && isUnconfirmed && (this.context.options.uploadReceipts ?? true)) {
       // The upload is best effort: the acknowledgment stands without the receipts.

@@ -51,7 +51,14 @@ export type Attestation = Infer<typeof Attestation>;
 const ViewStatuses = list(enumeration(["confirmed", "unknown", "conflicting"]), MAX_VIEWS);
 
 /** An aggregator's promise to bundle an attestation in `epoch`, with its unproven opinion of each view. */
-export const Acknowledgment = struct({ epoch: uint, statuses: ViewStatuses, path: BatchPath, signature, requestsReceipts: bool });
+export const Acknowledgment = struct({
+  epoch: uint,
+  statuses: ViewStatuses,
+  path: BatchPath,
+  signature,
+  requestsReceipts: bool,
+  configurationSequence: uint,
+});
 export type Acknowledgment = Infer<typeof Acknowledgment>;
 
 /** Gives an aggregator the receipts behind an attestation whose views it could not confirm. */
