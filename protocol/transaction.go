@@ -22,6 +22,8 @@ type Transaction struct {
 	Evidence          *Evidence
 	// Configure is sent by the directory owner. Log is the ID of its descriptor.
 	Configure *LogConfiguration
+	// Retire is sent by the directory owner before a migration.
+	Retire *Retirement
 
 	Signature Signature
 }
@@ -32,7 +34,7 @@ func (t *Transaction) codeSigned(c *wire.Codec) {
 	t.Log.Code(c)
 	t.Sender.Code(c)
 	wire.Union(c, wire.Case(&t.Bundle), wire.Case(&t.DirectAttestation), wire.Case(&t.Commitment), wire.Case(&t.CrossCheck),
-		wire.Case(&t.Report), wire.Case(&t.Evidence), wire.Case(&t.Configure))
+		wire.Case(&t.Report), wire.Case(&t.Evidence), wire.Case(&t.Configure), wire.Case(&t.Retire))
 }
 
 // Code implements wire.Message.
@@ -65,6 +67,12 @@ func OpenTransaction(data []byte, ledger Hash, cache *SignatureCache) (*Transact
 	}
 	return transaction, nil
 }
+
+// Retirement fixes a log's saved head for good, so that a successor can contain every saved write.
+type Retirement struct{}
+
+// Code implements wire.Message.
+func (*Retirement) Code(*wire.Codec) {}
 
 // BundleSummary is what an aggregator acknowledged for one epoch.
 type BundleSummary struct {

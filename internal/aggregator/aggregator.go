@@ -98,6 +98,9 @@ func (a *aggregator) open() error {
 		return err
 	}
 	a.log = &replayedLog{Store: store}
+	if err := store.LoadInitialState(a.config.InitialStateFile); err != nil {
+		return err
+	}
 	if a.database, err = openDatabase(filepath.Join(path, "audit"), a.node.Logger); err != nil {
 		return err
 	}

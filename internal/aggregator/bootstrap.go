@@ -1,7 +1,6 @@
 package aggregator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,7 +58,7 @@ func (f *follower) bootstrap(sources []protocol.Endpoint) (isLoaded bool, err er
 		if err != nil {
 			return false, err
 		}
-		err = f.loadSource(loader, source, anchor.Size)
+		err = f.loadSource(loader, f.newSource(source), anchor.Size)
 		if loader.Close(); err == nil {
 			f.node.Logger.Info("loaded the directory from a listing", "url", source.URL, "log_size", f.log.Size())
 			return true, nil
@@ -70,29 +69,31 @@ func (f *follower) bootstrap(sources []protocol.Endpoint) (isLoaded bool, err er
 	return false, nil
 }
 
-func (f *follower) callSource(source protocol.Endpoint, route string, request, response wire.Message) error {
-	ctx, cancel := context.WithTimeout(f.ctx, fetchTimeout)
-	defer cancel()
-	return f.callNode(ctx, source, route, request, response)
+func (f *follower) newSource(endpoint protocol.Endpoint) directory.Source {
+	return func(route string, request, response wire.Message) error {
+		ctx, cancel := context.WithTimeout(f.ctx, fetchTimeout)
+		defer cancel()
+		return f.callNode(ctx, endpoint, route, request, response)
+	}
 }
 
 // loadSource loads the records of source, then the entries from before the listing up to an anchor after it.
-func (f *follower) loadSource(loader *directory.Loader, source protocol.Endpoint, anchorSize uint64) error {
+func (f *follower) loadSource(loader *directory.Loader, source directory.Source, anchorSize uint64) error {
 	if anchorSize == 0 {
-		if err := f.loadRecords(loader, source, wire.MaxUint); err != nil {
+		if err := source.VisitRecords(false, wire.MaxUint, loader.AddRecords); err != nil {
 			return err
 		}
 		return loader.FinishInitialState(nil)
 	}
 	var before, after protocol.ProofResponse
-	if err := f.callSource(source, protocol.RouteProof, &protocol.ProofRequest{}, &before); err != nil {
+	if err := source(protocol.RouteProof, &protocol.ProofRequest{}, &before); err != nil {
 		return err
 	}
 	maxRecordCount := uint64(wire.MaxUint)
 	if f.identity.Generation == 0 {
 		maxRecordCount = 2*anchorSize + maxReplayedBacklog // Each record has an entry.
 	}
-	if err := errors.Join(f.loadRecords(loader, source, maxRecordCount), f.callSource(source, protocol.RouteProof, &protocol.ProofRequest{}, &after)); err != nil {
+	if err := errors.Join(source.VisitRecords(false, maxRecordCount, loader.AddRecords), source(protocol.RouteProof, &protocol.ProofRequest{}, &after)); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(f.ctx, anchorTimeoutEpochs*f.node.Genesis.Ledger.EpochDuration())
@@ -106,9 +107,9 @@ func (f *follower) loadSource(loader *directory.Loader, source protocol.Endpoint
 	anchor := directory.Anchor{Checkpoint: findAnchor(view.final)}
 	var proof protocol.ProofResponse
 	size := anchor.Checkpoint.Size
-	err := f.callSource(source, protocol.RouteProof, &protocol.ProofRequest{Size: size, Positions: []uint64{size - 1}}, &proof)
+	err := source(protocol.RouteProof, &protocol.ProofRequest{Size: size, Positions: []uint64{size - 1}}, &proof)
 	if anchor.Proof = proof.Proof; err == nil {
-		anchor.LastEntry, err = f.loadEntries(loader, source, min(before.Checkpoint.Size, size-1), size)
+		anchor.LastEntry, err = source.VisitEntries(min(before.Checkpoint.Size, size-1), size, false, loader.AddEntries)
 	}
 	if err != nil {
 		return err
@@ -117,38 +118,4 @@ func (f *follower) loadSource(loader *directory.Loader, source protocol.Endpoint
 		return errStopped
 	}
 	return loader.Finish(anchor, nil)
-}
-
-func (f *follower) loadRecords(loader *directory.Loader, source protocol.Endpoint, maxRecordCount uint64) error {
-	for request, recordCount := new(protocol.RecordsRequest), uint64(0); recordCount <= maxRecordCount; {
-		var page protocol.RecordsResponse
-		if err := f.callSource(source, protocol.RouteRecords, request, &page); err != nil || len(page.Records) == 0 {
-			return err
-		}
-		last := protocol.HashKey(page.Records[len(page.Records)-1].Write.Key)
-		if slices.Compare(last[:], request.After[:]) <= 0 {
-			return fmt.Errorf("page ends at key hash %s; expected one after %s", last, request.After)
-		}
-		if err := loader.AddRecords(&page); err != nil {
-			return err
-		}
-		request.After, recordCount = last, recordCount+uint64(len(page.Records))
-	}
-	return fmt.Errorf("listing has more than %d records", maxRecordCount)
-}
-
-// loadEntries loads the entries from start to end and returns the last.
-func (f *follower) loadEntries(loader *directory.Loader, source protocol.Endpoint, start, end uint64) (last protocol.Bytes, err error) {
-	for start < end {
-		var page protocol.EntriesResponse
-		if err := f.callSource(source, protocol.RouteEntries, &protocol.EntriesRequest{Start: start}, &page); err != nil || len(page.Entries) == 0 {
-			return nil, cmp.Or(err, fmt.Errorf("source has no entry at index %d", start))
-		}
-		entryCount := min(uint64(len(page.Entries)), end-start)
-		if err := loader.AddEntries(&page, int(entryCount)); err != nil {
-			return nil, err
-		}
-		start, last = start+entryCount, page.Entries[entryCount-1]
-	}
-	return last, nil
 }

@@ -15,6 +15,8 @@ type Config struct {
 	node.Config `yaml:",inline"`
 	// Generation selects the log to audit: 0 for the first, 1 for its successor, and so on.
 	Generation uint64 `yaml:"generation,omitempty"`
+	// InitialStateFile holds the first records of a successor log. It is read only while the node has no data.
+	InitialStateFile string `yaml:"initial_state_file,omitempty" path:"true"`
 	// AttestationRetention is how long the attestations of a decided epoch stay provable (default 24h).
 	AttestationRetention time.Duration `yaml:"attestation_retention,omitempty"`
 	// EntryRetention is how long audited log entries are kept (default 1h). Log hashes are never deleted.

@@ -100,7 +100,7 @@ type block struct {
 func (b *block) classify(transaction *protocol.Transaction) api.Admission {
 	log, sender := b.state.FindLog(transaction.Log), transaction.Sender
 	switch {
-	case transaction.Configure != nil && sender == b.genesis.Log.Descriptor.Owner:
+	case (transaction.Configure != nil || transaction.Retire != nil) && sender == b.genesis.Log.Descriptor.Owner:
 		return api.Admission{Class: api.ClassRegistered, Sender: sender}
 	case log == nil:
 		return api.Admission{Class: api.ClassOther}
@@ -154,6 +154,8 @@ func (b *block) execute(transaction *protocol.Transaction, byteCount int) error 
 		err = audit.applyCrossCheck(transaction.CrossCheck)
 	case transaction.Report != nil:
 		err = audit.applyReport(transaction.Sender, transaction.Report)
+	case transaction.Retire != nil:
+		err = log.applyRetirement(transaction.Sender)
 	default:
 		err = audit.applyEvidence(transaction.Evidence)
 	}
@@ -211,9 +213,21 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 		if earliest := b.genesis.Ledger.OpenEpochAt(b.height); configuration.FirstEpoch < earliest {
 			return fmt.Errorf("first_epoch is %d; expected at least %d", configuration.FirstEpoch, earliest)
 		}
+		log.Retired = true
 		b.state.Logs = appendBounded(b.state.Logs, newLogState(configuration), maxLogs)
 	}
 	b.state.ConfigurationIndex = b.emit(transaction.Log, protocol.Record{Configuration: &configuration})
+	return nil
+}
+
+func (l *LogState) applyRetirement(sender protocol.PublicKey) error {
+	if sender != l.Descriptor().Owner {
+		return errors.New("only the directory owner may retire a log")
+	}
+	if l.Retired {
+		return errors.New("the log is already retired")
+	}
+	l.Retired = true
 	return nil
 }
 

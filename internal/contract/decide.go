@@ -67,7 +67,7 @@ func findQuorumHead(group protocol.AggregatorGroup, getHead func(protocol.Public
 }
 
 func (l *LogState) raiseSaved(head protocol.TreeHead) {
-	if head.Size > l.Progress.Saved.Size {
+	if head.Size > l.Progress.Saved.Size && !l.Retired {
 		l.Progress.Saved = head
 	}
 }
@@ -135,7 +135,7 @@ func (l *LogState) retireEpoch(verdict *protocol.Verdict) {
 	}
 	verdict.LedgerWrites, verdict.HashCount, l.LedgerWrites, l.HashCount = l.LedgerWrites, l.HashCount, 0, 0
 	l.raiseSaved(verdict.Audited)
-	l.Progress.ConsistentSize = max(l.Progress.ConsistentSize, verdict.Audited.Size)
+	l.Progress.ConsistentSize = max(l.Progress.ConsistentSize, min(verdict.Audited.Size, l.Progress.Saved.Size))
 	l.RequiredSize = l.GetRequiredSize(epoch)
 	l.NextEpoch++
 	if verdict.Outcome == protocol.Consistent {

@@ -71,6 +71,8 @@ type LogState struct {
 	EpochConvictionCount uint64
 
 	Progress protocol.Progress
+	// Retired says that Progress.Saved never changes again. Verdicts and convictions continue.
+	Retired bool
 	// LedgerWrites and HashCount accumulate until the next verdict.
 	LedgerWrites, HashCount uint64
 }
@@ -181,6 +183,7 @@ func (l *LogState) Code(c *wire.Codec) {
 	wire.List(c, &l.DirectReceipts, maxDirectReceipts)
 	wire.List(c, &l.ViolationIDs, maxViolationIDs)
 	l.Progress.Code(c)
+	c.Bool(&l.Retired)
 }
 
 // Code implements wire.Message.

@@ -25,6 +25,8 @@ type Config struct {
 	SigningKeyFile string `yaml:"signing_key_file" path:"true"`
 	// Generation selects the log: 0 is the one in the genesis file.
 	Generation uint64 `yaml:"generation,omitempty"`
+	// InitialStateFile holds the first records of a successor log. It is read only while the node has no data.
+	InitialStateFile string `yaml:"initial_state_file,omitempty" path:"true"`
 	// Voters are the node keys of the 3 or 5 voters. Every other peer is a read replica.
 	Voters []protocol.PublicKey `yaml:"voters"`
 	// MembershipVersion must grow with each change of Peers or Voters.

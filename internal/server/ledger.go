@@ -28,7 +28,20 @@ const (
 type ledgerView struct {
 	tipHeight, finalHeight uint64
 	tip, final             *contract.LogState
+	// isSuperseded says that the tip has a later generation.
+	isSuperseded bool
 }
+
+// checkRetirement refuses a write that could never be saved, and a read that the
+// successor log may have outdated. CodeUnavailable makes clients look for the successor.
+func (l *ledgerFollower) checkRetirement(isWrite bool) error {
+	if view := l.view.Load(); view != nil && (view.isSuperseded || (isWrite && view.tip.Retired)) {
+		return errRetired
+	}
+	return nil
+}
+
+var errRetired = protocol.Errorf(protocol.CodeUnavailable, "the directory owner has retired this log; clients move to its successor")
 
 // listCheckpoints returns the signed checkpoints at the tip that the log must contain.
 func (v *ledgerView) listCheckpoints() []protocol.Checkpoint {
@@ -104,7 +117,7 @@ func (l *ledgerFollower) handleUpdate(ctx context.Context, update rpc.Update) er
 	if err := errors.Join(tipErr, finalErr); err != nil {
 		return err
 	}
-	view := &ledgerView{update.Tip.Header.Height, update.Final.Header.Height, tip.FindLog(r.log.ID), final.FindLog(r.log.ID)}
+	view := &ledgerView{update.Tip.Header.Height, update.Final.Header.Height, tip.FindLog(r.log.ID), final.FindLog(r.log.ID), tip.LatestLog().ID != r.log.ID}
 	if view.tip == nil || view.final == nil {
 		return nil
 	}

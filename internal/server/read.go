@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/bits"
@@ -71,7 +72,7 @@ func (r *replica) releaseBuffer(buffer *responseBuffer) {
 // admitRead runs on the connection's goroutine.
 func (r *replica) admitRead(call *transport.Call) {
 	read := &readCall{call: call}
-	if err := r.decodeRequest(call, &read.request); err != nil {
+	if err := cmp.Or(r.ledger.checkRetirement(false), r.decodeRequest(call, &read.request)); err != nil {
 		call.Fail(err)
 		return
 	}

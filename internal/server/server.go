@@ -125,6 +125,9 @@ func (r *replica) openStorage(membership cluster.Membership) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := r.store.LoadInitialState(r.config.InitialStateFile); err != nil {
+		return err
+	}
 	r.cluster, err = cluster.Open(cluster.Options{
 		Node: r.node, Store: r.store, StateMachine: r, Configured: membership, ElectionTimeout: r.config.ElectionTimeout,
 		FileSystem: r.config.fileSystem, LogPath: r.getPath("raft"), LogBytes: r.config.RaftLogBytes,

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -33,7 +34,7 @@ func (w *writeCall) getCost() int64 {
 // admitWrite runs on the connection's goroutine.
 func (r *replica) admitWrite(call *transport.Call) {
 	write := &writeCall{call: call}
-	if err := r.decodeRequest(call, &write.request); err != nil {
+	if err := cmp.Or(r.ledger.checkRetirement(true), r.decodeRequest(call, &write.request)); err != nil {
 		call.Fail(err)
 		return
 	}
