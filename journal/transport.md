@@ -52,10 +52,29 @@ than the single connection alone in the earlier series. Gathering was not remeas
 The stream figures fit about 0.4 cores of fixed cost plus 6 µs per call, hashing included, so the target is reached only at
 high rates. 640,000 calls/s was not measured. A sequential call between peers takes 88 µs (one run).
 
-HTTP misses its target by a factor of two. In a profile, 31% of the samples were the scheduler parking and waking threads,
+With Go's poller, HTTP missed its target by a factor of two. In a profile, 31% of the samples were the scheduler parking and waking threads,
 23% system calls and 9% this package's handler. The HTTP p99 includes opening all connections at the start of a 2.3 s run; it was
 not measured without that. The profile of the stream server was useless: it caught 0.6 s of 3.1 s and none of the responder,
 probably because the 4 ms batch timer is in phase with the kernel's sampling tick.
+
+## Batched polling for HTTP
+
+A read waits for the next tick anyway, so the server need not wake when it arrives. The same benchmark, TLS, 512 connections,
+100,000 calls, two runs each on a machine with other load. The figures include 3 µs of hashing and 3 to 6 µs of handshakes.
+
+| Variant | µs per call at 20,000/s | at 64,000/s |
+| --- | --- | --- |
+| Go's poller, a goroutine per connection | 87 to 92 | 48 to 50 |
+| Own epoll instance that wakes those goroutines once per millisecond | 48 to 51 | 40 |
+| The poller itself reads, parses, and writes small responses, with shared buffers | 48 | 29 |
+| Later series, busier machine: Go's poller again | 59 to 68 | 42 to 44 |
+| Later series: **pause chosen by the event rate of the last 100 ms, and a raw `epoll_wait`** | 37 to 39 | 30 |
+
+The first guess was that batching the wake-ups would suffice. The profile then showed no single cost: each request touched a cold
+stack, two 8 KiB buffers and a request context. Serving it on the poller's goroutine removed those, but gained nothing at 20,000/s,
+because the rule "pause after a round with more than two events" rarely held and the process still made 8,800 context switches a second.
+What remains is mostly `sendto`, 27% of the samples, since on loopback it also runs the receiver's side of TCP. The pause adds about 0.5 ms to the
+median. Stream connections use the same poller and neither gain nor lose.
 
 ## Decisions made without a measurement
 

@@ -79,6 +79,7 @@ type Server struct {
 	routes     map[string]*route
 	mounts     []mount
 	goroutines sync.WaitGroup
+	pollers    []*poller // accessed by the accepting goroutine
 
 	callCount     atomic.Int64
 	requestBytes  atomic.Int64

@@ -22,6 +22,19 @@ type serverConn struct {
 
 	stream       *frameWriter // nil before the upgrade
 	httpResponse httpResponse
+
+	inline *inlineState // nil if Go's poller serves the connection
+	// betweenRequests says that the HTTP server has no buffered or unanswered request.
+	betweenRequests bool
+}
+
+// Read lets the poller serve requests for as long as it can, then returns the
+// first bytes that need the general HTTP server.
+func (c *serverConn) Read(buffer []byte) (int, error) {
+	if c.inline == nil {
+		return c.Conn.Read(buffer)
+	}
+	return c.readAfterInline(buffer)
 }
 
 // isTransientAcceptError reports conditions such as the open-file limit.
@@ -38,7 +51,13 @@ func (s *Server) startConn(ctx context.Context, socket net.Conn) {
 		_ = socket.Close()
 		return
 	}
-	conn := &serverConn{Conn: socket, server: s, httpResponse: httpResponse{ready: make(chan struct{}, 1)}}
+	conn := &serverConn{Conn: socket, server: s, httpResponse: httpResponse{ready: make(chan struct{}, 1)}, betweenRequests: true}
+	// A peer's messages are on the critical path of a commit, so they are not polled in batches.
+	if !s.options.PeersOnly && s.attachPoller(ctx, conn) != nil {
+		s.overloadCount.Add(1) // the open-file limit
+		return
+	}
+	socket = conn.Conn
 	conn.ctx, conn.cancel = context.WithCancel(ctx)
 	context.AfterFunc(conn.ctx, func() { _ = socket.Close() })
 	s.conns[conn] = struct{}{}
@@ -93,7 +112,9 @@ func (c *serverConn) sendError(callID uint64, err error) {
 
 func (c *serverConn) sendResponse(callID uint64, status uint16, body []byte) {
 	if c.stream == nil {
-		c.setHTTPResponse(status, body)
+		if !c.respondInline(status, body) {
+			c.setHTTPResponse(status, body)
+		}
 		return
 	}
 	// Past maxQueuedBytes only refusals are enqueued. A client that keeps

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -19,6 +20,8 @@ import (
 
 const (
 	contentTypeBinary = "application/octet-stream"
+	// Routes use no cookies or other ambient credentials, so any origin may call them.
+	allowOriginHeader = "Access-Control-Allow-Origin"
 	httpIdleTimeout   = 2 * time.Minute
 	// minHTTPBytesPerSecond extends the timeout of a large request.
 	minHTTPBytesPerSecond = 128 << 10
@@ -52,14 +55,16 @@ func (s *Server) newHTTPServer() *fasthttp.Server {
 		NoDefaultServerHeader:        true,
 		NoDefaultDate:                true,
 		Logger:                       log.New(io.Discard, "", 0),
+		ConnState: func(conn net.Conn, state fasthttp.ConnState) {
+			conn.(*serverConn).betweenRequests = state == fasthttp.StateNew || state == fasthttp.StateIdle
+		},
 	}
 }
 
 func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
 	conn := request.Conn().(*serverConn)
 	header := &request.Response.Header
-	// Routes use no cookies or other ambient credentials, so any origin may call them.
-	header.Set("Access-Control-Allow-Origin", "*")
+	header.Set(allowOriginHeader, "*")
 	var err error
 	switch {
 	case request.IsPost():
@@ -78,19 +83,19 @@ func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
 	}
 	if err != nil {
 		status, body := encodeError(err)
-		setHTTPStatus(request, status)
+		setHTTPStatus(header, status)
 		request.SetBody(body)
 	}
 }
 
-func setHTTPStatus(request *fasthttp.RequestCtx, status uint16) {
-	request.SetStatusCode(int(status))
+func setHTTPStatus(header *fasthttp.ResponseHeader, status uint16) {
+	header.SetStatusCode(int(status))
 	if status == statusOK {
-		request.SetContentType(contentTypeBinary)
+		header.SetContentType(contentTypeBinary)
 		return
 	}
-	request.SetContentType("text/plain; charset=utf-8")
-	request.Response.Header.Set("X-Content-Type-Options", "nosniff")
+	header.SetContentType("text/plain; charset=utf-8")
+	header.Set("X-Content-Type-Options", "nosniff")
 }
 
 func (c *serverConn) serveUpgrade(request *fasthttp.RequestCtx) error {
@@ -128,7 +133,7 @@ func (c *serverConn) servePost(request *fasthttp.RequestCtx) error {
 	call.route.handler(call)
 	select {
 	case <-c.httpResponse.ready:
-		c.httpResponse.moveTo(request)
+		c.httpResponse.moveTo(&request.Response)
 		return nil
 	case <-c.ctx.Done():
 		request.SetConnectionClose()
@@ -196,13 +201,13 @@ func (c *serverConn) setHTTPResponse(status uint16, body []byte) {
 	response.ready <- struct{}{}
 }
 
-func (r *httpResponse) moveTo(request *fasthttp.RequestCtx) {
-	setHTTPStatus(request, r.status)
+func (r *httpResponse) moveTo(response *fasthttp.Response) {
+	setHTTPStatus(&response.Header, r.status)
 	if r.largeBody == nil {
-		request.Response.SetBodyRaw(r.smallBody)
+		response.SetBodyRaw(r.smallBody)
 		return
 	}
-	request.SetBodyStream(r.largeBody, r.largeBody.Len())
+	response.SetBodyStream(r.largeBody, r.largeBody.Len())
 	r.largeBody = nil
 }
 
