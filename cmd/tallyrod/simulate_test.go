@@ -1,73 +1,63 @@
 package main
 
 import (
-	"bytes"
 	"encoding/json"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/report"
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
 )
 
-// runExpectingExitCode runs tallyrod as a process, and returns its standard output and standard error.
-func runExpectingExitCode(t *testing.T, expectedCode int, arguments ...string) (stdout, stderr string) {
-	t.Helper()
-	var outputBuffer, errorBuffer bytes.Buffer
-	command := exec.CommandContext(t.Context(), "tallyrod", arguments...)
-	command.Stdout, command.Stderr = &outputBuffer, &errorBuffer
-	if code := getExitCode(command.Run()); code != expectedCode {
-		t.Fatalf("tallyrod %q exited with code %d; expected %d\n%s%s", arguments, code, expectedCode, &outputBuffer, &errorBuffer)
-	}
-	return outputBuffer.String(), errorBuffer.String()
-}
+const lightTraffic = `
+duration: 4s
+ledger: {block_interval: 200ms}
+keys: {count: 100}
+publishers: {count: 4, writes_per_second: 10}
+readers: {count: 20, reads_per_second: 40, session_duration: 2s}
+`
 
-func writeTemporaryFile(t *testing.T, content []byte) string {
-	t.Helper()
-	path := filepath.Join(t.TempDir(), "input")
-	if err := os.WriteFile(path, content, 0o600); err != nil {
-		t.Fatal(err)
+func (d *testDirectory) writeInputFile(name string, content []byte) {
+	d.Helper()
+	if err := os.WriteFile(filepath.Join(d.path, name), content, 0o600); err != nil {
+		d.Fatal(err)
 	}
-	return path
 }
 
 func TestDemoConvictsAndItsFilesVerifyOffline(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts a cluster")
 	}
-	directory := t.TempDir()
-	output, _ := runExpectingExitCode(t, 0, "demo", "--output-directory", directory)
+	directory := newTestDirectory(t)
+	output := directory.runCommand("demo --output-directory .")
 	if steps := regexp.MustCompile(`(?s)is consistent.*revoked key ".*version 2 is current.*old version 1.*verifies offline.* verify `); !steps.MatchString(output) {
 		t.Fatalf("the output does not match %s:\n%s", steps, output)
 	}
-	genesisPath := filepath.Join(directory, "genesis.json")
-	paths, _ := filepath.Glob(filepath.Join(directory, "verdicts", "*.json"))
-	if len(paths) < 3 {
-		t.Fatalf("verdicts/ has %q; expected two epochs and a conviction", paths)
+	files, err := os.ReadDir(filepath.Join(directory.path, "verdicts"))
+	if len(files) < 3 {
+		t.Fatalf("verdicts/ has %v with error %v; expected two epochs and a conviction", files, err)
 	}
-	for _, path := range paths {
-		runExpectingExitCode(t, 0, "verify", path, "--genesis", genesisPath)
+	for _, file := range files {
+		directory.runCommand("verify --genesis genesis.json verdicts/" + file.Name())
 	}
 	for name, patterns := range map[string][]string{
 		"epoch-0.json":      {`"outcome": ?"(c)`, `"epoch": ?(\d)`, `"root": ?"(.)`, `"signature": ?"(.)`},
 		"conviction-0.json": {`"version": ?(\d)`, `"key": ?"(.)`, `"value_hash": ?"(.)`, `"signature": ?"(.)`, `"height": ?(\d)`},
 	} {
 		for _, pattern := range patterns {
-			runExpectingExitCode(t, 1, "verify", writeTamperedFile(t, filepath.Join(directory, "verdicts", name), pattern), "--genesis", genesisPath)
+			directory.writeInputFile("tampered.json", readTamperedFile(t, filepath.Join(directory.path, "verdicts", name), pattern))
+			directory.runWithCode(1, "", "verify --genesis genesis.json tampered.json")
 		}
 	}
-	if _, stderr := runExpectingExitCode(t, 2, "demo", "--output-directory", directory); !strings.Contains(stderr, "already has") {
-		t.Fatalf("a second run into the same directory printed %q", stderr)
-	}
+	_, errorOutput := directory.runWithCode(2, "", "demo --output-directory .")
+	directory.expectContains(errorOutput, "already has")
 }
 
-// writeTamperedFile copies the file at path with another digit in place of the one-character group of pattern.
-func writeTamperedFile(t *testing.T, path, pattern string) string {
+// readTamperedFile returns the file at path with another digit in place of the one-character group of pattern.
+func readTamperedFile(t *testing.T, path, pattern string) []byte {
 	t.Helper()
 	content, err := os.ReadFile(path)
 	match := regexp.MustCompile(pattern).FindSubmatchIndex(content)
@@ -79,20 +69,13 @@ func writeTamperedFile(t *testing.T, path, pattern string) string {
 		replacement = '8'
 	}
 	content[match[2]] = replacement
-	return writeTemporaryFile(t, content)
+	return content
 }
 
 func TestSimulateScoresCombinedCheats(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts clusters")
 	}
-	const traffic = `
-duration: 4s
-ledger: {block_interval: 200ms}
-keys: {count: 100}
-publishers: {count: 4, writes_per_second: 10}
-readers: {count: 20, reads_per_second: 40, session_duration: 2s}
-`
 	for _, test := range []struct {
 		name, finality, cheats string
 		expectedOutcomes       []string
@@ -115,9 +98,9 @@ expect: {convicted: false}
 `, slices.Repeat([]string{"unverified"}, 2)},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			directory := t.TempDir()
-			output, _ := runExpectingExitCode(t, 0, "simulate", writeTemporaryFile(t, []byte(traffic+test.cheats)),
-				"--finality", test.finality, "--output-directory", directory, "--history", "--json")
+			directory := newTestDirectory(t)
+			directory.writeInputFile("scenario.yaml", []byte(lightTraffic+test.cheats))
+			output := directory.runCommand("simulate scenario.yaml --output-directory . --history --json --finality " + test.finality)
 			var result report.Report
 			if err := json.Unmarshal([]byte(output), &result); err != nil {
 				t.Fatal(err)
@@ -129,16 +112,16 @@ expect: {convicted: false}
 			if !result.Passed || !slices.Equal(outcomes, test.expectedOutcomes) {
 				t.Fatalf("passed is %t with outcomes %q; expected %q", result.Passed, outcomes, test.expectedOutcomes)
 			}
-			runExpectingExitCode(t, 0, "check", directory)
+			directory.runCommand("check .")
 		})
 	}
 }
 
 func TestSimulateRefusesAnInvalidOverride(t *testing.T) {
-	_, stderr := runExpectingExitCode(t, 2, "simulate", "../../scenarios/cheats/stale_read.yaml", "--finality", "instant")
-	if !strings.Contains(stderr, `"instant"`) {
-		t.Fatalf("the error does not name the value: %s", stderr)
-	}
+	directory := newTestDirectory(t)
+	directory.writeInputFile("scenario.yaml", []byte(lightTraffic))
+	_, errorOutput := directory.runWithCode(2, "", "simulate scenario.yaml --finality instant")
+	directory.expectContains(errorOutput, `"instant"`)
 }
 
 func TestEveryScenarioFileIsValid(t *testing.T) {

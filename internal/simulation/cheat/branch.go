@@ -44,7 +44,7 @@ func newBranch(provider *provider, baseSize uint64, state state, onSign func(pro
 }
 
 // applyWrite updates the root and every proof for a write to one of the state's
-// keys. With several keys, all of them must already have a record.
+// keys. That key and all others must already have a record.
 func (s *state) applyWrite(result protocol.ReadResult) {
 	write := result.State.Record
 	keyHash, recordHash, previous := protocol.HashKey(write.Key), write.Hash(), s.results[write.Key].State

@@ -17,16 +17,17 @@ func (t *trial) newCommitment(epoch uint64, checkpoint protocol.Checkpoint, proo
 }
 
 // commitToBranch signs the branch and returns its commitment. The proof fits
-// the last commitments in view and the honest one that may be included first.
-func (t *trial) commitToBranch(ctx context.Context, private *branch, view ledgerView) (protocol.Transaction, error) {
-	const recentCount = 2
+// the latest commitment at the tip of since, the next ones in any block, and the server's pending one.
+func (t *trial) commitToBranch(ctx context.Context, private *branch, since, view ledgerView) (protocol.Transaction, error) {
 	var pending protocol.Commitment
 	if err := t.provider.callServers(ctx, protocol.RouteCommitment, new(emptyMessage), &pending); err != nil {
 		return protocol.Transaction{}, err
 	}
-	cuts := protocol.ViewList{Sizes: []uint64{pending.Checkpoint.Size}}
-	for _, commitment := range view.audit.Commitments[max(0, len(view.audit.Commitments)-recentCount):] {
-		cuts.Sizes = append(cuts.Sizes, commitment.Size)
+	cuts := protocol.ViewList{Sizes: []uint64{since.audit.LatestCommitment().Size, pending.Checkpoint.Size}}
+	for _, seen := range view.transactions {
+		if seen.Commitment != nil && seen.height > since.height && len(cuts.Sizes) < protocol.MaxViews {
+			cuts.Sizes = append(cuts.Sizes, seen.Commitment.Checkpoint.Size)
+		}
 	}
 	tick, err := private.appendTick(ctx, newRandomHash())
 	if err != nil {
@@ -71,7 +72,7 @@ func prepareEquivocateCommitment(ctx context.Context, t *trial) (action, error) 
 	private.appendPadding()
 	return func(ctx context.Context) error {
 		return t.submitUntilSeen(ctx, func(view ledgerView) error {
-			transaction, err := t.commitToBranch(ctx, private, view)
+			transaction, err := t.commitToBranch(ctx, private, view, view)
 			if err != nil {
 				return err
 			}
@@ -87,12 +88,16 @@ func prepareEquivocateCommitment(ctx context.Context, t *trial) (action, error) 
 func prepareLosingBranchCommitment(_ context.Context, t *trial) (action, error) {
 	return func(ctx context.Context) error {
 		const leadSlots = 3
+		since, err := t.monitor.getView(ctx)
+		if err != nil {
+			return err
+		}
 		validator := t.genesis.GetLeader(t.genesis.GetSlot(time.Now()) + leadSlots)
 		lift, err := t.partitionValidator(ctx, validator)
 		if err != nil {
 			return err
 		}
-		err = t.commitOnValidator(ctx, validator)
+		err = t.commitOnValidator(ctx, validator, since)
 		if _, liftErr := lift(); err != nil || liftErr != nil {
 			return errors.Join(err, liftErr)
 		}
@@ -112,20 +117,16 @@ func (t *trial) partitionValidator(ctx context.Context, validator int) (lift fun
 	return t.options.Cluster.AddNetworkFaults(ctx, byNode)
 }
 
-// commitOnValidator returns when the validator has a block with a private commitment, and the chain has a larger one.
-func (t *trial) commitOnValidator(ctx context.Context, validator int) error {
-	// The partitioned validator keeps the commitments of this view.
-	view, err := t.monitor.getView(ctx)
-	if err != nil {
-		return err
-	}
+// commitOnValidator returns when the validator has a block with a private commitment, and
+// the chain has a larger one. since is a view from before the partition.
+func (t *trial) commitOnValidator(ctx context.Context, validator int, since ledgerView) error {
 	var size uint64
-	err = t.submitUntilSeen(ctx, func(ledgerView) error {
+	err := t.submitUntilSeen(ctx, func(view ledgerView) error {
 		private, err := t.forkLog(ctx, t.getOwnKey(0))
 		if err != nil {
 			return err
 		}
-		transaction, err := t.commitToBranch(ctx, private, view)
+		transaction, err := t.commitToBranch(ctx, private, since, view)
 		if err != nil {
 			return err
 		}

@@ -72,6 +72,10 @@ func (t *trial) confirmOrphaned(ctx context.Context, losingBlocks map[protocol.H
 	if err != nil {
 		return err
 	}
+	// A convicted log has no overdue reports.
+	if t.expectedOutcome == protocol.Unverified && view.audit.ConvictionCount > 0 {
+		return nil
+	}
 	first := view.findTransaction(t.isExposing)
 	if first == nil {
 		return errors.New("no transaction exposed the cheat during the fork")
