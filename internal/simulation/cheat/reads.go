@@ -99,14 +99,7 @@ func prepareHiddenRollback(ctx context.Context, t *trial) (action, error) {
 	session.branch.appendPadding()
 	current, err := session.victim.Get(session.redirect(ctx), session.key)
 	session.branch.setState(before.getState())
-	rollBack := session.newStaleReadAction(current.Version)
-	if err != nil || !t.cheat.WithoutReceipts {
-		return rollBack, err
-	}
-	// Nothing can convict, and the ledger first sees the victim's view in a bundle.
-	err = rollBack(ctx)
-	t.expectedOutcome, t.forkHeight = protocol.Unverified, t.genesis.Ledger.WindowEndHeight(t.epoch)+1
-	return nil, err
+	return session.newStaleReadAction(current.Version), err
 }
 
 // prepareForgeValue serves a record that its publisher never signed, under a signed state root.
