@@ -13,7 +13,10 @@ type byzantineAggregator struct {
 	world      *world
 	follower   *follower
 	reconciler *poster.Reconciler
+	lies
+}
 
+type lies struct {
 	// acknowledgedEpoch is what it tells clients and peers: 0 or a distant epoch.
 	acknowledgedEpoch uint64
 	answers           bool
@@ -24,12 +27,15 @@ type byzantineAggregator struct {
 }
 
 func newByzantineAggregator(w *world) *byzantineAggregator {
-	b := &byzantineAggregator{
-		world: w, acknowledgedEpoch: drawElement[uint64](w.random, 0, 0, 1000), answers: w.drawChance(0.9),
+	b := &byzantineAggregator{world: w, lies: lies{
+		acknowledgedEpoch: drawElement[uint64](w.random, 0, 0, 1000), answers: w.drawChance(0.9),
 		postsBundles: w.drawChance(0.8), postsOK: w.drawChance(0.7), postsHeld: w.drawChance(0.5),
 		postsOverdue: w.drawChance(0.5), forgesEvidence: w.drawChance(0.3),
+	}}
+	if w.plan.isolatesVictim {
+		b.acknowledgedEpoch, b.answers, b.postsBundles, b.postsOverdue = 0, true, true, false
 	}
-	w.tracef("faulty aggregator: %+v", struct{ Epoch, Lies any }{b.acknowledgedEpoch, []bool{b.answers, b.postsBundles, b.postsOK, b.postsHeld, b.postsOverdue, b.forgesEvidence}})
+	w.tracef("faulty aggregator: %+v", b.lies)
 	w.countEvent("faulty aggregator")
 	b.process = w.addProcess("aggregator0/faulty", b)
 	return b

@@ -158,7 +158,7 @@ func (w *world) findMissingProgress() string {
 		return fmt.Sprintf("epoch %d has no final verdict", len(verdicts))
 	case w.plan.replacedCount > 0 && final.Configurations[0].Sequence == 0:
 		return "the replacement is not in force"
-	case mustConvict && !s.cheat.withholds && final.ConvictionCount == 0:
+	case mustConvict && (!s.cheat.withholds || s.cheat.releasesLog) && final.ConvictionCount == 0:
 		return "a cheater that serves its log is not convicted"
 	case s.cheat == cheat{} && verdicts[len(verdicts)-1].Outcome != protocol.Consistent:
 		return "the honest server is not consistent"

@@ -60,7 +60,11 @@ func (c *client) attest() {
 		for position, index := range c.order {
 			key := configuration.AggregatorGroups[0][index].PublicKey
 			_, isAcknowledged := c.epochs[findAggregatorIndex(key)]
-			if !isAcknowledged && (c.attemptCount > 1 || position < aggregatorQuorum) && !w.drawChance(w.plan.clientLossRate) {
+			isReachable := !w.drawChance(w.plan.clientLossRate)
+			if w.plan.isolatesVictim && c.isCheated() && c.attemptCount < quorumTimeoutSlots {
+				isReachable = index <= 1
+			}
+			if !isAcknowledged && isReachable && (c.attemptCount > 1 || position < aggregatorQuorum) {
 				c.requestAcknowledgment(key)
 			}
 		}
@@ -85,14 +89,17 @@ func (c *client) requestAcknowledgment(key protocol.PublicKey) {
 		call(w, c.process, w.byzantine.process, w.byzantine.acknowledge, addEpoch)
 		return
 	}
-	call(w, c.process, a.process, func() (protocol.Acknowledgment, bool) { return a.acknowledge(c) }, func(acknowledgment protocol.Acknowledgment) {
+	call(w, c.process, a.process, func() (protocol.Acknowledgment, bool) {
+		acknowledgment, isAcknowledged := a.acknowledge(c)
+		if isAcknowledged && c.isCheated() {
+			w.disableWitness(a)
+		}
+		return acknowledgment, isAcknowledged
+	}, func(acknowledgment protocol.Acknowledgment) {
 		if acknowledgment.RequestsReceipts && c.uploadsReceipts {
 			w.send(c.process, a.process, func() { a.addReceipt(c) })
 		}
 		addEpoch(acknowledgment)
-		if c.isCheated() {
-			w.crashWitness(a)
-		}
 	})
 }
 

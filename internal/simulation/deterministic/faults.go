@@ -22,14 +22,14 @@ const (
 	faultAggregatorCrash faultKind = "aggregator crash"
 	faultAggregatorDisk  faultKind = "aggregator disk loss"
 	faultNoGossip        faultKind = "no gossip"
-	faultWitnessCrash    faultKind = "witness crash"
+	faultWitness         faultKind = "witness down"
 	faultServerCrash     faultKind = "server crash"
 	faultClusterRestart  faultKind = "cluster restart"
 )
 
 var faultKinds = []faultKind{
 	faultFork, faultOutage, faultPartition, faultLossAndDelay, faultLinkCut, faultValidatorCrash, faultValidatorDisk,
-	faultAggregatorCrash, faultAggregatorDisk, faultNoGossip, faultWitnessCrash, faultServerCrash, faultClusterRestart,
+	faultAggregatorCrash, faultAggregatorDisk, faultNoGossip, faultWitness, faultServerCrash, faultClusterRestart,
 }
 
 func (k faultKind) isLedgerOnly() bool { return k == faultFork || k == faultOutage }
@@ -80,7 +80,9 @@ func (w *world) injectFault(kind faultKind, durationSlots uint64) bool {
 	case faultLossAndDelay:
 		return w.reserveLedger(&durationSlots) && w.injectLossAndDelay(durationSlots)
 	case faultLinkCut:
-		return w.cutLinks(durationSlots)
+		validators, posters := w.network.processes[:len(w.validators)], w.network.processes[len(w.validators):]
+		w.cutLinks(drawElement(w.random, posters...), drawElement(w.random, validators, posters, posters), durationSlots)
+		return true
 	case faultValidatorCrash:
 		return w.reserveLedger(new(uint64(1))) && w.injectCrash(drawElement(w.random, w.validators...).process, durationSlots)
 	case faultValidatorDisk:
@@ -109,14 +111,18 @@ func (w *world) cutGossip() {
 	}
 }
 
-// crashWitness may crash an aggregator that has just acknowledged a victim's view, before it can post evidence.
-func (w *world) crashWitness(a *aggregator) {
-	if w.faults.hasEnded || !w.plan.hasFault(faultWitnessCrash) || !a.isRunning || !w.drawChance(0.7) {
+// disableWitness may stop an aggregator that has just acknowledged a victim's view from posting it.
+func (w *world) disableWitness(a *aggregator) {
+	if w.faults.hasEnded || !w.plan.hasFault(faultWitness) || !a.isRunning || !w.drawChance(0.7) {
 		return
 	}
-	w.countEvent("fault " + string(faultWitnessCrash))
-	if downtimeSlots := drawElement[uint64](w.random, 0, 3*epochBlocks); !w.plan.hasFault(faultAggregatorDisk) || !w.replaceAggregatorDisk(a, 0) {
-		w.crashProcess(a.process, downtimeSlots)
+	w.countEvent("fault " + string(faultWitness))
+	switch durationSlots := w.drawBetween(epochBlocks/2, 2*epochBlocks); {
+	case w.plan.hasFault(faultAggregatorDisk) && w.replaceAggregatorDisk(a, 0):
+	case w.drawChance(0.5):
+		w.cutLinks(a.process, w.network.processes[:len(w.validators)], durationSlots)
+	default:
+		w.crashProcess(a.process, drawElement(w.random, 0, durationSlots))
 	}
 }
 
@@ -229,11 +235,10 @@ func (w *world) injectLossAndDelay(durationSlots uint64) bool {
 	return true
 }
 
-// cutLinks cuts an aggregator or the server off from the validators or from the other posters, in one direction or both.
-func (w *world) cutLinks(durationSlots uint64) bool {
-	validators, posters := w.network.processes[:len(w.validators)], w.network.processes[len(w.validators):]
-	target, others, isOneWay := drawElement(w.random, posters...), drawElement(w.random, validators, posters, posters), w.drawChance(0.3)
-	w.tracef("%s is cut off from %s and the like for %d slots, one way %t", target.name, others[0].name, durationSlots, isOneWay)
+// cutLinks cuts target off from others, in one direction or both.
+func (w *world) cutLinks(target *process, others []*process, durationSlots uint64) {
+	isOneWay := w.drawChance(0.3)
+	w.tracef("%s is cut off from %s to %s for %d slots, one way %t", target.name, others[0].name, others[len(others)-1].name, durationSlots, isOneWay)
 	addCuts := func(count int) {
 		for _, other := range others {
 			if w.network.cutCounts[link{target, other}] += count; !isOneWay {
@@ -247,7 +252,6 @@ func (w *world) cutLinks(durationSlots uint64) bool {
 			addCuts(-1)
 		}
 	})
-	return true
 }
 
 // injectCrash crashes p now or during its next sync.

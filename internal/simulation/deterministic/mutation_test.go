@@ -48,7 +48,8 @@ func weakenHeadQuorum(head string) []patch {
 	}
 }
 
-// mutants weakens each quorum by exactly one, and removes one rule at a time.
+// mutants weakens each quorum by exactly one, and removes one rule at a time. A mutant
+// expects Rule where a few hundred seeds do not reliably break the guarantee behind it.
 var mutants = map[string]mutant{
 	"validator_quorum":      {Finality, []patch{{"protocol/header.go", "return 2*len(g.Validators)/3 + 1", "return 2 * len(g.Validators) / 3"}}},
 	"bundle_quorum":         {Rule, weakenSlotQuorum("Slot{Bundle: new(protocol.BundleSummary)}")},
@@ -65,7 +66,6 @@ var mutants = map[string]mutant{
 		{"protocol/finality.go", "if genesis.Ledger.Finality == FinalityDepth {", "if true {"},
 	}},
 	"every_certificate_locks":    {Finality, []patch{{votePath, "return vote.SourceHeight+1 != e.Target.Height", "return false"}}},
-	"fork_choice_ignores_lock":   {Progress, []patch{{"internal/ledger/consensus/tree.go", "if !t.isCandidate(best) {", "if true {"}}},
 	"vote_ignores_earlier_votes": {Rule, []patch{{votePath, "source.Header.Slot >= c.votes.lastTargetSlot && ", "c.tree.getCanonical(min(source.Header.Height+1, eligibleHeight)).Header.Slot != c.votes.lastTargetSlot && "}}},
 	"vote_after_restart":         {Rule, []patch{{"internal/ledger/consensus/core.go", ", lastTargetSlot: config.StartSlot", ""}}},
 

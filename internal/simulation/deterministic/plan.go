@@ -49,6 +49,8 @@ type plan struct {
 	cheatSlot uint64
 	// maxVictims bounds the clients that read the side branch. With one, a single lost view hides the cheat.
 	maxVictims int
+	// isolatesVictim lets a victim reach only the faulty aggregator and one other at first, and makes the faulty one collude.
+	isolatesVictim bool
 	// clientLossRate is the chance that a client cannot reach an aggregator in one attempt.
 	clientLossRate float64
 	// clientRate and faultRate are per slot.
@@ -88,7 +90,23 @@ func drawPlan(random *rand.Rand) plan {
 			p.faultKinds = append(p.faultKinds, kind)
 		}
 	}
+	if p.replacedCount > 0 && random.IntN(2) == 0 {
+		// A replacement is at risk in a long partition, which other faults cut short.
+		p.finality, p.faultKinds, p.faultRate = protocol.FinalityQuorum, []faultKind{faultPartition}, 0.25
+	}
+	if random.IntN(6) == 0 {
+		p.hideOneVictim(random)
+	}
 	return p
+}
+
+// hideOneVictim combines the conditions under which only the quorums protect a victim. Independent draws rarely do.
+func (p *plan) hideOneVictim(random *rand.Rand) {
+	for !p.cheat.forks || p.cheat.splitsAggregators || p.cheat.commitsOnLosingBranch {
+		p.cheat = drawElement(random, cheats...)
+	}
+	p.hasFaultyAggregator, p.maxVictims, p.isolatesVictim, p.cheatSlot = true, 1, true, 5+random.Uint64N(2*epochBlocks)
+	p.faultKinds = []faultKind{faultNoGossip, faultWitness, drawElement(random, faultKinds...)}
 }
 
 func (p *plan) hasFault(kind faultKind) bool { return slices.Contains(p.faultKinds, kind) }

@@ -26,6 +26,8 @@ type cheat struct {
 	rollsBack bool
 	// withholds refuses entries, proofs and probes to some or all aggregators.
 	withholds bool
+	// releasesLog ends the withholding after one to three epochs, when larger views have replaced the victim's on the ledger.
+	releasesLog bool
 	// commitsOld renews the last commitment before the cheat in every epoch.
 	commitsOld bool
 	// commitsOnLosingBranch shows a commitment to the side branch only to the losers of a ledger fork.
@@ -39,6 +41,7 @@ var cheats = []cheat{
 	{name: "invalid state root", rollsBack: true},
 	{name: "withheld", withholds: true},
 	{name: "forked and withheld", forks: true, withholds: true},
+	{name: "forked and withheld for a time", forks: true, withholds: true, releasesLog: true},
 	{name: "padded and withheld", forks: true, pads: true, withholds: true},
 	{name: "invalid state root and withheld", rollsBack: true, withholds: true},
 	{name: "old commitment", commitsOld: true},
@@ -137,6 +140,12 @@ func (s *server) startCheat() {
 	targetRate := drawElement(w.random, 0.5, 0.75, 1)
 	for index := range s.isTargeted {
 		s.isTargeted[index] = w.drawChance(targetRate)
+	}
+	if s.cheat.releasesLog {
+		w.schedule(w.drawBetween(epochBlocks, 3*epochBlocks)*stepsPerSlot, func() {
+			w.tracef("server releases its log")
+			s.isTargeted = [len(s.isTargeted)]bool{}
+		})
 	}
 	staleRecord := s.main.getRecord()
 	if s.cheat.forks {

@@ -23,7 +23,7 @@ const (
 // signatureCache only saves time, so sharing it between runs changes no result.
 var signatureCache = protocol.NewSignatureCache(1 << 18)
 
-// Property names what a Violation breaks.
+// Property names what a violation breaks.
 type Property string
 
 // Properties. Each is a guarantee, except Rule.
@@ -39,14 +39,14 @@ const (
 	Rule Property = "rule"
 )
 
-// Violation is the first failed check of a run.
-type Violation struct {
+// ViolationError is the first failed check of a run.
+type ViolationError struct {
 	Property Property
 	Slot     uint64
 	Message  string
 }
 
-func (v *Violation) Error() string {
+func (v *ViolationError) Error() string {
 	return fmt.Sprintf("%s violated in slot %d: %s", v.Property, v.Slot, v.Message)
 }
 
@@ -61,7 +61,7 @@ type Options struct {
 // Result describes one run.
 type Result struct {
 	// Violation is nil if every check passed.
-	Violation *Violation
+	Violation *ViolationError
 	// EventCounts counts the faults, cheats and outcomes by name.
 	EventCounts map[string]int
 }
@@ -205,7 +205,7 @@ func (w *world) tracef(format string, arguments ...any) {
 
 func (w *world) failf(property Property, format string, arguments ...any) {
 	if w.result.Violation == nil && (w.options.Only == "" || w.options.Only == property) {
-		w.result.Violation = &Violation{Property: property, Slot: w.getSlot(), Message: fmt.Sprintf(format, arguments...)}
+		w.result.Violation = &ViolationError{Property: property, Slot: w.getSlot(), Message: fmt.Sprintf(format, arguments...)}
 		w.tracef("%v", w.result.Violation)
 	}
 }
