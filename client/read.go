@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -98,7 +99,8 @@ func (c *Client) tryRead(ctx context.Context, queries []protocol.KeyQuery, recor
 		return err
 	}
 	exchange.responseByteCount = len(encoded)
-	if err := wire.Decode(encoded, &exchange.response); err != nil {
+	err = wire.Decode(encoded, &exchange.response)
+	if transport.RecycleResponse(encoded); err != nil {
 		return c.rejectResponse(log, rejection{checkpoint: exchange.response.Checkpoint}, err)
 	}
 	frontier, err := log.VerifyRead(views, &exchange.request, &exchange.response)

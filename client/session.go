@@ -103,9 +103,9 @@ func (c *Client) unlinkConflicts(checkpoint protocol.Checkpoint, proven *protoco
 // logOperation appends to the operation log and returns the operation's number.
 func (c *Client) logOperation(operation protocol.Operation) uint64 {
 	operation.Salt = newSalt()
-	number, encoded := c.session.FirstOperation+c.session.Operations.Size, wire.Encode(&operation)
-	c.session.Operations.Append(protocol.HashLeaf(encoded))
-	c.journal.put(operationPrefix, number, encoded)
+	number := c.session.FirstOperation + c.session.Operations.Size
+	c.session.Operations.Append(operation.LeafHash())
+	c.journal.putMessage(func() string { return formatKey(operationPrefix, number) }, &operation)
 	return number
 }
 
@@ -118,7 +118,11 @@ func (c *Client) keepReceipt(observation protocol.Observation) {
 	if s.ReceiptCount++; slot == uint64(len(s.receipts)) {
 		s.receipts = append(s.receipts, nil)
 	}
-	s.receipts[slot] = wire.Encode(&observation)
+	var buffer []byte
+	if c.journal == nil { // a change that waits for its commit would share the buffer
+		buffer = s.receipts[slot][:0]
+	}
+	s.receipts[slot] = wire.Transform(&observation, func(encoded []byte) []byte { return append(buffer, encoded...) })
 	c.journal.put(receiptPrefix, slot, s.receipts[slot])
 }
 

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/tallyrod/tallyrod/protocol"
@@ -103,6 +104,23 @@ func (c *Client) Call(ctx context.Context, route string, request []byte) ([]byte
 		return nil, newRefusal(result.status, result.body)
 	}
 	return result.body, nil
+}
+
+var recycledBodies sync.Pool
+
+// RecycleResponse lets a later call reuse the memory of response, which the caller must not use again.
+func RecycleResponse(response []byte) {
+	if cap(response) <= smallMessageBytes {
+		recycledBodies.Put(&response)
+	}
+}
+
+// takeRecycledBody returns an empty slice, which has a capacity if a response was recycled.
+func takeRecycledBody() []byte {
+	if body, found := recycledBodies.Get().(*[]byte); found {
+		return (*body)[:0]
+	}
+	return nil
 }
 
 func newRefusal(status int, body []byte) error {

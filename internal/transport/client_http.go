@@ -5,9 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"net"
 	"strconv"
-	"sync"
 
 	"github.com/valyala/fasthttp"
 )
@@ -15,49 +13,28 @@ import (
 // httpPool sends one call per HTTP request. It keeps its own connections
 // because fasthttp's clients cannot cancel a request.
 type httpPool struct {
-	target           target
+	*connPool
 	maxResponseBytes int
-	permits          chan struct{} // one element per call that holds a connection
-
-	mutex sync.Mutex
-	open  map[*httpConn]struct{} // nil after close
-	idle  []*httpConn            // most recently used last
-}
-
-type httpConn struct {
-	socket net.Conn
-	reader *bufio.Reader
-	writer *bufio.Writer
 }
 
 func newHTTPPool(target target, options ClientOptions) *httpPool {
-	return &httpPool{
-		target:           target,
-		maxResponseBytes: cmp.Or(options.MaxResponseBytes, MaxMessageBytes),
-		permits:          make(chan struct{}, cmp.Or(options.MaxConnections, 256)),
-		open:             map[*httpConn]struct{}{},
-	}
+	return &httpPool{newConnPool(target, cmp.Or(options.MaxConnections, 256)), cmp.Or(options.MaxResponseBytes, MaxMessageBytes)}
 }
 
 func (p *httpPool) roundTrip(ctx context.Context, route string, request []byte) (response, error) {
-	select {
-	case p.permits <- struct{}{}:
-		defer func() { <-p.permits }()
-	case <-ctx.Done():
-		return response{}, ctx.Err()
-	}
-	if conn := p.takeIdleConn(); conn != nil {
+	for isRetry := false; ; isRetry = true {
+		conn, err := p.acquireConn(ctx)
+		if err != nil {
+			return response{}, err
+		}
+		mayBeStale := conn.isReused && !isRetry
 		result, err := p.exchange(ctx, conn, route, request)
-		// The server may have closed the connection while it was idle.
-		if !errors.As(err, &noResponseError{}) || ctx.Err() != nil {
+		if _, isUnanswered := errors.AsType[noResponseError](err); !isUnanswered || !mayBeStale || ctx.Err() != nil {
 			return result, err
 		}
+		// The server may have closed the connection while it was idle, and the other idle ones are older.
+		p.closeIdleConns()
 	}
-	conn, err := p.openConn(ctx)
-	if err != nil {
-		return response{}, err
-	}
-	return p.exchange(ctx, conn, route, request)
 }
 
 // noResponseError is a failure before the first byte of a response.
@@ -99,54 +76,5 @@ func (p *httpPool) readResponse(reader *bufio.Reader) (result response, keepAliv
 	} else if err != nil {
 		return response{}, false, err
 	}
-	return response{status: parsed.StatusCode(), body: parsed.SwapBody(nil)}, !parsed.ConnectionClose(), nil
-}
-
-func (p *httpPool) takeIdleConn() *httpConn {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if len(p.idle) == 0 {
-		return nil
-	}
-	conn := p.idle[len(p.idle)-1]
-	p.idle = p.idle[:len(p.idle)-1]
-	return conn
-}
-
-func (p *httpPool) openConn(ctx context.Context) (*httpConn, error) {
-	stream, socket, err := p.target.dial(ctx)
-	if err != nil {
-		return nil, err
-	}
-	conn := &httpConn{socket: socket, reader: bufio.NewReaderSize(stream, 8<<10), writer: bufio.NewWriter(stream)}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.open == nil {
-		_ = socket.Close()
-		return nil, errClientClosed
-	}
-	p.open[conn] = struct{}{}
-	return conn, nil
-}
-
-func (p *httpPool) releaseConn(conn *httpConn, reusable bool) {
-	if !reusable {
-		_ = conn.socket.Close()
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if reusable && p.open != nil {
-		p.idle = append(p.idle, conn)
-	} else {
-		delete(p.open, conn)
-	}
-}
-
-func (p *httpPool) close() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for conn := range p.open {
-		_ = conn.socket.Close()
-	}
-	p.open, p.idle = nil, nil
+	return response{status: parsed.StatusCode(), body: parsed.SwapBody(takeRecycledBody())}, !parsed.ConnectionClose(), nil
 }

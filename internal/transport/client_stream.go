@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -217,7 +218,7 @@ func (s *clientStream) readResponse(reader *bufio.Reader) error {
 		result.err = newResponseSizeError(s.pool.maxResponseBytes)
 		_, err = reader.Discard(size)
 	} else {
-		result.response.body = make([]byte, size)
+		result.response.body = slices.Grow(takeRecycledBody(), size)[:size]
 		_, err = io.ReadFull(reader, result.response.body)
 	}
 	if err != nil {

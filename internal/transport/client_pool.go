@@ -1,0 +1,165 @@
+package transport
+
+import (
+	"bufio"
+	"container/list"
+	"context"
+	"net"
+	"sync"
+)
+
+// At most minConcurrentDials connections are being opened, or one for every
+// connsPerDial that are open if that is more. A TLS handshake costs as much as
+// twenty calls, so opening one for every call of a backlog would grow the backlog.
+const (
+	minConcurrentDials = 4
+	connsPerDial       = 64
+)
+
+// connPool lends HTTP connections. A call that finds none idle takes the first
+// that another call releases or that a dial opens.
+type connPool struct {
+	target   target
+	maxConns int
+	// ctx ends the dials when the pool closes.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mutex     sync.Mutex
+	open      map[*httpConn]struct{} // nil after close
+	idle      []*httpConn            // most recently used last
+	waiters   list.List              // of chan connLease, oldest first
+	dialCount int
+}
+
+type httpConn struct {
+	socket net.Conn
+	reader *bufio.Reader
+	writer *bufio.Writer
+	// isReused says that the connection has carried a call or has been idle.
+	isReused bool
+}
+
+type connLease struct {
+	conn *httpConn
+	err  error
+}
+
+func newConnPool(target target, maxConns int) *connPool {
+	p := &connPool{target: target, maxConns: maxConns, open: map[*httpConn]struct{}{}}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	return p
+}
+
+// acquireConn returns a connection that the caller must pass to releaseConn.
+func (p *connPool) acquireConn(ctx context.Context) (*httpConn, error) {
+	p.mutex.Lock()
+	if p.open == nil {
+		p.mutex.Unlock()
+		return nil, errClientClosed
+	}
+	if last := len(p.idle) - 1; last >= 0 {
+		conn := p.idle[last]
+		p.idle = p.idle[:last]
+		p.mutex.Unlock()
+		return conn, nil
+	}
+	leases := make(chan connLease, 1)
+	waiter := p.waiters.PushBack(leases)
+	p.startDials()
+	p.mutex.Unlock()
+
+	select {
+	case lease := <-leases:
+		return lease.conn, lease.err
+	case <-ctx.Done():
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(leases) == 0 {
+		p.waiters.Remove(waiter)
+	} else if lease := <-leases; lease.conn != nil {
+		p.offerConn(lease.conn)
+	}
+	return nil, ctx.Err()
+}
+
+func (p *connPool) releaseConn(conn *httpConn, isReusable bool) {
+	if !isReusable {
+		_ = conn.socket.Close()
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if conn.isReused = true; isReusable {
+		p.offerConn(conn)
+		return
+	}
+	delete(p.open, conn)
+	p.startDials()
+}
+
+// closeIdleConns makes the next calls use connections that have just worked, or new ones.
+func (p *connPool) closeIdleConns() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, conn := range p.idle {
+		_ = conn.socket.Close()
+		delete(p.open, conn)
+	}
+	p.idle = nil
+}
+
+func (p *connPool) close() {
+	p.cancel()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for conn := range p.open {
+		_ = conn.socket.Close()
+	}
+	p.open, p.idle = nil, nil
+	for p.waiters.Len() > 0 {
+		p.answerWaiter(connLease{err: errClientClosed})
+	}
+}
+
+// dial gives a new connection, or its error, to the oldest waiter.
+func (p *connPool) dial() {
+	stream, socket, err := p.target.dial(p.ctx)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch p.dialCount--; {
+	case err != nil:
+		p.answerWaiter(connLease{err: err})
+	case p.open == nil:
+		_ = socket.Close()
+	default:
+		conn := &httpConn{socket: socket, reader: bufio.NewReader(stream), writer: bufio.NewWriter(stream)}
+		p.open[conn] = struct{}{}
+		p.offerConn(conn)
+	}
+	p.startDials()
+}
+
+// The caller of each method below holds the mutex.
+
+func (p *connPool) startDials() {
+	for p.dialCount < min(p.waiters.Len(), p.maxConns-len(p.open), max(minConcurrentDials, len(p.open)/connsPerDial)) {
+		p.dialCount++
+		go p.dial()
+	}
+}
+
+func (p *connPool) offerConn(conn *httpConn) {
+	if !p.answerWaiter(connLease{conn: conn}) && p.open != nil {
+		conn.isReused, p.idle = true, append(p.idle, conn)
+	}
+}
+
+// answerWaiter returns false if no call is waiting.
+func (p *connPool) answerWaiter(lease connLease) bool {
+	oldest := p.waiters.Front()
+	if oldest != nil {
+		p.waiters.Remove(oldest).(chan connLease) <- lease
+	}
+	return oldest != nil
+}
