@@ -1,0 +1,103 @@
+// Command peers applies one open-loop workload to a running Tallyrod, etcd or
+// immudb, checks every answer, and prints the CPU per operation as JSON.
+// docs/performance.md has the commands that start each system.
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
+)
+
+type options struct {
+	system, address, scenarioPath, transport string
+	rate                                     float64
+	duration                                 time.Duration
+	connectionCount                          int
+	skipsPreload                             bool
+	processes                                processGroups
+}
+
+// result is the output of one run.
+type result struct {
+	System              string  `json:"system"`
+	OfferedPerSecond    float64 `json:"offered_per_second"`
+	CompletedPerSecond  float64 `json:"completed_per_second"`
+	ReadP50Millis       float64 `json:"read_p50_ms"`
+	ReadP99Millis       float64 `json:"read_p99_ms"`
+	WriteP99Millis      float64 `json:"write_p99_ms"`
+	completedOperations uint64
+	cpuSeconds          map[string]float64
+	// CPUMicrosPerOperation has an element for each -pids group.
+	CPUMicrosPerOperation map[string]float64 `json:"cpu_microseconds_per_operation"`
+}
+
+func main() {
+	o := options{processes: processGroups{}}
+	flag.StringVar(&o.system, "system", "", "tallyrod, etcd or immudb")
+	flag.StringVar(&o.address, "address", "", "comma-separated HOST:PORT of a peer, or the path of Tallyrod's owner.yaml")
+	flag.Var(o.processes, "pids", "`GROUP=PID,PID` whose CPU is measured; may be repeated")
+	flag.StringVar(&o.scenarioPath, "scenario", "workload.yaml", "scenario `file` with the keys and the traffic")
+	flag.Float64Var(&o.rate, "rate", 0, "operations per second (default: the scenario's)")
+	flag.DurationVar(&o.duration, "duration", 0, "duration of the load (default: the scenario's)")
+	flag.StringVar(&o.transport, "transport", "", "Tallyrod's transport, http or stream (default: the scenario's)")
+	flag.IntVar(&o.connectionCount, "connections", 18, "gRPC connections to a peer")
+	flag.BoolVar(&o.skipsPreload, "skip-preload", false, "use the keys that an earlier run left in a peer")
+	flag.Parse()
+	if err := run(context.Background(), o); err != nil {
+		fmt.Fprintln(os.Stderr, "peers:", err)
+		os.Exit(1)
+	}
+}
+
+func run(ctx context.Context, o options) error {
+	s, err := o.loadScenario()
+	if err != nil {
+		return err
+	}
+	var measured *result
+	switch addresses := strings.Split(o.address, ","); o.system {
+	case "tallyrod":
+		measured, err = measureTallyrod(ctx, o, s)
+	case "etcd":
+		measured, err = measurePeer(ctx, o, s, addresses, openEtcd)
+	case "immudb":
+		measured, err = measurePeer(ctx, o, s, addresses, openImmudb)
+	default:
+		err = fmt.Errorf("-system is %q; expected tallyrod, etcd or immudb", o.system)
+	}
+	if err != nil {
+		return err
+	}
+	measured.OfferedPerSecond = s.Readers.ReadsPerSecond + s.Publishers.WritesPerSecond
+	measured.CPUMicrosPerOperation = map[string]float64{}
+	for group, seconds := range measured.cpuSeconds {
+		measured.CPUMicrosPerOperation[group] = float64(int(seconds*1e7/float64(max(1, measured.completedOperations)))) / 10
+	}
+	return json.NewEncoder(os.Stdout).Encode(measured)
+}
+
+func (o *options) loadScenario() (*scenario.Scenario, error) {
+	if o.address == "" || len(o.processes) == 0 || o.connectionCount < 1 {
+		return nil, fmt.Errorf("expected -address, -pids and positive -connections; got %q, %q and %d", o.address, o.processes, o.connectionCount)
+	}
+	s, err := scenario.Load(o.scenarioPath)
+	if err != nil {
+		return nil, err
+	}
+	if o.rate != 0 {
+		scale := o.rate / (s.Readers.ReadsPerSecond + s.Publishers.WritesPerSecond)
+		s.Readers.ReadsPerSecond *= scale
+		s.Publishers.WritesPerSecond *= scale
+	}
+	s.Duration, s.Transport = cmp.Or(o.duration, s.Duration), cmp.Or(client.Transport(o.transport), s.Transport)
+	return s, s.Validate()
+}

@@ -1,0 +1,172 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/load"
+	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
+)
+
+const (
+	preloadConcurrency = 256
+	// maxCallsInFlight delays the schedule of an overloaded peer. Latency still counts from the scheduled time.
+	maxCallsInFlight = 2048
+	seedBytes        = 8
+)
+
+// session is one connection to a peer. A revision is the position of a write in the peer's order.
+type session interface {
+	getValue(ctx context.Context, key string) (value []byte, revision uint64, err error)
+	putValue(ctx context.Context, key string, value []byte) (revision uint64, err error)
+}
+
+// peerClient checks the answers of a peer.
+type peerClient struct {
+	workload   load.Workload
+	valueBytes int
+	sessions   []session
+	// revisions has the latest revision that a completed call returned for each key.
+	revisions []atomic.Uint64
+}
+
+func measurePeer(
+	ctx context.Context, o options, s *scenario.Scenario, addresses []string, open func(context.Context, *grpc.ClientConn) (session, error),
+) (*result, error) {
+	sizes := s.Keys.ValueBytes
+	if len(sizes) != 1 || sizes[0].Size < seedBytes || s.Readers.MissingKeyFraction > 0 || s.Publishers.DeleteFraction > 0 {
+		return nil, fmt.Errorf("scenario %s must have one value size of at least %d bytes, no missing keys and no deletes", s.Name, seedBytes)
+	}
+	p := &peerClient{workload: load.NewWorkload(s), valueBytes: sizes[0].Size, revisions: make([]atomic.Uint64, s.Keys.Count)}
+	for index := range o.connectionCount {
+		connection, err := grpc.NewClient(addresses[index%len(addresses)], grpc.WithTransportCredentials(insecure.NewCredentials()))
+		if err != nil {
+			return nil, err
+		}
+		defer connection.Close()
+		opened, err := open(ctx, connection)
+		if err != nil {
+			return nil, err
+		}
+		p.sessions = append(p.sessions, opened)
+	}
+	if !o.skipsPreload {
+		if err := p.preloadKeys(ctx); err != nil {
+			return nil, fmt.Errorf("preload: %w", err)
+		}
+	}
+	return p.measureLoad(ctx, o)
+}
+
+// preloadKeys writes one key per call, because immudb's read proof grows with the key's transaction.
+func (p *peerClient) preloadKeys(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(preloadConcurrency)
+	for keyIndex := range p.revisions {
+		group.Go(func() error { return p.writeKey(ctx, keyIndex) })
+	}
+	return group.Wait()
+}
+
+func (p *peerClient) measureLoad(ctx context.Context, o options) (_ *result, err error) {
+	var reads, writes []time.Duration
+	measured, start := &result{System: o.system}, time.Now()
+	measured.cpuSeconds, err = o.processes.measureCPU(func() error {
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(func() error { return runSchedule(ctx, start, p.workload.GenerateReads(), p.readKey, &reads) })
+		group.Go(func() error { return runSchedule(ctx, start, p.workload.GenerateWrites(), p.writeKey, &writes) })
+		return group.Wait()
+	})
+	measured.completedOperations = uint64(len(reads) + len(writes))
+	measured.CompletedPerSecond = math.Round(float64(measured.completedOperations) / time.Since(start).Seconds())
+	measured.ReadP50Millis, measured.ReadP99Millis = computeQuantileMillis(reads, 0.5), computeQuantileMillis(reads, 0.99)
+	measured.WriteP99Millis = computeQuantileMillis(writes, 0.99)
+	return measured, err
+}
+
+// runSchedule starts each call at its time, and stops at the first error.
+func runSchedule(
+	ctx context.Context, start time.Time, schedule iter.Seq2[time.Duration, int], call func(context.Context, int) error, latencies *[]time.Duration,
+) error {
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxCallsInFlight)
+	for offset, keyIndex := range schedule {
+		if time.Sleep(offset - time.Since(start)); ctx.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			err := call(ctx, keyIndex)
+			latency := time.Since(start) - offset
+			mutex.Lock()
+			defer mutex.Unlock()
+			*latencies = append(*latencies, latency)
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func computeQuantileMillis(latencies []time.Duration, quantile float64) float64 {
+	if len(latencies) == 0 {
+		return 0
+	}
+	slices.Sort(latencies)
+	return float64(latencies[int(quantile*float64(len(latencies)))].Microseconds()) / 1000
+}
+
+// generateValue returns seed followed by bytes that seed and keyIndex determine.
+func (p *peerClient) generateValue(keyIndex int, seed uint64) []byte {
+	source, value := rand.NewPCG(seed, uint64(keyIndex)), binary.LittleEndian.AppendUint64(make([]byte, 0, p.valueBytes+seedBytes), seed)
+	for len(value) < p.valueBytes {
+		value = binary.LittleEndian.AppendUint64(value, source.Uint64())
+	}
+	return value[:p.valueBytes]
+}
+
+func (p *peerClient) selectSession() session { return p.sessions[rand.N(len(p.sessions))] }
+
+func (p *peerClient) writeKey(ctx context.Context, keyIndex int) error {
+	key, previous := p.workload.FormatKey(keyIndex), p.revisions[keyIndex].Load()
+	revision, err := p.selectSession().putValue(ctx, key, p.generateValue(keyIndex, rand.Uint64()))
+	if err == nil && revision <= previous {
+		err = fmt.Errorf("write of key %q returned revision %d; expected more than %d", key, revision, previous)
+	}
+	storeMaximum(&p.revisions[keyIndex], revision)
+	return err
+}
+
+// readKey fails unless the value was written to the key and is no older than any completed call's.
+func (p *peerClient) readKey(ctx context.Context, keyIndex int) error {
+	key, previous := p.workload.FormatKey(keyIndex), p.revisions[keyIndex].Load()
+	value, revision, err := p.selectSession().getValue(ctx, key)
+	switch {
+	case err != nil:
+		return err
+	case len(value) != p.valueBytes || !bytes.Equal(value, p.generateValue(keyIndex, binary.LittleEndian.Uint64(value))):
+		return fmt.Errorf("read of key %q returned %d bytes that were not written to it", key, len(value))
+	case revision < previous:
+		return fmt.Errorf("read of key %q returned revision %d; expected at least %d", key, revision, previous)
+	}
+	storeMaximum(&p.revisions[keyIndex], revision)
+	return nil
+}
+
+func storeMaximum(target *atomic.Uint64, value uint64) {
+	for current := target.Load(); current < value && !target.CompareAndSwap(current, value); {
+		current = target.Load()
+	}
+}
