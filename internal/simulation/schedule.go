@@ -18,8 +18,12 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
 )
 
-// oldDiskAge is the age of the copy that restore_old_disk restores, if the load has run that long.
-const oldDiskAge = 20 * time.Second
+const (
+	// oldDiskAge is the age of the copy that restore_old_disk restores, if the load has run that long.
+	oldDiskAge = 20 * time.Second
+	// reportTimeout bounds the delay of a cluster restart by a validator that is paused.
+	reportTimeout = time.Second
+)
 
 func sumFaultDurations(s *scenario.Scenario) (total time.Duration) {
 	for _, fault := range s.ListFaults() {
@@ -62,6 +66,9 @@ func (r *run) injectFault(ctx context.Context, fault scenario.Fault, onStart fun
 		defer r.forkMutex.Unlock()
 	case scenario.FaultRestartCluster:
 		kind = devnet.FaultRestart
+		reportCtx, cancel := context.WithTimeout(ctx, reportTimeout)
+		r.generator.RecordValidatorReports(reportCtx)
+		cancel()
 	default:
 	}
 	event := &history.Fault{Kind: fault.Kind, Role: fault.Role, Count: fault.Count, Started: r.recorder.Now()}

@@ -153,9 +153,13 @@ func (g *Generator) GetColdKey(rank int) string {
 	return g.keys.formatKey(g.keys.keyCount - 1 - rank%g.keys.keyCount)
 }
 
+// RecordValidatorReports records every validator's reorganizations and final
+// records now. A validator forgets its reorganizations when it restarts.
+func (g *Generator) RecordValidatorReports(ctx context.Context) { g.monitor.recordFinalReports(ctx) }
+
 // GetExtraKey returns a key of a registered publisher that is not preloaded and gets no traffic.
 func (g *Generator) GetExtraKey(number int) string {
-	return g.keys.formatName(number%g.keys.publisherCount, "/x", number)
+	return g.keys.formatName(number%g.keys.publisherCount, "/signing-key-", number)
 }
 
 // ClientOptions configures [Generator.NewClient].
