@@ -1,7 +1,8 @@
-// Command sdkfixture adds a server to a running devnet, for the tests of sdk/typescript.
+// Command sdkfixture changes a running devnet, for the tests of sdk/typescript.
 //
 //	sdkfixture DIRECTORY branch KEY...   a cheating server with a private branch of the log
-//	sdkfixture DIRECTORY successor       the server of an empty successor log, which it registers
+//	sdkfixture DIRECTORY move            configuration 1, in which every node has another URL
+//	sdkfixture DIRECTORY successor       configuration 2, an empty successor log, and its server
 //
 // It prints its loopback URL when it is ready, and exits at the end of standard input.
 package main
@@ -33,8 +34,8 @@ func main() {
 }
 
 func runFixture(ctx context.Context, arguments []string) error {
-	if len(arguments) < 2 || (arguments[1] != "branch" && arguments[1] != "successor") {
-		return errors.New("expected DIRECTORY branch KEY..., or DIRECTORY successor")
+	if len(arguments) < 2 {
+		return errors.New("expected the arguments DIRECTORY MODE [KEY...]")
 	}
 	cluster, err := deployment.Load(filepath.Join(arguments[0], devnet.NodesDirectoryName))
 	if err != nil {
@@ -47,10 +48,15 @@ func runFixture(ctx context.Context, arguments []string) error {
 	if err != nil {
 		return err
 	}
-	if arguments[1] == "successor" {
-		err = startSuccessor(ctx, server, cluster)
-	} else {
+	switch mode := arguments[1]; mode {
+	case "branch":
 		err = startBranch(ctx, server, cluster, arguments[2:])
+	case "move":
+		err = moveNodes(ctx, cluster)
+	case "successor":
+		err = startSuccessor(ctx, server, cluster)
+	default:
+		err = fmt.Errorf("mode is %q; expected branch, move or successor", mode)
 	}
 	if err != nil {
 		return err

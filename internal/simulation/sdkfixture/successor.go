@@ -3,10 +3,8 @@ package main
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/tallyrod/tallyrod/internal/deployment"
-	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -16,24 +14,13 @@ import (
 // startSuccessor serves generation 1 from memory and submits its configuration.
 // It lists the devnet's aggregators, which audit only generation 0, so a client must attest on the ledger.
 func startSuccessor(ctx context.Context, server *transport.Server, cluster *deployment.Deployment) error {
-	genesis, configuration := cluster.Genesis, cluster.Genesis.Log
-	configuration.Sequence, configuration.Servers = 1, []protocol.Endpoint{server.Endpoint()}
+	configuration := cluster.Genesis.Log
+	configuration.Sequence, configuration.Servers = 2, []protocol.Endpoint{server.Endpoint()}
 	configuration.Descriptor.Generation, configuration.Descriptor.ServerKey = 1, protocoltest.NewKey("server").Public()
-	configuration.FirstEpoch = genesis.Ledger.EpochAt(genesis.GetSlot(time.Now())) + 1
 	log := protocoltest.NewLog()
 	log.Log = protocol.NewLog(configuration.Descriptor, nil)
 	handleLog(server, log)
-
-	ownerKey, err := cluster.LoadOwnerKey()
-	if err != nil {
-		return err
-	}
-	ledger, err := rpc.NewClient(genesis, rpc.Options{})
-	if err != nil {
-		return err
-	}
-	defer ledger.Close()
-	return ledger.Submit(ctx, protocol.Transaction{Configure: &configuration}.Seal(genesis.ID(), log.ID, ownerKey))
+	return submitConfiguration(ctx, cluster, configuration)
 }
 
 // handleLog answers reads from log, and appends every write without checking it.

@@ -1,12 +1,15 @@
 // Times get and put in Node.js and Chromium against a devnet. Run it with `npm run benchmark`.
+import { spawn } from "node:child_process";
+import { once } from "node:events";
 import { readFile } from "node:fs/promises";
+import type { IncomingMessage } from "node:http";
 import type { Client } from "../src/index.js";
 import { openClient } from "../src/node.js";
-import { openPageClient, startBrowser } from "./browser.js";
+import { findChromium, servePage } from "./browser.js";
 import { Devnet } from "./devnet.js";
 
-/** Returns the median and the maximum of sequential calls, in milliseconds. In a page, it uses the global client. */
-async function measureClient(prefix: string, subject: Client = client): Promise<Record<string, string>> {
+/** Returns the median and the maximum of sequential calls, in milliseconds. Its source also runs in a page. */
+async function measureClient(prefix: string, subject: Client): Promise<Record<string, string>> {
   const results: Record<string, string> = {};
   const measureCalls = async (name: string, count: number, call: (index: number) => Promise<unknown>) => {
     const durations = [];
@@ -29,17 +32,37 @@ async function measureClient(prefix: string, subject: Client = client): Promise<
   return results;
 }
 
+/** Runs without Playwright, whose DevTools session copies each request body and adds about 900 ms to a 16 MiB upload. */
+async function measureInChromium(devnet: Devnet, pem: string): Promise<unknown> {
+  const { server, url } = await servePage(`
+    const options = { genesis: tallyrod.parseGenesis(${JSON.stringify(devnet.genesisText)}), signer: await tallyrod.importSigner(${JSON.stringify(pem)}) };
+    const results = await (${measureClient.toString()})("demo/chromium", await tallyrod.Client.open(options)).catch(String);
+    await fetch("/", { headers: { results: JSON.stringify(results) } });`);
+  const flags = [
+    "--headless",
+    "--disable-quic",
+    "--no-first-run",
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--disable-sync",
+  ];
+  if (process.getuid?.() === 0) flags.push("--no-sandbox");
+  const browser = spawn(await findChromium(), [...flags, `--user-data-dir=${devnet.getPath("profile")}`, url], { stdio: "ignore" });
+  const results = await new Promise<string>((resolve, reject) => {
+    server.on("request", ({ headers }: IncomingMessage) => headers.results && resolve(String(headers.results)));
+    browser.on("exit", (code) => reject(new Error(`Chromium exited with code ${code}`)));
+  }).finally(() => server.close());
+  browser.kill();
+  await once(browser, "exit");
+  return JSON.parse(results);
+}
+
 const devnet = await Devnet.start("--plaintext", "--block-interval", "500ms", "--epoch-blocks", "60");
-const browser = await startBrowser();
 try {
   const keyFile = devnet.getPath("nodes/demo.key");
   const nodeClient = await openClient({ genesisFile: devnet.getPath("genesis.json"), stateDirectory: devnet.getPath("state"), keyFile });
   const nodeResults = await measureClient("demo/node", nodeClient);
-  const profile = await browser.openProfile(devnet.getPath("profile"));
-  const page = await browser.openTab(profile);
-  await openPageClient(page, { genesisText: devnet.genesisText, pem: await readFile(keyFile, "utf8") });
-  console.table({ "Node.js": nodeResults, Chromium: await page.evaluate(measureClient, "demo/chromium").finally(() => profile.close()) });
+  console.table({ "Node.js": nodeResults, Chromium: await measureInChromium(devnet, await readFile(keyFile, "utf8")) });
 } finally {
-  browser.stop();
   await devnet.stop();
 }

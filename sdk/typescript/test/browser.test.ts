@@ -9,7 +9,8 @@ const timeout = 90_000;
 const browser = await startBrowser();
 // The epoch is far longer than the tests, so the SDK's schedule sends no attestation.
 const devnet = await Devnet.start("--plaintext", "--epoch-blocks", "100000");
-after(() => Promise.all([devnet.stop(), browser.stop()]));
+after(() => browser.stop());
+after(() => devnet.stop());
 
 const { genesisText } = devnet;
 const pem = await readFile(devnet.getPath("nodes/demo.key"), "utf8");

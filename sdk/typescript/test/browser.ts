@@ -21,27 +21,35 @@ export async function buildBundle(): Promise<Uint8Array> {
   return outputFiles[0]?.contents ?? new Uint8Array();
 }
 
-/** Serves the page from an origin of its own, so that every request to a node is cross-origin. */
-export async function startBrowser() {
+export async function findChromium(): Promise<string> {
+  return process.env.CHROMIUM ?? (await runProgram("which", ["chromium"])).stdout.trim();
+}
+
+/** Serves a page that loads the bundle and runs `script`. It has an origin of its own, so every request to a node is cross-origin. */
+export async function servePage(script = "") {
   const bundle = await buildBundle();
   // tsx wraps named functions in __name, also those that a test passes to the page.
-  const html = '<script>var __name = (value) => value</script><script src="/sdk.js"></script>';
+  const html = `<script>var __name = (value) => value</script><script src="/sdk.js"></script><script type="module">${script}</script>`;
   const server = createServer((request, response) => {
     const isScript = request.url === "/sdk.js";
     response.setHeader("Content-Type", isScript ? "text/javascript; charset=utf-8" : "text/html").end(isScript ? bundle : html);
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
-  const executablePath = process.env.CHROMIUM ?? (await runProgram("which", ["chromium"])).stdout.trim();
-  const launchOptions = { executablePath, args: ["--disable-quic"] };
+  return { server, url: `http://127.0.0.1:${(server.address() as AddressInfo).port}/` };
+}
+
+export async function startBrowser() {
+  const { server, url } = await servePage();
+  const launchOptions = { executablePath: await findChromium(), args: ["--disable-quic"] };
   return {
     /** Starts a browser whose IndexedDB is on disk, in `profileDirectory`. */
     openProfile: (profileDirectory: string) => chromium.launchPersistentContext(profileDirectory, launchOptions),
     async openTab(profile: BrowserContext): Promise<Page> {
       const page = await profile.newPage();
-      await page.goto(`http://127.0.0.1:${(server.address() as AddressInfo).port}/`);
+      await page.goto(url);
       return page;
     },
-    stop: () => server.close(),
+    stop: () => void server.close(),
   };
 }
 

@@ -69,11 +69,26 @@ test("a write that only a private branch holds is dropped", { timeout }, async (
   await assert.rejects(victim.waitForWrite(write, "saved"), { code: "dropped" });
 });
 
+test("a client that cannot reach the nodes of its genesis file finds the new configuration", { timeout }, async (context) => {
+  const { servers, aggregatorGroups } = devnet.genesis.log;
+  const endpointOverrides = Object.fromEntries([...servers, ...aggregatorGroups.flat()].map(({ url }) => [url, "retired:"]));
+  const transport = interceptRequests(({ url }, forward) =>
+    url.startsWith("retired:") ? Promise.reject(new Error("retired")) : forward(),
+  );
+  const isDirect: boolean[] = [];
+  const onAttestation = ({ direct }: AttestationResult) => isDirect.push(direct);
+  const client = await openTestClient(context, devnet, { endpointOverrides, transport, onAttestation, continueAfterViolation: true });
+  await devnet.reconfigure("move");
+  assert.equal((await client.get("demo/key", { signal: context.signal })).version, 2);
+  await client.close();
+  assert.deepEqual(isDirect, [false]);
+});
+
 test("a client that failed closed follows the successor log, and writes the dropped value there", { timeout }, async (context) => {
   const attestations: AttestationResult[] = [];
   const client = await openTestClient(context, devnet, { store: victimStore, onAttestation: (result) => attestations.push(result) });
   await assert.rejects(client.get("root"), { code: "violation" });
-  await devnet.startSuccessor();
+  await devnet.reconfigure("successor");
   await waitUntil("the write in the successor", async () => (await client.listWrites()).some(({ state }) => state === "receipted"));
   assert.equal(decodeValue((await client.get("root")).value), "2");
   await client.close();

@@ -142,7 +142,7 @@ test("against an honest devnet", { concurrency: 4, timeout: 150_000 }, async (su
   });
 
   addTest("a revoked publisher's write is proven unauthorized", async (context) => {
-    const signer = await createSigner((await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"])) as CryptoKeyPair);
+    const signer = await createSigner(await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"]));
     const owner = await openTestClient(context, devnet, { signer: await loadSigner(devnet, "owner") });
     const publisher = await openTestClient(context, devnet, { signer });
     await assert.rejects(publisher.put("acme/key", "0"), { code: "unauthorized" });

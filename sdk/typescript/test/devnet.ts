@@ -62,8 +62,9 @@ export class Devnet {
     return Object.fromEntries(this.genesis.log.servers.map(({ url }) => [url, branchUrl]));
   }
 
-  async startSuccessor(): Promise<void> {
-    await this.#startProcess("sdkfixture", [this.directory, "successor"]);
+  /** Posts a configuration: "move" gives every node another URL, and "successor", after it, starts the next log. */
+  async reconfigure(mode: "move" | "successor"): Promise<void> {
+    await this.#startProcess("sdkfixture", [this.directory, mode]);
   }
 
   /** Returns the verified verdict file `name`, such as "epoch-3" or "conviction-0", or undefined if it is not final. */
@@ -75,7 +76,7 @@ export class Devnet {
   async stop(): Promise<void> {
     const running = this.#processes.filter(({ exitCode }) => exitCode === null);
     await Promise.all(running.map((child) => (child.kill("SIGINT"), once(child, "exit"))));
-    await rm(this.directory, { recursive: true });
+    await rm(this.directory, { recursive: true, maxRetries: 5 });
   }
 
   /** Returns the first line of output, which the programs print when they are ready. */

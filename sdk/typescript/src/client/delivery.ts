@@ -12,10 +12,10 @@ import { decode, encode } from "../protocol/codec.js";
 import { type Endpoint, getQuorum, selectGroup } from "../protocol/configuration.js";
 import { getWitnessCount } from "../protocol/genesis.js";
 import type { Context } from "./context.js";
-import { LEDGER_TIMEOUT_MS } from "./network.js";
+import { LEDGER_TIMEOUT_MS, RECONFIGURED, retryIfReconfigured } from "./network.js";
 import { ProgressFollower } from "./progress.js";
 import type { AttestationResult } from "./results.js";
-import type { Scope } from "./scope.js";
+import { runDetached, type Scope } from "./scope.js";
 import { listReceiptKeys, type SealedAttestation, StoredReceipt } from "./session.js";
 
 /** Bounds the wait for one group's acknowledgments. */
@@ -42,7 +42,7 @@ export class Delivery {
     const { operations, rejectedCount } = this.#attestation;
     const result = { hash: hashAttestation(this.#attestation), operationCount: operations.size, rejectedCount };
     try {
-      this.acknowledgments = await this.#collectAcknowledgments();
+      this.acknowledgments = await retryIfReconfigured(() => this.#collectFromConfigurations());
       return { ...result, direct: false, epoch: getElement(this.acknowledgments, -1).epoch };
     } catch (quorumError) {
       return { ...result, direct: true, epoch: await this.#deliverDirectly(quorumError) };
@@ -51,21 +51,11 @@ export class Delivery {
     }
   }
 
-  async #collectAcknowledgments(): Promise<Acknowledgment[]> {
-    const { network } = this.context;
-    const { configurations } = network;
-    try {
-      return await this.#collectFromConfigurations();
-    } catch (error) {
-      await isFulfilled(this.scope.wait(network.refreshState()));
-      if (network.configurations === configurations) throw error;
-      return await this.#collectFromConfigurations();
-    }
-  }
-
   /** Returns the acknowledgments of the group that audits the last one's epoch. */
   async #collectFromConfigurations(): Promise<Acknowledgment[]> {
-    const configurations = this.context.network.listConfigurations(this.#attestation.log);
+    const { network } = this.context;
+    const known = network.configurations;
+    const configurations = network.listConfigurations(this.#attestation.log);
     for (const [index, configuration] of configurations.entries()) {
       const successor = configurations[index + 1];
       try {
@@ -73,6 +63,9 @@ export class Delivery {
         const acknowledgments = await this.#collectFromGroup(group, getElement(configurations, -1).sequence);
         if (!successor || getElement(acknowledgments, -1).epoch < successor.firstEpoch) return acknowledgments;
       } catch (error) {
+        // Replaced aggregators may also refuse at once.
+        if (!successor) await isFulfilled(this.scope.wait(network.refreshState()));
+        if (network.configurations !== known) throw RECONFIGURED;
         if (!successor) throw error;
       }
     }
@@ -80,7 +73,8 @@ export class Delivery {
   }
 
   async #collectFromGroup(group: Endpoint[], knownSequence: number): Promise<Acknowledgment[]> {
-    const { nodes } = this.context.network;
+    const { network } = this.context;
+    const { nodes } = network;
     const quorum = getQuorum(group);
     const selectEarliest = (acknowledgments: Acknowledgment[]) =>
       [...acknowledgments].sort((first, second) => first.epoch - second.epoch).slice(0, quorum);
@@ -96,7 +90,11 @@ export class Delivery {
         return getElement(epochs, -1) <= getElement(epochs, quorum >> 1) + 1;
       },
     };
-    return selectEarliest(await this.scope.run((scope) => nodes.callMany(scope, call), { timeoutMs: QUORUM_TIMEOUT_MS }));
+    const collect = (scope: Scope) => {
+      network.watchConfigurations(scope, QUORUM_TIMEOUT_MS / 2);
+      return nodes.callMany(scope, call);
+    };
+    return selectEarliest(await this.scope.run(collect, { timeoutMs: QUORUM_TIMEOUT_MS }));
   }
 
   async #parseAcknowledgment(response: Uint8Array, aggregator: Endpoint, knownSequence: number): Promise<Acknowledgment> {
@@ -104,6 +102,7 @@ export class Delivery {
     await verifyAcknowledgment(aggregator.publicKey, this.#attestation, acknowledgment);
     // The old group's quorum need not intersect the new one's in a correct member.
     if (acknowledgment.configurationSequence > knownSequence) {
+      runDetached(this.context.network.refreshState());
       const message = `the aggregator acknowledges under configuration ${acknowledgment.configurationSequence}; the latest known is ${knownSequence}`;
       throw new TallyrodError("unavailable", message);
     }

@@ -8,15 +8,13 @@ import { MAX_VIEWS, type Receipt, type View } from "../protocol/receipt.js";
 import { Reader } from "../protocol/stream.js";
 import type { Changes } from "../store/store.js";
 import type { Context } from "./context.js";
-import { runDetached, type Scope } from "./scope.js";
+import { RECONFIGURED, retryIfReconfigured } from "./network.js";
+import type { Scope } from "./scope.js";
 import { Semaphore } from "./semaphore.js";
 import { acceptCheckpoint, isBacklogged, keepReceipt, recordRejection, type Session } from "./session.js";
 
 /** How long all servers may fail before the client looks for a new configuration. */
 const SERVER_OUTAGE_MS = 1500;
-
-/** Makes an operation start again under the directory's new configuration. */
-const RECONFIGURED = new Error("the directory's configuration changed");
 
 /** One request to the server, and what to do with its receipt. */
 export interface Exchange<Response extends Receipt, Result> {
@@ -67,15 +65,7 @@ export class Exchanger {
     responseCodec: Codec<Response>,
     prepare: (views: View[]) => Exchange<Response, Result>,
   ): Promise<Result> {
-    return this.#slots.run(async () => {
-      for (;;) {
-        try {
-          return await this.#tryExchange(scope, responseCodec, prepare);
-        } catch (error) {
-          if (error !== RECONFIGURED) throw error;
-        }
-      }
-    }, scope);
+    return this.#slots.run(() => retryIfReconfigured(() => this.#tryExchange(scope, responseCodec, prepare)), scope);
   }
 
   async #tryExchange<Response extends Receipt, Result>(
@@ -108,15 +98,8 @@ export class Exchanger {
   #callServer(parent: Scope, { route, request }: Pick<Exchange<Receipt, unknown>, "route" | "request">): Promise<Uint8Array> {
     const { network } = this.context;
     const { configuration, nodes } = network;
-    const watchConfiguration = async (scope: Scope) => {
-      for (let delayMs = SERVER_OUTAGE_MS; network.configuration === configuration; delayMs *= 1.5) {
-        await scope.sleep(delayMs);
-        await isFulfilled(network.refreshState());
-      }
-      scope.cancel(RECONFIGURED);
-    };
     return parent.run((scope) => {
-      runDetached(watchConfiguration(scope));
+      network.watchConfigurations(scope, SERVER_OUTAGE_MS);
       return nodes.callAny(scope, {
         endpoints: nodes.rotateEndpoints(configuration.servers),
         route,

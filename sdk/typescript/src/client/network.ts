@@ -1,13 +1,13 @@
 import { BoundedMap } from "../protocol/bounded-map.js";
 import { type Hex, hexToBytes, ZERO_HASH } from "../protocol/bytes.js";
-import { getElement } from "../protocol/check.js";
+import { getElement, isFulfilled } from "../protocol/check.js";
 import type { Endpoint, LogConfiguration } from "../protocol/configuration.js";
 import { type FinalState, verifyFinalState } from "../protocol/contract.js";
 import { type Genesis, getWitnessCount } from "../protocol/genesis.js";
 import { Log } from "../protocol/log.js";
 import type { Progress } from "../protocol/record.js";
 import type { Nodes } from "./nodes.js";
-import type { Scope } from "./scope.js";
+import { runDetached, type Scope } from "./scope.js";
 
 /** Bounds one call to the validators. */
 export const LEDGER_TIMEOUT_MS = 5000;
@@ -20,6 +20,20 @@ const NO_PROGRESS: Progress = {
   configurationSequence: 0,
 };
 
+/** Makes a call start again under the directory's new configuration. */
+export const RECONFIGURED = new Error("the directory's configuration changed");
+
+/** Repeats `attempt` while it fails with {@link RECONFIGURED}. */
+export async function retryIfReconfigured<T>(attempt: () => Promise<T>): Promise<T> {
+  for (;;) {
+    try {
+      return await attempt();
+    } catch (error) {
+      if (error !== RECONFIGURED) throw error;
+    }
+  }
+}
+
 /** What the client has verified about the directory: its logs, their nodes and the state of their audit. */
 export class Network {
   /** Those of every log that the contract still audits, ascending by sequence. The array is replaced, never modified. */
@@ -27,6 +41,7 @@ export class Network {
   /** The directory's latest log. */
   log: Log;
   #epoch = 0;
+  readonly #watchers = new Set<Scope>();
   readonly #progress = new BoundedMap<Hex, Progress>(16);
   #refresh: { result: Promise<FinalState>; expiresAt: number } | undefined;
 
@@ -55,6 +70,20 @@ export class Network {
     if ((configurations.at(-1)?.sequence ?? 0) <= this.configuration.sequence) return;
     this.configurations = configurations;
     this.log = new Log(this.configuration.descriptor);
+    for (const scope of this.#watchers) scope.cancel(RECONFIGURED);
+  }
+
+  /** Cancels `scope` with {@link RECONFIGURED} when the configurations change, and looks for a change if it lasts longer than `delayMs`. */
+  watchConfigurations(scope: Scope, delayMs: number): void {
+    const pollLedger = async () => {
+      for (; ; delayMs *= 1.5) {
+        await scope.sleep(delayMs);
+        await isFulfilled(this.refreshState());
+      }
+    };
+    this.#watchers.add(scope);
+    scope.signal.addEventListener("abort", () => this.#watchers.delete(scope));
+    runDetached(pollLedger());
   }
 
   /** Raises the lower bound of the ledger's current epoch. */

@@ -45,6 +45,7 @@ const LogState = struct({
   directReceipts: longList(struct({ attestationHash: hash, epoch: uint })),
   violationIds: longList(hash),
   progress: Progress,
+  retired: bool,
 });
 
 /** The state of the audit contract. `logs` has the most recent generations, oldest first. */

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/deployment"
+	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// moveNodes appends a slash to each URL. The nodes stay reachable, and a test can block the former URLs.
+func moveNodes(ctx context.Context, cluster *deployment.Deployment) error {
+	moveEndpoints := func(endpoints []protocol.Endpoint) []protocol.Endpoint {
+		moved := slices.Clone(endpoints)
+		for index := range moved {
+			moved[index].URL += "/"
+		}
+		return moved
+	}
+	configuration := cluster.Genesis.Log
+	configuration.Sequence, configuration.Servers = 1, moveEndpoints(configuration.Servers)
+	configuration.AggregatorGroups = []protocol.AggregatorGroup{moveEndpoints(configuration.AggregatorGroups[0])}
+	return submitConfiguration(ctx, cluster, configuration)
+}
+
+// submitConfiguration posts configuration as the owner, for the epoch after the next.
+func submitConfiguration(ctx context.Context, cluster *deployment.Deployment, configuration protocol.LogConfiguration) error {
+	genesis := cluster.Genesis
+	configuration.FirstEpoch = genesis.Ledger.EpochAt(genesis.GetSlot(time.Now())) + 2
+	ownerKey, err := cluster.LoadOwnerKey()
+	if err != nil {
+		return err
+	}
+	ledger, err := rpc.NewClient(genesis, rpc.Options{})
+	if err != nil {
+		return err
+	}
+	defer ledger.Close()
+	return ledger.Submit(ctx, protocol.Transaction{Configure: &configuration}.Seal(genesis.ID(), configuration.Descriptor.ComputeID(), ownerKey))
+}

@@ -1,0 +1,63 @@
+# TypeScript SDK
+
+The SDK must judge every byte as the Go code does, in under 40 KB, in a page that can be closed at any moment and opened twice.
+
+## Staying compatible
+
+It was written from `docs/protocol.md` and the Go source side by side, so it is not a clean-room test of that page. The page lacked what is now
+in it: strings that are not UTF-8, the canonical forms of bitmaps and batch paths, the outcome of a refused write, when a client fails closed,
+receipts on another branch, how to follow a configuration with the contract state's layout, and the exact JSON of a verdict file.
+
+The vectors use the Go code as an oracle. For each valid message they list which inversions of the lowest and highest bit of each byte Go still
+accepts, and the TypeScript test must find the same set. The first run agreed everywhere. Within 15 minutes the staleness test caught a real change:
+a new field in the contract state, without which every read of the ledger's state failed.
+
+That incident shows a weakness. A client decodes the whole contract state to find a new configuration, so that layout is now a public format. The
+alternative, a route that proves the latest configuration record, needs a freshness argument and something else for direct receipts; it was not built.
+`/v1/ledger/final` gained the zero hash for the latest block, because the route for the latest hash also returns up to 1 MiB of blocks.
+
+Comparing JSON rules found that the Go decoder accepted trailing data that starts with a closing bracket. That is fixed.
+
+## Several tabs
+
+| Option | Judgment |
+| --- | --- |
+| one identity per tab | a closed tab's session needs an owner election, and one tab could be rolled back behind another |
+| a leader tab with Web Locks | every read is forwarded, and a frozen leader stalls the others |
+| one stored state, changed in IndexedDB transactions | chosen. No tab owns anything, and concurrent operations share a transaction |
+
+Only the last was built. A strict transaction took 5 to 7 ms in Chromium, about half of a small read. Relaxed durability was not tried: a power
+failure would lose the view of a value that the application has used.
+
+## Closing a tab
+
+The plan was to sign an attestation after every operation, so that `pagehide` only has to send it. Noble signs synchronously and Ed25519 is
+deterministic, so the handler signs instead: no cost per read, and the next session produces the same bytes from the stored state. This is why the
+attestation key is a stored seed and not a non-extractable WebCrypto key, whose signing is asynchronous. With the keepalive requests removed, the
+browser test times out waiting for the conviction.
+
+## Speed
+
+Three alternating runs of `npm run benchmark` for each variant, on a 32-core VM whose load average was 40 to 200. Medians in ms, in run order.
+
+| Variant | Node get 64 B | Chromium get 64 B | Node get 16 MiB | Chromium get 16 MiB |
+| --- | --- | --- | --- | --- |
+| as committed | 6.2, 7.1, 13.0 | 10.2, 13.4, 16.9 | 79, 122, 129 | 118, 124, 197 |
+| signatures by noble only | 9.8, 13.0, 14.5 | 12.7, 14.9, 20.8 | 96, 95, 169 | 126, 136, 170 |
+| values hashed by noble only | 5.2, 7.5, 11.7 | 8.4, 14.1, 19.5 | 181, 233, 515 | 242, 217, 466 |
+
+- WebCrypto for values from 8 KiB halves a large read, the worst gap, and keeps the hash off the main thread.
+- WebCrypto for signatures saves 1.5 to 6 ms of a small read; each run was faster than its neighbor, but the ranges overlap. Only its acceptance is
+  trusted, and only for a scalar below 2^252; noble decides the rest, so the rule stays ZIP-215.
+
+**A wrong guess.** The first benchmark showed a 16 MiB put at 1,300 ms in Chromium against 495 ms in Node.js. In the page, `fetch` took 951 to 1,023 ms
+with an array and 108 to 381 ms with a `Blob`, so large bodies became Blobs, and the put fell to 520 ms. Without Playwright attached, both forms take
+72 to 109 ms: the cost was the DevTools session copying the body. The change was reverted, and the benchmark starts Chromium by itself.
+
+Of a large put in Chromium, the IndexedDB write of the value takes 114 to 185 ms, the upload about 80 ms and the hash about 25 ms. The write must be
+durable before it is sent, so these were not overlapped.
+
+## Installing from git
+
+`npm install git+file://...#::path:sdk/typescript` fails in npm 11.19, which looks for `package.json` at the repository root. The documented route is
+to clone and `npm pack`.
