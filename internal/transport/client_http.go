@@ -6,9 +6,13 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"time"
 
 	"github.com/valyala/fasthttp"
 )
+
+// discardTimeout is how long the connection of a canceled call waits for its response.
+const discardTimeout = 2 * time.Second
 
 // httpPool sends one call per HTTP request. It keeps its own connections
 // because fasthttp's clients cannot cancel a request.
@@ -42,13 +46,35 @@ type noResponseError struct{ error }
 
 // exchange performs one call and then returns conn to the pool or closes it.
 func (p *httpPool) exchange(ctx context.Context, conn *httpConn, route string, request []byte) (response, error) {
-	stopCancellation := context.AfterFunc(ctx, func() { _ = conn.socket.Close() })
+	stopInterruption := context.AfterFunc(ctx, conn.interrupt)
 	// A server that refuses a large request responds and closes without reading
 	// it, so the response is read even if the write fails.
 	writeErr := p.writeRequest(conn.writer, route, request)
 	result, keepAlive, err := p.readResponse(conn.reader)
-	p.releaseConn(conn, stopCancellation() && keepAlive && writeErr == nil)
+	if !stopInterruption() {
+		<-conn.interrupted
+		if _, isUnanswered := errors.AsType[noResponseError](err); isUnanswered && writeErr == nil {
+			go p.discardResponse(conn)
+			return result, err
+		}
+		keepAlive = keepAlive && conn.socket.SetDeadline(time.Time{}) == nil
+	}
+	p.releaseConn(conn, keepAlive && writeErr == nil)
 	return result, err
+}
+
+// interrupt ends a blocked read or write. A TLS connection can resume the read.
+func (c *httpConn) interrupt() {
+	_ = c.socket.SetDeadline(time.Unix(1, 0)) // fails only if the socket is closed
+	c.interrupted <- struct{}{}
+}
+
+// discardResponse saves the connection of a canceled call. If each hedged call
+// of an overload closed one, the handshakes would sustain the overload.
+func (p *httpPool) discardResponse(conn *httpConn) {
+	_ = conn.socket.SetDeadline(time.Now().Add(discardTimeout))
+	_, keepAlive, _ := p.readResponse(conn.reader)
+	p.releaseConn(conn, keepAlive && conn.socket.SetDeadline(time.Time{}) == nil)
 }
 
 func (p *httpPool) writeRequest(writer *bufio.Writer, route string, request []byte) error {

@@ -36,6 +36,8 @@ type httpConn struct {
 	socket net.Conn
 	reader *bufio.Reader
 	writer *bufio.Writer
+	// interrupted receives an element when interrupt has set the deadline.
+	interrupted chan struct{}
 	// isReused says that the connection has carried a call or has been idle.
 	isReused bool
 }
@@ -133,7 +135,7 @@ func (p *connPool) dial() {
 	case p.open == nil:
 		_ = socket.Close()
 	default:
-		conn := &httpConn{socket: socket, reader: bufio.NewReader(stream), writer: bufio.NewWriter(stream)}
+		conn := &httpConn{socket: socket, reader: bufio.NewReader(stream), writer: bufio.NewWriter(stream), interrupted: make(chan struct{}, 1)}
 		p.open[conn] = struct{}{}
 		p.offerConn(conn)
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -203,5 +204,59 @@ func TestBusyStreamOpensTheNextConnection(t *testing.T) {
 	expectEcho(t, client)
 	if after := server.Stats().Connections; before != 1 || after != 2 {
 		t.Errorf("%d and then %d connections, expected 1 and 2", before, after)
+	}
+}
+
+func TestCancelledHTTPCallKeepsItsConnection(t *testing.T) {
+	server := listenLoopback(t, ServerOptions{Key: newTestKey(1)})
+	ctx, cancel := context.WithCancel(t.Context())
+	held := make(chan *Call, 2)
+	server.Handle("/hold", 0, func(call *Call) { held <- call; cancel() })
+	server.Handle("/identify", 0, func(call *Call) { held <- call; call.Respond(nil) })
+	startServer(t, server)
+	client := newTestClient(t, server.Endpoint(), ClientOptions{MaxConnections: 1})
+	if _, err := client.Call(ctx, "/hold", nil); !errors.Is(err, context.Canceled) {
+		t.Fatalf("cancelled call returned %v", err)
+	}
+	first := <-held
+	first.Respond([]byte("late"))
+	if response, err := callRoute(client, "/identify", nil); err != nil || len(response) > 0 {
+		t.Fatalf("next call returned %q, %v", response, err)
+	}
+	if (<-held).conn != first.conn {
+		t.Error("the next call used a new connection")
+	}
+}
+
+func TestBacklogOpensFewConnectionsAtOnce(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0") // it accepts nothing, so no handshake ends
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	client := newTestClient(t, protocol.Endpoint{URL: "https://" + listener.Addr().String()}, ClientOptions{})
+	pool, errs := client.pool.(*httpPool), make(chan error)
+	const callCount = 50
+	for range callCount {
+		go func() {
+			_, err := callRoute(client, "/echo", nil)
+			errs <- err
+		}()
+	}
+	var dialCount int
+	waitUntil(t, "all calls wait", func() bool {
+		pool.mutex.Lock()
+		defer pool.mutex.Unlock()
+		dialCount = pool.dialCount
+		return pool.waiters.Len() == callCount
+	})
+	if dialCount != minConcurrentDials {
+		t.Errorf("%d concurrent dials; expected %d", dialCount, minConcurrentDials)
+	}
+	client.Close()
+	for range callCount {
+		if err := <-errs; !protocol.HasCode(err, protocol.CodeUnavailable) {
+			t.Errorf("call on a closed client returned %v", err)
+		}
 	}
 }
