@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"time"
 
@@ -24,6 +25,9 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
 	"github.com/tallyrod/tallyrod/protocol"
 )
+
+// minClientCores is the number of cores up to which the clients use all, and not half.
+const minClientCores = 16
 
 // Options configures Run. Callbacks may be nil, are called one at a time, and must not block.
 type Options struct {
@@ -170,6 +174,11 @@ func (r *run) runClients(ctx context.Context) (_ []report.Cheat, _ []check.Resul
 
 // runLoad returns when the traffic, every fault and every cheat's actions have ended.
 func (r *run) runLoad(ctx context.Context) error {
+	// A garbage collection takes every idle thread of the clients, which would keep the nodes from the cores.
+	if coreCount := runtime.GOMAXPROCS(0); coreCount > minClientCores {
+		runtime.GOMAXPROCS(max(minClientCores, coreCount/2))
+		defer runtime.GOMAXPROCS(coreCount)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	before, start := r.cluster.GetUsage(), time.Now()
 	group.Go(func() error { return r.generator.Run(ctx, start) })

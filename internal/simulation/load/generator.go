@@ -76,6 +76,7 @@ type Generator struct {
 // counters count the scheduled operations.
 type counters struct {
 	offered, shed, completed, failed, proofBytes atomic.Uint64
+	readLatencies                                latencyWindow
 	// firstError is that of the first operation to fail since the last progress line.
 	firstError atomic.Pointer[error]
 }

@@ -28,7 +28,7 @@ const (
 	// maxSleep bounds the delay of a session's end and of a cancellation.
 	maxSleep = 50 * time.Millisecond
 	// attestationWorkers clients attest at once at a boundary. The others wait, and that time is counted.
-	attestationWorkers = 1024
+	attestationWorkers = 768
 )
 
 // traffic is the state of one call of Run.
@@ -174,6 +174,7 @@ func (t *traffic) sendReads(ctx context.Context) (openReaders []*Client) {
 
 func (t *traffic) performRead(reader *Client, read scheduledRead) {
 	item, err := reader.read(t.callCtx, t.keys.formatKey(read.keyIndex), t.start+read.at)
+	t.counters.readLatencies.add(t.recorder.Now() - t.start - read.at)
 	t.counters.proofBytes.Add(uint64(item.ProofByteCount))
 	t.counters.countResult(err)
 	t.releaseSession(reader)
@@ -253,9 +254,10 @@ func (t *traffic) startProgress() (stop func()) {
 	var previousCount uint64
 	return startProgress(func() {
 		completedCount, state := t.counters.completed.Load(), t.monitor.getState()
-		line := fmt.Sprintf("load: %.0f of %.0f s, %.0f operations/s, %d in flight, %d failed, %d shed; height %d, %s",
+		line := fmt.Sprintf("load: %.0f of %.0f s, %.0f operations/s, read p99 %s, %d in flight, %d failed, %d shed; height %d, %s",
 			(t.recorder.Now() - t.start).Seconds(), t.scenario.Duration.Seconds(), float64(completedCount-previousCount)/progressInterval.Seconds(),
-			t.reads.pendingCount.Load()+t.writes.pendingCount.Load(), t.counters.failed.Load(), t.counters.shed.Load(), state.tip.Height, state.describeLastVerdict())
+			t.counters.readLatencies.takeP99(), t.reads.pendingCount.Load()+t.writes.pendingCount.Load(),
+			t.counters.failed.Load(), t.counters.shed.Load(), state.tip.Height, state.describeLastVerdict())
 		if err := *cmp.Or(t.counters.firstError.Swap(nil), new(error)); err != nil {
 			line += "; error: " + err.Error()
 		}
