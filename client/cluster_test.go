@@ -72,9 +72,11 @@ func startMockCluster() *mockCluster {
 	m.servers = m.startNodes("server", m.genesis.Log.Servers)
 	m.aggregators = m.startNodes("aggregator", m.genesis.Log.AggregatorGroups[0])
 	m.validators = m.startNodes("validator", m.genesis.Validators)
-	m.state = must(contract.DecodeState(contract.New(m.genesis, nil).GetGenesisState().Encode()))
-	m.log.Register("alice")
-	m.log.AppendTick(protocol.Hash{})
+	m.change(func() {
+		m.state = must(contract.DecodeState(contract.New(m.genesis, nil).GetGenesisState().Encode()))
+		m.log.Register("alice")
+		m.log.AppendTick(protocol.Hash{})
+	})
 	m.publishProgress(func(*protocol.Progress) {})
 	return m
 }
