@@ -49,7 +49,8 @@ of a window's end, before the rollback probe is sent.
 first exposing transaction must be in one of the 6 losing blocks: 1.2 s at 200 ms a block. Overdue reports start 4
 blocks after an epoch closes, so for the withholding cheats the fork is aimed at that height. With a load average of 40 to 90 on 32
 cores, no run missed. At a load average that reached 426, 4 of 84 runs missed the fork. Each had the right outcome,
-and each failed, because a cheat that did not take effect tests nothing. `losing_block` in the report gives the position.
+and each failed, because a cheat that did not take effect tests nothing. The same 4 passed unchanged at a load average of about 100, in
+the first losing block. `losing_block` in the report gives the position.
 On the less loaded machine it was 1, except where evidence waits: 2 or 3 for receipts beyond the log and for the probe, and sometimes 2 for a victim's write.
 
 ## Measurements

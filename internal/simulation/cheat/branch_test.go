@@ -3,6 +3,7 @@ package cheat
 import (
 	"context"
 	"fmt"
+	"sync"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/protocoltest"
@@ -18,26 +19,43 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
+// sharedLog is a log that a test and its server both use.
+type sharedLog struct {
+	mutex sync.Mutex
+	log   *protocoltest.Log
+}
+
+func (s *sharedLog) runLocked(use func(*protocoltest.Log)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	use(s.log)
+}
+
 // startHonestServer serves a log with keys "key/0" to "key/39", and returns its provider.
-func startHonestServer(t *testing.T) (*protocoltest.Log, *provider) {
+func startHonestServer(t *testing.T) (*sharedLog, *provider) {
 	t.Helper()
 	log := protocoltest.NewLog()
 	for index := range 40 {
 		log.AppendWrite(log.NewWrite("owner", fmt.Sprintf("key/%d", index), []byte("first")))
 	}
+	shared := &sharedLog{log: log}
 	server, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{})
 	requireNoError(t, err)
 	handleWire(server, protocol.RouteRead, func(_ context.Context, request *protocol.ReadRequest) (wire.Message, error) {
+		shared.mutex.Lock()
+		defer shared.mutex.Unlock()
 		return log.Read(request), nil
 	})
 	handleWire(server, protocol.RouteProof, func(_ context.Context, request *protocol.ProofRequest) (wire.Message, error) {
+		shared.mutex.Lock()
+		defer shared.mutex.Unlock()
 		return &protocol.ProofResponse{Checkpoint: log.Checkpoint(), Proof: log.Prove(request.Size, request.Positions...)}, nil
 	})
 	go func() { _ = server.Serve(t.Context()) }()
 	servers, err := newClients([]protocol.Endpoint{server.Endpoint()})
 	requireNoError(t, err)
 	t.Cleanup(servers[0].Close)
-	return log, &provider{log: log.Log, signingKey: protocoltest.NewKey("server"), servers: servers}
+	return shared, &provider{log: log.Log, signingKey: protocoltest.NewKey("server"), servers: servers}
 }
 
 func forkTestLog(t *testing.T, provider *provider, keys ...string) *branch {
@@ -63,11 +81,14 @@ func readFromBranch(t *testing.T, private *branch, key string, views ...protocol
 
 func TestBranchExtendsEarlierViewsAndDivergesFromTheLog(t *testing.T) {
 	for _, isPadded := range []bool{false, true} {
-		log, provider := startHonestServer(t)
-		earlierView := log.AppendTick(protocol.Hash{})
+		shared, provider := startHonestServer(t)
+		var earlierView protocol.Checkpoint
+		shared.runLocked(func(log *protocoltest.Log) { earlierView = log.AppendTick(protocol.Hash{}) })
 		private := forkTestLog(t, provider, "key/7")
-		log.AppendWrite(log.NewWrite("owner", "key/7", nil))
-		log.AppendTick(protocol.Hash{})
+		shared.runLocked(func(log *protocoltest.Log) {
+			log.AppendWrite(log.NewWrite("owner", "key/7", nil))
+			log.AppendTick(protocol.Hash{})
+		})
 		if isPadded {
 			private.appendPadding()
 		}
@@ -76,25 +97,29 @@ func TestBranchExtendsEarlierViewsAndDivergesFromTheLog(t *testing.T) {
 		if version := second.Results[0].State.Record.Version; version != 1 {
 			t.Fatalf("the branch served version %d; expected 1", version)
 		}
-		if isBeyondLog := first.Checkpoint.Size > log.Size(); isBeyondLog != isPadded {
-			t.Fatalf("the branch has size %d and the log %d with isPadded %t", first.Checkpoint.Size, log.Size(), isPadded)
-		}
-		if !isPadded {
-			requireNoError(t, log.VerifyEvidence(log.Accuse(first.Checkpoint)))
-		}
+		shared.runLocked(func(log *protocoltest.Log) {
+			if isBeyondLog := first.Checkpoint.Size > log.Size(); isBeyondLog != isPadded {
+				t.Fatalf("the branch has size %d and the log %d with isPadded %t", first.Checkpoint.Size, log.Size(), isPadded)
+			}
+			if !isPadded {
+				requireNoError(t, log.VerifyEvidence(log.Accuse(first.Checkpoint)))
+			}
+		})
 	}
 }
 
 func TestBranchWriteKeepsOtherKeysProvable(t *testing.T) {
-	log, provider := startHonestServer(t)
+	shared, provider := startHonestServer(t)
 	for index := 1; index < 40; index++ {
 		writtenKey := fmt.Sprintf("key/%d", index)
 		private := forkTestLog(t, provider, "key/0", writtenKey)
-		write := log.NewWrite("owner", writtenKey, []byte("second"))
-		private.appendWrite(protocol.ReadResult{State: protocol.StateProof{Record: write}, Value: []byte("second")})
-		if expected := log.AppendWrite(write).StateRoot; private.state.root != expected {
-			t.Fatalf("the branch has state root %s after writing %q; expected %s", private.state.root, writtenKey, expected)
-		}
+		shared.runLocked(func(log *protocoltest.Log) {
+			write := log.NewWrite("owner", writtenKey, []byte("second"))
+			private.appendWrite(protocol.ReadResult{State: protocol.StateProof{Record: write}, Value: []byte("second")})
+			if expected := log.AppendWrite(write).StateRoot; private.state.root != expected {
+				t.Fatalf("the branch has state root %s after writing %q; expected %s", private.state.root, writtenKey, expected)
+			}
+		})
 		readFromBranch(t, private, "key/0")
 		readFromBranch(t, private, writtenKey)
 	}
