@@ -168,6 +168,12 @@ func (w *world) findMissingProgress() string {
 			return "the operation of " + c.name + " is not saved"
 		}
 	}
+	return w.findLaggingNode()
+}
+
+// findLaggingNode describes a correct node that has not caught up, or returns "".
+func (w *world) findLaggingNode() string {
+	final := w.observer.getFinal().getLog()
 	for _, v := range w.validators {
 		if header, _ := v.core.GetFinal(); !v.isFaulty && (v.core.CheckReady() != nil || header.Height <= w.faults.endHeight) {
 			return v.name + " has not caught up"

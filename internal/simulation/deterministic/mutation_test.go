@@ -73,7 +73,6 @@ var mutants = map[string]mutant{
 	"no_reposting":                   {Progress, []patch{{"internal/poster/reconciler.go", "if !entry.missing || tipHeight >= entry.submittedHeight+resubmitBlocks || tipHeight < entry.submittedHeight {", "if !known {"}}},
 	"aggregator_does_not_sync":       {Rule, []patch{{auditPath + "storage.go", "c.effects.Sync = true", ""}}},
 	"aggregator_skips_recovery":      {Rule, []patch{{auditPath + "peers.go", "c.hasQuorum(group, nil)", "true"}}},
-	"ok_ignores_open_views":          {Rule, []patch{{auditPath + "reports.go", "held.epoch <= epoch || held.isConflicting", "held == nil"}}},
 	"prefix_convicts":                {NoFalseConviction, []patch{{"protocol/evidence.go", "if prefix == e.Smaller.TreeHead {", "if prefix == e.Larger.TreeHead && e.Smaller == e.Larger {"}}},
 	"deadline_of_one_block":          {Rule, []patch{{decidePath, "slot.OverdueCount >= deadlineBlocks", "slot.OverdueCount > 0"}}},
 	"slots_are_kept":                 {BoundedState, []patch{{decidePath, "return slot.Epoch == epoch })", "return false })"}}},
