@@ -76,8 +76,8 @@ func startMockCluster() *mockCluster {
 		m.state = must(contract.DecodeState(contract.New(m.genesis, nil).GetGenesisState().Encode()))
 		m.log.Register("alice")
 		m.log.AppendTick(protocol.Hash{})
+		m.publishProgress(func(*protocol.Progress) {})
 	})
-	m.publishProgress(func(*protocol.Progress) {})
 	return m
 }
 
