@@ -21,7 +21,7 @@ type options struct {
 	system, address, scenarioPath, transport string
 	rate                                     float64
 	duration                                 time.Duration
-	connectionCount                          int
+	connectionCount, maxCalls                int
 	skipsPreload                             bool
 	processes                                processGroups
 }
@@ -50,6 +50,7 @@ func main() {
 	flag.DurationVar(&o.duration, "duration", 0, "duration of the load (default: the scenario's)")
 	flag.StringVar(&o.transport, "transport", "", "Tallyrod's transport, http or stream (default: the scenario's)")
 	flag.IntVar(&o.connectionCount, "connections", 18, "gRPC connections to a peer")
+	flag.IntVar(&o.maxCalls, "max-calls", 1024, "reads, and writes, in flight to a peer; immudb refuses more than about 100 in total")
 	flag.BoolVar(&o.skipsPreload, "skip-preload", false, "use the keys that an earlier run left in a peer")
 	flag.Parse()
 	if err := run(context.Background(), o); err != nil {
@@ -86,8 +87,9 @@ func run(ctx context.Context, o options) error {
 }
 
 func (o *options) loadScenario() (*scenario.Scenario, error) {
-	if o.address == "" || len(o.processes) == 0 || o.connectionCount < 1 {
-		return nil, fmt.Errorf("expected -address, -pids and positive -connections; got %q, %q and %d", o.address, o.processes, o.connectionCount)
+	if o.address == "" || len(o.processes) == 0 || min(o.connectionCount, o.maxCalls) < 1 {
+		return nil, fmt.Errorf("expected -address, -pids, and positive -connections and -max-calls; got %q, %q, %d and %d",
+			o.address, o.processes, o.connectionCount, o.maxCalls)
 	}
 	s, err := scenario.Load(o.scenarioPath)
 	if err != nil {

@@ -21,12 +21,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
 )
 
-const (
-	preloadConcurrency = 256
-	// maxCallsInFlight delays the schedule of an overloaded peer. Latency still counts from the scheduled time.
-	maxCallsInFlight = 2048
-	seedBytes        = 8
-)
+const seedBytes = 8
 
 // session is one connection to a peer. A revision is the position of a write in the peer's order.
 type session interface {
@@ -38,7 +33,9 @@ type session interface {
 type peerClient struct {
 	workload   load.Workload
 	valueBytes int
-	sessions   []session
+	// maxCalls delays the schedule of an overloaded peer. Latency still counts from the scheduled time.
+	maxCalls int
+	sessions []session
 	// revisions has the latest revision that a completed call returned for each key.
 	revisions []atomic.Uint64
 }
@@ -50,7 +47,7 @@ func measurePeer(
 	if len(sizes) != 1 || sizes[0].Size < seedBytes || s.Readers.MissingKeyFraction > 0 || s.Publishers.DeleteFraction > 0 {
 		return nil, fmt.Errorf("scenario %s must have one value size of at least %d bytes, no missing keys and no deletes", s.Name, seedBytes)
 	}
-	p := &peerClient{workload: load.NewWorkload(s), valueBytes: sizes[0].Size, revisions: make([]atomic.Uint64, s.Keys.Count)}
+	p := &peerClient{workload: load.NewWorkload(s), valueBytes: sizes[0].Size, maxCalls: o.maxCalls, revisions: make([]atomic.Uint64, s.Keys.Count)}
 	for index := range o.connectionCount {
 		connection, err := grpc.NewClient(addresses[index%len(addresses)], grpc.WithTransportCredentials(insecure.NewCredentials()))
 		if err != nil {
@@ -74,7 +71,7 @@ func measurePeer(
 // preloadKeys writes one key per call, because immudb's read proof grows with the key's transaction.
 func (p *peerClient) preloadKeys(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(preloadConcurrency)
+	group.SetLimit(p.maxCalls)
 	for keyIndex := range p.revisions {
 		group.Go(func() error { return p.writeKey(ctx, keyIndex) })
 	}
@@ -86,8 +83,8 @@ func (p *peerClient) measureLoad(ctx context.Context, o options) (_ *result, err
 	measured, start := &result{System: o.system}, time.Now()
 	measured.cpuSeconds, err = o.processes.measureCPU(func() error {
 		group, ctx := errgroup.WithContext(ctx)
-		group.Go(func() error { return runSchedule(ctx, start, p.workload.GenerateReads(), p.readKey, &reads) })
-		group.Go(func() error { return runSchedule(ctx, start, p.workload.GenerateWrites(), p.writeKey, &writes) })
+		group.Go(func() error { return p.runSchedule(ctx, start, p.workload.GenerateReads(), p.readKey, &reads) })
+		group.Go(func() error { return p.runSchedule(ctx, start, p.workload.GenerateWrites(), p.writeKey, &writes) })
 		return group.Wait()
 	})
 	measured.completedOperations = uint64(len(reads) + len(writes))
@@ -98,12 +95,12 @@ func (p *peerClient) measureLoad(ctx context.Context, o options) (_ *result, err
 }
 
 // runSchedule starts each call at its time, and stops at the first error.
-func runSchedule(
+func (p *peerClient) runSchedule(
 	ctx context.Context, start time.Time, schedule iter.Seq2[time.Duration, int], call func(context.Context, int) error, latencies *[]time.Duration,
 ) error {
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxCallsInFlight)
+	group.SetLimit(p.maxCalls)
 	for offset, keyIndex := range schedule {
 		if time.Sleep(offset - time.Since(start)); ctx.Err() != nil {
 			break
