@@ -2,29 +2,35 @@ package directory
 
 import (
 	"runtime"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-const signatureBatchLength = 256
+// The cost per signature is nearly constant from minSignatureBatch on.
+const (
+	minSignatureBatch = 48
+	maxSignatureBatch = 256
+)
 
 // VerifySignatures returns the validity of each write's signature, using every core for a long list.
 func VerifySignatures(log *protocol.Log, writes []*protocol.Write) []bool {
 	isValid := make([]bool, len(writes))
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for begin := 0; begin < len(writes); begin += signatureBatchLength {
-		group.Go(func() error {
-			var batch protocol.SignatureBatch
-			for _, write := range writes[begin:min(begin+signatureBatchLength, len(writes))] {
+	workerCount := max(1, min(runtime.GOMAXPROCS(0), len(writes)/minSignatureBatch))
+	verifyShare := func(worker int) {
+		var batch protocol.SignatureBatch
+		for begin, end := worker*len(writes)/workerCount, (worker+1)*len(writes)/workerCount; begin < end; begin += maxSignatureBatch {
+			for _, write := range writes[begin:min(begin+maxSignatureBatch, end)] {
 				batch.Add(write.Signer, log.WriteStatement(write), write.Signature)
 			}
 			copy(isValid[begin:], batch.Verify())
-			return nil
-		})
+		}
 	}
-	_ = group.Wait() // No goroutine returns an error.
+	var workers sync.WaitGroup
+	for worker := 1; worker < workerCount; worker++ {
+		workers.Go(func() { verifyShare(worker) })
+	}
+	verifyShare(0)
+	workers.Wait()
 	return isValid
 }

@@ -110,14 +110,16 @@ func (r *replica) refuseOverload(call *transport.Call) {
 	call.Fail(errOverloaded)
 }
 
-func (r *replica) submitReads(reads []*readCall) error {
+func (r *replica) submitReads(reads []*readCall) {
+	if len(reads) == 0 {
+		return
+	}
 	leaves := make([]protocol.Hash, len(reads))
 	for index, read := range reads {
 		leaves[index] = read.leaf
 	}
 	tree := protocol.NewBatchTree(leaves)
 	r.sequencer.submit(&pendingSubmission{reads: slices.Clone(reads), readsTree: tree}, &submission{ReadsRoot: tree.Root()})
-	return nil
 }
 
 // proveReads builds the responses of own from the current state. An error means that the store is corrupt.

@@ -35,6 +35,8 @@ func (r *replica) registerRoutes() {
 
 	peers.Handle(routeVerify, maxEncodedSubmissionBytes, r.sequencer.makeReceiver(r.sequencer.unverified))
 	peers.Handle(routePropose, maxEncodedSubmissionBytes, r.sequencer.makeReceiver(r.sequencer.unproposed))
+	peers.Handle(routeCollect, roundNumberBytes, r.scheduler.receiveCollect)
+	peers.Handle(routeCollected, roundNumberBytes, r.scheduler.receiveCollected)
 	peers.Handle(routeRoot, maxQueryBytes, r.signer.receiveReport)
 	peers.Handle(routeServing, 0, r.answerServing)
 }

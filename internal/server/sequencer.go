@@ -208,46 +208,43 @@ func (s *sequencer) collectOverdue(now time.Time, hasNewLeader bool) (due, expir
 }
 
 // verifySubmissions is the second signature check of other replicas' writes.
-func (s *sequencer) verifySubmissions(ctx context.Context) error {
-	return s.unverified.Consume(ctx, 0, func(group [][]byte) error {
-		var writes []*protocol.Write
-		decoded, errs := make([]submission, len(group)), make([]error, len(group))
-		for index, encoded := range group {
-			s.queuedBytes.Add(-int64(len(encoded)))
-			errs[index] = decoded[index].decode(encoded)
-			for position := range decoded[index].Writes {
-				writes = append(writes, &decoded[index].Writes[position].Write)
-			}
+func (s *sequencer) verifySubmissions() {
+	group := s.unverified.Take()
+	var writes []*protocol.Write
+	decoded, errs := make([]submission, len(group)), make([]error, len(group))
+	for index, encoded := range group {
+		s.queuedBytes.Add(-int64(len(encoded)))
+		errs[index] = decoded[index].decode(encoded)
+		for position := range decoded[index].Writes {
+			writes = append(writes, &decoded[index].Writes[position].Write)
 		}
-		isValid := directory.VerifySignatures(s.replica.log, writes)
-		for index, encoded := range group {
-			count := len(decoded[index].Writes)
-			if errs[index] == nil && !slices.Contains(isValid[:count], false) {
-				s.sendToLeader(encoded)
-			} else {
-				s.replica.node.Logger.Error("a replica submitted corrupt data or an invalid signature", "origin", decoded[index].Origin, "error", errs[index])
-			}
-			isValid = isValid[count:]
+	}
+	isValid := directory.VerifySignatures(s.replica.log, writes)
+	for index, encoded := range group {
+		count := len(decoded[index].Writes)
+		if errs[index] == nil && !slices.Contains(isValid[:count], false) {
+			s.sendToLeader(encoded)
+		} else {
+			s.replica.node.Logger.Error("a replica submitted corrupt data or an invalid signature", "origin", decoded[index].Origin, "error", errs[index])
 		}
-		return nil
-	})
+		isValid = isValid[count:]
+	}
 }
 
-// proposeBatches makes one Raft entry of the submissions of each tick interval, or several if they are large.
-func (s *sequencer) proposeBatches(ctx context.Context) error {
-	return s.unproposed.Consume(ctx, s.replica.config.TickInterval, func(group [][]byte) error {
-		for len(group) > 0 {
-			count, byteCount := 1, len(group[0])
-			for ; count < min(len(group), maxBatchSubmissions) && byteCount+len(group[count]) <= maxBatchBytes; count++ {
-				byteCount += len(group[count])
-			}
-			next := batch{TimestampMillis: uint64(max(0, time.Now().UnixMilli())), Submissions: group[:count]}
-			s.replica.cluster.Propose(wire.Append(make([]byte, 0, byteCount+16+4*count), &next))
-			s.queuedBytes.Add(-int64(byteCount))
-			group = group[count:]
+// proposeBatches makes one Raft entry of the queued submissions, or several if they are large, and reports whether there were any.
+func (s *sequencer) proposeBatches() bool {
+	submissions := s.unproposed.Take()
+	for group := submissions; len(group) > 0; {
+		count, byteCount := 1, len(group[0])
+		for ; count < min(len(group), maxBatchSubmissions) && byteCount+len(group[count]) <= maxBatchBytes; count++ {
+			byteCount += len(group[count])
 		}
-		return nil
-	})
+		next := batch{TimestampMillis: uint64(max(0, time.Now().UnixMilli())), Submissions: group[:count]}
+		s.replica.cluster.Propose(wire.Append(make([]byte, 0, byteCount+16+4*count), &next))
+		s.queuedBytes.Add(-int64(byteCount))
+		group = group[count:]
+	}
+	return len(submissions) > 0
 }
 
 // failSubmission refuses the requests of pending.

@@ -39,6 +39,7 @@ type replica struct {
 	cluster    *cluster.Cluster
 	ledger     *ledgerFollower
 	sequencer  *sequencer
+	scheduler  *scheduler
 	signer     *signer
 	metrics    *metrics
 
@@ -107,7 +108,7 @@ func (r *replica) open(ctx context.Context) error {
 		return node.ConfigError{Err: fmt.Errorf("signing_key_file holds key %s; generation %d has server key %s", actual, r.config.Generation, expected)}
 	}
 	r.log = protocol.NewLog(configuration.Descriptor, nil)
-	r.ledger, r.sequencer, r.signer = newLedgerFollower(r, client, configuration), newSequencer(r), newSigner(r)
+	r.ledger, r.sequencer, r.scheduler, r.signer = newLedgerFollower(r, client, configuration), newSequencer(r), newScheduler(r), newSigner(r)
 	if err := r.openStorage(membership); err != nil {
 		return err
 	}
@@ -141,9 +142,7 @@ func (r *replica) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, task := range []func(context.Context) error{
 		r.node.Serve, r.cluster.Run, r.signer.run, r.ledger.run, r.checkHistory, r.monitorAvailability, r.enforceRetention, r.reloadMembership,
-		r.sequencer.resendSubmissions, r.sequencer.verifySubmissions, r.sequencer.proposeBatches,
-		func(ctx context.Context) error { return r.reads.Consume(ctx, r.config.TickInterval, r.submitReads) },
-		func(ctx context.Context) error { return r.writes.Consume(ctx, r.config.TickInterval, r.submitWrites) },
+		r.sequencer.resendSubmissions, r.scheduler.run,
 	} {
 		group.Go(func() error { return task(ctx) })
 	}

@@ -50,7 +50,10 @@ func (r *replica) admitWrite(call *transport.Call) {
 }
 
 // submitWrites is the first signature check. It submits the writes that pass.
-func (r *replica) submitWrites(calls []*writeCall) error {
+func (r *replica) submitWrites(calls []*writeCall) {
+	if len(calls) == 0 {
+		return
+	}
 	var writes []*protocol.Write
 	for _, call := range calls {
 		for index := range call.request.Writes {
@@ -69,7 +72,6 @@ func (r *replica) submitWrites(calls []*writeCall) error {
 		content.Writes, isValid = r.appendValidWrites(content.Writes, call, isValid[:count]), isValid[count:]
 	}
 	r.sequencer.submit(pending, content)
-	return nil
 }
 
 func (r *replica) appendValidWrites(valid []protocol.WriteWithValue, call *writeCall, isValid []bool) []protocol.WriteWithValue {

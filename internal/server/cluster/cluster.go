@@ -155,9 +155,9 @@ func (c *Cluster) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return driver.run(ctx) })
 	group.Go(func() error { c.refreshFloor(ctx); return nil })
-	group.Go(func() error { return c.appends.Consume(ctx, 0, c.persist) })
+	group.Go(func() error { return c.appends.Consume(ctx, c.persist) })
 	group.Go(func() error {
-		return c.applications.Consume(ctx, 0, func(messages []*raftpb.Message) error { return c.apply(ctx, messages) })
+		return c.applications.Consume(ctx, func(messages []*raftpb.Message) error { return c.apply(ctx, messages) })
 	})
 	group.Go(func() error { return queue.Repeat(ctx, time.Second, c.compact) })
 	return group.Wait()

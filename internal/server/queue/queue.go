@@ -40,15 +40,18 @@ func (q *Queue[T]) Ready() <-chan struct{} { return q.wakeup }
 // Take removes all items. The result is valid until the next call.
 func (q *Queue[T]) Take() []T {
 	clear(q.taken)
+	select {
+	case <-q.wakeup: // It announces items that this call takes.
+	default:
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.taken, q.items = q.items, q.taken[:0]
 	return q.taken
 }
 
-// Consume passes the items to handle until ctx ends or handle fails. Calls
-// start at least interval apart, so an item that follows a pause is not delayed.
-func (q *Queue[T]) Consume(ctx context.Context, interval time.Duration, handle func([]T) error) error {
+// Consume passes the items to handle until ctx ends or handle fails.
+func (q *Queue[T]) Consume(ctx context.Context, handle func([]T) error) error {
 	for {
 		select {
 		case <-ctx.Done():
@@ -56,12 +59,10 @@ func (q *Queue[T]) Consume(ctx context.Context, interval time.Duration, handle f
 		case <-q.wakeup:
 		}
 		if items := q.Take(); len(items) > 0 {
-			start := time.Now()
 			if err := handle(items); err != nil {
 				return err
 			}
 			clear(items)
-			time.Sleep(interval - time.Since(start))
 		}
 	}
 }

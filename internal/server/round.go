@@ -1,0 +1,169 @@
+package server
+
+import (
+	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// Routes on the peer port. Their message is a round number of 8 bytes.
+const (
+	// routeCollect asks a replica to submit the requests that it has admitted.
+	routeCollect = "/v1/server/collect"
+	// routeCollected follows those submissions on the same connection.
+	routeCollected   = "/v1/server/collected"
+	roundNumberBytes = 8
+)
+
+// scheduler aligns the submissions of all replicas with the leader's batches,
+// so that a request waits for one tick interval and not for two in a row. In a
+// round, the leader collects every replica's submissions and proposes them.
+// Only latency depends on rounds: a replica that is not asked submits by itself.
+type scheduler struct {
+	replica *replica
+	// requested is the latest round that the leader has announced to this replica, until it is answered.
+	requested   atomic.Pointer[roundRequest]
+	isRequested chan struct{}
+	isCollected chan struct{}
+
+	mutex sync.Mutex
+	round uint64
+	// awaited are the peers that the current round waits for: those that answered during the previous one.
+	awaited, responsive map[protocol.PublicKey]bool
+}
+
+type roundRequest struct {
+	leader protocol.PublicKey
+	number []byte
+}
+
+func newScheduler(r *replica) *scheduler {
+	return &scheduler{
+		replica: r, isRequested: make(chan struct{}, 1), isCollected: make(chan struct{}, 1),
+		round: rand.Uint64(), awaited: map[protocol.PublicKey]bool{}, responsive: map[protocol.PublicKey]bool{},
+	}
+}
+
+func notify(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+func (s *scheduler) run(ctx context.Context) error {
+	r := s.replica
+	for isBusy := false; ctx.Err() == nil; {
+		if !isBusy {
+			s.waitForWork(ctx)
+		}
+		if r.cluster.GetState().Leader == r.key {
+			isBusy = s.leadRound(ctx)
+		} else {
+			isBusy = s.followRound(ctx)
+		}
+	}
+	return nil
+}
+
+func (s *scheduler) waitForWork(ctx context.Context) {
+	r := s.replica
+	select {
+	case <-ctx.Done():
+	case <-s.isRequested:
+	case <-r.reads.Ready():
+	case <-r.writes.Ready():
+	case <-r.sequencer.unverified.Ready():
+	case <-r.sequencer.unproposed.Ready():
+	}
+}
+
+// leadRound proposes the submissions of all replicas. If there were any, it waits out the tick interval and returns true.
+func (s *scheduler) leadRound(ctx context.Context) bool {
+	r, interval := s.replica, s.replica.config.TickInterval
+	start := time.Now()
+	// This replica's writes return from their second check before the verifier's answer.
+	r.submitWrites(r.writes.Take())
+	if s.requestSubmissions() {
+		waitForSignal(ctx, s.isCollected, interval/2)
+	}
+	r.sequencer.verifySubmissions()
+	r.submitReads(r.reads.Take())
+	if !r.sequencer.proposeBatches() {
+		return false
+	}
+	waitForSignal(ctx, nil, interval-time.Since(start))
+	return true
+}
+
+// requestSubmissions starts a round and reports whether it waits for any peer.
+func (s *scheduler) requestSubmissions() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.round++
+	s.awaited, s.responsive = s.responsive, s.awaited
+	clear(s.responsive)
+	select {
+	case <-s.isCollected: // The previous round timed out just before its last answer.
+	default:
+	}
+	number := binary.BigEndian.AppendUint64(nil, s.round)
+	for _, key := range s.replica.node.PeerKeys() {
+		if peer := s.replica.node.Peer(key); peer == nil || !peer.Send(routeCollect, number) {
+			delete(s.awaited, key)
+		}
+	}
+	return len(s.awaited) > 0
+}
+
+func (s *scheduler) receiveCollected(call *transport.Call) {
+	defer call.Respond(nil)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	peer := call.Peer()
+	s.responsive[peer] = true
+	if len(call.Request) == roundNumberBytes && binary.BigEndian.Uint64(call.Request) == s.round && s.awaited[peer] {
+		if delete(s.awaited, peer); len(s.awaited) == 0 {
+			notify(s.isCollected)
+		}
+	}
+}
+
+func (s *scheduler) receiveCollect(call *transport.Call) {
+	s.requested.Store(&roundRequest{call.Peer(), call.Request})
+	notify(s.isRequested)
+	call.Respond(nil)
+}
+
+// followRound submits this replica's requests, and reports whether the leader's next round starts on time.
+func (s *scheduler) followRound(ctx context.Context) bool {
+	r, interval := s.replica, s.replica.config.TickInterval
+	start, request := time.Now(), s.requested.Swap(nil)
+	r.sequencer.verifySubmissions()
+	r.submitWrites(r.writes.Take())
+	r.submitReads(r.reads.Take())
+	r.sequencer.proposeBatches() // Raft drops what peers sent to a former leader, and they send it again.
+	if request != nil {
+		if leader := r.node.Peer(request.leader); leader != nil {
+			leader.Send(routeCollected, request.number)
+		}
+	}
+	return waitForSignal(ctx, s.isRequested, interval*5/4-time.Since(start))
+}
+
+// waitForSignal reports whether signal arrives before timeout and the end of ctx.
+func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Duration) bool {
+	select {
+	case <-signal:
+		return true
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+	return false
+}
