@@ -140,8 +140,14 @@ func newNodeSummary(n *deployment.Node) nodeSummary {
 }
 
 func printDeployment(command *cobra.Command, created *deployment.Deployment, keyFiles []deployment.KeyFile) error {
-	lines := []string{fmt.Sprintf("Wrote ledger %s to %s. Copy each node's directory to its host and run:", created.Genesis.ID(), created.Directory)}
-	var nodes []nodeSummary
+	nodes, lines := describeNodes(created, keyFiles)
+	heading := fmt.Sprintf("Wrote ledger %s to %s. Copy each node's directory to its host and run:\n", created.Genesis.ID(), created.Directory)
+	result := map[string]any{"directory": created.Directory, "ledger_id": created.Genesis.ID(), "nodes": nodes, "key_files": keyFiles}
+	return printResult(command, result, heading+strings.Join(lines, "\n"))
+}
+
+// describeNodes returns the nodes of a new deployment, and the lines that say how to start them.
+func describeNodes(created *deployment.Deployment, keyFiles []deployment.KeyFile) (nodes []nodeSummary, lines []string) {
 	for _, n := range created.Nodes {
 		nodes = append(nodes, newNodeSummary(n))
 		lines = append(lines, fmt.Sprintf("  on %s: tallyrod %s --config %s", n.Host, n.Role, n.ConfigPath()))
@@ -157,6 +163,5 @@ func printDeployment(command *cobra.Command, created *deployment.Deployment, key
 	if generatedCount > 0 {
 		lines = append(lines, fmt.Sprintf("%d private key files were generated on this machine. In production, each party generates its own.", generatedCount))
 	}
-	result := map[string]any{"directory": created.Directory, "ledger_id": created.Genesis.ID(), "nodes": nodes, "key_files": keyFiles}
-	return printResult(command, result, strings.Join(lines, "\n"))
+	return nodes, lines
 }

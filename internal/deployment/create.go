@@ -26,6 +26,13 @@ type KeyFile struct {
 // Create writes the deployment of description into directory, and also returns
 // its key files. If description is invalid or any of the files exists, it writes nothing.
 func Create(directory string, description Description) (*Deployment, []KeyFile, error) {
+	if description.Generation > 0 {
+		return nil, nil, fmt.Errorf("generation is %d; only 'tallyrod migrate' creates a successor", description.Generation)
+	}
+	return create(directory, description, (*Deployment).buildGenesis)
+}
+
+func create(directory string, description Description, getGenesis func(*Deployment) (*protocol.Genesis, error)) (*Deployment, []KeyFile, error) {
 	if err := description.validate(); err != nil {
 		return nil, nil, err
 	}
@@ -39,7 +46,7 @@ func Create(directory string, description Description) (*Deployment, []KeyFile, 
 		return nil, nil, err
 	}
 	d.setEndpoints()
-	if d.Genesis, err = d.buildGenesis(); err != nil {
+	if d.Genesis, err = getGenesis(d); err != nil {
 		return nil, nil, err
 	}
 	if err := d.writeFiles(keyFiles); err != nil {
@@ -91,6 +98,9 @@ func (d *Deployment) assignKeys() (keyFiles []KeyFile, err error) {
 		signer.paths = append(signer.paths, filepath.Join(server.Directory, signingKeyFileName))
 	}
 	parties := []party{{"owner_key", &d.Description.OwnerKey, []string{filepath.Join(d.Directory, OwnerKeyFileName)}}, signer}
+	if d.Description.Generation > 0 {
+		parties[0].paths = nil // The owner keeps its key where it is.
+	}
 	if d.Description.Devnet {
 		parties = append(parties, party{"control_key", &d.Description.ControlKey, []string{filepath.Join(d.Directory, ControlKeyFileName)}})
 	}
@@ -125,25 +135,34 @@ func (d *Deployment) buildGenesis() (*protocol.Genesis, error) {
 	if err != nil {
 		return nil, fmt.Errorf("ledger: %w", err)
 	}
-	listEndpoints := func(members []Member) (endpoints []protocol.Endpoint) {
-		for index := range members {
-			endpoints = append(endpoints, d.getEndpoint(&members[index]))
-		}
-		return endpoints
-	}
 	genesis := &protocol.Genesis{
 		FormatVersion: protocol.FormatVersion,
 		Devnet:        description.Devnet,
 		StartTime:     time.Now().UTC().Truncate(time.Millisecond),
 		Ledger:        parameters,
-		Validators:    listEndpoints(description.Validators),
-		Log: protocol.LogConfiguration{
-			Descriptor: protocol.LogDescriptor{Directory: description.Name, Owner: description.OwnerKey, ServerKey: description.SigningKey},
-			Servers:    append(listEndpoints(description.Servers), listEndpoints(description.ReadReplicas)...),
-		},
-	}
-	for _, group := range description.AggregatorGroups {
-		genesis.Log.AggregatorGroups = append(genesis.Log.AggregatorGroups, listEndpoints(group))
+		Validators:    d.listEndpoints(description.Validators),
+		Log:           d.BuildLogConfiguration(),
 	}
 	return genesis, genesis.Validate()
+}
+
+func (d *Deployment) listEndpoints(members []Member) (endpoints []protocol.Endpoint) {
+	for index := range members {
+		endpoints = append(endpoints, d.getEndpoint(&members[index]))
+	}
+	return endpoints
+}
+
+// BuildLogConfiguration returns the log's keys and endpoints. For a successor, the
+// caller sets Sequence, FirstEpoch and the descriptor's InitialStateRoot.
+func (d *Deployment) BuildLogConfiguration() protocol.LogConfiguration {
+	description := &d.Description
+	configuration := protocol.LogConfiguration{
+		Descriptor: protocol.LogDescriptor{Directory: description.Name, Owner: description.OwnerKey, Generation: description.Generation, ServerKey: description.SigningKey},
+		Servers:    append(d.listEndpoints(description.Servers), d.listEndpoints(description.ReadReplicas)...),
+	}
+	for _, group := range description.AggregatorGroups {
+		configuration.AggregatorGroups = append(configuration.AggregatorGroups, d.listEndpoints(group))
+	}
+	return configuration
 }

@@ -27,6 +27,8 @@ const (
 	nodeKeyFileName    = "node.key"
 	signingKeyFileName = "signing.key"
 	dataDirectoryName  = "data"
+	// initialStateFileName exists only in the nodes of a successor log.
+	initialStateFileName = "initial-state.bin"
 )
 
 // Role is a node type, and the name of the command that runs it.
@@ -56,6 +58,9 @@ func (n *Node) ConfigPath() string { return filepath.Join(n.Directory, nodeConfi
 
 // DataDirectory returns the path of the node's data directory.
 func (n *Node) DataDirectory() string { return filepath.Join(n.Directory, dataDirectoryName) }
+
+// InitialStatePath returns the path of the file with a successor log's first records.
+func (n *Node) InitialStatePath() string { return filepath.Join(n.Directory, initialStateFileName) }
 
 // PeerConfig returns the node's key and peer port.
 func (n *Node) PeerConfig() node.PeerConfig {

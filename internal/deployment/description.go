@@ -30,6 +30,8 @@ type Description struct {
 	// because that key can halt the audit; turn it on only for fault tests (journal/devnet.md).
 	Devnet     bool               `yaml:"devnet,omitempty"`
 	ControlKey protocol.PublicKey `yaml:"control_key,omitzero"`
+	// Generation is set by a migration, in the deployment of a successor log.
+	Generation uint64 `yaml:"generation,omitempty"`
 	Settings   `yaml:",inline"`
 
 	Validators []Member `yaml:"validators"`

@@ -55,8 +55,10 @@ func (d *Deployment) writeFiles(keyFiles []KeyFile) error {
 	}
 	addFile(d.Directory, DescriptionFileName, d.Description)
 	addFile(d.Directory, GenesisFileName, d.Genesis)
-	addFile(d.Directory, ClientFileName, NewClientConfig(""))
-	addFile(d.Directory, OwnerFileName, NewClientConfig(OwnerKeyFileName))
+	if d.Description.Generation == 0 {
+		addFile(d.Directory, ClientFileName, NewClientConfig(""))
+		addFile(d.Directory, OwnerFileName, NewClientConfig(OwnerKeyFileName))
+	}
 	for _, n := range d.Nodes {
 		addFile(n.Directory, GenesisFileName, d.Genesis)
 		addFile(n.Directory, nodeConfigFileName, d.buildNodeConfig(n))
@@ -93,8 +95,15 @@ func (d *Deployment) buildNodeConfig(n *Node) any {
 		Plaintext:         description.Plaintext,
 		ControlKey:        description.ControlKey,
 	}
+	var initialStateFile string
+	if description.Generation > 0 {
+		initialStateFile = initialStateFileName
+	}
 	if n.Role == RoleAggregator {
-		return aggregator.Config{Config: shared, AttestationRetention: description.Retention, EntryRetention: description.Retention}
+		return aggregator.Config{
+			Config: shared, Generation: description.Generation, InitialStateFile: initialStateFile,
+			AttestationRetention: description.Retention, EntryRetention: description.Retention,
+		}
 	}
 	for _, peer := range d.ListNodes(n.Role) {
 		shared.Peers = append(shared.Peers, peer.PeerConfig())
@@ -102,7 +111,10 @@ func (d *Deployment) buildNodeConfig(n *Node) any {
 	if n.Role == RoleValidator {
 		return ledger.Config{Config: shared}
 	}
-	config := server.Config{Config: shared, SigningKeyFile: signingKeyFileName, TickInterval: description.TickInterval, Retention: description.Retention}
+	config := server.Config{
+		Config: shared, SigningKeyFile: signingKeyFileName, Generation: description.Generation, InitialStateFile: initialStateFile,
+		TickInterval: description.TickInterval, Retention: description.Retention,
+	}
 	for _, voter := range description.Servers {
 		config.Voters = append(config.Voters, voter.PublicKey)
 	}

@@ -40,6 +40,19 @@ func Create(path string, key *protocol.PrivateKey) error {
 
 // CreatePrivateFile writes any content with the guarantees of [Create].
 func CreatePrivateFile(path string, content []byte) error {
+	return writeFile(path, os.Link, func(file *os.File) error {
+		_, err := file.Write(content)
+		return err
+	})
+}
+
+// ReplaceFile is CreatePrivateFile for content that write streams, and it replaces any file at path.
+func ReplaceFile(path string, write func(*os.File) error) error {
+	return writeFile(path, os.Rename, write)
+}
+
+// writeFile fills and syncs a temporary file, and gives it its name with publish.
+func writeFile(path string, publish func(temporaryPath, path string) error, write func(*os.File) error) error {
 	directoryPath := filepath.Dir(path)
 	if err := os.MkdirAll(directoryPath, 0o700); err != nil {
 		return err
@@ -49,11 +62,10 @@ func CreatePrivateFile(path string, content []byte) error {
 		return err
 	}
 	defer func() { _ = os.Remove(file.Name()) }()
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := os.Link(file.Name(), path); err != nil {
+	if err := publish(file.Name(), path); err != nil {
 		return errors.Unwrap(err) // the temporary name is of no use to the caller
 	}
 	if runtime.GOOS == "windows" { // directories cannot be synced

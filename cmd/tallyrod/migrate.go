@@ -1,0 +1,107 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/deployment"
+	"github.com/tallyrod/tallyrod/internal/migration"
+	"github.com/tallyrod/tallyrod/internal/mirror"
+	"github.com/tallyrod/tallyrod/internal/node"
+)
+
+func init() { registerCommand(groupDeployment, newMigrateCommand) }
+
+const migrateHelp = `Replace the directory's log with a successor that has every saved write: at a new
+provider after a conviction, or at the same one with a new signing key. It needs the
+directory owner's key and a stopped mirror.
+
+The command retires the log, which cannot be undone; replays the writes since the last
+consistent verdict; writes one directory per new node, with the initial state; and
+registers the successor. Start the nodes, and clients follow. A rerun resumes.
+
+DESCRIPTION.yaml is as for 'tallyrod init', without name, owner_key, ledger and validators:
+
+  signing_key: PUBLIC_KEY
+  servers:
+    - {host: s0.example.org, public_key: PUBLIC_KEY}
+  aggregator_groups:
+    - - {host: a0.example.com, public_key: PUBLIC_KEY}`
+
+func newMigrateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "migrate DESCRIPTION.yaml",
+		Short:   "Move the directory to a new provider or signing key",
+		Long:    migrateHelp,
+		Example: "  tallyrod migrate successor.yaml --config owner.yaml --mirror-directory tallyrod-mirror",
+		Args:    cobra.ExactArgs(1),
+	}
+	var configPath, outputDirectory string
+	var options migration.Options
+	addConfigFlag(command, &configPath)
+	mirrorOptions := addMirrorFlags(command)
+	command.Flags().StringVar(&outputDirectory, "output-directory", "tallyrod-successor", "`directory` to write, or of the migration to resume")
+	command.Flags().BoolVar(&options.PrepareOnly, "prepare-only", false, "stop before registering the successor, so that the old servers answer reads while its files are copied")
+	command.Flags().BoolVar(&options.DeleteMissingValues, "delete-missing-values", false, "delete the keys whose latest saved value neither the mirror nor a server has")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		options.Mirror, options.OnStep = *mirrorOptions, func(description string) { printProgress(command, "%s", description) }
+		return runWithRemote(command, configPath, func(config *client.Config, remote *mirror.Remote) (err error) {
+			if options.OwnerKey, err = config.LoadKey(); err != nil {
+				return markUsageError(err)
+			}
+			if owner := remote.Genesis.Log.Descriptor.Owner; options.OwnerKey == nil || options.OwnerKey.Public() != owner {
+				return newUsageError("key_file in %s is not the directory owner's key %s", configPath, owner)
+			}
+			successor, keyFiles, err := openSuccessor(remote, arguments[0], outputDirectory)
+			if err != nil {
+				return markUsageError(err)
+			}
+			summary, err := migration.Run(command.Context(), remote, successor, options)
+			if _, isMissing := errors.AsType[*migration.MissingValuesError](err); isMissing {
+				return fmt.Errorf("%w\nRun the command again when a server answers. If none will, --delete-missing-values deletes these keys, and their publishers write them again", err)
+			} else if err != nil {
+				return err
+			}
+			return printMigration(command, successor, keyFiles, summary, !options.PrepareOnly)
+		})
+	}
+	return command
+}
+
+// openSuccessor creates the successor's deployment, or loads the one that an earlier run created from the same description.
+func openSuccessor(remote *mirror.Remote, descriptionPath, directory string) (*deployment.Deployment, []deployment.KeyFile, error) {
+	description, err := node.LoadYAML[deployment.Description](descriptionPath)
+	if err != nil {
+		return nil, nil, err
+	}
+	existing, err := deployment.Load(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return deployment.CreateSuccessor(directory, description, remote.Genesis, remote.GetFinalState().LatestLog().Descriptor())
+	} else if err != nil {
+		return nil, nil, err
+	}
+	if existing.Genesis.ID() != remote.Genesis.ID() || !existing.IsSuccessorFrom(description) {
+		return nil, nil, fmt.Errorf("%s holds a deployment that %s does not describe; use another --output-directory", directory, descriptionPath)
+	}
+	return existing, nil, nil
+}
+
+func printMigration(command *cobra.Command, successor *deployment.Deployment, keyFiles []deployment.KeyFile, summary *migration.Summary, isRegistered bool) error {
+	counts := summary.WriteCounts
+	lines := []string{fmt.Sprintf("Later writes: %d replayed, %d invalid, %d deleted for a missing value. %s lists them.",
+		counts[migration.OutcomeReplayed], counts[migration.OutcomeInvalid], counts[migration.OutcomeValueMissing], filepath.Join(successor.Directory, migration.LaterWritesFileName))}
+	state := "registered"
+	if !isRegistered {
+		state = "prepared; run the command again without --prepare-only to register it"
+	}
+	lines = append(lines, fmt.Sprintf("Generation %d is %s.", summary.Descriptor.Generation, state), "Copy each node's directory to its host and run:")
+	nodes, nodeLines := describeNodes(successor, keyFiles)
+	result := map[string]any{"migration": summary, "registered": isRegistered, "nodes": nodes, "key_files": keyFiles}
+	return printResult(command, result, strings.Join(append(lines, nodeLines...), "\n"))
+}

@@ -1,0 +1,76 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/mirror"
+)
+
+func init() { registerCommand(groupDeployment, newMirrorCommand) }
+
+const mirrorDirectoryFlagName = "mirror-directory"
+
+func newMirrorCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "mirror",
+		Short: "Keep the owner's own verified copy of the directory",
+		Long: `Follow the directory's log, with its values, until interrupted. The copy has the state
+at the last consistent verdict and every later entry. 'tallyrod migrate' needs it, because
+aggregators hold no values. It needs no key, and prints one line after each verdict.`,
+		Example: "  tallyrod mirror --mirror-directory /var/lib/tallyrod-mirror",
+		Args:    cobra.NoArgs,
+	}
+	var configPath string
+	addConfigFlag(command, &configPath)
+	options := addMirrorFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return runWithRemote(command, configPath, func(_ *client.Config, remote *mirror.Remote) error {
+			return mirror.Run(command.Context(), remote, *options, func(status mirror.Status) error {
+				text := fmt.Sprintf("generation %d: %d keys audited at size %d; %d entries held, %d saved",
+					status.Generation, status.KeyCount, status.AuditedSize, status.Size, status.SavedSize)
+				if status.Convicted {
+					text += "; the server is convicted"
+				}
+				return printResult(command, status, text)
+			})
+		})
+	}
+	return command
+}
+
+func addMirrorFlags(command *cobra.Command) *mirror.Options {
+	options, set := new(mirror.Options), command.Flags()
+	set.StringVar(&options.Path, mirrorDirectoryFlagName, "tallyrod-mirror", "`directory` of the mirror")
+	set.Uint64Var(&options.RetainedEntries, "retained-entries", mirror.DefaultRetainedEntries, "audited entries to keep, with their superseded values")
+	set.Int64Var(&options.MaxPendingBytes, "max-pending-bytes", mirror.DefaultMaxPendingBytes, "bound on the entries and values that no consistent verdict covers")
+	command.PreRunE = func(command *cobra.Command, _ []string) error {
+		if options.RetainedEntries == 0 || options.MaxPendingBytes <= 0 {
+			return newUsageError("--retained-entries is %d and --max-pending-bytes is %d; expected positive numbers", options.RetainedEntries, options.MaxPendingBytes)
+		}
+		options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		return nil
+	}
+	return options
+}
+
+// runWithRemote calls use once the validators of the configuration at configPath have answered.
+func runWithRemote(command *cobra.Command, configPath string, use func(*client.Config, *mirror.Remote) error) error {
+	config, err := client.LoadConfig(configPath)
+	if err != nil {
+		return markUsageError(err)
+	}
+	genesis, err := config.LoadGenesis()
+	if err != nil {
+		return markUsageError(err)
+	}
+	remote, err := mirror.Connect(command.Context(), genesis, config.EndpointOverrides)
+	if err != nil {
+		return err
+	}
+	defer remote.Close()
+	return use(config, remote)
+}
