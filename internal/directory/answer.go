@@ -103,9 +103,16 @@ func (s *Store) AnswerEntries(request *protocol.EntriesRequest, checkpoint proto
 	if request.Start < view.state.FirstIndex {
 		return nil, view.state.makePrunedError(request.Start)
 	}
+	return s.buildEntriesPage(view, request, view.generation.scanEntries)
+}
+
+// buildEntriesPage takes the entries from scan, which works like scanEntries.
+func (s *Store) buildEntriesPage(view signedView, request *protocol.EntriesRequest,
+	scan func(begin, end uint64, visit func(uint64, *storedEntry) error) error,
+) (*protocol.EntriesResponse, error) {
 	response := &protocol.EntriesResponse{Checkpoint: view.checkpoint}
 	end, byteCount := min(view.checkpoint.Size, view.state.Head.Size, request.Start+protocol.MaxPageItems), 0
-	err = view.generation.scanEntries(request.Start, end, func(index uint64, stored *storedEntry) error {
+	err := scan(request.Start, end, func(index uint64, stored *storedEntry) error {
 		if byteCount += len(stored.encoded); request.WithValues {
 			byteCount += int(stored.value.length)
 		}

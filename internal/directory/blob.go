@@ -28,6 +28,15 @@ type BlobStore interface {
 	List() ([]protocol.Hash, error)
 }
 
+// SharedBlobStore moves blobs from the local disk to storage that all replicas share. A snapshot omits those.
+type SharedBlobStore interface {
+	BlobStore
+	// GetLocation identifies the shared storage.
+	GetLocation() string
+	// GetLocal is Get, but returns fs.ErrNotExist for a blob that has been moved.
+	GetLocal(hash protocol.Hash) ([]byte, error)
+}
+
 const temporarySuffix = ".tmp"
 
 // fileBlobStore keeps one file per blob in one directory.

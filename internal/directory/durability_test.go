@@ -17,7 +17,6 @@ import (
 
 func (f *fixture) crashStore(unsyncedDataPercent int) *Store {
 	options := f.store.options
-	options.Blobs = nil
 	options.FileSystem = options.FileSystem.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedDataPercent, RNG: f.random})
 	return openStore(f.t, options)
 }
@@ -58,7 +57,7 @@ func TestDiskErrors(t *testing.T) {
 	requireNoError(t, f.store.Close())
 	options := f.store.options
 	toggle := &errorfs.Toggle{Injector: errorfs.ErrInjected.If(errorfs.Writes)}
-	options.FileSystem, options.Blobs = errorfs.Wrap(options.FileSystem, toggle), nil
+	options.FileSystem = errorfs.Wrap(options.FileSystem, toggle)
 	store, err := Open(options)
 	requireNoError(t, err)
 	toggle.On()
@@ -143,7 +142,7 @@ func TestCorruptionAfterOpenIsAnError(t *testing.T) {
 	}
 	flipStoredByte(t, f.store, kindRecord, record.Write.Signature[:])
 	flipStoredByte(t, f.store, kindRecord, value.Value)
-	requireNoError(t, f.store.options.Blobs.Put(blob.Write.ValueHash, blob.Value[1:]))
+	requireNoError(t, f.store.blobs.Put(blob.Write.ValueHash, blob.Value[1:]))
 	for _, key := range []string{"record", "value", "blob"} {
 		var lookup Lookup
 		if err := errors.Join(f.store.Read(key, &lookup), f.store.LoadBlob(&lookup)); !errors.Is(err, ErrCorrupt) {

@@ -70,7 +70,7 @@ func (s *Store) deleteBlobReferences() error {
 }
 
 func (s *Store) deleteUnreferencedBlobs() error {
-	hashes, err := s.options.Blobs.List()
+	hashes, err := s.blobs.List()
 	if err != nil {
 		return err
 	}
@@ -93,5 +93,5 @@ func (s *Store) deleteBlobIfUnreferenced(current *generation, hash protocol.Hash
 	if err != nil || isReferenced {
 		return err
 	}
-	return s.options.Blobs.Delete(hash)
+	return s.blobs.Delete(hash)
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"io/fs"
 	"slices"
 	"sync"
 
@@ -24,6 +25,7 @@ const (
 	frameState    = 's'
 	framePair     = 'p' // a database key without its keyspace, and its value
 	frameBlob     = 'b' // no key
+	frameShared   = 'h' // no key; the location of a SharedBlobStore that holds a blob
 	frameChecksum = 'c' // the last frame: the SHA-256 of the frames before it
 
 	frameHeaderBytes  = 9
@@ -79,11 +81,7 @@ func (n *Snapshot) Export(destination io.Writer) error {
 	err := scanReader(n.pebble, begin, end, func(key, value []byte) error {
 		if len(key) == blobReferenceBytes && key[1] == kindBlobReference && blobReference(key).getValueHash() != lastBlob {
 			lastBlob = blobReference(key).getValueHash()
-			blob, err := n.store.loadValue(&protocol.Write{ValueHash: lastBlob}, storedValue{length: protocol.MaxValueBytes})
-			if err != nil {
-				return err
-			}
-			if err := writeFrame(output, frameBlob, nil, blob); err != nil {
+			if err := n.exportBlob(output, lastBlob); err != nil {
 				return err
 			}
 		}
@@ -93,6 +91,19 @@ func (n *Snapshot) Export(destination io.Writer) error {
 		return err
 	}
 	return errors.Join(writeFrame(output, frameChecksum, nil, checksum.Sum(nil)), output.Flush())
+}
+
+func (n *Snapshot) exportBlob(output *bufio.Writer, hash protocol.Hash) error {
+	if shared, isShared := n.store.blobs.(SharedBlobStore); isShared {
+		if _, err := shared.GetLocal(hash); errors.Is(err, fs.ErrNotExist) {
+			return writeFrame(output, frameShared, nil, []byte(shared.GetLocation()))
+		}
+	}
+	blob, err := n.store.loadValue(&protocol.Write{ValueHash: hash}, storedValue{length: protocol.MaxValueBytes})
+	if err != nil {
+		return err
+	}
+	return writeFrame(output, frameBlob, nil, blob)
 }
 
 // writeFrame checks only the last write, because a bufio.Writer repeats its first error.
@@ -165,7 +176,11 @@ func (t *staging) importFrames(reader *frameReader) error {
 		case err != nil || frameType == frameChecksum:
 			return err
 		case frameType == frameBlob:
-			err = t.store.options.Blobs.Put(protocol.HashBytes(value), value)
+			err = t.store.blobs.Put(protocol.HashBytes(value), value)
+		case frameType == frameShared:
+			if shared, isShared := t.store.blobs.(SharedBlobStore); !isShared || shared.GetLocation() != string(value) {
+				err = fmt.Errorf("the snapshot's values are in object storage at %q, which this node is not configured to use", value)
+			}
 		case frameType == framePair:
 			t.changes.setBytes(append([]byte{byte(t.keyspace)}, key...), value)
 			err = t.flush(stagingBatchBytes)

@@ -33,8 +33,8 @@ type Options struct {
 	OmitValues bool
 	// CacheBytes bounds the record and value cache. The default is DefaultCacheBytes, or the minimum with OmitValues.
 	CacheBytes int
-	// Blobs holds values above MaxInlineValueBytes. The default is files under Path.
-	Blobs BlobStore
+	// ShareBlobs, if set, is given the files under Path that hold values above MaxInlineValueBytes. The store uses its result instead.
+	ShareBlobs func(local BlobStore) SharedBlobStore
 }
 
 // Commit says how a change is persisted.
@@ -65,6 +65,7 @@ type Status struct {
 type Store struct {
 	options  Options
 	database *database
+	blobs    BlobStore
 	current  atomic.Pointer[generation]
 
 	// writerMutex serializes changes and guards the fields up to stateMutex.
@@ -99,11 +100,12 @@ func Open(options Options) (*Store, error) {
 }
 
 func (s *Store) load() (err error) {
-	if s.options.Blobs == nil {
-		fileSystem := s.options.FileSystem
-		if s.options.Blobs, err = openFileBlobStore(fileSystem, fileSystem.PathJoin(s.options.Path, "blobs")); err != nil {
-			return err
-		}
+	fileSystem := s.options.FileSystem
+	if s.blobs, err = openFileBlobStore(fileSystem, fileSystem.PathJoin(s.options.Path, "blobs")); err != nil {
+		return err
+	}
+	if s.options.ShareBlobs != nil {
+		s.blobs = s.options.ShareBlobs(s.blobs)
 	}
 	var stored state
 	if found, err := s.database.get(stateKey, &stored); err != nil {

@@ -147,7 +147,7 @@ func TestPruneKeepsCurrentValues(t *testing.T) {
 	requireNoError(t, f.store.Prune(f.store.Size()))
 	f.store = reopenStore(t, f.store)
 	f.checkRecords(f.store)
-	hashes, err := f.store.options.Blobs.List()
+	hashes, err := f.store.blobs.List()
 	requireNoError(t, err)
 	for _, record := range f.records {
 		hashes = slices.DeleteFunc(hashes, func(hash protocol.Hash) bool { return hash == record.Write.ValueHash })

@@ -23,7 +23,7 @@ func (s *Store) storeValue(write *protocol.Write, value []byte) (storedValue, er
 	stored := storedValue{length: uint64(len(value))}
 	if !stored.isBlob() {
 		stored.inline = value
-	} else if err := s.options.Blobs.Put(write.ValueHash, value); err != nil {
+	} else if err := s.blobs.Put(write.ValueHash, value); err != nil {
 		return stored, fmt.Errorf("store the value of key %q: %w", write.Key, err)
 	}
 	return stored, nil
@@ -34,7 +34,7 @@ func (s *Store) loadValue(write *protocol.Write, stored storedValue) ([]byte, er
 	value := stored.inline
 	if stored.isBlob() {
 		var err error
-		if value, err = s.options.Blobs.Get(write.ValueHash); err != nil {
+		if value, err = s.blobs.Get(write.ValueHash); err != nil {
 			return nil, fmt.Errorf("load the value of key %q version %d: %w", write.Key, write.Version, err)
 		}
 	}

@@ -10,8 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/node"
+	"github.com/tallyrod/tallyrod/internal/objectstore"
 	"github.com/tallyrod/tallyrod/internal/server/cluster"
 	"github.com/tallyrod/tallyrod/internal/server/queue"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -41,8 +41,9 @@ type Config struct {
 	RaftLogBytes int64 `yaml:"raft_log_bytes,omitempty"`
 	// CacheBytes bounds the record and value cache (default 512 MiB).
 	CacheBytes int `yaml:"cache_bytes,omitempty"`
-	// BlobStore holds large values. The default is files in the data directory.
-	BlobStore directory.BlobStore `yaml:"-"`
+	// ObjectStorage takes large values off the local disk, and keeps entries retrievable after Retention. It is off by
+	// default because it needs a bucket; set it if the values outgrow the disk or history must stay (journal/object-storage.md).
+	ObjectStorage *objectstore.Config `yaml:"object_storage,omitempty"`
 
 	watchedFile string
 	fileSystem  vfs.FS

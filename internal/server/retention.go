@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"sort"
 	"time"
 
@@ -14,7 +15,8 @@ import (
 func (r *replica) enforceRetention(ctx context.Context) error {
 	return queue.Repeat(ctx, min(r.config.Retention/4, 10*time.Minute), func() error {
 		if view := r.ledger.view.Load(); view != nil {
-			if err := pruneEntries(r.store, view.final.Progress.ConsistentSize, time.Now().Add(-r.config.Retention)); err != nil {
+			end := findExpiredEnd(r.store, view.final.Progress.ConsistentSize, time.Now().Add(-r.config.Retention))
+			if err := r.pruneEntries(ctx, end); err != nil && ctx.Err() == nil {
 				r.node.Logger.Error("cannot delete expired entries", "error", err)
 			}
 		}
@@ -22,8 +24,32 @@ func (r *replica) enforceRetention(ctx context.Context) error {
 	})
 }
 
-// pruneEntries deletes the entries below auditedSize whose timestamp is not after cutoff.
-func pruneEntries(store *directory.Store, auditedSize uint64, cutoff time.Time) error {
+// pruneEntries deletes the entries below end or, with a bucket, those of them that it has archived.
+func (r *replica) pruneEntries(ctx context.Context, end uint64) (err error) {
+	if r.bucket != nil {
+		end, err = r.bucket.ArchiveEntries(ctx, r.store, end)
+	}
+	if end <= r.store.GetStatus().FirstIndex {
+		return err
+	}
+	return errors.Join(err, r.store.Prune(end))
+}
+
+// uploadValues moves large values to the bucket, if there is one.
+func (r *replica) uploadValues(ctx context.Context) error {
+	if r.values == nil {
+		return nil
+	}
+	return queue.Repeat(ctx, time.Second, func() error {
+		if err := r.values.UploadPending(ctx); err != nil && ctx.Err() == nil {
+			r.node.Logger.Error("values stay on the local disk", "error", err)
+		}
+		return nil
+	})
+}
+
+// findExpiredEnd returns the index after the entries below auditedSize whose timestamp is not after cutoff.
+func findExpiredEnd(store *directory.Store, auditedSize uint64, cutoff time.Time) uint64 {
 	status := store.GetStatus()
 	end := max(status.FirstIndex, min(auditedSize, status.Head.Size))
 	// Leaders' clocks may differ, which moves the result by no more than their difference.
@@ -31,8 +57,5 @@ func pruneEntries(store *directory.Store, auditedSize uint64, cutoff time.Time) 
 		entry, err := store.ReadEntry(status.FirstIndex + uint64(offset))
 		return err != nil || int64(entry.TimestampMillis) > cutoff.UnixMilli()
 	})
-	if expiredCount == 0 {
-		return nil
-	}
-	return store.Prune(status.FirstIndex + uint64(expiredCount))
+	return status.FirstIndex + uint64(expiredCount)
 }

@@ -64,14 +64,18 @@ func serveQuery[T any, Request wire.Pointer[T], Response wire.Message](r *replic
 }
 
 // readPage bounds the memory of concurrent pages.
-func readPage[Response any](ctx context.Context, r *replica, read func() (*Response, error)) (*Response, error) {
+func readPage[Response any](ctx context.Context, r *replica, mayBeSlow bool, read func() (*Response, error)) (*Response, error) {
+	slots := r.pageSlots
+	if mayBeSlow {
+		slots = r.slowPageSlots
+	}
 	ctx, cancel := context.WithTimeout(ctx, longPollTimeout)
 	defer cancel()
-	if r.pageSlots.Acquire(ctx, 1) != nil {
+	if slots.Acquire(ctx, 1) != nil {
 		r.metrics.overloaded.Inc()
 		return nil, errOverloaded
 	}
-	defer r.pageSlots.Release(1)
+	defer slots.Release(1)
 	return read()
 }
 
@@ -95,7 +99,11 @@ func (r *replica) answerEntries(ctx context.Context, request *protocol.EntriesRe
 			return nil, refusal
 		}
 	}
-	return readPage(ctx, r, func() (*protocol.EntriesResponse, error) {
+	isArchived := r.bucket != nil && request.Start < r.store.GetStatus().FirstIndex
+	return readPage(ctx, r, isArchived || request.WithValues, func() (*protocol.EntriesResponse, error) {
+		if isArchived {
+			return r.bucket.AnswerEntries(ctx, r.store, request, r.signer.getCheckpoint())
+		}
 		return r.store.AnswerEntries(request, r.signer.getCheckpoint())
 	})
 }
@@ -105,7 +113,7 @@ func (r *replica) answerProof(_ context.Context, request *protocol.ProofRequest)
 }
 
 func (r *replica) answerRecords(ctx context.Context, request *protocol.RecordsRequest) (*protocol.RecordsResponse, error) {
-	return readPage(ctx, r, func() (*protocol.RecordsResponse, error) {
+	return readPage(ctx, r, request.WithValues, func() (*protocol.RecordsResponse, error) {
 		response, err := r.store.AnswerRecords(request)
 		if err != nil {
 			return nil, err

@@ -20,6 +20,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/keyfile"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/node"
+	"github.com/tallyrod/tallyrod/internal/objectstore"
 	"github.com/tallyrod/tallyrod/internal/server/cluster"
 	"github.com/tallyrod/tallyrod/internal/server/queue"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -42,6 +43,9 @@ type replica struct {
 	scheduler  *scheduler
 	signer     *signer
 	metrics    *metrics
+	// bucket and values are nil without Config.ObjectStorage.
+	bucket *objectstore.Bucket
+	values *objectstore.Values
 
 	reads  *queue.Queue[*readCall]
 	writes *queue.Queue[*writeCall]
@@ -50,7 +54,8 @@ type replica struct {
 	// slowCalls answers the requests that need the disk after their batch is signed.
 	slowCalls errgroup.Group
 	blobBytes *semaphore.Weighted
-	pageSlots *semaphore.Weighted
+	// slowPageSlots is for the pages that may wait for object storage, so that they cannot delay the aggregators.
+	pageSlots, slowPageSlots *semaphore.Weighted
 
 	// isHistoryChecked is true once the log is known to contain what the cluster signed before this start.
 	isHistoryChecked atomic.Bool
@@ -68,6 +73,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	r := &replica{
 		config: config, reads: queue.New[*readCall](), writes: queue.New[*writeCall](),
 		blobBytes: semaphore.NewWeighted(maxBlobBytes), pageSlots: semaphore.NewWeighted(maxConcurrentPages),
+		slowPageSlots: semaphore.NewWeighted(maxConcurrentPages),
 	}
 	if r.signingKey, err = keyfile.Load(config.SigningKeyFile); err != nil {
 		return node.ConfigError{Err: fmt.Errorf("signing_key_file: %w", err)}
@@ -109,7 +115,7 @@ func (r *replica) open(ctx context.Context) error {
 	}
 	r.log = protocol.NewLog(configuration.Descriptor, nil)
 	r.ledger, r.sequencer, r.scheduler, r.signer = newLedgerFollower(r, client, configuration), newSequencer(r), newScheduler(r), newSigner(r)
-	if err := r.openStorage(membership); err != nil {
+	if err := r.openStorage(ctx, membership); err != nil {
 		return err
 	}
 	r.slowCalls.SetLimit(maxSlowCalls)
@@ -119,11 +125,18 @@ func (r *replica) open(ctx context.Context) error {
 	return nil
 }
 
-func (r *replica) openStorage(membership cluster.Membership) (err error) {
-	r.store, err = directory.Open(directory.Options{
-		Path: r.getPath("directory"), FileSystem: r.config.fileSystem, Log: r.log, CacheBytes: r.config.CacheBytes, Blobs: r.config.BlobStore,
-	})
-	if err != nil {
+func (r *replica) openStorage(ctx context.Context, membership cluster.Membership) (err error) {
+	options := directory.Options{Path: r.getPath("directory"), FileSystem: r.config.fileSystem, Log: r.log, CacheBytes: r.config.CacheBytes}
+	if r.config.ObjectStorage != nil {
+		if r.bucket, err = objectstore.NewBucket(*r.config.ObjectStorage, r.log.ID, r.node.Registry); err != nil {
+			return node.ConfigError{Err: fmt.Errorf("object_storage: %w", err)}
+		}
+		options.ShareBlobs = func(local directory.BlobStore) directory.SharedBlobStore {
+			r.values = r.bucket.NewValues(ctx, local)
+			return r.values
+		}
+	}
+	if r.store, err = directory.Open(options); err != nil {
 		return err
 	}
 	if err := r.store.LoadInitialState(r.config.InitialStateFile); err != nil {
@@ -142,7 +155,7 @@ func (r *replica) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, task := range []func(context.Context) error{
 		r.node.Serve, r.cluster.Run, r.signer.run, r.ledger.run, r.checkHistory, r.monitorAvailability, r.enforceRetention, r.reloadMembership,
-		r.sequencer.resendSubmissions, r.scheduler.run,
+		r.sequencer.resendSubmissions, r.scheduler.run, r.uploadValues,
 	} {
 		group.Go(func() error { return task(ctx) })
 	}

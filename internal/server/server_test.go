@@ -253,7 +253,7 @@ func TestRetentionKeepsRecentAndUnauditedEntries(t *testing.T) {
 		requireNoError(t, err)
 	}
 	for _, step := range []struct{ auditedSize, cutoffSeconds, expectedFirstIndex uint64 }{{0, 99, 0}, {50, 19, 20}, {50, 99, 50}, {30, 99, 50}} {
-		requireNoError(t, pruneEntries(store, step.auditedSize, time.Unix(int64(step.cutoffSeconds), 0)))
+		requireNoError(t, store.Prune(findExpiredEnd(store, step.auditedSize, time.Unix(int64(step.cutoffSeconds), 0))))
 		if actual := store.GetStatus().FirstIndex; actual != step.expectedFirstIndex {
 			t.Errorf("%+v: first index is %d", step, actual)
 		}

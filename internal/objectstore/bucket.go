@@ -1,0 +1,157 @@
+// Package objectstore keeps a server's large values and pruned entries in S3-compatible storage.
+//
+// All replicas share one bucket. An object's name determines its content, and
+// no object is ever deleted. Local data is dropped only after its object has
+// been read back, and every object that is read is checked against a hash.
+package objectstore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"path"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	// layoutVersion is part of every object's name.
+	layoutVersion = "v1"
+	// requestTimeout allows for a value of the largest size at 1 MB/s.
+	requestTimeout = 20 * time.Second
+	maxAttempts    = 3
+)
+
+var errMissing = errors.New("no such object")
+
+// Config names a bucket. The credentials are AWS_ACCESS_KEY_ID,
+// AWS_SECRET_ACCESS_KEY and, if set, AWS_SESSION_TOKEN.
+type Config struct {
+	// Endpoint is the service's URL, without the bucket.
+	Endpoint string `yaml:"endpoint"`
+	// Region defaults to us-east-1.
+	Region string `yaml:"region,omitempty"`
+	Bucket string `yaml:"bucket"`
+	// Prefix starts the name of every object.
+	Prefix string `yaml:"prefix,omitempty"`
+	// PathStyle puts the bucket in the URL's path. Otherwise it is part of the host name where the service is known to expect that.
+	PathStyle bool `yaml:"path_style,omitempty"`
+}
+
+// Bucket holds the objects of one log. It is safe for concurrent use.
+type Bucket struct {
+	client   *minio.Client
+	name     string
+	prefix   string
+	location string
+
+	uploadedBytes, failures prometheus.Counter
+}
+
+// NewBucket validates config without connecting, so that a server can start during an outage.
+func NewBucket(config Config, logID protocol.Hash, registry prometheus.Registerer) (*Bucket, error) {
+	endpoint, err := url.Parse(config.Endpoint)
+	if err != nil || (endpoint.Scheme != "http" && endpoint.Scheme != "https") || endpoint.Host == "" ||
+		path.Clean("/"+endpoint.Path) != "/" || endpoint.User != nil || endpoint.RawQuery != "" {
+		return nil, fmt.Errorf("endpoint is %q; expected https://HOST[:PORT] or http://HOST[:PORT]", config.Endpoint)
+	}
+	if err := s3utils.CheckValidBucketName(config.Bucket); err != nil {
+		return nil, fmt.Errorf("bucket is %q: %w", config.Bucket, err)
+	}
+	// The other credential providers of the library contact further hosts.
+	options := &minio.Options{
+		Creds: credentials.NewEnvAWS(), Secure: endpoint.Scheme == "https", Region: cmp.Or(config.Region, "us-east-1"), MaxRetries: maxAttempts,
+	}
+	if value, err := options.Creds.GetWithContext(nil); err != nil || value.SignerType.IsAnonymous() {
+		return nil, errors.New("the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY are required")
+	}
+	if config.PathStyle {
+		options.BucketLookup = minio.BucketLookupPath
+	}
+	client, err := minio.New(endpoint.Host, options)
+	if err != nil {
+		return nil, fmt.Errorf("endpoint is %q: %w", config.Endpoint, err)
+	}
+	prefix := path.Join("/", config.Prefix, layoutVersion, logID.String())[1:]
+	factory := promauto.With(prometheus.WrapRegistererWithPrefix("tallyrod_object_storage_", registry))
+	return &Bucket{
+		client: client, name: config.Bucket, prefix: prefix, location: path.Join(endpoint.Host, config.Bucket, prefix),
+		uploadedBytes: factory.NewCounter(prometheus.CounterOpts{Name: "uploaded_bytes_total", Help: "Size of the uploaded objects."}),
+		failures: factory.NewCounter(prometheus.CounterOpts{
+			Name: "failures_total", Help: "Reads and uploads that failed, or found a missing or wrong object.",
+		}),
+	}, nil
+}
+
+// object is the name of an object below the prefix, and the rule for its content.
+type object struct {
+	name     string
+	maxBytes int64
+	check    func(content []byte) error
+}
+
+// download returns the checked content of target, or an error that matches errMissing if it is absent.
+func (b *Bucket) download(ctx context.Context, target object) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, target.name), minio.GetObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return nil, errMissing
+	} else if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	content, err := io.ReadAll(io.LimitReader(body, target.maxBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	return content, target.check(content)
+}
+
+// ensureObject returns nil once the bucket has returned a valid copy of target. It replaces an invalid one with the result of load.
+func (b *Bucket) ensureObject(ctx context.Context, target object, load func() ([]byte, error)) error {
+	if _, err := b.download(ctx, target); err == nil {
+		return nil
+	}
+	content, err := load()
+	if err == nil {
+		err = target.check(content)
+	}
+	if err == nil {
+		err = b.upload(ctx, target, content)
+	}
+	if err == nil {
+		_, err = b.download(ctx, target)
+	}
+	if err != nil {
+		b.failures.Inc()
+		return fmt.Errorf("upload %s to %s: %w", target.name, b.location, err)
+	}
+	b.uploadedBytes.Add(float64(len(content)))
+	return nil
+}
+
+func (b *Bucket) upload(ctx context.Context, target object, content []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, target.name), bytes.NewReader(content), int64(len(content)),
+		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true})
+	return err
+}
+
+// reportReadFailure returns the refusal for a client. It does not wrap cause: a wrong object is no fault of the replica's disk.
+func (b *Bucket) reportReadFailure(code protocol.ErrorCode, target object, cause error) error {
+	b.failures.Inc()
+	return protocol.Errorf(code, "read %s from object storage: %v", target.name, cause)
+}

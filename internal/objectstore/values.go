@@ -1,0 +1,122 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	maxConcurrentUploads = 8
+	// maxPendingReads bounds the callers that an unresponsive bucket can block.
+	maxPendingReads = 512
+	maxCacheBytes   = 128 << 20
+)
+
+// Values is a directory.SharedBlobStore. It writes to the local disk only, so
+// the bucket never delays a batch; UploadPending moves the values to the bucket.
+type Values struct {
+	// BlobStore is the local disk, which holds the values that are not uploaded yet.
+	directory.BlobStore
+	bucket       *Bucket
+	ctx          context.Context
+	pendingReads *semaphore.Weighted
+	downloads    singleflight.Group
+
+	cacheMutex sync.Mutex
+	cache      *simplelru.LRU[protocol.Hash, []byte]
+	cacheBytes int
+}
+
+// NewValues returns the values in local and in the bucket. Its requests end with ctx.
+func (b *Bucket) NewValues(ctx context.Context, local directory.BlobStore) *Values {
+	v := &Values{BlobStore: local, bucket: b, ctx: ctx, pendingReads: semaphore.NewWeighted(maxPendingReads)}
+	v.cache, _ = simplelru.NewLRU(math.MaxInt, func(_ protocol.Hash, value []byte) { v.cacheBytes -= cap(value) }) // It fails only for a size below 1.
+	return v
+}
+
+func makeValueObject(hash protocol.Hash) object {
+	return object{name: "values/" + hash.String(), maxBytes: protocol.MaxValueBytes, check: func(content []byte) error {
+		if actual := protocol.HashBytes(content); actual != hash {
+			return fmt.Errorf("content has SHA-256 %s", actual)
+		}
+		return nil
+	}}
+}
+
+// GetLocation implements directory.SharedBlobStore.
+func (v *Values) GetLocation() string { return v.bucket.location }
+
+// GetLocal implements directory.SharedBlobStore.
+func (v *Values) GetLocal(hash protocol.Hash) ([]byte, error) { return v.BlobStore.Get(hash) }
+
+// List returns nothing, so the store deletes no value: archived entries refer to the superseded ones.
+func (v *Values) List() ([]protocol.Hash, error) { return nil, nil }
+
+// Get reads the cache, the local disk or the bucket. The caller must not modify the result.
+func (v *Values) Get(hash protocol.Hash) ([]byte, error) {
+	v.cacheMutex.Lock()
+	value, isCached := v.cache.Get(hash)
+	v.cacheMutex.Unlock()
+	if isCached {
+		return value, nil
+	}
+	if value, err := v.GetLocal(hash); !errors.Is(err, fs.ErrNotExist) {
+		return value, err
+	}
+	if !v.pendingReads.TryAcquire(1) {
+		return nil, protocol.Errorf(protocol.CodeOverloaded, "%d reads are waiting for object storage", maxPendingReads)
+	}
+	defer v.pendingReads.Release(1)
+	result, err, _ := v.downloads.Do(string(hash[:]), func() (any, error) { return v.downloadToCache(hash) })
+	return result.([]byte), err
+}
+
+func (v *Values) downloadToCache(hash protocol.Hash) ([]byte, error) {
+	target := makeValueObject(hash)
+	value, err := v.bucket.download(v.ctx, target)
+	if err != nil {
+		return nil, v.bucket.reportReadFailure(protocol.CodeUnavailable, target, err)
+	}
+	v.cacheMutex.Lock()
+	defer v.cacheMutex.Unlock()
+	v.cache.Remove(hash)
+	v.cache.Add(hash, value)
+	for v.cacheBytes += cap(value); v.cacheBytes > maxCacheBytes; {
+		v.cache.RemoveOldest()
+	}
+	return value, nil
+}
+
+// UploadPending moves every local value to the bucket. A value that fails stays on the local disk.
+func (v *Values) UploadPending(ctx context.Context) error {
+	hashes, err := v.BlobStore.List()
+	if err != nil {
+		return err
+	}
+	var uploads errgroup.Group
+	uploads.SetLimit(maxConcurrentUploads)
+	for _, hash := range hashes {
+		if ctx.Err() != nil {
+			break
+		}
+		uploads.Go(func() error {
+			if err := v.bucket.ensureObject(ctx, makeValueObject(hash), func() ([]byte, error) { return v.GetLocal(hash) }); err != nil {
+				return err
+			}
+			return v.Delete(hash)
+		})
+	}
+	return errors.Join(uploads.Wait(), ctx.Err())
+}
