@@ -153,7 +153,7 @@ func (c *Client) deliverAttestation(ctx context.Context, sealed *sealedAttestati
 	delivery := delivery{log: log, attestation: &sealed.Attestation, encoded: wire.Encode(&sealed.Attestation), receipts: sealed.Receipts, seed: c.seed}
 	result := AttestationResult{
 		Hash: protocol.HashLeaf(delivery.encoded), FirstOperation: sealed.FirstOperation, OperationCount: sealed.Operations.Size,
-		RejectedCount: sealed.RejectedCount, ByteCount: len(delivery.encoded), SentAt: sentAt, Covered: true,
+		RejectedCount: sealed.RejectedCount, ViewCount: len(sealed.Views), ByteCount: len(delivery.encoded), SentAt: sentAt, Covered: true,
 	}
 	quorumErr := errors.New("DirectAttestation is set")
 	if !c.options.DirectAttestation {

@@ -197,6 +197,22 @@ func TestScheduleAttestsOnceForABoundaryThatIsDelayed(t *testing.T) {
 	}
 }
 
+func TestScheduleKeepsItsRateWhenTheBoundaryQueryFails(t *testing.T) {
+	f, clock := newFixture(t), new(manualClock)
+	f.change(func() { f.millisToBoundary = 500 })
+	c := f.newClient(client.Options{Clock: clock})
+	f.get(c, "key")
+	clock.fireTimer(t)
+	clock.fireTimer(t)
+	f.intercept(onRoute(protocol.RouteEpoch, stallCall), f.aggregators...)
+	time.Sleep(time.Second) // The first answer is shared for 1/32 of an epoch.
+	f.get(c, "key")
+	clock.fireTimer(t)
+	if delay := clock.fireTimer(t); delay <= 7500*time.Millisecond || delay > 30*time.Second {
+		t.Fatalf("attested %s after the query; expected the next boundary", delay)
+	}
+}
+
 func TestNextSessionCoversAnAbandonedOne(t *testing.T) {
 	f, clock := newFixture(t), new(manualClock)
 	c := f.newClient(client.Options{Clock: clock})

@@ -51,6 +51,7 @@ type auditedLog struct {
 	// epoch is a lower bound of the ledger's current epoch.
 	epoch         atomic.Uint64
 	boundary      sharedFetch[boundaryTime]
+	lastBoundary  atomic.Pointer[boundaryTime]
 	progressCheck sharedFetch[protocol.Progress]
 
 	mutex    sync.Mutex

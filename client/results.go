@@ -100,6 +100,8 @@ type AttestationResult struct {
 	FirstOperation uint64 `json:"first_operation"`
 	OperationCount uint64 `json:"operation_count"`
 	RejectedCount  uint64 `json:"rejected_count"`
+	// ViewCount is at most protocol.MaxViews. Further views follow in an attestation without operations.
+	ViewCount int `json:"view_count"`
 	// SentAt is the client's Clock at the start of this delivery.
 	SentAt time.Time `json:"sent_at"`
 	// ByteCount is the size of the encoded attestation.

@@ -53,7 +53,23 @@ func (l *auditedLog) fetchBoundary() (boundaryTime, error) {
 	slices.SortFunc(answers, func(a, b boundaryTime) int { return cmp.Or(cmp.Compare(a.epoch, b.epoch), a.at.Compare(b.at)) })
 	median := answers[len(answers)/2]
 	l.noteEpoch(median.epoch)
+	l.lastBoundary.Store(&median)
 	return median, nil
+}
+
+// findBoundary asks the aggregators for the next boundary. If they do not answer, a boundary of less than
+// an epoch ago gives the earliest time of its successor, so that an overload does not multiply the attestations.
+func (l *auditedLog) findBoundary() (boundaryTime, error) {
+	epochDuration := l.network.genesis.Ledger.EpochDuration()
+	boundary, err := l.boundary.start(epochDuration/boundaryQueryDivisor/2, l.fetchBoundary).wait(l.network.ctx)
+	last := l.lastBoundary.Load()
+	switch {
+	case err == nil || last == nil || time.Since(last.at) > epochDuration:
+		return boundary, err
+	case time.Since(last.at) > 0:
+		return boundaryTime{epoch: last.epoch + 1, at: last.at.Add(epochDuration)}, nil
+	}
+	return *last, nil
 }
 
 // planAttestation returns the time until the first boundary after a session's
@@ -62,7 +78,7 @@ func (l *auditedLog) fetchBoundary() (boundaryTime, error) {
 // fork delays a boundary after its time was announced.
 func (l *auditedLog) planAttestation(getSessionAge func() time.Duration, attestedEpoch uint64) (delay time.Duration, epoch uint64) {
 	epochDuration := l.network.genesis.Ledger.EpochDuration()
-	boundary, err := l.boundary.start(epochDuration/boundaryQueryDivisor/2, l.fetchBoundary).wait(l.network.ctx)
+	boundary, err := l.findBoundary()
 	remaining := time.Until(boundary.at)
 	switch {
 	case err != nil:
