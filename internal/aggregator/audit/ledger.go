@@ -73,8 +73,12 @@ func (c *Core) adoptTransaction(data []byte, epoch uint64) {
 		c.addAccusation(accused, false)
 	}
 	for _, checkpoint := range checkpoints {
-		if checkpoint != nil {
-			_, _ = c.openView(*checkpoint, epoch, c.getAdoptedLimit()) // UpdateLedger requires those that stay unresolved.
+		if checkpoint == nil {
+			continue
+		}
+		// UpdateLedger requires the views that stay unresolved. No real block has an invalid one.
+		if _, err := c.openView(*checkpoint, epoch, c.getAdoptedLimit()); protocol.HasCode(err, protocol.CodeInvalid) {
+			return
 		}
 	}
 }

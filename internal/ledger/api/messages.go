@@ -29,6 +29,8 @@ const (
 	MaxVouchedHeaders = 8
 	// MaxSeenBlocks bounds Heads.Blocks.
 	MaxSeenBlocks = 1024
+	// MaxSeenWrites ends Heads.Blocks: the blocks before the last have fewer ledger writes.
+	MaxSeenWrites = 2048
 	maxListLength = 1 << 20
 )
 

@@ -51,7 +51,7 @@ func (c *Core) GetHeads(sequence uint64) (*api.Heads, error) {
 	first, _ := slices.BinarySearchFunc(c.tree.imported, sequence+1, func(n *node, target uint64) int { return cmp.Compare(n.sequence, target) })
 	var writeCount uint64
 	for _, n := range c.tree.imported[first:] {
-		if len(heads.Blocks) == api.MaxSeenBlocks || writeCount*protocol.LedgerWriteBytes >= maxPageBytes {
+		if len(heads.Blocks) == api.MaxSeenBlocks || writeCount >= api.MaxSeenWrites {
 			heads.Sequence = n.sequence - 1
 			return heads, nil
 		}

@@ -22,6 +22,10 @@ const (
 	rememberedBlocks = 4 * api.MaxSeenBlocks
 	// maxUndeliveredBytes bounds the blocks that wait for the first Update.
 	maxUndeliveredBytes = 64 << 20
+	// A validator's blocks are unproven, and a poster checks signatures in them. So each validator may
+	// report maxReportedBlocksPerSlot full blocks per slot, after a burst for the blocks that it retains.
+	maxReportedBlocksPerSlot = 3
+	reportedWritesBurst      = 8 * api.MaxSeenWrites
 )
 
 // BlockState is a block and the application's encoded state after it. The
@@ -50,14 +54,17 @@ type Update struct {
 // startPollers long-polls every validator until ctx ends. handle runs on the
 // validator's own goroutine, and gets empty heads after a failed poll.
 func (c *Client) startPollers(ctx context.Context, pollers *sync.WaitGroup, handle func(validator int, heads *api.Heads)) {
-	interval := c.genesis.Ledger.BlockInterval()
+	interval, blockWrites := c.genesis.Ledger.BlockInterval(), int(c.genesis.Ledger.WritesPerBlock)
 	for validator := range c.validators {
 		pollers.Go(func() {
 			limiter := rate.NewLimiter(rate.Every(interval/maxPollsPerSlot), maxPollsPerSlot)
+			writeLimiter := rate.NewLimiter(rate.Limit(float64(maxReportedBlocksPerSlot*blockWrites)/interval.Seconds()), reportedWritesBurst+blockWrites)
 			var request api.HeadsRequest
 			for limiter.Wait(ctx) == nil {
 				heads := new(api.Heads)
-				if err := c.callWire(ctx, validator, api.RouteHeads, &request, heads); err != nil {
+				err := c.callWire(ctx, validator, api.RouteHeads, &request, heads)
+				writeCount := countReportedWrites(heads.Blocks)
+				if err != nil || writeCount > api.MaxSeenWrites+blockWrites || writeLimiter.WaitN(ctx, writeCount) != nil {
 					handle(validator, new(api.Heads))
 					_ = sleep(ctx, min(interval, maxRetryDelay)) // the limiter reports the end of ctx
 					continue
@@ -67,6 +74,19 @@ func (c *Client) startPollers(ctx context.Context, pollers *sync.WaitGroup, hand
 			}
 		})
 	}
+}
+
+// countReportedWrites counts at least one write for each block and for each transaction.
+func countReportedWrites(blocks []api.SeenBlock) (writeCount int) {
+	for _, block := range blocks {
+		if len(block.Transactions) == 0 {
+			writeCount++
+		}
+		for _, transaction := range block.Transactions {
+			writeCount += int(max(1, protocol.CountWrites(len(transaction))))
+		}
+	}
+	return writeCount
 }
 
 func sleep(ctx context.Context, duration time.Duration) error {

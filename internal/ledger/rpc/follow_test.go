@@ -1,0 +1,78 @@
+package rpc_test
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/internal/ledger/ledgertest"
+	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// startValidator serves a mock validator that has state for every block.
+func startValidator(t *testing.T, state []byte, getHeads func() *api.Heads) protocol.Endpoint {
+	server, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	server.Handle(api.RouteHeads, 256, func(call *transport.Call) { call.Respond(wire.Encode(getHeads())) })
+	server.Handle(api.RouteState, 256, func(call *transport.Call) { call.Respond(state) })
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = server.Serve(t.Context()) })
+	t.Cleanup(serving.Wait)
+	return server.Endpoint()
+}
+
+// One validator of four vouches for a block of its own, serves a wrong state, and reports new blocks without end.
+func TestFollowerBoundsALyingValidator(t *testing.T) {
+	genesis, state, forgedState := ledgertest.NewGenesis(4, protocol.FinalityQuorum), []byte("state"), []byte("forged")
+	genesis.Ledger.BlockIntervalMillis = 100
+	header, forged := protocol.Header{StateRoot: protocol.HashBytes(state)}, protocol.Header{Height: 9, Slot: 9, StateRoot: protocol.HashBytes(forgedState)}
+	var pollCount atomic.Uint64
+	genesis.Validators[0].URL = startValidator(t, forgedState, func() *api.Heads {
+		sequence := pollCount.Add(1)
+		// Every second page is larger than a correct validator's.
+		transactions := slices.Repeat([][]byte{{1}}, api.MaxSeenWrites<<(sequence%2))
+		headers := []protocol.Header{forged, forged, header}
+		return &api.Heads{Tips: headers, Finals: headers, Blocks: []api.SeenBlock{{Header: protocol.Header{Height: sequence}, Transactions: transactions}}}
+	}).URL
+	for index := 1; index < len(genesis.Validators); index++ {
+		genesis.Validators[index].URL = startValidator(t, state, func() *api.Heads {
+			return &api.Heads{Tips: []protocol.Header{header}, Finals: []protocol.Header{header}}
+		}).URL
+	}
+	client, err := rpc.NewClient(genesis, rpc.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	const burstWrites, expectedWrites = 9 * api.MaxSeenWrites, 12 * api.MaxSeenWrites
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	start, writeCount := time.Now(), 0
+	_ = client.Follow(ctx, func(update rpc.Update) {
+		if update.Tip.Header != header || update.Final.Header != header || !bytes.Equal(update.Tip.State, state) || !bytes.Equal(update.Final.State, state) {
+			t.Errorf("tip is %+v and final block is %+v; expected %+v", update.Tip, update.Final, header)
+		}
+		for _, block := range update.Blocks {
+			if writeCount += len(block.Transactions); len(block.Transactions) > api.MaxSeenWrites {
+				t.Errorf("a block has %d transactions; expected at most %d", len(block.Transactions), api.MaxSeenWrites)
+			}
+		}
+		if writeCount >= expectedWrites {
+			cancel()
+		}
+	})
+	limit := burstWrites + 3*int(genesis.Ledger.WritesPerBlock)*int(time.Since(start)/genesis.Ledger.BlockInterval())
+	if writeCount < expectedWrites || writeCount > limit {
+		t.Errorf("the follower delivered %d writes; expected %d to %d", writeCount, expectedWrites, limit)
+	}
+}
