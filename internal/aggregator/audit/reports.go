@@ -12,6 +12,9 @@ const (
 	maxGraceBlocks = 4
 	// staleCommitmentBlocks is the age at which a commitment that the log has passed is fetched and relayed.
 	staleCommitmentBlocks = 8
+	// maxLagEpochs is how long this node's own lag defers an overdue report. Without
+	// a limit, a server that commits to an endless valid log would never get a verdict.
+	maxLagEpochs = 4
 )
 
 // relay holds the server's commitments that this node may post.
@@ -31,6 +34,8 @@ type deadline struct {
 	// laterView is the result of findLaterView since the tip was at laterHeight.
 	laterView   protocol.Checkpoint
 	laterHeight uint64
+	// laggedBlocks counts the blocks in which the replay lagged since the server last owed nothing. laggedHeight is the last one.
+	laggedBlocks, laggedHeight uint64
 }
 
 // AddCommitment takes an unverified commitment from the server.
@@ -184,7 +189,7 @@ func (c *Core) updateDeadline(reason protocol.Reason, unaccounted *protocol.Chec
 	if deadline.report = nil; deadline.epoch != epoch {
 		deadline.epoch, deadline.startHeight = epoch, 0
 	}
-	if reason == 0 || c.log.IsLagging || (isPostingProofs && c.canSettle(epoch)) {
+	if c.updateLag(reason) || reason == 0 || (isPostingProofs && c.canSettle(epoch)) {
 		return nil
 	}
 	if deadline.startHeight == 0 {
@@ -197,6 +202,17 @@ func (c *Core) updateDeadline(reason protocol.Reason, unaccounted *protocol.Chec
 		deadline.report = &protocol.OverdueReport{Epoch: epoch, Height: c.tipHeight, Reason: reason, Unaccounted: unaccounted}
 	}
 	return deadline.report
+}
+
+// updateLag reports whether the replay's lag defers an overdue report for reason at the tip.
+func (c *Core) updateLag(reason protocol.Reason) bool {
+	deadline := &c.deadline
+	if reason == 0 {
+		deadline.laggedBlocks = 0
+	} else if c.log.IsLagging && c.tipHeight > deadline.laggedHeight {
+		deadline.laggedBlocks, deadline.laggedHeight = deadline.laggedBlocks+1, c.tipHeight
+	}
+	return c.log.IsLagging && deadline.laggedBlocks <= maxLagEpochs*c.parameters.EpochBlocks
 }
 
 // canSettle reports whether this node holds everything that epoch needs from

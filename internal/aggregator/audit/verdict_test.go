@@ -99,6 +99,19 @@ func TestOwnLagIsNotOverdue(t *testing.T) {
 	c.requireOutcomes("consistent", "consistent")
 }
 
+// A server can keep every aggregator lagging by feeding full pages of valid entries.
+func TestEndlessReplayEndsUnverified(t *testing.T) {
+	c := newCluster(t, 0)
+	for _, m := range c.members {
+		m.isReplayStopped, m.log.status.IsLagging = true, true
+	}
+	c.attestView(writeKey(c.server, "key", "second"), 0, 1, 2)
+	c.finishEpoch(3)
+	c.requireOutcomes()
+	c.finishEpoch(6)
+	c.requireOutcomes(slices.Repeat([]string{"unverified:log_withheld"}, 6)...)
+}
+
 func TestLedgerOutageDelaysVerdicts(t *testing.T) {
 	c := newCluster(t, 0)
 	c.attestView(writeKey(c.server, "key", "second"), 0, 1, 2)
