@@ -117,3 +117,16 @@ func TestMembershipPlan(t *testing.T) {
 		}
 	}
 }
+
+func TestEntryAfterAGapIsNotApplied(t *testing.T) {
+	c := new(Cluster)
+	c.applied.Store(&appliedState{Position: raftlog.Position{Term: 1, Index: 5}})
+	for _, test := range []struct {
+		index     uint64
+		isApplied bool
+	}{{7, false}, {6, true}, {8, false}, {7, true}} {
+		if err := c.applyEntry(&raftpb.Entry{Index: &test.index, Data: []byte{fragmentContinued}}); (err == nil) != test.isApplied {
+			t.Errorf("entry %d: error is %v; expected it to be applied: %t", test.index, err, test.isApplied)
+		}
+	}
+}

@@ -69,6 +69,10 @@ func (c *Cluster) applyEntry(entry *raftpb.Entry) error {
 	if entry.GetIndex() <= next.Index {
 		return nil // A downloaded snapshot includes it.
 	}
+	// The source of a snapshot may have restarted from an old disk after its offer. A restart recovers from that.
+	if expected := next.Index + uint64(len(c.fragments)) + 1; entry.GetIndex() != expected {
+		return fmt.Errorf("the store expects Raft entry %d", expected)
+	}
 	data, fragments := entry.GetData(), c.fragments
 	isFragment := entry.GetType() == raftpb.EntryNormal && len(data) > 0
 	if isFragment && data[0] == fragmentContinued {
