@@ -39,4 +39,4 @@ faults:
   - {at: 480s, kind: ledger_outage, duration: 20s}
   - {at: 510s, kind: ledger_flood, duration: 30s}
   - {at: 550s, kind: restart_cluster, duration: 2s}
-expect: {convicted: false}
+expect: {convicted: false, unverified: false, completed_fraction: 0.99}

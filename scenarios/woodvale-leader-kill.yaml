@@ -18,4 +18,4 @@ readers:
   clock_skew: 30s
 faults:
   - {at: 40s, kind: kill, role: server, duration: 10s, every: 50s}
-expect: {convicted: false, unverified: false}
+expect: {convicted: false, unverified: false, completed_fraction: 0.999}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/simulation/history"
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // checkCoverage counts a key's successful operations, and checks the part of G5
@@ -13,12 +14,26 @@ func (c *checker) checkCoverage(totals *keyTotals, key history.KeyHistory) {
 	isRequired := c.requiresAttestations()
 	for index := range key.Operations {
 		operation := &key.Operations[index]
+		if operation.IsWrite {
+			c.explainEmptyAttestations(totals, operation)
+		}
 		if !operation.IsOK() {
 			continue
 		}
 		totals.operationCount++
 		if attestation, isAbandoned := c.coverage.Find(operation); isRequired && attestation == nil && !isAbandoned {
 			totals.g5.addf("key %q: %s is in no attestation", key.Key, describeRow(operation))
+		}
+	}
+}
+
+// explainEmptyAttestations selects the empty attestations that were sent while write was unfinished.
+// The SDK reads a key's version before it writes; that read gives a view, but is no operation.
+func (c *checker) explainEmptyAttestations(totals *keyTotals, write *row) {
+	for _, empty := range c.emptyAttestations[write.Client] {
+		isUnfinished := !write.IsOK() || write.Number >= empty.FirstOperation
+		if isUnfinished && write.Invoked <= empty.Invoked && !slices.Contains(totals.explainedAttestations, empty) {
+			totals.explainedAttestations = append(totals.explainedAttestations, empty)
 		}
 	}
 }
@@ -33,11 +48,10 @@ func (c *checker) checkAttestations(totals *keyTotals) Result {
 			switch {
 			case !c.hasRunEvent():
 				continue
-			case isEmpty(attestation):
-				if !c.victims[client] && !isContinuation(attestation, attestations) {
-					totals.g5.addf("client %d attested in epoch %d without an operation", client, attestation.Epoch)
-				}
+			case isEmpty(attestation) && (c.victims[client] || isContinuation(attestation, attestations)):
 				continue
+			case isEmpty(attestation) && !slices.Contains(totals.explainedAttestations, attestation):
+				totals.g5.addf("client %d attested in epoch %d without an operation", client, attestation.Epoch)
 			case attestation.OperationCount > 0 && attestation.FirstOperation < endOperation:
 				totals.g5.addf("client %d attested its operation %d twice", client, attestation.FirstOperation)
 			}
@@ -65,11 +79,10 @@ func isEmpty(attestation history.Attestation) bool {
 	return attestation.OperationCount == 0 && attestation.RejectedCount == 0
 }
 
-// isContinuation reports whether an empty attestation accompanies another of its
-// client's. The SDK sends one with the views that do not fit in the first.
+// isContinuation reports whether an empty attestation directly follows one that has no room for another view.
 func isContinuation(empty history.Attestation, attestations []history.Attestation) bool {
 	return slices.ContainsFunc(attestations, func(other history.Attestation) bool {
-		return !isEmpty(other) && max(other.Epoch, empty.Epoch)-min(other.Epoch, empty.Epoch) <= 1
+		return other != empty && other.ViewCount == protocol.MaxViews && other.GetEndOperation() == empty.FirstOperation
 	})
 }
 

@@ -35,6 +35,8 @@ type checker struct {
 	// firstConviction is when a validator first reported a conviction.
 	firstConviction history.Time
 	victims         map[history.ClientID]bool
+	// emptyAttestations have neither an operation nor a rejected response.
+	emptyAttestations map[history.ClientID][]history.Attestation
 }
 
 // keyTotals accumulates the checks that run on each key.
@@ -42,6 +44,7 @@ type keyTotals struct {
 	linearizability, g1, g2, g5                      failures
 	operationCount, violationCount, attestedCount    int
 	savedCount, droppedCount, unsavedCount, keyCount int
+	explainedAttestations                            []history.Attestation
 }
 
 func (t *keyTotals) merge(other *keyTotals) {
@@ -56,13 +59,19 @@ func (t *keyTotals) merge(other *keyTotals) {
 	t.droppedCount += other.droppedCount
 	t.unsavedCount += other.unsavedCount
 	t.keyCount += other.keyCount
+	t.explainedAttestations = append(t.explainedAttestations, other.explainedAttestations...)
 }
 
 // RunChecks returns the results named "linearizability" and "G1" to "G7".
 func RunChecks(h *history.History, coverage *history.Coverage, options Options) []Result {
 	c := &checker{
 		History: h, Options: options, run: h.GetRun(), coverage: coverage, verdicts: h.ListFirstVerdicts(),
-		firstConviction: never, victims: map[history.ClientID]bool{},
+		firstConviction: never, victims: map[history.ClientID]bool{}, emptyAttestations: map[history.ClientID][]history.Attestation{},
+	}
+	for _, attestation := range h.Attestations {
+		if isEmpty(attestation) {
+			c.emptyAttestations[attestation.Client] = append(c.emptyAttestations[attestation.Client], attestation)
+		}
 	}
 	for _, conviction := range h.Convictions {
 		c.firstConviction = min(c.firstConviction, conviction.Observed)
@@ -133,4 +142,13 @@ func CompareExpectation(h *history.History, expect scenario.Expect) Result {
 		found.addf("unverified is %t; expected %t", isUnverified, *expect.Unverified)
 	}
 	return found.getResult("expect", "convicted is %t and unverified is %t", isConvicted, isUnverified)
+}
+
+// CheckCompletion fails if the load completed less than minFraction of the offered operations.
+func CheckCompletion(completedCount, offeredCount uint64, minFraction float64) Result {
+	var found failures
+	if float64(completedCount) < minFraction*float64(offeredCount) {
+		found.addf("%d of %d offered operations completed; expect.completed_fraction is %g", completedCount, offeredCount, minFraction)
+	}
+	return found.getResult("completion", "%d of %d offered operations completed, at least the fraction %g", completedCount, offeredCount, minFraction)
 }

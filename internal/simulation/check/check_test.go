@@ -282,8 +282,13 @@ func TestAttestationsCheck(t *testing.T) {
 	}
 	runCheckCases(t, []checkCase{
 		{"operation without an attestation", "G5", "is in no attestation", func(f *fixture) { f.remove(&f.readAttestation) }},
-		{"attestation without an operation", "G5", "without an operation", func(f *fixture) { f.add(new(newAttestation(reader, 2, 2, 0))) }},
-		{"views that need a second attestation", "", "", func(f *fixture) { f.add(new(newAttestation(reader, 0, 2, 0))) }},
+		{"attestation without an operation", "G5", "without an operation", func(f *fixture) { f.add(new(newAttestation(reader, 0, 2, 0))) }},
+		{"views that need a second attestation", "", "", func(f *fixture) {
+			f.readAttestation.ViewCount = protocol.MaxViews
+			f.add(new(newAttestation(reader, 0, 2, 0)))
+		}},
+		{"version lookup of an unfinished write", "", "", func(f *fixture) { f.add(new(newAttestation(publisher, 0, 1, 0))) }},
+		{"publisher without an unfinished write", "G5", "without an operation", func(f *fixture) { f.add(new(newAttestation(publisher, 0, 3, 0))) }},
 		{"operation attested twice", "G5", "twice", func(f *fixture) { f.add(new(newAttestation(reader, 1, 1, 1))) }},
 		{"three attestations in one epoch and session", "G5", "more than once per epoch", func(f *fixture) { attestOften(f, false) }},
 		{"three sessions in one epoch", "", "", func(f *fixture) { attestOften(f, true) }},
@@ -301,6 +306,14 @@ func TestOutageAndCostChecks(t *testing.T) {
 			f.editVerdicts(3, 4, func(verdict *history.Verdict) { verdict.LedgerWrites = 1200 })
 			f.add(&history.DirectPost{Client: reader, Observed: 110 * second})
 		}},
+		{"direct lane used only in an earlier epoch", "G7", "1200 ledger writes", func(f *fixture) {
+			f.editVerdicts(3, 4, func(verdict *history.Verdict) { verdict.LedgerWrites = 1200 })
+			f.add(&history.DirectPost{Client: reader, Observed: 10 * second})
+		}},
+		{"cheat without a conviction", "G7", "601 ledger writes", func(f *fixture) {
+			f.editVerdicts(3, 4, func(verdict *history.Verdict) { verdict.LedgerWrites = 601 })
+			f.add(&history.Cheat{Kind: scenario.CheatFalseAccusation})
+		}},
 		{"too much contract work", "G7", "100000 hashes", func(f *fixture) {
 			f.editVerdicts(3, 4, func(verdict *history.Verdict) { verdict.HashCount = 100_000 })
 		}},
@@ -316,6 +329,14 @@ func TestCompareExpectation(t *testing.T) {
 		{}: true, {Convicted: new(false), Unverified: new(false)}: true, {Convicted: new(true)}: false, {Unverified: new(true)}: false,
 	} {
 		if result := CompareExpectation(recorded, expect); result.Passed != hasPassed {
+			t.Errorf("result is %+v; expected passed %t", result, hasPassed)
+		}
+	}
+}
+
+func TestShedOperationsFailTheCompletionCheck(t *testing.T) {
+	for completedCount, hasPassed := range map[uint64]bool{1000: true, 999: true, 998: false} {
+		if result := CheckCompletion(completedCount, 1000, 0.999); result.Passed != hasPassed {
 			t.Errorf("result is %+v; expected passed %t", result, hasPassed)
 		}
 	}

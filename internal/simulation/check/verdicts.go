@@ -153,17 +153,30 @@ func (c *checker) checkAuditCost() Result {
 func (c *checker) getWriteLimit(previous, verdict history.FinalRecord) uint64 {
 	blockCount := max(c.run.Ledger.EpochBlocks, verdict.Height-min(verdict.Height, previous.Height))
 	senderCount := uint64(c.run.AggregatorGroupCount*c.run.AggregatorGroupSize + 1)
-	var evidenceWrites uint64
-	for _, cheat := range c.Cheats {
-		if cheat.Started <= verdict.Observed { // each sender may post the largest evidence of it
-			evidenceWrites += senderCount * protocol.CountWrites(protocol.MaxTransactionBytes)
+	convictions := map[uint64]bool{}
+	for _, conviction := range c.Convictions {
+		if previous.Height <= conviction.Height && conviction.Height <= verdict.Height {
+			convictions[conviction.Number] = true
 		}
 	}
+	// The contract takes one transaction per conviction.
+	evidenceWrites := uint64(len(convictions)) * protocol.CountWrites(protocol.MaxTransactionBytes)
 	writesPerBlock := senderCount * writesPerSenderAndBlock
-	if slices.ContainsFunc(c.DirectPosts, func(post history.DirectPost) bool { return post.Observed <= verdict.Observed }) {
+	if c.isDirectLaneUsed(previous.Decided-c.run.Ledger.EpochDuration(), verdict.Decided) {
 		writesPerBlock += directWritesPerBlock
 	}
 	return blockCount*writesPerBlock + evidenceWrites
+}
+
+// isDirectLaneUsed reports whether a direct attestation may have been posted between start and end.
+// The SDK reports only the first post, and repeats it until the attestation is covered or the client closes.
+func (c *checker) isDirectLaneUsed(start, end history.Time) bool {
+	return slices.ContainsFunc(c.DirectPosts, func(post history.DirectPost) bool {
+		isCovered := func(attestation history.Attestation) bool {
+			return post.Observed <= attestation.Returned && attestation.Returned < start
+		}
+		return post.Observed <= end+c.run.Ledger.BlockInterval() && !slices.ContainsFunc(c.coverage.Clients[post.Client], isCovered)
+	})
 }
 
 // listSteadyVerdicts returns the consistent verdicts whose cost accrued during the load and before any cheat.

@@ -125,6 +125,7 @@ type Attestation struct {
 	FirstOperation uint32 `json:"first_operation"`
 	OperationCount uint32 `json:"operation_count"`
 	RejectedCount  uint32 `json:"rejected_count,omitempty"`
+	ViewCount      uint32 `json:"views,omitempty"`
 	ByteCount      uint32 `json:"bytes"`
 	IsDirect       bool   `json:"direct,omitempty"`
 	// EndsSession is false for an attestation that an epoch boundary caused.

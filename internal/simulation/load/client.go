@@ -195,7 +195,7 @@ func (c *Client) recordAttestation(result client.AttestationResult) {
 	attestation := &history.Attestation{
 		Client: c.ID, Epoch: result.Epoch, Invoked: recorder.ConvertTime(result.SentAt.Add(-c.clock.offset)), Returned: recorder.Now(),
 		FirstOperation: uint32(result.FirstOperation), OperationCount: uint32(result.OperationCount),
-		RejectedCount: uint32(result.RejectedCount), ByteCount: uint32(result.ByteCount), IsDirect: result.Direct,
+		RejectedCount: uint32(result.RejectedCount), ViewCount: uint32(result.ViewCount), ByteCount: uint32(result.ByteCount), IsDirect: result.Direct,
 	}
 	attestation.EndsSession = attestation.GetEndOperation()-1 <= c.sessionEnd.Load()
 	if !result.Direct {

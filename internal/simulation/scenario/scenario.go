@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -153,6 +154,20 @@ type Burst struct {
 type Expect struct {
 	Convicted  *bool `yaml:"convicted"`
 	Unverified *bool `yaml:"unverified"`
+	// CompletedFraction is the least share of the offered operations that must complete.
+	CompletedFraction *float64 `yaml:"completed_fraction"`
+}
+
+// GetMinCompletedFraction returns expect.completed_fraction. The default is 0.999, or 0
+// if a fault hits the servers, because any share of the load may then fall into an outage.
+func (s *Scenario) GetMinCompletedFraction() float64 {
+	if s.Expect.CompletedFraction != nil {
+		return *s.Expect.CompletedFraction
+	}
+	if slices.ContainsFunc(s.Faults, func(fault Fault) bool { return fault.Role == RoleServer || fault.Kind == FaultRestartCluster }) {
+		return 0
+	}
+	return 0.999
 }
 
 // NewDefault returns a scenario that has every default and none of the required fields.

@@ -109,6 +109,7 @@ func (s *Scenario) validateTraffic() error {
 		checkRange("readers.reads_per_second", s.Readers.ReadsPerSecond, 0, maxRate),
 		checkRange("readers.missing_key_fraction", s.Readers.MissingKeyFraction, 0, 1),
 		checkRange("readers.session_duration", s.Readers.SessionDuration, minSessionDuration, maxDuration),
+		checkOptionalRange("expect.completed_fraction", s.Expect.CompletedFraction, 1),
 		checkRange("readers.abandon_fraction", s.Readers.AbandonFraction, 0, 1),
 		checkChoice("readers.attest", s.Readers.Attest, AttestOnClose, AttestEpochBoundary, AttestDirect),
 		checkRange("readers.clock_skew", s.Readers.ClockSkew, 0, 3650*maxDuration))
