@@ -13,7 +13,7 @@ import (
 	"go.etcd.io/bbolt"
 	bbolterrors "go.etcd.io/bbolt/errors"
 
-	"github.com/tallyrod/tallyrod/internal/keyfile"
+	"github.com/tallyrod/tallyrod/internal/durable"
 )
 
 const (
@@ -36,7 +36,7 @@ func OpenDirectoryStore(ctx context.Context, directory string) (*DirectoryStore,
 	path := filepath.Join(directory, stateFileName)
 	// bbolt would not sync the directory entry of a file that it creates.
 	if _, err := os.Stat(path); err != nil {
-		if err := keyfile.CreatePrivateFile(path, nil); err != nil && !errors.Is(err, fs.ErrExist) {
+		if err := durable.CreateFile(path, nil, 0o600); err != nil && !errors.Is(err, fs.ErrExist) {
 			return nil, fmt.Errorf("state directory %s: %w", directory, err)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/deployment"
 	"github.com/tallyrod/tallyrod/internal/devnet"
 	"github.com/tallyrod/tallyrod/internal/node"
+	"github.com/tallyrod/tallyrod/internal/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -95,7 +96,7 @@ func checkUnexpectedExit(t *testing.T, cluster *devnet.Cluster) {
 	if err := syscall.Kill(cluster.GetPID(cluster.Nodes[1]), syscall.SIGKILL); err != nil {
 		t.Fatal(err)
 	}
-	waitUntil(t, "the exit is reported", func() bool { return cluster.CheckExits() != nil })
+	testutil.WaitUntil(t, commandTimeout, "the exit is reported", func() bool { return cluster.CheckExits() != nil })
 	if message := cluster.CheckExits().Error(); !strings.Contains(message, "validator-1 exited (signal: killed)") {
 		t.Errorf("the report is %q", message)
 	}

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/tallyrod/tallyrod/internal/testutil"
 	"github.com/tallyrod/tallyrod/internal/verdicts"
 )
 
@@ -92,10 +93,10 @@ func TestNoNodeOutlivesAKilledSupervisor(t *testing.T) {
 	}
 	supervisor, nodes := d.startDevnet(smallDevnetFlags)
 	d.startProcess("fault pause --directory . --duration 1h --nodes " + nodes[0].Name)
-	waitUntil(t, "the node is paused", func() bool { return getProcessState(nodes[0].PID) == "T" })
+	testutil.WaitUntil(t, commandTimeout, "the node is paused", func() bool { return getProcessState(nodes[0].PID) == "T" })
 	supervisor.stopWith(syscall.SIGKILL)
 	for _, n := range nodes {
-		waitUntil(t, n.Name+" has exited", func() bool { return strings.Trim(getProcessState(n.PID), "Z") == "" })
+		testutil.WaitUntil(t, commandTimeout, n.Name+" has exited", func() bool { return strings.Trim(getProcessState(n.PID), "Z") == "" })
 	}
 	d.startDevnet("")
 	d.runCommand("fault fork --depth 1 --directory .")

@@ -20,6 +20,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/migration"
 	"github.com/tallyrod/tallyrod/internal/mirror"
 	"github.com/tallyrod/tallyrod/internal/simulation/cheat"
+	"github.com/tallyrod/tallyrod/internal/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -81,7 +82,7 @@ func (c *ownerCluster) saveWrites(configName string, mutations ...client.Mutatio
 
 func (c *ownerCluster) waitForStatus(reader *client.Client, description string, isDone func(*client.AuditStatus) bool) {
 	c.Helper()
-	waitUntil(c.T, description, func() bool {
+	testutil.WaitUntil(c.T, commandTimeout, description, func() bool {
 		status, err := reader.Network().GetAuditStatus(c.Context())
 		return err == nil && isDone(status)
 	})
@@ -101,7 +102,7 @@ func (c *ownerCluster) waitUntilConsistent(reader *client.Client, generation uin
 // readItem returns the first answer that reader accepts.
 func (c *ownerCluster) readItem(reader *client.Client, key string) (item client.Item) {
 	c.Helper()
-	waitUntil(c.T, "a read of "+key, func() bool {
+	testutil.WaitUntil(c.T, commandTimeout, "a read of "+key, func() bool {
 		var err error
 		item, err = reader.Get(c.Context(), key)
 		return err == nil
@@ -311,7 +312,7 @@ func (c *ownerCluster) waitUntilPruned(index uint64) {
 	c.expectNoError(err)
 	defer remote.Close()
 	for _, n := range c.cluster.ListNodes(deployment.RoleAggregator) {
-		waitUntil(c.T, n.Name+" has pruned", func() bool {
+		testutil.WaitUntil(c.T, commandTimeout, n.Name+" has pruned", func() bool {
 			err := remote.NewSource(c.Context(), n.Endpoint)(protocol.RouteEntries, &protocol.EntriesRequest{Start: index}, new(protocol.EntriesResponse))
 			return protocol.HasCode(err, protocol.CodePruned)
 		})

@@ -143,12 +143,3 @@ func getProcessState(pid int) string {
 	state := strings.TrimSpace(string(output))
 	return state[:min(1, len(state))]
 }
-
-func waitUntil(t *testing.T, description string, isDone func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(commandTimeout); !isDone(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout until %s", description)
-		}
-	}
-}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -21,7 +22,7 @@ func TestClientCommands(t *testing.T) {
 	signalAggregators(nodes, 2, syscall.SIGSTOP)
 	defer signalAggregators(nodes, 2, syscall.SIGCONT)
 	d.expectValue("demo/key", "second")
-	waitUntil(t, "status names the paused aggregators", func() bool { return strings.Contains(d.runCommand("status"), "from the aggregators https://") })
+	testutil.WaitUntil(t, commandTimeout, "status names the paused aggregators", func() bool { return strings.Contains(d.runCommand("status"), "from the aggregators https://") })
 }
 
 func signalAggregators(nodes []nodeSummary, count int, signal syscall.Signal) {

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/node"
 	"github.com/tallyrod/tallyrod/internal/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/server"
+	"github.com/tallyrod/tallyrod/internal/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -25,34 +26,27 @@ func newDescription() Description {
 	}
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func TestCreatedFilesDescribeOneDeployment(t *testing.T) {
 	description := newDescription()
 	description.TickInterval = 7 * time.Millisecond
 	created, _, err := Create(t.TempDir(), description)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	loaded, err := Load(created.Directory)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if loaded.Genesis.ID() != created.Genesis.ID() || !reflect.DeepEqual(loaded.Nodes, created.Nodes) {
 		t.Fatalf("loaded %+v, expected %+v", loaded, created)
 	}
 	endpoints := slices.Concat(loaded.Genesis.Validators, loaded.Genesis.Log.Servers, slices.Concat(loaded.Genesis.Log.AggregatorGroups...))
 	for index, n := range loaded.Nodes {
 		key, err := n.LoadKey()
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if n.Endpoint != endpoints[index] || key.Public() != n.PublicKey {
 			t.Errorf("%s has endpoint %v and key %s, expected %v", n.Name, n.Endpoint, key.Public(), endpoints[index])
 		}
 	}
 	replica := loaded.ListNodes(RoleServer)[3]
 	config, err := node.LoadYAML[server.Config](replica.ConfigPath())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if len(config.Voters) != 3 || slices.Contains(config.Voters, replica.PublicKey) || config.Peers[3].Address != "[2001:db8::1]:7601" ||
 		config.ListenAddress != ":7600" || config.TickInterval != description.TickInterval || config.ControlKey != (protocol.PublicKey{}) {
 		t.Errorf("the read replica has configuration %+v", config)
@@ -64,9 +58,9 @@ func TestCreatedFilesDescribeOneDeployment(t *testing.T) {
 
 func TestLoopbackHostBindsLoopbackOnly(t *testing.T) {
 	created, _, err := Create(t.TempDir(), newDescription())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	config, err := node.LoadYAML[node.Config](created.Nodes[1].ConfigPath())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if config.ListenAddress != "127.0.0.1:7402" || config.PeerListenAddress != "127.0.0.1:7403" {
 		t.Errorf("listen addresses are %q and %q", config.ListenAddress, config.PeerListenAddress)
 	}
@@ -77,7 +71,7 @@ func TestGivenKeysAreNotGenerated(t *testing.T) {
 	description.SigningKey = protocoltest.NewKey("signing").Public()
 	description.Validators[2].PublicKey = protocoltest.NewKey("validator").Public()
 	created, keyFiles, err := Create(t.TempDir(), description)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	givenCount := 0
 	for _, file := range keyFiles {
 		if _, err := os.Stat(file.Path); (err == nil) != file.IsGenerated {
@@ -95,7 +89,7 @@ func TestGivenKeysAreNotGenerated(t *testing.T) {
 
 func TestOneExistingFileStopsAllWrites(t *testing.T) {
 	directory := t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(directory, OwnerKeyFileName), nil, 0o600))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, OwnerKeyFileName), nil, 0o600))
 	_, _, err := Create(directory, newDescription())
 	if entries, _ := os.ReadDir(directory); !errors.Is(err, fs.ErrExist) || len(entries) != 1 {
 		t.Errorf("Create returned %v and left %d files", err, len(entries))

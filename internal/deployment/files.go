@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/aggregator"
+	"github.com/tallyrod/tallyrod/internal/durable"
 	"github.com/tallyrod/tallyrod/internal/keyfile"
 	"github.com/tallyrod/tallyrod/internal/ledger"
 	"github.com/tallyrod/tallyrod/internal/node"
@@ -34,12 +35,12 @@ func CreateFile(path string, value any) (err error) {
 		content, err = yaml.Marshal(value)
 	}
 	if err == nil {
-		err = keyfile.CreatePrivateFile(path, content)
+		err = durable.CreateFile(path, content, 0o644)
 	}
 	if err != nil {
 		return fmt.Errorf("create %s: %w", path, err)
 	}
-	return os.Chmod(path, 0o644)
+	return nil
 }
 
 // NewClientConfig returns a client configuration beside a genesis file. keyFile is empty for a reader.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/deployment"
 	"github.com/tallyrod/tallyrod/internal/node"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -216,7 +217,7 @@ func (c *Cluster) startNodes(ctx context.Context, nodes []*deployment.Node) erro
 // waitForNode waits until check accepts n. It fails as soon as one of started exits.
 func (c *Cluster) waitForNode(ctx context.Context, n *deployment.Node, started []*deployment.Node, check func(context.Context, *deployment.Node) error) error {
 	var reason error
-	err := waitUntil(ctx, readyPollInterval, func() (bool, error) {
+	err := wait.Until(ctx, readyPollInterval, func() (bool, error) {
 		for _, other := range started {
 			if p := c.supervisor.getProcess(other); p.hasExited() {
 				return false, p.describeExit()

@@ -16,9 +16,16 @@ import (
 	"github.com/tallyrod/tallyrod/internal/node"
 	"github.com/tallyrod/tallyrod/internal/server"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/wait"
 )
 
-const leaderTimeout = 10 * time.Second
+const (
+	leaderTimeout     = 10 * time.Second
+	readyPollInterval = 20 * time.Millisecond
+	stopPollInterval  = time.Millisecond
+	// probeTimeout is the time after which a node counts as not answering.
+	probeTimeout = 2 * time.Second
+)
 
 // Controller reaches the nodes of a devnet through the network. It is safe for concurrent use.
 type Controller struct {
@@ -95,7 +102,7 @@ func (c *Controller) FindLeader(ctx context.Context) (leader *deployment.Node, e
 	ctx, cancel := context.WithTimeoutCause(ctx, leaderTimeout, fmt.Errorf("no server is leader after %s", leaderTimeout))
 	defer cancel()
 	voters := c.ListNodes(deployment.RoleServer)[:len(c.Description.Servers)]
-	err = waitUntil(ctx, readyPollInterval, func() (bool, error) {
+	err = wait.Until(ctx, readyPollInterval, func() (bool, error) {
 		statuses := make([]server.Status, len(voters))
 		callNodes(voters, func(index int, n *deployment.Node) error {
 			content, err := fetchPath(ctx, n, server.StatusPath)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/deployment"
+	"github.com/tallyrod/tallyrod/internal/wait"
 )
 
 const defaultDiskAge = 5 * time.Second
@@ -104,7 +105,7 @@ func (c *Cluster) wipeDisks(ctx context.Context, fault *Fault, targets []*proces
 		return "", err
 	}
 	fault.notifyStart()
-	return fmt.Sprintf("the processes died of SIGKILL and lost all %d bytes of their data", byteCount), waitFor(ctx, fault.Duration)
+	return fmt.Sprintf("the processes died of SIGKILL and lost all %d bytes of their data", byteCount), wait.Sleep(ctx, fault.Duration)
 }
 
 func (c *Cluster) restoreOldDisks(ctx context.Context, fault *Fault, targets []*process) (string, error) {
@@ -117,7 +118,7 @@ func (c *Cluster) restoreOldDisks(ctx context.Context, fault *Fault, targets []*
 			delay = cmp.Or(fault.DiskAge, defaultDiskAge)
 		}
 	}
-	if err := waitFor(ctx, delay); err != nil {
+	if err := wait.Sleep(ctx, delay); err != nil {
 		return "", err
 	}
 	if _, err := deleteDisks(fault, targets); err != nil {
@@ -135,5 +136,5 @@ func (c *Cluster) restoreOldDisks(ctx context.Context, fault *Fault, targets []*
 		}
 	}
 	fault.notifyStart()
-	return fmt.Sprintf("the processes died of SIGKILL and got back their data of %s earlier", maxAge.Round(time.Millisecond)), waitFor(ctx, fault.Duration)
+	return fmt.Sprintf("the processes died of SIGKILL and got back their data of %s earlier", maxAge.Round(time.Millisecond)), wait.Sleep(ctx, fault.Duration)
 }

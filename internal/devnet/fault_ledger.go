@@ -15,6 +15,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/deployment"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -67,7 +68,7 @@ func (c *Controller) injectOutage(ctx context.Context, fault *Fault, observation
 	if refusal == nil && c.Genesis.GetSlot(time.Now()) < endSlot {
 		return errors.New("no effect: a validator accepted a write")
 	}
-	if err := waitFor(ctx, time.Until(c.Genesis.GetSlotStart(endSlot))); err != nil {
+	if err := wait.Sleep(ctx, time.Until(c.Genesis.GetSlotStart(endSlot))); err != nil {
 		return err
 	}
 	blocks, err := c.listCanonicalBlocks(ctx, firstSlot, endSlot)
@@ -101,14 +102,14 @@ func (c *Controller) injectFlood(ctx context.Context, fault *Fault, observation 
 				case protocol.HasCode(err, protocol.CodeOverloaded):
 					refusedCount.Add(1)
 				default: // leave the rate to the validators that are up
-					_ = waitFor(floodCtx, probeTimeout)
+					_ = wait.Sleep(floodCtx, probeTimeout)
 				}
 			}
 		})
 	}
 	fault.notifyStart()
 	senders.Wait()
-	if err := waitFor(ctx, parameters.BlockInterval()); err != nil {
+	if err := wait.Sleep(ctx, parameters.BlockInterval()); err != nil {
 		return err
 	}
 	blocks, err := c.listCanonicalBlocks(ctx, firstSlot, c.Genesis.GetSlot(time.Now())+1)

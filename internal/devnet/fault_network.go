@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/deployment"
 	"github.com/tallyrod/tallyrod/internal/node"
+	"github.com/tallyrod/tallyrod/internal/wait"
 )
 
 // networkFault is what one fault blocks on each node.
@@ -109,7 +110,7 @@ func (c *Controller) runNetworkFault(ctx context.Context, fault *Fault, observat
 		return err
 	}
 	fault.notifyStart()
-	waitError := waitFor(ctx, fault.Duration)
+	waitError := wait.Sleep(ctx, fault.Duration)
 	blockedCount, err := lift()
 	observation.Detail = fmt.Sprintf("%d calls and messages were blocked", blockedCount)
 	if err = errors.Join(waitError, err); err == nil && blockedCount == 0 {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/deployment"
+	"github.com/tallyrod/tallyrod/internal/wait"
 )
 
 // disrupter applies a fault to targets until it is over, and returns what it
@@ -74,7 +75,7 @@ func (c *Cluster) pauseNodes(ctx context.Context, fault *Fault, targets []*proce
 		}
 	}
 	fault.notifyStart()
-	if err := waitFor(ctx, fault.Duration); err != nil {
+	if err := wait.Sleep(ctx, fault.Duration); err != nil {
 		return "", err
 	}
 	for _, p := range targets {
@@ -107,7 +108,7 @@ func (c *Cluster) killNodes(ctx context.Context, fault *Fault, targets []*proces
 		return "", err
 	}
 	fault.notifyStart()
-	return fmt.Sprintf("the processes died of SIGKILL and stayed down for %s", fault.Duration), waitFor(ctx, fault.Duration)
+	return fmt.Sprintf("the processes died of SIGKILL and stayed down for %s", fault.Duration), wait.Sleep(ctx, fault.Duration)
 }
 
 func (c *Cluster) fillDisks(ctx context.Context, fault *Fault, targets []*process) (string, error) {
@@ -125,7 +126,7 @@ func (c *Cluster) fillDisks(ctx context.Context, fault *Fault, targets []*proces
 		}
 	}
 	fault.notifyStart()
-	if err := waitFor(ctx, fault.Duration); err != nil {
+	if err := wait.Sleep(ctx, fault.Duration); err != nil {
 		return "", err
 	}
 	exitedCount := 0

@@ -15,6 +15,7 @@ import (
 	"syscall"
 
 	"github.com/tallyrod/tallyrod/internal/deployment"
+	"github.com/tallyrod/tallyrod/internal/wait"
 )
 
 const (
@@ -153,7 +154,7 @@ func (p *process) kill() {
 // pause sends SIGSTOP and waits until the process has stopped. The caller must call resume, also after an error.
 func (p *process) pause(ctx context.Context) error {
 	p.sendSignal(syscall.SIGSTOP)
-	return waitUntil(ctx, stopPollInterval, func() (bool, error) {
+	return wait.Until(ctx, stopPollInterval, func() (bool, error) {
 		if p.hasExited() {
 			return false, p.describeExit()
 		}

@@ -12,9 +12,9 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"runtime"
 
+	"github.com/tallyrod/tallyrod/internal/durable"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -30,52 +30,12 @@ func Create(path string, key *protocol.PrivateKey) error {
 	seed := key.Seed()
 	encoded, err := x509.MarshalPKCS8PrivateKey(ed25519.NewKeyFromSeed(seed[:]))
 	if err == nil {
-		err = CreatePrivateFile(path, pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: encoded}))
+		err = durable.CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: encoded}), 0o600)
 	}
 	if err != nil {
 		return fmt.Errorf("create key file %s: %w", path, err)
 	}
 	return nil
-}
-
-// CreatePrivateFile writes any content with the guarantees of [Create].
-func CreatePrivateFile(path string, content []byte) error {
-	return writeFile(path, os.Link, func(file *os.File) error {
-		_, err := file.Write(content)
-		return err
-	})
-}
-
-// ReplaceFile is CreatePrivateFile for content that write streams, and it replaces any file at path.
-func ReplaceFile(path string, write func(*os.File) error) error {
-	return writeFile(path, os.Rename, write)
-}
-
-// writeFile fills and syncs a temporary file, and gives it its name with publish.
-func writeFile(path string, publish func(temporaryPath, path string) error, write func(*os.File) error) error {
-	directoryPath := filepath.Dir(path)
-	if err := os.MkdirAll(directoryPath, 0o700); err != nil {
-		return err
-	}
-	file, err := os.CreateTemp(directoryPath, "."+filepath.Base(path)+".*")
-	if err != nil {
-		return err
-	}
-	defer func() { _ = os.Remove(file.Name()) }()
-	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := publish(file.Name(), path); err != nil {
-		return errors.Unwrap(err) // the temporary name is of no use to the caller
-	}
-	if runtime.GOOS == "windows" { // directories cannot be synced
-		return nil
-	}
-	directory, err := os.Open(directoryPath)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // Load reads the key at path. It refuses a file that the group or others can

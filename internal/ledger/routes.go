@@ -42,24 +42,9 @@ func callCore[T any](v *validator, lane *lane, use func(*consensus.Core) (T, err
 	return result, err
 }
 
-// handleWire adapts a function of wire messages.
-func handleWire[Request any, P wire.Pointer[Request], Response wire.Message](handle func(context.Context, *Request) (Response, error)) transport.Handler {
-	return transport.Blocking(func(ctx context.Context, encoded []byte) ([]byte, error) {
-		request := new(Request)
-		if err := wire.Decode(encoded, P(request)); err != nil {
-			return nil, protocol.Errorf(protocol.CodeInvalid, "%v", err)
-		}
-		response, err := handle(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		return wire.Encode(response), nil
-	})
-}
-
 // handleQuery adapts a query of the core.
 func handleQuery[Request any, P wire.Pointer[Request], Response wire.Message](v *validator, query func(*consensus.Core, *Request) (Response, error)) transport.Handler {
-	return handleWire[Request, P](func(_ context.Context, request *Request) (Response, error) {
+	return transport.BlockingWire(func(_ context.Context, request P) (Response, error) {
 		return callCore(v, &v.queryLane, func(core *consensus.Core) (Response, error) { return query(core, request) })
 	})
 }
@@ -69,7 +54,7 @@ func (v *validator) registerRoutes() {
 	server.Handle(protocol.RouteSubmit, protocol.MaxTransactionBytes, transport.Blocking(func(_ context.Context, transaction []byte) ([]byte, error) {
 		return callCore(v, &v.submitLane, func(core *consensus.Core) ([]byte, error) { return nil, core.Submit(slices.Clone(transaction)) })
 	}))
-	server.Handle(api.RouteHeads, maxQueryBytes, handleWire(v.pollHeads))
+	server.Handle(api.RouteHeads, maxQueryBytes, transport.BlockingWire(v.pollHeads))
 	server.Handle(api.RouteState, maxQueryBytes, handleQuery(v, func(core *consensus.Core, hash *protocol.Hash) (protocol.Layout, error) {
 		state, err := core.GetState(*hash)
 		return func(c *wire.Codec) { c.Fixed(state) }, err

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/kvstore"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/ledger/consensus"
 	"github.com/tallyrod/tallyrod/internal/node"
@@ -45,7 +46,7 @@ type generation struct {
 type validator struct {
 	node    *node.Node
 	index   int
-	store   *store
+	store   store
 	network *network
 	metrics *metrics
 	// syncs holds the messages of each step that waits for a sync.
@@ -75,10 +76,10 @@ func Run(ctx context.Context, config Config, newApplication NewApplication) (err
 	v.generation.Store(&generation{ended: make(chan struct{})})
 	v.ctx, v.stop = context.WithCancelCause(ctx)
 	defer v.stop(nil)
-	if v.store, err = openStore(filepath.Join(config.DataDirectory, "ledger"), shell.Logger); err != nil {
+	if v.store.Store, err = kvstore.Open(filepath.Join(config.DataDirectory, "ledger"), shell.Logger); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, v.store.close()) }()
+	defer func() { err = errors.Join(err, v.store.Close()) }()
 	if err := v.open(config, newApplication); err != nil {
 		return err
 	}
@@ -167,7 +168,7 @@ func (v *validator) step(use func(*consensus.Core)) bool {
 
 func (v *validator) applyEffects(effects consensus.Effects) error {
 	v.network.sendAll(effects.Messages)
-	if err := v.store.apply(effects.Writes); err != nil {
+	if err := v.store.applyWrites(effects.Writes); err != nil {
 		return fmt.Errorf("write to the ledger's storage: %w", err)
 	}
 	if effects.Sync {
@@ -190,7 +191,7 @@ func (v *validator) runSyncs() error {
 				envelopes = append(envelopes, <-v.syncs...)
 			}
 			start := time.Now()
-			if err := v.store.sync(); err != nil {
+			if err := v.store.Sync(); err != nil {
 				return fmt.Errorf("sync the ledger's storage: %w", err)
 			}
 			v.metrics.syncDuration.Observe(time.Since(start).Seconds())

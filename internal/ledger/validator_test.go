@@ -6,12 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -21,6 +18,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/ledger/ledgertest"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/node"
+	"github.com/tallyrod/tallyrod/internal/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -36,92 +34,55 @@ type cluster struct {
 	controller *rpc.Controller
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-// findFreeAddresses returns loopback addresses below the ephemeral port range,
-// so that no outgoing connection takes one while its validator is down.
-func findFreeAddresses(t *testing.T, count int) (addresses []string) {
-	for port := 10_000 + rand.IntN(10_000); len(addresses) < count && port < 30_000; port++ {
-		if listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
-			addresses = append(addresses, listener.Addr().String())
-			requireNoError(t, listener.Close())
-		}
-	}
-	return addresses
-}
-
 func startCluster(t *testing.T, mode protocol.FinalityMode) *cluster {
 	const validatorCount = 7
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	c := &cluster{t: t, ctx: ctx, genesis: ledgertest.NewGenesis(validatorCount, mode), stops: make([]func(), validatorCount)}
 	c.genesis.StartTime, c.genesis.Ledger.BlockIntervalMillis = time.Now().Truncate(time.Millisecond), 100
-	directory, controlKey, addresses := t.TempDir(), protocol.GenerateKey(), findFreeAddresses(t, 2*validatorCount)
+	directory, controlKey := t.TempDir(), protocol.GenerateKey()
+	var addresses []string
 	var peers []node.PeerConfig
 	var controls []transport.Caller
 	for index := range validatorCount {
+		addresses = append(addresses, testutil.ReserveAddress(t))
 		c.genesis.Validators[index].URL = "https://" + addresses[index]
-		peers = append(peers, node.PeerConfig{PublicKey: c.genesis.Validators[index].PublicKey, Address: addresses[validatorCount+index]})
+		peers = append(peers, node.PeerConfig{PublicKey: c.genesis.Validators[index].PublicKey, Address: testutil.ReserveAddress(t)})
 		control, err := node.NewControlClient(controlKey, peers[index])
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		t.Cleanup(control.Close)
 		controls = append(controls, control)
 	}
 	encoded, err := json.Marshal(c.genesis)
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "genesis.json"), encoded, 0o600))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "genesis.json"), encoded, 0o600))
 	for index := range validatorCount {
 		config := ledger.Config{RetainedBlocks: 8, Config: node.Config{
 			GenesisFile: filepath.Join(directory, "genesis.json"), KeyFile: filepath.Join(directory, fmt.Sprint(index, ".key")),
 			DataDirectory: filepath.Join(directory, fmt.Sprint(index)), ListenAddress: addresses[index], PeerListenAddress: peers[index].Address,
 			Peers: peers, ControlKey: controlKey.Public(), LogLevel: "error",
 		}}
-		requireNoError(t, keyfile.Create(config.KeyFile, ledgertest.NewKey(index)))
+		testutil.RequireNoError(t, keyfile.Create(config.KeyFile, ledgertest.NewKey(index)))
 		c.configs = append(c.configs, config)
 		c.start(index)
 	}
 	c.controller = rpc.NewController(c.genesis, controls)
 	c.client, err = rpc.NewClient(c.genesis, rpc.Options{})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(c.client.Close)
 	return c
 }
 
-// runInBackground returns a function that cancels run and waits for it. The end of the test does the same.
-func (c *cluster) runInBackground(run func(context.Context) error) (stop func()) {
-	ctx, cancel := context.WithCancel(c.ctx)
-	done := make(chan error, 1)
-	go func() { done <- run(ctx) }()
-	stop = sync.OnceFunc(func() {
-		cancel()
-		if err := <-done; err != nil && !errors.Is(err, context.Canceled) {
-			c.t.Error(err)
-		}
-	})
-	c.t.Cleanup(stop)
-	return stop
-}
-
 func (c *cluster) start(index int) {
 	config := c.configs[index]
-	c.stops[index] = c.runInBackground(func(ctx context.Context) error {
+	c.stops[index] = testutil.RunInBackground(c.ctx, c.t, func(ctx context.Context) error {
 		return ledger.Run(ctx, config, func(*protocol.Genesis, *protocol.SignatureCache) api.Application { return ledgertest.Application{} })
 	})
 }
 
 func (c *cluster) waitUntil(description string, isDone func() bool) {
 	c.t.Helper()
-	for !isDone() {
-		if c.ctx.Err() != nil {
-			c.t.Fatalf("timeout while waiting until %s", description)
-		}
-		time.Sleep(20 * time.Millisecond)
-	}
+	testutil.WaitUntilInContext(c.ctx, c.t, description, isDone)
 }
 
 func (c *cluster) waitUntilFinal(validator int, height uint64) (status *api.Status) {
@@ -151,17 +112,17 @@ func receiveMatching[T any](c *cluster, channel <-chan T, matches func(T) bool) 
 func (c *cluster) checkFork(transaction []byte) api.Record {
 	t := c.t
 	updates, records := make(chan rpc.Update, 4096), make(chan api.Record, 16)
-	defer c.runInBackground(func(ctx context.Context) error {
+	defer testutil.RunInBackground(c.ctx, c.t, func(ctx context.Context) error {
 		return c.client.Follow(ctx, func(update rpc.Update) { updates <- update })
 	})()
-	defer c.runInBackground(func(ctx context.Context) error {
+	defer testutil.RunInBackground(c.ctx, c.t, func(ctx context.Context) error {
 		return c.client.FollowRecords(ctx, 0, func(record api.Record) error { records <- record; return nil })
 	})()
 	submitted := make(chan error, 1)
 	_, err := c.controller.InjectFork(c.ctx, rpc.ForkOptions{Depth: 6, OnStart: func() {
 		go func() { submitted <- c.client.Submit(c.ctx, transaction) }()
 	}})
-	requireNoError(t, errors.Join(err, <-submitted))
+	testutil.RequireNoError(t, errors.Join(err, <-submitted))
 
 	record := receiveMatching(c, records, func(api.Record) bool { return true })
 	var holders []protocol.Header
@@ -187,7 +148,7 @@ func (c *cluster) checkRefusals() {
 	if _, err := c.client.GetRecordProof(c.ctx, 99); !protocol.HasCode(err, protocol.CodeNotFound) {
 		c.t.Errorf("missing record: %v", err)
 	}
-	requireNoError(c.t, c.controller.InjectOutage(c.ctx, time.Hour, false))
+	testutil.RequireNoError(c.t, c.controller.InjectOutage(c.ctx, time.Hour, false))
 	if err := c.client.Submit(c.ctx, api.NewUnrelatedTransaction(nil)); !protocol.HasCode(err, protocol.CodeUnavailable) {
 		c.t.Errorf("submission during an outage: %v", err)
 	}
@@ -199,7 +160,7 @@ func TestClusterSurvivesForkWipeAndRestart(t *testing.T) {
 			c := startCluster(t, mode)
 			c.waitUntilFinal(0, 1)
 			c.stops[3]()
-			requireNoError(t, os.RemoveAll(c.configs[3].DataDirectory))
+			testutil.RequireNoError(t, os.RemoveAll(c.configs[3].DataDirectory))
 			record := c.checkFork(ledgertest.NewTransaction(api.ClassRegistered, 0, 0, 1))
 			c.checkRefusals()
 
@@ -212,24 +173,24 @@ func TestClusterSurvivesForkWipeAndRestart(t *testing.T) {
 			}
 			c.waitUntilFinal(3, finalHeight+5)
 			page, err := c.client.GetRecordPage(c.ctx, 3, 0)
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			var all []api.Record
 			err = c.client.VisitRecords(c.ctx, 0, func(record api.Record) error {
 				all = append(all, record)
 				return nil
 			})
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			proof, err := c.client.GetRecordProof(c.ctx, 0)
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			if len(all) != 1 || page[0].Block != record.Block || proof.Block != record.Block {
 				t.Fatalf("after the restart: records %+v, page %+v, proof %+v; expected %+v", all, page, proof, record)
 			}
 
 			encoded, err := json.Marshal(proof)
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			var decoded protocol.RecordProof
-			requireNoError(t, protocol.DecodeJSON(encoded, &decoded))
-			requireNoError(t, decoded.Verify(c.genesis, nil))
+			testutil.RequireNoError(t, protocol.DecodeJSON(encoded, &decoded))
+			testutil.RequireNoError(t, decoded.Verify(c.genesis, nil))
 		})
 	}
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/deployment"
 	"github.com/tallyrod/tallyrod/internal/directory"
-	"github.com/tallyrod/tallyrod/internal/keyfile"
+	"github.com/tallyrod/tallyrod/internal/durable"
 	"github.com/tallyrod/tallyrod/internal/mirror"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -160,8 +160,8 @@ func (m *migration) writeFiles(state *replayedState, saved protocol.TreeHead) (_
 		return nil, err
 	}
 	serverPath, aggregatorPath := m.successor.ListNodes(deployment.RoleServer)[0].InitialStatePath(), m.successor.ListNodes(deployment.RoleAggregator)[0].InitialStatePath()
-	err = keyfile.ReplaceFile(serverPath, func(serverFile *os.File) error {
-		return keyfile.ReplaceFile(aggregatorPath, func(aggregatorFile *os.File) error {
+	err = durable.StreamFile(serverPath, 0o600, func(serverFile *os.File) error {
+		return durable.StreamFile(aggregatorPath, 0o600, func(aggregatorFile *os.File) error {
 			return state.writeInitialState(directory.NewInitialStateWriter(serverFile, true), directory.NewInitialStateWriter(aggregatorFile, false))
 		})
 	})
@@ -187,7 +187,7 @@ func (m *migration) linkInitialStates() error {
 }
 
 func (m *migration) writeLaterWrites(writes []LaterWrite, summary *Summary) error {
-	return keyfile.ReplaceFile(m.getPath(LaterWritesFileName), func(file *os.File) error {
+	return durable.StreamFile(m.getPath(LaterWritesFileName), 0o600, func(file *os.File) error {
 		output := bufio.NewWriter(file)
 		encoder := json.NewEncoder(output)
 		for _, write := range writes {

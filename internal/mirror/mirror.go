@@ -16,7 +16,7 @@ import (
 	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
-	"github.com/tallyrod/tallyrod/internal/keyfile"
+	"github.com/tallyrod/tallyrod/internal/durable"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -118,7 +118,7 @@ func (m *Mirror) writeCurrentFile() error {
 	if err != nil {
 		return err
 	}
-	return keyfile.ReplaceFile(filepath.Join(m.options.Path, currentFileName), func(file *os.File) error {
+	return durable.StreamFile(filepath.Join(m.options.Path, currentFileName), 0o600, func(file *os.File) error {
 		_, err := file.Write(content)
 		return err
 	})

@@ -161,7 +161,8 @@ func TestListingMustBeCompleteAndSaved(t *testing.T) {
 		})
 	}
 	state := newLogState(log, 0)
-	remote := &Remote{Genesis: protocoltest.NewGenesis(1), view: &LedgerView{Final: &contract.State{Logs: []contract.LogState{*state}}}}
+	remote := &Remote{Genesis: protocoltest.NewGenesis(1)}
+	remote.view.Store(&LedgerView{Final: &contract.State{Logs: []contract.LogState{*state}}})
 	for expected, source := range map[string]directory.Source{
 		"":                     newSource(log, nil),
 		"at least the saved":   newSource(old, nil),

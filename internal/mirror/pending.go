@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/tallyrod/tallyrod/internal/keyfile"
+	"github.com/tallyrod/tallyrod/internal/durable"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -96,7 +96,7 @@ func (p *pendingLog) appendPage(page *Page) error {
 	content := wire.Encode(&storedPage{page.Start.Size, page.EntriesResponse})
 	name := fmt.Sprintf("%020d-%s%s", page.Start.Size, page.End.Root, pageExtension)
 	file := pageFile{filepath.Join(p.path, name), page.Start.Size, page.End, int64(len(content)) + fileOverheadBytes}
-	if err := keyfile.CreatePrivateFile(file.path, content); errors.Is(err, fs.ErrExist) {
+	if err := durable.CreateFile(file.path, content, 0o600); errors.Is(err, fs.ErrExist) {
 		p.forgetOrphan(file.path) // the same entries, left out of the chain by a gap before them
 	} else if err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -38,16 +39,15 @@ type Remote struct {
 	endpointOverrides map[string]string
 	stop              func()
 
-	mutex   sync.Mutex // guards the fields below
+	view wait.Value[*LedgerView]
+
+	mutex   sync.Mutex // guards clients
 	clients map[protocol.Endpoint]*transport.Client
-	view    *LedgerView
-	// changed is closed at the next view.
-	changed chan struct{}
 }
 
 // Connect returns once the validators have answered. endpointOverrides is that of client.yaml.
 func Connect(ctx context.Context, genesis *protocol.Genesis, endpointOverrides map[string]string) (_ *Remote, err error) {
-	r := &Remote{Genesis: genesis, endpointOverrides: endpointOverrides, clients: map[protocol.Endpoint]*transport.Client{}, changed: make(chan struct{})}
+	r := &Remote{Genesis: genesis, endpointOverrides: endpointOverrides, clients: map[protocol.Endpoint]*transport.Client{}}
 	if r.Ledger, err = rpc.NewClient(genesis, rpc.Options{Dial: r.dial}); err != nil {
 		return nil, err
 	}
@@ -81,35 +81,15 @@ func (r *Remote) applyUpdate(update rpc.Update) {
 	if tipErr != nil || finalErr != nil {
 		return // a state of another format version; Connect times out
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.view = &LedgerView{update.Tip.Header.Height, update.Final.Header.Height, tip, final}
-	close(r.changed)
-	r.changed = make(chan struct{})
+	r.view.Store(&LedgerView{update.Tip.Header.Height, update.Final.Header.Height, tip, final})
 }
 
 // GetFinalState returns the latest final contract state.
-func (r *Remote) GetFinalState() *contract.State {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.view.Final
-}
+func (r *Remote) GetFinalState() *contract.State { return r.view.Load().Final }
 
 // WaitUntil calls isDone with the current view and with later ones, and returns the first that it accepts.
 func (r *Remote) WaitUntil(ctx context.Context, isDone func(*LedgerView) bool) (*LedgerView, error) {
-	for {
-		r.mutex.Lock()
-		view, changed := r.view, r.changed
-		r.mutex.Unlock()
-		if view != nil && isDone(view) {
-			return view, nil
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
-		}
-	}
+	return r.view.Until(ctx, func(view *LedgerView) bool { return view != nil && isDone(view) })
 }
 
 func (r *Remote) dial(endpoint protocol.Endpoint) (*transport.Client, error) {
@@ -139,11 +119,7 @@ func (r *Remote) NewSource(ctx context.Context, endpoint protocol.Endpoint) dire
 		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		encoded, err := connection.Call(ctx, route, wire.Encode(request))
-		if err != nil {
-			return err
-		}
-		return wire.Decode(encoded, response)
+		return transport.CallWire(ctx, connection, route, request, response)
 	}
 }
 

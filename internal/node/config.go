@@ -1,16 +1,13 @@
 package node
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"reflect"
 
-	"github.com/goccy/go-yaml"
-
+	"github.com/tallyrod/tallyrod/internal/yamlfile"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -64,9 +61,9 @@ func (c Config) checkRequiredFields() error {
 	return nil
 }
 
-// LoadYAML decodes the file at path into a T. An unknown or duplicate field is
-// an error that names it. A relative path in a string field with the tag
-// `path:"true"` is resolved against the directory of the file.
+// LoadYAML decodes the file at path into a T, as yamlfile.Decode does. A
+// relative path in a string field with the tag `path:"true"` is resolved against
+// the directory of the file.
 func LoadYAML[T any](path string) (T, error) {
 	var config T
 	content, err := os.ReadFile(path)
@@ -77,13 +74,8 @@ func LoadYAML[T any](path string) (T, error) {
 	if err != nil {
 		return config, err
 	}
-	content = bytes.ReplaceAll(bytes.TrimPrefix(content, []byte("\uFEFF")), []byte("\r\n"), []byte("\n"))
-	decoder := yaml.NewDecoder(bytes.NewReader(content), yaml.Strict())
-	if err := decoder.Decode(&config); err != nil && !errors.Is(err, io.EOF) {
-		return config, fmt.Errorf("%s: %s", path, yaml.FormatError(err, false, false))
-	}
-	if err := decoder.Decode(new(any)); !errors.Is(err, io.EOF) {
-		return config, fmt.Errorf("%s: more than one YAML document", path)
+	if err := yamlfile.Decode(content, &config); err != nil {
+		return config, fmt.Errorf("%s: %w", path, err)
 	}
 	resolvePaths(reflect.ValueOf(&config), filepath.Dir(absolutePath), false)
 	return config, nil

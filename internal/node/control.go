@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -73,12 +74,9 @@ func collectCPUProfile(ctx context.Context, duration time.Duration) ([]byte, err
 	if err := pprof.StartCPUProfile(&buffer); err != nil {
 		return nil, protocol.Errorf(protocol.CodeConflict, "start CPU profile: %v", err)
 	}
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
+	err := wait.Sleep(ctx, duration)
 	pprof.StopCPUProfile()
-	return buffer.Bytes(), ctx.Err()
+	return buffer.Bytes(), err
 }
 
 // ControlClient calls the control routes of one devnet node. As a

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -18,7 +19,7 @@ func getPeerConfig(n *Node) PeerConfig { return PeerConfig{n.Key.Public(), n.Pee
 func connectAs(t *testing.T, key *protocol.PrivateKey, n *Node) *ControlClient {
 	t.Helper()
 	client, err := NewControlClient(key, getPeerConfig(n))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(client.Close)
 	return client
 }
@@ -40,7 +41,7 @@ func startDevnetPair(t *testing.T) (first, second *Node) {
 		nodes[index] = startNode(t, config)
 	}
 	for _, n := range nodes {
-		requireNoError(t, n.SetPeers([]PeerConfig{getPeerConfig(nodes[0]), getPeerConfig(nodes[1])}))
+		testutil.RequireNoError(t, n.SetPeers([]PeerConfig{getPeerConfig(nodes[0]), getPeerConfig(nodes[1])}))
 	}
 	return nodes[0], nodes[1]
 }
@@ -57,7 +58,7 @@ func TestControlRequiresDevnetAndKey(t *testing.T) {
 		n := startNode(t, config)
 		listed := connectAs(t, newTestKey(2), n)
 		public, err := n.Dial(n.PublicServer.Endpoint())
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		expectCode(t, listed, "/echo", codeSuccess)
 		for _, route := range []string{faultsRoute, profileRoute, "/control/echo"} {
 			expectCode(t, listed, route, protocol.CodeNotFound)
@@ -86,9 +87,9 @@ func TestFaultsBlockTheSelectedTraffic(t *testing.T) {
 	first, second := startDevnetPair(t)
 	control := connectAs(t, controlKey, first)
 	outboundPublic, err := first.Dial(second.PublicServer.Endpoint())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	inboundPublic, err := second.Dial(first.PublicServer.Endpoint())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	outboundPeer, inboundPeer := first.Peer(second.Key.Public()), second.Peer(first.Key.Public())
 	const blocked, open = protocol.CodeUnavailable, codeSuccess
 	for _, test := range []struct {
@@ -105,7 +106,7 @@ func TestFaultsBlockTheSelectedTraffic(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			_, setError := control.SetFaults(t.Context(), test.faults)
-			requireNoError(t, setError)
+			testutil.RequireNoError(t, setError)
 			expectCode(t, outboundPeer, "/echo", test.outbound)
 			expectCode(t, outboundPublic, "/echo", test.outbound)
 			expectCode(t, inboundPeer, "/echo", test.inboundPeer)

@@ -10,7 +10,7 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"github.com/tallyrod/tallyrod/internal/keyfile"
+	"github.com/tallyrod/tallyrod/internal/durable"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -31,7 +31,7 @@ type marker struct {
 // lockDataDirectory creates directory if necessary, locks it exclusively, and
 // writes its marker or compares the existing one with expected.
 func lockDataDirectory(directory string, expected marker) (*flock.Flock, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.MakeDirectory(directory, 0o700); err != nil {
 		return nil, err
 	}
 	lock := flock.New(filepath.Join(directory, lockFileName))
@@ -54,7 +54,7 @@ func checkMarker(path string, expected marker) error {
 		if content, err = json.Marshal(expected); err != nil {
 			return err
 		}
-		return keyfile.CreatePrivateFile(path, append(content, '\n'))
+		return durable.CreateFile(path, append(content, '\n'), 0o600)
 	}
 	if err != nil {
 		return err

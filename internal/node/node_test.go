@@ -12,18 +12,12 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/keyfile"
+	"github.com/tallyrod/tallyrod/internal/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 func newTestKey(seed byte) *protocol.PrivateKey { return protocol.NewKeyFromSeed([32]byte{seed}) }
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func expectErrorText(t *testing.T, err error, expected string) {
 	t.Helper()
@@ -46,14 +40,14 @@ func newTestConfig(t *testing.T, keySeed byte, devnet bool) Config {
 			Servers:    members[:1], AggregatorGroups: []protocol.AggregatorGroup{members},
 		},
 	})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	directory := t.TempDir()
 	config := Config{
 		GenesisFile: filepath.Join(directory, "genesis.json"), KeyFile: filepath.Join(directory, "node.key"),
 		DataDirectory: filepath.Join(directory, "data"), LogLevel: "error",
 	}
-	requireNoError(t, os.WriteFile(config.GenesisFile, genesis, 0o600))
-	requireNoError(t, keyfile.Create(config.KeyFile, newTestKey(keySeed)))
+	testutil.RequireNoError(t, os.WriteFile(config.GenesisFile, genesis, 0o600))
+	testutil.RequireNoError(t, keyfile.Create(config.KeyFile, newTestKey(keySeed)))
 	return config
 }
 
@@ -61,7 +55,7 @@ func newTestConfig(t *testing.T, keySeed byte, devnet bool) Config {
 func startNode(t *testing.T, config Config) *Node {
 	t.Helper()
 	n, err := Open(config, "validator")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	echoRequest := func(call *transport.Call) { call.Respond(call.Request) }
 	n.PublicServer.Handle("/echo", 100, echoRequest)
 	n.PeerServer.Handle("/echo", 100, echoRequest)
@@ -71,8 +65,8 @@ func startNode(t *testing.T, config Config) *Node {
 	go func() { done <- n.Serve(ctx) }()
 	t.Cleanup(func() {
 		cancel()
-		requireNoError(t, <-done)
-		requireNoError(t, n.Close())
+		testutil.RequireNoError(t, <-done)
+		testutil.RequireNoError(t, n.Close())
 	})
 	return n
 }
@@ -80,10 +74,10 @@ func startNode(t *testing.T, config Config) *Node {
 func TestDataDirectoryIsLockedAndBound(t *testing.T) {
 	config := newTestConfig(t, 1, false)
 	first, err := Open(config, "validator")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, err = Open(config, "validator")
 	expectErrorText(t, err, "locked by another running node")
-	requireNoError(t, first.Close())
+	testutil.RequireNoError(t, first.Close())
 
 	_, err = Open(config, "server")
 	expectErrorText(t, err, `belongs to role "validator"`)
@@ -98,9 +92,9 @@ func TestDataDirectoryIsLockedAndBound(t *testing.T) {
 	expectErrorText(t, err, "belongs to ledger")
 
 	reopened, err := Open(config, "validator")
-	requireNoError(t, err)
-	requireNoError(t, reopened.Close())
-	requireNoError(t, os.WriteFile(filepath.Join(config.DataDirectory, markerFileName), []byte(`{"version":2}`), 0o600))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, reopened.Close())
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(config.DataDirectory, markerFileName), []byte(`{"version":2}`), 0o600))
 	_, err = Open(config, "validator")
 	expectErrorText(t, err, "format version 2")
 }
@@ -113,7 +107,7 @@ func TestMonitoringEndpoints(t *testing.T) {
 		t.Helper()
 		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, n.PublicServer.Endpoint().URL+path, nil)
 		response, err := http.DefaultClient.Do(request)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		defer func() { _ = response.Body.Close() }()
 		if body, _ := io.ReadAll(response.Body); response.StatusCode != status || !strings.Contains(string(body), text) {
 			t.Errorf("%s returned %d %q, expected %d %q", path, response.StatusCode, body, status, text)
@@ -138,13 +132,13 @@ func TestLoadYAML(t *testing.T) {
 	directory := t.TempDir()
 	loadContent := func(content string) (roleConfig, error) {
 		path := filepath.Join(directory, "node.yaml")
-		requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+		testutil.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
 		return LoadYAML[roleConfig](path)
 	}
 	key := newTestKey(1).Public()
 	config, err := loadContent("\uFEFFkey_file: node.key\r\n\r\ndata_directory: /var/data\r\nsigning_file: log.key\r\nname: a\r\n" +
 		"certificates: [{certificate_file: c.pem}]\r\npeers:\r\n- public_key: " + key.String() + "\r\n  address: host:1\r\n")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if config.KeyFile != filepath.Join(directory, "node.key") || config.SigningFile != filepath.Join(directory, "log.key") ||
 		config.Certificates[0].CertificateFile != filepath.Join(directory, "c.pem") || config.DataDirectory != "/var/data" ||
 		config.GenesisFile != "" || config.Name != "a" || config.Peers[0] != (PeerConfig{key, "host:1"}) {

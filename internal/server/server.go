@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/durable"
 	"github.com/tallyrod/tallyrod/internal/keyfile"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/node"
@@ -167,7 +168,7 @@ func (r *replica) run(ctx context.Context) error {
 		r.node.Logger.Error("replica stopped", "error", err)
 	}
 	if errors.Is(err, errDiverged) {
-		return errors.Join(err, keyfile.CreatePrivateFile(r.getPath(divergedFileName), []byte(err.Error())))
+		return errors.Join(err, durable.CreateFile(r.getPath(divergedFileName), []byte(err.Error()), 0o600))
 	}
 	return err
 }

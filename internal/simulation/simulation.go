@@ -23,6 +23,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/load"
 	"github.com/tallyrod/tallyrod/internal/simulation/report"
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -213,10 +214,5 @@ func (r *run) buildReport(cheats []report.Cheat, checks []check.Result) (*report
 }
 
 func sleepUntil(ctx context.Context, instant time.Time) error {
-	select {
-	case <-time.After(time.Until(instant)):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return wait.Sleep(ctx, time.Until(instant))
 }

@@ -3,11 +3,10 @@ package verdicts
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 
+	"github.com/tallyrod/tallyrod/internal/durable"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/verify"
 )
@@ -45,27 +44,10 @@ func (r *Reader) WriteFiles(ctx context.Context, directory string, entries ...*E
 			return paths, err
 		}
 		path := filepath.Join(directory, entry.ID+".json")
-		if err := replaceFile(path, content); err != nil {
+		if err := durable.ReplaceFile(path, content, 0o644); err != nil {
 			return paths, err
 		}
 		paths = append(paths, path)
 	}
 	return paths, nil
-}
-
-// replaceFile writes path so that a crash leaves its old or its new content.
-func replaceFile(path string, content []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
-		return err
-	}
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Chmod(0o644), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
 }

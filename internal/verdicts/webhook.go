@@ -16,6 +16,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/durable"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -103,9 +105,7 @@ func (w *Webhook) Deliver(ctx context.Context, entry *Entry) error {
 		if w.OnRetry != nil && ctx.Err() == nil {
 			w.OnRetry(entry, err, delay)
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, delay) != nil {
 			return ctx.Err()
 		}
 	}
@@ -132,7 +132,7 @@ func (w *Webhook) post(ctx context.Context, idempotencyKey string, body []byte) 
 func (w *Webhook) saveCursor() error {
 	content, err := json.Marshal(w.cursor)
 	if err == nil {
-		err = replaceFile(w.cursorPath, append(content, '\n'))
+		err = durable.ReplaceFile(w.cursorPath, append(content, '\n'), 0o644)
 	}
 	if err != nil {
 		return fmt.Errorf("save the webhook cursor: %w", err)

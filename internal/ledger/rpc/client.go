@@ -126,11 +126,9 @@ func (c *Client) call(ctx context.Context, validator int, route string, request 
 }
 
 func (c *Client) callWire(ctx context.Context, validator int, route string, request, response wire.Message) error {
-	encoded, err := c.call(ctx, validator, route, wire.Encode(request))
-	if err != nil {
-		return err
-	}
-	return wire.Decode(encoded, response)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return transport.CallWire(ctx, c.validators[validator], route, request, response)
 }
 
 // callPlan says which validators callValidators tries.

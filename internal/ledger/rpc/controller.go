@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -133,7 +134,7 @@ func (c *Controller) waitForStatuses(ctx context.Context, validators []int, isDo
 		if err != nil || isDone(statuses) {
 			return statuses, err
 		}
-		if err := sleep(ctx, c.genesis.Ledger.BlockInterval()/8); err != nil {
+		if err := wait.Sleep(ctx, c.genesis.Ledger.BlockInterval()/8); err != nil {
 			return nil, err
 		}
 	}
@@ -159,7 +160,7 @@ func (c *Controller) waitUntilNoFork(ctx context.Context) (running []int, err er
 
 // waitForForkBase returns when no further block can precede the fork.
 func (c *Controller) waitForForkBase(ctx context.Context, fork *api.Fork) error {
-	if err := sleep(ctx, time.Until(c.genesis.GetSlotStart(fork.StartSlot-1))); err != nil {
+	if err := wait.Sleep(ctx, time.Until(c.genesis.GetSlotStart(fork.StartSlot-1))); err != nil {
 		return err
 	}
 	// A validator makes its block before it reports the slot, and one that does not answer makes none.
@@ -171,7 +172,7 @@ func (c *Controller) waitForForkBase(ctx context.Context, fork *api.Fork) error 
 }
 
 func (c *Controller) waitForReorganization(ctx context.Context, fork *api.Fork) (depth uint64, err error) {
-	if err := sleep(ctx, time.Until(c.genesis.GetSlotStart(fork.StartSlot+2*fork.Depth))); err != nil {
+	if err := wait.Sleep(ctx, time.Until(c.genesis.GetSlotStart(fork.StartSlot+2*fork.Depth))); err != nil {
 		return 0, err
 	}
 	statuses, err := c.waitForStatuses(ctx, fork.Losers, haveNoFork)

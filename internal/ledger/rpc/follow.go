@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -66,7 +67,7 @@ func (c *Client) startPollers(ctx context.Context, pollers *sync.WaitGroup, hand
 				writeCount := countReportedWrites(heads.Blocks)
 				if err != nil || writeCount > api.MaxSeenWrites+blockWrites || writeLimiter.WaitN(ctx, writeCount) != nil {
 					handle(validator, new(api.Heads))
-					_ = sleep(ctx, min(interval, maxRetryDelay)) // the limiter reports the end of ctx
+					_ = wait.Sleep(ctx, min(interval, maxRetryDelay)) // the limiter reports the end of ctx
 					continue
 				}
 				request.Sequence = heads.Sequence
@@ -87,15 +88,6 @@ func countReportedWrites(blocks []api.SeenBlock) (writeCount int) {
 		}
 	}
 	return writeCount
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 func sendOrCancel[T any](ctx context.Context, channel chan<- T, value T) {

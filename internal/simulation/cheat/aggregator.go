@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/deployment"
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -188,7 +189,7 @@ func (l *lyingAggregator) answerAttestation(ctx context.Context, attestation *pr
 	case corruptSignature:
 		signingKey = l.options.Cluster.OwnerKey
 	case answerLate:
-		if err := sleep(ctx, attemptTimeout); err != nil {
+		if err := wait.Sleep(ctx, attemptTimeout); err != nil {
 			return nil, err
 		}
 	}

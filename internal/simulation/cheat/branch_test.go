@@ -7,17 +7,11 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // sharedLog is a log that a test and its server both use.
 type sharedLog struct {
@@ -40,7 +34,7 @@ func startHonestServer(t *testing.T) (*sharedLog, *provider) {
 	}
 	shared := &sharedLog{log: log}
 	server, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	handleWire(server, protocol.RouteRead, func(_ context.Context, request *protocol.ReadRequest) (wire.Message, error) {
 		shared.mutex.Lock()
 		defer shared.mutex.Unlock()
@@ -53,7 +47,7 @@ func startHonestServer(t *testing.T) (*sharedLog, *provider) {
 	})
 	go func() { _ = server.Serve(t.Context()) }()
 	servers, err := newClients([]protocol.Endpoint{server.Endpoint()})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(servers[0].Close)
 	return shared, &provider{log: log.Log, signingKey: protocoltest.NewKey("server"), servers: servers}
 }
@@ -61,7 +55,7 @@ func startHonestServer(t *testing.T) (*sharedLog, *provider) {
 func forkTestLog(t *testing.T, provider *provider, keys ...string) *branch {
 	t.Helper()
 	base, err := provider.fetchReceipt(t.Context(), protocol.Hash{}, keys...)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return newBranch(provider, base.response.Checkpoint.Size, base.getState(), func(protocol.Checkpoint) {})
 }
 
@@ -71,11 +65,11 @@ func readFromBranch(t *testing.T, private *branch, key string, views ...protocol
 	held := protocol.Views{Checkpoints: views}
 	request := &protocol.ReadRequest{Nonce: protocol.Hash{1}, Queries: []protocol.KeyQuery{{Key: key}}, Views: held.List()}
 	answer, err := private.answerRead(t.Context(), request)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	response := new(protocol.ReadResponse)
-	requireNoError(t, wire.Decode(wire.Encode(answer), response))
+	testutil.RequireNoError(t, wire.Decode(wire.Encode(answer), response))
 	_, err = private.provider.log.VerifyRead(held, request, response)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return response
 }
 
@@ -102,7 +96,7 @@ func TestBranchExtendsEarlierViewsAndDivergesFromTheLog(t *testing.T) {
 				t.Fatalf("the branch has size %d and the log %d with isPadded %t", first.Checkpoint.Size, log.Size(), isPadded)
 			}
 			if !isPadded {
-				requireNoError(t, log.VerifyEvidence(log.Accuse(first.Checkpoint)))
+				testutil.RequireNoError(t, log.VerifyEvidence(log.Accuse(first.Checkpoint)))
 			}
 		})
 	}

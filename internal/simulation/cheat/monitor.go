@@ -3,7 +3,6 @@ package cheat
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,6 +10,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -22,10 +22,7 @@ const retainedBlocks = 1024
 type monitor struct {
 	ledger *rpc.Client
 	logID  protocol.Hash
-
-	mutex   sync.Mutex
-	changed chan struct{}
-	view    ledgerView
+	view   wait.Value[ledgerView]
 }
 
 // ledgerView is an immutable snapshot of what the monitor has seen.
@@ -53,7 +50,7 @@ type finalConviction struct {
 }
 
 func newMonitor(ledger *rpc.Client, logID protocol.Hash) *monitor {
-	return &monitor{ledger: ledger, logID: logID, changed: make(chan struct{})}
+	return &monitor{ledger: ledger, logID: logID}
 }
 
 // followLedger updates the view until ctx ends.
@@ -64,16 +61,8 @@ func (m *monitor) followLedger(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (m *monitor) updateView(update func(*ledgerView)) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	update(&m.view)
-	close(m.changed)
-	m.changed = make(chan struct{})
-}
-
 func (m *monitor) addUpdate(update rpc.Update) {
-	m.updateView(func(view *ledgerView) {
+	m.view.Update(func(view *ledgerView) {
 		if state, err := contract.DecodeState(update.Tip.State); err == nil {
 			view.height, view.audit = update.Tip.Header.Height, state.FindLog(m.logID)
 		}
@@ -95,7 +84,7 @@ func (m *monitor) addRecord(final api.Record) error {
 	if err := wire.Decode(final.Data, &record); err != nil || record.Log != m.logID {
 		return err
 	}
-	m.updateView(func(view *ledgerView) {
+	m.view.Update(func(view *ledgerView) {
 		switch {
 		case record.Verdict != nil:
 			view.verdicts, view.verdictTimes = append(view.verdicts, *record.Verdict), append(view.verdictTimes, time.Now())
@@ -109,19 +98,7 @@ func (m *monitor) addRecord(final api.Record) error {
 // waitUntil returns the first view with a tip that isDone accepts. isDone is
 // called after every change, may block, and holds no lock.
 func (m *monitor) waitUntil(ctx context.Context, isDone func(ledgerView) bool) (ledgerView, error) {
-	for {
-		m.mutex.Lock()
-		view, changed := m.view, m.changed
-		m.mutex.Unlock()
-		if view.audit != nil && isDone(view) {
-			return view, nil
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return view, context.Cause(ctx)
-		}
-	}
+	return m.view.Until(ctx, func(view ledgerView) bool { return view.audit != nil && isDone(view) })
 }
 
 // getView returns the current view, waiting for the first tip if necessary.

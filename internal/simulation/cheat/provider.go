@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -28,11 +29,7 @@ type provider struct {
 func callWire(ctx context.Context, caller transport.Caller, route string, request, response wire.Message) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	encoded, err := caller.Call(ctx, route, wire.Encode(request))
-	if err != nil {
-		return err
-	}
-	return wire.Decode(encoded, response)
+	return transport.CallWire(ctx, caller, route, request, response)
 }
 
 // retry calls attempt until it succeeds or ctx ends.
@@ -42,18 +39,9 @@ func retry(ctx context.Context, attempt func(attemptIndex int) error) error {
 		if err == nil {
 			return nil
 		}
-		if cause := sleep(ctx, retryDelay); cause != nil {
+		if cause := wait.Sleep(ctx, retryDelay); cause != nil {
 			return errors.Join(err, cause)
 		}
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
 	}
 }
 
@@ -109,17 +97,7 @@ func newRandomHash() (hash protocol.Hash) {
 
 // handleWire registers answer, which may block, for a route with a wire-encoded request and response.
 func handleWire[T any, P wire.Pointer[T]](server *transport.Server, route string, answer func(context.Context, P) (wire.Message, error)) {
-	server.Handle(route, protocol.MaxMessageBytes, transport.Blocking(func(ctx context.Context, encoded []byte) ([]byte, error) {
-		request := P(new(T))
-		if err := wire.Decode(encoded, request); err != nil {
-			return nil, protocol.Errorf(protocol.CodeInvalid, "%v", err)
-		}
-		response, err := answer(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		return wire.Encode(response), nil
-	}))
+	server.Handle(route, protocol.MaxMessageBytes, transport.BlockingWire(answer))
 }
 
 // emptyMessage is the body of a request or response without fields.

@@ -48,7 +48,8 @@ func TestScoreAcceptsOnlyTheCheatsOwnOutcome(t *testing.T) {
 		{"accusation believed", scenario.CheatFalseAccusation, newFinalView(protocol.Convicted, others), "epoch 0 is convicted"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			injector := &Injector{monitor: &monitor{view: test.view}, options: Options{OnResult: func(report.Cheat) {}}}
+			injector := &Injector{monitor: &monitor{}, options: Options{OnResult: func(report.Cheat) {}}}
+			injector.monitor.view.Store(test.view)
 			scored := injector.addTrials([]scenario.Cheat{{Kind: test.kind}})[0]
 			scored.namedKeys = []string{"key"}
 			scored.recordCheckpoint(served.Checkpoint)

@@ -3,8 +3,6 @@
 package scenario
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,11 +10,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/lexer"
 	"github.com/goccy/go-yaml/token"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/yamlfile"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -208,13 +206,12 @@ func Parse(data []byte) (*Scenario, error) {
 	if len(data) > maxFileBytes {
 		return nil, fmt.Errorf("file has %d bytes; the limit is %d", len(data), maxFileBytes)
 	}
-	data = bytes.ReplaceAll(bytes.TrimPrefix(data, []byte("\ufeff")), []byte("\r\n"), []byte("\n"))
 	if err := checkNesting(string(data)); err != nil {
 		return nil, err
 	}
 	scenario := NewDefault()
-	if err := yaml.UnmarshalWithOptions(data, scenario, yaml.Strict()); err != nil {
-		return nil, errors.New(yaml.FormatError(err, false, false))
+	if err := yamlfile.Decode(data, scenario); err != nil {
+		return nil, err
 	}
 	if err := scenario.Validate(); err != nil {
 		return nil, err

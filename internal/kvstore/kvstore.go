@@ -1,0 +1,100 @@
+// Package kvstore is a small ordered key-value store in Pebble, for the durable
+// state of a protocol core. A failed commit, as on a full disk, ends the process.
+package kvstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Store is safe for concurrent use until Close.
+type Store struct {
+	database *pebble.DB
+}
+
+// Open opens or creates the store in directory.
+func Open(directory string, logger *slog.Logger) (*Store, error) {
+	database, err := pebble.Open(directory, &pebble.Options{Logger: pebbleLogger{logger}})
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", directory, err)
+	}
+	return &Store{database}, nil
+}
+
+// Get returns the value of key, or nil if there is none.
+func (s *Store) Get(key string) ([]byte, error) {
+	value, closer, err := s.database.Get([]byte(key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	value = bytes.Clone(value)
+	return value, closer.Close()
+}
+
+// Scan visits the keys with prefix in ascending order. visit may retain value.
+func (s *Store) Scan(prefix string, visit func(key string, value []byte)) error {
+	start := []byte(prefix)
+	iterator, err := s.database.NewIter(&pebble.IterOptions{LowerBound: start})
+	if err != nil {
+		return err
+	}
+	for iterator.First(); iterator.Valid() && bytes.HasPrefix(iterator.Key(), start); iterator.Next() {
+		visit(string(iterator.Key()), bytes.Clone(iterator.Value()))
+	}
+	return iterator.Close()
+}
+
+// Write sets Key to Value, or deletes it if Value is nil.
+type Write struct {
+	Key   string
+	Value []byte
+}
+
+// Apply commits writes atomically. They are durable after the next Sync.
+func (s *Store) Apply(writes ...Write) (err error) {
+	if len(writes) == 0 {
+		return nil
+	}
+	batch := s.database.NewBatch()
+	defer func() { err = errors.Join(err, batch.Close()) }()
+	for _, write := range writes {
+		if write.Value == nil {
+			err = batch.Delete([]byte(write.Key), nil)
+		} else {
+			err = batch.Set([]byte(write.Key), write.Value, nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+// Sync makes all applied writes durable: the write-ahead log is synced in order.
+func (s *Store) Sync() error { return s.database.LogData(nil, pebble.Sync) }
+
+// Close releases the directory.
+func (s *Store) Close() error { return s.database.Close() }
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug("storage", "detail", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("storage error", "detail", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return: Pebble would report the failed commit as a success.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.Errorf(format, arguments...)
+	os.Exit(1)
+}
