@@ -101,10 +101,20 @@ func runDemo(command *cobra.Command, outputDirectory string) error {
 	}
 	narrator.printStep("Starting %d validators, %d servers and %d aggregators. %d publishers write keys, and %d clients read them.\nThe ledger decides one verdict for each epoch of %s.",
 		demo.Validators, demo.Servers.Voters, demo.Aggregators.Count, demo.Publishers.Count, demo.Readers.Count, demo.Ledger.GetParameters().EpochDuration())
+	stopDashboard := func() {}
+	showDashboard := func(genesis *protocol.Genesis) {
+		if url, stop, err := startDashboard(command, genesis); err != nil {
+			narrator.printStep("The dashboard cannot start: %v", err)
+		} else {
+			stopDashboard = stop
+			narrator.printStep("Watch it on the dashboard: %s", url)
+		}
+	}
 	result, err := simulation.Run(command.Context(), simulation.Options{
-		Scenario: demo, OutputDirectory: outputDirectory, DelaysCheats: true, OnRecord: narrator.printRecord, OnCheat: narrator.printCheat,
+		Scenario: demo, OutputDirectory: outputDirectory, DelaysCheats: true,
+		OnReady: showDashboard, OnRecord: narrator.printRecord, OnCheat: narrator.printCheat,
 	})
-	if err == nil {
+	if stopDashboard(); err == nil {
 		err = listFailedChecks(result)
 	}
 	if err != nil {

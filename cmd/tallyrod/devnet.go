@@ -91,8 +91,13 @@ func runDevnet(command *cobra.Command, options devnet.Options) error {
 	if err := cluster.WriteClientFiles(ctx); err != nil {
 		return err
 	}
+	dashboardURL, stopDashboard, err := startDashboard(command, cluster.Genesis)
+	if err != nil {
+		return err
+	}
+	defer stopDashboard()
 	printProgress(command, "ready after %s; Ctrl-C stops the nodes", time.Since(startTime).Round(time.Millisecond))
-	if err := printDevnet(command, cluster, options.Directory); err != nil {
+	if err := printDevnet(command, cluster, options.Directory, dashboardURL); err != nil {
 		return err
 	}
 	<-ctx.Done()
@@ -100,7 +105,7 @@ func runDevnet(command *cobra.Command, options devnet.Options) error {
 	return nil
 }
 
-func printDevnet(command *cobra.Command, cluster *devnet.Cluster, directory string) error {
+func printDevnet(command *cobra.Command, cluster *devnet.Cluster, directory, dashboardURL string) error {
 	clientPath := filepath.Join(directory, deployment.ClientFileName)
 	var nodes []nodeSummary
 	for _, n := range cluster.Nodes {
@@ -109,14 +114,15 @@ func printDevnet(command *cobra.Command, cluster *devnet.Cluster, directory stri
 		nodes = append(nodes, summary)
 	}
 	result := map[string]any{
-		"directory": directory, "ledger_id": cluster.Genesis.ID(), "nodes": nodes, "client_config": clientPath,
+		"directory": directory, "ledger_id": cluster.Genesis.ID(), "nodes": nodes, "client_config": clientPath, "dashboard_url": dashboardURL,
 		"owner_config": filepath.Join(directory, deployment.OwnerFileName), "genesis_file": filepath.Join(directory, deployment.GenesisFileName),
 	}
 	return printResult(command, result, fmt.Sprintf(`The devnet is ready: %d validators, %d servers and %d aggregators on %s, with an epoch every %s. Try:
   echo hello | tallyrod put demo/greeting --config %[6]s
   tallyrod get demo/greeting --config %[6]s
   tallyrod verdicts --follow --config %[6]s
-  tallyrod fault fork --depth 6 --directory %[7]s`,
+  tallyrod fault fork --depth 6 --directory %[7]s
+Dashboard: %[8]s`,
 		len(cluster.Genesis.Validators), len(cluster.Genesis.Log.Servers), len(cluster.ListNodes(deployment.RoleAggregator)),
-		cluster.Nodes[0].Host, cluster.Genesis.Ledger.EpochDuration(), clientPath, directory))
+		cluster.Nodes[0].Host, cluster.Genesis.Ledger.EpochDuration(), clientPath, directory, dashboardURL))
 }

@@ -59,11 +59,12 @@ where delivery stopped. A repeated delivery has the same Idempotency-Key header.
 	return command
 }
 
-func (f *verdictsFlags) loadGenesis() (*protocol.Genesis, error) {
-	if f.genesisPath != "" {
-		return deployment.LoadGenesis(f.genesisPath)
+// loadGenesis reads genesisPath or, if that is empty, the genesis file of the client configuration at configPath.
+func loadGenesis(configPath, genesisPath string) (*protocol.Genesis, error) {
+	if genesisPath != "" {
+		return deployment.LoadGenesis(genesisPath)
 	}
-	config, err := client.LoadConfig(f.configPath)
+	config, err := client.LoadConfig(configPath)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +79,7 @@ func (f *verdictsFlags) loadGenesis() (*protocol.Genesis, error) {
 }
 
 func (f *verdictsFlags) runWithReader(use func(*protocol.Genesis, *verdicts.Reader) error) error {
-	genesis, err := f.loadGenesis()
+	genesis, err := loadGenesis(f.configPath, f.genesisPath)
 	if err != nil {
 		return markUsageError(err)
 	}

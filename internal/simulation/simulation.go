@@ -45,6 +45,8 @@ type Options struct {
 	DelaysCheats bool
 
 	OnProgress func(line string)
+	// OnReady receives the genesis once every node is ready.
+	OnReady func(*protocol.Genesis)
 	// OnRecord receives each final record once.
 	OnRecord func(*protocol.Record)
 	// OnCheat receives each cheat as soon as its outcome is final; later checks may still fail it.
@@ -87,6 +89,7 @@ func Run(ctx context.Context, options Options) (_ *report.Report, err error) {
 		return nil, err
 	}
 	defer r.cluster.Stop()
+	invokeCallback(r, r.OnReady, r.cluster.Genesis)
 	historyPath := ""
 	if r.WritesHistory {
 		historyPath = r.getPath(history.FileName)

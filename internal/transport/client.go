@@ -160,7 +160,7 @@ func parseEndpoint(endpoint protocol.Endpoint) (target, error) {
 	if parsed.Scheme == "https" {
 		defaultPort = "443"
 		result.tlsConfig = newClientTLSConfig(parsed.Hostname(), endpoint.PublicKey)
-	} else if !isLoopbackHost(parsed.Hostname()) {
+	} else if !IsLoopbackHost(parsed.Hostname()) {
 		return target{}, fmt.Errorf("endpoint URL %q: plaintext is allowed only on a loopback address", endpoint.URL)
 	}
 	result.address = net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), defaultPort))

@@ -108,7 +108,7 @@ func Listen(address string, options ServerOptions) (*Server, error) {
 		s.tlsConfig, err = s.newTLSConfig()
 	case options.PeersOnly || len(options.Certificates) > 0:
 		err = errors.New("plaintext cannot be combined with peer authentication or certificates")
-	case !isLoopbackHost(host):
+	case !IsLoopbackHost(host):
 		err = errors.New("plaintext is allowed only on a loopback address")
 	}
 	if err == nil {

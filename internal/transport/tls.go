@@ -89,6 +89,7 @@ func getRemoteKey(state tls.ConnectionState) (protocol.PublicKey, error) {
 	return protocol.PublicKey{}, errors.New("TLS certificate has no Ed25519 key")
 }
 
-func isLoopbackHost(host string) bool {
+// IsLoopbackHost reports whether host is "localhost" or a loopback IP address, the only hosts that may use plaintext.
+func IsLoopbackHost(host string) bool {
 	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
 }

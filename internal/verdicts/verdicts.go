@@ -64,59 +64,18 @@ func (r *Reader) Decode(record api.Record) (*Entry, error) {
 	return entry, nil
 }
 
-// List returns all final verdicts and convictions in ledger order.
-func (r *Reader) List(ctx context.Context) ([]*Entry, error) {
-	entries, _, err := r.listFrom(ctx, 0)
-	return entries, err
-}
-
-// listFrom also returns the index after the last record that it read, even after an error.
-func (r *Reader) listFrom(ctx context.Context, firstIndex uint64) (entries []*Entry, nextIndex uint64, err error) {
-	nextIndex = firstIndex
-	err = r.ledger.VisitRecords(ctx, firstIndex, func(record api.Record) error {
-		entry, err := r.Decode(record)
-		if err != nil {
-			return err
-		}
-		if entry != nil {
-			entries = append(entries, entry)
-		}
-		nextIndex++
-		return nil
-	})
-	setCoveredBy(entries)
-	return entries, nextIndex, err
-}
-
-func setCoveredBy(entries []*Entry) {
-	nextConsistentEpochs := map[protocol.Hash]*uint64{}
-	for index := len(entries) - 1; index >= 0; index-- {
-		switch entry := entries[index]; {
-		case entry.Verdict == nil:
-		case entry.Verdict.Outcome == protocol.Consistent:
-			nextConsistentEpochs[entry.Log] = &entry.Verdict.Epoch
-		case entry.Verdict.Outcome == protocol.Unverified:
-			entry.CoveredBy = nextConsistentEpochs[entry.Log]
-		}
+// Get returns the entry of the final record at index, without CoveredBy. It fails
+// with protocol.CodeNotFound unless that record is a verdict or a conviction.
+func (r *Reader) Get(ctx context.Context, index uint64) (*Entry, error) {
+	proof, err := r.ledger.GetRecordProof(ctx, index)
+	if err != nil {
+		return nil, err
 	}
-}
-
-// Follow calls handle once for each entry from the record at firstIndex on, in
-// order, as it becomes final. It outlasts any outage, and returns handle's error or ctx.Err().
-func (r *Reader) Follow(ctx context.Context, firstIndex uint64, handle func(*Entry) error) error {
-	entries, nextIndex, _ := r.listFrom(ctx, firstIndex) // FollowRecords retries whatever failed
-	for _, entry := range entries {
-		if err := handle(entry); err != nil {
-			return err
-		}
+	entry, err := r.Decode(api.Record{Index: index, Block: proof.Block, Data: proof.Record})
+	if entry == nil && err == nil {
+		err = protocol.Errorf(protocol.CodeNotFound, "record %d is neither a verdict nor a conviction", index)
 	}
-	return r.ledger.FollowRecords(ctx, nextIndex, func(record api.Record) error {
-		entry, err := r.Decode(record)
-		if entry == nil {
-			return err
-		}
-		return handle(entry)
-	})
+	return entry, err
 }
 
 var idPattern = regexp.MustCompile(`^(epoch|conviction)-(0|[1-9][0-9]*)(-[0-9a-f]{8})?$`)

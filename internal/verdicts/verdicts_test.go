@@ -42,7 +42,7 @@ func TestUnverifiedEpochIsCoveredByTheNextConsistentOneOfItsLog(t *testing.T) {
 		decodeVerdict(t, firstLog, 5, protocol.Convicted),
 		decodeVerdict(t, successorLog, 5, protocol.Consistent),
 	}
-	setCoveredBy(entries)
+	SetCoveredBy(entries)
 	var actual []string
 	for _, entry := range entries {
 		if actual = append(actual, entry.ID); entry.CoveredBy != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // newReadPlan accepts "not found" only from more than a third of the
@@ -30,6 +31,21 @@ func (c *Client) GetRecordProof(ctx context.Context, index uint64) (*protocol.Re
 		}
 		return proof, proof.Verify(c.genesis, c.cache)
 	})
+}
+
+// CountRecords returns the verified number of final records at one validator, which may lag behind the others.
+func (c *Client) CountRecords(ctx context.Context) (uint64, error) {
+	count, err := callValidators(ctx, c.newReadPlan(), func(ctx context.Context, validator int) (uint64, error) {
+		var page api.RecordPage
+		if err := c.callWire(ctx, validator, api.RouteRecords, &protocol.RecordRequest{Index: wire.MaxUint}, &page); err != nil {
+			return 0, err
+		}
+		return page.Finality.Header.Records.Size, page.Finality.Verify(c.genesis, c.cache)
+	})
+	if protocol.HasCode(err, protocol.CodeNotFound) { // no block is final
+		return 0, nil
+	}
+	return count, err
 }
 
 // GetRecordPage returns verified final records from firstIndex on, as the

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"context"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyrod/tallyrod/internal/dashboard"
+	"github.com/tallyrod/tallyrod/internal/webserver"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func init() { registerCommand(groupAudit, newDashboardCommand) }
+
+const freeLoopbackAddress = "127.0.0.1:0"
+
+func newDashboardCommand() *cobra.Command {
+	var configPath, genesisPath string
+	command := &cobra.Command{
+		Use:   "dashboard",
+		Short: "Serve a live web page of verdicts, forks and load",
+		Long: `Serve a read-only web page with the epochs and their verdicts, the ledger's
+blocks and forks, the load, whoever delays the next verdict, and each conviction
+with its evidence. It needs no key and keeps no state.`,
+		Example: "  tallyrod dashboard --config client.yaml --listen 127.0.0.1:8081",
+		Args:    cobra.NoArgs,
+	}
+	addConfigFlag(command, &configPath)
+	command.Flags().StringVar(&genesisPath, "genesis", "", "genesis `file` to use instead of --config")
+	listenOptions := addListenFlags(command, freeLoopbackAddress)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		genesis, err := loadGenesis(configPath, genesisPath)
+		if err != nil {
+			return markUsageError(err)
+		}
+		server, err := webserver.Listen(*listenOptions)
+		if err != nil {
+			return markUsageError(err)
+		}
+		defer server.Close()
+		if err := printResult(command, map[string]string{"url": server.GetURL()}, "Dashboard: "+server.GetURL()); err != nil {
+			return err
+		}
+		return dashboard.Serve(command.Context(), server, genesis)
+	}
+	return command
+}
+
+// addListenFlags adds --listen and the TLS flags to command.
+func addListenFlags(command *cobra.Command, defaultAddress string) *webserver.Options {
+	options, set := new(webserver.Options), command.Flags()
+	set.StringVar(&options.Address, "listen", defaultAddress, "`host:port` to serve; without TLS it must be loopback, and port 0 selects a free port")
+	set.StringVar(&options.CertificateFile, "tls-certificate", "", "PEM `file` of the TLS certificate chain")
+	set.StringVar(&options.KeyFile, "tls-key", "", "PEM `file` of the TLS private key")
+	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
+	return options
+}
+
+// startDashboard serves the dashboard of a local cluster on a free loopback port until stop is called.
+func startDashboard(command *cobra.Command, genesis *protocol.Genesis) (url string, stop func(), err error) {
+	server, err := webserver.Listen(webserver.Options{Address: freeLoopbackAddress})
+	if err != nil {
+		return "", nil, err
+	}
+	ctx, cancel := context.WithCancel(command.Context())
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		defer server.Close()
+		if err := dashboard.Serve(ctx, server, genesis); err != nil {
+			printProgress(command, "the dashboard has stopped: %v", err)
+		}
+	})
+	return server.GetURL(), func() { cancel(); serving.Wait() }, nil
+}

@@ -1,0 +1,103 @@
+// Package webserver serves an http.Handler to browsers and unmodified HTTP
+// clients by the rule of every node: TLS, or plaintext on loopback only.
+package webserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"github.com/tallyrod/tallyrod/internal/transport"
+)
+
+const (
+	maxConnections = 16384
+	maxHeaderBytes = 16 << 10
+	readTimeout    = 10 * time.Second
+	// writeTimeout admits a value of 16 MiB at 28 KB/s.
+	writeTimeout    = 10 * time.Minute
+	idleTimeout     = 2 * time.Minute
+	shutdownTimeout = 2 * time.Second
+)
+
+// Options selects the address and, if the two PEM files are set, TLS.
+type Options struct {
+	Address                  string
+	CertificateFile, KeyFile string
+}
+
+// Server is a bound port.
+type Server struct {
+	listener  net.Listener
+	tlsConfig *tls.Config
+}
+
+// Listen binds options.Address. Without a certificate it must be a loopback address.
+func Listen(options Options) (*Server, error) {
+	host, _, err := net.SplitHostPort(options.Address)
+	if err != nil {
+		return nil, fmt.Errorf("listen address %q: expected host:port", options.Address)
+	}
+	server := new(Server)
+	if options.CertificateFile != "" || options.KeyFile != "" {
+		certificate, err := tls.LoadX509KeyPair(options.CertificateFile, options.KeyFile)
+		if err != nil {
+			return nil, fmt.Errorf("certificate file %q and key file %q: %w", options.CertificateFile, options.KeyFile, err)
+		}
+		server.tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}}
+	} else if !transport.IsLoopbackHost(host) {
+		return nil, fmt.Errorf("listen address %q: plaintext is allowed only on a loopback address; any other needs a certificate file and a key file", options.Address)
+	}
+	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", options.Address)
+	if err != nil {
+		return nil, err
+	}
+	server.listener = netutil.LimitListener(listener, maxConnections)
+	return server, nil
+}
+
+// GetURL returns the scheme and the bound address.
+func (s *Server) GetURL() string {
+	if s.tlsConfig != nil {
+		return "https://" + s.listener.Addr().String()
+	}
+	return "http://" + s.listener.Addr().String()
+}
+
+// Close releases the port. It may follow Serve.
+func (s *Server) Close() { _ = s.listener.Close() }
+
+// Serve serves handler until ctx ends, and then gives running requests shutdownTimeout to finish.
+func (s *Server) Serve(ctx context.Context, handler http.Handler) error {
+	server := &http.Server{
+		Handler: handler, TLSConfig: s.tlsConfig, MaxHeaderBytes: maxHeaderBytes,
+		ReadHeaderTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
+		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	}
+	failure := make(chan error, 1)
+	go func() {
+		if s.tlsConfig != nil {
+			failure <- server.ServeTLS(s.listener, "", "")
+		} else {
+			failure <- server.Serve(s.listener)
+		}
+	}()
+	select {
+	case err := <-failure:
+		return err
+	case <-ctx.Done():
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if err := server.Shutdown(ctx); !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	return server.Close()
+}
