@@ -57,8 +57,18 @@ func (c *Controller) listCanonicalBlocks(ctx context.Context, firstSlot, endSlot
 
 func newUnrelatedTransaction() []byte { return api.NewUnrelatedTransaction([]byte(rand.Text())) }
 
+// repeatOutage sends an outage again until end, because a validator that restarts has not heard of it.
+func (c *Controller) repeatOutage(ctx context.Context, end time.Time, haltBlocks bool) {
+	ctx, cancel := context.WithDeadline(ctx, end)
+	defer cancel()
+	for wait.Sleep(ctx, c.Genesis.Ledger.BlockInterval()/2) == nil {
+		_ = c.ledgerController.InjectOutage(ctx, time.Until(end), haltBlocks) // The outage's blocks are checked afterwards.
+	}
+}
+
 func (c *Controller) injectOutage(ctx context.Context, fault *Fault, observation *Observation) error {
-	endSlot := c.Genesis.GetSlot(time.Now().Add(fault.Duration)) + 1
+	end := time.Now().Add(fault.Duration)
+	endSlot := c.Genesis.GetSlot(end) + 1
 	if err := c.ledgerController.InjectOutage(ctx, fault.Duration, fault.HaltBlocks); err != nil {
 		return err
 	}
@@ -68,6 +78,7 @@ func (c *Controller) injectOutage(ctx context.Context, fault *Fault, observation
 	if refusal == nil && c.Genesis.GetSlot(time.Now()) < endSlot {
 		return errors.New("no effect: a validator accepted a write")
 	}
+	c.repeatOutage(ctx, end, fault.HaltBlocks)
 	if err := wait.Sleep(ctx, time.Until(c.Genesis.GetSlotStart(endSlot))); err != nil {
 		return err
 	}
