@@ -26,6 +26,8 @@ type Config struct {
 	// off by default because clients pin the node key through TLS; turn it on
 	// behind a TLS proxy on the same host. journal/transport.md has the CPU it saves.
 	Plaintext bool `yaml:"plaintext,omitempty"`
+	// MaxConnections bounds the open connections of ListenAddress (default 16,384).
+	MaxConnections uint32 `yaml:"max_connections,omitempty"`
 	// Certificates are served to browsers, selected by SNI name.
 	Certificates []CertificateConfig `yaml:"certificates,omitempty"`
 	// Peers may use the peer port. An entry for this node's own key is ignored.

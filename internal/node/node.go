@@ -110,7 +110,7 @@ func (n *Node) loadIdentity() error {
 }
 
 func (n *Node) bindServers() (err error) {
-	publicOptions := transport.ServerOptions{Key: n.Key}
+	publicOptions := transport.ServerOptions{Key: n.Key, MaxConnections: int(n.Config.MaxConnections)}
 	peerOptions := transport.ServerOptions{Key: n.Key, PeersOnly: true}
 	if n.Config.Plaintext {
 		publicOptions.Key = nil
