@@ -27,7 +27,7 @@ func Example() {
 	if err != nil {
 		panic(err)
 	}
-	fmt.Println("version", write.Version, "is", write.State)
+	fmt.Println("version", write.Version, "has a receipt")
 	if write, err = c.WaitForWrite(ctx, write, client.WriteSaved); err != nil {
 		panic(err)
 	}
@@ -42,7 +42,7 @@ func Example() {
 		panic(err)
 	}
 	// Output:
-	// version 1 is receipted
+	// version 1 has a receipt
 	// version 1 is saved
 	// release 1.0
 }

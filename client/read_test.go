@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -67,6 +68,27 @@ func TestUnsignedCheckpointDoesNotBecomeAView(t *testing.T) {
 	views := f.listAttestations(f.aggregators...)[0].Views
 	expectEqual(t, "view count", len(views), 1)
 	expectEqual(t, "view", views[0].TreeHead, head)
+}
+
+// go-tuf (CVE-2022-29173) accepted older metadata from a repository after a restart.
+func TestGoTUFRestartedClientRejectsOlderData(t *testing.T) {
+	f := newFixture(t)
+	f.appendWrite("alice", "alice/key", "old")
+	options := client.Options{Store: client.NewMemoryStore()}
+	c, fork := f.newClient(options), f.startFork()
+	f.appendWrite("alice", "alice/key", "current")
+	expectEqual(t, "value", string(f.get(c, "alice/key").Value), "current")
+	f.attest(c)
+
+	f.restartProcess()
+	c = f.newClient(options)
+	// The copy of the log is smaller than the client's view at first, and grows beyond it.
+	for range 8 {
+		item, err := c.Get(client.WithServer(f.ctx, fork.endpoint), "alice/key")
+		if len(item.Value) > 0 || !errors.Is(err, client.ErrRejected) && !errors.Is(err, client.ErrViolation) {
+			t.Fatalf("value is %q and error is %v; expected a rejection", item.Value, err)
+		}
+	}
 }
 
 func TestProvenConflictFailsClosedAcrossRestarts(t *testing.T) {

@@ -22,7 +22,7 @@ Each rule was removed alone from the core, and the tests against the real contra
 | Weakening | Test that fails |
 | --- | --- |
 | The epoch follows the tip down | `TestForkAndRestartChangeNeitherEpochNorBundle` |
-| No adoption from blocks | `TestCheckpointOnLosingBranchIsAdopted` |
+| No adoption from blocks | `TestTrustAsiaCheckpointOnLosingBranchIsConvicted` |
 | Recovery from one peer fewer | `TestOldDiskRecoversViewsBeforeAcknowledging` |
 | No handover from replaced aggregators | `TestLateAggregatorsWaitForHandover` |
 | Own lag counts as overdue | `TestOwnLagIsNotOverdue` |

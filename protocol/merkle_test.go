@@ -72,7 +72,7 @@ func TestRangeProofAgreesWithTlog(t *testing.T) {
 }
 
 // immudb's "linear-fake" incident altered only the middle of a proof.
-func TestRangeProofRejectsAnyAlteredElement(t *testing.T) {
+func TestImmudbRangeProofRejectsAnyAlteredElement(t *testing.T) {
 	log, roots := buildTrees(t, 40)
 	for size := uint64(1); size <= log.Size(); size++ {
 		for cut := uint64(1); cut <= size; cut++ {

@@ -111,7 +111,7 @@ func TestVerifyWriteBindsHolderToLog(t *testing.T) {
 }
 
 // facebook/akd accepted trie proofs with duplicate or overlapping nodes.
-func TestStateProofCannotDenyPresentKey(t *testing.T) {
+func TestAKDStateProofCannotDenyPresentKey(t *testing.T) {
 	log := newPopulatedLog()
 	stateRoot, honest := log.Observe("acme/3", protocol.Hash{}).Entry.StateRoot, log.ProveState("acme/3")
 	ownLeaf := &protocol.TrieLeaf{KeyHash: protocol.HashKey("acme/3"), RecordHash: honest.Record.Hash()}

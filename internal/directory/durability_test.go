@@ -151,7 +151,7 @@ func TestCorruptionAfterOpenIsAnError(t *testing.T) {
 	}
 }
 
-func TestCorruptTableIsAnError(t *testing.T) {
+func TestYetiCorruptTableIsAnError(t *testing.T) {
 	f := newFixture(t, 24)
 	value := f.drawBytes(100)
 	f.sequence(f.makeWrite("acme/a", value))

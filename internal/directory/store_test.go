@@ -159,7 +159,7 @@ func TestPruneKeepsCurrentValues(t *testing.T) {
 	requireCode(t, err, protocol.CodePruned)
 }
 
-func TestReadersSeeWholeBatches(t *testing.T) {
+func TestRekorReadersSeeWholeBatches(t *testing.T) {
 	f := newFixture(t, 6)
 	var isDone atomic.Bool
 	var readers sync.WaitGroup

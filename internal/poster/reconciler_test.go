@@ -9,7 +9,7 @@ import (
 )
 
 // kroma's batcher lost a transaction whose first submission failed.
-func TestReconcileResubmitsDroppedAndOrphanedTransactions(t *testing.T) {
+func TestKromaDroppedAndOrphanedTransactionsAreResubmitted(t *testing.T) {
 	ledgerID := protocol.Hash{1}
 	reconciler := poster.NewReconciler(ledgerID, protocol.Hash{2}, protocoltest.NewKey("aggregator0"))
 	missing := []protocol.Transaction{{Bundle: &protocol.Bundle{}}}

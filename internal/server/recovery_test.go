@@ -89,7 +89,7 @@ func TestIdleClusterRecoversOldAndWipedDisks(t *testing.T) {
 }
 
 // A lagging follower and a replica with an old disk form a majority, but must not sign a second history.
-func TestOldDiskDoesNotFormQuorumWithLaggingFollower(t *testing.T) {
+func TestVenafiOldDiskDoesNotFormQuorumWithLaggingFollower(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 0)
 	leader, followers := c.findLeader()
@@ -128,7 +128,7 @@ func TestColdStartTakesTheOnlyCurrentDisk(t *testing.T) {
 	client.requireValue(followers[0], "key", []byte("value"))
 }
 
-func TestRestoredClusterRefusesToServe(t *testing.T) {
+func TestVenafiRestoredClusterRefusesToServe(t *testing.T) {
 	t.Parallel()
 	for name, publish := range map[string]func(*testCluster, protocol.Checkpoint){
 		"commitment on the ledger": func(c *testCluster, view protocol.Checkpoint) {
@@ -162,7 +162,7 @@ func TestRestoredClusterRefusesToServe(t *testing.T) {
 	}
 }
 
-func TestCorruptReplicaStopsWithoutSigning(t *testing.T) {
+func TestYetiCorruptReplicaStopsWithoutSigning(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 0)
 	load := c.startWorkload()
@@ -187,7 +187,7 @@ func TestCorruptReplicaStopsWithoutSigning(t *testing.T) {
 	load.verify(c.replicas...)
 }
 
-func TestFullDisksGiveNoReceiptAndRecover(t *testing.T) {
+func TestMammothFullDisksGiveNoReceiptAndRecover(t *testing.T) {
 	t.Parallel()
 	var isFull atomic.Bool
 	fileSystem := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {

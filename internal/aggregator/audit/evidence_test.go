@@ -145,7 +145,8 @@ func TestOrphanedEvidenceIsRepostedAfterRestart(t *testing.T) {
 	c.requireEvidence("equivocation key 1 2")
 }
 
-func TestCheckpointOnLosingBranchIsAdopted(t *testing.T) {
+// The Trust Asia CT log signed two conflicting checkpoints. Here one is only in an orphaned block.
+func TestTrustAsiaCheckpointOnLosingBranchIsConvicted(t *testing.T) {
 	for name, post := range map[string]func(*cluster, *protocoltest.Log){
 		"commitment": (*cluster).postProofs,
 		"direct attestation": func(c *cluster, branch *protocoltest.Log) {

@@ -248,6 +248,7 @@ func FuzzRecordProof(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = wire.Decode(data, new(api.Heads)), wire.Decode(data, new(api.FinalState))
+		_, _ = wire.Decode(data, new(api.HeadsRequest)), protocol.DecodeJSON(data, new(api.StatusRequest))
 		var proof protocol.RecordProof
 		var page api.RecordPage
 		isProof, isPage := wire.Decode(data, &proof) == nil, wire.Decode(data, &page) == nil
