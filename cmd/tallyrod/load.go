@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,8 +11,11 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/keyfile"
+	"github.com/tallyrod/tallyrod/internal/simulation/cheat"
 	"github.com/tallyrod/tallyrod/internal/simulation/check"
 	"github.com/tallyrod/tallyrod/internal/simulation/history"
 	"github.com/tallyrod/tallyrod/internal/simulation/load"
@@ -22,6 +26,7 @@ import (
 func init() { registerCommand(groupTesting, newLoadCommand) }
 
 type loadFlags struct {
+	signingKeyPath                                string
 	configPath, outputDirectory, shard, startTime string
 	writesHistory                                 bool
 }
@@ -37,14 +42,17 @@ expectations. It overwrites keys named pN/kM, under NAME/ if the configuration
 has the key of publisher NAME and not the owner's.
 
 To share one scenario among N machines, give each its own --shard and the same
---start-time, then pass all output directories to 'tallyrod check'.`,
+--start-time, then pass all output directories to 'tallyrod check'.
+
+With --signing-key it also serves the scenario's stale_read cheats, which convict
+the log for good. That needs a devnet, and works on shard 0 only.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			config, start, err := flags.buildConfig(arguments[0])
+			run, err := flags.prepareRun(arguments[0])
 			if err != nil {
 				return markUsageError(err)
 			}
-			return flags.runLoad(command, config, start)
+			return flags.runLoad(command, run)
 		},
 	}
 	command.Flags().StringVar(&flags.configPath, "config", "client.yaml", "client configuration `file` with the owner's or a publisher's key")
@@ -52,7 +60,35 @@ To share one scenario among N machines, give each its own --shard and the same
 	command.Flags().BoolVar(&flags.writesHistory, "history", true, "write history.jsonl to the output directory")
 	command.Flags().StringVar(&flags.shard, "shard", "0/1", "run share I of N, written `I/N` with I from 0")
 	command.Flags().StringVar(&flags.startTime, "start-time", "", "RFC 3339 `time` at which the traffic starts (default: after the preload)")
+	command.Flags().StringVar(&flags.signingKeyPath, "signing-key", "", "`file` with the servers' signing key, to serve the scenario's stale reads")
 	return command
+}
+
+// loadRun is a load whose configuration lacks only the recorder.
+type loadRun struct {
+	config load.Config
+	// start is zero if the traffic follows the preload at once.
+	start time.Time
+	// cheats is nil without --signing-key.
+	cheats *cheat.RemoteCheats
+}
+
+func (f *loadFlags) prepareRun(scenarioPath string) (run loadRun, err error) {
+	if run.config, run.start, err = f.buildConfig(scenarioPath); err != nil {
+		return run, err
+	}
+	if run.config.Scenario.Faults = nil; f.signingKeyPath == "" {
+		run.config.Scenario.Cheats = nil
+		return run, nil
+	}
+	signingKey, err := keyfile.Load(f.signingKeyPath)
+	if err == nil {
+		run.cheats, err = cheat.NewRemoteCheats(run.config, signingKey)
+	}
+	if err != nil {
+		return run, fmt.Errorf("--signing-key: %w", err)
+	}
+	return run, nil
 }
 
 // buildConfig returns the configuration without its recorder, and the start time or zero.
@@ -79,14 +115,14 @@ func (f *loadFlags) buildConfig(scenarioPath string) (config load.Config, start 
 		return config, start, err
 	}
 	config.Shard, config.Publisher, config.EndpointOverrides = load.Shard{Index: index, Count: count}, clientConfig.Publisher, clientConfig.EndpointOverrides
-	config.Scenario.Faults, config.Scenario.Cheats = nil, nil
 	if config.Genesis, err = clientConfig.LoadGenesis(); err == nil {
 		config.SigningKey, err = clientConfig.LoadKey()
 	}
 	return config, start, err
 }
 
-func (f *loadFlags) runLoad(command *cobra.Command, config load.Config, start time.Time) (err error) {
+func (f *loadFlags) runLoad(command *cobra.Command, run loadRun) (err error) {
+	config := &run.config
 	historyPath := ""
 	if f.outputDirectory != "" {
 		if err := os.MkdirAll(f.outputDirectory, 0o755); err != nil {
@@ -100,7 +136,7 @@ func (f *loadFlags) runLoad(command *cobra.Command, config load.Config, start ti
 		return markUsageError(err)
 	}
 	config.Progress = func(line string) { printProgress(command, "%s", line) }
-	loadErr := generateLoad(command, config, start)
+	loadErr := generateLoad(command.Context(), run)
 	recorded, err := config.Recorder.Close()
 	if err = cmp.Or(loadErr, err); err != nil {
 		return err
@@ -116,22 +152,30 @@ func (f *loadFlags) runLoad(command *cobra.Command, config load.Config, start ti
 	return cmp.Or(printCheckedReport(command, result), err)
 }
 
-func generateLoad(command *cobra.Command, config load.Config, start time.Time) error {
-	generator, err := load.New(config)
+func generateLoad(ctx context.Context, run loadRun) error {
+	generator, err := load.New(run.config)
 	if err != nil {
 		return markUsageError(err)
 	}
 	defer generator.Close()
-	if err := generator.Preload(command.Context()); err != nil {
+	if err := generator.Preload(ctx); err != nil {
 		return err
 	}
-	if start.IsZero() {
-		start = time.Now()
-	} else if delay := time.Since(start); delay > 0 {
+	if run.start.IsZero() {
+		run.start = time.Now()
+	} else if delay := time.Since(run.start); delay > 0 {
 		return fmt.Errorf("the preload ended %s after --start-time; choose a later time", delay.Round(time.Millisecond))
 	}
-	if err := generator.Run(command.Context(), start); err != nil {
-		return err
+	// A cheat that fails does not cancel the traffic, so the history stays complete.
+	var cheats errgroup.Group
+	if run.cheats != nil {
+		cheats.Go(func() error {
+			return run.cheats.Run(ctx, generator, run.config.Recorder, run.start, run.config.Progress)
+		})
 	}
-	return generator.Drain(command.Context())
+	trafficErr, cheatErr := generator.Run(ctx, run.start), cheats.Wait()
+	if trafficErr != nil {
+		return trafficErr
+	}
+	return cmp.Or(generator.Drain(ctx), cheatErr)
 }

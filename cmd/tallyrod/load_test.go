@@ -72,6 +72,26 @@ func TestLoadAndCheck(t *testing.T) {
 	directory.expectContains(summary, "FAIL G4")
 }
 
+func TestLoadServesStaleRead(t *testing.T) {
+	directory := newTestDirectory(t)
+	directory.startDevnet("--validators 4 --block-interval 50ms")
+	traffic := fmt.Sprintf(loadScenario, "on_close")
+	directory.saveFile("stale.yaml", traffic+"cheats: [{at: 500ms, kind: stale_read, target: revoked_key}]\n")
+	directory.saveFile("rollback.yaml", traffic+"cheats: [{at: 500ms, kind: rollback}]\n")
+	const signingKey = " --config owner.yaml --signing-key nodes/server-0/signing.key"
+	for arguments, expected := range map[string]string{
+		"load rollback.yaml" + signingKey: "expected stale_read",
+		"load stale.yaml --shard 1/2 --start-time 2999-01-01T00:00:00Z --output-directory shard" + signingKey: "expected shard 0",
+		"load stale.yaml --config owner.yaml --signing-key nodes/server-0/node.key":                           "the log's server key",
+	} {
+		_, errorOutput := directory.runWithCode(2, "", arguments)
+		directory.expectContains(errorOutput, expected)
+	}
+	summary, progress := directory.runWithCode(0, "", "load stale.yaml"+signingKey)
+	directory.expectContains(progress, "cheat stale_read: convicted")
+	directory.expectContains(summary, "1 violations among attested operations")
+}
+
 func TestLoadRefusesInvalidArguments(t *testing.T) {
 	directory := newTestDirectory(t)
 	directory.saveFile("typo.yaml", "durration: 1s\n")

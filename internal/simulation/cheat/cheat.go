@@ -99,11 +99,14 @@ type Injector struct {
 }
 
 // NewInjector starts following the ledger. The caller must call Close.
-func NewInjector(options Options) (_ *Injector, err error) {
-	genesis := options.Cluster.Genesis
+func NewInjector(options Options) (*Injector, error) {
+	return newInjector(options, options.Cluster.Genesis, options.Cluster.Ledger, options.Cluster.SigningKey)
+}
+
+func newInjector(options Options, genesis *protocol.Genesis, ledger *rpc.Client, signingKey *protocol.PrivateKey) (_ *Injector, err error) {
 	i := &Injector{
-		options: options, genesis: genesis, ledgerID: genesis.ID(), ledger: options.Cluster.Ledger, serverTakeover: make(chan struct{}, 1),
-		provider: &provider{log: protocol.NewLog(genesis.Log.Descriptor, nil), signingKey: options.Cluster.SigningKey},
+		options: options, genesis: genesis, ledgerID: genesis.ID(), ledger: ledger, serverTakeover: make(chan struct{}, 1),
+		provider: &provider{log: protocol.NewLog(genesis.Log.Descriptor, nil), signingKey: signingKey},
 	}
 	if i.provider.servers, err = newClients(genesis.Log.Servers); err != nil {
 		return nil, err
