@@ -1,36 +1,68 @@
 package load
 
 import (
+	"context"
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"slices"
 	"sync"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/wait"
 )
 
 const (
 	// minTunedRate is the operations per second of one process from which its heap is tuned.
 	minTunedRate = 20_000
-	// garbageRatio is the garbage allowed per byte of live heap. A collection
-	// scans every simulated client and delays the operations in flight, which no
-	// real client would see (journal/woodvale-tuning.md).
-	garbageRatio = 4
-	pageBytes    = 4096
+	// A collection starts when the heap is collectionRatio times the live heap.
+	// It scans every simulated client, which no real client would wait for.
+	collectionRatio = 4
+	// runtimeGCPercent keeps the runtime's own goal distant. Near that goal, allocating goroutines
+	// must assist the collector, which delayed reads by 100 ms (journal/woodvale-tuning.md).
+	runtimeGCPercent = 1500
+	// residentRatio leaves room for the garbage of a boundary, during which no collection starts.
+	residentRatio     = 7
+	heapCheckInterval = 100 * time.Millisecond
+	pageBytes         = 4096
 )
 
-// tuneHeap makes collections rare, and takes the page faults of the larger heap
-// before the load starts. It does nothing for a light load, or if GOGC is set.
-func (g *Generator) tuneHeap() {
+// isHeapTuned is false for a light load, and if the user has set GOGC.
+func (g *Generator) isHeapTuned() bool {
 	perSecond := (g.scenario.Readers.ReadsPerSecond + g.scenario.Publishers.WritesPerSecond) / float64(g.config.Shard.Count)
-	if perSecond < minTunedRate || os.Getenv("GOGC") != "" {
+	return perSecond >= minTunedRate && os.Getenv("GOGC") == ""
+}
+
+func measureHeap() (liveBytes, totalBytes uint64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64(), samples[1].Value.Uint64()
+}
+
+// prepareHeap takes the page faults of the load's heap before the load starts.
+func (g *Generator) prepareHeap() {
+	if !g.isHeapTuned() {
 		return
 	}
-	debug.SetGCPercent(100 * garbageRatio)
 	runtime.GC()
-	var stats runtime.MemStats
-	runtime.ReadMemStats(&stats)
-	touchHeap(int(stats.HeapAlloc) * (garbageRatio + 1))
+	liveBytes, _ := measureHeap()
+	debug.SetGCPercent(runtimeGCPercent)
+	touchHeap(int(liveBytes) * (residentRatio - 1))
 	runtime.GC()
+}
+
+// collectGarbage starts the collections until ctx ends, and then leaves them to the runtime again.
+func (t *traffic) collectGarbage(ctx context.Context) {
+	if !t.isHeapTuned() {
+		return
+	}
+	defer debug.SetGCPercent(100 * (collectionRatio - 1))
+	for wait.Sleep(ctx, heapCheckInterval) == nil {
+		if liveBytes, totalBytes := measureHeap(); totalBytes > collectionRatio*liveBytes && !t.isAtBoundary.Load() {
+			runtime.GC()
+		}
+	}
 }
 
 // touchHeap makes byteCount bytes of the heap resident, and leaves them to the next collection.

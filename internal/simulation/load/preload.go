@@ -45,7 +45,7 @@ func (g *Generator) Preload(ctx context.Context) error {
 		return fmt.Errorf("preload keys: %w", err)
 	}
 	g.attestAll(ctx, slices.Concat(g.publishers, g.listExtraClients()), (*Client).Attest)
-	g.tuneHeap()
+	g.prepareHeap()
 	g.printProgress("preload: %d keys of %d publishers written in %.1f s", keyCount, len(g.publishers), time.Since(started).Seconds())
 	return ctx.Err()
 }

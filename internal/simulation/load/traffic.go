@@ -40,6 +40,8 @@ type traffic struct {
 	// callCtx is not derived from a cancellable context, whose lock all calls would share.
 	callCtx context.Context
 	start   history.Time
+	// isAtBoundary is set while the clients attest at an epoch boundary.
+	isAtBoundary atomic.Bool
 }
 
 // Run sends the scheduled operations from start on, whatever their latency.
@@ -58,6 +60,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 	var senders sync.WaitGroup
 	boundaryCtx, stopBoundaries := context.WithCancel(ctx)
 	senders.Go(func() { t.sendWrites(ctx) })
+	senders.Go(func() { t.collectGarbage(boundaryCtx) })
 	if s.Readers.Attest == scenario.AttestEpochBoundary {
 		senders.Go(func() { t.attestAtBoundaries(ctx, boundaryCtx) })
 	}
@@ -206,7 +209,9 @@ func (t *traffic) attestAtBoundaries(ctx, boundaryCtx context.Context) {
 			return
 		}
 		burst := &history.AttestationBurst{Epoch: epoch, Started: t.recorder.Now()}
+		t.isAtBoundary.Store(true)
 		burst.AcknowledgedCount, burst.FailedCount = t.attestAll(ctx, clients, (*Client).sendAttestations)
+		t.isAtBoundary.Store(false)
 		burst.Ended = t.recorder.Now()
 		t.recorder.Record(burst)
 		t.printProgress("epoch %d ended: %d attestations acknowledged in %.2f s, %d failed",
