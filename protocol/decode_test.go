@@ -78,6 +78,13 @@ func TestDecodeNamesUnknownFormatVersion(t *testing.T) {
 }
 
 // Whatever decodes must be the only encoding of its value.
+func TestJSONOfAnotherVersionIsRefusedByVersion(t *testing.T) {
+	_, err := protocol.ParseGenesis([]byte(`{"new_field": 1, "ledger": [], "format_version": 2}`))
+	if err == nil || !strings.Contains(err.Error(), "format_version is 2") {
+		t.Fatalf("error is %v; expected one that names format_version 2", err)
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	samples := buildSampleMessages()
 	for index, sample := range samples {
@@ -99,7 +106,10 @@ func TestParseGenesisRefusesUnsafeParameters(t *testing.T) {
 		"listed twice":            func(genesis *protocol.Genesis) { genesis.Validators[1] = genesis.Validators[0] },
 		"large order":             func(genesis *protocol.Genesis) { genesis.Log.Descriptor.ServerKey = protocol.PublicKey{1} },
 		"expected 3f+1":           func(genesis *protocol.Genesis) { genesis.Log.AggregatorGroups[0] = genesis.Log.AggregatorGroups[0][:3] },
-		"format_version is 2":     func(genesis *protocol.Genesis) { genesis.FormatVersion = 2 },
+		"confirmation_depth is 1025": func(genesis *protocol.Genesis) {
+			genesis.Ledger.Finality, genesis.Ledger.ConfirmationDepth, genesis.Ledger.EpochBlocks = protocol.FinalityDepth, 1025, 2000
+		},
+		"format_version is 2": func(genesis *protocol.Genesis) { genesis.FormatVersion = 2 },
 	} {
 		genesis := protocoltest.NewGenesis(1)
 		edit(genesis)

@@ -1,11 +1,7 @@
 package protocol
 
 import (
-	"bytes"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -100,6 +96,8 @@ func (p LedgerParameters) Validate() error {
 		return fmt.Errorf("writes_per_block is %d; the largest evidence needs %d", p.WritesPerBlock, CountWrites(MaxTransactionBytes))
 	case p.ConfirmationDepth <= MaxForkDepth:
 		return fmt.Errorf("confirmation_depth is %d; expected more than %d", p.ConfirmationDepth, MaxForkDepth)
+	case p.Finality == FinalityDepth && p.ConfirmationDepth > MaxFinalityDescendants:
+		return fmt.Errorf("confirmation_depth is %d; a finality proof holds at most %d blocks", p.ConfirmationDepth, MaxFinalityDescendants)
 	case p.WindowBlocks == 0 || p.DeadlineBlocks == 0:
 		return fmt.Errorf("window_blocks is %d and deadline_blocks is %d; expected at least 1 each", p.WindowBlocks, p.DeadlineBlocks)
 	case p.EpochBlocks < requiredBlocks:
@@ -124,7 +122,7 @@ type Genesis struct {
 // ParseGenesis decodes and validates a genesis file.
 func ParseGenesis(data []byte) (*Genesis, error) {
 	genesis := new(Genesis)
-	if err := DecodeJSON(data, genesis); err != nil {
+	if err := DecodeVersionedJSON(data, genesis); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
 	if err := genesis.Validate(); err != nil {
@@ -133,24 +131,11 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 	return genesis, nil
 }
 
-// DecodeJSON decodes one JSON document, with or without a byte-order mark, and rejects unknown fields.
-func DecodeJSON(data []byte, value any) error {
-	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(value); err != nil {
-		return err
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return fmt.Errorf("unexpected data after the JSON document at offset %d", decoder.InputOffset())
-	}
-	return nil
-}
-
 // Validate checks every field.
 func (g *Genesis) Validate() error {
 	switch {
 	case g.FormatVersion != FormatVersion:
-		return fmt.Errorf("format_version is %d; this release reads version %d", g.FormatVersion, FormatVersion)
+		return CheckFormatVersion(g.FormatVersion)
 	case g.StartTime.UnixMilli() <= 0:
 		return fmt.Errorf("start_time %s is not after 1970", g.StartTime)
 	case len(g.Validators) < MinValidators || len(g.Validators) > MaxValidators:

@@ -90,11 +90,8 @@ func CheckAttestation(genesis *protocol.Genesis, data []byte) (*AttestationFile,
 		return nil, fmt.Errorf("attestation file has %d bytes; the limit is %d", len(data), MaxFileBytes)
 	}
 	var stated AttestationFile
-	if err := protocol.DecodeJSON(data, &stated); err != nil {
-		return nil, fmt.Errorf("not an attestation file: %w", err)
-	}
-	if stated.FormatVersion != protocol.FormatVersion {
-		return nil, fmt.Errorf("format_version is %d; this release reads version %d", stated.FormatVersion, protocol.FormatVersion)
+	if err := protocol.DecodeVersionedJSON(data, &stated); err != nil {
+		return nil, fmt.Errorf("cannot be read as an attestation file: %w", err)
 	}
 	file, err := stated.WithBundleProof(genesis, &protocol.BundleProof{Index: stated.AttestationIndex, Proof: stated.AttestationProof, Verdict: stated.Verdict.Proof})
 	if err != nil {

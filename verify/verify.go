@@ -61,11 +61,8 @@ func Check(genesis *protocol.Genesis, data []byte) (*Result, error) {
 		return nil, fmt.Errorf("verdict file has %d bytes; the limit is %d", len(data), MaxFileBytes)
 	}
 	var stated File
-	if err := protocol.DecodeJSON(data, &stated); err != nil {
-		return nil, fmt.Errorf("not a verdict file: %w", err)
-	}
-	if stated.FormatVersion != protocol.FormatVersion {
-		return nil, fmt.Errorf("format_version is %d; this release reads version %d", stated.FormatVersion, protocol.FormatVersion)
+	if err := protocol.DecodeVersionedJSON(data, &stated); err != nil {
+		return nil, fmt.Errorf("cannot be read as a verdict file: %w", err)
 	}
 	var cause *protocol.RecordProof
 	if stated.Cause != nil {

@@ -156,7 +156,7 @@ func joinHostPort(host string, port uint16) string {
 func (d *Description) validate() error {
 	switch {
 	case d.FormatVersion > protocol.FormatVersion:
-		return fmt.Errorf("format_version is %d; this release reads version %d", d.FormatVersion, protocol.FormatVersion)
+		return protocol.CheckFormatVersion(d.FormatVersion)
 	case d.Name == "":
 		return errors.New("name is required")
 	case len(d.Servers) != 3 && len(d.Servers) != 5:

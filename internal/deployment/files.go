@@ -88,6 +88,7 @@ func (d *Deployment) writeFiles(keyFiles []KeyFile) error {
 func (d *Deployment) buildNodeConfig(n *Node) any {
 	description := &d.Description
 	shared := node.Config{
+		FormatVersion:     protocol.FormatVersion,
 		GenesisFile:       GenesisFileName,
 		KeyFile:           nodeKeyFileName,
 		DataDirectory:     dataDirectoryName,

@@ -97,10 +97,7 @@ func (m *migration) readSummary() (*Summary, error) {
 		return nil, err
 	}
 	summary := new(Summary)
-	if err = json.Unmarshal(content, summary); err == nil && summary.FormatVersion != protocol.FormatVersion {
-		err = fmt.Errorf("format_version is %d; expected %d", summary.FormatVersion, protocol.FormatVersion)
-	}
-	if err != nil {
+	if err := protocol.DecodeVersionedJSON(content, summary); err != nil {
 		return nil, fmt.Errorf("%s: %w", m.getPath(summaryFileName), err)
 	}
 	return summary, nil

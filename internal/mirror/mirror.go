@@ -75,10 +75,7 @@ func ReadDescriptor(path string) (protocol.LogDescriptor, error) {
 	var current currentFile
 	content, err := os.ReadFile(filepath.Join(path, currentFileName))
 	if err == nil {
-		err = json.Unmarshal(content, &current)
-	}
-	if err == nil && current.FormatVersion != protocol.FormatVersion {
-		err = fmt.Errorf("format_version is %d; expected %d", current.FormatVersion, protocol.FormatVersion)
+		err = protocol.DecodeVersionedJSON(content, &current)
 	}
 	if err != nil {
 		return current.Descriptor, fmt.Errorf("mirror directory %s: %w", path, err)
@@ -118,10 +115,7 @@ func (m *Mirror) writeCurrentFile() error {
 	if err != nil {
 		return err
 	}
-	return durable.StreamFile(filepath.Join(m.options.Path, currentFileName), 0o600, func(file *os.File) error {
-		_, err := file.Write(content)
-		return err
-	})
+	return durable.ReplaceFile(filepath.Join(m.options.Path, currentFileName), content, 0o600)
 }
 
 // Close releases the mirror.

@@ -52,7 +52,7 @@ type pendingLog struct {
 
 // openPendingLog chains the pages that continue base.
 func openPendingLog(path string, base protocol.TreeHead) (*pendingLog, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := durable.MakeDirectory(path, 0o700); err != nil {
 		return nil, err
 	}
 	entries, err := os.ReadDir(path) // in the order of their first index

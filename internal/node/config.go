@@ -14,6 +14,9 @@ import (
 // Config is the configuration that all roles share. A role embeds it with the
 // tag `yaml:",inline"`.
 type Config struct {
+	// FormatVersion may be omitted; it is then 1.
+	FormatVersion uint64 `yaml:"format_version,omitempty"`
+
 	GenesisFile   string `yaml:"genesis_file" path:"true"`
 	KeyFile       string `yaml:"key_file" path:"true"`
 	DataDirectory string `yaml:"data_directory" path:"true"`
@@ -51,8 +54,10 @@ type PeerConfig struct {
 	Address   string             `yaml:"address"`
 }
 
-func (c Config) checkRequiredFields() error {
+func (c Config) validate() error {
 	switch {
+	case c.FormatVersion > protocol.FormatVersion:
+		return protocol.CheckFormatVersion(c.FormatVersion)
 	case c.GenesisFile == "":
 		return errors.New("genesis_file is required")
 	case c.KeyFile == "":

@@ -68,7 +68,7 @@ func Open(config Config, role string) (*Node, error) {
 }
 
 func (n *Node) open(role string) (err error) {
-	if err := n.Config.checkRequiredFields(); err != nil {
+	if err := n.Config.validate(); err != nil {
 		return err
 	}
 	if err := n.loadIdentity(); err != nil {

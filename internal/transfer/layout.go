@@ -6,8 +6,6 @@ import (
 	"io/fs"
 	"os"
 
-	"github.com/go-json-experiment/json"
-
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -43,14 +41,8 @@ func checkManifest(root *os.Root) error {
 	if err != nil {
 		return fmt.Errorf("%s has %s but is not a complete export: %w", root.Name(), metadataDirectory, err)
 	}
-	var manifest struct {
-		FormatVersion uint64 `json:"format_version"`
-	}
-	if err := json.Unmarshal(content, &manifest); err != nil {
+	if err := protocol.DecodeVersionedJSON(content, new(Manifest)); err != nil {
 		return fmt.Errorf("%s: %w", manifestPath, err)
-	}
-	if manifest.FormatVersion != protocol.FormatVersion {
-		return fmt.Errorf("%s has format_version %d; expected %d", manifestPath, manifest.FormatVersion, protocol.FormatVersion)
 	}
 	return nil
 }

@@ -110,7 +110,7 @@ func TestTreeRefusesWhatIsNotItsOwnFile(t *testing.T) {
 func TestTreeRefusesUnusableExport(t *testing.T) {
 	for expected, files := range map[string]map[string]string{
 		"not a complete export": {stagingPath + "/database": ""},
-		"format_version 2":      {manifestPath: `{"format_version": 2}`},
+		"format_version is 2":   {manifestPath: `{"format_version": 2}`},
 	} {
 		if _, err := readSource(t, SourceOptions{Path: writeFiles(t, files)}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v; expected %q", err, expected)

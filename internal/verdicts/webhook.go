@@ -70,19 +70,12 @@ func OpenWebhook(genesis *protocol.Genesis, rawURL, stateDirectory string) (*Web
 		return w, w.saveCursor() // fails now if the directory is not writable
 	}
 	if err == nil {
-		w.cursor, err = parseCursor(content)
+		err = protocol.DecodeVersionedJSON(content, &w.cursor)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("webhook cursor %s: %w", w.cursorPath, err)
 	}
 	return w, nil
-}
-
-func parseCursor(content []byte) (parsed cursor, err error) {
-	if err = protocol.DecodeJSON(content, &parsed); err == nil && parsed.FormatVersion != protocol.FormatVersion {
-		err = fmt.Errorf("format_version is %d; this release reads version %d", parsed.FormatVersion, protocol.FormatVersion)
-	}
-	return parsed, err
 }
 
 // GetNextIndex returns the record index from which entries are undelivered.

@@ -71,7 +71,7 @@ func (c *Core) restoreBlocks(final *node, proof *protocol.FinalityProof) error {
 	stored := make([]*node, len(values)) // in ascending order of height
 	for index, value := range values {
 		block := new(Block)
-		if err := wire.Decode(value, withVersion(block)); err != nil {
+		if err := wire.Decode(value, protocol.WithVersion(block)); err != nil {
 			return fmt.Errorf("stored block %d: %w", index, err)
 		}
 		stored[index] = &node{Block: block, hash: block.Header.Hash(), hasBody: true}

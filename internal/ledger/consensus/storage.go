@@ -94,15 +94,8 @@ func (s *storedVote) Code(c *wire.Codec) {
 	s.Source.Code(c)
 }
 
-func withVersion(message wire.Message) wire.Message {
-	return protocol.Layout(func(c *wire.Codec) {
-		c.Version(protocol.FormatVersion)
-		message.Code(c)
-	})
-}
-
 func (c *Core) write(key string, value wire.Message) {
-	c.effects.Writes = append(c.effects.Writes, Write{Key: key, Value: wire.Encode(withVersion(value))})
+	c.effects.Writes = append(c.effects.Writes, Write{Key: key, Value: wire.Encode(protocol.WithVersion(value))})
 }
 
 func (c *Core) erase(key string) { c.effects.Writes = append(c.effects.Writes, Write{Key: key}) }
@@ -111,7 +104,7 @@ func (c *Core) erase(key string) { c.effects.Writes = append(c.effects.Writes, W
 func (c *Core) read(key string, message wire.Message) (bool, error) {
 	value, err := c.config.Storage.Get(key)
 	if err == nil && value != nil {
-		err = wire.Decode(value, withVersion(message))
+		err = wire.Decode(value, protocol.WithVersion(message))
 	}
 	if err != nil {
 		return false, fmt.Errorf("read key %q: %w", key, err)

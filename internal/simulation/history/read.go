@@ -98,8 +98,8 @@ func (h *History) readFirstEvent(scanner *bufio.Scanner) (lineCount int, offset 
 
 // alignRun checks that run is another shard of the same run, and returns the offset of its clock.
 func (h *History) alignRun(run *Run) (Time, error) {
-	if run.FormatVersion != protocol.FormatVersion {
-		return 0, fmt.Errorf("format_version is %d; this release reads version %d", run.FormatVersion, protocol.FormatVersion)
+	if err := protocol.CheckFormatVersion(run.FormatVersion); err != nil {
+		return 0, err
 	}
 	if err := run.Ledger.Validate(); err != nil || len(h.Runs) == 0 {
 		return 0, err

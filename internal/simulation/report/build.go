@@ -15,7 +15,7 @@ import (
 // Build checks h and returns its report, without the nodes' CPU and the cheats' results.
 func Build(h *history.History, options check.Options) *Report {
 	run, coverage := h.GetRun(), history.NewCoverage(h)
-	report := &Report{Scenario: run.Scenario, SharedSignatureCache: run.SharedSignatureCache, Cheats: []Cheat{}}
+	report := &Report{FormatVersion: protocol.FormatVersion, Scenario: run.Scenario, SharedSignatureCache: run.SharedSignatureCache, Cheats: []Cheat{}}
 	report.AddChecks(check.RunChecks(h, coverage, options)...)
 	load := sumLoads(h.Loads)
 	report.DurationSeconds = (load.Ended - load.Started).Seconds()

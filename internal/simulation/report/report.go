@@ -15,6 +15,7 @@ const FileName = "report.json"
 
 // Report is the content of report.json. Rates and latencies are those of the scheduled traffic.
 type Report struct {
+	FormatVersion   uint64         `json:"format_version"`
 	Scenario        string         `json:"scenario"`
 	Passed          bool           `json:"passed"`
 	Checks          []check.Result `json:"checks"`

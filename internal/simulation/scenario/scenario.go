@@ -27,8 +27,9 @@ const (
 
 // Scenario is a scenario file with its defaults applied.
 type Scenario struct {
-	Name string `yaml:"name"`
-	Seed uint64 `yaml:"seed"`
+	FormatVersion uint64 `yaml:"format_version"`
+	Name          string `yaml:"name"`
+	Seed          uint64 `yaml:"seed"`
 	// Duration is that of the load, without the preload and the drain.
 	Duration    time.Duration    `yaml:"duration"`
 	Validators  int              `yaml:"validators"`
@@ -172,7 +173,8 @@ func (s *Scenario) GetMinCompletedFraction() float64 {
 func NewDefault() *Scenario {
 	ledger := protocol.DefaultLedgerParameters()
 	return &Scenario{
-		Seed: 1, Validators: 7, Transport: client.TransportHTTP, TLS: true, SharedSignatureCache: true,
+		FormatVersion: protocol.FormatVersion,
+		Seed:          1, Validators: 7, Transport: client.TransportHTTP, TLS: true, SharedSignatureCache: true,
 		Ledger: Ledger{
 			Finality: ledger.Finality, BlockInterval: ledger.BlockInterval(), WritesPerBlock: ledger.WritesPerBlock,
 			ConfirmationDepth: ledger.ConfirmationDepth, EpochBlocks: ledger.EpochBlocks,
