@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"net/url"
@@ -27,6 +28,11 @@ type Endpoint struct {
 func (e *Endpoint) Code(c *wire.Codec) {
 	c.String(&e.URL, maxURLBytes)
 	e.PublicKey.Code(c)
+}
+
+// Override returns e with the URL that overrides maps its own to, if any. The key pin stays.
+func (e Endpoint) Override(overrides map[string]string) Endpoint {
+	return Endpoint{URL: cmp.Or(overrides[e.URL], e.URL), PublicKey: e.PublicKey}
 }
 
 func (e *Endpoint) validateURL() error {

@@ -20,15 +20,15 @@ func (e *Evidence) Code(c *wire.Codec) {
 	wire.Union(c, wire.Case(&e.Equivocation), wire.Case(&e.InvalidEntry), wire.Case(&e.StaleRead), wire.Case(&e.Rollback))
 }
 
-// offence is one kind of evidence.
-type offence interface {
-	kind() string
-	// subject identifies the violation, whoever reports it.
-	subject() []wire.Message
+// violation is one kind of evidence.
+type violation interface {
+	getKind() string
+	// listSubject returns the fields that identify the violation, whoever reports it.
+	listSubject() []wire.Message
 	verify(log *Log) error
 }
 
-func (e *Evidence) offence() offence {
+func (e *Evidence) getViolation() violation {
 	switch {
 	case e.Rollback != nil:
 		return e.Rollback
@@ -42,10 +42,12 @@ func (e *Evidence) offence() offence {
 }
 
 // Kind returns "equivocation", "invalid_entry", "stale_read" or "rollback".
-func (e *Evidence) Kind() string { return e.offence().kind() }
+func (e *Evidence) Kind() string { return e.getViolation().getKind() }
 
 // ID identifies the violation, so that several reports of it count as one conviction.
-func (e *Evidence) ID() Hash { return HashBytes(Statement("violation", e.offence().subject()...)) }
+func (e *Evidence) ID() Hash {
+	return HashBytes(Statement("violation", e.getViolation().listSubject()...))
+}
 
 // Observations returns the receipt that the evidence faults and the observation
 // that contradicts it. Either is nil if the evidence has none.
@@ -64,13 +66,13 @@ func (l *Log) VerifyEvidence(evidence *Evidence) error {
 	if *evidence == (Evidence{}) {
 		return errors.New("evidence is empty")
 	}
-	if err := evidence.offence().verify(l); err != nil {
+	if err := evidence.getViolation().verify(l); err != nil {
 		return fmt.Errorf("%s evidence: %w", evidence.Kind(), err)
 	}
 	return nil
 }
 
-func (o *Observation) subject() []wire.Message {
+func (o *Observation) listSubject() []wire.Message {
 	keyHash := HashKey(o.Key)
 	return []wire.Message{Uint(1), &o.Checkpoint.TreeHead, &keyHash}
 }
@@ -97,11 +99,11 @@ func (e *Equivocation) Code(c *wire.Codec) {
 	wire.Optional(c, &e.Current)
 }
 
-func (*Equivocation) kind() string { return "equivocation" }
+func (*Equivocation) getKind() string { return "equivocation" }
 
-func (e *Equivocation) subject() []wire.Message {
+func (e *Equivocation) listSubject() []wire.Message {
 	if e.Served != nil {
-		return e.Served.subject()
+		return e.Served.listSubject()
 	}
 	return []wire.Message{Uint(2), &e.Smaller.TreeHead}
 }
@@ -164,9 +166,9 @@ func (s *StaleRead) Code(c *wire.Codec) {
 	s.Current.Code(c)
 }
 
-func (*StaleRead) kind() string { return "stale_read" }
+func (*StaleRead) getKind() string { return "stale_read" }
 
-func (s *StaleRead) subject() []wire.Message { return s.Served.subject() }
+func (s *StaleRead) listSubject() []wire.Message { return s.Served.listSubject() }
 
 func (s *StaleRead) verify(log *Log) error {
 	for _, observation := range []*Observation{&s.Served, &s.Current} {
@@ -195,9 +197,9 @@ func (r *Rollback) Code(c *wire.Codec) {
 	r.Answer.Code(c)
 }
 
-func (*Rollback) kind() string { return "rollback" }
+func (*Rollback) getKind() string { return "rollback" }
 
-func (r *Rollback) subject() []wire.Message { return []wire.Message{Uint(2), &r.View.TreeHead} }
+func (r *Rollback) listSubject() []wire.Message { return []wire.Message{Uint(2), &r.View.TreeHead} }
 
 func (r *Rollback) verify(log *Log) error {
 	if err := log.VerifyCheckpoint(r.View); err != nil {

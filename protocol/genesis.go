@@ -152,6 +152,16 @@ func (g *Genesis) Validate() error {
 	return g.Log.Validate()
 }
 
+// OverrideValidators returns a copy of g, with the same ID, after Endpoint.Override of each validator.
+func (g *Genesis) OverrideValidators(overrides map[string]string) *Genesis {
+	copied := *g
+	copied.Validators = make([]Endpoint, len(g.Validators))
+	for index, validator := range g.Validators {
+		copied.Validators[index] = validator.Override(overrides)
+	}
+	return &copied
+}
+
 // ID returns the ledger ID: a hash of every field except the validators' URLs,
 // which may be edited when a validator moves. Callers on a hot path keep the result.
 func (g *Genesis) ID() Hash {

@@ -33,9 +33,9 @@ func (e *InvalidEntry) Code(c *wire.Codec) {
 	wire.Optional(c, &e.Registration)
 }
 
-func (*InvalidEntry) kind() string { return "invalid_entry" }
+func (*InvalidEntry) getKind() string { return "invalid_entry" }
 
-func (e *InvalidEntry) subject() []wire.Message {
+func (e *InvalidEntry) listSubject() []wire.Message {
 	leaf := HashLeaf(e.Entry)
 	return []wire.Message{Uint(3), Uint(e.Index), &leaf}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/verify"
 )
 
@@ -69,9 +70,7 @@ func waitForProof(command *cobra.Command, flags *sessionFlags, selector operatio
 		if attempt == 0 {
 			printProgress(command, "%v; waiting", err)
 		}
-		select {
-		case <-time.After(proofRetryInterval):
-		case <-command.Context().Done():
+		if wait.Sleep(command.Context(), proofRetryInterval) != nil {
 			return nil, err
 		}
 	}

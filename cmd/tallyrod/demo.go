@@ -54,8 +54,8 @@ final conviction, and verify its evidence offline.`,
 	return command
 }
 
-// demoNarrator prints the steps of the demo as they become final.
-type demoNarrator struct {
+// demoPrinter prints the steps of the demo as they become final.
+type demoPrinter struct {
 	output io.Writer
 	start  time.Time
 	// hasShownEpoch is set once the consistent epoch is printed.
@@ -63,31 +63,31 @@ type demoNarrator struct {
 }
 
 // printStep prints the elapsed time and the formatted text, whose further lines are indented.
-func (n *demoNarrator) printStep(format string, arguments ...any) {
+func (p *demoPrinter) printStep(format string, arguments ...any) {
 	text := strings.ReplaceAll(fmt.Sprintf(format, arguments...), "\n", "\n       ")
-	fmt.Fprintf(n.output, "%3.0f s  %s\n", time.Since(n.start).Seconds(), text)
+	fmt.Fprintf(p.output, "%3.0f s  %s\n", time.Since(p.start).Seconds(), text)
 }
 
-func (n *demoNarrator) printRecord(record *protocol.Record) {
+func (p *demoPrinter) printRecord(record *protocol.Record) {
 	verdict := record.Verdict
-	if verdict == nil || verdict.Outcome != protocol.Consistent || n.hasShownEpoch {
+	if verdict == nil || verdict.Outcome != protocol.Consistent || p.hasShownEpoch {
 		return
 	}
-	n.hasShownEpoch = true
-	n.printStep("Epoch %d is consistent: all that clients have attested lies on one valid log of %d entries.", verdict.Epoch, verdict.Audited.Size)
+	p.hasShownEpoch = true
+	p.printStep("Epoch %d is consistent: all that clients have attested lies on one valid log of %d entries.", verdict.Epoch, verdict.Audited.Size)
 }
 
-func (n *demoNarrator) printCheat(cheat report.Cheat) {
+func (p *demoPrinter) printCheat(cheat report.Cheat) {
 	if cheat.Key == "" {
 		return
 	}
-	n.printStep(`The server cheated, and is convicted:
+	p.printStep(`The server cheated, and is convicted:
 - The publisher revoked key %q: version %d is current.
 - The server gave one reader the old version %d, with valid proofs. The reader attested and went offline.
 - The evidence landed on the losing branch of a %d-block fork, and was posted again.
 - The conviction was final %.1f s after the read.`,
 		cheat.Key, cheat.CurrentVersion, cheat.ServedVersion, protocol.MaxForkDepth, cheat.CheatToVerdictSeconds)
-	n.printStep("Waiting for the verdicts of the remaining epochs.")
+	p.printStep("Waiting for the verdicts of the remaining epochs.")
 }
 
 func runDemo(command *cobra.Command, outputDirectory string) error {
@@ -95,24 +95,24 @@ func runDemo(command *cobra.Command, outputDirectory string) error {
 	if err != nil {
 		return err
 	}
-	narrator := &demoNarrator{output: command.OutOrStdout(), start: time.Now()}
+	printer := &demoPrinter{output: command.OutOrStdout(), start: time.Now()}
 	if isJSONOutput(command) {
-		narrator.output = command.ErrOrStderr()
+		printer.output = command.ErrOrStderr()
 	}
-	narrator.printStep("Starting %d validators, %d servers and %d aggregators. %d publishers write keys, and %d clients read them.\nThe ledger decides one verdict for each epoch of %s.",
+	printer.printStep("Starting %d validators, %d servers and %d aggregators. %d publishers write keys, and %d clients read them.\nThe ledger decides one verdict for each epoch of %s.",
 		demo.Validators, demo.Servers.Voters, demo.Aggregators.Count, demo.Publishers.Count, demo.Readers.Count, demo.Ledger.GetParameters().EpochDuration())
 	stopDashboard := func() {}
 	showDashboard := func(genesis *protocol.Genesis) {
 		if url, stop, err := startDashboard(command, genesis); err != nil {
-			narrator.printStep("The dashboard cannot start: %v", err)
+			printer.printStep("The dashboard cannot start: %v", err)
 		} else {
 			stopDashboard = stop
-			narrator.printStep("Watch it on the dashboard: %s", url)
+			printer.printStep("Watch it on the dashboard: %s", url)
 		}
 	}
 	result, err := simulation.Run(command.Context(), simulation.Options{
 		Scenario: demo, OutputDirectory: outputDirectory, DelaysCheats: true,
-		OnReady: showDashboard, OnRecord: narrator.printRecord, OnCheat: narrator.printCheat,
+		OnReady: showDashboard, OnRecord: printer.printRecord, OnCheat: printer.printCheat,
 	})
 	if stopDashboard(); err == nil {
 		err = listFailedChecks(result)
@@ -125,7 +125,7 @@ func runDemo(command *cobra.Command, outputDirectory string) error {
 	if err != nil {
 		return err
 	}
-	narrator.printStep("The cluster is stopped. The conviction verifies offline, from the genesis file alone:\n- %s", strings.Join(verified.Explain(), "\n- "))
+	printer.printStep("The cluster is stopped. The conviction verifies offline, from the genesis file alone:\n- %s", strings.Join(verified.Explain(), "\n- "))
 	genesisPath := filepath.Join(outputDirectory, deployment.GenesisFileName)
 	return printResult(command, result, fmt.Sprintf("\nVerdicts, logs and report.json are in %s\nTo verify the conviction again:\n  %s verify %s --genesis %s",
 		outputDirectory, getProgramInvocation(), quoteShellWord(path), quoteShellWord(genesisPath)))

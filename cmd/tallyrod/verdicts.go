@@ -72,10 +72,7 @@ func loadGenesis(configPath, genesisPath string) (*protocol.Genesis, error) {
 	if err != nil {
 		return nil, err
 	}
-	for index, validator := range genesis.Validators { // the ledger ID does not depend on these URLs
-		genesis.Validators[index].URL = cmp.Or(config.EndpointOverrides[validator.URL], validator.URL)
-	}
-	return genesis, nil
+	return genesis.OverrideValidators(config.EndpointOverrides), nil
 }
 
 func (f *verdictsFlags) runWithReader(use func(*protocol.Genesis, *verdicts.Reader) error) error {

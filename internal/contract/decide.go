@@ -92,7 +92,7 @@ func (l *LogState) decide(deadlineBlocks uint64) *protocol.Verdict {
 			audited = head
 		}
 	}
-	if l.findServerDebt(epoch) == 0 && audited.Size >= l.GetRequiredSize(epoch) {
+	if l.findOverdueReason(epoch) == 0 && audited.Size >= l.GetRequiredSize(epoch) {
 		return &protocol.Verdict{Epoch: epoch, Outcome: protocol.Consistent, Audited: audited}
 	}
 	for _, group := range groups {
@@ -164,16 +164,16 @@ func (l *LogState) compactViews() {
 		if decided && !l.isRegistered(view.Sender) {
 			view.Sender = protocol.PublicKey{}
 		}
-		rival := find(kept, func(other *View) bool {
+		existing := find(kept, func(other *View) bool {
 			if other.Sender != view.Sender {
 				return false
 			}
 			return (decided && other.Epoch < l.NextEpoch) || (view.Resolved && other.Resolved && other.Epoch == view.Epoch)
 		})
-		if rival == nil {
+		if existing == nil {
 			kept = append(kept, view)
-		} else if view.Checkpoint.Size > rival.Checkpoint.Size {
-			*rival = view
+		} else if view.Checkpoint.Size > existing.Checkpoint.Size {
+			*existing = view
 		}
 	}
 	l.Views = kept

@@ -165,7 +165,7 @@ type Delay struct {
 func (l *LogState) GetDelay(epoch uint64) Delay {
 	delay := Delay{Epoch: epoch, Closed: epoch < l.OpenEpoch}
 	if delay.Closed {
-		delay.Server = l.findServerDebt(epoch)
+		delay.Server = l.findOverdueReason(epoch)
 	}
 	requiredSize := l.GetRequiredSize(epoch)
 	for _, member := range slices.Concat(l.ConfigurationAt(epoch).AggregatorGroups...) {
@@ -179,8 +179,8 @@ func (l *LogState) GetDelay(epoch uint64) Delay {
 	return delay
 }
 
-// findServerDebt returns what the ledger lacks from the server for epoch, or 0.
-func (l *LogState) findServerDebt(epoch uint64) protocol.Reason {
+// findOverdueReason returns what the ledger lacks from the server for epoch, or 0.
+func (l *LogState) findOverdueReason(epoch uint64) protocol.Reason {
 	switch {
 	case !l.HasCommitmentFor(epoch):
 		return protocol.ReasonCommitmentMissing

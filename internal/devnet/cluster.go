@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -64,8 +65,8 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 func (c *Cluster) Stop() {
 	c.stopOnce.Do(func() {
 		c.endLifetime(errClusterStopped)
-		for index := len(c.cleanups) - 1; index >= 0; index-- {
-			c.cleanups[index]()
+		for _, cleanup := range slices.Backward(c.cleanups) {
+			cleanup()
 		}
 	})
 }
@@ -92,7 +93,6 @@ func (c *Cluster) open(options Options) (err error) {
 		}
 	}
 	options.LogDirectory = cmp.Or(options.LogDirectory, filepath.Join(options.Directory, "logs"))
-	options.ReadyTimeout = cmp.Or(options.ReadyTimeout, defaultReadyTimeout)
 	if err := c.lockDirectory(options.Directory); err != nil {
 		return OptionsError{err}
 	}
@@ -200,8 +200,7 @@ func (c *Cluster) startNodes(ctx context.Context, nodes []*deployment.Node) erro
 			return err
 		}
 	}
-	timeout := c.supervisor.options.ReadyTimeout
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("timeout after %s", timeout))
+	ctx, cancel := context.WithTimeoutCause(ctx, readyTimeout, fmt.Errorf("timeout after %s", readyTimeout))
 	defer cancel()
 	// A restart clears a node's network faults, so they are set again before anything else.
 	for _, check := range []func(context.Context, *deployment.Node) error{c.restoreNetworkFaults, checkReady} {

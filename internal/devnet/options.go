@@ -19,7 +19,8 @@ const (
 	DefaultValidatorCount = 7
 	DefaultServerCount    = 3
 	aggregatorGroupSize   = 4
-	defaultReadyTimeout   = 2 * time.Minute
+	// readyTimeout bounds the wait for started and restarted nodes.
+	readyTimeout = 2 * time.Minute
 )
 
 // Options configures [Start]. A zero field selects the default or, if
@@ -40,10 +41,6 @@ type Options struct {
 	AggregatorGroupCount, AggregatorGroupSize int
 	deployment.Settings
 
-	// MaxProcs overrides GOMAXPROCS for the nodes of a role.
-	MaxProcs map[deployment.Role]int
-	// ReadyTimeout bounds the wait for started and restarted nodes (default 2 min).
-	ReadyTimeout time.Duration
 	// OnUnexpectedExit is called when a node exits although no fault explains
 	// it. The error quotes the node's log. It must not block.
 	OnUnexpectedExit func(error)
@@ -56,10 +53,10 @@ func (e OptionsError) Unwrap() error { return e.error }
 
 // getMaxProcs divides the cores among the roles, since idle threads of 38
 // runtimes would otherwise spin on all of them.
-func (o *Options) getMaxProcs(role deployment.Role) int {
+func getMaxProcs(role deployment.Role) int {
 	coreCount := runtime.GOMAXPROCS(0)
 	share := map[deployment.Role]int{deployment.RoleServer: coreCount / 4, deployment.RoleAggregator: coreCount / 8}[role]
-	return cmp.Or(o.MaxProcs[role], min(coreCount, max(2, share)))
+	return min(coreCount, max(2, share))
 }
 
 // buildDescription gives each node two consecutive ports of block.

@@ -84,7 +84,7 @@ func (s *supervisor) startProcess(n *deployment.Node) (*process, error) {
 	}
 	p.logOffset = p.getLogSize()
 	p.command = exec.Command(s.options.Executable, string(n.Role), "--config", n.ConfigPath())
-	p.command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(s.options.getMaxProcs(n.Role)))
+	p.command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(getMaxProcs(n.Role)))
 	p.command.SysProcAttr = s.watchdog.getGroupAttributes()
 	// Hiding the *os.File makes exec copy through a pipe, so a node with a full disk can still log.
 	p.command.Stdout = struct{ io.Writer }{logFile}

@@ -75,7 +75,7 @@ func (c *Cluster) registerDemoPublisher(ctx context.Context, keyPath string) err
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.supervisor.options.ReadyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
 	registration, err := owner.Get(ctx, protocol.RegistrationPrefix+DemoPublisher)
 	if err == nil && registration.Version == 0 {

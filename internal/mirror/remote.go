@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -96,8 +95,7 @@ func (r *Remote) dial(endpoint protocol.Endpoint) (*transport.Client, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.clients[endpoint] == nil {
-		target := protocol.Endpoint{URL: cmp.Or(r.endpointOverrides[endpoint.URL], endpoint.URL), PublicKey: endpoint.PublicKey}
-		connection, err := transport.NewClient(target, transport.ClientOptions{})
+		connection, err := transport.NewClient(endpoint.Override(r.endpointOverrides), transport.ClientOptions{})
 		if err != nil {
 			return nil, err
 		}

@@ -11,7 +11,8 @@ import (
 
 // Decode fills target from content, which may have a byte-order mark and CRLF
 // line ends. An unknown or duplicate field is an error that names it, and so is
-// a second document. A field that content omits keeps its value.
+// a second document. A field that content omits keeps its value, but an empty
+// document or section resets its target to zero.
 func Decode(content []byte, target any) error {
 	content = bytes.ReplaceAll(bytes.TrimPrefix(content, []byte("\uFEFF")), []byte("\r\n"), []byte("\n"))
 	decoder := yaml.NewDecoder(bytes.NewReader(content), yaml.Strict())

@@ -67,7 +67,7 @@ func (c *Core) listMissingTransactions() []protocol.Transaction {
 			missing = append(missing, protocol.Transaction{Report: &protocol.Report{OK: &protocol.OKReport{Epoch: epoch, Commitment: held}}})
 		}
 	}
-	reason, unaccounted := c.findServerDebt(held)
+	reason, unaccounted := c.findOverdueReason(held)
 	c.requestCommitment(reason)
 	if report := c.updateDeadline(reason, unaccounted, len(proofs) > 0); report != nil {
 		missing = append(missing, protocol.Transaction{Report: &protocol.Report{Overdue: report}})
@@ -117,8 +117,8 @@ func (c *Core) canReportOK(epoch uint64) bool {
 		!slices.ContainsFunc(c.views, func(held *view) bool { return held.epoch <= epoch || held.isConflicting })
 }
 
-// findServerDebt returns what the server owes for the first undecided epoch, if that is closed.
-func (c *Core) findServerDebt(held protocol.TreeHead) (protocol.Reason, *protocol.Checkpoint) {
+// findOverdueReason returns what the server owes for the first undecided epoch, if that is closed.
+func (c *Core) findOverdueReason(held protocol.TreeHead) (protocol.Reason, *protocol.Checkpoint) {
 	epoch, latest := c.tip.NextEpoch, c.tip.LatestCommitment()
 	if epoch >= c.tip.OpenEpoch || !c.tip.IsAggregator(c.self, epoch) || c.isConvicted() {
 		return 0, nil

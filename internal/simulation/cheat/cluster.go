@@ -32,8 +32,8 @@ func (t *trial) addFaultsUntilScored(ctx context.Context, role deployment.Role, 
 	return err
 }
 
-// impostor is a listener on the public port of one of the devnet's own nodes, with that node's key.
-type impostor struct {
+// replacedNode is a listener on the public port of one of the devnet's own nodes, with that node's key.
+type replacedNode struct {
 	server *transport.Server
 	key    *protocol.PrivateKey
 	// restartNode brings the honest node back, once server is closed.
@@ -41,7 +41,7 @@ type impostor struct {
 }
 
 // replaceNode kills target and binds its public port.
-func (i *Injector) replaceNode(ctx context.Context, target *deployment.Node) (*impostor, error) {
+func (i *Injector) replaceNode(ctx context.Context, target *deployment.Node) (*replacedNode, error) {
 	key, keyErr := target.LoadKey()
 	address, err := url.Parse(target.Endpoint.URL)
 	if err := errors.Join(keyErr, err); err != nil {
@@ -51,7 +51,7 @@ func (i *Injector) replaceNode(ctx context.Context, target *deployment.Node) (*i
 	if address.Scheme == "http" {
 		options.Key = nil
 	}
-	replacement := &impostor{key: key}
+	replacement := &replacedNode{key: key}
 	if replacement.restartNode, err = i.options.Cluster.KillNode(ctx, target); err != nil {
 		return nil, err
 	}
@@ -63,7 +63,7 @@ func (i *Injector) replaceNode(ctx context.Context, target *deployment.Node) (*i
 
 // replaceFollower replaces a server other than the leader. One trial at a time
 // may do so, which leaves the honest servers a majority.
-func (t *trial) replaceFollower(ctx context.Context) (*impostor, error) {
+func (t *trial) replaceFollower(ctx context.Context) (*replacedNode, error) {
 	select {
 	case t.serverTakeover <- struct{}{}:
 	case <-ctx.Done():

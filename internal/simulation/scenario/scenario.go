@@ -27,6 +27,7 @@ const (
 
 // Scenario is a scenario file with its defaults applied.
 type Scenario struct {
+	// FormatVersion may be omitted; it is then 1.
 	FormatVersion uint64 `yaml:"format_version"`
 	Name          string `yaml:"name"`
 	Seed          uint64 `yaml:"seed"`
@@ -173,8 +174,7 @@ func (s *Scenario) GetMinCompletedFraction() float64 {
 func NewDefault() *Scenario {
 	ledger := protocol.DefaultLedgerParameters()
 	return &Scenario{
-		FormatVersion: protocol.FormatVersion,
-		Seed:          1, Validators: 7, Transport: client.TransportHTTP, TLS: true, SharedSignatureCache: true,
+		Seed: 1, Validators: 7, Transport: client.TransportHTTP, TLS: true, SharedSignatureCache: true,
 		Ledger: Ledger{
 			Finality: ledger.Finality, BlockInterval: ledger.BlockInterval(), WritesPerBlock: ledger.WritesPerBlock,
 			ConfirmationDepth: ledger.ConfirmationDepth, EpochBlocks: ledger.EpochBlocks,

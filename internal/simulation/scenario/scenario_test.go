@@ -99,6 +99,8 @@ func TestParseNamesTheInvalidField(t *testing.T) {
 		"cheats: [{at: 1s, kind: Stale_Read}]":                 `cheats[0]: kind is "Stale_Read"`,
 		"cheats: [{kind: rollback, target: x}]":                `target is "x"`,
 		"cheats: [{kind: rollback, count: 9, every: 1m}]":      "last instance is 8m0s",
+		"format_version: 2":                                    "format_version is 2",
+		"seed: 2\n---\nseed: 3":                                "more than one YAML document",
 		"faults: [{at: 3m, kind: fork}]":                       "at is 3m0s",
 		"faults: [{kind: fork, depth: 12}]":                    "depth is 12",
 		"faults: [{kind: fork, depth: [6, 3]}]":                "depth is",
