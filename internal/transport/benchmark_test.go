@@ -84,7 +84,8 @@ func BenchmarkBatchedCalls(b *testing.B) {
 	}
 }
 
-func measureBatchedCalls(b *testing.B, mode, security string, callsPerSecond int) {
+// startBenchmarkServer starts the server's process. stop ends it and reports its CPU time per iteration.
+func startBenchmarkServer(b *testing.B, security string) (endpoint protocol.Endpoint, stop func()) {
 	command := exec.CommandContext(b.Context(), os.Args[0])
 	command.Env = append(os.Environ(), benchmarkServerVariable+"="+security)
 	input, _ := command.StdinPipe()
@@ -93,20 +94,46 @@ func measureBatchedCalls(b *testing.B, mode, security string, callsPerSecond int
 		b.Fatal(err)
 	}
 	url, _ := bufio.NewReader(output).ReadString('\n')
+	return protocol.Endpoint{URL: strings.TrimSpace(url), PublicKey: newTestKey(1).Public()}, func() {
+		b.StopTimer()
+		_ = input.Close()
+		if err := command.Wait(); err != nil {
+			b.Fatal(err)
+		}
+		cpuTime := command.ProcessState.UserTime() + command.ProcessState.SystemTime()
+		b.ReportMetric(float64(cpuTime.Microseconds())/float64(b.N), "server-µs/op")
+	}
+}
+
+// BenchmarkCallWithHandshake makes each call on a new TLS connection without
+// resumption, as a phone does for its attestation. Use -benchtime 20000x.
+func BenchmarkCallWithHandshake(b *testing.B) {
+	endpoint, stop := startBenchmarkServer(b, "tls")
+	defer stop()
+	b.SetParallelism(32)
+	b.RunParallel(func(iterations *testing.PB) {
+		for iterations.Next() {
+			client, err := NewClient(endpoint, ClientOptions{})
+			if err == nil {
+				_, err = client.Call(b.Context(), "/read", make([]byte, 300))
+				client.Close()
+			}
+			if err != nil {
+				b.Error(err)
+			}
+		}
+	})
+}
+
+func measureBatchedCalls(b *testing.B, mode, security string, callsPerSecond int) {
+	endpoint, stop := startBenchmarkServer(b, security)
 	options := ClientOptions{Stream: mode == "stream"}
 	if mode == "http" {
 		options.MaxConnections = 512
 	}
-	client := newTestClient(b, protocol.Endpoint{URL: strings.TrimSpace(url), PublicKey: newTestKey(1).Public()}, options)
-	latencies := offerCalls(b, client, callsPerSecond)
-	b.StopTimer()
-	_ = input.Close()
-	if err := command.Wait(); err != nil {
-		b.Fatal(err)
-	}
+	latencies := offerCalls(b, newTestClient(b, endpoint, options), callsPerSecond)
+	stop()
 	slices.Sort(latencies)
-	cpuTime := command.ProcessState.UserTime() + command.ProcessState.SystemTime()
-	b.ReportMetric(float64(cpuTime.Microseconds())/float64(b.N), "server-µs/op")
 	b.ReportMetric(latencies[b.N/2].Seconds()*1000, "p50-ms")
 	b.ReportMetric(latencies[b.N*99/100].Seconds()*1000, "p99-ms")
 }
