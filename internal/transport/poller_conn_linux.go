@@ -47,6 +47,7 @@ func (d *direction) isExpired(now time.Time) bool {
 // polledConn is a TCP connection for one reader and one writer at a time.
 type polledConn struct {
 	poller                      *poller
+	key                         int32 // in poller.conns
 	localAddress, remoteAddress net.Addr
 	reading, writing            direction
 	// drained says that the last read emptied the socket, so the next one waits for an event first.
@@ -145,7 +146,7 @@ func (c *polledConn) Close() error {
 		return net.ErrClosed
 	}
 	c.poller.mutex.Lock()
-	delete(c.poller.conns, int32(descriptor))
+	delete(c.poller.conns, c.key)
 	c.poller.mutex.Unlock()
 	c.notify(unix.EPOLLHUP)
 	return unix.Close(descriptor)

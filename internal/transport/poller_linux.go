@@ -36,8 +36,11 @@ type poller struct {
 	wake            chan struct{} // interrupts the pause between rounds
 	scratch         inlineScratch
 
-	mutex   sync.Mutex
-	conns   map[int32]*polledConn // nil after the poller has stopped
+	mutex sync.Mutex
+	// conns is nil after the poller has stopped. Its key is not the descriptor, which
+	// a new connection can reuse while an event of the closed one awaits handling.
+	conns   map[int32]*polledConn
+	lastKey int32
 	outbox  inlineOutbox
 	blocked bool // in, or about to enter, a waiting epoll_wait
 }
@@ -77,8 +80,13 @@ func newPoller() (*poller, error) {
 	return p, nil
 }
 
+// register adds descriptor under an unused key, which it leaves in lastKey. The caller holds p.mutex.
 func (p *poller) register(descriptor int, events uint32) error {
-	return unix.EpollCtl(p.epollDescriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: events | unix.EPOLLET, Fd: int32(descriptor)})
+	p.lastKey++
+	for p.conns[p.lastKey] != nil { // after 2^32 connections
+		p.lastKey++
+	}
+	return unix.EpollCtl(p.epollDescriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: events | unix.EPOLLET, Fd: p.lastKey})
 }
 
 func (p *poller) stop() {
@@ -115,7 +123,7 @@ func (p *poller) adopt(socket *net.TCPConn) (*polledConn, error) {
 		_ = unix.Close(conn.descriptor)
 		return nil, err
 	}
-	p.conns[int32(conn.descriptor)] = conn
+	conn.key, p.conns[p.lastKey] = p.lastKey, conn
 	return conn, nil
 }
 

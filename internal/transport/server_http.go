@@ -21,8 +21,9 @@ import (
 const (
 	contentTypeBinary = "application/octet-stream"
 	// Routes use no cookies or other ambient credentials, so any origin may call them.
-	allowOriginHeader = "Access-Control-Allow-Origin"
-	httpIdleTimeout   = 2 * time.Minute
+	allowOriginHeader  = "Access-Control-Allow-Origin"
+	httpIdleTimeout    = 2 * time.Minute
+	maxHTTPHeaderBytes = 8 << 10
 	// minHTTPBytesPerSecond extends the timeout of a large request.
 	minHTTPBytesPerSecond = 128 << 10
 )
@@ -50,7 +51,7 @@ func (s *Server) newHTTPServer() *fasthttp.Server {
 		StreamRequestBody:            true,
 		MaxRequestBodySize:           smallMessageBytes,
 		DisablePreParseMultipartForm: true,
-		ReadBufferSize:               8 << 10,
+		ReadBufferSize:               maxHTTPHeaderBytes,
 		WriteBufferSize:              8 << 10,
 		NoDefaultServerHeader:        true,
 		NoDefaultDate:                true,

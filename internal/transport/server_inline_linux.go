@@ -110,7 +110,12 @@ func (c *serverConn) waitWhileInline() error {
 		c.httpResponse.moveTo(response)
 	}
 	inline.active = false
-	err := errors.Join(c.SetWriteDeadline(time.Now().Add(c.server.options.IOTimeout)), inline.socket.resumeBlocking())
+	// The general server does not restart the read deadline for the first request that it sees.
+	deadline := time.Now().Add(c.server.options.IOTimeout)
+	if len(inline.unparsed) > 0 {
+		_ = c.SetReadDeadline(deadline) // never fails on a polledConn
+	}
+	err := errors.Join(c.SetWriteDeadline(deadline), inline.socket.resumeBlocking())
 	if err != nil || response == nil {
 		return err
 	}
@@ -169,7 +174,8 @@ func (p *poller) startInlineCall(conn *serverConn, data []byte) bool {
 	scratch.reader.Reset(&scratch.source)
 	header := &scratch.header
 	if header.Read(scratch.reader) != nil || !header.IsPost() || !header.IsHTTP11() || header.ConnectionClose() ||
-		header.ContentLength() != scratch.reader.Buffered() || len(header.Peek("Expect")) > 0 || len(header.Host()) == 0 {
+		header.ContentLength() != scratch.reader.Buffered() || len(data)-header.ContentLength() > maxHTTPHeaderBytes ||
+		len(header.Peek("Expect")) > 0 || len(header.Host()) == 0 {
 		return false
 	}
 	call, err := conn.server.startCall(conn, header.RequestURI(), header.ContentLength())

@@ -1,0 +1,41 @@
+package transport
+
+import (
+	"net"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallyrod/tallyrod/internal/testutil"
+)
+
+// A connection may close, and the next get its descriptor, between epoll_wait and the handling of its events.
+func TestEventOfClosedConnectionDoesNotReachItsSuccessor(t *testing.T) {
+	server := listenLoopback(t, ServerOptions{})
+	acceptPair := func() (client, accepted *net.TCPConn) {
+		client = sendRaw(t, server, "")
+		conn, err := server.listener.Accept()
+		testutil.RequireNoError(t, err)
+		t.Cleanup(func() { _ = conn.Close() })
+		return client, conn.(*net.TCPConn)
+	}
+	firstClient, firstSocket := acceptPair()
+	_, secondSocket := acceptPair()
+	p, err := newPoller()
+	testutil.RequireNoError(t, err)
+	defer p.stop()
+
+	first, err := p.adopt(firstSocket)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, firstClient.CloseWrite())
+	events := make([]unix.EpollEvent, 1)
+	waitUntil(t, "the hang-up is reported", func() bool { return p.waitForEvents(events, false) == 1 && events[0].Events&unix.EPOLLRDHUP != 0 })
+	testutil.RequireNoError(t, first.Close())
+	second, err := p.adopt(secondSocket)
+	testutil.RequireNoError(t, err)
+	defer second.Close()
+
+	if p.notifyLocked(nil, events); second.hungUp.Load() {
+		t.Fatal("the new connection is marked as hung up, so its Read would spin on the poller's goroutine")
+	}
+}
