@@ -10,7 +10,11 @@ import (
 	"google.golang.org/grpc/metadata"
 )
 
-const immudbService = "/immudb.schema.ImmuService/"
+const (
+	immudbService     = "/immudb.schema.ImmuService/"
+	immudbDatabase    = "sidebyside"
+	immudbConcurrency = 512
+)
 
 // immudbSession sends the requests of immudb's VerifiedGet and VerifiedSet. It
 // requires a proof and a signature in each response, but verifies neither:
@@ -22,18 +26,36 @@ type immudbSession struct {
 	provenTransaction atomic.Uint64
 }
 
-// openImmudb logs in with the credentials and database of a new installation.
+// openImmudb creates a database, if it is absent, that admits immudbConcurrency calls; the default one refuses the 31st.
 func openImmudb(ctx context.Context, connection *grpc.ClientConn) (session, error) {
-	const sessionIDField, transactionIDField = 1, 2
-	request := message{}.addBytes(1, []byte("immudb")).addBytes(2, []byte("immudb")).addBytes(3, []byte("defaultdb"))
-	response, err := invokeMethod(ctx, connection, immudbService+"OpenSession", request)
-	if err != nil {
+	const maxConcurrencyField, readPoolField, ifNotExistsField, transactionIDField = 13, 22, 3, 2
+	s := &immudbSession{connection: connection}
+	if err := s.logIn(ctx, "defaultdb"); err != nil {
 		return nil, err
 	}
-	s := &immudbSession{connection: connection, id: string(response.getBytes(sessionIDField))}
+	limit := message{}.addUint(1, immudbConcurrency)
+	settings := message{}.addBytes(maxConcurrencyField, limit).addBytes(readPoolField, limit)
+	request := message{}.addBytes(1, []byte(immudbDatabase)).addBytes(2, settings).addUint(ifNotExistsField, 1)
+	if _, err := s.invokeMethod(ctx, "CreateDatabaseV2", request); err != nil {
+		return nil, err
+	}
+	if _, err := s.invokeMethod(ctx, "CloseSession", message{}); err != nil {
+		return nil, err
+	}
+	if err := s.logIn(ctx, immudbDatabase); err != nil {
+		return nil, err
+	}
 	state, err := s.invokeMethod(ctx, "CurrentState", message{})
 	s.provenTransaction.Store(state.getUint(transactionIDField))
 	return s, err
+}
+
+// logIn uses the credentials of a new installation.
+func (s *immudbSession) logIn(ctx context.Context, database string) error {
+	request := message{}.addBytes(1, []byte("immudb")).addBytes(2, []byte("immudb")).addBytes(3, []byte(database))
+	response, err := invokeMethod(ctx, s.connection, immudbService+"OpenSession", request)
+	s.id = string(response.getBytes(1))
+	return err
 }
 
 func (s *immudbSession) invokeMethod(ctx context.Context, method string, request message) (message, error) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"os"
 	"time"
 
 	"github.com/tallyrod/tallyrod/client"
@@ -21,7 +22,7 @@ func measureTallyrod(ctx context.Context, o options, s *scenario.Scenario) (*res
 	if err != nil {
 		return nil, err
 	}
-	config := load.Config{Scenario: s}
+	config := load.Config{Scenario: s, Progress: func(line string) { fmt.Fprintln(os.Stderr, line) }}
 	var genesisErr, keyErr error
 	config.Genesis, genesisErr = clientConfig.LoadGenesis()
 	config.SigningKey, keyErr = clientConfig.LoadKey()

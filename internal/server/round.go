@@ -21,6 +21,9 @@ const (
 	roundNumberBytes = 8
 )
 
+// admissionTime is how long before a round the transport resumes reading requests. Timers are up to 1 ms late.
+const admissionTime = 2 * time.Millisecond
+
 // scheduler aligns the submissions of all replicas with the leader's batches,
 // so that a request waits for one tick interval and not for two in a row. In a
 // round, the leader collects every replica's submissions and proposes them.
@@ -84,10 +87,17 @@ func (s *scheduler) waitForWork(ctx context.Context) {
 	}
 }
 
+// startRound returns the time, and leaves requests in their sockets until shortly before the next round.
+func (s *scheduler) startRound() time.Time {
+	now := time.Now()
+	s.replica.node.PublicServer.DeferPolling(now.Add(s.replica.config.TickInterval - admissionTime))
+	return now
+}
+
 // leadRound proposes the submissions of all replicas. If there were any, it waits out the tick interval and returns true.
 func (s *scheduler) leadRound(ctx context.Context) bool {
 	r, interval := s.replica, s.replica.config.TickInterval
-	start := time.Now()
+	start := s.startRound()
 	// This replica's writes return from their second check before the verifier's answer.
 	r.submitWrites(r.writes.Take())
 	if s.requestSubmissions() {
@@ -144,7 +154,7 @@ func (s *scheduler) receiveCollect(call *transport.Call) {
 // followRound submits this replica's requests, and reports whether the leader's next round starts on time.
 func (s *scheduler) followRound(ctx context.Context) bool {
 	r, interval := s.replica, s.replica.config.TickInterval
-	start, request := time.Now(), s.requested.Swap(nil)
+	start, request := s.startRound(), s.requested.Swap(nil)
 	r.sequencer.verifySubmissions()
 	r.submitWrites(r.writes.Take())
 	r.submitReads(r.reads.Take())

@@ -21,8 +21,6 @@ type direction struct {
 	deadline atomic.Int64
 }
 
-var clockOrigin = time.Now()
-
 func (d *direction) setDeadline(deadline time.Time) error {
 	if deadline.IsZero() {
 		d.deadline.Store(0)
@@ -99,6 +97,7 @@ func (c *polledConn) Read(buffer []byte) (int, error) {
 		}
 		count, err := c.transfer(unix.SYS_RECVFROM, buffer)
 		c.drained = count < len(buffer)
+		c.poller.recentByteCount.Add(int64(count))
 		switch {
 		case err == nil && count == 0:
 			c.hungUp.Store(true)

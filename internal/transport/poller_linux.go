@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -22,6 +23,8 @@ const (
 	deadlineResolution = 100 * time.Millisecond
 	// busyEventCount per deadlineResolution makes a poller pause between rounds: two events per round.
 	busyEventCount = int(2 * deadlineResolution / pollInterval)
+	// busyByteCount does the same for streams, where one event carries many requests.
+	busyByteCount = 32 << 10
 	// connsPerPoller is how many connections a poller takes before the next one
 	// is used. Fewer, fuller pollers share each wake-up among more requests.
 	connsPerPoller = 128
@@ -35,6 +38,9 @@ type poller struct {
 	wakeDescriptor  int           // an eventfd that interrupts epoll_wait
 	wake            chan struct{} // interrupts the pause between rounds
 	scratch         inlineScratch
+	server          *Server
+	// recentByteCount is what the connections have read in this deadlineResolution.
+	recentByteCount atomic.Int64
 
 	mutex sync.Mutex
 	// conns is nil after the poller has stopped. Its key is not the descriptor, which
@@ -51,7 +57,7 @@ func (s *Server) attachPoller(ctx context.Context, conn *serverConn) error {
 	defer socket.Close()
 	index := slices.IndexFunc(s.pollers, func(p *poller) bool { return p.countConns() < connsPerPoller })
 	if index < 0 && len(s.pollers) < runtime.GOMAXPROCS(0) {
-		started, err := newPoller()
+		started, err := newPoller(s)
 		if err != nil {
 			return err
 		}
@@ -69,10 +75,12 @@ func (s *Server) attachPoller(ctx context.Context, conn *serverConn) error {
 	return err
 }
 
-func newPoller() (*poller, error) {
+func newPoller(server *Server) (*poller, error) {
 	epollDescriptor, epollErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	wakeDescriptor, wakeErr := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	p := &poller{epollDescriptor: epollDescriptor, wakeDescriptor: wakeDescriptor, wake: make(chan struct{}, 1), conns: map[int32]*polledConn{}}
+	p := &poller{
+		server: server, epollDescriptor: epollDescriptor, wakeDescriptor: wakeDescriptor, wake: make(chan struct{}, 1), conns: map[int32]*polledConn{},
+	}
 	if err := errors.Join(epollErr, wakeErr, p.register(wakeDescriptor, unix.EPOLLIN)); err != nil {
 		p.stop()
 		return nil, err
@@ -161,12 +169,12 @@ func (p *poller) run(ctx context.Context) {
 		ready = p.notifyLocked(ready[:0], events[:eventCount])
 		if recentEventCount += eventCount; now.Sub(lastSweep) >= deadlineResolution {
 			lastSweep, ready = now, p.expireLocked(ready, now)
-			busy, recentEventCount = recentEventCount >= busyEventCount, 0
+			busy, recentEventCount = p.recentByteCount.Swap(0) >= busyByteCount || recentEventCount >= busyEventCount, 0
 		}
 		p.mutex.Unlock()
 		p.serveInline(ready, outbox, now)
 		if busy && eventCount < len(events) {
-			pause.Reset(pollInterval)
+			pause.Reset(max(pollInterval, time.Duration(p.server.nextPollTime.Load())-time.Since(clockOrigin)))
 			select {
 			case <-p.wake:
 			case <-pause.C:

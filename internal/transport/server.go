@@ -81,6 +81,8 @@ type Server struct {
 	goroutines sync.WaitGroup
 	pollers    []*poller // accessed by the accepting goroutine
 
+	// nextPollTime is in nanoseconds since clockOrigin.
+	nextPollTime  atomic.Int64
 	callCount     atomic.Int64
 	requestBytes  atomic.Int64
 	responseBytes atomic.Int64
@@ -239,4 +241,12 @@ func checkRequest(route string, size int) error {
 		return protocol.Errorf(protocol.CodeTooLarge, "request of %d bytes on route %s exceeds the limit of %d", size, route, MaxMessageBytes)
 	}
 	return nil
+}
+
+var clockOrigin = time.Now()
+
+// DeferPolling lets a busy server leave new requests unread until deadline,
+// which saves thread wake-ups when their handlers would only queue them.
+func (s *Server) DeferPolling(deadline time.Time) {
+	s.nextPollTime.Store(int64(deadline.Sub(clockOrigin)))
 }
