@@ -142,7 +142,7 @@ func (c *testCluster) sendOpenLoop(requests []benchmarkRequest, options transpor
 
 // BenchmarkCluster reports the CPU time of three server processes per operation, over TLS. Run it with -benchtime 1x.
 func BenchmarkCluster(b *testing.B) {
-	stream, http := transport.ClientOptions{Stream: true}, transport.ClientOptions{MaxConnections: 512}
+	stream, http := transport.ClientOptions{Stream: true}, transport.ClientOptions{MaxConnections: 1024}
 	for _, workload := range []struct {
 		name                string
 		readRate, writeRate int
