@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -19,10 +18,13 @@ import (
 
 func init() { registerCommand(groupAudit, newVerdictsCommand) }
 
+const defaultListedVerdicts = 100
+
 type verdictsFlags struct {
 	*clientFlags
 	genesisPath string
-	follow      bool
+	follow, all bool
+	lastCount   int
 	webhookURL  string
 }
 
@@ -31,7 +33,7 @@ func newVerdictsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verdicts",
 		Short: "List the final verdicts and convictions",
-		Long: `List the final verdicts and convictions in ledger order, after verifying their
+		Long: `List the latest final verdicts and convictions in ledger order, after verifying their
 finality proofs. An unverified epoch names the later consistent epoch that covers it.
 
 With --follow --webhook URL, each one is also sent as a JSON POST until the
@@ -43,11 +45,14 @@ where delivery stopped. A repeated delivery has the same Idempotency-Key header.
 			if flags.webhookURL != "" && !flags.follow {
 				return newUsageError("--webhook needs --follow")
 			}
+			if flags.lastCount < 1 {
+				return newUsageError("--last is %d; expected at least 1", flags.lastCount)
+			}
 			return flags.runWithReader(func(genesis *protocol.Genesis, reader *verdicts.Reader) error {
 				if flags.follow {
 					return flags.followVerdicts(command, genesis, reader)
 				}
-				return listVerdicts(command, reader)
+				return flags.listVerdicts(command, reader)
 			})
 		},
 	}
@@ -55,6 +60,9 @@ where delivery stopped. A repeated delivery has the same Idempotency-Key header.
 	command.PersistentFlags().StringVar(&flags.genesisPath, "genesis", "", "genesis `file` to use instead of --config")
 	command.Flags().BoolVar(&flags.follow, "follow", false, "keep running, and print each one as it becomes final")
 	command.Flags().StringVar(&flags.webhookURL, "webhook", "", "`URL` that receives each one at least once")
+	command.Flags().IntVar(&flags.lastCount, "last", defaultListedVerdicts, "begin with this `number` of the most recent ones")
+	command.Flags().BoolVar(&flags.all, "all", false, "begin with the first one, which reads every ledger record")
+	command.MarkFlagsMutuallyExclusive("last", "all", "webhook")
 	command.AddCommand(newExportVerdictCommand(&flags))
 	return command
 }
@@ -88,20 +96,23 @@ func (f *verdictsFlags) runWithReader(use func(*protocol.Genesis, *verdicts.Read
 	return use(genesis, verdicts.NewReader(genesis, ledger))
 }
 
-func listVerdicts(command *cobra.Command, reader *verdicts.Reader) error {
-	entries, err := reader.List(command.Context())
-	if err != nil {
-		return err
-	}
-	if len(entries) == 0 {
-		printProgress(command, "no verdict is final yet")
-	}
-	for _, entry := range entries {
-		if err := printEntry(command, entry); err != nil {
+func (f *verdictsFlags) listVerdicts(command *cobra.Command, reader *verdicts.Reader) (err error) {
+	firstIndex, entryCount := uint64(0), 0
+	if !f.all {
+		if firstIndex, err = reader.FindRecent(command.Context(), f.lastCount); err != nil {
 			return err
 		}
 	}
-	return nil
+	err = reader.Visit(command.Context(), firstIndex, func(entry *verdicts.Entry) error {
+		entryCount++
+		return printEntry(command, entry)
+	})
+	if err == nil && firstIndex > 0 {
+		printProgress(command, "these are the last %d; --all lists the earlier ones too", entryCount)
+	} else if err == nil && entryCount == 0 {
+		printProgress(command, "no verdict is final yet")
+	}
+	return err
 }
 
 func (f *verdictsFlags) followVerdicts(command *cobra.Command, genesis *protocol.Genesis, reader *verdicts.Reader) error {
@@ -122,6 +133,8 @@ func (f *verdictsFlags) followVerdicts(command *cobra.Command, genesis *protocol
 			}
 			return webhook.Deliver(ctx, entry)
 		}
+	} else if !f.all {
+		firstIndex, _ = reader.WaitForRecent(ctx, f.lastCount) // Follow reports the end of ctx
 	}
 	if err := reader.Follow(ctx, firstIndex, handle); ctx.Err() == nil {
 		return err
@@ -170,22 +183,20 @@ to DIRECTORY/ID.json. 'tallyrod verify' checks it offline.`,
 }
 
 func exportVerdict(command *cobra.Command, reader *verdicts.Reader, id, outputDirectory string) error {
-	entries, err := reader.List(command.Context())
-	if err != nil {
+	entry, err := reader.Find(command.Context(), id)
+	if protocol.HasCode(err, protocol.CodeNotFound) {
+		return fmt.Errorf("%s is not among the final verdicts and convictions", id)
+	} else if err != nil {
 		return err
 	}
-	index := slices.IndexFunc(entries, func(entry *verdicts.Entry) bool { return entry.ID == id })
-	if index < 0 {
-		return fmt.Errorf("%s is not among the %d final verdicts and convictions", id, len(entries))
-	}
 	if outputDirectory != "" {
-		paths, err := reader.WriteFiles(command.Context(), outputDirectory, entries[index])
+		paths, err := reader.WriteFiles(command.Context(), outputDirectory, entry)
 		if err != nil {
 			return err
 		}
 		return printResult(command, map[string]string{"id": id, "file": paths[0]}, paths[0])
 	}
-	content, err := reader.BuildFile(command.Context(), entries[index])
+	content, err := reader.BuildFile(command.Context(), entry)
 	if err == nil {
 		_, err = command.OutOrStdout().Write(content)
 	}

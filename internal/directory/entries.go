@@ -99,6 +99,23 @@ func (s *Store) ReadEntry(index uint64) (protocol.Entry, error) {
 	return entry, err
 }
 
+// ReadEncodedEntries returns the checked encodings of the entries in [begin, end), CodeNotFound beyond the log, or CodePruned.
+func (s *Store) ReadEncodedEntries(begin, end uint64) (entries [][]byte, err error) {
+	current := s.current.Load()
+	status := current.state.Load()
+	if end > status.Head.Size {
+		return nil, protocol.Errorf(protocol.CodeNotFound, "entry %d is beyond log size %d", end-1, status.Head.Size)
+	}
+	if begin < status.FirstIndex {
+		return nil, status.makePrunedError(begin)
+	}
+	err = current.scanEntries(begin, end, func(index uint64, stored *storedEntry) error {
+		entries = append(entries, stored.encoded)
+		return current.checkLeafHash(index, stored)
+	})
+	return entries, err
+}
+
 func (s *state) makePrunedError(index uint64) error {
 	return protocol.Errorf(protocol.CodePruned, "entry %d is not retained; the first retained entry is %d", index, s.FirstIndex)
 }

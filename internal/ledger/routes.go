@@ -68,6 +68,9 @@ func (v *validator) registerRoutes() {
 	server.Handle(protocol.RouteRecordProof, maxQueryBytes, handleQuery(v, func(core *consensus.Core, request *protocol.RecordRequest) (*protocol.RecordProof, error) {
 		return core.GetRecordProof(request.Index)
 	}))
+	server.Handle(api.RouteFindRecord, maxQueryBytes, handleQuery(v, func(core *consensus.Core, request *api.LabelRequest) (*protocol.RecordProof, error) {
+		return core.FindRecordProof(request.Label)
+	}))
 	server.Handle(api.RouteStatus, maxQueryBytes, transport.Blocking(v.handleStatus))
 	v.node.HandleControl(api.RouteControlStatus, transport.Blocking(v.handleStatus))
 	v.node.HandleControl(api.RouteControlFault, transport.Blocking(v.handleFault))

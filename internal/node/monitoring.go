@@ -27,18 +27,24 @@ func (n *Node) SetReady() { n.notReadyReason.Store(nil) }
 // SetNotReady makes /readyz return status 503 with reason as its body.
 func (n *Node) SetNotReady(reason string) { n.notReadyReason.Store(&reason) }
 
-func (n *Node) mountMonitoring(role string) {
-	n.Registry = prometheus.NewRegistry()
-	n.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+// NewRegistry returns a registry with the runtime, process and build metrics of a process of role.
+func NewRegistry(role string) *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	version := "unknown"
 	if info, ok := debug.ReadBuildInfo(); ok {
 		version = info.Main.Version
 	}
-	promauto.With(n.Registry).NewGauge(prometheus.GaugeOpts{
+	promauto.With(registry).NewGauge(prometheus.GaugeOpts{
 		Name:        "tallyrod_build_info",
 		Help:        "Constant 1, labelled with the role and the build.",
 		ConstLabels: prometheus.Labels{"role": role, "version": version, "go_version": runtime.Version()},
 	}).Set(1)
+	return registry
+}
+
+func (n *Node) mountMonitoring(role string) {
+	n.Registry = NewRegistry(role)
 	registerTransportMetrics(n.Registry, "public", n.PublicServer)
 	registerTransportMetrics(n.Registry, "peer", n.PeerServer)
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/server/queue"
+	"github.com/tallyrod/tallyrod/internal/tiles"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -32,6 +33,7 @@ func (r *replica) registerRoutes() {
 	public.Handle(protocol.RouteRecords, maxQueryBytes, serveQuery(r, r.answerRecords))
 	public.Handle(protocol.RouteHolder, maxQueryBytes, serveQuery(r, r.answerHolder))
 	public.Mount(StatusPath, http.HandlerFunc(r.serveStatus))
+	public.Mount(tiles.Prefix, tiles.NewHandler(r.log, r.store, r.signer.getCheckpoint))
 
 	peers.Handle(routeVerify, maxEncodedSubmissionBytes, r.sequencer.makeReceiver(r.sequencer.unverified))
 	peers.Handle(routePropose, maxEncodedSubmissionBytes, r.sequencer.makeReceiver(r.sequencer.unproposed))

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -33,14 +34,14 @@ type Entry struct {
 
 // Reader reads the records of one ledger. It is safe for concurrent use.
 type Reader struct {
-	genesis    *protocol.Genesis
-	ledger     *rpc.Client
-	firstLogID protocol.Hash
+	genesis  *protocol.Genesis
+	ledger   *rpc.Client
+	contract *contract.Contract
 }
 
 // NewReader returns a reader that calls ledger, which the caller closes.
 func NewReader(genesis *protocol.Genesis, ledger *rpc.Client) *Reader {
-	return &Reader{genesis: genesis, ledger: ledger, firstLogID: genesis.Log.Descriptor.ComputeID()}
+	return &Reader{genesis: genesis, ledger: ledger, contract: contract.New(genesis, nil)}
 }
 
 // Decode returns the entry of a verified record, or nil if it is neither a verdict nor a conviction.
@@ -49,16 +50,8 @@ func (r *Reader) Decode(record api.Record) (*Entry, error) {
 	if err := wire.Decode(record.Data, &entry.Record); err != nil {
 		return nil, fmt.Errorf("ledger record %d: %w", record.Index, err)
 	}
-	switch {
-	case entry.Verdict != nil:
-		entry.ID = fmt.Sprintf("epoch-%d", entry.Verdict.Epoch)
-	case entry.Conviction != nil:
-		entry.ID = fmt.Sprintf("conviction-%d", entry.Conviction.Number)
-	default:
+	if entry.ID = r.contract.LabelRecord(record.Data); entry.ID == "" {
 		return nil, nil
-	}
-	if entry.Log != r.firstLogID {
-		entry.ID += fmt.Sprintf("-%.8s", entry.Log)
 	}
 	entry.Explanation = verify.ExplainRecord(&entry.Record)
 	return entry, nil
@@ -71,9 +64,22 @@ func (r *Reader) Get(ctx context.Context, index uint64) (*Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	entry, err := r.Decode(api.Record{Index: index, Block: proof.Block, Data: proof.Record})
+	return r.decodeProof(proof)
+}
+
+// Find is Get for the entry with an ID. It takes one call, however long the history is.
+func (r *Reader) Find(ctx context.Context, id string) (*Entry, error) {
+	proof, err := r.ledger.FindRecordProof(ctx, id, r.contract.LabelRecord)
+	if err != nil {
+		return nil, err
+	}
+	return r.decodeProof(proof)
+}
+
+func (r *Reader) decodeProof(proof *protocol.RecordProof) (*Entry, error) {
+	entry, err := r.Decode(api.Record{Index: proof.Index, Block: proof.Block, Data: proof.Record})
 	if entry == nil && err == nil {
-		err = protocol.Errorf(protocol.CodeNotFound, "record %d is neither a verdict nor a conviction", index)
+		err = protocol.Errorf(protocol.CodeNotFound, "record %d is neither a verdict nor a conviction", proof.Index)
 	}
 	return entry, err
 }

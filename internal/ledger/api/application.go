@@ -12,6 +12,9 @@ import (
 // MaxStateBytes bounds an application's encoded state.
 const MaxStateBytes = 8 << 20
 
+// MaxLabelBytes bounds the label of a record.
+const MaxLabelBytes = 128
+
 // Application gives transactions their meaning. Every method must be
 // deterministic, must not panic on any transaction, and must not modify its
 // arguments. The ledger never calls two methods concurrently.
@@ -30,6 +33,9 @@ type Application interface {
 	// signature has been verified. A transaction that depends on another one
 	// that is still pending should be admitted.
 	Admit(tip State, height uint64, transaction []byte) (Admission, error)
+	// LabelRecord returns the label under which RouteFindRecord finds a final
+	// record, at most MaxLabelBytes long, or "" for none.
+	LabelRecord(record []byte) string
 }
 
 // State is the application's immutable state after one block.

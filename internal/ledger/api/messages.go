@@ -10,11 +10,12 @@ import (
 
 // Public routes of a validator, besides protocol.RouteSubmit and protocol.RouteRecordProof.
 const (
-	RouteHeads   = "/v1/ledger/heads"   // HeadsRequest, Heads
-	RouteState   = "/v1/ledger/state"   // block hash, encoded state
-	RouteFinal   = "/v1/ledger/final"   // block hash, FinalState
-	RouteRecords = "/v1/ledger/records" // protocol.RecordRequest, RecordPage
-	RouteStatus  = "/v1/ledger/status"  // empty or JSON StatusRequest, JSON Status
+	RouteHeads      = "/v1/ledger/heads"   // HeadsRequest, Heads
+	RouteState      = "/v1/ledger/state"   // block hash, encoded state
+	RouteFinal      = "/v1/ledger/final"   // block hash, FinalState
+	RouteRecords    = "/v1/ledger/records" // protocol.RecordRequest, RecordPage
+	RouteStatus     = "/v1/ledger/status"  // empty or JSON StatusRequest, JSON Status
+	RouteFindRecord = "/v1/ledger/find"    // LabelRequest, protocol.RecordProof
 )
 
 // Control routes on the peer port of a devnet validator.
@@ -33,6 +34,14 @@ const (
 	MaxSeenWrites = 2048
 	maxListLength = 1 << 20
 )
+
+// LabelRequest asks for the final record with a label; see Application.LabelRecord.
+type LabelRequest struct {
+	Label string
+}
+
+// Code implements wire.Message.
+func (r *LabelRequest) Code(c *wire.Codec) { c.String(&r.Label, MaxLabelBytes) }
 
 // HeadsRequest waits until the validator's sequence number differs from
 // Sequence, or for about one second. The first request has Sequence 0.

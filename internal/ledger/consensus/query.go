@@ -134,6 +134,20 @@ func (c *Core) GetRecordProof(index uint64) (*protocol.RecordProof, error) {
 	return &protocol.RecordProof{Record: record.Data, Index: index, Block: record.Block, Range: ranges, Finality: *c.tree.finalProof}, nil
 }
 
+// FindRecordProof returns the proof of the final record with label.
+func (c *Core) FindRecordProof(label string) (*protocol.RecordProof, error) {
+	if err := c.CheckReady(); err != nil {
+		return nil, err
+	}
+	var labelled protocol.RecordRequest
+	if found, err := c.read(labelPrefix+label, &labelled); err != nil {
+		return nil, err
+	} else if !found {
+		return nil, protocol.Errorf(protocol.CodeNotFound, "no final record has label %q", label)
+	}
+	return c.GetRecordProof(labelled.Index)
+}
+
 // GetRecordPage returns final records from firstIndex on. It fails with CodeNotFound while no block is final.
 func (c *Core) GetRecordPage(firstIndex uint64) (*api.RecordPage, error) {
 	if err := c.CheckReady(); err != nil {

@@ -57,6 +57,7 @@ func (s MemoryStorage) Apply(writes []Write) {
 const (
 	blockPrefix  = "b" // height, hash: Block
 	finalKey     = "f" // storedFinal
+	labelPrefix  = "l" // label: protocol.RecordRequest with the record's index
 	nodePrefix   = "n" // level, index: hash of a perfect subtree of the record list
 	recordPrefix = "r" // index: api.Record
 	voteKey      = "v" // storedVote
@@ -129,6 +130,9 @@ func (c *Core) writeFinal() {
 // writeRecord stores a final record and the subtrees that it completes, and appends it to frontier.
 func (c *Core) writeRecord(frontier *protocol.Frontier, record *api.Record) {
 	c.write(getRecordKey(record.Index), record)
+	if label := c.config.Application.LabelRecord(record.Data); label != "" {
+		c.write(labelPrefix+label, &protocol.RecordRequest{Index: record.Index})
+	}
 	leaf := record.Block.HashRecord(record.Data)
 	id, hash := protocol.NodeID{Index: record.Index}, leaf
 	c.write(getNodeKey(id), &hash)

@@ -72,6 +72,9 @@ func (Application) DecodeState(encoded []byte) (api.State, error) {
 	return state, err
 }
 
+// LabelRecord implements api.Application.
+func (Application) LabelRecord([]byte) string { return "" }
+
 // BeginBlock implements api.Application.
 func (Application) BeginBlock(parent api.State, _ uint64) api.Execution {
 	state, _ := parent.(State)

@@ -33,6 +33,21 @@ func (c *Client) GetRecordProof(ctx context.Context, index uint64) (*protocol.Re
 	})
 }
 
+// FindRecordProof returns the verified proof of the final record that labelRecord,
+// the application's LabelRecord, maps to label. It fails with protocol.CodeNotFound if there is none.
+func (c *Client) FindRecordProof(ctx context.Context, label string, labelRecord func(record []byte) string) (*protocol.RecordProof, error) {
+	return callValidators(ctx, c.newReadPlan(), func(ctx context.Context, validator int) (*protocol.RecordProof, error) {
+		proof := new(protocol.RecordProof)
+		if err := c.callWire(ctx, validator, api.RouteFindRecord, &api.LabelRequest{Label: label}, proof); err != nil {
+			return nil, err
+		}
+		if actual := labelRecord(proof.Record); actual != label {
+			return nil, fmt.Errorf("validator %d sent the record with label %q; expected %q", validator, actual, label)
+		}
+		return proof, proof.Verify(c.genesis, c.cache)
+	})
+}
+
 // CountRecords returns the verified number of final records at one validator, which may lag behind the others.
 func (c *Client) CountRecords(ctx context.Context) (uint64, error) {
 	count, err := callValidators(ctx, c.newReadPlan(), func(ctx context.Context, validator int) (uint64, error) {

@@ -1,0 +1,112 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/gateway"
+	"github.com/tallyrod/tallyrod/internal/webserver"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func init() { registerCommand(groupClient, newGatewayCommand) }
+
+const (
+	// gatewayStateDirectoryName differs from the other commands' default, because a gateway never releases its lock.
+	gatewayStateDirectoryName = "gateway-state"
+	// gatewayLockTimeout lets a gateway that is stopping attest and release the state directory.
+	gatewayLockTimeout = 5 * time.Second
+)
+
+type gatewayFlags struct {
+	clientFlags
+	listenOptions     *webserver.Options
+	monitoringAddress string
+	keyPrefix         string
+}
+
+func newGatewayCommand() *cobra.Command {
+	var flags gatewayFlags
+	command := &cobra.Command{
+		Use:   "gateway",
+		Short: "Serve GET /KEY to unmodified HTTP clients, verifying and attesting for them",
+		Long: `Answer GET and HEAD /KEY with one verified read each, and attest once an epoch.
+
+Status 404 is a proven absence. Status 502 means that the server's response failed
+verification or that the server is convicted, and 503 that there is no answer.
+The HTTP clients trust the gateway, so the directory owner runs it, not the provider.`,
+		Example: "  tallyrod gateway --listen 127.0.0.1:8080\n  curl http://127.0.0.1:8080/demo/greeting",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return runGateway(command, &flags) },
+	}
+	addConfigFlag(command, &flags.configPath)
+	flags.listenOptions = addListenFlags(command, "127.0.0.1:8080")
+	set := command.Flags()
+	set.StringVar(&flags.stateDirectory, "state-directory", "",
+		"`directory` that keeps this gateway's views between runs (default: "+gatewayStateDirectoryName+" beside the configuration file)")
+	set.StringVar(&flags.monitoringAddress, "monitoring-listen", freeLoopbackAddress, "`host:port` of /metrics, /healthz and /readyz, with the same TLS settings as --listen")
+	set.StringVar(&flags.keyPrefix, "prefix", "", "`text` before every key, such as a publisher's NAME/")
+	return command
+}
+
+// openClient opens a reader: a publisher's key in the configuration is not loaded.
+func (f *gatewayFlags) openClient(ctx context.Context, monitor *gateway.Monitor) (*client.Client, error) {
+	config, err := client.LoadConfig(f.configPath)
+	if err != nil {
+		return nil, err
+	}
+	config.KeyFile, config.Publisher = "", ""
+	ctx, cancel := context.WithTimeout(ctx, gatewayLockTimeout)
+	defer cancel()
+	stateDirectory := cmp.Or(f.stateDirectory, filepath.Join(filepath.Dir(f.configPath), gatewayStateDirectoryName))
+	return client.Open(ctx, config, stateDirectory, client.Options{OnAttestation: monitor.NoteAttestation})
+}
+
+func runGateway(command *cobra.Command, flags *gatewayFlags) error {
+	if err := protocol.ValidateKey(flags.keyPrefix); err != nil && flags.keyPrefix != "" {
+		return newUsageError("--prefix: %w", err)
+	}
+	monitoringOptions := *flags.listenOptions
+	monitoringOptions.Address = flags.monitoringAddress
+	server, err := webserver.Listen(*flags.listenOptions)
+	if err != nil {
+		return newUsageError("--listen: %w", err)
+	}
+	defer server.Close()
+	monitoringServer, err := webserver.Listen(monitoringOptions)
+	if err != nil {
+		return newUsageError("--monitoring-listen: %w", err)
+	}
+	defer monitoringServer.Close()
+
+	ctx, logger := command.Context(), slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).With("role", "gateway")
+	monitor := gateway.NewMonitor(logger)
+	c, err := flags.openClient(ctx, monitor)
+	if err != nil {
+		return markUsageError(err)
+	}
+	defer func() {
+		if err := c.Close(context.WithoutCancel(ctx)); err != nil {
+			logger.Warn("the last attestation failed; the next run with this state directory sends it", "error", err)
+		}
+	}()
+	monitor.CheckAudit(ctx, c)
+	urls := map[string]string{"url": server.GetURL(), "monitoring_url": monitoringServer.GetURL()}
+	if err := printResult(command, urls, fmt.Sprintf("Gateway: %s/KEY\nMetrics: %s/metrics", server.GetURL(), monitoringServer.GetURL())); err != nil {
+		return err
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	handler := monitor.Instrument(gateway.NewHandler(monitor.ObserveReads(c), flags.keyPrefix, logger))
+	group.Go(func() error { return server.Serve(groupContext, handler) })
+	group.Go(func() error { return monitoringServer.Serve(groupContext, monitor.NewHandler(c)) })
+	monitor.FollowAudit(groupContext, c)
+	return group.Wait()
+}
