@@ -197,5 +197,6 @@ func (c *Client) checkViolation() error {
 func (c *Client) CheckViolation() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.followDirectory()
 	return c.checkViolation()
 }

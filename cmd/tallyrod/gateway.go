@@ -107,6 +107,6 @@ func runGateway(command *cobra.Command, flags *gatewayFlags) error {
 	handler := monitor.Instrument(gateway.NewHandler(monitor.ObserveReads(c), flags.keyPrefix, logger))
 	group.Go(func() error { return server.Serve(groupContext, handler) })
 	group.Go(func() error { return monitoringServer.Serve(groupContext, monitor.NewHandler(c)) })
-	monitor.FollowAudit(groupContext, c)
+	group.Go(func() error { return monitor.FollowAudit(groupContext, c) })
 	return group.Wait()
 }

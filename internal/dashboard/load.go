@@ -12,6 +12,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/node"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -38,18 +39,13 @@ type serverCounters struct {
 func (d *dashboard) sampleLoad(ctx context.Context) error {
 	var previousCounters map[protocol.Endpoint]serverCounters
 	var previousLedgerWrites uint64
-	previousTime, ticks := time.Now(), time.Tick(sampleInterval)
-	for {
-		select {
-		case <-ticks:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	var previousTime time.Time
+	return wait.Repeat(ctx, sampleInterval, func() error {
 		d.mutex.Lock()
 		update := d.update
 		d.mutex.Unlock()
 		if update == nil {
-			continue
+			return nil
 		}
 		state, err := contract.DecodeState(update.Final.State)
 		if err != nil {
@@ -66,7 +62,8 @@ func (d *dashboard) sampleLoad(ctx context.Context) error {
 			d.mutex.Unlock()
 		}
 		previousCounters, previousLedgerWrites, previousTime = counters, ledgerWrites, now
-	}
+		return nil
+	})
 }
 
 // computeSample leaves out a server that has restarted or lacks one of the two readings.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/node"
+	"github.com/tallyrod/tallyrod/internal/wait"
 )
 
 const (
@@ -111,15 +112,11 @@ func (m *Monitor) CheckAudit(ctx context.Context, c *client.Client) {
 }
 
 // FollowAudit calls CheckAudit every checkIntervalBlocks until ctx ends.
-func (m *Monitor) FollowAudit(ctx context.Context, c *client.Client) {
-	for ticks := time.Tick(checkIntervalBlocks * c.Network().Genesis().Ledger.BlockInterval()); ; {
-		select {
-		case <-ticks:
-			m.CheckAudit(ctx, c)
-		case <-ctx.Done():
-			return
-		}
-	}
+func (m *Monitor) FollowAudit(ctx context.Context, c *client.Client) error {
+	return wait.Repeat(ctx, checkIntervalBlocks*c.Network().Genesis().Ledger.BlockInterval(), func() error {
+		m.CheckAudit(ctx, c)
+		return nil
+	})
 }
 
 // NewHandler returns the monitoring endpoints. They need a port of their own, because every path is a valid key.

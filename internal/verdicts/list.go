@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -134,16 +134,12 @@ func (r *Reader) Follow(ctx context.Context, firstIndex uint64, handle func(*Ent
 	})
 }
 
-// WaitForRecent is FindRecent, but outlasts any outage. Its only error is ctx.Err().
+// WaitForRecent is FindRecent, but outlasts any outage. It fails only if ctx ends.
 func (r *Reader) WaitForRecent(ctx context.Context, entryCount int) (firstIndex uint64, err error) {
-	for {
-		if firstIndex, err = r.FindRecent(ctx, entryCount); err == nil {
-			return firstIndex, nil
-		}
-		select {
-		case <-time.After(r.genesis.Ledger.BlockInterval()):
-		case <-ctx.Done():
-			return 0, ctx.Err()
-		}
-	}
+	err = wait.Until(ctx, r.genesis.Ledger.BlockInterval(), func() (bool, error) {
+		var findErr error
+		firstIndex, findErr = r.FindRecent(ctx, entryCount)
+		return findErr == nil, nil
+	})
+	return firstIndex, err
 }

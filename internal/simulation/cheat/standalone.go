@@ -3,6 +3,10 @@ package cheat
 import (
 	"context"
 
+	"github.com/goccy/go-yaml"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/deployment"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -23,4 +27,23 @@ func HandleBranch(ctx context.Context, server *transport.Server, genesis *protoc
 	handleWire(server, protocol.RouteRead, forked.answerRead)
 	handleWire(server, protocol.RouteWrite, forked.answerWrite)
 	return nil
+}
+
+// StartFrozenServer serves HandleBranch on loopback until ctx ends. It returns a
+// client.yaml, for the devnet's directory, that sends every operation there.
+func StartFrozenServer(ctx context.Context, genesis *protocol.Genesis, signingKey *protocol.PrivateKey, keys ...string) (clientConfig []byte, err error) {
+	server, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{})
+	if err != nil {
+		return nil, err
+	}
+	if err := HandleBranch(ctx, server, genesis, signingKey, keys...); err != nil {
+		server.Close()
+		return nil, err
+	}
+	go func() { _ = server.Serve(ctx) }() // its clients report a failure
+	config := client.Config{FormatVersion: protocol.FormatVersion, GenesisFile: deployment.GenesisFileName, EndpointOverrides: map[string]string{}}
+	for _, honest := range genesis.Log.Servers {
+		config.EndpointOverrides[honest.URL] = server.Endpoint().URL
+	}
+	return yaml.Marshal(config)
 }
