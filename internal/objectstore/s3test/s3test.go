@@ -51,7 +51,7 @@ func Start(t *testing.T) *Server {
 	defer logFile.Close()
 	portFlags, address := allocatePorts(t)
 	command := exec.CommandContext(t.Context(), "weed", append([]string{
-		"-logtostderr", "server", "-dir=.", "-ip=" + host, "-ip.bind=" + host, "-master.telemetry=false", "-master.raftHashicorp",
+		"-logtostderr", "server", "-dir=.", "-ip=" + host, "-ip.bind=" + host, "-master.telemetry=false",
 		"-master.electionTimeout=500ms", "-master.volumeSizeLimitMB=256", "-volume.max=32", "-volume.minFreeSpace=64MiB",
 		"-s3", "-s3.port.iceberg=0", "-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock",
 	}, portFlags...)...)
