@@ -113,7 +113,8 @@ func (n *Network) WaitUntilSaved(ctx context.Context, write WriteStatus) (WriteS
 
 // GetWriteStatus returns the state of the write of key and version: the
 // client's own if its outbox has one, and otherwise whichever the log holds.
-// It fails with ErrNotFound if the key has not reached that version.
+// It fails with ErrNotFound if the key has not reached that version. For a key's
+// current version whose entry is pruned, it takes as long as a write takes to be saved.
 func (c *Client) GetWriteStatus(ctx context.Context, key string, version uint64) (WriteStatus, error) {
 	if err := protocol.ValidateKey(key); err != nil {
 		return WriteStatus{}, fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -125,6 +126,7 @@ func (c *Client) GetWriteStatus(ctx context.Context, key string, version uint64)
 	if isOwn && own.State != WriteReceipted {
 		return own, nil
 	}
+	callerCtx := ctx
 	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
 	progress, err := c.network.GetProgress(ctx)
@@ -133,7 +135,7 @@ func (c *Client) GetWriteStatus(ctx context.Context, key string, version uint64)
 	}
 	poller := progressPoller{log: c.network.current.Load()}
 	if !isOwn || own.Receipt.Log != poller.log.ID {
-		return c.findWriteInLog(ctx, poller, progress.Saved, key, version)
+		return c.findWriteInLog(callerCtx, poller, progress.Saved, key, version)
 	}
 	states, err := poller.judgeReceipts(ctx, progress, []WriteReceipt{own.Receipt})
 	if state := states[own.Receipt]; state != "" {
@@ -168,8 +170,23 @@ func (c *Client) findWriteInLog(ctx context.Context, poller progressPoller, save
 		return status, nil
 	}
 	var current *protocol.Write
-	if err := c.readRecords(ctx, []string{key}, func(_ string, record *protocol.Write, _ *readExchange) { current = record }); err != nil {
+	var tickReceipt WriteReceipt
+	if err := c.readRecords(ctx, []string{key}, func(_ string, record *protocol.Write, exchange *readExchange) {
+		head := exchange.response.Checkpoint.TreeHead
+		current, tickReceipt = record, WriteReceipt{Log: c.log.ID, Head: head, Index: head.Size - 1, LeafHash: exchange.response.Tick.LeafHash()}
+	}); err != nil {
 		return WriteStatus{}, err
+	}
+	if current.GetVersion() == version {
+		// The entry is pruned or from an earlier log. The write is saved if a tick whose state has its record is.
+		ctx, cancel := context.WithTimeout(ctx, max(DefaultTimeout, c.network.genesis.Ledger.EpochDuration()))
+		defer cancel()
+		status = WriteStatus{Key: key, Version: version, State: WriteReceipted, ValueHash: current.ValueHash, OperationID: current.OperationID, Receipt: tickReceipt}
+		if status, holderErr = c.network.WaitUntilSaved(ctx, status); holderErr == nil {
+			return status, nil
+		} else if errors.Is(holderErr, ErrDropped) { // That is true of the tick, but not necessarily of the write.
+			holderErr = ErrUnknownOutcome
+		}
 	}
 	if current.GetVersion() < version {
 		return WriteStatus{}, fmt.Errorf("%w: key %q has version %d, so version %d was not written", ErrNotFound, key, current.GetVersion(), version)
