@@ -52,11 +52,8 @@ func newMigrateCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		options.Mirror, options.OnStep = *mirrorOptions, func(description string) { printProgress(command, "%s", description) }
 		return runWithRemote(command, configPath, func(config *client.Config, remote *mirror.Remote) (err error) {
-			if options.OwnerKey, err = config.LoadKey(); err != nil {
-				return markUsageError(err)
-			}
-			if owner := remote.Genesis.Log.Descriptor.Owner; options.OwnerKey == nil || options.OwnerKey.Public() != owner {
-				return newUsageError("key_file in %s is not the directory owner's key %s", configPath, owner)
+			if options.OwnerKey, err = loadOwnerKey(config, remote.Genesis); err != nil {
+				return err
 			}
 			successor, keyFiles, err := openSuccessor(remote, arguments[0], outputDirectory)
 			if err != nil {

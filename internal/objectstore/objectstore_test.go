@@ -18,21 +18,17 @@ import (
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/objectstore"
 	"github.com/tallyrod/tallyrod/internal/objectstore/s3test"
+	"github.com/tallyrod/tallyrod/internal/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
+
+const uploadTimeout = 2 * time.Minute
 
 var (
 	ownerKey  = protocol.NewKeyFromSeed([32]byte{1})
 	serverKey = protocol.NewKeyFromSeed([32]byte{2})
 	testLog   = protocol.NewLog(protocol.LogDescriptor{Directory: "test", Owner: ownerKey.Public(), ServerKey: serverKey.Public()}, nil)
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // requireRefusal also rules out ErrCorrupt, on which a replica would exit.
 func requireRefusal(t *testing.T, err error, code protocol.ErrorCode) {
@@ -61,7 +57,7 @@ func newFixture(t *testing.T, server *s3test.Server, prefix string) *fixture {
 	config.Prefix = prefix
 	var err error
 	f.bucket, err = objectstore.NewBucket(config, testLog.ID, prometheus.NewRegistry())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	f.store, err = directory.Open(directory.Options{
 		Path: "store", FileSystem: vfs.NewMem(), Log: testLog, CacheBytes: 1 << 20,
 		ShareBlobs: func(local directory.BlobStore) directory.SharedBlobStore {
@@ -69,8 +65,8 @@ func newFixture(t *testing.T, server *s3test.Server, prefix string) *fixture {
 			return f.values
 		},
 	})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, f.store.Close()) })
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, f.store.Close()) })
 	return f
 }
 
@@ -82,7 +78,7 @@ func (f *fixture) writeValue(key string, length int) []byte {
 	testLog.SignWrite(&write, ownerKey)
 	f.valueByIndex[f.store.Size()] = value
 	_, err := f.store.Sequence(directory.Batch{Writes: []protocol.WriteWithValue{{Write: write, Value: value}}}, directory.Commit{})
-	requireNoError(f.T, err)
+	testutil.RequireNoError(f.T, err)
 	return value
 }
 
@@ -117,6 +113,23 @@ func (f *fixture) expectLocalCount(expected int) {
 	}
 }
 
+// uploadValues and archiveEntries repeat a failed call, as a server does: SeaweedFS may stall its first uploads.
+func (f *fixture) uploadValues() {
+	f.Helper()
+	testutil.WaitUntil(f.T, uploadTimeout, "the values are uploaded", func() bool { return f.values.UploadPending(f.Context()) == nil })
+	f.expectLocalCount(0)
+}
+
+func (f *fixture) archiveEntries() (prunableIndex uint64) {
+	f.Helper()
+	testutil.WaitUntil(f.T, uploadTimeout, "the entries are archived", func() bool {
+		var err error
+		prunableIndex, err = f.bucket.ArchiveEntries(f.Context(), f.store, f.store.Size())
+		return err == nil
+	})
+	return prunableIndex
+}
+
 func (f *fixture) readArchive(start uint64) (*protocol.EntriesResponse, error) {
 	checkpoint := testLog.SignCheckpoint(f.store.GetStatus().Head, serverKey)
 	return f.bucket.AnswerEntries(f.Context(), f.store, &protocol.EntriesRequest{Start: start, WithValues: true}, checkpoint)
@@ -124,20 +137,20 @@ func (f *fixture) readArchive(start uint64) (*protocol.EntriesResponse, error) {
 
 func (f *fixture) getObject(name string) []byte {
 	object, err := f.server.Client.GetObject(f.Context(), f.server.Config.Bucket, name, minio.GetObjectOptions{})
-	requireNoError(f.T, err)
+	testutil.RequireNoError(f.T, err)
 	defer object.Close()
 	content, err := io.ReadAll(object)
-	requireNoError(f.T, err)
+	testutil.RequireNoError(f.T, err)
 	return content
 }
 
 func (f *fixture) putObject(name string, content []byte) {
 	_, err := f.server.Client.PutObject(f.Context(), f.server.Config.Bucket, name, bytes.NewReader(content), int64(len(content)), minio.PutObjectOptions{})
-	requireNoError(f.T, err)
+	testutil.RequireNoError(f.T, err)
 }
 
 func (f *fixture) removeObject(name string) {
-	requireNoError(f.T, f.server.Client.RemoveObject(f.Context(), f.server.Config.Bucket, name, minio.RemoveObjectOptions{}))
+	testutil.RequireNoError(f.T, f.server.Client.RemoveObject(f.Context(), f.server.Config.Bucket, name, minio.RemoveObjectOptions{}))
 }
 
 func flipLastBit(content []byte) []byte {
@@ -159,18 +172,18 @@ func TestSeaweedFS(t *testing.T) {
 func checkArchiveKeepsHistory(f *fixture) {
 	const archivedSize = 10 * directory.ArchiveEntries
 	f.fillLog(archivedSize + 500)
-	end, err := f.bucket.ArchiveEntries(f.Context(), f.store, f.store.Size())
-	if err != nil || end != archivedSize {
-		f.Fatalf("prunable index is %d, error %v; expected %d", end, err, archivedSize)
+	end := f.archiveEntries()
+	if end != archivedSize {
+		f.Fatalf("prunable index is %d; expected %d", end, archivedSize)
 	}
 	// Superseded values must survive a prune that precedes their upload.
-	requireNoError(f.T, errors.Join(f.store.Prune(end), f.values.UploadPending(f.Context())))
-	f.expectLocalCount(0)
+	testutil.RequireNoError(f.T, f.store.Prune(end))
+	f.uploadValues()
 	for index := uint64(3); index < end; {
 		page, err := f.readArchive(index)
-		requireNoError(f.T, err)
+		testutil.RequireNoError(f.T, err)
 		_, err = page.Proof.Verify(page.Checkpoint.TreeHead)
-		requireNoError(f.T, err)
+		testutil.RequireNoError(f.T, err)
 		for offset, entry := range page.Entries {
 			leaf, err := f.store.ReadNode(protocol.NodeID{Index: index})
 			if err != nil || leaf != protocol.HashLeaf(entry) || !bytes.Equal(page.Values[offset], f.valueByIndex[index]) {
@@ -184,7 +197,7 @@ func checkArchiveKeepsHistory(f *fixture) {
 func checkWrongValueIsRefused(f *fixture) {
 	stale := f.writeValue("large", 50_000)
 	current := f.writeValue("large", protocol.MaxValueBytes)
-	requireNoError(f.T, f.values.UploadPending(f.Context()))
+	f.uploadValues()
 	name := f.server.ListObjects(protocol.HashBytes(current).String())[0]
 	for _, content := range [][]byte{stale, flipLastBit(current), current[:1000], append(bytes.Clone(current), 0)} {
 		f.putObject(name, content)
@@ -197,19 +210,18 @@ func checkWrongValueIsRefused(f *fixture) {
 
 	// A damaged local copy is not uploaded, and a good one repairs the object.
 	f.putObject(name, stale)
-	requireNoError(f.T, f.values.Put(protocol.HashBytes(current), current[1:]))
+	testutil.RequireNoError(f.T, f.values.Put(protocol.HashBytes(current), current[1:]))
 	if err := f.values.UploadPending(f.Context()); err == nil {
 		f.Fatal("a value with the wrong hash was uploaded")
 	}
-	requireNoError(f.T, errors.Join(f.values.Put(protocol.HashBytes(current), current), f.values.UploadPending(f.Context())))
-	f.expectLocalCount(0)
+	testutil.RequireNoError(f.T, f.values.Put(protocol.HashBytes(current), current))
+	f.uploadValues()
 	f.expectValue("large", current)
 }
 
 func checkWrongArchiveIsRefused(f *fixture) {
 	f.fillLog(2 * directory.ArchiveEntries)
-	_, err := f.bucket.ArchiveEntries(f.Context(), f.store, f.store.Size())
-	requireNoError(f.T, err)
+	f.archiveEntries()
 	names := f.server.ListObjects("wrong-archive/v1/" + testLog.ID.String() + "/entries/")
 	original := f.getObject(names[0])
 	wrongValue := bytes.Replace(original, f.valueByIndex[2], flipLastBit(f.valueByIndex[2]), 1)
@@ -221,15 +233,14 @@ func checkWrongArchiveIsRefused(f *fixture) {
 		requireRefusal(f.T, err, protocol.CodeUnavailable)
 	}
 	f.removeObject(names[1])
-	_, err = f.readArchive(directory.ArchiveEntries)
+	_, err := f.readArchive(directory.ArchiveEntries)
 	requireRefusal(f.T, err, protocol.CodePruned)
 
 	// A replica that still has the entries repairs both objects before it prunes.
-	_, err = f.bucket.ArchiveEntries(f.Context(), f.store, f.store.Size())
-	requireNoError(f.T, err)
+	f.archiveEntries()
 	for _, start := range []uint64{0, directory.ArchiveEntries} {
 		_, err = f.readArchive(start)
-		requireNoError(f.T, err)
+		testutil.RequireNoError(f.T, err)
 	}
 }
 
@@ -253,8 +264,7 @@ func checkOutageLosesNothing(f *fixture) {
 	defer cancel()
 	value := f.expectUploadsFail(ctx)
 	resume()
-	requireNoError(f.T, f.values.UploadPending(f.Context()))
-	f.expectLocalCount(0)
+	f.uploadValues()
 	f.expectValue("large", value)
 }
 
@@ -265,15 +275,15 @@ func checkWrongCredentialsLoseNothing(f *fixture) {
 
 func checkSnapshotOmitsSharedValues(f *fixture) {
 	shared := f.writeValue("shared", 1<<20)
-	requireNoError(f.T, f.values.UploadPending(f.Context()))
+	f.uploadValues()
 	local := f.writeValue("local", 50_000)
 	snapshot, err := f.store.NewSnapshot()
-	requireNoError(f.T, err)
+	testutil.RequireNoError(f.T, err)
 	var stream bytes.Buffer
-	requireNoError(f.T, errors.Join(snapshot.Export(&stream), snapshot.Close()))
+	testutil.RequireNoError(f.T, errors.Join(snapshot.Export(&stream), snapshot.Close()))
 
 	replica := newFixture(f.T, f.server, "snapshot")
-	requireNoError(f.T, replica.store.Import(bytes.NewReader(stream.Bytes())))
+	testutil.RequireNoError(f.T, replica.store.Import(bytes.NewReader(stream.Bytes())))
 	replica.expectLocalCount(1)
 	replica.expectValue("shared", shared)
 	replica.expectValue("local", local)

@@ -4,7 +4,6 @@ package s3test
 import (
 	"context"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +16,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/tallyrod/tallyrod/internal/objectstore"
+	"github.com/tallyrod/tallyrod/internal/testutil"
 )
 
 const (
@@ -56,6 +56,8 @@ func Start(t *testing.T) *Server {
 		"-s3", "-s3.port.iceberg=0", "-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock",
 	}, portFlags...)...)
 	command.Dir, command.Stdout, command.Stderr = directory, logFile, logFile
+	// A new master delays each volume after the first by 2.5 s.
+	command.Env = append(os.Environ(), "WEED_MASTER_VOLUME_GROWTH_COPY_1=1")
 	if err := command.Start(); err != nil {
 		t.Fatal(err)
 	}
@@ -77,12 +79,13 @@ func Start(t *testing.T) *Server {
 // allocatePorts returns a flag with a free port for each of the server's listeners, and the S3 address.
 func allocatePorts(t *testing.T) (flags []string, s3Address string) {
 	for _, name := range []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc", "s3.port"} {
-		listener, err := net.Listen("tcp", host+":0")
-		if err != nil {
-			t.Fatal(err)
+		s3Address = testutil.ReserveAddress(t)
+		port := strings.TrimPrefix(s3Address, host+":")
+		flags = append(flags, fmt.Sprintf("-%s=%s", name, port))
+		if service, isGRPC := strings.CutSuffix(name, ".port.grpc"); isGRPC {
+			// No flag moves this socket, and a killed server leaves it behind.
+			t.Cleanup(func() { _ = os.Remove(fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%s.sock", service, port)) })
 		}
-		defer listener.Close()
-		flags, s3Address = append(flags, fmt.Sprintf("-%s=%d", name, listener.Addr().(*net.TCPAddr).Port)), listener.Addr().String()
 	}
 	return flags, s3Address
 }

@@ -1,0 +1,184 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/goccy/go-yaml"
+	"github.com/spf13/cobra"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/mirror"
+	"github.com/tallyrod/tallyrod/internal/node"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func init() { registerCommand(groupDeployment, newConfigureCommand) }
+
+const configureHelp = `Without FILE, print the servers and aggregators that the ledger lists for the log.
+
+With FILE, an edited copy of that output, post it with the directory owner's key and
+wait until it is final. Clients then use its servers. Its aggregators take over at the
+start of an epoch. Start each new node first: the command refuses one that does not
+answer with its key. Running the command again with the same FILE posts nothing.
+
+Keep a replaced aggregator running until --wait handover has returned.`
+
+const (
+	waitFinal          = "final"
+	waitHandover       = "handover"
+	healthCheckTimeout = 10 * time.Second
+)
+
+// nodeList is the part of a log's configuration that the owner may change.
+type nodeList struct {
+	Servers          []protocol.Endpoint        `json:"servers" yaml:"servers"`
+	AggregatorGroups []protocol.AggregatorGroup `json:"aggregator_groups" yaml:"aggregator_groups"`
+}
+
+func (l nodeList) isListedIn(configuration *protocol.LogConfiguration) bool {
+	return slices.Equal(l.Servers, configuration.Servers) && slices.EqualFunc(l.AggregatorGroups, configuration.AggregatorGroups, slices.Equal)
+}
+
+func newConfigureCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "configure [FILE]",
+		Short: "Show or replace the log's servers and aggregators",
+		Long:  configureHelp,
+		Example: "  tallyrod configure --config owner.yaml > nodes.yaml\n" +
+			"  tallyrod configure nodes.yaml --config owner.yaml --wait handover",
+		Args: cobra.MaximumNArgs(1),
+	}
+	var configPath string
+	addConfigFlag(command, &configPath)
+	stage := command.Flags().String("wait", waitFinal, "`stage` to wait for: final, or handover (the first consistent verdict by the new aggregators)")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if *stage != waitFinal && *stage != waitHandover {
+			return newUsageError("--wait is %q; expected %s or %s", *stage, waitFinal, waitHandover)
+		}
+		return runWithRemote(command, configPath, func(config *client.Config, remote *mirror.Remote) error {
+			if len(arguments) == 0 {
+				return printNodeList(command, remote.GetFinalState().LatestLog().LatestConfiguration())
+			}
+			nodes, err := node.LoadYAML[nodeList](arguments[0])
+			if err != nil {
+				return markUsageError(err)
+			}
+			final, err := postNodeList(command, config, remote, nodes)
+			if err != nil {
+				return err
+			}
+			text := fmt.Sprintf("Configuration %d is final. Its aggregators audit from epoch %d.", final.Sequence, final.FirstEpoch)
+			if *stage == waitHandover {
+				printProgress(command, "%s Waiting for their first consistent verdict.", text)
+				if err := waitForHandover(command.Context(), remote, final); err != nil {
+					return err
+				}
+				text = fmt.Sprintf("Configuration %d is in force. The nodes that it does not list may be stopped.", final.Sequence)
+			}
+			return printResult(command, final, text)
+		})
+	}
+	return command
+}
+
+func printNodeList(command *cobra.Command, configuration *protocol.LogConfiguration) error {
+	nodes := nodeList{configuration.Servers, configuration.AggregatorGroups}
+	text, err := yaml.Marshal(nodes)
+	if err != nil {
+		return err
+	}
+	return printResult(command, nodes, string(text))
+}
+
+// postNodeList returns the final configuration that lists nodes.
+func postNodeList(command *cobra.Command, config *client.Config, remote *mirror.Remote, nodes nodeList) (*protocol.LogConfiguration, error) {
+	ownerKey, err := loadOwnerKey(config, remote.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	getSequence := func(state *contract.State) uint64 { return state.LatestLog().LatestConfiguration().Sequence }
+	// An interrupted run may have left a configuration that a fork can still orphan.
+	view, err := remote.WaitUntil(command.Context(), func(view *mirror.LedgerView) bool { return getSequence(view.Tip) == getSequence(view.Final) })
+	if err != nil {
+		return nil, err
+	}
+	log := view.Final.LatestLog()
+	previous := log.LatestConfiguration()
+	if nodes.isListedIn(previous) {
+		return previous, nil
+	} else if log.Retired {
+		return nil, errors.New("the log is retired; 'tallyrod migrate' registers its successor")
+	}
+	next := protocol.LogConfiguration{Sequence: previous.Sequence + 1, Descriptor: previous.Descriptor, Servers: nodes.Servers, AggregatorGroups: nodes.AggregatorGroups}
+	if err := next.Validate(); err != nil {
+		return nil, markUsageError(err)
+	}
+	if err := checkNewNodes(command.Context(), previous, &next, config.EndpointOverrides); err != nil {
+		return nil, err
+	}
+	printProgress(command, "posting configuration %d", next.Sequence)
+	final, err := remote.Post(command.Context(), ownerKey, log.ID,
+		func(state *contract.State) bool { return getSequence(state) >= next.Sequence },
+		func(view *mirror.LedgerView) protocol.Transaction {
+			// The margin makes the configuration final before its first epoch starts, also after a fork.
+			parameters, scheduled := remote.Genesis.Ledger, next
+			scheduled.FirstEpoch = max(parameters.EpochAt(view.TipHeight+parameters.ConfirmationDepth+protocol.MaxForkDepth), previous.FirstEpoch) + 1
+			return protocol.Transaction{Configure: &scheduled}
+		})
+	if err != nil {
+		return nil, err
+	}
+	if latest := final.LatestLog().LatestConfiguration(); final.LatestLog().ID == log.ID && nodes.isListedIn(latest) {
+		return latest, nil
+	}
+	return nil, fmt.Errorf("another command has posted configuration %d; check its nodes and run this command again", getSequence(final))
+}
+
+// checkNewNodes catches a wrong URL or key. An epoch whose aggregators lack a quorum could never be decided.
+func checkNewNodes(ctx context.Context, previous, next *protocol.LogConfiguration, endpointOverrides map[string]string) error {
+	ctx, cancel := context.WithTimeout(ctx, healthCheckTimeout)
+	defer cancel()
+	listEndpoints := func(configuration *protocol.LogConfiguration) []protocol.Endpoint {
+		return append(slices.Concat(configuration.AggregatorGroups...), configuration.Servers...)
+	}
+	for _, endpoint := range listEndpoints(next) {
+		if slices.Contains(listEndpoints(previous), endpoint) {
+			continue
+		}
+		target := protocol.Endpoint{URL: cmp.Or(endpointOverrides[endpoint.URL], endpoint.URL), PublicKey: endpoint.PublicKey}
+		if _, err := transport.Get(ctx, target, node.HealthPath); err != nil {
+			return fmt.Errorf("nothing was posted, because the new node at %s does not answer with key %s: %w", endpoint.URL, endpoint.PublicKey, err)
+		}
+	}
+	return nil
+}
+
+// waitForHandover returns once no undecided epoch needs the aggregators before those of configuration.
+func waitForHandover(ctx context.Context, remote *mirror.Remote, configuration *protocol.LogConfiguration) error {
+	isDone := func(log *contract.LogState) bool {
+		return log.Configurations[0].Sequence >= configuration.Sequence && log.Predecessor == nil
+	}
+	view, err := remote.WaitUntil(ctx, func(view *mirror.LedgerView) bool {
+		log := view.Final.LatestLog()
+		return isDone(log) || log.Progress.Convicted || log.Retired
+	})
+	if err == nil && !isDone(view.Final.LatestLog()) {
+		return errors.New("the log is convicted or retired, so no consistent verdict will follow; keep its aggregators running until 'tallyrod migrate' has finished")
+	}
+	return err
+}
+
+func loadOwnerKey(config *client.Config, genesis *protocol.Genesis) (*protocol.PrivateKey, error) {
+	key, err := config.LoadKey()
+	if owner := genesis.Log.Descriptor.Owner; err == nil && (key == nil || key.Public() != owner) {
+		err = fmt.Errorf("key_file %q is not the directory owner's key %s", config.KeyFile, owner)
+	}
+	return key, markUsageError(err)
+}

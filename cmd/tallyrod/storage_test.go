@@ -1,0 +1,149 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/deployment"
+	"github.com/tallyrod/tallyrod/internal/devnet"
+	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/mirror"
+	"github.com/tallyrod/tallyrod/internal/objectstore/s3test"
+	"github.com/tallyrod/tallyrod/internal/server"
+	"github.com/tallyrod/tallyrod/internal/testutil"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// restartServers applies edit to the configuration of every server.
+func (c *ownerCluster) restartServers(edit func(*server.Config)) {
+	for _, n := range c.cluster.ListNodes(deployment.RoleServer) {
+		editYAML(c, n.ConfigPath(), n.ConfigPath(), edit)
+	}
+	injectFault(c.T, c.cluster, devnet.Fault{Kind: devnet.FaultRestart})
+}
+
+// fillLog saves enough writes for two archives and for several segments of a short Raft log.
+func (c *ownerCluster) fillLog(prefix string) {
+	mutations := make([]client.Mutation, 2*directory.ArchiveEntries)
+	for index := range mutations {
+		mutations[index] = client.Mutation{Key: fmt.Sprint(prefix, index), Value: bytes.Repeat([]byte{'v'}, 200)}
+	}
+	c.saveWrites("client.yaml", mutations...)
+}
+
+func (c *ownerCluster) newSource(n *deployment.Node) directory.Source {
+	remote, err := mirror.Connect(c.Context(), c.cluster.Genesis, nil)
+	c.expectNoError(err)
+	c.Cleanup(remote.Close)
+	return remote.NewSource(c.Context(), n.Endpoint)
+}
+
+// waitUntilWritePruned returns when no node of role has the entry of key and version on its disk.
+func (c *ownerCluster) waitUntilWritePruned(role deployment.Role, key string, version uint64) {
+	for _, n := range c.cluster.ListNodes(role) {
+		source := c.newSource(n)
+		testutil.WaitUntil(c.T, commandTimeout, n.Name+" has pruned "+key, func() bool {
+			return protocol.HasCode(source(protocol.RouteHolder, &protocol.HolderRequest{Key: key, Version: version}, new(protocol.IndexedEntry)), protocol.CodePruned)
+		})
+	}
+}
+
+// wipeNode restarts n with an empty disk, and waits until it logs message.
+func (c *ownerCluster) wipeNode(n *deployment.Node, message string) {
+	injectFault(c.T, c.cluster, devnet.Fault{Kind: devnet.FaultWipeDisk, NodeNames: []string{n.Name}})
+	testutil.WaitUntil(c.T, commandTimeout, n.Name+" logs "+message, func() bool {
+		content, err := os.ReadFile(c.getPath("logs/" + n.Name + ".log"))
+		return err == nil && strings.Contains(string(content), message)
+	})
+}
+
+func TestEmptyNodesStartAfterPruning(t *testing.T) {
+	c := startOwnerCluster(t, time.Second)
+	c.restartServers(func(config *server.Config) { config.RaftLogBytes = 64 << 10 })
+	var superseded client.WriteStatus
+	output, _ := c.runWithCode(0, "first", "put demo/key --json")
+	c.expectNoError(json.Unmarshal([]byte(output), &superseded))
+	c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte("second")})
+	c.fillLog("demo/")
+	c.waitUntilWritePruned(deployment.RoleServer, "demo/key", 2)
+	c.waitUntilWritePruned(deployment.RoleAggregator, "demo/key", 2)
+
+	servers, aggregators := c.cluster.ListNodes(deployment.RoleServer), c.cluster.ListNodes(deployment.RoleAggregator)
+	c.wipeNode(servers[0], "loaded a snapshot")
+	c.wipeNode(aggregators[0], "loaded the directory from a listing")
+	// Both quorums now need the wiped nodes.
+	c.killNode(servers[1])
+	c.killNode(aggregators[1])
+	reader := c.openClient("client.yaml", client.Options{})
+	c.expectItem(reader, "demo/key", 2, "second")
+	c.waitUntilConsistent(reader, 0)
+
+	// A receipt stays provable. The current version needs none.
+	ctx, cancel := context.WithTimeout(t.Context(), commandTimeout)
+	defer cancel()
+	if status, err := reader.Network().WaitUntilSaved(ctx, superseded); superseded.State != client.WriteReceipted || status.State != client.WriteSaved {
+		t.Errorf("a pruned write went from %q to %q with error %v; expected receipted and saved", superseded.State, status.State, err)
+	}
+	c.expectContains(c.runCommand("status demo/key --version 2 --state-directory empty"), "saved")
+	c.saveFile("epoch-0.json", c.runCommand("verdicts export epoch-0"))
+	c.expectContains(c.runCommand("verify epoch-0.json --genesis genesis.json"), "consistent")
+	c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte("third")})
+}
+
+func (c *ownerCluster) countLocalValues() int {
+	paths, err := filepath.Glob(c.getPath("nodes/server-*/data/directory/blobs/*"))
+	c.expectNoError(err)
+	return len(paths)
+}
+
+func TestObjectStorage(t *testing.T) {
+	storage := s3test.Start(t)
+	c := startOwnerCluster(t, time.Second)
+	c.restartServers(func(config *server.Config) { config.ObjectStorage, config.RaftLogBytes = &storage.Config, 64<<10 })
+	first, second, lost := strings.Repeat("1", 100_000), strings.Repeat("2", 100_000), strings.Repeat("3", 100_000)
+	reader := c.openClient("client.yaml", client.Options{})
+
+	// While the bucket does not answer, writes are saved and audited, and nothing is deleted.
+	resume := storage.Pause()
+	c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte(first)})
+	c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte(second)}, client.Mutation{Key: "demo/lost", Value: []byte(lost)})
+	c.fillLog("demo/")
+	c.waitUntilConsistent(reader, 0)
+	c.expectItem(reader, "demo/key", 2, second)
+	servers := c.cluster.ListNodes(deployment.RoleServer)
+	source, written := c.newSource(servers[0]), new(protocol.IndexedEntry)
+	c.expectNoError(source(protocol.RouteHolder, &protocol.HolderRequest{Key: "demo/key", Version: 1}, written))
+	resume()
+
+	c.waitUntilWritePruned(deployment.RoleServer, "demo/key", 2)
+	testutil.WaitUntil(t, commandTimeout, "every value is uploaded", func() bool { return c.countLocalValues() == 0 })
+	c.wipeNode(servers[0], "loaded a snapshot")
+	c.expectValue("demo/key", second)
+	var page protocol.EntriesResponse
+	testutil.WaitUntil(t, commandTimeout, "the wiped server reads the archive", func() bool {
+		return source(protocol.RouteEntries, &protocol.EntriesRequest{Start: written.Index, WithValues: true}, &page) == nil
+	})
+	if protocol.HashLeaf(page.Entries[0]) != written.Entry.LeafHash() || string(page.Values[0]) != first {
+		t.Errorf("archived entry %d or its value differs from what was written", written.Index)
+	}
+
+	// A stale object fails the reads of its key only, and stops no replica.
+	name := storage.ListObjects(protocol.HashBytes([]byte(lost)).String())[0]
+	_, err := storage.Client.PutObject(t.Context(), storage.Config.Bucket, name, strings.NewReader(first), int64(len(first)), minio.PutObjectOptions{})
+	c.expectNoError(err)
+	injectFault(t, c.cluster, devnet.Fault{Kind: devnet.FaultRestart}) // It empties the caches.
+	_, errorOutput := c.runWithCode(1, "", "get demo/lost")
+	c.expectContains(errorOutput, "object storage")
+	c.waitUntilConsistent(reader, 0)
+	c.expectNoError(c.cluster.CheckExits())
+}
