@@ -21,7 +21,7 @@ func VerifySignatures(log *protocol.Log, writes []*protocol.Write) []bool {
 		var batch protocol.SignatureBatch
 		for begin, end := worker*len(writes)/workerCount, (worker+1)*len(writes)/workerCount; begin < end; begin += maxSignatureBatch {
 			for _, write := range writes[begin:min(begin+maxSignatureBatch, end)] {
-				batch.Add(write.Signer, log.WriteStatement(write), write.Signature)
+				batch.AddRecurring(write.Signer, log.WriteStatement(write), write.Signature)
 			}
 			copy(isValid[begin:], batch.Verify())
 		}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -28,6 +29,8 @@ const (
 	benchmarkKeyCount = 100_000
 	benchmarkDuration = 5 * time.Second
 )
+
+var tickInterval = flag.Duration("tick-interval", 0, "tick interval of BenchmarkCluster (default: the server's)")
 
 func TestMain(m *testing.M) {
 	path := os.Getenv(configVariable)
@@ -100,13 +103,22 @@ type benchmarkRequest struct {
 	encoded []byte
 }
 
+// readShape is zero for a plain read of one key.
+type readShape struct {
+	keyCount     int
+	knownVersion uint64
+}
+
 // makeRequests returns Zipf reads with a view that holds its prefix, and writes of distinct keys.
-func (c *testCluster) makeRequests(readCount, writeCount int) []benchmarkRequest {
+func (c *testCluster) makeRequests(readCount, writeCount int, shape readShape) []benchmarkRequest {
 	random := rand.New(rand.NewPCG(1, 1))
 	zipf, views := rand.NewZipf(random, 1.01, 1, benchmarkKeyCount-1), protocol.ViewList{Sizes: []uint64{benchmarkKeyCount}, HoldsPrefix: true}
 	var requests []benchmarkRequest
 	for index := range readCount {
-		request := protocol.ReadRequest{Nonce: protocol.HashBytes(fmt.Append(nil, index)), Queries: []protocol.KeyQuery{{Key: formatBenchmarkKey(int(zipf.Uint64()))}}, Views: views}
+		request := protocol.ReadRequest{Nonce: protocol.HashBytes(fmt.Append(nil, index)), Views: views}
+		for range max(1, shape.keyCount) {
+			request.Queries = append(request.Queries, protocol.KeyQuery{Key: formatBenchmarkKey(int(zipf.Uint64())), KnownVersion: shape.knownVersion})
+		}
 		requests = append(requests, benchmarkRequest{protocol.RouteRead, wire.Encode(&request)})
 	}
 	for index := range writeCount {
@@ -147,17 +159,22 @@ func BenchmarkCluster(b *testing.B) {
 		name                string
 		readRate, writeRate int
 		options             transport.ClientOptions
+		shape               readShape
 	}{
-		{"read/stream", 60_000, 0, stream}, {"read/http", 60_000, 0, http},
-		{"write/stream", 0, 4_000, stream}, {"write/peak", 0, 20_000, stream},
-		{"mix/stream", 60_000, 4_000, stream}, {"mix/http", 60_000, 4_000, http},
+		{"read/stream", 60_000, 0, stream, readShape{}}, {"read/http", 60_000, 0, http, readShape{}},
+		{"conditional/stream", 60_000, 0, stream, readShape{knownVersion: 1}},
+		{"eight-keys/stream", 7_500, 0, stream, readShape{keyCount: 8}}, {"eight-keys/http", 7_500, 0, http, readShape{keyCount: 8}},
+		{"write/stream", 0, 4_000, stream, readShape{}}, {"write/peak", 0, 20_000, stream, readShape{}},
+		{"mix/stream", 60_000, 4_000, stream, readShape{}}, {"mix/http", 60_000, 4_000, http, readShape{}},
 	} {
 		b.Run(workload.name, func(b *testing.B) {
-			c := newCluster(b, 3, 0, func(config *Config) { config.RaftLogBytes, config.CacheBytes = 0, 0 })
+			c := newCluster(b, 3, 0, func(config *Config) {
+				config.RaftLogBytes, config.CacheBytes, config.TickInterval = 0, 0, *tickInterval
+			})
 			c.startProcesses(c.replicas...)
 			c.loadKeys()
 			seconds := int(benchmarkDuration.Seconds())
-			requests := c.makeRequests(workload.readRate*seconds, workload.writeRate*seconds)
+			requests := c.makeRequests(workload.readRate*seconds, workload.writeRate*seconds, workload.shape)
 			startCPU := c.getCPUSeconds()
 			latencies := c.sendOpenLoop(requests, workload.options)
 			b.ReportMetric((c.getCPUSeconds()-startCPU)*1e6/float64(len(requests)), "server-µs/op")

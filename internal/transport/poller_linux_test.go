@@ -21,7 +21,7 @@ func TestEventOfClosedConnectionDoesNotReachItsSuccessor(t *testing.T) {
 	}
 	firstClient, firstSocket := acceptPair()
 	_, secondSocket := acceptPair()
-	p, err := newPoller()
+	p, err := newPoller(new(Server))
 	testutil.RequireNoError(t, err)
 	defer p.stop()
 
