@@ -1,15 +1,14 @@
 package client
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 
-	"github.com/goccy/go-yaml"
-
 	"github.com/tallyrod/tallyrod/internal/keyfile"
+	"github.com/tallyrod/tallyrod/internal/yamlfile"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -68,16 +67,13 @@ func LoadConfig(path string) (*Config, error) {
 
 func parseConfig(data []byte) (*Config, error) {
 	config := &Config{FormatVersion: protocol.FormatVersion}
-	if err := yaml.UnmarshalWithOptions(bytes.TrimPrefix(data, []byte("\ufeff")), config, yaml.Strict()); err != nil {
-		return nil, errors.New(yaml.FormatError(err, false, false))
+	if err := yamlfile.Decode(data, config); err != nil {
+		return nil, err
 	}
 	if config.GenesisFile == "" {
 		return nil, errors.New("genesis_file is required")
 	}
-	if config.FormatVersion != protocol.FormatVersion {
-		return nil, fmt.Errorf("format_version is %d; this release reads version %d", config.FormatVersion, protocol.FormatVersion)
-	}
-	return config, config.Transport.validate()
+	return config, cmp.Or(protocol.CheckFormatVersion(config.FormatVersion), config.Transport.validate())
 }
 
 // LoadGenesis reads and validates GenesisFile.

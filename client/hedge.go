@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/tallyrod/tallyrod/internal/wait"
 )
 
 const (
@@ -122,19 +124,9 @@ func (h hedgedCall[T]) repeatAttempt(ctx context.Context, target *node, outcomes
 			return
 		}
 		backoff := min(max(time.Since(startedAt)/6, minBackoff), maxBackoff)
-		if err == nil || isRefusal(err) || !sleep(ctx, backoff+rand.N(backoff)) {
+		if err == nil || isRefusal(err) || wait.Sleep(ctx, backoff+rand.N(backoff)) != nil {
 			return
 		}
-	}
-}
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/testutil"
 )
 
 // fixture is a mock cluster and a Network for it.
@@ -93,13 +94,9 @@ func expectEqual[T comparable](t *testing.T, name string, actual, expected T) {
 	}
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
+func waitUntil(t testing.TB, description string, isDone func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
+	testutil.WaitUntil(t, 30*time.Second, description, isDone)
 }
 
 // manualClock advances only in fireTimer.

@@ -126,8 +126,7 @@ func (n *Network) getNode(endpoint protocol.Endpoint) (*node, error) {
 		return nil, ErrClosed
 	}
 	if n.nodes[endpoint] == nil {
-		target := protocol.Endpoint{URL: cmp.Or(n.options.EndpointOverrides[endpoint.URL], endpoint.URL), PublicKey: endpoint.PublicKey}
-		connection, err := transport.NewClient(target, transport.ClientOptions{
+		connection, err := transport.NewClient(endpoint.Override(n.options.EndpointOverrides), transport.ClientOptions{
 			Stream: n.options.Transport == TransportStream, MaxConnections: n.options.MaxConnections,
 		})
 		if err != nil {

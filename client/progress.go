@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -155,7 +156,7 @@ func (p *progressPoller) poll(ctx context.Context) protocol.Progress {
 		_ = log.followConfiguration(ctx)
 	case ctx.Err() == nil && (!answered.Load() || log.convicted.Load()):
 		_, _ = log.network.startRefresh().wait(ctx)
-		sleep(ctx, log.network.genesis.Ledger.BlockInterval())
+		_ = wait.Sleep(ctx, log.network.genesis.Ledger.BlockInterval())
 	}
 	return log.getProgress()
 }

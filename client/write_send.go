@@ -8,6 +8,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -162,7 +163,7 @@ func (c *Client) resendWrites() {
 				break
 			}
 		}
-		if c.stopResendingIfDone() || !sleep(c.network.ctx, delay) {
+		if c.stopResendingIfDone() || wait.Sleep(c.network.ctx, delay) != nil {
 			return
 		}
 	}

@@ -15,7 +15,9 @@ import (
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/logconfig"
 	"github.com/tallyrod/tallyrod/internal/node"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -44,8 +46,8 @@ type aggregator struct {
 	goroutines      sync.WaitGroup
 	backgroundSlots chan struct{}
 
-	ledgerView  broadcast[ledgerView]
-	progress    broadcast[progress]
+	ledgerView  wait.Value[*ledgerView]
+	progress    wait.Value[*progress]
 	lastVerdict atomic.Pointer[VerdictStatus]
 	status      atomic.Pointer[audit.Status]
 	bundleTrees bundleTreeCache
@@ -87,12 +89,12 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func (a *aggregator) open() error {
-	descriptor, err := a.findDescriptor()
+	configuration, err := logconfig.WaitForGeneration(a.ctx, a.node, a.ledger, a.config.Generation)
 	if err != nil {
 		return err
 	}
-	a.identity = protocol.NewLog(descriptor, a.cache)
-	path := filepath.Join(a.config.DataDirectory, fmt.Sprint("generation-", descriptor.Generation))
+	a.identity = protocol.NewLog(configuration.Descriptor, a.cache)
+	path := filepath.Join(a.config.DataDirectory, fmt.Sprint("generation-", a.identity.Generation))
 	store, err := directory.Open(directory.Options{Path: filepath.Join(path, "log"), Log: a.identity, OmitValues: true})
 	if err != nil {
 		return err
@@ -158,14 +160,7 @@ func (a *aggregator) runTicks() error {
 }
 
 // sleep reports whether the aggregator is still running after duration.
-func (a *aggregator) sleep(duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-a.ctx.Done():
-		return false
-	}
-}
+func (a *aggregator) sleep(duration time.Duration) bool { return wait.Sleep(a.ctx, duration) == nil }
 
 // step gives use access to the core. It returns true once the resulting state and
 // every attestation added to the archive are durable, and false if the aggregator has stopped.

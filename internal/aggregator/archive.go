@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/durable"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -61,7 +62,7 @@ type archive struct {
 
 func openArchive(path string) (*archive, error) {
 	a := &archive{path: path}
-	if err := errors.Join(os.MkdirAll(path, 0o700), syncDirectory(filepath.Dir(path))); err != nil {
+	if err := errors.Join(os.MkdirAll(path, 0o700), durable.SyncDirectory(os.Open, filepath.Dir(path))); err != nil {
 		return nil, err
 	}
 	epochs, err := a.listEpochs()
@@ -163,15 +164,7 @@ func (a *archive) openFile(epoch uint64, validBytes int64) (err error) {
 	if validBytes == 0 {
 		a.pending = append(a.pending, protocol.FormatVersion)
 	}
-	return errors.Join(a.file.Truncate(validBytes), a.file.Sync(), syncDirectory(a.path))
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(a.file.Truncate(validBytes), a.file.Sync(), durable.SyncDirectory(os.Open, a.path))
 }
 
 // addAttestation stores an attestation for epoch unless it is a duplicate, and

@@ -40,13 +40,13 @@ func findAnchor(final *contract.LogState) (anchor protocol.Checkpoint) {
 }
 
 func (f *follower) isFarBehind() bool {
-	return f.log.NeedsInitialState() || (f.log.Size() == 0 && findAnchor(f.ledgerView.getValue().final).Size > maxReplayedBacklog)
+	return f.log.NeedsInitialState() || (f.log.Size() == 0 && findAnchor(f.ledgerView.Load().final).Size > maxReplayedBacklog)
 }
 
 // bootstrap replaces the log with the records of the first source whose listing
 // matches an audited state root. It returns only local faults.
 func (f *follower) bootstrap(sources []protocol.Endpoint) (isLoaded bool, err error) {
-	anchor := findAnchor(f.ledgerView.getValue().final)
+	anchor := findAnchor(f.ledgerView.Load().final)
 	if len(sources) == 0 || (anchor.Size <= f.log.Size() && !f.log.NeedsInitialState()) {
 		return false, nil
 	}
@@ -98,16 +98,16 @@ func (f *follower) loadSource(loader *directory.Loader, source directory.Source,
 	}
 	ctx, cancel := context.WithTimeout(f.ctx, anchorTimeoutEpochs*f.node.Genesis.Ledger.EpochDuration())
 	defer cancel()
-	view := f.ledgerView.waitUntil(ctx, func(view *ledgerView) bool {
+	view, err := f.ledgerView.Until(ctx, func(view *ledgerView) bool {
 		return findAnchor(view.final).Size >= max(after.Checkpoint.Size, anchorSize)
 	})
-	if view == nil {
+	if err != nil {
 		return fmt.Errorf("no final audited commitment has reached size %d", after.Checkpoint.Size)
 	}
 	anchor := directory.Anchor{Checkpoint: findAnchor(view.final)}
 	var proof protocol.ProofResponse
 	size := anchor.Checkpoint.Size
-	err := source(protocol.RouteProof, &protocol.ProofRequest{Size: size, Positions: []uint64{size - 1}}, &proof)
+	err = source(protocol.RouteProof, &protocol.ProofRequest{Size: size, Positions: []uint64{size - 1}}, &proof)
 	if anchor.Proof = proof.Proof; err == nil {
 		anchor.LastEntry, err = source.VisitEntries(min(before.Checkpoint.Size, size-1), size, false, loader.AddEntries)
 	}

@@ -6,13 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,6 +19,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/node"
 	"github.com/tallyrod/tallyrod/internal/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -38,7 +35,6 @@ type cluster struct {
 	configs   []Config
 	stops     []func()
 	clients   []*transport.Client
-	finalLog  broadcast[contract.LogState]
 	clientKey *protocol.PrivateKey
 }
 
@@ -47,38 +43,6 @@ func (c *cluster) requireNoError(err error) {
 	if err != nil {
 		c.Fatal(err)
 	}
-}
-
-// nextPort stays below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
-var nextPort = func() *atomic.Int32 {
-	port := new(atomic.Int32)
-	port.Store(2000 + rand.Int32N(7000))
-	return port
-}()
-
-func (c *cluster) findFreeAddress() string {
-	for {
-		if listener, err := new(net.ListenConfig).Listen(c.ctx, "tcp", fmt.Sprint("127.0.0.1:", nextPort.Add(1))); err == nil {
-			c.requireNoError(listener.Close())
-			return listener.Addr().String()
-		}
-		c.requireNoError(c.ctx.Err())
-	}
-}
-
-// runInBackground returns a function that cancels run and waits for it. The end of the test does the same.
-func (c *cluster) runInBackground(run func(context.Context) error) (stop func()) {
-	ctx, cancel := context.WithCancel(c.ctx)
-	done := make(chan error, 1)
-	go func() { done <- run(ctx) }()
-	stop = sync.OnceFunc(func() {
-		cancel()
-		if err := <-done; err != nil && !errors.Is(err, context.Canceled) {
-			c.Error(err)
-		}
-	})
-	c.Cleanup(stop)
-	return stop
 }
 
 // newCluster starts everything except the aggregators.
@@ -94,7 +58,7 @@ func newCluster(t testing.TB) *cluster {
 	newConfig := func(name string) node.Config {
 		config := node.Config{
 			GenesisFile: filepath.Join(path, "genesis.json"), KeyFile: filepath.Join(path, name+".key"), DataDirectory: filepath.Join(path, name),
-			ListenAddress: c.findFreeAddress(), PeerListenAddress: c.findFreeAddress(), Plaintext: true, LogLevel: "error",
+			ListenAddress: testutil.ReserveAddress(c), PeerListenAddress: testutil.ReserveAddress(c), Plaintext: true, LogLevel: "error",
 		}
 		c.requireNoError(keyfile.Create(config.KeyFile, protocoltest.NewKey(name)))
 		return config
@@ -116,7 +80,7 @@ func newCluster(t testing.TB) *cluster {
 	c.requireNoError(errors.Join(err, os.WriteFile(validators[0].GenesisFile, encoded, 0o600)))
 	for _, config := range validators {
 		config.Peers = peers
-		c.runInBackground(func(ctx context.Context) error {
+		testutil.RunInBackground(c.ctx, c, func(ctx context.Context) error {
 			return ledger.Run(ctx, ledger.Config{Config: config}, func(genesis *protocol.Genesis, cache *protocol.SignatureCache) api.Application {
 				return contract.New(genesis, cache)
 			})
@@ -125,12 +89,9 @@ func newCluster(t testing.TB) *cluster {
 	c.ledger, err = rpc.NewClient(c.genesis, rpc.Options{})
 	c.requireNoError(err)
 	c.Cleanup(c.ledger.Close)
-	c.runInBackground(func(ctx context.Context) error {
+	testutil.RunInBackground(c.ctx, c, func(ctx context.Context) error {
 		return c.ledger.Follow(ctx, func(update rpc.Update) {
 			c.server.commitmentEpoch.Store(parameters.EpochAt(update.Tip.Header.Height))
-			if state, err := contract.DecodeState(update.Final.State); err == nil {
-				c.finalLog.setValue(state.LatestLog())
-			}
 		})
 	})
 	return c
@@ -138,7 +99,7 @@ func newCluster(t testing.TB) *cluster {
 
 func (c *cluster) startAggregators(indexes ...int) {
 	for _, index := range indexes {
-		c.stops[index] = c.runInBackground(func(ctx context.Context) error { return Run(ctx, c.configs[index]) })
+		c.stops[index] = testutil.RunInBackground(c.ctx, c, func(ctx context.Context) error { return Run(ctx, c.configs[index]) })
 	}
 	for _, index := range indexes {
 		c.waitUntil("readiness", func() bool { return c.getPath(index, node.ReadinessPath) == "ok\n" })
@@ -147,11 +108,7 @@ func (c *cluster) startAggregators(indexes ...int) {
 
 func (c *cluster) waitUntil(description string, isDone func() bool) {
 	c.Helper()
-	for !isDone() {
-		if time.Sleep(20 * time.Millisecond); c.ctx.Err() != nil {
-			c.Fatalf("timeout while waiting for %s", description)
-		}
-	}
+	testutil.WaitUntilInContext(c.ctx, c, description, isDone)
 }
 
 // getPath returns the body of a GET, or nothing if the aggregator does not listen.

@@ -1,7 +1,6 @@
 package aggregator
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -38,30 +38,8 @@ func (v *ledgerView) listServers() (servers []protocol.Endpoint) {
 
 // waitForLedger returns nil if the aggregator stops before the first update.
 func (a *aggregator) waitForLedger() *ledgerView {
-	return a.ledgerView.waitUntil(a.ctx, func(*ledgerView) bool { return true })
-}
-
-// findDescriptor returns the descriptor of the configured generation. For a successor it waits until that is final.
-func (a *aggregator) findDescriptor() (descriptor protocol.LogDescriptor, err error) {
-	if descriptor = a.node.Genesis.Log.Descriptor; descriptor.Generation == a.config.Generation {
-		return descriptor, nil
-	}
-	a.node.Logger.Info("waiting for the log to be registered on the ledger", "generation", a.config.Generation)
-	ctx, cancel := context.WithCancel(a.ctx)
-	defer cancel()
-	_ = a.ledger.Follow(ctx, func(update rpc.Update) { // It returns only ctx.Err().
-		var state *contract.State
-		if state, err = contract.DecodeState(update.Final.State); err != nil {
-			cancel()
-		} else if log := state.FindGeneration(a.config.Generation); log != nil {
-			descriptor = log.Descriptor()
-			cancel()
-		}
-	})
-	if err != nil {
-		return descriptor, err
-	}
-	return descriptor, a.ctx.Err()
+	view, _ := a.ledgerView.Until(a.ctx, func(view *ledgerView) bool { return view != nil })
+	return view
 }
 
 func (a *aggregator) decodeLogState(block *rpc.BlockState) (*contract.LogState, error) {
@@ -99,7 +77,7 @@ func (a *aggregator) applyUpdate(update *rpc.Update) (err error) {
 	a.step(func(core *audit.Core) {
 		core.UpdateLedger(event)
 		view.peers = core.ListPeers()
-		a.ledgerView.setValue(view)
+		a.ledgerView.Store(view)
 	})
 	return nil
 }
@@ -115,14 +93,14 @@ type VerdictStatus struct {
 // followRecords indexes the log's final verdicts and publishes its latest Progress record.
 func (a *aggregator) followRecords() error {
 	view := a.waitForLedger()
-	firstIndex, found, err := a.database.getIndex([]byte{prefixCursor})
+	firstIndex, found, err := a.database.getIndex(cursorKey)
 	if view == nil || err != nil {
 		return err
 	}
 	if recordCount := view.finalHeader.Records.Size; !found {
 		firstIndex = recordCount - min(recordCount, initialRecordCount)
 	}
-	var progressIndex broadcast[uint64]
+	var progressIndex wait.Value[*uint64]
 	a.goroutines.Go(func() { a.publishProgress(&progressIndex) })
 	return a.ledger.FollowRecords(a.ctx, firstIndex, func(final api.Record) error {
 		var record protocol.Record
@@ -131,7 +109,7 @@ func (a *aggregator) followRecords() error {
 		}
 		switch {
 		case record.Progress != nil:
-			progressIndex.setValue(&final.Index)
+			progressIndex.Store(&final.Index)
 		case record.Conviction != nil:
 			a.node.Logger.Error("the server is convicted", "kind", record.Conviction.Evidence.Kind(), "record_index", final.Index)
 		case record.Verdict != nil:
@@ -152,5 +130,5 @@ func (a *aggregator) recordVerdict(verdict *protocol.Verdict, final *api.Record)
 			}
 		}
 	}
-	return a.database.putIndex([]byte{prefixCursor}, final.Index)
+	return a.database.putIndex(cursorKey, final.Index)
 }

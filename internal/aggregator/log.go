@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -21,7 +22,7 @@ type replayedLog struct {
 	replayStart atomic.Pointer[time.Time]
 	// recentKey is a key that the log has written, for probes.
 	recentKey atomic.Pointer[string]
-	size      broadcast[uint64]
+	size      wait.Value[uint64]
 }
 
 // GetStatus implements audit.Log.
@@ -49,6 +50,6 @@ func (l *replayedLog) ObserveWrite(key string, version uint64) (*protocol.Observ
 func (l *replayedLog) replayPage(page *protocol.EntriesResponse) (*protocol.InvalidEntry, error) {
 	l.replayStart.Store(new(time.Now()))
 	defer l.replayStart.Store(nil)
-	defer func() { l.size.setValue(new(l.Size())) }()
+	defer func() { l.size.Store(l.Size()) }()
 	return l.Replay(page, directory.Commit{Sync: true})
 }

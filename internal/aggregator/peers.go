@@ -58,7 +58,7 @@ func SealPeerRequest(logID protocol.Hash, senderKey *protocol.PrivateKey, route 
 }
 
 func (a *aggregator) openPeerRequest(route string, request *peerRequest, message wire.Message) error {
-	view := a.ledgerView.getValue()
+	view := a.ledgerView.Load()
 	if view == nil {
 		return errNoLedger
 	}
@@ -115,7 +115,7 @@ func (a *aggregator) handleSummary(_ context.Context, request *peerRequest) (wir
 func (a *aggregator) pollPeers() error {
 	cancels := map[protocol.Endpoint]context.CancelFunc{}
 	for {
-		view, changed := a.ledgerView.watchValue()
+		view, changed := a.ledgerView.Watch()
 		var peers []protocol.Endpoint
 		if view != nil {
 			peers = view.peers

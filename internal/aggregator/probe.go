@@ -11,7 +11,7 @@ import (
 
 // probeServer sends a read derived from view to a random server.
 func (a *aggregator) probeServer(ctx context.Context, view protocol.Checkpoint) error {
-	ledger := a.ledgerView.getValue()
+	ledger := a.ledgerView.Load()
 	if ledger == nil {
 		return errNoLedger
 	}
@@ -32,7 +32,7 @@ func (a *aggregator) probeServer(ctx context.Context, view protocol.Checkpoint) 
 
 // requestProof asks one random server and one random peer. The core repeats a request that stays unanswered.
 func (a *aggregator) requestProof(request audit.ProofRequest) {
-	ledger := a.ledgerView.getValue()
+	ledger := a.ledgerView.Load()
 	if ledger == nil {
 		return
 	}
@@ -57,7 +57,7 @@ func (a *aggregator) requestProof(request audit.ProofRequest) {
 
 // requestCommitment asks every server, so that no single node's fault makes the commitment missing.
 func (a *aggregator) requestCommitment() {
-	for _, server := range a.ledgerView.getValue().listServers() {
+	for _, server := range a.ledgerView.Load().listServers() {
 		a.startCall(func(ctx context.Context) error {
 			var commitment protocol.Commitment
 			if err := a.callNode(ctx, server, protocol.RouteCommitment, emptyMessage, &commitment); err != nil {

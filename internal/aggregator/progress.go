@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -21,17 +22,17 @@ type progress struct {
 }
 
 // publishProgress fetches the proof of each latest record once.
-func (a *aggregator) publishProgress(latestIndex *broadcast[uint64]) {
+func (a *aggregator) publishProgress(latestIndex *wait.Value[*uint64]) {
 	const retryDelay = 50 * time.Millisecond
 	for nextIndex := uint64(0); ; {
-		index := latestIndex.waitUntil(a.ctx, func(index *uint64) bool { return *index >= nextIndex })
-		if index == nil {
+		index, err := latestIndex.Until(a.ctx, func(index *uint64) bool { return index != nil && *index >= nextIndex })
+		if err != nil {
 			return
 		}
 		var record protocol.Record
 		proof, err := a.ledger.GetRecordProof(a.ctx, *index)
 		if err == nil && wire.Decode(proof.Record, &record) == nil && record.Progress != nil {
-			a.progress.setValue(&progress{index: *index, saved: record.Progress.Saved, encodedRecord: wire.Encode(proof)})
+			a.progress.Store(&progress{index: *index, saved: record.Progress.Saved, encodedRecord: wire.Encode(proof)})
 			nextIndex = *index + 1
 		} else if !a.sleep(retryDelay) {
 			return
@@ -44,8 +45,7 @@ func (a *aggregator) publishProgress(latestIndex *broadcast[uint64]) {
 func (a *aggregator) handleProgress(ctx context.Context, request *protocol.ProgressRequest) (wire.Message, error) {
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
-	a.progress.waitUntil(ctx, func(latest *progress) bool { return latest.index >= request.MinimumIndex })
-	latest := a.progress.getValue()
+	latest, _ := a.progress.Until(ctx, func(latest *progress) bool { return latest != nil && latest.index >= request.MinimumIndex }) // after the timeout, an older record
 	if latest == nil {
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "the log has no final progress record yet")
 	}

@@ -66,7 +66,7 @@ func (a *aggregator) followLog() error {
 
 // listSources returns the preferred source, the other servers, then the peers.
 func (f *follower) listSources() []protocol.Endpoint {
-	view := f.ledgerView.getValue()
+	view := f.ledgerView.Load()
 	servers := view.listServers()
 	rand.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
 	sources := slices.DeleteFunc(slices.Concat(servers, view.peers), func(source protocol.Endpoint) bool { return time.Now().Before(f.skippedUntil[source]) })

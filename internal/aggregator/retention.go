@@ -6,9 +6,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/kvstore"
 )
 
 const maxRetentionInterval = time.Minute
@@ -17,7 +16,7 @@ func (a *aggregator) runRetention() error {
 	interval := min(maxRetentionInterval, max(a.node.Genesis.Ledger.BlockInterval(), min(a.config.AttestationRetention, a.config.EntryRetention)/4))
 	var samples []auditedSample
 	for a.sleep(interval) {
-		if view := a.ledgerView.getValue(); view != nil {
+		if view := a.ledgerView.Load(); view != nil {
 			var err error
 			samples, err = a.pruneEntries(append(samples, auditedSample{time.Now(), min(view.final.Progress.ConsistentSize, a.log.Size())}))
 			if err := errors.Join(err, a.pruneAttestations(view.final)); err != nil {
@@ -40,7 +39,7 @@ func (a *aggregator) pruneAttestations(final *contract.LogState) error {
 		if err != nil || epoch >= min(final.NextEpoch, a.status.Load().AcknowledgmentEpoch) || time.Since(info.ModTime()) < a.config.AttestationRetention {
 			return err
 		}
-		if err := errors.Join(a.database.Delete(makeVerdictKey(epoch), pebble.NoSync), os.Remove(path)); err != nil {
+		if err := errors.Join(a.database.Apply(kvstore.Write{Key: makeVerdictKey(epoch)}), os.Remove(path)); err != nil {
 			return err
 		}
 	}

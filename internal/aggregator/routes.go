@@ -29,14 +29,8 @@ var (
 	errStopped  = protocol.Errorf(protocol.CodeUnavailable, "this aggregator is stopping")
 	errNoLedger = protocol.Errorf(protocol.CodeUnavailable, "this aggregator has not reached the ledger yet")
 
-	emptyMessage = new(emptyBody)
+	emptyMessage = new(wire.Empty)
 )
-
-// emptyBody is a request or response without content.
-type emptyBody struct{}
-
-// Code implements wire.Message.
-func (*emptyBody) Code(*wire.Codec) {}
 
 func (a *aggregator) registerRoutes() {
 	server := a.node.PublicServer
@@ -72,15 +66,7 @@ func handleWire[Request any, P wire.Pointer[Request]](maxCalls int, handle func(
 		default:
 			return nil, protocol.Errorf(protocol.CodeOverloaded, "%d calls of this route are running; retry later", maxCalls)
 		}
-		request := P(new(Request))
-		if err := wire.Decode(encoded, request); err != nil {
-			return nil, protocol.Errorf(protocol.CodeInvalid, "%v", err)
-		}
-		response, err := handle(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		return wire.Encode(response), nil
+		return transport.AnswerWire(ctx, encoded, handle)
 	})
 }
 
@@ -89,24 +75,20 @@ func (a *aggregator) callNode(ctx context.Context, endpoint protocol.Endpoint, r
 	if err != nil {
 		return err
 	}
-	encoded, err := client.Call(ctx, route, wire.Encode(request))
-	if err != nil {
-		return err
-	}
-	return wire.Decode(encoded, response)
+	return transport.CallWire(ctx, client, route, request, response)
 }
 
 func (a *aggregator) handleEntries(ctx context.Context, request *protocol.EntriesRequest) (wire.Message, error) {
 	if a.log.Size() <= request.Start {
 		ctx, cancel := context.WithTimeout(ctx, entriesTimeout)
 		defer cancel()
-		a.log.size.waitUntil(ctx, func(size *uint64) bool { return *size > request.Start })
+		_, _ = a.log.size.Until(ctx, func(size uint64) bool { return size > request.Start }) // after the timeout the page is empty
 	}
 	return a.log.AnswerEntries(request, protocol.Checkpoint{})
 }
 
 // handleLargestView lets a restarted server check that it is not behind what it has signed.
-func (a *aggregator) handleLargestView(context.Context, *emptyBody) (wire.Message, error) {
+func (a *aggregator) handleLargestView(context.Context, *wire.Empty) (wire.Message, error) {
 	var summary *audit.Summary
 	if !a.step(func(core *audit.Core) { summary = core.Summarize(false) }) {
 		return nil, errStopped
@@ -122,7 +104,7 @@ func (a *aggregator) handleLargestView(context.Context, *emptyBody) (wire.Messag
 
 // handleEpoch assumes that no slot is missed, and that the next block is due no earlier than now.
 func (a *aggregator) handleEpoch(call *transport.Call) {
-	view, genesis := a.ledgerView.getValue(), a.node.Genesis
+	view, genesis := a.ledgerView.Load(), a.node.Genesis
 	if view == nil {
 		call.Fail(errNoLedger)
 		return
@@ -157,7 +139,7 @@ func (a *aggregator) getStatus() Status {
 	log := a.log.Store.GetStatus()
 	status := Status{Status: *a.status.Load(), PublicKey: a.node.Key.Public(), Log: a.identity.ID, Replayed: log.Head, LastVerdict: a.lastVerdict.Load()}
 	knownSize := max(log.Head.Size, log.Checkpoint.Size)
-	if view := a.ledgerView.getValue(); view != nil {
+	if view := a.ledgerView.Load(); view != nil {
 		status.TipHeight, status.FinalHeight, status.Delay = view.tipHeader.Height, view.finalHeader.Height, new(view.tip.GetDelay(view.tip.NextEpoch))
 		status.Progress, status.ConvictionCount = view.final.Progress, view.final.ConvictionCount
 		knownSize = max(knownSize, view.tip.LatestCommitment().Size)

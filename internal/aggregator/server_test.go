@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -49,7 +50,7 @@ func startMockServer(c *cluster) *mockServer {
 		c.requireNoError(err)
 		s.registerRoutes(listener, &s.modes[index])
 		c.genesis.Log.Servers = append(c.genesis.Log.Servers, listener.Endpoint())
-		c.runInBackground(listener.Serve)
+		testutil.RunInBackground(c.ctx, c, listener.Serve)
 	}
 	s.writeKey("key", "first")
 	return s
@@ -83,7 +84,7 @@ func (s *mockServer) registerRoutes(listener *transport.Server, mode *atomic.Int
 	listener.Handle(protocol.RouteRecords, maxQueryBytes, handleMock(s, mode, func(request *protocol.RecordsRequest) (wire.Message, error) {
 		return s.store.AnswerRecords(request)
 	}))
-	listener.Handle(protocol.RouteCommitment, maxQueryBytes, handleMock(s, mode, func(*emptyBody) (wire.Message, error) {
+	listener.Handle(protocol.RouteCommitment, maxQueryBytes, handleMock(s, mode, func(*wire.Empty) (wire.Message, error) {
 		return new(s.log.SignCommitment(s.genesis.ID(), s.commitmentEpoch.Load(), s.log.Checkpoint(), protocoltest.NewKey("server"))), nil
 	}))
 	listener.Handle(protocol.RouteRead, maxQueryBytes, handleMock(s, mode, func(request *protocol.ReadRequest) (wire.Message, error) {

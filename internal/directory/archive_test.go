@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"testing"
 
+	"github.com/tallyrod/tallyrod/internal/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -16,9 +17,9 @@ func FuzzDecodeArchive(f *testing.F) {
 	source.appendTicks(ArchiveEntries)
 	store, request := source.store, &protocol.EntriesRequest{WithValues: true}
 	expected, err := store.AnswerEntries(request, signHead(store))
-	requireNoError(f, err)
+	testutil.RequireNoError(f, err)
 	valid, err := store.EncodeArchive(0)
-	requireNoError(f, err)
+	testutil.RequireNoError(f, err)
 	f.Add(valid)
 	f.Add(valid[:len(valid)/2])
 	f.Fuzz(func(t *testing.T, content []byte) {
@@ -33,7 +34,7 @@ func FuzzDecodeArchive(f *testing.F) {
 		if errors.Is(err, fs.ErrNotExist) {
 			return // The archive calls an inline value a blob.
 		}
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		for index := range page.Entries {
 			if !bytes.Equal(page.Entries[index], expected.Entries[index]) || !bytes.Equal(page.Values[index], expected.Values[index]) {
 				t.Fatalf("archived entry %d differs from the log", index)

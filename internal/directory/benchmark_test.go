@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -57,7 +58,7 @@ func (w *workload) makeBatch(length int, selectKey func(offset int) int) Batch {
 
 func (w *workload) sequence(b *testing.B, batch Batch) {
 	result, err := w.store.Sequence(batch, Commit{})
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	for _, write := range result.Results {
 		if write.Refusal != nil {
 			b.Fatal(write.Refusal)
@@ -73,7 +74,7 @@ func (w *workload) writeEveryKey(b *testing.B) {
 
 func getProcessCPU(b *testing.B) time.Duration {
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -165,7 +166,7 @@ func readMemoryBytes(b *testing.B, field string) float64 {
 		b.Skip(err)
 	}
 	kibibytes, err := strconv.ParseFloat(string(regexp.MustCompile(field + `:\s*(\d+) kB`).FindSubmatch(status)[1]), 64)
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	return 1024 * kibibytes
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyrod/tallyrod/internal/durable"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -55,15 +56,7 @@ func openFileBlobStore(fileSystem vfs.FS, path string) (*fileBlobStore, error) {
 			err = errors.Join(err, fileSystem.Remove(fileSystem.PathJoin(path, name)))
 		}
 	}
-	return &fileBlobStore{fileSystem, path}, errors.Join(err, syncDirectory(fileSystem, fileSystem.PathDir(path)))
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return &fileBlobStore{fileSystem, path}, errors.Join(err, durable.SyncDirectory(fileSystem.OpenDir, fileSystem.PathDir(path)))
 }
 
 func (b *fileBlobStore) getPath(hash protocol.Hash) string {
@@ -84,7 +77,7 @@ func (b *fileBlobStore) Put(hash protocol.Hash, value []byte) error {
 	if err := b.fileSystem.Rename(temporaryPath, b.getPath(hash)); err != nil {
 		return err
 	}
-	return syncDirectory(b.fileSystem, b.path)
+	return durable.SyncDirectory(b.fileSystem.OpenDir, b.path)
 }
 
 func (b *fileBlobStore) Get(hash protocol.Hash) (value []byte, err error) {

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tallyrod/tallyrod/internal/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -23,7 +24,7 @@ func (f *fixture) crashStore(unsyncedDataPercent int) *Store {
 
 func TestCrashKeepsSyncedPrefix(t *testing.T) {
 	f := newFixture(t, 20)
-	requireNoError(t, f.store.Sync())
+	testutil.RequireNoError(t, f.store.Sync())
 	models, syncedSize := map[uint64]fixture{}, f.store.Size()
 	for round := range 40 {
 		models[f.store.Size()] = fixture{t: t, records: maps.Clone(f.records), entries: f.entries}
@@ -36,17 +37,17 @@ func TestCrashKeepsSyncedPrefix(t *testing.T) {
 			t.Fatalf("round %d: recovered metadata %q; expected %d", round, metadata, syncedSize)
 		}
 		model.checkRecords(recovered)
-		requireNoError(t, recovered.Close())
+		testutil.RequireNoError(t, recovered.Close())
 
 		f.appendBatches(1)
 		if round%7 == 0 {
-			requireNoError(t, f.store.Prune(f.store.Size()))
+			testutil.RequireNoError(t, f.store.Prune(f.store.Size()))
 		}
 		if round%5 == 4 {
 			syncedSize = f.store.Size()
-			requireNoError(t, f.store.SaveMetadata(Commit{Metadata: []byte(strconv.Itoa(int(syncedSize))), Sync: round%2 == 0}))
+			testutil.RequireNoError(t, f.store.SaveMetadata(Commit{Metadata: []byte(strconv.Itoa(int(syncedSize))), Sync: round%2 == 0}))
 			if round%2 == 1 {
-				requireNoError(t, f.store.Sync())
+				testutil.RequireNoError(t, f.store.Sync())
 			}
 		}
 	}
@@ -54,18 +55,18 @@ func TestCrashKeepsSyncedPrefix(t *testing.T) {
 
 func TestDiskErrors(t *testing.T) {
 	f := newFixture(t, 21)
-	requireNoError(t, f.store.Close())
+	testutil.RequireNoError(t, f.store.Close())
 	options := f.store.options
 	toggle := &errorfs.Toggle{Injector: errorfs.ErrInjected.If(errorfs.Writes)}
 	options.FileSystem = errorfs.Wrap(options.FileSystem, toggle)
 	store, err := Open(options)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	toggle.On()
 	blob := []protocol.WriteWithValue{f.makeWrite("blob", f.drawBytes(MaxInlineValueBytes+1))}
 	if _, err := store.Sequence(Batch{Writes: blob}, Commit{}); err == nil || !strings.Contains(err.Error(), "injected error") {
 		t.Fatalf("Sequence of a blob returned %v; expected the injected error", err)
 	}
-	requireNoError(t, store.Read("blob", new(Lookup)))
+	testutil.RequireNoError(t, store.Read("blob", new(Lookup)))
 	_, sequenceErr := store.Sequence(Batch{Writes: []protocol.WriteWithValue{f.makeWrite("a", nil)}}, Commit{Sync: true})
 	toggle.Off()
 	_, retryErr := store.Sequence(Batch{}, Commit{})
@@ -83,7 +84,7 @@ func TestDiskErrors(t *testing.T) {
 func flipStoredByte(t *testing.T, store *Store, kind byte, content []byte) {
 	changes := store.database.newBatch()
 	begin, end := store.current.Load().keyspace.getKindBounds(kind)
-	requireNoError(t, store.database.scan(begin, end, func(key, value []byte) error {
+	testutil.RequireNoError(t, store.database.scan(begin, end, func(key, value []byte) error {
 		offset := bytes.Index(value, content)
 		if offset < 0 {
 			return nil
@@ -96,7 +97,7 @@ func flipStoredByte(t *testing.T, store *Store, kind byte, content []byte) {
 	if changes.pebble.Empty() {
 		t.Fatalf("no value of kind %c contains %x", kind, content)
 	}
-	requireNoError(t, store.database.commit(changes, true))
+	testutil.RequireNoError(t, store.database.commit(changes, true))
 }
 
 func TestCorruptionIsAnError(t *testing.T) {
@@ -121,11 +122,11 @@ func TestCorruptionIsAnError(t *testing.T) {
 		f.sequence(f.makeWrite("acme/a", value))
 		f.appendTicks(600)
 		flipStoredByte(t, f.store, test.kind, test.content(f))
-		requireNoError(t, f.store.Close())
+		testutil.RequireNoError(t, f.store.Close())
 		store, err := Open(f.store.options)
 		if err == nil {
 			_, err = store.AnswerEntries(&protocol.EntriesRequest{WithValues: true}, signHead(store))
-			requireNoError(t, store.Close())
+			testutil.RequireNoError(t, store.Close())
 		}
 		if !errors.Is(err, ErrCorrupt) {
 			t.Errorf("%s: error is %v; expected ErrCorrupt", name, err)
@@ -142,7 +143,7 @@ func TestCorruptionAfterOpenIsAnError(t *testing.T) {
 	}
 	flipStoredByte(t, f.store, kindRecord, record.Write.Signature[:])
 	flipStoredByte(t, f.store, kindRecord, value.Value)
-	requireNoError(t, f.store.blobs.Put(blob.Write.ValueHash, blob.Value[1:]))
+	testutil.RequireNoError(t, f.store.blobs.Put(blob.Write.ValueHash, blob.Value[1:]))
 	for _, key := range []string{"record", "value", "blob"} {
 		var lookup Lookup
 		if err := errors.Join(f.store.Read(key, &lookup), f.store.LoadBlob(&lookup)); !errors.Is(err, ErrCorrupt) {
@@ -155,23 +156,23 @@ func TestYetiCorruptTableIsAnError(t *testing.T) {
 	f := newFixture(t, 24)
 	value := f.drawBytes(100)
 	f.sequence(f.makeWrite("acme/a", value))
-	requireNoError(t, f.store.database.pebble.Flush())
-	requireNoError(t, f.store.Close())
+	testutil.RequireNoError(t, f.store.database.pebble.Flush())
+	testutil.RequireNoError(t, f.store.Close())
 	fileSystem := f.store.options.FileSystem
 	names, err := fileSystem.List("store/database")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for _, name := range names {
 		if !strings.HasSuffix(name, ".sst") {
 			continue
 		}
 		file, err := fileSystem.OpenReadWrite("store/database/"+name, vfs.WriteCategoryUnspecified)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		content, err := io.ReadAll(file)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if offset := bytes.Index(content, value); offset >= 0 {
 			_, err = file.WriteAt([]byte{^value[0]}, int64(offset))
 		}
-		requireNoError(t, errors.Join(err, file.Close()))
+		testutil.RequireNoError(t, errors.Join(err, file.Close()))
 	}
 	if _, err := Open(f.store.options); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("error is %v; expected ErrCorrupt", err)

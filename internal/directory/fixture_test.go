@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyrod/tallyrod/internal/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -20,13 +21,6 @@ var (
 	testLog   = protocol.NewLog(
 		protocol.LogDescriptor{Directory: "test", Owner: ownerKey.Public(), ServerKey: serverKey.Public()}, protocol.NewSignatureCache(1<<16))
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireCode(t testing.TB, err error, code protocol.ErrorCode) {
 	t.Helper()
@@ -42,8 +36,8 @@ func makeOptions() Options {
 func openStore(t testing.TB, options Options) *Store {
 	t.Helper()
 	store, err := Open(options)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, store.Close()) })
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, store.Close()) })
 	return store
 }
 
@@ -55,7 +49,7 @@ func openFollower(t testing.TB, omitValues bool) *Store {
 
 func reopenStore(t testing.TB, store *Store) *Store {
 	t.Helper()
-	requireNoError(t, store.Close())
+	testutil.RequireNoError(t, store.Close())
 	return openStore(t, store.options)
 }
 
@@ -126,7 +120,7 @@ func (f *fixture) drawWrite() protocol.WriteWithValue {
 func (f *fixture) sequence(writes ...protocol.WriteWithValue) {
 	f.t.Helper()
 	result, err := f.store.Sequence(Batch{Writes: writes, TimestampMillis: uint64(len(f.entries))}, Commit{})
-	requireNoError(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	for _, accepted := range append(result.Results, WriteResult{IndexedEntry: result.Tick}) {
 		if accepted.Refusal != nil || accepted.Index != uint64(len(f.entries)) {
 			f.t.Fatalf("entry has index %d and refusal %v; expected index %d", accepted.Index, accepted.Refusal, len(f.entries))
@@ -157,9 +151,9 @@ func (f *fixture) checkRecords(store *Store) {
 	f.t.Helper()
 	var lookup Lookup
 	for _, key := range append(slices.Sorted(maps.Keys(f.records)), "absent/1", "absent/2", "absent/3") {
-		requireNoError(f.t, store.Read(key, &lookup))
-		requireNoError(f.t, store.LoadBlob(&lookup))
-		requireNoError(f.t, lookup.Proof.Verify(f.entries[len(f.entries)-1].StateRoot, key))
+		testutil.RequireNoError(f.t, store.Read(key, &lookup))
+		testutil.RequireNoError(f.t, store.LoadBlob(&lookup))
+		testutil.RequireNoError(f.t, lookup.Proof.Verify(f.entries[len(f.entries)-1].StateRoot, key))
 		expected, exists := f.records[key]
 		if store.options.OmitValues {
 			expected.Value = nil
@@ -168,7 +162,7 @@ func (f *fixture) checkRecords(store *Store) {
 			f.t.Fatalf("key %q has record %+v and %d value bytes; expected %+v", key, record, len(lookup.Value), expected.Write)
 		}
 		if exists {
-			requireNoError(f.t, testLog.VerifyRecord(lookup.Proof.Record, lookup.Endorsement))
+			testutil.RequireNoError(f.t, testLog.VerifyRecord(lookup.Proof.Record, lookup.Endorsement))
 		}
 	}
 }
@@ -177,7 +171,7 @@ func (f *fixture) checkRecords(store *Store) {
 func copyMessage[T any, P wire.Pointer[T]](t testing.TB, message P) P {
 	t.Helper()
 	decoded := P(new(T))
-	requireNoError(t, wire.Decode(wire.Encode(message), decoded))
+	testutil.RequireNoError(t, wire.Decode(wire.Encode(message), decoded))
 	return decoded
 }
 
@@ -188,7 +182,7 @@ func fetchPage(t testing.TB, source, follower *Store) *protocol.EntriesResponse 
 		checkpoint = signHead(source)
 	}
 	response, err := source.AnswerEntries(&protocol.EntriesRequest{Start: follower.Size(), WithValues: !follower.options.OmitValues}, checkpoint)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return copyMessage(t, response)
 }
 
@@ -217,7 +211,7 @@ func signPage(t testing.TB, entries []protocol.Bytes, begin, end int) *protocol.
 		frontier.Append(protocol.HashLeaf(entry))
 	}
 	proof, err := protocol.ProveRanges(protocol.NormalizeCuts(frontier.Size, uint64(begin), uint64(end)), tree.ReadNode)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return &protocol.EntriesResponse{Checkpoint: testLog.SignCheckpoint(frontier.Head(), serverKey), Entries: entries[begin:end], Proof: proof}
 }
 

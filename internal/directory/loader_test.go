@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/tallyrod/tallyrod/internal/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -13,25 +14,25 @@ import (
 // loadRecords lists source into a new Loader of target, calling betweenPages after each page.
 func loadRecords(t *testing.T, source, target *Store, betweenPages func(*protocol.RecordsResponse)) *Loader {
 	loader, err := target.NewLoader()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(loader.Close)
 	for request := (protocol.RecordsRequest{WithValues: !target.options.OmitValues}); ; {
 		page, err := source.AnswerRecords(&request)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if len(page.Records) == 0 {
 			return loader
 		}
 		request.After = protocol.HashKey(page.Records[len(page.Records)-1].Write.Key)
 		betweenPages(page)
-		requireNoError(t, loader.AddRecords(copyMessage(t, page)))
+		testutil.RequireNoError(t, loader.AddRecords(copyMessage(t, page)))
 	}
 }
 
 func makeAnchor(t *testing.T, source *Store) Anchor {
 	last, err := source.ReadEntry(source.Size() - 1)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	answer, err := source.AnswerProof(&protocol.ProofRequest{Positions: []uint64{source.Size() - 1}}, signHead(source))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return Anchor{Checkpoint: answer.Checkpoint, LastEntry: wire.Encode(&last), Proof: answer.Proof}
 }
 
@@ -45,10 +46,10 @@ func TestBootstrapFromLiveStore(t *testing.T) {
 		loader := loadRecords(t, f.store, target, func(*protocol.RecordsResponse) { f.appendBatches(3) })
 		f.appendTicks(size)
 		page, err := f.store.AnswerEntries(&protocol.EntriesRequest{Start: start, WithValues: true}, signHead(f.store))
-		requireNoError(t, err)
-		requireNoError(t, loader.AddEntries(page, size-int(start)))
-		requireNoError(t, target.Prune(0)) // Must keep the loader's blobs.
-		requireNoError(t, loader.Finish(makeAnchor(t, f.store), []byte("loaded")))
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, loader.AddEntries(page, size-int(start)))
+		testutil.RequireNoError(t, target.Prune(0)) // Must keep the loader's blobs.
+		testutil.RequireNoError(t, loader.Finish(makeAnchor(t, f.store), []byte("loaded")))
 		f.checkRecords(target)
 		_, err = target.HeadAt(100)
 		requireCode(t, err, protocol.CodePruned)
@@ -76,11 +77,11 @@ func importTiles(t *testing.T, source, target *Store) {
 	for _, level := range []uint8{1, 0} {
 		for id := (tileID{level: level}); id.getWidth(target.GetStatus().BaseSize) > 0; id.index++ {
 			hashes, err := source.ReadTile(level, id.index, int(id.getWidth(target.GetStatus().BaseSize)))
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			hashes[0][0] ^= 1
 			requireCode(t, target.ImportTile(level, id.index, hashes), protocol.CodeInvalid)
 			hashes[0][0] ^= 1
-			requireNoError(t, target.ImportTile(level, id.index, hashes))
+			testutil.RequireNoError(t, target.ImportTile(level, id.index, hashes))
 		}
 	}
 }
@@ -121,7 +122,7 @@ func TestSuccessorLog(t *testing.T) {
 	if _, err := successor.Sequence(Batch{}, Commit{}); err == nil || !successor.NeedsInitialState() {
 		t.Fatal("the successor accepted a batch before its initial records")
 	}
-	requireNoError(t, loadRecords(t, f.store, successor, func(*protocol.RecordsResponse) {}).FinishInitialState(nil))
+	testutil.RequireNoError(t, loadRecords(t, f.store, successor, func(*protocol.RecordsResponse) {}).FinishInitialState(nil))
 	f.store, f.entries = reopenStore(t, successor), nil
 	f.appendBatches(10)
 	f.checkRecords(reopenStore(t, f.store))
@@ -129,10 +130,10 @@ func TestSuccessorLog(t *testing.T) {
 
 func exportSnapshot(t testing.TB, source *Store, afterSnapshot func()) []byte {
 	snapshot, err := source.NewSnapshot()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	afterSnapshot()
 	var stream bytes.Buffer
-	requireNoError(t, errors.Join(snapshot.Export(&stream), snapshot.Close()))
+	testutil.RequireNoError(t, errors.Join(snapshot.Export(&stream), snapshot.Close()))
 	return stream.Bytes()
 }
 
@@ -140,12 +141,12 @@ func TestExportAndImport(t *testing.T) {
 	f, target := newFixture(t, 33), newFixture(t, 34)
 	f.appendBatches(50)
 	target.appendBatches(5)
-	requireNoError(t, f.store.SaveMetadata(Commit{Metadata: []byte("exported")}))
+	testutil.RequireNoError(t, f.store.SaveMetadata(Commit{Metadata: []byte("exported")}))
 	expected, model := f.store.GetStatus(), newFixture(t, 33)
 	model.appendBatches(50)
 	stream := exportSnapshot(t, f.store, func() {
 		f.appendBatches(50)
-		requireNoError(t, f.store.Prune(f.store.Size()))
+		testutil.RequireNoError(t, f.store.Prune(f.store.Size()))
 	})
 	flipped := bytes.Clone(stream)
 	flipped[len(flipped)/2] ^= 1
@@ -155,7 +156,7 @@ func TestExportAndImport(t *testing.T) {
 		}
 		target.checkRecords(target.store)
 	}
-	requireNoError(t, target.store.Import(bytes.NewReader(stream)))
+	testutil.RequireNoError(t, target.store.Import(bytes.NewReader(stream)))
 	for _, store := range []*Store{target.store, target.crashStore(0)} {
 		if status := store.GetStatus(); !reflect.DeepEqual(status, expected) {
 			t.Fatalf("status is %+v; expected %+v", status, expected)

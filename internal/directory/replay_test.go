@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallyrod/tallyrod/internal/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -19,8 +20,8 @@ func TestReplayThroughIncompletePeer(t *testing.T) {
 	}
 	replayAll(t, mirror, aggregator)
 	answer, err := aggregator.AnswerProof(&protocol.ProofRequest{Positions: []uint64{3, 4}}, protocol.Checkpoint{})
-	requireNoError(t, err)
-	requireNoError(t, answer.Proof.VerifyInclusion(f.store.GetStatus().Head, 3, f.entries[3].LeafHash()))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, answer.Proof.VerifyInclusion(f.store.GetStatus().Head, 3, f.entries[3].LeafHash()))
 	replayAll(t, f.store, mirror)
 	replayAll(t, mirror, aggregator)
 	replayPage(t, mirror, aggregator) // An empty page.
@@ -28,9 +29,9 @@ func TestReplayThroughIncompletePeer(t *testing.T) {
 	f.checkRecords(reopenStore(t, aggregator))
 	for _, key := range []string{"acme/0", "absent"} {
 		observation, err := mirror.ObserveState(key)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		_, err = testLog.VerifyObservation(observation)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 	}
 }
 
@@ -71,13 +72,13 @@ func TestReplayConvictsInvalidEntry(t *testing.T) {
 func (f *fixture) checkConviction(t *testing.T, entries []protocol.Bytes, start, index int) {
 	follower := openFollower(t, true)
 	_, err := follower.Replay(signPage(t, entries, 0, start), Commit{})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for range 2 {
 		invalid, err := follower.Replay(signPage(t, entries, int(follower.Size()), min(index+20, len(entries))), Commit{})
 		if err != nil || invalid == nil || invalid.Index != uint64(index) || follower.Size() != uint64(index) {
 			t.Fatalf("Replay returned %+v, %v at size %d; expected evidence against entry %d", invalid, err, follower.Size(), index)
 		}
-		requireNoError(t, testLog.VerifyEvidence(copyMessage(t, &protocol.Evidence{InvalidEntry: invalid})))
+		testutil.RequireNoError(t, testLog.VerifyEvidence(copyMessage(t, &protocol.Evidence{InvalidEntry: invalid})))
 	}
 	// The valid branch continues from the same state.
 	replayAll(t, f.store, follower)

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/tallyrod/tallyrod/internal/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -42,10 +43,10 @@ func TestSequenceRefusals(t *testing.T) {
 		f.rotatePublisher(), underOldRegistration, f.makeWrite("acme/a", []byte("2")),
 	}
 	result, err := f.store.Sequence(Batch{Writes: writes, ReadsRoot: protocol.Hash{7}}, Commit{})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for position, code := range []protocol.ErrorCode{0, 409, 400, 403, 400, 0, 403, 0} {
 		if code == 0 {
-			requireNoError(t, result.Results[position].Refusal)
+			testutil.RequireNoError(t, result.Results[position].Refusal)
 		} else {
 			requireCode(t, result.Results[position].Refusal, code)
 		}
@@ -76,14 +77,14 @@ func TestLogHashesMatchTlog(t *testing.T) {
 	})
 	for index, entry := range entries {
 		hashes, err := tlog.StoredHashes(int64(index), entry, reader)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		stored = append(stored, hashes...)
 	}
 	store, random := openFollower(t, true), rand.New(rand.NewPCG(3, 0))
 	for _, size := range []int{1, 255, 256, 257, 1000, TileWidth * TileWidth, len(entries)} {
 		_, err := store.Replay(signPage(t, entries[:size], int(store.Size()), size), Commit{})
-		requireNoError(t, err)
-		requireNoError(t, store.Prune(uint64(size)))
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, store.Prune(uint64(size)))
 		for range 2 {
 			for range 100 {
 				prefix := 1 + random.IntN(size)
@@ -107,7 +108,7 @@ func TestFindWrite(t *testing.T) {
 	f.store = reopenStore(t, f.store)
 	f.sequence(f.makeWrite("hot", nil))
 	const firstIndex = 100
-	requireNoError(t, f.store.Prune(firstIndex))
+	testutil.RequireNoError(t, f.store.Prune(firstIndex))
 	for index, entry := range f.entries {
 		if entry.Write == nil {
 			continue
@@ -125,7 +126,7 @@ func TestFindWrite(t *testing.T) {
 	requireCode(t, err, protocol.CodeNotFound)
 
 	observation, err := f.store.ObserveWrite("hot", LatestVersion, signHead(f.store))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if _, err := testLog.VerifyObservation(observation); err != nil || observation.Record().Version != 211 {
 		t.Fatalf("observation has record %+v and error %v", observation.Record(), err)
 	}
@@ -139,16 +140,16 @@ func TestPruneKeepsCurrentValues(t *testing.T) {
 	follower := openFollower(t, false)
 	replayAll(t, f.store, follower)
 	f.appendBatches(30)
-	requireNoError(t, f.store.Prune(follower.Size()))
+	testutil.RequireNoError(t, f.store.Prune(follower.Size()))
 	replayAll(t, f.store, follower) // Needs the superseded values of the retained entries.
 	_, err := f.store.AnswerEntries(&protocol.EntriesRequest{Start: f.store.GetStatus().FirstIndex - 1}, signHead(f.store))
 	requireCode(t, err, protocol.CodePruned)
 
-	requireNoError(t, f.store.Prune(f.store.Size()))
+	testutil.RequireNoError(t, f.store.Prune(f.store.Size()))
 	f.store = reopenStore(t, f.store)
 	f.checkRecords(f.store)
 	hashes, err := f.store.blobs.List()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for _, record := range f.records {
 		hashes = slices.DeleteFunc(hashes, func(hash protocol.Hash) bool { return hash == record.Write.ValueHash })
 	}
@@ -197,7 +198,7 @@ func TestRekorReadersSeeWholeBatches(t *testing.T) {
 
 func TestCallsAfterCloseFail(t *testing.T) {
 	f := newFixture(t, 7)
-	requireNoError(t, f.store.Close())
+	testutil.RequireNoError(t, f.store.Close())
 	_, sequenceErr := f.store.Sequence(Batch{}, Commit{})
 	_, entryErr := f.store.ReadEntry(0)
 	_, loaderErr := f.store.NewLoader()
@@ -210,7 +211,7 @@ func TestCallsAfterCloseFail(t *testing.T) {
 
 func TestOpenRefusesOtherOptions(t *testing.T) {
 	f := newFixture(t, 8)
-	requireNoError(t, f.store.Close())
+	testutil.RequireNoError(t, f.store.Close())
 	otherLog, withoutValues := f.store.options, f.store.options
 	otherLog.Log, withoutValues.OmitValues = protocol.NewLog(protocol.LogDescriptor{Directory: "other"}, nil), true
 	for expected, options := range map[string]Options{"belongs to log": otherLog, "OmitValues": withoutValues} {

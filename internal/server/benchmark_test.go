@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/node"
+	"github.com/tallyrod/tallyrod/internal/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -55,8 +56,8 @@ func (c *testCluster) startProcesses(targets ...*testReplica) {
 		command, exited := exec.Command(os.Args[0]), make(chan error, 1)
 		command.Env, command.Stderr = append(os.Environ(), configVariable+"="+target.config.watchedFile), os.Stderr
 		_, err := command.StdinPipe()
-		requireNoError(c, err)
-		requireNoError(c, command.Start())
+		testutil.RequireNoError(c, err)
+		testutil.RequireNoError(c, command.Start())
 		target.cancel, target.exited = func() { _ = command.Process.Kill() }, exited
 		go func() { _ = command.Wait(); exited <- nil }()
 	}
@@ -68,9 +69,9 @@ var cpuPattern = regexp.MustCompile(`(?m)^process_cpu_seconds_total (\S+)$`)
 func (c *testCluster) getCPUSeconds() (total float64) {
 	for _, target := range c.replicas {
 		page, err := c.getPage(target, node.MetricsPath)
-		requireNoError(c, err)
+		testutil.RequireNoError(c, err)
 		seconds, err := strconv.ParseFloat(string(cpuPattern.FindSubmatch(page)[1]), 64)
-		requireNoError(c, err)
+		testutil.RequireNoError(c, err)
 		total += seconds
 	}
 	return total

@@ -13,7 +13,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/node"
 	"github.com/tallyrod/tallyrod/internal/objectstore"
 	"github.com/tallyrod/tallyrod/internal/server/cluster"
-	"github.com/tallyrod/tallyrod/internal/server/queue"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -105,7 +105,7 @@ func (r *replica) reloadMembership(ctx context.Context) error {
 		return nil
 	}
 	version := r.config.MembershipVersion
-	return queue.Repeat(ctx, time.Second, func() error {
+	return wait.Repeat(ctx, time.Second, func() error {
 		next, err := node.LoadYAML[Config](r.config.watchedFile)
 		if err == nil && next.MembershipVersion > version {
 			if err = r.setMembership(&next); err == nil {

@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -26,6 +24,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/node"
 	"github.com/tallyrod/tallyrod/internal/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -53,36 +52,9 @@ type testReplica struct {
 	exited chan error
 }
 
-var nextPort atomic.Uint32
-
-// allocateAddress returns an unused address below the ephemeral ports, so that it stays free while its node is down.
-func allocateAddress(t testing.TB) string {
-	nextPort.CompareAndSwap(0, 1+rand.Uint32N(8000))
-	for range 1000 {
-		address := fmt.Sprintf("127.0.0.1:%d", 10000+nextPort.Add(1)%8000)
-		if listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", address); err == nil {
-			requireNoError(t, listener.Close())
-			return address
-		}
-	}
-	t.Fatal("no free port")
-	return ""
-}
-
-func requireNoError(t testing.TB, err error) {
+func waitUntil(t testing.TB, description string, isDone func() bool) {
 	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout: %s", description)
-		}
-	}
+	testutil.WaitUntil(t, testTimeout, description, isDone)
 }
 
 // startCluster starts voterCount voters and readReplicaCount read replicas, and waits until all serve.
@@ -100,7 +72,7 @@ func newCluster(t testing.TB, voterCount, readReplicaCount int, options ...func(
 	c.genesis.Devnet, c.genesis.StartTime, c.genesis.Ledger.BlockIntervalMillis = true, time.Now().Truncate(time.Millisecond), 100
 	c.startAggregators()
 	c.startLedger()
-	requireNoError(t, keyfile.Create(c.getPath("signing.key"), protocoltest.NewKey("server")))
+	testutil.RequireNoError(t, keyfile.Create(c.getPath("signing.key"), protocoltest.NewKey("server")))
 	t.Cleanup(c.stopAll)
 	for range voterCount + readReplicaCount {
 		c.addReplica(options...)
@@ -112,10 +84,10 @@ func newCluster(t testing.TB, voterCount, readReplicaCount int, options ...func(
 func (c *testCluster) getPath(name string) string { return filepath.Join(c.directory, name) }
 
 func (c *testCluster) makeNodeConfig(name string) node.Config {
-	requireNoError(c, keyfile.Create(c.getPath(name+".key"), protocoltest.NewKey(name)))
+	testutil.RequireNoError(c, keyfile.Create(c.getPath(name+".key"), protocoltest.NewKey(name)))
 	return node.Config{
 		GenesisFile: c.getPath("genesis.json"), KeyFile: c.getPath(name + ".key"), DataDirectory: c.getPath(name),
-		ListenAddress: allocateAddress(c), PeerListenAddress: allocateAddress(c), LogLevel: "error", ControlKey: protocoltest.NewKey("control").Public(),
+		ListenAddress: testutil.ReserveAddress(c), PeerListenAddress: testutil.ReserveAddress(c), LogLevel: "error", ControlKey: protocoltest.NewKey("control").Public(),
 	}
 }
 
@@ -124,7 +96,7 @@ func (c *testCluster) startAggregators() {
 	c.Cleanup(servers.Wait)
 	for index := range c.genesis.Log.AggregatorGroups[0] {
 		server, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{Key: protocoltest.NewKey(fmt.Sprint("aggregator", index))})
-		requireNoError(c, err)
+		testutil.RequireNoError(c, err)
 		server.Handle(protocol.RouteLargestView, 0, func(call *transport.Call) {
 			call.Respond(wire.Encode(&protocol.LargestViewResponse{View: c.largestView.Load()}))
 		})
@@ -142,8 +114,8 @@ func (c *testCluster) startLedger() {
 		configs, peers = append(configs, config), append(peers, node.PeerConfig{PublicKey: c.genesis.Validators[index].PublicKey, Address: config.PeerListenAddress})
 	}
 	encoded, err := json.Marshal(c.genesis)
-	requireNoError(c, err)
-	requireNoError(c, os.WriteFile(c.getPath("genesis.json"), encoded, 0o600))
+	testutil.RequireNoError(c, err)
+	testutil.RequireNoError(c, os.WriteFile(c.getPath("genesis.json"), encoded, 0o600))
 	ctx, cancel := context.WithCancel(c.Context())
 	var validators sync.WaitGroup
 	c.stopLedger = func() { cancel(); validators.Wait() }
@@ -176,7 +148,7 @@ func (c *testCluster) addReplica(options ...func(*Config)) *testReplica {
 
 func (c *testCluster) dial(target *testReplica, options transport.ClientOptions) *transport.Client {
 	client, err := transport.NewClient(protocol.Endpoint{URL: "https://" + target.config.ListenAddress, PublicKey: target.key}, options)
-	requireNoError(c, err)
+	testutil.RequireNoError(c, err)
 	c.Cleanup(client.Close)
 	return client
 }
@@ -194,8 +166,8 @@ func (c *testCluster) configure(members, voters []*testReplica) {
 			config.Voters = append(config.Voters, voter.key)
 		}
 		encoded, err := yaml.Marshal(config)
-		requireNoError(c, err)
-		requireNoError(c, os.WriteFile(config.watchedFile, encoded, 0o600))
+		testutil.RequireNoError(c, err)
+		testutil.RequireNoError(c, os.WriteFile(config.watchedFile, encoded, 0o600))
 	}
 }
 
@@ -235,7 +207,7 @@ func (c *testCluster) waitForExit(target *testReplica) error {
 func (c *testCluster) getPage(target *testReplica, path string) ([]byte, error) {
 	client := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}}
 	request, err := http.NewRequestWithContext(c.Context(), http.MethodGet, "https://"+target.config.ListenAddress+path, nil)
-	requireNoError(c, err)
+	testutil.RequireNoError(c, err)
 	response, err := client.Do(request)
 	if err != nil {
 		return nil, err
@@ -250,7 +222,7 @@ func (c *testCluster) getStatus(target *testReplica) (status Status) {
 	if err != nil {
 		return Status{Reason: err.Error()}
 	}
-	requireNoError(c, json.Unmarshal(body, &status))
+	testutil.RequireNoError(c, json.Unmarshal(body, &status))
 	return status
 }
 
@@ -276,7 +248,7 @@ func (c *testCluster) findLeader() (leader *testReplica, others []*testReplica) 
 
 func (c *testCluster) wipeDisk(targets ...*testReplica) {
 	for _, target := range targets {
-		requireNoError(c, os.RemoveAll(target.config.DataDirectory))
+		testutil.RequireNoError(c, os.RemoveAll(target.config.DataDirectory))
 	}
 }
 
@@ -284,30 +256,30 @@ func (c *testCluster) wipeDisk(targets ...*testReplica) {
 func (c *testCluster) backUpDisks(targets ...*testReplica) (restore func()) {
 	backup := c.TempDir()
 	for index, target := range targets {
-		requireNoError(c, os.CopyFS(filepath.Join(backup, fmt.Sprint(index)), os.DirFS(target.config.DataDirectory)))
+		testutil.RequireNoError(c, os.CopyFS(filepath.Join(backup, fmt.Sprint(index)), os.DirFS(target.config.DataDirectory)))
 	}
 	return func() {
 		c.wipeDisk(targets...)
 		for index, target := range targets {
-			requireNoError(c, os.CopyFS(target.config.DataDirectory, os.DirFS(filepath.Join(backup, fmt.Sprint(index)))))
+			testutil.RequireNoError(c, os.CopyFS(target.config.DataDirectory, os.DirFS(filepath.Join(backup, fmt.Sprint(index)))))
 		}
 	}
 }
 
 func (c *testCluster) setFaults(target *testReplica, faults node.Faults) {
 	control, err := node.NewControlClient(protocoltest.NewKey("control"), node.PeerConfig{PublicKey: target.key, Address: target.config.PeerListenAddress})
-	requireNoError(c, err)
+	testutil.RequireNoError(c, err)
 	defer control.Close()
 	_, err = control.SetFaults(c.Context(), faults)
-	requireNoError(c, err)
+	testutil.RequireNoError(c, err)
 }
 
 // dialAsPeer connects to target's peer port with the key of source.
 func (c *testCluster) dialAsPeer(source, target *testReplica) *transport.Peer {
 	key, err := keyfile.Load(source.config.KeyFile)
-	requireNoError(c, err)
+	testutil.RequireNoError(c, err)
 	peer, err := transport.NewPeer(key, target.key, target.config.PeerListenAddress, transport.ClientOptions{})
-	requireNoError(c, err)
+	testutil.RequireNoError(c, err)
 	c.Cleanup(peer.Close)
 	return peer
 }

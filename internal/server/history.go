@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/server/queue"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -35,7 +35,7 @@ type historyCheck struct {
 // vouches for the log, or the log contains every checkpoint that others hold.
 func (r *replica) checkHistory(ctx context.Context) error {
 	check := &historyCheck{replica: r, views: map[protocol.PublicKey]protocol.Checkpoint{}}
-	for queue.Sleep(ctx, historyInterval) {
+	for wait.Sleep(ctx, historyInterval) == nil {
 		if state := r.cluster.GetState(); !state.IsRecovering && (r.isLeaderServing(ctx, state.Leader) || check.runRound(ctx)) {
 			r.isHistoryChecked.Store(true)
 			break

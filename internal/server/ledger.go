@@ -10,7 +10,6 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
-	"github.com/tallyrod/tallyrod/internal/node"
 	"github.com/tallyrod/tallyrod/internal/poster"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -77,27 +76,6 @@ func newLedgerFollower(r *replica, client *rpc.Client, configuration *protocol.L
 	return &ledgerFollower{
 		replica: r, client: client, ledgerID: ledgerID, initial: configuration, reconciler: poster.NewReconciler(ledgerID, r.log.ID, r.signingKey),
 	}
-}
-
-// findLogConfiguration waits until the genesis file or a final block has the log of a generation.
-func findLogConfiguration(ctx context.Context, self *node.Node, client *rpc.Client, generation uint64) (*protocol.LogConfiguration, error) {
-	if generation == self.Genesis.Log.Descriptor.Generation {
-		return &self.Genesis.Log, nil
-	}
-	self.Logger.Info("waiting for the log's configuration in a final block", "generation", generation)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var found *protocol.LogConfiguration
-	err := client.Follow(ctx, func(update rpc.Update) {
-		if state, err := contract.DecodeState(update.Final.State); err == nil && state.FindGeneration(generation) != nil {
-			found = state.FindGeneration(generation).LatestConfiguration()
-			cancel()
-		}
-	})
-	if found == nil {
-		return nil, err
-	}
-	return found, nil
 }
 
 func (l *ledgerFollower) run(ctx context.Context) error {

@@ -17,6 +17,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/node"
+	"github.com/tallyrod/tallyrod/internal/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -171,9 +172,9 @@ func TestYetiCorruptReplicaStopsWithoutSigning(t *testing.T) {
 	c.stop(target)
 	// The extra entry is valid, so only the comparison of roots can reveal it.
 	store, err := directory.Open(directory.Options{Path: filepath.Join(target.config.DataDirectory, "directory"), Log: c.log})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, err = store.Sequence(directory.Batch{}, directory.Commit{Sync: true})
-	requireNoError(t, errors.Join(err, store.Close()))
+	testutil.RequireNoError(t, errors.Join(err, store.Close()))
 	c.start(target)
 	if err := c.waitForExit(target); !errors.Is(err, errDiverged) {
 		t.Fatalf("replica exited with %v; expected %v", err, errDiverged)
@@ -224,7 +225,7 @@ func TestLaggingReplicaLoadsSnapshotAfterCompaction(t *testing.T) {
 	client.requireWrite(leader, c.makeOwnerWrite("blob", 1, value))
 	listSegments := func() []string {
 		names, err := filepath.Glob(filepath.Join(leader.config.DataDirectory, "raft", "0*"))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		return names
 	}
 	lastSegment := slices.Max(listSegments())

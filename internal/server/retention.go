@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
-	"github.com/tallyrod/tallyrod/internal/server/queue"
+	"github.com/tallyrod/tallyrod/internal/wait"
 )
 
 // enforceRetention deletes the entries and superseded values that are older
 // than Config.Retention and that a final consistent verdict covers.
 func (r *replica) enforceRetention(ctx context.Context) error {
-	return queue.Repeat(ctx, min(r.config.Retention/4, 10*time.Minute), func() error {
+	return wait.Repeat(ctx, min(r.config.Retention/4, 10*time.Minute), func() error {
 		if view := r.ledger.view.Load(); view != nil {
 			end := findExpiredEnd(r.store, view.final.Progress.ConsistentSize, time.Now().Add(-r.config.Retention))
 			if err := r.pruneEntries(ctx, end); err != nil && ctx.Err() == nil {
@@ -40,7 +40,7 @@ func (r *replica) uploadValues(ctx context.Context) error {
 	if r.values == nil {
 		return nil
 	}
-	return queue.Repeat(ctx, time.Second, func() error {
+	return wait.Repeat(ctx, time.Second, func() error {
 		if err := r.values.UploadPending(ctx); err != nil && ctx.Err() == nil {
 			r.node.Logger.Error("values stay on the local disk", "error", err)
 		}

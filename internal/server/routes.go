@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
-	"github.com/tallyrod/tallyrod/internal/server/queue"
 	"github.com/tallyrod/tallyrod/internal/tiles"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -45,11 +45,7 @@ func (r *replica) registerRoutes() {
 
 // serveQuery adapts a function that reads the store. A local fault is CodeUnavailable, because another replica can answer.
 func serveQuery[T any, Request wire.Pointer[T], Response wire.Message](r *replica, answer func(context.Context, Request) (Response, error)) transport.Handler {
-	return transport.Blocking(func(ctx context.Context, encoded []byte) ([]byte, error) {
-		request := Request(new(T))
-		if err := wire.Decode(encoded, request); err != nil {
-			return nil, protocol.Errorf(protocol.CodeInvalid, "%v", err)
-		}
+	return transport.BlockingWire(func(ctx context.Context, request Request) (wire.Message, error) {
 		if r.signer.getCheckpoint().Size == 0 {
 			return nil, protocol.Errorf(protocol.CodeUnavailable, "this replica has no checkpoint yet")
 		}
@@ -58,10 +54,7 @@ func serveQuery[T any, Request wire.Pointer[T], Response wire.Message](r *replic
 			r.stop(err)
 			err = protocol.Errorf(protocol.CodeUnavailable, "%v", err)
 		}
-		if err != nil {
-			return nil, err
-		}
-		return wire.Encode(response), nil
+		return response, err
 	})
 }
 
@@ -84,7 +77,7 @@ func readPage[Response any](ctx context.Context, r *replica, mayBeSlow bool, rea
 // waitForCheckpoint polls until the latest checkpoint has at least size entries.
 func (r *replica) waitForCheckpoint(ctx context.Context, size uint64, interval time.Duration) error {
 	for deadline := time.Now().Add(longPollTimeout); r.signer.getCheckpoint().Size < size; {
-		if time.Now().After(deadline) || !queue.Sleep(ctx, interval) {
+		if time.Now().After(deadline) || wait.Sleep(ctx, interval) != nil {
 			return protocol.Errorf(protocol.CodeUnavailable, "this replica has no checkpoint of size %d yet", size)
 		}
 	}
@@ -93,7 +86,7 @@ func (r *replica) waitForCheckpoint(ctx context.Context, size uint64, interval t
 
 func (r *replica) answerEntries(ctx context.Context, request *protocol.EntriesRequest) (*protocol.EntriesResponse, error) {
 	if r.signer.getCheckpoint().Size < request.Start+fullPageEntries {
-		queue.Sleep(ctx, pageInterval)
+		_ = wait.Sleep(ctx, pageInterval)
 	}
 	// A replica that is cut off must not let a follower believe that the log has stopped growing.
 	if r.waitForCheckpoint(ctx, request.Start+1, pageInterval) != nil {

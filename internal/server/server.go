@@ -20,6 +20,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/durable"
 	"github.com/tallyrod/tallyrod/internal/keyfile"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/logconfig"
 	"github.com/tallyrod/tallyrod/internal/node"
 	"github.com/tallyrod/tallyrod/internal/objectstore"
 	"github.com/tallyrod/tallyrod/internal/server/cluster"
@@ -107,7 +108,7 @@ func (r *replica) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	configuration, err := findLogConfiguration(ctx, r.node, client, r.config.Generation)
+	configuration, err := logconfig.WaitForGeneration(ctx, r.node, client, r.config.Generation)
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/node"
 	"github.com/tallyrod/tallyrod/internal/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -43,7 +44,7 @@ func TestRetriesConflictsAndRefusals(t *testing.T) {
 	for _, target := range c.replicas {
 		results, err := client.write(target, unsigned, original, c.makeWrite(publisher, 1, "alice/key", 1, []byte("conflict")), mismatched,
 			c.makeWrite(publisher, 1, "alice/key", 4, nil), c.makeWrite(publisher, 1, "bob/key", 1, make([]byte, 1<<20)))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		for index, code := range []protocol.ErrorCode{protocol.CodeInvalid, 0, 0, protocol.CodeInvalid, protocol.CodeConflict, protocol.CodeForbidden} {
 			if result := results[index]; code == 0 && (result.Holder == nil || result.Holder.Index != receipt.Index) {
 				t.Errorf("write %d has result %+v; expected the holder at index %d", index, result, receipt.Index)
@@ -60,7 +61,7 @@ func TestRetriesConflictsAndRefusals(t *testing.T) {
 		t.Errorf("a retry after the revocation has index %d; expected %d", retried.Index, receipt.Index)
 	}
 	var holder protocol.IndexedEntry
-	requireNoError(t, c.call(c.replicas[0].client, protocol.RouteHolder, &protocol.HolderRequest{Key: "alice/key", Version: 1}, &holder))
+	testutil.RequireNoError(t, c.call(c.replicas[0].client, protocol.RouteHolder, &protocol.HolderRequest{Key: "alice/key", Version: 1}, &holder))
 	if holder.Index != receipt.Index {
 		t.Errorf("holder has index %d; expected %d", holder.Index, receipt.Index)
 	}
@@ -78,7 +79,7 @@ func TestLargeConditionalAndMultiKeyReads(t *testing.T) {
 
 	results, err := client.read(leader, protocol.KeyQuery{Key: "large", KnownVersion: 1}, protocol.KeyQuery{Key: "medium", KnownVersion: 2},
 		protocol.KeyQuery{Key: "absent"}, protocol.KeyQuery{Key: "small"}, protocol.KeyQuery{Key: "small", KnownVersion: 1})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for index, expected := range []int{0, 100_000, 0, 10, 0} {
 		if len(results[index].Value) != expected {
 			t.Errorf("result %d has %d value bytes; expected %d", index, len(results[index].Value), expected)
@@ -101,18 +102,18 @@ func TestFollowerReplaysLogDuringAppends(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	load := c.startWorkload()
 	mirror, err := directory.Open(directory.Options{Path: t.TempDir(), Log: c.log})
-	requireNoError(t, err)
-	defer func() { requireNoError(t, mirror.Close()) }()
+	testutil.RequireNoError(t, err)
+	defer func() { testutil.RequireNoError(t, mirror.Close()) }()
 	for page := 0; mirror.Size() < 1000; page++ {
 		request, response := protocol.EntriesRequest{Start: mirror.Size(), WithValues: true}, new(protocol.EntriesResponse)
-		requireNoError(t, c.call(c.replicas[page%4].client, protocol.RouteEntries, &request, response))
+		testutil.RequireNoError(t, c.call(c.replicas[page%4].client, protocol.RouteEntries, &request, response))
 		invalid, err := mirror.Replay(response, directory.Commit{})
-		if requireNoError(t, err); invalid != nil {
+		if testutil.RequireNoError(t, err); invalid != nil {
 			t.Fatalf("the log has an invalid entry: %+v", invalid)
 		}
 	}
 	var records protocol.RecordsResponse
-	requireNoError(t, c.call(c.replicas[3].client, protocol.RouteRecords, &protocol.RecordsRequest{}, &records))
+	testutil.RequireNoError(t, c.call(c.replicas[3].client, protocol.RouteRecords, &protocol.RecordsRequest{}, &records))
 	if len(records.Records) != 8 {
 		t.Errorf("page has %d records; expected 8", len(records.Records))
 	}
@@ -127,7 +128,7 @@ func TestIdleClusterAppendsNothing(t *testing.T) {
 	// The long poll ends without entries only if a whole second passes without a tick.
 	waitUntil(t, "a long poll is empty", func() bool {
 		request, response := protocol.EntriesRequest{Start: c.getStatus(c.replicas[0]).Size}, new(protocol.EntriesResponse)
-		requireNoError(t, c.call(c.replicas[0].client, protocol.RouteEntries, &request, response))
+		testutil.RequireNoError(t, c.call(c.replicas[0].client, protocol.RouteEntries, &request, response))
 		return len(response.Entries) == 0
 	})
 }
@@ -156,7 +157,7 @@ func TestOverloadIsRefusedAndReleased(t *testing.T) {
 	}
 	c.setFaults(followers[0], node.Faults{})
 	_, err := (&session{cluster: c}).read(followers[0], queries...)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 }
 
 func TestNothingIsSignedWithoutSecondRootOrSecondVerification(t *testing.T) {
@@ -182,7 +183,7 @@ func TestNothingIsSignedWithoutSecondRootOrSecondVerification(t *testing.T) {
 	peer := c.dialAsPeer(followers[0], leader)
 	for _, write := range []protocol.WriteWithValue{forged, c.makeOwnerWrite("marker", 1, []byte("value"))} {
 		_, err = peer.Call(t.Context(), routeVerify, (&submission{Writes: []protocol.WriteWithValue{write}}).encode(0))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 	}
 	waitUntil(t, "the valid submission is applied", func() bool {
 		results, err := client.read(leader, protocol.KeyQuery{Key: "marker"})
@@ -198,7 +199,7 @@ func (c *testCluster) waitForLedger(ledger *rpc.Client, condition func(*contract
 	defer cancel()
 	err := ledger.Follow(ctx, func(update rpc.Update) {
 		state, err := contract.DecodeState(update.Tip.State)
-		if requireNoError(c, err); condition(state.LatestLog()) {
+		if testutil.RequireNoError(c, err); condition(state.LatestLog()) {
 			cancel()
 		}
 	})
@@ -209,7 +210,7 @@ func (c *testCluster) waitForLedger(ledger *rpc.Client, condition func(*contract
 
 func (c *testCluster) dialLedger() *rpc.Client {
 	ledger, err := rpc.NewClient(c.genesis, rpc.Options{})
-	requireNoError(c, err)
+	testutil.RequireNoError(c, err)
 	c.Cleanup(ledger.Close)
 	return ledger
 }
@@ -237,8 +238,8 @@ func TestCommitmentsCrossChecksAndLedgerOutage(t *testing.T) {
 	c.stopLedger()
 	client.requireWrite(followers[1], c.makeOwnerWrite("key", 3, []byte("three")))
 	var commitment protocol.Commitment
-	requireNoError(t, c.call(followers[1].client, protocol.RouteCommitment, protocol.Layout(func(*wire.Codec) {}), &commitment))
-	requireNoError(t, c.log.VerifyCommitment(c.genesis.ID(), &commitment))
+	testutil.RequireNoError(t, c.call(followers[1].client, protocol.RouteCommitment, protocol.Layout(func(*wire.Codec) {}), &commitment))
+	testutil.RequireNoError(t, c.log.VerifyCommitment(c.genesis.ID(), &commitment))
 	if commitment.Checkpoint.Size < client.views.Checkpoints[0].Size {
 		t.Errorf("commitment has size %d; expected at least %d", commitment.Checkpoint.Size, client.views.Checkpoints[0].Size)
 	}
@@ -246,14 +247,14 @@ func TestCommitmentsCrossChecksAndLedgerOutage(t *testing.T) {
 
 func TestRetentionKeepsRecentAndUnauditedEntries(t *testing.T) {
 	store, err := directory.Open(directory.Options{Path: t.TempDir(), Log: protocoltest.NewLog().Log})
-	requireNoError(t, err)
-	defer func() { requireNoError(t, store.Close()) }()
+	testutil.RequireNoError(t, err)
+	defer func() { testutil.RequireNoError(t, store.Close()) }()
 	for second := range uint64(100) {
 		_, err := store.Sequence(directory.Batch{TimestampMillis: 1000 * second}, directory.Commit{})
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 	}
 	for _, step := range []struct{ auditedSize, cutoffSeconds, expectedFirstIndex uint64 }{{0, 99, 0}, {50, 19, 20}, {50, 99, 50}, {30, 99, 50}} {
-		requireNoError(t, store.Prune(findExpiredEnd(store, step.auditedSize, time.Unix(int64(step.cutoffSeconds), 0))))
+		testutil.RequireNoError(t, store.Prune(findExpiredEnd(store, step.auditedSize, time.Unix(int64(step.cutoffSeconds), 0))))
 		if actual := store.GetStatus().FirstIndex; actual != step.expectedFirstIndex {
 			t.Errorf("%+v: first index is %d", step, actual)
 		}

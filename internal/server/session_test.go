@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -67,7 +68,7 @@ func (s *session) write(target *testReplica, writes ...protocol.WriteWithValue) 
 func (s *session) requireWrite(target *testReplica, write protocol.WriteWithValue) *protocol.IndexedEntry {
 	s.cluster.Helper()
 	results, err := s.write(target, write)
-	requireNoError(s.cluster, err)
+	testutil.RequireNoError(s.cluster, err)
 	if results[0].Holder == nil || *results[0].Holder.Entry.Write != write.Write {
 		s.cluster.Fatalf("write of %q got holder %v and refusal %v", write.Write.Key, results[0].Holder, results[0].Refusal)
 	}
@@ -78,7 +79,7 @@ func (s *session) requireWrite(target *testReplica, write protocol.WriteWithValu
 func (s *session) requireValue(target *testReplica, key string, expected []byte) {
 	s.cluster.Helper()
 	results, err := s.read(target, protocol.KeyQuery{Key: key})
-	requireNoError(s.cluster, err)
+	testutil.RequireNoError(s.cluster, err)
 	if !slices.Equal(results[0].Value, expected) {
 		s.cluster.Fatalf("key %q has a value of %d bytes that differs from the expected %d bytes", key, len(results[0].Value), len(expected))
 	}
@@ -200,16 +201,16 @@ func (w *workload) verify(targets ...*testReplica) {
 	for _, target := range targets {
 		for key, version := range w.versions {
 			results, err := (&session{cluster: c}).read(target, protocol.KeyQuery{Key: key})
-			requireNoError(c, err)
+			testutil.RequireNoError(c, err)
 			if actual := results[0].State.Record.GetVersion(); actual < version {
 				c.Errorf("%q has version %d; version %d had a receipt", key, actual, version)
 			}
 		}
 		for sizes := range slices.Chunk(slices.Sorted(maps.Keys(w.heads)), 256) {
 			var response protocol.ProofResponse
-			requireNoError(c, c.call(target.client, protocol.RouteProof, &protocol.ProofRequest{Positions: sizes}, &response))
+			testutil.RequireNoError(c, c.call(target.client, protocol.RouteProof, &protocol.ProofRequest{Positions: sizes}, &response))
 			proven, err := response.Proof.Verify(response.Checkpoint.TreeHead)
-			requireNoError(c, err)
+			testutil.RequireNoError(c, err)
 			for _, size := range sizes {
 				if head, _ := proven.PrefixHead(size); head != w.heads[size] {
 					c.Fatalf("the signed head of size %d is not a prefix of the log", size)

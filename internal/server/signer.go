@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/server/queue"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -264,7 +265,7 @@ func (s *signer) expireTicks(now time.Time) {
 // all, as when this one has the only disk left, it must at least be undisputed.
 func (r *replica) CheckExport(ctx context.Context, size uint64) error {
 	for deadline := time.Now().Add(requestTimeout); r.signer.confirmedSize.Load() < size; {
-		if !queue.Sleep(ctx, monitorInterval) {
+		if wait.Sleep(ctx, monitorInterval) != nil {
 			return ctx.Err()
 		}
 		if time.Now().After(deadline) {

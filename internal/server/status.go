@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/server/queue"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -101,7 +101,7 @@ func (r *replica) setRefusal(reason string) {
 func (r *replica) monitorAvailability(ctx context.Context) error {
 	var leaderTime, checkpointTime time.Time
 	var previousSize uint64
-	return queue.Repeat(ctx, monitorInterval, func() error {
+	return wait.Repeat(ctx, monitorInterval, func() error {
 		now, logSize, signedSize := time.Now(), r.store.Size(), r.signer.getCheckpoint().Size
 		if r.cluster.GetState().Leader != (protocol.PublicKey{}) {
 			leaderTime = now

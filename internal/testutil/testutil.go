@@ -41,7 +41,7 @@ func WaitUntil(t testing.TB, timeout time.Duration, description string, isDone f
 func WaitUntilInContext(ctx context.Context, t testing.TB, description string, isDone func() bool) {
 	t.Helper()
 	if err := wait.Until(ctx, pollInterval, func() (bool, error) { return isDone(), nil }); err != nil {
-		t.Fatalf("timeout while waiting until %s: %v", description, err)
+		t.Fatalf("timeout while waiting (%s): %v", description, err)
 	}
 }
 

@@ -35,9 +35,9 @@ func CallCBOR[Response any](ctx context.Context, caller Caller, route string, re
 // result. It serves [CallCBOR].
 func BlockingCBOR[Request, Response any](handle func(ctx context.Context, request Request) (Response, error)) Handler {
 	return Blocking(func(ctx context.Context, encoded []byte) ([]byte, error) {
-		request, err := decodeRequest[Request](encoded)
-		if err != nil {
-			return nil, err
+		var request Request
+		if err := cborDecoder.Unmarshal(encoded, &request); err != nil {
+			return nil, protocol.Errorf(protocol.CodeInvalid, "decode CBOR request: %v", err)
 		}
 		result, err := handle(ctx, request)
 		if err != nil {
@@ -45,36 +45,4 @@ func BlockingCBOR[Request, Response any](handle func(ctx context.Context, reques
 		}
 		return cbor.Marshal(result)
 	})
-}
-
-// SendCBOR is [Peer.Send] for the CBOR encoding of message. It panics if the
-// type of message cannot be encoded.
-func SendCBOR(peer *Peer, route string, message any) bool {
-	encoded, err := cbor.Marshal(message)
-	if err != nil {
-		panic(fmt.Sprintf("transport: encode %T for route %s: %v", message, route, err))
-	}
-	return peer.Send(route, encoded)
-}
-
-// ReceiveCBOR returns the handler for [SendCBOR]. receive is called in arrival
-// order and must not block. A malformed message is dropped.
-func ReceiveCBOR[Message any](receive func(peer protocol.PublicKey, message Message)) Handler {
-	return func(call *Call) {
-		message, err := decodeRequest[Message](call.Request)
-		if err != nil {
-			call.Fail(err)
-			return
-		}
-		receive(call.Peer(), message)
-		call.Respond(nil)
-	}
-}
-
-func decodeRequest[Request any](encoded []byte) (Request, error) {
-	var request Request
-	if err := cborDecoder.Unmarshal(encoded, &request); err != nil {
-		return request, protocol.Errorf(protocol.CodeInvalid, "decode CBOR request: %v", err)
-	}
-	return request, nil
 }

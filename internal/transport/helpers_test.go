@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -98,13 +99,9 @@ func expectCode(t *testing.T, caller Caller, route string, request []byte, expec
 	}
 }
 
-func waitUntil(t testing.TB, description string, condition func() bool) {
+func waitUntil(t testing.TB, description string, isDone func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
+	testutil.WaitUntil(t, testTimeout, description, isDone)
 }
 
 func waitUntilDrained(t testing.TB, server *Server) {

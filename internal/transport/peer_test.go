@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/binary"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
@@ -87,11 +88,12 @@ func TestPeerAllowList(t *testing.T) {
 func TestSendIsOrderedAndBounded(t *testing.T) {
 	server := listenLoopback(t, ServerOptions{Key: newTestKey(1), PeersOnly: true})
 	var receivedCount atomic.Int64
-	server.Handle("/sequence", 16, ReceiveCBOR(func(_ protocol.PublicKey, sequence int64) {
+	server.Handle("/sequence", 16, func(call *Call) {
+		sequence := int64(binary.BigEndian.Uint64(call.Request))
 		if expected := receivedCount.Add(1) - 1; sequence != expected {
 			t.Errorf("message %d arrived at index %d", sequence, expected)
 		}
-	}))
+	})
 	var bulkCount atomic.Int64
 	server.Handle("/bulk", 1<<20, func(*Call) { bulkCount.Add(1) })
 	server.SetAllowedPeers([]protocol.PublicKey{newTestKey(2).Public()})
@@ -100,7 +102,7 @@ func TestSendIsOrderedAndBounded(t *testing.T) {
 	// The server is not accepting yet, so everything stays in the queue.
 	const messageCount = 5000
 	for sequence := range messageCount {
-		if !SendCBOR(peer, "/sequence", sequence) {
+		if !peer.Send("/sequence", binary.BigEndian.AppendUint64(nil, uint64(sequence))) {
 			t.Fatalf("message %d was dropped", sequence)
 		}
 	}

@@ -27,6 +27,12 @@ type Pointer[T any] interface {
 	Message
 }
 
+// Empty is a request or response without content.
+type Empty struct{}
+
+// Code implements Message.
+func (*Empty) Code(*Codec) {}
+
 // Codec is the state of one encoding or decoding pass. After the first
 // decoding error, every method leaves its argument unchanged.
 type Codec struct {

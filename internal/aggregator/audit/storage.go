@@ -54,15 +54,8 @@ func makeAccusationKey(entry *accusation) string {
 	return makeKey(kindAccusation, entry.epoch, entry.id)
 }
 
-func addVersion(message wire.Message) wire.Message {
-	return protocol.Layout(func(c *wire.Codec) {
-		c.Version(protocol.FormatVersion)
-		message.Code(c)
-	})
-}
-
 func (c *Core) putValue(key string, value wire.Message) {
-	c.effects.Writes = append(c.effects.Writes, Write{Key: key, Value: wire.Encode(addVersion(value))})
+	c.effects.Writes = append(c.effects.Writes, Write{Key: key, Value: wire.Encode(protocol.WithVersion(value))})
 	c.effects.Sync = true
 }
 
@@ -97,7 +90,7 @@ func (c *Core) restoreValue(write Write) error {
 	default:
 		return errors.New("unknown kind of key")
 	}
-	return wire.Decode(write.Value, addVersion(value))
+	return wire.Decode(write.Value, protocol.WithVersion(value))
 }
 
 func appendNew[T any](elements *[]*T) *T {

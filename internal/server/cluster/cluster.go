@@ -20,6 +20,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/server/queue"
 	"github.com/tallyrod/tallyrod/internal/server/raftlog"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -159,7 +160,7 @@ func (c *Cluster) Run(ctx context.Context) error {
 	group.Go(func() error {
 		return c.applications.Consume(ctx, func(messages []*raftpb.Message) error { return c.apply(ctx, messages) })
 	})
-	group.Go(func() error { return queue.Repeat(ctx, time.Second, c.compact) })
+	group.Go(func() error { return wait.Repeat(ctx, time.Second, c.compact) })
 	return group.Wait()
 }
 

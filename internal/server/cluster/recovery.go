@@ -8,9 +8,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
-	"github.com/tallyrod/tallyrod/internal/server/queue"
 	"github.com/tallyrod/tallyrod/internal/server/raftlog"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -155,7 +155,7 @@ func (c *Cluster) waitForRecoveryQuorum(ctx context.Context) *recoveryOutcome {
 			// The answers are not simultaneous: a leader may have committed between two of them and then crashed.
 			outcome = c.queryPeers(ctx)
 		}
-		if outcome != nil || !queue.Sleep(ctx, recoveryInterval) {
+		if outcome != nil || wait.Sleep(ctx, recoveryInterval) != nil {
 			return outcome
 		}
 	}
@@ -163,7 +163,7 @@ func (c *Cluster) waitForRecoveryQuorum(ctx context.Context) *recoveryOutcome {
 
 // refreshFloor repeats the query while the replica recovers, because the only copy of a floor may be lost.
 func (c *Cluster) refreshFloor(ctx context.Context) {
-	for queue.Sleep(ctx, c.options.ElectionTimeout) && c.GetState().IsRecovering {
+	for wait.Sleep(ctx, c.options.ElectionTimeout) == nil && c.GetState().IsRecovering {
 		if outcome := c.waitForRecoveryQuorum(ctx); outcome != nil && outcome.floor.IsBefore(*c.floor.Load()) {
 			c.floor.Store(&outcome.floor)
 		}

@@ -10,8 +10,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tallyrod/tallyrod/internal/server/queue"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -59,7 +59,7 @@ func (c *Cluster) downloadSnapshot(ctx context.Context, offer *raftpb.Message) e
 	}}
 	if err := c.options.Store.Import(source); err != nil {
 		logger.Warn("snapshot transfer failed", "error", err)
-		queue.Sleep(ctx, c.options.ElectionTimeout)
+		_ = wait.Sleep(ctx, c.options.ElectionTimeout)
 		return c.options.Store.Sync() // It fails if the cause is the local disk.
 	}
 	logger.Info("loaded a snapshot", "bytes", source.offset, "size", c.options.Store.Size(), "duration", time.Since(start))

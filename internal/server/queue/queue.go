@@ -4,7 +4,6 @@ package queue
 import (
 	"context"
 	"sync"
-	"time"
 )
 
 // Queue is a first-in, first-out list whose Add never blocks. It has no limit
@@ -64,31 +63,5 @@ func (q *Queue[T]) Consume(ctx context.Context, handle func([]T) error) error {
 			}
 			clear(items)
 		}
-	}
-}
-
-// Repeat calls handle every interval until ctx ends or handle fails.
-func Repeat(ctx context.Context, interval time.Duration, handle func() error) error {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-			if err := handle(); err != nil {
-				return err
-			}
-		}
-	}
-}
-
-// Sleep waits for duration and returns true, or returns false when ctx ends.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }

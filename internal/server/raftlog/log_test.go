@@ -12,18 +12,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
-)
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"github.com/tallyrod/tallyrod/internal/testutil"
+)
 
 func openLog(t testing.TB, fileSystem vfs.FS, path string, applied Position) *Log {
 	log, err := Open(Options{FileSystem: fileSystem, Path: path, RetainedBytes: 8 << 10, Applied: applied})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return log
 }
 
@@ -38,7 +33,7 @@ func checkEntries(t *testing.T, log *Log, terms []uint64) (base, last Position) 
 		return base, last
 	}
 	entries, err := log.Entries(base.Index+1, last.Index+1, math.MaxUint64)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for offset, entry := range entries {
 		index := base.Index + 1 + uint64(offset)
 		if expected := makeEntry(terms[index], index); entry.GetTerm() != terms[index] || !bytes.Equal(entry.GetData(), expected.GetData()) {
@@ -59,15 +54,15 @@ func TestSyncedChangesSurvivePowerLoss(t *testing.T) {
 				terms = terms[:applied.Index+1]
 			case 1:
 				applied = Position{terms[lastIndex], lastIndex}
-				requireNoError(t, log.Compact(applied.Index, 1))
+				testutil.RequireNoError(t, log.Compact(applied.Index, 1))
 			case 2:
 				terms = append(terms, term, term)
 				applied = Position{term, lastIndex + 2}
-				requireNoError(t, log.Reset(applied))
+				testutil.RequireNoError(t, log.Reset(applied))
 			case 3:
 				crashed := fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
 				expected := log.GetState()
-				requireNoError(t, log.Close())
+				testutil.RequireNoError(t, log.Close())
 				fileSystem, log = crashed, openLog(t, crashed, "/raft", applied)
 				if state := log.GetState(); log.IsDamaged || state.GetTerm() != expected.GetTerm() || state.GetVote() != expected.GetVote() {
 					t.Fatalf("seed %d: state is %v; expected %v", seed, state, expected)
@@ -78,10 +73,10 @@ func TestSyncedChangesSurvivePowerLoss(t *testing.T) {
 			}
 			terms = append(terms, term)
 			log.SetState(&raftpb.HardState{Term: new(term), Vote: new(term + 7), Commit: new(applied.Index)})
-			requireNoError(t, log.Append([]*raftpb.Entry{makeEntry(term, uint64(len(terms)-1))}))
-			requireNoError(t, log.Sync())
+			testutil.RequireNoError(t, log.Append([]*raftpb.Entry{makeEntry(term, uint64(len(terms)-1))}))
+			testutil.RequireNoError(t, log.Sync())
 		}
-		requireNoError(t, log.Close())
+		testutil.RequireNoError(t, log.Close())
 	}
 }
 
@@ -89,20 +84,20 @@ func TestSyncedChangesSurvivePowerLoss(t *testing.T) {
 func writeLog(t *testing.T, path string) (terms []uint64, files []string) {
 	log := openLog(t, vfs.Default, path, Position{})
 	for terms = []uint64{0}; len(terms) <= 100; terms = append(terms, 1) {
-		requireNoError(t, log.Append([]*raftpb.Entry{makeEntry(1, uint64(len(terms)))}))
-		requireNoError(t, log.Sync())
+		testutil.RequireNoError(t, log.Append([]*raftpb.Entry{makeEntry(1, uint64(len(terms)))}))
+		testutil.RequireNoError(t, log.Sync())
 	}
-	requireNoError(t, log.Close())
+	testutil.RequireNoError(t, log.Close())
 	files, err := filepath.Glob(filepath.Join(path, "0*"))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return terms, files
 }
 
 func changeByte(t *testing.T, path string, offset int) {
 	data, err := os.ReadFile(path)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	data[offset] ^= 2
-	requireNoError(t, os.WriteFile(path, data, 0o600))
+	testutil.RequireNoError(t, os.WriteFile(path, data, 0o600))
 }
 
 func TestDamageLeavesAValidPrefix(t *testing.T) {
@@ -114,7 +109,7 @@ func TestDamageLeavesAValidPrefix(t *testing.T) {
 		if _, last := checkEntries(t, log, terms); log.IsDamaged != isFirstOpen || last.Index < 30 || last.Index > 60 {
 			t.Errorf("IsDamaged is %t and the last index is %d", log.IsDamaged, last.Index)
 		}
-		requireNoError(t, log.Close())
+		testutil.RequireNoError(t, log.Close())
 	}
 }
 
@@ -126,7 +121,7 @@ func TestLogRestartsAtAnAppliedPositionThatItLacks(t *testing.T) {
 		if base, last := log.GetBounds(); base != applied || last != applied || log.GetState().GetCommit() != applied.Index {
 			t.Errorf("log is (%v, %v]; expected it to be empty at %v", base, last, applied)
 		}
-		requireNoError(t, log.Close())
+		testutil.RequireNoError(t, log.Close())
 	}
 }
 
@@ -134,9 +129,9 @@ func TestCompactionKeepsUnsyncedAndRecentEntries(t *testing.T) {
 	path := t.TempDir()
 	terms, _ := writeLog(t, path)
 	log := openLog(t, vfs.Default, path, Position{1, 100})
-	defer func() { requireNoError(t, log.Close()) }()
+	defer func() { testutil.RequireNoError(t, log.Close()) }()
 	for _, step := range []struct{ durableIndex, minimumBase, maximumBase uint64 }{{30, 20, 29}, {100, 70, 85}} {
-		requireNoError(t, log.Compact(step.durableIndex, 1))
+		testutil.RequireNoError(t, log.Compact(step.durableIndex, 1))
 		if base, _ := checkEntries(t, log, terms); base.Index < step.minimumBase || base.Index > step.maximumBase {
 			t.Errorf("%+v: base index is %d", step, base.Index)
 		}
@@ -172,11 +167,11 @@ func FuzzReplaySegment(f *testing.F) {
 // BenchmarkSync appends the batch of one tick at 4,000 writes/s.
 func BenchmarkSync(b *testing.B) {
 	log, err := Open(Options{FileSystem: vfs.Default, Path: b.TempDir(), RetainedBytes: 128 << 20})
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	data := make([]byte, 7<<10)
 	for index := uint64(1); b.Loop(); index++ {
-		requireNoError(b, log.Append([]*raftpb.Entry{{Term: new(uint64(1)), Index: new(index), Data: data}}))
-		requireNoError(b, log.Sync())
+		testutil.RequireNoError(b, log.Append([]*raftpb.Entry{{Term: new(uint64(1)), Index: new(index), Data: data}}))
+		testutil.RequireNoError(b, log.Sync())
 	}
-	requireNoError(b, log.Close())
+	testutil.RequireNoError(b, log.Close())
 }

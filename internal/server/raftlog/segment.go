@@ -8,6 +8,8 @@ import (
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyrod/tallyrod/internal/durable"
 )
 
 const (
@@ -86,11 +88,7 @@ func (l *Log) replayFile(replayed *contents, summary *segment) (isChained bool, 
 }
 
 func (l *Log) syncDirectory(path string) error {
-	directory, err := l.options.FileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return durable.SyncDirectory(l.options.FileSystem.OpenDir, path)
 }
 
 // preallocateSpare fills the next segment with zeros in the background.

@@ -93,7 +93,7 @@ func (i *Injector) startLyingAggregator(ctx context.Context) (*lyingAggregator, 
 	handleWire(server, protocol.RouteProgress, liar.answerProgress)
 	handleWire(server, protocol.RouteEntries, liar.answerEntries)
 	handleWire(server, protocol.RouteProof, liar.answerProof)
-	handleWire(server, protocol.RouteReceipts, func(context.Context, *protocol.ReceiptUpload) (wire.Message, error) { return new(emptyMessage), nil })
+	handleWire(server, protocol.RouteReceipts, func(context.Context, *protocol.ReceiptUpload) (wire.Message, error) { return new(wire.Empty), nil })
 	refuseRoutes(server, protocol.RouteRecords, protocol.RouteHolder, protocol.RouteBundleProof)
 	liar.handlePeerRoutes(server)
 	i.startBackgroundTask(server.Serve)
@@ -201,7 +201,7 @@ func (l *lyingAggregator) answerAttestation(ctx context.Context, attestation *pr
 }
 
 // answerEpoch gives the true boundary, or one that has passed, or one that is a day away.
-func (l *lyingAggregator) answerEpoch(ctx context.Context, _ *emptyMessage) (wire.Message, error) {
+func (l *lyingAggregator) answerEpoch(ctx context.Context, _ *wire.Empty) (wire.Message, error) {
 	view, err := l.monitor.getView(ctx)
 	parameters := l.genesis.Ledger
 	epoch := parameters.EpochAt(view.height)

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/deployment"
 	"github.com/tallyrod/tallyrod/internal/node"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 func (t *trial) newCommitment(epoch uint64, checkpoint protocol.Checkpoint, proof protocol.RangeProof) protocol.Transaction {
@@ -20,7 +21,7 @@ func (t *trial) newCommitment(epoch uint64, checkpoint protocol.Checkpoint, proo
 // the latest commitment at the tip of since, the next ones in any block, and the server's pending one.
 func (t *trial) commitToBranch(ctx context.Context, private *branch, since, view ledgerView) (protocol.Transaction, error) {
 	var pending protocol.Commitment
-	if err := t.provider.callServers(ctx, protocol.RouteCommitment, new(emptyMessage), &pending); err != nil {
+	if err := t.provider.callServers(ctx, protocol.RouteCommitment, new(wire.Empty), &pending); err != nil {
 		return protocol.Transaction{}, err
 	}
 	cuts := protocol.ViewList{Sizes: []uint64{since.audit.LatestCommitment().Size, pending.Checkpoint.Size}}

@@ -50,7 +50,7 @@ func (l *lyingAggregator) gossipLies(ctx context.Context) error {
 		}
 		request := aggregator.SealPeerRequest(l.provider.log.ID, l.key, aggregator.RouteGossip, gossip)
 		for _, peer := range l.aggregators[0] {
-			if peer.Endpoint().PublicKey != l.key.Public() && callWire(ctx, peer, aggregator.RouteGossip, request, new(emptyMessage)) == nil {
+			if peer.Endpoint().PublicKey != l.key.Public() && callWire(ctx, peer, aggregator.RouteGossip, request, new(wire.Empty)) == nil {
 				l.toldLies.Store(lieGossip, true)
 			}
 		}

@@ -100,12 +100,6 @@ func handleWire[T any, P wire.Pointer[T]](server *transport.Server, route string
 	server.Handle(route, protocol.MaxMessageBytes, transport.BlockingWire(answer))
 }
 
-// emptyMessage is the body of a request or response without fields.
-type emptyMessage struct{}
-
-// Code implements wire.Message.
-func (*emptyMessage) Code(*wire.Codec) {}
-
 // refuseRoutes makes server answer routes as an unavailable node does.
 func refuseRoutes(server *transport.Server, routes ...string) {
 	for _, route := range routes {

@@ -50,14 +50,8 @@ type monitor struct {
 }
 
 func startMonitor(config Config) (*monitor, error) {
-	genesis := *config.Genesis
-	genesis.Validators = slices.Clone(genesis.Validators)
-	for index, validator := range genesis.Validators {
-		if url, isOverridden := config.EndpointOverrides[validator.URL]; isOverridden {
-			genesis.Validators[index].URL = url
-		}
-	}
-	ledger, err := rpc.NewClient(&genesis, rpc.Options{Cache: protocol.NewSignatureCache(finalityCacheCapacity)})
+	genesis := config.Genesis.OverrideValidators(config.EndpointOverrides)
+	ledger, err := rpc.NewClient(genesis, rpc.Options{Cache: protocol.NewSignatureCache(finalityCacheCapacity)})
 	if err != nil {
 		return nil, err
 	}
