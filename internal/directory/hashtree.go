@@ -2,8 +2,6 @@ package directory
 
 import (
 	"fmt"
-	"slices"
-	"sync"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -61,8 +59,6 @@ type hashTree struct {
 	size     atomic.Uint64
 	recent   [tileLevelCount][recentTileCount]atomic.Pointer[tile]
 	cached   *lru.Cache[tileID, *tile]
-	// importMutex keeps a reader from caching a tile that importTile is replacing.
-	importMutex sync.RWMutex
 }
 
 func newHashTree(database *database, keyspace keyspace, base protocol.Frontier) *hashTree {
@@ -190,8 +186,6 @@ func (t *hashTree) getTile(id tileID) (*tile, error) {
 	if err != nil {
 		return nil, err
 	}
-	t.importMutex.RLock()
-	defer t.importMutex.RUnlock()
 	var bottomRow tileHashes
 	found, err := t.database.get(t.keyspace.makeTileKey(id), &bottomRow)
 	if err != nil {
@@ -206,40 +200,6 @@ func (t *hashTree) getTile(id tileID) (*tile, error) {
 	}
 	t.cached.Add(id, loaded)
 	return loaded, nil
-}
-
-// importTile stores the first hashes of a tile's bottom row, after checking them against known nodes.
-func (t *hashTree) importTile(id tileID, bottomRow tileHashes) error {
-	offered := expandTile(id, bottomRow, protocol.Frontier{})
-	for node := range protocol.RangeNodes(0, uint64(len(bottomRow))) {
-		rowBits := TileHeight - node.Level
-		known, err := t.readNode(protocol.NodeID{Level: id.level*TileHeight + node.Level, Index: id.index<<rowBits + node.Index})
-		if err != nil {
-			return err
-		}
-		if known != offered.nodes[1<<rowBits+node.Index] {
-			return protocol.Errorf(protocol.CodeInvalid, "tile %d of level %d is not part of this log", id.index, id.level)
-		}
-	}
-	if width := id.getWidth(t.size.Load()); uint64(len(bottomRow)) < width {
-		existing, err := t.getTile(id)
-		if err != nil {
-			return err
-		}
-		bottomRow = slices.Concat(bottomRow, existing.nodes[TileWidth+len(bottomRow):TileWidth+width])
-	}
-	t.importMutex.Lock()
-	defer t.importMutex.Unlock()
-	changes := t.database.newBatch()
-	changes.set(t.keyspace.makeTileKey(id), &bottomRow)
-	if err := t.database.commit(changes, false); err != nil {
-		return err
-	}
-	if recent := t.getRecentSlot(id).Load(); recent != nil && recent.id == id {
-		t.getRecentSlot(id).Store(expandTile(id, bottomRow, t.base))
-	}
-	t.cached.Remove(id)
-	return nil
 }
 
 func readFrontier(size uint64, readNode protocol.NodeReader) (protocol.Frontier, error) {
@@ -265,17 +225,10 @@ func (s *Store) HeadAt(size uint64) (protocol.TreeHead, error) {
 	return frontier.Head(), nil
 }
 
-func checkTile(level uint8, index uint64, width int) error {
-	if level >= tileLevelCount-1 || index >= protocol.MaxTreeSize/TileWidth || width < 1 || width > TileWidth {
-		return protocol.Errorf(protocol.CodeInvalid, "tile of level %d, index %d and width %d is out of range", level, index, width)
-	}
-	return nil
-}
-
 // ReadTile returns the first width hashes of a C2SP tile.
 func (s *Store) ReadTile(level uint8, index uint64, width int) ([]protocol.Hash, error) {
-	if err := checkTile(level, index, width); err != nil {
-		return nil, err
+	if level >= tileLevelCount-1 || index >= protocol.MaxTreeSize/TileWidth || width < 1 || width > TileWidth {
+		return nil, protocol.Errorf(protocol.CodeInvalid, "tile of level %d, index %d and width %d is out of range", level, index, width)
 	}
 	hashes := make([]protocol.Hash, width)
 	for offset := range hashes {
@@ -285,14 +238,4 @@ func (s *Store) ReadTile(level uint8, index uint64, width int) ([]protocol.Hash,
 		}
 	}
 	return hashes, nil
-}
-
-// ImportTile verifies and stores a C2SP tile that a bootstrap skipped. Import
-// the tiles of a tree of size Status.BaseSize or more, higher levels first: a
-// tile whose parent node is unknown is refused with CodePruned.
-func (s *Store) ImportTile(level uint8, index uint64, hashes []protocol.Hash) error {
-	if err := checkTile(level, index, len(hashes)); err != nil {
-		return err
-	}
-	return s.runWriter(func(current *generation) error { return current.hashes.importTile(tileID{level, index}, hashes) })
 }

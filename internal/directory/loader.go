@@ -106,7 +106,7 @@ type Anchor struct {
 
 // Finish verifies the records against the state root of anchor and durably
 // replaces the store's content. The log then has no entries and no hashes
-// before the anchor, except its frontier; see ImportTile. A mismatch is ErrWrongData.
+// before the anchor, except its frontier. A mismatch is ErrWrongData.
 func (l *Loader) Finish(anchor Anchor, metadata []byte) error {
 	defer l.Close()
 	l.versions.Free()

@@ -59,30 +59,18 @@ func TestBootstrapFromLiveStore(t *testing.T) {
 		target = reopenStore(t, target)
 		f.appendBatches(size % 7 * 5)
 		replayAll(t, f.store, target)
-		importTiles(t, f.store, target)
 		for range 2 {
 			for prefix := range target.Size() {
 				expected, _ := f.store.HeadAt(prefix)
-				if head, err := target.HeadAt(prefix); err != nil || head != expected {
+				head, err := target.HeadAt(prefix)
+				isSkipped := prefix < target.GetStatus().BaseSize && protocol.HasCode(err, protocol.CodePruned)
+				if !isSkipped && (err != nil || head != expected) {
 					t.Fatalf("bootstrap at %d: HeadAt(%d) is %+v, %v; expected %+v", size, prefix, head, err, expected)
 				}
 			}
 			target = reopenStore(t, target)
 		}
 		f.checkRecords(target)
-	}
-}
-
-func importTiles(t *testing.T, source, target *Store) {
-	for _, level := range []uint8{1, 0} {
-		for id := (tileID{level: level}); id.getWidth(target.GetStatus().BaseSize) > 0; id.index++ {
-			hashes, err := source.ReadTile(level, id.index, int(id.getWidth(target.GetStatus().BaseSize)))
-			testutil.RequireNoError(t, err)
-			hashes[0][0] ^= 1
-			requireCode(t, target.ImportTile(level, id.index, hashes), protocol.CodeInvalid)
-			hashes[0][0] ^= 1
-			testutil.RequireNoError(t, target.ImportTile(level, id.index, hashes))
-		}
 	}
 }
 
