@@ -4,6 +4,7 @@ package yamlfile
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/goccy/go-yaml"
@@ -13,7 +14,13 @@ import (
 // line ends. An unknown or duplicate field is an error that names it, and so is
 // a second document. A field that content omits keeps its value, but an empty
 // document or section resets its target to zero.
-func Decode(content []byte, target any) error {
+func Decode(content []byte, target any) (err error) {
+	// goccy/go-yaml v1.19.2 dereferences nil when a tagged scalar stands for a list.
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("the YAML decoder failed, probably at a tag (!): %v", cause)
+		}
+	}()
 	content = bytes.ReplaceAll(bytes.TrimPrefix(content, []byte("\uFEFF")), []byte("\r\n"), []byte("\n"))
 	decoder := yaml.NewDecoder(bytes.NewReader(content), yaml.Strict())
 	if err := decoder.Decode(target); err != nil && !errors.Is(err, io.EOF) {
