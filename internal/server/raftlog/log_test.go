@@ -8,9 +8,12 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyrod/tallyrod/internal/testutil"
@@ -78,6 +81,26 @@ func TestSyncedChangesSurvivePowerLoss(t *testing.T) {
 		}
 		testutil.RequireNoError(t, log.Close())
 	}
+}
+
+func TestEarlierFullDiskDoesNotFailTheNextSegment(t *testing.T) {
+	var isFull atomic.Bool
+	refused := make(chan struct{}, 1)
+	fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && isFull.CompareAndSwap(true, false) {
+			refused <- struct{}{}
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	log, terms := openLog(t, fileSystem, "/raft", Position{}), []uint64{0}
+	for isFull.Store(true); len(terms) <= 100; terms = append(terms, 1) {
+		requireNoError(t, log.Append([]*raftpb.Entry{makeEntry(1, uint64(len(terms)))}))
+		requireNoError(t, log.Sync())
+	}
+	<-refused
+	checkEntries(t, log, terms)
+	requireNoError(t, log.Close())
 }
 
 // writeLog stores entries 1 to 100 of term 1 and returns their terms and the segment files.

@@ -114,7 +114,12 @@ func (l *Log) preallocateSpare() {
 
 // startSegment seals the active segment, which is synced, and turns the spare file into the next.
 func (l *Log) startSegment() (err error) {
-	if err := <-l.spare; err != nil {
+	if err = <-l.spare; err != nil {
+		// The attempt is as old as the active segment, and a disk that was full then may have space now.
+		l.preallocateSpare()
+		err = <-l.spare
+	}
+	if err != nil {
 		return fmt.Errorf("preallocate a Raft log segment in %q: %w", l.options.Path, err)
 	}
 	if file := l.file; file != nil {
