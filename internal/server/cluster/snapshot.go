@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,7 +18,8 @@ import (
 )
 
 const (
-	snapshotChunkBytes = 2 << 20
+	// snapshotChunkBytes is large because each chunk costs one round trip.
+	snapshotChunkBytes = 8 << 20
 	// exportIdleTimeout ends an export whose reader has stopped.
 	exportIdleTimeout = 20 * time.Second
 	// importAllowance is how long after an export the follower may still be verifying it.
@@ -52,11 +54,13 @@ func (c *Cluster) downloadSnapshot(ctx context.Context, offer *raftpb.Message) e
 	if peer == nil || c.applied.Load().Index >= offer.GetSnapshot().GetMetadata().GetIndex() {
 		return nil
 	}
-	source := &download{fetch: func(offset uint64) ([]byte, error) {
-		ctx, cancel := context.WithTimeout(ctx, exportIdleTimeout)
+	fetchCtx, stopFetching := context.WithCancel(ctx)
+	defer stopFetching()
+	source := newDownload(func(offset uint64) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(fetchCtx, exportIdleTimeout)
 		defer cancel()
 		return peer.Call(ctx, routeSnapshot, wire.Encode(protocol.Uint(offset)))
-	}}
+	})
 	if err := c.options.Store.Import(source); err != nil {
 		logger.Warn("snapshot transfer failed", "error", err)
 		_ = wait.Sleep(ctx, c.options.ElectionTimeout)
@@ -68,20 +72,41 @@ func (c *Cluster) downloadSnapshot(ctx context.Context, offer *raftpb.Message) e
 	return c.loadAppliedState()
 }
 
-// download reads a peer's export chunk by chunk.
+// download reads a peer's export chunk by chunk, and fetches one chunk ahead.
 type download struct {
 	fetch  func(offset uint64) ([]byte, error)
 	offset uint64
 	chunk  []byte
+	next   chan fetchedChunk
+}
+
+type fetchedChunk struct {
+	data []byte
+	err  error
+}
+
+func newDownload(fetch func(offset uint64) ([]byte, error)) *download {
+	d := &download{fetch: fetch, next: make(chan fetchedChunk, 1)}
+	go d.fetchChunk(0)
+	return d
+}
+
+func (d *download) fetchChunk(offset uint64) {
+	data, err := d.fetch(offset)
+	d.next <- fetchedChunk{data, err}
 }
 
 func (d *download) Read(buffer []byte) (count int, err error) {
 	if len(d.chunk) == 0 {
-		if d.chunk, err = d.fetch(d.offset); err != nil {
-			return 0, err
+		fetched := <-d.next
+		if fetched.err != nil || len(fetched.data) == 0 {
+			d.next <- fetched
+			return 0, cmp.Or(fetched.err, io.EOF)
 		}
-		if len(d.chunk) == 0 {
-			return 0, io.EOF
+		if d.chunk = fetched.data; len(d.chunk) == snapshotChunkBytes {
+			go d.fetchChunk(d.offset + snapshotChunkBytes)
+		} else {
+			d.next <- fetchedChunk{} // A short chunk is the last.
 		}
 	}
 	count = copy(buffer, d.chunk)
