@@ -61,6 +61,8 @@ type sequencer struct {
 	mutex        sync.Mutex
 	nextSequence uint64
 	pending      map[uint64]*pendingSubmission
+	// writeLatency is the time that the latest applied submission with writes took.
+	writeLatency time.Duration
 }
 
 func newSequencer(r *replica) *sequencer {
@@ -101,6 +103,9 @@ func (s *sequencer) claim(header submissionHeader) *pendingSubmission {
 	defer s.mutex.Unlock()
 	pending := s.pending[header.Sequence]
 	delete(s.pending, header.Sequence)
+	if pending != nil && len(pending.writes) > 0 {
+		s.writeLatency = time.Since(pending.submitTime)
+	}
 	return pending
 }
 
@@ -198,13 +203,19 @@ func (s *sequencer) collectOverdue(now time.Time, hasNewLeader bool) (due, expir
 		if age := now.Sub(pending.submitTime); age > requestTimeout+getTransferTime(len(pending.encoded)) {
 			delete(s.pending, sequence)
 			expired = append(expired, pending)
-		} else if hasNewLeader || now.After(pending.resendTime) {
+		} else if hasNewLeader || now.After(pending.resendTime) && !s.isProbablyQueued(pending, age) {
 			pending.resendTime = now.Add(max(age, resendTimeout) + getTransferTime(len(pending.encoded)))
 			due = append(due, pending)
 		}
 	}
 	slices.SortFunc(due, func(a, b *pendingSubmission) int { return a.submitTime.Compare(b.submitTime) })
 	return due, expired
+}
+
+// isProbablyQueued reports whether pending has writes and is not much older than the last
+// writes were when they were applied. A copy would only add to the queue that delays it.
+func (s *sequencer) isProbablyQueued(pending *pendingSubmission, age time.Duration) bool {
+	return len(pending.writes) > 0 && age < min(2*s.writeLatency, requestTimeout*3/4)
 }
 
 // verifySubmissions is the second signature check of other replicas' writes.
@@ -266,7 +277,7 @@ func (r *replica) releaseSubmission(pending *pendingSubmission) {
 		keyCount += int64(len(read.request.Queries))
 	}
 	for _, write := range pending.writes {
-		writeBytes += write.getCost()
+		writeBytes += write.cost
 	}
 	r.pendingKeys.Add(-keyCount)
 	r.pendingWriteBytes.Add(-writeBytes)

@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// A write counts its bytes and writeOverheadBytes against maxPendingWriteBytes, which admits about 15,000 small ones.
+	// A write counts its bytes, and writeOverheadBytes for each replica, against maxPendingWriteBytes. All replicas
+	// together thus admit about 20,000 small writes, which the leader can commit well within requestTimeout.
 	maxPendingWriteBytes = 64 << 20
-	writeOverheadBytes   = 4 << 10
+	writeOverheadBytes   = 3 << 10
 )
 
 // writeCall is an admitted write request.
@@ -25,10 +26,12 @@ type writeCall struct {
 	results []directory.WriteResult
 	// omittedValues lists the writes that were submitted without their value.
 	omittedValues []int
+	// cost is what the call holds of maxPendingWriteBytes.
+	cost int64
 }
 
-func (w *writeCall) getCost() int64 {
-	return int64(len(w.call.Request) + writeOverheadBytes*len(w.request.Writes))
+func computeWriteCost(requestBytes, writeCount, replicaCount int) int64 {
+	return int64(requestBytes + writeOverheadBytes*writeCount*replicaCount)
 }
 
 // admitWrite runs on the connection's goroutine.
@@ -38,11 +41,13 @@ func (r *replica) admitWrite(call *transport.Call) {
 		call.Fail(err)
 		return
 	}
-	switch cost := write.getCost(); {
+	membership := r.cluster.GetMembership()
+	write.cost = computeWriteCost(len(call.Request), len(write.request.Writes), len(membership.Voters)+len(membership.ReadReplicas))
+	switch {
 	case len(write.request.Writes) == 0:
 		call.Fail(protocol.Errorf(protocol.CodeInvalid, "write request has no write"))
-	case r.pendingWriteBytes.Add(cost) > maxPendingWriteBytes:
-		r.pendingWriteBytes.Add(-cost)
+	case r.pendingWriteBytes.Add(write.cost) > maxPendingWriteBytes:
+		r.pendingWriteBytes.Add(-write.cost)
 		r.refuseOverload(call)
 	default:
 		r.writes.Add(write)
