@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/prometheus/procfs"
 )
@@ -25,16 +26,21 @@ func (g processGroups) Set(text string) error {
 	return nil
 }
 
-// measureCPU returns the user and system seconds that each group uses during work.
-func (g processGroups) measureCPU(work func() error) (map[string]float64, error) {
-	seconds := map[string]float64{}
+// usage is the duration of a load, and the user and system seconds of each group during it.
+type usage struct {
+	elapsed    time.Duration
+	cpuSeconds map[string]float64
+}
+
+func (g processGroups) measureUsage(work func() error) (*usage, error) {
+	seconds, start := map[string]float64{}, time.Now()
 	if err := g.addCPUSeconds(seconds, -1); err != nil {
 		return nil, err
 	}
 	if err := work(); err != nil {
 		return nil, err
 	}
-	return seconds, g.addCPUSeconds(seconds, 1)
+	return &usage{time.Since(start), seconds}, g.addCPUSeconds(seconds, 1)
 }
 
 func (g processGroups) addCPUSeconds(seconds map[string]float64, sign float64) error {

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"math"
 	"os"
 	"strings"
 	"time"
@@ -35,7 +36,7 @@ type result struct {
 	ReadP99Millis       float64 `json:"read_p99_ms"`
 	WriteP99Millis      float64 `json:"write_p99_ms"`
 	completedOperations uint64
-	cpuSeconds          map[string]float64
+	usage               *usage
 	// CPUMicrosPerOperation has an element for each -pids group.
 	CPUMicrosPerOperation map[string]float64 `json:"cpu_microseconds_per_operation"`
 }
@@ -79,9 +80,10 @@ func run(ctx context.Context, o options) error {
 		return err
 	}
 	measured.OfferedPerSecond = s.Readers.ReadsPerSecond + s.Publishers.WritesPerSecond
+	measured.CompletedPerSecond = math.Round(float64(measured.completedOperations) / measured.usage.elapsed.Seconds())
 	measured.CPUMicrosPerOperation = map[string]float64{}
-	for group, seconds := range measured.cpuSeconds {
-		measured.CPUMicrosPerOperation[group] = float64(int(seconds*1e7/float64(max(1, measured.completedOperations)))) / 10
+	for group, seconds := range measured.usage.cpuSeconds {
+		measured.CPUMicrosPerOperation[group] = math.Round(seconds*1e7/float64(max(1, measured.completedOperations))) / 10
 	}
 	return json.NewEncoder(os.Stdout).Encode(measured)
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -81,14 +80,13 @@ func (p *peerClient) preloadKeys(ctx context.Context) error {
 func (p *peerClient) measureLoad(ctx context.Context, o options) (_ *result, err error) {
 	var reads, writes []time.Duration
 	measured, start := &result{System: o.system}, time.Now()
-	measured.cpuSeconds, err = o.processes.measureCPU(func() error {
+	measured.usage, err = o.processes.measureUsage(func() error {
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return p.runSchedule(ctx, start, p.workload.GenerateReads(), p.readKey, &reads) })
 		group.Go(func() error { return p.runSchedule(ctx, start, p.workload.GenerateWrites(), p.writeKey, &writes) })
 		return group.Wait()
 	})
 	measured.completedOperations = uint64(len(reads) + len(writes))
-	measured.CompletedPerSecond = math.Round(float64(measured.completedOperations) / time.Since(start).Seconds())
 	measured.ReadP50Millis, measured.ReadP99Millis = computeQuantileMillis(reads, 0.5), computeQuantileMillis(reads, 0.99)
 	measured.WriteP99Millis = computeQuantileMillis(writes, 0.99)
 	return measured, err

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"os"
 	"time"
 
@@ -30,7 +29,7 @@ func measureTallyrod(ctx context.Context, o options, s *scenario.Scenario) (*res
 	if err := cmp.Or(genesisErr, keyErr, err); err != nil {
 		return nil, err
 	}
-	cpuSeconds, loadErr := generateLoad(ctx, config, o.processes)
+	used, loadErr := generateLoad(ctx, config, o.processes)
 	recorded, err := config.Recorder.Close()
 	if err := cmp.Or(loadErr, err); err != nil {
 		return nil, err
@@ -40,14 +39,13 @@ func measureTallyrod(ctx context.Context, o options, s *scenario.Scenario) (*res
 		return nil, fmt.Errorf("a check failed:\n%s", checked.FormatSummary())
 	}
 	return &result{
-		System: "tallyrod " + string(s.Transport), completedOperations: checked.Operations.Completed, cpuSeconds: cpuSeconds,
-		CompletedPerSecond: math.Round(float64(checked.Operations.Completed) / s.Duration.Seconds()),
-		ReadP50Millis:      checked.ReadLatencyMillis.P50, ReadP99Millis: checked.ReadLatencyMillis.P99,
+		System: "tallyrod " + string(s.Transport), completedOperations: checked.Operations.Completed, usage: used,
+		ReadP50Millis: checked.ReadLatencyMillis.P50, ReadP99Millis: checked.ReadLatencyMillis.P99,
 		WriteP99Millis: checked.WriteReceiptLatencyMillis.P99,
 	}, nil
 }
 
-func generateLoad(ctx context.Context, config load.Config, processes processGroups) (map[string]float64, error) {
+func generateLoad(ctx context.Context, config load.Config, processes processGroups) (*usage, error) {
 	generator, err := load.New(config)
 	if err != nil {
 		return nil, err
@@ -56,9 +54,9 @@ func generateLoad(ctx context.Context, config load.Config, processes processGrou
 	if err := generator.Preload(ctx); err != nil {
 		return nil, err
 	}
-	cpuSeconds, err := processes.measureCPU(func() error { return generator.Run(ctx, time.Now()) })
+	used, err := processes.measureUsage(func() error { return generator.Run(ctx, time.Now()) })
 	if err != nil {
 		return nil, err
 	}
-	return cpuSeconds, generator.Drain(ctx)
+	return used, generator.Drain(ctx)
 }
