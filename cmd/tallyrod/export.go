@@ -47,13 +47,13 @@ distinct path goes to DIRECTORY/.tallyrod/escaped. 'tallyrod import' restores al
 
 func runExport(command *cobra.Command, configPath, mirrorPath, outputPath string) (manifest *transfer.Manifest, err error) {
 	bar, isWriting := newProgressBar("verifying", -1), false
-	defer func() { _ = bar.Clear() }()
+	defer func() { _ = bar.Finish() }()
 	options := transfer.ExportOptions{
 		Path:    outputPath,
 		OnFetch: func(recordCount int64) { _ = bar.Set64(recordCount) },
 		OnWrite: func(writtenCount, keyCount int64) {
 			if !isWriting {
-				_ = bar.Exit()
+				_ = bar.Finish()
 				bar, isWriting = newProgressBar("writing", keyCount), true
 			}
 			_ = bar.Set64(writtenCount)

@@ -73,7 +73,7 @@ func runImport(command *cobra.Command, flags *sessionFlags, sourceOptions transf
 			Client: client.Options{SigningKey: key, Publisher: config.Publisher}, ReturnWhenReceipted: returnWhenReceipted,
 			OnProgress: func(keyCount int64) { _ = bar.Set64(keyCount) },
 		})
-		_ = bar.Clear()
+		_ = bar.Finish()
 		if err != nil {
 			return fmt.Errorf("%w\n%d of %d keys are done; run the command again to resume", err, result.WrittenCount+result.UnchangedCount, source.KeyCount)
 		}
@@ -85,5 +85,5 @@ func runImport(command *cobra.Command, flags *sessionFlags, sourceOptions transf
 func newProgressBar(description string, keyCount int64) *progressbar.ProgressBar {
 	return progressbar.NewOptions64(keyCount, progressbar.OptionSetDescription(description), progressbar.OptionSetWriter(os.Stderr),
 		progressbar.OptionSetVisibility(keyCount != 0 && term.IsTerminal(int(os.Stderr.Fd()))), progressbar.OptionThrottle(100*time.Millisecond),
-		progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionSetItsString("keys"))
+		progressbar.OptionClearOnFinish(), progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionSetItsString("keys"))
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -76,6 +77,9 @@ func setPublisherKey(command *cobra.Command, flags *writeFlags, arguments []stri
 	})
 }
 
+// maxConcurrentRegistrations bounds the checks of names that were registered before.
+const maxConcurrentRegistrations = 64
+
 // addPublisherList registers nobody unless every line is valid. A second run completes an interrupted one.
 func addPublisherList(command *cobra.Command, flags *writeFlags, path string) error {
 	input, err := openInput(command, []string{path})
@@ -89,12 +93,18 @@ func addPublisherList(command *cobra.Command, flags *writeFlags, path string) er
 	}
 	return flags.runWrites(command, func(ctx context.Context, c *client.Client) []client.WriteResult {
 		results := c.WriteBatch(ctx, registrations)
+		var checks errgroup.Group
+		checks.SetLimit(maxConcurrentRegistrations)
 		for index, registration := range registrations {
 			if result := &results[index]; errors.Is(result.Err, client.ErrConflict) {
-				name := strings.TrimPrefix(registration.Key, protocol.RegistrationPrefix)
-				result.WriteStatus, result.Err = c.AddPublisher(ctx, name, protocol.PublicKey(registration.Value))
+				checks.Go(func() error {
+					name := strings.TrimPrefix(registration.Key, protocol.RegistrationPrefix)
+					result.WriteStatus, result.Err = c.AddPublisher(ctx, name, protocol.PublicKey(registration.Value))
+					return nil
+				})
 			}
 		}
+		_ = checks.Wait() // Each result has its own error.
 		return results
 	})
 }

@@ -1,0 +1,80 @@
+# Migration, the mirror, import and export
+
+## Where the later writes go
+
+A successor starts from the last `consistent` state, but writes saved after it must survive: one of them may be the
+revocation that the provider tried to hide.
+
+| Option | Result |
+| --- | --- |
+| Register the consistent state, then submit the later writes to the new server | Rejected on paper. Between the two, clients read revoked keys with valid proofs. The new provider could also delay the replay, and no rule would convict it |
+| Put a "not before size N" rule into clients | Rejected on paper: a new rule in two SDKs, and the server picks what the first N entries are |
+| Replay first, and register the root of the result | Chosen. There is no window, and the owner's signature covers the replay |
+
+That left a race. The old log goes on saving writes while the state is built and the registration becomes final; during a key
+rotation it even reaches `consistent`, after which a client forgets the write.
+
+| Option | Result |
+| --- | --- |
+| Accept a registration only if it names the current saved head | Rejected on paper. Every read appends a tick, so the head moves every 3 blocks, and a hostile server could prevent a migration for ever |
+| Rely on the writers' outboxes | Rejected: a writer that saw `saved` may never run again |
+| A `Retirement` transaction that fixes the saved head first | Chosen. It costs one more wait for finality and one boolean of contract state |
+
+Retirement cannot be undone, so the command builds the state once as a trial before it. An honest server refuses writes when the
+tip has the retirement, about 12 blocks before the command's last catch-up, so a rotation also carries over every write that was
+only receipted. `TestKeyRotation` writes and reads throughout.
+
+Aggregators could already load a successor's initial state from a server's listing. That works only if no write is applied before
+the listing ends, and clients resubmit their outboxes at once; afterwards there is no audited root to load against, because no
+aggregator has loaded. They therefore get the file too.
+
+## A saved write without its value
+
+Aggregators hold entries but no values, so with a lagging mirror and no provider only the hash is known.
+
+- Keeping the previous value serves a superseded key as current. Rejected.
+- Keeping the record without a value makes reads fail for ever, and every store would need a third kind of record. Rejected.
+- An owner-signed tombstone of the next version reads as absent, and the publisher can write again. Chosen.
+
+It needs `--delete-missing-values`, because a provider that is merely down looks the same and the deletion loses saved data. One cost: a
+publisher's outbox that still has the value finds its write superseded, and does not restore it by itself.
+
+Aggregators prune audited entries after an hour, so a mirror that was off for a day cannot get the entries at all. Their records are
+usually ahead of the saved head, so no final root verifies them. The fallback takes the records on which f + 1 agree.
+
+## What the mirror stores
+
+The first idea was to follow only the saved log, which has no forks and no invalid entries. It fails on a plain crash of the provider:
+commitments that are already in blocks become saved seconds after the last server has gone, and their values were never fetched. So the
+mirror takes every signed page at once, as a file, and replays pages into its store only up to the consistent size. A page of a
+losing branch is kept until the store passes it, because the saved branch may hold the same values. Two full stores, one audited and one at
+the head, would have doubled disk and replay time, and the second would need a rollback.
+
+## Import and export
+
+Import has no progress file. It reads each key's verified value hash and writes the difference, which also resumes on another machine
+and after the input has changed. Naming version 1 as known keeps the values of a first import out of the reads. A client keeps each
+write until its epoch is consistent, 1 GiB at most, which would have limited large values to 1 GiB an epoch; since the input is the
+durable copy, each worker replaces its client after 16 MiB and the command waits for `saved` instead. `encoding/json` replaces invalid UTF-8 and
+lone surrogates without an error, so lines are parsed with the stricter `go-json-experiment/json`.
+
+Export loads the listing into a temporary store, since pages are not a snapshot and nothing is known to be complete until the root
+matches. Escaping inside file names (`%2E%2E`) was rejected: an import could not tell an escaped name from a literal one.
+
+## Measurements
+
+1,000,000 keys of 256 bytes, a default devnet, and a 32-core VM that other jobs kept at a load average of 55 to 280. No quiet run was made,
+and no comparison was repeated, so the differences below are within the noise.
+
+| Run | Wall time | User, system CPU | Load average |
+| --- | --- | --- | --- |
+| import | 49.5 s | 68 s, 10 s | 78 |
+| import | 80.6 s | 64 s, 9 s | 151 |
+| import while a mirror follows | 128.1 s, above the 120 s target | 66 s, 8 s | 125 |
+| export, 8 file writers | 95.6 s | 55 s, 130 s | 132 |
+| export, 2 file writers | 207.5 s | 58 s, 278 s | 107 |
+| export from a mirror to tmpfs | 53.8 s | 21 s, 30 s | 250 |
+
+The 130 s of system time looked like contention of 8 writers on one directory's lock. That guess was wrong: 2 writers used more. A
+single-threaded loop that only creates 100,000 files took 28 s (12 s of system time) on that ext4 disk and 1.4 s on tmpfs, so the file system is the limit,
+and 8 writers stayed. The mirror was never behind the saved head at a verdict during the import.
