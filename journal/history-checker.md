@@ -40,6 +40,8 @@ and injected cheats, and the SDK has verified the full hash. No other layout was
 | G7 | An overloaded run took 1,203 ledger writes in an epoch against a bound of 600. The bound left out the ledger's direct lane, which the SDK uses when no quorum answers in time | The lane's fixed capacity is added once a client has used it |
 | G5 | The busiest publisher sent one attestation without operations. The SDK does that when a client has more views than fit in one; that run kept no history to confirm the cause | An empty attestation is allowed within an epoch of one that has operations |
 
+Both changes were too wide, and the guess about G5 explained 1 of 26 later cases. [independent-check.md](independent-check.md) has their replacements.
+
 G5 also found a real bug: when a fork delayed a boundary, the SDK attested twice for it.
 
 ## An open loop needs a queue of its own

@@ -159,3 +159,17 @@ func TestLoadYAML(t *testing.T) {
 		expectErrorText(t, err, expected)
 	}
 }
+
+func TestMaxConnectionsBoundsThePublicPort(t *testing.T) {
+	config := newTestConfig(t, 1, false)
+	config.MaxConnections = 2
+	n := startNode(t, config)
+	for index := range config.MaxConnections + 1 {
+		client, err := transport.NewClient(n.PublicServer.Endpoint(), transport.ClientOptions{Stream: true})
+		testutil.RequireNoError(t, err)
+		t.Cleanup(client.Close)
+		if _, err := client.Call(t.Context(), "/echo", nil); (err == nil) != (index < config.MaxConnections) {
+			t.Errorf("connection %d has error %v; max_connections is %d", index, err, config.MaxConnections)
+		}
+	}
+}
