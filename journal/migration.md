@@ -64,7 +64,7 @@ matches. Escaping inside file names (`%2E%2E`) was rejected: an import could not
 ## Measurements
 
 1,000,000 keys of 256 bytes, a default devnet, and a 32-core VM that other jobs kept at a load average of 55 to 280. No quiet run was made,
-and no comparison was repeated, so the differences below are within the noise.
+and no comparison was repeated, so the runs below do not compare settings reliably.
 
 | Run | Wall time | User, system CPU | Load average |
 | --- | --- | --- | --- |
@@ -75,6 +75,6 @@ and no comparison was repeated, so the differences below are within the noise.
 | export, 2 file writers | 207.5 s | 58 s, 278 s | 107 |
 | export from a mirror to tmpfs | 53.8 s | 21 s, 30 s | 250 |
 
-The 130 s of system time looked like contention of 8 writers on one directory's lock. That guess was wrong: 2 writers used more. A
+The 130 s of system time looked like contention of 8 writers on one directory's lock. One run with 2 writers did not support that: it used more. A
 single-threaded loop that only creates 100,000 files took 28 s (12 s of system time) on that ext4 disk and 1.4 s on tmpfs, so the file system is the limit,
 and 8 writers stayed. The mirror was never behind the saved head at a verdict during the import.
