@@ -78,7 +78,7 @@ func (s *Server) Close() { _ = s.listener.Close() }
 func (s *Server) Serve(ctx context.Context, handler http.Handler) error {
 	server := &http.Server{
 		Handler: handler, TLSConfig: s.tlsConfig, MaxHeaderBytes: maxHeaderBytes,
-		ReadHeaderTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
+		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	failure := make(chan error, 1)

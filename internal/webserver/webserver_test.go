@@ -4,12 +4,16 @@ import (
 	"context"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyrod/tallyrod/internal/testutil"
 )
@@ -41,5 +45,19 @@ func TestTLS(t *testing.T) {
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusAccepted || response.TLS == nil {
 		t.Errorf("response has status %d and TLS state %v", response.StatusCode, response.TLS)
+	}
+}
+
+func TestStalledBodyReleasesItsConnection(t *testing.T) {
+	server, err := Listen(Options{Address: "127.0.0.1:0"})
+	testutil.RequireNoError(t, err)
+	testutil.RunInBackground(t.Context(), t, func(ctx context.Context) error { return server.Serve(ctx, http.NotFoundHandler()) })
+	conn, err := net.Dial("tcp", server.listener.Addr().String())
+	testutil.RequireNoError(t, err)
+	defer conn.Close()
+	_, err = io.WriteString(conn, "GET / HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\n")
+	testutil.RequireNoError(t, errors.Join(err, conn.SetDeadline(time.Now().Add(2*readTimeout))))
+	if _, err := io.ReadAll(conn); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("the connection is still open after %s", 2*readTimeout)
 	}
 }
