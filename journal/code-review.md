@@ -1,0 +1,74 @@
+# Code review
+
+The packages were written in parallel. This review read them for duplicated logic, dead code, import direction, and
+mismatches with the libraries and formats that they use. It was a reading with targeted tests, not a fault run.
+
+## Bugs found
+
+| Bug | How it was found | Fix |
+| --- | --- | --- |
+| The inline poller keyed epoll events by descriptor. If a connection closed and the next one got its descriptor between `epoll_wait` and the handling of the event, the new connection inherited the hang-up. Its `Read` would then loop on `EAGAIN` on the poller's goroutine, and stall that poller's other connections | Reading; the inherited hang-up was reproduced by driving the poller by hand. It was not seen under load | Events carry a key that is not reused |
+| A request that stalled after inline calls had the idle timeout (2 min) instead of `IOTimeout` (20 s). fasthttp does not restart the deadline for the first request that it sees | fasthttp's `serveConn`; reproduced | The inline path sets the deadline when it hands bytes over |
+| The inline path accepted headers of up to 16 KiB, the general server up to 8 KiB | Reading; reproduced | One limit |
+| The gateway and the dashboard kept a connection with a stalled body for ever. `net/http` drains a body before it responds, and `ReadHeaderTimeout` does not cover that | Reading; reproduced | `ReadTimeout` |
+| Depth mode accepted `confirmation_depth` above 1,024, the most headers that a finality proof holds, so no block could become final | Reading | Refused by the Go code. The TypeScript SDK still parses such a genesis file |
+| A JSON file of a later version was refused for its unknown fields, not for its version. `node.yaml`, scenarios and `report.json` had no version | Listing the formats for `docs/formats.md` | `protocol.DecodeVersionedJSON`; new fields |
+| A scenario or `client.yaml` with a second YAML document was not refused, unlike `node.yaml` | Comparing the three decoders | One decoder |
+| New directories (keys, data directories, the mirror's pending pages) and replaced files (verdict files, the webhook cursor) were not synced into their parent | Comparing the copies of the atomic write | `internal/durable`. No test covers the directory sync itself |
+| The directory store asked for `pebble.FormatNewest`, so a library upgrade would have converted every store irreversibly | Pebble's source | The format is pinned |
+
+Suspected and not found: request smuggling between the inline path and the general server, and lost wake-ups. Seeded tests
+pipeline and fragment ten kinds of request, with and without TLS, with a request embedded in the bodies. Others cover ambiguous
+lengths, half-closed connections and a slow reader. Only the oversized header and the stalled request failed before the fixes.
+
+Two wrong steps. The first test of the stale event passed on the faulty code, because closing the client freed a lower descriptor than
+the one that had to be reused. And a default `format_version` set before decoding was lost for an empty scenario: goccy/go-yaml resets
+the target of an empty document.
+
+## Read without finding a mismatch
+
+| Library or format | Checked |
+| --- | --- |
+| Pebble | `LogData` with `Sync` covers earlier unsynced commits (now tested on a crashable file system); `Fatalf` never returns; values are copied before the closer or iterator is released |
+| bbolt | Values are copied inside their transaction; the file's directory entry is synced |
+| etcd raft, asynchronous storage | Responses of an append follow its sync; the hard state is written after its entries; the commit index is clamped at load; compaction stays below the applied and synced index |
+| curve25519-voi | Single and batch verification use the same ZIP-215 options |
+| crypto/tls | `EAGAIN` is a temporary `net.Error`, so a partial record resumes |
+| C2SP | Note key ID, checkpoint text, tile paths, partial tiles, entry bundles. The origin is not the log's URL, which `tlog-tiles` recommends, because a log has several replicas and its origin must hold the descriptor's hash |
+| S3 | Content MD5 on upload, read-back before local deletion, no credential provider that contacts another host |
+| TUF | A missing file is a 404, and no response may be reused without revalidation |
+
+The Go libraries were read in their source. The C2SP, S3 and TUF rows rest mainly on the tests with outside clients and a real S3 server.
+
+## Logic that existed several times
+
+| Logic | Copies | Now |
+| --- | --- | --- |
+| Sleep with a context, polling loops | 7 functions and 3 inline | `internal/wait` |
+| A value whose changes goroutines wait for | 3 | `wait.Value` |
+| Atomic file write; directory sync | 2; 4 | `internal/durable` |
+| Pebble wrapper with its logger | 2 | `internal/kvstore` |
+| Wire call; wire handler | 4; 4 | `transport.CallWire`, `transport.BlockingWire` |
+| Strict YAML decoding | 3 | `internal/yamlfile` |
+| Check of `format_version` | 10 | `protocol.CheckFormatVersion` |
+| Lookup of a generation's configuration | 2 | `internal/logconfig` |
+| Endpoint override | 4 | `protocol.Endpoint.Override` |
+| Free ports in tests; polling in tests | 3; 6 | `internal/testutil`. Two port ranges overlapped a devnet's and an ephemeral range |
+
+A text-based duplicate finder reported 155 pairs. Of the first 60, nearly all were import blocks or wire layouts of the same shape; it found the Pebble logger and none of the other rows.
+
+Left as they are:
+
+- The directory store's Pebble wrapper turns a failed commit into an error, because its caller must stop cleanly. `kvstore` ends the process.
+- The SDK's and the ledger client's hedged calls differ in quorum, retries and what counts as a refusal.
+- The trie's test model repeats `protocoltest`'s recursive hash on another leaf type. The deterministic simulator's log has one key and stores every head, so that thousands of seeds stay cheap. The cheating branch holds only proofs.
+- The load generator's monitor guards more than its published state with its mutex, so it does not use `wait.Value`.
+- The load generator has its own Zipf sampler because `math/rand` needs an exponent above 1.
+
+## Dead code
+
+`deadcode`, with and without tests, and a search for exported names and options that only their own tests use, removed
+`SendCBOR`, `ReceiveCBOR`, `Store.ImportTile` with its mutex, and the devnet options `MaxProcs` and `ReadyTimeout`.
+`load.Workload` is reported too, but `benchmarks/peers`, a separate module, uses it.
+
+`internal/imports` tests the import rules. They already held.
