@@ -95,12 +95,12 @@ func TestEarlierFullDiskDoesNotFailTheNextSegment(t *testing.T) {
 	}))
 	log, terms := openLog(t, fileSystem, "/raft", Position{}), []uint64{0}
 	for isFull.Store(true); len(terms) <= 100; terms = append(terms, 1) {
-		requireNoError(t, log.Append([]*raftpb.Entry{makeEntry(1, uint64(len(terms)))}))
-		requireNoError(t, log.Sync())
+		testutil.RequireNoError(t, log.Append([]*raftpb.Entry{makeEntry(1, uint64(len(terms)))}))
+		testutil.RequireNoError(t, log.Sync())
 	}
 	<-refused
 	checkEntries(t, log, terms)
-	requireNoError(t, log.Close())
+	testutil.RequireNoError(t, log.Close())
 }
 
 // writeLog stores entries 1 to 100 of term 1 and returns their terms and the segment files.
