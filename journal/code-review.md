@@ -15,6 +15,7 @@ mismatches with the libraries and formats that they use. It was a reading with t
 | A JSON file of a later version was refused for its unknown fields, not for its version. `node.yaml`, scenarios and `report.json` had no version | Listing the formats for `docs/formats.md` | `protocol.DecodeVersionedJSON`; new fields |
 | A scenario or `client.yaml` with a second YAML document was not refused, unlike `node.yaml` | Comparing the three decoders | One decoder |
 | New directories (keys, data directories, the mirror's pending pages) and replaced files (verdict files, the webhook cursor) were not synced into their parent | Comparing the copies of the atomic write | `internal/durable`. No test covers the directory sync itself |
+| A log that was pruned into its last tile refused the partial entry bundle of its current checkpoint. `tlog-tiles` allows a refusal only for full bundles | The specification; reproduced | That tile was on disk anyway, and is served |
 | The directory store asked for `pebble.FormatNewest`, so a library upgrade would have converted every store irreversibly | Pebble's source | The format is pinned |
 
 Suspected and not found: request smuggling between the inline path and the general server, and lost wake-ups. Seeded tests
@@ -34,11 +35,12 @@ the target of an empty document.
 | etcd raft, asynchronous storage | Responses of an append follow its sync; the hard state is written after its entries; the commit index is clamped at load; compaction stays below the applied and synced index |
 | curve25519-voi | Single and batch verification use the same ZIP-215 options |
 | crypto/tls | `EAGAIN` is a temporary `net.Error`, so a partial record resumes |
-| C2SP | Note key ID, checkpoint text, tile paths, partial tiles, entry bundles. The origin is not the log's URL, which `tlog-tiles` recommends, because a log has several replicas and its origin must hold the descriptor's hash |
+| C2SP | Note key ID, checkpoint text, tile paths, partial tiles, entry bundles. The origin is not the log's URL, which `tlog-tiles` recommends, because a log has several replicas and its origin must hold the descriptor's hash. Bundles are not compressed, which it also recommends; they are mostly hashes and signatures |
 | S3 | Content MD5 on upload, read-back before local deletion, no credential provider that contacts another host |
 | TUF | A missing file is a 404, and no response may be reused without revalidation |
 
-The Go libraries were read in their source. The C2SP, S3 and TUF rows rest mainly on the tests with outside clients and a real S3 server.
+The Go libraries and `tlog-tiles` were read in their source. The signed note, S3 and TUF were compared from memory of their specifications,
+and rest on the tests with outside clients and a real S3 server.
 
 ## Logic that existed several times
 

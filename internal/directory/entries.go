@@ -106,7 +106,8 @@ func (s *Store) ReadEncodedEntries(begin, end uint64) (entries [][]byte, err err
 	if end > status.Head.Size {
 		return nil, protocol.Errorf(protocol.CodeNotFound, "entry %d is beyond log size %d", end-1, status.Head.Size)
 	}
-	if begin < status.FirstIndex {
+	// Prune keeps the last tile, whose partial bundle C2SP does not allow a log to refuse.
+	if begin < min(status.FirstIndex, status.getFirstNeededIndex()) {
 		return nil, status.makePrunedError(begin)
 	}
 	err = current.scanEntries(begin, end, func(index uint64, stored *storedEntry) error {

@@ -95,6 +95,14 @@ func TestLogHashesMatchTlog(t *testing.T) {
 			}
 			store = reopenStore(t, store)
 		}
+		lastBundle := (size - 1) / TileWidth * TileWidth
+		if bundle, err := store.ReadEncodedEntries(uint64(lastBundle), uint64(size)); err != nil || len(bundle) != size-lastBundle {
+			t.Fatalf("the last bundle of a pruned log of %d has %d entries, %v", size, len(bundle), err)
+		}
+		if lastBundle > 0 {
+			_, err = store.ReadEncodedEntries(uint64(lastBundle-TileWidth), uint64(lastBundle))
+			requireCode(t, err, protocol.CodePruned)
+		}
 		_, err = store.HeadAt(uint64(size) + 1)
 		requireCode(t, err, protocol.CodeNotFound)
 	}

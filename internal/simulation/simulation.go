@@ -212,7 +212,7 @@ func (r *run) buildReport(cheats []report.Cheat, checks []check.Result) (*report
 	result.SetNodeCPU(r.cpuSeconds[deployment.RoleServer], r.cpuSeconds[deployment.RoleAggregator], r.cpuSeconds[deployment.RoleValidator])
 	result.SetCheats(cheats)
 	result.AddChecks(append(checks, check.CompareExpectation(recorded, r.Scenario.Expect))...)
-	result.AddChecks(check.CheckCompletion(result.Operations.Completed, result.Operations.Offered, r.Scenario.GetMinCompletedFraction()))
+	result.AddChecks(check.CompareCompletion(result.Operations.Completed, result.Operations.Offered, r.Scenario.GetMinCompletedFraction()))
 	return result, result.Write(r.getPath(report.FileName))
 }
 

@@ -144,8 +144,8 @@ func CompareExpectation(h *history.History, expect scenario.Expect) Result {
 	return found.getResult("expect", "convicted is %t and unverified is %t", isConvicted, isUnverified)
 }
 
-// CheckCompletion fails if the load completed less than minFraction of the offered operations.
-func CheckCompletion(completedCount, offeredCount uint64, minFraction float64) Result {
+// CompareCompletion fails if the load completed less than minFraction of the offered operations.
+func CompareCompletion(completedCount, offeredCount uint64, minFraction float64) Result {
 	var found failures
 	if float64(completedCount) < minFraction*float64(offeredCount) {
 		found.addf("%d of %d offered operations completed; expect.completed_fraction is %g", completedCount, offeredCount, minFraction)

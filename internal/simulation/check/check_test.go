@@ -336,7 +336,7 @@ func TestCompareExpectation(t *testing.T) {
 
 func TestShedOperationsFailTheCompletionCheck(t *testing.T) {
 	for completedCount, hasPassed := range map[uint64]bool{1000: true, 999: true, 998: false} {
-		if result := CheckCompletion(completedCount, 1000, 0.999); result.Passed != hasPassed {
+		if result := CompareCompletion(completedCount, 1000, 0.999); result.Passed != hasPassed {
 			t.Errorf("result is %+v; expected passed %t", result, hasPassed)
 		}
 	}
