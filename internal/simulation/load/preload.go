@@ -16,9 +16,11 @@ import (
 )
 
 const (
-	// preloadWorkers batches of protocol.MaxRequestWrites are in flight at once.
-	preloadWorkers = 64
-	preloadTimeout = time.Minute
+	// preloadWorkers batches of protocol.MaxRequestWrites are in flight at once in all shards,
+	// or minPreloadWorkers in each. Servers refuse what exceeds about 20,000 writes.
+	preloadWorkers    = 64
+	minPreloadWorkers = 8
+	preloadTimeout    = time.Minute
 	// readerReceiptCount is how many receipts a scheduled client keeps; each takes about 1.7 KB.
 	readerReceiptCount = 1
 )
@@ -37,7 +39,7 @@ func (g *Generator) Preload(ctx context.Context) error {
 	var writtenCount atomic.Int64
 	stopProgress := startProgress(func() { g.printProgress("preload: %d of %d keys", writtenCount.Load(), keyCount) })
 	defer stopProgress()
-	err := runEach(ctx, len(batches), preloadWorkers, func(ctx context.Context, index int) error {
+	err := runEach(ctx, len(batches), max(minPreloadWorkers, preloadWorkers/g.config.Shard.Count), func(ctx context.Context, index int) error {
 		defer writtenCount.Add(int64(batches[index].keyCount))
 		return g.preloadBatch(ctx, batches[index])
 	})
