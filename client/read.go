@@ -93,7 +93,7 @@ func (c *Client) tryRead(ctx context.Context, queries []protocol.KeyQuery, recor
 	if count := len(views.Checkpoints); count > 0 {
 		largestView = views.Checkpoints[count-1]
 	}
-	exchange := &readExchange{request: protocol.ReadRequest{Nonce: protocol.DeriveNonce(newSalt(), largestView), Queries: queries, Views: views.List()}}
+	exchange := &readExchange{request: protocol.ReadRequest{Nonce: protocol.DeriveNonce(protocol.GenerateHash(), largestView), Queries: queries, Views: views.List()}}
 	encoded, err := c.callServer(ctx, log, protocol.RouteRead, wire.Encode(&exchange.request))
 	if err != nil {
 		return err

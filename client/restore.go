@@ -50,7 +50,7 @@ func (c *Client) loadIdentity() error {
 	case err != nil:
 		return err
 	case !found:
-		stored = identity{Ledger: c.network.ledgerID, Seed: newSalt()}
+		stored = identity{Ledger: c.network.ledgerID, Seed: protocol.GenerateHash()}
 		c.journal.putMessage(func() string { return identityKey }, &stored)
 	case stored.Ledger != c.network.ledgerID:
 		return fmt.Errorf("it belongs to ledger %s, but the genesis file is of ledger %s; use another state directory", stored.Ledger, c.network.ledgerID)

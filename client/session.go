@@ -1,7 +1,6 @@
 package client
 
 import (
-	"crypto/rand"
 	"fmt"
 	"slices"
 
@@ -67,11 +66,6 @@ func (s *session) addUnlinkedView(view protocol.Checkpoint) {
 	}
 }
 
-func newSalt() (salt protocol.Hash) {
-	_, _ = rand.Read(salt[:]) // crypto/rand.Read never returns an error
-	return salt
-}
-
 // The caller of each method below holds the mutex.
 
 // checkResponseLog returns an error unless a response from log may still be given to the application.
@@ -102,7 +96,7 @@ func (c *Client) unlinkConflicts(checkpoint protocol.Checkpoint, proven *protoco
 
 // logOperation appends to the operation log and returns the operation's number.
 func (c *Client) logOperation(operation protocol.Operation) uint64 {
-	operation.Salt = newSalt()
+	operation.Salt = protocol.GenerateHash()
 	number := c.session.FirstOperation + c.session.Operations.Size
 	c.session.Operations.Append(operation.LeafHash())
 	c.journal.putMessage(func() string { return formatKey(operationPrefix, number) }, &operation)

@@ -46,7 +46,7 @@ and rest on the tests with outside clients and a real S3 server.
 
 | Logic | Copies | Now |
 | --- | --- | --- |
-| Sleep with a context, polling loops | 7 functions and 3 inline | `internal/wait` |
+| Sleep with a context, polling loops | 8 functions and 5 inline | `internal/wait` |
 | A value whose changes goroutines wait for | 3 | `wait.Value` |
 | Atomic file write; directory sync | 2; 4 | `internal/durable` |
 | Pebble wrapper with its logger | 2 | `internal/kvstore` |
@@ -54,6 +54,7 @@ and rest on the tests with outside clients and a real S3 server.
 | Strict YAML decoding | 3 | `internal/yamlfile` |
 | Check of `format_version` | 10 | `protocol.CheckFormatVersion` |
 | Lookup of a generation's configuration | 2 | `internal/logconfig` |
+| Random 32 bytes | 4 | `protocol.GenerateHash` |
 | Endpoint override | 4 | `protocol.Endpoint.Override` |
 | Free ports in tests; polling in tests | 3; 6 | `internal/testutil`. Two port ranges overlapped a devnet's and an ephemeral range |
 

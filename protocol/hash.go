@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -23,6 +24,12 @@ const (
 
 // HashBytes returns the SHA-256 of data.
 func HashBytes(data []byte) Hash { return sha256.Sum256(data) }
+
+// GenerateHash returns 32 random bytes, such as a salt or a nonce.
+func GenerateHash() (random Hash) {
+	_, _ = rand.Read(random[:]) // crypto/rand.Read never returns an error
+	return random
+}
 
 func hashPair(prefix byte, left, right *Hash) Hash {
 	var input [1 + 2*sha256.Size]byte

@@ -31,11 +31,7 @@ type PrivateKey struct {
 }
 
 // GenerateKey returns a random key.
-func GenerateKey() *PrivateKey {
-	var seed [32]byte
-	_, _ = rand.Read(seed[:]) // crypto/rand.Read never returns an error
-	return NewKeyFromSeed(seed)
-}
+func GenerateKey() *PrivateKey { return NewKeyFromSeed(GenerateHash()) }
 
 // NewKeyFromSeed returns the RFC 8032 key for seed.
 func NewKeyFromSeed(seed [32]byte) *PrivateKey {

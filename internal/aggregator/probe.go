@@ -2,7 +2,6 @@ package aggregator
 
 import (
 	"context"
-	cryptorand "crypto/rand"
 	"math/rand/v2"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
@@ -15,13 +14,11 @@ func (a *aggregator) probeServer(ctx context.Context, view protocol.Checkpoint) 
 	if ledger == nil {
 		return errNoLedger
 	}
-	var salt protocol.Hash
-	_, _ = cryptorand.Read(salt[:]) // It never returns an error.
 	key := protocol.RegistrationPrefix + a.identity.Directory
 	if recent := a.log.recentKey.Load(); recent != nil {
 		key = *recent
 	}
-	probe, servers := audit.NewProbe(view, salt, key), ledger.listServers()
+	probe, servers := audit.NewProbe(view, protocol.GenerateHash(), key), ledger.listServers()
 	var response protocol.ReadResponse
 	if err := a.callNode(ctx, servers[rand.IntN(len(servers))], protocol.RouteRead, &probe.Request, &response); err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -65,7 +66,7 @@ func Run(ctx context.Context, remote *Remote, options Options, onStatus func(Sta
 // followLog returns nil when ctx ends or the log has a successor.
 func (m *Mirror) followLog(ctx context.Context, remote *Remote, onStatus func(Status) error) error {
 	var nextReportedEpoch uint64
-	for serverIndex, pause := 0, time.Duration(0); sleep(ctx, pause); {
+	for serverIndex, pause := 0, time.Duration(0); wait.Sleep(ctx, pause) == nil; {
 		log := remote.GetFinalState().LatestLog()
 		if log.ID != m.Log.ID {
 			return nil
@@ -90,14 +91,6 @@ func (m *Mirror) followLog(ctx context.Context, remote *Remote, onStatus func(St
 		}
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 func (m *Mirror) getStatus(log *contract.LogState) Status {

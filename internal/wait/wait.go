@@ -6,14 +6,13 @@ import (
 	"time"
 )
 
-// Sleep returns nil after duration, or earlier the cause of ctx's end.
+// Sleep waits for duration or until ctx ends. It returns nil unless ctx has ended, and then the cause.
 func Sleep(ctx context.Context, duration time.Duration) error {
 	select {
 	case <-time.After(duration):
-		return nil
 	case <-ctx.Done():
-		return context.Cause(ctx)
 	}
+	return context.Cause(ctx)
 }
 
 // Until calls check at once and then every interval, until it returns true or

@@ -59,14 +59,14 @@ func (t *trial) buildAccusations(ctx context.Context) (map[string]protocol.Evide
 	if err != nil {
 		return nil, forgedView, err
 	}
-	before, err := t.provider.fetchReceipt(ctx, newRandomHash(), session.key)
+	before, err := t.provider.fetchReceipt(ctx, protocol.GenerateHash(), session.key)
 	if err != nil {
 		return nil, forgedView, err
 	}
 	if _, err := session.updateKey(ctx, session.honest); err != nil {
 		return nil, forgedView, err
 	}
-	earlier, salt := before.response.Observe(&before.request, 0), newRandomHash()
+	earlier, salt := before.response.Observe(&before.request, 0), protocol.GenerateHash()
 	after, err := t.provider.fetchReceipt(ctx, protocol.DeriveNonce(salt, earlier.Checkpoint), session.key)
 	if err != nil {
 		return nil, forgedView, err
@@ -81,7 +81,7 @@ func (t *trial) buildAccusations(ctx context.Context) (map[string]protocol.Evide
 		return nil, forgedView, wrapCause(fmt.Sprintf("the servers gave no entry at index %d", later.Index-1), err)
 	}
 	forgedView = earlier.Checkpoint
-	forgedView.Root = newRandomHash()
+	forgedView.Root = protocol.GenerateHash()
 	misplaced := later
 	misplaced.State = earlier.State
 	_, err = session.honest.Attest(ctx)
@@ -99,7 +99,7 @@ func (t *trial) buildAccusations(ctx context.Context) (map[string]protocol.Evide
 }
 
 func (t *trial) signAttestation(clientKey *protocol.PrivateKey, view protocol.Checkpoint) *protocol.Attestation {
-	attestation := &protocol.Attestation{Log: t.provider.log.ID, Operations: protocol.TreeHead{Size: 1, Root: newRandomHash()}, Views: []protocol.Checkpoint{view}}
+	attestation := &protocol.Attestation{Log: t.provider.log.ID, Operations: protocol.TreeHead{Size: 1, Root: protocol.GenerateHash()}, Views: []protocol.Checkpoint{view}}
 	attestation.Sign(clientKey)
 	return attestation
 }
@@ -117,7 +117,7 @@ func (t *trial) sendToAggregators(ctx context.Context, attestation *protocol.Att
 // prepareReplayAttestation sends an attestation, and once its epoch has been
 // bundled sends it again to the aggregators and straight to the ledger.
 func prepareReplayAttestation(ctx context.Context, t *trial) (action, error) {
-	read, err := t.provider.fetchReceipt(ctx, newRandomHash(), t.getOwnKey(0))
+	read, err := t.provider.fetchReceipt(ctx, protocol.GenerateHash(), t.getOwnKey(0))
 	if err != nil {
 		return nil, err
 	}

@@ -119,7 +119,7 @@ func (l *lyingAggregator) selectLie(lieCount uint64) uint64 {
 // forgeCheckpoint returns the latest commitment's signature on a larger size and another root.
 func forgeCheckpoint(view ledgerView) protocol.Checkpoint {
 	forged := view.audit.LatestCommitment().Checkpoint
-	forged.Size, forged.Root = forged.Size+paddingEntryCount, newRandomHash()
+	forged.Size, forged.Root = forged.Size+paddingEntryCount, protocol.GenerateHash()
 	return forged
 }
 
@@ -239,9 +239,9 @@ func (l *lyingAggregator) answerEntries(ctx context.Context, request *protocol.E
 		return nil, errUnavailable
 	}
 	if lie == 1 {
-		page.Entries[0] = wire.Encode(&protocol.Entry{StateRoot: newRandomHash()})
+		page.Entries[0] = wire.Encode(&protocol.Entry{StateRoot: protocol.GenerateHash()})
 	} else {
-		page.Checkpoint.Root = newRandomHash()
+		page.Checkpoint.Root = protocol.GenerateHash()
 	}
 	return page, nil
 }

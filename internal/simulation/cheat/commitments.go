@@ -30,7 +30,7 @@ func (t *trial) commitToBranch(ctx context.Context, private *branch, since, view
 			cuts.Sizes = append(cuts.Sizes, seen.Commitment.Checkpoint.Size)
 		}
 	}
-	tick, err := private.appendTick(ctx, newRandomHash())
+	tick, err := private.appendTick(ctx, protocol.GenerateHash())
 	if err != nil {
 		return protocol.Transaction{}, err
 	}
@@ -59,7 +59,7 @@ func (t *trial) submitUntilSeen(ctx context.Context, submit func(ledgerView) err
 // waitForCommitmentBeyond reads from the real log, which makes it grow, until the tip has a commitment larger than size.
 func (t *trial) waitForCommitmentBeyond(ctx context.Context, size uint64) error {
 	return t.monitor.runAtEachHeight(ctx, func(view ledgerView) bool {
-		_, _ = t.provider.fetchReceipt(ctx, newRandomHash(), t.getOwnKey(0)) // the next height repeats it
+		_, _ = t.provider.fetchReceipt(ctx, protocol.GenerateHash(), t.getOwnKey(0)) // the next height repeats it
 		return view.audit.LatestCommitment().Size > size
 	})
 }

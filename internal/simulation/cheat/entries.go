@@ -60,7 +60,7 @@ func (s *invalidEntrySource) answerEntries(ctx context.Context, request *protoco
 	if len(s.responses) == maxContinuations || request.Start == 0 {
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "no entries from start %d", request.Start)
 	}
-	invalid := newBranch(s.provider, request.Start, state{root: newRandomHash()}, s.recordCheckpoint)
+	invalid := newBranch(s.provider, request.Start, state{root: protocol.GenerateHash()}, s.recordCheckpoint)
 	tick, err := invalid.appendTick(ctx, protocol.Hash{})
 	if err != nil {
 		return nil, err

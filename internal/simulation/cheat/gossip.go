@@ -14,7 +14,7 @@ import (
 func forgeAccusation(view ledgerView) audit.Accusation {
 	genuine := view.audit.LatestCommitment().Checkpoint
 	forged := genuine
-	forged.Root = newRandomHash()
+	forged.Root = protocol.GenerateHash()
 	return audit.Accusation{
 		Evidence: protocol.Evidence{Equivocation: &protocol.Equivocation{Smaller: forged, Larger: genuine}},
 		Views:    []protocol.Checkpoint{genuine},

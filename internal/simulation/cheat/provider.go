@@ -2,7 +2,6 @@ package cheat
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
@@ -88,11 +87,6 @@ func (r *receipt) getState() state {
 		results[query.Key] = r.response.Results[index]
 	}
 	return state{root: r.response.Tick.StateRoot, results: results}
-}
-
-func newRandomHash() (hash protocol.Hash) {
-	_, _ = rand.Read(hash[:]) // crypto/rand.Read never returns an error
-	return hash
 }
 
 // handleWire registers answer, which may block, for a route with a wire-encoded request and response.

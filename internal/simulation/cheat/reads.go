@@ -80,7 +80,7 @@ func prepareHiddenRollback(ctx context.Context, t *trial) (action, error) {
 	if err != nil {
 		return nil, err
 	}
-	before, err := t.provider.fetchReceipt(ctx, newRandomHash(), session.key)
+	before, err := t.provider.fetchReceipt(ctx, protocol.GenerateHash(), session.key)
 	if err != nil {
 		return nil, err
 	}

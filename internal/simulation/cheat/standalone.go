@@ -19,7 +19,7 @@ func HandleBranch(ctx context.Context, server *transport.Server, genesis *protoc
 		return err
 	}
 	provider := &provider{log: protocol.NewLog(genesis.Log.Descriptor, nil), signingKey: signingKey, servers: servers}
-	base, err := provider.fetchReceipt(ctx, newRandomHash(), keys...)
+	base, err := provider.fetchReceipt(ctx, protocol.GenerateHash(), keys...)
 	if err != nil {
 		return err
 	}

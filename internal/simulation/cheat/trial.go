@@ -118,7 +118,7 @@ func (t *trial) getOwnKey(index int) string {
 
 // forkLog starts a branch at the end of the real log, able to serve keys.
 func (t *trial) forkLog(ctx context.Context, keys ...string) (*branch, error) {
-	base, err := t.provider.fetchReceipt(ctx, newRandomHash(), keys...)
+	base, err := t.provider.fetchReceipt(ctx, protocol.GenerateHash(), keys...)
 	if err != nil {
 		return nil, err
 	}

@@ -66,7 +66,7 @@ func (t *trial) newTargetedSession(ctx context.Context, isWritten bool) (_ *targ
 }
 
 func putRandomValue(ctx context.Context, writer *load.Client, key string) (client.WriteStatus, error) {
-	value := newRandomHash()
+	value := protocol.GenerateHash()
 	return writer.Put(ctx, key, value[:])
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/simulation/load"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // prepareDropWrite gives the victim a receipt for an update that the real log
@@ -88,7 +89,7 @@ func prepareReorderWrites(ctx context.Context, t *trial) (action, error) {
 	if _, err := putRandomValue(ctx, secondWriter, secondKey); err != nil {
 		return nil, err
 	}
-	second, err := t.provider.fetchReceipt(ctx, newRandomHash(), secondKey)
+	second, err := t.provider.fetchReceipt(ctx, protocol.GenerateHash(), secondKey)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/simulation/history"
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -35,9 +36,7 @@ func (g *Generator) Drain(ctx context.Context) error {
 		state := g.monitor.getState()
 		g.printProgress("drain: waiting for the verdict of epoch %d; height %d, %s", g.lastEpoch.Load(), state.tip.Height, state.describeLastVerdict())
 	})
-	for !g.settleClients(waitCtx) && waitCtx.Err() == nil {
-		time.Sleep(drainPollInterval)
-	}
+	_ = wait.Until(waitCtx, drainPollInterval, func() (bool, error) { return g.settleClients(waitCtx), nil })
 	if stopProgress(); waitCtx.Err() != nil && ctx.Err() == nil {
 		g.printProgress("drain: timeout after %s", timeout)
 	}

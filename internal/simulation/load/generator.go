@@ -17,6 +17,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/simulation/history"
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -217,20 +218,11 @@ func (g *Generator) printProgress(format string, arguments ...any) {
 
 // startProgress calls printLine every progressInterval until the returned function is called.
 func startProgress(printLine func()) (stop func()) {
-	ticker, stopped := time.NewTicker(progressInterval), make(chan struct{})
+	ctx, cancel := context.WithCancel(context.Background())
 	var printer sync.WaitGroup
-	printer.Go(func() {
-		for {
-			select {
-			case <-ticker.C:
-				printLine()
-			case <-stopped:
-				return
-			}
-		}
-	})
+	printer.Go(func() { _ = wait.Repeat(ctx, progressInterval, func() error { printLine(); return nil }) })
 	return func() {
-		close(stopped)
+		cancel()
 		printer.Wait()
 	}
 }
