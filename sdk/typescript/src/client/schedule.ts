@@ -17,8 +17,22 @@ function findMedian<T>(items: T[], compare: (first: T, second: T) => number): T 
   return getElement([...items].sort(compare), items.length >> 1);
 }
 
+/** The end of an epoch on the monotonic clock. */
+interface Boundary {
+  epoch: number;
+  endsAt: number;
+}
+
+const lastBoundaries = new WeakMap<Context, Boundary>();
+
+/** Returns the earliest time of the next boundary if `last` is less than an epoch ago, so that failing queries do not multiply the attestations. */
+export function estimateBoundary(last: Boundary | undefined, now: number, epochMs: number): Boundary | undefined {
+  if (!last || now - last.endsAt > epochMs) return undefined;
+  return now > last.endsAt ? { epoch: last.epoch + 1, endsAt: last.endsAt + epochMs } : last;
+}
+
 /** Returns the end of the epoch on the monotonic clock: the median of 2f + 1 aggregators, which a faulty one cannot move past a correct one's. */
-async function fetchBoundary({ network, state }: Context, scope: Scope): Promise<{ epoch: number; endsAt: number }> {
+async function fetchBoundary({ network, state }: Context, scope: Scope): Promise<Boundary> {
   const group = selectGroup(getElement(network.listConfigurations(network.log.id), 0), state.key.publicKey);
   const answers = await network.nodes.callMany(scope, {
     endpoints: network.nodes.rotateEndpoints(group),
@@ -49,9 +63,9 @@ export async function waitForBoundary(context: Context, attestedEpoch: number | 
   const startedAt = performance.now();
   const sleepUntil = (time: number, epoch?: number) => scope.sleep(time - performance.now()).then(() => epoch);
   await scope.sleep(epochMs * QUERY_FRACTION);
-  const boundary = await scope
-    .run((query) => fetchBoundary(context, query), { timeoutMs: epochMs * QUERY_FRACTION })
-    .catch(() => undefined);
+  const answer = await scope.run((query) => fetchBoundary(context, query), { timeoutMs: epochMs * QUERY_FRACTION }).catch(() => undefined);
+  if (answer) lastBoundaries.set(context, answer);
+  const boundary = answer ?? estimateBoundary(lastBoundaries.get(context), performance.now(), epochMs);
   if (!boundary) return sleepUntil(startedAt + epochMs * FALLBACK_FRACTION);
   const { epoch, endsAt } = boundary;
   if (epoch + 1 === attestedEpoch && endsAt - startedAt < epochMs * EARLY_FRACTION) return sleepUntil(endsAt + epochMs, epoch + 2);
