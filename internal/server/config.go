@@ -31,7 +31,7 @@ type Config struct {
 	Voters []protocol.PublicKey `yaml:"voters"`
 	// MembershipVersion must grow with each change of Peers or Voters.
 	MembershipVersion uint64 `yaml:"membership_version,omitempty"`
-	// TickInterval is the minimum time between two batches (default 10 ms).
+	// TickInterval is the minimum time between two batches (default 6 ms).
 	TickInterval time.Duration `yaml:"tick_interval,omitempty"`
 	// ElectionTimeout is the minimum time without a leader before an election (default 400 ms).
 	ElectionTimeout time.Duration `yaml:"election_timeout,omitempty"`
@@ -55,7 +55,7 @@ func (c *Config) WatchFile(path string) { c.watchedFile = path }
 
 // normalize applies the defaults and validates the fields that node.Open does not.
 func (c *Config) normalize() error {
-	c.TickInterval = cmp.Or(c.TickInterval, 10*time.Millisecond)
+	c.TickInterval = cmp.Or(c.TickInterval, 6*time.Millisecond)
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 400*time.Millisecond)
 	c.Retention = cmp.Or(c.Retention, 7*24*time.Hour)
 	c.RaftLogBytes = cmp.Or(c.RaftLogBytes, 128<<20)
