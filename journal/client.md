@@ -22,7 +22,7 @@ The alternatives here were rejected by reasoning or arithmetic; none was built.
 | State of someone else's write | `/v1/holder` returns the entry, proven under the saved commitment | A read appends a tick, so its checkpoint is always beyond the commitment and an old write would look `receipted` |
 | Several commands on one state directory | They take turns on the file lock, and release it before waiting for `saved` or a verdict | A file per process would leave an abandoned file's views unattested |
 
-`Options.DirectAttestation` exists as the baseline against aggregation. The ledger takes 200 writes a second, so 100,000 attestations would need at least 500 s. That comparison was not run here.
+`Options.DirectAttestation` exists as the baseline against aggregation. The ledger takes 200 writes a second, so 100,000 attestations would need at least 500 s. [woodvale-tuning.md](woodvale-tuning.md) has the comparison.
 
 ## Measurements
 
