@@ -27,12 +27,15 @@ several only together; the table says which.
 
 ## Failures and wrong guesses
 
-- **Limiting dials alone caused a collapse.** After a stall, every call was hedged, every hedge canceled a call, and every cancellation closed a connection.
+- **Limiting dials alone caused a collapse.** After a stall in a shared run, the profile suggests that every call was hedged, every hedge canceled a call, and every cancellation closed a connection.
   With few dials allowed, the pools emptied: 3,000 to 8,000 operations/s for 10 s, and 27 s of client CPU in handshakes. The SDK's "hedge without canceling" still canceled the losers at the end.
 - **Allocations were not the main cost.** Halving those of verification gained about 1 µs of the 86 that a read takes. The rest is spread: 18 µs in system calls, 14 in SHA-256,
   11 in signatures that miss the cache, 14 in the allocator.
 - **A rare collection is not a harmless one.** With 1.4 GB live, marking takes 100 to 200 ms on 16 threads, none of them idle. At one collection in 10 s that delays more than 1% of the reads, which sets the p99.
   It is an artifact of holding 300,000 clients in one process, but it is counted.
+- **The distant goal did not remove the assists.** The trace still showed 0.9 to 1.6 s of them. The runtime makes any goroutine that allocates during marking scan at least 64 KiB,
+  and the generator's queue rotated through 8,000 workers. It now reuses the most recent one.
+- **2,048 connections per server instead of 1,024** was tried in one shared run, which was too disturbed to show anything.
 - **Fewer concurrent attestations only move the miss.** One shared run each: with 256 workers the read p99 during a boundary was 20 to 31 ms and the boundary took 5.1 to 5.3 s; with 768, 37 to 79 ms and 3.1 to 3.8 s.
   The machine has no spare core during a boundary. The default is 768.
 - **Not built:** a batched poller for the HTTP client; seeding the signature cache from the publishers' own signing, which would leave records that no client verified; spreading attestations in the SDK,
