@@ -19,6 +19,7 @@ import (
 // TestCluster covers the parts of package devnet that no command shows. It is
 // here because the nodes need this package's executable.
 func TestCluster(t *testing.T) {
+	t.Parallel()
 	cluster, err := devnet.Start(t.Context(), devnet.Options{
 		Directory: t.TempDir(), Executable: "tallyrod", ValidatorCount: 4, AggregatorGroupCount: 2,
 		Settings: deployment.Settings{Plaintext: true, Ledger: deployment.Ledger{BlockInterval: 100 * time.Millisecond}},

@@ -106,6 +106,7 @@ func (c *ownerCluster) killNode(n *deployment.Node) {
 // TestReplaceNodesUnderLoad replaces the leader and two aggregators, and then kills one more
 // node of each role. Both quorums then need the new nodes, which no client's genesis file lists.
 func TestReplaceNodesUnderLoad(t *testing.T) {
+	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	c.saveFile("load.yaml", replacementScenario)
 	c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte("before")})
@@ -144,6 +145,7 @@ func TestReplaceNodesUnderLoad(t *testing.T) {
 }
 
 func TestConfigureRefusesInvalidChanges(t *testing.T) {
+	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	original, absent := c.runCommand("configure"), c.prepareNode("absent").endpoint
 	for _, test := range []struct {

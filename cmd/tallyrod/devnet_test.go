@@ -17,6 +17,7 @@ import (
 const smallDevnetFlags = "--validators 4 --block-interval 50ms"
 
 func TestWritesReachAVerifiableVerdictAndSurviveARestart(t *testing.T) {
+	t.Parallel()
 	d := newTestDirectory(t)
 	supervisor, nodes := d.startDevnet(smallDevnetFlags + " --read-replicas 1")
 	_, message := d.runWithCode(exitUsage, "", "devnet --directory .")
@@ -86,6 +87,7 @@ func checkWebhookResumes(d *testDirectory) {
 }
 
 func TestNoNodeOutlivesAKilledSupervisor(t *testing.T) {
+	t.Parallel()
 	d := newTestDirectory(t)
 	d.path = d.getPath(strings.Repeat("d", 120)) // too long for a socket address
 	if err := os.Mkdir(d.path, 0o755); err != nil {

@@ -56,6 +56,7 @@ func TestProcessFaults(t *testing.T) {
 
 // The nodes directory of a devnet is the output of init, so it stands for a cluster on other machines.
 func TestControlKeyAloneInjectsNetworkFaults(t *testing.T) {
+	t.Parallel()
 	d := newTestDirectory(t)
 	d.startDevnet(smallDevnetFlags)
 	d.expectContains(d.runCommand("fault fork --depth 3 --directory nodes"), "reorganized 3 blocks")

@@ -26,6 +26,7 @@ func (c *ownerCluster) writeLines(name string, values map[string]string) {
 }
 
 func TestImportAndExport(t *testing.T) {
+	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	values := map[string]string{"large": strings.Repeat("\x00\xff", 100_000)}
 	for _, key := range []string{"a", "a/b", "A/b", "../../outside", "/absolute", "x//y", ".tallyrod/export.json", strings.Repeat("n", 300)} {

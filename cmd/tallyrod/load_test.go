@@ -41,6 +41,7 @@ func (d *testDirectory) expectCompleteLoad(output string) {
 }
 
 func TestLoadAndCheck(t *testing.T) {
+	t.Parallel()
 	directory := newTestDirectory(t)
 	directory.startDevnet("--validators 4 --block-interval 50ms")
 	directory.saveFile("boundary.yaml", fmt.Sprintf(loadScenario, "epoch_boundary"))
@@ -73,6 +74,7 @@ func TestLoadAndCheck(t *testing.T) {
 }
 
 func TestLoadServesStaleRead(t *testing.T) {
+	t.Parallel()
 	directory := newTestDirectory(t)
 	directory.startDevnet("--validators 4 --block-interval 50ms")
 	traffic := fmt.Sprintf(loadScenario, "on_close")

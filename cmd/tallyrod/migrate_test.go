@@ -181,6 +181,7 @@ func (c *ownerCluster) serveStaleRead(victim *client.Client) {
 }
 
 func TestMigrationAfterConviction(t *testing.T) {
+	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	mirrorProcess, largeValue := c.startProcess("mirror --json"), strings.Repeat("large", 20_000)
 	reader := c.openClient("client.yaml", client.Options{})
@@ -235,6 +236,7 @@ func (c *ownerCluster) getSavedSize(reader *client.Client) uint64 {
 
 // TestKeyRotation checks that a writer and a reader that run throughout lose no receipted write and never go back.
 func TestKeyRotation(t *testing.T) {
+	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	writer, reader := c.openClient("client.yaml", client.Options{}), c.openClient("client.yaml", client.Options{})
 	var last client.WriteStatus
@@ -276,6 +278,7 @@ func TestKeyRotation(t *testing.T) {
 // TestMigrationWithLaggingMirror loses the provider while the mirror is stopped. Aggregators
 // supply the saved entries or, if they have pruned them, their records.
 func TestMigrationWithLaggingMirror(t *testing.T) {
+	t.Parallel()
 	for name, retention := range map[string]time.Duration{"entries": 0, "records": time.Second} {
 		t.Run(name, func(t *testing.T) {
 			c := startOwnerCluster(t, retention)

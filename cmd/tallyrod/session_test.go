@@ -13,6 +13,7 @@ import (
 )
 
 func TestClientCommands(t *testing.T) {
+	t.Parallel()
 	d := newTestDirectory(t)
 	_, nodes := d.startDevnet(smallDevnetFlags)
 	checkWritesAndStatus(d)

@@ -68,6 +68,7 @@ func (c *ownerCluster) wipeNode(n *deployment.Node, message string) {
 }
 
 func TestEmptyNodesStartAfterPruning(t *testing.T) {
+	t.Parallel()
 	c := startOwnerCluster(t, time.Second)
 	c.restartServers(func(config *server.Config) { config.RaftLogBytes = 64 << 10 })
 	var superseded client.WriteStatus
