@@ -10,13 +10,14 @@ import (
 
 	"github.com/valyala/fasthttp"
 	"golang.org/x/sys/unix"
+
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // The inline path serves the common HTTP request, a small POST that arrives
 // whole on a persistent connection, on the poller's goroutine with shared
 // buffers. The connection's own goroutine sleeps meanwhile. It takes over for
-// any other request and for an error or a large response, so the general HTTP
-// server remains the only code that refuses a request.
+// any other request, and to send an error or a large response.
 
 const inlineResponsePrefix = "HTTP/1.1 200 OK\r\n" + allowOriginHeader + ": *\r\nContent-Type: " + contentTypeBinary + "\r\nContent-Length: "
 
@@ -165,7 +166,7 @@ func (p *poller) readInline(conn *serverConn) {
 	}
 }
 
-// startInlineCall starts a call if data is exactly one common request.
+// startInlineCall starts or refuses a call if data is exactly one common request.
 func (p *poller) startInlineCall(conn *serverConn, data []byte) bool {
 	scratch := &p.scratch
 	if scratch.source.Reset(data); scratch.reader == nil {
@@ -179,13 +180,14 @@ func (p *poller) startInlineCall(conn *serverConn, data []byte) bool {
 		return false
 	}
 	call, err := conn.server.startCall(conn, header.RequestURI(), header.ContentLength())
-	if err != nil {
-		return false
+	if protocol.HasCode(err, protocol.CodeNotFound) {
+		return false // the general server normalizes the path
+	} else if err != nil {
+		conn.sendError(0, err)
+	} else if _, err := call.readRequest(scratch.reader, header.ContentLength()); err != nil {
+		call.Fail(err)
+	} else {
+		call.route.handler(call)
 	}
-	if _, err := call.readRequest(scratch.reader, header.ContentLength()); err != nil {
-		call.finish()
-		return false
-	}
-	call.route.handler(call)
 	return true
 }
