@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/wait"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 const (
@@ -86,6 +87,10 @@ func (h hedgedCall[T]) run(ctx context.Context) (results []T, lastErr error) {
 			} else if ctx.Err() == nil {
 				if lastErr = outcome.err; h.isFatal != nil && h.isFatal(lastErr) {
 					return results, lastErr
+				}
+				// One spare node is enough. Offering the request to all would multiply the overload by their number.
+				if protocol.HasCode(lastErr, protocol.CodeOverloaded) && len(running) > h.neededCount {
+					continue
 				}
 			}
 			startNext()
