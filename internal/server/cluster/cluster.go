@@ -28,6 +28,7 @@ import (
 // Routes on the peer port. Their version is that of the messages.
 const (
 	routeRaft     = "/v1/raft/message"
+	routeRelay    = "/v1/raft/relay"
 	routeRecovery = "/v1/raft/recovery"
 	routeSnapshot = "/v1/raft/snapshot"
 )
@@ -133,6 +134,7 @@ func Open(options Options) (*Cluster, error) {
 	c.publishStoredState()
 	peers := options.Node.PeerServer
 	peers.Handle(routeRaft, transport.MaxMessageBytes, c.receiveMessage)
+	peers.Handle(routeRelay, transport.MaxMessageBytes, c.receiveRelayedAppend)
 	peers.Handle(routeRecovery, 64<<10, transport.BlockingCBOR(c.answerRecovery))
 	peers.Handle(routeSnapshot, 1<<10, transport.Blocking(c.answerSnapshot))
 	return c, nil

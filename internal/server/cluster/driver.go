@@ -31,6 +31,7 @@ type driver struct {
 	// restoredIndex is that of the last snapshot, which includes every earlier membership change.
 	restoredIndex uint64
 	ballot        ballot
+	relays        relayPlan
 }
 
 // storage completes the log as a raft.Storage.
@@ -59,7 +60,7 @@ func (c *Cluster) newDriver() (*driver, error) {
 		MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 512, MaxInflightBytes: 4 << 20,
 		MaxCommittedSizePerReady: 64 << 20, MaxUncommittedEntriesSize: 128 << 20,
 	})
-	return &driver{Cluster: c, raft: rawNode, current: *c.GetState()}, err
+	return &driver{Cluster: c, raft: rawNode, current: *c.GetState(), relays: newRelayPlan()}, err
 }
 
 func (d *driver) run(ctx context.Context) error {
@@ -72,6 +73,7 @@ func (d *driver) run(ctx context.Context) error {
 		case <-ticker.C:
 			d.raft.Tick()
 			d.reconcileMembership()
+			d.planRelays(time.Now())
 		case message := <-d.inbox:
 			d.step(message)
 			for range len(d.inbox) {
@@ -93,6 +95,7 @@ func (d *driver) run(ctx context.Context) error {
 // step passes a proposal or a peer's message to Raft, with the corrections that a lost disk makes necessary.
 func (d *driver) step(message *raftpb.Message) {
 	isAccepted := true
+	d.relays.noteSender(message.GetFrom())
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		candidate := raftlog.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}
@@ -180,6 +183,7 @@ func (d *driver) handleReady(ready raft.Ready) {
 			d.dispatch(message)
 		}
 	}
+	d.sendRelayed()
 }
 
 // dispatchAppend skips the work that a new commit index alone would cause: a
@@ -235,7 +239,7 @@ func (d *driver) dispatch(message *raftpb.Message) {
 		d.send(message)
 		d.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
 	default:
-		if !d.send(message) {
+		if !d.relays.add(message) && !d.send(message) {
 			d.raft.ReportUnreachable(message.GetTo())
 		}
 	}

@@ -1,0 +1,66 @@
+package cluster
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+func TestSilentOrLaggingReadReplicaLeavesItsGroup(t *testing.T) {
+	plan, now := newRelayPlan(), time.Now()
+	expectRelays := func(heard []uint64, isLagging map[uint64]bool, expected map[uint64]uint64) {
+		t.Helper()
+		for _, id := range heard {
+			plan.noteSender(id)
+		}
+		if plan.assignGroups([]uint64{1, 2, 3, 4}, isLagging, now); !maps.Equal(plan.relays, expected) {
+			t.Fatalf("relays are %v; expected %v", plan.relays, expected)
+		}
+		now = now.Add(relayPenalty * 2 / 3)
+	}
+	all := []uint64{1, 2, 3, 4}
+	expectRelays(all, nil, map[uint64]uint64{1: 1, 2: 1, 3: 1, 4: 4})
+	expectRelays(all[1:], nil, map[uint64]uint64{2: 2, 3: 2, 4: 4})
+	expectRelays(all, map[uint64]bool{3: true}, map[uint64]uint64{2: 2, 4: 4})
+	expectRelays(all, nil, map[uint64]uint64{1: 1, 2: 1, 4: 4})
+}
+
+func TestEqualAppendsShareOneMessageInOrder(t *testing.T) {
+	plan := newRelayPlan()
+	plan.relays = map[uint64]uint64{1: 1, 2: 1}
+	for _, pair := range [][2]uint64{{1, 10}, {2, 10}, {1, 11}, {1, 12}, {2, 11}, {2, 12}} {
+		if !plan.add(&raftpb.Message{Type: raftpb.MsgApp.Enum(), To: &pair[0], Index: &pair[1]}) {
+			t.Fatalf("the append for replica %d was not queued", pair[0])
+		}
+	}
+	if plan.add(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), To: new(uint64(2))}) || plan.add(&raftpb.Message{Type: raftpb.MsgApp.Enum(), To: new(uint64(3))}) {
+		t.Fatal("a heartbeat, or an append for a replica outside the groups, was queued")
+	}
+	indexes := map[uint64][]uint64{}
+	for _, queued := range plan.queue {
+		for _, id := range queued.recipients {
+			indexes[id] = append(indexes[id], queued.message.GetIndex())
+		}
+	}
+	if expected := []uint64{10, 11, 12}; !slices.Equal(indexes[1], expected) || !slices.Equal(indexes[2], expected) || len(plan.queue[0].recipients) != 2 {
+		t.Fatalf("indexes by recipient are %v and the first message is for %v; expected %v and both", indexes, plan.queue[0].recipients, expected)
+	}
+}
+
+func FuzzRelayedAppend(f *testing.F) {
+	f.Add(wire.Encode(&relayedAppend{[]uint64{1, 1 << 62}, []byte("message")}))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var first, second relayedAppend
+		if wire.Decode(encoded, &first) != nil {
+			return
+		}
+		if err := wire.Decode(wire.Encode(&first), &second); err != nil || !slices.Equal(first.recipients, second.recipients) {
+			t.Fatalf("recipients %v became %v with error %v", first.recipients, second.recipients, err)
+		}
+	})
+}
