@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"runtime"
+
 	"github.com/tallyrod/tallyrod/internal/directory/trie"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -28,6 +30,25 @@ type Lookup struct {
 func (s *Store) Read(key string, lookup *Lookup) error {
 	keyHash := protocol.HashKey(key)
 	return s.runReader(func(current *generation) error { return s.read(current, key, &keyHash, lookup) })
+}
+
+// Prefetch makes the next Read of each key faster. It has no other effect.
+func (s *Store) Prefetch(keyHashes []protocol.Hash) {
+	_ = s.runReader(func(current *generation) error { // Read reports the same error.
+		current.prefetch(keyHashes)
+		return nil
+	})
+}
+
+// prefetch loads the keys' paths and cached records into the processor's cache.
+func (g *generation) prefetch(keyHashes []protocol.Hash) {
+	var sum uint32
+	g.trie.Prefetch(keyHashes, func(leaf *trie.Leaf) {
+		if cached, _ := g.cache.findSlot(leaf.CacheOffset); cached != nil {
+			sum += uint32(cached.valueHash[0]) + cached.valueLength
+		}
+	})
+	runtime.KeepAlive(sum)
 }
 
 func (s *Store) read(current *generation, key string, keyHash *protocol.Hash, lookup *Lookup) error {

@@ -44,6 +44,11 @@ func (s *Store) Sequence(batch Batch, commit Commit) (*Sequenced, error) {
 		if err != nil {
 			return err
 		}
+		keyHashes := make([]protocol.Hash, len(batch.Writes))
+		for position := range batch.Writes {
+			keyHashes[position] = protocol.HashKey(batch.Writes[position].Write.Key)
+		}
+		current.prefetch(keyHashes)
 		for position := range batch.Writes {
 			if err := appender.sequenceWrite(&batch.Writes[position], batch.TimestampMillis, &result.Results[position]); err != nil {
 				return err

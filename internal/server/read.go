@@ -25,7 +25,8 @@ const (
 	maxBlobBytes     = 128 << 20
 	maxSlowCalls     = 4096
 	// readsPerWorker is the least number of proofs that pays for a goroutine.
-	readsPerWorker = 256
+	readsPerWorker   = 256
+	readsPerPrefetch = 64
 	// bufferStepBytes is the unit in which a response buffer counts against maxResponseBytes.
 	bufferStepBytes = 64 << 10
 )
@@ -34,9 +35,10 @@ var errOverloaded = protocol.Errorf(protocol.CodeOverloaded, "this replica has t
 
 // readCall is an admitted read. Applying its batch sets one of the last three fields.
 type readCall struct {
-	call    *transport.Call
-	request protocol.ReadRequest
-	leaf    protocol.Hash
+	call         *transport.Call
+	request      protocol.ReadRequest
+	leaf         protocol.Hash
+	firstKeyHash protocol.Hash
 
 	// encoded is the response with a zero signature.
 	encoded []byte
@@ -89,6 +91,7 @@ func (r *replica) admitRead(call *transport.Call) {
 		r.pendingKeys.Add(-keyCount)
 		r.refuseOverload(call)
 	default:
+		read.firstKeyHash = keyHashes[0]
 		r.reads.Add(read)
 	}
 }
@@ -130,8 +133,11 @@ func (r *replica) proveReads(own claimedSubmission, batchTree protocol.BatchTree
 		own.buffers = append(own.buffers, bufferPool.Get().(*responseBuffer))
 	}
 	prove := func(worker int) error {
-		buffer := own.buffers[worker]
-		for index := worker * readCount / workerCount; index < (worker+1)*readCount/workerCount; index++ {
+		buffer, begin, end := own.buffers[worker], worker*readCount/workerCount, (worker+1)*readCount/workerCount
+		for index := begin; index < end; index++ {
+			if (index-begin)%readsPerPrefetch == 0 {
+				r.prefetchReads(own.reads[index:min(end, index+readsPerPrefetch)])
+			}
 			read, response := own.reads[index], &buffer.answer.response
 			response.Checkpoint, response.Tick = protocol.Checkpoint{TreeHead: sequenced.Head}, sequenced.Tick.Entry
 			response.Path = protocol.BatchPath{Siblings: response.Path.Siblings[:0]}
@@ -151,6 +157,14 @@ func (r *replica) proveReads(own claimedSubmission, batchTree protocol.BatchTree
 		workers.Go(func() error { return prove(worker) })
 	}
 	return workers.Wait()
+}
+
+func (r *replica) prefetchReads(reads []*readCall) {
+	var keyHashes [readsPerPrefetch]protocol.Hash
+	for index, read := range reads {
+		keyHashes[index] = read.firstKeyHash
+	}
+	r.store.Prefetch(keyHashes[:len(reads)])
 }
 
 // proveRead completes buffer.answer, and encodes it unless it needs a blob.

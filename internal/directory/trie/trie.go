@@ -3,7 +3,12 @@
 // Any number of goroutines may call Root, Find and Prove while no update runs.
 package trie
 
-import "github.com/tallyrod/tallyrod/protocol"
+import (
+	"runtime"
+	"slices"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
 
 // The top shardBits levels are a fixed array. Each subtree below them is a
 // shard, which one goroutine can update independently of the others.
@@ -98,6 +103,39 @@ func (t *Trie) Find(keyHash *protocol.Hash) *Leaf {
 		return nil
 	}
 	return t.getLeaf(current)
+}
+
+// Prefetch loads the paths of keyHashes into the processor's cache, and calls visit with each leaf that ends one.
+// It descends prefetchWidth paths in step, so that their cache misses overlap.
+func (t *Trie) Prefetch(keyHashes []protocol.Hash, visit func(*Leaf)) {
+	const prefetchWidth = 32
+	var sum uint64
+	for group := range slices.Chunk(keyHashes, prefetchWidth) {
+		var current [prefetchWidth]reference
+		for index := range group {
+			current[index] = t.shards[GetShard(&group[index])].reference
+		}
+		for depth, hasNode := shardBits, true; hasNode; depth++ {
+			hasNode = false
+			for index := range group {
+				if node := current[index]; node.isNode() {
+					sum += uint64(t.hashes.get(uint32(node))[0][0])
+					current[index], hasNode = t.children.get(uint32(node))[getBit(&group[index], depth)], true
+				}
+			}
+		}
+		for _, end := range current[:len(group)] {
+			if end.isLeaf() {
+				sum += uint64(t.getLeaf(end).KeyHash[0]) + t.getLeaf(end).CacheOffset
+			}
+		}
+		for _, end := range current[:len(group)] {
+			if end.isLeaf() {
+				visit(t.getLeaf(end))
+			}
+		}
+	}
+	runtime.KeepAlive(sum) // The compiler must not remove the loads.
 }
 
 // Prove appends the siblings of keyHash's path to siblings. It also returns the
