@@ -213,6 +213,23 @@ func TestScheduleKeepsItsRateWhenTheBoundaryQueryFails(t *testing.T) {
 	}
 }
 
+func TestScheduleWaitsForTheBoundaryOfASlowLedger(t *testing.T) {
+	f, clock := newFixture(t), new(manualClock)
+	f.change(func() { f.millisToBoundary = 15_000 }) // The announced time recedes, as if the ledger had halted.
+	c := f.newClient(client.Options{Clock: clock})
+	for _, minAge := range []time.Duration{0, 58 * time.Second} {
+		f.get(c, "key")
+		var age time.Duration
+		for len(clock.timers) > 0 {
+			age += clock.fireTimer(t)
+		}
+		if age < minAge || age > time.Minute {
+			t.Fatalf("attested after %s; expected %s to 1m", age, minAge)
+		}
+	}
+	expectEqual(t, "attestation count", len(f.listAttestations(f.aggregators...)), 2)
+}
+
 func TestNextSessionCoversAnAbandonedOne(t *testing.T) {
 	f, clock := newFixture(t), new(manualClock)
 	c := f.newClient(client.Options{Clock: clock})

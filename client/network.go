@@ -49,9 +49,11 @@ type auditedLog struct {
 	roster    atomic.Pointer[roster]
 	convicted atomic.Bool
 	// epoch is a lower bound of the ledger's current epoch.
-	epoch         atomic.Uint64
-	boundary      sharedFetch[boundaryTime]
-	lastBoundary  atomic.Pointer[boundaryTime]
+	epoch        atomic.Uint64
+	boundary     sharedFetch[boundaryTime]
+	lastBoundary atomic.Pointer[boundaryTime]
+	// delayedEpoch is the latest epoch whose start came long after its announced time, or 0.
+	delayedEpoch  atomic.Uint64
 	progressCheck sharedFetch[protocol.Progress]
 
 	mutex    sync.Mutex

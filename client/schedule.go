@@ -15,6 +15,7 @@ const (
 	boundaryQueryDivisor = 16 // 1.9 s: from a session's first operation to the query, and the query's timeout
 	fallbackDivisor      = 4  // 7.5 s: from the first operation to the attestation if the query fails, and between retries
 	earlyDivisor         = 3  // 10 s: how much a boundary may be delayed before the client attests for it again
+	maxSessionEpochs     = 2  // 60 s: how long a slow or halted ledger can postpone an attestation
 )
 
 // boundaryTime is the end of an epoch on this process's monotonic clock.
@@ -85,10 +86,28 @@ func (l *auditedLog) planAttestation(getSessionAge func() time.Duration, atteste
 		return epochDuration/fallbackDivisor - getSessionAge(), 0
 	case boundary.epoch+1 == attestedEpoch && remaining+getSessionAge() < epochDuration/earlyDivisor:
 		return remaining + epochDuration, boundary.epoch + 2
+	case boundary.epoch+1 == attestedEpoch:
+		l.delayedEpoch.Store(attestedEpoch)
 	case remaining+getSessionAge() > epochDuration && (attestedEpoch == 0 || boundary.epoch != attestedEpoch):
 		return 0, boundary.epoch // that boundary has just passed, and its window is still open
 	}
 	return remaining, boundary.epoch + 1
+}
+
+// findFurtherDelay returns how much longer an attestation that is due at the start of epoch waits.
+// While the ledger loses slots, every announced time is early, so the client asks again before it attests.
+func (l *auditedLog) findFurtherDelay(epoch uint64, sessionAge time.Duration) time.Duration {
+	if delayed := l.delayedEpoch.Load(); epoch == 0 || delayed == 0 || epoch > delayed+1 {
+		return 0
+	}
+	epochDuration := l.network.genesis.Ledger.EpochDuration()
+	boundary, err := l.findBoundary()
+	delay := min(time.Until(boundary.at), maxSessionEpochs*epochDuration-sessionAge)
+	if err != nil || boundary.epoch >= epoch || delay < epochDuration/boundaryQueryDivisor {
+		return 0
+	}
+	l.delayedEpoch.Store(epoch)
+	return delay
 }
 
 // markUnattested records that the session has something to attest. The caller holds the mutex.
@@ -108,19 +127,31 @@ func (c *Client) scheduleAttestation() {
 	}
 	log, clock := c.log, c.options.Clock
 	startedAt, attestedEpoch := clock.Now(), c.attestedEpoch
+	getSessionAge := func() time.Duration { return clock.Now().Sub(startedAt) }
 	c.setTimer(c.network.genesis.Ledger.EpochDuration()/boundaryQueryDivisor, func(generation uint32) {
-		delay, epoch := log.planAttestation(func() time.Duration { return clock.Now().Sub(startedAt) }, attestedEpoch)
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if c.timerGeneration == generation {
-			c.setTimer(delay, func(generation uint32) {
-				c.mutex.Lock()
-				c.attestedEpoch = epoch
-				c.mutex.Unlock()
-				c.attestOnSchedule(generation)
-			})
+		delay, epoch := log.planAttestation(getSessionAge, attestedEpoch)
+		var attestIfDue func(generation uint32)
+		attestIfDue = func(generation uint32) {
+			if delay := log.findFurtherDelay(epoch, getSessionAge()); delay > 0 {
+				c.continueTimer(generation, delay, attestIfDue)
+				return
+			}
+			c.mutex.Lock()
+			c.attestedEpoch = epoch
+			c.mutex.Unlock()
+			c.attestOnSchedule(generation)
 		}
+		c.continueTimer(generation, delay, attestIfDue)
 	})
+}
+
+// continueTimer sets the attestation timer unless it was replaced after generation fired. It takes the mutex.
+func (c *Client) continueTimer(generation uint32, delay time.Duration, fire func(generation uint32)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.timerGeneration == generation {
+		c.setTimer(delay, fire)
+	}
 }
 
 // scheduleRetry attests again later if the outbox is not empty. The caller holds the mutex.
