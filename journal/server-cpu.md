@@ -1,9 +1,9 @@
 # Server CPU per operation
 
-All figures are from `BenchmarkCluster`: 3 server processes, TLS, 100,000 keys with 256-byte values, open loop for 5 s, on a 32-core
+Unless stated, figures are from `BenchmarkCluster`: 3 server processes, TLS, 100,000 keys with 256-byte values, open loop for 5 s, on a 32-core
 AMD EPYC virtual machine. The clients do not verify receipts.
 
-## Where it stands
+## The first design
 
 One run on an otherwise idle machine, 4 ms ticks:
 
@@ -21,7 +21,7 @@ calls, and the transport's flushes. In a profile of stream reads, building proof
 Over HTTP the scheduler was 31%, the connection goroutines 44%, and proofs 5%. I did not establish whether the HTTP runs were limited
 by the server or by the benchmark's 512 connections per replica and its backlog of goroutines.
 
-## What each change gained
+## Changes to the first design
 
 | Change | Result |
 | --- | --- |
@@ -34,8 +34,82 @@ by the server or by the benchmark's 512 connections per replica and its backlog 
 **Wrong guess.** I estimated the fixed cost of ticks at 0.2 cores from message counts. Waking a thread on this virtual machine costs
 far more than the message does, and a tick passes through about ten goroutines on each replica.
 
-## Not tried
+## Rounds
 
-- Aligning the replicas' submissions with the leader's batches. A read now waits for two independent intervals; aligned, a longer tick would give the same latency.
+The first design made 35,000 context switches a second, about 140 per tick, and a read waited for two unaligned intervals: its replica's and the leader's.
+Now the leader asks every replica for its submissions once per tick, and one goroutine per replica does what four did.
+
+Four builds ran at the same time, three times, at a load average near 100: `go test ./internal/server -run '^$' -bench Cluster/mix/stream -benchtime 1x`.
+
+| Build, each adding to the previous | Server CPU per operation, µs |
+| --- | --- |
+| First design with the batching poller, 4 ms ticks | 42.4, 38.5, 42.8 |
+| Rounds, 10 ms ticks | 32.9, 31.5, 33.1 |
+| The poller sleeps until 2 ms before the next round, and counts bytes as well as events to decide that it is busy | 27.7, 27.2, 28.6 |
+| A cache of publishers' expanded keys (alone, batches of 13: 33.9 to 23.7 µs per signature; batches of 100: no gain) | 27.1, 25.7, 27.7 |
+
+**Wrong guess.** I expected 60% fewer ticks to remove most switches. They fell only to 30,000 a second. Sampling the switches themselves showed the
+poller in a blocking `epoll_wait`: a few streams carry many requests in few events, so it never counted as busy. Go's monitor thread was another 29% of them.
+`perf record -p` also inflated the scheduler's share, to 22% in `finish_task_switch`; later profiles sampled whole cores.
+
+**Not adopted, one run each against 35.5 µs.** A timer slack of 250 µs or 1 ms, which slows the monitor thread, gave 32.9 and 29.5 µs, but it applies per thread
+and delays every timer. It was not repeated after the poller change. `GOMAXPROCS=2` gave 37.3 µs and twice the p99.
+
+**A cost.** An HTTP/1.1 connection carries at most one request per tick, and fewer if the client misses a round. At 10 ms, 512 connections per replica
+did not sustain 64,000 requests/s on the busy machine (p50 over 350 ms).
+
+## Tick interval against latency
+
+| `-tick-interval` | Four at once, two runs: CPU, µs | p50, ms | One at a time, one run, load average 75: CPU, µs | p50 / p99, ms |
+| --- | --- | --- | --- | --- |
+| 4 ms | 34.2, 35.3 | 11.7, 10.4 | | |
+| 5 ms | | | 38.2 | 9.2 / 20.7 |
+| 7 ms | 30.0, 31.0 | 15.1, 14.3 | 34.7 | 10.9 / 20.2 |
+| 10 ms | 27.7, 28.0 | 19.0, 17.4 | 29.9 | 13.7 / 29.0 |
+| 15 ms | 25.2, 25.4 | 24.9, 23.4 | | |
+| First design, 4 ms | | | 45.8 | 10.4 / 23.3 |
+
+**Wrong guess.** I made 10 ms the default, expecting the median to grow by half of each added millisecond. It grows by 0.9, probably because the
+signature checks, the append and the proofs of a round run in sequence and grow with it. The default is now 6 ms, which has about the first design's median.
+No run here had an idle machine, so none shows a read p99 under 20 ms.
+
+## A signature per response or per tick
+
+`go test ./protocol -run '^$' -bench ResponseSignature`, two runs. The per-tick figures include the tree and the paths.
+
+| | Per response | Per tick of 1 read | 20 | 200 | 2,000 |
+| --- | --- | --- | --- | --- | --- |
+| CPU per read, µs | 17.9, 18.6 | 18.1, 22.1 | 1.6, 1.6 | 0.52, 0.59 | 0.37, 0.39 |
+| Path bytes | 0 | 0 | 160 | 256 | 352 |
+
+A signature per response would about double the cost of a read over `stream`.
+
+## Multi-key and conditional reads
+
+60,000 keys a second, 10 ms ticks, the four at once, one run:
+
+| `Cluster/` | Server CPU per key, µs |
+| --- | --- |
+| `read/stream` | 18.9 |
+| `conditional/stream` | 19.5 |
+| `eight-keys/stream` | 15.5 |
+| `eight-keys/http` | 18.5 |
+
+Skipping a 256-byte value saves its bytes and no measurable CPU; larger values were not measured. Eight keys per request bring HTTP to the cost of a stream.
+
+## What remains
+
+The profile of the mix over `stream` before the key cache: `Sequence` 16% (Pebble's memtable 6%), signature checks 15%, read proofs 14%, frame writers 11%,
+frame readers 11%, the Go scheduler 8%, its monitor thread 3%. Over HTTP, `sendto` and `recvfrom` are 28%, which on loopback includes the client's receive path.
+
+Not tried:
+
+- Storing records lazily (directory-storage.md). Memtable inserts and flushes are 6 to 10% of the profiles.
 - Merging the Raft, log and signer goroutines while the disk is fast.
-- Sharing one range proof among the reads of a tick that name the same views.
+- Sharing one range proof among the reads of a tick that name the same views; range proofs are under 4%.
+
+## The side-by-side driver
+
+immudb's default database refuses a 31st concurrent call. Limiting the driver to 28 held it to 2,431 operations/s, so the driver creates a database that admits 512.
+etcd is most efficient when saturated: 136 to 163 µs against 174 to 201 µs at 30,000/s. The comparison uses the lower figures.
+A first Tallyrod round at 10 ms, at a load average of 240 to 320, fell seconds behind and used 32.2 µs over `stream` and 50.7 µs over HTTP. The next two used 27.7 and 29.3, and 45.5 and 47.2.
