@@ -32,9 +32,9 @@ func (c *ownerCluster) restartServers(edit func(*server.Config)) {
 	injectFault(c.T, c.cluster, devnet.Fault{Kind: devnet.FaultRestart})
 }
 
-// fillLog saves enough writes for two archives and for several segments of a short Raft log.
+// fillLog saves more writes than a snapshot or a short Raft log holds.
 func (c *ownerCluster) fillLog(prefix string) {
-	mutations := make([]client.Mutation, 2*directory.ArchiveEntries)
+	mutations := make([]client.Mutation, 5*directory.ArchiveEntries)
 	for index := range mutations {
 		mutations[index] = client.Mutation{Key: fmt.Sprint(prefix, index), Value: bytes.Repeat([]byte{'v'}, 200)}
 	}
@@ -80,8 +80,9 @@ func TestEmptyNodesStartAfterPruning(t *testing.T) {
 	c.waitUntilWritePruned(deployment.RoleAggregator, "demo/key", 2)
 
 	servers, aggregators := c.cluster.ListNodes(deployment.RoleServer), c.cluster.ListNodes(deployment.RoleAggregator)
-	c.wipeNode(servers[0], "loaded a snapshot")
+	c.wipeNode(servers[0], "copied the history of the log")
 	c.wipeNode(aggregators[0], "loaded the directory from a listing")
+	c.wipeNode(servers[2], "copied the history of the log")
 	// Both quorums now need the wiped nodes.
 	c.killNode(servers[1])
 	c.killNode(aggregators[1])
@@ -95,6 +96,10 @@ func TestEmptyNodesStartAfterPruning(t *testing.T) {
 	if status, err := reader.Network().WaitUntilSaved(ctx, superseded); superseded.State != client.WriteReceipted || status.State != client.WriteSaved {
 		t.Errorf("a pruned write went from %q to %q with error %v; expected receipted and saved", superseded.State, status.State, err)
 	}
+	var response protocol.ProofResponse
+	receipt := superseded.Receipt
+	c.expectNoError(c.newSource(servers[0])(protocol.RouteProof, &protocol.ProofRequest{Positions: []uint64{receipt.Index, receipt.Index + 1}}, &response))
+	c.expectNoError(response.Proof.VerifyInclusion(response.Checkpoint.TreeHead, receipt.Index, receipt.LeafHash))
 	c.expectContains(c.runCommand("status demo/key --version 2 --state-directory empty"), "saved")
 	c.saveFile("epoch-0.json", c.runCommand("verdicts export epoch-0"))
 	c.expectContains(c.runCommand("verify epoch-0.json --genesis genesis.json"), "consistent")

@@ -144,7 +144,7 @@ func (a *appender) commit(leafHashes []protocol.Hash, sync bool) error {
 				a.putWrite(changes, staged)
 			}
 		}
-		current.keyspace.putEntries(changes, a.next.Head.Size, entries)
+		current.logKeyspace.putEntries(changes, a.next.Head.Size, entries)
 		current.hashes.appendLeaves(leafHashes, changes)
 		a.next.Head, a.next.StateRoot, a.next.KeyCount = frontier.Head(), current.trie.Root(), current.trie.CountLeaves()
 		err = current.commit(changes, a.next, sync)

@@ -50,14 +50,15 @@ func (s *Store) DecodeArchive(first uint64, content []byte) (archive Archive, er
 		return Archive{}, fmt.Errorf("archive has %d entries from index %d; expected %d from %d", len(archive.entries), archive.first, ArchiveEntries, first)
 	}
 	for offset := range archive.entries {
-		if err := s.checkArchivedEntry(first+uint64(offset), &archive.entries[offset]); err != nil {
+		if err := s.checkCopiedEntry(first+uint64(offset), &archive.entries[offset]); err != nil {
 			return Archive{}, fmt.Errorf("archived entry %d: %w", first+uint64(offset), err)
 		}
 	}
 	return archive, nil
 }
 
-func (s *Store) checkArchivedEntry(index uint64, stored *storedEntry) error {
+// checkCopiedEntry checks an entry from outside the store against its leaf hash, and its inline value against the entry.
+func (s *Store) checkCopiedEntry(index uint64, stored *storedEntry) error {
 	expected, err := s.ReadNode(protocol.NodeID{Index: index})
 	if err != nil {
 		return err

@@ -22,14 +22,14 @@ func (k keyspace) putEntries(changes *batch, firstIndex uint64, entries []stored
 	}
 }
 
-// scanEntries visits the entries in [begin, end) without checking their hashes. It returns CodePruned at a missing one.
+// scanEntries visits the entries in [begin, end) without checking their hashes. At a missing one it returns CodePruned, or errInGap.
 func (g *generation) scanEntries(begin, end uint64, visit func(index uint64, entry *storedEntry) error) error {
 	if begin >= end {
 		return nil
 	}
-	index, isStopped := begin, false
-	_, upperBound := g.keyspace.getKindBounds(kindSegment)
-	err := g.database.scan(g.keyspace.makeSegmentKey(begin), upperBound, func(key, value []byte) error {
+	index, isStopped, hadGaps := begin, false, g.hashes.hasGaps.Load()
+	_, upperBound := g.logKeyspace.getKindBounds(kindSegment)
+	err := g.database.scan(g.logKeyspace.makeSegmentKey(begin), upperBound, func(key, value []byte) error {
 		var entries segment
 		if err := decodeStored(key, value, &entries); err != nil {
 			return err
@@ -53,6 +53,9 @@ func (g *generation) scanEntries(begin, end uint64, visit func(index uint64, ent
 		return nil
 	})
 	if err == nil && index < end && !isStopped {
+		if hadGaps {
+			return errInGap
+		}
 		return protocol.Errorf(protocol.CodePruned, "entry %d is not retained", index)
 	}
 	return err

@@ -50,8 +50,11 @@ func (k keyspace) makeTileKey(id tileID) []byte {
 
 // state is rewritten by every commit.
 type state struct {
-	keyspace keyspace
-	logID    protocol.Hash
+	// logKeyspace holds the segments and tiles. It outlasts the generation if a snapshot extends its log.
+	keyspace, logKeyspace keyspace
+	// gaps are in ascending order. Copies of a state share them, so they are never modified.
+	gaps  []gap
+	logID protocol.Hash
 	// hasValues is false for a store that holds no values.
 	hasValues bool
 	// base is the part of the log that a bootstrap skipped.
@@ -64,6 +67,8 @@ type state struct {
 func (s *state) Code(c *wire.Codec) {
 	c.Version(storageVersion)
 	wire.Enum(c, &s.keyspace, lastKeyspace)
+	wire.Enum(c, &s.logKeyspace, lastKeyspace)
+	wire.List(c, &s.gaps, maxGaps)
 	s.logID.Code(c)
 	c.Bool(&s.hasValues)
 	s.base.Code(c)

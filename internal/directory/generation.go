@@ -1,7 +1,9 @@
 package directory
 
 import (
+	"bytes"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -15,13 +17,13 @@ import (
 // generation is the whole content of a store. A Loader or Import fills the next
 // generation in its own keyspace, and one commit of the state replaces the current one.
 type generation struct {
-	database *database
-	keyspace keyspace
-	state    atomic.Pointer[state]
-	hashes   *hashTree
-	trie     *trie.Trie
-	cache    *recordCache
-	registry registry
+	database              *database
+	keyspace, logKeyspace keyspace
+	state                 atomic.Pointer[state]
+	hashes                *hashTree
+	trie                  *trie.Trie
+	cache                 *recordCache
+	registry              registry
 }
 
 func (g *generation) free() {
@@ -41,18 +43,26 @@ func (g *generation) commit(changes *batch, next *state, sync bool) error {
 		return err
 	}
 	g.hashes.size.Store(next.Head.Size)
+	g.hashes.hasGaps.Store(len(next.gaps) > 0)
 	g.state.Store(next)
 	return nil
 }
 
-// activate makes next the current generation, durably, and deletes every other. The caller is the writer.
-func (s *Store) activate(next *generation) error {
-	changes := s.database.newBatch()
-	begin, end := next.keyspace.getBounds()
-	if next.keyspace > 1 {
-		changes.deleteRange([]byte{1}, begin)
+// activate makes next the current generation, durably and with changes, and deletes every other. The caller is the writer.
+func (s *Store) activate(next *generation, changes *batch) error {
+	// bounds alternate between the beginning and the end of a range to delete.
+	bounds := [][]byte{{1}, {byte(lastKeyspace) + 1, 0}}
+	keep := func(begin, end []byte) { bounds = append(bounds, begin, end) }
+	if keep(next.keyspace.getBounds()); next.logKeyspace != next.keyspace {
+		keep(next.logKeyspace.getKindBounds(kindSegment))
+		keep(next.logKeyspace.getKindBounds(kindTile))
 	}
-	changes.deleteRange(end, []byte{byte(lastKeyspace) + 1, 0})
+	slices.SortFunc(bounds, bytes.Compare)
+	for deleted := range slices.Chunk(bounds, 2) {
+		if !bytes.Equal(deleted[0], deleted[1]) {
+			changes.deleteRange(deleted[0], deleted[1])
+		}
+	}
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	if err := next.commit(changes, next.state.Load(), true); err != nil {
@@ -67,8 +77,8 @@ func (s *Store) activate(next *generation) error {
 // loadGeneration rebuilds the memory structures from disk and checks them against stored.
 func (s *Store) loadGeneration(stored state) (*generation, error) {
 	loaded := &generation{
-		database: s.database, keyspace: stored.keyspace,
-		hashes: newHashTree(s.database, stored.keyspace, stored.base),
+		database: s.database, keyspace: stored.keyspace, logKeyspace: stored.logKeyspace,
+		hashes: newHashTree(s.database, stored.logKeyspace, stored.base),
 		trie:   trie.New(), cache: newRecordCache(s.options.CacheBytes),
 		registry: registry{map[registrationID]*protocol.Write{}, map[string]*protocol.Write{}},
 	}
@@ -79,6 +89,7 @@ func (s *Store) loadGeneration(stored state) (*generation, error) {
 		}
 	}
 	stored.KeyCount, stored.BaseSize = loaded.trie.CountLeaves(), stored.base.Size
+	stored.setGaps(stored.gaps)
 	loaded.state.Store(&stored)
 	return loaded, nil
 }

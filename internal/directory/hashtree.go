@@ -57,8 +57,10 @@ type hashTree struct {
 	keyspace keyspace
 	base     protocol.Frontier
 	size     atomic.Uint64
-	recent   [tileLevelCount][recentTileCount]atomic.Pointer[tile]
-	cached   *lru.Cache[tileID, *tile]
+	// hasGaps says that a tile may be absent or incomplete until Backfill copies it.
+	hasGaps atomic.Bool
+	recent  [tileLevelCount][recentTileCount]atomic.Pointer[tile]
+	cached  *lru.Cache[tileID, *tile]
 }
 
 func newHashTree(database *database, keyspace keyspace, base protocol.Frontier) *hashTree {
@@ -182,6 +184,7 @@ func (t *hashTree) getTile(id tileID) (*tile, error) {
 	if cached, found := t.cached.Get(id); found {
 		return cached, nil
 	}
+	hadGaps := t.hasGaps.Load()
 	root, err := t.readNode(id.getRoot())
 	if err != nil {
 		return nil, err
@@ -194,6 +197,14 @@ func (t *hashTree) getTile(id tileID) (*tile, error) {
 	if !found && id.index < t.base.Size>>id.getRoot().Level {
 		return nil, t.makePrunedError()
 	}
+	if hadGaps && len(bottomRow) < TileWidth {
+		return nil, errInGap
+	}
+	return t.cacheTile(id, bottomRow, root)
+}
+
+// cacheTile expands a full tile and checks it against root, which is from its parent.
+func (t *hashTree) cacheTile(id tileID, bottomRow tileHashes, root protocol.Hash) (*tile, error) {
 	loaded := expandTile(id, bottomRow, t.base)
 	if loaded.nodes[1] != root {
 		return nil, corruptf("tile %d of level %d does not hash to its parent node", id.index, id.level)

@@ -13,14 +13,8 @@ import (
 // deletions, so it may run in its own goroutine.
 func (s *Store) Prune(belowIndex uint64) error {
 	err := s.runWriter(func(current *generation) error {
-		next := *current.state.Load()
-		// The previous call kept at most one tile of entries below FirstIndex.
-		begin := next.FirstIndex - min(next.FirstIndex, TileWidth)
-		next.FirstIndex = max(next.FirstIndex, min(belowIndex, next.Head.Size))
-		changes := s.database.newBatch()
-		if end := min(next.FirstIndex, next.getFirstNeededIndex()); begin < end {
-			changes.deleteRange(current.keyspace.makeSegmentKey(begin), current.keyspace.makeSegmentKey(end))
-		}
+		next, changes := *current.state.Load(), s.database.newBatch()
+		next.raiseFirstIndex(changes, belowIndex)
 		return current.commit(changes, &next, false)
 	})
 	if err != nil {
@@ -30,6 +24,19 @@ func (s *Store) Prune(belowIndex uint64) error {
 		return err
 	}
 	return s.deleteUnreferencedBlobs()
+}
+
+// raiseFirstIndex adds the deletion of the entries below belowIndex to changes.
+func (s *state) raiseFirstIndex(changes *batch, belowIndex uint64) {
+	if belowIndex <= s.FirstIndex {
+		return
+	}
+	// The previous call kept at most one tile of entries below FirstIndex.
+	begin := s.FirstIndex - min(s.FirstIndex, TileWidth)
+	s.FirstIndex = min(belowIndex, s.Head.Size)
+	if end := min(s.FirstIndex, s.getFirstNeededIndex()); begin < end {
+		changes.deleteRange(s.logKeyspace.makeSegmentKey(begin), s.logKeyspace.makeSegmentKey(end))
+	}
 }
 
 // blobReference is the database key of kindBlobReference.

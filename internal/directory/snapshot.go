@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"io/fs"
 	"slices"
 	"sync"
 
@@ -31,9 +30,11 @@ const (
 	frameHeaderBytes  = 9
 	maxFrameKeyBytes  = blobReferenceBytes
 	streamBufferBytes = 256 << 10
+	// snapshotTailEntries is the length of the log's end in a snapshot. Backfill copies the rest.
+	snapshotTailEntries = 16 * TileWidth
 )
 
-// Snapshot is the whole content of a store at one moment.
+// Snapshot is the state of a store at one moment.
 type Snapshot struct {
 	store     *Store
 	state     *state
@@ -69,41 +70,68 @@ func (n *Snapshot) Close() (err error) {
 	return err
 }
 
-// Export writes the snapshot, with its blobs, as the stream that Import reads.
+// Export writes the stream that Import reads: the records with their blobs, and the end of the log.
 func (n *Snapshot) Export(destination io.Writer) error {
 	checksum := sha256.New()
 	output := bufio.NewWriterSize(io.MultiWriter(destination, checksum), streamBufferBytes)
-	if err := writeFrame(output, frameState, nil, wire.Encode(n.state)); err != nil {
-		return err
+	exported := *n.state
+	tailBegin := exported.Head.Size - min(exported.Head.Size, snapshotTailEntries)
+	if count := len(exported.gaps); count > 0 {
+		tailBegin = max(tailBegin, exported.gaps[count-1].end)
 	}
+	if exported.gaps = nil; tailBegin > 0 {
+		exported.gaps = []gap{{0, tailBegin}}
+	}
+	err := writeFrame(output, frameState, nil, wire.Encode(&exported))
 	var lastBlob protocol.Hash
-	begin, end := n.state.keyspace.getBounds()
-	err := scanReader(n.pebble, begin, end, func(key, value []byte) error {
-		if len(key) == blobReferenceBytes && key[1] == kindBlobReference && blobReference(key).getValueHash() != lastBlob {
-			lastBlob = blobReference(key).getValueHash()
-			if err := n.exportBlob(output, lastBlob); err != nil {
-				return err
-			}
+	exportRange := func(begin, end []byte) {
+		if err != nil {
+			return
 		}
-		return writeFrame(output, framePair, key[1:], value)
-	})
+		err = scanReader(n.pebble, begin, end, func(key, value []byte) error {
+			if len(key) == blobReferenceBytes && key[1] == kindBlobReference && blobReference(key).getValueHash() != lastBlob {
+				if isExported, err := n.exportBlob(output, key, value, tailBegin); err != nil {
+					return err
+				} else if isExported {
+					lastBlob = blobReference(key).getValueHash()
+				}
+			}
+			return writeFrame(output, framePair, key[1:], value)
+		})
+	}
+	for _, kind := range []byte{kindBlobReference, kindRegistration, kindRecord} {
+		exportRange(exported.keyspace.getKindBounds(kind))
+	}
+	log := exported.logKeyspace
+	exportRange(log.makeSegmentKey(tailBegin), log.makeSegmentKey(exported.Head.Size))
+	for level := range uint8(tileLevelCount) {
+		exportRange(log.makeTileKey(getPartialTile(level, tailBegin)), log.makeTileKey(tileID{level: level + 1}))
+	}
 	if err := errors.Join(err, output.Flush()); err != nil {
 		return err
 	}
 	return errors.Join(writeFrame(output, frameChecksum, nil, checksum.Sum(nil)), output.Flush())
 }
 
-func (n *Snapshot) exportBlob(output *bufio.Writer, hash protocol.Hash) error {
-	if shared, isShared := n.store.blobs.(SharedBlobStore); isShared {
-		if _, err := shared.GetLocal(hash); errors.Is(err, fs.ErrNotExist) {
-			return writeFrame(output, frameShared, nil, []byte(shared.GetLocation()))
-		}
+// exportBlob writes the blob of reference, unless that is superseded and its entry is before tailBegin.
+func (n *Snapshot) exportBlob(output *bufio.Writer, reference blobReference, encodedLinks []byte, tailBegin uint64) (isExported bool, err error) {
+	var position links
+	var record storedRecord
+	recordKey := n.state.keyspace.makeHashKey(kindRecord, reference.getKeyHash())
+	err = scanReader(n.pebble, recordKey, append(recordKey, 0), func(key, value []byte) error { return decodeStored(key, value, &record) })
+	if err := errors.Join(err, decodeStored(reference, encodedLinks, &position)); err != nil {
+		return false, err
 	}
-	blob, err := n.store.loadValue(&protocol.Write{ValueHash: hash}, storedValue{length: protocol.MaxValueBytes})
+	if record.write.Version > reference.getVersion() && position.entry <= tailBegin {
+		return false, nil
+	}
+	blob, location, err := n.store.loadUnsharedBlob(reference.getValueHash())
 	if err != nil {
-		return err
+		return false, err
+	} else if location != "" {
+		return true, writeFrame(output, frameShared, nil, []byte(location))
 	}
-	return writeFrame(output, frameBlob, nil, blob)
+	return true, writeFrame(output, frameBlob, nil, blob)
 }
 
 // writeFrame checks only the last write, because a bufio.Writer repeats its first error.
@@ -142,9 +170,9 @@ func (r *frameReader) readFrame() (frameType byte, key, value []byte, err error)
 	return header[0], r.buffer[:keyBytes], r.buffer[keyBytes:], nil
 }
 
-// Import durably replaces the content of the store, metadata included, with an
-// exported snapshot of the same log, after verifying it as Open does. After an
-// error or a crash the store keeps its previous content.
+// Import durably replaces the records and the metadata with those of an exported
+// snapshot of the same log, after verifying it as Open does. The store keeps the part
+// of the log that it has. After an error or a crash it keeps its previous content.
 func (s *Store) Import(source io.Reader) error {
 	reader := frameReader{input: bufio.NewReaderSize(source, streamBufferBytes), checksum: sha256.New()}
 	frameType, _, value, err := reader.readFrame()
@@ -158,10 +186,14 @@ func (s *Store) Import(source io.Reader) error {
 	if err := s.checkState(&next); err != nil {
 		return err
 	}
+	if len(next.gaps) > 1 || (len(next.gaps) == 1 && (next.gaps[0].begin > 0 || next.gaps[0].end > next.getFirstNeededIndex())) {
+		return wrongData(fmt.Errorf("snapshot of size %d has gaps %v; expected at most one, from index 0", next.Head.Size, next.gaps))
+	}
 	staging, err := s.beginStaging()
 	if err != nil {
 		return err
 	}
+	staging.keepsLog = true
 	defer staging.end()
 	if err := staging.importFrames(&reader); err != nil {
 		return err

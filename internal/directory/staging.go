@@ -13,6 +13,8 @@ type staging struct {
 	store    *Store
 	keyspace keyspace
 	changes  *batch
+	// keepsLog makes finish add the current generation's log to the staged one.
+	keepsLog bool
 	isEnded  bool
 }
 
@@ -23,6 +25,9 @@ func (s *Store) beginStaging() (*staging, error) {
 			return errors.New("another Loader or Import is running")
 		}
 		s.isStaging, next.keyspace = true, current.keyspace%lastKeyspace+1
+		if next.keyspace == current.logKeyspace {
+			next.keyspace = next.keyspace%lastKeyspace + 1
+		}
 		next.changes.deleteRange(next.keyspace.getBounds())
 		return nil
 	})
@@ -43,7 +48,7 @@ func (t *staging) flush(minimumBytes int) error {
 
 // finish verifies the staged data against next, and replaces the store's content with it.
 func (t *staging) finish(next state, metadata []byte) error {
-	next.keyspace = t.keyspace
+	next.keyspace, next.logKeyspace = t.keyspace, t.keyspace
 	if err := errors.Join(next.setMetadata(metadata), t.store.checkState(&next), t.flush(0)); err != nil {
 		return err
 	}
@@ -53,7 +58,16 @@ func (t *staging) finish(next state, metadata []byte) error {
 	} else if err != nil {
 		return err
 	}
-	if err = t.store.runWriter(func(*generation) error { return t.store.activate(loaded) }); err != nil {
+	err = t.store.runWriter(func(current *generation) error {
+		changes := t.store.database.newBatch()
+		if t.keepsLog {
+			if err := loaded.adoptLog(current, changes); err != nil {
+				return err
+			}
+		}
+		return t.store.activate(loaded, changes)
+	})
+	if err != nil {
 		loaded.free()
 	}
 	return err

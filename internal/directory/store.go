@@ -53,7 +53,9 @@ type Status struct {
 	FirstIndex uint64
 	// BaseSize is the number of leaf hashes that a bootstrap skipped.
 	BaseSize uint64
-	KeyCount uint64
+	// MissingCount is the number of entries whose hashes Backfill has yet to copy after an Import.
+	MissingCount uint64
+	KeyCount     uint64
 	// Checkpoint is the latest one under which Replay or a Loader stored entries,
 	// or zero. It is larger than Head if entries under it are missing or invalid.
 	Checkpoint protocol.Checkpoint
@@ -120,7 +122,7 @@ func (s *Store) load() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := s.activate(loaded); err != nil {
+	if err := s.activate(loaded, s.database.newBatch()); err != nil {
 		loaded.free()
 		return err
 	}
@@ -128,7 +130,7 @@ func (s *Store) load() (err error) {
 }
 
 func (s *Store) makeEmptyState(keyspace keyspace) state {
-	empty := state{keyspace: keyspace, logID: s.options.Log.ID, hasValues: !s.options.OmitValues}
+	empty := state{keyspace: keyspace, logKeyspace: keyspace, logID: s.options.Log.ID, hasValues: !s.options.OmitValues}
 	empty.Head = new(protocol.Frontier).Head()
 	return empty
 }

@@ -2,7 +2,9 @@ package directory
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -42,6 +44,17 @@ func (s *Store) loadValue(write *protocol.Write, stored storedValue) ([]byte, er
 		return nil, corruptf("%s", err.Error())
 	}
 	return value, nil
+}
+
+// loadUnsharedBlob returns a checked blob for another replica, or else the location of the shared storage that has it.
+func (s *Store) loadUnsharedBlob(hash protocol.Hash) (blob []byte, location string, err error) {
+	if shared, isShared := s.blobs.(SharedBlobStore); isShared {
+		if _, err := shared.GetLocal(hash); errors.Is(err, fs.ErrNotExist) {
+			return nil, shared.GetLocation(), nil
+		}
+	}
+	blob, err = s.loadValue(&protocol.Write{ValueHash: hash}, storedValue{length: protocol.MaxValueBytes})
+	return blob, "", err
 }
 
 // putRecord adds record to changes, with the reference that keeps its blob.

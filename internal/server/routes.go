@@ -40,6 +40,7 @@ func (r *replica) registerRoutes() {
 	peers.Handle(routeCollect, roundNumberBytes, r.scheduler.receiveCollect)
 	peers.Handle(routeCollected, roundNumberBytes, r.scheduler.receiveCollected)
 	peers.Handle(routeRoot, maxQueryBytes, r.signer.receiveReport)
+	peers.Handle(routeHistory, maxQueryBytes, transport.BlockingWire(r.answerHistory))
 	peers.Handle(routeServing, 0, r.answerServing)
 }
 

@@ -157,7 +157,7 @@ func (r *replica) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, task := range []func(context.Context) error{
 		r.node.Serve, r.cluster.Run, r.signer.run, r.ledger.run, r.checkHistory, r.monitorAvailability, r.enforceRetention, r.reloadMembership,
-		r.sequencer.resendSubmissions, r.scheduler.run, r.uploadValues,
+		r.sequencer.resendSubmissions, r.scheduler.run, r.uploadValues, r.backfillLog,
 	} {
 		group.Go(func() error { return task(ctx) })
 	}

@@ -42,6 +42,8 @@ type Status struct {
 	Size uint64 `json:"size"`
 	// Recovering is true until the replica may vote and sign.
 	Recovering bool `json:"recovering"`
+	// MissingEntries counts the old entries that the replica is still copying after a snapshot. It serves meanwhile.
+	MissingEntries uint64 `json:"missing_entries"`
 	// Reason says why the replica does not serve requests; it is empty when it does.
 	Reason string `json:"reason,omitempty"`
 	// Voters are those of the committed membership.
@@ -53,6 +55,7 @@ func (r *replica) getStatus() Status {
 	status := Status{
 		PublicKey: r.key, Role: RoleReadReplica, Leader: state.Leader, Term: state.Term, Size: r.signer.getCheckpoint().Size,
 		Recovering: state.IsRecovering || !r.isHistoryChecked.Load(), Voters: r.cluster.GetMembership().Voters,
+		MissingEntries: r.store.GetStatus().MissingCount,
 	}
 	if state.Leader == r.key {
 		status.Role = RoleLeader

@@ -1,0 +1,62 @@
+package server
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/wait"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const (
+	routeHistory = "/v1/server/history"
+	// backfillTimeout allows for a value of the largest size at 1 MB/s.
+	backfillTimeout = 20 * time.Second
+	// backfillWarningDelay is how long every peer may fail before that is logged.
+	backfillWarningDelay = time.Minute
+)
+
+func (r *replica) answerHistory(_ context.Context, request *directory.HistoryRequest) (wire.Message, error) {
+	return r.store.AnswerHistory(request)
+}
+
+// backfillLog copies the entries and hashes that a snapshot left out. It asks one peer until that fails.
+func (r *replica) backfillLog(ctx context.Context) error {
+	peerIndex, progressTime := rand.IntN(protocol.MaxServers), time.Now()
+	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; {
+		start, keys := time.Now(), r.node.PeerKeys()
+		if delay = monitorInterval; r.store.GetStatus().MissingCount == 0 || len(keys) == 0 {
+			progressTime = start
+			continue
+		}
+		err := r.store.Backfill(func(request *directory.HistoryRequest) (*directory.HistoryPage, error) {
+			return r.fetchHistory(ctx, keys[peerIndex%len(keys)], request)
+		})
+		if err != nil {
+			if peerIndex++; time.Since(progressTime) > backfillWarningDelay {
+				progressTime = start
+				r.node.Logger.Error("no peer provides the missing part of the log", "missing_entries", r.store.GetStatus().MissingCount, "error", err)
+			}
+			continue
+		}
+		// A pause as long as the page took leaves half of the disk's time to the batches.
+		if delay, progressTime = time.Since(start), start; r.store.GetStatus().MissingCount == 0 {
+			r.node.Logger.Info("copied the history of the log")
+		}
+	}
+	return nil
+}
+
+func (r *replica) fetchHistory(ctx context.Context, key protocol.PublicKey, request *directory.HistoryRequest) (*directory.HistoryPage, error) {
+	peer, page := r.node.Peer(key), new(directory.HistoryPage)
+	if peer == nil {
+		return nil, protocol.Errorf(protocol.CodeUnavailable, "replica %s is no longer a peer", key)
+	}
+	ctx, cancel := context.WithTimeout(ctx, backfillTimeout)
+	defer cancel()
+	return page, transport.CallWire(ctx, peer, routeHistory, request, page)
+}
