@@ -5,7 +5,6 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/directory/trie"
 	"github.com/tallyrod/tallyrod/protocol"
-	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // maxBatchEntries keeps the uncommitted tiles of one batch within recentTileCount.
@@ -30,7 +29,6 @@ type appender struct {
 	// latest maps a key hash to the position in entries of its latest write.
 	latest        map[protocol.Hash]int
 	registrations map[string]*protocol.Write
-	buffer        []byte
 }
 
 // newAppender starts a batch of at most entryCount entries. The caller is the writer.
@@ -51,37 +49,28 @@ func (s *Store) newAppender(current *generation, entryCount int, commit Commit) 
 // getNextIndex returns the log index of the next staged entry.
 func (a *appender) getNextIndex() uint64 { return a.next.Head.Size + uint64(len(a.entries)) }
 
-// findLeaf returns the leaf of keyHash after the staged entries; only KeyHash is set for a new key.
-func (a *appender) findLeaf(keyHash protocol.Hash) trie.Leaf {
-	if position, found := a.latest[keyHash]; found {
-		return a.entries[position].leaf
+// checkWrite applies the transition rule after the staged entries, and updates prepared.leaf to their result.
+func (a *appender) checkWrite(write *protocol.Write, prepared *preparedWrite) error {
+	if position, found := a.latest[prepared.leaf.KeyHash]; found {
+		prepared.leaf = a.entries[position].leaf
 	}
-	if leaf := a.current.trie.Find(&keyHash); leaf != nil {
-		return *leaf
-	}
-	return trie.Leaf{TrieLeaf: protocol.TrieLeaf{KeyHash: keyHash}}
-}
-
-// checkWrite applies the transition rule after the staged entries, and returns the key's leaf before write.
-func (a *appender) checkWrite(write *protocol.Write) (trie.Leaf, error) {
-	leaf, name := a.findLeaf(protocol.HashKey(write.Key)), getPublisherName(write.Key)
+	name := getPublisherName(write.Key)
 	registration, found := a.registrations[name]
 	if !found {
 		registration = a.current.registry.current[name]
 	}
-	return leaf, a.store.options.Log.CheckWrite(write, leaf.Version, registration)
+	return a.store.options.Log.CheckWrite(write, prepared.leaf.Version, registration)
 }
 
 // stageWrite stages an entry whose write passed checkWrite. encoded is nil if the state root is not known yet.
-func (a *appender) stageWrite(entry *protocol.Entry, encoded []byte, leaf trie.Leaf, value []byte) error {
-	write := entry.Write
+func (a *appender) stageWrite(entry *protocol.Entry, encoded []byte, prepared *preparedWrite, value []byte) error {
+	write, leaf := entry.Write, prepared.leaf
 	storedValue, err := a.store.storeValue(write, value)
 	if err != nil {
 		return err
 	}
 	stored := storedEntry{encoded, links{leaf.EntryLink, leaf.SkipLink}, storedValue}
-	a.buffer = wire.Append(a.buffer[:0], write)
-	leaf.RecordHash, leaf.Version, leaf.EntryLink = protocol.HashBytes(a.buffer), write.Version, a.getNextIndex()+1
+	leaf.RecordHash, leaf.Version, leaf.EntryLink = prepared.recordHash, write.Version, a.getNextIndex()+1
 	if write.Version%skipInterval == 0 {
 		leaf.SkipLink = leaf.EntryLink
 	}
@@ -137,11 +126,13 @@ func (a *appender) commit(leafHashes []protocol.Hash, sync bool) error {
 	frontier, err := readFrontier(a.next.Head.Size, current.hashes.readNode)
 	if err == nil {
 		entries := make([]storedEntry, len(a.entries))
+		writeCount := 0
 		for position := range a.entries {
 			staged := &a.entries[position]
 			frontier.Append(leafHashes[position])
 			if entries[position] = staged.stored; staged.entry.Write != nil {
-				a.putWrite(changes, staged)
+				a.putWrite(changes, staged, current.trie.GetUpdatedLeaf(writeCount))
+				writeCount++
 			}
 		}
 		current.logKeyspace.putEntries(changes, a.next.Head.Size, entries)
@@ -153,7 +144,7 @@ func (a *appender) commit(leafHashes []protocol.Hash, sync bool) error {
 	return err
 }
 
-func (a *appender) putWrite(changes *batch, staged *stagedEntry) {
+func (a *appender) putWrite(changes *batch, staged *stagedEntry, leaf *trie.Leaf) {
 	current, write, value := a.current, staged.entry.Write, staged.stored.value
 	current.keyspace.putRegistration(changes, write)
 	current.registry.setCurrent(write)
@@ -162,6 +153,5 @@ func (a *appender) putWrite(changes *batch, staged *stagedEntry) {
 	}
 	record := storedRecord{*write, links{staged.leaf.EntryLink, staged.leaf.SkipLink}, value}
 	current.keyspace.putRecord(changes, &staged.leaf.KeyHash, &record)
-	leaf := current.trie.Find(&staged.leaf.KeyHash)
 	leaf.CacheOffset = current.cache.put(leaf.CacheOffset, write, value)
 }

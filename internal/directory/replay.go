@@ -128,24 +128,28 @@ func decodeSignedEntries(log *protocol.Log, encoded []protocol.Bytes) []protocol
 // stagePage stages the entries before the first that breaks a rule other than the state root's.
 func (a *appender) stagePage(page *page) error {
 	entries := decodeSignedEntries(a.store.options.Log, page.Entries)
+	getValue := func(offset int) []byte {
+		if !a.next.hasValues {
+			return nil
+		}
+		return page.Values[offset]
+	}
+	prepared := a.prepareWrites(len(entries), a.next.hasValues, func(offset int) (*protocol.Write, []byte) {
+		return entries[offset].Write, getValue(offset)
+	})
 	for offset := range entries {
 		entry := &entries[offset]
 		if entry.Write == nil {
 			a.stageTick(entry, page.Entries[offset])
 			continue
 		}
-		leaf, violation := a.checkWrite(entry.Write)
-		if violation != nil {
+		if a.checkWrite(entry.Write, &prepared[offset]) != nil {
 			break
 		}
-		var value []byte
-		if a.next.hasValues {
-			value = page.Values[offset]
-			if err := checkValue(entry.Write, value); err != nil {
-				return wrongData(err)
-			}
+		if err := prepared[offset].valueErr; err != nil {
+			return wrongData(err)
 		}
-		if err := a.stageWrite(entry, page.Entries[offset], leaf, value); err != nil {
+		if err := a.stageWrite(entry, page.Entries[offset], &prepared[offset], getValue(offset)); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/tallyrod/tallyrod/protocol"
@@ -44,13 +45,11 @@ func (s *Store) Sequence(batch Batch, commit Commit) (*Sequenced, error) {
 		if err != nil {
 			return err
 		}
-		keyHashes := make([]protocol.Hash, len(batch.Writes))
+		prepared := appender.prepareWrites(len(batch.Writes), true, func(position int) (*protocol.Write, []byte) {
+			return &batch.Writes[position].Write, batch.Writes[position].Value
+		})
 		for position := range batch.Writes {
-			keyHashes[position] = protocol.HashKey(batch.Writes[position].Write.Key)
-		}
-		current.prefetch(keyHashes)
-		for position := range batch.Writes {
-			if err := appender.sequenceWrite(&batch.Writes[position], batch.TimestampMillis, &result.Results[position]); err != nil {
+			if err := appender.sequenceWrite(&batch.Writes[position], &prepared[position], batch.TimestampMillis, &result.Results[position]); err != nil {
 				return err
 			}
 		}
@@ -71,16 +70,13 @@ func (s *Store) Sequence(batch Batch, commit Commit) (*Sequenced, error) {
 	return result, nil
 }
 
-func (a *appender) sequenceWrite(record *protocol.WriteWithValue, timestampMillis uint64, result *WriteResult) error {
-	leaf, refusal := a.checkWrite(&record.Write)
-	if refusal == nil {
-		refusal = checkValue(&record.Write, record.Value)
-	}
+func (a *appender) sequenceWrite(record *protocol.WriteWithValue, prepared *preparedWrite, timestampMillis uint64, result *WriteResult) error {
+	refusal := cmp.Or(a.checkWrite(&record.Write, prepared), prepared.valueErr)
 	if result.Refusal = refusal; refusal != nil {
 		return nil //nolint:nilerr // A refusal is a result, not a fault.
 	}
 	result.Index, result.Entry = a.getNextIndex(), protocol.Entry{TimestampMillis: timestampMillis, Write: &record.Write}
-	return a.stageWrite(&result.Entry, nil, leaf, record.Value)
+	return a.stageWrite(&result.Entry, nil, prepared, record.Value)
 }
 
 // encodeEntries completes the staged entries with their state roots and returns their leaf hashes.

@@ -10,13 +10,14 @@ import (
 
 // parallelThreshold is the smallest batch whose shards are updated in
 // parallel. See journal/directory-storage.md.
-const parallelThreshold = 512
+const parallelThreshold = 256
 
 // change records what one update replaced: the reference at slot, and the leaf if the key existed.
 type change struct {
 	slot      *reference
 	reference reference
 	leaf      Leaf
+	updated   *Leaf
 	root      subtree // of the shard, after the update
 }
 
@@ -56,6 +57,9 @@ func (t *Trie) apply(updates []Leaf, inParallel bool) []protocol.Hash {
 	return roots
 }
 
+// GetUpdatedLeaf returns the leaf that holds the key of updates[index] of the latest Apply.
+func (t *Trie) GetUpdatedLeaf(index int) *Leaf { return t.undo.changes[index].updated }
+
 // Undo reverts the latest Apply. It may be called once.
 func (t *Trie) Undo() {
 	for index, change := range slices.Backward(t.undo.changes) {
@@ -88,13 +92,14 @@ func (t *Trie) insert(leaf *Leaf, change *change) {
 	if slot.isLeaf() {
 		occupant := t.getLeaf(*slot)
 		if change.leaf = *occupant; occupant.KeyHash == leaf.KeyHash {
-			*occupant = *leaf
+			*occupant, change.updated = *leaf, occupant
 			return
 		}
 		slot = t.splitLeaf(shard, slot, depth, &leaf.KeyHash)
 	}
 	*slot = leafFlag | reference(t.leafAllocator.allocate(&shard.leafCursor, t.leaves.grow))
-	*t.getLeaf(*slot) = *leaf
+	change.updated = t.getLeaf(*slot)
+	*change.updated = *leaf
 	shard.leafCount++
 }
 

@@ -1,0 +1,53 @@
+package directory
+
+import (
+	"runtime"
+	"sync"
+
+	"github.com/tallyrod/tallyrod/internal/directory/trie"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// writesPerWorker is the least number of writes whose preparation pays for a goroutine.
+const writesPerWorker = 96
+
+// preparedWrite is the work on a write that does not depend on the other writes of its batch.
+type preparedWrite struct {
+	// leaf is the key's leaf before the batch; only KeyHash is set for a new key.
+	leaf       trie.Leaf
+	recordHash protocol.Hash
+	// valueErr is the result of checkValue.
+	valueErr error
+}
+
+// prepareWrites prepares the writes that getWrite returns for the positions below count, on
+// several cores for a long list. getWrite returns a nil write for a position that has none.
+func (a *appender) prepareWrites(count int, checksValues bool, getWrite func(position int) (write *protocol.Write, value []byte)) []preparedWrite {
+	prepared, keyHashes := make([]preparedWrite, count), make([]protocol.Hash, count)
+	workerCount := max(1, min(runtime.GOMAXPROCS(0), count/writesPerWorker))
+	prepareShare := func(worker int) {
+		begin, end := worker*count/workerCount, (worker+1)*count/workerCount
+		for position := begin; position < end; position++ {
+			if write, value := getWrite(position); write != nil {
+				keyHashes[position], prepared[position].recordHash = protocol.HashKey(write.Key), write.Hash()
+				if checksValues {
+					prepared[position].valueErr = checkValue(write, value)
+				}
+			}
+		}
+		a.current.prefetch(keyHashes[begin:end])
+		for position := begin; position < end; position++ {
+			prepared[position].leaf.KeyHash = keyHashes[position]
+			if leaf := a.current.trie.Find(&keyHashes[position]); leaf != nil {
+				prepared[position].leaf = *leaf
+			}
+		}
+	}
+	var workers sync.WaitGroup
+	for worker := 1; worker < workerCount; worker++ {
+		workers.Go(func() { prepareShare(worker) })
+	}
+	prepareShare(0)
+	workers.Wait()
+	return prepared
+}
