@@ -45,8 +45,8 @@ type Config struct {
 	Bucket string `yaml:"bucket"`
 	// Prefix starts the name of every object.
 	Prefix string `yaml:"prefix,omitempty"`
-	// PathStyle puts the bucket in the URL's path. Otherwise it is part of the host name where the service is known to expect that.
-	PathStyle bool `yaml:"path_style,omitempty"`
+	// PathStyle puts the bucket in the URL's path if true, and in the host name if false. nil lets the library choose by endpoint.
+	PathStyle *bool `yaml:"path_style,omitempty"`
 }
 
 // Bucket holds the objects of one log. It is safe for concurrent use.
@@ -76,8 +76,10 @@ func NewBucket(config Config, logID protocol.Hash, registry prometheus.Registere
 	if value, err := options.Creds.GetWithContext(nil); err != nil || value.SignerType.IsAnonymous() {
 		return nil, errors.New("the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY are required")
 	}
-	if config.PathStyle {
-		options.BucketLookup = minio.BucketLookupPath
+	if config.PathStyle != nil {
+		if options.BucketLookup = minio.BucketLookupDNS; *config.PathStyle {
+			options.BucketLookup = minio.BucketLookupPath
+		}
 	}
 	client, err := minio.New(endpoint.Host, options)
 	if err != nil {

@@ -62,7 +62,7 @@ func Start(t *testing.T) *Server {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = command.Wait() }) // The end of t's context has killed it.
-	s := &Server{Config: objectstore.Config{Endpoint: "http://" + address, Bucket: "tallyrod", PathStyle: true}, t: t, process: command.Process}
+	s := &Server{Config: objectstore.Config{Endpoint: "http://" + address, Bucket: "tallyrod", PathStyle: new(true)}, t: t, process: command.Process}
 	if s.Client, err = minio.New(address, &minio.Options{Creds: credentials.NewEnvAWS(), Region: "us-east-1", MaxRetries: 1}); err != nil {
 		t.Fatal(err)
 	}
