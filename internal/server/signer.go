@@ -198,6 +198,10 @@ func (s *signer) confirm(position int) {
 	s.confirmedIndex = last.index
 	s.confirmedSize.Store(last.head.Size)
 	s.isDisputed.Store(false)
+	maps.DeleteFunc(s.reports, func(index uint64, _ []signerEvent) bool { return index <= last.index })
+	if last.head.Size < s.replica.ledger.requiredSize.Load() {
+		return // A faster replica's commitment is on the ledger. These ticks wait until a head that reaches it is confirmed.
+	}
 	for _, tick := range s.ticks[:position] {
 		if len(tick.submissions) == 0 {
 			continue
@@ -211,7 +215,6 @@ func (s *signer) confirm(position int) {
 	}
 	s.signTick(last)
 	s.ticks = slices.Delete(s.ticks, 0, position+1)
-	maps.DeleteFunc(s.reports, func(index uint64, _ []signerEvent) bool { return index <= last.index })
 }
 
 // isPrefix reports whether the store's hashes prove that head extends prefix.
@@ -228,10 +231,10 @@ func (r *replica) isPrefix(prefix, head protocol.TreeHead) bool {
 	return actual == prefix
 }
 
-// signTick is the only function that signs a checkpoint.
+// signTick is the only function that signs a checkpoint. tick's head is the confirmed one or a prefix of it.
 func (s *signer) signTick(tick *appliedTick) {
 	r := s.replica
-	if obstacle := r.findSigningObstacle(tick.head.Size); obstacle != "" {
+	if obstacle := r.findSigningObstacle(s.confirmedSize.Load()); obstacle != "" {
 		s.failTick(tick, protocol.Errorf(protocol.CodeUnavailable, "%s", obstacle))
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -102,7 +103,7 @@ func (r *replica) setRefusal(reason string) {
 // monitorAvailability decides whether requests are admitted. It also asks for
 // a tick when the replica lacks a current checkpoint, as after a start or a snapshot.
 func (r *replica) monitorAvailability(ctx context.Context) error {
-	var leaderTime, checkpointTime time.Time
+	var leaderTime, checkpointTime, currentTime time.Time
 	var previousSize uint64
 	return wait.Repeat(ctx, monitorInterval, func() error {
 		now, logSize, signedSize := time.Now(), r.store.Size(), r.signer.getCheckpoint().Size
@@ -111,6 +112,13 @@ func (r *replica) monitorAvailability(ctx context.Context) error {
 		}
 		if signedSize > 0 && (signedSize == logSize || signedSize > previousSize) {
 			checkpointTime, previousSize = now, signedSize
+		}
+		if r.refusal.Load() == nil && logSize >= r.ledger.requiredSize.Load() {
+			currentTime = now
+		}
+		// A serving replica that has just fallen behind a commitment still admits requests; the signer holds them.
+		if now.Sub(currentTime) < requestTimeout/2 {
+			logSize = math.MaxUint64
 		}
 		reason := r.findSigningObstacle(logSize)
 		switch {
