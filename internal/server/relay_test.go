@@ -7,10 +7,17 @@ func TestReadReplicasServeAfterAnyOfThemStops(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 3)
 	client, readReplicas := &session{cluster: c}, c.replicas[3:]
+	var version uint64
 	for index, stopped := range readReplicas {
 		c.stop(stopped)
 		value := []byte{byte(index)}
-		client.requireWrite(c.replicas[0], c.makeOwnerWrite("key", uint64(index+1), value))
+		// The stopped replica is also the second verifier of one of these.
+		for _, target := range c.replicas {
+			if target != stopped {
+				version++
+				client.requireWrite(target, c.makeOwnerWrite("key", version, value))
+			}
+		}
 		client.requireValue(readReplicas[(index+1)%3], "key", value)
 		client.requireValue(readReplicas[(index+2)%3], "key", value)
 		c.start(stopped)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -30,9 +31,10 @@ const (
 	requestTimeout = 2 * time.Second
 	resendTimeout  = 300 * time.Millisecond
 	// transferBytesPerSecond extends both timeouts for large data, which crosses the network up to three times.
-	transferBytesPerSecond = 1 << 20
-	maxOneWayBytes         = 512 << 10
-	maxQueuedBytes         = 128 << 20
+	transferBytesPerSecond   = 1 << 20
+	maxOneWayBytes           = 512 << 10
+	minVerifyingReadReplicas = 3
+	maxQueuedBytes           = 128 << 20
 )
 
 var errTimeout = protocol.Errorf(protocol.CodeUnavailable, "the cluster did not commit and confirm the request in time; a write may still be applied")
@@ -47,6 +49,8 @@ type pendingSubmission struct {
 
 	encoded                []byte
 	submitTime, resendTime time.Time
+	// verifierOffset is the sequencer's at the last send.
+	verifierOffset atomic.Uint64
 }
 
 // sequencer gets submissions into the Raft log. A submission may be committed
@@ -57,6 +61,8 @@ type sequencer struct {
 	unverified, unproposed *queue.Queue[[]byte]
 	// queuedBytes is the total in both queues.
 	queuedBytes atomic.Int64
+	// verifierOffset advances to another neighbor when writes are overdue.
+	verifierOffset atomic.Uint64
 
 	mutex        sync.Mutex
 	nextSequence uint64
@@ -109,18 +115,37 @@ func (s *sequencer) claim(header submissionHeader) *pendingSubmission {
 	return pending
 }
 
-// send passes writes to a second replica: the leader, or a follower if this replica leads.
-func (s *sequencer) send(pending *pendingSubmission) {
+// selectVerifier returns the replica for the second check of this one's writes. In a small cluster that is the
+// leader, which saves a hop. In a large one the leader is the busiest replica, so it is a neighbor by key order.
+func (s *sequencer) selectVerifier() protocol.PublicKey {
 	r := s.replica
+	leader, membership := r.cluster.GetState().Leader, r.cluster.GetMembership()
+	switch {
+	case len(membership.ReadReplicas) >= minVerifyingReadReplicas:
+		return selectNeighbor(slices.Concat(membership.Voters, membership.ReadReplicas), r.key, leader, s.verifierOffset.Load())
+	case leader == r.key:
+		return r.signer.getActivePeer()
+	}
+	return leader
+}
+
+// selectNeighbor returns the member that follows own by offset+1, without own and leader. It reorders members.
+func selectNeighbor(members []protocol.PublicKey, own, leader protocol.PublicKey, offset uint64) protocol.PublicKey {
+	compareKeys := func(a, b protocol.PublicKey) int { return bytes.Compare(a[:], b[:]) }
+	members = slices.DeleteFunc(members, func(key protocol.PublicKey) bool { return key == own || key == leader })
+	slices.SortFunc(members, compareKeys)
+	position, _ := slices.BinarySearchFunc(members, own, compareKeys)
+	return members[(uint64(position)+offset)%uint64(len(members))]
+}
+
+// send passes writes to a second replica, and reads to the leader.
+func (s *sequencer) send(pending *pendingSubmission) {
 	if len(pending.writes) == 0 {
 		s.sendToLeader(pending.encoded)
 		return
 	}
-	verifier := r.cluster.GetState().Leader
-	if verifier == r.key {
-		verifier = r.signer.getActivePeer()
-	}
-	s.sendToPeer(verifier, routeVerify, pending.encoded, func() {
+	pending.verifierOffset.Store(s.verifierOffset.Load())
+	s.sendToPeer(s.selectVerifier(), routeVerify, pending.encoded, func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		pending.resendTime = time.Now().Add(reportInterval)
@@ -189,11 +214,18 @@ func (s *sequencer) resendSubmissions(ctx context.Context) error {
 		for _, pending := range expired {
 			s.replica.failSubmission(pending, errTimeout)
 		}
+		if !hasNewLeader && slices.ContainsFunc(due, s.wasSentToCurrentVerifier) {
+			s.verifierOffset.Add(1)
+		}
 		for _, pending := range due {
 			s.send(pending)
 		}
 		s.replica.metrics.resends.Add(float64(len(due)))
 	}
+}
+
+func (s *sequencer) wasSentToCurrentVerifier(pending *pendingSubmission) bool {
+	return len(pending.writes) > 0 && pending.verifierOffset.Load() == s.verifierOffset.Load()
 }
 
 func (s *sequencer) collectOverdue(now time.Time, hasNewLeader bool) (due, expired []*pendingSubmission) {
