@@ -17,12 +17,13 @@ import (
 
 const (
 	// The SDK has at most inFlightSpan of one kind of traffic in flight, or
-	// minInFlight calls if that is more. A further maxBacklog of it waits, with
+	// a minimum if that is more. A further maxBacklog of it waits, with
 	// its latency running, and the rest is shed.
-	inFlightSpan   = 100 * time.Millisecond
-	minInFlight    = 2048
-	maxBacklog     = 10 * time.Second
-	maxQueueLength = 8 << 20
+	inFlightSpan      = 100 * time.Millisecond
+	minReadsInFlight  = 6000
+	minWritesInFlight = 2048
+	maxBacklog        = 10 * time.Second
+	maxQueueLength    = 8 << 20
 	// minSleep batches the sends of a high rate, so that each does not cost a timer.
 	minSleep = 100 * time.Microsecond
 	// maxSleep bounds the delay of a session's end and of a cancellation.
@@ -50,7 +51,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 	s := g.scenario
 	t := &traffic{
 		Generator: g, schedule: schedule{Scenario: s, keys: g.keys, shard: g.config.Shard},
-		reads: g.newPoolForRate(s.Readers.ReadsPerSecond), writes: g.newPoolForRate(s.Publishers.WritesPerSecond),
+		reads: g.newPoolForRate(s.Readers.ReadsPerSecond, minReadsInFlight), writes: g.newPoolForRate(s.Publishers.WritesPerSecond, minWritesInFlight),
 		sessionEnds: newWorkerPool(attestationWorkers, len(g.readers)+1), callCtx: context.WithoutCancel(ctx), start: g.recorder.ConvertTime(start),
 	}
 	t.sleepUntil(ctx, 0, nil)
@@ -86,7 +87,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 	return ctx.Err()
 }
 
-func (g *Generator) newPoolForRate(perSecond float64) *workerPool {
+func (g *Generator) newPoolForRate(perSecond float64, minInFlight int) *workerPool {
 	perSecond /= float64(g.config.Shard.Count)
 	maxWorkers := max(minInFlight, int(perSecond*inFlightSpan.Seconds()))
 	return newWorkerPool(maxWorkers, min(maxQueueLength, minInFlight+int(perSecond*maxBacklog.Seconds())))
