@@ -10,6 +10,9 @@ import (
 // maxBatchEntries keeps the uncommitted tiles of one batch within recentTileCount.
 const maxBatchEntries = recentTileCount * TileWidth / 2
 
+// minPipelinedWrites is the least number of writes whose commit pays for a goroutine.
+const minPipelinedWrites = 96
+
 // stagedEntry is an entry that passed the transition rule.
 type stagedEntry struct {
 	entry  *protocol.Entry
@@ -29,6 +32,8 @@ type appender struct {
 	// latest maps a key hash to the position in entries of its latest write.
 	latest        map[protocol.Hash]int
 	registrations map[string]*protocol.Write
+	// isPipelined is Batch.IsPipelined.
+	isPipelined bool
 }
 
 // newAppender starts a batch of at most entryCount entries. The caller is the writer.
@@ -121,37 +126,51 @@ func (a *appender) updateTrie() []protocol.Hash {
 }
 
 // commit persists and publishes the staged entries, which are encoded and in the trie. The caller holds stateMutex.
-func (a *appender) commit(leafHashes []protocol.Hash, sync bool) error {
-	current, changes := a.current, a.store.database.newBatch()
-	frontier, err := readFrontier(a.next.Head.Size, current.hashes.readNode)
-	if err == nil {
-		entries := make([]storedEntry, len(a.entries))
-		writeCount := 0
-		for position := range a.entries {
-			staged := &a.entries[position]
-			frontier.Append(leafHashes[position])
-			if entries[position] = staged.stored; staged.entry.Write != nil {
-				a.putWrite(changes, staged, current.trie.GetUpdatedLeaf(writeCount))
-				writeCount++
-			}
-		}
-		current.logKeyspace.putEntries(changes, a.next.Head.Size, entries)
-		current.hashes.appendLeaves(leafHashes, changes)
-		a.next.Head, a.next.StateRoot, a.next.KeyCount = frontier.Head(), current.trie.Root(), current.trie.CountLeaves()
-		err = current.commit(changes, a.next, sync)
+func (a *appender) commit(leafHashes []protocol.Hash, sync bool) (err error) {
+	defer func() { a.store.unusable = err }()
+	current, changes, firstIndex := a.current, a.store.database.newBatch(), a.next.Head.Size
+	frontier, err := readFrontier(firstIndex, current.hashes.readNode)
+	if err != nil {
+		return err
 	}
-	a.store.unusable = err
-	return err
+	writeCount := 0
+	for position := range a.entries {
+		frontier.Append(leafHashes[position])
+		if staged := &a.entries[position]; staged.entry.Write != nil {
+			a.cacheWrite(staged, current.trie.GetUpdatedLeaf(writeCount))
+			writeCount++
+		}
+	}
+	current.hashes.appendLeaves(leafHashes, changes)
+	a.next.Head, a.next.StateRoot, a.next.KeyCount = frontier.Head(), current.trie.Root(), current.trie.CountLeaves()
+	if a.isPipelined && !sync && writeCount >= minPipelinedWrites {
+		return current.startCommit(changes, a.next, func() { a.putEntries(changes, firstIndex) })
+	}
+	a.putEntries(changes, firstIndex)
+	return current.commit(changes, a.next, sync)
 }
 
-func (a *appender) putWrite(changes *batch, staged *stagedEntry, leaf *trie.Leaf) {
-	current, write, value := a.current, staged.entry.Write, staged.stored.value
-	current.keyspace.putRegistration(changes, write)
-	current.registry.setCurrent(write)
-	if staged.isSuperseded && !value.isBlob() {
-		return
+func (a *appender) cacheWrite(staged *stagedEntry, leaf *trie.Leaf) {
+	a.current.registry.setCurrent(staged.entry.Write)
+	if !staged.isSuperseded {
+		leaf.CacheOffset = a.current.cache.put(leaf.CacheOffset, staged.entry.Write, staged.stored.value)
 	}
-	record := storedRecord{*write, links{staged.leaf.EntryLink, staged.leaf.SkipLink}, value}
-	current.keyspace.putRecord(changes, &staged.leaf.KeyHash, &record)
-	leaf.CacheOffset = current.cache.put(leaf.CacheOffset, write, value)
+}
+
+// putEntries adds the staged entries and their records to changes. It reads nothing that a later batch changes.
+func (a *appender) putEntries(changes *batch, firstIndex uint64) {
+	entries := make([]storedEntry, len(a.entries))
+	for position := range a.entries {
+		staged := &a.entries[position]
+		if entries[position] = staged.stored; staged.entry.Write == nil {
+			continue
+		}
+		write, value := staged.entry.Write, staged.stored.value
+		a.current.keyspace.putRegistration(changes, write)
+		if !staged.isSuperseded || value.isBlob() {
+			record := storedRecord{*write, links{staged.leaf.EntryLink, staged.leaf.SkipLink}, value}
+			a.current.keyspace.putRecord(changes, &staged.leaf.KeyHash, &record)
+		}
+	}
+	a.current.logKeyspace.putEntries(changes, firstIndex, entries)
 }

@@ -35,6 +35,13 @@ type database struct {
 	failure atomic.Pointer[error]
 	// hasPanicked means that Pebble may still hold a lock that its Close needs.
 	hasPanicked atomic.Bool
+	// background is the latest commit of startCommit, or nil.
+	background atomic.Pointer[backgroundCommit]
+}
+
+type backgroundCommit struct {
+	done chan struct{}
+	err  error
 }
 
 func openDatabase(path string, fileSystem vfs.FS) (*database, error) {
@@ -61,8 +68,14 @@ func openDatabase(path string, fileSystem vfs.FS) (*database, error) {
 	return opened, nil
 }
 
-// acquire delays close until release. Calls may nest.
+// acquire delays close until release. Calls may nest. It first waits for the commit of
+// startCommit and returns its error, so no call sees the database without that commit.
 func (d *database) acquire() error {
+	if background := d.background.Load(); background != nil {
+		if <-background.done; background.err != nil {
+			return background.err
+		}
+	}
 	if !d.gate.TryRLock() {
 		return ErrClosed
 	}
@@ -113,11 +126,31 @@ func (b *batch) set(key []byte, message wire.Message) {
 }
 
 // commit applies and releases changes. With sync, it also makes every earlier commit durable.
-func (d *database) commit(changes *batch, sync bool) (err error) {
+func (d *database) commit(changes *batch, sync bool) error {
 	if err := d.acquire(); err != nil {
 		return err
 	}
 	defer d.release()
+	return d.commitAcquired(changes, sync)
+}
+
+// startCommit calls complete and then commits changes without a sync, both on another goroutine. Only the writer calls it.
+func (d *database) startCommit(changes *batch, complete func()) error {
+	if err := d.acquire(); err != nil {
+		return err
+	}
+	background := &backgroundCommit{done: make(chan struct{})}
+	d.background.Store(background)
+	go func() {
+		defer d.release()
+		defer close(background.done)
+		complete()
+		background.err = d.commitAcquired(changes, false)
+	}()
+	return d.getFailure()
+}
+
+func (d *database) commitAcquired(changes *batch, sync bool) (err error) {
 	if err := d.getFailure(); err != nil {
 		return err
 	}

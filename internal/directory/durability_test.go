@@ -53,6 +53,26 @@ func TestCrashKeepsSyncedPrefix(t *testing.T) {
 	}
 }
 
+func TestPipelinedBatchesAreVisibleAtOnceAndDurableAfterSync(t *testing.T) {
+	f, follower := newFixture(t, 22), openFollower(t, false)
+	for round := range 6 {
+		writes := make([]protocol.WriteWithValue, 4*minPipelinedWrites)
+		for index := range writes {
+			writes[index] = f.drawWrite()
+		}
+		f.sequence(writes...)
+		switch round % 3 {
+		case 0:
+			replayAll(t, f.store, follower)
+			f.checkRecords(follower)
+		case 1:
+			testutil.RequireNoError(t, f.store.Sync())
+			f.checkRecords(f.crashStore(0))
+		}
+	}
+	f.checkRecords(reopenStore(t, f.store))
+}
+
 func TestDiskErrors(t *testing.T) {
 	f := newFixture(t, 21)
 	testutil.RequireNoError(t, f.store.Close())

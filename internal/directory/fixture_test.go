@@ -119,7 +119,7 @@ func (f *fixture) drawWrite() protocol.WriteWithValue {
 // sequence appends writes, which must be valid.
 func (f *fixture) sequence(writes ...protocol.WriteWithValue) {
 	f.t.Helper()
-	result, err := f.store.Sequence(Batch{Writes: writes, TimestampMillis: uint64(len(f.entries))}, Commit{})
+	result, err := f.store.Sequence(Batch{Writes: writes, TimestampMillis: uint64(len(f.entries)), IsPipelined: true}, Commit{})
 	testutil.RequireNoError(f.t, err)
 	for _, accepted := range append(result.Results, WriteResult{IndexedEntry: result.Tick}) {
 		if accepted.Refusal != nil || accepted.Index != uint64(len(f.entries)) {

@@ -42,10 +42,24 @@ func (g *generation) commit(changes *batch, next *state, sync bool) error {
 	if err := g.database.commit(changes, sync); err != nil {
 		return err
 	}
+	g.publish(next)
+	return nil
+}
+
+// startCommit is commit without a sync. It overlaps complete, which adds to changes, and the database's work with the caller's next steps.
+func (g *generation) startCommit(changes *batch, next *state, complete func()) error {
+	changes.set(stateKey, next)
+	if err := g.database.startCommit(changes, complete); err != nil {
+		return err
+	}
+	g.publish(next)
+	return nil
+}
+
+func (g *generation) publish(next *state) {
 	g.hashes.size.Store(next.Head.Size)
 	g.hashes.hasGaps.Store(len(next.gaps) > 0)
 	g.state.Store(next)
-	return nil
 }
 
 // activate makes next the current generation, durably and with changes, and deletes every other. The caller is the writer.

@@ -14,6 +14,9 @@ type Batch struct {
 	Writes          []protocol.WriteWithValue
 	TimestampMillis uint64
 	ReadsRoot       protocol.Hash
+	// IsPipelined lets Sequence return while a large batch is still being written, unless the commit has Sync.
+	// The caller must never change Writes. A write error then fails the store's next call.
+	IsPipelined bool
 }
 
 // WriteResult is the entry of an accepted write, or the refusal of another.
@@ -45,6 +48,7 @@ func (s *Store) Sequence(batch Batch, commit Commit) (*Sequenced, error) {
 		if err != nil {
 			return err
 		}
+		appender.isPipelined = batch.IsPipelined
 		prepared := appender.prepareWrites(len(batch.Writes), true, func(position int) (*protocol.Write, []byte) {
 			return &batch.Writes[position].Write, batch.Writes[position].Value
 		})

@@ -44,7 +44,7 @@ func (r *replica) Apply(index uint64, proposal, metadata []byte) error {
 }
 
 func (r *replica) mergeSubmissions(committed *batch) (input directory.Batch, readsTree protocol.BatchTree, claimed []claimedSubmission) {
-	input.TimestampMillis = committed.TimestampMillis
+	input.TimestampMillis, input.IsPipelined = committed.TimestampMillis, true
 	var readsRoots []protocol.Hash
 	for _, encoded := range committed.Submissions {
 		var next submission

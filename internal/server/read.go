@@ -128,7 +128,11 @@ func (r *replica) submitReads(reads []*readCall) {
 // proveReads builds the responses of own from the current state. An error means that the store is corrupt.
 func (r *replica) proveReads(own claimedSubmission, batchTree protocol.BatchTree, sequenced *directory.Sequenced) error {
 	readCount := len(own.reads)
-	workerCount := min(runtime.GOMAXPROCS(0), (readCount+readsPerWorker-1)/readsPerWorker)
+	shareSize := readsPerWorker
+	if len(sequenced.Results) >= readsPerWorker {
+		shareSize /= 4 // So many writes make the apply loop the bottleneck, and its time is worth more CPU.
+	}
+	workerCount := min(runtime.GOMAXPROCS(0), (readCount+shareSize-1)/shareSize)
 	for range workerCount {
 		own.buffers = append(own.buffers, bufferPool.Get().(*responseBuffer))
 	}
