@@ -100,7 +100,7 @@ func (p *relayPlan) add(message *raftpb.Message) bool {
 			continue
 		}
 		if isSameAppend(queued.message, message) && !slices.Contains(queued.recipients, message.GetTo()) {
-			p.queue[index].recipients = append(queued.recipients, message.GetTo())
+			p.queue[index].recipients = append(p.queue[index].recipients, message.GetTo())
 			return true
 		}
 		break
