@@ -171,7 +171,7 @@ func (c *Client) followDirectory() {
 		c.noteSessionChange()
 		c.resetWrites()
 	}
-	c.journal.saveRoster(c.log)
+	c.journal.saveNodeSet(c.log)
 	if c.log.convicted.Load() {
 		c.recordViolation("it is convicted on the ledger")
 	}

@@ -18,8 +18,8 @@ const (
 	uploadTimeout = time.Second
 )
 
-// errRosterChanged ends a collection whose configurations are out of date.
-var errRosterChanged = errors.New("the aggregators have been replaced")
+// errNodeSetChanged ends a collection whose configurations are out of date.
+var errNodeSetChanged = errors.New("the aggregators have been replaced")
 
 // delivery hands one attestation to the audit.
 type delivery struct {
@@ -32,27 +32,27 @@ type delivery struct {
 
 // collectAcknowledgments returns 2f+1 acknowledgments, ascending by epoch, from the group that audits the last one's epoch.
 func (d *delivery) collectAcknowledgments(ctx context.Context) ([]Acknowledgment, error) {
-	nodes := d.log.roster.Load()
-	acknowledgments, err := d.collectFromRoster(ctx, nodes)
-	if err != nil && d.log.roster.Load() != nodes {
-		return d.collectFromRoster(ctx, d.log.roster.Load())
+	nodes := d.log.nodeSet.Load()
+	acknowledgments, err := d.collectFromNodeSet(ctx, nodes)
+	if err != nil && d.log.nodeSet.Load() != nodes {
+		return d.collectFromNodeSet(ctx, d.log.nodeSet.Load())
 	}
 	return acknowledgments, err
 }
 
-func (d *delivery) collectFromRoster(ctx context.Context, nodes *roster) (acknowledgments []Acknowledgment, err error) {
+func (d *delivery) collectFromNodeSet(ctx context.Context, nodes *nodeSet) (acknowledgments []Acknowledgment, err error) {
 	for index := nodes.findConfiguration(d.log.epoch.Load()); index < len(nodes.configurations); index++ {
 		configuration := &nodes.configurations[index]
 		groupIndex := configuration.SelectGroup(d.attestation.Client)
 		acknowledgments, err = d.collectFromGroup(ctx, nodes, nodes.groups[index][groupIndex], configuration.AggregatorGroups[groupIndex])
-		if errors.Is(err, errRosterChanged) || (err == nil && nodes.findConfiguration(acknowledgments[len(acknowledgments)-1].Epoch) <= index) {
+		if errors.Is(err, errNodeSetChanged) || (err == nil && nodes.findConfiguration(acknowledgments[len(acknowledgments)-1].Epoch) <= index) {
 			break
 		}
 	}
 	return acknowledgments, err
 }
 
-func (d *delivery) collectFromGroup(ctx context.Context, known *roster, nodes []*node, group protocol.AggregatorGroup) ([]Acknowledgment, error) {
+func (d *delivery) collectFromGroup(ctx context.Context, known *nodeSet, nodes []*node, group protocol.AggregatorGroup) ([]Acknowledgment, error) {
 	timeout := quorumTimeout
 	if deadline, found := ctx.Deadline(); found {
 		timeout = min(timeout, time.Until(deadline)*2/3) // the rest is for the ledger
@@ -65,7 +65,7 @@ func (d *delivery) collectFromGroup(ctx context.Context, known *roster, nodes []
 		attempt: func(ctx context.Context, aggregator *node) (Acknowledgment, error) {
 			return d.requestAcknowledgment(ctx, known, aggregator)
 		},
-		isFatal: func(err error) bool { return errors.Is(err, errRosterChanged) },
+		isFatal: func(err error) bool { return errors.Is(err, errNodeSetChanged) },
 		// One aggregator must not delay the verdict by naming a distant epoch.
 		isComplete: func(acknowledgments []Acknowledgment) bool {
 			_, hasOutlier := selectAcknowledgments(group, acknowledgments)
@@ -92,7 +92,7 @@ func selectAcknowledgments(group protocol.AggregatorGroup, acknowledgments []Ack
 	return acknowledgments[:count], hasOutlier
 }
 
-func (d *delivery) requestAcknowledgment(ctx context.Context, known *roster, aggregator *node) (Acknowledgment, error) {
+func (d *delivery) requestAcknowledgment(ctx context.Context, known *nodeSet, aggregator *node) (Acknowledgment, error) {
 	var response protocol.Acknowledgment
 	if err := aggregator.callWire(ctx, protocol.RouteAttest, d.encoded, &response); err != nil {
 		return Acknowledgment{}, err
@@ -103,8 +103,8 @@ func (d *delivery) requestAcknowledgment(ctx context.Context, known *roster, agg
 	}
 	// The old group's quorum need not intersect the new one's in a correct member.
 	if response.ConfigurationSequence > known.getSequence() {
-		if _, err := d.log.network.startRefresh().wait(ctx); err == nil && d.log.roster.Load() != known {
-			return Acknowledgment{}, errRosterChanged
+		if _, err := d.log.network.startRefresh().wait(ctx); err == nil && d.log.nodeSet.Load() != known {
+			return Acknowledgment{}, errNodeSetChanged
 		}
 		return Acknowledgment{}, fmt.Errorf("aggregator %s acknowledges under configuration %d; the latest known is %d", aggregator.Endpoint().URL, response.ConfigurationSequence, known.getSequence())
 	}

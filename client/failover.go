@@ -53,7 +53,7 @@ func withDefaultTimeout(ctx context.Context) (context.Context, context.CancelFun
 // serverCall is one request to the replicas of a log.
 type serverCall struct {
 	log     *auditedLog
-	roster  *roster
+	nodeSet *nodeSet
 	servers []*node
 	seed    uint32
 	route   string
@@ -72,8 +72,8 @@ type serverCall struct {
 // callServer returns the first response of any replica. The usual call is
 // answered by the client's own replica, on the calling goroutine.
 func (c *Client) callServer(ctx context.Context, log *auditedLog, route string, request []byte) ([]byte, error) {
-	call := &serverCall{log: log, roster: log.roster.Load(), seed: c.seed, route: route, request: request, startedAt: time.Now(), firstFailed: make(chan struct{})}
-	call.servers = call.roster.servers
+	call := &serverCall{log: log, nodeSet: log.nodeSet.Load(), seed: c.seed, route: route, request: request, startedAt: time.Now(), firstFailed: make(chan struct{})}
+	call.servers = call.nodeSet.servers
 	override := getServerOverride(ctx)
 	if override == nil {
 		override = c.server.Load()
@@ -146,7 +146,7 @@ func (s *serverCall) failOver(ctx context.Context, first *node) ([]byte, error) 
 	return hedgedCall[[]byte]{
 		nodes: append(others, first), delay: s.getDelay(), waitsForBusy: true,
 		attempt: func(ctx context.Context, server *node) ([]byte, error) {
-			if network.current.Load() != s.log || s.log.roster.Load() != s.roster {
+			if network.current.Load() != s.log || s.log.nodeSet.Load() != s.nodeSet {
 				return nil, errReconfigured
 			}
 			return server.call(ctx, s.route, s.request)

@@ -11,15 +11,15 @@ import (
 
 // Keys of the Store. A number is 16 hexadecimal digits. The identity's format version covers every value.
 const (
-	identityKey       = "identity"
-	sessionKey        = "session"
-	rosterPrefix      = "configuration/" // + log ID: its configurations
-	receiptPrefix     = "receipt/"       // + slot: an observation of the open session
-	operationPrefix   = "operation/"     // + operation number: a leaf of the operation log
-	attestationPrefix = "attestation/"   // + hash: an attestation in the outbox
-	attestedPrefix    = "attested/"      // + its first operation's number: a delivered attestation
-	writePrefix       = "write/"         // + sequence number: a write in the outbox
-	valuePrefix       = "value/"         // + sequence number: its value, unless empty
+	identityKey         = "identity"
+	sessionKey          = "session"
+	configurationPrefix = "configuration/" // + log ID: its configurations
+	receiptPrefix       = "receipt/"       // + slot: an observation of the open session
+	operationPrefix     = "operation/"     // + operation number: a leaf of the operation log
+	attestationPrefix   = "attestation/"   // + hash: an attestation in the outbox
+	attestedPrefix      = "attested/"      // + its first operation's number: a delivered attestation
+	writePrefix         = "write/"         // + sequence number: a write in the outbox
+	valuePrefix         = "value/"         // + sequence number: its value, unless empty
 )
 
 // maxStoredItems bounds a list in the Store.
@@ -38,7 +38,7 @@ type journal struct {
 	// The client's mutex guards the fields below.
 	changes        []Change
 	sessionChanged bool
-	savedRoster    *roster
+	savedNodeSet   *nodeSet
 }
 
 func formatKey(prefix string, number uint64) string { return fmt.Sprintf("%s%016x", prefix, number) }
@@ -62,10 +62,10 @@ func (j *journal) putMessage(getKey func() string, message wire.Message) {
 	j.changes = append(j.changes, change)
 }
 
-func (j *journal) saveRoster(log *auditedLog) {
-	if j != nil && j.savedRoster != log.roster.Load() {
-		j.savedRoster = log.roster.Load()
-		j.putMessage(func() string { return rosterPrefix + log.ID.String() }, (*configurationList)(&j.savedRoster.configurations))
+func (j *journal) saveNodeSet(log *auditedLog) {
+	if j != nil && j.savedNodeSet != log.nodeSet.Load() {
+		j.savedNodeSet = log.nodeSet.Load()
+		j.putMessage(func() string { return configurationPrefix + log.ID.String() }, (*configurationList)(&j.savedNodeSet.configurations))
 	}
 }
 

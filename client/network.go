@@ -46,7 +46,7 @@ type Network struct {
 type auditedLog struct {
 	*protocol.Log
 	network   *Network
-	roster    atomic.Pointer[roster]
+	nodeSet   atomic.Pointer[nodeSet]
 	convicted atomic.Bool
 	// epoch is a lower bound of the ledger's current epoch.
 	epoch        atomic.Uint64
@@ -62,8 +62,8 @@ type auditedLog struct {
 	writers map[*Client]struct{}
 }
 
-// roster is the immutable set of a log's nodes.
-type roster struct {
+// nodeSet is the immutable set of a log's nodes.
+type nodeSet struct {
 	// configurations starts with one that is or was in force; later ones follow in order.
 	configurations []protocol.LogConfiguration
 	servers        []*node
@@ -71,7 +71,7 @@ type roster struct {
 	groups [][][]*node
 }
 
-func (r *roster) getSequence() uint64 { return r.configurations[len(r.configurations)-1].Sequence }
+func (r *nodeSet) getSequence() uint64 { return r.configurations[len(r.configurations)-1].Sequence }
 
 // NewNetwork returns a Network for the ledger and directory of genesis. It connects on demand.
 func NewNetwork(genesis *protocol.Genesis, options NetworkOptions) (*Network, error) {
@@ -149,12 +149,12 @@ func (n *Network) getNodes(endpoints []protocol.Endpoint) (nodes []*node, err er
 	return nodes, nil
 }
 
-func (n *Network) newRoster(configurations []protocol.LogConfiguration) (*roster, error) {
+func (n *Network) newNodeSet(configurations []protocol.LogConfiguration) (*nodeSet, error) {
 	servers, err := n.getNodes(configurations[len(configurations)-1].Servers)
 	if err != nil {
 		return nil, err
 	}
-	result := &roster{configurations: configurations, servers: servers, groups: make([][][]*node, len(configurations))}
+	result := &nodeSet{configurations: configurations, servers: servers, groups: make([][][]*node, len(configurations))}
 	for index, configuration := range configurations {
 		for _, group := range configuration.AggregatorGroups {
 			members, err := n.getNodes(group)
@@ -169,7 +169,7 @@ func (n *Network) newRoster(configurations []protocol.LogConfiguration) (*roster
 
 // adoptConfigurations takes the verified configurations of one log, unless later ones are known.
 func (n *Network) adoptConfigurations(configurations []protocol.LogConfiguration) (*auditedLog, error) {
-	next, err := n.newRoster(configurations)
+	next, err := n.newNodeSet(configurations)
 	if err != nil {
 		return nil, err
 	}
@@ -181,8 +181,8 @@ func (n *Network) adoptConfigurations(configurations []protocol.LogConfiguration
 		log = &auditedLog{Log: identity, network: n}
 		n.logs[identity.ID] = log
 	}
-	if known := log.roster.Load(); known == nil || next.getSequence() > known.getSequence() {
-		log.roster.Store(next)
+	if known := log.nodeSet.Load(); known == nil || next.getSequence() > known.getSequence() {
+		log.nodeSet.Store(next)
 	}
 	if current := n.current.Load(); current == nil || log.Generation > current.Generation {
 		n.current.Store(log)
@@ -206,7 +206,7 @@ func (l *auditedLog) noteEpoch(epoch uint64) {
 }
 
 // findConfiguration returns the index of the configuration that audits epoch.
-func (r *roster) findConfiguration(epoch uint64) (index int) {
+func (r *nodeSet) findConfiguration(epoch uint64) (index int) {
 	for index+1 < len(r.configurations) && r.configurations[index+1].FirstEpoch <= epoch {
 		index++
 	}
@@ -215,7 +215,7 @@ func (r *roster) findConfiguration(epoch uint64) (index int) {
 
 // listAggregators returns the aggregators in force, in the order that seed selects, then the scheduled ones.
 func (l *auditedLog) listAggregators(seed uint32) (aggregators []*node) {
-	nodes := l.roster.Load()
+	nodes := l.nodeSet.Load()
 	for _, groups := range nodes.groups[nodes.findConfiguration(l.epoch.Load()):] {
 		for _, member := range orderNodes(slices.Concat(groups...), seed) {
 			if !slices.Contains(aggregators, member) {
@@ -228,5 +228,5 @@ func (l *auditedLog) listAggregators(seed uint32) (aggregators []*node) {
 
 // listHolders returns every node that holds the log, the aggregators first.
 func (l *auditedLog) listHolders(seed uint32) []*node {
-	return append(l.listAggregators(seed), orderNodes(l.roster.Load().servers, seed)...)
+	return append(l.listAggregators(seed), orderNodes(l.nodeSet.Load().servers, seed)...)
 }

@@ -54,7 +54,7 @@ func (l *auditedLog) getProgress() protocol.Progress { return l.noteProgress(pro
 
 // followConfiguration adopts the directory's latest configuration if progress shows that there is a newer one.
 func (l *auditedLog) followConfiguration(ctx context.Context) error {
-	if l.getProgress().ConfigurationSequence <= l.network.current.Load().roster.Load().getSequence() {
+	if l.getProgress().ConfigurationSequence <= l.network.current.Load().nodeSet.Load().getSequence() {
 		return nil
 	}
 	_, err := l.network.startRefresh().wait(ctx)
@@ -101,7 +101,7 @@ func (l *auditedLog) fetchProgress(ctx context.Context, aggregatorCount int) (pr
 
 // fetchRecentProgress asks f+1 aggregators, so that a faulty one cannot hide a record.
 func (l *auditedLog) fetchRecentProgress(ctx context.Context) (protocol.Progress, error) {
-	group := l.roster.Load().configurations[0].AggregatorGroups[0]
+	group := l.nodeSet.Load().configurations[0].AggregatorGroups[0]
 	return l.fetchProgress(ctx, len(group)-group.Quorum()+1)
 }
 

@@ -120,7 +120,7 @@ func (n *Network) completeProof(ctx context.Context, file verify.AttestationFile
 		return nil, err
 	}
 	epochs, aggregators := map[*node]uint64{}, []*node{}
-	for _, groups := range log.roster.Load().groups {
+	for _, groups := range log.nodeSet.Load().groups {
 		for _, aggregator := range slices.Concat(groups...) {
 			index := slices.IndexFunc(acknowledgments, func(a Acknowledgment) bool { return a.Aggregator == aggregator.Endpoint().PublicKey })
 			if index >= 0 && !slices.Contains(aggregators, aggregator) {

@@ -63,7 +63,7 @@ func (c *Client) loadIdentity() error {
 
 func (c *Client) loadSession() error {
 	store := c.options.Store
-	err := scanMessages(store, rosterPrefix, func(configurations *configurationList) error {
+	err := scanMessages(store, configurationPrefix, func(configurations *configurationList) error {
 		for _, configuration := range *configurations {
 			if err := configuration.Validate(); err != nil {
 				return err

@@ -31,7 +31,7 @@ func (l *auditedLog) fetchBoundary() (boundaryTime, error) {
 	epochDuration := l.network.genesis.Ledger.EpochDuration()
 	ctx, cancel := context.WithTimeout(l.network.ctx, epochDuration/boundaryQueryDivisor)
 	defer cancel()
-	nodes, seed := l.roster.Load(), rand.Uint32()
+	nodes, seed := l.nodeSet.Load(), rand.Uint32()
 	index := nodes.findConfiguration(l.epoch.Load())
 	groupIndex := int(seed>>16) % len(nodes.groups[index])
 	answers, err := hedgedCall[boundaryTime]{
@@ -48,7 +48,7 @@ func (l *auditedLog) fetchBoundary() (boundaryTime, error) {
 		return boundaryTime{}, err
 	}
 	slices.SortFunc(answers, func(a, b boundaryTime) int { return cmp.Compare(a.configurationSequence, b.configurationSequence) })
-	if answers[len(answers)/2].configurationSequence > l.network.current.Load().roster.Load().getSequence() {
+	if answers[len(answers)/2].configurationSequence > l.network.current.Load().nodeSet.Load().getSequence() {
 		l.network.startRefresh()
 	}
 	slices.SortFunc(answers, func(a, b boundaryTime) int { return cmp.Or(cmp.Compare(a.epoch, b.epoch), a.at.Compare(b.at)) })
