@@ -18,6 +18,9 @@ import (
 // mockCluster serves the public routes of every role on loopback ports. Its
 // audit advances only when a test says so, and any node can be made to misbehave.
 type mockCluster struct {
+	// getAddress returns the listen address of the next node.
+	getAddress func() string
+
 	genesis                          *protocol.Genesis
 	servers, aggregators, validators []*mockNode
 	stop                             func()
@@ -61,8 +64,8 @@ func must[T any](value T, err error) T {
 }
 
 // startMockCluster starts 3 servers, 4 aggregators and 4 validators, with publisher "alice" registered.
-func startMockCluster() *mockCluster {
-	m := &mockCluster{genesis: protocoltest.NewGenesis(1), log: protocoltest.NewLog(), millisToBoundary: 20_000}
+func startMockCluster(getAddress func() string) *mockCluster {
+	m := &mockCluster{getAddress: getAddress, genesis: protocoltest.NewGenesis(1), log: protocoltest.NewLog(), millisToBoundary: 20_000}
 	m.stop = func() {
 		for _, node := range m.nodes {
 			node.server.Close()
@@ -85,7 +88,7 @@ func startMockCluster() *mockCluster {
 func (m *mockCluster) startNodes(role string, endpoints []protocol.Endpoint) (nodes []*mockNode) {
 	for index := range endpoints {
 		node := &mockNode{key: protocoltest.NewKey(fmt.Sprint(role, index)), callCounts: map[string]int{}}
-		node.server = must(transport.Listen("127.0.0.1:0", transport.ServerOptions{}))
+		node.server = must(transport.Listen(m.getAddress(), transport.ServerOptions{}))
 		node.endpoint = protocol.Endpoint{URL: node.server.Endpoint().URL, PublicKey: node.key.Public()}
 		endpoints[index], nodes, m.nodes = node.endpoint, append(nodes, node), append(m.nodes, node)
 		for route, handle := range m.listHandlers(node) {

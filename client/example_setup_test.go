@@ -13,7 +13,7 @@ import (
 // startExampleCluster stands in for "tallyrod devnet": it starts a cluster and
 // returns a directory with its client.yaml, for publisher alice.
 func startExampleCluster() (directory string, stop func()) {
-	cluster, directory := startMockCluster(), must(os.MkdirTemp("", "tallyrod-example"))
+	cluster, directory := startMockCluster(func() string { return "127.0.0.1:0" }), must(os.MkdirTemp("", "tallyrod-example"))
 	cluster.change(func() { cluster.commitsAtOnce = true })
 	must(0, errors.Join(
 		os.WriteFile(filepath.Join(directory, "genesis.json"), must(json.Marshal(cluster.genesis)), 0o600),

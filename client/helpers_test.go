@@ -23,7 +23,8 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
-	f := &fixture{mockCluster: startMockCluster(), t: t, ctx: t.Context()}
+	// All fixtures have the same keys, so a parallel test on the port of a closed node would answer for it.
+	f := &fixture{mockCluster: startMockCluster(func() string { return testutil.ReserveAddress(t) }), t: t, ctx: t.Context()}
 	t.Cleanup(f.stop)
 	f.restartProcess()
 	return f

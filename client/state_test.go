@@ -88,7 +88,7 @@ func TestStateOfAnotherLedgerOrVersionIsRefused(t *testing.T) {
 // TestIdleClientIsSmall is not parallel, because it measures the whole process.
 func TestIdleClientIsSmall(t *testing.T) {
 	const clientCount = 500
-	cluster := startMockCluster()
+	cluster := startMockCluster(func() string { return "127.0.0.1:0" })
 	defer cluster.stop()
 	network := must(client.NewNetwork(cluster.genesis, client.NetworkOptions{SignatureCache: protocol.NewSignatureCache(1024)}))
 	defer network.Close()

@@ -22,6 +22,9 @@ Suspected and not found: request smuggling between the inline path and the gener
 pipeline and fragment ten kinds of request, with and without TLS, with a request embedded in the bodies. Others cover ambiguous
 lengths, half-closed connections and a slow reader. Only the oversized header and the stalled request failed before the fixes.
 
+One run of the SDK's tests had a read succeed although its servers were closed. The parallel fixtures share their keys and used
+ephemeral ports, so the likely cause is another test's server on a freed port; it was not reproduced. They now reserve their ports.
+
 Two wrong steps. The first test of the stale event passed on the faulty code, because closing the client freed a lower descriptor than
 the one that had to be reused. And a default `format_version` set before decoding was lost for an empty scenario: goccy/go-yaml resets
 the target of an empty document.
