@@ -20,9 +20,12 @@ const (
 	stateFileName = "state.db"
 	// lockAttemptTimeout is how often the wait for the file lock checks its context.
 	lockAttemptTimeout = 200 * time.Millisecond
+	// largeValueBytes is the size from which a value has a nested bucket to itself.
+	// bbolt rewrites a whole leaf for any change, so a neighbor's commit would copy the value.
+	largeValueBytes = 16 << 10
 )
 
-var stateBucket = []byte("state")
+var stateBucket, largeValueKey = []byte("state"), []byte("value")
 
 // DirectoryStore is a Store in one bbolt file that only its owner can read. A
 // file lock gives it to one process at a time, and every commit is synced.
@@ -60,7 +63,7 @@ func (s *DirectoryStore) Close() error { return s.database.Close() }
 func (s *DirectoryStore) Get(key string) (value []byte, err error) {
 	err = s.database.View(func(transaction *bbolt.Tx) error {
 		if bucket := transaction.Bucket(stateBucket); bucket != nil {
-			value = bytes.Clone(bucket.Get([]byte(key)))
+			value = bytes.Clone(resolveValue(bucket, []byte(key), bucket.Get([]byte(key))))
 		}
 		return nil
 	})
@@ -76,7 +79,7 @@ func (s *DirectoryStore) Scan(prefix string, visit func(key string, value []byte
 		}
 		cursor, start := bucket.Cursor(), []byte(prefix)
 		for key, value := cursor.Seek(start); key != nil && bytes.HasPrefix(key, start); key, value = cursor.Next() {
-			if err := visit(string(key), value); err != nil {
+			if err := visit(string(key), resolveValue(bucket, key, value)); err != nil {
 				return err
 			}
 		}
@@ -89,12 +92,40 @@ func (s *DirectoryStore) Commit(changes []Change) error {
 	return s.database.Update(func(transaction *bbolt.Tx) error {
 		bucket, err := transaction.CreateBucketIfNotExists(stateBucket)
 		for index := 0; index < len(changes) && err == nil; index++ {
-			if change := changes[index]; change.Value == nil {
-				err = bucket.Delete([]byte(change.Key))
-			} else {
-				err = bucket.Put([]byte(change.Key), change.Value)
-			}
+			err = applyChange(bucket, []byte(changes[index].Key), changes[index].Value)
 		}
 		return err
 	})
+}
+
+// resolveValue returns the value of key, for which bbolt gave inline: nil for an absent key or a nested bucket.
+func resolveValue(bucket *bbolt.Bucket, key, inline []byte) []byte {
+	if inline == nil {
+		if nested := bucket.Bucket(key); nested != nil {
+			return nested.Get(largeValueKey)
+		}
+	}
+	return inline
+}
+
+func applyChange(bucket *bbolt.Bucket, key, value []byte) (err error) {
+	isLarge := len(value) >= largeValueBytes
+	if value == nil || isLarge {
+		err = bucket.Delete(key)
+	} else {
+		err = bucket.Put(key, value)
+	}
+	if errors.Is(err, bbolterrors.ErrIncompatibleValue) { // the previous value is large
+		if err = bucket.DeleteBucket(key); err == nil {
+			return applyChange(bucket, key, value)
+		}
+	}
+	if err != nil || !isLarge {
+		return err
+	}
+	nested, err := bucket.CreateBucket(key)
+	if err != nil {
+		return err
+	}
+	return nested.Put(largeValueKey, value)
 }

@@ -18,12 +18,7 @@ func ProveRecords(genesis *protocol.Genesis, records ...protocol.Record) []*prot
 		frontier.Append(leaf)
 	}
 	block.Records = frontier.Head()
-	child := protocol.Header{Height: 81, Slot: 82, Parent: block.Hash(), Records: block.Records}
-	finality := protocol.FinalityProof{Header: block, Descendants: []protocol.Header{child}}
-	for validator := range genesis.GetValidatorQuorum() {
-		signature := NewKey(fmt.Sprint("validator", validator)).Sign(protocol.VoteStatement(genesis.ID(), block.Height, child.Hash()))
-		finality.Signatures = append(finality.Signatures, protocol.ValidatorSignature{Validator: uint64(validator), Signature: signature})
-	}
+	finality := ProveFinality(genesis, block)
 	var proofs []*protocol.RecordProof
 	for index := range frontier.Size {
 		proofs = append(proofs, &protocol.RecordProof{
@@ -32,4 +27,15 @@ func ProveRecords(genesis *protocol.Genesis, records ...protocol.Record) []*prot
 		})
 	}
 	return proofs
+}
+
+// ProveFinality returns the quorum-mode finality proof of block, signed by the validators of NewGenesis.
+func ProveFinality(genesis *protocol.Genesis, block protocol.Header) protocol.FinalityProof {
+	child := protocol.Header{Height: block.Height + 1, Slot: block.Slot + 1, Parent: block.Hash(), Records: block.Records}
+	finality := protocol.FinalityProof{Header: block, Descendants: []protocol.Header{child}}
+	for validator := range genesis.GetValidatorQuorum() {
+		signature := NewKey(fmt.Sprint("validator", validator)).Sign(protocol.VoteStatement(genesis.ID(), block.Height, child.Hash()))
+		finality.Signatures = append(finality.Signatures, protocol.ValidatorSignature{Validator: uint64(validator), Signature: signature})
+	}
+	return finality
 }
