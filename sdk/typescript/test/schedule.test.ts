@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { estimateBoundary } from "../src/client/schedule.js";
+import { estimateBoundary, findFurtherDelay } from "../src/client/schedule.js";
 
 test("a boundary gives the next one for at most one epoch", () => {
   const last = { epoch: 4, endsAt: 1000 };
@@ -8,4 +8,14 @@ test("a boundary gives the next one for at most one epoch", () => {
   assert.deepEqual(estimateBoundary(last, 3000, 30_000), { epoch: 5, endsAt: 31_000 });
   assert.equal(estimateBoundary(last, 31_001, 30_000), undefined);
   assert.equal(estimateBoundary(undefined, 0, 30_000), undefined);
+});
+
+test("an attestation waits for a receding boundary, for at most two epochs", () => {
+  const due = { epoch: 5, startedAt: 0, now: 20_000, epochMs: 30_000 };
+  assert.equal(findFurtherDelay({ epoch: 4, endsAt: 35_000 }, due), 15_000);
+  assert.equal(findFurtherDelay({ epoch: 4, endsAt: 65_000 }, { ...due, now: 50_000 }), 10_000);
+  assert.equal(findFurtherDelay({ epoch: 4, endsAt: 75_000 }, { ...due, now: 60_000 }), 0);
+  assert.equal(findFurtherDelay({ epoch: 4, endsAt: 21_000 }, due), 0);
+  assert.equal(findFurtherDelay({ epoch: 5, endsAt: 49_000 }, due), 0);
+  assert.equal(findFurtherDelay(undefined, due), 0);
 });

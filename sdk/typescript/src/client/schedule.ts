@@ -12,6 +12,8 @@ const QUERY_FRACTION = 1 / 16;
 export const FALLBACK_FRACTION = 1 / 4;
 /** 10 s: how much a boundary may be delayed before the client attests for it again. */
 const EARLY_FRACTION = 1 / 3;
+/** 60 s: how long a slow or halted ledger can postpone an attestation. */
+const MAX_SESSION_EPOCHS = 2;
 
 function findMedian<T>(items: T[], compare: (first: T, second: T) => number): T {
   return getElement([...items].sort(compare), items.length >> 1);
@@ -24,6 +26,8 @@ interface Boundary {
 }
 
 const lastBoundaries = new WeakMap<Context, Boundary>();
+/** The latest epoch whose start came long after its announced time. */
+const delayedEpochs = new WeakMap<Context, number>();
 
 /** Returns the earliest time of the next boundary if `last` is less than an epoch ago, so that failing queries do not multiply the attestations. */
 export function estimateBoundary(last: Boundary | undefined, now: number, epochMs: number): Boundary | undefined {
@@ -51,6 +55,38 @@ async function fetchBoundary({ network, state }: Context, scope: Scope): Promise
   return { epoch, endsAt };
 }
 
+/** Returns the aggregators' boundary or, if they do not answer, an estimate. */
+async function findBoundary(context: Context): Promise<Boundary | undefined> {
+  const { epochMs } = context.network;
+  const answer = await context.scope
+    .run((query) => fetchBoundary(context, query), { timeoutMs: epochMs * QUERY_FRACTION })
+    .catch(() => undefined);
+  if (answer) lastBoundaries.set(context, answer);
+  return answer ?? estimateBoundary(lastBoundaries.get(context), performance.now(), epochMs);
+}
+
+/** Returns how much longer an attestation that is due at the start of `epoch` waits for `boundary`, which was queried when it was due. */
+export function findFurtherDelay(
+  boundary: Boundary | undefined,
+  { epoch, startedAt, now, epochMs }: Record<"epoch" | "startedAt" | "now" | "epochMs", number>,
+): number {
+  if (!boundary || boundary.epoch >= epoch) return 0;
+  const delayMs = Math.min(boundary.endsAt, startedAt + MAX_SESSION_EPOCHS * epochMs) - now;
+  return delayMs < epochMs * QUERY_FRACTION ? 0 : delayMs;
+}
+
+/** While the ledger loses slots, every announced time is early, so the client asks again before it attests for the start of `epoch`. */
+async function confirmBoundary(context: Context, epoch: number, startedAt: number): Promise<void> {
+  if (epoch > (delayedEpochs.get(context) ?? -Infinity) + 1) return;
+  for (;;) {
+    const boundary = await findBoundary(context);
+    const delayMs = findFurtherDelay(boundary, { epoch, startedAt, now: performance.now(), epochMs: context.network.epochMs });
+    if (delayMs === 0) return;
+    delayedEpochs.set(context, epoch);
+    await context.scope.sleep(delayMs);
+  }
+}
+
 /**
  * Returns at the first epoch boundary after the call, with the epoch that starts there, or within a quarter of an epoch if the
  * aggregators do not name it. It skips the start of `attestedEpoch`, because a fork delays a boundary after its time was announced.
@@ -61,14 +97,20 @@ export async function waitForBoundary(context: Context, attestedEpoch: number | 
     network: { epochMs },
   } = context;
   const startedAt = performance.now();
-  const sleepUntil = (time: number, epoch?: number) => scope.sleep(time - performance.now()).then(() => epoch);
+  const sleepUntil = async (time: number, epoch?: number) => {
+    await scope.sleep(time - performance.now());
+    if (epoch !== undefined) await confirmBoundary(context, epoch, startedAt);
+    return epoch;
+  };
   await scope.sleep(epochMs * QUERY_FRACTION);
-  const answer = await scope.run((query) => fetchBoundary(context, query), { timeoutMs: epochMs * QUERY_FRACTION }).catch(() => undefined);
-  if (answer) lastBoundaries.set(context, answer);
-  const boundary = answer ?? estimateBoundary(lastBoundaries.get(context), performance.now(), epochMs);
+  const boundary = await findBoundary(context);
   if (!boundary) return sleepUntil(startedAt + epochMs * FALLBACK_FRACTION);
   const { epoch, endsAt } = boundary;
   if (epoch + 1 === attestedEpoch && endsAt - startedAt < epochMs * EARLY_FRACTION) return sleepUntil(endsAt + epochMs, epoch + 2);
+  if (epoch + 1 === attestedEpoch) {
+    delayedEpochs.set(context, attestedEpoch);
+    return sleepUntil(endsAt, attestedEpoch);
+  }
   const hasBoundaryPassed = endsAt - startedAt > epochMs && epoch !== attestedEpoch;
   return hasBoundaryPassed ? epoch : sleepUntil(endsAt, epoch + 1);
 }
