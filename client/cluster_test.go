@@ -37,6 +37,8 @@ type mockCluster struct {
 	// commitsAtOnce makes every progress request save and audit the whole log.
 	commitsAtOnce bool
 	direct        []*protocol.Attestation
+	// readNonces has one element for each read, however many servers it was sent to.
+	readNonces map[protocol.Hash]bool
 }
 
 // interceptor replaces the handling of a call; answer is the honest handler.
@@ -65,7 +67,7 @@ func must[T any](value T, err error) T {
 
 // startMockCluster starts 3 servers, 4 aggregators and 4 validators, with publisher "alice" registered.
 func startMockCluster(getAddress func() string) *mockCluster {
-	m := &mockCluster{getAddress: getAddress, genesis: protocoltest.NewGenesis(1), log: protocoltest.NewLog(), millisToBoundary: 20_000}
+	m := &mockCluster{getAddress: getAddress, genesis: protocoltest.NewGenesis(1), log: protocoltest.NewLog(), millisToBoundary: 20_000, readNonces: map[protocol.Hash]bool{}}
 	m.stop = func() {
 		for _, node := range m.nodes {
 			node.server.Close()
@@ -137,7 +139,10 @@ func (m *mockCluster) listHandlers(node *mockNode) map[string]mockHandler {
 		return m.log
 	}
 	return map[string]mockHandler{
-		protocol.RouteRead:  handleMessage(func(request *protocol.ReadRequest) (wire.Message, error) { return answerRead(getLog(), request), nil }),
+		protocol.RouteRead: handleMessage(func(request *protocol.ReadRequest) (wire.Message, error) {
+			m.readNonces[request.Nonce] = true
+			return answerRead(getLog(), request), nil
+		}),
 		protocol.RouteWrite: handleMessage(func(request *protocol.WriteRequest) (wire.Message, error) { return applyWrites(getLog(), request), nil }),
 		protocol.RouteHolder: handleMessage(func(request *protocol.HolderRequest) (wire.Message, error) {
 			if holder := findHolder(getLog(), request.Key, request.Version); holder != nil {
@@ -314,6 +319,12 @@ func (m *mockCluster) countCalls(route string, nodes ...*mockNode) (callCount in
 		}
 	})
 	return callCount
+}
+
+// countReads returns the number of distinct reads that servers have answered. A hedged copy can arrive at any later time.
+func (m *mockCluster) countReads() (readCount int) {
+	m.change(func() { readCount = len(m.readNonces) })
+	return readCount
 }
 
 // listAttestations returns the distinct attestations that nodes have acknowledged.

@@ -152,9 +152,9 @@ func TestPutRetriesAfterAConflictAndCompareAndSetDoesNot(t *testing.T) {
 	f := newFixture(t)
 	c := f.newClient(client.Options{})
 	f.put(c, "alice/key", "first")
-	readCount := f.countCalls(protocol.RouteRead, f.servers...)
+	readCount := f.countReads()
 	f.put(c, "alice/key", "second")
-	expectEqual(t, "read count with a known version", f.countCalls(protocol.RouteRead, f.servers...), readCount)
+	expectEqual(t, "read count with a known version", f.countReads(), readCount)
 
 	f.appendWrite("alice", "alice/key", "third")
 	expectEqual(t, "version", f.put(c, "alice/key", "fourth").Version, 4)
