@@ -50,6 +50,8 @@ type testReplica struct {
 	client *transport.Client
 	cancel context.CancelFunc
 	exited chan error
+	// running is the replica of the latest start.
+	running *replica
 }
 
 func waitUntil(t testing.TB, description string, isDone func() bool) {
@@ -174,9 +176,9 @@ func (c *testCluster) configure(members, voters []*testReplica) {
 func (c *testCluster) start(targets ...*testReplica) {
 	for _, target := range targets {
 		ctx, cancel := context.WithCancel(context.Background())
-		config, exited := target.config, make(chan error, 1)
-		target.cancel, target.exited = cancel, exited
-		go func() { exited <- Run(ctx, config) }()
+		running, exited := newReplica(target.config), make(chan error, 1)
+		target.running, target.cancel, target.exited = running, cancel, exited
+		go func() { exited <- running.serve(ctx) }()
 	}
 }
 

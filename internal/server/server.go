@@ -68,19 +68,24 @@ type replica struct {
 }
 
 // Run serves until ctx ends, or until the disk fails or the other replicas outvote this one.
-func Run(ctx context.Context, config Config) (err error) {
-	if err := config.normalize(); err != nil {
-		return node.ConfigError{Err: err}
-	}
-	r := &replica{
+func Run(ctx context.Context, config Config) error { return newReplica(config).serve(ctx) }
+
+func newReplica(config Config) *replica {
+	return &replica{
 		config: config, reads: queue.New[*readCall](), writes: queue.New[*writeCall](),
 		blobBytes: semaphore.NewWeighted(maxBlobBytes), pageSlots: semaphore.NewWeighted(maxConcurrentPages),
 		slowPageSlots: semaphore.NewWeighted(maxConcurrentPages),
 	}
-	if r.signingKey, err = keyfile.Load(config.SigningKeyFile); err != nil {
+}
+
+func (r *replica) serve(ctx context.Context) (err error) {
+	if err := r.config.normalize(); err != nil {
+		return node.ConfigError{Err: err}
+	}
+	if r.signingKey, err = keyfile.Load(r.config.SigningKeyFile); err != nil {
 		return node.ConfigError{Err: fmt.Errorf("signing_key_file: %w", err)}
 	}
-	if r.node, err = node.Open(config.Config, "server"); err != nil {
+	if r.node, err = node.Open(r.config.Config, "server"); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.close()) }()

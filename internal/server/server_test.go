@@ -156,8 +156,7 @@ func TestOverloadIsRefusedAndReleased(t *testing.T) {
 		t.Error("no request was refused as overload")
 	}
 	c.setFaults(followers[0], node.Faults{})
-	_, err := (&session{cluster: c}).read(followers[0], queries...)
-	testutil.RequireNoError(t, err)
+	(&session{cluster: c}).requireRead(followers[0], queries...)
 }
 
 func TestNothingIsSignedWithoutSecondRootOrSecondVerification(t *testing.T) {
@@ -181,11 +180,12 @@ func TestNothingIsSignedWithoutSecondRootOrSecondVerification(t *testing.T) {
 	forged.Write.Signature[0]++
 	c.setFaults(leader, node.Faults{})
 	peer := c.dialAsPeer(followers[0], leader)
-	for _, write := range []protocol.WriteWithValue{forged, c.makeOwnerWrite("marker", 1, []byte("value"))} {
-		_, err = peer.Call(t.Context(), routeVerify, (&submission{Writes: []protocol.WriteWithValue{write}}).encode(0))
-		testutil.RequireNoError(t, err)
-	}
 	waitUntil(t, "the valid submission is applied", func() bool {
+		// An election drops submissions, and their origin has to send them again.
+		for _, write := range []protocol.WriteWithValue{forged, c.makeOwnerWrite("marker", 1, []byte("value"))} {
+			_, err = peer.Call(t.Context(), routeVerify, (&submission{Writes: []protocol.WriteWithValue{write}}).encode(0))
+			testutil.RequireNoError(t, err)
+		}
 		results, err := client.read(leader, protocol.KeyQuery{Key: "marker"})
 		return err == nil && results[0].State.Record != nil
 	})

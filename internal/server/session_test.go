@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -64,11 +65,30 @@ func (s *session) write(target *testReplica, writes ...protocol.WriteWithValue) 
 	return response.Results, s.accept(response.Checkpoint, frontier, err)
 }
 
+// retryTimeouts repeats request while it fails because the request timeout or the election
+// timeout has passed, which depends on the machine's speed. Any other error fails the test.
+func retryTimeouts[Result any](c *testCluster, request func() (Result, error)) (result Result) {
+	c.Helper()
+	var err error
+	waitUntil(c, "a request ends without a timeout", func() bool {
+		result, err = request()
+		refusal, isRefusal := errors.AsType[*protocol.Error](err)
+		return !isRefusal || (refusal.Message != errTimeout.Error() && refusal.Message != reasonNoLeader)
+	})
+	testutil.RequireNoError(c, err)
+	return result
+}
+
+// requireRead fails the test unless queries get their receipt.
+func (s *session) requireRead(target *testReplica, queries ...protocol.KeyQuery) []protocol.ReadResult {
+	s.cluster.Helper()
+	return retryTimeouts(s.cluster, func() ([]protocol.ReadResult, error) { return s.read(target, queries...) })
+}
+
 // requireWrite fails the test unless write gets its receipt.
 func (s *session) requireWrite(target *testReplica, write protocol.WriteWithValue) *protocol.IndexedEntry {
 	s.cluster.Helper()
-	results, err := s.write(target, write)
-	testutil.RequireNoError(s.cluster, err)
+	results := retryTimeouts(s.cluster, func() ([]protocol.WriteResult, error) { return s.write(target, write) })
 	if results[0].Holder == nil || *results[0].Holder.Entry.Write != write.Write {
 		s.cluster.Fatalf("write of %q got holder %v and refusal %v", write.Write.Key, results[0].Holder, results[0].Refusal)
 	}
@@ -78,8 +98,7 @@ func (s *session) requireWrite(target *testReplica, write protocol.WriteWithValu
 // requireValue fails the test unless key has the expected value.
 func (s *session) requireValue(target *testReplica, key string, expected []byte) {
 	s.cluster.Helper()
-	results, err := s.read(target, protocol.KeyQuery{Key: key})
-	testutil.RequireNoError(s.cluster, err)
+	results := s.requireRead(target, protocol.KeyQuery{Key: key})
 	if !slices.Equal(results[0].Value, expected) {
 		s.cluster.Fatalf("key %q has a value of %d bytes that differs from the expected %d bytes", key, len(results[0].Value), len(expected))
 	}
@@ -198,10 +217,15 @@ func (w *workload) verify(targets ...*testReplica) {
 	c.waitUntilServing(targets...)
 	w.waitForProgress()
 	w.stop()
+	signedSize := slices.Max(slices.Collect(maps.Keys(w.heads)))
 	for _, target := range targets {
+		// A replica that was cut off briefly reports that it serves before it learns how far behind it is.
+		waitUntil(c, target.config.DataDirectory+" catches up", func() bool {
+			status := c.getStatus(target)
+			return status.Reason == "" && status.Size >= signedSize && status.MissingEntries == 0
+		})
 		for key, version := range w.versions {
-			results, err := (&session{cluster: c}).read(target, protocol.KeyQuery{Key: key})
-			testutil.RequireNoError(c, err)
+			results := (&session{cluster: c}).requireRead(target, protocol.KeyQuery{Key: key})
 			if actual := results[0].State.Record.GetVersion(); actual < version {
 				c.Errorf("%q has version %d; version %d had a receipt", key, actual, version)
 			}

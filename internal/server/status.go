@@ -17,6 +17,7 @@ const (
 	monitorInterval = 25 * time.Millisecond
 	// staleCheckpointTimeout is how long a checkpoint may trail the log before the replica asks for a tick.
 	staleCheckpointTimeout = 250 * time.Millisecond
+	reasonNoLeader         = "the cluster has no leader that this replica can reach"
 )
 
 // StatusPath returns a Status as JSON to a GET request on the public port.
@@ -124,7 +125,7 @@ func (r *replica) monitorAvailability(ctx context.Context) error {
 		switch {
 		case reason != "":
 		case now.Sub(leaderTime) > 2*r.config.ElectionTimeout:
-			reason = "the cluster has no leader that this replica can reach"
+			reason = reasonNoLeader
 		case r.store.NeedsInitialState():
 			reason = "the initial records of this successor log have not been loaded"
 		case now.Sub(checkpointTime) > staleCheckpointTimeout:
