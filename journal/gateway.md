@@ -25,6 +25,13 @@ All timings are from a shared 32-core AMD EPYC VM under other jobs' load.
 | Validators index records by label | Chosen for `export`: one call. The client verifies the proof and the label, so a validator can only deny a record |
 | Read pages backwards from the end | Chosen for listing: the last 100 by default, `--all` for the rest |
 
+`go test ./internal/verdicts -run - -bench List`, three runs against a stub validator:
+
+| Epochs | Every record | The last 100 |
+| --- | --- | --- |
+| 200 | 37 to 47 ms | 37 to 54 ms |
+| 20,000 (a week) | 2.7 to 2.9 s | 39 to 42 ms |
+
 The first benchmark of listing never finished. Its stub validator hashed the whole list again for every page's proof.
 
 ## Large values in the client's state
@@ -33,7 +40,18 @@ The first benchmark of listing never finished. Its stub validator hashed the who
 and several commits that each took hundreds of milliseconds between their syncs. bbolt rewrites a whole leaf for any change, and the
 values shared leaves with the session and the outbox.
 
-A value of 16 KiB or more now has a nested bucket to itself.
+A value of 16 KiB or more now has a nested bucket to itself. Both binaries ran alternately, 7 times each, on 8 cores; each has one state
+directory for all four commands. Medians and ranges are in ms.
+
+| Command | Shared leaves | Nested buckets |
+| --- | --- | --- |
+| `put`, 16 MiB | 1,062 (977 to 1,283) | 902 (813 to 1,260) |
+| `put`, 64 bytes | 254 (234 to 283) | 91 (59 to 108) |
+| `get`, 16 MiB | 329 (239 to 614) | 227 (177 to 331) |
+| `get`, 64 bytes | 153 (126 to 183) | 71 (58 to 80) |
+
+The state file shrank from 193 MB to 113 MB. The large `put` gained much less than expected, and its ranges overlap; the gain is in every other
+command that follows one. The rest of its time was not profiled.
 
 A wrong guess on the way: a `put` of 64 bytes took 1,072 ms in the first measurement and 155 ms later. It was not the write. In the
 first seconds of a ledger no Progress record is final, so the check for a conviction waits 1 s for the aggregators. That is unchanged.
