@@ -26,14 +26,16 @@ func TestQueuedWritesAreNotResent(t *testing.T) {
 	}
 }
 
-func TestAdmittedWritesDoNotGrowWithTheReplicaCount(t *testing.T) {
-	const smallWriteBytes, maxClusterWrites = 300, 22_000
-	for _, replicaCount := range []int{3, 12, 32} {
-		if total := int64(replicaCount) * (maxPendingWriteBytes / computeWriteCost(smallWriteBytes, 1, replicaCount)); total > maxClusterWrites {
-			t.Errorf("%d replicas admit %d writes; expected at most %d", replicaCount, total, maxClusterWrites)
-		}
-		if cost := computeWriteCost(protocol.MaxMessageBytes, protocol.MaxRequestWrites, replicaCount); cost > maxPendingWriteBytes {
-			t.Errorf("%d replicas never admit the largest request, whose cost is %d", replicaCount, cost)
+func TestAdmittedWritesFollowCoresAndNotReplicas(t *testing.T) {
+	const smallWriteBytes = 300
+	for coreCount, maxWrites := range map[int]int64{1: 2_800, 8: 22_000, 64: 22_000} {
+		for _, replicaCount := range []int{3, 12, 32} {
+			if total := int64(replicaCount) * (maxPendingWriteBytes / computeWriteCost(smallWriteBytes, 1, replicaCount, coreCount)); total > maxWrites {
+				t.Errorf("%d replicas of %d cores admit %d writes; expected at most %d", replicaCount, coreCount, total, maxWrites)
+			}
+			if cost := computeWriteCost(protocol.MaxMessageBytes, protocol.MaxRequestWrites, replicaCount, coreCount); cost > maxPendingWriteBytes {
+				t.Errorf("%d replicas of %d cores never admit the largest request, whose cost is %d", replicaCount, coreCount, cost)
+			}
 		}
 	}
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"errors"
+	"runtime"
 	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
@@ -16,6 +17,7 @@ const (
 	// together thus admit about 20,000 small writes, which the leader can commit well within requestTimeout.
 	maxPendingWriteBytes = 64 << 20
 	writeOverheadBytes   = 3 << 10
+	writeOverheadCores   = 8
 )
 
 // writeCall is an admitted write request.
@@ -30,8 +32,10 @@ type writeCall struct {
 	cost int64
 }
 
-func computeWriteCost(requestBytes, writeCount, replicaCount int) int64 {
-	return int64(requestBytes + writeOverheadBytes*writeCount*replicaCount)
+// computeWriteCost raises the overhead on fewer than writeOverheadCores cores, which commit fewer writes in the same time.
+func computeWriteCost(requestBytes, writeCount, replicaCount, coreCount int) int64 {
+	overheadBytes := writeOverheadBytes * writeCount * replicaCount * writeOverheadCores / min(coreCount, writeOverheadCores)
+	return int64(min(requestBytes+overheadBytes, maxPendingWriteBytes))
 }
 
 // admitWrite runs on the connection's goroutine.
@@ -42,7 +46,7 @@ func (r *replica) admitWrite(call *transport.Call) {
 		return
 	}
 	membership := r.cluster.GetMembership()
-	write.cost = computeWriteCost(len(call.Request), len(write.request.Writes), len(membership.Voters)+len(membership.ReadReplicas))
+	write.cost = computeWriteCost(len(call.Request), len(write.request.Writes), len(membership.Voters)+len(membership.ReadReplicas), runtime.GOMAXPROCS(0))
 	switch {
 	case len(write.request.Writes) == 0:
 		call.Fail(protocol.Errorf(protocol.CodeInvalid, "write request has no write"))
