@@ -32,7 +32,9 @@ func WithVersion(message wire.Message) wire.Message {
 func DecodeJSON(data []byte, value any) error {
 	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte(byteOrderMark))))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(value); err != nil {
+	if err := decoder.Decode(value); errors.Is(err, io.EOF) {
+		return errors.New("the JSON document is empty")
+	} else if err != nil {
 		return err
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {

@@ -59,7 +59,7 @@ The HTTP clients trust the gateway, so the directory owner runs it, not the prov
 
 // openClient opens a reader: a publisher's key in the configuration is not loaded.
 func (f *gatewayFlags) openClient(ctx context.Context, monitor *gateway.Monitor) (*client.Client, error) {
-	config, err := client.LoadConfig(f.configPath)
+	config, err := loadClientConfig(f.configPath)
 	if err != nil {
 		return nil, err
 	}

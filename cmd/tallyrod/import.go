@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -75,7 +76,11 @@ func runImport(command *cobra.Command, flags *sessionFlags, sourceOptions transf
 		})
 		_ = bar.Finish()
 		if err != nil {
-			return fmt.Errorf("%w\n%d of %d keys are done; run the command again to resume", err, result.WrittenCount+result.UnchangedCount, source.KeyCount)
+			remedy := "run the command again to resume"
+			if errors.Is(err, client.ErrUnauthorized) {
+				remedy = "check --prefix, which is normally NAME/ for publisher NAME, and the signing key"
+			}
+			return fmt.Errorf("%w\n%d of %d keys are done; %s", err, result.WrittenCount+result.UnchangedCount, source.KeyCount, remedy)
 		}
 		return printResult(command, result, fmt.Sprintf("%d keys written, %d unchanged", result.WrittenCount, result.UnchangedCount))
 	})

@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/keyfile"
 	"github.com/tallyrod/tallyrod/internal/simulation/cheat"
 	"github.com/tallyrod/tallyrod/internal/simulation/check"
@@ -110,7 +109,7 @@ func (f *loadFlags) buildConfig(scenarioPath string) (config load.Config, start 
 	if config.Scenario, err = scenario.Load(scenarioPath); err != nil {
 		return config, start, err
 	}
-	clientConfig, err := client.LoadConfig(f.configPath)
+	clientConfig, err := loadClientConfig(f.configPath)
 	if err != nil {
 		return config, start, err
 	}

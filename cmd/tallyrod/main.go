@@ -36,6 +36,10 @@ func runProgram() int {
 	if err == nil {
 		return 0
 	}
+	if ctx.Err() != nil {
+		fmt.Fprintf(os.Stderr, "%s: interrupted: %v\n", command.CommandPath(), err)
+		return exitFailure
+	}
 	fmt.Fprintf(os.Stderr, "%s: %v\n", command.CommandPath(), err)
 	if !hasStarted {
 		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", command.CommandPath())

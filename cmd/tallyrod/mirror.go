@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -57,9 +58,12 @@ func addMirrorFlags(command *cobra.Command) *mirror.Options {
 	return options
 }
 
+// connectNoticeDelay is how long runWithRemote waits without a progress message.
+const connectNoticeDelay = 2 * time.Second
+
 // runWithRemote calls use once the validators of the configuration at configPath have answered.
 func runWithRemote(command *cobra.Command, configPath string, use func(*client.Config, *mirror.Remote) error) error {
-	config, err := client.LoadConfig(configPath)
+	config, err := loadClientConfig(configPath)
 	if err != nil {
 		return markUsageError(err)
 	}
@@ -67,7 +71,11 @@ func runWithRemote(command *cobra.Command, configPath string, use func(*client.C
 	if err != nil {
 		return markUsageError(err)
 	}
+	notice := time.AfterFunc(connectNoticeDelay, func() {
+		printProgress(command, "waiting for the validators listed in %s", config.GenesisFile)
+	})
 	remote, err := mirror.Connect(command.Context(), genesis, config.EndpointOverrides)
+	notice.Stop()
 	if err != nil {
 		return err
 	}

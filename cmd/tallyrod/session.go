@@ -35,7 +35,7 @@ func addSessionFlags(command *cobra.Command) *sessionFlags {
 }
 
 func (f *sessionFlags) loadConfig() (*client.Config, error) {
-	config, err := client.LoadConfig(f.configPath)
+	config, err := loadClientConfig(f.configPath)
 	if err == nil && f.keyFile != "" {
 		config.KeyFile, config.Publisher = f.keyFile, ""
 	}

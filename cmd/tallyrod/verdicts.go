@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/deployment"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/verdicts"
@@ -72,7 +71,7 @@ func loadGenesis(configPath, genesisPath string) (*protocol.Genesis, error) {
 	if genesisPath != "" {
 		return deployment.LoadGenesis(genesisPath)
 	}
-	config, err := client.LoadConfig(configPath)
+	config, err := loadClientConfig(configPath)
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +132,11 @@ func (f *verdictsFlags) followVerdicts(command *cobra.Command, genesis *protocol
 			}
 			return webhook.Deliver(ctx, entry)
 		}
-	} else if !f.all {
+	}
+	if _, err := reader.FindRecent(ctx, 1); err != nil && ctx.Err() == nil {
+		printProgress(command, "%v; retrying", err)
+	}
+	if f.webhookURL == "" && !f.all {
 		firstIndex, _ = reader.WaitForRecent(ctx, f.lastCount) // Follow reports the end of ctx
 	}
 	if err := reader.Follow(ctx, firstIndex, handle); ctx.Err() == nil {
