@@ -55,7 +55,7 @@ the log for good. That needs a devnet, and works on shard 0 only.`,
 		},
 	}
 	command.Flags().StringVar(&flags.configPath, "config", "client.yaml", "client configuration `file` with the owner's or a publisher's key")
-	command.Flags().StringVar(&flags.outputDirectory, "output-directory", "", "`directory` for report.json and history.jsonl")
+	command.Flags().StringVar(&flags.outputDirectory, "output-directory", "", "`directory` for history.jsonl and, unless the run has several shards, report.json")
 	command.Flags().BoolVar(&flags.writesHistory, "history", true, "write history.jsonl to the output directory")
 	command.Flags().StringVar(&flags.shard, "shard", "0/1", "run share I of N, written `I/N` with I from 0")
 	command.Flags().StringVar(&flags.startTime, "start-time", "", "RFC 3339 `time` at which the traffic starts (default: after the preload)")
