@@ -78,3 +78,10 @@ with almost no goodput. The final runs limit the server to one thread of Go code
 The first check of the full load reported 85 stale reads under `--clock-tolerance 50ms`. The one that it printed missed by 50.4 ms. Timing UDP
 echoes showed that the load machines' clocks spanned 119 ms, and its two clients were on the two extreme machines. I corrected each history's
 `origin_unix_ns` by the measured offset and kept the tolerance. Every check then passed.
+
+## Power loss after the last speed changes
+
+The passing fault run predates the background database commit, which starts at 96 writes in a batch. So power loss was repeated at `ce8400c` with 18,000 writes
+and 8,000 reads a second for 100 s, on 12 machines in one site with 4 validators. It hit each server in turn, an aggregator, a validator, then all three servers
+at once and all four aggregators at once. Every check passed in the one run: 2,600,000 of 2,600,000 operations completed, 1,900,200 writes were saved and read back, and
+4 of 4 epochs were `consistent`.
