@@ -31,7 +31,7 @@ several only together; the table says which.
   With few dials allowed, the pools emptied: 3,000 to 8,000 operations/s for 10 s, and 27 s of client CPU in handshakes. The SDK's "hedge without canceling" still canceled the losers at the end.
 - **Allocations were not the main cost.** Halving those of verification gained about 1 µs of the 86 that a read takes. The rest is spread: 18 µs in system calls, 14 in SHA-256,
   11 in signatures that miss the cache, 14 in the allocator.
-- **A rare collection is not a harmless one.** With 1.4 GB live, marking takes 100 to 200 ms on 16 threads, none of them idle. At one collection in 10 s that delays more than 1% of the reads, which sets the p99.
+- **A rare collection is not a harmless one.** With 1.4 GB live, marking takes 100 to 200 ms on 16 threads, none of them idle. At one collection in 10 s that delays more than 1% of the reads.
   It is an artifact of holding 300,000 clients in one process, but it is counted.
 - **The distant goal did not remove the assists.** The trace still showed 0.9 to 1.6 s of them. The runtime makes any goroutine that allocates during marking scan at least 64 KiB,
   and the generator's queue rotated through 8,000 workers. It now reuses the most recent one.
@@ -40,6 +40,15 @@ several only together; the table says which.
   The machine has no spare core during a boundary. The default is 768.
 - **Not built:** a batched poller for the HTTP client; seeding the signature cache from the publishers' own signing, which would leave records that no client verified; spreading attestations in the SDK,
   which would not change a scenario that sends them at one instant.
+
+## Result
+
+Three idle 10-minute runs completed every operation and passed every check, with a read p99 of 357, 575 and 1,774 ms and a median boundary of 3.0 to 3.2 s. Both targets are still missed.
+The short runs had suggested that collections set the p99. Over 10 minutes it is set by a few boundaries that take 5 to 8 s, during which reads queue. Their cause was not found; the connection limit
+(3,072 to the servers, so 61,000 calls/s at 50 ms) and hedging are suspects. Reusing the most recent worker was not measured alone, and the median 5 s interval still has a p99 of 38 to 40 ms.
+
+Four earlier idle runs of 50 to 125 s, with a 10 ms tick, had a read p99 of 230 to 744 ms and of 21 to 24 ms in quiet intervals. Among them: 100 cheats convicted with a p99 of 6.91 s, and 13.24 s through
+6-block forks; no operation slower than 943 ms through two kills of the leader; and a `saved` p99 of 10.6 and 10.7 s without forks, over its 10 s target.
 
 ## Direct against aggregated attestation
 
