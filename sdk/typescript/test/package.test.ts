@@ -35,6 +35,14 @@ test("the lock file names no registry", async () => {
   assert.doesNotMatch(await readFile(join(packageDirectory, "package-lock.json"), "utf8"), /"resolved"/);
 });
 
+test("the root manifest, which serves git installs, has the package's version and dependencies", async () => {
+  const readFields = async (directory: string) => {
+    const manifest = JSON.parse(await readFile(join(directory, "package.json"), "utf8")) as Record<string, unknown>;
+    return [manifest.name, manifest.version, manifest.dependencies];
+  };
+  assert.deepEqual(await readFields(join(packageDirectory, "../..")), await readFields(packageDirectory));
+});
+
 test("the packed package works, with its types, in a project outside the checkout", { timeout: 120_000 }, async (context) => {
   const cwd = await mkdtemp(join(tmpdir(), "tallyrod-consumer-"));
   context.after(() => rm(cwd, { recursive: true }));
