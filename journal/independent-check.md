@@ -68,3 +68,59 @@ SIGKILL; these runs had no power loss.
 [limits.md](../docs/limits.md#memory-under-overload) has the figures, at 3.5 to 190 times the accepted rate. The first write flood seemed to leak:
 687 to 1,149 MiB in 40 s. A replica that held the same entries without the flood showed that all but about 500 MiB was data and caches.
 A flooded follower falls behind and answers 503 until it catches up. All 13 epochs of those floods were `consistent`.
+
+## The repeat on commit 58d9a25
+
+A second model that wrote none of the system read the server's later changes: rounds, relayed appends, the neighbor as second verifier,
+snapshots without history, backfill, pipelined commits, values in object storage, initial state, retirement, overload, and held ticks.
+It found no way to sign two logs or an invalid entry, lose a confirmed write, or stall for good. One weakness is documented and not enforced:
+a replica is ready while it backfills, so wiping every server in turn before `missing_entries` is 0 loses the old entries and hashes.
+
+All runs had 250 ms blocks, a retention of 5 s, and 2,000 operations/s for 120 or 135 s. Each kind of node fault hit servers and aggregators at the
+same time, with forks, or with validator faults, a flood and an outage. Seed 8105 instead ran `load` at 3,000 operations/s against a devnet, because
+a scenario cannot select read replicas: two of them and the leader failed independently. The servers loaded 50 snapshots and finished 28 backfills.
+The separate script, extended from the first check, reported a stale read, a lost write and a changed verdict planted in a copy of one history.
+
+| Seed | Finality | Voters + read replicas | Operations | Faults | Cheats with their outcome | Read p50 | Failed checks |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 8101 | quorum | 3 + 3 | 267,980 | 23 | | 12.5 s | G5, G6, G7 |
+| 8102 | depth | 5 + 1 | 278,909 | 25 | | 5.1 s | G5 |
+| 8103 | quorum | 3 + 1 | 266,933 | 25 | 9 of 9 | 8.9 s | `faults` |
+| 8104 | depth | 3 + 3 | 270,366 | 25 | 7 of 9 | 7.6 s | G5, `cheats`, `faults` |
+| 8105 | quorum | 3 + 6 | 370,100 | 37 | | 16 ms | none |
+| 8106 | depth | 3 + 3 | 250,133 | 21 | 9 of 9 | 13 ms | none |
+| 8107 | quorum | 3 + 3 | 250,100 | 20 | | 13 ms | none |
+| 8108 | depth | 5 + 1 | 250,100 | 21 | | 8 ms | none |
+| 8109 | quorum | 3 + 1 | 250,133 | 21 | 9 of 9 | 6 ms | none |
+
+In total: 2,454,754 operations, 520,263 saved writes and 80 epochs, with no missed cheat, false conviction, changed verdict, lost saved write or
+`unverified` epoch, by both checkers.
+
+The first four ran together on 10 shared cores, which overloaded them: up to 5% of the operations did not complete. The other five ran two or three at a
+time with new seeds, and replace none of them. The causes of the failures are below; **none is fixed yet**.
+
+| Failure | Cause |
+| --- | --- |
+| G6: a verdict in an outage | The recorded interval is wrong. Validators had the outage until slot 328, and the verdict is in slot 330. The injection took 1.3 s, and `injectFault` adds the duration to the time after it |
+| G5: several attestations in an epoch | The history has the time of the successful delivery, so a backlog from a time without a quorum looks simultaneous. Dated between their last operation and their delivery, every client's attestations fit one per epoch. The script also counted 29 to 55 empty attestations in each of the four runs, which were not traced, and none in the other five |
+| G7: hashes grew from 395 to 1,079 | The late epochs had 36 to 553 direct attestations. G7 exempts them, but its check of growth does not |
+| `cheats` | Two of nine did not take effect: their preparing write had an unknown outcome, and its entry was already pruned |
+| `faults` | One fork reorganized 4 blocks and not 6; one request to end a partition timed out |
+
+In the overloaded runs, 7 of the 18 scheduled cheats had no later conviction within 2 epochs of wall time (30 s; the longest wait was 49 s).
+The built-in G2, which allows for lost slots and a lost aggregator quorum, passed.
+
+### Intermittent test failures
+
+These causes come from reading the tests. None of the failures was reproduced, though delaying one response did produce the last one's extra read.
+The replacements have had no second review yet.
+
+| Test | Cause | Replacement |
+| --- | --- | --- |
+| Server tests with one request that must succeed | They asserted that it takes under 2 s, and that no election takes 0.8 s | It is repeated after those two errors only |
+| `TestLaggingReplicaLoadsSnapshotAfterCompaction` | A briefly isolated follower reports that it serves before it learns how far behind it is | Verification waits for the last signed size |
+| `TestNothingIsSignedWithoutSecondRootOrSecondVerification` | An election drops the injected submissions | Both are resent, as their origin would |
+| `TestPutRetriesAfterAConflictAndCompareAndSetDoesNot` | A hedged copy of a read was counted as another read | It counts nonces |
+
+Two race-detector processes with about 19 test clusters each, on 4 shared cores, got almost no cluster to serve within 30 s. The default parallelism passed there.
+The TypeScript SDK now confirms a delayed boundary as the Go SDK does; its test covers the delay's arithmetic, not a slow ledger.
