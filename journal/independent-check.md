@@ -97,7 +97,7 @@ In total: 2,454,754 operations, 520,263 saved writes and 80 epochs, with no miss
 `unverified` epoch, by both checkers.
 
 The first four ran together on 10 shared cores, which overloaded them: up to 5% of the operations did not complete. The other five ran two or three at a
-time with new seeds, and replace none of them. The causes of the failures are below; **none is fixed yet**.
+time with new seeds, and replace none of them. The causes of the failures are below; the first has since been fixed, and **the others are not fixed**.
 
 | Failure | Cause |
 | --- | --- |
@@ -113,7 +113,7 @@ The built-in G2, which allows for lost slots and a lost aggregator quorum, passe
 ### Intermittent test failures
 
 These causes come from reading the tests. None of the failures was reproduced, though delaying one response did produce the last one's extra read.
-The replacements have had no second review yet.
+A second reader found that the replacements keep every assertion about data.
 
 | Test | Cause | Replacement |
 | --- | --- | --- |

@@ -72,6 +72,7 @@ func (r *run) injectFault(ctx context.Context, fault scenario.Fault, onStart fun
 	default:
 	}
 	event := &history.Fault{Kind: fault.Kind, Role: fault.Role, Count: fault.Count, Started: r.recorder.Now()}
+	scheduledEnd := event.Started + fault.Duration // an outage counts from before its injection, which takes time
 	observation, err := r.cluster.Inject(ctx, devnet.Fault{
 		Kind: kind, Duration: fault.Duration, Role: deployment.Role(fault.Role), Count: fault.Count,
 		Depth: uint64(fault.Depth.Max), HaltBlocks: fault.HaltBlocks,
@@ -81,7 +82,7 @@ func (r *run) injectFault(ctx context.Context, fault scenario.Fault, onStart fun
 		},
 	})
 	if event.Ended = r.recorder.Now(); fault.Kind == scenario.FaultLedgerOutage {
-		event.Ended = min(event.Ended, event.Started+fault.Duration)
+		event.Ended = max(event.Started, min(event.Ended, scheduledEnd))
 	}
 	r.recorder.Record(event)
 	if err != nil {
