@@ -113,3 +113,29 @@ Not tried:
 immudb's default database refuses a 31st concurrent call. Limiting the driver to 28 held it to 2,431 operations/s, so the driver creates a database that admits 512.
 etcd is most efficient when saturated: 136 to 163 µs against 174 to 201 µs at 30,000/s. The comparison uses the lower figures.
 A first Tallyrod round at 10 ms, at a load average of 240 to 320, fell seconds behind and used 32.2 µs over `stream` and 50.7 µs over HTTP. The next two used 27.7 and 29.3, and 45.5 and 47.2.
+
+## The first side-by-side series
+
+It flattered `stream`: a saturated machine batches more work into each wake-up, which is the likely reason. `docs/performance.md` has a later series on a quieter machine.
+
+**The machine was shared, at a load average of 200 to 400.** The rates and latencies below therefore describe the machine more than the systems,
+and the CPU figures are approximate. Runs 1 to 3 are in order; the machine stalled for seconds during Tallyrod's first run and the peers' second.
+
+| System | Offered/s | Completed/s | Read p99, s | CPU per operation, µs |
+| --- | --- | --- | --- | --- |
+| etcd 3.7.5, 3 nodes | 50,000 | 38,536; 14,640; 31,555 | 1.5; 12; 2.9 | 151; 159; 163 |
+| immudb 1.12.6, 1 node | 7,000 | 6,589; 2,198; 6,198 | 0.38; 12; 0.91 | 475; 453; 479 |
+| Tallyrod, 3 servers, HTTP | 64,000 | 14,100; 60,629; 47,178 | 41; 0.55; 4.1 | 86.8; 52.1; 56.6 |
+| Tallyrod, 3 servers, `stream` | 64,000 | 43,776; 63,342; 63,255 | 8.4; 0.36; 0.36 | 33.4; 31.4; 30.8 |
+| With aggregators and validators, HTTP | | | | 151.6; 82.3; 87.4 |
+| With aggregators and validators, `stream` | | | | 64.9; 61.1; 60.2 |
+
+With TLS, one run each, the servers used 28.4 µs over `stream` and 59 µs over HTTP, so its cost is within the noise.
+
+| Times less CPU | Target | Default tick of 6 ms | `tick_interval: 10ms`, two runs at a load average of 100 to 180 |
+| --- | --- | --- | --- |
+| HTTP against etcd | 3 | 1.7; 3.1; 2.9 | 3.0; 3.1 |
+| HTTP against immudb | 10 | 5.5; 8.7; 8.5 | 11.2; 9.0 |
+| `stream` against etcd | 6 | 4.5; 5.1; 5.3 | 4.9; 5.0 |
+| All nodes, `stream`, against etcd | 2 | 2.3; 2.6; 2.7 | 2.4; 2.4 |
+| All nodes, HTTP, against etcd | 2 | 1.0; 1.9; 1.9 | 1.9; 1.9 |
