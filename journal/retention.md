@@ -41,3 +41,13 @@ Entries after the last `consistent` verdict are never pruned, so a convicted log
 A receipt needs only log hashes. But `status KEY --version N` from another machine asked for the entry, and failed for any key that had not been
 written within the retention period. Keeping each key's latest entry would have cost a second copy of every record. Instead the client reads the key and
 waits until that read's tick, whose state root contains the record, is saved. That takes about 8 s and needs no storage.
+
+## Runs
+
+docs/storage.md has the hour's figures. A first run ended after 19 minutes, when other work filled the machine's disk and one server exited with
+"no space left on device". The second ran for the full hour. Neither showed a leak that needed a fix: Pebble reclaims the deleted ranges without a manual compaction.
+
+On separate network namespaces, with `raft_log_bytes` at 2 MB and 1,500 writes a second, each of three servers was killed, paused and killed again for 10 s
+in turn, and one was wiped. The servers loaded 6 snapshots. All 300,000 operations completed and were audited, the three returned identical
+bytes for the first 256,000 entries, and a mirror replayed the whole log with its values. The checker failed G4 there only because the run
+stopped one validator for good, so that it reported no later verdicts.
