@@ -66,3 +66,8 @@ One shared 32-core AMD EPYC machine with a load average above 40, 7 validators, 
 
 The demo (150 ms blocks) takes 24 s and 22 processor seconds under `taskset -c 0,1`. Its cheat waits for the first final
 verdict, not for a time, so a slow machine shows the same steps in the same order.
+
+## An old commitment needs a first one
+
+`old_commitment` at 0 s failed once in the end-to-end test, with no write saved: it had blocked the servers before their first commitment reached the ledger, so
+there was nothing to repeat. The cheat now waits for that commitment. The test and its checks are unchanged.

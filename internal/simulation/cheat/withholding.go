@@ -44,6 +44,10 @@ func prepareWithholding(ctx context.Context, t *trial) (action, error) {
 
 // prepareOldCommitment is withheld commitments disguised: in every epoch the server commits again to its last checkpoint.
 func prepareOldCommitment(ctx context.Context, t *trial) (action, error) {
+	// At the start of a run the ledger may not have a commitment to repeat yet.
+	if err := t.monitor.runAtEachHeight(ctx, func(view ledgerView) bool { return view.audit.LatestCommitment().Size > 0 }); err != nil {
+		return nil, err
+	}
 	if _, err := prepareWithholding(ctx, t); err != nil {
 		return nil, err
 	}
