@@ -20,7 +20,7 @@ func Build(h *history.History, options check.Options) *Report {
 	load := sumLoads(h.Loads)
 	report.DurationSeconds = (load.Ended - load.Started).Seconds()
 	report.addOperations(h, coverage, load)
-	report.addAttestations(h)
+	report.addAttestations(h, load)
 	report.addLedger(h, load)
 	report.CPUSeconds.Clients = load.CPUSeconds
 	report.SetNodeCPU(0, 0, 0)
@@ -52,6 +52,7 @@ type operationTotals struct {
 	Operations
 	reads, writes, saves, verdicts    histogram
 	readCompletions, writeCompletions completionSet
+	seconds                           timeline
 }
 
 // operationCounter holds what every worker of addOperations reads.
@@ -76,6 +77,7 @@ func (r *Report) addOperations(h *history.History, coverage *history.Coverage, l
 	r.WriteSavedSeconds = total.saves.summarize(float64(time.Second))
 	r.OperationToVerdictSeconds = total.verdicts.summarize(float64(time.Second))
 	r.LongestGapMillis = Gaps{total.readCompletions.findLongestGap(), total.writeCompletions.findLongestGap()}
+	r.Seconds = total.seconds
 	r.ProofBytesPerRead = divide(load.ProofBytes, float64(total.reads.totalCount))
 }
 
@@ -125,6 +127,7 @@ func (c *operationCounter) countCompleted(totals *operationTotals, key *history.
 		}
 	}
 	latencies.add(int64(operation.Returned - scheduled))
+	totals.seconds.add(scheduled-c.load.Started, operation.Invoked-scheduled, operation.Returned-scheduled, operation.IsWrite)
 	completions.add(operation.Returned-c.load.Started, c.load.Ended-c.load.Started)
 
 	attestation, isAbandoned := c.coverage.Find(operation)
@@ -155,6 +158,7 @@ func (t *operationTotals) merge(other *operationTotals) {
 	t.Conflicts += other.Conflicts
 	t.Rejected += other.Rejected
 	t.Unknown += other.Unknown
+	t.seconds.merge(other.seconds)
 	t.reads.merge(&other.reads)
 	t.writes.merge(&other.writes)
 	t.saves.merge(&other.saves)
@@ -163,7 +167,7 @@ func (t *operationTotals) merge(other *operationTotals) {
 	t.writeCompletions.merge(other.writeCompletions)
 }
 
-func (r *Report) addAttestations(h *history.History) {
+func (r *Report) addAttestations(h *history.History, load history.Load) {
 	var latencies, byteCounts histogram
 	epochCounts := map[uint64]uint64{}
 	for _, attestation := range h.Attestations {
@@ -184,7 +188,8 @@ func (r *Report) addAttestations(h *history.History) {
 		total := bursts[shard.Epoch]
 		bursts[shard.Epoch] = AttestationBurst{
 			Epoch: shard.Epoch, Acknowledged: total.Acknowledged + shard.AcknowledgedCount, Failed: total.Failed + shard.FailedCount,
-			Seconds: max(total.Seconds, (shard.Ended - shard.Started).Seconds()),
+			StartSeconds: max(total.StartSeconds, (shard.Started - load.Started).Seconds()),
+			Seconds:      max(total.Seconds, (shard.Ended - shard.Started).Seconds()),
 		}
 	}
 	r.AttestationBursts = slices.AppendSeq([]AttestationBurst{}, maps.Values(bursts))

@@ -46,6 +46,8 @@ type Report struct {
 	Ledger Ledger  `json:"ledger"`
 	Epochs []Epoch `json:"epochs"`
 	Cheats []Cheat `json:"cheats"`
+	// Seconds has one element for each second of the load.
+	Seconds []Second `json:"seconds,omitempty"`
 }
 
 // Operations counts the scheduled reads and writes.
@@ -89,6 +91,8 @@ type AttestationBurst struct {
 	Epoch        uint64 `json:"epoch"`
 	Acknowledged uint64 `json:"acknowledged"`
 	Failed       uint64 `json:"failed"`
+	// StartSeconds runs from the start of the load to the boundary, as the last shard saw it.
+	StartSeconds float64 `json:"start_seconds"`
 	// Seconds runs from the boundary to the last acknowledgment.
 	Seconds float64 `json:"seconds"`
 }

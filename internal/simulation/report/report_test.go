@@ -51,7 +51,8 @@ func newHistory() *history.History {
 		&history.Operation{Client: 3, Key: "k", Outcome: history.OutcomeUnknown},
 		&history.Abandonment{Client: 3, LastOperation: 1},
 		&history.Attestation{Client: 1, Epoch: 1, FirstOperation: 1, OperationCount: 2}, &history.Attestation{Client: 2, FirstOperation: 1, OperationCount: 1},
-		&history.AttestationBurst{Ended: second, AcknowledgedCount: 5}, &history.AttestationBurst{Ended: 2 * second, AcknowledgedCount: 6},
+		&history.AttestationBurst{Started: 3 * second, Ended: 4 * second, AcknowledgedCount: 5},
+		&history.AttestationBurst{Started: 3 * second, Ended: 5 * second, AcknowledgedCount: 6},
 		&history.Verdict{Outcome: protocol.Unverified, FinalRecord: history.FinalRecord{Observed: 15 * second}},
 		&history.Verdict{Epoch: 1, Outcome: protocol.Consistent, FinalRecord: history.FinalRecord{Validator: 1, Observed: 25 * second}},
 		&history.Verdict{Epoch: 1, Outcome: protocol.Consistent, FinalRecord: history.FinalRecord{Observed: 21 * second}},
@@ -74,12 +75,16 @@ func TestBuildComputesEachFigure(t *testing.T) {
 		"operation to verdict": {r.OperationToVerdictSeconds.Max, 18.992},
 		"gaps":                 {r.LongestGapMillis, Gaps{Reads: 6999, Writes: 8991}},
 		"proof bytes":          {r.ProofBytesPerRead, 1500.0},
-		"burst":                {r.AttestationBursts[0], AttestationBurst{Acknowledged: 11, Seconds: 2}},
-		"CPU":                  {r.CPUMicrosPerOperation, CPU{Server: 2e6, Clients: 1e6}},
-		"ledger writes":        {r.Ledger.WritesPerSecond, 5.0},
-		"reposted":             {r.Ledger.RepostedTransactions, uint64(4)},
-		"depths":               {[2]uint64(r.Ledger.ReorgDepths), [2]uint64{6, 3}},
-		"epoch":                {r.Epochs[1], Epoch{Epoch: 1, Outcome: protocol.Consistent, Attestations: 1}},
+		"burst":                {r.AttestationBursts[0], AttestationBurst{Acknowledged: 11, StartSeconds: 2, Seconds: 2}},
+		"seconds": {[3]Second(r.Seconds), [3]Second{
+			1: {Reads: Latencies{Count: 1, SlowCount: 1, MaxMillis: 100, MaxStartDelayMillis: 99}, Writes: Latencies{Count: 1, MaxMillis: 8}},
+			2: {Reads: Latencies{Count: 1, MaxMillis: 1}},
+		}},
+		"CPU":           {r.CPUMicrosPerOperation, CPU{Server: 2e6, Clients: 1e6}},
+		"ledger writes": {r.Ledger.WritesPerSecond, 5.0},
+		"reposted":      {r.Ledger.RepostedTransactions, uint64(4)},
+		"depths":        {[2]uint64(r.Ledger.ReorgDepths), [2]uint64{6, 3}},
+		"epoch":         {r.Epochs[1], Epoch{Epoch: 1, Outcome: protocol.Consistent, Attestations: 1}},
 	} {
 		if values[0] != values[1] {
 			t.Errorf("%s is %+v; expected %+v", name, values[0], values[1])
