@@ -218,12 +218,6 @@ func (c *Client) deliverAttestation(ctx context.Context, sealed *sealedAttestati
 	if err != nil {
 		return AttestationResult{}, err
 	}
-	select {
-	case c.network.deliveries <- struct{}{}:
-		defer func() { <-c.network.deliveries }()
-	case <-ctx.Done():
-		return AttestationResult{}, fmt.Errorf("attest: %w", newUnavailableError(ctx, nil))
-	}
 	// Without this, a backlog whose deliveries all time out keeps the aggregators overloaded.
 	if err := c.network.deliveryLimiter.acquire(ctx, time.Now().Add(c.network.genesis.Ledger.EpochDuration()), nil); err != nil {
 		return AttestationResult{}, fmt.Errorf("attest: %w", err)
@@ -258,7 +252,7 @@ func (c *Client) deliverAttestation(ctx context.Context, sealed *sealedAttestati
 	return result, nil
 }
 
-// recordDelivery updates the outbox, and returns false if result is not news.
+// recordDelivery updates the outbox, and returns false if it already reflects result.
 func (c *Client) recordDelivery(sealed *sealedAttestation, result AttestationResult) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -102,3 +102,12 @@ func TestLimiterQueuesCallsAfterARefusal(t *testing.T) {
 		}
 	})
 }
+
+func TestLimiterKeepsItsMaximumWithoutARefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, deadline := limiter{maxCallCount: 1}, time.Now().Add(time.Second)
+		if first, second := l.acquire(t.Context(), deadline, nil), l.acquire(t.Context(), deadline, nil); first != nil || !errors.Is(second, ErrUnavailable) {
+			t.Fatalf("two calls returned %v and %v; expected nil and %v", first, second, ErrUnavailable)
+		}
+	})
+}

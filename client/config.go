@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -73,7 +72,7 @@ func parseConfig(data []byte) (*Config, error) {
 	if config.GenesisFile == "" {
 		return nil, errors.New("genesis_file is required")
 	}
-	return config, cmp.Or(protocol.CheckFormatVersion(config.FormatVersion), config.Transport.validate())
+	return config, config.Transport.validate()
 }
 
 // LoadGenesis reads and validates GenesisFile.

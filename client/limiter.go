@@ -19,6 +19,9 @@ const (
 // whereas each retry costs a refusal (journal/separate-machines.md).
 // The zero value has no limit until the first refusal.
 type limiter struct {
+	// maxCallCount, unless it is 0, applies also without a refusal.
+	maxCallCount int
+
 	mutex     sync.Mutex
 	callCount int
 	// scaledLimit is the limit times callsPerIncrease, or 0 for none.
@@ -28,7 +31,7 @@ type limiter struct {
 }
 
 func (l *limiter) hasCapacity() bool {
-	return l.scaledLimit == 0 || l.callCount < l.scaledLimit/callsPerIncrease
+	return (l.maxCallCount == 0 || l.callCount < l.maxCallCount) && (l.scaledLimit == 0 || l.callCount < l.scaledLimit/callsPerIncrease)
 }
 
 // acquire waits until a call may start; release must follow unless it fails.

@@ -28,10 +28,9 @@ type Network struct {
 	options  NetworkOptions
 	ledger   *rpc.Client
 	// ctx bounds background work; Close ends it.
-	ctx        context.Context
-	cancel     context.CancelFunc
-	deliveries chan struct{}
-	// deliveryLimiter lowers that bound while deliveries time out.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// deliveryLimiter bounds the attestations in flight, and lowers the bound while they time out.
 	deliveryLimiter limiter
 	// current is the directory's latest known log.
 	current atomic.Pointer[auditedLog]
@@ -88,7 +87,7 @@ func NewNetwork(genesis *protocol.Genesis, options NetworkOptions) (*Network, er
 		options.MaxConnections = defaultHTTPConnections
 	}
 	n := &Network{
-		genesis: genesis, ledgerID: genesis.ID(), options: options, deliveries: make(chan struct{}, maxConcurrentDeliveries),
+		genesis: genesis, ledgerID: genesis.ID(), options: options, deliveryLimiter: limiter{maxCallCount: maxConcurrentDeliveries},
 		nodes: map[protocol.Endpoint]*node{}, logs: map[protocol.Hash]*auditedLog{},
 	}
 	_, err := n.adoptConfigurations([]protocol.LogConfiguration{genesis.Log})

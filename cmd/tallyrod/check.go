@@ -41,7 +41,7 @@ whole report. It exits with 1 if a check fails.`,
 			if len(paths) == 1 {
 				clockTolerance = 0
 			}
-			return printCheckedReport(command, report.Build(merged, check.Options{ClockTolerance: clockTolerance}))
+			return printCheckedReport(command, report.Build(merged, check.Options{ClockTolerance: clockTolerance}), "")
 		},
 	}
 	command.Flags().DurationVar(&clockTolerance, "clock-tolerance", 10*time.Millisecond,
@@ -49,10 +49,7 @@ whole report. It exits with 1 if a check fails.`,
 	return command
 }
 
-// printCheckedReport prints result, and returns an error unless all its checks passed.
-func printCheckedReport(command *cobra.Command, result *report.Report) error {
-	if err := printResult(command, result, result.FormatSummary()); err != nil || result.Passed {
-		return err
-	}
-	return errors.New("a check failed")
+// printCheckedReport prints result, followed in text form by suffix, and returns an error unless all its checks passed.
+func printCheckedReport(command *cobra.Command, result *report.Report, suffix string) error {
+	return errors.Join(printResult(command, result, result.FormatSummary()+suffix), check.JoinFailures(result.Checks))
 }

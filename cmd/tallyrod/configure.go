@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,9 +68,6 @@ func newConfigureCommand() *cobra.Command {
 				return printNodeList(command, remote.GetFinalState().LatestLog().LatestConfiguration())
 			}
 			nodes, err := node.LoadYAML[nodeList](arguments[0])
-			if err == nil {
-				err = protocol.CheckFormatVersion(cmp.Or(nodes.FormatVersion, protocol.FormatVersion))
-			}
 			if err != nil {
 				return markUsageError(err)
 			}
@@ -157,8 +153,7 @@ func checkNewNodes(ctx context.Context, previous, next *protocol.LogConfiguratio
 		if slices.Contains(listEndpoints(previous), endpoint) {
 			continue
 		}
-		target := protocol.Endpoint{URL: cmp.Or(endpointOverrides[endpoint.URL], endpoint.URL), PublicKey: endpoint.PublicKey}
-		if _, err := transport.Get(ctx, target, node.HealthPath); err != nil {
+		if _, err := transport.Get(ctx, endpoint.Override(endpointOverrides), node.HealthPath); err != nil {
 			return fmt.Errorf("nothing was posted, because the new node at %s does not answer with key %s: %w", endpoint.URL, endpoint.PublicKey, err)
 		}
 	}

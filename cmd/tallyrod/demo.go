@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/deployment"
 	"github.com/tallyrod/tallyrod/internal/simulation"
+	"github.com/tallyrod/tallyrod/internal/simulation/check"
 	"github.com/tallyrod/tallyrod/internal/simulation/report"
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -115,7 +116,7 @@ func runDemo(command *cobra.Command, outputDirectory string) error {
 		OnReady: showDashboard, OnRecord: printer.printRecord, OnCheat: printer.printCheat,
 	})
 	if stopDashboard(); err == nil {
-		err = listFailedChecks(result)
+		err = check.JoinFailures(result.Checks)
 	}
 	if err != nil {
 		return fmt.Errorf("%w\nThe logs are in %s", err, outputDirectory)

@@ -148,7 +148,7 @@ func (f *loadFlags) runLoad(command *cobra.Command, run loadRun) (err error) {
 	if f.outputDirectory != "" {
 		err = result.Write(filepath.Join(f.outputDirectory, report.FileName))
 	}
-	return cmp.Or(printCheckedReport(command, result), err)
+	return cmp.Or(printCheckedReport(command, result, ""), err)
 }
 
 func generateLoad(ctx context.Context, run loadRun) error {

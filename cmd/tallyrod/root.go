@@ -1,9 +1,9 @@
 package main
 
 import (
-	"runtime/debug"
-
 	"github.com/spf13/cobra"
+
+	"github.com/tallyrod/tallyrod/internal/node"
 )
 
 // Sections of the root command's help.
@@ -38,7 +38,7 @@ client has to stay online. Start with 'tallyrod demo'.
 
 Results go to standard output, progress and logs to standard error.
 Exit codes: 0 success, 1 failure, 2 usage or configuration error.`,
-		Version:       getVersion(),
+		Version:       node.GetBuildVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
@@ -80,11 +80,4 @@ func newParentCommand(name, summary string, subcommands ...*cobra.Command) *cobr
 	}
 	command.AddCommand(subcommands...)
 	return command
-}
-
-func getVersion() string {
-	if buildInfo, ok := debug.ReadBuildInfo(); ok && buildInfo.Main.Version != "" {
-		return buildInfo.Main.Version
-	}
-	return "unknown"
 }

@@ -2,8 +2,6 @@ package main
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"os"
 	"time"
 
@@ -11,7 +9,6 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/simulation"
-	"github.com/tallyrod/tallyrod/internal/simulation/report"
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -89,16 +86,5 @@ func runSimulate(command *cobra.Command, options simulation.Options) (err error)
 	if err != nil {
 		return err
 	}
-	summary := fmt.Sprintf("%s\nOutput: %s", result.FormatSummary(), options.OutputDirectory)
-	return errors.Join(printResult(command, result, summary), listFailedChecks(result))
-}
-
-// listFailedChecks returns one error for each failed check, or nil.
-func listFailedChecks(result *report.Report) (err error) {
-	for _, check := range result.Checks {
-		if !check.Passed {
-			err = errors.Join(err, fmt.Errorf("check %s failed: %s", check.Name, check.Detail))
-		}
-	}
-	return err
+	return printCheckedReport(command, result, "\nOutput: "+options.OutputDirectory)
 }

@@ -99,7 +99,6 @@ func TestOneExistingFileStopsAllWrites(t *testing.T) {
 func TestInvalidDescriptionsAreRefused(t *testing.T) {
 	key := protocoltest.NewKey("shared").Public()
 	for expected, change := range map[string]func(*Description){
-		"format_version is 2":                    func(d *Description) { d.FormatVersion = 2 },
 		"name is required":                       func(d *Description) { d.Name = "" },
 		"control_key is set":                     func(d *Description) { d.ControlKey = key },
 		"server-0: plaintext needs a loopback":   func(d *Description) { d.Plaintext = true },

@@ -7,12 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"regexp"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -136,13 +136,8 @@ func (m *Member) validateHosts() error {
 	return nil
 }
 
-func (m *Member) isLoopback() bool {
-	address, _ := netip.ParseAddr(m.Host)
-	return address.IsLoopback() || strings.EqualFold(m.Host, "localhost")
-}
-
 func (m *Member) getListenHost() string {
-	if m.ListenHost == "" && m.isLoopback() {
+	if m.ListenHost == "" && transport.IsLoopbackHost(m.Host) {
 		return m.Host
 	}
 	return m.ListenHost
@@ -155,8 +150,6 @@ func joinHostPort(host string, port uint16) string {
 // validate checks what protocol.Genesis.Validate does not.
 func (d *Description) validate() error {
 	switch {
-	case d.FormatVersion > protocol.FormatVersion:
-		return protocol.CheckFormatVersion(d.FormatVersion)
 	case d.Name == "":
 		return errors.New("name is required")
 	case len(d.Servers) != 3 && len(d.Servers) != 5:

@@ -103,7 +103,7 @@ func (s *Store) loadGeneration(stored state) (*generation, error) {
 			return nil, err
 		}
 	}
-	stored.KeyCount, stored.BaseSize = loaded.trie.CountLeaves(), stored.base.Size
+	stored.KeyCount = loaded.trie.CountLeaves()
 	stored.setGaps(stored.gaps)
 	loaded.state.Store(&stored)
 	return loaded, nil

@@ -63,7 +63,7 @@ func TestBootstrapFromLiveStore(t *testing.T) {
 			for prefix := range target.Size() {
 				expected, _ := f.store.HeadAt(prefix)
 				head, err := target.HeadAt(prefix)
-				isSkipped := prefix < target.GetStatus().BaseSize && protocol.HasCode(err, protocol.CodePruned)
+				isSkipped := prefix < target.current.Load().state.Load().base.Size && protocol.HasCode(err, protocol.CodePruned)
 				if !isSkipped && (err != nil || head != expected) {
 					t.Fatalf("bootstrap at %d: HeadAt(%d) is %+v, %v; expected %+v", size, prefix, head, err, expected)
 				}

@@ -51,8 +51,6 @@ type Status struct {
 	StateRoot protocol.Hash
 	// FirstIndex is the index of the first retained entry.
 	FirstIndex uint64
-	// BaseSize is the number of leaf hashes that a bootstrap skipped.
-	BaseSize uint64
 	// MissingCount is the number of entries whose hashes Backfill has yet to copy after an Import.
 	MissingCount uint64
 	KeyCount     uint64

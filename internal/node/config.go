@@ -56,8 +56,6 @@ type PeerConfig struct {
 
 func (c Config) validate() error {
 	switch {
-	case c.FormatVersion > protocol.FormatVersion:
-		return protocol.CheckFormatVersion(c.FormatVersion)
 	case c.GenesisFile == "":
 		return errors.New("genesis_file is required")
 	case c.KeyFile == "":

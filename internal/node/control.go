@@ -28,7 +28,7 @@ type profileRequest struct {
 }
 
 // isControlEnabled implies a devnet, because Open refuses a control key otherwise.
-func (n *Node) isControlEnabled() bool { return n.Config.ControlKey != (protocol.PublicKey{}) }
+func (n *Node) isControlEnabled() bool { return !n.Config.ControlKey.IsZero() }
 
 // HandleControl registers a route that only the control key may call, with
 // [ControlClient]. It does nothing unless this is a devnet node with a control

@@ -27,18 +27,22 @@ func (n *Node) SetReady() { n.notReadyReason.Store(nil) }
 // SetNotReady makes /readyz return status 503 with reason as its body.
 func (n *Node) SetNotReady(reason string) { n.notReadyReason.Store(&reason) }
 
+// GetBuildVersion returns the module version of the running program, or "unknown".
+func GetBuildVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "unknown"
+}
+
 // NewRegistry returns a registry with the runtime, process and build metrics of a process of role.
 func NewRegistry(role string) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	version := "unknown"
-	if info, ok := debug.ReadBuildInfo(); ok {
-		version = info.Main.Version
-	}
 	promauto.With(registry).NewGauge(prometheus.GaugeOpts{
 		Name:        "tallyrod_build_info",
 		Help:        "Constant 1, labelled with the role and the build.",
-		ConstLabels: prometheus.Labels{"role": role, "version": version, "go_version": runtime.Version()},
+		ConstLabels: prometheus.Labels{"role": role, "version": GetBuildVersion(), "go_version": runtime.Version()},
 	}).Set(1)
 	return registry
 }

@@ -102,7 +102,7 @@ func (n *Node) loadIdentity() error {
 	if err != nil {
 		return fmt.Errorf("genesis_file %s: %w", n.Config.GenesisFile, err)
 	}
-	if n.Config.ControlKey != (protocol.PublicKey{}) && !n.Genesis.Devnet {
+	if n.isControlEnabled() && !n.Genesis.Devnet {
 		return fmt.Errorf("control_key is set, but genesis_file %s does not declare a devnet", n.Config.GenesisFile)
 	}
 	n.Key, err = keyfile.Load(n.Config.KeyFile)

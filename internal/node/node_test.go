@@ -91,11 +91,6 @@ func TestDataDirectoryIsLockedAndBound(t *testing.T) {
 	_, err = Open(changed, "validator")
 	expectErrorText(t, err, "belongs to ledger")
 
-	changed = config
-	changed.FormatVersion = 2
-	_, err = Open(changed, "validator")
-	expectErrorText(t, err, "format_version is 2")
-
 	reopened, err := Open(config, "validator")
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, reopened.Close())

@@ -122,10 +122,6 @@ func (r *run) scheduleCheats(ctx context.Context, group *errgroup.Group, start t
 }
 
 func (r *run) printCheat(result report.Cheat) {
-	if result.Detail != "" {
-		r.printProgress("cheat %s failed: %s", result.Kind, result.Detail)
-	} else {
-		r.printProgress("cheat %s: %s after %.1f s", result.Kind, result.Outcome, result.CheatToVerdictSeconds)
-	}
+	r.printProgress("%s", cheat.DescribeResult(result))
 	invokeCallback(r, r.OnCheat, result)
 }

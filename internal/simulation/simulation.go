@@ -35,8 +35,6 @@ type Options struct {
 	Scenario *scenario.Scenario
 	// OutputDirectory is created if it is absent. It must pass CheckOutputDirectory.
 	OutputDirectory string
-	// Executable is the tallyrod binary for the nodes (default: the running one).
-	Executable string
 	// WritesHistory adds history.jsonl to the output.
 	WritesHistory bool
 	// WritesProfiles adds the CPU profile of each node and of the clients during the load.
@@ -131,7 +129,7 @@ func (r *run) startCluster(ctx context.Context, onUnexpectedExit func(error)) (e
 	r.printProgress("starting %d validators, %d servers and %d aggregators",
 		s.Validators, s.CountNodes(scenario.RoleServer), s.CountNodes(scenario.RoleAggregator))
 	r.cluster, err = devnet.Start(ctx, devnet.Options{
-		Directory: r.OutputDirectory, LogDirectory: r.getPath(logsDirectoryName), Executable: r.Executable,
+		Directory: r.OutputDirectory, LogDirectory: r.getPath(logsDirectoryName),
 		ValidatorCount: s.Validators, ServerCount: s.Servers.Voters, ReadReplicaCount: s.Servers.Replicas,
 		AggregatorGroupCount: s.Aggregators.Groups, AggregatorGroupSize: s.Aggregators.Count,
 		Settings: deployment.Settings{
@@ -205,7 +203,7 @@ func (r *run) runLoad(ctx context.Context) error {
 func (r *run) sampleUsage(ctx context.Context, start time.Time) error {
 	ledger := r.cluster.Genesis.Ledger
 	for elapsed := time.Duration(0); elapsed < r.Scenario.Duration; {
-		elapsed = min(elapsed+time.Duration(ledger.EpochBlocks)*ledger.BlockInterval(), r.Scenario.Duration)
+		elapsed = min(elapsed+ledger.EpochDuration(), r.Scenario.Duration)
 		if err := sleepUntil(ctx, start.Add(elapsed)); err != nil {
 			return err
 		}

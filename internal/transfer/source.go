@@ -48,8 +48,8 @@ type SourceOptions struct {
 
 // Source is a checked input of Import.
 type Source struct {
-	// KeyCount and ValueBytes are totals. SkippedCount counts the omitted special files.
-	KeyCount, ValueBytes, SkippedCount int64
+	// KeyCount counts the keys, and SkippedCount the omitted special files.
+	KeyCount, SkippedCount int64
 
 	options SourceOptions
 	// walk visits the items, without Prefix, until visit returns an error.
@@ -133,7 +133,6 @@ func (s *Source) check(ctx context.Context) error {
 		switch {
 		case next.problem == nil:
 			s.KeyCount++
-			s.ValueBytes += next.valueBytes
 		case s.isSkipped(next):
 			s.SkippedCount++
 		default:

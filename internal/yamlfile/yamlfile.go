@@ -8,12 +8,15 @@ import (
 	"io"
 
 	"github.com/goccy/go-yaml"
+
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // Decode fills target from content, which may have a byte-order mark and CRLF
 // line ends. An unknown or duplicate field is an error that names it, and so is
 // a second document. A field that content omits keeps its value, but an empty
-// document or section resets its target to zero.
+// document or section resets its target to zero. The field format_version may be
+// omitted. It is checked first, because another version may have other fields.
 func Decode(content []byte, target any) (err error) {
 	// goccy/go-yaml v1.19.2 dereferences nil when a tagged scalar stands for a list.
 	defer func() {
@@ -22,6 +25,14 @@ func Decode(content []byte, target any) (err error) {
 		}
 	}()
 	content = bytes.ReplaceAll(bytes.TrimPrefix(content, []byte("\uFEFF")), []byte("\r\n"), []byte("\n"))
+	var header struct {
+		FormatVersion *uint64 `yaml:"format_version"`
+	}
+	if yaml.Unmarshal(content, &header) == nil && header.FormatVersion != nil {
+		if err := protocol.CheckFormatVersion(*header.FormatVersion); err != nil {
+			return err
+		}
+	}
 	decoder := yaml.NewDecoder(bytes.NewReader(content), yaml.Strict())
 	if err := decoder.Decode(target); err != nil && !errors.Is(err, io.EOF) {
 		return errors.New(yaml.FormatError(err, false, false))

@@ -46,8 +46,6 @@ func NewController(genesis *protocol.Genesis, validators []transport.Caller) *Co
 type ForkOptions struct {
 	// Depth is the number of blocks that the losing set abandons.
 	Depth uint64
-	// WinnersIncludeTransactions is api.Fork.WinnersIncludeTransactions.
-	WinnersIncludeTransactions bool
 	// OnStart, if set, is called once the last common block exists, up to one
 	// slot before the first losing block. Whatever is submitted from then until
 	// the last losing block is orphaned. It must not block.
@@ -94,7 +92,7 @@ func (c *Controller) scheduleFork(ctx context.Context, options ForkOptions) (api
 			return api.Fork{}, err
 		}
 		fork := api.PlanFork(c.genesis, running, c.genesis.GetSlot(time.Now().Add(leadTime))+1, options.Depth)
-		fork.WinnersIncludeTransactions, fork.HoldsLastBlock = options.WinnersIncludeTransactions, options.IsComplete != nil
+		fork.HoldsLastBlock = options.IsComplete != nil
 		if fork.HoldsLastBlock {
 			fork.EndSlot += uint64(maxHoldTime / c.genesis.Ledger.BlockInterval())
 		}

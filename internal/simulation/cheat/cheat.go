@@ -104,11 +104,8 @@ func NewInjector(options Options) (*Injector, error) {
 }
 
 func newInjector(options Options, genesis *protocol.Genesis, ledger *rpc.Client, signingKey *protocol.PrivateKey) (_ *Injector, err error) {
-	i := &Injector{
-		options: options, genesis: genesis, ledgerID: genesis.ID(), ledger: ledger, serverTakeover: make(chan struct{}, 1),
-		provider: &provider{log: protocol.NewLog(genesis.Log.Descriptor, nil), signingKey: signingKey},
-	}
-	if i.provider.servers, err = newClients(genesis.Log.Servers); err != nil {
+	i := &Injector{options: options, genesis: genesis, ledgerID: genesis.ID(), ledger: ledger, serverTakeover: make(chan struct{}, 1)}
+	if i.provider, err = newProvider(genesis, signingKey); err != nil {
 		return nil, err
 	}
 	i.aggregators = make([][]*transport.Client, len(genesis.Log.AggregatorGroups))
@@ -118,7 +115,7 @@ func newInjector(options Options, genesis *protocol.Genesis, ledger *rpc.Client,
 		}
 	}
 	i.ctx, i.cancel = context.WithCancel(context.Background())
-	i.monitor = newMonitor(i.ledger, i.provider.log.ID)
+	i.monitor = &monitor{ledger: ledger, logID: i.provider.log.ID}
 	i.startBackgroundTask(i.monitor.followLedger)
 	return i, nil
 }

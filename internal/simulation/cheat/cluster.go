@@ -12,8 +12,8 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// addFaults blocks routes on every node of role until lift is called.
-func (i *Injector) addFaults(ctx context.Context, role deployment.Role, faults node.Faults) (lift func() (blockedCount uint64, err error), err error) {
+// addFaults blocks routes on every node of role until removeFaults is called.
+func (i *Injector) addFaults(ctx context.Context, role deployment.Role, faults node.Faults) (removeFaults func() (blockedCount uint64, err error), err error) {
 	byNode := map[*deployment.Node]node.Faults{}
 	for _, target := range i.options.Cluster.ListNodes(role) {
 		byNode[target] = faults
@@ -22,10 +22,10 @@ func (i *Injector) addFaults(ctx context.Context, role deployment.Role, faults n
 }
 
 func (t *trial) addFaultsUntilScored(ctx context.Context, role deployment.Role, faults node.Faults) error {
-	lift, err := t.addFaults(ctx, role, faults)
+	removeFaults, err := t.addFaults(ctx, role, faults)
 	if err == nil {
 		t.cleanups = append(t.cleanups, func(context.Context) error {
-			_, err := lift()
+			_, err := removeFaults()
 			return err
 		})
 	}

@@ -66,7 +66,7 @@ func (t *trial) waitForCommitmentBeyond(ctx context.Context, size uint64) error 
 
 // prepareEquivocateCommitment commits to a branch that left the log before the ledger's latest commitment.
 func prepareEquivocateCommitment(ctx context.Context, t *trial) (action, error) {
-	private, err := t.forkLog(ctx, t.getOwnKey(0))
+	private, err := t.provider.forkLog(ctx, t.recordCheckpoint, t.getOwnKey(0))
 	if err != nil {
 		return nil, err
 	}
@@ -94,20 +94,20 @@ func prepareLosingBranchCommitment(_ context.Context, t *trial) (action, error) 
 			return err
 		}
 		validator := t.genesis.GetLeader(t.genesis.GetSlot(time.Now()) + leadSlots)
-		lift, err := t.partitionValidator(ctx, validator)
+		removeFaults, err := t.partitionValidator(ctx, validator)
 		if err != nil {
 			return err
 		}
 		err = t.commitOnValidator(ctx, validator, since)
-		if _, liftErr := lift(); err != nil || liftErr != nil {
-			return errors.Join(err, liftErr)
+		if _, removalErr := removeFaults(); err != nil || removalErr != nil {
+			return errors.Join(err, removalErr)
 		}
 		return t.confirmCommitmentOrphaned(ctx, validator)
 	}, nil
 }
 
 // partitionValidator cuts one validator off from all other nodes. Clients still reach it.
-func (t *trial) partitionValidator(ctx context.Context, validator int) (lift func() (uint64, error), err error) {
+func (t *trial) partitionValidator(ctx context.Context, validator int) (removeFaults func() (uint64, error), err error) {
 	target := t.options.Cluster.ListNodes(deployment.RoleValidator)[validator]
 	byNode := map[*deployment.Node]node.Faults{}
 	for _, other := range t.options.Cluster.Nodes {
@@ -123,7 +123,7 @@ func (t *trial) partitionValidator(ctx context.Context, validator int) (lift fun
 func (t *trial) commitOnValidator(ctx context.Context, validator int, since ledgerView) error {
 	var size uint64
 	err := t.submitUntilSeen(ctx, func(view ledgerView) error {
-		private, err := t.forkLog(ctx, t.getOwnKey(0))
+		private, err := t.provider.forkLog(ctx, t.recordCheckpoint, t.getOwnKey(0))
 		if err != nil {
 			return err
 		}

@@ -49,10 +49,6 @@ type finalConviction struct {
 	finalTime time.Time
 }
 
-func newMonitor(ledger *rpc.Client, logID protocol.Hash) *monitor {
-	return &monitor{ledger: ledger, logID: logID}
-}
-
 // followLedger updates the view until ctx ends.
 func (m *monitor) followLedger(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)

@@ -25,6 +25,12 @@ type provider struct {
 	servers    []*transport.Client
 }
 
+// newProvider does not connect.
+func newProvider(genesis *protocol.Genesis, signingKey *protocol.PrivateKey) (*provider, error) {
+	servers, err := newClients(genesis.Log.Servers)
+	return &provider{log: protocol.NewLog(genesis.Log.Descriptor, nil), signingKey: signingKey, servers: servers}, err
+}
+
 func callWire(ctx context.Context, caller transport.Caller, route string, request, response wire.Message) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
@@ -87,6 +93,15 @@ func (r *receipt) getState() state {
 		results[query.Key] = r.response.Results[index]
 	}
 	return state{root: r.response.Tick.StateRoot, results: results}
+}
+
+// forkLog starts a branch at the end of the real log, able to serve keys.
+func (p *provider) forkLog(ctx context.Context, onSign func(protocol.Checkpoint), keys ...string) (*branch, error) {
+	base, err := p.fetchReceipt(ctx, protocol.GenerateHash(), keys...)
+	if err != nil {
+		return nil, err
+	}
+	return newBranch(p, base.response.Checkpoint.Size, base.getState(), onSign), nil
 }
 
 // handleWire registers answer, which may block, for a route with a wire-encoded request and response.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/simulation/check"
 	"github.com/tallyrod/tallyrod/internal/simulation/history"
 	"github.com/tallyrod/tallyrod/internal/simulation/load"
 	"github.com/tallyrod/tallyrod/internal/simulation/report"
@@ -48,9 +49,7 @@ func (r *RemoteCheats) Run(ctx context.Context, generator *load.Generator, recor
 		return err
 	}
 	defer ledger.Close()
-	printResult := func(result report.Cheat) {
-		printLine(fmt.Sprintf("cheat %s: %s after %.1f s", result.Kind, result.Outcome, result.CheatToVerdictSeconds))
-	}
+	printResult := func(result report.Cheat) { printLine(DescribeResult(result)) }
 	injector, err := newInjector(Options{Generator: generator, Recorder: recorder, OnResult: printResult}, r.genesis, ledger, r.signingKey)
 	if err != nil {
 		return err
@@ -63,10 +62,5 @@ func (r *RemoteCheats) Run(ctx context.Context, generator *load.Generator, recor
 		injector.Inject(ctx, []scenario.Cheat{cheat})
 	}
 	_, checks, err := injector.WaitForResults(ctx)
-	for _, result := range checks {
-		if !result.Passed {
-			err = errors.Join(err, fmt.Errorf("check %s failed: %s", result.Name, result.Detail))
-		}
-	}
-	return err
+	return errors.Join(err, check.JoinFailures(checks))
 }

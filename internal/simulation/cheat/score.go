@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/simulation/report"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -85,6 +86,14 @@ func (t *trial) scoreConviction(ctx context.Context) error {
 		return wrapCause(fmt.Sprintf("receipts were available, but no conviction names two records of %q", t.namedKeys), err)
 	}
 	return nil
+}
+
+// DescribeResult returns the progress line of a scored cheat.
+func DescribeResult(result report.Cheat) string {
+	if result.Detail != "" {
+		return fmt.Sprintf("cheat %s failed: %s", result.Kind, result.Detail)
+	}
+	return fmt.Sprintf("cheat %s: %s after %.1f s", result.Kind, result.Outcome, result.CheatToVerdictSeconds)
 }
 
 // wrapCause returns an error with message, which wraps cause unless that is nil.

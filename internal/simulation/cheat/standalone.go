@@ -5,7 +5,6 @@ import (
 
 	"github.com/goccy/go-yaml"
 
-	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/deployment"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -14,16 +13,14 @@ import (
 // HandleBranch forks the log of a devnet now, and makes server answer reads and
 // writes of keys from that branch. It serves clients outside a simulated run.
 func HandleBranch(ctx context.Context, server *transport.Server, genesis *protocol.Genesis, signingKey *protocol.PrivateKey, keys ...string) error {
-	servers, err := newClients(genesis.Log.Servers)
+	provider, err := newProvider(genesis, signingKey)
 	if err != nil {
 		return err
 	}
-	provider := &provider{log: protocol.NewLog(genesis.Log.Descriptor, nil), signingKey: signingKey, servers: servers}
-	base, err := provider.fetchReceipt(ctx, protocol.GenerateHash(), keys...)
+	forked, err := provider.forkLog(ctx, func(protocol.Checkpoint) {}, keys...)
 	if err != nil {
 		return err
 	}
-	forked := newBranch(provider, base.response.Checkpoint.Size, base.getState(), func(protocol.Checkpoint) {})
 	handleWire(server, protocol.RouteRead, forked.answerRead)
 	handleWire(server, protocol.RouteWrite, forked.answerWrite)
 	return nil
@@ -41,7 +38,8 @@ func StartFrozenServer(ctx context.Context, genesis *protocol.Genesis, signingKe
 		return nil, err
 	}
 	go func() { _ = server.Serve(ctx) }() // its clients report a failure
-	config := client.Config{FormatVersion: protocol.FormatVersion, GenesisFile: deployment.GenesisFileName, EndpointOverrides: map[string]string{}}
+	config := deployment.NewClientConfig("")
+	config.EndpointOverrides = map[string]string{}
 	for _, honest := range genesis.Log.Servers {
 		config.EndpointOverrides[honest.URL] = server.Endpoint().URL
 	}

@@ -55,7 +55,7 @@ type trial struct {
 	checkpoints      []protocol.Checkpoint
 }
 
-// action is the part of a cheat that during_fork places in a fork.
+// action is the part of a cheat that during_fork runs during a fork.
 type action func(ctx context.Context) error
 
 func (t *trial) runPreparation(ctx context.Context) {
@@ -118,15 +118,6 @@ func (t *trial) showsOwnCheckpoint(transaction *protocol.Transaction) bool {
 // getOwnKey returns key 0 or 1 of the two that no other trial and no traffic touches.
 func (t *trial) getOwnKey(index int) string {
 	return t.options.Generator.GetExtraKey(2*t.number + index)
-}
-
-// forkLog starts a branch at the end of the real log, able to serve keys.
-func (t *trial) forkLog(ctx context.Context, keys ...string) (*branch, error) {
-	base, err := t.provider.fetchReceipt(ctx, protocol.GenerateHash(), keys...)
-	if err != nil {
-		return nil, err
-	}
-	return newBranch(t.provider, base.response.Checkpoint.Size, base.getState(), t.recordCheckpoint), nil
 }
 
 // startServer serves until the trial is scored, then calls afterStop if it is set.

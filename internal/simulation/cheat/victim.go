@@ -13,6 +13,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/load"
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -103,7 +104,7 @@ func (s *targetedSession) updateKey(ctx context.Context, writer *load.Client) (c
 func (s *targetedSession) startBranch(ctx context.Context, otherKeys ...string) (err error) {
 	// A publisher reads its registration before its first write.
 	registrationKey, _ := protocol.GetRegistrationKey(s.key)
-	if s.branch, err = s.forkLog(ctx, append(otherKeys, s.key, registrationKey)...); err != nil {
+	if s.branch, err = s.provider.forkLog(ctx, s.recordCheckpoint, append(otherKeys, s.key, registrationKey)...); err != nil {
 		return err
 	}
 	server, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{Key: s.provider.signingKey})
@@ -112,10 +113,7 @@ func (s *targetedSession) startBranch(ctx context.Context, otherKeys ...string) 
 	}
 	handleWire(server, protocol.RouteRead, func(ctx context.Context, request *protocol.ReadRequest) (wire.Message, error) {
 		if stalledReads := s.stalledReads.Load(); stalledReads != nil {
-			select {
-			case *stalledReads <- struct{}{}:
-			default:
-			}
+			wait.Notify(*stalledReads)
 			<-ctx.Done()
 			return nil, ctx.Err()
 		}

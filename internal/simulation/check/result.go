@@ -1,6 +1,7 @@
 package check
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -23,6 +24,16 @@ func NewResult(name string, err error, format string, arguments ...any) Result {
 // HaveAllPassed reports whether no result is a failure.
 func HaveAllPassed(results []Result) bool {
 	return !slices.ContainsFunc(results, func(result Result) bool { return !result.Passed })
+}
+
+// JoinFailures returns an error that names each failed check, or nil.
+func JoinFailures(results []Result) (err error) {
+	for _, result := range results {
+		if !result.Passed {
+			err = errors.Join(err, fmt.Errorf("check %s failed: %s", result.Name, result.Detail))
+		}
+	}
+	return err
 }
 
 // failures counts the failures of one check and describes the first.

@@ -176,7 +176,7 @@ func (w *world) injectOutage(durationSlots uint64) bool {
 	return true
 }
 
-// drawSide places a process that is not a validator.
+// drawSide selects the side of a process that is not a validator.
 func (w *world) drawSide() int {
 	if !w.faults.isPartitioned {
 		return everySide

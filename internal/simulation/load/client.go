@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -87,14 +88,14 @@ func (c *Client) Attest(ctx context.Context) ([]client.AttestationResult, error)
 func (c *Client) sendAttestations(ctx context.Context) ([]client.AttestationResult, error) {
 	c.needsAttestation.Store(false)
 	results, err := c.SDK.Attest(ctx)
-	isCovered := err == nil
-	for _, result := range results {
-		isCovered = isCovered && result.Covered
-	}
-	if !isCovered {
+	if err != nil || !areAllCovered(results) {
 		c.needsAttestation.Store(true)
 	}
 	return results, err
+}
+
+func areAllCovered(results []client.AttestationResult) bool {
+	return !slices.ContainsFunc(results, func(result client.AttestationResult) bool { return !result.Covered })
 }
 
 // abandon ends the client's session without an attestation.

@@ -87,8 +87,7 @@ type counters struct {
 func New(config Config) (*Generator, error) {
 	config.Shard = cmp.Or(config.Shard, Shard{Count: 1})
 	s, shard := config.Scenario, config.Shard
-	g := &Generator{config: config, scenario: s, recorder: config.Recorder, extraKeys: map[string]bool{}}
-	g.keys = keySpace{keyCount: s.Keys.Count, publisherCount: min(s.Publishers.Count, s.Keys.Count)}
+	g := &Generator{config: config, scenario: s, recorder: config.Recorder, keys: newKeySpace(s), extraKeys: map[string]bool{}}
 	switch {
 	case shard.Index < 0 || shard.Index >= shard.Count:
 		return nil, fmt.Errorf("shard is %d/%d; expected I/N with 0 <= I < N", shard.Index, shard.Count)

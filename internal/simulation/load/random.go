@@ -97,6 +97,10 @@ type keySpace struct {
 	keyCount, publisherCount int
 }
 
+func newKeySpace(s *scenario.Scenario) keySpace {
+	return keySpace{keyCount: s.Keys.Count, publisherCount: min(s.Publishers.Count, s.Keys.Count)}
+}
+
 func formatPublisherName(publisher int) string { return "p" + strconv.Itoa(publisher) }
 
 func (k keySpace) formatName(publisher int, infix string, number int) string {

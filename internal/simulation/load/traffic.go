@@ -256,7 +256,7 @@ func (g *Generator) attestOver(ctx context.Context, clients []*Client, spread ti
 				succeeded.Add(1)
 			} else if ctx.Err() == nil {
 				results, err := attest(attester, callCtx)
-				if !slices.ContainsFunc(results, func(result client.AttestationResult) bool { return !result.Covered }) && err == nil {
+				if err == nil && areAllCovered(results) {
 					succeeded.Add(1)
 					acknowledged.Add(uint64(len(results)))
 				}

@@ -12,8 +12,7 @@ type Workload struct{ schedule schedule }
 
 // NewWorkload returns the whole traffic of s.
 func NewWorkload(s *scenario.Scenario) Workload {
-	keys := keySpace{keyCount: s.Keys.Count, publisherCount: min(s.Publishers.Count, s.Keys.Count)}
-	return Workload{schedule{Scenario: s, keys: keys, shard: Shard{Count: 1}}}
+	return Workload{schedule{Scenario: s, keys: newKeySpace(s), shard: Shard{Count: 1}}}
 }
 
 // FormatKey returns the key at keyIndex.

@@ -60,7 +60,7 @@ func checkEach[T any](name string, elements []T, check func(*T) error) error {
 
 // Validate applies the defaults of faults and cheats, and returns the first error in any field.
 func (s *Scenario) Validate() error {
-	if err := cmp.Or(protocol.CheckFormatVersion(cmp.Or(s.FormatVersion, protocol.FormatVersion)), s.validateTraffic(), s.validateCluster()); err != nil {
+	if err := cmp.Or(s.validateTraffic(), s.validateCluster()); err != nil {
 		return err
 	}
 	return cmp.Or(
