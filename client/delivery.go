@@ -85,6 +85,7 @@ func (d *delivery) collectFromGroup(ctx context.Context, known *nodeSet, nodes [
 			if err != nil {
 				return Acknowledgment{}, err
 			}
+			defer transport.RecycleResponse(encoded)
 			return d.handleAcknowledgment(ctx, known, aggregator, encoded)
 		},
 		isFatal: func(err error) bool { return errors.Is(err, errNodeSetChanged) },

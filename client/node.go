@@ -51,8 +51,11 @@ func (n *node) finishCall(ctx context.Context, call *transport.PendingCall) ([]b
 func (n *node) recordOutcome(err error) {
 	switch {
 	case err == nil:
-		n.answeredAt.Store(int64(readUptime()))
-		n.suspendedUntil.Store(0)
+		// A store for every call would take the cache line from every other core.
+		if now := int64(readUptime()); now-n.answeredAt.Load() >= int64(time.Millisecond) || n.suspendedUntil.Load() != 0 {
+			n.answeredAt.Store(now)
+			n.suspendedUntil.Store(0)
+		}
 	case protocol.HasCode(err, protocol.CodeUnavailable):
 		n.suspend()
 	}

@@ -199,7 +199,7 @@ func (c *Client) notifyWriteStates() {
 // recordReceipt makes a pending write receipted by the entry at index under head.
 func (c *Client) recordReceipt(write *outboxWrite, head protocol.TreeHead, index uint64, entry *protocol.Entry) {
 	write.Receipt = WriteReceipt{Log: c.log.ID, Head: head, Index: index, LeafHash: entry.LeafHash()}
-	write.Operation = c.logOperation(protocol.Operation{
+	write.Operation = c.logOperation(&protocol.Operation{
 		IsWrite: true, Key: write.Write.Key, Version: write.Write.Version, ValueHash: write.Write.ValueHash, Head: head,
 	})
 	c.setWriteState(write, WriteReceipted, nil)

@@ -62,8 +62,9 @@ func (c *Client) readItems(ctx context.Context, queries []protocol.KeyQuery, ite
 				item.Found, item.Version, item.ValueHash = !record.Tombstone, record.Version, record.ValueHash
 				item.Unchanged = record.Version == query.KnownVersion
 			}
-			item.Operation = c.logOperation(protocol.Operation{Key: item.Key, Version: item.Version, ValueHash: item.ValueHash, Head: item.Head})
-			c.keepReceipt(exchange.response.Observe(&exchange.request, index))
+			exchange.operation = protocol.Operation{Key: item.Key, Version: item.Version, ValueHash: item.ValueHash, Head: item.Head}
+			item.Operation = c.logOperation(&exchange.operation)
+			c.keepReceipt(exchange.observe(index))
 			c.outbox.refreshVersion(item.Key, item.Version)
 			items[index] = item
 		}
@@ -75,6 +76,15 @@ type readExchange struct {
 	request           protocol.ReadRequest
 	response          protocol.ReadResponse
 	responseByteCount int
+	// operation and observation are here because encoding would move a local variable to the heap.
+	operation   protocol.Operation
+	observation protocol.Observation
+}
+
+// observe returns the receipt of the query at index, which the next call overwrites.
+func (e *readExchange) observe(index int) *protocol.Observation {
+	e.observation = e.response.Observe(&e.request, index)
+	return &e.observation
 }
 
 // readExchanges saves allocating the proofs of each read, a third of its garbage.
@@ -168,7 +178,7 @@ func (c *Client) readRecords(ctx context.Context, keys []string, record func(key
 			queries[index] = protocol.KeyQuery{Key: key, KnownVersion: protocol.AnyVersion}
 		}
 		err := c.read(ctx, queries, func(exchange *readExchange) {
-			c.keepReceipt(exchange.response.Observe(&exchange.request, 0))
+			c.keepReceipt(exchange.observe(0))
 			for index, query := range queries {
 				record(query.Key, exchange.response.Results[index].State.Record, exchange)
 			}

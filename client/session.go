@@ -94,16 +94,16 @@ func (c *Client) unlinkConflicts(checkpoint protocol.Checkpoint, proven *protoco
 	}
 }
 
-// logOperation appends to the operation log and returns the operation's number.
-func (c *Client) logOperation(operation protocol.Operation) uint64 {
+// logOperation appends to the operation log and returns the operation's number. It does not retain operation.
+func (c *Client) logOperation(operation *protocol.Operation) uint64 {
 	operation.Salt = protocol.GenerateHash()
 	number := c.session.FirstOperation + c.session.Operations.Size
 	c.session.Operations.Append(operation.LeafHash())
-	c.journal.putMessage(func() string { return formatKey(operationPrefix, number) }, &operation)
+	c.journal.putMessage(func() string { return formatKey(operationPrefix, number) }, operation)
 	return number
 }
 
-func (c *Client) keepReceipt(observation protocol.Observation) {
+func (c *Client) keepReceipt(observation *protocol.Observation) {
 	s := &c.session
 	if c.options.MaxReceipts < 0 {
 		return
@@ -116,7 +116,12 @@ func (c *Client) keepReceipt(observation protocol.Observation) {
 	if c.journal == nil { // a change that waits for its commit would share the buffer
 		buffer = s.receipts[slot][:0]
 	}
-	s.receipts[slot] = wire.Transform(&observation, func(encoded []byte) []byte { return append(buffer, encoded...) })
+	s.receipts[slot] = wire.Transform(observation, func(encoded []byte) []byte {
+		if cap(buffer) < len(encoded) { // the slot's next receipt may have a longer proof
+			buffer = make([]byte, 0, len(encoded)+len(encoded)/4)
+		}
+		return append(buffer, encoded...)
+	})
 	c.journal.put(receiptPrefix, slot, s.receipts[slot])
 }
 
@@ -151,7 +156,7 @@ func (c *Client) rejectResponse(log *auditedLog, response rejection, cause error
 		c.session.Views = c.session.Views.withoutFrontiers()
 	}
 	for _, observation := range observations {
-		c.keepReceipt(observation)
+		c.keepReceipt(&observation)
 	}
 	c.markUnattested()
 	violation := c.checkViolation()

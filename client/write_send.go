@@ -8,6 +8,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -47,7 +48,8 @@ func (c *Client) trySendWrites(ctx context.Context, writes []*outboxWrite) (refu
 	if err != nil {
 		return nil, err
 	}
-	if err := wire.Decode(encoded, response); err != nil {
+	err = wire.Decode(encoded, response)
+	if transport.RecycleResponse(encoded); err != nil {
 		return nil, c.rejectResponse(log, rejection{checkpoint: response.Checkpoint}, err)
 	}
 	frontier, err := log.VerifyWrite(views, request, response)
@@ -85,7 +87,7 @@ func (c *Client) recordWriteResults(writes []*outboxWrite, response *protocol.Wr
 	}
 	// Each observation repeats the whole proof, so a batch keeps only one.
 	if lastHeld >= 0 {
-		c.keepReceipt(response.Observe(lastHeld))
+		c.keepReceipt(new(response.Observe(lastHeld)))
 	}
 	return refused
 }

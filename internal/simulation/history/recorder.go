@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/cpu"
 )
 
 // FileName is the name of a history in an output directory.
@@ -18,6 +20,7 @@ const FileName = "history.jsonl"
 type Recorder struct {
 	origin  time.Time
 	history *History
+	_       cpu.CacheLinePad // every call of Now reads origin, and every call of Record writes closing
 	// closing is held for reading by each Record, so that none runs after Close.
 	closing  sync.RWMutex
 	isClosed bool
