@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/simulation/history"
@@ -77,6 +79,7 @@ type Generator struct {
 
 // counters count the scheduled operations.
 type counters struct {
+	_                                            cpu.CacheLinePad // every operation reads the Generator's other fields
 	offered, shed, completed, failed, proofBytes atomic.Uint64
 	readLatencies                                latencyWindow
 	// firstError is that of the first operation to fail since the last progress line.
@@ -98,6 +101,7 @@ func New(config Config) (*Generator, error) {
 	case !g.isOwner():
 		g.keys.prefix = config.Publisher + "/"
 	}
+	g.adviseInitialHeap()
 	options := client.NetworkOptions{Transport: s.Transport, EndpointOverrides: config.EndpointOverrides}
 	if s.SharedSignatureCache {
 		options.SignatureCache = protocol.NewSignatureCache(min(signatureCacheCapacity, 4*s.Keys.Count+1<<16))

@@ -6,25 +6,26 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/wait"
 )
 
 const (
-	// A collection starts when the garbage is garbageRatio times the heap that was live before the
-	// load, so it reuses resident pages. It scans every simulated client, which no real client would wait for.
-	garbageRatio = 6
+	// The heap is resident up to residentRatio times what was live before the load. A collection scans every
+	// simulated client, which no real client would wait for, so it starts only at collectionRatio times that.
+	// The difference is for the garbage of a boundary, during which no collection starts.
+	residentRatio   = 9
+	collectionRatio = 8
 	// runtimeGCPercent keeps the runtime's own goal distant. Near that goal, allocating goroutines
 	// must assist the collector, which delayed reads by 100 ms (journal/woodvale-tuning.md).
-	runtimeGCPercent = 1500
-	drainGCPercent   = 300
-	// residentRatio leaves room for the garbage of a boundary, during which no collection starts.
-	residentRatio     = 9
+	runtimeGCPercent  = 1500
+	drainGCPercent    = 300
 	heapCheckInterval = 100 * time.Millisecond
 	pageBytes         = 4096
+	// initialHeapBytes exceeds the heap during the preload of 300,000 clients and a million keys.
+	initialHeapBytes = 3 << 30
+	heapChunkBytes   = 32 << 20
 )
 
 // isHeapTuned is false for a light load, and if the user has set GOGC.
@@ -36,15 +37,30 @@ func measureHeap() (liveBytes, totalBytes uint64) {
 	return samples[0].Value.Uint64(), samples[1].Value.Uint64()
 }
 
+// adviseInitialHeap puts the clients, the signature cache and the history's keys on huge
+// pages, because each operation and each collection accesses them at random.
+func (g *Generator) adviseInitialHeap() {
+	if g.isHeapTuned() {
+		allocateHugePages(initialHeapBytes)
+		runtime.GC()
+	}
+}
+
 // prepareHeap takes the page faults of the load's heap before the load starts.
-func (g *Generator) prepareHeap() {
+func (g *Generator) prepareHeap(ctx context.Context) {
 	if !g.isHeapTuned() {
 		return
 	}
 	runtime.GC()
 	liveBytes, _ := measureHeap()
 	debug.SetGCPercent(runtimeGCPercent)
-	touchHeap(int(liveBytes) * (residentRatio - 1))
+	chunks := allocateHugePages(int(liveBytes) * (residentRatio - 1))
+	_ = runEach(ctx, len(chunks), runtime.GOMAXPROCS(0), func(_ context.Context, index int) error { // fails only if ctx ends
+		for offset := 0; offset < heapChunkBytes; offset += pageBytes {
+			chunks[index][offset] = 1
+		}
+		return nil
+	})
 	runtime.GC()
 }
 
@@ -56,23 +72,20 @@ func (t *traffic) collectGarbage(ctx context.Context) {
 	defer debug.SetGCPercent(drainGCPercent)
 	initialBytes, _ := measureHeap()
 	for wait.Sleep(ctx, heapCheckInterval) == nil {
-		if liveBytes, totalBytes := measureHeap(); totalBytes > liveBytes+garbageRatio*initialBytes && !t.isAtBoundary.Load() {
+		// The history of a long run outgrows the resident heap.
+		if liveBytes, totalBytes := measureHeap(); totalBytes > max(collectionRatio*initialBytes, 2*liveBytes) && !t.isAtBoundary.Load() {
 			runtime.GC()
 		}
 	}
 }
 
-// touchHeap makes byteCount bytes of the heap resident, and leaves them to the next collection.
-func touchHeap(byteCount int) {
-	memory := make([]byte, byteCount)
-	adviseHugePages(memory)
-	var writers sync.WaitGroup
-	for part := range slices.Chunk(memory, byteCount/runtime.GOMAXPROCS(0)) {
-		writers.Go(func() {
-			for offset := 0; offset < len(part); offset += pageBytes {
-				part[offset] = 1
-			}
-		})
+// allocateHugePages returns byteCount bytes of the heap in chunks. The runtime clears an allocation of which any
+// part was in use before, so a single one would be resident on small pages before the advice could apply.
+func allocateHugePages(byteCount int) (chunks [][]byte) {
+	for range byteCount / heapChunkBytes {
+		chunk := make([]byte, heapChunkBytes)
+		adviseHugePages(chunk)
+		chunks = append(chunks, chunk)
 	}
-	writers.Wait()
+	return chunks
 }

@@ -52,7 +52,7 @@ func (g *Generator) Preload(ctx context.Context) error {
 	}
 	g.attestAll(ctx, slices.Concat(g.publishers, g.listExtraClients()))
 	g.reserveAttestations()
-	g.prepareHeap()
+	g.prepareHeap(ctx)
 	if err := g.openConnections(ctx); err != nil {
 		return fmt.Errorf("open connections: %w", err)
 	}
