@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -323,8 +324,15 @@ func (c *testCluster) waitForDelivery(source, target *testReplica) {
 	})
 }
 
-func (c *testCluster) listRaftSegments(target *testReplica) []string {
-	names, err := filepath.Glob(filepath.Join(target.config.DataDirectory, "raft", "0*"))
+// listRaftSegments returns the paths of the segments, oldest first.
+func (c *testCluster) listRaftSegments(target *testReplica) (paths []string) {
+	directory := filepath.Join(target.config.DataDirectory, "raft")
+	names, err := cmp.Or(target.config.fileSystem, vfs.Default).List(directory)
 	testutil.RequireNoError(c, err)
-	return names
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if strings.HasPrefix(name, "0") {
+			paths = append(paths, filepath.Join(directory, name))
+		}
+	}
+	return paths
 }

@@ -100,20 +100,19 @@ func (c *Cluster) advance() {
 }
 
 func (d *driver) handleInputs() error {
+	// A completion must not come between a snapshot's restore and its Ready, which sets restoredIndex.
+	for _, message := range d.completions.Take() {
+		if err := d.complete(message); err != nil {
+			return err
+		}
+	}
 	for range len(d.inbox) {
 		d.step(<-d.inbox)
 	}
-	for {
-		for _, message := range d.completions.Take() {
-			if err := d.complete(message); err != nil {
-				return err
-			}
-		}
-		if d.publish(); !d.raft.HasReady() {
-			return nil
-		}
+	for d.publish(); d.raft.HasReady(); {
 		d.handleReady(d.raft.Ready())
 	}
+	return nil
 }
 
 // step passes a proposal or a peer's message to Raft, with the corrections that a lost disk makes necessary.
@@ -124,7 +123,7 @@ func (d *driver) step(message *raftpb.Message) {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		candidate := raftlog.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}
 		isAccepted = !d.current.IsRecovering || !candidate.IsBefore(*d.floor.Load())
-	case raftpb.MsgTimeoutNow:
+	case raftpb.MsgTimeoutNow, raftpb.MsgPreVoteResp: // Either starts an election. The response may be for an earlier process.
 		isAccepted = !d.current.IsRecovering
 	case raftpb.MsgVoteResp:
 		isAccepted = message.GetReject() || d.ballot.admit(message, &d.incarnations)

@@ -15,6 +15,7 @@ import (
 //
 // Integers are big-endian. A checksum is the CRC-32C of the rest of its record,
 // continued from the previous checksum, so a missing record is detected too.
+// Each write ends with a state record, and takes effect only with it.
 const (
 	magic         = "TRODRAFT"
 	formatVersion = 1
@@ -88,7 +89,7 @@ type contents struct {
 	segmentCount int
 }
 
-// replaySegment applies the valid records of one segment and describes them in
+// replaySegment applies the complete writes of one segment and describes them in
 // summary. It returns false if the segment does not continue the earlier ones.
 func (c *contents) replaySegment(data []byte, summary *segment) (bool, error) {
 	if len(data) < segmentHeaderBytes || string(data[:len(magic)]) != magic {
@@ -103,14 +104,21 @@ func (c *contents) replaySegment(data []byte, summary *segment) (bool, error) {
 	}
 	c.checksum = previousChecksum
 	c.segmentCount++
+	var pending []record
 	for data = data[segmentHeaderBytes:]; ; {
-		next, checksum, isValid := decodeRecord(data, c.checksum)
+		next, checksum, isValid := decodeRecord(data, previousChecksum)
 		if !isValid {
 			return true, nil
 		}
-		c.checksum, data = checksum, data[recordHeaderBytes+len(next.data):]
-		c.replayRecord(next)
-		summary.add(next)
+		previousChecksum, data = checksum, data[recordHeaderBytes+len(next.data):]
+		if pending = append(pending, next); next.kind != kindState {
+			continue
+		}
+		for _, written := range pending {
+			c.replayRecord(written)
+			summary.add(written)
+		}
+		c.checksum, pending = checksum, pending[:0]
 	}
 }
 

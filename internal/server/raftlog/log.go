@@ -1,7 +1,7 @@
 // Package raftlog stores a Raft log in checksummed, preallocated segment files,
 // with a copy in memory.
 //
-// Open keeps the longest valid prefix of the files. What it discards is
+// Open keeps the longest prefix of complete, valid writes. What it discards is
 // indistinguishable from an old disk, which the caller must tolerate.
 package raftlog
 

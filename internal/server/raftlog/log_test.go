@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -80,6 +81,35 @@ func TestSyncedChangesSurvivePowerLoss(t *testing.T) {
 			testutil.RequireNoError(t, log.Sync())
 		}
 		testutil.RequireNoError(t, log.Close())
+	}
+}
+
+// Raft counts votes by the membership at its commit index, which must not be older than the one that came with the last entry.
+func TestTornWriteKeepsNoEntryWithoutItsCommitIndex(t *testing.T) {
+	fileSystem, applied := vfs.NewCrashableMem(), Position{1, 1}
+	log := openLog(t, fileSystem, "/raft", applied)
+	path, begin := log.getSegmentPath(log.active.number), log.offset
+	testutil.RequireNoError(t, log.Append([]*raftpb.Entry{makeEntry(1, 2), makeEntry(1, 3)}))
+	log.SetState(&raftpb.HardState{Term: new(uint64(1)), Commit: new(uint64(2))})
+	testutil.RequireNoError(t, errors.Join(log.Sync(), log.Close()))
+	for end := begin; end <= log.offset; end++ {
+		crashed := fileSystem.CrashClone(vfs.CrashCloneCfg{})
+		file, err := crashed.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		testutil.RequireNoError(t, err)
+		_, err = file.WriteAt(make([]byte, log.offset-end), end)
+		testutil.RequireNoError(t, errors.Join(err, file.Close()))
+		expectedLast, expectedCommit := applied.Index, applied.Index
+		if end == log.offset {
+			expectedLast, expectedCommit = 3, 2
+		}
+		for range 2 { // The second Open follows the checksum chain into the segment that the first has started.
+			reopened := openLog(t, crashed, "/raft", applied)
+			if _, last := reopened.GetBounds(); last.Index != expectedLast || reopened.GetState().GetCommit() != expectedCommit || reopened.IsDamaged {
+				t.Fatalf("write torn at byte %d: last index is %d, commit index %d and IsDamaged %t; expected %d, %d and false",
+					end-begin, last.Index, reopened.GetState().GetCommit(), reopened.IsDamaged, expectedLast, expectedCommit)
+			}
+			testutil.RequireNoError(t, reopened.Close())
+		}
 	}
 }
 
@@ -175,6 +205,7 @@ func FuzzReplaySegment(f *testing.F) {
 	seed.appendSegmentHeader()
 	seed.appendRecord(record{kind: kindReset, fields: [3]uint64{1, 1}})
 	seed.appendRecord(record{kindEntry, [3]uint64{1, 2}, []byte("data")})
+	seed.appendRecord(record{kind: kindState, fields: [3]uint64{1, 0, 2}})
 	f.Add(seed.buffer)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var replayed contents
