@@ -151,7 +151,7 @@ and a shared encoding must still be copied. The 2.3% of prefetching is cache mis
 
 ## A whole server with 100,000,000 keys
 
-docs/storage.md has the command and the result, 219.6 bytes a key. A server signs nothing alone, so `BenchmarkCapacity` runs three. They share their tables through
+docs/performance.md has the command and the result, 219.6 bytes a key. A server signs nothing alone, so `BenchmarkCapacity` runs three. They share their tables through
 hard links, and start from an initial state, because the entries of 100,000,000 writes would need aggregators before retention could delete them.
 
 **The first run was stopped** after the three replicas had opened, at 219 bytes a key: the disk was filling at 500 MB/s. The tables of a sorted load do not overlap,

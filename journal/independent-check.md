@@ -65,7 +65,18 @@ SIGKILL; these runs had no power loss.
 
 ## Overload
 
-[limits.md](../docs/limits.md#memory-under-overload) has the figures, at 3.5 to 190 times the accepted rate. The first write flood seemed to leak:
+One node of a `tallyrod devnet` was flooded for 40 s over streams. Each caller repeated a refused call after 250 ms. All 11 nodes
+shared 4 cores of a busy 32-core AMD EPYC VM, which kept their capacity low. Resident memory was sampled every 5 s, in one run each.
+
+| Traffic | Callers | Accepted/s | Refused/s | Resident memory, MiB |
+| --- | --- | --- | --- | --- |
+| Reads of 16 keys | 30,000 | 6,847 | 61,239 | 86 to 122 |
+| Reads of a 256 KiB value | 20,000 | 598 | 5,583 | 832 to 1,520, without a trend after 20 s |
+| Writes of 1,200 bytes to new keys, for 160 s | 60,000 | 3,435 | 105,375 | peak 1,824; a replica with the same 780,000 entries and no flood had 1,324 |
+| Attestations | 150,000 | 34,907 | 89,868 | 296 to 368; it grows with the attestations of an epoch, up to their limit |
+| Ledger writes | 10,000 | 209 | 39,061 | 49 to 54 |
+
+The floods ran at 3.5 to 190 times the accepted rate. The first write flood seemed to leak:
 687 to 1,149 MiB in 40 s. A replica that held the same entries without the flood showed that all but about 500 MiB was data and caches.
 A flooded follower falls behind and answers 503 until it catches up. All 13 epochs of those floods were `consistent`.
 

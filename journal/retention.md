@@ -102,7 +102,30 @@ waits until that read's tick, whose state root contains the record, is saved. Th
 
 ## Runs
 
-docs/storage.md has the hour's figures. A first run ended after 19 minutes, when other work filled the machine's disk and one server exited with
+`tallyrod devnet --validators 4 --retention 2m` under `tallyrod load`, on a shared 32-core AMD EPYC VM: a 3-minute preload of 1,000,000 keys,
+then 4,000 writes and 600 reads a second, 15 million entries in all. Each node was sampled every 30 s. Memory is the range of resident MiB
+over the nodes of a role; disk is their mean MiB, with the peak in parentheses.
+
+| Minutes | Server memory | Server disk | Aggregator memory | Aggregator disk | Validator memory | Validator disk |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4 to 10 | 1,227 to 1,963 | 1,601 (2,028) | 541 to 813 | 1,079 (1,217) | 43 to 48 | 18 (18) |
+| 10 to 20 | 1,349 to 1,780 | 1,669 (2,462) | 552 to 789 | 1,156 (1,301) | 48 to 53 | 18 (19) |
+| 20 to 30 | 1,437 to 1,796 | 1,831 (2,609) | 554 to 795 | 1,240 (1,718) | 50 to 53 | 19 (19) |
+| 30 to 40 | 1,552 to 1,803 | 1,870 (2,306) | 554 to 796 | 1,329 (1,760) | 51 to 52 | 19 (19) |
+| 40 to 50 | 1,595 to 1,814 | 1,964 (2,170) | 554 to 797 | 1,381 (1,541) | 50 to 52 | 19 (19) |
+| 50 to 60 | 1,622 to 2,173 | 2,068 (2,367) | 557 to 797 | 1,509 (1,728) | 51 to 52 | 19 (19) |
+
+The hashes alone need 75 MiB per 10 minutes; a server's disk grew by about 95 and an aggregator's by about 85. The two peaks in server memory coincide with
+sending a snapshot. The server with the least memory was still rising at the end, by 27 MiB in the last 10 minutes, toward the level of the others.
+
+An empty node of each role was started twice during that hour:
+
+| Log size | Snapshot | Replica serves | Replica has all history | Aggregator has caught up |
+| --- | --- | --- | --- | --- |
+| 1.9 million entries, on an overloaded machine | 418 MB | 8.6 s | 19.8 s | 19.5 s |
+| 13.4 million entries | 417 MB | 6.4 s | 25.5 s | 17.5 s |
+
+A first run ended after 19 minutes, when other work filled the machine's disk and one server exited with
 "no space left on device". The second ran for the full hour. Neither showed a leak that needed a fix: Pebble reclaims the deleted ranges without a manual compaction.
 
 On separate network namespaces, with `raft_log_bytes` at 2 MB and 1,500 writes a second, each of three servers was killed, paused and killed again for 10 s

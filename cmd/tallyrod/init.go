@@ -22,7 +22,7 @@ key where the output says. An omitted key is generated here, which suits tests.
 No existing file is overwritten.
 
 A node is HOST[:PORT][=PUBLIC_KEY], and also uses PORT+1. A description file has
-these fields (docs/commands.md lists all):
+these fields (docs/configuration.md lists all):
 
   name: woodvale
   owner_key: PUBLIC_KEY

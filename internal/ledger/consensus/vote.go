@@ -59,6 +59,13 @@ func (e *Certificate) isLocking() bool {
 // castVotes applies the voting rule. Safety rests on three facts: target slots
 // increase; the source is the highest justified block; and a vote for the
 // source's child follows no vote for a target later than the source.
+//
+// So two conflicting blocks cannot both be locked. Suppose that B is locked, and
+// let C be the justified block of the lowest slot after B's that does not descend
+// from B. One correct validator voted both for B's child and for C. It voted for
+// nothing between B and that child, and its target slots increase, so it voted for
+// C afterwards, with a source no earlier than B. That source is justified and
+// earlier than C, so it is B or descends from B, and then so does C.
 func (c *Core) castVotes() {
 	source := c.tree.nodes[c.votes.justifiedHash]
 	if c.genesis.Ledger.Finality != protocol.FinalityQuorum || c.recovery.isActive || !c.tree.isCanonical(source) {
