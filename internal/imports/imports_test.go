@@ -15,7 +15,7 @@ const modulePrefix = "github.com/tallyrod/tallyrod/"
 var (
 	inputOutput  = []string{"os", "net/http", "syscall", "log/slog", "internal/transport", "internal/node", "internal/durable", "internal/wait"}
 	nodeOnly     = []string{"github.com/cockroachdb/pebble", "github.com/prometheus", "go.etcd.io/raft", "internal/node", "internal/directory"}
-	testingTools = []string{"testing", "internal/simulation", "internal/devnet", "internal/protocoltest", "internal/testutil", "internal/ledger/ledgertest"}
+	testingTools = []string{"testing", "internal/simulation", "internal/devnet", "internal/formattest", "internal/protocoltest", "internal/testutil", "internal/ledger/ledgertest"}
 )
 
 // rules forbid each package to import a path or any path below it, directly or through other packages of this module.

@@ -16,7 +16,7 @@ const DEFAULT_MAX_OUTBOX_BYTES = 2 ** 30;
 const WRITE_OVERHEAD_BYTES = 512;
 
 /** A signed write that no consistent epoch covers yet. Its value is stored under its own key. */
-const OutboxWrite = versioned(
+export const OutboxWrite = versioned(
   struct({
     write: Write,
     valueByteCount: uint,

@@ -1,0 +1,33 @@
+package directory
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/tallyrod/tallyrod/internal/formattest"
+	"github.com/tallyrod/tallyrod/internal/testutil"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+func TestFormatsMatchTheirFixture(t *testing.T) {
+	f := newFixture(t, 1)
+	f.sequence(f.makeWrite("acme/key", []byte("value")), f.makeWrite("acme/key", nil))
+	snapshot, err := f.store.NewSnapshot()
+	testutil.RequireNoError(t, err)
+	var stream, initialState bytes.Buffer
+	testutil.RequireNoError(t, errors.Join(snapshot.Export(&stream, nil), snapshot.Close()))
+	writer := NewInitialStateWriter(&initialState, true)
+	testutil.RequireNoError(t, errors.Join(writer.WritePage(*formattest.NewSample[protocol.RecordsResponse]()), writer.Finish()))
+	formattest.CompareWithFixture(t, map[string]any{
+		"tile key": keyspace(1).makeTileKey(tileID{level: 2, index: 3}), "tile": formattest.NewSample[tileHashes](),
+		"state": formattest.NewSample[state](), "record": formattest.NewSample[storedRecord](), "segment": formattest.NewSample[segment](),
+		"snapshot, with each key and value of a store": stream.Bytes(), "snapshot link": formattest.NewSample[linkStart](),
+		"other keys and frames": []byte{stateKey[0], kindBlobReference, kindSegment, kindRegistration, kindRecord, frameBlob, frameShared, frameLinkLeaf, frameLinkEntry},
+		"history page":          formattest.NewSample[HistoryPage](), "archive": formattest.NewSample[Archive](), "initial state file": initialState.Bytes(),
+	})
+	formattest.RequireLeadingVersion(t, new(state), new(HistoryRequest), new(HistoryPage), new(Archive))
+	formattest.RequireVersionError(t, wire.Decode(slices.Concat([]byte{byte(len(initialStateMagic))}, []byte(initialStateMagic), []byte{2}), new(initialStateHeader)))
+}

@@ -1,0 +1,12 @@
+package cluster
+
+import (
+	"testing"
+
+	"github.com/tallyrod/tallyrod/internal/formattest"
+)
+
+func TestFormatsMatchTheirFixture(t *testing.T) {
+	formattest.CompareWithFixture(t, map[string]any{"applied state": formattest.NewSample[appliedState](), "fragment types": []byte{fragmentLast, fragmentContinued}})
+	formattest.RequireLeadingVersion(t, new(appliedState))
+}
