@@ -155,6 +155,7 @@ func (a *aggregator) serve() error {
 
 func (a *aggregator) runTicks() error {
 	for a.sleep(tickInterval) {
+		a.log.recordTick(time.Now())
 		a.step(func(*audit.Core) {})
 	}
 	return nil

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
@@ -24,16 +23,10 @@ const (
 // findAnchor returns the largest commitment in a final state that f+1
 // aggregators, so an honest one, have replayed. Its size is 0 if there is none.
 func findAnchor(final *contract.LogState) (anchor protocol.Checkpoint) {
-	for _, group := range final.Configurations[0].AggregatorGroups {
-		sizes := make([]uint64, len(group))
-		for index, member := range group {
-			sizes[index] = final.GetAggregator(member.PublicKey).Held.Size
-		}
-		slices.Sort(sizes)
-		for _, commitment := range final.Commitments {
-			if commitment.Size <= sizes[group.Quorum()-1] && commitment.Size > anchor.Size {
-				anchor = commitment.Checkpoint
-			}
+	availableSize := final.GetAvailableSize()
+	for _, commitment := range final.Commitments {
+		if commitment.Size <= availableSize {
+			anchor = commitment.Checkpoint
 		}
 	}
 	return anchor

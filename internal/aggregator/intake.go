@@ -312,6 +312,7 @@ func (i *intake) acknowledgeBatch(batch []*submission) {
 		byEpoch[submitted.epoch] = append(byEpoch[submitted.epoch], submitted)
 	}
 	var buffer []byte
+	isLagging := i.log.isLagging(time.Now())
 	for epoch, members := range byEpoch {
 		leaves := make([]protocol.Hash, len(members))
 		for index, submitted := range members {
@@ -321,7 +322,7 @@ func (i *intake) acknowledgeBatch(batch []*submission) {
 		acknowledgment := protocol.Acknowledgment{Epoch: epoch, Signature: i.node.Key.Sign(i.identity.AcknowledgmentStatement(epoch, tree.Root()))}
 		for index, submitted := range members {
 			acknowledgment.Statuses, acknowledgment.Path = submitted.statuses, protocol.BatchPath{Siblings: acknowledgment.Path.Siblings[:0]}
-			acknowledgment.RequestsReceipts = !submitted.isConfirmed() && i.receiptRequests.addRequest(submitted)
+			acknowledgment.RequestsReceipts = !submitted.isConfirmed() && i.receiptRequests.addRequest(submitted, isLagging)
 			acknowledgment.ConfigurationSequence = submitted.configurationSequence
 			tree.ExtendPath(&acknowledgment.Path, index)
 			buffer = wire.Append(buffer[:0], &acknowledgment)

@@ -2,6 +2,7 @@ package aggregator
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -48,4 +49,44 @@ func TestViewBeyondLogWaitsOnlyWithoutBacklog(t *testing.T) {
 	if i.routeBatch([]*submission{submitted}); len(i.checked) != 1 || !slices.Equal(submitted.statuses, []protocol.ViewStatus{protocol.ViewUnknown}) {
 		t.Fatalf("with a backlog, %d batches are checked and the statuses are %v; expected 1 and [unknown]", len(i.checked), submitted.statuses)
 	}
+}
+
+func TestLaggingReplayRequestsTheReceiptsOfEachNewView(t *testing.T) {
+	requests := newReceiptRequests()
+	addRequest := func(number int, viewSize uint64) bool {
+		return requests.addRequest(&submission{
+			hash: protocol.HashKey(strconv.Itoa(number)), statuses: []protocol.ViewStatus{protocol.ViewUnknown},
+			attestation: protocol.Attestation{Views: []protocol.Checkpoint{{TreeHead: protocol.TreeHead{Size: viewSize}}}},
+		}, true)
+	}
+	const viewCount = 1000
+	for number := range 20 * viewCount {
+		if isRequested, expected := addRequest(number, uint64(number%viewCount)), number < viewCount; isRequested != expected {
+			t.Fatalf("attestation %d has a request: %t; expected %t", number, isRequested, expected)
+		}
+	}
+	if !addRequest(-1, viewCount) {
+		t.Error("the only attestation of a view has no request")
+	}
+}
+
+func TestPauseOfTheProcessCountsAsLag(t *testing.T) {
+	log, now := new(replayedLog), time.Now()
+	runTicks := func(count int, interval time.Duration, expected bool) {
+		t.Helper()
+		for range count {
+			now = now.Add(interval)
+			log.recordTick(now)
+		}
+		if isLagging := log.isLagging(now); isLagging != expected {
+			t.Fatalf("after %d ticks of %s, isLagging is %t; expected %t", count, interval, isLagging, expected)
+		}
+	}
+	runTicks(10, tickInterval, false)
+	if !log.isLagging(now.Add(time.Minute)) {
+		t.Fatal("the time between a pause and the next tick is no lag")
+	}
+	runTicks(1, time.Minute, true)
+	runTicks(int(stallDuration/tickInterval)-1, tickInterval, true)
+	runTicks(2, tickInterval, false)
 }

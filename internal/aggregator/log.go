@@ -10,8 +10,12 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// slowReplayDuration is the time after which replaying one page counts as this node's own lag.
-const slowReplayDuration = 200 * time.Millisecond
+const (
+	// slowReplayDuration is the time after which replaying one page counts as this node's own lag.
+	slowReplayDuration = 200 * time.Millisecond
+	// A gap of minPauseDuration between two ticks shows that the process was paused or starved of CPU.
+	minPauseDuration = 250 * time.Millisecond
+)
 
 // replayedLog is an audit.Log in a directory.Store.
 type replayedLog struct {
@@ -20,6 +24,8 @@ type replayedLog struct {
 	hasBacklog atomic.Bool
 	// replayStart is the start of the running Replay, or nil.
 	replayStart atomic.Pointer[time.Time]
+	// tickTime is the time of the latest tick, and pauseEnd the end of the lag that a pause has caused. Either may be nil.
+	tickTime, pauseEnd atomic.Pointer[time.Time]
 	// recentKey is a key that the log has written, for probes.
 	recentKey atomic.Pointer[string]
 	size      wait.Value[uint64]
@@ -27,9 +33,23 @@ type replayedLog struct {
 
 // GetStatus implements audit.Log.
 func (l *replayedLog) GetStatus() audit.LogStatus {
-	status, start := l.Store.GetStatus(), l.replayStart.Load()
-	isLagging := l.hasBacklog.Load() || (start != nil && time.Since(*start) > slowReplayDuration)
-	return audit.LogStatus{Size: status.Head.Size, Checkpoint: status.Checkpoint, IsLagging: isLagging}
+	status := l.Store.GetStatus()
+	return audit.LogStatus{Size: status.Head.Size, Checkpoint: status.Checkpoint, IsLagging: l.isLagging(time.Now())}
+}
+
+func (l *replayedLog) isLagging(now time.Time) bool {
+	isOlder := func(event *time.Time, age time.Duration) bool { return event != nil && now.Sub(*event) > age }
+	isPaused, pauseEnd := isOlder(l.tickTime.Load(), minPauseDuration), l.pauseEnd.Load()
+	return l.hasBacklog.Load() || isOlder(l.replayStart.Load(), slowReplayDuration) || isPaused || (pauseEnd != nil && now.Before(*pauseEnd))
+}
+
+// recordTick counts the time after a pause as lag, for as long as the pause and at most stallDuration.
+// A fetch that timed out during the pause says nothing about its source.
+func (l *replayedLog) recordTick(now time.Time) {
+	if previous := l.tickTime.Load(); previous != nil && now.Sub(*previous) > minPauseDuration {
+		l.pauseEnd.Store(new(now.Add(min(now.Sub(*previous), stallDuration))))
+	}
+	l.tickTime.Store(&now)
 }
 
 // Prove implements audit.Log.

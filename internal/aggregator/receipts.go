@@ -18,36 +18,53 @@ const (
 	// Uploads per second and per burst. Conflicts have their own budget, so
 	// that a stalled replay, which makes every view unknown, cannot use it up.
 	uploadRate, uploadBurst = 50, 512
+	// While the replay lags, only the first attestation of each view gets a request. A victim's view is on
+	// no other client, whereas thousands share each honest one. The rate exceeds that of the default tick.
+	firstViewUploadRate, firstViewUploadBurst = 200, 2048
+	maxSeenViews                              = 1 << 15
 )
 
 // receiptRequests budgets uploads and remembers the views of each attestation that may have one.
 type receiptRequests struct {
-	views                         *lru.Cache[protocol.Hash, []protocol.Checkpoint]
-	unknownBudget, conflictBudget *rate.Limiter
+	views                                          *lru.Cache[protocol.Hash, []protocol.Checkpoint]
+	seenViews                                      *lru.Cache[protocol.TreeHead, struct{}]
+	unknownBudget, conflictBudget, firstViewBudget *rate.Limiter
 }
 
 func newReceiptRequests() *receiptRequests {
 	views, _ := lru.New[protocol.Hash, []protocol.Checkpoint](maxReceiptRequests) // It fails only for a size below 1.
-	return &receiptRequests{views, rate.NewLimiter(uploadRate, uploadBurst), rate.NewLimiter(uploadRate, uploadBurst)}
+	seenViews, _ := lru.New[protocol.TreeHead, struct{}](maxSeenViews)
+	return &receiptRequests{
+		views: views, seenViews: seenViews, firstViewBudget: rate.NewLimiter(firstViewUploadRate, firstViewUploadBurst),
+		unknownBudget: rate.NewLimiter(uploadRate, uploadBurst), conflictBudget: rate.NewLimiter(uploadRate, uploadBurst),
+	}
 }
 
-// addRequest reports whether the budget allows an upload for submitted.
-func (r *receiptRequests) addRequest(submitted *submission) bool {
-	budget := r.unknownBudget
-	if slices.Contains(submitted.statuses, protocol.ViewConflicting) {
-		budget = r.conflictBudget
-	}
-	if !r.views.Contains(submitted.hash) && !budget.Allow() {
-		return false
-	}
+// addRequest reports whether the budget allows an upload for submitted. isLagging is that of the replay.
+func (r *receiptRequests) addRequest(submitted *submission, isLagging bool) bool {
 	var views []protocol.Checkpoint
+	hasNewView := false
 	for index, status := range submitted.statuses {
-		if status != protocol.ViewConfirmed {
-			views = append(views, submitted.attestation.Views[index])
+		if view := submitted.attestation.Views[index]; status != protocol.ViewConfirmed {
+			wasSeen, _ := r.seenViews.ContainsOrAdd(view.TreeHead, struct{}{})
+			views, hasNewView = append(views, view), hasNewView || !wasSeen
 		}
 	}
-	r.views.Add(submitted.hash, views)
-	return true
+	var isAllowed bool
+	switch {
+	case r.views.Contains(submitted.hash):
+		isAllowed = true
+	case slices.Contains(submitted.statuses, protocol.ViewConflicting):
+		isAllowed = r.conflictBudget.Allow()
+	case isLagging:
+		isAllowed = hasNewView && r.firstViewBudget.Allow()
+	default:
+		isAllowed = r.unknownBudget.Allow()
+	}
+	if isAllowed {
+		r.views.Add(submitted.hash, views)
+	}
+	return isAllowed
 }
 
 func (i *intake) handleReceipts(_ context.Context, upload *protocol.ReceiptUpload) (wire.Message, error) {

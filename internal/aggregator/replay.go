@@ -49,6 +49,7 @@ type follower struct {
 
 func (a *aggregator) followLog() error {
 	f := &follower{aggregator: a, skippedUntil: map[protocol.Endpoint]time.Time{}}
+	a.log.hasBacklog.Store(true) // This node's downtime is its own lag until a source has been asked.
 	if a.waitForLedger() == nil {
 		return nil
 	}

@@ -75,6 +75,19 @@ func (l *LogState) GetAggregator(key protocol.PublicKey) AggregatorState {
 	return AggregatorState{Key: key}
 }
 
+// GetAvailableSize returns the largest commitment size that f+1 aggregators of a group, so an honest one, have replayed.
+func (l *LogState) GetAvailableSize() (size uint64) {
+	for _, group := range l.Configurations[0].AggregatorGroups {
+		sizes := make([]uint64, len(group))
+		for index, member := range group {
+			sizes[index] = l.GetAggregator(member.PublicKey).Held.Size
+		}
+		slices.Sort(sizes)
+		size = max(size, sizes[group.Quorum()-1])
+	}
+	return size
+}
+
 // NeedsBundle reports whether the contract accepts aggregator's bundle for epoch,
 // now or later. Once it is false in a final state, the bundle can be forgotten.
 func (l *LogState) NeedsBundle(aggregator protocol.PublicKey, epoch uint64) bool {

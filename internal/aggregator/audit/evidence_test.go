@@ -84,6 +84,49 @@ func TestReceiptsWaitForTheHiddenWrite(t *testing.T) {
 	}
 }
 
+// The replay has passed the victim's view, and reaches the revocation only after blockCount blocks.
+func TestLaggingReplayNamesTheMissedWrite(t *testing.T) {
+	for name, test := range map[string]struct {
+		showLag    func(c *cluster, revocation protocol.Checkpoint)
+		blockCount uint64
+		expected   string
+	}{
+		"backlog":     {func(c *cluster, _ protocol.Checkpoint) { c.setLagging(true) }, 40, "equivocation key 1 2"},
+		"slow source": {func(c *cluster, revocation protocol.Checkpoint) { c.attestView(revocation, 0, 1, 2) }, 40, "equivocation key 1 2"},
+		"endless lag": {func(c *cluster, _ protocol.Checkpoint) { c.setLagging(true) }, 300, "equivocation key 1 1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 0)
+			observations := readKeys(c.server.Fork(), "key")
+			c.appendTicks(2)
+			c.setReplayStopped(true)
+			c.isPostingStopped, c.isCommitmentHidden = true, true
+			test.showLag(c, writeKey(c.server, "key", "revoked"))
+			c.uploadReceipts(observations, 0, 1, 2)
+			c.runBlocks(c.genesis.Ledger.ConfirmationDepth + 2)
+			c.requireEvidence("equivocation")
+			c.runBlocks(test.blockCount)
+			c.setReplayStopped(false)
+			c.runBlocks(c.genesis.Ledger.ConfirmationDepth + 2)
+			c.requireEvidence("equivocation", test.expected)
+		})
+	}
+}
+
+func TestLaggingReplayComparesAPaddedBranchAfterwards(t *testing.T) {
+	c := newCluster(t, 0)
+	observations := readKeys(c.server.Fork(), "other", "other", "other", "key")
+	c.setReplayStopped(true)
+	c.setLagging(true)
+	writeKey(c.server, "key", "revoked")
+	c.uploadReceipts(observations[3:], 0, 1, 2)
+	c.runBlocks(10)
+	c.setReplayStopped(false)
+	c.setLagging(false)
+	c.finishEpoch(0)
+	c.requireEvidence("stale_read key 1 2")
+}
+
 func TestReorderedWriteIsNotNamedAsDropped(t *testing.T) {
 	c := newCluster(t, 0)
 	branch := c.server.Fork()

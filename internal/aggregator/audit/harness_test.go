@@ -298,6 +298,12 @@ func (c *cluster) setReplayStopped(isStopped bool) {
 	}
 }
 
+func (c *cluster) setLagging(isLagging bool) {
+	for _, m := range c.members {
+		m.log.status.IsLagging = isLagging
+	}
+}
+
 // signPaddedView returns a checkpoint of a branch that is tickCount entries longer than the server's log.
 func (c *cluster) signPaddedView(tickCount int) (view protocol.Checkpoint) {
 	branch := c.server.Fork()

@@ -11,8 +11,11 @@ import (
 const (
 	// maxPendingObservations bounds the receipts that wait for the log to about 40 MiB.
 	maxPendingObservations = 1 << 14
-	// differenceTimeoutMillis is how long receipts wait for the log to show a record that differs from theirs.
+	// differenceTimeoutMillis is the least time for which receipts wait for the log to show a record that differs
+	// from theirs, and the most for which that wait may delay the log's first conviction.
 	differenceTimeoutMillis = 400
+	// awaitedSizeMillis is how long after an upload a newly seen checkpoint still raises its awaitedSize.
+	awaitedSizeMillis = differenceTimeoutMillis / 2
 )
 
 // Receipts is a client's upload, with the views of its attestation that were not confirmed.
@@ -43,10 +46,27 @@ func (r *Receipts) Verify(identity *protocol.Log) error {
 // pendingReceipts waits for the log. Its largest checkpoint has size dueSize.
 type pendingReceipts struct {
 	*Receipts
-	dueSize, dueMillis uint64
-	examinedSize       uint64
-	hasTimedOut        bool
+	dueSize, addedMillis uint64
+	// awaitedSize is the size of the server's log at the upload, as far as this node knows. A write
+	// that one of the receipts missed is below it.
+	awaitedSize uint64
+	// examinedSize and examinedStage are those of the latest examination.
+	examinedSize  uint64
+	examinedStage waitStage
+	isConflicting bool
 }
+
+// waitStage is how far the wait of an upload for a differing record has come.
+type waitStage int
+
+const (
+	stageUnexamined waitStage = iota
+	stageWaiting
+	// stageTimedOut: differenceTimeoutMillis have passed, but the replay is behind the time of the upload.
+	stageTimedOut
+	// stageEnded: the replay has caught up, or has had maxLagEpochs to do so.
+	stageEnded
+)
 
 // receiptIndex holds pending receipts, oldest first. They are not durable: the
 // views are, and those alone prevent a consistent verdict.
@@ -61,8 +81,9 @@ func (r *receiptIndex) addUpload(upload *pendingReceipts) {
 		r.byKey = map[string][]*protocol.Observation{}
 	}
 	for r.observationCount+len(upload.Observations) > maxPendingObservations {
-		r.removeObservations(r.uploads[0])
-		r.uploads = slices.Delete(r.uploads, 0, 1)
+		index := max(0, slices.IndexFunc(r.uploads, func(held *pendingReceipts) bool { return !held.isConflicting }))
+		r.removeObservations(r.uploads[index])
+		r.uploads = slices.Delete(r.uploads, index, index+1)
 	}
 	r.uploads, r.observationCount = append(r.uploads, upload), r.observationCount+len(upload.Observations)
 	for index := range upload.Observations {
@@ -100,7 +121,8 @@ func (r *receiptIndex) findContradiction(upload *Receipts) *protocol.StaleRead {
 
 // AddReceipts examines a client's receipts, which have passed Verify.
 func (c *Core) AddReceipts(receipts *Receipts) {
-	if c.addReceipts(receipts) {
+	// While the replay lags, every recent receipt is pending, and no peer could do more with it.
+	if c.addReceipts(receipts) && (!c.log.IsLagging || c.receipts.uploads[len(c.receipts.uploads)-1].isConflicting) {
 		c.effects.Gossip.Receipts = append(c.effects.Gossip.Receipts, *receipts)
 	}
 }
@@ -108,7 +130,7 @@ func (c *Core) AddReceipts(receipts *Receipts) {
 // addReceipts reports whether the receipts are new and have to wait for the log.
 func (c *Core) addReceipts(receipts *Receipts) (isPending bool) {
 	c.refreshLog()
-	upload := &pendingReceipts{Receipts: receipts, dueMillis: c.nowMillis + differenceTimeoutMillis}
+	upload := &pendingReceipts{Receipts: receipts, addedMillis: c.nowMillis, awaitedSize: c.findKnownSize()}
 	for index := range receipts.Observations {
 		upload.dueSize = max(upload.dueSize, receipts.Observations[index].Checkpoint.Size)
 	}
@@ -125,11 +147,36 @@ func (c *Core) addReceipts(receipts *Receipts) (isPending bool) {
 	return true
 }
 
-// examinePendingReceipts examines an upload when the log grows beyond its checkpoints, and once at its timeout.
+// findKnownSize returns the size of the largest checkpoint that may be on the log.
+func (c *Core) findKnownSize() uint64 {
+	if largest := c.findLargestView(func(held *view) bool { return !held.isAccused && !held.isConflicting }); largest != nil {
+		return max(largest.Size, c.log.Checkpoint.Size)
+	}
+	return c.log.Checkpoint.Size
+}
+
+// getStage depends on the replay's progress, because a lagging replay reaches the write that a read missed at any later time.
+func (c *Core) getStage(upload *pendingReceipts) waitStage {
+	ageMillis := c.nowMillis - upload.addedMillis
+	switch isBehind := c.log.IsLagging || c.log.Size < upload.awaitedSize; {
+	case ageMillis < differenceTimeoutMillis:
+		return stageWaiting
+	case isBehind && ageMillis < maxLagEpochs*c.parameters.EpochBlocks*c.parameters.BlockIntervalMillis:
+		return max(stageTimedOut, upload.examinedStage)
+	}
+	return stageEnded
+}
+
+// examinePendingReceipts examines an upload when the log grows beyond its checkpoints, and once at each stage.
 func (c *Core) examinePendingReceipts() {
+	knownSize := c.findKnownSize()
 	c.receipts.uploads = slices.DeleteFunc(c.receipts.uploads, func(upload *pendingReceipts) bool {
+		// knownSize decreases when a view turns out to be on another branch.
+		if c.nowMillis <= upload.addedMillis+awaitedSizeMillis || knownSize < upload.awaitedSize {
+			upload.awaitedSize = knownSize
+		}
 		hasNewEntries := upload.dueSize <= c.log.Size && upload.examinedSize < c.log.Size
-		isDone := (hasNewEntries || (!upload.hasTimedOut && c.nowMillis >= upload.dueMillis)) && c.examineUpload(upload)
+		isDone := (hasNewEntries || upload.examinedStage != c.getStage(upload)) && c.examineUpload(upload)
 		if isDone {
 			c.receipts.removeObservations(upload)
 		}
@@ -139,17 +186,29 @@ func (c *Core) examinePendingReceipts() {
 
 // examineUpload reports whether upload has convicted or needs no further examination.
 func (c *Core) examineUpload(upload *pendingReceipts) bool {
-	upload.examinedSize, upload.hasTimedOut = c.log.Size, c.nowMillis >= upload.dueMillis
-	best, isReached := c.selectReceipt(upload.Receipts), upload.dueSize <= c.log.Size
+	stage, isReached := c.getStage(upload), upload.dueSize <= c.log.Size
+	// Looking up the records of every recent receipt would slow a lagging replay further.
+	if c.log.IsLagging && !isReached && stage != stageEnded {
+		return false
+	}
+	upload.examinedSize, upload.examinedStage = c.log.Size, stage
+	best := c.selectReceipt(upload.Receipts)
 	if best == nil {
 		return isReached
 	}
-	// The replay diverges from a branch before it reaches the write that the branch hides or has moved.
-	isLastAttempt := isReached && upload.hasTimedOut
-	if (best.divergence == divergenceNone || best.divergence == divergenceMissing) && !isLastAttempt {
-		return false
+	upload.isConflicting = true
+	isLastAttempt := isReached && stage == stageEnded
+	if isLastAttempt || (best.divergence != divergenceNone && best.divergence != divergenceMissing) {
+		return c.accuseWithReceipt(best, upload.Views) || isLastAttempt
 	}
-	return c.accuseWithReceipt(best, upload.Views) || isLastAttempt
+	// The replay diverges from a branch before it reaches the write that the branch hides or has moved. Evidence
+	// without receipts convicts meanwhile; evidence with them would have the ID of the one that names the write.
+	if stage != stageWaiting && best.isConflicting && !c.isConvicted() {
+		if evidence := c.buildEquivocation(best.served.Checkpoint, c.log.Checkpoint); evidence != nil {
+			c.AddEvidence(&protocol.Evidence{Equivocation: evidence}, upload.Views...)
+		}
+	}
+	return false
 }
 
 // divergence ranks how a receipt differs from the log.

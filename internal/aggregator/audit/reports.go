@@ -25,6 +25,14 @@ type relay struct {
 	requestedHeight   uint64
 }
 
+// debt is what the server owes for an epoch. The zero value is none.
+type debt struct {
+	reason      protocol.Reason
+	unaccounted *protocol.Checkpoint
+	// neededSize is the size of the log that settles ReasonLogWithheld.
+	neededSize uint64
+}
+
 // deadline tracks the overdue reports for the first undecided epoch.
 type deadline struct {
 	epoch uint64
@@ -67,9 +75,9 @@ func (c *Core) listMissingTransactions() []protocol.Transaction {
 			missing = append(missing, protocol.Transaction{Report: &protocol.Report{OK: &protocol.OKReport{Epoch: epoch, Commitment: held}}})
 		}
 	}
-	reason, unaccounted := c.findOverdueReason(held)
-	c.requestCommitment(reason)
-	if report := c.updateDeadline(reason, unaccounted, len(proofs) > 0); report != nil {
+	owed := c.findDebt(held)
+	c.requestCommitment(owed.reason)
+	if report := c.updateDeadline(owed, len(proofs) > 0); report != nil {
 		missing = append(missing, protocol.Transaction{Report: &protocol.Report{Overdue: report}})
 	}
 	return missing
@@ -117,46 +125,56 @@ func (c *Core) canReportOK(epoch uint64) bool {
 		!slices.ContainsFunc(c.views, func(held *view) bool { return held.epoch <= epoch || held.isConflicting })
 }
 
-// findOverdueReason returns what the server owes for the first undecided epoch, if that is closed.
-func (c *Core) findOverdueReason(held protocol.TreeHead) (protocol.Reason, *protocol.Checkpoint) {
+// findDebt returns what the server owes for the first undecided epoch, if that is closed.
+func (c *Core) findDebt(held protocol.TreeHead) debt {
 	epoch, latest := c.tip.NextEpoch, c.tip.LatestCommitment()
 	if epoch >= c.tip.OpenEpoch || !c.tip.IsAggregator(c.self, epoch) || c.isConvicted() {
-		return 0, nil
+		return debt{}
 	}
 	requiredSize := c.getRequiredSize(epoch)
 	unknown := c.findLargestView(func(open *view) bool { return open.epoch <= epoch && !open.isConflicting })
 	switch {
 	case !c.tip.HasCommitmentFor(epoch):
-		return protocol.ReasonCommitmentMissing, unknown
+		return debt{reason: protocol.ReasonCommitmentMissing, unaccounted: unknown}
 	case unknown != nil && unknown.Size > latest.Size:
-		return protocol.ReasonViewUnresolved, unknown
+		return debt{reason: protocol.ReasonViewUnresolved, unaccounted: unknown}
 	case unknown != nil:
-		return protocol.ReasonLogWithheld, unknown
+		return debt{protocol.ReasonLogWithheld, unknown, max(unknown.Size, requiredSize)}
 	case latest.Size < requiredSize:
-		return protocol.ReasonCommitmentMissing, nil
+		return debt{reason: protocol.ReasonCommitmentMissing}
 	case held.Size < requiredSize:
-		return protocol.ReasonLogWithheld, &latest.Checkpoint
+		return debt{protocol.ReasonLogWithheld, &latest.Checkpoint, c.findCoveringSize(requiredSize)}
 	case len(c.tip.ListUnresolvedViews(epoch)) > 0:
-		return protocol.ReasonViewUnresolved, nil
+		return debt{reason: protocol.ReasonViewUnresolved}
 	}
 	return c.findLaterDebt(held)
+}
+
+// findCoveringSize returns the size of the first commitment at the tip that has at least size entries, or size if there is none.
+func (c *Core) findCoveringSize(size uint64) uint64 {
+	for _, commitment := range c.tip.Commitments {
+		if commitment.Size >= size {
+			return commitment.Size
+		}
+	}
+	return size
 }
 
 // findLaterDebt returns what the server has owed for a later epoch for the whole
 // grace period. A peer may count that view in this epoch and withhold its ok.
 // With another peer down, neither ok nor overdue reports would then ever reach a quorum.
-func (c *Core) findLaterDebt(held protocol.TreeHead) (protocol.Reason, *protocol.Checkpoint) {
+func (c *Core) findLaterDebt(held protocol.TreeHead) debt {
 	later, deadline := c.findLaterView(held), &c.deadline
 	if later != deadline.laterView {
 		deadline.laterView, deadline.laterHeight = later, c.tipHeight
 	}
 	switch {
 	case later.Size == 0 || c.tipHeight < deadline.laterHeight+GetGraceBlocks(c.parameters):
-		return 0, nil
+		return debt{}
 	case later.Size > c.tip.LatestCommitment().Size:
-		return protocol.ReasonViewUnresolved, &later
+		return debt{reason: protocol.ReasonViewUnresolved, unaccounted: &later}
 	}
-	return protocol.ReasonLogWithheld, &later
+	return debt{protocol.ReasonLogWithheld, &later, c.findCoveringSize(later.Size)}
 }
 
 // findLaterView returns the smallest view that is on the ledger and beyond held,
@@ -174,22 +192,22 @@ func (c *Core) findLaterView(held protocol.TreeHead) (smallest protocol.Checkpoi
 }
 
 // requestCommitment asks, once per block, for a commitment that the server has not got onto the ledger.
-func (c *Core) requestCommitment(debt protocol.Reason) {
+func (c *Core) requestCommitment(reason protocol.Reason) {
 	latest := c.tip.LatestCommitment()
 	isStale := c.log.Size > latest.Size && c.tipHeight > latest.Height+staleCommitmentBlocks
-	if (debt != 0 || isStale) && c.relay.requestedHeight != c.tipHeight {
+	if (reason != 0 || isStale) && c.relay.requestedHeight != c.tipHeight {
 		c.relay.requestedHeight, c.effects.NeedsCommitment = c.tipHeight, true
 	}
 }
 
 // updateDeadline returns the overdue report for the tip, or nil. isPostingProofs says that this node relays a proof.
-func (c *Core) updateDeadline(reason protocol.Reason, unaccounted *protocol.Checkpoint, isPostingProofs bool) *protocol.OverdueReport {
+func (c *Core) updateDeadline(owed debt, isPostingProofs bool) *protocol.OverdueReport {
 	epoch, deadline := c.tip.NextEpoch, &c.deadline
 	previous := deadline.report
 	if deadline.report = nil; deadline.epoch != epoch {
 		deadline.epoch, deadline.startHeight = epoch, 0
 	}
-	if c.updateLag(reason) || reason == 0 || (isPostingProofs && c.canSettle(epoch)) {
+	if c.updateLag(owed) || owed.reason == 0 || (isPostingProofs && c.canSettle(epoch)) {
 		return nil
 	}
 	if deadline.startHeight == 0 {
@@ -199,20 +217,23 @@ func (c *Core) updateDeadline(reason protocol.Reason, unaccounted *protocol.Chec
 		return nil
 	}
 	if deadline.report = previous; previous == nil || previous.Epoch != epoch || previous.Height != c.tipHeight {
-		deadline.report = &protocol.OverdueReport{Epoch: epoch, Height: c.tipHeight, Reason: reason, Unaccounted: unaccounted}
+		deadline.report = &protocol.OverdueReport{Epoch: epoch, Height: c.tipHeight, Reason: owed.reason, Unaccounted: owed.unaccounted}
 	}
 	return deadline.report
 }
 
-// updateLag reports whether the replay's lag defers an overdue report for reason at the tip.
-func (c *Core) updateLag(reason protocol.Reason) bool {
+// updateLag reports whether this node's own lag defers an overdue report for owed at the tip.
+func (c *Core) updateLag(owed debt) bool {
 	deadline := &c.deadline
-	if reason == 0 {
+	// The server has released what an honest aggregator has replayed. A view within the log lacks only a peer's proof.
+	isAvailable := owed.reason == protocol.ReasonLogWithheld && owed.neededSize <= max(c.log.Size, c.tip.GetAvailableSize())
+	isLagging := c.log.IsLagging || isAvailable
+	if owed.reason == 0 {
 		deadline.laggedBlocks = 0
-	} else if c.log.IsLagging && c.tipHeight > deadline.laggedHeight {
+	} else if isLagging && c.tipHeight > deadline.laggedHeight {
 		deadline.laggedBlocks, deadline.laggedHeight = deadline.laggedBlocks+1, c.tipHeight
 	}
-	return c.log.IsLagging && deadline.laggedBlocks <= maxLagEpochs*c.parameters.EpochBlocks
+	return isLagging && deadline.laggedBlocks <= maxLagEpochs*c.parameters.EpochBlocks
 }
 
 // canSettle reports whether this node holds everything that epoch needs from

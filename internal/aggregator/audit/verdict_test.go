@@ -88,9 +88,8 @@ func TestUnverifiedEpochIsFollowedByConsistentOne(t *testing.T) {
 
 func TestOwnLagIsNotOverdue(t *testing.T) {
 	c := newCluster(t, 0)
-	for _, m := range c.members {
-		m.isReplayStopped, m.log.status.IsLagging = true, true
-	}
+	c.setReplayStopped(true)
+	c.setLagging(true)
 	c.attestView(writeKey(c.server, "key", "second"), 0, 1, 2)
 	c.finishEpoch(1)
 	c.requireOutcomes()
@@ -99,12 +98,42 @@ func TestOwnLagIsNotOverdue(t *testing.T) {
 	c.requireOutcomes("consistent", "consistent")
 }
 
+func TestLogThatPeersHoldIsNotOverdue(t *testing.T) {
+	c := newCluster(t, 0)
+	c.members[0].isReplayStopped, c.members[1].isReplayStopped = true, true
+	c.attestView(writeKey(c.server, "key", "second"), 0, 1, 2)
+	c.finishEpoch(1)
+	c.setReplayStopped(false)
+	c.runBlocks(20)
+	c.requireOutcomes("consistent", "consistent")
+	if overdueCount := c.countReports(isOverdue); overdueCount > 0 {
+		t.Errorf("%d overdue reports were sent; expected none", overdueCount)
+	}
+}
+
+// Three aggregators have restarted from snapshots, and wait for the proof of an older view.
+func TestViewBelowSnapshotIsNotOverdue(t *testing.T) {
+	c := newCluster(t, 0)
+	view := c.server.Checkpoint()
+	c.appendTicks(5)
+	for _, m := range c.members[:3] {
+		m.log.baseSize = view.Size + 1
+	}
+	c.attestView(view, 0, 1, 2)
+	c.finishEpoch(1)
+	c.requireOutcomes()
+	for _, m := range c.members[:3] {
+		m.core.AddProof(c.server.Checkpoint(), new(c.server.Prove(c.server.Size(), view.Size)))
+	}
+	c.runBlocks(20)
+	c.requireOutcomes("consistent", "consistent")
+}
+
 // A server can keep every aggregator lagging by feeding full pages of valid entries.
 func TestEndlessReplayEndsUnverified(t *testing.T) {
 	c := newCluster(t, 0)
-	for _, m := range c.members {
-		m.isReplayStopped, m.log.status.IsLagging = true, true
-	}
+	c.setReplayStopped(true)
+	c.setLagging(true)
 	c.attestView(writeKey(c.server, "key", "second"), 0, 1, 2)
 	c.finishEpoch(3)
 	c.requireOutcomes()
