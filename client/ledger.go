@@ -47,7 +47,7 @@ func (n *Network) fetchLedgerState() (state *ledgerState, err error) {
 	ctx, cancel := context.WithTimeout(n.ctx, ledgerTimeout)
 	defer cancel()
 	var first *rpc.Update
-	_ = n.ledger.Follow(ctx, func(update rpc.Update) { // Follow only returns ctx.Err()
+	_ = n.ledger.FollowStates(ctx, func(update rpc.Update) { // FollowStates only returns ctx.Err()
 		first = &update
 		cancel()
 	})

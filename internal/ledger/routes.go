@@ -85,7 +85,12 @@ func (v *validator) pollHeads(ctx context.Context, request *api.HeadsRequest) (*
 			return nil, ctx.Err()
 		}
 	}
-	return callCore(v, &v.queryLane, func(core *consensus.Core) (*api.Heads, error) { return core.GetHeads(request.Sequence) })
+	return callCore(v, &v.queryLane, func(core *consensus.Core) (*api.Heads, error) {
+		if request.OmitsBlocks {
+			return core.GetHeads(core.GetSequence())
+		}
+		return core.GetHeads(request.Sequence)
+	})
 }
 
 func (v *validator) getStatus(request api.StatusRequest) (*api.Status, error) {

@@ -123,6 +123,13 @@ func (c *cluster) checkFork(transaction []byte) api.Record {
 	defer testutil.RunInBackground(c.ctx, c.t, func(ctx context.Context) error {
 		return c.client.FollowRecords(ctx, 0, func(record api.Record) error { records <- record; return nil })
 	})()
+	defer testutil.RunInBackground(c.ctx, c.t, func(ctx context.Context) error {
+		return c.client.FollowStates(ctx, func(update rpc.Update) {
+			if len(update.Blocks) > 0 {
+				t.Errorf("FollowStates received %d blocks; expected none", len(update.Blocks))
+			}
+		})
+	})()
 	submitted := make(chan error, 1)
 	_, err := c.controller.InjectFork(c.ctx, rpc.ForkOptions{
 		Depth: 6,

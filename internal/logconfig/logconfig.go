@@ -21,7 +21,7 @@ func WaitForGeneration(ctx context.Context, self *node.Node, ledger *rpc.Client,
 	self.Logger.Info("waiting for the log's configuration in a final block", "generation", generation)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	followErr := ledger.Follow(ctx, func(update rpc.Update) {
+	followErr := ledger.FollowStates(ctx, func(update rpc.Update) {
 		if state, decodeErr := contract.DecodeState(update.Final.State); decodeErr != nil {
 			err = fmt.Errorf("contract state at height %d: %w", update.Final.Header.Height, decodeErr)
 			cancel()

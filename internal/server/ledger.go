@@ -83,7 +83,7 @@ func newLedgerFollower(r *replica, client *rpc.Client, configuration *protocol.L
 
 func (l *ledgerFollower) run(ctx context.Context) error {
 	defer l.submissions.Wait()
-	_ = l.client.Follow(ctx, func(update rpc.Update) { // It returns when ctx ends.
+	_ = l.client.FollowStates(ctx, func(update rpc.Update) { // It returns when ctx ends.
 		if err := l.handleUpdate(ctx, update); err != nil {
 			l.replica.node.Logger.Error("cannot process a ledger update", "height", update.Tip.Header.Height, "error", err)
 		}

@@ -47,10 +47,15 @@ func (r *LabelRequest) Code(c *wire.Codec) { c.String(&r.Label, MaxLabelBytes) }
 // Sequence, or for about one second. The first request has Sequence 0.
 type HeadsRequest struct {
 	Sequence uint64
+	// OmitsBlocks asks for Heads without Blocks. The first answer otherwise has every retained block.
+	OmitsBlocks bool
 }
 
 // Code implements wire.Message.
-func (r *HeadsRequest) Code(c *wire.Codec) { c.Uint(&r.Sequence) }
+func (r *HeadsRequest) Code(c *wire.Codec) {
+	c.Uint(&r.Sequence)
+	c.Bool(&r.OmitsBlocks)
+}
 
 // Heads is what one validator vouches for.
 type Heads struct {

@@ -54,13 +54,13 @@ type Update struct {
 
 // startPollers long-polls every validator until ctx ends. handle runs on the
 // validator's own goroutine, and gets empty heads after a failed poll.
-func (c *Client) startPollers(ctx context.Context, pollers *sync.WaitGroup, handle func(validator int, heads *api.Heads)) {
+func (c *Client) startPollers(ctx context.Context, pollers *sync.WaitGroup, first api.HeadsRequest, handle func(validator int, heads *api.Heads)) {
 	interval, blockWrites := c.genesis.Ledger.BlockInterval(), int(c.genesis.Ledger.WritesPerBlock)
 	for validator := range c.validators {
 		pollers.Go(func() {
 			limiter := rate.NewLimiter(rate.Every(interval/maxPollsPerSlot), maxPollsPerSlot)
 			writeLimiter := rate.NewLimiter(rate.Limit(float64(maxReportedBlocksPerSlot*blockWrites)/interval.Seconds()), reportedWritesBurst+blockWrites)
-			var request api.HeadsRequest
+			request := first
 			for limiter.Wait(ctx) == nil {
 				heads := new(api.Heads)
 				err := c.callWire(ctx, validator, api.RouteHeads, &request, heads)
@@ -115,6 +115,15 @@ type follower struct {
 // block changes or new blocks are seen. While handle runs, changes accumulate.
 // Follow outlasts any outage and returns ctx.Err().
 func (c *Client) Follow(ctx context.Context, handle func(Update)) error {
+	return c.follow(ctx, api.HeadsRequest{}, handle)
+}
+
+// FollowStates is Follow without Update.Blocks, which every validator would send a copy of.
+func (c *Client) FollowStates(ctx context.Context, handle func(Update)) error {
+	return c.follow(ctx, api.HeadsRequest{OmitsBlocks: true}, handle)
+}
+
+func (c *Client) follow(ctx context.Context, first api.HeadsRequest, handle func(Update)) error {
 	seen, err := simplelru.NewLRU[protocol.Hash, struct{}](rememberedBlocks, nil)
 	if err != nil {
 		return err
@@ -123,7 +132,7 @@ func (c *Client) Follow(ctx context.Context, handle func(Update)) error {
 	var pollers sync.WaitGroup
 	defer pollers.Wait()
 	reports := make(chan headsReport, len(c.validators))
-	c.startPollers(ctx, &pollers, func(validator int, heads *api.Heads) { sendOrCancel(ctx, reports, headsReport{validator, heads}) })
+	c.startPollers(ctx, &pollers, first, func(validator int, heads *api.Heads) { sendOrCancel(ctx, reports, headsReport{validator, heads}) })
 	for {
 		select {
 		case <-ctx.Done():

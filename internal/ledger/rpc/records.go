@@ -132,7 +132,7 @@ func (c *Client) FollowRecords(ctx context.Context, firstIndex uint64, handle fu
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	pages := make(chan []api.Record)
-	c.startPollers(ctx, &pollers, func(validator int, heads *api.Heads) {
+	c.startPollers(ctx, &pollers, api.HeadsRequest{OmitsBlocks: true}, func(validator int, heads *api.Heads) {
 		if index := nextIndex.Load(); len(heads.Finals) > 0 && heads.Finals[0].Records.Size > index {
 			if page, err := c.GetRecordPage(ctx, validator, index); err == nil {
 				sendOrCancel(ctx, pages, page)
