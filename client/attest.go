@@ -242,7 +242,7 @@ func (c *Client) deliverAttestation(ctx context.Context, sealed *sealedAttestati
 		result.Epoch, result.Covered = delivery.findCoveringEpoch(ctx)
 	}
 	if !result.Covered {
-		if err := delivery.postToLedger(ctx, c.options.AttestationKey); err != nil && !wasPosted {
+		if err := delivery.postToLedger(ctx, c.options.AttestationKey, wasPosted); err != nil && !wasPosted {
 			return AttestationResult{}, fmt.Errorf("attest: no aggregator quorum (%w), and the ledger did not accept the attestation (%w)", quorumErr, err)
 		}
 	}

@@ -204,6 +204,22 @@ func TestBacklogIsDeliveredAtLowConcurrencyAfterTimeouts(t *testing.T) {
 	expectEqual(t, "attestation count", len(f.listAttestations(f.aggregators...)), clientCount)
 }
 
+func TestProcessPostsNoMoreThanTheDirectLaneTakes(t *testing.T) {
+	const clientCount, burst, postsPerBlock = 600, 256, 8
+	f, start, postedCount := newFixture(t), time.Now(), 0
+	f.intercept(failWith(protocol.CodeForbidden), f.aggregators...)
+	for range clientCount {
+		c := f.newClient(client.Options{ManualAttestation: true})
+		f.get(c, "key")
+		if _, err := c.Attest(f.ctx); err == nil {
+			postedCount++
+		}
+	}
+	if limit := burst + postsPerBlock*int(1+time.Since(start)/f.genesis.Ledger.BlockInterval()); postedCount < burst || postedCount > limit {
+		t.Errorf("%d attestations were posted; expected %d to %d", postedCount, burst, limit)
+	}
+}
+
 func TestCloseDoesNotWaitForAStalledServer(t *testing.T) {
 	f := newFixture(t)
 	c := f.newClient(client.Options{})

@@ -191,8 +191,15 @@ func (d *delivery) uploadReceipts(ctx context.Context, aggregator *node) {
 	_, _ = aggregator.call(ctx, protocol.RouteReceipts, wire.Encode(&upload))
 }
 
-func (d *delivery) postToLedger(ctx context.Context, key *protocol.PrivateKey) error {
+// postToLedger leaves half of the process's budget to the attestations that no validator has accepted yet.
+func (d *delivery) postToLedger(ctx context.Context, key *protocol.PrivateKey, wasPosted bool) error {
 	network := d.log.network
+	if ctx.Err() != nil {
+		return newUnavailableError(ctx, nil)
+	}
+	if (wasPosted && network.directPosts.Tokens() < directPostBurst/2) || !network.directPosts.Allow() {
+		return protocol.Errorf(protocol.CodeOverloaded, "this process has reached the ledger's capacity of %d direct attestations per block", directPostsPerBlock)
+	}
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
 	return network.ledger.Submit(ctx, protocol.Transaction{DirectAttestation: d.attestation}.Seal(network.ledgerID, d.log.ID, key))

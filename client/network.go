@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -17,6 +19,8 @@ const (
 	defaultHTTPConnections = 1024
 	// maxConcurrentDeliveries bounds the attestations that a process has in flight.
 	maxConcurrentDeliveries = 4096
+	// A process offers the ledger no more direct attestations than all clients together can get into its blocks.
+	directPostsPerBlock, directPostBurst = 8, 256
 )
 
 // Network is what the clients of one process share: the genesis, the
@@ -32,6 +36,7 @@ type Network struct {
 	cancel context.CancelFunc
 	// deliveryLimiter bounds the attestations in flight, and lowers the bound while they time out.
 	deliveryLimiter limiter
+	directPosts     *rate.Limiter
 	// current is the directory's latest known log.
 	current atomic.Pointer[auditedLog]
 	refresh sharedFetch[*ledgerState]
@@ -88,7 +93,8 @@ func NewNetwork(genesis *protocol.Genesis, options NetworkOptions) (*Network, er
 	}
 	n := &Network{
 		genesis: genesis, ledgerID: genesis.ID(), options: options, deliveryLimiter: limiter{maxCallCount: maxConcurrentDeliveries},
-		nodes: map[protocol.Endpoint]*node{}, logs: map[protocol.Hash]*auditedLog{},
+		directPosts: rate.NewLimiter(rate.Every(genesis.Ledger.BlockInterval()/directPostsPerBlock), directPostBurst),
+		nodes:       map[protocol.Endpoint]*node{}, logs: map[protocol.Hash]*auditedLog{},
 	}
 	_, err := n.adoptConfigurations([]protocol.LogConfiguration{genesis.Log})
 	if err != nil {

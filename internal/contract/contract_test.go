@@ -235,6 +235,28 @@ func TestDirectLaneIsCappedAndConvicts(t *testing.T) {
 	}
 }
 
+func TestDirectLaneIsThrottledOnlyBesideWorkingAggregators(t *testing.T) {
+	c, clientCount := newChain(t, 1), 0
+	view := c.log.Checkpoint()
+	c.addBlock(c.sealProofs(c.log)...)
+	requireAcceptedCount := func(expected int) {
+		t.Helper()
+		var transactions [][]byte
+		for range 20 {
+			clientCount++
+			transactions = append(transactions, c.sealDirectAttestation(fmt.Sprint("client", clientCount), view))
+		}
+		if acceptedCount := slices.IndexFunc(c.tryBlock(transactions...), func(err error) bool { return err != nil }); acceptedCount != expected {
+			t.Fatalf("the block took %d direct attestations; expected %d", acceptedCount, expected)
+		}
+	}
+	for _, expected := range []int{8, 8, 8, 8, 1, 1} {
+		requireAcceptedCount(expected)
+	}
+	c.advanceToWindowEnd(1)
+	requireAcceptedCount(8)
+}
+
 func TestConfigureReplacesAggregatorAndRegistersSuccessor(t *testing.T) {
 	c := newChain(t, 1)
 	replaced := protocoltest.NewGenesis(2).Log

@@ -23,8 +23,12 @@ const (
 	maxCommitmentsPerBlock = 4
 	maxDirectViews         = 64
 	maxDirectPerBlock      = 8
-	maxDirectReceipts      = 256
-	maxViolationIDs        = 4 * MaxConvictionsPerEpoch
+	// While the aggregators close epochs on time, each block after an epoch's first
+	// directBurst direct attestations takes only sustainedDirectPerBlock.
+	directBurst             = 32
+	sustainedDirectPerBlock = 1
+	maxDirectReceipts       = 256
+	maxViolationIDs         = 4 * MaxConvictionsPerEpoch
 	// maxListLength bounds decoding; the rules above keep every list far below it.
 	maxListLength = 1 << 14
 )

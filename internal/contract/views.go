@@ -46,13 +46,14 @@ func (a audit) applyDirectAttestation(attestation *protocol.Attestation) error {
 	hash := attestation.Hash()
 	_, duplicate := a.FindDirectAttestation(hash)
 	openCount := count(a.Views, func(view *View) bool { return view.Sender == protocol.PublicKey{} })
+	blockLimit := a.getDirectLimit()
 	switch {
 	case duplicate:
 		return errors.New("attestation is already on the ledger")
 	case attestation.Log != a.ID || len(attestation.Views) == 0:
 		return errors.New("attestation has no view of this log")
-	case a.directCount == maxDirectPerBlock || openCount+len(attestation.Views) > maxDirectViews:
-		return protocol.Errorf(protocol.CodeOverloaded, "the direct lane is full: %d attestations per block, %d unresolved views", maxDirectPerBlock, maxDirectViews)
+	case a.directCount >= blockLimit || openCount+len(attestation.Views) > maxDirectViews:
+		return protocol.Errorf(protocol.CodeOverloaded, "the direct lane is full: %d attestations per block, %d unresolved views", blockLimit, maxDirectViews)
 	case !a.cache.Verify(attestation.Client, attestation.Statement(), attestation.Signature):
 		return errors.New("attestation has an invalid client signature")
 	}
@@ -62,6 +63,16 @@ func (a audit) applyDirectAttestation(attestation *protocol.Attestation) error {
 	a.directCount++
 	a.DirectReceipts = appendBounded(a.DirectReceipts, DirectReceipt{AttestationHash: hash, Epoch: a.OpenEpoch}, maxDirectReceipts)
 	return nil
+}
+
+// getDirectLimit returns how many direct attestations this block takes. A flood of them beside working
+// aggregators comes from clients that timed out, and that deliver to the aggregators again.
+func (a audit) getDirectLimit() int {
+	isClosingOnTime := a.OpenEpoch+1 >= a.genesis.Ledger.EpochAt(a.height)
+	if isClosingOnTime && count(a.DirectReceipts, func(receipt *DirectReceipt) bool { return receipt.Epoch == a.OpenEpoch }) >= directBurst {
+		return sustainedDirectPerBlock
+	}
+	return maxDirectPerBlock
 }
 
 // openViews opens all views, or none if the server did not sign one.
