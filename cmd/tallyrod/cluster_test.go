@@ -29,7 +29,7 @@ func TestCluster(t *testing.T) {
 	}
 	defer cluster.Stop()
 	for _, check := range []func(*testing.T, *devnet.Cluster){
-		checkLeaderIsHitFirst, checkUsageOutlastsRestart, checkNetworkFaultOutlastsRestart, checkCancellationResumes, checkUnexpectedExit,
+		checkLeaderIsHitFirst, checkCPUTimeOutlastsRestart, checkNetworkFaultOutlastsRestart, checkCancellationResumes, checkUnexpectedExit,
 	} {
 		check(t, cluster)
 	}
@@ -51,14 +51,13 @@ func checkLeaderIsHitFirst(t *testing.T, cluster *devnet.Cluster) {
 	}
 }
 
-func checkUsageOutlastsRestart(t *testing.T, cluster *devnet.Cluster) {
-	before := cluster.GetUsage()[deployment.RoleValidator]
-	var during devnet.Usage
-	injectFault(t, cluster, devnet.Fault{Kind: devnet.FaultRestart, OnStart: func() { during = cluster.GetUsage()[deployment.RoleValidator] }})
-	after := cluster.GetUsage()[deployment.RoleValidator]
-	if before.CPUSeconds == 0 || during.CPUSeconds < before.CPUSeconds || after.CPUSeconds <= during.CPUSeconds ||
-		during.ResidentBytes != 0 || after.ResidentBytes == 0 || after.DiskBytes == 0 {
-		t.Errorf("usage before, during and after a restart is %+v, %+v and %+v", before, during, after)
+func checkCPUTimeOutlastsRestart(t *testing.T, cluster *devnet.Cluster) {
+	before := cluster.GetCPUSeconds()[deployment.RoleValidator]
+	var during float64
+	injectFault(t, cluster, devnet.Fault{Kind: devnet.FaultRestart, OnStart: func() { during = cluster.GetCPUSeconds()[deployment.RoleValidator] }})
+	after := cluster.GetCPUSeconds()[deployment.RoleValidator]
+	if before == 0 || during < before || after <= during {
+		t.Errorf("CPU time before, during and after a restart is %g, %g and %g s", before, during, after)
 	}
 }
 

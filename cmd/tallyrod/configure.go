@@ -174,11 +174,3 @@ func waitForHandover(ctx context.Context, remote *mirror.Remote, configuration *
 	}
 	return err
 }
-
-func loadOwnerKey(config *client.Config, genesis *protocol.Genesis) (*protocol.PrivateKey, error) {
-	key, err := config.LoadKey()
-	if owner := genesis.Log.Descriptor.Owner; err == nil && (key == nil || key.Public() != owner) {
-		err = fmt.Errorf("key_file %q is not the directory owner's key %s", config.KeyFile, owner)
-	}
-	return key, markUsageError(err)
-}

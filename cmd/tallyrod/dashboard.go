@@ -47,16 +47,6 @@ with its evidence. It needs no key and keeps no state.`,
 	return command
 }
 
-// addListenFlags adds --listen and the TLS flags to command.
-func addListenFlags(command *cobra.Command, defaultAddress string) *webserver.Options {
-	options, set := new(webserver.Options), command.Flags()
-	set.StringVar(&options.Address, "listen", defaultAddress, "`host:port` to serve; without TLS it must be loopback, and port 0 selects a free port")
-	set.StringVar(&options.CertificateFile, "tls-certificate", "", "PEM `file` of the TLS certificate chain")
-	set.StringVar(&options.KeyFile, "tls-key", "", "PEM `file` of the TLS private key")
-	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
-	return options
-}
-
 // startDashboard serves the dashboard of a local cluster on a free loopback port until stop is called.
 func startDashboard(command *cobra.Command, genesis *protocol.Genesis) (url string, stop func(), err error) {
 	server, err := webserver.Listen(webserver.Options{Address: freeLoopbackAddress})

@@ -5,7 +5,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"time"
 
@@ -138,14 +137,4 @@ func getProgramInvocation() string {
 		return "go run ./cmd/tallyrod"
 	}
 	return quoteShellWord(os.Args[0])
-}
-
-var plainShellWordPattern = regexp.MustCompile(`^[\w./-]+$`)
-
-// quoteShellWord returns word in a form that a POSIX shell reads back unchanged.
-func quoteShellWord(word string) string {
-	if plainShellWordPattern.MatchString(word) {
-		return word
-	}
-	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
 }

@@ -124,5 +124,5 @@ func printDevnet(command *cobra.Command, cluster *devnet.Cluster, directory, das
   tallyrod fault fork --depth 6 --directory %[7]s
 Dashboard: %[8]s`,
 		len(cluster.Genesis.Validators), len(cluster.Genesis.Log.Servers), len(cluster.ListNodes(deployment.RoleAggregator)),
-		cluster.Nodes[0].Host, cluster.Genesis.Ledger.EpochDuration(), clientPath, directory, dashboardURL))
+		cluster.Nodes[0].Host, cluster.Genesis.Ledger.EpochDuration(), quoteShellWord(clientPath), quoteShellWord(directory), dashboardURL))
 }

@@ -1,13 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/deployment"
+	"github.com/tallyrod/tallyrod/internal/webserver"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // clientFlags holds the flags that every client command takes.
@@ -26,6 +31,11 @@ func addClientFlags(command *cobra.Command) *clientFlags {
 	return &flags
 }
 
+// getStateDirectory returns --state-directory, or else defaultName beside the configuration file.
+func (f *clientFlags) getStateDirectory(defaultName string) string {
+	return cmp.Or(f.stateDirectory, filepath.Join(filepath.Dir(f.configPath), defaultName))
+}
+
 func addConfigFlag(command *cobra.Command, path *string) {
 	command.PersistentFlags().StringVar(path, "config", "client.yaml", "client configuration `file`")
 }
@@ -37,4 +47,30 @@ func loadClientConfig(path string) (*client.Config, error) {
 		return nil, fmt.Errorf("%w\nPass --config FILE; 'tallyrod devnet' writes tallyrod-devnet/client.yaml once its nodes are ready", err)
 	}
 	return config, err
+}
+
+// addListenFlags adds --listen and the TLS flags to command.
+func addListenFlags(command *cobra.Command, defaultAddress string) *webserver.Options {
+	options, set := new(webserver.Options), command.Flags()
+	set.StringVar(&options.Address, "listen", defaultAddress, "`host:port` to serve; without TLS it must be loopback, and port 0 selects a free port")
+	set.StringVar(&options.CertificateFile, "tls-certificate", "", "PEM `file` of the TLS certificate chain")
+	set.StringVar(&options.KeyFile, "tls-key", "", "PEM `file` of the TLS private key")
+	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
+	return options
+}
+
+// loadGenesis reads genesisPath or, if that is empty, the genesis file of the client configuration at configPath.
+func loadGenesis(configPath, genesisPath string) (*protocol.Genesis, error) {
+	if genesisPath != "" {
+		return deployment.LoadGenesis(genesisPath)
+	}
+	config, err := loadClientConfig(configPath)
+	if err != nil {
+		return nil, err
+	}
+	genesis, err := config.LoadGenesis()
+	if err != nil {
+		return nil, err
+	}
+	return genesis.OverrideValidators(config.EndpointOverrides), nil
 }

@@ -1,11 +1,9 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -66,8 +64,7 @@ func (f *gatewayFlags) openClient(ctx context.Context, monitor *gateway.Monitor)
 	config.KeyFile, config.Publisher = "", ""
 	ctx, cancel := context.WithTimeout(ctx, gatewayLockTimeout)
 	defer cancel()
-	stateDirectory := cmp.Or(f.stateDirectory, filepath.Join(filepath.Dir(f.configPath), gatewayStateDirectoryName))
-	return client.Open(ctx, config, stateDirectory, client.Options{OnAttestation: monitor.NoteAttestation})
+	return client.Open(ctx, config, f.getStateDirectory(gatewayStateDirectoryName), client.Options{OnAttestation: monitor.NoteAttestation})
 }
 
 func runGateway(command *cobra.Command, flags *gatewayFlags) error {

@@ -32,7 +32,7 @@ import. The command returns when every write is saved.`,
 	flags := &sessionFlags{clientFlags: &clientFlags{}}
 	var options transfer.SourceOptions
 	addConfigFlag(command, &flags.configPath)
-	command.Flags().StringVar(&flags.keyFile, "key-file", "", "`file` with the signing key, instead of the configuration's key_file")
+	flags.addKeyFileFlag(command)
 	command.Flags().StringVar(&options.Prefix, "prefix", "", "`text` before every key, such as the publisher's NAME/")
 	command.Flags().BoolVar(&options.SkipSpecialFiles, "skip-special-files", false,
 		"omit devices, sockets, pipes and symbolic links that lead to no regular file inside PATH")

@@ -150,7 +150,7 @@ func printDeployment(command *cobra.Command, created *deployment.Deployment, key
 func describeNodes(created *deployment.Deployment, keyFiles []deployment.KeyFile) (nodes []nodeSummary, lines []string) {
 	for _, n := range created.Nodes {
 		nodes = append(nodes, newNodeSummary(n))
-		lines = append(lines, fmt.Sprintf("  on %s: tallyrod %s --config %s", n.Host, n.Role, n.ConfigPath()))
+		lines = append(lines, fmt.Sprintf("  on %s: tallyrod %s --config %s", n.Host, n.Role, quoteShellWord(n.ConfigPath())))
 	}
 	generatedCount := 0
 	for _, file := range keyFiles {

@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"log/slog"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -56,29 +55,4 @@ func addMirrorFlags(command *cobra.Command) *mirror.Options {
 		return nil
 	}
 	return options
-}
-
-// connectNoticeDelay is how long runWithRemote waits without a progress message.
-const connectNoticeDelay = 2 * time.Second
-
-// runWithRemote calls use once the validators of the configuration at configPath have answered.
-func runWithRemote(command *cobra.Command, configPath string, use func(*client.Config, *mirror.Remote) error) error {
-	config, err := loadClientConfig(configPath)
-	if err != nil {
-		return markUsageError(err)
-	}
-	genesis, err := config.LoadGenesis()
-	if err != nil {
-		return markUsageError(err)
-	}
-	notice := time.AfterFunc(connectNoticeDelay, func() {
-		printProgress(command, "waiting for the validators listed in %s", config.GenesisFile)
-	})
-	remote, err := mirror.Connect(command.Context(), genesis, config.EndpointOverrides)
-	notice.Stop()
-	if err != nil {
-		return err
-	}
-	defer remote.Close()
-	return use(config, remote)
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -29,4 +30,14 @@ func printResult(command *cobra.Command, value any, text string) error {
 // printProgress writes one line to standard error.
 func printProgress(command *cobra.Command, format string, arguments ...any) {
 	command.PrintErrf(format+"\n", arguments...)
+}
+
+var plainShellWordPattern = regexp.MustCompile(`^[\w./-]+$`)
+
+// quoteShellWord returns word in a form that a POSIX shell reads back unchanged.
+func quoteShellWord(word string) string {
+	if plainShellWordPattern.MatchString(word) {
+		return word
+	}
+	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
 }

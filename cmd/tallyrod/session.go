@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -32,6 +31,10 @@ func addSessionFlags(command *cobra.Command) *sessionFlags {
 	command.PersistentFlags().BoolVar(&flags.continueAfterViolation, "continue-after-violation", false,
 		"use the server even if it is convicted or has signed conflicting checkpoints")
 	return flags
+}
+
+func (f *sessionFlags) addKeyFileFlag(command *cobra.Command) {
+	command.PersistentFlags().StringVar(&f.keyFile, "key-file", "", "`file` with the signing key, instead of the configuration's key_file")
 }
 
 func (f *sessionFlags) loadConfig() (*client.Config, error) {
@@ -68,8 +71,7 @@ func (f *sessionFlags) openClient(ctx context.Context) (*client.Client, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, stateLockTimeout)
 	defer cancel()
-	stateDirectory := cmp.Or(f.stateDirectory, filepath.Join(filepath.Dir(f.configPath), defaultStateDirectoryName))
-	c, err := client.Open(ctx, config, stateDirectory, client.Options{ManualAttestation: true, ContinueAfterViolation: f.continueAfterViolation})
+	c, err := client.Open(ctx, config, f.getStateDirectory(defaultStateDirectoryName), client.Options{ManualAttestation: true, ContinueAfterViolation: f.continueAfterViolation})
 	if ctx.Err() != nil {
 		return c, err
 	}

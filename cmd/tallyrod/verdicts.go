@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyrod/tallyrod/internal/deployment"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/verdicts"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -64,22 +63,6 @@ where delivery stopped. A repeated delivery has the same Idempotency-Key header.
 	command.MarkFlagsMutuallyExclusive("last", "all", "webhook")
 	command.AddCommand(newExportVerdictCommand(&flags))
 	return command
-}
-
-// loadGenesis reads genesisPath or, if that is empty, the genesis file of the client configuration at configPath.
-func loadGenesis(configPath, genesisPath string) (*protocol.Genesis, error) {
-	if genesisPath != "" {
-		return deployment.LoadGenesis(genesisPath)
-	}
-	config, err := loadClientConfig(configPath)
-	if err != nil {
-		return nil, err
-	}
-	genesis, err := config.LoadGenesis()
-	if err != nil {
-		return nil, err
-	}
-	return genesis.OverrideValidators(config.EndpointOverrides), nil
 }
 
 func (f *verdictsFlags) runWithReader(use func(*protocol.Genesis, *verdicts.Reader) error) error {

@@ -3,7 +3,11 @@
 // against the views that clients attested, and emits verdicts and convictions.
 //
 // A transaction only fills its sender's slot or adds verified facts. Epochs are
-// closed and decided at the end of a block, in decide.go.
+// closed and decided at the end of a block.
+//
+// In reading order: state.go has the state, and contract.go dispatches a transaction
+// to views.go, reports.go or configuration.go. decide.go ends the block. admission.go,
+// query.go and label.go change no state.
 package contract
 
 import (
@@ -73,21 +77,6 @@ func (c *Contract) beginBlock(parent api.State, height uint64) *block {
 	return &block{Contract: c, state: state, height: height}
 }
 
-// Admit implements api.Application by a trial execution.
-func (c *Contract) Admit(tip api.State, height uint64, data []byte) (api.Admission, error) {
-	transaction, err := protocol.OpenTransaction(data, c.ledgerID, c.cache)
-	if err != nil {
-		return api.Admission{}, err
-	}
-	trial := c.beginBlock(tip, height)
-	admission := trial.classify(transaction)
-	err = trial.execute(transaction, len(data))
-	if errors.Is(err, ErrPremature) && (admission.Class != api.ClassOther || transaction.Evidence != nil) {
-		return admission, nil
-	}
-	return admission, err
-}
-
 // block is one block in progress.
 type block struct {
 	*Contract
@@ -95,25 +84,6 @@ type block struct {
 	height      uint64
 	records     [][]byte
 	directCount int
-}
-
-func (b *block) classify(transaction *protocol.Transaction) api.Admission {
-	log, sender := b.state.FindLog(transaction.Log), transaction.Sender
-	switch {
-	case (transaction.Configure != nil || transaction.Retire != nil) && sender == b.genesis.Log.Descriptor.Owner:
-		return api.Admission{Class: api.ClassRegistered, Sender: sender}
-	case log == nil:
-		return api.Admission{Class: api.ClassOther}
-	case transaction.Evidence != nil && log.ConvictionCount == 0:
-		return api.Admission{Class: api.ClassEvidence, Sender: log.ID}
-	case transaction.DirectAttestation != nil || !log.isRegistered(sender):
-		// A lane per log keeps these apart from unrelated traffic.
-		return api.Admission{Class: api.ClassOther, Sender: log.ID}
-	case transaction.Evidence != nil:
-		// Large evidence has its own quota, so it cannot delay its sender's bundles and reports.
-		return api.Admission{Class: api.ClassRegistered, Sender: protocol.HashBytes(sender[:])}
-	}
-	return api.Admission{Class: api.ClassRegistered, Sender: sender}
 }
 
 func (l *LogState) isRegistered(sender protocol.PublicKey) bool {
@@ -179,56 +149,6 @@ func (b *block) emit(logID protocol.Hash, record protocol.Record) uint64 {
 	b.records = append(b.records, wire.Encode(&record))
 	b.state.RecordCount++
 	return b.state.RecordCount - 1
-}
-
-func (b *block) applyConfigure(transaction *protocol.Transaction) error {
-	configuration, log := *transaction.Configure, b.state.LatestLog()
-	latest, descriptor := log.LatestConfiguration(), configuration.Descriptor
-	currentEpoch := b.genesis.Ledger.EpochAt(b.height)
-	switch {
-	case transaction.Sender != latest.Descriptor.Owner:
-		return errors.New("only the directory owner may configure a log")
-	case configuration.Sequence != latest.Sequence+1:
-		return fmt.Errorf("configuration has sequence %d; expected %d", configuration.Sequence, latest.Sequence+1)
-	case descriptor.Directory != latest.Descriptor.Directory || descriptor.Owner != latest.Descriptor.Owner || transaction.Log != descriptor.ComputeID():
-		return errors.New("configuration names another directory, owner or log")
-	case configuration.FirstEpoch > currentEpoch+MaxPendingEpochs:
-		return fmt.Errorf("first_epoch is %d; expected at most %d", configuration.FirstEpoch, currentEpoch+MaxPendingEpochs)
-	}
-	if err := configuration.Validate(); err != nil {
-		return err
-	}
-	if transaction.Log == log.ID {
-		if earliest := max(currentEpoch, latest.FirstEpoch) + 1; configuration.FirstEpoch < earliest {
-			return fmt.Errorf("first_epoch is %d; expected at least %d", configuration.FirstEpoch, earliest)
-		}
-		if len(log.Configurations) == maxConfigurations {
-			return fmt.Errorf("%d configurations are already scheduled", maxConfigurations-1)
-		}
-		log.Configurations = append(log.Configurations, configuration)
-	} else {
-		if descriptor.Generation != latest.Descriptor.Generation+1 {
-			return fmt.Errorf("successor has generation %d; expected %d", descriptor.Generation, latest.Descriptor.Generation+1)
-		}
-		if earliest := b.genesis.Ledger.OpenEpochAt(b.height); configuration.FirstEpoch < earliest {
-			return fmt.Errorf("first_epoch is %d; expected at least %d", configuration.FirstEpoch, earliest)
-		}
-		log.Retired = true
-		b.state.Logs = appendBounded(b.state.Logs, newLogState(configuration), maxLogs)
-	}
-	b.state.ConfigurationIndex = b.emit(transaction.Log, protocol.Record{Configuration: &configuration})
-	return nil
-}
-
-func (l *LogState) applyRetirement(sender protocol.PublicKey) error {
-	if sender != l.Descriptor().Owner {
-		return errors.New("only the directory owner may retire a log")
-	}
-	if l.Retired {
-		return errors.New("the log is already retired")
-	}
-	l.Retired = true
-	return nil
 }
 
 // appendBounded appends element and drops the oldest elements beyond limit.

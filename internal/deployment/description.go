@@ -63,15 +63,6 @@ type Ledger struct {
 	DeadlineBlocks    uint64                `yaml:"deadline_blocks,omitempty"`
 }
 
-// NewLedger returns the Ledger that selects parameters.
-func NewLedger(parameters protocol.LedgerParameters) Ledger {
-	return Ledger{
-		Finality: parameters.Finality, BlockInterval: parameters.BlockInterval(), WritesPerBlock: parameters.WritesPerBlock,
-		ConfirmationDepth: parameters.ConfirmationDepth, EpochBlocks: parameters.EpochBlocks,
-		WindowBlocks: parameters.WindowBlocks, DeadlineBlocks: parameters.DeadlineBlocks,
-	}
-}
-
 // ApplyTo returns defaults with every field that l sets replaced, and validates the result.
 func (l Ledger) ApplyTo(defaults protocol.LedgerParameters) (protocol.LedgerParameters, error) {
 	if l.BlockInterval < 0 || l.BlockInterval%time.Millisecond != 0 {

@@ -133,7 +133,7 @@ func (f *Fault) notifyStart() {
 }
 
 // Inject runs a ledger or network fault and returns when it has ended. The
-// error says why it failed or did not take effect. The end of ctx lifts a
+// error says why it failed or did not take effect. The end of ctx removes a
 // network fault and stops a flood; a fork or an outage runs its course.
 func (c *Controller) Inject(ctx context.Context, fault Fault) (Observation, error) {
 	return runFault(ctx, fault, map[FaultKind]injector{

@@ -138,3 +138,16 @@ func (c *Cluster) restoreOldDisks(ctx context.Context, fault *Fault, targets []*
 	fault.notifyStart()
 	return fmt.Sprintf("the processes died of SIGKILL and got back their data of %s earlier", maxAge.Round(time.Millisecond)), wait.Sleep(ctx, fault.Duration)
 }
+
+// measureDirectory sums the file sizes. It skips files that are deleted meanwhile.
+func measureDirectory(directory string) (byteCount int64) {
+	_ = filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			if info, err := entry.Info(); err == nil {
+				byteCount += info.Size()
+			}
+		}
+		return nil
+	})
+	return byteCount
+}

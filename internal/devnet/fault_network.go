@@ -42,7 +42,7 @@ func (c *Controller) restoreNetworkFaults(ctx context.Context, n *deployment.Nod
 	return err
 }
 
-// setNetworkFault activates or lifts fault, and returns each node's blocked count or error.
+// setNetworkFault activates or removes fault, and returns each node's blocked count or error.
 func (c *Controller) setNetworkFault(ctx context.Context, fault *networkFault, isActive bool) (map[*deployment.Node]uint64, map[*deployment.Node]error) {
 	c.networkMutex.Lock()
 	defer c.networkMutex.Unlock()
@@ -73,20 +73,20 @@ func (c *Controller) setNetworkFault(ctx context.Context, fault *networkFault, i
 }
 
 // AddNetworkFaults blocks traffic on the given nodes, in addition to other
-// faults and across restarts, until lift is called. lift returns the number of
+// faults and across restarts, until removeFaults is called. removeFaults returns the number of
 // calls and messages that those nodes have blocked meanwhile. A node that is
 // down takes no part; it is an error only if none answers.
-func (c *Controller) AddNetworkFaults(ctx context.Context, byNode map[*deployment.Node]node.Faults) (lift func() (uint64, error), err error) {
+func (c *Controller) AddNetworkFaults(ctx context.Context, byNode map[*deployment.Node]node.Faults) (removeFaults func() (uint64, error), err error) {
 	fault := &networkFault{byNode}
 	countsBefore, errorsBefore := c.setNetworkFault(ctx, fault, true)
-	lift = func() (blockedCount uint64, err error) {
+	removeFaults = func() (blockedCount uint64, err error) {
 		counts, errorsAfter := c.setNetworkFault(context.WithoutCancel(ctx), fault, false)
 		for n, countBefore := range countsBefore {
 			if counts[n] >= countBefore { // otherwise n has restarted or is down
 				counts[n] -= countBefore
 			}
 			if errorsAfter[n] != nil && !c.hasProcessFault(n) {
-				err = errors.Join(err, fmt.Errorf("lift the network fault: %w", errorsAfter[n]))
+				err = errors.Join(err, fmt.Errorf("remove the network fault: %w", errorsAfter[n]))
 			}
 		}
 		for _, count := range counts {
@@ -95,10 +95,10 @@ func (c *Controller) AddNetworkFaults(ctx context.Context, byNode map[*deploymen
 		return blockedCount, err
 	}
 	if len(countsBefore) == 0 {
-		_, _ = lift()
+		_, _ = removeFaults()
 		return nil, fmt.Errorf("no node answers: %w", errors.Join(slices.Collect(maps.Values(errorsBefore))...))
 	}
-	return lift, nil
+	return removeFaults, nil
 }
 
 // hasProcessFault reports whether n may be down or paused. restoreNetworkFaults updates it afterwards.
@@ -110,13 +110,13 @@ func (c *Controller) hasProcessFault(n *deployment.Node) bool {
 
 // runNetworkFault applies byNode for fault.Duration, and fails unless a call was blocked.
 func (c *Controller) runNetworkFault(ctx context.Context, fault *Fault, observation *Observation, byNode map[*deployment.Node]node.Faults) error {
-	lift, err := c.AddNetworkFaults(ctx, byNode)
+	removeFaults, err := c.AddNetworkFaults(ctx, byNode)
 	if err != nil {
 		return err
 	}
 	fault.notifyStart()
 	waitError := wait.Sleep(ctx, fault.Duration)
-	blockedCount, err := lift()
+	blockedCount, err := removeFaults()
 	observation.Detail = fmt.Sprintf("%d calls and messages were blocked", blockedCount)
 	if err = errors.Join(waitError, err); err == nil && blockedCount == 0 {
 		return errors.New("no effect: no call was blocked")

@@ -141,7 +141,7 @@ func (c *Cluster) fillDisks(ctx context.Context, fault *Fault, targets []*proces
 	return fmt.Sprintf("each node logged a failed write, and %d of %d exited", exitedCount, len(targets)), nil
 }
 
-// endFullDisk lifts the limit, and gives a node whose write has just failed the time to exit.
+// endFullDisk removes the limit, and gives a node whose write has just failed the time to exit.
 func (p *process) endFullDisk(unblock func()) {
 	if unblock != nil && !p.hasExited() {
 		unblock()

@@ -70,7 +70,7 @@ func (s *supervisor) startNode(n *deployment.Node) error {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}
 	if previous != nil {
-		s.exitedCPUSeconds[n] += previous.getUsage().CPUSeconds
+		s.exitedCPUSeconds[n] += previous.getCPUSeconds()
 	}
 	s.processes[n] = p
 	return nil
@@ -163,22 +163,6 @@ func (p *process) pause(ctx context.Context) error {
 }
 
 func (p *process) resume() { p.sendSignal(syscall.SIGCONT) }
-
-// getUsage returns the CPU time and the resident memory.
-func (p *process) getUsage() Usage {
-	if !p.hasExited() {
-		if usage, err := readProcessUsage(p.command.Process.Pid); err == nil || !p.isReaped() {
-			return usage
-		}
-		<-p.exited
-	}
-	state := p.command.ProcessState
-	return Usage{CPUSeconds: (state.UserTime() + state.SystemTime()).Seconds()}
-}
-
-func (p *process) isReaped() bool {
-	return errors.Is(p.command.Process.Signal(syscall.Signal(0)), os.ErrProcessDone)
-}
 
 func (p *process) getLogSize() int64 {
 	info, err := os.Stat(p.logPath)

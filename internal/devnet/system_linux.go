@@ -14,13 +14,13 @@ func chooseLoopbackHost() string {
 	return fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
 }
 
-func readProcessUsage(pid int) (Usage, error) {
+func readCPUSeconds(pid int) (float64, error) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {
-		return Usage{}, err
+		return 0, err
 	}
 	stat, err := process.Stat()
-	return Usage{CPUSeconds: stat.CPUTime(), ResidentBytes: int64(stat.ResidentMemory())}, err
+	return stat.CPUTime(), err
 }
 
 // isProcessStopped reports whether every thread has stopped, so that no write is in progress.

@@ -13,24 +13,20 @@ import (
 // chooseLoopbackHost returns the only loopback address that macOS configures.
 func chooseLoopbackHost() string { return "127.0.0.1" }
 
-func runPS(pid int, columns ...string) (string, error) {
-	arguments := []string{"-p", strconv.Itoa(pid)}
-	for _, column := range columns {
-		arguments = append(arguments, "-o", column+"=")
-	}
-	output, err := exec.Command("ps", arguments...).Output()
+func runPS(pid int, column string) (string, error) {
+	output, err := exec.Command("ps", "-p", strconv.Itoa(pid), "-o", column+"=").Output()
 	return strings.TrimSpace(string(output)), err
 }
 
-func readProcessUsage(pid int) (Usage, error) {
-	output, err := runPS(pid, "time", "rss")
+func readCPUSeconds(pid int) (float64, error) {
+	output, err := runPS(pid, "time")
 	if err != nil {
-		return Usage{}, err
+		return 0, err
 	}
-	var minutes, residentKiB int64
+	var minutes int64
 	var seconds float64
-	_, err = fmt.Sscanf(output, "%d:%f %d", &minutes, &seconds, &residentKiB)
-	return Usage{CPUSeconds: float64(60*minutes) + seconds, ResidentBytes: residentKiB << 10}, err
+	_, err = fmt.Sscanf(output, "%d:%f", &minutes, &seconds)
+	return float64(60*minutes) + seconds, err
 }
 
 func isProcessStopped(pid int) bool {

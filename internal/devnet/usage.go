@@ -1,46 +1,36 @@
 package devnet
 
 import (
-	"io/fs"
-	"path/filepath"
+	"errors"
+	"os"
+	"syscall"
 
 	"github.com/tallyrod/tallyrod/internal/deployment"
 )
 
-// Usage is what the nodes of one role consume together.
-type Usage struct {
-	// CPUSeconds is user and system time since Start, exited processes included.
-	CPUSeconds    float64 `json:"cpu_seconds"`
-	ResidentBytes int64   `json:"resident_bytes"`
-	// DiskBytes is the size of the files in the data directories.
-	DiskBytes int64 `json:"disk_bytes"`
-}
-
-// GetUsage returns the usage of each role.
-func (c *Cluster) GetUsage() map[deployment.Role]Usage {
-	usages := map[deployment.Role]Usage{}
+// GetCPUSeconds returns the user and system time of each role's nodes since Start, exited processes included.
+func (c *Cluster) GetCPUSeconds() map[deployment.Role]float64 {
+	cpuSeconds := map[deployment.Role]float64{}
 	for _, n := range c.Nodes {
 		c.supervisor.mutex.Lock()
 		p, exitedCPUSeconds := c.supervisor.processes[n], c.supervisor.exitedCPUSeconds[n]
 		c.supervisor.mutex.Unlock()
-		current, total := p.getUsage(), usages[n.Role]
-		total.CPUSeconds += exitedCPUSeconds + current.CPUSeconds
-		total.ResidentBytes += current.ResidentBytes
-		total.DiskBytes += measureDirectory(n.DataDirectory())
-		usages[n.Role] = total
+		cpuSeconds[n.Role] += exitedCPUSeconds + p.getCPUSeconds()
 	}
-	return usages
+	return cpuSeconds
 }
 
-// measureDirectory sums the file sizes. It skips files that are deleted meanwhile.
-func measureDirectory(directory string) (byteCount int64) {
-	_ = filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
-			if info, err := entry.Info(); err == nil {
-				byteCount += info.Size()
-			}
+func (p *process) getCPUSeconds() float64 {
+	if !p.hasExited() {
+		if cpuSeconds, err := readCPUSeconds(p.command.Process.Pid); err == nil || !p.isReaped() {
+			return cpuSeconds
 		}
-		return nil
-	})
-	return byteCount
+		<-p.exited
+	}
+	state := p.command.ProcessState
+	return (state.UserTime() + state.SystemTime()).Seconds()
+}
+
+func (p *process) isReaped() bool {
+	return errors.Is(p.command.Process.Signal(syscall.Signal(0)), os.ErrProcessDone)
 }

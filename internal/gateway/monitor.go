@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"io"
 	"log/slog"
 	"net/http"
 	"sync/atomic"
@@ -122,14 +121,8 @@ func (m *Monitor) FollowAudit(ctx context.Context, c *client.Client) error {
 // NewHandler returns the monitoring endpoints. They need a port of their own, because every path is a valid key.
 func (m *Monitor) NewHandler(c *client.Client) http.Handler {
 	routes := http.NewServeMux()
-	routes.Handle("GET "+node.MetricsPath, promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
-	routes.HandleFunc("GET "+node.HealthPath, func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "ok\n") })
-	routes.HandleFunc("GET "+node.ReadinessPath, func(writer http.ResponseWriter, _ *http.Request) {
-		if err := c.CheckViolation(); err != nil {
-			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		_, _ = io.WriteString(writer, "ok\n")
-	})
+	for path, handler := range node.NewMonitoringRoutes(m.registry, c.CheckViolation) {
+		routes.Handle("GET "+path, handler)
+	}
 	return routes
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"runtime"
@@ -52,18 +53,32 @@ func (n *Node) mountMonitoring(role string) {
 	registerTransportMetrics(n.Registry, "public", n.PublicServer)
 	registerTransportMetrics(n.Registry, "peer", n.PeerServer)
 
-	n.PublicServer.Mount(MetricsPath, promhttp.HandlerFor(n.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
-	n.PublicServer.Mount(HealthPath, http.HandlerFunc(writeOK))
-	n.PublicServer.Mount(ReadinessPath, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	routes := NewMonitoringRoutes(n.Registry, func() error {
 		if reason := n.notReadyReason.Load(); reason != nil {
-			http.Error(writer, *reason, http.StatusServiceUnavailable)
-			return
+			return errors.New(*reason)
 		}
-		writeOK(writer, request)
-	}))
+		return nil
+	})
+	for path, handler := range routes {
+		n.PublicServer.Mount(path, handler)
+	}
 }
 
-func writeOK(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "ok\n") }
+// NewMonitoringRoutes returns the handler of each monitoring path. An error of checkReady is the body of status 503.
+func NewMonitoringRoutes(registry *prometheus.Registry, checkReady func() error) map[string]http.Handler {
+	writeOK := func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "ok\n") }
+	return map[string]http.Handler{
+		MetricsPath: promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}),
+		HealthPath:  http.HandlerFunc(writeOK),
+		ReadinessPath: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if err := checkReady(); err != nil {
+				http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+				return
+			}
+			writeOK(writer, request)
+		}),
+	}
+}
 
 func registerTransportMetrics(registry *prometheus.Registry, port string, server *transport.Server) {
 	factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"port": port}, registry))

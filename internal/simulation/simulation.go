@@ -65,8 +65,8 @@ type run struct {
 	faultsMutex sync.Mutex
 	faultErrors []error
 	faultCount  int
-	// usageSamples are from the start of the load, the end of each epoch's duration, and the end of the load.
-	usageSamples []map[deployment.Role]devnet.Usage
+	// cpuSamples are from the start of the load, the end of each epoch's duration, and the end of the load.
+	cpuSamples []map[deployment.Role]float64
 }
 
 // Run runs options.Scenario and writes the output directory. A failed check is
@@ -133,7 +133,7 @@ func (r *run) startCluster(ctx context.Context, onUnexpectedExit func(error)) (e
 		ValidatorCount: s.Validators, ServerCount: s.Servers.Voters, ReadReplicaCount: s.Servers.Replicas,
 		AggregatorGroupCount: s.Aggregators.Groups, AggregatorGroupSize: s.Aggregators.Count,
 		Settings: deployment.Settings{
-			Ledger: deployment.NewLedger(s.Ledger.GetParameters()), Plaintext: !s.TLS,
+			Ledger: deployment.Ledger(s.Ledger), Plaintext: !s.TLS,
 			TickInterval: s.Servers.TickInterval, Retention: s.Retention,
 		},
 		OnUnexpectedExit: onUnexpectedExit,
@@ -188,10 +188,10 @@ func (r *run) runLoad(ctx context.Context) error {
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	r.usageSamples = append(r.usageSamples, r.cluster.GetUsage())
+	r.cpuSamples = append(r.cpuSamples, r.cluster.GetCPUSeconds())
 	start := time.Now()
 	group.Go(func() error { return r.generator.Run(ctx, start) })
-	group.Go(func() error { return r.sampleUsage(ctx, start) })
+	group.Go(func() error { return r.sampleCPU(ctx, start) })
 	if r.WritesProfiles {
 		group.Go(func() error { return r.writeProfiles(ctx) })
 	}
@@ -200,22 +200,22 @@ func (r *run) runLoad(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (r *run) sampleUsage(ctx context.Context, start time.Time) error {
+func (r *run) sampleCPU(ctx context.Context, start time.Time) error {
 	ledger := r.cluster.Genesis.Ledger
 	for elapsed := time.Duration(0); elapsed < r.Scenario.Duration; {
 		elapsed = min(elapsed+ledger.EpochDuration(), r.Scenario.Duration)
 		if err := sleepUntil(ctx, start.Add(elapsed)); err != nil {
 			return err
 		}
-		r.usageSamples = append(r.usageSamples, r.cluster.GetUsage())
+		r.cpuSamples = append(r.cpuSamples, r.cluster.GetCPUSeconds())
 	}
 	return nil
 }
 
-// subtractUsage returns the nodes' CPU time between two of usageSamples.
-func (r *run) subtractUsage(firstIndex, lastIndex int) report.CPU {
+// subtractCPU returns the nodes' CPU time between two of cpuSamples.
+func (r *run) subtractCPU(firstIndex, lastIndex int) report.CPU {
 	subtract := func(role deployment.Role) float64 {
-		return r.usageSamples[lastIndex][role].CPUSeconds - r.usageSamples[firstIndex][role].CPUSeconds
+		return r.cpuSamples[lastIndex][role] - r.cpuSamples[firstIndex][role]
 	}
 	return report.CPU{Server: subtract(deployment.RoleServer), Aggregator: subtract(deployment.RoleAggregator), Validator: subtract(deployment.RoleValidator)}
 }
@@ -227,10 +227,10 @@ func (r *run) buildReport(cheats []report.Cheat, checks []check.Result) (*report
 	}
 	r.printProgress("checking the history")
 	result := report.Build(recorded, check.Options{})
-	total := r.subtractUsage(0, len(r.usageSamples)-1)
+	total := r.subtractCPU(0, len(r.cpuSamples)-1)
 	result.SetNodeCPU(total.Server, total.Aggregator, total.Validator)
-	for index := range len(r.usageSamples) - 1 {
-		result.CPUSecondsPerEpoch = append(result.CPUSecondsPerEpoch, r.subtractUsage(index, index+1))
+	for index := range len(r.cpuSamples) - 1 {
+		result.CPUSecondsPerEpoch = append(result.CPUSecondsPerEpoch, r.subtractCPU(index, index+1))
 	}
 	result.SetCheats(cheats)
 	result.AddChecks(append(checks, check.CompareExpectation(recorded, r.Scenario.Expect))...)

@@ -1,0 +1,42 @@
+package contract
+
+import (
+	"errors"
+
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// Admit implements api.Application by a trial execution.
+func (c *Contract) Admit(tip api.State, height uint64, data []byte) (api.Admission, error) {
+	transaction, err := protocol.OpenTransaction(data, c.ledgerID, c.cache)
+	if err != nil {
+		return api.Admission{}, err
+	}
+	trial := c.beginBlock(tip, height)
+	admission := trial.classify(transaction)
+	err = trial.execute(transaction, len(data))
+	if errors.Is(err, ErrPremature) && (admission.Class != api.ClassOther || transaction.Evidence != nil) {
+		return admission, nil
+	}
+	return admission, err
+}
+
+func (b *block) classify(transaction *protocol.Transaction) api.Admission {
+	log, sender := b.state.FindLog(transaction.Log), transaction.Sender
+	switch {
+	case (transaction.Configure != nil || transaction.Retire != nil) && sender == b.genesis.Log.Descriptor.Owner:
+		return api.Admission{Class: api.ClassRegistered, Sender: sender}
+	case log == nil:
+		return api.Admission{Class: api.ClassOther}
+	case transaction.Evidence != nil && log.ConvictionCount == 0:
+		return api.Admission{Class: api.ClassEvidence, Sender: log.ID}
+	case transaction.DirectAttestation != nil || !log.isRegistered(sender):
+		// A lane per log keeps these apart from unrelated traffic.
+		return api.Admission{Class: api.ClassOther, Sender: log.ID}
+	case transaction.Evidence != nil:
+		// Large evidence has its own quota, so it cannot delay its sender's bundles and reports.
+		return api.Admission{Class: api.ClassRegistered, Sender: protocol.HashBytes(sender[:])}
+	}
+	return api.Admission{Class: api.ClassRegistered, Sender: sender}
+}

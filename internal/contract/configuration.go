@@ -1,0 +1,58 @@
+package contract
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func (b *block) applyConfigure(transaction *protocol.Transaction) error {
+	configuration, log := *transaction.Configure, b.state.LatestLog()
+	latest, descriptor := log.LatestConfiguration(), configuration.Descriptor
+	currentEpoch := b.genesis.Ledger.EpochAt(b.height)
+	switch {
+	case transaction.Sender != latest.Descriptor.Owner:
+		return fmt.Errorf("sender is %s; only the directory owner may configure a log", transaction.Sender)
+	case configuration.Sequence != latest.Sequence+1:
+		return fmt.Errorf("configuration has sequence %d; expected %d", configuration.Sequence, latest.Sequence+1)
+	case descriptor.Directory != latest.Descriptor.Directory || descriptor.Owner != latest.Descriptor.Owner || transaction.Log != descriptor.ComputeID():
+		return errors.New("configuration names another directory, owner or log")
+	case configuration.FirstEpoch > currentEpoch+MaxPendingEpochs:
+		return fmt.Errorf("first_epoch is %d; expected at most %d", configuration.FirstEpoch, currentEpoch+MaxPendingEpochs)
+	}
+	if err := configuration.Validate(); err != nil {
+		return err
+	}
+	if transaction.Log == log.ID {
+		if earliest := max(currentEpoch, latest.FirstEpoch) + 1; configuration.FirstEpoch < earliest {
+			return fmt.Errorf("first_epoch is %d; expected at least %d", configuration.FirstEpoch, earliest)
+		}
+		if len(log.Configurations) == maxConfigurations {
+			return fmt.Errorf("%d configurations are already scheduled", maxConfigurations-1)
+		}
+		log.Configurations = append(log.Configurations, configuration)
+	} else {
+		if descriptor.Generation != latest.Descriptor.Generation+1 {
+			return fmt.Errorf("successor has generation %d; expected %d", descriptor.Generation, latest.Descriptor.Generation+1)
+		}
+		if earliest := b.genesis.Ledger.OpenEpochAt(b.height); configuration.FirstEpoch < earliest {
+			return fmt.Errorf("first_epoch is %d; expected at least %d", configuration.FirstEpoch, earliest)
+		}
+		log.Retired = true
+		b.state.Logs = appendBounded(b.state.Logs, newLogState(configuration), maxLogs)
+	}
+	b.state.ConfigurationIndex = b.emit(transaction.Log, protocol.Record{Configuration: &configuration})
+	return nil
+}
+
+func (l *LogState) applyRetirement(sender protocol.PublicKey) error {
+	if sender != l.Descriptor().Owner {
+		return fmt.Errorf("sender is %s; only the directory owner may retire a log", sender)
+	}
+	if l.Retired {
+		return errors.New("the log is already retired")
+	}
+	l.Retired = true
+	return nil
+}
