@@ -86,9 +86,8 @@ func TestVictimUploadsReceiptsAfterARestartAndFailsClosed(t *testing.T) {
 			f.appendWrite("alice", "alice/key", "current")
 			f.appendWrite("alice", "alice/key", "newer")
 			c := f.newClient(options)
-			c.SetServer(&fork.endpoint)
 			for range 3 {
-				f.get(c, "alice/key")
+				must(c.Get(client.WithServer(f.ctx, fork.endpoint), "alice/key"))
 			}
 			f.restartProcess()
 			c = f.newClient(options)

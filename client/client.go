@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallyrod/tallyrod/protocol"
@@ -25,8 +24,7 @@ type Client struct {
 	network *Network
 	options Options
 	// seed selects the client's preferred nodes.
-	seed   uint32
-	server atomic.Pointer[protocol.Endpoint]
+	seed uint32
 	// release closes what Open created.
 	release func() error
 	// journal is nil without a Store.
@@ -148,6 +146,10 @@ func (c *Client) beginOperation(ctx context.Context) (*auditedLog, protocol.View
 	}
 	log, views, err := c.snapshotSession()
 	if errors.Is(err, ErrViolation) {
+		// A conviction is stored here, or a restarted client would read from the convicted server.
+		if persistErr := c.persist(); persistErr != nil {
+			return nil, protocol.Views{}, errors.Join(err, persistErr)
+		}
 		// A successor log ends the refusal. If the validators do not answer, it stands.
 		_, _ = c.network.startRefresh().wait(ctx)
 		return c.snapshotSession()

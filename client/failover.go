@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -38,14 +37,6 @@ func getServerOverride(ctx context.Context) *protocol.Endpoint {
 	return endpoint
 }
 
-// SetServer sends the client's operations to endpoint only; nil restores the directory's servers.
-func (c *Client) SetServer(endpoint *protocol.Endpoint) {
-	if endpoint != nil {
-		endpoint = new(*endpoint)
-	}
-	c.server.Store(endpoint)
-}
-
 func withDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
 	return withDefaultDeadline(ctx, time.Now().Add(DefaultTimeout))
 }
@@ -74,7 +65,7 @@ type serverCall struct {
 func (c *Client) callServer(ctx context.Context, log *auditedLog, route string, request []byte) ([]byte, error) {
 	call := &serverCall{log: log, nodeSet: log.nodeSet.Load(), seed: c.seed, route: route, request: request, deadline: time.Now().Add(DefaultTimeout)}
 	call.balancer = call.nodeSet.balancer
-	if override := cmp.Or(getServerOverride(ctx), c.server.Load()); override != nil {
+	if override := getServerOverride(ctx); override != nil {
 		server, err := c.network.getNode(*override)
 		if err != nil {
 			return nil, err

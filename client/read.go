@@ -145,7 +145,7 @@ func (c *Client) tryRead(ctx context.Context, queries []protocol.KeyQuery, recor
 	}
 	frontier, err := log.VerifyRead(views, &exchange.request, &exchange.response)
 	if err != nil {
-		return c.rejectResponse(log, exchange.salvage(), err)
+		return c.rejectResponse(log, exchange.buildRejection(), err)
 	}
 	c.mutex.Lock()
 	if err = c.checkResponseLog(log); err == nil {
@@ -161,12 +161,12 @@ func (c *Client) tryRead(ctx context.Context, queries []protocol.KeyQuery, recor
 	return err
 }
 
-func (e *readExchange) salvage() rejection {
-	salvaged := rejection{checkpoint: e.response.Checkpoint, proof: e.response.Proof}
+func (e *readExchange) buildRejection() rejection {
+	rejected := rejection{checkpoint: e.response.Checkpoint, proof: e.response.Proof}
 	for index := range min(len(e.request.Queries), len(e.response.Results)) {
-		salvaged.observations = append(salvaged.observations, e.response.Observe(&e.request, index))
+		rejected.observations = append(rejected.observations, e.response.Observe(&e.request, index))
 	}
-	return salvaged
+	return rejected
 }
 
 // readRecords calls record, with the mutex held, for the current record of each

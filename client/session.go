@@ -125,7 +125,7 @@ func (c *Client) keepReceipt(observation *protocol.Observation) {
 	c.journal.put(receiptPrefix, slot, s.receipts[slot])
 }
 
-// rejection is what can be salvaged from a response that failed verification. Any field may be zero.
+// rejection is what may still be valid in a response that failed verification. Any field may be zero.
 type rejection struct {
 	checkpoint   protocol.Checkpoint
 	proof        protocol.RangeProof

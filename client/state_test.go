@@ -115,3 +115,14 @@ func TestIdleClientIsSmall(t *testing.T) {
 		t.Errorf("an idle client holds %d bytes; expected 100 to 2048", byteCount)
 	}
 }
+
+func TestConvictionThatRefusedAnOperationOutlastsARestart(t *testing.T) {
+	f := newFixture(t)
+	options := client.Options{Store: client.NewMemoryStore()}
+	c := f.newClient(options)
+	f.change(func() { f.publishProgress(func(progress *protocol.Progress) { progress.Convicted = true }) })
+	must(f.network.GetProgress(f.ctx))
+	expectError(t, getError(c.Get(f.ctx, "key")), client.ErrViolation)
+	f.restartProcess()
+	expectError(t, getError(f.newClient(options).Get(f.ctx, "key")), client.ErrViolation)
+}

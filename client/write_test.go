@@ -65,8 +65,7 @@ func TestReceiptThatACommitmentContradictsIsDropped(t *testing.T) {
 	c := f.newClient(client.Options{})
 	f.put(c, "alice/shared", "value")
 	fork := f.startFork()
-	c.SetServer(&fork.endpoint)
-	lost := f.put(c, "alice/lost", "value")
+	lost := must(c.Put(client.WithServer(f.ctx, fork.endpoint), "alice/lost", []byte("value")))
 	for range 3 {
 		f.appendWrite("alice", "alice/other", "value")
 	}

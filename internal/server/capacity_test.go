@@ -166,7 +166,7 @@ func (c *testCluster) verifySample(target *testReplica, updatedCount int, seed u
 		reader, err := network.NewClient(client.Options{ManualAttestation: true})
 		testutil.RequireNoError(c, err)
 		defer reader.Abandon()
-		reader.SetServer(&protocol.Endpoint{URL: "https://" + target.config.ListenAddress, PublicKey: target.key})
+		ctx := client.WithServer(c.Context(), protocol.Endpoint{URL: "https://" + target.config.ListenAddress, PublicKey: target.key})
 		random := rand.New(rand.NewPCG(seed, uint64(worker)))
 		expected, queries := make([]protocol.WriteWithValue, protocol.MaxReadKeys), make([]client.Query, protocol.MaxReadKeys)
 		for done := 0; done < capacityReadCount/capacityWorkerCount; done += len(queries) {
@@ -178,7 +178,7 @@ func (c *testCluster) verifySample(target *testReplica, updatedCount int, seed u
 				expected[index] = makeCapacityWrite(uint32(number), version)
 				queries[index].Key = expected[index].Write.Key
 			}
-			items, err := reader.GetMany(c.Context(), queries)
+			items, err := reader.GetMany(ctx, queries)
 			testutil.RequireNoError(c, err)
 			for index, write := range expected {
 				if item := items[index]; item.Version != write.Write.Version || !bytes.Equal(item.Value, write.Value) {
