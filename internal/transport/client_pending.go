@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"strconv"
+	"sync"
 	"time"
 )
 
@@ -22,6 +23,8 @@ type PendingCall struct {
 	// conn carries the request from Start until the response is read.
 	conn     *httpConn
 	writeErr error
+	// streamCall does the same if its stream is not nil.
+	streamCall streamCall
 	// body is not nil once Await has read the response.
 	body []byte
 }
@@ -31,8 +34,16 @@ type PendingCall struct {
 // must not modify request until then.
 func (c *Client) Start(ctx context.Context, route string, request []byte) PendingCall {
 	call := PendingCall{client: c, route: route, request: request}
-	pool, isHTTP := c.pool.(*httpPool)
-	if isHTTP && c.filter == nil && len(request) <= maxStartedBytes && cmp.Or(ctx.Err(), checkRequest(route, len(request))) == nil {
+	if c.filter != nil || cmp.Or(ctx.Err(), checkRequest(route, len(request))) != nil {
+		return call
+	}
+	switch pool := c.pool.(type) {
+	case *streamPool:
+		call.streamCall = pool.selectStream().startCall(route, request)
+	case *httpPool:
+		if len(request) > maxStartedBytes {
+			break
+		}
 		if call.conn = pool.takeIdleConn(); call.conn != nil {
 			call.writeErr = pool.writeRequest(call.conn.writer, route, request)
 		}
@@ -40,9 +51,12 @@ func (c *Client) Start(ctx context.Context, route string, request []byte) Pendin
 	return call
 }
 
-// Await returns the response if it is a small success that arrives before deadline and the end of ctx.
+// Await returns the response if it is a success, over HTTP a small one, that arrives before deadline and the end of ctx.
 // In any other case it returns false, possibly at once, and the outcome is left to Finish.
 func (p *PendingCall) Await(ctx context.Context, deadline time.Time) (response []byte, isComplete bool) {
+	if p.streamCall.stream != nil {
+		p.awaitStream(ctx, deadline)
+	}
 	conn := p.conn
 	if conn == nil || p.writeErr != nil {
 		return p.body, p.body != nil
@@ -63,13 +77,29 @@ func (p *PendingCall) Await(ctx context.Context, deadline time.Time) (response [
 	return p.body, p.body != nil
 }
 
+var awaitTimers = sync.Pool{New: func() any { return time.NewTimer(time.Hour) }}
+
+func (p *PendingCall) awaitStream(ctx context.Context, deadline time.Time) {
+	timer := awaitTimers.Get().(*time.Timer)
+	timer.Reset(time.Until(deadline))
+	hasResult := p.streamCall.await(ctx, timer.C)
+	timer.Stop()
+	awaitTimers.Put(timer)
+	if result := p.streamCall.result; hasResult && result.err == nil && result.response.status == statusOK {
+		p.body, p.streamCall = result.response.body, streamCall{}
+	}
+}
+
 // Finish returns what [Client.Call] would. After an error, calling it again repeats the request.
 func (p *PendingCall) Finish(ctx context.Context) ([]byte, error) {
-	conn, body := p.conn, p.body
-	p.conn, p.body = nil, nil
+	conn, body, started := p.conn, p.body, p.streamCall
+	p.conn, p.body, p.streamCall = nil, nil, streamCall{}
 	switch {
 	case body != nil:
 		return body, nil
+	case started.stream != nil:
+		result, err := started.finish(ctx)
+		return p.client.convertResult(ctx, p.route, result, err)
 	case conn == nil:
 		return p.client.Call(ctx, p.route, p.request)
 	}

@@ -34,7 +34,7 @@ func TestPendingCall(t *testing.T) {
 		}{{"no connection", 4, false}, {"small", 4, true}, {"empty", 0, true}, {"large response", 6000, false}, {"large request", 1 << 20, false}} {
 			request := bytes.Repeat([]byte{byte(test.byteCount)}, test.byteCount)
 			call := client.Start(ctx, "/echo", request)
-			if response, isComplete := call.Await(ctx, deadline); isComplete != (test.isComplete && !clientOptions.Stream) || (isComplete && !bytes.Equal(response, request)) {
+			if response, isComplete := call.Await(ctx, deadline); isComplete != (test.isComplete || clientOptions.Stream) || (isComplete && !bytes.Equal(response, request)) {
 				t.Fatalf("%s: Await returned %d bytes and %t", test.name, len(response), isComplete)
 			}
 			expectResponse(test.name, &call, request)
@@ -57,9 +57,6 @@ func TestPendingCall(t *testing.T) {
 		if _, err := refused.Finish(ctx); !protocol.HasCode(err, protocol.CodeNotFound) {
 			t.Fatalf("Finish returned %v; expected code %d", err, protocol.CodeNotFound)
 		}
-		if clientOptions.Stream {
-			return
-		}
 
 		expectEcho(t, client)
 		abandoned := client.Start(ctx, "/hold", nil)
@@ -68,6 +65,12 @@ func TestPendingCall(t *testing.T) {
 		}
 		(<-held).Respond([]byte("abandoned"))
 		expectEcho(t, client)
+		if pool, isStream := client.pool.(*streamPool); isStream {
+			if count := pool.getStream(0).callCount.Load(); count != 0 {
+				t.Fatalf("the stream counts %d unanswered calls; expected 0", count)
+			}
+			return
+		}
 
 		stopServer()
 		startServer(t, listenAt(t, server.Address(), serverOptions))

@@ -53,10 +53,8 @@ func newStreamPool(target target, options ClientOptions, flushInterval time.Dura
 }
 
 func (p *streamPool) roundTrip(ctx context.Context, route string, request []byte) (response, error) {
-	stream := p.selectStream()
-	stream.callCount.Add(1)
-	defer stream.callCount.Add(-1)
-	return stream.roundTrip(ctx, route, request)
+	call := p.selectStream().startCall(route, request)
+	return call.finish(ctx)
 }
 
 // selectStream returns the first stream that is not busy, or else the least
@@ -117,30 +115,61 @@ type clientStream struct {
 	waiters    map[uint64]chan callResult
 }
 
-func (s *clientStream) roundTrip(ctx context.Context, route string, request []byte) (response, error) {
+// streamCall is a request on a stream. It has a result once waiter is nil.
+type streamCall struct {
+	stream *clientStream
+	callID uint64
+	waiter chan callResult
+	result callResult
+}
+
+// startCall queues request without blocking. The caller must call finish unless await returns true.
+func (s *clientStream) startCall(route string, request []byte) streamCall {
 	waiter := waiterPool.Get().(chan callResult)
 	s.mutex.Lock()
 	if s.ctx.Err() != nil {
 		s.mutex.Unlock()
-		return response{}, context.Cause(s.ctx)
+		return streamCall{stream: s, result: callResult{err: context.Cause(s.ctx)}}
 	}
 	s.lastCallID++
-	callID := s.lastCallID
-	s.waiters[callID] = waiter
+	call := streamCall{stream: s, callID: s.lastCallID, waiter: waiter}
+	s.waiters[call.callID] = waiter
 	s.mutex.Unlock()
 
-	if !s.enqueue(frameRequest, callID, route, request) {
-		s.takeWaiter(callID)
-		return response{}, cmp.Or(context.Cause(s.ctx), errSendBacklog)
+	s.callCount.Add(1)
+	if !s.enqueue(frameRequest, call.callID, route, request) {
+		call.abandon(cmp.Or(context.Cause(s.ctx), errSendBacklog))
+	}
+	return call
+}
+
+// await reports whether the call has a result before timeout, which may be nil, fires and before ctx ends.
+func (c *streamCall) await(ctx context.Context, timeout <-chan time.Time) bool {
+	if c.waiter == nil {
+		return true
 	}
 	select {
-	case result := <-waiter:
-		waiterPool.Put(waiter) // only here is it certain that no result is still to arrive
-		return result.response, result.err
+	case c.result = <-c.waiter:
+		waiterPool.Put(c.waiter) // only here is it certain that no result is still to arrive
+		c.waiter = nil
+		c.stream.callCount.Add(-1)
+	case <-timeout:
 	case <-ctx.Done():
-		s.takeWaiter(callID)
-		return response{}, ctx.Err()
 	}
+	return c.waiter == nil
+}
+
+func (c *streamCall) finish(ctx context.Context) (response, error) {
+	if !c.await(ctx, nil) {
+		c.abandon(ctx.Err())
+	}
+	return c.result.response, c.result.err
+}
+
+func (c *streamCall) abandon(err error) {
+	c.stream.takeWaiter(c.callID)
+	c.stream.callCount.Add(-1)
+	c.waiter, c.result = nil, callResult{err: err}
 }
 
 func (s *clientStream) enqueue(kind frameKind, callID uint64, route string, payload []byte) bool {
