@@ -87,10 +87,10 @@ func (c *Cluster) GetPID(n *deployment.Node) int {
 // for good, since raising the servers' would need a privilege. It has an effect only on Linux.
 func (c *Cluster) PrioritizeServers() error {
 	const clientNiceIncrement, aggregatorNiceIncrement = 5, 15
-	err := lowerPriority(os.Getpid(), clientNiceIncrement)
+	err := lowerPriority(os.Getpid(), clientNiceIncrement, false)
 	for _, n := range c.Nodes {
 		if n.Role == deployment.RoleAggregator {
-			err = errors.Join(err, lowerPriority(c.GetPID(n), aggregatorNiceIncrement))
+			err = errors.Join(err, lowerPriority(c.GetPID(n), aggregatorNiceIncrement, true))
 		}
 	}
 	return err

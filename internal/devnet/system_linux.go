@@ -44,14 +44,18 @@ func blockFileWrites(pid int) (unblock func(), err error) {
 	return unblock, unix.Prlimit(pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 0, Max: original.Max}, nil)
 }
 
-// lowerPriority raises the nice value of every thread, and keeps each from preempting others when it wakes. Later threads inherit both.
-func lowerPriority(pid int, niceIncrement int32) error {
+// lowerPriority raises the nice value of every thread. isBatch also keeps each
+// from preempting others when it wakes. Later threads inherit both.
+func lowerPriority(pid int, niceIncrement int32, isBatch bool) error {
 	const maxNice = 19
 	current, err := unix.SchedGetAttr(pid, 0)
 	if err != nil {
 		return err
 	}
-	lowered := unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: min(current.Nice+niceIncrement, maxNice)}
+	lowered := unix.SchedAttr{Policy: current.Policy, Nice: min(current.Nice+niceIncrement, maxNice)}
+	if isBatch {
+		lowered.Policy = unix.SCHED_BATCH
+	}
 	threads, err := procfs.AllThreads(pid)
 	for _, thread := range threads {
 		if err := unix.SchedSetAttr(thread.PID, &lowered, 0); err != nil && !errors.Is(err, unix.ESRCH) {

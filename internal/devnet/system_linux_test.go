@@ -13,7 +13,7 @@ func TestLowerPriority(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = child.Wait() }) // the end of the context kills it
-	if err := lowerPriority(child.Process.Pid, 100); err != nil {
+	if err := lowerPriority(child.Process.Pid, 100, true); err != nil {
 		t.Fatal(err)
 	}
 	if actual, err := unix.SchedGetAttr(child.Process.Pid, 0); err != nil || actual.Nice != 19 || actual.Policy != unix.SCHED_BATCH {

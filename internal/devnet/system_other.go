@@ -38,4 +38,4 @@ func blockFileWrites(int) (unblock func(), err error) {
 	return nil, fmt.Errorf("a full disk needs prlimit, which only Linux has: %w", errors.ErrUnsupported)
 }
 
-func lowerPriority(int, int32) error { return nil }
+func lowerPriority(int, int32, bool) error { return nil }

@@ -29,7 +29,8 @@ const (
 	// maxSleep bounds the delay of a session's end and of a cancellation.
 	maxSleep = 50 * time.Millisecond
 	// attestationWorkers clients attest at once at a boundary. The others wait, and that time is counted.
-	attestationWorkers = 1280
+	// Each calls 3 of 4 aggregators, so they and the ending sessions fit the SDK's 1,024 connections to each.
+	attestationWorkers = 960
 )
 
 // traffic is the state of one call of Run.
