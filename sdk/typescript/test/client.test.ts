@@ -79,8 +79,11 @@ test("against an honest devnet", { concurrency: 4, timeout: 150_000 }, async (su
 
   addTest("a session that a full outbox keeps from being attested is reported, and attested later", async (context) => {
     let isAuditDown = true;
-    const transport = interceptRequests((request, forward) => {
-      if (isAuditDown && request.url.endsWith("/submit")) return Promise.resolve(new Uint8Array()); // accepted, never included
+    let firstFinalState: Uint8Array | undefined;
+    const transport = interceptRequests(async (request, forward) => {
+      if (isAuditDown && request.url.endsWith("/submit")) return new Uint8Array(); // accepted, never included
+      // A later final state could have a consistent epoch that covers the first attestations.
+      if (isAuditDown && request.url.endsWith("/ledger/final")) return (firstFinalState ??= await forward());
       return isAuditDown && /attest|epoch/.test(request.url) ? failRequest() : forward();
     });
     let coveredCount = 0;

@@ -48,6 +48,8 @@ export class Exchanger {
     const { state, network } = this.context;
     let { session } = await state.load();
     if (this.findViolation(session)) {
+      // A conviction is stored here, or a restarted client would read from the convicted server.
+      await state.update(() => undefined);
       // A successor log ends the refusal. If the validators do not answer, it stands.
       await isFulfilled(scope.wait(network.refreshState()));
       ({ session } = await state.load());
