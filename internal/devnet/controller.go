@@ -124,17 +124,16 @@ func (c *Controller) FindLeader(ctx context.Context) (leader *deployment.Node, e
 	return leader, err
 }
 
-// SaveProfiles writes the profile name ("cpu", "heap", "allocs" or "goroutine")
-// of each of nodes to directory/NODE-NAME.pprof. duration applies to "cpu" only.
-func (c *Controller) SaveProfiles(ctx context.Context, nodes []*deployment.Node, name string, duration time.Duration, directory string) error {
+// SaveCPUProfiles profiles each of nodes for duration and writes directory/NODE-cpu.pprof.
+func (c *Controller) SaveCPUProfiles(ctx context.Context, nodes []*deployment.Node, duration time.Duration, directory string) error {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return err
 	}
 	return errors.Join(callNodes(nodes, func(_ int, n *deployment.Node) error {
-		profile, err := c.clients[n].FetchProfile(ctx, name, duration)
+		profile, err := c.clients[n].FetchCPUProfile(ctx, duration)
 		if err != nil {
 			return err
 		}
-		return os.WriteFile(filepath.Join(directory, n.Name+"-"+name+".pprof"), profile, 0o644)
+		return os.WriteFile(filepath.Join(directory, n.Name+"-cpu.pprof"), profile, 0o644)
 	})...)
 }

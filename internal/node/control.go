@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"runtime"
 	"runtime/pprof"
 	"strings"
 	"time"
@@ -22,11 +21,6 @@ const (
 	maxProfileDuration     = 5 * time.Minute
 )
 
-type profileRequest struct {
-	Name     string
-	Duration time.Duration
-}
-
 // isControlEnabled implies a devnet, because Open refuses a control key otherwise.
 func (n *Node) isControlEnabled() bool { return !n.Config.ControlKey.IsZero() }
 
@@ -43,27 +37,13 @@ func (n *Node) HandleControl(route string, handler transport.Handler) {
 }
 
 func (n *Node) registerControlRoutes() {
-	n.HandleControl(profileRoute, transport.BlockingCBOR(collectProfile))
+	n.HandleControl(profileRoute, transport.BlockingCBOR(collectCPUProfile))
 	n.HandleControl(faultsRoute, transport.BlockingCBOR(func(_ context.Context, faults Faults) (uint64, error) {
 		if previous := n.faults.Swap(&faults); previous != nil || !faults.isEmpty() {
 			n.Logger.Warn("network faults set", "faults", faults)
 		}
 		return n.blockedCount.Load(), nil
 	}))
-}
-
-func collectProfile(ctx context.Context, request profileRequest) ([]byte, error) {
-	if request.Name == "cpu" {
-		return collectCPUProfile(ctx, request.Duration)
-	}
-	profile := pprof.Lookup(request.Name)
-	if profile == nil {
-		return nil, protocol.Errorf(protocol.CodeInvalid, "unknown profile %q: expected cpu, heap, allocs or goroutine", request.Name)
-	}
-	runtime.GC() // a heap profile describes the last completed collection
-	var buffer bytes.Buffer
-	err := profile.WriteTo(&buffer, 0)
-	return buffer.Bytes(), err
 }
 
 func collectCPUProfile(ctx context.Context, duration time.Duration) ([]byte, error) {
@@ -99,8 +79,7 @@ func (c *ControlClient) SetFaults(ctx context.Context, faults Faults) (blockedCo
 	return transport.CallCBOR[uint64](ctx, c, faultsRoute, faults)
 }
 
-// FetchProfile returns the profile name ("cpu", "heap", "allocs" or
-// "goroutine") in pprof format. duration applies to "cpu" only.
-func (c *ControlClient) FetchProfile(ctx context.Context, name string, duration time.Duration) ([]byte, error) {
-	return transport.CallCBOR[[]byte](ctx, c, profileRoute, profileRequest{name, duration})
+// FetchCPUProfile profiles the node for duration and returns the profile in pprof format.
+func (c *ControlClient) FetchCPUProfile(ctx context.Context, duration time.Duration) ([]byte, error) {
+	return transport.CallCBOR[[]byte](ctx, c, profileRoute, duration)
 }

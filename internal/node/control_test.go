@@ -75,11 +75,9 @@ func TestControlRoutesAreForTheControlKeyAlone(t *testing.T) {
 	expectCode(t, control, "/echo", protocol.CodeForbidden)
 	expectCode(t, second.Peer(first.Key.Public()), faultsRoute, protocol.CodeForbidden)
 	expectCode(t, connectAs(t, newTestKey(50), first), faultsRoute, protocol.CodeUnavailable)
-	for _, name := range []string{"cpu", "heap"} {
-		profile, err := control.FetchProfile(t.Context(), name, 10*time.Millisecond)
-		if err != nil || !bytes.HasPrefix(profile, []byte{0x1f, 0x8b}) {
-			t.Errorf("profile %s: %d bytes without a gzip header, or error %v", name, len(profile), err)
-		}
+	profile, err := control.FetchCPUProfile(t.Context(), 10*time.Millisecond)
+	if err != nil || !bytes.HasPrefix(profile, []byte{0x1f, 0x8b}) {
+		t.Errorf("CPU profile: %d bytes without a gzip header, or error %v", len(profile), err)
 	}
 }
 

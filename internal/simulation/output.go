@@ -110,7 +110,7 @@ func (r *run) writeProfiles(ctx context.Context) error {
 	if err := pprof.StartCPUProfile(file); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	if err := r.cluster.SaveProfiles(ctx, r.cluster.Nodes, "cpu", duration, directory); err != nil {
+	if err := r.cluster.SaveCPUProfiles(ctx, r.cluster.Nodes, duration, directory); err != nil {
 		r.printProgress("some CPU profiles are missing: %v", err)
 	}
 	pprof.StopCPUProfile()

@@ -20,8 +20,8 @@ const (
 	// deferredTimeoutMillis is added once if the log is already convicted and once if a peer
 	// has the client, since evidence without receipts is then probably a second conviction for one cheat.
 	deferredTimeoutMillis = 400
-	// secondhandDelayBlocks is how long others' evidence is left to its author.
-	secondhandDelayBlocks = 2
+	// relayDelayBlocks is how long others' evidence is left to its author.
+	relayDelayBlocks = 2
 	// convictedRetentionEpochs is how long views and evidence outlive a final conviction.
 	convictedRetentionEpochs = 8
 )
@@ -79,7 +79,7 @@ func (c *Core) addAccusation(added Accusation, isOwn bool) bool {
 		if isOwn {
 			c.effects.Gossip.Accusations = append(c.effects.Gossip.Accusations, added)
 		} else {
-			entry.postHeight = c.tipHeight + secondhandDelayBlocks
+			entry.postHeight = c.tipHeight + relayDelayBlocks
 		}
 		c.accusations, c.needsReconcile = append(c.accusations, entry), true
 		c.putValue(makeAccusationKey(entry), entry)

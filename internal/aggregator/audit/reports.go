@@ -25,8 +25,8 @@ type relay struct {
 	requestedHeight   uint64
 }
 
-// debt is what the server owes for an epoch. The zero value is none.
-type debt struct {
+// obligation is what the server owes for an epoch. The zero value is none.
+type obligation struct {
 	reason      protocol.Reason
 	unaccounted *protocol.Checkpoint
 	// neededSize is the size of the log that settles ReasonLogWithheld.
@@ -75,7 +75,7 @@ func (c *Core) listMissingTransactions() []protocol.Transaction {
 			missing = append(missing, protocol.Transaction{Report: &protocol.Report{OK: &protocol.OKReport{Epoch: epoch, Commitment: held}}})
 		}
 	}
-	owed := c.findDebt(held)
+	owed := c.findObligation(held)
 	c.requestCommitment(owed.reason)
 	if report := c.updateDeadline(owed, len(proofs) > 0); report != nil {
 		missing = append(missing, protocol.Transaction{Report: &protocol.Report{Overdue: report}})
@@ -125,29 +125,29 @@ func (c *Core) canReportOK(epoch uint64) bool {
 		!slices.ContainsFunc(c.views, func(held *view) bool { return held.epoch <= epoch || held.isConflicting })
 }
 
-// findDebt returns what the server owes for the first undecided epoch, if that is closed.
-func (c *Core) findDebt(held protocol.TreeHead) debt {
+// findObligation returns what the server owes for the first undecided epoch, if that is closed.
+func (c *Core) findObligation(held protocol.TreeHead) obligation {
 	epoch, latest := c.tip.NextEpoch, c.tip.LatestCommitment()
 	if epoch >= c.tip.OpenEpoch || !c.tip.IsAggregator(c.self, epoch) || c.isConvicted() {
-		return debt{}
+		return obligation{}
 	}
 	requiredSize := c.getRequiredSize(epoch)
 	unknown := c.findLargestView(func(open *view) bool { return open.epoch <= epoch && !open.isConflicting })
 	switch {
 	case !c.tip.HasCommitmentFor(epoch):
-		return debt{reason: protocol.ReasonCommitmentMissing, unaccounted: unknown}
+		return obligation{reason: protocol.ReasonCommitmentMissing, unaccounted: unknown}
 	case unknown != nil && unknown.Size > latest.Size:
-		return debt{reason: protocol.ReasonViewUnresolved, unaccounted: unknown}
+		return obligation{reason: protocol.ReasonViewUnresolved, unaccounted: unknown}
 	case unknown != nil:
-		return debt{protocol.ReasonLogWithheld, unknown, max(unknown.Size, requiredSize)}
+		return obligation{protocol.ReasonLogWithheld, unknown, max(unknown.Size, requiredSize)}
 	case latest.Size < requiredSize:
-		return debt{reason: protocol.ReasonCommitmentMissing}
+		return obligation{reason: protocol.ReasonCommitmentMissing}
 	case held.Size < requiredSize:
-		return debt{protocol.ReasonLogWithheld, &latest.Checkpoint, c.findCoveringSize(requiredSize)}
+		return obligation{protocol.ReasonLogWithheld, &latest.Checkpoint, c.findCoveringSize(requiredSize)}
 	case len(c.tip.ListUnresolvedViews(epoch)) > 0:
-		return debt{reason: protocol.ReasonViewUnresolved}
+		return obligation{reason: protocol.ReasonViewUnresolved}
 	}
-	return c.findLaterDebt(held)
+	return c.findLaterObligation(held)
 }
 
 // findCoveringSize returns the size of the first commitment at the tip that has at least size entries, or size if there is none.
@@ -160,21 +160,21 @@ func (c *Core) findCoveringSize(size uint64) uint64 {
 	return size
 }
 
-// findLaterDebt returns what the server has owed for a later epoch for the whole
+// findLaterObligation returns what the server has owed for a later epoch for the whole
 // grace period. A peer may count that view in this epoch and withhold its ok.
 // With another peer down, neither ok nor overdue reports would then ever reach a quorum.
-func (c *Core) findLaterDebt(held protocol.TreeHead) debt {
+func (c *Core) findLaterObligation(held protocol.TreeHead) obligation {
 	later, deadline := c.findLaterView(held), &c.deadline
 	if later != deadline.laterView {
 		deadline.laterView, deadline.laterHeight = later, c.tipHeight
 	}
 	switch {
 	case later.Size == 0 || c.tipHeight < deadline.laterHeight+GetGraceBlocks(c.parameters):
-		return debt{}
+		return obligation{}
 	case later.Size > c.tip.LatestCommitment().Size:
-		return debt{reason: protocol.ReasonViewUnresolved, unaccounted: &later}
+		return obligation{reason: protocol.ReasonViewUnresolved, unaccounted: &later}
 	}
-	return debt{protocol.ReasonLogWithheld, &later, c.findCoveringSize(later.Size)}
+	return obligation{protocol.ReasonLogWithheld, &later, c.findCoveringSize(later.Size)}
 }
 
 // findLaterView returns the smallest view that is on the ledger and beyond held,
@@ -201,7 +201,7 @@ func (c *Core) requestCommitment(reason protocol.Reason) {
 }
 
 // updateDeadline returns the overdue report for the tip, or nil. isPostingProofs says that this node relays a proof.
-func (c *Core) updateDeadline(owed debt, isPostingProofs bool) *protocol.OverdueReport {
+func (c *Core) updateDeadline(owed obligation, isPostingProofs bool) *protocol.OverdueReport {
 	epoch, deadline := c.tip.NextEpoch, &c.deadline
 	previous := deadline.report
 	if deadline.report = nil; deadline.epoch != epoch {
@@ -223,7 +223,7 @@ func (c *Core) updateDeadline(owed debt, isPostingProofs bool) *protocol.Overdue
 }
 
 // updateLag reports whether this node's own lag defers an overdue report for owed at the tip.
-func (c *Core) updateLag(owed debt) bool {
+func (c *Core) updateLag(owed obligation) bool {
 	deadline := &c.deadline
 	// The server has released what an honest aggregator has replayed. A view within the log lacks only a peer's proof.
 	isAvailable := owed.reason == protocol.ReasonLogWithheld && owed.neededSize <= max(c.log.Size, c.tip.GetAvailableSize())

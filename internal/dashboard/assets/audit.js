@@ -1,7 +1,7 @@
 import { createElement, createLabel, createTable, formatNumber, setChildren } from "./dom.js";
 
 const maxPendingEpochs = 8;
-const serverDebts = { commitment_missing: "has not committed to its log", view_unresolved: "has not accounted for a checkpoint that it signed" };
+const serverDelayReasons = { commitment_missing: "has not committed to its log", view_unresolved: "has not accounted for a checkpoint that it signed" };
 
 const formatTime = (time) => `${time.slice(11, 19)} UTC`;
 const isLedgerStalled = ({ ledger, tip_age_slots, tip_height, final_height }) =>
@@ -74,7 +74,7 @@ export function renderDelay(snapshot) {
   const listsAggregator = (endpoints, aggregator) => endpoints?.some((endpoint) => endpoint.public_key === aggregator.public_key);
   const waited = `Epoch ${delay.epoch} has waited ${formatNumber(waitedBlocks)} blocks for`;
   let sentence = `${waited} the aggregators' ${delay.closed ? "reports" : "bundles"}.`;
-  if (delay.server) sentence = `${waited} the server, which ${serverDebts[delay.server]}.`;
+  if (delay.server) sentence = `${waited} the server, which ${serverDelayReasons[delay.server]}.`;
   if (waitedBlocks < 0) sentence = `Nobody delays it. Epoch ${delay.epoch} takes attestations for ${Math.ceil(-waitedBlocks * ledger.block_interval_ms / 1000)} s more.`;
   if (isLedgerStalled(snapshot)) sentence = "The validators delay it: the ledger has stalled, or this dashboard cannot reach it.";
   const describeAggregator = (aggregator) => {
