@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyrod/tallyrod/internal/kvstore"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
@@ -51,7 +52,8 @@ func openDatabase(path string, fileSystem vfs.FS) (*database, error) {
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 			opened.failure.Store(new(corruptf("file %q: %w", info.Path, info.Details)))
 		}},
-		FS: bufferedTableFS{fileSystem}, Logger: quietLogger{}, FormatMajorVersion: pebble.FormatValueSeparation, // FormatNewest would convert stores at a library upgrade
+		FS: bufferedTableFS{kvstore.ManifestSyncingFS{FS: fileSystem}}, Logger: quietLogger{},
+		FormatMajorVersion: pebble.FormatValueSeparation, // FormatNewest would convert stores at a library upgrade
 		// Pebble deducts its memtables, usually two, from the block cache.
 		CacheSize: 320 << 20, MemTableSize: 64 << 20, MemTableStopWritesThreshold: 4,
 		// The tables of a sorted load do not overlap. Without a limit on their count they stay in level 0, and the first writes rewrite them all.

@@ -10,6 +10,7 @@ import (
 	"os"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Store is safe for concurrent use until Close.
@@ -19,7 +20,11 @@ type Store struct {
 
 // Open opens or creates the store in directory.
 func Open(directory string, logger *slog.Logger) (*Store, error) {
-	database, err := pebble.Open(directory, &pebble.Options{Logger: pebbleLogger{logger}})
+	return openStore(vfs.Default, directory, logger)
+}
+
+func openStore(fileSystem vfs.FS, directory string, logger *slog.Logger) (*Store, error) {
+	database, err := pebble.Open(directory, &pebble.Options{FS: ManifestSyncingFS{fileSystem}, Logger: pebbleLogger{logger}})
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", directory, err)
 	}
