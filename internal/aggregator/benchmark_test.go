@@ -30,12 +30,7 @@ func benchmarkIntake(b *testing.B, mode replicaMode) {
 		views = append(views, c.server.editLog(func(*protocoltest.Log) {}))
 	}
 	c.waitUntil("the replay", func() bool { return mode == modePaused || c.getStatus(0).Replayed.Size >= views[len(views)-1].Size })
-	requests := make([][]byte, b.N)
-	runConcurrently(runtime.GOMAXPROCS(0), b.N, func(index int) {
-		attestation := &protocol.Attestation{Log: c.server.log.ID, Views: views[index%len(views):][:1]}
-		attestation.Sign(protocoltest.NewKey(fmt.Sprint("client", index)))
-		requests[index] = wire.Encode(attestation)
-	})
+	requests := c.encodeAttestations(b.N, views)
 	b.ReportAllocs()
 	b.ResetTimer()
 	runConcurrently(16384, b.N, func(index int) {
@@ -45,6 +40,17 @@ func benchmarkIntake(b *testing.B, mode replicaMode) {
 	})
 	b.StopTimer()
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "attestations/s")
+}
+
+// encodeAttestations returns the attestations of count clients, each with one of views.
+func (c *cluster) encodeAttestations(count int, views []protocol.Checkpoint) [][]byte {
+	requests := make([][]byte, count)
+	runConcurrently(runtime.GOMAXPROCS(0), count, func(index int) {
+		attestation := &protocol.Attestation{Log: c.server.log.ID, Views: views[index%len(views):][:1]}
+		attestation.Sign(protocoltest.NewKey(fmt.Sprint("client", index)))
+		requests[index] = wire.Encode(attestation)
+	})
+	return requests
 }
 
 func runConcurrently(workerCount, taskCount int, run func(index int)) {

@@ -47,7 +47,11 @@ func (c *cluster) requireNoError(err error) {
 
 // newCluster starts everything except the aggregators.
 func newCluster(t testing.TB) *cluster {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	timeout := time.Minute
+	if _, isBenchmark := t.(*testing.B); isBenchmark {
+		timeout = time.Hour
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
 	c := &cluster{TB: t, ctx: ctx, genesis: protocoltest.NewGenesis(1), stops: make([]func(), 4), clientKey: protocoltest.NewKey("client")}
 	c.genesis.StartTime = time.Now().Truncate(time.Millisecond)

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/internal/wait"
@@ -21,11 +23,14 @@ const (
 	// wait. It shares an fsync and a signature. Only a backlog gives batches of up to maxBatchSize.
 	batchInterval = 20 * time.Millisecond
 	fullBatchSize = 127
-	maxBatchSize  = 511
+	maxBatchSize  = 1023
 	// Between bursts, a busy transport reads its sockets only shortly before each batch. A
 	// burst lasts until burstTimeout after the last full batch.
 	pollingDeferral = batchInterval - 3*time.Millisecond
 	burstTimeout    = time.Second
+	// backlogBatchWeight is the number of cores that count for one batch while the replay has a backlog. The
+	// replay gets the others, because no verdict comes without it.
+	backlogBatchWeight = 4
 	// maxCommitSize bounds the time for which a commit holds the core.
 	maxCommitSize = 4096
 	// unknownViewTimeout is how long a view beyond the log waits for the replay.
@@ -100,11 +105,20 @@ func (i *intake) refuseSubmission(submitted *submission, err error) {
 func (i *intake) runVerification() error {
 	batches := make(chan []*submission)
 	var workers sync.WaitGroup
-	for range runtime.GOMAXPROCS(0) {
+	coreCount := int64(runtime.GOMAXPROCS(0))
+	cores := semaphore.NewWeighted(coreCount)
+	for range coreCount {
 		workers.Go(func() {
 			var signatures protocol.SignatureBatch
 			for batch := range batches {
-				i.routeBatch(i.verifyBatch(batch, &signatures))
+				weight := int64(1)
+				if i.log.hasBacklog.Load() {
+					weight = min(backlogBatchWeight, coreCount)
+				}
+				if cores.Acquire(i.ctx, weight) == nil {
+					i.routeBatch(i.verifyBatch(batch, &signatures))
+					cores.Release(weight)
+				}
 			}
 		})
 	}

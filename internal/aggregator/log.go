@@ -22,6 +22,8 @@ type replayedLog struct {
 	*directory.Store
 	// hasBacklog says that the sources have more entries than this node has had time to take.
 	hasBacklog atomic.Bool
+	// isStarting says that no source has been asked yet for what this node missed while it was down.
+	isStarting atomic.Bool
 	// replayStart is the start of the running Replay, or nil.
 	replayStart atomic.Pointer[time.Time]
 	// tickTime is the time of the latest tick, and pauseEnd the end of the lag that a pause has caused. Either may be nil.
@@ -39,8 +41,9 @@ func (l *replayedLog) GetStatus() audit.LogStatus {
 
 func (l *replayedLog) isLagging(now time.Time) bool {
 	isOlder := func(event *time.Time, age time.Duration) bool { return event != nil && now.Sub(*event) > age }
-	isPaused, pauseEnd := isOlder(l.tickTime.Load(), minPauseDuration), l.pauseEnd.Load()
-	return l.hasBacklog.Load() || isOlder(l.replayStart.Load(), slowReplayDuration) || isPaused || (pauseEnd != nil && now.Before(*pauseEnd))
+	pauseEnd := l.pauseEnd.Load()
+	wasPaused := isOlder(l.tickTime.Load(), minPauseDuration) || (pauseEnd != nil && now.Before(*pauseEnd))
+	return l.hasBacklog.Load() || l.isStarting.Load() || wasPaused || isOlder(l.replayStart.Load(), slowReplayDuration)
 }
 
 // recordTick counts the time after a pause as lag, for as long as the pause and at most stallDuration.
@@ -67,9 +70,12 @@ func (l *replayedLog) ObserveWrite(key string, version uint64) (*protocol.Observ
 }
 
 // replayPage syncs before the entries become visible, because a confirmed view is stored nowhere else.
-func (l *replayedLog) replayPage(page *protocol.EntriesResponse) (*protocol.InvalidEntry, error) {
+func (l *replayedLog) replayPage(fetched *fetchResult) (*protocol.InvalidEntry, error) {
 	l.replayStart.Store(new(time.Now()))
 	defer l.replayStart.Store(nil)
 	defer func() { l.size.Store(l.Size()) }()
-	return l.Replay(page, directory.Commit{Sync: true})
+	if fetched.decoded != nil {
+		return l.ReplayDecoded(fetched.decoded, directory.Commit{Sync: true})
+	}
+	return l.Replay(&fetched.page, directory.Commit{Sync: true})
 }

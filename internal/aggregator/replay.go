@@ -25,6 +25,8 @@ const (
 	fetchTimeout   = 10 * time.Second
 	// stallDuration is how long a fetch may take before the backlog is the sources' fault.
 	stallDuration = 2 * time.Second
+	// backlogFetchTimeout is how long a source may take for a full page before the others are asked.
+	backlogFetchTimeout = time.Second
 	// penaltyDuration is how long a source of wrong data is skipped.
 	penaltyDuration = time.Second
 	// backlogEntryCount is the least size of a page that the page limit, not the source, has cut short.
@@ -36,6 +38,8 @@ type fetchResult struct {
 	source protocol.Endpoint
 	page   protocol.EntriesResponse
 	err    error
+	// decoded is set for a prefetched page.
+	decoded *directory.DecodedPage
 }
 
 // follower replays the log from whichever server or peer provides it.
@@ -49,7 +53,7 @@ type follower struct {
 
 func (a *aggregator) followLog() error {
 	f := &follower{aggregator: a, skippedUntil: map[protocol.Endpoint]time.Time{}}
-	a.log.hasBacklog.Store(true) // This node's downtime is its own lag until a source has been asked.
+	a.log.isStarting.Store(true)
 	if a.waitForLedger() == nil {
 		return nil
 	}
@@ -58,6 +62,7 @@ func (a *aggregator) followLog() error {
 		if err := f.runRound(); err != nil {
 			return fmt.Errorf("replay: %w", err)
 		}
+		a.log.isStarting.Store(false)
 		if pause = pageInterval - time.Since(start); a.log.hasBacklog.Load() {
 			pause = 0
 		}
@@ -109,8 +114,7 @@ func (f *follower) runRound() error {
 			if result.source != f.preferred {
 				f.preferred, f.preferredTime = result.source, time.Now()
 			}
-			f.log.hasBacklog.Store(size-previousSize >= backlogEntryCount && size < result.page.Checkpoint.Size)
-			return nil
+			return f.replayBacklog(previousSize, result)
 		}
 	}
 	f.preferred = protocol.Endpoint{}
@@ -120,6 +124,29 @@ func (f *follower) runRound() error {
 	}
 	_, err := f.bootstrap(pruned)
 	return err
+}
+
+// replayBacklog continues with the source of replayed, whose page began at index start, for as long as it sends full pages in time.
+func (f *follower) replayBacklog(start uint64, replayed *fetchResult) error {
+	isComplete := func() bool { return f.log.Size() == start+uint64(len(replayed.page.Entries)) }
+	noteBacklog := func() bool {
+		hasBacklog := isComplete() && leavesBacklog(start, &replayed.page)
+		f.log.hasBacklog.Store(hasBacklog)
+		return hasBacklog
+	}
+	if !noteBacklog() {
+		return nil
+	}
+	prefetched := f.startPrefetcher(replayed.source, f.log.Size())
+	defer prefetched.cancel()
+	for replayed = range prefetched.pages {
+		start = f.log.Size()
+		if err := f.replayResult(replayed); err != nil || !noteBacklog() {
+			return err
+		}
+	}
+	f.preferred = protocol.Endpoint{}
+	return nil
 }
 
 // fetchPages asks the sources in turn, without abandoning earlier calls, until one
@@ -168,7 +195,7 @@ func (f *follower) getHedgeDelay() time.Duration {
 
 func (f *follower) replayResult(result *fetchResult) error {
 	page := &result.page
-	invalid, err := f.log.replayPage(page)
+	invalid, err := f.log.replayPage(result)
 	switch {
 	case invalid != nil:
 		f.step(func(core *audit.Core) { core.AddEvidence(&protocol.Evidence{InvalidEntry: invalid}) })

@@ -32,6 +32,8 @@ type mockServer struct {
 	modes [2]atomic.Int32
 	// commitmentEpoch follows the ledger.
 	commitmentEpoch atomic.Uint64
+	// backlog, if set, answers the requests for entries.
+	backlog atomic.Pointer[backlog]
 
 	mutex sync.Mutex
 	log   *protocoltest.Log
@@ -69,7 +71,7 @@ func handleMock[Request any, P wire.Pointer[Request]](s *mockServer, mode *atomi
 }
 
 func (s *mockServer) registerRoutes(listener *transport.Server, mode *atomic.Int32) {
-	listener.Handle(protocol.RouteEntries, maxQueryBytes, handleMock(s, mode, func(request *protocol.EntriesRequest) (wire.Message, error) {
+	handleEntries := handleMock(s, mode, func(request *protocol.EntriesRequest) (wire.Message, error) {
 		if replicaMode(mode.Load()) == modeWithholding {
 			return &protocol.EntriesResponse{Checkpoint: s.log.Checkpoint(), Proof: s.log.Prove(s.log.Size(), request.Start)}, nil
 		}
@@ -77,7 +79,21 @@ func (s *mockServer) registerRoutes(listener *transport.Server, mode *atomic.Int
 			return s.buildPage(request.Start), nil
 		}
 		return s.store.AnswerEntries(request, protocol.Checkpoint{})
-	}))
+	})
+	handleBacklog := handleWire(1000, func(ctx context.Context, request *protocol.EntriesRequest) (wire.Message, error) {
+		source := s.backlog.Load()
+		if err := source.beforeAnswer(ctx); err != nil {
+			return nil, err
+		}
+		return source.store.AnswerEntries(request, source.checkpoint)
+	})
+	listener.Handle(protocol.RouteEntries, maxQueryBytes, func(call *transport.Call) {
+		if s.backlog.Load() != nil {
+			handleBacklog(call)
+		} else {
+			handleEntries(call)
+		}
+	})
 	listener.Handle(protocol.RouteProof, maxQueryBytes, handleMock(s, mode, func(request *protocol.ProofRequest) (wire.Message, error) {
 		return s.store.AnswerProof(request, protocol.Checkpoint{})
 	}))

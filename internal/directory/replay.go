@@ -19,9 +19,21 @@ var (
 // wrongData does not wrap cause, whose error code or ErrCorrupt would describe a local fault.
 func wrongData(cause error) error { return fmt.Errorf("%w: %s", ErrWrongData, cause.Error()) }
 
-// page is an EntriesResponse whose entries are proven to follow the local log.
-type page struct {
+// DecodedPage is an EntriesResponse after the part of its replay that needs no Store.
+type DecodedPage struct {
 	*protocol.EntriesResponse
+	// signed holds the entries before the first that is malformed or has an invalid signature.
+	signed []protocol.Entry
+}
+
+// DecodePage decodes the entries of response and checks their signatures for log, on every core.
+func DecodePage(log *protocol.Log, response *protocol.EntriesResponse) *DecodedPage {
+	return &DecodedPage{response, decodeSignedEntries(log, response.Entries)}
+}
+
+// page is a DecodedPage whose entries are proven to follow the local log.
+type page struct {
+	*DecodedPage
 	start      uint64
 	leafHashes []protocol.Hash
 	// nodes holds the proof's nodes.
@@ -33,7 +45,12 @@ type page struct {
 // signature, the transition rule and every state root. At the first invalid
 // entry it stores the entries before it and returns the evidence. A response
 // without entries changes nothing, but its checkpoint is still compared with the log.
-func (s *Store) Replay(response *protocol.EntriesResponse, commit Commit) (invalid *protocol.InvalidEntry, err error) {
+func (s *Store) Replay(response *protocol.EntriesResponse, commit Commit) (*protocol.InvalidEntry, error) {
+	return s.ReplayDecoded(DecodePage(s.options.Log, response), commit)
+}
+
+// ReplayDecoded is Replay for a page that was decoded for the store's log, possibly during the replay of earlier pages.
+func (s *Store) ReplayDecoded(response *DecodedPage, commit Commit) (invalid *protocol.InvalidEntry, err error) {
 	if err := s.options.Log.VerifyCheckpoint(response.Checkpoint); err != nil {
 		return nil, wrongData(err)
 	}
@@ -70,7 +87,7 @@ func (s *Store) checkPrefix(head protocol.TreeHead) error {
 	return err
 }
 
-func (g *generation) verifyPage(response *protocol.EntriesResponse) (*page, error) {
+func (g *generation) verifyPage(response *DecodedPage) (*page, error) {
 	local := g.state.Load()
 	start := local.Head.Size
 	proven, err := response.Proof.Verify(response.Checkpoint.TreeHead)
@@ -127,7 +144,7 @@ func decodeSignedEntries(log *protocol.Log, encoded []protocol.Bytes) []protocol
 
 // stagePage stages the entries before the first that breaks a rule other than the state root's.
 func (a *appender) stagePage(page *page) error {
-	entries := decodeSignedEntries(a.store.options.Log, page.Entries)
+	entries := page.signed
 	getValue := func(offset int) []byte {
 		if !a.next.hasValues {
 			return nil
