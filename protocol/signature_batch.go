@@ -19,7 +19,8 @@ func (b *SignatureBatch) Add(key PublicKey, message []byte, signature Signature)
 }
 
 // expandedKeys holds the decompressed points and tables, about 1.5 KB each, of recently used keys.
-var expandedKeys = cache.NewVerifier(cache.NewLRUCache(8192))
+// A miss costs more than Add, so it has room for tens of thousands of publishers.
+var expandedKeys = cache.NewVerifier(cache.NewLRUCache(1 << 15))
 
 // AddRecurring is Add for a key that signs often. It saves a quarter of the cost in a small batch.
 func (b *SignatureBatch) AddRecurring(key PublicKey, message []byte, signature Signature) {
