@@ -220,19 +220,19 @@ func (p *progressPoller) judgeReceipts(ctx context.Context, progress protocol.Pr
 		return nil, err
 	}
 	// A receipt on another branch of the log may still name an entry that both branches share.
-	states, doubtful, positions := map[WriteReceipt]WriteState{}, []WriteReceipt{}, []uint64{}
+	states, unresolved, positions := map[WriteReceipt]WriteState{}, []WriteReceipt{}, []uint64{}
 	for _, receipt := range receipts {
 		if prefixes[receipt.Head] {
 			states[receipt] = WriteSaved
 		} else if receipt.Index < progress.Saved.Size && (receipt.Head.Size <= progress.Saved.Size || progress.Convicted) {
-			doubtful, positions = append(doubtful, receipt), append(positions, receipt.Index, receipt.Index+1)
+			unresolved, positions = append(unresolved, receipt), append(positions, receipt.Index, receipt.Index+1)
 		}
 	}
 	proofs, err := p.proveRanges(ctx, progress.Saved, positions)
 	if err != nil {
 		return nil, err
 	}
-	for _, receipt := range doubtful {
+	for _, receipt := range unresolved {
 		states[receipt] = WriteDropped
 		if slices.ContainsFunc(proofs, func(proven protocol.ProvenRanges) bool {
 			return proven.CheckLeaf(receipt.Index, receipt.LeafHash) == nil

@@ -25,7 +25,7 @@ type viewSet struct {
 	frontiers [][]protocol.Hash
 }
 
-// selectForRequest returns the largest views. Any others are linked once there is room.
+// selectForRequest returns the largest views. Any others are linked once there is capacity.
 func (s viewSet) selectForRequest() protocol.Views {
 	if len(s.checkpoints) == 0 {
 		return protocol.Views{}
@@ -34,7 +34,7 @@ func (s viewSet) selectForRequest() protocol.Views {
 	return protocol.Views{Checkpoints: s.checkpoints[first:], Prefix: s.frontiers[first]}
 }
 
-// remove returns a copy of the set without views, with room for one more.
+// remove returns a copy of the set without views, with capacity for one more.
 func (s viewSet) remove(views ...protocol.Checkpoint) viewSet {
 	capacity := max(len(s.checkpoints)-len(views), 0) + 1
 	rest := viewSet{checkpoints: make([]protocol.Checkpoint, 0, capacity), frontiers: make([][]protocol.Hash, 0, capacity)}

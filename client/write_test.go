@@ -42,17 +42,17 @@ func TestWriteIsKeptUntilAConsistentEpochCoversIt(t *testing.T) {
 		storedBeforeSend.Store(int64(countKeys(store, "write/") + countKeys(store, "value/")))
 		return answer()
 	}), f.servers...)
-	write, stranger := f.put(c, "alice/key", "value"), f.newClient(client.Options{})
+	write, otherClient := f.put(c, "alice/key", "value"), f.newClient(client.Options{})
 	expectEqual(t, "records stored before sending", storedBeforeSend.Load(), 2)
 	expectEqual(t, "own state", f.getWriteState(c, "alice/key", 1), client.WriteReceipted)
-	expectEqual(t, "stranger's state", f.getWriteState(stranger, "alice/key", 1), client.WriteReceipted)
+	expectEqual(t, "state in another client", f.getWriteState(otherClient, "alice/key", 1), client.WriteReceipted)
 	expectError(t, getError(c.GetWriteStatus(f.ctx, "alice/key", 2)), client.ErrNotFound)
 
 	f.change(func() { f.commit(false) })
 	for _, expected := range []client.WriteState{client.WritePending, client.WriteReceipted, client.WriteSaved} {
 		expectEqual(t, "reported state", <-states, expected)
 	}
-	expectEqual(t, "stranger's state", f.getWriteState(stranger, "alice/key", 1), client.WriteSaved)
+	expectEqual(t, "state in another client", f.getWriteState(otherClient, "alice/key", 1), client.WriteSaved)
 	expectEqual(t, "stored value count", countKeys(store, "value/"), 1)
 
 	f.change(func() { f.commit(true) })

@@ -56,12 +56,12 @@ func buildTrueEvidence() map[string]*protocol.Evidence {
 		"padded branch": {Rollback: &protocol.Rollback{
 			View: paddedView, Salt: protocol.Hash{7}, Answer: *honest.Observe("any", protocol.DeriveNonce(protocol.Hash{7}, paddedView)),
 		}},
-		"version out of order":     accuseWrite(log, skipped),
-		"invalid signature":        accuseWrite(log, unsigned),
-		"stranger's write":         accuseWrite(log, log.NewWrite("stranger", "acme/1", nil)),
-		"publisher's registration": accuseWrite(log, log.NewWrite("acme", "_publishers/acme", nil)),
-		"revoked publisher":        accuseWrite(revoked, log.NewWrite("acme", "acme/1", nil)),
-		"malformed first entry":    accuseEntry(protocoltest.NewLog(), "any", func(branch *protocoltest.Log) { branch.AppendBytes([]byte("junk")) }),
+		"version out of order":        accuseWrite(log, skipped),
+		"invalid signature":           accuseWrite(log, unsigned),
+		"unregistered signer's write": accuseWrite(log, log.NewWrite("unregistered", "acme/1", nil)),
+		"publisher's registration":    accuseWrite(log, log.NewWrite("acme", "_publishers/acme", nil)),
+		"revoked publisher":           accuseWrite(revoked, log.NewWrite("acme", "acme/1", nil)),
+		"malformed first entry":       accuseEntry(protocoltest.NewLog(), "any", func(branch *protocoltest.Log) { branch.AppendBytes([]byte("malformed")) }),
 		"tick changes the state": accuseEntry(log, "any", func(branch *protocoltest.Log) {
 			delete(branch.Records, "acme/7")
 			branch.AppendTick(protocol.Hash{})
@@ -119,7 +119,7 @@ func TestVerifyEvidenceConvictsEveryViolation(t *testing.T) {
 	}
 }
 
-func TestVerifyEvidenceAcquitsHonestServer(t *testing.T) {
+func TestVerifyEvidenceDoesNotConvictHonestServer(t *testing.T) {
 	log := protocoltest.NewLog()
 	for name, evidence := range buildFalseEvidence() {
 		if log.VerifyEvidence(evidence) == nil {
@@ -132,7 +132,7 @@ func TestHonestLogCannotBeJudgedUnderAnotherDescriptor(t *testing.T) {
 	log := protocoltest.NewLog()
 	evidence := accuseWrite(log, log.NewWrite("owner", "key", nil))
 	otherOwner, otherState := log.LogDescriptor, log.LogDescriptor
-	otherOwner.Owner, otherState.InitialStateRoot = protocoltest.NewKey("stranger").Public(), protocol.Hash{1}
+	otherOwner.Owner, otherState.InitialStateRoot = protocoltest.NewKey("unregistered").Public(), protocol.Hash{1}
 	for _, descriptor := range []protocol.LogDescriptor{otherOwner, otherState} {
 		if protocol.NewLog(descriptor, nil).VerifyEvidence(evidence) == nil {
 			t.Errorf("convicted under %+v", descriptor)

@@ -77,9 +77,9 @@ func TestVerifyReadRejectsDishonestResponses(t *testing.T) {
 			other.Nonce[0]++
 			return log.Fork().Read(&other)
 		},
-		"record signed by a stranger": func() *protocol.ReadResponse {
+		"record signed by an unregistered signer": func() *protocol.ReadResponse {
 			branch := log.Fork()
-			branch.AppendWrite(branch.NewWrite("stranger", "acme/1", []byte("forged")))
+			branch.AppendWrite(branch.NewWrite("unregistered", "acme/1", []byte("forged")))
 			return branch.Read(request)
 		},
 	} {

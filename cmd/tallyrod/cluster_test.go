@@ -68,15 +68,15 @@ func checkNetworkFaultOutlastsRestart(t *testing.T, cluster *devnet.Cluster) {
 		t.Fatal(err)
 	}
 	defer caller.Close()
-	lift, err := cluster.AddNetworkFaults(t.Context(), map[*deployment.Node]node.Faults{target: {BlockedInboundRoutes: []string{protocol.RouteEpoch}}})
+	removeFaults, err := cluster.AddNetworkFaults(t.Context(), map[*deployment.Node]node.Faults{target: {BlockedInboundRoutes: []string{protocol.RouteEpoch}}})
 	if err != nil {
 		t.Fatal(err)
 	}
 	injectFault(t, cluster, devnet.Fault{Kind: devnet.FaultKill, NodeNames: []string{target.Name}})
 	_, blockedError := caller.Call(t.Context(), protocol.RouteEpoch, nil)
-	blockedCount, liftError := lift()
-	if _, err := caller.Call(t.Context(), protocol.RouteEpoch, nil); blockedError == nil || blockedCount != 1 || liftError != nil || err != nil {
-		t.Errorf("the calls returned %v and then %v; lift returned %d, %v", blockedError, err, blockedCount, liftError)
+	blockedCount, removalError := removeFaults()
+	if _, err := caller.Call(t.Context(), protocol.RouteEpoch, nil); blockedError == nil || blockedCount != 1 || removalError != nil || err != nil {
+		t.Errorf("the calls returned %v and then %v; removeFaults returned %d, %v", blockedError, err, blockedCount, removalError)
 	}
 }
 

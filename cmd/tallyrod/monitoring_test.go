@@ -92,12 +92,12 @@ func TestConvictionReachesOperators(t *testing.T) {
 	webhookSender.stopWith(syscall.SIGKILL)
 
 	_, urls = d.startWebServer("gateway")
-	_, bystander := d.startWebServer("gateway --state-directory bystander")
+	_, unaffected := d.startWebServer("gateway --state-directory unaffected")
 	testutil.WaitUntil(t, commandTimeout, "an idle gateway fails closed", func() bool {
-		status, _ := d.fetchURL(bystander.MonitoringURL + node.ReadinessPath)
+		status, _ := d.fetchURL(unaffected.MonitoringURL + node.ReadinessPath)
 		return status == http.StatusServiceUnavailable
 	})
-	d.expectResponse(bystander.URL+"/demo/other", http.StatusBadGateway, "convicted")
+	d.expectResponse(unaffected.URL+"/demo/other", http.StatusBadGateway, "convicted")
 	d.expectResponse(urls.URL+"/"+markupKey, http.StatusBadGateway, "convicted")
 
 	d.startProcess("verdicts --follow --webhook " + receiver.URL)

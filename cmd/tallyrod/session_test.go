@@ -41,7 +41,7 @@ func checkWritesAndStatus(d *testDirectory) {
 	d.expectContains(message, "version conflict")
 	d.runWithCode(0, "second", "put demo/key --wait saved")
 	d.expectContains(d.runCommand("status demo/key --version 1"), "demo/key version 1: saved")
-	d.expectContains(d.runCommand("status demo/key --json --state-directory stranger"), `"version":2,"state":"saved"`)
+	d.expectContains(d.runCommand("status demo/key --json --state-directory other-client"), `"version":2,"state":"saved"`)
 	_, message = d.runWithCode(exitFailure, "", "status demo/key --version 3")
 	d.expectContains(message, "version 3 was not written")
 

@@ -20,9 +20,9 @@ const (
 	pageInterval = 50 * time.Millisecond
 	// hedgeDelay is how long a source may have no entries before the next is asked too.
 	hedgeDelay = 100 * time.Millisecond
-	// surveyInterval is how often all sources are compared while a view stays unknown.
-	surveyInterval = 250 * time.Millisecond
-	fetchTimeout   = 10 * time.Second
+	// comparisonInterval is how often all sources are compared while a view stays unknown.
+	comparisonInterval = 250 * time.Millisecond
+	fetchTimeout       = 10 * time.Second
 	// stallDuration is how long a fetch may take before the backlog is the sources' fault.
 	stallDuration = 2 * time.Second
 	// backlogFetchTimeout is how long a source may take for a full page before the others are asked.
@@ -45,10 +45,10 @@ type fetchResult struct {
 // follower replays the log from whichever server or peer provides it.
 type follower struct {
 	*aggregator
-	preferred     protocol.Endpoint
-	skippedUntil  map[protocol.Endpoint]time.Time
-	surveyTime    time.Time
-	preferredTime time.Time
+	preferred      protocol.Endpoint
+	skippedUntil   map[protocol.Endpoint]time.Time
+	comparisonTime time.Time
+	preferredTime  time.Time
 }
 
 func (a *aggregator) followLog() error {
@@ -93,11 +93,11 @@ func (f *follower) runRound() error {
 			return err
 		}
 	}
-	isSurvey := f.status.Load().IsLogBehind && !f.log.hasBacklog.Load() && time.Since(f.surveyTime) > surveyInterval
-	if isSurvey {
-		f.surveyTime = time.Now()
+	isComparison := f.status.Load().IsLogBehind && !f.log.hasBacklog.Load() && time.Since(f.comparisonTime) > comparisonInterval
+	if isComparison {
+		f.comparisonTime = time.Now()
 	}
-	previousSize, results := f.log.Size(), f.fetchPages(isSurvey)
+	previousSize, results := f.log.Size(), f.fetchPages(isComparison)
 	slices.SortStableFunc(results, func(left, right *fetchResult) int {
 		return cmp.Compare(len(right.page.Entries), len(left.page.Entries))
 	})
@@ -119,7 +119,7 @@ func (f *follower) runRound() error {
 	}
 	f.preferred = protocol.Endpoint{}
 	f.log.hasBacklog.Store(false)
-	if !isSurvey {
+	if !isComparison {
 		return nil // A source that was not asked may still have the entries.
 	}
 	_, err := f.bootstrap(pruned)
@@ -150,15 +150,15 @@ func (f *follower) replayBacklog(start uint64, replayed *fetchResult) error {
 }
 
 // fetchPages asks the sources in turn, without abandoning earlier calls, until one
-// answers. A survey asks all at once, and ends hedgeDelay after the first entries.
-func (f *follower) fetchPages(isSurvey bool) (results []*fetchResult) {
+// answers. A comparison asks all at once, and ends hedgeDelay after the first entries.
+func (f *follower) fetchPages(isComparison bool) (results []*fetchResult) {
 	ctx, cancel := context.WithTimeout(f.ctx, fetchTimeout)
 	defer cancel()
 	defer time.AfterFunc(stallDuration, func() { f.log.hasBacklog.Store(false) }).Stop()
 	sources, request := f.listSources(), &protocol.EntriesRequest{Start: f.log.Size()}
 	answers, startedCount, start := make(chan *fetchResult, len(sources)), 0, time.Now()
 	for len(results) < len(sources) {
-		for isFirst := true; startedCount < len(sources) && (isFirst || isSurvey); isFirst, startedCount = false, startedCount+1 {
+		for isFirst := true; startedCount < len(sources) && (isFirst || isComparison); isFirst, startedCount = false, startedCount+1 {
 			result := &fetchResult{source: sources[startedCount]}
 			f.goroutines.Go(func() {
 				if result.err = f.callNode(ctx, result.source, protocol.RouteEntries, request, &result.page); result.err != nil {
@@ -169,7 +169,7 @@ func (f *follower) fetchPages(isSurvey bool) (results []*fetchResult) {
 		}
 		select {
 		case result := <-answers:
-			if results = append(results, result); result.err == nil && !isSurvey {
+			if results = append(results, result); result.err == nil && !isComparison {
 				return results
 			}
 		case <-time.After(f.getHedgeDelay()):

@@ -24,7 +24,7 @@ func TestConsistentNeedsEveryQuorum(t *testing.T) {
 	if delay := c.getLogState().GetDelay(0); delay.Closed || len(delay.MissingBundles) != 2 {
 		t.Fatalf("with two bundles of group 1, the delay is %+v", delay)
 	}
-	c.expectRefusal("bundle of a stranger", c.sealBundles(0, view, 8)[0])
+	c.expectRefusal("bundle of an unregistered sender", c.sealBundles(0, view, 8)[0])
 	c.addBlock(c.sealBundles(0, view, 6)...)
 	proofs := c.sealProofs(c.log)
 	c.addBlock(proofs[0])

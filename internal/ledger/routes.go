@@ -17,25 +17,25 @@ import (
 
 const (
 	maxQueryBytes   = 256
-	maxLaneCalls    = 1024
+	maxQueuedCalls  = 1024
 	longPollTimeout = time.Second
 )
 
-// lane admits one public call at a time to the core, so consensus waits for at
-// most one call of each lane, and a flood of submissions does not delay queries.
-type lane struct {
+// callQueue admits one public call at a time to the core, so consensus waits for at
+// most one call of each queue, and a flood of submissions does not delay queries.
+type callQueue struct {
 	mutex     sync.Mutex
 	callCount atomic.Int64
 }
 
-// callCore runs use as one step of the core, through lane.
-func callCore[T any](v *validator, lane *lane, use func(*consensus.Core) (T, error)) (result T, err error) {
-	defer lane.callCount.Add(-1)
-	if lane.callCount.Add(1) > maxLaneCalls {
-		return result, protocol.Errorf(protocol.CodeOverloaded, "validator %d has %d waiting calls", v.index, maxLaneCalls)
+// callCore runs use as one step of the core, through queue.
+func callCore[T any](v *validator, queue *callQueue, use func(*consensus.Core) (T, error)) (result T, err error) {
+	defer queue.callCount.Add(-1)
+	if queue.callCount.Add(1) > maxQueuedCalls {
+		return result, protocol.Errorf(protocol.CodeOverloaded, "validator %d has %d waiting calls", v.index, maxQueuedCalls)
 	}
-	lane.mutex.Lock()
-	defer lane.mutex.Unlock()
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
 	if !v.step(func(core *consensus.Core) { result, err = use(core) }) {
 		return result, protocol.Errorf(protocol.CodeUnavailable, "validator %d is stopping", v.index)
 	}
@@ -45,14 +45,14 @@ func callCore[T any](v *validator, lane *lane, use func(*consensus.Core) (T, err
 // handleQuery adapts a query of the core.
 func handleQuery[Request any, P wire.Pointer[Request], Response wire.Message](v *validator, query func(*consensus.Core, *Request) (Response, error)) transport.Handler {
 	return transport.BlockingWire(func(_ context.Context, request P) (Response, error) {
-		return callCore(v, &v.queryLane, func(core *consensus.Core) (Response, error) { return query(core, request) })
+		return callCore(v, &v.queryQueue, func(core *consensus.Core) (Response, error) { return query(core, request) })
 	})
 }
 
 func (v *validator) registerRoutes() {
 	server := v.node.PublicServer
 	server.Handle(protocol.RouteSubmit, protocol.MaxTransactionBytes, transport.Blocking(func(_ context.Context, transaction []byte) ([]byte, error) {
-		return callCore(v, &v.submitLane, func(core *consensus.Core) ([]byte, error) { return nil, core.Submit(slices.Clone(transaction)) })
+		return callCore(v, &v.submitQueue, func(core *consensus.Core) ([]byte, error) { return nil, core.Submit(slices.Clone(transaction)) })
 	}))
 	server.Handle(api.RouteHeads, maxQueryBytes, transport.BlockingWire(v.pollHeads))
 	server.Handle(api.RouteState, maxQueryBytes, handleQuery(v, func(core *consensus.Core, hash *protocol.Hash) (protocol.Layout, error) {
@@ -85,7 +85,7 @@ func (v *validator) pollHeads(ctx context.Context, request *api.HeadsRequest) (*
 			return nil, ctx.Err()
 		}
 	}
-	return callCore(v, &v.queryLane, func(core *consensus.Core) (*api.Heads, error) {
+	return callCore(v, &v.queryQueue, func(core *consensus.Core) (*api.Heads, error) {
 		if request.OmitsBlocks {
 			return core.GetHeads(core.GetSequence())
 		}
@@ -94,7 +94,7 @@ func (v *validator) pollHeads(ctx context.Context, request *api.HeadsRequest) (*
 }
 
 func (v *validator) getStatus(request api.StatusRequest) (*api.Status, error) {
-	return callCore(v, &v.queryLane, func(core *consensus.Core) (*api.Status, error) { return core.GetStatus(request), nil })
+	return callCore(v, &v.queryQueue, func(core *consensus.Core) (*api.Status, error) { return core.GetStatus(request), nil })
 }
 
 func (v *validator) handleStatus(_ context.Context, encoded []byte) ([]byte, error) {
@@ -117,5 +117,5 @@ func (v *validator) handleFault(_ context.Context, encoded []byte) ([]byte, erro
 		return nil, protocol.Errorf(protocol.CodeInvalid, "fault: %v", err)
 	}
 	v.node.Logger.Warn("ledger fault injected", "fault", fault)
-	return callCore(v, &v.queryLane, func(core *consensus.Core) ([]byte, error) { return nil, core.InjectFault(fault) })
+	return callCore(v, &v.queryQueue, func(core *consensus.Core) ([]byte, error) { return nil, core.InjectFault(fault) })
 }

@@ -55,8 +55,8 @@ type validator struct {
 	ctx  context.Context
 	stop context.CancelCauseFunc
 
-	submitLane, queryLane lane
-	generation            atomic.Pointer[generation]
+	submitQueue, queryQueue callQueue
+	generation              atomic.Pointer[generation]
 
 	mutex   sync.Mutex // guards the fields below
 	core    *consensus.Core

@@ -113,7 +113,7 @@ func (l *ledgerFollower) handleUpdate(ctx context.Context, update rpc.Update) er
 	}
 	l.view.Store(view)
 	checkpoint := r.signer.getCheckpoint()
-	if r.cluster.GetState().Leader != r.key || checkpoint.Size == 0 || r.findSigningObstacle(checkpoint.Size) != "" {
+	if r.cluster.GetState().Leader != r.key || checkpoint.Size == 0 || r.findSigningRefusal(checkpoint.Size) != "" {
 		return nil
 	}
 	return l.post(ctx, view, checkpoint)

@@ -267,8 +267,8 @@ func (r *replica) isPrefix(prefix, head protocol.TreeHead) bool {
 // signTick is the only function that signs a checkpoint. tick's head is the confirmed one or a prefix of it.
 func (s *signer) signTick(tick *appliedTick) {
 	r := s.replica
-	if obstacle := r.findSigningObstacle(s.confirmedSize.Load()); obstacle != "" {
-		s.failTick(tick, protocol.Errorf(protocol.CodeUnavailable, "%s", obstacle))
+	if reason := r.findSigningRefusal(s.confirmedSize.Load()); reason != "" {
+		s.failTick(tick, protocol.Errorf(protocol.CodeUnavailable, "%s", reason))
 		return
 	}
 	checkpoint := r.log.SignCheckpoint(tick.head, r.signingKey)

@@ -76,8 +76,8 @@ func (r *replica) serveStatus(writer http.ResponseWriter, _ *http.Request) {
 	_ = json.NewEncoder(writer).Encode(r.getStatus()) // The only error is a closed connection.
 }
 
-// findSigningObstacle returns why the replica must not sign a log of the given size, or "".
-func (r *replica) findSigningObstacle(size uint64) string {
+// findSigningRefusal returns why the replica must not sign a log of the given size, or "".
+func (r *replica) findSigningRefusal(size uint64) string {
 	switch requiredSize := r.ledger.requiredSize.Load(); {
 	case r.cluster.GetState().IsRecovering:
 		return "recovering from a majority of the other voters with the leader, or from all voters"
@@ -129,7 +129,7 @@ func (r *replica) monitorAvailability(ctx context.Context) error {
 		if now.Sub(currentTime) < requestTimeout/2 {
 			logSize = math.MaxUint64
 		}
-		reason := r.findSigningObstacle(logSize)
+		reason := r.findSigningRefusal(logSize)
 		switch {
 		case reason != "":
 		case now.Sub(leaderTime) > 2*r.config.ElectionTimeout:

@@ -113,7 +113,7 @@ func (c *Core) ReceiveSummary(peer protocol.PublicKey, summary *Summary) {
 	c.ReceiveGossip(&Gossip{Accusations: summary.Accusations})
 	for _, checkpoint := range summary.Views {
 		// This node may have acknowledged the view in any epoch, so it applies to all.
-		// Without room the summary does not count, and is requested again.
+		// Without capacity the summary does not count, and is requested again.
 		if _, err := c.openView(checkpoint, 0, c.getAttestedLimit()+c.getAdoptedLimit()); c.isRefusal(err) {
 			return
 		}

@@ -108,7 +108,7 @@ func (c *Core) isRefusal(err error) bool {
 	return err != nil && (!c.isConvicted() || protocol.HasCode(err, protocol.CodeInvalid))
 }
 
-// AdoptView opens any checkpoint that this node has seen, if there is room.
+// AdoptView opens any checkpoint that this node has seen, if there is capacity.
 func (c *Core) AdoptView(checkpoint protocol.Checkpoint) {
 	_, _ = c.openView(checkpoint, c.header.epoch, c.getAdoptedLimit()) // No promise depends on it.
 }
@@ -126,7 +126,7 @@ func (c *Core) RetainLog() {
 	}
 }
 
-// requireView opens a view that cannot be refused. Without room, this node never reports ok again.
+// requireView opens a view that cannot be refused. Without capacity, this node never reports ok again.
 func (c *Core) requireView(checkpoint protocol.Checkpoint, epoch uint64) error {
 	_, err := c.openView(checkpoint, epoch, c.config.MaxViews)
 	if protocol.HasCode(err, protocol.CodeOverloaded) && !c.header.hasLostViews && !c.isConvicted() {

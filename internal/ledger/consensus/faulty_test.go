@@ -90,12 +90,12 @@ func TestJustifiedBlockOutranksALongerChain(t *testing.T) {
 	m := c.members[0]
 	justified, tip := m.core.tree.nodes[m.core.votes.justifiedHash], m.getTip()
 	m.core.slot += 100
-	rival := justified.parent
+	competing := justified.parent
 	for offset := range uint64(20) {
-		rival = c.buildBlock(rival, c.getSlot()+1+offset, nil, nil)
-		m.core.Receive(1, &Message{Block: rival.Block})
+		competing = c.buildBlock(competing, c.getSlot()+1+offset, nil, nil)
+		m.core.Receive(1, &Message{Block: competing.Block})
 	}
-	if m.core.tree.nodes[rival.hash] == nil || m.getTip() != tip {
+	if m.core.tree.nodes[competing.hash] == nil || m.getTip() != tip {
 		t.Fatalf("the tip moved to height %d, or the longer chain was not imported", m.getTip().Header.Height)
 	}
 }

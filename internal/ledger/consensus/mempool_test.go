@@ -55,7 +55,7 @@ func TestFloodFillsBlocksAndDelaysNoOtherTransaction(t *testing.T) {
 	}
 }
 
-func TestOneSenderCannotCrowdOutAnother(t *testing.T) {
+func TestOneSenderCannotStarveAnother(t *testing.T) {
 	c := newRunningCluster(t)
 	leader := c.members[c.genesis.GetLeader(c.getSlot()+1)]
 	for sequence := range 3 * c.genesis.Ledger.WritesPerBlock {

@@ -41,13 +41,13 @@ type lyingAggregator struct {
 // prepareLyingAggregator starts the lying aggregator unless it runs already, and scores the current epoch.
 func prepareLyingAggregator(ctx context.Context, t *trial) (action, error) {
 	t.cheatTime = time.Now()
-	liar, err := t.startLyingAggregator(ctx)
+	faulty, err := t.startLyingAggregator(ctx)
 	if err != nil {
 		return nil, err
 	}
 	requiredLies := []string{lieAcknowledgment, lieBundle, lieHeld, lieOK}
 	if t.cheat.Kind == scenario.CheatLyingAggregator {
-		liar.tellsAllLies.Store(true)
+		faulty.tellsAllLies.Store(true)
 		requiredLies = append(requiredLies, lieOverdue, lieGossip)
 	}
 	view, err := t.monitor.getView(ctx)
@@ -61,14 +61,14 @@ func prepareLyingAggregator(ctx context.Context, t *trial) (action, error) {
 	}
 	t.forkHeight = t.genesis.Ledger.WindowEndHeight(t.epoch) + 1
 	t.isExposing = func(transaction *protocol.Transaction) bool {
-		return transaction.Sender == liar.key.Public() && transaction.Bundle != nil && transaction.Bundle.Epoch == t.epoch
+		return transaction.Sender == faulty.key.Public() && transaction.Bundle != nil && transaction.Bundle.Epoch == t.epoch
 	}
 	t.confirmEffect = func(_ context.Context, view ledgerView) error {
 		if view.findTransaction(t.isExposing) == nil {
 			return fmt.Errorf("no block has the false bundle of epoch %d", t.epoch)
 		}
 		for _, lie := range requiredLies {
-			if _, isTold := liar.toldLies.Load(lie); !isTold {
+			if _, isTold := faulty.toldLies.Load(lie); !isTold {
 				return fmt.Errorf("no false %s reached another party", lie)
 			}
 		}
@@ -78,34 +78,34 @@ func prepareLyingAggregator(ctx context.Context, t *trial) (action, error) {
 }
 
 func (i *Injector) startLyingAggregator(ctx context.Context) (*lyingAggregator, error) {
-	i.liarMutex.Lock()
-	defer i.liarMutex.Unlock()
-	if i.liar != nil {
-		return i.liar, nil
+	i.faultyMutex.Lock()
+	defer i.faultyMutex.Unlock()
+	if i.faulty != nil {
+		return i.faulty, nil
 	}
 	replacement, err := i.replaceNode(ctx, i.options.Cluster.ListNodes(deployment.RoleAggregator)[len(i.aggregators[0])-1])
 	if err != nil {
 		return nil, err
 	}
-	liar, server := &lyingAggregator{Injector: i, key: replacement.key}, replacement.server
-	handleWire(server, protocol.RouteAttest, liar.answerAttestation)
-	handleWire(server, protocol.RouteEpoch, liar.answerEpoch)
-	handleWire(server, protocol.RouteProgress, liar.answerProgress)
-	handleWire(server, protocol.RouteEntries, liar.answerEntries)
-	handleWire(server, protocol.RouteProof, liar.answerProof)
+	faulty, server := &lyingAggregator{Injector: i, key: replacement.key}, replacement.server
+	handleWire(server, protocol.RouteAttest, faulty.answerAttestation)
+	handleWire(server, protocol.RouteEpoch, faulty.answerEpoch)
+	handleWire(server, protocol.RouteProgress, faulty.answerProgress)
+	handleWire(server, protocol.RouteEntries, faulty.answerEntries)
+	handleWire(server, protocol.RouteProof, faulty.answerProof)
 	handleWire(server, protocol.RouteReceipts, func(context.Context, *protocol.ReceiptUpload) (wire.Message, error) { return new(wire.Empty), nil })
 	refuseRoutes(server, protocol.RouteRecords, protocol.RouteHolder, protocol.RouteBundleProof)
-	liar.handlePeerRoutes(server)
+	faulty.handlePeerRoutes(server)
 	i.startBackgroundTask(server.Serve)
 	i.startBackgroundTask(func(ctx context.Context) error {
 		return i.monitor.runAtEachHeight(ctx, func(view ledgerView) bool {
-			liar.postLies(ctx, view)
+			faulty.postLies(ctx, view)
 			return false
 		})
 	})
-	i.startBackgroundTask(liar.gossipLies)
-	i.liar = liar
-	return liar, nil
+	i.startBackgroundTask(faulty.gossipLies)
+	i.faulty = faulty
+	return faulty, nil
 }
 
 // selectLie returns 0, the answer that looks honest, or with tellsAllLies each of 0 to lieCount-1 in turn.

@@ -94,8 +94,8 @@ type Injector struct {
 	mutex  sync.Mutex
 	trials []*trial
 
-	liarMutex sync.Mutex
-	liar      *lyingAggregator
+	faultyMutex sync.Mutex
+	faulty      *lyingAggregator
 }
 
 // NewInjector starts following the ledger. The caller must call Close.

@@ -79,7 +79,7 @@ func isEmpty(attestation history.Attestation) bool {
 	return attestation.OperationCount == 0 && attestation.RejectedCount == 0
 }
 
-// isContinuation reports whether an empty attestation was signed together with one that has no room for another view.
+// isContinuation reports whether an empty attestation was signed together with one that has no capacity for another view.
 func isContinuation(empty history.Attestation, attestations []history.Attestation) bool {
 	return slices.ContainsFunc(attestations, func(other history.Attestation) bool {
 		return other != empty && other.Signed == empty.Signed && other.ViewCount == protocol.MaxViews && other.GetEndOperation() == empty.FirstOperation

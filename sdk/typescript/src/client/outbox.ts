@@ -71,7 +71,7 @@ export class Outbox {
     return valueByteCount === 0 ? new Uint8Array() : this.context.state.store.get(VALUE_PREFIX + write.operationId);
   }
 
-  /** Throws `outbox_full` unless there is room for `entry`. */
+  /** Throws `outbox_full` unless there is capacity for `entry`. */
   checkCapacity(entry: OutboxWrite): void {
     const { maxOutboxBytes = DEFAULT_MAX_OUTBOX_BYTES } = this.context.options;
     if (this.#byteCount + computeCost(entry) <= maxOutboxBytes) return;

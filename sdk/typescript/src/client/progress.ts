@@ -122,13 +122,13 @@ export class ProgressFollower {
     const heads = receipts.map((receipt) => receipt.head);
     const isPrefix = await this.findPrefixes(scope, saved, heads);
     // A receipt on another branch of the log may still name an entry that both branches share.
-    const doubtful = new Set(
+    const unresolved = new Set(
       receipts.filter(({ head, index }, position) => !isPrefix[position] && index < saved.size && (head.size <= saved.size || convicted)),
     );
-    const positions = [...doubtful].flatMap(({ index }) => [index, index + 1]);
+    const positions = [...unresolved].flatMap(({ index }) => [index, index + 1]);
     const proofs = await this.#proveRanges(scope, saved, positions);
     return receipts.map((receipt, position) => {
-      if (!doubtful.has(receipt)) return isPrefix[position] ? "saved" : "receipted";
+      if (!unresolved.has(receipt)) return isPrefix[position] ? "saved" : "receipted";
       return proofs.some((proof) => proof.hasLeaf(receipt.index, receipt.leafHash)) ? "saved" : "dropped";
     });
   }
