@@ -138,6 +138,9 @@ func TestUnlinkedTimeoutDoesNotApplyToUnrelatedSnapshots(t *testing.T) {
 	c := new(Cluster)
 	c.applied.Store(new(appliedState))
 	c.unlinked.recordImport(exporterID, time.Now().Add(-2*unlinkedTimeout), directory.ErrUnlinked)
+	if c.unlinked.hasTimedOut(exporterID) {
+		t.Error("after one unlinked snapshot and a partition, the next snapshot would not be verified")
+	}
 	c.unlinked.recordImport(exporterID, time.Now(), directory.ErrUnlinked)
 	if !c.unlinked.hasTimedOut(exporterID) {
 		t.Fatal("consecutive unlinked snapshots from one exporter have not timed out")

@@ -43,22 +43,25 @@ func (r *snapshotRequest) Code(c *wire.Codec) {
 
 // unlinkedSnapshots describes consecutive snapshots from one exporter without a link to an audited state. Only the apply loop uses it.
 type unlinkedSnapshots struct {
-	exporterID uint64
-	firstTime  time.Time
+	exporterID          uint64
+	firstTime, lastTime time.Time
 }
 
 // recordImport takes the result of an import from exporterID that began at start.
 func (u *unlinkedSnapshots) recordImport(exporterID uint64, start time.Time, err error) {
-	if !errors.Is(err, directory.ErrUnlinked) {
+	switch {
+	case !errors.Is(err, directory.ErrUnlinked):
 		*u = unlinkedSnapshots{}
-	} else if u.exporterID != exporterID {
-		*u = unlinkedSnapshots{exporterID, start}
+	case u.exporterID != exporterID:
+		*u = unlinkedSnapshots{exporterID, start, start}
+	default:
+		u.lastTime = start
 	}
 }
 
-// hasTimedOut reports whether exporterID has offered no link for unlinkedTimeout.
+// hasTimedOut reports whether exporterID has offered no link in attempts that span unlinkedTimeout.
 func (u *unlinkedSnapshots) hasTimedOut(exporterID uint64) bool {
-	return u.exporterID == exporterID && time.Since(u.firstTime) > unlinkedTimeout
+	return u.exporterID == exporterID && u.lastTime.Sub(u.firstTime) > unlinkedTimeout
 }
 
 // resolveSnapshot turns the leader's offer into a MsgSnap of the local store, if
