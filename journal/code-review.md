@@ -77,6 +77,58 @@ known here only from others' quotations. No request was sent to AWS.
 
 Left: the library sends requests for an AWS region that its table lacks to `us-east-1`, where they fail.
 
+## Second review, after the speed work
+
+The Raft loop and the record storage had been rewritten since the first review. This one read them, and the other dependencies, with the sources open.
+
+| Dependency | Version and files read |
+| --- | --- |
+| etcd raft | 3.7.0: `doc.go`, `node.go` (`Ready`), `rawnode.go`, `raft.go`, `log.go`, `log_unstable.go`, `storage.go`, `tracker/progress.go` |
+| Pebble | 2.1.7: `db.go` (`applyInternal`, `rotateWAL`), `commit.go`, `batch.go` (`Close`), `open.go` (directories, WAL replay), `version_set.go`, `vfs/{vfs,syncing_file,mem_fs,default_linux}.go`, `vfs/atomicfs/marker.go`; pull request 5915 |
+| Ed25519 | ZIP 215; curve25519-voi 1f23a7beb09a: `ed25519.go`, `batch_verify.go`, `ed25519_precomputation.go`, `extra/cache`; noble-ed25519 3.3.0: `_verify` and `Point.fromBytes` in `index.js` |
+| fasthttp | 1.80.0: `serveConn` in `server.go`, `fasthttpadaptor/{adaptor,request}.go` |
+| C2SP | `tlog-tiles.md` at 9e888bf, `tlog-checkpoint.md` at e5b2a17, `signed-note.md` at 1f701bb |
+| TUF | `tuf-spec.md` at 01f8118, the client workflow |
+| S3 | minio-go 7.4.1: `getObject` and `httpRespToErrorResponse`; the rest as in the section above. Still no request to AWS |
+
+Each fix has a test that failed before it. None of these bugs had been seen in a run.
+
+| Mismatch | Effect | Fix |
+| --- | --- | --- |
+| Raft queues a pre-vote response behind the voter's pending appends, and a pre-candidate takes any for its next term. The driver only withheld a recovering replica's own requests | A response to the replica's previous process made it campaign with an old log. With a lagging voter it could win and lose committed entries | A recovering replica drops the response |
+| `restore` replaces the membership in `Step`, but the driver noted the snapshot's index only in the following `Ready`, and handled completions in between | An earlier membership change was applied on top of the snapshot's, so Raft counted other voters than the store listed | Completions come before the inbox |
+| Raft campaigns with the membership at its commit index, and is safe only while that is at most one change behind its log. A torn write kept entries without the commit index that came with them | After a power loss during a write with two changes, two disjoint quorums were possible | A write takes effect only with its closing state record |
+| Pebble syncs the directory entries of a new manifest and of its marker together, at every `Open` | On a file system that reorders them, a power loss left a store that does not open. Found by crash images; fixed upstream, but in no v2 release | `kvstore.ManifestSyncingFS`, for every Pebble store |
+| The timeout after which a snapshot is loaded without a link to the audited state ran from the first attempt | One attempt and a partition of 5 s skipped the check | The attempts must span the timeout |
+| The gateway guide gave 410 for a hash tile that a replica has yet to copy, which `tlog-tiles` allows only after pruning | None: the server answers 503 | The guide |
+
+| Topic | Found in agreement |
+| --- | --- |
+| Raft's order | Messages go out at once, and responses after the sync of their append. Only stable entries are applied. The skipped commit-only write is what `MustSync` permits, and the next write carries the index. A dropped repeated acknowledgment is asked for again by the next heartbeat |
+| Raft's storage | Compaction stays below both Raft's applied index and the store's synced one. Each snapshot offer is reported. The base index of a leader is never 0, for which Raft would panic. A relayed append is the leader's message with another recipient |
+| Raft after a lost disk | Raft panics at a heartbeat's commit index beyond the log and never lowers a match index in a term; the driver clamps the one and starts a new term for the other |
+| Pebble | A synced commit covers all earlier ones, also across WAL files. Every call waits for the background commit. The buffered table writer flushes in each of the three sync methods and in `Close`. No checkpoint is used: an export reads a `Snapshot`, which delays `Close` |
+| Aggregator and validator | A replayed page is synced before its views count as confirmed; views are synced before their attestations; votes leave after their sync |
+| fasthttp | A request body is copied before its handler runs, an unread one is drained or ends the connection, a raw response body is reused only after its write, and no mounted handler keeps a string of its request |
+
+New tests:
+
+- `TestPowerLossUnderLoad` cuts the power of all replicas, or of the leader and one other, six times under load. It fails without the Raft log's sync, and without the store's sync before a compaction.
+- `TestPowerLossDuringCommitsImportsAndPruning` opens crash images taken between a store's file operations. After the manifest fix, a longer run opened 2,424 images without a failure. Both tests use Pebble's in-memory model of a disk, not a real one.
+- `TestEveryVerifierFollowsZIP215` crafts signatures with torsion components, unreduced encodings and unreduced scalars, whose validity follows from their construction. Single, cached and batch verification agree at each batch size at which the library changes its algorithm. The TypeScript SDK judged 20,000 such signatures and keys alike, under Node 20. The contract and the offline verifier have no verification of their own.
+
+### The rewritten retention test
+
+`TestEveryVoterKeepsItsRaftLogDuringADownload` had failed once and was then rewritten. The old version wrote 4 MiB and required that nothing was compacted;
+the new one requires that a compaction leaves 8 MiB. The new one failed 3 of 3 runs for each of four mutants: a retention factor of 1, one of 5, reports to the leader only,
+and no allowance after a report. The old one wrote too little to tell a factor of 5 from 8.
+
+The old failure was reproduced once, with four test processes on one core. The voter had the download's report, but resent submissions and repeated requests had made 11 MiB of log
+out of the 4 MiB, so its compaction was correct. In another run the report had not arrived after the old test's 2 s sleep. Both are faults of that test.
+The first failure left no record that shows which it was. With the race detector on that core, no run got through its writes.
+
+The fixes 942dd41 and 7adea7c (a full outbox) and the refactoring 70b15c5 are correct. ebfdebf left the partition case in the table above.
+
 ## Logic that existed several times
 
 | Logic | Copies | Now |
