@@ -9,7 +9,6 @@ Non-test code was read nearly in full; most tests were only searched by program.
 | Bug | How it was found | Fix |
 | --- | --- | --- |
 | A client refused an operation for a conviction that it had not stored yet. After a crash, its first read went to the convicted server. Both SDKs | One failure of `TestClientFollowsASuccessorLog`, which 300 further runs did not repeat; then reading | The conviction is stored before the refusal. The new tests fail without the fix |
-| A delivery without a deadline could wait without limit for its turn | Merging `Network.deliveries` into `deliveryLimiter`: only one of the two had a timeout | One limiter, with a timeout of one epoch |
 | A YAML file of a later version with a new field was refused for the field, not for its version | Comparing the five copies of the version check | One check in `yamlfile.Decode`, before the fields |
 | `init` and `devnet` printed commands with unquoted paths | Reading | The paths are quoted for the shell |
 | The TypeScript test of a full outbox failed on a busy machine: a consistent epoch covered its first attestations before the outbox was full | Reproduced with a pause of 20 s in the test | The test replays the first final state. Its assertions are the same |
@@ -24,7 +23,7 @@ It noticed neither two swapped counters in the contract's state nor a changed co
 that a node or an SDK stores. Now each package with a format compares its encodings with `testdata/formats.txt`, and checks that version 2 is refused.
 
 Four deliberate changes tested the fixtures. Those in the contract, the protocol and the client were caught. A changed tile key in the
-directory store was not, because the first fixture's log was too short to have a tile; the key was added, and the change is caught.
+directory store was not; the key was added to the fixture, and the change is now caught.
 
 ## Removed or merged
 
@@ -35,6 +34,8 @@ directory store was not, because the first fixture's log was too short to have a
 | Two jobs in a file | The commands' input, writes and remote access; the contract's admission and configuration |
 | Metaphors | `debt`, `salvage`, `lift`, `survey`, `obstacle`, `doubtful`, `liar`, a validator's `lane` |
 
+One merge changed behavior: with `Network.deliveries` part of `deliveryLimiter`, a delivery without a deadline waits one epoch at most for its turn.
+
 The contract has 1,200 lines in nine files, and its package comment gives the reading order. `verify` has 400 lines in three.
 
 ## Checked by program
@@ -44,7 +45,7 @@ The contract has 1,200 lines in nine files, and its package comment gives the re
 | Import direction | The test of the import rules passes |
 | `deadcode -test` | Only `load.Workload`, which the module in `benchmarks/peers` uses |
 | Fields that nothing sets or reads, exported names that only tests use | Those above were removed; the rest is below |
-| A text-based duplicate finder, from 5 lines | 481 pairs: imports, wire layouts and test set-up. The repeats above were found by reading |
+| A text-based duplicate finder, from 5 lines | 481 pairs: imports, wire layouts and test set-up |
 | Tests without an assertion, assertions of speed, comments with a history | None found |
 
 ## Left as it is
