@@ -52,7 +52,10 @@ type Log struct {
 	needsSync bool
 	active    segment
 	file      vfs.File
-	offset    int64
+	// offset is that of the last, incomplete block. encoder.buffer starts with the written part of that block.
+	offset int64
+	// blocks is the aligned copy of encoder.buffer that flush writes.
+	blocks []byte
 	// spare receives the result of preallocating the next segment.
 	spare chan error
 
@@ -153,14 +156,18 @@ func (l *Log) Sync() error {
 
 func (l *Log) flush() error {
 	l.addRecord(record{kind: kindState, fields: [3]uint64{l.state.GetTerm(), l.state.GetVote(), l.state.GetCommit()}})
-	byteCount, err := l.file.WriteAt(l.encoder.buffer, l.offset)
+	data := l.encoder.buffer
+	l.blocks = resizeBlocks(l.blocks, len(data))
+	clear(l.blocks[copy(l.blocks, data):])
+	_, err := l.file.WriteAt(l.blocks, l.offset)
 	if err == nil {
 		err = l.file.SyncData()
 	}
 	if err != nil {
 		return fmt.Errorf("write Raft log %q: %w", l.options.Path, err)
 	}
-	l.offset, l.encoder.buffer, l.needsSync = l.offset+int64(byteCount), l.encoder.buffer[:0], false
+	completeBytes := len(data) / blockBytes * blockBytes
+	l.offset, l.encoder.buffer, l.needsSync = l.offset+int64(completeBytes), append(data[:0], data[completeBytes:]...), false
 	return nil
 }
 

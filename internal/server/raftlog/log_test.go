@@ -85,6 +85,35 @@ func TestSyncedChangesSurvivePowerLoss(t *testing.T) {
 }
 
 // Raft counts votes by the membership at its commit index, which must not be older than the one that came with the last entry.
+// The operating system's files use direct I/O, which refuses an unaligned write.
+func TestEntriesOfEveryLengthSurviveAcrossBlocks(t *testing.T) {
+	random, options := rand.New(rand.NewPCG(1, 0)), Options{FileSystem: vfs.Default, Path: t.TempDir(), RetainedBytes: 1 << 20}
+	var expected [][]byte
+	for range 4 {
+		log, err := Open(options)
+		testutil.RequireNoError(t, err)
+		if _, last := log.GetBounds(); last.Index != uint64(len(expected)) {
+			t.Fatalf("last index is %d; expected %d", last.Index, len(expected))
+		}
+		for offset, data := range expected {
+			entries, err := log.Entries(uint64(offset+1), uint64(offset+2), math.MaxUint64)
+			if testutil.RequireNoError(t, err); !bytes.Equal(entries[0].GetData(), data) {
+				t.Fatalf("entry %d has %d bytes that differ from the %d appended", offset+1, len(entries[0].GetData()), len(data))
+			}
+		}
+		for count := range 40 {
+			length := random.IntN(5 * blockBytes)
+			if count%4 == 0 { // The entry and the state record end a block.
+				length = 2*blockBytes - len(log.encoder.buffer) - 2*recordHeaderBytes
+			}
+			expected = append(expected, bytes.Repeat([]byte{byte(len(expected) + 1)}, length))
+			entry := &raftpb.Entry{Term: new(uint64(1)), Index: new(uint64(len(expected))), Data: expected[len(expected)-1]}
+			testutil.RequireNoError(t, errors.Join(log.Append([]*raftpb.Entry{entry}), log.Sync()))
+		}
+		testutil.RequireNoError(t, log.Close())
+	}
+}
+
 func TestTornWriteKeepsNoEntryWithoutItsCommitIndex(t *testing.T) {
 	fileSystem, applied := vfs.NewCrashableMem(), Position{1, 1}
 	log := openLog(t, fileSystem, "/raft", applied)
