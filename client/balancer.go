@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -24,6 +25,8 @@ const (
 	// maxFailovers bounds the calls that try several replicas at once. Without
 	// it, a stall of the whole cluster sends each waiting call to every replica.
 	maxFailovers = 256
+	// writeSampleCount is about how many writes the hedge delay of the next one follows.
+	writeSampleCount = 4
 )
 
 // balancer spreads the calls of a process over the replicas of a log. It is safe for concurrent use.
@@ -32,6 +35,8 @@ type balancer struct {
 	// Writes have their own limit because the servers refuse them first.
 	readLimiter, writeLimiter limiter
 	failovers                 *semaphore.Weighted
+	// writeLatency is a moving average of successful writes, failover included.
+	writeLatency atomic.Int64
 
 	mutex sync.Mutex
 	// loads is indexed like servers.
@@ -57,6 +62,23 @@ func (b *balancer) getLimiter(route string) *limiter {
 		return &b.writeLimiter
 	}
 	return &b.readLimiter
+}
+
+// getHedgeDelay returns how long a call to route waits before it is sent to another replica too. The cluster
+// replicates each copy of a write, so a fixed delay would multiply the writes just when they are slow.
+func (b *balancer) getHedgeDelay(route string) time.Duration {
+	if route != protocol.RouteWrite {
+		return hedgeDelay
+	}
+	return min(max(hedgeDelay, 2*time.Duration(b.writeLatency.Load())), maxBusyWait)
+}
+
+// noteSuccess records the duration of a successful call to route. Concurrent calls may lose a sample.
+func (b *balancer) noteSuccess(route string, duration time.Duration) {
+	if route == protocol.RouteWrite {
+		average := b.writeLatency.Load()
+		b.writeLatency.Store(average + (int64(duration)-average)/writeSampleCount)
+	}
 }
 
 // startCall returns the index of the server for a call of the client with seed at uptime now. finishCall must follow.

@@ -111,3 +111,19 @@ func TestLimiterKeepsItsMaximumWithoutARefusal(t *testing.T) {
 		}
 	})
 }
+
+func TestWriteHedgeDelayFollowsWriteLatency(t *testing.T) {
+	b := newTestBalancer(3)
+	for _, step := range []struct{ latency, expectedDelay time.Duration }{
+		{500 * time.Millisecond, time.Second}, {time.Minute, maxBusyWait}, {10 * time.Millisecond, hedgeDelay},
+	} {
+		for range 100 {
+			b.noteSuccess(protocol.RouteWrite, step.latency)
+			b.noteSuccess(protocol.RouteRead, time.Hour)
+		}
+		write, read := b.getHedgeDelay(protocol.RouteWrite).Round(time.Millisecond), b.getHedgeDelay(protocol.RouteRead)
+		if write != step.expectedDelay || read != hedgeDelay {
+			t.Errorf("after writes of %v, writes hedge after %v and reads after %v; expected %v and %v", step.latency, write, read, step.expectedDelay, hedgeDelay)
+		}
+	}
+}

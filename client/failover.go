@@ -115,8 +115,13 @@ func (s *serverCall) checkConfiguration() error {
 
 // tryServers calls one replica, and the others too if that one is silent or
 // fails. It leaves a refusal, even for overload, to its caller.
-func (s *serverCall) tryServers(ctx context.Context, isRetry bool) ([]byte, error) {
+func (s *serverCall) tryServers(ctx context.Context, isRetry bool) (_ []byte, outcome error) {
 	startedAt := readUptime()
+	defer func() {
+		if outcome == nil {
+			s.balancer.noteSuccess(s.route, readUptime()-startedAt)
+		}
+	}()
 	index := s.balancer.startCall(s.seed, isRetry, startedAt)
 	first, hedgeTime := s.balancer.servers[index], time.Now().Add(s.getDelay())
 	call := first.Start(ctx, s.route, s.request)
@@ -157,7 +162,7 @@ func (s *serverCall) tryServers(ctx context.Context, isRetry bool) ([]byte, erro
 }
 
 func (s *serverCall) getDelay() time.Duration {
-	return hedgeDelay + time.Duration(len(s.request))*hedgeDelayPerByte
+	return s.balancer.getHedgeDelay(s.route) + time.Duration(len(s.request))*hedgeDelayPerByte
 }
 
 // waitWhileBusy wakes only when first could next count as silent, because an overload has thousands of such waits.
