@@ -25,6 +25,7 @@ func (r *replica) Apply(index uint64, proposal, metadata []byte) error {
 	if err := wire.Decode(proposal, &committed); err != nil {
 		return err
 	}
+	r.sequencer.window.release(committed.TimestampMillis)
 	input, readsTree, claimed := r.mergeSubmissions(&committed)
 	input.BeforeUpdate = r.waitForProofs
 	sequenced, err := r.store.Sequence(input, directory.Commit{Metadata: metadata})

@@ -57,6 +57,11 @@ func (s *submission) decode(encoded []byte) error {
 	return wire.Decode(encoded[:end], s)
 }
 
+// maxReadSubmissionBytes is the largest encoding of a submission without writes. One write's signature exceeds the slack.
+var maxReadSubmissionBytes = len((&submission{submissionHeader: submissionHeader{Sequence: wire.MaxUint}}).encode(0))
+
+func hasWrites(encodedSubmission []byte) bool { return len(encodedSubmission) > maxReadSubmissionBytes }
+
 // batch is the data of one Raft entry. It ends in one tick.
 type batch struct {
 	TimestampMillis uint64

@@ -106,6 +106,10 @@ func (r *replica) decodeRequest(call *transport.Call, request wire.Message) erro
 		r.metrics.unavailable.Inc()
 		return refusal
 	}
+	if err := r.scheduler.delegation.checkAdmission(); err != nil {
+		r.metrics.unavailable.Inc()
+		return err
+	}
 	if err := wire.Decode(call.Request, request); err != nil {
 		return protocol.Errorf(protocol.CodeInvalid, "%v", err)
 	}

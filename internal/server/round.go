@@ -44,6 +44,7 @@ type scheduler struct {
 	isCollected chan struct{}
 	// lateRoundPenalty counts the rounds until a leader that was late admits maxPendingKeys again.
 	lateRoundPenalty atomic.Int32
+	delegation       delegation
 
 	mutex sync.Mutex
 	round uint64
@@ -124,20 +125,22 @@ func (s *scheduler) leadRound(ctx context.Context) bool {
 	r.node.PublicServer.PollRequests()
 	// This replica's writes return from their second check before the verifier's answer.
 	r.submitWrites(r.writes.Take())
-	isAwaiting := s.requestSubmissions()
+	awaitedCount := s.requestSubmissions()
 	r.node.FlushPeers()
-	if isAwaiting {
+	if awaitedCount > 0 {
 		waitForSignal(ctx, s.isCollected, r.config.TickInterval/2)
 	}
 	r.sequencer.verifySubmissions()
 	r.node.PublicServer.PollRequests() // Reads need no signature check, so those that arrived meanwhile join this batch.
 	r.submitReads(r.reads.Take())
 	r.node.FlushPeers() // A replica that has just lost the lead has queued submissions.
-	return r.sequencer.proposeBatches()
+	byteCount := r.sequencer.proposeBatches()
+	s.delegation.noteRound(time.Now(), byteCount, awaitedCount)
+	return byteCount > 0 || r.sequencer.window.hasWaiting()
 }
 
-// requestSubmissions starts a round and reports whether it waits for any peer.
-func (s *scheduler) requestSubmissions() bool {
+// requestSubmissions starts a round and returns the number of peers that it waits for.
+func (s *scheduler) requestSubmissions() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.round++
@@ -153,7 +156,7 @@ func (s *scheduler) requestSubmissions() bool {
 			delete(s.awaited, key)
 		}
 	}
-	return len(s.awaited) > 0
+	return len(s.awaited)
 }
 
 func (s *scheduler) receiveCollected(call *transport.Call) {

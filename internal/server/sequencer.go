@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/server/cluster"
 	"github.com/tallyrod/tallyrod/internal/server/queue"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -59,7 +60,10 @@ type sequencer struct {
 	replica *replica
 
 	unverified, unproposed *queue.Queue[[]byte]
-	// queuedBytes is the total in both queues.
+	window                 proposalWindow
+	// windowState has the term and the leader for which window holds. It belongs to the scheduler's goroutine.
+	windowState cluster.State
+	// queuedBytes is the total in both queues and waiting in window.
 	queuedBytes atomic.Int64
 	// verifierOffset advances to another neighbor when writes are overdue.
 	verifierOffset atomic.Uint64
@@ -276,20 +280,25 @@ func (s *sequencer) verifySubmissions() {
 	}
 }
 
-// proposeBatches makes one Raft entry of the queued submissions, or several if they are large, and reports whether there were any.
-func (s *sequencer) proposeBatches() bool {
-	submissions := s.unproposed.Take()
-	for group := submissions; len(group) > 0; {
+// proposeBatches makes one Raft entry of the submissions that the window admits, or several if they are large, and returns their size.
+func (s *sequencer) proposeBatches() (totalBytes int) {
+	if state := s.replica.cluster.GetState(); state.Term != s.windowState.Term || state.Leader != s.windowState.Leader {
+		s.windowState = *state
+		s.queuedBytes.Add(-int64(s.window.reset()))
+	}
+	now := time.Now()
+	group, droppedBytes := s.window.admit(now, s.unproposed.Take())
+	for len(group) > 0 {
 		count, byteCount := 1, len(group[0])
 		for ; count < min(len(group), maxBatchSubmissions) && byteCount+len(group[count]) <= maxBatchBytes; count++ {
 			byteCount += len(group[count])
 		}
-		next := batch{TimestampMillis: uint64(max(0, time.Now().UnixMilli())), Submissions: group[:count]}
+		next := batch{TimestampMillis: uint64(max(0, now.UnixMilli())), Submissions: group[:count]}
 		s.replica.cluster.Propose(wire.Append(make([]byte, 0, byteCount+16+4*count), &next))
-		s.queuedBytes.Add(-int64(byteCount))
-		group = group[count:]
+		group, totalBytes = group[count:], totalBytes+byteCount
 	}
-	return len(submissions) > 0
+	s.queuedBytes.Add(-int64(totalBytes + droppedBytes))
+	return totalBytes
 }
 
 // failSubmission refuses the requests of pending.

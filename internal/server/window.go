@@ -1,0 +1,129 @@
+package server
+
+import (
+	"hash/maphash"
+	"slices"
+	"sync"
+	"time"
+)
+
+// The leader sends each write to several replicas, so its uplink can be much slower than the arrival of writes.
+// If it proposed them all, every request would time out behind the backlog, and the retries would sustain it.
+const (
+	// maxUnappliedBytes of writes are proposed at a time, or one submission more. Reads never wait for them.
+	maxUnappliedBytes = 2 << 20
+	// maxWindowWait leaves a submission that is proposed the other half of its origin's timeout.
+	maxWindowWait = requestTimeout / 2
+)
+
+// proposalWindow holds a leader's submissions back until earlier ones are applied, and drops repeated and late ones.
+// Their origins then time out, so only latency and goodput depend on it. The zero value is empty.
+type proposalWindow struct {
+	mutex sync.Mutex
+	// known has the fingerprint of each element of recent, which are the latest submissions with writes.
+	known  map[uint64]bool
+	recent []recentSubmission
+	// waiting and unapplied are in order of arrival.
+	waiting   []waitingSubmission
+	unapplied []unappliedWrites
+}
+
+type recentSubmission struct {
+	fingerprint uint64
+	expiry      time.Time
+}
+
+type waitingSubmission struct {
+	encoded  []byte
+	deadline time.Time
+}
+
+// unappliedWrites are those of one round. They expire because Raft can drop a proposal.
+type unappliedWrites struct {
+	byteCount    int
+	time, expiry time.Time
+}
+
+var fingerprintSeed = maphash.MakeSeed()
+
+// admit adds arrivals to the window. It returns the submissions to propose at now, and the size of those that it drops.
+func (w *proposalWindow) admit(now time.Time, arrivals [][]byte) (admitted [][]byte, droppedBytes int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for ; len(w.recent) > 0 && now.After(w.recent[0].expiry); w.recent = w.recent[1:] {
+		delete(w.known, w.recent[0].fingerprint)
+	}
+	for _, encoded := range arrivals {
+		switch {
+		case !hasWrites(encoded):
+			admitted = append(admitted, encoded)
+		case w.addFingerprint(now, encoded):
+			w.waiting = append(w.waiting, waitingSubmission{encoded, now.Add(maxWindowWait + getTransferTime(len(encoded)))})
+		default:
+			droppedBytes += len(encoded)
+		}
+	}
+	freeBytes, admittedBytes := w.countFreeBytes(now), 0
+	w.waiting = slices.DeleteFunc(w.waiting, func(next waitingSubmission) bool {
+		switch {
+		case now.After(next.deadline):
+			droppedBytes += len(next.encoded)
+		case admittedBytes < freeBytes:
+			admitted, admittedBytes = append(admitted, next.encoded), admittedBytes+len(next.encoded)
+		default:
+			return false
+		}
+		return true
+	})
+	if admittedBytes > 0 {
+		w.unapplied = append(w.unapplied, unappliedWrites{admittedBytes, now, now.Add(requestTimeout + getTransferTime(admittedBytes))})
+	}
+	return admitted, droppedBytes
+}
+
+// addFingerprint reports whether encoded is new. It hashes the content, so a damaged copy does not suppress an intact one.
+func (w *proposalWindow) addFingerprint(now time.Time, encoded []byte) bool {
+	fingerprint := maphash.Bytes(fingerprintSeed, encoded)
+	if w.known[fingerprint] {
+		return false
+	}
+	if w.known == nil {
+		w.known = map[uint64]bool{}
+	}
+	w.known[fingerprint], w.recent = true, append(w.recent, recentSubmission{fingerprint, now.Add(requestTimeout + getTransferTime(len(encoded)))})
+	return true
+}
+
+func (w *proposalWindow) countFreeBytes(now time.Time) int {
+	w.unapplied = slices.DeleteFunc(w.unapplied, func(writes unappliedWrites) bool { return now.After(writes.expiry) })
+	freeBytes := maxUnappliedBytes
+	for _, writes := range w.unapplied {
+		freeBytes -= writes.byteCount
+	}
+	return freeBytes
+}
+
+// hasWaiting reports whether a later admit can return submissions without any arrival.
+func (w *proposalWindow) hasWaiting() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return len(w.waiting) > 0
+}
+
+// release frees the writes that were admitted up to the timestamp of an applied batch.
+func (w *proposalWindow) release(timestampMillis uint64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.unapplied = slices.DeleteFunc(w.unapplied, func(writes unappliedWrites) bool { return writes.time.UnixMilli() <= int64(timestampMillis) })
+}
+
+// reset empties the window for another term or leader, and returns the size of the submissions that it drops.
+func (w *proposalWindow) reset() (droppedBytes int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, next := range w.waiting {
+		droppedBytes += len(next.encoded)
+	}
+	w.known, w.recent, w.waiting, w.unapplied = nil, nil, nil, nil
+	return droppedBytes
+}
