@@ -55,7 +55,7 @@ The contract has 1,200 lines in nine files, and its package comment gives the re
 | Idioms of a few lines: an atomic maximum (3 times), a bounded append (2), an LRU bounded in bytes (2), decoding a tip and a final state (5), `must` (4) | A shared package would be longer than the copies |
 | A mirror and an aggregator both load a listing | They verify it against different anchors |
 | `scenario.Role`, `FaultKind` and `Ledger` repeat names of `deployment` and `devnet` | `scenario` must not import either; the benchmarks' module reads scenarios too |
-| The directory's append and its link verifier both compute a root per entry; two constants named `minPipelinedWrites` | Separately tuned hot paths |
+| The directory's append and its link verifier both compute a root per entry | Separately tuned hot paths |
 | The deterministic simulator's follower repeats `rpc.Client.Follow` around the shared `api.ChooseHeader` | The production one has goroutines and a clock |
 | The inline poller beside fasthttp, the timer slack, and WebCrypto beside `@noble` in TypeScript | Each is a second path around plumbing, with a measured gain |
 | `transport.ClientOptions.MaxResponseBytes` and `IdleTimeout` | Only tests set them, to reach those limits quickly |

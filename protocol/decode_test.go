@@ -61,6 +61,9 @@ func TestMessagesRoundTripAndRejectTruncation(t *testing.T) {
 		if err := wire.Decode(encoded, decoded); err != nil || !reflect.DeepEqual(decoded, sample) {
 			t.Errorf("%T does not round-trip: %v", sample, err)
 		}
+		if shared := newMessageLike(sample); wire.DecodeShared(encoded, shared) != nil || !reflect.DeepEqual(shared, sample) {
+			t.Errorf("DecodeShared returned %+v; expected %+v", shared, sample)
+		}
 		for length := range encoded {
 			if wire.Decode(encoded[:length], newMessageLike(sample)) == nil {
 				t.Errorf("%T decodes from %d of %d bytes", sample, length, len(encoded))

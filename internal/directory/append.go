@@ -11,8 +11,9 @@ import (
 // maxBatchEntries keeps the uncommitted tiles of one batch within recentTileCount.
 const maxBatchEntries = recentTileCount * TileWidth / 2
 
-// minPipelinedWrites is the least number of writes whose commit pays for a goroutine.
-const minPipelinedWrites = 96
+// MinPipelinedWrites is the size of a batch from which the serial part of appending limits the
+// write rate, so that overlapping it is worth the CPU of more goroutines (journal/separate-machines.md).
+const MinPipelinedWrites = 96
 
 // stagedEntry is an entry that passed the transition rule.
 type stagedEntry struct {
@@ -137,7 +138,7 @@ func (a *appender) updateTrie() []protocol.Hash {
 func (a *appender) commit(completeEntries func() []protocol.Hash, needsSync bool) (err error) {
 	defer func() { a.store.unusable = err }()
 	current, changes, firstIndex := a.current, a.store.database.newBatch(), a.next.Head.Size
-	isPipelined := a.isPipelined && len(a.entries) > minPipelinedWrites
+	isPipelined := a.isPipelined && len(a.entries) > MinPipelinedWrites
 	current.cache.putPending(current.trie)
 	var cacheOffsets []uint64
 	var records sync.WaitGroup

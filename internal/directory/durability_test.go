@@ -56,7 +56,7 @@ func TestCrashKeepsSyncedPrefix(t *testing.T) {
 func TestPipelinedBatchesAreVisibleAtOnceAndDurableAfterSync(t *testing.T) {
 	f, follower := newFixture(t, 22), openFollower(t, false)
 	for round := range 6 {
-		writes := make([]protocol.WriteWithValue, 4*minPipelinedWrites)
+		writes := make([]protocol.WriteWithValue, 4*MinPipelinedWrites)
 		for index := range writes {
 			writes[index] = f.drawWrite()
 		}

@@ -71,7 +71,7 @@ func TestPowerLossDuringCommitsImportsAndPruning(t *testing.T) {
 	options.FileSystem = errorfs.Wrap(recorder.disk, errorfs.InjectorFunc(recorder.recordImage))
 	store, imageCount := openStore(t, options), 0
 	for round := range roundCount {
-		batch := Batch{Writes: make([]protocol.WriteWithValue, minPipelinedWrites+1), TimestampMillis: uint64(len(f.entries)), IsPipelined: true}
+		batch := Batch{Writes: make([]protocol.WriteWithValue, MinPipelinedWrites+1), TimestampMillis: uint64(len(f.entries)), IsPipelined: true}
 		for index := range batch.Writes {
 			batch.Writes[index] = f.drawWrite()
 		}

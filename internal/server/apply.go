@@ -14,15 +14,11 @@ type claimedSubmission struct {
 	firstWrite, readsRootIndex int
 }
 
-// minPipelinedWrites is the size of a batch from which the apply loop is the
-// bottleneck, so that its time is worth more CPU (journal/separate-machines.md).
-const minPipelinedWrites = 96
-
 // Apply implements cluster.StateMachine. It appends a committed batch and builds the proofs of this
 // replica's reads. Those of a large batch overlap the next one, until that changes the state.
 func (r *replica) Apply(index uint64, proposal, metadata []byte) error {
 	var committed batch
-	if err := wire.Decode(proposal, &committed); err != nil {
+	if err := wire.DecodeShared(proposal, &committed); err != nil {
 		return err
 	}
 	r.sequencer.window.release(committed.TimestampMillis)
@@ -34,7 +30,7 @@ func (r *replica) Apply(index uint64, proposal, metadata []byte) error {
 	}
 	tick := &appliedTick{rootReport: rootReport{index, sequenced.Head}, deadline: time.Now().Add(requestTimeout + getTransferTime(len(proposal)))}
 	r.signer.report(tick.rootReport)
-	if len(sequenced.Results) < minPipelinedWrites {
+	if len(sequenced.Results) < directory.MinPipelinedWrites {
 		return r.completeTick(tick, claimed, readsTree, sequenced)
 	}
 	r.proofs = make(chan error, 1)
@@ -63,21 +59,25 @@ func (r *replica) completeTick(tick *appliedTick, claimed []claimedSubmission, r
 		tick.submissions = append(tick.submissions, own.pendingSubmission)
 	}
 	r.metrics.batches.Inc()
-	tick.isLarge = len(sequenced.Results) >= minPipelinedWrites || r.responseBytes.Load() >= largeTickBytes
+	tick.isLarge = len(sequenced.Results) >= directory.MinPipelinedWrites || r.responseBytes.Load() >= largeTickBytes
 	r.signer.addEvent(signerEvent{tick: tick})
 	return nil
 }
 
 func (r *replica) mergeSubmissions(committed *batch) (input directory.Batch, readsTree protocol.BatchTree, claimed []claimedSubmission) {
 	input.TimestampMillis, input.IsPipelined = committed.TimestampMillis, true
-	var readsRoots []protocol.Hash
-	for _, encoded := range committed.Submissions {
-		var next submission
-		if err := next.decode(encoded); err != nil {
+	submissions, writeCount := make([]submission, len(committed.Submissions)), 0
+	for index, encoded := range committed.Submissions {
+		if err := submissions[index].decode(encoded); err != nil {
 			// If the leader damaged it, every replica skips it and its origin resends it. Otherwise this replica is outvoted.
 			r.node.Logger.Error("skipped a corrupt submission", "error", err)
-			continue
+			submissions[index] = submission{}
 		}
+		writeCount += len(submissions[index].Writes)
+	}
+	input.Writes = make([]protocol.WriteWithValue, 0, writeCount)
+	var readsRoots []protocol.Hash
+	for _, next := range submissions {
 		if pending := r.sequencer.claim(next.submissionHeader); pending != nil {
 			claimed = append(claimed, claimedSubmission{pending, len(input.Writes), len(readsRoots)})
 		}

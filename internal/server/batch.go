@@ -54,7 +54,7 @@ func (s *submission) decode(encoded []byte) error {
 	if end < 0 || crc32.Checksum(encoded[:end], castagnoli) != binary.BigEndian.Uint32(encoded[end:]) {
 		return errors.New("submission does not match its checksum")
 	}
-	return wire.Decode(encoded[:end], s)
+	return wire.DecodeShared(encoded[:end], s)
 }
 
 // maxReadSubmissionBytes is the largest encoding of a submission without writes. One write's signature exceeds the slack.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -33,7 +34,7 @@ func TestProofsOfLargeBatchesMatchTheirState(t *testing.T) {
 	for writer := range writerCount {
 		writers.Go(func() {
 			for version := uint64(1); version <= versionCount; version++ {
-				writes := make([]protocol.WriteWithValue, minPipelinedWrites)
+				writes := make([]protocol.WriteWithValue, directory.MinPipelinedWrites)
 				for index := range writes {
 					writes[index] = c.makeOwnerWrite(fmt.Sprint(writer, "-", index), version, []byte{byte(version)})
 				}

@@ -137,7 +137,7 @@ func (r *replica) submitReads(reads []*readCall) {
 func (r *replica) proveReads(own claimedSubmission, batchTree protocol.BatchTree, sequenced *directory.Sequenced) error {
 	readCount := len(own.reads)
 	shareSize := readsPerWorker
-	if len(sequenced.Results) >= minPipelinedWrites {
+	if len(sequenced.Results) >= directory.MinPipelinedWrites {
 		shareSize /= 4
 	}
 	workerCount := min(runtime.GOMAXPROCS(0), (readCount+shareSize-1)/shareSize)

@@ -147,6 +147,7 @@ func (r *replica) openStorage(ctx context.Context, membership cluster.Membership
 			return r.values
 		}
 	}
+	r.node.Logger.Info("verifying the stored records; requests are answered afterwards", "path", options.Path)
 	if r.store, err = directory.Open(options); err != nil {
 		return err
 	}

@@ -70,7 +70,7 @@ func (r *replica) submitWrites(calls []*writeCall) {
 		}
 	}
 	isValid := directory.VerifySignatures(r.log, writes)
-	pending, content, byteCount := new(pendingSubmission), new(submission), 0
+	pending, content, byteCount := new(pendingSubmission), &submission{Writes: make([]protocol.WriteWithValue, 0, min(len(writes), maxSubmissionWrites))}, 0
 	for _, call := range calls {
 		count := len(call.request.Writes)
 		if byteCount > 0 && (len(content.Writes)+count > maxSubmissionWrites || byteCount+len(call.call.Request) > maxSubmissionBytes) {
@@ -181,5 +181,5 @@ func (r *replica) answerWrite(call *writeCall, checkpoint protocol.Checkpoint) {
 		call.call.Fail(err)
 		return
 	}
-	call.call.Respond(wire.Append(make([]byte, 0, 256+32*len(response.Proof.Hashes)+256*len(indexes)), &response))
+	wire.Transform(&response, func(encoded []byte) any { call.call.Respond(encoded); return nil })
 }

@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync"
 )
 
@@ -38,7 +39,9 @@ func (*Empty) Code(*Codec) {}
 type Codec struct {
 	data     []byte
 	decoding bool
-	err      error
+	// sharing makes a decoded byte string a part of the input instead of a copy.
+	sharing bool
+	err     error
 }
 
 // maxPooledBytes bounds the buffer that an idle Codec keeps.
@@ -74,7 +77,16 @@ func Append(buffer []byte, message Message) []byte {
 // Decode fills message from data, to which it retains no reference. message must be a zero value, except
 // that an empty slice may have a capacity to decode into. The same applies to the elements in that capacity.
 func Decode(data []byte, message Message) error {
-	rest, err := runCodec(Codec{data: data, decoding: true}, message)
+	return decode(Codec{data: data, decoding: true}, message)
+}
+
+// DecodeShared is Decode, except that the byte strings of message point into data. Neither may be modified afterwards.
+func DecodeShared(data []byte, message Message) error {
+	return decode(Codec{data: data, decoding: true, sharing: true}, message)
+}
+
+func decode(initial Codec, message Message) error {
+	rest, err := runCodec(initial, message)
 	if len(rest) > 0 {
 		err = fmt.Errorf("%d trailing bytes", len(rest))
 	}
@@ -186,6 +198,8 @@ func Bytes[B ~[]byte](c *Codec, value *B, limit int) {
 	length := c.Count(len(*value), limit)
 	if !c.decoding {
 		c.data = append(c.data, *value...)
+	} else if length > 0 && c.sharing {
+		*value = slices.Clip(c.take(length))
 	} else if length > 0 {
 		*value = bytes.Clone(c.take(length))
 	}
