@@ -7,10 +7,10 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// The cost per signature is nearly constant from minSignatureBatch on.
+// The cost per signature falls steeply up to minSignatureBatch, and by another third up to maxSignatureBatch.
 const (
 	minSignatureBatch = 48
-	maxSignatureBatch = 256
+	maxSignatureBatch = 1024
 )
 
 // VerifySignatures returns the validity of each write's signature, using every core for a long list.
