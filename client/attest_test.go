@@ -14,6 +14,8 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/testutil"
+	"github.com/tallyrod/tallyrod/internal/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/verify"
 )
@@ -201,6 +203,33 @@ func TestBacklogIsDeliveredAtLowConcurrencyAfterTimeouts(t *testing.T) {
 	}), f.aggregators...)
 	attestAll(f.ctx)
 	expectEqual(t, "attestation count", len(f.listAttestations(f.aggregators...)), clientCount)
+}
+
+// The slow aggregator answers other calls, so it never counts as silent.
+func TestSlowAggregatorBecomesTheSpare(t *testing.T) {
+	const clientCount = 80
+	f := newFixture(t)
+	clients := make([]*client.Client, clientCount)
+	for index := range clients {
+		clients[index] = f.newClient(client.Options{ManualAttestation: true})
+		f.get(clients[index], "key")
+	}
+	f.intercept(onRoute(protocol.RouteAttest, func(_ context.Context, _ string, answer func() ([]byte, error)) ([]byte, error) {
+		time.Sleep(time.Second)
+		return answer()
+	}), f.aggregators[0])
+	defer testutil.RunInBackground(f.ctx, t, func(ctx context.Context) error {
+		return wait.Repeat(ctx, 5*time.Millisecond, func() error {
+			_, _ = f.network.GetProgress(ctx) // it fails only when ctx ends
+			return nil
+		})
+	})()
+	for _, c := range clients {
+		f.attest(c)
+	}
+	if callCount := f.countCalls(protocol.RouteAttest, f.aggregators[0]); callCount > clientCount/4 {
+		t.Errorf("the slow aggregator received %d of %d attestations; expected at most a quarter", callCount, clientCount)
+	}
 }
 
 func TestProcessPostsNoMoreThanTheDirectLaneTakes(t *testing.T) {

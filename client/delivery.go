@@ -73,7 +73,7 @@ func (d *delivery) collectFromGroup(ctx context.Context, known *nodeSet, nodes [
 	defer time.AfterFunc(timeout/2, func() { d.log.network.startRefresh() }).Stop()
 	acknowledgments, err := hedgedCall[Acknowledgment]{
 		// Its first attempts finish every one of calls.
-		nodes: ordered, neededCount: len(calls), delay: hedgeDelay, waitsForBusy: true,
+		nodes: ordered, neededCount: len(calls), delay: hedgeDelay, waitsForBusy: true, replacesSlowNodes: true,
 		attempt: func(ctx context.Context, aggregator *node) (Acknowledgment, error) {
 			var encoded []byte
 			var err error
@@ -186,7 +186,8 @@ func (d *delivery) uploadReceipts(ctx context.Context, aggregator *node) {
 			upload.Observations = append(upload.Observations, observation)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+	// A spare aggregator may complete the quorum during the upload.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), uploadTimeout)
 	defer cancel()
 	_, _ = aggregator.call(ctx, protocol.RouteReceipts, wire.Encode(&upload))
 }

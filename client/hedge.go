@@ -35,7 +35,9 @@ type hedgedCall[T any] struct {
 	delay       time.Duration
 	// waitsForBusy postpones hedging, up to maxBusyWait, while the nodes answer other calls.
 	waitsForBusy bool
-	attempt      func(context.Context, *node) (T, error)
+	// replacesSlowNodes marks and hedges the nodes that take twice as long as most of those needed, and at least half the delay more.
+	replacesSlowNodes bool
+	attempt           func(context.Context, *node) (T, error)
 	// isFatal, if set, selects the errors that end the whole call.
 	isFatal func(error) bool
 	// isComplete, if set, can ask for more than neededCount results.
@@ -65,6 +67,7 @@ func (h hedgedCall[T]) run(ctx context.Context) (results []T, lastErr error) {
 	}
 	ticker := time.NewTicker(h.delay)
 	defer ticker.Stop()
+	var slowTimeout <-chan time.Time
 	for len(running) > 0 && len(results)+len(running)+len(unstarted) >= h.neededCount {
 		select {
 		case <-ctx.Done():
@@ -73,12 +76,20 @@ func (h hedgedCall[T]) run(ctx context.Context) (results []T, lastErr error) {
 			if !h.waitsForBusy || time.Since(startedAt) > maxBusyWait || h.suspendSilentNodes(running) {
 				startNext()
 			}
+		case <-slowTimeout:
+			for _, slow := range running {
+				slow.markSlow()
+				startNext()
+			}
 		case outcome := <-outcomes:
 			if outcome.err == nil || isRefusal(outcome.err) {
 				running = slices.DeleteFunc(running, func(n *node) bool { return n == outcome.node })
 			}
 			if outcome.err == nil {
 				if results = append(results, outcome.value); len(results) < h.neededCount {
+					if h.replacesSlowNodes && len(results) == h.neededCount/2+1 {
+						slowTimeout = time.After(max(time.Since(startedAt), h.delay/2))
+					}
 					continue
 				}
 				if h.isComplete == nil || h.isComplete(results) {

@@ -15,6 +15,9 @@ import (
 // probeInterval is how often a suspended node receives a call, to see whether it has recovered.
 const probeInterval = 500 * time.Millisecond
 
+// slowDuration is how long an aggregator that was much slower than the others of a quorum is only their spare.
+const slowDuration = 2 * time.Second
+
 var processStart = time.Now()
 
 func readUptime() time.Duration { return time.Since(processStart) }
@@ -25,6 +28,8 @@ type node struct {
 	*transport.Client
 	// answeredAt and suspendedUntil are uptimes; 0 means never and not suspended.
 	answeredAt, suspendedUntil atomic.Int64
+	// slowUntil is an uptime. Unlike a suspension, an answer does not end it.
+	slowUntil atomic.Int64
 }
 
 func (n *node) call(ctx context.Context, route string, request []byte) ([]byte, error) {
@@ -71,6 +76,13 @@ func (n *node) callWire(ctx context.Context, route string, request []byte, respo
 
 func (n *node) suspend() { n.suspendedUntil.Store(int64(readUptime() + probeInterval)) }
 
+func (n *node) markSlow() { n.slowUntil.Store(int64(readUptime() + slowDuration)) }
+
+func (n *node) isSlow() bool {
+	until := n.slowUntil.Load()
+	return until != 0 && int64(readUptime()) < until
+}
+
 // getSilence returns the time since the node last answered any call.
 func (n *node) getSilence() time.Duration {
 	answeredAt := time.Duration(n.answeredAt.Load())
@@ -111,18 +123,21 @@ func selectNode(nodes []*node, seed uint32) *node {
 	return getPreferredNode(nodes, seed, 0)
 }
 
-// orderNodes returns all nodes by preference, the suspended ones last.
+// orderNodes returns all nodes by preference, then the slow ones, and the suspended ones last.
 func orderNodes(nodes []*node, seed uint32) []*node {
 	ordered := make([]*node, 0, len(nodes))
-	var suspended []*node
+	var slow, suspended []*node
 	for rank := range nodes {
-		if candidate := getPreferredNode(nodes, seed, rank); candidate.admitCall() {
-			ordered = append(ordered, candidate)
-		} else {
+		switch candidate := getPreferredNode(nodes, seed, rank); {
+		case !candidate.admitCall():
 			suspended = append(suspended, candidate)
+		case candidate.isSlow():
+			slow = append(slow, candidate)
+		default:
+			ordered = append(ordered, candidate)
 		}
 	}
-	return append(ordered, suspended...)
+	return append(append(ordered, slow...), suspended...)
 }
 
 // isRefusal reports whether err is an answer that repeating the request would not change.
