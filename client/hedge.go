@@ -87,9 +87,7 @@ func (h hedgedCall[T]) run(ctx context.Context) (results []T, lastErr error) {
 			}
 			if outcome.err == nil {
 				if results = append(results, outcome.value); len(results) < h.neededCount {
-					if h.replacesSlowNodes && len(results) == h.neededCount/2+1 {
-						slowTimeout = time.After(max(time.Since(startedAt), h.delay/2))
-					}
+					slowTimeout = cmp.Or(slowTimeout, h.startSlowTimeout(len(results), time.Since(startedAt)))
 					continue
 				}
 				if h.isComplete == nil || h.isComplete(results) {
@@ -108,6 +106,14 @@ func (h hedgedCall[T]) run(ctx context.Context) (results []T, lastErr error) {
 		}
 	}
 	return results, cmp.Or(lastErr, errNoNodeLeft)
+}
+
+// startSlowTimeout returns nil unless resultCount results, after elapsed, are most of those needed.
+func (h hedgedCall[T]) startSlowTimeout(resultCount int, elapsed time.Duration) <-chan time.Time {
+	if !h.replacesSlowNodes || resultCount <= h.neededCount/2 {
+		return nil
+	}
+	return time.After(max(elapsed, h.delay/2))
 }
 
 // getFirst runs a call that needs one result.
