@@ -9,9 +9,11 @@ import (
 
 // Responses and replication share the leader's uplink. When it is full, the followers lag, their clients move to
 // the leader, and the cluster stays behind (journal/separate-machines.md). So a leader with enough peers refuses
-// reads and writes after each delegationWindow in which it proposed minDelegationBytes: about 6,000 small writes a second.
+// reads and writes for delegationDuration once it has proposed minDelegationBytes within delegationWindow:
+// about 6,000 small writes a second. The duration outlasts the gaps between the batches of a congested cluster.
 const (
 	delegationWindow   = 250 * time.Millisecond
+	delegationDuration = 2 * time.Second
 	minDelegationBytes = 512 << 10
 	minDelegationPeers = 5
 )
@@ -31,14 +33,12 @@ type delegation struct {
 // noteRound records a round in which this replica proposed byteCount bytes and waited for peerCount peers.
 func (d *delegation) noteRound(now time.Time, byteCount, peerCount int) {
 	if now.Sub(d.windowStart) >= delegationWindow {
-		if d.byteCount >= minDelegationBytes && d.peerCount >= minDelegationPeers && now.Sub(d.windowStart) < 2*delegationWindow {
-			d.expiry.Store(new(now.Add(2 * delegationWindow)))
-		} else {
-			d.expiry.Store(nil)
-		}
 		d.windowStart, d.byteCount, d.peerCount = now, 0, 0
 	}
 	d.byteCount, d.peerCount = d.byteCount+byteCount, max(d.peerCount, peerCount)
+	if d.byteCount >= minDelegationBytes && d.peerCount >= minDelegationPeers {
+		d.expiry.Store(new(now.Add(delegationDuration)))
+	}
 }
 
 // checkAdmission returns errDelegated while requests are left to the peers.

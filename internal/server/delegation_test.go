@@ -29,7 +29,7 @@ func TestDelegationNeedsWritesAndPeers(t *testing.T) {
 			if err := d.checkAdmission(); (err != nil) != test.isDelegated {
 				t.Errorf("%+v: checkAdmission returned %v", test, err)
 			}
-			time.Sleep(2 * delegationWindow)
+			time.Sleep(delegationDuration)
 			if err := d.checkAdmission(); err != nil {
 				t.Errorf("%+v: an idle leader returned %v", test, err)
 			}
