@@ -30,6 +30,10 @@ const maxDeferredRounds = 4
 const (
 	maxLateLeaderKeys = 1024
 	lateLeaderRounds  = 16
+	// So does any leader for lagPenaltyRounds once its writes have waited maxReplicationLag for their commit.
+	// Its responses would otherwise keep the uplink from replication (journal/separate-machines.md).
+	maxReplicationLag = 250 * time.Millisecond
+	lagPenaltyRounds  = 256
 )
 
 // scheduler aligns the submissions of all replicas with the leader's batches,
@@ -93,7 +97,10 @@ func (s *scheduler) run(ctx context.Context) error {
 func (s *scheduler) noteLeaderRound(isLate bool) {
 	penalty := max(0, s.lateRoundPenalty.Load()-1)
 	if isLate && len(s.replica.cluster.GetMembership().ReadReplicas) > 0 {
-		penalty = lateLeaderRounds
+		penalty = max(penalty, lateLeaderRounds)
+	}
+	if s.replica.sequencer.window.getLag(time.Now()) > maxReplicationLag {
+		penalty = lagPenaltyRounds
 	}
 	s.lateRoundPenalty.Store(penalty)
 }

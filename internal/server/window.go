@@ -110,6 +110,16 @@ func (w *proposalWindow) hasWaiting() bool {
 	return len(w.waiting) > 0
 }
 
+// getLag returns the age of the oldest unapplied writes, or 0.
+func (w *proposalWindow) getLag(now time.Time) time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(w.unapplied) == 0 {
+		return 0
+	}
+	return now.Sub(w.unapplied[0].time)
+}
+
 // release frees the writes that were admitted up to the timestamp of an applied batch.
 func (w *proposalWindow) release(timestampMillis uint64) {
 	w.mutex.Lock()

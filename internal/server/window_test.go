@@ -59,3 +59,24 @@ func TestWindowRecoversFromADroppedProposal(t *testing.T) {
 		t.Fatalf("the window retains %d fingerprints and %d rounds; expected 1 of each", len(w.known), len(w.unapplied))
 	}
 }
+
+func TestLeaderAdmitsFewerReadsWhileReplicationLags(t *testing.T) {
+	r := new(replica)
+	r.sequencer = newSequencer(r)
+	s, proposalTime := newScheduler(r), time.Now().Add(-2*maxReplicationLag)
+	requireLimit := func(roundCount int, expected int64) {
+		t.Helper()
+		for range roundCount {
+			s.noteLeaderRound(false)
+		}
+		if limit := s.getPendingKeyLimit(); limit != expected {
+			t.Fatalf("the leader admits %d keys; expected %d", limit, expected)
+		}
+	}
+	requireLimit(1, maxPendingKeys)
+	r.sequencer.window.admit(proposalTime, [][]byte{encodeTestSubmission(1, 10)})
+	requireLimit(1, maxLateLeaderKeys)
+	r.sequencer.window.release(uint64(proposalTime.UnixMilli()))
+	requireLimit(lagPenaltyRounds-1, maxLateLeaderKeys)
+	requireLimit(1, maxPendingKeys)
+}
