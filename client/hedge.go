@@ -35,7 +35,8 @@ type hedgedCall[T any] struct {
 	delay       time.Duration
 	// waitsForBusy postpones hedging, up to maxBusyWait, while the nodes answer other calls.
 	waitsForBusy bool
-	// replacesSlowNodes marks and hedges the nodes that take twice as long as most of those needed, and at least half the delay more.
+	// replacesSlowNodes marks and hedges the nodes that take three times as long as most of those needed, and at least
+	// two delays more. A lower threshold marks healthy aggregators during a boundary (journal/aggregator-overload.md).
 	replacesSlowNodes bool
 	attempt           func(context.Context, *node) (T, error)
 	// isFatal, if set, selects the errors that end the whole call.
@@ -113,7 +114,7 @@ func (h hedgedCall[T]) startSlowTimeout(resultCount int, elapsed time.Duration) 
 	if !h.replacesSlowNodes || resultCount <= h.neededCount/2 {
 		return nil
 	}
-	return time.After(max(elapsed, h.delay/2))
+	return time.After(max(2*elapsed, 2*h.delay))
 }
 
 // getFirst runs a call that needs one result.

@@ -16,7 +16,7 @@ import (
 const probeInterval = 500 * time.Millisecond
 
 // slowDuration is how long an aggregator that was much slower than the others of a quorum is only their spare.
-const slowDuration = 2 * time.Second
+const slowDuration = 5 * time.Second
 
 var processStart = time.Now()
 
