@@ -40,6 +40,20 @@ func TestAttestationIsSmallAndKeepsReceiptsPrivate(t *testing.T) {
 	expectError(t, getError(c.Get(f.ctx, "key")), client.ErrClosed)
 }
 
+// Such acknowledgments complete a delivery on the calling goroutine, once its connections are open.
+func TestAcknowledgmentsThatRequestNoReceiptsCoverTheAttestation(t *testing.T) {
+	f := newFixture(t)
+	f.intercept(editResponse(protocol.RouteAttest, func(a *protocol.Acknowledgment) { a.RequestsReceipts = false }), f.aggregators...)
+	f.change(func() { f.aggregators[0].epoch, f.aggregators[1].epoch = 1, 1 })
+	for range 8 {
+		c := f.newClient(client.Options{})
+		f.get(c, "key")
+		result := f.attest(c)
+		expectEqual(t, "covering epoch", result.Epoch, 1)
+		expectEqual(t, "acknowledgment count", len(result.Acknowledgments), 3)
+	}
+}
+
 func TestOneFaultyAggregatorChangesNothing(t *testing.T) {
 	for name, breakNode := range map[string]func(*fixture, *mockNode){
 		"paused":        func(f *fixture, node *mockNode) { f.intercept(stallCall, node) },
