@@ -13,12 +13,15 @@ const (
 	maxSignatureBatch = 1024
 )
 
+var signatureBatches = sync.Pool{New: func() any { return new(protocol.SignatureBatch) }}
+
 // VerifySignatures returns the validity of each write's signature, using every core for a long list.
 func VerifySignatures(log *protocol.Log, writes []*protocol.Write) []bool {
 	isValid := make([]bool, len(writes))
 	workerCount := max(1, min(runtime.GOMAXPROCS(0), len(writes)/minSignatureBatch))
 	verifyShare := func(worker int) {
-		var batch protocol.SignatureBatch
+		batch := signatureBatches.Get().(*protocol.SignatureBatch)
+		defer signatureBatches.Put(batch)
 		for begin, end := worker*len(writes)/workerCount, (worker+1)*len(writes)/workerCount; begin < end; begin += maxSignatureBatch {
 			for _, write := range writes[begin:min(begin+maxSignatureBatch, end)] {
 				batch.AddRecurring(write.Signer, log.WriteStatement(write), write.Signature)

@@ -195,12 +195,12 @@ func (c *Codec) String(value *string, limit int) {
 
 // Bytes codes a length-prefixed byte string of at most limit bytes. An empty one decodes as nil.
 func Bytes[B ~[]byte](c *Codec, value *B, limit int) {
-	length := c.Count(len(*value), limit)
-	if !c.decoding {
+	switch length := c.Count(len(*value), limit); {
+	case !c.decoding:
 		c.data = append(c.data, *value...)
-	} else if length > 0 && c.sharing {
+	case length > 0 && c.sharing:
 		*value = slices.Clip(c.take(length))
-	} else if length > 0 {
+	case length > 0:
 		*value = bytes.Clone(c.take(length))
 	}
 }

@@ -8,6 +8,7 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -167,7 +168,7 @@ func (l *Log) flush() error {
 		return fmt.Errorf("write Raft log %q: %w", l.options.Path, err)
 	}
 	completeBytes := len(data) / blockBytes * blockBytes
-	l.offset, l.encoder.buffer, l.needsSync = l.offset+int64(completeBytes), append(data[:0], data[completeBytes:]...), false
+	l.offset, l.encoder.buffer, l.needsSync = l.offset+int64(completeBytes), slices.Delete(data, 0, completeBytes), false
 	return nil
 }
 
