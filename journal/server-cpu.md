@@ -163,12 +163,68 @@ Rejected without building them:
 - Writing a public stream's responses on the signer's goroutine. A client that requests a TLS key update and stops reading would block it.
 - Sharing the encoding of a hot key within a tick. All encoding is 4% of the profile, and most keys of a tick are distinct.
 
+## The runtime, the Raft log and allocation
+
+The aim was 15% less CPU over `stream`; **9.5% was reached**. Each row is `Cluster/mix/stream` with 1 ms of timer slack, without and with one change, at the same time,
+at a load average of 25 to 110. Compare within a row only. Bold changes were kept.
+
+| Change | Without, µs | With, µs | Mean |
+| --- | --- | --- | --- |
+| **The monitor thread never parks** (`GODEBUG=schedtrace`) | 31.6, 32.6, 31.1 | 30.4, 30.8, 29.6 | -4.7% |
+| The same, on top of the next two | 29.7, 29.4, 31.2 | 28.8, 28.4, 29.6 | -3.9% |
+| **`O_DIRECT` for the Raft log** | 31.5, 30.7, 30.4 | 30.9, 30.1, 29.9 | -1.8% |
+| **Less allocation per write**: batches decoded without copies, lists sized once, pooled signature batches and write responses | 30.9, 30.1, 29.9 | 30.9, 29.9, 29.4 | -0.7% |
+| **The three together** (without the pool of signature batches), nine runs | 28.8 to 32.5 | 26.0 to 29.3 | -9.5%; each run -8 to -10% |
+| Raw system calls to read peer sockets and the timerfd | 31.6, 32.6, 31.1 | 32.2, 32.8, 31.6 | +1.4% |
+| Profile-guided optimization, with the profiles of three servers in this benchmark | 28.2, 28.0, 28.1 | 28.8, 28.0, 28.7 | +1.5% |
+| `MADV_HUGEPAGE` on the first GiB of the Go heap, three series of 3, 5 and 9 runs (means) | 28.1; 28.5; 27.7 | 27.3; 28.0; 27.3 | -3.0; -1.7; -1.6% |
+| Huge pages for Pebble's memtables (`glibc.malloc.hugetlb=1`), five runs | 27.2 to 31.0 | 27.3 to 31.2 | 0% |
+| `runtime.Gosched` in `PollRequests`, to spare its timer | 28.1, 31.3, 30.6, 31.7 | 28.1, 31.9, 31.3, 31.9 | +1.4% |
+| `GOMAXPROCS=4` instead of 32 | 28.1, 31.3, 30.6, 31.7 | 27.4, 30.1, 29.3, 30.0 | -3.9% |
+
+Under the side-by-side load, one build at a time for 7 s at a load average of 90 to 135, the three gave 28.7, 26.0 and 28.8 µs against 29.7, 29.8 and 28.2, which is too noisy to resolve them.
+In its profile the monitor thread fell from 3.3 to 0.3%, and the Raft log's write and sync from 5.8 to 4.2%.
+
+**The monitor thread** slows to one wake-up in 10 ms only after 50 wake-ups in a row. It parks whenever the process is idle, and the next system call restarts it at its fastest rate, which
+a server did in every round. With `schedtrace` set it does not park. That is the gain of the sleeping goroutine above, without its costs. In return a blocked system call can keep
+its processor for 20 ms, and an idle server's monitor thread keeps waking. *Wrong guess:* hiding the socket reads from the scheduler would let the thread stay parked. It gained nothing, probably because the Raft log's sync restarts it anyway.
+
+**Huge pages for the heap** need a large allocation at the start only to mark its addresses, and the p99 was worse in 10 of 17 runs. A host whose transparent huge pages are `always` should get the same gain.
+
+**No `default.pgo`.** It gained nothing for the second time, and recompiling every package with the profile took 6 minutes of CPU. Aggregators and clients were not measured with it.
+
+**A failed measurement, again.** Seven builds at once, at a load average of 135, all used 22 to 24 µs with a p50 of up to 1 s. The series above ran three at once.
+
+Not built, with their share of the profile:
+
+| Idea | At most | Why not |
+| --- | --- | --- |
+| Reading and writing streams on the round's goroutine | 2% | TLS can block in both directions |
+| Sending the commit index with the leader's root | 3% | It delays every answer by an append; a longer tick buys the same |
+| Sharing a hot key's encoded proof, or a view's range proof, within a tick | 1% each | The repeated ones are already in the processor's cache; the cost is the misses on the others |
+| One signature batch per replica and round instead of two | 0.5% | |
+| Pebble's value separation | 2% of a long run | Still experimental (directory-storage.md). Flushes and compactions are 0.3% of the 30 s run |
+| `AnswerRecords` without the writer's lock | None | Only a bootstrap, an export or a listing calls it |
+
+### Two fast paths that stay
+
+One core, three runs each.
+
+| Fast path | With | Without |
+| --- | --- | --- |
+| `takeSmallResponse`, a response of 2,000 bytes | 0.22 µs, 24 bytes allocated | 0.8 to 1.5 µs, 2,048 bytes |
+| `awaitQuorum`, one attestation in turn with and without, mock aggregators' CPU included | 1,525, 1,230, 1,374 µs; 9.2 KB | 1,639, 1,357, 1,497 µs; 11.4 KB |
+
+`awaitQuorum` also needs `takeSmallResponse`, which consumes nothing when it fails.
+
+`FuzzSmallResponse` had failed once. It passed 1,650,000 inputs in 2 minutes. Of 400 runs with `-fuzztime 200ms`, 3 failed at the deadline with only "context deadline exceeded".
+That is a race in Go 1.26's `internal/fuzz`, which compares the deadline's error with that of a child context that may not be cancelled yet. The first failure's output was not kept,
+so this is its likely cause. A count, such as `-fuzztime 1000000x`, has no deadline.
+
 ## What remains
 
-The profile of the side-by-side run over `stream`: read proofs 15%, `Sequence` 11%, signature checks 10%, peer messages 10%, the Go scheduler 8%, allocation 8% (spread over the
-others), the Raft log 5%. Over HTTP, `sendto` is 30%, which on loopback includes the client's receive path, and `recvfrom` 4%.
-
-Not tried: `O_DIRECT` for the Raft log, and sending the commit index together with the leader's root, which would save two of a round's 13 messages and delay followers by an append.
+The profile of the side-by-side run over `stream`: read proofs 15%, signature checks 14%, `Sequence` 12%, peer messages 10%, the Go scheduler 8%, allocation 8% (spread over the
+others), sending responses 5%, the Raft log 4%. Over HTTP, `sendto` is 30%, which on loopback includes the client's receive path, and `recvfrom` 4%.
 
 ## The side-by-side driver
 
