@@ -63,10 +63,26 @@ func (s *Scenario) Validate() error {
 	if err := cmp.Or(s.validateTraffic(), s.validateCluster()); err != nil {
 		return err
 	}
-	return cmp.Or(
+	if err := cmp.Or(
 		checkEach("bursts", s.Bursts, s.validateBurst),
 		checkEach("faults", s.Faults, s.validateFault),
-		checkEach("cheats", s.Cheats, s.validateCheat))
+		checkEach("cheats", s.Cheats, s.validateCheat)); err != nil {
+		return err
+	}
+	return checkEach("cheats", s.Cheats, s.validateRestarts)
+}
+
+// validateRestarts refuses a restart of all nodes once a cheat has replaced one of them for the rest of the run.
+func (s *Scenario) validateRestarts(cheat *Cheat) error {
+	if cheat.Kind != CheatLyingAggregator && cheat.Kind != CheatDropAttestation {
+		return nil
+	}
+	for _, fault := range s.ListFaults() {
+		if fault.Kind == FaultRestartCluster && fault.At >= cheat.At {
+			return fmt.Errorf("kind %s replaces an aggregator from %s on, so %s cannot follow at %s", cheat.Kind, cheat.At, fault.Kind, fault.At)
+		}
+	}
+	return nil
 }
 
 func (s *Scenario) validateCluster() error {
