@@ -59,6 +59,7 @@ func TestOneFaultyAggregatorChangesNothing(t *testing.T) {
 		"paused":        func(f *fixture, node *mockNode) { f.intercept(stallCall, node) },
 		"refusing":      func(f *fixture, node *mockNode) { f.intercept(failWith(protocol.CodeInvalid), node) },
 		"distant epoch": func(f *fixture, node *mockNode) { f.change(func() { node.epoch = 50 }) },
+		"next epoch":    func(f *fixture, node *mockNode) { f.change(func() { node.epoch = 1 }) },
 		"false conflict": func(f *fixture, node *mockNode) {
 			f.change(func() {
 				node.log = f.log.Fork()

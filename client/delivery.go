@@ -89,7 +89,7 @@ func (d *delivery) collectFromGroup(ctx context.Context, known *nodeSet, nodes [
 			return d.handleAcknowledgment(ctx, known, aggregator, encoded)
 		},
 		isFatal: func(err error) bool { return errors.Is(err, errNodeSetChanged) },
-		// One aggregator must not delay the verdict by naming a distant epoch.
+		// One aggregator must not delay the verdict by naming a later epoch.
 		isComplete: func(acknowledgments []Acknowledgment) bool {
 			_, hasOutlier := selectAcknowledgments(group, acknowledgments)
 			return !hasOutlier

@@ -69,13 +69,13 @@ func (g AggregatorGroup) Quorum() int { return len(g) - (len(g)-1)/3 }
 // SelectAcknowledgments is a client's rule for the ascending epochs that distinct
 // members acknowledged. The first count of them cover the attestation, in the
 // last one's epoch; count is 0 without a quorum. hasOutlier says that this epoch
-// is more than one above the median, so the client should ask another member.
+// is above the median, so the client should ask another member.
 func (g AggregatorGroup) SelectAcknowledgments(epochs []uint64) (count int, hasOutlier bool) {
 	count = g.Quorum()
 	if len(epochs) < count {
 		return 0, false
 	}
-	return count, epochs[count-1] > epochs[count/2]+1
+	return count, epochs[count-1] > epochs[count/2]
 }
 
 // Code implements wire.Message.

@@ -84,10 +84,10 @@ export class Delivery {
       route: "/v1/attest",
       request: encode(Attestation, this.#attestation),
       parse: (response: Uint8Array, aggregator: Endpoint) => this.#parseAcknowledgment(response, aggregator, knownSequence),
-      // One aggregator must not delay the verdict by naming a distant epoch. An outlier that nobody replaces still makes a quorum.
+      // One aggregator must not delay the verdict by naming a later epoch. An outlier that nobody replaces still makes a quorum.
       isComplete(acknowledgments: Acknowledgment[]) {
         const epochs = selectEarliest(acknowledgments).map(({ epoch }) => epoch);
-        return getElement(epochs, -1) <= getElement(epochs, quorum >> 1) + 1;
+        return getElement(epochs, -1) <= getElement(epochs, quorum >> 1);
       },
     };
     const collect = (scope: Scope) => {
