@@ -78,8 +78,7 @@ func (h hedgedCall[T]) run(ctx context.Context) (results []T, lastErr error) {
 				startNext()
 			}
 		case <-slowTimeout:
-			for _, slow := range running {
-				slow.markSlow()
+			for range markSlowNodes(h.nodes[:h.neededCount], running) {
 				startNext()
 			}
 		case outcome := <-outcomes:
@@ -115,6 +114,17 @@ func (h hedgedCall[T]) startSlowTimeout(resultCount int, elapsed time.Duration) 
 		return nil
 	}
 	return time.After(max(2*elapsed, 2*h.delay))
+}
+
+// markSlowNodes marks and counts those of firstNodes that are still running. A spare may have only just started.
+func markSlowNodes(firstNodes, running []*node) (slowCount int) {
+	for _, target := range firstNodes {
+		if slices.Contains(running, target) {
+			target.markSlow()
+			slowCount++
+		}
+	}
+	return slowCount
 }
 
 // getFirst runs a call that needs one result.

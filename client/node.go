@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -137,6 +139,8 @@ func orderNodes(nodes []*node, seed uint32) []*node {
 			ordered = append(ordered, candidate)
 		}
 	}
+	// Every node is slow at times. One that always is has the latest mark.
+	slices.SortFunc(slow, func(a, b *node) int { return cmp.Compare(a.slowUntil.Load(), b.slowUntil.Load()) })
 	return append(append(ordered, slow...), suspended...)
 }
 
