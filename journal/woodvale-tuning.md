@@ -170,3 +170,71 @@ At `7c10d9c`, with a 6 ms tick and no priority. `docs/performance.md` has the cu
 | Contract hashes per epoch, likewise | within 10% | 545; 530 | 534; 554 | 556; 556 |
 | CPU seconds of the 4 aggregators: minute 2; minute 10 | within 10% | 240; 226 | 237; 236 | 245; 235 |
 | CPU per operation: servers; aggregators; validators; clients | | 66; 61; 2.5; 148 µs | 64; 61; 16; 145 µs | 64; 60; 14; 147 µs |
+
+## Third pass: a time series
+
+At `2da4a9c` a 10-minute run had a read p99 of 32 ms, a p99.9 of 1.6 s and two boundaries over 3 s. `report.json` now lists each second's slow operations, longest latency and longest
+delay before a call started. A script sampled each role's CPU and run-queue time, the stolen time and the disk writes beside it, and a temporary patch logged Pebble's compactions and write stalls.
+All runs were on idle machines, a fresh one for each subsection. "Withheld" is the time for which the host kept the machine's processors waiting.
+
+### Scheduling at a boundary
+
+One run of 250 s with 10 s epochs and 7 validators changed the settings after each boundary, in three rounds. The first round lost CPU to the host and had a cold signature cache.
+A p99 of 20 ms allows 18,000 slow reads per 30 s epoch. The servers had nice 0, and "batch" is `SCHED_BATCH`.
+
+| Attesting at once | Clients | Aggregators | Boundary, s | Reads over 20 ms |
+| --- | --- | --- | --- | --- |
+| 1,280 (before) | nice 5, batch | nice 15, batch | 3.09; 2.98; 2.16 | 69,057; 46,582*; 4,123 |
+| 640 | the same | the same | 3.76; 2.89; 2.61 | 17,804; 2,709; 690 |
+| 400 | the same | the same | 3.40; 3.35; 3.44 | 5,342; 298; 342 |
+| 900 | **nice 5** | **nice 15, batch** | 2.57; 2.41; 2.46 | 17,023; 2,735; 1,708 |
+| 900 | nice 5, batch | `SCHED_IDLE` | 4.14; 3.10; 3.22 | 1,542; 290; 465 |
+| 900 | nice 0 | `SCHED_IDLE` | 4.12; 3.05; 3.12 | 848; 228; 279 |
+| 900 | batch, 22 cores with the servers | batch, the other 10 | 2.74; 2.48; 2.45 | 1,226; 3,016; 1,396 |
+| 900 | batch, 25 cores without the servers | `SCHED_IDLE`, the same 25 | 3.56; 3.40; 3.31 | 141; 1,720; 225 |
+
+\* The servers used 6.3 cores instead of 3.7, as they do during a compaction.
+
+The bold row is now `have_priority`, with 960 at once. Pinning did as well but needs more code. The count and the clients' policy were not separated.
+Three quarters of 1,280 calls, plus the ending sessions, also exceed the 1,024 connections to an aggregator, and a call without a connection takes the costlier hedged path.
+
+**The clients do not saturate their threads**, as the second pass had concluded from a shared machine. During a boundary they run on 13 of 24, the aggregators on 9 and the servers on 4, while
+another 14 threads wait for a core. No priority inside the Go scheduler and no second generator process was built.
+
+### Client CPU
+
+Five builds alternated for three rounds of 30 s of load. CPU is from seconds 5 to 30, with the first boundary and a cold signature cache. Each row adds to the one above.
+
+| Build | Client CPU per operation, µs | Boundary, s | Core-seconds stolen |
+| --- | --- | --- | --- |
+| HTTP, before | 146.9; 144.7; 138.9 | 3.89; 2.68; 2.85 | 17; 1; 5 |
+| Fewer allocations and shared cache lines, and the scheduling above, only together | 145.2; 133.9; 138.3 | 4.79; 2.43; 2.67 | 18; 0; 2 |
+| The whole heap on huge pages, and later collections | 132.1; 126.8; 128.0 | 2.72; 2.39; 2.45 | 2; 0; 1 |
+| `stream`, with those changes | 78.9; 77.1; 80.9 | 2.38; 2.13; 2.20 | 0; 0; 0 |
+| A stream call waits on its caller's goroutine, without a context or a hedge timer | 75.3; 71.3; 75.8 | 2.22; 2.11; 2.19 | 0; 0; 0 |
+
+The second row's gain is within the noise. In 2 of the first 6 runs **the heap had no huge page at all**: the runtime clears an allocation of which any part was in use before, which
+made it resident before the advice. The clients and the signature cache were never advised. The heap is now allocated in chunks, from the start.
+
+### What is slow in 10 minutes
+
+`1acbd5d`, 31 validators, `quorum`, 40 core-seconds withheld, all checks passed: read p50 7.2, p99 19.7, p99.9 41 and maximum 99 ms; write p99 21.9 ms; 125 µs of client CPU per operation.
+The first boundary took 3.33 s, and the other 18 took 2.36 to 2.84 s. There was no election and no write stall. Of 336,083 reads over 20 ms:
+
+| Seconds with | Slow reads | Evidence |
+| --- | --- | --- |
+| The first boundary | about 47,000 | The host stole 1 to 2 cores, and the signature cache was cold |
+| The other boundaries | up to 14,000 each, mostly 3,000 to 9,000 | |
+| The generator's collections, every 45 s | 1,000 to 9,000 each | Calls start 20 to 55 ms late. They were identified by that and by their period |
+| The servers' level 0 compactions, 4 in the run | 1,000 to 27,000 each | All three replicas compact in the same second, on 5 more cores and at up to 1.4 GB/s |
+
+**The 1.6 s tail did not recur, and its own run has no time series.** The next run showed what makes one. Its host withheld 1,523 core-seconds in 350 s, unevenly. The load then exceeded what the machine carried,
+reads started up to 14.6 s late, boundaries took up to 13.8 s, and 1.6% of the reads were not completed, so **that run failed its checks**; the script did not keep which. The run with the
+1.6 s tail lost 52 core-seconds, and a few seconds of such a loss at a boundary would explain both that tail and its 5.2 s boundary. This is an inference.
+
+### Failures and wrong guesses
+
+- **Less concurrent compaction** (`L0CompactionConcurrency` 24), **validators at nice 15**, and four more scheduling variants were in the disturbed run, which showed nothing about them. None was kept.
+- **Expanded public keys for signatures that miss the cache** gained nothing with 2,000 signers: 39.7 to 41.1 µs against 35.6 to 39.5.
+- **The 10-minute client CPU did not fall** (125 against 124 µs, on different machines). System calls are 20% of it, SHA-256 10%, signatures 10% and the Go scheduler 8%; much of the rest is cache misses.
+  A batched poller could save at most 11% by that profile, and was not built.
