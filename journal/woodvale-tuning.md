@@ -229,8 +229,11 @@ The first boundary took 3.33 s, and the other 18 took 2.36 to 2.84 s. There was 
 | The servers' level 0 compactions, 4 in the run | 1,000 to 27,000 each | All three replicas compact in the same second, on 5 more cores and at up to 1.4 GB/s |
 
 **The 1.6 s tail did not recur, and its own run has no time series.** The next run showed what makes one. Its host withheld 1,523 core-seconds in 350 s, unevenly. The load then exceeded what the machine carried,
-reads started up to 14.6 s late, boundaries took up to 13.8 s, and 1.6% of the reads were not completed, so **that run failed its checks**; the script did not keep which. The run with the
-1.6 s tail lost 52 core-seconds, and a few seconds of such a loss at a boundary would explain both that tail and its 5.2 s boundary. This is an inference.
+reads started up to 14.6 s late, boundaries took up to 13.8 s, and 1.6% of the reads were not completed, so **that run failed its checks**; the script did not keep which.
+
+An 80 s run of `bf9745b` (31 validators, `depth`, all checks passed) then had the same shape as the original. The host stole 13 to 16 cores in each of seconds 4 to 7, 56 core-seconds in all. Reads
+started up to 1.6 s late, the p99.9 was 1,665 ms, and the boundary in second 7 took 5.6 s; the next two took 2.7 s. The servers' CPU and the disk were normal.
+The original run lost 52 core-seconds and had a 5.2 s boundary, so the host is the likely cause there too.
 
 ### Failures and wrong guesses
 
