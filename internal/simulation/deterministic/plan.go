@@ -112,7 +112,8 @@ func drawPlan(seed uint64, random *rand.Rand) plan {
 		p.faultKinds = []faultKind{faultNoGossip, faultFork}
 	case directedSeedPeriod - 2: // Only the quorum of overdue reports keeps an honest server from being unverified.
 		p.cheat, p.hasFaultyAggregator, p.isolatesAggregator, p.isolatesVictim, p.replacedCount = cheat{}, true, true, false, 0
-		p.faultKinds = []faultKind{faultFork, faultOutage}
+		// The isolation must outlast the 4 epochs for which an aggregator defers a report while its peers hold the log.
+		p.faultKinds, p.faultSlots = []faultKind{faultFork, faultOutage}, 14*epochBlocks
 	}
 	return p
 }
