@@ -129,6 +129,19 @@ The first failure left no record that shows which it was. With the race detector
 
 The fixes 942dd41 and 7adea7c (a full outbox) and the refactoring 70b15c5 are correct. ebfdebf left the partition case in the table above.
 
+### The last changes
+
+The non-test changes to the server, the directory store, the transport, the aggregator and the contract from 70b15c5 to 6470612 were read for wrong answers, races and data loss,
+apart from renames and moved code. None was found. The server's and the aggregator's tests passed with the race detector, before the last two of those commits.
+
+| Change | Checked | Left |
+| --- | --- | --- |
+| Direct I/O for the Raft log | A write repeats the synced bytes of its first block unchanged, as the page cache did, and the sync remains | A file system that accepts `O_DIRECT` but needs an alignment above 4 KiB would fail the first write. None was tried |
+| Decoding without copies | Raft entries and peer requests are never modified or reused; the cache and the stores copy values | |
+| The leader's proposal window | It only delays or drops, and the origin then times out | A dropped submission's resends are suppressed until that timeout |
+| Prefetched and reused signature batches | A page is still proven at the log's size when it is applied; `Verify` resets a batch | |
+| Replacing an acknowledgment above the median epoch | An irreplaceable one still makes a quorum | With mixed epochs and a silent fourth aggregator, the client first waits for the quorum timeout |
+
 ## Logic that existed several times
 
 | Logic | Copies | Now |
