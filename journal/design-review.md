@@ -10,6 +10,7 @@ Non-test code was read nearly in full; most tests were only searched by program.
 | --- | --- | --- |
 | A client refused an operation for a conviction that it had not stored yet. After a crash, its first read went to the convicted server. Both SDKs | One failure of `TestClientFollowsASuccessorLog`, which 300 further runs did not repeat; then reading | The conviction is stored before the refusal. The new tests fail without the fix |
 | A YAML file of a later version with a new field was refused for the field, not for its version | Comparing the five copies of the version check | One check in `yamlfile.Decode`, before the fields |
+| A scenario with `restart_cluster` after a cheat that replaces an aggregator was accepted, and failed only when the fault was due | A fault run | Validation refuses it. A restart during a fork still fails only at run time |
 | `init` and `devnet` printed commands with unquoted paths | Reading | The paths are quoted for the shell |
 | The TypeScript test of a full outbox failed on a busy machine: a consistent epoch covered its first attestations before the outbox was full | Reproduced with a pause of 20 s in the test | The test replays the first final state. Its assertions are the same |
 
@@ -20,7 +21,7 @@ and showed no other bug. One suspicion was wrong: an aggregator's attestation fi
 
 [docs/formats.md](../docs/formats.md) was compared with every encoder. The only fixture was `vectors.json`, which holds what a client reads.
 It noticed neither two swapped counters in the contract's state nor a changed commitment statement, and nothing pinned the bytes
-that a node or an SDK stores. Now each package with a format compares its encodings with `testdata/formats.txt`, and checks that version 2 is refused.
+that a node or an SDK stores. Now each package with a format compares its encodings with `testdata/formats.txt`, and tests check that version 2 is refused.
 
 Four deliberate changes tested the fixtures. Those in the contract, the protocol and the client were caught. A changed tile key in the
 directory store was not; the key was added to the fixture, and the change is now caught.
