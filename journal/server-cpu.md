@@ -187,7 +187,8 @@ In its profile the monitor thread fell from 3.3 to 0.3%, and the Raft log's writ
 
 **The monitor thread** slows to one wake-up in 10 ms only after 50 wake-ups in a row. It parks whenever the process is idle, and the next system call restarts it at its fastest rate, which
 a server did in every round. With `schedtrace` set it does not park. That is the gain of the sleeping goroutine above, without its costs. In return a blocked system call can keep
-its processor for 20 ms, and an idle server's monitor thread keeps waking. *Wrong guess:* hiding the socket reads from the scheduler would let the thread stay parked. It gained nothing, probably because the Raft log's sync restarts it anyway.
+its processor for 20 ms, and an idle server's monitor thread keeps waking. With every node on 2 cores and 230 operations/s, the read p99 was 36, 26 and 29 ms with the three changes and 41, 30 and 29 ms without.
+*Wrong guess:* hiding the socket reads from the scheduler would let the thread stay parked. It gained nothing, probably because the Raft log's sync restarts it anyway.
 
 **Huge pages for the heap** need a large allocation at the start only to mark its addresses, and the p99 was worse in 10 of 17 runs. A host whose transparent huge pages are `always` should get the same gain.
 
@@ -231,6 +232,38 @@ others), sending responses 5%, the Raft log 4%. Over HTTP, `sendto` is 30%, whic
 immudb's default database refuses a 31st concurrent call. Limiting the driver to 28 held it to 2,431 operations/s, so the driver creates a database that admits 512.
 etcd is most efficient when saturated: 136 to 163 µs against 174 to 201 µs at 30,000/s. The comparison uses the lower figures.
 A first Tallyrod round at 10 ms, at a load average of 240 to 320, fell seconds behind and used 32.2 µs over `stream` and 50.7 µs over HTTP. The next two used 27.7 and 29.3, and 45.5 and 47.2.
+
+## The side-by-side series at `6470612`
+
+Three rounds of etcd, immudb, HTTP and `stream`, in that order, with the commands of docs/performance.md. Other jobs used 20 to 38% of the machine in the first round and 3 to 7% in the others.
+Each `stream` run started while the HTTP run before it waited for its verdicts. Every Tallyrod run passed every check.
+
+| System | Offered/s | Completed/s | Read p99, ms | CPU per operation, µs |
+| --- | --- | --- | --- | --- |
+| etcd 3.7.5, 3 nodes | 50,000 | 35,272; 47,647; 45,500 | 3,328; 572; 891 | 171.5; 150.1; 152.3 |
+| The same, used for the ratios | 80,000 | 43,131; 51,697; 48,463 | 6,828; 4,391; 5,203 | 150.9; 140.2; 144.0 |
+| immudb 1.12.6, 1 node | 7,000 | 6,702; 6,990; 6,923 | 374; 58; 101 | 606.2; 605.2; 641.2 |
+| The same, used for the ratios | 14,000 | 7,759; 7,616; 8,112 | 4,799; 5,005; 4,343 | 558.3; 574.5; 551.0 |
+| Tallyrod, 3 servers, HTTP | 64,000 | 63,267; 63,395; 63,405 | 243; 40; 29 | 43.7; 44.4; 43.5 |
+| Tallyrod, 3 servers, `stream` | 64,000 | 63,396; 63,537; 63,573 | 20; 199; 19 | 26.3; 25.4; 24.8 |
+| With aggregators and validators, HTTP | | | | 63.9; 64.9; 63.6 |
+| With aggregators and validators, `stream` | | | | 47.0; 45.9; 44.5 |
+
+| Times less CPU | Target | Each round; a miss is bold |
+| --- | --- | --- |
+| HTTP against etcd | 3 | 3.5; 3.2; 3.3 |
+| HTTP against immudb | 10 | 12.8; 12.9; 12.7 |
+| `stream` against etcd | 6 | **5.7**; **5.5**; **5.8** |
+| All nodes, `stream`, against etcd | 2 | 3.2; 3.1; 3.2 |
+| All nodes, HTTP, against etcd | 2 | 2.4; 2.2; 2.3 |
+
+Both peers are 5 to 14% more efficient at the higher rate, where they are saturated and their latency is queueing. A trial on a busier machine agreed: etcd 157.9, 147.6 and 142.5 µs at 50,000, 64,000 and 80,000/s,
+and immudb 535.5, 563.0 and 512.3 µs at 7,000, 10,000 and 14,000/s.
+
+**`stream` still misses its target, by 3 to 9%.** Against etcd at 50,000/s, the rate of the series at `2da4a9c`, it would be 6.5, 5.9 and 6.1 times (then 5.4, 5.9 and 5.3).
+The servers' own figures did not fall between the two series, and the peers' at the old rates rose by 7 to 32%, so the machine was probably slower.
+
+`BenchmarkVerifyRead` at the same commit: 113, 104 and 108 µs without a cache, and 9.3, 9.8 and 9.4 µs with every signature cached.
 
 ## The first side-by-side series
 
