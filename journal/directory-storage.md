@@ -158,3 +158,12 @@ hard links, and start from an initial state, because the entries of 100,000,000 
 so Pebble left up to 500 of them, 8 GB, in level 0, and the first writes made each replica rewrite them. A snapshot is sorted too. With
 `L0CompactionFileThreshold` at 64 they move down without being rewritten. After a sorted load of 4 GB, 0.5 GB of random writes caused 5.6 GB of compaction output before and 1.4 GB after.
 The first run signed all records, which took 7 minutes; the second signs the one in 100 that may be read.
+
+**At `6470612`**, one run of 9 minutes on 16 cores, with 28 GB of disk at its peak: `go test ./internal/server -run '^$' -bench Capacity -benchtime 1x -timeout 0 -keys 100000000`.
+
+| 100,000,000 keys | |
+| --- | --- |
+| Peak resident memory of the largest process, caches included | 221.2 bytes a key; 215.3 after a restart |
+| Database on disk | 225 bytes a key |
+| Loading the initial state | 323 s |
+| Until three replicas that start together serve; one after SIGKILL | 75 s; 25 s |
