@@ -60,3 +60,11 @@ scenarios, the comparison with etcd and immudb, and object storage.
 | A missing argument gave "accepts 1 arg(s), received 0" without naming it | A usage error shows the usage line |
 | The README promised the demo in under a minute. It took 25 s, but 96 s with the first build | It says "after the build" |
 | Two `load` shards of the smallest scenario completed 40% of their operations, on 2 cores shared with the devnet at a load average of 180. Every guarantee check passed | None. `simulate` completed all of that scenario on 2 cores at a load average near 100 |
+
+## The manual's commands on the final code
+
+The docs had 28,800 words besides the performance page, and were rewritten to about 17,700. At `6470612`, their command and code blocks were then extracted and run from a fresh clone with an
+empty build cache, pinned to 2 cores of a machine whose other jobs had a higher priority. Host names became loopback addresses, SeaweedFS stood in for S3, and the nodes ran without systemd.
+
+The demo took 24 s after a build of 117 s, and `go test ./...` took 5 min 50 s. Every block worked. `npm test` failed in one of four runs: in the test with one paused aggregator, the attestation
+went to the ledger, so the other three had not answered within 5 s. A full-load run had started on the same cores within those seconds, which is the likely cause but was not confirmed.
