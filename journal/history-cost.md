@@ -49,3 +49,29 @@ between 1.8 and 3.6 s, but this run cannot show it.
 
 The hash count does grow, with the logarithm of the log's size, as consistency proofs do. The 60 further hashes take about 10 µs per epoch, beside
 some 5 ms for the signatures of 115 transactions (both from unit costs), so I changed nothing.
+
+### At `6470612`
+
+The scenario with `duration: 32m`, and five copies of 20 s near its end, all on the same 8 cores of a shared 32-core VM at a load average of about 50. All six runs passed every check.
+The old devnet had about 130 to 140 times the history of the fresh ones. Each cell is old / fresh, per epoch:
+
+| Old epoch | Aggregators, CPU s | Validators, CPU s | Servers, CPU s | Ledger writes | Contract hashes |
+| --- | --- | --- | --- | --- | --- |
+| 388 | 2.47 / 2.47 | 1.49 / 1.43 | 3.04 / 2.86 | 119 / 114 | 377 / 293 |
+| 395 | 2.50 / 2.54 | 1.56 / 1.50 | 3.10 / 2.96 | 118 / 115 | 370 / 296 |
+| 402 | 2.53 / 2.62 | 1.62 / 1.55 | 3.03 / 2.86 | 114 / 120 | 361 / 313 |
+| 408 | 2.45 / 2.50 | 1.46 / 1.41 | 3.03 / 2.87 | 117 / 112 | 377 / 293 |
+| 415 | 2.47 / 2.47 | 1.56 / 1.45 | 3.04 / 2.91 | 122 / 114 | 387 / 293 |
+| Range | -3 to 0% | +4 to +7% | +4 to +6% | -5 to +8% | **+15 to +32%** |
+
+The same old run against its own first epochs, which ran beside other jobs than the later ones did:
+
+| Per epoch | Epochs 1 to 3 | 100 to 124 | 325 to 369 | 430 to 469 |
+| --- | --- | --- | --- | --- |
+| Aggregators, CPU s | 2.81 | 2.81 | 2.64 | 2.85 |
+| Validators, CPU s | 1.39 | 1.49 | **1.53** | **1.65** |
+| Servers, CPU s | 3.50 | 3.68 | 3.43 | 3.69 |
+| Ledger writes | 111 | 116 | 118 | 118 |
+| Contract hashes | 290 | 345 | 362 | 359 |
+
+The validators used more in all five pairs, so 4 to 7% is real growth; its cause was not profiled. Unpaired they rose by 10 and 19%.
