@@ -262,6 +262,7 @@ and immudb 535.5, 563.0 and 512.3 µs at 7,000, 10,000 and 14,000/s.
 
 **`stream` still misses its target, by 3 to 9%.** Against etcd at 50,000/s, the rate of the series at `2da4a9c`, it would be 6.5, 5.9 and 6.1 times (then 5.4, 5.9 and 5.3).
 The servers' own figures did not fall between the two series, and the peers' at the old rates rose by 7 to 32%, so the machine was probably slower.
+Alternating with the code before the three changes, 8 s each under this load over `stream`, the servers used 25.2, 25.4 and 25.6 µs against 27.1, 29.5 and 25.9: 1 to 14% less.
 
 `BenchmarkVerifyRead` at the same commit: 113, 104 and 108 µs without a cache, and 9.3, 9.8 and 9.4 µs with every signature cached.
 
