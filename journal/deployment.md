@@ -68,3 +68,26 @@ empty build cache, pinned to 2 cores of a machine whose other jobs had a higher 
 
 The demo took 24 s after a build of 117 s, and `go test ./...` took 5 min 50 s. Every block worked. `npm test` failed in one of four runs: in the test with one paused aggregator, the attestation
 went to the ledger, so the other three had not answered within 5 s. A full-load run had started on the same cores within those seconds, which is the likely cause but was not confirmed.
+
+`scenarios/long-history.yaml` passed every guarantee check on those cores but failed `completion`, with 98.3% of its operations, while full-load runs of a higher priority used the machine. It was not repeated.
+
+## Earlier timings of the commands, the gateway and the SDKs
+
+These ran against a devnet on the same AMD EPYC VM, on earlier builds. "Busy" means that other jobs kept the load average at 40 to 180.
+
+| Command | Method | Result |
+| --- | --- | --- |
+| `import`; `export` of 1,000,000 keys | one run, 8 idle cores, until `saved` | JSON Lines 62 s; 20 s. Tree 85 s; 85 s |
+| A new `mirror`; `migrate` with a current one | the same | 30 s; 33 s, and 15 s from the new nodes' start to the first read |
+| `import`; `export` of 32 values of 16 MiB | one run, 32 busy cores | 18 s; 6 s |
+| `publisher add --file --wait saved`, 10,000 | the same, 100 ms blocks | 8 s |
+| `get`, 64 bytes; 16 MiB | median (range) of 7 whole processes, 8 busy cores | 71 ms (58 to 80); 227 ms (177 to 331) |
+| `put`, 64 bytes; 16 MiB over a value of that size | the same; the second on 32 busy cores | 91 ms (59 to 108); 457 ms (414 to 621) |
+| Gateway, 64 bytes, `wrk -t1 -c1 -d1 --latency` | three runs, 8 busy cores | median 8 to 10 ms, p99 20 to 25 ms |
+| The same with `-t2 -c128 -d2` | the same | 3,550 to 4,900 requests/s, p99 53 to 133 ms |
+| Gateway, 16 MiB, cached, one connection | the same | median 22 to 29 ms, p99 37 to 234 ms |
+| `npm run benchmark`, Node.js 20: put; get | medians of three runs, 32 busy cores, plaintext | 64 bytes: 9 to 14; 6 to 13 ms. 16 MiB: 445 to 636; 79 to 129 ms |
+| The same in Chromium 156 | the same | 64 bytes: 15 to 23; 10 to 17 ms. 16 MiB: 477 to 734; 118 to 197 ms |
+| `go test ./internal/ledger/consensus -run AnyChange -v -bench .`: a record proof with 7 validators | `quorum`; `depth` | 904; 2,822 bytes. Verified in 233; 593 µs, or 10; 23 µs with cached signatures |
+
+Until a new ledger's first commitment is final, about 8 s, each client command takes 1 s longer.
