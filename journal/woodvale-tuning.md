@@ -241,3 +241,31 @@ The original run lost 52 core-seconds and had a 5.2 s boundary, so the host is t
 - **Expanded public keys for signatures that miss the cache** gained nothing with 2,000 signers: 39.7 to 41.1 µs against 35.6 to 39.5.
 - **The 10-minute client CPU did not fall** (125 against 124 µs, on different machines). System calls are 20% of it, SHA-256 10%, signatures 10% and the Go scheduler 8%; much of the rest is cache misses.
   A batched poller could save at most 11% by that profile, and was not built.
+
+## Final runs
+
+At `6470612`, one run each, in this order on one otherwise idle 32-core VM. **Its host was overloaded throughout** and withheld 5 to 39% of the machine, against 0.2% in the 10-minute run of `1acbd5d` above.
+Every role's CPU per operation was also at least a quarter higher. No run was repeated. The cheats were closer together, as in [full-load-runs.md](full-load-runs.md), and started at 10 s.
+
+| | 31, `quorum` | 7, `depth` | 31, `depth` | 7, `quorum` | `woodvale-cheats-forks`, 31, 325 s | `woodvale-cheats`, 7, 125 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Core-seconds withheld; of the machine | 8,843; 39% | 3,229; 15% | 2,042; 9% | 1,016; 5% | 1,058; 8% | 331; 6% |
+| Checks, of 14 | **`completion` fails**, 13 pass | all | all | all | all | all |
+| Completed | **22,708,113 of 38,400,000**; the rest were shed | all 38,400,000 | all | all | all 20,800,000 | all 8,000,000 |
+| Audited; the rest were abandoned | 22,608,555 | 38,307,788 | 38,312,143 | 38,305,216 | 20,679,139 | 7,883,409 |
+| Attestation to final conviction: one cheat, or p50; p99 of 100 | 6.65 s | 6.37 s | 6.58 s | 6.51 s | 12.81; 12.98 s | 6.49; 6.90 s |
+| Operation to final verdict, maximum | **75.7 s** | **72.0 s** | 52.4 s | 51.0 s | 59.5 s | 44.5 s |
+| Read p50; p99; p99.9, ms | 17,180; **37,447**; 37,984 | 31.7; **2,743**; 3,079 | 16.2; **847**; 2,751 | 11.9; **164**; 381 | 21.6; **2,525**; 2,726 | 17.8; **650**; 765 |
+| Write receipt p50; p99, ms | 215; **9,194** | 33.7; **275** | 18.9; **210** | 14.3; **115** | 25.0; **268** | 20.9; **203** |
+| Boundary: best; median; worst, s | **11.6; 17.0; 29.5** | **4.4; 10.1; 12.0** | **4.3; 5.7; 11.9** | **3.5; 4.5; 6.4** | **4.7; 5.0; 6.9** | **4.1; 4.7; 5.0** |
+| Attestations per boundary, none failed | 46,000 to 95,000 | 75,000 to 109,000 | 97,000 to 109,000 | 93,000 to 109,000 | 97,000 to 109,000 | 103,000 to 109,000 |
+| Write to `saved`, p99 | **18.9 s** | 13.4 s | 14.1 s | 14.1 s | 14.8 s | 8.7 s |
+| Ledger writes/s | 5.0 | 5.2 | 5.0 | 5.0 | 6.4 | 10.1 |
+| CPU per operation: servers; aggregators; validators; clients, µs | 107; 76; 39; 229 | 85; 50; 2.8; 177 | 80; 48; 15; 163 | 78; 45; 2.5; 159 | 71; 49; 17; 164 | 72; 49; 2.7; 166 |
+| Audited operations per second and core of the nodes | 4,491 | 7,273 | 6,992 | 7,938 | 7,265 | 7,977 |
+| Longest time without a read; a write, ms | 282; 401 | 87; 92 | 100; 132 | 80; 86 | 84; 156 | 95; 94 |
+| Proof per read; largest attestation, bytes | 1,865; **461** | 1,817; 365 | 1,797; 365 | 1,786; 365 | 1,816; 365 | 1,803; 363 |
+| Anonymous memory, GB | 23 | 25 | 27 | 25 | 26 | 21 |
+
+The other figures of the `1acbd5d` run (31, `quorum`): all 38,400,000 completed and 38,299,098 audited; conviction 6.29 s; verdict within 51.0 s; write p50 8.4 ms; median boundary 2.56 s; `saved` p99 13.0 s;
+4.9 ledger writes/s; 60, 35, 11 and 125 µs per operation; 9,347 audited per second and core; 1,767 bytes of proof; largest attestation 365 bytes. That build also logged Pebble's compactions.
