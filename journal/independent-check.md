@@ -237,3 +237,119 @@ confirm that fork. The run was not repeated. The restart also hit a boundary, wh
 
 The three wiped servers each loaded a snapshot that matched an audited root. In seed 9301 the wiped aggregator was ready 37 s after its start.
 These runs had no power loss, read replica, five voters, lying aggregator, withholding cheat or TypeScript client, and the script trusts the simulator's record.
+
+## The final check
+
+Another model that wrote none of the system checked it twice: while it could still be fixed, and then at commit `6470612`. Every run is listed.
+Each history went through the product's checks and through a new program that shares no code with them. That program reported each of nine violations planted in a copy of a small
+history: a stale read, a lost write, a forged value, an early `saved`, a changed verdict, a false conviction, a `consistent` epoch over a cheat, a missing conviction and a missing attestation.
+It also times the verdict of every attested operation, where G2 times only violations. That found one of the two bugs.
+
+Where a row says TypeScript, three writers and three readers of that SDK ran beside the load with durable stores, on six shared keys and the hottest key of the load.
+Their process was killed every 41 s, or lost power with its machine. Their operations went into the second program, and their attestations' counts were compared with their operations.
+
+### Promises
+
+| Promise | Source | Checked by |
+| --- | --- | --- |
+| A write is `saved` only under a commitment k blocks deep, and is then never lost. A receipted write is never silently dropped | Requirements, G1 | Both checkers |
+| An honest server gives no stale read, no unwritten value and no response that fails verification | G2, G3 | Both |
+| A stale read or reordering among attesting clients has a final verdict within 2 epochs, and no later epoch is `consistent` | Requirements, G2 | Both |
+| Evidence and verdicts verify offline | Requirements, README | `tallyrod verify` on every exported file |
+| An honest server is never convicted, and a fault of one server node causes no `unverified` epoch | Requirements, G3 | Both; the runs' `expect` |
+| A server that withholds its log or commitments gets `unverified`, not `convicted` | README, G2 | Both |
+| A final verdict never changes, and a conviction is permanent | Requirements, G4 | Both, over every validator's reports |
+| Orphaned transactions are posted again, with no client online | Requirements, G4 | The product's checker; the cheats on losing branches |
+| A client is online only for its operations and one attestation | Requirements, G5 | Coverage by both, the rate by the product's |
+| No verdict is guessed during a ledger outage | Requirements, G6 | Both |
+| Audit work does not grow, and fits the ledger's 200 writes/s | Requirements, G7 | The product's checker |
+| 3 voters tolerate one fault and 5 two; an empty or old disk catches up; a full disk loses nothing; service resumes after every node restarts | [nodes.md](../docs/nodes.md) | Completion and the checks above, under those faults |
+| One faulty aggregator of four changes no verdict and keeps G2's deadline | README, A4 | Both, with a lying or omitting aggregator |
+| An SDK's outbox and session outlast a crash | The SDK pages | TypeScript only; the simulated Go clients have no store |
+
+Not checked here: the gateway, mirror, import, migration, object storage, replacement of nodes, browsers, and the refusals in [limits.md](../docs/limits.md).
+Both checkers trust the load generator's record.
+
+### Power loss on separate machines, commit 70b15c5
+
+Fifteen VMs: 5 servers (4 cores each), 4 aggregators (2), 7 validators on 4 machines (1) and 2 load shards (8), at 64,000 operations/s over `stream`, with TypeScript.
+A power loss killed a machine's processes and dropped its unsynced writes. They were started again 3 or 4 s later. Each run had three 6-block forks.
+
+| | Seed 11201 | Seed 11202 |
+| --- | --- | --- |
+| Servers; load | 3 voters and 2 read replicas; 225 s | 5 voters, disks limited to 3,000 operations/s; 170 s |
+| Power losses, in order | Each voter, a read replica, all servers, 2 aggregators in turn, all aggregators, 2 validator machines in turn, all validators, every node twice | Each voter, all servers, 2 aggregators in turn, every node, all aggregators |
+| Stale reads, 1 s apart across the last power loss | 8, all convicted within 14.7 s | 8, all within 6.9 s |
+| Completed | 99.6% of 14,400,000 | 98.9% of 10,880,000 |
+| Saved writes, with the preload; lost | 1,903,985; 0 | 1,683,628; 0 |
+| Operation to verdict, maximum | 58.5 s | 52.5 s |
+| Longest time without an operation | 10.9 s | 12.1 s |
+| Violations | none | none |
+
+A server with 1,000,000 keys took 4 to 7 s after a power loss before it listened, which is most of those gaps.
+
+### The first pass, on one shared machine
+
+| Seed, commit | Operations/s | Schedule | Result |
+| --- | --- | --- | --- |
+| 11101, `70b15c5` | 64,000 | 5 voters and 2 read replicas, six kinds of fault on two at a time, a lying aggregator | **Bug 1.** `faults` failed too: a cluster cannot restart while a cheat replaces an aggregator. Validation now refuses that schedule |
+| 11102, `05d6931` | 6,400 | 3 read replicas, an omitting aggregator, a withheld log, 5 faults, TypeScript | Passed, but see below |
+| 11103, `05d6931` | 3,200 | 5 voters, `depth`, withheld commitments, 6 faults with a restart of every node, TypeScript | The same |
+| 11104, `05d6931` | 3,200 | 3 read replicas, a lying aggregator, 24 cheats, 5 faults, TypeScript | The product's checks passed. **Bug 2** |
+| 11105, `05d6931` | 640 | A lying aggregator, a 1 s pause at the end, TypeScript | Bug 2 again: 75.5 s. At `90be3eb`, with the fix: 45.5 s |
+| 11106, `99b9e3d` | 64,000 | 2 read replicas, 10 faults with a kill of three servers and a restart of every node, 10 stale reads, TypeScript | Passed |
+| 11107, `8631dfc` | 3,200 | Empty disks on two of three voters at once, four times | Passed, which timing decides: the third may lack the last signed batch. A5 now says so |
+| 11108, `8631dfc` | 3,200 | `depth`, with a partition of 3 of 7 validators for 15 s among other faults and cheats | **The two sides reported one verdict in different blocks.** The minority halted with its alarm, which ended the run. Such a fork is deeper than k, outside A3 |
+| The same in `quorum` mode | 3,200 | The whole schedule: also an outage, a flood, 2 and then 4 aggregators killed, 9 cheats, TypeScript | Passed, through a reorganization of 14 blocks |
+| 11111, `90be3eb` | 10,000 | 7,000 writes/s with values up to 1 MiB, 3 read replicas, 5 faults of the leader | Passed |
+
+In 11102 and 11103 the second program reported six TypeScript keys as not read back. Its driver had waited for `saved`, which withholding prevents, until the cluster stopped; those keys
+are unchecked there. Four small runs only tested the scripts, and passed.
+
+| Bug | Cause | Fix |
+| --- | --- | --- |
+| 1. With one slow aggregator a boundary took 34 and 38 s, and a verdict up to 107 s | Three deliveries in four kept it in their quorum and waited up to 1.7 s, because it still answered other calls. A process with a bounded number of deliveries in flight then managed 3,000 a second | `361a869`: a slow aggregator becomes the spare |
+| 2. One lying aggregator delayed the covering verdict to 76 s, past G2's two epochs | An acknowledgment one epoch above the median was accepted, and set the covering epoch | `6669f55`: both SDKs replace any above the median |
+
+The changed TypeScript test of a full outbox (`2d0afff`) was read and accepted: it holds the ledger's final state still while the audit is down, and keeps every assertion.
+
+### The second pass, commit 6470612
+
+One 32-core VM at 64,000 operations/s, once per seed, with the default tick and no priority. Another job used about 3 cores during the first two runs.
+Compressing the history and checking the previous run, at low priority, also took CPU. So the latencies are not those of an idle machine.
+
+| Seed | Load | Schedule |
+| --- | --- | --- |
+| 12101 | 660 s, 31 validators, HTTP | `woodvale-faults.yaml` unchanged: 26 faults. The TypeScript driver misread the duration and sent no traffic |
+| 12103 | 315 s, 31 validators, HTTP | `woodvale-cheats-forks.yaml` with a fork every 15 s: 100 cheats in 20 forks of 6 blocks |
+| 12104 | 130 s, `stream`, 5 voters and a read replica, retention 10 s | A lying aggregator throughout; kill, empty disk, partition, pause and full disk on two servers at a time; 2 forks; then 18 cheats of 9 kinds, with a kill of the leader and of 2 validators; TypeScript |
+| 12105 | 130 s, `stream`, `depth`, retention 10 s | Seed 9303's schedule, with its last fork at 98 s so that it ends before the restart of every node; TypeScript |
+| 12106 | 90 s, `stream`, 3 read replicas, 7,000 of the operations/s writes, values up to 1 MiB | An omitting aggregator throughout; two kills, a partition, an empty disk and a pause of the leader; the log withheld from 68 s; TypeScript |
+| 12102 | 125 s, HTTP | `woodvale-cheats.yaml` with one cheat a second: 100 cheats |
+
+| | 12101 | 12103 | 12104 | 12105 | 12106 | 12102 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Completed, all that were offered | 42,240,000 | 20,160,000 | 8,320,000 | 8,320,000 | 5,760,000 | 8,000,000 |
+| Saved writes, with the preload; none lost | 3,642,000 | 2,262,160 | 1,523,769 | 1,523,667 | 1,472,860 | 1,502,160 |
+| Epochs `consistent`; `convicted`; `unverified` | 23; 0; 0 | 0; 10; 0 | 3; 2; 0 | 5; 0; 0 | 3; 0; 3 | 0; 5; 0 |
+| Cheats convicted | | 100 of 100 | 18 of 18 | | | 100 of 100 |
+| Attestation to conviction, p99, s | | 12.99 | 8.5 | | | 6.73 |
+| Write to `saved`, p99, s | 23.3 | 15.0 | 12.0 | 15.2 | 9.1 | 8.6 |
+| Operation to verdict, maximum, s | 49.5 | 56.5 | 48.0 | 52.0 | **74.4** | 44.5 |
+| Longest time without an operation, s | 7.8 | 0.19 | 0.61 | 7.3 | 0.68 | 0.03 |
+| Read p50; p99, ms | 11.0; 7,583 | 11.1; 104 | 9.9; 403 | 9.8; 6,728 | 11.6; 477 | 8.7; 38 |
+| Write receipt p99, ms | 4,412 | 88 | 394 | 6,879 | 515 | 41 |
+| Slowest boundary, s | 6.0 | 4.1 | 2.8 | 2.6 | **26.1** | 2.2 |
+| Ledger writes/s | 17.0 | 6.2 | 5.8 | 5.1 | 4.7 | 10.0 |
+
+Every check of the product passed, the second program found no violation, and `tallyrod verify` accepted every file. Each of the 218 convictions names a key.
+
+In seed 12106, 155,067 operations got their `unverified` verdict after more than two epochs. Once the log was withheld, each acknowledgment took about 280 ms, because an aggregator waits 250 ms
+for an unknown view. The generator has 960 attestations in flight, so the boundary overran its window. Separate clients share no such limit, but a process with many identities can meet one.
+The withholding itself had its final `unverified` verdict after 31 s. This is not fixed.
+
+All 21 files of `scenarios/cheats/` passed both checkers with seeds 12201 to 12221. The deterministic simulator passed seeds 12,000,000 to 12,019,999; a first attempt at that batch
+hit a time limit of 240 s before it printed a result.
+
+**Power loss was not repeated at `6470612`.** Since `70b15c5` the Raft log is written with direct I/O (`f6f0e74`) and Pebble's manifest is synced differently (`4944b55`).
+Both had kills and full disks in this pass, but a kill keeps the page cache and so does not test their syncs.
