@@ -269,3 +269,26 @@ Every role's CPU per operation was also at least a quarter higher. No run was re
 
 The other figures of the `1acbd5d` run (31, `quorum`): all 38,400,000 completed and 38,299,098 audited; conviction 6.29 s; verdict within 51.0 s; write p50 8.4 ms; median boundary 2.56 s; `saved` p99 13.0 s;
 4.9 ledger writes/s; 60, 35, 11 and 125 µs per operation; 9,347 audited per second and core; 1,767 bytes of proof; largest attestation 365 bytes. That build also logged Pebble's compactions.
+
+### On a quiet host
+
+A second VM ran `1acbd5d` and `6470612` once each, with `woodvale.yaml` cut to 62 s (31 validators, `quorum`), to tell the host from a regression. It shows no regression.
+Then it ran `woodvale-leader-kill.yaml` at its full length, which has the default tick and no priority. Every check passed.
+
+| | `1acbd5d`, 62 s | `6470612`, 62 s | `6470612`, 3 kills of the leader in 180 s |
+| --- | --- | --- | --- |
+| Core-seconds withheld | 32 | 14 | 32 |
+| Completed; audited | all 3,968,000; 3,862,651 | all; 3,877,791 | all 11,520,000; 11,409,368 |
+| Attestation to final conviction | 6.04 s | 6.30 s | no conviction |
+| Operation to final verdict, maximum | 49.5 s | 47.0 s | 45.5 s |
+| Read p50; p99; p99.9, ms | 7.5; **23.8**; 59 | 7.4; 19.5; 32 | 11.1; **402**; 633 |
+| Write receipt p50; p99, ms | 8.7; 25.9 | 8.7; 22.4 | 13.3; **147** |
+| Boundaries of 102,000 to 109,000, s | **3.40**; 2.65 | **3.02**; 2.73 | six, 2.26 to 2.89 |
+| Write to `saved`, p99 | 13.3 s | 13.5 s | 8.6 s |
+| Longest time without a read; a write, ms | 49; 49 | 28; 31 | 630; 634 |
+| Ledger writes/s | 4.9 | 4.9 | 5.2 |
+| CPU per operation: servers; aggregators; validators; clients, µs | 59; 43; 11; 130 | 58; 37; 11; 132 | 53; 37; 1.6; 124 |
+| Audited operations per second and core of the nodes | 8,591 | 9,246 | 10,856 |
+| Proof per read; largest attestation, bytes | 1,755; 363 | 1,754; 363 | 1,790; 363 |
+
+The read target holds only on a quiet host, and with almost no margin. A run's first boundary usually exceeds 3 s; each time the host stole at least a core just then.
