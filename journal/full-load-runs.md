@@ -1,6 +1,6 @@
 # Cheats and faults at full load
 
-The figures are in [docs/performance.md](../docs/performance.md#cheats-and-faults-at-full-load); they are of commit `e1dbe4d`.
+These runs are of commit `e1dbe4d`; [docs/performance.md](../docs/performance.md#cheats-and-faults-at-full-load) has the current figures.
 
 ## A run that was abandoned
 

@@ -162,3 +162,33 @@ the removal probably costs real capacity; two runs do not separate that from the
 post when aggregators are late, which is the likely source of the validators' CPU and of 29.7 ledger writes/s.
 
 The stale read was convicted, but its evidence had version 1 on both sides, so the `cheats` check failed. The guess, not confirmed, is that `differenceTimeoutMillis` expired before the lagging replay reached the revocation.
+
+## The leader's uplink
+
+I had blamed the collapse above on CPU. The samples of that run say otherwise: 7 of 12 replicas lagged by 1 to 3 s while they were 80% idle, and each received 8 MB/s. The leader sent 287 MB/s, most of it
+responses, over about 39 connections, so 8 MB/s was one connection's fair share. The writes needed 13 MB/s. Lagging replicas lost their relay and their clients, and both went to the leader.
+
+One machine reproduces it with a network namespace per node and each server's uplink shaped to 400 Mbit/s: 12 replicas, 20 shards, values of 4 KiB, 42,000 reads and 600 writes a second, and
+from 5 to 10 s 1.5 times the reads and twice the writes. The first three rows alternated while other jobs kept the load average at up to 80. Each row adds to those above it.
+
+| Build | Operations/s from 30 to 35 s |
+| --- | --- |
+| Before | 0; 0; 0 |
+| A window of 2 MiB of unapplied writes on the leader, which also drops copies; a write's hedge delay follows the write latency | 2,781; 13,640; 90 |
+| A leader with 5 peers and heavy writes refuses requests, decided every 250 ms | 41,471; 42,604; 22,994 |
+| The refusal lasts 2 s. One run, at a higher scheduling priority, so not comparable | 42,606, with a p99 of 34 ms |
+
+In the third run of the third row, the leader took requests again in the gaps between its batches; hence the last row. A preload of 10,000 such values separates the first two changes, in one run each:
+it made no progress before, took 52.7 s with the window, and 32.6 s with the hedge delay too. The uplink would allow about 10 s.
+
+Three servers collapse as well, and have no peers to spare. With 16,000 reads a second, doubled for 5 s, and one run each, these are the operations/s from 20 to 35 s:
+
+| Build | Operations/s | Decision |
+| --- | --- | --- |
+| The changes above | 1,951 to 3,390 | |
+| A leader whose writes take over 250 ms to commit admits 1,024 keys | 13,319 to 14,217, with the uplinks 90% full. The backlog does not drain | Kept |
+| A stream that has been sending for 250 ms refuses further reads | 13,059 to 14,668 | Dropped |
+
+On separate machines, with the changes of [aggregator-overload.md](aggregator-overload.md) too, a trial with 2,000,000 keys (95 s, unchecked) and then the full scenario at `6470612` both carried the load.
+The leader sent 90 MB/s in the trial. These runs do not separate the changes from each other or from the machines. In the full run the stale read was checked by the shard that served it;
+the merged history showed no violation for G2 to time, and I did not establish why.
