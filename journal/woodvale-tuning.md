@@ -292,3 +292,8 @@ Then it ran `woodvale-leader-kill.yaml` at its full length, which has the defaul
 | Proof per read; largest attestation, bytes | 1,755; 363 | 1,754; 363 | 1,790; 363 |
 
 The read target holds only on a quiet host, and with almost no margin. A run's first boundary usually exceeds 3 s; each time the host stole at least a core just then.
+
+### One more full run
+
+After the run that failed `completion`, the same configuration (`6470612`, 31 validators, `quorum`, 10 minutes) ran once on another otherwise idle VM, whose host withheld 9% of the CPU time.
+Every check passed. The read p99 was 97.5 ms and p99.9 315 ms, the write p99 77.6 ms, and 15 of 19 boundaries took over 3 s, the slowest 5.85 s.
