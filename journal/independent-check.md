@@ -353,3 +353,12 @@ hit a time limit of 240 s before it printed a result.
 
 **Power loss was not repeated at `6470612`.** Since `70b15c5` the Raft log is written with direct I/O (`f6f0e74`) and Pebble's manifest is synced differently (`4944b55`).
 Both had kills and full disks in this pass, but a kill keeps the page cache and so does not test their syncs.
+
+## Power loss at `6470612`
+
+A second checker ran the prepared schedule once (seed 12301), because the Raft log had moved to direct I/O: 15 machines, 3 voters, 2 read replicas, 4 aggregators, 7 validators, 2 shards and
+TypeScript clients, at 64,000 operations/s for 230 s with three forks of 6 blocks. Power was cut on each server, all servers, two aggregators singly, all aggregators, two validator machines singly,
+all validators, and twice on every node within 1.8 s. Before the check, the recorded fault windows were moved 1 s earlier and the second read replica's was added.
+
+Neither program reported a failure. Of 14,720,000 operations, 14,546,635 completed, 127,341 were shed and 46,024 had an unknown outcome; `completion` is not checked for shards. None of 1,923,504 saved writes
+was lost. All 8 cheats were convicted within 13.8 s, and all 20 exported files verified. The longest gap was 11.8 s and the slowest verdict 55.0 s.
