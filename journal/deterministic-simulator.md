@@ -122,3 +122,8 @@ Seeds 0 to 99,999 at commit `4bd7848`, after both fixes: **0 violations**. Twent
 
 The runtimes around the cores (`rpc.Client.Follow`, `directory.Store`, the aggregator's intake, the SDK's delivery) are modelled, so a bug in them is out of reach. So are Raft, several aggregator
 groups, successor logs, log pruning and snapshots, the limit on open views, full blocks, leaders that sign blocks for past slots, and the 2-epoch bound of G2.
+
+## A mutant that stopped being caught
+
+Once aggregators deferred an overdue report for 4 epochs while their peers hold the log, none of 300 seeds caught `overdue_quorum`: its directed schedule isolated an aggregator for only 4 epochs.
+The isolation now lasts 14, and seed 48 catches it. The change has had no second review.
