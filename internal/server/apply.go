@@ -28,7 +28,7 @@ func (r *replica) Apply(index uint64, proposal, metadata []byte) error {
 	if err != nil {
 		return err
 	}
-	tick := &appliedTick{rootReport: rootReport{index, sequenced.Head}, deadline: time.Now().Add(requestTimeout + getTransferTime(len(proposal)))}
+	tick := &appliedTick{rootReport: rootReport{index, sequenced.Head}, deadline: time.Now().Add(getRequestTimeout(len(proposal)))}
 	r.signer.report(tick.rootReport)
 	if len(sequenced.Results) < directory.MinPipelinedWrites {
 		return r.completeTick(tick, claimed, readsTree, sequenced)

@@ -105,6 +105,11 @@ func getTransferTime(byteCount int) time.Duration {
 	return time.Duration(byteCount) * time.Second / transferBytesPerSecond
 }
 
+// getRequestTimeout returns requestTimeout, extended for byteCount bytes of data.
+func getRequestTimeout(byteCount int) time.Duration {
+	return requestTimeout + getTransferTime(byteCount)
+}
+
 // claim removes and returns the pending submission that header names, or nil.
 func (s *sequencer) claim(header submissionHeader) *pendingSubmission {
 	if header.Origin != s.replica.key {
@@ -169,7 +174,7 @@ func (s *sequencer) sendToPeer(key protocol.PublicKey, route string, encoded []b
 		}
 	default:
 		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), requestTimeout+getTransferTime(len(encoded)))
+			ctx, cancel := context.WithTimeout(context.Background(), getRequestTimeout(len(encoded)))
 			defer cancel()
 			if _, err := peer.Call(ctx, route, encoded); err != nil {
 				onFailure()
@@ -238,7 +243,7 @@ func (s *sequencer) collectOverdue(now time.Time, hasNewLeader bool) (due, expir
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for sequence, pending := range s.pending {
-		if age := now.Sub(pending.submitTime); age > requestTimeout+getTransferTime(len(pending.encoded)) {
+		if age := now.Sub(pending.submitTime); age > getRequestTimeout(len(pending.encoded)) {
 			delete(s.pending, sequence)
 			expired = append(expired, pending)
 		} else if hasNewLeader || now.After(pending.resendTime) && !s.isProbablyQueued(pending, age) {

@@ -76,7 +76,7 @@ func (w *proposalWindow) admit(now time.Time, arrivals [][]byte) (admitted [][]b
 		return true
 	})
 	if admittedBytes > 0 {
-		w.unapplied = append(w.unapplied, unappliedWrites{admittedBytes, now, now.Add(requestTimeout + getTransferTime(admittedBytes))})
+		w.unapplied = append(w.unapplied, unappliedWrites{admittedBytes, now, now.Add(getRequestTimeout(admittedBytes))})
 	}
 	return admitted, droppedBytes
 }
@@ -90,7 +90,7 @@ func (w *proposalWindow) addFingerprint(now time.Time, encoded []byte) bool {
 	if w.known == nil {
 		w.known = map[uint64]bool{}
 	}
-	w.known[fingerprint], w.recent = true, append(w.recent, recentSubmission{fingerprint, now.Add(requestTimeout + getTransferTime(len(encoded)))})
+	w.known[fingerprint], w.recent = true, append(w.recent, recentSubmission{fingerprint, now.Add(getRequestTimeout(len(encoded)))})
 	return true
 }
 
