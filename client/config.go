@@ -6,8 +6,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/tallyrod/tallyrod/internal/keyfile"
-	"github.com/tallyrod/tallyrod/internal/yamlfile"
+	"github.com/tallyrod/tallyrod/internal/platform/keyfile"
+	"github.com/tallyrod/tallyrod/internal/platform/yamlfile"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

@@ -6,8 +6,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/tallyrod/tallyrod/internal/keyfile"
-	"github.com/tallyrod/tallyrod/internal/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/platform/keyfile"
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 )
 
 // startExampleCluster stands in for "tallyrod devnet": it starts a cluster and

@@ -3,7 +3,7 @@ package client
 import (
 	"testing"
 
-	"github.com/tallyrod/tallyrod/internal/formattest"
+	"github.com/tallyrod/tallyrod/internal/simulation/formattest"
 )
 
 func TestFormatsMatchTheirFixture(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"go.etcd.io/bbolt"
 	bbolterrors "go.etcd.io/bbolt/errors"
 
-	"github.com/tallyrod/tallyrod/internal/durable"
+	"github.com/tallyrod/tallyrod/internal/platform/durable"
 )
 
 const (

@@ -3,7 +3,7 @@ package protocol_test
 import (
 	"testing"
 
-	"github.com/tallyrod/tallyrod/internal/formattest"
+	"github.com/tallyrod/tallyrod/internal/simulation/formattest"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

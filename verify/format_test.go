@@ -3,7 +3,7 @@ package verify_test
 import (
 	"testing"
 
-	"github.com/tallyrod/tallyrod/internal/formattest"
+	"github.com/tallyrod/tallyrod/internal/simulation/formattest"
 	"github.com/tallyrod/tallyrod/verify"
 )
 

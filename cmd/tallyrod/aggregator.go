@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator"
-	"github.com/tallyrod/tallyrod/internal/deployment"
+	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 )
 
 func init() { registerCommand(groupDeployment, newAggregatorCommand) }

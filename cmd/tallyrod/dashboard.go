@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyrod/tallyrod/internal/dashboard"
-	"github.com/tallyrod/tallyrod/internal/webserver"
+	"github.com/tallyrod/tallyrod/internal/operations/dashboard"
+	"github.com/tallyrod/tallyrod/internal/platform/webserver"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyrod/tallyrod/internal/deployment"
+	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/simulation"
 	"github.com/tallyrod/tallyrod/internal/simulation/check"
 	"github.com/tallyrod/tallyrod/internal/simulation/report"

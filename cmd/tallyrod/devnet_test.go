@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tallyrod/tallyrod/internal/testutil"
-	"github.com/tallyrod/tallyrod/internal/verdicts"
+	"github.com/tallyrod/tallyrod/internal/operations/verdicts"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
 const smallDevnetFlags = "--validators 4 --block-interval 50ms"

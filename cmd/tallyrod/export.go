@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyrod/tallyrod/client"
-	"github.com/tallyrod/tallyrod/internal/mirror"
-	"github.com/tallyrod/tallyrod/internal/transfer"
+	"github.com/tallyrod/tallyrod/internal/operations/mirror"
+	"github.com/tallyrod/tallyrod/internal/operations/transfer"
 )
 
 func init() { registerCommand(groupClient, newExportCommand) }

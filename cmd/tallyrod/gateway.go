@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyrod/tallyrod/client"
-	"github.com/tallyrod/tallyrod/internal/gateway"
-	"github.com/tallyrod/tallyrod/internal/webserver"
+	"github.com/tallyrod/tallyrod/internal/operations/gateway"
+	"github.com/tallyrod/tallyrod/internal/platform/webserver"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/tallyrod/tallyrod/client"
-	"github.com/tallyrod/tallyrod/internal/transfer"
+	"github.com/tallyrod/tallyrod/internal/operations/transfer"
 )
 
 func init() { registerCommand(groupClient, newImportCommand) }

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyrod/tallyrod/client"
-	"github.com/tallyrod/tallyrod/internal/transfer"
+	"github.com/tallyrod/tallyrod/internal/operations/transfer"
 )
 
 func (c *ownerCluster) writeLines(name string, values map[string]string) {

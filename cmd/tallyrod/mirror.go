@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyrod/tallyrod/client"
-	"github.com/tallyrod/tallyrod/internal/mirror"
+	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 )
 
 func init() { registerCommand(groupDeployment, newMirrorCommand) }

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/verdicts"
+	"github.com/tallyrod/tallyrod/internal/operations/verdicts"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
-	"github.com/tallyrod/tallyrod/internal/verdicts"
+	"github.com/tallyrod/tallyrod/internal/operations/verdicts"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

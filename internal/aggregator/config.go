@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/node"
+	"github.com/tallyrod/tallyrod/internal/platform/node"
 )
 
 // Config is the content of an aggregator's YAML file. Only the fields of

@@ -5,7 +5,7 @@ import (
 	"log/slog"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
-	"github.com/tallyrod/tallyrod/internal/kvstore"
+	"github.com/tallyrod/tallyrod/internal/platform/kvstore"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/wait"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
-	"github.com/tallyrod/tallyrod/internal/kvstore"
+	"github.com/tallyrod/tallyrod/internal/platform/kvstore"
 )
 
 const maxRetentionInterval = time.Minute

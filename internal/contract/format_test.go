@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
-	"github.com/tallyrod/tallyrod/internal/formattest"
+	"github.com/tallyrod/tallyrod/internal/simulation/formattest"
 )
 
 func TestFormatsMatchTheirFixture(t *testing.T) {

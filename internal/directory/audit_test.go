@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/directory/trie"
-	"github.com/tallyrod/tallyrod/internal/testutil"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyrod/tallyrod/internal/formattest"
-	"github.com/tallyrod/tallyrod/internal/testutil"
+	"github.com/tallyrod/tallyrod/internal/simulation/formattest"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

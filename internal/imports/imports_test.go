@@ -7,15 +7,15 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallyrod/tallyrod/internal/testutil"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
 const modulePrefix = "github.com/tallyrod/tallyrod/"
 
 var (
-	inputOutput  = []string{"os", "net/http", "syscall", "log/slog", "internal/transport", "internal/node", "internal/durable", "internal/wait"}
-	nodeOnly     = []string{"github.com/cockroachdb/pebble", "github.com/prometheus", "go.etcd.io/raft", "internal/node", "internal/directory"}
-	testingTools = []string{"testing", "internal/simulation", "internal/devnet", "internal/formattest", "internal/protocoltest", "internal/testutil", "internal/ledger/ledgertest"}
+	inputOutput  = []string{"os", "net/http", "syscall", "log/slog", "internal/transport", "internal/platform/node", "internal/platform/durable", "internal/platform/wait"}
+	nodeOnly     = []string{"github.com/cockroachdb/pebble", "github.com/prometheus", "go.etcd.io/raft", "internal/platform/node", "internal/directory"}
+	testingTools = []string{"testing", "internal/simulation", "internal/ledger/ledgertest"}
 )
 
 // rules forbid each package to import a path or any path below it, directly or through other packages of this module.
@@ -33,7 +33,7 @@ var rules = []struct {
 	{"SDK links no node", []string{"client"}, nodeOnly},
 	{
 		"production code cannot cheat",
-		[]string{"client", "verify", "internal/ledger", "internal/server", "internal/aggregator", "internal/deployment", "internal/migration", "internal/transfer"},
+		[]string{"client", "verify", "internal/ledger", "internal/server", "internal/aggregator", "internal/operations/deployment", "internal/operations/migration", "internal/operations/transfer"},
 		testingTools,
 	},
 	{"server and aggregator are independent", []string{"internal/server"}, []string{"internal/aggregator", "client"}},

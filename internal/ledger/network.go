@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/consensus"
-	"github.com/tallyrod/tallyrod/internal/node"
+	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"

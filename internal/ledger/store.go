@@ -1,8 +1,8 @@
 package ledger
 
 import (
-	"github.com/tallyrod/tallyrod/internal/kvstore"
 	"github.com/tallyrod/tallyrod/internal/ledger/consensus"
+	"github.com/tallyrod/tallyrod/internal/platform/kvstore"
 )
 
 // store is a consensus.Storage.

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/poster"
-	"github.com/tallyrod/tallyrod/internal/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

@@ -3,7 +3,7 @@ package server
 import (
 	"testing"
 
-	"github.com/tallyrod/tallyrod/internal/formattest"
+	"github.com/tallyrod/tallyrod/internal/simulation/formattest"
 )
 
 func TestFormatsMatchTheirFixture(t *testing.T) {

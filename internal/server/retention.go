@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
-	"github.com/tallyrod/tallyrod/internal/wait"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
 )
 
 // enforceRetention deletes the entries and superseded values that are older

@@ -11,12 +11,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/deployment"
-	"github.com/tallyrod/tallyrod/internal/devnet"
+	"github.com/tallyrod/tallyrod/internal/operations/deployment"
+	"github.com/tallyrod/tallyrod/internal/operations/verdicts"
 	"github.com/tallyrod/tallyrod/internal/simulation/check"
+	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
 	"github.com/tallyrod/tallyrod/internal/simulation/history"
 	"github.com/tallyrod/tallyrod/internal/simulation/report"
-	"github.com/tallyrod/tallyrod/internal/verdicts"
 	"github.com/tallyrod/tallyrod/verify"
 )
 

@@ -3,7 +3,7 @@ package audit
 import (
 	"testing"
 
-	"github.com/tallyrod/tallyrod/internal/formattest"
+	"github.com/tallyrod/tallyrod/internal/simulation/formattest"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

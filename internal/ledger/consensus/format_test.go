@@ -3,8 +3,8 @@ package consensus
 import (
 	"testing"
 
-	"github.com/tallyrod/tallyrod/internal/formattest"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/internal/simulation/formattest"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

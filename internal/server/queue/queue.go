@@ -5,7 +5,7 @@ import (
 	"context"
 	"sync"
 
-	"github.com/tallyrod/tallyrod/internal/wait"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
 )
 
 // Queue is a first-in, first-out list whose Add never blocks. It has no limit

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/deployment"
-	"github.com/tallyrod/tallyrod/internal/node"
+	"github.com/tallyrod/tallyrod/internal/operations/deployment"
+	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

@@ -14,7 +14,7 @@ import (
 	"github.com/goccy/go-yaml/token"
 
 	"github.com/tallyrod/tallyrod/client"
-	"github.com/tallyrod/tallyrod/internal/yamlfile"
+	"github.com/tallyrod/tallyrod/internal/platform/yamlfile"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/deployment"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

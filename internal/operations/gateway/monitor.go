@@ -1,0 +1,128 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/platform/node"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
+)
+
+const (
+	// checkIntervalBlocks is how often the gateway looks for a conviction, with or without requests.
+	checkIntervalBlocks = 2
+	checkTimeout        = 2 * time.Second
+)
+
+// Monitor watches the audit for a gateway, and serves its metrics, health and readiness.
+type Monitor struct {
+	logger   *slog.Logger
+	registry *prometheus.Registry
+	factory  promauto.Factory
+
+	attestations prometheus.Counter
+	violation    prometheus.Gauge
+	// unattestedSince is the time, in Unix nanoseconds, of the first read after the last attestation, or 0.
+	unattestedSince atomic.Int64
+	// CheckAudit logs only changes of these.
+	isAuditUnknown, isClosed bool
+}
+
+// NewMonitor returns a monitor whose NoteAttestation belongs in client.Options.OnAttestation.
+func NewMonitor(logger *slog.Logger) *Monitor {
+	m := &Monitor{logger: logger, registry: node.NewRegistry("gateway")}
+	m.factory = promauto.With(prometheus.WrapRegistererWithPrefix("tallyrod_gateway_", m.registry))
+	m.attestations = m.factory.NewCounter(prometheus.CounterOpts{Name: "attestations_total", Help: "Attestations handed over."})
+	m.violation = m.factory.NewGauge(prometheus.GaugeOpts{Name: "violation", Help: "1 while the gateway fails closed."})
+	m.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "unattested_age_seconds", Help: "Time since the first answer after the last attestation; 0 if there is none."},
+		func() float64 {
+			if since := m.unattestedSince.Load(); since != 0 {
+				return time.Since(time.Unix(0, since)).Seconds()
+			}
+			return 0
+		})
+	return m
+}
+
+// NoteAttestation counts an attestation.
+func (m *Monitor) NoteAttestation(client.AttestationResult) {
+	m.attestations.Inc()
+	m.unattestedSince.Store(0)
+}
+
+// Instrument returns handler with request metrics. Call it once.
+func (m *Monitor) Instrument(handler http.Handler) http.Handler {
+	requests := m.factory.NewCounterVec(prometheus.CounterOpts{Name: "requests_total", Help: "Responses by HTTP status."}, []string{"code"})
+	for _, code := range []string{"200", "404", "502", "503"} {
+		requests.WithLabelValues(code)
+	}
+	duration := m.factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "response_duration_seconds", Help: "Time until the response header.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
+	}, nil)
+	return promhttp.InstrumentHandlerCounter(requests, promhttp.InstrumentHandlerTimeToWriteHeader(duration, handler))
+}
+
+// ObserveReads returns reader, which starts the age of unattested reads with each verified one.
+func (m *Monitor) ObserveReads(reader Client) Client { return observedClient{reader, m} }
+
+type observedClient struct {
+	reader  Client
+	monitor *Monitor
+}
+
+func (c observedClient) GetIfChanged(ctx context.Context, key string, knownVersion uint64) (client.Item, error) {
+	item, err := c.reader.GetIfChanged(ctx, key, knownVersion)
+	if err == nil {
+		c.monitor.unattestedSince.CompareAndSwap(0, time.Now().UnixNano())
+	}
+	return item, err
+}
+
+// CheckAudit fetches the final state of the audit, from which c learns of a
+// conviction or a successor log. While nobody answers, the gateway keeps serving.
+func (m *Monitor) CheckAudit(ctx context.Context, c *client.Client) {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	_, err := c.Network().GetProgress(ctx)
+	if isUnknown := err != nil && !errors.Is(ctx.Err(), context.Canceled); isUnknown != m.isAuditUnknown {
+		if m.isAuditUnknown = isUnknown; isUnknown {
+			m.logger.Warn("the state of the audit is unknown", "error", err)
+		}
+	}
+	switch violation := c.CheckViolation(); {
+	case violation != nil && !m.isClosed:
+		m.logger.Error("failing closed", "error", violation)
+		m.isClosed = true
+		m.violation.Set(1)
+	case violation == nil && m.isClosed:
+		m.logger.Info("serving a successor log")
+		m.isClosed = false
+		m.violation.Set(0)
+	}
+}
+
+// FollowAudit calls CheckAudit every checkIntervalBlocks until ctx ends.
+func (m *Monitor) FollowAudit(ctx context.Context, c *client.Client) error {
+	return wait.Repeat(ctx, checkIntervalBlocks*c.Network().Genesis().Ledger.BlockInterval(), func() error {
+		m.CheckAudit(ctx, c)
+		return nil
+	})
+}
+
+// NewHandler returns the monitoring endpoints. They need a port of their own, because every path is a valid key.
+func (m *Monitor) NewHandler(c *client.Client) http.Handler {
+	routes := http.NewServeMux()
+	for path, handler := range node.NewMonitoringRoutes(m.registry, c.CheckViolation) {
+		routes.Handle("GET "+path, handler)
+	}
+	return routes
+}

@@ -1,0 +1,176 @@
+// Package mirror keeps the directory owner's own verified copy of a log, with its values.
+//
+// A [Mirror] has two parts. Its store is the state at the last consistent verdict,
+// replayed entry by entry. Its pending pages are every later entry that a server
+// has signed, fetched at once, because a value must be held before it is saved.
+package mirror
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/platform/durable"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// Defaults of Options.
+const (
+	DefaultRetainedEntries = 1_000_000
+	DefaultMaxPendingBytes = 16 << 30
+)
+
+const (
+	// currentFileName names the log that the mirror follows.
+	currentFileName  = "current.json"
+	generationPrefix = "generation-"
+	// storeCacheBytes is small because a mirror answers no reads.
+	storeCacheBytes = 1 << 20
+)
+
+// Options configures a Mirror.
+type Options struct {
+	Path string
+	// RetainedEntries is how many audited entries are kept, with their superseded values.
+	RetainedEntries uint64
+	// MaxPendingBytes bounds the pending pages. At the bound the mirror fetches no more.
+	MaxPendingBytes int64
+	Logger          *slog.Logger
+}
+
+// Mirror is the copy of one log. It is not safe for concurrent use, and one process has it open at a time.
+type Mirror struct {
+	Log *protocol.Log
+	// Store is the audited state. Callers only read it.
+	Store *directory.Store
+
+	options Options
+	pending *pendingLog
+	// savedSize is the size up to which the entries are known to be those of the saved log.
+	savedSize uint64
+}
+
+type currentFile struct {
+	FormatVersion uint64                 `json:"format_version"`
+	Descriptor    protocol.LogDescriptor `json:"descriptor"`
+}
+
+// OpenStore opens or creates a store with values at path.
+func OpenStore(path string, log *protocol.Log) (*directory.Store, error) {
+	return directory.Open(directory.Options{Path: path, Log: log, CacheBytes: storeCacheBytes})
+}
+
+func getLogPath(path string, log *protocol.Log) string {
+	return filepath.Join(path, fmt.Sprintf("%s%d-%.16s", generationPrefix, log.Generation, log.ID))
+}
+
+// ReadDescriptor returns the log that the mirror at path last followed.
+func ReadDescriptor(path string) (protocol.LogDescriptor, error) {
+	var current currentFile
+	content, err := os.ReadFile(filepath.Join(path, currentFileName))
+	if err == nil {
+		err = protocol.DecodeVersionedJSON(content, &current)
+	}
+	if err != nil {
+		return current.Descriptor, fmt.Errorf("mirror directory %s: %w", path, err)
+	}
+	return current.Descriptor, nil
+}
+
+// Open opens or creates the copy of a registered log.
+func Open(options Options, descriptor protocol.LogDescriptor) (*Mirror, error) {
+	options.RetainedEntries = cmp.Or(options.RetainedEntries, DefaultRetainedEntries)
+	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	m := &Mirror{Log: protocol.NewLog(descriptor, nil), options: options}
+	previous, err := ReadDescriptor(options.Path)
+	if err == nil && protocol.NewLog(previous, nil).DirectoryID != m.Log.DirectoryID {
+		return nil, fmt.Errorf("mirror directory %s holds directory %q of owner %s; expected %q of owner %s",
+			options.Path, previous.Directory, previous.Owner, descriptor.Directory, descriptor.Owner)
+	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	path := getLogPath(options.Path, m.Log)
+	if m.Store, err = OpenStore(filepath.Join(path, "audited"), m.Log); err != nil {
+		return nil, fmt.Errorf("mirror directory %s is in use by a running 'tallyrod mirror', or damaged: %w", options.Path, err)
+	}
+	m.savedSize = m.Store.Size()
+	if m.pending, err = openPendingLog(filepath.Join(path, "pending"), m.Store.GetStatus().Head); err == nil && previous != descriptor {
+		err = m.writeCurrentFile()
+	}
+	if err != nil {
+		return nil, errors.Join(err, m.Close())
+	}
+	return m, nil
+}
+
+func (m *Mirror) writeCurrentFile() error {
+	content, err := json.Marshal(currentFile{protocol.FormatVersion, m.Log.LogDescriptor})
+	if err != nil {
+		return err
+	}
+	return durable.ReplaceFile(filepath.Join(m.options.Path, currentFileName), content, 0o600)
+}
+
+// Close releases the mirror.
+func (m *Mirror) Close() error { return m.Store.Close() }
+
+// LoadSuccessor verifies the initial state file of a successor log, and keeps it as that log's copy.
+func (m *Mirror) LoadSuccessor(descriptor protocol.LogDescriptor, initialStatePath string) error {
+	log := protocol.NewLog(descriptor, nil)
+	store, err := OpenStore(filepath.Join(getLogPath(m.options.Path, log), "audited"), log)
+	if err != nil {
+		return err
+	}
+	return errors.Join(store.LoadInitialState(initialStatePath), store.Close())
+}
+
+// deletePredecessors deletes the copies of earlier generations.
+func (m *Mirror) deletePredecessors() error {
+	entries, err := os.ReadDir(m.options.Path)
+	for _, entry := range entries {
+		var generation uint64
+		if _, scanErr := fmt.Sscanf(entry.Name(), generationPrefix+"%d-", &generation); scanErr == nil && generation < m.Log.Generation {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(m.options.Path, entry.Name())))
+		}
+	}
+	return err
+}
+
+// GetHead returns the end of the pending entries.
+func (m *Mirror) GetHead() protocol.TreeHead {
+	if count := len(m.pending.chain); count > 0 {
+		return m.pending.chain[count-1].end
+	}
+	return m.Store.GetStatus().Head
+}
+
+// VisitPending visits the pending entries from index start up to end, in order. They have their values.
+func (m *Mirror) VisitPending(start, end uint64, visit func(*Page) error) error {
+	return m.pending.visitRange(max(start, m.Store.Size()), end, visit)
+}
+
+// VisitValues visits the value of every pending write, on any branch of the log.
+func (m *Mirror) VisitValues(visit func(hash protocol.Hash, value []byte) error) error {
+	for _, file := range slices.Concat(m.pending.chain, m.pending.orphans) {
+		page, err := file.read()
+		if err != nil {
+			return err
+		}
+		for offset, write := range DecodeWrites(page.Entries) {
+			if write == nil || write.Tombstone {
+				continue
+			}
+			if err := visit(write.ValueHash, page.Values[offset]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

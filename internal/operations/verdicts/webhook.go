@@ -1,0 +1,134 @@
+package verdicts
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/platform/durable"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	deliveryTimeout = 15 * time.Second
+	firstRetryDelay = 250 * time.Millisecond
+	maxRetryDelay   = time.Minute
+)
+
+// cursor is the durable position of a Webhook.
+type cursor struct {
+	FormatVersion uint64 `json:"format_version"`
+	// NextIndex follows the record index of the last entry that the receiver accepted.
+	NextIndex uint64 `json:"next_record_index"`
+}
+
+// payload is the body of a delivery. Text suits receivers that show one message, such as chat services.
+type payload struct {
+	*Entry
+	LedgerID protocol.Hash `json:"ledger_id"`
+	Text     string        `json:"text"`
+}
+
+// Webhook posts entries to a URL, each at least once and in order.
+type Webhook struct {
+	// OnRetry, if set, is called after each failed attempt.
+	OnRetry func(entry *Entry, err error, delay time.Duration)
+
+	url        string
+	ledgerID   protocol.Hash
+	cursorPath string
+	cursor     cursor
+	client     *http.Client
+}
+
+// OpenWebhook loads the cursor of the ledger and rawURL from stateDirectory. A
+// new pair starts at the first record. No error quotes rawURL, which may hold a secret.
+func OpenWebhook(genesis *protocol.Genesis, rawURL, stateDirectory string) (*Webhook, error) {
+	if parsed, err := url.Parse(rawURL); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return nil, errors.New("the webhook is not an http or https URL")
+	}
+	w := &Webhook{
+		url: rawURL, ledgerID: genesis.ID(), cursor: cursor{FormatVersion: protocol.FormatVersion},
+		// Following a redirect could turn the POST into a GET, which would succeed without the body.
+		client: &http.Client{Timeout: deliveryTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
+	}
+	w.cursorPath = filepath.Join(stateDirectory, fmt.Sprintf("webhook-%.16s.json", protocol.HashBytes(append(w.ledgerID[:], rawURL...))))
+	content, err := os.ReadFile(w.cursorPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return w, w.saveCursor() // fails now if the directory is not writable
+	}
+	if err == nil {
+		err = protocol.DecodeVersionedJSON(content, &w.cursor)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("webhook cursor %s: %w", w.cursorPath, err)
+	}
+	return w, nil
+}
+
+// GetNextIndex returns the record index from which entries are undelivered.
+func (w *Webhook) GetNextIndex() uint64 { return w.cursor.NextIndex }
+
+// Deliver posts entry until the receiver answers with a 2xx status, and then
+// advances the cursor. It fails only if ctx ends or the cursor cannot be saved.
+func (w *Webhook) Deliver(ctx context.Context, entry *Entry) error {
+	body, err := json.Marshal(payload{Entry: entry, LedgerID: w.ledgerID, Text: strings.Join(entry.Explanation, " ")})
+	if err != nil {
+		return err
+	}
+	for maxDelay := firstRetryDelay; ; maxDelay = min(2*maxDelay, maxRetryDelay) {
+		err := w.post(ctx, fmt.Sprintf("%s-%d", w.ledgerID, entry.Index), body)
+		if err == nil {
+			w.cursor.NextIndex = entry.Index + 1
+			return w.saveCursor()
+		}
+		delay := maxDelay - rand.N(maxDelay/2)
+		if w.OnRetry != nil && ctx.Err() == nil {
+			w.OnRetry(entry, err, delay)
+		}
+		if wait.Sleep(ctx, delay) != nil {
+			return ctx.Err()
+		}
+	}
+}
+
+func (w *Webhook) post(ctx context.Context, idempotencyKey string, body []byte) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, w.url, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Idempotency-Key", idempotencyKey)
+	response, err := w.client.Do(request)
+	if err != nil {
+		return cmp.Or(errors.Unwrap(err), err) // *url.Error quotes the URL
+	}
+	defer response.Body.Close()
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("the receiver answered with status %d", response.StatusCode)
+	}
+	return nil
+}
+
+func (w *Webhook) saveCursor() error {
+	content, err := json.Marshal(w.cursor)
+	if err == nil {
+		err = durable.ReplaceFile(w.cursorPath, append(content, '\n'), 0o644)
+	}
+	if err != nil {
+		return fmt.Errorf("save the webhook cursor: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,165 @@
+// Package node is the process shell that validators, servers and aggregators
+// share: configuration, identity, data directory, listeners, peers, logs,
+// metrics, health endpoints and, on a devnet, fault injection.
+//
+// A role calls [Open], registers its routes, runs [Node.Serve] beside its own
+// goroutines, closes its storage, and finally calls [Node.Close].
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"github.com/gofrs/flock"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyrod/tallyrod/internal/platform/keyfile"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const defaultListenAddress = "127.0.0.1:0"
+
+// Node is an open node. Its exported fields are read-only.
+type Node struct {
+	Config   Config
+	Genesis  *protocol.Genesis
+	Key      *protocol.PrivateKey
+	Logger   *slog.Logger
+	Registry *prometheus.Registry
+	// PublicServer serves clients. Register routes on it before Serve.
+	PublicServer *transport.Server
+	// PeerServer serves the configured peers. Register routes on it before Serve.
+	PeerServer *transport.Server
+
+	lock           *flock.Flock
+	notReadyReason atomic.Pointer[string] // nil when ready
+	faults         atomic.Pointer[Faults] // nil until the control key sets any
+	blockedCount   atomic.Uint64          // calls and messages that faults have blocked
+
+	mutex   sync.RWMutex
+	peers   map[protocol.PublicKey]*transport.Peer
+	clients []*transport.Client
+}
+
+// ConfigError says that a node cannot start with its configuration. Every error of [Open] is one.
+type ConfigError struct{ Err error }
+
+func (e ConfigError) Error() string { return e.Err.Error() }
+
+func (e ConfigError) Unwrap() error { return e.Err }
+
+// Open loads the genesis and key files, locks the data directory and binds both
+// ports. role is "validator", "server" or "aggregator". The node starts not ready.
+func Open(config Config, role string) (*Node, error) {
+	n := &Node{Config: config}
+	if err := n.open(role); err != nil {
+		return nil, ConfigError{errors.Join(err, n.Close())}
+	}
+	return n, nil
+}
+
+func (n *Node) open(role string) (err error) {
+	if err := n.Config.validate(); err != nil {
+		return err
+	}
+	if err := n.loadIdentity(); err != nil {
+		return err
+	}
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(cmp.Or(n.Config.LogLevel, "info"))); err != nil {
+		return fmt.Errorf("log_level %q: expected debug, info, warn or error", n.Config.LogLevel)
+	}
+	n.Logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).
+		With("role", role, "node", n.Key.Public().String()[:8])
+
+	expected := marker{Version: dataFormatVersion, Role: role, PublicKey: n.Key.Public(), LedgerID: n.Genesis.ID().String()}
+	if n.lock, err = lockDataDirectory(n.Config.DataDirectory, expected); err != nil {
+		return fmt.Errorf("data_directory %s: %w", n.Config.DataDirectory, err)
+	}
+	if err := n.bindServers(); err != nil {
+		return err
+	}
+	n.SetNotReady("starting")
+	n.mountMonitoring(role)
+	n.registerControlRoutes()
+	return n.SetPeers(n.Config.Peers)
+}
+
+func (n *Node) loadIdentity() error {
+	content, err := os.ReadFile(n.Config.GenesisFile)
+	if err == nil {
+		n.Genesis, err = protocol.ParseGenesis(content)
+	}
+	if err != nil {
+		return fmt.Errorf("genesis_file %s: %w", n.Config.GenesisFile, err)
+	}
+	if n.isControlEnabled() && !n.Genesis.Devnet {
+		return fmt.Errorf("control_key is set, but genesis_file %s does not declare a devnet", n.Config.GenesisFile)
+	}
+	n.Key, err = keyfile.Load(n.Config.KeyFile)
+	return err
+}
+
+func (n *Node) bindServers() (err error) {
+	publicOptions := transport.ServerOptions{Key: n.Key, MaxConnections: int(n.Config.MaxConnections)}
+	peerOptions := transport.ServerOptions{Key: n.Key, PeersOnly: true}
+	if n.Config.Plaintext {
+		publicOptions.Key = nil
+	}
+	if n.isControlEnabled() {
+		publicOptions.Filter, peerOptions.Filter = n.filterPublicCall, n.filterPeerCall
+	}
+	for _, files := range n.Config.Certificates {
+		certificate, err := tls.LoadX509KeyPair(files.CertificateFile, files.KeyFile)
+		if err != nil {
+			return fmt.Errorf("certificate_file %s: %w", files.CertificateFile, err)
+		}
+		publicOptions.Certificates = append(publicOptions.Certificates, certificate)
+	}
+	if n.PublicServer, err = transport.Listen(cmp.Or(n.Config.ListenAddress, defaultListenAddress), publicOptions); err != nil {
+		return fmt.Errorf("public port: %w", err)
+	}
+	if n.PeerServer, err = transport.Listen(cmp.Or(n.Config.PeerListenAddress, defaultListenAddress), peerOptions); err != nil {
+		return fmt.Errorf("peer port: %w", err)
+	}
+	return nil
+}
+
+// Serve serves both ports until ctx ends, and returns nil once no handler is running.
+func (n *Node) Serve(ctx context.Context) error {
+	n.Logger.Info("listening", "url", n.PublicServer.Endpoint().URL, "peer_address", n.PeerServer.Address(), "public_key", n.Key.Public())
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.PublicServer.Serve(ctx) })
+	group.Go(func() error { return n.PeerServer.Serve(ctx) })
+	return group.Wait()
+}
+
+// Close releases the ports, all peers and dialed clients, and the data directory.
+func (n *Node) Close() error {
+	for _, server := range []*transport.Server{n.PublicServer, n.PeerServer} {
+		if server != nil {
+			server.Close()
+		}
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, peer := range n.peers {
+		peer.Close()
+	}
+	for _, client := range n.clients {
+		client.Close()
+	}
+	if n.lock == nil {
+		return nil
+	}
+	return n.lock.Unlock()
+}

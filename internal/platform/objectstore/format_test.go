@@ -1,0 +1,12 @@
+package objectstore
+
+import (
+	"testing"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/formattest"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func TestFormatsMatchTheirFixture(t *testing.T) {
+	formattest.CompareWithFixture(t, map[string]any{"layout version": layoutVersion, "value name": makeValueObject(protocol.Hash{1}).name, "archive name": makeArchiveObject(nil, 2049, nil).name})
+}
