@@ -93,8 +93,43 @@ func TestHistoryThatNoReplicaHasBlocksNothing(t *testing.T) {
 	if status := c.getStatus(old[0]); status.MissingEntries == 0 {
 		t.Fatalf("status is %+v; expected missing entries", status)
 	}
+	results := retryTimeouts(c, func() ([]protocol.WriteResult, error) {
+		return (&session{cluster: c}).write(old[0], c.makeOwnerWrite("long/0/0", 1, []byte("conflict")))
+	})
+	if refusal := results[0].Refusal; refusal == nil || refusal.Error.Code != protocol.CodePruned {
+		t.Errorf("a conflict with a lost entry has result %+v; expected CodePruned", results[0])
+	}
 	added := c.addReplica()
 	c.configure(c.replicas, c.replicas[1:])
 	c.start(added)
 	waitUntil(t, "the new voter is promoted", func() bool { return slices.Contains(c.getStatus(added).Voters, added.key) })
+}
+
+// A client fails over after a failed call, but not after the refusal of one write in a response.
+func TestConflictInUncopiedHistoryFailsTheWholeCall(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	copier, client := c.replicas[0], &session{cluster: c}
+	original := client.requireWrite(copier, c.makeOwnerWrite("key", 1, []byte("first")))
+	client.requireWrite(copier, c.makeOwnerWrite("key", 2, []byte("second")))
+	c.writeLongLog(copier)
+	c.blockInboundRoutes(c.replicas, routeHistory)
+	c.stop(copier)
+	c.wipeDisk(copier)
+	c.start(copier)
+	c.waitUntilServing(c.replicas...)
+
+	client = &session{cluster: c}
+	writes := []protocol.WriteWithValue{c.makeOwnerWrite("key", 1, []byte("conflict")), c.makeOwnerWrite("other", 1, []byte("value"))}
+	waitUntil(t, "the replica that copies history fails the call", func() bool {
+		results, err := client.write(copier, writes...)
+		if !protocol.HasCode(err, protocol.CodeUnavailable) {
+			t.Fatalf("results are %+v and the error is %v; expected CodeUnavailable", results, err)
+		}
+		return strings.Contains(err.Error(), "still copying")
+	})
+	results := retryTimeouts(c, func() ([]protocol.WriteResult, error) { return client.write(c.replicas[1], writes...) })
+	if results[0].Holder == nil || results[0].Holder.Index != original.Index || results[1].Holder == nil || *results[1].Holder.Entry.Write != writes[1].Write {
+		t.Errorf("another replica returned %+v; expected the holder at index %d and a receipt", results, original.Index)
+	}
 }

@@ -155,22 +155,28 @@ func (r *replica) findHolders(call *writeCall, size uint64) {
 			if protocol.HasCode(result.Refusal, protocol.CodeConflict) || *holder.Entry.Write == *write {
 				call.results[index] = directory.WriteResult{IndexedEntry: holder}
 			}
+		case protocol.HasCode(err, protocol.CodeUnavailable) && r.isHistoryLost.Load():
+			call.results[index].Refusal = protocol.Errorf(protocol.CodePruned, "no replica has the entry of key %q version %d", write.Key, write.Version)
 		case err != nil && !protocol.HasCode(err, protocol.CodeNotFound):
 			call.results[index].Refusal = err
 		}
 	}
 }
 
+// answerWrite refuses a single write only for a cause that holds on every replica. A local cause fails
+// the whole call, so that the client repeats it elsewhere; the writes that were applied get their receipts there.
 func (r *replica) answerWrite(call *writeCall, checkpoint protocol.Checkpoint) {
 	response := protocol.WriteResponse{Checkpoint: checkpoint, Results: make([]protocol.WriteResult, len(call.results))}
 	indexes := make([]uint64, 0, len(call.results))
 	for position := range call.results {
 		if result := &call.results[position]; result.Refusal == nil {
 			response.Results[position].Holder, indexes = &result.IndexedEntry, append(indexes, result.Index)
-		} else if refusal, ok := errors.AsType[*protocol.Error](result.Refusal); ok {
+		} else if refusal, ok := errors.AsType[*protocol.Error](result.Refusal); ok && refusal.Code < protocol.CodeOverloaded {
 			response.Results[position].Refusal = &protocol.Refusal{Error: *refusal}
 		} else {
-			response.Results[position].Refusal = &protocol.Refusal{Error: protocol.Error{Code: protocol.CodeUnavailable, Message: result.Refusal.Error()}}
+			r.metrics.unavailable.Inc()
+			call.call.Fail(protocol.Errorf(protocol.CodeUnavailable, "%v", result.Refusal))
+			return
 		}
 	}
 	err := checkViews(&call.request.Views, checkpoint.Size)
