@@ -142,11 +142,15 @@ func (l *Log) AcknowledgmentStatement(epoch uint64, batchRoot Hash) []byte {
 
 // VerifyAcknowledgment checks that aggregator acknowledged attestation.
 func (l *Log) VerifyAcknowledgment(aggregator PublicKey, attestation *Attestation, acknowledgment *Acknowledgment) error {
+	return l.verifyAcknowledgment(aggregator, attestation, acknowledgment, l.AcknowledgmentStatement)
+}
+
+func (l *Log) verifyAcknowledgment(aggregator PublicKey, attestation *Attestation, acknowledgment *Acknowledgment, getStatement func(epoch uint64, batchRoot Hash) []byte) error {
 	if len(acknowledgment.Statuses) != len(attestation.Views) {
 		return fmt.Errorf("acknowledgment has %d statuses for %d views", len(acknowledgment.Statuses), len(attestation.Views))
 	}
 	root := acknowledgment.Path.ComputeRoot(HashAcknowledgmentLeaf(attestation.Hash(), acknowledgment.Statuses))
-	if !l.Cache.Verify(aggregator, l.AcknowledgmentStatement(acknowledgment.Epoch, root), acknowledgment.Signature) {
+	if !l.Cache.Verify(aggregator, getStatement(acknowledgment.Epoch, root), acknowledgment.Signature) {
 		return errors.New("acknowledgment has an invalid signature")
 	}
 	return nil

@@ -1,0 +1,196 @@
+package protocol
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// maxConfirmationHashes allows one compact range of the greatest length for each cosignature.
+const maxConfirmationHashes = MaxGroupSize * 2 * MaxTreeHeight
+
+// Cosignature is an aggregator's statement that it has replayed every entry
+// under Head and has synced Head as one of its views.
+type Cosignature struct {
+	ConfigurationSequence uint64
+	// Member is the aggregator's index in group 0 of that configuration.
+	Member    uint64
+	Head      TreeHead
+	Signature Signature
+}
+
+// Code implements wire.Message.
+func (s *Cosignature) Code(c *wire.Codec) {
+	c.Uint(&s.ConfigurationSequence)
+	c.Uint(&s.Member)
+	s.Head.Code(c)
+	s.Signature.Code(c)
+}
+
+// CompactCosignature is a Cosignature without the fields that its Confirmation implies.
+type CompactCosignature struct {
+	Member    uint64
+	Size      uint64
+	Signature Signature
+}
+
+// Code implements wire.Message.
+func (s *CompactCosignature) Code(c *wire.Codec) {
+	c.Uint(&s.Member)
+	c.Uint(&s.Size)
+	s.Signature.Code(c)
+}
+
+// Confirmation holds cosignatures on heads that extend one view. With those of a quorum, it confirms that view.
+type Confirmation struct {
+	ConfigurationSequence uint64
+	// Cosignatures is ascending by size.
+	Cosignatures []CompactCosignature
+	// Hashes are the compact ranges from the view's size to the first cosigned size, and from each to the next.
+	Hashes []Hash
+}
+
+// Code implements wire.Message.
+func (f *Confirmation) Code(c *wire.Codec) {
+	c.Uint(&f.ConfigurationSequence)
+	wire.List(c, &f.Cosignatures, MaxGroupSize)
+	codeHashes(c, &f.Hashes, maxConfirmationHashes)
+}
+
+// NewConfirmation links the view of viewSize to cosignatures, which must be of
+// one configuration and on heads of the tree of readNode that are no smaller.
+func NewConfirmation(viewSize uint64, cosignatures []Cosignature, readNode NodeReader) (*Confirmation, error) {
+	confirmation := new(Confirmation)
+	var cuts []uint64
+	for _, cosignature := range slices.SortedStableFunc(slices.Values(cosignatures), func(a, b Cosignature) int { return cmp.Compare(a.Head.Size, b.Head.Size) }) {
+		confirmation.ConfigurationSequence = cosignature.ConfigurationSequence
+		confirmation.Cosignatures = append(confirmation.Cosignatures, CompactCosignature{cosignature.Member, cosignature.Head.Size, cosignature.Signature})
+		cuts = append(cuts, cosignature.Head.Size)
+	}
+	proof, err := proveRangesFrom(nil, viewSize, cuts, readNode)
+	if err != nil {
+		return nil, err
+	}
+	confirmation.Hashes = proof.Hashes
+	return confirmation, nil
+}
+
+// MemberSet has bit i set for member i of an aggregator group.
+type MemberSet uint16
+
+// Count returns the number of members in the set.
+func (s MemberSet) Count() int { return bits.OnesCount16(uint16(s)) }
+
+// Cosigners is group 0 of one configuration of a log. It signs and verifies the messages of its members.
+type Cosigners struct {
+	Ledger                Hash
+	Log                   *Log
+	ConfigurationSequence uint64
+	Group                 AggregatorGroup
+}
+
+// NewCosigners returns the cosigners of configuration, which must be one of log.
+func NewCosigners(ledger Hash, log *Log, configuration *LogConfiguration) *Cosigners {
+	return &Cosigners{Ledger: ledger, Log: log, ConfigurationSequence: configuration.Sequence, Group: configuration.AggregatorGroups[0]}
+}
+
+// getConfigurationStatement returns a statement that is valid under one configuration of l on one ledger.
+func (l *Log) getConfigurationStatement(purpose string, ledger Hash, sequence uint64, parts ...wire.Message) []byte {
+	return Statement(purpose, append([]wire.Message{&ledger, &l.ID, Uint(sequence)}, parts...)...)
+}
+
+func (g *Cosigners) getStatement(purpose string, parts ...wire.Message) []byte {
+	return g.Log.getConfigurationStatement(purpose, g.Ledger, g.ConfigurationSequence, parts...)
+}
+
+func (g *Cosigners) verifyStatement(sequence, member uint64, signature Signature, purpose string, parts ...wire.Message) error {
+	switch {
+	case sequence != g.ConfigurationSequence:
+		return fmt.Errorf("%s has configuration sequence %d; expected %d", purpose, sequence, g.ConfigurationSequence)
+	case member >= uint64(len(g.Group)):
+		return fmt.Errorf("%s names member %d of a group of %d", purpose, member, len(g.Group))
+	case !g.Log.Cache.Verify(g.Group[member].PublicKey, g.getStatement(purpose, parts...), signature):
+		return fmt.Errorf("%s of member %d has an invalid signature", purpose, member)
+	}
+	return nil
+}
+
+// Cosign signs head with the key of member.
+func (g *Cosigners) Cosign(head TreeHead, member int, key *PrivateKey) Cosignature {
+	return Cosignature{g.ConfigurationSequence, uint64(member), head, key.Sign(g.getStatement("cosignature", &head))}
+}
+
+// VerifyCosignature checks that cosignature is of this configuration and signed by the member that it names.
+func (g *Cosigners) VerifyCosignature(cosignature *Cosignature) error {
+	return g.verifyStatement(cosignature.ConfigurationSequence, cosignature.Member, cosignature.Signature, "cosignature", &cosignature.Head)
+}
+
+// VerifyConfirmation returns the members that confirmation shows to have cosigned an extension of view.
+// The sets of several confirmations of one view may be joined. IsQuorum says whether a set confirms the view.
+func (g *Cosigners) VerifyConfirmation(view Frontier, confirmation *Confirmation) (members MemberSet, err error) {
+	frontier := Frontier{Size: view.Size, Hashes: append(make([]Hash, 0, MaxTreeHeight+1), view.Hashes...)}
+	hashes := confirmation.Hashes
+	var head TreeHead
+	for _, compact := range confirmation.Cosignatures {
+		if compact.Size < max(frontier.Size, 1) || compact.Size > MaxTreeSize {
+			return 0, fmt.Errorf("cosigned size %d is outside %d to %d", compact.Size, max(frontier.Size, 1), uint64(MaxTreeSize))
+		}
+		for node := range RangeNodes(frontier.Size, compact.Size) {
+			if len(hashes) == 0 {
+				return 0, errors.New("confirmation has too few hashes")
+			}
+			frontier, hashes = frontier.withNode(node.Level, hashes[0]), hashes[1:]
+		}
+		if head.Size != frontier.Size {
+			head = frontier.Head()
+		}
+		if err := g.VerifyCosignature(&Cosignature{confirmation.ConfigurationSequence, compact.Member, head, compact.Signature}); err != nil {
+			return 0, err
+		}
+		members |= 1 << compact.Member
+	}
+	if len(hashes) > 0 {
+		return 0, fmt.Errorf("confirmation has %d surplus hashes", len(hashes))
+	}
+	return members, nil
+}
+
+// IsQuorum reports whether members has 2f+1 members.
+func (g *Cosigners) IsQuorum(members MemberSet) bool { return members.Count() >= g.Group.Quorum() }
+
+// DetachedConfirmation is a Confirmation with the frontier of its view, for a client that holds only the checkpoint.
+type DetachedConfirmation struct {
+	View         Frontier
+	Confirmation Confirmation
+}
+
+// Code implements wire.Message.
+func (d *DetachedConfirmation) Code(c *wire.Codec) {
+	d.View.Code(c)
+	d.Confirmation.Code(c)
+}
+
+// NewDetachedConfirmation is NewConfirmation with the view's frontier.
+func NewDetachedConfirmation(viewSize uint64, cosignatures []Cosignature, readNode NodeReader) (*DetachedConfirmation, error) {
+	prefix, err := ProveRanges([]uint64{viewSize}, readNode)
+	if err != nil {
+		return nil, err
+	}
+	confirmation, err := NewConfirmation(viewSize, cosignatures, readNode)
+	if err != nil {
+		return nil, err
+	}
+	return &DetachedConfirmation{Frontier{Size: viewSize, Hashes: prefix.Hashes}, *confirmation}, nil
+}
+
+// VerifyDetachedConfirmation is VerifyConfirmation for the head of a view.
+func (g *Cosigners) VerifyDetachedConfirmation(view TreeHead, detached *DetachedConfirmation) (MemberSet, error) {
+	if detached.View.Head() != view {
+		return 0, fmt.Errorf("confirmation is not of the view with size %d and root %s", view.Size, view.Root)
+	}
+	return g.VerifyConfirmation(detached.View, &detached.Confirmation)
+}
