@@ -53,12 +53,14 @@ func (s *sealedAttestation) getStoreKey() string { return attestationPrefix + s.
 // delivers it with any that are still in the outbox. It does not wait for
 // running operations or for a block. Concurrent requests can leave more than two views,
 // which it first tries to link with one request for a proof. It returns those that it handed over.
+// Unless the audit now covers every operation, the error has a [*NotCoveredError].
 func (c *Client) Attest(ctx context.Context) ([]AttestationResult, error) {
 	c.mutex.Lock()
 	closed := c.closed
 	if !closed {
 		c.followDirectory()
 	}
+	c.statusCheckedAt = time.Time{}
 	c.mutex.Unlock()
 	if closed {
 		return nil, ErrClosed
@@ -188,12 +190,16 @@ func (c *Client) deliverOutbox(ctx context.Context) ([]AttestationResult, error)
 	c.sealMutex.Unlock()
 
 	// A failing store must not keep the views from the audit.
-	persistErr := c.persist()
+	isStored := c.persist() == nil
 	results, err := c.deliverAll(ctx, outbox)
 	c.mutex.Lock()
 	c.scheduleRetry(c.network.genesis.Ledger.EpochDuration() / fallbackDivisor)
 	c.mutex.Unlock()
-	return results, errors.Join(err, cmp.Or(persistErr, c.persist()))
+	persistErr := c.persist()
+	if err != nil {
+		err = &NotCoveredError{Stored: c.journal != nil && (isStored || persistErr == nil), Cause: err}
+	}
+	return results, errors.Join(err, persistErr)
 }
 
 // deliverAll delivers each attestation independently, so that one bad view blocks no other.
@@ -220,7 +226,7 @@ func (c *Client) deliverAttestation(ctx context.Context, sealed *sealedAttestati
 	}
 	// Without this, a backlog whose deliveries all time out keeps the aggregators overloaded.
 	if err := c.network.deliveryLimiter.acquire(ctx, time.Now().Add(c.network.genesis.Ledger.EpochDuration()), nil); err != nil {
-		return AttestationResult{}, fmt.Errorf("attest: %w", err)
+		return AttestationResult{}, err
 	}
 	quorumErr := errors.New("DirectAttestation is set")
 	defer func() { c.network.deliveryLimiter.release(errors.Is(quorumErr, context.DeadlineExceeded)) }()
@@ -243,11 +249,14 @@ func (c *Client) deliverAttestation(ctx context.Context, sealed *sealedAttestati
 	}
 	if !result.Covered {
 		if err := delivery.postToLedger(ctx, c.options.AttestationKey, wasPosted); err != nil && !wasPosted {
-			return AttestationResult{}, fmt.Errorf("attest: no aggregator quorum (%w), and the ledger did not accept the attestation (%w)", quorumErr, err)
+			return AttestationResult{}, fmt.Errorf("no aggregator quorum (%w), and the ledger did not accept the attestation (%w)", quorumErr, err)
 		}
 	}
 	if c.recordDelivery(sealed, result) && c.options.OnAttestation != nil {
 		c.options.OnAttestation(result)
+	}
+	if !result.Covered {
+		return result, fmt.Errorf("no aggregator quorum (%w); a validator accepted the attestation, but no final block holds it", quorumErr)
 	}
 	return result, nil
 }

@@ -137,15 +137,15 @@ func TestAttestationStaysInTheOutboxUntilItIsCovered(t *testing.T) {
 			f.get(c, "key")
 			f.intercept(failWith(protocol.CodeForbidden), f.aggregators[:2]...)
 			f.intercept(onRoute(protocol.RouteSubmit, failWith(protocol.CodeOverloaded)), f.validators...)
-			if err := c.Close(f.ctx); err == nil {
-				t.Fatal("Close succeeded although the ledger refused the attestation")
-			}
+			expectNotCovered(t, c.Close(f.ctx), true)
 
 			f.intercept(nil, f.validators...)
 			c = f.newClient(options)
 			var posted client.AttestationResult
 			for range 2 {
-				posted = f.attest(c)
+				results, err := c.Attest(f.ctx)
+				expectNotCovered(t, err, true)
+				posted = results[0]
 				expectEqual(t, "direct and covered", [2]bool{posted.Direct, posted.Covered}, [2]bool{true, false})
 			}
 			f.change(func() { expectEqual(t, "posted attestation", f.direct[0].Hash(), posted.Hash) })
@@ -177,7 +177,7 @@ func TestFullOutboxNeverDropsASession(t *testing.T) {
 
 			isLastSession := func(attestation *protocol.Attestation) bool { return attestation.Views[0].TreeHead == head }
 			if store == nil {
-				expectError(t, c.Close(f.ctx), nil)
+				expectNotCovered(t, c.Close(f.ctx), false)
 				f.change(func() { expectEqual(t, "last view is posted", slices.ContainsFunc(f.direct, isLastSession), true) })
 				return
 			}
@@ -254,9 +254,9 @@ func TestProcessPostsNoMoreThanTheDirectLaneTakes(t *testing.T) {
 	for range clientCount {
 		c := f.newClient(client.Options{ManualAttestation: true})
 		f.get(c, "key")
-		if _, err := c.Attest(f.ctx); err == nil {
-			postedCount++
-		}
+		results, err := c.Attest(f.ctx)
+		expectNotCovered(t, err, false)
+		postedCount += len(results)
 	}
 	if limit := burst + postsPerBlock*int(1+time.Since(start)/f.genesis.Ledger.BlockInterval()); postedCount < burst || postedCount > limit {
 		t.Errorf("%d attestations were posted; expected %d to %d", postedCount, burst, limit)

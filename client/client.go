@@ -28,7 +28,9 @@ type Client struct {
 	// release closes what Open created.
 	release func() error
 	// journal is nil without a Store.
-	journal *journal
+	journal   *journal
+	closeOnce sync.Once
+	closeErr  error
 
 	// sealMutex keeps a new attestation from delivery while its views are being linked. It is taken before mutex.
 	sealMutex sync.Mutex
@@ -42,8 +44,10 @@ type Client struct {
 	nextAttestationTime time.Time
 	// attestedEpoch is the epoch at whose start the schedule last attested.
 	attestedEpoch uint64
-	log           *auditedLog
-	session       session
+	// statusCheckedAt is when this session last checked the status of the log.
+	statusCheckedAt time.Time
+	log             *auditedLog
+	session         session
 	// attestations are signed and not known to be covered.
 	attestations []*sealedAttestation
 	// outbox is nil until the first write.
@@ -117,14 +121,16 @@ func (c *Client) PublicKey() protocol.PublicKey { return c.options.AttestationKe
 
 // Close attests and stops the client's background work. It does not wait for
 // running operations: they fail with ErrClosed, so the application never sees
-// a response that is not attested. If the attestation fails, it stays in the
-// Store, and the next client on that Store sends it.
+// a response that is not attested. It waits for no block, and returns nil only if
+// the audit covers every operation. Otherwise the error has a [*NotCoveredError].
+// A repeated call returns the result of the first.
 func (c *Client) Close(ctx context.Context) error {
+	c.closeOnce.Do(func() { c.closeErr = c.closeSession(ctx) })
+	return c.closeErr
+}
+
+func (c *Client) closeSession(ctx context.Context) error {
 	c.mutex.Lock()
-	if c.closed {
-		c.mutex.Unlock()
-		return nil
-	}
 	c.followDirectory()
 	c.closed = true
 	c.stopWrites()
@@ -141,6 +147,11 @@ func (c *Client) Close(ctx context.Context) error {
 func (c *Client) beginOperation(ctx context.Context) (*auditedLog, protocol.Views, error) {
 	if c.journal != nil && c.journal.failed.Load() {
 		if err := c.persist(); err != nil {
+			return nil, protocol.Views{}, err
+		}
+	}
+	if c.CheckViolation() == nil {
+		if err := c.checkLogStatus(ctx); err != nil {
 			return nil, protocol.Views{}, err
 		}
 	}

@@ -115,7 +115,7 @@ func (d *delivery) awaitQuorum(ctx context.Context, known *nodeSet, group protoc
 			return nil
 		}
 		response, err := d.verifyAcknowledgment(aggregators[index], encoded)
-		if err != nil || response.ConfigurationSequence > known.getSequence() || response.RequestsReceipts {
+		if err != nil || response.ConfigurationSequence > known.getSequence() || d.needsReceipts(response) {
 			return nil
 		}
 		acknowledgments[index] = newAcknowledgment(aggregators[index], response)
@@ -170,11 +170,15 @@ func (d *delivery) handleAcknowledgment(ctx context.Context, known *nodeSet, agg
 		}
 		return Acknowledgment{}, fmt.Errorf("aggregator %s acknowledges under configuration %d; the latest known is %d", aggregator.Endpoint().URL, response.ConfigurationSequence, known.getSequence())
 	}
-	isUnconfirmed := slices.ContainsFunc(response.Statuses, func(status protocol.ViewStatus) bool { return status != protocol.ViewConfirmed })
-	if response.RequestsReceipts && isUnconfirmed && len(d.receipts) > 0 {
+	if d.needsReceipts(response) {
 		d.uploadReceipts(ctx, aggregator)
 	}
 	return newAcknowledgment(aggregator, response), nil
+}
+
+// needsReceipts ignores RequestsReceipts: it is unsigned, and a provider that attests the view first can clear it.
+func (d *delivery) needsReceipts(response *protocol.Acknowledgment) bool {
+	return len(d.receipts) > 0 && slices.ContainsFunc(response.Statuses, func(status protocol.ViewStatus) bool { return status != protocol.ViewConfirmed })
 }
 
 // uploadReceipts is best effort: the acknowledgment stands without the receipts.
@@ -189,7 +193,13 @@ func (d *delivery) uploadReceipts(ctx context.Context, aggregator *node) {
 	// A spare aggregator may complete the quorum during the upload.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), uploadTimeout)
 	defer cancel()
-	_, _ = aggregator.call(ctx, protocol.RouteReceipts, wire.Encode(&upload))
+	request := wire.Encode(&upload)
+	_, _ = hedgedCall[[]byte]{
+		nodes: []*node{aggregator}, delay: uploadTimeout,
+		attempt: func(ctx context.Context, aggregator *node) ([]byte, error) {
+			return aggregator.call(ctx, protocol.RouteReceipts, request)
+		},
+	}.getFirst(ctx)
 }
 
 // postToLedger leaves half of the process's budget to the attestations that no validator has accepted yet.

@@ -1,6 +1,9 @@
 package client
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+)
 
 // Errors of operations. Test for them with errors.Is.
 var (
@@ -26,4 +29,27 @@ var (
 	ErrNotFound = errors.New("not found")
 	// ErrClosed reports a call on a closed Client.
 	ErrClosed = errors.New("client is closed")
+	// ErrRetired reports that the owner has retired the log, and that no successor is final yet. It wraps ErrUnavailable.
+	ErrRetired = fmt.Errorf("%w: the directory owner has retired the log, and it has no successor yet", ErrUnavailable)
+	// ErrNotCovered matches every [*NotCoveredError].
+	ErrNotCovered = errors.New("attestation is not covered")
 )
+
+// NotCoveredError reports that neither 2f+1 aggregators nor a final block hold an attestation, so the audit may miss its operations.
+type NotCoveredError struct {
+	// Stored says that the attestation is durable in the Store, so the next client on that Store delivers it.
+	// Otherwise it lasts only until Close.
+	Stored bool
+	// Cause says why the delivery failed.
+	Cause error
+}
+
+func (e *NotCoveredError) Error() string {
+	if e.Stored {
+		return fmt.Sprintf("%v; it is stored for the next session: %v", ErrNotCovered, e.Cause)
+	}
+	return fmt.Sprintf("%v, and it is not stored for the next session: %v", ErrNotCovered, e.Cause)
+}
+
+// Unwrap returns ErrNotCovered and the cause.
+func (e *NotCoveredError) Unwrap() []error { return []error{ErrNotCovered, e.Cause} }

@@ -38,6 +38,7 @@ func (n *Network) startRefresh() *fetchResult[*ledgerState] {
 			}
 			log.noteEpoch(n.genesis.Ledger.OpenEpochAt(state.finalHeight))
 			log.noteProgress(logState.Progress)
+			log.retired.CompareAndSwap(false, logState.Retired)
 		}
 		return state, nil
 	})

@@ -54,6 +54,7 @@ type auditedLog struct {
 	network   *Network
 	nodeSet   atomic.Pointer[nodeSet]
 	convicted atomic.Bool
+	retired   atomic.Bool
 	// epoch is a lower bound of the ledger's current epoch.
 	epoch        atomic.Uint64
 	boundary     sharedFetch[boundaryTime]

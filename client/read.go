@@ -127,6 +127,12 @@ func (c *Client) tryRead(ctx context.Context, queries []protocol.KeyQuery, recor
 	if err != nil {
 		return err
 	}
+	if log.retired.Load() && queries[0].KnownVersion != protocol.AnyVersion && !c.options.ContinueAfterViolation {
+		if _, err := c.network.startRefresh().wait(ctx); err == nil && c.network.current.Load() != log {
+			return errReconfigured
+		}
+		return ErrRetired
+	}
 	var largestView protocol.Checkpoint
 	if count := len(views.Checkpoints); count > 0 {
 		largestView = views.Checkpoints[count-1]

@@ -250,4 +250,5 @@ func (c *Client) Abandon() {
 	defer c.mutex.Unlock()
 	c.stopTimer()
 	c.stopRetry()
+	c.statusCheckedAt = time.Time{}
 }

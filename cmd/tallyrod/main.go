@@ -15,9 +15,13 @@ import (
 
 // Exit codes other than 0.
 const (
-	exitFailure = 1
-	exitUsage   = 2
+	exitFailure    = 1
+	exitUsage      = 2
+	exitNotCovered = 3
 )
+
+// errCompletedNotCovered makes the program exit with exitNotCovered.
+var errCompletedNotCovered = errors.New("the operation is complete, but its attestation is not covered")
 
 func main() {
 	os.Exit(runProgram())
@@ -44,6 +48,9 @@ func runProgram() int {
 	if !hasStarted {
 		fmt.Fprintf(os.Stderr, "Usage: %s\nRun '%s --help' for details.\n", command.UseLine(), command.CommandPath())
 		return exitUsage
+	}
+	if errors.Is(err, errCompletedNotCovered) {
+		return exitNotCovered
 	}
 	if _, isUsageError := errors.AsType[usageError](err); isUsageError {
 		return exitUsage

@@ -47,6 +47,7 @@ func (f *sessionFlags) loadConfig() (*client.Config, error) {
 
 // runSession opens the client, calls operate and attests. The caller prints its
 // result afterwards, because the attestation may reveal that the server cheated.
+// If the attestation is not covered, the command fails after it has printed that result.
 func (f *sessionFlags) runSession(command *cobra.Command, operate func(context.Context, *client.Client) error) error {
 	ctx := command.Context()
 	c, err := f.openClient(ctx)
@@ -55,8 +56,11 @@ func (f *sessionFlags) runSession(command *cobra.Command, operate func(context.C
 	}
 	catchUp(ctx, c)
 	err = operate(ctx, c)
-	if closeErr := c.Close(context.WithoutCancel(ctx)); closeErr != nil {
-		printProgress(command, "warning: %v; the next run with this state directory attests again", closeErr)
+	if closeErr := c.Close(context.WithoutCancel(ctx)); errors.Is(closeErr, client.ErrNotCovered) {
+		printProgress(command, "%v", closeErr)
+		command.PostRunE = func(*cobra.Command, []string) error { return errCompletedNotCovered }
+	} else {
+		err = errors.Join(err, closeErr)
 	}
 	if errors.Is(err, client.ErrInvalid) {
 		return markUsageError(err)

@@ -22,7 +22,9 @@ func TestClientCommands(t *testing.T) {
 
 	signalAggregators(nodes, 2, syscall.SIGSTOP)
 	defer signalAggregators(nodes, 2, syscall.SIGCONT)
-	d.expectValue("demo/key", "second")
+	value, message := d.runWithCode(exitNotCovered, "", "get demo/key")
+	d.expectContains(value, "second")
+	d.expectContains(message, "attestation is not covered; it is stored for the next session")
 	testutil.WaitUntil(t, commandTimeout, "status names the paused aggregators", func() bool { return strings.Contains(d.runCommand("status"), "from the aggregators https://") })
 }
 
