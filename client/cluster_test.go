@@ -249,7 +249,7 @@ func (n *mockNode) acknowledge(log *protocoltest.Log, attestation *protocol.Atte
 	for _, view := range attestation.Views {
 		status := protocol.ViewUnknown
 		if view.Size <= log.Size() {
-			status = protocol.ViewConfirmed
+			status = protocol.ViewMatched
 			if prefix := (protocol.Frontier{Size: view.Size, Hashes: log.Prove(view.Size).Hashes}); prefix.Head() != view.TreeHead {
 				status = protocol.ViewConflicting
 			}

@@ -86,15 +86,18 @@ type ViewStatus uint8
 
 // View statuses.
 const (
-	// ViewConfirmed is a prefix of the aggregator's replayed log.
-	ViewConfirmed ViewStatus = iota + 1
+	// ViewMatched is a prefix of the aggregator's replayed log.
+	ViewMatched ViewStatus = iota + 1
 	// ViewUnknown is larger than the replayed log.
 	ViewUnknown
 	// ViewConflicting differs from the replayed log at its size.
 	ViewConflicting
 )
 
-var viewStatusNames = enumNames[ViewStatus]{"confirmed", "unknown", "conflicting"}
+// ViewConfirmed is the former name of ViewMatched.
+const ViewConfirmed = ViewMatched
+
+var viewStatusNames = enumNames[ViewStatus]{"matched", "unknown", "conflicting"}
 
 func (s ViewStatus) String() string { return viewStatusNames.format(s) }
 
@@ -156,7 +159,7 @@ func (l *Log) verifyAcknowledgment(aggregator PublicKey, attestation *Attestatio
 	return nil
 }
 
-// ReceiptUpload gives an aggregator the receipts behind an attestation whose views it could not confirm.
+// ReceiptUpload gives an aggregator the receipts behind an attestation whose views it could not match.
 type ReceiptUpload struct {
 	AttestationHash Hash
 	Observations    []Observation

@@ -57,8 +57,8 @@ type submission struct {
 	epoch, configurationSequence uint64
 }
 
-func (s *submission) isConfirmed() bool {
-	return !slices.ContainsFunc(s.statuses, func(status protocol.ViewStatus) bool { return status != protocol.ViewConfirmed })
+func (s *submission) isMatched() bool {
+	return !slices.ContainsFunc(s.statuses, func(status protocol.ViewStatus) bool { return status != protocol.ViewMatched })
 }
 
 // intake is a pipeline: verification on all cores, a wait for the replay if a
@@ -225,7 +225,7 @@ func (i *intake) compareBatch(batch []*submission) {
 				i.stop(err)
 				return err
 			}
-			if status != protocol.ViewConfirmed {
+			if status != protocol.ViewMatched {
 				if err := i.identity.VerifyCheckpoint(view); err != nil {
 					return protocol.Errorf(protocol.CodeInvalid, "%v", err)
 				}
@@ -305,7 +305,7 @@ func (i *intake) runCommits() error {
 
 func (i *intake) acceptSubmission(core *audit.Core, submitted *submission) error {
 	epoch, err := core.CheckClient(submitted.attestation.Client)
-	if err == nil && !submitted.isConfirmed() {
+	if err == nil && !submitted.isMatched() {
 		submitted.statuses, err = core.AcceptViews(submitted.attestation.Views)
 	}
 	if err != nil {
@@ -336,7 +336,7 @@ func (i *intake) acknowledgeBatch(batch []*submission) {
 		acknowledgment := protocol.Acknowledgment{Epoch: epoch, Signature: i.node.Key.Sign(i.identity.AcknowledgmentStatement(epoch, tree.Root()))}
 		for index, submitted := range members {
 			acknowledgment.Statuses, acknowledgment.Path = submitted.statuses, protocol.BatchPath{Siblings: acknowledgment.Path.Siblings[:0]}
-			acknowledgment.RequestsReceipts = !submitted.isConfirmed() && i.receiptRequests.addRequest(submitted, isLagging)
+			acknowledgment.RequestsReceipts = !submitted.isMatched() && i.receiptRequests.addRequest(submitted, isLagging)
 			acknowledgment.ConfigurationSequence = submitted.configurationSequence
 			tree.ExtendPath(&acknowledgment.Path, index)
 			buffer = wire.Append(buffer[:0], &acknowledgment)

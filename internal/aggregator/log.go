@@ -36,7 +36,7 @@ type replayedLog struct {
 // GetStatus implements audit.Log.
 func (l *replayedLog) GetStatus() audit.LogStatus {
 	status := l.Store.GetStatus()
-	return audit.LogStatus{Size: status.Head.Size, Checkpoint: status.Checkpoint, IsLagging: l.isLagging(time.Now())}
+	return audit.LogStatus{Size: status.Head.Size, ValuesSize: status.Head.Size, Checkpoint: status.Checkpoint, IsLagging: l.isLagging(time.Now())}
 }
 
 func (l *replayedLog) isLagging(now time.Time) bool {

@@ -45,7 +45,7 @@ func (r *receiptRequests) addRequest(submitted *submission, isLagging bool) bool
 	var views []protocol.Checkpoint
 	hasNewView := false
 	for index, status := range submitted.statuses {
-		if view := submitted.attestation.Views[index]; status != protocol.ViewConfirmed {
+		if view := submitted.attestation.Views[index]; status != protocol.ViewMatched {
 			wasSeen, _ := r.seenViews.ContainsOrAdd(view.TreeHead, struct{}{})
 			views, hasNewView = append(views, view), hasNewView || !wasSeen
 		}

@@ -15,16 +15,17 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// DefaultMaxViews is the default of Config.MaxViews.
-const DefaultMaxViews = 1 << 17
-
 // LogStatus describes the replayed log.
 type LogStatus struct {
 	// Size counts the entries, which are all valid and durable.
 	Size uint64
 	// Checkpoint extends all Size entries and may be larger. It is zero for an empty log.
 	Checkpoint protocol.Checkpoint
-	// IsLagging says that this node, not the source of the entries, limits the replay.
+	// ValuesSize is the largest size up to which the current values of every unsaved prefix are durable.
+	ValuesSize uint64
+	// FirstHashSize is the least size that HeadAt answers. It decreases as missing hashes arrive.
+	FirstHashSize uint64
+	// IsLagging says that this node, not the server, limits the transfer of entries or values.
 	IsLagging bool
 }
 
@@ -52,8 +53,10 @@ type Config struct {
 	Log      Log
 	// SummarizeEpoch describes the attestations that are durably stored for an epoch.
 	SummarizeEpoch func(epoch uint64) protocol.BundleSummary
-	// MaxViews bounds the views that are not in the log. The default is DefaultMaxViews.
-	MaxViews int
+	// ScanStored returns, in key order, the first limit stored values whose keys have prefix and are not below start.
+	// It reflects the Writes of every earlier TakeEffects.
+	ScanStored func(prefix, start string, limit int) ([]Write, error)
+	Limits     Limits
 }
 
 // Effects is the output of the events since the previous TakeEffects.
@@ -76,16 +79,17 @@ type Effects struct {
 // Core audits one log for one aggregator. It is not safe for concurrent use.
 type Core struct {
 	config     Config
+	limits     Limits
 	parameters protocol.LedgerParameters
 	ledgerID   protocol.Hash
 	self       protocol.PublicKey
 	reconciler *poster.Reconciler
 
 	// Durable state.
-	header      header
-	views       []*view // ascending by size, then by root
-	bundles     []*protocol.Bundle
-	accusations []*accusation
+	header   header
+	views    []*view // ascending by size, then by root
+	bundles  []*protocol.Bundle
+	evidence []*pendingEvidence
 
 	nowMillis              uint64
 	log                    LogStatus
@@ -96,11 +100,11 @@ type Core struct {
 	// peerHeaders holds the acknowledgment epoch and final sequence in each peer's latest complete summary.
 	peerHeaders map[protocol.PublicKey]header
 	receipts    receiptIndex
-	// adoptedAccusationCount counts the accusations from adopted views in the acknowledgment epoch.
-	adoptedAccusationCount int
-	nextProbeRoundMillis   uint64
-	relay                  relay
-	deadline               deadline
+	// adoptedEvidenceCount counts the evidence from adopted views in the acknowledgment epoch.
+	adoptedEvidenceCount int
+	nextProbeRoundMillis uint64
+	relay                relay
+	deadline             deadline
 
 	// needsReconcile says that the missing transactions may have changed.
 	needsReconcile bool
@@ -110,9 +114,8 @@ type Core struct {
 
 // New returns a recovering core. stored is the result of all earlier Effects.Writes, in key order.
 func New(config Config, stored []Write) (*Core, error) {
-	config.MaxViews = cmp.Or(config.MaxViews, DefaultMaxViews)
 	c := &Core{
-		config: config, parameters: config.Genesis.Ledger, ledgerID: config.Genesis.ID(), self: config.Key.Public(),
+		config: config, limits: config.Limits.WithDefaults(), parameters: config.Genesis.Ledger, ledgerID: config.Genesis.ID(), self: config.Key.Public(),
 		log: config.Log.GetStatus(), peerHeaders: map[protocol.PublicKey]header{},
 	}
 	c.reconciler = poster.NewReconciler(c.ledgerID, config.Identity.ID, config.Key)
@@ -127,7 +130,7 @@ func (c *Core) Tick(nowMillis uint64) {
 	c.nowMillis = nowMillis
 	c.refreshLog()
 	c.examinePendingReceipts()
-	c.accuseConflictingViews()
+	c.addConflictEvidence()
 	c.scheduleProbes()
 }
 
@@ -180,7 +183,7 @@ type Status struct {
 func (c *Core) GetStatus() Status {
 	status := Status{
 		IsRecovered: c.isRecovered, AcknowledgmentEpoch: c.header.epoch, OpenViewCount: len(c.views), HasLostViews: c.header.hasLostViews,
-		BundleCount: len(c.bundles), EvidenceCount: len(c.accusations), RepostedCount: c.reconciler.RepostedCount,
+		BundleCount: len(c.bundles), EvidenceCount: len(c.evidence), RepostedCount: c.reconciler.RepostedCount,
 	}
 	if next := c.searchViews(c.log.Size + 1); next < len(c.views) {
 		status.IsLogBehind = c.nowMillis >= c.views[next].addedMillis+probeDelayMillis/2

@@ -3,16 +3,11 @@ package audit
 import (
 	"slices"
 
-	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 const (
-	maxAccusations = 2 * contract.MaxConvictionsPerEpoch
-	// maxAdoptedAccusations per epoch keeps two diverged logs, whose every
-	// checkpoint conflicts, from using up the ledger's cap on convictions.
-	maxAdoptedAccusations = 8
 	// maxEvidenceBytes leaves room for the other fields of a transaction.
 	maxEvidenceBytes = protocol.MaxTransactionBytes - 256
 	// receiptTimeoutMillis is how long the first evidence waits for the receipts that name the key.
@@ -26,21 +21,21 @@ const (
 	convictedRetentionEpochs = 8
 )
 
-// Accusation is evidence and the views that it accounts for.
-type Accusation struct {
+// ViewEvidence is evidence and the views that it accounts for.
+type ViewEvidence struct {
 	Evidence protocol.Evidence
 	Views    []protocol.Checkpoint
 }
 
 // Code implements wire.Message.
-func (a *Accusation) Code(c *wire.Codec) {
+func (a *ViewEvidence) Code(c *wire.Codec) {
 	a.Evidence.Code(c)
 	wire.List(c, &a.Views, protocol.MaxViews)
 }
 
-// accusation is verified evidence that is posted until it is final.
-type accusation struct {
-	Accusation
+// pendingEvidence is verified evidence that is posted until it is final.
+type pendingEvidence struct {
+	ViewEvidence
 	id protocol.Hash
 	// epoch is the acknowledgment epoch in which it was stored.
 	epoch      uint64
@@ -48,8 +43,8 @@ type accusation struct {
 }
 
 // Code implements wire.Message.
-func (a *accusation) Code(c *wire.Codec) {
-	a.Accusation.Code(c)
+func (a *pendingEvidence) Code(c *wire.Codec) {
+	a.ViewEvidence.Code(c)
 	a.id.Code(c)
 	c.Uint(&a.epoch)
 }
@@ -57,44 +52,44 @@ func (a *accusation) Code(c *wire.Codec) {
 // isConvicted reports whether the log is or will be convicted. Evidence is
 // forgotten only after a final conviction, so the result never reverts.
 func (c *Core) isConvicted() bool {
-	return len(c.accusations) > 0 || (c.final != nil && c.final.ConvictionCount > 0)
+	return len(c.evidence) > 0 || (c.final != nil && c.final.ConvictionCount > 0)
 }
 
 // AddEvidence stores, posts and gossips evidence that accounts for views. It reports whether the evidence is valid.
 func (c *Core) AddEvidence(evidence *protocol.Evidence, views ...protocol.Checkpoint) bool {
-	return c.addAccusation(Accusation{Evidence: *evidence, Views: views}, true)
+	return c.addViewEvidence(ViewEvidence{Evidence: *evidence, Views: views}, true)
 }
 
-func (c *Core) addAccusation(added Accusation, isOwn bool) bool {
+func (c *Core) addViewEvidence(added ViewEvidence, isOwn bool) bool {
 	if added.Evidence == (protocol.Evidence{}) {
 		return false
 	}
 	id := added.Evidence.ID()
-	isKnown := (c.final != nil && c.final.HasConviction(id)) || slices.ContainsFunc(c.accusations, func(held *accusation) bool { return held.id == id })
+	isKnown := (c.final != nil && c.final.HasConviction(id)) || slices.ContainsFunc(c.evidence, func(held *pendingEvidence) bool { return held.id == id })
 	if !isKnown && (len(wire.Encode(&added.Evidence)) > maxEvidenceBytes || c.config.Identity.VerifyEvidence(&added.Evidence) != nil) {
 		return false
 	}
-	if !isKnown && len(c.accusations) < maxAccusations {
-		entry := &accusation{Accusation: added, id: id, epoch: c.header.epoch}
+	if !isKnown && len(c.evidence) < c.limits.PendingEvidence {
+		entry := &pendingEvidence{ViewEvidence: added, id: id, epoch: c.header.epoch}
 		if isOwn {
-			c.effects.Gossip.Accusations = append(c.effects.Gossip.Accusations, added)
+			c.effects.Gossip.Evidence = append(c.effects.Gossip.Evidence, added)
 		} else {
 			entry.postHeight = c.tipHeight + relayDelayBlocks
 		}
-		c.accusations, c.needsReconcile = append(c.accusations, entry), true
-		c.putValue(makeAccusationKey(entry), entry)
+		c.evidence, c.needsReconcile = append(c.evidence, entry), true
+		c.putValue(makeEvidenceKey(entry), entry)
 	}
 	for _, checkpoint := range added.Views {
 		if held, _ := c.openView(checkpoint, c.header.epoch, c.getAttestedLimit()); held != nil {
-			c.markAccused(held)
+			c.markHasEvidence(held)
 		}
 	}
 	return true
 }
 
-func (c *Core) markAccused(held *view) {
-	if !held.isAccused {
-		held.isAccused = true
+func (c *Core) markHasEvidence(held *view) {
+	if !held.hasEvidence {
+		held.hasEvidence = true
 		c.putValue(makeViewKey(held), held)
 	}
 }
@@ -112,10 +107,10 @@ func (c *Core) buildEquivocation(smaller, larger protocol.Checkpoint) *protocol.
 	return evidence
 }
 
-// accuseConflictingViews builds evidence without receipts for each conflict that no receipt has explained in time.
-func (c *Core) accuseConflictingViews() {
+// addConflictEvidence builds evidence without receipts for each conflict that no receipt has explained in time.
+func (c *Core) addConflictEvidence() {
 	for _, held := range c.views[:c.searchViews(c.log.Size+1)] {
-		if !held.isConflicting || held.isAccused || len(c.accusations) == maxAccusations {
+		if !held.isConflicting || held.hasEvidence || len(c.evidence) == c.limits.PendingEvidence {
 			continue
 		}
 		dueMillis := held.addedMillis + receiptTimeoutMillis
@@ -125,7 +120,7 @@ func (c *Core) accuseConflictingViews() {
 		if !held.isAttested {
 			dueMillis += deferredTimeoutMillis
 		}
-		if c.nowMillis < dueMillis || !c.reserveAccusation(held) {
+		if c.nowMillis < dueMillis || !c.reserveEvidence(held) {
 			continue
 		}
 		if evidence := c.buildEquivocation(held.Checkpoint, c.log.Checkpoint); evidence != nil {
@@ -134,19 +129,19 @@ func (c *Core) accuseConflictingViews() {
 	}
 }
 
-// reserveAccusation reports whether held may get evidence of its own.
-func (c *Core) reserveAccusation(held *view) bool {
+// reserveEvidence reports whether held may get evidence of its own.
+func (c *Core) reserveEvidence(held *view) bool {
 	if held.isAttested || !c.isConvicted() {
 		return true
 	}
-	if c.adoptedAccusationCount++; c.adoptedAccusationCount > maxAdoptedAccusations {
-		c.markAccused(held)
+	if c.adoptedEvidenceCount++; c.adoptedEvidenceCount > c.limits.AdoptedEvidencePerEpoch {
+		c.markHasEvidence(held)
 	}
-	return !held.isAccused
+	return !held.hasEvidence
 }
 
-// accuseEqualSizes convicts without the log: two views of one size must be equal.
-func (c *Core) accuseEqualSizes(opened *view) {
+// addEqualSizeEvidence convicts without the log: two views of one size must be equal.
+func (c *Core) addEqualSizeEvidence(opened *view) {
 	if opened.Size <= c.log.Size || c.isConvicted() {
 		return
 	}
@@ -160,10 +155,10 @@ func (c *Core) forgetAfterConviction() {
 	if c.final.ConvictionCount == 0 {
 		return
 	}
-	c.accusations = slices.DeleteFunc(c.accusations, func(held *accusation) bool {
+	c.evidence = slices.DeleteFunc(c.evidence, func(held *pendingEvidence) bool {
 		isDone := c.final.HasConviction(held.id) || held.epoch+convictedRetentionEpochs < c.header.epoch
 		if isDone {
-			c.deleteValue(makeAccusationKey(held))
+			c.deleteValue(makeEvidenceKey(held))
 		}
 		return isDone
 	})
@@ -172,10 +167,8 @@ func (c *Core) forgetAfterConviction() {
 }
 
 func (c *Core) listMissingEvidence() (missing []protocol.Transaction) {
-	// More than two blocks of evidence would only wait in the mempool.
-	const maxPostedEvidence = 32
-	for _, held := range c.accusations {
-		if len(missing) < maxPostedEvidence && c.tipHeight >= held.postHeight && !c.tip.HasConviction(held.id) {
+	for _, held := range c.evidence {
+		if len(missing) < c.limits.PostedEvidence && c.tipHeight >= held.postHeight && !c.tip.HasConviction(held.id) {
 			missing = append(missing, protocol.Transaction{Evidence: &held.Evidence})
 		}
 	}

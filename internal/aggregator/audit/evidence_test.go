@@ -296,9 +296,9 @@ func TestViewBelowSnapshotIsComparedByProof(t *testing.T) {
 func FuzzPeerMessages(f *testing.F) {
 	log := protocoltest.NewLog()
 	view := writeKey(log, "key", "value")
-	accusations := []audit.Accusation{{Evidence: *log.Accuse(view), Views: []protocol.Checkpoint{view}}}
-	f.Add(wire.Encode(&audit.Summary{IsComplete: true, Views: []protocol.Checkpoint{view}, Accusations: accusations}))
-	f.Add(wire.Encode(&audit.Gossip{Accusations: accusations, Receipts: []audit.Receipts{{ReceiptUpload: protocol.ReceiptUpload{Observations: readKeys(log, "key")}}}}))
+	evidence := []audit.ViewEvidence{{Evidence: *log.Accuse(view), Views: []protocol.Checkpoint{view}}}
+	f.Add(wire.Encode(&audit.Summary{IsComplete: true, Views: []protocol.Checkpoint{view}, Evidence: evidence}))
+	f.Add(wire.Encode(&audit.Gossip{Evidence: evidence, Receipts: []audit.Receipts{{ReceiptUpload: protocol.ReceiptUpload{Observations: readKeys(log, "key")}}}}))
 	config := audit.Config{Genesis: protocoltest.NewGenesis(1), Identity: log.Log, Key: protocoltest.NewKey("aggregator0"), Log: new(memoryLog)}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		core, err := audit.New(config, nil)

@@ -8,9 +8,16 @@ import (
 )
 
 func TestFormatsMatchTheirFixture(t *testing.T) {
+	// A sample's values depend on its field names, so this one has the names with which the fixture was written.
+	fields := formattest.NewSample[struct {
+		Accusation ViewEvidence
+		id         protocol.Hash
+		epoch      uint64
+	}]()
+	evidence := &pendingEvidence{ViewEvidence: fields.Accusation, id: fields.id, epoch: fields.epoch}
 	formattest.CompareWithFixture(t, map[string]any{
-		"header": formattest.NewSample[header](), "view": formattest.NewSample[view](), "accusation": formattest.NewSample[accusation](), "bundle": formattest.NewSample[protocol.Bundle](), "header key": []byte{kindHeader},
-		"view key": []byte(makeViewKey(formattest.NewSample[view]())), "accusation key": []byte(makeAccusationKey(formattest.NewSample[accusation]())),
+		"header": formattest.NewSample[header](), "view": formattest.NewSample[view](), "accusation": evidence, "bundle": formattest.NewSample[protocol.Bundle](), "header key": []byte{kindHeader},
+		"view key": []byte(makeViewKey(formattest.NewSample[view]())), "accusation key": []byte(makeEvidenceKey(evidence)),
 		"bundle key": []byte(makeBundleKey(formattest.NewSample[protocol.Bundle]())),
 	})
 }

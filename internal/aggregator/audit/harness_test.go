@@ -92,7 +92,7 @@ func (c *cluster) startMember(m *member) {
 	}
 	var err error
 	m.core, err = audit.New(audit.Config{
-		Genesis: c.genesis, Identity: c.identity, Key: m.key, Log: m.log, MaxViews: c.maxViews,
+		Genesis: c.genesis, Identity: c.identity, Key: m.key, Log: m.log, Limits: audit.Limits{Views: c.maxViews},
 		SummarizeEpoch: func(epoch uint64) protocol.BundleSummary { return protocol.BundleSummary{Epoch: epoch} },
 	}, stored)
 	c.requireNoError(err)

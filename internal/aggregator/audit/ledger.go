@@ -66,11 +66,11 @@ func (c *Core) adoptTransaction(data []byte, epoch uint64) {
 			checkpoints = append(checkpoints, &transaction.DirectAttestation.Views[index])
 		}
 	case transaction.Evidence != nil:
-		accused := Accusation{Evidence: *transaction.Evidence}
-		if equivocation := accused.Evidence.Equivocation; equivocation != nil {
-			accused.Views = []protocol.Checkpoint{equivocation.Smaller, equivocation.Larger}
+		received := ViewEvidence{Evidence: *transaction.Evidence}
+		if equivocation := received.Evidence.Equivocation; equivocation != nil {
+			received.Views = []protocol.Checkpoint{equivocation.Smaller, equivocation.Larger}
 		}
-		c.addAccusation(accused, false)
+		c.addViewEvidence(received, false)
 	}
 	for _, checkpoint := range checkpoints {
 		if checkpoint == nil {
@@ -98,7 +98,7 @@ func (c *Core) advanceEpoch() {
 	}
 	if epoch > c.header.epoch {
 		c.signBundle(c.header.epoch)
-		c.header.epoch, c.adoptedAccusationCount = epoch, 0
+		c.header.epoch, c.adoptedEvidenceCount = epoch, 0
 		c.putHeader()
 	}
 	// Epochs that passed while this node was down have no attestations, but their bundles help to close them.
@@ -127,13 +127,13 @@ func (c *Core) findBundle(epoch uint64) *protocol.Bundle {
 }
 
 // signBundle fixes the bundle of epoch. Its folded view is the log's own
-// checkpoint, which extends every confirmed view.
+// checkpoint, which extends every matched view.
 func (c *Core) signBundle(epoch uint64) {
 	c.refreshLog()
 	bundle := &protocol.Bundle{BundleSummary: c.config.SummarizeEpoch(epoch)}
 	bundle.Unknown = c.findLargestView(func(held *view) bool {
-		// A cross-check of an accused view would record a second conviction for one cheat.
-		return held.epoch <= epoch && (!held.isAccused || c.tip.ConvictionCount == 0)
+		// A cross-check of a view with evidence would record a second conviction for one cheat.
+		return held.epoch <= epoch && (!held.hasEvidence || c.tip.ConvictionCount == 0)
 	})
 	if c.log.Checkpoint.Size > 0 {
 		bundle.Folded = new(c.log.Checkpoint)

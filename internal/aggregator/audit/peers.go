@@ -7,26 +7,22 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-const (
-	// briefSummaryViews bounds the views in a summary that is not complete.
-	briefSummaryViews = 64
-	maxGossipReceipts = 1024
-)
+const maxGossipReceipts = 1024
 
 // Gossip is server-signed data for peers, who verify all of it.
 type Gossip struct {
-	Views       []protocol.Checkpoint
-	Accusations []Accusation
-	Receipts    []Receipts
+	Views    []protocol.Checkpoint
+	Evidence []ViewEvidence
+	Receipts []Receipts
 }
 
 // IsEmpty reports whether there is nothing to send.
-func (g *Gossip) IsEmpty() bool { return len(g.Views)+len(g.Accusations)+len(g.Receipts) == 0 }
+func (g *Gossip) IsEmpty() bool { return len(g.Views)+len(g.Evidence)+len(g.Receipts) == 0 }
 
 // Code implements wire.Message.
 func (g *Gossip) Code(c *wire.Codec) {
-	wire.List(c, &g.Views, DefaultMaxViews+1)
-	wire.List(c, &g.Accusations, maxAccusations)
+	wire.List(c, &g.Views, maxMessageViews)
+	wire.List(c, &g.Evidence, maxPendingEvidence)
 	wire.List(c, &g.Receipts, maxGossipReceipts)
 }
 
@@ -40,8 +36,8 @@ type Summary struct {
 	IsComplete bool
 	// Views are the checkpoint of the sender's log and its open views.
 	Views []protocol.Checkpoint
-	// Accusations has the sender's oldest evidence that is not final.
-	Accusations []Accusation
+	// Evidence has the sender's oldest evidence that is not final.
+	Evidence []ViewEvidence
 }
 
 // Code implements wire.Message.
@@ -50,14 +46,14 @@ func (s *Summary) Code(c *wire.Codec) {
 	c.Uint(&s.AcknowledgmentEpoch)
 	c.Uint(&s.FinalSequence)
 	c.Bool(&s.IsComplete)
-	wire.List(c, &s.Views, DefaultMaxViews+1)
-	wire.List(c, &s.Accusations, 1)
+	wire.List(c, &s.Views, maxMessageViews)
+	wire.List(c, &s.Evidence, 1)
 }
 
 // ReceiveGossip adopts a peer's gossip, whose Receipts have passed Verify.
 func (c *Core) ReceiveGossip(gossip *Gossip) {
-	for _, accused := range gossip.Accusations {
-		if !c.addAccusation(accused, false) {
+	for _, received := range gossip.Evidence {
+		if !c.addViewEvidence(received, false) {
 			return
 		}
 	}
@@ -78,17 +74,17 @@ func (c *Core) Summarize(needsAll bool) *Summary {
 		summary.Views = append(summary.Views, checkpoint)
 	}
 	for _, held := range slices.Backward(c.views) {
-		if !needsAll && len(summary.Views) == briefSummaryViews {
+		if !needsAll && len(summary.Views) == c.limits.SummaryViews {
 			summary.IsComplete = false
 			break
 		}
-		// The evidence stands for an accused view, which would otherwise return to peers that have dropped it.
-		if !held.isAccused {
+		// The evidence stands for a view with evidence, which would otherwise return to peers that have dropped it.
+		if !held.hasEvidence {
 			summary.Views = append(summary.Views, held.Checkpoint)
 		}
 	}
-	if len(c.accusations) > 0 {
-		summary.Accusations = []Accusation{c.accusations[0].Accusation}
+	if len(c.evidence) > 0 {
+		summary.Evidence = []ViewEvidence{c.evidence[0].ViewEvidence}
 	}
 	return summary
 }
@@ -107,10 +103,10 @@ func (c *Core) NeedsCompleteSummary(peer protocol.PublicKey) bool {
 // ReceiveSummary adopts the answer of peer to a request made since this core was created.
 func (c *Core) ReceiveSummary(peer protocol.PublicKey, summary *Summary) {
 	if !summary.IsComplete || !c.NeedsCompleteSummary(peer) {
-		c.ReceiveGossip(&Gossip{Views: summary.Views, Accusations: summary.Accusations})
+		c.ReceiveGossip(&Gossip{Views: summary.Views, Evidence: summary.Evidence})
 		return
 	}
-	c.ReceiveGossip(&Gossip{Accusations: summary.Accusations})
+	c.ReceiveGossip(&Gossip{Evidence: summary.Evidence})
 	for _, checkpoint := range summary.Views {
 		// This node may have acknowledged the view in any epoch, so it applies to all.
 		// Without capacity the summary does not count, and is requested again.

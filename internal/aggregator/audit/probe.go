@@ -10,10 +10,7 @@ const (
 	// probeDelayMillis is how long a view is unknown before the server is asked about it.
 	probeDelayMillis    = 500
 	probeIntervalMillis = 2000
-	// maxProbesPerRound bounds the reads in each probeRoundMillis.
-	maxProbesPerRound = 4
-	probeRoundMillis  = 100
-	maxProofPositions = 64
+	probeRoundMillis    = 100
 )
 
 // Probe is a read whose nonce cannot have existed before View was signed. An
@@ -33,11 +30,11 @@ func NewProbe(view protocol.Checkpoint, salt protocol.Hash, key string) *Probe {
 // AddProbeAnswer examines the server's unverified response to probe.
 func (c *Core) AddProbeAnswer(probe *Probe, response *protocol.ReadResponse) {
 	index, found := c.findView(probe.View.TreeHead)
-	if !found || c.views[index].isAccused || len(response.Results) == 0 || response.Checkpoint.Size > probe.View.Size {
+	if !found || c.views[index].hasEvidence || len(response.Results) == 0 || response.Checkpoint.Size > probe.View.Size {
 		return
 	}
 	observation := response.Observe(&probe.Request, 0)
-	if answer, err := c.config.Identity.VerifyObservation(&observation); err == nil && c.reserveAccusation(c.views[index]) {
+	if answer, err := c.config.Identity.VerifyObservation(&observation); err == nil && c.reserveEvidence(c.views[index]) {
 		c.AddEvidence(&protocol.Evidence{Rollback: &protocol.Rollback{View: probe.View, Salt: probe.Salt, Answer: *answer}}, probe.View)
 	}
 }
@@ -57,13 +54,13 @@ func (c *Core) scheduleProbes() {
 	c.nextProbeRoundMillis = c.nowMillis + probeRoundMillis
 	below, beyond := ProofRequest{Checkpoint: c.log.Checkpoint}, ProofRequest{}
 	for _, held := range slices.Backward(c.views) {
-		if held.isAccused || held.isConflicting || c.nowMillis < held.nextProbeMillis {
+		if held.hasEvidence || held.isConflicting || c.nowMillis < held.nextProbeMillis {
 			continue
 		}
 		switch isBelow := held.Size <= c.log.Size; {
-		case isBelow && len(below.Positions) < maxProofPositions:
+		case isBelow && len(below.Positions) < c.limits.ProofPositions:
 			below.Positions = append(below.Positions, held.Size)
-		case !isBelow && !c.log.IsLagging && len(beyond.Positions) < maxProbesPerRound && c.nowMillis >= held.addedMillis+probeDelayMillis:
+		case !isBelow && !c.log.IsLagging && len(beyond.Positions) < c.limits.ProbesPerRound && c.nowMillis >= held.addedMillis+probeDelayMillis:
 			beyond.Positions = append(beyond.Positions, held.Size)
 			c.effects.Probes = append(c.effects.Probes, held.Checkpoint)
 		default:
@@ -88,7 +85,7 @@ func (c *Core) AddProof(checkpoint protocol.Checkpoint, proof *protocol.RangePro
 		return
 	}
 	c.refreshLog()
-	isOnLog := checkpoint == c.log.Checkpoint || c.compareView(checkpoint.TreeHead) == protocol.ViewConfirmed
+	isOnLog := checkpoint == c.log.Checkpoint || c.compareView(checkpoint.TreeHead) == protocol.ViewMatched
 	prefixes := map[uint64]protocol.TreeHead{}
 	for prefix := range proven.PrefixHeads() {
 		prefixes[prefix.Size] = prefix
@@ -96,22 +93,22 @@ func (c *Core) AddProof(checkpoint protocol.Checkpoint, proof *protocol.RangePro
 	var differing []*view
 	c.removeViews(c.searchViews(checkpoint.Size+1), func(held *view) bool {
 		prefix, hasCut := prefixes[held.Size]
-		if hasCut && prefix != held.TreeHead && !held.isAccused {
+		if hasCut && prefix != held.TreeHead && !held.hasEvidence {
 			differing = append(differing, held)
 		}
 		return hasCut && prefix == held.TreeHead && isOnLog && held.Size <= c.log.Size
 	})
-	accuse := func(smaller protocol.Checkpoint) {
+	addEquivocation := func(smaller protocol.Checkpoint) {
 		if narrowed, err := proven.Narrow(smaller.Size); err == nil {
 			c.AddEvidence(&protocol.Evidence{Equivocation: &protocol.Equivocation{Smaller: smaller, Larger: checkpoint, Proof: narrowed}}, smaller)
 		}
 	}
 	for _, held := range differing {
-		if c.reserveAccusation(held) {
-			accuse(held.Checkpoint)
+		if c.reserveEvidence(held) {
+			addEquivocation(held.Checkpoint)
 		}
 	}
 	if prefix, hasCut := prefixes[c.log.Checkpoint.Size]; hasCut && prefix != c.log.Checkpoint.TreeHead {
-		accuse(c.log.Checkpoint)
+		addEquivocation(c.log.Checkpoint)
 	}
 }

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// maxPendingObservations bounds the receipts that wait for the log to about 40 MiB.
-	maxPendingObservations = 1 << 14
 	// differenceTimeoutMillis is the least time for which receipts wait for the log to show a record that differs
 	// from theirs, and the most for which that wait may delay the log's first conviction.
 	differenceTimeoutMillis = 400
@@ -18,7 +16,7 @@ const (
 	awaitedSizeMillis = differenceTimeoutMillis / 2
 )
 
-// Receipts is a client's upload, with the views of its attestation that were not confirmed.
+// Receipts is a client's upload, with the views of its attestation that were not matched.
 type Receipts struct {
 	protocol.ReceiptUpload
 	Views []protocol.Checkpoint
@@ -76,11 +74,11 @@ type receiptIndex struct {
 	observationCount int
 }
 
-func (r *receiptIndex) addUpload(upload *pendingReceipts) {
+func (r *receiptIndex) addUpload(upload *pendingReceipts, limit int) {
 	if r.byKey == nil {
 		r.byKey = map[string][]*protocol.Observation{}
 	}
-	for r.observationCount+len(upload.Observations) > maxPendingObservations {
+	for len(r.uploads) > 0 && r.observationCount+len(upload.Observations) > limit {
 		index := max(0, slices.IndexFunc(r.uploads, func(held *pendingReceipts) bool { return !held.isConflicting }))
 		r.removeObservations(r.uploads[index])
 		r.uploads = slices.Delete(r.uploads, index, index+1)
@@ -140,7 +138,7 @@ func (c *Core) addReceipts(receipts *Receipts) (isPending bool) {
 	if slices.ContainsFunc(c.receipts.uploads, isSame) || c.examineUpload(upload) {
 		return false
 	}
-	c.receipts.addUpload(upload)
+	c.receipts.addUpload(upload, c.limits.PendingObservations)
 	if evidence := c.receipts.findContradiction(receipts); evidence != nil {
 		c.AddEvidence(&protocol.Evidence{StaleRead: evidence}, evidence.Served.Checkpoint)
 	}
@@ -149,7 +147,7 @@ func (c *Core) addReceipts(receipts *Receipts) (isPending bool) {
 
 // findKnownSize returns the size of the largest checkpoint that may be on the log.
 func (c *Core) findKnownSize() uint64 {
-	if largest := c.findLargestView(func(held *view) bool { return !held.isAccused && !held.isConflicting }); largest != nil {
+	if largest := c.findLargestView(func(held *view) bool { return !held.hasEvidence && !held.isConflicting }); largest != nil {
 		return max(largest.Size, c.log.Checkpoint.Size)
 	}
 	return c.log.Checkpoint.Size
@@ -161,7 +159,7 @@ func (c *Core) getStage(upload *pendingReceipts) waitStage {
 	switch isBehind := c.log.IsLagging || c.log.Size < upload.awaitedSize; {
 	case ageMillis < differenceTimeoutMillis:
 		return stageWaiting
-	case isBehind && ageMillis < maxLagEpochs*c.parameters.EpochBlocks*c.parameters.BlockIntervalMillis:
+	case isBehind && ageMillis < c.limits.DeferralEpochs*c.parameters.EpochBlocks*c.parameters.BlockIntervalMillis:
 		return max(stageTimedOut, upload.examinedStage)
 	}
 	return stageEnded
@@ -199,7 +197,7 @@ func (c *Core) examineUpload(upload *pendingReceipts) bool {
 	upload.isConflicting = true
 	isLastAttempt := isReached && stage == stageEnded
 	if isLastAttempt || (best.divergence != divergenceNone && best.divergence != divergenceMissing) {
-		return c.accuseWithReceipt(best, upload.Views) || isLastAttempt
+		return c.addReceiptEvidence(best, upload.Views) || isLastAttempt
 	}
 	// The replay diverges from a branch before it reaches the write that the branch hides or has moved. Evidence
 	// without receipts convicts meanwhile; evidence with them would have the ID of the one that names the write.
@@ -247,7 +245,7 @@ func (c *Core) selectReceipt(receipts *Receipts) (best *comparison) {
 	for index := range receipts.Observations {
 		served := &receipts.Observations[index]
 		status := c.compareView(served.Checkpoint.TreeHead)
-		if status == protocol.ViewConfirmed {
+		if status == protocol.ViewMatched {
 			continue
 		}
 		compared := c.compareReceipt(served)
@@ -259,7 +257,7 @@ func (c *Core) selectReceipt(receipts *Receipts) (best *comparison) {
 	return best
 }
 
-func (c *Core) accuseWithReceipt(selected *comparison, views []protocol.Checkpoint) bool {
+func (c *Core) addReceiptEvidence(selected *comparison, views []protocol.Checkpoint) bool {
 	if !selected.isConflicting {
 		return c.AddEvidence(&protocol.Evidence{StaleRead: &protocol.StaleRead{Served: *selected.served, Current: *selected.current}}, views...)
 	}

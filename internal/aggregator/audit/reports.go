@@ -25,8 +25,8 @@ type relay struct {
 	requestedHeight   uint64
 }
 
-// obligation is what the server owes for an epoch. The zero value is none.
-type obligation struct {
+// omission is what the server owes for an epoch. The zero value is none.
+type omission struct {
 	reason      protocol.Reason
 	unaccounted *protocol.Checkpoint
 	// neededSize is the size of the log that settles ReasonLogWithheld.
@@ -75,9 +75,9 @@ func (c *Core) listMissingTransactions() []protocol.Transaction {
 			missing = append(missing, protocol.Transaction{Report: &protocol.Report{OK: &protocol.OKReport{Epoch: epoch, Commitment: held}}})
 		}
 	}
-	owed := c.findObligation(held)
-	c.requestCommitment(owed.reason)
-	if report := c.updateDeadline(owed, len(proofs) > 0); report != nil {
+	omitted := c.findOmission(held)
+	c.requestCommitment(omitted.reason)
+	if report := c.updateDeadline(omitted, len(proofs) > 0); report != nil {
 		missing = append(missing, protocol.Transaction{Report: &protocol.Report{Overdue: report}})
 	}
 	return missing
@@ -86,7 +86,7 @@ func (c *Core) listMissingTransactions() []protocol.Transaction {
 // findHeldCommitment returns the largest commitment at the tip that the log contains, or zero.
 func (c *Core) findHeldCommitment() protocol.TreeHead {
 	for _, commitment := range slices.Backward(c.tip.Commitments) {
-		if commitment.Size <= c.log.Size && c.compareView(commitment.TreeHead) == protocol.ViewConfirmed {
+		if commitment.Size <= c.log.Size && c.compareView(commitment.TreeHead) == protocol.ViewMatched {
 			return commitment.TreeHead
 		}
 	}
@@ -96,7 +96,7 @@ func (c *Core) findHeldCommitment() protocol.TreeHead {
 // listMissingProofs returns the relayed commitment and the cross-checks that the tip lacks.
 func (c *Core) listMissingProofs(held protocol.TreeHead) []protocol.Transaction {
 	if pending := c.relay.pending; pending != nil && pending.Checkpoint.Size <= c.log.Size {
-		if c.relay.pending = nil; c.compareView(pending.Checkpoint.TreeHead) == protocol.ViewConfirmed {
+		if c.relay.pending = nil; c.compareView(pending.Checkpoint.TreeHead) == protocol.ViewMatched {
 			c.relay.replayed = pending
 		}
 	}
@@ -125,29 +125,29 @@ func (c *Core) canReportOK(epoch uint64) bool {
 		!slices.ContainsFunc(c.views, func(held *view) bool { return held.epoch <= epoch || held.isConflicting })
 }
 
-// findObligation returns what the server owes for the first undecided epoch, if that is closed.
-func (c *Core) findObligation(held protocol.TreeHead) obligation {
+// findOmission returns what the server owes for the first undecided epoch, if that is closed.
+func (c *Core) findOmission(held protocol.TreeHead) omission {
 	epoch, latest := c.tip.NextEpoch, c.tip.LatestCommitment()
 	if epoch >= c.tip.OpenEpoch || !c.tip.IsAggregator(c.self, epoch) || c.isConvicted() {
-		return obligation{}
+		return omission{}
 	}
 	requiredSize := c.getRequiredSize(epoch)
 	unknown := c.findLargestView(func(open *view) bool { return open.epoch <= epoch && !open.isConflicting })
 	switch {
 	case !c.tip.HasCommitmentFor(epoch):
-		return obligation{reason: protocol.ReasonCommitmentMissing, unaccounted: unknown}
+		return omission{reason: protocol.ReasonCommitmentMissing, unaccounted: unknown}
 	case unknown != nil && unknown.Size > latest.Size:
-		return obligation{reason: protocol.ReasonViewUnresolved, unaccounted: unknown}
+		return omission{reason: protocol.ReasonViewUnresolved, unaccounted: unknown}
 	case unknown != nil:
-		return obligation{protocol.ReasonLogWithheld, unknown, max(unknown.Size, requiredSize)}
+		return omission{protocol.ReasonLogWithheld, unknown, max(unknown.Size, requiredSize)}
 	case latest.Size < requiredSize:
-		return obligation{reason: protocol.ReasonCommitmentMissing}
+		return omission{reason: protocol.ReasonCommitmentMissing}
 	case held.Size < requiredSize:
-		return obligation{protocol.ReasonLogWithheld, &latest.Checkpoint, c.findCoveringSize(requiredSize)}
+		return omission{protocol.ReasonLogWithheld, &latest.Checkpoint, c.findCoveringSize(requiredSize)}
 	case len(c.tip.ListUnresolvedViews(epoch)) > 0:
-		return obligation{reason: protocol.ReasonViewUnresolved}
+		return omission{reason: protocol.ReasonViewUnresolved}
 	}
-	return c.findLaterObligation(held)
+	return c.findLaterOmission(held)
 }
 
 // findCoveringSize returns the size of the first commitment at the tip that has at least size entries, or size if there is none.
@@ -160,21 +160,21 @@ func (c *Core) findCoveringSize(size uint64) uint64 {
 	return size
 }
 
-// findLaterObligation returns what the server has owed for a later epoch for the whole
+// findLaterOmission returns what the server has owed for a later epoch for the whole
 // grace period. A peer may count that view in this epoch and withhold its ok.
 // With another peer down, neither ok nor overdue reports would then ever reach a quorum.
-func (c *Core) findLaterObligation(held protocol.TreeHead) obligation {
+func (c *Core) findLaterOmission(held protocol.TreeHead) omission {
 	later, deadline := c.findLaterView(held), &c.deadline
 	if later != deadline.laterView {
 		deadline.laterView, deadline.laterHeight = later, c.tipHeight
 	}
 	switch {
 	case later.Size == 0 || c.tipHeight < deadline.laterHeight+GetGraceBlocks(c.parameters):
-		return obligation{}
+		return omission{}
 	case later.Size > c.tip.LatestCommitment().Size:
-		return obligation{reason: protocol.ReasonViewUnresolved, unaccounted: &later}
+		return omission{reason: protocol.ReasonViewUnresolved, unaccounted: &later}
 	}
-	return obligation{protocol.ReasonLogWithheld, &later, c.findCoveringSize(later.Size)}
+	return omission{protocol.ReasonLogWithheld, &later, c.findCoveringSize(later.Size)}
 }
 
 // findLaterView returns the smallest view that is on the ledger and beyond held,
@@ -201,13 +201,13 @@ func (c *Core) requestCommitment(reason protocol.Reason) {
 }
 
 // updateDeadline returns the overdue report for the tip, or nil. isPostingProofs says that this node relays a proof.
-func (c *Core) updateDeadline(owed obligation, isPostingProofs bool) *protocol.OverdueReport {
+func (c *Core) updateDeadline(omitted omission, isPostingProofs bool) *protocol.OverdueReport {
 	epoch, deadline := c.tip.NextEpoch, &c.deadline
 	previous := deadline.report
 	if deadline.report = nil; deadline.epoch != epoch {
 		deadline.epoch, deadline.startHeight = epoch, 0
 	}
-	if c.updateLag(owed) || owed.reason == 0 || (isPostingProofs && c.canSettle(epoch)) {
+	if c.updateLag(omitted) || omitted.reason == 0 || (isPostingProofs && c.canSettle(epoch)) {
 		return nil
 	}
 	if deadline.startHeight == 0 {
@@ -217,23 +217,23 @@ func (c *Core) updateDeadline(owed obligation, isPostingProofs bool) *protocol.O
 		return nil
 	}
 	if deadline.report = previous; previous == nil || previous.Epoch != epoch || previous.Height != c.tipHeight {
-		deadline.report = &protocol.OverdueReport{Epoch: epoch, Height: c.tipHeight, Reason: owed.reason, Unaccounted: owed.unaccounted}
+		deadline.report = &protocol.OverdueReport{Epoch: epoch, Height: c.tipHeight, Reason: omitted.reason, Unaccounted: omitted.unaccounted}
 	}
 	return deadline.report
 }
 
 // updateLag reports whether this node's own lag defers an overdue report for owed at the tip.
-func (c *Core) updateLag(owed obligation) bool {
+func (c *Core) updateLag(omitted omission) bool {
 	deadline := &c.deadline
 	// The server has released what an honest aggregator has replayed. A view within the log lacks only a peer's proof.
-	isAvailable := owed.reason == protocol.ReasonLogWithheld && owed.neededSize <= max(c.log.Size, c.tip.GetAvailableSize())
+	isAvailable := omitted.reason == protocol.ReasonLogWithheld && omitted.neededSize <= max(c.log.Size, c.tip.GetAvailableSize())
 	isLagging := c.log.IsLagging || isAvailable
-	if owed.reason == 0 {
+	if omitted.reason == 0 {
 		deadline.laggedBlocks = 0
 	} else if isLagging && c.tipHeight > deadline.laggedHeight {
 		deadline.laggedBlocks, deadline.laggedHeight = deadline.laggedBlocks+1, c.tipHeight
 	}
-	return isLagging && deadline.laggedBlocks <= maxLagEpochs*c.parameters.EpochBlocks
+	return isLagging && deadline.laggedBlocks <= c.limits.DeferralEpochs*c.parameters.EpochBlocks
 }
 
 // canSettle reports whether this node holds everything that epoch needs from

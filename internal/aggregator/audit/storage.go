@@ -17,10 +17,10 @@ type Write struct {
 
 // The first byte of a key. Keys of one kind sort in the order of the core's lists.
 const (
-	kindAccusation = 'a'
-	kindBundle     = 'b'
-	kindHeader     = 'h'
-	kindView       = 'v'
+	kindEvidence = 'a'
+	kindBundle   = 'b'
+	kindHeader   = 'h'
+	kindView     = 'v'
 )
 
 // header is the scalar durable state.
@@ -50,8 +50,8 @@ func makeBundleKey(bundle *protocol.Bundle) string {
 	return makeKey(kindBundle, bundle.Epoch, protocol.Hash{})
 }
 
-func makeAccusationKey(entry *accusation) string {
-	return makeKey(kindAccusation, entry.epoch, entry.id)
+func makeEvidenceKey(entry *pendingEvidence) string {
+	return makeKey(kindEvidence, entry.epoch, entry.id)
 }
 
 func (c *Core) putValue(key string, value wire.Message) {
@@ -85,8 +85,8 @@ func (c *Core) restoreValue(write Write) error {
 		value = appendNew(&c.views)
 	case kindBundle:
 		value = appendNew(&c.bundles)
-	case kindAccusation:
-		value = appendNew(&c.accusations)
+	case kindEvidence:
+		value = appendNew(&c.evidence)
 	default:
 		return errors.New("unknown kind of key")
 	}

@@ -18,8 +18,8 @@ type view struct {
 	epoch uint64
 	// isAttested says that a client showed it to this aggregator.
 	isAttested bool
-	// isAccused says that it needs no further evidence.
-	isAccused bool
+	// hasEvidence says that it needs no further evidence.
+	hasEvidence bool
 
 	isConflicting bool
 	// isCompared says that the log has reached its size.
@@ -33,7 +33,7 @@ func (v *view) Code(c *wire.Codec) {
 	v.Checkpoint.Code(c)
 	c.Uint(&v.epoch)
 	c.Bool(&v.isAttested)
-	c.Bool(&v.isAccused)
+	c.Bool(&v.hasEvidence)
 }
 
 // CompareView returns the status of view in log, without checking its signature.
@@ -47,7 +47,7 @@ func CompareView(log Log, view protocol.TreeHead) (protocol.ViewStatus, error) {
 	case head != view:
 		return protocol.ViewConflicting, nil
 	}
-	return protocol.ViewConfirmed, nil
+	return protocol.ViewMatched, nil
 }
 
 func (c *Core) compareView(head protocol.TreeHead) protocol.ViewStatus {
@@ -70,8 +70,8 @@ func (c *Core) findView(head protocol.TreeHead) (index int, found bool) {
 
 // The limits on len(views) are nested, so that gossip cannot displace
 // attestations and neither can displace the views that must not be refused.
-func (c *Core) getAdoptedLimit() int  { return c.config.MaxViews / 4 }
-func (c *Core) getAttestedLimit() int { return c.config.MaxViews / 2 }
+func (c *Core) getAdoptedLimit() int  { return c.limits.Views / 4 }
+func (c *Core) getAttestedLimit() int { return c.limits.Views / 2 }
 
 // openView makes ok reports from epoch on depend on checkpoint. It returns nil
 // if the log contains checkpoint, CodeInvalid if the server did not sign it, and
@@ -87,7 +87,7 @@ func (c *Core) openView(checkpoint protocol.Checkpoint, epoch uint64, limit int)
 		return held, nil
 	}
 	status := c.compareView(checkpoint.TreeHead)
-	if status == protocol.ViewConfirmed {
+	if status == protocol.ViewMatched {
 		return nil, nil
 	}
 	if err := c.config.Identity.VerifyCheckpoint(checkpoint); err != nil {
@@ -99,7 +99,7 @@ func (c *Core) openView(checkpoint protocol.Checkpoint, epoch uint64, limit int)
 	opened := &view{Checkpoint: checkpoint, epoch: epoch, addedMillis: c.nowMillis, isConflicting: status == protocol.ViewConflicting}
 	c.views = slices.Insert(c.views, index, opened)
 	c.putValue(makeViewKey(opened), opened)
-	c.accuseEqualSizes(opened)
+	c.addEqualSizeEvidence(opened)
 	return opened, nil
 }
 
@@ -114,7 +114,7 @@ func (c *Core) AdoptView(checkpoint protocol.Checkpoint) {
 }
 
 // RetainLog opens the log's own checkpoint. Call it before the log is replaced
-// by a snapshot, because it stands for every view that was confirmed.
+// by a snapshot, because it stands for every view that was matched.
 func (c *Core) RetainLog() {
 	c.refreshLog()
 	if checkpoint := c.log.Checkpoint; checkpoint.Size > 0 {
@@ -128,7 +128,7 @@ func (c *Core) RetainLog() {
 
 // requireView opens a view that cannot be refused. Without capacity, this node never reports ok again.
 func (c *Core) requireView(checkpoint protocol.Checkpoint, epoch uint64) error {
-	_, err := c.openView(checkpoint, epoch, c.config.MaxViews)
+	_, err := c.openView(checkpoint, epoch, c.limits.Views)
 	if protocol.HasCode(err, protocol.CodeOverloaded) && !c.header.hasLostViews && !c.isConvicted() {
 		c.header.hasLostViews = true
 		c.putHeader()
@@ -171,7 +171,7 @@ func (c *Core) GetConfigurationSequence() uint64 {
 }
 
 // AcceptViews returns the status of each view of an attestation that passed
-// CheckClient, and opens those that are not confirmed. After an error the
+// CheckClient, and opens those that are not matched. After an error the
 // attestation must not be acknowledged. The call may be omitted if CompareView
 // confirms every view, because the durable log then stands for them.
 func (c *Core) AcceptViews(views []protocol.Checkpoint) ([]protocol.ViewStatus, error) {
@@ -203,7 +203,7 @@ func (c *Core) refreshLog() {
 		}
 		status := c.compareView(held.TreeHead)
 		held.isCompared, held.isConflicting = true, status == protocol.ViewConflicting
-		return status == protocol.ViewConfirmed
+		return status == protocol.ViewMatched
 	})
 }
 

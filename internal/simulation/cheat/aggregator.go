@@ -173,7 +173,7 @@ func (l *lyingAggregator) answerAttestation(ctx context.Context, attestation *pr
 	if err != nil {
 		return nil, err
 	}
-	acknowledgment, status := &protocol.Acknowledgment{Epoch: l.genesis.Ledger.OpenEpochAt(view.height)}, protocol.ViewConfirmed
+	acknowledgment, status := &protocol.Acknowledgment{Epoch: l.genesis.Ledger.OpenEpochAt(view.height)}, protocol.ViewMatched
 	signingKey := l.key
 	switch l.selectLie(lieCount) {
 	case nameNextEpoch:

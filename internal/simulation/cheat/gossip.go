@@ -10,12 +10,12 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// forgeAccusation returns false evidence that claims to account for a genuine checkpoint.
-func forgeAccusation(view ledgerView) audit.Accusation {
+// forgeViewEvidence returns false evidence that claims to account for a genuine checkpoint.
+func forgeViewEvidence(view ledgerView) audit.ViewEvidence {
 	genuine := view.audit.LatestCommitment().Checkpoint
 	forged := genuine
 	forged.Root = protocol.GenerateHash()
-	return audit.Accusation{
+	return audit.ViewEvidence{
 		Evidence: protocol.Evidence{Equivocation: &protocol.Equivocation{Smaller: forged, Larger: genuine}},
 		Views:    []protocol.Checkpoint{genuine},
 	}
@@ -32,13 +32,13 @@ func (l *lyingAggregator) handlePeerRoutes(server *transport.Server) {
 		summary := &audit.Summary{AcknowledgmentEpoch: l.genesis.Ledger.OpenEpochAt(view.height), IsComplete: true}
 		if l.tellsAllLies.Load() {
 			summary.AcknowledgmentEpoch += 1000
-			summary.Views, summary.Accusations = []protocol.Checkpoint{forgeCheckpoint(view)}, []audit.Accusation{forgeAccusation(view)}
+			summary.Views, summary.Evidence = []protocol.Checkpoint{forgeCheckpoint(view)}, []audit.ViewEvidence{forgeViewEvidence(view)}
 		}
 		return wire.Encode(summary), nil
 	}))
 }
 
-// gossipLies sends each honest peer a forged view or a false accusation at each height.
+// gossipLies sends each honest peer a forged view or false evidence at each height.
 func (l *lyingAggregator) gossipLies(ctx context.Context) error {
 	return l.monitor.runAtEachHeight(ctx, func(view ledgerView) bool {
 		if !l.tellsAllLies.Load() {
@@ -46,7 +46,7 @@ func (l *lyingAggregator) gossipLies(ctx context.Context) error {
 		}
 		gossip := &audit.Gossip{Views: []protocol.Checkpoint{forgeCheckpoint(view)}}
 		if view.height%2 == 0 {
-			gossip = &audit.Gossip{Accusations: []audit.Accusation{forgeAccusation(view)}}
+			gossip = &audit.Gossip{Evidence: []audit.ViewEvidence{forgeViewEvidence(view)}}
 		}
 		request := aggregator.SealPeerRequest(l.provider.log.ID, l.key, aggregator.RouteGossip, gossip)
 		for _, peer := range l.aggregators[0] {

@@ -268,7 +268,7 @@ func (a *aggregator) acknowledge(c *client) (acknowledgment protocol.Acknowledgm
 	if _, isDuplicate := a.archive[c]; !isDuplicate {
 		a.archive[c] = acknowledgment.Epoch
 	}
-	acknowledgment.Epoch, acknowledgment.RequestsReceipts = a.archive[c], statuses[0] != protocol.ViewConfirmed
+	acknowledgment.Epoch, acknowledgment.RequestsReceipts = a.archive[c], statuses[0] != protocol.ViewMatched
 	return acknowledgment, true
 }
 

@@ -15,7 +15,7 @@ func (a *aggregator) checkRecovery() {
 	}
 	a.isRecoveryChecked = true
 	w, summary := a.world, a.core.Summarize(true)
-	if len(summary.Accusations) > 0 || w.observer.getFinal().getLog().ConvictionCount > 0 {
+	if len(summary.Evidence) > 0 || w.observer.getFinal().getLog().ConvictionCount > 0 {
 		return
 	}
 	hasIntactPeers := !slices.ContainsFunc(w.aggregators, func(peer *aggregator) bool { return peer != a && len(peer.lostLogs) > 0 })

@@ -119,7 +119,7 @@ func (b *byzantineAggregator) forgeTransaction(epoch uint64) protocol.Transactio
 func (b *byzantineAggregator) summarize() (*audit.Summary, bool) {
 	summary := &audit.Summary{AcknowledgmentEpoch: b.acknowledgedEpoch, FinalSequence: b.acknowledgedEpoch, IsComplete: true}
 	if b.forgesEvidence && b.world.drawChance(0.05) {
-		summary.Views, summary.Accusations = []protocol.Checkpoint{b.forgeView()}, []audit.Accusation{{Evidence: *b.forgeEvidence()}}
+		summary.Views, summary.Evidence = []protocol.Checkpoint{b.forgeView()}, []audit.ViewEvidence{{Evidence: *b.forgeEvidence()}}
 	}
 	return summary, b.answers
 }

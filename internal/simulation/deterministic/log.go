@@ -104,7 +104,7 @@ func (r *replica) contains(head protocol.TreeHead) bool {
 
 // GetStatus implements audit.Log.
 func (r *replica) GetStatus() audit.LogStatus {
-	return audit.LogStatus{Size: r.size, Checkpoint: r.checkpoint}
+	return audit.LogStatus{Size: r.size, ValuesSize: r.size, Checkpoint: r.checkpoint}
 }
 
 // HeadAt implements audit.Log.

@@ -148,7 +148,7 @@ func buildAttestationVectors() (vectors []vector) {
 		attestation.Operations = frontier.Head()
 		attestation.Sign(clientKey)
 
-		statuses := []protocol.ViewStatus{protocol.ViewConfirmed, protocol.ViewConflicting, protocol.ViewUnknown}[:operationCount]
+		statuses := []protocol.ViewStatus{protocol.ViewMatched, protocol.ViewConflicting, protocol.ViewUnknown}[:operationCount]
 		acknowledgment := &protocol.Acknowledgment{Epoch: 200, Statuses: statuses}
 		tree := protocol.NewBatchTree([]protocol.Hash{{1}, protocol.HashAcknowledgmentLeaf(attestation.Hash(), statuses), {2}})
 		tree.ExtendPath(&acknowledgment.Path, 1)
