@@ -3,34 +3,36 @@ package client
 import (
 	"errors"
 	"fmt"
+
+	"github.com/tallyrod/tallyrod/internal/client/clienterror"
 )
 
 // Errors of operations. Test for them with errors.Is.
 var (
 	// ErrInvalid reports a bad key, value or argument. Nothing was sent or stored.
-	ErrInvalid = errors.New("invalid argument")
+	ErrInvalid = clienterror.ErrInvalid
 	// ErrUnauthorized reports that the signing key may not write the key. The write will never be applied.
-	ErrUnauthorized = errors.New("write is not authorized")
+	ErrUnauthorized = clienterror.ErrUnauthorized
 	// ErrConflict reports proof that the key's version is not the expected one. The write will never be applied.
-	ErrConflict = errors.New("version conflict")
+	ErrConflict = clienterror.ErrConflict
 	// ErrUnknownOutcome reports a write that may or may not have been applied. It stays in the outbox and is retried.
-	ErrUnknownOutcome = errors.New("outcome of the write is unknown")
+	ErrUnknownOutcome = clienterror.ErrUnknownOutcome
 	// ErrRejected reports a response that failed verification. It is counted in the next attestation.
-	ErrRejected = errors.New("response was rejected")
+	ErrRejected = clienterror.ErrRejected
 	// ErrViolation reports that the log's server is convicted or has signed conflicting checkpoints.
-	ErrViolation = errors.New("server violated the protocol")
+	ErrViolation = clienterror.ErrViolation
 	// ErrUnavailable reports that no node answered before the deadline.
-	ErrUnavailable = errors.New("service is unavailable")
+	ErrUnavailable = clienterror.ErrUnavailable
 	// ErrOutboxFull reports that the audit has fallen too far behind this client. Nothing was sent or stored.
-	ErrOutboxFull = errors.New("outbox is full")
+	ErrOutboxFull = clienterror.ErrOutboxFull
 	// ErrDropped reports that a final commitment contradicts a write's receipt.
-	ErrDropped = errors.New("write was dropped by the server")
+	ErrDropped = clienterror.ErrDropped
 	// ErrNotFound reports a write or operation that does not exist or is no longer retained.
-	ErrNotFound = errors.New("not found")
+	ErrNotFound = clienterror.ErrNotFound
 	// ErrClosed reports a call on a closed Client.
-	ErrClosed = errors.New("client is closed")
+	ErrClosed = clienterror.ErrClosed
 	// ErrRetired reports that the owner has retired the log, and that no successor is final yet. It wraps ErrUnavailable.
-	ErrRetired = fmt.Errorf("%w: the directory owner has retired the log, and it has no successor yet", ErrUnavailable)
+	ErrRetired = clienterror.ErrRetired
 	// ErrNotCovered matches every [*NotCoveredError].
 	ErrNotCovered = errors.New("attestation is not covered")
 )
