@@ -276,7 +276,7 @@ func (m *mockCluster) proveBundle(node *mockNode, request *protocol.BundleProofR
 		frontier.Append(attestation.Hash())
 	}
 	bundle := protocol.PostedBundle{Aggregator: node.endpoint.PublicKey, BundleSummary: protocol.BundleSummary{Attestations: frontier.Head()}}
-	m.records = append(m.records, protocol.Record{Log: m.log.ID, Verdict: &protocol.Verdict{Outcome: protocol.Consistent, Bundles: []protocol.PostedBundle{bundle}}})
+	m.records = append(m.records, protocol.Record{Log: m.log.ID, Verdict: &protocol.Verdict{Outcome: protocol.Consistent, Audited: m.log.Checkpoint().TreeHead, Bundles: []protocol.PostedBundle{bundle}}})
 	proof := must(protocol.ProveRanges(protocol.NormalizeCuts(frontier.Size, uint64(index), uint64(index+1)), tree.ReadNode))
 	return &protocol.BundleProof{Index: uint64(index), Proof: proof, Verdict: *m.proveRecord(len(m.records) - 1)}, nil
 }

@@ -16,6 +16,7 @@ const (
 	configurationPrefix = "configuration/" // + log ID: its configurations
 	receiptPrefix       = "receipt/"       // + slot: an observation of the open session
 	operationPrefix     = "operation/"     // + operation number: a leaf of the operation log
+	observationPrefix   = "observation/"   // + operation number: the server's receipt of that operation
 	attestationPrefix   = "attestation/"   // + hash: an attestation in the outbox
 	attestedPrefix      = "attested/"      // + its first operation's number: a delivered attestation
 	writePrefix         = "write/"         // + sequence number: a write in the outbox

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,11 @@ type LoggedOperation struct {
 	protocol.Operation
 }
 
+// storeObservation keeps the server's receipt of an operation for ProveOperation. The caller holds the mutex.
+func (c *Client) storeObservation(operationNumber uint64, observation *protocol.Observation) {
+	c.journal.putMessage(func() string { return formatKey(observationPrefix, operationNumber) }, observation)
+}
+
 // pruneOperations drops the oldest attestations with their operations while
 // RetainedOperations later ones remain. The caller holds the mutex.
 func (c *Client) pruneOperations() {
@@ -34,6 +40,7 @@ func (c *Client) pruneOperations() {
 		c.journal.put(attestedPrefix, s.OldestOperation, nil)
 		for ; s.OldestOperation < end; s.OldestOperation++ {
 			c.journal.put(operationPrefix, s.OldestOperation, nil)
+			c.journal.put(observationPrefix, s.OldestOperation, nil)
 		}
 		c.noteSessionChange()
 	}
@@ -62,8 +69,8 @@ func (c *Client) ListOperations() (operations []LoggedOperation, err error) {
 }
 
 // ProveOperation returns the offline proof that links the operation of that
-// number to an attestation, a bundle and a final verdict. It needs a Store. It
-// fails with ErrNotFinal until that verdict is final.
+// number to the server's receipt, an attestation, a bundle, a final verdict and the
+// log that it audited. It needs a Store. It fails with ErrNotFinal until that verdict is final.
 func (c *Client) ProveOperation(ctx context.Context, number uint64) (*verify.AttestationFile, error) {
 	if err := c.checkStore(); err != nil {
 		return nil, err
@@ -73,6 +80,10 @@ func (c *Client) ProveOperation(ctx context.Context, number uint64) (*verify.Att
 		return nil, err
 	}
 	file := verify.AttestationFile{FormatVersion: protocol.FormatVersion, OperationIndex: number - sealed.FirstOperation, Attestation: sealed.Attestation}
+	file.Receipt = new(verify.OperationReceipt)
+	if found, err := loadMessage(c.journal.store, formatKey(observationPrefix, number), &file.Receipt.Observation); !found {
+		return nil, cmp.Or(err, fmt.Errorf("%w: an earlier release recorded operation %d without the server's receipt, which a proof needs; read the key again and prove that read", ErrNotFound, number))
+	}
 	tree := protocol.PartialTree{}
 	for index := range sealed.Operations.Size {
 		var operation protocol.Operation
@@ -142,11 +153,37 @@ func (n *Network) completeProof(ctx context.Context, file verify.AttestationFile
 			if err := aggregator.callWire(ctx, protocol.RouteBundleProof, wire.Encode(&request), &proof); err != nil {
 				return nil, err
 			}
-			return file.WithBundleProof(n.genesis, &proof)
+			return log.linkToVerdict(ctx, file, &proof, aggregator)
 		},
 	}.getFirst(ctx)
 	if protocol.HasCode(err, protocol.CodeNotFound) {
 		return nil, fmt.Errorf("%w: %w", ErrNotFinal, err)
 	}
 	return complete, err
+}
+
+// linkToVerdict completes file with the bundle proof from aggregator and, under a consistent
+// verdict, with the proof that the audited log extends the operation's checkpoint.
+func (l *auditedLog) linkToVerdict(ctx context.Context, file verify.AttestationFile, proof *protocol.BundleProof, aggregator *node) (*verify.AttestationFile, error) {
+	var record protocol.Record
+	if err := wire.Decode(proof.Verdict.Record, &record); err != nil {
+		return nil, err
+	}
+	file.Receipt = &verify.OperationReceipt{Descriptor: l.LogDescriptor, Observation: file.Receipt.Observation}
+	if verdict, size := record.Verdict, file.Operation.Head.Size; verdict != nil && verdict.Outcome == protocol.Consistent {
+		if verdict.Audited.Size < size {
+			return nil, protocol.Errorf(protocol.CodeNotFound, "epoch %d audited %d entries, and the operation is at log size %d", verdict.Epoch, verdict.Audited.Size, size)
+		}
+		prover := progressPoller{log: l, source: aggregator}
+		proofs, err := prover.proveRanges(ctx, verdict.Audited, []uint64{size})
+		if err != nil {
+			return nil, err
+		}
+		auditProof, err := proofs[0].Narrow(size)
+		if err != nil {
+			return nil, err
+		}
+		file.Receipt.AuditProof = &auditProof
+	}
+	return file.WithBundleProof(l.network.genesis, proof)
 }

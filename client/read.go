@@ -65,6 +65,7 @@ func (c *Client) readItems(ctx context.Context, queries []protocol.KeyQuery, ite
 			exchange.operation = protocol.Operation{Key: item.Key, Version: item.Version, ValueHash: item.ValueHash, Head: item.Head}
 			item.Operation = c.logOperation(&exchange.operation)
 			c.keepReceipt(exchange.observe(index))
+			c.storeObservation(item.Operation, &exchange.observation)
 			c.outbox.refreshVersion(item.Key, item.Version)
 			items[index] = item
 		}

@@ -27,7 +27,7 @@ func (c *Client) restore() error {
 	c.journal = &journal{store: c.options.Store}
 	for _, load := range []func() error{c.loadIdentity, c.loadSession, c.loadAttestations, c.loadWrites} {
 		if err := load(); err != nil {
-			return err
+			return addStorePath(c.options.Store, err)
 		}
 	}
 	c.mutex.Lock()

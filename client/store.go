@@ -1,11 +1,20 @@
 package client
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
 )
+
+// ErrStateCorrupt reports a Store whose content is damaged.
+var ErrStateCorrupt = errors.New("stored state is corrupt")
+
+func newCorruptionError(cause any) error {
+	return fmt.Errorf("%w (%v); restore it from a backup, or move it away to start without its unsaved writes and unsent attestations", ErrStateCorrupt, cause)
+}
 
 // Store is the durable key-value storage of one Client. Its methods may be called concurrently.
 type Store interface {

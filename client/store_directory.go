@@ -8,8 +8,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime/debug"
+	"syscall"
 	"time"
 
+	"github.com/gofrs/flock"
 	"go.etcd.io/bbolt"
 	bbolterrors "go.etcd.io/bbolt/errors"
 
@@ -30,30 +33,110 @@ var stateBucket, largeValueKey = []byte("state"), []byte("value")
 // DirectoryStore is a Store in one bbolt file that only its owner can read. A
 // file lock gives it to one process at a time, and every commit is synced.
 type DirectoryStore struct {
+	path     string
 	database *bbolt.DB
 }
 
-// OpenDirectoryStore opens or creates the store in directory. While another
-// process has it open, it waits until ctx ends.
+// OpenDirectoryStore opens or creates the store in directory. While another process has
+// it open, it waits until ctx ends. It fails with ErrStateCorrupt if the file is damaged.
 func OpenDirectoryStore(ctx context.Context, directory string) (*DirectoryStore, error) {
-	path := filepath.Join(directory, stateFileName)
-	// bbolt would not sync the directory entry of a file that it creates.
-	if _, err := os.Stat(path); err != nil {
-		if err := durable.CreateFile(path, nil, 0o600); err != nil && !errors.Is(err, fs.ErrExist) {
-			return nil, fmt.Errorf("state directory %s: %w", directory, err)
-		}
+	s := &DirectoryStore{path: filepath.Join(directory, stateFileName)}
+	if err := s.createIfAbsent(ctx); err != nil {
+		return nil, fmt.Errorf("state directory %s: %w", directory, err)
 	}
 	for {
-		database, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockAttemptTimeout, FreelistType: bbolt.FreelistMapType})
-		switch {
+		switch err := s.guardAccess(s.openDatabase); {
 		case err == nil:
-			return &DirectoryStore{database: database}, nil
+			return s, nil
 		case !errors.Is(err, bbolterrors.ErrTimeout):
-			return nil, fmt.Errorf("state file %s: %w", path, err)
+			return nil, err
 		case ctx.Err() != nil:
 			return nil, fmt.Errorf("state directory %s is in use by another client: %w", directory, ctx.Err())
 		}
 	}
+}
+
+// createIfAbsent renames an initialized database into place, so an empty state file is always a truncated one.
+// A lock file excludes other creators, because Android forbids the hard link that would do so.
+func (s *DirectoryStore) createIfAbsent(ctx context.Context) error {
+	if _, err := os.Stat(s.path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := durable.MakeDirectory(filepath.Dir(s.path), 0o700); err != nil {
+		return err
+	}
+	lock := flock.New(s.path + ".lock")
+	if _, err := lock.TryLockContext(ctx, lockAttemptTimeout); err != nil {
+		return err
+	}
+	defer lock.Close()
+	if _, err := os.Stat(s.path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return durable.StreamFile(s.path, 0o600, func(file *os.File) error {
+		database, err := bbolt.Open(file.Name(), 0o600, nil)
+		if err != nil {
+			return err
+		}
+		return database.Close()
+	})
+}
+
+// openDatabase checks the file read-only first: a panic in bbolt.Open leaks the
+// file lock, and a leaked shared lock lets the next attempt report the same damage.
+func (s *DirectoryStore) openDatabase() error {
+	if err := s.checkSize(1); err != nil {
+		return err
+	}
+	reader, err := bbolt.Open(s.path, 0o600, &bbolt.Options{Timeout: lockAttemptTimeout, ReadOnly: true, PreLoadFreelist: true})
+	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError || errors.Is(err, bbolterrors.ErrTimeout) {
+		return err
+	} else if err != nil {
+		return newCorruptionError(err)
+	}
+	err = reader.View(func(transaction *bbolt.Tx) error { return s.checkSize(transaction.Size()) })
+	if err = errors.Join(err, reader.Close()); err == nil {
+		s.database, err = bbolt.Open(s.path, 0o600, &bbolt.Options{Timeout: lockAttemptTimeout, FreelistType: bbolt.FreelistMapType})
+	}
+	return err
+}
+
+func (s *DirectoryStore) checkSize(minBytes int64) error {
+	info, err := os.Stat(s.path)
+	if err == nil && info.Size() < minBytes {
+		return newCorruptionError(fmt.Sprintf("the file is truncated to %d bytes", info.Size()))
+	}
+	return err
+}
+
+// guardAccess names the file in the error of access. bbolt panics on a damaged page, and
+// faults on a mapped page beyond the end of the file; both become ErrStateCorrupt.
+func (s *DirectoryStore) guardAccess(access func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case interface{ Addr() uintptr }:
+			err = newCorruptionError("the file is truncated, or a page is unreadable")
+		default:
+			err = newCorruptionError(cause)
+		}
+		err = addStorePath(s, err)
+	}()
+	return access()
+}
+
+// addStorePath makes err, which may be nil, name the file of store if it has one.
+func addStorePath(store Store, err error) error {
+	directoryStore, hasFile := store.(*DirectoryStore)
+	if _, hasPath := errors.AsType[*fs.PathError](err); err == nil || hasPath || !hasFile {
+		return err
+	}
+	return &fs.PathError{Op: "state file", Path: directoryStore.path, Err: err}
+}
+
+func (s *DirectoryStore) runTransaction(run func(func(*bbolt.Tx) error) error, body func(*bbolt.Tx) error) error {
+	return s.guardAccess(func() error { return run(body) })
 }
 
 // Close releases the file and its lock.
@@ -61,7 +144,7 @@ func (s *DirectoryStore) Close() error { return s.database.Close() }
 
 // Get implements Store.
 func (s *DirectoryStore) Get(key string) (value []byte, err error) {
-	err = s.database.View(func(transaction *bbolt.Tx) error {
+	err = s.runTransaction(s.database.View, func(transaction *bbolt.Tx) error {
 		if bucket := transaction.Bucket(stateBucket); bucket != nil {
 			value = bytes.Clone(resolveValue(bucket, []byte(key), bucket.Get([]byte(key))))
 		}
@@ -72,7 +155,7 @@ func (s *DirectoryStore) Get(key string) (value []byte, err error) {
 
 // Scan implements Store.
 func (s *DirectoryStore) Scan(prefix string, visit func(key string, value []byte) error) error {
-	return s.database.View(func(transaction *bbolt.Tx) error {
+	return s.runTransaction(s.database.View, func(transaction *bbolt.Tx) error {
 		bucket := transaction.Bucket(stateBucket)
 		if bucket == nil {
 			return nil
@@ -89,7 +172,7 @@ func (s *DirectoryStore) Scan(prefix string, visit func(key string, value []byte
 
 // Commit implements Store.
 func (s *DirectoryStore) Commit(changes []Change) error {
-	return s.database.Update(func(transaction *bbolt.Tx) error {
+	return s.runTransaction(s.database.Update, func(transaction *bbolt.Tx) error {
 		bucket, err := transaction.CreateBucketIfNotExists(stateBucket)
 		for index := 0; index < len(changes) && err == nil; index++ {
 			err = applyChange(bucket, []byte(changes[index].Key), changes[index].Value)

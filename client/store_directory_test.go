@@ -2,8 +2,13 @@ package client_test
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/client"
@@ -37,4 +42,35 @@ func TestDirectoryStoreReplacesValuesOfAnySize(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestDamagedStateFileIsAnErrorThatNamesIt(t *testing.T) {
+	directory, pageSize := t.TempDir(), os.Getpagesize()
+	store := must(client.OpenDirectoryStore(t.Context(), directory))
+	for index := range 4 {
+		testutil.RequireNoError(t, store.Commit([]client.Change{{Key: fmt.Sprint(index), Value: bytes.Repeat([]byte{1}, 8*pageSize)}}))
+	}
+	testutil.RequireNoError(t, store.Close())
+	intact := must(os.ReadFile(filepath.Join(directory, "state.db")))
+	for _, keptBytes := range []int{0, 100, pageSize, 2 * pageSize, 4 * pageSize, 20 * pageSize} {
+		for damage, content := range map[string][]byte{"truncated": intact[:keptBytes], "zeroed": append(bytes.Clone(intact[:keptBytes]), make([]byte, len(intact)-keptBytes)...)} {
+			path := filepath.Join(t.TempDir(), "state.db")
+			testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
+			for range 2 {
+				damaged, err := client.OpenDirectoryStore(t.Context(), filepath.Dir(path))
+				if err == nil {
+					err = errors.Join(damaged.Scan("", func(string, []byte) error { return nil }), damaged.Close())
+				}
+				if !errors.Is(err, client.ErrStateCorrupt) || !strings.Contains(err.Error(), path) {
+					t.Fatalf("file %s after %d bytes: error is %v; expected ErrStateCorrupt with the path", damage, keptBytes, err)
+				}
+			}
+			expectEqual(t, "the damaged file is unchanged", bytes.Equal(must(os.ReadFile(path)), content), true)
+		}
+	}
+
+	store = must(client.OpenDirectoryStore(t.Context(), directory))
+	defer store.Close()
+	testutil.RequireNoError(t, os.Truncate(filepath.Join(directory, "state.db"), int64(2*pageSize)))
+	expectError(t, getError(store.Get("0")), client.ErrStateCorrupt)
 }

@@ -80,6 +80,7 @@ func (c *Client) recordWriteResults(writes []*outboxWrite, response *protocol.Wr
 			continue
 		case *holder.Entry.Write == write.Write:
 			c.recordReceipt(write, response.Checkpoint.TreeHead, holder.Index, &holder.Entry)
+			c.storeObservation(write.Operation, new(response.Observe(index)))
 		default:
 			c.recordConflict(write)
 		}

@@ -10,8 +10,9 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// AttestationFile proves that a client's operation is in its signed
-// attestation, that a bundle holds the attestation, and that a final verdict lists the bundle.
+// AttestationFile proves that the server signed for a client's operation, that the operation is in the
+// client's signed attestation, that a bundle holds the attestation, and that a final verdict lists the
+// bundle. If the verdict is consistent, it also proves that the operation is on the audited log.
 type AttestationFile struct {
 	FormatVersion uint64             `json:"format_version"`
 	Operation     protocol.Operation `json:"operation"`
@@ -23,9 +24,11 @@ type AttestationFile struct {
 	AttestationIndex uint64              `json:"attestation_index"`
 	AttestationProof protocol.RangeProof `json:"attestation_proof"`
 	Verdict          ProvenRecord        `json:"verdict"`
+	// Receipt is nil in a file of the first release, which therefore fails with ErrNoReceipt.
+	Receipt *OperationReceipt `json:"receipt,omitempty"`
 }
 
-// WithBundleProof returns f with its last three fields taken from proof, after verifying the whole chain.
+// WithBundleProof returns f with AttestationIndex, AttestationProof and Verdict taken from proof, after verifying the whole chain.
 func (f AttestationFile) WithBundleProof(genesis *protocol.Genesis, proof *protocol.BundleProof) (*AttestationFile, error) {
 	f.AttestationIndex, f.AttestationProof, f.Verdict = proof.Index, proof.Proof, ProvenRecord{Proof: proof.Verdict}
 	if err := wire.Decode(proof.Verdict.Record, &f.Verdict.Record); err != nil {
@@ -40,6 +43,11 @@ func (f AttestationFile) WithBundleProof(genesis *protocol.Genesis, proof *proto
 	if err := f.verify(genesis); err != nil {
 		return nil, err
 	}
+	receipt, err := f.verifyReceipt()
+	if err != nil {
+		return nil, err
+	}
+	f.Receipt = receipt
 	return &f, nil
 }
 
@@ -105,6 +113,10 @@ func CheckAttestation(genesis *protocol.Genesis, data []byte) (*AttestationFile,
 
 // Explain returns what a verified file shows, in plain sentences.
 func (f *AttestationFile) Explain() []string {
+	return slices.Concat(f.explainAttestation(), ExplainRecord(&f.Verdict.Record), f.explainReceipt())
+}
+
+func (f *AttestationFile) explainAttestation() []string {
 	operation, bundle, action := &f.Operation, f.findBundle(), "read"
 	if operation.IsWrite {
 		action = "wrote"
@@ -113,10 +125,10 @@ func (f *AttestationFile) Explain() []string {
 	if operation.ValueHash == (protocol.Hash{}) {
 		content = "no value"
 	}
-	return append([]string{
+	return []string{
 		fmt.Sprintf("Client %s attested that it %s key %q version %d (%s) at log size %d.",
 			f.Attestation.Client, action, operation.Key, operation.Version, content, operation.Head.Size),
 		fmt.Sprintf("Aggregator %s included that attestation in its bundle for epoch %d, which the following verdict lists.", bundle.Aggregator, bundle.Epoch),
 		fmt.Sprintf("The verdict is final on the ledger, as record %d of the block at height %d.", f.Verdict.Proof.Index, f.Verdict.Proof.Block.Height),
-	}, ExplainRecord(&f.Verdict.Record)...)
+	}
 }
