@@ -65,19 +65,24 @@ func (p *FinalityProof) Verify(genesis *Genesis, cache *SignatureCache) error {
 	if genesis.Ledger.Finality == FinalityDepth {
 		return p.verifyDepth(genesis, cache, hashes)
 	}
-	return p.verifyVotes(genesis, cache, VoteStatement(genesis.ID(), parent.Height-1, parentHash))
+	statement := VoteStatement(genesis.ID(), parent.Height-1, parentHash)
+	if err := genesis.VerifyValidatorSignatures(cache, statement, p.Signatures, genesis.GetValidatorQuorum()); err != nil {
+		return fmt.Errorf("votes of the finality proof: %w", err)
+	}
+	return nil
 }
 
-func (p *FinalityProof) verifyVotes(genesis *Genesis, cache *SignatureCache, statement []byte) error {
-	if len(p.Signatures) != genesis.GetValidatorQuorum() {
-		return fmt.Errorf("finality proof has %d votes; expected %d", len(p.Signatures), genesis.GetValidatorQuorum())
+// VerifyValidatorSignatures requires exactly count signatures on statement, in ascending validator order. cache may be nil.
+func (g *Genesis) VerifyValidatorSignatures(cache *SignatureCache, statement []byte, signatures []ValidatorSignature, count int) error {
+	if len(signatures) != count {
+		return fmt.Errorf("%d validators have signed; expected %d", len(signatures), count)
 	}
-	for index, vote := range p.Signatures {
-		if vote.Validator >= uint64(len(genesis.Validators)) || (index > 0 && vote.Validator <= p.Signatures[index-1].Validator) {
-			return fmt.Errorf("vote %d names validator %d; expected ascending indexes below %d", index, vote.Validator, len(genesis.Validators))
+	for index, signed := range signatures {
+		if signed.Validator >= uint64(len(g.Validators)) || (index > 0 && signed.Validator <= signatures[index-1].Validator) {
+			return fmt.Errorf("signature %d names validator %d; expected ascending indexes below %d", index, signed.Validator, len(g.Validators))
 		}
-		if !cache.Verify(genesis.Validators[vote.Validator].PublicKey, statement, vote.Signature) {
-			return fmt.Errorf("the vote of validator %d has an invalid signature", vote.Validator)
+		if !cache.Verify(g.Validators[signed.Validator].PublicKey, statement, signed.Signature) {
+			return fmt.Errorf("validator %d has an invalid signature", signed.Validator)
 		}
 	}
 	return nil

@@ -179,3 +179,13 @@ func (c *chain) forkView(tickCount int) protocol.Checkpoint {
 	}
 	return branch.Checkpoint()
 }
+
+// registerSuccessor adds a block that registers generation 1, and returns its ID.
+func (c *chain) registerSuccessor() protocol.Hash {
+	c.t.Helper()
+	successor := c.genesis.Log
+	successor.Sequence, successor.FirstEpoch, successor.Descriptor.Generation = 1, c.genesis.Ledger.EpochAt(c.height+1), 1
+	id := successor.Descriptor.ComputeID()
+	c.addBlock(protocol.Transaction{Configure: &successor}.Seal(c.genesis.ID(), id, protocoltest.NewKey("owner")))
+	return id
+}

@@ -28,8 +28,8 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 		if earliest := max(currentEpoch, latest.FirstEpoch) + 1; configuration.FirstEpoch < earliest {
 			return fmt.Errorf("first_epoch is %d; expected at least %d", configuration.FirstEpoch, earliest)
 		}
-		if len(log.Configurations) == maxConfigurations {
-			return fmt.Errorf("%d configurations are already scheduled", maxConfigurations-1)
+		if len(log.Configurations) == b.limits.Configurations {
+			return fmt.Errorf("%d configurations are already scheduled", b.limits.Configurations-1)
 		}
 		log.Configurations = append(log.Configurations, configuration)
 	} else {
@@ -40,7 +40,7 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 			return fmt.Errorf("first_epoch is %d; expected at least %d", configuration.FirstEpoch, earliest)
 		}
 		log.Retired = true
-		b.state.Logs = appendBounded(b.state.Logs, newLogState(configuration), maxLogs)
+		b.state.Logs = appendBounded(b.state.Logs, newLogState(configuration), b.limits.Logs)
 	}
 	b.state.ConfigurationIndex = b.emit(transaction.Log, protocol.Record{Configuration: &configuration})
 	return nil

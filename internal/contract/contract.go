@@ -32,11 +32,17 @@ type Contract struct {
 	genesis  *protocol.Genesis
 	ledgerID protocol.Hash
 	cache    *protocol.SignatureCache
+	limits   Limits
 }
 
 // New returns the contract for genesis. cache may be nil.
 func New(genesis *protocol.Genesis, cache *protocol.SignatureCache) *Contract {
-	return &Contract{genesis: genesis, ledgerID: genesis.ID(), cache: cache}
+	return NewWithLimits(genesis, cache, DefaultLimits())
+}
+
+// NewWithLimits is New with other limits.
+func NewWithLimits(genesis *protocol.Genesis, cache *protocol.SignatureCache, limits Limits) *Contract {
+	return &Contract{genesis: genesis, ledgerID: genesis.ID(), cache: cache, limits: limits}
 }
 
 // GetGenesisState implements api.Application.

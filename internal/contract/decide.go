@@ -22,7 +22,7 @@ func (b *block) endLog(log *LogState) {
 		log.retireEpoch(verdict)
 		b.emit(log.ID, protocol.Record{Verdict: verdict})
 	}
-	for len(log.Commitments) > 1 && log.Commitments[0].Height+commitmentBlocks < b.height {
+	for len(log.Commitments) > 1 && log.Commitments[0].Height+b.limits.CommitmentBlocks < b.height {
 		log.Commitments = log.Commitments[1:]
 	}
 	log.compactViews()

@@ -9,18 +9,22 @@ import (
 
 // LabelRecord implements api.Application. A verdict is epoch-N and a conviction
 // is conviction-N. For a successor log, "-" and the first 8 digits of the log ID follow.
-func (c *Contract) LabelRecord(encoded []byte) (label string) {
+func (c *Contract) LabelRecord(encoded []byte) string {
 	var record protocol.Record
 	switch err := wire.Decode(encoded, &record); {
 	case err == nil && record.Verdict != nil:
-		label = fmt.Sprintf("epoch-%d", record.Verdict.Epoch)
+		return c.qualifyLabel(record.Log, formatVerdictLabel(record.Verdict.Epoch))
 	case err == nil && record.Conviction != nil:
-		label = fmt.Sprintf("conviction-%d", record.Conviction.Number)
-	default:
-		return ""
+		return c.qualifyLabel(record.Log, fmt.Sprintf("conviction-%d", record.Conviction.Number))
 	}
-	if record.Log != c.genesis.Log.Descriptor.ComputeID() {
-		label += fmt.Sprintf("-%.8s", record.Log)
+	return ""
+}
+
+func formatVerdictLabel(epoch uint64) string { return fmt.Sprintf("epoch-%d", epoch) }
+
+func (c *Contract) qualifyLabel(logID protocol.Hash, label string) string {
+	if logID == c.genesis.Log.Descriptor.ComputeID() {
+		return label
 	}
-	return label
+	return fmt.Sprintf("%s-%.8s", label, logID)
 }

@@ -7,32 +7,6 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// Bounds of the working state. None depends on clients, operations or history.
-const (
-	// MaxPendingEpochs is how many undecided epochs accept bundles at a time.
-	MaxPendingEpochs = 8
-	// MaxConvictionsPerEpoch caps conviction records; further evidence waits for the next epoch.
-	MaxConvictionsPerEpoch = 128
-	// OverdueHeightTolerance is how many blocks after its height an overdue report still counts.
-	OverdueHeightTolerance = 4
-
-	maxLogs                = 4
-	maxConfigurations      = 4
-	maxLateBundles         = 3 // per aggregator and verdict
-	commitmentBlocks       = 64
-	maxCommitmentsPerBlock = 4
-	maxDirectViews         = 64
-	maxDirectPerBlock      = 8
-	// While the aggregators close epochs on time, each block after an epoch's first
-	// directBurst direct attestations takes only sustainedDirectPerBlock.
-	directBurst             = 32
-	sustainedDirectPerBlock = 1
-	maxDirectReceipts       = 256
-	maxViolationIDs         = 4 * MaxConvictionsPerEpoch
-	// maxListLength bounds decoding; the rules above keep every list far below it.
-	maxListLength = 1 << 14
-)
-
 // State is the contract's state after one block. It is immutable.
 type State struct {
 	// RecordCount is the number of records emitted so far.
@@ -62,7 +36,7 @@ type LogState struct {
 	LateBundles []protocol.PostedBundle
 	Views       []View
 
-	// Commitments are those of the last commitmentBlocks blocks, and always the latest. Each extends the previous.
+	// Commitments are those of the last Limits.CommitmentBlocks blocks, and always the latest. Each extends the previous.
 	Commitments []AcceptedCommitment
 	// CommitmentEpoch is the highest epoch of any commitment.
 	CommitmentEpoch uint64
@@ -169,7 +143,7 @@ func (s *State) Code(c *wire.Codec) {
 // Code implements wire.Message.
 func (l *LogState) Code(c *wire.Codec) {
 	l.ID.Code(c)
-	if wire.List(c, &l.Configurations, maxConfigurations); len(l.Configurations) == 0 {
+	if wire.List(c, &l.Configurations, protocol.MaxLogConfigurations); len(l.Configurations) == 0 {
 		c.Failf("log has no configuration")
 	}
 	wire.Optional(c, &l.Predecessor)

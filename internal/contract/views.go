@@ -19,10 +19,10 @@ func (a audit) applyBundle(sender protocol.PublicKey, bundle *protocol.Bundle) e
 	switch {
 	case !a.NeedsBundle(sender, epoch):
 		return fmt.Errorf("sender %s has no bundle to post for epoch %d", sender, epoch)
-	case epoch >= a.NextEpoch+MaxPendingEpochs || a.height < a.genesis.Ledger.WindowEndHeight(epoch):
+	case epoch >= a.NextEpoch+a.limits.PendingEpochs || a.height < a.genesis.Ledger.WindowEndHeight(epoch):
 		return errPrematuref("epoch %d does not take bundles at height %d", epoch, a.height)
-	case epoch < a.NextEpoch && count(a.LateBundles, func(late *protocol.PostedBundle) bool { return late.Aggregator == sender }) == maxLateBundles:
-		return errPrematuref("sender has %d late bundles", maxLateBundles)
+	case epoch < a.NextEpoch && count(a.LateBundles, func(late *protocol.PostedBundle) bool { return late.Aggregator == sender }) == a.limits.LateBundles:
+		return errPrematuref("sender has %d late bundles", a.limits.LateBundles)
 	}
 	var views []protocol.Checkpoint
 	for _, view := range []*protocol.Checkpoint{bundle.Folded, bundle.Unknown} {
@@ -52,8 +52,8 @@ func (a audit) applyDirectAttestation(attestation *protocol.Attestation) error {
 		return errors.New("attestation is already on the ledger")
 	case attestation.Log != a.ID || len(attestation.Views) == 0:
 		return errors.New("attestation has no view of this log")
-	case a.directCount >= blockLimit || openCount+len(attestation.Views) > maxDirectViews:
-		return protocol.Errorf(protocol.CodeOverloaded, "the direct lane is full: %d attestations per block, %d unresolved views", blockLimit, maxDirectViews)
+	case a.directCount >= blockLimit || openCount+len(attestation.Views) > a.limits.DirectViews:
+		return protocol.Errorf(protocol.CodeOverloaded, "the direct lane is full: %d attestations per block, %d unresolved views", blockLimit, a.limits.DirectViews)
 	case !a.cache.Verify(attestation.Client, attestation.Statement(), attestation.Signature):
 		return errors.New("attestation has an invalid client signature")
 	}
@@ -61,7 +61,7 @@ func (a audit) applyDirectAttestation(attestation *protocol.Attestation) error {
 		return err
 	}
 	a.directCount++
-	a.DirectReceipts = appendBounded(a.DirectReceipts, DirectReceipt{AttestationHash: hash, Epoch: a.OpenEpoch}, maxDirectReceipts)
+	a.DirectReceipts = appendBounded(a.DirectReceipts, DirectReceipt{AttestationHash: hash, Epoch: a.OpenEpoch}, a.limits.DirectReceipts)
 	return nil
 }
 
@@ -69,10 +69,10 @@ func (a audit) applyDirectAttestation(attestation *protocol.Attestation) error {
 // aggregators comes from clients that timed out, and that deliver to the aggregators again.
 func (a audit) getDirectLimit() int {
 	isClosingOnTime := a.OpenEpoch+1 >= a.genesis.Ledger.EpochAt(a.height)
-	if isClosingOnTime && count(a.DirectReceipts, func(receipt *DirectReceipt) bool { return receipt.Epoch == a.OpenEpoch }) >= directBurst {
-		return sustainedDirectPerBlock
+	if isClosingOnTime && count(a.DirectReceipts, func(receipt *DirectReceipt) bool { return receipt.Epoch == a.OpenEpoch }) >= a.limits.DirectBurst {
+		return a.limits.SustainedDirectPerBlock
 	}
-	return maxDirectPerBlock
+	return a.limits.DirectPerBlock
 }
 
 // openViews opens all views, or none if the server did not sign one.
@@ -108,8 +108,8 @@ func (a audit) applyCommitment(proven *protocol.ProvenCommitment) error {
 		return a.convictEquivocation(latest.Checkpoint, checkpoint, ranges)
 	case proven.Epoch > a.genesis.Ledger.EpochAt(a.height):
 		return errPrematuref("commitment is for epoch %d at height %d", proven.Epoch, a.height)
-	case count(a.Commitments, func(commitment *AcceptedCommitment) bool { return commitment.Height == a.height }) == maxCommitmentsPerBlock:
-		return errPrematuref("block already has %d commitments", maxCommitmentsPerBlock)
+	case count(a.Commitments, func(commitment *AcceptedCommitment) bool { return commitment.Height == a.height }) == a.limits.CommitmentsPerBlock:
+		return errPrematuref("block already has %d commitments", a.limits.CommitmentsPerBlock)
 	}
 	a.Commitments = append(a.Commitments, AcceptedCommitment{Height: a.height, Checkpoint: checkpoint})
 	a.CommitmentEpoch = max(a.CommitmentEpoch, proven.Epoch)
@@ -172,8 +172,8 @@ func (a audit) applyEvidence(evidence *protocol.Evidence) error {
 	if err := a.log.VerifyEvidence(evidence); err != nil {
 		return err
 	}
-	if a.EpochConvictionCount == MaxConvictionsPerEpoch {
-		return errPrematuref("this epoch already has %d convictions", MaxConvictionsPerEpoch)
+	if a.EpochConvictionCount == a.limits.ConvictionsPerEpoch {
+		return errPrematuref("this epoch already has %d convictions", a.limits.ConvictionsPerEpoch)
 	}
 	index := a.emit(a.ID, protocol.Record{Conviction: &protocol.Conviction{Number: a.ConvictionCount, Descriptor: a.Descriptor(), Evidence: *evidence}})
 	if a.ConvictionCount == 0 {
@@ -181,7 +181,7 @@ func (a audit) applyEvidence(evidence *protocol.Evidence) error {
 	}
 	a.ConvictionCount++
 	a.EpochConvictionCount++
-	a.ViolationIDs = appendBounded(a.ViolationIDs, violationID, maxViolationIDs)
+	a.ViolationIDs = appendBounded(a.ViolationIDs, violationID, a.limits.ViolationIDs)
 	return nil
 }
 

@@ -54,6 +54,7 @@ func (v *validator) registerRoutes() {
 	server.Handle(protocol.RouteSubmit, protocol.MaxTransactionBytes, transport.Blocking(func(_ context.Context, transaction []byte) ([]byte, error) {
 		return callCore(v, &v.submitQueue, func(core *consensus.Core) ([]byte, error) { return nil, core.Submit(slices.Clone(transaction)) })
 	}))
+	server.Handle(protocol.RouteLogStatus, maxQueryBytes, v.logStatus.handleCall)
 	server.Handle(api.RouteHeads, maxQueryBytes, transport.BlockingWire(v.pollHeads))
 	server.Handle(api.RouteState, maxQueryBytes, handleQuery(v, func(core *consensus.Core, hash *protocol.Hash) (protocol.Layout, error) {
 		state, err := core.GetState(*hash)

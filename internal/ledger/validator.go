@@ -44,11 +44,12 @@ type generation struct {
 }
 
 type validator struct {
-	node    *node.Node
-	index   int
-	store   store
-	network *network
-	metrics *metrics
+	node      *node.Node
+	index     int
+	store     store
+	network   *network
+	metrics   *metrics
+	logStatus *logStatusCache
 	// syncs holds the messages of each step that waits for a sync.
 	syncs chan []consensus.Envelope
 	// ctx ends when the validator stops. stop ends it with the cause.
@@ -72,7 +73,7 @@ func Run(ctx context.Context, config Config, newApplication NewApplication) (err
 		return err
 	}
 	defer func() { err = errors.Join(err, shell.Close()) }()
-	v := &validator{node: shell, syncs: make(chan []consensus.Envelope, maxQueuedSyncs)}
+	v := &validator{node: shell, logStatus: newLogStatusCache(), syncs: make(chan []consensus.Envelope, maxQueuedSyncs)}
 	v.generation.Store(&generation{ended: make(chan struct{})})
 	v.ctx, v.stop = context.WithCancelCause(ctx)
 	defer v.stop(nil)
@@ -157,6 +158,7 @@ func (v *validator) step(use func(*consensus.Core)) bool {
 	if sequence := v.core.GetSequence(); sequence != v.generation.Load().sequence {
 		close(v.generation.Swap(&generation{sequence: sequence, ended: make(chan struct{})}).ended)
 	}
+	v.logStatus.setProof(v.core.GetLogStatusProof())
 	if !v.isReady && v.core.CheckReady() == nil {
 		v.isReady = true
 		tip, _ := v.core.GetTip()

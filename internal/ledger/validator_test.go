@@ -22,6 +22,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // cluster runs validators in this process, on real sockets and disks.
@@ -160,6 +161,19 @@ func (c *cluster) checkFork(transaction []byte) api.Record {
 	return record
 }
 
+func (c *cluster) checkLogStatus(validator int) {
+	client, err := transport.NewClient(c.genesis.Validators[validator], transport.ClientOptions{})
+	testutil.RequireNoError(c.t, err)
+	defer client.Close()
+	var proof protocol.LogStatusProof
+	c.waitUntil("the validator serves a log status", func() bool {
+		return transport.CallWire(c.ctx, client, protocol.RouteLogStatus, new(wire.Empty), &proof) == nil
+	})
+	if err := proof.Verify(c.genesis, nil); err != nil || proof.Status.DecidedEpochs != 1 {
+		c.t.Errorf("the log status is %+v, with error %v; expected 1 decided epoch", proof.Status, err)
+	}
+}
+
 func (c *cluster) checkRefusals() {
 	if err := c.client.Submit(c.ctx, []byte("malformed")); !protocol.HasCode(err, protocol.CodeInvalid) {
 		c.t.Errorf("malformed transaction: %v", err)
@@ -204,6 +218,8 @@ func TestClusterSurvivesForkWipeAndRestart(t *testing.T) {
 			if len(all) != 1 || page[0].Block != record.Block || proof.Block != record.Block {
 				t.Fatalf("after the restart: records %+v, page %+v, proof %+v; expected %+v", all, page, proof, record)
 			}
+
+			c.checkLogStatus(3)
 
 			encoded, err := json.Marshal(proof)
 			testutil.RequireNoError(t, err)

@@ -36,6 +36,9 @@ type Application interface {
 	// LabelRecord returns the label under which RouteFindRecord finds a final
 	// record, at most MaxLabelBytes long, or "" for none.
 	LabelRecord(record []byte) string
+	// GetLogStatus returns the status that validators endorse for a final state.
+	// findRecord returns the final record with a label, or nil.
+	GetLogStatus(final State, findRecord func(label string) ([]byte, error)) (*protocol.LogStatus, error)
 }
 
 // State is the application's immutable state after one block.

@@ -41,6 +41,8 @@ type Config struct {
 	Incarnation uint64
 	// RetainedBlocks is the number of blocks kept below the final one.
 	RetainedBlocks uint64
+	// Limits is DefaultLimits if it is zero.
+	Limits Limits
 }
 
 // Envelope is a message for the validator at index To, or for [Broadcast].
@@ -83,6 +85,8 @@ type Core struct {
 	outage   api.Outage
 	// snapshotRecords is the frontier of the records received from snapshots.
 	snapshotRecords protocol.Frontier
+	endorsements    [lastTopic + 1]endorsementSet
+	logStatus       logStatusState
 
 	reorganizations     []api.Reorganization
 	reorganizationCount uint64
@@ -99,16 +103,20 @@ func New(config Config) (*Core, error) {
 	}
 	c := &Core{
 		config: config, genesis: genesis, ledgerID: genesis.ID(), index: index, slot: config.StartSlot, sequence: config.Incarnation,
-		mempool:  newMempool(genesis.Ledger.WritesPerBlock),
+		mempool:  newMempool(genesis.Ledger.WritesPerBlock, cmp.Or(config.Limits, DefaultLimits())),
 		peers:    make([]peerState, len(genesis.Validators)),
 		recovery: recoveryState{isActive: true},
 		votes:    voteState{pending: make([][]pendingVote, len(genesis.Validators)), lastTargetSlot: config.StartSlot},
+	}
+	for topic := range c.endorsements {
+		c.endorsements[topic] = newEndorsementSet(len(genesis.Validators))
 	}
 	if err := c.restore(); err != nil {
 		return nil, fmt.Errorf("restore the ledger: %w", err)
 	}
 	c.advance()
 	c.queryPeers()
+	c.requestLogStatusEndorsements()
 	return c, c.err
 }
 
@@ -126,6 +134,7 @@ func (c *Core) Tick(slot uint64) {
 	}
 	c.forwardPending()
 	c.queryPeers()
+	c.requestLogStatusEndorsements()
 }
 
 // Receive processes a message from the authenticated validator at index from.
@@ -151,6 +160,8 @@ func (c *Core) Receive(from int, message *Message) {
 		c.receiveBlocks(from, message.Blocks)
 	case message.Snapshot != nil:
 		c.receiveSnapshot(from, message.Snapshot)
+	case message.Endorsement != nil:
+		c.receiveEndorsement(from, message.Endorsement)
 	}
 }
 
@@ -169,6 +180,7 @@ func (c *Core) advance() {
 	c.setTip(c.chooseTip())
 	c.returnOrphans()
 	c.advanceFinal()
+	c.updateLogStatus()
 	c.checkRecovery()
 	c.castVotes()
 }

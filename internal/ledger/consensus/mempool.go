@@ -6,15 +6,23 @@ import (
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 )
 
-// Limits of the mempool, in blocks' worth of writes.
-const (
-	senderLimitBlocks = 4
-	classLimitBlocks  = 16
-	orphanLimitBlocks = 32
-	// senderSharesPerBlock divides a block's capacity into the quota with which
-	// each sender comes before all lower classes.
-	senderSharesPerBlock = 4
-)
+// Limits bound the mempool. They are local policy, not consensus rules.
+type Limits struct {
+	// SenderBlocks, ClassBlocks and OrphanBlocks bound the waiting writes of one
+	// sender, of one class and of all side branches, in blocks' worth of writes.
+	SenderBlocks, ClassBlocks, OrphanBlocks uint64
+	// SenderTransactions bounds the waiting transactions of one sender.
+	SenderTransactions int
+}
+
+// DefaultLimits returns the limits of a validator.
+func DefaultLimits() Limits {
+	return Limits{SenderBlocks: 4, ClassBlocks: 16, OrphanBlocks: 32, SenderTransactions: 1024}
+}
+
+// senderSharesPerBlock divides a block's capacity into the quota with which
+// each sender comes before all lower classes.
+const senderSharesPerBlock = 4
 
 // unrelatedAdmission is the single quota of all unrelated writes.
 var unrelatedAdmission = api.Admission{Class: api.ClassOther, Sender: [32]byte{0: 0xff}}
@@ -31,6 +39,7 @@ type mempoolEntry struct {
 
 // mempool holds the transactions that wait for a block.
 type mempool struct {
+	limits      Limits
 	blockWrites uint64
 	entries     map[transactionID]*mempoolEntry
 	// orphans is in block order and pending in arrival order.
@@ -38,6 +47,7 @@ type mempool struct {
 	orphanWrites     uint64
 	classWrites      [api.ClassOther + 1]uint64
 	senderWrites     map[api.Admission]uint64
+	senderCounts     map[api.Admission]int
 	// included holds the applied transactions of the retained canonical chain.
 	included map[transactionID]bool
 	// isPurged is true if neither the entries nor the tip have changed since purgeMempool.
@@ -46,19 +56,20 @@ type mempool struct {
 	orphanedCount, reincludedCount uint64
 }
 
-func newMempool(blockWrites uint64) mempool {
+func newMempool(blockWrites uint64, limits Limits) mempool {
 	return mempool{
-		blockWrites: blockWrites, entries: map[transactionID]*mempoolEntry{},
-		senderWrites: map[api.Admission]uint64{}, included: map[transactionID]bool{},
+		limits: limits, blockWrites: blockWrites, entries: map[transactionID]*mempoolEntry{},
+		senderWrites: map[api.Admission]uint64{}, senderCounts: map[api.Admission]int{}, included: map[transactionID]bool{},
 	}
 }
 
 func (m *mempool) hasSenderCapacity(entry *mempoolEntry) bool {
-	return m.senderWrites[entry.admission]+entry.writes <= senderLimitBlocks*m.blockWrites
+	return m.senderWrites[entry.admission]+entry.writes <= m.limits.SenderBlocks*m.blockWrites &&
+		m.senderCounts[entry.admission] < m.limits.SenderTransactions
 }
 
 func (m *mempool) hasClassCapacity(entry *mempoolEntry) bool {
-	return m.classWrites[entry.admission.Class]+entry.writes <= classLimitBlocks*m.blockWrites
+	return m.classWrites[entry.admission.Class]+entry.writes <= m.limits.ClassBlocks*m.blockWrites
 }
 
 // addPending reports whether entry fits. A full class evicts the newest entries
@@ -82,6 +93,7 @@ func (m *mempool) addPending(entry *mempoolEntry) bool {
 	}
 	m.entries[entry.id], m.pending, m.isPurged = entry, append(m.pending, entry), false
 	m.senderWrites[entry.admission] += entry.writes
+	m.senderCounts[entry.admission]++
 	m.classWrites[entry.admission.Class] += entry.writes
 	return true
 }
@@ -90,7 +102,7 @@ func (m *mempool) addOrphan(transaction appliedTransaction, admission api.Admiss
 	entry := newMempoolEntry(transaction, admission)
 	existing := m.entries[transaction.id]
 	// Unrelated writes leave half of the limit to the application.
-	limit := orphanLimitBlocks * m.blockWrites
+	limit := m.limits.OrphanBlocks * m.blockWrites
 	if admission == unrelatedAdmission {
 		limit /= 2
 	}
@@ -121,8 +133,10 @@ func (m *mempool) removeEntries(entries []*mempoolEntry) {
 			continue
 		}
 		m.classWrites[entry.admission.Class] -= entry.writes
+		m.senderCounts[entry.admission]--
 		if m.senderWrites[entry.admission] -= entry.writes; m.senderWrites[entry.admission] == 0 {
 			delete(m.senderWrites, entry.admission)
+			delete(m.senderCounts, entry.admission)
 		}
 	}
 	isRemoved := func(entry *mempoolEntry) bool { return m.entries[entry.id] != entry }

@@ -50,7 +50,7 @@ func TestFloodFillsBlocksAndDelaysNoOtherTransaction(t *testing.T) {
 			t.Fatalf("round %d: the block has %d writes and starts with %.12x", round, countWrites(actual), actual[:3])
 		}
 	}
-	if writes := c.members[1].core.GetStatus(api.StatusRequest{}).MempoolWrites; refusalCount == 0 || writes > senderLimitBlocks*capacity {
+	if writes := c.members[1].core.GetStatus(api.StatusRequest{}).MempoolWrites; refusalCount == 0 || writes > DefaultLimits().SenderBlocks*capacity {
 		t.Fatalf("%d refusals and %d writes in the mempool", refusalCount, writes)
 	}
 }
@@ -89,7 +89,8 @@ func TestReplaysCannotUseUpASendersLimit(t *testing.T) {
 }
 
 func TestFullClassEvictsFromItsLargestSender(t *testing.T) {
-	m := newMempool(1)
+	const senderLimitBlocks, classLimitBlocks = 4, 16
+	m := newMempool(1, Limits{SenderBlocks: senderLimitBlocks, ClassBlocks: classLimitBlocks, SenderTransactions: senderLimitBlocks})
 	add := func(sender, number int) bool {
 		data := fmt.Append(nil, sender, number)
 		admission := api.Admission{Class: api.ClassOther, Sender: [32]byte{byte(sender)}}

@@ -16,13 +16,14 @@ type Message struct {
 	SyncRequest *SyncRequest
 	Blocks      *Blocks
 	Snapshot    *Snapshot
+	Endorsement *Endorsement
 }
 
 // Code implements wire.Message.
 func (m *Message) Code(c *wire.Codec) {
 	c.Version(protocol.FormatVersion)
 	wire.Union(c, wire.Case(&m.Block), wire.Case(&m.Vote), wire.Case(&m.Forward), wire.Case(&m.StatusQuery),
-		wire.Case(&m.StatusReply), wire.Case(&m.SyncRequest), wire.Case(&m.Blocks), wire.Case(&m.Snapshot))
+		wire.Case(&m.StatusReply), wire.Case(&m.SyncRequest), wire.Case(&m.Blocks), wire.Case(&m.Snapshot), wire.Case(&m.Endorsement))
 }
 
 // Block is a header, its leader's signature over protocol.BlockStatement, and its transactions.
@@ -163,4 +164,33 @@ func (s *Snapshot) Code(c *wire.Codec) {
 	s.Target.Code(c)
 	s.Page.Code(c)
 	wire.Bytes(c, &s.State, api.MaxStateBytes)
+}
+
+// Topic is the kind of statement that an Endorsement signs.
+type Topic uint8
+
+// Topics.
+const (
+	// TopicLogStatus is the statement of the protocol.LogStatus after the sender's final block.
+	TopicLogStatus Topic = iota + 1
+
+	lastTopic = TopicLogStatus
+)
+
+// Endorsement is the sender's signature on its current statement of a topic.
+type Endorsement struct {
+	Topic Topic
+	// Digest is the hash of the statement.
+	Digest    protocol.Hash
+	Signature protocol.Signature
+	// RequestsReply asks for the receiver's endorsement of the topic.
+	RequestsReply bool
+}
+
+// Code implements wire.Message.
+func (e *Endorsement) Code(c *wire.Codec) {
+	wire.Enum(c, &e.Topic, lastTopic)
+	e.Digest.Code(c)
+	e.Signature.Code(c)
+	c.Bool(&e.RequestsReply)
 }

@@ -101,9 +101,19 @@ func (c *Core) write(key string, value wire.Message) {
 
 func (c *Core) erase(key string) { c.effects.Writes = append(c.effects.Writes, Write{Key: key}) }
 
+// readValue returns the value of key, or nil, after the writes of the current step.
+func (c *Core) readValue(key string) ([]byte, error) {
+	for _, write := range slices.Backward(c.effects.Writes) {
+		if write.Key == key {
+			return write.Value, nil
+		}
+	}
+	return c.config.Storage.Get(key)
+}
+
 // read decodes the value of key into message and reports whether the key exists.
 func (c *Core) read(key string, message wire.Message) (bool, error) {
-	value, err := c.config.Storage.Get(key)
+	value, err := c.readValue(key)
 	if err == nil && value != nil {
 		err = wire.Decode(value, protocol.WithVersion(message))
 	}

@@ -75,6 +75,12 @@ func (Application) DecodeState(encoded []byte) (api.State, error) {
 // LabelRecord implements api.Application.
 func (Application) LabelRecord([]byte) string { return "" }
 
+// GetLogStatus implements api.Application. Each transaction of sender 0 counts as a decided epoch.
+func (Application) GetLogStatus(final api.State, _ func(string) ([]byte, error)) (*protocol.LogStatus, error) {
+	state, _ := final.(State)
+	return &protocol.LogStatus{Configurations: make([]protocol.LogConfiguration, 1), DecidedEpochs: state[0]}, nil
+}
+
 // BeginBlock implements api.Application.
 func (Application) BeginBlock(parent api.State, _ uint64) api.Execution {
 	state, _ := parent.(State)

@@ -39,3 +39,13 @@ func ProveFinality(genesis *protocol.Genesis, block protocol.Header) protocol.Fi
 	}
 	return finality
 }
+
+// ProveLogStatus returns the proof of status, signed by the validators of NewGenesis.
+func ProveLogStatus(genesis *protocol.Genesis, status protocol.LogStatus) *protocol.LogStatusProof {
+	proof := &protocol.LogStatusProof{Ledger: genesis.ID(), Status: status}
+	for validator := range genesis.GetValidatorWitnessCount() {
+		signature := NewKey(fmt.Sprint("validator", validator)).Sign(status.Statement(proof.Ledger))
+		proof.Signatures = append(proof.Signatures, protocol.ValidatorSignature{Validator: uint64(validator), Signature: signature})
+	}
+	return proof
+}
