@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/ledger/consensus"
@@ -17,12 +18,12 @@ type aggregatorStorage struct {
 	disk disk
 	// log is synced before it becomes visible, as in production.
 	log replica
-	// archive holds the acknowledged epoch of each client's attestation.
-	archive map[*client]uint64
+	// archive holds the acknowledged epoch of each attestation.
+	archive map[*attestation]uint64
 }
 
 func newAggregatorStorage() aggregatorStorage {
-	return aggregatorStorage{disk: newDisk(consensus.MemoryStorage{}), archive: map[*client]uint64{}}
+	return aggregatorStorage{disk: newDisk(consensus.MemoryStorage{}), archive: map[*attestation]uint64{}}
 }
 
 func (s *aggregatorStorage) clone() aggregatorStorage {
@@ -39,6 +40,8 @@ type aggregator struct {
 	follower *follower
 	// startStep is the origin of the core's clock.
 	startStep uint64
+	// pageStep is the step of the latest page that extended the log.
+	pageStep uint64
 
 	// The other fields are the state of the checks.
 	lostLogs          []replica
@@ -60,13 +63,26 @@ func (a *aggregator) start() {
 	for _, key := range slices.Sorted(maps.Keys(a.disk.durable)) {
 		stored = append(stored, audit.Write{Key: key, Value: a.disk.durable[key]})
 	}
-	config := audit.Config{Genesis: w.genesis, Identity: w.identity, Key: aggregatorKeys[a.index], Log: &a.log, SummarizeEpoch: a.summarizeEpoch}
+	config := audit.Config{
+		Genesis: w.genesis, Identity: w.identity, Key: aggregatorKeys[a.index], Log: &a.log,
+		SummarizeEpoch: a.summarizeEpoch, ScanStored: a.scanStored, Limits: w.plan.auditLimits,
+	}
 	core, err := audit.New(config, stored)
 	if err != nil {
 		w.failf(Progress, "%s does not start: %v", a.name, err)
 		a.isRunning = false
 	}
 	a.core, a.follower, a.startStep, a.isRecoveryChecked = core, newFollower(w, a.process), w.step, false
+}
+
+func (a *aggregator) scanStored(prefix, start string, limit int) (stored []audit.Write, err error) {
+	for key, value := range a.disk.visible {
+		if strings.HasPrefix(key, prefix) && key >= start {
+			stored = append(stored, audit.Write{Key: key, Value: value})
+		}
+	}
+	slices.SortFunc(stored, func(left, right audit.Write) int { return strings.Compare(left.Key, right.Key) })
+	return stored[:min(limit, len(stored))], nil
 }
 
 func (a *aggregator) replaceStorage(storage aggregatorStorage) {
@@ -150,12 +166,8 @@ func (a *aggregator) sendRequests(effects *audit.Effects) {
 	}
 	for _, view := range effects.Probes {
 		probe := audit.NewProbe(view, w.drawHash(), recordKey)
-		call(w, a.process, s.process, func() (*protocol.ReadResponse, bool) {
-			if served := s.selectBranch(a.index); served != nil {
-				return served.answerRead(probe.Request.Nonce), true
-			}
-			return nil, false
-		}, func(response *protocol.ReadResponse) { a.step(func() { a.core.AddProbeAnswer(probe, response) }) })
+		call(w, a.process, s.process, func() (*protocol.ReadResponse, bool) { return s.answerProbe(a.index, &probe.Request) },
+			func(response *protocol.ReadResponse) { a.step(func() { a.core.AddProbeAnswer(probe, response) }) })
 	}
 	for _, request := range effects.ProofRequests {
 		a.readSources(func(source replica) {
@@ -183,12 +195,7 @@ func copyMessage[T any, P wire.Pointer[T]](message P) P {
 // readSources calls receive with the log of the server and with that of one random peer.
 func (a *aggregator) readSources(receive func(replica)) {
 	w := a.world
-	call(w, a.process, w.server.process, func() (replica, bool) {
-		if served := w.server.selectBranch(a.index); served != nil {
-			return served.getReplica(), true
-		}
-		return replica{}, false
-	}, receive)
+	call(w, a.process, w.server.process, func() (replica, bool) { return w.server.getSource(a.index) }, receive)
 	if peers := a.listPeers(); len(peers) > 0 {
 		peer := drawElement(w.random, peers...)
 		call(w, a.process, peer.process, func() (replica, bool) { return peer.log, peer.log.size > 0 }, receive)
@@ -196,6 +203,7 @@ func (a *aggregator) readSources(receive func(replica)) {
 }
 
 func (a *aggregator) fetchPages() {
+	a.log.isLagging = a.log.isLagging && a.world.step < a.pageStep+4*stepsPerSlot
 	a.readSources(func(source replica) {
 		if source.checkpoint != a.log.checkpoint || source.size > a.log.size {
 			a.replayPage(source)
@@ -211,7 +219,7 @@ func (a *aggregator) replayPage(source replica) {
 		if checkpoint.Size <= size && !a.log.contains(checkpoint.TreeHead) {
 			a.step(func() { a.core.AdoptView(checkpoint) })
 		}
-	case size > 0 && !source.contains(a.log.branch.heads[size-1]):
+	case size > 0 && !source.contains(a.log.branch.getHead(size)):
 		a.step(func() {
 			a.core.AddProof(checkpoint, new(source.branch.prove(checkpoint.Size, size)))
 			a.core.AdoptView(checkpoint)
@@ -222,6 +230,8 @@ func (a *aggregator) replayPage(source replica) {
 		if a.log = source; a.world.drawChance(0.3) {
 			a.log.size = a.world.drawBetween(size+1, source.size) // a page limit
 		}
+		a.log.size = min(a.log.size, size+a.world.plan.pageEntries)
+		a.log.isLagging, a.pageStep = a.log.size == size+a.world.plan.pageEntries, a.world.step
 		if invalidIndex := source.branch.invalidIndex; invalidIndex > 0 && a.log.size > invalidIndex {
 			a.log.size = invalidIndex
 			a.step(func() { a.core.AddEvidence(source.accuseEntry(invalidIndex)) })
@@ -248,35 +258,46 @@ func (a *aggregator) requestSummary(peer *process, peerIndex int, answer func() 
 	})
 }
 
-// acknowledge returns the acknowledgment of c's attestation. A duplicate keeps its first epoch.
-func (a *aggregator) acknowledge(c *client) (acknowledgment protocol.Acknowledgment, isAcknowledged bool) {
-	var err error
+// acknowledge returns the acknowledgment of sent. A duplicate keeps its first epoch.
+func (a *aggregator) acknowledge(sent *attestation) (acknowledgment protocol.Acknowledgment, isAcknowledged bool) {
+	w := a.world
+	if _, isDuplicate := sent.deliveredEpochs[a.index]; !isDuplicate && sent.name != anonymousName && w.isCheated(sent) {
+		if w.adversary.precedeVictim(a, sent.Views); !a.isRunning {
+			return acknowledgment, false
+		}
+	}
+	var clientErr, viewErr error
 	var statuses []protocol.ViewStatus
 	unsignedEpoch := a.unsignedEpoch
 	isDurable := a.step(func() {
-		if acknowledgment.Epoch, err = a.core.CheckClient(clientKey.Public()); err == nil {
+		if acknowledgment.Epoch, clientErr = a.core.CheckClient(sent.Client); clientErr == nil {
 			acknowledgment.ConfigurationSequence = a.core.GetConfigurationSequence()
-			statuses, err = a.core.AcceptViews([]protocol.Checkpoint{c.receipt.Checkpoint})
+			statuses, viewErr = a.core.AcceptViews(sent.Views)
 		}
 	})
-	if !isDurable || err != nil {
+	if !isDurable || clientErr != nil {
+		return acknowledgment, false
+	}
+	if w.recordDelivery(sent, a.index, acknowledgment.Epoch); viewErr != nil {
 		return acknowledgment, false
 	}
 	if acknowledgment.Epoch < unsignedEpoch {
-		a.world.failf(Rule, "%s acknowledges for epoch %d after it signed for epoch %d", a.name, acknowledgment.Epoch, unsignedEpoch-1)
+		w.failf(Rule, "%s acknowledges for epoch %d after it signed for epoch %d", a.name, acknowledgment.Epoch, unsignedEpoch-1)
 	}
-	if _, isDuplicate := a.archive[c]; !isDuplicate {
-		a.archive[c] = acknowledgment.Epoch
+	if _, isDuplicate := a.archive[sent]; !isDuplicate {
+		a.archive[sent] = acknowledgment.Epoch
 	}
-	acknowledgment.Epoch, acknowledgment.RequestsReceipts = a.archive[c], statuses[0] != protocol.ViewMatched
+	acknowledgment.Epoch, acknowledgment.RequestsReceipts = a.archive[sent], statuses[0] != protocol.ViewMatched
 	return acknowledgment, true
 }
 
-func (a *aggregator) addReceipt(c *client) {
-	receipts := &audit.Receipts{
-		ReceiptUpload: protocol.ReceiptUpload{AttestationHash: c.receipt.Checkpoint.Root, Observations: []protocol.Observation{c.receipt}},
-		Views:         []protocol.Checkpoint{c.receipt.Checkpoint},
-	}
-	must(receipts, receipts.Verify(a.world.identity))
+func (a *aggregator) addReceipts(sent *attestation) {
+	receipts := a.world.newUpload(sent.hash, sent.Views, sent.receipts)
 	a.step(func() { a.core.AddReceipts(receipts) })
+}
+
+// newUpload returns verified receipts.
+func (w *world) newUpload(attestationHash protocol.Hash, views []protocol.Checkpoint, observations []protocol.Observation) *audit.Receipts {
+	receipts := &audit.Receipts{ReceiptUpload: protocol.ReceiptUpload{AttestationHash: attestationHash, Observations: slices.Clone(observations)}, Views: views}
+	return must(receipts, receipts.Verify(w.identity))
 }

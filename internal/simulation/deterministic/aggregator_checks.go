@@ -19,10 +19,10 @@ func (a *aggregator) checkRecovery() {
 		return
 	}
 	hasIntactPeers := !slices.ContainsFunc(w.aggregators, func(peer *aggregator) bool { return peer != a && len(peer.lostLogs) > 0 })
-	for _, c := range w.clients {
-		view := c.receipt.Checkpoint.TreeHead
+	for _, c := range w.attestations {
+		view := c.Views[0].TreeHead
 		_, isStored := a.archive[c]
-		_, isAcknowledged := c.epochs[a.index]
+		_, isAcknowledged := c.deliveredEpochs[a.index]
 		isOwed := isStored || (hasIntactPeers && isAcknowledged && c.isCovered && !c.isDirect && c.coveredStep < a.startStep && w.plan.replacedCount == 0)
 		extendsView := func(held protocol.Checkpoint) bool {
 			return w.server.findBranch(held.TreeHead).contains(view, held.Size)
@@ -47,8 +47,8 @@ func (a *aggregator) checkTransactions(transactions [][]byte) {
 }
 
 func (a *aggregator) checkOKReport(epoch uint64) {
-	for _, c := range a.world.clients {
-		if acknowledged, found := a.archive[c]; found && acknowledged <= epoch && !a.log.contains(c.receipt.Checkpoint.TreeHead) {
+	for _, c := range a.world.attestations {
+		if acknowledged, found := a.archive[c]; found && acknowledged <= epoch && !a.log.contains(c.Views[0].TreeHead) {
 			a.world.failf(Rule, "%s reports ok for epoch %d without the view of %s, which it acknowledged for epoch %d", a.name, epoch, c.name, acknowledged)
 		}
 	}

@@ -89,7 +89,7 @@ func (b *byzantineAggregator) listReports(update *audit.LedgerUpdate) (transacti
 // forgeEvidence returns evidence from the server's real signatures on its main log. None is valid against an honest server.
 func (b *byzantineAggregator) forgeEvidence() *protocol.Evidence {
 	w, log := b.world, b.world.server.main.getReplica()
-	earlier := replica{log.branch, 2, w.identity.SignCheckpoint(log.branch.heads[1], serverKey)}
+	earlier := replica{branch: log.branch, size: 2, checkpoint: w.identity.SignCheckpoint(log.branch.heads[1], serverKey)}
 	altered := earlier.checkpoint
 	altered.Root[0]++
 	proof, current := log.branch.prove(log.size, earlier.size), must(log.ObserveState(recordKey))
@@ -120,6 +120,11 @@ func (b *byzantineAggregator) summarize() (*audit.Summary, bool) {
 	summary := &audit.Summary{AcknowledgmentEpoch: b.acknowledgedEpoch, FinalSequence: b.acknowledgedEpoch, IsComplete: true}
 	if b.forgesEvidence && b.world.drawChance(0.05) {
 		summary.Views, summary.Evidence = []protocol.Checkpoint{b.forgeView()}, []audit.ViewEvidence{{Evidence: *b.forgeEvidence()}}
+	}
+	if d := b.world.adversary; d.usesTactic(tacticGossip, 0.3) {
+		for _, receipt := range d.listRecentReceipts() {
+			summary.Views = append(summary.Views, receipt.Checkpoint)
+		}
 	}
 	return summary, b.answers
 }

@@ -1,7 +1,6 @@
 package deterministic
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
@@ -85,7 +84,7 @@ func (o *observer) checkVerdict(verdict observedVerdict) {
 			w.failf(Detection, "epoch %d is consistent on an invalid log of size %d", epoch, verdict.Audited.Size)
 		}
 		o.consistentVerdicts = append(o.consistentVerdicts, verdict)
-		for _, c := range w.clients {
+		for _, c := range w.attestations {
 			o.checkCoverage(c, verdict)
 		}
 		o.requireQuorum(verdict, "an ok report", 1, func(t *protocol.Transaction) bool {
@@ -108,15 +107,17 @@ func (o *observer) requireQuorum(verdict observedVerdict, description string, bl
 	}
 }
 
-// checkCoverage requires that a consistent verdict at or after c's covering epoch audited c's view.
+// checkCoverage requires that a consistent verdict at or after the covering epoch of an attestation audited its views.
 // Acknowledgments bind every branch; a direct attestation binds only the final chain.
-func (o *observer) checkCoverage(c *client, verdict observedVerdict) {
-	if verdict.Outcome != protocol.Consistent || !c.isCovered || verdict.Epoch < c.coveringEpoch || (c.isDirect && !o.isFinal(verdict.block)) {
+func (o *observer) checkCoverage(checked *attestation, verdict observedVerdict) {
+	if verdict.Outcome != protocol.Consistent || !checked.isCovered || verdict.Epoch < checked.coveringEpoch || (checked.isDirect && !o.isFinal(verdict.block)) {
 		return
 	}
-	if view := c.receipt.Checkpoint; !o.world.server.isValidPrefix(view.TreeHead, verdict.Audited) {
-		o.world.failf(Detection, "epoch %d is consistent at size %d without the view of %s (size %d, cheated %t), which epoch %d covers",
-			verdict.Epoch, verdict.Audited.Size, c.name, view.Size, c.isCheated(), c.coveringEpoch)
+	for _, view := range checked.Views {
+		if !o.world.server.isValidPrefix(view.TreeHead, verdict.Audited) {
+			o.world.failf(Detection, "epoch %d is consistent at size %d without the view of %s (size %d, cheated %t), which epoch %d covers",
+				verdict.Epoch, verdict.Audited.Size, checked.name, view.Size, o.world.isCheated(checked), checked.coveringEpoch)
+		}
 	}
 }
 
@@ -135,54 +136,4 @@ func (o *observer) checkStateBounds(block *observedBlock, byteCount int) {
 	if byteCount > maxStateBytes || decidedViewCount > groupSize+w.plan.replacedCount+1 || slices.ContainsFunc(log.Slots, isOutsideWindow) {
 		w.failf(BoundedState, "the state at height %d has %d bytes, %d slots and %d views of decided epochs", block.header.Height, byteCount, len(log.Slots), decidedViewCount)
 	}
-}
-
-// findMissingProgress describes what the system still owes after the faults have ended, or returns "".
-func (w *world) findMissingProgress() string {
-	final, s := w.observer.getFinal().getLog(), w.server
-	lastEpoch, mustConvict := w.genesis.Ledger.OpenEpochAt(w.faults.endHeight), s.isExposed && w.faults.lostAggregator == nil
-	lastEpoch = max(lastEpoch, final.LatestConfiguration().FirstEpoch)
-	for _, c := range w.clients {
-		if !c.isCovered {
-			return c.name + " has no covering epoch"
-		}
-		mustConvict = mustConvict || c.isCheated()
-		// A client that settled for the faulty aggregator's distant epoch is audited sooner all the same.
-		if w.byzantine == nil || c.coveringEpoch != w.byzantine.acknowledgedEpoch {
-			lastEpoch = max(lastEpoch, c.coveringEpoch)
-		}
-	}
-	verdicts := w.observer.finalVerdicts
-	switch {
-	case uint64(len(verdicts)) <= lastEpoch:
-		return fmt.Sprintf("epoch %d has no final verdict", len(verdicts))
-	case w.plan.replacedCount > 0 && final.Configurations[0].Sequence == 0:
-		return "the replacement is not in force"
-	case mustConvict && (!s.cheat.withholds || s.cheat.releasesLog) && final.ConvictionCount == 0:
-		return "a cheater that serves its log is not convicted"
-	case s.cheat == cheat{} && verdicts[len(verdicts)-1].Outcome != protocol.Consistent:
-		return "the honest server is not consistent"
-	}
-	for _, c := range w.clients {
-		if s.cheat == (cheat{}) && c.receipt.Checkpoint.Size > final.Progress.Saved.Size {
-			return "the operation of " + c.name + " is not saved"
-		}
-	}
-	return w.findLaggingNode()
-}
-
-// findLaggingNode describes a correct node that has not caught up, or returns "".
-func (w *world) findLaggingNode() string {
-	final := w.observer.getFinal().getLog()
-	for _, v := range w.validators {
-		if header, _ := v.core.GetFinal(); !v.isFaulty && (v.core.CheckReady() != nil || header.Height <= w.faults.endHeight) {
-			return v.name + " has not caught up"
-		}
-	}
-	for _, a := range w.aggregators {
-		if final.IsAggregator(aggregatorKeys[a.index].Public(), final.NextEpoch) && !a.core.GetStatus().IsRecovered {
-			return a.name + " has not recovered"
-		}
-	}
-	return ""
 }

@@ -13,9 +13,8 @@ const quorumTimeoutSlots = 10
 // client performs one operation, attests as the SDK does, and is offline once its attestation is covered.
 type client struct {
 	*process
-	world           *world
-	receipt         protocol.Observation
-	uploadsReceipts bool
+	world       *world
+	attestation *attestation
 	// configurations are the final ones that the client has learned. It refreshes them only when attempts fail.
 	configurations []protocol.LogConfiguration
 	// order lists a group's members in the order of the attempts. epochs has the acknowledgments by index in aggregatorKeys.
@@ -23,22 +22,20 @@ type client struct {
 	epochs       map[int]uint64
 	attemptCount int
 	// direct is the sealed direct attestation, once there is one.
-	direct     []byte
-	directHash protocol.Hash
-
-	isCovered, isDirect        bool
-	coveringEpoch, coveredStep uint64
+	direct    []byte
+	isOffline bool
 }
 
 func (w *world) startClient() {
 	c := &client{
 		process: &process{name: fmt.Sprint("client", w.result.EventCounts["client"]), isRunning: true, side: w.drawSide()},
-		world:   w, uploadsReceipts: w.drawChance(0.5), order: w.random.Perm(groupSize), epochs: map[int]uint64{},
+		world:   w, order: w.random.Perm(groupSize), epochs: map[int]uint64{},
 	}
 	c.configurations = w.observer.finalConfigurations[:1+w.random.IntN(len(w.observer.finalConfigurations))]
 	w.countEvent("client")
 	call(w, c.process, w.server.process, func() (protocol.Observation, bool) { return w.server.serveClient(), true }, func(receipt protocol.Observation) {
-		c.receipt, w.clients = receipt, append(w.clients, c)
+		signed := &protocol.Attestation{Log: w.identity.ID, Client: clientKey.Public(), Views: []protocol.Checkpoint{receipt.Checkpoint}}
+		c.attestation, w.clients = w.addAttestation(c.name, signed, drawElement(w.random, nil, []protocol.Observation{receipt})), append(w.clients, c)
 		w.schedule(w.drawBetween(1, drawElement[uint64](w.random, 1, 1, epochBlocks*stepsPerSlot)), c.attest)
 	})
 }
@@ -46,10 +43,10 @@ func (w *world) startClient() {
 // attest makes one attempt per slot. The first asks only a quorum.
 func (c *client) attest() {
 	w := c.world
-	if c.attemptCount++; c.attemptCount > quorumTimeoutSlots && !c.isCovered {
+	if c.attemptCount++; c.attemptCount > quorumTimeoutSlots && !c.isOffline {
 		c.selectCoveringEpoch()
 	}
-	if c.isCovered {
+	if c.isOffline = c.isOffline || (w.plan.clientsLeave && c.attestation.isCovered); c.isOffline {
 		return
 	}
 	c.side = w.drawSide()
@@ -83,7 +80,7 @@ func (c *client) requestAcknowledgment(key protocol.PublicKey) {
 	addEpoch := func(acknowledgment protocol.Acknowledgment) {
 		if acknowledgment.ConfigurationSequence >= uint64(len(c.configurations)) {
 			c.configurations = w.observer.finalConfigurations
-		} else if !c.isCovered {
+		} else if !c.isOffline {
 			c.epochs[findAggregatorIndex(key)] = acknowledgment.Epoch
 			c.selectCoveringEpoch()
 		}
@@ -93,14 +90,14 @@ func (c *client) requestAcknowledgment(key protocol.PublicKey) {
 		return
 	}
 	call(w, c.process, a.process, func() (protocol.Acknowledgment, bool) {
-		acknowledgment, isAcknowledged := a.acknowledge(c)
+		acknowledgment, isAcknowledged := a.acknowledge(c.attestation)
 		if isAcknowledged && c.isCheated() {
 			w.disableWitness(a)
 		}
 		return acknowledgment, isAcknowledged
 	}, func(acknowledgment protocol.Acknowledgment) {
-		if acknowledgment.RequestsReceipts && c.uploadsReceipts {
-			w.send(c.process, a.process, func() { a.addReceipt(c) })
+		if acknowledgment.RequestsReceipts && c.attestation.receipts != nil {
+			w.send(c.process, a.process, func() { a.addReceipts(c.attestation) })
 		}
 		addEpoch(acknowledgment)
 	})
@@ -122,7 +119,7 @@ func (c *client) selectCoveringEpoch() {
 			continue
 		}
 		if epoch := epochs[count-1]; index+1 == len(c.configurations) || epoch < c.configurations[index+1].FirstEpoch {
-			c.cover(epoch)
+			c.cover(epoch, false)
 			return
 		}
 	}
@@ -131,33 +128,24 @@ func (c *client) selectCoveringEpoch() {
 func (c *client) postToLedger() {
 	w := c.world
 	if c.direct == nil {
-		attestation := &protocol.Attestation{Log: w.identity.ID, Views: []protocol.Checkpoint{c.receipt.Checkpoint}}
-		attestation.Sign(clientKey)
-		c.direct, c.directHash = protocol.Transaction{DirectAttestation: attestation}.Seal(w.ledgerID, w.identity.ID, clientKey), attestation.Hash()
+		c.attestation.Sign(clientKey)
+		c.direct = protocol.Transaction{DirectAttestation: c.attestation.Attestation}.Seal(w.ledgerID, w.identity.ID, clientKey)
 	}
-	if epoch, found := w.observer.getFinal().getLog().FindDirectAttestation(c.directHash); found {
-		c.isDirect = true
+	if epoch, found := w.observer.getFinal().getLog().FindDirectAttestation(c.attestation.Hash()); found {
 		w.countEvent("direct attestation")
-		c.cover(epoch)
+		c.cover(epoch, true)
 		return
 	}
 	w.submitTransactions(c.process, [][]byte{c.direct})
 }
 
-func (c *client) cover(epoch uint64) {
-	w := c.world
-	c.isCovered, c.coveringEpoch, c.coveredStep = true, epoch, w.step
-	w.tracef("%s: view of size %d, cheated %t, covered by epoch %d, direct %t, acknowledgments %v", c.name, c.receipt.Checkpoint.Size, c.isCheated(), epoch, c.isDirect, c.epochs)
-	if c.isCheated() {
-		w.countEvent("cheated client attested")
-	}
-	for _, verdict := range w.observer.consistentVerdicts {
-		w.observer.checkCoverage(c, verdict)
-	}
+func (c *client) cover(epoch uint64, isDirect bool) {
+	c.isOffline = true
+	c.world.coverAttestation(c.attestation, epoch, isDirect)
 }
 
-// isCheated reports whether the client's view is not a valid prefix of the server's main log.
-func (c *client) isCheated() bool {
-	s, view := c.world.server, c.receipt.Checkpoint.TreeHead
-	return s.findBranch(view) != s.main || !s.isValidPrefix(view, view)
+func (c *client) isCheated() bool { return c.world.isCheated(c.attestation) }
+
+func (c *client) isUsingDirectLane() bool {
+	return !c.isOffline && c.attemptCount >= quorumTimeoutSlots-1
 }

@@ -2,6 +2,7 @@ package deterministic
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
@@ -9,12 +10,17 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// recordKey is the directory's only key, so its state trie is one leaf.
-const recordKey = "manifest"
+const (
+	// recordKey is the only key that is written, so the state trie is one leaf.
+	recordKey = "manifest"
+	// decoyKey is never written, so no two receipts of it contradict each other.
+	decoyKey = "decoy"
+)
 
 // branch is one log that the server has signed. It only grows.
 type branch struct {
 	identity *protocol.Log
+	isMain   bool
 	entries  []protocol.Entry
 	// records holds the record of recordKey after each entry, and heads the head after each.
 	records    []*protocol.Write
@@ -24,9 +30,51 @@ type branch struct {
 	checkpoint protocol.Checkpoint
 	// invalidIndex is the index of the first invalid entry, or 0.
 	invalidIndex uint64
+	// The gapSize leaves from gapIndex on are arbitrary hashes without entries, records or heads.
+	gapIndex, gapSize uint64
 }
 
-func (b *branch) getSize() uint64 { return uint64(len(b.entries)) }
+func newBranch(identity *protocol.Log) *branch {
+	return &branch{identity: identity, nodes: protocol.PartialTree{}}
+}
+
+func (b *branch) getSize() uint64 { return b.frontier.Size }
+
+// getOffset returns the offset in entries, records and heads of a leaf index outside the gap.
+func (b *branch) getOffset(index uint64) uint64 {
+	if index < b.gapIndex {
+		return index
+	}
+	return index - b.gapSize
+}
+
+func (b *branch) getHead(size uint64) protocol.TreeHead { return b.heads[b.getOffset(size-1)] }
+
+// padTo appends valid ticks up to size.
+func (b *branch) padTo(size uint64) {
+	for b.getSize() < size {
+		b.appendEntry(protocol.Entry{}, b.getRecord())
+	}
+}
+
+// skipTo extends the tree to size, a power of two, without entries. Nobody can replay the branch afterwards.
+func (b *branch) skipTo(size uint64) {
+	b.gapIndex, b.gapSize = b.getSize(), size-b.getSize()
+	for id := range protocol.RangeNodes(b.gapIndex, size) {
+		b.nodes[id] = protocol.Hash{id.Level}
+	}
+	root := protocol.NodeID{Level: uint8(bits.TrailingZeros64(size))}
+	b.nodes[root] = must(b.nodes.ReadNode(root))
+	b.frontier = protocol.Frontier{Size: size, Hashes: []protocol.Hash{b.nodes[root]}}
+}
+
+// proveState returns the proof of key in the trie whose only leaf is record, which may be nil.
+func proveState(key string, record *protocol.Write) protocol.StateProof {
+	if key == recordKey || record == nil {
+		return protocol.StateProof{Record: record}
+	}
+	return protocol.StateProof{Neighbor: &protocol.TrieLeaf{KeyHash: protocol.HashKey(recordKey), RecordHash: record.Hash()}}
+}
 
 func (b *branch) getRecord() *protocol.Write {
 	if len(b.records) == 0 {
@@ -37,6 +85,7 @@ func (b *branch) getRecord() *protocol.Write {
 
 func (b *branch) clone() *branch {
 	cloned := *b
+	cloned.isMain = false
 	cloned.entries, cloned.records, cloned.heads = slices.Clone(b.entries), slices.Clone(b.records), slices.Clone(b.heads)
 	cloned.frontier, cloned.nodes = b.frontier.Clone(), maps.Clone(b.nodes)
 	return &cloned
@@ -44,7 +93,8 @@ func (b *branch) clone() *branch {
 
 // contains reports whether head is a prefix of the first size entries.
 func (b *branch) contains(head protocol.TreeHead, size uint64) bool {
-	return head.Size > 0 && head.Size <= size && b.heads[head.Size-1] == head
+	isInGap := head.Size > b.gapIndex && head.Size <= b.gapIndex+b.gapSize
+	return head.Size > 0 && head.Size <= size && !isInGap && b.getHead(head.Size) == head
 }
 
 // appendEntry appends entry with the state root of record.
@@ -69,15 +119,15 @@ func (b *branch) appendWrite(valueHash protocol.Hash) {
 	b.appendEntry(protocol.Entry{Write: write}, write)
 }
 
-// answerRead appends and signs a tick for a read with nonce.
-func (b *branch) answerRead(nonce protocol.Hash) *protocol.ReadResponse {
-	tree := protocol.NewBatchTree([]protocol.Hash{protocol.HashReadLeaf(nonce, protocol.HashKey(recordKey))})
+// answerRead appends and signs a tick for request.
+func (b *branch) answerRead(request *protocol.ReadRequest) *protocol.ReadResponse {
+	tree := protocol.NewBatchTree([]protocol.Hash{protocol.HashReadLeaf(request.Nonce, request.HashKeys()...)})
 	b.appendEntry(protocol.Entry{ReadsRoot: tree.Root()}, b.getRecord())
 	b.checkpoint = b.identity.SignCheckpoint(b.frontier.Head(), serverKey)
 	size := b.getSize()
 	response := &protocol.ReadResponse{
-		Checkpoint: b.checkpoint, Tick: b.entries[size-1], Proof: b.prove(size, size-1),
-		Results: []protocol.ReadResult{{State: protocol.StateProof{Record: b.getRecord()}}},
+		Checkpoint: b.checkpoint, Tick: b.entries[b.getOffset(size-1)], Proof: b.prove(size, size-1),
+		Results: []protocol.ReadResult{{State: proveState(request.Queries[0].Key, b.getRecord())}},
 	}
 	tree.ExtendPath(&response.Path, 0)
 	return response
@@ -92,11 +142,14 @@ type replica struct {
 	branch     *branch
 	size       uint64
 	checkpoint protocol.Checkpoint
+	isLagging  bool
 }
 
 var errBeyondLog = protocol.Errorf(protocol.CodeNotFound, "beyond the replayed log")
 
-func (b *branch) getReplica() replica { return replica{b, b.getSize(), b.checkpoint} }
+func (b *branch) getReplica() replica {
+	return replica{branch: b, size: b.checkpoint.Size, checkpoint: b.checkpoint}
+}
 
 func (r *replica) contains(head protocol.TreeHead) bool {
 	return r.size > 0 && r.branch.contains(head, r.size)
@@ -104,7 +157,7 @@ func (r *replica) contains(head protocol.TreeHead) bool {
 
 // GetStatus implements audit.Log.
 func (r *replica) GetStatus() audit.LogStatus {
-	return audit.LogStatus{Size: r.size, ValuesSize: r.size, Checkpoint: r.checkpoint}
+	return audit.LogStatus{Size: r.size, ValuesSize: r.size, Checkpoint: r.checkpoint, IsLagging: r.isLagging}
 }
 
 // HeadAt implements audit.Log.
@@ -112,7 +165,7 @@ func (r *replica) HeadAt(size uint64) (protocol.TreeHead, error) {
 	if size == 0 || size > r.size {
 		return protocol.TreeHead{}, errBeyondLog
 	}
-	return r.branch.heads[size-1], nil
+	return r.branch.getHead(size), nil
 }
 
 // ReadNode implements audit.Log.
@@ -133,9 +186,9 @@ func (r *replica) Prove(size uint64, positions ...uint64) (protocol.RangeProof, 
 }
 
 // ObserveWrite implements audit.Log.
-func (r *replica) ObserveWrite(_ string, version uint64) (*protocol.Observation, error) {
+func (r *replica) ObserveWrite(key string, version uint64) (*protocol.Observation, error) {
 	for index := range r.size {
-		if write := r.branch.entries[index].Write; write != nil && write.Version == version {
+		if write := r.branch.entries[index].Write; write != nil && write.Key == key && write.Version == version {
 			return r.observeEntry(index), nil
 		}
 	}
@@ -143,18 +196,19 @@ func (r *replica) ObserveWrite(_ string, version uint64) (*protocol.Observation,
 }
 
 // ObserveState implements audit.Log.
-func (r *replica) ObserveState(string) (*protocol.Observation, error) {
+func (r *replica) ObserveState(key string) (*protocol.Observation, error) {
 	if r.size == 0 {
 		return nil, errBeyondLog
 	}
 	observation := r.observeEntry(r.size - 1)
-	observation.State = &protocol.StateProof{Record: r.branch.records[r.size-1]}
+	observation.State = new(proveState(key, r.branch.records[r.branch.getOffset(r.size-1)]))
+	observation.Key = key
 	return observation, nil
 }
 
 func (r *replica) observeEntry(index uint64) *protocol.Observation {
 	return &protocol.Observation{
-		Checkpoint: r.checkpoint, Index: index, Entry: r.branch.entries[index], Proof: r.branch.prove(r.checkpoint.Size, index, index+1), Key: recordKey,
+		Checkpoint: r.checkpoint, Index: index, Entry: r.branch.entries[r.branch.getOffset(index)], Proof: r.branch.prove(r.checkpoint.Size, index, index+1), Key: recordKey,
 	}
 }
 
@@ -164,4 +218,14 @@ func (r *replica) accuseEntry(index uint64) *protocol.Evidence {
 		Checkpoint: r.checkpoint, Index: index, Previous: wire.Encode(&r.branch.entries[index-1]), Entry: wire.Encode(&r.branch.entries[index]),
 		Proof: r.branch.prove(r.checkpoint.Size, index-1, index, index+1),
 	}}
+}
+
+// readBranch answers a read of key from b and returns its receipt.
+func (w *world) readBranch(b *branch, key string) protocol.Observation {
+	request := &protocol.ReadRequest{Nonce: w.drawHash(), Queries: []protocol.KeyQuery{{Key: key}}}
+	receipt := b.answerRead(request).Observe(request, 0)
+	if b.isMain {
+		w.receipts = append(w.receipts, receipt)
+	}
+	return receipt
 }

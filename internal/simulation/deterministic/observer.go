@@ -36,6 +36,8 @@ type observer struct {
 	finalConfigurations []protocol.LogConfiguration
 	// consistentVerdicts are those of every branch.
 	consistentVerdicts []observedVerdict
+	// isKeyNamed says that a final conviction names recordKey.
+	isKeyNamed bool
 }
 
 type observedVerdict struct {
@@ -135,7 +137,7 @@ func (o *observer) extendFinalChain(block *observedBlock) {
 			o.finalVerdicts = append(o.finalVerdicts, record.Verdict)
 			w.tracef("epoch %d is final: %s", record.Verdict.Epoch, record.Verdict.Outcome)
 			w.countEvent("verdict " + record.Verdict.Outcome.String())
-			for _, c := range w.clients {
+			for _, c := range w.attestations {
 				o.checkCoverage(c, observedVerdict{record.Verdict, block})
 			}
 		case record.Configuration != nil:
@@ -143,6 +145,9 @@ func (o *observer) extendFinalChain(block *observedBlock) {
 			o.finalConfigurations = append(o.finalConfigurations, *record.Configuration)
 		case record.Conviction != nil:
 			w.countEvent("evidence " + record.Conviction.Evidence.Kind())
+			if served, _ := record.Conviction.Evidence.Observations(); served != nil && served.Key == recordKey {
+				o.isKeyNamed = true
+			}
 		}
 	}
 }

@@ -62,12 +62,17 @@ type plan struct {
 	// faultKinds is a random subset, because a run with every kind rarely gets far with any one.
 	faultKinds []faultKind
 	faultSlots uint64
+
+	tactics []tactic
+	// clientsLeave makes a client go offline once its attestation has reached a quorum, even if that refused it.
+	clientsLeave bool
+	bounds
 }
 
 // directedSeedPeriod is the number of consecutive seeds of which two have a schedule that is aimed at one quorum.
 const directedSeedPeriod = 50
 
-func drawPlan(seed uint64, random *rand.Rand) plan {
+func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 	p := plan{
 		finality:          drawElement(random, protocol.FinalityQuorum, protocol.FinalityQuorum, protocol.FinalityDepth),
 		confirmationDepth: drawElement[uint64](random, 7, 8, 9),
@@ -78,6 +83,7 @@ func drawPlan(seed uint64, random *rand.Rand) plan {
 		maxVictims:        drawElement(random, 1, 1, 1000),
 		clientLossRate:    drawElement(random, 0, 0.3, 0.6),
 		faultSlots:        4 * epochBlocks,
+		bounds:            getProductionBounds(),
 	}
 	p.faultyValidatorCount = random.IntN(p.getValidatorFaultLimit() + 1)
 	p.hasFaultyAggregator = random.IntN(2) == 0
@@ -103,6 +109,10 @@ func drawPlan(seed uint64, random *rand.Rand) plan {
 	}
 	if random.IntN(6) == 0 {
 		p.hideOneVictim(random)
+	}
+	if workload == WorkloadAdversary {
+		p.addAdversary(random)
+		return p
 	}
 	switch seed % directedSeedPeriod {
 	case directedSeedPeriod - 1: // Only the quorum of ok reports keeps the victim's epoch from being consistent.
@@ -133,7 +143,7 @@ func (p *plan) getValidatorFaultLimit() int { return (p.validatorCount - 1) / 3 
 
 // isServerAccountable reports whether the server is honest and no fault keeps it from the ledger or from more than one aggregator.
 func (p *plan) isServerAccountable() bool {
-	return p.cheat == cheat{} && !slices.ContainsFunc(p.faultKinds, func(kind faultKind) bool { return !kind.isLedgerOnly() })
+	return p.isProviderHonest() && !slices.ContainsFunc(p.faultKinds, func(kind faultKind) bool { return !kind.isLedgerOnly() })
 }
 
 func (p *plan) listReplacementKeys() []*protocol.PrivateKey {

@@ -13,6 +13,8 @@ const (
 	commitmentIntervalBlocks = 6
 	// paddingEntries puts a branch beyond the size of the main log in most runs.
 	paddingEntries = 200
+	// distantSize is a size that no replay reaches.
+	distantSize = 1 << 40
 )
 
 // cheat is how the server misbehaves from plan.cheatSlot on. The zero value is an honest server.
@@ -20,6 +22,8 @@ type cheat struct {
 	name string
 	// forks serves victims from a side branch that lacks the latest write, and pads makes that branch the longer one.
 	forks, pads bool
+	// isDistant puts the side branch beyond distantSize.
+	isDistant bool
 	// splitsAggregators also serves the side branch to some aggregators.
 	splitsAggregators bool
 	// rollsBack puts an invalid state root into the main log.
@@ -37,6 +41,7 @@ type cheat struct {
 var cheats = []cheat{
 	{name: "forked", forks: true},
 	{name: "padded", forks: true, pads: true},
+	{name: "distant", forks: true, isDistant: true},
 	{name: "split aggregators", forks: true, splitsAggregators: true},
 	{name: "invalid state root", rollsBack: true},
 	{name: "withheld", withholds: true},
@@ -54,9 +59,15 @@ type server struct {
 	*process
 	world      *world
 	main, side *branch
-	follower   *follower
-	reconciler *poster.Reconciler
-	commitment *protocol.Commitment
+	// branches are all that the server has signed.
+	branches []*branch
+	// released, if set, is the part of main that aggregators can read.
+	released *replica
+	// frontRunSlots has the slot in which the adversary last posted a commitment of each size.
+	frontRunSlots map[uint64]uint64
+	follower      *follower
+	reconciler    *poster.Reconciler
+	commitment    *protocol.Commitment
 	// commitmentHeight is the tip height at which commitment was signed.
 	commitmentHeight uint64
 
@@ -72,10 +83,12 @@ type server struct {
 }
 
 func newServer(w *world) *server {
-	s := &server{world: w, main: &branch{identity: w.identity, nodes: protocol.PartialTree{}}}
+	s := &server{world: w, frontRunSlots: map[uint64]uint64{}}
+	s.main = s.addBranch(newBranch(w.identity))
+	s.main.isMain = true
 	s.process = w.addProcess("server", s)
 	s.main.appendWrite(w.drawHash())
-	s.main.answerRead(w.drawHash())
+	w.readBranch(s.main, recordKey)
 	return s
 }
 
@@ -94,6 +107,9 @@ func (s *server) tick() {
 	}
 	if update, hasUpdate := s.follower.takeUpdate(); hasUpdate {
 		s.renewCommitment(&update)
+		if len(s.frontRunSlots) > 0 {
+			return // Aggregators get the commitment, but find no slot for it.
+		}
 		missing := must(poster.ListMissingProofs(s.hideConflictingViews(update.Tip), s.commitment, s.getCommittedCheckpoint().Size, s.main.nodes.ReadNode))
 		w.submitTransactions(s.process, s.reconciler.Reconcile(update.TipHeight, update.FinalHeight, missing))
 	}
@@ -102,6 +118,9 @@ func (s *server) tick() {
 func (s *server) getCommittedCheckpoint() protocol.Checkpoint {
 	if s.cheat.commitsOld {
 		return s.oldCheckpoint
+	}
+	if s.released != nil {
+		return s.released.checkpoint
 	}
 	return s.main.checkpoint
 }
@@ -152,18 +171,20 @@ func (s *server) startCheat() {
 	}
 	staleRecord := s.main.getRecord()
 	if s.cheat.forks {
-		s.side = s.main.clone()
-		for s.cheat.pads && s.side.getSize() < s.main.getSize()+paddingEntries {
-			s.side.appendEntry(protocol.Entry{}, staleRecord)
+		s.side = s.addBranch(s.main)
+		if s.cheat.pads {
+			s.side.padTo(s.main.getSize() + paddingEntries)
+		} else if s.cheat.isDistant {
+			s.side.skipTo(distantSize)
 		}
-		s.side.answerRead(w.drawHash())
+		w.readBranch(s.side, recordKey)
 	}
 	s.main.appendWrite(w.drawHash())
 	if s.cheat.rollsBack {
 		s.main.invalidIndex = s.main.getSize()
 		s.main.appendEntry(protocol.Entry{}, staleRecord)
 	}
-	s.main.answerRead(w.drawHash())
+	w.readBranch(s.main, recordKey)
 	if s.cheat.commitsOnLosingBranch {
 		s.commitOnLosingBranch()
 	}
@@ -197,15 +218,32 @@ func (s *server) sealSideCommitment(epoch uint64, tip *contract.LogState) []byte
 	return protocol.Transaction{Commitment: proven}.Seal(w.ledgerID, w.identity.ID, serverKey)
 }
 
-// selectBranch returns the branch that the aggregator at index may read, or nil.
-func (s *server) selectBranch(index int) *branch {
+// addBranch returns a new branch that starts as a copy of parent.
+func (s *server) addBranch(parent *branch) *branch {
+	s.branches = append(s.branches, parent.clone())
+	return s.branches[len(s.branches)-1]
+}
+
+// getSource returns the log that the aggregator at index may read.
+func (s *server) getSource(index int) (source replica, isServed bool) {
 	switch {
 	case s.isTargeted[index] && s.cheat.withholds:
-		return nil
+		return replica{}, false
 	case s.isTargeted[index] && s.cheat.splitsAggregators:
-		return s.side
+		return s.side.getReplica(), true
+	case s.released != nil:
+		return *s.released, true
 	}
-	return s.main
+	return s.main.getReplica(), true
+}
+
+// answerProbe answers a read of the aggregator at index. With full knowledge, the adversary recognizes every probe.
+func (s *server) answerProbe(index int, request *protocol.ReadRequest) (*protocol.ReadResponse, bool) {
+	source, isServed := s.getSource(index)
+	if !isServed || s.released != nil || s.world.adversary.usesTactic(tacticRefuseProbes, 1) {
+		return nil, false
+	}
+	return source.branch.answerRead(request), true
 }
 
 // serveClient performs one operation and returns its receipt.
@@ -217,14 +255,13 @@ func (s *server) serveClient() protocol.Observation {
 	} else if w.drawChance(0.2) {
 		served.appendWrite(w.drawHash())
 	}
-	request := &protocol.ReadRequest{Nonce: w.drawHash(), Queries: []protocol.KeyQuery{{Key: recordKey}}}
-	return served.answerRead(request.Nonce).Observe(request, 0)
+	return w.readBranch(served, recordKey)
 }
 
 // findBranch returns a branch that contains head, or nil.
 func (s *server) findBranch(head protocol.TreeHead) *branch {
-	for _, b := range []*branch{s.main, s.side} {
-		if b != nil && b.contains(head, b.getSize()) {
+	for _, b := range s.branches {
+		if b.contains(head, b.getSize()) {
 			return b
 		}
 	}

@@ -17,12 +17,13 @@ var (
 	seedCount    = flag.Uint64("seeds", 300, "number of seeds")
 	printsTrace  = flag.Bool("trace", false, "run only -seed and print its trace")
 	onlyProperty = flag.String("property", "", "report only violations of this property, such as G2")
+	workload     = flag.String("workload", "", "run every seed with this workload, such as adversary")
 	maxFailures  = flag.Uint64("max-failures", 10, "stop after so many failed seeds")
 )
 
 // TestSeeds runs a range of seeds on all cores.
 func TestSeeds(t *testing.T) {
-	options, count := Options{Only: Property(*onlyProperty)}, *seedCount
+	options, count := Options{Workload: Workload(*workload), Only: Property(*onlyProperty)}, *seedCount
 	if *printsTrace {
 		options.Trace, count = os.Stdout, 1
 	}
@@ -51,7 +52,7 @@ func TestSeeds(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		t.Logf("%9d %s", totals[name], name)
 	}
-	if count >= 300 && !t.Failed() {
+	if count >= 300 && *workload == "" && !t.Failed() {
 		requireCoverage(t, totals)
 	}
 }

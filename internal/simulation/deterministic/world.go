@@ -35,6 +35,10 @@ const (
 	NoGuess           Property = "G6"
 	BoundedState      Property = "G7"
 	Progress          Property = "progress"
+	// Conviction is the part of G2 by which a cheat is convicted if the server serves its log or receipts contradict it.
+	Conviction Property = "G2-conviction"
+	// Timeliness is the part of G2 by which every epoch has a final verdict within a bound.
+	Timeliness Property = "G2-time"
 	// Rule is a protocol rule on which a guarantee rests. Breaking it harms a guarantee only in some schedules.
 	Rule Property = "rule"
 )
@@ -50,8 +54,10 @@ func (v *ViolationError) Error() string {
 	return fmt.Sprintf("%s violated in slot %d: %s", v.Property, v.Slot, v.Message)
 }
 
-// Options are the parameters of Run besides the seed. They do not change the schedule.
+// Options are the parameters of Run besides the seed. Only Workload changes the schedule.
 type Options struct {
+	// Workload, if set, replaces the workload that the seed selects.
+	Workload Workload
 	// Trace, if set, receives one line per fault, block, record and attestation.
 	Trace io.Writer
 	// Only, if set, ignores violations of other properties. It shows whether a broken Rule also breaks a guarantee.
@@ -86,9 +92,13 @@ type world struct {
 	validators  []*validator
 	aggregators []*aggregator
 	// byzantine is the faulty aggregator, or nil. It is not in aggregators.
-	byzantine *byzantineAggregator
-	server    *server
-	clients   []*client
+	byzantine    *byzantineAggregator
+	server       *server
+	clients      []*client
+	adversary    *adversary
+	attestations []*attestation
+	// receipts are those of the reads on the main log. The adversary knows them all.
+	receipts []protocol.Observation
 }
 
 // Run simulates seed.
@@ -105,6 +115,9 @@ func Run(seed uint64, options Options) Result {
 			break
 		}
 		if w.getSlot() >= timeoutSlot {
+			if conviction := w.findMissingConviction(); conviction != "" {
+				w.failf(Conviction, "%d epochs after the last fault, %s", recoveryEpochs, conviction)
+			}
 			w.failf(Progress, "%d epochs after the last fault, %s", recoveryEpochs, missing)
 			break
 		}
@@ -118,7 +131,7 @@ func Run(seed uint64, options Options) Result {
 
 func newWorld(seed uint64, options Options) *world {
 	w := &world{options: options, random: rand.New(rand.NewPCG(seed, 0)), queue: map[uint64][]func(){}, result: Result{EventCounts: map[string]int{}}}
-	w.plan = drawPlan(seed, w.random)
+	w.plan = drawPlan(seed, options.Workload, w.random)
 	w.genesis = w.plan.newGenesis()
 	w.ledgerID, w.identity = w.genesis.ID(), protocol.NewLog(w.genesis.Log.Descriptor, signatureCache)
 	w.contract = contract.New(w.genesis, signatureCache)
@@ -131,7 +144,7 @@ func newWorld(seed uint64, options Options) *world {
 	for index := range w.plan.faultyValidatorCount {
 		w.validators = append(w.validators, newValidator(w, index, true))
 	}
-	w.server = newServer(w)
+	w.server, w.adversary = newServer(w), newAdversary(w)
 	for index := range groupSize + w.plan.replacedCount {
 		if index == 0 && w.plan.hasFaultyAggregator {
 			w.byzantine = newByzantineAggregator(w)
@@ -177,6 +190,8 @@ func (w *world) runStep() {
 			p.node.tick()
 		}
 	}
+	w.adversary.tick()
+	w.checkVerdictDelay()
 }
 
 // schedule runs event after delaySteps, which must be positive.

@@ -1,0 +1,210 @@
+package deterministic
+
+import (
+	"slices"
+
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// tactic is one way in which the adversary uses up a bound or a deferral.
+type tactic string
+
+// Tactics of anonymous clients and of the faulty aggregator, which need no help from the provider.
+const (
+	tacticOldViews           tactic = "attest old views"
+	tacticFreshViews         tactic = "attest fresh views"
+	tacticDirectLane         tactic = "fill the direct lane"
+	tacticReplayTransactions tactic = "replay transactions"
+	tacticGossip             tactic = "flood gossip"
+)
+
+// Tactics that need the provider's key.
+const (
+	tacticUnreleasedViews  tactic = "attest unreleased views"
+	tacticDistantViews     tactic = "attest distant views"
+	tacticConflictingViews tactic = "attest conflicting views"
+	tacticOldCommitments   tactic = "post commitments of an old epoch"
+	tacticSmallCommitments tactic = "post commitments that cover nothing"
+	tacticReplayLag        tactic = "induce replay lag"
+	tacticAttestFirst      tactic = "attest the victim's view first"
+	tacticRefuseProbes     tactic = "refuse probes"
+)
+
+var (
+	anonymousTactics = []tactic{tacticOldViews, tacticFreshViews, tacticDirectLane, tacticReplayTransactions, tacticGossip}
+	providerTactics  = []tactic{
+		tacticUnreleasedViews, tacticDistantViews, tacticConflictingViews, tacticOldCommitments, tacticSmallCommitments,
+		tacticReplayLag, tacticAttestFirst, tacticRefuseProbes,
+	}
+)
+
+const (
+	anonymousName = "anonymous"
+	// floodCount exceeds every shrunk bound, and the sum of two.
+	floodCount = 9
+)
+
+// adversary directs the provider, the faulty aggregator and any number of anonymous clients. It reads every
+// node's state, and its messages overtake those that are in flight. It goes on after the faults have ended.
+type adversary struct {
+	*process
+	world *world
+	// sequence makes each anonymous attestation distinct.
+	sequence uint64
+	providerAttack
+}
+
+func newAdversary(w *world) *adversary {
+	d := &adversary{world: w}
+	d.process = &process{name: "adversary", isRunning: true}
+	return d
+}
+
+// usesTactic reports whether the plan has the tactic and the adversary applies it now, with the given probability.
+func (d *adversary) usesTactic(used tactic, probability float64) bool {
+	if !d.world.plan.hasTactic(used) || !d.world.drawChance(probability) {
+		return false
+	}
+	d.world.countEvent("tactic " + string(used))
+	return true
+}
+
+func (d *adversary) tick() {
+	w := d.world
+	d.tickProvider()
+	if w.step%stepsPerSlot != stepsPerSlot-1 || len(w.receipts) == 0 {
+		return
+	}
+	// Views that arrive just before a bundle is signed leave the least time to resolve them.
+	rate := 0.05
+	if (w.observer.greatestHeight+1)%epochBlocks <= w.genesis.Ledger.WindowBlocks {
+		rate = 0.5
+	}
+	if d.usesTactic(tacticOldViews, rate) {
+		d.attestToAll(d.drawReceipts(w.receipts))
+	}
+	if d.usesTactic(tacticFreshViews, rate) {
+		d.readAndAttest()
+	}
+	if d.usesTactic(tacticGossip, rate) {
+		d.gossip(drawElement(w.random, w.aggregators...))
+	}
+	if d.usesTactic(tacticReplayTransactions, 0.3) {
+		d.replayTransactions()
+	}
+	if slices.ContainsFunc(w.clients, (*client).isUsingDirectLane) {
+		rate = 1
+	}
+	if d.usesTactic(tacticDirectLane, rate) {
+		d.fillDirectLane()
+	}
+}
+
+// precedeVictim runs just before a receives views of a cheated client for the first time.
+func (d *adversary) precedeVictim(a *aggregator, views []protocol.Checkpoint) {
+	d.prepareAggregator(a, views)
+	if d.usesTactic(tacticOldViews, 1) {
+		d.attest(a, d.drawReceipts(d.world.receipts))
+	}
+	if d.usesTactic(tacticGossip, 1) {
+		d.gossip(a)
+	}
+}
+
+func (d *adversary) drawReceipts(receipts []protocol.Observation) (drawn []protocol.Observation) {
+	for range floodCount {
+		drawn = append(drawn, drawElement(d.world.random, receipts...))
+	}
+	return drawn
+}
+
+// newAttestation leaves the attestation unsigned, because only the contract's check of that signature is simulated.
+func (d *adversary) newAttestation(receipt protocol.Observation) *protocol.Attestation {
+	d.sequence++
+	return &protocol.Attestation{Log: d.world.identity.ID, Client: clientKey.Public(), RejectedCount: d.sequence, Views: []protocol.Checkpoint{receipt.Checkpoint}}
+}
+
+// attest delivers one attestation for each receipt at once, and uploads the receipt if a asks for it.
+func (d *adversary) attest(a *aggregator, receipts []protocol.Observation) {
+	d.attestTo([]*aggregator{a}, receipts)
+}
+
+func (d *adversary) attestToAll(receipts []protocol.Observation) {
+	d.attestTo(d.world.aggregators, receipts)
+}
+
+func (d *adversary) attestTo(aggregators []*aggregator, receipts []protocol.Observation) {
+	for index, receipt := range receipts {
+		sent := d.world.addAttestation(anonymousName, d.newAttestation(receipt), receipts[index:index+1])
+		for _, a := range aggregators {
+			if !a.isRunning {
+				continue
+			}
+			if acknowledgment, isAcknowledged := a.acknowledge(sent); isAcknowledged && acknowledgment.RequestsReceipts {
+				a.addReceipts(sent)
+			}
+		}
+	}
+}
+
+// readAndAttest attests views that no aggregator can have replayed yet.
+func (d *adversary) readAndAttest() {
+	w := d.world
+	for range floodCount {
+		if w.server.isRunning {
+			d.attestToAll([]protocol.Observation{w.readBranch(w.server.main, decoyKey)})
+		}
+	}
+}
+
+// listRecentReceipts returns the receipts that an aggregator is least likely to have matched with its log.
+func (d *adversary) listRecentReceipts() []protocol.Observation {
+	return d.world.receipts[max(0, len(d.world.receipts)-2*floodCount):]
+}
+
+// gossip sends a the faulty aggregator's gossip.
+func (d *adversary) gossip(a *aggregator) {
+	w := d.world
+	if w.byzantine == nil || !a.isRunning {
+		return
+	}
+	var gossip audit.Gossip
+	for _, receipt := range d.drawReceipts(d.listRecentReceipts()) {
+		gossip.Views = append(gossip.Views, receipt.Checkpoint)
+		gossip.Receipts = append(gossip.Receipts, *w.newUpload(w.drawHash(), []protocol.Checkpoint{receipt.Checkpoint}, []protocol.Observation{receipt}))
+	}
+	a.step(func() { a.core.ReceiveGossip(&gossip) })
+}
+
+// submitFirst puts a transaction into the mempool of the next leader.
+func (d *adversary) submitFirst(transaction protocol.Transaction, key *protocol.PrivateKey) {
+	w := d.world
+	if leader := d.getNextLeader(); leader.isRunning {
+		leader.submit(transaction.Seal(w.ledgerID, w.identity.ID, key))
+	}
+}
+
+func (d *adversary) getNextLeader() *validator {
+	return d.world.validators[d.world.genesis.GetLeader(d.world.getSlot()+1)]
+}
+
+func (d *adversary) fillDirectLane() {
+	w := d.world
+	for _, receipt := range d.drawReceipts(drawElement(w.random, w.receipts, d.listRecentReceipts()))[:floodCount/2] {
+		posted := d.newAttestation(receipt)
+		posted.Sign(clientKey)
+		d.submitFirst(protocol.Transaction{DirectAttestation: posted}, clientKey)
+	}
+}
+
+// replayTransactions posts the bodies of an earlier block again, anonymously or as the faulty aggregator.
+func (d *adversary) replayTransactions() {
+	w, key := d.world, clientKey
+	if w.byzantine != nil && w.drawChance(0.5) {
+		key = aggregatorKeys[0]
+	}
+	for _, transaction := range drawElement(w.random, w.observer.finalChain...).transactions {
+		d.submitFirst(*transaction, key)
+	}
+}

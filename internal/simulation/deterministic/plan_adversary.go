@@ -1,0 +1,47 @@
+package deterministic
+
+import (
+	"math/rand/v2"
+	"slices"
+)
+
+// Workload names a family of plans.
+type Workload string
+
+// Workloads.
+const (
+	// WorkloadFaults has production bounds, scripted cheats and many faults.
+	WorkloadFaults Workload = "faults"
+	// WorkloadAdversary has shrunk bounds and the adaptive adversary.
+	WorkloadAdversary Workload = "adversary"
+)
+
+// addAdversary shrinks the bounds and selects the adversary's tactics.
+func (p *plan) addAdversary(random *rand.Rand) {
+	p.bounds, p.clientsLeave, p.clientLossRate = drawShrunkBounds(random), random.IntN(3) > 0, drawElement(random, 0, 0, 0.3)
+	p.cheatSlot, p.faultSlots = 5+random.Uint64N(2*epochBlocks), 4*epochBlocks
+	// The checks of time, of false alarms and of receipts apply only without faults.
+	if random.IntN(3) > 0 {
+		p.faultKinds = nil
+	}
+	candidates := anonymousTactics
+	if p.cheat = (cheat{}); random.IntN(3) > 0 {
+		candidates = slices.Concat(anonymousTactics, providerTactics)
+		p.cheat = drawElement(random, findCheat("forked"), findCheat("distant"), drawElement(random, cheats...))
+	}
+	for _, candidate := range candidates {
+		// These raise an alarm by themselves, which would hide what the other tactics achieve.
+		isOvert := slices.Contains([]tactic{tacticDistantViews, tacticConflictingViews, tacticOldCommitments, tacticSmallCommitments}, candidate)
+		if random.IntN(2) == 0 && (!isOvert || random.IntN(4) == 0) {
+			p.tactics = append(p.tactics, candidate)
+		}
+	}
+}
+
+func findCheat(name string) cheat {
+	return cheats[slices.IndexFunc(cheats, func(candidate cheat) bool { return candidate.name == name })]
+}
+
+func (p *plan) hasTactic(used tactic) bool { return slices.Contains(p.tactics, used) }
+
+func (p *plan) isProviderHonest() bool { return p.cheat == cheat{} }
