@@ -1,0 +1,242 @@
+package session
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// confirmationStep is the progress of one view toward its confirmation.
+type confirmationStep uint8
+
+const (
+	// stepIdle has made no request, so a view that extends this one replaces it.
+	stepIdle confirmationStep = iota
+	// stepProvider has asked the provider. The ViewQuery follows at queryAt, whatever the provider does.
+	stepProvider
+	stepAggregators
+	stepStatus
+	// stepEnded stays unconfirmed, unless a later view that extends it is confirmed.
+	stepEnded
+	stepConfirmed
+)
+
+// pendingView is a view without a confirmation. It stands for every earlier one that it is proven to extend.
+type pendingView struct {
+	checkpoint protocol.Checkpoint
+	// extension is the latest head that is proven to extend checkpoint.
+	extension protocol.TreeHead
+	// providerAt and queryAt are the times of the ConfirmationQuery and of the ViewQuery.
+	providerAt, queryAt time.Duration
+	// queriedSequence is that of the configuration whose aggregators the ViewQuery asked.
+	queriedSequence uint64
+	origin          callOrigin
+	step            confirmationStep
+	// isAdopted says that f+1 aggregators, and so an honest one, have the view.
+	isAdopted bool
+	// err fails the calls that wait at stepEnded.
+	err error
+}
+
+// confirmationState is not stored: a restarted client begins a session, and its attestation covers the earlier views.
+type confirmationState struct {
+	views []*pendingView
+	// sessionNumber counts the ended sessions, so that the views of one do not establish the next.
+	sessionNumber uint32
+	// readsEstablishedUntil is 0 until the steps have ended without an error for a read of this session, and then the time at which an idle
+	// session expires. A write sets only writesEstablishedUntil: its response has no nonce, so it and its confirmation may be old.
+	readsEstablishedUntil, writesEstablishedUntil time.Duration
+	// lacksQuorum says that fewer than 2f+1 aggregators answered the latest ViewQuery, and that nothing was confirmed since.
+	lacksQuorum bool
+	nextQueryAt time.Duration
+
+	isQueryingStatus, isAwaitingFirstStatus bool
+	// isStatusAnswered is the result of the latest status query, which is reused until statusExpiresAt.
+	isStatusAnswered bool
+	statusExpiresAt  time.Duration
+}
+
+// addPendingView records that the checkpoint of call, which extends prefixes, needs a confirmation.
+func (c *Core) addPendingView(now time.Duration, call *Call, prefixes []protocol.Checkpoint) *pendingView {
+	s, limits, head := &c.confirmation, c.config.Limits, call.checkpoint.TreeHead
+	jitter := limits.MaxJitter * time.Duration(c.config.GenerateHash()[0]) / 256
+	added := &pendingView{
+		checkpoint: call.checkpoint, extension: head, origin: call.origin,
+		providerAt: now + limits.ConfirmationDelay + jitter, queryAt: now + limits.ViewQueryDelay + jitter,
+	}
+	s.views = append(slices.DeleteFunc(s.views, func(view *pendingView) bool {
+		if view.extension != head && !containsHead(prefixes, view.extension) {
+			return false
+		}
+		if view.extension = head; view.step == stepIdle {
+			added.providerAt, added.queryAt = min(added.providerAt, view.providerAt), min(added.queryAt, view.queryAt)
+		} else if view.step != stepEnded {
+			return false
+		}
+		c.replaceView(view, added)
+		return true
+	}), added)
+	c.addReceipts(added, call.receipts)
+	if count := len(c.receipts); count >= limits.UrgentReceipts && c.receipts[count-limits.UrgentReceipts].view == added {
+		added.providerAt = now
+	}
+	return added
+}
+
+func (c *Core) replaceView(view, replacement *pendingView) {
+	for index := range c.receipts {
+		if c.receipts[index].view == view {
+			c.receipts[index].view = replacement
+		}
+	}
+	for _, call := range c.calls {
+		if call.view == view {
+			call.view = replacement
+		}
+	}
+}
+
+// confirmViews records that head, which extends prefixes, is confirmed.
+func (c *Core) confirmViews(now time.Duration, head protocol.TreeHead, prefixes []protocol.Checkpoint) {
+	c.confirmation.lacksQuorum = false
+	isConfirmed := func(other protocol.TreeHead) bool { return other == head || containsHead(prefixes, other) }
+	for _, view := range c.confirmation.views {
+		if isConfirmed(view.checkpoint.TreeHead) || isConfirmed(view.extension) {
+			view.step = stepConfirmed
+			c.establishSession(now, view.origin)
+		}
+	}
+	c.releaseViews()
+}
+
+// callOrigin says which session the view of a call can establish.
+type callOrigin struct {
+	sessionNumber uint32
+	// hasNonce says that the view contains the nonce of the call.
+	hasNonce bool
+}
+
+func (c *Core) establishSession(now time.Duration, origin callOrigin) {
+	if s := &c.confirmation; origin.sessionNumber == s.sessionNumber {
+		if s.writesEstablishedUntil = now + c.config.Ledger.EpochDuration(); origin.hasNonce {
+			s.readsEstablishedUntil = s.writesEstablishedUntil
+		}
+	}
+}
+
+// isEstablished reports whether a call that starts at now may return before its steps have ended.
+func (s *confirmationState) isEstablished(now time.Duration, isWrite bool) bool {
+	return now < s.readsEstablishedUntil || (isWrite && now < s.writesEstablishedUntil)
+}
+
+func (s *confirmationState) resetEstablishment() {
+	s.readsEstablishedUntil, s.writesEstablishedUntil = 0, 0
+}
+
+// endView leaves view unconfirmed. After an error, calls wait again under every policy.
+func (c *Core) endView(now time.Duration, view *pendingView, err error) {
+	if view.step, view.err = stepEnded, err; err == nil {
+		c.establishSession(now, view.origin)
+	} else {
+		c.confirmation.resetEstablishment()
+	}
+}
+
+// stopConfirming takes no further step for the selected views, unless a call waits for them.
+func (c *Core) stopConfirming(isSelected func(*pendingView) bool) {
+	for _, view := range c.confirmation.views {
+		if isSelected(view) && !slices.ContainsFunc(c.calls, func(call *Call) bool { return call.view == view }) {
+			view.step = stepEnded
+		}
+	}
+	c.releaseViews()
+}
+
+// releaseViews finishes the calls that need not wait any longer, and removes the receipts and views that have no further use.
+func (c *Core) releaseViews() {
+	c.finishCalls()
+	c.removeReceipts(func(r receipt) bool {
+		return r.view.step == stepConfirmed || (r.view.step == stepEnded && r.isAttested)
+	})
+	c.confirmation.views = deleteAndRelease(c.confirmation.views, func(view *pendingView) bool {
+		return view.step >= stepEnded && !slices.ContainsFunc(c.receipts, func(r receipt) bool { return r.view == view })
+	})
+}
+
+// getConfirmationTime returns when startDueQueries has work next.
+func (c *Core) getConfirmationTime() time.Duration {
+	earliest := Never
+	for _, view := range c.confirmation.views {
+		if view.step == stepIdle {
+			earliest = min(earliest, view.providerAt)
+		}
+		if view.step <= stepProvider {
+			earliest = min(earliest, max(view.queryAt, c.confirmation.nextQueryAt))
+		}
+	}
+	return earliest
+}
+
+func (c *Core) startDueQueries(now time.Duration) {
+	s := &c.confirmation
+	mayQuery := now >= s.nextQueryAt
+	for _, view := range s.views {
+		switch {
+		case view.step <= stepProvider && now >= view.queryAt && mayQuery:
+			query := &ViewQuery{Cosigners: c.log.GetCosigners(), View: view.checkpoint, view: view, receipts: c.offerReceipts(view)}
+			view.step, view.queriedSequence = stepAggregators, query.Cosigners.ConfigurationSequence
+			s.nextQueryAt = now + c.config.Limits.ViewQueryInterval
+			c.getEffects().ViewQueries = append(c.getEffects().ViewQueries, query)
+		case view.step == stepIdle && now >= view.providerAt:
+			view.step = stepProvider
+			query := &ConfirmationQuery{Log: c.log, View: view.checkpoint.TreeHead, view: view}
+			c.getEffects().ConfirmationQueries = append(c.getEffects().ConfirmationQueries, query)
+		}
+	}
+}
+
+// FinishConfirmationQuery ends query, whether or not the provider answered.
+func (c *Core) FinishConfirmationQuery(now time.Duration, query *ConfirmationQuery) {
+	if query.isConfirmed && query.Log.ID == c.log.ID {
+		c.confirmViews(now, query.View, nil)
+		return
+	}
+	query.view.queryAt = min(query.view.queryAt, now)
+	c.startDueQueries(now)
+}
+
+// FinishViewQuery ends query with the verified answers so far: when they are complete, when no aggregator is left, or at the timeout.
+func (c *Core) FinishViewQuery(now time.Duration, query *ViewQuery, answers []ViewAnswer) {
+	if query.Cosigners.Log.ID != c.log.ID {
+		return
+	}
+	s, view, tally := &c.confirmation, query.view, query.countAnswers(answers)
+	if tally.isConflicting {
+		c.RecordViolation(fmt.Sprintf("more than f aggregators report that its checkpoint of size %d conflicts with its log", query.View.Size))
+		if containsHead(c.state.Views.checkpoints, query.View.TreeHead) { // The server could never extend it.
+			c.addUnlinkedView(query.View)
+			c.state.Views, c.isStateChanged = c.state.Views.remove(query.View), true
+		}
+	}
+	if tally.hasEvidence {
+		c.RecordViolation("an aggregator holds valid evidence against it")
+	}
+	if tally.isConfirmed {
+		c.confirmViews(now, query.View.TreeHead, nil)
+	}
+	if view.step == stepAggregators {
+		s.lacksQuorum, view.isAdopted, view.step = !tally.hasQuorum, tally.isAdopted, stepStatus
+		switch {
+		case tally.isConflicting || tally.hasEvidence:
+			c.endView(now, view, nil)
+		case s.isStatusAnswered && now < s.statusExpiresAt:
+			c.applyStatus(now, view)
+		default:
+			c.startStatusQuery()
+		}
+	}
+	c.evictReceipts()
+	c.releaseViews()
+}

@@ -1,0 +1,208 @@
+// Package session is the pure core of a client: its views, the verification of responses,
+// confirmation, the status of the log, the attestation schedule and the outbox of attestations.
+//
+// A driver passes events and the time to a [Core]. After each event it calls [Core.TakeEffects],
+// performs the requests, and passes on their results. Times are durations since any fixed origin, and never negative.
+// Signatures and proofs are checked by methods of [Call], [ConfirmationQuery], [ViewQuery] and
+// [Delivery], which do not access the Core and so need no lock.
+package session
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/client/clienterror"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// Never is the time of an event that is not planned.
+const Never = time.Duration(math.MaxInt64)
+
+// ErrLogReplaced ends a call whose log has a successor. The driver starts the operation again.
+var ErrLogReplaced = errors.New("a successor has replaced the log")
+
+// Limits holds the bounds and delays of a Core.
+type Limits struct {
+	// MaxAttestations stops new attestations while so many are not covered. The session then grows instead.
+	MaxAttestations int
+	// Calls are refused beyond these two bounds, which only a client that cannot attest reaches.
+	MaxUnattestedViews      int
+	MaxUnattestedOperations uint64
+	// MaxOfferedReceipts bounds the receipts that are kept after a ViewQuery has offered them.
+	MaxOfferedReceipts int
+	// UrgentReceipts is the number of receipts at which the client asks for a confirmation without ConfirmationDelay.
+	UrgentReceipts int
+	// ConfirmationDelay and ViewQueryDelay are the times from the oldest unconfirmed
+	// operation to its ConfirmationQuery and its ViewQuery, if no call waits.
+	ConfirmationDelay, ViewQueryDelay time.Duration
+	// MaxJitter bounds a random time that is added to both delays.
+	MaxJitter time.Duration
+	// ViewQueryInterval is the minimum time between two rounds of view queries.
+	ViewQueryInterval time.Duration
+}
+
+// DefaultLimits must not be modified. Its last three delays total less than protocol.ViewQueryDeadline.
+var DefaultLimits = Limits{
+	MaxAttestations: 64, MaxUnattestedViews: 1024, MaxUnattestedOperations: protocol.MaxAttestedOperations / 2,
+	MaxOfferedReceipts: protocol.MaxUploadedReceipts, UrgentReceipts: 256,
+	ConfirmationDelay: 400 * time.Millisecond, ViewQueryDelay: 1150 * time.Millisecond,
+	MaxJitter: 200 * time.Millisecond, ViewQueryInterval: 100 * time.Millisecond,
+}
+
+// Config configures a Core.
+type Config struct {
+	Ledger *protocol.LedgerParameters
+	Limits *Limits
+	// GenerateHash is the only source of randomness.
+	GenerateHash func() protocol.Hash
+	// Key, if set, signs every attestation. Otherwise each has its own key, which derives from the secret KeySeed.
+	Key     *protocol.PrivateKey
+	KeySeed protocol.Hash
+	// MaxReceipts, if positive, bounds all receipts, offered or not. If it is negative, none is kept.
+	MaxReceipts int
+	// IsDurable enables TakeChanges.
+	IsDurable bool
+	// ManualAttestation turns the schedule and the retries off.
+	ManualAttestation bool
+	// ContinueAfterViolation keeps calls working on a log that is convicted, conflicting, retired or unverified.
+	ContinueAfterViolation bool
+}
+
+// Effects is the work that the events since the previous TakeEffects ask for. Each request needs its result, also after a failure.
+type Effects struct {
+	// FinishedCalls had to wait after ReceiveResponse, and now have their outcome.
+	FinishedCalls []*Call
+	// QueryStatus asks for the log's status from more than a third of the validators: UpdateLog, then FinishStatusQuery.
+	QueryStatus bool
+	// ConfirmationQueries go to the provider: FinishConfirmationQuery.
+	ConfirmationQueries []*ConfirmationQuery
+	// ViewQueries go to the aggregators: FinishViewQuery.
+	ViewQueries []*ViewQuery
+	// BoundaryQuery asks for the epoch boundary: FinishBoundaryQuery.
+	BoundaryQuery *BoundaryQuery
+	// LinkQueries ask any holder of the log for a proof: FinishLinkQuery.
+	LinkQueries []*LinkQuery
+	// Deliveries start after the changes are committed: FinishDelivery.
+	Deliveries []*Delivery
+	// TickAt is the time of the next Tick, or Never.
+	TickAt time.Duration
+}
+
+// Core is the session state of one client. It is not safe for concurrent use.
+type Core struct {
+	config   Config
+	log      *LogStatus
+	state    State
+	isClosed bool
+
+	confirmation confirmationState
+	schedule     schedule
+	// calls wait for their outcome.
+	calls []*Call
+	// receipts belong to views that are not confirmed, oldest first.
+	receipts []receipt
+	// attestations are signed and not known to be covered.
+	attestations []*Attestation
+	// retryAt is when attestations are delivered again.
+	retryAt time.Duration
+
+	// effects is nil while there are none.
+	effects        *Effects
+	changes        []Change
+	isStateChanged bool
+}
+
+// New returns the core of a client without views.
+func New(config Config, log *LogStatus) *Core {
+	return &Core{
+		config: config, log: log, state: State{Log: log.ID, FirstOperation: 1, OldestOperation: 1},
+		schedule: schedule{dueAt: Never}, retryAt: Never,
+	}
+}
+
+func (c *Core) getEffects() *Effects {
+	if c.effects == nil {
+		c.effects = new(Effects)
+	}
+	return c.effects
+}
+
+// TakeEffects returns and clears the effects.
+func (c *Core) TakeEffects() (effects Effects) {
+	if c.effects != nil {
+		effects, c.effects = *c.effects, nil
+	}
+	effects.TickAt = min(c.schedule.dueAt, c.retryAt, c.getConfirmationTime())
+	return effects
+}
+
+// Tick starts the work that is due at now.
+func (c *Core) Tick(now time.Duration) {
+	c.startDueQueries(now)
+	if now >= c.schedule.dueAt {
+		c.advanceSchedule(now)
+	}
+	if now >= c.retryAt {
+		c.startRetries()
+	}
+}
+
+// GetLog returns the status of the log that the client uses.
+func (c *Core) GetLog() *LogStatus { return c.log }
+
+// UpdateLog takes the merged status of the directory's latest known log.
+// On a successor, the client attests its old session and starts without views.
+func (c *Core) UpdateLog(now time.Duration, log *LogStatus) {
+	if log.ID != c.log.ID {
+		c.sealSession(now, false)
+		c.scheduleRetry(now)
+		c.state = State{Log: log.ID, FirstOperation: c.state.FirstOperation, OldestOperation: c.state.OldestOperation}
+		c.confirmation.views, c.receipts, c.isStateChanged = nil, nil, true
+		c.confirmation.resetEstablishment()
+	}
+	c.log = log
+	if log.Convicted {
+		c.RecordViolation("it is convicted on the ledger")
+	}
+	c.finishCalls()
+}
+
+// RecordViolation makes the client fail closed on its current log. The first reason stays.
+func (c *Core) RecordViolation(reason string) {
+	if c.state.Violation == "" {
+		c.state.Violation, c.isStateChanged = reason, true
+		c.finishCalls()
+	}
+}
+
+// CheckViolation returns ErrViolation, with the reason, if the client fails closed.
+func (c *Core) CheckViolation() error {
+	if c.state.Violation == "" || c.config.ContinueAfterViolation {
+		return nil
+	}
+	return fmt.Errorf("%w: %s", clienterror.ErrViolation, c.state.Violation)
+}
+
+// EndSession makes the next call the first of a session, which waits for a confirmation under every policy.
+func (c *Core) EndSession() {
+	c.confirmation.resetEstablishment()
+	c.confirmation.sessionNumber++
+}
+
+// Abandon ends the session and cancels all planned work, as a crash would. The next attestation covers the session.
+func (c *Core) Abandon() {
+	c.EndSession()
+	c.stopSchedule()
+	c.retryAt = Never
+	c.stopConfirming(func(*pendingView) bool { return true })
+}
+
+// Close fails every call and stops the schedule. Seal, deliveries and the queries for unconfirmed views still work.
+func (c *Core) Close() {
+	c.isClosed, c.retryAt = true, Never
+	c.EndSession()
+	c.stopSchedule()
+	c.finishCalls()
+}

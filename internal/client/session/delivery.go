@@ -1,0 +1,164 @@
+package session
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// RelayTimeout is how long the provider has to relay a request before the client goes to the aggregators itself.
+const RelayTimeout = time.Second
+
+// ErrUnknownConfiguration refuses an acknowledgment under a later configuration than the client knows, because the old
+// group's quorum need not intersect the new one's in a correct member. The driver asks the validators and calls SetLog.
+var ErrUnknownConfiguration = errors.New("the aggregators use an unknown configuration")
+
+// Delivery is one attempt to hand an attestation to the audit. After SetLog, the driver takes these steps until IsCovered:
+//
+//  1. It sends the attestation to the provider: ReceiveRelayed.
+//  2. It asks the members of GetGroup until IsComplete or a timeout: ReceiveAcknowledgments, which may select another group.
+//  3. If IsPosted, it reads the final contract state: ReceiveFinalState.
+//  4. It submits NewTransaction, and sets IsPosted if a validator accepts that.
+type Delivery struct {
+	Attestation *Attestation
+	// IsPosted says that a validator has accepted the attestation, which covers nothing.
+	IsPosted bool
+	// IsCovered says that 2f+1 aggregators or a final block hold the attestation for Epoch.
+	IsCovered bool
+	Epoch     uint64
+	// Acknowledgments is ascending by epoch, and empty unless aggregators cover the attestation.
+	Acknowledgments []Acknowledgment
+	// IsObsolete says that the contract has dropped the attestation's log, so nothing can cover it.
+	IsObsolete bool
+
+	config        *Config
+	log           *LogStatus
+	configuration *protocol.LogConfiguration
+}
+
+// SetLog takes the latest status of the attestation's log, and selects the group in force.
+func (d *Delivery) SetLog(log *LogStatus) {
+	d.log, d.configuration = log, log.FindConfiguration(log.Epoch)
+}
+
+// GetGroup returns the aggregators to ask.
+func (d *Delivery) GetGroup() protocol.AggregatorGroup {
+	return d.configuration.AggregatorGroups[d.configuration.SelectGroup(d.Attestation.Client)]
+}
+
+// ReceiveRelayed verifies the acknowledgments that the provider relayed. They cover the attestation only if
+// every view is matched, because the aggregators otherwise need the receipts, and only without an outlier.
+func (d *Delivery) ReceiveRelayed(relayed *protocol.RelayedAcknowledgments) {
+	group := d.GetGroup()
+	var acknowledgments []Acknowledgment
+	for index := range relayed.Acknowledgments {
+		response := &relayed.Acknowledgments[index]
+		if d.log.VerifyRelayedAcknowledgment(d.log.Ledger, group, &d.Attestation.Attestation, response) != nil {
+			continue
+		}
+		if acknowledgment, err := d.admitAcknowledgment(group[response.Member], &response.Acknowledgment); err == nil && !acknowledgment.hasUnmatchedView() {
+			acknowledgments = append(acknowledgments, acknowledgment)
+		}
+	}
+	if d.IsComplete(acknowledgments) {
+		d.ReceiveAcknowledgments(acknowledgments)
+	}
+}
+
+// VerifyAcknowledgment checks the response of a member of GetGroup. Several calls may run concurrently.
+func (d *Delivery) VerifyAcknowledgment(aggregator protocol.Endpoint, response *protocol.Acknowledgment) (Acknowledgment, error) {
+	if err := d.log.VerifyAcknowledgment(aggregator.PublicKey, &d.Attestation.Attestation, response); err != nil {
+		return Acknowledgment{}, fmt.Errorf("aggregator %s: %w", aggregator.URL, err)
+	}
+	return d.admitAcknowledgment(aggregator, response)
+}
+
+func (d *Delivery) admitAcknowledgment(aggregator protocol.Endpoint, response *protocol.Acknowledgment) (Acknowledgment, error) {
+	if response.ConfigurationSequence > d.log.GetSequence() {
+		return Acknowledgment{}, fmt.Errorf("%w: %s acknowledges under sequence %d; the latest known is %d",
+			ErrUnknownConfiguration, aggregator.URL, response.ConfigurationSequence, d.log.GetSequence())
+	}
+	return Acknowledgment{Aggregator: aggregator.PublicKey, Epoch: response.Epoch, Statuses: response.Statuses}, nil
+}
+
+// ListUploads returns the receipts for the aggregator of acknowledgment, if its log lacks a view. It
+// ignores the aggregator's RequestsReceipts, which is unsigned and which a provider can clear by attesting the view first.
+func (d *Delivery) ListUploads(acknowledgment Acknowledgment) (uploads []*protocol.ReceiptUpload) {
+	if !acknowledgment.hasUnmatchedView() {
+		return nil
+	}
+	for _, observations := range decodeReceipts(d.Attestation.Receipts) {
+		uploads = append(uploads, &protocol.ReceiptUpload{AttestationHash: d.Attestation.Hash(), Observations: observations})
+	}
+	return uploads
+}
+
+// selectAcknowledgments returns the quorum of distinct aggregators with the lowest epochs, if there is one.
+func (d *Delivery) selectAcknowledgments(acknowledgments []Acknowledgment) (selected []Acknowledgment, hasOutlier bool) {
+	var epochs []uint64
+	for _, candidate := range slices.SortedStableFunc(slices.Values(acknowledgments), func(a, b Acknowledgment) int { return cmp.Compare(a.Epoch, b.Epoch) }) {
+		if !slices.ContainsFunc(selected, func(other Acknowledgment) bool { return other.Aggregator == candidate.Aggregator }) {
+			selected, epochs = append(selected, candidate), append(epochs, candidate.Epoch)
+		}
+	}
+	count, hasOutlier := d.GetGroup().SelectAcknowledgments(epochs)
+	return selected[:count], hasOutlier
+}
+
+// IsComplete reports whether acknowledgments have a quorum in which no aggregator delays the verdict by naming a later epoch.
+func (d *Delivery) IsComplete(acknowledgments []Acknowledgment) bool {
+	selected, hasOutlier := d.selectAcknowledgments(acknowledgments)
+	return len(selected) > 0 && !hasOutlier
+}
+
+// ReceiveAcknowledgments ends the collection from GetGroup. An outlier that nobody could replace still makes a quorum, for a
+// later epoch. If a later configuration audits that epoch, it returns true, and the driver asks the new GetGroup.
+func (d *Delivery) ReceiveAcknowledgments(acknowledgments []Acknowledgment) (hasNextGroup bool) {
+	selected, _ := d.selectAcknowledgments(acknowledgments)
+	if len(selected) > 0 {
+		if epoch := selected[len(selected)-1].Epoch; d.log.FindConfiguration(epoch).Sequence <= d.configuration.Sequence {
+			d.IsCovered, d.Epoch, d.Acknowledgments = true, epoch, selected
+			return false
+		}
+	}
+	index := slices.IndexFunc(d.log.Configurations, func(next protocol.LogConfiguration) bool { return next.Sequence > d.configuration.Sequence })
+	if index >= 0 {
+		d.configuration = &d.log.Configurations[index]
+	}
+	return index >= 0
+}
+
+// ReceiveFinalState covers the attestation if the final contract state holds it, or if a consistent epoch covers all its views.
+// findPrefixes returns the heads that are proven to be prefixes of saved, at sizes.
+func (d *Delivery) ReceiveFinalState(state *contract.State, findPrefixes func(saved protocol.TreeHead, sizes []uint64) map[protocol.TreeHead]bool) {
+	audit, views := state.FindLog(d.log.ID), d.Attestation.Views
+	if audit == nil {
+		d.IsObsolete = d.log.Generation < state.LatestLog().Descriptor().Generation
+		return
+	}
+	if d.Epoch, d.IsCovered = audit.FindDirectAttestation(d.Attestation.Hash()); d.IsCovered {
+		return
+	}
+	sizes := protocol.Views{Checkpoints: views}.List().Sizes
+	if slices.Max(sizes) > audit.Progress.ConsistentSize {
+		return
+	}
+	prefixes := findPrefixes(audit.Progress.Saved, sizes)
+	if !slices.ContainsFunc(views, func(view protocol.Checkpoint) bool { return !prefixes[view.TreeHead] }) {
+		d.Epoch, d.IsCovered = audit.Progress.DecidedEpochs-1, true
+	}
+}
+
+// NewTransaction returns the attestation as a ledger transaction, which its own key must sign.
+func (d *Delivery) NewTransaction() []byte {
+	key := d.config.getKey(d.Attestation.FirstOperation)
+	if key.Public() != d.Attestation.Client { // The first release signed every attestation with the seed's own key.
+		key = protocol.NewKeyFromSeed(d.config.KeySeed)
+	}
+	return protocol.Transaction{DirectAttestation: &d.Attestation.Attestation}.Seal(d.log.Ledger, d.log.ID, key)
+}

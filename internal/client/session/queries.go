@@ -1,0 +1,100 @@
+package session
+
+import "github.com/tallyrod/tallyrod/protocol"
+
+// ConfirmationQuery asks the provider for the confirmation of View, on protocol.RouteConfirmation.
+type ConfirmationQuery struct {
+	Log  *LogStatus
+	View protocol.TreeHead
+
+	view        *pendingView
+	isConfirmed bool
+}
+
+// VerifyResponse checks the provider's response.
+func (q *ConfirmationQuery) VerifyResponse(response *protocol.DetachedConfirmation) {
+	q.isConfirmed = response.View.Head() == q.View && q.Log.isConfirmed(response.View, &response.Confirmation)
+}
+
+// ViewQuery gives View to the aggregators of Cosigners.Group, on protocol.RouteView. The driver asks one,
+// and all others if that one is slow or its answer is not complete. Its methods are safe for concurrent use.
+type ViewQuery struct {
+	Cosigners *protocol.Cosigners
+	View      protocol.Checkpoint
+
+	view     *pendingView
+	receipts [][]byte
+}
+
+// ViewAnswer is the verified content of one aggregator's answer.
+type ViewAnswer struct {
+	member      int
+	status      protocol.ViewStatus
+	cosigners   protocol.MemberSet
+	hasEvidence bool
+}
+
+// NewRequest returns the first request to each aggregator, which has no receipts.
+func (q *ViewQuery) NewRequest() *protocol.ViewQuery {
+	return &protocol.ViewQuery{Log: q.Cosigners.Log.ID, View: q.View}
+}
+
+// VerifyAnswer checks the response of the aggregator at index member. Invalid cosignatures and evidence count as absent.
+func (q *ViewQuery) VerifyAnswer(member int, response *protocol.ViewAnswer) (ViewAnswer, error) {
+	if err := q.Cosigners.VerifyViewAnswer(q.View.TreeHead, member, response); err != nil {
+		return ViewAnswer{}, err
+	}
+	answer := ViewAnswer{member: member, status: response.Status}
+	if response.Confirmation != nil {
+		answer.cosigners, _ = q.Cosigners.VerifyDetachedConfirmation(q.View.TreeHead, response.Confirmation)
+	}
+	answer.hasEvidence = response.Evidence != nil && q.Cosigners.Log.VerifyEvidence(response.Evidence) == nil
+	return answer, nil
+}
+
+// ListReceiptRequests returns the requests that give the view's receipts to the aggregator of answer, if it needs them.
+func (q *ViewQuery) ListReceiptRequests(answer ViewAnswer) (requests []*protocol.ViewQuery) {
+	if answer.status == protocol.ViewMatched {
+		return nil
+	}
+	for _, observations := range decodeReceipts(q.receipts) {
+		requests = append(requests, &protocol.ViewQuery{Log: q.Cosigners.Log.ID, View: q.View, Observations: observations})
+	}
+	return requests
+}
+
+// IsComplete reports whether answers end the query. Evidence ends it only with f+1 answers,
+// because a faulty aggregator could otherwise keep both the evidence and the view to itself.
+func (q *ViewQuery) IsComplete(answers []ViewAnswer) bool {
+	tally := q.countAnswers(answers)
+	return tally.isConfirmed || tally.isConflicting || (tally.hasEvidence && tally.isAdopted) || (tally.hasQuorum && !tally.mayBeConfirmed)
+}
+
+// HasQuorum reports whether 2f+1 aggregators have answered. The driver then waits only briefly for the others.
+func (q *ViewQuery) HasQuorum(answers []ViewAnswer) bool { return q.countAnswers(answers).hasQuorum }
+
+// answerTally is what the answers to a ViewQuery show together.
+type answerTally struct {
+	isConfirmed, hasEvidence bool
+	// mayBeConfirmed says that the members that have not answered could complete a confirmation.
+	mayBeConfirmed bool
+	// isConflicting and isAdopted need f+1 members, and hasQuorum 2f+1.
+	isConflicting, isAdopted, hasQuorum bool
+}
+
+func (q *ViewQuery) countAnswers(answers []ViewAnswer) (tally answerTally) {
+	var answered, conflicting, cosigners protocol.MemberSet
+	for _, answer := range answers {
+		answered |= 1 << answer.member
+		if answer.status == protocol.ViewConflicting {
+			conflicting |= 1 << answer.member
+		}
+		cosigners |= answer.cosigners
+		tally.hasEvidence = tally.hasEvidence || answer.hasEvidence
+	}
+	group := q.Cosigners.Group
+	faultCount, allMembers := len(group)-group.Quorum(), protocol.MemberSet(1<<len(group)-1)
+	tally.isConfirmed, tally.mayBeConfirmed = q.Cosigners.IsQuorum(cosigners), q.Cosigners.IsQuorum(cosigners|allMembers&^answered)
+	tally.isConflicting, tally.isAdopted, tally.hasQuorum = conflicting.Count() > faultCount, answered.Count() > faultCount, q.Cosigners.IsQuorum(answered)
+	return tally
+}

@@ -1,0 +1,73 @@
+package session
+
+import (
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// NewReadRequest returns the call's request for queries. salt is fresh and random.
+func (c *Call) NewReadRequest(salt protocol.Hash, queries []protocol.KeyQuery) protocol.ReadRequest {
+	var largestView protocol.Checkpoint
+	if count := len(c.Views.Checkpoints); count > 0 {
+		largestView = c.Views.Checkpoints[count-1]
+	}
+	return protocol.ReadRequest{Nonce: protocol.DeriveNonce(salt, largestView), Queries: queries, Views: c.Views.List()}
+}
+
+// VerifyRead checks the response to a read. confirmation may be nil, and an invalid one counts as absent.
+func (c *Call) VerifyRead(request *protocol.ReadRequest, response *protocol.ReadResponse, confirmation *protocol.Confirmation) {
+	frontier, err := c.Log.VerifyRead(c.Views, request, response)
+	if c.origin.hasNonce = err == nil; err == nil {
+		c.acceptCheckpoint(response.Checkpoint, frontier, confirmation)
+	} else {
+		c.rejectWithProof(response.Checkpoint, &response.Proof, err)
+	}
+	if c.hasConfirmation || !c.keepsReceipts {
+		return
+	}
+	for index := range min(len(request.Queries), len(response.Results)) {
+		observation := response.Observe(request, index)
+		if c.rejection != nil {
+			if _, err := c.Log.VerifyObservation(&observation); err != nil {
+				continue
+			}
+		}
+		c.receipts = append(c.receipts, wire.Encode(&observation))
+	}
+}
+
+// VerifyWrite is VerifyRead for a write.
+func (c *Call) VerifyWrite(request *protocol.WriteRequest, response *protocol.WriteResponse, confirmation *protocol.Confirmation) {
+	frontier, err := c.Log.VerifyWrite(c.Views, request, response)
+	if err != nil {
+		c.rejectWithProof(response.Checkpoint, &response.Proof, err)
+		return
+	}
+	if c.acceptCheckpoint(response.Checkpoint, frontier, confirmation); c.hasConfirmation || !c.keepsReceipts {
+		return
+	}
+	// Each observation repeats the whole proof, so a batch keeps only its last.
+	for index := len(response.Results) - 1; index >= 0 && c.receipts == nil; index-- {
+		if response.Results[index].Holder != nil {
+			c.receipts = [][]byte{wire.Encode(new(response.Observe(index)))}
+		}
+	}
+}
+
+func (c *Call) acceptCheckpoint(checkpoint protocol.Checkpoint, frontier protocol.Frontier, confirmation *protocol.Confirmation) {
+	c.checkpoint, c.frontier, c.hasConfirmation = checkpoint, frontier.Hashes, c.Log.isConfirmed(frontier, confirmation)
+}
+
+// Reject records a response that failed with cause, such as one that does not decode. It keeps checkpoint if the server signed it.
+func (c *Call) Reject(checkpoint protocol.Checkpoint, cause error) {
+	if c.rejection = cause; c.Log.VerifyCheckpoint(checkpoint) == nil {
+		c.checkpoint = checkpoint
+	}
+}
+
+func (c *Call) rejectWithProof(checkpoint protocol.Checkpoint, proof *protocol.RangeProof, cause error) {
+	c.Reject(checkpoint, cause)
+	if proven, err := proof.Verify(checkpoint.TreeHead); err == nil {
+		c.proven = &proven
+	}
+}

@@ -1,0 +1,146 @@
+package session
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// Keys of the client's store that a Core writes. A number is 16 hexadecimal digits.
+const (
+	StateKey          = "session"
+	ReceiptPrefix     = "receipt/"     // + number: an observation that is neither confirmed nor attested
+	OperationPrefix   = "operation/"   // + operation number: a leaf of the operation log
+	AttestationPrefix = "attestation/" // + hash: an attestation in the outbox
+	AttestedPrefix    = "attested/"    // + its first operation's number: a covered attestation
+)
+
+// MaxStoredItems bounds a list in the store.
+const MaxStoredItems = 1 << 20
+
+// FormatKey returns a numbered key of the store.
+func FormatKey(prefix string, number uint64) string { return fmt.Sprintf("%s%016x", prefix, number) }
+
+// Change sets a key of the store, or deletes it if Value is nil.
+type Change struct {
+	Key   string
+	Value []byte
+}
+
+// State is a client's knowledge of its current log, and what it has seen since its last attestation.
+type State struct {
+	Log   protocol.Hash
+	Views viewSet
+	// UnlinkedViews are attested once and are named in no request: the
+	// checkpoints of rejected responses, and views that the server has contradicted.
+	UnlinkedViews []protocol.Checkpoint
+	// Operations is the operation log of the next attestation. FirstOperation is the number of its first leaf.
+	Operations     protocol.Frontier
+	FirstOperation uint64
+	// OldestOperation is the number of the first operation in the store.
+	OldestOperation uint64
+	RejectedCount   uint64
+	Unattested      bool
+	// Violation says why the client fails closed, or is empty.
+	Violation string
+	// ReceiptCount counts the receipts since the last attestation, and numbers the next.
+	ReceiptCount uint64
+}
+
+// Code implements wire.Message.
+func (s *State) Code(c *wire.Codec) {
+	const maxViolationBytes = 1024
+	c.Version(protocol.FormatVersion)
+	s.Log.Code(c)
+	s.Views.Code(c)
+	wire.List(c, &s.UnlinkedViews, MaxStoredItems)
+	s.Operations.Code(c)
+	c.Uint(&s.FirstOperation)
+	c.Uint(&s.OldestOperation)
+	c.Uint(&s.RejectedCount)
+	c.Bool(&s.Unattested)
+	c.String(&s.Violation, maxViolationBytes)
+	c.Uint(&s.ReceiptCount)
+}
+
+// Stored is what the changes of an earlier Core left in the store.
+type Stored struct {
+	// State is nil if the store has no StateKey.
+	State *State
+	// Receipts are the keys and values under ReceiptPrefix, in order.
+	Receipts     []Change
+	Attestations []*Attestation
+}
+
+// Restore resumes stored state in a new Core, whose log must be that of stored.State.
+func (c *Core) Restore(now time.Duration, stored Stored) {
+	if stored.State != nil {
+		c.state = *stored.State
+	}
+	// The store does not link receipts to views, so they stay until the next attestation.
+	unknownView := &pendingView{step: stepEnded}
+	for _, change := range stored.Receipts {
+		c.receipts = append(c.receipts, receipt{view: unknownView, encoded: change.Value, storeKey: change.Key})
+	}
+	c.evictReceipts()
+	c.attestations = stored.Attestations
+	if c.config.MaxReceipts < 0 {
+		for _, attestation := range c.attestations {
+			attestation.Receipts = nil
+		}
+	}
+	if c.state.Unattested {
+		c.startSchedule(now)
+	}
+	c.scheduleRetry(now)
+}
+
+// TakeChanges returns and clears the changes to commit, in order and atomically.
+// The driver commits them before it returns a result to the application.
+func (c *Core) TakeChanges() []Change {
+	if c.isStateChanged {
+		c.storeMessage(func() string { return StateKey }, &c.state)
+	}
+	changes := c.changes
+	c.changes, c.isStateChanged = nil, false
+	return changes
+}
+
+// storeMessage stores message under the result of getKey; nil deletes it.
+func (c *Core) storeMessage(getKey func() string, message wire.Message) {
+	if !c.config.IsDurable {
+		return
+	}
+	change := Change{Key: getKey()}
+	if message != nil {
+		change.Value = wire.Encode(message)
+	}
+	c.changes = append(c.changes, change)
+}
+
+// LogOperation salts operation, appends it to the operation log and returns its number. It does not retain operation.
+func (c *Core) LogOperation(now time.Duration, operation *protocol.Operation) uint64 {
+	operation.Salt = c.config.GenerateHash()
+	number := c.state.FirstOperation + c.state.Operations.Size
+	c.state.Operations.Append(operation.LeafHash())
+	c.storeMessage(func() string { return FormatKey(OperationPrefix, number) }, operation)
+	c.markUnattested(now)
+	return number
+}
+
+// GetOperationRange returns the numbers of the oldest stored operation, of the first unattested one and of the next.
+func (c *Core) GetOperationRange() (oldest, firstUnattested, next uint64) {
+	return c.state.OldestOperation, c.state.FirstOperation, c.state.FirstOperation + c.state.Operations.Size
+}
+
+// SetOldestOperation records that the driver has deleted the operations before number.
+func (c *Core) SetOldestOperation(number uint64) {
+	c.state.OldestOperation, c.isStateChanged = number, true
+}
+
+func (c *Core) markUnattested(now time.Duration) {
+	c.state.Unattested, c.isStateChanged = true, true
+	c.startSchedule(now)
+}

@@ -1,0 +1,141 @@
+package session
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/client/clienterror"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// statusReuseDivisor makes a session query the status at most once in this fraction of an epoch: 3.75 s of 30 s.
+const statusReuseDivisor = 8
+
+// LogStatus is what a client has verified about one log. It is immutable, so clients share it.
+type LogStatus struct {
+	*protocol.Log
+	Ledger protocol.Hash
+	// Configurations starts with one that is or was in force; later ones follow in order.
+	Configurations []protocol.LogConfiguration
+	LogFacts
+}
+
+// LogFacts is the comparable part of a LogStatus.
+type LogFacts struct {
+	// Epoch is a lower bound of the ledger's current epoch.
+	Epoch              uint64
+	Convicted, Retired bool
+	// Unverified says that the last of the DecidedEpochs verdicts is unverified.
+	Unverified    bool
+	DecidedEpochs uint64
+	// IsChecked says that the validators have proven the status at some time, so it is not just that of the genesis file.
+	IsChecked bool
+}
+
+// NewLogStatus returns the status of the log of configurations, of which nothing else is known. cache may be nil.
+func NewLogStatus(ledger protocol.Hash, configurations []protocol.LogConfiguration, cache *protocol.SignatureCache) *LogStatus {
+	return &LogStatus{Log: protocol.NewLog(configurations[0].Descriptor, cache), Ledger: ledger, Configurations: configurations}
+}
+
+// Merge returns the status with verified facts and configurations of the same log, which may be nil.
+// Older information changes nothing, and then the result is s.
+func (s *LogStatus) Merge(facts LogFacts, configurations []protocol.LogConfiguration) *LogStatus {
+	facts.Epoch = max(facts.Epoch, s.Epoch)
+	facts.Convicted, facts.Retired, facts.IsChecked = facts.Convicted || s.Convicted, facts.Retired || s.Retired, facts.IsChecked || s.IsChecked
+	if facts.DecidedEpochs <= s.DecidedEpochs {
+		facts.DecidedEpochs, facts.Unverified = s.DecidedEpochs, s.Unverified
+	}
+	if len(configurations) == 0 || configurations[len(configurations)-1].Sequence <= s.GetSequence() {
+		if facts == s.LogFacts {
+			return s
+		}
+		configurations = s.Configurations
+	}
+	return &LogStatus{Log: s.Log, Ledger: s.Ledger, Configurations: configurations, LogFacts: facts}
+}
+
+// GetSequence returns the sequence of the latest known configuration.
+func (s *LogStatus) GetSequence() uint64 { return s.Configurations[len(s.Configurations)-1].Sequence }
+
+// FindConfiguration returns the configuration that audits epoch.
+func (s *LogStatus) FindConfiguration(epoch uint64) *protocol.LogConfiguration {
+	index := 0
+	for index+1 < len(s.Configurations) && s.Configurations[index+1].FirstEpoch <= epoch {
+		index++
+	}
+	return &s.Configurations[index]
+}
+
+// GetCosigners returns group 0 of the configuration in force.
+func (s *LogStatus) GetCosigners() *protocol.Cosigners {
+	return protocol.NewCosigners(s.Ledger, s.Log, s.FindConfiguration(s.Epoch))
+}
+
+// findCosigningConfiguration returns nil unless sequence is in force or scheduled, or was in force
+// in the previous epoch, during the hand-over. Aggregators that were replaced earlier may all be faulty.
+func (s *LogStatus) findCosigningConfiguration(sequence uint64) *protocol.LogConfiguration {
+	oldest := s.FindConfiguration(max(s.Epoch, 1) - 1).Sequence
+	for index := range s.Configurations {
+		if s.Configurations[index].Sequence == sequence && sequence >= oldest {
+			return &s.Configurations[index]
+		}
+	}
+	return nil
+}
+
+// isConfirmed reports whether confirmation, which may be nil, confirms the view with that frontier.
+func (s *LogStatus) isConfirmed(view protocol.Frontier, confirmation *protocol.Confirmation) bool {
+	if confirmation == nil {
+		return false
+	}
+	configuration := s.findCosigningConfiguration(confirmation.ConfigurationSequence)
+	if configuration == nil {
+		return false
+	}
+	cosigners := protocol.NewCosigners(s.Ledger, s.Log, configuration)
+	members, err := cosigners.VerifyConfirmation(view, confirmation)
+	return err == nil && cosigners.IsQuorum(members)
+}
+
+// checkGenesisStatus starts the query of a client that knows only the genesis file. Calls wait for its first attempt alone.
+func (c *Core) checkGenesisStatus(now time.Duration) {
+	if s := &c.confirmation; !c.log.IsChecked && !s.isQueryingStatus && now >= s.statusExpiresAt {
+		s.isAwaitingFirstStatus = s.statusExpiresAt == 0
+		c.startStatusQuery()
+	}
+}
+
+func (c *Core) startStatusQuery() {
+	if !c.confirmation.isQueryingStatus {
+		c.confirmation.isQueryingStatus, c.getEffects().QueryStatus = true, true
+	}
+}
+
+// FinishStatusQuery ends Effects.QueryStatus, after UpdateLog with whatever the validators proved.
+// isAnswered says that more than a third of them answered.
+func (c *Core) FinishStatusQuery(now time.Duration, isAnswered bool) {
+	s := &c.confirmation
+	s.isQueryingStatus, s.isAwaitingFirstStatus, s.isStatusAnswered = false, false, isAnswered
+	s.statusExpiresAt = now + c.config.Ledger.EpochDuration()/statusReuseDivisor
+	for _, view := range s.views {
+		if view.step == stepStatus {
+			c.applyStatus(now, view)
+		}
+	}
+	c.startDueQueries(now)
+	c.releaseViews()
+}
+
+// applyStatus ends the last step for a view that the aggregators did not confirm.
+func (c *Core) applyStatus(now time.Duration, view *pendingView) {
+	switch {
+	case view.queriedSequence != c.log.FindConfiguration(c.log.Epoch).Sequence:
+		view.step, view.queryAt = stepProvider, now
+	case !c.confirmation.isStatusAnswered && !view.isAdopted:
+		c.endView(now, view, fmt.Errorf("%w, and neither the aggregators nor the validators answer", clienterror.ErrUnconfirmed))
+	case c.log.Unverified && !c.config.ContinueAfterViolation:
+		c.endView(now, view, clienterror.ErrUnverified)
+	default:
+		c.endView(now, view, nil)
+	}
+}
