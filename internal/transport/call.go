@@ -36,6 +36,8 @@ type Call struct {
 	oneWay        bool
 	blocking      bool
 	finished      atomic.Bool
+	// deliverResponse, if set, takes the response in place of conn.
+	deliverResponse func(status uint16, body []byte)
 }
 
 // Peer returns the authenticated key of the caller on a peer server, and the
@@ -53,10 +55,18 @@ func (c *Call) Respond(response []byte) {
 		return
 	}
 	if err := c.checkResponse(len(response)); err != nil {
-		c.conn.sendError(c.id, err)
+		c.sendResponse(encodeError(err))
 		return
 	}
-	c.conn.sendResponse(c.id, statusOK, response)
+	c.sendResponse(statusOK, response)
+}
+
+func (c *Call) sendResponse(status uint16, body []byte) {
+	if c.deliverResponse != nil {
+		c.deliverResponse(status, body)
+		return
+	}
+	c.conn.sendResponse(c.id, status, body)
 }
 
 // Fail completes the call with err. The caller receives the code of the
@@ -64,7 +74,7 @@ func (c *Call) Respond(response []byte) {
 // otherwise CodeInternal.
 func (c *Call) Fail(err error) {
 	if c.finish() {
-		c.conn.sendError(c.id, err)
+		c.sendResponse(encodeError(err))
 	}
 }
 
@@ -73,7 +83,7 @@ func (c *Call) finish() bool {
 	if c.finished.Swap(true) {
 		return false
 	}
-	c.conn.server.callCount.Add(-1)
+	c.conn.releaseCall()
 	c.conn.server.requestBytes.Add(-c.reservedBytes)
 	return !c.oneWay
 }
@@ -83,12 +93,8 @@ func (c *Call) checkResponse(size int) error {
 	if size > MaxMessageBytes {
 		return protocol.Errorf(protocol.CodeTooLarge, "response of %d bytes on route %s exceeds the limit of %d", size, c.route.name, MaxMessageBytes)
 	}
-	// Connections without a backlog keep receiving small responses while
-	// stalled readers hold the shared budget.
-	backlog := c.conn.getBacklogBytes()
-	if backlog >= maxQueuedBytes ||
-		(backlog+int64(size) > smallMessageBytes && server.responseBytes.Load() >= server.options.MaxResponseBytes) {
-		return server.recordOverload(errResponseBacklog)
+	if err := c.AdmitResponse(size); err != nil {
+		return err
 	}
 	return server.filterCall(c.conn.peer, c.route.name)
 }
@@ -97,13 +103,11 @@ func (c *Call) checkResponse(size int) error {
 // grow with the bytes received, so announcing a large request reserves little.
 // It returns the count of bytes consumed.
 func (c *Call) readRequest(reader io.Reader, limit int) (int, error) {
-	server := c.conn.server
 	for len(c.Request) < limit {
 		filled := len(c.Request)
 		size := min(limit, max(smallMessageBytes, 4*filled))
-		c.reservedBytes += int64(size - filled)
-		if server.requestBytes.Add(int64(size-filled)) > server.options.MaxRequestBytes {
-			return filled, server.recordOverload(errRequestBacklog)
+		if err := c.reserveRequestBytes(size); err != nil {
+			return filled, err
 		}
 		grown := make([]byte, size)
 		copy(grown, c.Request)
@@ -123,7 +127,7 @@ func Blocking(handle func(ctx context.Context, request []byte) ([]byte, error)) 
 	return func(call *Call) {
 		call.blocking = true
 		call.conn.server.goroutines.Go(func() {
-			response, err := handle(context.WithValue(call.Context(), peerContextKey{}, call.Peer()), call.Request)
+			response, err := handle(context.WithValue(call.Context(), callContextKey{}, call), call.Request)
 			if err != nil {
 				call.Fail(err)
 				return
@@ -133,12 +137,20 @@ func Blocking(handle func(ctx context.Context, request []byte) ([]byte, error)) 
 	}
 }
 
-type peerContextKey struct{}
+type callContextKey struct{}
 
 // PeerFromContext returns [Call.Peer] inside a [Blocking] or [BlockingCBOR] function.
-func PeerFromContext(ctx context.Context) protocol.PublicKey {
-	peer, _ := ctx.Value(peerContextKey{}).(protocol.PublicKey)
+func PeerFromContext(ctx context.Context) (peer protocol.PublicKey) {
+	if call, found := ctx.Value(callContextKey{}).(*Call); found {
+		peer = call.Peer()
+	}
 	return peer
+}
+
+// IsFromRegisteredNode returns [Call.IsFromRegisteredNode] inside a [Blocking] function.
+func IsFromRegisteredNode(ctx context.Context) bool {
+	call, found := ctx.Value(callContextKey{}).(*Call)
+	return found && call.IsFromRegisteredNode()
 }
 
 // encodeError returns the status and body that represent err on the wire.

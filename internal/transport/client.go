@@ -5,17 +5,12 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
-	"net"
-	"net/url"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/tallyrod/tallyrod/protocol"
 )
-
-const dialTimeout = 5 * time.Second
 
 var errClientClosed = errors.New("client is closed")
 
@@ -42,6 +37,12 @@ type ClientOptions struct {
 	// Filter, if set, fails a call by returning an error. It runs before the
 	// request is sent and again when the response has arrived.
 	Filter func(route string) error
+	// Key, if set, identifies the calling node to a server that reserves capacity for it.
+	Key *protocol.PrivateKey
+	// SessionCache keeps the endpoint's TLS resumption tickets (default: a new [TicketCache]).
+	SessionCache tls.ClientSessionCache
+	// Dial opens each connection (default [DialTCP]).
+	Dial DialFunc
 }
 
 // roundTripper is a pool of connections to one server.
@@ -64,10 +65,10 @@ type Client struct {
 }
 
 // NewClient validates endpoint and returns a client without connecting. An
-// https endpoint with a PublicKey pins that key; without one it is verified
-// against the system roots. An http endpoint must be a loopback address.
+// https endpoint must present its PublicKey or a certificate from the system
+// roots. An http endpoint must be a loopback address.
 func NewClient(endpoint protocol.Endpoint, options ClientOptions) (*Client, error) {
-	target, err := parseEndpoint(endpoint)
+	target, err := parseEndpoint(endpoint, options)
 	if err != nil {
 		return nil, err
 	}
@@ -145,46 +146,4 @@ func (c *Client) filterCall(route string) error {
 
 func newResponseSizeError(limit int) error {
 	return protocol.Errorf(protocol.CodeTooLarge, "response exceeds the client's limit of %d bytes", limit)
-}
-
-// target is a parsed endpoint.
-type target struct {
-	address    string // host:port
-	hostHeader string
-	pathPrefix string
-	tlsConfig  *tls.Config // nil for plaintext
-}
-
-func parseEndpoint(endpoint protocol.Endpoint) (target, error) {
-	parsed, err := url.Parse(endpoint.URL)
-	if err != nil || parsed.Hostname() == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-		return target{}, fmt.Errorf("endpoint URL %q: expected https://HOST[:PORT] or http://LOOPBACK[:PORT]", endpoint.URL)
-	}
-	result := target{hostHeader: parsed.Host, pathPrefix: strings.TrimSuffix(parsed.EscapedPath(), "/")}
-	defaultPort := "80"
-	if parsed.Scheme == "https" {
-		defaultPort = "443"
-		result.tlsConfig = newClientTLSConfig(parsed.Hostname(), endpoint.PublicKey)
-	} else if !IsLoopbackHost(parsed.Hostname()) {
-		return target{}, fmt.Errorf("endpoint URL %q: plaintext is allowed only on a loopback address", endpoint.URL)
-	}
-	result.address = net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), defaultPort))
-	return result, nil
-}
-
-// dial returns the connection to use and the socket beneath it. Closing the
-// socket never blocks, whereas closing a TLS connection writes an alert.
-func (t target) dial(ctx context.Context) (conn, socket net.Conn, err error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	socket, err = new(net.Dialer).DialContext(ctx, "tcp", t.address)
-	if err != nil || t.tlsConfig == nil {
-		return socket, socket, err
-	}
-	secured := tls.Client(&gatheringConn{Conn: socket}, t.tlsConfig)
-	if err := secured.HandshakeContext(ctx); err != nil {
-		_ = socket.Close()
-		return nil, nil, err
-	}
-	return secured, socket, nil
 }

@@ -14,7 +14,7 @@ import (
 // connection that is authenticated as by [NewClient]. A status other than 200
 // is a *protocol.Error.
 func Get(ctx context.Context, endpoint protocol.Endpoint, path string) ([]byte, error) {
-	target, err := parseEndpoint(endpoint)
+	target, err := parseEndpoint(endpoint, ClientOptions{})
 	if err != nil {
 		return nil, err
 	}
@@ -22,7 +22,7 @@ func Get(ctx context.Context, endpoint protocol.Endpoint, path string) ([]byte, 
 	if err != nil {
 		return nil, err
 	}
-	result, err := (&http.Transport{TLSClientConfig: target.tlsConfig, DisableKeepAlives: true}).RoundTrip(request)
+	result, err := (&http.Transport{Proxy: http.ProxyURL(target.proxy), TLSClientConfig: target.tlsConfig, DisableKeepAlives: true}).RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}

@@ -55,11 +55,12 @@ type noResponseError struct{ error }
 // exchange performs one call and then returns conn to the pool or closes it.
 func (p *httpPool) exchange(ctx context.Context, conn *httpConn, send func() error) (response, error) {
 	stopInterruption := conn.interruptWhenDone(ctx)
+	conn.stream.onProgress, _ = ctx.Value(progressContextKey{}).(func(int))
 	// A server that refuses a large request responds and closes without reading
 	// it, so the response is read even if the write fails.
 	writeErr := send()
 	result, keepAlive, err := p.readResponse(conn.reader)
-	if !stopInterruption() {
+	if conn.stream.onProgress = nil; !stopInterruption() {
 		if _, isUnanswered := errors.AsType[noResponseError](err); isUnanswered && writeErr == nil {
 			go p.discardResponse(conn)
 			return result, err

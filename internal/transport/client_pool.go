@@ -34,6 +34,7 @@ type connPool struct {
 
 type httpConn struct {
 	socket net.Conn
+	stream progressConn // beneath reader and writer
 	reader *bufio.Reader
 	writer *bufio.Writer
 	// interrupted receives an element when interruptWhenDone has set the deadline.
@@ -140,7 +141,8 @@ func (p *connPool) dial() {
 	case p.open == nil:
 		_ = socket.Close()
 	default:
-		conn := &httpConn{socket: socket, reader: bufio.NewReader(stream), writer: bufio.NewWriter(stream), interrupted: make(chan struct{}, 1)}
+		conn := &httpConn{socket: socket, stream: progressConn{Conn: stream}, interrupted: make(chan struct{}, 1)}
+		conn.reader, conn.writer = bufio.NewReader(&conn.stream), bufio.NewWriter(&conn.stream)
 		p.open[conn] = struct{}{}
 		p.offerConn(conn)
 	}

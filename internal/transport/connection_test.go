@@ -118,15 +118,14 @@ func TestStalledReaderIsBoundedAndDisconnected(t *testing.T) {
 	waitUntilDrained(t, server)
 }
 
-func TestConnectionLimitAndStalledRequest(t *testing.T) {
+func TestStalledRequestIsDisconnected(t *testing.T) {
 	t.Parallel()
 	server := listenLoopback(t, ServerOptions{MaxConnections: 1, IOTimeout: 2 * time.Second})
 	startServer(t, server)
 	sendRaw(t, server, "POST /echo HTTP/1.1\r\nHo")
-	client := newTestClient(t, server.Endpoint(), ClientOptions{})
-	expectCode(t, client, "/echo", nil, protocol.CodeUnavailable)
+	waitUntil(t, "the connection is accepted", func() bool { return server.Stats().Connections == 1 })
 	waitUntil(t, "the stalled connection is closed", func() bool { return server.Stats().Connections == 0 })
-	expectEcho(t, client)
+	expectEcho(t, newTestClient(t, server.Endpoint(), ClientOptions{}))
 }
 
 func TestSilentServerIsDetected(t *testing.T) {

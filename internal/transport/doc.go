@@ -1,8 +1,8 @@
 // Package transport carries requests and responses of opaque bytes on named
 // routes such as "/v1/read".
 //
-// A [Server] serves one route table in two ways on one port: as HTTP/1.1 POST
-// requests, and as a stream of multiplexed frames, which a client starts with
+// A [Server] serves one route table in two ways on one port: as HTTP/1.1 or HTTP/2
+// POST requests, and as a stream of multiplexed frames, which a client starts with
 // the request
 //
 //	GET /stream HTTP/1.1

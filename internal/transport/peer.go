@@ -27,16 +27,14 @@ func NewPeer(key *protocol.PrivateKey, peerKey protocol.PublicKey, address strin
 		return nil, fmt.Errorf("peer at %q has no public key", address)
 	}
 	endpoint := protocol.Endpoint{URL: "https://" + address, PublicKey: peerKey}
-	target, err := parseEndpoint(endpoint)
+	options.Key, options.MaxConnections = key, 1
+	target, err := parseEndpoint(endpoint, options)
 	if err != nil {
 		return nil, err
 	}
-	certificate, err := newCertificate(key)
-	if err != nil {
-		return nil, err
-	}
-	target.tlsConfig.Certificates = []tls.Certificate{certificate}
-	options.MaxConnections = 1
+	// A peer is reached directly, and no certificate authority can vouch for it.
+	target.proxy = nil
+	target.tlsConfig.VerifyConnection = func(state tls.ConnectionState) error { return checkPin(state, peerKey) }
 	return &Peer{
 		Client:   &Client{endpoint: endpoint, filter: options.Filter, pool: newStreamPool(target, options, 0)},
 		messages: newStreamPool(target, options, 0),

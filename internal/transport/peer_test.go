@@ -39,12 +39,12 @@ func TestServerIdentityIsVerified(t *testing.T) {
 func TestCertificateSelectionAndResumption(t *testing.T) {
 	issuer := httptest.NewTLSServer(nil)
 	issuer.Close()
-	server := listenLoopback(t, ServerOptions{Key: newTestKey(1), Certificates: issuer.TLS.Certificates})
+	server := listenLoopback(t, ServerOptions{Key: newTestKey(1), Certificates: listCertificates(issuer)})
 	startServer(t, server)
 
 	browser := &tls.Config{ServerName: issuer.Certificate().DNSNames[0], RootCAs: x509.NewCertPool()}
 	browser.RootCAs.AddCert(issuer.Certificate())
-	_, socket, err := target{address: server.Address(), tlsConfig: browser}.dial(t.Context())
+	_, socket, err := target{address: server.Address(), tlsConfig: browser, dialSocket: DialTCP}.dial(t.Context())
 	if err != nil {
 		t.Fatalf("handshake with the operator's certificate: %v", err)
 	}

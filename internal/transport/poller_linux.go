@@ -61,7 +61,9 @@ type poller struct {
 	conns   map[int32]*polledConn
 	lastKey int32
 	outbox  inlineOutbox
-	blocked bool // in, or about to enter, a waiting epoll_wait
+	// headerSuffix follows the content length of an inline response. The first round sets it.
+	headerSuffix []byte
+	blocked      bool // in, or about to enter, a waiting epoll_wait
 }
 
 // attachPoller moves conn from Go's poller to one of the server's. On error the connection is closed.
@@ -245,6 +247,7 @@ func (p *poller) runRound(mayWait bool) (isDrained bool) {
 	p.sending, p.outbox = p.outbox, p.sending.reset()
 	p.ready = p.notifyLocked(p.ready[:0], p.events[:eventCount])
 	if p.recentEventCount += eventCount; now.Sub(p.lastSweep) >= deadlineResolution {
+		p.setDate(now)
 		p.lastSweep, p.ready = now, p.expireLocked(p.ready, now)
 		p.isBusy, p.recentEventCount = p.recentByteCount.Swap(0) >= busyByteCount || p.recentEventCount >= busyEventCount, 0
 		if p.isBusy {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -20,19 +21,13 @@ import (
 
 const acceptRetryDelay = 20 * time.Millisecond
 
-var (
-	errCallBacklog     = protocol.Errorf(protocol.CodeOverloaded, "the limit of calls in flight is reached")
-	errRequestBacklog  = protocol.Errorf(protocol.CodeOverloaded, "the limit of request bytes in flight is reached")
-	errResponseBacklog = protocol.Errorf(protocol.CodeOverloaded, "the limit of unsent response bytes is reached")
-)
-
 // ServerOptions configures a [Server]. A zero limit selects its default.
 type ServerOptions struct {
 	// Key is the TLS identity that clients pin. Nil selects plaintext, which
 	// is allowed only on a loopback address.
 	Key *protocol.PrivateKey
 	// Certificates are served to clients whose SNI name they match.
-	Certificates []tls.Certificate
+	Certificates []CertificateSource
 	// PeersOnly requires mutual TLS with a key from [Server.SetAllowedPeers].
 	PeersOnly bool
 	// Filter, if set, refuses a call by returning an error. It runs before the
@@ -40,8 +35,8 @@ type ServerOptions struct {
 	// route is the prefix.
 	Filter func(peer protocol.PublicKey, route string) error
 
-	// MaxConnections bounds open connections (default 16,384). Further
-	// connections are closed at once.
+	// MaxConnections bounds open connections (default 16,384). A further
+	// connection evicts one that has been idle for long.
 	MaxConnections int
 	// MaxCalls bounds unanswered calls (default 65,536).
 	MaxCalls int64
@@ -61,6 +56,8 @@ type Stats struct {
 	RequestBytes  int64 // of unanswered calls
 	ResponseBytes int64 // unsent
 	Overloads     int64 // calls and connections refused by a limit since the start
+	Handshakes    int64 // completed since the start
+	Resumptions   int64 // among Handshakes
 }
 
 type route struct {
@@ -88,10 +85,15 @@ type Server struct {
 	responseBytes atomic.Int64
 	overloadCount atomic.Int64
 
-	mutex        sync.Mutex
-	conns        map[*serverConn]struct{}
-	allowedPeers []protocol.PublicKey
-	pollers      []*poller
+	handshakes                      *handshakeQueue
+	handshakeCount, resumptionCount atomic.Int64
+
+	mutex                sync.Mutex
+	conns                map[*serverConn]struct{}
+	allowedPeers         []protocol.PublicKey
+	registeredNodes      []protocol.PublicKey
+	registeredConnCounts map[protocol.PublicKey]int
+	pollers              []*poller
 }
 
 // Listen binds address (host:port; port 0 selects a free port).
@@ -101,7 +103,10 @@ func Listen(address string, options ServerOptions) (*Server, error) {
 	options.MaxRequestBytes = cmp.Or(options.MaxRequestBytes, 256<<20)
 	options.MaxResponseBytes = cmp.Or(options.MaxResponseBytes, 256<<20)
 	options.IOTimeout = cmp.Or(options.IOTimeout, 20*time.Second)
-	s := &Server{options: options, routes: map[string]*route{}, conns: map[*serverConn]struct{}{}}
+	s := &Server{
+		options: options, routes: map[string]*route{}, conns: map[*serverConn]struct{}{},
+		registeredConnCounts: map[protocol.PublicKey]int{}, handshakes: newHandshakeQueue((runtime.GOMAXPROCS(0) + 1) / 2),
+	}
 	s.httpServer = s.newHTTPServer()
 
 	host, _, err := net.SplitHostPort(address)
@@ -115,7 +120,8 @@ func Listen(address string, options ServerOptions) (*Server, error) {
 		err = errors.New("plaintext is allowed only on a loopback address")
 	}
 	if err == nil {
-		s.listener, err = new(net.ListenConfig).Listen(context.Background(), "tcp", address)
+		// Every connection has an idle timeout, so TCP keep-alive would only cost system calls.
+		s.listener, err = (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("listen address %q: %w", address, err)
@@ -166,6 +172,8 @@ func (s *Server) Stats() Stats {
 		RequestBytes:  s.requestBytes.Load(),
 		ResponseBytes: s.responseBytes.Load(),
 		Overloads:     s.overloadCount.Load(),
+		Handshakes:    s.handshakeCount.Load(),
+		Resumptions:   s.resumptionCount.Load(),
 	}
 }
 
@@ -206,9 +214,8 @@ func (s *Server) startCall(conn *serverConn, name []byte, requestBytes int) (*Ca
 	if err := route.checkRequestSize(requestBytes); err != nil {
 		return nil, err
 	}
-	if s.callCount.Add(1) > s.options.MaxCalls {
-		s.callCount.Add(-1)
-		return nil, s.recordOverload(errCallBacklog)
+	if err := conn.admitCall(); err != nil {
+		return nil, err
 	}
 	return &Call{conn: conn, route: route}, nil
 }
@@ -225,11 +232,6 @@ func (s *Server) filterCall(peer protocol.PublicKey, route string) error {
 		return nil
 	}
 	return s.options.Filter(peer, route)
-}
-
-func (s *Server) recordOverload(err error) error {
-	s.overloadCount.Add(1)
-	return err
 }
 
 // checkRequest reports whether a route name and a request size are representable.

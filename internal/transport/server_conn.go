@@ -2,11 +2,12 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
-	"fmt"
 	"net"
-	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/net/http2"
 
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -19,6 +20,16 @@ type serverConn struct {
 	ctx    context.Context
 	cancel context.CancelFunc // closes the connection
 	peer   protocol.PublicKey
+	// nodeKey is the key that the client of a public server has proven, or zero.
+	nodeKey protocol.PublicKey
+
+	isRegistered atomic.Bool
+	callCount    atomic.Int64
+	lastActive   atomic.Int64 // in nanoseconds since clockOrigin
+
+	http2UnsentBytes atomic.Int64
+	// http2Handlers is read-locked by each running handler, and locked for good when the connection ends.
+	http2Handlers sync.RWMutex
 
 	stream       *frameWriter // nil before the upgrade
 	httpResponse httpResponse
@@ -46,8 +57,7 @@ func isTransientAcceptError(err error) bool {
 func (s *Server) startConn(ctx context.Context, socket net.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.conns) >= s.options.MaxConnections {
-		s.overloadCount.Add(1)
+	if !s.admitConn() {
 		_ = socket.Close()
 		return
 	}
@@ -61,46 +71,23 @@ func (s *Server) startConn(ctx context.Context, socket net.Conn) {
 	conn.ctx, conn.cancel = context.WithCancel(ctx)
 	context.AfterFunc(conn.ctx, func() { _ = socket.Close() })
 	s.conns[conn] = struct{}{}
+	conn.markActive()
 	s.goroutines.Go(func() {
-		if conn.runHandshake() == nil {
+		if applicationProtocol, err := conn.runHandshake(); applicationProtocol == http2.NextProtoTLS {
+			conn.serveHTTP2()
+		} else if err == nil {
 			_ = s.httpServer.ServeConn(conn) // an error concerns this client alone
 		}
 		conn.cancel()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		delete(s.conns, conn)
+		s.removeConn(conn)
 	})
-}
-
-// runHandshake starts TLS and, on a peer server, checks the allow-list.
-func (c *serverConn) runHandshake() error {
-	server := c.server
-	if server.tlsConfig == nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(c.ctx, server.options.IOTimeout)
-	defer cancel()
-	secured := tls.Server(&gatheringConn{Conn: c.Conn}, server.tlsConfig)
-	c.Conn = secured
-	if err := secured.HandshakeContext(ctx); err != nil || !server.options.PeersOnly {
-		return err
-	}
-	peer, err := getRemoteKey(secured.ConnectionState())
-	if err != nil {
-		return err
-	}
-	server.mutex.Lock()
-	defer server.mutex.Unlock()
-	if !slices.Contains(server.allowedPeers, peer) {
-		return fmt.Errorf("peer key %s is not in the allow-list", peer)
-	}
-	c.peer = peer
-	return nil
 }
 
 func (c *serverConn) getBacklogBytes() int64 {
 	if c.stream == nil {
-		return 0
+		return c.http2UnsentBytes.Load()
 	}
 	return c.stream.queuedBytes.Load()
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"log"
+	"math"
 	"net"
 	"net/http"
 	"slices"
@@ -24,26 +25,25 @@ const (
 	allowOriginHeader  = "Access-Control-Allow-Origin"
 	httpIdleTimeout    = 2 * time.Minute
 	maxHTTPHeaderBytes = 8 << 10
-	// minHTTPBytesPerSecond extends the timeout of a large request.
-	minHTTPBytesPerSecond = 128 << 10
 )
 
 type mount struct {
-	prefix  []byte
-	handler fasthttp.RequestHandler
+	prefix      []byte
+	handler     http.Handler
+	fastHandler fasthttp.RequestHandler
 }
 
 // Mount serves GET and HEAD requests whose path starts with prefix. The longest
 // prefix applies, and handler receives the full path.
 func (s *Server) Mount(prefix string, handler http.Handler) {
-	s.mounts = append(s.mounts, mount{[]byte(prefix), fasthttpadaptor.NewFastHTTPHandler(handler)})
+	s.mounts = append(s.mounts, mount{[]byte(prefix), handler, fasthttpadaptor.NewFastHTTPHandler(handler)})
 	slices.SortStableFunc(s.mounts, func(a, b mount) int { return len(b.prefix) - len(a.prefix) })
 }
 
 func (s *Server) newHTTPServer() *fasthttp.Server {
 	return &fasthttp.Server{
 		Handler:      s.serveHTTP,
-		Concurrency:  s.options.MaxConnections,
+		Concurrency:  math.MaxInt32, // admitConn bounds it
 		ReadTimeout:  s.options.IOTimeout,
 		WriteTimeout: s.options.IOTimeout,
 		IdleTimeout:  httpIdleTimeout,
@@ -54,7 +54,6 @@ func (s *Server) newHTTPServer() *fasthttp.Server {
 		ReadBufferSize:               maxHTTPHeaderBytes,
 		WriteBufferSize:              8 << 10,
 		NoDefaultServerHeader:        true,
-		NoDefaultDate:                true,
 		Logger:                       log.New(io.Discard, "", 0),
 		ConnState: func(conn net.Conn, state fasthttp.ConnState) {
 			conn.(*serverConn).betweenRequests = state == fasthttp.StateNew || state == fasthttp.StateIdle
@@ -71,16 +70,17 @@ func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
 	case request.IsPost():
 		err = conn.servePost(request)
 	case request.IsOptions():
-		header.Set("Access-Control-Allow-Methods", "GET, POST")
-		header.Set("Access-Control-Allow-Headers", "Content-Type")
-		header.Set("Access-Control-Max-Age", "86400")
+		setPreflightHeaders(header.Set)
 		request.SetStatusCode(http.StatusNoContent)
 	case !request.IsGet() && !request.IsHead(), request.Request.Header.ContentLength() > 0, request.Request.Header.ContentLength() == -1:
 		err = protocol.Errorf(protocol.CodeInvalid, "unsupported %q request: expected POST, or GET without a body", request.Method())
 	case string(request.Path()) == streamPath:
 		err = conn.serveUpgrade(request)
 	default:
-		err = conn.serveMount(request)
+		var found *mount
+		if found, err = conn.findMount(request.Path()); err == nil {
+			found.fastHandler(request)
+		}
 	}
 	if err != nil {
 		status, body := encodeError(err)
@@ -89,14 +89,24 @@ func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
 	}
 }
 
+func setPreflightHeaders(setHeader func(name, value string)) {
+	setHeader("Access-Control-Allow-Methods", "GET, POST")
+	setHeader("Access-Control-Allow-Headers", "Content-Type")
+	setHeader("Access-Control-Max-Age", "86400")
+}
+
 func setHTTPStatus(header *fasthttp.ResponseHeader, status uint16) {
 	header.SetStatusCode(int(status))
+	setContentType(header.Set, status)
+}
+
+func setContentType(setHeader func(name, value string), status uint16) {
 	if status == statusOK {
-		header.SetContentType(contentTypeBinary)
+		setHeader("Content-Type", contentTypeBinary)
 		return
 	}
-	header.SetContentType("text/plain; charset=utf-8")
-	header.Set("X-Content-Type-Options", "nosniff")
+	setHeader("Content-Type", "text/plain; charset=utf-8")
+	setHeader("X-Content-Type-Options", "nosniff")
 }
 
 func (c *serverConn) serveUpgrade(request *fasthttp.RequestCtx) error {
@@ -109,17 +119,13 @@ func (c *serverConn) serveUpgrade(request *fasthttp.RequestCtx) error {
 	return nil
 }
 
-func (c *serverConn) serveMount(request *fasthttp.RequestCtx) error {
-	for _, mount := range c.server.mounts {
-		if bytes.HasPrefix(request.Path(), mount.prefix) {
-			if err := c.server.filterCall(c.peer, string(mount.prefix)); err != nil {
-				return err
-			}
-			mount.handler(request)
-			return nil
+func (c *serverConn) findMount(path []byte) (*mount, error) {
+	for index := range c.server.mounts {
+		if found := &c.server.mounts[index]; bytes.HasPrefix(path, found.prefix) {
+			return found, c.server.filterCall(c.peer, string(found.prefix))
 		}
 	}
-	return protocol.Errorf(protocol.CodeNotFound, "unknown path %q", request.Path())
+	return nil, protocol.Errorf(protocol.CodeNotFound, "unknown path %q", path)
 }
 
 func (c *serverConn) servePost(request *fasthttp.RequestCtx) error {
@@ -127,9 +133,13 @@ func (c *serverConn) servePost(request *fasthttp.RequestCtx) error {
 	if err != nil {
 		return err
 	}
-	if err := c.readHTTPBody(call, request); err != nil {
-		call.finish()
-		return err
+	if body := request.RequestBodyStream(); body != nil {
+		if isTruncated, err := call.readHTTPBody(c.newProgressReader(body, c.SetReadDeadline), request.Request.Header.ContentLength()); err != nil {
+			if call.finish(); isTruncated {
+				request.SetConnectionClose()
+			}
+			return err
+		}
 	}
 	call.route.handler(call)
 	select {
@@ -142,30 +152,47 @@ func (c *serverConn) servePost(request *fasthttp.RequestCtx) error {
 	}
 }
 
-func (c *serverConn) readHTTPBody(call *Call, request *fasthttp.RequestCtx) error {
-	body, limit := request.RequestBodyStream(), request.Request.Header.ContentLength()
-	if body == nil {
-		return nil
-	}
+// readHTTPBody reads a body of limit bytes, or of an unknown length if limit is negative.
+func (c *Call) readHTTPBody(body io.Reader, limit int) (isTruncated bool, err error) {
 	chunked := limit < 0
 	if chunked {
-		limit = call.route.maxRequestBytes + 1
+		limit = c.route.maxRequestBytes + 1
 	}
-	if limit > minHTTPBytesPerSecond {
-		timeout := c.server.options.IOTimeout + time.Duration(limit/minHTTPBytesPerSecond)*time.Second
-		if err := c.SetReadDeadline(time.Now().Add(timeout)); err != nil {
-			return err
-		}
-	}
-	size, err := call.readRequest(&truncationReader{body}, limit)
+	size, err := c.readRequest(&truncationReader{body}, limit)
 	if _, refused := errors.AsType[*protocol.Error](err); refused {
-		return err
+		return false, err
 	}
 	if complete := chunked && (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)); err != nil && !complete {
-		request.SetConnectionClose()
-		return protocol.Errorf(protocol.CodeInvalid, "request body ends after %d bytes: %v", size, err)
+		return true, protocol.Errorf(protocol.CodeInvalid, "request body ends after %d bytes: %v", size, err)
 	}
-	return call.route.checkRequestSize(size)
+	return false, c.route.checkRequestSize(size)
+}
+
+// progressReader is the source of a transfer. It grants another IOTimeout after each
+// smallMessageBytes, so that a slow transfer continues and a stalled one does not.
+type progressReader struct {
+	source      io.Reader
+	conn        *serverConn
+	setDeadline func(time.Time) error
+	// remainingBytes are to be read before the next extension.
+	remainingBytes int
+}
+
+func (c *serverConn) newProgressReader(source io.Reader, setDeadline func(time.Time) error) *progressReader {
+	return &progressReader{source: source, conn: c, setDeadline: setDeadline}
+}
+
+func (r *progressReader) Read(buffer []byte) (int, error) {
+	if r.remainingBytes <= 0 {
+		r.remainingBytes = smallMessageBytes
+		r.conn.markActive()
+		if err := r.setDeadline(time.Now().Add(r.conn.server.options.IOTimeout)); err != nil {
+			return 0, err
+		}
+	}
+	count, err := r.source.Read(buffer)
+	r.remainingBytes -= count
+	return count, err
 }
 
 var errTruncatedBody = errors.New("connection closed inside the body")
@@ -197,7 +224,7 @@ func (c *serverConn) setHTTPResponse(status uint16, body []byte) {
 	if len(body) <= smallMessageBytes {
 		response.smallBody = append(response.smallBody[:0], body...)
 	} else {
-		response.largeBody = newCountedBody(c.ctx, body, &c.server.responseBytes)
+		response.largeBody = c.newCountedBody(body)
 	}
 	response.ready <- struct{}{}
 }
@@ -208,23 +235,30 @@ func (r *httpResponse) moveTo(response *fasthttp.Response) {
 		response.SetBodyRaw(r.smallBody)
 		return
 	}
-	response.SetBodyStream(r.largeBody, r.largeBody.Len())
+	response.SetBodyStream(r.largeBody, r.largeBody.size)
 	r.largeBody = nil
 }
 
 // countedBody is a copy of a response that counts in unsentBytes until it has
 // been written or its connection has ended.
 type countedBody struct {
-	*bytes.Reader
+	*progressReader
+	size    int
 	release context.CancelFunc
 }
 
-func newCountedBody(connCtx context.Context, body []byte, unsentBytes *atomic.Int64) *countedBody {
-	size := int64(len(body))
-	unsentBytes.Add(size)
-	ctx, release := context.WithCancel(connCtx)
-	context.AfterFunc(ctx, func() { unsentBytes.Add(-size) })
-	return &countedBody{bytes.NewReader(bytes.Clone(body)), release}
+func (c *serverConn) newCountedBody(body []byte) *countedBody {
+	ctx, release := context.WithCancel(c.ctx)
+	countUntilDone(ctx, int64(len(body)), &c.server.responseBytes)
+	return &countedBody{c.newProgressReader(bytes.NewReader(bytes.Clone(body)), c.SetWriteDeadline), len(body), release}
+}
+
+// countUntilDone adds size to each counter until ctx ends.
+func countUntilDone(ctx context.Context, size int64, counters ...*atomic.Int64) {
+	for _, counter := range counters {
+		counter.Add(size)
+		context.AfterFunc(ctx, func() { counter.Add(-size) })
+	}
 }
 
 func (b *countedBody) Close() error {

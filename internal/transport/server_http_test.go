@@ -57,7 +57,11 @@ func dialRaw(t *testing.T, server *Server) *rawClient {
 	c := &rawClient{t: t, socket: &fragmentingConn{TCPConn: sendRaw(t, server, "")}}
 	c.conn = c.socket
 	if key := server.Endpoint().PublicKey; !key.IsZero() {
-		c.conn = tls.Client(c.socket, newClientTLSConfig("", key))
+		config, err := newClientTLSConfig("", key, ClientOptions{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.conn = tls.Client(c.socket, config)
 	}
 	c.reader = bufio.NewReader(c.conn)
 	c.send(formatPost("/echo", "first"))

@@ -61,11 +61,16 @@ func (p *poller) enqueue(conn *serverConn, hasResponse bool, body []byte) {
 	outbox := &p.outbox
 	if hasResponse {
 		outbox.data = strconv.AppendInt(append(outbox.data, inlineResponsePrefix...), int64(len(body)), 10)
-		outbox.data = append(append(outbox.data, "\r\n\r\n"...), body...)
+		outbox.data = append(append(outbox.data, p.headerSuffix...), body...)
 	}
 	if outbox.responses = append(outbox.responses, inlineResponse{conn, len(outbox.data)}); len(outbox.responses) == 1 {
 		p.wakeLocked()
 	}
+}
+
+// setDate sets the Date field of inline responses. The caller holds p.mutex.
+func (p *poller) setDate(now time.Time) {
+	p.headerSuffix = append(fasthttp.AppendHTTPDate(append(p.headerSuffix[:0], "\r\nDate: "...), now), "\r\n\r\n"...)
 }
 
 func (c *serverConn) respondInline(status uint16, body []byte) bool {

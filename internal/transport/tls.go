@@ -14,6 +14,15 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
+// ALPN names. A client offers the last two to describe itself; no server selects them.
+const (
+	protocolHTTP1 = "http/1.1"
+	// protocolPinned asks for the certificate of the node key, whatever the SNI name.
+	protocolPinned = "tallyrod-pinned"
+	// protocolNode offers a client certificate.
+	protocolNode = "tallyrod-node"
+)
+
 // newCertificate returns a self-signed certificate for key. Only its public key
 // is ever checked, so it is valid at any clock reading.
 func newCertificate(key *protocol.PrivateKey) (tls.Certificate, error) {
@@ -30,53 +39,6 @@ func newCertificate(key *protocol.PrivateKey) (tls.Certificate, error) {
 		return tls.Certificate{}, fmt.Errorf("create TLS certificate: %w", err)
 	}
 	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: signer}, nil
-}
-
-func (s *Server) newTLSConfig() (*tls.Config, error) {
-	nodeCertificate, err := newCertificate(s.options.Key)
-	if err != nil {
-		return nil, err
-	}
-	config := &tls.Config{
-		MinVersion:                  tls.VersionTLS13,
-		DynamicRecordSizingDisabled: true,
-		// Clients that pin the node key send no SNI name.
-		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-			for index := range s.options.Certificates {
-				if certificate := &s.options.Certificates[index]; hello.ServerName != "" && hello.SupportsCertificate(certificate) == nil {
-					return certificate, nil
-				}
-			}
-			return &nodeCertificate, nil
-		},
-	}
-	if s.options.PeersOnly {
-		config.ClientAuth = tls.RequireAnyClientCert
-	}
-	return config, nil
-}
-
-// newClientTLSConfig pins pinnedKey, or verifies host against the system roots
-// if pinnedKey is zero.
-func newClientTLSConfig(host string, pinnedKey protocol.PublicKey) *tls.Config {
-	config := &tls.Config{
-		MinVersion:                  tls.VersionTLS13,
-		DynamicRecordSizingDisabled: true,
-		ClientSessionCache:          tls.NewLRUClientSessionCache(4),
-	}
-	if pinnedKey == (protocol.PublicKey{}) {
-		config.ServerName = host
-		return config
-	}
-	config.InsecureSkipVerify = true // VerifyConnection replaces chain validation, on resumed sessions too
-	config.VerifyConnection = func(state tls.ConnectionState) error {
-		key, err := getRemoteKey(state)
-		if err == nil && key != pinnedKey {
-			return fmt.Errorf("TLS certificate has key %s, expected %s", key, pinnedKey)
-		}
-		return err
-	}
-	return config
 }
 
 // getRemoteKey returns the key that the remote side proved in the handshake.

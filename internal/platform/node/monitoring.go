@@ -89,7 +89,10 @@ func registerTransportMetrics(registry *prometheus.Registry, port string, server
 	addGauge("tallyrod_transport_calls_in_flight", "Unanswered calls.", func() int64 { return server.Stats().Calls })
 	addGauge("tallyrod_transport_request_bytes", "Request bytes of unanswered calls.", func() int64 { return server.Stats().RequestBytes })
 	addGauge("tallyrod_transport_response_bytes", "Unsent response bytes.", func() int64 { return server.Stats().ResponseBytes })
-	factory.NewCounterFunc(
-		prometheus.CounterOpts{Name: "tallyrod_transport_overloads_total", Help: "Calls and connections refused by a limit."},
-		func() float64 { return float64(server.Stats().Overloads) })
+	addCounter := func(name, help string, get func() int64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(get()) })
+	}
+	addCounter("tallyrod_transport_overloads_total", "Calls and connections refused or evicted by a limit.", func() int64 { return server.Stats().Overloads })
+	addCounter("tallyrod_transport_handshakes_total", "Completed TLS handshakes.", func() int64 { return server.Stats().Handshakes })
+	addCounter("tallyrod_transport_resumptions_total", "TLS handshakes that resumed a session.", func() int64 { return server.Stats().Resumptions })
 }

@@ -9,7 +9,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -89,6 +88,7 @@ func (n *Node) open(role string) (err error) {
 		return err
 	}
 	n.SetNotReady("starting")
+	n.ReserveCapacity(n.Genesis.Log)
 	n.mountMonitoring(role)
 	n.registerControlRoutes()
 	return n.SetPeers(n.Config.Peers)
@@ -119,7 +119,7 @@ func (n *Node) bindServers() (err error) {
 		publicOptions.Filter, peerOptions.Filter = n.filterPublicCall, n.filterPeerCall
 	}
 	for _, files := range n.Config.Certificates {
-		certificate, err := tls.LoadX509KeyPair(files.CertificateFile, files.KeyFile)
+		certificate, err := transport.LoadCertificate(files.CertificateFile, files.KeyFile, n.Logger)
 		if err != nil {
 			return fmt.Errorf("certificate_file %s: %w", files.CertificateFile, err)
 		}

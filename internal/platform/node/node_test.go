@@ -163,8 +163,10 @@ func TestMaxConnectionsBoundsThePublicPort(t *testing.T) {
 		client, err := transport.NewClient(n.PublicServer.Endpoint(), transport.ClientOptions{Stream: true})
 		testutil.RequireNoError(t, err)
 		t.Cleanup(client.Close)
-		if _, err := client.Call(t.Context(), "/echo", nil); (err == nil) != (index < config.MaxConnections) {
-			t.Errorf("connection %d has error %v; max_connections is %d", index, err, config.MaxConnections)
+		_, err = client.Call(t.Context(), "/echo", nil)
+		testutil.RequireNoError(t, err)
+		if count := n.PublicServer.Stats().Connections; count != int64(min(index+1, config.MaxConnections)) {
+			t.Errorf("%d connections are open after client %d; max_connections is %d", count, index, config.MaxConnections)
 		}
 	}
 }

@@ -81,11 +81,25 @@ func (n *Node) Dial(endpoint protocol.Endpoint) (*transport.Client, error) {
 			return client, nil
 		}
 	}
-	options := transport.ClientOptions{Stream: true, MaxConnections: 1, Filter: n.newOutboundFilter(endpoint.PublicKey)}
+	options := transport.ClientOptions{Stream: true, MaxConnections: 1, Key: n.Key, Filter: n.newOutboundFilter(endpoint.PublicKey)}
 	client, err := transport.NewClient(endpoint, options)
 	if err != nil {
 		return nil, err
 	}
 	n.clients = append(n.clients, client)
 	return client, nil
+}
+
+// ReserveCapacity makes the public port reserve capacity for the validators and for the servers
+// and aggregators of configurations, in place of those of an earlier call.
+func (n *Node) ReserveCapacity(configurations ...protocol.LogConfiguration) {
+	endpoints := n.Genesis.Validators
+	for _, configuration := range configurations {
+		endpoints = slices.Concat(endpoints, configuration.Servers, slices.Concat(configuration.AggregatorGroups...))
+	}
+	keys := make([]protocol.PublicKey, len(endpoints))
+	for index, endpoint := range endpoints {
+		keys[index] = endpoint.PublicKey
+	}
+	n.PublicServer.SetRegisteredNodes(keys)
 }

@@ -47,11 +47,11 @@ func Listen(options Options) (*Server, error) {
 	}
 	server := new(Server)
 	if options.CertificateFile != "" || options.KeyFile != "" {
-		certificate, err := tls.LoadX509KeyPair(options.CertificateFile, options.KeyFile)
+		getCertificate, err := transport.LoadCertificate(options.CertificateFile, options.KeyFile, slog.Default())
 		if err != nil {
 			return nil, fmt.Errorf("certificate file %q and key file %q: %w", options.CertificateFile, options.KeyFile, err)
 		}
-		server.tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}}
+		server.tlsConfig = &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return getCertificate(), nil }}
 	} else if !transport.IsLoopbackHost(host) {
 		return nil, fmt.Errorf("listen address %q: plaintext is allowed only on a loopback address; any other needs a certificate file and a key file", options.Address)
 	}

@@ -1,0 +1,128 @@
+package transport
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+)
+
+// handshakeQueueTimeout is how long a ClientHello waits for its key exchange.
+const handshakeQueueTimeout = time.Second
+
+var errHandshakeBacklog = errors.New("the queue of TLS handshakes is too long")
+
+// handshakeQueue bounds the key exchanges that run at once, so that open connections keep their
+// share of the cores. It serves source addresses in turn, and each one's newest handshake first:
+// in arrival order, an overloaded server would work only for clients that have already timed out.
+type handshakeQueue struct {
+	mutex     sync.Mutex
+	freeSlots int
+	// rotation holds each *handshakeSource of sources, the next to be served first.
+	rotation list.List
+	sources  map[netip.Prefix]*handshakeSource
+}
+
+// handshakeSource has at least one waiter.
+type handshakeSource struct {
+	prefix  netip.Prefix
+	element *list.Element // in rotation
+	waiters list.List     // of chan struct{}, oldest first
+}
+
+func newHandshakeQueue(slotCount int) *handshakeQueue {
+	return &handshakeQueue{freeSlots: slotCount, sources: map[netip.Prefix]*handshakeSource{}}
+}
+
+// getSourcePrefix returns an IPv4 address, or the /64 network that one IPv6 subscriber controls.
+func getSourcePrefix(address net.Addr) netip.Prefix {
+	ip := address.(*net.TCPAddr).AddrPort().Addr().Unmap()
+	return netip.PrefixFrom(ip, min(ip.BitLen(), 64)).Masked()
+}
+
+// acquireSlot waits for a slot, which the caller must pass to releaseSlot.
+func (q *handshakeQueue) acquireSlot(ctx context.Context, prefix netip.Prefix) error {
+	q.mutex.Lock()
+	if q.freeSlots > 0 {
+		q.freeSlots--
+		q.mutex.Unlock()
+		return nil
+	}
+	source := q.sources[prefix]
+	if source == nil {
+		source = &handshakeSource{prefix: prefix}
+		source.element, q.sources[prefix] = q.rotation.PushBack(source), source
+	}
+	granted := make(chan struct{}, 1)
+	waiter := source.waiters.PushBack(granted)
+	q.mutex.Unlock()
+
+	select {
+	case <-granted:
+		return nil
+	case <-ctx.Done():
+	case <-time.After(handshakeQueueTimeout):
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(granted) > 0 {
+		return nil
+	}
+	q.removeWaiter(source, waiter)
+	return errHandshakeBacklog
+}
+
+func (q *handshakeQueue) releaseSlot() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	next := q.rotation.Front()
+	if next == nil {
+		q.freeSlots++
+		return
+	}
+	q.rotation.MoveToBack(next)
+	source := next.Value.(*handshakeSource)
+	q.removeWaiter(source, source.waiters.Back()) <- struct{}{}
+}
+
+func (q *handshakeQueue) removeWaiter(source *handshakeSource, waiter *list.Element) (granted chan struct{}) {
+	if granted = source.waiters.Remove(waiter).(chan struct{}); source.waiters.Len() == 0 {
+		q.rotation.Remove(source.element)
+		delete(q.sources, source.prefix)
+	}
+	return granted
+}
+
+// handshakeConn lies beneath a server's TLS connection. It holds a slot from the ClientHello
+// until the next I/O, so that a slow or silent client holds none.
+type handshakeConn struct {
+	net.Conn
+	queue   *handshakeQueue
+	hasSlot bool // false after the handshake, so that concurrent I/O only reads it
+}
+
+func (c *handshakeConn) acquireSlot(ctx context.Context) error {
+	err := c.queue.acquireSlot(ctx, getSourcePrefix(c.RemoteAddr()))
+	c.hasSlot = err == nil
+	return err
+}
+
+func (c *handshakeConn) releaseSlot() {
+	if c.hasSlot {
+		c.hasSlot = false
+		c.queue.releaseSlot()
+	}
+}
+
+func (c *handshakeConn) Read(buffer []byte) (int, error) {
+	c.releaseSlot()
+	return c.Conn.Read(buffer)
+}
+
+func (c *handshakeConn) Write(buffer []byte) (int, error) {
+	c.releaseSlot()
+	return c.Conn.Write(buffer)
+}

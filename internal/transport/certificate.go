@@ -1,0 +1,37 @@
+package transport
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const certificateReloadInterval = 5 * time.Second
+
+// CertificateSource returns the certificate for a handshake.
+type CertificateSource func() *tls.Certificate
+
+// LoadCertificate returns a source that rereads the two PEM files every few seconds. While they
+// are invalid, as they are between the two writes of a renewal, it keeps the previous certificate.
+func LoadCertificate(certificatePath, keyPath string, logger *slog.Logger) (CertificateSource, error) {
+	var current atomic.Pointer[tls.Certificate]
+	loadFiles := func() error {
+		certificate, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+		if err == nil {
+			current.Store(&certificate)
+		}
+		return err
+	}
+	reloads := rate.Sometimes{Interval: certificateReloadInterval}
+	return func() *tls.Certificate {
+		reloads.Do(func() {
+			if err := loadFiles(); err != nil {
+				logger.Warn("cannot reload the certificate; serving the previous one", "certificate_file", certificatePath, "error", err)
+			}
+		})
+		return current.Load()
+	}, loadFiles()
+}

@@ -1,0 +1,44 @@
+package transport
+
+import (
+	"context"
+	"net"
+)
+
+// progressChunkBytes is how much of a large request is written between two reports.
+const progressChunkBytes = 64 << 10
+
+type progressContextKey struct{}
+
+// WithProgress returns a context under which an HTTP call reports each part of its request
+// that the socket has accepted and each part of its response. onProgress must not block.
+func WithProgress(ctx context.Context, onProgress func(byteCount int)) context.Context {
+	return context.WithValue(ctx, progressContextKey{}, onProgress)
+}
+
+// progressConn reports the transfers of the call that holds the connection.
+type progressConn struct {
+	net.Conn
+	onProgress func(byteCount int) // nil between calls
+}
+
+func (c *progressConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if count > 0 && c.onProgress != nil {
+		c.onProgress(count)
+	}
+	return count, err
+}
+
+func (c *progressConn) Write(data []byte) (written int, err error) {
+	if c.onProgress == nil {
+		return c.Conn.Write(data)
+	}
+	for written < len(data) && err == nil {
+		var count int
+		count, err = c.Conn.Write(data[written:min(len(data), written+progressChunkBytes)])
+		written += count
+		c.onProgress(count)
+	}
+	return written, err
+}

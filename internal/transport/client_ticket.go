@@ -1,0 +1,58 @@
+package transport
+
+import (
+	"crypto/tls"
+	"sync/atomic"
+
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// MaxTicketBytes bounds the result of [TicketCache.Encode].
+const MaxTicketBytes = 64 << 10
+
+// TicketCache holds the latest TLS resumption ticket of one endpoint, and can outlive the process. The zero value is empty.
+type TicketCache struct {
+	session atomic.Pointer[tls.ClientSessionState]
+}
+
+// Get implements tls.ClientSessionCache.
+func (c *TicketCache) Get(string) (*tls.ClientSessionState, bool) {
+	session := c.session.Load()
+	return session, session != nil
+}
+
+// Put implements tls.ClientSessionCache.
+func (c *TicketCache) Put(_ string, session *tls.ClientSessionState) { c.session.Store(session) }
+
+type encodedTicket struct{ ticket, state []byte }
+
+func (t *encodedTicket) Code(c *wire.Codec) {
+	wire.Bytes(c, &t.ticket, MaxTicketBytes)
+	wire.Bytes(c, &t.state, MaxTicketBytes)
+}
+
+// Encode returns the ticket and its secret, or nil if there is none that can be stored.
+func (c *TicketCache) Encode() []byte {
+	ticket, state, err := c.session.Load().ResumptionState()
+	if err != nil || state == nil {
+		return nil
+	}
+	encodedState, err := state.Bytes()
+	if encoded := wire.Encode(&encodedTicket{ticket, encodedState}); err == nil && len(encoded) <= MaxTicketBytes {
+		return encoded
+	}
+	return nil
+}
+
+// Restore takes a result of Encode unless the cache has a ticket. It ignores one that does
+// not decode, such as that of another Go version, which only costs a full handshake.
+func (c *TicketCache) Restore(encoded []byte) {
+	var decoded encodedTicket
+	if wire.Decode(encoded, &decoded) != nil {
+		return
+	}
+	if state, err := tls.ParseSessionState(decoded.state); err == nil {
+		session, _ := tls.NewResumptionState(decoded.ticket, state) // nil after an error
+		c.session.CompareAndSwap(nil, session)
+	}
+}

@@ -1,0 +1,89 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/http2"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// serveHTTP2 serves a client, such as a browser, that negotiated HTTP/2, until the connection ends.
+func (c *serverConn) serveHTTP2() {
+	const maxConcurrentStreams, maxFrameBytes = 100, 16 << 10
+	timeout := c.server.options.IOTimeout
+	server := &http2.Server{MaxConcurrentStreams: maxConcurrentStreams, MaxReadFrameSize: maxFrameBytes, IdleTimeout: httpIdleTimeout, WriteByteTimeout: timeout}
+	server.ServeConn(c.Conn, &http2.ServeConnOpts{
+		Context: c.ctx, Handler: http.HandlerFunc(c.serveHTTP2Request),
+		BaseConfig: &http.Server{ReadTimeout: timeout, MaxHeaderBytes: maxHTTPHeaderBytes, ErrorLog: log.New(io.Discard, "", 0)},
+	})
+	// ServeConn does not wait for its handlers, but Server.Serve must.
+	c.cancel()
+	c.http2Handlers.Lock()
+}
+
+func (c *serverConn) serveHTTP2Request(writer http.ResponseWriter, request *http.Request) {
+	if !c.http2Handlers.TryRLock() {
+		return
+	}
+	defer c.http2Handlers.RUnlock()
+	writer.Header().Set(allowOriginHeader, "*")
+	var err error
+	switch request.Method {
+	case http.MethodPost:
+		err = c.serveHTTP2Post(writer, request)
+	case http.MethodOptions:
+		setPreflightHeaders(writer.Header().Set)
+		writer.WriteHeader(http.StatusNoContent)
+	case http.MethodGet, http.MethodHead:
+		var found *mount
+		if found, err = c.findMount([]byte(request.URL.Path)); err == nil {
+			_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(c.server.options.IOTimeout)) // HTTP/2 supports it
+			found.handler.ServeHTTP(writer, request)
+		}
+	default:
+		err = protocol.Errorf(protocol.CodeInvalid, "unsupported %q request: expected POST or GET", request.Method)
+	}
+	if err != nil {
+		status, body := encodeError(err)
+		http.Error(writer, string(body), int(status))
+	}
+}
+
+func (c *serverConn) serveHTTP2Post(writer http.ResponseWriter, request *http.Request) error {
+	call, err := c.server.startCall(c, []byte(request.URL.Path), int(request.ContentLength))
+	if err != nil {
+		return err
+	}
+	controller := http.NewResponseController(writer)
+	if _, err := call.readHTTPBody(c.newProgressReader(request.Body, controller.SetReadDeadline), int(request.ContentLength)); err != nil {
+		call.finish()
+		return err
+	}
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	type result struct {
+		status uint16
+		body   io.Reader
+	}
+	results := make(chan result, 1)
+	call.deliverResponse = func(status uint16, body []byte) {
+		countUntilDone(ctx, int64(len(body)), &c.server.responseBytes, &c.http2UnsentBytes)
+		results <- result{status, bytes.NewReader(bytes.Clone(body))}
+	}
+	call.route.handler(call)
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case response := <-results:
+		setContentType(writer.Header().Set, response.status)
+		writer.WriteHeader(int(response.status))
+		_, _ = io.Copy(writer, c.newProgressReader(response.body, controller.SetWriteDeadline)) // an error concerns this client alone
+		return nil
+	}
+}

@@ -1,0 +1,87 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"slices"
+
+	"golang.org/x/net/http2"
+)
+
+func (s *Server) newTLSConfig() (*tls.Config, error) {
+	nodeCertificate, err := newCertificate(s.options.Key)
+	if err != nil {
+		return nil, err
+	}
+	config := &tls.Config{MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true, Certificates: []tls.Certificate{nodeCertificate}}
+	if s.options.PeersOnly {
+		config.ClientAuth = tls.RequireAnyClientCert
+		return config, nil
+	}
+	config.NextProtos = []string{http2.NextProtoTLS, protocolHTTP1}
+	// Only a node is asked for a certificate, because a browser would show a dialog.
+	nodeConfig := config.Clone()
+	nodeConfig.ClientAuth = tls.RequireAnyClientCert
+	config.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		if !slices.Contains(hello.SupportedProtos, protocolPinned) {
+			for _, getCertificate := range s.options.Certificates {
+				if certificate := getCertificate(); hello.SupportsCertificate(certificate) == nil {
+					return certificate, nil
+				}
+			}
+		}
+		return &nodeCertificate, nil
+	}
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		err := hello.Conn.(*gatheringConn).Conn.(*handshakeConn).acquireSlot(hello.Context())
+		if err == nil && slices.Contains(hello.SupportedProtos, protocolNode) {
+			return nodeConfig, nil
+		}
+		if err != nil {
+			s.overloadCount.Add(1)
+		}
+		return nil, err
+	}
+	return config, nil
+}
+
+// runHandshake starts TLS, identifies a peer or a node, and returns the negotiated application protocol.
+func (c *serverConn) runHandshake() (applicationProtocol string, err error) {
+	server := c.server
+	if server.tlsConfig == nil {
+		return "", nil
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, server.options.IOTimeout)
+	defer cancel()
+	admitted := &handshakeConn{Conn: c.Conn, queue: server.handshakes}
+	defer admitted.releaseSlot()
+	secured := tls.Server(&gatheringConn{Conn: admitted}, server.tlsConfig)
+	c.Conn = secured
+	if err := secured.HandshakeContext(ctx); err != nil {
+		return "", err
+	}
+	state := secured.ConnectionState()
+	if server.handshakeCount.Add(1); state.DidResume {
+		server.resumptionCount.Add(1)
+	}
+	if len(state.PeerCertificates) == 0 && !server.options.PeersOnly {
+		return state.NegotiatedProtocol, nil
+	}
+	key, err := getRemoteKey(state)
+	if err != nil {
+		return "", err
+	}
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	switch {
+	case !server.options.PeersOnly:
+		c.nodeKey = key
+		server.classifyConn(c)
+	case slices.Contains(server.allowedPeers, key):
+		c.peer = key
+	default:
+		return "", fmt.Errorf("peer key %s is not in the allow-list", key)
+	}
+	return state.NegotiatedProtocol, nil
+}
