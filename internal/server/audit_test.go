@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -81,7 +82,7 @@ func TestWrongSnapshotIsNotLoaded(t *testing.T) {
 			}
 			c.start(importers...)
 			c.findLeader()
-			c.requireRefusal(2*historyGracePeriod+time.Second, c.replicas...)
+			c.requireRefusal(2*sequencing.ContinuityGracePeriod+time.Second, c.replicas...)
 			for _, importer := range importers {
 				if c.waitUntilListening(importer); importer.running.store.Size() > 0 {
 					t.Fatalf("%s loaded a snapshot of size %d", importer.config.DataDirectory, importer.running.store.Size())
@@ -99,7 +100,7 @@ func TestWrongSnapshotIsNotLoaded(t *testing.T) {
 
 // waitUntilListening returns once the fields of target.running are set.
 func (c *testCluster) waitUntilListening(target *testReplica) {
-	waitUntil(c, target.config.DataDirectory+" has started", func() bool { return target.running.refusal.Load() != nil })
+	waitUntil(c, target.config.DataDirectory+" has started", func() bool { return c.getStatus(target).PublicKey == target.key })
 }
 
 // With the ledger down and its entries since the saved head missing, the exporter has no link to offer.

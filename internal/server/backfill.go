@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -36,7 +37,7 @@ func (r *replica) backfillLog(ctx context.Context) error {
 	lackingCount := 0
 	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; {
 		start, keys := time.Now(), r.node.PeerKeys()
-		if delay = monitorInterval; r.store.GetStatus().MissingCount == 0 || len(keys) == 0 {
+		if delay = sequencing.TimerInterval; r.store.GetStatus().MissingCount == 0 || len(keys) == 0 {
 			progressTime = start
 			continue
 		}

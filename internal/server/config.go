@@ -13,7 +13,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/platform/objectstore"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
-	"github.com/tallyrod/tallyrod/internal/server/cluster"
+	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -82,7 +82,7 @@ func (c *Config) normalize() error {
 }
 
 // makeMembership returns the replicas that the configuration names.
-func (c *Config) makeMembership(ownKey protocol.PublicKey) (cluster.Membership, error) {
+func (c *Config) makeMembership(ownKey protocol.PublicKey) (replication.Membership, error) {
 	others := []protocol.PublicKey{ownKey}
 	for _, peer := range c.Peers {
 		if peer.PublicKey != ownKey {
@@ -92,11 +92,11 @@ func (c *Config) makeMembership(ownKey protocol.PublicKey) (cluster.Membership, 
 	for _, voter := range c.Voters {
 		index := slices.Index(others, voter)
 		if index < 0 {
-			return cluster.Membership{}, fmt.Errorf("voters lists key %s twice, or peers does not list it", voter)
+			return replication.Membership{}, fmt.Errorf("voters lists key %s twice, or peers does not list it", voter)
 		}
 		others = slices.Delete(others, index, index+1)
 	}
-	return cluster.Membership{Version: c.MembershipVersion, Voters: c.Voters, ReadReplicas: others}, nil
+	return replication.Membership{Version: c.MembershipVersion, Voters: c.Voters, ReadReplicas: others}, nil
 }
 
 // reloadMembership applies each new membership version. An invalid configuration changes nothing.

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,18 +10,12 @@ import (
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
-	"github.com/tallyrod/tallyrod/internal/poster"
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-const (
-	// commitmentBlocks is the interval between commitments while the log grows.
-	commitmentBlocks = 3
-	// maxPendingCuts bounds the unconfirmed commitments that the next one is proven against.
-	maxPendingCuts = 3
-	submitTimeout  = 2 * time.Second
-)
+const submitTimeout = 2 * time.Second
 
 // ledgerView is the audit of this log as of one update.
 type ledgerView struct {
@@ -45,15 +38,6 @@ func (l *ledgerFollower) checkRetirement(isWrite bool) error {
 
 var errRetired = protocol.Errorf(protocol.CodeUnavailable, "the directory owner has retired this log; clients move to its successor")
 
-// listCheckpoints returns the signed checkpoints at the tip that the log must contain.
-func (v *ledgerView) listCheckpoints() []protocol.Checkpoint {
-	checkpoints := []protocol.Checkpoint{v.tip.LatestCommitment().Checkpoint}
-	for _, view := range v.tip.Views {
-		checkpoints = append(checkpoints, view.Checkpoint)
-	}
-	return checkpoints
-}
-
 // ledgerFollower follows the ledger on every replica, and posts on the leader.
 type ledgerFollower struct {
 	replica  *replica
@@ -63,21 +47,18 @@ type ledgerFollower struct {
 	initial *protocol.LogConfiguration
 	// view is nil until the ledger has answered.
 	view atomic.Pointer[ledgerView]
-	// requiredSize is the size of the largest checkpoint that the server is known to have signed.
-	requiredSize atomic.Uint64
 	// served is the latest answer to RouteCommitment.
 	served atomic.Pointer[protocol.Commitment]
 
 	// Only run uses the remaining fields.
-	reconciler  *poster.Reconciler
-	schedule    commitmentSchedule
+	committer   *sequencing.Committer
 	submissions sync.WaitGroup
 }
 
 func newLedgerFollower(r *replica, client *rpc.Client, configuration *protocol.LogConfiguration) *ledgerFollower {
 	ledgerID := r.node.Genesis.ID()
 	return &ledgerFollower{
-		replica: r, client: client, ledgerID: ledgerID, initial: configuration, reconciler: poster.NewReconciler(ledgerID, r.log.ID, r.signingKey),
+		replica: r, client: client, ledgerID: ledgerID, initial: configuration, committer: sequencing.NewCommitter(r.node.Genesis, r.log, r.signingKey),
 	}
 }
 
@@ -105,40 +86,22 @@ func (l *ledgerFollower) handleUpdate(ctx context.Context, update rpc.Update) er
 	if view.tip == nil || view.final == nil {
 		return nil
 	}
-	// A convicted log has nothing left to protect, and its owner needs the data.
-	if view.tip.ConvictionCount > 0 {
-		l.requiredSize.Store(0)
-	} else {
-		l.requireCheckpoints(view.listCheckpoints())
-	}
-	l.view.Store(view)
-	checkpoint := r.signer.getCheckpoint()
-	if r.cluster.GetState().Leader != r.key || checkpoint.Size == 0 || r.findSigningRefusal(checkpoint.Size) != "" {
+	var postsCommitments bool
+	r.sequencer.update(func(core *sequencingCore, _ time.Duration) { postsCommitments = core.SetLedger(view.tip) })
+	if l.view.Store(view); !postsCommitments {
 		return nil
 	}
-	return l.post(ctx, view, checkpoint)
-}
-
-func (l *ledgerFollower) requireCheckpoints(checkpoints []protocol.Checkpoint) {
-	for _, checkpoint := range checkpoints {
-		for size := l.requiredSize.Load(); size < checkpoint.Size && !l.requiredSize.CompareAndSwap(size, checkpoint.Size); {
-			size = l.requiredSize.Load()
-		}
-	}
+	return l.post(ctx, view)
 }
 
 // post submits the commitment and the cross-checks that the tip lacks.
-func (l *ledgerFollower) post(ctx context.Context, view *ledgerView, checkpoint protocol.Checkpoint) error {
-	r := l.replica
-	if epoch := r.node.Genesis.Ledger.EpochAt(view.tipHeight); l.schedule.isDue(view, epoch, checkpoint.Size) {
-		l.schedule.record(view, r.log.SignCommitment(l.ledgerID, epoch, checkpoint, r.signingKey))
-		r.metrics.commitments.Inc()
-	}
-	missing, err := poster.ListMissingProofs(view.tip, l.schedule.candidate, checkpoint.Size, r.store.ReadNode, l.schedule.listPendingSizes(view)...)
+func (l *ledgerFollower) post(ctx context.Context, view *ledgerView) error {
+	r, previousCount := l.replica, l.committer.SignedCount
+	transactions, err := l.committer.Reconcile(sequencing.Tip{State: view.tip, Height: view.tipHeight}, view.finalHeight, r.sequencer.getCheckpoint(), r.store.ReadNode)
 	if err != nil {
 		return err
 	}
-	transactions := l.reconciler.Reconcile(view.tipHeight, view.finalHeight, missing)
+	r.metrics.commitments.Add(float64(l.committer.SignedCount - previousCount))
 	l.submissions.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, submitTimeout)
 		defer cancel()
@@ -154,52 +117,16 @@ func (l *ledgerFollower) post(ctx context.Context, view *ledgerView, checkpoint 
 // answerCommitment lets an aggregator relay a commitment to the latest checkpoint.
 func (l *ledgerFollower) answerCommitment(context.Context, []byte) ([]byte, error) {
 	r, view := l.replica, l.view.Load()
-	if refusal := r.refusal.Load(); refusal != nil {
+	if refusal := r.sequencer.checkServing(); refusal != nil {
 		return nil, refusal
 	}
 	if view == nil {
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "this replica has not reached the ledger yet")
 	}
-	epoch, checkpoint, commitment := r.node.Genesis.Ledger.EpochAt(view.tipHeight), r.signer.getCheckpoint(), l.served.Load()
+	epoch, checkpoint, commitment := r.node.Genesis.Ledger.EpochAt(view.tipHeight), r.sequencer.getCheckpoint(), l.served.Load()
 	if commitment == nil || commitment.Epoch != epoch || commitment.Checkpoint != checkpoint {
 		commitment = new(r.log.SignCommitment(l.ledgerID, epoch, checkpoint, r.signingKey))
 		l.served.Store(commitment)
 	}
 	return wire.Encode(commitment), nil
-}
-
-// commitmentSchedule decides when the leader signs a new commitment.
-type commitmentSchedule struct {
-	// candidate is the latest commitment. It is posted again whenever the tip lacks it.
-	candidate *protocol.Commitment
-	// height and openEpoch are those of the tip when candidate was signed.
-	height, openEpoch uint64
-	// earlierSizes belong to the commitments before candidate.
-	earlierSizes []uint64
-}
-
-// isDue reports whether a log of the given size needs a new commitment in epoch.
-func (s *commitmentSchedule) isDue(view *ledgerView, epoch, size uint64) bool {
-	if s.candidate == nil || s.candidate.Epoch != epoch {
-		return true
-	}
-	committedSize := max(s.candidate.Checkpoint.Size, view.tip.LatestCommitment().Size)
-	if size <= committedSize {
-		// A relayed commitment of an earlier epoch may have overtaken the candidate.
-		return size > s.candidate.Checkpoint.Size && !view.tip.HasCommitmentFor(epoch)
-	}
-	return view.tipHeight >= s.height+commitmentBlocks || view.tipHeight < s.height ||
-		view.tip.OpenEpoch != s.openEpoch || view.tip.GetRequiredSize(wire.MaxUint) > committedSize
-}
-
-func (s *commitmentSchedule) record(view *ledgerView, commitment protocol.Commitment) {
-	if s.candidate != nil {
-		s.earlierSizes = append(s.earlierSizes[max(0, len(s.earlierSizes)-maxPendingCuts+1):], s.candidate.Checkpoint.Size)
-	}
-	s.candidate, s.height, s.openEpoch = &commitment, view.tipHeight, view.tip.OpenEpoch
-}
-
-// listPendingSizes returns the sizes of the earlier commitments that a block may still include first.
-func (s *commitmentSchedule) listPendingSizes(view *ledgerView) []uint64 {
-	return slices.DeleteFunc(slices.Clone(s.earlierSizes), func(size uint64) bool { return size <= view.tip.LatestCommitment().Size })
 }

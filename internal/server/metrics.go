@@ -24,11 +24,11 @@ func newMetrics(r *replica) *metrics {
 			return 0
 		})
 	}
-	addFlag("leader", "1 on the leader.", func() bool { return r.cluster.GetState().Leader == r.key })
-	addFlag("serving", "1 while requests are admitted.", func() bool { return r.refusal.Load() == nil })
-	addFlag("root_disputed", "1 while a peer reports another root and none agrees.", r.signer.isDisputed.Load)
-	addGauge("term", "Raft term.", func() uint64 { return r.cluster.GetState().Term })
-	addGauge("checkpoint_entries", "Size of the latest signed checkpoint.", func() uint64 { return r.signer.getCheckpoint().Size })
+	addFlag("leader", "1 on the leader.", func() bool { return r.cluster.GetStatus().Leader == r.key })
+	addFlag("serving", "1 while requests are admitted.", func() bool { return r.sequencer.checkServing() == nil })
+	addFlag("root_disputed", "1 while a peer reports another root and none agrees.", func() bool { return r.sequencer.getStatus().IsDisputed })
+	addGauge("term", "Raft term.", func() uint64 { return r.cluster.GetStatus().Term })
+	addGauge("checkpoint_entries", "Size of the latest signed checkpoint.", func() uint64 { return r.sequencer.getCheckpoint().Size })
 	addGauge("first_retained_index", "Index of the first retained entry.", func() uint64 { return r.store.GetStatus().FirstIndex })
 	addGauge("missing_entries", "Old entries that are still being copied after a snapshot.", func() uint64 { return r.store.GetStatus().MissingCount })
 	addGauge("keys", "Keys in the state trie.", func() uint64 { return r.store.GetStatus().KeyCount })

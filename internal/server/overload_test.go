@@ -11,20 +11,6 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// With a tick interval of 1 ns every round is late.
-func TestLateLeaderLeavesReadsToReadReplicas(t *testing.T) {
-	t.Parallel()
-	for readReplicaCount, expectedLimit := range []int64{maxPendingKeys, maxLateLeaderKeys} {
-		c := startCluster(t, 3, readReplicaCount, func(config *Config) { config.TickInterval = time.Nanosecond })
-		waitUntil(t, fmt.Sprintf("only the leader admits %d keys", expectedLimit), func() bool {
-			leader, others := c.findLeader()
-			(&session{cluster: c}).requireRead(leader, protocol.KeyQuery{Key: "key"})
-			return leader.running.scheduler.getPendingKeyLimit() == expectedLimit && others[0].running.scheduler.getPendingKeyLimit() == maxPendingKeys
-		})
-		c.stopAll()
-	}
-}
-
 // Every batch with writes is large, so its proofs overlap the next batch. A proof from the wrong state fails verification.
 func TestProofsOfLargeBatchesMatchTheirState(t *testing.T) {
 	t.Parallel()

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -19,7 +20,6 @@ import (
 
 const (
 	maxReadRequestBytes = protocol.MaxReadKeys*(protocol.MaxKeyBytes+16) + 1<<10
-	maxPendingKeys      = 32768
 	// maxResponseBytes bounds the responses that wait for a signature, and maxBlobBytes the large values being loaded.
 	maxResponseBytes = 256 << 20
 	maxBlobBytes     = 128 << 20
@@ -30,8 +30,6 @@ const (
 	// bufferStepBytes is the unit in which a response buffer counts against maxResponseBytes.
 	bufferStepBytes = 64 << 10
 )
-
-var errOverloaded = protocol.Errorf(protocol.CodeOverloaded, "this replica has too many unanswered requests")
 
 // readCall is an admitted read. Applying its batch sets one of the last three fields.
 type readCall struct {
@@ -88,37 +86,15 @@ func (r *replica) admitRead(call *transport.Call) {
 		keyHashes = append(keyHashes, protocol.HashKey(query.Key))
 	}
 	read.leaf = protocol.HashReadLeaf(read.request.Nonce, keyHashes...)
-	switch keyCount := int64(len(keyHashes)); {
+	switch keyCount := len(keyHashes); {
 	case keyCount == 0:
 		call.Fail(protocol.Errorf(protocol.CodeInvalid, "read request has no key"))
-	case r.pendingKeys.Add(keyCount) > r.scheduler.getPendingKeyLimit():
-		r.pendingKeys.Add(-keyCount)
+	case !r.reserveKeys(keyCount):
 		r.refuseOverload(call)
 	default:
 		read.firstKeyHash = keyHashes[0]
 		r.reads.Add(read)
 	}
-}
-
-// decodeRequest fails unless the replica admits requests and the call has a valid one.
-func (r *replica) decodeRequest(call *transport.Call, request wire.Message) error {
-	if refusal := r.refusal.Load(); refusal != nil {
-		r.metrics.unavailable.Inc()
-		return refusal
-	}
-	if err := r.scheduler.delegation.checkAdmission(); err != nil {
-		r.metrics.unavailable.Inc()
-		return err
-	}
-	if err := wire.Decode(call.Request, request); err != nil {
-		return protocol.Errorf(protocol.CodeInvalid, "%v", err)
-	}
-	return nil
-}
-
-func (r *replica) refuseOverload(call *transport.Call) {
-	r.metrics.overloaded.Inc()
-	call.Fail(errOverloaded)
 }
 
 func (r *replica) submitReads(reads []*readCall) {
@@ -130,11 +106,12 @@ func (r *replica) submitReads(reads []*readCall) {
 		leaves[index] = read.leaf
 	}
 	tree := protocol.NewBatchTree(leaves)
-	r.sequencer.submit(&pendingSubmission{reads: slices.Clone(reads), readsTree: tree}, &submission{ReadsRoot: tree.Root()})
+	r.submit(requestGroup{reads: slices.Clone(reads), readsTree: tree}, &sequencing.Submission{ReadsRoot: tree.Root()})
 }
 
-// proveReads builds the responses of own from the current state. An error means that the store is corrupt.
-func (r *replica) proveReads(own claimedSubmission, batchTree protocol.BatchTree, sequenced *directory.Sequenced) error {
+// proveReads builds the responses of pending from the current state. An error means that the store is corrupt.
+func (r *replica) proveReads(pending *pendingSubmission, batchTree protocol.BatchTree, sequenced *directory.Sequenced) error {
+	own := &pending.Requests
 	readCount := len(own.reads)
 	shareSize := readsPerWorker
 	if len(sequenced.Results) >= directory.MinPipelinedWrites {
@@ -154,7 +131,7 @@ func (r *replica) proveReads(own claimedSubmission, batchTree protocol.BatchTree
 			response.Checkpoint, response.Tick = protocol.Checkpoint{TreeHead: sequenced.Head}, sequenced.Tick.Entry
 			response.Path = protocol.BatchPath{Siblings: response.Path.Siblings[:0]}
 			own.readsTree.ExtendPath(&response.Path, index)
-			batchTree.ExtendPath(&response.Path, own.readsRootIndex)
+			batchTree.ExtendPath(&response.Path, pending.ReadsRootIndex)
 			if read.err = r.proveRead(read, buffer); errors.Is(read.err, directory.ErrCorrupt) {
 				return read.err
 			}
@@ -269,7 +246,7 @@ func (r *replica) answerBlobRead(read *readCall) {
 	for index := range answer.lookups {
 		valueBytes += answer.lookups[index].BlobBytes + len(answer.lookups[index].Value)
 	}
-	ctx, cancel := context.WithTimeout(read.call.Context(), requestTimeout)
+	ctx, cancel := context.WithTimeout(read.call.Context(), sequencing.RequestTimeout)
 	defer cancel()
 	if r.blobBytes.Acquire(ctx, int64(valueBytes)) != nil {
 		r.refuseOverload(read.call)

@@ -19,6 +19,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -154,7 +155,7 @@ func TestVenafiRestoredClusterRefusesToServe(t *testing.T) {
 			restoreOld()
 			c.start(c.replicas...)
 			c.findLeader()
-			c.requireRefusal(historyGracePeriod+time.Second, c.replicas...)
+			c.requireRefusal(sequencing.ContinuityGracePeriod+time.Second, c.replicas...)
 
 			c.stopAll()
 			restoreCurrent()
@@ -178,8 +179,8 @@ func TestYetiCorruptReplicaStopsWithoutSigning(t *testing.T) {
 	_, err = store.Sequence(directory.Batch{}, directory.Commit{Sync: true})
 	testutil.RequireNoError(t, errors.Join(err, store.Close()))
 	c.start(target)
-	if err := c.waitForExit(target); !errors.Is(err, errDiverged) {
-		t.Fatalf("replica exited with %v; expected %v", err, errDiverged)
+	if err := c.waitForExit(target); !errors.Is(err, sequencing.ErrDiverged) {
+		t.Fatalf("replica exited with %v; expected %v", err, sequencing.ErrDiverged)
 	}
 	c.start(target)
 	if err := c.waitForExit(target); err == nil || !strings.Contains(err.Error(), "delete it") {
@@ -286,7 +287,7 @@ func TestEveryVoterKeepsItsRaftLogDuringADownload(t *testing.T) {
 	c.start(importer)
 	c.waitUntilListening(importer)
 	waitUntil(t, "the wiped replica requests a snapshot", func() bool { return countDownloads() > previousCount })
-	c.waitForDelivery(importer, voter) // It has sent its report before that request.
+	waitUntil(t, "the follower knows of the download", voter.running.cluster.HasRecentDownload)
 
 	// A slow machine repeats writes, so the log's size is unknown. What a compaction leaves does not depend on it.
 	firstSegment, client := slices.Min(c.listRaftSegments(voter)), &session{cluster: c}
@@ -305,23 +306,6 @@ func TestEveryVoterKeepsItsRaftLogDuringADownload(t *testing.T) {
 	if retainedBytes < expectedBytes {
 		t.Fatalf("the follower retains %d bytes of its Raft log; expected at least %d", retainedBytes, expectedBytes)
 	}
-}
-
-// waitForDelivery returns once target has handled the messages that source has sent to it.
-// They are handled in order, so it waits for the effect of a further one, which no round awaits.
-func (c *testCluster) waitForDelivery(source, target *testReplica) {
-	scheduler := target.running.scheduler
-	takeResponse := func() bool {
-		scheduler.mutex.Lock()
-		defer scheduler.mutex.Unlock()
-		defer delete(scheduler.responsive, source.key)
-		return scheduler.responsive[source.key]
-	}
-	takeResponse()
-	waitUntil(c, target.config.DataDirectory+" handles a message", func() bool {
-		source.running.node.Peer(target.key).Send(routeCollected, make([]byte, roundNumberBytes))
-		return takeResponse()
-	})
 }
 
 // listRaftSegments returns the paths of the segments, oldest first.

@@ -33,22 +33,17 @@ func (r *replica) registerRoutes() {
 	public.Handle(protocol.RouteRecords, maxQueryBytes, serveQuery(r, r.answerRecords))
 	public.Handle(protocol.RouteHolder, maxQueryBytes, serveQuery(r, r.answerHolder))
 	public.Mount(StatusPath, http.HandlerFunc(r.serveStatus))
-	public.Mount(tiles.Prefix, tiles.NewHandler(r.log, r.store, r.signer.getCheckpoint))
+	public.Mount(tiles.Prefix, tiles.NewHandler(r.log, r.store, r.sequencer.getCheckpoint))
 
-	peers.Handle(routeVerify, maxEncodedSubmissionBytes, r.sequencer.makeReceiver(r.sequencer.unverified))
-	peers.Handle(routePropose, maxEncodedSubmissionBytes, r.sequencer.makeReceiver(r.sequencer.unproposed))
-	peers.Handle(routeCollect, roundNumberBytes, r.scheduler.receiveCollect)
-	peers.Handle(routeCollected, roundNumberBytes, r.scheduler.receiveCollected)
-	peers.Handle(routeRoot, maxQueryBytes, r.signer.receiveReport)
+	r.sequencer.registerRoutes(peers)
 	peers.Handle(routeHistory, maxQueryBytes, transport.BlockingWire(r.answerHistory))
 	peers.Handle(routeFinalState, 0, transport.BlockingWire(r.ledger.answerFinalState))
-	peers.Handle(routeServing, 0, r.answerServing)
 }
 
 // serveQuery adapts a function that reads the store. A local fault is CodeUnavailable, because another replica can answer.
 func serveQuery[T any, Request wire.Pointer[T], Response wire.Message](r *replica, answer func(context.Context, Request) (Response, error)) transport.Handler {
 	return transport.BlockingWire(func(ctx context.Context, request Request) (wire.Message, error) {
-		if r.signer.getCheckpoint().Size == 0 {
+		if r.sequencer.getCheckpoint().Size == 0 {
 			return nil, protocol.Errorf(protocol.CodeUnavailable, "this replica has no checkpoint yet")
 		}
 		response, err := answer(ctx, request)
@@ -78,7 +73,7 @@ func readPage[Response any](ctx context.Context, r *replica, mayBeSlow bool, rea
 
 // waitForCheckpoint polls until the latest checkpoint has at least size entries.
 func (r *replica) waitForCheckpoint(ctx context.Context, size uint64, interval time.Duration) error {
-	for deadline := time.Now().Add(longPollTimeout); r.signer.getCheckpoint().Size < size; {
+	for deadline := time.Now().Add(longPollTimeout); r.sequencer.getCheckpoint().Size < size; {
 		if time.Now().After(deadline) || wait.Sleep(ctx, interval) != nil {
 			return protocol.Errorf(protocol.CodeUnavailable, "this replica has no checkpoint of size %d yet", size)
 		}
@@ -87,26 +82,26 @@ func (r *replica) waitForCheckpoint(ctx context.Context, size uint64, interval t
 }
 
 func (r *replica) answerEntries(ctx context.Context, request *protocol.EntriesRequest) (*protocol.EntriesResponse, error) {
-	if r.signer.getCheckpoint().Size < request.Start+fullPageEntries {
+	if r.sequencer.getCheckpoint().Size < request.Start+fullPageEntries {
 		_ = wait.Sleep(ctx, pageInterval)
 	}
 	// A replica that is cut off must not let a follower believe that the log has stopped growing.
 	if r.waitForCheckpoint(ctx, request.Start+1, pageInterval) != nil {
-		if refusal := r.refusal.Load(); refusal != nil {
+		if refusal := r.sequencer.checkServing(); refusal != nil {
 			return nil, refusal
 		}
 	}
 	isArchived := r.bucket != nil && request.Start < r.store.GetStatus().FirstIndex
 	return readPage(ctx, r, isArchived || request.WithValues, func() (*protocol.EntriesResponse, error) {
 		if isArchived {
-			return r.bucket.AnswerEntries(ctx, r.store, request, r.signer.getCheckpoint())
+			return r.bucket.AnswerEntries(ctx, r.store, request, r.sequencer.getCheckpoint())
 		}
-		return r.store.AnswerEntries(request, r.signer.getCheckpoint())
+		return r.store.AnswerEntries(request, r.sequencer.getCheckpoint())
 	})
 }
 
 func (r *replica) answerProof(_ context.Context, request *protocol.ProofRequest) (*protocol.ProofResponse, error) {
-	return r.store.AnswerProof(request, r.signer.getCheckpoint())
+	return r.store.AnswerProof(request, r.sequencer.getCheckpoint())
 }
 
 func (r *replica) answerRecords(ctx context.Context, request *protocol.RecordsRequest) (*protocol.RecordsResponse, error) {

@@ -1,8 +1,7 @@
 // Package server is one replica of the storage provider's cluster.
 //
-// A request is admitted, grouped with others into a submission, ordered by the
-// leader in a batch, applied after the batch is committed, confirmed when
-// another replica reports the same root, and then signed and answered.
+// It does the I/O and builds the proofs. The decisions are in deterministic cores:
+// package replication orders batches, and package sequencing decides what is signed.
 package server
 
 import (
@@ -25,6 +24,8 @@ import (
 	"github.com/tallyrod/tallyrod/internal/platform/objectstore"
 	"github.com/tallyrod/tallyrod/internal/server/cluster"
 	"github.com/tallyrod/tallyrod/internal/server/queue"
+	"github.com/tallyrod/tallyrod/internal/server/replication"
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -42,8 +43,6 @@ type replica struct {
 	cluster    *cluster.Cluster
 	ledger     *ledgerFollower
 	sequencer  *sequencer
-	scheduler  *scheduler
-	signer     *signer
 	metrics    *metrics
 	// bucket and values are nil without Config.ObjectStorage.
 	bucket *objectstore.Bucket
@@ -51,6 +50,8 @@ type replica struct {
 
 	reads  *queue.Queue[*readCall]
 	writes *queue.Queue[*writeCall]
+	// largeTicks are signed and wait for their answers, within the admission limits.
+	largeTicks *queue.Queue[signedTick]
 	// pendingKeys, pendingWriteBytes and responseBytes count what admitted, unanswered requests hold.
 	pendingKeys, pendingWriteBytes, responseBytes atomic.Int64
 	// proofs delivers the result of a completeTick that runs beside the apply loop, which alone uses the field.
@@ -61,12 +62,8 @@ type replica struct {
 	// slowPageSlots is for the pages that may wait for object storage, so that they cannot delay the aggregators.
 	pageSlots, slowPageSlots *semaphore.Weighted
 
-	// isHistoryChecked is true once the log is known to contain what the cluster signed before this start.
-	isHistoryChecked atomic.Bool
 	// isHistoryLost is true while every peer answers that it lacks the missing part of the log too.
 	isHistoryLost atomic.Bool
-	// refusal is why requests are not admitted, or nil.
-	refusal atomic.Pointer[protocol.Error]
 	// stop ends Run with an error.
 	stop context.CancelCauseFunc
 }
@@ -76,7 +73,7 @@ func Run(ctx context.Context, config Config) error { return newReplica(config).s
 
 func newReplica(config Config) *replica {
 	return &replica{
-		config: config, reads: queue.New[*readCall](), writes: queue.New[*writeCall](),
+		config: config, reads: queue.New[*readCall](), writes: queue.New[*writeCall](), largeTicks: queue.New[signedTick](),
 		blobBytes: semaphore.NewWeighted(maxBlobBytes), pageSlots: semaphore.NewWeighted(maxConcurrentPages),
 		slowPageSlots: semaphore.NewWeighted(maxConcurrentPages),
 	}
@@ -125,18 +122,17 @@ func (r *replica) open(ctx context.Context) error {
 		return node.ConfigError{Err: fmt.Errorf("signing_key_file holds key %s; generation %d has server key %s", actual, r.config.Generation, expected)}
 	}
 	r.log = protocol.NewLog(configuration.Descriptor, nil)
-	r.ledger, r.sequencer, r.scheduler, r.signer = newLedgerFollower(r, client, configuration), newSequencer(r), newScheduler(r), newSigner(r)
 	if err := r.openStorage(ctx, membership); err != nil {
 		return err
 	}
+	r.ledger, r.sequencer = newLedgerFollower(r, client, configuration), newSequencer(r, configuration)
 	r.slowCalls.SetLimit(maxSlowCalls)
 	r.metrics = newMetrics(r)
-	r.setRefusal("starting")
 	r.registerRoutes()
 	return nil
 }
 
-func (r *replica) openStorage(ctx context.Context, membership cluster.Membership) (err error) {
+func (r *replica) openStorage(ctx context.Context, membership replication.Membership) (err error) {
 	options := directory.Options{Path: r.getPath("directory"), FileSystem: r.config.fileSystem, Log: r.log, CacheBytes: r.config.CacheBytes}
 	if r.config.ObjectStorage != nil {
 		if r.bucket, err = objectstore.NewBucket(*r.config.ObjectStorage, r.log.ID, r.node.Registry); err != nil {
@@ -166,8 +162,8 @@ func (r *replica) run(ctx context.Context) error {
 	defer r.stop(nil)
 	group, ctx := errgroup.WithContext(ctx)
 	for _, task := range []func(context.Context) error{
-		r.node.Serve, r.cluster.Run, r.signer.run, r.ledger.run, r.checkHistory, r.monitorAvailability, r.enforceRetention, r.reloadMembership,
-		r.sequencer.resendSubmissions, r.scheduler.run, r.uploadValues, r.backfillLog,
+		r.node.Serve, r.cluster.Run, r.sequencer.run, r.runRounds, r.answerLargeTicks, r.ledger.run,
+		r.enforceRetention, r.reloadMembership, r.uploadValues, r.backfillLog,
 	} {
 		group.Go(func() error { return task(ctx) })
 	}
@@ -178,7 +174,7 @@ func (r *replica) run(ctx context.Context) error {
 	if err != nil {
 		r.node.Logger.Error("replica stopped", "error", err)
 	}
-	if errors.Is(err, errDiverged) {
+	if errors.Is(err, sequencing.ErrDiverged) {
 		return errors.Join(err, durable.CreateFile(r.getPath(divergedFileName), []byte(err.Error()), 0o600))
 	}
 	return err

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -137,7 +138,7 @@ func TestOverloadIsRefusedAndReleased(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 0)
 	_, followers := c.findLeader()
-	c.setFaults(followers[0], node.Faults{BlockedOutboundRoutes: []string{routePropose}})
+	c.setFaults(followers[0], node.Faults{BlockedOutboundRoutes: []string{sequencing.RoutePropose}})
 	queries := make([]protocol.KeyQuery, protocol.MaxReadKeys)
 	var overloadCount atomic.Int64
 	var clients sync.WaitGroup
@@ -164,7 +165,7 @@ func TestNothingIsSignedWithoutSecondRootOrSecondVerification(t *testing.T) {
 	c := startCluster(t, 3, 0)
 	leader, followers := c.findLeader()
 	client := &session{cluster: c}
-	c.setFaults(leader, node.Faults{BlockedInboundRoutes: []string{routeRoot}, BlockedOutboundRoutes: []string{routeVerify}})
+	c.setFaults(leader, node.Faults{BlockedInboundRoutes: []string{sequencing.RouteRoot}, BlockedOutboundRoutes: []string{sequencing.RouteVerify}})
 	var requests sync.WaitGroup
 	requests.Go(func() {
 		if _, err := (&session{cluster: c}).read(leader, protocol.KeyQuery{Key: "key"}); !protocol.HasCode(err, protocol.CodeUnavailable) {
@@ -183,7 +184,7 @@ func TestNothingIsSignedWithoutSecondRootOrSecondVerification(t *testing.T) {
 	waitUntil(t, "the valid submission is applied", func() bool {
 		// An election drops submissions, and their origin has to send them again.
 		for _, write := range []protocol.WriteWithValue{forged, c.makeOwnerWrite("marker", 1, []byte("value"))} {
-			_, err = peer.Call(t.Context(), routeVerify, (&submission{Writes: []protocol.WriteWithValue{write}}).encode(0))
+			_, err = peer.Call(t.Context(), sequencing.RouteVerify, (&sequencing.Submission{Writes: []protocol.WriteWithValue{write}}).Encode())
 			testutil.RequireNoError(t, err)
 		}
 		results, err := client.read(leader, protocol.KeyQuery{Key: "marker"})
@@ -221,7 +222,7 @@ func TestCommitmentsCrossChecksAndLedgerOutage(t *testing.T) {
 	ledger, client := c.dialLedger(), &session{cluster: c}
 	leader, followers := c.findLeader()
 	// The leader signs no root between the two writes, so the first view needs a cross-check.
-	c.setFaults(leader, node.Faults{BlockedInboundRoutes: []string{routeRoot}})
+	c.setFaults(leader, node.Faults{BlockedInboundRoutes: []string{sequencing.RouteRoot}})
 	client.requireWrite(followers[0], c.makeOwnerWrite("key", 1, []byte("one")))
 	attestation := protocol.Attestation{Log: c.log.ID, Views: client.views.Checkpoints}
 	client.requireWrite(followers[0], c.makeOwnerWrite("key", 2, []byte("two")))
@@ -279,18 +280,4 @@ func TestInvalidConfigurationNamesItsField(t *testing.T) {
 	if _, err := (&Config{Voters: keys}).makeMembership(keys[0]); !strings.Contains(fmt.Sprint(err), keys[1].String()) {
 		t.Errorf("a voter that is no peer has error %v", err)
 	}
-}
-
-func FuzzSubmissionDecoding(f *testing.F) {
-	valid := (&submission{Writes: []protocol.WriteWithValue{{Value: []byte("value")}}}).encode(0)
-	f.Add(valid)
-	f.Add(wire.Encode(&batch{Submissions: [][]byte{valid}}))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		if decoded := new(submission); decoded.decode(data) == nil && !bytes.Equal(decoded.encode(0), data) {
-			t.Error("submission has two encodings")
-		}
-		if decoded := new(batch); wire.Decode(data, decoded) == nil && !bytes.Equal(wire.Encode(decoded), data) {
-			t.Error("batch has two encodings")
-		}
-	})
 }

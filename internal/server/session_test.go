@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
@@ -73,7 +74,7 @@ func retryTimeouts[Result any](c *testCluster, request func() (Result, error)) (
 	waitUntil(c, "a request ends without a timeout", func() bool {
 		result, err = request()
 		refusal, isRefusal := errors.AsType[*protocol.Error](err)
-		return !isRefusal || (refusal.Message != errTimeout.Error() && refusal.Message != reasonNoLeader)
+		return !isRefusal || (refusal.Message != sequencing.ErrTimeout.Error() && refusal.Message != sequencing.RefusalNoLeader)
 	})
 	testutil.RequireNoError(c, err)
 	return result

@@ -1,25 +1,14 @@
 package server
 
 import (
-	"context"
 	"encoding/json"
-	"fmt"
-	"math"
 	"net/http"
 	"slices"
-	"time"
 
-	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-const (
-	monitorInterval = 25 * time.Millisecond
-	// staleCheckpointTimeout is how long a checkpoint may trail the log before the replica asks for a tick.
-	staleCheckpointTimeout = 250 * time.Millisecond
-	reasonNoLeader         = "the cluster has no leader that this replica can reach"
-	reasonCopyingHistory   = "serving, but still copying the history of the log; keep the other replicas and their disks"
-)
+const reasonCopyingHistory = "serving, but still copying the history of the log; keep the other replicas and their disks"
 
 // StatusPath returns a Status as JSON to a GET request on the public port.
 const StatusPath = "/v1/status"
@@ -54,19 +43,16 @@ type Status struct {
 }
 
 func (r *replica) getStatus() Status {
-	state := r.cluster.GetState()
+	state, sequencer := r.cluster.GetStatus(), r.sequencer.getStatus()
 	status := Status{
-		PublicKey: r.key, Role: RoleReadReplica, Leader: state.Leader, Term: state.Term, Size: r.signer.getCheckpoint().Size,
-		Recovering: state.IsRecovering || !r.isHistoryChecked.Load(), Voters: r.cluster.GetMembership().Voters,
-		MissingEntries: r.store.GetStatus().MissingCount,
+		PublicKey: r.key, Role: RoleReadReplica, Leader: state.Leader, Term: state.Term, Size: sequencer.Checkpoint.Size,
+		Recovering: state.IsRecovering || !sequencer.IsContinuityChecked, Voters: state.Membership.Voters,
+		MissingEntries: r.store.GetStatus().MissingCount, Reason: sequencer.Refusal,
 	}
 	if state.Leader == r.key {
 		status.Role = RoleLeader
 	} else if slices.Contains(status.Voters, r.key) {
 		status.Role = RoleFollower
-	}
-	if refusal := r.refusal.Load(); refusal != nil {
-		status.Reason = refusal.Message
 	}
 	return status
 }
@@ -76,26 +62,11 @@ func (r *replica) serveStatus(writer http.ResponseWriter, _ *http.Request) {
 	_ = json.NewEncoder(writer).Encode(r.getStatus()) // The only error is a closed connection.
 }
 
-// findSigningRefusal returns why the replica must not sign a log of the given size, or "".
-func (r *replica) findSigningRefusal(size uint64) string {
-	switch requiredSize := r.ledger.requiredSize.Load(); {
-	case r.cluster.GetState().IsRecovering:
-		return "recovering from a majority of the other voters with the leader, or from all voters"
-	case size < requiredSize:
-		return fmt.Sprintf("the log is behind a checkpoint of size %d that this server has signed", requiredSize)
-	case !r.isHistoryChecked.Load():
-		return "the log is not yet shown to contain the checkpoints that the ledger and the aggregators hold"
-	}
-	return ""
-}
-
-func (r *replica) setRefusal(reason string) {
-	previous := r.refusal.Load()
-	if reason == "" && previous != nil {
-		r.refusal.Store(nil)
+// publishReadiness returns why the replica does not serve, and logs that unless it is previous.
+func (r *replica) publishReadiness(previous string) (reason string) {
+	if reason = r.sequencer.getStatus().Refusal; reason == "" && previous != "" {
 		r.node.Logger.Info("serving")
-	} else if reason != "" && (previous == nil || previous.Message != reason) {
-		r.refusal.Store(&protocol.Error{Code: protocol.CodeUnavailable, Message: reason})
+	} else if reason != previous {
 		r.node.Logger.Info("not serving", "reason", reason)
 	}
 	switch {
@@ -107,44 +78,5 @@ func (r *replica) setRefusal(reason string) {
 	default:
 		r.node.SetReady()
 	}
-}
-
-// monitorAvailability decides whether requests are admitted. It also asks for
-// a tick when the replica lacks a current checkpoint, as after a start or a snapshot.
-func (r *replica) monitorAvailability(ctx context.Context) error {
-	var leaderTime, checkpointTime, currentTime time.Time
-	var previousSize uint64
-	return wait.Repeat(ctx, monitorInterval, func() error {
-		now, logSize, signedSize := time.Now(), r.store.Size(), r.signer.getCheckpoint().Size
-		if r.cluster.GetState().Leader != (protocol.PublicKey{}) {
-			leaderTime = now
-		}
-		if signedSize > 0 && (signedSize == logSize || signedSize > previousSize) {
-			checkpointTime, previousSize = now, signedSize
-		}
-		if r.refusal.Load() == nil && logSize >= r.ledger.requiredSize.Load() {
-			currentTime = now
-		}
-		// A serving replica that has just fallen behind a commitment still admits requests; the signer holds them.
-		if now.Sub(currentTime) < requestTimeout/2 {
-			logSize = math.MaxUint64
-		}
-		reason := r.findSigningRefusal(logSize)
-		switch {
-		case reason != "":
-		case now.Sub(leaderTime) > 2*r.config.ElectionTimeout:
-			reason = reasonNoLeader
-		case r.store.NeedsInitialState():
-			reason = "the initial records of this successor log have not been loaded"
-		case now.Sub(checkpointTime) > staleCheckpointTimeout:
-			checkpointTime = now
-			r.sequencer.submit(new(pendingSubmission), new(submission))
-			r.node.FlushPeers()
-		}
-		if reason == "" && signedSize == 0 {
-			reason = "waiting for a second replica to confirm a root"
-		}
-		r.setRefusal(reason)
-		return nil
-	})
+	return reason
 }

@@ -3,21 +3,13 @@ package server
 import (
 	"cmp"
 	"errors"
-	"runtime"
 	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
-)
-
-const (
-	// A write counts its bytes, and writeOverheadBytes for each replica, against maxPendingWriteBytes. All replicas
-	// together thus admit about 20,000 small writes, which the leader can commit well within requestTimeout.
-	maxPendingWriteBytes = 64 << 20
-	writeOverheadBytes   = 3 << 10
-	writeOverheadCores   = 8
 )
 
 // writeCall is an admitted write request.
@@ -32,12 +24,6 @@ type writeCall struct {
 	cost int64
 }
 
-// computeWriteCost raises the overhead on fewer than writeOverheadCores cores, which commit fewer writes in the same time.
-func computeWriteCost(requestBytes, writeCount, replicaCount, coreCount int) int64 {
-	overheadBytes := writeOverheadBytes * writeCount * replicaCount * writeOverheadCores / min(coreCount, writeOverheadCores)
-	return int64(min(requestBytes+overheadBytes, maxPendingWriteBytes))
-}
-
 // admitWrite runs on the connection's goroutine.
 func (r *replica) admitWrite(call *transport.Call) {
 	write := &writeCall{call: call}
@@ -45,13 +31,10 @@ func (r *replica) admitWrite(call *transport.Call) {
 		call.Fail(err)
 		return
 	}
-	membership := r.cluster.GetMembership()
-	write.cost = computeWriteCost(len(call.Request), len(write.request.Writes), len(membership.Voters)+len(membership.ReadReplicas), runtime.GOMAXPROCS(0))
 	switch {
 	case len(write.request.Writes) == 0:
 		call.Fail(protocol.Errorf(protocol.CodeInvalid, "write request has no write"))
-	case r.pendingWriteBytes.Add(write.cost) > maxPendingWriteBytes:
-		r.pendingWriteBytes.Add(-write.cost)
+	case !r.reserveWrite(write):
 		r.refuseOverload(call)
 	default:
 		r.writes.Add(write)
@@ -70,17 +53,17 @@ func (r *replica) submitWrites(calls []*writeCall) {
 		}
 	}
 	isValid := directory.VerifySignatures(r.log, writes)
-	pending, content, byteCount := new(pendingSubmission), &submission{Writes: make([]protocol.WriteWithValue, 0, min(len(writes), maxSubmissionWrites))}, 0
+	requests, content, byteCount := requestGroup{}, &sequencing.Submission{Writes: make([]protocol.WriteWithValue, 0, min(len(writes), sequencing.MaxSubmissionWrites))}, 0
 	for _, call := range calls {
 		count := len(call.request.Writes)
-		if byteCount > 0 && (len(content.Writes)+count > maxSubmissionWrites || byteCount+len(call.call.Request) > maxSubmissionBytes) {
-			r.sequencer.submit(pending, content)
-			pending, content, byteCount = new(pendingSubmission), new(submission), 0
+		if byteCount > 0 && (len(content.Writes)+count > sequencing.MaxSubmissionWrites || byteCount+len(call.call.Request) > sequencing.MaxSubmissionBytes) {
+			r.submit(requests, content)
+			requests, content, byteCount = requestGroup{}, new(sequencing.Submission), 0
 		}
-		pending.writes, byteCount = append(pending.writes, call), byteCount+len(call.call.Request)
+		requests.writes, byteCount = append(requests.writes, call), byteCount+len(call.call.Request)
 		content.Writes, isValid = r.appendValidWrites(content.Writes, call, isValid[:count]), isValid[count:]
 	}
-	r.sequencer.submit(pending, content)
+	r.submit(requests, content)
 }
 
 func (r *replica) appendValidWrites(valid []protocol.WriteWithValue, call *writeCall, isValid []bool) []protocol.WriteWithValue {

@@ -1,18 +1,18 @@
-// Package cluster replicates a directory store with Raft: elections, recovery
-// after every start, snapshots, log compaction and membership changes.
+// Package cluster connects a replication.Core to the clock, the peers, the Raft log and the directory store.
 package cluster
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
@@ -20,28 +20,12 @@ import (
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/server/queue"
 	"github.com/tallyrod/tallyrod/internal/server/raftlog"
+	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
-	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// Routes on the peer port. Their version is that of the messages.
-const (
-	routeRaft     = "/v1/raft/message"
-	routeRelay    = "/v1/raft/relay"
-	routeRecovery = "/v1/raft/recovery"
-	routeReport   = "/v1/raft/report"
-	routeSnapshot = "/v1/raft/snapshot"
-)
-
-// A proposal is split into consecutive entries, so that a large one never keeps
-// a follower from hearing its leader. The first byte of each says whether more follow.
-const (
-	maxFragmentBytes = 512 << 10
-
-	fragmentLast      = 0
-	fragmentContinued = 1
-)
+const routeSnapshot = "/v1/raft/snapshot"
 
 // StateMachine turns committed proposals into changes of the store.
 type StateMachine interface {
@@ -61,118 +45,84 @@ type Options struct {
 	Store        *directory.Store
 	StateMachine StateMachine
 	// Configured is the membership in this replica's configuration.
-	Configured      Membership
+	Configured      replication.Membership
 	ElectionTimeout time.Duration
 	FileSystem      vfs.FS
 	LogPath         string
 	LogBytes        int64
 }
 
-// State is a replica's view of the cluster. It is immutable.
-type State struct {
-	Term uint64
-	// Leader is zero if none is known.
-	Leader protocol.PublicKey
-	// IsRecovering is true until the log has everything that this replica may have acknowledged before its start.
-	IsRecovering bool
-	// Last is the end of the log, durable or not.
-	Last raftlog.Position
-}
-
 // Cluster is one replica's part of the Raft group.
 type Cluster struct {
-	options Options
-	key     protocol.PublicKey
-	id      uint64
-	log     *raftlog.Log
+	options      Options
+	log          *raftlog.Log
+	startTime    time.Time
+	tickInterval time.Duration
+	// initial is the store's metadata at the start.
+	initial replication.Applied
 
-	state      atomic.Pointer[State]
-	applied    atomic.Pointer[appliedState]
-	configured atomic.Pointer[configuration]
-	// floor is the least log that a candidate must have; nil before the first successful recovery round.
-	floor atomic.Pointer[raftlog.Position]
-	// raftAppliedIndex is the applied index as the Raft library knows it.
-	raftAppliedIndex atomic.Uint64
-	// syncedIndex is the value of raftAppliedIndex before the last sync of the store.
-	syncedIndex  uint64
-	incarnations incarnations
-	// leaderChanges receives a value when the term or the leader changes.
-	leaderChanges chan struct{}
+	// mutex guards core and err, which stops the cluster.
+	mutex sync.Mutex
+	core  *replication.Core
+	err   error
 
-	// driver is nil unless Raft is running.
-	driver atomic.Pointer[driver]
-	// inbox has the messages of peers and the proposals. The Raft library's flow
-	// control bounds the other queues: completions, appends and applications.
-	inbox                              chan *raftpb.Message
-	completions, appends, applications *queue.Queue[*raftpb.Message]
+	status        atomic.Pointer[replication.Status]
+	statusChanges chan struct{}
+	// The Raft library's flow control bounds appends and tasks.
+	appends *queue.Queue[replication.Append]
+	tasks   *queue.Queue[*replication.Task]
 
-	// fragments are the committed parts of an incomplete proposal. The applied position stays before them.
-	fragments [][]byte
-
-	isDownloading atomic.Bool
-	unlinked      unlinkedSnapshots
-	exportMutex   sync.Mutex
-	exports       map[protocol.PublicKey]*export
-	reports       storeReports
+	// syncedIndex is the compaction limit before the last sync of the store.
+	syncedIndex uint64
+	exportMutex sync.Mutex
+	exports     map[protocol.PublicKey]*export
 }
 
 // Open loads the Raft log and registers the peer routes.
-func Open(options Options) (*Cluster, error) {
-	key := options.Node.Key.Public()
-	c := &Cluster{
-		options: options, key: key, id: deriveID(key), exports: map[protocol.PublicKey]*export{},
-		leaderChanges: make(chan struct{}, 1), inbox: make(chan *raftpb.Message, 4096),
-		completions: queue.New[*raftpb.Message](), appends: queue.New[*raftpb.Message](), applications: queue.New[*raftpb.Message](),
+func Open(options Options) (c *Cluster, err error) {
+	c = &Cluster{
+		options: options, startTime: time.Now(), exports: map[protocol.PublicKey]*export{}, statusChanges: make(chan struct{}, 1),
+		appends: queue.New[replication.Append](), tasks: queue.New[*replication.Task](),
 	}
-	c.reports.historyTimes = map[protocol.PublicKey]time.Time{}
-	c.incarnations.merge(incarnationMap{c.id: uint64(time.Now().UnixMicro())})
-	c.Configure(options.Configured)
-	err := c.loadAppliedState()
-	if err != nil {
-		return nil, err
+	status := options.Store.GetStatus()
+	if len(status.Metadata) == 0 && status.Head.Size > 0 {
+		return nil, errors.New("directory store has entries but no Raft position")
 	}
-	c.log, err = raftlog.Open(raftlog.Options{
-		FileSystem: options.FileSystem, Path: options.LogPath, RetainedBytes: options.LogBytes, Applied: c.applied.Load().Position,
-	})
+	if c.initial, err = replication.DecodeApplied(status.Metadata); err != nil {
+		return nil, fmt.Errorf("directory store metadata: %w", err)
+	}
+	c.log, err = raftlog.Open(raftlog.Options{FileSystem: options.FileSystem, Path: options.LogPath, RetainedBytes: options.LogBytes, Applied: c.initial.Position})
 	if err != nil {
 		return nil, err
 	}
 	if c.log.IsDamaged {
 		options.Node.Logger.Warn("discarded the end of a damaged Raft log; recovery restores it from peers", "path", options.LogPath)
 	}
-	c.publishStoredState()
+	config := replication.Config{
+		Key: options.Node.Key.Public(), Configured: options.Configured, ElectionTimeout: options.ElectionTimeout,
+		Log: c.log.MemoryStorage, HardState: c.log.GetState(), Applied: c.initial, Incarnation: uint64(time.Now().UnixMicro()), Seed: rand.Uint64(),
+		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(options.Node.Logger.Handler(), slog.LevelDebug)},
+	}
+	c.core, c.tickInterval = replication.New(config), config.GetTickInterval()
+	c.status.Store(new(c.core.GetStatus()))
 	peers := options.Node.PeerServer
-	peers.Handle(routeRaft, transport.MaxMessageBytes, c.receiveMessage)
-	peers.Handle(routeRelay, transport.MaxMessageBytes, c.receiveRelayedAppend)
-	peers.Handle(routeRecovery, 64<<10, transport.BlockingCBOR(c.answerRecovery))
-	peers.Handle(routeReport, 1<<10, c.receiveReport)
+	for _, route := range []string{replication.RouteRaft, replication.RouteRelay, replication.RouteReport} {
+		peers.Handle(route, transport.MaxMessageBytes, func(call *transport.Call) {
+			c.update(func(now time.Duration) { c.core.Receive(now, call.Peer(), route, call.Request) })
+			call.Respond(nil)
+		})
+	}
+	peers.Handle(replication.RouteRecovery, 64<<10, transport.Blocking(c.answerRecovery))
 	peers.Handle(routeSnapshot, 1<<10, transport.Blocking(c.answerSnapshot))
 	return c, nil
 }
 
-func (c *Cluster) publishStoredState() {
-	_, last := c.log.GetBounds()
-	c.state.Store(&State{Term: c.log.GetState().GetTerm(), IsRecovering: true, Last: last})
-}
-
 // Run recovers and then takes part in the group until ctx ends or the disk fails.
 func (c *Cluster) Run(ctx context.Context) error {
-	outcome := c.waitForRecoveryQuorum(ctx)
-	if outcome == nil {
-		return nil
-	}
-	driver, err := c.startRaft(outcome)
-	if err != nil {
-		return err
-	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return driver.run(ctx) })
-	group.Go(func() error { return c.sendReports(ctx) })
-	group.Go(func() error { c.refreshFloor(ctx); return nil })
+	group.Go(func() error { return wait.Repeat(ctx, c.tickInterval, c.tick) })
 	group.Go(func() error { return c.appends.Consume(ctx, c.persist) })
-	group.Go(func() error {
-		return c.applications.Consume(ctx, func(messages []*raftpb.Message) error { return c.apply(ctx, messages) })
-	})
+	group.Go(func() error { return c.runTasks(ctx) })
 	group.Go(func() error { return wait.Repeat(ctx, time.Second, c.compact) })
 	return group.Wait()
 }
@@ -183,60 +133,93 @@ func (c *Cluster) Close() error {
 	return c.log.Close()
 }
 
-// GetState returns the current state.
-func (c *Cluster) GetState() *State { return c.state.Load() }
+// GetStatus returns the current status, which must not be modified.
+func (c *Cluster) GetStatus() *replication.Status { return c.status.Load() }
 
-// GetMembership returns the applied membership, which must not be modified. It is empty before the replica has joined.
-func (c *Cluster) GetMembership() *Membership { return &c.applied.Load().Membership }
-
-// LeaderChanges receives a value after the term or the leader has changed.
-func (c *Cluster) LeaderChanges() <-chan struct{} { return c.leaderChanges }
+// StatusChanges receives a value after the status has changed.
+func (c *Cluster) StatusChanges() <-chan struct{} { return c.statusChanges }
 
 // Propose appends proposal, which is not empty, to the log if this replica leads. It may be lost in any case.
 func (c *Cluster) Propose(proposal []byte) {
-	var entries []*raftpb.Entry
-	for fragment := range slices.Chunk(proposal, maxFragmentBytes) {
-		entries = append(entries, &raftpb.Entry{Data: slices.Concat([]byte{fragmentContinued}, fragment)})
+	c.update(func(now time.Duration) { c.core.Propose(now, proposal) })
+}
+
+// Configure replaces the configured membership.
+func (c *Cluster) Configure(membership replication.Membership) {
+	c.update(func(time.Duration) { c.core.Configure(membership) })
+}
+
+func (c *Cluster) tick() (err error) {
+	hasHistory := c.options.StateMachine.HasHistory()
+	c.update(func(now time.Duration) { c.core.Tick(now, hasHistory) })
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.err
+}
+
+// update passes an event to the core and starts its effects. Neither waits for the disk or the
+// network, so it runs on the goroutine that has the event, which saves a thread wake-up per message.
+func (c *Cluster) update(event func(now time.Duration)) {
+	defer c.options.Node.FlushPeers()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.err != nil {
+		return
 	}
-	entries[len(entries)-1].Data[0] = fragmentLast
-	c.enqueue(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &c.id, Entries: entries})
-}
-
-// enqueue passes message to Raft, at once if it is running. The driver must not call it.
-func (c *Cluster) enqueue(message *raftpb.Message) {
-	select {
-	case c.inbox <- message:
-	default:
+	event(time.Since(c.startTime))
+	var effects replication.Effects
+	effects, c.err = c.core.TakeEffects()
+	c.publishStatus()
+	for _, next := range effects.Appends {
+		c.appends.Add(next)
 	}
-	c.advance()
-}
-
-// appliedState is the store's metadata.
-type appliedState struct {
-	raftlog.Position
-	// MembershipIndex is the index of the entry that set Membership.
-	MembershipIndex uint64
-	Membership      Membership
-}
-
-// Code implements wire.Message.
-func (a *appliedState) Code(c *wire.Codec) {
-	c.Version(protocol.FormatVersion)
-	c.Uint(&a.Term)
-	c.Uint(&a.Index)
-	c.Uint(&a.MembershipIndex)
-	a.Membership.Code(c)
-}
-
-func (c *Cluster) loadAppliedState() error {
-	applied, status := new(appliedState), c.options.Store.GetStatus()
-	if len(status.Metadata) > 0 {
-		if err := wire.Decode(status.Metadata, applied); err != nil {
-			return fmt.Errorf("directory store metadata: %w", err)
+	for _, task := range effects.Tasks {
+		c.tasks.Add(task)
+	}
+	for _, message := range effects.Messages {
+		if peer := c.options.Node.Peer(message.To); peer == nil || !peer.Queue(message.Route, message.Data) {
+			c.core.ReportUnreachable(message.To)
 		}
-	} else if status.Head.Size > 0 {
-		return errors.New("directory store has entries but no Raft position")
 	}
-	c.applied.Store(applied)
-	return nil
+	for _, query := range effects.Queries {
+		go c.sendQuery(query)
+	}
+	for _, warning := range effects.Warnings {
+		c.options.Node.Logger.Warn(warning)
+	}
+}
+
+func (c *Cluster) publishStatus() {
+	logger, previous, status := c.options.Node.Logger, c.GetStatus(), c.core.GetStatus()
+	if status == *previous {
+		return
+	}
+	c.status.Store(new(status))
+	wait.Notify(c.statusChanges)
+	if previous.IsRecovering != status.IsRecovering {
+		logger.Info("recovered the Raft log", "term", status.Term)
+	}
+	if previous.Leader != status.Leader || previous.Term != status.Term {
+		logger.Info("leadership changed", "term", status.Term, "leader", status.Leader)
+	}
+	if previous.Membership != status.Membership {
+		logger.Info("membership changed", "voters", status.Membership.Voters, "read_replicas", status.Membership.ReadReplicas)
+	}
+}
+
+func (c *Cluster) sendQuery(query replication.Query) {
+	ctx, cancel := context.WithTimeout(context.Background(), replication.QueryTimeout)
+	defer cancel()
+	var answer []byte
+	if peer := c.options.Node.Peer(query.To); peer != nil {
+		answer, _ = peer.Call(ctx, replication.RouteRecovery, query.Data) // The core takes nil for any failure.
+	}
+	c.update(func(now time.Duration) { c.core.AddRecoveryAnswer(now, query, answer) })
+}
+
+func (c *Cluster) answerRecovery(ctx context.Context, request []byte) (answer []byte, err error) {
+	c.update(func(now time.Duration) {
+		answer, err = c.core.AnswerRecovery(now, transport.PeerFromContext(ctx), request)
+	})
+	return answer, err
 }

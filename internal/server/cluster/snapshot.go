@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/transport"
@@ -23,8 +21,6 @@ const (
 	snapshotChunkBytes = 8 << 20
 	// exportIdleTimeout ends an export whose reader has stopped.
 	exportIdleTimeout = 20 * time.Second
-	// catchUpAllowance is how long after a download the follower may still be replaying the Raft log that follows it.
-	catchUpAllowance = 2 * time.Minute
 	// unlinkedTimeout is how long an exporter has to copy the entries that link its snapshot to an audited state.
 	unlinkedTimeout = 5 * time.Second
 )
@@ -43,58 +39,35 @@ func (r *snapshotRequest) Code(c *wire.Codec) {
 
 // unlinkedSnapshots describes consecutive snapshots from one exporter without a link to an audited state. Only the apply loop uses it.
 type unlinkedSnapshots struct {
-	exporterID          uint64
+	exporter            protocol.PublicKey
 	firstTime, lastTime time.Time
 }
 
-// recordImport takes the result of an import from exporterID that began at start.
-func (u *unlinkedSnapshots) recordImport(exporterID uint64, start time.Time, err error) {
+// recordImport takes the result of an import from exporter that began at start.
+func (u *unlinkedSnapshots) recordImport(exporter protocol.PublicKey, start time.Time, err error) {
 	switch {
 	case !errors.Is(err, directory.ErrUnlinked):
 		*u = unlinkedSnapshots{}
-	case u.exporterID != exporterID:
-		*u = unlinkedSnapshots{exporterID, start, start}
+	case u.exporter != exporter:
+		*u = unlinkedSnapshots{exporter, start, start}
 	default:
 		u.lastTime = start
 	}
 }
 
-// hasTimedOut reports whether exporterID has offered no link in attempts that span unlinkedTimeout.
-func (u *unlinkedSnapshots) hasTimedOut(exporterID uint64) bool {
-	return u.exporterID == exporterID && u.lastTime.Sub(u.firstTime) > unlinkedTimeout
+// hasTimedOut reports whether exporter has offered no link in attempts that span unlinkedTimeout.
+func (u *unlinkedSnapshots) hasTimedOut(exporter protocol.PublicKey) bool {
+	return u.exporter == exporter && u.lastTime.Sub(u.firstTime) > unlinkedTimeout
 }
 
-// resolveSnapshot turns the leader's offer into a MsgSnap of the local store, if
-// that is recent enough. Otherwise it starts a download and returns false.
-func (d *driver) resolveSnapshot(offer *raftpb.Message) bool {
-	applied := d.applied.Load()
-	if offer.GetTerm() < d.current.Term {
-		return false
+// Import implements replication.Store.
+func (s *replicatedStore) Import(exporter protocol.PublicKey) ([]byte, error) {
+	ctx, logger, peer, start := s.ctx, s.Node.Logger, s.Node.Peer(exporter), time.Now()
+	if peer == nil {
+		return nil, nil
 	}
-	if applied.Index < offer.GetSnapshot().GetMetadata().GetIndex() {
-		if !d.isDownloading.Swap(true) {
-			d.applications.Add(offer)
-		}
-		return false
-	}
-	offer.Snapshot = &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
-		Index: new(applied.Index), Term: new(applied.Term), ConfState: applied.Membership.makeConfState(),
-	}}
-	return true
-}
-
-// downloadSnapshot replaces the store with that of the offer's sender. A failed
-// transfer leaves the store unchanged, and the leader repeats its offer.
-func (c *Cluster) downloadSnapshot(ctx context.Context, offer *raftpb.Message) error {
-	defer c.isDownloading.Store(false)
-	logger, start := c.options.Node.Logger, time.Now()
-	peer := c.options.Node.Peer(c.findKey(offer.GetFrom()))
-	if peer == nil || c.applied.Load().Index >= offer.GetSnapshot().GetMetadata().GetIndex() {
-		return nil
-	}
-	c.sendReport()
-	audit := c.options.StateMachine.FindAudit(ctx, peer)
-	if audit != nil && c.unlinked.hasTimedOut(offer.GetFrom()) {
+	audit := s.StateMachine.FindAudit(ctx, peer)
+	if audit != nil && s.unlinked.hasTimedOut(exporter) {
 		logger.Warn("loading a snapshot that cannot be linked to an audited state", "saved_size", audit.Saved.Size)
 		audit = nil
 	}
@@ -105,17 +78,15 @@ func (c *Cluster) downloadSnapshot(ctx context.Context, offer *raftpb.Message) e
 		defer cancel()
 		return peer.Call(ctx, routeSnapshot, wire.Encode(&snapshotRequest{offset, audit}))
 	})
-	err := c.options.Store.Import(source, audit)
-	c.unlinked.recordImport(offer.GetFrom(), start, err)
+	err := s.Store.Import(source, audit)
+	s.unlinked.recordImport(exporter, start, err)
 	if err != nil {
 		logger.Warn("snapshot transfer failed", "error", err)
-		_ = wait.Sleep(ctx, c.options.ElectionTimeout)
-		return c.options.Store.Sync() // It fails if the cause is the local disk.
+		_ = wait.Sleep(ctx, s.ElectionTimeout)
+		return nil, s.Sync() // It fails if the cause is the local disk.
 	}
-	logger.Info("loaded a snapshot", "bytes", source.offset, "size", c.options.Store.Size(), "is_audited", audit != nil, "duration", time.Since(start))
-	c.fragments = nil
-	defer c.enqueue(offer)
-	return c.loadAppliedState()
+	logger.Info("loaded a snapshot", "bytes", source.offset, "size", s.Store.Size(), "is_audited", audit != nil, "duration", time.Since(start))
+	return s.Store.GetStatus().Metadata, nil
 }
 
 // download reads a peer's export chunk by chunk, and fetches one chunk ahead.

@@ -14,19 +14,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyrod/tallyrod/internal/server/replication"
 )
 
 const maxSegmentBytes = 16 << 20
 
 // Position identifies a log entry.
-type Position struct {
-	Term, Index uint64
-}
-
-// IsBefore reports whether a log that ends at p is less up to date than one that ends at other.
-func (p Position) IsBefore(other Position) bool {
-	return p.Term < other.Term || (p.Term == other.Term && p.Index < other.Index)
-}
+type Position = replication.Position
 
 // Options configure a Log.
 type Options struct {
@@ -91,7 +86,7 @@ func (l *Log) load() error {
 		Term: new(max(l.state.GetTerm(), last.GetTerm())), Vote: new(l.state.GetVote()),
 		Commit: new(max(applied.Index, min(l.state.GetCommit(), last.GetIndex()))),
 	}
-	if err := l.resetMemory(Position{first.GetTerm(), first.GetIndex()}); err != nil {
+	if err := l.resetMemory(Position{Term: first.GetTerm(), Index: first.GetIndex()}); err != nil {
 		return err
 	}
 	return errors.Join(l.MemoryStorage.Append(replayed.entries[1:]), l.startSegment())
@@ -108,19 +103,7 @@ func (l *Log) resetMemory(base Position) error {
 func (l *Log) GetState() *raftpb.HardState { return l.state }
 
 // GetBounds returns the position before the first entry, and that of the last.
-func (l *Log) GetBounds() (base, last Position) {
-	for {
-		// MemoryStorage fails only in Term, if a concurrent change has removed the index.
-		first, _ := l.FirstIndex()
-		base.Index = first - 1
-		last.Index, _ = l.LastIndex()
-		var baseErr, lastErr error
-		base.Term, baseErr = l.Term(base.Index)
-		if last.Term, lastErr = l.Term(last.Index); baseErr == nil && lastErr == nil {
-			return base, last
-		}
-	}
-}
+func (l *Log) GetBounds() (base, last Position) { return replication.GetBounds(l.MemoryStorage) }
 
 // Append adds entries, replacing any from the index of the first on. They are durable after Sync.
 func (l *Log) Append(entries []*raftpb.Entry) error {

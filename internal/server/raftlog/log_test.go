@@ -57,11 +57,11 @@ func TestSyncedChangesSurvivePowerLoss(t *testing.T) {
 				term++
 				terms = terms[:applied.Index+1]
 			case 1:
-				applied = Position{terms[lastIndex], lastIndex}
+				applied = Position{Term: terms[lastIndex], Index: lastIndex}
 				testutil.RequireNoError(t, log.Compact(applied.Index, 1))
 			case 2:
 				terms = append(terms, term, term)
-				applied = Position{term, lastIndex + 2}
+				applied = Position{Term: term, Index: lastIndex + 2}
 				testutil.RequireNoError(t, log.Reset(applied))
 			case 3:
 				crashed := fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
@@ -115,7 +115,7 @@ func TestEntriesOfEveryLengthSurviveAcrossBlocks(t *testing.T) {
 }
 
 func TestTornWriteKeepsNoEntryWithoutItsCommitIndex(t *testing.T) {
-	fileSystem, applied := vfs.NewCrashableMem(), Position{1, 1}
+	fileSystem, applied := vfs.NewCrashableMem(), Position{Term: 1, Index: 1}
 	log := openLog(t, fileSystem, "/raft", applied)
 	path, begin := log.getSegmentPath(log.active.number), log.offset
 	testutil.RequireNoError(t, log.Append([]*raftpb.Entry{makeEntry(1, 2), makeEntry(1, 3)}))
@@ -187,7 +187,7 @@ func TestDamageLeavesAValidPrefix(t *testing.T) {
 	terms, files := writeLog(t, path)
 	changeByte(t, files[len(files)/2], 500)
 	for _, isFirstOpen := range []bool{true, false} {
-		log := openLog(t, vfs.Default, path, Position{1, 10})
+		log := openLog(t, vfs.Default, path, Position{Term: 1, Index: 10})
 		if _, last := checkEntries(t, log, terms); log.IsDamaged != isFirstOpen || last.Index < 30 || last.Index > 60 {
 			t.Errorf("IsDamaged is %t and the last index is %d", log.IsDamaged, last.Index)
 		}
@@ -196,7 +196,7 @@ func TestDamageLeavesAValidPrefix(t *testing.T) {
 }
 
 func TestLogRestartsAtAnAppliedPositionThatItLacks(t *testing.T) {
-	for _, applied := range []Position{{1, 200}, {2, 50}} {
+	for _, applied := range []Position{{Term: 1, Index: 200}, {Term: 2, Index: 50}} {
 		path := t.TempDir()
 		writeLog(t, path)
 		log := openLog(t, vfs.Default, path, applied)
@@ -210,7 +210,7 @@ func TestLogRestartsAtAnAppliedPositionThatItLacks(t *testing.T) {
 func TestCompactionKeepsUnsyncedAndRecentEntries(t *testing.T) {
 	path := t.TempDir()
 	terms, _ := writeLog(t, path)
-	log := openLog(t, vfs.Default, path, Position{1, 100})
+	log := openLog(t, vfs.Default, path, Position{Term: 1, Index: 100})
 	defer func() { testutil.RequireNoError(t, log.Close()) }()
 	for _, step := range []struct{ durableIndex, minimumBase, maximumBase uint64 }{{30, 20, 29}, {100, 70, 85}} {
 		testutil.RequireNoError(t, log.Compact(step.durableIndex, 1))

@@ -1,4 +1,4 @@
-package cluster
+package replication
 
 import (
 	"maps"
@@ -12,7 +12,7 @@ import (
 )
 
 func TestSilentOrLaggingReadReplicaLeavesItsGroup(t *testing.T) {
-	plan, now := newRelayPlan(), time.Now()
+	plan, now := newRelayPlan(), time.Hour
 	expectRelays := func(heard []uint64, isLagging map[uint64]bool, expected map[uint64]uint64) {
 		t.Helper()
 		for _, id := range heard {
@@ -21,7 +21,7 @@ func TestSilentOrLaggingReadReplicaLeavesItsGroup(t *testing.T) {
 		if plan.assignGroups([]uint64{1, 2, 3, 4}, isLagging, now); !maps.Equal(plan.relays, expected) {
 			t.Fatalf("relays are %v; expected %v", plan.relays, expected)
 		}
-		now = now.Add(relayPenalty * 2 / 3)
+		now += relayPenalty * 2 / 3
 	}
 	all := []uint64{1, 2, 3, 4}
 	expectRelays(all, nil, map[uint64]uint64{1: 1, 2: 1, 3: 1, 4: 4})

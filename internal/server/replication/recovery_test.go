@@ -1,16 +1,13 @@
-package cluster
+package replication
 
 import (
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tallyrod/tallyrod/internal/directory"
-	"github.com/tallyrod/tallyrod/internal/server/raftlog"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -23,12 +20,12 @@ func makeKeys(names string) (keys []protocol.PublicKey) {
 }
 
 func TestRecoveryQuorum(t *testing.T) {
-	last := raftlog.Position{Term: 5, Index: 90}
-	states := map[byte]State{
+	last := Position{Term: 5, Index: 90}
+	states := map[byte]logState{
 		'a': {IsRecovering: true}, // the recovering replica
 		'l': {Term: 5, Leader: protocol.PublicKey{'l'}, Last: last},
-		'f': {Term: 5, Leader: protocol.PublicKey{'l'}, Last: raftlog.Position{Term: 4, Index: 99}},
-		'g': {Term: 5, Last: raftlog.Position{Term: 5, Index: 80}},
+		'f': {Term: 5, Leader: protocol.PublicKey{'l'}, Last: Position{Term: 4, Index: 99}},
+		'g': {Term: 5, Last: Position{Term: 5, Index: 80}},
 		'n': {Term: 6},
 		'r': {Term: 5, IsRecovering: true},
 	}
@@ -70,21 +67,20 @@ func TestNewClusterNeedsEqualVoterLists(t *testing.T) {
 
 func TestBallotRejectsVoteOfRestartedReplica(t *testing.T) {
 	var counted ballot
-	var candidate incarnations
+	candidate := incarnations{}
 	for index, step := range []struct {
 		term, voter uint64
-		known       incarnationMap
+		known       incarnations
 		isAdmitted  bool
 	}{
-		{7, 2, incarnationMap{2: 10}, true},
-		{7, 3, incarnationMap{2: 11, 3: 10}, false}, // replica 2 has restarted since its vote
-		{7, 4, incarnationMap{4: 10}, false},
-		{8, 3, incarnationMap{2: 11, 3: 10}, true},
-		{8, 2, incarnationMap{2: 11, 3: 9}, true},
-		{9, 2, incarnationMap{2: 10}, false}, // a delayed vote of the old process
+		{7, 2, incarnations{2: 10}, true},
+		{7, 3, incarnations{2: 11, 3: 10}, false}, // replica 2 has restarted since its vote
+		{7, 4, incarnations{4: 10}, false},
+		{8, 3, incarnations{2: 11, 3: 10}, true},
+		{8, 2, incarnations{2: 11, 3: 9}, true},
+		{9, 2, incarnations{2: 10}, false}, // a delayed vote of the old process
 	} {
-		voter := incarnations{known: step.known}
-		if actual := counted.admit(&raftpb.Message{Term: &step.term, From: &step.voter, Context: voter.encode()}, &candidate); actual != step.isAdmitted {
+		if actual := counted.admit(&raftpb.Message{Term: &step.term, From: &step.voter, Context: step.known.encode()}, candidate); actual != step.isAdmitted {
 			t.Errorf("vote %d: admitted is %t", index, actual)
 		}
 	}
@@ -121,37 +117,13 @@ func TestMembershipPlan(t *testing.T) {
 }
 
 func TestEntryAfterAGapIsNotApplied(t *testing.T) {
-	c := new(Cluster)
-	c.applied.Store(&appliedState{Position: raftlog.Position{Term: 1, Index: 5}})
+	applier := NewApplier(nil, Applied{Position: Position{Term: 1, Index: 5}})
 	for _, test := range []struct {
 		index     uint64
 		isApplied bool
 	}{{7, false}, {6, true}, {8, false}, {7, true}} {
-		if err := c.applyEntry(&raftpb.Entry{Index: &test.index, Data: []byte{fragmentContinued}}); (err == nil) != test.isApplied {
+		if err := applier.applyEntry(&raftpb.Entry{Index: &test.index, Data: []byte{fragmentContinued}}); (err == nil) != test.isApplied {
 			t.Errorf("entry %d: error is %v; expected it to be applied: %t", test.index, err, test.isApplied)
 		}
-	}
-}
-
-func TestUnlinkedTimeoutDoesNotApplyToUnrelatedSnapshots(t *testing.T) {
-	const exporterID, otherID = 1, 2
-	c := new(Cluster)
-	c.applied.Store(new(appliedState))
-	c.unlinked.recordImport(exporterID, time.Now().Add(-2*unlinkedTimeout), directory.ErrUnlinked)
-	if c.unlinked.hasTimedOut(exporterID) {
-		t.Error("after one unlinked snapshot and a partition, the next snapshot would not be verified")
-	}
-	c.unlinked.recordImport(exporterID, time.Now(), directory.ErrUnlinked)
-	if !c.unlinked.hasTimedOut(exporterID) {
-		t.Fatal("consecutive unlinked snapshots from one exporter have not timed out")
-	}
-	if c.unlinked.hasTimedOut(otherID) {
-		t.Error("the first snapshot from another exporter would not be verified")
-	}
-	if err := c.applyEntry(&raftpb.Entry{Index: new(uint64(1)), Data: []byte{fragmentContinued}}); err != nil {
-		t.Fatal(err)
-	}
-	if c.unlinked.hasTimedOut(exporterID) {
-		t.Error("the first snapshot after catching up from the Raft log would not be verified")
 	}
 }

@@ -1,30 +1,12 @@
 package server
 
 import (
+	"fmt"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/tallyrod/tallyrod/protocol"
 )
-
-func TestQueuedWritesAreNotResent(t *testing.T) {
-	s, now := newSequencer(&replica{}), time.Now()
-	addWrites := func(sequence uint64, age time.Duration) {
-		s.pending[sequence] = &pendingSubmission{writes: []*writeCall{{}}, submitTime: now.Add(-age), resendTime: now.Add(resendTimeout - age)}
-	}
-	addWrites(1, 600*time.Millisecond)
-	addWrites(2, 500*time.Millisecond)
-	s.claim(submissionHeader{Sequence: 1})
-	if due, _ := s.collectOverdue(now, false); len(due) != 0 {
-		t.Fatal("a submission was resent although its predecessor took longer")
-	}
-	if due, _ := s.collectOverdue(now, true); len(due) != 1 {
-		t.Fatal("a submission was not resent to a new leader")
-	}
-	if due, _ := s.collectOverdue(now.Add(1100*time.Millisecond), false); len(due) != 1 {
-		t.Fatal("a submission was not resent before requestTimeout")
-	}
-}
 
 func TestAdmittedWritesFollowCoresAndNotReplicas(t *testing.T) {
 	const smallWriteBytes = 300
@@ -38,4 +20,23 @@ func TestAdmittedWritesFollowCoresAndNotReplicas(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestBusyLeaderLeavesRequestsToItsPeers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3)
+	client := &session{cluster: c}
+	var writeCount int
+	waitUntil(t, "the leader refuses a read", func() bool {
+		leader, others := c.findLeader()
+		writeCount++
+		client.requireWrite(others[0], c.makeOwnerWrite(fmt.Sprint(writeCount), 1, make([]byte, 512<<10)))
+		_, err := client.read(leader, protocol.KeyQuery{Key: "key"})
+		return protocol.HasCode(err, protocol.CodeUnavailable) && strings.Contains(err.Error(), errDelegated.Error())
+	})
+	leader, _ := c.findLeader()
+	waitUntil(t, "the idle leader answers", func() bool {
+		_, err := client.read(leader, protocol.KeyQuery{Key: "key"})
+		return err == nil
+	})
 }

@@ -1,9 +1,8 @@
-package server
+package sequencing
 
 import (
 	"hash/maphash"
 	"slices"
-	"sync"
 	"time"
 )
 
@@ -13,13 +12,12 @@ const (
 	// maxUnappliedBytes of writes are proposed at a time, or one submission more. Reads never wait for them.
 	maxUnappliedBytes = 2 << 20
 	// maxWindowWait leaves a submission that is proposed the other half of its origin's timeout.
-	maxWindowWait = requestTimeout / 2
+	maxWindowWait = RequestTimeout / 2
 )
 
 // proposalWindow holds a leader's submissions back until earlier ones are applied, and drops repeated and late ones.
 // Their origins then time out, so only latency and goodput depend on it. The zero value is empty.
 type proposalWindow struct {
-	mutex sync.Mutex
 	// known has the fingerprint of each element of recent, which are the latest submissions with writes.
 	known  map[uint64]bool
 	recent []recentSubmission
@@ -30,27 +28,27 @@ type proposalWindow struct {
 
 type recentSubmission struct {
 	fingerprint uint64
-	expiry      time.Time
+	expiry      time.Duration
 }
 
 type waitingSubmission struct {
 	encoded  []byte
-	deadline time.Time
+	deadline time.Duration
 }
 
 // unappliedWrites are those of one round. They expire because Raft can drop a proposal.
 type unappliedWrites struct {
-	byteCount    int
-	time, expiry time.Time
+	byteCount       int
+	timestampMillis uint64
+	time, expiry    time.Duration
 }
 
+// fingerprintSeed affects no result, because only the equality of fingerprints is used.
 var fingerprintSeed = maphash.MakeSeed()
 
 // admit adds arrivals to the window. It returns the submissions to propose at now, and the size of those that it drops.
-func (w *proposalWindow) admit(now time.Time, arrivals [][]byte) (admitted [][]byte, droppedBytes int) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	for ; len(w.recent) > 0 && now.After(w.recent[0].expiry); w.recent = w.recent[1:] {
+func (w *proposalWindow) admit(now time.Duration, timestampMillis uint64, arrivals [][]byte) (admitted [][]byte, droppedBytes int) {
+	for ; len(w.recent) > 0 && now > w.recent[0].expiry; w.recent = w.recent[1:] {
 		delete(w.known, w.recent[0].fingerprint)
 	}
 	for _, encoded := range arrivals {
@@ -58,7 +56,7 @@ func (w *proposalWindow) admit(now time.Time, arrivals [][]byte) (admitted [][]b
 		case !hasWrites(encoded):
 			admitted = append(admitted, encoded)
 		case w.addFingerprint(now, encoded):
-			w.waiting = append(w.waiting, waitingSubmission{encoded, now.Add(maxWindowWait + getTransferTime(len(encoded)))})
+			w.waiting = append(w.waiting, waitingSubmission{encoded, now + maxWindowWait + getTransferTime(len(encoded))})
 		default:
 			droppedBytes += len(encoded)
 		}
@@ -66,7 +64,7 @@ func (w *proposalWindow) admit(now time.Time, arrivals [][]byte) (admitted [][]b
 	freeBytes, admittedBytes := w.countFreeBytes(now), 0
 	w.waiting = slices.DeleteFunc(w.waiting, func(next waitingSubmission) bool {
 		switch {
-		case now.After(next.deadline):
+		case now > next.deadline:
 			droppedBytes += len(next.encoded)
 		case admittedBytes < freeBytes:
 			admitted, admittedBytes = append(admitted, next.encoded), admittedBytes+len(next.encoded)
@@ -76,13 +74,13 @@ func (w *proposalWindow) admit(now time.Time, arrivals [][]byte) (admitted [][]b
 		return true
 	})
 	if admittedBytes > 0 {
-		w.unapplied = append(w.unapplied, unappliedWrites{admittedBytes, now, now.Add(getRequestTimeout(admittedBytes))})
+		w.unapplied = append(w.unapplied, unappliedWrites{admittedBytes, timestampMillis, now, now + GetRequestTimeout(admittedBytes)})
 	}
 	return admitted, droppedBytes
 }
 
 // addFingerprint reports whether encoded is new. It hashes the content, so a damaged copy does not suppress an intact one.
-func (w *proposalWindow) addFingerprint(now time.Time, encoded []byte) bool {
+func (w *proposalWindow) addFingerprint(now time.Duration, encoded []byte) bool {
 	fingerprint := maphash.Bytes(fingerprintSeed, encoded)
 	if w.known[fingerprint] {
 		return false
@@ -90,12 +88,12 @@ func (w *proposalWindow) addFingerprint(now time.Time, encoded []byte) bool {
 	if w.known == nil {
 		w.known = map[uint64]bool{}
 	}
-	w.known[fingerprint], w.recent = true, append(w.recent, recentSubmission{fingerprint, now.Add(getRequestTimeout(len(encoded)))})
+	w.known[fingerprint], w.recent = true, append(w.recent, recentSubmission{fingerprint, now + GetRequestTimeout(len(encoded))})
 	return true
 }
 
-func (w *proposalWindow) countFreeBytes(now time.Time) int {
-	w.unapplied = slices.DeleteFunc(w.unapplied, func(writes unappliedWrites) bool { return now.After(writes.expiry) })
+func (w *proposalWindow) countFreeBytes(now time.Duration) int {
+	w.unapplied = slices.DeleteFunc(w.unapplied, func(writes unappliedWrites) bool { return now > writes.expiry })
 	freeBytes := maxUnappliedBytes
 	for _, writes := range w.unapplied {
 		freeBytes -= writes.byteCount
@@ -103,34 +101,21 @@ func (w *proposalWindow) countFreeBytes(now time.Time) int {
 	return freeBytes
 }
 
-// hasWaiting reports whether a later admit can return submissions without any arrival.
-func (w *proposalWindow) hasWaiting() bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return len(w.waiting) > 0
-}
-
 // getLag returns the age of the oldest unapplied writes, or 0.
-func (w *proposalWindow) getLag(now time.Time) time.Duration {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
+func (w *proposalWindow) getLag(now time.Duration) time.Duration {
 	if len(w.unapplied) == 0 {
 		return 0
 	}
-	return now.Sub(w.unapplied[0].time)
+	return now - w.unapplied[0].time
 }
 
 // release frees the writes that were admitted up to the timestamp of an applied batch.
 func (w *proposalWindow) release(timestampMillis uint64) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.unapplied = slices.DeleteFunc(w.unapplied, func(writes unappliedWrites) bool { return writes.time.UnixMilli() <= int64(timestampMillis) })
+	w.unapplied = slices.DeleteFunc(w.unapplied, func(writes unappliedWrites) bool { return writes.timestampMillis <= timestampMillis })
 }
 
 // reset empties the window for another term or leader, and returns the size of the submissions that it drops.
 func (w *proposalWindow) reset() (droppedBytes int) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
 	for _, next := range w.waiting {
 		droppedBytes += len(next.encoded)
 	}

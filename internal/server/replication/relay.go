@@ -1,4 +1,4 @@
-package cluster
+package replication
 
 import (
 	"slices"
@@ -9,14 +9,15 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // The leader's uplink would carry every write once per replica. It sends appends to one read replica
 // of each group instead, which passes them on. journal/separate-machines.md has the gain.
 const (
-	relayGroupSize = 3
+	relayGroupSize  = 3
+	maxRelayedBytes = protocol.MaxMessageBytes
 	// A read replica that has sent nothing for maxRelaySilence, or has more than maxRelayInflight
 	// unacknowledged appends, leaves its group for relayPenalty. The leader then sends to it directly.
 	maxRelaySilence  = 300 * time.Millisecond
@@ -38,7 +39,7 @@ func (r *relayedAppend) Code(c *wire.Codec) {
 		c.Uint(&low)
 		*id = high<<32 | low
 	})
-	wire.Bytes(c, &r.encoded, transport.MaxMessageBytes)
+	wire.Bytes(c, &r.encoded, maxRelayedBytes)
 }
 
 // queuedAppend is a relayedAppend that the current Ready may add recipients to.
@@ -51,23 +52,23 @@ type queuedAppend struct {
 // relayPlan routes all appends for one read replica the same way, which keeps them in order.
 type relayPlan struct {
 	// relays maps each member of a group to its first member.
-	relays                   map[uint64]uint64
-	lastHeard, excludedUntil map[uint64]time.Time
-	heard                    map[uint64]bool
-	queue                    []queuedAppend
+	relays                     map[uint64]uint64
+	activeUntil, excludedUntil map[uint64]time.Duration
+	heard                      map[uint64]bool
+	queue                      []queuedAppend
 }
 
 func newRelayPlan() relayPlan {
-	return relayPlan{relays: map[uint64]uint64{}, lastHeard: map[uint64]time.Time{}, excludedUntil: map[uint64]time.Time{}, heard: map[uint64]bool{}}
+	return relayPlan{relays: map[uint64]uint64{}, activeUntil: map[uint64]time.Duration{}, excludedUntil: map[uint64]time.Duration{}, heard: map[uint64]bool{}}
 }
 
 func (p *relayPlan) noteSender(id uint64) { p.heard[id] = true }
 
 // assignGroups groups readReplicas by position, so that one's failure changes no other group.
-func (p *relayPlan) assignGroups(readReplicas []uint64, isLagging map[uint64]bool, now time.Time) {
+func (p *relayPlan) assignGroups(readReplicas []uint64, isLagging map[uint64]bool, now time.Duration) {
 	for _, id := range readReplicas {
 		if p.heard[id] {
-			p.lastHeard[id] = now
+			p.activeUntil[id] = now + maxRelaySilence
 		}
 	}
 	clear(p.heard)
@@ -75,10 +76,10 @@ func (p *relayPlan) assignGroups(readReplicas []uint64, isLagging map[uint64]boo
 	for group := range slices.Chunk(readReplicas, relayGroupSize) {
 		var members []uint64
 		for _, id := range group {
-			if isLagging[id] || now.Sub(p.lastHeard[id]) > maxRelaySilence {
-				p.excludedUntil[id] = now.Add(relayPenalty)
+			if isLagging[id] || now > p.activeUntil[id] {
+				p.excludedUntil[id] = now + relayPenalty
 			}
-			if now.After(p.excludedUntil[id]) {
+			if now > p.excludedUntil[id] {
 				members = append(members, id)
 			}
 		}
@@ -114,56 +115,50 @@ func isSameAppend(a, b *raftpb.Message) bool {
 	return a.GetTerm() == b.GetTerm() && a.GetIndex() == b.GetIndex() && len(a.GetEntries()) == len(b.GetEntries()) && a.GetCommit() == b.GetCommit()
 }
 
-func (d *driver) planRelays(now time.Time) {
+func (c *Core) planRelays() {
 	var readReplicas []uint64
 	isLagging := map[uint64]bool{}
-	if d.current.Leader == d.key {
-		d.raft.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) { // in order of id
+	if c.isLeader() {
+		c.raft.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) { // in order of id
 			if kind == raft.ProgressTypeLearner {
-				readReplicas, isLagging[id] = append(readReplicas, id), progress.Match+maxRelayInflight < d.current.Last.Index
+				readReplicas, isLagging[id] = append(readReplicas, id), progress.Match+maxRelayInflight < c.state.Last.Index
 			}
 		})
 	}
-	d.relays.assignGroups(readReplicas, isLagging, now)
+	c.relays.assignGroups(readReplicas, isLagging, c.now)
 }
 
-func (d *driver) sendRelayed() {
-	for _, queued := range d.relays.queue {
-		encoded, err := proto.Marshal(queued.message)
-		if err != nil || !d.sendRelayedAppend(queued.relay, relayedAppend{queued.recipients, encoded}) {
-			for _, id := range queued.recipients {
-				d.raft.ReportUnreachable(id)
-			}
-		}
+func (c *Core) sendRelayed() {
+	for _, queued := range c.relays.queue {
+		c.sendRelayedAppend(queued.relay, relayedAppend{queued.recipients, encodeRaftMessage(queued.message)})
 	}
-	clear(d.relays.queue)
-	d.relays.queue = d.relays.queue[:0]
+	clear(c.relays.queue)
+	c.relays.queue = c.relays.queue[:0]
 }
 
-func (c *Cluster) sendRelayedAppend(id uint64, relayed relayedAppend) bool {
-	peer := c.options.Node.Peer(c.findKey(id))
-	return peer != nil && peer.Send(routeRelay, wire.Append(make([]byte, 0, len(relayed.encoded)+64), &relayed))
+func (c *Core) sendRelayedAppend(id uint64, relayed relayedAppend) {
+	if key := c.findKey(id); key != (protocol.PublicKey{}) {
+		c.send(key, RouteRelay, wire.Append(make([]byte, 0, len(relayed.encoded)+64), &relayed))
+	}
 }
 
 // receiveRelayedAppend passes on an append that comes from its author, and takes it if this replica is a recipient.
 // A voter takes no append from a third party, so a faulty relay cannot affect what is committed.
-func (c *Cluster) receiveRelayedAppend(call *transport.Call) {
-	defer call.Respond(nil)
+func (c *Core) receiveRelayedAppend(from protocol.PublicKey, data []byte) {
 	var relayed relayedAppend
 	message := new(raftpb.Message)
-	if wire.Decode(call.Request, &relayed) != nil || proto.Unmarshal(relayed.encoded, message) != nil ||
+	if wire.DecodeShared(data, &relayed) != nil || proto.Unmarshal(relayed.encoded, message) != nil ||
 		message.GetType() != raftpb.MsgApp || message.GetTerm() == 0 {
 		return
 	}
-	isFromAuthor := message.GetFrom() == deriveID(call.Peer())
+	isFromAuthor := message.GetFrom() == deriveID(from)
 	for _, id := range relayed.recipients {
 		if id != c.id && isFromAuthor {
 			c.sendRelayedAppend(id, relayedAppend{[]uint64{id}, relayed.encoded})
 		}
 	}
-	mayTake := isFromAuthor || !slices.Contains(c.GetMembership().Voters, c.key)
-	if mayTake && c.floor.Load() != nil && slices.Contains(relayed.recipients, c.id) {
+	if (isFromAuthor || !c.isVoter()) && c.raft != nil && slices.Contains(relayed.recipients, c.id) {
 		message.To = &c.id
-		c.enqueue(message)
+		c.step(message)
 	}
 }

@@ -1,4 +1,4 @@
-package cluster
+package replication
 
 import (
 	"encoding/binary"
@@ -49,23 +49,30 @@ func (m *Membership) makeConfState() *raftpb.ConfState {
 // deriveID returns the Raft ID of a node key. The IDs that Raft reserves are outside its range.
 func deriveID(key protocol.PublicKey) uint64 { return binary.BigEndian.Uint64(key[:])>>2 + 1 }
 
+// ListPeers returns every member but own.
+func (m *Membership) ListPeers(own protocol.PublicKey) []protocol.PublicKey {
+	return slices.DeleteFunc(slices.Concat(m.Voters, m.ReadReplicas), func(key protocol.PublicKey) bool { return key == own })
+}
+
 // configuration is the configured membership with its keys by Raft ID.
 type configuration struct {
 	Membership
-	keys map[uint64]protocol.PublicKey
+	keys  map[uint64]protocol.PublicKey
+	peers []protocol.PublicKey
 }
 
 // Configure replaces the configured membership. The leader moves the cluster toward it, one replica at a time.
-func (c *Cluster) Configure(membership Membership) {
-	next := &configuration{Membership: membership, keys: map[uint64]protocol.PublicKey{c.id: c.key}}
-	for _, key := range slices.Concat(membership.Voters, membership.ReadReplicas) {
-		next.keys[deriveID(key)] = key
+func (c *Core) Configure(membership Membership) {
+	c.configured = &configuration{membership, map[uint64]protocol.PublicKey{c.id: c.config.Key}, membership.ListPeers(c.config.Key)}
+	for _, key := range c.configured.peers {
+		c.configured.keys[deriveID(key)] = key
 	}
-	c.configured.Store(next)
 }
 
 // findKey returns the node key of a Raft ID, or zero.
-func (c *Cluster) findKey(id uint64) protocol.PublicKey { return c.configured.Load().keys[id] }
+func (c *Core) findKey(id uint64) protocol.PublicKey { return c.configured.keys[id] }
+
+func (c *Core) isVoter() bool { return slices.Contains(c.membership.Voters, c.config.Key) }
 
 // membershipStep gives one replica a new role.
 type membershipStep struct {
@@ -122,27 +129,27 @@ func (s membershipStep) applyTo(current *Membership, version uint64) *Membership
 
 // reconcileMembership makes the leader propose the next step. Raft turns it
 // into an empty entry if an earlier change is not applied yet.
-func (d *driver) reconcileMembership() {
+func (c *Core) reconcileMembership() {
 	// The applied state is never behind Raft's applied index, so an accepted step is based on the latest membership.
-	applied, target := d.applied.Load(), &d.configured.Load().Membership
-	if d.current.Leader != d.key || target.Version < applied.Membership.Version || applied.Term < d.current.Term {
+	applied, target := &c.applied, &c.configured.Membership
+	if !c.isLeader() || target.Version < applied.Membership.Version || applied.Term < c.state.Term {
 		return
 	}
 	caughtUp := map[uint64]bool{}
-	d.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		caughtUp[id] = progress.RecentActive && progress.State == tracker.StateReplicate && progress.Match+maxPromotionLag >= d.current.Last.Index
+	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		caughtUp[id] = progress.RecentActive && progress.State == tracker.StateReplicate && progress.Match+maxPromotionLag >= c.state.Last.Index
 	})
 	// Operators stop a replaced voter. It may be a last holder of the history until most of the new voters have copied that.
-	hasHistory := d.reports.hasHistoryMajority(target.Voters)
+	hasHistory := c.reports.hasHistoryMajority(c.now, target.Voters)
 	step, found := planStep(&applied.Membership, target, func(key protocol.PublicKey) bool { return hasHistory && caughtUp[deriveID(key)] })
 	if !found {
 		return
 	}
 	successor := slices.IndexFunc(target.Voters, func(key protocol.PublicKey) bool { return slices.Contains(applied.Membership.Voters, key) })
-	if step.key == d.key && successor >= 0 {
-		d.raft.TransferLeader(deriveID(target.Voters[successor]))
+	if step.key == c.config.Key && successor >= 0 {
+		c.raft.TransferLeader(deriveID(target.Voters[successor]))
 		return
 	}
 	next := step.applyTo(&applied.Membership, target.Version)
-	_ = d.raft.ProposeConfChange(&raftpb.ConfChange{Type: &step.kind, NodeId: new(deriveID(step.key)), Context: wire.Encode(next)}) // The next tick retries.
+	_ = c.raft.ProposeConfChange(&raftpb.ConfChange{Type: &step.kind, NodeId: new(deriveID(step.key)), Context: wire.Encode(next)}) // The next tick retries.
 }

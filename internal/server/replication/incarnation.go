@@ -1,9 +1,6 @@
-package cluster
+package replication
 
 import (
-	"maps"
-	"sync"
-
 	"github.com/fxamacker/cbor/v2"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -13,57 +10,44 @@ import (
 // the candidate's third vote. Votes therefore carry the incarnations that the
 // voter knows, and a candidate abandons a ballot that counts a replaced one.
 
-// incarnationMap holds, by Raft ID, a number that grows with each start of that replica.
-type incarnationMap map[uint64]uint64
+// incarnations holds, by Raft ID, the highest known value of a number that grows with each start of that replica.
+type incarnations map[uint64]uint64
 
-// incarnations is the highest known incarnation of each replica.
-type incarnations struct {
-	mutex sync.Mutex
-	known incarnationMap
-}
-
-func (i *incarnations) merge(other incarnationMap) {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	if i.known == nil {
-		i.known = incarnationMap{}
-	}
+func (i incarnations) merge(other incarnations) {
 	for id, incarnation := range other {
-		i.known[id] = max(i.known[id], incarnation)
+		i[id] = max(i[id], incarnation)
 	}
 }
 
-func (i *incarnations) clone() incarnationMap {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	return maps.Clone(i.known)
-}
+func (i incarnations) encode() []byte { return encodeCBOR(i) }
 
-func (i *incarnations) encode() []byte {
-	encoded, _ := cbor.Marshal(i.clone()) // A map of integers always encodes.
+// sortedCBOR makes the bytes of a message independent of the order of map iteration.
+var sortedCBOR, _ = cbor.CoreDetEncOptions().EncMode()
+
+func encodeCBOR(value any) []byte {
+	encoded, _ := sortedCBOR.Marshal(value) // Integers, keys and collections of them always encode.
 	return encoded
 }
 
 // ballot holds the incarnations whose votes were counted in one term.
 type ballot struct {
 	term   uint64
-	voters incarnationMap
+	voters incarnations
 }
 
 // admit reports whether a granted vote may be counted: no counted voter is known to have restarted.
-func (b *ballot) admit(vote *raftpb.Message, incarnations *incarnations) bool {
-	var carried incarnationMap
+func (b *ballot) admit(vote *raftpb.Message, known incarnations) bool {
+	var carried incarnations
 	if cbor.Unmarshal(vote.GetContext(), &carried) != nil || vote.GetTerm() < b.term {
 		return false
 	}
 	if vote.GetTerm() > b.term || b.voters == nil {
-		*b = ballot{term: vote.GetTerm(), voters: incarnationMap{}}
+		*b = ballot{term: vote.GetTerm(), voters: incarnations{}}
 	}
 	if _, found := b.voters[vote.GetFrom()]; !found {
 		b.voters[vote.GetFrom()] = carried[vote.GetFrom()]
 	}
-	incarnations.merge(carried)
-	known := incarnations.clone()
+	known.merge(carried)
 	for id, incarnation := range b.voters {
 		if incarnation < known[id] {
 			return false

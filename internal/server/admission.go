@@ -1,0 +1,78 @@
+package server
+
+import (
+	"runtime"
+	"sync/atomic"
+
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const (
+	// maxPendingKeys bounds the keys of unanswered reads, and maxSheddingKeys does so under sequencing.AdmitFew.
+	maxPendingKeys  = 32768
+	maxSheddingKeys = 1024
+	// A write counts its bytes, and writeOverheadBytes for each replica, against maxPendingWriteBytes. All replicas
+	// together thus admit about 20,000 small writes, which the leader can commit well within the request timeout.
+	maxPendingWriteBytes = 64 << 20
+	writeOverheadBytes   = 3 << 10
+	writeOverheadCores   = 8
+)
+
+var (
+	errOverloaded = protocol.Errorf(protocol.CodeOverloaded, "this replica has too many unanswered requests")
+	// errDelegated is not CodeOverloaded, which would make a client reduce its calls to the other replicas too.
+	errDelegated = protocol.Errorf(protocol.CodeUnavailable, "this replica leaves reads and writes to the other replicas")
+)
+
+// decodeRequest fails unless the replica admits requests and the call has a valid one.
+func (r *replica) decodeRequest(call *transport.Call, request wire.Message) error {
+	err := r.sequencer.checkServing()
+	if err == nil && r.sequencer.getStatus().Admission == sequencing.AdmitNone {
+		err = errDelegated
+	}
+	if err != nil {
+		r.metrics.unavailable.Inc()
+		return err
+	}
+	if err := wire.Decode(call.Request, request); err != nil {
+		return protocol.Errorf(protocol.CodeInvalid, "%v", err)
+	}
+	return nil
+}
+
+func (r *replica) refuseOverload(call *transport.Call) {
+	r.metrics.overloaded.Inc()
+	call.Fail(errOverloaded)
+}
+
+// reserveKeys reports whether a read of keyCount keys is admitted.
+func (r *replica) reserveKeys(keyCount int) bool {
+	if r.sequencer.getStatus().Admission != sequencing.AdmitAll {
+		return reserve(&r.pendingKeys, int64(keyCount), maxSheddingKeys)
+	}
+	return reserve(&r.pendingKeys, int64(keyCount), maxPendingKeys)
+}
+
+// reserveWrite sets the cost of write, and reports whether it is admitted.
+func (r *replica) reserveWrite(write *writeCall) bool {
+	membership := r.cluster.GetStatus().Membership
+	write.cost = computeWriteCost(len(write.call.Request), len(write.request.Writes), len(membership.Voters)+len(membership.ReadReplicas), runtime.GOMAXPROCS(0))
+	return reserve(&r.pendingWriteBytes, write.cost, maxPendingWriteBytes)
+}
+
+func reserve(total *atomic.Int64, amount, limit int64) bool {
+	if total.Add(amount) > limit {
+		total.Add(-amount)
+		return false
+	}
+	return true
+}
+
+// computeWriteCost raises the overhead on fewer than writeOverheadCores cores, which commit fewer writes in the same time.
+func computeWriteCost(requestBytes, writeCount, replicaCount, coreCount int) int64 {
+	overheadBytes := writeOverheadBytes * writeCount * replicaCount * writeOverheadCores / min(coreCount, writeOverheadCores)
+	return int64(min(requestBytes+overheadBytes, maxPendingWriteBytes))
+}

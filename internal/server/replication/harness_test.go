@@ -1,0 +1,169 @@
+package replication
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"hash"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	testElectionTimeout = 400 * time.Millisecond
+	proposalInterval    = 6 * time.Millisecond
+)
+
+// testGroup runs cores in virtual time. Its leader gets a proposal every proposalInterval.
+type testGroup struct {
+	*testing.T
+	random   *rand.Rand
+	now      time.Duration
+	events   []testEvent
+	replicas []*testReplica
+	// trace covers every message and its time.
+	trace hash.Hash
+	// longestGap is the longest time without a commit of a proposal on any replica.
+	commitTime, longestGap time.Duration
+	commitIndex            uint64
+}
+
+type testEvent struct {
+	time time.Duration
+	run  func()
+}
+
+// testReplica is a core with its disk and its faults.
+type testReplica struct {
+	*Core
+	group   *testGroup
+	applier *Applier
+
+	isStopped, dropsInbound, dropsOutbound bool
+	// getSendDelay and syncDelay add to the time of each message and append, which stay in order.
+	getSendDelay  func() time.Duration
+	syncDelay     time.Duration
+	deliveryTimes map[protocol.PublicKey]time.Duration
+	syncTime      time.Duration
+}
+
+// startGroup returns a group of the named voters that has a leader.
+func startGroup(t *testing.T, names string, seed uint64) *testGroup {
+	g := &testGroup{T: t, random: rand.New(rand.NewPCG(seed, 0)), trace: sha256.New()}
+	for _, key := range makeKeys(names) {
+		config := Config{Key: key, Configured: Membership{Voters: makeKeys(names)}, ElectionTimeout: testElectionTimeout, Log: raft.NewMemoryStorage(), Seed: g.random.Uint64()}
+		r := &testReplica{Core: New(config), group: g, getSendDelay: func() time.Duration { return 0 }, deliveryTimes: map[protocol.PublicKey]time.Duration{}}
+		r.applier, g.replicas = NewApplier(r, Applied{}), append(g.replicas, r)
+		r.repeat(config.GetTickInterval(), func() { r.Tick(g.now, true) })
+		r.repeat(proposalInterval, func() { r.Propose(g.now, []byte("proposal")) })
+	}
+	g.runFor(3 * time.Second)
+	g.longestGap = 0
+	return g
+}
+
+func (g *testGroup) schedule(at time.Duration, run func()) {
+	g.events = slices.Insert(g.events, sort.Search(len(g.events), func(index int) bool { return g.events[index].time > at }), testEvent{at, run})
+}
+
+func (g *testGroup) runFor(duration time.Duration) {
+	end := g.now + duration
+	for g.events[0].time <= end {
+		event := g.events[0]
+		g.now, g.events = event.time, g.events[1:]
+		event.run()
+	}
+	g.now, g.longestGap = end, max(g.longestGap, end-g.commitTime)
+}
+
+// findLeader returns the running leader of the highest term.
+func (g *testGroup) findLeader() (leader *testReplica) {
+	g.Helper()
+	for _, r := range g.replicas {
+		if r.isLeader() && !r.isStopped && (leader == nil || r.state.Term > leader.state.Term) {
+			leader = r
+		}
+	}
+	if leader == nil {
+		g.Fatalf("no replica leads at %s", g.now)
+	}
+	return leader
+}
+
+func (g *testGroup) findReplica(key protocol.PublicKey) *testReplica {
+	return g.replicas[slices.IndexFunc(g.replicas, func(r *testReplica) bool { return r.config.Key == key })]
+}
+
+func (r *testReplica) repeat(interval time.Duration, event func()) {
+	g := r.group
+	var run func()
+	run = func() { r.update(event); g.schedule(g.now+interval, run) }
+	g.schedule(time.Duration(g.random.Int64N(int64(interval))), run)
+}
+
+func (r *testReplica) transmit(to *testReplica, event func()) {
+	if g := r.group; !r.dropsOutbound && !to.dropsInbound {
+		r.deliveryTimes[to.config.Key] = max(r.deliveryTimes[to.config.Key], g.now+time.Millisecond/2+r.getSendDelay())
+		g.schedule(r.deliveryTimes[to.config.Key], func() { to.update(event) })
+	}
+}
+
+func (r *testReplica) update(event func()) {
+	if r.isStopped {
+		return
+	}
+	event()
+	g := r.group
+	effects, err := r.TakeEffects()
+	testutil.RequireNoError(g, err)
+	for _, message := range effects.Messages {
+		_, _ = fmt.Fprintf(g.trace, "%d%s", g.now, message.Data)
+		to := g.findReplica(message.To)
+		r.transmit(to, func() { to.Receive(g.now, r.config.Key, message.Route, message.Data) })
+	}
+	for _, query := range effects.Queries {
+		to := g.findReplica(query.To)
+		r.transmit(to, func() {
+			answer, err := to.AnswerRecovery(g.now, r.config.Key, query.Data)
+			testutil.RequireNoError(g, err)
+			to.transmit(r, func() { r.AddRecoveryAnswer(g.now, query, answer) })
+		})
+	}
+	for _, next := range effects.Appends {
+		r.syncTime = max(r.syncTime, g.now+time.Millisecond+r.syncDelay)
+		g.schedule(r.syncTime, func() {
+			r.update(func() { storeAppend(g.T, r.config.Log, next); r.FinishAppends(g.now, next) })
+		})
+	}
+	for _, task := range effects.Tasks {
+		g.schedule(g.now, func() {
+			r.update(func() { testutil.RequireNoError(g, r.applier.Run(task)); r.FinishTask(g.now, task) })
+		})
+	}
+}
+
+func storeAppend(t *testing.T, log *raft.MemoryStorage, next Append) {
+	if next.Reset.Index > 0 {
+		testutil.RequireNoError(t, log.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Term: &next.Reset.Term, Index: &next.Reset.Index}}))
+	}
+	testutil.RequireNoError(t, log.Append(next.Entries))
+}
+
+func (r *testReplica) Commit(index uint64, proposal, _ []byte) error {
+	if g := r.group; proposal != nil && index > g.commitIndex {
+		g.commitIndex, g.commitTime, g.longestGap = index, g.now, max(g.longestGap, g.now-g.commitTime)
+	}
+	return nil
+}
+
+func (r *testReplica) Sync() error { return nil }
+
+func (r *testReplica) Import(protocol.PublicKey) ([]byte, error) { return nil, nil }

@@ -1,0 +1,210 @@
+package replication
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"log"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// storage completes the log as a raft.Storage.
+type storage struct {
+	*raft.MemoryStorage
+	hardState  *raftpb.HardState
+	membership *Membership
+}
+
+// InitialState implements raft.Storage.
+func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return s.hardState, s.membership.makeConfState(), nil
+}
+
+// Snapshot names the least position from which a follower can use the log. The follower downloads a later one.
+func (s storage) Snapshot() (*raftpb.Snapshot, error) {
+	base, _ := GetBounds(s.MemoryStorage)
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &base.Index, Term: &base.Term}}, nil
+}
+
+func (c *Core) startRaft(hardState *raftpb.HardState) {
+	_, c.state.Last = GetBounds(c.config.Log)
+	c.state.Term = hardState.GetTerm()
+	c.election.timeoutTicks = int(c.config.ElectionTimeout / c.config.GetTickInterval())
+	c.resetElectionTimer()
+	c.raft, c.err = raft.NewRawNode(&raft.Config{
+		ID: c.id, Storage: storage{c.config.Log, hardState, c.membership}, Applied: c.applied.Index,
+		Logger:       cmp.Or[raft.Logger](c.config.Logger, &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}),
+		ElectionTick: c.election.timeoutTicks, HeartbeatTick: c.election.timeoutTicks / heartbeatsPerTimeout, PreVote: true, CheckQuorum: true,
+		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 512, MaxInflightBytes: 4 << 20,
+		MaxCommittedSizePerReady: 64 << 20, MaxUncommittedEntriesSize: 128 << 20,
+	})
+}
+
+// FinishAppends takes the appends that have become durable, in order.
+func (c *Core) FinishAppends(now time.Duration, appends ...Append) {
+	c.now = now
+	for _, finished := range appends {
+		if c.raft == nil {
+			c.startRaft(finished.HardState)
+		}
+		for _, response := range finished.responses {
+			if response.GetTo() == c.id {
+				_ = c.raft.Step(response) // The only error is this replica's own acknowledgment after its removal.
+			} else {
+				c.sendRaftMessage(response)
+			}
+		}
+	}
+	c.advance()
+}
+
+func (c *Core) receiveRaftMessage(from protocol.PublicKey, data []byte) {
+	message := new(raftpb.Message)
+	if c.raft != nil && proto.Unmarshal(data, message) == nil && message.GetFrom() == deriveID(from) && message.GetTo() == c.id && message.GetTerm() > 0 {
+		c.step(message)
+	}
+}
+
+// step passes a peer's message to Raft, with the corrections that a lost disk makes necessary.
+func (c *Core) step(message *raftpb.Message) {
+	isAccepted := true
+	c.relays.noteSender(message.GetFrom())
+	switch message.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		candidate := Position{Term: message.GetLogTerm(), Index: message.GetIndex()}
+		isAccepted = !c.state.IsRecovering || !candidate.IsBefore(c.recovery.outcome.floor)
+	case raftpb.MsgTimeoutNow, raftpb.MsgPreVoteResp: // Either starts an election. The response may be for an earlier process.
+		isAccepted = !c.state.IsRecovering
+	case raftpb.MsgVoteResp:
+		isAccepted = message.GetReject() || c.ballot.admit(message, c.incarnations)
+	case raftpb.MsgHeartbeat:
+		// The commit index relies on acknowledgments, and those of an earlier process may be void.
+		if message.GetTerm() != c.acknowledged.Term {
+			message.Commit = new(uint64(0))
+		}
+		message.Commit = new(min(message.GetCommit(), c.acknowledged.Index))
+	case raftpb.MsgAppResp:
+		if message.GetReject() && c.hasLostEntries(message) {
+			c.restartTerm(message)
+			return
+		}
+	case raftpb.MsgSnap:
+		isAccepted = c.resolveSnapshot(message)
+	default:
+	}
+	if isAccepted {
+		c.noteElectionMessage(message)
+		_ = c.raft.Step(message) // The errors are a local message type and a sender that is no member.
+	}
+}
+
+// hasLostEntries reports whether a rejected append shows that a follower lacks entries that it acknowledged.
+func (c *Core) hasLostEntries(rejection *raftpb.Message) (hasLost bool) {
+	if !c.isLeader() || c.state.Term != rejection.GetTerm() {
+		return false
+	}
+	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		hasLost = hasLost || (id == rejection.GetFrom() && rejection.GetRejectHint() < progress.Match)
+	})
+	return hasLost
+}
+
+// restartTerm makes the leader win a new term at once. Raft lowers a follower's match index at no other time.
+func (c *Core) restartTerm(rejection *raftpb.Message) {
+	c.warnf("follower %s lost acknowledged entries; starting a new term", c.findKey(rejection.GetFrom()))
+	_ = c.raft.Step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: rejection.From, To: &c.id, Term: new(rejection.GetTerm() + 1)})
+}
+
+func (c *Core) warnf(format string, arguments ...any) {
+	c.effects.Warnings = append(c.effects.Warnings, fmt.Sprintf(format, arguments...))
+}
+
+// advance turns the Raft library's output into effects. Every event ends with it, so recovery answers include
+// each term and entry that a message reveals, and no task finishes between a restore and its restoredIndex.
+func (c *Core) advance() {
+	if c.raft == nil {
+		return
+	}
+	for c.raft.HasReady() {
+		c.handleReady(c.raft.Ready())
+	}
+	c.state.IsRecovering = c.state.IsRecovering && c.state.Last.IsBefore(c.recovery.outcome.floor)
+}
+
+func (c *Core) handleReady(ready raft.Ready) {
+	if ready.SoftState != nil {
+		c.state.Leader, c.election.isLeading = c.findKey(ready.Lead), ready.RaftState == raft.StateLeader
+		c.resetElectionTimer()
+	}
+	c.state.Term = max(c.state.Term, ready.GetTerm())
+	if metadata := ready.Snapshot.GetMetadata(); metadata.GetIndex() > 0 {
+		c.state.Last, c.restoredIndex = Position{metadata.GetTerm(), metadata.GetIndex()}, metadata.GetIndex()
+	}
+	if count := len(ready.Entries); count > 0 {
+		c.state.Last = Position{ready.Entries[count-1].GetTerm(), ready.Entries[count-1].GetIndex()}
+	}
+	for _, message := range ready.Messages {
+		switch message.GetType() {
+		case raftpb.MsgStorageAppend:
+			c.dispatchAppend(message, ready.MustSync)
+		case raftpb.MsgStorageApply:
+			c.effects.Tasks = append(c.effects.Tasks, &Task{message: message})
+		case raftpb.MsgSnap:
+			// The follower drives the transfer. Until it acknowledges, each heartbeat repeats this offer.
+			c.sendRaftMessage(message)
+			c.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
+		default:
+			if !c.relays.add(message) {
+				c.sendRaftMessage(message)
+			}
+		}
+	}
+	c.sendRelayed()
+}
+
+// dispatchAppend skips the work that a new commit index alone would cause: a
+// write, and a repeated acknowledgment. If the leader lacks that acknowledgment, its next heartbeat leads to another.
+func (c *Core) dispatchAppend(message *raftpb.Message, mustSync bool) {
+	isCommitOnly := !mustSync && message.Commit != nil && message.Snapshot == nil
+	responses := slices.DeleteFunc(message.Responses, func(response *raftpb.Message) bool {
+		if response.GetType() != raftpb.MsgAppResp || response.GetReject() {
+			return false
+		}
+		if accepted := (Position{response.GetTerm(), response.GetIndex()}); c.acknowledged.IsBefore(accepted) {
+			c.acknowledged = accepted
+			return false
+		}
+		return isCommitOnly
+	})
+	if !isCommitOnly || len(responses) > 0 {
+		snapshot := message.GetSnapshot().GetMetadata()
+		c.effects.Appends = append(c.effects.Appends, Append{
+			Reset: Position{snapshot.GetTerm(), snapshot.GetIndex()}, Entries: message.GetEntries(), HardState: c.raft.BasicStatus().HardState, responses: responses,
+		})
+	}
+}
+
+func (c *Core) sendRaftMessage(message *raftpb.Message) {
+	if message.GetType() == raftpb.MsgVoteResp {
+		if message.Context = c.incarnations.encode(); !message.GetReject() {
+			c.resetElectionTimer()
+		}
+	}
+	if key := c.findKey(message.GetTo()); key != (protocol.PublicKey{}) {
+		c.send(key, RouteRaft, encodeRaftMessage(message))
+	}
+}
+
+func encodeRaftMessage(message *raftpb.Message) []byte {
+	encoded, _ := proto.Marshal(message) // The type has neither strings nor required fields, so it always encodes.
+	return encoded
+}

@@ -1,0 +1,59 @@
+package sequencing
+
+import (
+	"math"
+	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	// TimerInterval is the interval between two calls of Core.Tick.
+	TimerInterval = 25 * time.Millisecond
+	// staleCheckpointTimeout is how long a checkpoint may trail the log before the replica asks for a tick.
+	staleCheckpointTimeout = 250 * time.Millisecond
+	// RefusalNoLeader is the Status.Refusal after two election timeouts without a leader.
+	RefusalNoLeader = "the cluster has no leader that this replica can reach"
+)
+
+// availability holds the times until which each condition for serving counts as met.
+type availability struct {
+	leaderExpiry, checkpointExpiry, currentLogExpiry time.Duration
+	// signedSize is that of the checkpoint that last extended checkpointExpiry.
+	signedSize uint64
+}
+
+// updateAvailability decides whether requests are admitted. It also asks for
+// a tick when the replica lacks a current checkpoint, as after a start or a snapshot.
+func (c *Core[Requests]) updateAvailability() {
+	a, logSize, signedSize := &c.availability, c.config.Log.Size(), c.status.Checkpoint.Size
+	if c.cluster.Leader != (protocol.PublicKey{}) {
+		a.leaderExpiry = c.now + 2*c.config.ElectionTimeout
+	}
+	if signedSize > 0 && (signedSize == logSize || signedSize > a.signedSize) {
+		a.checkpointExpiry, a.signedSize = c.now+staleCheckpointTimeout, signedSize
+	}
+	if c.status.Refusal == "" && logSize >= c.continuity.requiredSize {
+		a.currentLogExpiry = c.now + RequestTimeout/2
+	}
+	// A serving replica that has just fallen behind a commitment still admits requests; their ticks wait.
+	if c.now < a.currentLogExpiry {
+		logSize = math.MaxUint64
+	}
+	reason := c.findSigningRefusal(logSize)
+	switch {
+	case reason != "":
+	case c.now >= a.leaderExpiry:
+		reason = RefusalNoLeader
+	case c.config.Log.NeedsInitialState():
+		reason = "the initial records of this successor log have not been loaded"
+	case c.now >= a.checkpointExpiry:
+		a.checkpointExpiry = c.now + staleCheckpointTimeout
+		var none Requests
+		c.Submit(c.now, none, new(Submission))
+	}
+	if reason == "" && signedSize == 0 {
+		reason = "waiting for a second replica to agree on a root"
+	}
+	c.status.Refusal = reason
+}

@@ -1,0 +1,210 @@
+// Package sequencing is the deterministic core between a replica's requests and its signature: rounds,
+// admission, the agreement on roots and the decision to sign.
+//
+// A replica groups its requests into a submission. The leader orders the submissions of a round in a batch, which
+// Raft commits. Each replica applies the batch, and signs the resulting head once a second one reports the same.
+//
+// The core has no clock, disk, network or goroutine. Its owner calls event methods with the time on any
+// monotonic scale, then [Core.TakeEffects]. Messages may be lost, repeated, delayed or reordered.
+package sequencing
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/server/replication"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// Routes on the peer port.
+const (
+	// RouteVerify takes a submission whose writes only its origin has verified.
+	RouteVerify = "/v1/server/verify"
+	// RoutePropose takes a submission that has no writes, or whose writes two replicas have verified.
+	RoutePropose = "/v1/server/propose"
+	// RouteCollect asks a replica to submit the requests that it has admitted.
+	RouteCollect = "/v1/server/collect"
+	// RouteCollected follows those submissions on the same connection.
+	RouteCollected = "/v1/server/collected"
+	// RouteRoot takes the head that a replica has computed for a batch.
+	RouteRoot = "/v1/server/root"
+)
+
+// Log is the replica's stored log. It may grow during a call to the core.
+type Log interface {
+	Size() uint64
+	HeadAt(size uint64) (protocol.TreeHead, error)
+	ReadNode(protocol.NodeID) (protocol.Hash, error)
+	NeedsInitialState() bool
+}
+
+// Config is the fixed input of a Core.
+type Config struct {
+	// Key is the replica's node key.
+	Key        protocol.PublicKey
+	Identity   *protocol.Log
+	SigningKey *protocol.PrivateKey
+	// Configuration is the log's at the start of the process.
+	Configuration                 *protocol.LogConfiguration
+	Log                           Log
+	TickInterval, ElectionTimeout time.Duration
+	// Seed must differ between the processes of one replica, because it numbers their submissions.
+	Seed uint64
+}
+
+// Message is a one-way message for the Receive method of another replica's core.
+type Message struct {
+	To    protocol.PublicKey
+	Route string
+	Data  []byte
+
+	// sequence identifies the submission of a message on RouteVerify.
+	sequence uint64
+}
+
+// SignedTick is a tick whose requests may be answered.
+type SignedTick[Requests any] struct {
+	Checkpoint  protocol.Checkpoint
+	Submissions []*Pending[Requests]
+}
+
+// Failure is a submission whose requests must be refused. Its writes may still be applied.
+type Failure[Requests any] struct {
+	Requests Requests
+	Err      error
+}
+
+// Effects is the output of the events since the previous TakeEffects. Each submission ends in Signed or in Failures.
+type Effects[Requests any] struct {
+	Messages []Message
+	// Proposals go to replication.Core.Propose, in order.
+	Proposals [][]byte
+	Signed    []SignedTick[Requests]
+	Failures  []Failure[Requests]
+	// IsStepDue ends the wait of the latest Step.
+	IsStepDue bool
+	// LeaderQuery, unless zero, is asked whether its Status.Refusal is empty. The answer goes to AddLeaderAnswer.
+	LeaderQuery protocol.PublicKey
+	// ViewQueries are asked on protocol.RouteLargestView. The answers go to AddLargestView.
+	ViewQueries []protocol.Endpoint
+	ResendCount int
+	Warnings    []string
+}
+
+// Status is a snapshot of a Core. Two of them are equal if nothing has changed.
+type Status struct {
+	// Checkpoint is the latest signed one. Its size is 0 before the first.
+	Checkpoint protocol.Checkpoint
+	// AgreedSize is that of the last head that a peer has computed too, signed or not.
+	AgreedSize uint64
+	// IsDisputed says that a peer has reported another root since then.
+	IsDisputed bool
+	// IsContinuityChecked says that the log is known to contain what the cluster signed before this start.
+	IsContinuityChecked bool
+	// Refusal is why the replica does not serve, or empty.
+	Refusal string
+	// Admission applies to reads and writes while Refusal is empty.
+	Admission Admission
+}
+
+// Core sequences the requests of one replica. Requests is the owner's description of those in one
+// submission, which the core only passes back. A Core is not safe for concurrent use.
+type Core[Requests any] struct {
+	config Config
+	random *rand.Rand
+	now    time.Duration
+	status Status
+
+	cluster replication.Status
+	// peers are the other configured replicas, and members the other ones of the applied membership.
+	peers, members []protocol.PublicKey
+
+	submissions  submissions[Requests]
+	round        round
+	window       proposalWindow
+	load         leaderLoad
+	agreement    agreement[Requests]
+	continuity   continuity
+	availability availability
+
+	effects Effects[Requests]
+	err     error
+}
+
+// New returns a core that signs nothing yet.
+func New[Requests any](config Config, cluster replication.Status) *Core[Requests] {
+	c := &Core[Requests]{config: config, random: rand.New(rand.NewPCG(config.Seed, 1)), status: Status{Refusal: "starting"}}
+	c.submissions = submissions[Requests]{nextSequence: c.random.Uint64N(wire.MaxUint / 2), pending: map[uint64]*Pending[Requests]{}}
+	c.round = round{number: c.random.Uint64(), awaited: map[protocol.PublicKey]bool{}, responsive: map[protocol.PublicKey]bool{}}
+	c.agreement.reports = map[uint64][]peerReport{}
+	c.continuity = continuity{views: map[protocol.PublicKey]protocol.Checkpoint{}, queryExpiries: map[protocol.PublicKey]time.Duration{}}
+	c.SetCluster(0, cluster)
+	return c
+}
+
+// GetStatus returns the current status.
+func (c *Core[Requests]) GetStatus() Status { return c.status }
+
+// SetCluster takes the status of the replication core. It does nothing if that is unchanged.
+func (c *Core[Requests]) SetCluster(now time.Duration, cluster replication.Status) {
+	previous := c.cluster
+	if c.now = now; cluster == previous {
+		return
+	}
+	c.cluster, c.peers, c.members = cluster, cluster.Configured.ListPeers(c.config.Key), cluster.Membership.ListPeers(c.config.Key)
+	if cluster.Term != previous.Term || cluster.Leader != previous.Leader {
+		c.submissions.queuedBytes -= c.window.reset()
+		c.resendSubmissions(true)
+	}
+}
+
+// Tick drives the timeouts of requests and the decision to serve. The owner calls it every TimerInterval.
+func (c *Core[Requests]) Tick(now time.Duration) {
+	c.now = now
+	c.resendSubmissions(false)
+	c.repeatReport()
+	c.checkContinuity()
+	c.updateAvailability()
+	c.updateAdmission()
+}
+
+// Receive handles a Message from an authenticated peer. It ignores an invalid one.
+func (c *Core[Requests]) Receive(now time.Duration, from protocol.PublicKey, route string, data []byte) {
+	c.now = now
+	switch route {
+	case RouteVerify:
+		c.enqueue(&c.submissions.unverified, data)
+	case RoutePropose:
+		c.enqueue(&c.submissions.unproposed, data)
+	case RouteCollect:
+		c.receiveCollect(from, data)
+	case RouteCollected:
+		c.receiveCollected(from, data)
+	case RouteRoot:
+		c.receiveReport(from, data)
+	}
+}
+
+// TakeEffects returns and clears the pending effects. The error is ErrDiverged; the core must then be
+// discarded, and the store must never be used again.
+func (c *Core[Requests]) TakeEffects() (Effects[Requests], error) {
+	effects := c.effects
+	if c.effects = (Effects[Requests]{}); c.err != nil {
+		return Effects[Requests]{}, c.err
+	}
+	return effects, nil
+}
+
+func (c *Core[Requests]) isLeader() bool { return c.cluster.Leader == c.config.Key }
+
+func (c *Core[Requests]) isVoter() bool {
+	return slices.Contains(c.cluster.Membership.Voters, c.config.Key)
+}
+
+func (c *Core[Requests]) send(to protocol.PublicKey, route string, data []byte) {
+	if to != (protocol.PublicKey{}) {
+		c.effects.Messages = append(c.effects.Messages, Message{To: to, Route: route, Data: data})
+	}
+}

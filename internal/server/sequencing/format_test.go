@@ -1,0 +1,29 @@
+package sequencing
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/formattest"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+func TestFormatsMatchTheirFixture(t *testing.T) {
+	formattest.CompareWithFixture(t, map[string]any{"batch": formattest.NewSample[encodedBatch](), "submission": formattest.NewSample[Submission]().Encode()})
+	formattest.RequireLeadingVersion(t, new(encodedBatch))
+}
+
+func FuzzSubmissionDecoding(f *testing.F) {
+	valid := (&Submission{Writes: []protocol.WriteWithValue{{Value: []byte("value")}}}).Encode()
+	f.Add(valid)
+	f.Add(wire.Encode(&encodedBatch{Submissions: [][]byte{valid}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if decoded := new(Submission); decoded.decode(data) == nil && !bytes.Equal(decoded.Encode(), data) {
+			t.Error("submission has two encodings")
+		}
+		if decoded := new(encodedBatch); wire.Decode(data, decoded) == nil && !bytes.Equal(wire.Encode(decoded), data) {
+			t.Error("batch has two encodings")
+		}
+	})
+}

@@ -1,0 +1,248 @@
+package sequencing
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const (
+	maxUnagreedTicks = 4096
+	// reportInterval is how often a voter sends its latest root to every member.
+	reportInterval = 100 * time.Millisecond
+)
+
+// ErrDiverged says that two peers agree on another root than this replica has computed.
+var ErrDiverged = errors.New("this replica's log differs from that of two others")
+
+// rootReport is the head that a replica computed for the batch at a Raft index.
+type rootReport struct {
+	index uint64
+	head  protocol.TreeHead
+}
+
+// Code implements wire.Message.
+func (r *rootReport) Code(c *wire.Codec) {
+	c.Uint(&r.index)
+	r.head.Code(c)
+}
+
+type peerReport struct {
+	peer protocol.PublicKey
+	head protocol.TreeHead
+}
+
+// AppliedTick is a batch that waits for another replica's root.
+type AppliedTick[Requests any] struct {
+	// Submissions are those of this replica in the batch.
+	Submissions []*Pending[Requests]
+
+	rootReport
+	deadline time.Duration
+}
+
+// agreement compares this replica's heads with those of its peers.
+type agreement[Requests any] struct {
+	ticks   []*AppliedTick[Requests]
+	reports map[uint64][]peerReport
+	latest  rootReport
+	// agreedIndex is the Raft index of Status.AgreedSize, and reportedIndex the highest in any peer's report.
+	agreedIndex, reportedIndex uint64
+	// activePeer last reported the newest root.
+	activePeer     protocol.PublicKey
+	nextReportTime time.Duration
+}
+
+// RecordBatch takes the committed batch at a Raft index, and the head of the log after it.
+// The owner prepares the responses of the tick's submissions, and then calls AddTick.
+func (c *Core[Requests]) RecordBatch(now time.Duration, index uint64, batch *Batch, head protocol.TreeHead) *AppliedTick[Requests] {
+	c.now = now
+	c.window.release(batch.TimestampMillis)
+	tick := &AppliedTick[Requests]{rootReport: rootReport{index, head}, deadline: now + GetRequestTimeout(batch.byteCount)}
+	for _, part := range batch.parts {
+		if pending := c.submissions.pending[part.Sequence]; pending != nil && part.Origin == c.config.Key {
+			if delete(c.submissions.pending, part.Sequence); hasWrites(pending.encoded) {
+				c.submissions.writeLatency = now - pending.SubmitTime
+			}
+			pending.FirstWrite, pending.ReadsRootIndex, pending.encoded = part.firstWrite, part.readsRootIndex, nil
+			tick.Submissions = append(tick.Submissions, pending)
+		}
+	}
+	// The leader reports to every member, and another voter to the leader. The periodic report covers a faulty leader.
+	if c.isLeader() {
+		c.sendReport(tick.rootReport, c.members...)
+	} else {
+		c.sendReport(tick.rootReport, c.cluster.Leader)
+	}
+	return tick
+}
+
+// AddTick takes the results of RecordBatch in order.
+func (c *Core[Requests]) AddTick(now time.Duration, tick *AppliedTick[Requests]) {
+	a := &c.agreement
+	if c.now, a.latest, a.ticks = now, tick.rootReport, append(a.ticks, tick); len(a.ticks) > maxUnagreedTicks {
+		c.failTick(a.ticks[0], ErrTimeout)
+		a.ticks = a.ticks[1:]
+	}
+	c.compareReports(len(a.ticks) - 1)
+}
+
+// sendReport does nothing on a read replica, which only receives reports.
+func (c *Core[Requests]) sendReport(report rootReport, recipients ...protocol.PublicKey) {
+	if !c.isVoter() {
+		return
+	}
+	encoded := wire.Encode(&report)
+	for _, key := range recipients {
+		c.send(key, RouteRoot, encoded)
+	}
+}
+
+// repeatReport sends the periodic report, and fails the requests of expired ticks.
+func (c *Core[Requests]) repeatReport() {
+	a := &c.agreement
+	if c.now < a.nextReportTime {
+		return
+	}
+	a.nextReportTime = c.now + reportInterval
+	c.sendReport(a.latest, c.members...)
+	for _, tick := range a.ticks {
+		if c.now > tick.deadline {
+			c.failTick(tick, ErrTimeout)
+		}
+	}
+}
+
+func (c *Core[Requests]) receiveReport(peer protocol.PublicKey, data []byte) {
+	a := &c.agreement
+	var report rootReport
+	if wire.Decode(data, &report) != nil {
+		return
+	}
+	if report.index >= a.reportedIndex {
+		a.reportedIndex, a.activePeer = report.index, peer
+	}
+	isRepeated := slices.ContainsFunc(a.reports[report.index], func(other peerReport) bool { return other.peer == peer })
+	if report.index <= a.agreedIndex || isRepeated {
+		return
+	}
+	if len(a.reports) >= maxUnagreedTicks {
+		clear(a.reports) // This replica is far behind. A later report covers all earlier batches.
+	}
+	a.reports[report.index] = append(a.reports[report.index], peerReport{peer, report.head})
+	if position := slices.IndexFunc(a.ticks, func(tick *AppliedTick[Requests]) bool { return tick.index == report.index }); position >= 0 {
+		c.compareReports(position)
+	}
+}
+
+// compareReports signs up to the tick at position if a peer agrees, and fails if two peers agree on another head.
+func (c *Core[Requests]) compareReports(position int) {
+	own := c.agreement.ticks[position].rootReport
+	reports := c.agreement.reports[own.index]
+	if c.err != nil {
+		return
+	}
+	if slices.ContainsFunc(reports, func(report peerReport) bool { return report.head == own.head }) {
+		c.signAgreedTicks(position)
+		return
+	}
+	for index, report := range reports {
+		if slices.ContainsFunc(reports[:index], func(other peerReport) bool { return other.head == report.head }) {
+			c.err = fmt.Errorf("%w: at Raft index %d it computed size %d and root %s, but they computed size %d and root %s",
+				ErrDiverged, own.index, own.head.Size, own.head.Root, report.head.Size, report.head.Root)
+		} else if !c.status.IsDisputed {
+			c.status.IsDisputed = true
+			c.warnf("replica %s computed another root at Raft index %d; waiting for a third", report.peer, own.index)
+		}
+	}
+}
+
+func (c *Core[Requests]) warnf(format string, arguments ...any) {
+	c.effects.Warnings = append(c.effects.Warnings, fmt.Sprintf(format, arguments...))
+}
+
+// signAgreedTicks signs the ticks up to position, whose head a peer has computed too.
+func (c *Core[Requests]) signAgreedTicks(position int) {
+	a := &c.agreement
+	last := a.ticks[position]
+	a.agreedIndex, c.status.AgreedSize, c.status.IsDisputed = last.index, last.head.Size, false
+	maps.DeleteFunc(a.reports, func(index uint64, _ []peerReport) bool { return index <= last.index })
+	if last.head.Size < c.continuity.requiredSize {
+		return // A faster replica's commitment is on the ledger. These ticks wait until a head that reaches it is agreed.
+	}
+	for _, tick := range a.ticks[:position] {
+		if len(tick.Submissions) == 0 {
+			continue
+		}
+		// The peer's report covers this head only as a prefix of the agreed log.
+		if c.isPrefix(tick.head, last.head) {
+			c.signTick(tick)
+		} else {
+			c.failTick(tick, protocol.Errorf(protocol.CodeUnavailable, "no second replica agrees on the root at size %d", tick.head.Size))
+		}
+	}
+	c.signTick(last)
+	a.ticks = slices.Delete(a.ticks, 0, position+1)
+}
+
+// isPrefix reports whether the log's hashes prove that head extends prefix.
+func (c *Core[Requests]) isPrefix(prefix, head protocol.TreeHead) bool {
+	proof, err := protocol.ProveRanges(protocol.NormalizeCuts(head.Size, prefix.Size), c.config.Log.ReadNode)
+	if err != nil {
+		return false
+	}
+	proven, err := proof.Verify(head)
+	if err != nil {
+		return false
+	}
+	actual, _ := proven.PrefixHead(prefix.Size)
+	return actual == prefix
+}
+
+// signTick is the only function that signs a checkpoint. tick's head is the agreed one or a prefix of it.
+func (c *Core[Requests]) signTick(tick *AppliedTick[Requests]) {
+	if reason := c.findSigningRefusal(c.status.AgreedSize); reason != "" {
+		c.failTick(tick, protocol.Errorf(protocol.CodeUnavailable, "%s", reason))
+		return
+	}
+	c.status.Checkpoint = c.config.Identity.SignCheckpoint(tick.head, c.config.SigningKey)
+	c.effects.Signed = append(c.effects.Signed, SignedTick[Requests]{c.status.Checkpoint, tick.Submissions})
+}
+
+// findSigningRefusal returns why the replica must not sign a log of the given size, or "".
+func (c *Core[Requests]) findSigningRefusal(size uint64) string {
+	switch {
+	case c.cluster.IsRecovering:
+		return "recovering from a majority of the other voters with the leader, or from all voters"
+	case size < c.continuity.requiredSize:
+		return fmt.Sprintf("the log is behind a checkpoint of size %d that this server has signed", c.continuity.requiredSize)
+	case !c.status.IsContinuityChecked:
+		return "the log is not yet shown to contain the checkpoints that the ledger and the aggregators hold"
+	}
+	return ""
+}
+
+func (c *Core[Requests]) failTick(tick *AppliedTick[Requests], err error) {
+	c.fail(err, tick.Submissions...)
+	tick.Submissions = nil
+}
+
+// CheckExport decides whether the store's state at size may be copied to a replica that has waited for the
+// given time. A copy of a corrupt store would agree with its roots, so a peer must have agreed first. If no replica
+// reports at all, as when this one has the only disk left, the state must at least be undisputed.
+func (s *Status) CheckExport(size uint64, waited time.Duration) (isDecided bool, err error) {
+	switch {
+	case s.AgreedSize >= size:
+		return true, nil
+	case waited <= RequestTimeout:
+		return false, nil
+	case s.IsDisputed:
+		return true, fmt.Errorf("another replica disputes this replica's log of size %d", size)
+	}
+	return true, nil
+}
