@@ -22,7 +22,8 @@ func newCheckCommand() *cobra.Command {
 		Short: "Check recorded histories against every guarantee",
 		Long: `Check reads history.jsonl from each directory, merges the shards of one run, and
 checks linearizability and the guarantees G1 to G7. With --json it prints the
-whole report. It exits with 1 if a check fails.`,
+whole report. It exits with 1 if a check fails, or if the violation of an injected
+cheat is missing from the histories.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			if clockTolerance < 0 {
@@ -45,7 +46,7 @@ whole report. It exits with 1 if a check fails.`,
 		},
 	}
 	command.Flags().DurationVar(&clockTolerance, "clock-tolerance", 10*time.Millisecond,
-		"largest error between the wall clocks of two shards' machines")
+		"largest error between the wall clocks of two shards' machines; operations of one shard are compared exactly")
 	return command
 }
 

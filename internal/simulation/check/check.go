@@ -19,8 +19,8 @@ const never history.Time = math.MaxInt64
 
 // Options configures [RunChecks]. The zero value suits a history from one process.
 type Options struct {
-	// ClockTolerance bounds the error between the clocks of two shards. Events
-	// closer than this count as concurrent.
+	// ClockTolerance bounds the error between the clocks of two shards. Operations
+	// of different shards that are closer than this count as concurrent.
 	ClockTolerance time.Duration
 }
 
@@ -45,6 +45,8 @@ type keyTotals struct {
 	operationCount, violationCount, attestedCount    int
 	savedCount, droppedCount, unsavedCount, keyCount int
 	explainedAttestations                            []history.Attestation
+	// violatedVictims are the victims of cheats that have an operation in a violation.
+	violatedVictims []history.ClientID
 }
 
 func (t *keyTotals) merge(other *keyTotals) {
@@ -60,6 +62,7 @@ func (t *keyTotals) merge(other *keyTotals) {
 	t.unsavedCount += other.unsavedCount
 	t.keyCount += other.keyCount
 	t.explainedAttestations = append(t.explainedAttestations, other.explainedAttestations...)
+	t.violatedVictims = append(t.violatedVictims, other.violatedVictims...)
 }
 
 // RunChecks returns the results named "linearizability" and "G1" to "G7".
@@ -95,8 +98,9 @@ func RunChecks(h *history.History, coverage *history.Coverage, options Options) 
 	if totals.operationCount == 0 {
 		totals.linearizability.addf("the history has no successful operation")
 	}
+	c.checkInjectedViolations(&totals)
 	return []Result{
-		totals.linearizability.getResult("linearizability", "%d operations on %d keys; %d violations, none without a cheat",
+		totals.linearizability.getResult("linearizability", "%d operations on %d keys; %d violations, none without a cheat, and none of a cheat is missing",
 			totals.operationCount, totals.keyCount, totals.violationCount),
 		totals.g1.getResult("G1", "%d writes saved and read back, %d dropped with a conviction, %d delayed by a cheat",
 			totals.savedCount, totals.droppedCount, totals.unsavedCount),

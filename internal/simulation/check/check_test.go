@@ -1,6 +1,8 @@
 package check
 
 import (
+	"encoding/json"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -151,7 +153,33 @@ func TestLinearizabilityCheck(t *testing.T) {
 	runCheckCases(t, []checkCase{
 		{"honest run", "", "", func(*fixture) {}},
 		{"stale read without a cheat", "linearizability G2", "epoch 0 is consistent", makeStale},
-		{"stale read within the clock tolerance", "", "", func(f *fixture) { makeStale(f); f.options.ClockTolerance = 2 * second }},
+		{"stale read of another shard within the clock tolerance", "", "", func(f *fixture) {
+			makeStale(f)
+			f.read.Clock, f.options.ClockTolerance = 1, 2*second
+		}},
+		{"stale read of another shard beyond the clock tolerance", "linearizability G2", "epoch 0 is consistent", func(f *fixture) {
+			makeStale(f)
+			f.read.Clock, f.options.ClockTolerance = 1, second/2
+		}},
+		{"stale read of the same shard within the clock tolerance", "linearizability G2", "epoch 0 is consistent", func(f *fixture) {
+			makeStale(f)
+			f.options.ClockTolerance = 2 * second
+		}},
+		{"earlier witness of another shard within the clock tolerance", "", "", func(f *fixture) {
+			f.serveStaleRead(0)
+			f.setOutcome(0, epochCount, protocol.Convicted)
+			f.secondWrite.Clock, f.options.ClockTolerance = 1, 10*second
+		}},
+		{"clock tolerance hides an injected violation", "linearizability", "left no violation", func(f *fixture) {
+			f.serveStaleRead(0)
+			f.setOutcome(0, epochCount, protocol.Convicted)
+			f.secondWrite.Clock, f.read.Clock, f.options.ClockTolerance = 1, 1, 10*second
+		}},
+		{"one of two injected violations is missing", "linearizability", "the rollback cheat", func(f *fixture) {
+			f.serveStaleRead(0)
+			f.setOutcome(0, epochCount, protocol.Convicted)
+			f.add(&history.Cheat{Kind: scenario.CheatRollback, Victims: []history.ClientID{9}})
+		}},
 		{"stale read of a client that is no victim", "linearizability", "client 2's read of version 1", func(f *fixture) {
 			makeStale(f)
 			f.serveStaleRead(0)
@@ -376,6 +404,28 @@ func TestShedOperationsFailTheCompletionCheck(t *testing.T) {
 	for completedCount, hasPassed := range map[uint64]bool{1000: true, 999: true, 998: false} {
 		if result := CompareCompletion(completedCount, 1000, 0.999); result.Passed != hasPassed {
 			t.Errorf("result is %+v; expected passed %t", result, hasPassed)
+		}
+	}
+}
+
+func TestMergedShardsKeepTheirOwnClocks(t *testing.T) {
+	for readerShard, hasPassed := range []bool{true, false} {
+		merged := new(history.History)
+		for shard := range 2 {
+			run, err := json.Marshal(history.Run{FormatVersion: protocol.FormatVersion, Ledger: protocol.DefaultLedgerParameters(), ShardIndex: shard, ShardCount: 2})
+			lines := `{"type":"run",` + string(run[1:]) + "\n"
+			if shard == 1 {
+				lines += `{"type":"write","client":1,"key":"p/k","version":1,"invoked_ns":1,"returned_ns":2,"outcome":"ok"}` + "\n"
+			}
+			if shard == readerShard {
+				lines += `{"type":"read","client":2,"key":"p/k","version":0,"invoked_ns":3,"returned_ns":4,"outcome":"ok"}` + "\n"
+			}
+			if err := errors.Join(err, merged.Read(strings.NewReader(lines))); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if result := RunChecks(merged, history.NewCoverage(merged), Options{ClockTolerance: second})[0]; result.Passed != hasPassed {
+			t.Errorf("with the write in shard 1 and the read in shard %d, the result is %+v; expected passed %t", readerShard, result, hasPassed)
 		}
 	}
 }

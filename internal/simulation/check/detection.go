@@ -23,7 +23,14 @@ func (c *checker) checkLinearizability(totals *keyTotals, key history.KeyHistory
 		return
 	}
 	sweep.getRank = c.getCoveringEpoch
-	sweep.report = func(found violation) { c.checkViolationVerdict(totals, key.Key, found) }
+	sweep.report = func(found violation) {
+		c.checkViolationVerdict(totals, key.Key, found)
+		for _, operation := range []*row{found.operation, found.witness} {
+			if operation != nil && c.victims[operation.Client] {
+				totals.violatedVictims = append(totals.violatedVictims, operation.Client)
+			}
+		}
+	}
 	sweep.checkKey(key.Operations)
 
 	if !c.hasRunEvent() && c.firstConviction != never {
@@ -32,6 +39,28 @@ func (c *checker) checkLinearizability(totals *keyTotals, key history.KeyHistory
 	sweep.getRank, sweep.isExcluded = nil, func(operation *row) bool { return c.victims[operation.Client] }
 	sweep.report = func(found violation) { totals.linearizability.addf("%s", found.describe(key.Key)) }
 	sweep.checkKey(key.Operations)
+}
+
+// violatingCheatKinds are the cheats whose victim accepts a response that no linearization admits.
+var violatingCheatKinds = []scenario.CheatKind{
+	scenario.CheatStaleRead, scenario.CheatRollback, scenario.CheatSplitView, scenario.CheatReorderWrites, scenario.CheatDropWrite,
+	scenario.CheatFalseNotFound, scenario.CheatPaddedBranch, scenario.CheatHiddenRollback, scenario.CheatStallVictim,
+}
+
+// checkInjectedViolations fails for each such cheat whose violation the sweeps did not find.
+// A history or a tolerance that hides a known violation could hide any other.
+func (c *checker) checkInjectedViolations(totals *keyTotals) {
+	slices.Sort(totals.violatedVictims)
+	isViolated := func(victim history.ClientID) bool {
+		_, found := slices.BinarySearch(totals.violatedVictims, victim)
+		return found
+	}
+	for _, cheat := range c.Cheats {
+		if slices.Contains(violatingCheatKinds, cheat.Kind) && len(cheat.Victims) > 0 && !slices.ContainsFunc(cheat.Victims, isViolated) {
+			totals.linearizability.addf("the %s cheat at %.3fs left no violation in the operations of clients %d; the history lacks events, or the clock tolerance of %s hides it",
+				cheat.Kind, cheat.Started.Seconds(), cheat.Victims, c.ClockTolerance)
+		}
+	}
 }
 
 func (c *checker) getCoveringEpoch(operation *row) uint64 {

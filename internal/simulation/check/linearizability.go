@@ -44,7 +44,7 @@ func describeRow(operation *row) string {
 // version has one write, whose value all its reads returned. One sweep from the
 // highest version down checks that.
 type linearizer struct {
-	// tolerance bounds the error between the clocks of two operations.
+	// tolerance bounds the error between two different clocks.
 	tolerance time.Duration
 	// isExcluded selects the operations whose outcome is treated as unknown.
 	isExcluded func(*row) bool
@@ -181,20 +181,28 @@ func (l *linearizer) selectWrite(group []row, reference *row) *row {
 func (l *linearizer) addWitness(operation *row) {
 	added := l.rankRow(operation)
 	for _, witness := range l.witnesses {
-		if witness.rank <= added.rank && witness.Returned <= added.Returned {
+		if witness.rank <= added.rank && l.getLatestReturn(witness.row, added.Clock) <= added.Returned {
 			return
 		}
 	}
 	l.witnesses = append(slices.DeleteFunc(l.witnesses, func(witness rankedRow) bool {
-		return added.rank <= witness.rank && added.Returned <= witness.Returned
+		return added.rank <= witness.rank && l.getLatestReturn(added.row, witness.Clock) <= witness.Returned
 	}), added)
 }
 
-// findWitness returns the witness of lowest rank that returned before limit, or nil.
-func (l *linearizer) findWitness(limit history.Time) *row {
+// getLatestReturn returns the latest time that clock can have shown when operation returned.
+func (l *linearizer) getLatestReturn(operation *row, clock uint16) history.Time {
+	if operation.Clock == clock {
+		return operation.Returned
+	}
+	return operation.Returned + l.tolerance
+}
+
+// findWitness returns the witness of lowest rank that returned before clock showed limit, or nil.
+func (l *linearizer) findWitness(limit history.Time, clock uint16) *row {
 	var best rankedRow
 	for _, witness := range l.witnesses {
-		if witness.Returned < limit && (best.row == nil || witness.rank < best.rank) {
+		if l.getLatestReturn(witness.row, clock) < limit && (best.row == nil || witness.rank < best.rank) {
 			best = witness
 		}
 	}
@@ -202,14 +210,14 @@ func (l *linearizer) findWitness(limit history.Time) *row {
 }
 
 func (l *linearizer) checkOrder(operation *row) {
-	if witness := l.findWitness(operation.Invoked - l.tolerance); witness != nil {
+	if witness := l.findWitness(operation.Invoked, operation.Clock); witness != nil {
 		l.report(violation{operation, witness, "started after the end of"})
 	}
 }
 
 // reportUnwritten reports a version without a write, if any operation proves that it existed.
 func (l *linearizer) reportUnwritten(version uint32) {
-	if witness := l.findWitness(never); witness != nil {
+	if witness := l.findWitness(never, 0); witness != nil {
 		l.report(violation{operation: witness, reason: fmt.Sprintf("implies version %d, which no client wrote", version)})
 	}
 }

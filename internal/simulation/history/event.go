@@ -99,6 +99,8 @@ type Operation struct {
 	// Number is the operation's position in its client's operation log, from 1.
 	Number uint32 `json:"operation,omitempty"`
 	Phase  Phase  `json:"phase,omitempty"`
+	// Clock numbers the file that the operation was read from, and so the process whose clock timed it.
+	Clock uint16 `json:"-"`
 }
 
 // WriteStatus is a change of a write's state, as the SDK reported it.

@@ -36,24 +36,32 @@ var (
 type OperationRow struct {
 	Invoked, Returned Time
 	// ValueDigest is 64 bits of the value hash, and 0 for no value.
-	ValueDigest    uint64
-	Client         ClientID
-	Version        uint32
-	Number         uint32
-	keyIndex       uint32
-	delayMicros    uint32
-	IsWrite        bool
-	outcome, phase uint8
+	ValueDigest uint64
+	Client      ClientID
+	Version     uint32
+	Number      uint32
+	keyIndex    uint32
+	delayMicros uint32
+	Clock       uint16
+	IsWrite     bool
+	// flags holds the indexes in outcomes and in phases.
+	flags uint8
 }
 
+// Layout of OperationRow.flags.
+const (
+	indexMask  = 0b11
+	phaseShift = 2
+)
+
 // GetOutcome returns the operation's outcome.
-func (r *OperationRow) GetOutcome() Outcome { return outcomes[r.outcome] }
+func (r *OperationRow) GetOutcome() Outcome { return outcomes[r.flags&indexMask] }
 
 // IsOK reports whether the outcome is OutcomeOK.
-func (r *OperationRow) IsOK() bool { return r.outcome == 0 }
+func (r *OperationRow) IsOK() bool { return r.flags&indexMask == 0 }
 
 // GetPhase returns the operation's phase.
-func (r *OperationRow) GetPhase() Phase { return phases[r.phase] }
+func (r *OperationRow) GetPhase() Phase { return phases[r.flags>>phaseShift&indexMask] }
 
 // GetScheduled returns the scheduled send time, from which latency is measured.
 func (r *OperationRow) GetScheduled() Time {
@@ -124,7 +132,7 @@ func (o *Operation) addTo(h *History, offset Time) {
 	row := OperationRow{
 		Invoked: o.Invoked + offset, Returned: o.Returned + offset, Client: o.Client, Version: o.Version,
 		Number: o.Number, delayMicros: uint32(max(0, o.Delay.Microseconds())), IsWrite: o.IsWrite, ValueDigest: digestHash(o.ValueHash),
-		outcome: uint8(slices.Index(outcomes, o.Outcome)), phase: uint8(slices.Index(phases, o.Phase)),
+		Clock: o.Clock, flags: uint8(slices.Index(outcomes, o.Outcome) | slices.Index(phases, o.Phase)<<phaseShift),
 	}
 	p, keyIndex := h.lockPartition(o.Key)
 	defer p.mutex.Unlock()

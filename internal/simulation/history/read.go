@@ -52,6 +52,7 @@ func (h *History) readFile(path string) error {
 func (h *History) Read(reader io.Reader) error {
 	scanner := bufio.NewScanner(reader)
 	scanner.Buffer(make([]byte, 0, maxLineBytes), maxLineBytes)
+	clock := uint16(len(h.Runs))
 	lineCount, offset, err := h.readFirstEvent(scanner)
 	if err != nil {
 		return err
@@ -67,7 +68,7 @@ func (h *History) Read(reader io.Reader) error {
 			}
 			lines, lineCount = append(append(lines, scanner.Bytes()...), '\n'), lineCount+1
 		}
-		decoders.Go(func() error { return h.addLines(lines, firstNumber, offset) })
+		decoders.Go(func() error { return h.addLines(lines, firstNumber, offset, clock) })
 	}
 	if err := decoders.Wait(); err != nil || scanner.Err() == nil {
 		return err
@@ -114,15 +115,18 @@ func (h *History) alignRun(run *Run) (Time, error) {
 	return Time(run.OriginUnixNanos - first.OriginUnixNanos), nil
 }
 
-func (h *History) addLines(lines []byte, firstNumber int, offset Time) error {
+func (h *History) addLines(lines []byte, firstNumber int, offset Time, clock uint16) error {
 	number := firstNumber - 1
 	for line := range bytes.Lines(lines) {
 		if number++; len(bytes.TrimSpace(line)) == 0 {
 			continue
 		}
 		event, err := decodeEvent(line)
-		if _, isRun := event.(*Run); isRun {
+		switch event := event.(type) {
+		case *Run:
 			err = errors.New("a run event must be the first line")
+		case *Operation:
+			event.Clock = clock
 		}
 		if err != nil {
 			return fmt.Errorf("line %d: %w", number, err)
