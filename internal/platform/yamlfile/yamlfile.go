@@ -25,6 +25,9 @@ func Decode(content []byte, target any) (err error) {
 		}
 	}()
 	content = bytes.ReplaceAll(bytes.TrimPrefix(content, []byte("\uFEFF")), []byte("\r\n"), []byte("\n"))
+	if err := checkLimits(content); err != nil {
+		return err
+	}
 	var header struct {
 		FormatVersion *uint64 `yaml:"format_version"`
 	}

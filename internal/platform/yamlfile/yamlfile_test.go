@@ -1,6 +1,8 @@
 package yamlfile
 
 import (
+	"fmt"
+	"maps"
 	"strings"
 	"testing"
 )
@@ -18,5 +20,37 @@ func TestAnotherFormatVersionIsRefusedByVersion(t *testing.T) {
 	}
 	if err := Decode([]byte("new_field: 1\nformat_version: 2\n"), &target); err == nil || !strings.Contains(err.Error(), "format_version is 2") {
 		t.Fatalf("error is %v; expected one that names format_version 2", err)
+	}
+}
+
+func TestExpansionBeyondTheLimitsIsRefused(t *testing.T) {
+	nestAliases := func(format string) string {
+		lines := []string{"a0: &a0 {k: v}"}
+		for level := 1; level <= 12; level++ {
+			aliases := strings.Repeat(fmt.Sprintf("*a%d,", level-1), 9)
+			lines = append(lines, fmt.Sprintf("a%d: &a%d "+format, level, level, strings.TrimSuffix(aliases, ",")))
+		}
+		return strings.Join(lines, "\n") + "\nformat_version: *a12\n"
+	}
+	for content, expected := range map[string]string{
+		nestAliases("[%s]"):                      "expands the file beyond the limit",
+		nestAliases("{<<: [%s]}"):                "expands the file beyond the limit",
+		"a: &a [*a, *a]":                         "line 1: alias *a does not follow a complete anchor",
+		"a: &a [1]\nb: &a [*a, *a]":              "line 2: anchor &a is defined twice",
+		"a: " + strings.Repeat("[", 50_000):      "nesting exceeds the limit",
+		strings.Repeat("- ", 50_000):             "nesting exceeds the limit",
+		"a: " + strings.Repeat("text", maxBytes): "the limit is 1048576",
+	} {
+		if err := Decode([]byte(content), new(any)); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%.30q gives error %v; expected %q", content, err, expected)
+		}
+	}
+}
+
+func TestAliasesWithinTheLimitsAreExpanded(t *testing.T) {
+	var target struct{ First, Second map[string]int }
+	err := Decode([]byte("# comment\nfirst: &base {a: 1}\nsecond: {<<: *base, b: 2}\n"), &target)
+	if expected := map[string]int{"a": 1, "b": 2}; err != nil || !maps.Equal(target.Second, expected) {
+		t.Fatalf("second is %v, error %v; expected %v", target.Second, err, expected)
 	}
 }

@@ -1,0 +1,98 @@
+package yamlfile
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/goccy/go-yaml"
+	"github.com/goccy/go-yaml/ast"
+	"github.com/goccy/go-yaml/lexer"
+	"github.com/goccy/go-yaml/parser"
+	"github.com/goccy/go-yaml/token"
+)
+
+const (
+	// maxBytes bounds a file, both as it is written and with its aliases expanded.
+	maxBytes = 1 << 20
+	// maxDepth bounds the nesting on one line or in brackets. The parser's memory is quadratic in the depth.
+	maxDepth = 32
+)
+
+// checkLimits refuses content that would take the decoder far more memory than its size.
+func checkLimits(content []byte) error {
+	if len(content) > maxBytes {
+		return fmt.Errorf("file has %d bytes; the limit is %d", len(content), maxBytes)
+	}
+	tokens := lexer.Tokenize(string(content))
+	if err := checkDepth(tokens); err != nil {
+		return err
+	}
+	file, err := parser.Parse(tokens, 0)
+	if err != nil {
+		return errors.New(yaml.FormatError(err, false, false))
+	}
+	counter := &expansionCounter{anchorBytes: map[string]int{}}
+	for _, document := range file.Docs {
+		ast.Walk(counter, document.Body)
+	}
+	return counter.err
+}
+
+func checkDepth(tokens token.Tokens) error {
+	bracketDepth, lineDepth, lineNumber := 0, 0, 0
+	for _, next := range tokens {
+		if next.Position.Line != lineNumber {
+			lineDepth, lineNumber = 0, next.Position.Line
+		}
+		switch next.Type {
+		case token.SequenceStartType, token.MappingStartType:
+			bracketDepth++
+		case token.SequenceEndType, token.MappingEndType:
+			bracketDepth = max(0, bracketDepth-1)
+		case token.SequenceEntryType, token.MappingKeyType:
+			lineDepth++
+		default:
+		}
+		if bracketDepth+lineDepth > maxDepth {
+			return fmt.Errorf("line %d: nesting exceeds the limit of %d levels", lineNumber, maxDepth)
+		}
+	}
+	return nil
+}
+
+// expansionCounter computes the size of a document with its aliases expanded, without expanding them.
+type expansionCounter struct {
+	anchorBytes map[string]int
+	byteCount   int
+	err         error
+}
+
+// Visit implements ast.Visitor.
+func (c *expansionCounter) Visit(node ast.Node) ast.Visitor {
+	if node == nil || c.err != nil {
+		return nil
+	}
+	lineNumber := node.GetToken().Position.Line
+	switch node := node.(type) {
+	case *ast.AnchorNode:
+		// The decoder resolves a repeated name to any of its anchors, not to the preceding one.
+		name, start := node.Name.GetToken().Value, c.byteCount
+		ast.Walk(c, node.Value)
+		if _, isRepeated := c.anchorBytes[name]; isRepeated {
+			c.err = fmt.Errorf("line %d: anchor &%s is defined twice", lineNumber, name)
+		}
+		c.anchorBytes[name] = c.byteCount - start
+	case *ast.AliasNode:
+		name := node.Value.GetToken().Value
+		size, isDefined := c.anchorBytes[name]
+		if c.byteCount += size; !isDefined {
+			c.err = fmt.Errorf("line %d: alias *%s does not follow a complete anchor &%s", lineNumber, name, name)
+		} else if c.byteCount > maxBytes {
+			c.err = fmt.Errorf("line %d: alias *%s expands the file beyond the limit of %d bytes", lineNumber, name, maxBytes)
+		}
+	default:
+		c.byteCount += 1 + len(node.GetToken().Value)
+		return c
+	}
+	return nil
+}
