@@ -1,11 +1,8 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -30,7 +27,7 @@ Adding a publisher again with the same key changes nothing.`,
 	command := newParentCommand("publisher", "Add, rotate or revoke a publisher, with the directory owner's key", add, rotate, revoke)
 	flags := addWriteFlags(command)
 
-	listPath := add.Flags().String("file", "", "`file` with a line 'NAME PUBLIC_KEY' for each publisher; - is standard input")
+	listPath := add.Flags().String("file", "", "`file` with a line 'NAME PUBLIC_KEY' for each publisher, or CSV; - is standard input")
 	add.Args = func(command *cobra.Command, arguments []string) error {
 		if *listPath != "" {
 			return cobra.NoArgs(command, arguments)
@@ -107,27 +104,4 @@ func addPublisherList(command *cobra.Command, flags *writeFlags, path string) er
 		_ = checks.Wait() // Each result has its own error.
 		return results
 	})
-}
-
-func parsePublisherList(input io.Reader) (registrations []client.Mutation, err error) {
-	scanner := bufio.NewScanner(input)
-	for lineNumber := 1; scanner.Scan(); lineNumber++ {
-		fields := strings.Fields(strings.TrimPrefix(scanner.Text(), "\ufeff"))
-		if len(fields) == 0 {
-			continue
-		}
-		if len(fields) != 2 {
-			return nil, fmt.Errorf("line %d has %d fields; expected NAME PUBLIC_KEY", lineNumber, len(fields))
-		}
-		key, err := parsePublisherKey(fields[1])
-		var registration client.Mutation
-		if err == nil {
-			registration, err = client.NewRegistration(fields[0], key)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", lineNumber, err)
-		}
-		registrations = append(registrations, registration)
-	}
-	return registrations, scanner.Err()
 }

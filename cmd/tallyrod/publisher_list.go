@@ -1,0 +1,117 @@
+package main
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/tallyrod/tallyrod/client"
+)
+
+// maxPublisherListBytes admits about 800,000 publishers.
+const maxPublisherListBytes = 64 << 20
+
+var (
+	// delimiterPattern captures the delimiter on either side of a public key.
+	delimiterPattern  = regexp.MustCompile(`([,;\t])?[ "]*\b[[:xdigit:]]{64}\b[ "]*(?:([,;\t])[ "]*[^\s,;])?`)
+	nameHeaderPattern = regexp.MustCompile(`(?i)^(name|publisher([ _-]?name)?)$`)
+	keyHeaderPattern  = regexp.MustCompile(`(?i)^(pub(lic|lisher)?[ _-]?)?key$`)
+)
+
+// tableRow is a row with at least one field. Its fields are trimmed, and its last one is not empty.
+type tableRow struct {
+	lineNumber int
+	fields     []string
+}
+
+// readPublisherRows splits UTF-8 text, or UTF-16 with a byte-order mark, at the delimiter beside its first public key.
+func readPublisherRows(input io.Reader) (rows []tableRow, err error) {
+	content, err := io.ReadAll(io.LimitReader(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), maxPublisherListBytes+1))
+	if err != nil {
+		return nil, err
+	} else if len(content) > maxPublisherListBytes {
+		return nil, fmt.Errorf("file exceeds the limit of %d bytes", maxPublisherListBytes)
+	}
+	text := strings.ReplaceAll(string(content), "\n\ufeff", "\n") // Concatenated files have a byte-order mark before each part.
+	addRow := func(lineNumber int, fields []string) {
+		for index := range fields {
+			fields[index] = strings.TrimSpace(fields[index])
+		}
+		for len(fields) > 0 && fields[len(fields)-1] == "" {
+			fields = fields[:len(fields)-1]
+		}
+		if len(fields) > 0 {
+			rows = append(rows, tableRow{lineNumber, fields})
+		}
+	}
+	match := delimiterPattern.FindStringSubmatch(text)
+	if match == nil || match[1]+match[2] == "" {
+		for index, line := range strings.Split(text, "\n") {
+			addRow(index+1, strings.Fields(line))
+		}
+		return rows, nil
+	}
+	reader := csv.NewReader(strings.NewReader(text))
+	reader.Comma, reader.FieldsPerRecord = rune((match[1] + match[2])[0]), -1
+	reader.TrimLeadingSpace = true
+	for {
+		fields, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return rows, nil
+		} else if err != nil {
+			return nil, err
+		}
+		lineNumber, _ := reader.FieldPos(0)
+		switch {
+		case lineNumber == 1 && fields[0] == "sep=": // Excel's declaration of the delimiter
+		case reader.Comma == '\t' && len(fields) == 1: // Tabs and spaces may be mixed.
+			addRow(lineNumber, strings.Fields(fields[0]))
+		default:
+			addRow(lineNumber, fields)
+		}
+	}
+}
+
+// parsePublisherList reads rows of NAME and PUBLIC_KEY. A header row may put them in any two columns.
+func parsePublisherList(input io.Reader) (registrations []client.Mutation, err error) {
+	rows, err := readPublisherRows(input)
+	if err != nil || len(rows) == 0 {
+		return nil, err
+	}
+	header := rows[0].fields
+	nameColumn, keyColumn, columnCount := slices.IndexFunc(header, nameHeaderPattern.MatchString), slices.IndexFunc(header, keyHeaderPattern.MatchString), len(header)
+	if nameColumn >= 0 && keyColumn >= 0 {
+		rows = rows[1:]
+	} else {
+		nameColumn, keyColumn, columnCount = 0, 1, 2
+	}
+	firstRows := map[string]tableRow{}
+	for _, row := range rows {
+		if len(row.fields) <= max(nameColumn, keyColumn) || len(row.fields) > columnCount {
+			return nil, fmt.Errorf("line %d has %d fields; expected NAME and a PUBLIC_KEY of 64 hexadecimal digits, or a first row that has the columns name and public_key",
+				row.lineNumber, len(row.fields))
+		}
+		name, keyText := row.fields[nameColumn], row.fields[keyColumn]
+		key, err := parsePublisherKey(keyText)
+		var registration client.Mutation
+		if err == nil {
+			registration, err = client.NewRegistration(name, key)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", row.lineNumber, err)
+		}
+		if first, isRepeated := firstRows[name]; !isRepeated {
+			firstRows[name], registrations = row, append(registrations, registration)
+		} else if !strings.EqualFold(first.fields[keyColumn], keyText) {
+			return nil, fmt.Errorf("line %d: publisher %q has another key on line %d", row.lineNumber, name, first.lineNumber)
+		}
+	}
+	return registrations, nil
+}
