@@ -3,25 +3,17 @@ package rpc
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/protocol"
-	"github.com/tallyrod/tallyrod/protocol/wire"
 )
-
-// newReadPlan accepts "not found" only from more than a third of the
-// validators, or from all that answer.
-func (c *Client) newReadPlan() callPlan {
-	return callPlan{validators: rand.Perm(len(c.validators)), fanout: 1, maxRefusals: c.genesis.GetValidatorWitnessCount()}
-}
 
 // GetRecordProof returns the verified proof of the final record at index. It
 // fails with protocol.CodeNotFound if there is no such record yet.
 func (c *Client) GetRecordProof(ctx context.Context, index uint64) (*protocol.RecordProof, error) {
-	return callValidators(ctx, c.newReadPlan(), func(ctx context.Context, validator int) (*protocol.RecordProof, error) {
+	return readFinal(ctx, c, func(ctx context.Context, validator int) (*protocol.RecordProof, error) {
 		proof := new(protocol.RecordProof)
 		if err := c.callWire(ctx, validator, protocol.RouteRecordProof, &protocol.RecordRequest{Index: index}, proof); err != nil {
 			return nil, err
@@ -36,7 +28,7 @@ func (c *Client) GetRecordProof(ctx context.Context, index uint64) (*protocol.Re
 // FindRecordProof returns the verified proof of the final record that labelRecord,
 // the application's LabelRecord, maps to label. It fails with protocol.CodeNotFound if there is none.
 func (c *Client) FindRecordProof(ctx context.Context, label string, labelRecord func(record []byte) string) (*protocol.RecordProof, error) {
-	return callValidators(ctx, c.newReadPlan(), func(ctx context.Context, validator int) (*protocol.RecordProof, error) {
+	return readFinal(ctx, c, func(ctx context.Context, validator int) (*protocol.RecordProof, error) {
 		proof := new(protocol.RecordProof)
 		if err := c.callWire(ctx, validator, api.RouteFindRecord, &api.LabelRequest{Label: label}, proof); err != nil {
 			return nil, err
@@ -48,19 +40,10 @@ func (c *Client) FindRecordProof(ctx context.Context, label string, labelRecord 
 	})
 }
 
-// CountRecords returns the verified number of final records at one validator, which may lag behind the others.
+// CountRecords returns the number of records in the block of GetFinalHeader.
 func (c *Client) CountRecords(ctx context.Context) (uint64, error) {
-	count, err := callValidators(ctx, c.newReadPlan(), func(ctx context.Context, validator int) (uint64, error) {
-		var page api.RecordPage
-		if err := c.callWire(ctx, validator, api.RouteRecords, &protocol.RecordRequest{Index: wire.MaxUint}, &page); err != nil {
-			return 0, err
-		}
-		return page.Finality.Header.Records.Size, page.Finality.Verify(c.genesis, c.cache)
-	})
-	if protocol.HasCode(err, protocol.CodeNotFound) { // no block is final
-		return 0, nil
-	}
-	return count, err
+	header, err := c.GetFinalHeader(ctx)
+	return header.Records.Size, err
 }
 
 // GetRecordPage returns verified final records from firstIndex on, as the
@@ -99,7 +82,7 @@ func (c *Client) VisitRecords(ctx context.Context, firstIndex uint64, visit func
 }
 
 func (c *Client) fetchRecordPage(ctx context.Context, firstIndex uint64) ([]api.Record, error) {
-	return callValidators(ctx, c.newReadPlan(), func(ctx context.Context, validator int) ([]api.Record, error) {
+	return readFinal(ctx, c, func(ctx context.Context, validator int) ([]api.Record, error) {
 		return c.GetRecordPage(ctx, validator, firstIndex)
 	})
 }

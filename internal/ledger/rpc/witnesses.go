@@ -1,0 +1,108 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// A proof shows that a record is final, but nothing proves that a validator has no later one. So the
+// end of the ledger, and the absence of a record, count only from more than a third of the validators.
+
+// newWitnessError does not wrap cause, whose code may be one validator's protocol.CodeNotFound.
+func (c *Client) newWitnessError(answerCount int, cause error) error {
+	return fmt.Errorf("%d of %d validators answered; expected at least %d, since fewer may all be lagging: %s",
+		answerCount, len(c.validators), c.genesis.GetValidatorWitnessCount(), cause.Error())
+}
+
+// readFinal returns the first result that read has verified. It fails with
+// protocol.CodeNotFound only if more than a third of the validators answer so.
+func readFinal[T any](ctx context.Context, c *Client, read func(ctx context.Context, validator int) (T, error)) (T, error) {
+	type answer struct {
+		value T
+		err   error
+	}
+	var notFoundCount atomic.Int64
+	var failure atomic.Pointer[error]
+	plan := callPlan{validators: rand.Perm(len(c.validators)), fanout: 1, maxRefusals: len(c.validators)}
+	result, err := callValidators(ctx, plan, func(ctx context.Context, validator int) (answer, error) {
+		value, err := read(ctx, validator)
+		switch {
+		case err == nil:
+		case !protocol.HasCode(err, protocol.CodeNotFound):
+			failure.Store(&err)
+		case int(notFoundCount.Add(1)) >= c.genesis.GetValidatorWitnessCount():
+			return answer{err: err}, nil
+		}
+		return answer{value: value}, err
+	})
+	if err == nil {
+		return result.value, result.err
+	} else if cause := failure.Load(); cause != nil && ctx.Err() == nil {
+		err = c.newWitnessError(int(notFoundCount.Load()), *cause)
+	}
+	return result.value, err
+}
+
+// GetFinalHeader asks every validator and returns the highest block with a verified finality proof, or
+// the zero header if no block is final. It needs answers from more than a third of the validators,
+// and then waits hedgeDelay for the others.
+func (c *Client) GetFinalHeader(ctx context.Context) (highest protocol.Header, _ error) {
+	type answer struct {
+		header protocol.Header
+		err    error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan answer, len(c.validators))
+	for validator := range c.validators {
+		go func() {
+			header, err := c.fetchFinalHeader(ctx, validator)
+			answers <- answer{header, err}
+		}()
+	}
+	var failure error
+	var deadline <-chan time.Time
+	answerCount := 0
+	for range c.validators {
+		select {
+		case <-deadline:
+			return highest, nil
+		case next := <-answers:
+			if next.err != nil {
+				failure = next.err
+				continue
+			}
+			if next.header.Height > highest.Height {
+				highest = next.header
+			}
+			if answerCount++; answerCount == c.genesis.GetValidatorWitnessCount() {
+				deadline = time.After(hedgeDelay)
+			}
+		}
+	}
+	switch {
+	case deadline != nil:
+		return highest, nil
+	case ctx.Err() != nil:
+		return protocol.Header{}, ctx.Err()
+	}
+	return protocol.Header{}, c.newWitnessError(answerCount, failure)
+}
+
+func (c *Client) fetchFinalHeader(ctx context.Context, validator int) (protocol.Header, error) {
+	var page api.RecordPage
+	err := c.callWire(ctx, validator, api.RouteRecords, &protocol.RecordRequest{Index: wire.MaxUint}, &page)
+	if protocol.HasCode(err, protocol.CodeNotFound) { // no block is final
+		return protocol.Header{}, nil
+	} else if err != nil {
+		return protocol.Header{}, err
+	}
+	return page.Finality.Header, page.Finality.Verify(c.genesis, c.cache)
+}
