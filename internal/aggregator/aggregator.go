@@ -24,8 +24,6 @@ import (
 const (
 	signatureCacheCapacity = 1 << 16
 	tickInterval           = 20 * time.Millisecond
-	// maxBackgroundCalls bounds the submissions, gossip and probes in flight. The core repeats what is dropped.
-	maxBackgroundCalls = 1024
 )
 
 type aggregator struct {
@@ -41,15 +39,16 @@ type aggregator struct {
 	startTime time.Time
 
 	// ctx ends when the aggregator stops. stop ends it with the cause.
-	ctx             context.Context
-	stop            context.CancelCauseFunc
-	goroutines      sync.WaitGroup
-	backgroundSlots chan struct{}
+	ctx        context.Context
+	stop       context.CancelCauseFunc
+	goroutines sync.WaitGroup
+	callCounts sync.Map // of callClass to *atomic.Int64
 
 	ledgerView  wait.Value[*ledgerView]
 	progress    wait.Value[*progress]
 	lastVerdict atomic.Pointer[VerdictStatus]
 	status      atomic.Pointer[audit.Status]
+	probeKeys   probeKeys
 	bundleTrees bundleTreeCache
 	peerBudgets sync.Map // of protocol.PublicKey to *rate.Limiter
 
@@ -72,7 +71,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer func() { err = errors.Join(err, shell.Close()) }()
 	a := &aggregator{
 		config: config, node: shell, cache: protocol.NewSignatureCache(signatureCacheCapacity),
-		startTime: time.Now(), backgroundSlots: make(chan struct{}, maxBackgroundCalls),
+		startTime: time.Now(),
 	}
 	a.ctx, a.stop = context.WithCancelCause(ctx)
 	defer a.stop(nil)
@@ -115,7 +114,7 @@ func (a *aggregator) open() error {
 		return err
 	}
 	a.core, err = audit.New(audit.Config{
-		Genesis: a.node.Genesis, Identity: a.identity, Key: a.node.Key, Log: a.log, SummarizeEpoch: a.archive.summarizeEpoch,
+		Genesis: a.node.Genesis, Identity: a.identity, Key: a.node.Key, Log: a.log, SummarizeEpoch: a.archive.summarizeEpoch, ScanStored: a.database.scanCoreValues,
 	}, stored)
 	if err != nil {
 		return err
@@ -204,40 +203,4 @@ func (a *aggregator) step(use func(*audit.Core)) bool {
 func (a *aggregator) hasSavedLog() bool {
 	view := a.ledgerView.Load()
 	return view != nil && (a.log.Size() >= view.final.Progress.Saved.Size || view.final.ConvictionCount > 0)
-}
-
-func (a *aggregator) sendEffects(effects *audit.Effects) {
-	for _, transaction := range effects.Transactions {
-		a.startCall(func(ctx context.Context) error { return a.ledger.Submit(ctx, transaction) })
-	}
-	if !effects.Gossip.IsEmpty() {
-		a.sendGossip(&effects.Gossip, a.core.ListPeers())
-	}
-	for _, view := range effects.Probes {
-		a.startCall(func(ctx context.Context) error { return a.probeServer(ctx, view) })
-	}
-	for _, request := range effects.ProofRequests {
-		a.requestProof(request)
-	}
-	if effects.NeedsCommitment {
-		a.requestCommitment()
-	}
-}
-
-// startCall runs call in the background with a timeout, unless too many are running.
-func (a *aggregator) startCall(call func(context.Context) error) {
-	const timeout = 3 * time.Second
-	select {
-	case a.backgroundSlots <- struct{}{}:
-	default:
-		return
-	}
-	a.goroutines.Go(func() {
-		defer func() { <-a.backgroundSlots }()
-		ctx, cancel := context.WithTimeout(a.ctx, timeout)
-		defer cancel()
-		if err := call(ctx); err != nil {
-			a.node.Logger.Debug("background call failed", "error", err)
-		}
-	})
 }

@@ -77,13 +77,13 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		request  wire.Message
 		expected protocol.ErrorCode
 	}{
-		"client signature":   {protocol.RouteAttest, unsigned, protocol.CodeInvalid},
-		"other log":          {protocol.RouteAttest, otherLog, protocol.CodeInvalid},
-		"forged view":        {protocol.RouteAttest, c.newAttestation(1, forgedView), protocol.CodeInvalid},
-		"malformed":          {protocol.RouteAttest, &view, protocol.CodeInvalid},
-		"unrequested upload": {protocol.RouteReceipts, &protocol.ReceiptUpload{}, protocol.CodeNotFound},
-		"unsigned gossip":    {RouteGossip, &peerRequest{sender: c.clients[1].Endpoint().PublicKey, payload: wire.Encode(&audit.Gossip{})}, protocol.CodeForbidden},
-		"unknown bundle":     {protocol.RouteBundleProof, &protocol.BundleProofRequest{Epoch: 99}, protocol.CodeNotFound},
+		"client signature": {protocol.RouteAttest, unsigned, protocol.CodeInvalid},
+		"other log":        {protocol.RouteAttest, otherLog, protocol.CodeInvalid},
+		"forged view":      {protocol.RouteAttest, c.newAttestation(1, forgedView), protocol.CodeInvalid},
+		"malformed":        {protocol.RouteAttest, &view, protocol.CodeInvalid},
+		"forged receipt":   {protocol.RouteReceipts, &protocol.ReceiptUpload{Observations: []protocol.Observation{{Checkpoint: forgedView}, {}}}, protocol.CodeInvalid},
+		"unsigned gossip":  {RouteGossip, &peerRequest{sender: c.clients[1].Endpoint().PublicKey, payload: wire.Encode(&audit.Gossip{})}, protocol.CodeForbidden},
+		"unknown bundle":   {protocol.RouteBundleProof, &protocol.BundleProofRequest{Epoch: 99}, protocol.CodeNotFound},
 	} {
 		if err := c.callAggregator(0, test.route, test.request, emptyMessage); !protocol.HasCode(err, test.expected) {
 			t.Errorf("%s: error is %v; expected code %d", name, err, test.expected)

@@ -30,9 +30,22 @@ func openDatabase(path string, logger *slog.Logger) (*database, error) {
 	return &database{store}, nil
 }
 
+// listCoreValues returns the values that the core keeps in memory.
 func (d *database) listCoreValues() (values []audit.Write, err error) {
-	err = d.Scan(corePrefix, func(key string, value []byte) {
+	err = d.ScanFrom(corePrefix, corePrefix, func(key string, value []byte) bool {
+		if key = key[len(corePrefix):]; key < audit.FirstOverflowKey {
+			values = append(values, audit.Write{Key: key, Value: value})
+		}
+		return key < audit.FirstOverflowKey
+	})
+	return values, err
+}
+
+// scanCoreValues is audit.Config.ScanStored.
+func (d *database) scanCoreValues(prefix, start string, limit int) (values []audit.Write, err error) {
+	err = d.ScanFrom(corePrefix+prefix, corePrefix+start, func(key string, value []byte) bool {
 		values = append(values, audit.Write{Key: key[len(corePrefix):], Value: value})
+		return len(values) < limit
 	})
 	return values, err
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
@@ -70,14 +71,16 @@ type intake struct {
 	received         chan *submission
 	batchFilled      chan struct{} // signaled when received may hold fullBatchSize submissions
 	waiting, checked chan []*submission
-	receiptRequests  *receiptRequests
+	// attestedViews maps the hash of a recent attestation to its unmatched views. A miss costs only a second conviction for one cheat.
+	attestedViews *lru.Cache[protocol.Hash, []protocol.Checkpoint]
 }
 
 func newIntake(a *aggregator) *intake {
+	attestedViews, _ := lru.New[protocol.Hash, []protocol.Checkpoint](maxAttestedViews) // It fails only for a size below 1.
 	return &intake{
 		aggregator: a, received: make(chan *submission, maxQueuedAttestations), batchFilled: make(chan struct{}, 1),
-		receiptRequests: newReceiptRequests(),
-		waiting:         make(chan []*submission, maxQueuedAttestations), checked: make(chan []*submission, maxQueuedAttestations),
+		attestedViews: attestedViews,
+		waiting:       make(chan []*submission, maxQueuedAttestations), checked: make(chan []*submission, maxQueuedAttestations),
 	}
 }
 
@@ -326,7 +329,6 @@ func (i *intake) acknowledgeBatch(batch []*submission) {
 		byEpoch[submitted.epoch] = append(byEpoch[submitted.epoch], submitted)
 	}
 	var buffer []byte
-	isLagging := i.log.isLagging(time.Now())
 	for epoch, members := range byEpoch {
 		leaves := make([]protocol.Hash, len(members))
 		for index, submitted := range members {
@@ -336,7 +338,7 @@ func (i *intake) acknowledgeBatch(batch []*submission) {
 		acknowledgment := protocol.Acknowledgment{Epoch: epoch, Signature: i.node.Key.Sign(i.identity.AcknowledgmentStatement(epoch, tree.Root()))}
 		for index, submitted := range members {
 			acknowledgment.Statuses, acknowledgment.Path = submitted.statuses, protocol.BatchPath{Siblings: acknowledgment.Path.Siblings[:0]}
-			acknowledgment.RequestsReceipts = !submitted.isMatched() && i.receiptRequests.addRequest(submitted, isLagging)
+			acknowledgment.RequestsReceipts = i.requestReceipts(submitted)
 			acknowledgment.ConfigurationSequence = submitted.configurationSequence
 			tree.ExtendPath(&acknowledgment.Path, index)
 			buffer = wire.Append(buffer[:0], &acknowledgment)

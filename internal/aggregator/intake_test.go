@@ -2,7 +2,6 @@ package aggregator
 
 import (
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
@@ -48,25 +47,6 @@ func TestViewBeyondLogWaitsOnlyWithoutBacklog(t *testing.T) {
 	i.log.hasBacklog.Store(true)
 	if i.routeBatch([]*submission{submitted}); len(i.checked) != 1 || !slices.Equal(submitted.statuses, []protocol.ViewStatus{protocol.ViewUnknown}) {
 		t.Fatalf("with a backlog, %d batches are checked and the statuses are %v; expected 1 and [unknown]", len(i.checked), submitted.statuses)
-	}
-}
-
-func TestLaggingReplayRequestsTheReceiptsOfEachNewView(t *testing.T) {
-	requests := newReceiptRequests()
-	addRequest := func(number int, viewSize uint64) bool {
-		return requests.addRequest(&submission{
-			hash: protocol.HashKey(strconv.Itoa(number)), statuses: []protocol.ViewStatus{protocol.ViewUnknown},
-			attestation: protocol.Attestation{Views: []protocol.Checkpoint{{TreeHead: protocol.TreeHead{Size: viewSize}}}},
-		}, true)
-	}
-	const viewCount = 1000
-	for number := range 20 * viewCount {
-		if isRequested, expected := addRequest(number, uint64(number%viewCount)), number < viewCount; isRequested != expected {
-			t.Fatalf("attestation %d has a request: %t; expected %t", number, isRequested, expected)
-		}
-	}
-	if !addRequest(-1, viewCount) {
-		t.Error("the only attestation of a view has no request")
 	}
 }
 

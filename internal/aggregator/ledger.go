@@ -70,6 +70,7 @@ func (a *aggregator) applyUpdate(update *rpc.Update) (err error) {
 		a.node.SetNotReady(fmt.Sprintf("the ledger does not list the log of generation %d", a.config.Generation))
 		return nil
 	}
+	a.node.ReserveCapacity(view.final.Configurations...)
 	event := audit.LedgerUpdate{TipHeight: view.tipHeader.Height, FinalHeight: view.finalHeader.Height, Tip: view.tip, Final: view.final}
 	for _, block := range update.Blocks {
 		event.Transactions = append(event.Transactions, block.Transactions...)

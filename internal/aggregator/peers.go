@@ -79,7 +79,7 @@ func (a *aggregator) openPeerRequest(route string, request *peerRequest, message
 func (a *aggregator) sendGossip(gossip *audit.Gossip, peers []protocol.Endpoint) {
 	seal := sync.OnceValue(func() wire.Message { return SealPeerRequest(a.identity.ID, a.node.Key, RouteGossip, gossip) })
 	for _, peer := range peers {
-		a.startCall(func(ctx context.Context) error { return a.callNode(ctx, peer, RouteGossip, seal(), emptyMessage) })
+		a.startCall(callClass{RouteGossip, peer.URL}, func(ctx context.Context) error { return a.callNode(ctx, peer, RouteGossip, seal(), emptyMessage) })
 	}
 }
 

@@ -3,10 +3,40 @@ package aggregator
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/protocol"
 )
+
+// probeKeys holds keys of the directory from one random page of its records.
+type probeKeys struct {
+	mutex sync.Mutex
+	keys  []string
+}
+
+// takeProbeKey returns a random key of the directory, so that a server can refuse probes only by refusing new clients.
+func (a *aggregator) takeProbeKey() string {
+	// More keys of one page would let the server predict the next.
+	const keysPerPage = 16
+	a.probeKeys.mutex.Lock()
+	defer a.probeKeys.mutex.Unlock()
+	keys := a.probeKeys.keys
+	for _, after := range []protocol.Hash{protocol.GenerateHash(), {}} {
+		if len(keys) > 0 {
+			break
+		}
+		page, err := a.log.AnswerRecords(&protocol.RecordsRequest{After: after})
+		for err == nil && len(keys) < min(keysPerPage, (len(page.Records)+keysPerPage-1)/keysPerPage) {
+			keys = append(keys, page.Records[rand.IntN(len(page.Records))].Write.Key)
+		}
+	}
+	if len(keys) == 0 {
+		return protocol.RegistrationPrefix + a.identity.Directory
+	}
+	a.probeKeys.keys = keys[1:]
+	return keys[0]
+}
 
 // probeServer sends a read derived from view to a random server.
 func (a *aggregator) probeServer(ctx context.Context, view protocol.Checkpoint) error {
@@ -14,11 +44,7 @@ func (a *aggregator) probeServer(ctx context.Context, view protocol.Checkpoint) 
 	if ledger == nil {
 		return errNoLedger
 	}
-	key := protocol.RegistrationPrefix + a.identity.Directory
-	if recent := a.log.recentKey.Load(); recent != nil {
-		key = *recent
-	}
-	probe, servers := audit.NewProbe(view, protocol.GenerateHash(), key), ledger.listServers()
+	probe, servers := audit.NewProbe(view, protocol.GenerateHash(), a.takeProbeKey()), ledger.listServers()
 	var response protocol.ReadResponse
 	if err := a.callNode(ctx, servers[rand.IntN(len(servers))], protocol.RouteRead, &probe.Request, &response); err != nil {
 		return err
@@ -37,10 +63,11 @@ func (a *aggregator) requestProof(request audit.ProofRequest) {
 		if len(sources) == 0 {
 			continue
 		}
-		a.startCall(func(ctx context.Context) error {
+		source := sources[rand.IntN(len(sources))]
+		a.startCall(callClass{protocol.RouteProof, source.URL}, func(ctx context.Context) error {
 			var response protocol.ProofResponse
 			query := &protocol.ProofRequest{Size: request.Checkpoint.Size, Positions: request.Positions}
-			if err := a.callNode(ctx, sources[rand.IntN(len(sources))], protocol.RouteProof, query, &response); err != nil {
+			if err := a.callNode(ctx, source, protocol.RouteProof, query, &response); err != nil {
 				return err
 			}
 			if request.Checkpoint.Size > 0 {
@@ -55,7 +82,7 @@ func (a *aggregator) requestProof(request audit.ProofRequest) {
 // requestCommitment asks every server, so that no single node's fault makes the commitment missing.
 func (a *aggregator) requestCommitment() {
 	for _, server := range a.ledgerView.Load().listServers() {
-		a.startCall(func(ctx context.Context) error {
+		a.startCall(callClass{protocol.RouteCommitment, server.URL}, func(ctx context.Context) error {
 			var commitment protocol.Commitment
 			if err := a.callNode(ctx, server, protocol.RouteCommitment, emptyMessage, &commitment); err != nil {
 				return err

@@ -36,7 +36,7 @@ func (a *aggregator) registerRoutes() {
 	server := a.node.PublicServer
 	server.Handle(protocol.RouteAttest, maxAttestationBytes, a.intake.handleAttest)
 	server.Handle(protocol.RouteEpoch, 0, a.handleEpoch)
-	server.Handle(protocol.RouteReceipts, maxUploadBytes, handleWire(uploadBurst, a.intake.handleReceipts))
+	server.Handle(protocol.RouteReceipts, maxUploadBytes, handleWire(maxUploadCalls, a.intake.handleReceipts))
 	server.Handle(protocol.RouteProgress, maxQueryBytes, handleWire(maxProgressWaiters, a.handleProgress))
 	server.Handle(protocol.RouteBundleProof, maxQueryBytes, handleWire(maxPageCalls, a.handleBundleProof))
 	server.Handle(protocol.RouteEntries, maxQueryBytes, handleWire(maxPageCalls+protocol.MaxAggregatorGroups*protocol.MaxGroupSize, a.handleEntries))
@@ -57,9 +57,11 @@ func (a *aggregator) registerRoutes() {
 }
 
 // handleWire runs handle on at most maxCalls goroutines, with a decoded request.
+// Registered nodes have as many again, which anonymous callers cannot take.
 func handleWire[Request any, P wire.Pointer[Request]](maxCalls int, handle func(context.Context, P) (wire.Message, error)) transport.Handler {
-	slots := make(chan struct{}, maxCalls)
+	slotsByClass := map[bool]chan struct{}{false: make(chan struct{}, maxCalls), true: make(chan struct{}, maxCalls)}
 	return transport.Blocking(func(ctx context.Context, encoded []byte) ([]byte, error) {
+		slots := slotsByClass[transport.IsFromRegisteredNode(ctx)]
 		select {
 		case slots <- struct{}{}:
 			defer func() { <-slots }()

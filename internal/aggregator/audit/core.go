@@ -25,8 +25,10 @@ type LogStatus struct {
 	ValuesSize uint64
 	// FirstHashSize is the least size that HeadAt answers. It decreases as missing hashes arrive.
 	FirstHashSize uint64
-	// IsLagging says that this node, not the server, limits the transfer of entries or values.
+	// IsLagging says that this node, not the server, limits the replay.
 	IsLagging bool
+	// IsFetchingValues says that the values beyond ValuesSize are arriving.
+	IsFetchingValues bool
 }
 
 // Log is the replayed log. It only grows, possibly during a call to the core.
@@ -87,7 +89,8 @@ type Core struct {
 
 	// Durable state.
 	header   header
-	views    []*view // ascending by size, then by root
+	views    []*view    // ascending by size, then by root
+	segments []*segment // ascending by epoch
 	bundles  []*protocol.Bundle
 	evidence []*pendingEvidence
 
@@ -96,10 +99,13 @@ type Core struct {
 	tip, final             *contract.LogState
 	tipHeight, finalHeight uint64
 
-	isRecovered bool
-	// peerHeaders holds the acknowledgment epoch and final sequence in each peer's latest complete summary.
-	peerHeaders map[protocol.PublicKey]header
-	receipts    receiptIndex
+	isRecovered   bool
+	recoveryGroup protocol.AggregatorGroup
+	peerAnswers   map[protocol.PublicKey]peerAnswer
+	// unwrittenViews holds, by size, the overflowed views that are still in effects.
+	unwrittenViews map[uint64]view
+	scan           receiptScan
+	receipts       receiptIndex
 	// adoptedEvidenceCount counts the evidence from adopted views in the acknowledgment epoch.
 	adoptedEvidenceCount int
 	nextProbeRoundMillis uint64
@@ -112,11 +118,13 @@ type Core struct {
 	err            error
 }
 
-// New returns a recovering core. stored is the result of all earlier Effects.Writes, in key order.
+// New returns a recovering core. stored is the result of all earlier Effects.Writes,
+// in key order. It may end before FirstOverflowKey.
 func New(config Config, stored []Write) (*Core, error) {
 	c := &Core{
 		config: config, limits: config.Limits.WithDefaults(), parameters: config.Genesis.Ledger, ledgerID: config.Genesis.ID(), self: config.Key.Public(),
-		log: config.Log.GetStatus(), peerHeaders: map[protocol.PublicKey]header{},
+		log: config.Log.GetStatus(), peerAnswers: map[protocol.PublicKey]peerAnswer{}, unwrittenViews: map[uint64]view{},
+		deadline: deadline{closedHeights: map[uint64]uint64{}},
 	}
 	c.reconciler = poster.NewReconciler(c.ledgerID, config.Identity.ID, config.Key)
 	if err := c.restore(stored); err != nil {
@@ -129,6 +137,8 @@ func New(config Config, stored []Write) (*Core, error) {
 func (c *Core) Tick(nowMillis uint64) {
 	c.nowMillis = nowMillis
 	c.refreshLog()
+	c.scanStoredReceipts()
+	c.drainOverflow()
 	c.examinePendingReceipts()
 	c.addConflictEvidence()
 	c.scheduleProbes()
@@ -147,7 +157,12 @@ func (c *Core) TakeEffects() (Effects, error) {
 	}
 	effects := c.effects
 	c.effects = Effects{}
+	clear(c.unwrittenViews)
 	return effects, nil
+}
+
+func (c *Core) getEpochMillis() uint64 {
+	return c.parameters.EpochBlocks * c.parameters.BlockIntervalMillis
 }
 
 // checkLogError reports whether err is nil, and records it unless it only says that data is absent.
@@ -166,24 +181,26 @@ func isAbsent(err error) bool {
 type Status struct {
 	IsRecovered         bool   `json:"recovered"`
 	AcknowledgmentEpoch uint64 `json:"acknowledgment_epoch"`
-	// OpenViewCount counts unknown and conflicting views.
+	// OpenViewCount counts unknown and conflicting views in memory.
 	OpenViewCount int `json:"open_views"`
-	// HasLostViews says that the view limit was exceeded, so this node reports ok no more.
-	HasLostViews  bool   `json:"lost_views"`
-	BundleCount   int    `json:"pending_bundles"`
-	EvidenceCount int    `json:"pending_evidence"`
-	RepostedCount uint64 `json:"reposted_transactions"`
-	// Overdue is what the server owes for the first undecided epoch, or 0.
+	// OverflowEpochCount counts the epochs that have further open views on disk.
+	OverflowEpochCount int    `json:"overflow_epochs"`
+	BundleCount        int    `json:"pending_bundles"`
+	EvidenceCount      int    `json:"pending_evidence"`
+	RepostedCount      uint64 `json:"reposted_transactions"`
+	// Overdue is the reason of the current overdue report for the first undecided epoch, or 0.
 	Overdue protocol.Reason `json:"overdue,omitempty"`
 	// IsLogBehind says that the next view beyond the log has been unknown for 250 ms.
 	IsLogBehind bool `json:"log_behind"`
+	// HasReceiptBudget says that AddReceipts accepts receipts that contradict nothing yet.
+	HasReceiptBudget bool `json:"-"`
 }
 
 // GetStatus returns the current status.
 func (c *Core) GetStatus() Status {
 	status := Status{
-		IsRecovered: c.isRecovered, AcknowledgmentEpoch: c.header.epoch, OpenViewCount: len(c.views), HasLostViews: c.header.hasLostViews,
-		BundleCount: len(c.bundles), EvidenceCount: len(c.evidence), RepostedCount: c.reconciler.RepostedCount,
+		IsRecovered: c.isRecovered, AcknowledgmentEpoch: c.header.epoch, OpenViewCount: len(c.views), OverflowEpochCount: len(c.segments),
+		BundleCount: len(c.bundles), EvidenceCount: len(c.evidence), RepostedCount: c.reconciler.RepostedCount, HasReceiptBudget: c.hasReceiptBudget(),
 	}
 	if next := c.searchViews(c.log.Size + 1); next < len(c.views) {
 		status.IsLogBehind = c.nowMillis >= c.views[next].addedMillis+probeDelayMillis/2

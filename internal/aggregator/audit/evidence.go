@@ -69,7 +69,10 @@ func (c *Core) addViewEvidence(added ViewEvidence, isOwn bool) bool {
 	if !isKnown && (len(wire.Encode(&added.Evidence)) > maxEvidenceBytes || c.config.Identity.VerifyEvidence(&added.Evidence) != nil) {
 		return false
 	}
-	if !isKnown && len(c.evidence) < c.limits.PendingEvidence {
+	if !isKnown {
+		if served, _ := added.Evidence.Observations(); !c.hasEvidenceCapacity(served != nil) {
+			return true
+		}
 		entry := &pendingEvidence{ViewEvidence: added, id: id, epoch: c.header.epoch}
 		if isOwn {
 			c.effects.Gossip.Evidence = append(c.effects.Gossip.Evidence, added)
@@ -80,11 +83,22 @@ func (c *Core) addViewEvidence(added ViewEvidence, isOwn bool) bool {
 		c.putValue(makeEvidenceKey(entry), entry)
 	}
 	for _, checkpoint := range added.Views {
-		if held, _ := c.openView(checkpoint, c.header.epoch, c.getAttestedLimit()); held != nil {
+		if held, _ := c.openView(checkpoint, c.header.epoch); held != nil {
 			c.markHasEvidence(held)
 		}
 	}
 	return true
+}
+
+func (c *Core) hasEvidenceCapacity(namesKey bool) bool {
+	return len(c.evidence) < c.limits.PendingEvidence && (namesKey || 2*len(c.evidence) < c.limits.PendingEvidence)
+}
+
+// addEquivocation adds the evidence without receipts that smaller is not a prefix of larger, a checkpoint of the log.
+func (c *Core) addEquivocation(smaller, larger protocol.Checkpoint, views ...protocol.Checkpoint) {
+	if evidence := c.buildEquivocation(smaller, larger); evidence != nil {
+		c.AddEvidence(&protocol.Evidence{Equivocation: evidence}, views...)
+	}
 }
 
 func (c *Core) markHasEvidence(held *view) {
@@ -110,7 +124,7 @@ func (c *Core) buildEquivocation(smaller, larger protocol.Checkpoint) *protocol.
 // addConflictEvidence builds evidence without receipts for each conflict that no receipt has explained in time.
 func (c *Core) addConflictEvidence() {
 	for _, held := range c.views[:c.searchViews(c.log.Size+1)] {
-		if !held.isConflicting || held.hasEvidence || len(c.evidence) == c.limits.PendingEvidence {
+		if !held.isConflicting || held.hasEvidence || !c.hasEvidenceCapacity(false) {
 			continue
 		}
 		dueMillis := held.addedMillis + receiptTimeoutMillis
@@ -123,9 +137,7 @@ func (c *Core) addConflictEvidence() {
 		if c.nowMillis < dueMillis || !c.reserveEvidence(held) {
 			continue
 		}
-		if evidence := c.buildEquivocation(held.Checkpoint, c.log.Checkpoint); evidence != nil {
-			c.AddEvidence(&protocol.Evidence{Equivocation: evidence}, held.Checkpoint)
-		}
+		c.addEquivocation(held.Checkpoint, c.log.Checkpoint, held.Checkpoint)
 	}
 }
 
@@ -150,19 +162,24 @@ func (c *Core) addEqualSizeEvidence(opened *view) {
 	}
 }
 
+// isExpired reports whether what was stored in epoch has outlived a final conviction.
+func (c *Core) isExpired(epoch uint64) bool {
+	return c.final != nil && c.final.ConvictionCount > 0 && epoch+convictedRetentionEpochs < c.header.epoch
+}
+
 // forgetAfterConviction drops the evidence that is final, and old state that can no longer change a verdict.
 func (c *Core) forgetAfterConviction() {
 	if c.final.ConvictionCount == 0 {
 		return
 	}
 	c.evidence = slices.DeleteFunc(c.evidence, func(held *pendingEvidence) bool {
-		isDone := c.final.HasConviction(held.id) || held.epoch+convictedRetentionEpochs < c.header.epoch
+		isDone := c.final.HasConviction(held.id) || c.isExpired(held.epoch)
 		if isDone {
 			c.deleteValue(makeEvidenceKey(held))
 		}
 		return isDone
 	})
-	retentionMillis := convictedRetentionEpochs * c.parameters.EpochBlocks * c.parameters.BlockIntervalMillis
+	retentionMillis := convictedRetentionEpochs * c.getEpochMillis()
 	c.removeViews(len(c.views), func(held *view) bool { return c.nowMillis > held.addedMillis+retentionMillis })
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
@@ -38,7 +39,7 @@ type cluster struct {
 	genesis  *protocol.Genesis
 	identity *protocol.Log
 	contract *contract.Contract
-	maxViews int
+	limits   audit.Limits
 	server   *protocoltest.Log
 	members  []*member
 
@@ -50,12 +51,16 @@ type cluster struct {
 	// isPostingStopped stops the server's transactions, and isCommitmentHidden its answers too.
 	isPostingStopped, isCommitmentHidden bool
 	isLedgerRefusing                     bool
+	// isCensored, if set, selects transactions that no block includes.
+	isCensored func(*protocol.Transaction) bool
 }
 
-func newCluster(t *testing.T, maxViews int) *cluster {
+// newCluster bounds the views, receipts and evidence in memory by limit, or by the defaults if it is 0.
+func newCluster(t *testing.T, limit int) *cluster {
 	t.Parallel()
 	genesis, cache := protocoltest.NewGenesis(1), protocol.NewSignatureCache(1024)
-	c := &cluster{T: t, genesis: genesis, contract: contract.New(genesis, cache), server: protocoltest.NewLog(), maxViews: maxViews}
+	c := &cluster{T: t, genesis: genesis, contract: contract.New(genesis, cache), server: protocoltest.NewLog()}
+	c.limits = audit.Limits{Views: limit, OverflowSegments: limit, OverflowBatch: limit, PendingObservations: limit, ObservationsPerSecond: limit, PendingEvidence: limit, SummaryViews: limit, ProofPositions: limit}
 	c.identity, c.blocks = protocol.NewLog(genesis.Log.Descriptor, cache), []block{{state: c.contract.GetGenesisState()}}
 	writeKey(c.server, "key", "first")
 	writeKey(c.server, "other", "first")
@@ -85,14 +90,20 @@ func (c *cluster) addMember() *member {
 	return added
 }
 
-func (c *cluster) startMember(m *member) {
-	var stored []audit.Write
+func (m *member) scanStored(prefix, start string, limit int) (stored []audit.Write, _ error) {
 	for _, key := range slices.Sorted(maps.Keys(m.disk)) {
-		stored = append(stored, audit.Write{Key: key, Value: m.disk[key]})
+		if strings.HasPrefix(key, prefix) && key >= start && len(stored) < limit {
+			stored = append(stored, audit.Write{Key: key, Value: m.disk[key]})
+		}
 	}
-	var err error
+	return stored, nil
+}
+
+func (c *cluster) startMember(m *member) {
+	stored, err := m.scanStored("", "", len(m.disk))
+	c.requireNoError(err)
 	m.core, err = audit.New(audit.Config{
-		Genesis: c.genesis, Identity: c.identity, Key: m.key, Log: m.log, Limits: audit.Limits{Views: c.maxViews},
+		Genesis: c.genesis, Identity: c.identity, Key: m.key, Log: m.log, Limits: c.limits, ScanStored: m.scanStored,
 		SummarizeEpoch: func(epoch uint64) protocol.BundleSummary { return protocol.BundleSummary{Epoch: epoch} },
 	}, stored)
 	c.requireNoError(err)
@@ -156,7 +167,9 @@ func (c *cluster) postProofs(log *protocoltest.Log) {
 func (c *cluster) appendBlock() (included [][]byte) {
 	execution := c.contract.BeginBlock(c.blocks[c.getHeight()].state, c.getHeight()+1)
 	for _, transaction := range c.mempool {
-		if !c.isLedgerRefusing && execution.Apply(transaction) == nil {
+		var decoded protocol.Transaction
+		c.requireNoError(wire.Decode(transaction, &decoded))
+		if !c.isLedgerRefusing && (c.isCensored == nil || !c.isCensored(&decoded)) && execution.Apply(transaction) == nil {
 			included = append(included, transaction)
 		}
 	}
@@ -229,7 +242,7 @@ func (c *cluster) uploadReceipts(observations []protocol.Observation, indexes ..
 	for _, index := range indexes {
 		receipts := &audit.Receipts{ReceiptUpload: protocol.ReceiptUpload{AttestationHash: view.Root, Observations: slices.Clone(observations)}, Views: []protocol.Checkpoint{view}}
 		c.requireNoError(receipts.Verify(c.identity))
-		c.members[index].core.AddReceipts(receipts)
+		c.requireNoError(c.members[index].core.AddReceipts(receipts))
 		c.applyEffects(c.members[index])
 	}
 }

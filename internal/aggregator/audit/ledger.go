@@ -35,7 +35,7 @@ func (c *Core) UpdateLedger(update LedgerUpdate) {
 	// An ok report names a commitment, so it covers the resolved views and the earlier commitments.
 	for _, opened := range slices.Concat(c.final.Views, c.tip.Views) {
 		if !opened.Resolved {
-			_ = c.requireView(opened.Checkpoint, min(opened.Epoch, c.header.epoch)) // requireView records a refusal.
+			c.adoptView(opened.Checkpoint, min(opened.Epoch, c.header.epoch))
 		}
 	}
 	if latest := c.tip.LatestCommitment(); latest.Size > 0 {
@@ -43,6 +43,7 @@ func (c *Core) UpdateLedger(update LedgerUpdate) {
 	}
 	c.forgetAfterConviction()
 	c.forgetBundles()
+	c.recordClosedEpochs()
 	c.advanceEpoch()
 	c.needsReconcile = true
 }
@@ -73,11 +74,8 @@ func (c *Core) adoptTransaction(data []byte, epoch uint64) {
 		c.addViewEvidence(received, false)
 	}
 	for _, checkpoint := range checkpoints {
-		if checkpoint == nil {
-			continue
-		}
-		// UpdateLedger requires the views that stay unresolved. No real block has an invalid one.
-		if _, err := c.openView(*checkpoint, epoch, c.getAdoptedLimit()); protocol.HasCode(err, protocol.CodeInvalid) {
+		// No real block has an invalid view.
+		if checkpoint != nil && !c.adoptView(*checkpoint, epoch) {
 			return
 		}
 	}
@@ -98,6 +96,9 @@ func (c *Core) advanceEpoch() {
 	}
 	if epoch > c.header.epoch {
 		c.signBundle(c.header.epoch)
+		if c.header.epoch > 0 {
+			c.deadline.downtimeBlocks = max(c.deadline.downtimeBlocks, (epoch-c.header.epoch-1)*c.parameters.EpochBlocks)
+		}
 		c.header.epoch, c.adoptedEvidenceCount = epoch, 0
 		c.putHeader()
 	}
@@ -131,13 +132,13 @@ func (c *Core) findBundle(epoch uint64) *protocol.Bundle {
 func (c *Core) signBundle(epoch uint64) {
 	c.refreshLog()
 	bundle := &protocol.Bundle{BundleSummary: c.config.SummarizeEpoch(epoch)}
-	bundle.Unknown = c.findLargestView(func(held *view) bool {
+	bundle.Unknown = c.includeOverflow(c.findLargestView(func(held *view) bool {
 		// A cross-check of a view with evidence would record a second conviction for one cheat.
 		return held.epoch <= epoch && (!held.hasEvidence || c.tip.ConvictionCount == 0)
-	})
+	}), epoch)
 	if c.log.Checkpoint.Size > 0 {
 		bundle.Folded = new(c.log.Checkpoint)
-		_ = c.requireView(c.log.Checkpoint, epoch) // requireView records a refusal.
+		c.adoptView(c.log.Checkpoint, epoch)
 	}
 	c.bundles, c.needsReconcile = append(c.bundles, bundle), true
 	c.putValue(makeBundleKey(bundle), bundle)

@@ -44,7 +44,7 @@ func (l Limits) WithDefaults() Limits {
 	return Limits{
 		Views:                   cmp.Or(l.Views, 1<<14),
 		OverflowSegments:        cmp.Or(l.OverflowSegments, 2*contract.MaxPendingEpochs),
-		OverflowBatch:           cmp.Or(l.OverflowBatch, 2048),
+		OverflowBatch:           cmp.Or(l.OverflowBatch, 256),
 		PendingObservations:     cmp.Or(l.PendingObservations, 1<<14), // about 40 MiB
 		ObservationsPerSecond:   cmp.Or(l.ObservationsPerSecond, 1024),
 		PendingEvidence:         cmp.Or(l.PendingEvidence, maxPendingEvidence),

@@ -1,6 +1,8 @@
 package audit_test
 
 import (
+	"cmp"
+
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -13,6 +15,8 @@ type memoryLog struct {
 	status  audit.LogStatus
 	// baseSize is the size below which hashes count as pruned.
 	baseSize uint64
+	// valuesSize, unless it is 0, is the size beyond which values are missing.
+	valuesSize uint64
 }
 
 func (l *memoryLog) replayFrom(server *protocoltest.Log) {
@@ -22,7 +26,11 @@ func (l *memoryLog) replayFrom(server *protocoltest.Log) {
 	}
 }
 
-func (l *memoryLog) GetStatus() audit.LogStatus { return l.status }
+func (l *memoryLog) GetStatus() audit.LogStatus {
+	status := l.status
+	status.FirstHashSize, status.ValuesSize = l.baseSize, cmp.Or(l.valuesSize, status.Size)
+	return status
+}
 
 func (l *memoryLog) HeadAt(size uint64) (protocol.TreeHead, error) {
 	switch {

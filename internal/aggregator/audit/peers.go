@@ -34,7 +34,9 @@ type Summary struct {
 	FinalSequence uint64
 	// IsComplete says that Views stand for every view that the sender holds.
 	IsComplete bool
-	// Views are the checkpoint of the sender's log and its open views.
+	// OverflowEpoch, if set, limits IsComplete to the views of earlier epochs.
+	OverflowEpoch *uint64
+	// Views are the checkpoint of the sender's log, its views in memory, and the largest of each epoch on disk.
 	Views []protocol.Checkpoint
 	// Evidence has the sender's oldest evidence that is not final.
 	Evidence []ViewEvidence
@@ -45,9 +47,38 @@ func (s *Summary) Code(c *wire.Codec) {
 	c.Version(protocol.FormatVersion)
 	c.Uint(&s.AcknowledgmentEpoch)
 	c.Uint(&s.FinalSequence)
-	c.Bool(&s.IsComplete)
+	s.codeCompleteness(c)
 	wire.List(c, &s.Views, maxMessageViews)
 	wire.List(c, &s.Evidence, 1)
+}
+
+func (s *Summary) codeCompleteness(c *wire.Codec) {
+	const partial, complete, completeBeforeEpoch = 0, 1, 2
+	completeness := partial
+	if s.IsComplete {
+		if completeness = complete; s.OverflowEpoch != nil {
+			completeness = completeBeforeEpoch
+		}
+	}
+	if completeness = c.Count(completeness, completeBeforeEpoch); c.Decoding() {
+		if s.IsComplete, s.OverflowEpoch = completeness != partial, nil; completeness == completeBeforeEpoch {
+			s.OverflowEpoch = new(uint64)
+		}
+	}
+	if completeness == completeBeforeEpoch {
+		c.Uint(s.OverflowEpoch)
+	}
+}
+
+// peerAnswer describes a peer's latest complete summary.
+type peerAnswer struct {
+	header
+	overflowEpoch *uint64
+}
+
+// covers reports whether the summary had all views through epoch.
+func (a peerAnswer) covers(epoch uint64) bool {
+	return a.overflowEpoch == nil || epoch < *a.overflowEpoch
 }
 
 // ReceiveGossip adopts a peer's gossip, whose Receipts have passed Verify.
@@ -58,23 +89,27 @@ func (c *Core) ReceiveGossip(gossip *Gossip) {
 		}
 	}
 	for _, checkpoint := range gossip.Views {
-		if _, err := c.openView(checkpoint, c.header.epoch, c.getAdoptedLimit()); err != nil {
+		if !c.adoptView(checkpoint, c.header.epoch) {
 			break
 		}
 	}
 	for index := range gossip.Receipts {
-		c.addReceipts(&gossip.Receipts[index])
+		_, _ = c.addReceipts(&gossip.Receipts[index]) // The sender keeps them.
 	}
 }
 
 // Summarize answers a peer, also during recovery. needsAll is the peer's NeedsCompleteSummary.
 func (c *Core) Summarize(needsAll bool) *Summary {
-	summary := &Summary{AcknowledgmentEpoch: c.header.epoch, FinalSequence: c.header.finalSequence, IsComplete: !c.header.hasLostViews}
+	summary := &Summary{AcknowledgmentEpoch: c.header.epoch, FinalSequence: c.header.finalSequence, IsComplete: true}
 	if checkpoint := c.config.Log.GetStatus().Checkpoint; checkpoint.Size > 0 {
 		summary.Views = append(summary.Views, checkpoint)
 	}
+	for _, held := range slices.Backward(c.segments) {
+		summary.Views, summary.OverflowEpoch = append(summary.Views, held.largest), new(held.epoch)
+	}
+	briefCount := len(summary.Views) + c.limits.SummaryViews
 	for _, held := range slices.Backward(c.views) {
-		if !needsAll && len(summary.Views) == c.limits.SummaryViews {
+		if !needsAll && len(summary.Views) == briefCount {
 			summary.IsComplete = false
 			break
 		}
@@ -91,8 +126,8 @@ func (c *Core) Summarize(needsAll bool) *Summary {
 
 // NeedsCompleteSummary reports whether recovery or a handover still waits for peer.
 func (c *Core) NeedsCompleteSummary(peer protocol.PublicKey) bool {
-	answer, hasAnswered := c.peerHeaders[peer]
-	if !hasAnswered || c.tip == nil {
+	answer, hasAnswered := c.peerAnswers[peer]
+	if !hasAnswered || c.tip == nil || (!answer.covers(c.tip.NextEpoch) && !c.hasPeerViews(c.tip.NextEpoch)) {
 		return true
 	}
 	return slices.ContainsFunc(c.tip.Configurations, func(configuration protocol.LogConfiguration) bool {
@@ -109,12 +144,11 @@ func (c *Core) ReceiveSummary(peer protocol.PublicKey, summary *Summary) {
 	c.ReceiveGossip(&Gossip{Evidence: summary.Evidence})
 	for _, checkpoint := range summary.Views {
 		// This node may have acknowledged the view in any epoch, so it applies to all.
-		// Without capacity the summary does not count, and is requested again.
-		if _, err := c.openView(checkpoint, 0, c.getAttestedLimit()+c.getAdoptedLimit()); c.isRefusal(err) {
+		if !c.adoptView(checkpoint, 0) {
 			return
 		}
 	}
-	c.peerHeaders[peer], c.needsReconcile = header{epoch: summary.AcknowledgmentEpoch, finalSequence: summary.FinalSequence}, true
+	c.peerAnswers[peer], c.needsReconcile = peerAnswer{header{epoch: summary.AcknowledgmentEpoch, finalSequence: summary.FinalSequence}, summary.OverflowEpoch}, true
 	c.advanceEpoch()
 }
 
@@ -147,38 +181,52 @@ func (h header) hasReached(configuration *protocol.LogConfiguration) bool {
 	return h.epoch >= configuration.FirstEpoch && h.finalSequence >= configuration.Sequence
 }
 
-// hasQuorum reports whether a quorum of group, this node included, has shown all its views after it reached successor, if that is set.
-func (c *Core) hasQuorum(group protocol.AggregatorGroup, successor *protocol.LogConfiguration) bool {
+// hasQuorum reports whether a quorum of group, this node included, has sent a complete summary that satisfies matches.
+func (c *Core) hasQuorum(group protocol.AggregatorGroup, matches func(peerAnswer) bool) bool {
 	answerCount := 0
 	for _, member := range group {
-		answer, hasAnswered := c.peerHeaders[member.PublicKey]
+		answer, hasAnswered := c.peerAnswers[member.PublicKey]
 		if member.PublicKey == c.self {
-			answer, hasAnswered = c.header, true
+			answer, hasAnswered = peerAnswer{header: c.header}, true
 		}
-		if hasAnswered && (successor == nil || answer.hasReached(successor)) {
+		if hasAnswered && (matches == nil || matches(answer)) {
 			answerCount++
 		}
 	}
 	return answerCount >= group.Quorum()
 }
 
+// findOwnGroup returns the group from which this node recovers, or nil.
+func (c *Core) findOwnGroup() protocol.AggregatorGroup {
+	// A replaced aggregator recovers too, because the handover counts only answers from after its last epoch.
+	for _, configuration := range slices.Concat(c.final.Configurations, c.listConfigurations()) {
+		if groupIndex, _, found := configuration.FindAggregator(c.self); found {
+			return configuration.AggregatorGroups[groupIndex]
+		}
+	}
+	return nil
+}
+
 // findRecoveredEpoch returns the highest acknowledgment epoch among the peers,
 // once a quorum of this node's group has answered.
 func (c *Core) findRecoveredEpoch() (epoch uint64, hasQuorum bool) {
-	// A replaced aggregator recovers too, because the handover counts only answers from after its last epoch.
-	for _, configuration := range slices.Concat(c.final.Configurations, c.listConfigurations()) {
-		groupIndex, _, found := configuration.FindAggregator(c.self)
-		if !found {
-			continue
-		}
-		group := configuration.AggregatorGroups[groupIndex]
-		for _, member := range group {
-			epoch = max(epoch, c.peerHeaders[member.PublicKey].epoch)
-		}
-		// A fork is shallower than k, so no honest peer is further ahead, unless it is new and waits for its first epoch.
-		return min(epoch, c.parameters.OpenEpochAt(c.tipHeight+c.parameters.ConfirmationDepth)), c.hasQuorum(group, nil)
+	group := c.findOwnGroup()
+	if c.recoveryGroup = group; group == nil {
+		return 0, false
 	}
-	return 0, false
+	for _, member := range group {
+		epoch = max(epoch, c.peerAnswers[member.PublicKey].epoch)
+	}
+	// A fork is shallower than k, so no honest peer is further ahead, unless it is new and waits for its first epoch.
+	return min(epoch, c.parameters.OpenEpochAt(c.tipHeight+c.parameters.ConfirmationDepth)), c.hasQuorum(group, nil)
+}
+
+// hasPeerViews reports whether recovery and every handover have brought all views through epoch.
+// A peer's overflowed views arrive as its log's checkpoint, once that contains them.
+func (c *Core) hasPeerViews(epoch uint64) bool {
+	// After a replacement, the handover stands for the recovery, and the old group may be gone.
+	isReplaced := !slices.EqualFunc(c.recoveryGroup, c.findOwnGroup(), func(left, right protocol.Endpoint) bool { return left.PublicKey == right.PublicKey })
+	return c.isRecovered && c.hasHandover(epoch) && (isReplaced || c.hasQuorum(c.recoveryGroup, func(answer peerAnswer) bool { return answer.covers(epoch) }))
 }
 
 // hasHandover reports whether this node has the views that the aggregators before those of epoch acknowledged.
@@ -187,7 +235,7 @@ func (c *Core) hasHandover(epoch uint64) bool {
 	configurations := c.listConfigurations()
 	for index := 1; index < len(configurations) && configurations[index].FirstEpoch <= epoch; index++ {
 		for _, group := range configurations[index-1].AggregatorGroups {
-			if !c.hasQuorum(group, &configurations[index]) {
+			if !c.hasQuorum(group, func(answer peerAnswer) bool { return answer.hasReached(&configurations[index]) && answer.covers(epoch) }) {
 				return false
 			}
 		}

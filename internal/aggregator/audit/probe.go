@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tallyrod/tallyrod/protocol"
@@ -52,29 +53,39 @@ func (c *Core) scheduleProbes() {
 		return
 	}
 	c.nextProbeRoundMillis = c.nowMillis + probeRoundMillis
-	below, beyond := ProofRequest{Checkpoint: c.log.Checkpoint}, ProofRequest{}
-	for _, held := range slices.Backward(c.views) {
-		if held.hasEvidence || held.isConflicting || c.nowMillis < held.nextProbeMillis {
-			continue
+	var beyond ProofRequest
+	for _, held := range slices.Backward(c.views[c.searchViews(c.log.Size+1):]) {
+		// A lagging replay is known to reach only the views within its own checkpoint.
+		if len(beyond.Positions) == c.limits.ProbesPerRound || (c.log.IsLagging && held.Size <= c.log.Checkpoint.Size) {
+			break
 		}
-		switch isBelow := held.Size <= c.log.Size; {
-		case isBelow && len(below.Positions) < c.limits.ProofPositions:
-			below.Positions = append(below.Positions, held.Size)
-		case !isBelow && !c.log.IsLagging && len(beyond.Positions) < c.limits.ProbesPerRound && c.nowMillis >= held.addedMillis+probeDelayMillis:
-			beyond.Positions = append(beyond.Positions, held.Size)
+		if !held.hasEvidence && c.nowMillis >= max(held.nextProbeMillis, held.addedMillis+probeDelayMillis) {
+			beyond.Positions, held.nextProbeMillis = append(beyond.Positions, held.Size), c.nowMillis+probeIntervalMillis
 			c.effects.Probes = append(c.effects.Probes, held.Checkpoint)
-		default:
-			continue
 		}
-		held.nextProbeMillis = c.nowMillis + probeIntervalMillis
 	}
 	if len(beyond.Positions) > 0 {
 		beyond.Positions = append(beyond.Positions, c.log.Checkpoint.Size)
 		c.effects.ProofRequests = append(c.effects.ProofRequests, beyond)
 	}
-	if len(below.Positions) > 0 {
-		c.effects.ProofRequests = append(c.effects.ProofRequests, below)
+	c.requestProofsBelowHashes()
+}
+
+// requestProofsBelowHashes takes the views of the earliest epoch first, so that new ones cannot delay its verdict.
+func (c *Core) requestProofsBelowHashes() {
+	due := slices.DeleteFunc(slices.Clone(c.views[:c.searchViews(c.log.Size+1)]), func(held *view) bool {
+		return held.hasEvidence || held.isConflicting || c.nowMillis < held.nextProbeMillis
+	})
+	if len(due) == 0 {
+		return
 	}
+	slices.SortStableFunc(due, func(left, right *view) int { return cmp.Compare(left.epoch, right.epoch) })
+	request := ProofRequest{Checkpoint: c.log.Checkpoint}
+	for _, held := range due[:min(len(due), c.limits.ProofPositions)] {
+		request.Positions, held.nextProbeMillis = append(request.Positions, held.Size), c.nowMillis+probeIntervalMillis
+		held.proofRequestCount++
+	}
+	c.effects.ProofRequests = append(c.effects.ProofRequests, request)
 }
 
 // AddProof compares the log's checkpoint and the open views with an unverified

@@ -28,6 +28,28 @@ func (r *Receipts) Code(c *wire.Codec) {
 	wire.List(c, &r.Views, protocol.MaxViews)
 }
 
+// ListViewsNeedingReceipts returns the views for which a client is asked to upload its receipts.
+// No budget applies, because the server could use it up before its victim attests.
+func ListViewsNeedingReceipts(views []protocol.Checkpoint, statuses []protocol.ViewStatus) (needing []protocol.Checkpoint) {
+	for index, status := range statuses {
+		if status != protocol.ViewMatched {
+			needing = append(needing, views[index])
+		}
+	}
+	return needing
+}
+
+// Screen removes the observations that log contains, and reports whether one of the
+// others convicts if it is genuine. It checks no signature, and may run on any goroutine.
+func (r *Receipts) Screen(log Log) (convicts bool, err error) {
+	reader := Core{config: Config{Log: log}, log: log.GetStatus()}
+	r.Observations = slices.DeleteFunc(r.Observations, func(observation protocol.Observation) bool {
+		return reader.compareView(observation.Checkpoint.TreeHead) == protocol.ViewMatched
+	})
+	best, _ := reader.selectReceipt(r.Observations)
+	return best != nil, reader.err
+}
+
 // Verify checks every observation and narrows its proof. It is the costly part
 // of handling receipts, so the owner of a Core calls it, on any goroutine.
 func (r *Receipts) Verify(identity *protocol.Log) error {
@@ -62,32 +84,33 @@ const (
 	stageWaiting
 	// stageTimedOut: differenceTimeoutMillis have passed, but the replay is behind the time of the upload.
 	stageTimedOut
-	// stageEnded: the replay has caught up, or has had maxLagEpochs to do so.
+	// stageEnded: the replay has caught up, or has had Limits.DeferralEpochs to do so.
 	stageEnded
 )
 
-// receiptIndex holds pending receipts, oldest first. They are not durable: the
-// views are, and those alone prevent a consistent verdict.
+// receiptIndex holds the pending receipts in memory, oldest first.
 type receiptIndex struct {
 	uploads          []*pendingReceipts
 	byKey            map[string][]*protocol.Observation
 	observationCount int
+	// budgetMicros is the time at which the budget of Limits.ObservationsPerSecond is whole again.
+	budgetMicros uint64
 }
 
-func (r *receiptIndex) addUpload(upload *pendingReceipts, limit int) {
+func (r *receiptIndex) addUpload(upload *pendingReceipts) {
 	if r.byKey == nil {
 		r.byKey = map[string][]*protocol.Observation{}
-	}
-	for len(r.uploads) > 0 && r.observationCount+len(upload.Observations) > limit {
-		index := max(0, slices.IndexFunc(r.uploads, func(held *pendingReceipts) bool { return !held.isConflicting }))
-		r.removeObservations(r.uploads[index])
-		r.uploads = slices.Delete(r.uploads, index, index+1)
 	}
 	r.uploads, r.observationCount = append(r.uploads, upload), r.observationCount+len(upload.Observations)
 	for index := range upload.Observations {
 		observation := &upload.Observations[index]
 		r.byKey[observation.Key] = append(r.byKey[observation.Key], observation)
 	}
+}
+
+func (r *receiptIndex) removeUpload(index int) {
+	r.removeObservations(r.uploads[index])
+	r.uploads = slices.Delete(r.uploads, index, index+1)
 }
 
 func (r *receiptIndex) removeObservations(upload *pendingReceipts) {
@@ -117,31 +140,63 @@ func (r *receiptIndex) findContradiction(upload *Receipts) *protocol.StaleRead {
 	return nil
 }
 
-// AddReceipts examines a client's receipts, which have passed Verify.
-func (c *Core) AddReceipts(receipts *Receipts) {
-	// While the replay lags, every recent receipt is pending, and no peer could do more with it.
-	if c.addReceipts(receipts) && (!c.log.IsLagging || c.receipts.uploads[len(c.receipts.uploads)-1].isConflicting) {
+// ErrReceiptBudget refuses receipts that contradict nothing yet. The client keeps them and retries.
+var ErrReceiptBudget = protocol.Errorf(protocol.CodeOverloaded, "the budget for receipts that wait for the log is used up; retry later")
+
+// AddReceipts examines a client's receipts, which have passed Verify. Unless it
+// returns ErrReceiptBudget, they are kept until the log contains them or they convict.
+func (c *Core) AddReceipts(receipts *Receipts) error {
+	pending, err := c.addReceipts(receipts)
+	// While the replay lags, every recent receipt is pending.
+	if pending != nil && (!c.log.IsLagging || pending.isConflicting) && len(c.effects.Gossip.Receipts) < maxGossipReceipts {
 		c.effects.Gossip.Receipts = append(c.effects.Gossip.Receipts, *receipts)
 	}
+	return err
 }
 
-// addReceipts reports whether the receipts are new and have to wait for the log.
-func (c *Core) addReceipts(receipts *Receipts) (isPending bool) {
+// addReceipts returns the upload if it is new and has to wait for the log.
+func (c *Core) addReceipts(receipts *Receipts) (*pendingReceipts, error) {
 	c.refreshLog()
 	upload := &pendingReceipts{Receipts: receipts, addedMillis: c.nowMillis, awaitedSize: c.findKnownSize()}
 	for index := range receipts.Observations {
 		upload.dueSize = max(upload.dueSize, receipts.Observations[index].Checkpoint.Size)
 	}
+	// Anyone can name an attestation's hash, so only the receipts themselves identify an upload.
 	isSame := func(held *pendingReceipts) bool {
-		return held.AttestationHash == upload.AttestationHash && held.dueSize == upload.dueSize && len(held.Observations) == len(upload.Observations)
+		return held.dueSize == upload.dueSize && slices.EqualFunc(held.Observations, upload.Observations, func(left, right protocol.Observation) bool {
+			return left.Key == right.Key && left.Index == right.Index && left.Checkpoint.TreeHead == right.Checkpoint.TreeHead
+		})
 	}
-	if slices.ContainsFunc(c.receipts.uploads, isSame) || c.examineUpload(upload) {
-		return false
+	if slices.ContainsFunc(c.receipts.uploads, isSame) || c.examineUpload(upload, stageWaiting) {
+		return nil, nil
 	}
-	c.receipts.addUpload(upload, c.limits.PendingObservations)
+	c.receipts.addUpload(upload)
 	if evidence := c.receipts.findContradiction(receipts); evidence != nil {
 		c.AddEvidence(&protocol.Evidence{StaleRead: evidence}, evidence.Served.Checkpoint)
+	} else if !upload.isConflicting && !c.takeReceiptBudget(len(upload.Observations)) {
+		c.receipts.removeUpload(len(c.receipts.uploads) - 1)
+		return nil, ErrReceiptBudget
 	}
+	for c.receipts.observationCount > c.limits.PendingObservations {
+		c.storeUpload(c.receipts.uploads[0].Receipts)
+		c.receipts.removeUpload(0)
+	}
+	return upload, nil
+}
+
+func (c *Core) getBudgetMicros(observationCount int) uint64 {
+	return uint64(observationCount) * 1e6 / uint64(c.limits.ObservationsPerSecond)
+}
+
+func (c *Core) hasReceiptBudget() bool {
+	return c.receipts.budgetMicros < 1000*c.nowMillis+c.getBudgetMicros(c.limits.PendingObservations)
+}
+
+func (c *Core) takeReceiptBudget(observationCount int) bool {
+	if !c.hasReceiptBudget() {
+		return false
+	}
+	c.receipts.budgetMicros = max(c.receipts.budgetMicros, 1000*c.nowMillis) + c.getBudgetMicros(observationCount)
 	return true
 }
 
@@ -159,13 +214,14 @@ func (c *Core) getStage(upload *pendingReceipts) waitStage {
 	switch isBehind := c.log.IsLagging || c.log.Size < upload.awaitedSize; {
 	case ageMillis < differenceTimeoutMillis:
 		return stageWaiting
-	case isBehind && ageMillis < c.limits.DeferralEpochs*c.parameters.EpochBlocks*c.parameters.BlockIntervalMillis:
+	case isBehind && ageMillis < c.limits.DeferralEpochs*c.getEpochMillis():
 		return max(stageTimedOut, upload.examinedStage)
 	}
 	return stageEnded
 }
 
 // examinePendingReceipts examines an upload when the log grows beyond its checkpoints, and once at each stage.
+// It moves to disk those whose checkpoints stay unknown.
 func (c *Core) examinePendingReceipts() {
 	knownSize := c.findKnownSize()
 	c.receipts.uploads = slices.DeleteFunc(c.receipts.uploads, func(upload *pendingReceipts) bool {
@@ -174,7 +230,12 @@ func (c *Core) examinePendingReceipts() {
 			upload.awaitedSize = knownSize
 		}
 		hasNewEntries := upload.dueSize <= c.log.Size && upload.examinedSize < c.log.Size
-		isDone := (hasNewEntries || upload.examinedStage != c.getStage(upload)) && c.examineUpload(upload)
+		stage := c.getStage(upload)
+		isDone := (hasNewEntries || upload.examinedStage != stage) && c.examineUpload(upload, stage)
+		if !isDone && (stage == stageEnded || (stage == stageTimedOut && !upload.isConflicting)) {
+			c.storeUpload(upload.Receipts)
+			isDone = true
+		}
 		if isDone {
 			c.receipts.removeObservations(upload)
 		}
@@ -183,117 +244,21 @@ func (c *Core) examinePendingReceipts() {
 }
 
 // examineUpload reports whether upload has convicted or needs no further examination.
-func (c *Core) examineUpload(upload *pendingReceipts) bool {
-	stage, isReached := c.getStage(upload), upload.dueSize <= c.log.Size
-	// Looking up the records of every recent receipt would slow a lagging replay further.
-	if c.log.IsLagging && !isReached && stage != stageEnded {
-		return false
-	}
+func (c *Core) examineUpload(upload *pendingReceipts, stage waitStage) bool {
 	upload.examinedSize, upload.examinedStage = c.log.Size, stage
-	best := c.selectReceipt(upload.Receipts)
+	best, isReached := c.selectReceipt(upload.Observations)
 	if best == nil {
 		return isReached
 	}
 	upload.isConflicting = true
 	isLastAttempt := isReached && stage == stageEnded
 	if isLastAttempt || (best.divergence != divergenceNone && best.divergence != divergenceMissing) {
-		return c.addReceiptEvidence(best, upload.Views) || isLastAttempt
+		return c.hasEvidenceCapacity(true) && (c.addReceiptEvidence(best, upload.Views) || isLastAttempt)
 	}
 	// The replay diverges from a branch before it reaches the write that the branch hides or has moved. Evidence
 	// without receipts convicts meanwhile; evidence with them would have the ID of the one that names the write.
 	if stage != stageWaiting && best.isConflicting && !c.isConvicted() {
-		if evidence := c.buildEquivocation(best.served.Checkpoint, c.log.Checkpoint); evidence != nil {
-			c.AddEvidence(&protocol.Evidence{Equivocation: evidence}, upload.Views...)
-		}
+		c.addEquivocation(best.served.Checkpoint, c.log.Checkpoint, upload.Views...)
 	}
 	return false
-}
-
-// divergence ranks how a receipt differs from the log.
-type divergence int
-
-const (
-	divergenceNone divergence = iota
-	// divergenceSuperseded: the log has the next version, at a later index.
-	divergenceSuperseded
-	// divergenceStale: the log has the next version at the same or an earlier index.
-	divergenceStale
-	// divergenceMissing: the log lacks the served version.
-	divergenceMissing
-	// divergenceRecord: the log has another record for the served version.
-	divergenceRecord
-)
-
-// comparison is a receipt and the observation of the log that differs from it.
-type comparison struct {
-	served, current *protocol.Observation
-	divergence      divergence
-	isConflicting   bool
-}
-
-// outranks prefers the greater divergence, then the write that was missed for longest.
-func (m *comparison) outranks(other *comparison) bool {
-	if m.divergence != other.divergence {
-		return m.divergence > other.divergence
-	}
-	return m.divergence == divergenceSuperseded && m.current.Index < other.current.Index
-}
-
-// selectReceipt returns the convicting receipt that differs most from the log, or nil.
-// The choice is the same on every aggregator, so their evidence has one ID.
-func (c *Core) selectReceipt(receipts *Receipts) (best *comparison) {
-	for index := range receipts.Observations {
-		served := &receipts.Observations[index]
-		status := c.compareView(served.Checkpoint.TreeHead)
-		if status == protocol.ViewMatched {
-			continue
-		}
-		compared := c.compareReceipt(served)
-		compared.isConflicting = status == protocol.ViewConflicting
-		if compared.current != nil && (compared.isConflicting || served.Contradicts(compared.current)) && (best == nil || compared.outranks(best)) {
-			best = compared
-		}
-	}
-	return best
-}
-
-func (c *Core) addReceiptEvidence(selected *comparison, views []protocol.Checkpoint) bool {
-	if !selected.isConflicting {
-		return c.AddEvidence(&protocol.Evidence{StaleRead: &protocol.StaleRead{Served: *selected.served, Current: *selected.current}}, views...)
-	}
-	evidence := c.buildEquivocation(selected.served.Checkpoint, selected.current.Checkpoint)
-	if evidence == nil {
-		return false
-	}
-	evidence.Served, evidence.Current = selected.served, selected.current
-	return c.AddEvidence(&protocol.Evidence{Equivocation: evidence}, views...)
-}
-
-func (c *Core) compareReceipt(served *protocol.Observation) *comparison {
-	compared, record := &comparison{served: served}, served.Record()
-	if c.log.Size == 0 {
-		return compared
-	}
-	if record != nil {
-		if same, err := c.config.Log.ObserveWrite(served.Key, record.Version); c.checkLogError(err) && *same.Record() != *record {
-			compared.current, compared.divergence = same, divergenceRecord
-			return compared
-		}
-	}
-	current, err := c.config.Log.ObserveWrite(served.Key, record.GetVersion()+1)
-	if !c.checkLogError(err) {
-		if current, err = c.config.Log.ObserveState(served.Key); !c.checkLogError(err) {
-			return compared
-		}
-	}
-	compared.current = current
-	switch currentVersion := current.Record().GetVersion(); {
-	case currentVersion < record.GetVersion():
-		compared.divergence = divergenceMissing
-	case served.Contradicts(current):
-		compared.divergence = divergenceStale
-	case currentVersion > record.GetVersion():
-		compared.divergence = divergenceSuperseded
-	}
-	return compared
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -17,11 +18,17 @@ type Write struct {
 
 // The first byte of a key. Keys of one kind sort in the order of the core's lists.
 const (
-	kindEvidence = 'a'
-	kindBundle   = 'b'
-	kindHeader   = 'h'
-	kindView     = 'v'
+	kindEvidence     = 'a'
+	kindBundle       = 'b'
+	kindHeader       = 'h'
+	kindSegment      = 's'
+	kindView         = 'v'
+	kindOverflowView = 'x'
+	kindReceipt      = 'y'
 )
+
+// FirstOverflowKey is the least key that the core reads only through Config.ScanStored.
+const FirstOverflowKey = string(kindOverflowView)
 
 // header is the scalar durable state.
 type header struct {
@@ -29,7 +36,7 @@ type header struct {
 	epoch uint64
 	// finalSequence is the highest configuration sequence in any final state that this node has seen.
 	finalSequence uint64
-	// hasLostViews says that a view of the ledger could not be stored.
+	// hasLostViews is only read. The recovery from the peers restores those views, as it does for an empty disk.
 	hasLostViews bool
 }
 
@@ -54,9 +61,51 @@ func makeEvidenceKey(entry *pendingEvidence) string {
 	return makeKey(kindEvidence, entry.epoch, entry.id)
 }
 
-func (c *Core) putValue(key string, value wire.Message) {
+func makeSegmentKey(held *segment) string { return makeKey(kindSegment, held.epoch, protocol.Hash{}) }
+
+func makeOverflowPrefix(epoch uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte{kindOverflowView}, epoch))
+}
+
+// makeOverflowKey omits the root, because a second view of one size convicts.
+func makeOverflowKey(epoch, size uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte(makeOverflowPrefix(epoch)), size))
+}
+
+func makeReceiptKey(observation *protocol.Observation) string {
+	keyHash := protocol.HashKey(observation.Key)
+	key := binary.BigEndian.AppendUint64(append([]byte{kindReceipt}, keyHash[:]...), observation.Record().GetVersion())
+	return string(append(binary.BigEndian.AppendUint64(key, observation.Index), observation.Checkpoint.Root[:]...))
+}
+
+func (c *Core) putUnsyncedValue(key string, value wire.Message) {
 	c.effects.Writes = append(c.effects.Writes, Write{Key: key, Value: wire.Encode(protocol.WithVersion(value))})
+}
+
+func (c *Core) putValue(key string, value wire.Message) {
+	c.putUnsyncedValue(key, value)
 	c.effects.Sync = true
+}
+
+// scanStored halts the core if the disk fails.
+func (c *Core) scanStored(prefix, start string, limit int) []Write {
+	stored, err := c.config.ScanStored(prefix, max(prefix, start), limit)
+	c.err = cmp.Or(c.err, err)
+	return stored
+}
+
+// decodeValue halts the core and returns false if stored is corrupt.
+func (c *Core) decodeValue(stored Write, value wire.Message) bool {
+	err := wire.Decode(stored.Value, protocol.WithVersion(value))
+	if err != nil {
+		c.err = cmp.Or(c.err, fmt.Errorf("stored key %x: %w", stored.Key, err))
+	}
+	return err == nil
+}
+
+func (c *Core) getValue(key string, value wire.Message) (found bool) {
+	stored := c.scanStored(key, key, 1)
+	return len(stored) == 1 && c.decodeValue(stored[0], value)
 }
 
 func (c *Core) putHeader() { c.putValue(string(kindHeader), &c.header) }
@@ -87,6 +136,10 @@ func (c *Core) restoreValue(write Write) error {
 		value = appendNew(&c.bundles)
 	case kindEvidence:
 		value = appendNew(&c.evidence)
+	case kindSegment:
+		value = appendNew(&c.segments)
+	case kindOverflowView, kindReceipt:
+		return nil
 	default:
 		return errors.New("unknown kind of key")
 	}

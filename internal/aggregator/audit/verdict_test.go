@@ -167,22 +167,6 @@ func TestForgedViewChangesNothing(t *testing.T) {
 	c.requireOutcomes("consistent")
 }
 
-func TestFullViewTableRefusesAndForgetsNothing(t *testing.T) {
-	c := newCluster(t, 16)
-	for tickCount := 1; tickCount <= 8; tickCount++ {
-		c.attestView(c.signPaddedView(tickCount), 0, 1, 2)
-	}
-	if _, err := c.members[0].core.AcceptViews([]protocol.Checkpoint{c.signPaddedView(9)}); !protocol.HasCode(err, protocol.CodeOverloaded) {
-		t.Fatalf("error is %v; expected CodeOverloaded", err)
-	}
-	c.attestView(c.server.Checkpoint(), 0)
-	c.finishEpoch(1)
-	c.requireOutcomes("unverified:view_unresolved", "unverified:view_unresolved")
-	c.server.AppendTick(protocol.Hash{})
-	c.finishEpoch(2)
-	c.requireEvidence("equivocation")
-}
-
 // The bundles are signed before the view appears, so only the withheld ok reports protect its client.
 func TestOrphanedViewPreventsConsistentVerdict(t *testing.T) {
 	c := newCluster(t, 0)
@@ -197,27 +181,6 @@ func TestOrphanedViewPreventsConsistentVerdict(t *testing.T) {
 	}
 	c.finishEpoch(0)
 	c.requireOutcomes("unverified:view_unresolved")
-}
-
-func TestLostLedgerViewEndsOKReports(t *testing.T) {
-	c := newCluster(t, 4)
-	c.setReplayStopped(true)
-	attestation := &protocol.Attestation{Log: c.identity.ID}
-	for range 5 {
-		attestation.Views = append(attestation.Views, c.server.AppendTick(protocol.Hash{}))
-	}
-	attestation.Sign(protocoltest.NewKey("client"))
-	c.isPostingStopped = true
-	c.submitTransaction("client", protocol.Transaction{DirectAttestation: attestation})
-	c.runBlocks(1)
-	c.setReplayStopped(false)
-	for _, m := range c.members[:2] {
-		c.startMember(m)
-	}
-	c.finishEpoch(0)
-	if okCount := c.countReports(func(report *protocol.Report) bool { return report.OK != nil }); okCount > 0 || !c.members[0].core.GetStatus().HasLostViews {
-		t.Fatalf("%d ok reports with status %+v; expected none, and lost views", okCount, c.members[0].core.GetStatus())
-	}
 }
 
 func TestOldDiskRecoversViewsBeforeAcknowledging(t *testing.T) {

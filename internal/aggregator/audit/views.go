@@ -26,6 +26,8 @@ type view struct {
 	isCompared      bool
 	addedMillis     uint64
 	nextProbeMillis uint64
+	// proofRequestCount counts the requests for a view below the log's hashes.
+	proofRequestCount uint64
 }
 
 // Code implements wire.Message.
@@ -68,22 +70,10 @@ func (c *Core) findView(head protocol.TreeHead) (index int, found bool) {
 	})
 }
 
-// The limits on len(views) are nested, so that gossip cannot displace
-// attestations and neither can displace the views that must not be refused.
-func (c *Core) getAdoptedLimit() int  { return c.limits.Views / 4 }
-func (c *Core) getAttestedLimit() int { return c.limits.Views / 2 }
-
-// openView makes ok reports from epoch on depend on checkpoint. It returns nil
-// if the log contains checkpoint, CodeInvalid if the server did not sign it, and
-// CodeOverloaded if limit views are open.
-func (c *Core) openView(checkpoint protocol.Checkpoint, epoch uint64, limit int) (*view, error) {
-	index, found := c.findView(checkpoint.TreeHead)
-	if found {
-		held := c.views[index]
-		if epoch < held.epoch {
-			held.epoch = epoch
-			c.putValue(makeViewKey(held), held)
-		}
+// openView makes ok reports from epoch on depend on checkpoint. It fails only if the server did not sign it.
+// The result is nil unless the view is in memory: it is then in the log or on disk, or the log is convicted.
+func (c *Core) openView(checkpoint protocol.Checkpoint, epoch uint64) (*view, error) {
+	if held := c.reopenView(checkpoint.TreeHead, epoch); held != nil {
 		return held, nil
 	}
 	status := c.compareView(checkpoint.TreeHead)
@@ -93,24 +83,63 @@ func (c *Core) openView(checkpoint protocol.Checkpoint, epoch uint64, limit int)
 	if err := c.config.Identity.VerifyCheckpoint(checkpoint); err != nil {
 		return nil, protocol.Errorf(protocol.CodeInvalid, "%v", err)
 	}
-	if len(c.views) >= limit {
-		return nil, protocol.Errorf(protocol.CodeOverloaded, "%d views await log entries; the limit is %d", len(c.views), limit)
+	opened := c.insertView(checkpoint, epoch, status)
+	switch {
+	case c.isConvicted():
+	case opened == nil:
+		c.overflowView(checkpoint, epoch)
+	default:
+		c.compareOverflow(checkpoint, epoch)
 	}
+	return opened, nil
+}
+
+// reopenView returns the view with head, lowered to epoch, or nil if it is not in memory.
+func (c *Core) reopenView(head protocol.TreeHead, epoch uint64) *view {
+	index, found := c.findView(head)
+	if !found {
+		return nil
+	}
+	held := c.views[index]
+	if epoch < held.epoch {
+		held.epoch = epoch
+		c.putValue(makeViewKey(held), held)
+	}
+	return held
+}
+
+// hasViewCapacity counts the views within the log apart from those beyond it, which the server can keep there.
+func (c *Core) hasViewCapacity(size uint64) bool {
+	count := c.searchViews(c.log.Size + 1)
+	if size > c.log.Size {
+		count = len(c.views) - count
+	}
+	return count < c.limits.Views
+}
+
+// insertView adds a verified view to memory. Without capacity it returns nil, and a conflicting view convicts at once.
+func (c *Core) insertView(checkpoint protocol.Checkpoint, epoch uint64, status protocol.ViewStatus) *view {
+	if !c.hasViewCapacity(checkpoint.Size) {
+		if status == protocol.ViewConflicting && !c.isConvicted() {
+			c.addEquivocation(checkpoint, c.config.Log.GetStatus().Checkpoint)
+		}
+		return nil
+	}
+	index, _ := c.findView(checkpoint.TreeHead)
 	opened := &view{Checkpoint: checkpoint, epoch: epoch, addedMillis: c.nowMillis, isConflicting: status == protocol.ViewConflicting}
 	c.views = slices.Insert(c.views, index, opened)
 	c.putValue(makeViewKey(opened), opened)
 	c.addEqualSizeEvidence(opened)
-	return opened, nil
+	return opened
 }
 
-// isRefusal reports whether an error of openView must be passed on. A convicted log needs no further view.
-func (c *Core) isRefusal(err error) bool {
-	return err != nil && (!c.isConvicted() || protocol.HasCode(err, protocol.CodeInvalid))
-}
+// AdoptView opens any checkpoint that this node has seen, unless the server did not sign it.
+func (c *Core) AdoptView(checkpoint protocol.Checkpoint) { c.adoptView(checkpoint, c.header.epoch) }
 
-// AdoptView opens any checkpoint that this node has seen, if there is capacity.
-func (c *Core) AdoptView(checkpoint protocol.Checkpoint) {
-	_, _ = c.openView(checkpoint, c.header.epoch, c.getAdoptedLimit()) // No promise depends on it.
+// adoptView reports whether the server signed checkpoint.
+func (c *Core) adoptView(checkpoint protocol.Checkpoint, epoch uint64) bool {
+	_, err := c.openView(checkpoint, epoch)
+	return err == nil
 }
 
 // RetainLog opens the log's own checkpoint. Call it before the log is replaced
@@ -124,16 +153,6 @@ func (c *Core) RetainLog() {
 			c.putValue(makeViewKey(c.views[index]), c.views[index])
 		}
 	}
-}
-
-// requireView opens a view that cannot be refused. Without capacity, this node never reports ok again.
-func (c *Core) requireView(checkpoint protocol.Checkpoint, epoch uint64) error {
-	_, err := c.openView(checkpoint, epoch, c.limits.Views)
-	if protocol.HasCode(err, protocol.CodeOverloaded) && !c.header.hasLostViews && !c.isConvicted() {
-		c.header.hasLostViews = true
-		c.putHeader()
-	}
-	return err
 }
 
 // CheckClient returns the epoch to acknowledge, or an error unless this node serves client now.
@@ -177,8 +196,8 @@ func (c *Core) GetConfigurationSequence() uint64 {
 func (c *Core) AcceptViews(views []protocol.Checkpoint) ([]protocol.ViewStatus, error) {
 	statuses := make([]protocol.ViewStatus, len(views))
 	for index, checkpoint := range views {
-		opened, err := c.openView(checkpoint, c.header.epoch, c.getAttestedLimit())
-		if c.isRefusal(err) {
+		opened, err := c.openView(checkpoint, c.header.epoch)
+		if err != nil {
 			return nil, err
 		}
 		statuses[index] = c.compareView(checkpoint.TreeHead)
@@ -193,12 +212,21 @@ func (c *Core) AcceptViews(views []protocol.Checkpoint) ([]protocol.ViewStatus, 
 
 // refreshLog reads the log's status and resolves the views that it contains.
 func (c *Core) refreshLog() {
-	previousSize := c.log.Size
+	previous := c.log
 	c.log = c.config.Log.GetStatus()
-	hasGrown := c.log.Size != previousSize
-	c.needsReconcile = c.needsReconcile || hasGrown
+	if c.log.Size != previous.Size || c.log.ValuesSize != previous.ValuesSize {
+		c.needsReconcile, c.scan.isCurrent = true, false
+	}
+	hasNewHashes := c.log.FirstHashSize != previous.FirstHashSize
+	if hasNewHashes {
+		c.scan.isCurrent = false
+		for _, held := range c.segments {
+			held.isCompared = false
+		}
+	}
 	c.removeViews(c.searchViews(c.log.Size+1), func(held *view) bool {
-		if held.isConflicting || (held.isCompared && !hasGrown) {
+		isCurrent := !hasNewHashes && (c.log.Size == previous.Size || held.Size < c.log.FirstHashSize)
+		if held.isConflicting || (held.isCompared && isCurrent) {
 			return false
 		}
 		status := c.compareView(held.TreeHead)

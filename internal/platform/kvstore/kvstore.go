@@ -45,13 +45,27 @@ func (s *Store) Get(key string) ([]byte, error) {
 
 // Scan visits the keys with prefix in ascending order. visit may retain value.
 func (s *Store) Scan(prefix string, visit func(key string, value []byte)) error {
-	start := []byte(prefix)
-	iterator, err := s.database.NewIter(&pebble.IterOptions{LowerBound: start})
+	return s.ScanFrom(prefix, prefix, func(key string, value []byte) bool {
+		visit(key, value)
+		return true
+	})
+}
+
+// ScanFrom is Scan from the key start, until visit returns false.
+func (s *Store) ScanFrom(prefix, start string, visit func(key string, value []byte) bool) error {
+	// The upper bound keeps the iterator from reading the deleted keys that follow prefix.
+	options := &pebble.IterOptions{LowerBound: []byte(prefix)}
+	for end := len(prefix); end > 0 && options.UpperBound == nil; end-- {
+		if last := prefix[end-1]; last < 0xff {
+			options.UpperBound = append([]byte(prefix[:end-1]), last+1)
+		}
+	}
+	iterator, err := s.database.NewIter(options)
 	if err != nil {
 		return err
 	}
-	for iterator.First(); iterator.Valid() && bytes.HasPrefix(iterator.Key(), start); iterator.Next() {
-		visit(string(iterator.Key()), bytes.Clone(iterator.Value()))
+	for isValid := iterator.SeekGE([]byte(start)); isValid && visit(string(iterator.Key()), bytes.Clone(iterator.Value())); {
+		isValid = iterator.Next()
 	}
 	return iterator.Close()
 }

@@ -1,0 +1,188 @@
+package audit
+
+import (
+	"maps"
+
+	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// maxGraceBlocks is how long an omission may last before the first overdue report.
+const maxGraceBlocks = 4
+
+// omission is what the server has not provided for an epoch. The zero value is none.
+type omission struct {
+	reason      protocol.Reason
+	unaccounted *protocol.Checkpoint
+	// neededSize is the size of the log that settles ReasonLogWithheld.
+	neededSize uint64
+}
+
+// deadline tracks the overdue reports for the first undecided epoch.
+type deadline struct {
+	epoch uint64
+	// startHeight is the tip height of the first omission for epoch that was not deferred, or 0.
+	startHeight uint64
+	report      *protocol.OverdueReport
+	// laterView is the result of findLaterView at laterHeight. It is kept until it is held.
+	laterView   protocol.Checkpoint
+	laterHeight uint64
+	// closedHeights has the tip height at which this node first saw each undecided epoch closed.
+	closedHeights map[uint64]uint64
+	// downtimeBlocks is how long this node was absent, until it has replayed what it missed.
+	downtimeBlocks uint64
+	// isExpired says that an omission has outlasted its bound. The following epochs get no deferral until it ends.
+	isExpired bool
+}
+
+// findOmission returns the omission for the first undecided epoch, if that is closed.
+func (c *Core) findOmission(held protocol.TreeHead) omission {
+	epoch, latest := c.tip.NextEpoch, c.tip.LatestCommitment()
+	if epoch >= c.tip.OpenEpoch || !c.tip.IsAggregator(c.self, epoch) || c.isConvicted() {
+		return omission{}
+	}
+	requiredSize, unknown := c.getRequiredSize(epoch), c.findLargestUnknown(epoch)
+	switch {
+	case !c.tip.HasCommitmentFor(epoch):
+		return omission{reason: protocol.ReasonCommitmentMissing, unaccounted: unknown}
+	case unknown != nil && unknown.Size > latest.Size:
+		return omission{reason: protocol.ReasonViewUnresolved, unaccounted: unknown}
+	case unknown != nil:
+		return omission{protocol.ReasonLogWithheld, unknown, max(unknown.Size, requiredSize)}
+	case latest.Size < requiredSize:
+		return omission{reason: protocol.ReasonCommitmentMissing}
+	case held.Size < requiredSize:
+		return omission{protocol.ReasonLogWithheld, &latest.Checkpoint, c.findCoveringSize(requiredSize)}
+	case len(c.tip.ListUnresolvedViews(epoch)) > 0:
+		return omission{reason: protocol.ReasonViewUnresolved}
+	}
+	if later := c.findLaterOmission(held); later.reason != 0 {
+		return later
+	}
+	return c.findOmittedProof()
+}
+
+// findCoveringSize returns the size of the first commitment at the tip that has at least size entries, or size if there is none.
+func (c *Core) findCoveringSize(size uint64) uint64 {
+	for _, commitment := range c.tip.Commitments {
+		if commitment.Size >= size {
+			return commitment.Size
+		}
+	}
+	return size
+}
+
+// findOmittedProof returns an omission for a view below the log's hashes only after a whole epoch
+// of unanswered requests for its proof. Until then it is this node's gap, however many such views wait.
+func (c *Core) findOmittedProof() omission {
+	for _, held := range c.views[:c.searchViews(c.log.Size+1)] {
+		if held.proofRequestCount*probeIntervalMillis > c.getEpochMillis()+probeIntervalMillis {
+			return omission{protocol.ReasonLogWithheld, new(held.Checkpoint), held.Size}
+		}
+	}
+	return omission{}
+}
+
+// findLaterOmission returns an omission for a later epoch that has lasted for the whole
+// grace period. A peer may count that view in this epoch and withhold its ok.
+// With another peer down, neither ok nor overdue reports would then ever reach a quorum.
+func (c *Core) findLaterOmission(held protocol.TreeHead) omission {
+	deadline := &c.deadline
+	// A larger view does not restart the grace period, or the server could do so without end.
+	if largest := c.findLaterView(held); deadline.laterView.Size <= held.Size || largest.Size < deadline.laterView.Size {
+		deadline.laterView, deadline.laterHeight = largest, c.tipHeight
+	}
+	switch later := deadline.laterView; {
+	case later.Size == 0 || c.tipHeight < deadline.laterHeight+GetGraceBlocks(c.parameters):
+		return omission{}
+	case later.Size > c.tip.LatestCommitment().Size:
+		return omission{reason: protocol.ReasonViewUnresolved, unaccounted: &later}
+	default:
+		return omission{protocol.ReasonLogWithheld, &later, c.findCoveringSize(later.Size)}
+	}
+}
+
+// findLaterView returns the largest view that is on the ledger and beyond held,
+// or that is bundled and beyond the log. It returns zero if there is none.
+func (c *Core) findLaterView(held protocol.TreeHead) (largest protocol.Checkpoint) {
+	if c.header.epoch > 0 {
+		if unknown := c.findLargestUnknown(c.header.epoch - 1); unknown != nil {
+			largest = *unknown
+		}
+	}
+	for _, opened := range c.tip.Views {
+		if opened.Checkpoint.Size > max(held.Size, largest.Size) {
+			largest = opened.Checkpoint
+		}
+	}
+	return largest
+}
+
+// recordClosedEpochs starts the deferral bound of each newly closed epoch. A fork does not restart it.
+func (c *Core) recordClosedEpochs() {
+	heights := c.deadline.closedHeights
+	maps.DeleteFunc(heights, func(epoch, _ uint64) bool { return epoch+contract.MaxPendingEpochs < c.tip.NextEpoch })
+	for epoch := c.tip.NextEpoch; epoch < c.tip.OpenEpoch; epoch++ {
+		if _, found := heights[epoch]; !found {
+			heights[epoch] = c.tipHeight
+		}
+	}
+	if min(c.log.Size, c.log.ValuesSize) >= c.final.LatestCommitment().Size && !c.log.IsLagging {
+		c.deadline.downtimeBlocks = 0
+	}
+}
+
+// updateDeadline returns the overdue report for the tip, or nil. isPostingProofs says that this node relays a proof.
+func (c *Core) updateDeadline(omitted omission, isPostingProofs bool) *protocol.OverdueReport {
+	epoch, deadline := c.tip.NextEpoch, &c.deadline
+	previous := deadline.report
+	if deadline.report = nil; deadline.epoch != epoch {
+		deadline.epoch, deadline.startHeight = epoch, 0
+	}
+	deadline.isExpired = omitted.reason != 0 && (deadline.isExpired || !c.canDefer(epoch))
+	if omitted.reason == 0 || (!deadline.isExpired && (c.isLocalDelay(omitted) || (isPostingProofs && c.canSettle(epoch)))) {
+		return nil
+	}
+	if deadline.startHeight == 0 {
+		deadline.startHeight = c.tipHeight
+	}
+	if c.tipHeight < deadline.startHeight+GetGraceBlocks(c.parameters) {
+		return nil
+	}
+	if deadline.report = previous; previous == nil || previous.Epoch != epoch || previous.Height != c.tipHeight {
+		deadline.report = &protocol.OverdueReport{Epoch: epoch, Height: c.tipHeight, Reason: omitted.reason, Unaccounted: omitted.unaccounted}
+	}
+	return deadline.report
+}
+
+// canDefer is the one bound on all deferrals of epoch. The server can cause
+// each of them, so no event but this node's own downtime extends it.
+func (c *Core) canDefer(epoch uint64) bool {
+	return c.tipHeight < c.deadline.closedHeights[epoch]+c.limits.DeferralEpochs*c.parameters.EpochBlocks+c.deadline.downtimeBlocks
+}
+
+// isLocalDelay reports whether this node, not the server, may be the cause of omitted.
+func (c *Core) isLocalDelay(omitted omission) bool {
+	if c.log.IsLagging || omitted.reason != protocol.ReasonLogWithheld {
+		return c.log.IsLagging
+	}
+	// The server has released what an honest aggregator holds.
+	size := omitted.neededSize
+	return size <= c.tip.GetAvailableSize() || (size <= c.log.Size && (size <= c.log.ValuesSize || c.log.IsFetchingValues))
+}
+
+// canSettle reports whether this node holds everything that epoch needs from
+// the server, so that any further delay is the ledger's.
+func (c *Core) canSettle(epoch uint64) bool {
+	size, hasCommitment := c.findCommitmentWithin(c.log.Size).Size, c.tip.HasCommitmentFor(epoch)
+	if replayed := c.relay.replayed; replayed != nil && c.tip.NeedsCommitment(replayed) {
+		size, hasCommitment = replayed.Checkpoint.Size, hasCommitment || replayed.Epoch >= epoch
+	}
+	return hasCommitment && min(size, c.log.ValuesSize) >= c.getRequiredSize(epoch) && c.findLargestUnknown(epoch) == nil
+}
+
+// GetGraceBlocks returns how long an omission may last before the first overdue report.
+// It uses at most half of the blocks that an epoch has beyond the window, the deadline, finality and a fork.
+func GetGraceBlocks(p protocol.LedgerParameters) uint64 {
+	return min(maxGraceBlocks, (p.EpochBlocks-p.WindowBlocks-p.DeadlineBlocks-p.ConfirmationDepth-protocol.MaxForkDepth)/2)
+}
