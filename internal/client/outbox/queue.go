@@ -1,0 +1,120 @@
+package outbox
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+// keyQueue orders the unresolved writes of one key. At most one request carries them at a time.
+type keyQueue struct {
+	key string
+	// pending is ascending by sequence number, and so by version. The tasks in waiting follow, and are not signed yet.
+	pending []*write
+	waiting []*task
+	// version is a lower bound of the key's version. isVersionRecent says that it is probably the current one.
+	version         uint64
+	isVersionRecent bool
+	// isSending covers a send and the inspection of its refusals, and isReading a read for the waiting tasks.
+	isSending, isReading bool
+	retryState
+}
+
+// retryState is what the failures of a key's pending writes have left. It is reset when none is pending.
+type retryState struct {
+	// refusedBy has the latest replicas that refused one of the writes.
+	refusedBy []string
+	// permanentRefusalCount omits the refusals that may end by themselves.
+	permanentRefusalCount int
+	// maxRequestBytes, unless it is 0, bounds a request that carries one of the writes together with any other write.
+	maxRequestBytes     int64
+	retryAt, retryDelay time.Duration
+}
+
+func (o *Outbox) getQueue(key string) *keyQueue {
+	queue := o.queues[key]
+	if queue == nil {
+		queue = &keyQueue{key: key}
+		o.queues[key] = queue
+	}
+	return queue
+}
+
+func (o *Outbox) appendPending(pending *write) {
+	queue := o.getQueue(pending.Write.Key)
+	queue.pending = append(queue.pending, pending)
+}
+
+func (o *Outbox) listQueues() []*keyQueue {
+	return slices.SortedFunc(maps.Values(o.queues), func(a, b *keyQueue) int { return cmp.Compare(a.key, b.key) })
+}
+
+// FindLastPending returns the pending write of key that the client's next write of it would follow.
+func (o *Outbox) FindLastPending(key string) (Status, bool) {
+	if queue := o.queues[key]; queue != nil && len(queue.pending) > 0 {
+		return queue.getLastPending().Status, true
+	}
+	return Status{}, false
+}
+
+func (q *keyQueue) getLastPending() *write {
+	if len(q.pending) == 0 {
+		return nil
+	}
+	return q.pending[len(q.pending)-1]
+}
+
+// getBaseVersion returns the key's version once all its pending writes have applied.
+func (q *keyQueue) getBaseVersion() uint64 {
+	if last := q.getLastPending(); last != nil {
+		return max(q.version, last.Write.Version)
+	}
+	return q.version
+}
+
+// needsResend reports whether the queue has pending writes that no call is sending or waiting for.
+func (q *keyQueue) needsResend() bool {
+	return len(q.pending) > 0 && len(q.waiting) == 0 && !q.isSending &&
+		!slices.ContainsFunc(q.pending, func(pending *write) bool { return pending.task != nil })
+}
+
+// listDependents returns the queued writes whose versions assume that the pending write at index applies.
+func (q *keyQueue) listDependents(index int) []*write {
+	end := index + 1
+	for end < len(q.pending) && q.pending[end].IsQueued && q.pending[end].Write.Version == q.pending[end-1].Write.Version+1 {
+		end++
+	}
+	return slices.Clone(q.pending[index+1 : end])
+}
+
+func (q *keyQueue) removePending(resolved *write) {
+	q.pending = slices.DeleteFunc(q.pending, func(pending *write) bool { return pending == resolved })
+}
+
+// postponeRetry lets the first retry start at once, and doubles the delay of each later one.
+func (o *Outbox) postponeRetry(queue *keyQueue, now time.Duration) {
+	queue.retryAt = now + queue.retryDelay
+	queue.retryDelay = min(max(2*queue.retryDelay, o.config.MinResendDelay), o.config.MaxResendDelay)
+}
+
+// noteChanges wakes whoever can now advance queues, and deletes the idle ones.
+func (o *Outbox) noteChanges(queues ...*keyQueue) {
+	for _, queue := range queues {
+		for _, pending := range queue.pending {
+			if pending.task != nil {
+				o.effects.Woken = append(o.effects.Woken, pending.task.call)
+			}
+		}
+		for _, waiting := range queue.waiting {
+			o.effects.Woken = append(o.effects.Woken, waiting.call)
+		}
+		o.effects.NeedsResend = o.effects.NeedsResend || queue.needsResend()
+		if len(queue.pending) > 0 {
+			continue
+		}
+		if queue.retryState = (retryState{}); len(queue.waiting) == 0 && !queue.isSending && !queue.isReading && o.queues[queue.key] == queue {
+			delete(o.queues, queue.key)
+		}
+	}
+}

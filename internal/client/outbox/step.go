@@ -1,0 +1,198 @@
+package outbox
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// Step is one action of a driver: a read if it has Keys, a send if it has Writes, and otherwise a wait.
+type Step struct {
+	// Keys are read without their values, in this order or at one log position. FinishRead must follow.
+	Keys []string
+	// Writes go in one request, once all earlier effects are durable. FinishSend, FailSend or DiscardSend must follow.
+	Writes []OutgoingWrite
+	// RefusedBy names the replicas to try last for Writes.
+	RefusedBy []string
+	// WakeAt, unless it is 0, ends a wait even if no effect does.
+	WakeAt time.Duration
+
+	queues []*keyQueue
+	// waiting are the tasks that the read started after. It is empty if the read inspects refusals.
+	waiting  []*task
+	logCount uint64
+}
+
+// OutgoingWrite is one write of a request.
+type OutgoingWrite struct {
+	Record
+	// Value is nil if it is empty, or if the driver must load it from the store.
+	Value []byte
+
+	source      *write
+	isFirstSend bool
+}
+
+// NextStep returns what the driver of call does next, or nil if the call is done. The
+// step may serve other calls' mutations of the same keys, and earlier pending writes of them.
+func (o *Outbox) NextStep(call *Call, now time.Duration) *Step {
+	if step := o.startVersionRead(call.listQueues(), now); step != nil {
+		return step
+	}
+	for index := range call.tasks { // A request keeps the order of the call's mutations.
+		if next := &call.tasks[index]; !next.isDone {
+			o.signWaiting(next.queue, next.number, now)
+		}
+	}
+	if call.IsDone() {
+		return nil
+	}
+	queues := call.listQueues()
+	for _, queue := range queues {
+		o.signWaiting(queue, math.MaxUint64, now)
+	}
+	if step := o.startRequest(queues, now); step != nil {
+		return step
+	}
+	if step := o.startVersionRead(queues, now); step != nil {
+		return step
+	}
+	return newWaitStep(queues, now)
+}
+
+// NextResend returns the next step for the pending writes that no call waits for, or nil if there are none.
+// Each round takes every key that is due, so a write that always fails delays no other for ever.
+func (o *Outbox) NextResend(now time.Duration) *Step {
+	if step := o.continueResendRound(now); step != nil {
+		return step
+	}
+	var queues []*keyQueue
+	for _, queue := range o.queues {
+		if queue.needsResend() {
+			queues = append(queues, queue)
+		}
+	}
+	if len(queues) == 0 {
+		return nil
+	}
+	slices.SortFunc(queues, func(a, b *keyQueue) int {
+		return cmp.Or(cmp.Compare(a.retryAt, b.retryAt), compareSequences(a.pending[0], b.pending[0]))
+	})
+	o.resendOrder = queues
+	if step := o.continueResendRound(now); step != nil {
+		return step
+	}
+	return newWaitStep(queues, now)
+}
+
+func (o *Outbox) continueResendRound(now time.Duration) *Step {
+	for len(o.resendOrder) > 0 {
+		count := min(len(o.resendOrder), o.config.MaxRequestWrites)
+		queues := slices.DeleteFunc(slices.Clone(o.resendOrder[:count]), func(queue *keyQueue) bool { return !queue.needsResend() })
+		o.resendOrder = o.resendOrder[count:]
+		if step := o.startRequest(queues, now); step != nil {
+			return step
+		}
+	}
+	o.resendOrder = nil
+	return nil
+}
+
+func newWaitStep(queues []*keyQueue, now time.Duration) *Step {
+	step := new(Step)
+	for _, queue := range queues {
+		if queue.retryAt > now && (step.WakeAt == 0 || queue.retryAt < step.WakeAt) {
+			step.WakeAt = queue.retryAt
+		}
+	}
+	return step
+}
+
+// startVersionRead returns the read of the versions and registrations that the waiting tasks of queues need, or nil.
+func (o *Outbox) startVersionRead(queues []*keyQueue, now time.Duration) *Step {
+	step := Step{logCount: o.logCount}
+	for _, queue := range queues {
+		if queue.isReading || o.decideFirstWaiting(queue, now) != decisionRead {
+			continue
+		}
+		queue.isReading, step.queues, step.waiting = true, append(step.queues, queue), append(step.waiting, queue.waiting...)
+		if _, found := o.findRegistration(queue.key, now); !found {
+			step.addRegistrationKey(queue.key)
+		}
+	}
+	return step.addQueueKeys()
+}
+
+// startRequest returns the inspection of a refusal or else a send, for those of queues that are due, or nil.
+func (o *Outbox) startRequest(queues []*keyQueue, now time.Duration) *Step {
+	var due []*keyQueue
+	inspection := Step{logCount: o.logCount}
+	for _, queue := range queues {
+		switch {
+		case queue.isSending || queue.retryAt > now || len(queue.pending) == 0:
+		case slices.ContainsFunc(queue.pending, func(pending *write) bool { return pending.isRefused }):
+			// The registration is read first: a write that is absent after its registration has changed can never apply.
+			queue.isSending, inspection.queues = true, append(inspection.queues, queue)
+			inspection.addRegistrationKey(queue.key)
+		default:
+			due = append(due, queue)
+		}
+	}
+	if step := inspection.addQueueKeys(); step != nil || len(due) == 0 {
+		return step
+	}
+	return o.startSend(due)
+}
+
+func (s *Step) addRegistrationKey(key string) {
+	if registrationKey, isDelegable := protocol.GetRegistrationKey(key); isDelegable && !slices.Contains(s.Keys, registrationKey) {
+		s.Keys = append(s.Keys, registrationKey)
+	}
+}
+
+// addQueueKeys returns a copy of the read with the keys of its queues, or nil if it has none.
+func (s *Step) addQueueKeys() *Step {
+	if len(s.queues) == 0 {
+		return nil
+	}
+	for _, queue := range s.queues {
+		s.Keys = append(s.Keys, queue.key)
+	}
+	return new(*s)
+}
+
+// startSend takes the leading pending writes of each queue while they fit in one request. The first always does.
+func (o *Outbox) startSend(queues []*keyQueue) *Step {
+	step := &Step{logCount: o.logCount}
+	cost, maxCost, valueBytes := int64(0), int64(math.MaxInt64), uint64(0)
+	for _, queue := range queues {
+		queueMaxCost := min(maxCost, cmp.Or(queue.maxRequestBytes, maxCost))
+		for index, next := range queue.pending {
+			isFull := len(step.Writes) == o.config.MaxRequestWrites || cost+next.getCost() > queueMaxCost || valueBytes+next.ValueBytes > protocol.MaxValueBytes
+			if (isFull && len(step.Writes) > 0) || (index > 0 && !o.canShareRequest(queue.pending[index-1], next)) {
+				break
+			}
+			if next.IsQueued {
+				next.IsQueued = false
+				o.markDirty(next)
+			}
+			step.Writes = append(step.Writes, OutgoingWrite{Record: next.Record, Value: next.value, source: next, isFirstSend: !next.wasSent})
+			cost, maxCost, valueBytes = cost+next.getCost(), queueMaxCost, valueBytes+next.ValueBytes
+			next.wasSent, queue.isSending = true, true
+		}
+		if queue.isSending {
+			step.queues, step.RefusedBy = append(step.queues, queue), append(step.RefusedBy, queue.refusedBy...)
+		}
+	}
+	slices.SortFunc(step.Writes, func(a, b OutgoingWrite) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	return step
+}
+
+// canShareRequest reports whether next may be sent before previous, of the same key, has a receipt. Once sent, it
+// applies after whichever write takes the previous version, which is right only while both callers are waiting.
+func (o *Outbox) canShareRequest(previous, next *write) bool {
+	return !next.IsQueued || (previous.task != nil && next.task != nil && previous.ValueBytes <= o.config.MaxPipelinedBytes)
+}
