@@ -1,6 +1,6 @@
-# Woodvale's traffic with 100 cheats and no fork, for the time from attestation to conviction.
-duration: 10m
-validators: 7
+# Woodvale's traffic with 100 online victims at random times and no fork, for the time from cheat to conviction.
+duration: 3m
+validators: 31
 transport: http
 keys:
   count: 1000000
@@ -9,17 +9,17 @@ keys:
 publishers: {count: 2000, writes_per_second: 4000, delete_fraction: 0.01, zipf: 0.8}
 readers:
   count: 300000
-  online_fraction: 0.36 # 108,000 sessions attest at each boundary
+  online_fraction: 0.36 # 108,000 sessions
   reads_per_second: 60000
   missing_key_fraction: 0.02
   session_duration: 30s
   abandon_fraction: 0.05
-  attest: epoch_boundary
+  attest: on_close
   clock_skew: 30s
 cheats:
-  - {at: 30s, kind: stale_read, target: revoked_key, count: 20, every: 27s}
-  - {at: 35s, kind: rollback, target: cold_key, count: 20, every: 27s}
-  - {at: 40s, kind: split_view, target: cold_key, count: 20, every: 27s}
-  - {at: 45s, kind: drop_write, target: revoked_key, count: 20, every: 27s}
-  - {at: 50s, kind: false_not_found, target: revoked_key, count: 20, every: 27s}
+  - {at: 30s, kind: stale_read, target: revoked_key, victim: online, count: 20, every: 7s, jitter: 7s}
+  - {at: 30s, kind: rollback, target: cold_key, victim: online, count: 20, every: 7s, jitter: 7s}
+  - {at: 30s, kind: split_view, target: cold_key, victim: online, count: 20, every: 7s, jitter: 7s}
+  - {at: 30s, kind: drop_write, target: revoked_key, victim: online, count: 20, every: 7s, jitter: 7s}
+  - {at: 30s, kind: false_not_found, target: revoked_key, victim: online, count: 20, every: 7s, jitter: 7s}
 expect: {convicted: true, unverified: false}

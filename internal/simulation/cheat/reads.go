@@ -154,22 +154,9 @@ func prepareStallVictim(ctx context.Context, t *trial) (action, error) {
 		}()
 		select {
 		case <-stalledReads:
-			return session.waitForStalledAttestation(ctx)
+			return session.waitForAttestation(ctx)
 		case <-ctx.Done():
 			return fmt.Errorf("the victim sent no request to stall: %w", context.Cause(ctx))
 		}
 	}, nil
-}
-
-func (s *targetedSession) waitForStalledAttestation(ctx context.Context) error {
-	if s.cheat.DuringFork {
-		return s.attestAsVictim(ctx, s.victim)
-	}
-	select {
-	case result := <-s.attestations:
-		s.attestationTime, s.epoch = result.SignedAt, max(s.epoch, result.Epoch)
-		return nil
-	case <-ctx.Done():
-		return fmt.Errorf("the stalled victim did not attest: %w", context.Cause(ctx))
-	}
 }

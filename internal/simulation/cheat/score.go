@@ -49,7 +49,7 @@ func (t *trial) scoreOutcome(ctx context.Context) error {
 func (t *trial) setOutcome(outcome protocol.Outcome, finalTime time.Time) {
 	t.result.Outcome, t.result.CheatToVerdictSeconds = outcome.String(), finalTime.Sub(t.cheatTime).Seconds()
 	if !t.attestationTime.IsZero() {
-		t.result.AttestationToVerdictSeconds = finalTime.Sub(t.attestationTime).Seconds()
+		t.result.AttestationToVerdictSeconds = max(0, finalTime.Sub(t.attestationTime).Seconds())
 	}
 }
 

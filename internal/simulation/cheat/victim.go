@@ -24,8 +24,8 @@ type targetedSession struct {
 	// key is the target. The honest client updates it on the real log.
 	key            string
 	victim, honest *load.Client
-	// attestations receives the victim's first covered attestation.
-	attestations chan client.AttestationResult
+	// lastAttestation is the victim's latest covered attestation.
+	lastAttestation atomic.Pointer[client.AttestationResult]
 
 	branch *branch
 	// endpoint serves branch.
@@ -37,7 +37,7 @@ type targetedSession struct {
 // newTargetedSession selects the key, gives it a value if isWritten, and creates both clients as its publisher.
 func (t *trial) newTargetedSession(ctx context.Context, isWritten bool) (_ *targetedSession, err error) {
 	generator := t.options.Generator
-	session := &targetedSession{trial: t, key: t.getOwnKey(0), attestations: make(chan client.AttestationResult, 1)}
+	session := &targetedSession{trial: t, key: t.getOwnKey(0)}
 	switch t.cheat.Target {
 	case scenario.TargetHotKey:
 		session.key = generator.GetHotKey(0)
@@ -53,20 +53,41 @@ func (t *trial) newTargetedSession(ctx context.Context, isWritten bool) (_ *targ
 	}
 	session.victim, err = generator.NewClient(load.ClientOptions{
 		PublisherOf: session.key, WithoutReceipts: t.cheat.WithoutReceipts,
-		ManualAttestation: t.cheat.Kind != scenario.CheatStallVictim || t.cheat.DuringFork,
+		ManualAttestation: !t.isVictimScheduled(),
 		OnAttestation: func(result client.AttestationResult) {
 			if result.Covered {
-				select {
-				case session.attestations <- result:
-				default:
-				}
+				session.lastAttestation.Store(&result)
 			}
 		},
 	})
 	if err == nil && isWritten {
 		_, err = putRandomValue(ctx, session.honest, session.key)
 	}
+	if err == nil && t.cheat.Victim == scenario.VictimOnline {
+		_, err = readRealLog(ctx, session.victim, generator.GetHotKey(1))
+	}
 	return session, err
+}
+
+// isVictimScheduled reports whether the victim attests on the SDK's own schedule.
+func (t *trial) isVictimScheduled() bool {
+	return t.cheat.Victim == scenario.VictimOnline || (t.cheat.Kind == scenario.CheatStallVictim && !t.cheat.DuringFork)
+}
+
+// waitForAttestation returns once an attestation covers the victim's operations on the branch.
+func (s *targetedSession) waitForAttestation(ctx context.Context) error {
+	if !s.isVictimScheduled() {
+		return s.attestAsVictim(ctx, s.victim)
+	}
+	lastOperation := s.victim.GetLastOperation()
+	return retry(ctx, func(int) error {
+		result := s.lastAttestation.Load()
+		if result == nil || result.SignedAt.Before(s.cheatTime) || result.FirstOperation+result.OperationCount <= lastOperation {
+			return errors.New("the victim did not attest on its schedule")
+		}
+		s.attestationTime, s.epoch = result.SignedAt, max(s.epoch, result.Epoch)
+		return nil
+	})
 }
 
 // repeatOperation repeats an operation that timed out, until it has a definite result or ctx ends.
@@ -149,7 +170,7 @@ func (s *targetedSession) newAction(steps action) action {
 		if err := steps(ctx); err != nil {
 			return err
 		}
-		victimErr := s.attestAsVictim(ctx, s.victim)
+		victimErr := s.waitForAttestation(ctx)
 		_, err := s.attestUntilCovered(ctx, s.honest)
 		return errors.Join(victimErr, err)
 	}

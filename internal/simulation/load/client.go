@@ -77,6 +77,9 @@ func (c *Client) Delete(ctx context.Context, key string) (client.WriteStatus, er
 	return c.write(ctx, client.Mutation{Key: key, Delete: true}, c.generator.recorder.Now())
 }
 
+// GetLastOperation returns the largest operation number that a call has returned.
+func (c *Client) GetLastOperation() uint64 { return uint64(c.lastOperation.Load()) }
+
 // Attest ends the client's session with an attestation.
 func (c *Client) Attest(ctx context.Context) ([]client.AttestationResult, error) {
 	c.sessionEnd.Store(math.MaxUint32)

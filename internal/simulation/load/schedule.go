@@ -20,10 +20,11 @@ type schedule struct {
 
 // segment is a time of constant traffic.
 type segment struct {
-	start, end                      time.Duration
-	readsPerSecond, writesPerSecond float64
-	deleteFraction, hotFraction     float64
-	hotKeyCount                     int
+	start, end                        time.Duration
+	readsPerSecond, writesPerSecond   float64
+	deleteFraction                    float64
+	hotReadFraction, hotWriteFraction float64
+	hotKeyCount                       int
 }
 
 // listSegments returns the bursts and the times between them, in order.
@@ -38,7 +39,7 @@ func (s schedule) listSegments() []segment {
 			readsPerSecond:  steady.readsPerSecond * *cmp.Or(burst.ReadMultiplier, new(1.0)),
 			writesPerSecond: steady.writesPerSecond * *cmp.Or(burst.WriteMultiplier, new(1.0)),
 			deleteFraction:  *cmp.Or(burst.DeleteFraction, &s.Publishers.DeleteFraction),
-			hotFraction:     burst.HotFraction, hotKeyCount: burst.HotKeys,
+			hotReadFraction: burst.HotFraction, hotWriteFraction: burst.HotWriteFraction, hotKeyCount: burst.HotKeys,
 		})
 		steady.start = segments[len(segments)-1].end
 	}
@@ -75,7 +76,7 @@ func (s schedule) generateReads() iter.Seq[scheduledRead] {
 		for at, segment := range s.generateArrivals(random, func(segment *segment) float64 { return segment.readsPerSecond / float64(s.shard.Count) }) {
 			read := scheduledRead{at: at}
 			switch {
-			case random.Float64() < segment.hotFraction:
+			case random.Float64() < segment.hotReadFraction:
 				read.keyIndex = random.IntN(segment.hotKeyCount)
 			case random.Float64() < s.Readers.MissingKeyFraction:
 				read.keyIndex = s.Keys.Count + random.IntN(s.Keys.Count)
@@ -106,7 +107,7 @@ func (s schedule) generateWrites() iter.Seq[scheduledWrite] {
 				at: at, valueSize: drawValueSize(random, s.Keys.ValueBytes), valueSeed: random.Uint64(),
 				isDelete: random.Float64() < segment.deleteFraction,
 			}
-			if random.Float64() < segment.hotFraction {
+			if random.Float64() < segment.hotWriteFraction {
 				write.keyIndex = random.IntN(segment.hotKeyCount)
 			} else {
 				publisher := activity.drawRank(random)

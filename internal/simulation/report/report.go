@@ -28,7 +28,8 @@ type Report struct {
 	// OperationToVerdictSeconds leaves out the operations of abandoned sessions.
 	OperationToVerdictSeconds Distribution `json:"operation_to_verdict_seconds"`
 	AttestationLatencyMillis  Distribution `json:"attestation_latency_ms"`
-	// AttestationToConvictionSeconds is over the Cheats that were convicted.
+	// These two are over the Cheats that were convicted.
+	CheatToConvictionSeconds       Distribution `json:"cheat_to_conviction_seconds,omitzero"`
 	AttestationToConvictionSeconds Distribution `json:"attestation_to_conviction_seconds"`
 	// LongestGapMillis is the longest time in which no read, or no write, completed.
 	LongestGapMillis  Gaps               `json:"longest_gap_ms"`
@@ -131,7 +132,7 @@ type Cheat struct {
 	Passed  bool   `json:"passed"`
 	// Detail says why the cheat failed the run.
 	Detail string `json:"detail,omitempty"`
-	// Both times end when the first conviction, or else the verdict, is final. The second is 0 without a victim.
+	// Both times end when the first conviction, or else the verdict, is final. The second is 0 unless a victim attested before that.
 	CheatToVerdictSeconds       float64 `json:"cheat_to_verdict_seconds"`
 	AttestationToVerdictSeconds float64 `json:"attestation_to_verdict_seconds"`
 	// Epoch is the covering epoch.
@@ -166,13 +167,16 @@ func (r *Report) SetNodeCPU(server, aggregator, validator float64) {
 // SetCheats stores the results of the cheats and their distribution.
 func (r *Report) SetCheats(cheats []Cheat) {
 	r.Cheats = append([]Cheat{}, cheats...)
-	var micros histogram
+	var cheatMicros, attestationMicros histogram
 	for _, cheat := range cheats {
-		if cheat.Outcome == protocol.Convicted.String() && cheat.AttestationToVerdictSeconds > 0 {
-			micros.add(int64(cheat.AttestationToVerdictSeconds * 1e6))
+		if cheat.Outcome != protocol.Convicted.String() {
+			continue
+		}
+		if cheatMicros.add(int64(cheat.CheatToVerdictSeconds * 1e6)); cheat.AttestationToVerdictSeconds > 0 {
+			attestationMicros.add(int64(cheat.AttestationToVerdictSeconds * 1e6))
 		}
 	}
-	r.AttestationToConvictionSeconds = micros.summarize(1e6)
+	r.CheatToConvictionSeconds, r.AttestationToConvictionSeconds = cheatMicros.summarize(1e6), attestationMicros.summarize(1e6)
 }
 
 // Write stores the report as indented JSON.

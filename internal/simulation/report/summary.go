@@ -34,6 +34,7 @@ func (r *Report) FormatSummary() string {
 	printDistribution("Write to receipt", "ms", r.WriteReceiptLatencyMillis)
 	printDistribution("Write to saved", "s", r.WriteSavedSeconds)
 	printDistribution("Operation to verdict", "s", r.OperationToVerdictSeconds)
+	printDistribution("Cheat to conviction", "s", r.CheatToConvictionSeconds)
 	printDistribution("Attestation to conviction", "s", r.AttestationToConvictionSeconds)
 	if len(r.AttestationBursts) > 0 {
 		slowest := slices.MaxFunc(r.AttestationBursts, func(left, right AttestationBurst) int { return cmp.Compare(left.Seconds, right.Seconds) })

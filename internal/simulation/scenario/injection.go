@@ -153,6 +153,20 @@ const (
 	TargetRevokedKey Target = "revoked_key"
 )
 
+// HasVictim reports whether the cheat serves one client from a branch.
+func (k CheatKind) HasVictim() bool {
+	return slices.Contains([]CheatKind{
+		CheatStaleRead, CheatRollback, CheatSplitView, CheatReorderWrites, CheatDropWrite, CheatFalseNotFound,
+		CheatForgeValue, CheatPaddedBranch, CheatHiddenRollback, CheatStallVictim,
+	}, k)
+}
+
+// Victim says what a cheat's victim does. The zero value attests at once and goes offline.
+type Victim string
+
+// VictimOnline is in a session before the cheat, and stays online on the SDK's own schedule.
+const VictimOnline Victim = "online"
+
 // Cheat is one element of cheats.
 type Cheat struct {
 	At   time.Duration `yaml:"at"`
@@ -161,6 +175,9 @@ type Cheat struct {
 	Count  int    `yaml:"count"`
 	Every  Period `yaml:"every"`
 	Target Target `yaml:"target"`
+	Victim Victim `yaml:"victim"`
+	// Jitter bounds the uniform delay of each instance.
+	Jitter time.Duration `yaml:"jitter"`
 	// DuringFork puts the first transaction that exposes the cheat on a losing branch.
 	DuringFork bool `yaml:"during_fork"`
 	// WithoutReceipts turns off the victim's upload of receipts, so a conviction cannot name the key.
@@ -199,11 +216,13 @@ func (s *Scenario) ListFaults() []Fault {
 
 // ListCheats returns each instance of each cheat in order of At, with Count 1 and no Every.
 func (s *Scenario) ListCheats() []Cheat {
+	const jitterStream = 0xfb
+	random := rand.New(rand.NewPCG(s.Seed, jitterStream))
 	var instances []Cheat
 	for _, cheat := range s.Cheats {
 		for index := range cheat.Count {
 			instance := cheat
-			instance.At += time.Duration(index) * s.getInterval(cheat.Every, 0)
+			instance.At += time.Duration(index)*s.getInterval(cheat.Every, 0) + time.Duration(random.Int64N(int64(cheat.Jitter)+1))
 			instance.Count, instance.Every = 1, Period{}
 			instances = append(instances, instance)
 		}

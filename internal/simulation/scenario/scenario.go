@@ -150,10 +150,11 @@ type Burst struct {
 	Duration        time.Duration `yaml:"duration"`
 	ReadMultiplier  *float64      `yaml:"read_multiplier"`
 	WriteMultiplier *float64      `yaml:"write_multiplier"`
-	// HotFraction of the reads and writes go to the HotKeys most popular keys.
-	HotKeys        int      `yaml:"hot_keys"`
-	HotFraction    float64  `yaml:"hot_fraction"`
-	DeleteFraction *float64 `yaml:"delete_fraction"`
+	// HotFraction of the reads and HotWriteFraction of the writes go to the HotKeys most popular keys.
+	HotKeys          int      `yaml:"hot_keys"`
+	HotFraction      float64  `yaml:"hot_fraction"`
+	HotWriteFraction float64  `yaml:"hot_write_fraction"`
+	DeleteFraction   *float64 `yaml:"delete_fraction"`
 }
 
 // Expect states the result of a run. A nil field is not checked.

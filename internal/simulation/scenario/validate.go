@@ -139,7 +139,7 @@ func (s *Scenario) validateBurst(burst *Burst) error {
 		}
 	}
 	minHotKeys := 0
-	if burst.HotFraction > 0 {
+	if burst.HotFraction > 0 || burst.HotWriteFraction > 0 {
 		minHotKeys = 1
 	}
 	return cmp.Or(
@@ -149,6 +149,7 @@ func (s *Scenario) validateBurst(burst *Burst) error {
 		checkOptionalRange("write_multiplier", burst.WriteMultiplier, maxMultiplier),
 		checkRange("hot_keys", burst.HotKeys, minHotKeys, s.Keys.Count),
 		checkRange("hot_fraction", burst.HotFraction, 0, 1),
+		checkRange("hot_write_fraction", burst.HotWriteFraction, 0, 1),
 		checkOptionalRange("delete_fraction", burst.DeleteFraction, 1))
 }
 
@@ -199,11 +200,15 @@ func (s *Scenario) validateCheat(cheat *Cheat) error {
 	if cheat.Kind == CheatHiddenRollback && cheat.WithoutReceipts {
 		return fmt.Errorf("without_receipts does not apply to kind %s; only receipts can convict it", cheat.Kind)
 	}
+	if cheat.Victim != "" && (cheat.Victim != VictimOnline || !cheat.Kind.HasVictim()) {
+		return fmt.Errorf("victim is %q for kind %s; expected %s, for a kind that serves one client", cheat.Victim, cheat.Kind, VictimOnline)
+	}
 	return cmp.Or(
 		checkChoice("kind", cheat.Kind, cheatKinds...),
+		checkRange("jitter", cheat.Jitter, 0, s.Duration),
 		checkChoice("target", cheat.Target, TargetHotKey, TargetColdKey, TargetRevokedKey),
 		checkRange("at", cheat.At, 0, s.Duration),
 		checkRange("count", cheat.Count, 1, maxCheatCount),
 		checkRange("every", cheat.Every.Duration, 0, maxDuration),
-		checkRange("the time of the last instance", cheat.At+time.Duration(cheat.Count-1)*s.getInterval(cheat.Every, 0), 0, s.Duration))
+		checkRange("the time of the last instance", cheat.At+cheat.Jitter+time.Duration(cheat.Count-1)*s.getInterval(cheat.Every, 0), 0, s.Duration))
 }
