@@ -152,9 +152,10 @@ func (d *adversary) attestTo(aggregators []*aggregator, receipts []protocol.Obse
 func (d *adversary) readAndAttest() {
 	w := d.world
 	for range floodCount {
-		if w.server.isRunning {
-			d.attestToAll([]protocol.Observation{w.readBranch(w.server.main, decoyKey)})
-		}
+		request := w.newRead(decoyKey)
+		w.sendRead(d.process, request, func(response *protocol.ReadResponse) {
+			d.attestToAll([]protocol.Observation{response.Observe(request, 0)})
+		})
 	}
 }
 

@@ -12,9 +12,12 @@ type providerAttack struct {
 }
 
 func (d *adversary) tickProvider() {
-	w, s := d.world, d.world.server
+	w, s := d.world, d.world.cheater
+	if s == nil {
+		return
+	}
 	if s.released != nil && w.step >= d.releaseStep {
-		w.tracef("server releases its entries up to size %d", s.main.getSize())
+		w.tracef("server releases its entries up to size %d", w.main.getSize())
 		s.released = nil
 	}
 	if w.getSlot() < w.plan.cheatSlot {
@@ -34,10 +37,10 @@ func (d *adversary) tickProvider() {
 
 // prepareAggregator fills the collections in which a would keep a victim's views and receipts.
 func (d *adversary) prepareAggregator(a *aggregator, views []protocol.Checkpoint) {
-	w, s := d.world, d.world.server
-	if !a.log.isLagging && s.released == nil && d.usesTactic(tacticReplayLag, 1) {
-		s.main.padTo(a.log.size + 6*w.plan.pageEntries)
-		w.readBranch(s.main, decoyKey)
+	w, s := d.world, d.world.cheater
+	if s != nil && !a.log.isLagging && s.released == nil && d.usesTactic(tacticReplayLag, 1) {
+		w.main.padTo(a.log.size + 6*w.plan.pageEntries)
+		w.readBranch(w.main, decoyKey)
 		if source, isServed := s.getSource(a.index); isServed {
 			a.replayPage(source)
 		}
@@ -53,7 +56,7 @@ func (d *adversary) prepareAggregator(a *aggregator, views []protocol.Checkpoint
 	}
 	if d.usesTactic(tacticAttestFirst, 1) {
 		for _, view := range views {
-			log := replica{branch: s.findBranch(view.TreeHead), size: view.Size, checkpoint: view}
+			log := logCopy{branch: w.findBranch(view.TreeHead), size: view.Size, checkpoint: view}
 			d.attest(a, d.drawReceipts([]protocol.Observation{*must(log.ObserveState(decoyKey))}))
 		}
 	}
@@ -68,10 +71,10 @@ func (d *adversary) readDecoys(b *branch) (receipts []protocol.Observation) {
 
 // getUnreleasedReceipts returns receipts on the main log whose entries the aggregators get only some slots later.
 func (d *adversary) getUnreleasedReceipts() []protocol.Observation {
-	if w, s := d.world, d.world.server; s.released == nil {
-		w.tracef("server holds back its entries from size %d", s.main.getSize())
-		s.released, d.releaseStep = new(s.main.getReplica()), w.step+w.drawBetween(4, drawElement[uint64](w.random, 6, epochBlocks))*stepsPerSlot
-		d.unreleased = d.readDecoys(s.main)
+	if w, s := d.world, d.world.cheater; s.released == nil {
+		w.tracef("server holds back its entries from size %d", w.main.getSize())
+		s.released, d.releaseStep = new(w.main.getCopy()), w.step+w.drawBetween(4, drawElement[uint64](w.random, 6, epochBlocks))*stepsPerSlot
+		d.unreleased = d.readDecoys(w.main)
 	}
 	return d.unreleased
 }
@@ -79,7 +82,7 @@ func (d *adversary) getUnreleasedReceipts() []protocol.Observation {
 // getDistantReceipts returns receipts that no replay reaches, at sizes below and above that of a distant victim.
 func (d *adversary) getDistantReceipts() []protocol.Observation {
 	if d.distant == nil {
-		decoy := d.world.server.addBranch(d.world.server.main)
+		decoy := d.world.addBranch(d.world.main)
 		decoy.skipTo(drawElement[uint64](d.world.random, distantSize/2, 2*distantSize))
 		d.distant = d.readDecoys(decoy)
 	}
@@ -89,14 +92,14 @@ func (d *adversary) getDistantReceipts() []protocol.Observation {
 // getConflictingReceipts returns receipts that convict without naming recordKey.
 func (d *adversary) getConflictingReceipts() []protocol.Observation {
 	if d.conflicting == nil {
-		d.conflicting = d.readDecoys(d.world.server.addBranch(newBranch(d.world.identity)))
+		d.conflicting = d.readDecoys(d.world.addBranch(newBranch(d.world.identity)))
 	}
 	return d.conflicting
 }
 
 // fillCommitmentSlots keeps commitments of epoch, each one entry larger than the last, ahead of any other in the mempools.
 func (d *adversary) fillCommitmentSlots(epoch uint64) {
-	w, s := d.world, d.world.server
+	w, s := d.world, d.world.cheater
 	leader := d.getNextLeader()
 	if !leader.isRunning {
 		return
@@ -104,15 +107,15 @@ func (d *adversary) fillCommitmentSlots(epoch uint64) {
 	_, state := leader.core.GetTip()
 	latestSize, pendingCount := getLogState(state).LatestCommitment().Size, 3*w.plan.commitmentsPerBlock
 	// The commitments stay below the views that the aggregators bundle.
-	if minimumSize := latestSize + 2*pendingCount; s.main.getSize() < minimumSize {
-		s.main.padTo(minimumSize)
-		w.readBranch(s.main, decoyKey)
+	if minimumSize := latestSize + 2*pendingCount; w.main.getSize() < minimumSize {
+		w.main.padTo(minimumSize)
+		w.readBranch(w.main, decoyKey)
 	}
 	for size := latestSize + 1; size <= latestSize+pendingCount; size++ {
 		if s.frontRunSlots[size] == 0 || s.frontRunSlots[size]+5 < w.getSlot() {
 			s.frontRunSlots[size] = w.getSlot()
-			commitment := w.identity.SignCommitment(w.ledgerID, epoch, w.identity.SignCheckpoint(s.main.getHead(size), serverKey), serverKey)
-			proven := &protocol.ProvenCommitment{Commitment: commitment, Proof: s.main.prove(size, latestSize, size-1)}
+			commitment := w.identity.SignCommitment(w.ledgerID, epoch, w.identity.SignCheckpoint(w.main.getHead(size), serverKey), serverKey)
+			proven := &protocol.ProvenCommitment{Commitment: commitment, Proof: w.main.prove(size, latestSize, size-1)}
 			sealed := protocol.Transaction{Commitment: proven}.Seal(w.ledgerID, w.identity.ID, serverKey)
 			for _, v := range w.validators {
 				if v.isRunning {

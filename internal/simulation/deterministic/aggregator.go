@@ -17,7 +17,7 @@ import (
 type aggregatorStorage struct {
 	disk disk
 	// log is synced before it becomes visible, as in production.
-	log replica
+	log logCopy
 	// archive holds the acknowledged epoch of each attestation.
 	archive map[*attestation]uint64
 }
@@ -44,7 +44,7 @@ type aggregator struct {
 	pageStep uint64
 
 	// The other fields are the state of the checks.
-	lostLogs          []replica
+	lostLogs          []logCopy
 	isRecoveryChecked bool
 	// unsignedEpoch follows the last epoch of any bundle or ok report since the disk was replaced.
 	unsignedEpoch uint64
@@ -103,9 +103,11 @@ func (a *aggregator) summarizeEpoch(epoch uint64) protocol.BundleSummary {
 func (a *aggregator) tick() {
 	w := a.world
 	if update, hasUpdate := a.follower.takeUpdate(); hasUpdate {
-		isHidden := func(transaction []byte) bool { return bytes.Equal(transaction, w.server.hiddenCommitment) }
+		isHidden := func(transaction []byte) bool {
+			return w.cheater != nil && bytes.Equal(transaction, w.cheater.hiddenCommitment)
+		}
 		if a.step(func() { a.core.UpdateLedger(update) }) && slices.ContainsFunc(update.Transactions, isHidden) {
-			w.server.isExposed = true
+			w.cheater.isExposed = true
 		}
 	}
 	elapsedSteps := w.step - a.startStep
@@ -157,7 +159,7 @@ func (a *aggregator) servePeer(sender *aggregator, use func()) bool {
 }
 
 func (a *aggregator) sendRequests(effects *audit.Effects) {
-	w, s := a.world, a.world.server
+	w := a.world
 	if !effects.Gossip.IsEmpty() {
 		for _, peer := range a.listPeers() {
 			gossip := copyMessage(&effects.Gossip)
@@ -166,11 +168,10 @@ func (a *aggregator) sendRequests(effects *audit.Effects) {
 	}
 	for _, view := range effects.Probes {
 		probe := audit.NewProbe(view, w.drawHash(), recordKey)
-		call(w, a.process, s.process, func() (*protocol.ReadResponse, bool) { return s.answerProbe(a.index, &probe.Request) },
-			func(response *protocol.ReadResponse) { a.step(func() { a.core.AddProbeAnswer(probe, response) }) })
+		w.sendRead(a.process, &probe.Request, func(response *protocol.ReadResponse) { a.step(func() { a.core.AddProbeAnswer(probe, response) }) })
 	}
 	for _, request := range effects.ProofRequests {
-		a.readSources(func(source replica) {
+		a.readSources(func(source logCopy) {
 			checkpoint := request.Checkpoint
 			if checkpoint.Size == 0 {
 				checkpoint = source.checkpoint
@@ -181,8 +182,9 @@ func (a *aggregator) sendRequests(effects *audit.Effects) {
 		})
 	}
 	if effects.NeedsCommitment {
-		call(w, a.process, s.process, func() (*protocol.Commitment, bool) { return s.commitment, s.commitment != nil },
-			func(commitment *protocol.Commitment) { a.step(func() { a.core.AddCommitment(commitment) }) })
+		for _, server := range w.endpoints {
+			call(w, a.process, server.getProcess(), server.getCommitment, func(commitment *protocol.Commitment) { a.step(func() { a.core.AddCommitment(commitment) }) })
+		}
 	}
 }
 
@@ -193,18 +195,19 @@ func copyMessage[T any, P wire.Pointer[T]](message P) P {
 }
 
 // readSources calls receive with the log of the server and with that of one random peer.
-func (a *aggregator) readSources(receive func(replica)) {
+func (a *aggregator) readSources(receive func(logCopy)) {
 	w := a.world
-	call(w, a.process, w.server.process, func() (replica, bool) { return w.server.getSource(a.index) }, receive)
+	server := drawElement(w.random, w.endpoints...)
+	call(w, a.process, server.getProcess(), func() (logCopy, bool) { return server.getSource(a.index) }, receive)
 	if peers := a.listPeers(); len(peers) > 0 {
 		peer := drawElement(w.random, peers...)
-		call(w, a.process, peer.process, func() (replica, bool) { return peer.log, peer.log.size > 0 }, receive)
+		call(w, a.process, peer.process, func() (logCopy, bool) { return peer.log, peer.log.size > 0 }, receive)
 	}
 }
 
 func (a *aggregator) fetchPages() {
 	a.log.isLagging = a.log.isLagging && a.world.step < a.pageStep+4*stepsPerSlot
-	a.readSources(func(source replica) {
+	a.readSources(func(source logCopy) {
 		if source.checkpoint != a.log.checkpoint || source.size > a.log.size {
 			a.replayPage(source)
 		}
@@ -212,7 +215,7 @@ func (a *aggregator) fetchPages() {
 }
 
 // replayPage has the outcomes of directory.Store.Replay for one page from source.
-func (a *aggregator) replayPage(source replica) {
+func (a *aggregator) replayPage(source logCopy) {
 	size, checkpoint := a.log.size, source.checkpoint
 	switch {
 	case checkpoint.Size <= size || source.size < size:
@@ -300,4 +303,25 @@ func (a *aggregator) addReceipts(sent *attestation) {
 func (w *world) newUpload(attestationHash protocol.Hash, views []protocol.Checkpoint, observations []protocol.Observation) *audit.Receipts {
 	receipts := &audit.Receipts{ReceiptUpload: protocol.ReceiptUpload{AttestationHash: attestationHash, Observations: slices.Clone(observations)}, Views: views}
 	return must(receipts, receipts.Verify(w.identity))
+}
+
+// requestLargestView asks the aggregator with key for the largest checkpoint that it holds. The faulty one names none.
+func (w *world) requestLargestView(sender *process, key protocol.PublicKey, receive func(*protocol.LargestViewResponse)) {
+	if a := w.findAggregator(key); a != nil {
+		call(w, sender, a.process, a.answerLargestView, receive)
+	} else {
+		call(w, sender, w.byzantine.process, func() (*protocol.LargestViewResponse, bool) {
+			return new(protocol.LargestViewResponse), w.byzantine.answers
+		}, receive)
+	}
+}
+
+func (a *aggregator) answerLargestView() (*protocol.LargestViewResponse, bool) {
+	response := new(protocol.LargestViewResponse)
+	for _, view := range a.core.Summarize(false).Views {
+		if response.View == nil || view.Size > response.View.Size {
+			response.View = &view
+		}
+	}
+	return response, true
 }

@@ -15,7 +15,7 @@ func (a *aggregator) checkRecovery() {
 	}
 	a.isRecoveryChecked = true
 	w, summary := a.world, a.core.Summarize(true)
-	if len(summary.Evidence) > 0 || w.observer.getFinal().getLog().ConvictionCount > 0 {
+	if len(summary.Evidence) > 0 || summary.OverflowEpoch != nil || w.observer.getFinal().getLog().ConvictionCount > 0 {
 		return
 	}
 	hasIntactPeers := !slices.ContainsFunc(w.aggregators, func(peer *aggregator) bool { return peer != a && len(peer.lostLogs) > 0 })
@@ -25,7 +25,7 @@ func (a *aggregator) checkRecovery() {
 		_, isAcknowledged := c.deliveredEpochs[a.index]
 		isOwed := isStored || (hasIntactPeers && isAcknowledged && c.isCovered && !c.isDirect && c.coveredStep < a.startStep && w.plan.replacedCount == 0)
 		extendsView := func(held protocol.Checkpoint) bool {
-			return w.server.findBranch(held.TreeHead).contains(view, held.Size)
+			return w.findBranch(held.TreeHead).contains(view, held.Size)
 		}
 		if isOwed && !slices.ContainsFunc(summary.Views, extendsView) {
 			w.failf(Rule, "%s has recovered without the view of %s, which it acknowledged", a.name, c.name)
@@ -56,5 +56,5 @@ func (a *aggregator) checkOKReport(epoch uint64) {
 
 // hasHeld reports whether the aggregator has ever had head in its durable log.
 func (a *aggregator) hasHeld(head protocol.TreeHead) bool {
-	return a.log.contains(head) || slices.ContainsFunc(a.lostLogs, func(log replica) bool { return log.contains(head) })
+	return a.log.contains(head) || slices.ContainsFunc(a.lostLogs, func(log logCopy) bool { return log.contains(head) })
 }

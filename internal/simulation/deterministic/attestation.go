@@ -62,6 +62,6 @@ func (w *world) coverAttestation(covered *attestation, epoch uint64, isDirect bo
 // isCheated reports whether a view of the attestation is not a valid prefix of the server's main log.
 func (w *world) isCheated(checked *attestation) bool {
 	return slices.ContainsFunc(checked.Views, func(view protocol.Checkpoint) bool {
-		return w.server.findBranch(view.TreeHead) != w.server.main || !w.server.isValidPrefix(view.TreeHead, view.TreeHead)
+		return w.findBranch(view.TreeHead) != w.main || !w.isValidPrefix(view.TreeHead, view.TreeHead)
 	})
 }

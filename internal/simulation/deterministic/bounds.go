@@ -21,7 +21,7 @@ func drawShrunkBounds(random *rand.Rand) bounds {
 	draw := func() int { return 2 + random.IntN(3) }
 	return bounds{
 		auditLimits: audit.Limits{
-			Views: 16, OverflowSegments: draw(), OverflowBatch: draw(), PendingObservations: draw(), ObservationsPerSecond: draw(),
+			Views: draw(), OverflowSegments: draw(), OverflowBatch: draw(), PendingObservations: draw(), ObservationsPerSecond: draw(),
 			PendingEvidence: draw(), AdoptedEvidencePerEpoch: draw(), PostedEvidence: draw(), SummaryViews: draw(),
 			ProbesPerRound: draw(), ProofPositions: draw(), DeferralEpochs: uint64(draw()),
 		},

@@ -55,7 +55,7 @@ func (b *byzantineAggregator) tick() {
 	w := b.world
 	if update, hasUpdate := b.follower.takeUpdate(); hasUpdate {
 		transactions := b.listReports(&update)
-		if b.forgesEvidence && w.drawChance(0.1) {
+		if b.forgesEvidence && w.main.getSize() > 1 && w.drawChance(0.1) {
 			transactions = append(transactions, b.forgeTransaction(update.Tip.OpenEpoch))
 		}
 		w.submitTransactions(b.process, b.reconciler.Reconcile(update.TipHeight, update.FinalHeight, transactions))
@@ -88,8 +88,8 @@ func (b *byzantineAggregator) listReports(update *audit.LedgerUpdate) (transacti
 
 // forgeEvidence returns evidence from the server's real signatures on its main log. None is valid against an honest server.
 func (b *byzantineAggregator) forgeEvidence() *protocol.Evidence {
-	w, log := b.world, b.world.server.main.getReplica()
-	earlier := replica{branch: log.branch, size: 2, checkpoint: w.identity.SignCheckpoint(log.branch.heads[1], serverKey)}
+	w, log := b.world, b.world.main.getCopy()
+	earlier := logCopy{branch: log.branch, size: 2, checkpoint: w.identity.SignCheckpoint(log.branch.heads[1], serverKey)}
 	altered := earlier.checkpoint
 	altered.Root[0]++
 	proof, current := log.branch.prove(log.size, earlier.size), must(log.ObserveState(recordKey))
@@ -103,7 +103,7 @@ func (b *byzantineAggregator) forgeEvidence() *protocol.Evidence {
 
 // forgeView returns a checkpoint that the server did not sign.
 func (b *byzantineAggregator) forgeView() protocol.Checkpoint {
-	view := b.world.server.main.checkpoint
+	view := b.world.main.checkpoint
 	view.Root[0]++
 	return view
 }
@@ -118,7 +118,7 @@ func (b *byzantineAggregator) forgeTransaction(epoch uint64) protocol.Transactio
 
 func (b *byzantineAggregator) summarize() (*audit.Summary, bool) {
 	summary := &audit.Summary{AcknowledgmentEpoch: b.acknowledgedEpoch, FinalSequence: b.acknowledgedEpoch, IsComplete: true}
-	if b.forgesEvidence && b.world.drawChance(0.05) {
+	if b.forgesEvidence && b.world.main.getSize() > 1 && b.world.drawChance(0.05) {
 		summary.Views, summary.Evidence = []protocol.Checkpoint{b.forgeView()}, []audit.ViewEvidence{{Evidence: *b.forgeEvidence()}}
 	}
 	if d := b.world.adversary; d.usesTactic(tacticGossip, 0.3) {

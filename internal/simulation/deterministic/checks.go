@@ -15,7 +15,7 @@ func (o *observer) checkRecord(block *observedBlock, record *protocol.Record) {
 	w := o.world
 	switch {
 	case record.Conviction != nil:
-		if !w.server.cheat.forks && !w.server.cheat.rollsBack {
+		if len(w.branches) == 1 && w.main.invalidIndex == 0 {
 			w.failf(NoFalseConviction, "a server with one valid log is convicted by %s evidence", record.Conviction.Evidence.Kind())
 		}
 	case record.Progress != nil:
@@ -30,7 +30,7 @@ func (o *observer) checkRecord(block *observedBlock, record *protocol.Record) {
 
 func (o *observer) checkSaved(block *observedBlock, saved protocol.TreeHead) {
 	w := o.world
-	if previous := block.parent.getLog().Progress.Saved; previous.Size > 0 && !w.server.isValidPrefix(previous, saved) {
+	if previous := block.parent.getLog().Progress.Saved; previous.Size > 0 && !w.isValidPrefix(previous, saved) {
 		w.failf(Saved, "saved size %d does not extend saved size %d with valid entries", saved.Size, previous.Size)
 	}
 	isCommitment := func(t *protocol.Transaction) bool {
@@ -80,7 +80,7 @@ func (o *observer) checkVerdict(verdict observedVerdict) {
 			w.failf(NoFalseConviction, "epoch %d is convicted without evidence", epoch)
 		}
 	case protocol.Consistent:
-		if !w.server.isValidPrefix(verdict.Audited, verdict.Audited) {
+		if !w.isValidPrefix(verdict.Audited, verdict.Audited) {
 			w.failf(Detection, "epoch %d is consistent on an invalid log of size %d", epoch, verdict.Audited.Size)
 		}
 		o.consistentVerdicts = append(o.consistentVerdicts, verdict)
@@ -114,7 +114,7 @@ func (o *observer) checkCoverage(checked *attestation, verdict observedVerdict) 
 		return
 	}
 	for _, view := range checked.Views {
-		if !o.world.server.isValidPrefix(view.TreeHead, verdict.Audited) {
+		if !o.world.isValidPrefix(view.TreeHead, verdict.Audited) {
 			o.world.failf(Detection, "epoch %d is consistent at size %d without the view of %s (size %d, cheated %t), which epoch %d covers",
 				verdict.Epoch, verdict.Audited.Size, checked.name, view.Size, o.world.isCheated(checked), checked.coveringEpoch)
 		}

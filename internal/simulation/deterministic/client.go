@@ -33,7 +33,9 @@ func (w *world) startClient() {
 	}
 	c.configurations = w.observer.finalConfigurations[:1+w.random.IntN(len(w.observer.finalConfigurations))]
 	w.countEvent("client")
-	call(w, c.process, w.server.process, func() (protocol.Observation, bool) { return w.server.serveClient(), true }, func(receipt protocol.Observation) {
+	request := w.newRead(recordKey)
+	w.sendRead(c.process, request, func(response *protocol.ReadResponse) {
+		receipt := response.Observe(request, 0)
 		signed := &protocol.Attestation{Log: w.identity.ID, Client: clientKey.Public(), Views: []protocol.Checkpoint{receipt.Checkpoint}}
 		c.attestation, w.clients = w.addAttestation(c.name, signed, drawElement(w.random, nil, []protocol.Observation{receipt})), append(w.clients, c)
 		w.schedule(w.drawBetween(1, drawElement[uint64](w.random, 1, 1, epochBlocks*stepsPerSlot)), c.attest)

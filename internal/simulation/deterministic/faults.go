@@ -95,7 +95,7 @@ func (w *world) injectFault(kind faultKind, durationSlots uint64) bool {
 	case faultAggregatorDisk:
 		return w.replaceAggregatorDisk(drawElement(w.random, w.aggregators...), durationSlots)
 	case faultServerCrash:
-		return w.injectCrash(w.server.process, durationSlots)
+		return w.injectCrash(drawElement(w.random, w.endpoints...).getProcess(), durationSlots)
 	case faultClusterRestart:
 		return w.reserveLedger(&durationSlots) && w.restartCluster(durationSlots)
 	default:
@@ -262,7 +262,7 @@ func (w *world) injectCrash(p *process, downtimeSlots uint64) bool {
 	if !p.isRunning {
 		return false
 	}
-	if p != w.server.process && w.drawChance(0.5) {
+	if _, isCheater := p.node.(*cheater); !isCheater && w.drawChance(0.5) {
 		p.crashDowntimeSlots = downtimeSlots
 	} else {
 		w.crashProcess(p, downtimeSlots)
@@ -331,6 +331,9 @@ func (w *world) endFaults() {
 	w.tracef("faults end")
 	w.faults.hasEnded, w.faults.endHeight = true, w.observer.greatestHeight
 	w.endPartition()
+	if w.cluster != nil {
+		w.cluster.endFaults()
+	}
 	clear(w.network.cutCounts)
 	w.network.lossRate, w.network.extraDelaySteps = 0, 0
 	w.injectLedgerFault(api.Fault{Outage: &api.Outage{}})

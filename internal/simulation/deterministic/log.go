@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"cmp"
 	"maps"
 	"math/bits"
 	"slices"
@@ -20,7 +21,6 @@ const (
 // branch is one log that the server has signed. It only grows.
 type branch struct {
 	identity *protocol.Log
-	isMain   bool
 	entries  []protocol.Entry
 	// records holds the record of recordKey after each entry, and heads the head after each.
 	records    []*protocol.Write
@@ -46,6 +46,14 @@ func (b *branch) getOffset(index uint64) uint64 {
 		return index
 	}
 	return index - b.gapSize
+}
+
+// getIndex is the inverse of getOffset.
+func (b *branch) getIndex(offset uint64) uint64 {
+	if offset < b.gapIndex {
+		return offset
+	}
+	return offset + b.gapSize
 }
 
 func (b *branch) getHead(size uint64) protocol.TreeHead { return b.heads[b.getOffset(size-1)] }
@@ -85,7 +93,6 @@ func (b *branch) getRecord() *protocol.Write {
 
 func (b *branch) clone() *branch {
 	cloned := *b
-	cloned.isMain = false
 	cloned.entries, cloned.records, cloned.heads = slices.Clone(b.entries), slices.Clone(b.records), slices.Clone(b.heads)
 	cloned.frontier, cloned.nodes = b.frontier.Clone(), maps.Clone(b.nodes)
 	return &cloned
@@ -113,32 +120,19 @@ func (b *branch) appendEntry(entry protocol.Entry, record *protocol.Write) {
 	b.entries, b.records, b.heads = append(b.entries, entry), append(b.records, record), append(b.heads, b.frontier.Head())
 }
 
-func (b *branch) appendWrite(valueHash protocol.Hash) {
-	write := &protocol.Write{Key: recordKey, Version: b.getRecord().GetVersion() + 1, ValueHash: valueHash}
-	b.identity.SignWrite(write, ownerKey)
-	b.appendEntry(protocol.Entry{Write: write}, write)
-}
-
-// answerRead appends and signs a tick for request.
-func (b *branch) answerRead(request *protocol.ReadRequest) *protocol.ReadResponse {
-	tree := protocol.NewBatchTree([]protocol.Hash{protocol.HashReadLeaf(request.Nonce, request.HashKeys()...)})
-	b.appendEntry(protocol.Entry{ReadsRoot: tree.Root()}, b.getRecord())
-	b.checkpoint = b.identity.SignCheckpoint(b.frontier.Head(), serverKey)
-	size := b.getSize()
-	response := &protocol.ReadResponse{
-		Checkpoint: b.checkpoint, Tick: b.entries[b.getOffset(size-1)], Proof: b.prove(size, size-1),
-		Results: []protocol.ReadResult{{State: proveState(request.Queries[0].Key, b.getRecord())}},
+// copyEntries appends the valid entries that follow in another log.
+func (b *branch) copyEntries(entries []protocol.Entry) {
+	for _, entry := range entries {
+		b.appendEntry(entry, cmp.Or(entry.Write, b.getRecord()))
 	}
-	tree.ExtendPath(&response.Path, 0)
-	return response
 }
 
 func (b *branch) prove(size uint64, positions ...uint64) protocol.RangeProof {
 	return must(protocol.ProveRanges(protocol.NormalizeCuts(size, positions...), b.nodes.ReadNode))
 }
 
-// replica is the first size entries of a branch, under a checkpoint that may be larger.
-type replica struct {
+// logCopy is the first size entries of a branch, under a checkpoint that may be larger.
+type logCopy struct {
 	branch     *branch
 	size       uint64
 	checkpoint protocol.Checkpoint
@@ -147,21 +141,21 @@ type replica struct {
 
 var errBeyondLog = protocol.Errorf(protocol.CodeNotFound, "beyond the replayed log")
 
-func (b *branch) getReplica() replica {
-	return replica{branch: b, size: b.checkpoint.Size, checkpoint: b.checkpoint}
+func (b *branch) getCopy() logCopy {
+	return logCopy{branch: b, size: b.checkpoint.Size, checkpoint: b.checkpoint}
 }
 
-func (r *replica) contains(head protocol.TreeHead) bool {
+func (r *logCopy) contains(head protocol.TreeHead) bool {
 	return r.size > 0 && r.branch.contains(head, r.size)
 }
 
 // GetStatus implements audit.Log.
-func (r *replica) GetStatus() audit.LogStatus {
+func (r *logCopy) GetStatus() audit.LogStatus {
 	return audit.LogStatus{Size: r.size, ValuesSize: r.size, Checkpoint: r.checkpoint, IsLagging: r.isLagging}
 }
 
 // HeadAt implements audit.Log.
-func (r *replica) HeadAt(size uint64) (protocol.TreeHead, error) {
+func (r *logCopy) HeadAt(size uint64) (protocol.TreeHead, error) {
 	if size == 0 || size > r.size {
 		return protocol.TreeHead{}, errBeyondLog
 	}
@@ -169,7 +163,7 @@ func (r *replica) HeadAt(size uint64) (protocol.TreeHead, error) {
 }
 
 // ReadNode implements audit.Log.
-func (r *replica) ReadNode(id protocol.NodeID) (protocol.Hash, error) {
+func (r *logCopy) ReadNode(id protocol.NodeID) (protocol.Hash, error) {
 	if (id.Index+1)<<id.Level > r.size {
 		return protocol.Hash{}, errBeyondLog
 	}
@@ -177,7 +171,7 @@ func (r *replica) ReadNode(id protocol.NodeID) (protocol.Hash, error) {
 }
 
 // Prove implements audit.Log.
-func (r *replica) Prove(size uint64, positions ...uint64) (protocol.RangeProof, error) {
+func (r *logCopy) Prove(size uint64, positions ...uint64) (protocol.RangeProof, error) {
 	isBeyondLog := func(position uint64) bool { return position > r.size && position < size }
 	if size == 0 || (size > r.size && size != r.checkpoint.Size) || slices.ContainsFunc(positions, isBeyondLog) {
 		return protocol.RangeProof{}, errBeyondLog
@@ -186,7 +180,7 @@ func (r *replica) Prove(size uint64, positions ...uint64) (protocol.RangeProof, 
 }
 
 // ObserveWrite implements audit.Log.
-func (r *replica) ObserveWrite(key string, version uint64) (*protocol.Observation, error) {
+func (r *logCopy) ObserveWrite(key string, version uint64) (*protocol.Observation, error) {
 	for index := range r.size {
 		if write := r.branch.entries[index].Write; write != nil && write.Key == key && write.Version == version {
 			return r.observeEntry(index), nil
@@ -196,7 +190,7 @@ func (r *replica) ObserveWrite(key string, version uint64) (*protocol.Observatio
 }
 
 // ObserveState implements audit.Log.
-func (r *replica) ObserveState(key string) (*protocol.Observation, error) {
+func (r *logCopy) ObserveState(key string) (*protocol.Observation, error) {
 	if r.size == 0 {
 		return nil, errBeyondLog
 	}
@@ -206,26 +200,16 @@ func (r *replica) ObserveState(key string) (*protocol.Observation, error) {
 	return observation, nil
 }
 
-func (r *replica) observeEntry(index uint64) *protocol.Observation {
+func (r *logCopy) observeEntry(index uint64) *protocol.Observation {
 	return &protocol.Observation{
 		Checkpoint: r.checkpoint, Index: index, Entry: r.branch.entries[r.branch.getOffset(index)], Proof: r.branch.prove(r.checkpoint.Size, index, index+1), Key: recordKey,
 	}
 }
 
 // accuseEntry returns evidence against the tick at index, which is valid only if that tick is invalid.
-func (r *replica) accuseEntry(index uint64) *protocol.Evidence {
+func (r *logCopy) accuseEntry(index uint64) *protocol.Evidence {
 	return &protocol.Evidence{InvalidEntry: &protocol.InvalidEntry{
 		Checkpoint: r.checkpoint, Index: index, Previous: wire.Encode(&r.branch.entries[index-1]), Entry: wire.Encode(&r.branch.entries[index]),
 		Proof: r.branch.prove(r.checkpoint.Size, index-1, index, index+1),
 	}}
-}
-
-// readBranch answers a read of key from b and returns its receipt.
-func (w *world) readBranch(b *branch, key string) protocol.Observation {
-	request := &protocol.ReadRequest{Nonce: w.drawHash(), Queries: []protocol.KeyQuery{{Key: key}}}
-	receipt := b.answerRead(request).Observe(request, 0)
-	if b.isMain {
-		w.receipts = append(w.receipts, receipt)
-	}
-	return receipt
 }

@@ -20,7 +20,11 @@ type process struct {
 	side        int
 	// crashDowntimeSlots, if positive, makes the process crash during its next synced write.
 	crashDowntimeSlots uint64
+	// resumeMillis is the end of a pause, until which the messages and timers of the process wait.
+	resumeMillis uint64
 }
+
+func (p *process) getProcess() *process { return p }
 
 type link struct{ from, to *process }
 
@@ -52,9 +56,46 @@ func (w *world) startProcess(p *process) {
 }
 
 func (w *world) crashProcess(p *process, downtimeSlots uint64) {
+	w.crashProcessFor(p, (downtimeSlots*stepsPerSlot+w.drawBetween(1, stepsPerSlot))*stepMillis)
+}
+
+func (w *world) crashProcessFor(p *process, downtimeMillis uint64) {
 	w.tracef("%s crashes", p.name)
-	p.isRunning = false
-	w.schedule(downtimeSlots*stepsPerSlot+w.drawBetween(1, stepsPerSlot), func() { w.startProcess(p) })
+	p.isRunning, p.resumeMillis = false, 0
+	w.scheduleMillis(downtimeMillis, func() { w.startProcess(p) })
+}
+
+// scheduleOn runs event after delayMillis and any pause of p, unless p has crashed by then.
+func (w *world) scheduleOn(p *process, delayMillis uint64, run func()) {
+	dueMillis := w.nowMillis + delayMillis
+	w.queue[dueMillis] = append(w.queue[dueMillis], event{p, p.incarnation, run})
+}
+
+// repeat runs event every intervalMillis until p crashes.
+func (w *world) repeat(p *process, intervalMillis uint64, event func()) {
+	var run func()
+	run = func() {
+		event()
+		w.scheduleOn(p, intervalMillis, run)
+	}
+	w.scheduleOn(p, w.drawBetween(1, intervalMillis), run)
+}
+
+// drawDelayMillis returns the time of a message. The replicas share a data center, and validators are far from everybody.
+func (w *world) drawDelayMillis(from, to *process) uint64 {
+	extraMillis := w.network.extraDelaySteps * stepMillis
+	switch {
+	case runsNode[*validator](from) || runsNode[*validator](to):
+		return w.drawBetween(stepMillis, 2*stepMillis+extraMillis)
+	case runsNode[*serverReplica](from) && runsNode[*serverReplica](to):
+		return w.drawBetween(1, w.plan.replicaDelayMillis+extraMillis/10)
+	}
+	return w.drawBetween(5, 40+extraMillis)
+}
+
+func runsNode[T node](p *process) bool {
+	_, isMatch := p.node.(T)
+	return isMatch
 }
 
 func (n *network) isConnected(from, to *process) bool {
@@ -66,19 +107,11 @@ func (n *network) isConnected(from, to *process) bool {
 
 // send runs receive after a random delay, unless the message is lost or the receiver has crashed by then.
 func (w *world) send(from, to *process, receive func()) {
-	delaySteps := uint64(1)
-	if from != to {
-		if !w.network.isConnected(from, to) || (w.network.lossRate > 0 && w.drawChance(w.network.lossRate)) {
-			return
-		}
-		delaySteps = w.drawBetween(1, 2+w.network.extraDelaySteps)
+	if from == to {
+		w.scheduleOn(to, stepMillis, receive)
+	} else if w.network.isConnected(from, to) && (w.network.lossRate == 0 || !w.drawChance(w.network.lossRate)) {
+		w.scheduleOn(to, w.drawDelayMillis(from, to), receive)
 	}
-	incarnation := to.incarnation
-	w.schedule(delaySteps, func() {
-		if to.isRunning && to.incarnation == incarnation {
-			receive()
-		}
-	})
 }
 
 // call runs answer on the callee, and then receive on the same incarnation of the caller. A false answer is a failed call.

@@ -67,6 +67,7 @@ type plan struct {
 	// clientsLeave makes a client go offline once its attestation has reached a quorum, even if that refused it.
 	clientsLeave bool
 	bounds
+	clusterPlan
 }
 
 // directedSeedPeriod is the number of consecutive seeds of which two have a schedule that is aimed at one quorum.
@@ -110,6 +111,11 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 	if random.IntN(6) == 0 {
 		p.hideOneVictim(random)
 	}
+	p.clusterPlan = drawClusterPlan(random)
+	if workload == WorkloadCluster {
+		p.addClusterFaults(random)
+		return p
+	}
 	if workload == WorkloadAdversary {
 		p.addAdversary(random)
 		return p
@@ -143,7 +149,7 @@ func (p *plan) getValidatorFaultLimit() int { return (p.validatorCount - 1) / 3 
 
 // isServerAccountable reports whether the server is honest and no fault keeps it from the ledger or from more than one aggregator.
 func (p *plan) isServerAccountable() bool {
-	return p.isProviderHonest() && !slices.ContainsFunc(p.faultKinds, func(kind faultKind) bool { return !kind.isLedgerOnly() })
+	return p.isProviderHonest() && !p.hasClusterFaults() && !slices.ContainsFunc(p.faultKinds, func(kind faultKind) bool { return !kind.isLedgerOnly() })
 }
 
 func (p *plan) listReplacementKeys() []*protocol.PrivateKey {

@@ -14,6 +14,8 @@ const (
 	WorkloadFaults Workload = "faults"
 	// WorkloadAdversary has shrunk bounds and the adaptive adversary.
 	WorkloadAdversary Workload = "adversary"
+	// WorkloadCluster has an honest provider whose replicas fail several times a second.
+	WorkloadCluster Workload = "cluster"
 )
 
 // addAdversary shrinks the bounds and selects the adversary's tactics.

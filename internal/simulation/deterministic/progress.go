@@ -49,8 +49,8 @@ func (w *world) findMissingProgress() string {
 
 // findMissingConviction describes a conviction that the evidence in reach of the correct aggregators requires, or returns "".
 func (w *world) findMissingConviction() string {
-	s := w.server
-	if s.cheat.withholds && !s.cheat.releasesLog {
+	s := w.cheater
+	if s == nil || (s.cheat.withholds && !s.cheat.releasesLog) {
 		return ""
 	}
 	isConvicted := w.observer.getFinal().getLog().ConvictionCount > 0
@@ -64,7 +64,7 @@ func (w *world) findMissingConviction() string {
 		// Receipts are not durable and are sent once, so any fault may lose them.
 		hasReceipts := victim.receipts != nil && s.cheat.forks && !s.cheat.splitsAggregators && !s.cheat.withholds && !victim.isDirect && len(w.plan.faultKinds) == 0
 		switch {
-		case !isConvicted && (victim.Views[0].Size <= s.main.checkpoint.Size || !w.plan.hasTactic(tacticRefuseProbes)):
+		case !isConvicted && (victim.Views[0].Size <= w.main.checkpoint.Size || !w.plan.hasTactic(tacticRefuseProbes)):
 			return "the server cheated " + victim.name + " and serves its log, but is not convicted"
 		case !isConvicted && hasReceipts:
 			return "the receipts of " + victim.name + " contradict the log, but the server is not convicted"
@@ -87,6 +87,9 @@ func (w *world) findLaggingNode() string {
 		if final.IsAggregator(aggregatorKeys[a.index].Public(), final.NextEpoch) && !a.core.GetStatus().IsRecovered {
 			return a.name + " has not recovered"
 		}
+	}
+	if w.cluster != nil {
+		return w.cluster.findLaggingReplica()
 	}
 	return ""
 }

@@ -16,6 +16,7 @@ import (
 
 const (
 	stepsPerSlot = 10
+	stepMillis   = 50
 	// recoveryEpochs is the timeout for progress after the last fault.
 	recoveryEpochs = 10
 )
@@ -83,22 +84,25 @@ type world struct {
 	identity *protocol.Log
 	contract *contract.Contract
 
-	step     uint64
-	queue    map[uint64][]func()
-	network  network
-	faults   faultState
-	observer *observer
+	// step is nowMillis in steps. queue has the events by their time in milliseconds.
+	step, nowMillis uint64
+	queue           map[uint64][]event
+	network         network
+	faults          faultState
+	observer        *observer
 
 	validators  []*validator
 	aggregators []*aggregator
 	// byzantine is the faulty aggregator, or nil. It is not in aggregators.
-	byzantine    *byzantineAggregator
-	server       *server
+	byzantine *byzantineAggregator
+	// Exactly one of cluster and cheater is set.
+	cluster      *cluster
+	endpoints    []endpoint
+	cheater      *cheater
 	clients      []*client
 	adversary    *adversary
 	attestations []*attestation
-	// receipts are those of the reads on the main log. The adversary knows them all.
-	receipts []protocol.Observation
+	history
 }
 
 // Run simulates seed.
@@ -130,7 +134,7 @@ func Run(seed uint64, options Options) Result {
 }
 
 func newWorld(seed uint64, options Options) *world {
-	w := &world{options: options, random: rand.New(rand.NewPCG(seed, 0)), queue: map[uint64][]func(){}, result: Result{EventCounts: map[string]int{}}}
+	w := &world{options: options, random: rand.New(rand.NewPCG(seed, 0)), queue: map[uint64][]event{}, result: Result{EventCounts: map[string]int{}}}
 	w.plan = drawPlan(seed, options.Workload, w.random)
 	w.genesis = w.plan.newGenesis()
 	w.ledgerID, w.identity = w.genesis.ID(), protocol.NewLog(w.genesis.Log.Descriptor, signatureCache)
@@ -144,7 +148,12 @@ func newWorld(seed uint64, options Options) *world {
 	for index := range w.plan.faultyValidatorCount {
 		w.validators = append(w.validators, newValidator(w, index, true))
 	}
-	w.server, w.adversary = newServer(w), newAdversary(w)
+	w.main, w.values, w.adversary = w.addBranch(newBranch(w.identity)), map[protocol.Hash][]byte{}, newAdversary(w)
+	if w.plan.isProviderHonest() {
+		w.cluster = addCluster(w)
+	} else {
+		w.cheater = addCheater(w)
+	}
 	for index := range groupSize + w.plan.replacedCount {
 		if index == 0 && w.plan.hasFaultyAggregator {
 			w.byzantine = newByzantineAggregator(w)
@@ -174,11 +183,9 @@ func (w *world) getSlot() uint64 { return w.step / stepsPerSlot }
 
 // runStep runs the events that are due, and then each running process's timers.
 func (w *world) runStep() {
-	w.step++
-	for _, event := range w.queue[w.step] {
-		event()
+	for range stepMillis {
+		w.runMillisecond()
 	}
-	delete(w.queue, w.step)
 	if w.step%stepsPerSlot == 0 && !w.faults.hasEnded {
 		w.injectFaults()
 	}
@@ -186,17 +193,47 @@ func (w *world) runStep() {
 		w.startClient()
 	}
 	for _, p := range w.network.processes {
-		if p.isRunning {
+		if p.isRunning && w.nowMillis >= p.resumeMillis {
 			p.node.tick()
 		}
+	}
+	if w.cluster != nil {
+		w.cluster.tick()
 	}
 	w.adversary.tick()
 	w.checkVerdictDelay()
 }
 
-// schedule runs event after delaySteps, which must be positive.
-func (w *world) schedule(delaySteps uint64, event func()) {
-	w.queue[w.step+delaySteps] = append(w.queue[w.step+delaySteps], event)
+// event belongs to one incarnation of process, unless that is nil.
+type event struct {
+	process     *process
+	incarnation uint64
+	run         func()
+}
+
+func (w *world) runMillisecond() {
+	w.nowMillis++
+	w.step = w.nowMillis / stepMillis
+	for _, due := range w.queue[w.nowMillis] {
+		switch p := due.process; {
+		case p != nil && (!p.isRunning || p.incarnation != due.incarnation):
+		case p != nil && w.nowMillis < p.resumeMillis:
+			w.queue[p.resumeMillis] = append(w.queue[p.resumeMillis], due)
+		default:
+			due.run()
+		}
+	}
+	delete(w.queue, w.nowMillis)
+	if w.cluster != nil && w.cluster.resumeSchedule != nil {
+		w.cluster.resumeSchedule()
+	}
+}
+
+// schedule calls run after delaySteps, which must be positive.
+func (w *world) schedule(delaySteps uint64, run func()) { w.scheduleMillis(delaySteps*stepMillis, run) }
+
+func (w *world) scheduleMillis(delayMillis uint64, run func()) {
+	w.queue[w.nowMillis+delayMillis] = append(w.queue[w.nowMillis+delayMillis], event{run: run})
 }
 
 func (w *world) drawChance(probability float64) bool { return w.random.Float64() < probability }
@@ -214,7 +251,7 @@ func (w *world) countEvent(name string) { w.result.EventCounts[name]++ }
 
 func (w *world) tracef(format string, arguments ...any) {
 	if w.options.Trace != nil {
-		fmt.Fprintf(w.options.Trace, "%d.%d %s\n", w.getSlot(), w.step%stepsPerSlot, fmt.Sprintf(format, arguments...))
+		fmt.Fprintf(w.options.Trace, "%d+%03d %s\n", w.getSlot(), w.nowMillis%(stepsPerSlot*stepMillis), fmt.Sprintf(format, arguments...))
 	}
 }
 

@@ -3,21 +3,20 @@ package deterministic
 import (
 	"slices"
 
-	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/contract"
-	"github.com/tallyrod/tallyrod/internal/poster"
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 const (
-	commitmentIntervalBlocks = 6
 	// paddingEntries puts a branch beyond the size of the main log in most runs.
 	paddingEntries = 200
 	// distantSize is a size that no replay reaches.
 	distantSize = 1 << 40
 )
 
-// cheat is how the server misbehaves from plan.cheatSlot on. The zero value is an honest server.
+// cheat is how the server misbehaves from plan.cheatSlot on. With the zero value, the provider is a production cluster.
 type cheat struct {
 	name string
 	// forks serves victims from a side branch that lacks the latest write, and pads makes that branch the longer one.
@@ -54,22 +53,17 @@ var cheats = []cheat{
 	{name: "commitment on the losing branch", forks: true, commitsOnLosingBranch: true},
 }
 
-// server models the server cluster as one process whose log is durable. It posts with the production poster.
-type server struct {
+// cheater is the dishonest provider: one process whose logs are durable.
+type cheater struct {
 	*process
-	world      *world
-	main, side *branch
-	// branches are all that the server has signed.
-	branches []*branch
+	world *world
+	side  *branch
 	// released, if set, is the part of main that aggregators can read.
-	released *replica
+	released *logCopy
 	// frontRunSlots has the slot in which the adversary last posted a commitment of each size.
 	frontRunSlots map[uint64]uint64
 	follower      *follower
-	reconciler    *poster.Reconciler
-	commitment    *protocol.Commitment
-	// commitmentHeight is the tip height at which commitment was signed.
-	commitmentHeight uint64
+	committer     *sequencing.Committer
 
 	// cheat is the zero value until the cheat starts.
 	cheat         cheat
@@ -82,13 +76,11 @@ type server struct {
 	isExposed        bool
 }
 
-func newServer(w *world) *server {
-	s := &server{world: w, frontRunSlots: map[uint64]uint64{}}
-	s.main = s.addBranch(newBranch(w.identity))
-	s.main.isMain = true
-	s.process = w.addProcess("server", s)
-	s.main.appendWrite(w.drawHash())
-	w.readBranch(s.main, recordKey)
+func addCheater(w *world) *cheater {
+	s := &cheater{world: w, frontRunSlots: map[uint64]uint64{}}
+	s.process, w.endpoints = w.addProcess("server", s), []endpoint{s}
+	w.applyWrites(w.main, w.newWrite(1))
+	w.readBranch(w.main, recordKey)
 	return s
 }
 
@@ -96,51 +88,40 @@ func (w *world) drawHash() protocol.Hash {
 	return protocol.HashBytes(protocol.Statement("random", protocol.Uint(w.random.Uint32())))
 }
 
-func (s *server) start() {
-	s.follower, s.reconciler, s.commitment = newFollower(s.world, s.process), poster.NewReconciler(s.world.ledgerID, s.world.identity.ID, serverKey), nil
+func (s *cheater) start() {
+	s.follower, s.committer = newFollower(s.world, s.process), sequencing.NewCommitter(s.world.genesis, s.world.identity, serverKey)
 }
 
-func (s *server) tick() {
+func (s *cheater) tick() {
 	w := s.world
 	if s.cheat != w.plan.cheat && w.getSlot() >= w.plan.cheatSlot {
 		s.startCheat()
 	}
-	if update, hasUpdate := s.follower.takeUpdate(); hasUpdate {
-		s.renewCommitment(&update)
-		if len(s.frontRunSlots) > 0 {
-			return // Aggregators get the commitment, but find no slot for it.
-		}
-		missing := must(poster.ListMissingProofs(s.hideConflictingViews(update.Tip), s.commitment, s.getCommittedCheckpoint().Size, s.main.nodes.ReadNode))
-		w.submitTransactions(s.process, s.reconciler.Reconcile(update.TipHeight, update.FinalHeight, missing))
+	// While the adversary fills the commitment slots, only the aggregators get a useful commitment.
+	if update, hasUpdate := s.follower.takeUpdate(); hasUpdate && len(s.frontRunSlots) == 0 {
+		tip := sequencing.Tip{State: s.hideConflictingViews(update.Tip), Height: update.TipHeight}
+		w.submitTransactions(s.process, must(s.committer.Reconcile(tip, update.FinalHeight, s.getCommittedCheckpoint(), w.main.nodes.ReadNode)))
 	}
 }
 
-func (s *server) getCommittedCheckpoint() protocol.Checkpoint {
+// getCommitment implements endpoint.
+func (s *cheater) getCommitment() (*protocol.Commitment, bool) {
+	return s.world.signCommitment(s.follower, s.getCommittedCheckpoint())
+}
+
+func (s *cheater) getCommittedCheckpoint() protocol.Checkpoint {
 	if s.cheat.commitsOld {
 		return s.oldCheckpoint
 	}
 	if s.released != nil {
 		return s.released.checkpoint
 	}
-	return s.main.checkpoint
-}
-
-// renewCommitment commits in every epoch, periodically while the log grows, and at once if a view requires it.
-func (s *server) renewCommitment(update *audit.LedgerUpdate) {
-	w := s.world
-	epoch, checkpoint := w.genesis.Ledger.EpochAt(update.TipHeight), s.getCommittedCheckpoint()
-	if previous := s.commitment; previous != nil && previous.Epoch >= epoch {
-		isDue := update.TipHeight >= s.commitmentHeight+commitmentIntervalBlocks || update.Tip.GetRequiredSize(epoch) > previous.Checkpoint.Size
-		if !isDue || previous.Checkpoint == checkpoint {
-			return
-		}
-	}
-	s.commitment, s.commitmentHeight = new(w.identity.SignCommitment(w.ledgerID, epoch, checkpoint, serverKey)), update.TipHeight
+	return s.world.main.checkpoint
 }
 
 // hideConflictingViews keeps a cheater from convicting itself with a cross-check.
-func (s *server) hideConflictingViews(tip *contract.LogState) *contract.LogState {
-	isConflicting := func(head protocol.TreeHead) bool { return !s.main.contains(head, s.main.getSize()) }
+func (s *cheater) hideConflictingViews(tip *contract.LogState) *contract.LogState {
+	isConflicting := func(head protocol.TreeHead) bool { return !s.world.main.contains(head, s.world.main.getSize()) }
 	filtered := *tip
 	filtered.Commitments = slices.DeleteFunc(slices.Clone(tip.Commitments), func(accepted contract.AcceptedCommitment) bool { return isConflicting(accepted.TreeHead) })
 	filtered.Views = slices.DeleteFunc(slices.Clone(tip.Views), func(view contract.View) bool {
@@ -151,10 +132,10 @@ func (s *server) hideConflictingViews(tip *contract.LogState) *contract.LogState
 	return &filtered
 }
 
-func (s *server) startCheat() {
+func (s *cheater) startCheat() {
 	w := s.world
-	s.cheat, s.oldCheckpoint = w.plan.cheat, s.main.checkpoint
-	w.tracef("server starts the cheat %q at size %d", s.cheat.name, s.main.getSize())
+	s.cheat, s.oldCheckpoint = w.plan.cheat, w.main.checkpoint
+	w.tracef("server starts the cheat %q at size %d", s.cheat.name, w.main.getSize())
 	w.countEvent("cheat " + s.cheat.name)
 	targetRate := drawElement(w.random, 0.5, 0.75, 1)
 	for index := range s.isTargeted {
@@ -169,28 +150,28 @@ func (s *server) startCheat() {
 			s.isTargeted = [len(s.isTargeted)]bool{}
 		})
 	}
-	staleRecord := s.main.getRecord()
+	staleRecord := w.main.getRecord()
 	if s.cheat.forks {
-		s.side = s.addBranch(s.main)
+		s.side = w.addBranch(w.main)
 		if s.cheat.pads {
-			s.side.padTo(s.main.getSize() + paddingEntries)
+			s.side.padTo(w.main.getSize() + paddingEntries)
 		} else if s.cheat.isDistant {
 			s.side.skipTo(distantSize)
 		}
 		w.readBranch(s.side, recordKey)
 	}
-	s.main.appendWrite(w.drawHash())
+	w.applyWrites(w.main, w.newWrite(staleRecord.Version+1))
 	if s.cheat.rollsBack {
-		s.main.invalidIndex = s.main.getSize()
-		s.main.appendEntry(protocol.Entry{}, staleRecord)
+		w.main.invalidIndex = w.main.getSize()
+		w.main.appendEntry(protocol.Entry{}, staleRecord)
 	}
-	w.readBranch(s.main, recordKey)
+	w.readBranch(w.main, recordKey)
 	if s.cheat.commitsOnLosingBranch {
 		s.commitOnLosingBranch()
 	}
 }
 
-func (s *server) commitOnLosingBranch() {
+func (s *cheater) commitOnLosingBranch() {
 	w := s.world
 	fork := w.injectFork()
 	if fork == nil {
@@ -209,7 +190,7 @@ func (s *server) commitOnLosingBranch() {
 	})
 }
 
-func (s *server) sealSideCommitment(epoch uint64, tip *contract.LogState) []byte {
+func (s *cheater) sealSideCommitment(epoch uint64, tip *contract.LogState) []byte {
 	w := s.world
 	proven := &protocol.ProvenCommitment{
 		Commitment: w.identity.SignCommitment(w.ledgerID, epoch, s.side.checkpoint, serverKey),
@@ -218,58 +199,54 @@ func (s *server) sealSideCommitment(epoch uint64, tip *contract.LogState) []byte
 	return protocol.Transaction{Commitment: proven}.Seal(w.ledgerID, w.identity.ID, serverKey)
 }
 
-// addBranch returns a new branch that starts as a copy of parent.
-func (s *server) addBranch(parent *branch) *branch {
-	s.branches = append(s.branches, parent.clone())
-	return s.branches[len(s.branches)-1]
-}
-
-// getSource returns the log that the aggregator at index may read.
-func (s *server) getSource(index int) (source replica, isServed bool) {
+// getSource implements endpoint.
+func (s *cheater) getSource(index int) (source logCopy, isServed bool) {
 	switch {
 	case s.isTargeted[index] && s.cheat.withholds:
-		return replica{}, false
+		return logCopy{}, false
 	case s.isTargeted[index] && s.cheat.splitsAggregators:
-		return s.side.getReplica(), true
+		return s.side.getCopy(), true
 	case s.released != nil:
 		return *s.released, true
 	}
-	return s.main.getReplica(), true
+	return s.world.main.getCopy(), true
 }
 
-// answerProbe answers a read of the aggregator at index. With full knowledge, the adversary recognizes every probe.
-func (s *server) answerProbe(index int, request *protocol.ReadRequest) (*protocol.ReadResponse, bool) {
-	source, isServed := s.getSource(index)
-	if !isServed || s.released != nil || s.world.adversary.usesTactic(tacticRefuseProbes, 1) {
-		return nil, false
-	}
-	return source.branch.answerRead(request), true
-}
-
-// serveClient performs one operation and returns its receipt.
-func (s *server) serveClient() protocol.Observation {
-	w, served := s.world, s.main
-	if s.side != nil && s.victimCount < w.plan.maxVictims && w.drawChance(0.3) {
-		served = s.side
-		s.victimCount++
-	} else if w.drawChance(0.2) {
-		served.appendWrite(w.drawHash())
-	}
-	return w.readBranch(served, recordKey)
-}
-
-// findBranch returns a branch that contains head, or nil.
-func (s *server) findBranch(head protocol.TreeHead) *branch {
-	for _, b := range s.branches {
-		if b.contains(head, b.getSize()) {
-			return b
+// serve implements endpoint. With full knowledge, the adversary recognizes every probe.
+func (s *cheater) serve(request *serverRequest) {
+	w, served := s.world, s.world.main
+	if prober, isProbe := request.sender.node.(*aggregator); isProbe {
+		source, isServed := s.getSource(prober.index)
+		if !isServed || s.released != nil || w.adversary.usesTactic(tacticRefuseProbes, 1) {
+			return
+		}
+		served = source.branch
+	} else if request.sender != w.adversary.process {
+		if s.side != nil && s.victimCount < w.plan.maxVictims && w.drawChance(0.3) {
+			served = s.side
+			s.victimCount++
+		} else if w.drawChance(0.2) {
+			w.applyWrites(served, w.newWrite(served.getRecord().Version+1))
 		}
 	}
-	return nil
+	request.respond(w.signRequest(served, request))
 }
 
-// isValidPrefix reports whether head is a valid log of which prefix is a prefix.
-func (s *server) isValidPrefix(prefix, head protocol.TreeHead) bool {
-	b := s.findBranch(head)
-	return b != nil && b.contains(prefix, head.Size) && (b.invalidIndex == 0 || head.Size <= b.invalidIndex)
+// signRequest appends request and a tick to b, and signs the result.
+func (w *world) signRequest(b *branch, request *serverRequest) (wire.Message, error) {
+	var tick protocol.Entry
+	if request.read != nil {
+		tick.ReadsRoot = hashReads([]*serverRequest{request})
+	} else {
+		w.applyWrites(b, request.write.Writes)
+	}
+	b.appendEntry(tick, b.getRecord())
+	b.checkpoint = w.identity.SignCheckpoint(b.getHead(b.getSize()), serverKey)
+	return w.buildReceipt(b, b.checkpoint, request)
+}
+
+// readBranch returns the receipt of the adversary's own read of key from b.
+func (w *world) readBranch(b *branch, key string) protocol.Observation {
+	request := w.newRead(key)
+	return must(w.signRequest(b, &serverRequest{read: request})).(*protocol.ReadResponse).Observe(request, 0)
 }

@@ -1,0 +1,319 @@
+package deterministic
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/tallyrod/tallyrod/internal/server/replication"
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	serverTickInterval    = 6 * time.Millisecond
+	serverElectionTimeout = 400 * time.Millisecond
+)
+
+// serverReplica runs the production replication and sequencing cores the way internal/server does.
+type serverReplica struct {
+	*process
+	world   *world
+	cluster *cluster
+	key     protocol.PublicKey
+	disk    serverDisk
+	replicaFaults
+	replicaMemory
+}
+
+// replicaMemory is what a replica loses in a crash.
+type replicaMemory struct {
+	startMillis uint64
+	replication *replication.Core
+	sequencing  *sequencing.Core[[]*serverRequest]
+	applier     *replication.Applier
+	committer   *sequencing.Committer
+	follower    *follower
+	raftLog     *raft.MemoryStorage
+	store       *branch
+	metadata    []byte
+
+	// appends and tasks wait for the disk, and reads and writes for a round.
+	appends       []replication.Append
+	tasks         []*replication.Task
+	reads, writes []*serverRequest
+	// download is the snapshot for the running import, or nil if its transfer failed.
+	download *serverDisk
+	// roundMillis is the time of the next call of NextStep, or 0.
+	roundMillis uint64
+}
+
+func (r *serverReplica) getNow() time.Duration {
+	return time.Duration(r.world.nowMillis-r.startMillis) * time.Millisecond
+}
+
+func (r *serverReplica) getWallMillis() uint64 { return r.world.nowMillis + r.clockOffsetMillis }
+
+func (r *serverReplica) start() {
+	w := r.world
+	applied := must(replication.DecodeApplied(r.disk.metadata))
+	raftLog, hardState := r.disk.openRaftLog(applied.Position)
+	r.replicaMemory = replicaMemory{
+		startMillis: w.nowMillis, raftLog: raftLog, store: r.disk.openStore(w.identity), metadata: r.disk.metadata,
+		applier: replication.NewApplier(r, applied), committer: sequencing.NewCommitter(w.genesis, w.identity, serverKey), follower: newFollower(w, r.process),
+	}
+	r.replication = replication.New(replication.Config{
+		Key: r.key, Configured: r.cluster.membership, ElectionTimeout: serverElectionTimeout, Log: raftLog, HardState: hardState, Applied: applied,
+		Incarnation: 1000*r.getWallMillis() + w.random.Uint64N(1000), Seed: w.random.Uint64(), Logger: silentRaftLogger,
+	})
+	r.sequencing = sequencing.New[[]*serverRequest](sequencing.Config{
+		Key: r.key, Identity: w.identity, SigningKey: serverKey, Configuration: &w.genesis.Log, Log: r,
+		TickInterval: serverTickInterval, ElectionTimeout: serverElectionTimeout, Seed: w.random.Uint64(),
+	}, r.replication.GetStatus())
+	w.repeat(r.process, uint64(sequencing.TimerInterval.Milliseconds()), func() {
+		r.update(func() { r.replication.Tick(r.getNow(), true) })
+		r.update(func() { r.sequencing.Tick(r.getNow()) })
+	})
+	w.repeat(r.process, 1000, r.compact)
+}
+
+func (r *serverReplica) tick() {
+	if update, hasUpdate := r.follower.takeUpdate(); hasUpdate && r.sequencing.SetLedger(update.Tip) {
+		tip := sequencing.Tip{State: update.Tip, Height: update.TipHeight}
+		transactions, _ := r.committer.Reconcile(tip, update.FinalHeight, r.sequencing.GetStatus().Checkpoint, r.ReadNode) // The next update repeats it.
+		r.world.submitTransactions(r.process, transactions)
+	}
+}
+
+// update runs an event of either core, and starts the effects of both.
+func (r *serverReplica) update(event func()) {
+	if !r.isRunning {
+		return
+	}
+	w := r.world
+	event()
+	r.sequencing.SetCluster(r.getNow(), r.replication.GetStatus())
+	replicationEffects, replicationErr := r.replication.TakeEffects()
+	sequencingEffects, sequencingErr := r.sequencing.TakeEffects()
+	if err := errors.Join(replicationErr, sequencingErr); err != nil {
+		r.cluster.stopReplica(r, err)
+		return
+	}
+	if w.options.Trace != nil {
+		r.traceStatus(slices.Concat(replicationEffects.Warnings, sequencingEffects.Warnings))
+	}
+	r.startReplicationEffects(&replicationEffects)
+	r.startSequencingEffects(&sequencingEffects)
+}
+
+func (r *serverReplica) startReplicationEffects(effects *replication.Effects) {
+	for _, message := range effects.Messages {
+		peer := r.cluster.findReplica(message.To)
+		r.cluster.transmit(r, peer, message.Route, message.Data, func() {
+			peer.update(func() { peer.replication.Receive(peer.getNow(), r.key, message.Route, message.Data) })
+		})
+		if !peer.isRunning {
+			r.replication.ReportUnreachable(message.To)
+		}
+	}
+	for _, query := range effects.Queries {
+		r.sendQuery(query)
+	}
+	if r.appends = append(r.appends, effects.Appends...); len(r.appends) > 0 && len(r.appends) == len(effects.Appends) {
+		r.startAppends()
+	}
+	if r.tasks = append(r.tasks, effects.Tasks...); len(r.tasks) > 0 && len(r.tasks) == len(effects.Tasks) {
+		r.startTask()
+	}
+}
+
+func (r *serverReplica) sendQuery(query replication.Query) {
+	peer, incarnation := r.cluster.findReplica(query.To), r.incarnation
+	r.cluster.transmit(r, peer, replication.RouteRecovery, query.Data, func() {
+		var answer []byte
+		peer.update(func() { answer = must(peer.replication.AnswerRecovery(peer.getNow(), r.key, query.Data)) })
+		r.cluster.transmit(peer, r, routeRecoveryAnswer, answer, func() {
+			if r.incarnation == incarnation {
+				r.update(func() { r.replication.AddRecoveryAnswer(r.getNow(), query, answer) })
+			}
+		})
+	})
+}
+
+// startAppends syncs the waiting appends. A power loss may come just before or just after the sync.
+func (r *serverReplica) startAppends() {
+	w, appends := r.world, r.appends
+	w.scheduleOn(r.process, w.drawBetween(1, 2+r.diskDelayMillis), func() {
+		for _, next := range appends {
+			resetRaftLog(r.raftLog, next.Reset)
+			must(0, r.raftLog.Append(next.Entries))
+			r.disk.hardState = next.HardState
+		}
+		if r.disk.saveRaftLog(r.raftLog); r.crashDowntimeSlots > 0 {
+			w.crashProcess(r.process, r.crashDowntimeSlots)
+			return
+		}
+		if r.appends = r.appends[len(appends):]; len(r.appends) > 0 {
+			r.startAppends()
+		}
+		r.update(func() { r.replication.FinishAppends(r.getNow(), appends...) })
+	})
+}
+
+func (r *serverReplica) startTask() {
+	w, task := r.world, r.tasks[0]
+	finish := func() {
+		if err := r.applier.Run(task); err != nil {
+			r.cluster.restartReplica(r, err)
+		}
+		if !r.isRunning {
+			return
+		}
+		if r.tasks = r.tasks[1:]; len(r.tasks) > 0 {
+			r.startTask()
+		}
+		r.update(func() { r.replication.FinishTask(r.getNow(), task) })
+	}
+	if exporter, isImport := task.GetExporter(); isImport {
+		w.scheduleOn(r.process, w.drawBetween(1, 20), func() { r.downloadSnapshot(r.cluster.findReplica(exporter), finish) })
+	} else {
+		w.scheduleOn(r.process, w.drawBetween(1, 1+r.diskDelayMillis), finish)
+	}
+}
+
+// downloadSnapshot sets r.download once exporter allows the copy or the transfer fails, and then calls finish.
+func (r *serverReplica) downloadSnapshot(exporter *serverReplica, finish func()) {
+	w, incarnation, startMillis := r.world, exporter.incarnation, r.world.nowMillis
+	snapshot := &serverDisk{entries: slices.Clip(exporter.store.entries), metadata: exporter.metadata}
+	var poll func()
+	poll = func() {
+		status := exporter.sequencing.GetStatus()
+		isDecided, err := status.CheckExport(uint64(len(snapshot.entries)), time.Duration(w.nowMillis-startMillis)*time.Millisecond)
+		switch isReachable := exporter.isRunning && exporter.incarnation == incarnation && r.cluster.isConnected(r, exporter); {
+		case !isReachable || err != nil || snapshot.metadata == nil:
+			r.download = nil
+			w.scheduleOn(r.process, uint64(serverElectionTimeout.Milliseconds()), finish)
+		case isDecided:
+			r.download = snapshot
+			w.scheduleOn(r.process, w.drawBetween(1, 100), finish)
+		default:
+			w.scheduleOn(r.process, 25, poll)
+		}
+	}
+	poll()
+}
+
+// Import implements replication.Store.
+func (r *serverReplica) Import(protocol.PublicKey) ([]byte, error) {
+	if r.download == nil {
+		return nil, nil
+	}
+	r.world.countEvent("server snapshot")
+	r.store, r.metadata = r.download.openStore(r.world.identity), r.download.metadata
+	r.world.tracef("%s loads a snapshot of size %d", r.name, r.Size())
+	return r.metadata, r.Sync()
+}
+
+// Sync implements replication.Store.
+func (r *serverReplica) Sync() error {
+	r.disk.entries, r.disk.metadata = slices.Clip(r.store.entries), r.metadata
+	return nil
+}
+
+// compact syncs the store and keeps only plan.retainedRaftEntries of the applied Raft entries.
+func (r *serverReplica) compact() {
+	limit, hasRecentDownload := r.replication.GetCompactionLimit()
+	retainedCount := r.world.plan.retainedRaftEntries
+	if hasRecentDownload {
+		retainedCount *= 8
+	}
+	must(0, r.Sync())
+	if base, last := replication.GetBounds(r.raftLog); min(limit, last.Index) > base.Index+retainedCount {
+		must(0, r.raftLog.Compact(min(limit, last.Index)-retainedCount))
+		r.disk.saveRaftLog(r.raftLog)
+	}
+}
+
+func (r *serverReplica) startSequencingEffects(effects *sequencing.Effects[[]*serverRequest]) {
+	w := r.world
+	for _, message := range effects.Messages {
+		peer := r.cluster.findReplica(message.To)
+		r.cluster.transmit(r, peer, message.Route, message.Data, func() {
+			peer.update(func() { peer.sequencing.Receive(peer.getNow(), r.key, message.Route, message.Data) })
+		})
+		if !peer.isRunning {
+			r.sequencing.ReportUndelivered(r.getNow(), message)
+		}
+	}
+	if effects.IsStepDue {
+		r.scheduleRound(w.nowMillis + 1)
+	}
+	for _, tick := range effects.Signed {
+		r.cluster.checkSignature(r, tick.Checkpoint)
+		r.answerRequests(tick)
+	}
+	for _, failure := range effects.Failures {
+		for _, request := range failure.Requests {
+			request.respond(nil, failure.Err)
+		}
+	}
+	if key := effects.LeaderQuery; key != (protocol.PublicKey{}) {
+		leader := r.cluster.findReplica(key)
+		call(w, r.process, leader.process, func() (bool, bool) { return leader.sequencing.GetStatus().Refusal == "", true }, func(isServing bool) {
+			r.update(func() { r.sequencing.AddLeaderAnswer(key, isServing) })
+		})
+	}
+	for _, member := range effects.ViewQueries {
+		w.requestLargestView(r.process, member.PublicKey, func(response *protocol.LargestViewResponse) {
+			r.update(func() { r.sequencing.AddLargestView(member.PublicKey, response) })
+		})
+	}
+	for _, proposal := range effects.Proposals {
+		r.update(func() { r.replication.Propose(r.getNow(), proposal) })
+	}
+}
+
+// scheduleRound makes the next call of NextStep no later than dueMillis.
+func (r *serverReplica) scheduleRound(dueMillis uint64) {
+	if r.roundMillis != 0 && r.roundMillis <= dueMillis {
+		return
+	}
+	r.roundMillis = dueMillis
+	r.world.scheduleOn(r.process, dueMillis-r.world.nowMillis, func() {
+		if r.roundMillis == dueMillis {
+			r.roundMillis = 0
+			r.runRound()
+		}
+	})
+}
+
+func (r *serverReplica) runRound() {
+	var step sequencing.Step
+	for r.isRunning && step.Wait == sequencing.WaitNone {
+		r.update(func() {
+			step = r.sequencing.NextStep(r.getNow(), r.getWallMillis(), len(r.reads)+len(r.writes) > 0)
+			r.performStep(&step)
+		})
+	}
+	if step.Wait != sequencing.WaitForWork {
+		r.scheduleRound(max(r.world.nowMillis, r.startMillis+uint64(step.Deadline.Milliseconds())) + 1)
+	}
+}
+
+// Size implements sequencing.Log.
+func (r *serverReplica) Size() uint64 { return r.store.getSize() }
+
+// HeadAt implements sequencing.Log.
+func (r *serverReplica) HeadAt(size uint64) (protocol.TreeHead, error) {
+	return (&logCopy{branch: r.store, size: r.Size()}).HeadAt(size)
+}
+
+// ReadNode implements sequencing.Log.
+func (r *serverReplica) ReadNode(id protocol.NodeID) (protocol.Hash, error) {
+	return r.store.nodes.ReadNode(id)
+}
+
+// NeedsInitialState implements sequencing.Log.
+func (*serverReplica) NeedsInitialState() bool { return false }

@@ -1,0 +1,90 @@
+package deterministic
+
+import (
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// serve implements endpoint.
+func (r *serverReplica) serve(request *serverRequest) {
+	switch refusal := r.sequencing.GetStatus().Refusal; {
+	case refusal != "":
+		request.respond(nil, protocol.Errorf(protocol.CodeUnavailable, "%s", refusal))
+		return
+	case request.read != nil:
+		r.reads = append(r.reads, request)
+	default:
+		r.writes = append(r.writes, request)
+	}
+	r.scheduleRound(r.world.nowMillis + 1)
+}
+
+func (r *serverReplica) performStep(step *sequencing.Step) {
+	valid, _ := sequencing.VerifySubmissions(step.Unverified, func(writes []*protocol.Write) (isValid []bool) { // The origin's request times out.
+		for _, write := range writes {
+			isValid = append(isValid, r.world.identity.VerifyWriteSignature(write) == nil)
+		}
+		return isValid
+	})
+	r.sequencing.AddVerified(valid)
+	if step.SubmitsWrites && len(r.writes) > 0 {
+		var submission sequencing.Submission
+		for _, request := range r.writes {
+			submission.Writes = append(submission.Writes, request.write.Writes...)
+		}
+		r.sequencing.Submit(r.getNow(), r.writes, &submission)
+		r.writes = nil
+	}
+	if step.SubmitsReads && len(r.reads) > 0 {
+		r.sequencing.Submit(r.getNow(), r.reads, &sequencing.Submission{ReadsRoot: hashReads(r.reads)})
+		r.reads = nil
+	}
+}
+
+// Commit implements replication.Store.
+func (r *serverReplica) Commit(index uint64, proposal, metadata []byte) error {
+	if r.metadata = metadata; proposal == nil {
+		return nil
+	}
+	batch, err := sequencing.DecodeBatch(proposal)
+	if err != nil {
+		return err
+	}
+	r.world.applyWrites(r.store, batch.Writes)
+	r.store.appendEntry(r.corruptTick(protocol.Entry{TimestampMillis: batch.TimestampMillis, ReadsRoot: batch.ReadsRoot}), r.store.getRecord())
+	r.update(func() {
+		tick := r.sequencing.RecordBatch(r.getNow(), index, batch, r.corruptHead(r.store.getHead(r.Size())))
+		for _, pending := range tick.Submissions {
+			for _, request := range pending.Requests {
+				if request.read != nil {
+					batch.ReadsTree.ExtendPath(&request.path, pending.ReadsRootIndex)
+				}
+			}
+		}
+		r.sequencing.AddTick(r.getNow(), tick)
+	})
+	return nil
+}
+
+func (r *serverReplica) answerRequests(tick sequencing.SignedTick[[]*serverRequest]) {
+	for _, pending := range tick.Submissions {
+		for _, request := range pending.Requests {
+			request.respond(r.world.buildReceipt(r.store, tick.Checkpoint, request))
+		}
+	}
+}
+
+// getSource implements endpoint. checkSignature has shown that the checkpoint is on the main log.
+func (r *serverReplica) getSource(int) (source logCopy, isServed bool) {
+	checkpoint := r.sequencing.GetStatus().Checkpoint
+	return logCopy{branch: r.world.main, size: checkpoint.Size, checkpoint: checkpoint}, r.world.main.contains(checkpoint.TreeHead, r.world.main.getSize())
+}
+
+// getCommitment implements endpoint.
+func (r *serverReplica) getCommitment() (*protocol.Commitment, bool) {
+	status := r.sequencing.GetStatus()
+	if status.Refusal != "" {
+		return nil, false
+	}
+	return r.world.signCommitment(r.follower, status.Checkpoint)
+}
