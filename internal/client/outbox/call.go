@@ -30,7 +30,11 @@ type Result struct {
 // Call is a group of mutations whose caller waits for their results.
 type Call struct {
 	// Results has one element per mutation. It is complete once the call is done.
-	Results   []Result
+	Results []Result
+	// RequestKind is any comparable value for how the driver sends this call's requests, such as its
+	// confirmation policy. The driver may set it right after Submit. Only calls of one kind share a request.
+	RequestKind any
+
 	tasks     []task
 	doneCount int
 }
@@ -38,7 +42,7 @@ type Call struct {
 // IsDone reports whether every mutation has its result.
 func (c *Call) IsDone() bool { return c.doneCount == len(c.tasks) }
 
-// task is a mutation on its way to a result. It is either in its queue's waiting list, or has a pending write, or is done.
+// task is a mutation on its way to a result. It is either in its queue's waiting list, or has a write, or is done.
 type task struct {
 	Mutation
 	call   *Call

@@ -37,6 +37,7 @@ type harness struct {
 	requestCount              int
 	isBlocked, losesResponses bool
 	maxRequestBytes           int
+	policyErr                 error
 	refusingReplicas          map[string]protocol.ErrorCode
 }
 
@@ -130,7 +131,7 @@ func (h *harness) performStep(step *outbox.Step) error {
 		for _, key := range step.Keys {
 			if records[key] = nil; len(h.log[key]) > 0 {
 				if records[key] = new(h.log[key][len(h.log[key])-1]); step.IsInspecting() {
-					h.RecordHolder(records[key], outbox.Receipt{Index: 1}, 1, h.now)
+					h.RecordHolder(records[key], outbox.Proof{Receipt: outbox.Receipt{Index: 1}}, h.now)
 				}
 			}
 		}
@@ -171,10 +172,10 @@ func (h *harness) sendWrites(step *outbox.Step) error {
 	}
 	for _, result := range results {
 		if result.Holder != nil {
-			h.RecordHolder(result.Holder.Entry.Write, outbox.Receipt{Index: 1}, 1, h.now)
+			h.RecordHolder(result.Holder.Entry.Write, outbox.Proof{Receipt: outbox.Receipt{Index: 1}}, h.now)
 		}
 	}
-	h.FinishSend(step, replica, results)
+	h.FinishSend(step, outbox.SendResult{Replica: replica, Results: results, IsConfirmed: h.policyErr == nil, PolicyErr: h.policyErr})
 	return nil
 }
 

@@ -189,7 +189,7 @@ func (o *Outbox) StartSuccessorLog() {
 			continue
 		}
 		if kept.isRefused = false; kept.State != Pending {
-			kept.Receipt, kept.Operation = Receipt{}, 0
+			kept.Receipt, kept.Operation, kept.IsConfirmed = Receipt{}, 0, false
 			o.setState(kept, Pending, nil)
 		}
 		o.appendPending(kept)

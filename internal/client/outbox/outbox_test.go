@@ -152,6 +152,19 @@ func TestConcurrentPutsShareTheNextRequest(t *testing.T) {
 	h.expectEqual("request count", h.requestCount, 2)
 }
 
+func TestEachCallGetsTheResultOfItsOwnConfirmationPolicy(t *testing.T) {
+	h := newHarness(t)
+	relaxed, strict := h.Submit([]outbox.Mutation{h.newPut("key", "0")}, h.now), h.Submit([]outbox.Mutation{h.newPut("key", "1")}, h.now)
+	relaxed.RequestKind, strict.RequestKind = "background", "require"
+	h.expectError(h.finishCall(relaxed)[0].Err, nil)
+	h.expectEqual("values", h.listValues("key"), "[0]")
+	h.policyErr = clienterror.ErrUnconfirmed
+	result := h.finishCall(strict)[0]
+	h.expectError(result.Err, clienterror.ErrUnknownOutcome)
+	h.expectError(result.Err, clienterror.ErrUnconfirmed)
+	h.expectEqual("state", result.State, outbox.Receipted)
+}
+
 func TestSuccessorLogGetsTheWritesAgainAndAGapBlocksNothing(t *testing.T) {
 	h := newHarness(t)
 	h.writeAsOtherClient("gap", "lost")

@@ -96,6 +96,8 @@ type Status struct {
 	Record
 	// Problem is why the write is finished or still pending, or nil. It is not stored.
 	Problem error
+	// IsConfirmed says that the checkpoint of the receipt was confirmed when it arrived. It is not stored.
+	IsConfirmed bool
 }
 
 // write is a write in the outbox.
@@ -106,6 +108,6 @@ type write struct {
 	// task is not nil while a call waits for the write.
 	task *task
 	// isRefused says that Problem is a refusal that no read has examined yet.
-	wasSent, isRefused bool
-	isDirty, isRemoved bool
+	wasSent, isInFlight, isRefused bool
+	isDirty, isRemoved             bool
 }

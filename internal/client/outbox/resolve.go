@@ -36,9 +36,17 @@ func (o *Outbox) listUnresolved(holder *protocol.Write) (writes []*write) {
 	return writes
 }
 
-// RecordHolder takes verified proof that holder has its key and version in the current
-// log. receipt and operation matter only if NeedsReceipt returns true for holder.
-func (o *Outbox) RecordHolder(holder *protocol.Write, receipt Receipt, operation uint64, now time.Duration) {
+// Proof is what a write gets when it is receipted.
+type Proof struct {
+	Receipt   Receipt
+	Operation uint64
+	// IsConfirmed matters only for a read, because FinishSend gives it for a send.
+	IsConfirmed bool
+}
+
+// RecordHolder takes the verified fact that holder has its key and version in the
+// current log. proof matters only if NeedsReceipt returns true for holder.
+func (o *Outbox) RecordHolder(holder *protocol.Write, proof Proof, now time.Duration) {
 	queue, isOwn := o.getQueue(holder.Key), o.NeedsReceipt(holder)
 	followsWithdrawn := false
 	for _, own := range o.listUnresolved(holder) {
@@ -49,9 +57,10 @@ func (o *Outbox) RecordHolder(holder *protocol.Write, receipt Receipt, operation
 				o.finished = slices.DeleteFunc(o.finished, func(finished *write) bool { return finished == own })
 			}
 			queue.removePending(own)
-			own.Receipt, own.Operation = receipt, operation
-			o.setState(own, Receipted, nil)
-			o.completeWrite(own, nil)
+			own.Receipt, own.Operation, own.IsConfirmed = proof.Receipt, proof.Operation, proof.IsConfirmed
+			if o.setState(own, Receipted, nil); !own.isInFlight {
+				o.completeWrite(own, nil)
+			}
 		case own.State == Withdrawn:
 			o.setState(own, Failed, newConflictError(holder))
 		default:

@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,12 +9,30 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// FinishSend ends a send that replica answered with a verified response. The driver has already passed
-// each holder in results to RecordHolder. A refusal is unsigned, so a read must show what became of that write.
-func (o *Outbox) FinishSend(step *Step, replica string, results []protocol.WriteResult) {
-	for index, result := range results {
-		if sent := &step.Writes[index]; result.Refusal != nil && sent.isUnresolved() {
+// SendResult is the verified response to a send.
+type SendResult struct {
+	Replica string
+	Results []protocol.WriteResult
+	// IsConfirmed says that the response's checkpoint is confirmed.
+	IsConfirmed bool
+	// PolicyErr, if not nil, is why the callers must not rely on the response. Their outcome is then unknown.
+	PolicyErr error
+}
+
+// FinishSend ends a send once the wait for its confirmation is over. The driver has passed each holder to
+// RecordHolder when the response arrived. A refusal is unsigned, so a read must show what became of that write.
+func (o *Outbox) FinishSend(step *Step, response SendResult) {
+	for index, result := range response.Results {
+		sent := &step.Writes[index]
+		switch sent.source.isInFlight = false; {
+		case result.Refusal != nil && sent.isUnresolved():
 			sent.source.isRefused, sent.source.Problem = true, &result.Refusal.Error
+		case sent.source.Receipt == Receipt{}:
+		case response.PolicyErr != nil:
+			o.detachWrite(sent.source, response.PolicyErr)
+		default:
+			sent.source.IsConfirmed = response.IsConfirmed
+			o.completeWrite(sent.source, nil)
 		}
 	}
 	for _, queue := range step.queues {
@@ -24,10 +41,10 @@ func (o *Outbox) FinishSend(step *Step, replica string, results []protocol.Write
 		if index < 0 {
 			continue
 		}
-		if queue.refusedBy = append(queue.refusedBy, replica); len(queue.refusedBy) > o.config.MaxRefusals {
+		if queue.refusedBy = append(queue.refusedBy, response.Replica); len(queue.refusedBy) > o.config.MaxRefusals {
 			queue.refusedBy = queue.refusedBy[1:]
 		}
-		if isPermanentRefusal(queue.pending[index].Problem) {
+		if clienterror.IsPermanentRefusal(queue.pending[index].Problem) {
 			queue.permanentRefusalCount++
 		}
 	}
@@ -38,12 +55,6 @@ func (w *OutgoingWrite) isUnresolved() bool {
 	return w.source.State == Pending && w.source.Write == w.Write
 }
 
-// isPermanentRefusal reports whether the same replica would answer the same request with err again.
-func isPermanentRefusal(err error) bool {
-	refusal, isRefusal := errors.AsType[*protocol.Error](err)
-	return isRefusal && refusal.Code < protocol.CodeInternal && refusal.Code != protocol.CodeOverloaded
-}
-
 // FailSend ends a send without a verified response. It returns nil if the call
 // goes on, and otherwise the cause with which its driver detaches it.
 // One write may be the reason for err, so the writes of the request are next sent in halves.
@@ -51,12 +62,13 @@ func (o *Outbox) FailSend(step *Step, err error, now time.Duration) error {
 	isTooLarge, cost := protocol.HasCode(err, protocol.CodeTooLarge), int64(0)
 	for index := range step.Writes {
 		sent := &step.Writes[index]
+		sent.source.isInFlight = false
 		if cost += sent.getCost(); sent.isUnresolved() {
 			sent.source.isRefused, sent.source.Problem = isTooLarge && len(step.Writes) == 1, err
 		}
 	}
 	for _, queue := range step.queues {
-		if queue.isSending = false; len(step.Writes) > 1 && (isPermanentRefusal(err) || cost > o.config.MinSplitBytes) {
+		if queue.isSending = false; len(step.Writes) > 1 && (clienterror.IsPermanentRefusal(err) || cost > o.config.MinSplitBytes) {
 			queue.maxRequestBytes = cost / 2
 		}
 		if !isTooLarge {
@@ -74,7 +86,7 @@ func (o *Outbox) FailSend(step *Step, err error, now time.Duration) error {
 func (o *Outbox) DiscardSend(step *Step, err error, now time.Duration) {
 	for _, unsent := range slices.Backward(step.Writes) {
 		discarded := unsent.source
-		if !unsent.isUnresolved() {
+		if discarded.isInFlight = false; !unsent.isUnresolved() {
 			continue
 		}
 		if discarded.Problem = err; unsent.isFirstSend && discarded.task != nil {

@@ -54,7 +54,7 @@ func (o *Outbox) NextStep(call *Call, now time.Duration) *Step {
 	for _, queue := range queues {
 		o.signWaiting(queue, math.MaxUint64, now)
 	}
-	if step := o.startRequest(queues, now); step != nil {
+	if step := o.startRequest(queues, call.RequestKind, now); step != nil {
 		return step
 	}
 	if step := o.startVersionRead(queues, now); step != nil {
@@ -93,7 +93,7 @@ func (o *Outbox) continueResendRound(now time.Duration) *Step {
 		count := min(len(o.resendOrder), o.config.MaxRequestWrites)
 		queues := slices.DeleteFunc(slices.Clone(o.resendOrder[:count]), func(queue *keyQueue) bool { return !queue.needsResend() })
 		o.resendOrder = o.resendOrder[count:]
-		if step := o.startRequest(queues, now); step != nil {
+		if step := o.startRequest(queues, nil, now); step != nil {
 			return step
 		}
 	}
@@ -127,7 +127,7 @@ func (o *Outbox) startVersionRead(queues []*keyQueue, now time.Duration) *Step {
 }
 
 // startRequest returns the inspection of a refusal or else a send, for those of queues that are due, or nil.
-func (o *Outbox) startRequest(queues []*keyQueue, now time.Duration) *Step {
+func (o *Outbox) startRequest(queues []*keyQueue, kind any, now time.Duration) *Step {
 	var due []*keyQueue
 	inspection := Step{logCount: o.logCount}
 	for _, queue := range queues {
@@ -144,7 +144,7 @@ func (o *Outbox) startRequest(queues []*keyQueue, now time.Duration) *Step {
 	if step := inspection.addQueueKeys(); step != nil || len(due) == 0 {
 		return step
 	}
-	return o.startSend(due)
+	return o.startSend(due, kind)
 }
 
 func (s *Step) addRegistrationKey(key string) {
@@ -165,14 +165,15 @@ func (s *Step) addQueueKeys() *Step {
 }
 
 // startSend takes the leading pending writes of each queue while they fit in one request. The first always does.
-func (o *Outbox) startSend(queues []*keyQueue) *Step {
+// It returns nil if they all belong to calls of another kind.
+func (o *Outbox) startSend(queues []*keyQueue, kind any) *Step {
 	step := &Step{logCount: o.logCount}
 	cost, maxCost, valueBytes := int64(0), int64(math.MaxInt64), uint64(0)
 	for _, queue := range queues {
 		queueMaxCost := min(maxCost, cmp.Or(queue.maxRequestBytes, maxCost))
 		for index, next := range queue.pending {
 			isFull := len(step.Writes) == o.config.MaxRequestWrites || cost+next.getCost() > queueMaxCost || valueBytes+next.ValueBytes > protocol.MaxValueBytes
-			if (isFull && len(step.Writes) > 0) || (index > 0 && !o.canShareRequest(queue.pending[index-1], next)) {
+			if (isFull && len(step.Writes) > 0) || (index > 0 && !o.canShareRequest(queue.pending[index-1], next)) || (next.task != nil && next.task.call.RequestKind != kind) {
 				break
 			}
 			if next.IsQueued {
@@ -181,11 +182,14 @@ func (o *Outbox) startSend(queues []*keyQueue) *Step {
 			}
 			step.Writes = append(step.Writes, OutgoingWrite{Record: next.Record, Value: next.value, source: next, isFirstSend: !next.wasSent})
 			cost, maxCost, valueBytes = cost+next.getCost(), queueMaxCost, valueBytes+next.ValueBytes
-			next.wasSent, queue.isSending = true, true
+			next.wasSent, next.isInFlight, queue.isSending = true, true, true
 		}
 		if queue.isSending {
 			step.queues, step.RefusedBy = append(step.queues, queue), append(step.RefusedBy, queue.refusedBy...)
 		}
+	}
+	if len(step.Writes) == 0 {
+		return nil
 	}
 	slices.SortFunc(step.Writes, func(a, b OutgoingWrite) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	return step

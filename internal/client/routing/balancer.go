@@ -1,0 +1,162 @@
+package routing
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	// Below minBalancedCalls unanswered calls, their counts say nothing about load, and each client uses its own replica.
+	minBalancedCalls = 32
+	// Up to maxRunLength consecutive calls go to one replica, so that they and their responses share packets.
+	maxRunLength = 32
+	// refusalPenalty is how long a replica that refused a call is passed over.
+	refusalPenalty = 50 * time.Millisecond
+	// A replica's latency is a moving average of about latencySampleCount calls, which expires after latencyLifetime.
+	latencySampleCount = 128
+	latencyLifetime    = 100 * time.Millisecond
+)
+
+// BalancerOptions connects a Balancer to its owner. Every field is required.
+type BalancerOptions struct {
+	RoundTrip *RoundTrip
+	// CheckConfiguration runs before each attempt. Its error, once the servers are replaced, ends the call.
+	CheckConfiguration func() error
+	// OnOutage is called when no server has answered a call for a while. It must not block.
+	OnOutage func()
+}
+
+// Balancer spreads the calls of a process over the replicas of a log. It is safe for concurrent use.
+type Balancer struct {
+	servers []*Node
+	options BalancerOptions
+	// Writes have their own limit because the servers refuse them first.
+	readLimiter, writeLimiter Limiter
+	writeLatency              RoundTrip
+	hedgeSlots                chan struct{}
+
+	mutex sync.Mutex
+	// loads is indexed like servers.
+	loads     []serverLoad
+	callCount int
+	// The next runLength calls go to the server at runIndex.
+	runIndex, runLength int
+}
+
+type serverLoad struct {
+	callCount int
+	latency   time.Duration
+	// answeredAt and refusedUntil are uptimes.
+	answeredAt, refusedUntil time.Duration
+}
+
+// NewBalancer returns a Balancer for at least one server.
+func NewBalancer(servers []*Node, options BalancerOptions) *Balancer {
+	return &Balancer{servers: servers, options: options, loads: make([]serverLoad, len(servers)), hedgeSlots: make(chan struct{}, maxHedgingCalls)}
+}
+
+// selectServer returns the server for the first attempt of request at uptime now.
+func (b *Balancer) selectServer(request *Request, now time.Duration) *Node {
+	b.mutex.Lock()
+	index := -1
+	if b.callCount < minBalancedCalls {
+		index = slices.Index(b.servers, b.GetCurrentServer(request.Affinity))
+	}
+	if index < 0 || now < b.loads[index].refusedUntil {
+		index = b.selectLeastLoaded(now)
+	}
+	b.mutex.Unlock()
+	if request.avoids(b.servers[index]) {
+		return b.listAlternatives(request, nil, now)[0]
+	}
+	return b.servers[index]
+}
+
+// listAlternatives returns the servers other than first in the client's order, except that
+// the unavailable ones come later, and those that request avoids come last.
+func (b *Balancer) listAlternatives(request *Request, first *Node, now time.Duration) []*Node {
+	servers := slices.DeleteFunc(OrderNodes(b.servers, request.Affinity.Seed), func(server *Node) bool { return server == first })
+	getRank := func(server *Node) int {
+		switch {
+		case request.avoids(server):
+			return 2
+		case !b.isAvailable(slices.Index(b.servers, server), now):
+			return 1
+		}
+		return 0
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	slices.SortStableFunc(servers, func(left, right *Node) int { return cmp.Compare(getRank(left), getRank(right)) })
+	return servers
+}
+
+// startCall counts a call to the server at index. finishCall must follow.
+func (b *Balancer) startCall(index int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.callCount++
+	b.loads[index].callCount++
+}
+
+// selectLeastLoaded continues the run, or starts one at the available server with the least cost.
+func (b *Balancer) selectLeastLoaded(now time.Duration) int {
+	if b.runLength > 0 && b.isAvailable(b.runIndex, now) {
+		b.runLength--
+		return b.runIndex
+	}
+	previousIndex, leastCost := b.runIndex, math.Inf(1)
+	b.runIndex = (previousIndex + 1) % len(b.servers) // if no server is available
+	for offset := range b.servers {
+		index := (previousIndex + 1 + offset) % len(b.servers)
+		load := &b.loads[index]
+		isStale := load.callCount == 0 && (load.latency == 0 || now-load.answeredAt > latencyLifetime)
+		switch {
+		case !b.isAvailable(index, now) || isStale:
+			if now >= load.refusedUntil && b.servers[index].admitCall() {
+				b.runIndex, b.runLength = index, 0 // a single call probes the server
+				return index
+			}
+		case load.computeCost() < leastCost:
+			b.runIndex, leastCost = index, load.computeCost()
+		}
+	}
+	b.runLength = min(maxRunLength-1, b.callCount/max(8, len(b.servers)))
+	return b.runIndex
+}
+
+// computeCost grows with the unanswered calls, so a stalled server soon receives no more. By them alone, a
+// server that is 5 times slower would still get a fifth of its share, and set the tail latency.
+func (l *serverLoad) computeCost() float64 {
+	if l.latency == 0 {
+		return math.MaxFloat64 // its first call is unanswered
+	}
+	return float64(l.callCount+maxRunLength) * float64(l.latency) * float64(l.latency)
+}
+
+func (b *Balancer) isAvailable(index int, now time.Duration) bool {
+	return now >= b.loads[index].refusedUntil && b.servers[index].suspendedUntil.Load() == 0
+}
+
+// finishCall ends a call that lasted from uptime startedAt to now and returned err.
+func (b *Balancer) finishCall(index int, startedAt, now time.Duration, err error) {
+	latency, load := now-startedAt, &b.loads[index]
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.callCount--
+	load.callCount--
+	switch {
+	case protocol.HasCode(err, protocol.CodeOverloaded) || isFinal(err):
+		load.refusedUntil = now + refusalPenalty
+	case err != nil:
+	case load.latency == 0 || now-load.answeredAt > latencyLifetime:
+		load.latency, load.answeredAt = latency, now
+	default:
+		load.latency, load.answeredAt = load.latency+(latency-load.latency)/latencySampleCount, now
+	}
+}

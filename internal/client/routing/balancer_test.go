@@ -1,0 +1,62 @@
+package routing
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func newTestBalancer(serverCount int) *Balancer {
+	servers := make([]*Node, serverCount)
+	for index := range servers {
+		servers[index] = &Node{urlHash: uint64(index)}
+	}
+	return NewBalancer(servers, BalancerOptions{})
+}
+
+// simulateCalls starts a call every 40 µs of a fake clock, and returns the server of each.
+func simulateCalls(t *testing.T, b *Balancer, callCount int, getLatency func(index, callNumber int) time.Duration) (indexes []int) {
+	synctest.Test(t, func(*testing.T) {
+		var calls sync.WaitGroup
+		origin := time.Now()
+		for number := range callCount {
+			startedAt := time.Since(origin)
+			index := slices.Index(b.servers, b.selectServer(&Request{Affinity: &Affinity{Seed: uint32(number)}}, startedAt))
+			b.startCall(index)
+			latency := getLatency(index, number)
+			indexes = append(indexes, index)
+			calls.Go(func() { time.Sleep(latency); b.finishCall(index, startedAt, startedAt+latency, nil) })
+			time.Sleep(40 * time.Microsecond)
+		}
+		calls.Wait()
+	})
+	return indexes
+}
+
+func TestSlowAndStalledServersReceiveFewCalls(t *testing.T) {
+	const serverCount, slowIndex, stalledIndex, callCount, stallNumber = 12, 3, 5, 30_000, 10_000
+	indexes := simulateCalls(t, newTestBalancer(serverCount), callCount, func(index, callNumber int) time.Duration {
+		switch {
+		case index == slowIndex:
+			return 100 * time.Millisecond
+		case index == stalledIndex && callNumber >= stallNumber:
+			return time.Minute
+		}
+		return 20 * time.Millisecond
+	})[stallNumber:]
+	callCounts := make([]int, serverCount)
+	for _, index := range indexes {
+		callCounts[index]++
+	}
+	for index, count := range callCounts {
+		isImpaired := index == slowIndex || index == stalledIndex
+		if isImpaired && count > 3*maxRunLength || !isImpaired && count < len(indexes)/serverCount || count == 0 {
+			t.Fatalf("the servers received %v calls; expected 1 to %d at servers %d and %d, and equal shares elsewhere", callCounts, 3*maxRunLength, slowIndex, stalledIndex)
+		}
+	}
+	if runCount := len(slices.Compact(indexes)); runCount > 2*len(indexes)/maxRunLength {
+		t.Fatalf("%d calls form %d runs; expected runs of about %d calls", len(indexes), runCount, maxRunLength)
+	}
+}

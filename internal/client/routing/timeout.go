@@ -1,0 +1,81 @@
+package routing
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+const (
+	// maxTimePerByte is the slowest transfer that counts as progress: about 16 KiB/s.
+	maxTimePerByte = 60 * time.Microsecond
+	// The buffers on a path may hold maxBufferedBytes that were reported as sent, and pass them on at about 256 KiB/s.
+	maxBufferedBytes = 4 << 20
+	drainTimePerByte = 4 * time.Microsecond
+)
+
+// getDrainTime returns how long a transfer of byteCount bytes so far may go on without a report.
+func getDrainTime(byteCount int) time.Duration {
+	return time.Duration(min(byteCount, maxBufferedBytes)) * drainTimePerByte
+}
+
+type timeoutContextKey struct{}
+
+// timeoutContext ends at a deadline that transfers postpone.
+type timeoutContext struct {
+	context.Context
+	timeout time.Duration
+	timer   *time.Timer
+
+	mutex sync.Mutex
+	// latestDeadline is what the bytes so far allow at maxTimePerByte.
+	deadline, latestDeadline time.Time
+}
+
+// WithDefaultTimeout returns a context that ends after timeout, unless ctx has a deadline.
+// A large transfer of a [Call] postpones that end for as long as it makes progress.
+func WithDefaultTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		return ctx, func() {}
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	deadline, timer := time.Now().Add(timeout), time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
+	return &timeoutContext{Context: ctx, timeout: timeout, timer: timer, deadline: deadline, latestDeadline: deadline}, func() { timer.Stop(); cancel(nil) }
+}
+
+func (c *timeoutContext) Deadline() (time.Time, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.deadline, true
+}
+
+func (c *timeoutContext) Err() error { return getContextError(c.Context) }
+
+func (c *timeoutContext) Value(key any) any {
+	if key == (timeoutContextKey{}) {
+		return c
+	}
+	return c.Context.Value(key)
+}
+
+// noteProgress restarts the timeout after a transfer has grown by addedBytes to byteCount, as far as its rate allows.
+func (c *timeoutContext) noteProgress(addedBytes, byteCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.latestDeadline = c.latestDeadline.Add(time.Duration(addedBytes) * maxTimePerByte)
+	now := time.Now()
+	if remaining := min(c.timeout+getDrainTime(byteCount), c.latestDeadline.Sub(now)); remaining > c.deadline.Sub(now) && c.timer.Stop() {
+		c.deadline = now.Add(remaining)
+		c.timer.Reset(remaining)
+	}
+}
+
+// getContextError is ctx.Err, but is context.DeadlineExceeded also below an expired timeoutContext.
+func getContextError(ctx context.Context) error {
+	err := ctx.Err()
+	if err != nil && errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
+		return context.DeadlineExceeded
+	}
+	return err
+}
