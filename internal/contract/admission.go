@@ -9,13 +9,19 @@ import (
 
 // Admit implements api.Application by a trial execution.
 func (c *Contract) Admit(tip api.State, height uint64, data []byte) (api.Admission, error) {
+	trial := c.beginBlock(tip, height)
+	if err := trial.checkDirectLane(data); errors.Is(err, errCovered) {
+		return api.Admission{}, err
+	}
 	transaction, err := protocol.OpenTransaction(data, c.ledgerID, c.cache)
 	if err != nil {
 		return api.Admission{}, err
 	}
-	trial := c.beginBlock(tip, height)
 	admission := trial.classify(transaction)
 	err = trial.execute(transaction, len(data))
+	if errors.Is(err, errDirectLaneFull) {
+		return admission, trial.newAudit(trial.state.FindLog(transaction.Log)).verifyAttestation(transaction.DirectAttestation)
+	}
 	if errors.Is(err, ErrPremature) && (admission.Class != api.ClassOther || transaction.Evidence != nil) {
 		return admission, nil
 	}
@@ -31,6 +37,8 @@ func (b *block) classify(transaction *protocol.Transaction) api.Admission {
 		return api.Admission{Class: api.ClassOther}
 	case transaction.Evidence != nil && log.ConvictionCount == 0:
 		return api.Admission{Class: api.ClassEvidence, Sender: log.ID}
+	case transaction.DirectAttestation != nil && log == b.state.LatestLog():
+		return api.Admission{Class: api.ClassQueued, Sender: sender}
 	case transaction.DirectAttestation != nil || !log.isRegistered(sender):
 		// A lane per log keeps these apart from unrelated traffic.
 		return api.Admission{Class: api.ClassOther, Sender: log.ID}

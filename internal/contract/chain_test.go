@@ -26,7 +26,15 @@ type chain struct {
 	log *protocoltest.Log
 }
 
+// newChain returns a chain whose first block has activated the latest rules.
 func newChain(t testing.TB, groupCount int) *chain {
+	t.Helper()
+	c := newChainWithFirstRules(t, groupCount)
+	c.addBlock(protocoltest.SignUpgrade(c.genesis, contract.LatestRulesVersion))
+	return c
+}
+
+func newChainWithFirstRules(t testing.TB, groupCount int) *chain {
 	t.Helper()
 	genesis, log := protocoltest.NewGenesis(groupCount), protocoltest.NewLog()
 	log.AppendTick(protocol.Hash{})

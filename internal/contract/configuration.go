@@ -40,7 +40,12 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 			return fmt.Errorf("first_epoch is %d; expected at least %d", configuration.FirstEpoch, earliest)
 		}
 		log.Retired = true
-		b.state.Logs = appendBounded(b.state.Logs, newLogState(configuration), b.limits.Logs)
+		if log.isUpgraded() {
+			log.extension.freezeHeight = b.height + getFreezeDelay(b.genesis.Ledger)
+		}
+		successor := newLogState(configuration)
+		successor.extension.rulesVersion = log.extension.rulesVersion
+		b.state.Logs = appendBounded(b.state.Logs, successor, b.limits.Logs)
 	}
 	b.state.ConfigurationIndex = b.emit(transaction.Log, protocol.Record{Configuration: &configuration})
 	return nil

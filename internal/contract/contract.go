@@ -6,8 +6,8 @@
 // closed and decided at the end of a block.
 //
 // In reading order: state.go has the state, and contract.go dispatches a transaction
-// to views.go, reports.go or configuration.go. decide.go ends the block. admission.go,
-// query.go and label.go change no state.
+// to views.go, direct.go, commitments.go, reports.go, configuration.go or upgrade.go.
+// decide.go ends the block. admission.go, query.go, status.go and label.go change no state.
 package contract
 
 import (
@@ -80,7 +80,7 @@ func (c *Contract) beginBlock(parent api.State, height uint64) *block {
 			state.Logs[index].EpochConvictionCount = 0
 		}
 	}
-	return &block{Contract: c, state: state, height: height}
+	return &block{Contract: c, state: state, height: height, directLanes: map[protocol.Hash]*directLane{}, identities: map[protocol.Hash]*protocol.Log{}}
 }
 
 // block is one block in progress.
@@ -89,7 +89,9 @@ type block struct {
 	state       *State
 	height      uint64
 	records     [][]byte
-	directCount int
+	directLanes map[protocol.Hash]*directLane
+	// identities holds the result of protocol.NewLog by log ID.
+	identities map[protocol.Hash]*protocol.Log
 }
 
 func (l *LogState) isRegistered(sender protocol.PublicKey) bool {
@@ -101,11 +103,34 @@ func (l *LogState) isRegistered(sender protocol.PublicKey) bool {
 
 // Apply implements api.Execution.
 func (b *block) Apply(data []byte) error {
+	if api.IsUpgrade(data) {
+		return b.applyUpgrade(data)
+	}
+	if err := b.checkDirectLane(data); err != nil {
+		return err
+	}
 	transaction, err := protocol.OpenTransaction(data, b.ledgerID, b.cache)
 	if err != nil {
 		return err
 	}
 	return b.execute(transaction, len(data))
+}
+
+// checkDirectLane refuses a direct attestation that this block cannot take, before any signature is verified.
+func (b *block) checkDirectLane(data []byte) error {
+	var transaction protocol.Transaction
+	err := wire.Decode(data, &transaction)
+	if log := b.state.FindLog(transaction.Log); err == nil && log != nil && transaction.DirectAttestation != nil && transaction.Ledger == b.ledgerID {
+		_, err = b.newAudit(log).selectDirectViews(transaction.DirectAttestation)
+	}
+	return err
+}
+
+func (b *block) newAudit(log *LogState) audit {
+	if b.identities[log.ID] == nil {
+		b.identities[log.ID] = protocol.NewLog(log.Descriptor(), b.cache)
+	}
+	return audit{block: b, LogState: log, log: b.identities[log.ID]}
 }
 
 // execute dispatches a transaction. Every handler checks first and modifies the state last.
@@ -117,7 +142,7 @@ func (b *block) execute(transaction *protocol.Transaction, byteCount int) error 
 	if log == nil {
 		return fmt.Errorf("log %s is not registered", transaction.Log)
 	}
-	audit := audit{block: b, LogState: log, log: protocol.NewLog(log.Descriptor(), b.cache)}
+	audit := b.newAudit(log)
 	var err error
 	switch {
 	case transaction.Bundle != nil:
@@ -125,7 +150,7 @@ func (b *block) execute(transaction *protocol.Transaction, byteCount int) error 
 	case transaction.DirectAttestation != nil:
 		err = audit.applyDirectAttestation(transaction.DirectAttestation)
 	case transaction.Commitment != nil:
-		err = audit.applyCommitment(transaction.Commitment)
+		err = audit.applyCommitment(transaction.Sender, transaction.Commitment)
 	case transaction.CrossCheck != nil:
 		err = audit.applyCrossCheck(transaction.CrossCheck)
 	case transaction.Report != nil:

@@ -2,6 +2,7 @@ package contract_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -224,7 +225,7 @@ func TestDirectLaneIsCappedAndConvicts(t *testing.T) {
 	c.expectRefusal("a view that the server did not sign", c.sealDirectAttestation("client", unsigned))
 	var transactions [][]byte
 	for index := range 20 {
-		transactions = append(transactions, c.sealDirectAttestation(fmt.Sprint("client", index), c.forkView(1)))
+		transactions = append(transactions, c.sealDirectAttestation(fmt.Sprint("client", index), c.forkView(1+index)))
 	}
 	if results := c.tryBlock(transactions...); results[0] != nil || !protocol.HasCode(results[19], protocol.CodeOverloaded) {
 		t.Fatalf("first and last result are %v and %v", results[0], results[19])
@@ -235,16 +236,39 @@ func TestDirectLaneIsCappedAndConvicts(t *testing.T) {
 	}
 }
 
+func TestRepeatedViewsUseNoDirectCapacityAndAreCovered(t *testing.T) {
+	c := newChain(t, 1)
+	view := c.log.Checkpoint()
+	c.addBlock(c.sealDirectAttestation("first", view))
+	repeated := &protocol.Attestation{Log: c.log.ID, Views: []protocol.Checkpoint{view}}
+	for _, advance := range []func(){func() {}, func() { c.addBlock(c.sealProofs(c.log)...) }, func() { c.runHonestEpoch(0) }} {
+		advance()
+		for _, client := range []string{"first", "second"} {
+			if err := c.tryBlock(c.sealDirectAttestation(client, view))[0]; !errors.Is(err, api.ErrRedundant) {
+				t.Fatalf("height %d: the attestation of client %s has the result %v; expected ErrRedundant", c.height, client, err)
+			}
+		}
+		if epoch, found := c.getLogState().FindCoveringEpoch(repeated); !found || epoch != 0 {
+			t.Fatalf("height %d: FindCoveringEpoch returned %d, %t; expected epoch 0", c.height, epoch, found)
+		}
+	}
+	// No epoch has to audit a commitment that is larger than every view.
+	c.addBlock(c.sealProofs(c.log)...)
+	for _, other := range []protocol.Checkpoint{c.log.Checkpoint(), c.forkView(1)} {
+		if _, found := c.getLogState().FindCoveringEpoch(&protocol.Attestation{Log: c.log.ID, Views: []protocol.Checkpoint{view, other}}); found {
+			t.Fatalf("the view of size %d is covered, but was never opened", other.Size)
+		}
+	}
+}
+
 func TestDirectLaneIsThrottledOnlyBesideWorkingAggregators(t *testing.T) {
 	c, clientCount := newChain(t, 1), 0
-	view := c.log.Checkpoint()
-	c.addBlock(c.sealProofs(c.log)...)
 	requireAcceptedCount := func(expected int) {
 		t.Helper()
 		var transactions [][]byte
 		for range 20 {
 			clientCount++
-			transactions = append(transactions, c.sealDirectAttestation(fmt.Sprint("client", clientCount), view))
+			transactions = append(transactions, c.sealDirectAttestation(fmt.Sprint("client", clientCount), c.log.AppendTick(protocol.Hash{})))
 		}
 		if acceptedCount := slices.IndexFunc(c.tryBlock(transactions...), func(err error) bool { return err != nil }); acceptedCount != expected {
 			t.Fatalf("the block took %d direct attestations; expected %d", acceptedCount, expected)
@@ -298,7 +322,7 @@ func TestAdmitGrantsPriorityOnlyToRegisteredSendersAndFirstEvidence(t *testing.T
 	for expected, transaction := range map[api.Class][]byte{
 		api.ClassEvidence:   c.seal("anyone", protocol.Transaction{Evidence: c.log.Accuse(forked)}),
 		api.ClassRegistered: c.sealBundles(0, honest, 0)[0],
-		api.ClassOther:      c.sealDirectAttestation("aggregator0", honest),
+		api.ClassQueued:     c.sealDirectAttestation("aggregator0", honest),
 	} {
 		if admission, err := c.contract.Admit(c.state, 1, transaction); err != nil || admission.Class != expected {
 			t.Errorf("Admit returned %+v, %v; expected class %d", admission, err, expected)

@@ -1,13 +1,20 @@
-package contract_test
+package contract
 
 import (
 	"testing"
 
-	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/simulation/formattest"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 func TestFormatsMatchTheirFixture(t *testing.T) {
-	formattest.CompareWithFixture(t, map[string]any{"state": formattest.NewSample[contract.State]()})
-	formattest.RequireLeadingVersion(t, new(contract.State))
+	firstRulesState := formattest.NewSample[State]()
+	firstRulesState.Logs[0].extension = logExtension{}
+	formattest.CompareWithFixture(t, map[string]any{
+		"state": firstRulesState, "upgraded state": formattest.NewSample[State](),
+		"upgrade": formattest.NewSample[api.Upgrade]().EncodeTransaction(), "upgrade statement": api.UpgradeStatement(protocol.Hash{1}, 2),
+		"log status proof": formattest.NewSample[protocol.LogStatusProof](), "log status statement": formattest.NewSample[protocol.LogStatus]().Statement(protocol.Hash{1}),
+	})
+	formattest.RequireLeadingVersion(t, new(State))
 }

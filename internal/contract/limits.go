@@ -42,6 +42,8 @@ type Limits struct {
 	// DirectBurst direct attestations takes only SustainedDirectPerBlock.
 	DirectBurst, SustainedDirectPerBlock int
 	DirectReceipts                       int
+	// RememberedViews is how many of the latest views of direct attestations are not opened again.
+	RememberedViews int
 	// ConvictionsPerEpoch caps conviction records; further evidence waits for the next epoch.
 	ConvictionsPerEpoch uint64
 	ViolationIDs        int
@@ -53,6 +55,6 @@ func DefaultLimits() Limits {
 		Logs: maxLogs, Configurations: protocol.MaxLogConfigurations, PendingEpochs: MaxPendingEpochs, LateBundles: 3,
 		CommitmentBlocks: 64, CommitmentsPerBlock: 4,
 		DirectViews: 64, DirectPerBlock: 8, DirectBurst: 32, SustainedDirectPerBlock: 1, DirectReceipts: maxDirectReceipts,
-		ConvictionsPerEpoch: MaxConvictionsPerEpoch, ViolationIDs: maxViolationIDs,
+		RememberedViews: 128, ConvictionsPerEpoch: MaxConvictionsPerEpoch, ViolationIDs: maxViolationIDs,
 	}
 }

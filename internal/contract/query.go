@@ -112,15 +112,6 @@ func (l *LogState) findCommitment(head protocol.TreeHead) *AcceptedCommitment {
 	return find(l.Commitments, func(commitment *AcceptedCommitment) bool { return commitment.TreeHead == head })
 }
 
-// NeedsCommitment reports whether commitment is larger than the latest, or renews it for a later epoch.
-func (l *LogState) NeedsCommitment(commitment *protocol.Commitment) bool {
-	latest := l.LatestCommitment()
-	if commitment.Checkpoint.TreeHead == latest.TreeHead {
-		return commitment.Epoch > l.CommitmentEpoch
-	}
-	return commitment.Checkpoint.Size >= latest.Size
-}
-
 // HasCommitmentFor reports whether the server has committed in epoch or later.
 func (l *LogState) HasCommitmentFor(epoch uint64) bool {
 	return len(l.Commitments) > 0 && l.CommitmentEpoch >= epoch

@@ -53,6 +53,8 @@ type LogState struct {
 	Retired bool
 	// LedgerWrites and HashCount accumulate until the next verdict.
 	LedgerWrites, HashCount uint64
+
+	extension logExtension
 }
 
 // Slot is written by one aggregator for one epoch, so senders never race.
@@ -126,6 +128,7 @@ func (s *State) clone() *State {
 		log.Commitments = slices.Clip(log.Commitments)
 		log.DirectReceipts = slices.Clip(log.DirectReceipts)
 		log.ViolationIDs = slices.Clip(log.ViolationIDs)
+		log.extension.directViews = slices.Clip(log.extension.directViews)
 	}
 	return &cloned
 }
@@ -154,7 +157,7 @@ func (l *LogState) Code(c *wire.Codec) {
 		c.Uint(counter)
 	}
 	wire.List(c, &l.Slots, maxListLength)
-	wire.List(c, &l.Aggregators, maxListLength)
+	l.codeAggregators(c)
 	wire.List(c, &l.LateBundles, maxListLength)
 	wire.List(c, &l.Views, maxListLength)
 	wire.List(c, &l.Commitments, maxListLength)

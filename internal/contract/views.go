@@ -30,9 +30,10 @@ func (a audit) applyBundle(sender protocol.PublicKey, bundle *protocol.Bundle) e
 			views = append(views, *view)
 		}
 	}
-	if err := a.openViews(sender, max(epoch, a.OpenEpoch), views); err != nil {
+	if err := a.verifyViews(views); err != nil {
 		return err
 	}
+	a.openViews(sender, max(epoch, a.OpenEpoch), views)
 	if epoch < a.NextEpoch {
 		a.LateBundles = append(a.LateBundles, protocol.PostedBundle{Aggregator: sender, BundleSummary: bundle.BundleSummary})
 		a.editAggregator(sender).NextLateEpoch = epoch + 1
@@ -42,79 +43,19 @@ func (a audit) applyBundle(sender protocol.PublicKey, bundle *protocol.Bundle) e
 	return nil
 }
 
-func (a audit) applyDirectAttestation(attestation *protocol.Attestation) error {
-	hash := attestation.Hash()
-	_, duplicate := a.FindDirectAttestation(hash)
-	openCount := count(a.Views, func(view *View) bool { return view.Sender == protocol.PublicKey{} })
-	blockLimit := a.getDirectLimit()
-	switch {
-	case duplicate:
-		return errors.New("attestation is already on the ledger")
-	case attestation.Log != a.ID || len(attestation.Views) == 0:
-		return errors.New("attestation has no view of this log")
-	case a.directCount >= blockLimit || openCount+len(attestation.Views) > a.limits.DirectViews:
-		return protocol.Errorf(protocol.CodeOverloaded, "the direct lane is full: %d attestations per block, %d unresolved views", blockLimit, a.limits.DirectViews)
-	case !a.cache.Verify(attestation.Client, attestation.Statement(), attestation.Signature):
-		return errors.New("attestation has an invalid client signature")
-	}
-	if err := a.openViews(protocol.PublicKey{}, a.OpenEpoch, attestation.Views); err != nil {
-		return err
-	}
-	a.directCount++
-	a.DirectReceipts = appendBounded(a.DirectReceipts, DirectReceipt{AttestationHash: hash, Epoch: a.OpenEpoch}, a.limits.DirectReceipts)
-	return nil
-}
-
-// getDirectLimit returns how many direct attestations this block takes. A flood of them beside working
-// aggregators comes from clients that timed out, and that deliver to the aggregators again.
-func (a audit) getDirectLimit() int {
-	isClosingOnTime := a.OpenEpoch+1 >= a.genesis.Ledger.EpochAt(a.height)
-	if isClosingOnTime && count(a.DirectReceipts, func(receipt *DirectReceipt) bool { return receipt.Epoch == a.OpenEpoch }) >= a.limits.DirectBurst {
-		return a.limits.SustainedDirectPerBlock
-	}
-	return a.limits.DirectPerBlock
-}
-
-// openViews opens all views, or none if the server did not sign one.
-func (a audit) openViews(sender protocol.PublicKey, epoch uint64, views []protocol.Checkpoint) error {
+func (a audit) verifyViews(views []protocol.Checkpoint) error {
 	for _, view := range views {
 		if err := a.log.VerifyCheckpoint(view); err != nil {
 			return err
 		}
 	}
-	for _, view := range views {
-		a.Views = append(a.Views, View{Sender: sender, Epoch: epoch, Checkpoint: view, Resolved: a.findCommitment(view.TreeHead) != nil})
-	}
 	return nil
 }
 
-func (a audit) applyCommitment(proven *protocol.ProvenCommitment) error {
-	checkpoint, latest := proven.Checkpoint, a.LatestCommitment()
-	if !a.NeedsCommitment(&proven.Commitment) {
-		return fmt.Errorf("commitment of size %d in epoch %d adds nothing to size %d in epoch %d", checkpoint.Size, proven.Epoch, latest.Size, a.CommitmentEpoch)
+func (a audit) openViews(sender protocol.PublicKey, epoch uint64, views []protocol.Checkpoint) {
+	for _, view := range views {
+		a.Views = append(a.Views, View{Sender: sender, Epoch: epoch, Checkpoint: view, Resolved: a.findCommitment(view.TreeHead) != nil})
 	}
-	if err := a.log.VerifyCommitment(a.ledgerID, &proven.Commitment); err != nil {
-		return err
-	}
-	ranges, err := proven.Proof.Verify(checkpoint.TreeHead)
-	if err != nil {
-		return err
-	}
-	prefix, hasCut := ranges.PrefixHead(latest.Size)
-	switch {
-	case latest.Size > 0 && !hasCut:
-		return fmt.Errorf("commitment proof has no cut at the previous commitment's size %d", latest.Size)
-	case prefix != latest.TreeHead:
-		return a.convictEquivocation(latest.Checkpoint, checkpoint, ranges)
-	case proven.Epoch > a.genesis.Ledger.EpochAt(a.height):
-		return errPrematuref("commitment is for epoch %d at height %d", proven.Epoch, a.height)
-	case count(a.Commitments, func(commitment *AcceptedCommitment) bool { return commitment.Height == a.height }) == a.limits.CommitmentsPerBlock:
-		return errPrematuref("block already has %d commitments", a.limits.CommitmentsPerBlock)
-	}
-	a.Commitments = append(a.Commitments, AcceptedCommitment{Height: a.height, Checkpoint: checkpoint})
-	a.CommitmentEpoch = max(a.CommitmentEpoch, proven.Epoch)
-	a.HashCount += uint64(len(proven.Proof.Hashes))
-	return nil
 }
 
 func (a audit) applyCrossCheck(crossCheck *protocol.CrossCheck) error {

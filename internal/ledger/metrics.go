@@ -35,6 +35,7 @@ func newMetrics(v *validator) *metrics {
 	addGauge("tip_height", "Height of the tip.", func(s *api.Status) uint64 { return s.Tip.Height })
 	addGauge("final_height", "Height of the final block.", func(s *api.Status) uint64 { return s.Final.Height })
 	addGauge("justified_height", "Height of the highest justified block.", func(s *api.Status) uint64 { return s.JustifiedHeight })
+	addGauge("rules_version", "Version of the contract rules after the final block.", func(s *api.Status) uint64 { return s.RulesVersion })
 	addGauge("mempool_writes", "Ledger writes that wait for a block.", func(s *api.Status) uint64 { return s.MempoolWrites })
 	addCounter("final_writes_total", "Ledger writes in final blocks.", func(s *api.Status) uint64 { return s.Final.TotalWrites })
 	addCounter("final_records_total", "Records in final blocks.", func(s *api.Status) uint64 { return s.Final.RecordCount })

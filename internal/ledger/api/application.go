@@ -5,6 +5,7 @@ package api
 
 import (
 	"bytes"
+	"errors"
 
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -14,6 +15,9 @@ const MaxStateBytes = 8 << 20
 
 // MaxLabelBytes bounds the label of a record.
 const MaxLabelBytes = 128
+
+// ErrRedundant marks a transaction whose effect the state already has. Its submission succeeds, and it uses no capacity.
+var ErrRedundant = errors.New("redundant transaction")
 
 // Application gives transactions their meaning. Every method must be
 // deterministic, must not panic on any transaction, and must not modify its
@@ -36,6 +40,9 @@ type Application interface {
 	// LabelRecord returns the label under which RouteFindRecord finds a final
 	// record, at most MaxLabelBytes long, or "" for none.
 	LabelRecord(record []byte) string
+	// GetRulesVersions returns the version of the rules after state, and the latest that
+	// the application can execute. Execution.Apply of an Upgrade changes the former.
+	GetRulesVersions(state State) (active, latest uint64)
 	// GetLogStatus returns the status that validators endorse for a final state.
 	// findRecord returns the final record with a label, or nil.
 	GetLogStatus(final State, findRecord func(label string) ([]byte, error)) (*protocol.LogStatus, error)
@@ -53,6 +60,7 @@ type Execution interface {
 	// Apply executes one transaction. An error means that it had no effect: a
 	// proposer leaves it out, but a block that contains it is valid. A replay
 	// must return an error, or it would count against its sender's quota.
+	// With protocol.CodeOverloaded, the transaction stays in the mempool.
 	Apply(transaction []byte) error
 	// End returns the state after the block and the records that the block
 	// appends, each at most protocol.MaxLedgerRecordBytes long.
@@ -66,6 +74,9 @@ type Class uint8
 const (
 	ClassEvidence Class = iota + 1
 	ClassRegistered
+	// ClassQueued is for anonymous senders, and is served in order of arrival. Each sender
+	// has a small limit, and no transaction is evicted for another.
+	ClassQueued
 	ClassOther
 )
 

@@ -21,6 +21,10 @@ type Status struct {
 	Tip             BlockStatus `json:"tip"`
 	Final           BlockStatus `json:"final"`
 	JustifiedHeight uint64      `json:"justified_height"`
+	// RulesVersion is that of the application after the final block. Until the latest rules are
+	// active, OutdatedValidators lists the running validators that cannot execute them.
+	RulesVersion       uint64 `json:"rules_version"`
+	OutdatedValidators []int  `json:"outdated_validators,omitempty"`
 	// Blocks are in ascending order of height, side branches included.
 	Blocks []BlockStatus `json:"blocks"`
 	// Reorganizations are the last 1,024, oldest first.

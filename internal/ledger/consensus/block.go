@@ -143,10 +143,14 @@ func (c *Core) proposeBlock() {
 	}
 	execution := c.beginBlock(parent)
 	var selected, failed []*mempoolEntry
-	if mayInclude {
-		selected, failed = c.mempool.selectEntries(execution, c.genesis.Ledger.WritesPerBlock)
-	}
 	var transactions [][]byte
+	if mayInclude {
+		if upgrade := c.buildUpgrade(); upgrade != nil && execution.Apply(upgrade) == nil {
+			transactions = append(transactions, upgrade)
+		}
+		choice := c.mempool.selectEntries(execution, c.genesis.Ledger.WritesPerBlock-countWrites(transactions))
+		selected, failed = choice.selected, choice.failed
+	}
 	var applied []appliedTransaction
 	for _, entry := range selected {
 		transactions, applied = append(transactions, entry.data), append(applied, entry.appliedTransaction)

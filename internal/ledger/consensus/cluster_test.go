@@ -22,8 +22,9 @@ var (
 
 // member is one process. Two members with the same index equivocate.
 type member struct {
-	index int
-	core  *Core // nil while down
+	index       int
+	application api.Application
+	core        *Core // nil while down
 	// storage includes the writes after the last sync, and durable does not.
 	storage, durable MemoryStorage
 	unsynced         []Write
@@ -53,12 +54,16 @@ type cluster struct {
 }
 
 func newCluster(t testing.TB, validatorCount int, mode protocol.FinalityMode, seed uint64) *cluster {
+	return newClusterWithApplications(t, ledgertest.NewGenesis(validatorCount, mode), seed, func(int) api.Application { return ledgertest.Application{} })
+}
+
+func newClusterWithApplications(t testing.TB, genesis *protocol.Genesis, seed uint64, newApplication func(index int) api.Application) *cluster {
 	c := &cluster{
-		t: t, genesis: ledgertest.NewGenesis(validatorCount, mode), random: rand.New(rand.NewPCG(seed, 0)), queue: map[uint64][]delivery{},
+		t: t, genesis: genesis, random: rand.New(rand.NewPCG(seed, 0)), queue: map[uint64][]delivery{},
 		minDelay: 1, maxDelay: 3, retainedBlocks: 40, finalHashes: map[uint64]protocol.Hash{},
 	}
-	for index := range validatorCount {
-		c.members = append(c.members, &member{index: index, durable: MemoryStorage{}})
+	for index := range genesis.Validators {
+		c.members = append(c.members, &member{index: index, application: newApplication(index), durable: MemoryStorage{}})
 	}
 	for _, m := range c.members {
 		c.start(m)
@@ -72,7 +77,7 @@ func (c *cluster) getSlot() uint64 { return c.step / stepsPerSlot }
 func (c *cluster) start(m *member) {
 	m.storage, m.unsynced = maps.Clone(m.durable), nil
 	core, err := New(Config{
-		Genesis: c.genesis, Key: ledgertest.NewKey(m.index), Application: ledgertest.Application{}, Storage: m.storage, Cache: testCache,
+		Genesis: c.genesis, Key: ledgertest.NewKey(m.index), Application: m.application, Storage: m.storage, Cache: testCache,
 		StartSlot: c.getSlot(), Incarnation: c.step << 20, RetainedBlocks: c.retainedBlocks,
 	})
 	if err != nil {

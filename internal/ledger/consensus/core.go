@@ -87,6 +87,8 @@ type Core struct {
 	snapshotRecords protocol.Frontier
 	endorsements    [lastTopic + 1]endorsementSet
 	logStatus       logStatusState
+	// upgradeDeadlineEpoch is 0 until a quorum has endorsed rules that are not active.
+	upgradeDeadlineEpoch uint64
 
 	reorganizations     []api.Reorganization
 	reorganizationCount uint64
@@ -116,7 +118,7 @@ func New(config Config) (*Core, error) {
 	}
 	c.advance()
 	c.queryPeers()
-	c.requestLogStatusEndorsements()
+	c.endorseRules()
 	return c, c.err
 }
 
@@ -132,9 +134,11 @@ func (c *Core) Tick(slot uint64) {
 	if c.genesis.GetLeader(slot) == c.index && !c.recovery.isActive {
 		c.proposeBlock()
 	}
+	c.mempool.removeExpired()
 	c.forwardPending()
 	c.queryPeers()
 	c.requestLogStatusEndorsements()
+	c.requestRulesEndorsement()
 }
 
 // Receive processes a message from the authenticated validator at index from.

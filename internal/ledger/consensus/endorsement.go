@@ -34,7 +34,7 @@ func (s *endorsementSet) listSignatures(count int) (signatures []protocol.Valida
 }
 
 // endorseStatement signs and broadcasts statement. It reports whether that differs from the topic's previous one.
-func (c *Core) endorseStatement(topic Topic, statement []byte) bool {
+func (c *Core) endorseStatement(topic Topic, statement []byte, requestsReply bool) bool {
 	set := &c.endorsements[topic]
 	if bytes.Equal(set.statement, statement) {
 		return false
@@ -44,7 +44,7 @@ func (c *Core) endorseStatement(topic Topic, statement []byte) bool {
 	for validator := range set.latest {
 		c.verifyEndorsement(set, validator)
 	}
-	c.sendEndorsement(Broadcast, topic, false)
+	c.sendEndorsement(Broadcast, topic, requestsReply)
 	return true
 }
 

@@ -209,7 +209,7 @@ func TestWholeClusterRestartsHoursLater(t *testing.T) {
 // restart with an old or empty disk. All others lose power at random.
 func runRandomFaults(t testing.TB, seed uint64) *cluster {
 	c := newCluster(t, 7, protocol.FinalityQuorum, seed)
-	twin := &member{index: 0, durable: MemoryStorage{}, isFaulty: true}
+	twin := &member{index: 0, application: ledgertest.Application{}, durable: MemoryStorage{}, isFaulty: true}
 	c.members[0].isFaulty, c.members = true, append(c.members, twin)
 	c.start(twin)
 	oldDisk := MemoryStorage{}

@@ -35,7 +35,7 @@ func (c *Core) updateLogStatus() {
 		return
 	}
 	c.logStatus.blockHash = c.tree.final.hash
-	if c.endorseStatement(TopicLogStatus, status.Statement(c.ledgerID)) {
+	if c.endorseStatement(TopicLogStatus, status.Statement(c.ledgerID), c.recovery.isActive) {
 		c.logStatus.status, c.logStatus.proof = status, nil
 		c.completeLogStatusProof()
 	}

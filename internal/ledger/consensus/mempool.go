@@ -20,9 +20,12 @@ func DefaultLimits() Limits {
 	return Limits{SenderBlocks: 4, ClassBlocks: 16, OrphanBlocks: 32, SenderTransactions: 1024}
 }
 
-// senderSharesPerBlock divides a block's capacity into the quota with which
-// each sender comes before all lower classes.
-const senderSharesPerBlock = 4
+const (
+	// maxQueuedPerSender bounds one sender's transactions in api.ClassQueued.
+	maxQueuedPerSender = 4
+	// maxWaitingSlots exceeds the time in which a full class drains at one transaction per block, at the default capacity.
+	maxWaitingSlots = 2048
+)
 
 // unrelatedAdmission is the single quota of all unrelated writes.
 var unrelatedAdmission = api.Admission{Class: api.ClassOther, Sender: [32]byte{0: 0xff}}
@@ -34,7 +37,8 @@ type mempoolEntry struct {
 	// isLocal is true if a client submitted the transaction to this validator.
 	isLocal bool
 	// isOrphan is true if a side branch holds it. It then counts against no sender's limit.
-	isOrphan bool
+	isOrphan    bool
+	waitedSlots int
 }
 
 // mempool holds the transactions that wait for a block.
@@ -64,18 +68,21 @@ func newMempool(blockWrites uint64, limits Limits) mempool {
 }
 
 func (m *mempool) hasSenderCapacity(entry *mempoolEntry) bool {
-	return m.senderWrites[entry.admission]+entry.writes <= m.limits.SenderBlocks*m.blockWrites &&
-		m.senderCounts[entry.admission] < m.limits.SenderTransactions
+	maxCount := m.limits.SenderTransactions
+	if entry.admission.Class == api.ClassQueued {
+		maxCount = min(maxCount, maxQueuedPerSender)
+	}
+	return m.senderCounts[entry.admission] < maxCount && m.senderWrites[entry.admission]+entry.writes <= m.limits.SenderBlocks*m.blockWrites
 }
 
 func (m *mempool) hasClassCapacity(entry *mempoolEntry) bool {
 	return m.classWrites[entry.admission.Class]+entry.writes <= m.limits.ClassBlocks*m.blockWrites
 }
 
-// addPending reports whether entry fits. A full class evicts the newest entries
-// of its largest sender, but only for a sender that stays smaller.
+// addPending reports whether entry fits. A full class, except api.ClassQueued, evicts the newest
+// entries of its largest sender, but only for a sender that stays smaller.
 func (m *mempool) addPending(entry *mempoolEntry) bool {
-	if !m.hasSenderCapacity(entry) {
+	if !m.hasSenderCapacity(entry) || (entry.admission.Class == api.ClassQueued && !m.hasClassCapacity(entry)) {
 		return false
 	}
 	for !m.hasClassCapacity(entry) {
@@ -101,9 +108,9 @@ func (m *mempool) addPending(entry *mempoolEntry) bool {
 func (m *mempool) addOrphan(transaction appliedTransaction, admission api.Admission) {
 	entry := newMempoolEntry(transaction, admission)
 	existing := m.entries[transaction.id]
-	// Unrelated writes leave half of the limit to the application.
+	// Anonymous senders leave half of the limit to the others.
 	limit := m.limits.OrphanBlocks * m.blockWrites
-	if admission == unrelatedAdmission {
+	if admission.Class >= api.ClassQueued {
 		limit /= 2
 	}
 	if m.included[transaction.id] || (existing != nil && existing.isOrphan) || m.orphanWrites+entry.writes > limit {
@@ -165,34 +172,13 @@ func (m *mempool) forgetIncluded(transactions []appliedTransaction) {
 	}
 }
 
-// selectEntries applies entries of at most capacity writes to execution. The
-// first pass takes each class in turn, orphans first, within the senders'
-// quotas. The second pass fills the remaining capacity in the same order and
-// retries failures, which may have depended on a later entry.
-func (m *mempool) selectEntries(execution api.Execution, capacity uint64) (selected, failed []*mempoolEntry) {
-	ordered := slices.Concat(m.orphans, m.pending)
-	slices.SortStableFunc(ordered, func(first, second *mempoolEntry) int { return int(first.admission.Class) - int(second.admission.Class) })
-	usedWrites := map[api.Admission]uint64{}
-	trySelect := func(entry *mempoolEntry) bool {
-		if applyTransaction(execution, entry.data) != nil {
-			return false
-		}
-		selected = append(selected, entry)
-		capacity -= entry.writes
-		usedWrites[entry.admission] += entry.writes
-		return true
-	}
-	var deferred []*mempoolEntry
-	for _, entry := range ordered {
-		isWithinQuota := entry.admission != unrelatedAdmission && usedWrites[entry.admission] < m.blockWrites/senderSharesPerBlock
-		if !isWithinQuota || entry.writes > capacity || !trySelect(entry) {
-			deferred = append(deferred, entry)
+// removeExpired removes the entries that have waited for maxWaitingSlots.
+func (m *mempool) removeExpired() {
+	var expired []*mempoolEntry
+	for _, entry := range slices.Concat(m.orphans, m.pending) {
+		if entry.waitedSlots++; entry.waitedSlots > maxWaitingSlots {
+			expired = append(expired, entry)
 		}
 	}
-	for _, entry := range deferred {
-		if entry.writes <= capacity && !trySelect(entry) {
-			failed = append(failed, entry)
-		}
-	}
-	return selected, failed
+	m.removeEntries(expired)
 }

@@ -68,6 +68,32 @@ func TestOneSenderCannotStarveAnother(t *testing.T) {
 	}
 }
 
+func TestLargeTransactionsDelayNoSmallOneOfAnotherSender(t *testing.T) {
+	c := newRunningCluster(t)
+	leader := c.members[c.genesis.GetLeader(c.getSlot()+1)]
+	for sequence, writeCount := range []int{24, 76, 24, 76} {
+		c.mustSubmit(leader, ledgertest.NewTransaction(api.ClassRegistered, 0, uint64(sequence), writeCount))
+	}
+	for sender := range uint8(3) {
+		c.mustSubmit(leader, newRegistered(1+sender, 0))
+	}
+	c.runSlots(1)
+	if _, state := leader.core.GetTip(); state != (ledgertest.State{1, 1, 1, 1}) {
+		t.Fatalf("state is %v; expected one transaction of each sender", state)
+	}
+}
+
+func TestFullQueuedClassEvictsNothing(t *testing.T) {
+	m := newMempool(4, Limits{SenderBlocks: 1, ClassBlocks: 1, SenderTransactions: 4})
+	add := func(sender uint8, writeCount int) bool {
+		data := ledgertest.NewTransaction(api.ClassQueued, sender, 0, writeCount)
+		return m.addPending(newMempoolEntry(appliedTransaction{id: protocol.HashBytes(data), data: data}, api.Admission{Class: api.ClassQueued, Sender: [32]byte{sender}}))
+	}
+	if !add(0, 4) || add(1, 1) {
+		t.Fatal("expected the first transaction to be accepted and the second to be refused")
+	}
+}
+
 func TestReplaysCannotUseUpASendersLimit(t *testing.T) {
 	c := newRunningCluster(t)
 	const replayCount = 1000

@@ -173,8 +173,10 @@ type Topic uint8
 const (
 	// TopicLogStatus is the statement of the protocol.LogStatus after the sender's final block.
 	TopicLogStatus Topic = iota + 1
+	// TopicRulesVersion is the api.UpgradeStatement of the latest rules that the sender can execute.
+	TopicRulesVersion
 
-	lastTopic = TopicLogStatus
+	lastTopic = TopicRulesVersion
 )
 
 // Endorsement is the sender's signature on its current statement of a topic.

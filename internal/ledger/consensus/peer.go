@@ -107,10 +107,13 @@ func (c *Core) countPeers(matches func(*peerState) bool) (count int) {
 	return count
 }
 
-// isQuorumReachable reports whether a quorum has been heard within two rounds of gossip.
+// isRecentlyHeard reports whether peer has been heard within two rounds of gossip.
+func (c *Core) isRecentlyHeard(peer *peerState) bool {
+	return peer.lastHeardSlot+2*uint64(len(c.peers)) >= c.slot
+}
+
 func (c *Core) isQuorumReachable() bool {
-	isRecent := func(peer *peerState) bool { return peer.lastHeardSlot+2*uint64(len(c.peers)) >= c.slot }
-	return 1+c.countPeers(isRecent) >= c.genesis.GetValidatorQuorum()
+	return 1+c.countPeers(c.isRecentlyHeard) >= c.genesis.GetValidatorQuorum()
 }
 
 // checkRecovery ends recovery once a quorum, this validator included, has

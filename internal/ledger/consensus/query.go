@@ -190,6 +190,8 @@ func (c *Core) GetStatus(request api.StatusRequest) *api.Status {
 		Blocks: []api.BlockStatus{}, Reorganizations: append([]api.Reorganization{}, c.reorganizations...), ReorganizationCount: c.reorganizationCount,
 		OrphanedTransactions: m.orphanedCount, ReincludedTransactions: m.reincludedCount, MempoolWrites: m.orphanWrites,
 	}
+	status.RulesVersion, _ = c.config.Application.GetRulesVersions(c.tree.final.state)
+	status.OutdatedValidators = c.listOutdatedValidators()
 	for _, writes := range m.classWrites {
 		status.MempoolWrites += writes
 	}

@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -10,6 +11,9 @@ import (
 
 // forwardedSlots is the number of coming slots whose leaders receive a new transaction at once.
 const forwardedSlots = 2
+
+// maxForwardedWaiting bounds the transactions per slot that are forwarded although the next block cannot take them.
+const maxForwardedWaiting = 16
 
 // Submit adds a client's transaction to the mempool and forwards it to the next
 // leaders. It retains transaction. The error is a *protocol.Error. Success
@@ -44,16 +48,19 @@ func (c *Core) forward(slot uint64, transactions [][]byte) {
 	}
 }
 
-// forwardPending sends the next leader those local transactions that would fill the next two blocks.
+// forwardPending sends the next leader those local transactions that would fill the next two
+// blocks, and the first of those that wait for the application's capacity.
 func (c *Core) forwardPending() {
 	if len(c.mempool.entries) == 0 || c.isInOutage() {
 		return
 	}
-	selected, _ := c.mempool.selectEntries(c.beginBlock(c.tree.getTip()), forwardedSlots*c.genesis.Ledger.WritesPerBlock)
+	capacity := forwardedSlots * c.genesis.Ledger.WritesPerBlock
+	choice := c.mempool.selectEntries(c.beginBlock(c.tree.getTip()), capacity)
+	waiting := slices.DeleteFunc(choice.waiting, func(entry *mempoolEntry) bool { return !entry.isLocal })
 	var transactions [][]byte
-	for _, entry := range selected {
-		if entry.isLocal {
-			transactions = append(transactions, entry.data)
+	for _, entry := range append(choice.selected, waiting[:min(len(waiting), maxForwardedWaiting)]...) {
+		if entry.isLocal && entry.writes <= capacity {
+			transactions, capacity = append(transactions, entry.data), capacity-entry.writes
 		}
 	}
 	c.forward(c.slot+1, transactions)
@@ -64,7 +71,7 @@ func newMempoolEntry(transaction appliedTransaction, admission api.Admission) *m
 }
 
 // addTransaction returns the transaction's entry. It returns nil and no error
-// if the chain already includes the transaction.
+// if the chain already includes the transaction or has its effect.
 func (c *Core) addTransaction(transaction []byte) (*mempoolEntry, error) {
 	if len(transaction) > protocol.MaxTransactionBytes {
 		return nil, protocol.Errorf(protocol.CodeTooLarge, "transaction of %d bytes exceeds the limit of %d", len(transaction), protocol.MaxTransactionBytes)
@@ -83,7 +90,9 @@ func (c *Core) addTransaction(transaction []byte) (*mempoolEntry, error) {
 		return nil, nil
 	}
 	admission, err := c.admit(tip, transaction)
-	if err != nil {
+	if errors.Is(err, api.ErrRedundant) {
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
 	entry := newMempoolEntry(appliedTransaction{id: id, data: transaction}, admission)
@@ -101,7 +110,7 @@ func (c *Core) admit(parent *node, transaction []byte) (api.Admission, error) {
 		return unrelatedAdmission, nil
 	}
 	admission, err := c.config.Application.Admit(parent.state, parent.Header.Height+1, transaction)
-	if _, isRefusal := errors.AsType[*protocol.Error](err); err != nil && !isRefusal {
+	if _, isRefusal := errors.AsType[*protocol.Error](err); err != nil && !isRefusal && !errors.Is(err, api.ErrRedundant) {
 		err = protocol.Errorf(protocol.CodeInvalid, "%v", err)
 	}
 	return admission, err
@@ -111,8 +120,7 @@ func (c *Core) admit(parent *node, transaction []byte) (api.Admission, error) {
 // that replays of a sender's old transactions cannot fill its limit.
 func (c *Core) purgeMempool() {
 	if !c.mempool.isPurged {
-		_, failed := c.mempool.selectEntries(c.beginBlock(c.tree.getTip()), math.MaxUint64)
-		c.mempool.removeEntries(failed)
+		c.mempool.removeEntries(c.mempool.selectEntries(c.beginBlock(c.tree.getTip()), math.MaxUint64).failed)
 		c.mempool.isPurged = true
 	}
 }

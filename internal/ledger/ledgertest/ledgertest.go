@@ -81,6 +81,9 @@ func (Application) GetLogStatus(final api.State, _ func(string) ([]byte, error))
 	return &protocol.LogStatus{Configurations: make([]protocol.LogConfiguration, 1), DecidedEpochs: state[0]}, nil
 }
 
+// GetRulesVersions implements api.Application.
+func (Application) GetRulesVersions(api.State) (active, latest uint64) { return 1, 1 }
+
 // BeginBlock implements api.Application.
 func (Application) BeginBlock(parent api.State, _ uint64) api.Execution {
 	state, _ := parent.(State)

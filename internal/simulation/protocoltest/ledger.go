@@ -3,6 +3,7 @@ package protocoltest
 import (
 	"fmt"
 
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -33,19 +34,27 @@ func ProveRecords(genesis *protocol.Genesis, records ...protocol.Record) []*prot
 func ProveFinality(genesis *protocol.Genesis, block protocol.Header) protocol.FinalityProof {
 	child := protocol.Header{Height: block.Height + 1, Slot: block.Slot + 1, Parent: block.Hash(), Records: block.Records}
 	finality := protocol.FinalityProof{Header: block, Descendants: []protocol.Header{child}}
-	for validator := range genesis.GetValidatorQuorum() {
-		signature := NewKey(fmt.Sprint("validator", validator)).Sign(protocol.VoteStatement(genesis.ID(), block.Height, child.Hash()))
-		finality.Signatures = append(finality.Signatures, protocol.ValidatorSignature{Validator: uint64(validator), Signature: signature})
-	}
+	finality.Signatures = signAsValidators(protocol.VoteStatement(genesis.ID(), block.Height, child.Hash()), genesis.GetValidatorQuorum())
 	return finality
 }
 
 // ProveLogStatus returns the proof of status, signed by the validators of NewGenesis.
 func ProveLogStatus(genesis *protocol.Genesis, status protocol.LogStatus) *protocol.LogStatusProof {
 	proof := &protocol.LogStatusProof{Ledger: genesis.ID(), Status: status}
-	for validator := range genesis.GetValidatorWitnessCount() {
-		signature := NewKey(fmt.Sprint("validator", validator)).Sign(status.Statement(proof.Ledger))
-		proof.Signatures = append(proof.Signatures, protocol.ValidatorSignature{Validator: uint64(validator), Signature: signature})
-	}
+	proof.Signatures = signAsValidators(status.Statement(proof.Ledger), genesis.GetValidatorWitnessCount())
 	return proof
+}
+
+// SignUpgrade returns the transaction that activates rulesVersion, signed by the validators of NewGenesis.
+func SignUpgrade(genesis *protocol.Genesis, rulesVersion uint64) []byte {
+	upgrade := api.Upgrade{RulesVersion: rulesVersion}
+	upgrade.Signatures = signAsValidators(api.UpgradeStatement(genesis.ID(), rulesVersion), genesis.GetValidatorQuorum())
+	return upgrade.EncodeTransaction()
+}
+
+func signAsValidators(statement []byte, validatorCount int) (signatures []protocol.ValidatorSignature) {
+	for validator := range uint64(validatorCount) {
+		signatures = append(signatures, protocol.ValidatorSignature{Validator: validator, Signature: NewKey(fmt.Sprint("validator", validator)).Sign(statement)})
+	}
+	return signatures
 }

@@ -1,0 +1,102 @@
+package contract
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// Versions of the rules. Every ledger starts with the first, because the genesis
+// file does not name one, and changes to a later one by an api.Upgrade.
+const (
+	firstRulesVersion = 1
+	// LatestRulesVersion restricts commitments and direct attestations, and freezes superseded logs.
+	LatestRulesVersion = 2
+)
+
+// logExtension is the state that rules after the first add to a log. It is zero under the first rules.
+type logExtension struct {
+	rulesVersion uint64
+	// freezeHeight is 0 until the log is superseded. After the block at this height, isFrozen is set.
+	freezeHeight uint64
+	// isFrozen says that the log takes no larger commitment.
+	isFrozen bool
+	// directViews are the latest views that direct attestations have opened.
+	directViews []directView
+}
+
+type directView struct {
+	head  protocol.TreeHead
+	epoch uint64
+}
+
+func (l *LogState) isUpgraded() bool { return l.extension.rulesVersion > firstRulesVersion }
+
+// GetRulesVersion returns the version of the rules for the next block.
+func (s *State) GetRulesVersion() uint64 {
+	return max(firstRulesVersion, s.LatestLog().extension.rulesVersion)
+}
+
+// GetRulesVersions implements api.Application.
+func (c *Contract) GetRulesVersions(state api.State) (active, latest uint64) {
+	return state.(*State).GetRulesVersion(), LatestRulesVersion //nolint:forcetypeassert // the ledger passes back only this contract's states
+}
+
+func (b *block) applyUpgrade(transaction []byte) error {
+	upgrade, err := api.DecodeUpgrade(transaction)
+	if err != nil {
+		return err
+	}
+	if active := b.state.GetRulesVersion(); upgrade.RulesVersion <= active || upgrade.RulesVersion > LatestRulesVersion {
+		return fmt.Errorf("upgrade to rules version %d; version %d is active and %d is the latest", upgrade.RulesVersion, active, LatestRulesVersion)
+	}
+	if err := upgrade.Verify(b.genesis, b.cache); err != nil {
+		return fmt.Errorf("upgrade to rules version %d: %w", upgrade.RulesVersion, err)
+	}
+	for index := range b.state.Logs {
+		extension := &b.state.Logs[index].extension
+		if extension.rulesVersion = upgrade.RulesVersion; index+1 < len(b.state.Logs) && extension.freezeHeight == 0 {
+			extension.freezeHeight, extension.isFrozen = b.height, true
+		}
+	}
+	return nil
+}
+
+// codeAggregators codes Aggregators followed by the extension. Clients decode the state and reject any other layout, so the extension
+// takes the form of further elements with the zero key, which no aggregator can have: one for its scalars, then one per view.
+func (l *LogState) codeAggregators(c *wire.Codec) {
+	elements := slices.Concat(l.Aggregators, l.extension.listElements())
+	if wire.List(c, &elements, maxListLength); !c.Decoding() {
+		return
+	}
+	first := slices.IndexFunc(elements, func(element AggregatorState) bool { return element.Key.IsZero() })
+	if l.Aggregators = elements; first < 0 {
+		return
+	}
+	scalars := elements[first]
+	l.Aggregators = slices.Clip(elements[:first])
+	l.extension = logExtension{rulesVersion: scalars.NextLateEpoch, freezeHeight: scalars.Held.Size, isFrozen: scalars.Held.Root[0] == 1}
+	for _, element := range elements[first+1:] {
+		l.extension.directViews = append(l.extension.directViews, directView{head: element.Held, epoch: element.NextLateEpoch})
+	}
+	if !slices.Equal(l.extension.listElements(), elements[first:]) {
+		c.Failf("log %s has a malformed extension", l.ID)
+	}
+}
+
+func (e *logExtension) listElements() []AggregatorState {
+	if e.rulesVersion <= firstRulesVersion {
+		return nil
+	}
+	elements := []AggregatorState{{Held: protocol.TreeHead{Size: e.freezeHeight}, NextLateEpoch: e.rulesVersion}}
+	if e.isFrozen {
+		elements[0].Held.Root[0] = 1
+	}
+	for _, view := range e.directViews {
+		elements = append(elements, AggregatorState{Held: view.head, NextLateEpoch: view.epoch})
+	}
+	return elements
+}
