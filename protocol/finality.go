@@ -162,3 +162,21 @@ func (p *RecordProof) Verify(genesis *Genesis, cache *SignatureCache) error {
 	}
 	return p.Finality.Verify(genesis, cache)
 }
+
+// CountToleratedFaults returns how many faulty validators could not have forged this valid proof.
+//
+// In depth mode, faulty leaders can extend a branch that correct ones have built and abandoned. The record is
+// final only if a correct leader has signed a block at depth k or more above it, so only those leaders count.
+func (p *RecordProof) CountToleratedFaults(genesis *Genesis) int {
+	maxFaultCount := len(genesis.Validators) - genesis.GetValidatorQuorum()
+	if genesis.Ledger.Finality != FinalityDepth {
+		return maxFaultCount
+	}
+	leaders := map[int]bool{}
+	for _, descendant := range p.Finality.Descendants {
+		if descendant.Height >= p.Block.Height+genesis.Ledger.ConfirmationDepth {
+			leaders[genesis.GetLeader(descendant.Slot)] = true
+		}
+	}
+	return min(max(0, len(leaders)-1), maxFaultCount)
+}

@@ -17,6 +17,8 @@ func (r *Result) Explain() []string {
 	finality := fmt.Sprintf("%d of %d validators locked it", len(r.Proof.Finality.Signatures), len(r.genesis.Validators))
 	if r.genesis.Ledger.Finality == protocol.FinalityDepth {
 		finality = fmt.Sprintf("at least %d signed blocks follow it", len(r.Proof.Finality.Descendants))
+		finality += fmt.Sprintf(". In depth mode, this file proves that only if at most %d of the %d validators extend abandoned branches",
+			r.Proof.CountToleratedFaults(r.genesis), len(r.genesis.Validators))
 	}
 	return append(sentences, fmt.Sprintf("The record is final in ledger block %d: %s.", r.Proof.Block.Height, finality))
 }

@@ -66,7 +66,7 @@ func (o *observer) addBlock(leader *validator, sent *consensus.Block) {
 	block := &observedBlock{header: sent.Header, parent: o.blocks[sent.Header.Parent]}
 	execution := w.contract.BeginBlock(block.parent.state, block.header.Height)
 	for _, data := range sent.Transactions {
-		if execution.Apply(data) == nil {
+		if execution.Apply(data) == nil && !api.IsUpgrade(data) {
 			transaction := new(protocol.Transaction)
 			block.transactions = append(block.transactions, must(transaction, wire.Decode(data, transaction)))
 		}

@@ -1,0 +1,121 @@
+package main
+
+import (
+	"archive/zip"
+	"flag"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/operations/deployment"
+	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+var releasedBinary = flag.String("released-binary", "", "absolute `path` of the previous release's tallyrod, for TestRollingUpgradeFromReleasedBinary")
+
+func (d *testDirectory) waitForLatestRules(genesis *protocol.Genesis) {
+	ledger, err := rpc.NewClient(genesis, rpc.Options{})
+	testutil.RequireNoError(d.T, err)
+	defer ledger.Close()
+	for validator := range genesis.Validators {
+		testutil.WaitUntil(d.T, commandTimeout, fmt.Sprintf("validator %d has the latest rules in a final block", validator), func() bool {
+			status, err := ledger.GetStatus(d.Context(), validator, api.StatusRequest{})
+			return err == nil && status.RulesVersion == contract.LatestRulesVersion
+		})
+	}
+}
+
+// The first release wrote the fixture: a devnet with the key demo/greeting, and the verdict file epoch-0.json.
+func TestDevnetUpgradesAReleasedDirectory(t *testing.T) {
+	t.Parallel()
+	d := newTestDirectory(t)
+	archive, err := zip.OpenReader("testdata/released-devnet.zip")
+	testutil.RequireNoError(t, err)
+	defer archive.Close()
+	testutil.RequireNoError(t, os.CopyFS(d.path, archive))
+	testutil.RequireNoError(t, filepath.WalkDir(d.path, func(path string, _ fs.DirEntry, err error) error {
+		if err == nil && filepath.Ext(path) == ".key" {
+			err = os.Chmod(path, 0o600)
+		}
+		return err
+	}))
+	cluster, err := deployment.Load(d.getPath(devnet.NodesDirectoryName))
+	testutil.RequireNoError(t, err)
+	// The addresses are part of the ledger ID, so concurrent runs of this test exclude each other.
+	testutil.WaitUntil(t, commandTimeout, "no other run uses the fixture's addresses", func() bool {
+		lock, err := net.Listen("tcp", net.JoinHostPort(cluster.Nodes[0].Host, fmt.Sprint(cluster.Nodes[0].Port-2)))
+		if err == nil {
+			t.Cleanup(func() { _ = lock.Close() })
+		}
+		return err == nil
+	})
+
+	d.startDevnet("")
+	d.waitForLatestRules(cluster.Genesis)
+	d.expectValue("demo/greeting", "hello")
+	d.runWithCode(0, "upgraded", "put demo/greeting --wait saved")
+	d.waitForAudit("demo/greeting")
+	expected := d.runCommand("verify epoch-0.json --genesis genesis.json")
+	if actual, _ := d.runWithCode(0, d.runCommand("verdicts export epoch-0"), "verify - --genesis genesis.json"); actual != expected {
+		t.Errorf("the verdict after the upgrade is %q; expected %q", actual, expected)
+	}
+}
+
+func TestRollingUpgradeFromReleasedBinary(t *testing.T) {
+	if *releasedBinary == "" {
+		t.Skip("requires -released-binary")
+	}
+	d := newTestDirectory(t)
+	executable := d.getPath("installed")
+	testutil.RequireNoError(t, os.Symlink(*releasedBinary, executable))
+	cluster, err := devnet.Start(t.Context(), devnet.Options{
+		Directory: d.path, Executable: executable, Settings: deployment.Settings{Ledger: deployment.Ledger{BlockInterval: 100 * time.Millisecond}},
+	})
+	testutil.RequireNoError(t, err)
+	defer cluster.Stop()
+	runReleased := func(input, arguments string) string {
+		t.Helper()
+		command := exec.CommandContext(t.Context(), *releasedBinary, strings.Fields(arguments)...)
+		command.Dir, command.Stdin, command.Stderr = d.path, strings.NewReader(input), t.Output()
+		output, err := command.Output()
+		testutil.RequireNoError(t, err)
+		return string(output)
+	}
+	const ownerFlags = " --config nodes/owner.yaml"
+	var verdictsBefore string
+	testutil.WaitUntil(t, commandTimeout, "a verdict is final", func() bool {
+		verdictsBefore = runReleased("", "verdicts --all --json"+ownerFlags)
+		return strings.Contains(verdictsBefore, "epoch-0")
+	})
+
+	upgraded, err := exec.LookPath("tallyrod")
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, os.Remove(executable))
+	testutil.RequireNoError(t, os.WriteFile(executable, fmt.Appendf(nil, "#!/bin/sh\nexec %s \"$@\"\n", quoteShellWord(upgraded)), 0o700))
+	for _, n := range slices.Concat(cluster.ListNodes(deployment.RoleValidator), cluster.ListNodes(deployment.RoleServer), cluster.ListNodes(deployment.RoleAggregator)) {
+		injectFault(t, cluster, devnet.Fault{Kind: devnet.FaultKill, NodeNames: []string{n.Name}})
+		runReleased(n.Name, "put key --wait saved --state-directory released"+ownerFlags)
+		d.expectContains(runReleased("", "get key --state-directory released"+ownerFlags), n.Name)
+	}
+	d.waitForLatestRules(cluster.Genesis)
+	testutil.RequireNoError(t, cluster.WriteClientFiles(t.Context()))
+	latest := d.waitForAudit("key")
+	d.expectContains(runReleased("", "status --state-directory released"), "Final verdicts: through epoch")
+	runReleased(runReleased("", "verdicts export "+latest.ID), "verify - --genesis genesis.json")
+	if after := runReleased("", "verdicts --all --json"); !strings.HasPrefix(after, verdictsBefore) || strings.Contains(after, "unverified") {
+		t.Errorf("the verdicts were\n%s\nbefore the upgrade, and are now\n%s", verdictsBefore, after)
+	}
+	testutil.RequireNoError(t, cluster.CheckExits())
+}
