@@ -293,6 +293,11 @@ func TestMigrationWithLaggingMirror(t *testing.T) {
 			}
 			c.killNodes(deployment.RoleServer)
 			c.describeSuccessor()
+			if retention == 0 {
+				c.expectLaterWrite(c.startSuccessor(""), "demo/key", 2, migration.OutcomeReplayed)
+				c.expectItem(reader, "demo/key", 2, "replacement")
+				return
+			}
 			_, message := c.runWithCode(1, "", migrateArguments)
 			c.expectContains(message, `the log is unchanged: neither the mirror nor a server has the saved value of 1 keys, among them ["demo/key"]`)
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/internal/platform/objectstore/s3test"
@@ -41,7 +42,7 @@ func (c *ownerCluster) fillLog(prefix string) {
 	c.saveWrites("client.yaml", mutations...)
 }
 
-func (c *ownerCluster) newSource(n *deployment.Node) directory.Source {
+func (c *ownerCluster) newSource(n *deployment.Node) follow.Source {
 	remote, err := mirror.Connect(c.Context(), c.cluster.Genesis, nil)
 	c.expectNoError(err)
 	c.Cleanup(remote.Close)

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
-	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/platform/logconfig"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
@@ -95,12 +94,7 @@ func (a *aggregator) open() error {
 	}
 	a.identity = protocol.NewLog(configuration.Descriptor, a.cache)
 	path := filepath.Join(a.config.DataDirectory, fmt.Sprint("generation-", a.identity.Generation))
-	store, err := directory.Open(directory.Options{Path: filepath.Join(path, "log"), Log: a.identity, OmitValues: true})
-	if err != nil {
-		return err
-	}
-	a.log = &replayedLog{Store: store}
-	if err := store.LoadInitialState(a.config.InitialStateFile); err != nil {
+	if err := a.openLog(path); err != nil {
 		return err
 	}
 	if a.database, err = openDatabase(filepath.Join(path, "audit"), a.node.Logger); err != nil {
@@ -196,11 +190,4 @@ func (a *aggregator) step(use func(*audit.Core)) bool {
 		a.node.SetReady()
 	}
 	return true
-}
-
-// hasSavedLog delays readiness, so that an operator who replaces one disk after
-// another keeps enough copies of the log. A convicted server may never provide it.
-func (a *aggregator) hasSavedLog() bool {
-	view := a.ledgerView.Load()
-	return view != nil && (a.log.Size() >= view.final.Progress.Saved.Size || view.final.ConvictionCount > 0)
 }

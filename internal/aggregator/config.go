@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/platform/node"
+	"github.com/tallyrod/tallyrod/internal/platform/objectstore"
 )
 
 // Config is the content of an aggregator's YAML file. Only the fields of
@@ -21,6 +22,9 @@ type Config struct {
 	AttestationRetention time.Duration `yaml:"attestation_retention,omitempty"`
 	// EntryRetention is how long audited log entries are kept (default 1h). Log hashes are never deleted.
 	EntryRetention time.Duration `yaml:"entry_retention,omitempty"`
+	// ObjectStorage takes large values off the local disk. It is off by default because it needs a bucket, which must
+	// not be the provider's; set it if the values outgrow the disk (journal/aggregator-values.md).
+	ObjectStorage *objectstore.Config `yaml:"object_storage,omitempty"`
 }
 
 func (c *Config) applyDefaults() error {

@@ -1,31 +1,42 @@
 package aggregator
 
 import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/directory/follow"
+	"github.com/tallyrod/tallyrod/internal/platform/node"
+	"github.com/tallyrod/tallyrod/internal/platform/objectstore"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 const (
-	// slowReplayDuration is the time after which replaying one page counts as this node's own lag.
-	slowReplayDuration = 200 * time.Millisecond
 	// A gap of minPauseDuration between two ticks shows that the process was paused or starved of CPU.
 	minPauseDuration = 250 * time.Millisecond
+	// stallDuration bounds the lag that is attributed to one pause.
+	stallDuration = 2 * time.Second
 )
 
 // replayedLog is an audit.Log in a directory.Store.
 type replayedLog struct {
 	*directory.Store
-	// hasBacklog says that the sources have more entries than this node has had time to take.
+	values *directory.ValueStore
+	// sharedValues is nil without Config.ObjectStorage.
+	sharedValues *objectstore.Values
+	follower     *follow.Follower
+	// ledgerView and self are the aggregator's.
+	ledgerView *wait.Value[*ledgerView]
+	self       protocol.PublicKey
+
+	// hasBacklog is a recent result of Follower.IsLagging.
 	hasBacklog atomic.Bool
-	// isStarting says that no source has been asked yet for what this node missed while it was down.
-	isStarting atomic.Bool
-	// replayStart is the start of the running Replay, or nil.
-	replayStart atomic.Pointer[time.Time]
 	// tickTime is the time of the latest tick, and pauseEnd the end of the lag that a pause has caused. Either may be nil.
 	tickTime, pauseEnd atomic.Pointer[time.Time]
 	// recentKey is a key that the log has written, for probes.
@@ -33,17 +44,99 @@ type replayedLog struct {
 	size      wait.Value[uint64]
 }
 
+// openLog sets a.log, also if it fails after opening the store. path is the directory of the log's generation.
+func (a *aggregator) openLog(path string) error {
+	store, err := directory.Open(directory.Options{Path: filepath.Join(path, "log"), Log: a.identity, OmitValues: true})
+	if err != nil {
+		return err
+	}
+	a.log = &replayedLog{Store: store, ledgerView: &a.ledgerView, self: a.node.Key.Public()}
+	a.log.hasBacklog.Store(true)
+	a.log.size.Store(store.Size())
+	var shareBlobs func(directory.BlobStore) directory.SharedBlobStore
+	if a.config.ObjectStorage != nil {
+		bucket, err := objectstore.NewBucket(*a.config.ObjectStorage, a.identity.ID, a.node.Registry)
+		if err != nil {
+			return node.ConfigError{Err: fmt.Errorf("object_storage: %w", err)}
+		}
+		shareBlobs = func(local directory.BlobStore) directory.SharedBlobStore {
+			a.log.sharedValues = bucket.NewValues(a.ctx, local)
+			return a.log.sharedValues
+		}
+	}
+	if a.log.values, err = directory.OpenValues(store, filepath.Join(path, "values"), shareBlobs); err != nil {
+		return err
+	}
+	network := &follow.Network{Call: a.callNode, ListSources: a.listSources, Logger: a.node.Logger}
+	a.log.follower = follow.NewFollower(network, a.identity, store, a.log.values, logAuditor{a})
+	return store.LoadInitialState(a.config.InitialStateFile)
+}
+
+// Close releases the log and its values.
+func (l *replayedLog) Close() (err error) {
+	if l.values != nil {
+		err = l.values.Close()
+	}
+	return errors.Join(err, l.Store.Close())
+}
+
 // GetStatus implements audit.Log.
 func (l *replayedLog) GetStatus() audit.LogStatus {
 	status := l.Store.GetStatus()
-	return audit.LogStatus{Size: status.Head.Size, ValuesSize: status.Head.Size, Checkpoint: status.Checkpoint, IsLagging: l.isLagging(time.Now())}
+	return audit.LogStatus{
+		Size: status.Head.Size, Checkpoint: status.Checkpoint, FirstHashSize: status.FirstHashIndex,
+		ValuesSize: l.getValuesSize(status.Head.Size), IsLagging: l.isLagging(time.Now()),
+	}
+}
+
+// getValuesSize returns LogStatus.ValuesSize for a log of logSize entries.
+func (l *replayedLog) getValuesSize(logSize uint64) uint64 {
+	view, synced := l.ledgerView.Load(), l.values.GetSyncedStatus()
+	if view != nil && !view.needsValues(l.self) {
+		return logSize
+	} else if view == nil || synced.IsListing {
+		return 0
+	}
+	size := min(logSize, synced.Size)
+	for _, commitment := range slices.Backward(view.tip.Commitments) {
+		if commitment.Size > size {
+			continue
+		}
+		// The core would report this commitment, although a listing has skipped some of its records.
+		if !synced.HasState(max(commitment.Size, min(size, view.final.Progress.Saved.Size))) {
+			return 0
+		}
+		break
+	}
+	return size
+}
+
+// needsValues reports whether self is in group 0, or in no group yet.
+func (v *ledgerView) needsValues(self protocol.PublicKey) bool {
+	isMember := false
+	for index := range v.tip.Configurations {
+		group, _, found := v.tip.Configurations[index].FindAggregator(self)
+		if isMember = isMember || found; found && group == 0 {
+			return true
+		}
+	}
+	return !isMember
+}
+
+// hasSavedLog delays readiness, so that an operator who replaces one disk after another keeps
+// enough copies of the log, its hashes and its values. A convicted server may never provide them.
+func (a *aggregator) hasSavedLog() bool {
+	view := a.ledgerView.Load()
+	if view == nil {
+		return false
+	}
+	status := a.log.GetStatus()
+	return (status.ValuesSize >= view.final.Progress.Saved.Size && status.FirstHashSize == 0) || view.final.ConvictionCount > 0
 }
 
 func (l *replayedLog) isLagging(now time.Time) bool {
-	isOlder := func(event *time.Time, age time.Duration) bool { return event != nil && now.Sub(*event) > age }
-	pauseEnd := l.pauseEnd.Load()
-	wasPaused := isOlder(l.tickTime.Load(), minPauseDuration) || (pauseEnd != nil && now.Before(*pauseEnd))
-	return l.hasBacklog.Load() || l.isStarting.Load() || wasPaused || isOlder(l.replayStart.Load(), slowReplayDuration)
+	tickTime, pauseEnd := l.tickTime.Load(), l.pauseEnd.Load()
+	return l.hasBacklog.Load() || (tickTime != nil && now.Sub(*tickTime) > minPauseDuration) || (pauseEnd != nil && now.Before(*pauseEnd))
 }
 
 // recordTick counts the time after a pause as lag, for as long as the pause and at most stallDuration.
@@ -67,15 +160,4 @@ func (l *replayedLog) Prove(size uint64, positions ...uint64) (protocol.RangePro
 // ObserveWrite implements audit.Log.
 func (l *replayedLog) ObserveWrite(key string, version uint64) (*protocol.Observation, error) {
 	return l.Store.ObserveWrite(key, version, protocol.Checkpoint{})
-}
-
-// replayPage syncs before the entries become visible, because a confirmed view is stored nowhere else.
-func (l *replayedLog) replayPage(fetched *fetchResult) (*protocol.InvalidEntry, error) {
-	l.replayStart.Store(new(time.Now()))
-	defer l.replayStart.Store(nil)
-	defer func() { l.size.Store(l.Size()) }()
-	if fetched.decoded != nil {
-		return l.ReplayDecoded(fetched.decoded, directory.Commit{Sync: true})
-	}
-	return l.Replay(&fetched.page, directory.Commit{Sync: true})
 }

@@ -26,7 +26,7 @@ type backlog struct {
 // buildBacklog appends the registrations of publisherCount publishers, and writeCount writes of new keys.
 func (c *cluster) buildBacklog(publisherCount, writeCount int) *backlog {
 	identity, ownerKey := c.server.log.Log, protocoltest.NewKey("owner")
-	store, err := directory.Open(directory.Options{Path: c.TempDir(), Log: identity, OmitValues: true})
+	store, err := directory.Open(directory.Options{Path: c.TempDir(), Log: identity})
 	c.requireNoError(err)
 	c.Cleanup(func() { c.requireNoError(store.Close()) })
 	_, err = store.Replay(c.server.buildPage(0), directory.Commit{})

@@ -10,16 +10,22 @@ import (
 	"github.com/tallyrod/tallyrod/internal/platform/kvstore"
 )
 
-const maxRetentionInterval = time.Minute
+const (
+	maxRetentionInterval = time.Minute
+	// valueRetentionEpochs is how long the values of saved entries stay in the journal, for peers that lag or list.
+	valueRetentionEpochs = 2
+)
 
 func (a *aggregator) runRetention() error {
 	interval := min(maxRetentionInterval, max(a.node.Genesis.Ledger.BlockInterval(), min(a.config.AttestationRetention, a.config.EntryRetention)/4))
-	var samples []auditedSample
+	var audited sizeHistory
 	for a.sleep(interval) {
 		if view := a.ledgerView.Load(); view != nil {
-			var err error
-			samples, err = a.pruneEntries(append(samples, auditedSample{time.Now(), min(view.final.Progress.ConsistentSize, a.log.Size())}))
-			if err := errors.Join(err, a.pruneAttestations(view.final)); err != nil {
+			size := min(view.final.Progress.ConsistentSize, a.log.Size())
+			if view.needsValues(a.log.self) {
+				size = min(size, a.log.values.GetSyncedStatus().Size)
+			}
+			if err := errors.Join(a.pruneEntries(audited.addSize(size, a.config.EntryRetention)), a.pruneAttestations(view.final)); err != nil {
 				return fmt.Errorf("retention: %w", err)
 			}
 		}
@@ -46,21 +52,39 @@ func (a *aggregator) pruneAttestations(final *contract.LogState) error {
 	return nil
 }
 
-// auditedSample is the size under a consistent verdict at a local time. The server's timestamps are not trusted.
-type auditedSample struct {
+// sizeHistory holds log sizes with their local times. The server's timestamps are not trusted.
+type sizeHistory []sizeSample
+
+type sizeSample struct {
 	time time.Time
 	size uint64
 }
 
-// pruneEntries drops the entries that have been under a consistent verdict for EntryRetention, and returns the
-// samples that are still needed. Later entries stay, because a migration after a conviction needs them.
-func (a *aggregator) pruneEntries(samples []auditedSample) ([]auditedSample, error) {
-	var size uint64
-	for len(samples) > 0 && time.Since(samples[0].time) >= a.config.EntryRetention {
-		size, samples = samples[0].size, samples[1:]
+// addSize records the current size. It removes the sizes that are at least age old, and returns the last of those, or 0.
+func (h *sizeHistory) addSize(size uint64, age time.Duration) (expiredSize uint64) {
+	for *h = append(*h, sizeSample{time.Now(), size}); len(*h) > 0 && time.Since((*h)[0].time) >= age; *h = (*h)[1:] {
+		expiredSize = (*h)[0].size
 	}
+	return expiredSize
+}
+
+// pruneEntries drops the entries below size, which have been under a consistent verdict for
+// EntryRetention. Later entries stay, because a migration after a conviction needs them.
+func (a *aggregator) pruneEntries(size uint64) error {
 	if size <= a.log.Store.GetStatus().FirstIndex {
-		return samples, nil
+		return nil
 	}
-	return samples, a.log.Prune(size)
+	return a.log.Prune(size)
+}
+
+// compactValues deletes the values that saved writes have replaced.
+func (a *aggregator) compactValues() error {
+	ledger := a.node.Genesis.Ledger
+	retention := min(a.config.EntryRetention, valueRetentionEpochs*ledger.EpochDuration())
+	for saved := new(sizeHistory); a.sleep(max(ledger.BlockInterval(), retention/8)); {
+		if err := a.log.values.Compact(saved.addSize(a.ledgerView.Load().final.Progress.Saved.Size, retention)); err != nil {
+			return fmt.Errorf("compact values: %w", err)
+		}
+	}
+	return nil
 }

@@ -18,8 +18,6 @@ const StatusPath = "/v1/status"
 
 const (
 	maxQueryBytes = 8 << 10
-	// entriesTimeout is how long a request for entries waits for the log to grow.
-	entriesTimeout = 500 * time.Millisecond
 	// Bounds on the concurrent requests of routes whose responses are large.
 	maxPageCalls  = 32
 	maxProofCalls = 4096
@@ -39,17 +37,7 @@ func (a *aggregator) registerRoutes() {
 	server.Handle(protocol.RouteReceipts, maxUploadBytes, handleWire(maxUploadCalls, a.intake.handleReceipts))
 	server.Handle(protocol.RouteProgress, maxQueryBytes, handleWire(maxProgressWaiters, a.handleProgress))
 	server.Handle(protocol.RouteBundleProof, maxQueryBytes, handleWire(maxPageCalls, a.handleBundleProof))
-	server.Handle(protocol.RouteEntries, maxQueryBytes, handleWire(maxPageCalls+protocol.MaxAggregatorGroups*protocol.MaxGroupSize, a.handleEntries))
-	server.Handle(protocol.RouteProof, maxQueryBytes, handleWire(maxProofCalls, func(_ context.Context, request *protocol.ProofRequest) (wire.Message, error) {
-		return a.log.AnswerProof(request, protocol.Checkpoint{})
-	}))
-	server.Handle(protocol.RouteRecords, maxQueryBytes, handleWire(maxPageCalls, func(_ context.Context, request *protocol.RecordsRequest) (wire.Message, error) {
-		return a.log.AnswerRecords(request)
-	}))
-	server.Handle(protocol.RouteHolder, maxQueryBytes, handleWire(maxPageCalls, func(_ context.Context, request *protocol.HolderRequest) (wire.Message, error) {
-		holder, err := a.log.FindWrite(request.Key, request.Version)
-		return &holder, err
-	}))
+	a.registerLogRoutes()
 	server.Handle(protocol.RouteLargestView, 0, handleWire(maxPageCalls, a.handleLargestView))
 	server.Handle(RouteGossip, maxGossipBytes, handleWire(maxBackgroundCalls, a.handleGossip))
 	server.Handle(RouteSummary, maxQueryBytes, handleWire(maxBackgroundCalls, a.handleSummary))
@@ -78,15 +66,6 @@ func (a *aggregator) callNode(ctx context.Context, endpoint protocol.Endpoint, r
 		return err
 	}
 	return transport.CallWire(ctx, client, route, request, response)
-}
-
-func (a *aggregator) handleEntries(ctx context.Context, request *protocol.EntriesRequest) (wire.Message, error) {
-	if a.log.Size() <= request.Start {
-		ctx, cancel := context.WithTimeout(ctx, entriesTimeout)
-		defer cancel()
-		_, _ = a.log.size.Until(ctx, func(size uint64) bool { return size > request.Start }) // after the timeout the page is empty
-	}
-	return a.log.AnswerEntries(request, protocol.Checkpoint{})
 }
 
 // handleLargestView lets a restarted server check that it is not behind what it has signed.

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
@@ -23,6 +24,8 @@ const (
 	modePaused
 	// modeWithholding answers requests for entries with none.
 	modeWithholding
+	// modeWithholdingValues answers requests for entries without their values.
+	modeWithholdingValues
 )
 
 // mockServer serves a protocoltest.Log on several replicas. It never posts to
@@ -43,7 +46,7 @@ type mockServer struct {
 func startMockServer(c *cluster) *mockServer {
 	s := &mockServer{cluster: c, log: protocoltest.NewLog()}
 	var err error
-	s.store, err = directory.Open(directory.Options{Path: "server", FileSystem: vfs.NewMem(), Log: s.log.Log, OmitValues: true})
+	s.store, err = directory.Open(directory.Options{Path: "server", FileSystem: vfs.NewMem(), Log: s.log.Log})
 	c.requireNoError(err)
 	c.Cleanup(func() { c.requireNoError(s.store.Close()) })
 	c.genesis.Log.Servers = nil
@@ -75,6 +78,7 @@ func (s *mockServer) registerRoutes(listener *transport.Server, mode *atomic.Int
 		if replicaMode(mode.Load()) == modeWithholding {
 			return &protocol.EntriesResponse{Checkpoint: s.log.Checkpoint(), Proof: s.log.Prove(s.log.Size(), request.Start)}, nil
 		}
+		request.WithValues = request.WithValues && replicaMode(mode.Load()) != modeWithholdingValues
 		if request.Start >= s.store.Size() && request.Start < s.log.Size() {
 			return s.buildPage(request.Start), nil
 		}
@@ -82,8 +86,10 @@ func (s *mockServer) registerRoutes(listener *transport.Server, mode *atomic.Int
 	})
 	handleBacklog := handleWire(1000, func(ctx context.Context, request *protocol.EntriesRequest) (wire.Message, error) {
 		source := s.backlog.Load()
-		if err := source.beforeAnswer(ctx); err != nil {
-			return nil, err
+		if !request.WithValues {
+			if err := source.beforeAnswer(ctx); err != nil {
+				return nil, err
+			}
 		}
 		return source.store.AnswerEntries(request, source.checkpoint)
 	})
@@ -110,7 +116,14 @@ func (s *mockServer) registerRoutes(listener *transport.Server, mode *atomic.Int
 }
 
 func (s *mockServer) buildPage(start uint64) *protocol.EntriesResponse {
-	return &protocol.EntriesResponse{Checkpoint: s.log.Checkpoint(), Entries: s.log.Entries[start:], Proof: s.log.Prove(s.log.Size(), start)}
+	page := &protocol.EntriesResponse{Checkpoint: s.log.Checkpoint(), Entries: s.log.Entries[start:], Proof: s.log.Prove(s.log.Size(), start)}
+	page.Values = make([]protocol.Bytes, len(page.Entries))
+	for offset, write := range follow.DecodeWrites(page.Entries) {
+		if write != nil {
+			page.Values[offset] = s.log.Values[write.ValueHash]
+		}
+	}
+	return page
 }
 
 func (s *mockServer) storeEntries() {

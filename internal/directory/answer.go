@@ -91,7 +91,8 @@ func (s *Store) checkValuesRequest(withValues bool) error {
 }
 
 // AnswerEntries answers RouteEntries without waiting: a Start at or beyond the
-// checkpoint gets no entries. It returns CodePruned below Status.FirstIndex.
+// checkpoint gets no entries. It returns CodePruned below Status.FirstIndex, except
+// for the last entry, which verifies a listing of an idle log.
 func (s *Store) AnswerEntries(request *protocol.EntriesRequest, checkpoint protocol.Checkpoint) (*protocol.EntriesResponse, error) {
 	if err := s.checkValuesRequest(request.WithValues); err != nil {
 		return nil, err
@@ -100,18 +101,18 @@ func (s *Store) AnswerEntries(request *protocol.EntriesRequest, checkpoint proto
 	if err != nil {
 		return nil, err
 	}
-	if request.Start < view.state.FirstIndex {
+	if request.Start < min(view.state.FirstIndex, view.state.Head.Size-1) {
 		return nil, view.state.makePrunedError(request.Start)
 	}
-	return s.buildEntriesPage(view, request, view.generation.scanEntries)
+	return view.buildEntriesPage(s.blobs, request, view.generation.scanEntries)
 }
 
 // buildEntriesPage takes the entries from scan, which works like scanEntries.
-func (s *Store) buildEntriesPage(view signedView, request *protocol.EntriesRequest,
+func (v signedView) buildEntriesPage(blobs BlobStore, request *protocol.EntriesRequest,
 	scan func(begin, end uint64, visit func(uint64, *storedEntry) error) error,
 ) (*protocol.EntriesResponse, error) {
-	response := &protocol.EntriesResponse{Checkpoint: view.checkpoint}
-	end, byteCount := min(view.checkpoint.Size, view.state.Head.Size, request.Start+protocol.MaxPageItems), 0
+	response := &protocol.EntriesResponse{Checkpoint: v.checkpoint}
+	end, byteCount := min(v.checkpoint.Size, v.state.Head.Size, request.Start+protocol.MaxPageItems), 0
 	err := scan(request.Start, end, func(index uint64, stored *storedEntry) error {
 		if byteCount += len(stored.encoded); request.WithValues {
 			byteCount += int(stored.value.length)
@@ -120,32 +121,32 @@ func (s *Store) buildEntriesPage(view signedView, request *protocol.EntriesReque
 			return errStopScan
 		}
 		response.Entries = append(response.Entries, stored.encoded)
-		if err := view.generation.checkLeafHash(index, stored); err != nil || !request.WithValues {
+		if err := v.generation.checkLeafHash(index, stored); err != nil || !request.WithValues {
 			return err
 		}
-		value, err := s.loadEntryValue(index, stored)
+		value, err := loadEntryValue(blobs, index, stored)
 		response.Values = append(response.Values, value)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	start := min(request.Start, view.state.Head.Size)
-	if response.Proof, err = view.prove(view.checkpoint.Size, start, start+uint64(len(response.Entries))); err != nil {
+	start := min(request.Start, v.state.Head.Size)
+	if response.Proof, err = v.prove(v.checkpoint.Size, start, start+uint64(len(response.Entries))); err != nil {
 		return nil, err
 	}
-	if start < request.Start && request.Start < view.checkpoint.Size {
+	if start < request.Start && request.Start < v.checkpoint.Size {
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "start %d is beyond the %d entries that this node has replayed", request.Start, start)
 	}
 	return response, nil
 }
 
-func (s *Store) loadEntryValue(index uint64, stored *storedEntry) ([]byte, error) {
+func loadEntryValue(blobs BlobStore, index uint64, stored *storedEntry) ([]byte, error) {
 	entry, err := decodeEntry(index, stored)
 	if err != nil || entry.Write == nil {
 		return nil, err
 	}
-	return s.loadValue(entry.Write, stored.value)
+	return loadValue(blobs, entry.Write, stored.value)
 }
 
 // AnswerRecords answers RouteRecords. The next page starts after the key hash of the last record.
@@ -153,6 +154,11 @@ func (s *Store) AnswerRecords(request *protocol.RecordsRequest) (*protocol.Recor
 	if err := s.checkValuesRequest(request.WithValues); err != nil {
 		return nil, err
 	}
+	return s.buildRecordsPage(s.blobs, request, func(*storedRecord) (bool, error) { return true, nil })
+}
+
+// buildRecordsPage lists each record for which substitute, which may change it, returns true.
+func (s *Store) buildRecordsPage(blobs BlobStore, request *protocol.RecordsRequest, substitute func(*storedRecord) (bool, error)) (*protocol.RecordsResponse, error) {
 	if err := s.runWriter(s.storeRecords); err != nil {
 		return nil, err
 	}
@@ -164,6 +170,9 @@ func (s *Store) AnswerRecords(request *protocol.RecordsRequest) (*protocol.Recor
 		if err := decodeStored(key, value, &record); err != nil {
 			return err
 		}
+		if isListed, err := substitute(&record); err != nil || !isListed {
+			return err
+		}
 		if byteCount += 2 * (len(record.write.Key) + registrationBytes); request.WithValues {
 			byteCount += int(record.value.length)
 		}
@@ -172,7 +181,7 @@ func (s *Store) AnswerRecords(request *protocol.RecordsRequest) (*protocol.Recor
 		}
 		item := protocol.WriteWithValue{Write: record.write}
 		if request.WithValues {
-			item.Value, err = s.loadValue(&record.write, record.value)
+			item.Value, err = loadValue(blobs, &record.write, record.value)
 		}
 		response.Records = append(response.Records, item)
 		return err

@@ -84,7 +84,7 @@ func (s *Store) AnswerArchivedEntries(archive Archive, request *protocol.Entries
 	if err != nil {
 		return nil, err
 	}
-	return s.buildEntriesPage(view, request, func(begin, end uint64, visit func(uint64, *storedEntry) error) (err error) {
+	return view.buildEntriesPage(s.blobs, request, func(begin, end uint64, visit func(uint64, *storedEntry) error) (err error) {
 		for index := begin; index < min(end, archive.first+ArchiveEntries) && err == nil; index++ {
 			err = visit(index, &archive.entries[index-archive.first])
 		}

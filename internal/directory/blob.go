@@ -38,6 +38,15 @@ type SharedBlobStore interface {
 	GetLocal(hash protocol.Hash) ([]byte, error)
 }
 
+// openBlobStore opens the blobs of the store at storePath. share is Options.ShareBlobs.
+func openBlobStore(fileSystem vfs.FS, storePath string, share func(BlobStore) SharedBlobStore) (BlobStore, error) {
+	local, err := openFileBlobStore(fileSystem, fileSystem.PathJoin(storePath, "blobs"))
+	if err != nil || share == nil {
+		return local, err
+	}
+	return share(local), nil
+}
+
 const temporarySuffix = ".tmp"
 
 // fileBlobStore keeps one file per blob in one directory.

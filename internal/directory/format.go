@@ -26,6 +26,7 @@ const (
 	kindBlobReference = 'b' // value hash, key hash, version: links
 	kindSegment       = 'e' // index of the last entry: segment
 	kindRegistration  = 'g' // key hash, version: protocol.Write
+	kindHashBase      = 'h' // nothing: the protocol.Frontier of the part of state.base whose hashes are still missing
 	kindRecord        = 'r' // key hash: storedRecord
 	kindTile          = 't' // tile level, tile index: tileHashes
 )
@@ -43,6 +44,8 @@ func (k keyspace) makeHashKey(kind byte, hash *protocol.Hash) []byte {
 func (k keyspace) makeSegmentKey(lastIndex uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{byte(k), kindSegment}, lastIndex)
 }
+
+func (k keyspace) makeHashBaseKey() []byte { return []byte{byte(k), kindHashBase} }
 
 func (k keyspace) makeTileKey(id tileID) []byte {
 	return binary.BigEndian.AppendUint64([]byte{byte(k), kindTile, id.level}, id.index)

@@ -91,9 +91,16 @@ func (s *Store) activate(next *generation, changes *batch) error {
 
 // loadGeneration rebuilds the memory structures from disk and checks them against stored.
 func (s *Store) loadGeneration(stored state) (*generation, error) {
+	hashBase := stored.base
+	var lowered protocol.Frontier
+	if found, err := s.database.get(stored.logKeyspace.makeHashBaseKey(), &lowered); err != nil {
+		return nil, err
+	} else if found {
+		hashBase = lowered
+	}
 	loaded := &generation{
 		database: s.database, keyspace: stored.keyspace, logKeyspace: stored.logKeyspace,
-		hashes: newHashTree(s.database, stored.logKeyspace, stored.base),
+		hashes: newHashTree(s.database, stored.logKeyspace, hashBase),
 		trie:   trie.New(), cache: newRecordCache(s.options.CacheBytes),
 		registry: registry{map[registrationID]*protocol.Write{}, map[string]*protocol.Write{}},
 	}
@@ -103,7 +110,7 @@ func (s *Store) loadGeneration(stored state) (*generation, error) {
 			return nil, err
 		}
 	}
-	stored.KeyCount = loaded.trie.CountLeaves()
+	stored.KeyCount, stored.FirstHashIndex = loaded.trie.CountLeaves(), hashBase.Size
 	stored.setGaps(stored.gaps)
 	loaded.state.Store(&stored)
 	return loaded, nil
@@ -237,7 +244,7 @@ func (s *Store) checkRecord(holder *generation, record *storedRecord) error {
 		return corruptf("value of key %q has length %d and %d inline bytes", write.Key, value.length, len(value.inline))
 	}
 	if !s.options.OmitValues && !value.isBlob() {
-		if _, err := s.loadValue(write, value); err != nil {
+		if _, err := loadValue(s.blobs, write, value); err != nil {
 			return err
 		}
 	}

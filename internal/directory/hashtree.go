@@ -2,6 +2,7 @@ package directory
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -57,8 +58,11 @@ type tile struct {
 type hashTree struct {
 	database *database
 	keyspace keyspace
-	base     protocol.Frontier
-	size     atomic.Uint64
+	// baseMutex makes a change of base atomic with that of the stored tiles.
+	baseMutex sync.RWMutex
+	// base is the part of the log whose hashes are missing.
+	base protocol.Frontier
+	size atomic.Uint64
 	// hasGaps says that a tile may be absent or incomplete until Backfill copies it.
 	hasGaps atomic.Bool
 	recent  [tileLevelCount][recentTileCount]atomic.Pointer[tile]
@@ -186,14 +190,12 @@ func (t *hashTree) readAppendedNode(node protocol.NodeID) (protocol.Hash, error)
 		return protocol.Hash{}, err
 	}
 	if holder.nodes[position].IsZero() {
-		return protocol.Hash{}, t.makePrunedError()
+		return protocol.Hash{}, errHashesMissing
 	}
 	return holder.nodes[position], nil
 }
 
-func (t *hashTree) makePrunedError() error {
-	return protocol.Errorf(protocol.CodePruned, "this node started from a snapshot and lacks the log hashes below index %d", t.base.Size)
-}
+var errHashesMissing = protocol.Errorf(protocol.CodePruned, "this node started from a listing and lacks that part of the log hashes")
 
 // getTile returns a tile that is not beyond the log. One from disk is checked against its parent.
 func (t *hashTree) getTile(id tileID) (*tile, error) {
@@ -208,13 +210,15 @@ func (t *hashTree) getTile(id tileID) (*tile, error) {
 	if err != nil {
 		return nil, err
 	}
+	t.baseMutex.RLock()
+	defer t.baseMutex.RUnlock()
 	var bottomRow tileHashes
 	found, err := t.database.get(t.keyspace.makeTileKey(id), &bottomRow)
 	if err != nil {
 		return nil, err
 	}
 	if !found && id.index < t.base.Size>>id.getRoot().Level {
-		return nil, t.makePrunedError()
+		return nil, errHashesMissing
 	}
 	if hadGaps && len(bottomRow) < TileWidth {
 		return nil, errInGap

@@ -53,7 +53,7 @@ func TestBootstrapFromLiveStore(t *testing.T) {
 		f.checkRecords(target)
 		_, err = target.HeadAt(100)
 		requireCode(t, err, protocol.CodePruned)
-		_, err = target.AnswerEntries(&protocol.EntriesRequest{Start: uint64(size) - 1}, protocol.Checkpoint{})
+		_, err = target.AnswerEntries(&protocol.EntriesRequest{Start: uint64(size) - 2}, protocol.Checkpoint{})
 		requireCode(t, err, protocol.CodePruned)
 
 		target = reopenStore(t, target)

@@ -87,23 +87,28 @@ func (s *Store) deleteUnreferencedBlobs() error {
 		return err
 	}
 	for _, hash := range hashes {
-		if err := s.runWriter(func(current *generation) error { return s.deleteBlobIfUnreferenced(current, hash) }); err != nil {
+		if err := s.runWriter(func(current *generation) error {
+			if s.isStaging || s.snapshotCount > 0 {
+				return nil
+			}
+			return current.keyspace.deleteBlobIfUnreferenced(s.database, s.blobs, hash)
+		}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Store) deleteBlobIfUnreferenced(current *generation, hash protocol.Hash) error {
-	isReferenced := s.isStaging || s.snapshotCount > 0
-	begin := current.keyspace.makeHashKey(kindBlobReference, &hash)
-	_, end := current.keyspace.getKindBounds(kindBlobReference)
-	err := s.database.scan(begin, end, func(key, _ []byte) error {
-		isReferenced = isReferenced || bytes.HasPrefix(key, begin)
+// deleteBlobIfUnreferenced must be called by the writer.
+func (k keyspace) deleteBlobIfUnreferenced(database *database, blobs BlobStore, hash protocol.Hash) error {
+	isReferenced, begin := false, k.makeHashKey(kindBlobReference, &hash)
+	_, end := k.getKindBounds(kindBlobReference)
+	err := database.scan(begin, end, func(key, _ []byte) error {
+		isReferenced = bytes.HasPrefix(key, begin)
 		return errStopScan
 	})
 	if err != nil || isReferenced {
 		return err
 	}
-	return s.blobs.Delete(hash)
+	return blobs.Delete(hash)
 }

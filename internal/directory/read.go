@@ -108,7 +108,7 @@ func (s *Store) LoadBlob(lookup *Lookup) error {
 	if lookup.BlobBytes == 0 {
 		return nil
 	}
-	value, err := s.loadValue(&lookup.record, storedValue{length: uint64(lookup.BlobBytes)})
+	value, err := loadValue(s.blobs, &lookup.record, storedValue{length: uint64(lookup.BlobBytes)})
 	if err == nil {
 		lookup.Value, lookup.BlobBytes = value, 0
 	}

@@ -53,7 +53,9 @@ type Status struct {
 	FirstIndex uint64
 	// MissingCount is the number of entries whose hashes Backfill has yet to copy after an Import.
 	MissingCount uint64
-	KeyCount     uint64
+	// FirstHashIndex is the index below which PrependHashes has yet to add the log hashes that a Loader skipped.
+	FirstHashIndex uint64
+	KeyCount       uint64
 	// Checkpoint is the latest one under which Replay or a Loader stored entries,
 	// or zero. It is larger than Head if entries under it are missing or invalid.
 	Checkpoint protocol.Checkpoint
@@ -100,12 +102,8 @@ func Open(options Options) (*Store, error) {
 }
 
 func (s *Store) load() (err error) {
-	fileSystem := s.options.FileSystem
-	if s.blobs, err = openFileBlobStore(fileSystem, fileSystem.PathJoin(s.options.Path, "blobs")); err != nil {
+	if s.blobs, err = openBlobStore(s.options.FileSystem, s.options.Path, s.options.ShareBlobs); err != nil {
 		return err
-	}
-	if s.options.ShareBlobs != nil {
-		s.blobs = s.options.ShareBlobs(s.blobs)
 	}
 	var stored state
 	if found, err := s.database.get(stateKey, &stored); err != nil {

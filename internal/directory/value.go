@@ -17,26 +17,31 @@ func checkValue(write *protocol.Write, value []byte) error {
 	return (&protocol.WriteWithValue{Write: *write, Value: value}).CheckValue()
 }
 
-// storeValue returns the stored form of a checked value, after putting a large one in the blob store.
+// storeValue is putValue, unless the store omits values.
 func (s *Store) storeValue(write *protocol.Write, value []byte) (storedValue, error) {
 	if s.options.OmitValues {
 		return storedValue{}, nil
 	}
+	return putValue(s.blobs, write, value)
+}
+
+// putValue returns the stored form of a checked value, after putting a large one in blobs.
+func putValue(blobs BlobStore, write *protocol.Write, value []byte) (storedValue, error) {
 	stored := storedValue{length: uint64(len(value))}
 	if !stored.isBlob() {
 		stored.inline = value
-	} else if err := s.blobs.Put(write.ValueHash, value); err != nil {
+	} else if err := blobs.Put(write.ValueHash, value); err != nil {
 		return stored, fmt.Errorf("store the value of key %q: %w", write.Key, err)
 	}
 	return stored, nil
 }
 
 // loadValue returns the value that write signs, checked against its hash.
-func (s *Store) loadValue(write *protocol.Write, stored storedValue) ([]byte, error) {
+func loadValue(blobs BlobStore, write *protocol.Write, stored storedValue) ([]byte, error) {
 	value := stored.inline
 	if stored.isBlob() {
 		var err error
-		if value, err = s.blobs.Get(write.ValueHash); err != nil {
+		if value, err = blobs.Get(write.ValueHash); err != nil {
 			return nil, fmt.Errorf("load the value of key %q version %d: %w", write.Key, write.Version, err)
 		}
 	}
@@ -53,7 +58,7 @@ func (s *Store) loadUnsharedBlob(hash protocol.Hash) (blob []byte, location stri
 			return nil, shared.GetLocation(), nil
 		}
 	}
-	blob, err = s.loadValue(&protocol.Write{ValueHash: hash}, storedValue{length: protocol.MaxValueBytes})
+	blob, err = loadValue(s.blobs, &protocol.Write{ValueHash: hash}, storedValue{length: protocol.MaxValueBytes})
 	return blob, "", err
 }
 

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
-	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -43,16 +43,16 @@ func adoptListing(ctx context.Context, remote *mirror.Remote, base *mirror.Mirro
 }
 
 // addListing applies the records of source that differ from the mirror's, and returns the resulting state root.
-func (s *replayedState) addListing(source directory.Source, saved protocol.TreeHead) (root protocol.Hash, err error) {
+func (s *replayedState) addListing(source follow.Source, saved protocol.TreeHead) (root protocol.Hash, err error) {
 	// An aggregator that has lost its disk since it reported saved fails here.
 	var response protocol.EntriesResponse
 	if err := source(protocol.RouteEntries, &protocol.EntriesRequest{Start: saved.Size}, &response); err != nil {
 		return root, err
 	}
-	if page, err := mirror.NewPage(saved.Size, response); err != nil || page.Start != saved {
+	if page, err := follow.NewPage(saved.Size, response); err != nil || page.Start != saved {
 		return root, errors.Join(errors.New("its log does not contain the saved head"), err)
 	}
-	maxRecordCount := s.base.Store.GetStatus().KeyCount + saved.Size + mirror.MaxUnsavedRecords
+	maxRecordCount := s.base.Store.GetStatus().KeyCount + saved.Size + follow.MaxUnsavedRecords
 	if s.base.Store.NeedsInitialState() {
 		maxRecordCount = wire.MaxUint
 	}

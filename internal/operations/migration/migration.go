@@ -134,7 +134,7 @@ func (m *migration) prepare(ctx context.Context) (_ *Summary, err error) {
 }
 
 func (m *migration) buildState(ctx context.Context, base *mirror.Mirror, log *contract.LogState) (*replayedState, error) {
-	if err := base.CatchUp(ctx, m.remote, log, catchUpTimeout); err != nil {
+	if err := base.CatchUp(ctx, m.remote, log, m.remote.FetchSize(ctx, log), catchUpTimeout); err != nil {
 		return nil, err
 	}
 	state, err := replayLog(ctx, m.remote, base, log)

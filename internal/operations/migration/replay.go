@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -72,7 +73,7 @@ func replayLog(ctx context.Context, remote *mirror.Remote, base *mirror.Mirror, 
 		if err := s.replaySaved(saved, nil); err != nil {
 			return nil, err
 		}
-		return s, base.VisitPending(saved.Size, wire.MaxUint, func(page *mirror.Page) error { return s.replayPage(page, false) })
+		return s, base.VisitPending(saved.Size, wire.MaxUint, func(page *follow.Page) error { return s.replayPage(page, false) })
 	}
 	var problems error
 	for _, aggregator := range mirror.ListAggregators(log) {
@@ -92,12 +93,12 @@ func replayLog(ctx context.Context, remote *mirror.Remote, base *mirror.Mirror, 
 }
 
 // replaySaved replays up to saved: first the mirror's entries, then those of source.
-func (s *replayedState) replaySaved(saved protocol.TreeHead, source directory.Source) error {
-	if err := s.base.VisitPending(0, saved.Size, func(page *mirror.Page) error { return s.replayPage(page, true) }); err != nil {
+func (s *replayedState) replaySaved(saved protocol.TreeHead, source follow.Source) error {
+	if err := s.base.VisitPending(0, saved.Size, func(page *follow.Page) error { return s.replayPage(page, true) }); err != nil {
 		return err
 	}
 	_, err := source.VisitEntries(s.head.Size, saved.Size, false, func(response *protocol.EntriesResponse, _ int) error {
-		page, err := mirror.NewPage(s.head.Size, *response)
+		page, err := follow.NewPage(s.head.Size, *response)
 		if err == nil {
 			page, err = page.Slice(0, saved.Size)
 		}
@@ -120,13 +121,13 @@ func (s *replayedState) replaySaved(saved protocol.TreeHead, source directory.So
 }
 
 // replayPage applies the valid writes of page. It ignores state roots, so one invalid entry does not cost the writes after it.
-func (s *replayedState) replayPage(page *mirror.Page, isSaved bool) error {
+func (s *replayedState) replayPage(page *follow.Page, isSaved bool) error {
 	if page.Start != s.head {
 		return fmt.Errorf("entries from index %d are on another branch of the log", s.head.Size)
 	}
 	var writes []*protocol.Write
 	var indexes []uint64
-	for offset, write := range mirror.DecodeWrites(page.Entries) {
+	for offset, write := range follow.DecodeWrites(page.Entries) {
 		if write != nil {
 			writes, indexes = append(writes, write), append(indexes, page.Start.Size+uint64(offset))
 		}

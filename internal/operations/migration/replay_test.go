@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -28,7 +29,7 @@ func newBase(t *testing.T, log *protocoltest.Log) *mirror.Mirror {
 	expectNoError(t, err)
 	t.Cleanup(func() { _ = base.Close() })
 	response := listEntries(log, 0)
-	for _, write := range mirror.DecodeWrites(response.Entries) {
+	for _, write := range follow.DecodeWrites(response.Entries) {
 		response.Values = append(response.Values, log.Values[write.ValueHash])
 	}
 	_, err = base.Store.Replay(&response, directory.Commit{})
@@ -40,7 +41,7 @@ func listEntries(log *protocoltest.Log, start uint64) protocol.EntriesResponse {
 	return protocol.EntriesResponse{Checkpoint: log.Checkpoint(), Entries: log.Entries[start:], Proof: log.Prove(log.Size(), start)}
 }
 
-func newAggregator(log *protocoltest.Log) directory.Source {
+func newAggregator(log *protocoltest.Log) follow.Source {
 	return func(_ string, request, response wire.Message) error {
 		*response.(*protocol.EntriesResponse) = listEntries(log, request.(*protocol.EntriesRequest).Start)
 		return nil
@@ -64,7 +65,7 @@ func TestReplaySkipsInvalidWritesAndYieldsLoadableState(t *testing.T) {
 	log.AppendWrite(log.NewWrite("owner", "key", []byte("withheld")))
 
 	state := newReplayedState(base)
-	page, err := mirror.NewPage(2, listEntries(log, 2))
+	page, err := follow.NewPage(2, listEntries(log, 2))
 	expectNoError(t, err)
 	expectNoError(t, state.replayPage(page, false))
 	keys, err := state.deleteMissingValues(protocoltest.NewKey("owner"))

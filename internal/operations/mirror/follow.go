@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -19,21 +21,13 @@ const (
 	retryInterval = time.Second
 	// maxReplayedBacklog is the number of saved entries that an empty mirror replays instead of loading a listing.
 	maxReplayedBacklog = 1 << 20
-	// unsavedTimeout bounds how long CatchUp takes unsaved entries from one server.
-	unsavedTimeout = 5 * time.Second
+	// hedgeDelay is how long a source may take before the next is asked too.
+	hedgeDelay = 300 * time.Millisecond
+	// stallTimeout ends a CatchUp that receives no entry.
+	stallTimeout = 25 * time.Second
 )
 
 var errAbandoned = errors.New("the server signed two branches of the log; the unsaved entries are fetched again")
-
-// sourceError is a failure of another node, after which the mirror tries again.
-type sourceError struct{ error }
-
-func (e sourceError) Unwrap() error { return e.error }
-
-func isSourceError(err error) bool {
-	_, isSource := errors.AsType[sourceError](err)
-	return isSource
-}
 
 // Status describes a running mirror.
 type Status struct {
@@ -66,31 +60,15 @@ func Run(ctx context.Context, remote *Remote, options Options, onStatus func(Sta
 // followLog returns nil when ctx ends or the log has a successor.
 func (m *Mirror) followLog(ctx context.Context, remote *Remote, onStatus func(Status) error) error {
 	var nextReportedEpoch uint64
-	for serverIndex, pause := 0, time.Duration(0); wait.Sleep(ctx, pause) == nil; {
-		log := remote.GetFinalState().LatestLog()
-		if log.ID != m.Log.ID {
-			return nil
-		}
-		servers := log.LatestConfiguration().Servers
-		server := servers[serverIndex%len(servers)]
-		serverSize, err := m.runRound(ctx, remote, log, server)
-		switch pause = 0; {
-		case isSourceError(err) && ctx.Err() == nil:
-			m.options.Logger.Warn("cannot follow the log", "url", server.URL, "size", m.GetHead().Size, "saved_size", log.Progress.Saved.Size, "error", err)
-			serverIndex, pause = serverIndex+1, retryInterval
-		case err != nil && ctx.Err() == nil:
-			return err
-		case m.GetHead().Size >= serverSize:
-			pause = pollInterval
+	return m.follow(ctx, remote, func(log *contract.LogState, _ bool) (isDone bool, err error) {
+		if remote.GetFinalState().LatestLog().ID != m.Log.ID {
+			return true, nil
 		}
 		if log.NextEpoch >= nextReportedEpoch {
-			nextReportedEpoch = log.NextEpoch + 1
-			if err := onStatus(m.getStatus(log)); err != nil {
-				return err
-			}
+			nextReportedEpoch, err = log.NextEpoch+1, onStatus(m.getStatus(log))
 		}
-	}
-	return nil
+		return false, err
+	})
 }
 
 func (m *Mirror) getStatus(log *contract.LogState) Status {
@@ -101,110 +79,59 @@ func (m *Mirror) getStatus(log *contract.LogState) Status {
 	}
 }
 
-// CatchUp takes what the servers of log still provide, for at most timeout. Afterwards
-// the pending entries agree with the saved log as far as both reach. A server's failure is only logged.
-func (m *Mirror) CatchUp(ctx context.Context, remote *Remote, log *contract.LogState, timeout time.Duration) error {
+// CatchUp fetches the entries of log up to size, for at most timeout. Afterwards the pending
+// entries agree with the saved log as far as both reach. The failure of a source is only logged.
+func (m *Mirror) CatchUp(ctx context.Context, remote *Remote, log *contract.LogState, size uint64, timeout time.Duration) error {
 	fetchCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for _, server := range log.LatestConfiguration().Servers {
-		err := m.drainServer(fetchCtx, remote, log, server)
-		if errors.Is(err, errAbandoned) {
-			err = m.drainServer(fetchCtx, remote, log, server)
-		}
-		if isSourceError(err) {
-			m.options.Logger.Warn("server gave no more entries", "url", server.URL, "size", m.GetHead().Size, "error", err)
-		} else if err != nil {
-			return err
-		}
+	err := m.follow(fetchCtx, remote, func(_ *contract.LogState, hasFailed bool) (bool, error) {
+		return hasFailed || (m.GetHead().Size >= size && !m.Store.NeedsInitialState()), nil
+	})
+	if err == nil {
+		err = m.compareWithSaved(ctx, remote, log)
 	}
-	if err := m.compareWithSaved(ctx, remote, log); !errors.Is(err, errAbandoned) {
-		return err
+	if errors.Is(err, errAbandoned) {
+		return nil
 	}
-	return nil
-}
-
-func (m *Mirror) drainServer(ctx context.Context, remote *Remote, log *contract.LogState, server protocol.Endpoint) error {
-	for deadline := time.Now().Add(unsavedTimeout); m.GetHead().Size < log.Progress.Saved.Size || time.Now().Before(deadline); {
-		if serverSize, err := m.runRound(ctx, remote, log, server); err != nil || m.GetHead().Size >= serverSize {
-			return err
-		}
-	}
-	return nil
-}
-
-// runRound fetches one page from server and applies what log has audited. It returns the size of the server's log.
-func (m *Mirror) runRound(ctx context.Context, remote *Remote, log *contract.LogState, server protocol.Endpoint) (serverSize uint64, err error) {
-	needsListing := m.Store.NeedsInitialState() || (m.GetHead().Size == 0 && log.Progress.Saved.Size > maxReplayedBacklog && !log.Retired)
-	if !needsListing {
-		serverSize, err = m.fetchPage(remote.NewSource(ctx, server), log.Progress.Saved.Size)
-	}
-	if needsListing || protocol.HasCode(err, protocol.CodePruned) {
-		if err := m.loadListing(ctx, remote, log); err != nil {
-			return 0, err
-		}
-		return m.Store.Size() + 1, nil // the server may have more by now
-	}
-	if err != nil && !isSourceError(err) {
-		return 0, err
-	}
-	// What is audited is applied even while the servers fail.
-	if applyErr := m.applyAudited(ctx, remote, log); applyErr != nil {
-		return 0, applyErr
-	}
-	return serverSize, err
-}
-
-func (m *Mirror) loadListing(ctx context.Context, remote *Remote, log *contract.LogState) (err error) {
-	if err := remote.LoadListing(ctx, log, m.Store, nil); err != nil {
-		return sourceError{err}
-	}
-	m.savedSize = m.Store.Size()
-	m.options.Logger.Info("loaded a listing", "size", m.savedSize, "key_count", m.Store.GetStatus().KeyCount)
-	m.pending, err = openPendingLog(m.pending.path, m.Store.GetStatus().Head)
 	return err
 }
 
-// fetchPage appends the next entries of source, up to the first whose value is wrong.
-func (m *Mirror) fetchPage(source directory.Source, savedSize uint64) (serverSize uint64, err error) {
-	if m.pending.byteCount >= m.options.MaxPendingBytes {
-		return 0, sourceError{fmt.Errorf("entries without a consistent verdict take %d bytes; the limit is %d", m.pending.byteCount, m.options.MaxPendingBytes)}
-	}
-	head := m.GetHead()
-	var response protocol.EntriesResponse
-	if err := source(protocol.RouteEntries, &protocol.EntriesRequest{Start: head.Size, WithValues: true}, &response); err != nil {
-		return 0, sourceError{err}
-	}
-	if len(response.Entries) == 0 {
-		if head.Size < savedSize {
-			return 0, sourceError{fmt.Errorf("server has no entry at index %d, which is saved", head.Size)}
+// follow fetches entries, and applies those that are audited, until ctx ends or checkDone returns true.
+// checkDone runs every pollInterval with the mutex locked. hasFailed says that no source provides the next entry.
+func (m *Mirror) follow(ctx context.Context, remote *Remote, checkDone func(log *contract.LogState, hasFailed bool) (bool, error)) error {
+	fetcher := newFetcher(m, remote)
+	var fetching sync.WaitGroup
+	defer fetching.Wait()
+	runCtx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	fetching.Go(func() { stop(fetcher.run(runCtx)) })
+	err := wait.Until(runCtx, pollInterval, func() (bool, error) {
+		log := remote.GetFinalState().FindLog(m.Log.ID)
+		if log == nil {
+			return true, nil
 		}
-		return head.Size, nil
-	}
-	page, err := NewPage(head.Size, response)
-	if err := errors.Join(err, m.Log.VerifyCheckpoint(response.Checkpoint)); err != nil {
-		return 0, sourceError{err}
-	}
-	if page.Start != head {
-		if head.Size > m.savedSize {
-			return response.Checkpoint.Size, m.abandonBranch()
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		if !fetcher.isLoading {
+			if err := m.applyAudited(runCtx, remote, log); follow.IsSourceError(err) {
+				m.options.Logger.Warn("cannot compare with the saved log", "size", m.GetHead().Size, "saved_size", log.Progress.Saved.Size, "error", err)
+			} else if err != nil {
+				return false, err
+			}
 		}
-		return 0, sourceError{fmt.Errorf("its checkpoint of size %d is not on the saved log", response.Checkpoint.Size)}
+		return checkDone(log, fetcher.hasFailed())
+	})
+	if ctx.Err() != nil {
+		return nil //nolint:nilerr // The end of ctx is a normal end.
 	}
-	validCount := uint64(page.countValidValues())
-	if validCount == 0 {
-		return 0, sourceError{fmt.Errorf("value of entry %d is missing or does not match its hash", head.Size)}
-	}
-	if page, err = page.Slice(head.Size, head.Size+validCount); err != nil {
-		return 0, sourceError{err}
-	}
-	return response.Checkpoint.Size, m.pending.appendPage(page)
+	return err
 }
 
 // abandonBranch drops the pages that are not known to be saved, so that they are fetched again.
 func (m *Mirror) abandonBranch() error {
 	err := m.pending.abandonAbove(m.savedSize)
 	m.savedSize = min(m.savedSize, m.GetHead().Size)
-	return cmp.Or[error](err, sourceError{errAbandoned})
+	return cmp.Or[error](err, follow.SourceError{Err: errAbandoned})
 }
 
 // compareWithSaved raises savedSize, or abandons the pending entries that the saved log of log contradicts.
@@ -214,12 +141,12 @@ func (m *Mirror) compareWithSaved(ctx context.Context, remote *Remote, log *cont
 		return nil
 	}
 	var head protocol.TreeHead
-	if err := m.pending.visitRange(size-1, size, func(page *Page) error { head = page.End; return nil }); err != nil {
+	if err := m.pending.visitRange(size-1, size, func(page *follow.Page) error { head = page.End; return nil }); err != nil {
 		return err
 	}
-	switch isSaved, err := remote.isSaved(ctx, log, head); {
+	switch isSaved, err := remote.NewNetwork(log.ID, m.options.Logger).IsPrefix(ctx, head, log.Progress.Saved); {
 	case err != nil:
-		return sourceError{err}
+		return err
 	case !isSaved:
 		return m.abandonBranch()
 	}
@@ -236,7 +163,7 @@ func (m *Mirror) applyAudited(ctx context.Context, remote *Remote, log *contract
 	if size <= m.Store.Size() {
 		return nil
 	}
-	err := m.pending.visitRange(m.Store.Size(), size, func(page *Page) error {
+	err := m.pending.visitRange(m.Store.Size(), size, func(page *follow.Page) error {
 		invalid, err := m.Store.Replay(&page.EntriesResponse, directory.Commit{})
 		if invalid != nil {
 			return fmt.Errorf("entry %d is invalid, although a consistent verdict covers it", invalid.Index)

@@ -14,8 +14,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/platform/durable"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -51,6 +53,8 @@ type Mirror struct {
 	Store *directory.Store
 
 	options Options
+	// mutex guards the fields below while the mirror follows the log.
+	mutex   sync.Mutex
 	pending *pendingLog
 	// savedSize is the size up to which the entries are known to be those of the saved log.
 	savedSize uint64
@@ -152,7 +156,7 @@ func (m *Mirror) GetHead() protocol.TreeHead {
 }
 
 // VisitPending visits the pending entries from index start up to end, in order. They have their values.
-func (m *Mirror) VisitPending(start, end uint64, visit func(*Page) error) error {
+func (m *Mirror) VisitPending(start, end uint64, visit func(*follow.Page) error) error {
 	return m.pending.visitRange(max(start, m.Store.Size()), end, visit)
 }
 
@@ -163,7 +167,7 @@ func (m *Mirror) VisitValues(visit func(hash protocol.Hash, value []byte) error)
 		if err != nil {
 			return err
 		}
-		for offset, write := range DecodeWrites(page.Entries) {
+		for offset, write := range follow.DecodeWrites(page.Entries) {
 			if write == nil || write.Tombstone {
 				continue
 			}

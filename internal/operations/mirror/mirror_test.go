@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -31,7 +33,7 @@ func appendValues(log *protocoltest.Log, key string, values ...string) {
 
 func listEntries(log *protocoltest.Log, start uint64) protocol.EntriesResponse {
 	response := protocol.EntriesResponse{Checkpoint: log.Checkpoint(), Entries: log.Entries[start:], Proof: log.Prove(log.Size(), start)}
-	for _, write := range DecodeWrites(response.Entries) {
+	for _, write := range follow.DecodeWrites(response.Entries) {
 		if response.Values = append(response.Values, nil); write != nil {
 			response.Values[len(response.Values)-1] = log.Values[write.ValueHash]
 		}
@@ -40,7 +42,7 @@ func listEntries(log *protocoltest.Log, start uint64) protocol.EntriesResponse {
 }
 
 // newSource serves log, and passes each response through edit.
-func newSource(log *protocoltest.Log, edit func(wire.Message)) directory.Source {
+func newSource(log *protocoltest.Log, edit func(wire.Message)) follow.Source {
 	return func(_ string, request, response wire.Message) error {
 		switch request := request.(type) {
 		case *protocol.EntriesRequest:
@@ -73,12 +75,17 @@ func openMirror(t *testing.T, options Options) *Mirror {
 }
 
 func fetchLog(m *Mirror, log *protocoltest.Log) error {
-	_, err := m.fetchPage(newSource(log, nil), 0)
+	_, err := m.fetchPage(newSource(log, nil))
 	return err
 }
 
 func newLogState(log *protocoltest.Log, consistentSize uint64) *contract.LogState {
-	return &contract.LogState{ID: log.ID, Progress: protocol.Progress{Saved: log.Checkpoint().TreeHead, ConsistentSize: consistentSize}}
+	configuration := protocoltest.NewGenesis(1).Log
+	configuration.Servers, configuration.AggregatorGroups[0] = configuration.Servers[:1], nil
+	return &contract.LogState{
+		ID: log.ID, Configurations: []protocol.LogConfiguration{configuration},
+		Progress: protocol.Progress{Saved: log.Checkpoint().TreeHead, ConsistentSize: consistentSize},
+	}
 }
 
 func listValues(t *testing.T, m *Mirror) (values []string) {
@@ -92,14 +99,14 @@ func TestStoreStopsAtConsistentSizeAcrossRestarts(t *testing.T) {
 	m := openMirror(t, options)
 	expectNoError(t, fetchLog(m, log))
 	for size := uint64(1); size <= 4; size++ {
-		expectNoError(t, errors.Join(m.applyAudited(t.Context(), nil, newLogState(log, size)), m.Close()))
+		expectNoError(t, errors.Join(m.applyAudited(t.Context(), new(Remote), newLogState(log, size)), m.Close()))
 		m = openMirror(t, options)
 		var lookup directory.Lookup
 		if err := m.Store.Read("key", &lookup); err != nil || string(lookup.Value) != fmt.Sprint(size) || m.GetHead() != log.Checkpoint().TreeHead {
 			t.Fatalf("at consistent size %d the value is %q and the mirror has size %d; error %v", size, lookup.Value, m.GetHead().Size, err)
 		}
 	}
-	expectNoError(t, m.applyAudited(t.Context(), nil, newLogState(log, log.Size())))
+	expectNoError(t, m.applyAudited(t.Context(), new(Remote), newLogState(log, log.Size())))
 	if files, _ := os.ReadDir(m.pending.path); len(files) > 0 || m.pending.byteCount != 0 || m.Store.GetStatus().FirstIndex != log.Size()-1 {
 		t.Fatalf("%d files and %d bytes are pending, and the first entry is %d", len(files), m.pending.byteCount, m.Store.GetStatus().FirstIndex)
 	}
@@ -113,7 +120,7 @@ func TestForkNeverReachesStoreAndKeepsItsValues(t *testing.T) {
 	appendValues(log, "key", "saved")
 	m := openMirror(t, options)
 	expectNoError(t, fetchLog(m, fork))
-	if err := m.applyAudited(t.Context(), nil, newLogState(log, log.Size())); !errors.Is(err, errAbandoned) || m.GetHead().Size != 0 {
+	if err := m.applyAudited(t.Context(), new(Remote), newLogState(log, log.Size())); !errors.Is(err, errAbandoned) || m.GetHead().Size != 0 {
 		t.Fatalf("applyAudited returned %v at size %d; expected the branch to be abandoned", err, m.GetHead().Size)
 	}
 	expectNoError(t, m.Close())
@@ -121,9 +128,9 @@ func TestForkNeverReachesStoreAndKeepsItsValues(t *testing.T) {
 	if values := listValues(t, m); m.GetHead().Size != 0 || !slices.Equal(values, []string{"common", "forked"}) {
 		t.Fatalf("after a restart the mirror has size %d and values %q", m.GetHead().Size, values)
 	}
-	expectNoError(t, errors.Join(fetchLog(m, log), m.applyAudited(t.Context(), nil, newLogState(log, log.Size()))))
+	expectNoError(t, errors.Join(fetchLog(m, log), m.applyAudited(t.Context(), new(Remote), newLogState(log, log.Size()))))
 	appendValues(fork, "key", "longer")
-	if err := fetchLog(m, fork); !isSourceError(err) || m.GetHead() != log.Checkpoint().TreeHead || len(listValues(t, m)) > 0 {
+	if err := fetchLog(m, fork); !follow.IsSourceError(err) || m.GetHead() != log.Checkpoint().TreeHead || len(listValues(t, m)) > 0 {
 		t.Fatalf("a page of the fork returned %v and left size %d", err, m.GetHead().Size)
 	}
 }
@@ -134,7 +141,7 @@ func TestFetchStopsAtWrongValueAndAtBound(t *testing.T) {
 	m := openMirror(t, Options{Path: t.TempDir(), MaxPendingBytes: 2 * fileOverheadBytes})
 	log.Values[protocol.HashBytes([]byte("2"))] = []byte("forged")
 	expectNoError(t, fetchLog(m, log))
-	if err := fetchLog(m, log); !isSourceError(err) || !slices.Equal(listValues(t, m), []string{"1"}) {
+	if err := fetchLog(m, log); !follow.IsSourceError(err) || !slices.Equal(listValues(t, m), []string{"1"}) {
 		t.Fatalf("error is %v and the values are %q; expected only the first", err, listValues(t, m))
 	}
 	log.Values[protocol.HashBytes([]byte("2"))] = []byte("2")
@@ -151,7 +158,7 @@ func TestListingMustBeCompleteAndSaved(t *testing.T) {
 	old, fork := log.Fork(), log.Fork()
 	appendValues(log, "b", "saved")
 	appendValues(fork, "b", "forked")
-	editRecords := func(edit func(*protocol.RecordsResponse)) directory.Source {
+	editRecords := func(edit func(*protocol.RecordsResponse)) follow.Source {
 		isEdited := false
 		return newSource(log, func(response wire.Message) {
 			if page, isRecords := response.(*protocol.RecordsResponse); isRecords && !isEdited {
@@ -163,7 +170,7 @@ func TestListingMustBeCompleteAndSaved(t *testing.T) {
 	state := newLogState(log, 0)
 	remote := &Remote{Genesis: protocoltest.NewGenesis(1)}
 	remote.view.Store(&LedgerView{Final: &contract.State{Logs: []contract.LogState{*state}}})
-	for expected, source := range map[string]directory.Source{
+	for expected, source := range map[string]follow.Source{
 		"":                     newSource(log, nil),
 		"at least the saved":   newSource(old, nil),
 		"not on the saved log": newSource(fork, nil),
@@ -172,10 +179,10 @@ func TestListingMustBeCompleteAndSaved(t *testing.T) {
 		"invalid signature":    editRecords(func(page *protocol.RecordsResponse) { page.Records[0].Write.Signature[0]++ }),
 	} {
 		store := openMirror(t, Options{Path: t.TempDir()}).Store
-		loader, err := store.NewLoader()
-		expectNoError(t, err)
-		err = (&listing{Remote: remote, log: state, identity: log.Log, source: source, loader: loader}).load(t.Context())
-		loader.Close()
+		remote.call = func(_ context.Context, _ protocol.Endpoint, route string, request, response wire.Message) error {
+			return source(route, request, response)
+		}
+		err := remote.LoadListing(t.Context(), state, store, nil)
 		if isValid := expected == ""; (err == nil) != isValid || (store.GetStatus().KeyCount == 2) != isValid || !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("error is %v and the store has %d keys; expected %q", err, store.GetStatus().KeyCount, expected)
 		}

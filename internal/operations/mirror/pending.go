@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/platform/durable"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -29,7 +30,7 @@ type pageFile struct {
 	byteCount int64
 }
 
-func (f pageFile) read() (*Page, error) {
+func (f pageFile) read() (*follow.Page, error) {
 	content, err := os.ReadFile(f.path)
 	if err != nil {
 		return nil, err
@@ -74,7 +75,7 @@ func openPendingLog(path string, base protocol.TreeHead) (*pendingLog, error) {
 			return nil, err
 		}
 		file.start, file.end, file.byteCount = page.Start.Size, page.End, info.Size()+fileOverheadBytes
-		if p.byteCount += file.byteCount; extension == pageExtension && page.continuesLog(end) {
+		if p.byteCount += file.byteCount; extension == pageExtension && page.Contains(end) && page.End != end {
 			p.chain, end = append(p.chain, file), page.End
 		} else {
 			p.orphans = append(p.orphans, file)
@@ -83,16 +84,7 @@ func openPendingLog(path string, base protocol.TreeHead) (*pendingLog, error) {
 	return p, p.deleteBelow(base.Size)
 }
 
-// continuesLog reports whether the page contains head and has entries after it.
-func (p *Page) continuesLog(head protocol.TreeHead) bool {
-	if head.Size < p.Start.Size || head.Size >= p.End.Size {
-		return false
-	}
-	frontier, err := p.readFrontier(head.Size)
-	return err == nil && frontier.Head() == head
-}
-
-func (p *pendingLog) appendPage(page *Page) error {
+func (p *pendingLog) appendPage(page *follow.Page) error {
 	content := wire.Encode(&storedPage{page.Start.Size, page.EntriesResponse})
 	name := fmt.Sprintf("%020d-%s%s", page.Start.Size, page.End.Root, pageExtension)
 	file := pageFile{filepath.Join(p.path, name), page.Start.Size, page.End, int64(len(content)) + fileOverheadBytes}
@@ -140,7 +132,7 @@ func (p *pendingLog) deleteBelow(size uint64) (err error) {
 }
 
 // visitRange visits the parts of the chain from index start up to end.
-func (p *pendingLog) visitRange(start, end uint64, visit func(*Page) error) error {
+func (p *pendingLog) visitRange(start, end uint64, visit func(*follow.Page) error) error {
 	for _, file := range p.chain {
 		if file.end.Size <= start || file.start >= end || start >= end {
 			continue

@@ -2,14 +2,14 @@ package mirror
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
-	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/transport"
@@ -17,12 +17,7 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-const (
-	// pageTimeout allows for a value of the largest size at 1 MB/s.
-	pageTimeout   = 20 * time.Second
-	proofTimeout  = 3 * time.Second
-	ledgerTimeout = 30 * time.Second
-)
+const ledgerTimeout = 30 * time.Second
 
 // LedgerView is the contract state at one update. Final has a verified finality proof.
 type LedgerView struct {
@@ -37,6 +32,7 @@ type Remote struct {
 
 	endpointOverrides map[string]string
 	stop              func()
+	call              func(ctx context.Context, endpoint protocol.Endpoint, route string, request, response wire.Message) error
 
 	view wait.Value[*LedgerView]
 
@@ -47,6 +43,7 @@ type Remote struct {
 // Connect returns once the validators have answered. endpointOverrides is that of client.yaml.
 func Connect(ctx context.Context, genesis *protocol.Genesis, endpointOverrides map[string]string) (_ *Remote, err error) {
 	r := &Remote{Genesis: genesis, endpointOverrides: endpointOverrides, clients: map[protocol.Endpoint]*transport.Client{}}
+	r.call = r.callNode
 	if r.Ledger, err = rpc.NewClient(genesis, rpc.Options{Dial: r.dial}); err != nil {
 		return nil, err
 	}
@@ -104,49 +101,47 @@ func (r *Remote) dial(endpoint protocol.Endpoint) (*transport.Client, error) {
 	return r.clients[endpoint], nil
 }
 
+// NewNetwork returns the calls to the nodes that hold the values of the log with the given ID: its servers and the aggregators of group 0.
+func (r *Remote) NewNetwork(id protocol.Hash, logger *slog.Logger) *follow.Network {
+	return &follow.Network{Call: r.call, Logger: logger, ListSources: func() (servers, peers []protocol.Endpoint) {
+		if log := r.GetFinalState().FindLog(id); log != nil {
+			return log.LatestConfiguration().Servers, log.Configurations[0].AggregatorGroups[0]
+		}
+		return nil, nil
+	}}
+}
+
 // NewSource returns the calls to one server or aggregator. Each has a timeout.
-func (r *Remote) NewSource(ctx context.Context, endpoint protocol.Endpoint) directory.Source {
-	return func(route string, request, response wire.Message) error {
-		connection, err := r.dial(endpoint)
-		if err != nil {
-			return err
-		}
-		timeout := pageTimeout
-		if route == protocol.RouteProof {
-			timeout = proofTimeout
-		}
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		return transport.CallWire(ctx, connection, route, request, response)
+func (r *Remote) NewSource(ctx context.Context, endpoint protocol.Endpoint) follow.Source {
+	return (&follow.Network{Call: r.call}).NewSource(ctx, endpoint)
+}
+
+func (r *Remote) callNode(ctx context.Context, endpoint protocol.Endpoint, route string, request, response wire.Message) error {
+	connection, err := r.dial(endpoint)
+	if err != nil {
+		return err
 	}
+	return transport.CallWire(ctx, connection, route, request, response)
+}
+
+// FetchSize returns the largest size that a server of log has signed, or the saved size if that is larger.
+func (r *Remote) FetchSize(ctx context.Context, log *contract.LogState) uint64 {
+	servers, identity := log.LatestConfiguration().Servers, protocol.NewLog(log.Descriptor(), nil)
+	sizes := make([]uint64, len(servers))
+	var calls sync.WaitGroup
+	for index, server := range servers {
+		calls.Go(func() {
+			var response protocol.ProofResponse
+			if r.NewSource(ctx, server)(protocol.RouteProof, &protocol.ProofRequest{}, &response) == nil && identity.VerifyCheckpoint(response.Checkpoint) == nil {
+				sizes[index] = response.Checkpoint.Size
+			}
+		})
+	}
+	calls.Wait()
+	return max(log.Progress.Saved.Size, slices.Max(sizes))
 }
 
 // ListAggregators returns the aggregators in force.
 func ListAggregators(log *contract.LogState) []protocol.Endpoint {
 	return slices.Concat(log.Configurations[0].AggregatorGroups...)
-}
-
-// isSaved reports whether head, which is no larger than the saved head of log, is a prefix of it.
-func (r *Remote) isSaved(ctx context.Context, log *contract.LogState, head protocol.TreeHead) (bool, error) {
-	saved := log.Progress.Saved
-	if head.Size == saved.Size {
-		return head == saved, nil
-	}
-	var problems error
-	for _, holder := range append(ListAggregators(log), log.LatestConfiguration().Servers...) {
-		var response protocol.ProofResponse
-		var proven protocol.ProvenRanges
-		err := r.NewSource(ctx, holder)(protocol.RouteProof, &protocol.ProofRequest{Size: saved.Size, Positions: []uint64{head.Size}}, &response)
-		if err == nil {
-			proven, err = response.Proof.Verify(saved)
-		}
-		if err == nil {
-			if prefix, found := proven.PrefixHead(head.Size); found {
-				return prefix == head, nil
-			}
-			err = errors.New("proof lacks the requested cut")
-		}
-		problems = errors.Join(problems, fmt.Errorf("%s: %w", holder.URL, err))
-	}
-	return false, fmt.Errorf("no node proves size %d under the saved head: %w", head.Size, problems)
 }

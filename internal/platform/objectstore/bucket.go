@@ -15,7 +15,6 @@ import (
 	"net/url"
 	"path"
 	"strings"
-	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -29,9 +28,7 @@ import (
 const (
 	// layoutVersion is part of every object's name.
 	layoutVersion = "v1"
-	// requestTimeout allows for a value of the largest size at 1 MB/s.
-	requestTimeout = 20 * time.Second
-	maxAttempts    = 3
+	maxAttempts   = 3
 )
 
 var errMissing = errors.New("no such object")
@@ -56,6 +53,8 @@ type Bucket struct {
 	name     string
 	prefix   string
 	location string
+
+	uploadBackoff backoff
 
 	uploadedBytes, failures prometheus.Counter
 }
@@ -116,8 +115,8 @@ type object struct {
 
 // download returns the checked content of target, or an error that matches errMissing if it is absent.
 func (b *Bucket) download(ctx context.Context, target object) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
+	ctx, progress := watchProgress(ctx)
+	defer progress.stop()
 	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, target.name), minio.GetObjectOptions{})
 	// The library reports NoSuchKey for any 404 without an S3 error document, such as a proxy's.
 	if response := minio.ToErrorResponse(err); response.Code == minio.NoSuchKey && response.XMLName.Local == "" {
@@ -128,7 +127,7 @@ func (b *Bucket) download(ctx context.Context, target object) ([]byte, error) {
 		return nil, err
 	}
 	defer body.Close()
-	content, err := io.ReadAll(io.LimitReader(body, target.maxBytes+1))
+	content, err := io.ReadAll(io.LimitReader(io.TeeReader(body, progress), target.maxBytes+1))
 	if err != nil {
 		return nil, err
 	}
@@ -137,6 +136,9 @@ func (b *Bucket) download(ctx context.Context, target object) ([]byte, error) {
 
 // ensureObject returns nil once the bucket has returned a valid copy of target. It replaces an invalid one with the result of load.
 func (b *Bucket) ensureObject(ctx context.Context, target object, load func() ([]byte, error)) error {
+	if b.uploadBackoff.isActive() {
+		return errBackingOff
+	}
 	if _, err := b.download(ctx, target); err == nil {
 		return nil
 	}
@@ -145,10 +147,10 @@ func (b *Bucket) ensureObject(ctx context.Context, target object, load func() ([
 		err = target.check(content)
 	}
 	if err == nil {
-		err = b.upload(ctx, target, content)
-	}
-	if err == nil {
-		_, err = b.download(ctx, target)
+		if err = b.upload(ctx, target, content); err == nil {
+			_, err = b.download(ctx, target)
+		}
+		b.uploadBackoff.recordResult(err)
 	}
 	if err != nil {
 		b.failures.Inc()
@@ -159,10 +161,10 @@ func (b *Bucket) ensureObject(ctx context.Context, target object, load func() ([
 }
 
 func (b *Bucket) upload(ctx context.Context, target object, content []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
+	ctx, progress := watchProgress(ctx)
+	defer progress.stop()
 	_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, target.name), bytes.NewReader(content), int64(len(content)),
-		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true})
+		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, Progress: progress})
 	return err
 }
 

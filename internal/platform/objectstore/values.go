@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"math"
+	"math/rand/v2"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/errgroup"
@@ -14,10 +17,12 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 const (
+	uploadInterval       = time.Second
 	maxConcurrentUploads = 8
 	// maxPendingReads bounds the callers that an unresponsive bucket can block.
 	maxPendingReads = 512
@@ -99,16 +104,27 @@ func (v *Values) downloadToCache(hash protocol.Hash) ([]byte, error) {
 	return value, nil
 }
 
-// UploadPending moves every local value to the bucket. A value that fails stays on the local disk.
+// RunUploads calls UploadPending until ctx ends.
+func (v *Values) RunUploads(ctx context.Context, logger *slog.Logger) {
+	for wait.Sleep(ctx, uploadInterval) == nil {
+		if err := v.UploadPending(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, errBackingOff) {
+			logger.Error("values stay on the local disk", "error", err)
+		}
+	}
+}
+
+// UploadPending moves every local value to the bucket. It ends at the first failure, after which the others stay on the local disk.
 func (v *Values) UploadPending(ctx context.Context) error {
 	hashes, err := v.BlobStore.List()
 	if err != nil {
 		return err
 	}
-	var uploads errgroup.Group
+	// One value that always fails must not block the others.
+	rand.Shuffle(len(hashes), func(i, j int) { hashes[i], hashes[j] = hashes[j], hashes[i] })
+	uploads, failed := errgroup.WithContext(ctx)
 	uploads.SetLimit(maxConcurrentUploads)
 	for _, hash := range hashes {
-		if ctx.Err() != nil {
+		if failed.Err() != nil {
 			break
 		}
 		uploads.Go(func() error {

@@ -1,0 +1,78 @@
+package aggregator
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const (
+	// entriesTimeout is how long a request for entries waits for the log to grow.
+	entriesTimeout = 500 * time.Millisecond
+	// maxPageWaiters requests may wait for entries or for their turn, each for at most pageQueueTimeout.
+	maxPageWaiters   = 12 << 10
+	pageQueueTimeout = 2 * time.Second
+	// maxPageBuilders bounds the memory of the pages that are being built, in each pageClass.
+	maxPageBuilders = 8
+)
+
+// pageClass separates the requests for pages, so that neither slow object storage nor anonymous callers delay a peer's entries.
+type pageClass struct{ hasValues, isRegistered bool }
+
+// registerLogRoutes serves the log to peers, mirrors and clients.
+func (a *aggregator) registerLogRoutes() {
+	server := a.node.PublicServer
+	builders := map[pageClass]*semaphore.Weighted{}
+	for class := range 4 {
+		builders[pageClass{class&1 > 0, class&2 > 0}] = semaphore.NewWeighted(maxPageBuilders)
+	}
+	buildPage := func(ctx context.Context, withValues bool, build func() (wire.Message, error)) (wire.Message, error) {
+		if view := a.ledgerView.Load(); withValues && view != nil && !view.needsValues(a.log.self) {
+			return nil, protocol.Errorf(protocol.CodeNotFound, "only the aggregators of group 0 store values")
+		}
+		ctx, cancel := context.WithTimeout(ctx, pageQueueTimeout)
+		defer cancel()
+		slots := builders[pageClass{withValues, transport.IsFromRegisteredNode(ctx)}]
+		if slots.Acquire(ctx, 1) != nil {
+			return nil, protocol.Errorf(protocol.CodeOverloaded, "%d pages are being built; retry later", maxPageBuilders)
+		}
+		defer slots.Release(1)
+		return build()
+	}
+	server.Handle(protocol.RouteEntries, maxQueryBytes, handleWire(maxPageWaiters, func(ctx context.Context, request *protocol.EntriesRequest) (wire.Message, error) {
+		a.waitForEntry(ctx, request.Start)
+		return buildPage(ctx, request.WithValues, func() (wire.Message, error) {
+			if request.WithValues {
+				return a.log.values.AnswerEntries(request)
+			}
+			return a.log.AnswerEntries(request, protocol.Checkpoint{})
+		})
+	}))
+	server.Handle(protocol.RouteRecords, maxQueryBytes, handleWire(maxPageWaiters, func(ctx context.Context, request *protocol.RecordsRequest) (wire.Message, error) {
+		return buildPage(ctx, request.WithValues, func() (wire.Message, error) {
+			if request.WithValues {
+				return a.log.values.AnswerRecords(request)
+			}
+			return a.log.AnswerRecords(request)
+		})
+	}))
+	server.Handle(protocol.RouteProof, maxQueryBytes, handleWire(maxProofCalls, func(_ context.Context, request *protocol.ProofRequest) (wire.Message, error) {
+		return a.log.AnswerProof(request, protocol.Checkpoint{})
+	}))
+	server.Handle(protocol.RouteHolder, maxQueryBytes, handleWire(maxPageCalls, func(_ context.Context, request *protocol.HolderRequest) (wire.Message, error) {
+		holder, err := a.log.FindWrite(request.Key, request.Version)
+		return &holder, err
+	}))
+}
+
+// waitForEntry returns once the log has the entry at index, or after entriesTimeout.
+func (a *aggregator) waitForEntry(ctx context.Context, index uint64) {
+	ctx, cancel := context.WithTimeout(ctx, entriesTimeout)
+	defer cancel()
+	_, _ = a.log.size.Until(ctx, func(size uint64) bool { return size > index }) // After the timeout the page is empty.
+}

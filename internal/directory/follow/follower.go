@@ -1,0 +1,164 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	// maxReplayedBacklog is the number of trusted entries that an empty node replays instead of loading records.
+	maxReplayedBacklog = 1 << 22
+	// slowReplayDuration is the time after which replaying one page counts as this node's own lag.
+	slowReplayDuration = 200 * time.Millisecond
+	// listingRetryInterval follows a listing that no source provided.
+	listingRetryInterval = 250 * time.Millisecond
+)
+
+// EntryTiming makes pages of entries large enough to share a signature batch and an fsync.
+var EntryTiming = Timing{PollMillis: 50, HedgeMillis: 100}
+
+// Progress is what the ledger and the audit know about the log.
+type Progress struct {
+	// SavedSize is that of the final saved head. TrustedSize is the latest that Auditor.WaitForTrustedHead would return.
+	SavedSize, TrustedSize uint64
+	// CommittedSize is that of the latest commitment, final or not.
+	CommittedSize uint64
+	// IsBehind says that a signed checkpoint has been beyond the log for a while.
+	IsBehind bool
+	// NeedsValues says that this node must hold the values.
+	NeedsValues bool
+}
+
+// Auditor is the owner of a Follower. Calls are concurrent.
+type Auditor interface {
+	GetProgress() Progress
+	// WaitForTrustedHead is that of Listing.
+	WaitForTrustedHead(ctx context.Context, size uint64) (protocol.TreeHead, error)
+	// BeforeReplace is that of Listing.
+	BeforeReplace() error
+	// OnGrowth follows each durable change of the log's size.
+	OnGrowth()
+	OnInvalidEntry(evidence *protocol.InvalidEntry)
+	// OnUnmatchedCheckpoint receives an unverified checkpoint that the log does not contain. proof is nil unless it is on another branch.
+	OnUnmatchedCheckpoint(checkpoint protocol.Checkpoint, proof *protocol.RangeProof)
+}
+
+// Follower replays a log into a store without values, and keeps the values beside it. It is safe for concurrent use.
+type Follower struct {
+	network *Network
+	log     *protocol.Log
+	store   *directory.Store
+	values  *directory.ValueStore
+	auditor Auditor
+
+	entries, hashes, journal, listedValues *Transfer
+
+	// replayMutex keeps the log's size from changing between the trimming of a page and its replay.
+	replayMutex sync.Mutex
+	// replayStart is the start of the running replay, or nil.
+	replayStart atomic.Pointer[time.Time]
+	isLoading   atomic.Bool
+	// size is that of the log.
+	size wait.Value[uint64]
+
+	pushedEntries, pushedValues pageQueue
+	// pushed wakes replayPushed, which sets isStreamIdle while it waits.
+	pushed       chan struct{}
+	isStreamIdle atomic.Bool
+	// pushTime is when a pushed page was last replayed, or nil.
+	pushTime atomic.Pointer[time.Time]
+}
+
+// NewFollower returns a Follower of log that fills store and values.
+func NewFollower(network *Network, log *protocol.Log, store *directory.Store, values *directory.ValueStore, auditor Auditor) *Follower {
+	f := &Follower{network: network, log: log, store: store, values: values, auditor: auditor, pushed: make(chan struct{}, 1)}
+	f.size.Store(store.Size())
+	f.entries = &Transfer{Network: network, Name: "entries", Timing: EntryTiming, GetDemand: f.getEntryDemand, Fetch: f.fetchEntries, CanSkip: f.canSkipEntries}
+	f.hashes = &Transfer{Network: network, Name: "log hashes", Timing: bulkTiming, GetDemand: f.getHashDemand, Fetch: f.fetchHashes}
+	f.journal = &Transfer{Network: network, Name: "values", Timing: bulkTiming, GetDemand: f.getJournalDemand, Fetch: f.fetchJournal, CanSkip: f.canSkipJournal}
+	f.listedValues = &Transfer{Network: network, Name: "listed values", Timing: bulkTiming, GetDemand: f.getListedValueDemand, Fetch: f.fetchListedValues}
+	return f
+}
+
+// Run returns nil when ctx ends, or a local fault.
+func (f *Follower) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for name, run := range map[string]func(context.Context) error{
+		"replay": f.followEntries, "backfill log hashes": f.hashes.Run,
+		"fetch values": f.followJournal, "list values": f.listedValues.Run, "sync values": f.maintainValues,
+	} {
+		group.Go(func() error {
+			if err := run(ctx); err != nil && ctx.Err() == nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// IsLagging reports whether this node, not the source of the entries, limits the replay.
+func (f *Follower) IsLagging() bool {
+	start := f.replayStart.Load()
+	return f.isLoading.Load() || (start != nil && time.Since(*start) > slowReplayDuration) || (f.entries.HasBacklog() && !f.store.NeedsInitialState())
+}
+
+// followEntries loads a listing whenever the entries that follow the log are gone or too many.
+func (f *Follower) followEntries(ctx context.Context) error {
+	needsListing := f.store.Size() == 0 && f.auditor.GetProgress().TrustedSize > maxReplayedBacklog
+	for ; ctx.Err() == nil; needsListing = true {
+		if needsListing || f.store.NeedsInitialState() {
+			if err := f.loadListing(ctx); IsSourceError(err) {
+				f.network.Logger.Warn("cannot load the directory", "error", err)
+			} else if err != nil {
+				return err
+			}
+		}
+		if f.store.NeedsInitialState() {
+			_ = wait.Sleep(ctx, listingRetryInterval) // The loop checks ctx.
+		} else if err := f.replayEntries(ctx); !errors.Is(err, ErrPruned) {
+			return err
+		}
+	}
+	return nil
+}
+
+// replayEntries replays fetched and pushed pages. Neither overlaps a listing.
+func (f *Follower) replayEntries(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return f.entries.Run(ctx) })
+	group.Go(func() error { return f.replayPushed(ctx) })
+	return group.Wait()
+}
+
+func (f *Follower) canSkipEntries() bool { return f.store.Size() < f.auditor.GetProgress().TrustedSize }
+
+func (f *Follower) loadListing(ctx context.Context) error {
+	trustedSize := f.auditor.GetProgress().TrustedSize
+	// Others have replayed what this node lacks, so the server does not withhold it.
+	f.isLoading.Store(trustedSize > 0)
+	defer f.isLoading.Store(false)
+	defer f.publishSize()
+	listing := Listing{
+		Network: f.network, Log: f.log, Store: f.store, MinimumSize: trustedSize, IsInitialState: trustedSize == 0,
+		WaitForTrustedHead: f.auditor.WaitForTrustedHead, BeforeReplace: f.auditor.BeforeReplace,
+	}
+	return listing.Load(ctx)
+}
+
+func (f *Follower) publishSize() {
+	if f.size.Load() != f.store.Size() {
+		f.size.Update(func(size *uint64) { *size = f.store.Size() })
+		f.auditor.OnGrowth()
+	}
+}

@@ -1,0 +1,226 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const (
+	// MaxUnsavedRecords is how many more records than trusted entries a listing may have.
+	MaxUnsavedRecords = 1 << 22
+	// A source may keep a listing waiting for listingGrace, and one more second for each listingBytesPerSecond that it sends.
+	listingGrace          = 3 * time.Second
+	listingBytesPerSecond = 4 << 20
+	// maxListingRelaxations is how often the bounds may be relaxed, each time by listingRelaxationFactor.
+	maxListingRelaxations   = 3
+	listingRelaxationFactor = 4
+)
+
+// Listing replaces the content of a store with the records of another node. Writes may continue meanwhile.
+type Listing struct {
+	*Network
+	Log        *protocol.Log
+	Store      *directory.Store
+	WithValues bool
+	// MinimumSize is a trusted log size that the loaded state must reach.
+	MinimumSize uint64
+	// IsInitialState loads the state of a successor log before its first entry.
+	IsInitialState bool
+	// WaitForTrustedHead returns a head of at least size entries, all known to be valid, or fails after a timeout.
+	WaitForTrustedHead func(ctx context.Context, size uint64) (protocol.TreeHead, error)
+	// CheckWrites, if set, may refuse each page of records or entries. It runs while the page is stored.
+	CheckWrites func(writes []*protocol.Write) error
+	// OnRecords, if set, receives the number of records that the current source has listed.
+	OnRecords func(recordCount int64)
+	// BeforeReplace, if set, runs just before the content of Store is replaced.
+	BeforeReplace func() error
+}
+
+// Load tries the servers and then the peers. It abandons a source that is slow or lists too many records,
+// and relaxes those bounds only if no source meets them. If all sources fail, the error is a SourceError.
+func (l *Listing) Load(ctx context.Context) error {
+	servers, peers := l.ListSources()
+	endpoints := slices.Concat(servers, peers)
+	rand.Shuffle(len(servers), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
+	var problems error
+	for round, slack := 0, 1; round <= maxListingRelaxations; round, slack = round+1, slack*listingRelaxationFactor {
+		var abandoned []protocol.Endpoint
+		for _, endpoint := range endpoints {
+			err := l.loadFrom(ctx, endpoint, slack)
+			if err == nil {
+				l.Logger.Info("loaded the directory from a listing", "url", endpoint.URL, "log_size", l.Store.Size())
+			}
+			if !IsSourceError(err) || ctx.Err() != nil {
+				return err
+			}
+			if errors.Is(err, context.DeadlineExceeded) || (errors.Is(err, errTooManyRecords) && l.Log.Generation > 0) {
+				abandoned = append(abandoned, endpoint)
+			}
+			problems = errors.Join(problems, fmt.Errorf("%s: %w", endpoint.URL, err))
+		}
+		endpoints = abandoned
+	}
+	return SourceErrorf("no node gave a complete, verified listing:\n%w", problems)
+}
+
+// newPacedSource returns a source whose calls share one time budget, which grows with the bytes that they return.
+func (l *Listing) newPacedSource(ctx context.Context, endpoint protocol.Endpoint, slack int) Source {
+	budget := min(time.Duration(slack)*listingGrace, pageTimeout)
+	return func(route string, request, response wire.Message) error {
+		start := time.Now()
+		if err := l.callWithTimeout(ctx, min(budget, getTimeout(route)), endpoint, route, request, response); err != nil {
+			return err
+		}
+		budget += time.Duration(slack*l.countListedBytes(response))*time.Second/listingBytesPerSecond - time.Since(start)
+		if budget <= 0 {
+			return SourceErrorf("throughput is below %d bytes per second: %w", listingBytesPerSecond/slack, context.DeadlineExceeded)
+		}
+		return nil
+	}
+}
+
+// countListedBytes returns the size of the records or entries in response. The values count only if the listing needs them.
+func (l *Listing) countListedBytes(response wire.Message) (byteCount int) {
+	const recordBytes = 200
+	var valueBytes int
+	switch page := response.(type) {
+	case *protocol.RecordsResponse:
+		for index := range page.Records {
+			byteCount, valueBytes = byteCount+recordBytes, valueBytes+len(page.Records[index].Value)
+		}
+	case *protocol.EntriesResponse:
+		byteCount = recordBytes * len(page.Entries)
+		for _, value := range page.Values {
+			valueBytes += len(value)
+		}
+	}
+	if l.WithValues {
+		byteCount += valueBytes
+	}
+	return byteCount
+}
+
+// loadFrom takes the records, then the entries that were appended while it did, and
+// verifies the result against the state root of the last of those. slack multiplies the bounds.
+func (l *Listing) loadFrom(ctx context.Context, endpoint protocol.Endpoint, slack int) error {
+	loader, err := l.Store.NewLoader()
+	if err != nil {
+		return err
+	}
+	defer loader.Close()
+	source := l.newPacedSource(ctx, endpoint, slack)
+	if l.IsInitialState {
+		if err := l.loadRecords(loader, source, slack); err != nil {
+			return err
+		}
+		return loader.FinishInitialState(nil)
+	}
+	before, err := l.fetchCheckpoint(source)
+	if err == nil {
+		err = l.loadRecords(loader, source, slack)
+	}
+	if err != nil {
+		return err
+	}
+	start := before.Size
+	if servers, _ := l.ListSources(); l.WithValues && !slices.Contains(servers, endpoint) {
+		start = l.MinimumSize // An aggregator lists a key's previous record until the value of the latest has arrived.
+	}
+	anchor, err := l.loadEntries(loader, source, start)
+	if err == nil {
+		err = l.verifyAnchor(ctx, anchor.Checkpoint.TreeHead)
+	}
+	if err == nil && l.BeforeReplace != nil {
+		err = l.BeforeReplace()
+	}
+	if err != nil {
+		return err
+	}
+	return loader.Finish(anchor, nil)
+}
+
+func (l *Listing) fetchCheckpoint(source Source) (protocol.Checkpoint, error) {
+	var response protocol.ProofResponse
+	if err := source(protocol.RouteProof, &protocol.ProofRequest{}, &response); err != nil {
+		return response.Checkpoint, err
+	}
+	if err := l.Log.VerifyCheckpoint(response.Checkpoint); err != nil {
+		return response.Checkpoint, SourceError{err}
+	}
+	if size, expected := response.Checkpoint.Size, max(1, l.MinimumSize); size < expected {
+		return response.Checkpoint, SourceErrorf("its log has size %d; expected at least the saved size %d", size, expected)
+	}
+	return response.Checkpoint, nil
+}
+
+func (l *Listing) loadRecords(loader *directory.Loader, source Source, slack int) error {
+	maxRecordCount, recordCount := l.MinimumSize+MaxUnsavedRecords, int64(0)
+	if l.Log.Generation > 0 {
+		maxRecordCount *= uint64(slack * slack) // The initial records have no entries.
+	}
+	return source.VisitRecords(l.WithValues, maxRecordCount, func(page *protocol.RecordsResponse) error {
+		if recordCount += int64(len(page.Records)); l.OnRecords != nil {
+			l.OnRecords(recordCount)
+		}
+		writes := make([]*protocol.Write, len(page.Records))
+		for index := range writes {
+			writes[index] = &page.Records[index].Write
+		}
+		return l.storeChecked(writes, func() error { return loader.AddRecords(page) })
+	})
+}
+
+// loadEntries loads the entries from start up to the source's latest checkpoint.
+func (l *Listing) loadEntries(loader *directory.Loader, source Source, start uint64) (anchor directory.Anchor, err error) {
+	if anchor.Checkpoint, err = l.fetchCheckpoint(source); err != nil {
+		return anchor, err
+	}
+	var proof protocol.ProofResponse
+	size := anchor.Checkpoint.Size
+	if err := source(protocol.RouteProof, &protocol.ProofRequest{Size: size, Positions: []uint64{size - 1}}, &proof); err != nil {
+		return anchor, err
+	}
+	if start = min(start, size-1); size-start > maxReplayedBacklog {
+		return anchor, SourceErrorf("its log grew by %d entries during the listing; the limit is %d", size-start, maxReplayedBacklog)
+	}
+	anchor.Proof = proof.Proof
+	anchor.LastEntry, err = source.VisitEntries(start, size, l.WithValues, func(page *protocol.EntriesResponse, entryCount int) error {
+		writes := slices.DeleteFunc(DecodeWrites(page.Entries[:entryCount]), func(write *protocol.Write) bool { return write == nil })
+		return l.storeChecked(writes, func() error { return loader.AddEntries(page, entryCount) })
+	})
+	return anchor, err
+}
+
+// storeChecked runs store and CheckWrites in parallel.
+func (l *Listing) storeChecked(writes []*protocol.Write, store func() error) error {
+	if l.CheckWrites == nil {
+		return store()
+	}
+	checked := make(chan error, 1)
+	go func() { checked <- l.CheckWrites(writes) }()
+	err := store()
+	if refusal := <-checked; refusal != nil {
+		return SourceError{refusal}
+	}
+	return err
+}
+
+func (l *Listing) verifyAnchor(ctx context.Context, head protocol.TreeHead) error {
+	trusted, err := l.WaitForTrustedHead(ctx, head.Size)
+	if err != nil {
+		return SourceErrorf("its log of size %d was not saved: %s", head.Size, err.Error())
+	}
+	isTrusted, err := l.IsPrefix(ctx, head, trusted)
+	if err == nil && !isTrusted {
+		return SourceErrorf("its checkpoint of size %d is not on the saved log", head.Size)
+	}
+	return err
+}

@@ -1,0 +1,171 @@
+package follow
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	// A pageQueue drops its oldest pages beyond maxQueuedPages or maxQueuedBytes. They are then fetched.
+	maxQueuedPages = 1024
+	maxQueuedBytes = 64 << 20
+	// streamTimeout is how long after a pushed page the sources are not polled.
+	streamTimeout = time.Second
+)
+
+// pageQueue holds pushed pages in the order of their arrival. It is safe for concurrent use.
+type pageQueue struct {
+	mutex     sync.Mutex
+	pages     []*receivedPage
+	byteCount int
+}
+
+func (q *pageQueue) addPage(page *receivedPage) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.pages, q.byteCount = append(q.pages, page), q.byteCount+page.pushedBytes
+	for len(q.pages) > maxQueuedPages || q.byteCount > maxQueuedBytes {
+		q.byteCount -= q.pages[0].pushedBytes
+		q.pages[0], q.pages = nil, q.pages[1:]
+	}
+}
+
+// takePages removes and returns the pages that isReady accepts, which sees them in order.
+func (q *pageQueue) takePages(isReady func(*receivedPage) bool) (taken []*receivedPage) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.pages = slices.DeleteFunc(q.pages, func(page *receivedPage) bool {
+		isTaken := isReady(page)
+		if isTaken {
+			taken, q.byteCount = append(taken, page), q.byteCount-page.pushedBytes
+		}
+		return isTaken
+	})
+	return taken
+}
+
+// findPage returns the first page that matches, or nil.
+func (q *pageQueue) findPage(matches func(*receivedPage) bool) *receivedPage {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if index := slices.IndexFunc(q.pages, matches); index >= 0 {
+		return q.pages[index]
+	}
+	return nil
+}
+
+// Push takes an unverified page that a server has streamed, and never blocks. Its first entry has index start.
+// Pages may overlap. After a gap, or a value that a page omits, the Follower fetches what is missing.
+func (f *Follower) Push(start uint64, response *protocol.EntriesResponse) {
+	if len(response.Entries) == 0 {
+		return
+	}
+	page := &receivedPage{start: start, response: *response}
+	page.pushedBytes, _ = page.measure()
+	if len(response.Values) > 0 {
+		f.pushedValues.addPage(page)
+	}
+	f.pushedEntries.addPage(page)
+	wait.Notify(f.pushed)
+}
+
+// replayPushed replays the pushed pages as soon as they continue the log. Those that arrive during a replay share the next sync.
+func (f *Follower) replayPushed(ctx context.Context) error {
+	for {
+		_, grown := f.size.Watch()
+		pages := f.takeConsecutivePages()
+		if joined := joinPages(pages); joined != nil {
+			pages = []*receivedPage{joined}
+		}
+		for _, page := range pages {
+			if err := f.replayPage(page); err == nil {
+				f.pushTime.Store(new(time.Now()))
+			} else if !IsSourceError(err) {
+				return err
+			}
+		}
+		if len(pages) == 0 || ctx.Err() != nil {
+			f.isStreamIdle.Store(true)
+			select {
+			case <-f.pushed:
+			case <-grown:
+			case <-ctx.Done():
+				return nil
+			}
+			f.isStreamIdle.Store(false)
+		}
+	}
+}
+
+// hasPushGap reports whether a pushed page waits for entries that no running replay provides.
+func (f *Follower) hasPushGap() bool {
+	return f.isStreamIdle.Load() && f.pushedEntries.findPage(func(page *receivedPage) bool { return page.start > f.store.Size() }) != nil
+}
+
+func (f *Follower) takeConsecutivePages() []*receivedPage {
+	end, entryCount := f.store.Size(), 0
+	return f.pushedEntries.takePages(func(page *receivedPage) bool {
+		if page.start > end || entryCount >= protocol.MaxPageItems {
+			return false
+		}
+		end, entryCount = max(end, page.getEnd()), entryCount+len(page.response.Entries)
+		return true
+	})
+}
+
+// joinPages returns the entries of pages under the checkpoint of the last one, or nil unless there are several that are adjacent on one log.
+func joinPages(pages []*receivedPage) *receivedPage {
+	if len(pages) < 2 {
+		return nil
+	}
+	first, last := pages[0], pages[len(pages)-1]
+	joined, nodes := &receivedPage{start: first.start, response: protocol.EntriesResponse{Checkpoint: last.response.Checkpoint}}, protocol.PartialTree{}
+	for _, page := range pages {
+		if page.start != joined.getEnd() {
+			return nil
+		}
+		for _, entry := range page.response.Entries {
+			nodes.AddLeaves(joined.getEnd(), protocol.HashLeaf(entry))
+			joined.response.Entries = append(joined.response.Entries, entry)
+		}
+	}
+	proven, err := first.response.Proof.Verify(first.response.Checkpoint.TreeHead)
+	if err != nil || joined.getEnd() != last.response.Checkpoint.Size {
+		return nil
+	}
+	nodes.AddProof(proven)
+	if joined.response.Proof, err = protocol.ProveRanges(protocol.NormalizeCuts(joined.getEnd(), joined.start), nodes.ReadNode); err == nil {
+		_, err = joined.response.Proof.Verify(joined.response.Checkpoint.TreeHead)
+	}
+	if err != nil {
+		return nil
+	}
+	return joined
+}
+
+// findPushedValues returns a replayed page that continues the journal of values, or nil.
+func (f *Follower) findPushedValues() *receivedPage {
+	return f.pushedValues.findPage(func(page *receivedPage) bool {
+		return page.start <= f.values.GetStatus().Size && page.getEnd() <= f.store.Size()
+	})
+}
+
+// storePushedValues leaves each page queued until it is stored, so that its values are not fetched meanwhile.
+func (f *Follower) storePushedValues() error {
+	for range maxQueuedPages {
+		page := f.findPushedValues()
+		if page == nil {
+			break
+		}
+		if _, err := f.values.Append(page.start, &page.response); err != nil {
+			return err
+		}
+		f.pushedValues.takePages(func(queued *receivedPage) bool { return queued == page })
+	}
+	return nil
+}
