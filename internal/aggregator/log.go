@@ -85,7 +85,7 @@ func (l *replayedLog) GetStatus() audit.LogStatus {
 	status := l.Store.GetStatus()
 	return audit.LogStatus{
 		Size: status.Head.Size, Checkpoint: status.Checkpoint, FirstHashSize: status.FirstHashIndex,
-		ValuesSize: l.getValuesSize(status.Head.Size), IsLagging: l.isLagging(time.Now()),
+		ValuesSize: l.getValuesSize(status.Head.Size), IsLagging: l.isLagging(time.Now()), IsFetchingValues: l.follower.IsFetchingValues(),
 	}
 }
 

@@ -61,6 +61,9 @@ type logAuditor struct{ *aggregator }
 
 func (a logAuditor) GetProgress() follow.Progress {
 	view := a.ledgerView.Load()
+	if view == nil {
+		return follow.Progress{}
+	}
 	return follow.Progress{
 		SavedSize: view.final.Progress.Saved.Size, TrustedSize: findAnchor(view.final).Size, CommittedSize: view.tip.LatestCommitment().Size,
 		IsBehind: a.status.Load().IsLogBehind, NeedsValues: view.needsValues(a.log.self),
