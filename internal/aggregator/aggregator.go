@@ -30,6 +30,7 @@ type aggregator struct {
 	node      *node.Node
 	cache     *protocol.SignatureCache
 	ledger    *rpc.Client
+	ledgerID  protocol.Hash
 	identity  *protocol.Log
 	log       *replayedLog
 	database  *database
@@ -43,14 +44,18 @@ type aggregator struct {
 	goroutines sync.WaitGroup
 	callCounts sync.Map // of callClass to *atomic.Int64
 
-	ledgerView  wait.Value[*ledgerView]
-	progress    wait.Value[*progress]
-	lastVerdict atomic.Pointer[VerdictStatus]
-	status      atomic.Pointer[audit.Status]
-	probeKeys   probeKeys
-	bundleTrees bundleTreeCache
-	peerBudgets sync.Map // of protocol.PublicKey to *rate.Limiter
+	ledgerView    wait.Value[*ledgerView]
+	progress      wait.Value[*progress]
+	lastVerdict   atomic.Pointer[VerdictStatus]
+	status        atomic.Pointer[audit.Status]
+	cosigning     atomic.Pointer[cosigningState]
+	cosignWaiters cosignWaiters
+	probeKeys     probeKeys
+	bundleTrees   bundleTreeCache
+	peerBudgets   sync.Map // of protocol.PublicKey to *rate.Limiter
 
+	// receiptMutex lets one upload at a time wait for mutex, so that uploads cannot delay the other steps.
+	receiptMutex sync.Mutex
 	mutex        sync.Mutex // guards the fields below
 	core         *audit.Core
 	archive      *archive
@@ -70,7 +75,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer func() { err = errors.Join(err, shell.Close()) }()
 	a := &aggregator{
 		config: config, node: shell, cache: protocol.NewSignatureCache(signatureCacheCapacity),
-		startTime: time.Now(),
+		ledgerID: shell.Genesis.ID(), startTime: time.Now(),
 	}
 	a.ctx, a.stop = context.WithCancelCause(ctx)
 	defer a.stop(nil)
@@ -114,6 +119,7 @@ func (a *aggregator) open() error {
 		return err
 	}
 	a.status.Store(new(a.core.GetStatus()))
+	a.cosigning.Store(readCosigningState(a.core))
 	a.intake, a.metrics = newIntake(a), newMetrics(a)
 	a.registerRoutes()
 	a.node.SetNotReady("recovering: waiting for the ledger and for a quorum of aggregators")
@@ -137,7 +143,7 @@ func (a *aggregator) closeStorage() (err error) {
 func (a *aggregator) serve() error {
 	for _, run := range []func() error{
 		func() error { return a.node.Serve(a.ctx) },
-		a.runTicks, a.followLedger, a.followRecords, a.followLog, a.pollPeers, a.runRetention,
+		a.runTicks, a.runCosigning, a.followLedger, a.followRecords, a.followLog, a.pollPeers, a.runRetention,
 		a.intake.runVerification, a.intake.runWaiting, a.intake.runCommits,
 	} {
 		a.goroutines.Go(func() { a.stop(run()) })
@@ -157,8 +163,7 @@ func (a *aggregator) runTicks() error {
 // sleep reports whether the aggregator is still running after duration.
 func (a *aggregator) sleep(duration time.Duration) bool { return wait.Sleep(a.ctx, duration) == nil }
 
-// step gives use access to the core. It returns true once the resulting state and
-// every attestation added to the archive are durable, and false if the aggregator has stopped.
+// step gives use access to the core. It returns true once the resulting state is durable, and false if the aggregator has stopped.
 func (a *aggregator) step(use func(*audit.Core)) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -167,18 +172,16 @@ func (a *aggregator) step(use func(*audit.Core)) bool {
 	}
 	a.core.Tick(uint64(time.Since(a.startTime).Milliseconds()))
 	use(a.core)
+	cosigning := readCosigningState(a.core)
 	effects, err := a.core.TakeEffects()
 	if err == nil {
 		err = a.database.applyCoreWrites(effects.Writes, effects.Sync)
-	}
-	// Views come first: a stored attestation is acknowledged again with its old epoch.
-	if err == nil {
-		err = a.archive.sync()
 	}
 	if err != nil {
 		a.stop(fmt.Errorf("storage failed, so nothing more is acknowledged: %w", err))
 		return false
 	}
+	a.publishCosigningState(cosigning)
 	a.sendEffects(&effects)
 	status := a.core.GetStatus()
 	if previous := a.status.Swap(&status); status.IsRecovered && !previous.IsRecovered {

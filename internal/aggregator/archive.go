@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/tallyrod/tallyrod/internal/platform/durable"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -54,10 +55,12 @@ func (e *epochIndex) addAttestation(hash protocol.Hash, attestation *protocol.At
 type archive struct {
 	path string
 	// recent indexes the latest files, oldest first. Only the last one grows.
-	recent  []*epochIndex
-	file    *os.File
-	pending []byte
-	err     error
+	recent []*epochIndex
+	// syncMutex lets sync run beside summarizeEpoch. addAttestation runs beside neither.
+	syncMutex sync.Mutex
+	file      *os.File
+	pending   []byte
+	err       error
 }
 
 func openArchive(path string) (*archive, error) {
@@ -194,6 +197,8 @@ func (a *archive) addAttestation(epoch uint64, submitted *submission) (holdingEp
 
 // sync makes every added attestation durable. An error is permanent.
 func (a *archive) sync() error {
+	a.syncMutex.Lock()
+	defer a.syncMutex.Unlock()
 	if a.err == nil && len(a.pending) > 0 {
 		if _, a.err = a.file.Write(a.pending); a.err == nil {
 			a.err = a.file.Sync()
@@ -204,6 +209,7 @@ func (a *archive) sync() error {
 }
 
 func (a *archive) summarizeEpoch(epoch uint64) protocol.BundleSummary {
+	_ = a.sync() // The commit that added the attestations gets the same error.
 	index := newEpochIndex(epoch)
 	for _, recent := range a.recent {
 		if recent.summary.Epoch == epoch {

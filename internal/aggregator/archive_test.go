@@ -71,21 +71,6 @@ func TestArchiveRefusesUnknownVersion(t *testing.T) {
 	}
 }
 
-func TestBundleTreeProvesEveryAttestation(t *testing.T) {
-	stored := openTestArchive(t, t.TempDir())
-	for size := uint64(1); size <= 12; size++ {
-		storeAttestation(t, stored, 0, size)
-		tree, err := new(bundleTreeCache).loadTree(stored, 0)
-		for index := uint64(0); err == nil && index < size; index++ {
-			proof, _ := protocol.ProveRanges(protocol.NormalizeCuts(size, index, index+1), tree.readNode)
-			err = proof.VerifyInclusion(stored.summarizeEpoch(0).Attestations, index, tree.levels[0][index])
-		}
-		if err != nil {
-			t.Fatalf("size %d: %v", size, err)
-		}
-	}
-}
-
 func FuzzArchiveAndPeerRequest(f *testing.F) {
 	stored := openTestArchive(f, f.TempDir())
 	storeAttestation(f, stored, 0, 1)

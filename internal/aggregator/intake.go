@@ -25,17 +25,13 @@ const (
 	batchInterval = 20 * time.Millisecond
 	fullBatchSize = 127
 	maxBatchSize  = 1023
-	// Between bursts, a busy transport reads its sockets only shortly before each batch. A
-	// burst lasts until burstTimeout after the last full batch.
-	pollingDeferral = batchInterval - 3*time.Millisecond
-	burstTimeout    = time.Second
 	// backlogBatchWeight is the number of cores that count for one batch while the replay has a backlog. The
 	// replay gets the others, because no verdict comes without it.
 	backlogBatchWeight = 4
-	// maxCommitSize bounds the time for which a commit holds the core.
-	maxCommitSize = 4096
 	// unknownViewTimeout is how long a view beyond the log waits for the replay.
-	unknownViewTimeout = 250 * time.Millisecond
+	unknownViewTimeout = protocol.MaxConfirmationHold - 2*batchInterval
+	// maxAwaitedEntries is the distance from the log within which a view waits even if its queue is half full.
+	maxAwaitedEntries = 256
 )
 
 // responder is the part of a transport.Call that intake needs.
@@ -44,8 +40,19 @@ type responder interface {
 	Fail(error)
 }
 
-// submission is one attestation on its way through the intake.
+type submissionKind uint8
+
+const (
+	// kindDirect is decoded by the verification, and kindRelayed before it.
+	kindDirect submissionKind = iota
+	kindRelayed
+	// kindViewQuery has only the Views of an attestation.
+	kindViewQuery
+)
+
+// submission is one attestation or view query on its way through the intake.
 type submission struct {
+	kind        submissionKind
 	call        responder
 	encoded     []byte
 	attestation protocol.Attestation
@@ -63,33 +70,47 @@ func (s *submission) isMatched() bool {
 }
 
 // intake is a pipeline: verification on all cores, a wait for the replay if a
-// view needs it, one commit at a time, and signing. queuedCount bounds all stages
+// view needs it, one commit at a time, and signing. The two counts bound all stages
 // together, so no send between them blocks.
 type intake struct {
 	*aggregator
-	queuedCount      atomic.Int64
-	received         chan *submission
-	batchFilled      chan struct{} // signaled when received may hold fullBatchSize submissions
-	waiting, checked chan []*submission
+	viewAnswers                   *lru.Cache[viewAnswerKey, []byte]
+	queuedCount, queuedQueryCount atomic.Int64
+	received                      chan *submission
+	batchFilled                   chan struct{} // signaled when received may hold fullBatchSize submissions
+	waiting, checked              chan []*submission
 	// attestedViews maps the hash of a recent attestation to its unmatched views. A miss costs only a second conviction for one cheat.
 	attestedViews *lru.Cache[protocol.Hash, []protocol.Checkpoint]
 }
 
 func newIntake(a *aggregator) *intake {
 	attestedViews, _ := lru.New[protocol.Hash, []protocol.Checkpoint](maxAttestedViews) // It fails only for a size below 1.
+	viewAnswers, _ := lru.New[viewAnswerKey, []byte](maxCachedViewAnswers)
+	const capacity = maxQueuedAttestations + maxQueuedViewQueries
 	return &intake{
-		aggregator: a, received: make(chan *submission, maxQueuedAttestations), batchFilled: make(chan struct{}, 1),
+		viewAnswers: viewAnswers,
+		aggregator:  a, received: make(chan *submission, capacity), batchFilled: make(chan struct{}, 1),
 		attestedViews: attestedViews,
-		waiting:       make(chan []*submission, maxQueuedAttestations), checked: make(chan []*submission, maxQueuedAttestations),
+		waiting:       make(chan []*submission, capacity), checked: make(chan []*submission, capacity),
 	}
 }
 
 func (i *intake) handleAttest(call *transport.Call) { i.enqueueAttestation(call, call.Request) }
 
 func (i *intake) enqueueAttestation(call responder, encoded []byte) {
-	submitted := &submission{call: call, encoded: encoded}
-	if i.queuedCount.Add(1) > maxQueuedAttestations {
-		i.refuseSubmission(submitted, protocol.Errorf(protocol.CodeOverloaded, "%d attestations are queued; retry later", maxQueuedAttestations))
+	i.enqueueSubmission(&submission{call: call, encoded: encoded})
+}
+
+func (i *intake) selectQueue(submitted *submission) (count *atomic.Int64, limit int64) {
+	if submitted.kind == kindViewQuery {
+		return &i.queuedQueryCount, maxQueuedViewQueries
+	}
+	return &i.queuedCount, maxQueuedAttestations
+}
+
+func (i *intake) enqueueSubmission(submitted *submission) {
+	if count, limit := i.selectQueue(submitted); count.Add(1) > limit {
+		i.refuseSubmission(submitted, protocol.Errorf(protocol.CodeOverloaded, "%d requests of this route are queued; retry later", limit))
 		return
 	}
 	if i.received <- submitted; len(i.received) >= fullBatchSize-1 { // collectBatch holds the first
@@ -98,8 +119,10 @@ func (i *intake) enqueueAttestation(call responder, encoded []byte) {
 }
 
 func (i *intake) refuseSubmission(submitted *submission, err error) {
-	i.queuedCount.Add(-1)
-	i.metrics.refusedAttestations.Inc()
+	count, _ := i.selectQueue(submitted)
+	if count.Add(-1); submitted.kind != kindViewQuery {
+		i.metrics.refusedAttestations.Inc()
+	}
 	submitted.call.Fail(err)
 }
 
@@ -127,19 +150,12 @@ func (i *intake) runVerification() error {
 	}
 	defer workers.Wait()
 	defer close(batches)
-	var fullBatchTime time.Time
 	for interval := time.NewTimer(0); ; interval.Reset(batchInterval) {
 		select {
 		case <-i.ctx.Done():
 			return nil
 		case first := <-i.received:
-			batch := i.collectBatch(first, interval.C)
-			if now := time.Now(); len(batch) >= fullBatchSize {
-				fullBatchTime = now
-			} else if now.Sub(fullBatchTime) > burstTimeout {
-				i.node.PublicServer.DeferPolling(now.Add(pollingDeferral))
-			}
-			batches <- batch
+			batches <- i.collectBatch(first, interval.C)
 		}
 	}
 }
@@ -174,8 +190,13 @@ func (i *intake) filterBatch(batch []*submission, check func(*submission) error)
 func (i *intake) verifyBatch(batch []*submission, signatures *protocol.SignatureBatch) []*submission {
 	batch = i.filterBatch(batch, func(submitted *submission) error {
 		attestation := &submitted.attestation
-		if err := wire.Decode(submitted.encoded, attestation); err != nil {
-			return protocol.Errorf(protocol.CodeInvalid, "%v", err)
+		if submitted.kind == kindViewQuery {
+			return nil
+		}
+		if submitted.kind == kindDirect {
+			if err := wire.Decode(submitted.encoded, attestation); err != nil {
+				return protocol.Errorf(protocol.CodeInvalid, "%v", err)
+			}
 		}
 		if attestation.Log != i.identity.ID {
 			return protocol.Errorf(protocol.CodeInvalid, "attestation is for log %s; this aggregator audits log %s", attestation.Log, i.identity.ID)
@@ -185,14 +206,17 @@ func (i *intake) verifyBatch(batch []*submission, signatures *protocol.Signature
 	})
 	results := signatures.Verify()
 	return i.filterBatch(batch, func(submitted *submission) error {
+		for _, view := range submitted.attestation.Views {
+			submitted.awaitedSize = max(submitted.awaitedSize, view.Size)
+		}
+		if submitted.kind == kindViewQuery {
+			return nil
+		}
 		isValid := results[0]
 		if results = results[1:]; !isValid {
 			return protocol.Errorf(protocol.CodeInvalid, "attestation has an invalid signature for client %s", submitted.attestation.Client)
 		}
 		submitted.hash = protocol.HashLeaf(submitted.encoded)
-		for _, view := range submitted.attestation.Views {
-			submitted.awaitedSize = max(submitted.awaitedSize, view.Size)
-		}
 		return nil
 	})
 }
@@ -207,10 +231,13 @@ func (i *intake) routeBatch(batch []*submission) {
 	var waiting []*submission
 	size, deadline := i.log.Size(), time.Now().Add(unknownViewTimeout)
 	batch = slices.DeleteFunc(batch, func(submitted *submission) bool {
-		if submitted.awaitedSize > size {
+		// Forged views cost nothing, so those far beyond the log may take only half of a queue.
+		count, limit := i.selectQueue(submitted)
+		mustWait := submitted.awaitedSize > size && (count.Load() <= limit/2 || submitted.awaitedSize <= size+maxAwaitedEntries)
+		if mustWait {
 			submitted.deadline, waiting = deadline, append(waiting, submitted)
 		}
-		return submitted.awaitedSize > size
+		return mustWait
 	})
 	if len(waiting) > 0 {
 		i.waiting <- waiting
@@ -280,70 +307,4 @@ func (i *intake) releaseWaiting(waiting []*submission) []*submission {
 		i.goroutines.Go(func() { i.compareBatch(batch) })
 	}
 	return waiting
-}
-
-// runCommits stores everything that was checked during the previous commit with one fsync.
-func (i *intake) runCommits() error {
-	for {
-		var batch []*submission
-		select {
-		case <-i.ctx.Done():
-			return nil
-		case batch = <-i.checked:
-		}
-		for len(batch) < maxCommitSize && len(i.checked) > 0 {
-			batch = append(batch, <-i.checked...)
-		}
-		start := time.Now()
-		isDurable := i.step(func(core *audit.Core) {
-			batch = i.filterBatch(batch, func(submitted *submission) error { return i.acceptSubmission(core, submitted) })
-		})
-		if !isDurable {
-			return nil
-		}
-		i.metrics.commitDuration.Observe(time.Since(start).Seconds())
-		i.goroutines.Go(func() { i.acknowledgeBatch(batch) })
-	}
-}
-
-func (i *intake) acceptSubmission(core *audit.Core, submitted *submission) error {
-	epoch, err := core.CheckClient(submitted.attestation.Client)
-	if err == nil && !submitted.isMatched() {
-		submitted.statuses, err = core.AcceptViews(submitted.attestation.Views)
-	}
-	if err != nil {
-		return err
-	}
-	var isNew bool
-	submitted.configurationSequence = core.GetConfigurationSequence()
-	if submitted.epoch, isNew, err = i.archive.addAttestation(epoch, submitted); isNew {
-		i.metrics.attestations.Inc()
-	}
-	return err
-}
-
-// acknowledgeBatch signs once for each epoch in batch. Only duplicates have an earlier one.
-func (i *intake) acknowledgeBatch(batch []*submission) {
-	byEpoch := map[uint64][]*submission{}
-	for _, submitted := range batch {
-		byEpoch[submitted.epoch] = append(byEpoch[submitted.epoch], submitted)
-	}
-	var buffer []byte
-	for epoch, members := range byEpoch {
-		leaves := make([]protocol.Hash, len(members))
-		for index, submitted := range members {
-			leaves[index] = protocol.HashAcknowledgmentLeaf(submitted.hash, submitted.statuses)
-		}
-		tree := protocol.NewBatchTree(leaves)
-		acknowledgment := protocol.Acknowledgment{Epoch: epoch, Signature: i.node.Key.Sign(i.identity.AcknowledgmentStatement(epoch, tree.Root()))}
-		for index, submitted := range members {
-			acknowledgment.Statuses, acknowledgment.Path = submitted.statuses, protocol.BatchPath{Siblings: acknowledgment.Path.Siblings[:0]}
-			acknowledgment.RequestsReceipts = i.requestReceipts(submitted)
-			acknowledgment.ConfigurationSequence = submitted.configurationSequence
-			tree.ExtendPath(&acknowledgment.Path, index)
-			buffer = wire.Append(buffer[:0], &acknowledgment)
-			submitted.call.Respond(buffer)
-		}
-	}
-	i.queuedCount.Add(-int64(len(batch)))
 }

@@ -39,9 +39,7 @@ type replayedLog struct {
 	hasBacklog atomic.Bool
 	// tickTime is the time of the latest tick, and pauseEnd the end of the lag that a pause has caused. Either may be nil.
 	tickTime, pauseEnd atomic.Pointer[time.Time]
-	// recentKey is a key that the log has written, for probes.
-	recentKey atomic.Pointer[string]
-	size      wait.Value[uint64]
+	size               wait.Value[uint64]
 }
 
 // openLog sets a.log, also if it fails after opening the store. path is the directory of the log's generation.

@@ -26,7 +26,7 @@ const (
 	// peerBytesPerSecond bounds the core's time that a faulty peer can take. Each request costs peerRequestCostBytes more.
 	peerBytesPerSecond   = 2 << 20
 	peerRequestCostBytes = 2 << 10
-	// summaryInterval is the period of polling a peer, and recoveryInterval that during recovery.
+	// summaryInterval is the period of polling a peer, and recoveryInterval that during recovery or a handover.
 	summaryInterval  = time.Second
 	recoveryInterval = 100 * time.Millisecond
 )
@@ -150,7 +150,7 @@ func (a *aggregator) pollPeer(ctx context.Context, peer protocol.Endpoint) {
 		if cancel(); err == nil {
 			a.step(func(core *audit.Core) { core.ReceiveSummary(peer.PublicKey, &summary) })
 		}
-		if a.status.Load().IsRecovered {
+		if a.status.Load().IsRecovered && a.cosigning.Load().suspension != audit.SuspensionHandover {
 			a.sleep(min(summaryInterval, 2*a.node.Genesis.Ledger.BlockInterval()))
 		} else {
 			a.sleep(recoveryInterval)

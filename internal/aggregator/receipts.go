@@ -40,6 +40,8 @@ func (a *aggregator) addReceipts(receipts *audit.Receipts) error {
 	if err := receipts.Verify(a.identity); err != nil {
 		return protocol.Errorf(protocol.CodeInvalid, "%v", err)
 	}
+	a.receiptMutex.Lock()
+	defer a.receiptMutex.Unlock()
 	if !a.step(func(core *audit.Core) { err = core.AddReceipts(receipts) }) {
 		return errStopped
 	}

@@ -87,9 +87,6 @@ func (a logAuditor) BeforeReplace() error {
 
 func (a logAuditor) OnGrowth() {
 	a.log.size.Update(func(size *uint64) { *size = a.log.Size() })
-	if entry, err := a.log.ReadEntry(a.log.Size() - 2); err == nil && entry.Write != nil {
-		a.log.recentKey.Store(&entry.Write.Key)
-	}
 }
 
 func (a logAuditor) OnInvalidEntry(invalid *protocol.InvalidEntry) {

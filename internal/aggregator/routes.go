@@ -18,6 +18,8 @@ const StatusPath = "/v1/status"
 
 const (
 	maxQueryBytes = 8 << 10
+	// maxSigningCalls bounds the concurrent requests of routes that cost one signature.
+	maxSigningCalls = 1024
 	// Bounds on the concurrent requests of routes whose responses are large.
 	maxPageCalls  = 32
 	maxProofCalls = 4096
@@ -30,15 +32,26 @@ var (
 	emptyMessage = new(wire.Empty)
 )
 
+// encodedMessage is a message that is already encoded. It cannot be decoded.
+type encodedMessage []byte
+
+// Code implements wire.Message.
+func (m *encodedMessage) Code(c *wire.Codec) { c.Fixed(*m) }
+
 func (a *aggregator) registerRoutes() {
 	server := a.node.PublicServer
 	server.Handle(protocol.RouteAttest, maxAttestationBytes, a.intake.handleAttest)
+	server.Handle(protocol.RouteAttestBatch, maxAttestationBatchBytes, a.intake.handleAttestBatch)
+	server.Handle(protocol.RouteCosign, protocol.MaxMessageBytes, a.handleCosign)
+	server.Handle(protocol.RouteView, maxUploadBytes, a.intake.newViewHandler())
+	server.Handle(protocol.RouteRetire, maxQueryBytes, handleWire(maxSigningCalls, a.handleRetire))
+	server.Handle(protocol.RouteBoundary, maxQueryBytes, handleWire(maxSigningCalls, a.handleBoundary))
 	server.Handle(protocol.RouteEpoch, 0, a.handleEpoch)
 	server.Handle(protocol.RouteReceipts, maxUploadBytes, handleWire(maxUploadCalls, a.intake.handleReceipts))
 	server.Handle(protocol.RouteProgress, maxQueryBytes, handleWire(maxProgressWaiters, a.handleProgress))
-	server.Handle(protocol.RouteBundleProof, maxQueryBytes, handleWire(maxPageCalls, a.handleBundleProof))
+	server.Handle(protocol.RouteBundleProof, maxQueryBytes, handleWire(maxBundleProofCalls, a.handleBundleProof))
 	a.registerLogRoutes()
-	server.Handle(protocol.RouteLargestView, 0, handleWire(maxPageCalls, a.handleLargestView))
+	server.Handle(protocol.RouteLargestView, 0, a.handleLargestView)
 	server.Handle(RouteGossip, maxGossipBytes, handleWire(maxBackgroundCalls, a.handleGossip))
 	server.Handle(RouteSummary, maxQueryBytes, handleWire(maxBackgroundCalls, a.handleSummary))
 	server.Mount(StatusPath, http.HandlerFunc(a.handleStatus))
@@ -69,45 +82,48 @@ func (a *aggregator) callNode(ctx context.Context, endpoint protocol.Endpoint, r
 }
 
 // handleLargestView lets a restarted server check that it is not behind what it has signed.
-func (a *aggregator) handleLargestView(context.Context, *wire.Empty) (wire.Message, error) {
-	var summary *audit.Summary
-	if !a.step(func(core *audit.Core) { summary = core.Summarize(false) }) {
-		return nil, errStopped
-	}
-	response := new(protocol.LargestViewResponse)
-	for index, view := range summary.Views {
-		if response.View == nil || view.Size > response.View.Size {
-			response.View = &summary.Views[index]
+func (a *aggregator) handleLargestView(call *transport.Call) {
+	var response protocol.LargestViewResponse
+	for _, view := range []protocol.Checkpoint{a.status.Load().LargestView, a.log.Store.GetStatus().Checkpoint} {
+		if view.Size > 0 && (response.View == nil || view.Size > response.View.Size) {
+			response.View = &view
 		}
 	}
-	return response, nil
+	call.Respond(wire.Encode(&response))
 }
 
-// handleEpoch assumes that no slot is missed, and that the next block is due no earlier than now.
 func (a *aggregator) handleEpoch(call *transport.Call) {
-	view, genesis := a.ledgerView.Load(), a.node.Genesis
-	if view == nil {
+	if view := a.ledgerView.Load(); view == nil {
 		call.Fail(errNoLedger)
-		return
+	} else {
+		call.Respond(wire.Encode(new(a.estimateBoundary(view))))
 	}
+}
+
+// estimateBoundary assumes that no slot is missed, and that the next block is due no earlier than now.
+func (a *aggregator) estimateBoundary(view *ledgerView) protocol.EpochResponse {
+	genesis := a.node.Genesis
 	epoch := genesis.Ledger.EpochAt(view.tipHeader.Height)
 	laterBlockCount := genesis.Ledger.BoundaryHeight(epoch) - view.tipHeader.Height - 1
 	untilNextBlock := min(max(0, time.Until(genesis.GetSlotStart(view.tipHeader.Slot+1))), genesis.Ledger.BlockInterval())
-	call.Respond(wire.Encode(&protocol.EpochResponse{
+	return protocol.EpochResponse{
 		Epoch: epoch, MillisToBoundary: uint64(untilNextBlock.Milliseconds()) + laterBlockCount*genesis.Ledger.BlockIntervalMillis,
 		ConfigurationSequence: view.final.Progress.ConfigurationSequence,
-	}))
+	}
 }
 
 // Status is an aggregator's unproven report about itself and the audit.
 type Status struct {
 	audit.Status
-	PublicKey   protocol.PublicKey `json:"public_key"`
-	Log         protocol.Hash      `json:"log"`
-	Replayed    protocol.TreeHead  `json:"replayed"`
-	ReplayLag   uint64             `json:"replay_lag_entries"`
-	TipHeight   uint64             `json:"tip_height"`
-	FinalHeight uint64             `json:"final_height"`
+	PublicKey protocol.PublicKey `json:"public_key"`
+	Log       protocol.Hash      `json:"log"`
+	Replayed  protocol.TreeHead  `json:"replayed"`
+	ReplayLag uint64             `json:"replay_lag_entries"`
+	// CosignedSize is 0 during a Suspension.
+	CosignedSize uint64           `json:"cosigned_size"`
+	Suspension   audit.Suspension `json:"suspension,omitempty"`
+	TipHeight    uint64           `json:"tip_height"`
+	FinalHeight  uint64           `json:"final_height"`
 	// Progress and ConvictionCount are final.
 	Progress        protocol.Progress `json:"progress"`
 	ConvictionCount uint64            `json:"convictions"`
@@ -119,6 +135,8 @@ type Status struct {
 func (a *aggregator) getStatus() Status {
 	log := a.log.Store.GetStatus()
 	status := Status{Status: *a.status.Load(), PublicKey: a.node.Key.Public(), Log: a.identity.ID, Replayed: log.Head, LastVerdict: a.lastVerdict.Load()}
+	cosigning := a.cosigning.Load()
+	status.CosignedSize, status.Suspension = cosigning.getCosignedSize(), cosigning.suspension
 	knownSize := max(log.Head.Size, log.Checkpoint.Size)
 	if view := a.ledgerView.Load(); view != nil {
 		status.TipHeight, status.FinalHeight, status.Delay = view.tipHeader.Height, view.finalHeader.Height, new(view.tip.GetDelay(view.tip.NextEpoch))

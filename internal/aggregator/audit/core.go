@@ -1,6 +1,6 @@
 // Package audit is the aggregator's deterministic core. It assigns
 // acknowledgment epochs, tracks the views that are not in the replayed log,
-// builds evidence, and derives the transactions that the ledger's tip lacks.
+// builds evidence, cosigns, and derives the transactions that the ledger's tip lacks.
 //
 // It has no clock, disk, network or goroutine. Its owner calls event methods,
 // then [Core.TakeEffects], and makes Effects.Writes durable before it sends
@@ -88,11 +88,12 @@ type Core struct {
 	reconciler *poster.Reconciler
 
 	// Durable state.
-	header   header
-	views    []*view    // ascending by size, then by root
-	segments []*segment // ascending by epoch
-	bundles  []*protocol.Bundle
-	evidence []*pendingEvidence
+	suspension suspensionState
+	header     header
+	views      []*view    // ascending by size, then by root
+	segments   []*segment // ascending by epoch
+	bundles    []*protocol.Bundle
+	evidence   []*pendingEvidence
 
 	nowMillis              uint64
 	log                    LogStatus
@@ -109,6 +110,7 @@ type Core struct {
 	// adoptedEvidenceCount counts the evidence from adopted views in the acknowledgment epoch.
 	adoptedEvidenceCount int
 	nextProbeRoundMillis uint64
+	cosigner             cosigner
 	relay                relay
 	deadline             deadline
 
@@ -192,6 +194,8 @@ type Status struct {
 	Overdue protocol.Reason `json:"overdue,omitempty"`
 	// IsLogBehind says that the next view beyond the log has been unknown for 250 ms.
 	IsLogBehind bool `json:"log_behind"`
+	// LargestView is the largest open view without evidence, or zero.
+	LargestView protocol.Checkpoint `json:"-"`
 	// HasReceiptBudget says that AddReceipts accepts receipts that contradict nothing yet.
 	HasReceiptBudget bool `json:"-"`
 }
@@ -204,6 +208,9 @@ func (c *Core) GetStatus() Status {
 	}
 	if next := c.searchViews(c.log.Size + 1); next < len(c.views) {
 		status.IsLogBehind = c.nowMillis >= c.views[next].addedMillis+probeDelayMillis/2
+	}
+	if largest := c.includeOverflow(c.findLargestView(func(held *view) bool { return !held.hasEvidence }), c.header.epoch); largest != nil {
+		status.LargestView = *largest
 	}
 	if c.deadline.report != nil {
 		status.Overdue = c.deadline.report.Reason

@@ -70,6 +70,10 @@ func (c *Core) addViewEvidence(added ViewEvidence, isOwn bool) bool {
 		return false
 	}
 	if !isKnown {
+		if c.suspension.evidence == nil {
+			c.suspension.evidence = &added.Evidence
+			c.putSuspension()
+		}
 		if served, _ := added.Evidence.Observations(); !c.hasEvidenceCapacity(served != nil) {
 			return true
 		}

@@ -18,6 +18,9 @@ func TestFormatsMatchTheirFixture(t *testing.T) {
 	formattest.CompareWithFixture(t, map[string]any{
 		"header": formattest.NewSample[header](), "view": formattest.NewSample[view](), "accusation": evidence, "bundle": formattest.NewSample[protocol.Bundle](), "header key": []byte{kindHeader},
 		"view key": []byte(makeViewKey(formattest.NewSample[view]())), "accusation key": []byte(makeEvidenceKey(evidence)),
+		"segment": formattest.NewSample[segment](), "segment key": []byte(makeSegmentKey(formattest.NewSample[segment]())), "overflow key": []byte(makeOverflowKey(1, 2)),
+		"receipt": formattest.NewSample[storedReceipt](), "receipt key": []byte(makeReceiptKey(formattest.NewSample[protocol.Observation]())),
+		"suspension": formattest.NewSample[suspensionState](), "suspension key": []byte{kindSuspension},
 		"bundle key": []byte(makeBundleKey(formattest.NewSample[protocol.Bundle]())),
 	})
 }

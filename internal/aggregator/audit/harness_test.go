@@ -67,6 +67,7 @@ func newCluster(t *testing.T, limit int) *cluster {
 	for range 4 {
 		c.addMember()
 	}
+	c.mempool = append(c.mempool, protocoltest.SignUpgrade(genesis, contract.LatestRulesVersion))
 	c.runBlocks(2)
 	return c
 }
@@ -168,8 +169,7 @@ func (c *cluster) appendBlock() (included [][]byte) {
 	execution := c.contract.BeginBlock(c.blocks[c.getHeight()].state, c.getHeight()+1)
 	for _, transaction := range c.mempool {
 		var decoded protocol.Transaction
-		c.requireNoError(wire.Decode(transaction, &decoded))
-		if !c.isLedgerRefusing && (c.isCensored == nil || !c.isCensored(&decoded)) && execution.Apply(transaction) == nil {
+		if !c.isLedgerRefusing && (c.isCensored == nil || wire.Decode(transaction, &decoded) != nil || !c.isCensored(&decoded)) && execution.Apply(transaction) == nil {
 			included = append(included, transaction)
 		}
 	}

@@ -28,6 +28,9 @@ func (c *Core) UpdateLedger(update LedgerUpdate) {
 		c.header.finalSequence = sequence
 		c.putHeader()
 	}
+	if c.tip.Retired || c.final.Retired {
+		c.markRetired()
+	}
 	c.refreshLog()
 	for _, data := range update.Transactions {
 		c.adoptTransaction(data, openEpoch)
@@ -51,7 +54,13 @@ func (c *Core) UpdateLedger(update LedgerUpdate) {
 // adoptTransaction needs no sender signature: only the server's signatures count.
 func (c *Core) adoptTransaction(data []byte, epoch uint64) {
 	var transaction protocol.Transaction
-	if wire.Decode(data, &transaction) != nil || transaction.Log != c.config.Identity.ID {
+	if wire.Decode(data, &transaction) != nil {
+		return
+	}
+	if (transaction.Retire != nil || transaction.Configure != nil) && CheckRetirement(data, c.ledgerID, c.config.Identity) == nil {
+		c.markRetired()
+	}
+	if transaction.Log != c.config.Identity.ID {
 		return
 	}
 	var checkpoints []*protocol.Checkpoint

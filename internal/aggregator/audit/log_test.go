@@ -38,7 +38,7 @@ func (l *memoryLog) HeadAt(size uint64) (protocol.TreeHead, error) {
 		return protocol.TreeHead{}, protocol.Errorf(protocol.CodeNotFound, "size %d is beyond the log", size)
 	case size < l.baseSize:
 		return protocol.TreeHead{}, protocol.Errorf(protocol.CodePruned, "size %d is pruned", size)
-	case size == l.status.Size:
+	case size == l.status.Checkpoint.Size:
 		return l.status.Checkpoint.TreeHead, nil
 	}
 	frontier := protocol.Frontier{Size: size, Hashes: l.entries.Prove(size).Hashes}

@@ -151,6 +151,7 @@ func (c *Core) updateDeadline(omitted omission, isPostingProofs bool) *protocol.
 	}
 	if deadline.report = previous; previous == nil || previous.Epoch != epoch || previous.Height != c.tipHeight {
 		deadline.report = &protocol.OverdueReport{Epoch: epoch, Height: c.tipHeight, Reason: omitted.reason, Unaccounted: omitted.unaccounted}
+		c.recordOverdue(epoch, omitted)
 	}
 	return deadline.report
 }
@@ -174,11 +175,16 @@ func (c *Core) isLocalDelay(omitted omission) bool {
 // canSettle reports whether this node holds everything that epoch needs from
 // the server, so that any further delay is the ledger's.
 func (c *Core) canSettle(epoch uint64) bool {
+	return c.holdsCommitment(epoch, c.getRequiredSize(epoch)) && c.findLargestUnknown(epoch) == nil
+}
+
+// holdsCommitment reports whether this node has the entries and values up to neededSize, and a commitment for epoch that covers them.
+func (c *Core) holdsCommitment(epoch, neededSize uint64) bool {
 	size, hasCommitment := c.findCommitmentWithin(c.log.Size).Size, c.tip.HasCommitmentFor(epoch)
 	if replayed := c.relay.replayed; replayed != nil && c.tip.NeedsCommitment(replayed) {
 		size, hasCommitment = replayed.Checkpoint.Size, hasCommitment || replayed.Epoch >= epoch
 	}
-	return hasCommitment && min(size, c.log.ValuesSize) >= c.getRequiredSize(epoch) && c.findLargestUnknown(epoch) == nil
+	return hasCommitment && min(size, c.log.ValuesSize) >= neededSize
 }
 
 // GetGraceBlocks returns how long an omission may last before the first overdue report.

@@ -18,6 +18,8 @@ type segment struct {
 	nextSize uint64
 	// isCompared says that the view of nextSize is below the log's hashes.
 	isCompared bool
+	// suspensionMillis is that of its first view.
+	suspensionMillis uint64
 }
 
 // Code implements wire.Message.
@@ -33,7 +35,7 @@ func (c *Core) selectSegment(epoch uint64) *segment {
 		return c.segments[index-1]
 	}
 	if !found {
-		c.segments = slices.Insert(c.segments, index, &segment{epoch: epoch})
+		c.segments = slices.Insert(c.segments, index, &segment{epoch: epoch, suspensionMillis: c.nowMillis + suspensionDelayMillis})
 	}
 	return c.segments[index]
 }
@@ -94,7 +96,13 @@ func (c *Core) drainSegment(held *segment) (isEmpty bool) {
 			return false
 		}
 		if status := c.compareView(checkpoint.TreeHead); status != protocol.ViewMatched {
-			if c.reopenView(checkpoint.TreeHead, held.epoch) == nil && c.insertView(checkpoint, held.epoch, status) == nil && !c.isConvicted() {
+			opened := c.reopenView(checkpoint.TreeHead, held.epoch)
+			if opened == nil {
+				opened = c.insertView(checkpoint, held.epoch, status)
+			}
+			if opened != nil {
+				opened.suspensionMillis = min(opened.suspensionMillis, held.suspensionMillis)
+			} else if !c.isConvicted() {
 				held.nextSize, held.isCompared = checkpoint.Size, checkpoint.Size <= c.log.Size
 				return false
 			}

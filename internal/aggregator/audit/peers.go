@@ -3,6 +3,7 @@ package audit
 import (
 	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -131,7 +132,7 @@ func (c *Core) NeedsCompleteSummary(peer protocol.PublicKey) bool {
 		return true
 	}
 	return slices.ContainsFunc(c.tip.Configurations, func(configuration protocol.LogConfiguration) bool {
-		return !answer.hasReached(&configuration) && configuration.FirstEpoch <= c.parameters.OpenEpochAt(c.tipHeight) && !c.hasHandover(configuration.FirstEpoch)
+		return !answer.hasReached(&configuration) && configuration.FirstEpoch <= c.parameters.OpenEpochAt(c.tipHeight) && !c.hasHandover(listConfigurations(c.tip), configuration.FirstEpoch)
 	})
 }
 
@@ -144,7 +145,7 @@ func (c *Core) ReceiveSummary(peer protocol.PublicKey, summary *Summary) {
 	c.ReceiveGossip(&Gossip{Evidence: summary.Evidence})
 	for _, checkpoint := range summary.Views {
 		// This node may have acknowledged the view in any epoch, so it applies to all.
-		if !c.adoptView(checkpoint, 0) {
+		if !c.requireView(checkpoint) {
 			return
 		}
 	}
@@ -153,11 +154,11 @@ func (c *Core) ReceiveSummary(peer protocol.PublicKey, summary *Summary) {
 }
 
 // listConfigurations returns the retired configuration whose views may be unaudited, the one in force, and the scheduled ones.
-func (c *Core) listConfigurations() []protocol.LogConfiguration {
-	if c.tip.Predecessor == nil {
-		return c.tip.Configurations
+func listConfigurations(state *contract.LogState) []protocol.LogConfiguration {
+	if state.Predecessor == nil {
+		return state.Configurations
 	}
-	return append([]protocol.LogConfiguration{*c.tip.Predecessor}, c.tip.Configurations...)
+	return append([]protocol.LogConfiguration{*state.Predecessor}, state.Configurations...)
 }
 
 // ListPeers returns the other aggregators of every current configuration.
@@ -166,7 +167,7 @@ func (c *Core) ListPeers() (peers []protocol.Endpoint) {
 		return nil
 	}
 	// The latest configuration has the current address of a node that has moved.
-	for _, configuration := range slices.Backward(c.listConfigurations()) {
+	for _, configuration := range slices.Backward(listConfigurations(c.tip)) {
 		for _, member := range slices.Concat(configuration.AggregatorGroups...) {
 			if member.PublicKey != c.self && !slices.ContainsFunc(peers, func(peer protocol.Endpoint) bool { return peer.PublicKey == member.PublicKey }) {
 				peers = append(peers, member)
@@ -199,7 +200,7 @@ func (c *Core) hasQuorum(group protocol.AggregatorGroup, matches func(peerAnswer
 // findOwnGroup returns the group from which this node recovers, or nil.
 func (c *Core) findOwnGroup() protocol.AggregatorGroup {
 	// A replaced aggregator recovers too, because the handover counts only answers from after its last epoch.
-	for _, configuration := range slices.Concat(c.final.Configurations, c.listConfigurations()) {
+	for _, configuration := range slices.Concat(c.final.Configurations, listConfigurations(c.tip)) {
 		if groupIndex, _, found := configuration.FindAggregator(c.self); found {
 			return configuration.AggregatorGroups[groupIndex]
 		}
@@ -226,13 +227,12 @@ func (c *Core) findRecoveredEpoch() (epoch uint64, hasQuorum bool) {
 func (c *Core) hasPeerViews(epoch uint64) bool {
 	// After a replacement, the handover stands for the recovery, and the old group may be gone.
 	isReplaced := !slices.EqualFunc(c.recoveryGroup, c.findOwnGroup(), func(left, right protocol.Endpoint) bool { return left.PublicKey == right.PublicKey })
-	return c.isRecovered && c.hasHandover(epoch) && (isReplaced || c.hasQuorum(c.recoveryGroup, func(answer peerAnswer) bool { return answer.covers(epoch) }))
+	return c.isRecovered && c.hasHandover(listConfigurations(c.tip), epoch) && (isReplaced || c.hasQuorum(c.recoveryGroup, func(answer peerAnswer) bool { return answer.covers(epoch) }))
 }
 
 // hasHandover reports whether this node has the views that the aggregators before those of epoch acknowledged.
 // Only an answer from after their last epoch, and after the replacement is final, contains all of them.
-func (c *Core) hasHandover(epoch uint64) bool {
-	configurations := c.listConfigurations()
+func (c *Core) hasHandover(configurations []protocol.LogConfiguration, epoch uint64) bool {
 	for index := 1; index < len(configurations) && configurations[index].FirstEpoch <= epoch; index++ {
 		for _, group := range configurations[index-1].AggregatorGroups {
 			if !c.hasQuorum(group, func(answer peerAnswer) bool { return answer.hasReached(&configurations[index]) && answer.covers(epoch) }) {

@@ -20,6 +20,7 @@ type Write struct {
 const (
 	kindEvidence     = 'a'
 	kindBundle       = 'b'
+	kindSuspension   = 'c'
 	kindHeader       = 'h'
 	kindSegment      = 's'
 	kindView         = 'v'
@@ -130,6 +131,8 @@ func (c *Core) restoreValue(write Write) error {
 	switch write.Key[0] {
 	case kindHeader:
 		value = &c.header
+	case kindSuspension:
+		value = &c.suspension
 	case kindView:
 		value = appendNew(&c.views)
 	case kindBundle:

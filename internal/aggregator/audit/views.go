@@ -26,6 +26,8 @@ type view struct {
 	isCompared      bool
 	addedMillis     uint64
 	nextProbeMillis uint64
+	// suspensionMillis is when the view suspends cosigning. It is 0 for a stored or recovered one.
+	suspensionMillis uint64
 	// proofRequestCount counts the requests for a view below the log's hashes.
 	proofRequestCount uint64
 }
@@ -126,7 +128,7 @@ func (c *Core) insertView(checkpoint protocol.Checkpoint, epoch uint64, status p
 		return nil
 	}
 	index, _ := c.findView(checkpoint.TreeHead)
-	opened := &view{Checkpoint: checkpoint, epoch: epoch, addedMillis: c.nowMillis, isConflicting: status == protocol.ViewConflicting}
+	opened := &view{Checkpoint: checkpoint, epoch: epoch, addedMillis: c.nowMillis, suspensionMillis: c.nowMillis + suspensionDelayMillis, isConflicting: status == protocol.ViewConflicting}
 	c.views = slices.Insert(c.views, index, opened)
 	c.putValue(makeViewKey(opened), opened)
 	c.addEqualSizeEvidence(opened)
@@ -152,22 +154,32 @@ func (c *Core) RetainLog() {
 			c.views = slices.Insert(c.views, index, &view{Checkpoint: checkpoint, addedMillis: c.nowMillis, isCompared: true})
 			c.putValue(makeViewKey(c.views[index]), c.views[index])
 		}
+		c.requireView(checkpoint)
+		c.suspension.retained = checkpoint.TreeHead
+		c.putSuspension()
 	}
 }
 
 // CheckClient returns the epoch to acknowledge, or an error unless this node serves client now.
 func (c *Core) CheckClient(client protocol.PublicKey) (epoch uint64, err error) {
-	if !c.isRecovered {
-		return 0, protocol.Errorf(protocol.CodeUnavailable, "this aggregator is recovering its views from its peers")
-	}
-	if sequence := c.final.LatestConfiguration().Sequence; sequence < c.header.finalSequence {
-		return 0, protocol.Errorf(protocol.CodeUnavailable, "the validators show configuration %d, but %d is final", sequence, c.header.finalSequence)
+	if err := c.checkRecovery(); err != nil {
+		return 0, err
 	}
 	// The tip may be on a branch that lacks a final configuration. The successors would never learn of a view acknowledged there.
 	if err := cmp.Or(c.checkMembership(c.final, client), c.checkMembership(c.tip, client)); err != nil {
 		return 0, err
 	}
 	return c.header.epoch, nil
+}
+
+func (c *Core) checkRecovery() error {
+	if !c.isRecovered {
+		return protocol.Errorf(protocol.CodeUnavailable, "this aggregator is recovering its views from its peers")
+	}
+	if sequence := c.final.LatestConfiguration().Sequence; sequence < c.header.finalSequence {
+		return protocol.Errorf(protocol.CodeUnavailable, "the validators show configuration %d, but %d is final", sequence, c.header.finalSequence)
+	}
+	return nil
 }
 
 func (c *Core) checkMembership(state *contract.LogState, client protocol.PublicKey) error {
@@ -189,10 +201,10 @@ func (c *Core) GetConfigurationSequence() uint64 {
 	return c.final.ConfigurationAt(c.header.epoch).Sequence
 }
 
-// AcceptViews returns the status of each view of an attestation that passed
-// CheckClient, and opens those that are not matched. After an error the
+// AcceptViews returns the status of each view of an attestation that passed CheckClient,
+// or of a query that passed GetMembership, and opens those that are not matched. After an error the
 // attestation must not be acknowledged. The call may be omitted if CompareView
-// confirms every view, because the durable log then stands for them.
+// matches every view, because the durable log then stands for them.
 func (c *Core) AcceptViews(views []protocol.Checkpoint) ([]protocol.ViewStatus, error) {
 	statuses := make([]protocol.ViewStatus, len(views))
 	for index, checkpoint := range views {

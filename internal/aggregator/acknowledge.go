@@ -1,0 +1,103 @@
+package aggregator
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// maxCommitSize bounds the time for which a commit holds the core.
+const maxCommitSize = 4096
+
+// runCommits stores everything that was checked during the previous commit with one fsync.
+// The core is free during that fsync, so that it does not delay cosigning.
+func (i *intake) runCommits() error {
+	for {
+		var batch []*submission
+		select {
+		case <-i.ctx.Done():
+			return nil
+		case batch = <-i.checked:
+		}
+		for len(batch) < maxCommitSize && len(i.checked) > 0 {
+			batch = append(batch, <-i.checked...)
+		}
+		start := time.Now()
+		var state *cosigningState
+		isDurable := i.step(func(core *audit.Core) {
+			batch = i.filterBatch(batch, func(submitted *submission) error { return i.acceptSubmission(core, submitted) })
+			state = readCosigningState(core)
+		})
+		if !isDurable {
+			return nil
+		}
+		// Views come first: a stored attestation is acknowledged again with its old epoch.
+		if err := i.archive.sync(); err != nil {
+			return fmt.Errorf("storage failed, so nothing more is acknowledged: %w", err)
+		}
+		i.metrics.commitDuration.Observe(time.Since(start).Seconds())
+		i.goroutines.Go(func() { i.acknowledgeBatch(batch, state) })
+	}
+}
+
+func (i *intake) acceptSubmission(core *audit.Core, submitted *submission) (err error) {
+	var epoch uint64
+	if submitted.kind == kindViewQuery {
+		_, err = core.GetMembership()
+	} else {
+		epoch, err = core.CheckClient(submitted.attestation.Client)
+	}
+	if err == nil && !submitted.isMatched() {
+		submitted.statuses, err = core.AcceptViews(submitted.attestation.Views)
+	}
+	if err != nil || submitted.kind == kindViewQuery {
+		return err
+	}
+	var isNew bool
+	submitted.configurationSequence = core.GetConfigurationSequence()
+	if submitted.epoch, isNew, err = i.archive.addAttestation(epoch, submitted); isNew {
+		i.metrics.attestations.Inc()
+	}
+	return err
+}
+
+// acknowledgeBatch signs once for each epoch and kind in batch. Only duplicates have an earlier epoch.
+func (i *intake) acknowledgeBatch(batch []*submission, state *cosigningState) {
+	type group struct {
+		epoch uint64
+		kind  submissionKind
+	}
+	groups := map[group][]*submission{}
+	for _, submitted := range batch {
+		if key := (group{submitted.epoch, submitted.kind}); key.kind == kindViewQuery {
+			i.answerViewQuery(submitted, state)
+		} else {
+			groups[key] = append(groups[key], submitted)
+		}
+	}
+	var buffer []byte
+	for key, members := range groups {
+		leaves := make([]protocol.Hash, len(members))
+		for index, submitted := range members {
+			leaves[index] = protocol.HashAcknowledgmentLeaf(submitted.hash, submitted.statuses)
+		}
+		tree := protocol.NewBatchTree(leaves)
+		statement := i.identity.AcknowledgmentStatement(key.epoch, tree.Root())
+		if key.kind == kindRelayed {
+			statement = i.identity.RelayedAcknowledgmentStatement(i.ledgerID, members[0].configurationSequence, key.epoch, tree.Root())
+		}
+		acknowledgment := protocol.Acknowledgment{Epoch: key.epoch, Signature: i.node.Key.Sign(statement)}
+		for index, submitted := range members {
+			acknowledgment.Statuses, acknowledgment.Path = submitted.statuses, protocol.BatchPath{Siblings: acknowledgment.Path.Siblings[:0]}
+			acknowledgment.RequestsReceipts = i.requestReceipts(submitted)
+			acknowledgment.ConfigurationSequence = submitted.configurationSequence
+			tree.ExtendPath(&acknowledgment.Path, index)
+			buffer = wire.Append(buffer[:0], &acknowledgment)
+			submitted.call.Respond(buffer)
+		}
+		i.queuedCount.Add(-int64(len(members)))
+	}
+}

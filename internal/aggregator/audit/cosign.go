@@ -1,0 +1,77 @@
+package audit
+
+import (
+	"slices"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// Membership is this node's position in group 0 of the configuration in force. It is immutable.
+type Membership struct {
+	*protocol.Cosigners
+	Member int
+}
+
+// cosigner is the volatile state of cosigning. The durable log stands for every cosigned head.
+type cosigner struct {
+	membership *Membership
+	// hasHandover says that a quorum of each earlier configuration has stopped, and its last heads are among the views.
+	hasHandover bool
+	latest      *protocol.Cosignature
+	// checkpoint is the last one cosigned, under any configuration.
+	checkpoint protocol.Checkpoint
+}
+
+// GetMembership returns an error unless this node is a recovered member of group 0. The
+// configuration follows from the durable header, so the node never returns to an earlier one.
+func (c *Core) GetMembership() (*Membership, error) {
+	if err := c.checkRecovery(); err != nil {
+		return nil, err
+	}
+	configuration := c.final.ConfigurationAt(c.header.epoch)
+	if current := c.cosigner.membership; current != nil && current.ConfigurationSequence == configuration.Sequence {
+		return current, nil
+	}
+	group, member, found := configuration.FindAggregator(c.self)
+	if !found || group != 0 {
+		return nil, protocol.Errorf(protocol.CodeUnavailable, "this aggregator is not in group 0 of configuration %d", configuration.Sequence)
+	}
+	membership := &Membership{protocol.NewCosigners(c.ledgerID, c.config.Identity, configuration), member}
+	c.cosigner = cosigner{membership: membership, checkpoint: c.cosigner.checkpoint}
+	return membership, nil
+}
+
+// Cosign returns the cosignature on the latest checkpoint that is replayed in
+// full, or nil if there is none. During a suspension it returns only the cause.
+func (c *Core) Cosign() (*protocol.Cosignature, Suspension) {
+	c.refreshLog()
+	if previous := c.cosigner.checkpoint; previous.Size >= max(1, c.log.FirstHashSize) && c.compareView(previous.TreeHead) != protocol.ViewMatched {
+		c.requireView(previous)
+	}
+	if suspension := c.findSuspension(); suspension != "" {
+		return nil, suspension
+	}
+	if state, checkpoint := &c.cosigner, c.log.Checkpoint; checkpoint.Size == c.log.Size && checkpoint.Size > 0 && (state.latest == nil || state.checkpoint != checkpoint) {
+		state.latest, state.checkpoint = new(state.membership.Cosign(checkpoint.TreeHead, state.membership.Member, c.config.Key)), checkpoint
+	}
+	return c.cosigner.latest, ""
+}
+
+// requireView makes every ok report and every further cosignature depend on checkpoint. It reports whether the server signed it.
+func (c *Core) requireView(checkpoint protocol.Checkpoint) bool {
+	opened, err := c.openView(checkpoint, 0)
+	if opened != nil {
+		opened.suspensionMillis = 0
+	} else if len(c.segments) > 0 && c.segments[0].epoch == 0 {
+		c.segments[0].suspensionMillis = 0
+	}
+	return err == nil
+}
+
+// hasLastHeads reports whether the handover to the configuration of sequence is complete.
+func (c *Core) hasLastHeads(sequence uint64) bool {
+	configurations := listConfigurations(c.final)
+	count := 1 + slices.IndexFunc(configurations, func(configuration protocol.LogConfiguration) bool { return configuration.Sequence == sequence })
+	// The contract lists only the oldest replaced configuration. For one that it omits, a consistent verdict must stand in.
+	return configurations[0].Sequence+uint64(count) == sequence+1 && c.hasHandover(configurations[:count], configurations[count-1].FirstEpoch)
+}

@@ -1,0 +1,103 @@
+package audit
+
+import (
+	"slices"
+
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// suspensionDelayMillis is how long an adopted view may be missing from the log while this node cosigns.
+const suspensionDelayMillis = 2000
+
+// Suspension is why an aggregator cosigns nothing. It is empty while it cosigns.
+type Suspension string
+
+// Causes of a suspension.
+const (
+	SuspensionEvidence    Suspension = "evidence"
+	SuspensionRetired     Suspension = "retired"
+	SuspensionRecovering  Suspension = "recovering"
+	SuspensionNotMember   Suspension = "not_member"
+	SuspensionHandover    Suspension = "handover"
+	SuspensionMissingView Suspension = "missing_view"
+	SuspensionOverdue     Suspension = "overdue"
+)
+
+// suspensionState holds the causes of a suspension that must outlast a restart.
+type suspensionState struct {
+	isRetired bool
+	// evidence is the first that this node verified.
+	evidence *protocol.Evidence
+	// overdueSize, unless it is 0, is the least size of a commitment for overdueEpoch that settles this node's overdue reports.
+	overdueEpoch, overdueSize uint64
+	// retained is the log's checkpoint before the latest snapshot.
+	retained protocol.TreeHead
+}
+
+// Code implements wire.Message.
+func (s *suspensionState) Code(c *wire.Codec) {
+	c.Bool(&s.isRetired)
+	wire.Optional(c, &s.evidence)
+	c.Uint(&s.overdueEpoch)
+	c.Uint(&s.overdueSize)
+	s.retained.Code(c)
+}
+
+func (c *Core) putSuspension() { c.putValue(string(kindSuspension), &c.suspension) }
+
+func (c *Core) findSuspension() Suspension {
+	membership, err := c.GetMembership()
+	if err == nil && !c.cosigner.hasHandover {
+		c.cosigner.hasHandover = c.hasLastHeads(membership.ConfigurationSequence)
+	}
+	switch {
+	case c.isConvicted() || (c.tip != nil && c.tip.ConvictionCount > 0):
+		return SuspensionEvidence
+	case c.suspension.isRetired:
+		return SuspensionRetired
+	case !c.isRecovered:
+		return SuspensionRecovering
+	case err != nil:
+		return SuspensionNotMember
+	case !c.cosigner.hasHandover:
+		return SuspensionHandover
+	case c.hasMissingView():
+		return SuspensionMissingView
+	case c.isStillOverdue():
+		return SuspensionOverdue
+	}
+	return ""
+}
+
+// hasMissingView makes no exception for replay lag. A view below the log's hashes is missing once a request for its proof has failed.
+func (c *Core) hasMissingView() bool {
+	return slices.ContainsFunc(c.segments, func(held *segment) bool { return c.nowMillis >= held.suspensionMillis }) ||
+		slices.ContainsFunc(c.views, func(held *view) bool {
+			return c.nowMillis >= held.suspensionMillis && (held.Size > c.log.Size || held.suspensionMillis == 0 || held.proofRequestCount > 1) || held.isConflicting
+		})
+}
+
+// recordOverdue suspends cosigning until the subject of an overdue report for epoch has arrived.
+func (c *Core) recordOverdue(epoch uint64, omitted omission) {
+	state, size := &c.suspension, max(c.getRequiredSize(epoch), omitted.neededSize)
+	if omitted.neededSize == 0 && omitted.unaccounted != nil {
+		size = max(size, omitted.unaccounted.Size)
+	}
+	if (epoch > state.overdueEpoch || size > state.overdueSize) && !c.holdsCommitment(epoch, size) {
+		state.overdueEpoch, state.overdueSize = max(epoch, state.overdueEpoch), max(size, state.overdueSize)
+		c.putSuspension()
+	}
+}
+
+func (c *Core) isStillOverdue() bool {
+	state := &c.suspension
+	if state.overdueSize > 0 && c.holdsCommitment(state.overdueEpoch, state.overdueSize) {
+		state.overdueEpoch, state.overdueSize = 0, 0
+		c.putSuspension()
+	}
+	return state.overdueSize > 0
+}
+
+// GetEvidence returns the first evidence that this node verified, or nil. The caller must not modify it.
+func (c *Core) GetEvidence() *protocol.Evidence { return c.suspension.evidence }

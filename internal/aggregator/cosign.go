@@ -1,0 +1,130 @@
+package aggregator
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// maxCosignWaiters bounds the held requests. Anonymous callers get a quarter. A further request is answered at once.
+const maxCosignWaiters = 4096
+
+// cosigningState is the core's state after a step. It is immutable.
+type cosigningState struct {
+	// membership is nil exactly if err is set.
+	membership  *audit.Membership
+	err         error
+	cosignature *protocol.Cosignature
+	suspension  audit.Suspension
+	evidence    *protocol.Evidence
+}
+
+func readCosigningState(core *audit.Core) *cosigningState {
+	state := new(cosigningState)
+	state.cosignature, state.suspension = core.Cosign()
+	state.membership, state.err = core.GetMembership()
+	state.evidence = core.GetEvidence()
+	return state
+}
+
+func (s *cosigningState) getCosignedSize() uint64 {
+	if s.cosignature == nil {
+		return 0
+	}
+	return s.cosignature.Head.Size
+}
+
+// cosignWaiter is a held CosignRequest.
+type cosignWaiter struct {
+	call        responder
+	minimumSize uint64
+	arrivalTime time.Time
+	hasPage     bool
+}
+
+type cosignWaiters struct {
+	mutex   sync.Mutex
+	waiters []cosignWaiter
+}
+
+// runCosigning takes a step whenever the log has grown.
+func (a *aggregator) runCosigning() error {
+	for {
+		_, replayed := a.log.size.Watch()
+		a.step(func(*audit.Core) {})
+		select {
+		case <-a.ctx.Done():
+			return nil
+		case <-replayed:
+		}
+	}
+}
+
+// publishCosigningState is called once the step that produced state is durable.
+func (a *aggregator) publishCosigningState(state *cosigningState) {
+	if previous := a.cosigning.Swap(state); previous.suspension != state.suspension {
+		a.node.Logger.Info("cosigning changed", "is_cosigning", state.suspension == "", "suspension", state.suspension)
+	}
+	held, now := &a.cosignWaiters, time.Now()
+	held.mutex.Lock()
+	defer held.mutex.Unlock()
+	held.waiters = slices.DeleteFunc(held.waiters, func(waiter cosignWaiter) bool {
+		isDone := a.canAnswer(&waiter, state) || now.Sub(waiter.arrivalTime) >= protocol.MaxConfirmationHold-tickInterval
+		if isDone {
+			a.answerWaiter(&waiter, state)
+		}
+		return isDone
+	})
+}
+
+// canAnswer waits for the replay during a suspension too, because the server resends what is not replayed.
+func (a *aggregator) canAnswer(waiter *cosignWaiter, state *cosigningState) bool {
+	return state.getCosignedSize() >= waiter.minimumSize || (state.suspension != "" && a.log.Size() >= waiter.minimumSize)
+}
+
+func (a *aggregator) answerWaiter(waiter *cosignWaiter, state *cosigningState) {
+	waiter.call.Respond(wire.Encode(&protocol.CosignResponse{ReplayedSize: a.log.Size(), ValuesSize: a.log.values.GetStatus().Size, Cosignature: state.cosignature}))
+	if waiter.hasPage && state.suspension == "" {
+		a.metrics.cosignDuration.Observe(time.Since(waiter.arrivalTime).Seconds())
+	}
+}
+
+func (a *aggregator) handleCosign(call *transport.Call) {
+	var request protocol.CosignRequest
+	if err := wire.DecodeShared(call.Request, &request); err != nil {
+		call.Fail(protocol.Errorf(protocol.CodeInvalid, "%v", err))
+		return
+	}
+	waiter, limit := cosignWaiter{call, request.MinimumSize, time.Now(), request.Page != nil}, maxCosignWaiters/4
+	if call.IsFromRegisteredNode() {
+		// The pages of anonymous callers are ignored, because they could displace the stream.
+		if limit = maxCosignWaiters; request.Page != nil {
+			a.pushPage(request.Start, request.Page)
+		}
+	}
+	held := &a.cosignWaiters
+	held.mutex.Lock()
+	defer held.mutex.Unlock()
+	if state := a.cosigning.Load(); a.canAnswer(&waiter, state) || len(held.waiters) >= limit {
+		a.answerWaiter(&waiter, state)
+	} else {
+		held.waiters = append(held.waiters, waiter)
+	}
+}
+
+func (a *aggregator) handleRetire(_ context.Context, retirement *protocol.Transaction) (last wire.Message, err error) {
+	sealed := wire.Encode(retirement)
+	if err := audit.CheckRetirement(sealed, a.ledgerID, a.identity); err != nil {
+		return nil, err
+	}
+	if !a.step(func(core *audit.Core) { last, err = core.Retire(sealed) }) {
+		return nil, errStopped
+	}
+	return last, err
+}
