@@ -108,6 +108,11 @@ func (g *Cosigners) SignBoundary(nonceRoot Hash, boundary EpochResponse, member 
 	return SignedBoundary{uint64(member), boundary, key.Sign(g.getStatement("boundary", &nonceRoot, &boundary))}
 }
 
+// VerifyBoundary checks that the member that signed names has answered the queries under nonceRoot.
+func (g *Cosigners) VerifyBoundary(nonceRoot Hash, signed *SignedBoundary) error {
+	return g.verifyStatement(g.ConfigurationSequence, signed.Member, signed.Signature, "boundary", &nonceRoot, &signed.Boundary)
+}
+
 // RelayedBoundaries answers RouteRelayBoundary.
 type RelayedBoundaries struct {
 	// Path leads from HashBoundaryLeaf to the root that each boundary signs.
@@ -126,7 +131,7 @@ func (g *Cosigners) VerifyBoundaries(nonce Hash, relayed *RelayedBoundaries) err
 	nonceRoot := relayed.Path.ComputeRoot(HashBoundaryLeaf(nonce))
 	var members MemberSet
 	for _, signed := range relayed.Boundaries {
-		if err := g.verifyStatement(g.ConfigurationSequence, signed.Member, signed.Signature, "boundary", &nonceRoot, &signed.Boundary); err != nil {
+		if err := g.VerifyBoundary(nonceRoot, &signed); err != nil {
 			return err
 		}
 		members |= 1 << signed.Member

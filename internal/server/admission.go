@@ -19,6 +19,8 @@ const (
 	maxPendingWriteBytes = 64 << 20
 	writeOverheadBytes   = 3 << 10
 	writeOverheadCores   = 8
+	// While writes queue, a replica admits none beyond maxQueuedWriteBytes, which is half a second of the default minimum rate.
+	maxQueuedWriteBytes = maxPendingWriteBytes / 8
 )
 
 var (
@@ -58,6 +60,9 @@ func (r *replica) reserveKeys(keyCount int) bool {
 
 // reserveWrite sets the cost of write, and reports whether it is admitted.
 func (r *replica) reserveWrite(write *writeCall) bool {
+	if r.sequencer.getStatus().AreWritesQueued && r.pendingWriteBytes.Load() > maxQueuedWriteBytes {
+		return false
+	}
 	membership := r.cluster.GetStatus().Membership
 	write.cost = computeWriteCost(len(write.call.Request), len(write.request.Writes), len(membership.Voters)+len(membership.ReadReplicas), runtime.GOMAXPROCS(0))
 	return reserve(&r.pendingWriteBytes, write.cost, maxPendingWriteBytes)

@@ -6,9 +6,10 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// largeTickBytes is the size of the unsent responses from which a tick is left to answerLargeTicks.
+// largeTickBytes is the size of the unsent responses from which their sending is left to runLargeAnswers.
 const largeTickBytes = 1 << 20
 
 // requestGroup is the requests of one submission.
@@ -20,35 +21,78 @@ type requestGroup struct {
 	buffers []*responseBuffer
 }
 
-// dispatchTick answers tick on the caller's goroutine, which saves a thread wake-up, unless that would take long.
+// responseFrame is what surrounds the receipts of one tick.
+type responseFrame struct {
+	checkpoint protocol.Checkpoint
+	// suffix is the encoded optional confirmation. It is nil for the calls that take none.
+	suffix []byte
+}
+
+// dispatchTick answers the calls of tick that take no confirmation, and holds the others.
 func (r *replica) dispatchTick(tick signedTick) {
-	callCount := 0
-	for _, pending := range tick.Submissions {
-		callCount += len(pending.Requests.writes)
+	signingTime := time.Now()
+	r.confirmer.update(func(core *cosigningCore, now time.Duration) { core.AddCheckpoint(now, tick.Checkpoint) })
+	r.runAnswer(tick, func() {
+		heldCount := r.answerCalls(tick, responseFrame{checkpoint: tick.Checkpoint})
+		for _, pending := range tick.Submissions {
+			r.releaseKeys(&pending.Requests)
+			r.metrics.latency.Observe((time.Since(r.sequencer.startTime) - pending.SubmitTime).Seconds())
+		}
+		if heldCount == 0 {
+			r.releaseTick(tick)
+			return
+		}
+		r.confirmer.hold(tick.Checkpoint.Size, func(cosignatures []protocol.Cosignature) {
+			r.metrics.holdDuration.Observe(time.Since(signingTime).Seconds())
+			r.runAnswer(tick, func() { r.answerHeldCalls(tick, heldCount, cosignatures) })
+		})
+	})
+}
+
+func (r *replica) answerHeldCalls(tick signedTick, heldCount int, cosignatures []protocol.Cosignature) {
+	var confirmation *protocol.Confirmation
+	if cosignatures != nil {
+		confirmation, _ = protocol.NewConfirmation(tick.Checkpoint.Size, cosignatures, r.store.ReadNode) // A snapshot may have replaced the log.
 	}
-	if callCount >= directory.MinPipelinedWrites || r.responseBytes.Load() >= largeTickBytes {
-		r.largeTicks.Add(tick)
+	if confirmation != nil {
+		r.metrics.confirmed.Add(float64(heldCount))
 	} else {
-		r.answerTick(tick)
+		r.metrics.unconfirmed.Add(float64(heldCount))
+	}
+	r.answerCalls(tick, responseFrame{tick.Checkpoint, wire.Encode(&protocol.ConfirmedResponse{Receipt: new(wire.Empty), Confirmation: confirmation})})
+	r.releaseTick(tick)
+}
+
+// runAnswer calls answer on this goroutine, which saves a thread wake-up, unless answering tick would take long.
+func (r *replica) runAnswer(tick signedTick, answer func()) {
+	writeCount := 0
+	for _, pending := range tick.Submissions {
+		for _, call := range pending.Requests.writes {
+			writeCount += len(call.results)
+		}
+	}
+	if writeCount >= directory.MinPipelinedWrites || r.responseBytes.Load() >= largeTickBytes {
+		r.largeAnswers.Add(answer)
+	} else {
+		answer()
 	}
 }
 
-func (r *replica) answerLargeTicks(ctx context.Context) error {
-	return r.largeTicks.Consume(ctx, func(ticks []signedTick) error {
-		for _, tick := range ticks {
-			r.answerTick(tick)
+func (r *replica) runLargeAnswers(ctx context.Context) error {
+	return r.largeAnswers.Consume(ctx, func(answers []func()) error {
+		for _, answer := range answers {
+			answer()
 		}
 		return nil
 	})
 }
 
-func (r *replica) answerTick(tick signedTick) {
+// answerCalls answers the calls of tick that frame is for, and returns the number of the others.
+func (r *replica) answerCalls(tick signedTick, frame responseFrame) (skippedCount int) {
 	for _, pending := range tick.Submissions {
-		r.answerReads(pending.Requests.reads, tick.Checkpoint)
-		r.answerWrites(pending.Requests.writes, tick.Checkpoint)
-		r.releaseRequests(&pending.Requests)
-		r.metrics.latency.Observe((time.Since(r.sequencer.startTime) - pending.SubmitTime).Seconds())
+		skippedCount += r.answerReads(pending.Requests.reads, frame) + r.answerWrites(pending.Requests.writes, frame)
 	}
+	return skippedCount
 }
 
 func (r *replica) failRequests(requests *requestGroup, err error) {
@@ -59,20 +103,29 @@ func (r *replica) failRequests(requests *requestGroup, err error) {
 		write.call.Fail(err)
 	}
 	r.metrics.unavailable.Add(float64(len(requests.reads) + len(requests.writes)))
-	r.releaseRequests(requests)
+	r.releaseKeys(requests)
+	r.releaseMemory(requests)
 }
 
-// releaseRequests returns what requests hold of the admission limits.
-func (r *replica) releaseRequests(requests *requestGroup) {
-	var keyCount, writeBytes int64
+// releaseKeys ends the count of requests against the limit of unanswered keys. A held response counts only as memory.
+func (r *replica) releaseKeys(requests *requestGroup) {
+	keyCount := 0
 	for _, read := range requests.reads {
-		keyCount += int64(len(read.request.Queries))
+		keyCount += len(read.request.Queries)
 	}
+	r.pendingKeys.Add(-int64(keyCount))
+}
+
+func (r *replica) releaseTick(tick signedTick) {
+	for _, pending := range tick.Submissions {
+		r.releaseMemory(&pending.Requests)
+	}
+}
+
+func (r *replica) releaseMemory(requests *requestGroup) {
 	for _, write := range requests.writes {
-		writeBytes += write.cost
+		r.pendingWriteBytes.Add(-write.cost)
 	}
-	r.pendingKeys.Add(-keyCount)
-	r.pendingWriteBytes.Add(-writeBytes)
 	for _, buffer := range requests.buffers {
 		r.releaseBuffer(buffer)
 	}

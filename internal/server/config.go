@@ -35,6 +35,8 @@ type Config struct {
 	TickInterval time.Duration `yaml:"tick_interval,omitempty"`
 	// ElectionTimeout is the minimum time without a leader before an election (default 400 ms).
 	ElectionTimeout time.Duration `yaml:"election_timeout,omitempty"`
+	// MinWriteRate is the number of writes a second that the cluster takes however far the aggregators lag (default 5,000).
+	MinWriteRate int `yaml:"min_write_rate,omitempty"`
 	// Retention is the minimum age at which audited entries and superseded values are deleted (default 7 days).
 	Retention time.Duration `yaml:"retention,omitempty"`
 	// RaftLogBytes is how much applied Raft log is kept for lagging replicas (default 128 MiB).
@@ -71,6 +73,8 @@ func (c *Config) normalize() error {
 		return fmt.Errorf("tick_interval is %s; expected 0 to 1s", c.TickInterval)
 	case c.ElectionTimeout < 50*time.Millisecond:
 		return fmt.Errorf("election_timeout is %s; expected at least 50ms", c.ElectionTimeout)
+	case c.MinWriteRate < 0:
+		return fmt.Errorf("min_write_rate is %d; expected a positive number of writes a second", c.MinWriteRate)
 	case c.Retention < time.Second:
 		return fmt.Errorf("retention is %s; expected at least 1s", c.Retention)
 	case c.RaftLogBytes < 64<<10:

@@ -27,7 +27,6 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
-	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 const testTimeout = 30 * time.Second
@@ -35,10 +34,11 @@ const testTimeout = 30 * time.Second
 // testCluster is a set of replicas, four validators and four mock aggregators, on loopback sockets and real files.
 type testCluster struct {
 	testing.TB
-	directory string
-	genesis   *protocol.Genesis
-	log       *protocol.Log
-	replicas  []*testReplica
+	directory   string
+	genesis     *protocol.Genesis
+	log         *protocol.Log
+	replicas    []*testReplica
+	aggregators []*mockAggregator
 	// largestView is the mock aggregators' answer.
 	largestView atomic.Pointer[protocol.Checkpoint]
 	stopLedger  func()
@@ -78,8 +78,7 @@ func newClusterWithGenesis(t testing.TB, genesis *protocol.Genesis, voterCount, 
 	c := &testCluster{TB: t, directory: t.TempDir(), genesis: genesis}
 	c.log = protocol.NewLog(c.genesis.Log.Descriptor, protocol.NewSignatureCache(1<<16))
 	c.genesis.Devnet, c.genesis.StartTime, c.genesis.Ledger.BlockIntervalMillis = true, time.Now().Truncate(time.Millisecond), 100
-	c.startAggregators()
-	c.startLedger()
+	c.startAuditNodes()
 	testutil.RequireNoError(t, keyfile.Create(c.getPath("signing.key"), protocoltest.NewKey("server")))
 	t.Cleanup(c.stopAll)
 	for range voterCount + readReplicaCount {
@@ -96,20 +95,6 @@ func (c *testCluster) makeNodeConfig(name string) node.Config {
 	return node.Config{
 		GenesisFile: c.getPath("genesis.json"), KeyFile: c.getPath(name + ".key"), DataDirectory: c.getPath(name),
 		ListenAddress: testutil.ReserveAddress(c), PeerListenAddress: testutil.ReserveAddress(c), LogLevel: "error", ControlKey: protocoltest.NewKey("control").Public(),
-	}
-}
-
-func (c *testCluster) startAggregators() {
-	var servers sync.WaitGroup
-	c.Cleanup(servers.Wait)
-	for index := range c.genesis.Log.AggregatorGroups[0] {
-		server, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{Key: protocoltest.NewKey(fmt.Sprint("aggregator", index))})
-		testutil.RequireNoError(c, err)
-		server.Handle(protocol.RouteLargestView, 0, func(call *transport.Call) {
-			call.Respond(wire.Encode(&protocol.LargestViewResponse{View: c.largestView.Load()}))
-		})
-		c.genesis.Log.AggregatorGroups[0][index] = server.Endpoint()
-		servers.Go(func() { _ = server.Serve(c.Context()) })
 	}
 }
 

@@ -86,12 +86,20 @@ func (l *ledgerFollower) handleUpdate(ctx context.Context, update rpc.Update) er
 	if view.tip == nil || view.final == nil {
 		return nil
 	}
+	r.setConfigurations(view.final.Configurations)
+	r.relay.SetConfiguration(view.final.ConfigurationAt(r.node.Genesis.Ledger.EpochAt(view.tipHeight)))
 	var postsCommitments bool
 	r.sequencer.update(func(core *sequencingCore, _ time.Duration) { postsCommitments = core.SetLedger(view.tip) })
 	if l.view.Store(view); !postsCommitments {
 		return nil
 	}
 	return l.post(ctx, view)
+}
+
+// setConfigurations takes the log's final configurations: the one in force, then the scheduled ones.
+func (r *replica) setConfigurations(configurations []protocol.LogConfiguration) {
+	r.node.ReserveCapacity(configurations...)
+	r.confirmer.update(func(core *cosigningCore, _ time.Duration) { core.SetConfigurations(configurations) })
 }
 
 // post submits the commitment and the cross-checks that the tip lacks.

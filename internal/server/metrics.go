@@ -8,7 +8,8 @@ import (
 type metrics struct {
 	reads, writes, batches, commitments prometheus.Counter
 	resends, overloaded, unavailable    prometheus.Counter
-	latency                             prometheus.Histogram
+	confirmed, unconfirmed              prometheus.Counter
+	latency, holdDuration               prometheus.Histogram
 }
 
 func newMetrics(r *replica) *metrics {
@@ -27,6 +28,9 @@ func newMetrics(r *replica) *metrics {
 	addFlag("leader", "1 on the leader.", func() bool { return r.cluster.GetStatus().Leader == r.key })
 	addFlag("serving", "1 while requests are admitted.", func() bool { return r.sequencer.checkServing() == nil })
 	addFlag("root_disputed", "1 while a peer reports another root and none agrees.", func() bool { return r.sequencer.getStatus().IsDisputed })
+	addFlag("cosigning_quorum", "1 while 2f+1 aggregators cosign this replica's checkpoints in time.", func() bool { return r.confirmer.getStatus().HasQuorum })
+	addFlag("writes_queued", "1 while writes wait for the aggregators or for replication.", func() bool { return r.sequencer.getStatus().AreWritesQueued })
+	addGauge("confirmed_entries", "Size of the largest confirmed checkpoint.", func() uint64 { return r.confirmer.getStatus().ConfirmedSize })
 	addGauge("term", "Raft term.", func() uint64 { return r.cluster.GetStatus().Term })
 	addGauge("checkpoint_entries", "Size of the latest signed checkpoint.", func() uint64 { return r.sequencer.getCheckpoint().Size })
 	addGauge("first_retained_index", "Index of the first retained entry.", func() uint64 { return r.store.GetStatus().FirstIndex })
@@ -39,6 +43,7 @@ func newMetrics(r *replica) *metrics {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	refusals := factory.NewCounterVec(prometheus.CounterOpts{Name: "refusals_total", Help: "Refused requests."}, []string{"reason"})
+	confirmations := factory.NewCounterVec(prometheus.CounterOpts{Name: "confirmations_total", Help: "Responses to calls that asked for a confirmation."}, []string{"result"})
 	return &metrics{
 		reads:       newCounter("reads_total", "Read requests that reached a signed tick."),
 		writes:      newCounter("writes_total", "Writes that reached a signed tick."),
@@ -47,6 +52,12 @@ func newMetrics(r *replica) *metrics {
 		resends:     newCounter("resends_total", "Submissions sent again after a timeout or a change of leader."),
 		overloaded:  refusals.WithLabelValues("overloaded"),
 		unavailable: refusals.WithLabelValues("unavailable"),
+		confirmed:   confirmations.WithLabelValues("confirmed"),
+		unconfirmed: confirmations.WithLabelValues("unconfirmed"),
+		holdDuration: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "confirmation_duration_seconds", Help: "Time from signing a tick to releasing its held responses.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 9),
+		}),
 		latency: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "submission_duration_seconds", Help: "Time from submitting a group of requests to answering it.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 12),

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/bits"
 	"runtime"
 	"slices"
 	"sync"
@@ -37,6 +36,8 @@ type readCall struct {
 	request      protocol.ReadRequest
 	leaf         protocol.Hash
 	firstKeyHash protocol.Hash
+	// takesConfirmation says that the response is a protocol.ConfirmedResponse.
+	takesConfirmation bool
 	// queries and viewSizes spare a typical request two allocations.
 	queries   [1]protocol.KeyQuery
 	viewSizes [2]uint64
@@ -73,8 +74,8 @@ func (r *replica) releaseBuffer(buffer *responseBuffer) {
 }
 
 // admitRead runs on the connection's goroutine.
-func (r *replica) admitRead(call *transport.Call) {
-	read := &readCall{call: call}
+func (r *replica) admitRead(call *transport.Call, takesConfirmation bool) {
+	read := &readCall{call: call, takesConfirmation: takesConfirmation}
 	read.request.Queries, read.request.Views.Sizes = read.queries[:0], read.viewSizes[:0]
 	if err := cmp.Or(r.ledger.checkRetirement(false), r.decodeRequest(call, &read.request)); err != nil {
 		call.Fail(err)
@@ -221,30 +222,38 @@ func (a *readAnswer) lookUp(store *directory.Store, queries []protocol.KeyQuery)
 	return inlineBytes, blobBytes, nil
 }
 
-// answerReads completes the responses of a tick with its signature.
-func (r *replica) answerReads(reads []*readCall, checkpoint protocol.Checkpoint) {
-	// A response starts with its checkpoint: the size in LEB128, the root and the signature.
-	signatureOffset := (bits.Len64(checkpoint.Size)+6)/7 + len(checkpoint.Root)
+// answerReads answers the reads that frame is for, and returns the number of the others.
+func (r *replica) answerReads(reads []*readCall, frame responseFrame) (skippedCount int) {
+	// A response starts with its checkpoint.
+	response := wire.Encode(&frame.checkpoint)
+	checkpointBytes := len(response)
 	for _, read := range reads {
 		switch {
+		case read.takesConfirmation != (frame.suffix != nil):
+			skippedCount++
 		case read.err != nil:
 			read.call.Fail(read.err)
 		case read.deferred != nil:
-			if read.deferred.response.Checkpoint = checkpoint; !r.startSlowCall(func() { r.answerBlobRead(read) }) {
+			if read.deferred.response.Checkpoint = frame.checkpoint; !r.startSlowCall(func() { r.answerBlobRead(read, frame.suffix) }) {
 				r.refuseOverload(read.call)
 			}
 		default:
-			copy(read.encoded[signatureOffset:], checkpoint.Signature[:])
-			read.call.Respond(read.encoded)
+			response = append(append(response[:checkpointBytes], read.encoded[checkpointBytes:]...), frame.suffix...)
+			read.call.Respond(response)
 		}
 	}
-	r.metrics.reads.Add(float64(len(reads)))
+	r.metrics.reads.Add(float64(len(reads) - skippedCount))
+	return skippedCount
 }
 
-func (r *replica) answerBlobRead(read *readCall) {
+func (r *replica) answerBlobRead(read *readCall, suffix []byte) {
 	answer, valueBytes := read.deferred, 0
 	for index := range answer.lookups {
 		valueBytes += answer.lookups[index].BlobBytes + len(answer.lookups[index].Value)
+	}
+	if err := read.call.AdmitResponse(valueBytes); err != nil {
+		read.call.Fail(err)
+		return
 	}
 	ctx, cancel := context.WithTimeout(read.call.Context(), sequencing.RequestTimeout)
 	defer cancel()
@@ -261,5 +270,5 @@ func (r *replica) answerBlobRead(read *readCall) {
 		}
 		answer.response.Results[index].Value = answer.lookups[index].Value
 	}
-	read.call.Respond(wire.Append(make([]byte, 0, valueBytes+len(answer.lookups)<<12), &answer.response))
+	read.call.Respond(append(wire.Append(make([]byte, 0, valueBytes+len(suffix)+len(answer.lookups)<<12), &answer.response), suffix...))
 }

@@ -21,8 +21,9 @@ func (r *replica) runRounds(ctx context.Context) error {
 	}
 	defer timer.Close()
 	for ctx.Err() == nil && err == nil {
-		step := sequencing.Step{Wait: sequencing.WaitForWork}
+		step, progress := sequencing.Step{Wait: sequencing.WaitForWork}, r.confirmer.getStatus()
 		r.sequencer.update(func(core *sequencingCore, now time.Duration) {
+			core.SetAggregatorProgress(progress.ReplayedSize, progress.ValuesSize)
 			step = core.NextStep(now, uint64(max(0, time.Now().UnixMilli())), !r.reads.IsEmpty() || !r.writes.IsEmpty())
 		})
 		if r.performStep(&step); step.Wait != sequencing.WaitNone {

@@ -6,8 +6,11 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/internal/server/cosigning"
 	"github.com/tallyrod/tallyrod/internal/server/tiles"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -25,8 +28,11 @@ const (
 
 func (r *replica) registerRoutes() {
 	public, peers := r.node.PublicServer, r.node.PeerServer
-	public.Handle(protocol.RouteRead, maxReadRequestBytes, r.admitRead)
-	public.Handle(protocol.RouteWrite, protocol.MaxMessageBytes, r.admitWrite)
+	public.Handle(protocol.RouteRead, maxReadRequestBytes, func(call *transport.Call) { r.admitRead(call, false) })
+	public.Handle(protocol.RouteConfirmedRead, maxReadRequestBytes, func(call *transport.Call) { r.admitRead(call, true) })
+	public.Handle(protocol.RouteWrite, protocol.MaxMessageBytes, func(call *transport.Call) { r.admitWrite(call, false) })
+	public.Handle(protocol.RouteConfirmedWrite, protocol.MaxMessageBytes, func(call *transport.Call) { r.admitWrite(call, true) })
+	public.Handle(protocol.RouteConfirmation, maxQueryBytes, serveQuery(r, r.answerConfirmation))
 	public.Handle(protocol.RouteCommitment, 0, transport.Blocking(r.ledger.answerCommitment))
 	public.Handle(protocol.RouteEntries, maxQueryBytes, serveQuery(r, r.answerEntries))
 	public.Handle(protocol.RouteProof, maxQueryBytes, serveQuery(r, r.answerProof))
@@ -36,6 +42,7 @@ func (r *replica) registerRoutes() {
 	public.Mount(tiles.Prefix, tiles.NewHandler(r.log, r.store, r.sequencer.getCheckpoint))
 
 	r.sequencer.registerRoutes(peers)
+	peers.Handle(cosigning.RouteQuorum, maxQueryBytes, r.confirmer.receiveAnnouncement)
 	peers.Handle(routeHistory, maxQueryBytes, transport.BlockingWire(r.answerHistory))
 	peers.Handle(routeFinalState, 0, transport.BlockingWire(r.ledger.answerFinalState))
 }
@@ -55,12 +62,20 @@ func serveQuery[T any, Request wire.Pointer[T], Response wire.Message](r *replic
 	})
 }
 
+// pageClass separates the pages that must not delay each other: those of anonymous callers, and those that may wait for object storage.
+type pageClass struct{ isForRegisteredNode, mayBeSlow bool }
+
+func newPageSlots() map[pageClass]*semaphore.Weighted {
+	slots := map[pageClass]*semaphore.Weighted{}
+	for _, class := range []pageClass{{false, false}, {false, true}, {true, false}, {true, true}} {
+		slots[class] = semaphore.NewWeighted(maxConcurrentPages)
+	}
+	return slots
+}
+
 // readPage bounds the memory of concurrent pages.
 func readPage[Response any](ctx context.Context, r *replica, mayBeSlow bool, read func() (*Response, error)) (*Response, error) {
-	slots := r.pageSlots
-	if mayBeSlow {
-		slots = r.slowPageSlots
-	}
+	slots := r.pageSlots[pageClass{transport.IsFromRegisteredNode(ctx), mayBeSlow}]
 	ctx, cancel := context.WithTimeout(ctx, longPollTimeout)
 	defer cancel()
 	if slots.Acquire(ctx, 1) != nil {
@@ -102,6 +117,21 @@ func (r *replica) answerEntries(ctx context.Context, request *protocol.EntriesRe
 
 func (r *replica) answerProof(_ context.Context, request *protocol.ProofRequest) (*protocol.ProofResponse, error) {
 	return r.store.AnswerProof(request, r.sequencer.getCheckpoint())
+}
+
+func (r *replica) proveUnderHead(_ context.Context, head protocol.TreeHead, positions []uint64) (protocol.RangeProof, error) {
+	if err := r.checkHead(head); err != nil {
+		return protocol.RangeProof{}, err
+	}
+	return protocol.ProveRanges(protocol.NormalizeCuts(head.Size, positions...), r.store.ReadNode)
+}
+
+// checkHead returns an error unless head is a prefix of the log that is not empty.
+func (r *replica) checkHead(head protocol.TreeHead) error {
+	if actual, err := r.store.HeadAt(head.Size); err != nil || actual != head || head.Size == 0 {
+		return protocol.Errorf(protocol.CodeUnavailable, "this replica's log has no prefix of size %d and root %s", head.Size, head.Root)
+	}
+	return nil
 }
 
 func (r *replica) answerRecords(ctx context.Context, request *protocol.RecordsRequest) (*protocol.RecordsResponse, error) {

@@ -44,7 +44,7 @@ func newSequencer(r *replica, configuration *protocol.LogConfiguration) *sequenc
 	s := &sequencer{replica: r, startTime: time.Now(), isStepDue: make(chan struct{}, 1)}
 	s.core = sequencing.New[requestGroup](sequencing.Config{
 		Key: r.key, Identity: r.log, SigningKey: r.signingKey, Configuration: configuration, Log: r.store,
-		TickInterval: r.config.TickInterval, ElectionTimeout: r.config.ElectionTimeout, Seed: rand.Uint64(),
+		TickInterval: r.config.TickInterval, ElectionTimeout: r.config.ElectionTimeout, MinWriteRate: r.config.MinWriteRate, Seed: rand.Uint64(),
 	}, *r.cluster.GetStatus())
 	s.status.Store(new(s.core.GetStatus()))
 	return s

@@ -1,7 +1,7 @@
 // Package server is one replica of the storage provider's cluster.
 //
 // It does the I/O and builds the proofs. The decisions are in deterministic cores:
-// package replication orders batches, and package sequencing decides what is signed.
+// package replication orders batches, sequencing decides what is signed, and cosigning obtains confirmations.
 package server
 
 import (
@@ -22,6 +22,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/platform/logconfig"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/platform/objectstore"
+	"github.com/tallyrod/tallyrod/internal/relay"
 	"github.com/tallyrod/tallyrod/internal/server/cluster"
 	"github.com/tallyrod/tallyrod/internal/server/queue"
 	"github.com/tallyrod/tallyrod/internal/server/replication"
@@ -43,6 +44,8 @@ type replica struct {
 	cluster    *cluster.Cluster
 	ledger     *ledgerFollower
 	sequencer  *sequencer
+	confirmer  *confirmer
+	relay      *relay.Relay
 	metrics    *metrics
 	// bucket and values are nil without Config.ObjectStorage.
 	bucket *objectstore.Bucket
@@ -50,8 +53,8 @@ type replica struct {
 
 	reads  *queue.Queue[*readCall]
 	writes *queue.Queue[*writeCall]
-	// largeTicks are signed and wait for their answers, within the admission limits.
-	largeTicks *queue.Queue[signedTick]
+	// largeAnswers send the responses of signed ticks, which the admission limits bound.
+	largeAnswers *queue.Queue[func()]
 	// pendingKeys, pendingWriteBytes and responseBytes count what admitted, unanswered requests hold.
 	pendingKeys, pendingWriteBytes, responseBytes atomic.Int64
 	// proofs delivers the result of a completeTick that runs beside the apply loop, which alone uses the field.
@@ -59,8 +62,7 @@ type replica struct {
 	// slowCalls answers the requests that need the disk after their batch is signed.
 	slowCalls errgroup.Group
 	blobBytes *semaphore.Weighted
-	// slowPageSlots is for the pages that may wait for object storage, so that they cannot delay the aggregators.
-	pageSlots, slowPageSlots *semaphore.Weighted
+	pageSlots map[pageClass]*semaphore.Weighted
 
 	// isHistoryLost is true while every peer answers that it lacks the missing part of the log too.
 	isHistoryLost atomic.Bool
@@ -73,9 +75,8 @@ func Run(ctx context.Context, config Config) error { return newReplica(config).s
 
 func newReplica(config Config) *replica {
 	return &replica{
-		config: config, reads: queue.New[*readCall](), writes: queue.New[*writeCall](), largeTicks: queue.New[signedTick](),
-		blobBytes: semaphore.NewWeighted(maxBlobBytes), pageSlots: semaphore.NewWeighted(maxConcurrentPages),
-		slowPageSlots: semaphore.NewWeighted(maxConcurrentPages),
+		config: config, reads: queue.New[*readCall](), writes: queue.New[*writeCall](), largeAnswers: queue.New[func()](),
+		blobBytes: semaphore.NewWeighted(maxBlobBytes), pageSlots: newPageSlots(),
 	}
 }
 
@@ -126,6 +127,11 @@ func (r *replica) open(ctx context.Context) error {
 		return err
 	}
 	r.ledger, r.sequencer = newLedgerFollower(r, client, configuration), newSequencer(r, configuration)
+	r.confirmer = newConfirmer(r)
+	r.setConfigurations([]protocol.LogConfiguration{*configuration})
+	r.relay = relay.New(r.node.PublicServer, relay.Options{
+		Genesis: r.node.Genesis, Configuration: configuration, Dial: r.node.Dial, Prove: r.proveUnderHead, Registry: r.node.Registry,
+	})
 	r.slowCalls.SetLimit(maxSlowCalls)
 	r.metrics = newMetrics(r)
 	r.registerRoutes()
@@ -162,8 +168,8 @@ func (r *replica) run(ctx context.Context) error {
 	defer r.stop(nil)
 	group, ctx := errgroup.WithContext(ctx)
 	for _, task := range []func(context.Context) error{
-		r.node.Serve, r.cluster.Run, r.sequencer.run, r.runRounds, r.answerLargeTicks, r.ledger.run,
-		r.enforceRetention, r.reloadMembership, r.uploadValues, r.backfillLog,
+		r.node.Serve, r.cluster.Run, r.sequencer.run, r.runRounds, r.runLargeAnswers, r.confirmer.runTimer, r.confirmer.streamLog, r.ledger.run,
+		r.enforceRetention, r.reloadMembership, r.uploadValues, r.backfillLog, r.relay.Run,
 	} {
 		group.Go(func() error { return task(ctx) })
 	}

@@ -67,14 +67,14 @@ func (s *session) write(target *testReplica, writes ...protocol.WriteWithValue) 
 }
 
 // retryTimeouts repeats request while it fails because the request timeout or the election
-// timeout has passed, which depends on the machine's speed. Any other error fails the test.
+// timeout has passed or rounds are late, which depends on the machine's speed. Any other error fails the test.
 func retryTimeouts[Result any](c *testCluster, request func() (Result, error)) (result Result) {
 	c.Helper()
 	var err error
 	waitUntil(c, "a request ends without a timeout", func() bool {
 		result, err = request()
 		refusal, isRefusal := errors.AsType[*protocol.Error](err)
-		return !isRefusal || (refusal.Message != sequencing.ErrTimeout.Error() && refusal.Message != sequencing.RefusalNoLeader)
+		return !isRefusal || (refusal.Message != sequencing.ErrTimeout.Error() && refusal.Message != sequencing.RefusalNoLeader && refusal.Message != errDelegated.Error())
 	})
 	testutil.RequireNoError(c, err)
 	return result

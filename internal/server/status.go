@@ -32,6 +32,8 @@ type Status struct {
 	Term   uint64             `json:"term"`
 	// Size is that of the replica's latest checkpoint.
 	Size uint64 `json:"size"`
+	// ConfirmedSize is that of the largest checkpoint for which the replica has a confirmation.
+	ConfirmedSize uint64 `json:"confirmed_size"`
 	// Recovering is true until the replica may vote and sign.
 	Recovering bool `json:"recovering"`
 	// MissingEntries counts the old entries that the replica is still copying after a snapshot. It serves meanwhile, but is not ready.
@@ -47,7 +49,7 @@ func (r *replica) getStatus() Status {
 	status := Status{
 		PublicKey: r.key, Role: RoleReadReplica, Leader: state.Leader, Term: state.Term, Size: sequencer.Checkpoint.Size,
 		Recovering: state.IsRecovering || !sequencer.IsContinuityChecked, Voters: state.Membership.Voters,
-		MissingEntries: r.store.GetStatus().MissingCount, Reason: sequencer.Refusal,
+		MissingEntries: r.store.GetStatus().MissingCount, Reason: sequencer.Refusal, ConfirmedSize: r.confirmer.getStatus().ConfirmedSize,
 	}
 	if state.Leader == r.key {
 		status.Role = RoleLeader

@@ -16,6 +16,8 @@ import (
 type writeCall struct {
 	call    *transport.Call
 	request protocol.WriteRequest
+	// takesConfirmation says that the response is a protocol.ConfirmedResponse.
+	takesConfirmation bool
 	// results has one element per write. One that is refused at admission is not submitted.
 	results []directory.WriteResult
 	// omittedValues lists the writes that were submitted without their value.
@@ -25,8 +27,8 @@ type writeCall struct {
 }
 
 // admitWrite runs on the connection's goroutine.
-func (r *replica) admitWrite(call *transport.Call) {
-	write := &writeCall{call: call}
+func (r *replica) admitWrite(call *transport.Call, takesConfirmation bool) {
+	write := &writeCall{call: call, takesConfirmation: takesConfirmation}
 	if err := cmp.Or(r.ledger.checkRetirement(true), r.decodeRequest(call, &write.request)); err != nil {
 		call.Fail(err)
 		return
@@ -111,17 +113,23 @@ func mayHaveHolder(result directory.WriteResult) bool {
 	return result.Refusal != nil && (protocol.HasCode(result.Refusal, protocol.CodeConflict) || protocol.HasCode(result.Refusal, protocol.CodeForbidden))
 }
 
-func (r *replica) answerWrites(calls []*writeCall, checkpoint protocol.Checkpoint) {
+// answerWrites answers the calls that frame is for, and returns the number of the others.
+func (r *replica) answerWrites(calls []*writeCall, frame responseFrame) (skippedCount int) {
 	writeCount := 0
 	for _, call := range calls {
+		if call.takesConfirmation != (frame.suffix != nil) {
+			skippedCount++
+			continue
+		}
 		writeCount += len(call.results)
 		if !slices.ContainsFunc(call.results, mayHaveHolder) {
-			r.answerWrite(call, checkpoint)
-		} else if !r.startSlowCall(func() { r.findHolders(call, checkpoint.Size); r.answerWrite(call, checkpoint) }) {
+			r.answerWrite(call, frame)
+		} else if !r.startSlowCall(func() { r.findHolders(call, frame.checkpoint.Size); r.answerWrite(call, frame) }) {
 			r.refuseOverload(call.call)
 		}
 	}
 	r.metrics.writes.Add(float64(writeCount))
+	return skippedCount
 }
 
 // findHolders replaces each refusal for which an entry below size holds the key and version.
@@ -148,8 +156,8 @@ func (r *replica) findHolders(call *writeCall, size uint64) {
 
 // answerWrite refuses a single write only for a cause that holds on every replica. A local cause fails
 // the whole call, so that the client repeats it elsewhere; the writes that were applied get their receipts there.
-func (r *replica) answerWrite(call *writeCall, checkpoint protocol.Checkpoint) {
-	response := protocol.WriteResponse{Checkpoint: checkpoint, Results: make([]protocol.WriteResult, len(call.results))}
+func (r *replica) answerWrite(call *writeCall, frame responseFrame) {
+	response := protocol.WriteResponse{Checkpoint: frame.checkpoint, Results: make([]protocol.WriteResult, len(call.results))}
 	indexes := make([]uint64, 0, len(call.results))
 	for position := range call.results {
 		if result := &call.results[position]; result.Refusal == nil {
@@ -162,13 +170,13 @@ func (r *replica) answerWrite(call *writeCall, checkpoint protocol.Checkpoint) {
 			return
 		}
 	}
-	err := checkViews(&call.request.Views, checkpoint.Size)
+	err := checkViews(&call.request.Views, frame.checkpoint.Size)
 	if err == nil {
-		response.Proof, err = call.request.Views.Prove(checkpoint.Size, indexes, r.store.ReadNode)
+		response.Proof, err = call.request.Views.Prove(frame.checkpoint.Size, indexes, r.store.ReadNode)
 	}
 	if err != nil {
 		call.call.Fail(err)
 		return
 	}
-	wire.Transform(&response, func(encoded []byte) any { call.call.Respond(encoded); return nil })
+	wire.Transform(&response, func(encoded []byte) any { call.call.Respond(append(encoded, frame.suffix...)); return nil })
 }

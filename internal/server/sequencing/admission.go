@@ -61,5 +61,5 @@ func (c *Core[Requests]) updateAdmission() {
 	if c.now >= c.load.expiry || !c.isLeader() {
 		c.load.level = AdmitAll
 	}
-	c.status.Admission = c.load.level
+	c.status.Admission, c.status.AreWritesQueued = c.load.level, c.now < c.submissions.queueingExpiry
 }

@@ -36,11 +36,15 @@ type Submission struct {
 	Writes    []protocol.WriteWithValue
 }
 
-// Code implements wire.Message.
-func (s *Submission) Code(c *wire.Codec) {
+func (s *Submission) codePrefix(c *wire.Codec) {
 	s.Origin.Code(c)
 	c.Uint(&s.Sequence)
 	s.ReadsRoot.Code(c)
+}
+
+// Code implements wire.Message.
+func (s *Submission) Code(c *wire.Codec) {
+	s.codePrefix(c)
 	wire.List(c, &s.Writes, MaxSubmissionWrites)
 }
 
@@ -67,6 +71,16 @@ func (s *Submission) decode(encoded []byte) error {
 var maxReadSubmissionBytes = len((&Submission{submissionHeader: submissionHeader{Sequence: wire.MaxUint}}).Encode())
 
 func hasWrites(encodedSubmission []byte) bool { return len(encodedSubmission) > maxReadSubmissionBytes }
+
+// countWrites returns the number of writes that an encoded submission announces, without decoding them.
+func countWrites(encodedSubmission []byte) (count int) {
+	// The error is for the bytes after the count.
+	_ = wire.DecodeShared(encodedSubmission, protocol.Layout(func(c *wire.Codec) {
+		new(Submission).codePrefix(c)
+		count = c.Count(0, MaxSubmissionWrites)
+	}))
+	return count
+}
 
 // encodedBatch is one proposal.
 type encodedBatch struct {

@@ -50,6 +50,8 @@ type Config struct {
 	Configuration                 *protocol.LogConfiguration
 	Log                           Log
 	TickInterval, ElectionTimeout time.Duration
+	// MinWriteRate is the number of writes a second that a leader proposes however far the aggregators lag.
+	MinWriteRate int
 	// Seed must differ between the processes of one replica, because it numbers their submissions.
 	Seed uint64
 }
@@ -107,6 +109,8 @@ type Status struct {
 	Refusal string
 	// Admission applies to reads and writes while Refusal is empty.
 	Admission Admission
+	// AreWritesQueued says that this replica's writes have recently waited long, so it should admit fewer.
+	AreWritesQueued bool
 }
 
 // Core sequences the requests of one replica. Requests is the owner's description of those in one
@@ -124,6 +128,7 @@ type Core[Requests any] struct {
 	submissions  submissions[Requests]
 	round        round
 	window       proposalWindow
+	pacer        pacer
 	load         leaderLoad
 	agreement    agreement[Requests]
 	continuity   continuity
@@ -138,7 +143,7 @@ func New[Requests any](config Config, cluster replication.Status) *Core[Requests
 	c := &Core[Requests]{config: config, random: rand.New(rand.NewPCG(config.Seed, 1)), status: Status{Refusal: "starting"}}
 	c.submissions = submissions[Requests]{nextSequence: c.random.Uint64N(wire.MaxUint / 2), pending: map[uint64]*Pending[Requests]{}}
 	c.round = round{number: c.random.Uint64(), awaited: map[protocol.PublicKey]bool{}, responsive: map[protocol.PublicKey]bool{}}
-	c.agreement.reports = map[uint64][]peerReport{}
+	c.agreement.reports, c.pacer = map[uint64][]peerReport{}, newPacer(config.MinWriteRate)
 	c.continuity = continuity{views: map[protocol.PublicKey]protocol.Checkpoint{}, queryExpiries: map[protocol.PublicKey]time.Duration{}}
 	c.SetCluster(0, cluster)
 	return c
@@ -164,6 +169,7 @@ func (c *Core[Requests]) SetCluster(now time.Duration, cluster replication.Statu
 func (c *Core[Requests]) Tick(now time.Duration) {
 	c.now = now
 	c.resendSubmissions(false)
+	c.pacer.sampleReplay()
 	c.repeatReport()
 	c.checkContinuity()
 	c.updateAvailability()

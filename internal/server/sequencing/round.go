@@ -163,7 +163,7 @@ func (c *Core[Requests]) receiveCollected(peer protocol.PublicKey, number []byte
 // several if they are large. It reports whether there were any, or any still wait.
 func (c *Core[Requests]) proposeBatches(timestampMillis uint64) (isBusy bool) {
 	s := &c.submissions
-	group, droppedBytes := c.window.admit(c.now, timestampMillis, s.unproposed)
+	group, droppedBytes := c.window.admit(c.now, timestampMillis, s.unproposed, &c.pacer)
 	s.unproposed, s.queuedBytes, isBusy = nil, s.queuedBytes-droppedBytes, len(group)+len(c.window.waiting) > 0
 	for len(group) > 0 {
 		count, byteCount := 1, len(group[0])

@@ -45,6 +45,8 @@ type submissions[Requests any] struct {
 	pending      map[uint64]*Pending[Requests]
 	// writeLatency is the time that the latest applied submission with writes took.
 	writeLatency time.Duration
+	// queueingExpiry is the end of Status.AreWritesQueued.
+	queueingExpiry time.Duration
 	// verifierOffset advances to another neighbor when writes are overdue.
 	verifierOffset uint64
 
@@ -133,6 +135,9 @@ func (c *Core[Requests]) resendSubmissions(hasNewLeader bool) {
 	for _, sequence := range slices.Sorted(maps.Keys(s.pending)) {
 		pending := s.pending[sequence]
 		age, isWrite := c.now-pending.SubmitTime, hasWrites(pending.encoded)
+		if isWrite && age > GetRequestTimeout(len(pending.encoded))/4 {
+			s.queueingExpiry = c.now + sheddingDuration
+		}
 		// A copy of writes that are not much older than the last applied ones would only add to the queue that delays them.
 		isProbablyQueued := isWrite && age < min(2*s.writeLatency, RequestTimeout*3/4)
 		if age > GetRequestTimeout(len(pending.encoded)) {

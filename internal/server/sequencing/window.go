@@ -15,7 +15,7 @@ const (
 	maxWindowWait = RequestTimeout / 2
 )
 
-// proposalWindow holds a leader's submissions back until earlier ones are applied, and drops repeated and late ones.
+// proposalWindow holds a leader's submissions back until earlier ones are applied and the pacer admits them, and drops repeated and late ones.
 // Their origins then time out, so only latency and goodput depend on it. The zero value is empty.
 type proposalWindow struct {
 	// known has the fingerprint of each element of recent, which are the latest submissions with writes.
@@ -33,12 +33,19 @@ type recentSubmission struct {
 
 type waitingSubmission struct {
 	encoded  []byte
+	volume   writeVolume
 	deadline time.Duration
+}
+
+type writeVolume struct{ writeCount, byteCount int }
+
+func (v *writeVolume) add(other writeVolume) {
+	v.writeCount, v.byteCount = v.writeCount+other.writeCount, v.byteCount+other.byteCount
 }
 
 // unappliedWrites are those of one round. They expire because Raft can drop a proposal.
 type unappliedWrites struct {
-	byteCount       int
+	writeVolume
 	timestampMillis uint64
 	time, expiry    time.Duration
 }
@@ -47,7 +54,7 @@ type unappliedWrites struct {
 var fingerprintSeed = maphash.MakeSeed()
 
 // admit adds arrivals to the window. It returns the submissions to propose at now, and the size of those that it drops.
-func (w *proposalWindow) admit(now time.Duration, timestampMillis uint64, arrivals [][]byte) (admitted [][]byte, droppedBytes int) {
+func (w *proposalWindow) admit(now time.Duration, timestampMillis uint64, arrivals [][]byte, pacer *pacer) (admitted [][]byte, droppedBytes int) {
 	for ; len(w.recent) > 0 && now > w.recent[0].expiry; w.recent = w.recent[1:] {
 		delete(w.known, w.recent[0].fingerprint)
 	}
@@ -56,25 +63,27 @@ func (w *proposalWindow) admit(now time.Duration, timestampMillis uint64, arriva
 		case !hasWrites(encoded):
 			admitted = append(admitted, encoded)
 		case w.addFingerprint(now, encoded):
-			w.waiting = append(w.waiting, waitingSubmission{encoded, now + maxWindowWait + getTransferTime(len(encoded))})
+			w.waiting = append(w.waiting, waitingSubmission{encoded, writeVolume{countWrites(encoded), len(encoded)}, now + maxWindowWait + getTransferTime(len(encoded))})
 		default:
 			droppedBytes += len(encoded)
 		}
 	}
-	freeBytes, admittedBytes := w.countFreeBytes(now), 0
+	unapplied, added := w.sumUnapplied(now), writeVolume{}
+	pacer.startRound(unapplied)
 	w.waiting = slices.DeleteFunc(w.waiting, func(next waitingSubmission) bool {
 		switch {
 		case now > next.deadline:
 			droppedBytes += len(next.encoded)
-		case admittedBytes < freeBytes:
-			admitted, admittedBytes = append(admitted, next.encoded), admittedBytes+len(next.encoded)
+		case unapplied.byteCount+added.byteCount < maxUnappliedBytes && pacer.admit(now, next.volume):
+			admitted = append(admitted, next.encoded)
+			added.add(next.volume)
 		default:
 			return false
 		}
 		return true
 	})
-	if admittedBytes > 0 {
-		w.unapplied = append(w.unapplied, unappliedWrites{admittedBytes, timestampMillis, now, now + GetRequestTimeout(admittedBytes)})
+	if added.byteCount > 0 {
+		w.unapplied = append(w.unapplied, unappliedWrites{added, timestampMillis, now, now + GetRequestTimeout(added.byteCount)})
 	}
 	return admitted, droppedBytes
 }
@@ -92,13 +101,12 @@ func (w *proposalWindow) addFingerprint(now time.Duration, encoded []byte) bool 
 	return true
 }
 
-func (w *proposalWindow) countFreeBytes(now time.Duration) int {
+func (w *proposalWindow) sumUnapplied(now time.Duration) (total writeVolume) {
 	w.unapplied = slices.DeleteFunc(w.unapplied, func(writes unappliedWrites) bool { return now > writes.expiry })
-	freeBytes := maxUnappliedBytes
 	for _, writes := range w.unapplied {
-		freeBytes -= writes.byteCount
+		total.add(writes.writeVolume)
 	}
-	return freeBytes
+	return total
 }
 
 // getLag returns the age of the oldest unapplied writes, or 0.

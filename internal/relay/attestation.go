@@ -1,0 +1,160 @@
+package relay
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const (
+	attestationInterval    = 20 * time.Millisecond
+	maxPendingAttestations = 16 << 10
+	// A batch goes to a quorum first, which spares the aggregators a quarter of the work, and to the
+	// rest after hedgeDelay. That exceeds the time for which an aggregator waits for its replay.
+	hedgeDelay       = protocol.MaxConfirmationHold + 100*time.Millisecond
+	demotionDuration = 2 * time.Second
+)
+
+// attestationCall is an admitted attestation with the valid acknowledgments that it has so far.
+type attestationCall struct {
+	call        *transport.Call
+	attestation protocol.Attestation
+	response    protocol.RelayedAcknowledgments
+	// matchedEpochs has the epoch of each acknowledgment that matches every view.
+	matchedEpochs []uint64
+	isAnswered    bool
+}
+
+func (r *Relay) admitAttestation(call *transport.Call) {
+	admitted := &attestationCall{call: call}
+	if err := wire.Decode(call.Request, &admitted.attestation); err != nil {
+		call.Fail(protocol.Errorf(protocol.CodeInvalid, "%v", err))
+	} else if admitted.attestation.Log != r.log.ID {
+		call.Fail(protocol.Errorf(protocol.CodeNotFound, "attestation is of log %s; this relay serves log %s", admitted.attestation.Log, r.log.ID))
+	} else if !r.attestations.add(admitted) {
+		r.finishCall(protocol.RouteRelayAttest, call, nil, errOverloaded)
+	}
+}
+
+func (r *Relay) relayAttestations(ctx context.Context, calls []*attestationCall) {
+	configuration := r.configuration.Load()
+	callsByGroup := make([][]*attestationCall, len(configuration.AggregatorGroups))
+	for _, next := range calls {
+		index := configuration.SelectGroup(next.attestation.Client)
+		callsByGroup[index] = append(callsByGroup[index], next)
+	}
+	var batches sync.WaitGroup
+	for index, group := range configuration.AggregatorGroups {
+		for batch := range slices.Chunk(callsByGroup[index], protocol.MaxBatchAttestations) {
+			batches.Go(func() { r.relayBatch(ctx, group, batch) })
+		}
+	}
+	batches.Wait()
+}
+
+// memberAnswer has no results if the call failed.
+type memberAnswer struct {
+	member int
+	protocol.AcknowledgmentBatch
+}
+
+// relayBatch answers each call as soon as a quorum covers it, and the others with what they have at the end.
+func (r *Relay) relayBatch(ctx context.Context, group protocol.AggregatorGroup, calls []*attestationCall) {
+	var batch protocol.AttestationBatch
+	for _, next := range calls {
+		batch.Attestations = append(batch.Attestations, next.attestation)
+	}
+	request, answers := wire.Encode(&batch), make(chan memberAnswer, len(group))
+	unasked, awaited := r.orderMembers(group), map[int]bool{}
+	askMembers := func(count int) {
+		for ; count > 0 && len(unasked) > 0; count, unasked = count-1, unasked[1:] {
+			answer := memberAnswer{member: unasked[0]}
+			awaited[answer.member] = true
+			go func() {
+				if r.callAggregator(ctx, group[answer.member], protocol.RouteAttestBatch, request, &answer) != nil || len(answer.Results) != len(calls) {
+					answer.Results = nil
+				}
+				answers <- answer
+			}()
+		}
+	}
+	askMembers(group.Quorum())
+	for hedge := time.After(hedgeDelay); len(awaited) > 0; {
+		select {
+		case <-hedge:
+			for member := range awaited {
+				r.demote(group[member])
+			}
+			askMembers(len(unasked))
+		case answer := <-answers:
+			if delete(awaited, answer.member); !r.addAnswer(group, calls, &answer) {
+				r.demote(group[answer.member])
+				askMembers(1)
+			}
+			if !slices.ContainsFunc(calls, func(next *attestationCall) bool { return !next.isAnswered }) {
+				return
+			}
+			if len(awaited) == 0 {
+				askMembers(len(unasked))
+			}
+		}
+	}
+	for _, next := range calls {
+		if next.isAnswered {
+			continue
+		}
+		var err error
+		if len(next.response.Acknowledgments) < group.Quorum() {
+			err = errNoQuorum
+		}
+		r.finishCall(protocol.RouteRelayAttest, next.call, &next.response, err)
+	}
+}
+
+// addAnswer answers the calls that answer completes. It reports whether answer matches the views of any call.
+func (r *Relay) addAnswer(group protocol.AggregatorGroup, calls []*attestationCall, answer *memberAnswer) (hasMatch bool) {
+	for index, result := range answer.Results {
+		next := calls[index]
+		if next.isAnswered || result.Acknowledgment == nil {
+			continue
+		}
+		relayed := protocol.RelayedAcknowledgment{Member: uint64(answer.member), Acknowledgment: *result.Acknowledgment}
+		if r.log.VerifyRelayedAcknowledgment(r.ledgerID, group, &next.attestation, &relayed) != nil {
+			continue
+		}
+		next.response.Acknowledgments = append(next.response.Acknowledgments, relayed)
+		if slices.ContainsFunc(result.Acknowledgment.Statuses, func(status protocol.ViewStatus) bool { return status != protocol.ViewMatched }) {
+			continue
+		}
+		next.matchedEpochs, hasMatch = append(next.matchedEpochs, result.Acknowledgment.Epoch), true
+		slices.Sort(next.matchedEpochs)
+		if count, hasOutlier := group.SelectAcknowledgments(next.matchedEpochs); count > 0 && !hasOutlier {
+			next.isAnswered = true
+			r.finishCall(protocol.RouteRelayAttest, next.call, &next.response, nil)
+		}
+	}
+	return hasMatch
+}
+
+// orderMembers returns the indexes of group in random order, with the demoted members last.
+func (r *Relay) orderMembers(group protocol.AggregatorGroup) []int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	maps.DeleteFunc(r.demotions, func(_ protocol.PublicKey, expiry time.Time) bool { return time.Now().After(expiry) })
+	members := rand.Perm(len(group))
+	slices.SortStableFunc(members, func(a, b int) int { return r.demotions[group[a].PublicKey].Compare(r.demotions[group[b].PublicKey]) })
+	return members
+}
+
+func (r *Relay) demote(aggregator protocol.Endpoint) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.demotions[aggregator.PublicKey] = time.Now().Add(demotionDuration)
+}

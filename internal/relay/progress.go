@@ -1,0 +1,90 @@
+package relay
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const (
+	// progressWait is how long a query waits for its record, as on an aggregator.
+	progressWait       = 3 * time.Second
+	maxProgressWaiters = 12 << 10
+	// pollBlocks is how many block intervals one aggregator has to return a new record before the next is asked.
+	pollBlocks     = 2
+	pollRetryDelay = 100 * time.Millisecond
+)
+
+// progressFeed shares one long poll of the aggregators among all clients.
+type progressFeed struct {
+	latest      wait.Value[*progressRecord]
+	waiterCount atomic.Int64
+}
+
+// progressRecord is a final Progress record with its encoded proof.
+type progressRecord struct {
+	index   uint64
+	saved   protocol.TreeHead
+	encoded []byte
+}
+
+func (r *Relay) answerProgress(ctx context.Context, request *protocol.ProgressRequest) (wire.Message, error) {
+	defer r.progress.waiterCount.Add(-1)
+	if r.progress.waiterCount.Add(1) > maxProgressWaiters {
+		return nil, errOverloaded
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, progressWait)
+	defer cancel()
+	// After the timeout the answer is an older record.
+	record, _ := r.progress.latest.Until(waitCtx, func(record *progressRecord) bool { return record != nil && record.index >= request.MinimumIndex })
+	if record == nil {
+		return nil, protocol.Errorf(protocol.CodeUnavailable, "this relay has no final progress record yet")
+	}
+	var proof protocol.RangeProof
+	if record.saved.Size > 0 {
+		// Without positions the record stands alone.
+		if proven, err := r.options.Prove(ctx, record.saved, request.Positions); err == nil {
+			proof = proven
+		} else if len(request.Positions) > 0 {
+			return nil, err
+		}
+	}
+	return protocol.Layout(func(c *wire.Codec) {
+		c.Fixed(record.encoded)
+		proof.Code(c)
+	}), nil
+}
+
+// followProgress stays with an aggregator for as long as that returns new records.
+func (r *Relay) followProgress(ctx context.Context) {
+	for member, nextIndex := rand.IntN(protocol.MaxGroupSize), uint64(0); ctx.Err() == nil; {
+		group := r.configuration.Load().AggregatorGroups[0]
+		if record := r.fetchProgress(ctx, group[member%len(group)], nextIndex); record != nil {
+			r.progress.latest.Store(record)
+			nextIndex = record.index + 1
+		} else {
+			member++
+			_ = wait.Sleep(ctx, pollRetryDelay)
+		}
+	}
+}
+
+// fetchProgress returns a verified record with at least minimumIndex, or nil.
+func (r *Relay) fetchProgress(ctx context.Context, aggregator protocol.Endpoint, minimumIndex uint64) *progressRecord {
+	ctx, cancel := context.WithTimeout(ctx, max(pollBlocks*r.options.Genesis.Ledger.BlockInterval(), batchTimeout))
+	defer cancel()
+	var response protocol.ProgressResponse
+	var record protocol.Record
+	proof := &response.Record
+	if r.callAggregator(ctx, aggregator, protocol.RouteProgress, wire.Encode(&protocol.ProgressRequest{MinimumIndex: minimumIndex}), &response) != nil ||
+		proof.Index < minimumIndex || wire.Decode(proof.Record, &record) != nil || record.Log != r.log.ID || record.Progress == nil ||
+		proof.Verify(r.options.Genesis, nil) != nil {
+		return nil
+	}
+	return &progressRecord{proof.Index, record.Progress.Saved, wire.Encode(proof)}
+}

@@ -1,0 +1,112 @@
+// Package relay forwards clients' attestations, boundary queries and progress queries to the aggregators, in
+// batches, so that a client needs no connection but the one to its provider. Every answer is signed or proven,
+// so a relay is not trusted. It verifies the answers only to keep a faulty aggregator from spoiling them.
+package relay
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const (
+	maxRequestBytes = 8 << 10
+	// batchTimeout ends a batch before its clients go to the aggregators themselves, which they do after 1 s.
+	batchTimeout = 900 * time.Millisecond
+)
+
+var (
+	errOverloaded = protocol.Errorf(protocol.CodeOverloaded, "this relay has too many unanswered requests")
+	errNoQuorum   = protocol.Errorf(protocol.CodeUnavailable, "no quorum of aggregators answered the relay in time")
+)
+
+// Options configure a Relay.
+type Options struct {
+	Genesis *protocol.Genesis
+	// Configuration is the log's until SetConfiguration.
+	Configuration *protocol.LogConfiguration
+	// Dial returns the shared client of an aggregator.
+	Dial func(protocol.Endpoint) (*transport.Client, error)
+	// Prove returns the proof of positions under head, or an error if head is not on the provider's log.
+	Prove    func(ctx context.Context, head protocol.TreeHead, positions []uint64) (protocol.RangeProof, error)
+	Registry prometheus.Registerer
+}
+
+// Relay serves the relay routes of one log.
+type Relay struct {
+	options       Options
+	ledgerID      protocol.Hash
+	log           *protocol.Log
+	configuration atomic.Pointer[protocol.LogConfiguration]
+	calls         *prometheus.CounterVec
+
+	attestations *batcher[*attestationCall]
+	boundaries   *batcher[*transport.Call]
+	progress     progressFeed
+
+	mutex sync.Mutex
+	// demotions has the time until which an aggregator is asked last.
+	demotions map[protocol.PublicKey]time.Time
+}
+
+// New returns a relay that answers on server while Run runs.
+func New(server *transport.Server, options Options) *Relay {
+	r := &Relay{
+		options: options, ledgerID: options.Genesis.ID(), log: protocol.NewLog(options.Configuration.Descriptor, protocol.NewSignatureCache(1<<10)),
+		attestations: newBatcher[*attestationCall](maxPendingAttestations), boundaries: newBatcher[*transport.Call](maxPendingBoundaries),
+		demotions: map[protocol.PublicKey]time.Time{},
+		calls: promauto.With(options.Registry).NewCounterVec(
+			prometheus.CounterOpts{Name: "tallyrod_relay_calls_total", Help: "Relayed attestations and boundary queries."}, []string{"route", "result"}),
+	}
+	r.SetConfiguration(options.Configuration)
+	server.Handle(protocol.RouteRelayAttest, maxRequestBytes, r.admitAttestation)
+	server.Handle(protocol.RouteRelayBoundary, len(protocol.Hash{}), r.admitBoundaryQuery)
+	server.Handle(protocol.RouteProgress, maxRequestBytes, transport.BlockingWire(r.answerProgress))
+	return r
+}
+
+// SetConfiguration takes the final configuration that audits the current epoch. It must not be modified afterwards.
+func (r *Relay) SetConfiguration(configuration *protocol.LogConfiguration) {
+	r.configuration.Store(configuration)
+}
+
+// Run forwards requests until ctx ends. It returns nil.
+func (r *Relay) Run(ctx context.Context) error {
+	var tasks sync.WaitGroup
+	tasks.Go(func() { r.attestations.run(ctx, attestationInterval, r.relayAttestations) })
+	tasks.Go(func() { r.boundaries.run(ctx, boundaryInterval, r.relayBoundaryQueries) })
+	r.followProgress(ctx)
+	tasks.Wait()
+	return nil
+}
+
+func (r *Relay) callAggregator(ctx context.Context, aggregator protocol.Endpoint, route string, request []byte, response wire.Message) error {
+	client, err := r.options.Dial(aggregator)
+	if err != nil {
+		return err
+	}
+	encoded, err := client.Call(ctx, route, request)
+	if err != nil {
+		return err
+	}
+	return wire.Decode(encoded, response)
+}
+
+// finishCall answers a call on route with response, or else with err.
+func (r *Relay) finishCall(route string, call *transport.Call, response wire.Message, err error) {
+	if err != nil {
+		r.calls.WithLabelValues(route, "failed").Inc()
+		call.Fail(err)
+		return
+	}
+	r.calls.WithLabelValues(route, "answered").Inc()
+	wire.Transform(response, func(encoded []byte) any { call.Respond(encoded); return nil })
+}

@@ -1,0 +1,207 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+type fault string
+
+const (
+	faultRefusing         fault = "refusing"
+	faultSilent           fault = "silent"
+	faultInvalidSignature fault = "invalid signature"
+	faultUnknownView      fault = "unknown view"
+	faultLateEpoch        fault = "late epoch"
+)
+
+// testRelay is a relay with four mock aggregators.
+type testRelay struct {
+	*testing.T
+	genesis   *protocol.Genesis
+	log       *protocoltest.Log
+	cosigners *protocol.Cosigners
+	client    *transport.Client
+}
+
+// startRelay gives the first aggregators one of faults each.
+func startRelay(t *testing.T, faults ...fault) *testRelay {
+	r := &testRelay{T: t, genesis: protocoltest.NewGenesis(1), log: protocoltest.NewLog()}
+	r.log.AppendTick(protocol.Hash{})
+	r.log.AppendTick(protocol.Hash{})
+	group := r.genesis.Log.AggregatorGroups[0]
+	var servers []*transport.Server
+	for member := range len(group) + 1 {
+		server, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{Key: makeMemberKey(member)})
+		testutil.RequireNoError(t, err)
+		if servers = append(servers, server); member < len(group) {
+			group[member] = server.Endpoint()
+			r.serveAggregator(server, member, append(faults, "", "", "", "")[member])
+		}
+	}
+	r.cosigners = protocol.NewCosigners(r.genesis.ID(), r.log.Log, &r.genesis.Log)
+	clients := map[protocol.Endpoint]*transport.Client{}
+	relay := New(servers[len(group)], Options{
+		Genesis: r.genesis, Configuration: &r.genesis.Log,
+		Dial: func(endpoint protocol.Endpoint) (*transport.Client, error) { return clients[endpoint], nil },
+		Prove: func(_ context.Context, head protocol.TreeHead, positions []uint64) (protocol.RangeProof, error) {
+			return r.log.Prove(head.Size, positions...), nil
+		},
+	})
+	for _, server := range servers {
+		client, err := transport.NewClient(server.Endpoint(), transport.ClientOptions{Stream: true})
+		testutil.RequireNoError(t, err)
+		t.Cleanup(client.Close)
+		clients[server.Endpoint()], r.client = client, client
+		testutil.RunInBackground(t.Context(), t, server.Serve)
+	}
+	testutil.RunInBackground(t.Context(), t, relay.Run)
+	return r
+}
+
+func makeMemberKey(member int) *protocol.PrivateKey {
+	return protocoltest.NewKey(fmt.Sprint("aggregator", member))
+}
+
+// handleWithFault serves answer, which returns the response and one of its signatures for each item.
+func handleWithFault[T any, Request wire.Pointer[T]](server *transport.Server, route string, injected fault, answer func(Request) (wire.Message, []*protocol.Signature)) {
+	server.Handle(route, protocol.MaxMessageBytes, transport.BlockingWire(func(ctx context.Context, request Request) (wire.Message, error) {
+		if injected == faultSilent {
+			<-ctx.Done()
+		}
+		if injected == faultRefusing {
+			return nil, protocol.Errorf(protocol.CodeInvalid, "refused")
+		}
+		response, signatures := answer(request)
+		for _, signature := range signatures {
+			if injected == faultInvalidSignature {
+				signature[0] ^= 1
+			}
+		}
+		return response, nil
+	}))
+}
+
+func (r *testRelay) serveAggregator(server *transport.Server, member int, injected fault) {
+	key, epoch, status := makeMemberKey(member), uint64(7), protocol.ViewMatched
+	if injected == faultLateEpoch {
+		epoch = 9
+	}
+	if injected == faultUnknownView {
+		status = protocol.ViewUnknown
+	}
+	handleWithFault(server, protocol.RouteAttestBatch, injected, func(batch *protocol.AttestationBatch) (_ wire.Message, signatures []*protocol.Signature) {
+		response := new(protocol.AcknowledgmentBatch)
+		for _, attestation := range batch.Attestations {
+			next := &protocol.Acknowledgment{Epoch: epoch, Statuses: []protocol.ViewStatus{status}}
+			next.Signature = key.Sign(r.log.RelayedAcknowledgmentStatement(r.cosigners.Ledger, 0, epoch, protocol.HashAcknowledgmentLeaf(attestation.Hash(), next.Statuses)))
+			response.Results, signatures = append(response.Results, protocol.AcknowledgmentResult{Acknowledgment: next}), append(signatures, &next.Signature)
+		}
+		return response, signatures
+	})
+	handleWithFault(server, protocol.RouteBoundary, injected, func(nonceRoot *protocol.Hash) (wire.Message, []*protocol.Signature) {
+		signed := r.cosigners.SignBoundary(*nonceRoot, protocol.EpochResponse{Epoch: epoch}, member, key)
+		return &signed, []*protocol.Signature{&signed.Signature}
+	})
+	handleWithFault(server, protocol.RouteProgress, injected, func(*protocol.ProgressRequest) (wire.Message, []*protocol.Signature) {
+		proof := protocoltest.ProveRecords(r.genesis, protocol.Record{Log: r.log.ID, Progress: &protocol.Progress{Saved: r.log.Checkpoint().TreeHead}})[0]
+		return &protocol.ProgressResponse{Record: *proof}, []*protocol.Signature{&proof.Finality.Signatures[0].Signature}
+	})
+}
+
+func (r *testRelay) makeAttestation(client int) *protocol.Attestation {
+	attestation := &protocol.Attestation{Log: r.log.ID, Views: []protocol.Checkpoint{r.log.Checkpoint()}}
+	attestation.Sign(protocoltest.NewKey(fmt.Sprint("client", client)))
+	return attestation
+}
+
+// call repeats a request that took the relay's whole timeout, which depends on the machine's speed.
+func (r *testRelay) call(route string, request, response wire.Message) (err error) {
+	for range 10 {
+		start := time.Now()
+		if err = transport.CallWire(r.Context(), r.client, route, request, response); time.Since(start) < batchTimeout {
+			break
+		}
+	}
+	return err
+}
+
+func (r *testRelay) checkAttestation(client int) error {
+	attestation, response := r.makeAttestation(client), new(protocol.RelayedAcknowledgments)
+	if err := r.call(protocol.RouteRelayAttest, attestation, response); err != nil {
+		return err
+	}
+	var members protocol.MemberSet
+	for _, relayed := range response.Acknowledgments {
+		if err := r.log.VerifyRelayedAcknowledgment(r.cosigners.Ledger, r.cosigners.Group, attestation, &relayed); err != nil {
+			return err
+		}
+		if relayed.Acknowledgment.Epoch == 7 && relayed.Acknowledgment.Statuses[0] == protocol.ViewMatched {
+			members |= 1 << relayed.Member
+		}
+	}
+	if !r.cosigners.IsQuorum(members) {
+		return fmt.Errorf("only members %b match the view in epoch 7", members)
+	}
+	return nil
+}
+
+func (r *testRelay) checkQueries(client int) error {
+	nonce, boundaries, progress := protocol.Hash{byte(client)}, new(protocol.RelayedBoundaries), new(protocol.ProgressResponse)
+	if err := errors.Join(r.call(protocol.RouteRelayBoundary, &nonce, boundaries), r.call(protocol.RouteProgress, &protocol.ProgressRequest{Positions: []uint64{1}}, progress)); err != nil {
+		return err
+	}
+	proven, err := progress.Proof.Verify(r.log.Checkpoint().TreeHead)
+	if err != nil {
+		return err
+	}
+	return errors.Join(r.cosigners.VerifyBoundaries(nonce, boundaries), progress.Record.Verify(r.genesis, nil), proven.CheckLeaf(0, protocol.HashLeaf(r.log.Entries[0])))
+}
+
+func TestOneFaultyAggregatorSpoilsNoAnswer(t *testing.T) {
+	for _, injected := range []fault{"none", faultRefusing, faultSilent, faultInvalidSignature, faultUnknownView, faultLateEpoch} {
+		t.Run(string(injected), func(t *testing.T) {
+			t.Parallel()
+			r := startRelay(t, injected)
+			var clients sync.WaitGroup
+			for client := range 32 {
+				clients.Go(func() {
+					time.Sleep(time.Duration(client/4) * attestationInterval) // Each batch asks a random quorum first.
+					if err := errors.Join(r.checkAttestation(client), r.checkQueries(client)); err != nil {
+						t.Errorf("client %d: %v", client, err)
+					}
+				})
+			}
+			clients.Wait()
+		})
+	}
+}
+
+func TestRefusalsNameTheirCause(t *testing.T) {
+	r := startRelay(t, faultRefusing, faultInvalidSignature)
+	for _, test := range []struct {
+		route    string
+		request  wire.Message
+		expected protocol.ErrorCode
+	}{
+		{protocol.RouteRelayAttest, r.makeAttestation(0), protocol.CodeUnavailable},
+		{protocol.RouteRelayBoundary, new(protocol.Hash), protocol.CodeUnavailable},
+		{protocol.RouteRelayAttest, new(protocol.Attestation), protocol.CodeNotFound},
+		{protocol.RouteRelayAttest, new(wire.Empty), protocol.CodeInvalid},
+		{protocol.RouteRelayBoundary, new(wire.Empty), protocol.CodeInvalid},
+	} {
+		if err := r.call(test.route, test.request, new(wire.Empty)); !protocol.HasCode(err, test.expected) {
+			t.Errorf("%s: error is %v; expected code %d", test.route, err, test.expected)
+		}
+	}
+}

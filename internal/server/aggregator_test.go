@@ -1,0 +1,71 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// mockAggregator cosigns the checkpoint of every streamed page.
+type mockAggregator struct {
+	cosigners *protocol.Cosigners
+	member    int
+	key       *protocol.PrivateKey
+	head      wait.Value[protocol.TreeHead]
+	isDown    atomic.Bool
+	// inspect, if set, takes each request that has a page.
+	inspect atomic.Pointer[func(*protocol.CosignRequest)]
+}
+
+// startAuditNodes starts the mock aggregators and the validators.
+func (c *testCluster) startAuditNodes() {
+	var servers []*transport.Server
+	for index := range c.genesis.Log.AggregatorGroups[0] {
+		mock := &mockAggregator{member: index, key: protocoltest.NewKey(fmt.Sprint("aggregator", index))}
+		server, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{Key: mock.key})
+		testutil.RequireNoError(c, err)
+		server.Handle(protocol.RouteLargestView, 0, func(call *transport.Call) {
+			call.Respond(wire.Encode(&protocol.LargestViewResponse{View: c.largestView.Load()}))
+		})
+		server.Handle(protocol.RouteCosign, protocol.MaxMessageBytes, transport.BlockingWire(mock.cosign))
+		c.genesis.Log.AggregatorGroups[0][index] = server.Endpoint()
+		c.aggregators, servers = append(c.aggregators, mock), append(servers, server)
+	}
+	c.startLedger() // It completes the genesis file.
+	var running sync.WaitGroup
+	c.Cleanup(running.Wait)
+	for index, server := range servers {
+		c.aggregators[index].cosigners = protocol.NewCosigners(c.genesis.ID(), c.log, &c.genesis.Log)
+		running.Go(func() { _ = server.Serve(c.Context()) })
+	}
+}
+
+func (m *mockAggregator) cosign(_ context.Context, request *protocol.CosignRequest) (*protocol.CosignResponse, error) {
+	if m.isDown.Load() {
+		return nil, protocol.Errorf(protocol.CodeUnavailable, "aggregator %d is down", m.member)
+	}
+	if page := request.Page; page != nil {
+		if inspect := m.inspect.Load(); inspect != nil {
+			(*inspect)(request)
+		}
+		m.head.Update(func(head *protocol.TreeHead) {
+			if page.Checkpoint.Size > head.Size {
+				*head = page.Checkpoint.TreeHead
+			}
+		})
+	}
+	head := m.head.Load()
+	response := &protocol.CosignResponse{ReplayedSize: head.Size, ValuesSize: head.Size}
+	if head.Size > 0 {
+		response.Cosignature = new(m.cosigners.Cosign(head, m.member, m.key))
+	}
+	return response, nil
+}

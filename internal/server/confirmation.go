@@ -1,0 +1,158 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/internal/server/cosigning"
+	"github.com/tallyrod/tallyrod/internal/server/queue"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// maxPushPages hold the largest batch. An aggregator fetches the rest of a longer push itself.
+const maxPushPages = 3
+
+type (
+	// releaseFunction takes the cosignatures of a quorum, or nil.
+	releaseFunction = func([]protocol.Cosignature)
+	cosigningCore   = cosigning.Core[releaseFunction]
+)
+
+// confirmer connects the cosigning core to the clock, the aggregators and the peers.
+type confirmer struct {
+	replica   *replica
+	startTime time.Time
+	// pushes is bounded by the core's limit of unanswered pushes.
+	pushes *queue.Queue[cosigning.Push]
+
+	mutex sync.Mutex
+	core  *cosigningCore
+}
+
+func newConfirmer(r *replica) *confirmer {
+	core := cosigning.New[releaseFunction](cosigning.Config{Key: r.key, LedgerID: r.node.Genesis.ID(), Identity: r.log, Log: r.store})
+	return &confirmer{replica: r, startTime: time.Now(), pushes: queue.New[cosigning.Push](), core: core}
+}
+
+func (f *confirmer) getStatus() cosigning.Status {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.core.GetStatus()
+}
+
+// update passes an event to the core and performs its effects on the caller's goroutine.
+func (f *confirmer) update(event func(core *cosigningCore, now time.Duration)) {
+	node := f.replica.node
+	f.mutex.Lock()
+	now := time.Since(f.startTime)
+	f.core.SetLeader(now, f.replica.cluster.GetStatus().Leader)
+	event(f.core, now)
+	effects := f.core.TakeEffects()
+	for _, push := range effects.Pushes {
+		f.pushes.Add(push)
+	}
+	f.mutex.Unlock()
+	if effects.Announcement != nil {
+		for _, key := range node.PeerKeys() {
+			if peer := node.Peer(key); peer != nil {
+				peer.Queue(cosigning.RouteQuorum, effects.Announcement)
+			}
+		}
+		node.FlushPeers()
+	}
+	for _, release := range effects.Releases {
+		release.Held(release.Cosignatures)
+	}
+}
+
+// hold calls release once the log's prefix of size is confirmed, or is not in time.
+func (f *confirmer) hold(size uint64, release releaseFunction) {
+	f.update(func(core *cosigningCore, now time.Duration) { core.Hold(now, size, release) })
+}
+
+func (f *confirmer) receiveAnnouncement(call *transport.Call) {
+	f.update(func(core *cosigningCore, now time.Duration) { core.ReceiveAnnouncement(now, call.Request) })
+	call.Respond(nil)
+}
+
+func (f *confirmer) runTimer(ctx context.Context) error {
+	return wait.Repeat(ctx, cosigning.TimerInterval, func() error { f.update((*cosigningCore).Tick); return nil })
+}
+
+// streamLog sends the pushes. Aggregators that are equally far share one encoding.
+func (f *confirmer) streamLog(ctx context.Context) error {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	var encoded cosigning.Push
+	var requests [][]byte
+	return f.pushes.Consume(ctx, func(pushes []cosigning.Push) error {
+		for _, push := range pushes {
+			if push.Start != encoded.Start || push.Checkpoint != encoded.Checkpoint {
+				encoded, requests = push, f.encodeRequests(push)
+			}
+			var started []transport.PendingCall
+			if client, err := f.replica.node.Dial(push.To); err == nil {
+				for _, request := range requests {
+					started = append(started, client.Start(ctx, protocol.RouteCosign, request))
+				}
+			}
+			calls.Go(func() { f.finishPush(ctx, push, started) })
+		}
+		return nil
+	})
+}
+
+// encodeRequests returns one request for each page of push. Only the last waits for a cosignature.
+func (f *confirmer) encodeRequests(push cosigning.Push) (requests [][]byte) {
+	for start, size := push.Start, push.Checkpoint.Size; ; {
+		request := protocol.CosignRequest{Start: start}
+		if start < size {
+			// Without the page, as after a snapshot, the aggregator fetches the entries from another replica.
+			if request.Page, _ = f.replica.store.BuildStreamPage(start, push.Checkpoint); request.Page != nil {
+				start += uint64(len(request.Page.Entries))
+			}
+		}
+		if request.Page == nil || start == size || len(requests) == maxPushPages-1 {
+			request.MinimumSize = size
+			return append(requests, wire.Encode(&request))
+		}
+		requests = append(requests, wire.Encode(&request))
+	}
+}
+
+func (f *confirmer) finishPush(ctx context.Context, push cosigning.Push, started []transport.PendingCall) {
+	ctx, cancel := context.WithTimeout(ctx, cosigning.PushTimeout)
+	defer cancel()
+	var answer *protocol.CosignResponse
+	for index := range started {
+		answer = new(protocol.CosignResponse)
+		if encoded, err := started[index].Finish(ctx); err != nil || wire.Decode(encoded, answer) != nil {
+			answer = nil
+		}
+	}
+	f.update(func(core *cosigningCore, now time.Duration) { core.AddAnswer(now, push, answer) })
+}
+
+// answerConfirmation confirms the view of an earlier response.
+func (r *replica) answerConfirmation(ctx context.Context, view *protocol.TreeHead) (*protocol.DetachedConfirmation, error) {
+	if err := r.checkHead(*view); err != nil {
+		return nil, err
+	}
+	released := make(chan []protocol.Cosignature, 1)
+	r.confirmer.hold(view.Size, func(cosignatures []protocol.Cosignature) { released <- cosignatures })
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case cosignatures := <-released:
+		if cosignatures == nil {
+			r.metrics.unconfirmed.Inc()
+			return nil, protocol.Errorf(protocol.CodeUnavailable, "no quorum of aggregators has cosigned size %d", view.Size)
+		}
+		r.metrics.confirmed.Inc()
+		return protocol.NewDetachedConfirmation(view.Size, cosignatures, r.store.ReadNode)
+	}
+}

@@ -1,0 +1,112 @@
+package server
+
+import (
+	"bytes"
+	"fmt"
+	"regexp"
+	"sync"
+	"testing"
+
+	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// readConfirmed returns the value of key, the response's view, and whether a valid confirmation came with it.
+func (c *testCluster) readConfirmed(target *testReplica, key string) ([]byte, protocol.TreeHead, bool) {
+	request := protocol.ReadRequest{Nonce: protocol.HashBytes(fmt.Append(nil, nextOperation.Add(1))), Queries: []protocol.KeyQuery{{Key: key}}}
+	receipt := new(protocol.ReadResponse)
+	response := protocol.ConfirmedResponse{Receipt: receipt}
+	retryTimeouts(c, func() (any, error) {
+		return nil, c.call(target.client, protocol.RouteConfirmedRead, &request, &response)
+	})
+	frontier, err := c.log.VerifyRead(protocol.Views{}, &request, receipt)
+	testutil.RequireNoError(c, err)
+	return receipt.Results[0].Value, receipt.Checkpoint.TreeHead, c.verifyConfirmation(frontier, response.Confirmation)
+}
+
+func (c *testCluster) writeConfirmed(target *testReplica, write protocol.WriteWithValue) (isConfirmed bool) {
+	request, receipt := protocol.WriteRequest{Writes: []protocol.WriteWithValue{write}}, new(protocol.WriteResponse)
+	response := protocol.ConfirmedResponse{Receipt: receipt}
+	retryTimeouts(c, func() (any, error) {
+		return nil, c.call(target.client, protocol.RouteConfirmedWrite, &request, &response)
+	})
+	frontier, err := c.log.VerifyWrite(protocol.Views{}, &request, receipt)
+	testutil.RequireNoError(c, err)
+	return c.verifyConfirmation(frontier, response.Confirmation)
+}
+
+// verifyConfirmation reports whether there is a confirmation. An invalid one fails the test.
+func (c *testCluster) verifyConfirmation(view protocol.Frontier, confirmation *protocol.Confirmation) bool {
+	if confirmation == nil {
+		return false
+	}
+	cosigners := c.aggregators[0].cosigners
+	if members, err := cosigners.VerifyConfirmation(view, confirmation); err != nil || !cosigners.IsQuorum(members) {
+		c.Fatalf("confirmation has members %b and error %v", members, err)
+	}
+	return true
+}
+
+func TestEveryReplicaConfirmsWhileAQuorumCosigns(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1)
+	c.aggregators[0].isDown.Store(true)
+	for index, target := range c.replicas {
+		// A repeated write and a value in the blob store take the slow paths.
+		write := c.makeOwnerWrite(fmt.Sprint(index), 1, make([]byte, 1+index*directory.MaxInlineValueBytes))
+		for range 2 {
+			waitUntil(t, "a write is confirmed", func() bool { return c.writeConfirmed(target, write) })
+		}
+		waitUntil(t, "a read is confirmed", func() bool {
+			value, _, isConfirmed := c.readConfirmed(target, write.Write.Key)
+			return isConfirmed && bytes.Equal(value, write.Value)
+		})
+	}
+
+	c.aggregators[1].isDown.Store(true)
+	target, detached := c.replicas[3], new(protocol.DetachedConfirmation)
+	_, view, isConfirmed := c.readConfirmed(target, "0")
+	if isConfirmed {
+		t.Fatal("a read is confirmed with two aggregators down")
+	}
+	requireCode(t, c.call(target.client, protocol.RouteConfirmation, &view, detached), protocol.CodeUnavailable)
+	families, err := target.running.node.Registry.Gather()
+	testutil.RequireNoError(t, err)
+	if !regexp.MustCompile(`"unconfirmed"\s*}\s*counter:\s*{value:\s*[1-9]`).MatchString(fmt.Sprint(families)) {
+		t.Error("the metrics count no unconfirmed response")
+	}
+
+	leader, _ := c.findLeader()
+	c.stop(leader)
+	c.aggregators[0].isDown.Store(false)
+	waitUntil(t, "the earlier view is confirmed under a new leader", func() bool { return c.call(target.client, protocol.RouteConfirmation, &view, detached) == nil })
+	if detached.View.Head() != view || !c.verifyConfirmation(detached.View, &detached.Confirmation) {
+		t.Errorf("confirmation is of view %v; expected %v", detached.View.Head(), view)
+	}
+	view.Root[0] ^= 1
+	requireCode(t, c.call(target.client, protocol.RouteConfirmation, &view, detached), protocol.CodeUnavailable)
+}
+
+func TestStreamCarriesSmallValuesOnly(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	var valueLengths sync.Map
+	c.aggregators[0].inspect.Store(new(func(request *protocol.CosignRequest) {
+		page := request.Page
+		if _, err := page.Proof.Verify(page.Checkpoint.TreeHead); err != nil {
+			t.Errorf("page from index %d: %v", request.Start, err)
+		}
+		for offset, entry := range page.Entries {
+			valueLengths.Store(fmt.Sprintf("%d %x", request.Start+uint64(offset), []byte(entry)), len(page.Values[offset]))
+		}
+	}))
+	for valueBytes, expected := range map[int]int{10: 10, directory.MaxInlineValueBytes + 1: 0} {
+		holder := (&session{cluster: c}).requireWrite(c.replicas[0], c.makeOwnerWrite(fmt.Sprint(valueBytes), 1, make([]byte, valueBytes)))
+		waitUntil(t, fmt.Sprintf("the entry is streamed with %d value bytes", expected), func() bool {
+			actual, _ := valueLengths.Load(fmt.Sprintf("%d %x", holder.Index, wire.Encode(&holder.Entry)))
+			return actual == expected
+		})
+	}
+}

@@ -1,0 +1,231 @@
+// Package cosigning is the deterministic core that obtains confirmations for a replica's responses.
+//
+// The leader streams its signed log to the aggregators of group 0, verifies their cosignatures, and announces
+// each new quorum to the other replicas. Every replica holds its responses until a quorum covers their checkpoint.
+//
+// The core has no clock, disk, network or goroutine. Its owner calls event methods with the time on any
+// monotonic scale, then [Core.TakeEffects]. Clients verify every confirmation, so only latency depends on it.
+package cosigning
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// RouteQuorum takes Effects.Announcement on the peer port.
+const RouteQuorum = "/v1/server/quorum"
+
+const (
+	// TimerInterval is the interval between two calls of Core.Tick.
+	TimerInterval = 25 * time.Millisecond
+	// holdTimeout leaves time for the Tick that ends a hold.
+	holdTimeout          = protocol.MaxConfirmationHold - TimerInterval - 5*time.Millisecond
+	announcementInterval = 100 * time.Millisecond
+	// maxQuorums are kept, so that the confirmation of a view of the last seconds needs few hashes.
+	maxQuorums = 512
+	maxHolds   = 16 << 10
+)
+
+// Log is the replica's stored log. It may grow during a call to the core.
+type Log interface {
+	Size() uint64
+	HeadAt(size uint64) (protocol.TreeHead, error)
+}
+
+// Config is the fixed input of a Core.
+type Config struct {
+	// Key is the replica's node key.
+	Key      protocol.PublicKey
+	LedgerID protocol.Hash
+	Identity *protocol.Log
+	Log      Log
+}
+
+// Release ends a Hold.
+type Release[Held any] struct {
+	Held Held
+	// Cosignatures are those of a quorum, on heads of the log that extend the view, or nil. They are immutable.
+	Cosignatures []protocol.Cosignature
+}
+
+// Effects is the output of the events since the previous TakeEffects.
+type Effects[Held any] struct {
+	// Pushes are sent in order. Each result goes to AddAnswer.
+	Pushes []Push
+	// Announcement, unless nil, goes to ReceiveAnnouncement of every other replica's core.
+	Announcement []byte
+	Releases     []Release[Held]
+}
+
+// Status is a snapshot of a Core.
+type Status struct {
+	// HasQuorum is false from a confirmation's timeout until the cosignatures have caught up.
+	HasQuorum     bool
+	ConfirmedSize uint64
+	// ReplayedSize and ValuesSize are what the fastest 2f+1 aggregators have reported. Only a leader updates them.
+	ReplayedSize, ValuesSize uint64
+}
+
+// quorum has cosignatures of 2f+1 members of one configuration, ascending by size.
+type quorum []protocol.Cosignature
+
+// Code implements wire.Message.
+func (q *quorum) Code(c *wire.Codec) {
+	wire.List(c, (*[]protocol.Cosignature)(q), protocol.MaxGroupSize)
+}
+
+type hold[Held any] struct {
+	unconfirmedView
+	held Held
+}
+
+type unconfirmedView struct {
+	size   uint64
+	expiry time.Duration
+}
+
+// Core collects cosignatures for one replica. Held is the owner's description of
+// responses that wait, which the core only passes back. A Core is not safe for concurrent use.
+type Core[Held any] struct {
+	config Config
+	now    time.Duration
+	leader protocol.PublicKey
+	status Status
+
+	// checkpoint is the largest that this replica has signed, and previousSize the size of the one before.
+	checkpoint   protocol.Checkpoint
+	previousSize uint64
+	// unconfirmed has this replica's checkpoints within holdTimeout, and overdueSize is that of the last one that expired.
+	unconfirmed []unconfirmedView
+	overdueSize uint64
+	holds       []hold[Held]
+	// quorums is ascending by size, and of one configuration.
+	quorums          []quorum
+	announcementTime time.Duration
+
+	// groups has the cosigners of each configuration that is in force or scheduled, and streams their members.
+	groups  []*protocol.Cosigners
+	streams []*stream
+
+	effects Effects[Held]
+}
+
+// New returns a core without aggregators.
+func New[Held any](config Config) *Core[Held] {
+	return &Core[Held]{config: config, status: Status{HasQuorum: true}}
+}
+
+// GetStatus returns the current status.
+func (c *Core[Held]) GetStatus() Status { return c.status }
+
+// SetLeader takes the leader's node key, or zero. It does nothing if that is unchanged.
+func (c *Core[Held]) SetLeader(now time.Duration, leader protocol.PublicKey) {
+	if c.now = now; leader == c.leader {
+		return
+	}
+	// Confirmations that are overdue because the leader failed say nothing about the aggregators.
+	c.leader, c.unconfirmed, c.overdueSize = leader, nil, 0
+	for _, member := range c.streams {
+		member.sentSize = c.status.ConfirmedSize
+	}
+	c.advance()
+}
+
+// AddCheckpoint takes each checkpoint that this replica signs.
+func (c *Core[Held]) AddCheckpoint(now time.Duration, checkpoint protocol.Checkpoint) {
+	if c.now = now; checkpoint.Size > c.checkpoint.Size {
+		c.checkpoint, c.previousSize = checkpoint, c.checkpoint.Size
+		c.unconfirmed = append(c.unconfirmed, unconfirmedView{checkpoint.Size, now + holdTimeout})
+		c.advance()
+	}
+}
+
+// Hold makes held wait for the confirmation of the log's prefix of size. It
+// is released within protocol.MaxConfirmationHold, and at once while there is no quorum.
+func (c *Core[Held]) Hold(now time.Duration, size uint64, held Held) {
+	c.now = now
+	if found := c.findQuorum(size); found != nil || !c.status.HasQuorum || len(c.holds) >= maxHolds {
+		c.effects.Releases = append(c.effects.Releases, Release[Held]{held, found})
+	} else {
+		c.holds = append(c.holds, hold[Held]{unconfirmedView{size, now + holdTimeout}, held})
+	}
+}
+
+// ReceiveAnnouncement takes the Effects.Announcement of another replica, which has verified its cosignatures.
+func (c *Core[Held]) ReceiveAnnouncement(now time.Duration, data []byte) {
+	var announced quorum
+	if c.now = now; wire.Decode(data, &announced) == nil && len(announced) > 0 && c.addQuorum(announced) {
+		c.advance()
+	}
+}
+
+// Tick drives all timeouts.
+func (c *Core[Held]) Tick(now time.Duration) {
+	if c.now = now; c.isLeader() && len(c.quorums) > 0 && now >= c.announcementTime+announcementInterval {
+		c.announceQuorum()
+	}
+	c.advance()
+}
+
+// TakeEffects returns and clears the pending effects.
+func (c *Core[Held]) TakeEffects() (effects Effects[Held]) {
+	effects, c.effects = c.effects, Effects[Held]{}
+	return effects
+}
+
+func (c *Core[Held]) isLeader() bool { return c.leader == c.config.Key }
+
+func (c *Core[Held]) announceQuorum() {
+	c.effects.Announcement, c.announcementTime = wire.Encode(&c.quorums[len(c.quorums)-1]), c.now
+}
+
+// addQuorum reports whether next is of a later configuration than the known ones, or confirms more.
+func (c *Core[Held]) addQuorum(next quorum) bool {
+	if len(c.quorums) > 0 {
+		switch sequence := c.quorums[0][0].ConfigurationSequence; {
+		case next[0].ConfigurationSequence > sequence:
+			c.quorums = nil
+		case next[0].ConfigurationSequence < sequence || next[0].Head.Size <= c.status.ConfirmedSize:
+			return false
+		}
+	}
+	c.quorums, c.status.ConfirmedSize = append(c.quorums[max(0, len(c.quorums)+1-maxQuorums):], next), next[0].Head.Size
+	return true
+}
+
+// findQuorum returns the least quorum that confirms size, unless the log lacks one of its heads yet.
+func (c *Core[Held]) findQuorum(size uint64) quorum {
+	index := sort.Search(len(c.quorums), func(index int) bool { return c.quorums[index][0].Head.Size >= size })
+	if index == len(c.quorums) {
+		return nil
+	}
+	if found := c.quorums[index]; found[len(found)-1].Head.Size <= c.config.Log.Size() {
+		return found
+	}
+	return nil
+}
+
+// advance ends the holds that are confirmed or have expired, and continues the streams.
+func (c *Core[Held]) advance() {
+	for ; len(c.unconfirmed) > 0 && (c.unconfirmed[0].size <= c.status.ConfirmedSize || c.now >= c.unconfirmed[0].expiry); c.unconfirmed = c.unconfirmed[1:] {
+		c.overdueSize = c.unconfirmed[0].size
+	}
+	c.status.HasQuorum = c.overdueSize <= c.status.ConfirmedSize
+	c.holds = slices.DeleteFunc(c.holds, func(next hold[Held]) bool {
+		found := c.findQuorum(next.size)
+		if found == nil && c.status.HasQuorum && c.now < next.expiry {
+			return false
+		}
+		c.effects.Releases = append(c.effects.Releases, Release[Held]{next.held, found})
+		return true
+	})
+	if c.isLeader() && c.checkpoint.Size > 0 {
+		for _, member := range c.streams {
+			c.continueStream(member)
+		}
+	}
+}

@@ -1,0 +1,187 @@
+package cosigning
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const (
+	tickInterval = 5 * time.Millisecond
+	roundTrip    = 20 * time.Millisecond
+)
+
+type testLog struct {
+	*protocoltest.Log
+	heads map[uint64]protocol.TreeHead
+}
+
+func (l testLog) HeadAt(size uint64) (protocol.TreeHead, error) { return l.heads[size], nil }
+
+// testSystem is a leader, a follower and aggregators in virtual time. The follower holds a response of each tick.
+type testSystem struct {
+	*testing.T
+	log              testLog
+	leader, follower *Core[heldResponse]
+	cosigners        *protocol.Cosigners
+	now              time.Duration
+	answers          map[time.Duration][]func()
+	// faults change a member's answer, and return its delay. An answer with ReplayedSize 0 is a failed call.
+	faults map[int]func(*protocol.CosignResponse) time.Duration
+}
+
+type heldResponse struct {
+	head protocol.TreeHead
+	time time.Duration
+}
+
+type outcome struct {
+	confirmedCount, unconfirmedCount, maxBytes int
+	longestHold                                time.Duration
+}
+
+func newTestSystem(t *testing.T) *testSystem {
+	s := &testSystem{
+		T: t, log: testLog{protocoltest.NewLog(), map[uint64]protocol.TreeHead{}},
+		answers: map[time.Duration][]func(){}, faults: map[int]func(*protocol.CosignResponse) time.Duration{},
+	}
+	s.leader = New[heldResponse](Config{Key: protocol.PublicKey{1}, Identity: s.log.Log.Log, Log: s.log})
+	s.follower = New[heldResponse](Config{Key: protocol.PublicKey{2}, Identity: s.log.Log.Log, Log: s.log})
+	s.configure(0)
+	s.leader.SetLeader(0, protocol.PublicKey{1})
+	s.follower.SetLeader(0, protocol.PublicKey{1})
+	return s
+}
+
+// configure gives the leader a configuration for each sequence. The aggregators cosign under the last.
+func (s *testSystem) configure(sequences ...uint64) {
+	var configurations []protocol.LogConfiguration
+	for _, sequence := range sequences {
+		next := protocoltest.NewGenesis(1).Log
+		next.Sequence = sequence
+		configurations, s.cosigners = append(configurations, next), protocol.NewCosigners(protocol.Hash{}, s.log.Log.Log, &next)
+	}
+	s.leader.SetConfigurations(configurations)
+}
+
+func (s *testSystem) runFor(duration time.Duration) (result outcome) {
+	for end := s.now + duration; s.now < end; s.now += tickInterval {
+		for _, answer := range s.answers[s.now] {
+			answer()
+		}
+		checkpoint := s.log.AppendTick(protocol.Hash{})
+		s.log.heads[checkpoint.Size] = checkpoint.TreeHead
+		for _, core := range []*Core[heldResponse]{s.leader, s.follower} {
+			if core.AddCheckpoint(s.now, checkpoint); s.now%TimerInterval == 0 {
+				core.Tick(s.now)
+			}
+		}
+		s.follower.Hold(s.now, checkpoint.Size, heldResponse{checkpoint.TreeHead, s.now})
+		effects := s.leader.TakeEffects()
+		for _, push := range effects.Pushes {
+			s.scheduleAnswer(push)
+		}
+		s.follower.ReceiveAnnouncement(s.now, effects.Announcement)
+		for _, release := range s.follower.TakeEffects().Releases {
+			s.recordRelease(&result, release)
+		}
+	}
+	return result
+}
+
+func (s *testSystem) cosign(head protocol.TreeHead, member int) *protocol.Cosignature {
+	return new(s.cosigners.Cosign(head, member, protocoltest.NewKey(fmt.Sprint("aggregator", member))))
+}
+
+func (s *testSystem) scheduleAnswer(push Push) {
+	member, head, delay := slices.Index(s.cosigners.Group, push.To), push.Checkpoint.TreeHead, roundTrip
+	answer := &protocol.CosignResponse{ReplayedSize: head.Size, ValuesSize: head.Size, Cosignature: s.cosign(head, member)}
+	if fault := s.faults[member]; fault != nil {
+		if delay = fault(answer); answer.ReplayedSize == 0 {
+			answer = nil
+		}
+	}
+	s.answers[s.now+delay] = append(s.answers[s.now+delay], func() { s.leader.AddAnswer(s.now, push, answer) })
+}
+
+func (s *testSystem) recordRelease(result *outcome, release Release[heldResponse]) {
+	if result.longestHold = max(result.longestHold, s.now-release.Held.time); release.Cosignatures == nil {
+		result.unconfirmedCount++
+		return
+	}
+	detached, err := protocol.NewDetachedConfirmation(release.Held.head.Size, release.Cosignatures, s.log.ReadNode)
+	testutil.RequireNoError(s, err)
+	cosigners := *s.cosigners
+	cosigners.ConfigurationSequence = detached.Confirmation.ConfigurationSequence
+	if members, err := cosigners.VerifyDetachedConfirmation(release.Held.head, detached); err != nil || !cosigners.IsQuorum(members) {
+		s.Fatalf("confirmation has members %b and error %v", members, err)
+	}
+	result.confirmedCount, result.maxBytes = result.confirmedCount+1, max(result.maxBytes, len(wire.Encode(&detached.Confirmation)))
+}
+
+func refuseCall(answer *protocol.CosignResponse) time.Duration {
+	answer.ReplayedSize = 0
+	return tickInterval
+}
+
+func TestOneFaultyAggregatorDelaysAndSpoilsNothing(t *testing.T) {
+	var s *testSystem
+	for name, fault := range map[string]func(*protocol.CosignResponse) time.Duration{
+		"dead":   refuseCall,
+		"paused": func(answer *protocol.CosignResponse) time.Duration { answer.ReplayedSize = 0; return PushTimeout },
+		"slow":   func(*protocol.CosignResponse) time.Duration { return 10 * roundTrip },
+		"invalid signature": func(answer *protocol.CosignResponse) time.Duration {
+			answer.Cosignature.Signature[0] ^= 1
+			return tickInterval
+		},
+		"other branch": func(answer *protocol.CosignResponse) time.Duration {
+			answer.Cosignature = s.cosign(protocol.TreeHead{Size: answer.ReplayedSize}, 0)
+			return tickInterval
+		},
+		"other member's cosignature and false sizes": func(answer *protocol.CosignResponse) time.Duration {
+			*answer = protocol.CosignResponse{ReplayedSize: 1 << 40, ValuesSize: 1 << 40, Cosignature: s.cosign(answer.Cosignature.Head, 1)}
+			return tickInterval
+		},
+	} {
+		s = newTestSystem(t)
+		s.faults[0] = fault
+		if result := s.runFor(500 * time.Millisecond); result.confirmedCount == 0 || result.unconfirmedCount > 0 || result.longestHold != roundTrip || result.maxBytes > 220 {
+			t.Errorf("%s: outcome is %+v; expected confirmations of one head after %s", name, result, roundTrip)
+		}
+		if status := s.leader.GetStatus(); status.ReplayedSize != status.ConfirmedSize || status.ValuesSize != status.ConfirmedSize {
+			t.Errorf("%s: status is %+v; expected the sizes of the other three", name, status)
+		}
+	}
+}
+
+func TestNothingIsHeldWithoutAQuorum(t *testing.T) {
+	s := newTestSystem(t)
+	s.runFor(100 * time.Millisecond)
+	s.faults[0], s.faults[1] = refuseCall, refuseCall
+	if result := s.runFor(300 * time.Millisecond); result.unconfirmedCount == 0 || result.longestHold > protocol.MaxConfirmationHold {
+		t.Errorf("outcome of the quorum's loss is %+v", result)
+	}
+	if result := s.runFor(100 * time.Millisecond); result.confirmedCount > 0 || result.longestHold > 0 {
+		t.Errorf("outcome without a quorum is %+v; expected no hold", result)
+	}
+	delete(s.faults, 1)
+	s.runFor(2 * retryInterval)
+	if result := s.runFor(100 * time.Millisecond); result.confirmedCount == 0 || result.unconfirmedCount > 0 {
+		t.Errorf("outcome after the quorum's return is %+v", result)
+	}
+}
+
+func TestConfirmationsContinueUnderTheNextConfiguration(t *testing.T) {
+	s := newTestSystem(t)
+	s.runFor(100 * time.Millisecond)
+	s.configure(0, 1)
+	if result := s.runFor(300 * time.Millisecond); result.unconfirmedCount > 0 || s.follower.findQuorum(1)[0].ConfigurationSequence != 1 {
+		t.Errorf("outcome is %+v, and the first view has cosignatures %v", result, s.follower.findQuorum(1))
+	}
+}

@@ -1,0 +1,166 @@
+package cosigning
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	// PushTimeout is how long the owner waits for the answer to a Push.
+	PushTimeout = 2 * time.Second
+	// maxInflightPushes cover a round trip of 100 ms with one push per tick. A slower aggregator gets several ticks in one.
+	maxInflightPushes = 16
+	// An aggregator that lacks more than maxResentEntries fetches them itself.
+	maxResentEntries = 2048
+	// retryInterval follows a failed push, and separates two pushes of one checkpoint.
+	retryInterval = 100 * time.Millisecond
+	// maxRecentCosignatures of each member let a quorum use equal heads.
+	maxRecentCosignatures = 64
+)
+
+// Push is a call of protocol.RouteCosign with the entries from Start to Checkpoint, which may be none.
+type Push struct {
+	To         protocol.Endpoint
+	Start      uint64
+	Checkpoint protocol.Checkpoint
+}
+
+// stream is the leader's state for one aggregator.
+type stream struct {
+	endpoint      protocol.Endpoint
+	sentSize      uint64
+	inflightCount int
+	hasFailed     bool
+	retryTime     time.Duration
+
+	replayedSize, valuesSize uint64
+	// cosignatures are verified, on the log, of one configuration and ascending by size.
+	cosignatures []protocol.Cosignature
+}
+
+// SetConfigurations takes the log's configurations, from the one that is in force at the final block on.
+func (c *Core[Held]) SetConfigurations(configurations []protocol.LogConfiguration) {
+	previous := c.streams
+	c.groups, c.streams = nil, nil
+	for index := range configurations {
+		group := protocol.NewCosigners(c.config.LedgerID, c.config.Identity, &configurations[index])
+		c.groups = append(c.groups, group)
+		for _, endpoint := range group.Group {
+			if findStream(c.streams, endpoint) == nil {
+				c.streams = append(c.streams, cmp.Or(findStream(previous, endpoint), &stream{endpoint: endpoint}))
+			}
+		}
+	}
+}
+
+func findStream(streams []*stream, endpoint protocol.Endpoint) *stream {
+	if index := slices.IndexFunc(streams, func(member *stream) bool { return member.endpoint == endpoint }); index >= 0 {
+		return streams[index]
+	}
+	return nil
+}
+
+func (s *stream) getCosignedSize(sequence uint64) uint64 {
+	if count := len(s.cosignatures); count > 0 && s.cosignatures[0].ConfigurationSequence == sequence {
+		return s.cosignatures[count-1].Head.Size
+	}
+	return 0
+}
+
+func (c *Core[Held]) continueStream(member *stream) {
+	size := c.checkpoint.Size
+	if member.hasFailed || member.sentSize >= size {
+		hasCosigned := slices.ContainsFunc(c.groups, func(group *protocol.Cosigners) bool {
+			return member.getCosignedSize(group.ConfigurationSequence) >= size
+		})
+		if member.inflightCount > 0 || c.now < member.retryTime || (hasCosigned && member.valuesSize >= size) {
+			return
+		}
+	} else if member.inflightCount >= maxInflightPushes {
+		return
+	}
+	start := min(member.sentSize, size)
+	if member.inflightCount == 0 && member.replayedSize+maxResentEntries >= start {
+		start = min(member.replayedSize, size)
+	}
+	if start+maxResentEntries < c.previousSize || start+protocol.MaxPageItems < size {
+		start = cmp.Or(c.previousSize, size)
+	}
+	member.sentSize, member.retryTime = size, c.now+retryInterval
+	member.inflightCount++
+	c.effects.Pushes = append(c.effects.Pushes, Push{member.endpoint, start, c.checkpoint})
+}
+
+// AddAnswer takes the answer to push, or nil if the call failed.
+func (c *Core[Held]) AddAnswer(now time.Duration, push Push, answer *protocol.CosignResponse) {
+	member := findStream(c.streams, push.To)
+	if c.now = now; member == nil {
+		return
+	}
+	if member.inflightCount, member.hasFailed = max(0, member.inflightCount-1), answer == nil; member.hasFailed {
+		member.retryTime = now + retryInterval
+		return
+	}
+	// Answers may be reordered, but only a restart lowers the sizes, and then the last answer has them.
+	if member.inflightCount == 0 {
+		member.replayedSize, member.valuesSize = 0, 0
+	}
+	logSize := c.config.Log.Size()
+	member.replayedSize, member.valuesSize = max(member.replayedSize, min(answer.ReplayedSize, logSize)), max(member.valuesSize, min(answer.ValuesSize, logSize))
+	c.status.ReplayedSize = c.findQuorumSize(c.groups[0], func(next *stream) uint64 { return next.replayedSize })
+	c.status.ValuesSize = c.findQuorumSize(c.groups[0], func(next *stream) uint64 { return next.valuesSize })
+	if answer.Cosignature != nil {
+		c.addCosignature(member, answer.Cosignature)
+	}
+	c.advance()
+}
+
+// findQuorumSize returns the largest size that 2f+1 members of group have reached.
+func (c *Core[Held]) findQuorumSize(group *protocol.Cosigners, getSize func(*stream) uint64) uint64 {
+	sizes := make([]uint64, 0, protocol.MaxGroupSize)
+	for _, endpoint := range group.Group {
+		sizes = append(sizes, getSize(findStream(c.streams, endpoint)))
+	}
+	slices.Sort(sizes)
+	return sizes[len(sizes)-group.Group.Quorum()]
+}
+
+// addCosignature ignores a cosignature that would make a confirmation invalid, so a faulty member cannot spoil one.
+func (c *Core[Held]) addCosignature(member *stream, cosignature *protocol.Cosignature) {
+	sequence := cosignature.ConfigurationSequence
+	index := slices.IndexFunc(c.groups, func(group *protocol.Cosigners) bool { return group.ConfigurationSequence == sequence })
+	if index < 0 || cosignature.Head.Size <= member.getCosignedSize(sequence) {
+		return
+	}
+	group := c.groups[index]
+	head, err := c.config.Log.HeadAt(cosignature.Head.Size)
+	if err != nil || head != cosignature.Head || group.VerifyCosignature(cosignature) != nil || group.Group[cosignature.Member] != member.endpoint {
+		return
+	}
+	if member.getCosignedSize(sequence) == 0 {
+		member.cosignatures = nil
+	}
+	member.cosignatures = append(member.cosignatures[max(0, len(member.cosignatures)+1-maxRecentCosignatures):], *cosignature)
+	if next := c.selectQuorum(group); next != nil && c.addQuorum(next) {
+		c.announceQuorum()
+	}
+}
+
+// selectQuorum returns the quorum of group that confirms the most, on heads that are as close together as possible, or nil.
+func (c *Core[Held]) selectQuorum(group *protocol.Cosigners) (selected quorum) {
+	size := c.findQuorumSize(group, func(member *stream) uint64 { return member.getCosignedSize(group.ConfigurationSequence) })
+	if size == 0 {
+		return nil
+	}
+	for _, endpoint := range group.Group {
+		if member := findStream(c.streams, endpoint); member.getCosignedSize(group.ConfigurationSequence) >= size {
+			index := slices.IndexFunc(member.cosignatures, func(next protocol.Cosignature) bool { return next.Head.Size >= size })
+			selected = append(selected, member.cosignatures[index])
+		}
+	}
+	slices.SortStableFunc(selected, func(a, b protocol.Cosignature) int { return cmp.Compare(a.Head.Size, b.Head.Size) })
+	return selected[:group.Group.Quorum()]
+}
