@@ -50,7 +50,7 @@ func main() {
 	flag.Float64Var(&o.rate, "rate", 0, "operations per second (default: the scenario's)")
 	flag.DurationVar(&o.duration, "duration", 0, "duration of the load (default: the scenario's)")
 	flag.StringVar(&o.transport, "transport", "", "Tallyrod's transport, http or stream (default: the scenario's)")
-	flag.IntVar(&o.connectionCount, "connections", 18, "gRPC connections to a peer")
+	flag.IntVar(&o.connectionCount, "connections", 18, "gRPC connections to a peer, unless the scenario has independent clients")
 	flag.IntVar(&o.maxCalls, "max-calls", 1024, "reads, and writes, in flight to a peer; at most 250 for immudb")
 	flag.BoolVar(&o.skipsPreload, "skip-preload", false, "use the keys that an earlier run left in a peer")
 	flag.Parse()

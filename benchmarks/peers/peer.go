@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/load"
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
@@ -34,7 +33,8 @@ type peerClient struct {
 	valueBytes int
 	// maxCalls delays the schedule of an overloaded peer. Latency still counts from the scheduled time.
 	maxCalls int
-	sessions []session
+	// readers and writers are one pool unless the clients are independent.
+	readers, writers *sessionPool
 	// revisions has the latest revision that a completed call returned for each key.
 	revisions []atomic.Uint64
 }
@@ -47,22 +47,27 @@ func measurePeer(
 		return nil, fmt.Errorf("scenario %s must have one value size of at least %d bytes, no missing keys and no deletes", s.Name, seedBytes)
 	}
 	p := &peerClient{workload: load.NewWorkload(s), valueBytes: sizes[0].Size, maxCalls: o.maxCalls, revisions: make([]atomic.Uint64, s.Keys.Count)}
-	for index := range o.connectionCount {
-		connection, err := grpc.NewClient(addresses[index%len(addresses)], grpc.WithTransportCredentials(insecure.NewCredentials()))
-		if err != nil {
+	p.writers = &sessionPool{open: open}
+	defer p.writers.close()
+	p.readers = p.writers
+	isIndependent := s.Readers.Connections == scenario.ConnectionsIndependent
+	if isIndependent {
+		p.readers, o.connectionCount = &sessionPool{open: open}, s.Publishers.Count
+		defer p.readers.close()
+		if err := p.readers.connectSlots(ctx, s, addresses, max(1, int(s.Readers.OnlineFraction*float64(s.Readers.Count)))); err != nil {
 			return nil, err
 		}
-		defer connection.Close()
-		opened, err := open(ctx, connection)
-		if err != nil {
-			return nil, err
-		}
-		p.sessions = append(p.sessions, opened)
+	}
+	if err := p.writers.connectSlots(ctx, s, addresses, o.connectionCount); err != nil {
+		return nil, err
 	}
 	if !o.skipsPreload {
 		if err := p.preloadKeys(ctx); err != nil {
 			return nil, fmt.Errorf("preload: %w", err)
 		}
+	}
+	if isIndependent {
+		p.readers.scheduleExpiries(time.Now(), s.Readers.SessionDuration)
 	}
 	return p.measureLoad(ctx, o)
 }
@@ -132,11 +137,13 @@ func (p *peerClient) generateValue(keyIndex int, seed uint64) []byte {
 	return value[:p.valueBytes]
 }
 
-func (p *peerClient) selectSession() session { return p.sessions[rand.N(len(p.sessions))] }
-
 func (p *peerClient) writeKey(ctx context.Context, keyIndex int) error {
 	key, previous := p.workload.FormatKey(keyIndex), p.revisions[keyIndex].Load()
-	revision, err := p.selectSession().putValue(ctx, key, p.generateValue(keyIndex, rand.Uint64()))
+	var revision uint64
+	err := p.writers.callSession(ctx, func(writer session) (err error) {
+		revision, err = writer.putValue(ctx, key, p.generateValue(keyIndex, rand.Uint64()))
+		return err
+	})
 	if err == nil && revision <= previous {
 		err = fmt.Errorf("write of key %q returned revision %d; expected more than %d", key, revision, previous)
 	}
@@ -147,7 +154,12 @@ func (p *peerClient) writeKey(ctx context.Context, keyIndex int) error {
 // readKey fails unless the value was written to the key and is no older than any completed call's.
 func (p *peerClient) readKey(ctx context.Context, keyIndex int) error {
 	key, previous := p.workload.FormatKey(keyIndex), p.revisions[keyIndex].Load()
-	value, revision, err := p.selectSession().getValue(ctx, key)
+	var value []byte
+	var revision uint64
+	err := p.readers.callSession(ctx, func(reader session) (err error) {
+		value, revision, err = reader.getValue(ctx, key)
+		return err
+	})
 	switch {
 	case err != nil:
 		return err

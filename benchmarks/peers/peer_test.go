@@ -31,7 +31,8 @@ func TestWrongAnswersFailTheRun(t *testing.T) {
 		t.Fatal(err)
 	}
 	ctx, peer := t.Context(), new(lastWriteSession)
-	p := &peerClient{workload: load.NewWorkload(s), valueBytes: 20, sessions: []session{peer}, revisions: make([]atomic.Uint64, 2)}
+	pool := &sessionPool{slots: []sessionSlot{{session: peer}}}
+	p := &peerClient{workload: load.NewWorkload(s), valueBytes: 20, readers: pool, writers: pool, revisions: make([]atomic.Uint64, 2)}
 	requireError := func(err error, expected string) {
 		t.Helper()
 		if (err == nil) != (expected == "") || (err != nil && !strings.Contains(err.Error(), expected)) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -25,7 +26,7 @@ import (
 func init() { registerCommand(groupTesting, newLoadCommand) }
 
 type loadFlags struct {
-	signingKeyPath                                string
+	signingKeyPath, transport                     string
 	configPath, outputDirectory, shard, startTime string
 	writesHistory                                 bool
 }
@@ -58,7 +59,8 @@ the log for good. That needs a devnet, and works on shard 0 only.`,
 	command.Flags().StringVar(&flags.outputDirectory, "output-directory", "", "`directory` for history.jsonl and, unless the run has several shards, report.json")
 	command.Flags().BoolVar(&flags.writesHistory, "history", true, "write history.jsonl to the output directory")
 	command.Flags().StringVar(&flags.shard, "shard", "0/1", "run share I of N, written `I/N` with I from 0")
-	command.Flags().StringVar(&flags.startTime, "start-time", "", "RFC 3339 `time` at which the traffic starts (default: after the preload)")
+	command.Flags().StringVar(&flags.startTime, "start-time", "", "RFC 3339 `time` at which the traffic starts (default: after the preload); - prints a line after the preload and then reads the time from standard input")
+	command.Flags().StringVar(&flags.transport, "transport", "", "replace the transport with `name` http or stream")
 	command.Flags().StringVar(&flags.signingKeyPath, "signing-key", "", "`file` with the servers' signing key, to serve the scenario's stale reads")
 	return command
 }
@@ -68,6 +70,8 @@ type loadRun struct {
 	config load.Config
 	// start is zero if the traffic follows the preload at once.
 	start time.Time
+	// readStart, if set, returns start after the preload.
+	readStart func() (time.Time, error)
 	// cheats is nil without --signing-key.
 	cheats *cheat.RemoteCheats
 }
@@ -101,12 +105,15 @@ func (f *loadFlags) buildConfig(scenarioPath string) (config load.Config, start 
 	if count > 1 && (f.startTime == "" || f.outputDirectory == "" || !f.writesHistory) {
 		return config, start, fmt.Errorf("--shard %s needs --start-time, and --output-directory for its history", f.shard)
 	}
-	if f.startTime != "" {
+	if f.startTime != "" && f.startTime != "-" {
 		if start, err = time.Parse(time.RFC3339, f.startTime); err != nil || start.Before(time.Now()) {
 			return config, start, fmt.Errorf("--start-time is %q; expected a future time such as %s", f.startTime, time.Now().Add(time.Minute).UTC().Format(time.RFC3339))
 		}
 	}
-	if config.Scenario, err = scenario.Load(scenarioPath); err != nil {
+	if config.Scenario, err = scenario.Load(scenarioPath); err == nil {
+		err = (&scenarioOverrides{transport: f.transport}).applyTo(config.Scenario)
+	}
+	if err != nil {
 		return config, start, err
 	}
 	clientConfig, err := loadClientConfig(f.configPath)
@@ -135,7 +142,12 @@ func (f *loadFlags) runLoad(command *cobra.Command, run loadRun) (err error) {
 		return markUsageError(err)
 	}
 	config.Progress = func(line string) { printProgress(command, "%s", line) }
-	loadErr := generateLoad(command.Context(), run)
+	ctx, cancel := context.WithCancel(command.Context())
+	defer cancel()
+	if f.startTime == "-" {
+		run.readStart = func() (time.Time, error) { return readStartTime(command, cancel) }
+	}
+	loadErr := generateLoad(ctx, run)
 	recorded, err := config.Recorder.Close()
 	if err = cmp.Or(loadErr, err); err != nil {
 		return err
@@ -151,6 +163,20 @@ func (f *loadFlags) runLoad(command *cobra.Command, run loadRun) (err error) {
 	return cmp.Or(printCheckedReport(command, result, ""), err)
 }
 
+// readStartTime asks the process that started this one, and calls onExit when that closes standard input.
+func readStartTime(command *cobra.Command, onExit func()) (time.Time, error) {
+	fmt.Fprintln(command.OutOrStdout(), "The preload has ended. Enter the start time; the end of the input stops the load.")
+	var text string
+	if _, err := fmt.Fscanln(command.InOrStdin(), &text); err != nil {
+		return time.Time{}, fmt.Errorf("--start-time: %w", err)
+	}
+	go func() {
+		_, _ = io.Copy(io.Discard, command.InOrStdin())
+		onExit()
+	}()
+	return time.Parse(time.RFC3339, text)
+}
+
 func generateLoad(ctx context.Context, run loadRun) error {
 	generator, err := load.New(run.config)
 	if err != nil {
@@ -160,7 +186,11 @@ func generateLoad(ctx context.Context, run loadRun) error {
 	if err := generator.Preload(ctx); err != nil {
 		return err
 	}
-	if run.start.IsZero() {
+	if run.readStart != nil {
+		if run.start, err = run.readStart(); err != nil {
+			return err
+		}
+	} else if run.start.IsZero() {
 		run.start = time.Now()
 	} else if delay := time.Since(run.start); delay > 0 {
 		return fmt.Errorf("the preload ended %s after --start-time; choose a later time", delay.Round(time.Millisecond))

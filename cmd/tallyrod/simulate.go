@@ -42,7 +42,8 @@ guarantee, and stop the cluster. The exit code is 0 only if all checks pass.`,
 		Example: "  tallyrod simulate scenarios/cheats/stale_read.yaml --finality depth",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			if options.Scenario, err = scenario.Load(arguments[0]); err != nil {
+			options.ScenarioPath = arguments[0]
+			if options.Scenario, err = scenario.Load(options.ScenarioPath); err != nil {
 				return markUsageError(err)
 			}
 			if err := overrides.applyTo(options.Scenario); err != nil {

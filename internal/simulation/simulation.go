@@ -27,12 +27,11 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// minClientCores is the number of cores up to which the clients use all, and not three quarters.
-const minClientCores = 16
-
 // Options configures Run. Callbacks may be nil, are called one at a time, and must not block.
 type Options struct {
 	Scenario *scenario.Scenario
+	// ScenarioPath is the file of Scenario, for further load processes.
+	ScenarioPath string
 	// OutputDirectory is created if it is absent. It must pass CheckOutputDirectory.
 	OutputDirectory string
 	// WritesHistory adds history.jsonl to the output.
@@ -58,6 +57,10 @@ type run struct {
 	recorder  *history.Recorder
 	generator *load.Generator
 	injector  *cheat.Injector
+	// generator runs the first of shardCount shards, and shards the others.
+	shardCount int
+	shards     []*shardProcess
+	shardExits errgroup.Group
 
 	callbackMutex sync.Mutex
 	// forkMutex keeps a scheduled fork and a cheat's fork apart.
@@ -146,7 +149,14 @@ func (r *run) runClients(ctx context.Context) (_ []report.Cheat, _ []check.Resul
 	if err := deployment.CreateFile(r.getPath(deployment.GenesisFileName), r.cluster.Genesis); err != nil {
 		return nil, nil, err
 	}
+	if r.shardCount, err = countShards(r.Scenario); err == nil {
+		err = r.startShards(ctx)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
 	r.generator, err = load.New(load.Config{
+		Shard:    load.Shard{Count: r.shardCount},
 		Scenario: r.Scenario, Genesis: r.cluster.Genesis, SigningKey: r.cluster.OwnerKey, Recorder: r.recorder,
 		Progress: func(line string) { r.printProgress("%s", line) },
 		OnRecord: func(_ api.Record, record *protocol.Record, _ history.Time) { invokeCallback(r, r.OnRecord, record) },
@@ -166,10 +176,15 @@ func (r *run) runClients(ctx context.Context) (_ []report.Cheat, _ []check.Resul
 	if err := r.generator.Preload(ctx); err != nil {
 		return nil, nil, fmt.Errorf("preload: %w", err)
 	}
+	for _, shard := range r.shards {
+		if err := shard.waitForPreload(); err != nil {
+			return nil, nil, err
+		}
+	}
 	if err := r.runLoad(ctx); err != nil {
 		return nil, nil, err
 	}
-	if err := r.generator.Drain(ctx); err != nil {
+	if err := errors.Join(r.generator.Drain(ctx), r.shardExits.Wait()); err != nil {
 		return nil, nil, fmt.Errorf("drain: %w", err)
 	}
 	return r.injector.WaitForResults(ctx)
@@ -177,11 +192,7 @@ func (r *run) runClients(ctx context.Context) (_ []report.Cheat, _ []check.Resul
 
 // runLoad returns when the traffic, every fault and every cheat's actions have ended.
 func (r *run) runLoad(ctx context.Context) error {
-	// A garbage collection takes every idle thread of the clients, which would keep the nodes from the cores.
-	if coreCount := runtime.GOMAXPROCS(0); coreCount > minClientCores {
-		runtime.GOMAXPROCS(max(minClientCores, coreCount*3/4))
-		defer runtime.GOMAXPROCS(coreCount)
-	}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(countShardCores(r.shardCount)))
 	if r.Scenario.Servers.HavePriority {
 		if err := r.cluster.PrioritizeServers(); err != nil {
 			return fmt.Errorf("servers.have_priority: %w", err)
@@ -190,6 +201,9 @@ func (r *run) runLoad(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	r.cpuSamples = append(r.cpuSamples, r.cluster.GetCPUSeconds())
 	start := time.Now()
+	for _, shard := range r.shards {
+		r.shardExits.Go(func() error { return shard.runLoad(start) })
+	}
 	group.Go(func() error { return r.generator.Run(ctx, start) })
 	group.Go(func() error { return r.sampleCPU(ctx, start) })
 	if r.WritesProfiles {
@@ -226,6 +240,11 @@ func (r *run) buildReport(cheats []report.Cheat, checks []check.Result) (*report
 		return nil, err
 	}
 	r.printProgress("checking the history")
+	for _, shard := range r.shards {
+		if err := shard.mergeHistory(recorded); err != nil {
+			return nil, err
+		}
+	}
 	result := report.Build(recorded, check.Options{})
 	total := r.subtractCPU(0, len(r.cpuSamples)-1)
 	result.SetNodeCPU(total.Server, total.Aggregator, total.Validator)

@@ -1,4 +1,4 @@
-// Package check decides whether a history keeps the guarantees G1 to G7. It
+// Package check decides whether a history keeps the guarantees G1 to G9. It
 // uses only what clients recorded, what validators reported, and the list of
 // injected faults and cheats. docs/scenarios.md states each check.
 package check
@@ -41,9 +41,10 @@ type checker struct {
 
 // keyTotals accumulates the checks that run on each key.
 type keyTotals struct {
-	linearizability, g1, g2, g5                      failures
+	linearizability, g1, g2, g5, g8, g9              failures
 	operationCount, violationCount, attestedCount    int
 	savedCount, droppedCount, unsavedCount, keyCount int
+	confirmedCount, afterConvictionCount             int
 	explainedAttestations                            []history.Attestation
 	// violatedVictims are the victims of cheats that have an operation in a violation.
 	violatedVictims []history.ClientID
@@ -54,6 +55,10 @@ func (t *keyTotals) merge(other *keyTotals) {
 	t.g1.merge(other.g1)
 	t.g2.merge(other.g2)
 	t.g5.merge(other.g5)
+	t.g8.merge(other.g8)
+	t.g9.merge(other.g9)
+	t.confirmedCount += other.confirmedCount
+	t.afterConvictionCount += other.afterConvictionCount
 	t.operationCount += other.operationCount
 	t.violationCount += other.violationCount
 	t.attestedCount += other.attestedCount
@@ -65,7 +70,7 @@ func (t *keyTotals) merge(other *keyTotals) {
 	t.violatedVictims = append(t.violatedVictims, other.violatedVictims...)
 }
 
-// RunChecks returns the results named "linearizability" and "G1" to "G7".
+// RunChecks returns the results named "linearizability" and "G1" to "G9".
 func RunChecks(h *history.History, coverage *history.Coverage, options Options) []Result {
 	c := &checker{
 		History: h, Options: options, run: h.GetRun(), coverage: coverage, verdicts: h.ListFirstVerdicts(),
@@ -110,6 +115,8 @@ func RunChecks(h *history.History, coverage *history.Coverage, options Options) 
 		c.checkAttestations(&totals),
 		c.checkOutages(),
 		c.checkAuditCost(),
+		totals.g8.getResult("G8", "the %d confirmed operations are linearizable", totals.confirmedCount),
+		totals.g9.getResult("G9", "none of the %d calls that started after a final conviction is confirmed", totals.afterConvictionCount),
 	}
 }
 
@@ -118,6 +125,7 @@ func (c *checker) checkKey(totals *keyTotals, key history.KeyHistory) {
 	c.checkLinearizability(totals, key)
 	c.checkWrites(totals, key)
 	c.checkCoverage(totals, key)
+	c.checkConfirmations(totals, key)
 }
 
 // findVerdict returns the position of the first verdict whose epoch is at least epoch.

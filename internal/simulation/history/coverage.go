@@ -10,7 +10,7 @@ import (
 type Coverage struct {
 	// Clients maps each client to its attestations, in the order of their operations.
 	Clients      map[ClientID][]Attestation
-	abandonments map[ClientID][]uint32
+	abandonments map[ClientID][]Abandonment
 }
 
 // NewCoverage indexes the attestations of h, which it reorders.
@@ -19,14 +19,14 @@ func NewCoverage(h *History) *Coverage {
 		return cmp.Or(cmp.Compare(left.Client, right.Client), cmp.Compare(left.FirstOperation, right.FirstOperation),
 			cmp.Compare(left.OperationCount, right.OperationCount), cmp.Compare(left.Invoked, right.Invoked))
 	})
-	coverage := &Coverage{Clients: map[ClientID][]Attestation{}, abandonments: map[ClientID][]uint32{}}
+	coverage := &Coverage{Clients: map[ClientID][]Attestation{}, abandonments: map[ClientID][]Abandonment{}}
 	for start, end := 0, 1; end <= len(h.Attestations); end++ {
 		if client := h.Attestations[start].Client; end == len(h.Attestations) || h.Attestations[end].Client != client {
 			coverage.Clients[client], start = h.Attestations[start:end], end
 		}
 	}
 	for _, abandonment := range h.Abandonments {
-		coverage.abandonments[abandonment.Client] = append(coverage.abandonments[abandonment.Client], abandonment.LastOperation)
+		coverage.abandonments[abandonment.Client] = append(coverage.abandonments[abandonment.Client], abandonment)
 	}
 	return coverage
 }
@@ -45,10 +45,17 @@ func (c *Coverage) Find(row *OperationRow) (attestation *Attestation, isAbandone
 	if index < len(attestations) && attestations[index].FirstOperation <= row.Number {
 		attestation = &attestations[index]
 	}
-	isAbandoned = slices.ContainsFunc(c.abandonments[row.Client], func(lastOperation uint32) bool {
-		return row.Number <= lastOperation && (attestation == nil || lastOperation < attestation.GetEndOperation())
+	isAbandoned = slices.ContainsFunc(c.abandonments[row.Client], func(abandonment Abandonment) bool {
+		return row.Number <= abandonment.LastOperation && (attestation == nil || abandonment.LastOperation < attestation.GetEndOperation())
 	})
 	return attestation, isAbandoned
+}
+
+// IsConfirmed reports whether an operation was confirmed when its call returned or its session was abandoned.
+func (c *Coverage) IsConfirmed(row *OperationRow) bool {
+	return row.IsConfirmed() || row.Number > 0 && slices.ContainsFunc(c.abandonments[row.Client], func(abandonment Abandonment) bool {
+		return row.Number <= abandonment.ConfirmedOperation
+	})
 }
 
 // GetEndOperation returns the Number after the last one that the attestation covers.

@@ -48,6 +48,9 @@ type Load struct {
 	ShedCount    uint64 `json:"shed"`
 	// ProofBytes is the sum, over the completed reads, of the response bytes other than the value.
 	ProofBytes uint64 `json:"proof_bytes"`
+	// SessionCount and ConnectionCount are what independent clients opened during the load.
+	SessionCount    uint64 `json:"sessions,omitempty"`
+	ConnectionCount uint64 `json:"connections,omitempty"`
 	// LedgerWrites is the growth of the chain's total during the load.
 	LedgerWrites uint64 `json:"ledger_writes"`
 	// CPUSeconds is what the recording process used during the load.
@@ -94,6 +97,8 @@ type Operation struct {
 	Invoked   Time           `json:"invoked_ns"`
 	Returned  Time           `json:"returned_ns"`
 	Outcome   Outcome        `json:"outcome"`
+	// IsConfirmed says that the call returned a confirmed result.
+	IsConfirmed bool `json:"confirmed"`
 	// Delay is the time from the scheduled send time to Invoked.
 	Delay time.Duration `json:"delay_ns,omitempty"`
 	// Number is the operation's position in its client's operation log, from 1.
@@ -147,6 +152,8 @@ type Abandonment struct {
 	Client ClientID `json:"client"`
 	// LastOperation is the Number of the session's last operation.
 	LastOperation uint32 `json:"last_operation"`
+	// ConfirmedOperation is the Number up to which every operation was confirmed when the session ended.
+	ConfirmedOperation uint32 `json:"confirmed_operation,omitempty"`
 }
 
 // AttestationBurst is the attestations that one shard sent at one epoch boundary.

@@ -44,14 +44,15 @@ type OperationRow struct {
 	delayMicros uint32
 	Clock       uint16
 	IsWrite     bool
-	// flags holds the indexes in outcomes and in phases.
+	// flags holds the indexes in outcomes and in phases, and confirmedFlag.
 	flags uint8
 }
 
 // Layout of OperationRow.flags.
 const (
-	indexMask  = 0b11
-	phaseShift = 2
+	indexMask     = 0b11
+	phaseShift    = 2
+	confirmedFlag = 1 << 4
 )
 
 // GetOutcome returns the operation's outcome.
@@ -59,6 +60,9 @@ func (r *OperationRow) GetOutcome() Outcome { return outcomes[r.flags&indexMask]
 
 // IsOK reports whether the outcome is OutcomeOK.
 func (r *OperationRow) IsOK() bool { return r.flags&indexMask == 0 }
+
+// IsConfirmed reports whether the call returned a confirmed result.
+func (r *OperationRow) IsConfirmed() bool { return r.flags&confirmedFlag != 0 }
 
 // GetPhase returns the operation's phase.
 func (r *OperationRow) GetPhase() Phase { return phases[r.flags>>phaseShift&indexMask] }
@@ -133,6 +137,9 @@ func (o *Operation) addTo(h *History, offset Time) {
 		Invoked: o.Invoked + offset, Returned: o.Returned + offset, Client: o.Client, Version: o.Version,
 		Number: o.Number, delayMicros: uint32(max(0, o.Delay.Microseconds())), IsWrite: o.IsWrite, ValueDigest: digestHash(o.ValueHash),
 		Clock: o.Clock, flags: uint8(slices.Index(outcomes, o.Outcome) | slices.Index(phases, o.Phase)<<phaseShift),
+	}
+	if o.IsConfirmed {
+		row.flags |= confirmedFlag
 	}
 	p, keyIndex := h.lockPartition(o.Key)
 	defer p.mutex.Unlock()

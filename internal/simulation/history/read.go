@@ -26,7 +26,7 @@ const (
 func ReadFiles(paths ...string) (*History, error) {
 	history := new(History)
 	for index, path := range paths {
-		if err := history.readFile(path); err != nil {
+		if err := history.ReadFile(path); err != nil {
 			return nil, fmt.Errorf("history %s: %w", path, err)
 		}
 		if len(paths) > 1 && len(history.Runs) != index+1 {
@@ -39,7 +39,8 @@ func ReadFiles(paths ...string) (*History, error) {
 	return history, nil
 }
 
-func (h *History) readFile(path string) error {
+// ReadFile is Read for the file at path.
+func (h *History) ReadFile(path string) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err

@@ -17,9 +17,11 @@ import (
 type Client struct {
 	ID history.ClientID
 	// SDK is the client itself. Operations made directly on it are not recorded.
+	// That of an independent reader is valid only between lockSession and unlockSession.
 	SDK *client.Client
 
 	generator *Generator
+	device    *device // nil unless the client is independent
 	phase     history.Phase
 	clock     skewedClock
 	// lastOperation is the largest operation number that a call has returned.
@@ -58,8 +60,19 @@ func (g *Generator) newClient(index int, phase history.Phase, options client.Opt
 			onAttestation(result)
 		}
 	}
-	c.SDK, err = g.network.NewClient(options)
-	return c, err
+	if phase != history.PhaseLoad || !g.hasIndependentClients() {
+		c.SDK, err = g.network.NewClient(options)
+		return c, err
+	}
+	c.device = &device{options: options}
+	if bounds := g.scenario.Readers.RoundTrip; len(bounds) > 0 {
+		c.device.roundTrip = bounds[0] + time.Duration(random.Int64N(int64(bounds[1]-bounds[0])+1))
+	}
+	if options.SigningKey != nil {
+		return c, c.openSession()
+	}
+	c.device.options.AttestationKey, c.device.options.Store, c.device.options.RetainedOperations = nil, client.NewMemoryStore(), 1
+	return c, nil
 }
 
 // Get reads key.
@@ -84,11 +97,18 @@ func (c *Client) GetLastOperation() uint64 { return uint64(c.lastOperation.Load(
 func (c *Client) Attest(ctx context.Context) ([]client.AttestationResult, error) {
 	c.sessionEnd.Store(math.MaxUint32)
 	defer func() { c.sessionEnd.Store(c.lastOperation.Load()) }()
+	if c.isIndependentReader() {
+		defer c.closeSession()
+	}
 	return c.sendAttestations(ctx)
 }
 
 // sendAttestations leaves needsAttestation set if an attestation stays in the outbox.
 func (c *Client) sendAttestations(ctx context.Context) ([]client.AttestationResult, error) {
+	if err := c.lockSession(); err != nil {
+		return nil, err
+	}
+	defer c.unlockSession()
 	c.needsAttestation.Store(false)
 	results, err := c.SDK.Attest(ctx)
 	if err != nil || !areAllCovered(results) {
@@ -104,13 +124,23 @@ func areAllCovered(results []client.AttestationResult) bool {
 // abandon ends the client's session without an attestation.
 func (c *Client) abandon() {
 	c.needsAttestation.Store(false)
-	c.SDK.Abandon()
+	if c.isIndependentReader() {
+		c.closeSession()
+	} else {
+		c.SDK.Abandon()
+	}
 	c.generator.recorder.Record(&history.Abandonment{Client: c.ID, LastOperation: c.lastOperation.Load()})
 }
 
 func (c *Client) read(ctx context.Context, key string, scheduled history.Time) (client.Item, error) {
-	operation := c.startOperation(scheduled)
-	item, err := c.SDK.Get(ctx, key)
+	return c.performRead(ctx, key, c.startOperation(scheduled))
+}
+
+func (c *Client) performRead(ctx context.Context, key string, operation history.Operation) (item client.Item, err error) {
+	if err = c.lockSession(); err == nil {
+		defer c.unlockSession()
+		item, err = c.SDK.Get(ctx, key)
+	}
 	operation.Returned, item.Key = c.generator.recorder.Now(), key
 	c.recordRead(operation, item, err)
 	return item, err

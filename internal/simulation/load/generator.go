@@ -61,9 +61,11 @@ type Generator struct {
 	config   Config
 	scenario *scenario.Scenario
 	recorder *history.Recorder
-	network  *client.Network
-	monitor  *monitor
-	keys     keySpace
+	// network is that of every client that is not independent.
+	network        *client.Network
+	networkOptions client.NetworkOptions
+	monitor        *monitor
+	keys           keySpace
 
 	// publishers and readers are this shard's: element i has the global index i*Shard.Count + Shard.Index.
 	publishers, readers []*Client
@@ -81,6 +83,7 @@ type Generator struct {
 type counters struct {
 	_                                            cpu.CacheLinePad // every operation reads the Generator's other fields
 	offered, shed, completed, failed, proofBytes atomic.Uint64
+	sessions, connections                        atomic.Uint64
 	readLatencies                                latencyWindow
 	// firstError is that of the first operation to fail since the last progress line.
 	firstError atomic.Pointer[error]
@@ -106,6 +109,7 @@ func New(config Config) (*Generator, error) {
 	if s.SharedSignatureCache {
 		options.SignatureCache = protocol.NewSignatureCache(min(signatureCacheCapacity, 4*s.Keys.Count+1<<16))
 	}
+	g.networkOptions = options
 	var err error
 	if g.network, err = client.NewNetwork(config.Genesis, options); err != nil {
 		return nil, err
@@ -144,6 +148,11 @@ func (g *Generator) recordRun() {
 // Close stops all clients, without attesting, and the recording of validators' reports.
 func (g *Generator) Close() {
 	g.monitor.close()
+	for _, scheduled := range g.listScheduledClients() {
+		if scheduled != nil {
+			scheduled.closeSession()
+		}
+	}
 	g.network.Close()
 }
 

@@ -52,6 +52,11 @@ func (g *Generator) Preload(ctx context.Context) error {
 	}
 	g.attestAll(ctx, slices.Concat(g.publishers, g.listExtraClients()))
 	g.reserveAttestations()
+	if g.hasIndependentClients() {
+		if err := g.prepareDevices(ctx); err != nil {
+			return fmt.Errorf("open sessions: %w", err)
+		}
+	}
 	g.prepareHeap(ctx)
 	if err := g.openConnections(ctx); err != nil {
 		return fmt.Errorf("open connections: %w", err)
@@ -71,7 +76,7 @@ func (g *Generator) reserveAttestations() {
 // openConnections reads one key, and then attests too, with as many clients at once as a heavy
 // load needs connections. Their handshakes would otherwise delay its start and its first boundary.
 func (g *Generator) openConnections(ctx context.Context) error {
-	if !g.isHeavy() || g.scenario.Transport == client.TransportStream {
+	if !g.isHeavy() || g.hasIndependentClients() || g.scenario.Transport == client.TransportStream {
 		return nil
 	}
 	clientCount := int(g.getOperationRate() * connectionSpan.Seconds())

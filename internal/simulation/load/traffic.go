@@ -57,6 +57,8 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 	}
 	t.sleepUntil(ctx, t.start, nil)
 	cpuSeconds, ledgerWrites := getCPUSeconds(), g.monitor.getState().tip.TotalWrites
+	g.counters.sessions.Store(0)
+	g.counters.connections.Store(0)
 	stopProgress := t.startProgress()
 
 	var senders sync.WaitGroup
@@ -77,6 +79,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 	g.recorder.Record(&history.Load{
 		Started: t.start, Ended: t.start + s.Duration, OfferedCount: g.counters.offered.Load(), ShedCount: g.counters.shed.Load(),
 		ProofBytes: g.counters.proofBytes.Load(), LedgerWrites: ledgerWrites, CPUSeconds: cpuSeconds,
+		SessionCount: g.counters.sessions.Load(), ConnectionCount: g.counters.connections.Load(),
 	})
 
 	for _, reader := range openReaders {

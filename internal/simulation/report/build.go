@@ -22,6 +22,7 @@ func Build(h *history.History, options check.Options) *Report {
 	report.addOperations(h, coverage, load)
 	report.addAttestations(h, load)
 	report.addLedger(h, load)
+	report.SessionsPerSecond, report.ConnectionsPerSession = divide(load.SessionCount, report.DurationSeconds), divide(load.ConnectionCount, float64(load.SessionCount))
 	report.CPUSeconds.Clients = load.CPUSeconds
 	report.SetNodeCPU(0, 0, 0)
 	return report
@@ -34,6 +35,8 @@ func sumLoads(loads []history.Load) history.Load {
 		total.Started, total.Ended, total.LedgerWrites = load.Started, load.Ended, max(total.LedgerWrites, load.LedgerWrites)
 		total.OfferedCount += load.OfferedCount
 		total.ShedCount += load.ShedCount
+		total.SessionCount += load.SessionCount
+		total.ConnectionCount += load.ConnectionCount
 		total.ProofBytes += load.ProofBytes
 		total.CPUSeconds += load.CPUSeconds
 	}
@@ -61,10 +64,18 @@ type operationCounter struct {
 	load     history.Load
 	// auditTimes maps an epoch to the first report of the verdict that audits it.
 	auditTimes map[uint64]history.Time
+	// confirmedAuditEnd is when the last audited attestation was sent. The aggregators that acknowledged
+	// it had not yet bundled its epoch, so that epoch's verdict covers the heads that they had cosigned.
+	confirmedAuditEnd history.Time
 }
 
 func (r *Report) addOperations(h *history.History, coverage *history.Coverage, load history.Load) {
 	counter := operationCounter{coverage: coverage, load: load, auditTimes: findAuditTimes(h.ListFirstVerdicts())}
+	for _, attestation := range h.Attestations {
+		if _, isAudited := counter.auditTimes[attestation.Epoch]; isAudited && !attestation.IsDirect {
+			counter.confirmedAuditEnd = max(counter.confirmedAuditEnd, attestation.Invoked)
+		}
+	}
 	total := new(operationTotals)
 	for _, partial := range history.VisitKeys(h, counter.countKey) {
 		total.merge(partial)
@@ -131,20 +142,26 @@ func (c *operationCounter) countCompleted(totals *operationTotals, key *history.
 	completions.add(operation.Returned-c.load.Started, c.load.Ended-c.load.Started)
 
 	attestation, isAbandoned := c.coverage.Find(operation)
-	if attestation == nil && isAbandoned {
+	if operation.IsConfirmed() {
+		totals.Confirmed++
+	}
+	var audited history.Time
+	var isAudited bool
+	switch {
+	case attestation != nil:
+		audited, isAudited = c.auditTimes[attestation.Epoch]
+	case c.coverage.IsConfirmed(operation):
+		isAudited = operation.Returned <= c.confirmedAuditEnd
+	case isAbandoned:
 		totals.Abandoned++
 	}
-	if attestation == nil {
-		return
-	}
-	audited, found := c.auditTimes[attestation.Epoch]
-	if !found {
+	if !isAudited {
 		return
 	}
 	if totals.Audited++; isDuringLoad {
 		totals.AuditedDuringLoad++
 	}
-	if !isAbandoned {
+	if attestation != nil && !isAbandoned {
 		totals.verdicts.add(int64(audited - operation.Returned))
 	}
 }

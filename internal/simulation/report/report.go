@@ -34,6 +34,9 @@ type Report struct {
 	// LongestGapMillis is the longest time in which no read, or no write, completed.
 	LongestGapMillis  Gaps               `json:"longest_gap_ms"`
 	AttestationBursts []AttestationBurst `json:"attestation_bursts"`
+	// These two are of independent clients.
+	SessionsPerSecond     float64 `json:"sessions_per_second,omitempty"`
+	ConnectionsPerSession float64 `json:"connections_per_session,omitempty"`
 	// ProofBytesPerRead is the mean size of a read response without its value.
 	ProofBytesPerRead float64      `json:"proof_bytes_per_read"`
 	AttestationBytes  Distribution `json:"attestation_bytes"`
@@ -55,7 +58,9 @@ type Report struct {
 type Operations struct {
 	Offered   uint64 `json:"offered"`
 	Completed uint64 `json:"completed"`
-	// Audited operations have an attestation under a final consistent or convicted verdict.
+	// Confirmed operations were so when their call returned.
+	Confirmed uint64 `json:"confirmed"`
+	// Audited operations are confirmed or have an attestation, under a final consistent or convicted verdict.
 	Audited uint64 `json:"audited"`
 	// These two leave out the backlog that completed after the end of the load. Every rate and cost uses them.
 	CompletedDuringLoad uint64  `json:"completed_during_load"`
@@ -63,7 +68,7 @@ type Operations struct {
 	AuditedPerSecond    float64 `json:"audited_per_second"`
 	// AuditedPerCoreSecond divides by the CPU time of the servers, aggregators and validators. It is 0 if that is unknown.
 	AuditedPerCoreSecond float64 `json:"audited_per_core_second"`
-	// Abandoned operations completed in a session that did not attest and had no successor that did.
+	// Abandoned operations completed unconfirmed in a session that did not attest and had no successor that did.
 	Abandoned uint64 `json:"abandoned"`
 	// Shed operations were never sent, because too many were in flight.
 	Shed      uint64 `json:"shed"`

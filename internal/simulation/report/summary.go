@@ -26,9 +26,12 @@ func (r *Report) FormatSummary() string {
 		}
 	}
 	operations, cpu := r.Operations, r.CPUMicrosPerOperation
-	printRow("Operations", "%d offered, %d completed, %d audited (%.0f/s during the load)", operations.Offered, operations.Completed, operations.Audited, operations.AuditedPerSecond)
+	printRow("Operations", "%d offered, %d completed, %d confirmed, %d audited (%.0f/s during the load)", operations.Offered, operations.Completed, operations.Confirmed, operations.Audited, operations.AuditedPerSecond)
 	if operations.Completed < operations.Offered {
 		printRow("Not completed", "%d shed, %d unknown, %d rejected", operations.Shed, operations.Unknown, operations.Rejected)
+	}
+	if r.SessionsPerSecond > 0 {
+		printRow("Independent sessions", "%.0f/s, with %.2f connections each", r.SessionsPerSecond, r.ConnectionsPerSession)
 	}
 	printDistribution("Read latency", "ms", r.ReadLatencyMillis)
 	printDistribution("Write to receipt", "ms", r.WriteReceiptLatencyMillis)

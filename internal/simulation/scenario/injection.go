@@ -215,15 +215,22 @@ func (s *Scenario) ListFaults() []Fault {
 }
 
 // ListCheats returns each instance of each cheat in order of At, with Count 1 and no Every.
+// The replays of an attestation within one epoch form one instance, which keeps both fields.
 func (s *Scenario) ListCheats() []Cheat {
 	const jitterStream = 0xfb
 	random := rand.New(rand.NewPCG(s.Seed, jitterStream))
 	var instances []Cheat
 	for _, cheat := range s.Cheats {
-		for index := range cheat.Count {
+		interval, batchSize := s.getInterval(cheat.Every, 0), 1
+		if cheat.Kind == CheatReplayAttestation {
+			batchSize = max(1, int(s.getInterval(Period{IsEpoch: true}, 0)/max(1, interval)))
+		}
+		for index := 0; index < cheat.Count; index += batchSize {
 			instance := cheat
-			instance.At += time.Duration(index)*s.getInterval(cheat.Every, 0) + time.Duration(random.Int64N(int64(cheat.Jitter)+1))
-			instance.Count, instance.Every = 1, Period{}
+			instance.At += time.Duration(index)*interval + time.Duration(random.Int64N(int64(cheat.Jitter)+1))
+			if instance.Count, instance.Every = min(batchSize, cheat.Count-index), (Period{}); instance.Count > 1 {
+				instance.Every.Duration = interval
+			}
 			instances = append(instances, instance)
 		}
 	}

@@ -129,6 +129,17 @@ const (
 	AttestDirect AttestMode = "direct"
 )
 
+// ConnectionMode says what the simulated clients of one process share.
+type ConnectionMode string
+
+// Connection modes.
+const (
+	// ConnectionsShared clients use one client.Network, as they would behind a load balancer.
+	ConnectionsShared ConnectionMode = "shared"
+	// ConnectionsIndependent clients share only the cache of verified signatures.
+	ConnectionsIndependent ConnectionMode = "independent"
+)
+
 // Readers describes the reads and the sessions.
 type Readers struct {
 	Count              int           `yaml:"count"`
@@ -142,6 +153,10 @@ type Readers struct {
 	BoundarySpread time.Duration `yaml:"boundary_spread"`
 	// ClockSkew bounds the uniform offset of each client's clock.
 	ClockSkew time.Duration `yaml:"clock_skew"`
+	// Connections and RoundTrip apply to the publishers too.
+	Connections ConnectionMode `yaml:"connections"`
+	// RoundTrip is empty, or the least and the greatest emulated round trip of an independent client.
+	RoundTrip []time.Duration `yaml:"round_trip"`
 }
 
 // Burst changes the traffic for a time. A nil field leaves its quantity unchanged.
@@ -190,7 +205,7 @@ func NewDefault() *Scenario {
 		Servers:     Servers{Voters: 3},
 		Aggregators: Aggregators{Count: 4, Groups: 1},
 		Keys:        Keys{Zipf: 0.99, ValueBytes: []ValueSize{{Size: 256, Weight: 1}}},
-		Readers:     Readers{OnlineFraction: 1, SessionDuration: 30 * time.Second, Attest: AttestOnClose},
+		Readers:     Readers{OnlineFraction: 1, SessionDuration: 30 * time.Second, Attest: AttestOnClose, Connections: ConnectionsShared},
 	}
 }
 

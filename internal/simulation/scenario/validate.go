@@ -21,6 +21,7 @@ const (
 	maxZipfExponent      = 2.0
 	maxValueSizeCount    = 100
 	maxCheatCount        = 10_000
+	maxReplayCount       = 100_000
 	minFaultInterval     = 100 * time.Millisecond
 	defaultFaultDuration = 5 * time.Second
 	minSessionDuration   = 10 * time.Millisecond
@@ -129,7 +130,19 @@ func (s *Scenario) validateTraffic() error {
 		checkRange("readers.abandon_fraction", s.Readers.AbandonFraction, 0, 1),
 		checkChoice("readers.attest", s.Readers.Attest, AttestOnClose, AttestEpochBoundary, AttestDirect),
 		checkRange("readers.boundary_spread", s.Readers.BoundarySpread, 0, s.Ledger.GetParameters().EpochDuration()),
+		s.Readers.validateConnections(),
 		checkRange("readers.clock_skew", s.Readers.ClockSkew, 0, 3650*maxDuration))
+}
+
+func (r *Readers) validateConnections() error {
+	const maxRoundTrip = 2 * time.Second
+	if err := checkChoice("readers.connections", r.Connections, ConnectionsShared, ConnectionsIndependent); err != nil || len(r.RoundTrip) == 0 {
+		return err
+	}
+	if len(r.RoundTrip) != 2 || r.Connections != ConnectionsIndependent {
+		return fmt.Errorf("readers.round_trip is %v with %s connections; expected two bounds such as [20ms, 300ms], with independent connections", r.RoundTrip, r.Connections)
+	}
+	return cmp.Or(checkRange("readers.round_trip[0]", r.RoundTrip[0], 0, maxRoundTrip), checkRange("readers.round_trip[1]", r.RoundTrip[1], r.RoundTrip[0], maxRoundTrip))
 }
 
 func (s *Scenario) validateBurst(burst *Burst) error {
@@ -200,6 +213,10 @@ func (s *Scenario) validateCheat(cheat *Cheat) error {
 	if cheat.Kind == CheatHiddenRollback && cheat.WithoutReceipts {
 		return fmt.Errorf("without_receipts does not apply to kind %s; only receipts can convict it", cheat.Kind)
 	}
+	maxCount := maxCheatCount
+	if cheat.Kind == CheatReplayAttestation {
+		maxCount = maxReplayCount
+	}
 	if cheat.Victim != "" && (cheat.Victim != VictimOnline || !cheat.Kind.HasVictim()) {
 		return fmt.Errorf("victim is %q for kind %s; expected %s, for a kind that serves one client", cheat.Victim, cheat.Kind, VictimOnline)
 	}
@@ -208,7 +225,7 @@ func (s *Scenario) validateCheat(cheat *Cheat) error {
 		checkRange("jitter", cheat.Jitter, 0, s.Duration),
 		checkChoice("target", cheat.Target, TargetHotKey, TargetColdKey, TargetRevokedKey),
 		checkRange("at", cheat.At, 0, s.Duration),
-		checkRange("count", cheat.Count, 1, maxCheatCount),
+		checkRange("count", cheat.Count, 1, maxCount),
 		checkRange("every", cheat.Every.Duration, 0, maxDuration),
 		checkRange("the time of the last instance", cheat.At+cheat.Jitter+time.Duration(cheat.Count-1)*s.getInterval(cheat.Every, 0), 0, s.Duration))
 }

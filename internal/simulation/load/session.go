@@ -1,0 +1,127 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/simulation/history"
+	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
+)
+
+// sessionWorkers sessions of a shard are opened at once before the load.
+const sessionWorkers = 32
+
+// device is what an independent client keeps between its sessions. As on a phone, each
+// session is a new SDK client on a new Network, which restores its state from a Store.
+type device struct {
+	options   client.Options
+	roundTrip time.Duration
+	// mutex is read-locked during a call of the SDK, and locked to open or close the session.
+	mutex sync.RWMutex
+	// network is nil between sessions.
+	network *client.Network
+}
+
+func (g *Generator) hasIndependentClients() bool {
+	return g.scenario.Readers.Connections == scenario.ConnectionsIndependent
+}
+
+// openSession needs the device's lock.
+func (c *Client) openSession() (err error) {
+	g := c.generator
+	options := g.networkOptions
+	network, err := client.NewNetwork(g.config.Genesis, options)
+	if err != nil {
+		return err
+	}
+	if c.SDK, err = network.NewClient(c.device.options); err != nil {
+		network.Close()
+		return err
+	}
+	g.counters.sessions.Add(1)
+	c.device.network = network
+	return nil
+}
+
+// lockSession makes c.SDK valid until unlockSession, and starts a session if there is none.
+func (c *Client) lockSession() (err error) {
+	for c.device != nil && err == nil {
+		if c.device.mutex.RLock(); c.device.network != nil {
+			return nil
+		}
+		c.device.mutex.RUnlock()
+		if c.device.mutex.Lock(); c.device.network == nil {
+			err = c.openSession()
+		}
+		c.device.mutex.Unlock()
+	}
+	return err
+}
+
+func (c *Client) unlockSession() {
+	if c.device != nil {
+		c.device.mutex.RUnlock()
+	}
+}
+
+// closeSession discards the SDK client and the connections of an independent client, as the end of its process would.
+func (c *Client) closeSession() {
+	if c.device == nil {
+		return
+	}
+	c.device.mutex.Lock()
+	defer c.device.mutex.Unlock()
+	if c.device.network != nil {
+		c.SDK.Abandon()
+		c.device.network.Close()
+		c.SDK, c.device.network = nil, nil
+	}
+}
+
+// isIndependentReader is false for a publisher, which has one session for the whole run.
+func (c *Client) isIndependentReader() bool { return c.device != nil && c.device.options.Store != nil }
+
+// prepareDevices makes every reader a returning client, and opens the sessions that are online at the start.
+// To save a first session of each, the readers start with copies of the state that a few real ones have stored.
+func (g *Generator) prepareDevices(ctx context.Context) error {
+	const templatesPerServer = 16
+	templates := make([][]client.Change, min(len(g.readers), templatesPerServer*len(g.config.Genesis.Log.Servers)))
+	err := runEach(ctx, len(templates), sessionWorkers, func(ctx context.Context, index int) (err error) {
+		templates[index], err = g.runFirstSession(ctx, g.readers[index])
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("first session: %w", err)
+	}
+	for index := len(templates); index < len(g.readers); index++ {
+		if err := g.readers[index].device.options.Store.Commit(templates[index%len(templates)]); err != nil {
+			return err
+		}
+	}
+	onlineCount := schedule{Scenario: g.scenario, shard: g.config.Shard}.newSessionWindow().onlineCount
+	return runEach(ctx, min(onlineCount, len(g.readers)), sessionWorkers, func(ctx context.Context, index int) error {
+		return g.readers[index].readBeforeLoad(ctx)
+	})
+}
+
+func (c *Client) readBeforeLoad(ctx context.Context) error {
+	operation := c.startOperation(c.generator.recorder.Now())
+	operation.Phase = history.PhasePreload
+	_, err := c.performRead(ctx, c.generator.GetHotKey(0), operation)
+	return err
+}
+
+// runFirstSession returns the state that reader has stored afterwards.
+func (g *Generator) runFirstSession(ctx context.Context, reader *Client) (state []client.Change, err error) {
+	readErr := reader.readBeforeLoad(ctx)
+	_, attestErr := reader.Attest(ctx)
+	scanErr := reader.device.options.Store.Scan("", func(key string, value []byte) error {
+		state = append(state, client.Change{Key: key, Value: append([]byte{}, value...)})
+		return nil
+	})
+	return state, errors.Join(readErr, attestErr, scanErr)
+}
