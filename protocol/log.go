@@ -118,7 +118,21 @@ func (l *Log) VerifyCheckpoint(checkpoint Checkpoint) error {
 
 // FormatCheckpoint returns checkpoint as a C2SP signed note whose key name is the origin.
 func (l *Log) FormatCheckpoint(checkpoint Checkpoint) []byte {
-	keyID := HashBytes(append([]byte(l.Origin+"\n\x01"), l.ServerKey[:]...))
-	signature := base64.StdEncoding.EncodeToString(append(keyID[:4:4], checkpoint.Signature[:]...))
+	signature := base64.StdEncoding.EncodeToString(append(l.computeKeyID(), checkpoint.Signature[:]...))
 	return fmt.Appendf(l.formatCheckpointBody(checkpoint.TreeHead), "\n— %s %s\n", l.Origin, signature)
+}
+
+// FormatVerifierKey returns the C2SP verifier key of the notes from FormatCheckpoint.
+func (l *Log) FormatVerifierKey() string {
+	return fmt.Sprintf("%s+%x+%s", l.Origin, l.computeKeyID(), base64.StdEncoding.EncodeToString(l.encodeNoteKey()))
+}
+
+func (l *Log) encodeNoteKey() []byte {
+	const ed25519SignatureType = 1
+	return append([]byte{ed25519SignatureType}, l.ServerKey[:]...)
+}
+
+func (l *Log) computeKeyID() []byte {
+	digest := HashBytes(append([]byte(l.Origin+"\n"), l.encodeNoteKey()...))
+	return digest[:4:4]
 }

@@ -116,11 +116,7 @@ func TestBatchPathReachesRootThroughTwoTrees(t *testing.T) {
 func TestCheckpointOpensAsSignedNote(t *testing.T) {
 	log := protocoltest.NewLog()
 	formatted := log.FormatCheckpoint(log.AppendTick(protocol.Hash{}))
-	verifierKey, err := note.NewEd25519VerifierKey(log.Origin, log.ServerKey[:])
-	if err != nil {
-		t.Fatal(err)
-	}
-	verifier, err := note.NewVerifier(verifierKey)
+	verifier, err := note.NewVerifier(log.FormatVerifierKey())
 	if err != nil {
 		t.Fatal(err)
 	}

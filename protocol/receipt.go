@@ -10,7 +10,9 @@ import (
 
 // Limits of one request.
 const (
-	MaxViews         = 16
+	MaxViews = 16
+	// MaxRequestKeys bounds a read, and MaxReadKeys one leaf of it. A server of the first release takes only one leaf.
+	MaxRequestKeys   = 1024
 	MaxReadKeys      = 64
 	MaxRequestWrites = 128
 	// MaxMessageBytes bounds a request or response. Its values total at most MaxValueBytes.
@@ -102,7 +104,7 @@ func DeriveNonce(salt Hash, view Checkpoint) Hash {
 	}), HashBytes)
 }
 
-// HashReadLeaf returns the leaf of a read request under a tick's ReadsRoot.
+// HashReadLeaf returns the leaf of up to MaxReadKeys keys of a read request. See HashReadRequest.
 func HashReadLeaf(nonce Hash, keyHashes ...Hash) Hash {
 	var buffer [128]byte
 	input := append(buffer[:0], nonce[:]...)
@@ -143,7 +145,7 @@ type ReadRequest struct {
 // Code implements wire.Message.
 func (r *ReadRequest) Code(c *wire.Codec) {
 	r.Nonce.Code(c)
-	wire.List(c, &r.Queries, MaxReadKeys)
+	wire.List(c, &r.Queries, MaxRequestKeys)
 	r.Views.Code(c)
 }
 
@@ -179,6 +181,8 @@ type ReadResponse struct {
 	Path       BatchPath
 	Proof      RangeProof
 	Results    []ReadResult
+	// witnesses saves Observe hashing all keys of a request with several leaves for each of them.
+	witnesses []ReadWitness
 }
 
 // Code implements wire.Message.
@@ -187,12 +191,15 @@ func (r *ReadResponse) Code(c *wire.Codec) {
 	r.Tick.Code(c)
 	r.Path.Code(c)
 	r.Proof.Code(c)
-	wire.List(c, &r.Results, MaxReadKeys)
+	wire.List(c, &r.Results, MaxRequestKeys)
 }
 
 // VerifyRead checks the whole receipt of a request that was made with views,
-// completes response.Proof, and returns the frontier of response.Checkpoint.
+// completes its range proof and state proofs, and returns the frontier of response.Checkpoint.
 func (l *Log) VerifyRead(views Views, request *ReadRequest, response *ReadResponse) (Frontier, error) {
+	if proofs := response.sortProofs(request); proofs != nil {
+		restoreSharedNodes(proofs, 0)
+	}
 	proven, err := l.verifyExtension(views, &request.Views, response.Checkpoint, &response.Proof)
 	if err != nil {
 		return Frontier{}, err
@@ -239,7 +246,7 @@ func (r *ReadResponse) Observe(request *ReadRequest, index int) Observation {
 	return Observation{
 		Checkpoint: r.Checkpoint, Index: r.Checkpoint.Size - 1, Entry: r.Tick, Proof: r.Proof,
 		Key: request.Queries[index].Key, State: &r.Results[index].State,
-		Read: &ReadWitness{Nonce: request.Nonce, KeyHashes: request.HashKeys(), Path: r.Path},
+		Read: r.getWitness(request, index),
 	}
 }
 
@@ -360,7 +367,7 @@ func (w *ReadWitness) Code(c *wire.Codec) {
 }
 
 func (w *ReadWitness) verify(tick *Entry) error {
-	if tick.Write != nil || w.Path.ComputeRoot(HashReadLeaf(w.Nonce, w.KeyHashes...)) != tick.ReadsRoot {
+	if tick.Write != nil || w.Path.ComputeRoot(HashReadRequest(w.Nonce, w.KeyHashes...)) != tick.ReadsRoot {
 		return errors.New("entry is not a tick that contains this read request")
 	}
 	return nil

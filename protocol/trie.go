@@ -64,7 +64,6 @@ type StateProof struct {
 // Verify checks the proof for key against stateRoot.
 func (p *StateProof) Verify(stateRoot Hash, key string) error {
 	keyHash := HashKey(key)
-	var terminal Hash
 	switch {
 	case len(p.Siblings) > MaxTrieDepth || (p.Record != nil && p.Neighbor != nil):
 		return errors.New("state proof is malformed")
@@ -72,18 +71,27 @@ func (p *StateProof) Verify(stateRoot Hash, key string) error {
 		if p.Record.Key != key {
 			return fmt.Errorf("state proof holds key %q; expected %q", p.Record.Key, key)
 		}
-		recordHash := p.Record.Hash()
-		terminal = HashTrieLeaf(&keyHash, &recordHash)
 	case p.Neighbor != nil:
 		if shared := keyHash.CommonPrefixLength(&p.Neighbor.KeyHash); shared < len(p.Siblings) || shared == MaxTrieDepth {
 			return fmt.Errorf("state proof neighbor is not another key on the path of %q", key)
 		}
-		terminal = HashTrieLeaf(&p.Neighbor.KeyHash, &p.Neighbor.RecordHash)
 	}
-	if hashTriePath(&keyHash, terminal, p.Siblings) != stateRoot {
+	if hashTriePath(&keyHash, p.hashTerminal(&keyHash), p.Siblings) != stateRoot {
 		return fmt.Errorf("state proof for key %q does not hash to state root %s", key, stateRoot)
 	}
 	return nil
+}
+
+// hashTerminal returns the hash of the subtree at which the path of keyHash ends.
+func (p *StateProof) hashTerminal(keyHash *Hash) Hash {
+	switch {
+	case p.Record != nil:
+		recordHash := p.Record.Hash()
+		return HashTrieLeaf(keyHash, &recordHash)
+	case p.Neighbor != nil:
+		return HashTrieLeaf(&p.Neighbor.KeyHash, &p.Neighbor.RecordHash)
+	}
+	return Hash{}
 }
 
 // ComputeRootAfter returns the state root after write replaces what the proof

@@ -27,10 +27,9 @@ const (
 // directories with mode 0700. It never overwrites: if path exists, the error
 // matches fs.ErrExist. The file appears complete or not at all.
 func Create(path string, key *protocol.PrivateKey) error {
-	seed := key.Seed()
-	encoded, err := x509.MarshalPKCS8PrivateKey(ed25519.NewKeyFromSeed(seed[:]))
+	content, err := Encode(key)
 	if err == nil {
-		err = durable.CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: encoded}), 0o600)
+		err = durable.CreateFile(path, content, 0o600)
 	}
 	if err != nil {
 		return fmt.Errorf("create key file %s: %w", path, err)
@@ -45,7 +44,7 @@ func Load(path string) (*protocol.PrivateKey, error) {
 	if err != nil {
 		return nil, fmt.Errorf("key file %s: %w", path, err)
 	}
-	key, err := parseKey(content)
+	key, err := Parse(content)
 	if err != nil {
 		return nil, fmt.Errorf("key file %s: %w", path, err)
 	}
@@ -68,7 +67,15 @@ func readPrivateFile(path string) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(file, maxFileBytes))
 }
 
-func parseKey(content []byte) (*protocol.PrivateKey, error) {
+// Encode returns the content of key's file.
+func Encode(key *protocol.PrivateKey) ([]byte, error) {
+	seed := key.Seed()
+	encoded, err := x509.MarshalPKCS8PrivateKey(ed25519.NewKeyFromSeed(seed[:]))
+	return pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: encoded}), err
+}
+
+// Parse returns the key in the content of a key file.
+func Parse(content []byte) (*protocol.PrivateKey, error) {
 	block, _ := pem.Decode(bytes.TrimPrefix(content, []byte("\uFEFF")))
 	if block == nil || block.Type != pemType {
 		return nil, fmt.Errorf("no PEM block of type %q", pemType)

@@ -59,13 +59,13 @@ func TestLoadRefusesMissingAndReadableFiles(t *testing.T) {
 func TestParseKeyEncodings(t *testing.T) {
 	_, content := createTestFile(t)
 	edited := append([]byte("\uFEFF"), bytes.ReplaceAll(content, []byte("\n"), []byte("\r\n"))...)
-	if key, err := parseKey(edited); err != nil || key.Seed() != testKey.Seed() {
-		t.Errorf("BOM and CRLF: parseKey returned another key or error %v", err)
+	if key, err := Parse(edited); err != nil || key.Seed() != testKey.Seed() {
+		t.Errorf("BOM and CRLF: Parse returned another key or error %v", err)
 	}
 	block, _ := pem.Decode(content)
 	block.Bytes[4] = 6 // the value of the version field
-	if _, err := parseKey(pem.EncodeToMemory(block)); err == nil || !strings.Contains(err.Error(), "version 7") {
-		t.Errorf("unknown version: parseKey returned %v", err)
+	if _, err := Parse(pem.EncodeToMemory(block)); err == nil || !strings.Contains(err.Error(), "version 7") {
+		t.Errorf("unknown version: Parse returned %v", err)
 	}
 }
 
@@ -73,8 +73,8 @@ func FuzzParseKey(f *testing.F) {
 	_, content := createTestFile(f)
 	f.Add(content)
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if key, err := parseKey(content); (key == nil) == (err == nil) {
-			t.Fatalf("parseKey returned error %v, and a key: %t", err, key != nil)
+		if key, err := Parse(content); (key == nil) == (err == nil) {
+			t.Fatalf("Parse returned error %v, and a key: %t", err, key != nil)
 		}
 	})
 }

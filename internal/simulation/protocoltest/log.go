@@ -128,7 +128,7 @@ func (l *Log) Checkpoint() protocol.Checkpoint {
 
 // Read appends a tick for request and returns its response.
 func (l *Log) Read(request *protocol.ReadRequest) *protocol.ReadResponse {
-	tree := protocol.NewBatchTree([]protocol.Hash{{1}, {2}, protocol.HashReadLeaf(request.Nonce, request.HashKeys()...), {3}, {4}})
+	tree := protocol.NewBatchTree([]protocol.Hash{{1}, {2}, protocol.HashReadRequest(request.Nonce, request.HashKeys()...), {3}, {4}})
 	response := &protocol.ReadResponse{Tick: l.appendEntry(protocol.Entry{ReadsRoot: tree.Root()}), Checkpoint: l.Checkpoint()}
 	tree.ExtendPath(&response.Path, 2)
 	response.Proof = must(request.Views.Prove(l.Size(), []uint64{l.Size() - 1}, l.ReadNode))
