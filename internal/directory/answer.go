@@ -8,12 +8,12 @@ import (
 const pageBytes = 2 << 20
 
 // extendReader reads nodes within the first size entries from the log, and later ones from beyond.
-func (g *generation) extendReader(size uint64, beyond protocol.PartialTree) protocol.NodeReader {
+func (d *dataset) extendReader(size uint64, beyond protocol.PartialTree) protocol.NodeReader {
 	var readNode protocol.NodeReader
 	readNode = func(node protocol.NodeID) (protocol.Hash, error) {
 		switch {
 		case node.Index < size>>node.Level:
-			return g.hashes.readNode(node)
+			return d.hashes.readNode(node)
 		case node.Index<<node.Level >= size:
 			hash, err := beyond.ReadNode(node)
 			if err != nil {
@@ -33,15 +33,15 @@ func (g *generation) extendReader(size uint64, beyond protocol.PartialTree) prot
 
 // signedView is one state of the store with a checkpoint under which it can prove.
 type signedView struct {
-	generation *generation
+	dataset    *dataset
 	state      *state
 	checkpoint protocol.Checkpoint
 }
 
 // getSignedView uses checkpoint if it is within the log, and the stored checkpoint otherwise.
 func (s *Store) getSignedView(checkpoint protocol.Checkpoint) (signedView, error) {
-	view := signedView{generation: s.current.Load(), checkpoint: checkpoint}
-	if view.state = view.generation.state.Load(); checkpoint.Size == 0 || checkpoint.Size > view.state.Head.Size {
+	view := signedView{dataset: s.current.Load(), checkpoint: checkpoint}
+	if view.state = view.dataset.state.Load(); checkpoint.Size == 0 || checkpoint.Size > view.state.Head.Size {
 		view.checkpoint = view.state.Checkpoint
 	}
 	if view.checkpoint.Size == 0 {
@@ -53,13 +53,13 @@ func (s *Store) getSignedView(checkpoint protocol.Checkpoint) (signedView, error
 func (v signedView) prove(size uint64, positions ...uint64) (protocol.RangeProof, error) {
 	cuts, logSize := protocol.NormalizeCuts(size, positions...), v.state.Head.Size
 	if size <= logSize {
-		return protocol.ProveRanges(cuts, v.generation.hashes.readNode)
+		return protocol.ProveRanges(cuts, v.dataset.hashes.readNode)
 	}
 	beyond := protocol.PartialTree{}
 	for node := range protocol.RangeNodes(logSize, v.state.Checkpoint.Size) {
 		beyond[node] = v.state.suffix[len(beyond)]
 	}
-	return protocol.ProveRanges(cuts, v.generation.extendReader(logSize, beyond))
+	return protocol.ProveRanges(cuts, v.dataset.extendReader(logSize, beyond))
 }
 
 // AnswerProof answers RouteProof. In this and the other answers, a server
@@ -104,7 +104,7 @@ func (s *Store) AnswerEntries(request *protocol.EntriesRequest, checkpoint proto
 	if request.Start < min(view.state.FirstIndex, view.state.Head.Size-1) {
 		return nil, view.state.makePrunedError(request.Start)
 	}
-	return view.buildEntriesPage(s.blobs, request, view.generation.scanEntries)
+	return view.buildEntriesPage(s.blobs, request, view.dataset.scanEntries)
 }
 
 // buildEntriesPage takes the entries from scan, which works like scanEntries.
@@ -121,7 +121,7 @@ func (v signedView) buildEntriesPage(blobs BlobStore, request *protocol.EntriesR
 			return errStopScan
 		}
 		response.Entries = append(response.Entries, stored.encoded)
-		if err := v.generation.checkLeafHash(index, stored); err != nil || !request.WithValues {
+		if err := v.dataset.checkLeafHash(index, stored); err != nil || !request.WithValues {
 			return err
 		}
 		value, err := loadEntryValue(blobs, index, stored)
@@ -187,7 +187,7 @@ func (s *Store) buildRecordsPage(blobs BlobStore, request *protocol.RecordsReque
 		return err
 	})
 	if err == nil {
-		err = s.runReader(func(current *generation) error { return current.addRegistrations(listed, response) })
+		err = s.runReader(func(current *dataset) error { return current.addRegistrations(listed, response) })
 	}
 	if err != nil {
 		return nil, err
@@ -195,13 +195,13 @@ func (s *Store) buildRecordsPage(blobs BlobStore, request *protocol.RecordsReque
 	return response, nil
 }
 
-func (g *generation) addRegistrations(listed *generation, response *protocol.RecordsResponse) error {
-	if g != listed {
+func (d *dataset) addRegistrations(listed *dataset, response *protocol.RecordsResponse) error {
+	if d != listed {
 		return protocol.Errorf(protocol.CodeUnavailable, "this node replaced its state during the request")
 	}
 	isAdded := map[*protocol.Write]bool{nil: true}
 	for position := range response.Records {
-		if registration := g.registry.findRegistration(&response.Records[position].Write); !isAdded[registration] {
+		if registration := d.registry.findRegistration(&response.Records[position].Write); !isAdded[registration] {
 			isAdded[registration] = true
 			response.Registrations = append(response.Registrations, *registration)
 		}

@@ -23,6 +23,8 @@ type stagedEntry struct {
 	leaf trie.Leaf
 	// isSuperseded is true if a later entry of the batch writes the same key.
 	isSuperseded bool
+	// previousUsage is that before the entry.
+	previousUsage Usage
 }
 
 func (e *stagedEntry) getRecord() storedRecord {
@@ -32,7 +34,7 @@ func (e *stagedEntry) getRecord() storedRecord {
 // appender stages and applies one batch. Sequence and Replay both append through it.
 type appender struct {
 	store   *Store
-	current *generation
+	current *dataset
 	next    *state
 	entries []stagedEntry
 	// latest maps a key hash to the position in entries of its latest write.
@@ -43,7 +45,7 @@ type appender struct {
 }
 
 // newAppender starts a batch of at most entryCount entries. The caller is the writer.
-func (s *Store) newAppender(current *generation, entryCount int, commit Commit) (*appender, error) {
+func (s *Store) newAppender(current *dataset, entryCount int, commit Commit) (*appender, error) {
 	if entryCount > maxBatchEntries {
 		return nil, protocol.Errorf(protocol.CodeTooLarge, "batch has %d entries; the limit is %d", entryCount, maxBatchEntries)
 	}
@@ -86,6 +88,8 @@ func (a *appender) stageWrite(entry *protocol.Entry, encoded []byte, prepared *p
 	if a.next.hasValues {
 		stored.previousRecordHash = leaf.RecordHash
 	}
+	previousUsage := a.next.Usage
+	a.next.Usage, leaf.ValueBytes = previousUsage.addWrite(write, value, &prepared.leaf), storedValue.length
 	position := stored.previous.advance(a.getNextIndex(), write.Version)
 	leaf.RecordHash, leaf.Version, leaf.EntryLink, leaf.SkipLink = prepared.recordHash, write.Version, position.entry, position.skip
 	if name, isRegistration := getRegisteredName(write.Key); isRegistration {
@@ -98,17 +102,17 @@ func (a *appender) stageWrite(entry *protocol.Entry, encoded []byte, prepared *p
 		a.entries[position].isSuperseded = true
 	}
 	a.latest[leaf.KeyHash] = len(a.entries)
-	a.entries = append(a.entries, stagedEntry{entry: entry, stored: stored, leaf: leaf})
+	a.entries = append(a.entries, stagedEntry{entry: entry, stored: stored, leaf: leaf, previousUsage: previousUsage})
 	return nil
 }
 
 func (a *appender) stageTick(entry *protocol.Entry, encoded []byte) {
-	a.entries = append(a.entries, stagedEntry{entry: entry, stored: storedEntry{encoded: encoded}})
+	a.entries = append(a.entries, stagedEntry{entry: entry, stored: storedEntry{encoded: encoded}, previousUsage: a.next.Usage})
 }
 
 // truncate keeps the first entryCount staged entries. No entry may be staged afterwards.
 func (a *appender) truncate(entryCount int) {
-	a.entries = a.entries[:entryCount]
+	a.next.Usage, a.entries = a.entries[entryCount].previousUsage, a.entries[:entryCount]
 	for position := range a.entries {
 		a.entries[position].isSuperseded = false
 	}

@@ -54,8 +54,8 @@ var errInGap = protocol.Errorf(protocol.CodeUnavailable, "this replica is still 
 
 // adoptLog adds the log of previous to g, a verified snapshot that is not active
 // yet, by moving the snapshot's end of the log into the keyspace of previous.
-func (g *generation) adoptLog(previous *generation, changes *batch) error {
-	kept, next := previous.state.Load(), *g.state.Load()
+func (d *dataset) adoptLog(previous *dataset, changes *batch) error {
+	kept, next := previous.state.Load(), *d.state.Load()
 	keptSize, tailBegin, firstIndex := kept.Head.Size, next.MissingCount, next.FirstIndex
 	if keptSize == 0 || keptSize > next.Head.Size || kept.base.Size > 0 {
 		return nil
@@ -65,21 +65,21 @@ func (g *generation) adoptLog(previous *generation, changes *batch) error {
 		if gaps = append(gaps, gap{keptSize, tailBegin}); len(gaps) > maxGaps {
 			return fmt.Errorf("the log has %d gaps that no peer has filled", maxGaps)
 		}
-	} else if frontier, err := readFrontier(keptSize, g.hashes.readNode); err != nil || frontier.Head() != kept.Head {
+	} else if frontier, err := readFrontier(keptSize, d.hashes.readNode); err != nil || frontier.Head() != kept.Head {
 		return err // Without an error, the kept log is no prefix and is replaced.
 	}
 	var entries []storedEntry
 	begin := max(keptSize, tailBegin, min(firstIndex, next.getFirstNeededIndex()))
-	if err := g.scanEntries(begin, next.Head.Size, func(_ uint64, entry *storedEntry) error {
+	if err := d.scanEntries(begin, next.Head.Size, func(_ uint64, entry *storedEntry) error {
 		entries = append(entries, *entry)
 		return nil
 	}); err != nil {
 		return err
 	}
-	staged, target := g.logKeyspace, previous.logKeyspace
+	staged, target := d.logKeyspace, previous.logKeyspace
 	target.putEntries(changes, begin, entries)
 	lower, upper := staged.getKindBounds(kindTile)
-	if err := g.database.scan(lower, upper, func(key, value []byte) error {
+	if err := d.database.scan(lower, upper, func(key, value []byte) error {
 		changes.setBytes(append([]byte{byte(target)}, key[1:]...), value)
 		return nil
 	}); err != nil {
@@ -88,10 +88,10 @@ func (g *generation) adoptLog(previous *generation, changes *batch) error {
 	changes.deleteRange(lower, upper)
 	changes.deleteRange(staged.getKindBounds(kindSegment))
 
-	next.logKeyspace, next.FirstIndex, g.logKeyspace, g.hashes.keyspace = target, kept.FirstIndex, target, target
+	next.logKeyspace, next.FirstIndex, d.logKeyspace, d.hashes.keyspace = target, kept.FirstIndex, target, target
 	next.raiseFirstIndex(changes, firstIndex)
 	next.setGaps(gaps)
-	g.state.Store(&next)
+	d.state.Store(&next)
 	return nil
 }
 
@@ -159,7 +159,7 @@ func (s *Store) AnswerHistory(request *HistoryRequest) (*HistoryPage, error) {
 }
 
 // addHistoryEntries adds the entries in [begin, end), from the last one. It raises page.begin if they do not all fit.
-func (s *Store) addHistoryEntries(current *generation, page *HistoryPage, begin, end uint64) error {
+func (s *Store) addHistoryEntries(current *dataset, page *HistoryPage, begin, end uint64) error {
 	defer func() { slices.Reverse(page.entries) }()
 	for byteCount := 0; begin < end; {
 		var chunk []storedEntry
@@ -213,7 +213,7 @@ func (s *Store) Backfill(fetch func(*HistoryRequest) (*HistoryPage, error)) erro
 			return err
 		}
 	}
-	return s.runWriter(func(current *generation) error {
+	return s.runWriter(func(current *dataset) error {
 		if current != filled {
 			return nil
 		}
@@ -234,7 +234,7 @@ func (s *Store) Backfill(fetch func(*HistoryRequest) (*HistoryPage, error)) erro
 }
 
 // verifyHistoryPage checks each tile against its parent and each entry against its tile. It adds the tiles to changes.
-func (s *Store) verifyHistoryPage(filled *generation, page *HistoryPage, missing gap, changes *batch) error {
+func (s *Store) verifyHistoryPage(filled *dataset, page *HistoryPage, missing gap, changes *batch) error {
 	if page.begin < missing.begin || page.begin >= missing.end || missing.end-page.begin > backfillPageLeaves || uint64(len(page.entries)) > missing.end-page.begin {
 		return fmt.Errorf("page has %d entries from index %d; expected the end of the range from %d to %d", len(page.entries), page.begin, missing.begin, missing.end)
 	}

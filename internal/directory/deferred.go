@@ -111,7 +111,7 @@ func (p *partition) moveToBatch(changes *batch, next *state) {
 }
 
 // storeRecords brings every record in the database up to date. The caller is the writer.
-func (s *Store) storeRecords(current *generation) error {
+func (s *Store) storeRecords(current *dataset) error {
 	next := *current.state.Load()
 	if next.recordsSize == next.Head.Size {
 		return nil
@@ -125,7 +125,7 @@ func (s *Store) storeRecords(current *generation) error {
 }
 
 // recoverRecords stores the records of the entries from stored.recordsSize on. loadRecords then verifies them with the others.
-func (s *Store) recoverRecords(loaded *generation, stored *state) error {
+func (s *Store) recoverRecords(loaded *dataset, stored *state) error {
 	err := loaded.scanEntries(stored.recordsSize, stored.Head.Size, func(index uint64, found *storedEntry) error {
 		entry, err := decodeEntry(index, found)
 		if err == nil && entry.Write != nil {

@@ -23,8 +23,8 @@ func (k keyspace) putEntries(changes *batch, firstIndex uint64, entries []stored
 }
 
 // scanEntries visits the entries in [begin, end) without checking their hashes. At a missing one it returns CodePruned, or errInGap.
-func (g *generation) scanEntries(begin, end uint64, visit func(index uint64, entry *storedEntry) error) error {
-	return g.logKeyspace.scanEntries(g.database.scan, begin, end, g.hashes.hasGaps.Load(), visit)
+func (d *dataset) scanEntries(begin, end uint64, visit func(index uint64, entry *storedEntry) error) error {
+	return d.logKeyspace.scanEntries(d.database.scan, begin, end, d.hashes.hasGaps.Load(), visit)
 }
 
 // scanFunction is database.scan, or its equivalent for a snapshot.
@@ -68,8 +68,8 @@ func (k keyspace) scanEntries(scan scanFunction, begin, end uint64, hadGaps bool
 	return err
 }
 
-func (g *generation) checkLeafHash(index uint64, entry *storedEntry) error {
-	leaf, err := g.hashes.readNode(protocol.NodeID{Index: index})
+func (d *dataset) checkLeafHash(index uint64, entry *storedEntry) error {
+	leaf, err := d.hashes.readNode(protocol.NodeID{Index: index})
 	if err == nil && leaf != protocol.HashLeaf(entry.encoded) {
 		return corruptf("entry %d does not match its leaf hash", index)
 	}
@@ -84,10 +84,10 @@ func decodeEntry(index uint64, stored *storedEntry) (entry protocol.Entry, err e
 }
 
 // readEntry returns the checked entry at index, which is below the log's size.
-func (g *generation) readEntry(index uint64) (entry protocol.Entry, stored *storedEntry, err error) {
-	err = g.scanEntries(index, index+1, func(_ uint64, found *storedEntry) error {
+func (d *dataset) readEntry(index uint64) (entry protocol.Entry, stored *storedEntry, err error) {
+	err = d.scanEntries(index, index+1, func(_ uint64, found *storedEntry) error {
 		stored = found
-		return g.checkLeafHash(index, found)
+		return d.checkLeafHash(index, found)
 	})
 	if err == nil {
 		entry, err = decodeEntry(index, stored)
@@ -138,11 +138,11 @@ const LatestVersion = 0
 // CodeNotFound if the key has not reached that version, and CodePruned if the
 // entry is not retained or is more than about 60,000 versions old.
 func (s *Store) FindWrite(key string, version uint64) (protocol.IndexedEntry, error) {
-	var holder *generation
+	var holder *dataset
 	var position links
 	var positionVersion uint64
 	keyHash := protocol.HashKey(key)
-	if err := s.runReader(func(current *generation) error {
+	if err := s.runReader(func(current *dataset) error {
 		if leaf := current.trie.Find(&keyHash); leaf != nil {
 			holder, position, positionVersion = current, links{leaf.EntryLink, leaf.SkipLink}, leaf.Version
 		}
@@ -160,17 +160,17 @@ func (s *Store) FindWrite(key string, version uint64) (protocol.IndexedEntry, er
 }
 
 // followLinks walks back to version from position, which holds the links of key at positionVersion.
-func (g *generation) followLinks(key string, version uint64, position links, positionVersion uint64) (protocol.IndexedEntry, error) {
+func (d *dataset) followLinks(key string, version uint64, position links, positionVersion uint64) (protocol.IndexedEntry, error) {
 	isReachable := (positionVersion-version)/skipInterval+skipInterval < maxChainSteps
 	for isReachable {
 		link := position.entry
 		if skipVersion := positionVersion / skipInterval * skipInterval; skipVersion >= version {
 			link, positionVersion = position.skip, skipVersion
 		}
-		if link <= g.state.Load().FirstIndex {
+		if link <= d.state.Load().FirstIndex {
 			break
 		}
-		entry, stored, err := g.readEntry(link - 1)
+		entry, stored, err := d.readEntry(link - 1)
 		if err != nil {
 			return protocol.IndexedEntry{}, err
 		}

@@ -13,10 +13,10 @@ const storageVersion = 1
 // MaxMetadataBytes bounds Commit.Metadata.
 const MaxMetadataBytes = 64 << 10
 
-// stateKey holds the state, which names the current generation.
+// stateKey holds the state, which names the current dataset.
 var stateKey = []byte{0}
 
-// keyspace is the first byte, 1 to lastKeyspace, of every database key of one generation.
+// keyspace is the first byte, 1 to lastKeyspace, of every database key of one dataset.
 type keyspace uint8
 
 const lastKeyspace keyspace = 254
@@ -53,7 +53,7 @@ func (k keyspace) makeTileKey(id tileID) []byte {
 
 // state is rewritten by every commit.
 type state struct {
-	// logKeyspace holds the segments and tiles. It outlasts the generation if a snapshot extends its log.
+	// logKeyspace holds the segments and tiles. It outlasts the dataset if a snapshot extends its log.
 	keyspace, logKeyspace keyspace
 	// gaps are in ascending order. Copies of a state share them, so they are never modified.
 	gaps  []gap

@@ -18,7 +18,7 @@ func (s *Store) PrependHashes(start protocol.Frontier, leaves []protocol.Hash) e
 	if _ = discarded.pebble.Close(); err != nil { // Closing an uncommitted batch cannot fail.
 		return err
 	}
-	return s.runWriter(func(current *generation) error {
+	return s.runWriter(func(current *dataset) error {
 		hashes := current.hashes
 		if expected := hashes.base.Head(); end.Size != expected.Size {
 			return nil

@@ -12,7 +12,7 @@ import (
 // registrations stay. It blocks the writer only for single commits and
 // deletions, so it may run in its own goroutine.
 func (s *Store) Prune(belowIndex uint64) error {
-	err := s.runWriter(func(current *generation) error {
+	err := s.runWriter(func(current *dataset) error {
 		if belowIndex > current.state.Load().recordsSize {
 			if err := s.storeRecords(current); err != nil {
 				return err
@@ -67,7 +67,7 @@ func (s *Store) deleteBlobReferences() error {
 			return corruptf("blob reference has database key %x", key)
 		}
 		reference := blobReference(bytes.Clone(key))
-		return s.runReader(func(current *generation) error {
+		return s.runReader(func(current *dataset) error {
 			if leaf := current.trie.Find(reference.getKeyHash()); current == scanned && leaf != nil && leaf.Version > reference.getVersion() {
 				changes.delete(reference)
 			}
@@ -78,7 +78,7 @@ func (s *Store) deleteBlobReferences() error {
 		return err
 	}
 	// The writes that superseded these values must be durable before any blob is deleted.
-	return s.runWriter(func(*generation) error { return s.database.commit(changes, true) })
+	return s.runWriter(func(*dataset) error { return s.database.commit(changes, true) })
 }
 
 func (s *Store) deleteUnreferencedBlobs() error {
@@ -87,7 +87,7 @@ func (s *Store) deleteUnreferencedBlobs() error {
 		return err
 	}
 	for _, hash := range hashes {
-		if err := s.runWriter(func(current *generation) error {
+		if err := s.runWriter(func(current *dataset) error {
 			if s.isStaging || s.snapshotCount > 0 {
 				return nil
 			}

@@ -30,29 +30,29 @@ type Lookup struct {
 // the database on a cache miss, and never the blob store.
 func (s *Store) Read(key string, lookup *Lookup) error {
 	keyHash := protocol.HashKey(key)
-	return s.runReader(func(current *generation) error { return s.read(current, key, &keyHash, lookup) })
+	return s.runReader(func(current *dataset) error { return s.read(current, key, &keyHash, lookup) })
 }
 
 // Prefetch makes the next Read of each key faster. It has no other effect.
 func (s *Store) Prefetch(keyHashes []protocol.Hash) {
-	_ = s.runReader(func(current *generation) error { // Read reports the same error.
+	_ = s.runReader(func(current *dataset) error { // Read reports the same error.
 		current.prefetch(keyHashes)
 		return nil
 	})
 }
 
 // prefetch loads the keys' paths and cached records into the processor's cache.
-func (g *generation) prefetch(keyHashes []protocol.Hash) {
+func (d *dataset) prefetch(keyHashes []protocol.Hash) {
 	var sum uint32
-	g.trie.Prefetch(keyHashes, func(leaf *trie.Leaf) {
-		if cached, _ := g.cache.findSlot(leaf.CacheOffset); cached != nil {
+	d.trie.Prefetch(keyHashes, func(leaf *trie.Leaf) {
+		if cached, _ := d.cache.findSlot(leaf.CacheOffset); cached != nil {
 			sum += uint32(cached.valueHash[0]) + cached.valueLength
 		}
 	})
 	runtime.KeepAlive(sum)
 }
 
-func (s *Store) read(current *generation, key string, keyHash *protocol.Hash, lookup *Lookup) error {
+func (s *Store) read(current *dataset, key string, keyHash *protocol.Hash, lookup *Lookup) error {
 	if lookup.Proof.Siblings == nil {
 		lookup.Proof.Siblings = make([]protocol.Hash, 0, 28)
 	}
@@ -86,7 +86,7 @@ func (s *Store) read(current *generation, key string, keyHash *protocol.Hash, lo
 	return nil
 }
 
-func (s *Store) readRecord(current *generation, leaf *trie.Leaf) (record *storedRecord, err error) {
+func (s *Store) readRecord(current *dataset, leaf *trie.Leaf) (record *storedRecord, err error) {
 	record, key, found := new(storedRecord), current.keyspace.makeHashKey(kindRecord, &leaf.KeyHash), true
 	if encoded := current.deferred.find(&leaf.KeyHash); encoded != nil {
 		err = decodeStored(key, encoded, record)
@@ -121,7 +121,7 @@ func (s *Store) ComputeStateRoot(records iter.Seq[*protocol.Write]) (root protoc
 	for record := range records {
 		leaves = append(leaves, makeLeaf(record))
 	}
-	err = s.runWriter(func(current *generation) error {
+	err = s.runWriter(func(current *dataset) error {
 		s.stateMutex.Lock()
 		defer s.stateMutex.Unlock()
 		current.trie.Apply(leaves)

@@ -54,7 +54,7 @@ func (s *Store) ReplayDecoded(response *DecodedPage, commit Commit) (invalid *pr
 	if err := s.options.Log.VerifyCheckpoint(response.Checkpoint); err != nil {
 		return nil, wrongData(err)
 	}
-	err = s.runWriter(func(current *generation) error {
+	err = s.runWriter(func(current *dataset) error {
 		if len(response.Entries) == 0 && response.Checkpoint.Size <= s.Size() {
 			return s.checkPrefix(response.Checkpoint.TreeHead)
 		}
@@ -87,8 +87,8 @@ func (s *Store) checkPrefix(head protocol.TreeHead) error {
 	return err
 }
 
-func (g *generation) verifyPage(response *DecodedPage) (*page, error) {
-	local := g.state.Load()
+func (d *dataset) verifyPage(response *DecodedPage) (*page, error) {
+	local := d.state.Load()
 	start := local.Head.Size
 	proven, err := response.Proof.Verify(response.Checkpoint.TreeHead)
 	if err != nil {
@@ -99,7 +99,7 @@ func (g *generation) verifyPage(response *DecodedPage) (*page, error) {
 	} else if start > 0 && prefix != local.Head {
 		return nil, fmt.Errorf("%w: its root at size %d is %s; the local root is %s", ErrOtherBranch, start, prefix.Root, local.Head.Root)
 	}
-	frontier, err := readFrontier(start, g.hashes.readNode)
+	frontier, err := readFrontier(start, d.hashes.readNode)
 	if err != nil {
 		return nil, err
 	}
@@ -204,7 +204,7 @@ func (a *appender) replayPage(page *page, sync bool) error {
 }
 
 // buildInvalidEntry returns the evidence against the entry of page that follows the log.
-func (s *Store) buildInvalidEntry(current *generation, page *page) (*protocol.InvalidEntry, error) {
+func (s *Store) buildInvalidEntry(current *dataset, page *page) (*protocol.InvalidEntry, error) {
 	index := s.Size()
 	invalid := &protocol.InvalidEntry{Checkpoint: page.Checkpoint, Index: index, Entry: page.Entries[index-page.start]}
 	cuts := protocol.NormalizeCuts(page.Checkpoint.Size, max(index, 1)-1, index, index+1)

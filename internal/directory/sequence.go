@@ -38,14 +38,14 @@ type Sequenced struct {
 }
 
 // Sequence appends each write that matches its value and passes the transition
-// rule, in order, and then a tick. The result depends only on the log and on
+// rule and the quota, in order, and then a tick. The result depends only on the log and on
 // batch. An error is a local fault; the batch is then not visible.
 func (s *Store) Sequence(batch Batch, commit Commit) (*Sequenced, error) {
 	if batch.TimestampMillis > wire.MaxUint {
 		return nil, fmt.Errorf("timestamp %d exceeds the limit %d", batch.TimestampMillis, uint64(wire.MaxUint))
 	}
 	result := &Sequenced{Results: make([]WriteResult, len(batch.Writes))}
-	err := s.runWriter(func(current *generation) error {
+	err := s.runWriter(func(current *dataset) error {
 		appender, err := s.newAppender(current, len(batch.Writes)+1, commit)
 		if err != nil {
 			return err
@@ -83,6 +83,9 @@ func (s *Store) Sequence(batch Batch, commit Commit) (*Sequenced, error) {
 
 func (a *appender) sequenceWrite(record *protocol.WriteWithValue, prepared *preparedWrite, timestampMillis uint64, result *WriteResult) error {
 	refusal := cmp.Or(a.checkWrite(&record.Write, prepared), prepared.valueErr)
+	if refusal == nil {
+		refusal = a.next.Usage.checkWrite(&record.Write, record.Value, &prepared.leaf)
+	}
 	if result.Refusal = refusal; refusal != nil {
 		return nil //nolint:nilerr // A refusal is a result, not a fault.
 	}

@@ -47,7 +47,7 @@ type Snapshot struct {
 
 // NewSnapshot copies no stored data; later changes do not affect the snapshot. Close it before closing the store.
 func (s *Store) NewSnapshot() (snapshot *Snapshot, err error) {
-	err = s.runWriter(func(current *generation) error {
+	err = s.runWriter(func(current *dataset) error {
 		if err := s.storeRecords(current); err != nil {
 			return err
 		}

@@ -8,19 +8,19 @@ import (
 // stagingBatchBytes is the size at which a staging commits its batch.
 const stagingBatchBytes = 4 << 20
 
-// staging fills the keyspace of the next generation. The store serves its current one meanwhile.
+// staging fills the keyspace of the next dataset. The store serves its current one meanwhile.
 type staging struct {
 	store    *Store
 	keyspace keyspace
 	changes  *batch
-	// keepsLog makes finish add the current generation's log to the staged one.
+	// keepsLog makes finish add the current dataset's log to the staged one.
 	keepsLog bool
 	isEnded  bool
 }
 
 func (s *Store) beginStaging() (*staging, error) {
 	next := &staging{store: s, changes: s.database.newBatch()}
-	return next, s.runWriter(func(current *generation) error {
+	return next, s.runWriter(func(current *dataset) error {
 		if s.isStaging {
 			return errors.New("another Loader or Import is running")
 		}
@@ -52,13 +52,13 @@ func (t *staging) finish(next state, metadata []byte) error {
 	if err := errors.Join(next.setMetadata(metadata), t.store.checkState(&next), t.flush(0)); err != nil {
 		return err
 	}
-	loaded, err := t.store.loadGeneration(next)
+	loaded, err := t.store.loadDataset(next)
 	if errors.Is(err, ErrCorrupt) {
 		return wrongData(errors.New(strings.TrimPrefix(err.Error(), ErrCorrupt.Error()+": ")))
 	} else if err != nil {
 		return err
 	}
-	err = t.store.runWriter(func(current *generation) error {
+	err = t.store.runWriter(func(current *dataset) error {
 		changes := t.store.database.newBatch()
 		if t.keepsLog {
 			if err := loaded.adoptLog(current, changes); err != nil {
@@ -80,7 +80,7 @@ func (t *staging) end() {
 	}
 	t.isEnded = true
 	// After an error the store is unusable, and the next Open deletes the staged data.
-	_ = t.store.runWriter(func(current *generation) error {
+	_ = t.store.runWriter(func(current *dataset) error {
 		if t.store.isStaging = false; current.keyspace == t.keyspace {
 			return nil
 		}

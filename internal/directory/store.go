@@ -56,6 +56,7 @@ type Status struct {
 	// FirstHashIndex is the index below which PrependHashes has yet to add the log hashes that a Loader skipped.
 	FirstHashIndex uint64
 	KeyCount       uint64
+	Usage
 	// Checkpoint is the latest one under which Replay or a Loader stored entries,
 	// or zero. It is larger than Head if entries under it are missing or invalid.
 	Checkpoint protocol.Checkpoint
@@ -68,11 +69,11 @@ type Store struct {
 	options  Options
 	database *database
 	blobs    BlobStore
-	current  atomic.Pointer[generation]
+	current  atomic.Pointer[dataset]
 
 	// writerMutex serializes changes and guards the fields up to stateMutex.
 	writerMutex sync.Mutex
-	// isStaging is true while a Loader or Import fills the next generation.
+	// isStaging is true while a Loader or Import fills the next dataset.
 	isStaging bool
 	// snapshotCount open snapshots keep blobs from being deleted.
 	snapshotCount int
@@ -114,7 +115,7 @@ func (s *Store) load() (err error) {
 	if err := s.checkState(&stored); err != nil {
 		return err
 	}
-	loaded, err := s.loadGeneration(stored)
+	loaded, err := s.loadDataset(stored)
 	if err != nil {
 		return err
 	}
@@ -174,7 +175,7 @@ func (s *Store) Sync() error { return s.database.commit(s.database.newBatch(), t
 
 // SaveMetadata commits without appending.
 func (s *Store) SaveMetadata(commit Commit) error {
-	return s.runWriter(func(current *generation) error {
+	return s.runWriter(func(current *dataset) error {
 		next, err := current.makeNextState(commit)
 		if err != nil {
 			return err
@@ -184,7 +185,7 @@ func (s *Store) SaveMetadata(commit Commit) error {
 }
 
 // runWriter runs change as the only writer, which may read the trie without stateMutex.
-func (s *Store) runWriter(change func(current *generation) error) error {
+func (s *Store) runWriter(change func(current *dataset) error) error {
 	s.writerMutex.Lock()
 	defer s.writerMutex.Unlock()
 	if err := cmp.Or(s.unusable, s.database.getFailure()); err != nil {
@@ -194,7 +195,7 @@ func (s *Store) runWriter(change func(current *generation) error) error {
 }
 
 // runReader runs read while the trie, cache and registry do not change.
-func (s *Store) runReader(read func(current *generation) error) error {
+func (s *Store) runReader(read func(current *dataset) error) error {
 	s.stateMutex.RLock()
 	defer s.stateMutex.RUnlock()
 	if s.unusable != nil {

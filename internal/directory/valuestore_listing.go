@@ -88,7 +88,7 @@ func (s *listingStep) run() error {
 		return err
 	}
 	// A Loader that finishes deletes the records under the scan.
-	return s.log.runReader(func(current *generation) error {
+	return s.log.runReader(func(current *dataset) error {
 		next.IsListing = !isComplete || current != listed
 		return nil
 	})
@@ -107,7 +107,7 @@ func (s *listingStep) addRecord(keyHash *protocol.Hash, record *storedRecord) (i
 			return true, err
 		}
 	}
-	err = s.log.runReader(func(current *generation) error {
+	err = s.log.runReader(func(current *dataset) error {
 		leaf := current.trie.Find(keyHash)
 		if isDone = leaf != nil && leaf.EntryLink > s.next.FirstIndex; isDone && leaf.Version > 1 {
 			s.next.FirstCompleteSize = max(s.next.FirstCompleteSize, leaf.EntryLink)

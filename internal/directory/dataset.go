@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -14,9 +13,9 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// generation is the whole content of a store. A Loader or Import fills the next
-// generation in its own keyspace, and one commit of the state replaces the current one.
-type generation struct {
+// dataset is the whole content of a store. A Loader or Import fills the next
+// dataset in its own keyspace, and one commit of the state replaces the current one.
+type dataset struct {
 	database              *database
 	keyspace, logKeyspace keyspace
 	state                 atomic.Pointer[state]
@@ -27,44 +26,44 @@ type generation struct {
 	registry              registry
 }
 
-func (g *generation) free() {
-	g.trie.Free()
-	g.cache.free()
+func (d *dataset) free() {
+	d.trie.Free()
+	d.cache.free()
 }
 
-func (g *generation) makeNextState(commit Commit) (*state, error) {
-	next := *g.state.Load()
+func (d *dataset) makeNextState(commit Commit) (*state, error) {
+	next := *d.state.Load()
 	return &next, next.setMetadata(commit.Metadata)
 }
 
 // commit stores changes with next, then publishes next.
-func (g *generation) commit(changes *batch, next *state, sync bool) error {
+func (d *dataset) commit(changes *batch, next *state, sync bool) error {
 	changes.set(stateKey, next)
-	if err := g.database.commit(changes, sync); err != nil {
+	if err := d.database.commit(changes, sync); err != nil {
 		return err
 	}
-	g.publish(next)
+	d.publish(next)
 	return nil
 }
 
 // startCommit is commit without a sync. It overlaps complete, which adds to changes, and the database's work with the caller's next steps.
-func (g *generation) startCommit(changes *batch, next *state, complete func()) error {
+func (d *dataset) startCommit(changes *batch, next *state, complete func()) error {
 	changes.set(stateKey, next)
-	if err := g.database.startCommit(changes, complete); err != nil {
+	if err := d.database.startCommit(changes, complete); err != nil {
 		return err
 	}
-	g.publish(next)
+	d.publish(next)
 	return nil
 }
 
-func (g *generation) publish(next *state) {
-	g.hashes.size.Store(next.Head.Size)
-	g.hashes.hasGaps.Store(len(next.gaps) > 0)
-	g.state.Store(next)
+func (d *dataset) publish(next *state) {
+	d.hashes.size.Store(next.Head.Size)
+	d.hashes.hasGaps.Store(len(next.gaps) > 0)
+	d.state.Store(next)
 }
 
-// activate makes next the current generation, durably and with changes, and deletes every other. The caller is the writer.
-func (s *Store) activate(next *generation, changes *batch) error {
+// activate makes next the current dataset, durably and with changes, and deletes every other. The caller is the writer.
+func (s *Store) activate(next *dataset, changes *batch) error {
 	// bounds alternate between the beginning and the end of a range to delete.
 	bounds := [][]byte{{1}, {byte(lastKeyspace) + 1, 0}}
 	keep := func(begin, end []byte) { bounds = append(bounds, begin, end) }
@@ -89,8 +88,8 @@ func (s *Store) activate(next *generation, changes *batch) error {
 	return nil
 }
 
-// loadGeneration rebuilds the memory structures from disk and checks them against stored.
-func (s *Store) loadGeneration(stored state) (*generation, error) {
+// loadDataset rebuilds the memory structures from disk and checks them against stored.
+func (s *Store) loadDataset(stored state) (*dataset, error) {
 	hashBase := stored.base
 	var lowered protocol.Frontier
 	if found, err := s.database.get(stored.logKeyspace.makeHashBaseKey(), &lowered); err != nil {
@@ -98,13 +97,13 @@ func (s *Store) loadGeneration(stored state) (*generation, error) {
 	} else if found {
 		hashBase = lowered
 	}
-	loaded := &generation{
+	loaded := &dataset{
 		database: s.database, keyspace: stored.keyspace, logKeyspace: stored.logKeyspace,
 		hashes: newHashTree(s.database, stored.logKeyspace, hashBase),
 		trie:   trie.New(), cache: newRecordCache(s.options.CacheBytes),
 		registry: registry{map[registrationID]*protocol.Write{}, map[string]*protocol.Write{}},
 	}
-	for _, step := range []func(*generation, *state) error{s.loadLog, s.loadRegistrations, s.recoverRecords, s.loadRecords} {
+	for _, step := range []func(*dataset, *state) error{s.loadLog, s.loadRegistrations, s.recoverRecords, s.loadRecords} {
 		if err := step(loaded, &stored); err != nil {
 			loaded.free()
 			return nil, err
@@ -121,7 +120,7 @@ func (s *state) getFirstNeededIndex() uint64 {
 	return max(s.base.Size, (max(s.Head.Size, 1)-1)/TileWidth*TileWidth)
 }
 
-func (s *Store) loadLog(loaded *generation, stored *state) error {
+func (s *Store) loadLog(loaded *dataset, stored *state) error {
 	size := stored.Head.Size
 	var lastLeaves []protocol.Hash
 	err := loaded.scanEntries(stored.getFirstNeededIndex(), size, func(index uint64, entry *storedEntry) error {
@@ -156,7 +155,7 @@ func (s *Store) loadLog(loaded *generation, stored *state) error {
 }
 
 // loadRegistrations checks the owner's signatures, because no root covers a superseded registration.
-func (s *Store) loadRegistrations(loaded *generation, _ *state) error {
+func (s *Store) loadRegistrations(loaded *dataset, _ *state) error {
 	var registrations []*protocol.Write
 	begin, end := loaded.keyspace.getKindBounds(kindRegistration)
 	err := s.database.scan(begin, end, func(key, value []byte) error {
@@ -177,24 +176,25 @@ func (s *Store) loadRegistrations(loaded *generation, _ *state) error {
 	return nil
 }
 
-func (s *Store) loadRecords(loaded *generation, stored *state) error {
+func (s *Store) loadRecords(loaded *dataset, stored *state) error {
 	var group errgroup.Group
-	var currentMutex sync.Mutex
+	var shards [trie.ShardCount]loadedShard
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for shard := range trie.ShardCount {
-		group.Go(func() error {
-			return s.loadShard(loaded, shard, func(name string, registration *protocol.Write) {
-				currentMutex.Lock()
-				defer currentMutex.Unlock()
-				loaded.registry.current[name] = registration
-			})
+	for index := range shards {
+		group.Go(func() (err error) {
+			shards[index], err = s.loadShard(loaded, index)
+			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	for _, registration := range loaded.registry.current {
-		loaded.registry.setCurrent(registration)
+	stored.Usage = Usage{}
+	for _, shard := range shards {
+		stored.StoredBytes, stored.MaxStoredBytes = stored.StoredBytes+shard.StoredBytes, max(stored.MaxStoredBytes, shard.MaxStoredBytes)
+		for _, registration := range shard.registrations {
+			loaded.registry.setCurrent(registration)
+		}
 	}
 	if loaded.trie.Rehash(); loaded.trie.Root() != stored.StateRoot {
 		return corruptf("%d records hash to state root %s; expected %s", loaded.trie.CountLeaves(), loaded.trie.Root(), stored.StateRoot)
@@ -202,7 +202,13 @@ func (s *Store) loadRecords(loaded *generation, stored *state) error {
 	return nil
 }
 
-func (s *Store) loadShard(loaded *generation, shard int, setCurrent func(name string, registration *protocol.Write)) error {
+// loadedShard summarizes the records of one shard of the trie.
+type loadedShard struct {
+	Usage
+	registrations []*protocol.Write
+}
+
+func (s *Store) loadShard(loaded *dataset, shard int) (summary loadedShard, err error) {
 	begin, end := loaded.keyspace.getKindBounds(kindRecord)
 	if shard < trie.ShardCount-1 {
 		end = []byte{begin[0], begin[1], byte((shard + 1) * 256 / trie.ShardCount)}
@@ -211,13 +217,13 @@ func (s *Store) loadShard(loaded *generation, shard int, setCurrent func(name st
 	var record storedRecord
 	var buffer []byte
 	hasSpace := true
-	return s.database.scan(begin, end, func(key, value []byte) error {
+	err = s.database.scan(begin, end, func(key, value []byte) error {
 		record = storedRecord{}
 		if err := decodeStored(key, value, &record); err != nil {
 			return err
 		}
 		buffer = wire.Append(buffer[:0], &record.write)
-		leaf := trie.Leaf{Version: record.write.Version, EntryLink: record.links.entry, SkipLink: record.links.skip}
+		leaf := trie.Leaf{Version: record.write.Version, EntryLink: record.links.entry, SkipLink: record.links.skip, ValueBytes: record.value.length}
 		leaf.KeyHash, leaf.RecordHash = protocol.HashKey(record.write.Key), protocol.HashBytes(buffer)
 		if string(key[2:]) != string(leaf.KeyHash[:]) {
 			return corruptf("record of key %q is at database key %x", record.write.Key, key)
@@ -225,9 +231,11 @@ func (s *Store) loadShard(loaded *generation, shard int, setCurrent func(name st
 		if err := s.checkRecord(loaded, &record); err != nil {
 			return err
 		}
-		if name, isRegistration := getRegisteredName(record.write.Key); isRegistration {
-			setCurrent(name, new(record.write))
+		if _, isRegistration := getRegisteredName(record.write.Key); isRegistration {
+			summary.registrations = append(summary.registrations, new(record.write))
 		}
+		summary.Usage = summary.addWrite(&record.write, record.value.inline, new(trie.Leaf))
+		summary.StoredBytes += record.value.length - uint64(len(record.value.inline)) // that of a blob
 		if hasSpace {
 			leaf.CacheOffset = loaded.cache.preload(&record)
 			hasSpace = leaf.CacheOffset != 0
@@ -235,10 +243,11 @@ func (s *Store) loadShard(loaded *generation, shard int, setCurrent func(name st
 		loaded.trie.Load(&leaf)
 		return nil
 	})
+	return summary, err
 }
 
 // checkRecord checks what the state root does not cover: the inline value and the registration.
-func (s *Store) checkRecord(holder *generation, record *storedRecord) error {
+func (s *Store) checkRecord(holder *dataset, record *storedRecord) error {
 	write, value := &record.write, record.value
 	if value.isBlob() != (value.length != uint64(len(value.inline))) || value.length > protocol.MaxValueBytes {
 		return corruptf("value of key %q has length %d and %d inline bytes", write.Key, value.length, len(value.inline))
