@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/transport"
@@ -71,6 +72,8 @@ func newConfigureCommand() *cobra.Command {
 			if err != nil {
 				return markUsageError(err)
 			}
+			setAwaited, stop := startWaitNotices(command, "a final block with the configuration")
+			defer stop()
 			final, err := postNodeList(command, config, remote, nodes)
 			if err != nil {
 				return err
@@ -78,6 +81,7 @@ func newConfigureCommand() *cobra.Command {
 			text := fmt.Sprintf("Configuration %d is final. Its aggregators audit from epoch %d.", final.Sequence, final.FirstEpoch)
 			if *stage == waitHandover {
 				printProgress(command, "%s Waiting for their first consistent verdict.", text)
+				setAwaited("a consistent verdict by the new aggregators")
 				if err := waitForHandover(command.Context(), remote, final); err != nil {
 					return err
 				}
@@ -104,9 +108,13 @@ func postNodeList(command *cobra.Command, config *client.Config, remote *mirror.
 	if err != nil {
 		return nil, err
 	}
+	timeout := rpc.GetFinalityTimeout(remote.Genesis)
+	ctx, cancel := context.WithTimeoutCause(command.Context(), timeout,
+		fmt.Errorf("the configuration was not final within %s, but may still become so; run the command again", timeout))
+	defer cancel()
 	getSequence := func(state *contract.State) uint64 { return state.LatestLog().LatestConfiguration().Sequence }
 	// An interrupted run may have left a configuration that a fork can still orphan.
-	view, err := remote.WaitUntil(command.Context(), func(view *mirror.LedgerView) bool { return getSequence(view.Tip) == getSequence(view.Final) })
+	view, err := remote.WaitUntil(ctx, func(view *mirror.LedgerView) bool { return getSequence(view.Tip) == getSequence(view.Final) })
 	if err != nil {
 		return nil, err
 	}
@@ -121,11 +129,11 @@ func postNodeList(command *cobra.Command, config *client.Config, remote *mirror.
 	if err := next.Validate(); err != nil {
 		return nil, markUsageError(err)
 	}
-	if err := checkNewNodes(command.Context(), previous, &next, config.EndpointOverrides); err != nil {
+	if err := checkNewNodes(ctx, previous, &next, config.EndpointOverrides); err != nil {
 		return nil, err
 	}
 	printProgress(command, "posting configuration %d", next.Sequence)
-	final, err := remote.Post(command.Context(), ownerKey, log.ID,
+	final, err := remote.Post(ctx, ownerKey, log.ID,
 		func(state *contract.State) bool { return getSequence(state) >= next.Sequence },
 		func(view *mirror.LedgerView) protocol.Transaction {
 			// The margin makes the configuration final before its first epoch starts, also after a fork.
@@ -162,6 +170,10 @@ func checkNewNodes(ctx context.Context, previous, next *protocol.LogConfiguratio
 
 // waitForHandover returns once no undecided epoch needs the aggregators before those of configuration.
 func waitForHandover(ctx context.Context, remote *mirror.Remote, configuration *protocol.LogConfiguration) error {
+	timeout := 2 * rpc.GetFinalityTimeout(remote.Genesis)
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout,
+		fmt.Errorf("no consistent verdict followed within %s; 'tallyrod status' names who delays it. Keep the old aggregators running and run the command again", timeout))
+	defer cancel()
 	isDone := func(log *contract.LogState) bool {
 		return log.Configurations[0].Sequence >= configuration.Sequence && log.Predecessor == nil
 	}

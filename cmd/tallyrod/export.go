@@ -3,9 +3,9 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -24,8 +24,9 @@ func newExportCommand() *cobra.Command {
 .jsonl, write one new JSON Lines file instead, which is faster for many small values.
 
 The result is one saved state, verified complete against its state root, and contains
-every write that was saved when the command started. A key that is not a usable or
-distinct path goes to PATH/.tallyrod/escaped. 'tallyrod import' restores all keys.`,
+every write that was saved when the command started, with versions and deleted keys.
+A key that is not a usable or distinct path goes to PATH/.tallyrod/escaped.
+'tallyrod import' verifies and restores an export; it needs PATH/.tallyrod for that.`,
 		Example: "  tallyrod export backup\n  tallyrod export backup.jsonl\n  tallyrod export backup --mirror-directory tallyrod-mirror",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -34,12 +35,15 @@ distinct path goes to PATH/.tallyrod/escaped. 'tallyrod import' restores all key
 	mirrorPath := command.Flags().String(mirrorDirectoryFlagName, "", "export the audited state of the stopped mirror in `directory`, without the network")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		manifest, err := runExport(command, configPath, *mirrorPath, arguments[0])
-		if errors.Is(err, fs.ErrExist) {
+		if _, isRefused := errors.AsType[*transfer.OutputError](err); isRefused {
 			return markUsageError(err)
 		} else if err != nil {
 			return err
 		}
 		text := fmt.Sprintf("%d keys exported at log size %d, state root %s", manifest.KeyCount, manifest.Head.Size, manifest.StateRoot)
+		if !manifest.AsOf.IsZero() {
+			text += "\nit has every write that was saved before " + manifest.AsOf.Format(time.RFC3339)
+		}
 		if manifest.EscapedCount > 0 {
 			text += fmt.Sprintf("\n%d of them are not usable as paths and are in %s/.tallyrod/escaped", manifest.EscapedCount, arguments[0])
 		}
@@ -49,23 +53,23 @@ distinct path goes to PATH/.tallyrod/escaped. 'tallyrod import' restores all key
 }
 
 func runExport(command *cobra.Command, configPath, mirrorPath, outputPath string) (manifest *transfer.Manifest, err error) {
-	bar, isWriting := newProgressBar("verifying", -1), false
-	defer func() { _ = bar.Finish() }()
+	var progress keyProgress
+	defer progress.finish()
 	options := transfer.ExportOptions{
 		Path:    outputPath,
 		AsLines: strings.EqualFold(filepath.Ext(outputPath), ".jsonl"),
-		OnFetch: func(recordCount int64) { _ = bar.Set64(recordCount) },
-		OnWrite: func(writtenCount, keyCount int64) {
-			if !isWriting {
-				_ = bar.Finish()
-				bar, isWriting = newProgressBar("writing", keyCount), true
-			}
-			_ = bar.Set64(writtenCount)
-		},
+		OnWrite: func(writtenCount, keyCount int64) { progress.setCount("writing", writtenCount, keyCount) },
 	}
 	if mirrorPath == "" {
+		start := time.Now()
 		err = runWithRemote(command, configPath, func(_ *client.Config, remote *mirror.Remote) error {
-			manifest, err = transfer.Export(command.Context(), remote, options)
+			const listing = "a server's listing, and then for a final commitment of it"
+			setAwaited, stop := startWaitNotices(command, listing)
+			defer stop()
+			showWrite := options.OnWrite
+			options.OnFetch = func(recordCount int64) { setAwaited(listing); progress.setCount("verifying", recordCount, -1) }
+			options.OnWrite = func(writtenCount, keyCount int64) { setAwaited("the disk"); showWrite(writtenCount, keyCount) }
+			manifest, err = transfer.Export(command.Context(), remote, start, options)
 			return err
 		})
 		return manifest, err

@@ -3,62 +3,83 @@ package main
 import (
 	"errors"
 	"fmt"
-	"os"
-	"time"
+	"slices"
+	"strings"
 
-	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/operations/transfer"
 )
 
 func init() { registerCommand(groupClient, newImportCommand) }
 
-func newImportCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "import PATH",
-		Short: "Write a directory tree or a JSON Lines file",
-		Long: `Write each file under PATH as the key PREFIX + its relative path. If PATH is a
+const importHelp = `Write each file under PATH as the key PREFIX + its relative path. If PATH is a
 file, each line is {"key": "...", "value": "..."}, or has "value_base64" instead.
 
 The whole input is checked first, and nothing is written unless all of it is valid.
+Anyone can read what is imported, so hidden files, files that only their owner may
+read and private keys are refused. An export must be complete and undamaged, and is
+refused if it would undo a newer write, such as a deletion or a revocation.
+
 A key that already has its value is not written, so a rerun resumes an interrupted
-import. The command returns when every write is saved.`,
-		Example: "  tallyrod import ./repository --prefix demo/\n  tallyrod import keys.jsonl --prefix demo/",
-		Args:    cobra.ExactArgs(1),
+import. The command returns when every write is saved.`
+
+func newImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import PATH",
+		Short: "Write a directory tree or a JSON Lines file, or restore an export",
+		Long:  importHelp,
+		Example: "  tallyrod import ./repository --prefix demo/ --exclude .git\n  tallyrod import keys.jsonl --prefix demo/\n" +
+			"  tallyrod import backup --config owner.yaml --dry-run",
+		Args: cobra.ExactArgs(1),
 	}
-	flags := &sessionFlags{clientFlags: &clientFlags{}}
-	var options transfer.SourceOptions
+	flags, set := &sessionFlags{clientFlags: &clientFlags{}}, command.Flags()
+	var source transfer.SourceOptions
+	var options transfer.ImportOptions
 	addConfigFlag(command, &flags.configPath)
 	flags.addKeyFileFlag(command)
-	command.Flags().StringVar(&options.Prefix, "prefix", "", "`text` before every key, such as the publisher's NAME/")
-	command.Flags().BoolVar(&options.SkipSpecialFiles, "skip-special-files", false,
-		"omit devices, sockets, pipes and symbolic links that lead to no regular file inside PATH")
-	wait := command.Flags().String("wait", string(client.WriteSaved), "return when every write has this `state`: receipted or saved")
+	set.StringVar(&source.Prefix, "prefix", "", "`text` before every key, ending in a separator, such as the publisher's NAME/")
+	set.StringArrayVar(&source.Exclude, "exclude", nil, "omit the paths or keys that match this `pattern`, such as .git or '*.tmp'; repeatable")
+	set.StringArrayVar(&source.AllowSensitive, "allow-sensitive", nil, "publish what matches this `pattern` although it looks like a secret; repeatable")
+	set.BoolVar(&source.SkipSpecialFiles, "skip-special-files", false, "omit devices, sockets, pipes and symbolic links that dangle, form a cycle or leave PATH")
+	set.BoolVar(&options.DryRun, "dry-run", false, "check the input and list each change, but write nothing")
+	skipsNewer := set.Bool("skip-newer", false, "restore an export without the keys that have newer writes")
+	overwritesNewer := set.Bool("overwrite-newer", false, "restore an export over newer writes, which brings back deleted and revoked keys")
+	command.MarkFlagsMutuallyExclusive("skip-newer", "overwrite-newer")
+	wait := set.String("wait", string(client.WriteSaved), "return when every write has this `state`: receipted or saved")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if err := checkWaitFlag(*wait); err != nil {
 			return err
 		}
-		options.Path = arguments[0]
-		return runImport(command, flags, options, client.WriteState(*wait) == client.WriteReceipted)
+		if *skipsNewer {
+			options.Newer = transfer.SkipNewer
+		} else if *overwritesNewer {
+			options.Newer = transfer.OverwriteNewer
+		}
+		source.Path, options.ReturnWhenReceipted = arguments[0], client.WriteState(*wait) == client.WriteReceipted
+		return runImport(command, flags, source, options)
 	}
 	return command
 }
 
-func runImport(command *cobra.Command, flags *sessionFlags, sourceOptions transfer.SourceOptions, returnWhenReceipted bool) error {
+func runImport(command *cobra.Command, flags *sessionFlags, sourceOptions transfer.SourceOptions, options transfer.ImportOptions) error {
 	config, err := flags.loadConfig()
 	if err != nil {
 		return err
 	}
-	key, err := config.LoadKey()
-	if err != nil {
+	key, keyErr := config.LoadKey()
+	genesis, genesisErr := config.LoadGenesis()
+	if err := errors.Join(keyErr, genesisErr); err != nil {
 		return markUsageError(err)
 	}
+	options.Client, options.SavedTimeout = client.Options{SigningKey: key, Publisher: config.Publisher}, rpc.GetFinalityTimeout(genesis)
 	sourceOptions.KeyFile = config.KeyFile
 	source, err := transfer.OpenSource(command.Context(), sourceOptions)
-	if err != nil {
+	if problems, isInputError := errors.AsType[*transfer.InputError](err); isInputError && problems.HasSensitive {
+		return newUsageError("%w\nAnyone can read an imported value, and nothing takes it back. --exclude PATTERN omits a file; --allow-sensitive PATTERN publishes it", err)
+	} else if err != nil {
 		return markUsageError(err)
 	}
 	defer source.Close()
@@ -66,29 +87,63 @@ func runImport(command *cobra.Command, flags *sessionFlags, sourceOptions transf
 		printProgress(command, "skipping %d special files", source.SkippedCount)
 	}
 	return flags.runWithNetwork(func(network *client.Network) error {
-		if _, err := network.GetProgress(command.Context()); err != nil {
-			return err
-		}
-		bar := newProgressBar("importing", source.KeyCount)
-		result, err := transfer.Import(command.Context(), network, source, transfer.ImportOptions{
-			Client: client.Options{SigningKey: key, Publisher: config.Publisher}, ReturnWhenReceipted: returnWhenReceipted,
-			OnProgress: func(keyCount int64) { _ = bar.Set64(keyCount) },
-		})
-		_ = bar.Finish()
-		if err != nil {
-			remedy := "run the command again to resume"
-			if errors.Is(err, client.ErrUnauthorized) {
-				remedy = "check --prefix, which is normally NAME/ for publisher NAME, and the signing key"
+		var changes []transfer.Change
+		options.OnChange = func(change transfer.Change) { changes = append(changes, change) }
+		result, err := importWithProgress(command, network, source, options)
+		slices.SortFunc(changes, func(left, right transfer.Change) int { return strings.Compare(left.Key, right.Key) })
+		for _, change := range changes {
+			if err := printResult(command, change, fmt.Sprintf("%-6s %s", change.Action, change.Describe())); err != nil {
+				return err
 			}
-			return fmt.Errorf("%w\n%d of %d keys are done; %s", err, result.WrittenCount+result.UnchangedCount, source.KeyCount, remedy)
 		}
-		return printResult(command, result, fmt.Sprintf("%d keys written, %d unchanged", result.WrittenCount, result.UnchangedCount))
+		if err != nil {
+			return explainImportError(err, result, options.DryRun)
+		}
+		return printResult(command, result, formatImportResult(result, options.DryRun))
 	})
 }
 
-// newProgressBar returns a bar that is drawn only if standard error is a terminal. A keyCount of -1 is unknown.
-func newProgressBar(description string, keyCount int64) *progressbar.ProgressBar {
-	return progressbar.NewOptions64(keyCount, progressbar.OptionSetDescription(description), progressbar.OptionSetWriter(os.Stderr),
-		progressbar.OptionSetVisibility(keyCount != 0 && term.IsTerminal(int(os.Stderr.Fd()))), progressbar.OptionThrottle(100*time.Millisecond),
-		progressbar.OptionClearOnFinish(), progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionSetItsString("keys"))
+func importWithProgress(command *cobra.Command, network *client.Network, source *transfer.Source, options transfer.ImportOptions) (transfer.ImportResult, error) {
+	setAwaited, stop := startWaitNotices(command, "the validators")
+	defer stop()
+	if _, err := network.GetProgress(command.Context()); err != nil {
+		return transfer.ImportResult{}, err
+	}
+	setAwaited("the servers")
+	var progress keyProgress
+	defer progress.finish()
+	options.OnProgress = func(stage transfer.Stage, keyCount int64) {
+		if stage == transfer.StageSaving {
+			progress.finish()
+			setAwaited("a final commitment that the aggregators hold")
+		} else {
+			progress.setCount(string(stage), keyCount, source.KeyCount)
+			setAwaited("the servers")
+		}
+	}
+	return transfer.Import(command.Context(), network, source, options)
+}
+
+func formatImportResult(result transfer.ImportResult, isDryRun bool) string {
+	text := fmt.Sprintf("%d keys written, %d unchanged", result.WrittenCount, result.UnchangedCount)
+	if isDryRun {
+		text = fmt.Sprintf("dry run: %d keys would be written, %d unchanged", result.WrittenCount, result.UnchangedCount)
+	}
+	if result.DeletedCount > 0 {
+		text += fmt.Sprintf(", %d deleted", result.DeletedCount)
+	}
+	if result.SkippedCount > 0 {
+		text += fmt.Sprintf(", %d skipped as newer", result.SkippedCount)
+	}
+	return text
+}
+
+func explainImportError(err error, result transfer.ImportResult, isDryRun bool) error {
+	remedy := "run the command again to resume"
+	if _, isNewer := errors.AsType[*transfer.NewerError](err); isNewer {
+		remedy = "--skip-newer restores only the other keys, and --overwrite-newer undoes these writes, deletions and revocations included"
+	} else if errors.Is(err, client.ErrUnauthorized) {
+		remedy = "check --prefix, which is normally NAME/ for publisher NAME, and the signing key"
+	}
+	return fmt.Errorf("%w\n%s; %s", err, formatImportResult(result, isDryRun), remedy)
 }

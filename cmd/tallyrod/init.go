@@ -3,6 +3,8 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -154,9 +156,14 @@ func describeNodes(created *deployment.Deployment, keyFiles []deployment.KeyFile
 	}
 	generatedCount := 0
 	for _, file := range keyFiles {
-		if file.IsGenerated {
+		index := slices.IndexFunc(created.Nodes, func(n *deployment.Node) bool { return n.Directory == filepath.Dir(file.Path) })
+		switch {
+		case file.IsGenerated:
 			generatedCount++
-		} else {
+		case index >= 0:
+			lines = append(lines, fmt.Sprintf("The holder of key %.16s keeps its private key on %s as %s, beside the copy of %s.",
+				file.PublicKey, created.Nodes[index].Host, filepath.Base(file.Path), created.Nodes[index].ConfigPath()))
+		default:
 			lines = append(lines, fmt.Sprintf("The holder of key %.16s puts its private key at %s.", file.PublicKey, file.Path))
 		}
 	}

@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 	"strings"
 
@@ -50,14 +49,24 @@ func newMigrateCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.PrepareOnly, "prepare-only", false, "stop before registering the successor, so that the old servers answer reads while its files are copied")
 	command.Flags().BoolVar(&options.DeleteMissingValues, "delete-missing-values", false, "delete the keys whose latest saved value neither the mirror nor a server has")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		options.Mirror, options.OnStep = *mirrorOptions, func(description string) { printProgress(command, "%s", description) }
+		description, err := node.LoadYAML[deployment.Description](arguments[0])
+		if err != nil {
+			return markUsageError(err)
+		}
 		return runWithRemote(command, configPath, func(config *client.Config, remote *mirror.Remote) (err error) {
 			if options.OwnerKey, err = loadOwnerKey(config, remote.Genesis); err != nil {
 				return err
 			}
-			successor, keyFiles, err := openSuccessor(remote, arguments[0], outputDirectory)
+			successor, keyFiles, err := deployment.OpenSuccessor(outputDirectory, description, remote.Genesis, remote.GetFinalState().LatestLog().Descriptor())
 			if err != nil {
-				return markUsageError(err)
+				return newUsageError("%s: %w", arguments[0], err)
+			}
+			setAwaited, stop := startWaitNotices(command, "the mirror")
+			defer stop()
+			options.Mirror = *mirrorOptions
+			options.OnStep = func(step string) {
+				printProgress(command, "%s", step)
+				setAwaited("this step: " + step)
 			}
 			summary, err := migration.Run(command.Context(), remote, successor, options)
 			if _, isMissing := errors.AsType[*migration.MissingValuesError](err); isMissing {
@@ -69,24 +78,6 @@ func newMigrateCommand() *cobra.Command {
 		})
 	}
 	return command
-}
-
-// openSuccessor creates the successor's deployment, or loads the one that an earlier run created from the same description.
-func openSuccessor(remote *mirror.Remote, descriptionPath, directory string) (*deployment.Deployment, []deployment.KeyFile, error) {
-	description, err := node.LoadYAML[deployment.Description](descriptionPath)
-	if err != nil {
-		return nil, nil, err
-	}
-	existing, err := deployment.Load(directory)
-	if errors.Is(err, fs.ErrNotExist) {
-		return deployment.CreateSuccessor(directory, description, remote.Genesis, remote.GetFinalState().LatestLog().Descriptor())
-	} else if err != nil {
-		return nil, nil, err
-	}
-	if existing.Genesis.ID() != remote.Genesis.ID() || !existing.IsSuccessorFrom(description) {
-		return nil, nil, fmt.Errorf("%s holds a deployment that %s does not describe; use another --output-directory", directory, descriptionPath)
-	}
-	return existing, nil, nil
 }
 
 func printMigration(command *cobra.Command, successor *deployment.Deployment, keyFiles []deployment.KeyFile, summary *migration.Summary, isRegistered bool) error {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -11,10 +12,14 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// connectNoticeDelay is how long runWithRemote waits without a progress message.
-const connectNoticeDelay = 2 * time.Second
+const (
+	// connectNoticeDelay is how long runWithRemote waits without a progress message.
+	connectNoticeDelay = 2 * time.Second
+	latestStateTimeout = 30 * time.Second
+)
 
-// runWithRemote calls use once the validators of the configuration at configPath have answered.
+// runWithRemote calls use once the validators of the configuration at configPath have answered,
+// and its final state is as recent as that of any of them.
 func runWithRemote(command *cobra.Command, configPath string, use func(*client.Config, *mirror.Remote) error) error {
 	config, err := loadClientConfig(configPath)
 	if err != nil {
@@ -28,12 +33,29 @@ func runWithRemote(command *cobra.Command, configPath string, use func(*client.C
 		printProgress(command, "waiting for the validators listed in %s", config.GenesisFile)
 	})
 	remote, err := mirror.Connect(command.Context(), genesis, config.EndpointOverrides)
-	notice.Stop()
+	if err == nil {
+		defer remote.Close()
+		err = waitForLatestState(command.Context(), remote)
+	}
+	if notice.Stop(); err != nil {
+		return err
+	}
+	defer startLedgerNotices(command, genesis.Ledger, remote.Ledger.GetFinalHeader)()
+	return use(config, remote)
+}
+
+// waitForLatestState is needed because the first state of remote is the one that the
+// fastest validators have in common, which is that of the one that lags most.
+func waitForLatestState(ctx context.Context, remote *mirror.Remote) error {
+	latest, err := remote.Ledger.GetFinalHeader(ctx)
 	if err != nil {
 		return err
 	}
-	defer remote.Close()
-	return use(config, remote)
+	ctx, cancel := context.WithTimeoutCause(ctx, latestStateTimeout,
+		fmt.Errorf("block %d is final, but too few of the validators that answer have reached it within %s", latest.Height, latestStateTimeout))
+	defer cancel()
+	_, err = remote.WaitUntil(ctx, func(view *mirror.LedgerView) bool { return view.FinalHeight >= latest.Height })
+	return err
 }
 
 func loadOwnerKey(config *client.Config, genesis *protocol.Genesis) (*protocol.PrivateKey, error) {

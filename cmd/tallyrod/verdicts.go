@@ -33,6 +33,8 @@ func newVerdictsCommand() *cobra.Command {
 		Short: "List the final verdicts and convictions",
 		Long: `List the latest final verdicts and convictions in ledger order, after verifying their
 finality proofs. An unverified epoch names the later consistent epoch that covers it.
+More than a third of the validators must answer. --follow outlasts an outage, and warns
+while too few answer or no block becomes final.
 
 With --follow --webhook URL, each one is also sent as a JSON POST until the
 receiver answers 2xx. A cursor in the state directory makes a restart continue
@@ -46,7 +48,7 @@ where delivery stopped. A repeated delivery has the same Idempotency-Key header.
 			if flags.lastCount < 1 {
 				return newUsageError("--last is %d; expected at least 1", flags.lastCount)
 			}
-			return flags.runWithReader(func(genesis *protocol.Genesis, reader *verdicts.Reader) error {
+			return flags.runWithReader(command, func(genesis *protocol.Genesis, reader *verdicts.Reader) error {
 				if flags.follow {
 					return flags.followVerdicts(command, genesis, reader)
 				}
@@ -65,7 +67,7 @@ where delivery stopped. A repeated delivery has the same Idempotency-Key header.
 	return command
 }
 
-func (f *verdictsFlags) runWithReader(use func(*protocol.Genesis, *verdicts.Reader) error) error {
+func (f *verdictsFlags) runWithReader(command *cobra.Command, use func(*protocol.Genesis, *verdicts.Reader) error) error {
 	genesis, err := loadGenesis(f.configPath, f.genesisPath)
 	if err != nil {
 		return markUsageError(err)
@@ -75,6 +77,9 @@ func (f *verdictsFlags) runWithReader(use func(*protocol.Genesis, *verdicts.Read
 		return markUsageError(err)
 	}
 	defer ledger.Close()
+	if f.follow {
+		defer startLedgerNotices(command, genesis.Ledger, ledger.GetFinalHeader)()
+	}
 	return use(genesis, verdicts.NewReader(genesis, ledger))
 }
 
@@ -116,9 +121,6 @@ func (f *verdictsFlags) followVerdicts(command *cobra.Command, genesis *protocol
 			return webhook.Deliver(ctx, entry)
 		}
 	}
-	if _, err := reader.FindRecent(ctx, 1); err != nil && ctx.Err() == nil {
-		printProgress(command, "%v; retrying", err)
-	}
 	if f.webhookURL == "" && !f.all {
 		firstIndex, _ = reader.WaitForRecent(ctx, f.lastCount) // Follow reports the end of ctx
 	}
@@ -159,7 +161,7 @@ to DIRECTORY/ID.json. 'tallyrod verify' checks it offline.`,
 			if !verdicts.IsID(id) {
 				return newUsageError("ID is %q; expected epoch-N or conviction-N, as 'tallyrod verdicts' lists them", id)
 			}
-			return flags.runWithReader(func(_ *protocol.Genesis, reader *verdicts.Reader) error {
+			return flags.runWithReader(command, func(_ *protocol.Genesis, reader *verdicts.Reader) error {
 				return exportVerdict(command, reader, id, outputDirectory)
 			})
 		},

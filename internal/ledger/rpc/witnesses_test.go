@@ -16,7 +16,7 @@ import (
 func startFinalValidators(t *testing.T, heights ...uint64) *Client {
 	genesis := protocoltest.NewGenesis(1)
 	for index := range genesis.Validators {
-		page, failure := new(api.RecordPage), error(protocol.Errorf(protocol.CodeUnavailable, "recovering"))
+		page, failure := new(api.RecordPage), protocol.Errorf(protocol.CodeUnavailable, "recovering")
 		if index < len(heights) {
 			page.Finality, failure = protocoltest.ProveFinality(genesis, protocol.Header{Height: heights[index], Slot: heights[index]}), nil
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -12,8 +13,16 @@ import (
 // inclusionBlocks is how many blocks ahead a configuration's first epoch is chosen.
 const inclusionBlocks = 4
 
+func (m *migration) withLedgerTimeout(ctx context.Context, transactionName string) (context.Context, context.CancelFunc) {
+	timeout := rpc.GetFinalityTimeout(m.remote.Genesis)
+	return context.WithTimeoutCause(ctx, timeout,
+		fmt.Errorf("the %s was not final within %s, but may still become so; run the command again to resume", transactionName, timeout))
+}
+
 // retireLog returns the log's state once its saved head is final for good.
 func (m *migration) retireLog(ctx context.Context, id protocol.Hash) (*contract.LogState, error) {
+	ctx, cancel := m.withLedgerTimeout(ctx, "retirement")
+	defer cancel()
 	final, err := m.remote.Post(ctx, m.OwnerKey, id,
 		func(state *contract.State) bool { return state.LatestLog().ID != id || state.LatestLog().Retired },
 		func(*mirror.LedgerView) protocol.Transaction {
@@ -30,6 +39,8 @@ func (m *migration) retireLog(ctx context.Context, id protocol.Hash) (*contract.
 
 // registerSuccessor returns once the ledger has descriptor in a final block.
 func (m *migration) registerSuccessor(ctx context.Context, descriptor protocol.LogDescriptor) error {
+	ctx, cancel := m.withLedgerTimeout(ctx, "registration")
+	defer cancel()
 	id, configuration := descriptor.ComputeID(), m.successor.BuildLogConfiguration()
 	configuration.Descriptor = descriptor
 	final, err := m.remote.Post(ctx, m.OwnerKey, id,

@@ -37,34 +37,76 @@ type ImportOptions struct {
 	Client client.Options
 	// ReturnWhenReceipted skips the wait until every write is saved.
 	ReturnWhenReceipted bool
-	// OnProgress is called, from one goroutine at a time, with the number of keys that are done.
-	OnProgress func(keyCount int64)
+	// SavedTimeout bounds that wait.
+	SavedTimeout time.Duration
+	// Newer applies if the source is an export.
+	Newer NewerPolicy
+	// DryRun compares the source with the directory and writes nothing.
+	DryRun bool
+	// OnProgress receives the number of keys that are done in stage, and OnChange each change of a
+	// dry run. They are optional, and are called from one goroutine at a time.
+	OnProgress func(stage Stage, keyCount int64)
+	OnChange   func(Change)
 }
+
+// Stage is a part of an import.
+type Stage string
+
+// Stages, in their order. Only a dry run and the import of an export under RefuseNewer compare first.
+const (
+	StageComparing Stage = "comparing"
+	StageImporting Stage = "importing"
+	StageSaving    Stage = "saving"
+)
 
 // ImportResult counts the keys of an import.
 type ImportResult struct {
 	WrittenCount int64 `json:"written_count"`
 	// UnchangedCount counts the keys that already had their value.
 	UnchangedCount int64 `json:"unchanged_count"`
+	// DeletedCount counts the tombstones that were written, and SkippedCount the keys that SkipNewer left alone.
+	DeletedCount int64 `json:"deleted_count"`
+	SkippedCount int64 `json:"skipped_count"`
 }
 
+// importer is one pass over a source.
 type importer struct {
 	network       *client.Network
 	options       ImportOptions
 	bytesInFlight *semaphore.Weighted
 
-	mutex  sync.Mutex
-	result ImportResult
+	mutex     sync.Mutex
+	result    ImportResult
+	doneCount int64
+	refused   NewerError
 	// lastWrites has the latest write of each finished client. Its receipt covers that client's earlier writes.
 	lastWrites []client.WriteStatus
 	// newestUnchanged is the key that was found unchanged at the largest log size.
 	newestUnchanged client.Item
 }
 
-// Import gives every key of source its value. It writes only keys whose verified
-// value hash differs, so a rerun resumes an interrupted import. The result is valid after an error too.
+// Import gives every key of source its value. It writes only keys whose verified value hash differs, so a rerun
+// resumes an interrupted import. It returns a *NewerError before its first write if an export would undo
+// newer writes, or later if such a write is concurrent. The result is valid after an error too.
 func Import(ctx context.Context, network *client.Network, source *Source, options ImportOptions) (ImportResult, error) {
 	options.Client.ManualAttestation, options.Client.AttestationKey = true, protocol.GenerateKey()
+	if options.OnProgress == nil {
+		options.OnProgress = func(Stage, int64) {}
+	}
+	if !source.IsExport {
+		options.Newer = OverwriteNewer
+	}
+	if options.Newer == RefuseNewer && !options.DryRun {
+		comparison := options
+		comparison.DryRun, comparison.OnChange = true, nil
+		if _, err := runPass(ctx, network, source, comparison); err != nil {
+			return ImportResult{}, err
+		}
+	}
+	return runPass(ctx, network, source, options)
+}
+
+func runPass(ctx context.Context, network *client.Network, source *Source, options ImportOptions) (ImportResult, error) {
 	i := &importer{network: network, options: options, bytesInFlight: semaphore.NewWeighted(maxBytesInFlight)}
 	group, groupCtx := errgroup.WithContext(ctx)
 	batches := make(chan []item)
@@ -82,10 +124,19 @@ func Import(ctx context.Context, network *client.Network, source *Source, option
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil || options.ReturnWhenReceipted {
+	if err := group.Wait(); err == nil && i.refused.ChangeCount > 0 {
+		return i.result, &i.refused
+	} else if err != nil || options.DryRun || options.ReturnWhenReceipted {
 		return i.result, err
 	}
-	return i.result, i.waitUntilSaved(ctx)
+	options.OnProgress(StageSaving, 0)
+	ctx, cancel := context.WithTimeout(ctx, options.SavedTimeout)
+	defer cancel()
+	err := i.waitUntilSaved(ctx)
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		err = fmt.Errorf("every key is receipted, but not all were saved within %s; 'tallyrod status' names who delays it: %w", options.SavedTimeout, err)
+	}
+	return i.result, err
 }
 
 // sendBatches acquires the value bytes of each batch from bytesInFlight. The receiver releases them.
@@ -104,12 +155,12 @@ func (s *Source) sendBatches(ctx context.Context, batches chan<- []item, bytesIn
 			return ctx.Err()
 		}
 	}
-	err := s.walkItems(ctx, func(next item) error {
+	_, err := s.walkItems(ctx, func(next item) error {
 		if s.isSkipped(next) {
 			return nil
 		}
 		if next.problem != nil {
-			return fmt.Errorf("%s changed during the import: %w", next.describeOrigin(), next.problem)
+			return newChangedInputError(&next, next.problem)
 		}
 		batch, batchBytes = append(batch, next), batchBytes+next.valueBytes
 		if len(batch) < protocol.MaxRequestWrites && batchBytes < maxBatchBytes {
@@ -121,6 +172,10 @@ func (s *Source) sendBatches(ctx context.Context, batches chan<- []item, bytesIn
 		return err
 	}
 	return send()
+}
+
+func newChangedInputError(changed *item, problem error) error {
+	return fmt.Errorf("the input changed during the import: %s", changed.describeProblem(problem))
 }
 
 func countValueBytes(batch []item) (byteCount int64) {
@@ -156,24 +211,46 @@ func (i *importer) runClient(ctx context.Context, batch []item, batches <-chan [
 	return nil
 }
 
+// batchPlan is the difference between a batch and the directory.
+type batchPlan struct {
+	changes   []Change
+	mutations []client.Mutation
+	// unchangedCount counts the live keys that have their value. lastUnchanged may also be a deleted one.
+	unchangedCount int64
+	lastUnchanged  client.Item
+}
+
 func (i *importer) importBatch(ctx context.Context, c *client.Client, batch []item, lastWrite *client.WriteStatus) error {
-	current, err := readVersions(ctx, c, batch, protocol.MaxReadKeys)
+	items, err := readVersions(ctx, c, batch, protocol.MaxReadKeys)
 	if err != nil {
 		return err
 	}
-	var mutations []client.Mutation
-	var unchanged client.Item
+	var plan batchPlan
 	for index, next := range batch {
-		value, err := next.readValue()
+		value, valueHash, err := next.readValue()
 		if err != nil {
-			return fmt.Errorf("%s: %w", next.describeOrigin(), unwrapPath(err))
+			return newChangedInputError(&next, err)
 		}
-		if current[index].Found && current[index].ValueHash == protocol.HashBytes(value) {
-			unchanged = current[index]
-			continue
+		current := &items[index]
+		change, differs := planChange(&next, valueHash, current, i.options.Newer)
+		if !differs {
+			if plan.lastUnchanged = *current; current.Found {
+				plan.unchangedCount++
+			}
+		} else if plan.changes = append(plan.changes, change); change.Action != ActionRefuse && change.Action != ActionSkip {
+			plan.mutations = append(plan.mutations, client.Mutation{Key: next.key, Value: value, Delete: next.isDeleted, Conditional: true, ExpectedVersion: current.Version})
 		}
-		mutations = append(mutations, client.Mutation{Key: next.key, Value: value, Conditional: true, ExpectedVersion: current[index].Version})
 	}
+	if !i.options.DryRun {
+		if err := writeMutations(ctx, c, plan.mutations, lastWrite); err != nil {
+			return err
+		}
+	}
+	return i.countBatch(len(batch), &plan)
+}
+
+// writeMutations returns once each of mutations has a receipt. It advances lastWrite.
+func writeMutations(ctx context.Context, c *client.Client, mutations []client.Mutation, lastWrite *client.WriteStatus) (err error) {
 	results := c.WriteBatch(ctx, mutations)
 	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
 	defer cancel()
@@ -190,17 +267,16 @@ func (i *importer) importBatch(ctx context.Context, c *client.Client, batch []it
 			*lastWrite = result.WriteStatus
 		}
 	}
-	i.countBatch(len(mutations), len(batch)-len(mutations), unchanged)
 	return nil
 }
 
-// readVersions reads the keys of batch, chunkSize at a time. It names version 1
-// as known, so the values of an earlier import are not transferred.
+// readVersions reads the keys of batch, chunkSize at a time. It names the exported version,
+// or else version 1, as known, so most unchanged values are not transferred.
 func readVersions(ctx context.Context, c *client.Client, batch []item, chunkSize int) (items []client.Item, err error) {
 	for chunk := range slices.Chunk(batch, chunkSize) {
 		queries := make([]client.Query, len(chunk))
 		for index, next := range chunk {
-			queries[index] = client.Query{Key: next.key, KnownVersion: 1}
+			queries[index] = client.Query{Key: next.key, KnownVersion: max(1, next.version)}
 		}
 		read, err := c.GetMany(ctx, queries)
 		if protocol.HasCode(err, protocol.CodeTooLarge) && len(chunk) > 1 {
@@ -217,22 +293,43 @@ func readVersions(ctx context.Context, c *client.Client, batch []item, chunkSize
 	return items, nil
 }
 
-func (i *importer) countBatch(writtenCount, unchangedCount int, unchanged client.Item) {
+// countBatch returns an error if a refused key ends the pass. A dry run goes on to find the others.
+func (i *importer) countBatch(keyCount int, plan *batchPlan) error {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.result.WrittenCount += int64(writtenCount)
-	i.result.UnchangedCount += int64(unchangedCount)
-	if unchanged.Head.Size > i.newestUnchanged.Head.Size {
-		i.newestUnchanged = unchanged
+	for _, change := range plan.changes {
+		switch change.Action {
+		case ActionCreate, ActionUpdate:
+			i.result.WrittenCount++
+		case ActionDelete:
+			i.result.DeletedCount++
+		case ActionSkip:
+			i.result.SkippedCount++
+		case ActionRefuse:
+			i.refused.addChange(change)
+		}
+		if i.options.DryRun && i.options.OnChange != nil {
+			i.options.OnChange(change)
+		}
 	}
-	if i.options.OnProgress != nil {
-		i.options.OnProgress(i.result.WrittenCount + i.result.UnchangedCount)
+	i.result.UnchangedCount += plan.unchangedCount
+	if plan.lastUnchanged.Head.Size > i.newestUnchanged.Head.Size {
+		i.newestUnchanged = plan.lastUnchanged
 	}
+	switch i.doneCount += int64(keyCount); {
+	case i.options.DryRun:
+		i.options.OnProgress(StageComparing, i.doneCount)
+	case i.refused.ChangeCount > 0:
+		return &i.refused
+	default:
+		i.options.OnProgress(StageImporting, i.doneCount)
+	}
+	return nil
 }
 
 // waitUntilSaved covers the unchanged keys too, since an interrupted run may have written them just before.
 func (i *importer) waitUntilSaved(ctx context.Context) error {
-	if read := i.newestUnchanged; read.Found {
+	if read := i.newestUnchanged; read.Version > 0 {
 		if err := i.waitUntilReadIsSaved(ctx, read.Head); err != nil {
 			return err
 		}

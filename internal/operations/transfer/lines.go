@@ -3,23 +3,17 @@ package transfer
 import (
 	"bufio"
 	"bytes"
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"math"
 	"os"
-	"unicode/utf8"
+	"strings"
 
 	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"github.com/tallyrod/tallyrod/internal/directory"
-	"github.com/tallyrod/tallyrod/internal/platform/durable"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -28,12 +22,20 @@ const maxLineBytes = 6*(protocol.MaxValueBytes+protocol.MaxKeyBytes) + 1024
 
 // line is one object of a JSON Lines file.
 type line struct {
-	// FormatVersion may be omitted; it is then 1. An export states it on its first line.
-	FormatVersion uint64  `json:"format_version,omitzero"`
-	Key           string  `json:"key"`
-	Value         *string `json:"value,omitzero"`
-	ValueBase64   *[]byte `json:"value_base64,omitzero"`
+	// FormatVersion may be omitted. An export states it on its first line.
+	FormatVersion uint64 `json:"format_version,omitzero"`
+	// Export is all that the first line of an export has besides.
+	Export *Manifest `json:"export,omitzero"`
+	Key    string    `json:"key,omitzero"`
+	// Only an export has Version, and with it either Deleted or ValueHash.
+	Version     uint64        `json:"version,omitzero"`
+	Deleted     bool          `json:"deleted,omitzero"`
+	ValueHash   protocol.Hash `json:"value_hash,omitzero"`
+	Value       *string       `json:"value,omitzero"`
+	ValueBase64 *[]byte       `json:"value_base64,omitzero"`
 }
+
+func (l *line) getRecord() record { return record{l.Version, l.ValueHash, l.Deleted} }
 
 // lineOptions are strict because a key or value must never be altered: unlike
 // encoding/json, this decoder refuses invalid UTF-8, lone surrogates and repeated names.
@@ -45,13 +47,14 @@ func (s *Source) openLines() error {
 		return err
 	}
 	s.close = file.Close
-	s.walk = func(visit func(item) error) error {
-		return walkLines(io.NewSectionReader(file, 0, math.MaxInt64), visit)
+	s.walk = func(visit func(item) error) (bool, error) {
+		return walkLines(io.NewSectionReader(file, 0, math.MaxInt64), &s.filter, visit)
 	}
 	return nil
 }
 
-func walkLines(input io.Reader, visit func(item) error) error {
+// scanLines passes each line that is not blank to visit, or the reason why it cannot be decoded.
+func scanLines(input io.Reader, visit func(lineNumber int, parsed *line, problem error) error) error {
 	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
 	scanner.Buffer(make([]byte, 1<<16), maxLineBytes)
 	lineNumber := 1
@@ -61,83 +64,98 @@ func walkLines(input io.Reader, visit func(item) error) error {
 		if len(text) == 0 {
 			continue
 		}
-		key, value, problem := parseLine(text)
-		next := item{key: key, lineNumber: lineNumber, valueBytes: int64(len(value)), problem: problem}
-		next.readValue = func() ([]byte, error) { return value, nil }
-		if err := visit(next); err != nil {
+		parsed, problem := parseLine(text)
+		if err := visit(lineNumber, parsed, problem); err != nil {
 			return err
 		}
 	}
 	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
-		return visit(item{lineNumber: lineNumber, problem: fmt.Errorf("line exceeds the limit of %d bytes", maxLineBytes)})
+		return visit(lineNumber, new(line), fmt.Errorf("line exceeds the limit of %d bytes", maxLineBytes))
 	}
 	return scanner.Err()
 }
 
-func parseLine(text []byte) (key string, value []byte, err error) {
-	var parsed line
-	switch err := json.Unmarshal(text, &parsed, lineOptions); {
-	case parsed.FormatVersion > protocol.FormatVersion:
-		return "", nil, protocol.CheckFormatVersion(parsed.FormatVersion)
-	case err != nil:
-		return "", nil, fmt.Errorf(`expected one object with the strings "key" and "value" or "value_base64": %w`, err)
-	case parsed.Key == "":
-		return "", nil, errors.New(`"key" is missing or empty`)
-	case (parsed.Value == nil) == (parsed.ValueBase64 == nil):
-		return "", nil, fmt.Errorf(`key %q needs exactly one of "value" and "value_base64"`, parsed.Key)
-	case parsed.Value != nil:
-		return parsed.Key, []byte(*parsed.Value), nil
+func parseLine(text []byte) (*line, error) {
+	parsed := new(line)
+	err := json.Unmarshal(text, parsed, lineOptions)
+	if versionErr := checkFormatVersion(parsed.FormatVersion); versionErr != nil {
+		return new(line), versionErr
+	} else if err != nil {
+		return new(line), fmt.Errorf(`expected one object with the strings "key" and "value" or "value_base64": %w`, err)
 	}
-	return parsed.Key, *parsed.ValueBase64, nil
+	return parsed, nil
 }
 
-// exportLines writes a file that appears complete or not at all.
-func exportLines(ctx context.Context, options ExportOptions, visitStore storeVisitor) (manifest *Manifest, err error) {
-	if _, err := os.Lstat(options.Path); !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("output file %s: %w", options.Path, cmp.Or(err, fs.ErrExist))
+func (l *line) getValue(hasManifest bool) ([]byte, error) {
+	switch {
+	case l.Export != nil:
+		return nil, errors.New(`"export" belongs on the first line; import each export by itself`)
+	case l.Key == "":
+		return nil, errors.New(`"key" is missing or empty`)
+	case !hasManifest && l.getRecord() != record{}:
+		return nil, errors.New(`only an export has "version", "deleted" and "value_hash", and its first line, the manifest, is missing`)
+	case hasManifest && l.Version == 0:
+		return nil, fmt.Errorf(`key %q has no "version", so it is no part of the export`, l.Key)
+	case l.Deleted && l.Value == nil && l.ValueBase64 == nil:
+		return nil, nil
+	case l.Deleted || (l.Value == nil) == (l.ValueBase64 == nil):
+		return nil, fmt.Errorf(`key %q needs exactly one of "value" and "value_base64", or neither if it is deleted`, l.Key)
+	case l.Value != nil:
+		return []byte(*l.Value), nil
 	}
-	err = durable.StreamFile(options.Path, 0o644, func(file *os.File) error {
-		stagingDirectory := file.Name() + ".staging"
-		err := visitStore(stagingDirectory, func(store *directory.Store, log protocol.Hash) error {
-			manifest = newManifest(store, log)
-			return writeLines(ctx, file, store, manifest, options.OnWrite)
-		})
-		return errors.Join(err, os.RemoveAll(stagingDirectory))
-	})
-	if err != nil {
-		return nil, err
-	}
-	return manifest, nil
+	return *l.ValueBase64, nil
 }
 
-// writeLines writes the live keys and counts them in manifest.
-func writeLines(ctx context.Context, output io.Writer, store *directory.Store, manifest *Manifest, onWrite func(int64, int64)) error {
-	var buffer bytes.Buffer
-	var recordCount int64
-	encoder := jsontext.NewEncoder(&buffer) // It ends each object with a newline.
-	return store.VisitRecords(true, func(page *protocol.RecordsResponse) error {
-		for index := range page.Records {
-			record := &page.Records[index]
-			if record.Write.Tombstone {
-				continue
-			}
-			next := line{Key: record.Write.Key}
-			if manifest.KeyCount == 0 {
-				next.FormatVersion = protocol.FormatVersion
-			}
-			if utf8.Valid(record.Value) {
-				next.Value = new(string(record.Value))
-			} else {
-				next.ValueBase64 = new([]byte(record.Value))
-			}
-			if err := json.MarshalEncode(encoder, &next); err != nil {
-				return err
-			}
-			manifest.KeyCount, manifest.ValueBytes = manifest.KeyCount+1, manifest.ValueBytes+int64(len(record.Value))
+// unversionedMarks recognizes an export of format version 1, which has no manifest: by a publisher's
+// registration, or by the format version on the first line alone and keys in the order of their hashes.
+type unversionedMarks struct {
+	lineCount                       int
+	lastKeyHash                     protocol.Hash
+	hasRegistration, hasOtherLayout bool
+}
+
+func (m *unversionedMarks) addLine(parsed *line) {
+	m.lineCount++
+	m.hasRegistration = m.hasRegistration || strings.HasPrefix(parsed.Key, protocol.RegistrationPrefix)
+	if !m.hasOtherLayout {
+		keyHash := protocol.HashKey(parsed.Key)
+		m.hasOtherLayout = (parsed.FormatVersion == unversionedFormat) != (m.lineCount == 1) || bytes.Compare(keyHash[:], m.lastKeyHash[:]) < 0
+		m.lastKeyHash = keyHash
+	}
+}
+
+func walkLines(input io.Reader, filter *filter, visit func(item) error) (isExport bool, err error) {
+	var manifest *Manifest
+	var totals Totals
+	var marks unversionedMarks
+	err = scanLines(input, func(lineNumber int, parsed *line, problem error) error {
+		if marks.addLine(parsed); marks.lineCount == 1 && parsed.Export != nil {
+			manifest = parsed.Export
+			return nil
 		}
-		recordCount += int64(len(page.Records))
-		onWrite(recordCount, int64(store.GetStatus().KeyCount))
-		_, err := buffer.WriteTo(output)
-		return cmp.Or(err, ctx.Err())
+		var value []byte
+		if problem == nil {
+			value, problem = parsed.getValue(manifest != nil)
+		}
+		if manifest != nil {
+			totals.addRecord(parsed.Key, parsed.getRecord())
+		}
+		if problem == nil && filter.isExcluded(parsed.Key) {
+			return nil
+		}
+		return visit(item{
+			key: parsed.Key, record: parsed.getRecord(), lineNumber: lineNumber, valueBytes: int64(len(value)), problem: problem,
+			read: func() ([]byte, error) { return value, nil }, mayBeSecret: manifest == nil && !filter.isAllowed(parsed.Key),
+		})
 	})
+	switch {
+	case err != nil:
+	case marks.lineCount == 0:
+		err = visit(item{problem: errors.New("the file is empty")})
+	case manifest != nil:
+		if problem := manifest.checkRecords(totals); problem != nil {
+			err = visit(item{problem: problem})
+		}
+	}
+	return manifest != nil || marks.hasRegistration || !marks.hasOtherLayout, err
 }

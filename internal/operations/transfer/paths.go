@@ -40,7 +40,8 @@ func isUsablePath(key string) bool {
 			return false
 		}
 	}
-	return fs.ValidPath(key) && key != "."
+	topLevelName, _, _ := strings.Cut(key, "/") // A later export would remove a directory that has a staging name.
+	return fs.ValidPath(key) && key != "." && !stagingNamePattern.MatchString(topLevelName)
 }
 
 // claimDirectories reports whether key is a usable path whose directories are available.

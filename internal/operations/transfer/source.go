@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"os"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -16,44 +18,74 @@ import (
 // maxListedProblems bounds the problems that an InputError names.
 const maxListedProblems = 20
 
-// item is one key of a Source, or the reason why a line or file is not one.
+// item is one key of a Source, or the reason why a line, a file or the whole input cannot be imported.
 type item struct {
 	key string
+	record
 	// lineNumber counts from 1, and is 0 for a file of a tree, which has a path.
 	lineNumber int
 	path       string
 	valueBytes int64
-	readValue  func() ([]byte, error)
-	problem    error
+	read       func() ([]byte, error)
+	// mayBeSecret is false if the value has been published before, or the user has allowed it.
+	mayBeSecret bool
+	problem     error
 }
 
-func (i *item) describeOrigin() string {
-	if i.lineNumber > 0 {
-		return fmt.Sprintf("line %d", i.lineNumber)
+// describeProblem returns problem with the line or file that has it.
+func (i *item) describeProblem(problem error) string {
+	switch {
+	case i.lineNumber > 0:
+		return fmt.Sprintf("line %d: %v", i.lineNumber, problem)
+	case i.path != "":
+		return fmt.Sprintf("file %q: %v", i.path, unwrapPath(problem))
 	}
-	return fmt.Sprintf("file %q", i.path)
+	return problem.Error()
+}
+
+// readValue returns the value and its hash. It checks the content at every call, since a file may change.
+func (i *item) readValue() (value []byte, hash protocol.Hash, err error) {
+	if i.isDeleted {
+		return nil, hash, nil
+	}
+	if value, err = i.read(); err != nil {
+		return nil, hash, err
+	}
+	if hash = protocol.HashBytes(value); i.version > 0 && hash != i.valueHash {
+		return nil, hash, fmt.Errorf("the export is damaged: the value of %d bytes has SHA-256 %.16s; expected %.16s", len(value), hash, i.valueHash)
+	} else if i.mayBeSecret {
+		err = checkContent(value)
+	}
+	return value, hash, err
 }
 
 // SourceOptions configures OpenSource.
 type SourceOptions struct {
 	// Path is a directory or a JSON Lines file.
 	Path string
-	// Prefix is prepended to every key.
+	// Prefix is prepended to every key. It must not end in a letter or a digit.
 	Prefix string
-	// SkipSpecialFiles omits what is neither a regular file nor a symbolic link to one inside Path.
+	// SkipSpecialFiles omits what is no regular file, directory or symbolic link to one inside Path.
 	SkipSpecialFiles bool
 	// KeyFile, if set, is the signing key's file. A tree that contains it is refused.
 	KeyFile string
+	// Exclude has the patterns of the paths or keys to omit, without Prefix.
+	Exclude []string
+	// AllowSensitive has the patterns of those to import although they look like secrets.
+	AllowSensitive []string
 }
 
 // Source is a checked input of Import.
 type Source struct {
-	// KeyCount counts the keys, and SkippedCount the omitted special files.
+	// KeyCount counts the keys, deleted ones included, and SkippedCount the omitted special files.
 	KeyCount, SkippedCount int64
+	// IsExport says that the input is an earlier state of a directory, so importing it could undo later writes.
+	IsExport bool
 
 	options SourceOptions
-	// walk visits the items, without Prefix, until visit returns an error.
-	walk  func(visit func(item) error) error
+	filter  filter
+	// walk visits the items that are not excluded, without Prefix, until visit returns an error.
+	walk  func(visit func(item) error) (isExport bool, err error)
 	close func() error
 }
 
@@ -61,19 +93,35 @@ type Source struct {
 type InputError struct {
 	Problems     []string
 	ProblemCount int
+	// HasSensitive says that a problem is a file or value that looks like a secret.
+	HasSensitive bool
 }
 
 func (e *InputError) Error() string {
-	text := "nothing was imported:\n  " + strings.Join(e.Problems, "\n  ")
-	if unlistedCount := e.ProblemCount - len(e.Problems); unlistedCount > 0 {
+	return "nothing was imported:" + formatList(e.Problems, e.ProblemCount)
+}
+
+// formatList indents lines, which are the first of totalCount.
+func formatList(lines []string, totalCount int) string {
+	text := "\n  " + strings.Join(lines, "\n  ")
+	if unlistedCount := totalCount - len(lines); unlistedCount > 0 {
 		text += fmt.Sprintf("\n  and %d more", unlistedCount)
 	}
 	return text
 }
 
-// OpenSource reads the whole input once. It returns an *InputError unless every line or file is valid.
+// OpenSource reads the whole input once. It returns an *InputError unless every line
+// or file is valid, none looks like a secret, and an export is complete and undamaged.
 func OpenSource(ctx context.Context, options SourceOptions) (*Source, error) {
-	source := &Source{options: options}
+	if last, _ := utf8.DecodeLastRuneInString(options.Prefix); unicode.In(last, unicode.Letter, unicode.Number, unicode.Mark) {
+		return nil, fmt.Errorf("--prefix %q would write %q as the key %q; pass %q, or end it in another separator",
+			options.Prefix, "file", options.Prefix+"file", options.Prefix+"/")
+	}
+	filter, err := newFilter(options.Exclude, options.AllowSensitive)
+	if err != nil {
+		return nil, err
+	}
+	source := &Source{options: options, filter: filter}
 	info, err := os.Stat(options.Path)
 	switch {
 	case err != nil:
@@ -97,7 +145,7 @@ func OpenSource(ctx context.Context, options SourceOptions) (*Source, error) {
 func (s *Source) Close() error { return s.close() }
 
 // walkItems visits the items with their final keys, and sets the problem of one that cannot be written.
-func (s *Source) walkItems(ctx context.Context, visit func(item) error) error {
+func (s *Source) walkItems(ctx context.Context, visit func(item) error) (isExport bool, err error) {
 	return s.walk(func(next item) error {
 		next.key = s.options.Prefix + next.key
 		if next.problem == nil {
@@ -121,7 +169,10 @@ func (s *Source) isSkipped(next item) bool {
 func (s *Source) check(ctx context.Context) error {
 	var problems InputError
 	lineNumbers := map[protocol.Hash]int{}
-	err := s.walkItems(ctx, func(next item) error {
+	isExport, err := s.walkItems(ctx, func(next item) error {
+		if next.problem == nil {
+			_, _, next.problem = next.readValue()
+		}
 		if next.problem == nil {
 			keyHash := protocol.HashBytes([]byte(next.key))
 			if first, isRepeated := lineNumbers[keyHash]; !isRepeated {
@@ -136,13 +187,14 @@ func (s *Source) check(ctx context.Context) error {
 		case s.isSkipped(next):
 			s.SkippedCount++
 		default:
+			problems.HasSensitive = problems.HasSensitive || errors.Is(next.problem, errSensitive)
 			if problems.ProblemCount++; problems.ProblemCount <= maxListedProblems {
-				problems.Problems = append(problems.Problems, fmt.Sprintf("%s: %v", next.describeOrigin(), unwrapPath(next.problem)))
+				problems.Problems = append(problems.Problems, next.describeProblem(next.problem))
 			}
 		}
 		return nil
 	})
-	if err == nil && problems.ProblemCount > 0 {
+	if s.IsExport = isExport; err == nil && problems.ProblemCount > 0 {
 		return &problems
 	}
 	return err

@@ -3,6 +3,7 @@ package transfer
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -34,14 +36,15 @@ func readSource(t *testing.T, options SourceOptions) (map[string]string, error) 
 	}
 	defer source.Close()
 	values := map[string]string{}
-	return values, source.walkItems(t.Context(), func(next item) error {
-		if source.isSkipped(next) {
+	_, err = source.walkItems(t.Context(), func(next item) error {
+		if source.isSkipped(next) || next.isDeleted {
 			return nil
 		}
-		value, err := next.readValue()
+		value, _, err := next.readValue()
 		values[next.key] = string(value)
 		return err
 	})
+	return values, err
 }
 
 func expectProblems(t *testing.T, err error, expected ...string) {
@@ -107,10 +110,57 @@ func TestTreeRefusesWhatIsNotItsOwnFile(t *testing.T) {
 	expectProblems(t, err, `file "secret": it is the private signing key`, `file "tree/directory/file": value has 16777217 bytes`, `file "tree/inside"`, `file "tree/outside": it is the private`)
 }
 
+func expectValues(t *testing.T, options SourceOptions, expected map[string]string) {
+	t.Helper()
+	if actual, err := readSource(t, options); err != nil || !maps.Equal(actual, expected) {
+		t.Errorf("%s has values %q, error %v; expected %q", options.Path, actual, err, expected)
+	}
+}
+
+func createLinks(t *testing.T, directory string, targets map[string]string) {
+	t.Helper()
+	for name, target := range targets {
+		testutil.RequireNoError(t, os.Symlink(target, filepath.Join(directory, name)))
+	}
+}
+
+func TestTreeFollowsLinksToDirectories(t *testing.T) {
+	tree := writeFiles(t, map[string]string{"dists/bookworm/Release": "release", "pool/a.deb": "package"})
+	createLinks(t, tree, map[string]string{"dists/stable": "bookworm", "dists/bookworm/main": "../../pool/"})
+	expected := map[string]string{
+		"dists/bookworm/Release": "release", "dists/stable/Release": "release",
+		"pool/a.deb": "package", "dists/bookworm/main/a.deb": "package", "dists/stable/main/a.deb": "package",
+	}
+	expectValues(t, SourceOptions{Path: tree}, expected)
+	createLinks(t, tree, map[string]string{"pool/root": "..", "outside": ".."})
+	expectValues(t, SourceOptions{Path: tree, SkipSpecialFiles: true}, expected)
+}
+
+func TestTreeRefusesLinksThatMultiplyItsPaths(t *testing.T) {
+	files, links := map[string]string{"30/file": ""}, map[string]string{}
+	for level := range 30 {
+		files[fmt.Sprint(level, "/file")] = ""
+		links[fmt.Sprint(level, "/a")], links[fmt.Sprint(level, "/b")] = fmt.Sprint("../", level+1), fmt.Sprint("../", level+1)
+	}
+	tree := writeFiles(t, files)
+	createLinks(t, tree, links)
+	if _, err := readSource(t, SourceOptions{Path: tree}); err == nil || !strings.Contains(err.Error(), "more than 256 paths") {
+		t.Errorf("error is %v; expected one that names the limit", err)
+	}
+}
+
+func TestPrefixMustEndInASeparator(t *testing.T) {
+	tree := writeFiles(t, map[string]string{"file": "content"})
+	if _, err := readSource(t, SourceOptions{Path: tree, Prefix: "a/b"}); err == nil || !strings.Contains(err.Error(), `pass "a/b/"`) {
+		t.Errorf("error is %v; expected one that suggests a/b/", err)
+	}
+	expectValues(t, SourceOptions{Path: tree, Prefix: "a/b-"}, map[string]string{"a/b-file": "content"})
+}
+
 func TestTreeRefusesUnusableExport(t *testing.T) {
 	for expected, files := range map[string]map[string]string{
-		"not a complete export": {stagingPath + "/database": ""},
-		"format_version is 2":   {manifestPath: `{"format_version": 2}`},
+		"not a complete export": {metadataDirectory + "/staging/database": ""},
+		"format_version is 3":   {manifestPath: `{"new_field": 1, "format_version": 3}`},
 	} {
 		if _, err := readSource(t, SourceOptions{Path: writeFiles(t, files)}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v; expected %q", err, expected)
@@ -122,7 +172,10 @@ func FuzzWalkLines(f *testing.F) {
 	f.Add([]byte("\ufeff{\"key\": \"a\", \"value\": \"b\"}\r\n\n{\"key\": \"c\", \"value_base64\": \"AA==\"}"))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		previous := 0
-		_ = walkLines(bytes.NewReader(content), func(next item) error {
+		_, _ = walkLines(bytes.NewReader(content), new(filter), func(next item) error {
+			if next.lineNumber == 0 && next.problem != nil { // a problem of the whole file
+				return nil
+			}
 			if next.lineNumber <= previous || (next.problem == nil && next.key == "") {
 				t.Fatalf("item %+v follows line %d", next, previous)
 			}

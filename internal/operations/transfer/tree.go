@@ -8,76 +8,121 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"strings"
+	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-var errSpecialFile = errors.New("not a regular file or a relative symbolic link to one inside the tree; --skip-special-files omits it")
+// maxDirectoryPaths bounds the paths that lead to one directory. Nested links multiply them.
+const maxDirectoryPaths = 256
+
+var errSpecialFile = errors.New("not a regular file, a directory or a relative symbolic link to one inside the tree that forms no cycle; --skip-special-files omits it")
 
 // tree reads files through an os.Root, so no link leads out of it.
 type tree struct {
-	root *os.Root
+	root   *os.Root
+	filter *filter
 	// keyFile is nil without SourceOptions.KeyFile.
 	keyFile fs.FileInfo
 }
 
-func (s *Source) openTree() (err error) {
-	var t tree
-	if s.options.KeyFile != "" {
-		if t.keyFile, err = os.Stat(s.options.KeyFile); err != nil {
-			return err
-		}
+// treeFile is a regular file, or a path that has a problem.
+type treeFile struct {
+	// realPath is path without symbolic links.
+	path, realPath string
+	info           fs.FileInfo
+	problem        error
+}
+
+func (s *Source) openTree() error {
+	t := &tree{filter: &s.filter}
+	realPath, err := filepath.EvalSymlinks(s.options.Path)
+	if err == nil && s.options.KeyFile != "" {
+		t.keyFile, err = os.Stat(s.options.KeyFile)
 	}
-	if t.root, err = os.OpenRoot(s.options.Path); err != nil {
+	if err == nil {
+		t.root, err = os.OpenRoot(realPath)
+	}
+	if err != nil {
 		return err
 	}
-	if err := checkManifest(t.root); err != nil {
+	s.walk, s.close = t.walkPlain, t.root.Close
+	if manifest, err := t.readManifest(); err == nil {
+		s.walk = func(visit func(item) error) (bool, error) { return true, t.walkExport(manifest, visit) }
+	} else if !errors.Is(err, errNoExport) {
 		return errors.Join(err, t.root.Close())
 	}
-	s.walk, s.close = t.walk, t.root.Close
 	return nil
 }
 
-func (t *tree) walk(visit func(item) error) error {
-	return fs.WalkDir(t.root.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
-		switch {
-		case err != nil:
-			return visit(item{path: name, problem: err})
-		case entry.IsDir(), name == manifestPath, isEscaped(name) && strings.HasSuffix(name, keyNameSuffix):
-			return nil
-		}
-		next := item{key: name, path: name, readValue: func() ([]byte, error) { return readRegularFile(t.root, name) }}
-		if next.valueBytes, next.problem = t.checkFile(name, entry); next.problem == nil && isEscaped(name) {
-			var key []byte
-			key, next.problem = readRegularFile(t.root, name+keyNameSuffix)
-			next.key = string(key)
+// walkPlain visits the files of a tree that is no export.
+func (t *tree) walkPlain(visit func(item) error) (isExport bool, err error) {
+	return false, t.walkFiles(t.filter.isExcluded, func(file treeFile) error {
+		next := t.newItem(file)
+		if next.mayBeSecret = !t.filter.isAllowed(file.path); next.mayBeSecret && next.problem == nil {
+			next.problem = t.filter.checkFile(file)
 		}
 		return visit(next)
 	})
 }
 
-func isEscaped(name string) bool { return path.Dir(name) == escapedDirectory }
-
-// checkFile returns the size of a file that may be imported.
-func (t *tree) checkFile(name string, entry fs.DirEntry) (int64, error) {
-	info, err := entry.Info()
-	if err != nil {
-		return 0, err
-	}
-	if info.Mode()&fs.ModeSymlink != 0 {
-		if info, err = t.root.Stat(name); err != nil {
-			return 0, errSpecialFile
+func (t *tree) newItem(file treeFile) item {
+	next := item{key: file.path, path: file.path, problem: file.problem, read: func() ([]byte, error) { return readRegularFile(t.root, file.realPath) }}
+	if next.problem == nil {
+		if next.valueBytes = file.info.Size(); t.keyFile != nil && os.SameFile(file.info, t.keyFile) {
+			next.problem = errors.New("it is the private signing key, and every reader could fetch it")
 		}
 	}
-	if !info.Mode().IsRegular() {
-		return 0, errSpecialFile
+	return next
+}
+
+// walkFiles visits the files in lexical order, and follows symbolic links. It enters no excluded directory.
+func (t *tree) walkFiles(isExcluded func(path string) bool, visit func(treeFile) error) error {
+	pathCounts := map[string]int{}
+	var walkDirectory func(directory treeFile, ancestors []string) error
+	walkDirectory = func(directory treeFile, ancestors []string) error {
+		if pathCounts[directory.realPath]++; pathCounts[directory.realPath] > maxDirectoryPaths {
+			return fmt.Errorf("more than %d paths lead to directory %q through symbolic links, among them %q", maxDirectoryPaths, directory.realPath, directory.path)
+		}
+		entries, err := fs.ReadDir(t.root.FS(), directory.realPath)
+		if err != nil {
+			return visit(treeFile{path: directory.path, problem: err})
+		}
+		ancestors = append(ancestors, directory.realPath)
+		for index := 0; index < len(entries) && err == nil; index++ {
+			switch file := t.resolveEntry(directory, entries[index]); {
+			case isExcluded(file.path):
+			case file.problem != nil || file.info.Mode().IsRegular():
+				err = visit(file)
+			case file.info.IsDir() && !slices.Contains(ancestors, file.realPath):
+				err = walkDirectory(file, ancestors)
+			default:
+				err = visit(treeFile{path: file.path, problem: errSpecialFile})
+			}
+		}
+		return err
 	}
-	if t.keyFile != nil && os.SameFile(info, t.keyFile) {
-		return 0, errors.New("it is the private signing key, and every reader could fetch it")
+	return walkDirectory(treeFile{path: ".", realPath: "."}, nil)
+}
+
+// resolveEntry describes an entry of directory or, if it is a symbolic link, its target.
+func (t *tree) resolveEntry(directory treeFile, entry fs.DirEntry) treeFile {
+	file := treeFile{path: path.Join(directory.path, entry.Name()), realPath: path.Join(directory.realPath, entry.Name())}
+	if entry.Type()&fs.ModeSymlink == 0 {
+		file.info, file.problem = entry.Info()
+		return file
 	}
-	return info.Size(), nil
+	if file.info, file.problem = t.root.Stat(file.realPath); file.problem != nil {
+		return treeFile{path: file.path, problem: errSpecialFile}
+	}
+	target, err := filepath.EvalSymlinks(filepath.Join(t.root.Name(), file.realPath))
+	if err == nil {
+		target, err = filepath.Rel(t.root.Name(), target)
+	}
+	file.realPath, file.problem = filepath.ToSlash(target), err
+	return file
 }
 
 // readRegularFile neither blocks nor exceeds the value limit if the file was replaced after it was listed.
