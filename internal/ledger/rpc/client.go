@@ -48,7 +48,7 @@ func NewClient(genesis *protocol.Genesis, options Options) (*Client, error) {
 	c := &Client{genesis: genesis, cache: options.Cache, ownsConns: options.Dial == nil}
 	if c.ownsConns {
 		options.Dial = func(endpoint protocol.Endpoint) (*transport.Client, error) {
-			return transport.NewClient(endpoint, transport.ClientOptions{Stream: true, MaxConnections: 1})
+			return transport.NewClient(endpoint, transport.ClientOptions{}) // HTTP passes every proxy
 		}
 	}
 	for index, endpoint := range genesis.Validators {
