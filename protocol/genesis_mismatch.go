@@ -20,3 +20,6 @@ func CheckLedgerID(local, remote Hash) error {
 	}
 	return nil
 }
+
+// RouteLedgerID is a route of every node: empty, the Hash that is its ledger ID.
+const RouteLedgerID = "/v1/ledger-id"

@@ -149,7 +149,11 @@ func checkConvictionFiles(d *testDirectory, dashboardURL string) {
 // checkAlertMetrics requires health, readiness and JSON logs of every node, and a sample of every metric that a rule names.
 func checkAlertMetrics(d *testDirectory, cluster *deployment.Deployment, gatewayMetrics string) {
 	metrics := gatewayMetrics
-	for _, endpoint := range slices.Concat(cluster.Genesis.Validators, cluster.Genesis.Log.Servers, []protocol.Endpoint(cluster.Genesis.Log.AggregatorGroups[0])) {
+	for _, n := range cluster.Nodes {
+		if _, err := transport.Get(d.Context(), n.Endpoint, node.MetricsPath); !protocol.HasCode(err, protocol.CodeNotFound) {
+			d.Errorf("the public port of %s answers %s with error %v; expected 404", n.Name, node.MetricsPath, err)
+		}
+		endpoint := protocol.Endpoint{URL: "http://" + n.GetAdminAddress()}
 		for _, path := range []string{node.HealthPath, node.ReadinessPath, node.MetricsPath} {
 			testutil.WaitUntil(d.T, commandTimeout, endpoint.URL+path+" answers", func() bool {
 				body, err := transport.Get(d.Context(), endpoint, path)

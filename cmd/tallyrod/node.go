@@ -19,8 +19,8 @@ func newNodeCommand[Config any](role deployment.Role, summary string, run func(c
 		Long: summary + `.
 
 'tallyrod init' writes the configuration. The node logs JSON lines to standard
-error, serves /metrics, /healthz and /readyz on its public port, and stops on
-SIGINT or SIGTERM.`,
+error, serves /healthz and /readyz on its public port and /metrics on its admin
+port, and stops on SIGINT or SIGTERM.`,
 		Example: "  tallyrod " + string(role) + " --config " + string(role) + "-0/node.yaml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -62,7 +62,8 @@ func newCluster(t testing.TB) *cluster {
 	newConfig := func(name string) node.Config {
 		config := node.Config{
 			GenesisFile: filepath.Join(path, "genesis.json"), KeyFile: filepath.Join(path, name+".key"), DataDirectory: filepath.Join(path, name),
-			ListenAddress: testutil.ReserveAddress(c), PeerListenAddress: testutil.ReserveAddress(c), Plaintext: true, LogLevel: "error",
+			ListenAddress: testutil.ReserveAddress(c), PeerListenAddress: testutil.ReserveAddress(c), AdminListenAddress: testutil.ReserveAddress(c),
+			Plaintext: true, LogLevel: "error",
 		}
 		c.requireNoError(keyfile.Create(config.KeyFile, protocoltest.NewKey(name)))
 		return config
@@ -122,7 +123,11 @@ func (c *cluster) waitUntil(description string, isDone func() bool) {
 
 // getPath returns the body of a GET, or nothing if the aggregator does not listen.
 func (c *cluster) getPath(index int, path string) string {
-	request, err := http.NewRequestWithContext(c.ctx, http.MethodGet, c.clients[index].Endpoint().URL+path, nil)
+	address := c.configs[index].ListenAddress
+	if path == node.MetricsPath {
+		address = c.configs[index].AdminListenAddress
+	}
+	request, err := http.NewRequestWithContext(c.ctx, http.MethodGet, "http://"+address+path, nil)
 	c.requireNoError(err)
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {

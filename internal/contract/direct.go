@@ -45,7 +45,7 @@ func (a audit) selectDirectViews(attestation *protocol.Attestation) ([]protocol.
 	if _, isDuplicate := a.FindDirectAttestation(attestation.Hash()); isDuplicate || len(views) == 0 {
 		return nil, errCovered
 	}
-	lane, openCount := a.getDirectLane(), count(a.Views, func(view *View) bool { return view.Sender.IsZero() && !(view.Resolved && a.isUpgraded()) })
+	lane, openCount := a.getDirectLane(), count(a.Views, func(view *View) bool { return view.Sender.IsZero() && (!view.Resolved || !a.isUpgraded()) })
 	if lane.isClosed || lane.attestationCount >= a.getDirectLimit() || openCount+len(views) > a.limits.DirectViews {
 		lane.isClosed = a.isUpgraded()
 		return nil, errDirectLaneFull

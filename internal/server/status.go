@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -42,6 +43,9 @@ type Status struct {
 	Reason string `json:"reason,omitempty"`
 	// Voters are those of the committed membership.
 	Voters []protocol.PublicKey `json:"voters"`
+	// ReadCount and WriteCount count the requests that this process has served.
+	ReadCount  uint64 `json:"read_count"`
+	WriteCount uint64 `json:"write_count"`
 }
 
 func (r *replica) getStatus() Status {
@@ -50,6 +54,7 @@ func (r *replica) getStatus() Status {
 		PublicKey: r.key, Role: RoleReadReplica, Leader: state.Leader, Term: state.Term, Size: sequencer.Checkpoint.Size,
 		Recovering: state.IsRecovering || !sequencer.IsContinuityChecked, Voters: state.Membership.Voters,
 		MissingEntries: r.store.GetStatus().MissingCount, Reason: sequencer.Refusal, ConfirmedSize: r.confirmer.getStatus().ConfirmedSize,
+		ReadCount: node.ReadCounter(r.metrics.reads), WriteCount: node.ReadCounter(r.metrics.writes),
 	}
 	if state.Leader == r.key {
 		status.Role = RoleLeader

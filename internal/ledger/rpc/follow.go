@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -109,11 +110,13 @@ type follower struct {
 	update       Update
 	// undeliveredBytes is the encoded size of update.Blocks.
 	undeliveredBytes int
+	// mismatch is set if the validators use another genesis file.
+	mismatch error
 }
 
 // Follow calls handle, on the calling goroutine, whenever the tip or the final
 // block changes or new blocks are seen. While handle runs, changes accumulate.
-// Follow outlasts any outage and returns ctx.Err().
+// Follow outlasts any outage. It returns ctx.Err(), or a genesis mismatch.
 func (c *Client) Follow(ctx context.Context, handle func(Update)) error {
 	return c.follow(ctx, api.HeadsRequest{}, handle)
 }
@@ -131,6 +134,8 @@ func (c *Client) follow(ctx context.Context, first api.HeadsRequest, handle func
 	f := &follower{client: c, seen: seen, tips: make([][]protocol.Header, len(c.validators)), finals: make([][]protocol.Header, len(c.validators))}
 	var pollers sync.WaitGroup
 	defer pollers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	reports := make(chan headsReport, len(c.validators))
 	c.startPollers(ctx, &pollers, first, func(validator int, heads *api.Heads) { sendOrCancel(ctx, reports, headsReport{validator, heads}) })
 	for {
@@ -144,6 +149,9 @@ func (c *Client) follow(ctx context.Context, first api.HeadsRequest, handle func
 			f.addReport(<-reports)
 		}
 		hasNewFinal, hasNewTip := f.refreshFinal(ctx), f.refreshTip(ctx)
+		if f.mismatch != nil {
+			return f.mismatch
+		}
 		if f.update.Final.Hash != (protocol.Hash{}) && f.update.Tip.Hash != (protocol.Hash{}) && (hasNewFinal || hasNewTip || len(f.update.Blocks) > 0) {
 			handle(f.update)
 			f.update.Blocks, f.undeliveredBytes = nil, 0
@@ -174,6 +182,9 @@ func (f *follower) refreshFinal(ctx context.Context) bool {
 		return f.client.fetchFinalState(ctx, validator, &header)
 	})
 	if err != nil {
+		if f.update.Final.Hash == (protocol.Hash{}) {
+			f.mismatch = f.client.CompareGenesis(ctx).Err()
+		}
 		return false
 	}
 	f.update.Final = BlockState{Header: header, Hash: hash, State: final.State}
@@ -225,7 +236,7 @@ func (c *Client) fetchFinalState(ctx context.Context, validator int, header *pro
 	final := new(api.FinalState)
 	if header.Height == 0 {
 		final.State, err = c.fetchState(ctx, validator, header)
-		return final, err
+		return final, cmp.Or(protocol.CheckLedgerID(c.genesis.ID(), header.Parent), err)
 	}
 	hash := header.Hash()
 	if err := c.callWire(ctx, validator, api.RouteFinal, &hash, final); err != nil {

@@ -35,7 +35,7 @@ func startValidator(t *testing.T, state []byte, getHeads func() *api.Heads) prot
 func TestFollowerBoundsALyingValidator(t *testing.T) {
 	genesis, state, forgedState := ledgertest.NewGenesis(4, protocol.FinalityQuorum), []byte("state"), []byte("forged")
 	genesis.Ledger.BlockIntervalMillis = 100
-	header, forged := protocol.Header{StateRoot: protocol.HashBytes(state)}, protocol.Header{Height: 9, Slot: 9, StateRoot: protocol.HashBytes(forgedState)}
+	header, forged := protocol.Header{Parent: genesis.ID(), StateRoot: protocol.HashBytes(state)}, protocol.Header{Height: 9, Slot: 9, StateRoot: protocol.HashBytes(forgedState)}
 	var pollCount atomic.Uint64
 	genesis.Validators[0].URL = startValidator(t, forgedState, func() *api.Heads {
 		sequence := pollCount.Add(1)

@@ -89,7 +89,7 @@ func (c *Client) fetchRecordPage(ctx context.Context, firstIndex uint64) ([]api.
 
 // FollowRecords calls handle once for each verified final record from
 // firstIndex on, in order, as soon as any validator has it. It outlasts any
-// outage, and returns handle's error or ctx.Err().
+// outage, and returns handle's error, ctx.Err() or a genesis mismatch.
 func (c *Client) FollowRecords(ctx context.Context, firstIndex uint64, handle func(api.Record) error) error {
 	var nextIndex atomic.Uint64
 	nextIndex.Store(firstIndex)
@@ -105,10 +105,14 @@ func (c *Client) FollowRecords(ctx context.Context, firstIndex uint64, handle fu
 		return nil
 	}
 	// The backlog comes from one validator at a time. After any error the long polls take over.
-	for page, err := c.fetchRecordPage(ctx, firstIndex); err == nil; page, err = c.fetchRecordPage(ctx, nextIndex.Load()) {
+	page, err := c.fetchRecordPage(ctx, firstIndex)
+	for ; err == nil; page, err = c.fetchRecordPage(ctx, nextIndex.Load()) {
 		if err := deliver(page); err != nil {
 			return err
 		}
+	}
+	if IsGenesisMismatch(err) {
+		return err
 	}
 	var pollers sync.WaitGroup
 	defer pollers.Wait()

@@ -16,7 +16,10 @@ import (
 // end of the ledger, and the absence of a record, count only from more than a third of the validators.
 
 // newWitnessError does not wrap cause, whose code may be one validator's protocol.CodeNotFound.
-func (c *Client) newWitnessError(answerCount int, cause error) error {
+func (c *Client) newWitnessError(ctx context.Context, answerCount int, cause error) error {
+	if cause = c.explainFailure(ctx, cause); IsGenesisMismatch(cause) {
+		return cause
+	}
 	return fmt.Errorf("%d of %d validators answered; expected at least %d, since fewer may all be lagging: %s",
 		answerCount, len(c.validators), c.genesis.GetValidatorWitnessCount(), cause.Error())
 }
@@ -45,7 +48,7 @@ func readFinal[T any](ctx context.Context, c *Client, read func(ctx context.Cont
 	if err == nil {
 		return result.value, result.err
 	} else if cause := failure.Load(); cause != nil && ctx.Err() == nil {
-		err = c.newWitnessError(int(notFoundCount.Load()), *cause)
+		err = c.newWitnessError(ctx, int(notFoundCount.Load()), *cause)
 	}
 	return result.value, err
 }
@@ -93,7 +96,7 @@ func (c *Client) GetFinalHeader(ctx context.Context) (highest protocol.Header, _
 	case ctx.Err() != nil:
 		return protocol.Header{}, ctx.Err()
 	}
-	return protocol.Header{}, c.newWitnessError(answerCount, failure)
+	return protocol.Header{}, c.newWitnessError(ctx, answerCount, failure)
 }
 
 func (c *Client) fetchFinalHeader(ctx context.Context, validator int) (protocol.Header, error) {

@@ -54,13 +54,12 @@ func TestPageHasAStrictPolicy(t *testing.T) {
 	}
 }
 
-func formatMetrics(readCount string) []byte {
-	return fmt.Appendf(nil, "# TYPE tallyrod_server_reads_total counter\ntallyrod_server_reads_total %s\n"+
-		"# TYPE tallyrod_server_writes_total counter\ntallyrod_server_writes_total 4\n# TYPE tallyrod_server_serving gauge\ntallyrod_server_serving 1\n", readCount)
+func formatStatus(readCount string) []byte {
+	return fmt.Appendf(nil, `{"read_count": %s, "write_count": 4}`, readCount)
 }
 
 func TestLoadIgnoresRestartedAndNewServers(t *testing.T) {
-	counters, isValid := parseCounters(formatMetrics("30"))
+	counters, isValid := parseCounters(formatStatus("30"))
 	running, restarted, added := protocol.Endpoint{URL: "running"}, protocol.Endpoint{URL: "restarted"}, protocol.Endpoint{URL: "added"}
 	sample := computeSample(map[protocol.Endpoint]serverCounters{running: {readCount: 10}, restarted: {readCount: 99, writeCount: 99}},
 		map[protocol.Endpoint]serverCounters{running: counters, restarted: counters, added: counters}, 2)
@@ -69,9 +68,9 @@ func TestLoadIgnoresRestartedAndNewServers(t *testing.T) {
 	}
 }
 
-func FuzzServerMetrics(f *testing.F) {
+func FuzzServerStatus(f *testing.F) {
 	for _, readCount := range []string{"1", "NaN", "+Inf", "1.7e308"} {
-		f.Add(formatMetrics(readCount))
+		f.Add(formatStatus(readCount))
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
 		if counters, isValid := parseCounters(text); isValid {

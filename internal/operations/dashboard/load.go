@@ -1,17 +1,14 @@
 package dashboard
 
 import (
-	"bytes"
 	"context"
+	"encoding/json"
 	"sync"
 	"time"
 
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
-
 	"github.com/tallyrod/tallyrod/internal/contract"
-	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/internal/server"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -30,7 +27,7 @@ type loadSample struct {
 	ServingServerCount    int     `json:"serving_server_count"`
 }
 
-// serverCounters is what one server's metrics state.
+// serverCounters is what one server's status states.
 type serverCounters struct {
 	readCount, writeCount float64
 	isServing             bool
@@ -86,13 +83,13 @@ func fetchCounters(ctx context.Context, servers []protocol.Endpoint) map[protoco
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	result := map[protocol.Endpoint]serverCounters{}
-	for _, server := range servers {
+	for _, endpoint := range servers {
 		calls.Go(func() {
-			text, err := transport.Get(ctx, server, node.MetricsPath)
+			text, err := transport.Get(ctx, endpoint, server.StatusPath)
 			if counters, isValid := parseCounters(text); err == nil && isValid {
 				mutex.Lock()
 				defer mutex.Unlock()
-				result[server] = counters
+				result[endpoint] = counters
 			}
 		})
 	}
@@ -100,21 +97,8 @@ func fetchCounters(ctx context.Context, servers []protocol.Endpoint) map[protoco
 	return result
 }
 
-// parseCounters refuses NaN and infinities, with which an untrusted server could make the snapshot unencodable.
 func parseCounters(text []byte) (_ serverCounters, isValid bool) {
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(bytes.NewReader(text))
-	isValid = err == nil
-	getValue := func(name string) float64 {
-		metrics := families[name].GetMetric()
-		if len(metrics) != 1 {
-			isValid = false
-			return 0
-		}
-		value := metrics[0].GetCounter().GetValue() + metrics[0].GetGauge().GetValue()
-		isValid = isValid && value >= 0 && value < 1<<63
-		return value
-	}
-	counters := serverCounters{getValue("tallyrod_server_reads_total"), getValue("tallyrod_server_writes_total"), getValue("tallyrod_server_serving") == 1}
-	return counters, isValid
+	var status server.Status
+	err := json.Unmarshal(text, &status)
+	return serverCounters{float64(status.ReadCount), float64(status.WriteCount), status.Reason == ""}, err == nil
 }

@@ -15,6 +15,8 @@ import (
 // firstPorts leave room for the largest cluster on one host, below the ephemeral range.
 var firstPorts = map[Role]uint16{RoleValidator: 7400, RoleServer: 7600, RoleAggregator: 7700}
 
+const adminPortOffset = 1000
+
 // KeyFile is a private key file that a configuration names.
 type KeyFile struct {
 	Path      string             `json:"path"`
@@ -70,16 +72,19 @@ func (d *Deployment) assignPorts() error {
 			return fmt.Errorf("%s: plaintext needs a loopback host and no listen_host; host is %q", n.Name, n.Host)
 		}
 		key := hostRole{strings.ToLower(n.Host), n.Role}
-		n.Port = cmp.Or(n.Port, firstPorts[n.Role]+2*nodeCounts[key])
+		if n.Port == 0 {
+			n.Port = firstPorts[n.Role] + 2*nodeCounts[key]
+			n.AdminPort = cmp.Or(n.AdminPort, n.Port+adminPortOffset)
+		}
 		nodeCounts[key]++
 		if n.Port == math.MaxUint16 && n.PeerPort == 0 {
 			return fmt.Errorf("%s: port is %d, so peer_port is required", n.Name, n.Port)
 		}
 		n.PeerPort = cmp.Or(n.PeerPort, n.Port+1)
-		for _, port := range []uint16{n.Port, n.PeerPort} {
+		for _, port := range []uint16{n.Port, n.PeerPort, n.AdminPort} {
 			address := joinHostPort(key.host, port)
-			if name, isUsed := nameByAddress[address]; isUsed {
-				return fmt.Errorf("%s and %s both use %s; a node needs its port and its peer_port (default: port+1)", name, n.Name, address)
+			if name, isUsed := nameByAddress[address]; isUsed && port != 0 {
+				return fmt.Errorf("%s and %s both use %s; a node needs its port, its peer_port (default: port+1) and its admin_port", name, n.Name, address)
 			}
 			nameByAddress[address] = n.Name
 		}

@@ -89,6 +89,8 @@ type Member struct {
 	Port uint16 `yaml:"port,omitempty"`
 	// PeerPort is the port for other nodes (default: Port+1).
 	PeerPort uint16 `yaml:"peer_port,omitempty"`
+	// AdminPort is the loopback port of /metrics (default: 1,000 above a default Port, and otherwise a free one).
+	AdminPort uint16 `yaml:"admin_port,omitempty"`
 	// ListenHost is the address to bind (default: Host if it is loopback, otherwise all interfaces).
 	ListenHost string             `yaml:"listen_host,omitempty"`
 	PublicKey  protocol.PublicKey `yaml:"public_key,omitzero"`
@@ -132,6 +134,17 @@ func (m *Member) getListenHost() string {
 		return m.Host
 	}
 	return m.ListenHost
+}
+
+// GetAdminAddress returns the host:port of /metrics on the node's own machine, or "" if the node chooses a free port.
+func (m *Member) GetAdminAddress() string {
+	if m.AdminPort == 0 {
+		return ""
+	}
+	if host := m.getListenHost(); transport.IsLoopbackHost(host) {
+		return joinHostPort(host, m.AdminPort)
+	}
+	return joinHostPort("127.0.0.1", m.AdminPort)
 }
 
 func joinHostPort(host string, port uint16) string {

@@ -88,14 +88,15 @@ func (d *Deployment) writeFiles(keyFiles []KeyFile) error {
 func (d *Deployment) buildNodeConfig(n *Node) any {
 	description := &d.Description
 	shared := node.Config{
-		FormatVersion:     protocol.FormatVersion,
-		GenesisFile:       GenesisFileName,
-		KeyFile:           nodeKeyFileName,
-		DataDirectory:     dataDirectoryName,
-		ListenAddress:     joinHostPort(n.getListenHost(), n.Port),
-		PeerListenAddress: joinHostPort(n.getListenHost(), n.PeerPort),
-		Plaintext:         description.Plaintext,
-		ControlKey:        description.ControlKey,
+		FormatVersion:      protocol.FormatVersion,
+		GenesisFile:        GenesisFileName,
+		KeyFile:            nodeKeyFileName,
+		DataDirectory:      dataDirectoryName,
+		ListenAddress:      joinHostPort(n.getListenHost(), n.Port),
+		PeerListenAddress:  joinHostPort(n.getListenHost(), n.PeerPort),
+		AdminListenAddress: n.GetAdminAddress(),
+		Plaintext:          description.Plaintext,
+		ControlKey:         description.ControlKey,
 	}
 	var initialStateFile string
 	if description.Generation > 0 {

@@ -49,7 +49,9 @@ func Connect(ctx context.Context, genesis *protocol.Genesis, endpointOverrides m
 	}
 	followCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var follower sync.WaitGroup
-	follower.Go(func() { _ = r.Ledger.FollowStates(followCtx, r.applyUpdate) }) // It returns only ctx.Err().
+	ctx, failConnect := context.WithCancelCause(ctx)
+	defer failConnect(nil)
+	follower.Go(func() { failConnect(r.Ledger.FollowStates(followCtx, r.applyUpdate)) })
 	r.stop = func() { cancel(); follower.Wait() }
 
 	ctx, cancelWait := context.WithTimeoutCause(ctx, ledgerTimeout, fmt.Errorf("the validators did not answer within %s", ledgerTimeout))

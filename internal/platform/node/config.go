@@ -25,6 +25,9 @@ type Config struct {
 	// PeerListenAddress is the host:port for other nodes (default: a free
 	// loopback port). It always uses mutual TLS.
 	PeerListenAddress string `yaml:"peer_listen_address,omitempty"`
+	// AdminListenAddress is the host:port of /metrics (default: a free loopback port). It
+	// uses plaintext on loopback and TLS with the node key elsewhere, and has no login.
+	AdminListenAddress string `yaml:"admin_listen_address,omitempty"`
 	// Plaintext serves ListenAddress, which must be loopback, without TLS. It is
 	// off by default because clients pin the node key through TLS; turn it on
 	// behind a TLS proxy on the same host. journal/transport.md has the CPU it saves.

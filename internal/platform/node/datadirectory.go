@@ -71,7 +71,7 @@ func checkMarker(path string, expected marker) error {
 	case actual.PublicKey != expected.PublicKey:
 		return fmt.Errorf("belongs to key %s, but key_file holds %s", actual.PublicKey, expected.PublicKey)
 	case actual.LedgerID != expected.LedgerID:
-		return fmt.Errorf("belongs to ledger %s, but genesis_file defines %s", actual.LedgerID, expected.LedgerID)
+		return fmt.Errorf("genesis mismatch: it belongs to ledger %s, but genesis_file defines %s", actual.LedgerID, expected.LedgerID)
 	}
 	return nil
 }

@@ -46,7 +46,7 @@ func (n *Node) filterInbound(key protocol.PublicKey, route string) error {
 }
 
 func (n *Node) filterPublicCall(key protocol.PublicKey, route string) error {
-	if route == MetricsPath || route == HealthPath || route == ReadinessPath {
+	if route == HealthPath || route == ReadinessPath {
 		return nil
 	}
 	return n.filterInbound(key, route)

@@ -11,11 +11,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
 
 	"github.com/tallyrod/tallyrod/internal/transport"
 )
 
-// Paths of the monitoring endpoints on the public port.
+// Paths of the monitoring endpoints on the admin port. The public port has the last two, for load balancers.
 const (
 	MetricsPath   = "/metrics"
 	HealthPath    = "/healthz"
@@ -57,10 +58,15 @@ func (n *Node) mountMonitoring(role string) {
 		if reason := n.notReadyReason.Load(); reason != nil {
 			return errors.New(*reason)
 		}
+		if !n.isGenesisChecked.Load() {
+			return errGenesisUnchecked
+		}
 		return nil
 	})
 	for path, handler := range routes {
-		n.PublicServer.Mount(path, handler)
+		if n.AdminServer.Mount(path, handler); path != MetricsPath {
+			n.PublicServer.Mount(path, handler)
+		}
 	}
 }
 
@@ -95,4 +101,11 @@ func registerTransportMetrics(registry *prometheus.Registry, port string, server
 	addCounter("tallyrod_transport_overloads_total", "Calls and connections refused or evicted by a limit.", func() int64 { return server.Stats().Overloads })
 	addCounter("tallyrod_transport_handshakes_total", "Completed TLS handshakes.", func() int64 { return server.Stats().Handshakes })
 	addCounter("tallyrod_transport_resumptions_total", "TLS handshakes that resumed a session.", func() int64 { return server.Stats().Resumptions })
+}
+
+// ReadCounter returns the value of counter.
+func ReadCounter(counter prometheus.Counter) uint64 {
+	var metric dto.Metric
+	_ = counter.Write(&metric) // it fails only for an unknown value type
+	return uint64(metric.GetCounter().GetValue())
 }

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -25,7 +26,10 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-const defaultListenAddress = "127.0.0.1:0"
+const (
+	defaultListenAddress = "127.0.0.1:0"
+	maxAdminConnections  = 64
+)
 
 // Node is an open node. Its exported fields are read-only.
 type Node struct {
@@ -38,11 +42,14 @@ type Node struct {
 	PublicServer *transport.Server
 	// PeerServer serves the configured peers. Register routes on it before Serve.
 	PeerServer *transport.Server
+	// AdminServer serves the operator.
+	AdminServer *transport.Server
 
-	lock           *flock.Flock
-	notReadyReason atomic.Pointer[string] // nil when ready
-	faults         atomic.Pointer[Faults] // nil until the control key sets any
-	blockedCount   atomic.Uint64          // calls and messages that faults have blocked
+	lock             *flock.Flock
+	isGenesisChecked atomic.Bool
+	notReadyReason   atomic.Pointer[string] // nil when ready
+	faults           atomic.Pointer[Faults] // nil until the control key sets any
+	blockedCount     atomic.Uint64          // calls and messages that faults have blocked
 
 	mutex   sync.RWMutex
 	peers   map[protocol.PublicKey]*transport.Peer
@@ -56,7 +63,7 @@ func (e ConfigError) Error() string { return e.Err.Error() }
 
 func (e ConfigError) Unwrap() error { return e.Err }
 
-// Open loads the genesis and key files, locks the data directory and binds both
+// Open loads the genesis and key files, locks the data directory and binds the
 // ports. role is "validator", "server" or "aggregator". The node starts not ready.
 func Open(config Config, role string) (*Node, error) {
 	n := &Node{Config: config}
@@ -90,6 +97,7 @@ func (n *Node) open(role string) (err error) {
 	n.SetNotReady("starting")
 	n.ReserveCapacity(n.Genesis.Log)
 	n.mountMonitoring(role)
+	n.registerLedgerIDRoute()
 	n.registerControlRoutes()
 	return n.SetPeers(n.Config.Peers)
 }
@@ -131,21 +139,32 @@ func (n *Node) bindServers() (err error) {
 	if n.PeerServer, err = transport.Listen(cmp.Or(n.Config.PeerListenAddress, defaultListenAddress), peerOptions); err != nil {
 		return fmt.Errorf("peer port: %w", err)
 	}
+	adminAddress, adminOptions := cmp.Or(n.Config.AdminListenAddress, defaultListenAddress), transport.ServerOptions{MaxConnections: maxAdminConnections}
+	if host, _, _ := net.SplitHostPort(adminAddress); !transport.IsLoopbackHost(host) { // Listen reports a malformed address
+		adminOptions.Key, adminOptions.Certificates = n.Key, publicOptions.Certificates
+	}
+	if n.AdminServer, err = transport.Listen(adminAddress, adminOptions); err != nil {
+		return fmt.Errorf("admin port: %w", err)
+	}
 	return nil
 }
 
-// Serve serves both ports until ctx ends, and returns nil once no handler is running.
+// Serve serves all ports until ctx ends, and returns nil once no handler is running. It
+// returns a [ConfigError] if the validators use another genesis file.
 func (n *Node) Serve(ctx context.Context) error {
-	n.Logger.Info("listening", "url", n.PublicServer.Endpoint().URL, "peer_address", n.PeerServer.Address(), "public_key", n.Key.Public())
+	n.Logger.Info("listening", "url", n.PublicServer.Endpoint().URL, "peer_address", n.PeerServer.Address(),
+		"admin_url", n.AdminServer.Endpoint().URL, "public_key", n.Key.Public())
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.PublicServer.Serve(ctx) })
 	group.Go(func() error { return n.PeerServer.Serve(ctx) })
+	group.Go(func() error { return n.AdminServer.Serve(ctx) })
+	group.Go(func() error { return n.checkGenesis(ctx) })
 	return group.Wait()
 }
 
 // Close releases the ports, all peers and dialed clients, and the data directory.
 func (n *Node) Close() error {
-	for _, server := range []*transport.Server{n.PublicServer, n.PeerServer} {
+	for _, server := range []*transport.Server{n.PublicServer, n.PeerServer, n.AdminServer} {
 		if server != nil {
 			server.Close()
 		}

@@ -30,7 +30,7 @@ func newTestConfig(t *testing.T, keySeed byte, devnet bool) Config {
 	t.Helper()
 	var members []protocol.Endpoint
 	for seed := range byte(4) {
-		members = append(members, protocol.Endpoint{URL: "https://node.invalid", PublicKey: newTestKey(seed).Public()})
+		members = append(members, protocol.Endpoint{URL: "https://" + testutil.ReserveAddress(t), PublicKey: newTestKey(seed).Public()})
 	}
 	genesis, err := json.Marshal(protocol.Genesis{
 		FormatVersion: protocol.FormatVersion, Devnet: devnet, StartTime: time.Unix(1, 0),
@@ -103,9 +103,11 @@ func TestMonitoringEndpoints(t *testing.T) {
 	config := newTestConfig(t, 1, false)
 	config.Plaintext = true
 	n := startNode(t, config)
+	testutil.WaitUntil(t, time.Minute, "the genesis file is checked", n.isGenesisChecked.Load)
+	server := n.PublicServer
 	expectResponse := func(path string, status int, text string) {
 		t.Helper()
-		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, n.PublicServer.Endpoint().URL+path, nil)
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, server.Endpoint().URL+path, nil)
 		response, err := http.DefaultClient.Do(request)
 		testutil.RequireNoError(t, err)
 		defer func() { _ = response.Body.Close() }()
@@ -118,6 +120,9 @@ func TestMonitoringEndpoints(t *testing.T) {
 	n.SetReady()
 	expectResponse(ReadinessPath, 200, "ok")
 	n.SetNotReady("catching up")
+	expectResponse(ReadinessPath, 503, "catching up")
+	expectResponse(MetricsPath, 404, "")
+	server = n.AdminServer
 	expectResponse(ReadinessPath, 503, "catching up")
 	expectResponse(MetricsPath, 200, "tallyrod_build_info{")
 	expectResponse(MetricsPath, 200, `tallyrod_transport_connections{port="public"}`)

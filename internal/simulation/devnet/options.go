@@ -59,7 +59,7 @@ func getMaxProcs(role deployment.Role) int {
 	return min(coreCount, max(2, share))
 }
 
-// buildDescription gives each node two consecutive ports of block.
+// buildDescription gives each node three consecutive ports of block.
 func (o *Options) buildDescription(block *portBlock) (deployment.Description, error) {
 	validatorCount, serverCount := cmp.Or(o.ValidatorCount, DefaultValidatorCount), cmp.Or(o.ServerCount, DefaultServerCount)
 	groupCount := cmp.Or(o.AggregatorGroupCount, 1)
@@ -72,8 +72,8 @@ func (o *Options) buildDescription(block *portBlock) (deployment.Description, er
 	nextPort := block.getFirstNodePort()
 	newMembers := func(count int) (members []deployment.Member) {
 		for range count {
-			members = append(members, deployment.Member{Host: block.host, Port: nextPort})
-			nextPort += 2
+			members = append(members, deployment.Member{Host: block.host, Port: nextPort, AdminPort: nextPort + 2})
+			nextPort += 3
 		}
 		return members
 	}

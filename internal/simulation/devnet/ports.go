@@ -11,8 +11,8 @@ import (
 // gVisor (16000), so no outgoing connection takes the port of a killed node.
 const (
 	firstBlockPort = 10100
-	portsPerBlock  = 340 // enough for 100 validators, 32 servers and 32 aggregators
-	portBlockCount = 17
+	portsPerBlock  = 530 // enough for 100 validators, 32 servers and 32 aggregators
+	portBlockCount = 11
 	// maxBlockAttempts makes it unlikely that a free block is missed on a shared address.
 	maxBlockAttempts = 10 * portBlockCount
 )
