@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -134,11 +135,14 @@ func (r *Reader) Follow(ctx context.Context, firstIndex uint64, handle func(*Ent
 	})
 }
 
-// WaitForRecent is FindRecent, but outlasts any outage. It fails only if ctx ends.
+// WaitForRecent is FindRecent, but outlasts any outage. It fails only if ctx ends, or on a genesis mismatch.
 func (r *Reader) WaitForRecent(ctx context.Context, entryCount int) (firstIndex uint64, err error) {
 	err = wait.Until(ctx, r.genesis.Ledger.BlockInterval(), func() (bool, error) {
 		var findErr error
 		firstIndex, findErr = r.FindRecent(ctx, entryCount)
+		if rpc.IsGenesisMismatch(findErr) {
+			return false, findErr
+		}
 		return findErr == nil, nil
 	})
 	return firstIndex, err
