@@ -57,8 +57,12 @@ func newBalancer(servers []*node) *balancer {
 	return &balancer{servers: servers, loads: make([]serverLoad, len(servers)), failovers: semaphore.NewWeighted(maxFailovers)}
 }
 
+func isWriteRoute(route string) bool {
+	return route == protocol.RouteWrite || route == protocol.RouteConfirmedWrite
+}
+
 func (b *balancer) getLimiter(route string) *limiter {
-	if route == protocol.RouteWrite {
+	if isWriteRoute(route) {
 		return &b.writeLimiter
 	}
 	return &b.readLimiter
@@ -67,7 +71,7 @@ func (b *balancer) getLimiter(route string) *limiter {
 // getHedgeDelay returns how long a call to route waits before it is sent to another replica too. The cluster
 // replicates each copy of a write, so a fixed delay would multiply the writes just when they are slow.
 func (b *balancer) getHedgeDelay(route string) time.Duration {
-	if route != protocol.RouteWrite {
+	if !isWriteRoute(route) {
 		return hedgeDelay
 	}
 	return min(max(hedgeDelay, 2*time.Duration(b.writeLatency.Load())), maxBusyWait)
@@ -75,7 +79,7 @@ func (b *balancer) getHedgeDelay(route string) time.Duration {
 
 // noteSuccess records the duration of a successful call to route. Concurrent calls may lose a sample.
 func (b *balancer) noteSuccess(route string, duration time.Duration) {
-	if route == protocol.RouteWrite {
+	if isWriteRoute(route) {
 		average := b.writeLatency.Load()
 		b.writeLatency.Store(average + (int64(duration)-average)/writeSampleCount)
 	}

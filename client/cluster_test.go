@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -27,6 +29,7 @@ type mockCluster struct {
 
 	mutex sync.Mutex
 	nodes []*mockNode
+	confirmationBehavior
 	// log is the one that the aggregators hold.
 	log   *protocoltest.Log
 	state *contract.State
@@ -92,9 +95,21 @@ func (m *mockCluster) startNodes(role string, endpoints []protocol.Endpoint) (no
 		node := &mockNode{key: protocoltest.NewKey(fmt.Sprint(role, index)), callCounts: map[string]int{}}
 		node.server = must(transport.Listen(m.getAddress(), transport.ServerOptions{}))
 		node.endpoint = protocol.Endpoint{URL: node.server.Endpoint().URL, PublicKey: node.key.Public()}
-		endpoints[index], nodes, m.nodes = node.endpoint, append(nodes, node), append(m.nodes, node)
-		for route, handle := range m.listHandlers(node) {
-			node.server.Handle(route, protocol.MaxMessageBytes, transport.Blocking(func(ctx context.Context, request []byte) ([]byte, error) {
+		endpoints[index], nodes = node.endpoint, append(nodes, node)
+		m.change(func() { m.nodes = append(m.nodes, node) })
+		handlers := m.listHandlers(node)
+		maps.Copy(handlers, m.listConfirmationHandlers(node))
+		for path, route := range receiptRoutes {
+			handlers[path] = handlers[route]
+		}
+		for path, handle := range handlers {
+			route := cmp.Or(receiptRoutes[path], path)
+			node.server.Handle(path, protocol.MaxMessageBytes, transport.Blocking(func(ctx context.Context, request []byte) (response []byte, err error) {
+				defer func() {
+					if err == nil && route != path {
+						response = m.attachConfirmation(node, response)
+					}
+				}()
 				m.mutex.Lock()
 				node.callCounts[route]++
 				intercept := node.intercept
@@ -132,12 +147,7 @@ func handleMessage[T any, P wire.Pointer[T]](handle func(*T) (wire.Message, erro
 }
 
 func (m *mockCluster) listHandlers(node *mockNode) map[string]mockHandler {
-	getLog := func() *protocoltest.Log {
-		if node.log != nil {
-			return node.log
-		}
-		return m.log
-	}
+	getLog := func() *protocoltest.Log { return m.getLog(node) }
 	return map[string]mockHandler{
 		protocol.RouteRead: handleMessage(func(request *protocol.ReadRequest) (wire.Message, error) {
 			m.readNonces[request.Nonce] = true
@@ -247,14 +257,7 @@ func (n *mockNode) acknowledge(log *protocoltest.Log, attestation *protocol.Atte
 	n.attestations = append(n.attestations, attestation)
 	acknowledgment := &protocol.Acknowledgment{Epoch: n.epoch, RequestsReceipts: true, ConfigurationSequence: n.configurationSequence}
 	for _, view := range attestation.Views {
-		status := protocol.ViewUnknown
-		if view.Size <= log.Size() {
-			status = protocol.ViewMatched
-			if prefix := (protocol.Frontier{Size: view.Size, Hashes: log.Prove(view.Size).Hashes}); prefix.Head() != view.TreeHead {
-				status = protocol.ViewConflicting
-			}
-		}
-		acknowledgment.Statuses = append(acknowledgment.Statuses, status)
+		acknowledgment.Statuses = append(acknowledgment.Statuses, compareView(log, view.TreeHead))
 	}
 	acknowledgment.Signature = n.key.Sign(log.AcknowledgmentStatement(n.epoch, protocol.HashAcknowledgmentLeaf(attestation.Hash(), acknowledgment.Statuses)))
 	return acknowledgment, nil

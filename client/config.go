@@ -42,6 +42,8 @@ type Config struct {
 	// Publisher is the name under which KeyFile is registered.
 	Publisher string    `yaml:"publisher,omitempty"`
 	Transport Transport `yaml:"transport,omitempty"`
+	// Confirmation is the default of Options.Confirmation in Open.
+	Confirmation ConfirmationPolicy `yaml:"confirmation,omitempty"`
 	// EndpointOverrides maps a node's published URL to the URL to connect to.
 	EndpointOverrides map[string]string `yaml:"endpoint_overrides,omitempty"`
 }
@@ -72,7 +74,7 @@ func parseConfig(data []byte) (*Config, error) {
 	if config.GenesisFile == "" {
 		return nil, errors.New("genesis_file is required")
 	}
-	return config, config.Transport.validate()
+	return config, errors.Join(config.Transport.validate(), config.Confirmation.Validate())
 }
 
 // LoadGenesis reads and validates GenesisFile.

@@ -33,6 +33,11 @@ var (
 	ErrClosed = clienterror.ErrClosed
 	// ErrRetired reports that the owner has retired the log, and that no successor is final yet. It wraps ErrUnavailable.
 	ErrRetired = clienterror.ErrRetired
+	// ErrUnverified reports a read that is not confirmed while the log's latest verdict is unverified. It wraps ErrUnavailable.
+	ErrUnverified = clienterror.ErrUnverified
+	// ErrUnconfirmed reports a valid response without a confirmation: under ConfirmationRequire, at the
+	// call's deadline, or if neither the aggregators nor the validators answer. It wraps ErrUnavailable.
+	ErrUnconfirmed = clienterror.ErrUnconfirmed
 	// ErrNotCovered matches every [*NotCoveredError].
 	ErrNotCovered = errors.New("attestation is not covered")
 )

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
@@ -18,7 +19,7 @@ func FuzzParseConfig(f *testing.F) {
 
 func FuzzStoredValues(f *testing.F) {
 	newMessages := func() []wire.Message {
-		return []wire.Message{new(identity), new(session), new(sealedAttestation), new(configurationList), &outboxWrite{State: WritePending}}
+		return []wire.Message{new(identity), new(session.State), new(session.Attestation), new(configurationList), &outboxWrite{State: WritePending}}
 	}
 	for _, message := range newMessages() {
 		f.Add(wire.Encode(message))

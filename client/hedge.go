@@ -38,7 +38,9 @@ type hedgedCall[T any] struct {
 	// replacesSlowNodes marks and hedges the nodes that take three times as long as most of those needed, and at least
 	// two delays more. A lower threshold marks healthy aggregators during a boundary (journal/aggregator-overload.md).
 	replacesSlowNodes bool
-	attempt           func(context.Context, *node) (T, error)
+	// hedgesToAll starts all remaining nodes instead of one more.
+	hedgesToAll bool
+	attempt     func(context.Context, *node) (T, error)
 	// isFatal, if set, selects the errors that end the whole call.
 	isFatal func(error) bool
 	// isComplete, if set, can ask for more than neededCount results.
@@ -57,14 +59,19 @@ func (h hedgedCall[T]) run(ctx context.Context) (results []T, lastErr error) {
 	defer cancel()
 	outcomes, unstarted, startedAt := make(chan attemptOutcome[T]), h.nodes, time.Now()
 	var running []*node
-	startNext := func() {
+	startOne := func() {
 		if len(unstarted) > 0 {
 			go h.repeatAttempt(ctx, unstarted[0], outcomes)
 			running, unstarted = append(running, unstarted[0]), unstarted[1:]
 		}
 	}
+	startNext := func() {
+		for startOne(); h.hedgesToAll && len(unstarted) > 0; {
+			startOne()
+		}
+	}
 	for range h.neededCount {
-		startNext()
+		startOne()
 	}
 	ticker := time.NewTicker(h.delay)
 	defer ticker.Stop()

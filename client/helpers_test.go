@@ -136,18 +136,19 @@ func (t *manualTimer) Stop() bool {
 	return wasPending
 }
 
-// fireTimer advances the clock to the only pending timer, runs it and returns its delay.
+// fireTimer waits for a timer, advances the clock to it, runs it and returns its delay.
 func (c *manualClock) fireTimer(t *testing.T) time.Duration {
 	t.Helper()
-	expectEqual(t, "timer count", len(c.timers), 1)
-	return c.fireEarliestTimer()
-}
-
-// fireEarliestTimer advances the clock to the next timer, runs it and returns its delay.
-func (c *manualClock) fireEarliestTimer() time.Duration {
-	timer := slices.MinFunc(c.timers, func(a, b *manualTimer) int { return a.dueAt.Compare(b.dueAt) })
-	timer.Stop()
-	c.now = timer.dueAt
+	var timer *manualTimer
+	waitUntil(t, "a timer is set", func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if len(c.timers) > 0 {
+			timer = c.timers[0]
+			c.now, c.timers = timer.dueAt, c.timers[1:]
+		}
+		return timer != nil
+	})
 	timer.function()
 	return timer.delay
 }

@@ -5,26 +5,20 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// Keys of the Store. A number is 16 hexadecimal digits. The identity's format version covers every value.
+// Keys of the Store, besides those of package session. A number is 16 hexadecimal digits. The identity's format version covers every value.
 const (
 	identityKey         = "identity"
-	sessionKey          = "session"
 	configurationPrefix = "configuration/" // + log ID: its configurations
-	receiptPrefix       = "receipt/"       // + slot: an observation of the open session
-	operationPrefix     = "operation/"     // + operation number: a leaf of the operation log
+	checkedPrefix       = "checked/"       // + log ID: a lower bound of the epoch, once the validators have proven the log's status
 	observationPrefix   = "observation/"   // + operation number: the server's receipt of that operation
-	attestationPrefix   = "attestation/"   // + hash: an attestation in the outbox
-	attestedPrefix      = "attested/"      // + its first operation's number: a delivered attestation
 	writePrefix         = "write/"         // + sequence number: a write in the outbox
 	valuePrefix         = "value/"         // + sequence number: its value, unless empty
 )
-
-// maxStoredItems bounds a list in the Store.
-const maxStoredItems = 1 << 20
 
 // journal gathers a client's changes, so that concurrent operations share one
 // commit. The methods of a nil journal do nothing.
@@ -37,12 +31,11 @@ type journal struct {
 	closed      bool
 
 	// The client's mutex guards the fields below.
-	changes        []Change
-	sessionChanged bool
-	savedNodeSet   *nodeSet
+	changes     []Change
+	savedStatus *session.LogStatus
 }
 
-func formatKey(prefix string, number uint64) string { return fmt.Sprintf("%s%016x", prefix, number) }
+func formatKey(prefix string, number uint64) string { return session.FormatKey(prefix, number) }
 
 // put stores value under a numbered key; nil deletes it.
 func (j *journal) put(prefix string, number uint64, value []byte) {
@@ -63,26 +56,35 @@ func (j *journal) putMessage(getKey func() string, message wire.Message) {
 	j.changes = append(j.changes, change)
 }
 
-func (j *journal) saveNodeSet(log *auditedLog) {
-	if j != nil && j.savedNodeSet != log.nodeSet.Load() {
-		j.savedNodeSet = log.nodeSet.Load()
-		j.putMessage(func() string { return configurationPrefix + log.ID.String() }, (*configurationList)(&j.savedNodeSet.configurations))
+// saveStatus stores what a returning client needs to select the aggregators. It stores the epoch only while that selects among several configurations.
+func (j *journal) saveStatus(status *session.LogStatus) {
+	if j == nil {
+		return
+	}
+	saved := j.savedStatus
+	isNew := saved == nil || saved.GetSequence() != status.GetSequence()
+	if j.savedStatus = status; isNew {
+		j.putMessage(func() string { return configurationPrefix + status.ID.String() }, (*configurationList)(&status.Configurations))
+	}
+	if status.IsChecked && (isNew || !saved.IsChecked || (len(status.Configurations) > 1 && saved.Epoch != status.Epoch)) {
+		j.putMessage(func() string { return checkedPrefix + status.ID.String() }, &checkedStatus{Epoch: status.Epoch})
 	}
 }
+
+// checkedStatus is the value under checkedPrefix.
+type checkedStatus struct {
+	Epoch uint64
+}
+
+// Code implements wire.Message.
+func (s *checkedStatus) Code(c *wire.Codec) { c.Uint(&s.Epoch) }
 
 type configurationList []protocol.LogConfiguration
 
 // Code implements wire.Message.
 func (l *configurationList) Code(c *wire.Codec) {
-	if wire.List(c, (*[]protocol.LogConfiguration)(l), maxStoredItems); len(*l) == 0 {
+	if wire.List(c, (*[]protocol.LogConfiguration)(l), session.MaxStoredItems); len(*l) == 0 {
 		c.Failf("configuration list is empty")
-	}
-}
-
-// noteSessionChange has the next commit include the session. The caller holds the mutex.
-func (c *Client) noteSessionChange() {
-	if c.journal != nil {
-		c.journal.sessionChanged = true
 	}
 }
 
@@ -99,10 +101,10 @@ func (c *Client) persist() error {
 	}
 	c.mutex.Lock()
 	changes := j.changes
-	if j.sessionChanged {
-		changes = append(changes, Change{Key: sessionKey, Value: wire.Encode(&c.session)})
+	for _, change := range c.session.TakeChanges() {
+		changes = append(changes, Change(change))
 	}
-	j.changes, j.sessionChanged = nil, false
+	j.changes = nil
 	c.mutex.Unlock()
 	if len(changes) == 0 {
 		return nil

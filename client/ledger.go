@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -32,13 +33,12 @@ func (n *Network) startRefresh() *fetchResult[*ledgerState] {
 		}
 		for index := range state.final.Logs {
 			logState := &state.final.Logs[index]
-			log, err := n.adoptConfigurations(logState.Configurations)
+			facts := session.LogFacts{Epoch: n.genesis.Ledger.OpenEpochAt(state.finalHeight), Retired: logState.Retired}
+			log, err := n.adoptStatus(facts, logState.Configurations)
 			if err != nil {
 				return nil, err
 			}
-			log.noteEpoch(n.genesis.Ledger.OpenEpochAt(state.finalHeight))
 			log.noteProgress(logState.Progress)
-			log.retired.CompareAndSwap(false, logState.Retired)
 		}
 		return state, nil
 	})
@@ -48,11 +48,13 @@ func (n *Network) fetchLedgerState() (state *ledgerState, err error) {
 	ctx, cancel := context.WithTimeout(n.ctx, ledgerTimeout)
 	defer cancel()
 	var first *rpc.Update
-	_ = n.ledger.FollowStates(ctx, func(update rpc.Update) { // FollowStates only returns ctx.Err()
+	err = n.ledger.FollowStates(ctx, func(update rpc.Update) {
 		first = &update
 		cancel()
 	})
-	if first == nil {
+	if first == nil && ctx.Err() == nil {
+		return nil, err
+	} else if first == nil {
 		return nil, newUnavailableError(ctx, nil)
 	}
 	state = &ledgerState{tipSlot: first.Tip.Header.Slot, tipHeight: first.Tip.Header.Height, finalHeight: first.Final.Header.Height}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -38,8 +39,9 @@ type Network struct {
 	deliveryLimiter limiter
 	directPosts     *rate.Limiter
 	// current is the directory's latest known log.
-	current atomic.Pointer[auditedLog]
-	refresh sharedFetch[*ledgerState]
+	current     atomic.Pointer[auditedLog]
+	refresh     sharedFetch[*ledgerState]
+	statusCheck sharedFetch[struct{}]
 
 	nodesMutex sync.Mutex
 	nodes      map[protocol.Endpoint]*node
@@ -51,17 +53,11 @@ type Network struct {
 // auditedLog is one log of the directory and what the process knows about it.
 type auditedLog struct {
 	*protocol.Log
-	network   *Network
-	nodeSet   atomic.Pointer[nodeSet]
-	convicted atomic.Bool
-	retired   atomic.Bool
-	// epoch is a lower bound of the ledger's current epoch.
-	epoch        atomic.Uint64
-	boundary     sharedFetch[boundaryTime]
-	lastBoundary atomic.Pointer[boundaryTime]
-	// delayedEpoch is the latest epoch whose start came long after its announced time, or 0.
-	delayedEpoch  atomic.Uint64
-	progressCheck sharedFetch[protocol.Progress]
+	network *Network
+	nodeSet atomic.Pointer[nodeSet]
+	// status never has a later configuration than nodeSet.
+	status   atomic.Pointer[session.LogStatus]
+	boundary sharedFetch[timedBoundary]
 
 	mutex    sync.Mutex
 	progress protocol.Progress
@@ -97,7 +93,7 @@ func NewNetwork(genesis *protocol.Genesis, options NetworkOptions) (*Network, er
 		directPosts: rate.NewLimiter(rate.Every(genesis.Ledger.BlockInterval()/directPostsPerBlock), directPostBurst),
 		nodes:       map[protocol.Endpoint]*node{}, logs: map[protocol.Hash]*auditedLog{},
 	}
-	_, err := n.adoptConfigurations([]protocol.LogConfiguration{genesis.Log})
+	_, err := n.adoptStatus(session.LogFacts{}, []protocol.LogConfiguration{genesis.Log})
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +134,7 @@ func (n *Network) getNode(endpoint protocol.Endpoint) (*node, error) {
 	}
 	if n.nodes[endpoint] == nil {
 		connection, err := transport.NewClient(endpoint.Override(n.options.EndpointOverrides), transport.ClientOptions{
-			Stream: n.options.Transport == TransportStream, MaxConnections: n.options.MaxConnections,
+			Stream: n.options.Transport == TransportStream, MaxConnections: n.options.MaxConnections, Dial: n.options.Dial,
 		})
 		if err != nil {
 			return nil, err
@@ -176,23 +172,25 @@ func (n *Network) newNodeSet(configurations []protocol.LogConfiguration) (*nodeS
 	return result, nil
 }
 
-// adoptConfigurations takes the verified configurations of one log, unless later ones are known.
-func (n *Network) adoptConfigurations(configurations []protocol.LogConfiguration) (*auditedLog, error) {
-	next, err := n.newNodeSet(configurations)
-	if err != nil {
-		return nil, err
-	}
+// adoptStatus takes verified facts and configurations of one log, unless later ones are known.
+func (n *Network) adoptStatus(facts session.LogFacts, configurations []protocol.LogConfiguration) (*auditedLog, error) {
 	n.logsMutex.Lock()
 	defer n.logsMutex.Unlock()
-	identity := protocol.NewLog(configurations[0].Descriptor, n.options.SignatureCache)
-	log := n.logs[identity.ID]
+	status := session.NewLogStatus(n.ledgerID, configurations, n.options.SignatureCache)
+	log := n.logs[status.ID]
 	if log == nil {
-		log = &auditedLog{Log: identity, network: n}
-		n.logs[identity.ID] = log
+		log = &auditedLog{Log: status.Log, network: n}
+		log.status.Store(status)
 	}
-	if known := log.nodeSet.Load(); known == nil || next.getSequence() > known.getSequence() {
+	if known := log.nodeSet.Load(); known == nil || status.GetSequence() > known.getSequence() {
+		next, err := n.newNodeSet(configurations)
+		if err != nil {
+			return nil, err
+		}
 		log.nodeSet.Store(next)
 	}
+	n.logs[status.ID] = log
+	log.mergeStatus(facts, configurations)
 	if current := n.current.Load(); current == nil || log.Generation > current.Generation {
 		n.current.Store(log)
 	}
@@ -208,9 +206,9 @@ func (n *Network) findLog(id protocol.Hash) (*auditedLog, error) {
 	return n.logs[id], nil
 }
 
-func (l *auditedLog) noteEpoch(epoch uint64) {
-	for known := l.epoch.Load(); epoch > known && !l.epoch.CompareAndSwap(known, epoch); {
-		known = l.epoch.Load()
+func (l *auditedLog) mergeStatus(facts session.LogFacts, configurations []protocol.LogConfiguration) {
+	for known := l.status.Load(); !l.status.CompareAndSwap(known, known.Merge(facts, configurations)); {
+		known = l.status.Load()
 	}
 }
 
@@ -225,7 +223,7 @@ func (r *nodeSet) findConfiguration(epoch uint64) (index int) {
 // listAggregators returns the aggregators in force, in the order that seed selects, then the scheduled ones.
 func (l *auditedLog) listAggregators(seed uint32) (aggregators []*node) {
 	nodes := l.nodeSet.Load()
-	for _, groups := range nodes.groups[nodes.findConfiguration(l.epoch.Load()):] {
+	for _, groups := range nodes.groups[nodes.findConfiguration(l.status.Load().Epoch):] {
 		for _, member := range orderNodes(slices.Concat(groups...), seed) {
 			if !slices.Contains(aggregators, member) {
 				aggregators = append(aggregators, member)

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"net"
 	"time"
 
 	"github.com/tallyrod/tallyrod/protocol"
@@ -15,11 +17,13 @@ type NetworkOptions struct {
 	SignatureCache *protocol.SignatureCache
 	// MaxConnections bounds the connections to each node (default: 1,024 for HTTP, 4 for streams).
 	MaxConnections int
+	// Dial, if set, opens each connection, below TLS.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
 
 // Options configures a [Client]. The zero value is a reader whose state lives in memory.
 type Options struct {
-	// AttestationKey signs attestations. By default it is generated, and kept in Store.
+	// AttestationKey signs attestations. By default each has a new key, so that the provider, which relays them, gains no lasting identifier.
 	AttestationKey *protocol.PrivateKey
 	// SigningKey signs writes. It is a registered publisher's key or the owner's.
 	SigningKey *protocol.PrivateKey
@@ -29,9 +33,11 @@ type Options struct {
 	// [Client.ProveOperation]. It serves one Client at a time, and the caller closes it.
 	// Without it, the state lasts as long as the Client.
 	Store Store
-	// Clock drives the attestation schedule (default: the system's monotonic clock).
+	// Clock drives the attestation schedule and the confirmation steps (default: the system's monotonic clock).
 	Clock Clock
 
+	// Confirmation is the policy of calls whose context has none from [WithConfirmation] (default: DefaultConfirmation).
+	Confirmation ConfirmationPolicy
 	// ManualAttestation turns the schedule off: only Attest and Close attest.
 	ManualAttestation bool
 	// DirectAttestation posts attestations to the ledger without trying the
@@ -39,12 +45,12 @@ type Options struct {
 	// 200 a second in total, so it is off by default; turn it on only as a
 	// baseline for measurements (journal/client.md).
 	DirectAttestation bool
-	// ContinueAfterViolation keeps operations working after a conviction or a
-	// conflict, instead of failing with ErrViolation.
+	// ContinueAfterViolation keeps operations working after a conviction or a conflict, and
+	// on a retired or unverified log, instead of failing with ErrViolation, ErrRetired or ErrUnverified.
 	ContinueAfterViolation bool
-	// MaxReceipts is the number of recent receipts kept for an aggregator that
-	// cannot confirm a view (default and maximum 64, about 1.7 KB each). They name
-	// the keys that were read. A negative value keeps and uploads none.
+	// MaxReceipts bounds the receipts of unconfirmed views (at most 64, about 1.7 KB each), which go to an
+	// aggregator whose log lacks the view. They name the keys that were read. A negative value keeps and uploads
+	// none. By default each is kept until it has been offered, within 1.5 s, and then the latest 64 are.
 	MaxReceipts int
 	// MaxOutboxBytes bounds the writes that no consistent epoch covers yet (default 1 GiB).
 	MaxOutboxBytes int64

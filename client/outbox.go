@@ -34,6 +34,8 @@ type outboxWrite struct {
 	value []byte
 	// isOwned says that a call is sending the write, so no retry may.
 	isOwned bool
+	// isReleased says that the confirmation policy lets a call return the receipt, and isConfirmed that its view is confirmed.
+	isReleased, isConfirmed bool
 	// problem is why the write failed, or why it is still pending.
 	problem error
 }
@@ -64,7 +66,7 @@ func (w *outboxWrite) isFinished() bool { return w.State == WriteFailed || w.Sta
 func (w *outboxWrite) getStatus() WriteStatus {
 	return WriteStatus{
 		Key: w.Write.Key, Version: w.Write.Version, State: w.State, ValueHash: w.Write.ValueHash,
-		OperationID: w.Write.OperationID, Receipt: w.Receipt, Operation: w.Operation,
+		OperationID: w.Write.OperationID, Receipt: w.Receipt, Operation: w.Operation, Confirmed: w.isConfirmed,
 	}
 }
 
@@ -223,7 +225,7 @@ func (c *Client) resetWrites() {
 	clear(c.outbox.versions)
 	for _, write := range c.outbox.writes {
 		if write.State != WritePending && !write.isFinished() {
-			write.Receipt, write.Operation = WriteReceipt{}, 0
+			write.Receipt, write.Operation, write.isReleased, write.isConfirmed = WriteReceipt{}, 0, false, false
 			c.setWriteState(write, WritePending, nil)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -45,8 +46,7 @@ func (l *auditedLog) noteProgress(progress protocol.Progress) protocol.Progress 
 	known.DecidedEpochs = max(known.DecidedEpochs, progress.DecidedEpochs)
 	known.ConfigurationSequence = max(known.ConfigurationSequence, progress.ConfigurationSequence)
 	known.Convicted = known.Convicted || progress.Convicted
-	l.convicted.Store(known.Convicted)
-	l.noteEpoch(known.DecidedEpochs)
+	l.mergeStatus(session.LogFacts{Epoch: known.DecidedEpochs, Convicted: known.Convicted}, nil)
 	return *known
 }
 
@@ -105,16 +105,8 @@ func (l *auditedLog) fetchRecentProgress(ctx context.Context) (protocol.Progress
 	return l.fetchProgress(ctx, len(group)-group.Quorum()+1)
 }
 
-// startProgressCheck looks for a conviction or a new configuration, at most twice an epoch.
-func (l *auditedLog) startProgressCheck() {
-	l.progressCheck.start(l.network.genesis.Ledger.EpochDuration()/2, func() (protocol.Progress, error) {
-		return l.fetchProgress(l.network.ctx, 1)
-	})
-}
-
 // GetProgress returns the verified, final state of the audit of the directory's
-// latest log. Sessions check it in the background; a process that makes only
-// one operation calls it first, to learn of a conviction or a new configuration.
+// latest log.
 func (n *Network) GetProgress(ctx context.Context) (protocol.Progress, error) {
 	for {
 		log := n.current.Load()
@@ -154,7 +146,7 @@ func (p *progressPoller) poll(ctx context.Context) protocol.Progress {
 	case err == nil:
 		p.nextIndex, p.source = next.recordIndex+1, next.source
 		_ = log.followConfiguration(ctx)
-	case ctx.Err() == nil && (!answered.Load() || log.convicted.Load()):
+	case ctx.Err() == nil && (!answered.Load() || log.status.Load().Convicted):
 		_, _ = log.network.startRefresh().wait(ctx)
 		_ = wait.Sleep(ctx, log.network.genesis.Ledger.BlockInterval())
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 	"github.com/tallyrod/tallyrod/verify"
@@ -29,20 +30,20 @@ func (c *Client) storeObservation(operationNumber uint64, observation *protocol.
 // pruneOperations drops the oldest attestations with their operations while
 // RetainedOperations later ones remain. The caller holds the mutex.
 func (c *Client) pruneOperations() {
-	for s := &c.session; s.FirstOperation-s.OldestOperation > c.options.RetainedOperations; {
-		var oldest sealedAttestation
+	for number, firstUnattested, _ := c.session.GetOperationRange(); firstUnattested-number > c.options.RetainedOperations; {
+		var oldest session.Attestation
 		// An attestation that is undelivered or unreadable is left for a later call.
-		found, _ := loadMessage(c.journal.store, formatKey(attestedPrefix, s.OldestOperation), &oldest)
-		end := s.OldestOperation + oldest.Operations.Size
-		if !found || end == s.OldestOperation || end+c.options.RetainedOperations > s.FirstOperation {
+		found, _ := loadMessage(c.journal.store, formatKey(session.AttestedPrefix, number), &oldest)
+		end := number + oldest.Operations.Size
+		if !found || end == number || end+c.options.RetainedOperations > firstUnattested {
 			return
 		}
-		c.journal.put(attestedPrefix, s.OldestOperation, nil)
-		for ; s.OldestOperation < end; s.OldestOperation++ {
-			c.journal.put(operationPrefix, s.OldestOperation, nil)
-			c.journal.put(observationPrefix, s.OldestOperation, nil)
+		c.journal.put(session.AttestedPrefix, number, nil)
+		for ; number < end; number++ {
+			c.journal.put(session.OperationPrefix, number, nil)
+			c.journal.put(observationPrefix, number, nil)
 		}
-		c.noteSessionChange()
+		c.session.SetOldestOperation(number)
 	}
 }
 
@@ -58,9 +59,9 @@ func (c *Client) ListOperations() (operations []LoggedOperation, err error) {
 	if err := c.checkStore(); err != nil {
 		return nil, err
 	}
-	err = c.journal.store.Scan(operationPrefix, func(key string, value []byte) error {
+	err = c.journal.store.Scan(session.OperationPrefix, func(key string, value []byte) error {
 		var logged LoggedOperation
-		_, err := fmt.Sscanf(key, operationPrefix+"%x", &logged.Number)
+		_, err := fmt.Sscanf(key, session.OperationPrefix+"%x", &logged.Number)
 		err = errors.Join(err, wire.Decode(value, &logged.Operation))
 		operations = append(operations, logged)
 		return err
@@ -87,7 +88,7 @@ func (c *Client) ProveOperation(ctx context.Context, number uint64) (*verify.Att
 	tree := protocol.PartialTree{}
 	for index := range sealed.Operations.Size {
 		var operation protocol.Operation
-		if found, err := loadMessage(c.journal.store, formatKey(operationPrefix, sealed.FirstOperation+index), &operation); !found {
+		if found, err := loadMessage(c.journal.store, formatKey(session.OperationPrefix, sealed.FirstOperation+index), &operation); !found {
 			return nil, errors.Join(fmt.Errorf("%w: operation %d is not retained", ErrNotFound, sealed.FirstOperation+index), err)
 		}
 		if tree.AddLeaves(index, operation.LeafHash()); index == file.OperationIndex {
@@ -101,15 +102,15 @@ func (c *Client) ProveOperation(ctx context.Context, number uint64) (*verify.Att
 	return c.network.completeProof(ctx, file, sealed.Acknowledgments)
 }
 
-func (c *Client) findAttestation(number uint64) (found *sealedAttestation, err error) {
-	err = scanMessages(c.journal.store, attestedPrefix, func(sealed *sealedAttestation) error {
+func (c *Client) findAttestation(number uint64) (found *session.Attestation, err error) {
+	err = scanMessages(c.journal.store, session.AttestedPrefix, func(sealed *session.Attestation) error {
 		if number >= sealed.FirstOperation && number-sealed.FirstOperation < sealed.Operations.Size {
 			found = sealed
 		}
 		return nil
 	})
 	c.mutex.Lock()
-	oldest, end := c.session.OldestOperation, c.session.FirstOperation+c.session.Operations.Size
+	oldest, _, end := c.session.GetOperationRange()
 	c.mutex.Unlock()
 	switch {
 	case err != nil:

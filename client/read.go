@@ -6,10 +6,9 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
-	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
-	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // Get reads key. An absent key is not an error: Item.Found is false.
@@ -50,22 +49,23 @@ func (c *Client) readItems(ctx context.Context, queries []protocol.KeyQuery, ite
 			return fmt.Errorf("%w: known version %d of key %q is too large", ErrInvalid, query.KnownVersion, query.Key)
 		}
 	}
-	return c.read(ctx, queries, func(exchange *readExchange) {
+	return c.read(ctx, queries, false, func(exchange *readExchange) {
 		proofByteCount := exchange.responseByteCount
 		for index := range queries {
 			proofByteCount -= len(exchange.response.Results[index].Value)
 		}
 		for index, query := range queries {
 			result := &exchange.response.Results[index]
-			item := Item{Key: query.Key, Value: result.Value, Head: exchange.response.Checkpoint.TreeHead, ProofByteCount: proofByteCount}
+			item := Item{Key: query.Key, Value: result.Value, Head: exchange.response.Checkpoint.TreeHead, ProofByteCount: proofByteCount, Confirmed: exchange.isConfirmed}
 			if record := result.State.Record; record != nil {
 				item.Found, item.Version, item.ValueHash = !record.Tombstone, record.Version, record.ValueHash
 				item.Unchanged = record.Version == query.KnownVersion
 			}
 			exchange.operation = protocol.Operation{Key: item.Key, Version: item.Version, ValueHash: item.ValueHash, Head: item.Head}
 			item.Operation = c.logOperation(&exchange.operation)
-			c.keepReceipt(exchange.observe(index))
-			c.storeObservation(item.Operation, &exchange.observation)
+			if c.journal != nil {
+				c.storeObservation(item.Operation, new(exchange.response.Observe(&exchange.request, index)))
+			}
 			c.outbox.refreshVersion(item.Key, item.Version)
 			items[index] = item
 		}
@@ -77,15 +77,9 @@ type readExchange struct {
 	request           protocol.ReadRequest
 	response          protocol.ReadResponse
 	responseByteCount int
-	// operation and observation are here because encoding would move a local variable to the heap.
-	operation   protocol.Operation
-	observation protocol.Observation
-}
-
-// observe returns the receipt of the query at index, which the next call overwrites.
-func (e *readExchange) observe(index int) *protocol.Observation {
-	e.observation = e.response.Observe(&e.request, index)
-	return &e.observation
+	isConfirmed       bool
+	// operation is here because encoding would move a local variable to the heap.
+	operation protocol.Operation
 }
 
 // readExchanges saves allocating the proofs of each read, a third of its garbage.
@@ -113,67 +107,40 @@ func (e *readExchange) recycle() {
 	readExchanges.Put(e)
 }
 
-// read makes one verified read, calls record with the mutex held, and makes
-// the session durable. record must not retain the exchange or its proofs.
-func (c *Client) read(ctx context.Context, queries []protocol.KeyQuery, record func(*readExchange)) error {
-	for {
-		if err := c.tryRead(ctx, queries, record); !errors.Is(err, errReconfigured) {
-			return err
-		}
-	}
-}
-
-func (c *Client) tryRead(ctx context.Context, queries []protocol.KeyQuery, record func(*readExchange)) error {
-	log, views, err := c.beginOperation(ctx)
-	if err != nil {
+// read makes one verified read, waits as the confirmation policy says, calls record with the mutex held,
+// and makes the session durable. record must not retain the exchange or its proofs.
+func (c *Client) read(ctx context.Context, queries []protocol.KeyQuery, servesWrite bool, record func(*readExchange)) error {
+	deadline := time.Now().Add(DefaultTimeout)
+	err := c.tryRead(ctx, deadline, queries, servesWrite, record)
+	if !errors.Is(err, errReconfigured) {
 		return err
 	}
-	if log.retired.Load() && queries[0].KnownVersion != protocol.AnyVersion && !c.options.ContinueAfterViolation {
-		if _, err := c.network.startRefresh().wait(ctx); err == nil && c.network.current.Load() != log {
-			return errReconfigured
-		}
-		return ErrRetired
-	}
-	var largestView protocol.Checkpoint
-	if count := len(views.Checkpoints); count > 0 {
-		largestView = views.Checkpoints[count-1]
-	}
-	exchange := readExchanges.Get().(*readExchange)
-	defer exchange.recycle()
-	exchange.request = protocol.ReadRequest{Nonce: protocol.DeriveNonce(protocol.GenerateHash(), largestView), Queries: queries, Views: views.List()}
-	encoded, err := c.callServer(ctx, log, protocol.RouteRead, wire.Encode(&exchange.request))
-	if err != nil {
-		return err
-	}
-	exchange.responseByteCount = len(encoded)
-	err = wire.Decode(encoded, &exchange.response)
-	if transport.RecycleResponse(encoded); err != nil {
-		return c.rejectResponse(log, rejection{checkpoint: exchange.response.Checkpoint}, err)
-	}
-	frontier, err := log.VerifyRead(views, &exchange.request, &exchange.response)
-	if err != nil {
-		return c.rejectResponse(log, exchange.buildRejection(), err)
-	}
-	c.mutex.Lock()
-	if err = c.checkResponseLog(log); err == nil {
-		c.acceptCheckpoint(views, exchange.response.Checkpoint, frontier)
-		if err = c.checkViolation(); err == nil {
-			record(exchange)
-		}
-	}
-	c.mutex.Unlock()
-	if persistErr := c.persist(); err == nil {
-		return persistErr
+	ctx, cancel := withDefaultDeadline(ctx, deadline)
+	defer cancel()
+	for errors.Is(err, errReconfigured) {
+		err = c.tryRead(ctx, deadline, queries, servesWrite, record)
 	}
 	return err
 }
 
-func (e *readExchange) buildRejection() rejection {
-	rejected := rejection{checkpoint: e.response.Checkpoint, proof: e.response.Proof}
-	for index := range min(len(e.request.Queries), len(e.response.Results)) {
-		rejected.observations = append(rejected.observations, e.response.Observe(&e.request, index))
+func (c *Client) tryRead(ctx context.Context, deadline time.Time, queries []protocol.KeyQuery, servesWrite bool, record func(*readExchange)) error {
+	call, err := c.startCall(ctx, servesWrite)
+	if err != nil {
+		return err
 	}
-	return rejected
+	exchange := readExchanges.Get().(*readExchange)
+	defer exchange.recycle()
+	request, response := &exchange.request, &exchange.response
+	*request = call.NewReadRequest(protocol.GenerateHash(), queries)
+	exchange.responseByteCount, err = call.exchangeMessages(ctx, protocol.RouteRead, protocol.RouteConfirmedRead, request, response, &response.Checkpoint,
+		func(confirmation *protocol.Confirmation) { call.VerifyRead(request, response, confirmation) })
+	if err != nil {
+		return err
+	}
+	return call.finishCall(ctx, deadline, func() {}, func() {
+		exchange.isConfirmed = call.IsConfirmed
+		record(exchange)
+	})
 }
 
 // readRecords calls record, with the mutex held, for the current record of each
@@ -184,8 +151,7 @@ func (c *Client) readRecords(ctx context.Context, keys []string, record func(key
 		for index, key := range batch {
 			queries[index] = protocol.KeyQuery{Key: key, KnownVersion: protocol.AnyVersion}
 		}
-		err := c.read(ctx, queries, func(exchange *readExchange) {
-			c.keepReceipt(exchange.observe(0))
+		err := c.read(ctx, queries, true, func(exchange *readExchange) {
 			for index, query := range queries {
 				record(query.Key, exchange.response.Results[index].State.Record, exchange)
 			}

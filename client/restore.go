@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -11,7 +12,7 @@ import (
 // identity ties a Store to one ledger.
 type identity struct {
 	Ledger protocol.Hash
-	// Seed is that of the attestation key, unless the application supplies its own.
+	// Seed derives the attestation keys, unless the application supplies its own.
 	Seed protocol.Hash
 }
 
@@ -25,81 +26,95 @@ func (i *identity) Code(c *wire.Codec) {
 // restore loads the client's state from its Store and resumes the work that it holds.
 func (c *Client) restore() error {
 	c.journal = &journal{store: c.options.Store}
-	for _, load := range []func() error{c.loadIdentity, c.loadSession, c.loadAttestations, c.loadWrites} {
+	var stored session.Stored
+	loadSession := func() error { return c.loadSession(&stored) }
+	for _, load := range []func() error{loadSession, c.loadWrites} {
 		if err := load(); err != nil {
 			return addStorePath(c.options.Store, err)
 		}
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.session.Unattested {
-		c.scheduleAttestation()
-	}
+	c.session.Restore(c.readClock(), stored)
+	c.journal.saveStatus(c.session.GetLog())
 	c.resumeWrites()
 	c.followDirectory()
-	c.scheduleRetry(0)
+	c.applyEffects()
 	return nil
 }
 
-func (c *Client) loadIdentity() error {
-	var stored identity
+func (c *Client) loadIdentity() (stored identity, err error) {
 	found, err := loadMessage(c.options.Store, identityKey, &stored)
 	switch {
 	case err != nil:
-		return err
 	case !found:
 		stored = identity{Ledger: c.network.ledgerID, Seed: protocol.GenerateHash()}
 		c.journal.putMessage(func() string { return identityKey }, &stored)
 	case stored.Ledger != c.network.ledgerID:
-		return fmt.Errorf("it belongs to ledger %s, but the genesis file is of ledger %s; use another state directory", stored.Ledger, c.network.ledgerID)
+		err = fmt.Errorf("it belongs to ledger %s, but the genesis file is of ledger %s; use another state directory", stored.Ledger, c.network.ledgerID)
 	}
-	if c.options.AttestationKey == nil {
-		c.options.AttestationKey = protocol.NewKeyFromSeed(stored.Seed)
-	}
-	return nil
+	return stored, err
 }
 
-func (c *Client) loadSession() error {
-	store := c.options.Store
-	err := scanMessages(store, configurationPrefix, func(configurations *configurationList) error {
+// loadStatuses gives the stored status of each log to the Network.
+func (c *Client) loadStatuses() error {
+	var lists []configurationList
+	err := scanMessages(c.options.Store, configurationPrefix, func(configurations *configurationList) error {
 		for _, configuration := range *configurations {
 			if err := configuration.Validate(); err != nil {
 				return err
 			}
 		}
-		_, err := c.network.adoptConfigurations(*configurations)
-		return err
+		lists = append(lists, *configurations)
+		return nil
 	})
 	if err != nil {
 		return err
 	}
-	var stored session
-	if found, err := loadMessage(store, sessionKey, &stored); !found {
-		return err
-	}
-	c.session = stored
-	if c.log, err = c.network.findLog(stored.Log); err != nil {
-		return err
-	}
-	return store.Scan(receiptPrefix, func(key string, receipt []byte) error {
-		if len(c.session.receipts) < c.options.MaxReceipts {
-			c.session.receipts = append(c.session.receipts, bytes.Clone(receipt))
-		} else {
-			c.journal.putMessage(func() string { return key }, nil)
+	for _, configurations := range lists {
+		var checked checkedStatus
+		isChecked, err := loadMessage(c.options.Store, checkedPrefix+configurations[0].Descriptor.ComputeID().String(), &checked)
+		if err != nil {
+			return err
 		}
-		return nil
-	})
+		if _, err := c.network.adoptStatus(session.LogFacts{Epoch: checked.Epoch, IsChecked: isChecked}, configurations); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func (c *Client) loadAttestations() error {
-	return scanMessages(c.options.Store, attestationPrefix, func(sealed *sealedAttestation) error {
-		if len(sealed.Views) == 0 {
-			return fmt.Errorf("attestation %s has no view", sealed.Hash())
+// loadSession creates the session core, and reads what it must restore.
+func (c *Client) loadSession(stored *session.Stored) error {
+	store := c.options.Store
+	identity, err := c.loadIdentity()
+	if err != nil {
+		return err
+	}
+	if err := c.loadStatuses(); err != nil {
+		return err
+	}
+	state, log := new(session.State), c.network.current.Load()
+	found, err := loadMessage(store, session.StateKey, state)
+	if found {
+		stored.State = state
+		log, err = c.network.findLog(state.Log)
+	}
+	if err != nil {
+		return err
+	}
+	c.createSession(log, identity.Seed)
+	if err := store.Scan(session.ReceiptPrefix, func(key string, receipt []byte) error {
+		stored.Receipts = append(stored.Receipts, session.Change{Key: key, Value: bytes.Clone(receipt)})
+		return nil
+	}); err != nil {
+		return err
+	}
+	return scanMessages(store, session.AttestationPrefix, func(attestation *session.Attestation) error {
+		if len(attestation.Views) == 0 {
+			return fmt.Errorf("attestation %s has no view", attestation.Hash())
 		}
-		if c.options.MaxReceipts < 0 {
-			sealed.Receipts = nil
-		}
-		c.attestations = append(c.attestations, sealed)
+		stored.Attestations = append(stored.Attestations, attestation)
 		return nil
 	})
 }

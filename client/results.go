@@ -3,6 +3,7 @@ package client
 import (
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -25,6 +26,8 @@ type Item struct {
 	// Unchanged says that Version is the query's KnownVersion, so Value is nil.
 	Unchanged bool   `json:"unchanged,omitempty"`
 	Value     []byte `json:"value,omitempty"`
+	// Confirmed says that 2f+1 aggregators have cosigned the read's log, so it misses no confirmed write.
+	Confirmed bool `json:"confirmed"`
 	// Head is the log position of the read.
 	Head protocol.TreeHead `json:"head"`
 	// ProofByteCount is the size of the whole response without its values.
@@ -70,6 +73,8 @@ type WriteStatus struct {
 	Key     string     `json:"key"`
 	Version uint64     `json:"version"`
 	State   WriteState `json:"state"`
+	// Confirmed says that this Client saw 2f+1 aggregators cosign the receipt's log before the call returned.
+	Confirmed bool `json:"confirmed"`
 	// ValueHash is zero for a deletion.
 	ValueHash   protocol.Hash        `json:"value_hash,omitzero"`
 	OperationID protocol.OperationID `json:"operation_id"`
@@ -121,9 +126,4 @@ type AttestationResult struct {
 }
 
 // Acknowledgment is one aggregator's verified promise to bundle an attestation.
-type Acknowledgment struct {
-	Aggregator protocol.PublicKey `json:"aggregator"`
-	Epoch      uint64             `json:"epoch"`
-	// Statuses is that aggregator's unproven opinion of each view.
-	Statuses []protocol.ViewStatus `json:"-"`
-}
+type Acknowledgment = session.Acknowledgment

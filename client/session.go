@@ -1,74 +1,95 @@
 package client
 
 import (
-	"fmt"
-	"slices"
+	"context"
+	"errors"
+	"time"
 
+	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/protocol"
-	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// Operations are refused beyond these bounds, which only a client that cannot attest reaches.
-const (
-	maxUnattestedViews      = 1024
-	maxUnattestedOperations = protocol.MaxAttestedOperations / 2
-)
+// This file drives the session core. A caller holds the mutex, unless a method takes it.
 
-// session is a client's knowledge of its current log, and what it has seen since its last attestation.
-type session struct {
-	Log   protocol.Hash
-	Views viewSet
-	// UnlinkedViews are attested once and are named in no request: the
-	// checkpoints of rejected responses, and views that the server has contradicted.
-	UnlinkedViews []protocol.Checkpoint
-	// Operations is the operation log of the next attestation. FirstOperation is the number of its first leaf.
-	Operations     protocol.Frontier
-	FirstOperation uint64
-	// OldestOperation is the number of the first operation in the Store.
-	OldestOperation uint64
-	RejectedCount   uint64
-	Unattested      bool
-	// Violation says why the client fails closed, or is empty.
-	Violation string
-	// ReceiptCount counts the receipts since the last attestation.
-	ReceiptCount uint64
-	// receipts is a ring of encoded observations. Each is stored under its own key.
-	receipts [][]byte
+// readClock returns the core's time.
+func (c *Client) readClock() time.Duration { return max(c.options.Clock.Now().Sub(c.startedAt), 0) }
+
+// updateSession passes one event to the core and starts its effects. It takes the mutex.
+func (c *Client) updateSession(event func(now time.Duration)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.followDirectory()
+	event(c.readClock())
+	c.applyEffects()
 }
 
-// Code implements wire.Message.
-func (s *session) Code(c *wire.Codec) {
-	const maxViolationBytes = 1024
-	c.Version(protocol.FormatVersion)
-	s.Log.Code(c)
-	s.Views.Code(c)
-	wire.List(c, &s.UnlinkedViews, maxStoredItems)
-	s.Operations.Code(c)
-	c.Uint(&s.FirstOperation)
-	c.Uint(&s.OldestOperation)
-	c.Uint(&s.RejectedCount)
-	c.Bool(&s.Unattested)
-	c.String(&s.Violation, maxViolationBytes)
-	c.Uint(&s.ReceiptCount)
-}
-
-func (s *session) checkBacklog() error {
-	viewCount := len(s.Views.checkpoints) + len(s.UnlinkedViews)
-	if s.Unattested && (viewCount >= maxUnattestedViews || s.Operations.Size >= maxUnattestedOperations) {
-		return fmt.Errorf("%w: %d operations and %d views are not attested", ErrOutboxFull, s.Operations.Size, viewCount)
+// applyEffects starts a goroutine for each request of the core, wakes the finished calls and sets the timer.
+func (c *Client) applyEffects() {
+	effects := c.session.TakeEffects()
+	if len(effects.FinishedCalls) > 0 && c.callsFinished != nil {
+		close(c.callsFinished)
+		c.callsFinished = nil
 	}
-	return nil
+	if effects.QueryStatus {
+		go c.queryStatus()
+	}
+	for _, query := range effects.ConfirmationQueries {
+		go c.queryConfirmation(c.log, query)
+	}
+	for _, query := range effects.ViewQueries {
+		go c.queryView(query)
+	}
+	if effects.BoundaryQuery != nil {
+		go c.queryBoundary(c.log, effects.BoundaryQuery)
+	}
+	for _, query := range effects.LinkQueries {
+		go c.linkViews(c.network.ctx, query)
+	}
+	if deliveries := effects.Deliveries; len(deliveries) > 0 {
+		go func() { _, _ = c.deliverAll(c.network.ctx, deliveries) }() // the core retries what fails
+	}
+	c.setTimer(effects.TickAt)
 }
 
-func (s *session) addUnlinkedView(view protocol.Checkpoint) {
-	if !containsHead(s.UnlinkedViews, view.TreeHead) {
-		s.UnlinkedViews = append(s.UnlinkedViews, view)
+func (c *Client) setTimer(tickAt time.Duration) {
+	if tickAt == c.tickAt {
+		return
+	}
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+	if c.timer, c.tickAt = nil, tickAt; tickAt != session.Never && c.network.ctx.Err() == nil {
+		c.timer = c.options.Clock.AfterFunc(max(tickAt-c.readClock(), 0), c.handleTimer)
 	}
 }
 
-// The caller of each method below holds the mutex.
+// handleTimer takes the mutex.
+func (c *Client) handleTimer() {
+	c.updateSession(func(now time.Duration) {
+		c.setTimer(session.Never)
+		c.session.Tick(now)
+	})
+}
 
-// checkResponseLog returns an error unless a response from log may still be given to the application.
+// followDirectory moves the client to the latest status and log that its Network knows.
+func (c *Client) followDirectory() {
+	current := c.network.current.Load()
+	status := current.status.Load()
+	if status == c.session.GetLog() || c.closed {
+		return
+	}
+	c.session.UpdateLog(c.readClock(), status)
+	c.journal.saveStatus(status)
+	if current != c.log {
+		c.log.removeWriter(c)
+		c.log = current
+		c.resetWrites()
+	}
+	c.applyEffects()
+}
+
+// checkResponseLog returns an error if the client has closed or has left log.
 func (c *Client) checkResponseLog(log *auditedLog) error {
 	if c.closed {
 		return ErrClosed
@@ -79,94 +100,75 @@ func (c *Client) checkResponseLog(log *auditedLog) error {
 	return nil
 }
 
-// acceptCheckpoint records the checkpoint of a verified response to a request made with views.
-func (c *Client) acceptCheckpoint(views protocol.Views, checkpoint protocol.Checkpoint, frontier protocol.Frontier) {
-	c.unlinkConflicts(checkpoint, nil)
-	c.session.Views = c.session.Views.extend(views.Checkpoints, checkpoint, frontier.Hashes)
-	c.markUnattested()
-}
-
-func (c *Client) unlinkConflicts(checkpoint protocol.Checkpoint, proven *protocol.ProvenRanges) {
-	for _, view := range c.session.Views.findConflicts(checkpoint, proven) {
-		c.recordViolation(fmt.Sprintf("its checkpoint of size %d does not extend its checkpoint of size %d", checkpoint.Size, view.Size))
-		c.session.addUnlinkedView(view)
-		c.session.Views = c.session.Views.remove(view)
-	}
-}
-
 // logOperation appends to the operation log and returns the operation's number. It does not retain operation.
 func (c *Client) logOperation(operation *protocol.Operation) uint64 {
-	operation.Salt = protocol.GenerateHash()
-	number := c.session.FirstOperation + c.session.Operations.Size
-	c.session.Operations.Append(operation.LeafHash())
-	c.journal.putMessage(func() string { return formatKey(operationPrefix, number) }, operation)
-	return number
+	defer c.applyEffects()
+	return c.session.LogOperation(c.readClock(), operation)
 }
 
-func (c *Client) keepReceipt(observation *protocol.Observation) {
-	s := &c.session
-	if c.options.MaxReceipts < 0 {
-		return
-	}
-	slot := min(s.ReceiptCount%uint64(c.options.MaxReceipts), uint64(len(s.receipts)))
-	if s.ReceiptCount++; slot == uint64(len(s.receipts)) {
-		s.receipts = append(s.receipts, nil)
-	}
-	var buffer []byte
-	if c.journal == nil { // a change that waits for its commit would share the buffer
-		buffer = s.receipts[slot][:0]
-	}
-	s.receipts[slot] = wire.Transform(observation, func(encoded []byte) []byte {
-		if cap(buffer) < len(encoded) { // the slot's next receipt may have a longer proof
-			buffer = make([]byte, 0, len(encoded)+len(encoded)/4)
-		}
-		return append(buffer, encoded...)
-	})
-	c.journal.put(receiptPrefix, slot, s.receipts[slot])
+// recordViolation makes the client fail closed on its current log.
+func (c *Client) recordViolation(reason string) {
+	c.session.RecordViolation(reason)
+	c.applyEffects()
 }
 
-// rejection is what may still be valid in a response that failed verification. Any field may be zero.
-type rejection struct {
-	checkpoint   protocol.Checkpoint
-	proof        protocol.RangeProof
-	observations []protocol.Observation
+// beginOperation returns the log, or the reason why the client must not operate. It takes the mutex.
+func (c *Client) beginOperation(ctx context.Context) (*auditedLog, error) {
+	return c.admitOperation(ctx, func(time.Duration) error { return c.session.CheckOperation() })
 }
 
-// rejectResponse counts a response that failed with cause, keeps whatever the
-// server signed in it, and returns the operation's error. It takes the mutex.
-func (c *Client) rejectResponse(log *auditedLog, response rejection, cause error) error {
-	isSigned := log.VerifyCheckpoint(response.checkpoint) == nil
-	var proven *protocol.ProvenRanges
-	if ranges, err := response.proof.Verify(response.checkpoint.TreeHead); err == nil {
-		proven = &ranges
-	}
-	observations := slices.DeleteFunc(response.observations, func(observation protocol.Observation) bool {
-		_, err := log.VerifyObservation(&observation)
-		return err != nil
-	})
-	c.mutex.Lock()
-	if err := c.checkResponseLog(log); err != nil {
-		c.mutex.Unlock()
-		return err
-	}
-	c.session.RejectedCount = min(c.session.RejectedCount+1, protocol.MaxAttestedOperations)
-	if isSigned {
-		c.unlinkConflicts(response.checkpoint, proven)
-		c.session.addUnlinkedView(response.checkpoint)
-		c.session.Views = c.session.Views.withoutFrontiers()
-	}
-	for _, observation := range observations {
-		c.keepReceipt(&observation)
-	}
-	c.markUnattested()
-	violation := c.checkViolation()
-	c.mutex.Unlock()
-
-	err := fmt.Errorf("%w: %s", ErrRejected, cause.Error())
-	for _, other := range []error{violation, c.persist()} {
-		if other != nil {
-			err = fmt.Errorf("%w; %w", err, other)
+// admitOperation returns the log once check, an event of the core, succeeds. A successor log ends a
+// violation or a retirement, so it looks for one once after the first, and waits up to DefaultTimeout for one after the second. It takes the mutex.
+func (c *Client) admitOperation(ctx context.Context, check func(now time.Duration) error) (log *auditedLog, err error) {
+	if c.journal != nil && c.journal.failed.Load() {
+		if err := c.persist(); err != nil {
+			return nil, err
 		}
 	}
+	runCheck := func(now time.Duration) { log, err = c.log, check(now) }
+	if c.updateSession(runCheck); !isEndedBySuccessor(err) {
+		return log, err
+	}
+	// A conviction is stored here, or a restarted client would read from the convicted server.
+	if persistErr := c.persist(); persistErr != nil {
+		return nil, errors.Join(err, persistErr)
+	}
+	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
+	defer cancel()
+	for {
+		_, _ = c.network.startStatusCheck().wait(ctx) // if the validators do not answer, the refusal stands
+		c.updateSession(runCheck)
+		if !errors.Is(err, ErrRetired) || wait.Sleep(ctx, refreshIntervalBlocks*c.network.genesis.Ledger.BlockInterval()) != nil {
+			return log, err
+		}
+	}
+}
+
+func isEndedBySuccessor(err error) bool {
+	return err != nil && (errors.Is(err, ErrViolation) || errors.Is(err, ErrRetired))
+}
+
+// CheckViolation returns ErrViolation, with the reason, if the client fails
+// closed. The aggregators can reveal a violation after an unconfirmed operation returned.
+func (c *Client) CheckViolation() (err error) {
+	c.updateSession(func(time.Duration) { err = c.session.CheckViolation() })
 	return err
 }
+
+// GetViews returns the checkpoints that later responses must extend, ascending by size.
+func (c *Client) GetViews() []protocol.Checkpoint {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.session.GetViews()
+}
+
+// PublicKey returns the key that verifies the client's next attestation.
+func (c *Client) PublicKey() protocol.PublicKey {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.session.GetPublicKey()
+}
+
+// Abandon ends the session without attesting, as a crash would. The client
+// stays usable, and its next attestation covers this session too.
+func (c *Client) Abandon() { c.updateSession(func(time.Duration) { c.session.Abandon() }) }

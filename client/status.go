@@ -3,26 +3,77 @@ package client
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"time"
+
+	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// checkLogStatus returns once the Network knows the final status of the log, unless this session has checked it within an epoch.
-func (c *Client) checkLogStatus(ctx context.Context) error {
-	c.mutex.Lock()
-	isChecked := c.closed || c.options.ContinueAfterViolation || time.Since(c.statusCheckedAt) < c.network.genesis.Ledger.EpochDuration()
-	c.mutex.Unlock()
-	if isChecked {
-		return nil
-	}
-	validatorCtx, cancel := context.WithTimeout(ctx, ledgerTimeout/2)
-	defer cancel()
-	if _, err := c.network.startRefresh().wait(validatorCtx); err != nil {
-		if _, err := c.network.GetProgress(ctx); err != nil {
-			return fmt.Errorf("check the status of the log: %w", err)
+// statusTimeout allows a TLS handshake and a hedged request at a round trip of 600 ms.
+const statusTimeout = 3 * time.Second
+
+// finalError is a failure after which a hedgedCall does not try the node again.
+type finalError struct{ error }
+
+func (e finalError) Unwrap() []error {
+	return []error{&protocol.Error{Code: protocol.CodeInvalid}, e.error}
+}
+
+func (c *Client) queryStatus() {
+	_, err := c.network.startStatusCheck().wait(c.network.ctx)
+	c.updateSession(func(now time.Duration) { c.session.FinishStatusQuery(now, err) })
+	_ = c.persist() // the next operation repeats a failed commit and reports it
+}
+
+// startStatusCheck asks the validators for the final status of the directory's latest log, and adopts the latest that one proves.
+// It fails unless more than a third answer, because faulty ones could all show an old status.
+func (n *Network) startStatusCheck() *fetchResult[struct{}] {
+	return n.statusCheck.start(refreshIntervalBlocks*n.genesis.Ledger.BlockInterval(), func() (struct{}, error) {
+		statuses, err := n.fetchStatuses()
+		if len(statuses) > 0 {
+			latest := slices.MaxFunc(statuses, (*protocol.LogStatus).Compare)
+			if _, err := n.adoptStatus(session.NewLogFacts(latest, err == nil), latest.Configurations); err != nil {
+				return struct{}{}, err
+			}
 		}
+		if err != nil {
+			err = fmt.Errorf("%d validators proved the log's status; expected %d: %w", len(statuses), n.genesis.GetValidatorWitnessCount(), err)
+		}
+		return struct{}{}, err
+	})
+}
+
+func (n *Network) fetchStatuses() ([]*protocol.LogStatus, error) {
+	validators, err := n.getNodes(n.genesis.Validators)
+	if err != nil {
+		return nil, err
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.statusCheckedAt = time.Now()
-	return nil
+	ctx, cancel := context.WithTimeout(n.ctx, statusTimeout)
+	defer cancel()
+	return hedgedCall[*protocol.LogStatus]{
+		nodes: orderNodes(validators, rand.Uint32()), neededCount: n.genesis.GetValidatorWitnessCount(), delay: hedgeDelay,
+		attempt: func(ctx context.Context, validator *node) (*protocol.LogStatus, error) {
+			var proof protocol.LogStatusProof
+			if err := validator.callWire(ctx, protocol.RouteLogStatus, nil, &proof); err != nil {
+				return nil, err
+			}
+			if err := proof.Verify(n.genesis, n.options.SignatureCache); err != nil {
+				return nil, finalError{err}
+			}
+			return &proof.Status, nil
+		},
+	}.run(ctx)
+}
+
+// AdoptStatus gives n what other, a Network of the same genesis, has verified about the directory's
+// latest log. The clients of n then start as returning ones do, without a request to the validators.
+func (n *Network) AdoptStatus(other *Network) error {
+	if err := protocol.CheckLedgerID(n.ledgerID, other.ledgerID); err != nil {
+		return err
+	}
+	status := other.current.Load().status.Load()
+	_, err := n.adoptStatus(status.LogFacts, status.Configurations)
+	return err
 }

@@ -9,9 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
-	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
-	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // Bounds of the pause between two rounds of resending pending writes.
@@ -36,59 +34,41 @@ func (c *Client) sendWrites(ctx context.Context, writes []*outboxWrite) error {
 }
 
 func (c *Client) trySendWrites(ctx context.Context, writes []*outboxWrite) (refused []*outboxWrite, err error) {
-	log, views, err := c.beginOperation(ctx)
+	var sent []*outboxWrite
+	isConfirmed, err := c.exchangeWrites(ctx, func() (listed []protocol.WriteWithValue) {
+		for _, write := range writes {
+			if write.State == WritePending {
+				sent, listed = append(sent, write), append(listed, protocol.WriteWithValue{Write: write.Write, Value: write.value})
+			}
+		}
+		return listed
+	}, func(response *protocol.WriteResponse) { refused = c.recordWriteResults(sent, response) })
 	if err != nil {
 		return nil, err
-	}
-	request, response := &protocol.WriteRequest{Views: views.List()}, new(protocol.WriteResponse)
-	for _, write := range writes {
-		request.Writes = append(request.Writes, protocol.WriteWithValue{Write: write.Write, Value: write.value})
-	}
-	encoded, err := c.callServer(ctx, log, protocol.RouteWrite, wire.Encode(request))
-	if err != nil {
-		return nil, err
-	}
-	err = wire.Decode(encoded, response)
-	if transport.RecycleResponse(encoded); err != nil {
-		return nil, c.rejectResponse(log, rejection{checkpoint: response.Checkpoint}, err)
-	}
-	frontier, err := log.VerifyWrite(views, request, response)
-	if err != nil {
-		return nil, c.rejectResponse(log, rejection{checkpoint: response.Checkpoint, proof: response.Proof}, err)
 	}
 	c.mutex.Lock()
-	if err = c.checkResponseLog(log); err == nil {
-		c.acceptCheckpoint(views, response.Checkpoint, frontier)
-		refused = c.recordWriteResults(writes, response)
+	defer c.mutex.Unlock()
+	for _, write := range sent {
+		write.isReleased = write.Receipt != WriteReceipt{}
+		write.isConfirmed = write.isReleased && isConfirmed
 	}
-	c.mutex.Unlock()
-	if err != nil {
-		return nil, err
-	}
-	return refused, c.persist()
+	return refused, nil
 }
 
 // recordWriteResults returns the writes that got a refusal. The caller holds the mutex.
 func (c *Client) recordWriteResults(writes []*outboxWrite, response *protocol.WriteResponse) (refused []*outboxWrite) {
-	lastHeld := -1
 	for index, result := range response.Results {
 		switch write, holder := writes[index], result.Holder; {
 		case holder == nil:
 			if write.problem = &result.Refusal.Error; isRefusal(write.problem) {
 				refused = append(refused, write)
 			}
-			continue
 		case *holder.Entry.Write == write.Write:
 			c.recordReceipt(write, response.Checkpoint.TreeHead, holder.Index, &holder.Entry)
 			c.storeObservation(write.Operation, new(response.Observe(index)))
 		default:
 			c.recordConflict(write)
 		}
-		lastHeld = index
-	}
-	// Each observation repeats the whole proof, so a batch keeps only one.
-	if lastHeld >= 0 {
-		c.keepReceipt(new(response.Observe(lastHeld)))
 	}
 	return refused
 }
@@ -126,6 +106,7 @@ func (c *Client) resolveRefusals(ctx context.Context, writes []*outboxWrite) err
 		switch head := exchange.response.Checkpoint.TreeHead; {
 		case current != nil && *current == write.Write: // in the initial state of a successor log
 			c.recordReceipt(write, head, head.Size-1, &exchange.response.Tick)
+			write.isReleased, write.isConfirmed = true, exchange.isConfirmed
 		case current.GetVersion() == write.Write.Version:
 			c.recordConflict(write)
 		case current.GetVersion() > write.Write.Version:

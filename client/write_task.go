@@ -39,7 +39,7 @@ func (c *Client) runTasks(ctx context.Context, tasks []*writeTask) {
 
 // prepareWrites signs a write for each task and makes it durable. It sets the error of a task that cannot have one.
 func (c *Client) prepareWrites(ctx context.Context, tasks []*writeTask) ([]*outboxWrite, error) {
-	log, _, err := c.beginOperation(ctx)
+	log, err := c.beginOperation(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -199,6 +199,9 @@ func (w *outboxWrite) getResult(sendErr error) WriteResult {
 	case WriteFailed:
 		result.Err = w.problem
 	case WriteReceipted, WriteSaved, WriteDropped:
+		if !w.isReleased {
+			result.Err = fmt.Errorf("%w: key %q version %d is %s: %w", ErrUnknownOutcome, w.Write.Key, w.Write.Version, w.State, cmp.Or(sendErr, ErrUnconfirmed))
+		}
 	}
 	return result
 }

@@ -94,9 +94,6 @@ const (
 	ViewConflicting
 )
 
-// ViewConfirmed is the former name of ViewMatched.
-const ViewConfirmed = ViewMatched
-
 var viewStatusNames = enumNames[ViewStatus]{"matched", "unknown", "conflicting"}
 
 func (s ViewStatus) String() string { return viewStatusNames.format(s) }

@@ -19,16 +19,33 @@ import (
 type clientFlags struct {
 	configPath     string
 	stateDirectory string // empty selects the default of the configuration
+	confirmation   client.ConfirmationPolicy
 }
 
-// addClientFlags adds --config and --state-directory to command and to its
+// addClientFlags adds --config, --state-directory and --confirmation to command and to its
 // subcommands.
 func addClientFlags(command *cobra.Command) *clientFlags {
 	var flags clientFlags
 	addConfigFlag(command, &flags.configPath)
 	command.PersistentFlags().StringVar(&flags.stateDirectory, "state-directory", "",
 		"`directory` that keeps this client's state between runs (default: "+defaultStateDirectoryName+" beside the configuration file)")
+	flags.addConfirmationFlag(command)
 	return &flags
+}
+
+func (f *clientFlags) addConfirmationFlag(command *cobra.Command) {
+	command.PersistentFlags().StringVar((*string)(&f.confirmation), "confirmation", "",
+		"`policy` for the aggregators' confirmation of each response: require, wait or background (default: the configuration's, or "+string(client.DefaultConfirmation)+")")
+}
+
+// loadConfig reads --config and applies --confirmation.
+func (f *clientFlags) loadConfig() (*client.Config, error) {
+	config, err := loadClientConfig(f.configPath)
+	if err != nil {
+		return nil, err
+	}
+	config.Confirmation = cmp.Or(f.confirmation, config.Confirmation)
+	return config, config.Confirmation.Validate()
 }
 
 // getStateDirectory returns --state-directory, or else defaultName beside the configuration file.

@@ -46,6 +46,7 @@ The HTTP clients trust the gateway, so the directory owner runs it, not the prov
 		RunE:    func(command *cobra.Command, _ []string) error { return runGateway(command, &flags) },
 	}
 	addConfigFlag(command, &flags.configPath)
+	flags.addConfirmationFlag(command)
 	flags.listenOptions = addListenFlags(command, "127.0.0.1:8080")
 	set := command.Flags()
 	set.StringVar(&flags.stateDirectory, "state-directory", "",
@@ -57,7 +58,7 @@ The HTTP clients trust the gateway, so the directory owner runs it, not the prov
 
 // openClient opens a reader: a publisher's key in the configuration is not loaded.
 func (f *gatewayFlags) openClient(ctx context.Context, monitor *gateway.Monitor) (*client.Client, error) {
-	config, err := loadClientConfig(f.configPath)
+	config, err := f.loadConfig()
 	if err != nil {
 		return nil, err
 	}

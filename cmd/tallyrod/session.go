@@ -15,7 +15,7 @@ const (
 	// defaultStateDirectoryName is beside the configuration file.
 	defaultStateDirectoryName = "client-state"
 	stateLockTimeout          = 60 * time.Second
-	// catchUpTimeout bounds the check for a conviction and the resending of earlier runs' writes.
+	// catchUpTimeout bounds the resending of earlier runs' writes.
 	catchUpTimeout = 2 * time.Second
 )
 
@@ -38,7 +38,7 @@ func (f *sessionFlags) addKeyFileFlag(command *cobra.Command) {
 }
 
 func (f *sessionFlags) loadConfig() (*client.Config, error) {
-	config, err := loadClientConfig(f.configPath)
+	config, err := f.clientFlags.loadConfig()
 	if err == nil && f.keyFile != "" {
 		config.KeyFile, config.Publisher = f.keyFile, ""
 	}
@@ -86,7 +86,6 @@ func (f *sessionFlags) openClient(ctx context.Context) (*client.Client, error) {
 func catchUp(ctx context.Context, c *client.Client) {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	_, _ = c.Network().GetProgress(ctx)
 	for _, write := range c.ListWrites() {
 		if write.State == client.WritePending {
 			_, _ = c.WaitForWrite(ctx, write, client.WriteReceipted)

@@ -26,7 +26,7 @@ var rules = []struct {
 	{"protocol and verifier stand alone", []string{"protocol", "verify"}, []string{"internal", "client"}},
 	{
 		"cores are pure",
-		[]string{"protocol", "verify", "internal/contract", "internal/poster", "internal/ledger/consensus", "internal/aggregator/audit"},
+		[]string{"protocol", "verify", "internal/contract", "internal/poster", "internal/ledger/consensus", "internal/aggregator/audit", "internal/client/session"},
 		slices.Concat(inputOutput, nodeOnly),
 	},
 	{"ledger is independent of the contract", []string{"internal/ledger", "internal/ledger/rpc"}, []string{"internal/contract"}},

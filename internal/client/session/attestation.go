@@ -39,8 +39,8 @@ type Attestation struct {
 	// SignedAt and IsScheduled are not stored. IsNew says that this Core signed the attestation, so they are set.
 	SignedAt           time.Duration
 	IsNew, IsScheduled bool
-	// link is the running query for which the first delivery waits.
-	link *LinkQuery
+	// isLinking says that the first delivery waits for a LinkQuery.
+	isLinking bool
 	// deliveryCount counts the running deliveries.
 	deliveryCount int
 }
@@ -116,7 +116,7 @@ func (c *Core) sealSession(now time.Duration, isScheduled bool) []*Attestation {
 func (c *Core) addAttestations(template Attestation, views []protocol.Checkpoint) (added []*Attestation) {
 	for chunk := range slices.Chunk(views, protocol.MaxViews) {
 		sealed := new(template)
-		sealed.Views, sealed.link = chunk, nil
+		sealed.Views, sealed.isLinking = chunk, false
 		sealed.Sign(c.config.getKey(sealed.FirstOperation))
 		added = append(added, sealed)
 		c.storeMessage(sealed.GetStoreKey, sealed)
@@ -148,7 +148,7 @@ func (c *Core) startLinkQuery(sealed []*Attestation) *LinkQuery {
 	}
 	query := &LinkQuery{Log: c.log, Timeout: c.config.Ledger.EpochDuration() / queryDivisor, sealed: sealed}
 	for _, attestation := range sealed {
-		query.Views, attestation.link = append(query.Views, attestation.Views...), query
+		query.Views, attestation.isLinking = append(query.Views, attestation.Views...), true
 	}
 	return query
 }
@@ -157,7 +157,7 @@ func (c *Core) startLinkQuery(sealed []*Attestation) *LinkQuery {
 // proven to be prefixes of the largest, so that its audit covers them. It replaces none that has been sent.
 func (c *Core) FinishLinkQuery(query *LinkQuery, prefixes map[protocol.TreeHead]bool) {
 	template, largest := *query.sealed[0], query.Views[len(query.Views)-1].TreeHead
-	if template.link != query {
+	if !template.isLinking {
 		return
 	}
 	for _, attestation := range query.sealed {
@@ -179,7 +179,7 @@ func (c *Core) scheduleRetry(retryAt time.Duration) {
 func (c *Core) startRetries() {
 	c.retryAt = Never
 	for _, attestation := range c.attestations {
-		if attestation.link == nil && attestation.deliveryCount == 0 {
+		if !attestation.isLinking && attestation.deliveryCount == 0 {
 			c.getEffects().Deliveries = append(c.getEffects().Deliveries, c.startDelivery(attestation))
 		}
 	}
@@ -195,7 +195,7 @@ func (c *Core) StartDeliveries() (deliveries []*Delivery) {
 }
 
 func (c *Core) startDelivery(attestation *Attestation) *Delivery {
-	attestation.link = nil
+	attestation.isLinking = false
 	attestation.deliveryCount++
 	return &Delivery{Attestation: attestation, IsPosted: attestation.Posted, config: &c.config}
 }

@@ -53,9 +53,9 @@ type confirmationState struct {
 	nextQueryAt time.Duration
 
 	isQueryingStatus, isAwaitingFirstStatus bool
-	// isStatusAnswered is the result of the latest status query, which is reused until statusExpiresAt.
-	isStatusAnswered bool
-	statusExpiresAt  time.Duration
+	// statusErr is the result of the latest status query, which is reused until statusExpiresAt.
+	statusErr       error
+	statusExpiresAt time.Duration
 }
 
 // addPendingView records that the checkpoint of call, which extends prefixes, needs a confirmation.
@@ -231,7 +231,7 @@ func (c *Core) FinishViewQuery(now time.Duration, query *ViewQuery, answers []Vi
 		switch {
 		case tally.isConflicting || tally.hasEvidence:
 			c.endView(now, view, nil)
-		case s.isStatusAnswered && now < s.statusExpiresAt:
+		case s.statusErr == nil && now < s.statusExpiresAt:
 			c.applyStatus(now, view)
 		default:
 			c.startStatusQuery()

@@ -116,10 +116,12 @@ type Core struct {
 
 // New returns the core of a client without views.
 func New(config Config, log *LogStatus) *Core {
-	return &Core{
+	c := &Core{
 		config: config, log: log, state: State{Log: log.ID, FirstOperation: 1, OldestOperation: 1},
 		schedule: schedule{dueAt: Never}, retryAt: Never,
 	}
+	c.UpdateLog(0, log)
+	return c
 }
 
 func (c *Core) getEffects() *Effects {

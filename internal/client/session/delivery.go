@@ -141,7 +141,7 @@ func (d *Delivery) ReceiveFinalState(state *contract.State, findPrefixes func(sa
 		d.IsObsolete = d.log.Generation < state.LatestLog().Descriptor().Generation
 		return
 	}
-	if d.Epoch, d.IsCovered = audit.FindDirectAttestation(d.Attestation.Hash()); d.IsCovered {
+	if d.Epoch, d.IsCovered = audit.FindCoveringEpoch(&d.Attestation.Attestation); d.IsCovered {
 		return
 	}
 	sizes := protocol.Views{Checkpoints: views}.List().Sizes

@@ -78,6 +78,7 @@ type Stored struct {
 func (c *Core) Restore(now time.Duration, stored Stored) {
 	if stored.State != nil {
 		c.state = *stored.State
+		c.UpdateLog(now, c.log)
 	}
 	// The store does not link receipts to views, so they stay until the next attestation.
 	unknownView := &pendingView{step: stepEnded}

@@ -32,6 +32,14 @@ type LogFacts struct {
 	IsChecked bool
 }
 
+// NewLogFacts returns the facts of a proven status. isChecked says that it is the latest among those of more than a third of the validators.
+func NewLogFacts(status *protocol.LogStatus, isChecked bool) LogFacts {
+	return LogFacts{
+		Epoch: status.DecidedEpochs, Convicted: status.Convicted, Retired: status.Retired,
+		Unverified: status.Unverified, DecidedEpochs: status.DecidedEpochs, IsChecked: isChecked,
+	}
+}
+
 // NewLogStatus returns the status of the log of configurations, of which nothing else is known. cache may be nil.
 func NewLogStatus(ledger protocol.Hash, configurations []protocol.LogConfiguration, cache *protocol.SignatureCache) *LogStatus {
 	return &LogStatus{Log: protocol.NewLog(configurations[0].Descriptor, cache), Ledger: ledger, Configurations: configurations}
@@ -112,10 +120,10 @@ func (c *Core) startStatusQuery() {
 }
 
 // FinishStatusQuery ends Effects.QueryStatus, after UpdateLog with whatever the validators proved.
-// isAnswered says that more than a third of them answered.
-func (c *Core) FinishStatusQuery(now time.Duration, isAnswered bool) {
+// err is nil if more than a third of them answered.
+func (c *Core) FinishStatusQuery(now time.Duration, err error) {
 	s := &c.confirmation
-	s.isQueryingStatus, s.isAwaitingFirstStatus, s.isStatusAnswered = false, false, isAnswered
+	s.isQueryingStatus, s.isAwaitingFirstStatus, s.statusErr = false, false, err
 	s.statusExpiresAt = now + c.config.Ledger.EpochDuration()/statusReuseDivisor
 	for _, view := range s.views {
 		if view.step == stepStatus {
@@ -131,8 +139,8 @@ func (c *Core) applyStatus(now time.Duration, view *pendingView) {
 	switch {
 	case view.queriedSequence != c.log.FindConfiguration(c.log.Epoch).Sequence:
 		view.step, view.queryAt = stepProvider, now
-	case !c.confirmation.isStatusAnswered && !view.isAdopted:
-		c.endView(now, view, fmt.Errorf("%w, and neither the aggregators nor the validators answer", clienterror.ErrUnconfirmed))
+	case c.confirmation.statusErr != nil && !view.isAdopted:
+		c.endView(now, view, fmt.Errorf("%w, and neither the aggregators nor the validators answer: %w", clienterror.ErrUnconfirmed, c.confirmation.statusErr))
 	case c.log.Unverified && !c.config.ContinueAfterViolation:
 		c.endView(now, view, clienterror.ErrUnverified)
 	default:

@@ -8,7 +8,17 @@ import (
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
+
+// handleUnconfirmed serves answer on route, and without a confirmation on confirmedRoute, because no aggregator cosigns a branch.
+func handleUnconfirmed[T any, P wire.Pointer[T]](server *transport.Server, route, confirmedRoute string, answer func(context.Context, P) (wire.Message, error)) {
+	handleWire(server, route, answer)
+	handleWire(server, confirmedRoute, func(ctx context.Context, request P) (wire.Message, error) {
+		receipt, err := answer(ctx, request)
+		return &protocol.ConfirmedResponse{Receipt: receipt}, err
+	})
+}
 
 // HandleBranch forks the log of a devnet now, and makes server answer reads and
 // writes of keys from that branch. It serves clients outside a simulated run.
@@ -21,8 +31,8 @@ func HandleBranch(ctx context.Context, server *transport.Server, genesis *protoc
 	if err != nil {
 		return err
 	}
-	handleWire(server, protocol.RouteRead, forked.answerRead)
-	handleWire(server, protocol.RouteWrite, forked.answerWrite)
+	handleUnconfirmed(server, protocol.RouteRead, protocol.RouteConfirmedRead, forked.answerRead)
+	handleUnconfirmed(server, protocol.RouteWrite, protocol.RouteConfirmedWrite, forked.answerWrite)
 	return nil
 }
 

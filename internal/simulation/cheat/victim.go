@@ -132,7 +132,7 @@ func (s *targetedSession) startBranch(ctx context.Context, otherKeys ...string) 
 	if err != nil {
 		return err
 	}
-	handleWire(server, protocol.RouteRead, func(ctx context.Context, request *protocol.ReadRequest) (wire.Message, error) {
+	handleUnconfirmed(server, protocol.RouteRead, protocol.RouteConfirmedRead, func(ctx context.Context, request *protocol.ReadRequest) (wire.Message, error) {
 		if stalledReads := s.stalledReads.Load(); stalledReads != nil {
 			wait.Notify(*stalledReads)
 			<-ctx.Done()
@@ -140,7 +140,7 @@ func (s *targetedSession) startBranch(ctx context.Context, otherKeys ...string) 
 		}
 		return s.branch.answerRead(ctx, request)
 	})
-	handleWire(server, protocol.RouteWrite, s.branch.answerWrite)
+	handleUnconfirmed(server, protocol.RouteWrite, protocol.RouteConfirmedWrite, s.branch.answerWrite)
 	s.endpoint = server.Endpoint()
 	s.startServer(server, nil)
 	return nil
@@ -149,6 +149,9 @@ func (s *targetedSession) startBranch(ctx context.Context, otherKeys ...string) 
 // redirect sends the operations made with the returned context to the branch, and notes the time of the cheat.
 func (s *targetedSession) redirect(ctx context.Context) context.Context {
 	s.cheatTime, s.victims = time.Now(), []history.ClientID{s.victim.ID}
+	if s.cheat.Victim != scenario.VictimOnline {
+		ctx = client.WithConfirmation(ctx, client.ConfirmationBackground)
+	}
 	return client.WithServer(ctx, s.endpoint)
 }
 

@@ -1,0 +1,60 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// timedBoundary is a boundary and the time at which it arrived.
+type timedBoundary struct {
+	session.Boundary
+	receivedAt time.Time
+}
+
+// queryBoundary shares one request among the clients of a Network.
+func (c *Client) queryBoundary(log *auditedLog, query *session.BoundaryQuery) {
+	answer, err := log.boundary.start(query.Timeout/2, func() (timedBoundary, error) {
+		answers, err := log.fetchBoundaries(query, c.seed)
+		if err != nil {
+			return timedBoundary{}, err
+		}
+		median := session.SelectBoundary(&c.network.genesis.Ledger, answers)
+		log.mergeStatus(session.LogFacts{Epoch: median.Epoch}, nil)
+		return timedBoundary{median, time.Now()}, nil
+	}).wait(c.network.ctx)
+	var boundary *session.Boundary
+	if err == nil {
+		boundary = &answer.Boundary
+		boundary.Remaining -= time.Since(answer.receivedAt)
+	}
+	c.updateSession(func(now time.Duration) { c.session.FinishBoundaryQuery(now, query, boundary) })
+}
+
+// fetchBoundaries returns the answers of 2f+1 aggregators, through the provider or else from themselves.
+func (l *auditedLog) fetchBoundaries(query *session.BoundaryQuery, seed uint32) (answers []protocol.EpochResponse, err error) {
+	cosigners, nonce := query.Log.GetCosigners(), protocol.GenerateHash()
+	var relayed protocol.RelayedBoundaries
+	err = l.callRelay(l.network.ctx, min(session.RelayTimeout, query.Timeout), seed, protocol.RouteRelayBoundary, nonce[:], &relayed)
+	if err == nil && cosigners.VerifyBoundaries(nonce, &relayed) == nil {
+		for _, signed := range relayed.Boundaries {
+			answers = append(answers, signed.Boundary)
+		}
+		return answers, nil
+	}
+	members, err := l.network.getNodes(cosigners.Group)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(l.network.ctx, query.Timeout)
+	defer cancel()
+	return hedgedCall[protocol.EpochResponse]{
+		nodes: orderNodes(members, seed), neededCount: cosigners.Group.Quorum(), delay: min(hedgeDelay, query.Timeout/4),
+		attempt: func(ctx context.Context, aggregator *node) (response protocol.EpochResponse, err error) {
+			err = aggregator.callWire(ctx, protocol.RouteEpoch, nil, &response)
+			return response, err
+		},
+	}.run(ctx)
+}

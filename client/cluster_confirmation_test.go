@@ -1,0 +1,132 @@
+package client_test
+
+import (
+	"slices"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// confirmationBehavior selects what a mockCluster's nodes do. By default the servers confirm the aggregators' log, and nothing else is answered.
+type confirmationBehavior struct {
+	withholdsConfirmations, answersViews, relays, isUnverified bool
+}
+
+// receiptRoutes maps each route with a confirmation to the one under which the mock counts and intercepts its receipt.
+var receiptRoutes = map[string]string{protocol.RouteConfirmedRead: protocol.RouteRead, protocol.RouteConfirmedWrite: protocol.RouteWrite}
+
+var errMockRefusal = protocol.Errorf(protocol.CodeForbidden, "the mock is set to refuse this route")
+
+func (m *mockCluster) getLog(node *mockNode) *protocoltest.Log {
+	if node.log != nil {
+		return node.log
+	}
+	return m.log
+}
+
+// findCosigners returns the first group of the latest log, and its nodes.
+func (m *mockCluster) findCosigners() (cosigners *protocol.Cosigners, members []*mockNode) {
+	configuration := &m.state.LatestLog().Configurations[0]
+	cosigners = protocol.NewCosigners(m.genesis.ID(), protocol.NewLog(configuration.Descriptor, nil), configuration)
+	for _, endpoint := range cosigners.Group {
+		members = append(members, m.nodes[slices.IndexFunc(m.nodes, func(node *mockNode) bool { return node.endpoint == endpoint })])
+	}
+	return cosigners, members
+}
+
+func compareView(log *protocoltest.Log, view protocol.TreeHead) protocol.ViewStatus {
+	if view.Size > log.Size() {
+		return protocol.ViewUnknown
+	}
+	if prefix := (protocol.Frontier{Size: view.Size, Hashes: log.Prove(view.Size).Hashes}); prefix.Head() != view {
+		return protocol.ViewConflicting
+	}
+	return protocol.ViewMatched
+}
+
+// confirmView returns the cosignatures on view that node holds, or nil: a server has a quorum's, and an aggregator its own.
+func (m *mockCluster) confirmView(node *mockNode, view protocol.TreeHead) *protocol.DetachedConfirmation {
+	cosigners, members := m.findCosigners()
+	isServer, audit := !slices.Contains(members, node), m.state.LatestLog()
+	var cosignatures []protocol.Cosignature
+	for index, member := range members {
+		if (isServer || member == node) && compareView(m.getLog(member), view) == protocol.ViewMatched && len(cosignatures) < cosigners.Group.Quorum() {
+			cosignatures = append(cosignatures, cosigners.Cosign(view, index, member.key))
+		}
+	}
+	if len(cosignatures) == 0 || audit.Retired || audit.Progress.Convicted || (isServer && m.withholdsConfirmations) {
+		return nil
+	}
+	return must(protocol.NewDetachedConfirmation(view.Size, cosignatures, m.getLog(members[cosignatures[0].Member]).ReadNode))
+}
+
+// attachConfirmation turns an encoded receipt, which starts with its checkpoint, into a ConfirmedResponse. It takes the mutex.
+func (m *mockCluster) attachConfirmation(node *mockNode, receipt []byte) []byte {
+	var checkpoint protocol.Checkpoint
+	_ = wire.Decode(receipt, &checkpoint) // the rest of the receipt is left over
+	var confirmation *protocol.Confirmation
+	m.change(func() {
+		if checkpoint.Size == 0 {
+			return
+		}
+		if detached := m.confirmView(node, checkpoint.TreeHead); detached != nil {
+			confirmation = &detached.Confirmation
+		}
+	})
+	return wire.Append(receipt, protocol.Layout(func(c *wire.Codec) { wire.Optional(c, &confirmation) }))
+}
+
+func (m *mockCluster) listConfirmationHandlers(node *mockNode) map[string]mockHandler {
+	return map[string]mockHandler{
+		protocol.RouteConfirmation: handleMessage(func(view *protocol.TreeHead) (wire.Message, error) {
+			if confirmation := m.confirmView(node, *view); confirmation != nil {
+				return confirmation, nil
+			}
+			return nil, protocol.Errorf(protocol.CodeUnavailable, "no cosigning quorum")
+		}),
+		protocol.RouteView: handleMessage(func(query *protocol.ViewQuery) (wire.Message, error) {
+			cosigners, members := m.findCosigners()
+			if !m.answersViews || !slices.Contains(members, node) {
+				return nil, errMockRefusal
+			}
+			node.uploads = append(node.uploads, query.Observations...)
+			answer := cosigners.SignViewAnswer(query.View.TreeHead, compareView(m.getLog(node), query.View.TreeHead), node.key)
+			answer.Confirmation = m.confirmView(node, query.View.TreeHead)
+			return &answer, nil
+		}),
+		protocol.RouteLogStatus: func([]byte) ([]byte, error) {
+			audit := m.state.LatestLog()
+			return wire.Encode(protocoltest.ProveLogStatus(m.genesis, protocol.LogStatus{
+				Configurations: audit.Configurations, DecidedEpochs: audit.Progress.DecidedEpochs,
+				Unverified: m.isUnverified, Retired: audit.Retired, Convicted: audit.Progress.Convicted,
+			})), nil
+		},
+		protocol.RouteRelayAttest: handleMessage(func(attestation *protocol.Attestation) (wire.Message, error) {
+			if !m.relays {
+				return nil, errMockRefusal
+			}
+			relayed := new(protocol.RelayedAcknowledgments)
+			cosigners, members := m.findCosigners()
+			for index, member := range members {
+				acknowledgment := must(member.acknowledge(m.getLog(member), attestation)).(*protocol.Acknowledgment)
+				leaf := protocol.HashAcknowledgmentLeaf(attestation.Hash(), acknowledgment.Statuses)
+				acknowledgment.Signature = member.key.Sign(cosigners.Log.RelayedAcknowledgmentStatement(cosigners.Ledger, member.configurationSequence, member.epoch, leaf))
+				relayed.Acknowledgments = append(relayed.Acknowledgments, protocol.RelayedAcknowledgment{Member: uint64(index), Acknowledgment: *acknowledgment})
+			}
+			return relayed, nil
+		}),
+		protocol.RouteRelayBoundary: handleMessage(func(nonce *protocol.Hash) (wire.Message, error) {
+			if !m.relays {
+				return nil, errMockRefusal
+			}
+			relayed := new(protocol.RelayedBoundaries)
+			cosigners, members := m.findCosigners()
+			for index, member := range members {
+				boundary := protocol.EpochResponse{Epoch: member.epoch, MillisToBoundary: m.millisToBoundary}
+				relayed.Boundaries = append(relayed.Boundaries, cosigners.SignBoundary(protocol.HashBoundaryLeaf(*nonce), boundary, index, member.key))
+			}
+			return relayed, nil
+		}),
+	}
+}

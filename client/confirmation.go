@@ -1,0 +1,108 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// ConfirmationPolicy says whether a call waits until 2f+1 aggregators have cosigned the log that answered it.
+// Confirmed operations are linearizable, whatever the provider does.
+type ConfirmationPolicy = session.Policy
+
+// Confirmation policies. Under each, the first call of a session waits, and an unconfirmed view goes to the aggregators within 1.5 s.
+const (
+	// ConfirmationRequire fails a call that is not confirmed, with ErrUnconfirmed.
+	ConfirmationRequire = session.PolicyRequire
+	// ConfirmationWait returns an unconfirmed result only after the aggregators were told about it.
+	// While fewer than 2f+1 of them answer, it is ConfirmationBackground.
+	ConfirmationWait = session.PolicyWait
+	// ConfirmationBackground returns at once, and obtains the confirmation afterwards.
+	ConfirmationBackground = session.PolicyBackground
+	// DefaultConfirmation applies if neither Options nor WithConfirmation selects a policy.
+	DefaultConfirmation = ConfirmationWait
+)
+
+// viewQueryTimeout allows a TLS handshake and a held answer at a round trip of 600 ms.
+const viewQueryTimeout = 2500 * time.Millisecond
+
+type policyContextKey struct{}
+
+// WithConfirmation returns a context whose operations use policy instead of Options.Confirmation.
+func WithConfirmation(ctx context.Context, policy ConfirmationPolicy) context.Context {
+	return context.WithValue(ctx, policyContextKey{}, policy)
+}
+
+func (c *Client) getPolicy(ctx context.Context) ConfirmationPolicy {
+	policy, _ := ctx.Value(policyContextKey{}).(ConfirmationPolicy)
+	return cmp.Or(policy, c.options.Confirmation)
+}
+
+// queryConfirmation asks the provider.
+func (c *Client) queryConfirmation(log *auditedLog, query *session.ConfirmationQuery) {
+	var response protocol.DetachedConfirmation
+	if log.callRelay(c.network.ctx, protocol.ViewQueryDeadline, c.seed, protocol.RouteConfirmation, wire.Encode(&query.View), &response) == nil {
+		query.VerifyResponse(&response)
+	}
+	c.updateSession(func(now time.Duration) { c.session.FinishConfirmationQuery(now, query) })
+}
+
+// queryView asks the aggregators.
+func (c *Client) queryView(query *session.ViewQuery) {
+	answers := c.collectViewAnswers(query)
+	c.updateSession(func(now time.Duration) { c.session.FinishViewQuery(now, query, answers) })
+	_ = c.persist() // the next operation repeats a failed commit and reports it
+}
+
+func (c *Client) collectViewAnswers(query *session.ViewQuery) []session.ViewAnswer {
+	members, err := c.network.getNodes(query.Cosigners.Group)
+	if err != nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(c.network.ctx, viewQueryTimeout)
+	defer cancel()
+	answers, _ := hedgedCall[session.ViewAnswer]{ // the core judges however many answers there are
+		nodes: orderNodes(members, c.seed), neededCount: 1, delay: hedgeDelay, hedgesToAll: true,
+		attempt: func(ctx context.Context, aggregator *node) (session.ViewAnswer, error) {
+			return askAggregator(ctx, query, aggregator, slices.Index(members, aggregator))
+		},
+		isComplete: func(answers []session.ViewAnswer) bool {
+			isComplete := query.IsComplete(answers)
+			if !isComplete && query.HasQuorum(answers) {
+				time.AfterFunc(protocol.MaxConfirmationHold, cancel)
+			}
+			return isComplete
+		},
+	}.run(ctx)
+	return answers
+}
+
+// askAggregator returns the latest answer of one aggregator, after it has been offered the receipts that it needs.
+func askAggregator(ctx context.Context, query *session.ViewQuery, aggregator *node, member int) (session.ViewAnswer, error) {
+	ask := func(ctx context.Context, request *protocol.ViewQuery) (session.ViewAnswer, error) {
+		var response protocol.ViewAnswer
+		if err := aggregator.callWire(ctx, protocol.RouteView, wire.Encode(request), &response); err != nil {
+			return session.ViewAnswer{}, err
+		}
+		return query.VerifyAnswer(member, &response)
+	}
+	answer, err := ask(ctx, query.NewRequest())
+	if protocol.HasCode(err, protocol.CodeOverloaded) {
+		return answer, err
+	} else if err != nil { // Calls wait for this query, so it does not wait for an aggregator to recover.
+		return answer, finalError{err}
+	}
+	for _, request := range query.ListReceiptRequests(answer) {
+		later, err := offerReceipts(ctx, aggregator, func(ctx context.Context, _ *node) (session.ViewAnswer, error) { return ask(ctx, request) })
+		if err != nil {
+			break
+		}
+		answer = later
+	}
+	return answer, nil
+}

@@ -1,0 +1,168 @@
+package client_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+var policies = []client.ConfirmationPolicy{client.ConfirmationRequire, client.ConfirmationWait, client.ConfirmationBackground}
+
+func TestReturningSessionCallsOnlyOneServer(t *testing.T) {
+	f := newFixture(t)
+	f.change(func() { f.relays, f.answersViews = true, true })
+	options := client.Options{Store: client.NewMemoryStore()}
+	var keys []protocol.PublicKey
+	for session := range 2 {
+		c := f.newClient(options)
+		expectEqual(t, "confirmed", f.get(c, "key").Confirmed, true)
+		keys = append(keys, c.PublicKey())
+		expectError(t, c.Close(f.ctx), nil)
+		expectEqual(t, "attestation key", f.listAttestations(f.aggregators...)[session].Client, keys[session])
+		f.restartProcess()
+		if session == 0 {
+			expectEqual(t, "the first session asked two validators", f.countCalls(protocol.RouteLogStatus, f.validators...) >= 2, true)
+			for _, node := range slices.Concat(f.aggregators, f.validators) {
+				node.server.Close()
+			}
+		}
+	}
+	expectEqual(t, "the sessions have the same key", keys[0] == keys[1], false)
+}
+
+func TestAggregatorsConfirmWhatTheProviderDoesNot(t *testing.T) {
+	f := newFixture(t)
+	f.change(func() { f.withholdsConfirmations, f.answersViews = true, true })
+	f.intercept(stallCall, f.aggregators[0])
+	for range 4 { // each client prefers other aggregators
+		c := f.newClient(client.Options{Confirmation: client.ConfirmationRequire})
+		expectEqual(t, "write is confirmed", f.put(c, "alice/key", "value").Confirmed, true)
+		expectEqual(t, "read is confirmed", f.get(c, "alice/key").Confirmed, true)
+	}
+	f.change(func() {
+		expectEqual(t, "an aggregator has receipts", slices.ContainsFunc(f.aggregators, func(n *mockNode) bool { return len(n.uploads) > 0 }), false)
+	})
+}
+
+// startStaleServer returns a server that lacks the last writes of "alice/key", and whose next views conflict with the aggregators' log.
+func (f *fixture) startStaleServer() protocol.Endpoint {
+	fork := f.startFork()
+	f.appendWrite("alice", "alice/key", "current")
+	f.appendWrite("alice", "alice/key", "newer")
+	f.change(func() { f.answersViews = true })
+	return fork.endpoint
+}
+
+func TestStaleFirstReadFailsUnderEveryPolicy(t *testing.T) {
+	for _, policy := range policies {
+		t.Run(string(policy), func(t *testing.T) {
+			f := newFixture(t)
+			f.appendWrite("alice", "alice/key", "revoked")
+			item, err := f.newClient(client.Options{Confirmation: policy}).Get(client.WithServer(f.ctx, f.startStaleServer()), "alice/key")
+			expectError(t, err, client.ErrViolation)
+			expectEqual(t, "value", string(item.Value), "")
+		})
+	}
+}
+
+func TestBackgroundVictimReportsItsReadWithoutAnAttestation(t *testing.T) {
+	f := newFixture(t)
+	f.appendWrite("alice", "alice/key", "revoked")
+	c := f.newClient(client.Options{Confirmation: client.ConfirmationBackground})
+	expectEqual(t, "first read is confirmed", f.get(c, "other").Confirmed, true)
+	f.intercept(onRoute(protocol.RouteConfirmation, stallCall), f.servers...)
+	item := must(c.Get(client.WithServer(f.ctx, f.startStaleServer()), "alice/key"))
+	expectEqual(t, "value and confirmation", fmt.Sprint(string(item.Value), " ", item.Confirmed), "revoked false")
+	waitUntil(t, "the client fails closed", func() bool { return c.CheckViolation() != nil })
+	var keys []string
+	f.change(func() {
+		for _, aggregator := range f.aggregators {
+			for _, observation := range aggregator.uploads {
+				keys = append(keys, observation.Key)
+			}
+		}
+	})
+	expectEqual(t, "revealed keys", fmt.Sprint(slices.Compact(keys)), "[alice/key]")
+	expectEqual(t, "attestation count", len(f.listAttestations(f.aggregators...)), 0)
+}
+
+func TestPolicyOfOneCallWithTwoAggregatorsDown(t *testing.T) {
+	f := newFixture(t)
+	f.change(func() { f.withholdsConfirmations, f.answersViews = true, true })
+	f.intercept(failWith(protocol.CodeUnavailable), f.aggregators[:2]...)
+	c, requiring := f.newClient(client.Options{}), client.WithConfirmation(f.ctx, client.ConfirmationRequire)
+	expectEqual(t, "write is confirmed", f.put(c, "alice/key", "value").Confirmed, false)
+	expectEqual(t, "read is confirmed", f.get(c, "alice/key").Confirmed, false)
+	item, err := c.Get(requiring, "alice/key")
+	expectError(t, err, client.ErrUnconfirmed)
+	expectEqual(t, "value", string(item.Value), "")
+	write, err := c.Put(requiring, "alice/key", []byte("next"))
+	expectError(t, err, client.ErrUnconfirmed)
+	expectError(t, err, client.ErrUnknownOutcome)
+	expectEqual(t, "state", write.State, client.WriteReceipted)
+	expectError(t, getError(c.Get(client.WithConfirmation(f.ctx, "never"), "key")), client.ErrInvalid)
+}
+
+func TestUnverifiedLogFailsUnconfirmedReadsAndTakesWrites(t *testing.T) {
+	f := newFixture(t)
+	f.change(func() { f.commit(true); f.isUnverified = true })
+	c := f.newClient(client.Options{})
+	f.get(c, "key")
+	f.change(func() { f.withholdsConfirmations = true })
+	for range 2 {
+		expectError(t, getError(c.Get(f.ctx, "key")), client.ErrUnverified)
+		f.put(c, "alice/key", "value")
+	}
+}
+
+func TestConfirmationSufficesWithoutValidators(t *testing.T) {
+	f := newFixture(t)
+	f.intercept(failWith(protocol.CodeForbidden), f.validators...)
+	expectEqual(t, "confirmed", f.get(f.newClient(client.Options{}), "key").Confirmed, true)
+}
+
+func TestClientGoesToTheAggregatorsIfTheRelayFails(t *testing.T) {
+	edit := func(edit func(*protocol.RelayedAcknowledgments)) interceptor {
+		return editResponse(protocol.RouteRelayAttest, edit)
+	}
+	for name, intercept := range map[string]interceptor{
+		"stalled":   onRoute(protocol.RouteRelayAttest, stallCall),
+		"no quorum": edit(func(r *protocol.RelayedAcknowledgments) { r.Acknowledgments = r.Acknowledgments[:2] }),
+		"repeated":  edit(func(r *protocol.RelayedAcknowledgments) { copy(r.Acknowledgments[2:], r.Acknowledgments) }),
+		"forged": edit(func(r *protocol.RelayedAcknowledgments) {
+			r.Acknowledgments[0].Member, r.Acknowledgments[1].Member = 1, 0
+		}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.change(func() { f.relays = true })
+			f.intercept(intercept, f.servers...)
+			c := f.newClient(client.Options{})
+			f.get(c, "key")
+			expectEqual(t, "covered", f.attest(c).Covered, true)
+			expectEqual(t, "a quorum was asked directly", f.countCalls(protocol.RouteAttest, f.aggregators...) >= 3, true)
+		})
+	}
+}
+
+func TestScheduleAttestsAtTheRelayedOrDirectBoundary(t *testing.T) {
+	for _, relays := range []bool{false, true} {
+		t.Run(fmt.Sprint("relays=", relays), func(t *testing.T) {
+			f, clock := newFixture(t), new(manualClock) // the clock starts in year 1
+			f.change(func() { f.relays = relays })
+			results := make(chan client.AttestationResult, 1)
+			c := f.newClient(client.Options{Clock: clock, OnAttestation: func(result client.AttestationResult) { results <- result }})
+			f.get(c, "key")
+			if delay := clock.fireTimer(t) + clock.fireTimer(t); delay.Seconds() < 18 || delay.Seconds() > 22 {
+				t.Fatalf("attested after %s; expected 18s to 22s", delay)
+			}
+			result := <-results
+			expectEqual(t, "scheduled", result.Scheduled, true)
+			expectEqual(t, "signing time", result.SignedAt, clock.Now())
+			expectEqual(t, "aggregators were asked for the boundary", f.countCalls(protocol.RouteEpoch, f.aggregators...) > 0, !relays)
+		})
+	}
+}
