@@ -39,7 +39,8 @@ func readPublisherRows(input io.Reader) (rows []tableRow, err error) {
 	} else if len(content) > maxPublisherListBytes {
 		return nil, fmt.Errorf("file exceeds the limit of %d bytes", maxPublisherListBytes)
 	}
-	text := strings.ReplaceAll(string(content), "\n\ufeff", "\n") // Concatenated files have a byte-order mark before each part.
+	// Concatenated files have a byte-order mark before each part, and Excel for Mac may end lines with CR.
+	text := strings.NewReplacer("\ufeff", "", "\r\n", "\n", "\r", "\n").Replace(string(content))
 	addRow := func(lineNumber int, fields []string) {
 		for index := range fields {
 			fields[index] = strings.TrimSpace(fields[index])
@@ -82,8 +83,10 @@ func readPublisherRows(input io.Reader) (rows []tableRow, err error) {
 // parsePublisherList reads rows of NAME and PUBLIC_KEY. A header row may put them in any two columns.
 func parsePublisherList(input io.Reader) (registrations []client.Mutation, err error) {
 	rows, err := readPublisherRows(input)
-	if err != nil || len(rows) == 0 {
+	if err != nil {
 		return nil, err
+	} else if len(rows) == 0 {
+		return nil, errors.New("the file is empty")
 	}
 	header := rows[0].fields
 	nameColumn, keyColumn, columnCount := slices.IndexFunc(header, nameHeaderPattern.MatchString), slices.IndexFunc(header, keyHeaderPattern.MatchString), len(header)

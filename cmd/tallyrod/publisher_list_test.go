@@ -24,6 +24,7 @@ func TestPublisherListAsPeopleSaveIt(t *testing.T) {
 		"commas":            "alice, KEY1\nzoë ,KEY2,\n,,\n",
 		"semicolons":        "sep=;\r\nname;public_key\r\n\"alice\";\"KEY1\"\r\nzoë;KEY2\r\n",
 		"other columns":     "Key,Publisher,Note\nKEY1,alice,\"a; b, c\"\nKEY2,zoë,\n",
+		"CR":                "alice,KEY1\rzoë,KEY2\r",
 		"repeated row":      "alice,KEY1\n\ufeffzoë,KEY2\nalice,KEY1\n",
 	} {
 		text = publisherKeyReplacer.Replace(text)
@@ -49,6 +50,7 @@ func TestPublisherListNamesItsBadLine(t *testing.T) {
 		"name,key\nalice,KEY1\nbob,": "line 3 has 1 fields",
 		"alice,KEY1\n,KEY2\n":        "line 2:",
 		"alice,KEY1\nzo\xeb,KEY2\n":  "line 2:",
+		"\n":                         "the file is empty",
 		"alice KEY1 KEY2\n":          "line 1 has 3 fields",
 	} {
 		if _, err := parsePublisherList(strings.NewReader(publisherKeyReplacer.Replace(text))); err == nil || !strings.Contains(err.Error(), expected) {
