@@ -52,7 +52,7 @@ type aggregator struct {
 	cosignWaiters cosignWaiters
 	probeKeys     probeKeys
 	bundleTrees   bundleTreeCache
-	peerBudgets   sync.Map // of protocol.PublicKey to *rate.Limiter
+	peerBudgets   sync.Map // of peerRoute to *rate.Limiter
 
 	// receiptMutex lets one upload at a time wait for mutex, so that uploads cannot delay the other steps.
 	receiptMutex sync.Mutex

@@ -15,11 +15,17 @@ import (
 // BenchmarkIntake sends distinct clients' attestations to one aggregator over loopback streams,
 // 16,384 at a time. Their views are in its log, or beyond it. Run it with -benchtime 100000x.
 func BenchmarkIntake(b *testing.B) {
-	b.Run("confirmed", func(b *testing.B) { benchmarkIntake(b, modeServing) })
-	b.Run("unknown", func(b *testing.B) { benchmarkIntake(b, modePaused) })
+	b.Run("matched", func(b *testing.B) { benchmarkIntake(b, protocol.RouteAttest, modeServing) })
+	b.Run("unknown", func(b *testing.B) { benchmarkIntake(b, protocol.RouteAttest, modePaused) })
 }
 
-func benchmarkIntake(b *testing.B, mode replicaMode) {
+// BenchmarkViewQuery is BenchmarkIntake with view queries, 4,096 at a time.
+func BenchmarkViewQuery(b *testing.B) {
+	b.Run("matched", func(b *testing.B) { benchmarkIntake(b, protocol.RouteView, modeServing) })
+	b.Run("unknown", func(b *testing.B) { benchmarkIntake(b, protocol.RouteView, modePaused) })
+}
+
+func benchmarkIntake(b *testing.B, route string, mode replicaMode) {
 	c := newCluster(b)
 	c.startAggregators(0, 1, 2)
 	for index := range c.server.modes {
@@ -30,16 +36,24 @@ func benchmarkIntake(b *testing.B, mode replicaMode) {
 		views = append(views, c.server.editLog(func(*protocoltest.Log) {}))
 	}
 	c.waitUntil("the replay", func() bool { return mode == modePaused || c.getStatus(0).Replayed.Size >= views[len(views)-1].Size })
-	requests := c.encodeAttestations(b.N, views)
+	var requests [][]byte
+	callCount := maxQueuedViewQueries / 2
+	if route == protocol.RouteAttest {
+		requests, callCount = c.encodeAttestations(b.N, views), 16384
+	} else {
+		for _, view := range views {
+			requests = append(requests, wire.Encode(&protocol.ViewQuery{Log: c.server.log.ID, View: view}))
+		}
+	}
 	b.ReportAllocs()
 	b.ResetTimer()
-	runConcurrently(16384, b.N, func(index int) {
-		if _, err := c.clients[0].Call(c.ctx, protocol.RouteAttest, requests[index]); err != nil {
+	runConcurrently(callCount, b.N, func(index int) {
+		if _, err := c.clients[0].Call(c.ctx, route, requests[index%len(requests)]); err != nil {
 			b.Error(err)
 		}
 	})
 	b.StopTimer()
-	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "attestations/s")
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "requests/s")
 }
 
 // encodeAttestations returns the attestations of count clients, each with one of views.

@@ -2,6 +2,7 @@ package aggregator
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -30,6 +31,12 @@ const (
 	summaryInterval  = time.Second
 	recoveryInterval = 100 * time.Millisecond
 )
+
+// peerRoute selects a budget. Gossip, whose volume the server can raise, does not use that of the summaries.
+type peerRoute struct {
+	peer  protocol.PublicKey
+	route string
+}
 
 // peerRequest is a payload signed by an aggregator for one route.
 type peerRequest struct {
@@ -66,7 +73,7 @@ func (a *aggregator) openPeerRequest(route string, request *peerRequest, message
 	if !isPeer || !a.cache.Verify(request.sender, makePeerStatement(a.identity.ID, route, request.payload), request.signature) {
 		return protocol.Errorf(protocol.CodeForbidden, "request is not signed by an aggregator of this log; its sender is %s", request.sender)
 	}
-	budget, _ := a.peerBudgets.LoadOrStore(request.sender, rate.NewLimiter(peerBytesPerSecond, 2*maxGossipBytes))
+	budget, _ := a.peerBudgets.LoadOrStore(peerRoute{request.sender, route}, rate.NewLimiter(peerBytesPerSecond, 2*maxGossipBytes))
 	if !budget.(*rate.Limiter).AllowN(time.Now(), len(request.payload)+peerRequestCostBytes) {
 		return protocol.Errorf(protocol.CodeOverloaded, "peer %s exceeds %d bytes per second", request.sender, peerBytesPerSecond)
 	}
@@ -88,12 +95,20 @@ func (a *aggregator) handleGossip(_ context.Context, request *peerRequest) (wire
 	if err := a.openPeerRequest(RouteGossip, request, &gossip); err != nil {
 		return nil, err
 	}
+	views, err := audit.ListUnmatchedViews(a.log, a.identity, gossip.Views)
+	if err != nil {
+		return nil, err
+	}
+	a.step(func(core *audit.Core) { core.ReceiveGossip(&audit.Gossip{Views: views, Evidence: gossip.Evidence}) })
 	for index := range gossip.Receipts {
-		if err := gossip.Receipts[index].Verify(a.identity); err != nil {
-			return nil, protocol.Errorf(protocol.CodeInvalid, "%v", err)
+		err := a.addReceipts(&gossip.Receipts[index], func(core *audit.Core, receipts *audit.Receipts) error {
+			core.ReceiveGossip(&audit.Gossip{Receipts: []audit.Receipts{*receipts}})
+			return nil
+		})
+		if err != nil && !errors.Is(err, audit.ErrReceiptBudget) {
+			return nil, err
 		}
 	}
-	a.step(func(core *audit.Core) { core.ReceiveGossip(&gossip) })
 	return emptyMessage, nil
 }
 
@@ -148,7 +163,7 @@ func (a *aggregator) pollPeer(ctx context.Context, peer protocol.Endpoint) {
 		callContext, cancel := context.WithTimeout(ctx, fetchTimeout)
 		err := a.callNode(callContext, peer, RouteSummary, SealPeerRequest(a.identity.ID, a.node.Key, RouteSummary, codeFlag(&needsAll)), &summary)
 		if cancel(); err == nil {
-			a.step(func(core *audit.Core) { core.ReceiveSummary(peer.PublicKey, &summary) })
+			a.receiveSummary(peer.PublicKey, &summary)
 		}
 		if a.status.Load().IsRecovered && a.cosigning.Load().suspension != audit.SuspensionHandover {
 			a.sleep(min(summaryInterval, 2*a.node.Genesis.Ledger.BlockInterval()))
@@ -156,4 +171,15 @@ func (a *aggregator) pollPeer(ctx context.Context, peer protocol.Endpoint) {
 			a.sleep(recoveryInterval)
 		}
 	}
+}
+
+// receiveSummary returns after a pause that keeps a faulty peer's summaries within peerBytesPerSecond.
+func (a *aggregator) receiveSummary(peer protocol.PublicKey, summary *audit.Summary) {
+	const viewBytes = 100
+	pause := time.Duration(len(summary.Views)) * viewBytes * time.Second / peerBytesPerSecond
+	var err error
+	if summary.Views, err = audit.ListUnmatchedViews(a.log, a.identity, summary.Views); err == nil {
+		a.step(func(core *audit.Core) { core.ReceiveSummary(peer, summary) })
+	}
+	a.sleep(pause)
 }

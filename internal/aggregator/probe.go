@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // probeKeys holds keys of the directory from one random page of its records.
@@ -38,7 +39,7 @@ func (a *aggregator) takeProbeKey() string {
 	return keys[0]
 }
 
-// probeServer sends a read derived from view to a random server.
+// probeServer sends a read derived from view to a random server, on either route that clients use.
 func (a *aggregator) probeServer(ctx context.Context, view protocol.Checkpoint) error {
 	ledger := a.ledgerView.Load()
 	if ledger == nil {
@@ -46,7 +47,11 @@ func (a *aggregator) probeServer(ctx context.Context, view protocol.Checkpoint) 
 	}
 	probe, servers := audit.NewProbe(view, protocol.GenerateHash(), a.takeProbeKey()), ledger.listServers()
 	var response protocol.ReadResponse
-	if err := a.callNode(ctx, servers[rand.IntN(len(servers))], protocol.RouteRead, &probe.Request, &response); err != nil {
+	route, answer := protocol.RouteRead, wire.Message(&response)
+	if rand.IntN(2) == 0 {
+		route, answer = protocol.RouteConfirmedRead, &protocol.ConfirmedResponse{Receipt: &response}
+	}
+	if err := a.callNode(ctx, servers[rand.IntN(len(servers))], route, &probe.Request, answer); err != nil {
 		return err
 	}
 	a.step(func(core *audit.Core) { core.AddProbeAnswer(probe, &response) })

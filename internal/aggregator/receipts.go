@@ -25,11 +25,11 @@ func (i *intake) requestReceipts(submitted *submission) bool {
 
 func (i *intake) handleReceipts(_ context.Context, upload *protocol.ReceiptUpload) (wire.Message, error) {
 	views, _ := i.attestedViews.Peek(upload.AttestationHash)
-	return emptyMessage, i.addReceipts(&audit.Receipts{ReceiptUpload: *upload, Views: views})
+	return emptyMessage, i.addReceipts(&audit.Receipts{ReceiptUpload: *upload, Views: views}, (*audit.Core).AddReceipts)
 }
 
 // addReceipts verifies receipts and gives them to the core, unless that would drop or refuse them.
-func (a *aggregator) addReceipts(receipts *audit.Receipts) error {
+func (a *aggregator) addReceipts(receipts *audit.Receipts, add func(*audit.Core, *audit.Receipts) error) error {
 	convicts, err := receipts.Screen(a.log)
 	switch {
 	case err != nil || len(receipts.Observations) == 0:
@@ -42,7 +42,7 @@ func (a *aggregator) addReceipts(receipts *audit.Receipts) error {
 	}
 	a.receiptMutex.Lock()
 	defer a.receiptMutex.Unlock()
-	if !a.step(func(core *audit.Core) { err = core.AddReceipts(receipts) }) {
+	if !a.step(func(core *audit.Core) { err = add(core, receipts) }) {
 		return errStopped
 	}
 	return err

@@ -58,7 +58,7 @@ func (r resultChannel) Fail(err error) { r <- func() ([]byte, error) { return ni
 // handleViewWithReceipts adopts the view even if the receipts are refused.
 func (i *intake) handleViewWithReceipts(ctx context.Context, query *protocol.ViewQuery) (wire.Message, error) {
 	result := make(resultChannel, 1)
-	err := i.addReceipts(&audit.Receipts{ReceiptUpload: protocol.ReceiptUpload{Observations: query.Observations}, Views: []protocol.Checkpoint{query.View}})
+	err := i.addReceipts(&audit.Receipts{ReceiptUpload: protocol.ReceiptUpload{Observations: query.Observations}, Views: []protocol.Checkpoint{query.View}}, (*audit.Core).AddReceipts)
 	if i.enqueueViewQuery(result, query); err != nil {
 		return nil, err
 	}

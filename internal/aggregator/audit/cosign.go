@@ -57,15 +57,14 @@ func (c *Core) Cosign() (*protocol.Cosignature, Suspension) {
 	return c.cosigner.latest, ""
 }
 
-// requireView makes every ok report and every further cosignature depend on checkpoint. It reports whether the server signed it.
-func (c *Core) requireView(checkpoint protocol.Checkpoint) bool {
-	opened, err := c.openView(checkpoint, 0)
+// requireView makes every ok report and every further cosignature depend on checkpoint.
+func (c *Core) requireView(checkpoint protocol.Checkpoint) {
+	opened, _ := c.openView(checkpoint, 0) // Every caller has verified the signature.
 	if opened != nil {
 		opened.suspensionMillis = 0
 	} else if len(c.segments) > 0 && c.segments[0].epoch == 0 {
 		c.segments[0].suspensionMillis = 0
 	}
-	return err == nil
 }
 
 // hasLastHeads reports whether the handover to the configuration of sequence is complete.

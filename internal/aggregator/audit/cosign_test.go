@@ -194,3 +194,13 @@ func TestOrphanedRetirementOrSuccessorSuspends(t *testing.T) {
 	c.requireSuspension(c.members[1], audit.SuspensionRetired)
 	c.requireCosignature(c.members[2], 0)
 }
+
+func TestInvalidSummaryDoesNotSuspend(t *testing.T) {
+	c := newCluster(t, 0)
+	m, faulty := c.members[0], c.members[3]
+	faulty.core = nil
+	c.startMember(m)
+	c.runBlocks(1)
+	m.core.ReceiveSummary(faulty.key.Public(), &audit.Summary{IsComplete: true, Views: []protocol.Checkpoint{c.signPaddedView(1), {TreeHead: protocol.TreeHead{Size: 100}}}})
+	c.requireCosignature(m, 0)
+}

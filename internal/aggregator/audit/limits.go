@@ -13,7 +13,7 @@ type Limits struct {
 	Views int
 	// OverflowSegments bounds the epochs whose overflowed views are tracked separately.
 	OverflowSegments int
-	// OverflowBatch bounds the overflowed views, and the stored receipts, that one round reads.
+	// OverflowBatch bounds the overflowed views, and the receipts, that one round examines.
 	OverflowBatch int
 	// PendingObservations bounds the receipts in memory that wait for the log. Further ones overflow to disk.
 	PendingObservations int

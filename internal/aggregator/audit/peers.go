@@ -143,11 +143,14 @@ func (c *Core) ReceiveSummary(peer protocol.PublicKey, summary *Summary) {
 		return
 	}
 	c.ReceiveGossip(&Gossip{Evidence: summary.Evidence})
-	for _, checkpoint := range summary.Views {
+	// An invalid summary is requested again. If a part of it counted, each repetition could delay ok and cosigning.
+	views, err := ListUnmatchedViews(c.config.Log, c.config.Identity, summary.Views)
+	if protocol.HasCode(err, protocol.CodeInvalid) || !c.checkLogError(err) {
+		return
+	}
+	for _, checkpoint := range views {
 		// This node may have acknowledged the view in any epoch, so it applies to all.
-		if !c.requireView(checkpoint) {
-			return
-		}
+		c.requireView(checkpoint)
 	}
 	c.peerAnswers[peer], c.needsReconcile = peerAnswer{header{epoch: summary.AcknowledgmentEpoch, finalSequence: summary.FinalSequence}, summary.OverflowEpoch}, true
 	c.advanceEpoch()

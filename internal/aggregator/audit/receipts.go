@@ -223,13 +223,16 @@ func (c *Core) getStage(upload *pendingReceipts) waitStage {
 // examinePendingReceipts examines an upload when the log grows beyond its checkpoints, and once at each stage.
 // It moves to disk those whose checkpoints stay unknown.
 func (c *Core) examinePendingReceipts() {
-	knownSize := c.findKnownSize()
+	knownSize, examinedCount := c.findKnownSize(), 0
 	c.receipts.uploads = slices.DeleteFunc(c.receipts.uploads, func(upload *pendingReceipts) bool {
 		// knownSize decreases when a view turns out to be on another branch.
 		if c.nowMillis <= upload.addedMillis+awaitedSizeMillis || knownSize < upload.awaitedSize {
 			upload.awaitedSize = knownSize
 		}
-		hasNewEntries := upload.dueSize <= c.log.Size && upload.examinedSize < c.log.Size
+		hasNewEntries := upload.dueSize <= c.log.Size && upload.examinedSize < c.log.Size && examinedCount < c.limits.OverflowBatch
+		if hasNewEntries {
+			examinedCount += len(upload.Observations)
+		}
 		stage := c.getStage(upload)
 		isDone := (hasNewEntries || upload.examinedStage != stage) && c.examineUpload(upload, stage)
 		if !isDone && (stage == stageEnded || (stage == stageTimedOut && !upload.isConflicting)) {

@@ -54,6 +54,23 @@ func CompareView(log Log, view protocol.TreeHead) (protocol.ViewStatus, error) {
 	return protocol.ViewMatched, nil
 }
 
+// ListUnmatchedViews returns the views that log does not contain, or CodeInvalid if the server did not sign one of
+// them. It is the costly part of handling a peer's views, so the owner of a Core may call it first, on any goroutine.
+func ListUnmatchedViews(log Log, identity *protocol.Log, views []protocol.Checkpoint) (unmatched []protocol.Checkpoint, err error) {
+	for _, checkpoint := range views {
+		if status, err := CompareView(log, checkpoint.TreeHead); err != nil {
+			return nil, err
+		} else if status == protocol.ViewMatched {
+			continue
+		}
+		if err := identity.VerifyCheckpoint(checkpoint); err != nil {
+			return nil, protocol.Errorf(protocol.CodeInvalid, "%v", err)
+		}
+		unmatched = append(unmatched, checkpoint)
+	}
+	return unmatched, nil
+}
+
 func (c *Core) compareView(head protocol.TreeHead) protocol.ViewStatus {
 	status, err := CompareView(c.config.Log, head)
 	c.checkLogError(err)
