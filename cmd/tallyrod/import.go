@@ -40,6 +40,7 @@ func newImportCommand() *cobra.Command {
 	var options transfer.ImportOptions
 	addConfigFlag(command, &flags.configPath)
 	flags.addKeyFileFlag(command)
+	flags.addConfirmationFlag(command)
 	set.StringVar(&source.Prefix, "prefix", "", "`text` before every key, ending in a separator, such as the publisher's NAME/")
 	set.StringArrayVar(&source.Exclude, "exclude", nil, "omit the paths or keys that match this `pattern`, such as .git or '*.tmp'; repeatable")
 	set.StringArrayVar(&source.AllowSensitive, "allow-sensitive", nil, "publish what matches this `pattern` although it looks like a secret; repeatable")
@@ -74,7 +75,7 @@ func runImport(command *cobra.Command, flags *sessionFlags, sourceOptions transf
 	if err := errors.Join(keyErr, genesisErr); err != nil {
 		return markUsageError(err)
 	}
-	options.Client, options.SavedTimeout = client.Options{SigningKey: key, Publisher: config.Publisher}, rpc.GetFinalityTimeout(genesis)
+	options.Client, options.SavedTimeout = client.Options{SigningKey: key, Publisher: config.Publisher, Confirmation: config.Confirmation}, rpc.GetFinalityTimeout(genesis)
 	sourceOptions.KeyFile = config.KeyFile
 	source, err := transfer.OpenSource(command.Context(), sourceOptions)
 	if problems, isInputError := errors.AsType[*transfer.InputError](err); isInputError && problems.HasSensitive {

@@ -87,7 +87,7 @@ func TestConvictionReachesOperators(t *testing.T) {
 	startFrozenServer(d, cluster, "frozen.yaml", markupKey)
 	d.runCommand("delete " + markupKey)
 	gateway, urls = d.startWebServer("gateway --config frozen.yaml")
-	d.expectResponse(urls.URL+"/"+markupKey, http.StatusOK, "old")
+	d.expectResponse(urls.URL+"/"+markupKey, http.StatusBadGateway, "conflicting")
 	gateway.stopWith(syscall.SIGKILL)
 	webhookSender.stopWith(syscall.SIGKILL)
 

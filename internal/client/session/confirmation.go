@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -23,11 +24,15 @@ const (
 	stepConfirmed
 )
 
+const noOperation = math.MaxUint64
+
 // pendingView is a view without a confirmation. It stands for every earlier one that it is proven to extend.
 type pendingView struct {
 	checkpoint protocol.Checkpoint
 	// extension is the latest head that is proven to extend checkpoint.
 	extension protocol.TreeHead
+	// firstOperation is a lower bound of the numbers of the operations under the view, or noOperation.
+	firstOperation uint64
 	// providerAt and queryAt are the times of the ConfirmationQuery and of the ViewQuery.
 	providerAt, queryAt time.Duration
 	// queriedSequence is that of the configuration whose aggregators the ViewQuery asked.
@@ -43,6 +48,8 @@ type pendingView struct {
 // confirmationState is not stored: a restarted client begins a session, and its attestation covers the earlier views.
 type confirmationState struct {
 	views []*pendingView
+	// firstUnconfirmable is the least firstOperation of the views that nothing can confirm any more.
+	firstUnconfirmable uint64
 	// sessionNumber counts the ended sessions, so that the views of one do not establish the next.
 	sessionNumber uint32
 	// readsEstablishedUntil is 0 until the steps have ended without an error for a read of this session, and then the time at which an idle
@@ -63,8 +70,11 @@ func (c *Core) addPendingView(now time.Duration, call *Call, prefixes []protocol
 	s, limits, head := &c.confirmation, c.config.Limits, call.checkpoint.TreeHead
 	jitter := limits.MaxJitter * time.Duration(c.config.GenerateHash()[0]) / 256
 	added := &pendingView{
-		checkpoint: call.checkpoint, extension: head, origin: call.origin,
+		checkpoint: call.checkpoint, extension: head, origin: call.origin, firstOperation: noOperation,
 		providerAt: now + limits.ConfirmationDelay + jitter, queryAt: now + limits.ViewQueryDelay + jitter,
+	}
+	if call.rejection == nil {
+		_, _, added.firstOperation = c.GetOperationRange()
 	}
 	s.views = append(slices.DeleteFunc(s.views, func(view *pendingView) bool {
 		if view.extension != head && !containsHead(prefixes, view.extension) {
@@ -86,6 +96,7 @@ func (c *Core) addPendingView(now time.Duration, call *Call, prefixes []protocol
 }
 
 func (c *Core) replaceView(view, replacement *pendingView) {
+	replacement.firstOperation = min(replacement.firstOperation, view.firstOperation)
 	for index := range c.receipts {
 		if c.receipts[index].view == view {
 			c.receipts[index].view = replacement
@@ -160,9 +171,23 @@ func (c *Core) releaseViews() {
 	c.removeReceipts(func(r receipt) bool {
 		return r.view.step == stepConfirmed || (r.view.step == stepEnded && r.isAttested)
 	})
-	c.confirmation.views = deleteAndRelease(c.confirmation.views, func(view *pendingView) bool {
-		return view.step >= stepEnded && !slices.ContainsFunc(c.receipts, func(r receipt) bool { return r.view == view })
+	s := &c.confirmation
+	s.views = deleteAndRelease(s.views, func(view *pendingView) bool {
+		if view.step != stepEnded || containsHead(c.state.Views.checkpoints, view.extension) {
+			return view.step == stepConfirmed
+		}
+		s.firstUnconfirmable = min(s.firstUnconfirmable, view.firstOperation)
+		return true
 	})
+}
+
+// GetConfirmedOperation returns the number up to which every operation of this Core is known to be confirmed.
+func (c *Core) GetConfirmedOperation() uint64 {
+	_, _, first := c.GetOperationRange()
+	for _, view := range c.confirmation.views {
+		first = min(first, view.firstOperation)
+	}
+	return min(first, c.confirmation.firstUnconfirmable) - 1
 }
 
 // getConfirmationTime returns when startDueQueries has work next.
@@ -229,7 +254,7 @@ func (c *Core) FinishViewQuery(now time.Duration, query *ViewQuery, answers []Vi
 	if view.step == stepAggregators {
 		s.lacksQuorum, view.isAdopted, view.step = !tally.hasQuorum, tally.isAdopted, stepStatus
 		switch {
-		case tally.isConflicting || tally.hasEvidence:
+		case c.state.Violation != "":
 			c.endView(now, view, nil)
 		case s.statusErr == nil && now < s.statusExpiresAt:
 			c.applyStatus(now, view)

@@ -118,7 +118,7 @@ type Core struct {
 func New(config Config, log *LogStatus) *Core {
 	c := &Core{
 		config: config, log: log, state: State{Log: log.ID, FirstOperation: 1, OldestOperation: 1},
-		schedule: schedule{dueAt: Never}, retryAt: Never,
+		schedule: schedule{dueAt: Never}, retryAt: Never, confirmation: confirmationState{firstUnconfirmable: noOperation},
 	}
 	c.UpdateLog(0, log)
 	return c
@@ -161,14 +161,17 @@ func (c *Core) UpdateLog(now time.Duration, log *LogStatus) {
 		c.sealSession(now, false)
 		c.scheduleRetry(now)
 		c.state = State{Log: log.ID, FirstOperation: c.state.FirstOperation, OldestOperation: c.state.OldestOperation}
-		c.confirmation.views, c.receipts, c.isStateChanged = nil, nil, true
+		c.isStateChanged = true
+		for _, view := range c.confirmation.views {
+			view.step = stepEnded
+		}
 		c.confirmation.resetEstablishment()
 	}
 	c.log = log
 	if log.Convicted {
 		c.RecordViolation("it is convicted on the ledger")
 	}
-	c.finishCalls()
+	c.releaseViews()
 }
 
 // RecordViolation makes the client fail closed on its current log. The first reason stays.

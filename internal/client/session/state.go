@@ -80,10 +80,16 @@ func (c *Core) Restore(now time.Duration, stored Stored) {
 		c.state = *stored.State
 		c.UpdateLog(now, c.log)
 	}
-	// The store does not link receipts to views, so they stay until the next attestation.
-	unknownView := &pendingView{step: stepEnded}
+	// The store does not say which views are confirmed, or under which view each receipt is. With several, the receipts stay until the next attestation.
+	receiptView := &pendingView{step: stepEnded}
+	for _, checkpoint := range c.state.Views.checkpoints {
+		view := &pendingView{checkpoint: checkpoint, extension: checkpoint.TreeHead, firstOperation: 1, step: stepEnded}
+		if c.confirmation.views = append(c.confirmation.views, view); len(c.state.Views.checkpoints)+len(c.state.UnlinkedViews) == 1 {
+			receiptView = view
+		}
+	}
 	for _, change := range stored.Receipts {
-		c.receipts = append(c.receipts, receipt{view: unknownView, encoded: change.Value, storeKey: change.Key})
+		c.receipts = append(c.receipts, receipt{view: receiptView, encoded: change.Value, storeKey: change.Key})
 	}
 	c.evictReceipts()
 	c.attestations = stored.Attestations

@@ -1,0 +1,272 @@
+package session_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/client/clienterror"
+	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+var (
+	policies      = []session.Policy{session.PolicyRequire, session.PolicyWait, session.PolicyBackground}
+	unknownQuorum = []protocol.ViewStatus{protocol.ViewUnknown, protocol.ViewUnknown, protocol.ViewUnknown}
+	manualConfig  = session.Config{ManualAttestation: true}
+)
+
+func TestOnlyAQuorumOnAnExtensionConfirms(t *testing.T) {
+	h := newHarness(t, manualConfig)
+	for _, members := range [][]int{{0, 1}, {0, 1, 1}} {
+		expectEqual(t, "outcome", describeOutcome(h.readKey(session.PolicyWait, "key", members...)), "waiting")
+	}
+	h.served = h.log.Fork()
+	h.log.AppendTick(protocol.Hash{1})
+	expectEqual(t, "outcome on a branch", describeOutcome(h.readKey(session.PolicyWait, "key", 0, 1, 2)), "waiting")
+}
+
+func TestFirstCallOfASessionTakesEveryStep(t *testing.T) {
+	for name, test := range map[string]struct {
+		answers             []protocol.ViewStatus
+		facts               session.LogFacts
+		statusErr, expected error
+	}{
+		"valid log":             {answers: unknownQuorum},
+		"no aggregators":        {},
+		"no validators":         {answers: unknownQuorum[:2], statusErr: errTimeout},
+		"one aggregator alone":  {answers: unknownQuorum[:1], statusErr: errTimeout, expected: errTimeout},
+		"one false conflict":    {answers: []protocol.ViewStatus{protocol.ViewConflicting, protocol.ViewMatched, protocol.ViewMatched}},
+		"convicted":             {facts: session.LogFacts{Convicted: true}, expected: clienterror.ErrViolation},
+		"one validator's proof": {facts: session.LogFacts{Convicted: true}, statusErr: errTimeout, expected: clienterror.ErrViolation},
+		"retired":               {answers: unknownQuorum, facts: session.LogFacts{Retired: true}, expected: clienterror.ErrRetired},
+		"unverified":            {answers: unknownQuorum, facts: session.LogFacts{Unverified: true, DecidedEpochs: 1}, expected: clienterror.ErrUnverified},
+	} {
+		for _, policy := range policies {
+			t.Run(fmt.Sprint(name, "/", policy), func(t *testing.T) {
+				h := newHarness(t, manualConfig)
+				call := h.readKey(policy, "key")
+				h.answerViewQuery(test.answers...)
+				expectEqual(t, "outcome before the status", describeOutcome(call), "waiting")
+				h.answerStatusQuery(test.facts, test.statusErr)
+				expected := test.expected
+				if expected == nil && policy == session.PolicyRequire {
+					expected = clienterror.ErrUnconfirmed
+				}
+				expectEqual(t, "finished and confirmed", [2]bool{call.IsFinished, call.IsConfirmed}, [2]bool{true, false})
+				expectError(t, call.Err, expected)
+			})
+		}
+	}
+}
+
+func TestBackgroundCallWaitsAgain(t *testing.T) {
+	for name, endSession := range map[string]func(*harness){
+		"after an attestation": func(h *harness) { h.EndSession() },
+		"after an idle epoch":  func(h *harness) { h.advanceClock(30 * time.Second) },
+		"after a restart":      (*harness).restartCore,
+		"after a failed check": func(h *harness) {
+			h.advanceClock(protocol.ViewQueryDeadline)
+			h.answerViewQuery()
+			h.answerStatusQuery(session.LogFacts{}, errTimeout)
+		},
+		"after a late confirmation of the previous session": func(h *harness) {
+			h.advanceClock(time.Second)
+			h.EndSession()
+			query := takeFirst(h.t, &h.requests.ConfirmationQueries)
+			query.VerifyResponse(h.confirmView(query.View, 0, 1, 2))
+			h.FinishConfirmationQuery(h.now, query)
+		},
+		"after a write that is answered with an old confirmation": func(h *harness) {
+			h.EndSession()
+			call, _ := h.StartCall(h.now, session.PolicyBackground, true)
+			request, checkpoint := &protocol.WriteRequest{Views: call.Views.List()}, h.log.Checkpoint()
+			proof, _ := request.Views.Prove(checkpoint.Size, nil, h.log.ReadNode)
+			call.VerifyWrite(request, &protocol.WriteResponse{Checkpoint: checkpoint, Proof: proof}, &h.confirmView(checkpoint.TreeHead, 0, 1, 2).Confirmation)
+			expectError(h.t, h.ReceiveResponse(h.now, call), nil)
+			expectEqual(h.t, "outcome of the write", describeOutcome(call), "confirmed")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, manualConfig)
+			h.readConfirmed()
+			expectEqual(t, "outcome within the session", describeOutcome(h.readKey(session.PolicyBackground, "key")), "unconfirmed")
+			endSession(h)
+			expectEqual(t, "outcome", describeOutcome(h.readKey(session.PolicyBackground, "key")), "waiting")
+		})
+	}
+}
+
+// The provider stalls every ConfirmationQuery and the aggregators every ViewQuery, while reads continue.
+func TestEveryReceiptIsOfferedWithinTheDeadline(t *testing.T) {
+	for _, interval := range []time.Duration{3 * time.Millisecond, 70 * time.Millisecond, 900 * time.Millisecond} {
+		h := newHarness(t, manualConfig)
+		h.readConfirmed()
+		unoffered, queryCount, duration := map[string]time.Duration{}, 0, min(700*interval, 25*time.Second)
+		for ; h.now < duration || len(unoffered) > 0; h.advanceClock(time.Millisecond) {
+			if key := fmt.Sprint("key", h.now.Milliseconds()); h.now%interval == 0 && h.now < duration {
+				h.readKey(session.PolicyBackground, key)
+				unoffered[key] = h.now
+			}
+			for ; len(h.collectRequests().ViewQueries) > 0; queryCount++ {
+				for _, key := range h.listOfferedKeys(takeFirst(t, &h.requests.ViewQueries)) {
+					delete(unoffered, key)
+				}
+			}
+			for key, readAt := range unoffered {
+				if h.now-readAt >= protocol.ViewQueryDeadline {
+					t.Fatalf("with a read every %s, the receipt of %q is not offered after %s", interval, key, h.now-readAt)
+				}
+			}
+		}
+		if limit := int(duration/session.DefaultLimits.ConfirmationDelay) + 1; queryCount > limit {
+			t.Errorf("with a read every %s, there are %d view queries; expected at most %d", interval, queryCount, limit)
+		}
+	}
+}
+
+func TestProvidersConfirmationCoversEarlierViews(t *testing.T) {
+	h := newHarness(t, manualConfig)
+	h.readConfirmed()
+	for range 3 {
+		h.readKey(session.PolicyBackground, "key")
+	}
+	h.advanceClock(time.Second)
+	h.readKey(session.PolicyBackground, "later")
+	expectEqual(t, "confirmed operation", h.GetConfirmedOperation(), 1)
+	query := takeFirst(t, &h.requests.ConfirmationQueries)
+	query.VerifyResponse(h.confirmView(query.View, 1, 2, 3))
+	h.FinishConfirmationQuery(h.now, query)
+	expectEqual(t, "confirmed operation", h.GetConfirmedOperation(), 4)
+	h.readConfirmed()
+	expectEqual(t, "confirmed operation", h.GetConfirmedOperation(), 6)
+	expectEqual(t, "next tick", h.collectRequests().TickAt, session.Never)
+	expectEqual(t, "view query count", len(h.requests.ViewQueries), 0)
+	h.restartCore()
+	expectEqual(t, "receipt count", len(h.sealSession()[0].Attestation.Receipts), 0)
+}
+
+func TestWaitActsAsBackgroundWithoutAQuorum(t *testing.T) {
+	h := newHarness(t, manualConfig)
+	h.readKey(session.PolicyWait, "key")
+	h.answerViewQuery(unknownQuorum[:2]...)
+	h.answerStatusQuery(session.LogFacts{}, nil)
+	expectEqual(t, "outcome without a quorum", describeOutcome(h.readKey(session.PolicyWait, "key")), "unconfirmed")
+	h.advanceClock(protocol.ViewQueryDeadline)
+	h.answerViewQuery(unknownQuorum...)
+	expectEqual(t, "a recent status is queried again", h.collectRequests().QueryStatus, false)
+	expectEqual(t, "outcome with a quorum", describeOutcome(h.readKey(session.PolicyWait, "key")), "waiting")
+}
+
+func TestViewQueryEndsOnlyWithEnoughAnswers(t *testing.T) {
+	h := newHarness(t, manualConfig)
+	branch := h.log.Fork()
+	call := h.readKey(session.PolicyWait, "key")
+	query := takeFirst(t, &h.collectRequests().ViewQueries)
+	evidence := &protocol.Evidence{Equivocation: &protocol.Equivocation{Smaller: branch.AppendTick(protocol.Hash{1}), Larger: query.View}}
+	addEvidence := func(answer *protocol.ViewAnswer) { answer.Evidence = evidence }
+	addFalseEvidence := func(answer *protocol.ViewAnswer) {
+		answer.Evidence = &protocol.Evidence{Equivocation: &protocol.Equivocation{Smaller: query.View, Larger: query.View}}
+	}
+	cosign := func(member int, cosigners ...int) session.ViewAnswer {
+		return h.verifyAnswer(query, member, protocol.ViewMatched, func(answer *protocol.ViewAnswer) {
+			answer.Confirmation = h.confirmView(query.View.TreeHead, cosigners...)
+		})
+	}
+	answer := func(member int, status protocol.ViewStatus) session.ViewAnswer {
+		return h.verifyAnswer(query, member, status, nil)
+	}
+	withEvidence := h.verifyAnswer(query, 0, protocol.ViewUnknown, addEvidence)
+	for name, test := range map[string]struct {
+		answers    []session.ViewAnswer
+		isComplete bool
+	}{
+		"whole confirmation":           {[]session.ViewAnswer{cosign(0, 1, 2, 3)}, true},
+		"joined confirmation":          {[]session.ViewAnswer{cosign(0, 0, 1), cosign(2, 2)}, true},
+		"one conflict, repeated":       {[]session.ViewAnswer{answer(0, protocol.ViewConflicting), answer(0, protocol.ViewConflicting)}, false},
+		"two conflicts":                {[]session.ViewAnswer{answer(0, protocol.ViewConflicting), answer(1, protocol.ViewConflicting)}, true},
+		"evidence from one":            {[]session.ViewAnswer{withEvidence}, false},
+		"evidence and a second":        {[]session.ViewAnswer{withEvidence, answer(1, protocol.ViewUnknown)}, true},
+		"invalid evidence":             {[]session.ViewAnswer{h.verifyAnswer(query, 0, protocol.ViewUnknown, addFalseEvidence), answer(1, protocol.ViewUnknown)}, false},
+		"quorum that cannot confirm":   {[]session.ViewAnswer{cosign(0, 0), answer(1, protocol.ViewUnknown), answer(2, protocol.ViewUnknown)}, true},
+		"the fourth can still confirm": {[]session.ViewAnswer{cosign(0, 0), cosign(1, 1), answer(2, protocol.ViewUnknown)}, false},
+	} {
+		expectEqual(t, name, query.IsComplete(test.answers), test.isComplete)
+	}
+	h.FinishViewQuery(h.now, query, []session.ViewAnswer{withEvidence})
+	expectError(t, call.Err, clienterror.ErrViolation)
+	h.restartCore()
+	expectError(t, h.CheckOperation(), clienterror.ErrViolation)
+}
+
+func TestClientWithoutStateChecksTheStatusInParallel(t *testing.T) {
+	h := newHarness(t, manualConfig)
+	h.Core = session.New(h.config, h.getGenesisStatus())
+	call := h.readKey(session.PolicyBackground, "key", 0, 1, 2)
+	expectEqual(t, "outcome before the status", describeOutcome(call), "waiting")
+	h.answerStatusQuery(session.LogFacts{}, errTimeout)
+	expectEqual(t, "outcome without validators", describeOutcome(call), "confirmed")
+	h.advanceClock(4 * time.Second)
+	h.readConfirmed()
+	h.answerStatusQuery(session.LogFacts{Retired: true}, nil)
+	expectError(t, h.CheckOperation(), clienterror.ErrRetired)
+}
+
+func TestReplacedAggregatorsConfirmNothingAfterTheHandOver(t *testing.T) {
+	h := newHarness(t, manualConfig)
+	next := h.genesis.Log
+	next.Sequence, next.FirstEpoch = 1, 5
+	call := h.readKey(session.PolicyRequire, "key")
+	h.answerViewQuery()
+	h.UpdateLog(h.now, h.GetLog().Merge(session.LogFacts{}, []protocol.LogConfiguration{h.genesis.Log, next}))
+	h.answerStatusQuery(session.LogFacts{Epoch: 5}, nil)
+	h.advanceClock(session.DefaultLimits.ViewQueryInterval)
+	expectEqual(t, "sequence of the repeated query", takeFirst(t, &h.requests.ViewQueries).Cosigners.ConfigurationSequence, 1)
+	h.readConfirmed()
+	expectEqual(t, "outcome during the hand-over", describeOutcome(call), "confirmed")
+	h.UpdateLog(h.now, h.GetLog().Merge(session.LogFacts{Epoch: 6}, nil))
+	expectEqual(t, "outcome afterwards", describeOutcome(h.readKey(session.PolicyWait, "key", 0, 1, 2)), "waiting")
+}
+
+func TestSuccessorEndsAWaitingCallAndItsViewIsAttested(t *testing.T) {
+	h := newHarness(t, manualConfig)
+	call, successor := h.readKey(session.PolicyWait, "key"), h.genesis.Log
+	successor.Sequence, successor.Descriptor.Generation = 1, 1
+	h.UpdateLog(h.now, session.NewLogStatus(h.genesis.ID(), []protocol.LogConfiguration{successor}, nil))
+	expectError(t, call.Err, session.ErrLogReplaced)
+	h.answerViewQuery(protocol.ViewConflicting, protocol.ViewConflicting)
+	expectError(t, h.CheckOperation(), nil)
+	expectEqual(t, "attested view", h.StartDeliveries()[0].Attestation.Views[0], h.log.Checkpoint())
+}
+
+func TestRejectedCheckpointGoesToTheAggregatorsAtOnce(t *testing.T) {
+	h := newHarness(t, manualConfig)
+	call, _ := h.StartCall(h.now, session.PolicyBackground, false)
+	checkpoint := h.log.AppendTick(protocol.Hash{})
+	call.Reject(checkpoint, errTimeout)
+	expectError(t, h.ReceiveResponse(h.now, call), clienterror.ErrRejected)
+	expectEqual(t, "queried view", takeFirst(t, &h.collectRequests().ViewQueries).View, checkpoint)
+}
+
+func TestOfferedReceiptsAreBounded(t *testing.T) {
+	h := newHarness(t, manualConfig)
+	h.config.Limits.MaxOfferedReceipts = 2
+	h.readConfirmed()
+	for _, expected := range [][]string{{"a", "b", "c"}, {"b", "c", "a", "b", "c"}} {
+		for _, key := range []string{"a", "b", "c"} {
+			h.readKey(session.PolicyBackground, key)
+		}
+		h.advanceClock(4 * time.Second)
+		if keys := h.listOfferedKeys(h.answerViewQuery(unknownQuorum...)); !slices.Equal(keys, expected) {
+			t.Fatalf("offered keys are %q; expected %q", keys, expected)
+		}
+		h.answerStatusQuery(session.LogFacts{}, nil)
+	}
+}
+
+func TestOlderStatusChangesNothing(t *testing.T) {
+	status := newHarness(t, manualConfig).GetLog().Merge(session.LogFacts{Epoch: 3, DecidedEpochs: 3, Unverified: true, Retired: true, Convicted: true}, nil)
+	expectEqual(t, "status", status.Merge(session.LogFacts{Epoch: 2, DecidedEpochs: 2}, status.Configurations), status)
+	expectEqual(t, "unverified after a later verdict", status.Merge(session.LogFacts{DecidedEpochs: 4}, nil).Unverified, false)
+}
