@@ -29,7 +29,7 @@ keys: {count: 200}
 publishers: {count: 5, writes_per_second: 10}
 readers: {count: 50, reads_per_second: 100, session_duration: 2s}
 cheats:
-  - {at: 0s, kind: stale_read, target: revoked_key, during_fork: true}
+  - {at: 0s, kind: stale_read, target: revoked_key, victim: online, during_fork: true}
 expect: {convicted: true, unverified: false}
 `
 
@@ -39,8 +39,8 @@ func newDemoCommand() *cobra.Command {
 		Use:   "demo",
 		Short: "Watch a cheating server get convicted, in under a minute",
 		Long: `Start a local cluster and run light traffic until an epoch is consistent. The
-server then gives one reader a revoked key while the ledger forks. Show the
-final conviction, and verify its evidence offline.`,
+server then gives one reader a revoked key while the ledger forks. Show that
+the reader refuses it, show the final conviction, and verify its evidence offline.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			directory, err := selectOutputDirectory(command, outputDirectory)
@@ -81,12 +81,17 @@ func (p *demoPrinter) printCheat(cheat report.Cheat) {
 	if cheat.Key == "" {
 		return
 	}
+	readerOutcome := "Its application got the key, marked as unconfirmed."
+	if cheat.IsVictimProtected {
+		readerOutcome = "It is protected: its application never saw the revoked key."
+	}
 	p.printStep(`The server cheated, and is convicted:
 - The publisher revoked key %q: version %d is current.
-- The server gave one reader the old version %d, with valid proofs. The reader attested and went offline.
+- The server gave one reader the old version %d, with valid proofs but without the aggregators' confirmation.
+- The reader asked the aggregators itself. %s
 - The evidence landed on the losing branch of a %d-block fork, and was posted again.
 - The conviction was final %.1f s after the read.`,
-		cheat.Key, cheat.CurrentVersion, cheat.ServedVersion, protocol.MaxForkDepth, cheat.CheatToVerdictSeconds)
+		cheat.Key, cheat.CurrentVersion, cheat.ServedVersion, readerOutcome, protocol.MaxForkDepth, cheat.CheatToVerdictSeconds)
 	p.printStep("Waiting for the verdicts of the remaining epochs.")
 }
 

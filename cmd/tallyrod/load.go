@@ -26,7 +26,8 @@ import (
 func init() { registerCommand(groupTesting, newLoadCommand) }
 
 type loadFlags struct {
-	signingKeyPath, transport                     string
+	overrides                                     scenarioOverrides
+	signingKeyPath                                string
 	configPath, outputDirectory, shard, startTime string
 	writesHistory                                 bool
 }
@@ -60,7 +61,7 @@ the log for good. That needs a devnet, and works on shard 0 only.`,
 	command.Flags().BoolVar(&flags.writesHistory, "history", true, "write history.jsonl to the output directory")
 	command.Flags().StringVar(&flags.shard, "shard", "0/1", "run share I of N, written `I/N` with I from 0")
 	command.Flags().StringVar(&flags.startTime, "start-time", "", "RFC 3339 `time` at which the traffic starts (default: after the preload); - prints a line after the preload and then reads the time from standard input")
-	command.Flags().StringVar(&flags.transport, "transport", "", "replace the transport with `name` http or stream")
+	flags.overrides.addClientFlags(command)
 	command.Flags().StringVar(&flags.signingKeyPath, "signing-key", "", "`file` with the servers' signing key, to serve the scenario's stale reads")
 	return command
 }
@@ -111,7 +112,7 @@ func (f *loadFlags) buildConfig(scenarioPath string) (config load.Config, start 
 		}
 	}
 	if config.Scenario, err = scenario.Load(scenarioPath); err == nil {
-		err = (&scenarioOverrides{transport: f.transport}).applyTo(config.Scenario)
+		err = f.overrides.applyTo(config.Scenario)
 	}
 	if err != nil {
 		return config, start, err

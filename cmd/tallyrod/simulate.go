@@ -17,9 +17,10 @@ func init() { registerCommand(groupTesting, newSimulateCommand) }
 
 // scenarioOverrides are flags that replace fields of a scenario file. A zero value keeps the file's.
 type scenarioOverrides struct {
-	blockInterval       time.Duration
-	validatorCount      int
-	finality, transport string
+	blockInterval             time.Duration
+	validatorCount            int
+	finality, transport       string
+	confirmation, connections string
 }
 
 func (o *scenarioOverrides) applyTo(s *scenario.Scenario) error {
@@ -27,7 +28,16 @@ func (o *scenarioOverrides) applyTo(s *scenario.Scenario) error {
 	s.Ledger.Finality = cmp.Or(protocol.FinalityMode(o.finality), s.Ledger.Finality)
 	s.Validators = cmp.Or(o.validatorCount, s.Validators)
 	s.Transport = cmp.Or(client.Transport(o.transport), s.Transport)
+	s.Readers.Confirmation = cmp.Or(client.ConfirmationPolicy(o.confirmation), s.Readers.Confirmation)
+	s.Readers.Connections = cmp.Or(scenario.ConnectionMode(o.connections), s.Readers.Connections)
 	return s.Validate()
+}
+
+// addClientFlags adds the overrides that concern the simulated clients.
+func (o *scenarioOverrides) addClientFlags(command *cobra.Command) {
+	command.Flags().StringVar(&o.transport, "transport", "", "replace the transport with `name` http or stream")
+	command.Flags().StringVar(&o.confirmation, "confirmation", "", "replace readers.confirmation with `policy` require, wait or background")
+	command.Flags().StringVar(&o.connections, "connections", "", "replace readers.connections with `mode` shared or independent")
 }
 
 func newSimulateCommand() *cobra.Command {
@@ -59,7 +69,7 @@ guarantee, and stop the cluster. The exit code is 0 only if all checks pass.`,
 	flags.DurationVar(&overrides.blockInterval, "block-interval", 0, "replace ledger.block_interval; the scenario's other times stay as they are")
 	flags.IntVar(&overrides.validatorCount, "validators", 0, "replace the `count` of validators")
 	flags.StringVar(&overrides.finality, "finality", "", "replace ledger.finality with `mode` quorum or depth")
-	flags.StringVar(&overrides.transport, "transport", "", "replace the transport with `name` http or stream")
+	overrides.addClientFlags(command)
 	return command
 }
 

@@ -75,7 +75,8 @@ func (r *run) startShard(ctx context.Context, index int) (*shardProcess, error) 
 	}
 	defer logFile.Close()
 	shard.command = exec.CommandContext(ctx, executable, "load", r.ScenarioPath, "--config", filepath.Join(nodesDirectory, deployment.OwnerFileName),
-		"--shard", fmt.Sprintf("%d/%d", index, r.shardCount), "--start-time", "-", "--output-directory", shard.directory, "--transport", string(r.Scenario.Transport))
+		"--shard", fmt.Sprintf("%d/%d", index, r.shardCount), "--start-time", "-", "--output-directory", shard.directory,
+		"--transport", string(r.Scenario.Transport), "--confirmation", string(r.Scenario.Readers.Confirmation), "--connections", string(r.Scenario.Readers.Connections))
 	shard.command.Env, shard.command.Stderr = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", countShardCores(r.shardCount))), logFile
 	var outputErr error
 	shard.input, err = shard.command.StdinPipe()

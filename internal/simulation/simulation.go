@@ -168,6 +168,7 @@ func (r *run) runClients(ctx context.Context) (_ []report.Cheat, _ []check.Resul
 	r.injector, err = cheat.NewInjector(cheat.Options{
 		Cluster: r.cluster, Generator: r.generator, Recorder: r.recorder,
 		InjectFork: r.injectFork, FaultDuration: sumFaultDurations(r.Scenario), OnResult: r.printCheat,
+		IsOnlyCheat: len(r.Scenario.ListCheats()) == 1,
 	})
 	if err != nil {
 		return nil, nil, err

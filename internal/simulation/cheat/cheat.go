@@ -68,6 +68,8 @@ type Options struct {
 	InjectFork func(ctx context.Context, depth uint64, hooks ForkHooks) error
 	// FaultDuration is the total duration of the run's faults, which may delay any verdict.
 	FaultDuration time.Duration
+	// IsOnlyCheat says that the run has one cheat.
+	IsOnlyCheat bool
 	// OnResult is called once for each cheat, as soon as its outcome is final or it has failed.
 	OnResult func(report.Cheat)
 }
@@ -155,7 +157,7 @@ func (i *Injector) Inject(ctx context.Context, cheats []scenario.Cheat) {
 	trials, startTime := i.addTrials(cheats), i.options.Recorder.Now()
 	startScoring := func(trials ...*trial) {
 		for _, t := range trials {
-			i.options.Recorder.Record(&history.Cheat{Kind: t.cheat.Kind, Started: startTime, Victims: t.victims})
+			i.options.Recorder.Record(&history.Cheat{Kind: t.cheat.Kind, Started: startTime, Victims: t.victims, ProtectedVictims: t.protectedVictims})
 			i.scorers.Go(func() { t.finishTrial(timeout) })
 		}
 	}

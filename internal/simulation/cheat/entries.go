@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
-	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -22,7 +21,8 @@ func prepareInvalidStateRoot(ctx context.Context, t *trial) (action, error) {
 	server := replacement.server
 	source := &invalidEntrySource{trial: t, released: make(chan struct{}), served: make(chan struct{}), responses: map[uint64]*protocol.EntriesResponse{}}
 	handleWire(server, protocol.RouteEntries, source.answerEntries)
-	refuseRoutes(server, protocol.RouteRead, protocol.RouteWrite, protocol.RouteCommitment, protocol.RouteProof, protocol.RouteRecords, protocol.RouteHolder)
+	refuseRoutes(server, protocol.RouteRead, protocol.RouteWrite, protocol.RouteConfirmedRead, protocol.RouteConfirmedWrite,
+		protocol.RouteCommitment, protocol.RouteProof, protocol.RouteRecords, protocol.RouteHolder)
 	t.startServer(server, replacement.restartNode)
 	return func(ctx context.Context) error {
 		close(source.released)
@@ -33,7 +33,7 @@ func prepareInvalidStateRoot(ctx context.Context, t *trial) (action, error) {
 		case <-ctx.Done():
 			return fmt.Errorf("no aggregator asked for entries: %w", context.Cause(ctx))
 		}
-	}, t.addFaultsUntilScored(ctx, deployment.RoleServer, node.Faults{BlockedInboundRoutes: logRoutes})
+	}, t.addFaultsUntilScored(ctx, deployment.RoleServer, logFaults)
 }
 
 type invalidEntrySource struct {

@@ -83,10 +83,10 @@ func prepareHiddenRollback(ctx context.Context, t *trial) (action, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := t.addFaultsUntilScored(ctx, deployment.RoleAggregator, node.Faults{BlockedOutboundRoutes: []string{protocol.RouteRead}}); err != nil {
+	if err := t.addFaultsUntilScored(ctx, deployment.RoleAggregator, node.Faults{BlockedOutboundRoutes: []string{protocol.RouteRead, protocol.RouteConfirmedRead}}); err != nil {
 		return nil, err
 	}
-	if err := t.addFaultsUntilScored(ctx, deployment.RoleServer, node.Faults{BlockedInboundRoutes: logRoutes}); err != nil {
+	if err := t.addFaultsUntilScored(ctx, deployment.RoleServer, logFaults); err != nil {
 		return nil, err
 	}
 	if _, err := session.updateKey(ctx, session.honest); err != nil {

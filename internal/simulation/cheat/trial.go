@@ -45,6 +45,8 @@ type trial struct {
 
 	// victims are the clients that the trial serves from a branch.
 	victims []history.ClientID
+	// protectedVictims are those whose SDK kept the response from the application.
+	protectedVictims []history.ClientID
 
 	cheatTime, attestationTime time.Time
 	// cleanups run in reverse order once the outcome is final.

@@ -27,6 +27,10 @@ type targetedSession struct {
 	// lastAttestation is the victim's latest covered attestation.
 	lastAttestation atomic.Pointer[client.AttestationResult]
 
+	// failsClosed says that the victim has the SDK's default options, under which a violation ends its operations.
+	failsClosed bool
+	hasCheated  atomic.Bool
+
 	branch *branch
 	// endpoint serves branch.
 	endpoint protocol.Endpoint
@@ -51,7 +55,7 @@ func (t *trial) newTargetedSession(ctx context.Context, isWritten bool) (_ *targ
 	if session.honest, err = generator.NewClient(load.ClientOptions{PublisherOf: session.key, ManualAttestation: true}); err != nil {
 		return nil, err
 	}
-	session.victim, err = generator.NewClient(load.ClientOptions{
+	options := load.ClientOptions{
 		PublisherOf: session.key, WithoutReceipts: t.cheat.WithoutReceipts,
 		ManualAttestation: !t.isVictimScheduled(),
 		OnAttestation: func(result client.AttestationResult) {
@@ -59,7 +63,16 @@ func (t *trial) newTargetedSession(ctx context.Context, isWritten bool) (_ *targ
 				session.lastAttestation.Store(&result)
 			}
 		},
-	})
+	}
+	if t.cheat.Victim == scenario.VictimOnline {
+		// Any other cheat could convict the log before this one, and then no client with default options reads.
+		session.failsClosed = t.cheat.Kind == scenario.CheatStaleRead && t.options.IsOnlyCheat
+		options.FailsClosed = session.failsClosed
+		if options.EndpointOverrides, err = session.startFrontEnd(); err != nil {
+			return nil, err
+		}
+	}
+	session.victim, err = generator.NewClient(options)
 	if err == nil && isWritten {
 		_, err = putRandomValue(ctx, session.honest, session.key)
 	}
@@ -149,15 +162,20 @@ func (s *targetedSession) startBranch(ctx context.Context, otherKeys ...string) 
 // redirect sends the operations made with the returned context to the branch, and notes the time of the cheat.
 func (s *targetedSession) redirect(ctx context.Context) context.Context {
 	s.cheatTime, s.victims = time.Now(), []history.ClientID{s.victim.ID}
-	if s.cheat.Victim != scenario.VictimOnline {
+	if s.hasCheated.Store(true); s.cheat.Victim != scenario.VictimOnline {
 		ctx = client.WithConfirmation(ctx, client.ConfirmationBackground)
 	}
 	return client.WithServer(ctx, s.endpoint)
 }
 
-// readStaleVersion has the victim read the key from the branch and accept a version below currentVersion.
+// readStaleVersion has the victim read the key from the branch and accept a version below currentVersion,
+// unless the aggregators warn it first.
 func (s *targetedSession) readStaleVersion(ctx context.Context, currentVersion uint64) error {
 	item, err := s.victim.Get(s.redirect(ctx), s.key)
+	if s.result.IsVictimProtected = s.failsClosed && (errors.Is(err, client.ErrViolation) || errors.Is(err, client.ErrUnconfirmed)); s.result.IsVictimProtected {
+		s.protectedVictims, s.victims = s.victims, nil
+		return nil
+	}
 	if err != nil {
 		return fmt.Errorf("the victim did not accept the response: %w", err)
 	}

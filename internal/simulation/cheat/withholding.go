@@ -12,8 +12,11 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// logRoutes give out the content of the log.
-var logRoutes = []string{protocol.RouteEntries, protocol.RouteRecords}
+// logFaults keep a server from giving out or streaming the content of its log.
+var logFaults = node.Faults{
+	BlockedInboundRoutes:  []string{protocol.RouteEntries, protocol.RouteRecords},
+	BlockedOutboundRoutes: []string{protocol.RouteCosign},
+}
 
 // commitmentFaults keep a server's commitments from the ledger and from the aggregators that would relay them.
 var commitmentFaults = node.Faults{
@@ -26,7 +29,7 @@ var commitmentFaults = node.Faults{
 func prepareWithholding(ctx context.Context, t *trial) (action, error) {
 	faults := commitmentFaults
 	if t.cheat.Kind == scenario.CheatWithholdLog {
-		faults = node.Faults{BlockedInboundRoutes: logRoutes}
+		faults = logFaults
 	}
 	t.cheatTime = time.Now()
 	if _, err := t.addFaults(ctx, deployment.RoleServer, faults); err != nil {

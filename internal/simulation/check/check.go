@@ -90,7 +90,7 @@ func RunChecks(h *history.History, coverage *history.Coverage, options Options) 
 		}
 	}
 	for _, cheat := range h.Cheats {
-		for _, victim := range cheat.Victims {
+		for _, victim := range slices.Concat(cheat.Victims, cheat.ProtectedVictims) {
 			c.victims[victim] = true
 		}
 	}

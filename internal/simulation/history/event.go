@@ -232,4 +232,6 @@ type Cheat struct {
 	Started Time `json:"started_ns"`
 	// Victims are the clients that were served anything but the real log.
 	Victims []ClientID `json:"victims,omitempty"`
+	// ProtectedVictims were too, but their calls failed for lack of a confirmation.
+	ProtectedVictims []ClientID `json:"protected_victims,omitempty"`
 }

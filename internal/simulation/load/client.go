@@ -43,13 +43,21 @@ type skewedClock struct {
 
 func (c *skewedClock) Now() time.Time { return time.Now().Add(c.offset) }
 
+// clientSettings are the SDK's options and the fields of [ClientOptions] that the generator applies.
+type clientSettings struct {
+	options           client.Options
+	failsClosed       bool
+	endpointOverrides map[string]string
+}
+
 // newClient creates the client with a global index, from which the seed derives its key and clock offset.
-func (g *Generator) newClient(index int, phase history.Phase, options client.Options) (_ *Client, err error) {
+func (g *Generator) newClient(index int, phase history.Phase, settings clientSettings) (_ *Client, err error) {
+	options := settings.options
 	c := &Client{ID: history.ClientID(index + 1), generator: g, phase: phase}
 	random := newRandom(g.scenario.Seed, streamClients, index)
 	c.clock.offset = time.Duration((2*random.Float64() - 1) * float64(g.scenario.Readers.ClockSkew))
 	options.AttestationKey = protocol.NewKeyFromSeed([32]byte(generateBytes(random.Uint64(), 32)))
-	options.Clock, options.ContinueAfterViolation = &c.clock, true
+	options.Clock, options.ContinueAfterViolation, options.Confirmation = &c.clock, !settings.failsClosed, g.scenario.Readers.Confirmation
 	if options.SigningKey != nil {
 		options.OnWriteState = c.recordWriteState
 	}
@@ -60,11 +68,15 @@ func (g *Generator) newClient(index int, phase history.Phase, options client.Opt
 			onAttestation(result)
 		}
 	}
+	if settings.endpointOverrides != nil {
+		c.device = &device{options: options, endpointOverrides: settings.endpointOverrides}
+		return c, c.openSession()
+	}
 	if phase != history.PhaseLoad || !g.hasIndependentClients() {
 		c.SDK, err = g.network.NewClient(options)
 		return c, err
 	}
-	c.device = &device{options: options}
+	c.device = &device{options: options, endpointOverrides: g.config.EndpointOverrides}
 	if bounds := g.scenario.Readers.RoundTrip; len(bounds) > 0 {
 		c.device.roundTrip = bounds[0] + time.Duration(random.Int64N(int64(bounds[1]-bounds[0])+1))
 	}
@@ -166,7 +178,7 @@ func (c *Client) startOperation(scheduled history.Time) history.Operation {
 
 // recordRead hashes the value that the application got, and does not take the SDK's hash.
 func (c *Client) recordRead(operation history.Operation, item client.Item, err error) {
-	operation.Key, operation.Version = item.Key, uint32(item.Version)
+	operation.Key, operation.Version, operation.IsConfirmed = item.Key, uint32(item.Version), err == nil && item.Confirmed
 	if item.Found {
 		operation.ValueHash = new(protocol.HashBytes(item.Value))
 	}
@@ -175,6 +187,7 @@ func (c *Client) recordRead(operation history.Operation, item client.Item, err e
 
 func (c *Client) recordWrite(operation history.Operation, mutation client.Mutation, result client.WriteResult) {
 	operation.IsWrite, operation.Key, operation.Version = true, mutation.Key, uint32(result.Version)
+	operation.IsConfirmed = result.Err == nil && result.Confirmed
 	if !mutation.Delete {
 		operation.ValueHash = new(protocol.HashBytes(mutation.Value))
 	}

@@ -83,7 +83,7 @@ func (g *Generator) readBack(ctx context.Context) error {
 	g.printProgress("drain: reading back %d keys", keyCount)
 	readers := make([]*Client, readBackWorkers)
 	for index := range readers {
-		reader, err := g.newExtraClient(history.PhaseReadBack, client.Options{ManualAttestation: true, MaxReceipts: -1})
+		reader, err := g.newExtraClient(history.PhaseReadBack, clientSettings{options: client.Options{ManualAttestation: true, MaxReceipts: -1}})
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -148,9 +149,9 @@ func (g *Generator) recordRun() {
 // Close stops all clients, without attesting, and the recording of validators' reports.
 func (g *Generator) Close() {
 	g.monitor.close()
-	for _, scheduled := range g.listScheduledClients() {
-		if scheduled != nil {
-			scheduled.closeSession()
+	for _, created := range slices.Concat(g.listScheduledClients(), g.listExtraClients()) {
+		if created != nil {
+			created.closeSession()
 		}
 	}
 	g.network.Close()
@@ -193,6 +194,10 @@ type ClientOptions struct {
 	ManualAttestation bool
 	// WithoutReceipts makes the client keep and upload no receipt.
 	WithoutReceipts bool
+	// FailsClosed leaves ContinueAfterViolation off.
+	FailsClosed bool
+	// EndpointOverrides, if set, gives the client connections of its own, with these overrides.
+	EndpointOverrides map[string]string
 	// OnAttestation, if set, is called after an attestation is recorded. It must not block.
 	OnAttestation func(client.AttestationResult)
 }
@@ -206,15 +211,15 @@ func (g *Generator) NewClient(options ClientOptions) (*Client, error) {
 	if name, _, _ := strings.Cut(options.PublisherOf, "/"); name != "" {
 		sdkOptions.SigningKey = g.derivePublisherKey(name)
 	}
-	return g.newExtraClient(history.PhaseExtra, sdkOptions)
+	return g.newExtraClient(history.PhaseExtra, clientSettings{sdkOptions, options.FailsClosed, options.EndpointOverrides})
 }
 
 // newExtraClient numbers its clients after the scheduled ones, interleaved across the shards.
-func (g *Generator) newExtraClient(phase history.Phase, options client.Options) (*Client, error) {
+func (g *Generator) newExtraClient(phase history.Phase, settings clientSettings) (*Client, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	index := g.keys.publisherCount + g.scenario.Readers.Count + len(g.extraClients)*g.config.Shard.Count + g.config.Shard.Index
-	created, err := g.newClient(index, phase, options)
+	created, err := g.newClient(index, phase, settings)
 	if err == nil {
 		g.extraClients = append(g.extraClients, created)
 	}

@@ -25,8 +25,6 @@ const (
 	connectionSpan          = 30 * time.Millisecond
 	connectionReadCount     = 32
 	maxReservedAttestations = 8 << 20
-	// readerReceiptCount is how many receipts a scheduled client keeps; each takes about 1.7 KB.
-	readerReceiptCount = 1
 )
 
 // Preload creates the clients, registers the publishers and writes every key of
@@ -81,7 +79,7 @@ func (g *Generator) openConnections(ctx context.Context) error {
 	}
 	clientCount := int(g.getOperationRate() * connectionSpan.Seconds())
 	return runEach(ctx, clientCount, clientCount, func(ctx context.Context, _ int) error {
-		reader, err := g.newExtraClient(history.PhasePreload, client.Options{ManualAttestation: true, MaxReceipts: -1})
+		reader, err := g.newExtraClient(history.PhasePreload, clientSettings{options: client.Options{ManualAttestation: true, MaxReceipts: -1}})
 		for count := 0; count < connectionReadCount && err == nil; count++ {
 			if _, err = reader.Get(ctx, g.GetHotKey(0)); err == nil && count >= connectionReadCount/2 {
 				_, err = reader.Attest(ctx)
@@ -98,14 +96,13 @@ func (g *Generator) createClients(ctx context.Context) error {
 	return runEach(ctx, len(g.publishers)+len(g.readers), runtime.GOMAXPROCS(0), func(_ context.Context, index int) (err error) {
 		options := client.Options{
 			ManualAttestation: attest == scenario.AttestEpochBoundary, DirectAttestation: attest == scenario.AttestDirect,
-			MaxReceipts: readerReceiptCount,
 		}
 		if reader := index - len(g.publishers); reader >= 0 {
-			g.readers[reader], err = g.newClient(g.keys.publisherCount+g.getGlobalIndex(reader), history.PhaseLoad, options)
+			g.readers[reader], err = g.newClient(g.keys.publisherCount+g.getGlobalIndex(reader), history.PhaseLoad, clientSettings{options: options})
 			return err
 		}
 		options.SigningKey = g.derivePublisherKey(formatPublisherName(g.getGlobalIndex(index)))
-		g.publishers[index], err = g.newClient(g.getGlobalIndex(index), history.PhaseLoad, options)
+		g.publishers[index], err = g.newClient(g.getGlobalIndex(index), history.PhaseLoad, clientSettings{options: options})
 		return err
 	})
 }
@@ -123,7 +120,7 @@ func (g *Generator) registerPublishers(ctx context.Context) error {
 	if !g.isOwner() {
 		return nil
 	}
-	owner, err := g.newExtraClient(history.PhasePreload, client.Options{SigningKey: g.config.SigningKey, ManualAttestation: true})
+	owner, err := g.newExtraClient(history.PhasePreload, clientSettings{options: client.Options{SigningKey: g.config.SigningKey, ManualAttestation: true}})
 	if err != nil {
 		return err
 	}

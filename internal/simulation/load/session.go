@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyrod/tallyrod/client"
@@ -18,8 +20,9 @@ const sessionWorkers = 32
 // device is what an independent client keeps between its sessions. As on a phone, each
 // session is a new SDK client on a new Network, which restores its state from a Store.
 type device struct {
-	options   client.Options
-	roundTrip time.Duration
+	options           client.Options
+	endpointOverrides map[string]string
+	roundTrip         time.Duration
 	// mutex is read-locked during a call of the SDK, and locked to open or close the session.
 	mutex sync.RWMutex
 	// network is nil between sessions.
@@ -34,6 +37,11 @@ func (g *Generator) hasIndependentClients() bool {
 func (c *Client) openSession() (err error) {
 	g := c.generator
 	options := g.networkOptions
+	options.EndpointOverrides = c.device.endpointOverrides
+	options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		c.countScheduled(&g.counters.connections)
+		return dialWithRoundTrip(ctx, address, c.device.roundTrip)
+	}
 	network, err := client.NewNetwork(g.config.Genesis, options)
 	if err != nil {
 		return err
@@ -42,9 +50,15 @@ func (c *Client) openSession() (err error) {
 		network.Close()
 		return err
 	}
-	g.counters.sessions.Add(1)
+	c.countScheduled(&g.counters.sessions)
 	c.device.network = network
 	return nil
+}
+
+func (c *Client) countScheduled(counter *atomic.Uint64) {
+	if c.phase == history.PhaseLoad {
+		counter.Add(1)
+	}
 }
 
 // lockSession makes c.SDK valid until unlockSession, and starts a session if there is none.

@@ -140,6 +140,8 @@ type Cheat struct {
 	// Both times end when the first conviction, or else the verdict, is final. The second is 0 unless a victim attested before that.
 	CheatToVerdictSeconds       float64 `json:"cheat_to_verdict_seconds"`
 	AttestationToVerdictSeconds float64 `json:"attestation_to_verdict_seconds"`
+	// IsVictimProtected says that the victim's call failed, so that the application never saw the response.
+	IsVictimProtected bool `json:"victim_protected"`
 	// Epoch is the covering epoch.
 	Epoch      uint64 `json:"epoch"`
 	DuringFork bool   `json:"during_fork"`

@@ -153,8 +153,9 @@ type Readers struct {
 	BoundarySpread time.Duration `yaml:"boundary_spread"`
 	// ClockSkew bounds the uniform offset of each client's clock.
 	ClockSkew time.Duration `yaml:"clock_skew"`
-	// Connections and RoundTrip apply to the publishers too.
-	Connections ConnectionMode `yaml:"connections"`
+	// Confirmation, Connections and RoundTrip apply to the publishers too.
+	Confirmation client.ConfirmationPolicy `yaml:"confirmation"`
+	Connections  ConnectionMode            `yaml:"connections"`
 	// RoundTrip is empty, or the least and the greatest emulated round trip of an independent client.
 	RoundTrip []time.Duration `yaml:"round_trip"`
 }
@@ -205,7 +206,7 @@ func NewDefault() *Scenario {
 		Servers:     Servers{Voters: 3},
 		Aggregators: Aggregators{Count: 4, Groups: 1},
 		Keys:        Keys{Zipf: 0.99, ValueBytes: []ValueSize{{Size: 256, Weight: 1}}},
-		Readers:     Readers{OnlineFraction: 1, SessionDuration: 30 * time.Second, Attest: AttestOnClose, Connections: ConnectionsShared},
+		Readers:     Readers{OnlineFraction: 1, SessionDuration: 30 * time.Second, Attest: AttestOnClose, Connections: ConnectionsShared, Confirmation: client.DefaultConfirmation},
 	}
 }
 

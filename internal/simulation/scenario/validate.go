@@ -130,6 +130,7 @@ func (s *Scenario) validateTraffic() error {
 		checkRange("readers.abandon_fraction", s.Readers.AbandonFraction, 0, 1),
 		checkChoice("readers.attest", s.Readers.Attest, AttestOnClose, AttestEpochBoundary, AttestDirect),
 		checkRange("readers.boundary_spread", s.Readers.BoundarySpread, 0, s.Ledger.GetParameters().EpochDuration()),
+		checkChoice("readers.confirmation", s.Readers.Confirmation, client.ConfirmationRequire, client.ConfirmationWait, client.ConfirmationBackground),
 		s.Readers.validateConnections(),
 		checkRange("readers.clock_skew", s.Readers.ClockSkew, 0, 3650*maxDuration))
 }
