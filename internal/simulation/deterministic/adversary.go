@@ -1,8 +1,6 @@
 package deterministic
 
 import (
-	"slices"
-
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -17,6 +15,7 @@ const (
 	tacticDirectLane         tactic = "fill the direct lane"
 	tacticReplayTransactions tactic = "replay transactions"
 	tacticGossip             tactic = "flood gossip"
+	tacticSlowSource         tactic = "serve entries slowly"
 )
 
 // Tactics that need the provider's key.
@@ -32,7 +31,7 @@ const (
 )
 
 var (
-	anonymousTactics = []tactic{tacticOldViews, tacticFreshViews, tacticDirectLane, tacticReplayTransactions, tacticGossip}
+	anonymousTactics = []tactic{tacticOldViews, tacticFreshViews, tacticDirectLane, tacticReplayTransactions, tacticGossip, tacticSlowSource}
 	providerTactics  = []tactic{
 		tacticUnreleasedViews, tacticDistantViews, tacticConflictingViews, tacticOldCommitments, tacticSmallCommitments,
 		tacticReplayLag, tacticAttestFirst, tacticRefuseProbes,
@@ -40,9 +39,10 @@ var (
 )
 
 const (
-	anonymousName = "anonymous"
-	// floodCount exceeds every shrunk bound, and the sum of two.
-	floodCount = 9
+	// maxFloods bounds the time that a run spends on the messages of its victims.
+	maxFloods = 24
+	// floodSize exceeds every shrunk bound, and the sum of two.
+	floodSize = 9
 )
 
 // adversary directs the provider, the faulty aggregator and any number of anonymous clients. It reads every
@@ -51,7 +51,10 @@ type adversary struct {
 	*process
 	world *world
 	// sequence makes each anonymous attestation distinct.
-	sequence uint64
+	sequence   uint64
+	floodCount int
+	// pageSizes has the size of each aggregator's log after its latest page from the faulty one.
+	pageSizes [2 * groupSize]uint64
 	providerAttack
 }
 
@@ -93,16 +96,17 @@ func (d *adversary) tick() {
 	if d.usesTactic(tacticReplayTransactions, 0.3) {
 		d.replayTransactions()
 	}
-	if slices.ContainsFunc(w.clients, (*client).isUsingDirectLane) {
-		rate = 1
-	}
 	if d.usesTactic(tacticDirectLane, rate) {
-		d.fillDirectLane()
+		d.fillDirectLane(d.getNextLeader())
 	}
 }
 
-// precedeVictim runs just before a receives views of a cheated client for the first time.
+// precedeVictim runs just before a receives views, or their receipts, from a client.
 func (d *adversary) precedeVictim(a *aggregator, views []protocol.Checkpoint) {
+	if d.floodCount == maxFloods || len(d.world.plan.tactics) == 0 || !d.world.isCheated(views) {
+		return
+	}
+	d.floodCount++
 	d.prepareAggregator(a, views)
 	if d.usesTactic(tacticOldViews, 1) {
 		d.attest(a, d.drawReceipts(d.world.receipts))
@@ -113,7 +117,7 @@ func (d *adversary) precedeVictim(a *aggregator, views []protocol.Checkpoint) {
 }
 
 func (d *adversary) drawReceipts(receipts []protocol.Observation) (drawn []protocol.Observation) {
-	for range floodCount {
+	for range floodSize {
 		drawn = append(drawn, drawElement(d.world.random, receipts...))
 	}
 	return drawn
@@ -136,13 +140,10 @@ func (d *adversary) attestToAll(receipts []protocol.Observation) {
 
 func (d *adversary) attestTo(aggregators []*aggregator, receipts []protocol.Observation) {
 	for index, receipt := range receipts {
-		sent := d.world.addAttestation(anonymousName, d.newAttestation(receipt), receipts[index:index+1])
+		sent := d.world.addAttestation(anonymousName, d.newAttestation(receipt))
 		for _, a := range aggregators {
-			if !a.isRunning {
-				continue
-			}
-			if acknowledgment, isAcknowledged := a.acknowledge(sent); isAcknowledged && acknowledgment.RequestsReceipts {
-				a.addReceipts(sent)
+			if acknowledgment, isAcknowledged := a.acknowledge(sent); isAcknowledged && acknowledgment.Statuses[0] != protocol.ViewMatched {
+				a.addReceipts(d.world.newUpload(sent.hash, sent.Views, receipts[index:index+1]))
 			}
 		}
 	}
@@ -151,7 +152,7 @@ func (d *adversary) attestTo(aggregators []*aggregator, receipts []protocol.Obse
 // readAndAttest attests views that no aggregator can have replayed yet.
 func (d *adversary) readAndAttest() {
 	w := d.world
-	for range floodCount {
+	for range floodSize {
 		request := w.newRead(decoyKey)
 		w.sendRead(d.process, request, func(response *protocol.ReadResponse) {
 			d.attestToAll([]protocol.Observation{response.Observe(request, 0)})
@@ -161,7 +162,7 @@ func (d *adversary) readAndAttest() {
 
 // listRecentReceipts returns the receipts that an aggregator is least likely to have matched with its log.
 func (d *adversary) listRecentReceipts() []protocol.Observation {
-	return d.world.receipts[max(0, len(d.world.receipts)-2*floodCount):]
+	return d.world.receipts[max(0, len(d.world.receipts)-2*floodSize):]
 }
 
 // gossip sends a the faulty aggregator's gossip.
@@ -178,24 +179,43 @@ func (d *adversary) gossip(a *aggregator) {
 	a.step(func() { a.core.ReceiveGossip(&gossip) })
 }
 
-// submitFirst puts a transaction into the mempool of the next leader.
-func (d *adversary) submitFirst(transaction protocol.Transaction, key *protocol.PrivateKey) {
-	w := d.world
-	if leader := d.getNextLeader(); leader.isRunning {
-		leader.submit(transaction.Seal(w.ledgerID, w.identity.ID, key))
+func (d *adversary) submit(v *validator, transaction protocol.Transaction, key *protocol.PrivateKey) {
+	_ = v.submit(transaction.Seal(d.world.ledgerID, d.world.identity.ID, key)) // The adversary needs no answer.
+}
+
+// delayPage calls respond when source answers a's request for entries. The faulty aggregator
+// answers a first request at once, so that it is chosen, and each one that continues it slowly.
+func (d *adversary) delayPage(source logSource, a *aggregator, respond func()) {
+	faulty, isFaulty := source.(*byzantineAggregator)
+	if !isFaulty || !d.usesTactic(tacticSlowSource, 1) {
+		respond()
+		return
 	}
+	delayMillis := uint64(1)
+	if d.pageSizes[a.index] == a.log.size {
+		delayMillis = d.world.drawBetween(400, 1900)
+	}
+	d.pageSizes[a.index] = a.log.size + d.world.plan.pageEntries
+	d.world.scheduleOn(faulty.process, delayMillis, respond)
 }
 
 func (d *adversary) getNextLeader() *validator {
 	return d.world.validators[d.world.genesis.GetLeader(d.world.getSlot()+1)]
 }
 
-func (d *adversary) fillDirectLane() {
+// precedeDirectAttestation runs just before v receives a client's attestation.
+func (d *adversary) precedeDirectAttestation(v *validator) {
+	if d.usesTactic(tacticDirectLane, 1) {
+		d.fillDirectLane(v)
+	}
+}
+
+func (d *adversary) fillDirectLane(v *validator) {
 	w := d.world
-	for _, receipt := range d.drawReceipts(drawElement(w.random, w.receipts, d.listRecentReceipts()))[:floodCount/2] {
+	for _, receipt := range d.drawReceipts(drawElement(w.random, w.receipts, d.listRecentReceipts()))[:floodSize/2] {
 		posted := d.newAttestation(receipt)
 		posted.Sign(clientKey)
-		d.submitFirst(protocol.Transaction{DirectAttestation: posted}, clientKey)
+		d.submit(v, protocol.Transaction{DirectAttestation: posted}, clientKey)
 	}
 }
 
@@ -206,6 +226,6 @@ func (d *adversary) replayTransactions() {
 		key = aggregatorKeys[0]
 	}
 	for _, transaction := range drawElement(w.random, w.observer.finalChain...).transactions {
-		d.submitFirst(*transaction, key)
+		d.submit(d.getNextLeader(), *transaction, key)
 	}
 }

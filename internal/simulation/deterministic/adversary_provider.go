@@ -39,10 +39,11 @@ func (d *adversary) tickProvider() {
 func (d *adversary) prepareAggregator(a *aggregator, views []protocol.Checkpoint) {
 	w, s := d.world, d.world.cheater
 	if s != nil && !a.log.isLagging && s.released == nil && d.usesTactic(tacticReplayLag, 1) {
-		w.main.padTo(a.log.size + 6*w.plan.pageEntries)
+		w.main.padTo(a.log.size + 20*w.plan.pageEntries)
 		w.readBranch(w.main, decoyKey)
 		if source, isServed := s.getSource(a.index); isServed {
-			a.replayPage(source)
+			a.replayPage(source, min(source.size, a.log.size+w.plan.pageEntries))
+			a.log.isLagging = true
 		}
 	}
 	if d.usesTactic(tacticUnreleasedViews, 1) {
@@ -63,7 +64,7 @@ func (d *adversary) prepareAggregator(a *aggregator, views []protocol.Checkpoint
 }
 
 func (d *adversary) readDecoys(b *branch) (receipts []protocol.Observation) {
-	for range floodCount {
+	for range floodSize {
 		receipts = append(receipts, d.world.readBranch(b, decoyKey))
 	}
 	return receipts
@@ -105,7 +106,7 @@ func (d *adversary) fillCommitmentSlots(epoch uint64) {
 		return
 	}
 	_, state := leader.core.GetTip()
-	latestSize, pendingCount := getLogState(state).LatestCommitment().Size, 3*w.plan.commitmentsPerBlock
+	latestSize, pendingCount := getLogState(state).LatestCommitment().Size, 3*uint64(w.plan.contractLimits.CommitmentsPerBlock)
 	// The commitments stay below the views that the aggregators bundle.
 	if minimumSize := latestSize + 2*pendingCount; w.main.getSize() < minimumSize {
 		w.main.padTo(minimumSize)
@@ -118,9 +119,7 @@ func (d *adversary) fillCommitmentSlots(epoch uint64) {
 			proven := &protocol.ProvenCommitment{Commitment: commitment, Proof: w.main.prove(size, latestSize, size-1)}
 			sealed := protocol.Transaction{Commitment: proven}.Seal(w.ledgerID, w.identity.ID, serverKey)
 			for _, v := range w.validators {
-				if v.isRunning {
-					v.submit(sealed)
-				}
+				_ = v.submit(sealed) // The adversary needs no answer.
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/ledger/consensus"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -27,7 +28,7 @@ func newAggregatorStorage() aggregatorStorage {
 }
 
 func (s *aggregatorStorage) clone() aggregatorStorage {
-	return aggregatorStorage{disk: newDisk(maps.Clone(s.disk.durable)), log: s.log, archive: maps.Clone(s.archive)}
+	return aggregatorStorage{disk: newDisk(maps.Clone(s.disk.durable)), log: logCopy{branch: s.log.branch, size: s.log.size, checkpoint: s.log.checkpoint}, archive: maps.Clone(s.archive)}
 }
 
 // aggregator runs a production audit.Core the way internal/aggregator does.
@@ -38,20 +39,24 @@ type aggregator struct {
 	index    int
 	core     *audit.Core
 	follower *follower
-	// startStep is the origin of the core's clock.
-	startStep uint64
-	// pageStep is the step of the latest page that extended the log.
-	pageStep uint64
+	// startMillis is the origin of the core's clock.
+	startMillis uint64
+	selector    *follow.Selector[logSource]
+	peerSources []logSource
+	isLogBehind bool
+	cosigningState
 
 	// The other fields are the state of the checks.
 	lostLogs          []logCopy
 	isRecoveryChecked bool
+	// causeMillis has the start of each cause of a suspension.
+	causeMillis map[suspensionCause]uint64
 	// unsignedEpoch follows the last epoch of any bundle or ok report since the disk was replaced.
 	unsignedEpoch uint64
 }
 
 func newAggregator(w *world, index int) *aggregator {
-	a := &aggregator{world: w, index: index, aggregatorStorage: newAggregatorStorage()}
+	a := &aggregator{world: w, index: index, aggregatorStorage: newAggregatorStorage(), causeMillis: map[suspensionCause]uint64{}}
 	a.process = w.addProcess(fmt.Sprint("aggregator", index), a)
 	return a
 }
@@ -72,7 +77,8 @@ func (a *aggregator) start() {
 		w.failf(Progress, "%s does not start: %v", a.name, err)
 		a.isRunning = false
 	}
-	a.core, a.follower, a.startStep, a.isRecoveryChecked = core, newFollower(w, a.process), w.step, false
+	a.core, a.follower, a.startMillis, a.isRecoveryChecked = core, newFollower(w, a.process), w.nowMillis, false
+	a.selector, a.peerSources, a.cosigningState = follow.NewSelector[logSource](w.nowMillis, follow.EntryTiming), nil, cosigningState{}
 }
 
 func (a *aggregator) scanStored(prefix, start string, limit int) (stored []audit.Write, err error) {
@@ -102,20 +108,29 @@ func (a *aggregator) summarizeEpoch(epoch uint64) protocol.BundleSummary {
 
 func (a *aggregator) tick() {
 	w := a.world
-	if update, hasUpdate := a.follower.takeUpdate(); hasUpdate {
-		isHidden := func(transaction []byte) bool {
-			return w.cheater != nil && bytes.Equal(transaction, w.cheater.hiddenCommitment)
-		}
-		if a.step(func() { a.core.UpdateLedger(update) }) && slices.ContainsFunc(update.Transactions, isHidden) {
+	if update, hasUpdate := a.follower.takeUpdate(); hasUpdate && a.step(func() { a.core.UpdateLedger(update) }) {
+		a.peerSources = a.listPeerSources()
+		isHidden := func(transaction []byte) bool { return bytes.Equal(transaction, w.cheater.hiddenCommitment) }
+		if w.cheater != nil && slices.ContainsFunc(update.Transactions, isHidden) {
 			w.cheater.isExposed = true
 		}
+		if update.Tip.Retired {
+			a.recordCause(causeRetirement, w.nowMillis)
+		}
 	}
-	elapsedSteps := w.step - a.startStep
-	if !a.isRunning || elapsedSteps%5 != 0 || !a.step(func() {}) {
+	if !a.isRunning {
 		return
 	}
-	a.fetchPages()
-	if elapsedSteps%(2*stepsPerSlot) == 0 || !a.core.GetStatus().IsRecovered {
+	a.releaseCalls()
+	elapsedSteps := w.step - a.startMillis/stepMillis
+	if elapsedSteps%2 == 0 {
+		a.fetchPages()
+	}
+	if elapsedSteps%5 != 0 || !a.step(func() {}) {
+		return
+	}
+	status := a.core.GetStatus()
+	if a.isLogBehind = status.IsLogBehind; elapsedSteps%(2*stepsPerSlot) == 0 || !status.IsRecovered {
 		a.pollPeers()
 	}
 }
@@ -123,8 +138,12 @@ func (a *aggregator) tick() {
 // step runs use on the core. It returns true once the effects are durable and sent, and false after a crash.
 func (a *aggregator) step(use func()) bool {
 	w := a.world
-	a.core.Tick((w.step - a.startStep) * w.genesis.Ledger.BlockIntervalMillis / stepsPerSlot)
+	if !a.isRunning {
+		return false
+	}
+	a.core.Tick(w.nowMillis - a.startMillis)
 	use()
+	cosignature, suspension := a.core.Cosign()
 	effects, err := a.core.TakeEffects()
 	if err != nil {
 		w.failf(Progress, "%s halted: %v", a.name, err)
@@ -140,6 +159,7 @@ func (a *aggregator) step(use func()) bool {
 	a.checkTransactions(effects.Transactions)
 	w.submitTransactions(a.process, effects.Transactions)
 	a.sendRequests(&effects)
+	a.publishCosignature(cosignature, suspension)
 	return true
 }
 
@@ -190,56 +210,12 @@ func (a *aggregator) sendRequests(effects *audit.Effects) {
 
 // copyMessage passes message through its encoding, so that no two cores share it.
 func copyMessage[T any, P wire.Pointer[T]](message P) P {
-	copied := P(new(T))
-	return must(copied, wire.Decode(wire.Encode(message), copied))
+	return decodeMessage[T, P](wire.Encode(message))
 }
 
-// readSources calls receive with the log of the server and with that of one random peer.
-func (a *aggregator) readSources(receive func(logCopy)) {
-	w := a.world
-	server := drawElement(w.random, w.endpoints...)
-	call(w, a.process, server.getProcess(), func() (logCopy, bool) { return server.getSource(a.index) }, receive)
-	if peers := a.listPeers(); len(peers) > 0 {
-		peer := drawElement(w.random, peers...)
-		call(w, a.process, peer.process, func() (logCopy, bool) { return peer.log, peer.log.size > 0 }, receive)
-	}
-}
-
-func (a *aggregator) fetchPages() {
-	a.log.isLagging = a.log.isLagging && a.world.step < a.pageStep+4*stepsPerSlot
-	a.readSources(func(source logCopy) {
-		if source.checkpoint != a.log.checkpoint || source.size > a.log.size {
-			a.replayPage(source)
-		}
-	})
-}
-
-// replayPage has the outcomes of directory.Store.Replay for one page from source.
-func (a *aggregator) replayPage(source logCopy) {
-	size, checkpoint := a.log.size, source.checkpoint
-	switch {
-	case checkpoint.Size <= size || source.size < size:
-		if checkpoint.Size <= size && !a.log.contains(checkpoint.TreeHead) {
-			a.step(func() { a.core.AdoptView(checkpoint) })
-		}
-	case size > 0 && !source.contains(a.log.branch.getHead(size)):
-		a.step(func() {
-			a.core.AddProof(checkpoint, new(source.branch.prove(checkpoint.Size, size)))
-			a.core.AdoptView(checkpoint)
-		})
-	case source.size == size:
-		a.step(func() { a.core.AdoptView(checkpoint) })
-	default:
-		if a.log = source; a.world.drawChance(0.3) {
-			a.log.size = a.world.drawBetween(size+1, source.size) // a page limit
-		}
-		a.log.size = min(a.log.size, size+a.world.plan.pageEntries)
-		a.log.isLagging, a.pageStep = a.log.size == size+a.world.plan.pageEntries, a.world.step
-		if invalidIndex := source.branch.invalidIndex; invalidIndex > 0 && a.log.size > invalidIndex {
-			a.log.size = invalidIndex
-			a.step(func() { a.core.AddEvidence(source.accuseEntry(invalidIndex)) })
-		}
-	}
+func decodeMessage[T any, P wire.Pointer[T]](data []byte) P {
+	decoded := P(new(T))
+	return must(decoded, wire.Decode(data, decoded))
 }
 
 func (a *aggregator) pollPeers() {
@@ -259,69 +235,4 @@ func (a *aggregator) requestSummary(peer *process, peerIndex int, answer func() 
 	call(a.world, a.process, peer, answer, func(summary *audit.Summary) {
 		a.step(func() { a.core.ReceiveSummary(aggregatorKeys[peerIndex].Public(), summary) })
 	})
-}
-
-// acknowledge returns the acknowledgment of sent. A duplicate keeps its first epoch.
-func (a *aggregator) acknowledge(sent *attestation) (acknowledgment protocol.Acknowledgment, isAcknowledged bool) {
-	w := a.world
-	if _, isDuplicate := sent.deliveredEpochs[a.index]; !isDuplicate && sent.name != anonymousName && w.isCheated(sent) {
-		if w.adversary.precedeVictim(a, sent.Views); !a.isRunning {
-			return acknowledgment, false
-		}
-	}
-	var clientErr, viewErr error
-	var statuses []protocol.ViewStatus
-	unsignedEpoch := a.unsignedEpoch
-	isDurable := a.step(func() {
-		if acknowledgment.Epoch, clientErr = a.core.CheckClient(sent.Client); clientErr == nil {
-			acknowledgment.ConfigurationSequence = a.core.GetConfigurationSequence()
-			statuses, viewErr = a.core.AcceptViews(sent.Views)
-		}
-	})
-	if !isDurable || clientErr != nil {
-		return acknowledgment, false
-	}
-	if w.recordDelivery(sent, a.index, acknowledgment.Epoch); viewErr != nil {
-		return acknowledgment, false
-	}
-	if acknowledgment.Epoch < unsignedEpoch {
-		w.failf(Rule, "%s acknowledges for epoch %d after it signed for epoch %d", a.name, acknowledgment.Epoch, unsignedEpoch-1)
-	}
-	if _, isDuplicate := a.archive[sent]; !isDuplicate {
-		a.archive[sent] = acknowledgment.Epoch
-	}
-	acknowledgment.Epoch, acknowledgment.RequestsReceipts = a.archive[sent], statuses[0] != protocol.ViewMatched
-	return acknowledgment, true
-}
-
-func (a *aggregator) addReceipts(sent *attestation) {
-	receipts := a.world.newUpload(sent.hash, sent.Views, sent.receipts)
-	a.step(func() { a.core.AddReceipts(receipts) })
-}
-
-// newUpload returns verified receipts.
-func (w *world) newUpload(attestationHash protocol.Hash, views []protocol.Checkpoint, observations []protocol.Observation) *audit.Receipts {
-	receipts := &audit.Receipts{ReceiptUpload: protocol.ReceiptUpload{AttestationHash: attestationHash, Observations: slices.Clone(observations)}, Views: views}
-	return must(receipts, receipts.Verify(w.identity))
-}
-
-// requestLargestView asks the aggregator with key for the largest checkpoint that it holds. The faulty one names none.
-func (w *world) requestLargestView(sender *process, key protocol.PublicKey, receive func(*protocol.LargestViewResponse)) {
-	if a := w.findAggregator(key); a != nil {
-		call(w, sender, a.process, a.answerLargestView, receive)
-	} else {
-		call(w, sender, w.byzantine.process, func() (*protocol.LargestViewResponse, bool) {
-			return new(protocol.LargestViewResponse), w.byzantine.answers
-		}, receive)
-	}
-}
-
-func (a *aggregator) answerLargestView() (*protocol.LargestViewResponse, bool) {
-	response := new(protocol.LargestViewResponse)
-	for _, view := range a.core.Summarize(false).Views {
-		if response.View == nil || view.Size > response.View.Size {
-			response.View = &view
-		}
-	}
-	return response, true
 }

@@ -23,7 +23,7 @@ func (a *aggregator) checkRecovery() {
 		view := c.Views[0].TreeHead
 		_, isStored := a.archive[c]
 		_, isAcknowledged := c.deliveredEpochs[a.index]
-		isOwed := isStored || (hasIntactPeers && isAcknowledged && c.isCovered && !c.isDirect && c.coveredStep < a.startStep && w.plan.replacedCount == 0)
+		isOwed := isStored || (hasIntactPeers && isAcknowledged && c.isCovered && !c.isDirect && c.coveredMillis < a.startMillis && w.plan.replacedCount == 0)
 		extendsView := func(held protocol.Checkpoint) bool {
 			return w.findBranch(held.TreeHead).contains(view, held.Size)
 		}
@@ -42,6 +42,8 @@ func (a *aggregator) checkTransactions(transactions [][]byte) {
 		} else if transaction.Report != nil && transaction.Report.OK != nil {
 			a.unsignedEpoch = max(a.unsignedEpoch, transaction.Report.OK.Epoch+1)
 			a.checkOKReport(transaction.Report.OK.Epoch)
+		} else if transaction.Report != nil && transaction.Report.Overdue != nil && a.lacksRequiredValue(transaction.Report.Overdue.Epoch) {
+			a.recordCause(causeOverdue, a.world.nowMillis)
 		}
 	}
 }
@@ -57,4 +59,10 @@ func (a *aggregator) checkOKReport(epoch uint64) {
 // hasHeld reports whether the aggregator has ever had head in its durable log.
 func (a *aggregator) hasHeld(head protocol.TreeHead) bool {
 	return a.log.contains(head) || slices.ContainsFunc(a.lostLogs, func(log logCopy) bool { return log.contains(head) })
+}
+
+// lacksRequiredValue reports whether a view of epoch on the ledger includes a write whose value the provider has discarded.
+func (a *aggregator) lacksRequiredValue(epoch uint64) bool {
+	discardedIndex := a.world.main.discardedIndex
+	return discardedIndex > 0 && a.follower.tip.getLog().GetRequiredSize(epoch) > discardedIndex
 }

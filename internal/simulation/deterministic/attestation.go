@@ -7,24 +7,28 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
+// Names of the attestations that are not a client's. A confirmed operation counts as attested.
+const (
+	anonymousName = "an anonymous client"
+	confirmedName = "a confirmed operation"
+)
+
 // attestation is one attestation, of a client or of the adversary, and what the checks know about it.
 type attestation struct {
 	*protocol.Attestation
 	hash protocol.Hash
 	name string
-	// receipts are those that the sender uploads on request.
-	receipts []protocol.Observation
 
 	// deliveredEpochs has, by index in aggregatorKeys, the acknowledgment epoch of each correct
 	// aggregator at the first delivery, whether or not it had capacity for the views.
 	deliveredEpochs map[int]uint64
 	// isCovered says that no epoch from coveringEpoch on may be consistent without the views.
-	isCovered, isDirect        bool
-	coveringEpoch, coveredStep uint64
+	isCovered, isDirect          bool
+	coveringEpoch, coveredMillis uint64
 }
 
-func (w *world) addAttestation(name string, signed *protocol.Attestation, receipts []protocol.Observation) *attestation {
-	added := &attestation{Attestation: signed, hash: signed.Hash(), name: name, receipts: receipts, deliveredEpochs: map[int]uint64{}}
+func (w *world) addAttestation(name string, signed *protocol.Attestation) *attestation {
+	added := &attestation{Attestation: signed, hash: signed.Hash(), name: name, deliveredEpochs: map[int]uint64{}}
 	w.attestations = append(w.attestations, added)
 	return added
 }
@@ -46,22 +50,22 @@ func (w *world) coverAttestation(covered *attestation, epoch uint64, isDirect bo
 	if covered.isCovered && (isDirect || covered.coveringEpoch <= epoch) {
 		return
 	}
-	if !covered.isCovered && w.isCheated(covered) {
+	if !covered.isCovered && w.isCheated(covered.Views) {
 		w.countEvent("cheated client attested")
 	}
-	covered.isCovered, covered.isDirect, covered.coveringEpoch, covered.coveredStep = true, isDirect, epoch, w.step
-	if covered.name != anonymousName {
+	covered.isCovered, covered.isDirect, covered.coveringEpoch, covered.coveredMillis = true, isDirect, epoch, w.nowMillis
+	if covered.name != anonymousName && covered.name != confirmedName {
 		w.tracef("%s: view of size %d, cheated %t, covered by epoch %d, direct %t, deliveries %v",
-			covered.name, covered.Views[0].Size, w.isCheated(covered), epoch, isDirect, covered.deliveredEpochs)
+			covered.name, covered.Views[0].Size, w.isCheated(covered.Views), epoch, isDirect, covered.deliveredEpochs)
 	}
 	for _, verdict := range w.observer.consistentVerdicts {
 		w.observer.checkCoverage(covered, verdict)
 	}
 }
 
-// isCheated reports whether a view of the attestation is not a valid prefix of the server's main log.
-func (w *world) isCheated(checked *attestation) bool {
-	return slices.ContainsFunc(checked.Views, func(view protocol.Checkpoint) bool {
+// isCheated reports whether one of views is not a valid prefix of the server's main log.
+func (w *world) isCheated(views []protocol.Checkpoint) bool {
+	return slices.ContainsFunc(views, func(view protocol.Checkpoint) bool {
 		return w.findBranch(view.TreeHead) != w.main || !w.isValidPrefix(view.TreeHead, view.TreeHead)
 	})
 }

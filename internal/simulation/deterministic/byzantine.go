@@ -1,13 +1,15 @@
 package deterministic
 
 import (
+	"slices"
+
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/poster"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// byzantineAggregator is the faulty aggregator. It stores nothing and serves no
-// log. Each seed selects which of its lies it tells.
+// byzantineAggregator is the faulty aggregator. It stores nothing.
+// Each seed selects which of its lies it tells.
 type byzantineAggregator struct {
 	*process
 	world      *world
@@ -20,6 +22,8 @@ type lies struct {
 	// acknowledgedEpoch is what it tells clients and peers: 0 or a distant epoch.
 	acknowledgedEpoch uint64
 	answers           bool
+	// viewStatus is what it says of every view.
+	viewStatus protocol.ViewStatus
 	// postsBundles omits every client's view. postsOK and postsHeld vouch for a log that it never read.
 	postsBundles, postsOK, postsHeld bool
 	// postsOverdue and forgesEvidence accuse the server whatever it does.
@@ -40,6 +44,9 @@ func newByzantineAggregator(w *world) *byzantineAggregator {
 	}
 	if w.plan.isolatesAggregator {
 		b.lies = lies{answers: true, postsBundles: true, postsOverdue: true}
+	}
+	if b.viewStatus = protocol.ViewMatched; w.plan.isProviderHonest() {
+		b.viewStatus = drawElement(w.random, protocol.ViewMatched, protocol.ViewUnknown, protocol.ViewConflicting)
 	}
 	w.tracef("faulty aggregator: %+v", b.lies)
 	w.countEvent("faulty aggregator")
@@ -129,6 +136,65 @@ func (b *byzantineAggregator) summarize() (*audit.Summary, bool) {
 	return summary, b.answers
 }
 
-func (b *byzantineAggregator) acknowledge() (protocol.Acknowledgment, bool) {
-	return protocol.Acknowledgment{Epoch: b.acknowledgedEpoch}, b.answers
+// acknowledge implements member.
+func (b *byzantineAggregator) acknowledge(sent *attestation) (protocol.Acknowledgment, bool) {
+	return protocol.Acknowledgment{Epoch: b.acknowledgedEpoch, Statuses: slices.Repeat([]protocol.ViewStatus{b.viewStatus}, len(sent.Views))}, b.answers
+}
+
+// takeReceipts implements member.
+func (*byzantineAggregator) takeReceipts(*client, *audit.Receipts) bool { return true }
+
+// cosign returns the faulty aggregator's cosignature on any head, if it is one of cosigners.
+func (*byzantineAggregator) cosign(cosigners *protocol.Cosigners, head protocol.TreeHead) []protocol.Cosignature {
+	if cosigners.Group[0].PublicKey != aggregatorKeys[0].Public() {
+		return nil
+	}
+	return []protocol.Cosignature{cosigners.Cosign(head, 0, aggregatorKeys[0])}
+}
+
+// answerView implements member.
+func (b *byzantineAggregator) answerView(expected *protocol.Cosigners, view protocol.Checkpoint, respond func(*protocol.ViewAnswer)) {
+	if !b.answers {
+		return
+	}
+	answer := expected.SignViewAnswer(view.TreeHead, b.viewStatus, aggregatorKeys[0])
+	cosignatures := slices.Repeat(b.cosign(expected, view.TreeHead), aggregatorQuorum)
+	answer.Confirmation = must(protocol.NewDetachedConfirmation(view.Size, cosignatures, b.world.findBranch(view.TreeHead).nodes.ReadNode))
+	if b.forgesEvidence && b.world.main.getSize() > 1 {
+		answer.Evidence = b.forgeEvidence()
+	}
+	respond(&answer)
+}
+
+// answerPush implements member. The cosignature is on a head that is not the server's if the aggregator forges.
+func (b *byzantineAggregator) answerPush(source logCopy, _ uint64, respond func(*protocol.CosignResponse)) {
+	w, head := b.world, source.checkpoint.TreeHead
+	if b.forgesEvidence {
+		head.Root[0]++
+	}
+	if b.answers {
+		cosignature := b.cosign(protocol.NewCosigners(w.ledgerID, w.identity, &w.genesis.Log), head)[0]
+		respond(&protocol.CosignResponse{ReplayedSize: source.size, ValuesSize: source.size, Cosignature: &cosignature})
+	}
+}
+
+// answerBoundary implements member.
+func (b *byzantineAggregator) answerBoundary() (protocol.EpochResponse, bool) {
+	return protocol.EpochResponse{Epoch: b.acknowledgedEpoch, ConfigurationSequence: b.acknowledgedEpoch}, b.answers
+}
+
+// answerLargestView implements member.
+func (b *byzantineAggregator) answerLargestView() (*protocol.LargestViewResponse, bool) {
+	return new(protocol.LargestViewResponse), b.answers
+}
+
+// retire implements member.
+func (b *byzantineAggregator) retire([]byte) (protocol.TreeHead, bool) {
+	return protocol.TreeHead{}, b.answers
+}
+
+// getSource implements logSource. The faulty aggregator passes on what the provider serves to anybody, but only in order to delay it.
+func (b *byzantineAggregator) getSource(aggregatorIndex int) (source logCopy, isServed bool) {
+	source, isServed = b.world.endpoints[0].getSource(aggregatorIndex)
+	return source, isServed && b.world.plan.hasTactic(tacticSlowSource)
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/protocol"
-	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 const (
@@ -33,6 +32,8 @@ type cheat struct {
 	releasesLog bool
 	// commitsOld renews the last commitment before the cheat in every epoch.
 	commitsOld bool
+	// discardsValue never serves the value of one write.
+	discardsValue bool
 	// commitsOnLosingBranch shows a commitment to the side branch only to the losers of a ledger fork.
 	commitsOnLosingBranch bool
 }
@@ -48,6 +49,7 @@ var cheats = []cheat{
 	{name: "forked and withheld for a time", forks: true, withholds: true, releasesLog: true},
 	{name: "padded and withheld", forks: true, pads: true, withholds: true},
 	{name: "invalid state root and withheld", rollsBack: true, withholds: true},
+	{name: "discarded value", discardsValue: true},
 	{name: "old commitment", commitsOld: true},
 	{name: "forked and old commitment", forks: true, commitsOld: true},
 	{name: "commitment on the losing branch", forks: true, commitsOnLosingBranch: true},
@@ -64,6 +66,9 @@ type cheater struct {
 	frontRunSlots map[uint64]uint64
 	follower      *follower
 	committer     *sequencing.Committer
+
+	// cosignatures are all those of the correct aggregators.
+	cosignatures []protocol.Cosignature
 
 	// cheat is the zero value until the cheat starts.
 	cheat         cheat
@@ -110,13 +115,17 @@ func (s *cheater) getCommitment() (*protocol.Commitment, bool) {
 }
 
 func (s *cheater) getCommittedCheckpoint() protocol.Checkpoint {
-	if s.cheat.commitsOld {
+	if s.cheat.commitsOld || s.world.isProviderPartitioned() {
 		return s.oldCheckpoint
 	}
 	if s.released != nil {
 		return s.released.checkpoint
 	}
 	return s.world.main.checkpoint
+}
+
+func (w *world) isProviderPartitioned() bool {
+	return w.plan.partitionsProvider && w.cheater.side != nil && !w.faults.hasEnded
 }
 
 // hideConflictingViews keeps a cheater from convicting itself with a cross-check.
@@ -142,6 +151,8 @@ func (s *cheater) startCheat() {
 		s.isTargeted[index] = w.drawChance(targetRate)
 		if w.plan.withholdsFromWitnesses {
 			s.isTargeted[index] = index < aggregatorQuorum
+		} else if w.plan.partitionsProvider {
+			s.isTargeted[index] = index >= drawElement(w.random, groupSize-1, groupSize-1, groupSize-2)+min(1, w.plan.replacedCount)
 		}
 	}
 	if s.cheat.releasesLog {
@@ -151,16 +162,14 @@ func (s *cheater) startCheat() {
 		})
 	}
 	staleRecord := w.main.getRecord()
-	if s.cheat.forks {
-		s.side = w.addBranch(w.main)
-		if s.cheat.pads {
-			s.side.padTo(w.main.getSize() + paddingEntries)
-		} else if s.cheat.isDistant {
-			s.side.skipTo(distantSize)
-		}
-		w.readBranch(s.side, recordKey)
+	if s.cheat.discardsValue {
+		w.main.discardedIndex = w.main.getSize()
 	}
-	w.applyWrites(w.main, w.newWrite(staleRecord.Version+1))
+	if s.cheat.forks {
+		s.side = s.forkLog()
+	} else {
+		w.applyWrites(w.main, w.newWrite(staleRecord.Version+1))
+	}
 	if s.cheat.rollsBack {
 		w.main.invalidIndex = w.main.getSize()
 		w.main.appendEntry(protocol.Entry{}, staleRecord)
@@ -184,7 +193,7 @@ func (s *cheater) commitOnLosingBranch() {
 				if s.hiddenCommitment == nil {
 					s.hiddenCommitment = s.sealSideCommitment(w.genesis.Ledger.EpochAt(tip.Height), getLogState(state))
 				}
-				w.send(s.process, v.process, func() { v.submit(s.hiddenCommitment) })
+				w.send(s.process, v.process, func() { _ = v.submit(s.hiddenCommitment) }) // isExposed shows the outcome.
 			}
 		}
 	})
@@ -199,7 +208,7 @@ func (s *cheater) sealSideCommitment(epoch uint64, tip *contract.LogState) []byt
 	return protocol.Transaction{Commitment: proven}.Seal(w.ledgerID, w.identity.ID, serverKey)
 }
 
-// getSource implements endpoint.
+// getSource implements logSource.
 func (s *cheater) getSource(index int) (source logCopy, isServed bool) {
 	switch {
 	case s.isTargeted[index] && s.cheat.withholds:
@@ -215,25 +224,55 @@ func (s *cheater) getSource(index int) (source logCopy, isServed bool) {
 // serve implements endpoint. With full knowledge, the adversary recognizes every probe.
 func (s *cheater) serve(request *serverRequest) {
 	w, served := s.world, s.world.main
-	if prober, isProbe := request.sender.node.(*aggregator); isProbe {
-		source, isServed := s.getSource(prober.index)
+	switch sender := request.sender.node.(type) {
+	case *aggregator:
+		source, isServed := s.getSource(sender.index)
 		if !isServed || s.released != nil || w.adversary.usesTactic(tacticRefuseProbes, 1) {
 			return
 		}
 		served = source.branch
-	} else if request.sender != w.adversary.process {
-		if s.side != nil && s.victimCount < w.plan.maxVictims && w.drawChance(0.3) {
-			served = s.side
-			s.victimCount++
-		} else if w.drawChance(0.2) {
-			w.applyWrites(served, w.newWrite(served.getRecord().Version+1))
-		}
+	case *client:
+		served = s.selectBranch(sender)
 	}
-	request.respond(w.signRequest(served, request))
+	w.signRequest(served, request)
+	s.pushLog()
+	w.sendReceipt(s, served, served.checkpoint, request)
+}
+
+// selectBranch may make c a victim, at any time in its session. A victim sometimes gets the main log again, which it rejects.
+func (s *cheater) selectBranch(c *client) *branch {
+	w := s.world
+	switch {
+	case c.branch != nil && (w.plan.maxVictims == 1 || w.drawChance(0.8)):
+		return c.branch
+	case c.branch == nil && s.side != nil && s.victimCount < w.plan.maxVictims && w.drawChance(0.3):
+		if s.victimCount, c.branch = s.victimCount+1, s.side; len(c.operations) > 1 {
+			c.branch = s.forkLog()
+		}
+		return c.branch
+	case w.main.discardedIndex == 0 && w.drawChance(0.2):
+		w.applyWrites(w.main, w.newWrite(w.main.getRecord().Version+1))
+	}
+	return w.main
+}
+
+// forkLog returns a new side branch, and then appends a write to the main log.
+func (s *cheater) forkLog() *branch {
+	w := s.world
+	side := w.addBranch(w.main)
+	if s.cheat.pads {
+		side.padTo(w.main.getSize() + paddingEntries)
+	} else if s.cheat.isDistant {
+		side.skipTo(distantSize + uint64(len(w.branches))<<20)
+	}
+	w.readBranch(side, recordKey)
+	w.applyWrites(w.main, w.newWrite(w.main.getRecord().Version+1))
+	w.readBranch(w.main, recordKey)
+	return side
 }
 
 // signRequest appends request and a tick to b, and signs the result.
-func (w *world) signRequest(b *branch, request *serverRequest) (wire.Message, error) {
+func (w *world) signRequest(b *branch, request *serverRequest) {
 	var tick protocol.Entry
 	if request.read != nil {
 		tick.ReadsRoot = hashReads([]*serverRequest{request})
@@ -242,11 +281,11 @@ func (w *world) signRequest(b *branch, request *serverRequest) (wire.Message, er
 	}
 	b.appendEntry(tick, b.getRecord())
 	b.checkpoint = w.identity.SignCheckpoint(b.getHead(b.getSize()), serverKey)
-	return w.buildReceipt(b, b.checkpoint, request)
 }
 
 // readBranch returns the receipt of the adversary's own read of key from b.
 func (w *world) readBranch(b *branch, key string) protocol.Observation {
-	request := w.newRead(key)
-	return must(w.signRequest(b, &serverRequest{read: request})).(*protocol.ReadResponse).Observe(request, 0)
+	request := &serverRequest{read: w.newRead(key)}
+	w.signRequest(b, request)
+	return must(w.buildReceipt(b, b.checkpoint, request)).(*protocol.ReadResponse).Observe(request.read, 0)
 }

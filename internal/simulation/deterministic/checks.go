@@ -39,6 +39,9 @@ func (o *observer) checkSaved(block *observedBlock, saved protocol.TreeHead) {
 	if countSenders(block, 1, isCommitment) == 0 {
 		w.failf(Saved, "saved size %d is no commitment on the chain of slot %d", saved.Size, block.header.Slot)
 	}
+	if b := w.findBranch(saved); b != nil && b.discardedIndex > 0 && saved.Size > b.discardedIndex && b.records[saved.Size-1] == b.records[b.discardedIndex] {
+		w.failf(Saved, "size %d is saved, but nobody holds its current value", saved.Size)
+	}
 	holderCount := 0
 	if w.byzantine != nil {
 		holderCount++
@@ -115,8 +118,12 @@ func (o *observer) checkCoverage(checked *attestation, verdict observedVerdict) 
 	}
 	for _, view := range checked.Views {
 		if !o.world.isValidPrefix(view.TreeHead, verdict.Audited) {
-			o.world.failf(Detection, "epoch %d is consistent at size %d without the view of %s (size %d, cheated %t), which epoch %d covers",
-				verdict.Epoch, verdict.Audited.Size, checked.name, view.Size, o.world.isCheated(checked), checked.coveringEpoch)
+			property := Detection
+			if checked.name == confirmedName {
+				property = Confirmation
+			}
+			o.world.failf(property, "epoch %d is consistent at size %d without the view of %s (size %d, cheated %t), which epoch %d covers",
+				verdict.Epoch, verdict.Audited.Size, checked.name, view.Size, o.world.isCheated(checked.Views), checked.coveringEpoch)
 		}
 	}
 }

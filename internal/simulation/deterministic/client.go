@@ -1,153 +1,283 @@
 package deterministic
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
+	"time"
 
+	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// quorumTimeoutSlots is how long a client waits for acknowledgments before it settles for an outlier or posts to the ledger.
-const quorumTimeoutSlots = 10
+const requestTimeoutMillis = 3000
 
-// client performs one operation, attests as the SDK does, and is offline once its attestation is covered.
+var errRequestTimeout = errors.New("request timed out")
+
+// client runs the production session core, and the outbox core if it writes, the way package client does.
+// Its first session operates. Further ones follow until its attestations are covered.
 type client struct {
 	*process
-	world       *world
-	attestation *attestation
-	// configurations are the final ones that the client has learned. It refreshes them only when attempts fail.
-	configurations []protocol.LogConfiguration
-	// order lists a group's members in the order of the attempts. epochs has the acknowledgments by index in aggregatorKeys.
-	order        []int
-	epochs       map[int]uint64
-	attemptCount int
-	// direct is the sealed direct attestation, once there is one.
-	direct    []byte
-	isOffline bool
+	world          *world
+	policy         session.Policy
+	offersReceipts bool
+
+	// keySeed, store and status survive the end of a session.
+	keySeed protocol.Hash
+	store   map[string][]byte
+	status  *session.LogStatus
+	// writer is nil for a client that only reads.
+	writer *writer
+
+	core *session.Core
+	// tickMillis is the time of the next Tick, or 0.
+	tickMillis uint64
+	// operationCount is for the next session. The running one ends when runningCount operations have.
+	operationCount, runningCount int
+	abandonsSession, isOffline   bool
+
+	clientRecord
+}
+
+func (w *world) newClient() *client {
+	c := &client{
+		world: w, policy: drawElement(w.random, w.plan.policies...), offersReceipts: w.drawChance(0.6), keySeed: w.drawHash(), store: map[string][]byte{},
+		operationCount: drawElement(w.random, 1, 1, 1, 2, 5),
+	}
+	c.process = &process{name: fmt.Sprint("client", w.result.EventCounts["client"]), node: c}
+	// A client with stored state last ran at any earlier time.
+	configurations := w.observer.finalConfigurations[:1+w.random.IntN(len(w.observer.finalConfigurations))]
+	c.status = &session.LogStatus{Log: w.identity, Ledger: w.ledgerID, Configurations: configurations, LogFacts: session.LogFacts{IsChecked: w.drawChance(0.7)}}
+	w.countEvent("client")
+	return c
 }
 
 func (w *world) startClient() {
-	c := &client{
-		process: &process{name: fmt.Sprint("client", w.result.EventCounts["client"]), isRunning: true, side: w.drawSide()},
-		world:   w, order: w.random.Perm(groupSize), epochs: map[int]uint64{},
+	c := w.newClient()
+	if w.drawChance(w.plan.writerRate) {
+		c.writer = newWriter(c)
 	}
-	c.configurations = w.observer.finalConfigurations[:1+w.random.IntN(len(w.observer.finalConfigurations))]
-	w.countEvent("client")
-	request := w.newRead(recordKey)
-	w.sendRead(c.process, request, func(response *protocol.ReadResponse) {
-		receipt := response.Observe(request, 0)
-		signed := &protocol.Attestation{Log: w.identity.ID, Client: clientKey.Public(), Views: []protocol.Checkpoint{receipt.Checkpoint}}
-		c.attestation, w.clients = w.addAttestation(c.name, signed, drawElement(w.random, nil, []protocol.Observation{receipt})), append(w.clients, c)
-		w.schedule(w.drawBetween(1, drawElement[uint64](w.random, 1, 1, epochBlocks*stepsPerSlot)), c.attest)
-	})
+	w.clients = append(w.clients, c)
+	w.startProcess(c.process)
 }
 
-// attest makes one attempt per slot. The first asks only a quorum.
-func (c *client) attest() {
+func (w *world) getNow() time.Duration { return time.Duration(w.nowMillis) * time.Millisecond }
+
+func (c *client) start() {
 	w := c.world
-	if c.attemptCount++; c.attemptCount > quorumTimeoutSlots && !c.isOffline {
-		c.selectCoveringEpoch()
+	config := session.Config{Ledger: &w.genesis.Ledger, Limits: &w.plan.sessionLimits, GenerateHash: w.drawHash, KeySeed: c.keySeed, IsDurable: true}
+	if !c.offersReceipts {
+		config.MaxReceipts = -1
 	}
-	if c.isOffline = c.isOffline || (w.plan.clientsLeave && c.attestation.isCovered); c.isOffline {
-		return
+	c.core, c.tickMillis, c.side, c.sessionRecord = session.New(config, c.status), 0, w.drawSide(), w.newSessionRecord()
+	c.update(func() { c.core.Restore(w.getNow(), c.loadStore()) })
+	if c.writer != nil {
+		c.writer.start()
 	}
-	c.side = w.drawSide()
-	if c.attemptCount%(quorumTimeoutSlots/2) == 0 {
-		c.configurations = w.observer.finalConfigurations
+	c.runningCount, c.abandonsSession = c.operationCount+1, c.operationCount > 0 && w.drawChance(0.2)
+	for delayMillis := uint64(1); c.operationCount > 0; c.operationCount-- {
+		w.scheduleOn(c.process, delayMillis, c.startOperation)
+		delayMillis += w.drawBetween(0, drawElement[uint64](w.random, 20, 1000, 3000))
 	}
-	for _, configuration := range c.configurations {
-		for position, index := range c.order {
-			key := configuration.AggregatorGroups[0][index].PublicKey
-			_, isAcknowledged := c.epochs[findAggregatorIndex(key)]
-			isReachable := !w.drawChance(w.plan.clientLossRate)
-			if w.plan.isolatesVictim && c.isCheated() && c.attemptCount < quorumTimeoutSlots {
-				isReachable = index <= 1
-			}
-			if w.plan.withholdsFromWitnesses && c.isCheated() {
-				isReachable = index < aggregatorQuorum
-			}
-			if !isAcknowledged && isReachable && (c.attemptCount > 1 || position < aggregatorQuorum) {
-				c.requestAcknowledgment(key)
-			}
-		}
-	}
-	if c.attemptCount%quorumTimeoutSlots == 0 {
-		c.postToLedger()
-	}
-	w.schedule(stepsPerSlot, c.attest)
+	w.scheduleOn(c.process, w.drawBetween(1, drawElement[uint64](w.random, 1, 1000, epochBlocks*stepsPerSlot*stepMillis)), c.finishOperation)
 }
 
-func (c *client) requestAcknowledgment(key protocol.PublicKey) {
-	w, a := c.world, c.world.findAggregator(key)
-	addEpoch := func(acknowledgment protocol.Acknowledgment) {
-		if acknowledgment.ConfigurationSequence >= uint64(len(c.configurations)) {
-			c.configurations = w.observer.finalConfigurations
-		} else if !c.isOffline {
-			c.epochs[findAggregatorIndex(key)] = acknowledgment.Epoch
-			c.selectCoveringEpoch()
+// tick does nothing, because the session core names the time of its next timer.
+func (*client) tick() {}
+
+func (c *client) loadStore() (stored session.Stored) {
+	for _, key := range slices.Sorted(maps.Keys(c.store)) {
+		switch value := c.store[key]; {
+		case key == session.StateKey:
+			stored.State = decodeMessage[session.State](value)
+		case strings.HasPrefix(key, session.ReceiptPrefix):
+			stored.Receipts = append(stored.Receipts, session.Change{Key: key, Value: value})
+		case strings.HasPrefix(key, session.AttestationPrefix):
+			stored.Attestations = append(stored.Attestations, decodeMessage[session.Attestation](value))
 		}
 	}
-	if a == nil {
-		call(w, c.process, w.byzantine.process, w.byzantine.acknowledge, addEpoch)
-		return
-	}
-	call(w, c.process, a.process, func() (protocol.Acknowledgment, bool) {
-		acknowledgment, isAcknowledged := a.acknowledge(c.attestation)
-		if isAcknowledged && c.isCheated() {
-			w.disableWitness(a)
-		}
-		return acknowledgment, isAcknowledged
-	}, func(acknowledgment protocol.Acknowledgment) {
-		if acknowledgment.RequestsReceipts && c.attestation.receipts != nil {
-			w.send(c.process, a.process, func() { a.addReceipts(c.attestation) })
-		}
-		addEpoch(acknowledgment)
-	})
+	return stored
 }
 
-// selectCoveringEpoch applies the SDK's rule: a quorum of one group, for an epoch before the next known configuration.
-func (c *client) selectCoveringEpoch() {
-	for index, configuration := range c.configurations {
-		var epochs []uint64
-		group := configuration.AggregatorGroups[0]
-		for _, member := range group {
-			if epoch, found := c.epochs[findAggregatorIndex(member.PublicKey)]; found {
-				epochs = append(epochs, epoch)
+// update runs an event of the session core, commits its changes and starts its effects.
+func (c *client) update(event func()) {
+	w := c.world
+	event()
+	for _, change := range c.core.TakeChanges() {
+		if c.store[change.Key] = change.Value; change.Value == nil {
+			delete(c.store, change.Key)
+		}
+	}
+	effects := c.core.TakeEffects()
+	if dueMillis := max(w.nowMillis, uint64(effects.TickAt.Milliseconds())) + 1; effects.TickAt != session.Never && (c.tickMillis == 0 || dueMillis < c.tickMillis) {
+		c.tickMillis = dueMillis
+		w.scheduleOn(c.process, dueMillis-w.nowMillis, func() {
+			if c.tickMillis == dueMillis {
+				c.tickMillis = 0
+				c.update(func() { c.core.Tick(w.getNow()) })
 			}
-		}
-		slices.Sort(epochs)
-		count, hasOutlier := group.SelectAcknowledgments(epochs)
-		if count == 0 || (hasOutlier && c.attemptCount <= quorumTimeoutSlots) {
-			continue
-		}
-		if epoch := epochs[count-1]; index+1 == len(c.configurations) || epoch < c.configurations[index+1].FirstEpoch {
-			c.cover(epoch, false)
+		})
+	}
+	c.startQueries(&effects)
+	for _, delivery := range effects.Deliveries {
+		c.deliver(delivery, func() {})
+	}
+	for _, call := range effects.FinishedCalls {
+		c.finishCall(c.operations[slices.IndexFunc(c.operations, func(o *operation) bool { return o.call == call })])
+	}
+}
+
+func (c *client) startOperation() {
+	if c.writer != nil {
+		c.writer.put()
+		return
+	}
+	c.read(false, func(*protocol.ReadResponse, *session.Call) { c.finishOperation() })
+}
+
+// read calls finish with the verified response that the application may use, or with nil.
+func (c *client) read(servesWrite bool, finish func(*protocol.ReadResponse, *session.Call)) {
+	w := c.world
+	call, err := c.startCall(servesWrite)
+	if err != nil {
+		finish(nil, nil)
+		return
+	}
+	started := c.addOperation(call)
+	request := &serverRequest{read: new(call.NewReadRequest(w.drawHash(), []protocol.KeyQuery{{Key: recordKey}})), requestsConfirmation: call.RequestsConfirmation}
+	c.sendRequest(request, func(receipt wire.Message, err error) {
+		if err != nil {
+			finish(nil, nil)
 			return
 		}
-	}
+		response := receipt.(*protocol.ReadResponse)
+		call.VerifyRead(request.read, response, request.confirmation)
+		started.isRead, started.servesWrite, started.view, started.version = true, servesWrite, response.Checkpoint, response.Results[0].State.Record.GetVersion()
+		started.finish = func() {
+			if call.Err != nil {
+				response = nil
+			}
+			finish(response, call)
+		}
+		if c.receiveResponse(started, func() {}) != nil {
+			finish(nil, nil)
+		}
+	})
 }
 
-func (c *client) postToLedger() {
-	w := c.world
-	if c.direct == nil {
-		c.attestation.Sign(clientKey)
-		c.direct = protocol.Transaction{DirectAttestation: c.attestation.Attestation}.Seal(w.ledgerID, w.identity.ID, clientKey)
+func (c *client) startCall(isWrite bool) (call *session.Call, err error) {
+	c.update(func() { call, err = c.core.StartCall(c.world.getNow(), c.policy, isWrite) })
+	return call, err
+}
+
+// receiveResponse passes a verified call to the core. If the response is valid, it runs useResponse and then or later o.finish.
+func (c *client) receiveResponse(o *operation, useResponse func()) (err error) {
+	w, isFinished := c.world, false
+	c.update(func() {
+		if err = c.core.ReceiveResponse(w.getNow(), o.call); err == nil {
+			isFinished = o.call.IsFinished
+			c.core.LogOperation(w.getNow(), &protocol.Operation{IsWrite: !o.isRead, Key: recordKey, Version: o.version, Head: o.view.TreeHead})
+			c.recordResponse(o)
+			useResponse()
+		}
+	})
+	if isFinished {
+		c.finishCall(o)
 	}
-	if epoch, found := w.observer.getFinal().getLog().FindDirectAttestation(c.attestation.Hash()); found {
-		w.countEvent("direct attestation")
-		c.cover(epoch, true)
+	return err
+}
+
+func (c *client) finishCall(o *operation) {
+	c.checkOperation(o)
+	o.finish()
+}
+
+// sendRequest calls receive exactly once, unless the session ends first.
+func (c *client) sendRequest(request *serverRequest, receive func(wire.Message, error)) {
+	w, isFinished := c.world, false
+	finish := func(receipt wire.Message, err error) {
+		if !isFinished {
+			isFinished = true
+			receive(receipt, err)
+		}
+	}
+	target := drawElement(w.random, w.endpoints...)
+	reply := w.newReply(target.getProcess(), c.process)
+	request.sender, request.respond = c.process, func(receipt wire.Message, err error) {
+		if !w.drawChance(c.getRequestLossRate()) {
+			reply(func() { finish(receipt, err) })
+		}
+	}
+	if !w.drawChance(c.getRequestLossRate()) {
+		w.send(c.process, target.getProcess(), func() { target.serve(request) })
+	}
+	w.scheduleOn(c.process, requestTimeoutMillis, func() { finish(nil, errRequestTimeout) })
+}
+
+// getRequestLossRate spares readers, because a lost read has no consequence.
+func (c *client) getRequestLossRate() float64 {
+	if c.writer == nil || c.world.faults.hasEnded {
+		return 0
+	}
+	return c.world.plan.clientLossRate / 2
+}
+
+func (c *client) finishOperation() {
+	if c.runningCount--; c.runningCount > 0 {
 		return
 	}
-	w.submitTransactions(c.process, [][]byte{c.direct})
+	c.world.scheduleOn(c.process, 1, func() {
+		if c.abandonsSession {
+			c.world.countEvent("abandoned session")
+			c.stopSession(c.world.drawBetween(1, epochBlocks))
+		} else {
+			c.closeSession()
+		}
+	})
 }
 
-func (c *client) cover(epoch uint64, isDirect bool) {
-	c.isOffline = true
-	c.world.coverAttestation(c.attestation, epoch, isDirect)
+// stopSession ends the process, and starts the next session after downtimeSlots.
+func (c *client) stopSession(downtimeSlots uint64) {
+	c.isRunning = false
+	c.world.schedule(downtimeSlots*stepsPerSlot, func() { c.world.startProcess(c.process) })
 }
 
-func (c *client) isCheated() bool { return c.world.isCheated(c.attestation) }
+func (c *client) closeSession() {
+	var deliveries []*session.Delivery
+	var sealErr error
+	c.update(func() {
+		var link *session.LinkQuery
+		c.core.Close()
+		if link, sealErr = c.core.Seal(c.world.getNow()); link != nil {
+			c.finishLinkQuery(link)
+		}
+		deliveries = c.core.StartDeliveries()
+	})
+	remainingCount := len(deliveries) + 1
+	finish := func() {
+		if remainingCount--; remainingCount == 0 {
+			c.finishClose(sealErr)
+		}
+	}
+	for _, delivery := range deliveries {
+		c.deliver(delivery, finish)
+	}
+	finish()
+}
 
-func (c *client) isUsingDirectLane() bool {
-	return !c.isOffline && c.attemptCount >= quorumTimeoutSlots-1
+func (c *client) finishClose(sealErr error) {
+	w := c.world
+	switch {
+	case sealErr == nil && len(c.loadStore().Attestations) == 0:
+		c.isOffline = c.writer == nil || c.writer.isFinished()
+		c.checkClose()
+	case w.plan.clientsLeave && c.writer == nil:
+		c.isOffline = c.findUncoveredOperation() == nil
+	}
+	if !c.isOffline {
+		w.scheduleOn(c.process, uploadTimeoutMillis, func() { c.stopSession(1) })
+	}
 }

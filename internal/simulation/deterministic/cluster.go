@@ -102,9 +102,10 @@ func (r *serverReplica) sendLocalRequest() {
 
 // checkSignature requires that all signed checkpoints are on one valid log, which it copies to the main branch.
 // Any other signature is evidence, whether or not somebody posts it in this run.
-func (c *cluster) checkSignature(r *serverReplica, checkpoint protocol.Checkpoint) {
+func (c *cluster) checkSignature(r *serverReplica, checkpoint protocol.Checkpoint) (isOnLog bool) {
 	w, main := c.world, c.world.main
-	if previousSize := main.getSize(); checkpoint.Size > previousSize && (previousSize == 0 || r.store.contains(main.checkpoint.TreeHead, r.Size())) {
+	if previousSize := main.getSize(); checkpoint.Size > previousSize && r.store.contains(checkpoint.TreeHead, r.Size()) &&
+		(previousSize == 0 || r.store.contains(main.checkpoint.TreeHead, r.Size())) {
 		main.copyEntries(r.store.entries[previousSize:checkpoint.Size])
 		main.checkpoint = checkpoint
 		for _, entry := range main.entries[previousSize:] {
@@ -113,9 +114,10 @@ func (c *cluster) checkSignature(r *serverReplica, checkpoint protocol.Checkpoin
 			}
 		}
 	}
-	if !main.contains(checkpoint.TreeHead, main.getSize()) {
+	if isOnLog = main.contains(checkpoint.TreeHead, main.getSize()); !isOnLog {
 		w.failf(NoFalseConviction, "%s signs a checkpoint of size %d that conflicts with the signed log of size %d", r.name, checkpoint.Size, main.getSize())
 	}
+	return isOnLog
 }
 
 // stopReplica handles an error of a core. The operator replaces the disk of a replica that has diverged.

@@ -121,9 +121,27 @@ func (c *cluster) tickFaults() {
 			r.backups = append(r.backups, r.disk)
 		}
 	}
+	if w.step == (w.plan.faultSlots+epochBlocks)*stepsPerSlot {
+		c.repairDispute()
+	}
 	if !w.faults.hasEnded && w.drawChance(w.plan.clusterFaultRate) {
 		c.injectFault(drawElement(w.random, w.plan.clusterFaultKinds...), w.drawBetween(1, drawElement[uint64](w.random, 100, 1000, 3000)))
 	}
+}
+
+// repairDispute is the operator's step when two of 3 voters have failed: one is corrupt, and the one that could outvote it needs its snapshot.
+func (c *cluster) repairDispute() {
+	isImporting := func(r *serverReplica) bool {
+		return slices.ContainsFunc(r.tasks, func(task *replication.Task) bool { _, isImport := task.GetExporter(); return isImport })
+	}
+	if c.world.plan.voterCount > 3 || c.corruptReplica == nil || !c.corruptReplica.sequencing.GetStatus().IsDisputed || !slices.ContainsFunc(c.replicas, isImporting) {
+		return
+	}
+	c.world.countEvent("dispute repaired by the operator")
+	for _, r := range c.replicas {
+		c.world.crashProcess(r.process, 1)
+	}
+	c.corruptReplica.disk = serverDisk{}
 }
 
 // drawReplica prefers the leader.

@@ -21,6 +21,7 @@ const (
 	faultValidatorDisk   faultKind = "validator disk loss"
 	faultAggregatorCrash faultKind = "aggregator crash"
 	faultAggregatorDisk  faultKind = "aggregator disk loss"
+	faultListing         faultKind = "aggregator listing"
 	faultNoGossip        faultKind = "no gossip"
 	faultWitness         faultKind = "witness down"
 	faultServerCrash     faultKind = "server crash"
@@ -29,7 +30,7 @@ const (
 
 var faultKinds = []faultKind{
 	faultFork, faultOutage, faultPartition, faultLossAndDelay, faultLinkCut, faultValidatorCrash, faultValidatorDisk,
-	faultAggregatorCrash, faultAggregatorDisk, faultNoGossip, faultWitness, faultServerCrash, faultClusterRestart,
+	faultAggregatorCrash, faultAggregatorDisk, faultListing, faultNoGossip, faultWitness, faultServerCrash, faultClusterRestart,
 }
 
 func (k faultKind) isLedgerOnly() bool { return k == faultFork || k == faultOutage }
@@ -61,6 +62,11 @@ func (w *world) injectFaults() {
 	}
 	if w.getSlot() == epochBlocks/2 && w.plan.isolatesAggregator {
 		w.cutLinks(w.aggregators[0].process, w.network.processes[len(w.validators):], w.plan.faultSlots)
+	}
+	if w.getSlot() == w.plan.listingSlot {
+		for _, a := range w.aggregators {
+			a.loadListing(w.plan.faultSlots - w.getSlot())
+		}
 	}
 	if len(w.plan.faultKinds) == 0 || !w.drawChance(w.plan.faultRate) {
 		return
@@ -94,6 +100,8 @@ func (w *world) injectFault(kind faultKind, durationSlots uint64) bool {
 		return w.injectCrash(drawElement(w.random, w.aggregators...).process, durationSlots)
 	case faultAggregatorDisk:
 		return w.replaceAggregatorDisk(drawElement(w.random, w.aggregators...), durationSlots)
+	case faultListing:
+		return drawElement(w.random, w.aggregators...).loadListing(durationSlots)
 	case faultServerCrash:
 		return w.injectCrash(drawElement(w.random, w.endpoints...).getProcess(), durationSlots)
 	case faultClusterRestart:

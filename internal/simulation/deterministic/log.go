@@ -3,7 +3,6 @@ package deterministic
 import (
 	"cmp"
 	"maps"
-	"math/bits"
 	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
@@ -30,6 +29,8 @@ type branch struct {
 	checkpoint protocol.Checkpoint
 	// invalidIndex is the index of the first invalid entry, or 0.
 	invalidIndex uint64
+	// discardedIndex is the index of a write whose value no aggregator gets, or 0.
+	discardedIndex uint64
 	// The gapSize leaves from gapIndex on are arbitrary hashes without entries, records or heads.
 	gapIndex, gapSize uint64
 }
@@ -56,6 +57,8 @@ func (b *branch) getIndex(offset uint64) uint64 {
 	return offset + b.gapSize
 }
 
+func (b *branch) isInGap(size uint64) bool { return size > b.gapIndex && size <= b.gapIndex+b.gapSize }
+
 func (b *branch) getHead(size uint64) protocol.TreeHead { return b.heads[b.getOffset(size-1)] }
 
 // padTo appends valid ticks up to size.
@@ -65,15 +68,16 @@ func (b *branch) padTo(size uint64) {
 	}
 }
 
-// skipTo extends the tree to size, a power of two, without entries. Nobody can replay the branch afterwards.
+// skipTo extends the tree to size without entries. Nobody can replay the branch afterwards.
 func (b *branch) skipTo(size uint64) {
-	b.gapIndex, b.gapSize = b.getSize(), size-b.getSize()
+	b.gapIndex, b.gapSize, b.frontier = b.getSize(), size-b.getSize(), protocol.Frontier{Size: size}
 	for id := range protocol.RangeNodes(b.gapIndex, size) {
 		b.nodes[id] = protocol.Hash{id.Level}
 	}
-	root := protocol.NodeID{Level: uint8(bits.TrailingZeros64(size))}
-	b.nodes[root] = must(b.nodes.ReadNode(root))
-	b.frontier = protocol.Frontier{Size: size, Hashes: []protocol.Hash{b.nodes[root]}}
+	for id := range protocol.RangeNodes(0, size) {
+		b.nodes[id] = must(b.nodes.ReadNode(id))
+		b.frontier.Hashes = append(b.frontier.Hashes, b.nodes[id])
+	}
 }
 
 // proveState returns the proof of key in the trie whose only leaf is record, which may be nil.
@@ -100,8 +104,7 @@ func (b *branch) clone() *branch {
 
 // contains reports whether head is a prefix of the first size entries.
 func (b *branch) contains(head protocol.TreeHead, size uint64) bool {
-	isInGap := head.Size > b.gapIndex && head.Size <= b.gapIndex+b.gapSize
-	return head.Size > 0 && head.Size <= size && !isInGap && b.getHead(head.Size) == head
+	return head.Size > 0 && head.Size <= size && !b.isInGap(head.Size) && b.getHead(head.Size) == head
 }
 
 // appendEntry appends entry with the state root of record.
@@ -137,9 +140,14 @@ type logCopy struct {
 	size       uint64
 	checkpoint protocol.Checkpoint
 	isLagging  bool
+	// firstHashSize is the size below which entries and hashes await their backfill, or 0.
+	firstHashSize uint64
 }
 
-var errBeyondLog = protocol.Errorf(protocol.CodeNotFound, "beyond the replayed log")
+var (
+	errBeyondLog   = protocol.Errorf(protocol.CodeNotFound, "beyond the replayed log")
+	errBelowHashes = protocol.Errorf(protocol.CodePruned, "below the hashes of the log")
+)
 
 func (b *branch) getCopy() logCopy {
 	return logCopy{branch: b, size: b.checkpoint.Size, checkpoint: b.checkpoint}
@@ -151,13 +159,20 @@ func (r *logCopy) contains(head protocol.TreeHead) bool {
 
 // GetStatus implements audit.Log.
 func (r *logCopy) GetStatus() audit.LogStatus {
-	return audit.LogStatus{Size: r.size, ValuesSize: r.size, Checkpoint: r.checkpoint, IsLagging: r.isLagging}
+	status := audit.LogStatus{Size: r.size, ValuesSize: r.size, FirstHashSize: r.firstHashSize, Checkpoint: r.checkpoint, IsLagging: r.isLagging}
+	if r.size > 0 && r.branch.discardedIndex > 0 {
+		status.ValuesSize = min(r.size, r.branch.discardedIndex)
+	}
+	return status
 }
 
 // HeadAt implements audit.Log.
 func (r *logCopy) HeadAt(size uint64) (protocol.TreeHead, error) {
 	if size == 0 || size > r.size {
 		return protocol.TreeHead{}, errBeyondLog
+	}
+	if size < r.firstHashSize {
+		return protocol.TreeHead{}, errBelowHashes
 	}
 	return r.branch.getHead(size), nil
 }
@@ -166,6 +181,10 @@ func (r *logCopy) HeadAt(size uint64) (protocol.TreeHead, error) {
 func (r *logCopy) ReadNode(id protocol.NodeID) (protocol.Hash, error) {
 	if (id.Index+1)<<id.Level > r.size {
 		return protocol.Hash{}, errBeyondLog
+	}
+	// The frontier at firstHashSize has the nodes whose parents are incomplete.
+	if (id.Index|1+1)<<id.Level <= r.firstHashSize {
+		return protocol.Hash{}, errBelowHashes
 	}
 	return r.branch.nodes.ReadNode(id)
 }
@@ -176,12 +195,15 @@ func (r *logCopy) Prove(size uint64, positions ...uint64) (protocol.RangeProof, 
 	if size == 0 || (size > r.size && size != r.checkpoint.Size) || slices.ContainsFunc(positions, isBeyondLog) {
 		return protocol.RangeProof{}, errBeyondLog
 	}
+	if size < r.firstHashSize || slices.ContainsFunc(positions, func(position uint64) bool { return position > 0 && position < r.firstHashSize }) {
+		return protocol.RangeProof{}, errBelowHashes
+	}
 	return r.branch.prove(size, positions...), nil
 }
 
 // ObserveWrite implements audit.Log.
 func (r *logCopy) ObserveWrite(key string, version uint64) (*protocol.Observation, error) {
-	for index := range r.size {
+	for index := r.firstHashSize; index < r.size; index++ {
 		if write := r.branch.entries[index].Write; write != nil && write.Key == key && write.Version == version {
 			return r.observeEntry(index), nil
 		}

@@ -48,7 +48,9 @@ func (w *world) addProcess(name string, program node) *process {
 
 func (w *world) startProcess(p *process) {
 	if p.crashDowntimeSlots = 0; !p.isRunning {
-		w.tracef("%s starts", p.name)
+		if !runsNode[*client](p) {
+			w.tracef("%s starts", p.name)
+		}
 		p.isRunning = true
 		p.incarnation++
 		p.node.start()
@@ -124,6 +126,22 @@ func call[T any](w *world, caller, callee *process, answer func() (T, bool), rec
 	})
 }
 
+// callAndHold is call for a callee that may respond later, or never.
+func callAndHold[T any](w *world, caller, callee *process, serve func(respond func(T)), receive func(T)) {
+	reply := w.newReply(callee, caller)
+	w.send(caller, callee, func() { serve(func(response T) { reply(func() { receive(response) }) }) })
+}
+
+// newReply returns send for a response to the current incarnation of caller.
+func (w *world) newReply(callee, caller *process) func(receive func()) {
+	incarnation := caller.incarnation
+	return func(receive func()) {
+		if caller.incarnation == incarnation {
+			w.send(callee, caller, receive)
+		}
+	}
+}
+
 // submitTransactions sends each transaction to two running validators. The ledger client uses three, which would hide more losses.
 func (w *world) submitTransactions(from *process, transactions [][]byte) {
 	const fanout = 2
@@ -132,7 +150,7 @@ func (w *world) submitTransactions(from *process, transactions [][]byte) {
 		for _, index := range w.random.Perm(len(w.validators)) {
 			if v := w.validators[index]; sentCount < fanout && v.isRunning && w.network.isConnected(from, v.process) {
 				sentCount++
-				w.send(from, v.process, func() { v.submit(transaction) })
+				w.send(from, v.process, func() { _ = v.submit(transaction) }) // Posters ignore refusals and resubmit.
 			}
 		}
 	}

@@ -196,6 +196,8 @@ func describeBody(t *protocol.Transaction) string {
 		return fmt.Sprintf("cross-check(cuts=%v)", t.CrossCheck.Proof.Cuts)
 	case t.Configure != nil:
 		return fmt.Sprintf("configure(first_epoch=%d)", t.Configure.FirstEpoch)
+	case t.Retire != nil:
+		return "retire"
 	case t.Evidence != nil:
 		return t.Evidence.Kind()
 	case t.Report.OK != nil:

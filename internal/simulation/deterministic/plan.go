@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -53,6 +54,8 @@ type plan struct {
 	isolatesVictim bool
 	// withholdsFromWitnesses withholds the log from exactly the two correct aggregators that a victim can reach.
 	withholdsFromWitnesses bool
+	// partitionsProvider makes a provider that splits the aggregators commit to neither branch, and keeps its clients from the aggregators.
+	partitionsProvider bool
 	// isolatesAggregator cuts one correct aggregator off from the server and its peers, while the faulty one reports overdue.
 	isolatesAggregator bool
 	// clientLossRate is the chance that a client cannot reach an aggregator in one attempt.
@@ -62,6 +65,12 @@ type plan struct {
 	// faultKinds is a random subset, because a run with every kind rarely gets far with any one.
 	faultKinds []faultKind
 	faultSlots uint64
+
+	policies    []session.Policy
+	writerRate  float64
+	withholding withholding
+	// In retirementSlot the owner retires the log, and in listingSlot every aggregator loads a listing, unless they are 0.
+	retirementSlot, listingSlot uint64
 
 	tactics []tactic
 	// clientsLeave makes a client go offline once its attestation has reached a quorum, even if that refused it.
@@ -112,8 +121,17 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 		p.hideOneVictim(random)
 	}
 	p.clusterPlan = drawClusterPlan(random)
+	p.policies, p.writerRate = []session.Policy{session.PolicyRequire, session.PolicyWait, session.PolicyBackground}, drawElement(random, 0, 0.1, 0.4)
+	p.withholding = drawElement(random, withholdFromNobody, drawElement(random, withholdings...))
+	if p.replacedCount == 0 && random.IntN(8) == 0 {
+		p.retirementSlot = epochBlocks + random.Uint64N(epochBlocks)
+	}
 	if workload == WorkloadCluster {
 		p.addClusterFaults(random)
+		return p
+	}
+	if workload == WorkloadConfirmation {
+		p.aimAtConfirmation(random)
 		return p
 	}
 	if workload == WorkloadAdversary {
@@ -144,6 +162,9 @@ func (p *plan) hideOneVictim(random *rand.Rand) {
 }
 
 func (p *plan) hasFault(kind faultKind) bool { return slices.Contains(p.faultKinds, kind) }
+
+// isUndisturbed reports whether no node or link fails, apart from what the adversary controls.
+func (p *plan) isUndisturbed() bool { return len(p.faultKinds) == 0 }
 
 func (p *plan) getValidatorFaultLimit() int { return (p.validatorCount - 1) / 3 }
 

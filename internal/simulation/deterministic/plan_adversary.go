@@ -16,7 +16,12 @@ const (
 	WorkloadAdversary Workload = "adversary"
 	// WorkloadCluster has an honest provider whose replicas fail several times a second.
 	WorkloadCluster Workload = "cluster"
+	// WorkloadConfirmation has a provider that tries to get two branches confirmed, or one after its end.
+	WorkloadConfirmation Workload = "confirmation"
 )
+
+// workloads is indexed by a seed modulo its length.
+var workloads = []Workload{WorkloadAdversary, WorkloadCluster, WorkloadConfirmation, WorkloadFaults, WorkloadFaults}
 
 // addAdversary shrinks the bounds and selects the adversary's tactics.
 func (p *plan) addAdversary(random *rand.Rand) {
@@ -30,6 +35,10 @@ func (p *plan) addAdversary(random *rand.Rand) {
 	if p.cheat = (cheat{}); random.IntN(3) > 0 {
 		candidates = slices.Concat(anonymousTactics, providerTactics)
 		p.cheat = drawElement(random, findCheat("forked"), findCheat("distant"), drawElement(random, cheats...))
+	}
+	if p.isProviderHonest() && random.IntN(2) == 0 {
+		// The run outlasts every deferral of an overdue report.
+		p.listingSlot, p.faultSlots = drawElement[uint64](random, 0, epochBlocks), (p.auditLimits.DeferralEpochs+3)*epochBlocks
 	}
 	for _, candidate := range candidates {
 		// These raise an alarm by themselves, which would hide what the other tactics achieve.
@@ -47,3 +56,27 @@ func findCheat(name string) cheat {
 func (p *plan) hasTactic(used tactic) bool { return slices.Contains(p.tactics, used) }
 
 func (p *plan) isProviderHonest() bool { return p.cheat == cheat{} }
+
+// aimAtConfirmation selects the cheats and events that the rules of confirmation are for.
+func (p *plan) aimAtConfirmation(random *rand.Rand) {
+	if random.IntN(3) == 0 {
+		p.addAdversary(random)
+	}
+	p.cheat = findCheat(drawElement(random, "forked", "distant", "split aggregators", "split aggregators", "invalid state root", "discarded value"))
+	p.cheatSlot, p.faultSlots, p.listingSlot = 5+random.Uint64N(epochBlocks), 4*epochBlocks, 0
+	p.clientRate, p.clientLossRate, p.isolatesVictim = 0.6, 0, false
+	if p.cheat.isDistant && random.IntN(2) == 0 {
+		p.tactics = append(p.tactics, tacticRefuseProbes)
+	}
+	if random.IntN(4) > 0 {
+		p.faultKinds = nil
+	}
+	if !p.cheat.splitsAggregators {
+		return
+	}
+	// Aggregators that compare their logs convict at once, and then cosign nothing.
+	p.maxVictims, p.faultKinds, p.partitionsProvider = 1000, append(p.faultKinds, faultNoGossip), true
+	if p.retirementSlot == 0 && random.IntN(2) == 0 {
+		p.replacedCount, p.replacementSlot, p.cheatSlot = drawElement(random, 2, groupSize), 1, epochBlocks-4+random.Uint64N(12)
+	}
+}

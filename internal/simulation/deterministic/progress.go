@@ -3,7 +3,9 @@ package deterministic
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -11,11 +13,18 @@ import (
 // one for the deadline, a fork and finality, and one for the blocks that faulty validators and forks leave empty.
 const verdictTimeoutEpochs = 6
 
+// convictionTimeoutBlocks bounds the blocks from an online victim's stale read to the one that convicts:
+// 3 until its view query, 2 for the answer and the receipts, 1 for the evidence to wait, and 2 to reach a correct leader.
+const convictionTimeoutBlocks = 8
+
 // checkVerdictDelay requires a final verdict for every epoch within a bound, whatever the adversary does, while no node or link fails.
 func (w *world) checkVerdictDelay() {
 	epoch := uint64(len(w.observer.finalVerdicts))
-	if len(w.plan.faultKinds) == 0 && w.observer.greatestHeight > w.genesis.Ledger.WindowEndHeight(epoch+verdictTimeoutEpochs) {
+	if w.plan.isUndisturbed() && w.observer.greatestHeight > w.genesis.Ledger.WindowEndHeight(epoch+verdictTimeoutEpochs) {
 		w.failf(Timeliness, "epoch %d has no final verdict %d epochs after its window", epoch, verdictTimeoutEpochs)
+	}
+	if chain := w.observer.finalChain; w.convictionHeight > 0 && uint64(len(chain)) > w.convictionHeight && chain[w.convictionHeight].getLog().ConvictionCount == 0 {
+		w.failf(Timeliness, "no conviction follows an online victim's stale read within %d blocks, at height %d", convictionTimeoutBlocks, w.convictionHeight)
 	}
 }
 
@@ -25,14 +34,16 @@ func (w *world) findMissingProgress() string {
 	lastEpoch := max(w.genesis.Ledger.OpenEpochAt(w.faults.endHeight), final.LatestConfiguration().FirstEpoch)
 	for _, c := range w.clients {
 		if !c.isOffline {
-			return c.name + " has no covering epoch"
+			return c.name + " has an attestation without a covering epoch, or a pending write"
 		}
-		// A client that settled for the faulty aggregator's distant epoch is audited sooner all the same.
-		if epoch := c.attestation.coveringEpoch; w.byzantine == nil || epoch != w.byzantine.acknowledgedEpoch {
-			lastEpoch = max(lastEpoch, epoch)
-		}
-		if isHonest && c.attestation.Views[0].Size > final.Progress.Saved.Size {
-			return "the operation of " + c.name + " is not saved"
+		for _, sent := range c.attestations {
+			// A client that settled for the faulty aggregator's distant epoch is audited sooner all the same.
+			if w.byzantine == nil || sent.coveringEpoch != w.byzantine.acknowledgedEpoch {
+				lastEpoch = max(lastEpoch, sent.coveringEpoch)
+			}
+			if isHonest && w.retirement == nil && sent.Views[len(sent.Views)-1].Size > final.Progress.Saved.Size {
+				return "an operation of " + c.name + " is not saved"
+			}
 		}
 	}
 	verdicts := w.observer.finalVerdicts
@@ -43,6 +54,10 @@ func (w *world) findMissingProgress() string {
 		return "the replacement is not in force"
 	case isHonest && verdicts[len(verdicts)-1].Outcome != protocol.Consistent:
 		return "the honest server is not consistent"
+	case w.needsFinalConfirmation():
+		return "no read from the honest server is confirmed"
+	case w.retirement != nil && !final.Retired:
+		return "the log is not retired"
 	}
 	return cmp.Or(w.findMissingConviction(), w.findLaggingNode())
 }
@@ -57,22 +72,53 @@ func (w *world) findMissingConviction() string {
 	if !isConvicted && s.isExposed && w.faults.lostAggregator == nil {
 		return "a commitment to a side branch is not convicted"
 	}
-	for _, victim := range w.attestations {
-		if victim.name == anonymousName || !victim.isCovered || !w.isCheated(victim) {
-			continue
-		}
-		// Receipts are not durable and are sent once, so any fault may lose them.
-		hasReceipts := victim.receipts != nil && s.cheat.forks && !s.cheat.splitsAggregators && !s.cheat.withholds && !victim.isDirect && len(w.plan.faultKinds) == 0
+	isExposed := func(view protocol.Checkpoint) bool {
+		return w.isCheated([]protocol.Checkpoint{view}) && (view.Size <= w.main.checkpoint.Size || !w.plan.hasTactic(tacticRefuseProbes))
+	}
+	for _, c := range w.clients {
 		switch {
-		case !isConvicted && (victim.Views[0].Size <= w.main.checkpoint.Size || !w.plan.hasTactic(tacticRefuseProbes)):
-			return "the server cheated " + victim.name + " and serves its log, but is not convicted"
-		case !isConvicted && hasReceipts:
-			return "the receipts of " + victim.name + " contradict the log, but the server is not convicted"
-		case hasReceipts && !w.observer.isKeyNamed:
-			return victim.name + " offered its receipts, but no conviction names the key"
+		case !isConvicted && slices.ContainsFunc(c.attestations, func(sent *attestation) bool { return sent.isCovered && slices.ContainsFunc(sent.Views, isExposed) }):
+			return "the server cheated " + c.name + " and serves its log, but is not convicted"
+		case !isConvicted && c.hasConvictingReceipts():
+			return "the receipts of " + c.name + " contradict the log, but the server is not convicted"
+		case !w.observer.isKeyNamed && c.hasConvictingReceipts():
+			return c.name + " offered its receipts, but no conviction names the key"
 		}
 	}
 	return ""
+}
+
+// hasConvictingReceipts reports whether c offers receipts that contradict the log of the correct aggregators.
+// Any fault may lose them. So may a provider that uses up the budget for receipts while it holds back the write.
+func (c *client) hasConvictingReceipts() bool {
+	p := &c.world.plan
+	return c.hasStaleRead && c.offersReceipts && p.isUndisturbed() && !p.cheat.splitsAggregators && !p.cheat.withholds && (c.hasTakenReceipts || !c.hasEarlyRefusal)
+}
+
+// startConvictionTimer bounds the time to a final conviction for a victim that stays online or closes, and that can reach the aggregators.
+func (w *world) startConvictionTimer(victim *client) {
+	if w.convictionHeight == 0 && victim.hasConvictingReceipts() && !victim.abandonsSession && w.plan.clientLossRate == 0 && !w.plan.hasTactic(tacticUnreleasedViews) {
+		w.countEvent("timed conviction")
+		w.convictionHeight = w.observer.greatestHeight + convictionTimeoutBlocks
+	}
+}
+
+// requestFinalConfirmation has a new client read from an honest provider after the faults, until one such read is confirmed.
+func (w *world) requestFinalConfirmation() {
+	if !w.needsFinalConfirmation() || w.getSlot()%4 != 0 {
+		return
+	}
+	c := w.newClient()
+	c.policy, c.isRunning, c.core = session.PolicyRequire, true, session.New(session.Config{
+		Ledger: &w.genesis.Ledger, Limits: &w.plan.sessionLimits, GenerateHash: w.drawHash, ManualAttestation: true,
+	}, c.status)
+	c.read(false, func(response *protocol.ReadResponse, _ *session.Call) {
+		w.hasFinalConfirmation = w.hasFinalConfirmation || response != nil
+	})
+}
+
+func (w *world) needsFinalConfirmation() bool {
+	return w.plan.isProviderHonest() && w.retirement == nil && !w.hasFinalConfirmation
 }
 
 // findLaggingNode describes a correct node that has not caught up, or returns "".

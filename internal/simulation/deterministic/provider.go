@@ -9,11 +9,12 @@ import (
 
 // endpoint is the public port of a production replica or of the cheating server.
 type endpoint interface {
-	getProcess() *process
+	logSource
 	// serve calls request.respond at most once, now or later.
 	serve(request *serverRequest)
-	// getSource returns the log that the aggregator at aggregatorIndex may read.
-	getSource(aggregatorIndex int) (source logCopy, isServed bool)
+	// confirm calls respond with the confirmation of view, or with nil.
+	confirm(sender *process, view protocol.TreeHead, respond func(*protocol.DetachedConfirmation))
+	relay(group protocol.AggregatorGroup, sent *attestation, respond func(*protocol.RelayedAcknowledgments))
 	getCommitment() (commitment *protocol.Commitment, isServed bool)
 }
 
@@ -25,6 +26,9 @@ type serverRequest struct {
 	sender *process
 	// respond takes a *protocol.ReadResponse, a *protocol.WriteResponse or an error.
 	respond func(receipt wire.Message, err error)
+	// confirmation is set before the response to a request with requestsConfirmation, if the server has one.
+	requestsConfirmation bool
+	confirmation         *protocol.Confirmation
 	// path leads from a read to the ReadsRoot of its tick.
 	path protocol.BatchPath
 }
@@ -76,6 +80,7 @@ func (w *world) newWrite(version uint64) []protocol.WriteWithValue {
 	value := w.drawHash()
 	write := protocol.Write{Key: recordKey, Version: version, ValueHash: protocol.HashBytes(value[:])}
 	w.identity.SignWrite(&write, ownerKey)
+	w.mutations[write.ValueHash] = &mutation{startMillis: w.nowMillis}
 	return []protocol.WriteWithValue{{Write: write, Value: value[:]}}
 }
 
@@ -94,6 +99,21 @@ func hashReads(reads []*serverRequest) protocol.Hash {
 		tree.ExtendPath(&request.path, index)
 	}
 	return tree.Root()
+}
+
+// sendReceipt responds to a request whose tick is the last entry of b under checkpoint, with the confirmation from server that it asks for.
+func (w *world) sendReceipt(server endpoint, b *branch, checkpoint protocol.Checkpoint, request *serverRequest) {
+	receipt, err := w.buildReceipt(b, checkpoint, request)
+	if err != nil || !request.requestsConfirmation {
+		request.respond(receipt, err)
+		return
+	}
+	server.confirm(request.sender, checkpoint.TreeHead, func(detached *protocol.DetachedConfirmation) {
+		if detached != nil {
+			request.confirmation = &detached.Confirmation
+		}
+		request.respond(receipt, nil)
+	})
 }
 
 // buildReceipt answers a request whose tick is the last entry of b under checkpoint.

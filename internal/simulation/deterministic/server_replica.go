@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/tallyrod/tallyrod/internal/server/cosigning"
 	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -33,6 +34,7 @@ type replicaMemory struct {
 	startMillis uint64
 	replication *replication.Core
 	sequencing  *sequencing.Core[[]*serverRequest]
+	cosigning   *cosigning.Core[func([]protocol.Cosignature)]
 	applier     *replication.Applier
 	committer   *sequencing.Committer
 	follower    *follower
@@ -72,15 +74,23 @@ func (r *serverReplica) start() {
 		Key: r.key, Identity: w.identity, SigningKey: serverKey, Configuration: &w.genesis.Log, Log: r,
 		TickInterval: serverTickInterval, ElectionTimeout: serverElectionTimeout, Seed: w.random.Uint64(),
 	}, r.replication.GetStatus())
+	r.cosigning = cosigning.New[func([]protocol.Cosignature)](cosigning.Config{Key: r.key, LedgerID: w.ledgerID, Identity: w.identity, Log: r})
+	r.cosigning.SetConfigurations([]protocol.LogConfiguration{w.genesis.Log})
 	w.repeat(r.process, uint64(sequencing.TimerInterval.Milliseconds()), func() {
 		r.update(func() { r.replication.Tick(r.getNow(), true) })
 		r.update(func() { r.sequencing.Tick(r.getNow()) })
+		r.updateCosigning(func() { r.cosigning.Tick(r.getNow()) })
 	})
 	w.repeat(r.process, 1000, r.compact)
 }
 
 func (r *serverReplica) tick() {
-	if update, hasUpdate := r.follower.takeUpdate(); hasUpdate && r.sequencing.SetLedger(update.Tip) {
+	update, hasUpdate := r.follower.takeUpdate()
+	if !hasUpdate {
+		return
+	}
+	r.cosigning.SetConfigurations(update.Final.Configurations)
+	if r.sequencing.SetLedger(update.Tip) {
 		tip := sequencing.Tip{State: update.Tip, Height: update.TipHeight}
 		transactions, _ := r.committer.Reconcile(tip, update.FinalHeight, r.sequencing.GetStatus().Checkpoint, r.ReadNode) // The next update repeats it.
 		r.world.submitTransactions(r.process, transactions)
@@ -251,8 +261,10 @@ func (r *serverReplica) startSequencingEffects(effects *sequencing.Effects[[]*se
 		r.scheduleRound(w.nowMillis + 1)
 	}
 	for _, tick := range effects.Signed {
-		r.cluster.checkSignature(r, tick.Checkpoint)
-		r.answerRequests(tick)
+		if r.cluster.checkSignature(r, tick.Checkpoint) {
+			r.updateCosigning(func() { r.cosigning.AddCheckpoint(r.getNow(), tick.Checkpoint) })
+			r.answerRequests(tick)
+		}
 	}
 	for _, failure := range effects.Failures {
 		for _, request := range failure.Requests {
@@ -265,9 +277,10 @@ func (r *serverReplica) startSequencingEffects(effects *sequencing.Effects[[]*se
 			r.update(func() { r.sequencing.AddLeaderAnswer(key, isServing) })
 		})
 	}
-	for _, member := range effects.ViewQueries {
-		w.requestLargestView(r.process, member.PublicKey, func(response *protocol.LargestViewResponse) {
-			r.update(func() { r.sequencing.AddLargestView(member.PublicKey, response) })
+	for _, aggregator := range effects.ViewQueries {
+		target := w.findMember(aggregator.PublicKey)
+		call(w, r.process, target.getProcess(), target.answerLargestView, func(response *protocol.LargestViewResponse) {
+			r.update(func() { r.sequencing.AddLargestView(aggregator.PublicKey, response) })
 		})
 	}
 	for _, proposal := range effects.Proposals {

@@ -69,12 +69,12 @@ func (r *serverReplica) Commit(index uint64, proposal, metadata []byte) error {
 func (r *serverReplica) answerRequests(tick sequencing.SignedTick[[]*serverRequest]) {
 	for _, pending := range tick.Submissions {
 		for _, request := range pending.Requests {
-			request.respond(r.world.buildReceipt(r.store, tick.Checkpoint, request))
+			r.world.sendReceipt(r, r.store, tick.Checkpoint, request)
 		}
 	}
 }
 
-// getSource implements endpoint. checkSignature has shown that the checkpoint is on the main log.
+// getSource implements logSource. checkSignature has shown that the checkpoint is on the main log.
 func (r *serverReplica) getSource(int) (source logCopy, isServed bool) {
 	checkpoint := r.sequencing.GetStatus().Checkpoint
 	return logCopy{branch: r.world.main, size: checkpoint.Size, checkpoint: checkpoint}, r.world.main.contains(checkpoint.TreeHead, r.world.main.getSize())

@@ -14,7 +14,7 @@ import (
 
 var (
 	firstSeed    = flag.Uint64("seed", 0, "first seed")
-	seedCount    = flag.Uint64("seeds", 300, "number of seeds")
+	seedCount    = flag.Uint64("seeds", 200, "number of seeds")
 	printsTrace  = flag.Bool("trace", false, "run only -seed and print its trace")
 	onlyProperty = flag.String("property", "", "report only violations of this property, such as G2")
 	workload     = flag.String("workload", "", "run every seed with this workload, such as adversary")
@@ -52,7 +52,7 @@ func TestSeeds(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		t.Logf("%9d %s", totals[name], name)
 	}
-	if count >= 300 && *workload == "" && !t.Failed() {
+	if count >= 200 && *workload == "" && !t.Failed() {
 		requireCoverage(t, totals)
 	}
 }

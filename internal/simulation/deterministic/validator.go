@@ -19,7 +19,8 @@ type validator struct {
 	core     *consensus.Core
 	disk     disk
 	// clockStep is the step within a slot at which this validator's slot starts.
-	clockStep uint64
+	clockStep   uint64
+	statusProof *protocol.LogStatusProof
 
 	// lastVoteSlot, checkedFinal and checkedRecordCount are the state of the checks.
 	lastVoteSlot       uint64
@@ -47,7 +48,7 @@ func (v *validator) start() {
 	v.disk.reopen(w)
 	core, err := consensus.New(consensus.Config{
 		Genesis: w.genesis, Key: validatorKeys[v.index], Application: w.contract, Storage: v.disk.visible, Cache: signatureCache,
-		StartSlot: w.getSlot(), Incarnation: w.step << 20, RetainedBlocks: w.plan.retainedBlocks,
+		StartSlot: w.getSlot(), Incarnation: w.step << 20, RetainedBlocks: w.plan.retainedBlocks, Limits: w.plan.mempoolLimits,
 	})
 	if err != nil {
 		w.failf(Progress, "%s does not start: %v", v.name, err)
@@ -65,9 +66,25 @@ func (v *validator) tick() {
 	}
 }
 
-func (v *validator) submit(transaction []byte) {
-	_ = v.core.Submit(transaction) // posters ignore refusals and resubmit
-	v.applyEffects()
+func (v *validator) submit(transaction []byte) error {
+	if !v.isRunning {
+		return errRequestTimeout
+	}
+	defer v.applyEffects()
+	return v.core.Submit(transaction)
+}
+
+// getLogStatus returns a proven status. A faulty validator keeps to the first that it had.
+func (v *validator) getLogStatus() (*protocol.LogStatus, bool) {
+	if proof := v.core.GetLogStatusProof(); proof != v.statusProof && (!v.isFaulty || v.statusProof == nil) {
+		if v.statusProof = proof; proof != nil && proof.Verify(v.world.genesis, signatureCache) != nil {
+			v.world.failf(Finality, "%s serves an invalid proof of the log's status", v.name)
+		}
+	}
+	if v.statusProof == nil {
+		return nil, false
+	}
+	return &v.statusProof.Status, true
 }
 
 func (v *validator) receive(from int, message *consensus.Message) {

@@ -6,6 +6,7 @@
 package deterministic
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -35,6 +36,8 @@ const (
 	Finality          Property = "G4"
 	NoGuess           Property = "G6"
 	BoundedState      Property = "G7"
+	Confirmation      Property = "G8"
+	Suspension        Property = "G9"
 	Progress          Property = "progress"
 	// Conviction is the part of G2 by which a cheat is convicted if the server serves its log or receipts contradict it.
 	Conviction Property = "G2-conviction"
@@ -96,13 +99,26 @@ type world struct {
 	// byzantine is the faulty aggregator, or nil. It is not in aggregators.
 	byzantine *byzantineAggregator
 	// Exactly one of cluster and cheater is set.
-	cluster      *cluster
-	endpoints    []endpoint
-	cheater      *cheater
-	clients      []*client
-	adversary    *adversary
-	attestations []*attestation
+	cluster       *cluster
+	endpoints     []endpoint
+	cheater       *cheater
+	clients       []*client
+	adversary     *adversary
+	attestations  []*attestation
+	serverSources []logSource
+	// retirement is nil unless the owner retires the log.
+	retirement *retirement
 	history
+
+	confirmedOperations  []*operation
+	hasFinalConfirmation bool
+	// convictionHeight, unless it is 0, is the height of the final block that must have a conviction.
+	convictionHeight uint64
+	// mutations has every write by the hash of its value. lastMutation is the last one in the first checkedSize entries of the main log.
+	mutations    map[protocol.Hash]*mutation
+	lastMutation *mutation
+	checkedSize  uint64
+	sentWrites   []protocol.WriteWithValue
 }
 
 // Run simulates seed.
@@ -125,6 +141,7 @@ func Run(seed uint64, options Options) Result {
 			w.failf(Progress, "%d epochs after the last fault, %s", recoveryEpochs, missing)
 			break
 		}
+		w.requestFinalConfirmation()
 		for range stepsPerSlot {
 			w.runStep()
 		}
@@ -135,10 +152,10 @@ func Run(seed uint64, options Options) Result {
 
 func newWorld(seed uint64, options Options) *world {
 	w := &world{options: options, random: rand.New(rand.NewPCG(seed, 0)), queue: map[uint64][]event{}, result: Result{EventCounts: map[string]int{}}}
-	w.plan = drawPlan(seed, options.Workload, w.random)
+	w.plan = drawPlan(seed, cmp.Or(options.Workload, workloads[seed%uint64(len(workloads))]), w.random)
 	w.genesis = w.plan.newGenesis()
 	w.ledgerID, w.identity = w.genesis.ID(), protocol.NewLog(w.genesis.Log.Descriptor, signatureCache)
-	w.contract = contract.New(w.genesis, signatureCache)
+	w.contract = contract.NewWithLimits(w.genesis, signatureCache, w.plan.contractLimits)
 	w.tracef("seed %d: %+v", seed, w.plan)
 	w.countEvent("finality " + string(w.plan.finality))
 	w.network.cutCounts = map[link]int{}
@@ -149,10 +166,14 @@ func newWorld(seed uint64, options Options) *world {
 		w.validators = append(w.validators, newValidator(w, index, true))
 	}
 	w.main, w.values, w.adversary = w.addBranch(newBranch(w.identity)), map[protocol.Hash][]byte{}, newAdversary(w)
+	w.mutations = map[protocol.Hash]*mutation{}
 	if w.plan.isProviderHonest() {
 		w.cluster = addCluster(w)
 	} else {
 		w.cheater = addCheater(w)
+	}
+	for _, server := range w.endpoints {
+		w.serverSources = append(w.serverSources, server)
 	}
 	for index := range groupSize + w.plan.replacedCount {
 		if index == 0 && w.plan.hasFaultyAggregator {
@@ -163,6 +184,9 @@ func newWorld(seed uint64, options Options) *world {
 	}
 	if w.plan.replacedCount > 0 {
 		addOwner(w)
+	}
+	if w.plan.retirementSlot > 0 {
+		w.retirement = addRetirement(w)
 	}
 	for _, p := range w.network.processes {
 		w.startProcess(p)
@@ -201,6 +225,10 @@ func (w *world) runStep() {
 		w.cluster.tick()
 	}
 	w.adversary.tick()
+	if !w.faults.hasEnded && w.drawChance(0.02) {
+		w.replayWrite()
+	}
+	w.checkWrites()
 	w.checkVerdictDelay()
 }
 

@@ -1,0 +1,88 @@
+package deterministic
+
+import (
+	"slices"
+
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// acknowledge implements member. A duplicate keeps its first epoch.
+func (a *aggregator) acknowledge(sent *attestation) (acknowledgment protocol.Acknowledgment, isAcknowledged bool) {
+	w := a.world
+	if sent.name != anonymousName {
+		w.adversary.precedeVictim(a, sent.Views)
+	}
+	var clientErr, viewErr error
+	unsignedEpoch := a.unsignedEpoch
+	isDurable := a.step(func() {
+		if acknowledgment.Epoch, clientErr = a.core.CheckClient(sent.Client); clientErr == nil {
+			acknowledgment.ConfigurationSequence = a.core.GetConfigurationSequence()
+			acknowledgment.Statuses, viewErr = a.core.AcceptViews(sent.Views)
+		}
+	})
+	if !isDurable || clientErr != nil {
+		return acknowledgment, false
+	}
+	if w.recordDelivery(sent, a.index, acknowledgment.Epoch); viewErr != nil {
+		return acknowledgment, false
+	}
+	if acknowledgment.Epoch < unsignedEpoch {
+		w.failf(Rule, "%s acknowledges for epoch %d after it signed for epoch %d", a.name, acknowledgment.Epoch, unsignedEpoch-1)
+	}
+	if _, isDuplicate := a.archive[sent]; !isDuplicate {
+		a.archive[sent] = acknowledgment.Epoch
+	}
+	a.recordAdoption(sent.Views)
+	acknowledgment.Epoch = a.archive[sent]
+	return acknowledgment, true
+}
+
+// takeReceipts implements member.
+func (a *aggregator) takeReceipts(sender *client, receipts *audit.Receipts) bool {
+	w := a.world
+	w.adversary.precedeVictim(a, receipts.Views)
+	isTaken := a.addReceipts(receipts)
+	for _, receipt := range receipts.Observations {
+		if w.isCheated([]protocol.Checkpoint{receipt.Checkpoint}) {
+			isContradicted := a.log.size > 0 && a.log.branch.records[a.log.size-1].GetVersion() > receipt.Record().GetVersion()
+			sender.hasTakenReceipts, sender.hasEarlyRefusal = sender.hasTakenReceipts || isTaken, sender.hasEarlyRefusal || (!isTaken && !isContradicted)
+		}
+	}
+	return isTaken
+}
+
+func (a *aggregator) addReceipts(receipts *audit.Receipts) bool {
+	var err error
+	return a.step(func() { err = a.core.AddReceipts(receipts) }) && err == nil
+}
+
+// newUpload returns verified receipts.
+func (w *world) newUpload(attestationHash protocol.Hash, views []protocol.Checkpoint, observations []protocol.Observation) *audit.Receipts {
+	receipts := &audit.Receipts{ReceiptUpload: protocol.ReceiptUpload{AttestationHash: attestationHash, Observations: slices.Clone(observations)}, Views: views}
+	return must(receipts, receipts.Verify(w.identity))
+}
+
+// answerBoundary implements member.
+func (a *aggregator) answerBoundary() (protocol.EpochResponse, bool) {
+	ledger, tip, final := &a.world.genesis.Ledger, a.follower.tip, a.follower.final
+	if tip == nil || final == nil {
+		return protocol.EpochResponse{}, false
+	}
+	epoch := ledger.EpochAt(tip.header.Height)
+	return protocol.EpochResponse{
+		Epoch: epoch, MillisToBoundary: (ledger.BoundaryHeight(epoch) - tip.header.Height - 1) * ledger.BlockIntervalMillis,
+		ConfigurationSequence: final.getLog().LatestConfiguration().Sequence,
+	}, true
+}
+
+// answerLargestView implements member.
+func (a *aggregator) answerLargestView() (*protocol.LargestViewResponse, bool) {
+	response := new(protocol.LargestViewResponse)
+	for _, view := range a.core.Summarize(false).Views {
+		if response.View == nil || view.Size > response.View.Size {
+			response.View = &view
+		}
+	}
+	return response, true
+}

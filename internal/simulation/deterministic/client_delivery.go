@@ -1,0 +1,139 @@
+package deterministic
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	relayTimeoutMillis  = 300
+	quorumTimeoutMillis = 5000
+)
+
+// delivery takes the steps of a session.Delivery.
+type delivery struct {
+	*session.Delivery
+	client   *client
+	recorded *attestation
+	// sequence is that of the latest configuration that the Delivery knows.
+	sequence uint64
+	onFinish func()
+}
+
+func (c *client) deliver(started *session.Delivery, onFinish func()) {
+	w, hash := c.world, started.Attestation.Hash()
+	index := slices.IndexFunc(c.attestations, func(recorded *attestation) bool { return recorded.hash == hash })
+	if index < 0 {
+		index, c.attestations = len(c.attestations), append(c.attestations, w.addAttestation(c.name, new(started.Attestation.Attestation)))
+	}
+	d := &delivery{Delivery: started, client: c, recorded: c.attestations[index], onFinish: onFinish}
+	d.updateLog()
+	collection[*protocol.RelayedAcknowledgments]{
+		nodeCount: 1, firstCount: 1, timeoutMillis: relayTimeoutMillis, isComplete: hasCount[*protocol.RelayedAcknowledgments](1),
+		ask: func(_ int, receive func(*protocol.RelayedAcknowledgments)) {
+			target, group := drawElement(w.random, w.endpoints...), d.GetGroup()
+			if !w.drawChance(w.plan.clientLossRate) {
+				callAndHold(w, c.process, target.getProcess(), func(respond func(*protocol.RelayedAcknowledgments)) { target.relay(group, d.recorded, respond) }, receive)
+			}
+		},
+	}.run(w, c.process, func(answers []*protocol.RelayedAcknowledgments) {
+		for _, relayed := range answers {
+			d.ReceiveRelayed(relayed)
+		}
+		if d.IsCovered {
+			w.countEvent("relayed attestation")
+			d.finish()
+		} else {
+			d.collectFromGroup()
+		}
+	})
+}
+
+func (d *delivery) updateLog() {
+	d.SetLog(d.client.status)
+	d.sequence = d.client.status.GetSequence()
+}
+
+func (d *delivery) collectFromGroup() {
+	c, w, group := d.client, d.client.world, d.GetGroup()
+	c.side = w.drawSide()
+	collection[session.Acknowledgment]{
+		nodeCount: groupSize, firstCount: aggregatorQuorum, timeoutMillis: quorumTimeoutMillis, isComplete: d.IsComplete,
+		ask: func(index int, receive func(session.Acknowledgment)) {
+			if c.canReach(index) {
+				d.requestAcknowledgment(group[index], receive)
+			}
+		},
+	}.run(w, c.process, func(acknowledgments []session.Acknowledgment) {
+		switch {
+		case c.status.GetSequence() > d.sequence:
+			d.updateLog()
+			d.collectFromGroup()
+		case d.ReceiveAcknowledgments(acknowledgments):
+			d.collectFromGroup()
+		case d.IsCovered:
+			d.finish()
+		default:
+			c.queryStatus(func(error) {})
+			d.postToLedger()
+		}
+	})
+}
+
+func (d *delivery) requestAcknowledgment(aggregator protocol.Endpoint, receive func(session.Acknowledgment)) {
+	c, w := d.client, d.client.world
+	target := w.findMember(aggregator.PublicKey)
+	w.requestAcknowledgment(c.process, aggregator.PublicKey, d.recorded, false, func(response protocol.Acknowledgment) {
+		acknowledgment, err := d.VerifyAcknowledgment(aggregator, &response)
+		if errors.Is(err, session.ErrUnknownConfiguration) {
+			c.queryStatus(func(error) {})
+		}
+		if err != nil {
+			return
+		}
+		for _, upload := range d.ListUploads(acknowledgment) {
+			c.uploadReceipts(target, *upload, audit.ListViewsNeedingReceipts(d.recorded.Views, response.Statuses))
+		}
+		receive(acknowledgment)
+	})
+}
+
+func (d *delivery) postToLedger() {
+	c, w := d.client, d.client.world
+	if d.IsPosted {
+		d.ReceiveFinalState(w.observer.getFinal().state.(*contract.State), w.findPrefixes)
+	}
+	if d.IsCovered {
+		w.countEvent("direct attestation")
+		d.finish()
+		return
+	}
+	transaction := d.NewTransaction()
+	collection[bool]{
+		nodeCount: w.plan.validatorCount, firstCount: 2, timeoutMillis: 2 * hedgeMillis, isComplete: hasCount[bool](1),
+		ask: func(index int, receive func(bool)) {
+			v := w.validators[index]
+			call(w, c.process, v.process, func() (bool, bool) {
+				w.adversary.precedeDirectAttestation(v)
+				return true, v.submit(transaction) == nil
+			}, receive)
+		},
+	}.run(w, c.process, func(acceptances []bool) {
+		d.IsPosted = d.IsPosted || len(acceptances) > 0
+		d.finish()
+	})
+}
+
+func (d *delivery) finish() {
+	c := d.client
+	if c.hasFinishedDelivery = true; d.IsCovered {
+		c.world.coverAttestation(d.recorded, d.Epoch, len(d.Acknowledgments) == 0)
+	}
+	c.update(func() { c.core.FinishDelivery(c.world.getNow(), d.Delivery) })
+	d.onFinish()
+}

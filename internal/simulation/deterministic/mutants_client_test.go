@@ -1,0 +1,41 @@
+package deterministic
+
+const (
+	sessionPath    = "internal/client/session/"
+	outboxPath     = "internal/client/outbox/"
+	suspensionPath = auditPath + "suspension.go"
+)
+
+// clientMutants each remove one rule of attestation or of the outbox.
+var clientMutants = map[string]mutant{
+	"posted_counts_as_covered":  {Detection, []patch{{sessionPath + "attestation.go", "case delivery.IsCovered:", "case delivery.IsCovered || delivery.IsPosted:"}}},
+	"writes_share_a_version":    {Saved, []patch{{outboxPath + "queue.go", "return max(q.version, last.Write.Version)", "return q.version + 0*last.Write.Version"}}},
+	"queued_write_is_pipelined": {Saved, []patch{{outboxPath + "step.go", "return !next.IsQueued || (", "return true || ("}}},
+}
+
+func removeSuspension(condition string) []patch {
+	return []patch{{suspensionPath, "case " + condition + ":", "case false:"}}
+}
+
+// confirmationMutants are named after the rule of docs/confirmation.md that they remove.
+var confirmationMutants = map[string]mutant{
+	"C1_cosignature_quorum":          {Confirmation, []patch{{"protocol/confirmation.go", "members.Count() >= g.Group.Quorum()", "members.Count() >= g.Group.Quorum()-1"}}},
+	"C1_cosigns_before_the_replay":   {Confirmation, []patch{{auditPath + "cosign.go", "checkpoint.Size == c.log.Size && ", ""}}},
+	"C1_no_handover":                 {Confirmation, removeSuspension("!c.cosigner.hasHandover")},
+	"C1_replaced_members_go_on":      {Confirmation, []patch{{auditPath + "cosign.go", "c.final.ConfigurationAt(c.header.epoch)", "&listConfigurations(c.final)[0]"}}},
+	"C2_evidence":                    {Suspension, removeSuspension("c.isConvicted() || (c.tip != nil && c.tip.ConvictionCount > 0)")},
+	"C2_retirement":                  {Suspension, removeSuspension("c.suspension.isRetired")},
+	"C2_missing_view":                {Suspension, removeSuspension("c.hasMissingView()")},
+	"C2_overdue":                     {Suspension, removeSuspension("c.isStillOverdue()")},
+	"C3_no_view_query":               {Timeliness, []patch{{sessionPath + "confirmation.go", "now >= view.queryAt && mayQuery:", "now >= view.queryAt && mayQuery && len(c.calls) > 0:"}}},
+	"C3_no_receipts":                 {Timeliness, []patch{{sessionPath + "queries.go", "if answer.status == protocol.ViewMatched {", "if true {"}}},
+	"C3_ignores_a_conviction":        {Suspension, []patch{{sessionPath + "core.go", "if log.Convicted {", "if false {"}, {sessionPath + "confirmation.go", "if tally.hasEvidence {", "if false {"}}},
+	"C3_ignores_the_retirement":      {Suspension, []patch{{sessionPath + "call.go", "if c.log.Retired &&", "if false &&"}}},
+	"C4_require_returns_unconfirmed": {Confirmation, []patch{{sessionPath + "call.go", "case call.policy == PolicyRequire:", "case false:"}}},
+	"C4_wait_returns_at_once":        {Confirmation, []patch{{sessionPath + "call.go", "call.policy == PolicyWait && !s.lacksQuorum", "false"}}},
+	"C4_first_call_does_not_wait":    {Suspension, []patch{{sessionPath + "call.go", "!s.isEstablished(call.startedAt, call.isWrite)", "false"}}},
+	"C5_relay_is_trusted":            {Detection, []patch{{sessionPath + "delivery.go", "&d.Attestation.Attestation, response) != nil", "&d.Attestation.Attestation, response) != nil && false"}}},
+	"C5_repeated_member_counts":      {Detection, []patch{{sessionPath + "delivery.go", "other.Aggregator == candidate.Aggregator", "false"}}},
+	"C7_held_without_values":         {Saved, []patch{{auditPath + "reports.go", "c.findCommitmentWithin(min(c.log.Size, c.log.ValuesSize))", "c.findCommitmentWithin(c.log.Size)"}}},
+	"C8_cosigns_after_the_last_head": {Confirmation, []patch{{auditPath + "retirement.go", "\tc.markRetired()\n", ""}}},
+}

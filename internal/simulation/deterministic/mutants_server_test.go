@@ -1,0 +1,40 @@
+package deterministic
+
+const (
+	recoveryPath   = "internal/server/replication/recovery.go"
+	raftPath       = "internal/server/replication/raft.go"
+	signingPath    = "internal/server/sequencing/signing.go"
+	continuityPath = "internal/server/sequencing/continuity.go"
+)
+
+// serverMutants each remove one rule of recovery or of signing.
+var serverMutants = map[string]mutant{
+	"recovery_from_a_minority":        {NoFalseConviction, []patch{{recoveryPath, "recoveredCount > len(newest.Voters)/2", "recoveredCount >= len(newest.Voters)/2"}}},
+	"recovery_without_the_leader":     {NoFalseConviction, []patch{{recoveryPath, "leaderTerm == outcome.term && leaderTerm > 0", "true"}}},
+	"cold_start_without_one_voter":    {NoFalseConviction, []patch{{recoveryPath, "answerCount < len(newest.Voters)", "answerCount < len(newest.Voters)-1"}}},
+	"cold_start_in_one_round":         {NoFalseConviction, []patch{{recoveryPath, "!outcome.hasLeader && !r.isRepetition", "false"}}},
+	"second_vote_in_recovered_term":   {NoFalseConviction, []patch{{recoveryPath, "Vote: &c.id", "Vote: nil"}}},
+	"recovery_ignores_terms":          {NoFalseConviction, []patch{{recoveryPath, "max(c.recovery.outcome.term, bootstrapPosition.Term)", "max(c.state.Term, bootstrapPosition.Term)"}}},
+	"incarnation_follows_the_clock":   {NoFalseConviction, []patch{{recoveryPath, "known > r.incarnation", "false"}}},
+	"ballot_counts_a_restarted_voter": {NoFalseConviction, []patch{{raftPath, "c.ballot.admit(message, c.incarnations)", "true"}}},
+	"vote_below_the_floor":            {NoFalseConviction, []patch{{raftPath, "!candidate.IsBefore(c.recovery.outcome.floor)", "!candidate.IsBefore(Position{})"}}},
+	"recovered_below_the_floor":       {NoFalseConviction, []patch{{raftPath, "c.state.Last.IsBefore(c.recovery.outcome.floor)", "false"}}},
+	"campaign_during_recovery": {NoFalseConviction, []patch{
+		{"internal/server/replication/election.go", "if c.state.IsRecovering {", "if false {"},
+		{raftPath, "isAccepted = !c.state.IsRecovering\n", "\n"},
+	}},
+	"heartbeat_commits_old_entries": {Progress, []patch{
+		{raftPath, "message.Commit = new(uint64(0))", ""},
+		{raftPath, "min(message.GetCommit(), c.acknowledged.Index)", "min(message.GetCommit(), c.state.Last.Index)"},
+	}},
+	"leader_keeps_a_lost_match_index": {Progress, []patch{{raftPath, "message.GetReject() && c.hasLostEntries(message)", "false"}}},
+
+	"signature_on_a_disputed_root":          {NoFalseConviction, []patch{{signingPath, "return report.head == own.head", "return true"}}},
+	"signature_without_a_prefix_proof":      {NoFalseConviction, []patch{{signingPath, "if c.isPrefix(tick.head, last.head) {", "if true {"}}},
+	"export_of_a_disputed_store":            {NoFalseConviction, []patch{{signingPath, "case s.IsDisputed:", "case false:"}}},
+	"one_signature_check":                   {NoFalseConviction, []patch{{"internal/server/sequencing/submission.go", "if !hasWrites(pending.encoded) {", "if true {"}}},
+	"signature_before_the_continuity_check": {NoFalseConviction, []patch{{signingPath, "case !c.status.IsContinuityChecked:", "case false:"}}},
+	"signature_behind_a_known_checkpoint": {NoFalseConviction, []patch{
+		{continuityPath, "index < 0 && ", ""}, {continuityPath, "max(c.continuity.requiredSize, checkpoint.Size)", "min(0, checkpoint.Size)"},
+	}},
+}

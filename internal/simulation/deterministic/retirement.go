@@ -1,0 +1,68 @@
+package deterministic
+
+import (
+	"slices"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// retirement is the owner's first step of a migration: it collects the last heads of 2f+1 aggregators, and then retires the log on the ledger.
+type retirement struct {
+	*process
+	world  *world
+	sealed []byte
+	// lastHeads is nil until it has those of a quorum.
+	lastHeads []protocol.TreeHead
+	// postingSlot is the first in which the retirement is posted.
+	postingSlot  uint64
+	isCollecting bool
+}
+
+func addRetirement(w *world) *retirement {
+	r := &retirement{world: w, sealed: protocol.Transaction{Retire: new(protocol.Retirement)}.Seal(w.ledgerID, w.identity.ID, ownerKey)}
+	r.process = w.addProcess("owner", r)
+	return r
+}
+
+func (r *retirement) start() { r.isCollecting = false }
+
+func (r *retirement) tick() {
+	switch w := r.world; {
+	case w.step%stepsPerSlot != 0 || w.getSlot() < w.plan.retirementSlot || r.isCollecting:
+	case r.lastHeads == nil:
+		r.collectLastHeads()
+	case w.getSlot() >= r.postingSlot && !w.observer.getFinal().getLog().Retired:
+		w.submitTransactions(r.process, [][]byte{r.sealed})
+	}
+}
+
+func (r *retirement) collectLastHeads() {
+	w := r.world
+	r.isCollecting = true
+	collection[protocol.TreeHead]{
+		nodeCount: groupSize, firstCount: aggregatorQuorum, timeoutMillis: quorumTimeoutMillis, isComplete: hasCount[protocol.TreeHead](aggregatorQuorum),
+		ask: func(index int, receive func(protocol.TreeHead)) {
+			target := w.findMember(aggregatorKeys[index].Public())
+			call(w, r.process, target.getProcess(), func() (protocol.TreeHead, bool) { return target.retire(r.sealed) }, receive)
+		},
+	}.run(w, r.process, func(heads []protocol.TreeHead) {
+		if r.isCollecting = false; len(heads) == aggregatorQuorum {
+			r.lastHeads, r.postingSlot = heads, w.getSlot()+w.drawBetween(0, epochBlocks)
+			w.tracef("the owner has last heads of sizes %d, %d and %d", heads[0].Size, heads[1].Size, heads[2].Size)
+			w.countEvent("retirement")
+			w.checkLastHeads()
+		}
+	})
+}
+
+// checkLastHeads requires that one of the last heads, from which the owner builds the successor, contains each confirmed operation.
+func (w *world) checkLastHeads() {
+	if w.retirement == nil || w.retirement.lastHeads == nil {
+		return
+	}
+	for _, confirmed := range w.confirmedOperations {
+		if !slices.ContainsFunc(w.retirement.lastHeads, func(head protocol.TreeHead) bool { return w.isValidPrefix(confirmed.view.TreeHead, head) }) {
+			w.failf(Confirmation, "no last head contains the confirmed operation at size %d", confirmed.view.Size)
+		}
+	}
+}
