@@ -31,16 +31,17 @@ func newLogStatusCache() *logStatusCache {
 	return cache
 }
 
-// setProof must not be called concurrently with itself.
-func (c *logStatusCache) setProof(proof *protocol.LogStatusProof) {
+// setProof reports whether proof is new. It must not be called concurrently with itself.
+func (c *logStatusCache) setProof(proof *protocol.LogStatusProof) bool {
 	if proof == c.current.Load().proof {
-		return
+		return false
 	}
 	next := &cachedLogStatus{proof: proof, replaced: make(chan struct{})}
 	if proof != nil {
 		next.encoded = wire.Encode(proof)
 	}
 	close(c.current.Swap(next).replaced)
+	return true
 }
 
 func (c *logStatusCache) handleCall(call *transport.Call) {

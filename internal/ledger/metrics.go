@@ -19,7 +19,7 @@ func newMetrics(v *validator) *metrics {
 	noBlocks := uint64(wire.MaxUint)
 	readStatus := func(get func(*api.Status) uint64) func() float64 {
 		return func() float64 {
-			status, err := v.getStatus(api.StatusRequest{FromHeight: &noBlocks})
+			status, err := v.getStatus(true, api.StatusRequest{FromHeight: &noBlocks})
 			if err != nil {
 				return math.NaN()
 			}
@@ -36,6 +36,7 @@ func newMetrics(v *validator) *metrics {
 	addGauge("final_height", "Height of the final block.", func(s *api.Status) uint64 { return s.Final.Height })
 	addGauge("justified_height", "Height of the highest justified block.", func(s *api.Status) uint64 { return s.JustifiedHeight })
 	addGauge("rules_version", "Version of the contract rules after the final block.", func(s *api.Status) uint64 { return s.RulesVersion })
+	addGauge("clock_lag_slots", "Slots by which the ledger is ahead of this validator's clock.", func(s *api.Status) uint64 { return s.Slot - s.ClockSlot })
 	addGauge("mempool_writes", "Ledger writes that wait for a block.", func(s *api.Status) uint64 { return s.MempoolWrites })
 	addCounter("final_writes_total", "Ledger writes in final blocks.", func(s *api.Status) uint64 { return s.Final.TotalWrites })
 	addCounter("final_records_total", "Records in final blocks.", func(s *api.Status) uint64 { return s.Final.RecordCount })

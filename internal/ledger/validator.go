@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,8 +36,19 @@ type Config struct {
 // NewApplication constructs the application. cache is shared with the ledger.
 type NewApplication func(genesis *protocol.Genesis, cache *protocol.SignatureCache) api.Application
 
-// generation is one value of the core's sequence number. Long polls wait until ended is closed.
-type generation struct {
+// Inputs are the methods through which time, messages and transactions reach a consensus.Core.
+type Inputs interface {
+	Tick(clockSlot uint64)
+	Receive(from int, message *consensus.Message)
+	Submit(transaction []byte) error
+}
+
+// WrapCore returns the receiver of a validator's inputs. runStep runs a function with exclusive
+// access to core and carries out the effects; it returns false once the validator has stopped.
+type WrapCore func(shell *node.Node, core *consensus.Core, runStep func(func()) bool) Inputs
+
+// headsVersion is one value of the core's sequence number. Long polls wait until ended is closed.
+type headsVersion struct {
 	sequence uint64
 	ended    chan struct{}
 }
@@ -56,25 +66,32 @@ type validator struct {
 	ctx  context.Context
 	stop context.CancelCauseFunc
 
-	submitQueue, queryQueue callQueue
-	generation              atomic.Pointer[generation]
+	submitQueues, queryQueues *callQueues
+	headsVersion              atomic.Pointer[headsVersion]
 
 	mutex   sync.Mutex // guards the fields below
 	core    *consensus.Core
+	inputs  Inputs
 	isReady bool
 }
 
 // Run runs a validator until ctx ends, and then returns nil. It returns an
 // error if it cannot start, if its storage fails, or with
 // consensus.ErrFinalityConflict.
-func Run(ctx context.Context, config Config, newApplication NewApplication) (err error) {
+func Run(ctx context.Context, config Config, newApplication NewApplication) error {
+	return RunWrapped(ctx, config, newApplication, func(_ *node.Node, core *consensus.Core, _ func(func()) bool) Inputs { return core })
+}
+
+// RunWrapped is Run with the core behind wrapCore.
+func RunWrapped(ctx context.Context, config Config, newApplication NewApplication, wrapCore WrapCore) (err error) {
 	shell, err := node.Open(config.Config, "validator")
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, shell.Close()) }()
 	v := &validator{node: shell, logStatus: newLogStatusCache(), syncs: make(chan []consensus.Envelope, maxQueuedSyncs)}
-	v.generation.Store(&generation{ended: make(chan struct{})})
+	v.submitQueues, v.queryQueues = newCallQueues(), newCallQueues()
+	v.headsVersion.Store(&headsVersion{ended: make(chan struct{})})
 	v.ctx, v.stop = context.WithCancelCause(ctx)
 	defer v.stop(nil)
 	if v.store.Store, err = kvstore.Open(filepath.Join(config.DataDirectory, "ledger"), shell.Logger); err != nil {
@@ -84,6 +101,7 @@ func Run(ctx context.Context, config Config, newApplication NewApplication) (err
 	if err := v.open(config, newApplication); err != nil {
 		return err
 	}
+	v.inputs = wrapCore(shell, v.core, v.runStep)
 
 	var goroutines sync.WaitGroup
 	for _, run := range []func() error{v.runCore, v.runSyncs, func() error { return shell.Serve(v.ctx) }} {
@@ -108,7 +126,7 @@ func (v *validator) open(config Config, newApplication NewApplication) (err erro
 	if err != nil {
 		return err
 	}
-	v.index = slices.IndexFunc(genesis.Validators, func(endpoint protocol.Endpoint) bool { return endpoint.PublicKey == v.node.Key.Public() })
+	v.index = v.core.GetIndex()
 	if v.network, err = newNetwork(v.node, v.index); err != nil {
 		return err
 	}
@@ -128,37 +146,39 @@ func (v *validator) runCore() error {
 			return nil
 		case <-timer.C:
 			slot := genesis.GetSlot(time.Now())
-			v.step(func(*consensus.Core) {})
-			timer.Reset(time.Until(genesis.GetSlotStart(slot + 1)))
+			v.runStep(func() {})
+			timer.Reset(min(time.Until(genesis.GetSlotStart(slot+1)), genesis.Ledger.BlockInterval())) // the clock may have been set back
 		case received := <-v.network.inbox:
 			if message, err := v.network.decodeMessage(received); err != nil {
 				v.node.Logger.Warn("malformed peer message", "validator", received.from, "error", err)
 			} else {
-				v.step(func(core *consensus.Core) { core.Receive(received.from, message) })
+				v.runStep(func() { v.inputs.Receive(received.from, message) })
 			}
 		}
 	}
 }
 
-// step brings the core to the current slot, calls use, and carries out the
+// runStep brings the core to the current slot, calls use, and carries out the
 // effects. It does nothing and returns false once the validator has stopped.
-func (v *validator) step(use func(*consensus.Core)) bool {
+func (v *validator) runStep(use func()) bool {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	tick := func(core *consensus.Core) { core.Tick(v.node.Genesis.GetSlot(time.Now())) }
-	for _, call := range []func(*consensus.Core){tick, use} {
+	tick := func() { v.inputs.Tick(v.node.Genesis.GetSlot(time.Now())) }
+	for _, call := range []func(){tick, use} {
 		if v.ctx.Err() != nil {
 			return false
 		}
-		call(v.core)
+		call()
 		if err := errors.Join(v.core.Err(), v.applyEffects(v.core.TakeEffects())); err != nil {
 			v.stop(err)
 		}
 	}
-	if sequence := v.core.GetSequence(); sequence != v.generation.Load().sequence {
-		close(v.generation.Swap(&generation{sequence: sequence, ended: make(chan struct{})}).ended)
+	if sequence := v.core.GetSequence(); sequence != v.headsVersion.Load().sequence {
+		close(v.headsVersion.Swap(&headsVersion{sequence: sequence, ended: make(chan struct{})}).ended)
 	}
-	v.logStatus.setProof(v.core.GetLogStatusProof())
+	if proof := v.core.GetLogStatusProof(); v.logStatus.setProof(proof) && proof != nil {
+		v.node.ReserveCapacity(proof.Status.Configurations...)
+	}
 	if !v.isReady && v.core.CheckReady() == nil {
 		v.isReady = true
 		tip, _ := v.core.GetTip()

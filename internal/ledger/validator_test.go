@@ -19,6 +19,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/platform/keyfile"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
+	"github.com/tallyrod/tallyrod/internal/simulation/ledgerfault"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -33,7 +34,7 @@ type cluster struct {
 	configs    []ledger.Config
 	stops      []func()
 	client     *rpc.Client
-	controller *rpc.Controller
+	controller *ledgerfault.Controller
 }
 
 func startCluster(t *testing.T, mode protocol.FinalityMode) *cluster {
@@ -68,7 +69,7 @@ func startCluster(t *testing.T, mode protocol.FinalityMode) *cluster {
 		c.configs = append(c.configs, config)
 		c.start(index)
 	}
-	c.controller = rpc.NewController(c.genesis, controls)
+	c.controller = ledgerfault.NewController(c.genesis, controls)
 	c.client, err = rpc.NewClient(c.genesis, rpc.Options{})
 	testutil.RequireNoError(t, err)
 	t.Cleanup(c.client.Close)
@@ -78,7 +79,7 @@ func startCluster(t *testing.T, mode protocol.FinalityMode) *cluster {
 func (c *cluster) start(index int) {
 	config := c.configs[index]
 	c.stops[index] = testutil.RunInBackground(c.ctx, c.t, func(ctx context.Context) error {
-		return ledger.Run(ctx, config, func(*protocol.Genesis, *protocol.SignatureCache) api.Application { return ledgertest.Application{} })
+		return ledger.RunWrapped(ctx, config, func(*protocol.Genesis, *protocol.SignatureCache) api.Application { return ledgertest.Application{} }, ledgerfault.WrapValidator)
 	})
 }
 
@@ -132,7 +133,7 @@ func (c *cluster) checkFork(transaction []byte) api.Record {
 		})
 	})()
 	submitted := make(chan error, 1)
-	_, err := c.controller.InjectFork(c.ctx, rpc.ForkOptions{
+	_, err := c.controller.InjectFork(c.ctx, ledgerfault.ForkOptions{
 		Depth: 6,
 		// The submission comes after the 13 slots of the fork, so the losers must wait for it.
 		OnStart: func() {

@@ -18,12 +18,6 @@ const (
 	RouteFindRecord = "/v1/ledger/find"    // LabelRequest, protocol.RecordProof
 )
 
-// Control routes on the peer port of a devnet validator.
-const (
-	RouteControlFault  = "/control/ledger/fault"  // JSON Fault, empty
-	RouteControlStatus = "/control/ledger/status" // as RouteStatus
-)
-
 // Limits of the messages.
 const (
 	// MaxVouchedHeaders bounds Heads.Tips and Heads.Finals.

@@ -14,10 +14,10 @@ type StatusRequest struct {
 type Status struct {
 	Validator int    `json:"validator"`
 	Slot      uint64 `json:"slot"`
+	// ClockSlot is the slot that the clock shows. It is below Slot for some time after the clock was set back.
+	ClockSlot uint64 `json:"clock_slot"`
 	// Recovering is true until the validator has caught up with a quorum.
-	Recovering bool `json:"recovering"`
-	// Forking is true from the injection of a fork until its end.
-	Forking         bool        `json:"forking"`
+	Recovering      bool        `json:"recovering"`
 	Tip             BlockStatus `json:"tip"`
 	Final           BlockStatus `json:"final"`
 	JustifiedHeight uint64      `json:"justified_height"`
@@ -36,8 +36,8 @@ type Status struct {
 	// ReincludedTransactions counts those that its chain then included.
 	ReincludedTransactions uint64 `json:"reincluded_transactions"`
 	MempoolWrites          uint64 `json:"mempool_writes"`
-	// PendingTransactions is the mempool. It is listed only while a fork has HoldsLastBlock set.
-	PendingTransactions [][]byte `json:"pending_transactions,omitempty"`
+	// WriteAgeSlots counts the slots since the latest block with a transaction, within the retained blocks.
+	WriteAgeSlots uint64 `json:"write_age_slots"`
 }
 
 // BlockStatus describes one block.

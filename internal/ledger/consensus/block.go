@@ -93,10 +93,13 @@ func (c *Core) executeBlock(parent *node, block *Block) *node {
 	return child
 }
 
+// isFuture tolerates one slot of clock skew.
+func (c *Core) isFuture(header *protocol.Header) bool { return header.Slot > c.slot+1 }
+
 // isAuthentic checks what needs no parent: the slot, the capacity and the
-// leader's signature. One slot of tolerance covers clock skew.
+// leader's signature.
 func (c *Core) isAuthentic(block *Block, hash protocol.Hash) bool {
-	return block.Header.Slot <= c.slot+1 &&
+	return !c.isFuture(&block.Header) &&
 		countWrites(block.Transactions) <= c.genesis.Ledger.WritesPerBlock &&
 		hashTransactions(block.Transactions) == block.Header.TransactionsHash &&
 		c.verifySignature(c.genesis.GetLeader(block.Header.Slot), protocol.BlockStatement(c.ledgerID, hash), block.Signature)
@@ -123,6 +126,9 @@ func (c *Core) isWithinSlotQuota(block *Block, hash protocol.Hash) bool {
 }
 
 func (c *Core) receiveBlock(from int, block *Block) {
+	if c.isFuture(&block.Header) {
+		c.startSlotComparison()
+	}
 	hash := block.Header.Hash()
 	if c.tree.nodes[hash] != nil || !c.isWithinSlotQuota(block, hash) || !c.isAuthentic(block, hash) {
 		return
@@ -134,23 +140,23 @@ func (c *Core) receiveBlock(from int, block *Block) {
 	}
 }
 
-func (c *Core) proposeBlock() {
+// ProposeBlock signs and sends a block of at most capacity writes, if this validator leads the slot and has none for it.
+func (c *Core) ProposeBlock(capacity uint64) {
+	if c.genesis.GetLeader(c.slot) != c.index || c.recovery.isActive || c.tree.slotBlockCounts[c.slot] > 0 {
+		return
+	}
 	parent := c.tree.getTip()
-	mayPropose, mayInclude := c.getFaultPermissions()
 	isAtLimit := parent.Header.Height-c.tree.final.Header.Height >= maxUnfinalizedBlocks && !c.isQuorumReachable()
-	if !mayPropose || isAtLimit || parent.Header.Slot >= c.slot {
+	if isAtLimit || parent.Header.Slot >= c.slot {
 		return
 	}
 	execution := c.beginBlock(parent)
-	var selected, failed []*mempoolEntry
 	var transactions [][]byte
-	if mayInclude {
-		if upgrade := c.buildUpgrade(); upgrade != nil && execution.Apply(upgrade) == nil {
-			transactions = append(transactions, upgrade)
-		}
-		choice := c.mempool.selectEntries(execution, c.genesis.Ledger.WritesPerBlock-countWrites(transactions))
-		selected, failed = choice.selected, choice.failed
+	if upgrade := c.buildUpgrade(); upgrade != nil && protocol.CountWrites(len(upgrade)) <= capacity && execution.Apply(upgrade) == nil {
+		transactions = append(transactions, upgrade)
 	}
+	choice := c.mempool.selectEntries(execution, capacity-countWrites(transactions))
+	selected, failed := choice.selected, choice.failed
 	var applied []appliedTransaction
 	for _, entry := range selected {
 		transactions, applied = append(transactions, entry.data), append(applied, entry.appliedTransaction)

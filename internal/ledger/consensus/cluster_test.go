@@ -30,6 +30,9 @@ type member struct {
 	unsynced         []Write
 	side             int
 	isFaulty         bool
+	// clockStep is the error of its clock, in slots.
+	clockStep    int64
+	lastVoteSlot uint64
 }
 
 type delivery struct {
@@ -73,12 +76,14 @@ func newClusterWithApplications(t testing.TB, genesis *protocol.Genesis, seed ui
 
 func (c *cluster) getSlot() uint64 { return c.step / stepsPerSlot }
 
+func (c *cluster) readClock(m *member) uint64 { return uint64(max(0, int64(c.getSlot())+m.clockStep)) }
+
 // start starts or restarts m as after a power loss.
 func (c *cluster) start(m *member) {
 	m.storage, m.unsynced = maps.Clone(m.durable), nil
 	core, err := New(Config{
 		Genesis: c.genesis, Key: ledgertest.NewKey(m.index), Application: m.application, Storage: m.storage, Cache: testCache,
-		StartSlot: c.getSlot(), Incarnation: c.step << 20, RetainedBlocks: c.retainedBlocks,
+		StartSlot: c.readClock(m), Incarnation: c.step << 20, RetainedBlocks: c.retainedBlocks,
 	})
 	if err != nil {
 		c.t.Fatalf("start validator %d: %v", m.index, err)
@@ -119,6 +124,12 @@ func (c *cluster) checkFinalBlocks(m *member) {
 }
 
 func (c *cluster) sendMessage(from *member, envelope Envelope) {
+	if vote := envelope.Message.Vote; vote != nil && !from.isFaulty {
+		if vote.Target.Slot <= from.lastVoteSlot {
+			c.t.Fatalf("validator %d voted for slot %d after slot %d", from.index, vote.Target.Slot, from.lastVoteSlot)
+		}
+		from.lastVoteSlot = vote.Target.Slot
+	}
 	encoded := wire.Encode(envelope.Message)
 	for _, to := range c.members {
 		if (envelope.To == Broadcast || envelope.To == to.index) && to.side == from.side && c.random.Float64() >= c.lossRate {
@@ -145,7 +156,7 @@ func (c *cluster) runSteps(count uint64) {
 		delete(c.queue, c.step)
 		for _, m := range c.members {
 			if m.core != nil {
-				m.core.Tick(c.getSlot())
+				m.core.Tick(c.readClock(m))
 				c.applyEffects(m)
 			}
 		}
@@ -167,16 +178,6 @@ func (c *cluster) mustSubmit(m *member, transaction []byte) {
 	c.t.Helper()
 	if err := c.submit(m, transaction); err != nil {
 		c.t.Fatalf("submit to validator %d: %v", m.index, err)
-	}
-}
-
-func (c *cluster) injectFault(fault api.Fault) {
-	for _, m := range c.members {
-		if m.core != nil {
-			if err := m.core.InjectFault(fault); err != nil {
-				c.t.Fatal(err)
-			}
-		}
 	}
 }
 

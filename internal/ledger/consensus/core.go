@@ -34,7 +34,7 @@ type Config struct {
 	Storage     Storage
 	// Cache may be nil or shared between cores.
 	Cache *protocol.SignatureCache
-	// StartSlot is the current slot. The core proposes and votes only for blocks in later slots.
+	// StartSlot is the slot that the clock shows. The core proposes and votes only for blocks in later slots.
 	StartSlot uint64
 	// Incarnation must exceed the Heads.Sequence of every earlier run, as the
 	// time in microseconds does. It also marks replies to this run's queries.
@@ -81,8 +81,7 @@ type Core struct {
 	mempool  mempool
 	peers    []peerState
 	recovery recoveryState
-	fork     *api.Fork
-	outage   api.Outage
+	clock    clockState
 	// snapshotRecords is the frontier of the records received from snapshots.
 	snapshotRecords protocol.Frontier
 	endorsements    [lastTopic + 1]endorsementSet
@@ -108,7 +107,8 @@ func New(config Config) (*Core, error) {
 		mempool:  newMempool(genesis.Ledger.WritesPerBlock, cmp.Or(config.Limits, DefaultLimits())),
 		peers:    make([]peerState, len(genesis.Validators)),
 		recovery: recoveryState{isActive: true},
-		votes:    voteState{pending: make([][]pendingVote, len(genesis.Validators)), lastTargetSlot: config.StartSlot},
+		votes:    voteState{pending: make([][]pendingVote, len(genesis.Validators)), startSlot: config.StartSlot},
+		clock:    clockState{slot: config.StartSlot},
 	}
 	for topic := range c.endorsements {
 		c.endorsements[topic] = newEndorsementSet(len(genesis.Validators))
@@ -117,25 +117,24 @@ func New(config Config) (*Core, error) {
 		return nil, fmt.Errorf("restore the ledger: %w", err)
 	}
 	c.advance()
+	c.requestSlotReports()
 	c.queryPeers()
 	c.endorseRules()
 	return c, c.err
 }
 
-// Tick announces the current slot. It has no effect unless slot has increased.
-func (c *Core) Tick(slot uint64) {
-	if slot <= c.slot || c.err != nil {
-		return
+// Tick takes the slot that the clock shows, and does the work of a new slot.
+func (c *Core) Tick(clockSlot uint64) {
+	if c.StartSlot(clockSlot) {
+		c.ProposeBlock(c.genesis.Ledger.WritesPerBlock)
+		c.ContactPeers()
 	}
-	c.slot = slot
-	if c.fork != nil {
-		c.advance()
-	}
-	if c.genesis.GetLeader(slot) == c.index && !c.recovery.isActive {
-		c.proposeBlock()
-	}
-	c.mempool.removeExpired()
+}
+
+// ContactPeers sends the periodic messages of a slot.
+func (c *Core) ContactPeers() {
 	c.forwardPending()
+	c.requestSlotReports()
 	c.queryPeers()
 	c.requestLogStatusEndorsements()
 	c.requestRulesEndorsement()
@@ -166,6 +165,8 @@ func (c *Core) Receive(from int, message *Message) {
 		c.receiveSnapshot(from, message.Snapshot)
 	case message.Endorsement != nil:
 		c.receiveEndorsement(from, message.Endorsement)
+	case message.SlotReport != nil:
+		c.receiveSlotReport(from, message.SlotReport)
 	}
 }
 
@@ -181,6 +182,7 @@ func (c *Core) Err() error { return c.err }
 
 // advance applies fork choice, finality and the voting rule to the current blocks and certificates.
 func (c *Core) advance() {
+	c.passProvenSlot()
 	c.setTip(c.chooseTip())
 	c.returnOrphans()
 	c.advanceFinal()

@@ -1,15 +1,12 @@
 package consensus
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"maps"
 	"reflect"
-	"slices"
 	"testing"
 
-	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/ledger/ledgertest"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -27,92 +24,6 @@ func TestFinalityArrivesAtDepthK(t *testing.T) {
 			}
 		}
 	})
-}
-
-func (c *cluster) startFork(depth uint64) api.Fork {
-	var running []int
-	for _, m := range c.listRunning() {
-		running = append(running, m.index)
-	}
-	fork := api.PlanFork(c.genesis, running, c.getSlot()+1, depth)
-	c.injectFault(api.Fault{Fork: &fork})
-	return fork
-}
-
-// runFork submits one transaction per slot until the fork ends, and returns their count and the slot count.
-func (c *cluster) runFork(fork api.Fork, firstSequence uint64) (transactionCount, slotCount uint64) {
-	for c.runSlots(fork.StartSlot - 1 - c.getSlot()); c.members[fork.Losers[0]].core.fork != nil; c.runSlots(1) {
-		c.mustSubmit(c.listRunning()[0], newRegistered(0, firstSequence+transactionCount))
-		transactionCount++
-	}
-	return transactionCount, c.getSlot() + 1 - fork.StartSlot
-}
-
-func TestForkHasExactDepthAndOrphansReturnInOrder(t *testing.T) {
-	runInBothModes(t, func(t *testing.T, mode protocol.FinalityMode) {
-		for _, size := range []struct{ validators, down int }{{7, 0}, {7, 2}, {31, 0}} {
-			c := newCluster(t, size.validators, mode, 2)
-			c.runSlots(16)
-			for _, m := range c.members[1 : 1+size.down] {
-				m.core = nil
-			}
-			var sequence uint64
-			for depth := uint64(1); depth <= protocol.MaxForkDepth; depth++ {
-				fork := c.startFork(depth)
-				transactionCount, slotCount := c.runFork(fork, sequence)
-				if size.down == 0 && slotCount != 2*depth+1 {
-					t.Errorf("%+v: a fork of depth %d took %d slots", size, depth, slotCount)
-				}
-				for _, index := range fork.Losers {
-					if all := c.members[index].core.reorganizations; all[len(all)-1].Depth != depth {
-						t.Fatalf("%+v: loser %d has reorganizations %+v; expected depth %d", size, index, all, depth)
-					}
-				}
-				c.requireNormal()
-				observer := c.members[0]
-				for winningTip := observer.getTip(); observer.getTip() == winningTip; {
-					c.runSlots(1)
-				}
-				c.requireNormal()
-				var expected [][]byte
-				for range transactionCount {
-					expected, sequence = append(expected, newRegistered(0, sequence)), sequence+1
-				}
-				if actual := observer.getTip().Transactions; size.down == 0 && !reflect.DeepEqual(actual, expected) {
-					t.Fatalf("%+v: the block after a fork of depth %d has %x; expected %x", size, depth, actual, expected)
-				}
-				c.runSlots(3)
-			}
-			if status := c.members[0].core.GetStatus(api.StatusRequest{}); status.OrphanedTransactions == 0 || status.OrphanedTransactions != status.ReincludedTransactions {
-				t.Errorf("%+v: %d transactions orphaned and %d included again", size, status.OrphanedTransactions, status.ReincludedTransactions)
-			}
-		}
-	})
-}
-
-func TestForkDeeperThanKChangesNoFinalBlockInQuorumMode(t *testing.T) {
-	c := newCluster(t, 7, protocol.FinalityQuorum, 3)
-	c.runSlots(20)
-	fork := c.startFork(20)
-	c.runFork(fork, 0)
-	if all := c.members[fork.Losers[0]].core.reorganizations; len(all) != 1 || all[0].Depth != 20 {
-		t.Fatalf("reorganizations are %+v; expected one of depth 20", all)
-	}
-	c.runSlots(12)
-	c.requireNormal()
-}
-
-func TestForkDeeperThanKHaltsTheLosersInDepthMode(t *testing.T) {
-	c := newCluster(t, 7, protocol.FinalityDepth, 3)
-	c.mayHalt = true
-	c.runSlots(20)
-	fork := c.startFork(15)
-	c.runSlots(80)
-	for _, m := range c.members {
-		if isLoser := slices.Contains(fork.Losers, m.index); errors.Is(m.core.Err(), ErrFinalityConflict) != isLoser {
-			t.Errorf("validator %d (loser: %t) has error %v", m.index, isLoser, m.core.Err())
-		}
-	}
 }
 
 func TestLongEvenPartitionDelaysFinalityAndBoundsMemory(t *testing.T) {

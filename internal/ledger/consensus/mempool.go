@@ -54,15 +54,15 @@ type mempool struct {
 	senderCounts     map[api.Admission]int
 	// included holds the applied transactions of the retained canonical chain.
 	included map[transactionID]bool
-	// isPurged is true if neither the entries nor the tip have changed since purgeMempool.
-	isPurged bool
+	// isPurged is true if neither a sender's entries nor the tip have changed since purgeSender.
+	isPurged map[api.Admission]bool
 
 	orphanedCount, reincludedCount uint64
 }
 
 func newMempool(blockWrites uint64, limits Limits) mempool {
 	return mempool{
-		limits: limits, blockWrites: blockWrites, entries: map[transactionID]*mempoolEntry{},
+		limits: limits, blockWrites: blockWrites, entries: map[transactionID]*mempoolEntry{}, isPurged: map[api.Admission]bool{},
 		senderWrites: map[api.Admission]uint64{}, senderCounts: map[api.Admission]int{}, included: map[transactionID]bool{},
 	}
 }
@@ -98,7 +98,8 @@ func (m *mempool) addPending(entry *mempoolEntry) bool {
 		}
 		m.removeEntries([]*mempoolEntry{evicted})
 	}
-	m.entries[entry.id], m.pending, m.isPurged = entry, append(m.pending, entry), false
+	m.entries[entry.id], m.pending = entry, append(m.pending, entry)
+	delete(m.isPurged, entry.admission)
 	m.senderWrites[entry.admission] += entry.writes
 	m.senderCounts[entry.admission]++
 	m.classWrites[entry.admission.Class] += entry.writes
@@ -163,7 +164,7 @@ func (m *mempool) markIncluded(transactions []appliedTransaction) {
 		}
 	}
 	m.removeEntries(removed)
-	m.isPurged = false
+	clear(m.isPurged)
 }
 
 func (m *mempool) forgetIncluded(transactions []appliedTransaction) {

@@ -141,28 +141,4 @@ func TestSubmitReportsRefusals(t *testing.T) {
 	if err := c.submit(c.members[0], make([]byte, protocol.MaxTransactionBytes+1)); !protocol.HasCode(err, protocol.CodeTooLarge) {
 		t.Errorf("oversized transaction: %v", err)
 	}
-	c.genesis.Devnet = false
-	if err := c.members[0].core.InjectFault(api.Fault{}); !protocol.HasCode(err, protocol.CodeForbidden) {
-		t.Errorf("fault outside a devnet: %v", err)
-	}
-}
-
-func TestOutageKeepsBlocksEmptyAndLosesNoPendingTransaction(t *testing.T) {
-	for haltBlocks, expectedBlocks := range map[bool]uint64{false: 20, true: 0} {
-		c := newRunningCluster(t)
-		before := c.members[0].getTip().Header
-		c.mustSubmit(c.members[0], newRegistered(0, 0))
-		c.injectFault(api.Fault{Outage: &api.Outage{StartSlot: c.getSlot(), EndSlot: c.getSlot() + 21, HaltBlocks: haltBlocks}})
-		if err := c.submit(c.members[0], newRegistered(1, 0)); !protocol.HasCode(err, protocol.CodeUnavailable) {
-			t.Fatalf("submission during an outage: %v", err)
-		}
-		c.runSlots(20)
-		if tip := c.members[0].getTip().Header; tip.Height != before.Height+expectedBlocks || tip.TotalWrites != 0 {
-			t.Fatalf("haltBlocks %t: tip is %+v after %+v", haltBlocks, tip, before)
-		}
-		c.runSlots(2)
-		if _, state := c.members[0].core.GetTip(); state != (ledgertest.State{1}) {
-			t.Fatalf("haltBlocks %t: state is %v after the outage", haltBlocks, state)
-		}
-	}
 }

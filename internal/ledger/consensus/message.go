@@ -17,13 +17,15 @@ type Message struct {
 	Blocks      *Blocks
 	Snapshot    *Snapshot
 	Endorsement *Endorsement
+	SlotReport  *SlotReport
 }
 
 // Code implements wire.Message.
 func (m *Message) Code(c *wire.Codec) {
 	c.Version(protocol.FormatVersion)
 	wire.Union(c, wire.Case(&m.Block), wire.Case(&m.Vote), wire.Case(&m.Forward), wire.Case(&m.StatusQuery),
-		wire.Case(&m.StatusReply), wire.Case(&m.SyncRequest), wire.Case(&m.Blocks), wire.Case(&m.Snapshot), wire.Case(&m.Endorsement))
+		wire.Case(&m.StatusReply), wire.Case(&m.SyncRequest), wire.Case(&m.Blocks), wire.Case(&m.Snapshot),
+		wire.Case(&m.Endorsement), wire.Case(&m.SlotReport))
 }
 
 // Block is a header, its leader's signature over protocol.BlockStatement, and its transactions.
@@ -195,4 +197,18 @@ func (e *Endorsement) Code(c *wire.Codec) {
 	e.Digest.Code(c)
 	e.Signature.Code(c)
 	c.Bool(&e.RequestsReply)
+}
+
+// SlotReport is the sender's current slot, and the one that its clock shows.
+type SlotReport struct {
+	Slot, ClockSlot uint64
+	// RequestsReply asks for the receiver's report.
+	RequestsReply bool
+}
+
+// Code implements wire.Message.
+func (r *SlotReport) Code(c *wire.Codec) {
+	c.Uint(&r.Slot)
+	c.Uint(&r.ClockSlot)
+	c.Bool(&r.RequestsReply)
 }

@@ -9,6 +9,7 @@ import (
 
 type peerState struct {
 	lastHeardSlot uint64
+	slotEstimate  slotEstimate
 	// hasReplied, tipHeight and hasConflict describe the last StatusReply of this run.
 	hasReplied  bool
 	tipHeight   uint64

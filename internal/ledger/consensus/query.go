@@ -29,6 +29,17 @@ func (c *Core) CheckReady() error {
 // GetSequence returns the current value of Heads.Sequence.
 func (c *Core) GetSequence() uint64 { return c.sequence }
 
+// GetIndex returns the validator's index in the genesis file.
+func (c *Core) GetIndex() int { return c.index }
+
+// ListPendingTransactions returns the mempool.
+func (c *Core) ListPendingTransactions() (transactions [][]byte) {
+	for _, entry := range slices.Concat(c.mempool.orphans, c.mempool.pending) {
+		transactions = append(transactions, entry.data)
+	}
+	return transactions
+}
+
 // GetTip returns the header of the tip and the state after it.
 func (c *Core) GetTip() (protocol.Header, api.State) {
 	return c.tree.getTip().Header, c.tree.getTip().state
@@ -185,7 +196,7 @@ func (c *Core) readRecordPage(firstIndex uint64) (*api.RecordPage, error) {
 func (c *Core) GetStatus(request api.StatusRequest) *api.Status {
 	m, tip := &c.mempool, c.tree.getTip()
 	status := &api.Status{
-		Validator: c.index, Slot: c.slot, Recovering: c.recovery.isActive, Forking: c.fork != nil,
+		Validator: c.index, Slot: c.slot, Recovering: c.recovery.isActive, ClockSlot: c.clock.slot,
 		Tip: c.describeBlock(tip), Final: c.describeBlock(c.tree.final), JustifiedHeight: c.votes.justified.Target.Height,
 		Blocks: []api.BlockStatus{}, Reorganizations: append([]api.Reorganization{}, c.reorganizations...), ReorganizationCount: c.reorganizationCount,
 		OrphanedTransactions: m.orphanedCount, ReincludedTransactions: m.reincludedCount, MempoolWrites: m.orphanWrites,
@@ -195,11 +206,8 @@ func (c *Core) GetStatus(request api.StatusRequest) *api.Status {
 	for _, writes := range m.classWrites {
 		status.MempoolWrites += writes
 	}
-	if c.fork != nil && c.fork.HoldsLastBlock {
-		for _, entry := range slices.Concat(m.orphans, m.pending) {
-			status.PendingTransactions = append(status.PendingTransactions, entry.data)
-		}
-	}
+	lastWrite := c.tree.chain[slices.IndexFunc(c.tree.chain, func(n *node) bool { return n.Header.TotalWrites == tip.Header.TotalWrites })]
+	status.WriteAgeSlots = subtractSaturating(c.slot, lastWrite.Header.Slot)
 	fromHeight := subtractSaturating(tip.Header.Height+1, defaultStatusBlocks)
 	if request.FromHeight != nil {
 		fromHeight = *request.FromHeight

@@ -49,13 +49,15 @@ func (c *Core) forward(slot uint64, transactions [][]byte) {
 }
 
 // forwardPending sends the next leader those local transactions that would fill the next two
-// blocks, and the first of those that wait for the application's capacity.
+// blocks, and the first of those that wait for the application's capacity. It also removes
+// the anonymous transactions that have lost their effect.
 func (c *Core) forwardPending() {
-	if len(c.mempool.entries) == 0 || c.isInOutage() {
+	if len(c.mempool.entries) == 0 {
 		return
 	}
 	capacity := forwardedSlots * c.genesis.Ledger.WritesPerBlock
 	choice := c.mempool.selectEntries(c.beginBlock(c.tree.getTip()), capacity)
+	c.mempool.removeEntries(slices.DeleteFunc(choice.failed, func(entry *mempoolEntry) bool { return entry.admission.Class < api.ClassQueued || entry.isOrphan }))
 	waiting := slices.DeleteFunc(choice.waiting, func(entry *mempoolEntry) bool { return !entry.isLocal })
 	var transactions [][]byte
 	for _, entry := range append(choice.selected, waiting[:min(len(waiting), maxForwardedWaiting)]...) {
@@ -76,9 +78,6 @@ func (c *Core) addTransaction(transaction []byte) (*mempoolEntry, error) {
 	if len(transaction) > protocol.MaxTransactionBytes {
 		return nil, protocol.Errorf(protocol.CodeTooLarge, "transaction of %d bytes exceeds the limit of %d", len(transaction), protocol.MaxTransactionBytes)
 	}
-	if c.isInOutage() {
-		return nil, protocol.Errorf(protocol.CodeUnavailable, "the ledger accepts no writes before slot %d: injected outage", c.outage.EndSlot)
-	}
 	m := &c.mempool
 	id := protocol.HashBytes(transaction)
 	if entry := m.entries[id]; entry != nil {
@@ -96,8 +95,8 @@ func (c *Core) addTransaction(transaction []byte) (*mempoolEntry, error) {
 		return nil, err
 	}
 	entry := newMempoolEntry(appliedTransaction{id: id, data: transaction}, admission)
-	if admission != unrelatedAdmission && (!m.hasSenderCapacity(entry) || !m.hasClassCapacity(entry)) {
-		c.purgeMempool()
+	if admission.Class < api.ClassQueued && (!m.hasSenderCapacity(entry) || !m.hasClassCapacity(entry)) {
+		c.purgeSender(admission)
 	}
 	if !m.addPending(entry) {
 		return nil, protocol.Errorf(protocol.CodeOverloaded, "the mempool is full for sender %x in class %d", admission.Sender, admission.Class)
@@ -116,11 +115,12 @@ func (c *Core) admit(parent *node, transaction []byte) (api.Admission, error) {
 	return admission, err
 }
 
-// purgeMempool removes the entries that would have no effect on the tip, so
-// that replays of a sender's old transactions cannot fill its limit.
-func (c *Core) purgeMempool() {
-	if !c.mempool.isPurged {
-		c.mempool.removeEntries(c.mempool.selectEntries(c.beginBlock(c.tree.getTip()), math.MaxUint64).failed)
-		c.mempool.isPurged = true
+// purgeSender removes a sender's entries that would have no effect on the tip, so
+// that replays of its old transactions cannot fill its limit.
+func (c *Core) purgeSender(sender api.Admission) {
+	if m := &c.mempool; !m.isPurged[sender] {
+		failed := m.selectEntries(c.beginBlock(c.tree.getTip()), math.MaxUint64).failed
+		m.removeEntries(slices.DeleteFunc(failed, func(entry *mempoolEntry) bool { return entry.admission != sender }))
+		m.isPurged[sender] = true
 	}
 }

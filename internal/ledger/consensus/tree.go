@@ -50,6 +50,8 @@ type tree struct {
 	sideBlocks []*node
 	// slotBlockCounts counts executed blocks, valid or not.
 	slotBlockCounts map[uint64]int
+	// hasFutureBlocks says that the last chooseTip has left out a candidate because the slot has moved back.
+	hasFutureBlocks bool
 }
 
 func (t *tree) getTip() *node { return t.chain[len(t.chain)-1] }
@@ -111,11 +113,11 @@ func (c *Core) chooseTip() *node {
 		best = t.final
 	}
 	t.markDescendants(best)
-	if tip := c.chooseForkTip(); tip != nil {
-		return tip
-	}
+	t.hasFutureBlocks = false
 	for _, candidate := range t.candidates {
-		if candidate.isMarked && api.CompareTips(&candidate.Header, &best.Header) > 0 {
+		if c.isFuture(&candidate.Header) {
+			t.hasFutureBlocks = true
+		} else if candidate.isMarked && api.CompareTips(&candidate.Header, &best.Header) > 0 {
 			best = candidate
 		}
 	}

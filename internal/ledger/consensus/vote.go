@@ -30,9 +30,11 @@ type voteState struct {
 	justifiedHash protocol.Hash
 	// locking lists the latest locking certificates in ascending order of slot.
 	locking []lockingCertificate
-	// lastTargetSlot is the slot of this validator's last target, or the start slot if that is later.
+	// lastTargetSlot is the slot of this validator's last target.
 	lastTargetSlot uint64
-	pending        [][]pendingVote
+	// startSlot bounds the targets of earlier runs, which an old disk does not show.
+	startSlot uint64
+	pending   [][]pendingVote
 }
 
 type lockingCertificate struct {
@@ -71,12 +73,13 @@ func (c *Core) castVotes() {
 	if c.genesis.Ledger.Finality != protocol.FinalityQuorum || c.recovery.isActive || !c.tree.isCanonical(source) {
 		return
 	}
+	getLastSlot := func() uint64 { return max(c.votes.lastTargetSlot, c.votes.startSlot) }
 	eligibleHeight := subtractSaturating(c.tree.getTip().Header.Height, voteDepth)
-	if source.Header.Slot >= c.votes.lastTargetSlot && source.Header.Height < eligibleHeight {
+	if source.Header.Slot >= getLastSlot() && source.Header.Height < eligibleHeight {
 		c.castVote(source, c.tree.getCanonical(source.Header.Height+1))
 	}
 	if skipHeight := eligibleHeight - eligibleHeight%skipInterval; skipHeight >= source.Header.Height+skipInterval {
-		if target := c.tree.getCanonical(skipHeight); target.Header.Slot > c.votes.lastTargetSlot {
+		if target := c.tree.getCanonical(skipHeight); target.Header.Slot > getLastSlot() {
 			c.castVote(source, target)
 		}
 	}

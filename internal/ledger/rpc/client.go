@@ -1,5 +1,5 @@
 // Package rpc is the client of the ledger's validators: submission, verified
-// records, a follower for posters, and devnet fault injection.
+// records and a follower for posters.
 package rpc
 
 import (
@@ -92,11 +92,10 @@ func (c *Client) SubmitTo(ctx context.Context, validator int, transaction []byte
 
 // GetStatus returns the unproven report of the validator at an index.
 func (c *Client) GetStatus(ctx context.Context, validator int, request api.StatusRequest) (*api.Status, error) {
-	return fetchStatus(ctx, c.validators[validator], api.RouteStatus, request)
-}
-
-func fetchStatus(ctx context.Context, caller transport.Caller, route string, request api.StatusRequest) (*api.Status, error) {
-	encoded, err := callJSON(ctx, caller, route, request)
+	encoded, err := json.Marshal(request)
+	if err == nil {
+		encoded, err = c.call(ctx, validator, api.RouteStatus, encoded)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -107,22 +106,10 @@ func fetchStatus(ctx context.Context, caller transport.Caller, route string, req
 	return status, nil
 }
 
-func callJSON(ctx context.Context, caller transport.Caller, route string, request any) ([]byte, error) {
-	encoded, err := json.Marshal(request)
-	if err != nil {
-		return nil, err
-	}
-	return callWithTimeout(ctx, caller, route, encoded)
-}
-
-func callWithTimeout(ctx context.Context, caller transport.Caller, route string, request []byte) ([]byte, error) {
+func (c *Client) call(ctx context.Context, validator int, route string, request []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return caller.Call(ctx, route, request)
-}
-
-func (c *Client) call(ctx context.Context, validator int, route string, request []byte) ([]byte, error) {
-	return callWithTimeout(ctx, c.validators[validator], route, request)
+	return c.validators[validator].Call(ctx, route, request)
 }
 
 func (c *Client) callWire(ctx context.Context, validator int, route string, request, response wire.Message) error {

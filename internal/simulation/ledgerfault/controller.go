@@ -1,4 +1,4 @@
-package rpc
+package ledgerfault
 
 import (
 	"context"
@@ -9,11 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
-	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 const (
@@ -21,6 +19,7 @@ const (
 	probeTimeout = time.Second
 	// forkCallTimeout replaces probeTimeout in a fork, which a validator that is merely slow would break.
 	forkCallTimeout   = 15 * time.Second
+	attemptTimeout    = 3 * time.Second
 	timeoutRetryDelay = 50 * time.Millisecond
 	// minLeadTime lets an instruction reach every validator before it applies. It doubles until that is so.
 	minLeadTime = 100 * time.Millisecond
@@ -62,6 +61,9 @@ func (c *Controller) InjectFork(ctx context.Context, options ForkOptions) (obser
 	if options.Depth == 0 || options.Depth > maxForkDepth {
 		return 0, fmt.Errorf("fork depth is %d; expected 1 to %d", options.Depth, maxForkDepth)
 	}
+	if c, err = c.alignWithSlots(ctx); err != nil {
+		return 0, err
+	}
 	fork, err := c.scheduleFork(ctx, options)
 	if err != nil {
 		return 0, err
@@ -83,39 +85,51 @@ func (c *Controller) InjectFork(ctx context.Context, options ForkOptions) (obser
 	return observedDepth, err
 }
 
+// alignWithSlots returns a controller whose genesis converts times to the validators' slots, which lead the clock after a clock step.
+func (c *Controller) alignWithSlots(ctx context.Context) (*Controller, error) {
+	statuses, err := c.waitForStatuses(ctx, c.listValidators(), haveNoFork)
+	if err != nil {
+		return nil, err
+	}
+	aligned, genesis := *c, *c.genesis
+	genesis.StartTime = genesis.StartTime.Add(-time.Duration(statuses[0].Slot-statuses[0].ClockSlot) * genesis.Ledger.BlockInterval())
+	aligned.genesis = &genesis
+	return &aligned, nil
+}
+
 // scheduleFork returns a fork whose instruction every running validator has had before its start.
 // A validator that had not would extend either branch, so a late instruction is withdrawn.
-func (c *Controller) scheduleFork(ctx context.Context, options ForkOptions) (api.Fork, error) {
+func (c *Controller) scheduleFork(ctx context.Context, options ForkOptions) (Fork, error) {
 	for leadTime := minLeadTime; leadTime < 2*forkCallTimeout; leadTime *= 2 {
 		running, err := c.waitUntilNoFork(ctx)
 		if err != nil {
-			return api.Fork{}, err
+			return Fork{}, err
 		}
-		fork := api.PlanFork(c.genesis, running, c.genesis.GetSlot(time.Now().Add(leadTime))+1, options.Depth)
+		fork := PlanFork(c.genesis, running, c.genesis.GetSlot(time.Now().Add(leadTime))+1, options.Depth)
 		fork.HoldsLastBlock = options.IsComplete != nil
 		if fork.HoldsLastBlock {
 			fork.EndSlot += uint64(maxHoldTime / c.genesis.Ledger.BlockInterval())
 		}
-		if count, _ := c.sendFault(ctx, running, api.Fault{Fork: &fork}); count == len(running) && c.genesis.GetSlot(time.Now()) < fork.StartSlot {
+		if count, _ := c.sendFault(ctx, running, Fault{Fork: &fork}); count == len(running) && c.genesis.GetSlot(time.Now()) < fork.StartSlot {
 			return fork, nil
 		}
-		if _, err := c.sendFault(context.WithoutCancel(ctx), running, api.Fault{Fork: new(api.Fork)}); err != nil {
-			return api.Fork{}, err
+		if _, err := c.sendFault(context.WithoutCancel(ctx), running, Fault{Fork: new(Fork)}); err != nil {
+			return Fork{}, err
 		}
 	}
-	return api.Fork{}, fmt.Errorf("the validators do not all answer within %s", forkCallTimeout)
+	return Fork{}, fmt.Errorf("the validators do not all answer within %s", forkCallTimeout)
 }
 
 // releaseLastBlock lets the losers finish their branch once isComplete accepts, or maxHoldTime has passed.
-func (c *Controller) releaseLastBlock(ctx context.Context, fork api.Fork, isComplete func([][]byte) bool) error {
+func (c *Controller) releaseLastBlock(ctx context.Context, fork Fork, isComplete func([][]byte) bool) error {
 	holdCtx, cancel := context.WithTimeout(ctx, maxHoldTime)
 	defer cancel()
 	// After a timeout the caller finds its transaction missing from the losing branch.
-	_, _ = c.waitForStatuses(holdCtx, fork.Losers, func(statuses []*api.Status) bool {
-		return !slices.ContainsFunc(statuses, func(status *api.Status) bool { return status.Forking && !isComplete(status.PendingTransactions) })
+	_, _ = c.waitForStatuses(holdCtx, fork.Losers, func(statuses []*validatorStatus) bool {
+		return !slices.ContainsFunc(statuses, func(status *validatorStatus) bool { return status.IsForking && !isComplete(status.PendingTransactions) })
 	})
 	fork.HoldsLastBlock = false
-	_, err := c.sendFault(context.WithoutCancel(ctx), fork.Losers, api.Fault{Fork: &fork})
+	_, err := c.sendFault(context.WithoutCancel(ctx), fork.Losers, Fault{Fork: &fork})
 	return err
 }
 
@@ -127,11 +141,27 @@ func (c *Controller) InjectOutage(ctx context.Context, duration time.Duration, h
 		return fmt.Errorf("outage duration is %s; expected more than 0", duration)
 	}
 	now := time.Now()
-	outage := api.Outage{StartSlot: c.genesis.GetSlot(now), EndSlot: c.genesis.GetSlot(now.Add(duration)) + 1, HaltBlocks: haltBlocks}
+	outage := Outage{StartSlot: c.genesis.GetSlot(now), EndSlot: c.genesis.GetSlot(now.Add(duration)) + 1, HaltBlocks: haltBlocks}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	_, err := c.sendFault(ctx, c.listValidators(), api.Fault{Outage: &outage})
+	_, err := c.sendFault(ctx, c.listValidators(), Fault{Outage: &outage})
 	return err
+}
+
+// InjectClockStep moves the clocks of validators by step, and corrects them after duration. It returns at once.
+func (c *Controller) InjectClockStep(ctx context.Context, validators []int, step, duration time.Duration) error {
+	fault := Fault{ClockStep: &ClockStep{Slots: int64(step / c.genesis.Ledger.BlockInterval()), EndSlot: c.genesis.GetSlot(time.Now().Add(duration)) + 1}}
+	count, err := c.sendFault(ctx, validators, fault)
+	if err == nil && count < len(validators) {
+		err = fmt.Errorf("%d of the validators %v took the instruction", count, validators)
+	}
+	return err
+}
+
+func (c *Controller) callValidator(ctx context.Context, validator int, fault Fault) (*validatorStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	return transport.CallCBOR[*validatorStatus](ctx, c.validators[validator], routeFault, fault)
 }
 
 func (c *Controller) listValidators() []int {
@@ -176,19 +206,18 @@ func callEach[T any](ctx context.Context, c *Controller, validators []int, call 
 }
 
 // sendFault returns how many validators took the instruction, and an error if none did.
-func (c *Controller) sendFault(ctx context.Context, validators []int, fault api.Fault) (int, error) {
-	answers, err := callEach(ctx, c, validators, func(ctx context.Context, validator int) ([]byte, error) {
-		return callJSON(ctx, c.validators[validator], api.RouteControlFault, fault)
+func (c *Controller) sendFault(ctx context.Context, validators []int, fault Fault) (int, error) {
+	answers, err := callEach(ctx, c, validators, func(ctx context.Context, validator int) (*validatorStatus, error) {
+		return c.callValidator(ctx, validator, fault)
 	})
 	return len(answers), err
 }
 
 // waitForStatuses polls the validators until isDone accepts the statuses of those that answer.
-func (c *Controller) waitForStatuses(ctx context.Context, validators []int, isDone func([]*api.Status) bool) ([]*api.Status, error) {
-	noBlocks := uint64(wire.MaxUint)
+func (c *Controller) waitForStatuses(ctx context.Context, validators []int, isDone func([]*validatorStatus) bool) ([]*validatorStatus, error) {
 	for {
-		statuses, err := callEach(ctx, c, validators, func(ctx context.Context, validator int) (*api.Status, error) {
-			return fetchStatus(ctx, c.validators[validator], api.RouteControlStatus, api.StatusRequest{FromHeight: &noBlocks})
+		statuses, err := callEach(ctx, c, validators, func(ctx context.Context, validator int) (*validatorStatus, error) {
+			return c.callValidator(ctx, validator, Fault{})
 		})
 		if err != nil || isDone(statuses) {
 			return statuses, err
@@ -199,8 +228,8 @@ func (c *Controller) waitForStatuses(ctx context.Context, validators []int, isDo
 	}
 }
 
-func haveNoFork(statuses []*api.Status) bool {
-	return !slices.ContainsFunc(statuses, func(status *api.Status) bool { return status.Forking })
+func haveNoFork(statuses []*validatorStatus) bool {
+	return !slices.ContainsFunc(statuses, func(status *validatorStatus) bool { return status.IsForking })
 }
 
 // waitUntilNoFork returns the running validators once an earlier fork has ended.
@@ -218,7 +247,7 @@ func (c *Controller) waitUntilNoFork(ctx context.Context) (running []int, err er
 }
 
 // waitForForkBase returns when no further block can precede the fork.
-func (c *Controller) waitForForkBase(ctx context.Context, fork *api.Fork) error {
+func (c *Controller) waitForForkBase(ctx context.Context, fork *Fork) error {
 	if err := wait.Sleep(ctx, time.Until(c.genesis.GetSlotStart(fork.StartSlot-1))); err != nil {
 		return err
 	}
@@ -226,18 +255,18 @@ func (c *Controller) waitForForkBase(ctx context.Context, fork *api.Fork) error 
 	leader := []int{c.genesis.GetLeader(fork.StartSlot - 1)}
 	probeCtx, cancel := context.WithDeadline(ctx, c.genesis.GetSlotStart(fork.StartSlot))
 	defer cancel()
-	_, _ = c.waitForStatuses(probeCtx, leader, func(statuses []*api.Status) bool { return statuses[0].Slot+1 >= fork.StartSlot })
+	_, _ = c.waitForStatuses(probeCtx, leader, func(statuses []*validatorStatus) bool { return statuses[0].Slot+1 >= fork.StartSlot })
 	return ctx.Err()
 }
 
-func (c *Controller) waitForReorganization(ctx context.Context, fork *api.Fork) (depth uint64, err error) {
+func (c *Controller) waitForReorganization(ctx context.Context, fork *Fork) (depth uint64, err error) {
 	if err := wait.Sleep(ctx, time.Until(c.genesis.GetSlotStart(fork.StartSlot+2*fork.Depth))); err != nil {
 		return 0, err
 	}
-	statuses, err := c.waitForStatuses(ctx, fork.Losers, haveNoFork)
+	statuses, err := c.waitForStatuses(ctx, c.listValidators(), haveNoFork)
 	for _, status := range statuses {
 		for _, reorganization := range status.Reorganizations {
-			if reorganization.OldTipSlot >= fork.StartSlot {
+			if reorganization.OldTipSlot >= fork.StartSlot && slices.Contains(fork.Losers, status.Validator) {
 				depth = max(depth, reorganization.Depth)
 			}
 		}

@@ -1,4 +1,6 @@
-package api
+// Package ledgerfault injects forks, outages and clock steps into validators. It acts only on
+// the inputs of the production core: its clock, its messages and its submissions.
+package ledgerfault
 
 import (
 	"slices"
@@ -9,8 +11,15 @@ import (
 // Fault is an instruction to a devnet validator. Each field that is set
 // replaces the previous instruction of its kind.
 type Fault struct {
-	Fork   *Fork   `json:"fork,omitempty"`
-	Outage *Outage `json:"outage,omitempty"`
+	Fork      *Fork      `json:"fork,omitempty"`
+	Outage    *Outage    `json:"outage,omitempty"`
+	ClockStep *ClockStep `json:"clock_step,omitempty"`
+}
+
+// ClockStep adds Slots to the validator's clock until the correct clock shows EndSlot.
+type ClockStep struct {
+	Slots   int64  `json:"slots"`
+	EndSlot uint64 `json:"end_slot"`
 }
 
 // Fork makes two validator sets build competing branches from StartSlot. The

@@ -1,0 +1,146 @@
+package consensus
+
+import "slices"
+
+const (
+	// leadDecaySlots is how often slots that are ahead of the clock let it catch up by one.
+	leadDecaySlots = 32
+	// maxClockJump is the largest advance of the clock that does not start a comparison with the peers.
+	maxClockJump = 8
+	// comparisonSlots is how long a comparison lasts, and how long a peer's report counts.
+	comparisonSlots = 8
+)
+
+// clockState relates the validator's slot to its clock. The two are normally equal. But a chain can only continue in
+// later slots, so after clocks have been set back the slots keep a lead on them, on which the validators agree.
+type clockState struct {
+	// slot is that of the last clock reading.
+	slot uint64
+	// tickCount counts its changes since the start.
+	tickCount uint64
+	// comparisonEnd is the tickCount until which the validator asks for its peers' slots.
+	comparisonEnd uint64
+}
+
+// slotEstimate is a peer's slot, relative to this validator's.
+type slotEstimate struct {
+	difference int64
+	// expiry is the tickCount from which the estimate does not count.
+	expiry uint64
+}
+
+// StartSlot takes the slot that the clock shows, and reports whether a new slot has begun.
+func (c *Core) StartSlot(clockSlot uint64) bool {
+	previous, hasLead := c.clock.slot, c.slot > c.clock.slot
+	if clockSlot == previous || c.err != nil {
+		return false
+	}
+	c.clock.slot = clockSlot
+	c.clock.tickCount++
+	next := c.slot
+	if clockSlot > previous && clockSlot%leadDecaySlots != 0 {
+		next++
+	}
+	if clockSlot < previous || clockSlot > previous+maxClockJump || (hasLead && (clockSlot != previous+1 || next == c.slot)) {
+		c.startSlotComparison()
+	}
+	if clockSlot > next+1 {
+		c.shiftEstimates(int64(clockSlot - next))
+	}
+	if next = max(next, clockSlot); next == c.slot {
+		return false
+	}
+	c.slot = next
+	c.mempool.removeExpired()
+	if c.tree.hasFutureBlocks {
+		c.advance()
+	}
+	return true
+}
+
+// GetSlot returns the current slot.
+func (c *Core) GetSlot() uint64 { return c.slot }
+
+func (c *Core) startSlotComparison() { c.clock.comparisonEnd = c.clock.tickCount + comparisonSlots }
+
+func (c *Core) requestSlotReports() {
+	if c.clock.tickCount < c.clock.comparisonEnd || c.recovery.isActive {
+		c.sendSlotReport(Broadcast, true)
+	}
+}
+
+func (c *Core) sendSlotReport(to int, requestsReply bool) {
+	c.send(to, &Message{SlotReport: &SlotReport{Slot: c.slot, ClockSlot: c.clock.slot, RequestsReply: requestsReply}})
+}
+
+func (c *Core) receiveSlotReport(from int, report *SlotReport) {
+	if from == c.index {
+		return
+	}
+	if report.RequestsReply {
+		c.sendSlotReport(from, false)
+	}
+	c.peers[from].slotEstimate = slotEstimate{difference: c.estimateDifference(report), expiry: c.clock.tickCount + comparisonSlots}
+	c.adoptPeersSlot()
+}
+
+// estimateDifference discounts the one slot by which a report can differ because of clock skew or its transit time.
+func (c *Core) estimateDifference(report *SlotReport) int64 {
+	difference, clockDifference := int64(report.Slot)-int64(c.slot), int64(report.ClockSlot)-int64(c.clock.slot)
+	if clockDifference == 0 {
+		return difference
+	}
+	return difference - min(1, max(-1, difference))
+}
+
+// adoptPeersSlot moves to the highest slot that more than a third of the validators, so a correct one, have
+// reached. Moving back needs the reports of a quorum, and never passes the clock or a proven slot.
+func (c *Core) adoptPeersSlot() {
+	differences := []int64{0}
+	for _, peer := range c.peers {
+		if c.clock.tickCount < peer.slotEstimate.expiry {
+			differences = append(differences, peer.slotEstimate.difference)
+		}
+	}
+	index := len(differences) - c.genesis.GetValidatorWitnessCount()
+	if slices.Sort(differences); index < 0 || (differences[index] < 0 && len(differences) < c.genesis.GetValidatorQuorum()) {
+		return
+	}
+	if slot := max(uint64(max(0, int64(c.slot)+differences[index])), c.clock.slot, min(c.slot, c.getProvenSlot())); slot != c.slot {
+		c.moveToSlot(slot)
+		c.advance()
+	}
+}
+
+// getProvenSlot returns a slot that the chain has passed for good.
+func (c *Core) getProvenSlot() uint64 {
+	return max(c.votes.justified.Target.Slot, c.tree.final.Header.Slot)
+}
+
+// passProvenSlot lets the chain continue when all validators have restarted with their clocks behind it.
+func (c *Core) passProvenSlot() {
+	if proven := c.getProvenSlot(); proven > c.slot {
+		c.moveToSlot(proven + voteDepth)
+	}
+}
+
+// moveToSlot moves the start slot too, because the votes of earlier runs were cast in the peers' slots.
+func (c *Core) moveToSlot(slot uint64) {
+	c.shiftEstimates(int64(slot) - int64(c.slot))
+	if slot > c.slot {
+		c.votes.startSlot = max(c.votes.startSlot, subtractSaturating(slot, c.clock.tickCount))
+	} else {
+		c.votes.startSlot, c.recovery.nextSyncSlot = min(c.votes.startSlot, slot), 0
+		for index := range c.peers {
+			c.peers[index].nextSyncSlot, c.peers[index].lastHeardSlot = 0, min(c.peers[index].lastHeardSlot, slot)
+		}
+	}
+	c.slot = slot
+	c.startSlotComparison()
+}
+
+func (c *Core) shiftEstimates(ownChange int64) {
+	for index := range c.peers {
+		c.peers[index].slotEstimate.difference -= ownChange
+	}
+}
