@@ -40,6 +40,7 @@ func newFaultCommand() *cobra.Command {
 		newSubcommand("fork", devnet.FaultFork, "Make two validator sets build competing branches", addForkFlags),
 		newSubcommand("outage", devnet.FaultLedgerOutage, "Make the ledger refuse all writes", addDurationFlag, addOutageFlags),
 		newSubcommand("flood", devnet.FaultLedgerFlood, "Submit unrelated writes at twice the ledger's capacity", addDurationFlag),
+		newSubcommand("clock-step", devnet.FaultClockStep, "Step the clocks of validators, then correct them", addDurationFlag, addTargetFlags, addClockStepFlag),
 		newSubcommand("partition", devnet.FaultPartition, "Cut nodes off from the others", addDurationFlag, addTargetFlags, addPartitionFlags),
 		newSubcommand("block-routes", devnet.FaultBlockRoutes, "Block routes on all servers", addDurationFlag, addRouteFlags),
 		newSubcommand("pause", devnet.FaultPause, "Stop nodes with SIGSTOP, then continue them", addDurationFlag, addTargetFlags),
@@ -54,7 +55,7 @@ that did not take effect is an error.
 
 --directory is that of a running 'tallyrod devnet', or the output of 'tallyrod
 init --devnet' for a cluster on other machines, where only fork, outage, flood,
-partition and block-routes work. Production nodes accept no fault.`
+clock-step, partition and block-routes work. Production nodes accept no fault.`
 	command.Example = "  tallyrod fault fork --depth 6\n  tallyrod fault kill --role server --duration 5s\n  tallyrod fault partition --role validator --count 3"
 	command.PersistentFlags().StringVar(&directory, "directory", defaultDevnetDirectory, "`directory` of the devnet")
 	return command
@@ -76,6 +77,10 @@ func addTargetFlags(set *pflag.FlagSet, fault *devnet.Fault) {
 
 func addForkFlags(set *pflag.FlagSet, fault *devnet.Fault) {
 	set.Uint64Var(&fault.Depth, "depth", protocol.MaxForkDepth, "number of blocks that the losing set abandons")
+}
+
+func addClockStepFlag(set *pflag.FlagSet, fault *devnet.Fault) {
+	set.DurationVar(&fault.ClockStep, "step", 0, "how far the clocks move; negative for backward (default 1h)")
 }
 
 func addOutageFlags(set *pflag.FlagSet, fault *devnet.Fault) {

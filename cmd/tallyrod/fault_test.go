@@ -42,7 +42,9 @@ func TestLedgerAndNetworkFaults(t *testing.T) {
 		faultCase{"partition --role server --duration 1s", "were blocked"},
 		faultCase{"partition --role aggregator --scope all --duration 500ms", "were blocked"},
 		faultCase{"block-routes --inbound /v1/entries --duration 1s", "were blocked"},
-		faultCase{"full-disk --role validator --duration 1s", "failed write"})
+		faultCase{"full-disk --role validator --duration 1s", "failed write"},
+		faultCase{"clock-step --duration 500ms", "proposed a final block"},
+		faultCase{"clock-step --count 4 --duration 2s", "proposed a final block"})
 }
 
 func TestProcessFaults(t *testing.T) {

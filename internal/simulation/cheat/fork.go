@@ -16,7 +16,7 @@ import (
 // forkLeadTime is about how long a fork instruction takes to apply, apart from the wait for the next slot.
 const forkLeadTime = 150 * time.Millisecond
 
-// ForkHooks are the callbacks of the same names in rpc.ForkOptions.
+// ForkHooks are the callbacks of the same names in ledgerfault.ForkOptions.
 type ForkHooks struct {
 	OnStart    func()
 	IsComplete func(pendingTransactions [][]byte) bool
@@ -77,8 +77,8 @@ func (i *Injector) fetchLosingBlocks(ctx context.Context, firstValidator int) (m
 		if err != nil {
 			return err
 		}
-		if status.Forking || status.Recovering {
-			return fmt.Errorf("validator %d has not left the fork", status.Validator)
+		if status.Recovering {
+			return fmt.Errorf("validator %d is recovering", status.Validator)
 		}
 		for _, block := range status.Blocks {
 			if !block.Canonical {

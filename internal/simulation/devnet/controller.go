@@ -16,6 +16,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/server"
+	"github.com/tallyrod/tallyrod/internal/simulation/ledgerfault"
 	"github.com/tallyrod/tallyrod/internal/transport"
 )
 
@@ -36,7 +37,7 @@ type Controller struct {
 	Ledger *rpc.Client
 
 	clients          map[*deployment.Node]*node.ControlClient
-	ledgerController *rpc.Controller
+	ledgerController *ledgerfault.Controller
 
 	claimMutex sync.Mutex
 	claimed    map[*deployment.Node]FaultKind // the targets of the faults in progress
@@ -64,7 +65,7 @@ func newController(d *deployment.Deployment) (*Controller, error) {
 			validators = append(validators, c.clients[n])
 		}
 	}
-	c.ledgerController = rpc.NewController(d.Genesis, validators)
+	c.ledgerController = ledgerfault.NewController(d.Genesis, validators)
 	c.ledgerController.IsSuspended = func(index int) bool { return c.hasProcessFault(c.ListNodes(deployment.RoleValidator)[index]) }
 	if c.Ledger, err = rpc.NewClient(d.Genesis, rpc.Options{}); err != nil {
 		return nil, err

@@ -22,6 +22,8 @@ const (
 	FaultLedgerOutage FaultKind = "ledger_outage"
 	// FaultLedgerFlood submits unrelated writes at twice the ledger's capacity.
 	FaultLedgerFlood FaultKind = "ledger_flood"
+	// FaultClockStep moves the clocks of validators by ClockStep, and corrects them after Duration.
+	FaultClockStep FaultKind = "clock_step"
 	// FaultPartition cuts the targets off from those whom Scope selects.
 	FaultPartition FaultKind = "partition"
 	// FaultBlockRoutes makes all servers refuse InboundRoutes and not call OutboundRoutes.
@@ -75,6 +77,8 @@ type Fault struct {
 	// HaltBlocks makes a ledger outage also stop block production.
 	HaltBlocks bool  `json:"halt_blocks,omitempty"`
 	Scope      Scope `json:"scope,omitempty"`
+	// ClockStep is one hour by default.
+	ClockStep time.Duration `json:"clock_step_ns,omitempty"`
 	// DiskAge applies to a target without a copy from [Cluster.SaveDisks]: its
 	// disk is copied now and restored after DiskAge (default 5 s).
 	DiskAge        time.Duration `json:"disk_age_ns,omitempty"`
@@ -82,9 +86,9 @@ type Fault struct {
 	OutboundRoutes []string      `json:"outbound_routes,omitempty"`
 
 	// OnStart, if set, is called once the fault is in effect; for a fork, as
-	// rpc.ForkOptions.OnStart. It must not block.
+	// ledgerfault.ForkOptions.OnStart. It must not block.
 	OnStart func() `json:"-"`
-	// IsForkComplete is rpc.ForkOptions.IsComplete.
+	// IsForkComplete is ledgerfault.ForkOptions.IsComplete.
 	IsForkComplete func(pendingTransactions [][]byte) bool `json:"-"`
 }
 
@@ -102,8 +106,8 @@ type Observation struct {
 
 // Validate checks the fields that do not depend on the cluster.
 func (f *Fault) Validate() error {
-	hasTargets := slices.Contains([]FaultKind{FaultPartition, FaultPause, FaultKill, FaultWipeDisk, FaultRestoreOldDisk, FaultFullDisk}, f.Kind)
-	needsDuration := slices.Contains([]FaultKind{FaultLedgerOutage, FaultLedgerFlood, FaultPartition, FaultBlockRoutes, FaultPause, FaultFullDisk}, f.Kind)
+	hasTargets := slices.Contains([]FaultKind{FaultPartition, FaultPause, FaultKill, FaultWipeDisk, FaultRestoreOldDisk, FaultFullDisk, FaultClockStep}, f.Kind)
+	needsDuration := slices.Contains([]FaultKind{FaultLedgerOutage, FaultLedgerFlood, FaultPartition, FaultBlockRoutes, FaultPause, FaultFullDisk, FaultClockStep}, f.Kind)
 	roles := []deployment.Role{deployment.RoleValidator, deployment.RoleServer, deployment.RoleAggregator}
 	switch {
 	case !hasTargets && !needsDuration && f.Kind != FaultFork && f.Kind != FaultRestart:
@@ -138,7 +142,7 @@ func (f *Fault) notifyStart() {
 func (c *Controller) Inject(ctx context.Context, fault Fault) (Observation, error) {
 	return runFault(ctx, fault, map[FaultKind]injector{
 		FaultFork: c.injectFork, FaultLedgerOutage: c.injectOutage, FaultLedgerFlood: c.injectFlood,
-		FaultPartition: c.injectPartition, FaultBlockRoutes: c.injectBlockRoutes,
+		FaultPartition: c.injectPartition, FaultBlockRoutes: c.injectBlockRoutes, FaultClockStep: c.injectClockStep,
 	}[fault.Kind])
 }
 

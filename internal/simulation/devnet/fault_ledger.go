@@ -13,9 +13,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
-	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/internal/simulation/ledgerfault"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -26,7 +26,7 @@ const (
 )
 
 func (c *Controller) injectFork(ctx context.Context, fault *Fault, observation *Observation) (err error) {
-	observation.ReorganizationDepth, err = c.ledgerController.InjectFork(ctx, rpc.ForkOptions{Depth: fault.Depth, OnStart: fault.OnStart, IsComplete: fault.IsForkComplete})
+	observation.ReorganizationDepth, err = c.ledgerController.InjectFork(ctx, ledgerfault.ForkOptions{Depth: fault.Depth, OnStart: fault.OnStart, IsComplete: fault.IsForkComplete})
 	observation.Detail = fmt.Sprintf("the losing validators reorganized %d blocks", observation.ReorganizationDepth)
 	return err
 }
