@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/ledger/consensus"
+	"github.com/tallyrod/tallyrod/internal/simulation/ledgerfault"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -151,15 +151,15 @@ func (w *world) reserveLedger(durationSlots *uint64) bool {
 	return true
 }
 
-func (w *world) injectLedgerFault(fault api.Fault) {
+func (w *world) injectLedgerFault(fault ledgerfault.Fault) {
 	for _, v := range w.validators {
 		if v.isRunning {
-			must(v, v.core.InjectFault(fault))
+			v.core.InjectFault(fault)
 		}
 	}
 }
 
-func (w *world) injectFork() *api.Fork {
+func (w *world) injectFork() *ledgerfault.Fork {
 	var running []int
 	for _, v := range w.validators[:w.plan.validatorCount] {
 		if v.isRunning {
@@ -169,18 +169,18 @@ func (w *world) injectFork() *api.Fork {
 	if len(running) < 2 || !w.reserveLedger(new(uint64)) {
 		return nil
 	}
-	fork := api.PlanFork(w.genesis, running, w.getSlot()+2, w.drawBetween(1, protocol.MaxForkDepth))
+	fork := ledgerfault.PlanFork(w.genesis, running, w.getSlot()+2, w.drawBetween(1, protocol.MaxForkDepth))
 	fork.WinnersIncludeTransactions = w.drawChance(0.3)
 	w.faults.ledgerQuietSlot = fork.EndSlot
 	w.tracef("fork %+v", fork)
-	w.injectLedgerFault(api.Fault{Fork: &fork})
+	w.injectLedgerFault(ledgerfault.Fault{Fork: &fork})
 	return &fork
 }
 
 func (w *world) injectOutage(durationSlots uint64) bool {
-	outage := api.Outage{StartSlot: w.getSlot(), EndSlot: w.getSlot() + durationSlots, HaltBlocks: w.drawChance(0.3)}
+	outage := ledgerfault.Outage{StartSlot: w.getSlot(), EndSlot: w.getSlot() + durationSlots, HaltBlocks: w.drawChance(0.3)}
 	w.tracef("outage %+v", outage)
-	w.injectLedgerFault(api.Fault{Outage: &outage})
+	w.injectLedgerFault(ledgerfault.Fault{Outage: &outage})
 	return true
 }
 
@@ -344,7 +344,7 @@ func (w *world) endFaults() {
 	}
 	clear(w.network.cutCounts)
 	w.network.lossRate, w.network.extraDelaySteps = 0, 0
-	w.injectLedgerFault(api.Fault{Outage: &api.Outage{}})
+	w.injectLedgerFault(ledgerfault.Fault{Outage: &ledgerfault.Outage{}})
 	for _, p := range w.network.processes {
 		w.startProcess(p)
 	}

@@ -40,8 +40,8 @@ var quorumMutants = map[string]mutant{
 		{"protocol/finality.go", "if genesis.Ledger.Finality == FinalityDepth {", "if true {"},
 	}},
 	"every_certificate_locks":    {Finality, []patch{{votePath, "return vote.SourceHeight+1 != e.Target.Height", "return false"}}},
-	"vote_ignores_earlier_votes": {Rule, []patch{{votePath, "source.Header.Slot >= c.votes.lastTargetSlot && ", "c.tree.getCanonical(min(source.Header.Height+1, eligibleHeight)).Header.Slot != c.votes.lastTargetSlot && "}}},
-	"vote_after_restart":         {Rule, []patch{{"internal/ledger/consensus/core.go", ", lastTargetSlot: config.StartSlot", ""}}},
+	"vote_ignores_earlier_votes": {Rule, []patch{{votePath, "source.Header.Slot >= getLastSlot() && ", "c.tree.getCanonical(min(source.Header.Height+1, eligibleHeight)).Header.Slot != c.votes.lastTargetSlot && "}}},
+	"vote_after_restart":         {Rule, []patch{{"internal/ledger/consensus/core.go", ", startSlot: config.StartSlot", ""}}},
 
 	"acknowledgment_epoch_decreases": {Rule, []patch{{auditPath + "ledger.go", "if epoch > c.header.epoch {\n\t\tc.signBundle(c.header.epoch)", "if epoch != c.header.epoch {\n\t\tif epoch > c.header.epoch && c.findBundle(c.header.epoch) == nil {\n\t\t\tc.signBundle(c.header.epoch)\n\t\t}"}}},
 	"no_reposting":                   {Progress, []patch{{"internal/poster/reconciler.go", "if !entry.missing || tipHeight >= entry.submittedHeight+resubmitBlocks || tipHeight < entry.submittedHeight {", "if !known {"}}},

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/ledger/consensus"
+	"github.com/tallyrod/tallyrod/internal/simulation/ledgerfault"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -16,7 +17,7 @@ type validator struct {
 	world    *world
 	index    int
 	isFaulty bool
-	core     *consensus.Core
+	core     *ledgerfault.Core
 	disk     disk
 	// clockStep is the step within a slot at which this validator's slot starts.
 	clockStep   uint64
@@ -55,7 +56,7 @@ func (v *validator) start() {
 		v.isRunning = false
 		return
 	}
-	v.core, v.checkedRecordCount = core, 0
+	v.core, v.checkedRecordCount = ledgerfault.NewCore(w.genesis, core), 0
 	v.applyEffects()
 }
 
