@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -57,7 +58,7 @@ func (c *Client) linkViews(ctx context.Context, query *session.LinkQuery) {
 	var prefixes map[protocol.TreeHead]bool
 	if log, err := c.network.findLog(query.Log.ID); err == nil {
 		// A server is asked first, because the aggregators may not have replayed the largest view yet.
-		prover := progressPoller{log: log, source: orderNodes(log.nodeSet.Load().servers, c.seed)[0]}
+		prover := progressPoller{log: log, source: routing.OrderNodes(log.nodeSet.Load().servers, c.affinity.Seed)[0]}
 		prefixes, _ = prover.findPrefixes(ctx, query.Views[len(query.Views)-1].TreeHead, protocol.Views{Checkpoints: query.Views}.List().Sizes)
 	}
 	c.updateSession(func(time.Duration) { c.session.FinishLinkQuery(query, prefixes) })

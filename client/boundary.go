@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -17,7 +18,7 @@ type timedBoundary struct {
 // queryBoundary shares one request among the clients of a Network.
 func (c *Client) queryBoundary(log *auditedLog, query *session.BoundaryQuery) {
 	answer, err := log.boundary.start(query.Timeout/2, func() (timedBoundary, error) {
-		answers, err := log.fetchBoundaries(query, c.seed)
+		answers, err := log.fetchBoundaries(query, &c.affinity)
 		if err != nil {
 			return timedBoundary{}, err
 		}
@@ -34,10 +35,10 @@ func (c *Client) queryBoundary(log *auditedLog, query *session.BoundaryQuery) {
 }
 
 // fetchBoundaries returns the answers of 2f+1 aggregators, through the provider or else from themselves.
-func (l *auditedLog) fetchBoundaries(query *session.BoundaryQuery, seed uint32) (answers []protocol.EpochResponse, err error) {
+func (l *auditedLog) fetchBoundaries(query *session.BoundaryQuery, affinity *routing.Affinity) (answers []protocol.EpochResponse, err error) {
 	cosigners, nonce := query.Log.GetCosigners(), protocol.GenerateHash()
 	var relayed protocol.RelayedBoundaries
-	err = l.callRelay(l.network.ctx, min(session.RelayTimeout, query.Timeout), seed, protocol.RouteRelayBoundary, nonce[:], &relayed)
+	err = l.callRelay(l.network.ctx, min(session.RelayTimeout, query.Timeout), affinity, protocol.RouteRelayBoundary, nonce[:], &relayed)
 	if err == nil && cosigners.VerifyBoundaries(nonce, &relayed) == nil {
 		for _, signed := range relayed.Boundaries {
 			answers = append(answers, signed.Boundary)
@@ -48,13 +49,13 @@ func (l *auditedLog) fetchBoundaries(query *session.BoundaryQuery, seed uint32) 
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(l.network.ctx, query.Timeout)
+	ctx, cancel := context.WithTimeout(l.network.ctx, l.network.roundTrip.ExtendTimeout(query.Timeout))
 	defer cancel()
-	return hedgedCall[protocol.EpochResponse]{
-		nodes: orderNodes(members, seed), neededCount: cosigners.Group.Quorum(), delay: min(hedgeDelay, query.Timeout/4),
-		attempt: func(ctx context.Context, aggregator *node) (response protocol.EpochResponse, err error) {
-			err = aggregator.callWire(ctx, protocol.RouteEpoch, nil, &response)
+	return routing.Call[protocol.EpochResponse]{
+		Nodes: routing.OrderNodes(members, affinity.Seed), NeededCount: cosigners.Group.Quorum(), RoundTrip: &l.network.roundTrip,
+		Attempt: func(ctx context.Context, aggregator *routing.Node) (response protocol.EpochResponse, err error) {
+			err = aggregator.CallWire(ctx, protocol.RouteEpoch, nil, &response)
 			return response, err
 		},
-	}.run(ctx)
+	}.Run(ctx)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -17,6 +18,9 @@ type sessionCall struct {
 	*session.Call
 	client *Client
 	log    *auditedLog
+	// avoidedURLs names the replicas to try last, and replica is the one that answered.
+	avoidedURLs []string
+	replica     *routing.Node
 }
 
 func (c *Client) startCall(ctx context.Context, isWrite bool) (call sessionCall, err error) {
@@ -34,18 +38,19 @@ func (c *Client) startCall(ctx context.Context, isWrite bool) (call sessionCall,
 
 // exchangeMessages sends request, decodes the response into receipt and calls verify, or else rejects the response.
 // checkpoint is that of receipt.
-func (s sessionCall) exchangeMessages(ctx context.Context, route, confirmedRoute string, request, receipt wire.Message,
+func (s *sessionCall) exchangeMessages(ctx context.Context, route, confirmedRoute string, request, receipt wire.Message,
 	checkpoint *protocol.Checkpoint, verify func(*protocol.Confirmation)) (responseByteCount int, err error) {
 	confirmed, response := protocol.ConfirmedResponse{Receipt: receipt}, receipt
+	routed := routing.Request{Route: route, Body: wire.Encode(request), IsWrite: route == protocol.RouteWrite, AvoidedURLs: s.avoidedURLs}
 	if s.RequestsConfirmation {
-		route, response = confirmedRoute, &confirmed
+		routed.Route, response = confirmedRoute, &confirmed
 	}
-	encoded, err := s.client.callServer(ctx, s.log, route, wire.Encode(request))
+	answer, err := s.client.callServer(ctx, s.log, routed)
 	if err != nil {
 		return 0, err
 	}
-	responseByteCount, err = len(encoded), wire.Decode(encoded, response)
-	if transport.RecycleResponse(encoded); err != nil {
+	s.replica, responseByteCount, err = answer.Replica, len(answer.Body), wire.Decode(answer.Body, response)
+	if transport.RecycleResponse(answer.Body); err != nil {
 		s.Reject(*checkpoint, err)
 	} else {
 		verify(confirmed.Confirmation)
@@ -55,15 +60,14 @@ func (s sessionCall) exchangeMessages(ctx context.Context, route, confirmedRoute
 
 // finishCall gives the response to the core, waits for the outcome that the policy asks for, and makes the session durable.
 // With the mutex held, it calls onValid if the response is valid, and onFinished if the application may see it.
-// deadline applies if ctx has none.
-func (s sessionCall) finishCall(ctx context.Context, deadline time.Time, onValid, onFinished func()) error {
+func (s *sessionCall) finishCall(ctx context.Context, onValid, onFinished func()) error {
 	c := s.client
 	c.mutex.Lock()
 	c.followDirectory()
 	err := c.session.ReceiveResponse(c.readClock(), s.Call)
 	if c.applyEffects(); err == nil {
 		onValid()
-		if err = s.waitForOutcome(ctx, deadline); err == nil {
+		if err = s.waitForOutcome(ctx); err == nil {
 			onFinished()
 		} else if isEndedBySuccessor(err) {
 			err = errReconfigured // the next attempt looks for the successor, and fails without one
@@ -73,6 +77,9 @@ func (s sessionCall) finishCall(ctx context.Context, deadline time.Time, onValid
 	if persistErr := c.persist(); err == nil {
 		return persistErr
 	}
+	if errors.Is(err, ErrRejected) {
+		c.affinity.Reject(s.replica)
+	}
 	if errors.Is(err, session.ErrLogReplaced) {
 		return errReconfigured
 	}
@@ -80,13 +87,11 @@ func (s sessionCall) finishCall(ctx context.Context, deadline time.Time, onValid
 }
 
 // waitForOutcome is called with the mutex held, and releases it while it waits.
-func (s sessionCall) waitForOutcome(ctx context.Context, deadline time.Time) error {
+func (s *sessionCall) waitForOutcome(ctx context.Context) error {
 	if s.IsFinished {
 		return s.Err
 	}
 	c := s.client
-	ctx, cancel := withDefaultDeadline(ctx, deadline)
-	defer cancel()
 	for !s.IsFinished {
 		if ctx.Err() != nil {
 			return fmt.Errorf("%w: %w", ErrUnconfirmed, ctx.Err())
@@ -106,27 +111,4 @@ func (s sessionCall) waitForOutcome(ctx context.Context, deadline time.Time) err
 		return s.Err
 	}
 	return c.checkResponseLog(s.log)
-}
-
-// exchangeWrites sends one write request. With the mutex held, it calls record for a valid response, before the wait for its
-// confirmation, so an error may follow record. listWrites is called with the mutex held, once the client may operate.
-func (c *Client) exchangeWrites(ctx context.Context, listWrites func() []protocol.WriteWithValue, record func(*protocol.WriteResponse)) (isConfirmed bool, err error) {
-	deadline := time.Now().Add(DefaultTimeout)
-	call, err := c.startCall(ctx, true)
-	if err != nil {
-		return false, err
-	}
-	c.mutex.Lock()
-	request, response := &protocol.WriteRequest{Writes: listWrites(), Views: call.Views.List()}, new(protocol.WriteResponse)
-	c.mutex.Unlock()
-	if len(request.Writes) == 0 {
-		return false, nil
-	}
-	_, err = call.exchangeMessages(ctx, protocol.RouteWrite, protocol.RouteConfirmedWrite, request, response, &response.Checkpoint,
-		func(confirmation *protocol.Confirmation) { call.VerifyWrite(request, response, confirmation) })
-	if err != nil {
-		return false, err
-	}
-	err = call.finishCall(ctx, deadline, func() { record(response) }, func() { isConfirmed = call.IsConfirmed })
-	return isConfirmed, err
 }

@@ -10,22 +10,20 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/client/outbox"
+	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-const (
-	defaultMaxOutboxBytes     = 1 << 30
-	defaultRetainedOperations = 100_000
-)
+const defaultRetainedOperations = 100_000
 
 // Client is one identity that reads, writes and attests. It is safe for
 // concurrent use, and serves any number of sessions until Close.
 type Client struct {
-	network *Network
-	options Options
-	// seed selects the client's preferred nodes.
-	seed uint32
+	network  *Network
+	options  Options
+	affinity routing.Affinity
 	// release closes what Open created.
 	release func() error
 	// journal is nil without a Store.
@@ -47,7 +45,7 @@ type Client struct {
 	// callsFinished, if not nil, is closed when a call that waits for its confirmation finishes.
 	callsFinished chan struct{}
 	// outbox is nil until the first write.
-	outbox *outbox
+	outbox *outboxDriver
 }
 
 // NewClient returns a client with the state in options.Store, if any. It
@@ -63,12 +61,12 @@ func (n *Network) NewClient(options Options) (*Client, error) {
 		return nil, err
 	}
 	options.Confirmation = cmp.Or(options.Confirmation, DefaultConfirmation)
-	options.MaxOutboxBytes = cmp.Or(options.MaxOutboxBytes, defaultMaxOutboxBytes)
+	options.MaxOutboxBytes = cmp.Or(options.MaxOutboxBytes, outbox.DefaultLimits().MaxBytes)
 	options.RetainedOperations = cmp.Or(options.RetainedOperations, defaultRetainedOperations)
 	if options.Clock == nil {
 		options.Clock = SystemClock{}
 	}
-	c := &Client{network: n, options: options, seed: rand.Uint32(), startedAt: options.Clock.Now(), tickAt: session.Never}
+	c := &Client{network: n, options: options, affinity: routing.Affinity{Seed: rand.Uint32()}, startedAt: options.Clock.Now(), tickAt: session.Never}
 	if options.Store == nil {
 		c.createSession(n.current.Load(), protocol.GenerateHash())
 	} else if err := c.restore(); err != nil {
@@ -138,6 +136,7 @@ func (c *Client) closeSession(ctx context.Context) error {
 	c.session.Close()
 	c.applyEffects()
 	c.stopWrites()
+	c.saveRoundTrip()
 	c.mutex.Unlock()
 
 	_, err := c.sealAndDeliver(ctx)

@@ -193,7 +193,7 @@ func (m *mockCluster) listHandlers(node *mockNode) map[string]mockHandler {
 		},
 		// The block at height 0 needs no finality proof.
 		api.RouteHeads: func([]byte) ([]byte, error) {
-			headers := []protocol.Header{{StateRoot: protocol.HashBytes(m.state.Encode())}}
+			headers := []protocol.Header{{Parent: m.genesis.ID(), StateRoot: protocol.HashBytes(m.state.Encode())}}
 			return wire.Encode(&api.Heads{Tips: headers, Finals: headers}), nil
 		},
 		api.RouteState: func([]byte) ([]byte, error) { return m.state.Encode(), nil },

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -46,7 +47,7 @@ func (c *Client) getPolicy(ctx context.Context) ConfirmationPolicy {
 // queryConfirmation asks the provider.
 func (c *Client) queryConfirmation(log *auditedLog, query *session.ConfirmationQuery) {
 	var response protocol.DetachedConfirmation
-	if log.callRelay(c.network.ctx, protocol.ViewQueryDeadline, c.seed, protocol.RouteConfirmation, wire.Encode(&query.View), &response) == nil {
+	if log.callRelay(c.network.ctx, protocol.ViewQueryDeadline, &c.affinity, protocol.RouteConfirmation, wire.Encode(&query.View), &response) == nil {
 		query.VerifyResponse(&response)
 	}
 	c.updateSession(func(now time.Duration) { c.session.FinishConfirmationQuery(now, query) })
@@ -66,27 +67,27 @@ func (c *Client) collectViewAnswers(query *session.ViewQuery) []session.ViewAnsw
 	}
 	ctx, cancel := context.WithTimeout(c.network.ctx, viewQueryTimeout)
 	defer cancel()
-	answers, _ := hedgedCall[session.ViewAnswer]{ // the core judges however many answers there are
-		nodes: orderNodes(members, c.seed), neededCount: 1, delay: hedgeDelay, hedgesToAll: true,
-		attempt: func(ctx context.Context, aggregator *node) (session.ViewAnswer, error) {
+	answers, _ := routing.Call[session.ViewAnswer]{ // the core judges however many answers there are
+		Nodes: routing.OrderNodes(members, c.affinity.Seed), RoundTrip: &c.network.roundTrip, HedgesToAll: true,
+		Attempt: func(ctx context.Context, aggregator *routing.Node) (session.ViewAnswer, error) {
 			return askAggregator(ctx, query, aggregator, slices.Index(members, aggregator))
 		},
-		isComplete: func(answers []session.ViewAnswer) bool {
+		IsComplete: func(answers []session.ViewAnswer) bool {
 			isComplete := query.IsComplete(answers)
 			if !isComplete && query.HasQuorum(answers) {
 				time.AfterFunc(protocol.MaxConfirmationHold, cancel)
 			}
 			return isComplete
 		},
-	}.run(ctx)
+	}.Run(ctx)
 	return answers
 }
 
 // askAggregator returns the latest answer of one aggregator, after it has been offered the receipts that it needs.
-func askAggregator(ctx context.Context, query *session.ViewQuery, aggregator *node, member int) (session.ViewAnswer, error) {
+func askAggregator(ctx context.Context, query *session.ViewQuery, aggregator *routing.Node, member int) (session.ViewAnswer, error) {
 	ask := func(ctx context.Context, request *protocol.ViewQuery) (session.ViewAnswer, error) {
 		var response protocol.ViewAnswer
-		if err := aggregator.callWire(ctx, protocol.RouteView, wire.Encode(request), &response); err != nil {
+		if err := aggregator.CallWire(ctx, protocol.RouteView, wire.Encode(request), &response); err != nil {
 			return session.ViewAnswer{}, err
 		}
 		return query.VerifyAnswer(member, &response)
@@ -95,10 +96,10 @@ func askAggregator(ctx context.Context, query *session.ViewQuery, aggregator *no
 	if protocol.HasCode(err, protocol.CodeOverloaded) {
 		return answer, err
 	} else if err != nil { // Calls wait for this query, so it does not wait for an aggregator to recover.
-		return answer, finalError{err}
+		return answer, routing.MarkFinal(err)
 	}
 	for _, request := range query.ListReceiptRequests(answer) {
-		later, err := offerReceipts(ctx, aggregator, func(ctx context.Context, _ *node) (session.ViewAnswer, error) { return ask(ctx, request) })
+		later, err := offerReceipts(ctx, aggregator, func(ctx context.Context, _ *routing.Node) (session.ViewAnswer, error) { return ask(ctx, request) })
 		if err != nil {
 			break
 		}

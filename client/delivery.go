@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -44,11 +45,13 @@ func (d *delivery) run(ctx context.Context) (err error) {
 		return err
 	}
 	// Without this, a backlog whose deliveries all time out keeps the aggregators overloaded.
-	if err := network.deliveryLimiter.acquire(ctx, time.Now().Add(network.genesis.Ledger.EpochDuration()), nil); err != nil {
+	queueCtx, cancel := routing.WithDefaultTimeout(ctx, network.genesis.Ledger.EpochDuration())
+	defer cancel()
+	if err := network.deliveryLimiter.Acquire(queueCtx, nil); err != nil {
 		return err
 	}
 	quorumErr := errDirectAttestation
-	defer func() { network.deliveryLimiter.release(errors.Is(quorumErr, context.DeadlineExceeded)) }()
+	defer func() { network.deliveryLimiter.Release(errors.Is(quorumErr, context.DeadlineExceeded)) }()
 	if d.updateLog(); !d.client.options.DirectAttestation {
 		if quorumErr = d.collectAcknowledgments(ctx); quorumErr == nil {
 			return nil
@@ -83,7 +86,7 @@ func (d *delivery) collectAcknowledgments(ctx context.Context) error {
 	ledger := d.log.network.genesis.Ledger
 	timeout := limitTimeout(ctx, min(session.RelayTimeout, time.Duration(ledger.WindowBlocks)*ledger.BlockInterval()/4), 1.0/3)
 	var relayed protocol.RelayedAcknowledgments
-	if d.log.callRelay(ctx, timeout, d.client.seed, protocol.RouteRelayAttest, d.encoded, &relayed) == nil {
+	if d.log.callRelay(ctx, timeout, &d.client.affinity, protocol.RouteRelayAttest, d.encoded, &relayed) == nil {
 		d.ReceiveRelayed(&relayed)
 	}
 	for !d.IsCovered {
@@ -109,20 +112,20 @@ func (d *delivery) collectFromGroup(ctx context.Context) ([]Acknowledgment, erro
 	defer cancel()
 	defer time.AfterFunc(timeout/2, func() { network.startStatusCheck() }).Stop()
 	verifier := *d.Delivery // an attempt may outlast this collection
-	return hedgedCall[Acknowledgment]{
-		nodes: orderNodes(members, d.client.seed), neededCount: group.Quorum(), delay: hedgeDelay, waitsForBusy: true, replacesSlowNodes: true,
-		attempt: func(ctx context.Context, aggregator *node) (Acknowledgment, error) {
+	return routing.Call[Acknowledgment]{
+		Nodes: routing.OrderNodes(members, d.client.affinity.Seed), NeededCount: group.Quorum(), RoundTrip: &network.roundTrip, ReplacesSlowNodes: true,
+		Attempt: func(ctx context.Context, aggregator *routing.Node) (Acknowledgment, error) {
 			return d.requestAcknowledgment(ctx, &verifier, aggregator)
 		},
-		isFatal:    func(error) bool { return d.isOutdated() },
-		isComplete: d.IsComplete,
-	}.run(ctx)
+		IsFatal:    func(error) bool { return d.isOutdated() },
+		IsComplete: d.IsComplete,
+	}.Run(ctx)
 }
 
 // requestAcknowledgment verifies an aggregator's response, and offers it the receipts that it needs.
-func (d *delivery) requestAcknowledgment(ctx context.Context, verifier *session.Delivery, aggregator *node) (Acknowledgment, error) {
+func (d *delivery) requestAcknowledgment(ctx context.Context, verifier *session.Delivery, aggregator *routing.Node) (Acknowledgment, error) {
 	var response protocol.Acknowledgment
-	if err := aggregator.callWire(ctx, protocol.RouteAttest, d.encoded, &response); err != nil {
+	if err := aggregator.CallWire(ctx, protocol.RouteAttest, d.encoded, &response); err != nil {
 		return Acknowledgment{}, err
 	}
 	acknowledgment, err := verifier.VerifyAcknowledgment(aggregator.Endpoint(), &response)
@@ -131,8 +134,8 @@ func (d *delivery) requestAcknowledgment(ctx context.Context, verifier *session.
 	}
 	for _, upload := range verifier.ListUploads(acknowledgment) {
 		request := wire.Encode(upload)
-		if _, err := offerReceipts(ctx, aggregator, func(ctx context.Context, _ *node) ([]byte, error) {
-			return aggregator.call(ctx, protocol.RouteReceipts, request)
+		if _, err := offerReceipts(ctx, aggregator, func(ctx context.Context, _ *routing.Node) ([]byte, error) {
+			return aggregator.Call(ctx, protocol.RouteReceipts, request)
 		}); err != nil {
 			break // the acknowledgment stands without the receipts
 		}
@@ -141,17 +144,17 @@ func (d *delivery) requestAcknowledgment(ctx context.Context, verifier *session.
 }
 
 // offerReceipts repeats attempt until aggregator takes or refuses the receipts. It outlasts ctx, which ends when others complete the quorum.
-func offerReceipts[T any](ctx context.Context, aggregator *node, attempt func(context.Context, *node) (T, error)) (T, error) {
+func offerReceipts[T any](ctx context.Context, aggregator *routing.Node, attempt func(context.Context, *routing.Node) (T, error)) (T, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), uploadTimeout)
 	defer cancel()
-	return hedgedCall[T]{nodes: []*node{aggregator}, delay: uploadTimeout, attempt: attempt}.getFirst(ctx)
+	return routing.Call[T]{Nodes: []*routing.Node{aggregator}, RoundTrip: new(routing.RoundTrip), Hold: uploadTimeout, Attempt: attempt}.GetFirst(ctx)
 }
 
 // postToLedger leaves half of the process's budget to the attestations that no validator has accepted yet.
 func (d *delivery) postToLedger(ctx context.Context) error {
 	network := d.log.network
 	if ctx.Err() != nil {
-		return newUnavailableError(ctx, nil)
+		return routing.NewUnavailableError(ctx, nil)
 	}
 	if (d.IsPosted && network.directPosts.Tokens() < directPostBurst/2) || !network.directPosts.Allow() {
 		return protocol.Errorf(protocol.CodeOverloaded, "this process has reached the ledger's capacity of %d direct attestations per block", directPostsPerBlock)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/tallyrod/tallyrod/internal/client/routing"
 )
 
 // sharedFetch makes one request on behalf of all the clients of a Network. The zero value is ready.
@@ -44,6 +46,6 @@ func (r *fetchResult[T]) wait(ctx context.Context) (zero T, err error) {
 	case <-r.done:
 		return r.value, r.err
 	case <-ctx.Done():
-		return zero, newUnavailableError(ctx, nil)
+		return zero, routing.NewUnavailableError(ctx, nil)
 	}
 }

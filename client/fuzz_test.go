@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/tallyrod/tallyrod/internal/client/outbox"
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -19,7 +20,7 @@ func FuzzParseConfig(f *testing.F) {
 
 func FuzzStoredValues(f *testing.F) {
 	newMessages := func() []wire.Message {
-		return []wire.Message{new(identity), new(session.State), new(session.Attestation), new(configurationList), &outboxWrite{State: WritePending}}
+		return []wire.Message{new(identity), new(session.State), new(session.Attestation), new(configurationList), &outbox.Record{State: outbox.Pending}}
 	}
 	for _, message := range newMessages() {
 		f.Add(wire.Encode(message))

@@ -13,6 +13,7 @@ import (
 // Keys of the Store, besides those of package session. A number is 16 hexadecimal digits. The identity's format version covers every value.
 const (
 	identityKey         = "identity"
+	roundTripKey        = "round-trip"     // the estimate at the last Close, in microseconds
 	configurationPrefix = "configuration/" // + log ID: its configurations
 	checkedPrefix       = "checked/"       // + log ID: a lower bound of the epoch, once the validators have proven the log's status
 	observationPrefix   = "observation/"   // + operation number: the server's receipt of that operation

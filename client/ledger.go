@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
@@ -55,7 +56,7 @@ func (n *Network) fetchLedgerState() (state *ledgerState, err error) {
 	if first == nil && ctx.Err() == nil {
 		return nil, err
 	} else if first == nil {
-		return nil, newUnavailableError(ctx, nil)
+		return nil, routing.NewUnavailableError(ctx, nil)
 	}
 	state = &ledgerState{tipSlot: first.Tip.Header.Slot, tipHeight: first.Tip.Header.Height, finalHeight: first.Final.Header.Height}
 	if state.tip, err = contract.DecodeState(first.Tip.State); err != nil {

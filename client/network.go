@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/transport"
@@ -36,7 +37,8 @@ type Network struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// deliveryLimiter bounds the attestations in flight, and lowers the bound while they time out.
-	deliveryLimiter limiter
+	deliveryLimiter routing.Limiter
+	roundTrip       routing.RoundTrip
 	directPosts     *rate.Limiter
 	// current is the directory's latest known log.
 	current     atomic.Pointer[auditedLog]
@@ -44,7 +46,7 @@ type Network struct {
 	statusCheck sharedFetch[struct{}]
 
 	nodesMutex sync.Mutex
-	nodes      map[protocol.Endpoint]*node
+	nodes      map[protocol.Endpoint]*routing.Node
 
 	logsMutex sync.Mutex
 	logs      map[protocol.Hash]*auditedLog
@@ -69,10 +71,10 @@ type auditedLog struct {
 type nodeSet struct {
 	// configurations starts with one that is or was in force; later ones follow in order.
 	configurations []protocol.LogConfiguration
-	servers        []*node
-	balancer       *balancer
+	servers        []*routing.Node
+	balancer       *routing.Balancer
 	// groups is indexed by configuration, then by group.
-	groups [][][]*node
+	groups [][][]*routing.Node
 }
 
 func (r *nodeSet) getSequence() uint64 { return r.configurations[len(r.configurations)-1].Sequence }
@@ -89,9 +91,12 @@ func NewNetwork(genesis *protocol.Genesis, options NetworkOptions) (*Network, er
 		options.MaxConnections = defaultHTTPConnections
 	}
 	n := &Network{
-		genesis: genesis, ledgerID: genesis.ID(), options: options, deliveryLimiter: limiter{maxCallCount: maxConcurrentDeliveries},
+		genesis: genesis, ledgerID: genesis.ID(), options: options, deliveryLimiter: routing.Limiter{MaxCallCount: maxConcurrentDeliveries},
 		directPosts: rate.NewLimiter(rate.Every(genesis.Ledger.BlockInterval()/directPostsPerBlock), directPostBurst),
-		nodes:       map[protocol.Endpoint]*node{}, logs: map[protocol.Hash]*auditedLog{},
+		nodes:       map[protocol.Endpoint]*routing.Node{}, logs: map[protocol.Hash]*auditedLog{},
+	}
+	if options.RoundTrip > 0 {
+		n.roundTrip.AddSample(options.RoundTrip)
 	}
 	_, err := n.adoptStatus(session.LogFacts{}, []protocol.LogConfiguration{genesis.Log})
 	if err != nil {
@@ -106,6 +111,9 @@ func NewNetwork(genesis *protocol.Genesis, options NetworkOptions) (*Network, er
 
 // Genesis returns the genesis, which must not be modified.
 func (n *Network) Genesis() *protocol.Genesis { return n.genesis }
+
+// GetVerifierKey returns the C2SP verifier key for the checkpoints of the directory's latest known log.
+func (n *Network) GetVerifierKey() string { return n.current.Load().FormatVerifierKey() }
 
 // Close ends background work and closes the connections. Close the clients first, so that they can attest.
 func (n *Network) Close() {
@@ -126,7 +134,7 @@ func (n *Network) dialValidator(endpoint protocol.Endpoint) (*transport.Client, 
 	return validator.Client, nil
 }
 
-func (n *Network) getNode(endpoint protocol.Endpoint) (*node, error) {
+func (n *Network) getNode(endpoint protocol.Endpoint) (*routing.Node, error) {
 	n.nodesMutex.Lock()
 	defer n.nodesMutex.Unlock()
 	if n.nodes == nil {
@@ -139,13 +147,13 @@ func (n *Network) getNode(endpoint protocol.Endpoint) (*node, error) {
 		if err != nil {
 			return nil, err
 		}
-		n.nodes[endpoint] = &node{Client: connection}
+		n.nodes[endpoint] = routing.NewNode(connection)
 	}
 	return n.nodes[endpoint], nil
 }
 
-func (n *Network) getNodes(endpoints []protocol.Endpoint) (nodes []*node, err error) {
-	nodes = make([]*node, len(endpoints))
+func (n *Network) getNodes(endpoints []protocol.Endpoint) (nodes []*routing.Node, err error) {
+	nodes = make([]*routing.Node, len(endpoints))
 	for index, endpoint := range endpoints {
 		if nodes[index], err = n.getNode(endpoint); err != nil {
 			return nil, err
@@ -154,12 +162,13 @@ func (n *Network) getNodes(endpoints []protocol.Endpoint) (nodes []*node, err er
 	return nodes, nil
 }
 
-func (n *Network) newNodeSet(configurations []protocol.LogConfiguration) (*nodeSet, error) {
+func (n *Network) newNodeSet(log *auditedLog, configurations []protocol.LogConfiguration) (*nodeSet, error) {
 	servers, err := n.getNodes(configurations[len(configurations)-1].Servers)
 	if err != nil {
 		return nil, err
 	}
-	result := &nodeSet{configurations: configurations, servers: servers, balancer: newBalancer(servers), groups: make([][][]*node, len(configurations))}
+	result := &nodeSet{configurations: configurations, servers: servers, groups: make([][][]*routing.Node, len(configurations))}
+	result.balancer = log.newBalancer(result, servers)
 	for index, configuration := range configurations {
 		for _, group := range configuration.AggregatorGroups {
 			members, err := n.getNodes(group)
@@ -183,7 +192,7 @@ func (n *Network) adoptStatus(facts session.LogFacts, configurations []protocol.
 		log.status.Store(status)
 	}
 	if known := log.nodeSet.Load(); known == nil || status.GetSequence() > known.getSequence() {
-		next, err := n.newNodeSet(configurations)
+		next, err := n.newNodeSet(log, configurations)
 		if err != nil {
 			return nil, err
 		}
@@ -221,10 +230,10 @@ func (r *nodeSet) findConfiguration(epoch uint64) (index int) {
 }
 
 // listAggregators returns the aggregators in force, in the order that seed selects, then the scheduled ones.
-func (l *auditedLog) listAggregators(seed uint32) (aggregators []*node) {
+func (l *auditedLog) listAggregators(seed uint32) (aggregators []*routing.Node) {
 	nodes := l.nodeSet.Load()
 	for _, groups := range nodes.groups[nodes.findConfiguration(l.status.Load().Epoch):] {
-		for _, member := range orderNodes(slices.Concat(groups...), seed) {
+		for _, member := range routing.OrderNodes(slices.Concat(groups...), seed) {
 			if !slices.Contains(aggregators, member) {
 				aggregators = append(aggregators, member)
 			}
@@ -234,6 +243,6 @@ func (l *auditedLog) listAggregators(seed uint32) (aggregators []*node) {
 }
 
 // listHolders returns every node that holds the log, the aggregators first.
-func (l *auditedLog) listHolders(seed uint32) []*node {
-	return append(l.listAggregators(seed), orderNodes(l.nodeSet.Load().servers, seed)...)
+func (l *auditedLog) listHolders(seed uint32) []*routing.Node {
+	return append(l.listAggregators(seed), routing.OrderNodes(l.nodeSet.Load().servers, seed)...)
 }

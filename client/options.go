@@ -17,6 +17,8 @@ type NetworkOptions struct {
 	SignatureCache *protocol.SignatureCache
 	// MaxConnections bounds the connections to each node (default: 1,024 for HTTP, 4 for streams).
 	MaxConnections int
+	// RoundTrip is the first estimate for hedging and timeouts (default: the one in a client's Store, or else 600 ms).
+	RoundTrip time.Duration
 	// Dial, if set, opens each connection, below TLS.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
@@ -40,6 +42,9 @@ type Options struct {
 	Confirmation ConfirmationPolicy
 	// ManualAttestation turns the schedule off: only Attest and Close attest.
 	ManualAttestation bool
+	// ManualResend holds the pending writes back until [Client.ResendWrites], so that the application
+	// can list or cancel them first. A new write still sends the pending ones of its key.
+	ManualResend bool
 	// DirectAttestation posts attestations to the ledger without trying the
 	// aggregators. It needs no aggregator quorum, but the ledger takes fewer than
 	// 200 a second in total, so it is off by default; turn it on only as a
@@ -54,7 +59,7 @@ type Options struct {
 	MaxReceipts int
 	// MaxOutboxBytes bounds the writes that no consistent epoch covers yet (default 1 GiB).
 	MaxOutboxBytes int64
-	// RetainedOperations bounds the attested operations kept in Store (default 100,000).
+	// RetainedOperations bounds the attested operations kept in Store (default 100,000), about 1.5 KB each with their receipts.
 	RetainedOperations uint64
 
 	// OnWriteState is called after each change of a write's state. It must not block.

@@ -1,189 +1,93 @@
 package client
 
 import (
-	"fmt"
-	"slices"
-	"time"
-
+	"github.com/tallyrod/tallyrod/internal/client/outbox"
+	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/protocol"
-	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-const (
-	// writeOverheadBytes is what a write costs in the outbox besides its key and value.
-	writeOverheadBytes = 512
-	// maxFinishedWrites bounds the failed and superseded writes that are kept for GetWriteStatus.
-	maxFinishedWrites = 256
-	maxKnownVersions  = 4096
-	// knownVersionLifetime is far shorter than a server retains entries, so a stale version gets a proof of conflict.
-	knownVersionLifetime = 10 * time.Minute
-)
-
-var storedWriteStates = []WriteState{WritePending, WriteReceipted, WriteSaved, WriteDropped, WriteFailed, WriteSuperseded}
-
-// outboxWrite is a signed write that no consistent epoch covers yet. The client's mutex guards what changes.
-type outboxWrite struct {
-	Sequence   uint64
-	Write      protocol.Write
-	ValueBytes uint64
-	State      WriteState
-	Receipt    WriteReceipt
-	Operation  uint64
-
-	// value is nil once only the Store needs to hold it.
-	value []byte
-	// isOwned says that a call is sending the write, so no retry may.
-	isOwned bool
-	// isReleased says that the confirmation policy lets a call return the receipt, and isConfirmed that its view is confirmed.
-	isReleased, isConfirmed bool
-	// problem is why the write failed, or why it is still pending.
-	problem error
-}
-
-// Code implements wire.Message.
-func (w *outboxWrite) Code(c *wire.Codec) {
-	c.Uint(&w.Sequence)
-	w.Write.Code(c)
-	c.Uint(&w.ValueBytes)
-	if index := c.Count(slices.Index(storedWriteStates, w.State), len(storedWriteStates)-1); c.Decoding() {
-		w.State = storedWriteStates[index]
-	}
-	w.Receipt.Log.Code(c)
-	w.Receipt.Head.Code(c)
-	c.Uint(&w.Receipt.Index)
-	w.Receipt.LeafHash.Code(c)
-	c.Uint(&w.Operation)
-}
-
-func (w *outboxWrite) getStoreKey() string { return formatKey(writePrefix, w.Sequence) }
-
-func (w *outboxWrite) getCost() int64 {
-	return writeOverheadBytes + int64(len(w.Write.Key)) + int64(w.ValueBytes)
-}
-
-func (w *outboxWrite) isFinished() bool { return w.State == WriteFailed || w.State == WriteSuperseded }
-
-func (w *outboxWrite) getStatus() WriteStatus {
-	return WriteStatus{
-		Key: w.Write.Key, Version: w.Write.Version, State: w.State, ValueHash: w.Write.ValueHash,
-		OperationID: w.Write.OperationID, Receipt: w.Receipt, Operation: w.Operation, Confirmed: w.isConfirmed,
-	}
-}
-
-type knownVersion struct {
-	version uint64
-	seenAt  time.Duration
-}
-
-// outbox is the state of a client that writes. The client's mutex guards it.
-type outbox struct {
-	// writes is ascending by Sequence.
-	writes       []*outboxWrite
-	nextSequence uint64
-	byteCount    int64
-	// versions has the keys that the client writes, and the registrations that name its signing key.
-	versions map[string]knownVersion
-	// queues has a key while a Put or Delete of it runs; its value is those that wait.
-	queues map[string][]*queuedMutation
-
+// outboxDriver connects the outbox core to the goroutines that wait on it. The client's mutex guards it.
+type outboxDriver struct {
+	*outbox.Outbox
+	// wakeups has a channel, to be closed, for each call that is in a wait step. The nil call is runResendLoop.
+	wakeups map[*outbox.Call]chan struct{}
 	// events wait for OnWriteState. changed, if not nil, is closed at the next event.
-	events      []WriteStatus
-	isNotifying bool
-	changed     chan struct{}
-	isResending bool
+	events                   []WriteStatus
+	changed                  chan struct{}
+	isNotifying, isResending bool
+	// isResendAllowed overrides Options.ManualResend.
+	isResendAllowed bool
 }
 
 // The caller of each function in this file holds the client's mutex, unless its comment says otherwise.
 
 func (c *Client) createOutbox() {
 	if c.outbox == nil {
-		c.outbox = &outbox{versions: map[string]knownVersion{}, queues: map[string][]*queuedMutation{}}
+		config := outbox.Config{Limits: outbox.DefaultLimits(), Log: c.log.Log, SigningKey: c.options.SigningKey, Seed: protocol.GenerateHash(), HasStore: c.journal != nil}
+		config.MaxBytes = c.options.MaxOutboxBytes
+		c.outbox = &outboxDriver{Outbox: outbox.New(config), wakeups: map[*outbox.Call]chan struct{}{}}
 	}
-}
-
-func (o *outbox) findVersion(key string) (uint64, bool) {
-	known, found := o.versions[key]
-	return known.version, found && readUptime()-known.seenAt < knownVersionLifetime
-}
-
-func (o *outbox) rememberVersion(key string, version uint64) {
-	known, found := o.versions[key]
-	if !found && len(o.versions) >= maxKnownVersions {
-		for victim := range o.versions { // map order makes this a random eviction
-			delete(o.versions, victim)
-			break
-		}
-	}
-	o.versions[key] = knownVersion{version: max(version, known.version), seenAt: readUptime()}
 }
 
 // refreshVersion lets a writer's own reads spare its next write a version read. o may be nil.
-func (o *outbox) refreshVersion(key string, version uint64) {
-	if _, delegable := protocol.GetRegistrationKey(key); o != nil && delegable {
-		o.rememberVersion(key, version)
+func (o *outboxDriver) refreshVersion(key string, version uint64) {
+	if o != nil {
+		o.ObserveVersion(key, version, routing.ReadUptime())
 	}
 }
 
-// addWrites puts writes in the outbox as pending, all or none.
-func (c *Client) addWrites(writes []*outboxWrite) error {
-	o, cost := c.outbox, int64(0)
-	for _, write := range writes {
-		cost += write.getCost()
+func (c *Client) applyOutboxEffects() {
+	o, effects := c.outbox, c.outbox.TakeEffects()
+	for _, value := range effects.Values {
+		c.journal.put(valuePrefix, value.Sequence, value.Bytes)
 	}
-	if c.closed {
-		return ErrClosed
+	for _, record := range effects.Stored {
+		c.journal.putMessage(func() string { return formatKey(writePrefix, record.Sequence) }, &record)
 	}
-	if o.byteCount+cost > c.options.MaxOutboxBytes {
-		return fmt.Errorf("%w: it holds %d bytes that no consistent epoch covers; %d more would exceed the limit of %d",
-			ErrOutboxFull, o.byteCount, cost, c.options.MaxOutboxBytes)
-	}
-	for _, write := range writes {
-		write.Sequence, write.State, write.isOwned = o.nextSequence, WritePending, true
-		o.nextSequence++
-		if c.journal.putMessage(write.getStoreKey, write); write.ValueBytes > 0 {
-			c.journal.put(valuePrefix, write.Sequence, write.value)
+	for _, record := range effects.Removed {
+		if c.journal.put(writePrefix, record.Sequence, nil); record.ValueBytes > 0 {
+			c.journal.put(valuePrefix, record.Sequence, nil)
 		}
 	}
-	o.writes, o.byteCount = append(o.writes, writes...), o.byteCount+cost
-	return nil
-}
-
-func (c *Client) removeWrites(shouldRemove func(*outboxWrite) bool) {
-	o := c.outbox
-	o.writes = slices.DeleteFunc(o.writes, func(write *outboxWrite) bool {
-		if !shouldRemove(write) {
-			return false
+	for index := range effects.Events {
+		if o.wakeWatchers(); c.options.OnWriteState != nil {
+			o.events = append(o.events, newWriteStatus(&effects.Events[index]))
 		}
-		o.byteCount -= write.getCost()
-		if c.journal.putMessage(write.getStoreKey, nil); write.ValueBytes > 0 {
-			c.journal.put(valuePrefix, write.Sequence, nil)
-		}
-		return true
-	})
-}
-
-func (c *Client) setWriteState(write *outboxWrite, state WriteState, problem error) {
-	write.State, write.problem = state, problem
-	c.journal.putMessage(write.getStoreKey, write)
-	c.addWriteEvent(write)
-}
-
-func (c *Client) addWriteEvent(write *outboxWrite) {
-	if c.options.OnWriteState != nil {
-		c.outbox.events = append(c.outbox.events, write.getStatus())
 	}
-	c.outbox.wakeWaiters()
+	for _, call := range effects.Woken {
+		o.wakeCall(call)
+	}
+	if effects.NeedsResend {
+		c.startResending()
+	}
 }
 
-func (o *outbox) wakeWaiters() {
+func (o *outboxDriver) wakeCall(call *outbox.Call) {
+	if wakeup := o.wakeups[call]; wakeup != nil {
+		close(wakeup)
+		delete(o.wakeups, call)
+	}
+}
+
+func (o *outboxDriver) wakeWatchers() {
 	if o.changed != nil {
 		close(o.changed)
 		o.changed = nil
 	}
 }
 
-// notifyWriteStates calls OnWriteState for each event, in order and one at a time. It takes the mutex.
-func (c *Client) notifyWriteStates() {
+// changeOutbox calls change with the mutex held, and applies its effects. It takes the mutex.
+func (c *Client) changeOutbox(change func(*outboxDriver)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.createOutbox()
+	change(c.outbox)
+	c.applyOutboxEffects()
+}
+
+// commitOutbox makes the changes durable, and then calls OnWriteState for each event, in order and one at a time. It takes the mutex.
+func (c *Client) commitOutbox() error {
+	err := c.persist()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for o := c.outbox; len(o.events) > 0 && !o.isNotifying; {
@@ -196,46 +100,41 @@ func (c *Client) notifyWriteStates() {
 		c.mutex.Lock()
 		o.isNotifying = false
 	}
+	return err
 }
 
-// recordReceipt makes a pending write receipted by the entry at index under head.
-func (c *Client) recordReceipt(write *outboxWrite, head protocol.TreeHead, index uint64, entry *protocol.Entry) {
-	write.Receipt = WriteReceipt{Log: c.log.ID, Head: head, Index: index, LeafHash: entry.LeafHash()}
-	write.Operation = c.logOperation(&protocol.Operation{
-		IsWrite: true, Key: write.Write.Key, Version: write.Write.Version, ValueHash: write.Write.ValueHash, Head: head,
+// loadWrites runs before the client is shared, so it needs no mutex.
+func (c *Client) loadWrites() error {
+	return scanMessages(c.options.Store, writePrefix, func(record *outbox.Record) error {
+		c.createOutbox()
+		c.outbox.Restore(*record)
+		return nil
 	})
-	c.setWriteState(write, WriteReceipted, nil)
-	c.outbox.rememberVersion(write.Write.Key, write.Write.Version)
-	c.log.addWriter(c)
 }
 
 // resumeWrites starts the background work for writes that were loaded from the Store.
 func (c *Client) resumeWrites() {
 	if c.outbox != nil {
 		c.log.addWriter(c)
-		c.startResending()
+		c.applyOutboxEffects()
 	}
 }
 
 // resetWrites makes every write that the previous log held pending in its successor.
 func (c *Client) resetWrites() {
-	if c.outbox == nil {
-		return
+	if c.outbox != nil {
+		c.outbox.StartSuccessorLog()
+		c.applyOutboxEffects()
 	}
-	clear(c.outbox.versions)
-	for _, write := range c.outbox.writes {
-		if write.State != WritePending && !write.isFinished() {
-			write.Receipt, write.Operation, write.isReleased, write.isConfirmed = WriteReceipt{}, 0, false, false
-			c.setWriteState(write, WritePending, nil)
-		}
-	}
-	c.startResending()
 }
 
 func (c *Client) stopWrites() {
-	if c.outbox != nil {
+	if o := c.outbox; o != nil {
 		c.log.removeWriter(c)
-		c.outbox.wakeWaiters()
+		o.wakeWatchers()
+		for call := range o.wakeups {
+			o.wakeCall(call)
+		}
 	}
 }
 
@@ -243,9 +142,9 @@ func (c *Client) stopWrites() {
 func (c *Client) appendUnsavedReceipts(receipts []WriteReceipt, log *auditedLog, savedSize uint64) []WriteReceipt {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, write := range c.outbox.writes {
-		if write.State == WriteReceipted && write.Receipt.Log == log.ID && write.Receipt.Index < savedSize {
-			receipts = append(receipts, write.Receipt)
+	for write := range c.outbox.ListWrites() {
+		if write.State == outbox.Receipted && write.Receipt.Log == log.ID && write.Receipt.Index < savedSize {
+			receipts = append(receipts, WriteReceipt(write.Receipt))
 		}
 	}
 	return receipts
@@ -253,30 +152,24 @@ func (c *Client) appendUnsavedReceipts(receipts []WriteReceipt, log *auditedLog,
 
 // applyProgress records the states that progress decided, and forgets the writes that it covers. It takes the mutex.
 func (c *Client) applyProgress(log *auditedLog, progress protocol.Progress, states map[WriteReceipt]WriteState) {
-	c.mutex.Lock()
-	if c.checkResponseLog(log) != nil {
-		c.mutex.Unlock()
-		return
-	}
-	isTracking := false
-	c.removeWrites(func(write *outboxWrite) bool {
-		if write.State == WriteReceipted && states[write.Receipt] != "" {
-			c.setWriteState(write, states[write.Receipt], nil)
+	c.changeOutbox(func(o *outboxDriver) {
+		if c.checkResponseLog(log) != nil {
+			return
 		}
-		if write.State == WriteDropped {
-			c.recordViolation("a final commitment contradicts its receipt of a write")
+		o.ApplyProgress(func(receipt outbox.Receipt) outbox.State { return outbox.State(states[WriteReceipt(receipt)]) }, progress.ConsistentSize)
+		isTracking := false
+		for write := range o.ListWrites() {
+			if write.State == outbox.Dropped {
+				c.recordViolation("a final commitment contradicts its receipt of a write")
+			}
+			// A dropped write is tracked too, to be resubmitted as soon as the log has a successor.
+			isTracking = isTracking || write.Receipt.Log == log.ID
 		}
-		isCovered := write.State == WriteSaved && write.Receipt.Index < progress.ConsistentSize
-		// A dropped write is tracked too, to be resubmitted as soon as the log has a successor.
-		isTracking = isTracking || (!isCovered && write.Receipt.Log == log.ID)
-		return isCovered
+		if !isTracking {
+			log.removeWriter(c)
+		}
 	})
-	if !isTracking {
-		log.removeWriter(c)
-	}
-	c.mutex.Unlock()
-	_ = c.persist() // the next operation repeats a failed commit and reports it
-	c.notifyWriteStates()
+	_ = c.commitOutbox() // the next operation repeats a failed commit and reports it
 }
 
 // ListWrites returns the writes in the outbox, oldest first.
@@ -284,9 +177,20 @@ func (c *Client) ListWrites() (statuses []WriteStatus) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.outbox != nil {
-		for _, write := range c.outbox.writes {
-			statuses = append(statuses, write.getStatus())
+		for write := range c.outbox.ListWrites() {
+			statuses = append(statuses, newWriteStatus(write))
 		}
 	}
 	return statuses
+}
+
+func newWriteStatus(write *outbox.Status) WriteStatus {
+	status := WriteStatus{
+		Key: write.Write.Key, Version: write.Write.Version, State: WriteState(write.State), ValueHash: write.Write.ValueHash,
+		OperationID: write.Write.OperationID, Receipt: WriteReceipt(write.Receipt), Operation: write.Operation, Confirmed: write.IsConfirmed,
+	}
+	if write.Problem != nil {
+		status.Reason = write.Problem.Error()
+	}
+	return status
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -31,7 +32,7 @@ var errNoNewProgress = errors.New("aggregator has no newer progress record")
 type provenProgress struct {
 	protocol.Progress
 	recordIndex uint64
-	source      *node
+	source      *routing.Node
 }
 
 // noteProgress merges verified progress, whose fields only move forward, and returns the latest known.
@@ -62,10 +63,10 @@ func (l *auditedLog) followConfiguration(ctx context.Context) error {
 }
 
 // requestProgress asks one aggregator for its latest Progress record, and verifies it.
-func (l *auditedLog) requestProgress(ctx context.Context, aggregator *node, minimumIndex uint64) (provenProgress, error) {
+func (l *auditedLog) requestProgress(ctx context.Context, aggregator *routing.Node, minimumIndex uint64) (provenProgress, error) {
 	var response protocol.ProgressResponse
 	var record protocol.Record
-	if err := aggregator.callWire(ctx, protocol.RouteProgress, wire.Encode(&protocol.ProgressRequest{MinimumIndex: minimumIndex}), &response); err != nil {
+	if err := aggregator.CallWire(ctx, protocol.RouteProgress, wire.Encode(&protocol.ProgressRequest{MinimumIndex: minimumIndex}), &response); err != nil {
 		return provenProgress{}, err
 	}
 	if err := response.Record.Verify(l.network.genesis, l.Cache); err != nil {
@@ -83,14 +84,14 @@ func (l *auditedLog) requestProgress(ctx context.Context, aggregator *node, mini
 // fetchProgress returns the latest progress that any of aggregatorCount
 // aggregators proves, or that the validators do if too few answer.
 func (l *auditedLog) fetchProgress(ctx context.Context, aggregatorCount int) (protocol.Progress, error) {
-	aggregatorCtx, cancel := context.WithTimeout(ctx, progressTimeout)
+	aggregatorCtx, cancel := context.WithTimeout(ctx, l.network.roundTrip.ExtendTimeout(progressTimeout))
 	defer cancel()
-	_, err := hedgedCall[provenProgress]{
-		nodes: l.listAggregators(rand.Uint32()), neededCount: aggregatorCount, delay: hedgeDelay,
-		attempt: func(ctx context.Context, aggregator *node) (provenProgress, error) {
+	_, err := routing.Call[provenProgress]{
+		Nodes: l.listAggregators(rand.Uint32()), NeededCount: aggregatorCount, RoundTrip: &l.network.roundTrip,
+		Attempt: func(ctx context.Context, aggregator *routing.Node) (provenProgress, error) {
 			return l.requestProgress(ctx, aggregator, 0)
 		},
-	}.run(aggregatorCtx)
+	}.Run(aggregatorCtx)
 	if err != nil {
 		_, err = l.network.startRefresh().wait(ctx)
 	} else {
@@ -121,7 +122,7 @@ func (n *Network) GetProgress(ctx context.Context) (protocol.Progress, error) {
 type progressPoller struct {
 	log       *auditedLog
 	nextIndex uint64
-	source    *node
+	source    *routing.Node
 }
 
 // poll returns the latest progress when there is a new record, or after pollTimeout.
@@ -130,9 +131,9 @@ func (p *progressPoller) poll(ctx context.Context) protocol.Progress {
 	pollCtx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	var answered atomic.Bool
-	next, err := hedgedCall[provenProgress]{
-		nodes: p.preferSource(log.listAggregators(rand.Uint32())), delay: pollHedgeBlocks * log.network.genesis.Ledger.BlockInterval(),
-		attempt: func(ctx context.Context, aggregator *node) (provenProgress, error) {
+	next, err := routing.Call[provenProgress]{
+		Nodes: p.preferSource(log.listAggregators(rand.Uint32())), RoundTrip: &log.network.roundTrip, Hold: pollHedgeBlocks * log.network.genesis.Ledger.BlockInterval(),
+		Attempt: func(ctx context.Context, aggregator *routing.Node) (provenProgress, error) {
 			progress, err := log.requestProgress(ctx, aggregator, minimumIndex)
 			if err == nil && progress.recordIndex < minimumIndex {
 				answered.Store(true)
@@ -140,7 +141,7 @@ func (p *progressPoller) poll(ctx context.Context) protocol.Progress {
 			}
 			return progress, err
 		},
-	}.getFirst(pollCtx)
+	}.GetFirst(pollCtx)
 	// A failed refresh is repeated by the next poll.
 	switch {
 	case err == nil:
@@ -153,7 +154,7 @@ func (p *progressPoller) poll(ctx context.Context) protocol.Progress {
 	return log.getProgress()
 }
 
-func (p *progressPoller) preferSource(nodes []*node) []*node {
+func (p *progressPoller) preferSource(nodes []*routing.Node) []*routing.Node {
 	if index := slices.Index(nodes, p.source); index > 0 {
 		nodes[0], nodes[index] = nodes[index], nodes[0]
 	}
@@ -166,11 +167,11 @@ func (p *progressPoller) proveRanges(ctx context.Context, saved protocol.TreeHea
 	defer cancel()
 	for chunk := range slices.Chunk(positions, protocol.MaxProofCuts-2) { // an even length keeps pairs together
 		request, cuts := wire.Encode(&protocol.ProofRequest{Size: saved.Size, Positions: chunk}), protocol.NormalizeCuts(saved.Size, chunk...)
-		proven, err := hedgedCall[protocol.ProvenRanges]{
-			nodes: p.preferSource(p.log.listHolders(rand.Uint32())), delay: hedgeDelay, waitsForBusy: true,
-			attempt: func(ctx context.Context, holder *node) (protocol.ProvenRanges, error) {
+		proven, err := routing.Call[protocol.ProvenRanges]{
+			Nodes: p.preferSource(p.log.listHolders(rand.Uint32())), RoundTrip: &p.log.network.roundTrip,
+			Attempt: func(ctx context.Context, holder *routing.Node) (protocol.ProvenRanges, error) {
 				response := new(protocol.ProofResponse)
-				if err := holder.callWire(ctx, protocol.RouteProof, request, response); err != nil {
+				if err := holder.CallWire(ctx, protocol.RouteProof, request, response); err != nil {
 					return protocol.ProvenRanges{}, err
 				}
 				if !slices.Equal(response.Proof.Cuts, cuts) {
@@ -178,7 +179,7 @@ func (p *progressPoller) proveRanges(ctx context.Context, saved protocol.TreeHea
 				}
 				return response.Proof.Verify(saved)
 			},
-		}.getFirst(ctx)
+		}.GetFirst(ctx)
 		if err != nil {
 			return nil, fmt.Errorf("range proof under the commitment of size %d: %w", saved.Size, err)
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -131,7 +132,7 @@ func (n *Network) completeProof(ctx context.Context, file verify.AttestationFile
 	if err != nil {
 		return nil, err
 	}
-	epochs, aggregators := map[*node]uint64{}, []*node{}
+	epochs, aggregators := map[*routing.Node]uint64{}, []*routing.Node{}
 	for _, groups := range log.nodeSet.Load().groups {
 		for _, aggregator := range slices.Concat(groups...) {
 			index := slices.IndexFunc(acknowledgments, func(a Acknowledgment) bool { return a.Aggregator == aggregator.Endpoint().PublicKey })
@@ -146,17 +147,17 @@ func (n *Network) completeProof(ctx context.Context, file verify.AttestationFile
 	if covering := acknowledgments[len(acknowledgments)-1].Epoch; err == nil && progress.DecidedEpochs <= covering {
 		return nil, fmt.Errorf("%w: epoch %d is not decided", ErrNotFinal, covering)
 	}
-	complete, err := hedgedCall[*verify.AttestationFile]{
-		nodes: aggregators, delay: hedgeDelay,
-		attempt: func(ctx context.Context, aggregator *node) (*verify.AttestationFile, error) {
+	complete, err := routing.Call[*verify.AttestationFile]{
+		Nodes: aggregators, RoundTrip: &n.roundTrip,
+		Attempt: func(ctx context.Context, aggregator *routing.Node) (*verify.AttestationFile, error) {
 			var proof protocol.BundleProof
 			request := protocol.BundleProofRequest{Epoch: epochs[aggregator], AttestationHash: file.Attestation.Hash()}
-			if err := aggregator.callWire(ctx, protocol.RouteBundleProof, wire.Encode(&request), &proof); err != nil {
+			if err := aggregator.CallWire(ctx, protocol.RouteBundleProof, wire.Encode(&request), &proof); err != nil {
 				return nil, err
 			}
 			return log.linkToVerdict(ctx, file, &proof, aggregator)
 		},
-	}.getFirst(ctx)
+	}.GetFirst(ctx)
 	if protocol.HasCode(err, protocol.CodeNotFound) {
 		return nil, fmt.Errorf("%w: %w", ErrNotFinal, err)
 	}
@@ -165,7 +166,7 @@ func (n *Network) completeProof(ctx context.Context, file verify.AttestationFile
 
 // linkToVerdict completes file with the bundle proof from aggregator and, under a consistent
 // verdict, with the proof that the audited log extends the operation's checkpoint.
-func (l *auditedLog) linkToVerdict(ctx context.Context, file verify.AttestationFile, proof *protocol.BundleProof, aggregator *node) (*verify.AttestationFile, error) {
+func (l *auditedLog) linkToVerdict(ctx context.Context, file verify.AttestationFile, proof *protocol.BundleProof, aggregator *routing.Node) (*verify.AttestationFile, error) {
 	var record protocol.Record
 	if err := wire.Decode(proof.Verdict.Record, &record); err != nil {
 		return nil, err

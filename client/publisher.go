@@ -53,35 +53,54 @@ func (c *Client) RotatePublisher(ctx context.Context, name string, key protocol.
 }
 
 // RevokePublisher stops a registered publisher's writes. Its existing records stay valid.
+// The revocation follows any rotation, also one that is still pending or that runs concurrently.
 func (c *Client) RevokePublisher(ctx context.Context, name string) (WriteStatus, error) {
 	registrationKey, err := formatRegistrationKey(name)
 	if err != nil {
 		return WriteStatus{}, err
 	}
-	return c.changeRegistration(ctx, Mutation{Key: registrationKey, Delete: true, Conditional: true}, true)
+	return c.changeRegistration(ctx, Mutation{Key: registrationKey, Delete: true}, true)
 }
 
 func (c *Client) changeRegistration(ctx context.Context, mutation Mutation, mustExist bool) (WriteStatus, error) {
 	if !c.isOwner() {
 		return WriteStatus{}, fmt.Errorf("%w: only the directory owner's key may change a publisher's registration", ErrUnauthorized)
 	}
-	var current *protocol.Write
-	err := c.readRecords(ctx, []string{mutation.Key}, func(key string, record *protocol.Write, _ *readExchange) {
-		current = record
-		c.createOutbox()
-		c.outbox.rememberVersion(key, record.GetVersion())
-	})
-	name, exists := mutation.Key[len(protocol.RegistrationPrefix):], current != nil && !current.Tombstone
-	switch {
+	callerCtx := ctx
+	ctx, cancel := withDefaultTimeout(ctx)
+	defer cancel()
+	latest, isPending, err := c.findLatestRegistration(ctx, mutation.Key)
+	name, exists := mutation.Key[len(protocol.RegistrationPrefix):], latest != nil && !latest.Tombstone
+	switch isRepeated := latest != nil && latest.ValueHash == copyMutation(mutation).ValueHash; {
 	case err != nil:
 		return WriteStatus{}, err
-	case exists && !mutation.Delete && current.ValueHash == protocol.HashBytes(mutation.Value):
-		return c.GetWriteStatus(ctx, mutation.Key, current.Version)
+	case isRepeated && isPending: // The pending write may yet fail, so the mutation follows it.
+	case isRepeated && exists:
+		return c.GetWriteStatus(callerCtx, mutation.Key, latest.Version)
 	case exists && !mustExist:
 		return WriteStatus{}, fmt.Errorf("%w: publisher %q is registered with another key; rotate it instead", ErrConflict, name)
+	case !exists && mustExist && isPending:
+		return WriteStatus{}, fmt.Errorf("%w: the revocation of publisher %q is pending", ErrNotFound, name)
 	case !exists && mustExist:
 		return WriteStatus{}, fmt.Errorf("%w: publisher %q is not registered", ErrNotFound, name)
 	}
-	mutation.ExpectedVersion = current.GetVersion()
+	if mutation.Conditional {
+		mutation.ExpectedVersion = latest.GetVersion()
+	}
 	return c.writeOne(ctx, mutation)
+}
+
+// findLatestRegistration returns the record of key once the client's pending writes of it have applied.
+func (c *Client) findLatestRegistration(ctx context.Context, key string) (latest *protocol.Write, isPending bool, err error) {
+	c.changeOutbox(func(o *outboxDriver) {
+		if pending, found := o.FindLastPending(key); found {
+			latest, isPending = &pending.Write, true
+		}
+	})
+	err = c.readRecords(ctx, []string{key}, func(_ string, record *protocol.Write, _ *readExchange) {
+		if c.outbox.refreshVersion(key, record.GetVersion()); record.GetVersion() >= latest.GetVersion() {
+			latest, isPending = record, false
+		}
+	})
+	return latest, isPending, err
 }

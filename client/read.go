@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -19,28 +18,17 @@ func (c *Client) Get(ctx context.Context, key string) (Item, error) {
 // GetIfChanged is Get, but if knownVersion is current the value is not transferred and Item.Unchanged is set.
 func (c *Client) GetIfChanged(ctx context.Context, key string, knownVersion uint64) (Item, error) {
 	var items [1]Item
-	if err := c.readItems(ctx, []protocol.KeyQuery{{Key: key, KnownVersion: knownVersion}}, items[:]); err != nil {
+	queries := []protocol.KeyQuery{{Key: key, KnownVersion: knownVersion}}
+	if err := checkQueries(queries); err != nil {
+		return Item{}, err
+	}
+	if err := c.readItems(ctx, queries, items[:]); err != nil {
 		return Item{}, err
 	}
 	return items[0], nil
 }
 
-// GetMany reads up to 64 keys at one log position. Their values may total 16 MiB.
-func (c *Client) GetMany(ctx context.Context, queries []Query) ([]Item, error) {
-	if len(queries) == 0 || len(queries) > protocol.MaxReadKeys {
-		return nil, fmt.Errorf("%w: GetMany has %d queries; expected 1 to %d", ErrInvalid, len(queries), protocol.MaxReadKeys)
-	}
-	keyQueries, items := make([]protocol.KeyQuery, len(queries)), make([]Item, len(queries))
-	for index, query := range queries {
-		keyQueries[index] = protocol.KeyQuery(query)
-	}
-	if err := c.readItems(ctx, keyQueries, items); err != nil {
-		return nil, err
-	}
-	return items, nil
-}
-
-func (c *Client) readItems(ctx context.Context, queries []protocol.KeyQuery, items []Item) error {
+func checkQueries(queries []protocol.KeyQuery) error {
 	for _, query := range queries {
 		if err := protocol.ValidateKey(query.Key); err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -49,6 +37,10 @@ func (c *Client) readItems(ctx context.Context, queries []protocol.KeyQuery, ite
 			return fmt.Errorf("%w: known version %d of key %q is too large", ErrInvalid, query.KnownVersion, query.Key)
 		}
 	}
+	return nil
+}
+
+func (c *Client) readItems(ctx context.Context, queries []protocol.KeyQuery, items []Item) error {
 	return c.read(ctx, queries, false, func(exchange *readExchange) {
 		proofByteCount := exchange.responseByteCount
 		for index := range queries {
@@ -110,20 +102,16 @@ func (e *readExchange) recycle() {
 // read makes one verified read, waits as the confirmation policy says, calls record with the mutex held,
 // and makes the session durable. record must not retain the exchange or its proofs.
 func (c *Client) read(ctx context.Context, queries []protocol.KeyQuery, servesWrite bool, record func(*readExchange)) error {
-	deadline := time.Now().Add(DefaultTimeout)
-	err := c.tryRead(ctx, deadline, queries, servesWrite, record)
-	if !errors.Is(err, errReconfigured) {
-		return err
-	}
-	ctx, cancel := withDefaultDeadline(ctx, deadline)
+	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
-	for errors.Is(err, errReconfigured) {
-		err = c.tryRead(ctx, deadline, queries, servesWrite, record)
+	for {
+		if err := c.tryRead(ctx, queries, servesWrite, record); !errors.Is(err, errReconfigured) {
+			return err
+		}
 	}
-	return err
 }
 
-func (c *Client) tryRead(ctx context.Context, deadline time.Time, queries []protocol.KeyQuery, servesWrite bool, record func(*readExchange)) error {
+func (c *Client) tryRead(ctx context.Context, queries []protocol.KeyQuery, servesWrite bool, record func(*readExchange)) error {
 	call, err := c.startCall(ctx, servesWrite)
 	if err != nil {
 		return err
@@ -137,7 +125,7 @@ func (c *Client) tryRead(ctx context.Context, deadline time.Time, queries []prot
 	if err != nil {
 		return err
 	}
-	return call.finishCall(ctx, deadline, func() {}, func() {
+	return call.finishCall(ctx, func() {}, func() {
 		exchange.isConfirmed = call.IsConfirmed
 		record(exchange)
 	})

@@ -1,28 +1,22 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// callRelay makes one call over the connection that the client already has: that of its preferred server,
-// unless another has answered more recently. The caller goes to the aggregators itself if the call fails.
-func (l *auditedLog) callRelay(ctx context.Context, timeout time.Duration, seed uint32, route string, request []byte, response wire.Message) error {
+// callRelay makes one call over the connection that the client already has, and waits for timeout and a round trip. It leaves
+// the server's health alone, because a failure is usually that of the aggregators. The caller then goes to them itself.
+func (l *auditedLog) callRelay(ctx context.Context, timeout time.Duration, affinity *routing.Affinity, route string, request []byte, response wire.Message) error {
+	if roundTrip, isMeasured := l.network.roundTrip.Get(); isMeasured {
+		timeout += roundTrip
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	server := slices.MinFunc(orderNodes(l.nodeSet.Load().servers, seed), func(a, b *node) int {
-		return cmp.Compare(a.getSilence()/time.Second, b.getSilence()/time.Second)
-	})
-	return server.callRelay(ctx, route, request, response)
-}
-
-// callRelay leaves the server's health alone, because a failure is usually that of the aggregators.
-func (n *node) callRelay(ctx context.Context, route string, request []byte, response wire.Message) error {
-	encoded, err := n.Call(ctx, route, request)
+	encoded, err := l.nodeSet.Load().balancer.GetCurrentServer(affinity).Client.Call(ctx, route, request)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/tallyrod/tallyrod/internal/client/session"
@@ -91,7 +92,7 @@ func (c *Client) loadSession(stored *session.Stored) error {
 	if err != nil {
 		return err
 	}
-	if err := c.loadStatuses(); err != nil {
+	if err := errors.Join(c.restoreRouting(identity.Seed), c.loadStatuses()); err != nil {
 		return err
 	}
 	state, log := new(session.State), c.network.current.Load()
@@ -115,15 +116,6 @@ func (c *Client) loadSession(stored *session.Stored) error {
 			return fmt.Errorf("attestation %s has no view", attestation.Hash())
 		}
 		stored.Attestations = append(stored.Attestations, attestation)
-		return nil
-	})
-}
-
-func (c *Client) loadWrites() error {
-	return scanMessages(c.options.Store, writePrefix, func(write *outboxWrite) error {
-		c.createOutbox()
-		c.outbox.writes, c.outbox.nextSequence = append(c.outbox.writes, write), write.Sequence+1
-		c.outbox.byteCount += write.getCost()
 		return nil
 	})
 }

@@ -61,11 +61,14 @@ const (
 	// WriteDropped has a receipt that a final commitment contradicts.
 	WriteDropped WriteState = "dropped"
 	// WriteFailed was pending and is proven never to apply: another write took
-	// its version, or its publisher's registration changed first.
+	// its version or that of an earlier pending write, its publisher's registration changed first, or it was canceled.
 	WriteFailed WriteState = "failed"
 	// WriteSuperseded was pending for so long that its key has a later version
 	// and the server no longer has the entry that would tell whether it was applied.
 	WriteSuperseded WriteState = "superseded"
+	// WriteWithdrawn is no longer sent, because it was canceled or refused as too large. A server that
+	// kept it can apply it until its key has another version, which [Client.CancelWrite] brings about.
+	WriteWithdrawn WriteState = "withdrawn"
 )
 
 // WriteStatus describes one write at one time.
@@ -75,6 +78,8 @@ type WriteStatus struct {
 	State   WriteState `json:"state"`
 	// Confirmed says that this Client saw 2f+1 aggregators cosign the receipt's log before the call returned.
 	Confirmed bool `json:"confirmed"`
+	// Reason may say why the write has no receipt. It does not outlast the Client.
+	Reason string `json:"reason,omitempty"`
 	// ValueHash is zero for a deletion.
 	ValueHash   protocol.Hash        `json:"value_hash,omitzero"`
 	OperationID protocol.OperationID `json:"operation_id"`

@@ -7,19 +7,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // statusTimeout allows a TLS handshake and a hedged request at a round trip of 600 ms.
 const statusTimeout = 3 * time.Second
-
-// finalError is a failure after which a hedgedCall does not try the node again.
-type finalError struct{ error }
-
-func (e finalError) Unwrap() []error {
-	return []error{&protocol.Error{Code: protocol.CodeInvalid}, e.error}
-}
 
 func (c *Client) queryStatus() {
 	_, err := c.network.startStatusCheck().wait(c.network.ctx)
@@ -52,19 +46,19 @@ func (n *Network) fetchStatuses() ([]*protocol.LogStatus, error) {
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, statusTimeout)
 	defer cancel()
-	return hedgedCall[*protocol.LogStatus]{
-		nodes: orderNodes(validators, rand.Uint32()), neededCount: n.genesis.GetValidatorWitnessCount(), delay: hedgeDelay,
-		attempt: func(ctx context.Context, validator *node) (*protocol.LogStatus, error) {
+	return routing.Call[*protocol.LogStatus]{
+		Nodes: routing.OrderNodes(validators, rand.Uint32()), NeededCount: n.genesis.GetValidatorWitnessCount(), RoundTrip: &n.roundTrip,
+		Attempt: func(ctx context.Context, validator *routing.Node) (*protocol.LogStatus, error) {
 			var proof protocol.LogStatusProof
-			if err := validator.callWire(ctx, protocol.RouteLogStatus, nil, &proof); err != nil {
+			if err := validator.CallWire(ctx, protocol.RouteLogStatus, nil, &proof); err != nil {
 				return nil, err
 			}
 			if err := proof.Verify(n.genesis, n.options.SignatureCache); err != nil {
-				return nil, finalError{err}
+				return nil, routing.MarkFinal(err)
 			}
 			return &proof.Status, nil
 		},
-	}.run(ctx)
+	}.Run(ctx)
 }
 
 // AdoptStatus gives n what other, a Network of the same genesis, has verified about the directory's

@@ -3,24 +3,25 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
+	"github.com/tallyrod/tallyrod/internal/client/outbox"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// Put writes the next version of key and returns once it is receipted. After
-// ErrUnknownOutcome the status identifies the pending write; after any other
-// error, nothing was or will be written.
+// Put writes the next version of key, after the client's pending writes of it, and returns
+// once it is receipted. After ErrUnknownOutcome the status identifies the pending write. After
+// ErrWithdrawn the client does not send it again. After any other error, nothing was or will be written.
 func (c *Client) Put(ctx context.Context, key string, value []byte) (WriteStatus, error) {
-	return c.writeUnconditionally(ctx, Mutation{Key: key, Value: value})
+	return c.writeOne(ctx, Mutation{Key: key, Value: value})
 }
 
 // Delete is Put for a tombstone.
 func (c *Client) Delete(ctx context.Context, key string) (WriteStatus, error) {
-	return c.writeUnconditionally(ctx, Mutation{Key: key, Delete: true})
+	return c.writeOne(ctx, Mutation{Key: key, Delete: true})
 }
 
 // CompareAndSet is Put if the key's version is expectedVersion, and otherwise fails with ErrConflict.
@@ -36,49 +37,52 @@ func (c *Client) writeOne(ctx context.Context, mutation Mutation) (WriteStatus, 
 // WriteBatch applies mutations in order, up to 128 in a request, and returns
 // one result for each. They succeed or fail independently. Concurrent batches
 // raise the throughput, and a conditional mutation that expects version 0 needs
-// no version read.
+// no version read. DefaultTimeout restarts with each request; once it expires,
+// the mutations of later requests fail with ErrUnavailable.
 func (c *Client) WriteBatch(ctx context.Context, mutations []Mutation) []WriteResult {
 	results := make([]WriteResult, len(mutations))
-	var tasks []*writeTask
+	valid, indexes := make([]outbox.Mutation, 0, len(mutations)), make([]int, 0, len(mutations))
 	for index, mutation := range mutations {
 		results[index].Key = mutation.Key
 		if results[index].Err = c.checkMutation(mutation); results[index].Err == nil {
-			mutation.Value = bytes.Clone(mutation.Value)
-			tasks = append(tasks, &writeTask{Mutation: mutation, result: &results[index]})
+			valid, indexes = append(valid, copyMutation(mutation)), append(indexes, index)
 		}
 	}
-	for len(tasks) > 0 {
-		count := countFitting(tasks, func(task *writeTask) uint64 { return uint64(len(task.Value)) })
-		count = countOrdered(tasks[:count])
-		c.runTasks(ctx, tasks[:count])
-		tasks = tasks[count:]
+	for len(valid) > 0 {
+		count := outbox.CountSubmittable(valid)
+		call, cause := c.runWriteCall(ctx, valid[:count])
+		commitErr := c.commitOutbox()
+		for position := range call.Results {
+			results[indexes[position]] = newWriteResult(&call.Results[position], commitErr)
+		}
+		if valid, indexes = valid[count:], indexes[count:]; errors.Is(cause, ErrUnavailable) {
+			for _, index := range indexes {
+				results[index].Err = cause
+			}
+			break
+		}
 	}
 	return results
 }
 
-// countOrdered returns how many of the leading tasks may share a request. A
-// retry after a conflict must not overtake a later mutation of its key, so one
-// key may repeat only as conditional mutations of consecutive versions.
-func countOrdered(tasks []*writeTask) int {
-	previous := make(map[string]*writeTask, len(tasks))
-	for index, task := range tasks {
-		if earlier := previous[task.Key]; earlier != nil && (!earlier.Conditional || task.ExpectedVersion != earlier.ExpectedVersion+1) {
-			return index
-		}
-		previous[task.Key] = task
+func copyMutation(mutation Mutation) outbox.Mutation {
+	copied := outbox.Mutation{Key: mutation.Key, Value: bytes.Clone(mutation.Value), IsConditional: mutation.Conditional, ExpectedVersion: mutation.ExpectedVersion}
+	if !mutation.Delete {
+		copied.ValueHash = protocol.HashBytes(copied.Value)
 	}
-	return len(tasks)
+	return copied
 }
 
-// countFitting returns how many of the leading items fit in one request; at least one does.
-func countFitting[T any](items []T, getValueBytes func(T) uint64) int {
-	var totalBytes uint64
-	for index, item := range items {
-		if totalBytes += getValueBytes(item); index > 0 && (index == protocol.MaxRequestWrites || totalBytes > protocol.MaxValueBytes) {
-			return index
-		}
+// newWriteResult converts result. commitErr is that of a commit after its call ended.
+func newWriteResult(result *outbox.Result, commitErr error) WriteResult {
+	converted := WriteResult{WriteStatus: newWriteStatus(&result.Status), Err: result.Err}
+	switch isDiscarded := result.State == outbox.Pending && !errors.Is(result.Err, ErrUnknownOutcome); {
+	case isDiscarded && commitErr == nil:
+		converted.WriteStatus = WriteStatus{Key: converted.Key}
+	case isDiscarded: // The failed commit may have landed, and a later client would send the write.
+		converted.Err = fmt.Errorf("%w: %w", ErrUnknownOutcome, result.Err)
 	}
-	return len(items)
+	return converted
 }
 
 func (c *Client) isOwner() bool {
@@ -107,78 +111,4 @@ func (c *Client) checkMutation(mutation Mutation) error {
 		return fmt.Errorf("%w: only the directory owner may write key %q; a publisher's keys start with its name and a slash", ErrUnauthorized, key)
 	}
 	return nil
-}
-
-// queuedMutation is a Put or Delete that waits for a running one of the same key.
-type queuedMutation struct {
-	writeTask
-	done chan struct{}
-}
-
-// writeUnconditionally keeps concurrent writes of one key from conflicting with
-// each other: those that arrive while one runs go together in the next request,
-// with consecutive versions.
-func (c *Client) writeUnconditionally(ctx context.Context, mutation Mutation) (WriteStatus, error) {
-	if c.checkMutation(mutation) != nil || getServerOverride(ctx) != nil {
-		return c.writeOne(ctx, mutation)
-	}
-	key := mutation.Key
-	c.mutex.Lock()
-	c.createOutbox()
-	queue, isRunning := c.outbox.queues[key]
-	if !isRunning {
-		c.outbox.queues[key] = nil
-		c.mutex.Unlock()
-		defer c.startNextQueued(key)
-		return c.writeOne(ctx, mutation)
-	}
-	mutation.Value = bytes.Clone(mutation.Value)
-	queued := &queuedMutation{writeTask{Mutation: mutation, result: &WriteResult{WriteStatus: WriteStatus{Key: key}}}, make(chan struct{})}
-	c.outbox.queues[key] = append(queue, queued)
-	c.mutex.Unlock()
-
-	select {
-	case <-queued.done:
-		return queued.result.WriteStatus, queued.result.Err
-	case <-ctx.Done():
-		return c.leaveQueue(ctx, queued)
-	}
-}
-
-// leaveQueue withdraws a mutation whose caller has stopped waiting, unless it is already signed.
-func (c *Client) leaveQueue(ctx context.Context, queued *queuedMutation) (WriteStatus, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	queued.isWithdrawn = true
-	if index := slices.Index(c.outbox.queues[queued.Key], queued); index >= 0 {
-		c.outbox.queues[queued.Key] = slices.Delete(c.outbox.queues[queued.Key], index, index+1)
-	}
-	if queued.write == nil || queued.write.State == WriteFailed {
-		return WriteStatus{Key: queued.Key}, newUnavailableError(ctx, nil)
-	}
-	result := queued.write.getResult(ctx.Err())
-	return result.WriteStatus, result.Err
-}
-
-func (c *Client) startNextQueued(key string) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	queue := c.outbox.queues[key]
-	if len(queue) == 0 {
-		delete(c.outbox.queues, key)
-		return
-	}
-	count := countFitting(queue, func(queued *queuedMutation) uint64 { return uint64(len(queued.Value)) })
-	c.outbox.queues[key] = slices.Clone(queue[count:])
-	go func() {
-		tasks := make([]*writeTask, count)
-		for index := range tasks {
-			tasks[index] = &queue[index].writeTask
-		}
-		c.runTasks(c.network.ctx, tasks)
-		for _, queued := range queue[:count] {
-			close(queued.done)
-		}
-		c.startNextQueued(key)
-	}()
 }

@@ -3,216 +3,209 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
-	"sort"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/internal/client/outbox"
+	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// Bounds of the pause between two rounds of resending pending writes.
-const (
-	minResendDelay = 250 * time.Millisecond
-	maxResendDelay = 8 * time.Second
-)
+// writeTimeoutPerByte extends the default timeout of a write by 1 s for each 250 KB, which the servers must replicate and sync.
+const writeTimeoutPerByte = 4 * time.Microsecond
 
-// sendWrites submits durable pending writes that the caller owns, and records
-// what the responses prove about each. A retry reuses the signed write, so it is applied at most once.
-func (c *Client) sendWrites(ctx context.Context, writes []*outboxWrite) error {
-	defer c.notifyWriteStates()
+func withWriteTimeout(ctx context.Context, valueBytes int) (context.Context, context.CancelFunc) {
+	return routing.WithDefaultTimeout(ctx, DefaultTimeout+time.Duration(valueBytes)*writeTimeoutPerByte)
+}
+
+// requestKind is what concurrent calls must have in common to share a request.
+type requestKind struct {
+	policy ConfirmationPolicy
+	server *protocol.Endpoint
+}
+
+// runWriteCall submits mutations and performs the call's steps until it is done. cause is why it was detached, or nil.
+func (c *Client) runWriteCall(ctx context.Context, mutations []outbox.Mutation) (call *outbox.Call, cause error) {
+	valueBytes := 0
+	for index := range mutations {
+		valueBytes += len(mutations[index].Value)
+	}
+	ctx, cancel := withWriteTimeout(ctx, valueBytes)
+	defer cancel()
 	for {
-		refused, err := c.trySendWrites(ctx, writes)
-		if len(refused) > 0 {
-			err = c.resolveRefusals(ctx, refused)
+		// The check precedes NextStep, which signs.
+		if cause == nil && ctx.Err() != nil {
+			cause = routing.NewUnavailableError(ctx, nil)
+		} else if call == nil {
+			_, cause = c.beginOperation(ctx)
 		}
-		if !errors.Is(err, errReconfigured) {
-			return err
+		var step *outbox.Step
+		var wakeup <-chan struct{}
+		c.changeOutbox(func(o *outboxDriver) {
+			if call == nil {
+				call = o.Submit(mutations, routing.ReadUptime())
+				call.RequestKind = requestKind{c.getPolicy(ctx), getServerOverride(ctx)}
+			}
+			if cause == nil && c.closed {
+				cause = ErrClosed
+			}
+			if cause != nil {
+				o.Detach(call, cause)
+			} else {
+				step = o.NextStep(call, routing.ReadUptime())
+				wakeup = c.prepareWait(call, step)
+			}
+		})
+		if step == nil {
+			return call, cause
 		}
+		cause = c.performStep(ctx, step, wakeup)
 	}
 }
 
-func (c *Client) trySendWrites(ctx context.Context, writes []*outboxWrite) (refused []*outboxWrite, err error) {
-	var sent []*outboxWrite
-	isConfirmed, err := c.exchangeWrites(ctx, func() (listed []protocol.WriteWithValue) {
-		for _, write := range writes {
-			if write.State == WritePending {
-				sent, listed = append(sent, write), append(listed, protocol.WriteWithValue{Write: write.Write, Value: write.value})
+// prepareWait returns the channel that ends step if it is a wait. The caller holds the mutex.
+func (c *Client) prepareWait(call *outbox.Call, step *outbox.Step) <-chan struct{} {
+	if c.applyOutboxEffects(); step == nil || len(step.Keys)+len(step.Writes) > 0 {
+		return nil
+	}
+	c.outbox.wakeups[call] = make(chan struct{})
+	return c.outbox.wakeups[call]
+}
+
+// ResendWrites starts the background resending of pending writes in a client with Options.ManualResend.
+func (c *Client) ResendWrites() {
+	c.changeOutbox(func(o *outboxDriver) {
+		o.isResendAllowed = true
+		c.startResending()
+	})
+}
+
+// startResending wakes or starts runResendLoop. The caller holds the mutex.
+func (c *Client) startResending() {
+	if o := c.outbox; o.isResending {
+		o.wakeCall(nil)
+	} else if !c.closed && (o.isResendAllowed || !c.options.ManualResend) {
+		o.isResending = true
+		go c.runResendLoop()
+	}
+}
+
+// runResendLoop sends the pending writes that no call waits for, until none is left.
+func (c *Client) runResendLoop() {
+	for {
+		var step *outbox.Step
+		var wakeup <-chan struct{}
+		c.changeOutbox(func(o *outboxDriver) {
+			if !c.closed && c.network.ctx.Err() == nil {
+				step = o.NextResend(routing.ReadUptime())
+				wakeup = c.prepareWait(nil, step)
+			}
+			o.isResending = step != nil
+		})
+		if _ = c.commitOutbox(); step == nil { // A send repeats a failed commit, and backs off.
+			return
+		}
+		_ = c.performStep(c.network.ctx, step, wakeup) // The outbox keeps the error as the writes' problem.
+	}
+}
+
+// performStep returns nil if the call goes on, and otherwise the cause that ends it.
+func (c *Client) performStep(ctx context.Context, step *outbox.Step, wakeup <-chan struct{}) (err error) {
+	switch {
+	case len(step.Keys) > 0:
+		err = c.readForOutbox(ctx, step)
+	case len(step.Writes) > 0:
+		err = c.sendWrites(ctx, step)
+	default:
+		var due <-chan time.Time
+		if step.WakeAt != 0 {
+			due = time.After(step.WakeAt - routing.ReadUptime())
+		}
+		select {
+		case <-wakeup:
+		case <-due:
+		case <-ctx.Done():
+		}
+	}
+	if errors.Is(err, errReconfigured) {
+		return nil
+	}
+	return err
+}
+
+func (c *Client) readForOutbox(ctx context.Context, step *outbox.Step) error {
+	records := make(map[string]*protocol.Write, len(step.Keys))
+	err := c.readRecords(ctx, step.Keys, func(key string, record *protocol.Write, exchange *readExchange) {
+		if records[key] = record; step.IsInspecting() {
+			c.recordCurrentHolder(record, exchange)
+		}
+	})
+	if err != nil {
+		records = nil
+	}
+	c.changeOutbox(func(o *outboxDriver) { o.FinishRead(step, records, routing.ReadUptime()) })
+	return err
+}
+
+// sendWrites submits the writes of step once they are durable. A retry reuses the signed write, so it is applied at most once.
+func (c *Client) sendWrites(ctx context.Context, step *outbox.Step) error {
+	request, valueBytes, err := c.loadWriteRequest(step)
+	if err != nil {
+		c.changeOutbox(func(o *outboxDriver) { o.DiscardSend(step, err, routing.ReadUptime()) })
+		return err
+	}
+	ctx, cancel := withWriteTimeout(ctx, valueBytes)
+	defer cancel()
+	result, err := c.exchangeWrites(ctx, request, step.RefusedBy)
+	c.changeOutbox(func(o *outboxDriver) {
+		if result == nil {
+			err = o.FailSend(step, err, routing.ReadUptime())
+		} else {
+			o.FinishSend(step, *result)
+		}
+	})
+	return err
+}
+
+func (c *Client) loadWriteRequest(step *outbox.Step) (request *protocol.WriteRequest, valueBytes int, err error) {
+	if err := c.commitOutbox(); err != nil {
+		return nil, 0, err
+	}
+	request = &protocol.WriteRequest{Writes: make([]protocol.WriteWithValue, len(step.Writes))}
+	for index := range step.Writes {
+		outgoing, loaded := &step.Writes[index], &request.Writes[index]
+		if *loaded = (protocol.WriteWithValue{Write: outgoing.Write, Value: outgoing.Value}); outgoing.Value == nil && outgoing.ValueBytes > 0 {
+			if loaded.Value, err = c.journal.store.Get(formatKey(valuePrefix, outgoing.Sequence)); err != nil {
+				return nil, 0, err
+			}
+			if err := loaded.CheckValue(); err != nil {
+				return nil, 0, addStorePath(c.journal.store, newCorruptionError(err))
 			}
 		}
-		return listed
-	}, func(response *protocol.WriteResponse) { refused = c.recordWriteResults(sent, response) })
+		valueBytes += len(loaded.Value)
+	}
+	return request, valueBytes, nil
+}
+
+// exchangeWrites returns a result if the response is valid, even if an error follows during the wait for its confirmation.
+func (c *Client) exchangeWrites(ctx context.Context, request *protocol.WriteRequest, avoidedURLs []string) (result *outbox.SendResult, err error) {
+	call, err := c.startCall(ctx, true)
 	if err != nil {
 		return nil, err
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, write := range sent {
-		write.isReleased = write.Receipt != WriteReceipt{}
-		write.isConfirmed = write.isReleased && isConfirmed
-	}
-	return refused, nil
-}
-
-// recordWriteResults returns the writes that got a refusal. The caller holds the mutex.
-func (c *Client) recordWriteResults(writes []*outboxWrite, response *protocol.WriteResponse) (refused []*outboxWrite) {
-	for index, result := range response.Results {
-		switch write, holder := writes[index], result.Holder; {
-		case holder == nil:
-			if write.problem = &result.Refusal.Error; isRefusal(write.problem) {
-				refused = append(refused, write)
-			}
-		case *holder.Entry.Write == write.Write:
-			c.recordReceipt(write, response.Checkpoint.TreeHead, holder.Index, &holder.Entry)
-			c.storeObservation(write.Operation, new(response.Observe(index)))
-		default:
-			c.recordConflict(write)
-		}
-	}
-	return refused
-}
-
-func (c *Client) recordConflict(write *outboxWrite) {
-	delete(c.outbox.versions, write.Write.Key)
-	c.setWriteState(write, WriteFailed, fmt.Errorf("%w: another write holds key %q version %d", ErrConflict, write.Write.Key, write.Write.Version))
-}
-
-// resolveRefusals looks for proof of what became of writes, because a refusal
-// is unsigned. It reads the registrations first: a write that is absent after
-// its registration has changed can never be applied.
-func (c *Client) resolveRefusals(ctx context.Context, writes []*outboxWrite) error {
-	var keys, registrationKeys []string
-	for _, write := range writes {
-		keys = append(keys, write.Write.Key)
-		if registrationKey, _ := protocol.GetRegistrationKey(write.Write.Key); write.Write.RegistrationVersion > 0 {
-			registrationKeys = append(registrationKeys, registrationKey)
-		}
-	}
-	slices.Sort(registrationKeys)
-	registrations := map[string]uint64{}
-	err := c.readRecords(ctx, slices.Compact(registrationKeys), func(key string, current *protocol.Write, _ *readExchange) {
-		registrations[key] = current.GetVersion()
-		delete(c.outbox.versions, key)
-	})
+	request.Views, call.avoidedURLs = call.Views.List(), avoidedURLs
+	response := new(protocol.WriteResponse)
+	_, err = call.exchangeMessages(ctx, protocol.RouteWrite, protocol.RouteConfirmedWrite, request, response, &response.Checkpoint,
+		func(confirmation *protocol.Confirmation) { call.VerifyWrite(request, response, confirmation) })
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return c.readRecords(ctx, keys, func(key string, current *protocol.Write, exchange *readExchange) {
-		write := writes[0]
-		writes = writes[1:]
-		delete(c.outbox.versions, key)
-		registrationKey, _ := protocol.GetRegistrationKey(key)
-		switch head := exchange.response.Checkpoint.TreeHead; {
-		case current != nil && *current == write.Write: // in the initial state of a successor log
-			c.recordReceipt(write, head, head.Size-1, &exchange.response.Tick)
-			write.isReleased, write.isConfirmed = true, exchange.isConfirmed
-		case current.GetVersion() == write.Write.Version:
-			c.recordConflict(write)
-		case current.GetVersion() > write.Write.Version:
-			c.setWriteState(write, WriteSuperseded, write.problem)
-		case write.Write.RegistrationVersion > 0 && registrations[registrationKey] > write.Write.RegistrationVersion:
-			c.setWriteState(write, WriteFailed, fmt.Errorf("%w: %q changed before key %q version %d was applied", ErrUnauthorized, registrationKey, key, write.Write.Version))
-		}
-	})
-}
-
-// releaseWrite ends a call's ownership of write. The caller holds the mutex.
-func (c *Client) releaseWrite(write *outboxWrite) {
-	if write.isOwned = false; c.journal != nil {
-		write.value = nil
+	meetsPolicy := false
+	err = call.finishCall(ctx, func() {
+		result = &outbox.SendResult{Replica: call.replica.Endpoint().URL, Results: response.Results}
+		c.recordWriteResults(response)
+	}, func() { meetsPolicy, result.IsConfirmed = true, call.IsConfirmed })
+	if result != nil && !meetsPolicy {
+		result.PolicyErr = err
 	}
-	if write.State == WritePending {
-		c.startResending()
-	}
-}
-
-// startResending runs resendWrites unless it is running. The caller holds the mutex.
-func (c *Client) startResending() {
-	if !c.outbox.isResending && !c.closed {
-		c.outbox.isResending = true
-		go c.resendWrites()
-	}
-}
-
-// resendWrites sends the pending writes again, oldest first, until none is left.
-func (c *Client) resendWrites() {
-	for delay := minResendDelay; ; delay = min(2*delay, maxResendDelay) {
-		for writes, next := c.claimPendingWrites(0); len(writes) > 0; writes, next = c.claimPendingWrites(next) {
-			err := c.loadValues(writes)
-			if err == nil {
-				err = c.sendWrites(c.network.ctx, writes)
-			}
-			if c.releaseResentWrites(writes); err != nil {
-				break
-			}
-		}
-		if c.stopResendingIfDone() || wait.Sleep(c.network.ctx, delay) != nil {
-			return
-		}
-	}
-}
-
-func isResendable(write *outboxWrite) bool { return write.State == WritePending && !write.isOwned }
-
-func (c *Client) stopResendingIfDone() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.outbox.isResending = !c.closed && slices.ContainsFunc(c.outbox.writes, isResendable)
-	return !c.outbox.isResending
-}
-
-// claimPendingWrites takes ownership of one request's pending writes, from firstSequence on.
-func (c *Client) claimPendingWrites(firstSequence uint64) (writes []*outboxWrite, nextSequence uint64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	first := sort.Search(len(c.outbox.writes), func(index int) bool { return c.outbox.writes[index].Sequence >= firstSequence })
-	for _, write := range c.outbox.writes[first:] {
-		if isResendable(write) {
-			if writes = append(writes, write); len(writes) == protocol.MaxRequestWrites {
-				break
-			}
-		}
-	}
-	writes = writes[:countFitting(writes, func(write *outboxWrite) uint64 { return write.ValueBytes })]
-	for _, write := range writes {
-		write.isOwned, nextSequence = true, write.Sequence+1
-	}
-	return writes, nextSequence
-}
-
-func (c *Client) loadValues(writes []*outboxWrite) (err error) {
-	for _, write := range writes {
-		if write.value == nil && write.ValueBytes > 0 {
-			if write.value, err = c.journal.store.Get(formatKey(valuePrefix, write.Sequence)); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// releaseResentWrites keeps the latest finished writes, because no caller has seen their outcome.
-func (c *Client) releaseResentWrites(writes []*outboxWrite) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, write := range writes {
-		c.releaseWrite(write)
-	}
-	if !slices.ContainsFunc(writes, (*outboxWrite).isFinished) {
-		return
-	}
-	surplus := -maxFinishedWrites
-	for _, write := range c.outbox.writes {
-		if write.isFinished() {
-			surplus++
-		}
-	}
-	c.removeWrites(func(write *outboxWrite) bool {
-		if !write.isFinished() {
-			return false
-		}
-		surplus--
-		return surplus >= 0
-	})
+	return result, err
 }

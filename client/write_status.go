@@ -5,15 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // WaitForWrite returns when write, a status from this client or an earlier one
 // on its Store, has reached state: WriteReceipted or WriteSaved. It fails with
-// ErrDropped, ErrConflict or ErrUnknownOutcome if the write never will.
+// ErrDropped, ErrConflict, ErrWithdrawn or ErrUnknownOutcome if the write never will. Only ctx bounds the wait.
 func (c *Client) WaitForWrite(ctx context.Context, write WriteStatus, state WriteState) (WriteStatus, error) {
 	if state != WriteReceipted && state != WriteSaved {
 		return write, fmt.Errorf("%w: cannot wait for state %q; expected %q or %q", ErrInvalid, state, WriteReceipted, WriteSaved)
@@ -45,15 +45,14 @@ func (c *Client) watchWrite(id protocol.OperationID) (WriteStatus, <-chan struct
 		return WriteStatus{}, nil, ErrClosed
 	}
 	c.createOutbox()
-	for _, write := range slices.Backward(c.outbox.writes) {
-		if write.Write.OperationID == id {
-			if c.outbox.changed == nil {
-				c.outbox.changed = make(chan struct{})
-			}
-			return write.getStatus(), c.outbox.changed, nil
-		}
+	write, found := c.outbox.FindWrite(id)
+	if !found {
+		return WriteStatus{}, nil, nil
 	}
-	return WriteStatus{}, nil, nil
+	if c.outbox.changed == nil {
+		c.outbox.changed = make(chan struct{})
+	}
+	return newWriteStatus(&write), c.outbox.changed, nil
 }
 
 func (c *Client) waitOutsideOutbox(ctx context.Context, write WriteStatus, state WriteState) (WriteStatus, error) {
@@ -75,7 +74,7 @@ func (c *Client) waitOutsideOutbox(ctx context.Context, write WriteStatus, state
 }
 
 func explainFinalState(write WriteStatus) error {
-	causes := map[WriteState]error{WriteDropped: ErrDropped, WriteFailed: ErrConflict, WriteSuperseded: ErrUnknownOutcome}
+	causes := map[WriteState]error{WriteDropped: ErrDropped, WriteFailed: ErrConflict, WriteSuperseded: ErrUnknownOutcome, WriteWithdrawn: ErrWithdrawn}
 	if cause := causes[write.State]; cause != nil {
 		return fmt.Errorf("%w: key %q version %d is %s", cause, write.Key, write.Version, write.State)
 	}
@@ -83,7 +82,7 @@ func explainFinalState(write WriteStatus) error {
 }
 
 // WaitUntilSaved follows a receipted write without a Client, so that a process
-// can release its Store first. It fails with ErrDropped if the write is dropped.
+// can release its Store first. It fails with ErrDropped if the write is dropped. Only ctx bounds the wait.
 func (n *Network) WaitUntilSaved(ctx context.Context, write WriteStatus) (WriteStatus, error) {
 	if write.Receipt == (WriteReceipt{}) {
 		return write, fmt.Errorf("%w: key %q version %d has no receipt", ErrInvalid, write.Key, write.Version)
@@ -114,7 +113,7 @@ func (n *Network) WaitUntilSaved(ctx context.Context, write WriteStatus) (WriteS
 // GetWriteStatus returns the state of the write of key and version: the
 // client's own if its outbox has one, and otherwise whichever the log holds.
 // It fails with ErrNotFound if the key has not reached that version. For a key's
-// current version whose entry is pruned, it takes as long as a write takes to be saved.
+// current version whose entry is pruned, it takes as long as a write takes to be saved, so the timeout is then an epoch.
 func (c *Client) GetWriteStatus(ctx context.Context, key string, version uint64) (WriteStatus, error) {
 	if err := protocol.ValidateKey(key); err != nil {
 		return WriteStatus{}, fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -135,7 +134,7 @@ func (c *Client) GetWriteStatus(ctx context.Context, key string, version uint64)
 	}
 	poller := progressPoller{log: c.network.current.Load()}
 	if !isOwn || own.Receipt.Log != poller.log.ID {
-		return c.findWriteInLog(callerCtx, poller, progress.Saved, key, version)
+		return c.findWriteInLog(ctx, callerCtx, poller, progress.Saved, key, version)
 	}
 	states, err := poller.judgeReceipts(ctx, progress, []WriteReceipt{own.Receipt})
 	if state := states[own.Receipt]; state != "" {
@@ -156,16 +155,16 @@ func (c *Client) findOwnWrite(key string, version uint64) (own WriteStatus, foun
 
 // findWriteInLog reports a write as saved if a holder of the log proves its
 // entry under saved, and as receipted if only under a signed checkpoint. A verified read proves absence.
-func (c *Client) findWriteInLog(ctx context.Context, poller progressPoller, saved protocol.TreeHead, key string, version uint64) (WriteStatus, error) {
+func (c *Client) findWriteInLog(ctx, callerCtx context.Context, poller progressPoller, saved protocol.TreeHead, key string, version uint64) (WriteStatus, error) {
 	log, request := poller.log, wire.Encode(&protocol.HolderRequest{Key: key, Version: version})
 	holderCtx, cancel := context.WithTimeout(ctx, DefaultTimeout/4)
 	defer cancel()
-	status, holderErr := hedgedCall[WriteStatus]{
-		nodes: log.listHolders(rand.Uint32()), delay: hedgeDelay,
-		attempt: func(ctx context.Context, holder *node) (WriteStatus, error) {
+	status, holderErr := routing.Call[WriteStatus]{
+		Nodes: log.listHolders(rand.Uint32()), RoundTrip: &c.network.roundTrip,
+		Attempt: func(ctx context.Context, holder *routing.Node) (WriteStatus, error) {
 			return proveHolder(ctx, log, holder, request, saved, key, version)
 		},
-	}.getFirst(holderCtx)
+	}.GetFirst(holderCtx)
 	if holderErr == nil {
 		return status, nil
 	}
@@ -179,7 +178,7 @@ func (c *Client) findWriteInLog(ctx context.Context, poller progressPoller, save
 	}
 	if current.GetVersion() == version {
 		// The entry is pruned or from an earlier log. The write is saved if a tick whose state has its record is.
-		ctx, cancel := context.WithTimeout(ctx, max(DefaultTimeout, c.network.genesis.Ledger.EpochDuration()))
+		ctx, cancel := context.WithTimeout(callerCtx, max(DefaultTimeout, c.network.genesis.Ledger.EpochDuration()))
 		defer cancel()
 		status = WriteStatus{Key: key, Version: version, State: WriteReceipted, ValueHash: current.ValueHash, OperationID: current.OperationID, Receipt: tickReceipt}
 		if status, holderErr = c.network.WaitUntilSaved(ctx, status); holderErr == nil {
@@ -195,9 +194,9 @@ func (c *Client) findWriteInLog(ctx context.Context, poller progressPoller, save
 }
 
 // proveHolder obtains the entry of key and version from holder, with its proof under saved or else under a signed checkpoint.
-func proveHolder(ctx context.Context, log *auditedLog, holder *node, request []byte, saved protocol.TreeHead, key string, version uint64) (WriteStatus, error) {
+func proveHolder(ctx context.Context, log *auditedLog, holder *routing.Node, request []byte, saved protocol.TreeHead, key string, version uint64) (WriteStatus, error) {
 	var held protocol.IndexedEntry
-	if err := holder.callWire(ctx, protocol.RouteHolder, request, &held); err != nil {
+	if err := holder.CallWire(ctx, protocol.RouteHolder, request, &held); err != nil {
 		return WriteStatus{}, err
 	}
 	write := held.Entry.Write
@@ -210,7 +209,7 @@ func proveHolder(ctx context.Context, log *auditedLog, holder *node, request []b
 		status.State, proofRequest.Size = WriteReceipted, 0
 	}
 	var response protocol.ProofResponse
-	if err := holder.callWire(ctx, protocol.RouteProof, wire.Encode(&proofRequest), &response); err != nil {
+	if err := holder.CallWire(ctx, protocol.RouteProof, wire.Encode(&proofRequest), &response); err != nil {
 		return WriteStatus{}, err
 	}
 	status.Receipt = WriteReceipt{Log: log.ID, Head: saved, Index: held.Index, LeafHash: held.Entry.LeafHash()}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 
@@ -26,14 +27,34 @@ and its value until a consistent epoch covers them.`,
 	}
 	flags := addWriteFlags(command)
 	flags.addExpectedVersionFlag(command)
+	allowEmpty := command.Flags().Bool("allow-empty", false, "replace an existing value even if the input is empty")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		value, err := readValue(command, arguments[1:])
 		if err != nil {
 			return markUsageError(err)
 		}
-		return flags.runMutation(command, client.Mutation{Key: arguments[0], Value: value})
+		write := writeMutation
+		if len(value) == 0 && !*allowEmpty {
+			write = writeUnlessKeyHasContent
+		}
+		return flags.runMutation(command, client.Mutation{Key: arguments[0], Value: value}, write)
 	}
 	return command
+}
+
+// writeUnlessKeyHasContent keeps the empty output of a failed command in a pipeline from replacing a value.
+func writeUnlessKeyHasContent(ctx context.Context, c *client.Client, mutation client.Mutation) client.WriteResult {
+	item, err := c.Get(ctx, mutation.Key)
+	if err == nil && len(item.Value) > 0 {
+		err = newUsageError("the input is empty, and key %q has a value of %d bytes; pass --allow-empty to replace it", item.Key, len(item.Value))
+	}
+	if err != nil {
+		return client.WriteResult{Err: err}
+	}
+	if !mutation.Conditional {
+		mutation.Conditional, mutation.ExpectedVersion = true, item.Version
+	}
+	return writeMutation(ctx, c, mutation)
 }
 
 func readValue(command *cobra.Command, paths []string) ([]byte, error) {

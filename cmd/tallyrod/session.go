@@ -15,8 +15,6 @@ const (
 	// defaultStateDirectoryName is beside the configuration file.
 	defaultStateDirectoryName = "client-state"
 	stateLockTimeout          = 60 * time.Second
-	// catchUpTimeout bounds the resending of earlier runs' writes.
-	catchUpTimeout = 2 * time.Second
 )
 
 // sessionFlags holds the flags of a command that runs a client.
@@ -24,6 +22,7 @@ type sessionFlags struct {
 	*clientFlags
 	keyFile                string
 	continueAfterViolation bool
+	holdsPendingWrites     bool
 }
 
 func addSessionFlags(command *cobra.Command) *sessionFlags {
@@ -50,12 +49,18 @@ func (f *sessionFlags) loadConfig() (*client.Config, error) {
 // If the attestation is not covered, the command fails after it has printed that result.
 func (f *sessionFlags) runSession(command *cobra.Command, operate func(context.Context, *client.Client) error) error {
 	ctx := command.Context()
+	setAwaited, stopNotices := startWaitNotices(command, "another run to release the state directory")
+	defer stopNotices()
 	c, err := f.openClient(ctx)
 	if err != nil {
 		return err
 	}
-	catchUp(ctx, c)
+	if !f.holdsPendingWrites {
+		defer resendEarlierWrites(command, c)()
+	}
+	setAwaited("a verified answer from the directory's nodes")
 	err = operate(ctx, c)
+	setAwaited("the aggregators to acknowledge the attestation")
 	if closeErr := c.Close(context.WithoutCancel(ctx)); errors.Is(closeErr, client.ErrNotCovered) {
 		printProgress(command, "%v", closeErr)
 		command.PostRunE = func(*cobra.Command, []string) error { return errCompletedNotCovered }
@@ -75,22 +80,11 @@ func (f *sessionFlags) openClient(ctx context.Context) (*client.Client, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, stateLockTimeout)
 	defer cancel()
-	c, err := client.Open(ctx, config, f.getStateDirectory(defaultStateDirectoryName), client.Options{ManualAttestation: true, ContinueAfterViolation: f.continueAfterViolation})
+	c, err := client.Open(ctx, config, f.getStateDirectory(defaultStateDirectoryName), client.Options{ManualAttestation: true, ManualResend: true, ContinueAfterViolation: f.continueAfterViolation})
 	if ctx.Err() != nil {
 		return c, err
 	}
 	return c, markUsageError(err)
-}
-
-// catchUp does what a long-running client does in the background. A failure delays nothing else.
-func catchUp(ctx context.Context, c *client.Client) {
-	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
-	defer cancel()
-	for _, write := range c.ListWrites() {
-		if write.State == client.WritePending {
-			_, _ = c.WaitForWrite(ctx, write, client.WriteReceipted)
-		}
-	}
 }
 
 // runWithNetwork calls use without opening the state directory, so other runs are not kept waiting.

@@ -26,11 +26,11 @@ var rules = []struct {
 	{"protocol and verifier stand alone", []string{"protocol", "verify"}, []string{"internal", "client"}},
 	{
 		"cores are pure",
-		[]string{"protocol", "verify", "internal/contract", "internal/poster", "internal/ledger/consensus", "internal/aggregator/audit", "internal/client/session"},
+		[]string{"protocol", "verify", "internal/contract", "internal/poster", "internal/ledger/consensus", "internal/aggregator/audit", "internal/client/session", "internal/client/outbox"},
 		slices.Concat(inputOutput, nodeOnly),
 	},
 	{"ledger is independent of the contract", []string{"internal/ledger", "internal/ledger/rpc"}, []string{"internal/contract"}},
-	{"SDK links no node", []string{"client"}, nodeOnly},
+	{"SDK links no node", []string{"client", "mobile"}, nodeOnly},
 	{
 		"production code cannot cheat",
 		[]string{"client", "verify", "internal/ledger", "internal/server", "internal/aggregator", "internal/operations/deployment", "internal/operations/migration", "internal/operations/transfer"},

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	maxReadRequestBytes = protocol.MaxReadKeys*(protocol.MaxKeyBytes+16) + 1<<10
+	maxReadRequestBytes = protocol.MaxRequestKeys*(protocol.MaxKeyBytes+16) + 1<<10
 	// maxResponseBytes bounds the responses that wait for a signature, and maxBlobBytes the large values being loaded.
 	maxResponseBytes = 256 << 20
 	maxBlobBytes     = 128 << 20
@@ -86,7 +86,7 @@ func (r *replica) admitRead(call *transport.Call, takesConfirmation bool) {
 	for _, query := range read.request.Queries {
 		keyHashes = append(keyHashes, protocol.HashKey(query.Key))
 	}
-	read.leaf = protocol.HashReadLeaf(read.request.Nonce, keyHashes...)
+	read.leaf = protocol.HashReadRequest(read.request.Nonce, keyHashes...)
 	switch keyCount := len(keyHashes); {
 	case keyCount == 0:
 		call.Fail(protocol.Errorf(protocol.CodeInvalid, "read request has no key"))
@@ -168,6 +168,9 @@ func (r *replica) proveRead(read *readCall, buffer *responseBuffer) (err error) 
 		return err
 	}
 	inlineBytes, blobBytes, err := answer.lookUp(r.store, request.Queries)
+	if read.takesConfirmation || len(request.Queries) > protocol.MaxReadKeys { // No client of the first release sends either.
+		answer.response.OmitSharedNodes(request)
+	}
 	switch {
 	case err != nil:
 		return err

@@ -28,7 +28,7 @@ var (
 	phases      = []Phase{PhaseLoad, PhasePreload, PhaseExtra, PhaseReadBack}
 	writeStates = []client.WriteState{
 		client.WritePending, client.WriteReceipted, client.WriteSaved,
-		client.WriteDropped, client.WriteFailed, client.WriteSuperseded,
+		client.WriteDropped, client.WriteFailed, client.WriteSuperseded, client.WriteWithdrawn,
 	}
 )
 

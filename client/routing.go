@@ -1,0 +1,83 @@
+package client
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/client/routing"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// DefaultTimeout bounds an operation whose context has no deadline. It restarts while a large
+// transfer makes progress at 16 KiB/s or more. A write gets 1 s more for each 250 KB of values.
+const DefaultTimeout = 10 * time.Second
+
+// errReconfigured makes an operation start again under the directory's new configuration.
+var errReconfigured = errors.New("the directory's configuration changed")
+
+type serverContextKey struct{}
+
+// WithServer returns a context whose operations go to endpoint only, instead
+// of the directory's servers. The responses are verified as any others.
+func WithServer(ctx context.Context, endpoint protocol.Endpoint) context.Context {
+	return context.WithValue(ctx, serverContextKey{}, &endpoint)
+}
+
+func getServerOverride(ctx context.Context) *protocol.Endpoint {
+	endpoint, _ := ctx.Value(serverContextKey{}).(*protocol.Endpoint)
+	return endpoint
+}
+
+func withDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	return routing.WithDefaultTimeout(ctx, DefaultTimeout)
+}
+
+// callServer returns the first response of any replica of log.
+func (c *Client) callServer(ctx context.Context, log *auditedLog, request routing.Request) (routing.Response, error) {
+	nodes := log.nodeSet.Load()
+	balancer := nodes.balancer
+	if override := getServerOverride(ctx); override == nil {
+		request.Affinity = &c.affinity
+	} else if server, err := c.network.getNode(*override); err != nil {
+		return routing.Response{}, err
+	} else {
+		balancer, request.Affinity = log.newBalancer(nodes, []*routing.Node{server}), new(routing.Affinity)
+	}
+	return balancer.Call(ctx, request)
+}
+
+// newBalancer returns a balancer whose calls end when nodes is no longer the directory's node set.
+func (l *auditedLog) newBalancer(nodes *nodeSet, servers []*routing.Node) *routing.Balancer {
+	return routing.NewBalancer(servers, routing.BalancerOptions{
+		RoundTrip: &l.network.roundTrip,
+		OnOutage:  func() { l.network.startStatusCheck() },
+		CheckConfiguration: func() error {
+			if l.network.current.Load() != l || l.nodeSet.Load() != nodes {
+				return errReconfigured
+			}
+			return nil
+		},
+	})
+}
+
+// restoreRouting makes a returning client start with the replica and the round trip of its previous session.
+func (c *Client) restoreRouting(identitySeed protocol.Hash) error {
+	digest := protocol.HashBytes(protocol.Statement("routing seed", &identitySeed))
+	c.affinity.Seed = binary.BigEndian.Uint32(digest[:])
+	var microseconds uint64
+	found, err := loadMessage(c.options.Store, roundTripKey, protocol.Layout(func(c *wire.Codec) { c.Uint(&microseconds) }))
+	if _, isMeasured := c.network.roundTrip.Get(); found && !isMeasured {
+		c.network.roundTrip.AddSample(time.Duration(microseconds) * time.Microsecond)
+	}
+	return err
+}
+
+// saveRoundTrip is called with the mutex held.
+func (c *Client) saveRoundTrip() {
+	if roundTrip, isMeasured := c.network.roundTrip.Get(); isMeasured {
+		c.journal.putMessage(func() string { return roundTripKey }, protocol.Uint(uint64(roundTrip.Microseconds())))
+	}
+}

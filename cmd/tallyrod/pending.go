@@ -1,0 +1,133 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// resendTimeout bounds how long a run waits for the writes of earlier runs before it does its own work.
+const resendTimeout = 2 * time.Second
+
+func init() { registerCommand(groupClient, newPendingCommand) }
+
+func newPendingCommand() *cobra.Command {
+	list := &cobra.Command{
+		Use:   "list [KEY]",
+		Short: "List this state directory's writes that have no receipt",
+		Long: `List the pending writes, which every other client command sends again, and the
+latest 256 that failed, were superseded or were withdrawn. Nothing is sent.`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	cancel := &cobra.Command{
+		Use:   "cancel KEY [--version N]",
+		Short: "Supersede a pending write, so that it never applies",
+		Long: `Stop sending the pending writes of KEY, or the one of version N. A server may
+already hold such a write, so the command then takes its version: it writes the
+key's current value again, or a tombstone if the key is absent.
+
+Exit with code 1 if the write was applied first, or if no server answers. In the
+second case the write is no longer sent; run the command again to supersede it.`,
+		Args: cobra.ExactArgs(1),
+	}
+	command := newParentCommand("pending", "List or cancel the writes that timed out", list, cancel)
+	flags := addSessionFlags(command)
+	flags.holdsPendingWrites = true
+	flags.addKeyFileFlag(cancel)
+	version := cancel.Flags().Uint64("version", 0, "cancel only the write of this `version`")
+	list.RunE = func(command *cobra.Command, arguments []string) error {
+		return listPendingWrites(command, flags, strings.Join(arguments, ""))
+	}
+	command.RunE = list.RunE
+	cancel.RunE = func(command *cobra.Command, arguments []string) error {
+		return cancelPendingWrites(command, flags, arguments[0], *version)
+	}
+	return command
+}
+
+// listUnreceipted returns the writes without a receipt, of key unless that is empty.
+func listUnreceipted(c *client.Client, key string) []client.WriteStatus {
+	return slices.DeleteFunc(c.ListWrites(), func(write client.WriteStatus) bool {
+		return write.Receipt != client.WriteReceipt{} || (key != "" && write.Key != key)
+	})
+}
+
+func listPendingWrites(command *cobra.Command, flags *sessionFlags, key string) error {
+	flags.continueAfterViolation = true
+	return flags.runSession(command, func(_ context.Context, c *client.Client) (err error) {
+		writes := listUnreceipted(c, key)
+		if len(writes) == 0 {
+			printProgress(command, "no write is pending")
+		}
+		for _, write := range writes {
+			err = errors.Join(err, printResult(command, write, describeWrite(write)))
+		}
+		return err
+	})
+}
+
+func cancelPendingWrites(command *cobra.Command, flags *sessionFlags, key string, version uint64) error {
+	return flags.runSession(command, func(ctx context.Context, c *client.Client) (err error) {
+		writes := slices.DeleteFunc(listUnreceipted(c, key), func(write client.WriteStatus) bool {
+			return (write.State != client.WritePending && write.State != client.WriteWithdrawn) || (version != 0 && write.Version != version)
+		})
+		if key == "" || len(writes) == 0 {
+			return fmt.Errorf("key %q has no such pending write; 'tallyrod pending list' shows them", key)
+		}
+		// Canceling an earlier write first would send the later ones in its place.
+		for _, write := range slices.Backward(writes) {
+			status, cancelErr := c.CancelWrite(ctx, write.OperationID)
+			if cancelErr == nil {
+				cancelErr = printResult(command, status, fmt.Sprintf("%s version %d: canceled; it will never apply", status.Key, status.Version))
+			}
+			err = errors.Join(err, cancelErr)
+		}
+		return err
+	})
+}
+
+func describeWrite(write client.WriteStatus) string {
+	content := fmt.Sprintf("value with SHA-256 %x", write.ValueHash[:8])
+	if write.ValueHash == (protocol.Hash{}) {
+		content = "deletion"
+	}
+	return strings.TrimSuffix(fmt.Sprintf("%s version %d (%s): %s: %s", write.Key, write.Version, content, write.State, strings.Join(strings.Fields(write.Reason), " ")), ": ")
+}
+
+// resendEarlierWrites announces and sends the pending writes of earlier runs. The
+// returned function reports what became of them, and of any that went to a successor log.
+func resendEarlierWrites(command *cobra.Command, c *client.Client) (reportOutcomes func()) {
+	earlier := c.ListWrites()
+	pending := slices.DeleteFunc(slices.Clone(earlier), func(write client.WriteStatus) bool { return write.State != client.WritePending })
+	for _, write := range pending {
+		printProgress(command, "sending an earlier run's write of %s", describeWrite(write))
+	}
+	c.ResendWrites()
+	ctx, cancel := context.WithTimeout(command.Context(), resendTimeout)
+	defer cancel()
+	for _, write := range pending {
+		_, _ = c.WaitForWrite(ctx, write, client.WriteReceipted) // reportOutcomes shows the result
+	}
+	return func() {
+		current := map[protocol.OperationID]client.WriteStatus{}
+		for _, write := range c.ListWrites() {
+			current[write.OperationID] = write
+		}
+		for _, before := range earlier {
+			switch after, found := current[before.OperationID]; {
+			case after.State == client.WritePending:
+				printProgress(command, "earlier write of %s; 'tallyrod pending cancel %s' stops it", describeWrite(after), quoteShellWord(after.Key))
+			case found && (before.State == client.WritePending || after.Receipt != before.Receipt):
+				printProgress(command, "earlier write of %s", describeWrite(after))
+			}
+		}
+	}
+}
