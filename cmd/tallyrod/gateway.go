@@ -97,8 +97,9 @@ func runGateway(command *cobra.Command, flags *gatewayFlags) error {
 		}
 	}()
 	monitor.CheckAudit(ctx, c)
-	urls := map[string]string{"url": server.GetURL(), "monitoring_url": monitoringServer.GetURL()}
-	if err := printResult(command, urls, fmt.Sprintf("Gateway: %s/KEY\nMetrics: %s/metrics", server.GetURL(), monitoringServer.GetURL())); err != nil {
+	verifierKey := c.Network().GetVerifierKey()
+	result := map[string]string{"url": server.GetURL(), "monitoring_url": monitoringServer.GetURL(), "verifier_key": verifierKey}
+	if err := printResult(command, result, fmt.Sprintf("Gateway: %s/KEY\nMetrics: %s/metrics\nC2SP verifier key: %s", server.GetURL(), monitoringServer.GetURL(), verifierKey)); err != nil {
 		return err
 	}
 	group, groupContext := errgroup.WithContext(ctx)

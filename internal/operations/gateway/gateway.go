@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -27,6 +29,9 @@ const (
 	maxWaitingRequests = 4096
 	// VersionHeader states the key's version, also with status 404.
 	VersionHeader = "Tallyrod-Version"
+	// ConfirmedHeader is "true" if 2f+1 aggregators have cosigned the log that answered, and otherwise "false".
+	ConfirmedHeader = "Tallyrod-Confirmed"
+	allowedMethods  = "GET, HEAD, OPTIONS"
 )
 
 var errOverloaded = errors.New("the gateway is overloaded")
@@ -55,30 +60,44 @@ func NewHandler(reader Client, keyPrefix string, logger *slog.Logger) *Handler {
 	}
 }
 
-// ServeHTTP implements http.Handler. The path is not cleaned, because "//" and ".." are valid in a key.
+// ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	header := writer.Header()
 	header.Set("Cache-Control", "no-store")
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Content-Security-Policy", "default-src 'none'; sandbox")
 	header.Set("Access-Control-Allow-Origin", "*")
-	if request.Method != http.MethodGet && request.Method != http.MethodHead {
-		header.Set("Allow", "GET, HEAD")
+	header.Set("Access-Control-Expose-Headers", "ETag, Accept-Ranges, Content-Range, Retry-After, "+VersionHeader+", "+ConfirmedHeader)
+	switch request.Method {
+	case http.MethodGet, http.MethodHead:
+		h.serveKey(writer, request)
+	case http.MethodOptions:
+		header.Set("Allow", allowedMethods)
+		header.Set("Access-Control-Allow-Methods", allowedMethods)
+		header.Set("Access-Control-Allow-Headers", "*, Authorization") // The wildcard excludes Authorization.
+		header.Set("Access-Control-Max-Age", "86400")
+		writer.WriteHeader(http.StatusNoContent)
+	default:
+		header.Set("Allow", allowedMethods)
 		http.Error(writer, fmt.Sprintf("method is %q; expected GET or HEAD", request.Method), http.StatusMethodNotAllowed)
-		return
 	}
-	key := h.keyPrefix + strings.TrimPrefix(request.URL.Path, "/")
+}
+
+func (h *Handler) serveKey(writer http.ResponseWriter, request *http.Request) {
+	header, path := writer.Header(), strings.TrimPrefix(request.URL.Path, "/")
+	key := h.keyPrefix + path
 	if err := protocol.ValidateKey(key); err != nil {
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
-	item, err := h.readItem(request.Context(), key)
+	item, err := h.readPath(request.Context(), path)
 	if err != nil {
 		h.writeFailure(writer, request, err)
 		return
 	}
+	header.Set(VersionHeader, strconv.FormatUint(item.Version, 10))
+	header.Set(ConfirmedHeader, strconv.FormatBool(item.Confirmed))
 	if !item.Found {
-		header.Set(VersionHeader, strconv.FormatUint(item.Version, 10))
 		http.Error(writer, fmt.Sprintf("key %q is proven absent", key), http.StatusNotFound)
 		return
 	}
@@ -92,8 +111,25 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	header.Set("Cache-Control", "no-cache, must-revalidate, no-transform")
 	header.Set("Content-Type", "application/octet-stream")
 	header.Set("ETag", `"`+item.ValueHash.String()+`"`)
-	header.Set(VersionHeader, strconv.FormatUint(item.Version, 10))
 	http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(value))
+}
+
+// readPath reads the key that path spells, because ".", ".." and "//" are valid in a key. If that key
+// was never written, it reads the one without "." segments, which apt adds for a flat repository.
+func (h *Handler) readPath(ctx context.Context, path string) (client.Item, error) {
+	ctx, cancel := routing.WithDefaultTimeout(ctx, client.DefaultTimeout)
+	defer cancel()
+	exact, err := h.readItem(ctx, h.keyPrefix+path)
+	if err != nil || exact.Version > 0 {
+		return exact, err
+	}
+	normalized := strings.Join(slices.DeleteFunc(strings.Split(path, "/"), func(segment string) bool { return segment == "." }), "/")
+	if normalized == path || normalized == "" {
+		return exact, nil
+	}
+	item, err := h.readItem(ctx, h.keyPrefix+normalized)
+	item.Confirmed = item.Confirmed && exact.Confirmed
+	return item, err
 }
 
 // readItem returns the current record of key with its value. A cached value saves only its transfer, never the read.
@@ -102,8 +138,6 @@ func (h *Handler) readItem(ctx context.Context, key string) (client.Item, error)
 		return client.Item{}, errOverloaded
 	}
 	defer h.waitingSlots.Release(1)
-	ctx, cancel := context.WithTimeout(ctx, client.DefaultTimeout)
-	defer cancel()
 	if h.readSlots.Acquire(ctx, 1) != nil {
 		return client.Item{}, errOverloaded
 	}
@@ -128,6 +162,8 @@ func (h *Handler) writeFailure(writer http.ResponseWriter, request *http.Request
 		status, message = http.StatusBadGateway, "the server is convicted or has signed conflicting checkpoints"
 	case errors.Is(err, client.ErrRejected):
 		status, message = http.StatusBadGateway, "the server's response failed verification"
+	case errors.Is(err, client.ErrUnconfirmed):
+		message = "the aggregators did not confirm the answer"
 	case errors.Is(err, errOverloaded):
 		message = errOverloaded.Error()
 	}

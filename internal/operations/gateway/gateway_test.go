@@ -55,7 +55,8 @@ func sendRequest(handler http.Handler, method, target, header string) *httptest.
 func TestResponses(t *testing.T) {
 	page := newItem("p/page.html", 3, "<html>")
 	etag := `"` + page.ValueHash.String() + `"`
-	handler, _ := newTestHandler(page, newItem("p/a//../é ?", 1, "odd"), newItem("p/empty", 1, ""), client.Item{Key: "p/deleted", Version: 2})
+	handler, _ := newTestHandler(page, newItem("p/a//../é ?", 1, "odd"), newItem("p/empty", 1, ""), client.Item{Key: "p/deleted", Version: 2},
+		newItem("p/./empty", 4, "exact"), client.Item{Key: "p/././empty", Version: 5})
 	for _, test := range []struct {
 		method, target, header string
 		status                 int
@@ -68,6 +69,10 @@ func TestResponses(t *testing.T) {
 		{"GET", "/page.html", "If-Modified-Since: Fri, 01 Jan 2100 00:00:00 GMT", 200, "<html>", "3"},
 		{"GET", "/page.html", "Range: bytes=1-4", 206, "html", "3"},
 		{"GET", "/a//../%C3%A9%20%3F", "", 200, "odd", "1"},
+		{"GET", "/./page.html", "", 200, "<html>", "3"},
+		{"GET", "/./empty", "", 200, "exact", "4"},
+		{"GET", "/././empty", "", 404, "key \"p/././empty\" is proven absent\n", "5"},
+		{"GET", "/../p/empty", "", 404, "key \"p/../p/empty\" is proven absent\n", "0"},
 		{"GET", "/empty", "", 200, "", "1"},
 		{"GET", "/deleted", "If-None-Match: *", 404, "key \"p/deleted\" is proven absent\n", "2"},
 		{"GET", "/absent", "", 404, "key \"p/absent\" is proven absent\n", "0"},
@@ -82,6 +87,27 @@ func TestResponses(t *testing.T) {
 		}
 		if !strings.HasPrefix(header.Get("Cache-Control"), "no-") || header.Get("X-Content-Type-Options") != "nosniff" || strings.Contains(header.Get("Content-Type"), "html") {
 			t.Errorf("%+v: headers %v allow a stale or sniffed response", test, header)
+		}
+	}
+}
+
+func TestBrowserMayRevalidateAndSeesTheConfirmation(t *testing.T) {
+	confirmed := newItem("p/confirmed", 1, "value")
+	confirmed.Confirmed = true
+	handler, fake := newTestHandler(confirmed, newItem("p/unconfirmed", 1, "value"), client.Item{Key: "p/absent", Confirmed: true})
+	preflight := sendRequest(handler, "OPTIONS", "/confirmed", "Access-Control-Request-Headers: if-none-match")
+	if header := preflight.Header(); preflight.Code != 204 || header.Get("Access-Control-Allow-Origin") != "*" || !strings.HasPrefix(header.Get("Access-Control-Allow-Headers"), "*") || fake.readCount > 0 {
+		t.Errorf("the preflight's response is %d with headers %v after %d reads", preflight.Code, header, fake.readCount)
+	}
+	for path, expected := range map[string]string{"/confirmed": "true", "/unconfirmed": "false", "/absent": "true", "/./confirmed": "false"} {
+		header := sendRequest(handler, "GET", path, "").Header()
+		if header.Get(ConfirmedHeader) != expected {
+			t.Errorf("%s: %s is %q; expected %q", path, ConfirmedHeader, header.Get(ConfirmedHeader), expected)
+		}
+		for _, name := range []string{"ETag", VersionHeader, ConfirmedHeader} {
+			if !strings.Contains(header.Get("Access-Control-Expose-Headers"), name) {
+				t.Errorf("%s: %s is not exposed", path, name)
+			}
 		}
 	}
 }
