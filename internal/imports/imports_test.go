@@ -29,6 +29,11 @@ var rules = []struct {
 		[]string{"protocol", "verify", "internal/contract", "internal/poster", "internal/ledger/consensus", "internal/aggregator/audit", "internal/client/session", "internal/client/outbox"},
 		slices.Concat(inputOutput, nodeOnly),
 	},
+	{
+		"server cores are pure",
+		[]string{"internal/server/replication", "internal/server/sequencing", "internal/server/cosigning"},
+		append([]string{"github.com/cockroachdb/pebble", "github.com/prometheus", "internal/directory"}, inputOutput...),
+	},
 	{"ledger is independent of the contract", []string{"internal/ledger", "internal/ledger/rpc"}, []string{"internal/contract"}},
 	{"SDK links no node", []string{"client", "mobile"}, nodeOnly},
 	{

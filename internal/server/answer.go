@@ -42,6 +42,7 @@ func (r *replica) dispatchTick(tick signedTick) {
 			r.releaseTick(tick)
 			return
 		}
+		r.heldTickCount.Add(1)
 		r.confirmer.hold(tick.Checkpoint.Size, func(cosignatures []protocol.Cosignature) {
 			r.metrics.holdDuration.Observe(time.Since(signingTime).Seconds())
 			r.runAnswer(tick, func() { r.answerHeldCalls(tick, heldCount, cosignatures) })
@@ -50,6 +51,7 @@ func (r *replica) dispatchTick(tick signedTick) {
 }
 
 func (r *replica) answerHeldCalls(tick signedTick, heldCount int, cosignatures []protocol.Cosignature) {
+	defer r.heldTickCount.Add(-1)
 	var confirmation *protocol.Confirmation
 	if cosignatures != nil {
 		confirmation, _ = protocol.NewConfirmation(tick.Checkpoint.Size, cosignatures, r.store.ReadNode) // A snapshot may have replaced the log.

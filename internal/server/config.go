@@ -33,7 +33,7 @@ type Config struct {
 	MembershipVersion uint64 `yaml:"membership_version,omitempty"`
 	// TickInterval is the minimum time between two batches (default 6 ms).
 	TickInterval time.Duration `yaml:"tick_interval,omitempty"`
-	// ElectionTimeout is the minimum time without a leader before an election (default 400 ms).
+	// ElectionTimeout is the minimum time without a leader before an election (default 300 ms).
 	ElectionTimeout time.Duration `yaml:"election_timeout,omitempty"`
 	// MinWriteRate is the number of writes a second that the cluster takes however far the aggregators lag (default 5,000).
 	MinWriteRate int `yaml:"min_write_rate,omitempty"`
@@ -58,7 +58,7 @@ func (c *Config) WatchFile(path string) { c.watchedFile = path }
 // normalize applies the defaults and validates the fields that node.Open does not.
 func (c *Config) normalize() error {
 	c.TickInterval = cmp.Or(c.TickInterval, 6*time.Millisecond)
-	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 400*time.Millisecond)
+	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 300*time.Millisecond)
 	c.Retention = cmp.Or(c.Retention, 7*24*time.Hour)
 	c.RaftLogBytes = cmp.Or(c.RaftLogBytes, 128<<20)
 	c.fileSystem = cmp.Or(c.fileSystem, vfs.Default)

@@ -39,6 +39,8 @@ type testCluster struct {
 	log         *protocol.Log
 	replicas    []*testReplica
 	aggregators []*mockAggregator
+	// drainTimeout is 0 unless a test sets it, so that a stop is a crash.
+	drainTimeout time.Duration
 	// largestView is the mock aggregators' answer.
 	largestView atomic.Pointer[protocol.Checkpoint]
 	stopLedger  func()
@@ -167,7 +169,7 @@ func (c *testCluster) configure(members, voters []*testReplica) {
 func (c *testCluster) start(targets ...*testReplica) {
 	for _, target := range targets {
 		ctx, cancel := context.WithCancel(context.Background())
-		running, exited := newReplica(target.config), make(chan error, 1)
+		running, exited := newReplica(target.config, c.drainTimeout), make(chan error, 1)
 		target.running, target.cancel, target.exited = running, cancel, exited
 		go func() { exited <- running.serve(ctx) }()
 	}

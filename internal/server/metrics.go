@@ -31,6 +31,8 @@ func newMetrics(r *replica) *metrics {
 	addFlag("cosigning_quorum", "1 while 2f+1 aggregators cosign this replica's checkpoints in time.", func() bool { return r.confirmer.getStatus().HasQuorum })
 	addFlag("writes_queued", "1 while writes wait for the aggregators or for replication.", func() bool { return r.sequencer.getStatus().AreWritesQueued })
 	addGauge("confirmed_entries", "Size of the largest confirmed checkpoint.", func() uint64 { return r.confirmer.getStatus().ConfirmedSize })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cosigning_lag_seconds", Help: "Time from signing a checkpoint to its confirmation, or since confirmations became overdue."},
+		func() float64 { return r.confirmer.getStatus().Lag.Seconds() })
 	addGauge("term", "Raft term.", func() uint64 { return r.cluster.GetStatus().Term })
 	addGauge("checkpoint_entries", "Size of the latest signed checkpoint.", func() uint64 { return r.sequencer.getCheckpoint().Size })
 	addGauge("first_retained_index", "Index of the first retained entry.", func() uint64 { return r.store.GetStatus().FirstIndex })

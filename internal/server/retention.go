@@ -38,15 +38,10 @@ func (r *replica) pruneEntries(ctx context.Context, end uint64) (err error) {
 
 // uploadValues moves large values to the bucket, if there is one.
 func (r *replica) uploadValues(ctx context.Context) error {
-	if r.values == nil {
-		return nil
+	if r.values != nil {
+		r.values.RunUploads(ctx, r.node.Logger)
 	}
-	return wait.Repeat(ctx, time.Second, func() error {
-		if err := r.values.UploadPending(ctx); err != nil && ctx.Err() == nil {
-			r.node.Logger.Error("values stay on the local disk", "error", err)
-		}
-		return nil
-	})
+	return nil
 }
 
 // findExpiredEnd returns the index after the entries below auditedSize whose timestamp is not after cutoff.

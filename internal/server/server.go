@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -57,6 +58,8 @@ type replica struct {
 	largeAnswers *queue.Queue[func()]
 	// pendingKeys, pendingWriteBytes and responseBytes count what admitted, unanswered requests hold.
 	pendingKeys, pendingWriteBytes, responseBytes atomic.Int64
+	// heldTickCount counts the signed ticks whose responses wait for a confirmation.
+	heldTickCount atomic.Int64
 	// proofs delivers the result of a completeTick that runs beside the apply loop, which alone uses the field.
 	proofs chan error
 	// slowCalls answers the requests that need the disk after their batch is signed.
@@ -66,16 +69,20 @@ type replica struct {
 
 	// isHistoryLost is true while every peer answers that it lacks the missing part of the log too.
 	isHistoryLost atomic.Bool
+	drainTimeout  time.Duration
 	// stop ends Run with an error.
 	stop context.CancelCauseFunc
 }
 
 // Run serves until ctx ends, or until the disk fails or the other replicas outvote this one.
-func Run(ctx context.Context, config Config) error { return newReplica(config).serve(ctx) }
+// After the end of ctx it hands over the lead and answers the admitted requests, for up to a second.
+func Run(ctx context.Context, config Config) error {
+	return newReplica(config, drainTimeout).serve(ctx)
+}
 
-func newReplica(config Config) *replica {
+func newReplica(config Config, drainTimeout time.Duration) *replica {
 	return &replica{
-		config: config, reads: queue.New[*readCall](), writes: queue.New[*writeCall](), largeAnswers: queue.New[func()](),
+		config: config, drainTimeout: drainTimeout, reads: queue.New[*readCall](), writes: queue.New[*writeCall](), largeAnswers: queue.New[func()](),
 		blobBytes: semaphore.NewWeighted(maxBlobBytes), pageSlots: newPageSlots(),
 	}
 }
@@ -163,10 +170,19 @@ func (r *replica) openStorage(ctx context.Context, membership replication.Member
 	return err
 }
 
-func (r *replica) run(ctx context.Context) error {
-	ctx, r.stop = context.WithCancelCause(ctx)
-	defer r.stop(nil)
+func (r *replica) run(callerCtx context.Context) error {
+	ctx, stop := context.WithCancelCause(context.WithoutCancel(callerCtx))
+	r.stop = stop
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer stop(nil)
+		select {
+		case <-callerCtx.Done():
+			r.drain(ctx)
+		case <-ctx.Done():
+		}
+		return nil
+	})
 	for _, task := range []func(context.Context) error{
 		r.node.Serve, r.cluster.Run, r.sequencer.run, r.runRounds, r.runLargeAnswers, r.confirmer.runTimer, r.confirmer.streamLog, r.ledger.run,
 		r.enforceRetention, r.reloadMembership, r.uploadValues, r.backfillLog, r.relay.Run,

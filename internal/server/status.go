@@ -35,6 +35,8 @@ type Status struct {
 	Size uint64 `json:"size"`
 	// ConfirmedSize is that of the largest checkpoint for which the replica has a confirmation.
 	ConfirmedSize uint64 `json:"confirmed_size"`
+	// CosigningLagSeconds is the time from signing a checkpoint to its confirmation, or since confirmations became overdue.
+	CosigningLagSeconds float64 `json:"cosigning_lag_seconds"`
 	// Recovering is true until the replica may vote and sign.
 	Recovering bool `json:"recovering"`
 	// MissingEntries counts the old entries that the replica is still copying after a snapshot. It serves meanwhile, but is not ready.
@@ -46,6 +48,9 @@ type Status struct {
 	// ReadCount and WriteCount count the requests that this process has served.
 	ReadCount  uint64 `json:"read_count"`
 	WriteCount uint64 `json:"write_count"`
+	// ConfirmedCount and UnconfirmedCount count the responses to calls that asked for a confirmation.
+	ConfirmedCount   uint64 `json:"confirmed_count"`
+	UnconfirmedCount uint64 `json:"unconfirmed_count"`
 }
 
 func (r *replica) getStatus() Status {
@@ -55,6 +60,8 @@ func (r *replica) getStatus() Status {
 		Recovering: state.IsRecovering || !sequencer.IsContinuityChecked, Voters: state.Membership.Voters,
 		MissingEntries: r.store.GetStatus().MissingCount, Reason: sequencer.Refusal, ConfirmedSize: r.confirmer.getStatus().ConfirmedSize,
 		ReadCount: node.ReadCounter(r.metrics.reads), WriteCount: node.ReadCounter(r.metrics.writes),
+		ConfirmedCount: node.ReadCounter(r.metrics.confirmed), UnconfirmedCount: node.ReadCounter(r.metrics.unconfirmed),
+		CosigningLagSeconds: r.confirmer.getStatus().Lag.Seconds(),
 	}
 	if state.Leader == r.key {
 		status.Role = RoleLeader

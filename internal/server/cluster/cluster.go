@@ -106,7 +106,7 @@ func Open(options Options) (c *Cluster, err error) {
 	c.core, c.tickInterval = replication.New(config), config.GetTickInterval()
 	c.status.Store(new(c.core.GetStatus()))
 	peers := options.Node.PeerServer
-	for _, route := range []string{replication.RouteRaft, replication.RouteRelay, replication.RouteReport} {
+	for _, route := range []string{replication.RouteRaft, replication.RouteRelay, replication.RouteReport, replication.RouteProbe} {
 		peers.Handle(route, transport.MaxMessageBytes, func(call *transport.Call) {
 			c.update(func(now time.Duration) { c.core.Receive(now, call.Peer(), route, call.Request) })
 			call.Respond(nil)
@@ -147,6 +147,12 @@ func (c *Cluster) Propose(proposal []byte) {
 // Configure replaces the configured membership.
 func (c *Cluster) Configure(membership replication.Membership) {
 	c.update(func(time.Duration) { c.core.Configure(membership) })
+}
+
+// Resign prepares a planned stop, and reports whether a hand-over of the lead is still in progress.
+func (c *Cluster) Resign() (isHandingOver bool) {
+	c.update(func(now time.Duration) { isHandingOver = c.core.Resign(now) })
+	return isHandingOver
 }
 
 func (c *Cluster) tick() (err error) {

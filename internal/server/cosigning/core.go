@@ -66,6 +66,8 @@ type Status struct {
 	// HasQuorum is false from a confirmation's timeout until the cosignatures have caught up.
 	HasQuorum     bool
 	ConfirmedSize uint64
+	// Lag is the time that the last checkpoint took to be confirmed, or without a quorum, the age of the first that was overdue.
+	Lag time.Duration
 	// ReplayedSize and ValuesSize are what the fastest 2f+1 aggregators have reported. Only a leader updates them.
 	ReplayedSize, ValuesSize uint64
 }
@@ -102,7 +104,9 @@ type Core[Held any] struct {
 	// unconfirmed has this replica's checkpoints within holdTimeout, and overdueSize is that of the last one that expired.
 	unconfirmed []unconfirmedView
 	overdueSize uint64
-	holds       []hold[Held]
+	// lagStart is the signing time of the last checkpoint that left unconfirmed while there was a quorum.
+	lagStart time.Duration
+	holds    []hold[Held]
 	// quorums is ascending by size, and of one configuration.
 	quorums          []quorum
 	announcementTime time.Duration
@@ -212,9 +216,15 @@ func (c *Core[Held]) findQuorum(size uint64) quorum {
 // advance ends the holds that are confirmed or have expired, and continues the streams.
 func (c *Core[Held]) advance() {
 	for ; len(c.unconfirmed) > 0 && (c.unconfirmed[0].size <= c.status.ConfirmedSize || c.now >= c.unconfirmed[0].expiry); c.unconfirmed = c.unconfirmed[1:] {
+		if c.overdueSize <= c.status.ConfirmedSize {
+			c.lagStart = c.unconfirmed[0].expiry - holdTimeout
+			c.status.Lag = c.now - c.lagStart
+		}
 		c.overdueSize = c.unconfirmed[0].size
 	}
-	c.status.HasQuorum = c.overdueSize <= c.status.ConfirmedSize
+	if c.status.HasQuorum = c.overdueSize <= c.status.ConfirmedSize; !c.status.HasQuorum {
+		c.status.Lag = c.now - c.lagStart
+	}
 	c.holds = slices.DeleteFunc(c.holds, func(next hold[Held]) bool {
 		found := c.findQuorum(next.size)
 		if found == nil && c.status.HasQuorum && c.now < next.expiry {

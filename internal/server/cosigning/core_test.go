@@ -170,6 +170,9 @@ func TestNothingIsHeldWithoutAQuorum(t *testing.T) {
 	if result := s.runFor(100 * time.Millisecond); result.confirmedCount > 0 || result.longestHold > 0 {
 		t.Errorf("outcome without a quorum is %+v; expected no hold", result)
 	}
+	if lag := s.follower.GetStatus().Lag; lag != 400*time.Millisecond-tickInterval {
+		t.Errorf("lag is %s; expected the time since the faults", lag)
+	}
 	delete(s.faults, 1)
 	s.runFor(2 * retryInterval)
 	if result := s.runFor(100 * time.Millisecond); result.confirmedCount == 0 || result.unconfirmedCount > 0 {

@@ -168,6 +168,7 @@ func (c *Core) FinishTask(now time.Duration, task *Task) {
 			c.step(task.message)
 		}
 	default:
+		c.health.tasks.finish(now)
 		for _, response := range task.message.GetResponses() {
 			c.applyMembershipChanges(response.GetEntries())
 			_ = c.raft.Step(response) // A local message is never refused.

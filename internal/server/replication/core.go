@@ -20,6 +20,7 @@ const (
 	RouteRaft   = "/v1/raft/message"
 	RouteRelay  = "/v1/raft/relay"
 	RouteReport = "/v1/raft/report"
+	RouteProbe  = "/v1/raft/probe"
 	// RouteRecovery takes a Query. The other routes take a Message.
 	RouteRecovery = "/v1/raft/recovery"
 )
@@ -85,6 +86,8 @@ type Status struct {
 	Leader protocol.PublicKey
 	// IsRecovering is true until the log has everything that this replica may have acknowledged before its start.
 	IsRecovering bool
+	// ShedsRequests says that the replica has resigned, or that its storage is much slower than that of most voters.
+	ShedsRequests bool
 	// Membership is the applied one, which is empty before the replica has joined. Both are immutable.
 	Membership, Configured *Membership
 }
@@ -113,6 +116,8 @@ type Core struct {
 	restoredIndex uint64
 	isDownloading bool
 	election      election
+	health        health
+	leadership    leadership
 	relays        relayPlan
 	reports       storeReports
 
@@ -137,7 +142,7 @@ func New(config Config) *Core {
 // GetStatus returns the current status.
 func (c *Core) GetStatus() Status {
 	return Status{
-		Term: c.state.Term, Leader: c.state.Leader, IsRecovering: c.state.IsRecovering,
+		Term: c.state.Term, Leader: c.state.Leader, IsRecovering: c.state.IsRecovering, ShedsRequests: c.leadership.isResigned || c.leadership.storage.isSlow,
 		Membership: c.membership, Configured: &c.configured.Membership,
 	}
 }
@@ -152,6 +157,8 @@ func (c *Core) Tick(now time.Duration, hasHistory bool) {
 	if now >= c.reports.nextTime {
 		c.sendReport(hasHistory)
 	}
+	c.tickHealth()
+	c.tickLeadership()
 	c.tickElection()
 	c.reconcileMembership()
 	c.planRelays()
@@ -160,8 +167,12 @@ func (c *Core) Tick(now time.Duration, hasHistory bool) {
 
 // Receive handles a Message from an authenticated peer. It ignores an invalid one.
 func (c *Core) Receive(now time.Duration, from protocol.PublicKey, route string, data []byte) {
-	c.now = now
+	if c.now = now; c.health.voters[from] != nil {
+		c.health.voters[from].silentTicks = 0
+	}
 	switch route {
+	case RouteProbe:
+		c.receiveProbe(from, data)
 	case RouteRaft:
 		c.receiveRaftMessage(from, data)
 	case RouteRelay:
@@ -177,6 +188,7 @@ func (c *Core) ReportUnreachable(peer protocol.PublicKey) {
 	if c.raft == nil {
 		return
 	}
+	c.election.isLeaderUnreachable = c.election.isLeaderUnreachable || peer == c.state.Leader
 	id := deriveID(peer)
 	c.raft.ReportUnreachable(id)
 	for recipient, relay := range c.relays.relays {
@@ -213,6 +225,7 @@ func (c *Core) send(to protocol.PublicKey, route string, data []byte) {
 func (c *Core) setApplied(applied Applied) {
 	if c.membership == nil || applied.MembershipIndex != c.applied.MembershipIndex {
 		c.membership = new(applied.Membership)
+		c.updateHealthVoters()
 	}
 	c.applied = applied
 }

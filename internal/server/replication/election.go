@@ -1,28 +1,63 @@
 package replication
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 const heartbeatsPerTimeout = 5
 
 // election replaces the election timer of the Raft library, whose random source no seed controls. Only a
 // leader passes its ticks to the library. The timer counts ticks, so a pause of this process does not expire it.
 type election struct {
-	timeoutTicks int
-	isLeading    bool
-	// silentTicks have passed since the last message of a leader. The replica campaigns at campaignTicks.
-	silentTicks, campaignTicks int
+	// timeoutTicks is configuredTicks plus two round trips to a quorum, without which a slow network could elect nobody.
+	configuredTicks, timeoutTicks int
+	// tickCredit slows the library's clock by the ratio of the two.
+	tickCredit int
+	isLeading  bool
+	// silentTicks have passed since the last message of a leader. The replica campaigns delayTicks after the timeout.
+	silentTicks, delayTicks int
+	// isLeaderUnreachable says that a message for the leader could not be sent since then, or that it answers no probes.
+	isLeaderUnreachable bool
 }
 
+func (e *election) getHeartbeatTicks() int { return e.timeoutTicks / heartbeatsPerTimeout }
+
+// getTimeoutTicks is one missed heartbeat if the leader refuses connections, as it does after its process has died.
+func (e *election) getTimeoutTicks() int {
+	if e.isLeaderUnreachable {
+		return e.getHeartbeatTicks() + 1
+	}
+	return e.timeoutTicks
+}
+
+// resetElectionTimer lets the voters succeed a known leader in turn, so that they do not split the vote. Later attempts are random.
 func (c *Core) resetElectionTimer() {
-	e := &c.election
-	e.silentTicks, e.campaignTicks = 0, e.timeoutTicks+c.random.IntN(e.timeoutTicks)
+	e, voters := &c.election, c.membership.Voters
+	e.silentTicks, e.isLeaderUnreachable, e.delayTicks = 0, false, c.random.IntN(e.timeoutTicks)
+	if leaderIndex := slices.Index(voters, c.state.Leader); leaderIndex >= 0 && c.isVoter() {
+		rank := (slices.Index(voters, c.config.Key) - leaderIndex - 1 + len(voters)) % len(voters)
+		e.delayTicks = rank * e.getHeartbeatTicks()
+	}
 }
 
 func (c *Core) tickElection() {
 	e := &c.election
+	e.timeoutTicks = e.configuredTicks
+	if roundTrip := c.findQuorumRoundTrip(); roundTrip < maxDelay {
+		e.timeoutTicks += int(2 * roundTrip / c.config.GetTickInterval())
+	}
+	// A leader that receives nothing still sends, until its TCP window is full.
+	if leader := c.health.voters[c.state.Leader]; leader != nil && c.now < leader.expiry && leader.unansweredTicks >= e.timeoutTicks {
+		e.isLeaderUnreachable = true
+	}
 	if e.isLeading {
-		c.raft.Tick()
-	} else if e.silentTicks++; e.silentTicks >= e.campaignTicks && c.isVoter() {
+		if e.tickCredit += e.configuredTicks; e.tickCredit >= e.timeoutTicks {
+			e.tickCredit -= e.timeoutTicks
+			c.raft.Tick()
+		}
+	} else if e.silentTicks++; e.silentTicks >= e.getTimeoutTicks()+e.delayTicks && c.isVoter() {
 		c.resetElectionTimer()
 		if c.state.IsRecovering {
 			_ = c.raft.ForgetLeader() // A local message is never refused.
@@ -34,14 +69,20 @@ func (c *Core) tickElection() {
 
 // noteElectionMessage takes each message of a peer before the Raft library does.
 func (c *Core) noteElectionMessage(message *raftpb.Message) {
+	e := &c.election
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if message.GetTerm() >= c.state.Term {
-			c.election.silentTicks = 0
+			e.silentTicks, e.isLeaderUnreachable = 0, false
 		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		// The library ignores a candidate for as long as it knows a leader.
-		if c.election.silentTicks >= c.election.timeoutTicks {
+		// The library ignores a candidate for as long as it knows a leader. The candidate's timer may be one tick ahead.
+		if e.silentTicks < e.getTimeoutTicks()-1 {
+			return
+		}
+		if (Position{message.GetLogTerm(), message.GetIndex()}).IsBefore(c.state.Last) {
+			e.delayTicks = 0
+		} else {
 			_ = c.raft.ForgetLeader() // A local message is never refused.
 		}
 	default:

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	testElectionTimeout = 400 * time.Millisecond
+	testElectionTimeout = 300 * time.Millisecond
 	proposalInterval    = 6 * time.Millisecond
 )
 
@@ -47,7 +47,7 @@ type testReplica struct {
 	group   *testGroup
 	applier *Applier
 
-	isStopped, dropsInbound, dropsOutbound bool
+	isStopped, refusesConnections, dropsInbound, dropsOutbound bool
 	// getSendDelay and syncDelay add to the time of each message and append, which stay in order.
 	getSendDelay  func() time.Duration
 	syncDelay     time.Duration
@@ -120,13 +120,19 @@ func (r *testReplica) update(event func()) {
 	if r.isStopped {
 		return
 	}
+	g, previous := r.group, r.GetStatus()
 	event()
-	g := r.group
 	effects, err := r.TakeEffects()
 	testutil.RequireNoError(g, err)
+	if status := r.GetStatus(); status != previous || len(effects.Warnings) > 0 {
+		g.Logf("%s: %c has term %d and leader %q %s", g.now, r.config.Key[0], status.Term, status.Leader[0], effects.Warnings)
+	}
 	for _, message := range effects.Messages {
 		_, _ = fmt.Fprintf(g.trace, "%d%s", g.now, message.Data)
 		to := g.findReplica(message.To)
+		if to.refusesConnections {
+			r.ReportUnreachable(message.To)
+		}
 		r.transmit(to, func() { to.Receive(g.now, r.config.Key, message.Route, message.Data) })
 	}
 	for _, query := range effects.Queries {

@@ -37,12 +37,14 @@ func (s storage) Snapshot() (*raftpb.Snapshot, error) {
 func (c *Core) startRaft(hardState *raftpb.HardState) {
 	_, c.state.Last = GetBounds(c.config.Log)
 	c.state.Term = hardState.GetTerm()
-	c.election.timeoutTicks = int(c.config.ElectionTimeout / c.config.GetTickInterval())
+	c.election.configuredTicks = int(c.config.ElectionTimeout / c.config.GetTickInterval())
+	c.election.timeoutTicks = c.election.configuredTicks
 	c.resetElectionTimer()
 	c.raft, c.err = raft.NewRawNode(&raft.Config{
 		ID: c.id, Storage: storage{c.config.Log, hardState, c.membership}, Applied: c.applied.Index,
-		Logger:       cmp.Or[raft.Logger](c.config.Logger, &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}),
-		ElectionTick: c.election.timeoutTicks, HeartbeatTick: c.election.timeoutTicks / heartbeatsPerTimeout, PreVote: true, CheckQuorum: true,
+		Logger: cmp.Or[raft.Logger](c.config.Logger, &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}),
+		// This is when a leader without a majority steps down. It has tried to hand over by then.
+		ElectionTick: 2 * c.election.timeoutTicks, HeartbeatTick: c.election.getHeartbeatTicks(), PreVote: true, CheckQuorum: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 512, MaxInflightBytes: 4 << 20,
 		MaxCommittedSizePerReady: 64 << 20, MaxUncommittedEntriesSize: 128 << 20,
@@ -53,7 +55,7 @@ func (c *Core) startRaft(hardState *raftpb.HardState) {
 func (c *Core) FinishAppends(now time.Duration, appends ...Append) {
 	c.now = now
 	for _, finished := range appends {
-		if c.raft == nil {
+		if c.health.appends.finish(now); c.raft == nil {
 			c.startRaft(finished.HardState)
 		}
 		for _, response := range finished.responses {
@@ -157,6 +159,7 @@ func (c *Core) handleReady(ready raft.Ready) {
 		case raftpb.MsgStorageAppend:
 			c.dispatchAppend(message, ready.MustSync)
 		case raftpb.MsgStorageApply:
+			c.health.tasks.start(c.now)
 			c.effects.Tasks = append(c.effects.Tasks, &Task{message: message})
 		case raftpb.MsgSnap:
 			// The follower drives the transfer. Until it acknowledges, each heartbeat repeats this offer.
@@ -186,6 +189,7 @@ func (c *Core) dispatchAppend(message *raftpb.Message, mustSync bool) {
 		return isCommitOnly
 	})
 	if !isCommitOnly || len(responses) > 0 {
+		c.health.appends.start(c.now)
 		snapshot := message.GetSnapshot().GetMetadata()
 		c.effects.Appends = append(c.effects.Appends, Append{
 			Reset: Position{snapshot.GetTerm(), snapshot.GetIndex()}, Entries: message.GetEntries(), HardState: c.raft.BasicStatus().HardState, responses: responses,

@@ -62,4 +62,7 @@ func (c *Core[Requests]) updateAdmission() {
 		c.load.level = AdmitAll
 	}
 	c.status.Admission, c.status.AreWritesQueued = c.load.level, c.now < c.submissions.queueingExpiry
+	if c.cluster.ShedsRequests {
+		c.status.Admission = AdmitNone
+	}
 }

@@ -61,9 +61,6 @@ type Message struct {
 	To    protocol.PublicKey
 	Route string
 	Data  []byte
-
-	// sequence identifies the submission of a message on RouteVerify.
-	sequence uint64
 }
 
 // SignedTick is a tick whose requests may be answered.

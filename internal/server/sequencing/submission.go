@@ -14,8 +14,6 @@ const (
 	// RequestTimeout bounds each of two waits: for the commit, and for a second replica's root.
 	RequestTimeout = 2 * time.Second
 	resendTimeout  = 300 * time.Millisecond
-	// undeliveredDelay is the time until a submission that could not be sent goes to another verifier.
-	undeliveredDelay = 100 * time.Millisecond
 	// transferBytesPerSecond extends the timeouts for large data, which crosses the network up to three times.
 	transferBytesPerSecond   = 1 << 20
 	minVerifyingReadReplicas = 3
@@ -34,7 +32,8 @@ type Pending[Requests any] struct {
 
 	encoded    []byte
 	resendTime time.Duration
-	// verifierOffset is that of the last send.
+	// verifier and verifierOffset are those of the last send of writes.
+	verifier       protocol.PublicKey
 	verifierOffset uint64
 }
 
@@ -74,24 +73,25 @@ func (c *Core[Requests]) Submit(now time.Duration, requests Requests, content *S
 	s.pending[content.Sequence] = &Pending[Requests]{
 		Requests: requests, SubmitTime: now, encoded: encoded, resendTime: now + resendTimeout + getTransferTime(len(encoded)),
 	}
-	c.sendSubmission(content.Sequence)
+	c.sendSubmission(s.pending[content.Sequence])
 }
 
-// ReportUndelivered says that message could not be sent.
+// ReportUndelivered says that message could not be sent. The writes that its recipient has yet to verify go to another replica.
 func (c *Core[Requests]) ReportUndelivered(now time.Duration, message Message) {
-	if pending := c.submissions.pending[message.sequence]; pending != nil && message.Route == RouteVerify {
-		pending.resendTime = now + undeliveredDelay
+	for _, pending := range c.submissions.pending {
+		if pending.verifier == message.To {
+			pending.resendTime = min(pending.resendTime, now)
+		}
 	}
 }
 
 // sendSubmission passes writes to a second replica, and reads to the leader.
-func (c *Core[Requests]) sendSubmission(sequence uint64) {
-	pending := c.submissions.pending[sequence]
+func (c *Core[Requests]) sendSubmission(pending *Pending[Requests]) {
 	if !hasWrites(pending.encoded) {
 		c.sendToLeader(pending.encoded)
 	} else if verifier := c.selectVerifier(); verifier != (protocol.PublicKey{}) {
-		pending.verifierOffset = c.submissions.verifierOffset
-		c.effects.Messages = append(c.effects.Messages, Message{verifier, RouteVerify, pending.encoded, sequence})
+		pending.verifier, pending.verifierOffset = verifier, c.submissions.verifierOffset
+		c.send(verifier, RouteVerify, pending.encoded)
 	}
 }
 
@@ -148,7 +148,7 @@ func (c *Core[Requests]) resendSubmissions(hasNewLeader bool) {
 				s.verifierOffset++
 			}
 			pending.resendTime = c.now + max(age, resendTimeout) + getTransferTime(len(pending.encoded))
-			c.sendSubmission(sequence)
+			c.sendSubmission(pending)
 			c.effects.ResendCount++
 		}
 	}

@@ -1,0 +1,138 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// A replica is slow only in comparison with the others, so nothing changes while all are slow (journal/leadership.md).
+const (
+	// A leader hands over once its commit delay has exceeded slownessFactor times another voter's, plus commitDelayMargin, for slownessDuration.
+	slownessFactor    = 2
+	commitDelayMargin = 3 * time.Millisecond
+	slownessDuration  = 600 * time.Millisecond
+	// Any voter leaves requests to the others while its storage delay exceeds a majority's likewise, by storageDelayMargin.
+	storageDelayMargin = 50 * time.Millisecond
+	// For handoverPenalty a former leader offers the delay that it had plus penaltyMargin. If leading
+	// itself makes a replica slow, or all are erratic, the lead therefore visits each voter at most once in that time.
+	handoverPenalty = 2 * time.Minute
+	penaltyMargin   = 100 * time.Millisecond
+	// A replica that is still slow between one and two reviewDelay after its hand-over has a fault of its own, and gets no penalty.
+	reviewDelay = 2 * time.Second
+)
+
+// slowness is true once a condition has held for slownessDuration more than it has not, until the reverse.
+type slowness struct {
+	excess time.Duration
+	isSlow bool
+}
+
+func (s *slowness) addSample(isExceeded bool, duration time.Duration) {
+	if !isExceeded {
+		duration = -duration
+	}
+	s.excess = max(0, min(s.excess+duration, slownessDuration))
+	s.isSlow = s.excess == slownessDuration || (s.isSlow && s.excess > 0)
+}
+
+type leadership struct {
+	commits, storage slowness
+	// penaltyDelay is the least delay that this replica offers until penaltyExpiry.
+	penaltyDelay, penaltyExpiry time.Duration
+	isResigned                  bool
+}
+
+// Resign prepares a planned stop: the replica hands over if it leads, and is not chosen as a successor.
+// It reports whether a hand-over is still in progress, and may be repeated.
+func (c *Core) Resign(now time.Duration) (isHandingOver bool) {
+	if c.now, c.leadership.isResigned = now, true; !c.isLeader() {
+		return false
+	}
+	successor, _ := c.selectSuccessor()
+	c.handOver(successor)
+	c.advance()
+	return successor != protocol.PublicKey{}
+}
+
+// getOfferedDelay returns the commit delay that the leader may expect of this replica as its successor.
+func (c *Core) getOfferedDelay() time.Duration {
+	switch l := &c.leadership; {
+	case l.isResigned || c.state.IsRecovering || c.isDownloading:
+		return maxDelay
+	case c.now < l.penaltyExpiry:
+		return max(c.estimateCommitDelay(), l.penaltyDelay)
+	}
+	return c.estimateCommitDelay()
+}
+
+// selectSuccessor returns the fastest voter to which the leader has sent its whole log, or zero.
+func (c *Core) selectSuccessor() (successor protocol.PublicKey, commitDelay time.Duration) {
+	commitDelay = maxDelay
+	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) { // in order of id
+		key := c.findKey(id)
+		voter, isCurrent := c.health.voters[key], progress.Match == c.state.Last.Index || (progress.State == tracker.StateReplicate && progress.Next > c.state.Last.Index)
+		if voter != nil && isCurrent && slices.Contains(c.configured.Voters, key) && c.now < voter.expiry && voter.latest.commitDelay < commitDelay {
+			successor, commitDelay = key, voter.latest.commitDelay
+		}
+	})
+	return successor, commitDelay
+}
+
+func (c *Core) tickLeadership() {
+	l, interval := &c.leadership, c.config.GetTickInterval()
+	usualDelay := c.findQuorumDelay(c.health.storageDelay, func(voter *voterHealth) time.Duration { return voter.latest.storageDelay })
+	l.storage.addSample(c.health.storageDelay > slownessFactor*usualDelay+storageDelayMargin, interval)
+	if !c.isLeader() {
+		c.reviewPenalty()
+		return
+	}
+	heardCount := 1
+	for _, voter := range c.health.voters {
+		if voter.silentTicks < c.election.timeoutTicks-1 {
+			heardCount++
+		}
+	}
+	successor, successorDelay := c.selectSuccessor()
+	ownDelay := c.estimateCommitDelay()
+	l.commits.addSample(ownDelay > slownessFactor*successorDelay+commitDelayMargin, interval)
+	switch {
+	case heardCount <= len(c.membership.Voters)/2:
+		// If only its inbound traffic is lost, its heartbeats would delay an election by another timeout.
+		if c.handOver(successor) {
+			c.warnf("this leader hears no majority; handing over to %s", successor)
+		}
+	case l.commits.isSlow && c.handOver(successor):
+		c.warnf("this leader commits in %s; handing over to %s, which would take %s", ownDelay, successor, successorDelay)
+		// The penalty stays below maxDelay, so the replica remains a successor for a leader that stops.
+		l.commits, l.penaltyDelay, l.penaltyExpiry = slowness{}, min(ownDelay+penaltyMargin, maxDelay/slownessFactor), c.now+handoverPenalty
+	}
+}
+
+func (c *Core) reviewPenalty() {
+	l, leader := &c.leadership, c.health.voters[c.state.Leader]
+	if age := c.now - (l.penaltyExpiry - handoverPenalty); leader == nil || age < reviewDelay || age > 2*reviewDelay {
+		l.commits = slowness{}
+		return
+	}
+	l.commits.addSample(c.estimateCommitDelay() > slownessFactor*leader.latest.commitDelay+commitDelayMargin, c.config.GetTickInterval())
+	if l.commits.isSlow {
+		l.penaltyExpiry = 0
+	}
+}
+
+// handOver stops the proposals and makes successor campaign. It reports false if that is zero or a hand-over is in progress.
+func (c *Core) handOver(successor protocol.PublicKey) bool {
+	if successor == (protocol.PublicKey{}) || c.raft.BasicStatus().LeadTransferee != raft.None {
+		return false
+	}
+	c.raft.TransferLeader(deriveID(successor))
+	// The library would first wait for an acknowledgment of the entries that this message follows.
+	c.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &c.id, To: new(deriveID(successor)), Term: &c.state.Term})
+	return true
+}

@@ -1,0 +1,119 @@
+package replication
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// runGroups calls test with groups of 3 and 5 voters, for several seeds.
+func runGroups(t *testing.T, name string, test func(g *testGroup, leader *testReplica)) {
+	for _, names := range []string{"abc", "abcde"} {
+		for seed := range uint64(2) {
+			t.Run(fmt.Sprint(name, "/", names, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				g := startGroup(t, names, seed)
+				test(g, g.findLeader())
+			})
+		}
+	}
+}
+
+func TestServiceResumesAfterTheLeaderFails(t *testing.T) {
+	for name, test := range map[string]struct {
+		inject func(*testReplica)
+		maxGap time.Duration
+	}{
+		"killed":       {func(r *testReplica) { r.isStopped, r.refusesConnections = true, true }, 150 * time.Millisecond},
+		"paused":       {func(r *testReplica) { r.isStopped = true }, 400 * time.Millisecond},
+		"outbound cut": {func(r *testReplica) { r.dropsOutbound = true }, 400 * time.Millisecond},
+		"inbound cut":  {func(r *testReplica) { r.dropsInbound = true }, 400 * time.Millisecond},
+		"inbound cut that fills the TCP window": {func(r *testReplica) {
+			r.dropsInbound = true
+			r.group.schedule(r.group.now+200*time.Millisecond, func() { r.dropsOutbound = true })
+		}, 400 * time.Millisecond},
+		"resigned": {func(r *testReplica) { r.update(func() { r.Resign(r.group.now) }) }, 20 * time.Millisecond},
+	} {
+		runGroups(t, name, func(g *testGroup, leader *testReplica) {
+			test.inject(leader)
+			if g.runFor(time.Second); g.findLeader() == leader || g.longestGap > test.maxGap {
+				g.Errorf("the longest gap is %s, or the leader is the same; expected at most %s", g.longestGap, test.maxGap)
+			}
+		})
+	}
+}
+
+var slowFaults = map[string]func(*testReplica){
+	"delay": func(r *testReplica) { r.getSendDelay = func() time.Duration { return 200 * time.Millisecond } },
+	"loss": func(r *testReplica) {
+		// One message in 20 waits for a fast retransmission, and one in 200 for a timeout.
+		r.getSendDelay = func() time.Duration {
+			switch draw := r.group.random.IntN(200); {
+			case draw == 0:
+				return 200 * time.Millisecond
+			case draw < 10:
+				return 10 * time.Millisecond
+			}
+			return 0
+		}
+	},
+	"disk": func(r *testReplica) { r.syncDelay = 150 * time.Millisecond },
+}
+
+func TestSlowLeaderHandsOverOnce(t *testing.T) {
+	for name, inject := range slowFaults {
+		runGroups(t, name, func(g *testGroup, leader *testReplica) {
+			term := leader.state.Term
+			inject(leader)
+			if g.runFor(3 * time.Second); g.findLeader() == leader {
+				g.Fatal("the slow replica still leads")
+			}
+			if g.runFor(5 * time.Second); g.findLeader().state.Term != term+1 {
+				g.Errorf("the term is %d; expected %d", g.findLeader().state.Term, term+1)
+			}
+			for _, r := range g.replicas {
+				if expected := r == leader && name == "disk"; r.GetStatus().ShedsRequests != expected {
+					g.Errorf("ShedsRequests of replica %c is not %t", r.config.Key[0], expected)
+				}
+			}
+			leader.syncDelay = 0
+			if g.runFor(3 * time.Second); leader.GetStatus().ShedsRequests {
+				g.Error("the replica sheds requests after its disk has recovered")
+			}
+		})
+	}
+}
+
+func TestLeaderStaysWhenAllAreSlow(t *testing.T) {
+	for name, inject := range slowFaults {
+		runGroups(t, name, func(g *testGroup, leader *testReplica) {
+			maxTerm := leader.state.Term
+			if name == "loss" { // One voter may be lucky for a second.
+				maxTerm += uint64(len(g.replicas)) - 1
+			}
+			for _, r := range g.replicas {
+				inject(r)
+			}
+			if g.runFor(30 * time.Second); g.findLeader().state.Term > maxTerm || leader.GetStatus().ShedsRequests {
+				g.Errorf("the first leader has status %+v; expected at most term %d and no shedding", leader.GetStatus(), maxTerm)
+			}
+		})
+	}
+}
+
+func TestLeadDoesNotCirculateWhenLeadingMakesSlow(t *testing.T) {
+	runGroups(t, "overload", func(g *testGroup, leader *testReplica) {
+		maxTerm := leader.state.Term + uint64(len(g.replicas)) - 1
+		for range 60 {
+			for _, r := range g.replicas {
+				if r.syncDelay = 0; r.isLeader() {
+					r.syncDelay = 40 * time.Millisecond
+				}
+			}
+			g.runFor(250 * time.Millisecond)
+		}
+		if actual := g.findLeader().state.Term; actual > maxTerm {
+			g.Errorf("the term is %d; expected at most %d", actual, maxTerm)
+		}
+	})
+}
