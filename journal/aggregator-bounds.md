@@ -48,3 +48,17 @@ An unbounded deferral for entries that f+1 aggregators hold was considered, beca
 aggregator would then delay verdicts without limit. The one exception is the node's own downtime, which the provider cannot cause.
 
 A first version gave each epoch its own 4 epochs. An endless log then had 3 verdicts by epoch 6 instead of 6. Now the following epochs get no deferral while an expired omission lasts.
+
+The simulator then found an honest provider `unverified`. One epoch waited for a third `ok` beyond its bound. After each ledger outage the healthy aggregators reported a later
+epoch's view before its commitment was included, and those reports added up to the deadline. Now a later view whose commitment the node holds is an omission only after
+D blocks that took other writes of the log, and each omission after the node's `ok` has its own grace.
+
+## The reproductions
+
+The three reproductions ran against real validators, aggregators and the SDK, with the mock provider extended to serve values and the confirmed route.
+
+| Case | Result |
+| --- | --- |
+| 65,552 withheld views, then a conflicting one (probes fixed to another key, since a probe otherwise took the stale answer) | Acknowledged by 3 aggregators; convicted in the next block |
+| A branch of size 2^40, with lag and refused probes | Convicted by `stale_read` at height 7 |
+| Commitments of epoch 0 in every block, without the victim | 11 verdicts in 11 epochs, no `overdue` report. This includes the contract's new rules |

@@ -21,6 +21,9 @@ func (c *Core) UpdateLedger(update LedgerUpdate) {
 	// A new block opened its views no earlier than this epoch, unless a fork reopened one; Tip then lists them.
 	var openEpoch uint64
 	if c.tip != nil {
+		if update.Tip.LedgerWrites > c.tip.LedgerWrites {
+			c.deadline.laterWriteBlocks++
+		}
 		openEpoch = min(c.tip.OpenEpoch, update.Tip.OpenEpoch, c.header.epoch)
 	}
 	c.tip, c.final, c.tipHeight, c.finalHeight = update.Tip, update.Final, update.TipHeight, update.FinalHeight

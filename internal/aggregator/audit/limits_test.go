@@ -275,3 +275,25 @@ func TestFullEvidenceTableDelaysButNamesTheKey(t *testing.T) {
 	c.finishEpoch(0)
 	c.requireEvidence("equivocation first 0 1", "equivocation second 0 1", "equivocation third 0 1")
 }
+
+// Epoch 0 has 2 ok reports beyond its deferral bound. Each outage begins just after a later view has reached the ledger.
+func TestLedgerOutagesDoNotMakeLaterViewsOverdue(t *testing.T) {
+	c := newCluster(t, 0)
+	c.runToHeight(c.genesis.Ledger.WindowEndHeight(0) - 1)
+	c.members[2].core, c.members[3].core = nil, nil // after they have sent their bundles
+	c.finishEpoch(4)
+	for range 3 {
+		attestation := &protocol.Attestation{Log: c.identity.ID, Views: []protocol.Checkpoint{c.server.AppendTick(protocol.Hash{})}}
+		attestation.Sign(protocoltest.NewKey("client"))
+		c.submitTransaction("client", protocol.Transaction{DirectAttestation: attestation})
+		c.isPostingStopped = true
+		c.runBlocks(1)
+		c.isPostingStopped, c.isLedgerRefusing = false, true
+		c.runBlocks(40)
+		c.isLedgerRefusing = false
+		c.runBlocks(10)
+	}
+	if state, overdueCount := c.getState(c.getHeight()), c.countReports(isOverdue); overdueCount > 0 || state.NextEpoch != 0 || state.OpenEpoch != 1 {
+		t.Fatalf("%d overdue reports with %d decided and %d closed epochs; expected 0, 0 and 1", overdueCount, state.NextEpoch, state.OpenEpoch)
+	}
+}

@@ -22,11 +22,14 @@ type omission struct {
 type deadline struct {
 	epoch uint64
 	// startHeight is the tip height of the first omission for epoch that was not deferred, or 0.
+	// After this node's ok, each new omission has its own grace period.
 	startHeight uint64
 	report      *protocol.OverdueReport
 	// laterView is the result of findLaterView at laterHeight. It is kept until it is held.
 	laterView   protocol.Checkpoint
 	laterHeight uint64
+	// laterWriteBlocks counts the tips since laterHeight that had new writes of this log.
+	laterWriteBlocks uint64
 	// closedHeights has the tip height at which this node first saw each undecided epoch closed.
 	closedHeights map[uint64]uint64
 	// downtimeBlocks is how long this node was absent, until it has replayed what it missed.
@@ -90,10 +93,13 @@ func (c *Core) findLaterOmission(held protocol.TreeHead) omission {
 	deadline := &c.deadline
 	// A larger view does not restart the grace period, or the server could do so without end.
 	if largest := c.findLaterView(held); deadline.laterView.Size <= held.Size || largest.Size < deadline.laterView.Size {
-		deadline.laterView, deadline.laterHeight = largest, c.tipHeight
+		deadline.laterView, deadline.laterHeight, deadline.laterWriteBlocks = largest, c.tipHeight, 0
 	}
 	switch later := deadline.laterView; {
 	case later.Size == 0 || c.tipHeight < deadline.laterHeight+GetGraceBlocks(c.parameters):
+		return omission{}
+	case deadline.laterWriteBlocks < c.parameters.DeadlineBlocks && c.holdsCommitment(0, later.Size):
+		// The server has provided it. Reports sent at the end of each ledger outage would add up to the deadline.
 		return omission{}
 	case later.Size > c.tip.LatestCommitment().Size:
 		return omission{reason: protocol.ReasonViewUnresolved, unaccounted: &later}
@@ -136,7 +142,7 @@ func (c *Core) recordClosedEpochs() {
 func (c *Core) updateDeadline(omitted omission, isPostingProofs bool) *protocol.OverdueReport {
 	epoch, deadline := c.tip.NextEpoch, &c.deadline
 	previous := deadline.report
-	if deadline.report = nil; deadline.epoch != epoch {
+	if deadline.report = nil; deadline.epoch != epoch || (omitted.reason == 0 && c.tip.GetSlot(c.self, epoch).OK.Size > 0) {
 		deadline.epoch, deadline.startHeight = epoch, 0
 	}
 	deadline.isExpired = omitted.reason != 0 && (deadline.isExpired || !c.canDefer(epoch))
