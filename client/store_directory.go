@@ -85,20 +85,27 @@ func (s *DirectoryStore) createIfAbsent(ctx context.Context) error {
 // openDatabase checks the file read-only first: a panic in bbolt.Open leaks the
 // file lock, and a leaked shared lock lets the next attempt report the same damage.
 func (s *DirectoryStore) openDatabase() error {
-	if err := s.checkSize(1); err != nil {
-		return err
+	err := s.checkSize(1)
+	// In a truncated file, the freelist may lie outside the mapping.
+	for _, loadsFreelist := range []bool{false, true} {
+		if err == nil {
+			err = s.checkReadOnly(loadsFreelist)
+		}
 	}
-	reader, err := bbolt.Open(s.path, 0o600, &bbolt.Options{Timeout: lockAttemptTimeout, ReadOnly: true, PreLoadFreelist: true})
+	if err == nil {
+		s.database, err = bbolt.Open(s.path, 0o600, &bbolt.Options{Timeout: lockAttemptTimeout, FreelistType: bbolt.FreelistMapType})
+	}
+	return err
+}
+
+func (s *DirectoryStore) checkReadOnly(loadsFreelist bool) error {
+	reader, err := bbolt.Open(s.path, 0o600, &bbolt.Options{Timeout: lockAttemptTimeout, ReadOnly: true, PreLoadFreelist: loadsFreelist})
 	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError || errors.Is(err, bbolterrors.ErrTimeout) {
 		return err
 	} else if err != nil {
 		return newCorruptionError(err)
 	}
-	err = reader.View(func(transaction *bbolt.Tx) error { return s.checkSize(transaction.Size()) })
-	if err = errors.Join(err, reader.Close()); err == nil {
-		s.database, err = bbolt.Open(s.path, 0o600, &bbolt.Options{Timeout: lockAttemptTimeout, FreelistType: bbolt.FreelistMapType})
-	}
-	return err
+	return errors.Join(reader.View(func(transaction *bbolt.Tx) error { return s.checkSize(transaction.Size()) }), reader.Close())
 }
 
 func (s *DirectoryStore) checkSize(minBytes int64) error {

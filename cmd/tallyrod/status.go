@@ -56,6 +56,11 @@ func showWriteStatus(command *cobra.Command, flags *sessionFlags, key string, ve
 			version = max(item.Version, 1)
 		}
 		status, err = c.GetWriteStatus(ctx, key, version)
+		for _, own := range listUnreceipted(c, key) {
+			if own.Version == version && own.OperationID != status.OperationID {
+				printProgress(command, "this state directory has another write of %s", describeWrite(own))
+			}
+		}
 		return err
 	})
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // networkFault is what one fault blocks on each node.
@@ -151,8 +152,18 @@ func (c *Controller) injectPartition(ctx context.Context, fault *Fault, observat
 func (c *Controller) injectBlockRoutes(ctx context.Context, fault *Fault, observation *Observation) error {
 	byNode := map[*deployment.Node]node.Faults{}
 	for _, n := range c.ListNodes(deployment.RoleServer) {
-		byNode[n] = node.Faults{BlockedInboundRoutes: fault.InboundRoutes, BlockedOutboundRoutes: fault.OutboundRoutes}
+		byNode[n] = node.Faults{BlockedInboundRoutes: addConfirmedRoutes(fault.InboundRoutes), BlockedOutboundRoutes: fault.OutboundRoutes}
 		observation.Targets = append(observation.Targets, n.Name)
 	}
 	return c.runNetworkFault(ctx, fault, observation, byNode)
+}
+
+// addConfirmedRoutes makes a block of reads or writes apply under every confirmation policy.
+func addConfirmedRoutes(routes []string) []string {
+	for plain, confirmed := range map[string]string{protocol.RouteRead: protocol.RouteConfirmedRead, protocol.RouteWrite: protocol.RouteConfirmedWrite} {
+		if slices.Contains(routes, plain) {
+			routes = append(slices.Clip(routes), confirmed)
+		}
+	}
+	return routes
 }
