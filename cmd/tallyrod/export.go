@@ -32,7 +32,7 @@ A key that is not a usable or distinct path goes to PATH/.tallyrod/escaped.
 	}
 	var configPath string
 	addConfigFlag(command, &configPath)
-	mirrorPath := command.Flags().String(mirrorDirectoryFlagName, "", "export the audited state of the stopped mirror in `directory`, without the network")
+	mirrorPath := command.Flags().String(mirrorDirectoryFlagName, "", "export every write held by the stopped mirror in `directory`, without the network")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		manifest, err := runExport(command, configPath, *mirrorPath, arguments[0])
 		if _, isRefused := errors.AsType[*transfer.OutputError](err); isRefused {

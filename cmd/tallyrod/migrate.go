@@ -17,13 +17,14 @@ import (
 
 func init() { registerCommand(groupDeployment, newMigrateCommand) }
 
-const migrateHelp = `Replace the directory's log with a successor that has every saved write: at a new
-provider after a conviction, or at the same one with a new signing key. It needs the
-directory owner's key and a stopped mirror.
+const migrateHelp = `Replace the directory's log with a successor that has every saved or confirmed write:
+at a new provider after a conviction, or at the same one with a new signing key. It needs
+the directory owner's key. It copies the data from the servers or the aggregators into
+--mirror-directory; a stopped mirror there saves that time.
 
-The command retires the log, which cannot be undone; replays the writes since the last
-consistent verdict; writes one directory per new node, with the initial state; and
-registers the successor. Start the nodes, and clients follow. A rerun resumes.
+The command retires the log, which cannot be undone; replays the latest writes; writes one
+directory per new node, with the initial state; and registers the successor. Clients refuse
+a retired log, and follow the successor once its nodes run. A rerun resumes.
 
 DESCRIPTION.yaml is as for 'tallyrod init', without name, owner_key, ledger and validators:
 
@@ -46,8 +47,9 @@ func newMigrateCommand() *cobra.Command {
 	addConfigFlag(command, &configPath)
 	mirrorOptions := addMirrorFlags(command)
 	command.Flags().StringVar(&outputDirectory, "output-directory", "tallyrod-successor", "`directory` to write, or of the migration to resume")
-	command.Flags().BoolVar(&options.PrepareOnly, "prepare-only", false, "stop before registering the successor, so that the old servers answer reads while its files are copied")
-	command.Flags().BoolVar(&options.DeleteMissingValues, "delete-missing-values", false, "delete the keys whose latest saved value neither the mirror nor a server has")
+	command.Flags().BoolVar(&options.PrepareOnly, "prepare-only", false, "retire the log and write the files, but stop before registering the successor")
+	command.Flags().BoolVar(&options.DeleteMissingValues, "delete-missing-values", false, "delete the keys whose latest value neither the mirror nor any node has")
+	command.Flags().BoolVar(&options.WithoutAggregators, "without-aggregators", false, "go on without 2f+1 aggregators, although confirmed writes that were not saved may be lost")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		description, err := node.LoadYAML[deployment.Description](arguments[0])
 		if err != nil {
@@ -70,7 +72,9 @@ func newMigrateCommand() *cobra.Command {
 			}
 			summary, err := migration.Run(command.Context(), remote, successor, options)
 			if _, isMissing := errors.AsType[*migration.MissingValuesError](err); isMissing {
-				return fmt.Errorf("%w\nRun the command again when a server answers. If none will, --delete-missing-values deletes these keys, and their publishers write them again", err)
+				return fmt.Errorf("%w\nRun the command again when a node that has them answers. If none will, --delete-missing-values deletes these keys, and their publishers write them again", err)
+			} else if errors.Is(err, migration.ErrNoQuorum) {
+				return fmt.Errorf("%w\nRun the command again when they answer. If they never will, --without-aggregators keeps every saved write, but may lose confirmed ones", err)
 			} else if err != nil {
 				return err
 			}

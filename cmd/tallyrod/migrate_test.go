@@ -172,7 +172,7 @@ func (c *ownerCluster) serveStaleRead(victim *client.Client) {
 	c.expectNoError(cheat.HandleBranch(c.Context(), server, c.cluster.Genesis, c.cluster.SigningKey, "demo/key"))
 	go func() { _ = server.Serve(c.Context()) }()
 	c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte("second")})
-	item, err := victim.Get(client.WithServer(c.Context(), server.Endpoint()), "demo/key")
+	item, err := victim.Get(client.WithServer(client.WithConfirmation(c.Context(), client.ConfirmationBackground), server.Endpoint()), "demo/key")
 	if err != nil || item.Version != 1 {
 		c.Fatalf("the fork served version %d with error %v; expected version 1", item.Version, err)
 	}
@@ -208,9 +208,10 @@ func TestMigrationAfterConviction(t *testing.T) {
 	c.expectContains(message, "in use by a running 'tallyrod mirror'")
 	mirrorProcess.stopWith(syscall.SIGTERM)
 
-	c.runCommand("export audited --mirror-directory tallyrod-mirror")
-	if content, err := os.ReadFile(c.getPath("audited/demo/large")); string(content) != largeValue {
-		t.Fatalf("the state at the last consistent verdict has %d bytes in demo/large (error %v); expected %d", len(content), err, len(largeValue))
+	c.expectContains(c.runCommand("export held --mirror-directory tallyrod-mirror"), "every write that was saved before")
+	_, deletedErr := os.Stat(c.getPath("held/demo/large"))
+	if content, err := os.ReadFile(c.getPath("held/demo/key")); string(content) != "replacement" || !errors.Is(deletedErr, os.ErrNotExist) {
+		t.Fatalf("the export has %q in demo/key (error %v), and error %v for demo/large; expected the saved write and the saved deletion", content, err, deletedErr)
 	}
 	writes := c.startSuccessor("")
 	c.killNodes(deployment.RoleAggregator)
@@ -263,7 +264,10 @@ func TestKeyRotation(t *testing.T) {
 	// No mirror has run: the command builds one from the servers.
 	c.describeSuccessor()
 	c.expectContains(c.runCommand(migrateArguments+" --prepare-only"), `"registered":false`)
-	preparedVersion := c.readItem(c.openClient("client.yaml", client.Options{}), "demo/key").Version
+	c.runWithCode(exitFailure, "", "get demo/key")
+	var holder protocol.IndexedEntry
+	c.expectNoError(c.newSource(c.cluster.ListNodes(deployment.RoleServer)[0])(protocol.RouteHolder, &protocol.HolderRequest{Key: "demo/key"}, &holder))
+	preparedVersion := holder.Entry.Write.Version
 	writes := c.startSuccessor("")
 	c.expectNoError(traffic.Wait())
 	if replayed := writes[len(writes)-1]; replayed.Version != preparedVersion || last.Version <= preparedVersion {
@@ -275,42 +279,35 @@ func TestKeyRotation(t *testing.T) {
 	c.runWithCode(2, "", "migrate successor.yaml --config client.yaml")
 }
 
-// TestMigrationWithLaggingMirror loses the provider while the mirror is stopped. Aggregators
-// supply the saved entries or, if they have pruned them, their records.
-func TestMigrationWithLaggingMirror(t *testing.T) {
+// TestMigrationFromAggregators loses the provider while no mirror runs. Aggregators
+// supply the saved entries or, if they have pruned them, their records, with the values.
+func TestMigrationFromAggregators(t *testing.T) {
 	t.Parallel()
-	for name, retention := range map[string]time.Duration{"entries": 0, "records": time.Second} {
+	for name, retention := range map[string]time.Duration{"entries after a lagging mirror": 0, "records without a mirror": time.Second} {
 		t.Run(name, func(t *testing.T) {
-			c := startOwnerCluster(t, retention)
-			mirrorProcess, reader := c.startProcess("mirror --json"), c.openClient("client.yaml", client.Options{})
+			c, largeValue := startOwnerCluster(t, retention), strings.Repeat("large", 20_000)
+			reader := c.openClient("client.yaml", client.Options{})
 			c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte("compromised")},
-				client.Mutation{Key: "demo/kept", Value: []byte("kept")}, client.Mutation{Key: "demo/deleted", Value: []byte("old")})
-			waitForMirror(mirrorProcess, 0, 4)
-			mirrorProcess.stopWith(syscall.SIGTERM)
+				client.Mutation{Key: "demo/kept", Value: []byte(largeValue)}, client.Mutation{Key: "demo/deleted", Value: []byte("old")})
+			if retention == 0 {
+				mirrorProcess := c.startProcess("mirror --json")
+				waitForMirror(mirrorProcess, 0, 4)
+				mirrorProcess.stopWith(syscall.SIGTERM)
+			}
 			c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte("replacement")}, client.Mutation{Key: "demo/deleted", Delete: true})
 			if retention > 0 {
-				c.waitUntilPruned(c.readItem(reader, "demo/key").Head.Size - 1)
+				c.waitUntilPruned(c.readItem(reader, "demo/key").Head.Size - 2)
 			}
+			c.expectNoError(syscall.Kill(c.cluster.GetPID(c.cluster.ListNodes(deployment.RoleAggregator)[0]), syscall.SIGKILL))
 			c.killNodes(deployment.RoleServer)
 			c.describeSuccessor()
-			if retention == 0 {
-				c.expectLaterWrite(c.startSuccessor(""), "demo/key", 2, migration.OutcomeReplayed)
-				c.expectItem(reader, "demo/key", 2, "replacement")
-				return
+			if writes := c.startSuccessor(""); retention == 0 {
+				c.expectLaterWrite(writes, "demo/key", 2, migration.OutcomeReplayed)
 			}
-			_, message := c.runWithCode(1, "", migrateArguments)
-			c.expectContains(message, `the log is unchanged: neither the mirror nor a server has the saved value of 1 keys, among them ["demo/key"]`)
-
-			writes := c.startSuccessor(" --delete-missing-values")
-			c.expectLaterWrite(writes, "demo/key", 2, migration.OutcomeValueMissing)
-			c.expectLaterWrite(writes, "demo/deleted", 2, migration.OutcomeReplayed)
-			if hasIndex := writes[len(writes)-1].Index != nil; hasIndex != (retention == 0) {
-				t.Fatalf("later writes are %+v; expected an index only if the entries were retained", writes)
-			}
-			c.expectItem(reader, "demo/key", 3, "")
+			c.expectItem(reader, "demo/key", 2, "replacement")
 			c.expectItem(reader, "demo/deleted", 2, "")
-			c.expectItem(reader, "demo/kept", 1, "kept")
-			c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte("replacement")})
+			c.expectItem(reader, "demo/kept", 1, largeValue)
+			c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte("on the successor")})
 		})
 	}
 }

@@ -1,13 +1,16 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
+	"github.com/tallyrod/tallyrod/internal/platform/webserver"
 )
 
 func init() { registerCommand(groupDeployment, newMirrorCommand) }
@@ -19,27 +22,51 @@ func newMirrorCommand() *cobra.Command {
 		Use:   "mirror",
 		Short: "Keep the owner's own verified copy of the directory",
 		Long: `Follow the directory's log, with its values, until interrupted. The copy has the state
-at the last consistent verdict and every later entry. 'tallyrod migrate' needs it, because
-aggregators hold no values. It needs no key, and prints one line after each verdict.`,
+at the last consistent verdict and every later entry. It outlives the provider and the
+aggregators, and shortens 'tallyrod migrate'. It needs no key, and prints one line after each verdict.`,
 		Example: "  tallyrod mirror --mirror-directory /var/lib/tallyrod-mirror",
 		Args:    cobra.NoArgs,
 	}
 	var configPath string
 	addConfigFlag(command, &configPath)
 	options := addMirrorFlags(command)
+	monitoringAddress := command.Flags().String("monitoring-listen", freeLoopbackAddress, "loopback `host:port` of /metrics, /healthz and /readyz")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		return runWithRemote(command, configPath, func(_ *client.Config, remote *mirror.Remote) error {
-			return mirror.Run(command.Context(), remote, *options, func(status mirror.Status) error {
-				text := fmt.Sprintf("generation %d: %d keys audited at size %d; %d entries held, %d saved",
-					status.Generation, status.KeyCount, status.AuditedSize, status.Size, status.SavedSize)
-				if status.Convicted {
-					text += "; the server is convicted"
-				}
-				return printResult(command, status, text)
-			})
+		server, err := webserver.Listen(webserver.Options{Address: *monitoringAddress})
+		if err != nil {
+			return newUsageError("--monitoring-listen: %w", err)
+		}
+		defer server.Close()
+		err = runWithRemote(command, configPath, func(_ *client.Config, remote *mirror.Remote) error {
+			return runMirror(command, remote, *options, server)
 		})
+		if errors.Is(err, mirror.ErrOtherLedger) {
+			return markUsageError(err)
+		}
+		return err
 	}
 	return command
+}
+
+func runMirror(command *cobra.Command, remote *mirror.Remote, options mirror.Options, monitoringServer *webserver.Server) error {
+	const readyEpochs = 3
+	options.Monitor = new(mirror.Monitor)
+	printProgress(command, "Metrics: %s/metrics", monitoringServer.GetURL())
+	group, ctx := errgroup.WithContext(command.Context())
+	group.Go(func() error {
+		return monitoringServer.Serve(ctx, options.Monitor.NewHandler(readyEpochs*remote.Genesis.Ledger.EpochDuration()))
+	})
+	group.Go(func() error {
+		return mirror.Run(ctx, remote, options, func(status mirror.Status) error {
+			text := fmt.Sprintf("generation %d: %d keys audited at size %d; %d entries held, %d saved",
+				status.Generation, status.KeyCount, status.AuditedSize, status.Size, status.SavedSize)
+			if status.Convicted {
+				text += "; the server is convicted"
+			}
+			return printResult(command, status, text)
+		})
+	})
+	return group.Wait()
 }
 
 func addMirrorFlags(command *cobra.Command) *mirror.Options {

@@ -97,9 +97,10 @@ func (l *Loader) AddEntries(page *protocol.EntriesResponse, entryCount int) erro
 
 // Anchor is the log position at which a Loader's records are the state.
 type Anchor struct {
-	// Checkpoint must be known to be valid, as the commitment of a consistent epoch is: the store does not replay its entries.
+	// Checkpoint extends the first Size entries. They must be known to be valid, because the store does not replay them.
 	Checkpoint protocol.Checkpoint
-	// LastEntry is the encoded entry at Checkpoint.Size-1, and Proof has cuts at that index and at Checkpoint.Size.
+	Size       uint64
+	// LastEntry is the encoded entry at Size-1, and Proof has cuts at that index and at Size.
 	LastEntry protocol.Bytes
 	Proof     protocol.RangeProof
 }
@@ -110,7 +111,7 @@ type Anchor struct {
 func (l *Loader) Finish(anchor Anchor, metadata []byte) error {
 	defer l.Close()
 	l.versions.Free()
-	store, keyspace, size := l.staging.store, l.staging.keyspace, anchor.Checkpoint.Size
+	store, keyspace, size := l.staging.store, l.staging.keyspace, anchor.Size
 	next, leaf := store.makeEmptyState(keyspace), protocol.HashLeaf(anchor.LastEntry)
 	var last protocol.Entry
 	proven, err := anchor.Proof.Verify(anchor.Checkpoint.TreeHead)
@@ -125,7 +126,12 @@ func (l *Loader) Finish(anchor Anchor, metadata []byte) error {
 	if next.base, err = readFrontier(size-1, nodes.ReadNode); err != nil {
 		return wrongData(err)
 	}
-	next.Head, next.StateRoot, next.FirstIndex, next.Checkpoint = anchor.Checkpoint.TreeHead, last.StateRoot, size, anchor.Checkpoint
+	if next.suffix, err = readSuffix(nodes, size, anchor.Checkpoint.Size); err != nil {
+		return wrongData(err)
+	}
+	frontier := next.base.Clone()
+	frontier.Append(leaf)
+	next.Head, next.StateRoot, next.FirstIndex, next.Checkpoint = frontier.Head(), last.StateRoot, size, anchor.Checkpoint
 
 	hashes := newHashTree(store.database, keyspace, next.base)
 	hashes.openBase()

@@ -33,7 +33,7 @@ func makeAnchor(t *testing.T, source *Store) Anchor {
 	testutil.RequireNoError(t, err)
 	answer, err := source.AnswerProof(&protocol.ProofRequest{Positions: []uint64{source.Size() - 1}}, signHead(source))
 	testutil.RequireNoError(t, err)
-	return Anchor{Checkpoint: answer.Checkpoint, LastEntry: wire.Encode(&last), Proof: answer.Proof}
+	return Anchor{Checkpoint: answer.Checkpoint, Size: source.Size(), LastEntry: wire.Encode(&last), Proof: answer.Proof}
 }
 
 func TestBootstrapFromLiveStore(t *testing.T) {

@@ -192,15 +192,24 @@ func (a *appender) replayPage(page *page, sync bool) error {
 	if len(a.entries) < len(page.Entries) {
 		page.nodes.AddLeaves(page.start, page.leafHashes...)
 	}
-	a.next.Checkpoint, a.next.suffix = page.Checkpoint, nil
-	for node := range protocol.RangeNodes(a.getNextIndex(), page.Checkpoint.Size) {
-		hash, err := page.nodes.ReadNode(node)
-		if err != nil {
-			panic(err) // verifyPage found a cut at the end of the entries.
-		}
-		a.next.suffix = append(a.next.suffix, hash)
+	suffix, err := readSuffix(page.nodes, a.getNextIndex(), page.Checkpoint.Size)
+	if err != nil {
+		panic(err) // verifyPage found a cut at the end of the entries.
 	}
+	a.next.Checkpoint, a.next.suffix = page.Checkpoint, suffix
 	return a.commit(func() []protocol.Hash { return page.leafHashes[:len(a.entries)] }, sync)
+}
+
+// readSuffix returns state.suffix for a log of logSize entries.
+func readSuffix(nodes protocol.PartialTree, logSize, checkpointSize uint64) (suffix []protocol.Hash, err error) {
+	for node := range protocol.RangeNodes(logSize, checkpointSize) {
+		hash, err := nodes.ReadNode(node)
+		if err != nil {
+			return nil, err
+		}
+		suffix = append(suffix, hash)
+	}
+	return suffix, nil
 }
 
 // buildInvalidEntry returns the evidence against the entry of page that follows the log.

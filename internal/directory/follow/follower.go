@@ -42,7 +42,7 @@ type Progress struct {
 // Auditor is the owner of a Follower. Calls are concurrent.
 type Auditor interface {
 	GetProgress() Progress
-	// WaitForTrustedHead is that of Listing.
+	// WaitForTrustedHead returns a head of at least size entries, all known to be valid, or fails after a timeout.
 	WaitForTrustedHead(ctx context.Context, size uint64) (protocol.TreeHead, error)
 	// BeforeReplace is that of Listing.
 	BeforeReplace() error
@@ -151,7 +151,14 @@ func (f *Follower) loadListing(ctx context.Context) error {
 	defer f.publishSize()
 	listing := Listing{
 		Network: f.network, Log: f.log, Store: f.store, MinimumSize: trustedSize, IsInitialState: trustedSize == 0,
-		WaitForTrustedHead: f.auditor.WaitForTrustedHead, BeforeReplace: f.auditor.BeforeReplace,
+		BeforeReplace: f.auditor.BeforeReplace,
+		VerifyHead: func(ctx context.Context, head protocol.TreeHead) error {
+			trusted, err := f.auditor.WaitForTrustedHead(ctx, head.Size)
+			if err != nil {
+				return err
+			}
+			return f.network.CheckPrefix(ctx, head, trusted)
+		},
 	}
 	return listing.Load(ctx)
 }

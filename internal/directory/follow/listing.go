@@ -34,8 +34,8 @@ type Listing struct {
 	MinimumSize uint64
 	// IsInitialState loads the state of a successor log before its first entry.
 	IsInitialState bool
-	// WaitForTrustedHead returns a head of at least size entries, all known to be valid, or fails after a timeout.
-	WaitForTrustedHead func(ctx context.Context, size uint64) (protocol.TreeHead, error)
+	// VerifyHead returns nil once the entries under head are known to be valid, or fails after a timeout.
+	VerifyHead func(ctx context.Context, head protocol.TreeHead) error
 	// CheckWrites, if set, may refuse each page of records or entries. It runs while the page is stored.
 	CheckWrites func(writes []*protocol.Write) error
 	// OnRecords, if set, receives the number of records that the current source has listed.
@@ -134,17 +134,19 @@ func (l *Listing) loadFrom(ctx context.Context, endpoint protocol.Endpoint, slac
 	if servers, _ := l.ListSources(); l.WithValues && !slices.Contains(servers, endpoint) {
 		start = l.MinimumSize // An aggregator lists a key's previous record until the value of the latest has arrived.
 	}
-	anchor, err := l.loadEntries(loader, source, start)
-	if err == nil {
-		err = l.verifyAnchor(ctx, anchor.Checkpoint.TreeHead)
-	}
-	if err == nil && l.BeforeReplace != nil {
-		err = l.BeforeReplace()
-	}
+	last, err := l.loadEntries(loader, source, start)
 	if err != nil {
 		return err
 	}
-	return loader.Finish(anchor, nil)
+	if err := l.VerifyHead(ctx, last.End); err != nil {
+		return SourceErrorf("its head of size %d is not on the saved log: %s", last.End.Size, err.Error())
+	}
+	if l.BeforeReplace != nil {
+		if err := l.BeforeReplace(); err != nil {
+			return err
+		}
+	}
+	return loader.Finish(directory.Anchor{Checkpoint: last.Checkpoint, Size: last.End.Size, LastEntry: last.Entries[0], Proof: last.Proof}, nil)
 }
 
 func (l *Listing) fetchCheckpoint(source Source) (protocol.Checkpoint, error) {
@@ -178,25 +180,37 @@ func (l *Listing) loadRecords(loader *directory.Loader, source Source, slack int
 	})
 }
 
-// loadEntries loads the entries from start up to the source's latest checkpoint.
-func (l *Listing) loadEntries(loader *directory.Loader, source Source, start uint64) (anchor directory.Anchor, err error) {
-	if anchor.Checkpoint, err = l.fetchCheckpoint(source); err != nil {
-		return anchor, err
+// loadEntries loads the entries from start up to the source's latest checkpoint, or up to its first entry without a value. It returns the last one.
+func (l *Listing) loadEntries(loader *directory.Loader, source Source, start uint64) (*Page, error) {
+	checkpoint, err := l.fetchCheckpoint(source)
+	if err != nil {
+		return nil, err
+	} else if checkpoint.Size > start+maxReplayedBacklog {
+		return nil, SourceErrorf("its log grew by %d entries during the listing; the limit is %d", checkpoint.Size-start, maxReplayedBacklog)
 	}
-	var proof protocol.ProofResponse
-	size := anchor.Checkpoint.Size
-	if err := source(protocol.RouteProof, &protocol.ProofRequest{Size: size, Positions: []uint64{size - 1}}, &proof); err != nil {
-		return anchor, err
-	}
-	if start = min(start, size-1); size-start > maxReplayedBacklog {
-		return anchor, SourceErrorf("its log grew by %d entries during the listing; the limit is %d", size-start, maxReplayedBacklog)
-	}
-	anchor.Proof = proof.Proof
-	anchor.LastEntry, err = source.VisitEntries(start, size, l.WithValues, func(page *protocol.EntriesResponse, entryCount int) error {
+	size := start
+	err = source.VisitEntries(start, checkpoint.Size, l.WithValues, func(page *protocol.EntriesResponse, entryCount int) error {
+		size += uint64(entryCount)
 		writes := slices.DeleteFunc(DecodeWrites(page.Entries[:entryCount]), func(write *protocol.Write) bool { return write == nil })
 		return l.storeChecked(writes, func() error { return loader.AddEntries(page, entryCount) })
 	})
-	return anchor, err
+	if err != nil && (size == 0 || !errors.Is(err, errNoEntry)) {
+		return nil, err
+	}
+	var response protocol.EntriesResponse
+	if err := source(protocol.RouteEntries, &protocol.EntriesRequest{Start: size - 1}, &response); err != nil {
+		return nil, err
+	} else if len(response.Entries) == 0 {
+		return nil, SourceErrorf("%w at index %d", errNoEntry, size-1)
+	}
+	last, err := NewPage(size-1, response)
+	if err == nil {
+		last, err = last.Slice(size-1, size)
+	}
+	if err != nil {
+		return nil, SourceError{err}
+	}
+	return last, nil
 }
 
 // storeChecked runs store and CheckWrites in parallel.
@@ -209,18 +223,6 @@ func (l *Listing) storeChecked(writes []*protocol.Write, store func() error) err
 	err := store()
 	if refusal := <-checked; refusal != nil {
 		return SourceError{refusal}
-	}
-	return err
-}
-
-func (l *Listing) verifyAnchor(ctx context.Context, head protocol.TreeHead) error {
-	trusted, err := l.WaitForTrustedHead(ctx, head.Size)
-	if err != nil {
-		return SourceErrorf("its log of size %d was not saved: %s", head.Size, err.Error())
-	}
-	isTrusted, err := l.IsPrefix(ctx, head, trusted)
-	if err == nil && !isTrusted {
-		return SourceErrorf("its checkpoint of size %d is not on the saved log", head.Size)
 	}
 	return err
 }

@@ -91,55 +91,81 @@ func (source Source) VisitRecords(withValues bool, maxRecordCount uint64, visit 
 	}, withValues, visit)
 }
 
-var errTooManyRecords = errors.New("listing has too many records")
+var (
+	errTooManyRecords = errors.New("listing has too many records")
+	errNoEntry        = errors.New("source has no entry")
+)
 
-// VisitEntries passes the pages from start to visit, with the number of their entries that are below end. It returns the last entry.
-func (source Source) VisitEntries(start, end uint64, withValues bool, visit func(page *protocol.EntriesResponse, entryCount int) error) (last protocol.Bytes, err error) {
+// VisitEntries passes the pages from start to visit, with the number of their entries that are below end.
+func (source Source) VisitEntries(start, end uint64, withValues bool, visit func(page *protocol.EntriesResponse, entryCount int) error) error {
 	for start < end {
 		var page protocol.EntriesResponse
 		if err := source(protocol.RouteEntries, &protocol.EntriesRequest{Start: start, WithValues: withValues}, &page); err != nil {
-			return nil, err
+			return err
 		} else if len(page.Entries) == 0 {
-			return nil, SourceErrorf("source has no entry at index %d", start)
+			return SourceErrorf("%w at index %d", errNoEntry, start)
 		}
 		entryCount := min(uint64(len(page.Entries)), end-start)
 		if err := visit(&page, int(entryCount)); err != nil {
-			return nil, err
+			return err
 		}
-		start, last = start+entryCount, page.Entries[entryCount-1]
+		start += entryCount
 	}
-	return last, nil
+	return nil
 }
 
-// IsPrefix reports whether head is a prefix of trusted, which is no smaller. It asks all sources at once for the proof.
-func (n *Network) IsPrefix(ctx context.Context, head, trusted protocol.TreeHead) (bool, error) {
-	if head.Size == trusted.Size {
-		return head == trusted, nil
-	}
+// CallEach runs call for all endpoints at once, until successCount calls have succeeded. If fewer do, it returns a SourceError.
+func (n *Network) CallEach(ctx context.Context, endpoints []protocol.Endpoint, successCount int, call func(Source) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var calls sync.WaitGroup
-	var proven atomic.Pointer[protocol.TreeHead]
-	endpoints := slices.Concat(n.ListSources())
+	var succeeded atomic.Int64
 	problems := make([]error, len(endpoints))
 	for index, endpoint := range endpoints {
 		calls.Go(func() {
-			if prefix, err := n.NewSource(ctx, endpoint).fetchPrefix(head.Size, trusted); err != nil {
-				problems[index] = fmt.Errorf("%s: %w", endpoint.URL, err)
-			} else {
-				proven.Store(&prefix)
+			if err := call(n.NewSource(ctx, endpoint)); err != nil {
+				problems[index] = fmt.Errorf("%s: %s", endpoint.URL, err.Error())
+			} else if succeeded.Add(1) == int64(successCount) {
 				cancel()
 			}
 		})
 	}
-	if calls.Wait(); proven.Load() == nil {
-		return false, SourceErrorf("no node proves size %d under size %d: %w", head.Size, trusted.Size, errors.Join(problems...))
+	if calls.Wait(); succeeded.Load() < int64(successCount) {
+		return SourceError{errors.Join(append(problems, fmt.Errorf("%d of %d nodes succeeded; expected %d", succeeded.Load(), len(endpoints), successCount))...)}
 	}
-	return *proven.Load() == head, nil
+	return nil
 }
 
-// fetchPrefix returns the proven head of the first size entries of trusted.
-func (source Source) fetchPrefix(size uint64, trusted protocol.TreeHead) (prefix protocol.TreeHead, err error) {
+// IsPrefix reports whether head is a prefix of trusted, which is no smaller. Any source may give the proof.
+func (n *Network) IsPrefix(ctx context.Context, head, trusted protocol.TreeHead) (bool, error) {
+	if head.Size == trusted.Size {
+		return head == trusted, nil
+	}
+	var isPrefix atomic.Bool
+	err := n.CallEach(ctx, slices.Concat(n.ListSources()), 1, func(source Source) error {
+		prefix, err := source.FetchPrefix(head.Size, trusted)
+		if err == nil {
+			isPrefix.Store(prefix == head)
+		}
+		return err
+	})
+	if err != nil {
+		return false, fmt.Errorf("no node proves size %d under size %d: %w", head.Size, trusted.Size, err)
+	}
+	return isPrefix.Load(), nil
+}
+
+// CheckPrefix is IsPrefix with a SourceError in place of false.
+func (n *Network) CheckPrefix(ctx context.Context, head, trusted protocol.TreeHead) error {
+	isPrefix, err := n.IsPrefix(ctx, head, trusted)
+	if err == nil && !isPrefix {
+		return SourceErrorf("the heads of sizes %d and %d are on different branches", head.Size, trusted.Size)
+	}
+	return err
+}
+
+// FetchPrefix returns the proven head of the first size entries of trusted.
+func (source Source) FetchPrefix(size uint64, trusted protocol.TreeHead) (prefix protocol.TreeHead, err error) {
 	var response protocol.ProofResponse
 	if err := source(protocol.RouteProof, &protocol.ProofRequest{Size: trusted.Size, Positions: []uint64{size}}, &response); err != nil {
 		return prefix, err

@@ -1,13 +1,15 @@
 package migration
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
+	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
@@ -29,22 +31,33 @@ func newBase(t *testing.T, log *protocoltest.Log) *mirror.Mirror {
 	expectNoError(t, err)
 	t.Cleanup(func() { _ = base.Close() })
 	response := listEntries(log, 0)
-	for _, write := range follow.DecodeWrites(response.Entries) {
-		response.Values = append(response.Values, log.Values[write.ValueHash])
-	}
 	_, err = base.Store.Replay(&response, directory.Commit{})
 	expectNoError(t, err)
 	return base
 }
 
 func listEntries(log *protocoltest.Log, start uint64) protocol.EntriesResponse {
-	return protocol.EntriesResponse{Checkpoint: log.Checkpoint(), Entries: log.Entries[start:], Proof: log.Prove(log.Size(), start)}
+	response := protocol.EntriesResponse{Checkpoint: log.Checkpoint(), Entries: log.Entries[min(start, log.Size()):], Proof: log.Prove(log.Size(), start)}
+	for _, write := range follow.DecodeWrites(response.Entries) {
+		response.Values = append(response.Values, log.Values[cmp.Or(write, new(protocol.Write)).ValueHash])
+	}
+	return response
 }
 
-func newAggregator(log *protocoltest.Log) follow.Source {
-	return func(_ string, request, response wire.Message) error {
-		*response.(*protocol.EntriesResponse) = listEntries(log, request.(*protocol.EntriesRequest).Start)
-		return nil
+// newNetwork returns one aggregator for each of logs, and no server.
+func newNetwork(logs ...*protocoltest.Log) *follow.Network {
+	aggregators := protocoltest.NewGenesis(1).Log.AggregatorGroups[0][:len(logs)]
+	return &follow.Network{
+		ListSources: func() (servers, peers []protocol.Endpoint) { return nil, aggregators },
+		Call: func(_ context.Context, endpoint protocol.Endpoint, _ string, request, response wire.Message) error {
+			log := logs[slices.Index(aggregators, endpoint)]
+			if proof, isProof := request.(*protocol.ProofRequest); isProof {
+				response.(*protocol.ProofResponse).Proof = log.Prove(min(proof.Size, log.Size()), proof.Positions...)
+			} else {
+				*response.(*protocol.EntriesResponse) = listEntries(log, request.(*protocol.EntriesRequest).Start)
+			}
+			return nil
+		},
 	}
 }
 
@@ -64,10 +77,10 @@ func TestReplaySkipsInvalidWritesAndYieldsLoadableState(t *testing.T) {
 	log.AppendBytes([]byte("malformed"))
 	log.AppendWrite(log.NewWrite("owner", "key", []byte("withheld")))
 
-	state := newReplayedState(base)
+	state := newReplayedState(base, base.GetHead())
 	page, err := follow.NewPage(2, listEntries(log, 2))
 	expectNoError(t, err)
-	expectNoError(t, state.replayPage(page, false))
+	expectNoError(t, state.replayPage(page))
 	keys, err := state.deleteMissingValues(protocoltest.NewKey("owner"))
 	var outcomes []Outcome
 	for _, write := range state.laterWrites {
@@ -92,7 +105,7 @@ func loadSuccessor(t *testing.T, state *replayedState) *directory.Store {
 	file, err := os.Create(path)
 	expectNoError(t, err)
 	descriptor.Generation++
-	descriptor.InitialStateRoot, err = state.computeRoot()
+	descriptor.InitialStateRoot, err = state.ComputeRoot()
 	expectNoError(t, errors.Join(err, state.writeInitialState(directory.NewInitialStateWriter(file, true)), file.Close()))
 	store, err := mirror.OpenStore(t.TempDir(), protocol.NewLog(descriptor, nil))
 	expectNoError(t, err)
@@ -110,11 +123,55 @@ func TestSavedEntriesMustMatchSavedHead(t *testing.T) {
 	saved := log.Checkpoint().TreeHead
 	log.AppendWrite(log.NewWrite("owner", "unsaved", nil))
 
-	if err := newReplayedState(base).replaySaved(saved, newAggregator(withoutRevocation)); err == nil || !strings.Contains(err.Error(), "the saved head has") {
-		t.Errorf("entries of another branch returned %v", err)
+	if newReplayedState(base, saved).replaySaved(t.Context(), newNetwork(withoutRevocation)) == nil {
+		t.Error("entries of another branch were accepted as saved")
 	}
-	state := newReplayedState(base)
-	if err := state.replaySaved(saved, newAggregator(log)); err != nil || len(state.changed) != 1 || !state.changed["_publishers/alice"].Tombstone {
-		t.Errorf("changed records are %v, error %v; expected only the revocation", state.changed, err)
+	state := newReplayedState(base, saved)
+	if err := state.replaySaved(t.Context(), newNetwork(withoutRevocation, log)); err != nil || len(state.laterWrites) != 1 || state.laterWrites[0].Key != "_publishers/alice" {
+		t.Errorf("later writes are %+v, error %v; expected only the revocation", state.laterWrites, err)
+	}
+}
+
+func TestEveryBranchThatMayBeConfirmedIsIncluded(t *testing.T) {
+	confirmed := protocoltest.NewLog()
+	confirmed.Register("alice")
+	base, saved := newBase(t, confirmed), confirmed.Checkpoint().TreeHead
+	appendValue := func(log *protocoltest.Log, key, value string) {
+		log.AppendWrite(log.NewWrite("owner", key, []byte(value)))
+	}
+	appendValue(confirmed, "common", "common")
+	other, unserved := confirmed.Fork(), confirmed.Fork()
+	appendValue(confirmed, "contended", "confirmed")
+	appendValue(other, "contended", "other")
+	appendValue(other, "other", "other")
+	appendValue(unserved, "unserved", "unserved")
+	var lastHeads []protocol.LastHead
+	for member, log := range []*protocoltest.Log{unserved, other, confirmed, confirmed} {
+		lastHeads = append(lastHeads, protocol.LastHead{Member: uint64(member), Head: log.Checkpoint().TreeHead})
+	}
+	m, network := new(migration), newNetwork(other, confirmed)
+	log := &contract.LogState{Configurations: []protocol.LogConfiguration{protocoltest.NewGenesis(1).Log}, Progress: protocol.Progress{Saved: saved}}
+	if _, err := m.fetchConfirmed(t.Context(), network, log, lastHeads[:3]); !errors.Is(err, ErrNoQuorum) {
+		t.Fatalf("error is %v; expected no quorum from a head whose entries no node serves", err)
+	}
+	branches, err := m.fetchConfirmed(t.Context(), network, log, lastHeads)
+	state := newReplayedState(base, saved)
+	expectNoError(t, errors.Join(err, state.replayUnsaved(branches), m.completeValues(t.Context(), network, state)))
+	successor := loadSuccessor(t, state)
+	for key, expected := range map[string]string{"common": "common", "contended": "confirmed", "other": "other"} {
+		var lookup directory.Lookup
+		if err := successor.Read(key, &lookup); err != nil || string(lookup.Value) != expected {
+			t.Errorf("key %q has value %q, error %v; expected %q", key, lookup.Value, err, expected)
+		}
+	}
+	if writes := state.laterWrites; len(writes) != 4 || writes[2].Outcome != OutcomeInvalid {
+		t.Errorf("later writes are %+v; expected each once, with the conflict", writes)
+	}
+
+	delete(confirmed.Values, protocol.HashBytes([]byte("confirmed")))
+	m.OwnerKey, state = protocoltest.NewKey("owner"), newReplayedState(base, saved)
+	expectNoError(t, state.replayUnsaved(branches))
+	if missing, _ := errors.AsType[*MissingValuesError](m.completeValues(t.Context(), network, state)); missing == nil || !slices.Equal(missing.Keys, []string{"contended"}) {
+		t.Errorf("missing values are %v; expected that of the confirmed write", missing)
 	}
 }

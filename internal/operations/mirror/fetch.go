@@ -16,14 +16,16 @@ type fetcher struct {
 	*Mirror
 	remote   *Remote
 	transfer *follow.Transfer
+	// isFinal says that the log is being replaced, so a listing does not wait to be saved.
+	isFinal bool
 
 	// The mirror's mutex guards the fields below.
 	isLoading, hasListingFailed bool
 	progressTime                time.Time
 }
 
-func newFetcher(m *Mirror, remote *Remote) *fetcher {
-	f := &fetcher{Mirror: m, remote: remote, progressTime: time.Now()}
+func newFetcher(m *Mirror, remote *Remote, isFinal bool) *fetcher {
+	f := &fetcher{Mirror: m, remote: remote, isFinal: isFinal, progressTime: time.Now()}
 	f.transfer = &follow.Transfer{
 		Network: remote.NewNetwork(m.Log.ID, m.options.Logger), Name: "entries",
 		Timing:    follow.Timing{PollMillis: uint64(pollInterval.Milliseconds()), HedgeMillis: uint64(hedgeDelay.Milliseconds())},
@@ -44,7 +46,7 @@ func (f *fetcher) run(ctx context.Context) error {
 		if log == nil {
 			return nil
 		}
-		if isPruned || f.Store.NeedsInitialState() || (f.getSize() == 0 && log.Progress.Saved.Size > maxReplayedBacklog && !log.Retired) {
+		if isPruned || f.Store.NeedsInitialState() || (f.getSize() == 0 && log.Progress.Saved.Size > maxReplayedBacklog && (f.isFinal || !log.Retired)) {
 			if err := f.loadListing(ctx, log); follow.IsSourceError(err) && ctx.Err() == nil {
 				f.options.Logger.Warn("cannot load a listing", "error", err)
 				_ = wait.Sleep(ctx, retryInterval) // The loop checks ctx.
@@ -78,7 +80,11 @@ func (f *fetcher) loadListing(ctx context.Context, log *contract.LogState) (err 
 	f.mutex.Lock()
 	f.isLoading = true
 	f.mutex.Unlock()
-	err = f.remote.LoadListing(ctx, log, f.Store, nil)
+	if f.isFinal {
+		err = f.remote.loadReplayedListing(ctx, log, f.Store)
+	} else {
+		err = f.remote.LoadListing(ctx, log, f.Store, nil)
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.isLoading, f.hasListingFailed, f.progressTime = false, err != nil, time.Now(); err != nil {

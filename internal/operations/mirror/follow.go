@@ -3,6 +3,7 @@ package mirror
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
@@ -23,6 +24,8 @@ const (
 	maxReplayedBacklog = 1 << 20
 	// hedgeDelay is how long a source may take before the next is asked too.
 	hedgeDelay = 300 * time.Millisecond
+	// unsavedTimeout bounds how long CatchUp takes unsaved entries.
+	unsavedTimeout = 5 * time.Second
 	// stallTimeout ends a CatchUp that receives no entry.
 	stallTimeout = 25 * time.Second
 )
@@ -40,13 +43,15 @@ type Status struct {
 	SavedSize    uint64 `json:"saved_size"`
 	PendingBytes int64  `json:"pending_bytes"`
 	Convicted    bool   `json:"convicted"`
+	// AsOf is Mirror.GetAsOf.
+	AsOf time.Time `json:"as_of,omitzero"`
 }
 
 // Run follows the directory's latest log until ctx ends or the disk fails.
 // It calls onStatus at the start and after each final verdict.
 func Run(ctx context.Context, remote *Remote, options Options, onStatus func(Status) error) error {
 	for ctx.Err() == nil {
-		m, err := Open(options, remote.GetFinalState().LatestLog().Descriptor())
+		m, err := remote.OpenMirror(ctx, options, remote.GetFinalState().LatestLog().Descriptor())
 		if err != nil {
 			return err
 		}
@@ -60,9 +65,12 @@ func Run(ctx context.Context, remote *Remote, options Options, onStatus func(Sta
 // followLog returns nil when ctx ends or the log has a successor.
 func (m *Mirror) followLog(ctx context.Context, remote *Remote, onStatus func(Status) error) error {
 	var nextReportedEpoch uint64
-	return m.follow(ctx, remote, func(log *contract.LogState, _ bool) (isDone bool, err error) {
+	return m.follow(ctx, newFetcher(m, remote, false), func(log *contract.LogState, _ bool) (isDone bool, err error) {
 		if remote.GetFinalState().LatestLog().ID != m.Log.ID {
 			return true, nil
+		}
+		if m.options.Monitor != nil {
+			m.options.Monitor.status.Store(new(m.getStatus(log)))
 		}
 		if log.NextEpoch >= nextReportedEpoch {
 			nextReportedEpoch, err = log.NextEpoch+1, onStatus(m.getStatus(log))
@@ -75,7 +83,7 @@ func (m *Mirror) getStatus(log *contract.LogState) Status {
 	audited := m.Store.GetStatus()
 	return Status{
 		Generation: m.Log.Generation, AuditedSize: audited.Head.Size, KeyCount: audited.KeyCount, Size: m.GetHead().Size,
-		SavedSize: log.Progress.Saved.Size, PendingBytes: m.pending.byteCount, Convicted: log.Progress.Convicted,
+		SavedSize: log.Progress.Saved.Size, PendingBytes: m.pending.byteCount, Convicted: log.Progress.Convicted, AsOf: m.GetAsOf(),
 	}
 }
 
@@ -84,8 +92,13 @@ func (m *Mirror) getStatus(log *contract.LogState) Status {
 func (m *Mirror) CatchUp(ctx context.Context, remote *Remote, log *contract.LogState, size uint64, timeout time.Duration) error {
 	fetchCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	err := m.follow(fetchCtx, remote, func(_ *contract.LogState, hasFailed bool) (bool, error) {
-		return hasFailed || (m.GetHead().Size >= size && !m.Store.NeedsInitialState()), nil
+	deadline := time.Now().Add(unsavedTimeout)
+	err := m.follow(fetchCtx, newFetcher(m, remote, true), func(_ *contract.LogState, hasFailed bool) (bool, error) {
+		if m.GetHead().Size < log.Progress.Saved.Size || m.Store.NeedsInitialState() {
+			deadline = time.Now().Add(unsavedTimeout)
+			return hasFailed, nil
+		}
+		return hasFailed || m.GetHead().Size >= size || time.Now().After(deadline), nil
 	})
 	if err == nil {
 		err = m.compareWithSaved(ctx, remote, log)
@@ -98,22 +111,26 @@ func (m *Mirror) CatchUp(ctx context.Context, remote *Remote, log *contract.LogS
 
 // follow fetches entries, and applies those that are audited, until ctx ends or checkDone returns true.
 // checkDone runs every pollInterval with the mutex locked. hasFailed says that no source provides the next entry.
-func (m *Mirror) follow(ctx context.Context, remote *Remote, checkDone func(log *contract.LogState, hasFailed bool) (bool, error)) error {
-	fetcher := newFetcher(m, remote)
+func (m *Mirror) follow(ctx context.Context, fetcher *fetcher, checkDone func(log *contract.LogState, hasFailed bool) (bool, error)) error {
 	var fetching sync.WaitGroup
 	defer fetching.Wait()
 	runCtx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	fetching.Go(func() { stop(fetcher.run(runCtx)) })
 	err := wait.Until(runCtx, pollInterval, func() (bool, error) {
-		log := remote.GetFinalState().FindLog(m.Log.ID)
+		view := fetcher.remote.view.Load()
+		log := view.Final.FindLog(m.Log.ID)
 		if log == nil {
 			return true, nil
 		}
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		if !fetcher.isLoading {
-			if err := m.applyAudited(runCtx, remote, log); follow.IsSourceError(err) {
+			err := m.applyAudited(runCtx, fetcher.remote, log)
+			if err == nil && m.savedSize >= log.Progress.Saved.Size && !m.Store.NeedsInitialState() {
+				err = m.setAsOf(view.FinalTime)
+			}
+			if follow.IsSourceError(err) {
 				m.options.Logger.Warn("cannot compare with the saved log", "size", m.GetHead().Size, "saved_size", log.Progress.Saved.Size, "error", err)
 			} else if err != nil {
 				return false, err
@@ -125,6 +142,21 @@ func (m *Mirror) follow(ctx context.Context, remote *Remote, checkDone func(log 
 		return nil //nolint:nilerr // The end of ctx is a normal end.
 	}
 	return err
+}
+
+// GetAsOf returns a time before which the mirror holds every saved write, or zero if it knows none.
+func (m *Mirror) GetAsOf() time.Time {
+	if metadata := m.Store.GetStatus().Metadata; len(metadata) == 8 {
+		return time.UnixMilli(int64(binary.BigEndian.Uint64(metadata))).UTC()
+	}
+	return time.Time{}
+}
+
+func (m *Mirror) setAsOf(asOf time.Time) error {
+	if !asOf.After(m.GetAsOf()) {
+		return nil
+	}
+	return m.Store.SaveMetadata(directory.Commit{Metadata: binary.BigEndian.AppendUint64(nil, uint64(asOf.UnixMilli())), Sync: true})
 }
 
 // abandonBranch drops the pages that are not known to be saved, so that they are fetched again.

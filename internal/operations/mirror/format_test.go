@@ -10,7 +10,9 @@ import (
 )
 
 func TestFormatsMatchTheirFixture(t *testing.T) {
-	formattest.CompareWithFixture(t, map[string]any{"current.json": formattest.NewSample[currentFile](), "page": formattest.NewSample[storedPage]()})
+	formattest.CompareWithFixture(t, map[string]any{
+		"ledger.json": formattest.NewSample[ledgerFile](), "current.json": formattest.NewSample[currentFile](), "page": formattest.NewSample[storedPage](),
+	})
 	formattest.RequireLeadingVersion(t, new(storedPage))
 	path := t.TempDir()
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(path, "current.json"), []byte(`{"format_version": 2}`), 0o600))

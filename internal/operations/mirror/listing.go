@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/directory"
@@ -13,20 +14,68 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// savedTimeoutEpochs bounds the wait until the end of a listing is saved.
-const savedTimeoutEpochs = 2
+const (
+	// savedTimeoutEpochs bounds the wait until the end of a listing is saved, and replayTimeout that until it is replayed.
+	savedTimeoutEpochs = 2
+	replayTimeout      = 5 * time.Second
+)
 
 // LoadListing replaces the content of store with the records and values of a server or an aggregator.
 // They are one saved state, which contains every write that was saved in log.
 // Writes may continue meanwhile. onRecords, if set, receives the count so far.
 func (r *Remote) LoadListing(ctx context.Context, log *contract.LogState, store *directory.Store, onRecords func(recordCount int64)) error {
+	listing := r.newListing(log, store)
+	listing.OnRecords, listing.VerifyHead = onRecords, func(ctx context.Context, head protocol.TreeHead) error {
+		saved, err := r.waitUntilSaved(ctx, log.ID, head.Size)
+		if err != nil {
+			return err
+		}
+		return listing.CheckPrefix(ctx, head, saved)
+	}
+	return listing.Load(ctx)
+}
+
+// loadReplayedListing is LoadListing for a log that may never be saved again. The
+// state is at or beyond the saved head, and f+1 aggregators, so an honest one, have replayed it.
+func (r *Remote) loadReplayedListing(ctx context.Context, log *contract.LogState, store *directory.Store) error {
+	listing, saved := r.newListing(log, store), log.Progress.Saved
+	listing.VerifyHead = func(ctx context.Context, head protocol.TreeHead) error {
+		if saved.Size > 0 {
+			if err := listing.CheckPrefix(ctx, saved, head); err != nil || head == saved {
+				return err
+			}
+		}
+		ctx, cancel := context.WithTimeout(ctx, replayTimeout)
+		defer cancel()
+		_, aggregators := listing.ListSources()
+		return listing.CallEach(ctx, aggregators, len(aggregators)-protocol.AggregatorGroup(aggregators).Quorum()+1, func(source follow.Source) error {
+			return checkReplayed(source, head)
+		})
+	}
+	return listing.Load(ctx)
+}
+
+// checkReplayed waits until an aggregator serves the last entry of head, which it does only after replaying it.
+func checkReplayed(source follow.Source, head protocol.TreeHead) error {
+	var response protocol.EntriesResponse
+	for len(response.Entries) == 0 {
+		if err := source(protocol.RouteEntries, &protocol.EntriesRequest{Start: head.Size - 1}, &response); err != nil {
+			return err
+		}
+	}
+	page, err := follow.NewPage(head.Size-1, response)
+	if err == nil && !page.Contains(head) {
+		return errors.New("it has replayed another branch")
+	}
+	return err
+}
+
+// newListing returns a listing with values that lacks only VerifyHead.
+func (r *Remote) newListing(log *contract.LogState, store *directory.Store) *follow.Listing {
 	identity := protocol.NewLog(log.Descriptor(), nil)
-	listing := follow.Listing{
+	return &follow.Listing{
 		Network: r.NewNetwork(log.ID, slog.New(slog.DiscardHandler)), Log: identity, Store: store,
-		WithValues: true, MinimumSize: log.Progress.Saved.Size, OnRecords: onRecords,
-		WaitForTrustedHead: func(ctx context.Context, size uint64) (protocol.TreeHead, error) {
-			return r.waitUntilSaved(ctx, log.ID, size)
-		},
+		WithValues: true, MinimumSize: log.Progress.Saved.Size,
 		CheckWrites: func(writes []*protocol.Write) error {
 			if index := slices.Index(directory.VerifySignatures(identity, writes), false); index >= 0 {
 				return fmt.Errorf("record of key %q version %d has an invalid signature", writes[index].Key, writes[index].Version)
@@ -34,7 +83,6 @@ func (r *Remote) LoadListing(ctx context.Context, log *contract.LogState, store 
 			return nil
 		},
 	}
-	return listing.Load(ctx)
 }
 
 // waitUntilSaved returns the saved head of the log with the given ID once it has at least size entries.

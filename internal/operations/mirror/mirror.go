@@ -2,7 +2,7 @@
 //
 // A [Mirror] has two parts. Its store is the state at the last consistent verdict,
 // replayed entry by entry. Its pending pages are every later entry that a server
-// has signed, fetched at once, because a value must be held before it is saved.
+// has signed, fetched at once from a server or an aggregator.
 package mirror
 
 import (
@@ -44,6 +44,8 @@ type Options struct {
 	// MaxPendingBytes bounds the pending pages. At the bound the mirror fetches no more.
 	MaxPendingBytes int64
 	Logger          *slog.Logger
+	// Monitor, if set, receives the status of Run.
+	Monitor *Monitor
 }
 
 // Mirror is the copy of one log. It is not safe for concurrent use, and one process has it open at a time.

@@ -168,8 +168,7 @@ func TestListingMustBeCompleteAndSaved(t *testing.T) {
 		})
 	}
 	state := newLogState(log, 0)
-	remote := &Remote{Genesis: protocoltest.NewGenesis(1)}
-	remote.view.Store(&LedgerView{Final: &contract.State{Logs: []contract.LogState{*state}}})
+	remote := newRemote(state)
 	for expected, source := range map[string]follow.Source{
 		"":                     newSource(log, nil),
 		"at least the saved":   newSource(old, nil),

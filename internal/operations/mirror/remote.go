@@ -23,6 +23,8 @@ const ledgerTimeout = 30 * time.Second
 type LedgerView struct {
 	TipHeight, FinalHeight uint64
 	Tip, Final             *contract.State
+	// FinalTime is the start of the final block's slot.
+	FinalTime time.Time
 }
 
 // Remote follows the ledger and calls the nodes of a directory. It is safe for concurrent use.
@@ -79,7 +81,7 @@ func (r *Remote) applyUpdate(update rpc.Update) {
 	if tipErr != nil || finalErr != nil {
 		return // a state of another format version; Connect times out
 	}
-	r.view.Store(&LedgerView{update.Tip.Header.Height, update.Final.Header.Height, tip, final})
+	r.view.Store(&LedgerView{update.Tip.Header.Height, update.Final.Header.Height, tip, final, r.Genesis.GetSlotStart(update.Final.Header.Slot)})
 }
 
 // GetFinalState returns the latest final contract state.
@@ -141,9 +143,4 @@ func (r *Remote) FetchSize(ctx context.Context, log *contract.LogState) uint64 {
 	}
 	calls.Wait()
 	return max(log.Progress.Saved.Size, slices.Max(sizes))
-}
-
-// ListAggregators returns the aggregators in force.
-func ListAggregators(log *contract.LogState) []protocol.Endpoint {
-	return slices.Concat(log.Configurations[0].AggregatorGroups...)
 }

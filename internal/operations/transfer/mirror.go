@@ -4,15 +4,29 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// ExportMirror is Export for the audited state of a mirror. It needs no network.
+// ExportMirror is Export for every valid write that a mirror holds. It needs no network, so it
+// cannot tell which of the last writes were saved after the mirror stopped, and omits none.
 func ExportMirror(ctx context.Context, source *mirror.Mirror, options ExportOptions) (*Manifest, error) {
-	if source.Store.NeedsInitialState() {
+	if source.GetHead().Size == 0 && source.Store.GetStatus().KeyCount == 0 {
 		return nil, fmt.Errorf("the mirror has not loaded generation %d yet", source.Log.Generation)
 	}
 	return runExport(ctx, options, func(_ string, write func(State) error) error {
-		return write(newState(source.Store, source.Log.ID))
+		overlay := source.NewOverlay()
+		if err := source.VisitPending(0, wire.MaxUint, func(page *follow.Page) error {
+			return overlay.ApplyPage(page, func(uint64, *protocol.Write, string) {})
+		}); err != nil {
+			return err
+		}
+		root, err := overlay.ComputeRoot()
+		if err != nil {
+			return err
+		}
+		return write(State{Log: source.Log.ID, Head: source.GetHead(), StateRoot: root, AsOf: source.GetAsOf(), VisitRecords: overlay.VisitRecords})
 	})
 }

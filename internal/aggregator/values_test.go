@@ -1,0 +1,30 @@
+package aggregator
+
+import (
+	"testing"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func TestWriteWithWithheldValueIsNotSaved(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.startAggregators(0, 1, 2)
+	for index := range c.server.modes {
+		c.server.modes[index].Store(int32(modeWithholdingValues))
+	}
+	view := c.server.writeKey("key", "second")
+	verdict := c.requireOutcome(c.sendAttestation(c.newAttestation(1, view), 0, 1, 2).Epoch, protocol.Unverified)
+	if status := c.getStatus(0); verdict.Reason != protocol.ReasonLogWithheld || status.Replayed.Size < view.Size || status.Progress.Saved.Size >= view.Size {
+		t.Fatalf("reason is %s and status %+v; expected log_withheld, with size %d replayed but not saved", verdict.Reason, status, view.Size)
+	}
+	c.server.modes[0].Store(int32(modeServing))
+	c.waitUntil("the saved write", func() bool { return c.getStatus(0).Progress.Saved.Size >= view.Size })
+	for index := range 3 {
+		var page protocol.RecordsResponse
+		c.requireNoError(c.callAggregator(index, protocol.RouteRecords, &protocol.RecordsRequest{WithValues: true}, &page))
+		if len(page.Records) != 1 || string(page.Records[0].Value) != "second" {
+			t.Errorf("aggregator %d has records %+v; expected the saved value", index, page.Records)
+		}
+	}
+}

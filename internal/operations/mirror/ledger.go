@@ -1,0 +1,83 @@
+package mirror
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/tallyrod/tallyrod/internal/platform/durable"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// ledgerFileName names the ledger that the mirror follows. Format version 1 allows a mirror without it.
+const ledgerFileName = "ledger.json"
+
+// ErrOtherLedger means that the mirror holds a copy that the validators know nothing of.
+var ErrOtherLedger = errors.New("it is the copy of a directory on another ledger, so it is left unchanged; use another --mirror-directory")
+
+type ledgerFile struct {
+	FormatVersion uint64        `json:"format_version"`
+	Ledger        protocol.Hash `json:"ledger"`
+}
+
+// OpenMirror is Open for a log on the ledger of r. It returns ErrOtherLedger, and changes
+// nothing, if the mirror followed another ledger, such as that of a cluster that was recreated.
+func (r *Remote) OpenMirror(ctx context.Context, options Options, descriptor protocol.LogDescriptor) (*Mirror, error) {
+	path, expected := filepath.Join(options.Path, ledgerFileName), ledgerFile{protocol.FormatVersion, r.Genesis.ID()}
+	var stored ledgerFile
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = r.checkCopy(ctx, options)
+	} else if err == nil {
+		if err = protocol.DecodeVersionedJSON(content, &stored); err == nil && stored != expected {
+			err = fmt.Errorf("its ledger is %s, but the genesis file has %s: %w", stored.Ledger, expected.Ledger, ErrOtherLedger)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("mirror directory %s: %w", options.Path, err)
+	}
+	m, err := Open(options, descriptor)
+	if err != nil || stored == expected {
+		return m, err
+	}
+	if content, err = json.Marshal(expected); err == nil {
+		err = durable.ReplaceFile(path, content, 0o600)
+	}
+	if err != nil {
+		return nil, errors.Join(err, m.Close())
+	}
+	return m, nil
+}
+
+// checkCopy requires the ledger to have saved what a mirror without a ledger file has audited.
+func (r *Remote) checkCopy(ctx context.Context, options Options) error {
+	descriptor, err := ReadDescriptor(options.Path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	log := r.GetFinalState().FindLog(descriptor.ComputeID())
+	if log == nil {
+		return fmt.Errorf("the ledger does not list its log %s: %w", descriptor.ComputeID(), ErrOtherLedger)
+	}
+	m, err := Open(options, descriptor)
+	if err != nil {
+		return err
+	}
+	head, isSaved := m.Store.GetStatus().Head, false
+	if err := m.Close(); err != nil || head.Size == 0 {
+		return err
+	}
+	if head.Size <= log.Progress.Saved.Size {
+		isSaved, err = r.NewNetwork(log.ID, m.options.Logger).IsPrefix(ctx, head, log.Progress.Saved)
+	}
+	if err == nil && !isSaved {
+		return fmt.Errorf("its %d audited entries are not among the %d that the ledger has saved: %w", head.Size, log.Progress.Saved.Size, ErrOtherLedger)
+	}
+	return err
+}
