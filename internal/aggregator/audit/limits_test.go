@@ -279,7 +279,7 @@ func TestFullEvidenceTableDelaysButNamesTheKey(t *testing.T) {
 // Epoch 0 has 2 ok reports beyond its deferral bound. Each outage begins just after a later view has reached the ledger.
 func TestLedgerOutagesDoNotMakeLaterViewsOverdue(t *testing.T) {
 	c := newCluster(t, 0)
-	c.runToHeight(c.genesis.Ledger.WindowEndHeight(0) - 1)
+	c.runToHeight(c.genesis.Ledger.WindowEndHeight(0))
 	c.members[2].core, c.members[3].core = nil, nil // after they have sent their bundles
 	c.finishEpoch(4)
 	for range 3 {
