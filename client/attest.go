@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -58,7 +57,7 @@ func (c *Client) linkViews(ctx context.Context, query *session.LinkQuery) {
 	var prefixes map[protocol.TreeHead]bool
 	if log, err := c.network.findLog(query.Log.ID); err == nil {
 		// A server is asked first, because the aggregators may not have replayed the largest view yet.
-		prover := progressPoller{log: log, source: routing.OrderNodes(log.nodeSet.Load().servers, c.affinity.Seed)[0]}
+		prover := progressPoller{log: log, source: log.nodeSet.Load().balancer.GetCurrentServer(&c.affinity)}
 		prefixes, _ = prover.findPrefixes(ctx, query.Views[len(query.Views)-1].TreeHead, protocol.Views{Checkpoints: query.Views}.List().Sizes)
 	}
 	c.updateSession(func(time.Duration) { c.session.FinishLinkQuery(query, prefixes) })
@@ -66,7 +65,11 @@ func (c *Client) linkViews(ctx context.Context, query *session.LinkQuery) {
 
 func (c *Client) deliverOutbox(ctx context.Context) ([]AttestationResult, error) {
 	var deliveries []*session.Delivery
-	c.updateSession(func(time.Duration) { deliveries = c.session.StartDeliveries() })
+	c.updateSession(func(time.Duration) {
+		if deliveries = c.session.StartDeliveries(); len(deliveries) > 0 {
+			c.saveRouting()
+		}
+	})
 	return c.deliverAll(ctx, deliveries)
 }
 

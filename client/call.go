@@ -66,6 +66,7 @@ func (s *sessionCall) finishCall(ctx context.Context, onValid, onFinished func()
 	c.followDirectory()
 	err := c.session.ReceiveResponse(c.readClock(), s.Call)
 	if c.applyEffects(); err == nil {
+		c.saveFirstTicket()
 		onValid()
 		if err = s.waitForOutcome(ctx); err == nil {
 			onFinished()

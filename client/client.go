@@ -136,7 +136,6 @@ func (c *Client) closeSession(ctx context.Context) error {
 	c.session.Close()
 	c.applyEffects()
 	c.stopWrites()
-	c.saveRoundTrip()
 	c.mutex.Unlock()
 
 	_, err := c.sealAndDeliver(ctx)

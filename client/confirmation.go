@@ -29,8 +29,8 @@ const (
 	DefaultConfirmation = ConfirmationWait
 )
 
-// viewQueryTimeout allows a TLS handshake and a held answer at a round trip of 600 ms.
-const viewQueryTimeout = 2500 * time.Millisecond
+// viewQueryTimeout bounds a view query, besides its round trips. It allows a hedge and two held answers.
+const viewQueryTimeout = 2 * time.Second
 
 type policyContextKey struct{}
 
@@ -42,6 +42,14 @@ func WithConfirmation(ctx context.Context, policy ConfirmationPolicy) context.Co
 func (c *Client) getPolicy(ctx context.Context) ConfirmationPolicy {
 	policy, _ := ctx.Value(policyContextKey{}).(ConfirmationPolicy)
 	return cmp.Or(policy, c.options.Confirmation)
+}
+
+// GetConfirmedOperation returns the number up to which every operation is known to be confirmed.
+// Compare it with the Operation of a result that was returned unconfirmed.
+func (c *Client) GetConfirmedOperation() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.session.GetConfirmedOperation()
 }
 
 // queryConfirmation asks the provider.
@@ -65,7 +73,7 @@ func (c *Client) collectViewAnswers(query *session.ViewQuery) []session.ViewAnsw
 	if err != nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(c.network.ctx, viewQueryTimeout)
+	ctx, cancel := context.WithTimeout(c.network.ctx, c.network.roundTrip.ExtendTimeout(viewQueryTimeout))
 	defer cancel()
 	answers, _ := routing.Call[session.ViewAnswer]{ // the core judges however many answers there are
 		Nodes: routing.OrderNodes(members, c.affinity.Seed), RoundTrip: &c.network.roundTrip, HedgesToAll: true,

@@ -1,11 +1,13 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -164,5 +166,67 @@ func TestScheduleAttestsAtTheRelayedOrDirectBoundary(t *testing.T) {
 			expectEqual(t, "signing time", result.SignedAt, clock.Now())
 			expectEqual(t, "aggregators were asked for the boundary", f.countCalls(protocol.RouteEpoch, f.aggregators...) > 0, !relays)
 		})
+	}
+}
+
+func TestAttestationDuringTheWaitHasTheOperation(t *testing.T) {
+	f := newFixture(t)
+	f.change(func() { f.withholdsConfirmations, f.answersViews = true, true })
+	release, errs, c := make(chan struct{}), make(chan error), f.newClient(client.Options{})
+	f.intercept(onRoute(protocol.RouteView, func(_ context.Context, _ string, answer func() ([]byte, error)) ([]byte, error) {
+		<-release
+		return answer()
+	}), f.aggregators...)
+	go func() { errs <- getError(c.Get(f.ctx, "key")) }()
+	waitUntil(t, "the read waits", func() bool { return f.countCalls(protocol.RouteView, f.aggregators...) > 0 })
+	expectEqual(t, "operation count", f.attest(c).OperationCount, 1)
+	close(release)
+	expectError(t, <-errs, nil)
+	expectEqual(t, "further attestations", len(must(c.Attest(f.ctx))), 0)
+}
+
+func TestBackgroundReadIsConfirmedLaterByTheProvider(t *testing.T) {
+	f := newFixture(t)
+	c := f.newClient(client.Options{Confirmation: client.ConfirmationBackground})
+	f.get(c, "key")
+	item := f.get(c, "key")
+	expectEqual(t, "confirmed", item.Confirmed, false)
+	waitUntil(t, "the read is confirmed", func() bool { return c.GetConfirmedOperation() == item.Operation })
+}
+
+func TestWriteIsFollowedThroughTheRelayOrWithoutIt(t *testing.T) {
+	for _, relays := range []bool{true, false} {
+		t.Run(fmt.Sprint("relays=", relays), func(t *testing.T) {
+			f := newFixture(t)
+			f.change(func() { f.commitsAtOnce = true })
+			if relays {
+				f.intercept(failWith(protocol.CodeForbidden), slices.Concat(f.aggregators, f.validators)...)
+			} else {
+				f.intercept(onRoute(protocol.RouteProgress, stallCall), f.servers...)
+			}
+			c := f.newClient(client.Options{})
+			f.put(c, "alice/key", "value")
+			waitUntil(t, "a consistent epoch covers the write", func() bool { return len(c.ListWrites()) == 0 })
+		})
+	}
+}
+
+// BenchmarkOpenReturningSession measures what a session costs before its first request.
+func BenchmarkOpenReturningSession(b *testing.B) {
+	genesis := protocoltest.NewGenesis(1)
+	for index := len(genesis.Validators); index < protocol.MaxValidators; index++ {
+		name := fmt.Sprint("validator", index)
+		genesis.Validators = append(genesis.Validators, protocol.Endpoint{URL: "https://" + name + ".invalid", PublicKey: protocoltest.NewKey(name).Public()})
+	}
+	options := client.Options{Store: client.NewMemoryStore()}
+	shared := must(client.NewNetwork(genesis, client.NetworkOptions{}))
+	defer shared.Close()
+	b.ReportAllocs()
+	for b.Loop() {
+		network := must(shared.NewIsolatedNetwork(client.NetworkOptions{}))
+		if err := must(network.NewClient(options)).Close(b.Context()); err != nil {
+			b.Fatal(err)
+		}
+		network.Close()
 	}
 }

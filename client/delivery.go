@@ -161,7 +161,11 @@ func (d *delivery) postToLedger(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
-	return network.ledger.Submit(ctx, d.NewTransaction())
+	ledger, err := network.getLedger()
+	if err != nil {
+		return err
+	}
+	return ledger.Submit(ctx, d.NewTransaction())
 }
 
 // checkLedger leaves the delivery unchanged if the validators do not answer.

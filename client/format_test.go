@@ -16,7 +16,8 @@ func TestFormatsMatchTheirFixture(t *testing.T) {
 		"identity": formattest.NewSample[identity](), "session": formattest.NewSample[session.State](), "configurations": formattest.NewSample[configurationList](), "attestation": formattest.NewSample[session.Attestation](),
 		"write": write, "write states": outbox.StoredStates[:6], "write states added": outbox.StoredStates[6:], "write with flags": &queued,
 		"write key": formatKey(writePrefix, write.Sequence), "added keys": []string{observationPrefix, roundTripKey}, "attestation key": formattest.NewSample[session.Attestation]().GetStoreKey(),
-		"other keys":  []string{identityKey, session.StateKey, configurationPrefix, session.ReceiptPrefix, session.OperationPrefix, session.AttestedPrefix, valuePrefix},
+		"other keys":     []string{identityKey, session.StateKey, configurationPrefix, session.ReceiptPrefix, session.OperationPrefix, session.AttestedPrefix, valuePrefix},
+		"checked status": formattest.NewSample[checkedStatus](), "ticket": formattest.NewSample[storedTicket](), "session keys added": []string{checkedPrefix, ticketKey},
 		"bbolt names": []string{stateFileName, string(stateBucket), string(largeValueKey)},
 	})
 }

@@ -13,7 +13,8 @@ import (
 // Keys of the Store, besides those of package session. A number is 16 hexadecimal digits. The identity's format version covers every value.
 const (
 	identityKey         = "identity"
-	roundTripKey        = "round-trip"     // the estimate at the last Close, in microseconds
+	roundTripKey        = "round-trip" // the estimate of the last session, in microseconds
+	ticketKey           = "tls-ticket"
 	configurationPrefix = "configuration/" // + log ID: its configurations
 	checkedPrefix       = "checked/"       // + log ID: a lower bound of the epoch, once the validators have proven the log's status
 	observationPrefix   = "observation/"   // + operation number: the server's receipt of that operation
@@ -34,6 +35,8 @@ type journal struct {
 	// The client's mutex guards the fields below.
 	changes     []Change
 	savedStatus *session.LogStatus
+	// hasRouting says that this Client has called saveRouting.
+	hasRouting bool
 }
 
 func formatKey(prefix string, number uint64) string { return session.FormatKey(prefix, number) }

@@ -48,8 +48,12 @@ func (n *Network) startRefresh() *fetchResult[*ledgerState] {
 func (n *Network) fetchLedgerState() (state *ledgerState, err error) {
 	ctx, cancel := context.WithTimeout(n.ctx, ledgerTimeout)
 	defer cancel()
+	ledger, err := n.getLedger()
+	if err != nil {
+		return nil, err
+	}
 	var first *rpc.Update
-	err = n.ledger.FollowStates(ctx, func(update rpc.Update) {
+	err = ledger.FollowStates(ctx, func(update rpc.Update) {
 		first = &update
 		cancel()
 	})

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -32,7 +31,8 @@ type Network struct {
 	genesis  *protocol.Genesis
 	ledgerID protocol.Hash
 	options  NetworkOptions
-	ledger   *rpc.Client
+	// getLedger creates its client on demand, because most sessions never call a validator.
+	getLedger func() (*rpc.Client, error)
 	// ctx bounds background work; Close ends it.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -47,6 +47,9 @@ type Network struct {
 
 	nodesMutex sync.Mutex
 	nodes      map[protocol.Endpoint]*routing.Node
+
+	// tickets maps the protocol.Endpoint of each connection to its *transport.TicketCache.
+	tickets sync.Map
 
 	logsMutex sync.Mutex
 	logs      map[protocol.Hash]*auditedLog
@@ -81,7 +84,20 @@ func (r *nodeSet) getSequence() uint64 { return r.configurations[len(r.configura
 
 // NewNetwork returns a Network for the ledger and directory of genesis. It connects on demand.
 func NewNetwork(genesis *protocol.Genesis, options NetworkOptions) (*Network, error) {
-	if err := cmp.Or(genesis.Validate(), options.Transport.validate()); err != nil {
+	if err := genesis.Validate(); err != nil {
+		return nil, err
+	}
+	return newValidatedNetwork(genesis, genesis.ID(), options)
+}
+
+// NewIsolatedNetwork returns a Network that shares only the genesis with n. It is
+// for a process that opens thousands a second, because it skips the validation of every node's key.
+func (n *Network) NewIsolatedNetwork(options NetworkOptions) (*Network, error) {
+	return newValidatedNetwork(n.genesis, n.ledgerID, options)
+}
+
+func newValidatedNetwork(genesis *protocol.Genesis, ledgerID protocol.Hash, options NetworkOptions) (*Network, error) {
+	if err := options.Transport.validate(); err != nil {
 		return nil, err
 	}
 	if options.MaxConnections < 0 {
@@ -91,7 +107,7 @@ func NewNetwork(genesis *protocol.Genesis, options NetworkOptions) (*Network, er
 		options.MaxConnections = defaultHTTPConnections
 	}
 	n := &Network{
-		genesis: genesis, ledgerID: genesis.ID(), options: options, deliveryLimiter: routing.Limiter{MaxCallCount: maxConcurrentDeliveries},
+		genesis: genesis, ledgerID: ledgerID, options: options, deliveryLimiter: routing.Limiter{MaxCallCount: maxConcurrentDeliveries},
 		directPosts: rate.NewLimiter(rate.Every(genesis.Ledger.BlockInterval()/directPostsPerBlock), directPostBurst),
 		nodes:       map[protocol.Endpoint]*routing.Node{}, logs: map[protocol.Hash]*auditedLog{},
 	}
@@ -102,9 +118,9 @@ func NewNetwork(genesis *protocol.Genesis, options NetworkOptions) (*Network, er
 	if err != nil {
 		return nil, err
 	}
-	if n.ledger, err = rpc.NewClient(genesis, rpc.Options{Dial: n.dialValidator, Cache: options.SignatureCache}); err != nil {
-		return nil, err
-	}
+	n.getLedger = sync.OnceValues(func() (*rpc.Client, error) {
+		return rpc.NewClient(genesis, rpc.Options{Dial: n.dialValidator, Cache: options.SignatureCache})
+	})
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	return n, nil
 }
@@ -141,8 +157,9 @@ func (n *Network) getNode(endpoint protocol.Endpoint) (*routing.Node, error) {
 		return nil, ErrClosed
 	}
 	if n.nodes[endpoint] == nil {
-		connection, err := transport.NewClient(endpoint.Override(n.options.EndpointOverrides), transport.ClientOptions{
-			Stream: n.options.Transport == TransportStream, MaxConnections: n.options.MaxConnections, Dial: n.options.Dial,
+		target := endpoint.Override(n.options.EndpointOverrides)
+		connection, err := transport.NewClient(target, transport.ClientOptions{
+			Stream: n.options.Transport == TransportStream, MaxConnections: n.options.MaxConnections, Dial: n.options.Dial, SessionCache: n.getTicketCache(target),
 		})
 		if err != nil {
 			return nil, err
@@ -150,6 +167,11 @@ func (n *Network) getNode(endpoint protocol.Endpoint) (*routing.Node, error) {
 		n.nodes[endpoint] = routing.NewNode(connection)
 	}
 	return n.nodes[endpoint], nil
+}
+
+func (n *Network) getTicketCache(target protocol.Endpoint) *transport.TicketCache {
+	cache, _ := n.tickets.LoadOrStore(target, new(transport.TicketCache))
+	return cache.(*transport.TicketCache)
 }
 
 func (n *Network) getNodes(endpoints []protocol.Endpoint) (nodes []*routing.Node, err error) {

@@ -115,7 +115,7 @@ func (c *Client) loadWrites() error {
 // resumeWrites starts the background work for writes that were loaded from the Store.
 func (c *Client) resumeWrites() {
 	if c.outbox != nil {
-		c.log.addWriter(c)
+		c.log.addWriter(c, 0)
 		c.applyOutboxEffects()
 	}
 }

@@ -62,11 +62,15 @@ func (l *auditedLog) followConfiguration(ctx context.Context) error {
 	return err
 }
 
-// requestProgress asks one aggregator for its latest Progress record, and verifies it.
+// requestProgress asks an aggregator or a relay for its latest Progress record, and verifies it.
 func (l *auditedLog) requestProgress(ctx context.Context, aggregator *routing.Node, minimumIndex uint64) (provenProgress, error) {
 	var response protocol.ProgressResponse
 	var record protocol.Record
-	if err := aggregator.CallWire(ctx, protocol.RouteProgress, wire.Encode(&protocol.ProgressRequest{MinimumIndex: minimumIndex}), &response); err != nil {
+	call := aggregator.CallWire
+	if slices.Contains(l.nodeSet.Load().servers, aggregator) {
+		call = relayNode{aggregator}.callWire
+	}
+	if err := call(ctx, protocol.RouteProgress, wire.Encode(&protocol.ProgressRequest{MinimumIndex: minimumIndex}), &response); err != nil {
 		return provenProgress{}, err
 	}
 	if err := response.Record.Verify(l.network.genesis, l.Cache); err != nil {
@@ -118,7 +122,7 @@ func (n *Network) GetProgress(ctx context.Context) (protocol.Progress, error) {
 }
 
 // progressPoller follows the Progress records of one log. It stays with the
-// aggregator that answered last, and adds another whenever a record is overdue.
+// aggregator or relay that answered last, and adds an aggregator whenever a record is overdue.
 type progressPoller struct {
 	log       *auditedLog
 	nextIndex uint64
@@ -157,6 +161,8 @@ func (p *progressPoller) poll(ctx context.Context) protocol.Progress {
 func (p *progressPoller) preferSource(nodes []*routing.Node) []*routing.Node {
 	if index := slices.Index(nodes, p.source); index > 0 {
 		nodes[0], nodes[index] = nodes[index], nodes[0]
+	} else if index < 0 && slices.Contains(p.log.nodeSet.Load().servers, p.source) {
+		return slices.Insert(nodes, 0, p.source)
 	}
 	return nodes
 }
@@ -236,13 +242,15 @@ func (p *progressPoller) judgeReceipts(ctx context.Context, progress protocol.Pr
 	return states, nil
 }
 
-// addWriter has the log's tracker follow the writes of c. One long poll serves all clients.
-func (l *auditedLog) addWriter(c *Client) {
+// addWriter has the log's tracker follow the writes of c. One long poll serves all clients. A new tracker
+// starts after delay, with the server of c as its relay. The caller holds the mutex of c.
+func (l *auditedLog) addWriter(c *Client, delay time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.writers == nil {
 		l.writers = map[*Client]struct{}{}
-		go l.trackWrites()
+		relay := c.getCurrentServer()
+		time.AfterFunc(delay, func() { l.trackWrites(relay) })
 	}
 	l.writers[c] = struct{}{}
 }
@@ -263,8 +271,8 @@ func (l *auditedLog) listWriters() []*Client {
 	return slices.Collect(maps.Keys(l.writers))
 }
 
-func (l *auditedLog) trackWrites() {
-	ctx, poller := l.network.ctx, progressPoller{log: l}
+func (l *auditedLog) trackWrites(relay *routing.Node) {
+	ctx, poller := l.network.ctx, progressPoller{log: l, source: relay}
 	for ctx.Err() == nil {
 		progress := poller.poll(ctx)
 		writers := l.listWriters()

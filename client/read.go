@@ -40,6 +40,7 @@ func checkQueries(queries []protocol.KeyQuery) error {
 	return nil
 }
 
+// readItems logs the operations when the response arrives, so that one attestation has them and their view. items is valid only without an error.
 func (c *Client) readItems(ctx context.Context, queries []protocol.KeyQuery, items []Item) error {
 	return c.read(ctx, queries, false, func(exchange *readExchange) {
 		proofByteCount := exchange.responseByteCount
@@ -48,7 +49,7 @@ func (c *Client) readItems(ctx context.Context, queries []protocol.KeyQuery, ite
 		}
 		for index, query := range queries {
 			result := &exchange.response.Results[index]
-			item := Item{Key: query.Key, Value: result.Value, Head: exchange.response.Checkpoint.TreeHead, ProofByteCount: proofByteCount, Confirmed: exchange.isConfirmed}
+			item := Item{Key: query.Key, Value: result.Value, Head: exchange.response.Checkpoint.TreeHead, ProofByteCount: proofByteCount}
 			if record := result.State.Record; record != nil {
 				item.Found, item.Version, item.ValueHash = !record.Tombstone, record.Version, record.ValueHash
 				item.Unchanged = record.Version == query.KnownVersion
@@ -58,8 +59,12 @@ func (c *Client) readItems(ctx context.Context, queries []protocol.KeyQuery, ite
 			if c.journal != nil {
 				c.storeObservation(item.Operation, new(exchange.response.Observe(&exchange.request, index)))
 			}
-			c.outbox.refreshVersion(item.Key, item.Version)
 			items[index] = item
+		}
+	}, func(exchange *readExchange) {
+		for index, item := range items {
+			items[index].Confirmed = exchange.isConfirmed
+			c.outbox.refreshVersion(item.Key, item.Version)
 		}
 	})
 }
@@ -99,19 +104,18 @@ func (e *readExchange) recycle() {
 	readExchanges.Put(e)
 }
 
-// read makes one verified read, waits as the confirmation policy says, calls record with the mutex held,
-// and makes the session durable. record must not retain the exchange or its proofs.
-func (c *Client) read(ctx context.Context, queries []protocol.KeyQuery, servesWrite bool, record func(*readExchange)) error {
+// read makes one verified read. Its callbacks are those of finishCall, and must not retain the exchange or its proofs.
+func (c *Client) read(ctx context.Context, queries []protocol.KeyQuery, servesWrite bool, onValid, onFinished func(*readExchange)) error {
 	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
 	for {
-		if err := c.tryRead(ctx, queries, servesWrite, record); !errors.Is(err, errReconfigured) {
+		if err := c.tryRead(ctx, queries, servesWrite, onValid, onFinished); !errors.Is(err, errReconfigured) {
 			return err
 		}
 	}
 }
 
-func (c *Client) tryRead(ctx context.Context, queries []protocol.KeyQuery, servesWrite bool, record func(*readExchange)) error {
+func (c *Client) tryRead(ctx context.Context, queries []protocol.KeyQuery, servesWrite bool, onValid, onFinished func(*readExchange)) error {
 	call, err := c.startCall(ctx, servesWrite)
 	if err != nil {
 		return err
@@ -125,9 +129,9 @@ func (c *Client) tryRead(ctx context.Context, queries []protocol.KeyQuery, serve
 	if err != nil {
 		return err
 	}
-	return call.finishCall(ctx, func() {}, func() {
+	return call.finishCall(ctx, func() { onValid(exchange) }, func() {
 		exchange.isConfirmed = call.IsConfirmed
-		record(exchange)
+		onFinished(exchange)
 	})
 }
 
@@ -139,7 +143,7 @@ func (c *Client) readRecords(ctx context.Context, keys []string, record func(key
 		for index, key := range batch {
 			queries[index] = protocol.KeyQuery{Key: key, KnownVersion: protocol.AnyVersion}
 		}
-		err := c.read(ctx, queries, true, func(exchange *readExchange) {
+		err := c.read(ctx, queries, true, func(*readExchange) {}, func(exchange *readExchange) {
 			for index, query := range queries {
 				record(query.Key, exchange.response.Results[index].State.Record, exchange)
 			}

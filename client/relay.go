@@ -8,15 +8,22 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// callRelay makes one call over the connection that the client already has, and waits for timeout and a round trip. It leaves
-// the server's health alone, because a failure is usually that of the aggregators. The caller then goes to them itself.
+// callRelay makes one call over the connection that the client already has, and waits for timeout and a round trip.
+// If it fails, the caller goes to the aggregators itself.
 func (l *auditedLog) callRelay(ctx context.Context, timeout time.Duration, affinity *routing.Affinity, route string, request []byte, response wire.Message) error {
 	if roundTrip, isMeasured := l.network.roundTrip.Get(); isMeasured {
 		timeout += roundTrip
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	encoded, err := l.nodeSet.Load().balancer.GetCurrentServer(affinity).Client.Call(ctx, route, request)
+	return relayNode{l.nodeSet.Load().balancer.GetCurrentServer(affinity)}.callWire(ctx, route, request, response)
+}
+
+// relayNode is a server whose calls leave its health alone, because a failure is usually that of the aggregators.
+type relayNode struct{ server *routing.Node }
+
+func (r relayNode) callWire(ctx context.Context, route string, request []byte, response wire.Message) error {
+	encoded, err := r.server.Client.Call(ctx, route, request)
 	if err != nil {
 		return err
 	}

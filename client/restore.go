@@ -62,6 +62,9 @@ func (c *Client) loadStatuses() error {
 	var lists []configurationList
 	err := scanMessages(c.options.Store, configurationPrefix, func(configurations *configurationList) error {
 		for _, configuration := range *configurations {
+			if configuration.Sequence == 0 && configuration.Descriptor == c.network.genesis.Log.Descriptor && len(*configurations) == 1 {
+				continue // The Network keeps the genesis file's copy.
+			}
 			if err := configuration.Validate(); err != nil {
 				return err
 			}

@@ -63,7 +63,7 @@ func (l *auditedLog) newBalancer(nodes *nodeSet, servers []*routing.Node) *routi
 	})
 }
 
-// restoreRouting makes a returning client start with the replica and the round trip of its previous session.
+// restoreRouting makes a returning client start with the replica, the round trip and the TLS ticket of its previous session.
 func (c *Client) restoreRouting(identitySeed protocol.Hash) error {
 	digest := protocol.HashBytes(protocol.Statement("routing seed", &identitySeed))
 	c.affinity.Seed = binary.BigEndian.Uint32(digest[:])
@@ -72,12 +72,49 @@ func (c *Client) restoreRouting(identitySeed protocol.Hash) error {
 	if _, isMeasured := c.network.roundTrip.Get(); found && !isMeasured {
 		c.network.roundTrip.AddSample(time.Duration(microseconds) * time.Microsecond)
 	}
-	return err
+	var ticket storedTicket
+	found, ticketErr := loadMessage(c.options.Store, ticketKey, &ticket)
+	if found {
+		c.network.getTicketCache(ticket.Server).Restore(ticket.Ticket)
+	}
+	return errors.Join(err, ticketErr)
 }
 
-// saveRoundTrip is called with the mutex held.
-func (c *Client) saveRoundTrip() {
+// storedTicket resumes the TLS session with the server that the client used last.
+type storedTicket struct {
+	Server protocol.Endpoint
+	Ticket []byte
+}
+
+// Code implements wire.Message.
+func (t *storedTicket) Code(c *wire.Codec) {
+	t.Server.Code(c)
+	wire.Bytes(c, &t.Ticket, protocol.MaxMessageBytes)
+}
+
+// saveFirstTicket lets a session that ends without an attestation be resumed too. The caller holds the mutex.
+func (c *Client) saveFirstTicket() {
+	if c.journal != nil && !c.journal.hasRouting {
+		c.saveRouting()
+	}
+}
+
+// saveRouting adds what restoreRouting reads to the next commit. The caller holds the mutex.
+func (c *Client) saveRouting() {
+	if c.journal == nil {
+		return
+	}
+	c.journal.hasRouting = true
 	if roundTrip, isMeasured := c.network.roundTrip.Get(); isMeasured {
 		c.journal.putMessage(func() string { return roundTripKey }, protocol.Uint(uint64(roundTrip.Microseconds())))
 	}
+	server := c.getCurrentServer().Endpoint()
+	if ticket := c.network.getTicketCache(server).Encode(); ticket != nil {
+		c.journal.putMessage(func() string { return ticketKey }, &storedTicket{Server: server, Ticket: ticket})
+	}
+}
+
+// getCurrentServer returns the server to which the client has a connection. The caller holds the mutex.
+func (c *Client) getCurrentServer() *routing.Node {
+	return c.log.nodeSet.Load().balancer.GetCurrentServer(&c.affinity)
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// statusTimeout allows a TLS handshake and a hedged request at a round trip of 600 ms.
-const statusTimeout = 3 * time.Second
+// statusTimeout bounds a status check, besides its round trips.
+const statusTimeout = 2 * time.Second
 
 func (c *Client) queryStatus() {
 	_, err := c.network.startStatusCheck().wait(c.network.ctx)
@@ -44,7 +44,7 @@ func (n *Network) fetchStatuses() ([]*protocol.LogStatus, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(n.ctx, statusTimeout)
+	ctx, cancel := context.WithTimeout(n.ctx, n.roundTrip.ExtendTimeout(statusTimeout))
 	defer cancel()
 	return routing.Call[*protocol.LogStatus]{
 		Nodes: routing.OrderNodes(validators, rand.Uint32()), NeededCount: n.genesis.GetValidatorWitnessCount(), RoundTrip: &n.roundTrip,
@@ -59,15 +59,4 @@ func (n *Network) fetchStatuses() ([]*protocol.LogStatus, error) {
 			return &proof.Status, nil
 		},
 	}.Run(ctx)
-}
-
-// AdoptStatus gives n what other, a Network of the same genesis, has verified about the directory's
-// latest log. The clients of n then start as returning ones do, without a request to the validators.
-func (n *Network) AdoptStatus(other *Network) error {
-	if err := protocol.CheckLedgerID(n.ledgerID, other.ledgerID); err != nil {
-		return err
-	}
-	status := other.current.Load().status.Load()
-	_, err := n.adoptStatus(status.LogFacts, status.Configurations)
-	return err
 }

@@ -136,12 +136,25 @@ func areAllCovered(results []client.AttestationResult) bool {
 // abandon ends the client's session without an attestation.
 func (c *Client) abandon() {
 	c.needsAttestation.Store(false)
+	confirmed := c.getConfirmedOperation()
 	if c.isIndependentReader() {
 		c.closeSession()
 	} else {
 		c.SDK.Abandon()
 	}
-	c.generator.recorder.Record(&history.Abandonment{Client: c.ID, LastOperation: c.lastOperation.Load()})
+	c.generator.recorder.Record(&history.Abandonment{Client: c.ID, LastOperation: c.lastOperation.Load(), ConfirmedOperation: confirmed})
+}
+
+// getConfirmedOperation returns 0 between the sessions of an independent client.
+func (c *Client) getConfirmedOperation() uint32 {
+	if c.device != nil {
+		c.device.mutex.RLock()
+		defer c.device.mutex.RUnlock()
+	}
+	if c.SDK == nil {
+		return 0
+	}
+	return uint32(c.SDK.GetConfirmedOperation())
 }
 
 func (c *Client) read(ctx context.Context, key string, scheduled history.Time) (client.Item, error) {

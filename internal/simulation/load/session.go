@@ -42,7 +42,7 @@ func (c *Client) openSession() (err error) {
 		c.countScheduled(&g.counters.connections)
 		return dialWithRoundTrip(ctx, address, c.device.roundTrip)
 	}
-	network, err := client.NewNetwork(g.config.Genesis, options)
+	network, err := g.network.NewIsolatedNetwork(options)
 	if err != nil {
 		return err
 	}
