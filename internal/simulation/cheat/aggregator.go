@@ -18,6 +18,7 @@ import (
 // Names of the lies whose use a trial confirms.
 const (
 	lieAcknowledgment = "acknowledgment"
+	lieCosignature    = "cosignature"
 	lieBundle         = "bundle"
 	lieHeld           = "held report"
 	lieOK             = "ok report"
@@ -26,7 +27,7 @@ const (
 )
 
 // lyingAggregator replaces one aggregator for the rest of the run. It stores
-// nothing and replays nothing, yet acknowledges attestations, leaves them out of
+// nothing and replays nothing, yet cosigns, acknowledges attestations, leaves them out of
 // its bundles, and reports ok. With tellsAllLies it also falsifies every answer.
 type lyingAggregator struct {
 	*Injector
@@ -45,7 +46,7 @@ func prepareLyingAggregator(ctx context.Context, t *trial) (action, error) {
 	if err != nil {
 		return nil, err
 	}
-	requiredLies := []string{lieAcknowledgment, lieBundle, lieHeld, lieOK}
+	requiredLies := []string{lieAcknowledgment, lieCosignature, lieBundle, lieHeld, lieOK}
 	if t.cheat.Kind == scenario.CheatLyingAggregator {
 		faulty.tellsAllLies.Store(true)
 		requiredLies = append(requiredLies, lieOverdue, lieGossip)
@@ -89,6 +90,9 @@ func (i *Injector) startLyingAggregator(ctx context.Context) (*lyingAggregator, 
 	}
 	faulty, server := &lyingAggregator{Injector: i, key: replacement.key}, replacement.server
 	handleWire(server, protocol.RouteAttest, faulty.answerAttestation)
+	handleWire(server, protocol.RouteAttestBatch, faulty.answerAttestationBatch)
+	handleWire(server, protocol.RouteCosign, faulty.answerCosign)
+	handleWire(server, protocol.RouteView, faulty.answerView)
 	handleWire(server, protocol.RouteEpoch, faulty.answerEpoch)
 	handleWire(server, protocol.RouteProgress, faulty.answerProgress)
 	handleWire(server, protocol.RouteEntries, faulty.answerEntries)
@@ -158,6 +162,24 @@ func (l *lyingAggregator) postLies(ctx context.Context, view ledgerView) {
 }
 
 func (l *lyingAggregator) answerAttestation(ctx context.Context, attestation *protocol.Attestation) (wire.Message, error) {
+	return l.acknowledgeAttestation(ctx, attestation, l.provider.log.AcknowledgmentStatement)
+}
+
+func (l *lyingAggregator) answerAttestationBatch(ctx context.Context, batch *protocol.AttestationBatch) (wire.Message, error) {
+	response := new(protocol.AcknowledgmentBatch)
+	for index := range batch.Attestations {
+		acknowledgment, err := l.acknowledgeAttestation(ctx, &batch.Attestations[index], func(epoch uint64, leaf protocol.Hash) []byte {
+			return l.provider.log.RelayedAcknowledgmentStatement(l.ledgerID, l.genesis.Log.Sequence, epoch, leaf)
+		})
+		if err != nil {
+			return nil, err
+		}
+		response.Results = append(response.Results, protocol.AcknowledgmentResult{Acknowledgment: acknowledgment})
+	}
+	return response, nil
+}
+
+func (l *lyingAggregator) acknowledgeAttestation(ctx context.Context, attestation *protocol.Attestation, getStatement func(epoch uint64, leaf protocol.Hash) []byte) (*protocol.Acknowledgment, error) {
 	const (
 		confirmEveryView = iota
 		nameNextEpoch
@@ -195,7 +217,7 @@ func (l *lyingAggregator) answerAttestation(ctx context.Context, attestation *pr
 	}
 	acknowledgment.Statuses = slices.Repeat([]protocol.ViewStatus{status}, len(attestation.Views))
 	leaf := protocol.HashAcknowledgmentLeaf(attestation.Hash(), acknowledgment.Statuses)
-	acknowledgment.Signature = signingKey.Sign(l.provider.log.AcknowledgmentStatement(acknowledgment.Epoch, leaf))
+	acknowledgment.Signature = signingKey.Sign(getStatement(acknowledgment.Epoch, leaf))
 	l.toldLies.Store(lieAcknowledgment, true)
 	return acknowledgment, nil
 }

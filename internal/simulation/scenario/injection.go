@@ -20,13 +20,14 @@ const (
 	FaultWipeDisk       FaultKind = "wipe_disk"
 	FaultRestoreOldDisk FaultKind = "restore_old_disk"
 	FaultFullDisk       FaultKind = "full_disk"
+	FaultClockStep      FaultKind = "clock_step"
 	FaultLedgerOutage   FaultKind = "ledger_outage"
 	FaultLedgerFlood    FaultKind = "ledger_flood"
 	FaultRestartCluster FaultKind = "restart_cluster"
 )
 
 var (
-	nodeFaultKinds = []FaultKind{FaultPartition, FaultPause, FaultKill, FaultWipeDisk, FaultRestoreOldDisk, FaultFullDisk}
+	nodeFaultKinds = []FaultKind{FaultPartition, FaultPause, FaultKill, FaultWipeDisk, FaultRestoreOldDisk, FaultFullDisk, FaultClockStep}
 	faultKinds     = append([]FaultKind{FaultFork, FaultLedgerOutage, FaultLedgerFlood, FaultRestartCluster}, nodeFaultKinds...)
 )
 

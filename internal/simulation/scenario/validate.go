@@ -192,6 +192,8 @@ func (s *Scenario) validateFault(fault *Fault) error {
 		return fmt.Errorf("halt_blocks does not apply to kind %s", fault.Kind)
 	case !fault.Kind.HasRole() && (fault.Role != "" || fault.Count != 0):
 		return fmt.Errorf("role and count do not apply to kind %s", fault.Kind)
+	case fault.Kind == FaultClockStep && cmp.Or(fault.Role, RoleValidator) != RoleValidator:
+		return fmt.Errorf("role is %s; kind %s applies to validators", fault.Role, fault.Kind)
 	case fault.Kind == FaultFork && fault.Duration != 0:
 		return errors.New("duration does not apply to kind fork; its depth determines it")
 	case fault.Kind == FaultFork:

@@ -1,0 +1,34 @@
+package cheat
+
+import (
+	"context"
+
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+func (l *lyingAggregator) getCosigners() *protocol.Cosigners {
+	return protocol.NewCosigners(l.ledgerID, l.provider.log, &l.genesis.Log)
+}
+
+// answerCosign cosigns the streamed head without a replay, or a head that is on no log, or nothing.
+func (l *lyingAggregator) answerCosign(_ context.Context, request *protocol.CosignRequest) (wire.Message, error) {
+	const cosignStreamedHead, cosignNothing, lieCount = 0, 1, 3
+	lie := l.selectLie(lieCount)
+	if request.Page == nil || lie == cosignNothing {
+		return new(protocol.CosignResponse), nil
+	}
+	head := request.Page.Checkpoint.TreeHead
+	if lie != cosignStreamedHead {
+		head.Size += paddingEntryCount
+	}
+	_, member, _ := l.genesis.Log.FindAggregator(l.key.Public())
+	l.toldLies.Store(lieCosignature, true)
+	return &protocol.CosignResponse{ReplayedSize: head.Size, ValuesSize: head.Size, Cosignature: new(l.getCosigners().Cosign(head, member, l.key))}, nil
+}
+
+// answerView keeps no view, and signs each status in turn.
+func (l *lyingAggregator) answerView(_ context.Context, query *protocol.ViewQuery) (wire.Message, error) {
+	status := protocol.ViewMatched + protocol.ViewStatus(l.selectLie(uint64(protocol.ViewConflicting)))
+	return new(l.getCosigners().SignViewAnswer(query.View.TreeHead, status, l.key)), nil
+}
