@@ -35,6 +35,7 @@ expect: {convicted: true, unverified: false}
 
 func newDemoCommand() *cobra.Command {
 	var outputDirectory string
+	var keepsDashboard bool
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Watch a cheating server get convicted, in under a minute",
@@ -47,10 +48,11 @@ the reader refuses it, show the final conviction, and verify its evidence offlin
 			if err != nil {
 				return err
 			}
-			return runDemo(command, directory)
+			return runDemo(command, directory, keepsDashboard)
 		},
 	}
 	addOutputDirectoryFlag(command, &outputDirectory)
+	command.Flags().BoolVar(&keepsDashboard, "keep-dashboard", false, "serve the dashboard after the demo, until interrupted")
 	return command
 }
 
@@ -95,7 +97,7 @@ func (p *demoPrinter) printCheat(cheat report.Cheat) {
 	p.printStep("Waiting for the verdicts of the remaining epochs.")
 }
 
-func runDemo(command *cobra.Command, outputDirectory string) error {
+func runDemo(command *cobra.Command, outputDirectory string, keepsDashboard bool) error {
 	demo, err := scenario.Parse([]byte(demoScenario))
 	if err != nil {
 		return err
@@ -106,12 +108,13 @@ func runDemo(command *cobra.Command, outputDirectory string) error {
 	}
 	printer.printStep("Starting %d validators, %d servers and %d aggregators. %d publishers write keys, and %d clients read them.\nThe ledger decides one verdict for each epoch of %s.",
 		demo.Validators, demo.Servers.Voters, demo.Aggregators.Count, demo.Publishers.Count, demo.Readers.Count, demo.Ledger.GetParameters().EpochDuration())
-	stopDashboard := func() {}
+	dashboardURL, stopDashboard := "", func() {}
+	defer func() { stopDashboard() }()
 	showDashboard := func(genesis *protocol.Genesis) {
 		if url, stop, err := startDashboard(command, genesis); err != nil {
 			printer.printStep("The dashboard cannot start: %v", err)
 		} else {
-			stopDashboard = stop
+			dashboardURL, stopDashboard = url, stop
 			printer.printStep("Watch it on the dashboard: %s", url)
 		}
 	}
@@ -119,7 +122,7 @@ func runDemo(command *cobra.Command, outputDirectory string) error {
 		Scenario: demo, OutputDirectory: outputDirectory, DelaysCheats: true,
 		OnReady: showDashboard, OnRecord: printer.printRecord, OnCheat: printer.printCheat,
 	})
-	if stopDashboard(); err == nil {
+	if err == nil {
 		err = check.JoinFailures(result.Checks)
 	}
 	if err != nil {
@@ -132,8 +135,13 @@ func runDemo(command *cobra.Command, outputDirectory string) error {
 	}
 	printer.printStep("The cluster is stopped. The conviction verifies offline, from the genesis file alone:\n- %s", strings.Join(verified.Explain(), "\n- "))
 	genesisPath := filepath.Join(outputDirectory, deployment.GenesisFileName)
-	return printResult(command, result, fmt.Sprintf("\nVerdicts, logs and report.json are in %s\nTo verify the conviction again:\n  %s verify %s --genesis %s",
+	err = printResult(command, result, fmt.Sprintf("\nVerdicts, logs and report.json are in %s\nTo verify the conviction again:\n  %s verify %s --genesis %s",
 		outputDirectory, getProgramInvocation(), quoteShellWord(path), quoteShellWord(genesisPath)))
+	if err == nil && keepsDashboard && dashboardURL != "" {
+		printProgress(command, "the dashboard stays at %s; Ctrl-C stops it", dashboardURL)
+		<-command.Context().Done()
+	}
+	return err
 }
 
 // getProgramInvocation returns the words that run this program again. "go run" builds it under a directory named go-build.

@@ -60,7 +60,7 @@ func (d *testDirectory) expectResponse(url string, expectedStatus int, expectedT
 func TestConvictionReachesOperators(t *testing.T) {
 	t.Parallel()
 	d := newTestDirectory(t)
-	d.startDevnet(smallDevnetFlags)
+	_, nodes := d.startDevnet(smallDevnetFlags)
 	cluster, err := deployment.Load(d.getPath(devnet.NodesDirectoryName))
 	testutil.RequireNoError(t, err)
 	_, dashboard := d.startWebServer("dashboard")
@@ -77,7 +77,8 @@ func TestConvictionReachesOperators(t *testing.T) {
 	d.expectResponse(urls.URL+"/"+markupKey, http.StatusOK, "old")
 	d.expectResponse(urls.URL+node.MetricsPath, http.StatusNotFound, "proven absent")
 	d.expectResponse(urls.MonitoringURL+node.ReadinessPath, http.StatusOK, "ok")
-	checkAlertMetrics(d, cluster, d.expectResponse(urls.MonitoringURL+node.MetricsPath, http.StatusOK, `requests_total{code="200"} 1`))
+	checkAlertMetrics(d, cluster, d.expectResponse(dashboard.MonitoringURL+node.MetricsPath, http.StatusOK, "tallyrod_problem{")+
+		d.expectResponse(urls.MonitoringURL+node.MetricsPath, http.StatusOK, `requests_total{code="200"} 1`))
 	_, message := d.runWithCode(exitUsage, "", "gateway --listen 0.0.0.0:0")
 	d.expectContains(message, "plaintext is allowed only on a loopback address")
 	if code := gateway.stopWith(syscall.SIGTERM); code != 0 {
@@ -105,6 +106,7 @@ func TestConvictionReachesOperators(t *testing.T) {
 		return len(deliveries) > 0 && strings.Contains(<-deliveries, `"id":"conviction-0"`)
 	})
 	checkConvictionFiles(d, dashboard.URL)
+	checkRecordsOutlastValidators(d, dashboard.URL, nodes)
 }
 
 // startFrozenServer serves the present state of keys from now on, and writes a client configuration that uses that server.
@@ -170,7 +172,7 @@ func checkAlertMetrics(d *testDirectory, cluster *deployment.Deployment, gateway
 		d.Fatalf("found %d selectors and %d logs of %d nodes", len(selectors), len(logPaths), len(cluster.Nodes))
 	}
 	for _, selector := range selectors {
-		if !strings.Contains(metrics, "\n"+selector+" ") {
+		if !strings.Contains(metrics, "\n"+selector+" ") && !strings.Contains(metrics, "\n"+selector+"{") {
 			d.Errorf("no node exports %s", selector)
 		}
 	}

@@ -13,18 +13,19 @@ func (c *Contract) LabelRecord(encoded []byte) string {
 	var record protocol.Record
 	switch err := wire.Decode(encoded, &record); {
 	case err == nil && record.Verdict != nil:
-		return c.qualifyLabel(record.Log, formatVerdictLabel(record.Verdict.Epoch))
+		return formatVerdictLabel(record.Verdict.Epoch) + GetLabelSuffix(c.genesis, record.Log)
 	case err == nil && record.Conviction != nil:
-		return c.qualifyLabel(record.Log, fmt.Sprintf("conviction-%d", record.Conviction.Number))
+		return fmt.Sprintf("conviction-%d", record.Conviction.Number) + GetLabelSuffix(c.genesis, record.Log)
 	}
 	return ""
 }
 
 func formatVerdictLabel(epoch uint64) string { return fmt.Sprintf("epoch-%d", epoch) }
 
-func (c *Contract) qualifyLabel(logID protocol.Hash, label string) string {
-	if logID == c.genesis.Log.Descriptor.ComputeID() {
-		return label
+// GetLabelSuffix returns what ends the label of each record of a log.
+func GetLabelSuffix(genesis *protocol.Genesis, logID protocol.Hash) string {
+	if logID == genesis.Log.Descriptor.ComputeID() {
+		return ""
 	}
-	return fmt.Sprintf("%s-%.8s", label, logID)
+	return fmt.Sprintf("-%.8s", logID)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // GetRecordProof returns the verified proof of the final record at index. It
@@ -136,4 +137,16 @@ func (c *Client) FollowRecords(ctx context.Context, firstIndex uint64, handle fu
 			}
 		}
 	}
+}
+
+// GetLogStatus returns the verified log status that the validator at an index has.
+func (c *Client) GetLogStatus(ctx context.Context, validator int) (*protocol.LogStatus, error) {
+	var proof protocol.LogStatusProof
+	if err := c.callWire(ctx, validator, protocol.RouteLogStatus, new(wire.Empty), &proof); err != nil {
+		return nil, err
+	}
+	if err := proof.Verify(c.genesis, c.cache); err != nil {
+		return nil, err
+	}
+	return &proof.Status, nil
 }

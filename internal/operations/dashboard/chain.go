@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
-	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -56,8 +55,8 @@ type orphan struct {
 	RepostedHeight uint64 `json:"reposted_height,omitempty"`
 }
 
-func (d *dashboard) addUpdate(update rpc.Update) {
-	for _, seen := range update.Blocks {
+func (d *dashboard) addBlocks(blocks []api.SeenBlock) {
+	for _, seen := range blocks {
 		seenTransactions := seen.Transactions[:min(uint64(len(seen.Transactions)), d.genesis.Ledger.WritesPerBlock)]
 		transactions := make([]transaction, len(seenTransactions))
 		for index, encoded := range seenTransactions {
@@ -65,15 +64,13 @@ func (d *dashboard) addUpdate(update rpc.Update) {
 		}
 		d.transactions.Add(seen.Header.Hash(), transactions)
 	}
-	update.Blocks = nil
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.update = &update
 }
 
 func getTransactionKind(encoded []byte) string {
 	var decoded protocol.Transaction
 	switch err := wire.Decode(encoded, &decoded); {
+	case api.IsUpgrade(encoded):
+		return "upgrade"
 	case err != nil:
 		return "malformed"
 	case decoded.Evidence != nil:

@@ -5,12 +5,6 @@ package dashboard
 
 import (
 	"context"
-	"embed"
-	"encoding/json"
-	"fmt"
-	"io/fs"
-	"net/http"
-	"strconv"
 	"sync"
 	"time"
 
@@ -18,134 +12,115 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/operations/diagnosis"
 	"github.com/tallyrod/tallyrod/internal/operations/verdicts"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/platform/webserver"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 const (
-	// snapshotLifetime is how long all viewers share one snapshot.
-	snapshotLifetime = 400 * time.Millisecond
 	// nodeTimeout bounds the wait for a node that is paused or cut off.
-	nodeTimeout = time.Second
-	fileTimeout = 10 * time.Second
-
-	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
-		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
+	nodeTimeout            = time.Second
+	convictionPollInterval = 100 * time.Millisecond
+	signatureCacheCapacity = 1 << 10
 )
 
-//go:embed assets
-var embeddedFiles embed.FS
+// Options configures Serve.
+type Options struct {
+	Genesis *protocol.Genesis
+	// EndpointOverrides is that of client.yaml.
+	EndpointOverrides map[string]string
+	// MonitoringServer, if set, serves the diagnosis as metrics.
+	MonitoringServer *webserver.Server
+}
+
+// state is the latest data. Its values are never modified.
+type state struct {
+	// audit is nil until the validators have answered.
+	audit        *diagnosis.Audit
+	tipHash      protocol.Hash
+	ledgerWrites uint64
+	updateTime   time.Time
+
+	observation *diagnosis.Observation
+	diagnosis   *diagnosis.Diagnosis
+	samples     []loadSample
+}
 
 type dashboard struct {
 	genesis *protocol.Genesis
 	ledger  *rpc.Client
-	reader  *verdicts.Reader
+	records *recordStore
 	// transactions holds the transactions of recent blocks by block hash.
 	transactions *lru.Cache[protocol.Hash, []transaction]
+	// firstUpdate is closed once state.audit is set.
+	firstUpdate chan struct{}
 
-	mutex                 sync.Mutex
-	update                *rpc.Update // nil until the validators have answered
-	verdicts, convictions []verdicts.Entry
-	samples               []loadSample
+	mutex sync.Mutex
+	state state
 
 	snapshotMutex sync.Mutex
 	snapshotTime  time.Time
 	snapshotJSON  []byte
 }
 
-// Serve serves the dashboard of genesis on server until ctx ends.
-func Serve(ctx context.Context, server *webserver.Server, genesis *protocol.Genesis) error {
-	ledger, err := rpc.NewClient(genesis, rpc.Options{})
+// Serve serves the dashboard on server until ctx ends.
+func Serve(ctx context.Context, server *webserver.Server, options Options) error {
+	genesis := options.Genesis
+	ledger, err := rpc.NewClient(genesis, rpc.Options{Cache: protocol.NewSignatureCache(signatureCacheCapacity)})
 	if err != nil {
 		return err
 	}
 	defer ledger.Close()
-	d := &dashboard{genesis: genesis, ledger: ledger, reader: verdicts.NewReader(genesis, ledger)}
+	d := &dashboard{genesis: genesis, ledger: ledger, records: newRecordStore(genesis, verdicts.NewReader(genesis, ledger)), firstUpdate: make(chan struct{})}
 	d.transactions, _ = lru.New[protocol.Hash, []transaction](4 * chainHeights) // The only error is a size below 1.
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return ledger.Follow(groupContext, d.addUpdate) })
-	group.Go(func() error { return d.followVerdicts(groupContext) })
-	group.Go(func() error { return d.sampleLoad(groupContext) })
+	group.Go(func() error { return d.records.followVerdicts(groupContext) })
+	group.Go(func() error { return d.followConvictions(groupContext) })
+	group.Go(func() error {
+		return d.observeNodes(groupContext, diagnosis.Observer{Genesis: genesis, Ledger: ledger, EndpointOverrides: options.EndpointOverrides})
+	})
 	group.Go(func() error { return server.Serve(groupContext, d.newHandler()) })
+	if options.MonitoringServer != nil {
+		group.Go(func() error { return options.MonitoringServer.Serve(groupContext, d.newMonitoringHandler()) })
+	}
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}
 	return nil
 }
 
-func (d *dashboard) newHandler() http.Handler {
-	assets, _ := fs.Sub(embeddedFiles, "assets") // The only error is an invalid name.
-	routes := http.NewServeMux()
-	routes.Handle("GET /", http.FileServerFS(assets))
-	routes.HandleFunc("GET /snapshot.json", d.serveSnapshot)
-	routes.HandleFunc("GET /records/{index}", d.serveVerdictFile)
-	routes.HandleFunc("GET /genesis.json", func(writer http.ResponseWriter, _ *http.Request) {
-		content, _ := json.MarshalIndent(d.genesis, "", "  ") // A valid genesis always encodes.
-		writeAttachment(writer, "genesis.json", append(content, '\n'))
-	})
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set("Content-Security-Policy", contentSecurityPolicy)
-		writer.Header().Set("X-Content-Type-Options", "nosniff")
-		writer.Header().Set("Referrer-Policy", "no-referrer")
-		writer.Header().Set("Cache-Control", "no-store")
-		routes.ServeHTTP(writer, request)
-	})
+func (d *dashboard) getState() state {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.state
 }
 
-func (d *dashboard) serveSnapshot(writer http.ResponseWriter, request *http.Request) {
-	content, err := d.getSnapshotJSON(context.WithoutCancel(request.Context()))
+func (d *dashboard) addUpdate(update rpc.Update) {
+	d.addBlocks(update.Blocks)
+	audit, err := diagnosis.DecodeAudit(&update)
 	if err != nil {
-		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-		return
+		return // a state of another format version; the diagnosis shows that the ledger cannot be read
 	}
-	writer.Header().Set("Content-Type", "application/json")
-	_, _ = writer.Write(content) // The only error is a closed connection.
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.state.audit == nil {
+		close(d.firstUpdate)
+	}
+	d.state.audit, d.state.tipHash, d.state.ledgerWrites, d.state.updateTime = audit, update.Tip.Hash, update.Final.Header.TotalWrites, time.Now()
 }
 
-func (d *dashboard) getSnapshotJSON(ctx context.Context) ([]byte, error) {
-	d.snapshotMutex.Lock()
-	defer d.snapshotMutex.Unlock()
-	if time.Since(d.snapshotTime) < snapshotLifetime {
-		return d.snapshotJSON, nil
-	}
-	current, err := d.buildSnapshot(ctx)
-	if err == nil {
-		d.snapshotJSON, err = json.Marshal(current)
-	}
-	if err == nil {
-		d.snapshotTime = time.Now()
-	}
-	return d.snapshotJSON, err
-}
-
-func (d *dashboard) serveVerdictFile(writer http.ResponseWriter, request *http.Request) {
-	index, err := strconv.ParseUint(request.PathValue("index"), 10, 52)
-	if err != nil {
-		http.Error(writer, fmt.Sprintf("record index is %q; expected a number", request.PathValue("index")), http.StatusBadRequest)
-		return
-	}
-	ctx, cancel := context.WithTimeout(request.Context(), fileTimeout)
-	defer cancel()
-	var content []byte
-	entry, err := d.reader.Get(ctx, index)
-	if err == nil {
-		content, err = d.reader.BuildFile(ctx, entry)
-	}
-	switch {
-	case protocol.HasCode(err, protocol.CodeNotFound):
-		http.Error(writer, err.Error(), http.StatusNotFound)
-	case err != nil:
-		http.Error(writer, err.Error(), http.StatusBadGateway)
-	default:
-		writeAttachment(writer, entry.ID+".json", content)
-	}
-}
-
-func writeAttachment(writer http.ResponseWriter, name string, content []byte) {
-	writer.Header().Set("Content-Type", "application/json")
-	writer.Header().Set("Content-Disposition", fmt.Sprintf("attachment; filename=%q", name))
-	_, _ = writer.Write(content) // The only error is a closed connection.
+func (d *dashboard) followConvictions(ctx context.Context) error {
+	return wait.Repeat(ctx, convictionPollInterval, func() error {
+		if audit := d.getState().audit; audit != nil {
+			ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+			defer cancel()
+			d.records.loadConvictions(ctx, audit.Final)
+		}
+		return nil
+	})
 }
 
 // appendBounded appends element and keeps the last limit elements. It never modifies an element of list.

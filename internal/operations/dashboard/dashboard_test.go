@@ -1,7 +1,6 @@
 package dashboard
 
 import (
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -12,6 +11,8 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/internal/operations/diagnosis"
+	"github.com/tallyrod/tallyrod/internal/server"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -43,7 +44,7 @@ func TestChainMergesBranchesAndFindsReposts(t *testing.T) {
 
 func TestPageHasAStrictPolicy(t *testing.T) {
 	handler := new(dashboard).newHandler()
-	for path, expected := range map[string]int{"/": 200, "/main.js": 200, "/snapshot.json": 503, "/records/%3Cb%3E": 400} {
+	for path, expected := range map[string]int{"/": 200, "/main.js": 200, "/snapshot.json": 503, "/records/%3Cb%3E": 400, "/entries/%3Cb%3E": 400} {
 		response := httptest.NewRecorder()
 		handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, path, nil))
 		header := response.Header()
@@ -54,28 +55,15 @@ func TestPageHasAStrictPolicy(t *testing.T) {
 	}
 }
 
-func formatStatus(readCount string) []byte {
-	return fmt.Appendf(nil, `{"read_count": %s, "write_count": 4}`, readCount)
-}
-
 func TestLoadIgnoresRestartedAndNewServers(t *testing.T) {
-	counters, isValid := parseCounters(formatStatus("30"))
-	running, restarted, added := protocol.Endpoint{URL: "running"}, protocol.Endpoint{URL: "restarted"}, protocol.Endpoint{URL: "added"}
-	sample := computeSample(map[protocol.Endpoint]serverCounters{running: {readCount: 10}, restarted: {readCount: 99, writeCount: 99}},
-		map[protocol.Endpoint]serverCounters{running: counters, restarted: counters, added: counters}, 2)
-	if expected := (loadSample{ReadsPerSecond: 10, WritesPerSecond: 2, ServingServerCount: 3}); !isValid || sample != expected {
+	newReport := func(url string, status server.Status) diagnosis.Report[server.Status] {
+		return diagnosis.Report[server.Status]{Endpoint: protocol.Endpoint{URL: url}, Status: &status}
+	}
+	status := server.Status{ReadCount: 30, WriteCount: 4, ConfirmedCount: 8, CosigningLagSeconds: 1.7e308}
+	sample := computeSample(
+		[]diagnosis.Report[server.Status]{newReport("running", server.Status{ReadCount: 10}), newReport("restarted", server.Status{ReadCount: 99, WriteCount: 99, ConfirmedCount: 99})},
+		[]diagnosis.Report[server.Status]{newReport("running", status), newReport("restarted", status), newReport("added", status), {}}, 2)
+	if expected := (loadSample{ReadsPerSecond: 10, WritesPerSecond: 2, ConfirmedPerSecond: 4, CosigningLagMillis: 1000 * maxLagSeconds, ServerCount: 4, ServingServerCount: 3}); sample != expected {
 		t.Errorf("sample is %+v, expected %+v", sample, expected)
 	}
-}
-
-func FuzzServerStatus(f *testing.F) {
-	for _, readCount := range []string{"1", "NaN", "+Inf", "1.7e308"} {
-		f.Add(formatStatus(readCount))
-	}
-	f.Fuzz(func(t *testing.T, text []byte) {
-		if counters, isValid := parseCounters(text); isValid {
-			_, err := json.Marshal(computeSample(map[protocol.Endpoint]serverCounters{{}: {}}, map[protocol.Endpoint]serverCounters{{}: counters}, 0.5))
-			testutil.RequireNoError(t, err)
-		}
-	})
 }

@@ -2,103 +2,85 @@ package dashboard
 
 import (
 	"context"
-	"encoding/json"
-	"sync"
+	"slices"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/operations/diagnosis"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/server"
-	"github.com/tallyrod/tallyrod/internal/transport"
-	"github.com/tallyrod/tallyrod/protocol"
 )
 
 const (
 	sampleInterval = time.Second
 	maxSamples     = 90
+	// maxLagSeconds keeps an untrusted server from making the snapshot unencodable with an overflow.
+	maxLagSeconds = 1e9
+	// firstUpdateTimeout is how long after the start the validators are not yet called unreachable.
+	firstUpdateTimeout = 3 * time.Second
 )
 
-// loadSample is the load during one sampleInterval.
+// loadSample is the load during one sampleInterval, as the servers report it.
 type loadSample struct {
 	ReadsPerSecond        float64 `json:"reads_per_second"`
 	WritesPerSecond       float64 `json:"writes_per_second"`
 	LedgerWritesPerSecond float64 `json:"ledger_writes_per_second"`
-	ServerCount           int     `json:"server_count"`
-	ServingServerCount    int     `json:"serving_server_count"`
+	// ConfirmedPerSecond and UnconfirmedPerSecond count the responses to calls that asked for a confirmation.
+	ConfirmedPerSecond   float64 `json:"confirmed_per_second"`
+	UnconfirmedPerSecond float64 `json:"unconfirmed_per_second"`
+	// CosigningLagMillis is the longest that a server waits for 2f+1 cosignatures on a checkpoint.
+	CosigningLagMillis float64 `json:"cosigning_lag_ms"`
+	ServerCount        int     `json:"server_count"`
+	ServingServerCount int     `json:"serving_server_count"`
 }
 
-// serverCounters is what one server's status states.
-type serverCounters struct {
-	readCount, writeCount float64
-	isServing             bool
-}
-
-func (d *dashboard) sampleLoad(ctx context.Context) error {
-	var previousCounters map[protocol.Endpoint]serverCounters
-	var previousLedgerWrites uint64
+// observeNodes updates the diagnosis and the load.
+func (d *dashboard) observeNodes(ctx context.Context, observer diagnosis.Observer) error {
+	select {
+	case <-d.firstUpdate:
+	case <-time.After(firstUpdateTimeout):
+	case <-ctx.Done():
+	}
+	var previous state
 	var previousTime time.Time
-	return wait.Repeat(ctx, sampleInterval, func() error {
+	return wait.Until(ctx, sampleInterval, func() (bool, error) {
+		current, now := d.getState(), time.Now()
+		current.observation = observer.Observe(ctx, current.audit)
 		d.mutex.Lock()
-		update := d.update
-		d.mutex.Unlock()
-		if update == nil {
-			return nil
+		defer d.mutex.Unlock()
+		d.state.observation, d.state.diagnosis = current.observation, diagnosis.Diagnose(current.observation)
+		if seconds := now.Sub(previousTime).Seconds(); previous.audit != nil {
+			sample := computeSample(previous.observation.Servers, current.observation.Servers, seconds)
+			sample.LedgerWritesPerSecond = float64(current.ledgerWrites-previous.ledgerWrites) / seconds
+			d.state.samples = appendBounded(d.state.samples, sample, maxSamples)
 		}
-		state, err := contract.DecodeState(update.Final.State)
-		if err != nil {
-			return err
-		}
-		servers, now := state.LatestLog().LatestConfiguration().Servers, time.Now()
-		counters, ledgerWrites := fetchCounters(ctx, servers), update.Final.Header.TotalWrites
-		if previousCounters != nil {
-			seconds := now.Sub(previousTime).Seconds()
-			sample := computeSample(previousCounters, counters, seconds)
-			sample.ServerCount, sample.LedgerWritesPerSecond = len(servers), float64(ledgerWrites-previousLedgerWrites)/seconds
-			d.mutex.Lock()
-			d.samples = appendBounded(d.samples, sample, maxSamples)
-			d.mutex.Unlock()
-		}
-		previousCounters, previousLedgerWrites, previousTime = counters, ledgerWrites, now
-		return nil
+		previous, previousTime = current, now
+		return false, nil
 	})
 }
 
-// computeSample leaves out a server that has restarted or lacks one of the two readings.
-func computeSample(previous, current map[protocol.Endpoint]serverCounters, seconds float64) (sample loadSample) {
-	for server, counters := range current {
-		if counters.isServing {
+// computeSample leaves out the rates of a server that has restarted or lacks one of the two readings.
+func computeSample(previous, current []diagnosis.Report[server.Status], seconds float64) loadSample {
+	sample := loadSample{ServerCount: len(current)}
+	computeRate := func(after, before uint64) float64 { return float64(after-min(after, before)) / seconds }
+	for _, report := range current {
+		after := report.Status
+		if after == nil {
+			continue
+		}
+		sample.CosigningLagMillis = max(sample.CosigningLagMillis, 1000*min(after.CosigningLagSeconds, maxLagSeconds))
+		if after.Reason == "" {
 			sample.ServingServerCount++
 		}
-		if before, found := previous[server]; found {
-			sample.ReadsPerSecond += max(0, counters.readCount-before.readCount) / seconds
-			sample.WritesPerSecond += max(0, counters.writeCount-before.writeCount) / seconds
+		index := slices.IndexFunc(previous, func(other diagnosis.Report[server.Status]) bool {
+			return other.Endpoint == report.Endpoint && other.Status != nil
+		})
+		if index >= 0 {
+			before := previous[index].Status
+			sample.ReadsPerSecond += computeRate(after.ReadCount, before.ReadCount)
+			sample.WritesPerSecond += computeRate(after.WriteCount, before.WriteCount)
+			sample.ConfirmedPerSecond += computeRate(after.ConfirmedCount, before.ConfirmedCount)
+			sample.UnconfirmedPerSecond += computeRate(after.UnconfirmedCount, before.UnconfirmedCount)
 		}
 	}
 	return sample
-}
-
-func fetchCounters(ctx context.Context, servers []protocol.Endpoint) map[protocol.Endpoint]serverCounters {
-	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
-	defer cancel()
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	result := map[protocol.Endpoint]serverCounters{}
-	for _, endpoint := range servers {
-		calls.Go(func() {
-			text, err := transport.Get(ctx, endpoint, server.StatusPath)
-			if counters, isValid := parseCounters(text); err == nil && isValid {
-				mutex.Lock()
-				defer mutex.Unlock()
-				result[endpoint] = counters
-			}
-		})
-	}
-	calls.Wait()
-	return result
-}
-
-func parseCounters(text []byte) (_ serverCounters, isValid bool) {
-	var status server.Status
-	err := json.Unmarshal(text, &status)
-	return serverCounters{float64(status.ReadCount), float64(status.WriteCount), status.Reason == ""}, err == nil
 }

@@ -1,41 +1,31 @@
-import { createElement, createLabel, createTable, formatNumber, setChildren } from "./dom.js";
+import { createElement, createLabel, createTable, formatNumber, formatTime, setChildren } from "./dom.js";
 
 const maxPendingEpochs = 8;
-const serverDelayReasons = { commitment_missing: "has not committed to its log", view_unresolved: "has not accounted for a checkpoint that it signed" };
 
-const formatTime = (time) => `${time.slice(11, 19)} UTC`;
-const isLedgerStalled = ({ ledger, tip_age_slots, tip_height, final_height }) =>
-  tip_age_slots > 2 * ledger.confirmation_depth || tip_height > final_height + 3 * ledger.confirmation_depth;
 const getWindowEnd = (ledger, epoch) => (epoch + 1) * ledger.epoch_blocks + ledger.window_blocks;
+const getProblemStyle = (problem) => problem.severity === "critical" ? "convicted" : "unverified";
+const findLatestVerdict = (snapshot) => snapshot.verdicts.findLast((verdict) => verdict.log === snapshot.log);
 
-export function renderStatus(snapshot) {
-  const latest = snapshot.verdicts.findLast((verdict) => verdict.log === snapshot.log);
-  let [style, text] = latest ? [latest.outcome, `Epoch ${latest.epoch} is ${latest.outcome}`] : ["open", "No verdict yet"];
-  if (isLedgerStalled(snapshot)) [style, text] = ["unverified", "The ledger is stalled"];
-  if (snapshot.progress.convicted) [style, text] = ["convicted", "The server is convicted"];
+export function setHeadline(style, text, isWarning) {
   document.getElementById("status").className = `badge ${style}`;
-  document.title = `${text} · Tallyrod`;
+  document.title = `${isWarning ? "⚠ " : ""}${text} · Tallyrod`;
   setChildren("status", text);
-  setChildren("identity", `${snapshot.directory} · generation ${snapshot.generation} · ${formatNumber(snapshot.progress.saved.size)} entries saved`);
 }
 
-const createConviction = ({ id, record_index, explanation }) => [
-  createElement("ul", {}, explanation.map((sentence) => createElement("li", {}, sentence))),
-  createElement("p", { class: "actions" },
-    createElement("a", { class: "button", href: `records/${record_index}` }, "Download the evidence"),
-    createElement("a", { href: "genesis.json" }, "genesis.json"),
-    createElement("code", { class: "muted" }, `tallyrod verify ${id}.json --genesis genesis.json`)),
-];
-
-export function renderConvictions({ convictions, conviction_count, log }) {
-  const first = convictions.find((conviction) => conviction.log === log);
-  document.getElementById("convictions").hidden = !first;
-  if (!first) return;
-  setChildren("convictions",
-    createElement("h2", {}, "The server cheated", createElement("small", {}, `${conviction_count} final conviction${conviction_count === 1 ? "" : "s"}, the first at ${formatTime(first.time)}`)),
-    createConviction(first),
-    convictions.filter((conviction) => conviction !== first).map((conviction) =>
-      createElement("details", {}, createElement("summary", {}, `${conviction.id} at ${formatTime(conviction.time)}`), createConviction(conviction))));
+export function renderStatus(snapshot) {
+  const latest = findLatestVerdict(snapshot), { headline, problems } = snapshot.diagnosis;
+  if (headline) setHeadline(getProblemStyle(problems[0]), headline, true);
+  else if (latest) setHeadline(latest.outcome, `Epoch ${latest.epoch} is ${latest.outcome}`, latest.outcome !== "consistent");
+  else setHeadline("open", "No verdict yet", false);
+  setChildren("identity", `${snapshot.directory} · generation ${snapshot.generation} · ${formatNumber(snapshot.progress.saved.size)} entries saved`);
+  const listed = problems.filter((problem) => problem.code !== "convicted");
+  document.getElementById("problems").hidden = listed.length === 0;
+  setChildren("problems",
+    createElement("ul", {}, listed.map((problem) => createElement("li", {},
+      createElement("strong", {}, createLabel(getProblemStyle(problem), problem.title)), `: ${problem.detail}. `,
+      createElement("span", { class: "muted" }, `Runbook: ${problem.runbook}.`)))),
+    snapshot.stale_seconds !== undefined &&
+      createElement("p", {}, `The records below were last updated ${formatNumber(snapshot.stale_seconds)} s ago. They are final, but later ones may be missing.`));
 }
 
 function describeCoverage(verdict) {
@@ -51,38 +41,30 @@ function createPendingEpoch({ ledger, delay, tip_height }, epoch) {
   if (epoch < delay.epoch) state = ["decided", "not final yet"];
   else if (tip_height < (epoch + 1) * ledger.epoch_blocks) state = ["open", `block ${tip_height % ledger.epoch_blocks + 1} of ${ledger.epoch_blocks}`];
   else if (tip_height < getWindowEnd(ledger, epoch)) state = ["closing", "takes attestations"];
-  return createEpoch("div", { class: "epoch open" }, epoch, ...state);
+  return createEpoch("div", { class: "epoch open", "data-key": `pending-${epoch}` }, epoch, ...state);
 }
 
 export function renderEpochs(snapshot, selectedID) {
-  const tiles = snapshot.verdicts.map((verdict) => createEpoch("button",
-    { class: `epoch ${verdict.outcome}`, "data-id": verdict.id, "aria-pressed": verdict.id === selectedID },
+  const tiles = snapshot.verdicts.map((verdict) => createEpoch("a",
+    { class: `epoch ${verdict.outcome}`, "data-key": verdict.id, href: `#${verdict.id}`, "aria-current": verdict.id === selectedID },
     verdict.epoch, verdict.outcome, verdict.log === snapshot.log ? describeCoverage(verdict) : `earlier log ${verdict.log.slice(0, 8)}`));
-  const latest = snapshot.verdicts.findLast((verdict) => verdict.log === snapshot.log);
+  const latest = findLatestVerdict(snapshot);
   const firstPending = latest ? latest.epoch + 1 : snapshot.progress.decided_epochs;
   const lastPending = Math.min(Math.floor(snapshot.tip_height / snapshot.ledger.epoch_blocks), firstPending + maxPendingEpochs);
   for (let epoch = firstPending; epoch <= lastPending; epoch++) tiles.push(createPendingEpoch(snapshot, epoch));
   setChildren("epochs", tiles.reverse());
-  const selected = snapshot.verdicts.find((verdict) => verdict.id === selectedID);
-  setChildren("selection", selected && createElement("p", {}, `${selected.explanation.join(" ")} `,
-    createElement("a", { href: `records/${selected.record_index}` }, `Download ${selected.id}.json`)));
 }
 
-export function renderDelay(snapshot) {
-  const { delay, ledger, tip_height } = snapshot;
-  const waitedBlocks = tip_height - getWindowEnd(ledger, delay.epoch);
-  const listsAggregator = (endpoints, aggregator) => endpoints?.some((endpoint) => endpoint.public_key === aggregator.public_key);
-  const waited = `Epoch ${delay.epoch} has waited ${formatNumber(waitedBlocks)} blocks for`;
-  let sentence = `${waited} the aggregators' ${delay.closed ? "reports" : "bundles"}.`;
-  if (delay.server) sentence = `${waited} the server, which ${serverDelayReasons[delay.server]}.`;
-  if (waitedBlocks < 0) sentence = `Nobody delays it. Epoch ${delay.epoch} takes attestations for ${Math.ceil(-waitedBlocks * ledger.block_interval_ms / 1000)} s more.`;
-  if (isLedgerStalled(snapshot)) sentence = "The validators delay it: the ledger has stalled, or this dashboard cannot reach it.";
+export function renderDelay({ delay, diagnosis, ledger, tip_height, aggregators, unreachable_aggregators }) {
   const describeAggregator = (aggregator) => {
-    if (waitedBlocks < 0) return createLabel("", "nothing due");
-    if (listsAggregator(delay.missing_bundles, aggregator)) return createLabel("unverified", "bundle missing");
-    if (listsAggregator(delay.missing_reports, aggregator)) return createLabel("unverified", "report missing");
+    const isListed = (endpoints) => endpoints?.some((endpoint) => endpoint.public_key === aggregator.public_key);
+    if (isListed(unreachable_aggregators)) return createLabel("unverified", "unreachable");
+    if (diagnosis.ledger_at_fault) return createLabel("", "waits for the ledger");
+    if (tip_height < getWindowEnd(ledger, delay.epoch)) return createLabel("", "nothing due");
+    if (isListed(delay.missing_bundles)) return createLabel("unverified", "bundle missing");
+    if (isListed(delay.missing_reports)) return createLabel("unverified", "report missing");
     return delay.server ? createLabel("", "waits for the server") : createLabel("consistent", "posted");
   };
-  setChildren("delay", createElement("p", {}, sentence),
-    createTable(["Aggregator", `Epoch ${delay.epoch}`], snapshot.aggregators.map((aggregator) => [createElement("code", {}, aggregator.url), describeAggregator(aggregator)])));
+  setChildren("delay", createElement("p", { class: "sentence" }, `${diagnosis.next_verdict}.`),
+    createTable(["Aggregator", `Epoch ${delay.epoch}`], aggregators.map((aggregator) => [createElement("code", {}, aggregator.url), describeAggregator(aggregator)])));
 }

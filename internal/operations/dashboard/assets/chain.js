@@ -24,7 +24,7 @@ function createBlock(block, { x, y }, finalHeight) {
     block.writes > 0 && createShape("text", { x, y: y + 3.5 }, String(Math.min(block.writes, 99))));
 }
 
-export function renderChain({ chain, ledger, tip_height, final_height }) {
+export function renderChain({ chain, diagnosis, ledger, tip_height, final_height }) {
   const width = document.getElementById("chain").clientWidth;
   const lastHeight = Math.min(chain.blocks?.at(-1)?.height ?? 0, tip_height + 8);
   const firstHeight = Math.max(0, lastHeight + 1 - Math.floor(width / columnWidth));
@@ -47,7 +47,7 @@ export function renderChain({ chain, ledger, tip_height, final_height }) {
   setChildren("chain", createShape("svg", { width, height, role: "img", "aria-label": "Recent blocks and their branches" },
     background, blocks.map((block) => createBlock(block, positions.get(block.hash), final_height))));
   setChildren("ledger-summary", `tip ${formatNumber(tip_height)} · final ${formatNumber(final_height)} · ` +
-    `${chain.ready_validator_count} of ${chain.validator_count} validators ready · ${ledger.finality} finality`);
+    `${diagnosis.validators} · ${ledger.finality} finality`);
 }
 
 export function renderOrphans({ chain }) {

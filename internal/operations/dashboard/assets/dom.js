@@ -11,25 +11,44 @@ export const createElement = (tag, attributes = {}, ...children) => fillElement(
 export const createShape = (tag, attributes = {}, ...children) =>
   fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
-const renderedChildren = new Map();
+const getKey = (node) => node.dataset?.key;
 
-// Replaces only the children that differ from the last call, which preserves focus, selection and open details.
-export function setChildren(id, ...children) {
-  const parent = document.getElementById(id);
-  const nodes = [...createElement("div", {}, ...children).childNodes];
-  const previous = renderedChildren.get(id) ?? [];
-  renderedChildren.set(id, nodes.map((node) => node.cloneNode(true)));
-  nodes.forEach((node, index) => {
-    if (!parent.childNodes[index]) parent.append(node);
-    else if (!node.isEqualNode(previous[index])) parent.childNodes[index].replaceWith(node);
-  });
-  while (parent.childNodes.length > nodes.length) parent.lastChild.remove();
+// Updates the children of parent in place, and never moves one, so that focus and scroll positions stay.
+// A child with data-key matches only one with the same key. One that holds the focus is not removed.
+function updateChildren(parent, nodes) {
+  const remainingKeys = new Set(nodes.map(getKey));
+  const isObsolete = (child) => getKey(child) !== undefined && !remainingKeys.has(getKey(child));
+  const removeChild = (child) => child.contains(document.activeElement) || child.remove();
+  const children = [...parent.childNodes];
+  for (const node of nodes) {
+    while (children.length > 0 && isObsolete(children[0])) removeChild(children.shift());
+    if (children[0]?.nodeName === node.nodeName && getKey(children[0]) === getKey(node)) updateNode(children.shift(), node);
+    else parent.insertBefore(node, children[0] ?? null);
+    remainingKeys.delete(getKey(node));
+  }
+  for (const child of children) getKey(child) === undefined ? child.remove() : removeChild(child);
 }
 
-export const createTable = (headings, rows) =>
+function updateNode(node, template) {
+  if (node.isEqualNode(template)) return;
+  if (node.nodeType === Node.TEXT_NODE) {
+    node.data = template.data;
+    return;
+  }
+  for (const name of node.getAttributeNames()) if (!template.hasAttribute(name)) node.removeAttribute(name);
+  for (const { name, value } of template.attributes) node.setAttribute(name, value);
+  updateChildren(node, [...template.childNodes]);
+}
+
+export const setChildren = (id, ...children) => updateChildren(document.getElementById(id), [...createElement("div", {}, ...children).childNodes]);
+
+// rowKeys, if given, identify the rows across updates.
+export const createTable = (headings, rows, rowKeys) =>
   createElement("table", {},
     createElement("tr", {}, headings.map((heading) => createElement("th", {}, heading))),
-    rows.map((cells) => createElement("tr", {}, cells.map((cell) => createElement("td", {}, cell)))));
+    rows.map((cells, index) => createElement("tr", rowKeys ? { "data-key": rowKeys[index] } : {}, cells.map((cell) => createElement("td", {}, cell)))));
+
+export const formatTime = (time) => `${time.slice(0, 10)} ${time.slice(11, 19)} UTC`;
 
 export const createLabel = (style, text) => createElement("span", { class: `accent ${style}` }, text);
 

@@ -1,11 +1,14 @@
-import { renderConvictions, renderDelay, renderEpochs, renderStatus } from "./audit.js";
+import { renderDelay, renderEpochs, renderStatus, setHeadline } from "./audit.js";
 import { renderChain, renderOrphans } from "./chain.js";
 import { createElement, createShape, formatNumber, setChildren } from "./dom.js";
+import { parseSearch, renderConvictions, renderSelection } from "./records.js";
 
-const pollIntervalMillis = 500, requestTimeoutMillis = 5000, averagedSampleCount = 2;
-const loadSeries = { reads_per_second: "reads/s", writes_per_second: "writes/s", ledger_writes_per_second: "ledger writes/s" };
+const pollIntervalMillis = 500, requestTimeoutMillis = 5000, searchTimeoutMillis = 15000, averagedSampleCount = 2;
+const loadSeries = {
+  reads_per_second: "reads/s", writes_per_second: "writes/s", ledger_writes_per_second: "ledger writes/s", cosigning_lag_ms: "ms cosigning lag",
+};
 
-let snapshot, selectedID;
+let snapshot, selection = {};
 
 function createSeries(label, values) {
   const peak = Math.max(1, ...values) * 1.1, recent = values.slice(-averagedSampleCount);
@@ -17,34 +20,66 @@ function createSeries(label, values) {
       createShape("polygon", { points: `0,1 ${points} 1,1` }), createShape("polyline", { points })));
 }
 
-function renderLoad({ load }) {
+function describeConfirmedShare(samples) {
+  const sumField = (field) => samples.reduce((sum, sample) => sum + sample[field], 0);
+  const confirmed = sumField("confirmed_per_second"), total = confirmed + sumField("unconfirmed_per_second");
+  return total === 0 ? "No operation has asked for a confirmation." : `${Math.floor(1000 * (confirmed / total)) / 10}% of the operations that asked for a confirmation got it with the response.`;
+}
+
+function renderLoad({ load, diagnosis }) {
   const samples = load ?? [], latest = samples.at(-1);
   setChildren("load-summary", latest && `last ${samples.length} s · ${latest.serving_server_count} of ${latest.server_count} servers serving`);
-  setChildren("load", Object.entries(loadSeries).map(([field, label]) => createSeries(label, samples.map((sample) => sample[field]))));
+  setChildren("load", Object.entries(loadSeries).map(([field, label]) => createSeries(label, samples.map((sample) => sample[field]))),
+    createElement("p", {}, describeConfirmedShare(samples)), createElement("p", { class: "muted" }, `Voter restart: ${diagnosis.restart}.`));
+}
+
+async function fetchJSON(path, timeoutMillis) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(timeoutMillis) }).catch(() => {
+    throw new Error("the dashboard's process does not answer");
+  });
+  if (!response.ok) throw new Error((await response.text()).trim());
+  return response.json();
 }
 
 async function pollSnapshot() {
   const main = document.querySelector("main"), failure = document.getElementById("failure");
   try {
-    const response = await fetch("snapshot.json", { signal: AbortSignal.timeout(requestTimeoutMillis) });
-    if (!response.ok) throw new Error(await response.text());
-    snapshot = await response.json();
+    snapshot = { ...await fetchJSON("snapshot.json", requestTimeoutMillis), receivedMillis: Date.now() };
     main.hidden = false;
     for (const render of [renderStatus, renderConvictions, renderChain, renderOrphans, renderDelay, renderLoad]) render(snapshot);
-    renderEpochs(snapshot, selectedID);
+    renderEpochs(snapshot, selection.id);
     failure.hidden = true;
   } catch (error) {
-    setChildren("failure", `No current data: ${error instanceof TypeError ? "the dashboard's process does not answer" : error.message.trim()}.`);
-    document.getElementById("status").className = "badge";
-    setChildren("status", "Disconnected");
+    setChildren("failure", `No current data: ${error.message}.`, snapshot && ` The data below is ${formatNumber((Date.now() - snapshot.receivedMillis) / 1000)} s old.`);
+    setHeadline("unverified", "Disconnected", true);
     failure.hidden = false;
   }
   main.classList.toggle("stale", !failure.hidden);
   setTimeout(pollSnapshot, pollIntervalMillis);
 }
 
-document.getElementById("epochs").addEventListener("click", (event) => {
-  selectedID = event.target.closest("button")?.dataset.id;
-  renderEpochs(snapshot, selectedID);
+// Shows the record that the URL's fragment names.
+async function loadSelection() {
+  const current = selection = { id: location.hash.slice(1) };
+  if (snapshot) renderEpochs(snapshot, current.id);
+  renderSelection(current);
+  if (!current.id) return;
+  try {
+    current.entry = await fetchJSON(`entries/${encodeURIComponent(current.id)}`, searchTimeoutMillis);
+  } catch (error) {
+    current.error = error.message;
+  }
+  if (selection !== current) return;
+  renderSelection(current);
+  document.getElementById("selection").scrollIntoView({ block: "nearest" });
+}
+
+document.getElementById("search").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const id = parseSearch(event.target.elements.query.value, snapshot.id_suffix);
+  if (id === selection.id) loadSelection();
+  else location.hash = id;
 });
+addEventListener("hashchange", loadSelection);
+loadSelection();
 pollSnapshot();

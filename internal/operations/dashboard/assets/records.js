@@ -1,0 +1,43 @@
+import { createElement, createTable, formatTime, setChildren } from "./dom.js";
+
+const createLink = (entry, text = entry.id) => createElement("a", { href: `#${entry.id}` }, text);
+const createDownloadLink = (entry, text) => createElement("a", { href: `records/${entry.record_index}` }, text);
+
+function describeLastConsistent({ last_consistent, has_no_consistent }) {
+  if (!last_consistent) return has_no_consistent ? "No epoch of this log was consistent. " : "";
+  return ["The last consistent epoch is ", createLink(last_consistent, `epoch ${last_consistent.epoch}`), `, decided ${formatTime(last_consistent.time)}. `];
+}
+
+export function renderConvictions(snapshot) {
+  const { convictions, conviction_count } = snapshot, first = convictions.find((conviction) => conviction.number === 0);
+  document.getElementById("convictions").hidden = convictions.length === 0;
+  const ordered = convictions.toSorted((left, right) => Boolean(right.key) - Boolean(left.key));
+  setChildren("convictions",
+    createElement("h2", {}, "The server cheated",
+      createElement("small", {}, `${conviction_count} final conviction${conviction_count === 1 ? "" : "s"}`, first && `, the first at ${formatTime(first.time)}`)),
+    createElement("p", {}, describeLastConsistent(snapshot), "The evidence does not identify the victim: any unconfirmed read since then may have been stale."),
+    createElement("div", { class: "scrolling" }, createTable(["Key", "Version served", "Current version", "Evidence", "Time", "Record", "File"], ordered.map((conviction) => [
+      conviction.key ? createElement("code", {}, conviction.key) : createElement("span", { class: "muted" }, "not named"),
+      String(conviction.served_version ?? ""), String(conviction.current_version ?? ""), conviction.evidence, formatTime(conviction.time),
+      createLink(conviction), createDownloadLink(conviction, "Download"),
+    ]), ordered.map((conviction) => conviction.id))),
+    convictions.length < conviction_count &&
+      createElement("p", { class: "muted" }, `${convictions.length} are listed. Search for conviction-N to see another.`));
+}
+
+// Returns the record ID that a search stands for: a number is an epoch, and an ID without a log is one of the latest log.
+export function parseSearch(text, idSuffix) {
+  const match = /^(epoch|conviction)?[\s-]*(\d+)$/.exec(text.trim().toLowerCase());
+  return match ? `${match[1] ?? "epoch"}-${Number(match[2])}${idSuffix}` : text.trim();
+}
+
+// selection has an id, and then an entry or an error.
+export function renderSelection({ id, entry, error }) {
+  if (!entry) return setChildren("selection", id && createElement("p", {}, error ?? `Looking for ${id}…`));
+  setChildren("selection",
+    createElement("h3", {}, entry.id, createElement("small", { class: "muted" }, ` ${formatTime(entry.time)}`)),
+    createElement("ul", {}, entry.explanation.map((sentence) => createElement("li", {}, sentence))),
+    createElement("p", { class: "actions" },
+      createDownloadLink(entry, `Download ${entry.id}.json`), createElement("a", { href: "genesis.json" }, "genesis.json"), createLink(entry, "Link to this record"),
+      createElement("code", { class: "muted" }, `tallyrod verify ${entry.id}.json --genesis genesis.json`)));
+}

@@ -1,0 +1,78 @@
+package diagnosis
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallyrod/tallyrod/internal/aggregator"
+	"github.com/tallyrod/tallyrod/internal/server"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func (d *Diagnosis) checkServers(o *Observation) {
+	var failures urlList
+	for _, report := range o.Servers {
+		if report.Status == nil {
+			failures = append(failures, report.URL+" is unreachable")
+		} else if report.Status.Reason != "" {
+			failures = append(failures, fmt.Sprintf("%s reports %.200q", report.URL, report.Status.Reason))
+		}
+	}
+	if len(failures) == len(o.Servers) {
+		d.addProblemf(noServer, "%s", failures)
+	} else if len(failures) > 0 {
+		d.addProblemf(serverDown, "%s", failures)
+	}
+	d.checkRestart(o)
+}
+
+// checkRestart applies the rule of recovery: a restarted voter needs a majority of the voters among the others.
+func (d *Diagnosis) checkRestart(o *Observation) {
+	var latest server.Status
+	for _, report := range o.Servers {
+		if status := report.Status; status != nil && len(status.Voters) > 0 && status.Term >= latest.Term && (status.Term > latest.Term || latest.Role != server.RoleLeader) {
+			latest = *status
+		}
+	}
+	if len(latest.Voters) == 0 {
+		d.Restart = "unknown: no server reports the voters"
+		return
+	}
+	ready, _ := splitReports(o.Servers, func(status *server.Status) bool {
+		return slices.Contains(latest.Voters, status.PublicKey) && status.Reason == "" && !status.Recovering && status.MissingEntries == 0
+	})
+	majority := len(latest.Voters)/2 + 1
+	if d.IsRestartSafe = len(ready) > majority; d.IsRestartSafe {
+		d.Restart = fmt.Sprintf("safe, one at a time: %d of %d voters are ready", len(ready), len(latest.Voters))
+	} else {
+		d.Restart = fmt.Sprintf("UNSAFE: %d of %d voters are ready, and a restarted voter needs %d others. Restart no ready voter", len(ready), len(latest.Voters), majority)
+	}
+}
+
+func (o *Observation) isAggregatorRunning(status *aggregator.Status) bool {
+	return o.Audit == nil || status.TipHeight+o.Genesis.Ledger.EpochBlocks >= o.Audit.TipHeight
+}
+
+func getQuorum(group []Report[aggregator.Status]) int {
+	return make(protocol.AggregatorGroup, len(group)).Quorum()
+}
+
+func (o *Observation) lacksQuorum(group []Report[aggregator.Status]) bool {
+	running, _ := splitReports(group, o.isAggregatorRunning)
+	return len(running) < getQuorum(group)
+}
+
+func (d *Diagnosis) checkAggregators(o *Observation) {
+	for _, group := range o.AggregatorGroups {
+		if running, downURLs := splitReports(group, o.isAggregatorRunning); o.lacksQuorum(group) {
+			d.addProblemf(noAggregatorQuorum, "%d of %d, and a verdict needs %d; unreachable or behind the ledger: %s", len(running), len(group), getQuorum(group), downURLs)
+		} else if len(downURLs) > 0 {
+			d.addProblemf(aggregatorDown, "unreachable or behind the ledger: %s", downURLs)
+		}
+	}
+	group := o.AggregatorGroups[0]
+	cosigning, _ := splitReports(group, func(status *aggregator.Status) bool { return status.Suspension == "" })
+	if suspended, _ := splitReports(group, func(status *aggregator.Status) bool { return status.Suspension != "" }); len(cosigning) < getQuorum(group) && len(suspended) > 0 {
+		d.addProblemf(noConfirmation, "%d of %d aggregators cosign; one gives the reason %.200q", len(cosigning), len(group), suspended[0].Suspension)
+	}
+}
