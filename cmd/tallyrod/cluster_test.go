@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
-	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
+	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -68,7 +68,7 @@ func checkNetworkFaultOutlastsRestart(t *testing.T, cluster *devnet.Cluster) {
 		t.Fatal(err)
 	}
 	defer caller.Close()
-	removeFaults, err := cluster.AddNetworkFaults(t.Context(), map[*deployment.Node]node.Faults{target: {BlockedInboundRoutes: []string{protocol.RouteEpoch}}})
+	removeFaults, err := cluster.AddNetworkFaults(t.Context(), map[*deployment.Node]netfault.Faults{target: {BlockedInboundRoutes: []string{protocol.RouteEpoch}}})
 	if err != nil {
 		t.Fatal(err)
 	}

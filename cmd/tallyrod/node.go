@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
+	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 )
 
 // newNodeCommand returns the command that loads a Config from --config and runs one node with it.
@@ -30,6 +31,11 @@ port, and stops on SIGINT or SIGTERM.`,
 			}
 			if reloadable, ok := any(&config).(interface{ WatchFile(path string) }); ok {
 				reloadable.WatchFile(configPath)
+			}
+			if filtered, ok := any(&config).(interface {
+				SetTrafficFilter(func(*node.Node) node.TrafficFilter)
+			}); ok {
+				filtered.SetTrafficFilter(netfault.NewFilter) // only a devnet's nodes use it
 			}
 			err = run(command.Context(), config)
 			if _, isConfigError := errors.AsType[node.ConfigError](err); isConfigError {

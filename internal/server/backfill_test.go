@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/platform/node"
+	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -39,7 +40,7 @@ func (c *testCluster) waitUntilReady(targets ...*testReplica) {
 
 func (c *testCluster) blockInboundRoutes(targets []*testReplica, routes ...string) {
 	for _, target := range targets {
-		c.setFaults(target, node.Faults{BlockedInboundRoutes: routes})
+		c.setFaults(target, netfault.Faults{BlockedInboundRoutes: routes})
 	}
 }
 

@@ -74,7 +74,7 @@ var cpuPattern = regexp.MustCompile(`(?m)^process_cpu_seconds_total (\S+)$`)
 
 func (c *testCluster) getCPUSeconds() (total float64) {
 	for _, target := range c.replicas {
-		page, err := c.getPage(target, node.MetricsPath)
+		page, err := transport.Get(c.Context(), protocol.Endpoint{URL: "http://" + target.config.AdminListenAddress}, node.MetricsPath)
 		testutil.RequireNoError(c, err)
 		seconds, err := strconv.ParseFloat(string(cpuPattern.FindSubmatch(page)[1]), 64)
 		testutil.RequireNoError(c, err)

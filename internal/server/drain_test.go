@@ -3,8 +3,8 @@ package server
 import (
 	"testing"
 
-	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
+	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -19,7 +19,7 @@ func TestPlannedStopHandsOverAndAnswersAdmittedRequests(t *testing.T) {
 	load.waitForProgress()
 	load.stop()
 	leader, followers := c.findLeader()
-	c.setFaults(leader, node.Faults{BlockedInboundRoutes: []string{sequencing.RouteRoot}})
+	c.setFaults(leader, netfault.Faults{BlockedInboundRoutes: []string{sequencing.RouteRoot}})
 	admitted := make(chan error, 1)
 	go func() {
 		_, err := (&session{cluster: c}).read(leader, protocol.KeyQuery{Key: "key"})
@@ -33,7 +33,7 @@ func TestPlannedStopHandsOverAndAnswersAdmittedRequests(t *testing.T) {
 	})
 	_, err := (&session{cluster: c}).read(leader, protocol.KeyQuery{Key: "key"})
 	requireCode(t, err, protocol.CodeUnavailable)
-	c.setFaults(leader, node.Faults{})
+	c.setFaults(leader, netfault.Faults{})
 	testutil.RequireNoError(t, <-admitted)
 	testutil.RequireNoError(t, c.waitForExit(leader))
 }

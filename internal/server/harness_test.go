@@ -23,6 +23,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/platform/keyfile"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
+	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
@@ -94,10 +95,13 @@ func (c *testCluster) getPath(name string) string { return filepath.Join(c.direc
 
 func (c *testCluster) makeNodeConfig(name string) node.Config {
 	testutil.RequireNoError(c, keyfile.Create(c.getPath(name+".key"), protocoltest.NewKey(name)))
-	return node.Config{
+	config := node.Config{
 		GenesisFile: c.getPath("genesis.json"), KeyFile: c.getPath(name + ".key"), DataDirectory: c.getPath(name),
-		ListenAddress: testutil.ReserveAddress(c), PeerListenAddress: testutil.ReserveAddress(c), LogLevel: "error", ControlKey: protocoltest.NewKey("control").Public(),
+		ListenAddress: testutil.ReserveAddress(c), PeerListenAddress: testutil.ReserveAddress(c), AdminListenAddress: testutil.ReserveAddress(c),
+		LogLevel: "error", ControlKey: protocoltest.NewKey("control").Public(),
 	}
+	config.SetTrafficFilter(netfault.NewFilter)
+	return config
 }
 
 func (c *testCluster) startLedger() {
@@ -262,11 +266,11 @@ func (c *testCluster) backUpDisks(targets ...*testReplica) (restore func()) {
 }
 
 // setFaults returns how many calls and messages target has blocked since its start.
-func (c *testCluster) setFaults(target *testReplica, faults node.Faults) uint64 {
+func (c *testCluster) setFaults(target *testReplica, faults netfault.Faults) uint64 {
 	control, err := node.NewControlClient(protocoltest.NewKey("control"), node.PeerConfig{PublicKey: target.key, Address: target.config.PeerListenAddress})
 	testutil.RequireNoError(c, err)
 	defer control.Close()
-	blockedCount, err := control.SetFaults(c.Context(), faults)
+	blockedCount, err := netfault.SetFaults(c.Context(), control, faults)
 	testutil.RequireNoError(c, err)
 	return blockedCount
 }

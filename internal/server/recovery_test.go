@@ -18,8 +18,8 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/directory"
-	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
+	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -48,10 +48,10 @@ func TestLeaderLossUnderLoad(t *testing.T) {
 	c.waitUntilServing(leader)
 
 	leader, _ = c.findLeader()
-	c.setFaults(leader, node.Faults{BlockedKeys: []protocol.PublicKey{c.replicas[0].key, c.replicas[1].key, c.replicas[2].key}})
+	c.setFaults(leader, netfault.Faults{BlockedKeys: []protocol.PublicKey{c.replicas[0].key, c.replicas[1].key, c.replicas[2].key}})
 	waitUntil(t, "the isolated leader refuses", func() bool { return c.getStatus(leader).Reason != "" })
 	load.waitForProgress()
-	c.setFaults(leader, node.Faults{})
+	c.setFaults(leader, netfault.Faults{})
 	load.verify(c.replicas...)
 }
 
@@ -101,13 +101,13 @@ func TestVenafiOldDiskDoesNotFormQuorumWithLaggingFollower(t *testing.T) {
 	restore := c.backUpDisks(followers[0])
 	c.start(followers[0])
 	c.waitUntilServing(followers[0])
-	c.setFaults(followers[1], node.Faults{Isolated: true})
+	c.setFaults(followers[1], netfault.Faults{Isolated: true})
 	client := &session{cluster: c}
 	client.requireWrite(leader, c.makeOwnerWrite("key", 1, []byte("value")))
 	c.stop(leader, followers[0])
 	restore()
 	c.start(followers[0])
-	c.setFaults(followers[1], node.Faults{})
+	c.setFaults(followers[1], netfault.Faults{})
 	c.requireRefusal(2*time.Second, followers...)
 
 	c.start(leader)
@@ -223,12 +223,12 @@ func TestLaggingReplicaLoadsSnapshotAfterCompaction(t *testing.T) {
 	c := startCluster(t, 3, 0, func(config *Config) { config.RaftLogBytes = 64 << 10 })
 	leader, followers := c.findLeader()
 	client, value := &session{cluster: c}, make([]byte, 3<<20)
-	c.setFaults(followers[0], node.Faults{Isolated: true})
+	c.setFaults(followers[0], netfault.Faults{Isolated: true})
 	load := c.startWorkload()
 	client.requireWrite(leader, c.makeOwnerWrite("blob", 1, value))
 	lastSegment := slices.Max(c.listRaftSegments(leader))
 	waitUntil(t, "the leader compacts its log", func() bool { return !slices.Contains(c.listRaftSegments(leader), lastSegment) })
-	c.setFaults(followers[0], node.Faults{})
+	c.setFaults(followers[0], netfault.Faults{})
 	load.verify(c.replicas...)
 	client.requireValue(followers[0], "blob", value)
 }
@@ -281,7 +281,7 @@ func TestEveryVoterKeepsItsRaftLogDuringADownload(t *testing.T) {
 	importer, voter := followers[0], followers[1]
 	c.stop(importer)
 	c.wipeDisk(importer)
-	faults := node.Faults{BlockedInboundRoutes: []string{"/v1/raft/snapshot"}}
+	faults := netfault.Faults{BlockedInboundRoutes: []string{"/v1/raft/snapshot"}}
 	countDownloads := func() uint64 { return c.setFaults(leader, faults) + c.setFaults(voter, faults) }
 	previousCount := countDownloads()
 	c.start(importer)

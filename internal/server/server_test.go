@@ -16,6 +16,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
+	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -138,7 +139,7 @@ func TestOverloadIsRefusedAndReleased(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 0)
 	_, followers := c.findLeader()
-	c.setFaults(followers[0], node.Faults{BlockedOutboundRoutes: []string{sequencing.RoutePropose}})
+	c.setFaults(followers[0], netfault.Faults{BlockedOutboundRoutes: []string{sequencing.RoutePropose}})
 	queries := make([]protocol.KeyQuery, protocol.MaxReadKeys)
 	var overloadCount atomic.Int64
 	var clients sync.WaitGroup
@@ -156,7 +157,7 @@ func TestOverloadIsRefusedAndReleased(t *testing.T) {
 	if overloadCount.Load() == 0 {
 		t.Error("no request was refused as overload")
 	}
-	c.setFaults(followers[0], node.Faults{})
+	c.setFaults(followers[0], netfault.Faults{})
 	(&session{cluster: c}).requireRead(followers[0], queries...)
 }
 
@@ -165,7 +166,7 @@ func TestNothingIsSignedWithoutSecondRootOrSecondVerification(t *testing.T) {
 	c := startCluster(t, 3, 0)
 	leader, followers := c.findLeader()
 	client := &session{cluster: c}
-	c.setFaults(leader, node.Faults{BlockedInboundRoutes: []string{sequencing.RouteRoot}, BlockedOutboundRoutes: []string{sequencing.RouteVerify}})
+	c.setFaults(leader, netfault.Faults{BlockedInboundRoutes: []string{sequencing.RouteRoot}, BlockedOutboundRoutes: []string{sequencing.RouteVerify}})
 	var requests sync.WaitGroup
 	requests.Go(func() {
 		if _, err := (&session{cluster: c}).read(leader, protocol.KeyQuery{Key: "key"}); !protocol.HasCode(err, protocol.CodeUnavailable) {
@@ -179,7 +180,7 @@ func TestNothingIsSignedWithoutSecondRootOrSecondVerification(t *testing.T) {
 	// A replica whose own check has failed submits an invalid signature.
 	forged := c.makeOwnerWrite("key", 1, []byte("forged"))
 	forged.Write.Signature[0]++
-	c.setFaults(leader, node.Faults{})
+	c.setFaults(leader, netfault.Faults{})
 	peer := c.dialAsPeer(followers[0], leader)
 	waitUntil(t, "the valid submission is applied", func() bool {
 		// An election drops submissions, and their origin has to send them again.
@@ -222,11 +223,11 @@ func TestCommitmentsCrossChecksAndLedgerOutage(t *testing.T) {
 	ledger, client := c.dialLedger(), &session{cluster: c}
 	leader, followers := c.findLeader()
 	// The leader signs no root between the two writes, so the first view needs a cross-check.
-	c.setFaults(leader, node.Faults{BlockedInboundRoutes: []string{sequencing.RouteRoot}})
+	c.setFaults(leader, netfault.Faults{BlockedInboundRoutes: []string{sequencing.RouteRoot}})
 	client.requireWrite(followers[0], c.makeOwnerWrite("key", 1, []byte("one")))
 	attestation := protocol.Attestation{Log: c.log.ID, Views: client.views.Checkpoints}
 	client.requireWrite(followers[0], c.makeOwnerWrite("key", 2, []byte("two")))
-	c.setFaults(leader, node.Faults{})
+	c.setFaults(leader, netfault.Faults{})
 	attestation.Sign(ownerKey)
 	transaction := protocol.Transaction{DirectAttestation: &attestation}.Seal(c.genesis.ID(), c.log.ID, ownerKey)
 	waitUntil(t, "the ledger accepts the attestation", func() bool { return ledger.Submit(t.Context(), transaction) == nil })

@@ -43,6 +43,8 @@ type Config struct {
 	ControlKey protocol.PublicKey `yaml:"control_key,omitzero"`
 	// LogLevel is debug, info (default), warn or error.
 	LogLevel string `yaml:"log_level,omitempty"`
+
+	newFilter func(*Node) TrafficFilter
 }
 
 // CertificateConfig names the PEM files of a certificate chain and its key.

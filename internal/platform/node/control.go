@@ -15,7 +15,6 @@ import (
 
 const (
 	controlRoutePrefix     = "/control/"
-	faultsRoute            = controlRoutePrefix + "faults"
 	profileRoute           = controlRoutePrefix + "profile"
 	maxControlRequestBytes = 1 << 20
 	maxProfileDuration     = 5 * time.Minute
@@ -38,12 +37,9 @@ func (n *Node) HandleControl(route string, handler transport.Handler) {
 
 func (n *Node) registerControlRoutes() {
 	n.HandleControl(profileRoute, transport.BlockingCBOR(collectCPUProfile))
-	n.HandleControl(faultsRoute, transport.BlockingCBOR(func(_ context.Context, faults Faults) (uint64, error) {
-		if previous := n.faults.Swap(&faults); previous != nil || !faults.isEmpty() {
-			n.Logger.Warn("network faults set", "faults", faults)
-		}
-		return n.blockedCount.Load(), nil
-	}))
+	if n.isControlEnabled() && n.Config.newFilter != nil {
+		n.filter = n.Config.newFilter(n)
+	}
 }
 
 func collectCPUProfile(ctx context.Context, duration time.Duration) ([]byte, error) {
@@ -71,12 +67,6 @@ func NewControlClient(controlKey *protocol.PrivateKey, target PeerConfig) (*Cont
 		return nil, err
 	}
 	return &ControlClient{peer}, nil
-}
-
-// SetFaults replaces the node's network faults, and returns the number of calls
-// and messages that it has blocked since it started. A restart clears the faults.
-func (c *ControlClient) SetFaults(ctx context.Context, faults Faults) (blockedCount uint64, err error) {
-	return transport.CallCBOR[uint64](ctx, c, faultsRoute, faults)
 }
 
 // FetchCPUProfile profiles the node for duration and returns the profile in pprof format.

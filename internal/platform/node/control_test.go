@@ -60,7 +60,7 @@ func TestControlRequiresDevnetAndKey(t *testing.T) {
 		public, err := n.Dial(n.PublicServer.Endpoint())
 		testutil.RequireNoError(t, err)
 		expectCode(t, listed, "/echo", codeSuccess)
-		for _, route := range []string{faultsRoute, profileRoute, "/control/echo"} {
+		for _, route := range []string{profileRoute, "/control/echo"} {
 			expectCode(t, listed, route, protocol.CodeNotFound)
 			expectCode(t, public, route, protocol.CodeNotFound)
 		}
@@ -73,45 +73,10 @@ func TestControlRoutesAreForTheControlKeyAlone(t *testing.T) {
 	control := connectAs(t, controlKey, first)
 	expectCode(t, control, "/control/echo", codeSuccess)
 	expectCode(t, control, "/echo", protocol.CodeForbidden)
-	expectCode(t, second.Peer(first.Key.Public()), faultsRoute, protocol.CodeForbidden)
-	expectCode(t, connectAs(t, newTestKey(50), first), faultsRoute, protocol.CodeUnavailable)
+	expectCode(t, second.Peer(first.Key.Public()), profileRoute, protocol.CodeForbidden)
+	expectCode(t, connectAs(t, newTestKey(50), first), profileRoute, protocol.CodeUnavailable)
 	profile, err := control.FetchCPUProfile(t.Context(), 10*time.Millisecond)
 	if err != nil || !bytes.HasPrefix(profile, []byte{0x1f, 0x8b}) {
 		t.Errorf("CPU profile: %d bytes without a gzip header, or error %v", len(profile), err)
-	}
-}
-
-func TestFaultsBlockTheSelectedTraffic(t *testing.T) {
-	first, second := startDevnetPair(t)
-	control := connectAs(t, controlKey, first)
-	outboundPublic, err := first.Dial(second.PublicServer.Endpoint())
-	testutil.RequireNoError(t, err)
-	inboundPublic, err := second.Dial(first.PublicServer.Endpoint())
-	testutil.RequireNoError(t, err)
-	outboundPeer, inboundPeer := first.Peer(second.Key.Public()), second.Peer(first.Key.Public())
-	const blocked, open = protocol.CodeUnavailable, codeSuccess
-	for _, test := range []struct {
-		name                                 string
-		faults                               Faults
-		outbound, inboundPeer, inboundPublic protocol.ErrorCode
-	}{
-		{"unrelated key", Faults{BlockedKeys: second.PeerKeys()}, open, open, open},
-		{"peer key", Faults{BlockedKeys: first.PeerKeys()}, blocked, blocked, open},
-		{"inbound route", Faults{BlockedInboundRoutes: []string{"/echo"}}, open, blocked, blocked},
-		{"outbound route", Faults{BlockedOutboundRoutes: []string{"/echo"}}, blocked, open, open},
-		{"isolated", Faults{Isolated: true}, blocked, blocked, blocked},
-		{"cleared", Faults{}, open, open, open},
-	} {
-		t.Run(test.name, func(t *testing.T) {
-			_, setError := control.SetFaults(t.Context(), test.faults)
-			testutil.RequireNoError(t, setError)
-			expectCode(t, outboundPeer, "/echo", test.outbound)
-			expectCode(t, outboundPublic, "/echo", test.outbound)
-			expectCode(t, inboundPeer, "/echo", test.inboundPeer)
-			expectCode(t, inboundPublic, "/echo", test.inboundPublic)
-			if accepted := outboundPeer.Send("/echo", nil); accepted != (test.outbound == open) {
-				t.Errorf("Send returned %t", accepted)
-			}
-		})
 	}
 }

@@ -1,6 +1,6 @@
 // Package node is the process shell that validators, servers and aggregators
 // share: configuration, identity, data directory, listeners, peers, logs,
-// metrics, health endpoints and, on a devnet, fault injection.
+// metrics and health endpoints.
 //
 // A role calls [Open], registers its routes, runs [Node.Serve] beside its own
 // goroutines, closes its storage, and finally calls [Node.Close].
@@ -48,8 +48,7 @@ type Node struct {
 	lock             *flock.Flock
 	isGenesisChecked atomic.Bool
 	notReadyReason   atomic.Pointer[string] // nil when ready
-	faults           atomic.Pointer[Faults] // nil until the control key sets any
-	blockedCount     atomic.Uint64          // calls and messages that faults have blocked
+	filter           TrafficFilter          // nil outside a devnet
 
 	mutex   sync.RWMutex
 	peers   map[protocol.PublicKey]*transport.Peer

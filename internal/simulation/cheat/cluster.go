@@ -7,21 +7,21 @@ import (
 	"net/url"
 
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
-	"github.com/tallyrod/tallyrod/internal/platform/node"
+	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // addFaults blocks routes on every node of role until removeFaults is called.
-func (i *Injector) addFaults(ctx context.Context, role deployment.Role, faults node.Faults) (removeFaults func() (blockedCount uint64, err error), err error) {
-	byNode := map[*deployment.Node]node.Faults{}
+func (i *Injector) addFaults(ctx context.Context, role deployment.Role, faults netfault.Faults) (removeFaults func() (blockedCount uint64, err error), err error) {
+	byNode := map[*deployment.Node]netfault.Faults{}
 	for _, target := range i.options.Cluster.ListNodes(role) {
 		byNode[target] = faults
 	}
 	return i.options.Cluster.AddNetworkFaults(ctx, byNode)
 }
 
-func (t *trial) addFaultsUntilScored(ctx context.Context, role deployment.Role, faults node.Faults) error {
+func (t *trial) addFaultsUntilScored(ctx context.Context, role deployment.Role, faults netfault.Faults) error {
 	removeFaults, err := t.addFaults(ctx, role, faults)
 	if err == nil {
 		t.cleanups = append(t.cleanups, func(context.Context) error {

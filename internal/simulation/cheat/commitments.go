@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
-	"github.com/tallyrod/tallyrod/internal/platform/node"
+	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -109,10 +109,10 @@ func prepareLosingBranchCommitment(_ context.Context, t *trial) (action, error) 
 // partitionValidator cuts one validator off from all other nodes. Clients still reach it.
 func (t *trial) partitionValidator(ctx context.Context, validator int) (removeFaults func() (uint64, error), err error) {
 	target := t.options.Cluster.ListNodes(deployment.RoleValidator)[validator]
-	byNode := map[*deployment.Node]node.Faults{}
+	byNode := map[*deployment.Node]netfault.Faults{}
 	for _, other := range t.options.Cluster.Nodes {
 		if other != target {
-			byNode[other] = node.Faults{BlockedKeys: []protocol.PublicKey{target.PublicKey}}
+			byNode[other] = netfault.Faults{BlockedKeys: []protocol.PublicKey{target.PublicKey}}
 		}
 	}
 	return t.options.Cluster.AddNetworkFaults(ctx, byNode)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
-	"github.com/tallyrod/tallyrod/internal/platform/node"
+	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -83,7 +83,7 @@ func prepareHiddenRollback(ctx context.Context, t *trial) (action, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := t.addFaultsUntilScored(ctx, deployment.RoleAggregator, node.Faults{BlockedOutboundRoutes: []string{protocol.RouteRead, protocol.RouteConfirmedRead}}); err != nil {
+	if err := t.addFaultsUntilScored(ctx, deployment.RoleAggregator, netfault.Faults{BlockedOutboundRoutes: []string{protocol.RouteRead, protocol.RouteConfirmedRead}}); err != nil {
 		return nil, err
 	}
 	if err := t.addFaultsUntilScored(ctx, deployment.RoleServer, logFaults); err != nil {

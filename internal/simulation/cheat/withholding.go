@@ -7,19 +7,19 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
-	"github.com/tallyrod/tallyrod/internal/platform/node"
+	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // logFaults keep a server from giving out or streaming the content of its log.
-var logFaults = node.Faults{
+var logFaults = netfault.Faults{
 	BlockedInboundRoutes:  []string{protocol.RouteEntries, protocol.RouteRecords},
 	BlockedOutboundRoutes: []string{protocol.RouteCosign},
 }
 
 // commitmentFaults keep a server's commitments from the ledger and from the aggregators that would relay them.
-var commitmentFaults = node.Faults{
+var commitmentFaults = netfault.Faults{
 	BlockedInboundRoutes:  []string{protocol.RouteCommitment},
 	BlockedOutboundRoutes: []string{protocol.RouteSubmit},
 }

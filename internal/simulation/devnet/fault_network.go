@@ -9,20 +9,20 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
-	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // networkFault is what one fault blocks on each node.
 type networkFault struct {
-	byNode map[*deployment.Node]node.Faults
+	byNode map[*deployment.Node]netfault.Faults
 }
 
 // sendNetworkFaults sets the union of the active faults on n, and returns how
 // many calls n has blocked since it started. The caller holds networkMutex.
 func (c *Controller) sendNetworkFaults(ctx context.Context, n *deployment.Node, timeout time.Duration) (blockedCount uint64, err error) {
-	var union node.Faults
+	var union netfault.Faults
 	for fault := range c.networkFaults {
 		faults := fault.byNode[n]
 		union.BlockedKeys = append(union.BlockedKeys, faults.BlockedKeys...)
@@ -32,7 +32,7 @@ func (c *Controller) sendNetworkFaults(ctx context.Context, n *deployment.Node, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return c.clients[n].SetFaults(ctx, union)
+	return netfault.SetFaults(ctx, c.clients[n], union)
 }
 
 // restoreNetworkFaults updates a node that was down or paused, and so has lost or missed changes.
@@ -77,7 +77,7 @@ func (c *Controller) setNetworkFault(ctx context.Context, fault *networkFault, i
 // faults and across restarts, until removeFaults is called. removeFaults returns the number of
 // calls and messages that those nodes have blocked meanwhile. A node that is
 // down takes no part; it is an error only if none answers.
-func (c *Controller) AddNetworkFaults(ctx context.Context, byNode map[*deployment.Node]node.Faults) (removeFaults func() (uint64, error), err error) {
+func (c *Controller) AddNetworkFaults(ctx context.Context, byNode map[*deployment.Node]netfault.Faults) (removeFaults func() (uint64, error), err error) {
 	fault := &networkFault{byNode}
 	countsBefore, errorsBefore := c.setNetworkFault(ctx, fault, true)
 	removeFaults = func() (blockedCount uint64, err error) {
@@ -110,7 +110,7 @@ func (c *Controller) hasProcessFault(n *deployment.Node) bool {
 }
 
 // runNetworkFault applies byNode for fault.Duration, and fails unless a call was blocked.
-func (c *Controller) runNetworkFault(ctx context.Context, fault *Fault, observation *Observation, byNode map[*deployment.Node]node.Faults) error {
+func (c *Controller) runNetworkFault(ctx context.Context, fault *Fault, observation *Observation, byNode map[*deployment.Node]netfault.Faults) error {
 	removeFaults, err := c.AddNetworkFaults(ctx, byNode)
 	if err != nil {
 		return err
@@ -131,14 +131,14 @@ func (c *Controller) injectPartition(ctx context.Context, fault *Fault, observat
 		return err
 	}
 	defer release()
-	byNode := map[*deployment.Node]node.Faults{}
+	byNode := map[*deployment.Node]netfault.Faults{}
 	blockKey := func(on, other *deployment.Node) {
 		faults := byNode[on]
 		faults.BlockedKeys = append(faults.BlockedKeys, other.PublicKey)
 		byNode[on] = faults
 	}
 	for _, target := range targets {
-		byNode[target] = node.Faults{Isolated: fault.Scope == ScopeAll}
+		byNode[target] = netfault.Faults{Isolated: fault.Scope == ScopeAll}
 		for _, other := range c.Nodes {
 			if !slices.Contains(targets, other) && (fault.Scope != ScopeRole || other.Role == target.Role) {
 				blockKey(target, other)
@@ -150,9 +150,9 @@ func (c *Controller) injectPartition(ctx context.Context, fault *Fault, observat
 }
 
 func (c *Controller) injectBlockRoutes(ctx context.Context, fault *Fault, observation *Observation) error {
-	byNode := map[*deployment.Node]node.Faults{}
+	byNode := map[*deployment.Node]netfault.Faults{}
 	for _, n := range c.ListNodes(deployment.RoleServer) {
-		byNode[n] = node.Faults{BlockedInboundRoutes: addConfirmedRoutes(fault.InboundRoutes), BlockedOutboundRoutes: fault.OutboundRoutes}
+		byNode[n] = netfault.Faults{BlockedInboundRoutes: addConfirmedRoutes(fault.InboundRoutes), BlockedOutboundRoutes: fault.OutboundRoutes}
 		observation.Targets = append(observation.Targets, n.Name)
 	}
 	return c.runNetworkFault(ctx, fault, observation, byNode)
