@@ -159,7 +159,8 @@ func (n *Network) getNode(endpoint protocol.Endpoint) (*routing.Node, error) {
 	if n.nodes[endpoint] == nil {
 		target := endpoint.Override(n.options.EndpointOverrides)
 		connection, err := transport.NewClient(target, transport.ClientOptions{
-			Stream: n.options.Transport == TransportStream, MaxConnections: n.options.MaxConnections, Dial: n.options.Dial, SessionCache: n.getTicketCache(target),
+			Stream: n.options.Transport == TransportStream, MaxConnections: n.options.MaxConnections, PrefersOneConnection: true,
+			Dial: n.options.Dial, SessionCache: n.getTicketCache(target),
 		})
 		if err != nil {
 			return nil, err

@@ -29,6 +29,9 @@ type ClientOptions struct {
 	// MaxConnections bounds the connections (default: 256 for HTTP, 4 for
 	// streams). A further stream opens only when the earlier ones are busy.
 	MaxConnections int
+	// PrefersOneConnection makes a few overlapping HTTP calls take turns, because a running call ends sooner than a handshake.
+	// It suits a client's session (journal/client-session.md). It is off by default because a node's long poll would delay its other calls.
+	PrefersOneConnection bool
 	// MaxResponseBytes bounds one response (default MaxMessageBytes).
 	MaxResponseBytes int
 	// IdleTimeout replaces a stream on which not even a heartbeat has arrived

@@ -22,7 +22,7 @@ type httpPool struct {
 }
 
 func newHTTPPool(target target, options ClientOptions) *httpPool {
-	return &httpPool{newConnPool(target, cmp.Or(options.MaxConnections, 256)), cmp.Or(options.MaxResponseBytes, MaxMessageBytes)}
+	return &httpPool{newConnPool(target, cmp.Or(options.MaxConnections, 256), options.PrefersOneConnection), cmp.Or(options.MaxResponseBytes, MaxMessageBytes)}
 }
 
 func (p *httpPool) roundTrip(ctx context.Context, route string, request []byte) (response, error) {

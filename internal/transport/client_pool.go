@@ -6,6 +6,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"time"
 )
 
 // At most minConcurrentDials connections are being opened, or one for every
@@ -16,11 +17,18 @@ const (
 	connsPerDial       = 64
 )
 
+// With PrefersOneConnection, up to maxQueuedCalls calls wait for the only connection, each for its round trip and queueMargin.
+const (
+	maxQueuedCalls = 3
+	queueMargin    = 100 * time.Millisecond
+)
+
 // connPool lends HTTP connections. A call that finds none idle takes the first
 // that another call releases or that a dial opens.
 type connPool struct {
-	target   target
-	maxConns int
+	target         target
+	maxConns       int
+	prefersOneConn bool
 	// ctx ends the dials when the pool closes.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -30,6 +38,10 @@ type connPool struct {
 	idle      []*httpConn            // most recently used last
 	waiters   list.List              // of chan connLease, oldest first
 	dialCount int
+	// dialDuration is that of the latest connection: two round trips with TLS.
+	dialDuration time.Duration
+	// timedWaiter is the latest waiter for which deferDials has set a timer.
+	timedWaiter *list.Element
 }
 
 type httpConn struct {
@@ -48,8 +60,8 @@ type connLease struct {
 	err  error
 }
 
-func newConnPool(target target, maxConns int) *connPool {
-	p := &connPool{target: target, maxConns: maxConns, open: map[*httpConn]struct{}{}}
+func newConnPool(target target, maxConns int, prefersOneConn bool) *connPool {
+	p := &connPool{target: target, maxConns: maxConns, prefersOneConn: prefersOneConn, open: map[*httpConn]struct{}{}}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	return p
 }
@@ -132,6 +144,7 @@ func (p *connPool) close() {
 
 // dial gives a new connection, or its error, to the oldest waiter.
 func (p *connPool) dial() {
+	startedAt := time.Now()
 	stream, socket, err := p.target.dial(p.ctx)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -143,7 +156,7 @@ func (p *connPool) dial() {
 	default:
 		conn := &httpConn{socket: socket, stream: progressConn{Conn: stream}, interrupted: make(chan struct{}, 1)}
 		conn.reader, conn.writer = bufio.NewReader(&conn.stream), bufio.NewWriter(&conn.stream)
-		p.open[conn] = struct{}{}
+		p.open[conn], p.dialDuration = struct{}{}, time.Since(startedAt)
 		p.offerConn(conn)
 	}
 	p.startDials()
@@ -159,6 +172,30 @@ func (p *connPool) popIdleConn() (conn *httpConn) {
 }
 
 func (p *connPool) startDials() {
+	if p.prefersOneConn && len(p.open)+p.dialCount == 1 && p.waiters.Len() <= maxQueuedCalls {
+		p.deferDials()
+	} else {
+		p.dialForWaiters()
+	}
+}
+
+// deferDials opens further connections only if the oldest waiter does not get the open one in time.
+func (p *connPool) deferDials() {
+	oldest := p.waiters.Front()
+	if oldest == nil || oldest == p.timedWaiter || p.dialCount > 0 {
+		return
+	}
+	p.timedWaiter = oldest
+	time.AfterFunc(p.dialDuration/2+queueMargin, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if p.waiters.Front() == oldest {
+			p.dialForWaiters()
+		}
+	})
+}
+
+func (p *connPool) dialForWaiters() {
 	for p.dialCount < min(p.waiters.Len(), p.maxConns-len(p.open), max(minConcurrentDials, len(p.open)/connsPerDial)) {
 		p.dialCount++
 		go p.dial()
