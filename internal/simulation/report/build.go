@@ -168,6 +168,7 @@ func (c *operationCounter) countCompleted(totals *operationTotals, key *history.
 
 func (t *operationTotals) merge(other *operationTotals) {
 	t.Completed += other.Completed
+	t.Confirmed += other.Confirmed
 	t.Audited += other.Audited
 	t.CompletedDuringLoad += other.CompletedDuringLoad
 	t.AuditedDuringLoad += other.AuditedDuringLoad
