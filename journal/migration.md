@@ -1,5 +1,23 @@
 # Migration, the mirror, import and export
 
+**Decision.** A migration retires the log on the ledger and at the aggregators at once, and replays the saved writes, every branch under the aggregators' last heads
+and the mirror's other entries into the successor's initial state. It needs no mirror and no server. The next section has the reasons; later ones predate aggregators that hold values.
+
+## Confirmed writes, and no mirror
+
+A confirmed write is under the last head of at least one of any 2f+1 aggregators, but nothing says which. All options were judged on paper.
+
+| Option | Result |
+| --- | --- |
+| The largest last head | Wrong: one faulty aggregator and the provider supply a longer branch without the confirmed revocation |
+| The largest head that f+1 contain | Wrong: only one honest responder need have cosigned the write |
+| The valid writes of every branch that extends the saved head | Chosen. Two writes of one key and version stay undecidable when two heads stand against two, so the branch with more heads wins and the other write is listed |
+
+The earlier fallback took the records on which f+1 aggregators agree. That fails while a hostile provider keeps appending, and has no values. Waiting for a listing to be saved, as `export` does, fails when the provider is dead,
+because the aggregators' last entries never will be. A migration now accepts a listing whose head extends the saved one and whose last entry f+1 aggregators serve, and the fallback is gone.
+
+A mirror export first was to stop at the last saved size that the mirror had seen. A write can become saved after the mirror stops, and released mirrors never stored that size, so the export takes every valid write instead.
+
 ## Where the later writes go
 
 A successor starts from the last `consistent` state, but writes saved after it must survive: one of them may be the

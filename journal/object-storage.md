@@ -1,5 +1,10 @@
 # Object storage
 
+**Decision.** Large values go to the local disk first and are uploaded in the background, to one prefix, without deletion. A request times out only when idle, and uploads back off after a failure.
+
+A fixed timeout of 20 s let eight uploads of 16 MiB on one 3 MB/s link all fail for ever. Uploading one at a time would only have moved that limit to 0.8 MB/s. Skipping the upload when the preceding read is refused was rejected, because AWS refuses
+a missing object without `s3:ListBucket`. Both fixes were tested in virtual time against an in-memory service, not on a real slow link.
+
 ## Problem
 
 Large values and the history that retention deletes should be able to live in an S3-compatible bucket. The store's `BlobStore.Put` runs

@@ -32,6 +32,18 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Aggregator {{ $labels.instance }} is behind the server's log.", runbook: Replay lag}
 
+      - alert: TallyrodValuesLagging
+        expr: tallyrod_values_lag_entries > 100000
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Aggregator {{ $labels.instance }} lacks values.", runbook: Replay lag}
+
+      - alert: TallyrodMirrorStale
+        expr: tallyrod_mirror_age_seconds > 90 or up{job="tallyrod-mirror"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Mirror {{ $labels.instance }} is down or may lack the saved writes of 3 epochs.", runbook: Mirror}
+
       - alert: TallyrodFinalityStalled
         expr: quantile(0.5, changes(tallyrod_ledger_final_height[1m])) == 0 or absent(tallyrod_ledger_final_height)
         for: 30s

@@ -11,6 +11,8 @@ tests:
       - {series: 'tallyrod_replay_lag_entries{job="tallyrod-aggregator", instance="aggregator-0"}', values: 500x80}
       - {series: 'tallyrod_replayed_entries{job="tallyrod-aggregator", instance="aggregator-0"}', values: 0+60000x40 2400000x40}
       - {series: 'up{job="tallyrod-aggregator", instance="aggregator-0"}', values: 1x40 0x40}
+      - {series: 'tallyrod_values_lag_entries{job="tallyrod-aggregator", instance="aggregator-0"}', values: 200x40 200+60000x40}
+      - {series: 'tallyrod_mirror_age_seconds{job="tallyrod-mirror", instance="mirror"}', values: 7x40 7+15x40}
       - {series: 'tallyrod_ledger_final_height{job="tallyrod-validator", instance="validator-0"}', values: 0+30x40 1200x40}
       - {series: 'up{job="tallyrod-validator", instance="validator-0"}', values: 1x40 0x40}
       - {series: 'tallyrod_server_serving{job="tallyrod-server", instance="server-0"}', values: 1x40 0x40}
@@ -26,6 +28,8 @@ tests:
           - {labels: '{alertname="TallyrodVerdictOverdue"}', value: 1}
           - {labels: '{alertname="TallyrodAggregatorMissing"}', value: 1}
           - {labels: '{alertname="TallyrodReplayLagging"}', value: 1}
+          - {labels: '{alertname="TallyrodValuesLagging"}', value: 1}
+          - {labels: '{alertname="TallyrodMirrorStale"}', value: 1}
           - {labels: '{alertname="TallyrodFinalityStalled"}', value: 1}
           - {labels: '{alertname="TallyrodValidatorDown"}', value: 1}
           - {labels: '{alertname="TallyrodServerNotServing"}', value: 1}

@@ -150,7 +150,13 @@ func checkConvictionFiles(d *testDirectory, dashboardURL string) {
 
 // checkAlertMetrics requires health, readiness and JSON logs of every node, and a sample of every metric that a rule names.
 func checkAlertMetrics(d *testDirectory, cluster *deployment.Deployment, gatewayMetrics string) {
-	metrics := gatewayMetrics
+	mirrorURL := "http://" + testutil.ReserveAddress(d.T)
+	d.startProcess("mirror --monitoring-listen " + strings.TrimPrefix(mirrorURL, "http://"))
+	testutil.WaitUntil(d.T, commandTimeout, "the mirror is ready", func() bool {
+		_, err := transport.Get(d.Context(), protocol.Endpoint{URL: mirrorURL}, node.ReadinessPath)
+		return err == nil
+	})
+	metrics := gatewayMetrics + d.expectResponse(mirrorURL+node.MetricsPath, http.StatusOK, "tallyrod_mirror_lag_entries")
 	for _, n := range cluster.Nodes {
 		if _, err := transport.Get(d.Context(), n.Endpoint, node.MetricsPath); !protocol.HasCode(err, protocol.CodeNotFound) {
 			d.Errorf("the public port of %s answers %s with error %v; expected 404", n.Name, node.MetricsPath, err)

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -124,6 +125,7 @@ func TestEachKindOfCheatIsConvicted(t *testing.T) {
 	c.requireOutcome(c.getStatus(0).AcknowledgmentEpoch, protocol.Convicted)
 }
 
+// The verdicts depend on reports that reach a block in time, so package audit tests them in virtual time.
 func TestWithheldEntriesComeFromPeerOrAreReported(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
@@ -136,14 +138,17 @@ func TestWithheldEntriesComeFromPeerOrAreReported(t *testing.T) {
 	c.waitUntil("entries from a peer", func() bool { return c.getStatus(3).Replayed.Size >= view.Size })
 
 	view = c.server.writeKey("key", "third")
-	epoch := c.sendAttestation(c.newAttestation(1, view), 0, 1, 2).Epoch
+	c.sendAttestation(c.newAttestation(1, view), 0, 1, 2)
 	var largest protocol.LargestViewResponse
 	if c.requireNoError(c.callAggregator(0, protocol.RouteLargestView, emptyMessage, &largest)); largest.View.Size < view.Size {
 		t.Errorf("the largest view has size %d; expected at least %d", largest.View.Size, view.Size)
 	}
-	c.requireOutcome(epoch, protocol.Unverified)
+	c.waitUntil("an overdue report", func() bool { return c.getStatus(0).Overdue != 0 })
 	c.server.modes[1].Store(int32(modeServing))
-	c.requireOutcome(c.getStatus(0).AcknowledgmentEpoch, protocol.Consistent)
+	c.waitUntil("the entries and the end of the report", func() bool {
+		status := c.getStatus(0)
+		return status.Replayed.Size >= view.Size && status.Overdue == 0
+	})
 }
 
 func TestEmptyDiskBootstrapsAfterRetention(t *testing.T) {
@@ -169,7 +174,14 @@ func TestEmptyDiskBootstrapsAfterRetention(t *testing.T) {
 	c.stops[2]()
 	c.requireNoError(os.RemoveAll(c.configs[3].DataDirectory))
 	c.startAggregators(3)
-	c.waitUntil("the bootstrap", func() bool { return c.getStatus(3).Replayed.Size >= view.Size })
+	// A ready node has the old hashes and the values.
+	var proof protocol.ProofResponse
+	var records protocol.RecordsResponse
+	c.requireNoError(c.callAggregator(3, protocol.RouteProof, &protocol.ProofRequest{Size: oldView.Size, Positions: []uint64{1}}, &proof))
+	c.requireNoError(transport.CallWire(c.ctx, c.clients[3], protocol.RouteRecords, &protocol.RecordsRequest{WithValues: true}, &records))
+	if _, err := proof.Proof.Verify(oldView.TreeHead); err != nil || len(records.Records) != 2 {
+		t.Fatalf("the rebuilt node has %d records with values, and its proof has error %v; expected 2 and none", len(records.Records), err)
+	}
 	c.requireOutcome(c.sendAttestation(c.newAttestation(2, oldView, c.server.writeKey("key", "third")), 0, 1, 3).Epoch, protocol.Consistent)
 }
 

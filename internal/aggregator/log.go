@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
@@ -109,13 +110,15 @@ func (l *replayedLog) getValuesSize(logSize uint64) uint64 {
 	return size
 }
 
-// needsValues reports whether self is in group 0, or in no group yet.
+// needsValues reports whether self is in group 0 on any branch, or in no group yet.
 func (v *ledgerView) needsValues(self protocol.PublicKey) bool {
 	isMember := false
-	for index := range v.tip.Configurations {
-		group, _, found := v.tip.Configurations[index].FindAggregator(self)
-		if isMember = isMember || found; found && group == 0 {
-			return true
+	for _, state := range []*contract.LogState{v.tip, v.final} {
+		for index := range state.Configurations {
+			group, _, found := state.Configurations[index].FindAggregator(self)
+			if isMember = isMember || found; found && group == 0 {
+				return true
+			}
 		}
 	}
 	return !isMember

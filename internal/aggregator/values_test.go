@@ -14,9 +14,13 @@ func TestWriteWithWithheldValueIsNotSaved(t *testing.T) {
 		c.server.modes[index].Store(int32(modeWithholdingValues))
 	}
 	view := c.server.writeKey("key", "second")
-	verdict := c.requireOutcome(c.sendAttestation(c.newAttestation(1, view), 0, 1, 2).Epoch, protocol.Unverified)
-	if status := c.getStatus(0); verdict.Reason != protocol.ReasonLogWithheld || status.Replayed.Size < view.Size || status.Progress.Saved.Size >= view.Size {
-		t.Fatalf("reason is %s and status %+v; expected log_withheld, with size %d replayed but not saved", verdict.Reason, status, view.Size)
+	c.sendAttestation(c.newAttestation(1, view), 0, 1, 2)
+	c.waitUntil("an overdue report after the replay", func() bool {
+		status := c.getStatus(0)
+		return status.Replayed.Size >= view.Size && status.Overdue == protocol.ReasonLogWithheld
+	})
+	if saved := c.getStatus(0).Progress.Saved; saved.Size >= view.Size {
+		t.Fatalf("size %d is saved without its value", saved.Size)
 	}
 	c.server.modes[0].Store(int32(modeServing))
 	c.waitUntil("the saved write", func() bool { return c.getStatus(0).Progress.Saved.Size >= view.Size })

@@ -45,7 +45,13 @@ type backgroundCommit struct {
 	err  error
 }
 
-func openDatabase(path string, fileSystem vfs.FS) (*database, error) {
+// Sizes of a memtable. Pebble preallocates several write-ahead log files of that size.
+const (
+	logMemTableBytes   = 64 << 20
+	valueMemTableBytes = 16 << 20
+)
+
+func openDatabase(path string, fileSystem vfs.FS, memTableBytes int64) (*database, error) {
 	opened := new(database)
 	options := &pebble.Options{
 		// The default listener panics; with this one, the read that found the mismatch returns an error.
@@ -55,7 +61,7 @@ func openDatabase(path string, fileSystem vfs.FS) (*database, error) {
 		FS: bufferedTableFS{kvstore.ManifestSyncingFS{FS: fileSystem}}, Logger: quietLogger{},
 		FormatMajorVersion: pebble.FormatValueSeparation, // FormatNewest would convert stores at a library upgrade
 		// Pebble deducts its memtables, usually two, from the block cache.
-		CacheSize: 320 << 20, MemTableSize: 64 << 20, MemTableStopWritesThreshold: 4,
+		CacheSize: 5 * memTableBytes, MemTableSize: uint64(memTableBytes), MemTableStopWritesThreshold: 4,
 		// The tables of a sorted load do not overlap. Without a limit on their count they stay in level 0, and the first writes rewrite them all.
 		L0CompactionThreshold: 16, L0CompactionFileThreshold: 64, L0StopWritesThreshold: 64, LBaseMaxBytes: 512 << 20, BytesPerSync: 4 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 4 },

@@ -44,8 +44,8 @@ func (u Usage) addWrite(write *protocol.Write, value []byte, previous *trie.Leaf
 	return u
 }
 
-// checkWrite refuses a malformed cap, and a publisher's write that grows the directory beyond the cap.
-func (u Usage) checkWrite(write *protocol.Write, value []byte, previous *trie.Leaf) error {
+// checkQuota refuses a malformed cap, and a publisher's write that grows the directory beyond the cap.
+func (u Usage) checkQuota(write *protocol.Write, value []byte, previous *trie.Leaf) error {
 	switch next := u.addWrite(write, value, previous); {
 	case write.Key == QuotaKey && !write.Tombstone && next.MaxStoredBytes == 0:
 		return protocol.Errorf(protocol.CodeInvalid, "value of key %q is %.40q; expected a positive size such as 500 GiB", QuotaKey, value)

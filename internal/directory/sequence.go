@@ -84,7 +84,7 @@ func (s *Store) Sequence(batch Batch, commit Commit) (*Sequenced, error) {
 func (a *appender) sequenceWrite(record *protocol.WriteWithValue, prepared *preparedWrite, timestampMillis uint64, result *WriteResult) error {
 	refusal := cmp.Or(a.checkWrite(&record.Write, prepared), prepared.valueErr)
 	if refusal == nil {
-		refusal = a.next.Usage.checkWrite(&record.Write, record.Value, &prepared.leaf)
+		refusal = a.next.checkQuota(&record.Write, record.Value, &prepared.leaf)
 	}
 	if result.Refusal = refusal; refusal != nil {
 		return nil //nolint:nilerr // A refusal is a result, not a fault.

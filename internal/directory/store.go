@@ -91,7 +91,7 @@ func Open(options Options) (*Store, error) {
 	if options.CacheBytes == 0 && !options.OmitValues {
 		options.CacheBytes = DefaultCacheBytes
 	}
-	database, err := openDatabase(options.FileSystem.PathJoin(options.Path, "database"), options.FileSystem)
+	database, err := openDatabase(options.FileSystem.PathJoin(options.Path, "database"), options.FileSystem, logMemTableBytes)
 	if err != nil {
 		return nil, err
 	}

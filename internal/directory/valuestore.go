@@ -63,7 +63,7 @@ type ValueStore struct {
 // OpenValues opens or creates the values of log at path. A new store starts with a listing. shareBlobs is as in Options.
 func OpenValues(log *Store, path string, shareBlobs func(local BlobStore) SharedBlobStore) (_ *ValueStore, err error) {
 	v := &ValueStore{log: log}
-	if v.database, err = openDatabase(log.options.FileSystem.PathJoin(path, "database"), log.options.FileSystem); err != nil {
+	if v.database, err = openDatabase(log.options.FileSystem.PathJoin(path, "database"), log.options.FileSystem, valueMemTableBytes); err != nil {
 		return nil, err
 	}
 	stored := &valueState{logID: log.options.Log.ID, ValueStatus: ValueStatus{IsListing: true}}

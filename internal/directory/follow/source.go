@@ -131,7 +131,7 @@ func (n *Network) CallEach(ctx context.Context, endpoints []protocol.Endpoint, s
 		})
 	}
 	if calls.Wait(); succeeded.Load() < int64(successCount) {
-		return SourceError{errors.Join(append(problems, fmt.Errorf("%d of %d nodes succeeded; expected %d", succeeded.Load(), len(endpoints), successCount))...)}
+		return SourceError{errors.Join(fmt.Errorf("%d of %d nodes succeeded; expected %d", succeeded.Load(), len(endpoints), successCount), errors.Join(problems...))}
 	}
 	return nil
 }
