@@ -81,3 +81,10 @@ func (g *Genesis) GetSlot(instant time.Time) uint64 {
 func (g *Genesis) GetSlotStart(slot uint64) time.Time {
 	return time.UnixMilli(g.StartTime.UnixMilli() + int64(slot*g.Ledger.BlockIntervalMillis))
 }
+
+// GetFinalBlockTime returns when a block that is final at now was made. That is the start of its slot, unless the slots
+// lead the clock after a clock step; the result is then the latest time at which the block can have been made.
+func (g *Genesis) GetFinalBlockTime(header *Header, now time.Time) time.Time {
+	clockSlot := g.GetSlot(now)
+	return g.GetSlotStart(min(header.Slot, clockSlot-min(clockSlot, g.Ledger.ConfirmationDepth)))
+}

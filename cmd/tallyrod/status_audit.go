@@ -52,8 +52,11 @@ func showAuditStatus(command *cobra.Command, flags *sessionFlags) error {
 		})
 	}
 	report.Diagnosis = diagnosis.Diagnose(observer.Observe(command.Context(), audit))
-	if status := report.AuditStatus; status != nil && status.Delay != nil && report.Diagnosis.IsLedgerAtFault {
-		status.Delay = &client.AuditDelay{Epoch: status.Delay.Epoch, Blocks: status.Delay.Blocks}
+	if status := report.AuditStatus; status != nil {
+		status.IsLedgerStalled = status.IsLedgerStalled || report.Diagnosis.IsLedgerStalled()
+		if status.Delay != nil && report.Diagnosis.IsLedgerAtFault {
+			status.Delay = &client.AuditDelay{Epoch: status.Delay.Epoch, Blocks: status.Delay.Blocks}
+		}
 	}
 	return errors.Join(printResult(command, report, formatAuditStatus(report.AuditStatus)+formatDiagnosis(report.Diagnosis)), err)
 }

@@ -121,7 +121,7 @@ func (a *aggregator) followRecords() error {
 }
 
 func (a *aggregator) recordVerdict(verdict *protocol.Verdict, final *api.Record) error {
-	a.lastVerdict.Store(&VerdictStatus{Epoch: verdict.Epoch, Outcome: verdict.Outcome, Time: a.node.Genesis.GetSlotStart(final.Block.Slot)})
+	a.lastVerdict.Store(&VerdictStatus{Epoch: verdict.Epoch, Outcome: verdict.Outcome, Time: a.node.Genesis.GetFinalBlockTime(&final.Block, time.Now())})
 	a.metrics.verdicts.WithLabelValues(verdict.Outcome.String()).Inc()
 	a.node.Logger.Info("final verdict", "epoch", verdict.Epoch, "outcome", verdict.Outcome, "record_index", final.Index)
 	for _, bundle := range verdict.Bundles {

@@ -111,6 +111,9 @@ func (d *Diagnosis) HasProblem(kind Kind) bool {
 // IsLedgerReachable reports whether the diagnosis rests on current ledger state.
 func (d *Diagnosis) IsLedgerReachable() bool { return !d.HasProblem(ledgerUnreachable) }
 
+// IsLedgerStalled reports whether blocks or finality have stopped.
+func (d *Diagnosis) IsLedgerStalled() bool { return d.HasProblem(ledgerStalled) }
+
 func (d *Diagnosis) addProblemf(kind Kind, format string, arguments ...any) {
 	d.Problems = append(d.Problems, Problem{kind, fmt.Sprintf(format, arguments...)})
 }

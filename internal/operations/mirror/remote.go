@@ -81,7 +81,7 @@ func (r *Remote) applyUpdate(update rpc.Update) {
 	if tipErr != nil || finalErr != nil {
 		return // a state of another format version; Connect times out
 	}
-	r.view.Store(&LedgerView{update.Tip.Header.Height, update.Final.Header.Height, tip, final, r.Genesis.GetSlotStart(update.Final.Header.Slot)})
+	r.view.Store(&LedgerView{update.Tip.Header.Height, update.Final.Header.Height, tip, final, r.Genesis.GetFinalBlockTime(&update.Final.Header, time.Now())})
 }
 
 // GetFinalState returns the latest final contract state.

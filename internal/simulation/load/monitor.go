@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
@@ -41,8 +42,9 @@ type monitor struct {
 	cancel context.CancelFunc
 	poller sync.WaitGroup
 
-	mutex sync.Mutex
-	state ledgerState
+	mutex      sync.Mutex
+	state      ledgerState
+	clockSlots blockClockSlots
 	// changed is closed and replaced at each change of state.
 	changed chan struct{}
 	// reportedCount is the number of records that at least one validator has reported.
@@ -57,6 +59,7 @@ func startMonitor(config Config) (*monitor, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	m := &monitor{config: config, ledger: ledger, logID: genesis.Log.Descriptor.ComputeID(), cancel: cancel, changed: make(chan struct{})}
+	m.clockSlots = blockClockSlots{}
 	m.state.decidedCounts = make([]uint64, len(genesis.Validators))
 	nextIndexes := make([]uint64, len(genesis.Validators))
 	m.poller.Go(func() {
@@ -65,6 +68,7 @@ func startMonitor(config Config) (*monitor, error) {
 				return
 			}
 			m.updateState(func(state *ledgerState) {
+				m.clockSlots.addTips(heads.Tips, genesis.GetSlot(time.Now()))
 				if heads.Tips[0].Height >= state.tip.Height {
 					state.tip = heads.Tips[0]
 				}
@@ -149,7 +153,7 @@ func (m *monitor) recordReport(validator int, raw api.Record, observed history.T
 	}
 	final := history.FinalRecord{
 		Validator: validator, Index: raw.Index, Height: raw.Block.Height, BlockHash: raw.Block.Hash(),
-		Decided: recorder.ConvertTime(m.config.Genesis.GetSlotStart(raw.Block.Slot)), Observed: observed,
+		Decided: recorder.ConvertTime(m.config.Genesis.GetSlotStart(m.clockSlots.getClockSlot(&raw.Block))), Observed: observed,
 	}
 	switch {
 	case record.Verdict != nil:
