@@ -200,12 +200,25 @@ func (c *Core) adoptOutcome(outcome *recoveryOutcome) {
 		return
 	}
 	c.recovery.outcome = outcome
-	if c.applied.Index == 0 && !bootstrapPosition.IsBefore(outcome.floor) && slices.Contains(c.configured.Voters, c.config.Key) {
-		initial := Applied{bootstrapPosition, bootstrapPosition.Index, Membership{Version: c.configured.Version, Voters: c.configured.Voters}}
-		c.effects.Tasks = append(c.effects.Tasks, &Task{applied: initial})
+	if c.applied.Index == 0 && !bootstrapPosition.IsBefore(outcome.floor) && c.isInitialVoter() {
+		// From now on, recovery answers name these voters whatever the configuration becomes.
+		c.setApplied(Applied{bootstrapPosition, bootstrapPosition.Index, Membership{Version: c.configured.Version, Voters: c.configured.Voters}})
+		c.effects.Tasks = append(c.effects.Tasks, &Task{applied: c.applied})
 	} else {
 		c.adoptTerm(Position{})
 	}
+}
+
+// isInitialVoter reports whether this replica is a configured voter, and no peer has started the cluster with other voters.
+// Otherwise it gets the initial state in a snapshot, because two lists of voters could have disjoint majorities.
+func (c *Core) isInitialVoter() bool {
+	for _, answer := range c.recovery.answers {
+		if answer.MembershipIndex > 0 && !hasSameKeys(answer.Voters, c.configured.Voters) {
+			return false
+		}
+	}
+	// The configuration may have changed during the round.
+	return hasSameKeys(c.recovery.answers[c.config.Key].Voters, c.configured.Voters) && slices.Contains(c.configured.Voters, c.config.Key)
 }
 
 // adoptTerm stores the highest term, with a vote that no candidate can use. Raft starts when that is durable.

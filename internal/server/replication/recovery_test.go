@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyrod/tallyrod/protocol"
@@ -61,6 +62,20 @@ func TestNewClusterNeedsEqualVoterLists(t *testing.T) {
 		answers := map[protocol.PublicKey]recoveryAnswer{{'a'}: {Voters: makeKeys("abc")}, {'b'}: {Voters: makeKeys("abc")}, {'c'}: {Voters: makeKeys(lastList)}}
 		if outcome := evaluateAnswers(protocol.PublicKey{'a'}, answers); (outcome != nil) != isExpected {
 			t.Errorf("voters %s: outcome is %v", lastList, outcome)
+		}
+	}
+}
+
+func TestVoterDoesNotStartAClusterThatHasOtherVoters(t *testing.T) {
+	for startedVoters, expectedTaskCount := range map[string]int{"abc": 1, "bc": 0} {
+		c := New(Config{Key: protocol.PublicKey{'a'}, Configured: Membership{Voters: makeKeys("abc")}, Log: raft.NewMemoryStorage()})
+		c.Tick(0, true)
+		answer := recoveryAnswer{State: logState{Term: 1, Last: bootstrapPosition}, MembershipIndex: 1, Voters: makeKeys(startedVoters)}
+		for index := 0; index < len(c.effects.Queries); index++ {
+			c.AddRecoveryAnswer(0, c.effects.Queries[index], encodeCBOR(answer))
+		}
+		if c.recovery.outcome == nil || len(c.effects.Tasks) != expectedTaskCount {
+			t.Errorf("voters %s: outcome is %v with %d tasks; expected %d", startedVoters, c.recovery.outcome, len(c.effects.Tasks), expectedTaskCount)
 		}
 	}
 }
