@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/routing"
@@ -63,9 +64,31 @@ func (c *Client) queryConfirmation(log *auditedLog, query *session.ConfirmationQ
 
 // queryView asks the aggregators.
 func (c *Client) queryView(query *session.ViewQuery) {
-	answers := c.collectViewAnswers(query)
+	answers := c.shareViewAnswers(query)
 	c.updateSession(func(now time.Duration) { c.session.FinishViewQuery(now, query, answers) })
 	_ = c.persist() // the next operation repeats a failed commit and reports it
+}
+
+// sharedViewLifetime spans the times at which the clients that received one checkpoint send their queries for it.
+const sharedViewLifetime = protocol.ViewQueryDeadline
+
+type viewQueryKey struct {
+	sequence         uint64
+	view             protocol.TreeHead
+	followsViolation bool
+}
+
+// shareViewAnswers lets the clients of a Network that have the same view use one query. Each repeats it if an aggregator needs its receipts.
+func (c *Client) shareViewAnswers(query *session.ViewQuery) []session.ViewAnswer {
+	queries, key := &c.network.viewQueries, viewQueryKey{query.Cosigners.ConfigurationSequence, query.View.TreeHead, query.FollowsViolation}
+	collect, isShared := queries.LoadOrStore(key, sync.OnceValue(func() []session.ViewAnswer {
+		defer time.AfterFunc(sharedViewLifetime, func() { queries.Delete(key) })
+		return c.collectViewAnswers(query)
+	}))
+	if answers := collect.(func() []session.ViewAnswer)(); !isShared || session.AreAllMatched(answers) {
+		return answers
+	}
+	return c.collectViewAnswers(query)
 }
 
 func (c *Client) collectViewAnswers(query *session.ViewQuery) []session.ViewAnswer {

@@ -48,6 +48,8 @@ type Network struct {
 	nodesMutex sync.Mutex
 	nodes      map[protocol.Endpoint]*routing.Node
 
+	// viewQueries maps a viewQueryKey to the function that returns its answers.
+	viewQueries sync.Map
 	// tickets maps the protocol.Endpoint of each connection to its *transport.TicketCache.
 	tickets sync.Map
 

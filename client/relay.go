@@ -8,11 +8,11 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// callRelay makes one call over the connection that the client already has, and waits for timeout and a round trip.
+// callRelay makes one call over the connection that the client already has, and waits for timeout besides the round trips.
 // If it fails, the caller goes to the aggregators itself.
 func (l *auditedLog) callRelay(ctx context.Context, timeout time.Duration, affinity *routing.Affinity, route string, request []byte, response wire.Message) error {
-	if roundTrip, isMeasured := l.network.roundTrip.Get(); isMeasured {
-		timeout += roundTrip
+	if _, isMeasured := l.network.roundTrip.Get(); isMeasured {
+		timeout = l.network.roundTrip.ExtendTimeout(timeout) // the connection may be busy or closed
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

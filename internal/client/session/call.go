@@ -51,12 +51,13 @@ type Call struct {
 	origin    callOrigin
 
 	// The fields below are the result of verification. checkpoint is zero unless the server signed it.
-	checkpoint      protocol.Checkpoint
-	frontier        []protocol.Hash
-	hasConfirmation bool
-	keepsReceipts   bool
-	receipts        [][]byte
-	rejection       error
+	checkpoint        protocol.Checkpoint
+	frontier          []protocol.Hash
+	hasConfirmation   bool
+	confirmedSequence uint64
+	keepsReceipts     bool
+	receipts          [][]byte
+	rejection         error
 	// proven is the valid range proof of a rejected response, or nil.
 	proven *protocol.ProvenRanges
 
@@ -128,20 +129,32 @@ func (c *Core) ReceiveResponse(now time.Duration, call *Call) error {
 	}
 	c.unlinkConflicts(call.checkpoint, nil)
 	c.state.Views = c.state.Views.extend(call.Views.Checkpoints, call.checkpoint, call.frontier)
-	if call.hasConfirmation {
+	if call.hasConfirmation && !c.confirmation.isAwaitingFirstStatus && c.log.isCosigning(call.confirmedSequence) {
 		c.establishSession(now, call.origin)
 		c.confirmViews(now, call.checkpoint.TreeHead, call.Views.Checkpoints)
 	} else {
-		call.view = c.addPendingView(now, call, call.Views.Checkpoints)
-		if c.mustWait(call) {
-			call.view.queryAt = now
-		}
-		c.startDueQueries(now)
+		c.startSteps(now, call)
 	}
 	if !c.finishCall(call) {
 		c.calls = append(c.calls, call)
 	}
 	return nil
+}
+
+// startSteps adds the view of a call that is not confirmed yet.
+func (c *Core) startSteps(now time.Duration, call *Call) {
+	call.view = c.addPendingView(now, call, call.Views.Checkpoints)
+	if call.hasConfirmation {
+		call.view.step = stepProvider
+		c.FinishConfirmationQuery(now, &ConfirmationQuery{
+			Log: call.Log, View: call.checkpoint.TreeHead, view: call.view, isConfirmed: true, confirmedSequence: call.confirmedSequence,
+		})
+		return
+	}
+	if c.mustWait(call) {
+		call.view.queryAt = now
+	}
+	c.startDueQueries(now)
 }
 
 // recordRejection counts a rejected response, keeps whatever the server signed in it, and returns the call's error.

@@ -60,6 +60,8 @@ type confirmationState struct {
 	nextQueryAt time.Duration
 
 	isQueryingStatus, isAwaitingFirstStatus bool
+	// deferredResults wait for the first status, because the aggregators of the genesis file may have been replaced.
+	deferredResults []func(now time.Duration)
 	// statusErr is the result of the latest status query, which is reused until statusExpiresAt.
 	statusErr       error
 	statusExpiresAt time.Duration
@@ -91,6 +93,9 @@ func (c *Core) addPendingView(now time.Duration, call *Call, prefixes []protocol
 	c.addReceipts(added, call.receipts)
 	if count := len(c.receipts); count >= limits.UrgentReceipts && c.receipts[count-limits.UrgentReceipts].view == added {
 		added.providerAt = now
+	}
+	if call.RequestsConfirmation || c.state.Violation != "" { // The provider would have attached a confirmation, or cannot have one.
+		added.providerAt = Never
 	}
 	return added
 }
@@ -211,6 +216,7 @@ func (c *Core) startDueQueries(now time.Duration) {
 		switch {
 		case view.step <= stepProvider && now >= view.queryAt && mayQuery:
 			query := &ViewQuery{Cosigners: c.log.GetCosigners(), View: view.checkpoint, view: view, receipts: c.offerReceipts(view)}
+			query.FollowsViolation = c.state.Violation != "" && c.config.ContinueAfterViolation
 			view.step, view.queriedSequence = stepAggregators, query.Cosigners.ConfigurationSequence
 			s.nextQueryAt = now + c.config.Limits.ViewQueryInterval
 			c.getEffects().ViewQueries = append(c.getEffects().ViewQueries, query)
@@ -224,7 +230,11 @@ func (c *Core) startDueQueries(now time.Duration) {
 
 // FinishConfirmationQuery ends query, whether or not the provider answered.
 func (c *Core) FinishConfirmationQuery(now time.Duration, query *ConfirmationQuery) {
-	if query.isConfirmed && query.Log.ID == c.log.ID {
+	if s := &c.confirmation; s.isAwaitingFirstStatus {
+		s.deferredResults = append(s.deferredResults, func(now time.Duration) { c.FinishConfirmationQuery(now, query) })
+		return
+	}
+	if query.isConfirmed && query.Log.ID == c.log.ID && c.log.isCosigning(query.confirmedSequence) {
 		c.confirmViews(now, query.View, nil)
 		return
 	}
@@ -238,6 +248,13 @@ func (c *Core) FinishViewQuery(now time.Duration, query *ViewQuery, answers []Vi
 		return
 	}
 	s, view, tally := &c.confirmation, query.view, query.countAnswers(answers)
+	if s.isAwaitingFirstStatus {
+		s.deferredResults = append(s.deferredResults, func(now time.Duration) { c.FinishViewQuery(now, query, answers) })
+		return
+	}
+	if !c.log.isCosigning(query.Cosigners.ConfigurationSequence) {
+		tally = answerTally{hasEvidence: tally.hasEvidence}
+	}
 	if tally.isConflicting {
 		c.RecordViolation(fmt.Sprintf("more than f aggregators report that its checkpoint of size %d conflicts with its log", query.View.Size))
 		if containsHead(c.state.Views.checkpoints, query.View.TreeHead) { // The server could never extend it.

@@ -270,3 +270,50 @@ func TestOlderStatusChangesNothing(t *testing.T) {
 	expectEqual(t, "status", status.Merge(session.LogFacts{Epoch: 2, DecidedEpochs: 2}, status.Configurations), status)
 	expectEqual(t, "unverified after a later verdict", status.Merge(session.LogFacts{DecidedEpochs: 4}, nil).Unverified, false)
 }
+
+func TestAggregatorsOfAnOutdatedGenesisFileDecideNothing(t *testing.T) {
+	for name, startCall := range map[string]func(*harness) *session.Call{
+		"attached confirmation": func(h *harness) *session.Call { return h.readKey(session.PolicyBackground, "key", 0, 1, 2) },
+		"confirming answer": func(h *harness) *session.Call {
+			call := h.readKey(session.PolicyBackground, "key")
+			query := takeFirst(h.t, &h.collectRequests().ViewQueries)
+			h.FinishViewQuery(h.now, query, []session.ViewAnswer{h.verifyAnswer(query, 0, protocol.ViewMatched, func(answer *protocol.ViewAnswer) {
+				answer.Confirmation = h.confirmView(query.View.TreeHead, 0, 1, 2)
+			})})
+			return call
+		},
+		"conflicting answers": func(h *harness) *session.Call {
+			defer h.answerViewQuery(protocol.ViewConflicting, protocol.ViewConflicting)
+			return h.readKey(session.PolicyBackground, "key")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, manualConfig)
+			h.Core = session.New(h.config, h.getGenesisStatus())
+			call, current := startCall(h), h.genesis.Log
+			current.Sequence = 1
+			h.UpdateLog(h.now, h.GetLog().Merge(session.LogFacts{}, []protocol.LogConfiguration{current}))
+			h.answerStatusQuery(session.LogFacts{}, nil)
+			h.advanceClock(session.DefaultLimits.ViewQueryInterval)
+			expectEqual(t, "outcome", describeOutcome(call), "waiting")
+			query := takeFirst(t, &h.requests.ViewQueries)
+			expectEqual(t, "queried sequence", query.Cosigners.ConfigurationSequence, 1)
+			expectEqual(t, "offered keys", fmt.Sprint(h.listOfferedKeys(query)), "[key]")
+		})
+	}
+}
+
+func TestClientThatContinuesAfterAConvictionSendsOneCheapQuery(t *testing.T) {
+	h := newHarness(t, session.Config{ManualAttestation: true, ContinueAfterViolation: true})
+	h.UpdateLog(h.now, h.GetLog().Merge(session.LogFacts{Convicted: true}, nil))
+	for range 3 {
+		expectEqual(t, "outcome", describeOutcome(h.readKey(session.PolicyWait, "key")), "unconfirmed")
+		h.advanceClock(protocol.ViewQueryDeadline / 3)
+	}
+	expectEqual(t, "query counts", [2]int{len(h.requests.ConfirmationQueries), len(h.requests.ViewQueries)}, [2]int{0, 1})
+	query := h.answerViewQuery(protocol.ViewMatched)
+	for status, isComplete := range map[protocol.ViewStatus]bool{protocol.ViewMatched: true, protocol.ViewUnknown: false} {
+		expectEqual(t, "complete after "+status.String(), query.IsComplete([]session.ViewAnswer{h.verifyAnswer(query, 0, status, nil)}), isComplete)
+	}
+	expectEqual(t, "status is queried", h.collectRequests().QueryStatus, false)
+}

@@ -165,6 +165,8 @@ func (c *Core) UpdateLog(now time.Duration, log *LogStatus) {
 		for _, view := range c.confirmation.views {
 			view.step = stepEnded
 		}
+	}
+	if !log.isCosigning(c.log.FindConfiguration(c.log.Epoch).Sequence) {
 		c.confirmation.resetEstablishment()
 	}
 	c.log = log

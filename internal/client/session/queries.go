@@ -1,19 +1,25 @@
 package session
 
-import "github.com/tallyrod/tallyrod/protocol"
+import (
+	"slices"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
 
 // ConfirmationQuery asks the provider for the confirmation of View, on protocol.RouteConfirmation.
 type ConfirmationQuery struct {
 	Log  *LogStatus
 	View protocol.TreeHead
 
-	view        *pendingView
-	isConfirmed bool
+	view              *pendingView
+	isConfirmed       bool
+	confirmedSequence uint64
 }
 
 // VerifyResponse checks the provider's response.
 func (q *ConfirmationQuery) VerifyResponse(response *protocol.DetachedConfirmation) {
 	q.isConfirmed = response.View.Head() == q.View && q.Log.isConfirmed(response.View, &response.Confirmation)
+	q.confirmedSequence = response.Confirmation.ConfigurationSequence
 }
 
 // ViewQuery gives View to the aggregators of Cosigners.Group, on protocol.RouteView. The driver asks one,
@@ -21,6 +27,9 @@ func (q *ConfirmationQuery) VerifyResponse(response *protocol.DetachedConfirmati
 type ViewQuery struct {
 	Cosigners *protocol.Cosigners
 	View      protocol.Checkpoint
+	// FollowsViolation says that the client continues on a log that it knows to be invalid. Nothing
+	// confirms its views any more, and they matter only if they show a further violation.
+	FollowsViolation bool
 
 	view     *pendingView
 	receipts [][]byte
@@ -48,7 +57,7 @@ func (q *ViewQuery) VerifyAnswer(member int, response *protocol.ViewAnswer) (Vie
 	if response.Confirmation != nil {
 		answer.cosigners, _ = q.Cosigners.VerifyDetachedConfirmation(q.View.TreeHead, response.Confirmation)
 	}
-	answer.hasEvidence = response.Evidence != nil && q.Cosigners.Log.VerifyEvidence(response.Evidence) == nil
+	answer.hasEvidence = response.Evidence != nil && !q.FollowsViolation && q.Cosigners.Log.VerifyEvidence(response.Evidence) == nil
 	return answer, nil
 }
 
@@ -66,8 +75,16 @@ func (q *ViewQuery) ListReceiptRequests(answer ViewAnswer) (requests []*protocol
 // IsComplete reports whether answers end the query. Evidence ends it only with f+1 answers,
 // because a faulty aggregator could otherwise keep both the evidence and the view to itself.
 func (q *ViewQuery) IsComplete(answers []ViewAnswer) bool {
+	if q.FollowsViolation && len(answers) > 0 && AreAllMatched(answers) {
+		return true
+	}
 	tally := q.countAnswers(answers)
 	return tally.isConfirmed || tally.isConflicting || (tally.hasEvidence && tally.isAdopted) || (tally.hasQuorum && !tally.mayBeConfirmed)
+}
+
+// AreAllMatched reports whether none of answers asks for receipts, so that they serve every client with the same view.
+func AreAllMatched(answers []ViewAnswer) bool {
+	return !slices.ContainsFunc(answers, func(answer ViewAnswer) bool { return answer.status != protocol.ViewMatched })
 }
 
 // HasQuorum reports whether 2f+1 aggregators have answered. The driver then waits only briefly for the others.

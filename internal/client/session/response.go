@@ -22,7 +22,7 @@ func (c *Call) VerifyRead(request *protocol.ReadRequest, response *protocol.Read
 	} else {
 		c.rejectWithProof(response.Checkpoint, &response.Proof, err)
 	}
-	if c.hasConfirmation || !c.keepsReceipts {
+	if !c.needsReceipts() {
 		return
 	}
 	for index := range min(len(request.Queries), len(response.Results)) {
@@ -43,7 +43,7 @@ func (c *Call) VerifyWrite(request *protocol.WriteRequest, response *protocol.Wr
 		c.rejectWithProof(response.Checkpoint, &response.Proof, err)
 		return
 	}
-	if c.acceptCheckpoint(response.Checkpoint, frontier, confirmation); c.hasConfirmation || !c.keepsReceipts {
+	if c.acceptCheckpoint(response.Checkpoint, frontier, confirmation); !c.needsReceipts() {
 		return
 	}
 	// Each observation repeats the whole proof, so a batch keeps only its last.
@@ -56,6 +56,14 @@ func (c *Call) VerifyWrite(request *protocol.WriteRequest, response *protocol.Wr
 
 func (c *Call) acceptCheckpoint(checkpoint protocol.Checkpoint, frontier protocol.Frontier, confirmation *protocol.Confirmation) {
 	c.checkpoint, c.frontier, c.hasConfirmation = checkpoint, frontier.Hashes, c.Log.isConfirmed(frontier, confirmation)
+	if c.hasConfirmation {
+		c.confirmedSequence = confirmation.ConfigurationSequence
+	}
+}
+
+// needsReceipts is true also for a confirmation by the aggregators of an unchecked genesis file.
+func (c *Call) needsReceipts() bool {
+	return c.keepsReceipts && (!c.hasConfirmation || !c.Log.IsChecked)
 }
 
 // Reject records a response that failed with cause, such as one that does not decode. It keeps checkpoint if the server signed it.

@@ -91,6 +91,10 @@ func (s *LogStatus) findCosigningConfiguration(sequence uint64) *protocol.LogCon
 	return nil
 }
 
+func (s *LogStatus) isCosigning(sequence uint64) bool {
+	return s.findCosigningConfiguration(sequence) != nil
+}
+
 // isConfirmed reports whether confirmation, which may be nil, confirms the view with that frontier.
 func (s *LogStatus) isConfirmed(view protocol.Frontier, confirmation *protocol.Confirmation) bool {
 	if confirmation == nil {
@@ -123,8 +127,12 @@ func (c *Core) startStatusQuery() {
 // err is nil if more than a third of them answered.
 func (c *Core) FinishStatusQuery(now time.Duration, err error) {
 	s := &c.confirmation
-	s.isQueryingStatus, s.isAwaitingFirstStatus, s.statusErr = false, false, err
+	s.isAwaitingFirstStatus, s.statusErr = false, err
 	s.statusExpiresAt = now + c.config.Ledger.EpochDuration()/statusReuseDivisor
+	for _, applyResult := range s.deferredResults {
+		applyResult(now)
+	}
+	s.isQueryingStatus, s.deferredResults = false, nil
 	for _, view := range s.views {
 		if view.step == stepStatus {
 			c.applyStatus(now, view)
