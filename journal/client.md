@@ -11,7 +11,7 @@ The alternatives here were rejected by reasoning or arithmetic; none was built.
 
 | Question | Choice | Alternative, and why not |
 | --- | --- | --- |
-| Failover | Hedge without canceling: after 200 ms if the replica has answered nobody in the process, after 1.7 s otherwise | A timeout per attempt. Canceling an HTTP call closes its connection, so an overload would turn into TLS handshakes and repeated requests |
+| Failover | Hedge without canceling, by the rules in [client-routing.md](client-routing.md) | A timeout per attempt. Canceling an HTTP call closes its connection, so an overload would turn into TLS handshakes and repeated requests |
 | Following `saved` | One long poll per process, then one range proof for up to 510 receipt sizes | A poll per client: 2,000 finality proofs per progress record in a simulation. The consequence is that a simulation with one `Network` understates the aggregators' polling load |
 | `dropped` | Compare the receipt's head first; on a mismatch, compare the entry at its index | The head alone calls an entry dropped that both branches share. The entry alone needs two cuts per write instead of one per tick |
 | The checkpoint of a rejected response | Attested once, named in no request | As an ordinary view, one padded checkpoint would make every later read fail |
@@ -57,5 +57,4 @@ The likely cause is that a fork delays the boundary after its time was announced
 ## Open
 
 - Most remaining allocations are in decoding and in building signed statements. A decoder that aliases the response would remove several.
-- A read of a very large value that takes over 200 ms is hedged like a stalled one, and may be downloaded from several replicas.
 - Before a log's first progress record, `GetProgress` waits 1 s for the aggregators before it asks the validators.

@@ -51,6 +51,9 @@ func (c *Client) Start(ctx context.Context, route string, request []byte) Pendin
 	return call
 }
 
+// IsSent reports whether the request is on its way and unanswered.
+func (p *PendingCall) IsSent() bool { return p.conn != nil || p.streamCall.stream != nil }
+
 // Await returns the response if it is a success, over HTTP a small one, that arrives before deadline and the end of ctx.
 // In any other case it returns false, possibly at once, and the outcome is left to Finish.
 func (p *PendingCall) Await(ctx context.Context, deadline time.Time) (response []byte, isComplete bool) {

@@ -170,8 +170,8 @@ func (o *Outbox) inspectRefusals(queue *keyQueue, keyVersion, registrationVersio
 			o.detachWrite(refused, refusal)
 			o.keepFinished(refused)
 		case isTooLarge:
-			o.withdrawWrite(queue, refused, signed.Version, fmt.Errorf("%w: a server or a proxy refuses key %q version %d, with a value of %d bytes, as too large (status %d)",
-				ErrWithdrawn, signed.Key, signed.Version, refused.ValueBytes, protocol.CodeTooLarge))
+			o.withdrawWrite(queue, refused, signed.Version, fmt.Errorf("%w: a server or a proxy refuses key %q version %d, with a value of %d bytes, as too large: %.300q",
+				ErrWithdrawn, signed.Key, signed.Version, refused.ValueBytes, refusal.Error()))
 		case refused == queue.pending[0] && signed.Version > queue.version+1 && (len(queue.waiting) > 0 || queue.getLastPending().IsQueued):
 			// A successor log lacks the previous version, and later mutations would wait for it without end.
 			o.withdrawWrite(queue, refused, queue.version+1, fmt.Errorf("%w: key %q has version %d, so version %d cannot apply", ErrWithdrawn, signed.Key, queue.version, signed.Version))

@@ -35,10 +35,9 @@ type BalancerOptions struct {
 type Balancer struct {
 	servers []*Node
 	options BalancerOptions
-	// Writes have their own limit because the servers refuse them first.
-	readLimiter, writeLimiter Limiter
-	writeLatency              RoundTrip
-	hedgeSlots                chan struct{}
+	// Writes have their own limit because the servers refuse them first, and their own latency because they are replicated.
+	reads, writes requestClass
+	hedgeSlots    chan struct{}
 
 	mutex sync.Mutex
 	// loads is indexed like servers.
@@ -46,6 +45,12 @@ type Balancer struct {
 	callCount int
 	// The next runLength calls go to the server at runIndex.
 	runIndex, runLength int
+}
+
+// requestClass is what the requests of one kind share.
+type requestClass struct {
+	limiter Limiter
+	latency *RoundTrip
 }
 
 type serverLoad struct {
@@ -57,7 +62,10 @@ type serverLoad struct {
 
 // NewBalancer returns a Balancer for at least one server.
 func NewBalancer(servers []*Node, options BalancerOptions) *Balancer {
-	return &Balancer{servers: servers, options: options, loads: make([]serverLoad, len(servers)), hedgeSlots: make(chan struct{}, maxHedgingCalls)}
+	return &Balancer{
+		servers: servers, options: options, reads: requestClass{latency: options.RoundTrip}, writes: requestClass{latency: new(RoundTrip)},
+		loads: make([]serverLoad, len(servers)), hedgeSlots: make(chan struct{}, maxHedgingCalls),
+	}
 }
 
 // selectServer returns the server for the first attempt of request at uptime now.

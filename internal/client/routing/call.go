@@ -31,8 +31,9 @@ type Call[T any] struct {
 	// IsComplete, if set, can ask for more than NeededCount results.
 	IsComplete func([]T) bool
 
-	// replicas is set for a call of a Balancer, whose Nodes has only the first replica.
-	replicas *replicaCall
+	// replicas is set for a call of a Balancer, which has started the attempt at Nodes[0]. finishFirst completes that attempt.
+	replicas    *replicaCall
+	finishFirst func(context.Context, *Node) (T, error)
 }
 
 // GetFirst runs a call that needs one result.
@@ -48,17 +49,21 @@ func (c Call[T]) GetFirst(ctx context.Context) (zero T, err error) {
 func (c Call[T]) Run(ctx context.Context) ([]T, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := &runningCall[T]{Call: c}
+	r := &runningCall[T]{Call: c, outcomes: make(chan outcome[T])}
 	r.timeout, _ = ctx.Value(timeoutContextKey{}).(*timeoutContext)
 	r.schedule = schedule{
 		roundTrip: c.RoundTrip, neededCount: max(c.NeededCount, 1), hold: c.Hold, hedgesToAll: c.HedgesToAll, replacesSlowNodes: c.ReplacesSlowNodes,
 		startedAt: ReadUptime(), slowAt: never,
 	}
-	r.schedule.addNodes(c.Nodes)
-	if c.replicas == nil {
-		return r.runAttempts(ctx, nil)
+	for _, node := range c.Nodes {
+		r.schedule.targets = append(r.schedule.targets, &target{node: node})
 	}
-	return r.runFirstAttemptInline(ctx, cancel)
+	if c.replicas != nil {
+		first := &c.replicas.first
+		r.schedule.targets[0], r.schedule.startedAt, r.schedule.minHedgeDelay = first, first.sentAt, c.replicas.computeMinHedgeDelay()
+		go r.performAttempt(ctx, first, c.finishFirst)
+	}
+	return r.runAttempts(ctx)
 }
 
 // runningCall performs the attempts that its schedule selects.
@@ -81,39 +86,8 @@ type outcome[T any] struct {
 	err    error
 }
 
-// runFirstAttemptInline saves the usual read or write a goroutine. If that attempt is late, a timer's goroutine runs the others.
-func (r *runningCall[T]) runFirstAttemptInline(ctx context.Context, cancel context.CancelFunc) (results []T, err error) {
-	r.schedule.minHedgeDelay, r.outcomes = r.replicas.minHedgeDelay, make(chan outcome[T])
-	first := r.schedule.targets[0]
-	first.start(r.schedule.startedAt)
-	var hedging sync.WaitGroup
-	hedging.Add(1)
-	timer := time.AfterFunc(minHedgeMargin, func() {
-		defer hedging.Done()
-		defer cancel()
-		results, err = r.runAttempts(ctx, nil)
-	})
-	firstOutcome := r.performAttempt(ctx, first)
-	if timer.Stop() {
-		return r.runAttempts(ctx, &firstOutcome)
-	}
-	r.sendOutcome(ctx, firstOutcome)
-	hedging.Wait()
-	return results, err
-}
-
-// runAttempts is the hedging and retry loop. finished, if not nil, is an outcome that it starts with.
-func (r *runningCall[T]) runAttempts(ctx context.Context, finished *outcome[T]) ([]T, error) {
-	if finished != nil {
-		if isDone, err := r.recordOutcome(ctx, *finished); isDone {
-			return r.results, err
-		}
-	}
-	if r.replicas == nil {
-		r.outcomes = make(chan outcome[T])
-	} else {
-		r.schedule.addNodes(r.replicas.listAlternatives())
-	}
+// runAttempts is the hedging and retry loop.
+func (r *runningCall[T]) runAttempts(ctx context.Context) ([]T, error) {
 	timer, failoverAt := time.NewTimer(never), never
 	defer timer.Stop()
 	for ctx.Err() == nil {
@@ -158,18 +132,14 @@ func (r *runningCall[T]) startAttempt(ctx context.Context, next plan) error {
 	r.mutex.Lock()
 	next.target.start(ReadUptime())
 	r.mutex.Unlock()
-	go func() { r.sendOutcome(ctx, r.performAttempt(ctx, next.target)) }()
+	go r.performAttempt(ctx, next.target, r.Attempt)
 	return nil
 }
 
-func (r *runningCall[T]) performAttempt(ctx context.Context, attempted *target) outcome[T] {
-	value, err := r.Attempt(transport.WithProgress(ctx, func(byteCount int) { r.noteProgress(attempted, byteCount) }), attempted.node)
-	return outcome[T]{attempted, value, err}
-}
-
-func (r *runningCall[T]) sendOutcome(ctx context.Context, finished outcome[T]) {
+func (r *runningCall[T]) performAttempt(ctx context.Context, attempted *target, attempt func(context.Context, *Node) (T, error)) {
+	value, err := attempt(transport.WithProgress(ctx, func(byteCount int) { r.noteProgress(attempted, byteCount) }), attempted.node)
 	select {
-	case r.outcomes <- finished:
+	case r.outcomes <- outcome[T]{attempted, value, err}:
 	case <-ctx.Done():
 	}
 }
@@ -201,7 +171,7 @@ func (r *runningCall[T]) recordOutcome(ctx context.Context, finished outcome[T])
 	}
 	// Other nodes' answers include syncs and queues, so they serve only as a first sample.
 	if _, isMeasured := r.RoundTrip.Get(); isSmall && r.replicas != nil {
-		r.replicas.latency.AddSample(sample)
+		r.replicas.class.latency.AddSample(sample)
 	} else if isSmall && !isMeasured && r.Hold == 0 {
 		r.RoundTrip.AddSample(sample)
 	}

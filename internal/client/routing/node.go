@@ -50,6 +50,11 @@ func NewNode(client *transport.Client) *Node {
 // Call is [transport.Client.Call], and records the outcome in the node's health.
 func (n *Node) Call(ctx context.Context, route string, request []byte) ([]byte, error) {
 	response, err := n.Client.Call(ctx, route, request)
+	n.recordOutcome(err)
+	return response, err
+}
+
+func (n *Node) recordOutcome(err error) {
 	switch {
 	case err == nil:
 		// A store for every call would take the cache line from every other core.
@@ -60,7 +65,6 @@ func (n *Node) Call(ctx context.Context, route string, request []byte) ([]byte, 
 	case getErrorCode(err) >= protocol.CodeInternal:
 		n.suspend()
 	}
-	return response, err
 }
 
 // CallWire is Call that decodes the response.

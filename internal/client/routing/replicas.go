@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -53,21 +54,33 @@ type Response struct {
 
 // Call returns the first response of any replica. It returns a refusal only if most replicas refuse and none answers.
 func (b *Balancer) Call(ctx context.Context, request Request) (Response, error) {
-	call := &replicaCall{Request: request, balancer: b, limiter: &b.readLimiter, latency: b.options.RoundTrip}
+	class := &b.reads
 	if request.IsWrite {
-		// The cluster replicates each copy of a write, so the delay of reads would multiply the writes just when they are slow.
-		call.limiter, call.latency, call.minHedgeDelay = &b.writeLimiter, &b.writeLatency, b.options.RoundTrip.getHedgeDelay()
-		if _, isMeasured := b.writeLatency.Get(); isMeasured {
-			call.minHedgeDelay = b.writeLatency.getHedgeDelay()
-		}
-		call.minHedgeDelay += time.Duration(len(request.Body)) * replicationTimePerByte
+		class = &b.writes
 	}
-	if err := call.acquireLimiter(ctx, nil); err != nil {
+	if err := class.limiter.Acquire(ctx, nil); err != nil {
 		return Response{}, err
 	}
-	defer call.releaseSlots()
-	call.firstNode[0] = b.selectServer(&call.Request, ReadUptime())
-	return Call[Response]{Nodes: call.firstNode[:], RoundTrip: b.options.RoundTrip, Attempt: call.attempt, IsFatal: isConfigurationError, replicas: call}.GetFirst(ctx)
+	// The usual request is answered on an open connection before any hedge is due. It then needs no goroutine, timer or context (journal/client-routing.md).
+	startedAt := ReadUptime()
+	replica := b.selectServer(&request, startedAt)
+	b.startCall(slices.Index(b.servers, replica))
+	pending := replica.Start(ctx, request.Route, request.Body)
+	if body, isComplete := pending.Await(limitWait(ctx, b.options.RoundTrip.getHedgeDelay())); isComplete {
+		class.latency.AddSample(ReadUptime() - startedAt)
+		class.limiter.Release(false)
+		b.recordAttempt(ctx, request.Affinity, replica, startedAt, nil)
+		return Response{Body: body, Replica: replica}, nil
+	}
+	return (&replicaCall{Request: request, balancer: b, class: class, hasLimiterSlot: true}).finishWithFailover(ctx, replica, pending, startedAt)
+}
+
+func (b *Balancer) recordAttempt(ctx context.Context, affinity *Affinity, replica *Node, startedAt time.Duration, err error) {
+	replica.recordOutcome(err)
+	b.finishCall(slices.Index(b.servers, replica), startedAt, ReadUptime(), err)
+	if err == nil && affinity.current.Load() != replica && ctx.Err() == nil {
+		affinity.current.Store(replica)
+	}
 }
 
 // GetCurrentServer returns the replica to which the client with affinity has a connection, or will have.
@@ -81,11 +94,9 @@ func (b *Balancer) GetCurrentServer(affinity *Affinity) *Node {
 // replicaCall is what a Call needs when it serves a Request.
 type replicaCall struct {
 	Request
-	balancer      *Balancer
-	limiter       *Limiter
-	latency       *RoundTrip
-	minHedgeDelay time.Duration
-	firstNode     [1]*Node
+	balancer *Balancer
+	class    *requestClass
+	first    target
 
 	hasLimiterSlot, hasHedgeSlot, hasReportedOutage bool
 }
@@ -99,29 +110,58 @@ func isConfigurationError(err error) bool {
 	return found
 }
 
-func (c *replicaCall) attempt(ctx context.Context, replica *Node) (Response, error) {
+// finishWithFailover runs a Call whose first attempt is pending, which went to replica at uptime startedAt.
+func (c *replicaCall) finishWithFailover(ctx context.Context, replica *Node, pending transport.PendingCall, startedAt time.Duration) (Response, error) {
+	defer c.releaseSlots()
 	b := c.balancer
+	c.first.node = replica
+	if c.first.start(startedAt); pending.IsSent() {
+		c.first.noteProgress(len(c.Route)+len(c.Body), startedAt)
+	}
+	return Call[Response]{
+		Nodes: append([]*Node{replica}, b.listAlternatives(&c.Request, replica, ReadUptime())...), RoundTrip: b.options.RoundTrip,
+		Attempt: c.attempt, IsFatal: isConfigurationError, replicas: c,
+		finishFirst: func(ctx context.Context, _ *Node) (Response, error) {
+			body, err := pending.Finish(ctx)
+			b.recordAttempt(ctx, c.Affinity, replica, startedAt, err)
+			return Response{Body: body, Replica: replica}, err
+		},
+	}.GetFirst(ctx)
+}
+
+// computeMinHedgeDelay is 0 for a read. The cluster replicates each copy of a
+// write, so the delay of reads would multiply the writes just when they are slow.
+func (c *replicaCall) computeMinHedgeDelay() time.Duration {
+	if !c.IsWrite {
+		return 0
+	}
+	latency := c.class.latency
+	if _, isMeasured := latency.Get(); !isMeasured {
+		latency = c.balancer.options.RoundTrip
+	}
+	return latency.getHedgeDelay() + time.Duration(len(c.Body))*replicationTimePerByte
+}
+
+func (c *replicaCall) attempt(ctx context.Context, replica *Node) (Response, error) {
+	b, startedAt := c.balancer, ReadUptime()
 	if err := b.options.CheckConfiguration(); err != nil {
 		return Response{}, configurationError{err}
 	}
-	index, startedAt := slices.Index(b.servers, replica), ReadUptime()
-	b.startCall(index)
-	body, err := replica.Call(ctx, c.Route, c.Body)
-	if b.finishCall(index, startedAt, ReadUptime(), err); err == nil && ctx.Err() == nil && c.Affinity.current.Load() != replica {
-		c.Affinity.current.Store(replica)
-	}
+	b.startCall(slices.Index(b.servers, replica))
+	body, err := replica.Client.Call(ctx, c.Route, c.Body)
+	b.recordAttempt(ctx, c.Affinity, replica, startedAt, err)
 	return Response{Body: body, Replica: replica}, err
 }
 
 func (c *replicaCall) acquireLimiter(ctx context.Context, refusal error) error {
-	err := c.limiter.Acquire(ctx, refusal)
+	err := c.class.limiter.Acquire(ctx, refusal)
 	c.hasLimiterSlot = err == nil
 	return err
 }
 
 func (c *replicaCall) releaseLimiter(isOverloaded bool) {
 	if c.hasLimiterSlot {
-		c.limiter.Release(isOverloaded)
+		c.class.limiter.Release(isOverloaded)
 	}
 }
 
@@ -138,10 +178,6 @@ func (c *replicaCall) releaseSlots() {
 	if c.releaseLimiter(false); c.hasHedgeSlot {
 		<-c.balancer.hedgeSlots
 	}
-}
-
-func (c *replicaCall) listAlternatives() []*Node {
-	return c.balancer.listAlternatives(&c.Request, c.firstNode[0], ReadUptime())
 }
 
 // watchOutage reports an outage once the failover that began at failoverAt has lasted too long, and returns when to call it again. c may be nil.

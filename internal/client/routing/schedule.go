@@ -64,12 +64,6 @@ type plan struct {
 	wakeAt  time.Duration
 }
 
-func (s *schedule) addNodes(nodes []*Node) {
-	for _, node := range nodes {
-		s.targets = append(s.targets, &target{node: node})
-	}
-}
-
 // planNext keeps as many attempts running and not late as results are missing.
 func (s *schedule) planNext(now time.Duration) plan {
 	next, timelyCount := plan{wakeAt: never}, 0
@@ -79,6 +73,9 @@ func (s *schedule) planNext(now time.Duration) plan {
 		}
 		if lateAt := s.updateLateness(running, index < s.neededCount, now); !running.isLate {
 			timelyCount, next.wakeAt = timelyCount+1, min(next.wakeAt, lateAt)
+			if running.byteCount == 0 { // Its first byte may bring lateAt forward.
+				next.wakeAt = min(next.wakeAt, now+s.roundTrip.getHedgeDelay())
+			}
 		}
 	}
 	missingCount := max(s.neededCount-s.successCount, 1)

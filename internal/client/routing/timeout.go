@@ -25,6 +25,7 @@ type timeoutContextKey struct{}
 // timeoutContext ends at a deadline that transfers postpone.
 type timeoutContext struct {
 	context.Context
+	parent  context.Context
 	timeout time.Duration
 	timer   *time.Timer
 
@@ -33,15 +34,15 @@ type timeoutContext struct {
 	deadline, latestDeadline time.Time
 }
 
-// WithDefaultTimeout returns a context that ends after timeout, unless ctx has a deadline.
+// WithDefaultTimeout returns a context that ends after timeout, unless parent has a deadline.
 // A large transfer of a [Call] postpones that end for as long as it makes progress.
-func WithDefaultTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
-	if _, hasDeadline := ctx.Deadline(); hasDeadline {
-		return ctx, func() {}
+func WithDefaultTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if _, hasDeadline := parent.Deadline(); hasDeadline {
+		return parent, func() {}
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
+	ctx, cancel := context.WithCancelCause(parent)
 	deadline, timer := time.Now().Add(timeout), time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
-	return &timeoutContext{Context: ctx, timeout: timeout, timer: timer, deadline: deadline, latestDeadline: deadline}, func() { timer.Stop(); cancel(nil) }
+	return &timeoutContext{Context: ctx, parent: parent, timeout: timeout, timer: timer, deadline: deadline, latestDeadline: deadline}, func() { timer.Stop(); cancel(nil) }
 }
 
 func (c *timeoutContext) Deadline() (time.Time, bool) {
@@ -69,6 +70,17 @@ func (c *timeoutContext) noteProgress(addedBytes, byteCount int) {
 		c.deadline = now.Add(remaining)
 		c.timer.Reset(remaining)
 	}
+}
+
+// limitWait returns a context and a deadline that together end a wait with ctx or after
+// delay. A default timeout becomes part of the deadline, which is cheaper to watch.
+func limitWait(ctx context.Context, delay time.Duration) (context.Context, time.Time) {
+	now := time.Now()
+	if timeout, isDefault := ctx.(*timeoutContext); isDefault {
+		deadline, _ := timeout.Deadline()
+		return timeout.parent, now.Add(min(delay, deadline.Sub(now)))
+	}
+	return ctx, now.Add(delay)
 }
 
 // getContextError is ctx.Err, but is context.DeadlineExceeded also below an expired timeoutContext.
