@@ -1,5 +1,7 @@
 # The Go SDK
 
+[client-session.md](client-session.md) has the later decisions on the session core, confirmation and the relay.
+
 ## Problem
 
 One implementation has to serve a command that makes one operation and exits, a publisher at hundreds of writes a second, and a simulator with 300,000 clients in one process.

@@ -73,8 +73,9 @@ func (c *Core) StartCall(now time.Duration, policy Policy, isWrite bool) (*Call,
 	}
 	s := &c.confirmation
 	c.checkGenesisStatus(now)
+	mayBeConfirmed := c.state.Violation == "" || policy == PolicyRequire
 	return &Call{
-		Log: c.log, Views: c.state.Views.selectForRequest(), RequestsConfirmation: policy != PolicyBackground || !s.isEstablished(now, isWrite),
+		Log: c.log, Views: c.state.Views.selectForRequest(), RequestsConfirmation: mayBeConfirmed && (policy != PolicyBackground || !s.isEstablished(now, isWrite)),
 		policy: policy, isWrite: isWrite, startedAt: now, origin: callOrigin{sessionNumber: s.sessionNumber}, keepsReceipts: c.config.MaxReceipts >= 0,
 	}, nil
 }
