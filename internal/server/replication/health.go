@@ -41,7 +41,8 @@ func (p *probe) Code(c *wire.Codec) {
 
 // voterHealth is what this replica knows about another voter.
 type voterHealth struct {
-	roundTrip time.Duration
+	// roundTrip is smoothed, and minRoundTrip is the least sample, or 0.
+	roundTrip, minRoundTrip time.Duration
 	// latest is the voter's last probe, which counts until expiry.
 	latest probe
 	expiry time.Duration
@@ -127,6 +128,7 @@ func (c *Core) receiveProbe(from protocol.PublicKey, data []byte) {
 	} else if received.sendTime <= c.now { // A later one is of an earlier process.
 		voter.latest, voter.expiry, voter.unansweredTicks = received, c.now+estimateLifetime, 0
 		addSample(&voter.roundTrip, c.now-received.sendTime)
+		voter.minRoundTrip = min(cmp.Or(voter.minRoundTrip, maxDelay), c.now-received.sendTime)
 	}
 }
 

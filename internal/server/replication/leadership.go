@@ -45,7 +45,9 @@ type leadership struct {
 	commits, storage slowness
 	// penaltyDelay is the least delay that this replica offers until penaltyExpiry.
 	penaltyDelay, penaltyExpiry time.Duration
-	isResigned                  bool
+	// linkFaultExpiry is the time until which a former leader leaves requests to the others.
+	linkFaultExpiry time.Duration
+	isResigned      bool
 }
 
 // Resign prepares a planned stop: the replica hands over if it leads, and is not chosen as a successor.
@@ -89,7 +91,9 @@ func (c *Core) tickLeadership() {
 	usualDelay := c.findQuorumDelay(c.health.storageDelay, func(voter *voterHealth) time.Duration { return voter.latest.storageDelay })
 	l.storage.addSample(c.health.storageDelay > slownessFactor*usualDelay+storageDelayMargin, interval)
 	if !c.isLeader() {
-		c.reviewPenalty()
+		if c.reviewPenalty(); c.now < l.linkFaultExpiry {
+			c.checkLink()
+		}
 		return
 	}
 	heardCount := 1
@@ -111,7 +115,20 @@ func (c *Core) tickLeadership() {
 		c.warnf("this leader commits in %s; handing over to %s, which would take %s", ownDelay, successor, successorDelay)
 		// The penalty stays below maxDelay, so the replica remains a successor for a leader that stops.
 		l.commits, l.penaltyDelay, l.penaltyExpiry = slowness{}, min(ownDelay+penaltyMargin, maxDelay/slownessFactor), c.now+handoverPenalty
+		c.checkLink()
 	}
+}
+
+// checkLink makes a former leader shed requests while its round trips are far above their minimum,
+// because its responses then suffer the same fault. A replica that is merely distant goes on serving.
+func (c *Core) checkLink() {
+	if c.findQuorumRoundTrip() > slownessFactor*c.findQuorumDelay(0, func(voter *voterHealth) time.Duration { return voter.minRoundTrip })+commitDelayMargin {
+		c.leadership.linkFaultExpiry = c.now + reviewDelay
+	}
+}
+
+func (c *Core) shouldShedRequests() bool {
+	return c.leadership.isResigned || c.leadership.storage.isSlow || (c.now < c.leadership.linkFaultExpiry && !c.isLeader())
 }
 
 func (c *Core) reviewPenalty() {

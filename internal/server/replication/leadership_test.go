@@ -72,13 +72,14 @@ func TestSlowLeaderHandsOverOnce(t *testing.T) {
 				g.Errorf("the term is %d; expected %d", g.findLeader().state.Term, term+1)
 			}
 			for _, r := range g.replicas {
-				if expected := r == leader && name == "disk"; r.GetStatus().ShedsRequests != expected {
+				// A follower sends too few messages for this model's losses to show every 2 s.
+				if expected := r == leader; r.GetStatus().ShedsRequests != expected && (name != "loss" || !expected) {
 					g.Errorf("ShedsRequests of replica %c is not %t", r.config.Key[0], expected)
 				}
 			}
-			leader.syncDelay = 0
-			if g.runFor(3 * time.Second); leader.GetStatus().ShedsRequests {
-				g.Error("the replica sheds requests after its disk has recovered")
+			leader.syncDelay, leader.getSendDelay = 0, func() time.Duration { return 0 }
+			if g.runFor(5 * time.Second); leader.GetStatus().ShedsRequests {
+				g.Error("the replica sheds requests after its fault has ended")
 			}
 		})
 	}
@@ -94,8 +95,8 @@ func TestLeaderStaysWhenAllAreSlow(t *testing.T) {
 			for _, r := range g.replicas {
 				inject(r)
 			}
-			if g.runFor(30 * time.Second); g.findLeader().state.Term > maxTerm || leader.GetStatus().ShedsRequests {
-				g.Errorf("the first leader has status %+v; expected at most term %d and no shedding", leader.GetStatus(), maxTerm)
+			if g.runFor(30 * time.Second); g.findLeader().state.Term > maxTerm || g.findLeader().GetStatus().ShedsRequests {
+				g.Errorf("the leader has status %+v; expected at most term %d and no shedding", g.findLeader().GetStatus(), maxTerm)
 			}
 		})
 	}
