@@ -57,7 +57,7 @@ func (c *Client) linkViews(ctx context.Context, query *session.LinkQuery) {
 	var prefixes map[protocol.TreeHead]bool
 	if log, err := c.network.findLog(query.Log.ID); err == nil {
 		// A server is asked first, because the aggregators may not have replayed the largest view yet.
-		prover := progressPoller{log: log, source: log.nodeSet.Load().balancer.GetCurrentServer(&c.affinity)}
+		prover := progressPoller{log: log, source: log.nodeSet.Load().provider.Load().GetCurrentServer(&c.affinity)}
 		prefixes, _ = prover.findPrefixes(ctx, query.Views[len(query.Views)-1].TreeHead, protocol.Views{Checkpoints: query.Views}.List().Sizes)
 	}
 	c.updateSession(func(time.Duration) { c.session.FinishLinkQuery(query, prefixes) })

@@ -66,7 +66,7 @@ func (s *sessionCall) finishCall(ctx context.Context, onValid, onFinished func()
 	c.followDirectory()
 	err := c.session.ReceiveResponse(c.readClock(), s.Call)
 	if c.applyEffects(); err == nil {
-		c.saveFirstTicket()
+		c.saveChangedRouting()
 		onValid()
 		if err = s.waitForOutcome(ctx); err == nil {
 			onFinished()
@@ -76,6 +76,7 @@ func (s *sessionCall) finishCall(ctx context.Context, onValid, onFinished func()
 	}
 	c.mutex.Unlock()
 	if persistErr := c.persist(); err == nil {
+		c.refreshEdgesIfDue(s.log, s.replica)
 		return persistErr
 	}
 	if errors.Is(err, ErrRejected) {

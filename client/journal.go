@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -35,8 +36,8 @@ type journal struct {
 	// The client's mutex guards the fields below.
 	changes     []Change
 	savedStatus *session.LogStatus
-	// hasRouting says that this Client has called saveRouting.
-	hasRouting bool
+	// savedServer is the server or edge of this Client's last saveRouting.
+	savedServer *routing.Node
 }
 
 func formatKey(prefix string, number uint64) string { return session.FormatKey(prefix, number) }

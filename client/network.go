@@ -46,7 +46,7 @@ type Network struct {
 	statusCheck sharedFetch[struct{}]
 
 	nodesMutex sync.Mutex
-	nodes      map[protocol.Endpoint]*routing.Node
+	nodes      map[nodeKey]*routing.Node
 
 	// viewQueries maps a viewQueryKey to the function that returns its answers.
 	viewQueries sync.Map
@@ -72,17 +72,29 @@ type auditedLog struct {
 	writers map[*Client]struct{}
 }
 
-// nodeSet is the immutable set of a log's nodes.
+// nodeSet is the set of a log's nodes. Only its edges change.
 type nodeSet struct {
 	// configurations starts with one that is or was in force; later ones follow in order.
 	configurations []protocol.LogConfiguration
 	servers        []*routing.Node
-	balancer       *routing.Balancer
+	provider       atomic.Pointer[provider]
+	// edgeRefreshTime is the uptime at which to ask for the edges.
+	edgeRefreshTime atomic.Int64
 	// groups is indexed by configuration, then by group.
 	groups [][][]*routing.Node
 }
 
 func (r *nodeSet) getSequence() uint64 { return r.configurations[len(r.configurations)-1].Sequence }
+
+func (r *nodeSet) getServers() []protocol.Endpoint {
+	return r.configurations[len(r.configurations)-1].Servers
+}
+
+// nodeKey separates the edges, which the provider may name and remove at will, from the other nodes.
+type nodeKey struct {
+	protocol.Endpoint
+	isEdge bool
+}
 
 // NewNetwork returns a Network for the ledger and directory of genesis. It connects on demand.
 func NewNetwork(genesis *protocol.Genesis, options NetworkOptions) (*Network, error) {
@@ -111,7 +123,7 @@ func newValidatedNetwork(genesis *protocol.Genesis, ledgerID protocol.Hash, opti
 	n := &Network{
 		genesis: genesis, ledgerID: ledgerID, options: options, deliveryLimiter: routing.Limiter{MaxCallCount: maxConcurrentDeliveries},
 		directPosts: rate.NewLimiter(rate.Every(genesis.Ledger.BlockInterval()/directPostsPerBlock), directPostBurst),
-		nodes:       map[protocol.Endpoint]*routing.Node{}, logs: map[protocol.Hash]*auditedLog{},
+		nodes:       map[nodeKey]*routing.Node{}, logs: map[protocol.Hash]*auditedLog{},
 	}
 	if options.RoundTrip > 0 {
 		n.roundTrip.AddSample(options.RoundTrip)
@@ -153,13 +165,17 @@ func (n *Network) dialValidator(endpoint protocol.Endpoint) (*transport.Client, 
 }
 
 func (n *Network) getNode(endpoint protocol.Endpoint) (*routing.Node, error) {
+	return n.getNodeByKey(nodeKey{Endpoint: endpoint})
+}
+
+func (n *Network) getNodeByKey(key nodeKey) (*routing.Node, error) {
 	n.nodesMutex.Lock()
 	defer n.nodesMutex.Unlock()
 	if n.nodes == nil {
 		return nil, ErrClosed
 	}
-	if n.nodes[endpoint] == nil {
-		target := endpoint.Override(n.options.EndpointOverrides)
+	if n.nodes[key] == nil {
+		target := key.Override(n.options.EndpointOverrides)
 		connection, err := transport.NewClient(target, transport.ClientOptions{
 			Stream: n.options.Transport == TransportStream, MaxConnections: n.options.MaxConnections, PrefersOneConnection: true,
 			Dial: n.options.Dial, SessionCache: n.getTicketCache(target),
@@ -167,9 +183,9 @@ func (n *Network) getNode(endpoint protocol.Endpoint) (*routing.Node, error) {
 		if err != nil {
 			return nil, err
 		}
-		n.nodes[endpoint] = routing.NewNode(connection)
+		n.nodes[key] = routing.NewNode(connection)
 	}
-	return n.nodes[endpoint], nil
+	return n.nodes[key], nil
 }
 
 func (n *Network) getTicketCache(target protocol.Endpoint) *transport.TicketCache {
@@ -193,7 +209,8 @@ func (n *Network) newNodeSet(log *auditedLog, configurations []protocol.LogConfi
 		return nil, err
 	}
 	result := &nodeSet{configurations: configurations, servers: servers, groups: make([][][]*routing.Node, len(configurations))}
-	result.balancer = log.newBalancer(result, servers)
+	result.provider.Store(&provider{Balancer: log.newBalancer(result, nil, servers)})
+	result.edgeRefreshTime.Store(int64(routing.ReadUptime() + edgeRetryInterval))
 	for index, configuration := range configurations {
 		for _, group := range configuration.AggregatorGroups {
 			members, err := n.getNodes(group)

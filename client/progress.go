@@ -67,7 +67,7 @@ func (l *auditedLog) requestProgress(ctx context.Context, aggregator *routing.No
 	var response protocol.ProgressResponse
 	var record protocol.Record
 	call := aggregator.CallWire
-	if slices.Contains(l.nodeSet.Load().servers, aggregator) {
+	if l.nodeSet.Load().isProvider(aggregator) {
 		call = relayNode{aggregator}.callWire
 	}
 	if err := call(ctx, protocol.RouteProgress, wire.Encode(&protocol.ProgressRequest{MinimumIndex: minimumIndex}), &response); err != nil {
@@ -161,7 +161,7 @@ func (p *progressPoller) poll(ctx context.Context) protocol.Progress {
 func (p *progressPoller) preferSource(nodes []*routing.Node) []*routing.Node {
 	if index := slices.Index(nodes, p.source); index > 0 {
 		nodes[0], nodes[index] = nodes[index], nodes[0]
-	} else if index < 0 && slices.Contains(p.log.nodeSet.Load().servers, p.source) {
+	} else if index < 0 && p.log.nodeSet.Load().isProvider(p.source) {
 		return slices.Insert(nodes, 0, p.source)
 	}
 	return nodes

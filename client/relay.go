@@ -16,7 +16,7 @@ func (l *auditedLog) callRelay(ctx context.Context, timeout time.Duration, affin
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return relayNode{l.nodeSet.Load().balancer.GetCurrentServer(affinity)}.callWire(ctx, route, request, response)
+	return relayNode{l.nodeSet.Load().provider.Load().GetCurrentServer(affinity)}.callWire(ctx, route, request, response)
 }
 
 // relayNode is a server whose calls leave its health alone, because a failure is usually that of the aggregators.

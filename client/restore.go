@@ -95,7 +95,7 @@ func (c *Client) loadSession(stored *session.Stored) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(c.restoreRouting(identity.Seed), c.loadStatuses()); err != nil {
+	if err := errors.Join(c.restoreRouting(identity.Seed), c.loadStatuses(), c.restoreEdges()); err != nil {
 		return err
 	}
 	state, log := new(session.State), c.network.current.Load()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/routing"
@@ -38,20 +39,21 @@ func withDefaultTimeout(ctx context.Context) (context.Context, context.CancelFun
 // callServer returns the first response of any replica of log.
 func (c *Client) callServer(ctx context.Context, log *auditedLog, request routing.Request) (routing.Response, error) {
 	nodes := log.nodeSet.Load()
-	balancer := nodes.balancer
+	balancer := nodes.provider.Load().Balancer
 	if override := getServerOverride(ctx); override == nil {
 		request.Affinity = &c.affinity
 	} else if server, err := c.network.getNode(*override); err != nil {
 		return routing.Response{}, err
 	} else {
-		balancer, request.Affinity = log.newBalancer(nodes, []*routing.Node{server}), new(routing.Affinity)
+		balancer, request.Affinity = log.newBalancer(nodes, nil, []*routing.Node{server}), new(routing.Affinity)
 	}
 	return balancer.Call(ctx, request)
 }
 
 // newBalancer returns a balancer whose calls end when nodes is no longer the directory's node set.
-func (l *auditedLog) newBalancer(nodes *nodeSet, servers []*routing.Node) *routing.Balancer {
-	return routing.NewBalancer(servers, routing.BalancerOptions{
+func (l *auditedLog) newBalancer(nodes *nodeSet, edges, servers []*routing.Node) *routing.Balancer {
+	return routing.NewBalancer(slices.Concat(edges, servers), routing.BalancerOptions{
+		EdgeCount: len(edges),
 		RoundTrip: &l.network.roundTrip,
 		OnOutage:  func() { l.network.startStatusCheck() },
 		CheckConfiguration: func() error {
@@ -92,9 +94,9 @@ func (t *storedTicket) Code(c *wire.Codec) {
 	wire.Bytes(c, &t.Ticket, protocol.MaxMessageBytes)
 }
 
-// saveFirstTicket lets a session that ends without an attestation be resumed too. The caller holds the mutex.
-func (c *Client) saveFirstTicket() {
-	if c.journal != nil && !c.journal.hasRouting {
+// saveChangedRouting lets a session that ends without an attestation be resumed too. The caller holds the mutex.
+func (c *Client) saveChangedRouting() {
+	if c.journal != nil && c.journal.savedServer != c.getCurrentServer() {
 		c.saveRouting()
 	}
 }
@@ -104,11 +106,12 @@ func (c *Client) saveRouting() {
 	if c.journal == nil {
 		return
 	}
-	c.journal.hasRouting = true
+	c.journal.savedServer = c.getCurrentServer()
+	c.saveEdges()
 	if roundTrip, isMeasured := c.network.roundTrip.Get(); isMeasured {
 		c.journal.putMessage(func() string { return roundTripKey }, protocol.Uint(uint64(roundTrip.Microseconds())))
 	}
-	server := c.getCurrentServer().Endpoint()
+	server := c.journal.savedServer.Endpoint()
 	if ticket := c.network.getTicketCache(server).Encode(); ticket != nil {
 		c.journal.putMessage(func() string { return ticketKey }, &storedTicket{Server: server, Ticket: ticket})
 	}
@@ -116,5 +119,5 @@ func (c *Client) saveRouting() {
 
 // getCurrentServer returns the server to which the client has a connection. The caller holds the mutex.
 func (c *Client) getCurrentServer() *routing.Node {
-	return c.log.nodeSet.Load().balancer.GetCurrentServer(&c.affinity)
+	return c.log.nodeSet.Load().provider.Load().GetCurrentServer(&c.affinity)
 }

@@ -46,6 +46,7 @@ its options. 'tallyrod fault' injects faults.`,
 	set.IntVar(&options.ValidatorCount, "validators", 0, "number of validators, 4 to 100 (default 7)")
 	set.IntVar(&options.ServerCount, "servers", 0, "number of voting servers, 3 or 5 (default 3)")
 	set.IntVar(&options.ReadReplicaCount, "read-replicas", 0, "number of read replicas")
+	set.IntVar(&options.EdgeCount, "edges", 0, "number of edges")
 	set.IntVar(&options.AggregatorGroupCount, "aggregator-groups", 0, "number of groups of 4 aggregators (default 1)")
 	set.DurationVar(&options.Ledger.BlockInterval, "block-interval", 0, "time between blocks (default 500ms)")
 	set.Uint64Var(&options.Ledger.EpochBlocks, "epoch-blocks", 0, "blocks in an epoch, at least 46 (default 60)")

@@ -39,9 +39,9 @@ these fields (docs/configuration.md lists all):
 
 // initFlags describe a deployment without a file.
 type initFlags struct {
-	description                       deployment.Description
-	validators, servers, readReplicas []string
-	aggregatorGroups                  []string
+	description                              deployment.Description
+	validators, servers, readReplicas, edges []string
+	aggregatorGroups                         []string
 }
 
 func newInitCommand() *cobra.Command {
@@ -73,6 +73,7 @@ func newInitCommand() *cobra.Command {
 	set.StringSliceVar(&flags.validators, "validators", nil, "4 to 100 comma-separated `nodes`")
 	set.StringSliceVar(&flags.servers, "servers", nil, "3 or 5 comma-separated `nodes`")
 	set.StringSliceVar(&flags.readReplicas, "read-replicas", nil, "comma-separated `nodes`")
+	set.StringSliceVar(&flags.edges, "edges", nil, "comma-separated `nodes`")
 	set.StringArrayVar(&flags.aggregatorGroups, "aggregators", nil, "3f+1 comma-separated `nodes`; repeat the flag for each group")
 	set.Func("owner-key", "public `key` of the directory owner", newKeyParser(&description.OwnerKey))
 	set.Func("signing-key", "public `key` with which the servers sign checkpoints", newKeyParser(&description.SigningKey))
@@ -110,6 +111,7 @@ func (f *initFlags) buildDescription(arguments []string) (description deployment
 	err = cmp.Or(err,
 		parseMembers("validators", f.validators, &description.Validators),
 		parseMembers("servers", f.servers, &description.Servers),
+		parseMembers("edges", f.edges, &description.Edges),
 		parseMembers("read-replicas", f.readReplicas, &description.ReadReplicas))
 	return description, err
 }

@@ -20,9 +20,9 @@ const timerSlack = int(time.Millisecond)
 // effect, a line of scheduler statistics on standard error, occurs at most once in 24 days.
 const monitorSetting = "schedtrace=2147483647"
 
-var nodeRoles = []deployment.Role{deployment.RoleAggregator, deployment.RoleServer, deployment.RoleValidator}
+var nodeRoles = []deployment.Role{deployment.RoleAggregator, deployment.RoleEdge, deployment.RoleServer, deployment.RoleValidator}
 
-// init executes the program again with timerSlack if it runs a node, and with monitorSetting for a server. A thread can only set
+// init executes the program again with timerSlack if it runs a node, and with monitorSetting for a server or an edge. A thread can only set
 // its own slack, and the monitor thread has already inherited that of the main thread,
 // on which init runs. After an error the program continues with its current slack.
 func init() {
@@ -37,7 +37,7 @@ func init() {
 	if !isTooSmall() || unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) != nil || isTooSmall() {
 		return
 	}
-	if deployment.Role(os.Args[1]) == deployment.RoleServer {
+	if role := deployment.Role(os.Args[1]); role == deployment.RoleServer || role == deployment.RoleEdge {
 		_ = os.Setenv("GODEBUG", monitorSetting+","+os.Getenv("GODEBUG")) // A later setting takes precedence.
 	}
 	if executable, err := os.Executable(); err == nil {

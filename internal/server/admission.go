@@ -29,14 +29,21 @@ var (
 	errDelegated = protocol.Errorf(protocol.CodeUnavailable, "this replica leaves reads and writes to the other replicas")
 )
 
-// decodeRequest fails unless the replica admits requests and the call has a valid one.
-func (r *replica) decodeRequest(call *transport.Call, request wire.Message) error {
+// checkAdmission fails unless the replica admits requests.
+func (r *replica) checkAdmission() error {
 	err := r.sequencer.checkServing()
 	if err == nil && r.sequencer.getStatus().Admission == sequencing.AdmitNone {
 		err = errDelegated
 	}
 	if err != nil {
 		r.metrics.unavailable.Inc()
+	}
+	return err
+}
+
+// decodeRequest fails unless the replica admits requests and the call has a valid one.
+func (r *replica) decodeRequest(call *transport.Call, request wire.Message) error {
+	if err := r.checkAdmission(); err != nil {
 		return err
 	}
 	if err := wire.Decode(call.Request, request); err != nil {

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/receipt"
 	"github.com/tallyrod/tallyrod/protocol"
-	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // largeTickBytes is the size of the unsent responses from which their sending is left to runLargeAnswers.
@@ -61,7 +61,7 @@ func (r *replica) answerHeldCalls(tick signedTick, heldCount int, cosignatures [
 	} else {
 		r.metrics.unconfirmed.Add(float64(heldCount))
 	}
-	r.answerCalls(tick, responseFrame{tick.Checkpoint, wire.Encode(&protocol.ConfirmedResponse{Receipt: new(wire.Empty), Confirmation: confirmation})})
+	r.answerCalls(tick, responseFrame{tick.Checkpoint, receipt.EncodeSuffix(confirmation)})
 	r.releaseTick(tick)
 }
 
@@ -111,11 +111,14 @@ func (r *replica) failRequests(requests *requestGroup, err error) {
 
 // releaseKeys ends the count of requests against the limit of unanswered keys. A held response counts only as memory.
 func (r *replica) releaseKeys(requests *requestGroup) {
-	keyCount := 0
-	for _, read := range requests.reads {
-		keyCount += len(read.request.Queries)
+	r.pendingKeys.Add(-int64(requests.countKeys()))
+}
+
+func (g *requestGroup) countKeys() (keyCount int) {
+	for _, read := range g.reads {
+		keyCount += read.keyCount
 	}
-	r.pendingKeys.Add(-int64(keyCount))
+	return keyCount
 }
 
 func (r *replica) releaseTick(tick signedTick) {

@@ -71,14 +71,3 @@ func (r *replica) CheckExport(ctx context.Context, size uint64) error {
 	start := time.Now()
 	return wait.Until(ctx, sequencing.TimerInterval, func() (bool, error) { return r.sequencer.getStatus().CheckExport(size, time.Since(start)) })
 }
-
-// checkViews returns an error unless a checkpoint of the given size is newer
-// than every view. A tick follows its request, so it is for all views of this log.
-func checkViews(views *protocol.ViewList, size uint64) error {
-	for _, viewSize := range views.Sizes {
-		if viewSize >= size {
-			return protocol.Errorf(protocol.CodeUnavailable, "the request has a view of size %d, but the log has size %d", viewSize, size)
-		}
-	}
-	return nil
-}

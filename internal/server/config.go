@@ -31,6 +31,8 @@ type Config struct {
 	Voters []protocol.PublicKey `yaml:"voters"`
 	// MembershipVersion must grow with each change of Peers or Voters.
 	MembershipVersion uint64 `yaml:"membership_version,omitempty"`
+	// Edges are the front ends that clients are told to use.
+	Edges protocol.EdgeList `yaml:"edges,omitempty"`
 	// TickInterval is the minimum time between two batches (default 6 ms).
 	TickInterval time.Duration `yaml:"tick_interval,omitempty"`
 	// ElectionTimeout is the minimum time without a leader before an election (default 300 ms).
@@ -52,7 +54,7 @@ type Config struct {
 }
 
 // WatchFile makes the replica read the configuration at path every second. A
-// higher MembershipVersion there replaces Peers and Voters without a restart.
+// higher MembershipVersion there replaces Peers and Voters without a restart, and Edges always applies.
 func (c *Config) WatchFile(path string) { c.watchedFile = path }
 
 // normalize applies the defaults and validates the fields that node.Open does not.
@@ -103,7 +105,7 @@ func (c *Config) makeMembership(ownKey protocol.PublicKey) (replication.Membersh
 	return replication.Membership{Version: c.MembershipVersion, Voters: c.Voters, ReadReplicas: others}, nil
 }
 
-// reloadMembership applies each new membership version. An invalid configuration changes nothing.
+// reloadMembership applies the edges and each new membership version. An invalid configuration changes nothing.
 func (r *replica) reloadMembership(ctx context.Context) error {
 	if r.config.watchedFile == "" {
 		return nil
@@ -111,6 +113,9 @@ func (r *replica) reloadMembership(ctx context.Context) error {
 	version := r.config.MembershipVersion
 	return wait.Repeat(ctx, time.Second, func() error {
 		next, err := node.LoadYAML[Config](r.config.watchedFile)
+		if err = cmp.Or(err, next.normalize()); err == nil {
+			err = r.setEdges(next.Edges)
+		}
 		if err == nil && next.MembershipVersion > version {
 			if err = r.setMembership(&next); err == nil {
 				version = next.MembershipVersion
@@ -125,7 +130,7 @@ func (r *replica) reloadMembership(ctx context.Context) error {
 
 func (r *replica) setMembership(config *Config) error {
 	membership, err := config.makeMembership(r.key)
-	if err := cmp.Or(err, config.normalize()); err != nil {
+	if err != nil {
 		return err
 	}
 	if err := r.node.SetPeers(config.Peers); err != nil {

@@ -98,7 +98,7 @@ func (l *ledgerFollower) handleUpdate(ctx context.Context, update rpc.Update) er
 
 // setConfigurations takes the log's final configurations: the one in force, then the scheduled ones.
 func (r *replica) setConfigurations(configurations []protocol.LogConfiguration) {
-	r.node.ReserveCapacity(configurations...)
+	r.node.ReserveCapacity(append([]protocol.LogConfiguration{{Servers: *r.edges.Load()}}, configurations...)...)
 	r.confirmer.update(func(core *cosigningCore, _ time.Duration) { core.SetConfigurations(configurations) })
 }
 

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/receipt"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -18,7 +19,6 @@ import (
 )
 
 const (
-	maxReadRequestBytes = protocol.MaxRequestKeys*(protocol.MaxKeyBytes+16) + 1<<10
 	// maxResponseBytes bounds the responses that wait for a signature, and maxBlobBytes the large values being loaded.
 	maxResponseBytes = 256 << 20
 	maxBlobBytes     = 128 << 20
@@ -32,15 +32,12 @@ const (
 
 // readCall is an admitted read. Applying its batch sets one of the last three fields.
 type readCall struct {
-	call         *transport.Call
-	request      protocol.ReadRequest
-	leaf         protocol.Hash
-	firstKeyHash protocol.Hash
-	// takesConfirmation says that the response is a protocol.ConfirmedResponse.
-	takesConfirmation bool
-	// queries and viewSizes spare a typical request two allocations.
-	queries   [1]protocol.KeyQuery
-	viewSizes [2]uint64
+	receipt.Read
+	call *transport.Call
+	// batch, if set, replaces Request.
+	batch *receipt.BatchRequest
+	// keyCount is what the call holds of maxPendingKeys.
+	keyCount int
 
 	// encoded is the response with a zero signature.
 	encoded []byte
@@ -75,26 +72,24 @@ func (r *replica) releaseBuffer(buffer *responseBuffer) {
 
 // admitRead runs on the connection's goroutine.
 func (r *replica) admitRead(call *transport.Call, takesConfirmation bool) {
-	read := &readCall{call: call, takesConfirmation: takesConfirmation}
-	read.request.Queries, read.request.Views.Sizes = read.queries[:0], read.viewSizes[:0]
-	if err := cmp.Or(r.ledger.checkRetirement(false), r.decodeRequest(call, &read.request)); err != nil {
+	read := &readCall{Read: receipt.Read{TakesConfirmation: takesConfirmation}, call: call}
+	err := cmp.Or(r.ledger.checkRetirement(false), r.checkAdmission())
+	if err == nil {
+		err = read.Decode(call.Request)
+	}
+	if err != nil {
 		call.Fail(err)
 		return
 	}
-	var buffer [4]protocol.Hash
-	keyHashes := buffer[:0]
-	for _, query := range read.request.Queries {
-		keyHashes = append(keyHashes, protocol.HashKey(query.Key))
-	}
-	read.leaf = protocol.HashReadRequest(read.request.Nonce, keyHashes...)
-	switch keyCount := len(keyHashes); {
-	case keyCount == 0:
-		call.Fail(protocol.Errorf(protocol.CodeInvalid, "read request has no key"))
-	case !r.reserveKeys(keyCount):
-		r.refuseOverload(call)
-	default:
-		read.firstKeyHash = keyHashes[0]
+	read.keyCount = len(read.Request.Queries)
+	r.queueRead(read)
+}
+
+func (r *replica) queueRead(read *readCall) {
+	if r.reserveKeys(read.keyCount) {
 		r.reads.Add(read)
+	} else {
+		r.refuseOverload(read.call)
 	}
 }
 
@@ -104,7 +99,7 @@ func (r *replica) submitReads(reads []*readCall) {
 	}
 	leaves := make([]protocol.Hash, len(reads))
 	for index, read := range reads {
-		leaves[index] = read.leaf
+		leaves[index] = read.Leaf
 	}
 	tree := protocol.NewBatchTree(leaves)
 	r.submit(requestGroup{reads: slices.Clone(reads), readsTree: tree}, &sequencing.Submission{ReadsRoot: tree.Root()})
@@ -118,7 +113,7 @@ func (r *replica) proveReads(pending *pendingSubmission, batchTree protocol.Batc
 	if len(sequenced.Results) >= directory.MinPipelinedWrites {
 		shareSize /= 4
 	}
-	workerCount := min(runtime.GOMAXPROCS(0), (readCount+shareSize-1)/shareSize)
+	workerCount := min(runtime.GOMAXPROCS(0), readCount, (own.countKeys()+shareSize-1)/shareSize)
 	for range workerCount {
 		own.buffers = append(own.buffers, bufferPool.Get().(*responseBuffer))
 	}
@@ -152,30 +147,24 @@ func (r *replica) proveReads(pending *pendingSubmission, batchTree protocol.Batc
 func (r *replica) prefetchReads(reads []*readCall) {
 	var keyHashes [readsPerPrefetch]protocol.Hash
 	for index, read := range reads {
-		keyHashes[index] = read.firstKeyHash
+		keyHashes[index] = read.FirstKeyHash
 	}
 	r.store.Prefetch(keyHashes[:len(reads)])
 }
 
 // proveRead completes buffer.answer, and encodes it unless it needs a blob.
-func (r *replica) proveRead(read *readCall, buffer *responseBuffer) (err error) {
-	answer, request := buffer.answer, &read.request
-	size := answer.response.Checkpoint.Size
-	if err := checkViews(&request.Views, size); err != nil {
-		return err
+func (r *replica) proveRead(read *readCall, buffer *responseBuffer) error {
+	if read.batch != nil {
+		return r.proveBatch(read, buffer)
 	}
-	if answer.response.Proof, err = request.Views.ProveReusing(answer.response.Proof, size, []uint64{size - 1}, r.store.ReadNode); err != nil {
-		return err
-	}
-	inlineBytes, blobBytes, err := answer.lookUp(r.store, request.Queries)
-	if read.takesConfirmation || len(request.Queries) > protocol.MaxReadKeys { // No client of the first release sends either.
-		answer.response.OmitSharedNodes(request)
+	answer := buffer.answer
+	inlineBytes, blobBytes, err := answer.lookUp(r.store, read.Request.Queries)
+	if err == nil {
+		err = read.CompleteResponse(&answer.response, inlineBytes+blobBytes, r.store.ReadNode)
 	}
 	switch {
 	case err != nil:
 		return err
-	case inlineBytes+blobBytes > protocol.MaxValueBytes:
-		return protocol.Errorf(protocol.CodeTooLarge, "the values of the read total %d bytes; the limit is %d", inlineBytes+blobBytes, protocol.MaxValueBytes)
 	case !r.reserveResponse(buffer, inlineBytes):
 		r.metrics.overloaded.Inc()
 		return errOverloaded
@@ -232,7 +221,7 @@ func (r *replica) answerReads(reads []*readCall, frame responseFrame) (skippedCo
 	checkpointBytes := len(response)
 	for _, read := range reads {
 		switch {
-		case read.takesConfirmation != (frame.suffix != nil):
+		case read.TakesConfirmation != (frame.suffix != nil):
 			skippedCount++
 		case read.err != nil:
 			read.call.Fail(read.err)

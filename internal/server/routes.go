@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/internal/receipt"
 	"github.com/tallyrod/tallyrod/internal/server/cosigning"
 	"github.com/tallyrod/tallyrod/internal/server/tiles"
 	"github.com/tallyrod/tallyrod/internal/transport"
@@ -28,8 +29,9 @@ const (
 
 func (r *replica) registerRoutes() {
 	public, peers := r.node.PublicServer, r.node.PeerServer
-	public.Handle(protocol.RouteRead, maxReadRequestBytes, func(call *transport.Call) { r.admitRead(call, false) })
-	public.Handle(protocol.RouteConfirmedRead, maxReadRequestBytes, func(call *transport.Call) { r.admitRead(call, true) })
+	public.Handle(protocol.RouteRead, receipt.MaxReadRequestBytes, func(call *transport.Call) { r.admitRead(call, false) })
+	public.Handle(protocol.RouteConfirmedRead, receipt.MaxReadRequestBytes, func(call *transport.Call) { r.admitRead(call, true) })
+	public.Handle(receipt.RouteBatch, receipt.MaxBatchRequestBytes, r.admitBatch)
 	public.Handle(protocol.RouteWrite, protocol.MaxMessageBytes, func(call *transport.Call) { r.admitWrite(call, false) })
 	public.Handle(protocol.RouteConfirmedWrite, protocol.MaxMessageBytes, func(call *transport.Call) { r.admitWrite(call, true) })
 	public.Handle(protocol.RouteConfirmation, maxQueryBytes, serveQuery(r, r.answerConfirmation))

@@ -19,6 +19,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/platform/durable"
+	"github.com/tallyrod/tallyrod/internal/platform/edgelist"
 	"github.com/tallyrod/tallyrod/internal/platform/keyfile"
 	"github.com/tallyrod/tallyrod/internal/platform/logconfig"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
@@ -48,6 +49,8 @@ type replica struct {
 	confirmer  *confirmer
 	relay      *relay.Relay
 	metrics    *metrics
+	advertiser *edgelist.Advertiser
+	edges      atomic.Pointer[protocol.EdgeList]
 	// bucket and values are nil without Config.ObjectStorage.
 	bucket *objectstore.Bucket
 	values *objectstore.Values
@@ -134,7 +137,10 @@ func (r *replica) open(ctx context.Context) error {
 		return err
 	}
 	r.ledger, r.sequencer = newLedgerFollower(r, client, configuration), newSequencer(r, configuration)
-	r.confirmer = newConfirmer(r)
+	r.confirmer, r.advertiser = newConfirmer(r), edgelist.NewAdvertiser(r.node.PublicServer)
+	if err := r.setEdges(r.config.Edges); err != nil {
+		return node.ConfigError{Err: err}
+	}
 	r.setConfigurations([]protocol.LogConfiguration{*configuration})
 	r.relay = relay.New(r.node.PublicServer, relay.Options{
 		Genesis: r.node.Genesis, Configuration: configuration, Dial: r.node.Dial, Prove: r.proveUnderHead, Registry: r.node.Registry,

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/receipt"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -170,7 +171,7 @@ func (r *replica) answerWrite(call *writeCall, frame responseFrame) {
 			return
 		}
 	}
-	err := checkViews(&call.request.Views, frame.checkpoint.Size)
+	err := receipt.CheckViews(&call.request.Views, frame.checkpoint.Size)
 	if err == nil {
 		response.Proof, err = call.request.Views.Prove(frame.checkpoint.Size, indexes, r.store.ReadNode)
 	}

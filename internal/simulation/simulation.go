@@ -129,11 +129,11 @@ func (r *run) printProgress(format string, arguments ...any) {
 
 func (r *run) startCluster(ctx context.Context, onUnexpectedExit func(error)) (err error) {
 	s := r.Scenario
-	r.printProgress("starting %d validators, %d servers and %d aggregators",
-		s.Validators, s.CountNodes(scenario.RoleServer), s.CountNodes(scenario.RoleAggregator))
+	r.printProgress("starting %d validators, %d servers, %d edges and %d aggregators",
+		s.Validators, s.CountNodes(scenario.RoleServer), s.Servers.Edges, s.CountNodes(scenario.RoleAggregator))
 	r.cluster, err = devnet.Start(ctx, devnet.Options{
 		Directory: r.OutputDirectory, LogDirectory: r.getPath(logsDirectoryName),
-		ValidatorCount: s.Validators, ServerCount: s.Servers.Voters, ReadReplicaCount: s.Servers.Replicas,
+		ValidatorCount: s.Validators, ServerCount: s.Servers.Voters, ReadReplicaCount: s.Servers.Replicas, EdgeCount: s.Servers.Edges,
 		AggregatorGroupCount: s.Aggregators.Groups, AggregatorGroupSize: s.Aggregators.Count,
 		Settings: deployment.Settings{
 			Ledger: deployment.Ledger(s.Ledger), Plaintext: !s.TLS,
@@ -232,7 +232,10 @@ func (r *run) subtractCPU(firstIndex, lastIndex int) report.CPU {
 	subtract := func(role deployment.Role) float64 {
 		return r.cpuSamples[lastIndex][role] - r.cpuSamples[firstIndex][role]
 	}
-	return report.CPU{Server: subtract(deployment.RoleServer), Aggregator: subtract(deployment.RoleAggregator), Validator: subtract(deployment.RoleValidator)}
+	return report.CPU{
+		Server: subtract(deployment.RoleServer), Edge: subtract(deployment.RoleEdge),
+		Aggregator: subtract(deployment.RoleAggregator), Validator: subtract(deployment.RoleValidator),
+	}
 }
 
 func (r *run) buildReport(cheats []report.Cheat, checks []check.Result) (*report.Report, error) {
@@ -247,8 +250,7 @@ func (r *run) buildReport(cheats []report.Cheat, checks []check.Result) (*report
 		}
 	}
 	result := report.Build(recorded, check.Options{})
-	total := r.subtractCPU(0, len(r.cpuSamples)-1)
-	result.SetNodeCPU(total.Server, total.Aggregator, total.Validator)
+	result.SetNodeCPU(r.subtractCPU(0, len(r.cpuSamples)-1))
 	for index := range len(r.cpuSamples) - 1 {
 		result.CPUSecondsPerEpoch = append(result.CPUSecondsPerEpoch, r.subtractCPU(index, index+1))
 	}

@@ -22,8 +22,10 @@ const (
 	latencyLifetime    = 100 * time.Millisecond
 )
 
-// BalancerOptions connects a Balancer to its owner. Every field is required.
+// BalancerOptions connects a Balancer to its owner. Every field but EdgeCount is required.
 type BalancerOptions struct {
+	// EdgeCount says how many of the first servers are edges.
+	EdgeCount int
 	RoundTrip *RoundTrip
 	// CheckConfiguration runs before each attempt. Its error, once the servers are replaced, ends the call.
 	CheckConfiguration func() error
@@ -88,7 +90,7 @@ func (b *Balancer) selectServer(request *Request, now time.Duration) *Node {
 // listAlternatives returns the servers other than first in the client's order, except that
 // the unavailable ones come later, and those that request avoids come last.
 func (b *Balancer) listAlternatives(request *Request, first *Node, now time.Duration) []*Node {
-	servers := slices.DeleteFunc(OrderNodes(b.servers, request.Affinity.Seed), func(server *Node) bool { return server == first })
+	servers := slices.DeleteFunc(b.orderServers(request.Affinity.Seed), func(server *Node) bool { return server == first })
 	getRank := func(server *Node) int {
 		switch {
 		case request.avoids(server):
@@ -120,8 +122,9 @@ func (b *Balancer) selectLeastLoaded(now time.Duration) int {
 	}
 	previousIndex, leastCost := b.runIndex, math.Inf(1)
 	b.runIndex = (previousIndex + 1) % len(b.servers) // if no server is available
-	for offset := range b.servers {
-		index := (previousIndex + 1 + offset) % len(b.servers)
+	balancedCount := b.countBalanced(now)
+	for offset := range balancedCount {
+		index := (previousIndex + 1 + offset) % balancedCount
 		load := &b.loads[index]
 		isStale := load.callCount == 0 && (load.latency == 0 || now-load.answeredAt > latencyLifetime)
 		switch {

@@ -27,6 +27,8 @@ type Affinity struct {
 	Seed uint32
 	// current answered the client's latest request, and rejected gave its latest invalid response.
 	current, rejected atomic.Pointer[Node]
+	// fallbackUntil is the uptime until which the client may stay with a server although there are edges.
+	fallbackUntil atomic.Int64
 }
 
 // Reject moves the client away from a replica whose response failed verification.
@@ -77,18 +79,18 @@ func (b *Balancer) Call(ctx context.Context, request Request) (Response, error) 
 
 func (b *Balancer) recordAttempt(ctx context.Context, affinity *Affinity, replica *Node, startedAt time.Duration, err error) {
 	replica.recordOutcome(err)
-	b.finishCall(slices.Index(b.servers, replica), startedAt, ReadUptime(), err)
-	if err == nil && affinity.current.Load() != replica && ctx.Err() == nil {
-		affinity.current.Store(replica)
+	index, now := slices.Index(b.servers, replica), ReadUptime()
+	if b.finishCall(index, startedAt, now, err); err == nil && ctx.Err() == nil {
+		b.setCurrent(affinity, index, now)
 	}
 }
 
 // GetCurrentServer returns the replica to which the client with affinity has a connection, or will have.
 func (b *Balancer) GetCurrentServer(affinity *Affinity) *Node {
-	if current := affinity.current.Load(); current != nil && current.suspendedUntil.Load() == 0 && slices.Contains(b.servers, current) {
+	if current := affinity.current.Load(); current != nil && current.suspendedUntil.Load() == 0 && b.mayStay(affinity, current, ReadUptime()) {
 		return current
 	}
-	return OrderNodes(b.servers, affinity.Seed)[0]
+	return b.orderServers(affinity.Seed)[0]
 }
 
 // replicaCall is what a Call needs when it serves a Request.

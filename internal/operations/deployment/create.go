@@ -13,7 +13,7 @@ import (
 )
 
 // firstPorts leave room for the largest cluster on one host, below the ephemeral range.
-var firstPorts = map[Role]uint16{RoleValidator: 7400, RoleServer: 7600, RoleAggregator: 7700}
+var firstPorts = map[Role]uint16{RoleValidator: 7400, RoleServer: 7600, RoleAggregator: 7700, RoleEdge: 7900}
 
 const adminPortOffset = 1000
 

@@ -38,6 +38,7 @@ type Role string
 const (
 	RoleValidator  Role = "validator"
 	RoleServer     Role = "server"
+	RoleEdge       Role = "edge"
 	RoleAggregator Role = "aggregator"
 )
 
@@ -77,7 +78,7 @@ type Deployment struct {
 	Directory   string
 	Description Description
 	Genesis     *protocol.Genesis
-	// Nodes are the validators, then the servers, then the aggregators.
+	// Nodes are the validators, then the servers, the aggregators and the edges.
 	Nodes []*Node
 }
 
@@ -134,6 +135,7 @@ func newDeployment(directory string, description Description) *Deployment {
 	for _, group := range description.AggregatorGroups {
 		d.Description.AggregatorGroups = append(d.Description.AggregatorGroups, addNodes(RoleAggregator, group))
 	}
+	d.Description.Edges = addNodes(RoleEdge, description.Edges)
 	return d
 }
 

@@ -38,6 +38,7 @@ type Description struct {
 	// Servers are the 3 or 5 Raft voters.
 	Servers          []Member   `yaml:"servers"`
 	ReadReplicas     []Member   `yaml:"read_replicas,omitempty"`
+	Edges            []Member   `yaml:"edges,omitempty"`
 	AggregatorGroups [][]Member `yaml:"aggregator_groups"`
 }
 
@@ -46,7 +47,7 @@ type Settings struct {
 	Ledger Ledger `yaml:"ledger,omitempty"`
 	// Plaintext is node.Config.Plaintext. It needs loopback hosts.
 	Plaintext bool `yaml:"plaintext,omitempty"`
-	// TickInterval is server.Config.TickInterval.
+	// TickInterval is that of the servers and the edges.
 	TickInterval time.Duration `yaml:"tick_interval,omitempty"`
 	// Retention is how long servers and aggregators keep audited entries and attestations.
 	Retention time.Duration `yaml:"retention,omitempty"`
@@ -158,6 +159,8 @@ func (d *Description) validate() error {
 		return errors.New("name is required")
 	case len(d.Servers) != 3 && len(d.Servers) != 5:
 		return fmt.Errorf("servers has %d entries; expected 3 or 5", len(d.Servers))
+	case len(d.Edges) > protocol.MaxEdges:
+		return fmt.Errorf("edges has %d entries; the limit is %d", len(d.Edges), protocol.MaxEdges)
 	case !d.ControlKey.IsZero() && !d.Devnet:
 		return errors.New("control_key is set, but devnet is not")
 	case d.TickInterval < 0 || d.TickInterval > time.Second:

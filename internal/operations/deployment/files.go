@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/aggregator"
+	"github.com/tallyrod/tallyrod/internal/edge"
 	"github.com/tallyrod/tallyrod/internal/ledger"
 	"github.com/tallyrod/tallyrod/internal/platform/durable"
 	"github.com/tallyrod/tallyrod/internal/platform/keyfile"
@@ -98,6 +99,9 @@ func (d *Deployment) buildNodeConfig(n *Node) any {
 		Plaintext:          description.Plaintext,
 		ControlKey:         description.ControlKey,
 	}
+	if n.Role == RoleEdge {
+		return edge.Config{Config: shared, Generation: description.Generation, TickInterval: description.TickInterval}
+	}
 	var initialStateFile string
 	if description.Generation > 0 {
 		initialStateFile = initialStateFileName
@@ -116,7 +120,7 @@ func (d *Deployment) buildNodeConfig(n *Node) any {
 	}
 	config := server.Config{
 		Config: shared, SigningKeyFile: signingKeyFileName, Generation: description.Generation, InitialStateFile: initialStateFile,
-		TickInterval: description.TickInterval, Retention: description.Retention,
+		TickInterval: description.TickInterval, Retention: description.Retention, Edges: d.listEndpoints(description.Edges),
 	}
 	for _, voter := range description.Servers {
 		config.Voters = append(config.Voters, voter.PublicKey)

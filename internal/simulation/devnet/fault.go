@@ -108,7 +108,7 @@ type Observation struct {
 func (f *Fault) Validate() error {
 	hasTargets := slices.Contains([]FaultKind{FaultPartition, FaultPause, FaultKill, FaultWipeDisk, FaultRestoreOldDisk, FaultFullDisk, FaultClockStep}, f.Kind)
 	needsDuration := slices.Contains([]FaultKind{FaultLedgerOutage, FaultLedgerFlood, FaultPartition, FaultBlockRoutes, FaultPause, FaultFullDisk, FaultClockStep}, f.Kind)
-	roles := []deployment.Role{deployment.RoleValidator, deployment.RoleServer, deployment.RoleAggregator}
+	roles := []deployment.Role{deployment.RoleValidator, deployment.RoleServer, deployment.RoleAggregator, deployment.RoleEdge}
 	switch {
 	case !hasTargets && !needsDuration && f.Kind != FaultFork && f.Kind != FaultRestart:
 		return fmt.Errorf("unknown fault kind %q", f.Kind)

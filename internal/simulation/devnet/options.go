@@ -37,6 +37,7 @@ type Options struct {
 	// ServerCount is the number of Raft voters: 3 or 5.
 	ServerCount      int
 	ReadReplicaCount int
+	EdgeCount        int
 	// AggregatorGroupCount is the number of groups, each of AggregatorGroupSize (default 4) aggregators.
 	AggregatorGroupCount, AggregatorGroupSize int
 	deployment.Settings
@@ -63,8 +64,8 @@ func getMaxProcs(role deployment.Role) int {
 func (o *Options) buildDescription(block *portBlock) (deployment.Description, error) {
 	validatorCount, serverCount := cmp.Or(o.ValidatorCount, DefaultValidatorCount), cmp.Or(o.ServerCount, DefaultServerCount)
 	groupCount := cmp.Or(o.AggregatorGroupCount, 1)
-	counts := []int{validatorCount, serverCount, o.ReadReplicaCount, groupCount, o.AggregatorGroupSize}
-	for index, name := range []string{"validator", "server", "read replica", "aggregator group", "aggregator"} {
+	counts := []int{validatorCount, serverCount, o.ReadReplicaCount, groupCount, o.AggregatorGroupSize, o.EdgeCount}
+	for index, name := range []string{"validator", "server", "read replica", "aggregator group", "aggregator", "edge"} {
 		if counts[index] < 0 || counts[index] > portsPerBlock {
 			return deployment.Description{}, fmt.Errorf("%s count %d is out of range", name, counts[index])
 		}
@@ -84,6 +85,10 @@ func (o *Options) buildDescription(block *portBlock) (deployment.Description, er
 	for range groupCount {
 		description.AggregatorGroups = append(description.AggregatorGroups, newMembers(cmp.Or(o.AggregatorGroupSize, aggregatorGroupSize)))
 	}
+	description.Edges = newMembers(o.EdgeCount)
+	if portCount := nextPort - block.getFirstNodePort(); portCount >= portsPerBlock {
+		return description, fmt.Errorf("the nodes need %d ports; a devnet has %d", portCount, portsPerBlock-1)
+	}
 	return description, nil
 }
 
@@ -98,6 +103,7 @@ func (o *Options) checkCompatible(existing *deployment.Deployment) error {
 		checkOption("validator count", o.ValidatorCount, len(description.Validators)),
 		checkOption("server count", o.ServerCount, len(description.Servers)),
 		checkOption("read replica count", o.ReadReplicaCount, len(description.ReadReplicas)),
+		checkOption("edge count", o.EdgeCount, len(description.Edges)),
 		checkOption("aggregator group count", o.AggregatorGroupCount, len(description.AggregatorGroups)),
 		checkOption("aggregator group size", o.AggregatorGroupSize, len(description.AggregatorGroups[0])),
 		checkOption("plaintext", o.Plaintext, description.Plaintext),

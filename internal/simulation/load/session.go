@@ -102,10 +102,10 @@ func (c *Client) isIndependentReader() bool { return c.device != nil && c.device
 // prepareDevices makes every reader a returning client, and opens the sessions that are online at the start.
 // To save a first session of each, the readers start with copies of the state that a few real ones have stored.
 func (g *Generator) prepareDevices(ctx context.Context) error {
-	const templatesPerServer = 16
-	templates := make([][]client.Change, min(len(g.readers), templatesPerServer*len(g.config.Genesis.Log.Servers)))
+	const templatesPerNode = 64
+	templates := make([][]client.Change, min(len(g.readers), templatesPerNode*max(len(g.config.Genesis.Log.Servers), g.scenario.Servers.Edges)))
 	err := runEach(ctx, len(templates), sessionWorkers, func(ctx context.Context, index int) (err error) {
-		templates[index], err = g.runFirstSession(ctx, g.readers[index])
+		templates[index], err = g.runFirstSessions(ctx, g.readers[index])
 		return err
 	})
 	if err != nil {
@@ -129,13 +129,16 @@ func (c *Client) readBeforeLoad(ctx context.Context) error {
 	return err
 }
 
-// runFirstSession returns the state that reader has stored afterwards.
-func (g *Generator) runFirstSession(ctx context.Context, reader *Client) (state []client.Change, err error) {
-	readErr := reader.readBeforeLoad(ctx)
-	_, attestErr := reader.Attest(ctx)
+// runFirstSessions returns the state that reader has stored afterwards. The first session learns of the edges, and the second gets a TLS ticket of one.
+func (g *Generator) runFirstSessions(ctx context.Context, reader *Client) (state []client.Change, err error) {
+	for range 2 {
+		readErr := reader.readBeforeLoad(ctx)
+		_, attestErr := reader.Attest(ctx)
+		err = errors.Join(err, readErr, attestErr)
+	}
 	scanErr := reader.device.options.Store.Scan("", func(key string, value []byte) error {
 		state = append(state, client.Change{Key: key, Value: append([]byte{}, value...)})
 		return nil
 	})
-	return state, errors.Join(readErr, attestErr, scanErr)
+	return state, errors.Join(err, scanErr)
 }

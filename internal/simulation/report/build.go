@@ -24,7 +24,7 @@ func Build(h *history.History, options check.Options) *Report {
 	report.addLedger(h, load)
 	report.SessionsPerSecond, report.ConnectionsPerSession = divide(load.SessionCount, report.DurationSeconds), divide(load.ConnectionCount, float64(load.SessionCount))
 	report.CPUSeconds.Clients = load.CPUSeconds
-	report.SetNodeCPU(0, 0, 0)
+	report.SetNodeCPU(CPU{})
 	return report
 }
 

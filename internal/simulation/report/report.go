@@ -106,10 +106,14 @@ type AttestationBurst struct {
 // CPU is the processor time of each role during the load.
 type CPU struct {
 	Server     float64 `json:"server"`
+	Edge       float64 `json:"edge"`
 	Aggregator float64 `json:"aggregator"`
 	Validator  float64 `json:"validator"`
 	Clients    float64 `json:"clients"`
 }
+
+// SumNodes returns the total without the clients.
+func (c CPU) SumNodes() float64 { return c.Server + c.Edge + c.Aggregator + c.Validator }
 
 // Ledger describes the use of the ledger.
 type Ledger struct {
@@ -164,11 +168,12 @@ func (r *Report) AddChecks(results ...check.Result) {
 }
 
 // SetNodeCPU stores the processor seconds that the nodes of each role used during the load.
-func (r *Report) SetNodeCPU(server, aggregator, validator float64) {
-	r.CPUSeconds.Server, r.CPUSeconds.Aggregator, r.CPUSeconds.Validator = server, aggregator, validator
+func (r *Report) SetNodeCPU(nodes CPU) {
+	nodes.Clients = r.CPUSeconds.Clients
+	r.CPUSeconds = nodes
 	scale := 1e6 / float64(max(1, r.Operations.CompletedDuringLoad))
-	r.Operations.AuditedPerCoreSecond = divide(r.Operations.AuditedDuringLoad, server+aggregator+validator)
-	r.CPUMicrosPerOperation = CPU{server * scale, aggregator * scale, validator * scale, r.CPUSeconds.Clients * scale}
+	r.Operations.AuditedPerCoreSecond = divide(r.Operations.AuditedDuringLoad, nodes.SumNodes())
+	r.CPUMicrosPerOperation = CPU{nodes.Server * scale, nodes.Edge * scale, nodes.Aggregator * scale, nodes.Validator * scale, nodes.Clients * scale}
 }
 
 // SetCheats stores the results of the cheats and their distribution.

@@ -63,7 +63,7 @@ func newHistory() *history.History {
 
 func TestBuildComputesEachFigure(t *testing.T) {
 	r := Build(newHistory(), check.Options{})
-	r.SetNodeCPU(6, 0, 0)
+	r.SetNodeCPU(CPU{Server: 3, Edge: 3})
 	for name, values := range map[string][2]any{
 		"operations": {r.Operations, Operations{
 			Offered: 5, Completed: 3, CompletedDuringLoad: 3, Audited: 2, AuditedDuringLoad: 2, AuditedPerSecond: 0.2, AuditedPerCoreSecond: 2.0 / 6,
@@ -80,7 +80,7 @@ func TestBuildComputesEachFigure(t *testing.T) {
 			1: {Reads: Latencies{Count: 1, SlowCount: 1, MaxMillis: 100, MaxStartDelayMillis: 99}, Writes: Latencies{Count: 1, MaxMillis: 8}},
 			2: {Reads: Latencies{Count: 1, MaxMillis: 1}},
 		}},
-		"CPU":           {r.CPUMicrosPerOperation, CPU{Server: 2e6, Clients: 1e6}},
+		"CPU":           {r.CPUMicrosPerOperation, CPU{Server: 1e6, Edge: 1e6, Clients: 1e6}},
 		"ledger writes": {r.Ledger.WritesPerSecond, 5.0},
 		"reposted":      {r.Ledger.RepostedTransactions, uint64(4)},
 		"depths":        {[2]uint64(r.Ledger.ReorgDepths), [2]uint64{6, 3}},
@@ -100,7 +100,7 @@ func TestRatesLeaveOutOperationsThatCompleteAfterTheLoad(t *testing.T) {
 	h.Add(&history.Operation{Client: 4, Key: "k", Version: 2, Outcome: history.OutcomeOK, Number: 1, Invoked: 5 * time.Second, Returned: 12 * time.Second},
 		&history.Attestation{Client: 4, Epoch: 1, FirstOperation: 1, OperationCount: 1})
 	r := Build(h, check.Options{})
-	r.SetNodeCPU(3, 0.5, 0.5)
+	r.SetNodeCPU(CPU{Server: 3, Aggregator: 0.5, Validator: 0.5})
 	if counts := r.Operations; counts.Audited != 3 || counts.AuditedPerSecond != 0.2 || counts.AuditedPerCoreSecond != 0.5 || r.CPUMicrosPerOperation.Server != 1e6 {
 		t.Errorf("operations are %+v with CPU %+v; expected 3 audited, 0.2 per second, 0.5 per core-second and 1e6 µs", counts, r.CPUMicrosPerOperation)
 	}

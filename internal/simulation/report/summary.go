@@ -44,8 +44,9 @@ func (r *Report) FormatSummary() string {
 		printRow("Slowest boundary", "%d attestations acknowledged in %.2f s, %d failed", slowest.Acknowledged, slowest.Seconds, slowest.Failed)
 	}
 	if r.CPUSeconds.Server > 0 {
-		printRow("CPU per operation", "servers %.1f µs, aggregators %.1f µs, validators %.1f µs, clients %.1f µs", cpu.Server, cpu.Aggregator, cpu.Validator, cpu.Clients)
-		printRow("Audited per core-second", "%.0f, over servers, aggregators and validators", operations.AuditedPerCoreSecond)
+		printRow("CPU per operation", "servers %.1f µs, edges %.1f µs, aggregators %.1f µs, validators %.1f µs, all nodes %.1f µs, clients %.1f µs",
+			cpu.Server, cpu.Edge, cpu.Aggregator, cpu.Validator, cpu.SumNodes(), cpu.Clients)
+		printRow("Audited per core-second", "%.0f, over all nodes", operations.AuditedPerCoreSecond)
 	}
 	printRow("Ledger", "%.1f writes/s, reorganization depths %v, %d transactions reposted", r.Ledger.WritesPerSecond, r.Ledger.ReorgDepths, r.Ledger.RepostedTransactions)
 	outcomeCounts := map[protocol.Outcome]int{}

@@ -41,6 +41,7 @@ type Role string
 const (
 	RoleValidator  Role = "validator"
 	RoleServer     Role = "server"
+	RoleEdge       Role = "edge"
 	RoleAggregator Role = "aggregator"
 )
 

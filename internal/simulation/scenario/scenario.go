@@ -78,6 +78,8 @@ type Servers struct {
 	Voters int `yaml:"voters"`
 	// Replicas counts the read replicas, in addition to Voters.
 	Replicas int `yaml:"replicas"`
+	// Edges counts the front ends.
+	Edges int `yaml:"edges"`
 	// TickInterval is zero for the server's default.
 	TickInterval time.Duration `yaml:"tick_interval"`
 	// HavePriority runs the aggregators and the clients below the servers' scheduling priority during the

@@ -97,6 +97,7 @@ func (s *Scenario) validateCluster() error {
 		checkRange("validators", s.Validators, protocol.MinValidators, protocol.MaxValidators),
 		checkChoice("transport", s.Transport, client.TransportHTTP, client.TransportStream),
 		checkChoice("servers.voters", s.Servers.Voters, 3, 5),
+		checkRange("servers.edges", s.Servers.Edges, 0, protocol.MaxEdges),
 		checkRange("servers.replicas", s.Servers.Replicas, 0, protocol.MaxServers-s.Servers.Voters),
 		checkRange("servers.tick_interval", s.Servers.TickInterval, 0, time.Second),
 		checkChoice("aggregators.count", s.Aggregators.Count, 1, 4, 7, protocol.MaxGroupSize),
@@ -172,6 +173,8 @@ func (s *Scenario) CountNodes(role Role) int {
 	switch role {
 	case RoleServer:
 		return s.Servers.Voters + s.Servers.Replicas
+	case RoleEdge:
+		return s.Servers.Edges
 	case RoleAggregator:
 		return s.Aggregators.Count * s.Aggregators.Groups
 	default:
@@ -207,7 +210,7 @@ func (s *Scenario) validateFault(fault *Fault) error {
 	}
 	fault.Role, fault.Count = cmp.Or(fault.Role, RoleValidator), cmp.Or(fault.Count, 1)
 	return cmp.Or(
-		checkChoice("role", fault.Role, RoleValidator, RoleServer, RoleAggregator),
+		checkChoice("role", fault.Role, RoleValidator, RoleServer, RoleAggregator, RoleEdge),
 		checkRange("count", fault.Count, 1, s.CountNodes(fault.Role)))
 }
 

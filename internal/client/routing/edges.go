@@ -1,0 +1,62 @@
+package routing
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// preferredEdgeCount edges are tried before the servers.
+	preferredEdgeCount = 2
+	// fallbackDuration is how long a client that no edge has answered stays with a server.
+	fallbackDuration = 30 * time.Second
+)
+
+// SelectEdges returns the edges that seed prefers, whatever their health.
+func SelectEdges(edges []*Node, seed uint32) []*Node {
+	return slices.SortedFunc(slices.Values(edges), compareByPreference(seed))[:min(len(edges), preferredEdgeCount)]
+}
+
+// orderServers returns preferredEdgeCount healthy edges, then the servers. If too few edges are healthy, suspended ones come last.
+func (b *Balancer) orderServers(seed uint32) []*Node {
+	var healthy, suspended []*Node
+	for _, edge := range slices.SortedFunc(slices.Values(b.servers[:b.options.EdgeCount]), compareByPreference(seed)) {
+		if !edge.admitCall() {
+			suspended = append(suspended, edge)
+		} else if healthy = append(healthy, edge); len(healthy) == preferredEdgeCount {
+			break
+		}
+	}
+	return slices.Concat(healthy, OrderNodes(b.servers[b.options.EdgeCount:], seed), suspended[:min(len(suspended), preferredEdgeCount-len(healthy))])
+}
+
+// mayStay reports whether the client with affinity may keep its connection to current at uptime now.
+func (b *Balancer) mayStay(affinity *Affinity, current *Node, now time.Duration) bool {
+	index := slices.Index(b.servers, current)
+	return index >= 0 && (!b.isFallback(index) || int64(now) < affinity.fallbackUntil.Load())
+}
+
+func (b *Balancer) isFallback(index int) bool {
+	return b.options.EdgeCount > 0 && index >= b.options.EdgeCount
+}
+
+// setCurrent records that the node at index has answered the client with affinity at uptime now.
+func (b *Balancer) setCurrent(affinity *Affinity, index int, now time.Duration) {
+	if affinity.current.Load() != b.servers[index] {
+		affinity.current.Store(b.servers[index])
+	}
+	if b.isFallback(index) && int64(now) >= affinity.fallbackUntil.Load() {
+		affinity.fallbackUntil.Store(int64(now + fallbackDuration))
+	}
+}
+
+// countBalanced returns how many of the first nodes share the calls of a busy process: the edges, if one is available.
+// The caller holds the mutex.
+func (b *Balancer) countBalanced(now time.Duration) int {
+	for index := range b.options.EdgeCount {
+		if b.isAvailable(index, now) {
+			return b.options.EdgeCount
+		}
+	}
+	return len(b.servers)
+}

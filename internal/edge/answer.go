@@ -1,0 +1,86 @@
+package edge
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/receipt"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// runBatch answers the reads of b. The server holds the batch for its confirmation only if every read takes one.
+func (e *edge) runBatch(ctx context.Context, b *batch) {
+	keyCount := 0
+	for _, read := range b.reads {
+		keyCount += len(read.Request.Queries)
+	}
+	defer e.pendingKeys.Add(-int64(keyCount))
+	confirmation, err := e.fetchBatch(ctx, b)
+	if err != nil {
+		e.metrics.failedReads.Add(float64(len(b.reads)))
+		for _, read := range b.reads {
+			read.call.Fail(protocol.Errorf(protocol.CodeUnavailable, "no server answered this edge: %v", err))
+		}
+		return
+	}
+	if !b.request.TakesConfirmation {
+		if e.answerReads(b, nil) == 0 {
+			return
+		}
+		if detached, err := e.fetchConfirmation(ctx, b.response.Checkpoint.TreeHead); err == nil {
+			confirmation = &detached.Confirmation
+		}
+	}
+	e.answerReads(b, receipt.EncodeSuffix(confirmation))
+}
+
+// fetchBatch sets b.response, and adds its hashes and its confirmation, which may be nil, to the caches.
+func (e *edge) fetchBatch(ctx context.Context, b *batch) (*protocol.Confirmation, error) {
+	e.metrics.batches.Inc()
+	e.metrics.fetchedKeys.Add(float64(len(b.request.Queries)))
+	e.metrics.fetchedNodes.Add(float64(len(b.request.Nodes)))
+	start := time.Now()
+	encoded, err := e.upstream.Load().batches.callServer(ctx, receipt.RouteBatch, wire.Encode(&b.request))
+	if err != nil {
+		return nil, err
+	}
+	e.metrics.batchDuration.Observe(time.Since(start).Seconds())
+	response := &b.response
+	confirmed, message := protocol.ConfirmedResponse{Receipt: response}, wire.Message(response)
+	if b.request.TakesConfirmation {
+		message = &confirmed
+	}
+	if err := wire.DecodeShared(encoded, message); err != nil {
+		return nil, err
+	}
+	if len(response.Results) != len(b.request.Queries) || len(response.Nodes) != len(b.request.Nodes) {
+		return nil, protocol.Errorf(protocol.CodeUnavailable, "the response has %d results and %d nodes; expected %d and %d",
+			len(response.Results), len(response.Nodes), len(b.request.Queries), len(b.request.Nodes))
+	}
+	e.confirmations.addConfirmation(confirmed.Confirmation)
+	return confirmed.Confirmation, e.hashes.addLeaves(response.Prefix, response.Leaves, response.Checkpoint.TreeHead)
+}
+
+// answerReads answers the reads that take no confirmation if suffix is nil, and otherwise those that take one.
+// It forwards each read that b cannot answer, and returns the number of reads of the other kind.
+func (e *edge) answerReads(b *batch, suffix []byte) (skippedCount int) {
+	var response protocol.ReadResponse
+	encoded, answeredCount := make([]byte, 0, 4<<10), 0
+	e.hashes.mutex.RLock()
+	defer e.hashes.mutex.RUnlock()
+	for index, read := range b.reads {
+		switch {
+		case read.TakesConfirmation != (suffix != nil):
+			skippedCount++
+		case b.assembleResponse(index, &response):
+			encoded = append(wire.Append(encoded[:0], &response), suffix...)
+			read.call.Respond(encoded)
+			answeredCount++
+		default:
+			e.forwardRead(read)
+		}
+	}
+	e.metrics.reads.Add(float64(answeredCount))
+	return skippedCount
+}

@@ -1,0 +1,51 @@
+package edge
+
+import (
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const maxSmallRequestBytes = 16 << 10
+
+func (e *edge) registerForwardedRoutes() {
+	for route, maxRequestBytes := range map[string]int{
+		protocol.RouteWrite: protocol.MaxMessageBytes, protocol.RouteConfirmedWrite: protocol.MaxMessageBytes,
+		protocol.RouteCommitment: 0, protocol.RouteProof: maxQueryBytes, protocol.RouteHolder: maxQueryBytes,
+		protocol.RouteEntries: maxQueryBytes, protocol.RouteRecords: maxQueryBytes,
+	} {
+		e.node.PublicServer.Handle(route, maxRequestBytes, func(call *transport.Call) {
+			if e.isStopping.Load() {
+				call.Fail(errStopping)
+			} else {
+				e.forwardCall(call, route)
+			}
+		})
+	}
+}
+
+func (u *upstream) selectPool(route string, requestBytes int) *serverPool {
+	switch {
+	case route == protocol.RouteRead || route == protocol.RouteConfirmedRead:
+		return u.largeReads
+	case route == protocol.RouteEntries || route == protocol.RouteRecords:
+		return u.pages
+	case requestBytes > maxSmallRequestBytes:
+		return u.largeWrites
+	}
+	return u.smallCalls
+}
+
+// forwardCall answers call with a server's response to the same request. It does not block.
+func (e *edge) forwardCall(call *transport.Call, route string) {
+	e.calls.Go(func() {
+		response, err := e.upstream.Load().selectPool(route, len(call.Request)).callServer(call.Context(), route, call.Request)
+		if err != nil {
+			e.metrics.forwardedCalls.WithLabelValues(route, "failed").Inc()
+			call.Fail(err)
+			return
+		}
+		e.metrics.forwardedCalls.WithLabelValues(route, "answered").Inc()
+		call.Respond(response)
+		transport.RecycleResponse(response)
+	})
+}

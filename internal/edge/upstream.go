@@ -1,0 +1,104 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallyrod/tallyrod/internal/client/routing"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const (
+	// serverTimeout covers an election. A large transfer extends it while it makes progress.
+	serverTimeout = 3 * time.Second
+	// maxLargeCalls bounds the concurrent calls of each kind whose request or response may have protocol.MaxMessageBytes.
+	maxLargeCalls = 16
+	maxSmallCalls = 16 << 10
+)
+
+var errServersReplaced = protocol.Errorf(protocol.CodeUnavailable, "the log's servers were replaced")
+
+// upstream is the connections to the servers of one configuration.
+type upstream struct {
+	endpoints []protocol.Endpoint
+	// batches and smallCalls share one stream to each server. The other pools use
+	// an HTTP connection for each call, so that a large value delays no batch.
+	batches, smallCalls, largeReads, largeWrites, pages *serverPool
+	httpNodes                                           []*routing.Node
+}
+
+// serverPool runs a bounded number of calls of one kind, and fails over between the servers.
+type serverPool struct {
+	balancer *routing.Balancer
+	slots    *semaphore.Weighted
+}
+
+// setServers does nothing if endpoints is unchanged.
+func (e *edge) setServers(endpoints []protocol.Endpoint) error {
+	previous := e.upstream.Load()
+	if previous != nil && slices.Equal(previous.endpoints, endpoints) {
+		return nil
+	}
+	next := &upstream{endpoints: endpoints}
+	var streamNodes []*routing.Node
+	for _, endpoint := range endpoints {
+		stream, streamErr := e.node.Dial(endpoint)
+		pool, err := transport.NewClient(endpoint, transport.ClientOptions{Key: e.node.Key})
+		if err := errors.Join(streamErr, err); err != nil {
+			return err
+		}
+		streamNodes, next.httpNodes = append(streamNodes, routing.NewNode(stream)), append(next.httpNodes, routing.NewNode(pool))
+	}
+	options := routing.BalancerOptions{OnOutage: e.metrics.outages.Inc, CheckConfiguration: func() error {
+		if e.upstream.Load() != next {
+			return errServersReplaced
+		}
+		return nil
+	}}
+	newPool := func(nodes []*routing.Node, maxCallCount int64) *serverPool {
+		options.RoundTrip = new(routing.RoundTrip)
+		return &serverPool{routing.NewBalancer(nodes, options), semaphore.NewWeighted(maxCallCount)}
+	}
+	next.batches, next.smallCalls = newPool(streamNodes, maxPendingKeys), newPool(streamNodes, maxSmallCalls)
+	next.largeReads, next.largeWrites, next.pages = newPool(next.httpNodes, maxLargeCalls), newPool(next.httpNodes, maxLargeCalls), newPool(next.httpNodes, maxLargeCalls)
+	if e.upstream.Store(next); previous != nil {
+		previous.close()
+	}
+	return nil
+}
+
+func (u *upstream) close() {
+	for _, server := range u.httpNodes {
+		server.Close()
+	}
+}
+
+// callServer starts at a random healthy server, so that a few edges load the servers evenly.
+func (p *serverPool) callServer(ctx context.Context, route string, request []byte) ([]byte, error) {
+	ctx, cancel := routing.WithDefaultTimeout(ctx, serverTimeout)
+	defer cancel()
+	if p.slots.Acquire(ctx, 1) != nil {
+		return nil, errOverloaded
+	}
+	defer p.slots.Release(1)
+	response, err := p.balancer.Call(ctx, routing.Request{
+		Route: route, Body: request, IsWrite: route == protocol.RouteWrite || route == protocol.RouteConfirmedWrite, Affinity: &routing.Affinity{Seed: rand.Uint32()},
+	})
+	return response.Body, err
+}
+
+// queryServer makes a call whose request and response are small.
+func (e *edge) queryServer(ctx context.Context, route string, request, response wire.Message) error {
+	encoded, err := e.upstream.Load().smallCalls.callServer(ctx, route, wire.Encode(request))
+	if err != nil {
+		return err
+	}
+	return wire.Decode(encoded, response)
+}
