@@ -242,6 +242,11 @@ func (p *progressPoller) judgeReceipts(ctx context.Context, progress protocol.Pr
 	return states, nil
 }
 
+// getLongPollDelay leaves a short session its connection, which a long poll would occupy. No write is saved within k blocks of its receipt.
+func (n *Network) getLongPollDelay() time.Duration {
+	return time.Duration(n.genesis.Ledger.ConfirmationDepth/3) * n.genesis.Ledger.BlockInterval()
+}
+
 // addWriter has the log's tracker follow the writes of c. One long poll serves all clients. A new tracker
 // starts after delay, with the server of c as its relay. The caller holds the mutex of c.
 func (l *auditedLog) addWriter(c *Client, delay time.Duration) {
@@ -273,7 +278,7 @@ func (l *auditedLog) listWriters() []*Client {
 
 func (l *auditedLog) trackWrites(relay *routing.Node) {
 	ctx, poller := l.network.ctx, progressPoller{log: l, source: relay}
-	for ctx.Err() == nil {
+	for isFirstRound := true; ctx.Err() == nil; isFirstRound = false {
 		progress := poller.poll(ctx)
 		writers := l.listWriters()
 		if writers == nil {
@@ -287,6 +292,9 @@ func (l *auditedLog) trackWrites(relay *routing.Node) {
 		states, _ := poller.judgeReceipts(ctx, progress, receipts)
 		for _, writer := range writers {
 			writer.applyProgress(l, progress, states)
+		}
+		if isFirstRound {
+			_ = wait.Sleep(ctx, l.network.getLongPollDelay())
 		}
 	}
 }

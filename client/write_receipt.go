@@ -2,7 +2,6 @@ package client
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
 	"github.com/tallyrod/tallyrod/internal/client/routing"
@@ -51,9 +50,7 @@ func (c *Client) recordHolder(observation *protocol.Observation, isConfirmed boo
 		proof.Receipt = outbox.Receipt{Log: c.log.ID, Head: head, Index: observation.Index, LeafHash: observation.Entry.LeafHash()}
 		proof.Operation = c.logOperation(&protocol.Operation{IsWrite: true, Key: holder.Key, Version: holder.Version, ValueHash: holder.ValueHash, Head: head})
 		c.storeObservation(proof.Operation, observation)
-		// No write is saved within k blocks, and a short session needs its connection for the attestation instead of a long poll.
-		ledger := c.network.genesis.Ledger
-		c.log.addWriter(c, time.Duration(ledger.ConfirmationDepth/3)*ledger.BlockInterval())
+		c.log.addWriter(c, c.network.getLongPollDelay())
 	}
 	c.outbox.RecordHolder(holder, proof, routing.ReadUptime())
 }
