@@ -2,7 +2,9 @@ import js from "@eslint/js";
 import { defineConfig } from "eslint/config";
 import typescript from "typescript-eslint";
 
-export default defineConfig({ ignores: ["dist"] }, js.configs.recommended, {
+const examplePage = { files: ["example/*.js"], languageOptions: { globals: { console: false, document: false, TextDecoder: false } } };
+
+export default defineConfig({ ignores: ["**/dist"] }, js.configs.recommended, examplePage, {
   files: ["**/*.ts"],
   extends: [typescript.configs.strictTypeChecked],
   languageOptions: { parserOptions: { projectService: true } },

@@ -29,6 +29,11 @@ func moveNodes(ctx context.Context, cluster *deployment.Deployment) error {
 func submitConfiguration(ctx context.Context, cluster *deployment.Deployment, configuration protocol.LogConfiguration) error {
 	genesis := cluster.Genesis
 	configuration.FirstEpoch = genesis.Ledger.EpochAt(genesis.GetSlot(time.Now())) + 2
+	return submitAsOwner(ctx, cluster, configuration.Descriptor.ComputeID(), protocol.Transaction{Configure: &configuration})
+}
+
+func submitAsOwner(ctx context.Context, cluster *deployment.Deployment, logID protocol.Hash, transaction protocol.Transaction) error {
+	genesis := cluster.Genesis
 	ownerKey, err := cluster.LoadOwnerKey()
 	if err != nil {
 		return err
@@ -38,5 +43,5 @@ func submitConfiguration(ctx context.Context, cluster *deployment.Deployment, co
 		return err
 	}
 	defer ledger.Close()
-	return ledger.Submit(ctx, protocol.Transaction{Configure: &configuration}.Seal(genesis.ID(), configuration.Descriptor.ComputeID(), ownerKey))
+	return ledger.Submit(ctx, transaction.Seal(genesis.ID(), logID, ownerKey))
 }

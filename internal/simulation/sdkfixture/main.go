@@ -2,6 +2,7 @@
 //
 //	sdkfixture DIRECTORY branch KEY...   a cheating server with a private branch of the log
 //	sdkfixture DIRECTORY move            configuration 1, in which every node has another URL
+//	sdkfixture DIRECTORY retire          the owner's retirement of the first log
 //	sdkfixture DIRECTORY successor       configuration 2, an empty successor log, and its server
 //
 // It prints its loopback URL when it is ready, and exits at the end of standard input.
@@ -19,6 +20,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/cheat"
 	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 func main() {
@@ -53,10 +55,12 @@ func runFixture(ctx context.Context, arguments []string) error {
 		err = startBranch(ctx, server, cluster, arguments[2:])
 	case "move":
 		err = moveNodes(ctx, cluster)
+	case "retire":
+		err = submitAsOwner(ctx, cluster, cluster.Genesis.Log.Descriptor.ComputeID(), protocol.Transaction{Retire: new(protocol.Retirement)})
 	case "successor":
 		err = startSuccessor(ctx, server, cluster)
 	default:
-		err = fmt.Errorf("mode is %q; expected branch, move or successor", mode)
+		err = fmt.Errorf("mode is %q; expected branch, move, retire or successor", mode)
 	}
 	if err != nil {
 		return err

@@ -23,28 +23,33 @@ func startSuccessor(ctx context.Context, server *transport.Server, cluster *depl
 	return submitConfiguration(ctx, cluster, configuration)
 }
 
-// handleLog answers reads from log, and appends every write without checking it.
+// handleLog answers reads from log, and appends every write without checking it. It has no confirmations.
 func handleLog(server *transport.Server, log *protocoltest.Log) {
 	var mutex sync.Mutex
-	handleRoute := func(route string, answer func([]byte) (wire.Message, error)) {
-		server.Handle(route, protocol.MaxMessageBytes, transport.Blocking(func(_ context.Context, request []byte) ([]byte, error) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			response, err := answer(request)
-			if err != nil {
-				return nil, err
-			}
-			return wire.Encode(response), nil
-		}))
+	handleRoutes := func(plainRoute, confirmedRoute string, answer func([]byte) (wire.Message, error)) {
+		for _, route := range []string{plainRoute, confirmedRoute} {
+			server.Handle(route, protocol.MaxMessageBytes, transport.Blocking(func(_ context.Context, request []byte) ([]byte, error) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				response, err := answer(request)
+				if err != nil {
+					return nil, err
+				}
+				if route == confirmedRoute {
+					response = &protocol.ConfirmedResponse{Receipt: response}
+				}
+				return wire.Encode(response), nil
+			}))
+		}
 	}
-	handleRoute(protocol.RouteRead, func(encoded []byte) (wire.Message, error) {
+	handleRoutes(protocol.RouteRead, protocol.RouteConfirmedRead, func(encoded []byte) (wire.Message, error) {
 		var request protocol.ReadRequest
 		if err := wire.Decode(encoded, &request); err != nil {
 			return nil, err
 		}
 		return log.Read(&request), nil
 	})
-	handleRoute(protocol.RouteWrite, func(encoded []byte) (wire.Message, error) {
+	handleRoutes(protocol.RouteWrite, protocol.RouteConfirmedWrite, func(encoded []byte) (wire.Message, error) {
 		var request protocol.WriteRequest
 		if err := wire.Decode(encoded, &request); err != nil {
 			return nil, err

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 	"github.com/tallyrod/tallyrod/verify"
 )
 
@@ -80,8 +81,13 @@ func buildVerdictFileVectors() (vectors []vector) {
 			_, err := verify.Check(genesisFiles[genesisIndex], data)
 			return err
 		}
+		var toleratedFaultCount int
+		if result, err := verify.Check(genesisFiles[genesisIndex], []byte(text)); err == nil {
+			toleratedFaultCount = result.Proof.CountToleratedFaults(genesisFiles[genesisIndex])
+		}
 		vectors = append(vectors, vector{
-			"name": name, "genesisIndex": genesisIndex, "text": text, "isValid": judge([]byte(text)) == nil, "edits": judgeEdits(text, judge, replacements...),
+			"toleratedFaultCount": toleratedFaultCount,
+			"name":                name, "genesisIndex": genesisIndex, "text": text, "isValid": judge([]byte(text)) == nil, "edits": judgeEdits(text, judge, replacements...),
 		})
 	}
 	var records []protocol.Record
@@ -132,4 +138,34 @@ func buildContractStateVectors() []vector {
 		DirectReceipts: []contract.DirectReceipt{{AttestationHash: protocol.Hash{8}, Epoch: 9}}, Progress: progress,
 	}}}
 	return []vector{{"state": encode(state), "progress": progress, "directReceiptEpoch": 9}}
+}
+
+// buildCoveringEpochVectors has a state that holds views in each way, and attestations of one or two of them.
+func buildCoveringEpochVectors() []vector {
+	log := newLog()
+	views := takeViews(log, 7, false).Checkpoints
+	var attestations []*protocol.Attestation
+	for index := range views {
+		for end := index + 1; end <= min(index+2, len(views)); end++ {
+			attestations = append(attestations, &protocol.Attestation{Log: log.ID, Views: views[index:end]})
+		}
+	}
+	encoded := encode(&contract.State{Logs: []contract.LogState{{
+		ID: log.ID, Configurations: []protocol.LogConfiguration{protocoltest.NewGenesis(1).Log}, OpenEpoch: 5,
+		Aggregators:    []contract.AggregatorState{{Key: protocol.PublicKey{1}, Held: views[5].TreeHead}, {NextLateEpoch: 2}, {Held: views[0].TreeHead, NextLateEpoch: 3}},
+		Views:          []contract.View{{Epoch: 4, Checkpoint: views[2]}, {Epoch: 6, Checkpoint: views[4]}},
+		Commitments:    []contract.AcceptedCommitment{{Checkpoint: views[1]}, {Checkpoint: views[3]}},
+		DirectReceipts: []contract.DirectReceipt{{AttestationHash: attestations[len(attestations)-1].Hash(), Epoch: 1}},
+	}}})
+	var state contract.State
+	must(0, wire.Decode(encoded, &state))
+	var cases []vector
+	for _, attestation := range attestations {
+		judged := vector{"attestation": encode(attestation)}
+		if epoch, found := state.Logs[0].FindCoveringEpoch(attestation); found {
+			judged["epoch"] = epoch
+		}
+		cases = append(cases, judged)
+	}
+	return []vector{{"state": encoded, "cases": cases}}
 }

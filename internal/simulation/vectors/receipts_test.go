@@ -85,6 +85,9 @@ func buildReadVectors() []vector {
 		judgeRead("value for a record alone", log, noViews, func(r *protocol.ReadResponse) { r.Results[0].Value = []byte("value") },
 			protocol.KeyQuery{Key: query.Key, KnownVersion: protocol.AnyVersion}),
 	}
+	shared := []protocol.KeyQuery{query, {Key: "a"}, {Key: "b"}, {Key: "root"}, {Key: "a"}}
+	omitSharedNodes := func(r *protocol.ReadResponse) { r.OmitSharedNodes(&protocol.ReadRequest{Queries: shared}) }
+	vectors = append(vectors, judgeRead("shared trie nodes", log, noViews, omitSharedNodes, shared...))
 	for index, alter := range []func(*protocol.ReadResponse){
 		func(r *protocol.ReadResponse) { r.Results[0].Endorsement = nil },
 		func(r *protocol.ReadResponse) { r.Results[0].Value = nil },

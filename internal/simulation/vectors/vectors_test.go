@@ -25,6 +25,9 @@ func TestCommittedVectorsAreCurrent(t *testing.T) {
 		{"reads", buildReadVectors()}, {"writes", buildWriteVectors()}, {"attestations", buildAttestationVectors()},
 		{"observations", buildObservationVectors()}, {"evidence", buildEvidenceVectors()},
 		{"genesisFiles", buildGenesisVectors()}, {"verdictFiles", buildVerdictFileVectors()}, {"contractStates", buildContractStateVectors()},
+		{"confirmations", buildConfirmationVectors()}, {"viewAnswers", buildViewAnswerVectors()}, {"logStatuses", buildLogStatusVectors()},
+		{"relayedAcknowledgments", buildRelayedAcknowledgmentVectors()}, {"relayedBoundaries", buildRelayedBoundaryVectors()},
+		{"confirmedReads", buildConfirmedReadVectors()}, {"coveringEpochs", buildCoveringEpochVectors()},
 	})
 	if *shouldUpdate {
 		if err := os.WriteFile(vectorsPath, expected, 0o644); err != nil {

@@ -14,10 +14,14 @@ export type ErrorCode =
   | "rejected"
   /** The log's server is convicted or has signed conflicting checkpoints. */
   | "violation"
-  /** A node refused the request, and would refuse it again. A refusal is unsigned and proves nothing. */
+  /** Most nodes refused the request, and would refuse it again. A refusal is unsigned and proves nothing. */
   | "refused"
-  /** Too few nodes answered before the timeout or the abort. */
+  /** Too few nodes answered before the timeout or the abort, or a response lacks its confirmation. A later call may succeed. */
   | "unavailable"
+  /** The client has stopped sending the write, which was canceled or is too large. A server that received it may still apply it. */
+  | "withdrawn"
+  /** Neither 2f + 1 aggregators nor a final block hold an attestation. */
+  | "not_covered"
   /** The audit has fallen too far behind this client. Nothing was sent or stored. */
   | "outbox_full"
   /** A final commitment contradicts the write's receipt. */

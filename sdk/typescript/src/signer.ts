@@ -1,6 +1,8 @@
 import { createInvalidError } from "./errors.js";
 import { bytesToHex, type Hex, parseLatin1 } from "./protocol/bytes.js";
 import { check } from "./protocol/check.js";
+import type { Log } from "./protocol/log.js";
+import type { UnsignedWrite, Write } from "./protocol/write.js";
 
 /** Signs writes with a publisher's or the owner's Ed25519 key. */
 export interface Signer {
@@ -30,4 +32,9 @@ export async function importSigner(pem: string): Promise<Signer> {
   } catch (error) {
     throw createInvalidError("Ed25519 signing key", error);
   }
+}
+
+/** Returns `write` with the signature of `signer`, which is valid in every log of the directory of `log`. */
+export async function signWrite(signer: Signer, log: Log, write: UnsignedWrite): Promise<Write> {
+  return { ...write, signature: bytesToHex(await signer.sign(new Uint8Array(log.buildWriteStatement(write)))) };
 }

@@ -3,7 +3,7 @@ import { hexToBytes } from "./protocol/bytes.js";
 import { check } from "./protocol/check.js";
 import { checkFormatVersion, decode, encode, FORMAT_VERSION } from "./protocol/codec.js";
 import { verifyEvidence } from "./protocol/evidence.js";
-import { RecordProof, verifyRecordProof } from "./protocol/finality.js";
+import { countToleratedFaults, RecordProof, verifyRecordProof } from "./protocol/finality.js";
 import { decodeGenesis, type Genesis } from "./protocol/genesis.js";
 import { convertFromJson, convertToJson, countTokens, findMismatch, isContainer, parseJson } from "./protocol/json.js";
 import { Log } from "./protocol/log.js";
@@ -21,6 +21,8 @@ export interface ProvenRecord {
 export interface VerdictFile extends ProvenRecord {
   /** The conviction on which a `convicted` verdict rests. */
   cause: ProvenRecord | undefined;
+  /** The file proves finality only if at most so many validators are faulty. In `depth` mode that can be 0. */
+  toleratedFaultCount: number;
 }
 
 /** Validates genesis.json, given as text or as the object that a bundler imports. */
@@ -62,7 +64,7 @@ async function verifyText(genesis: Genesis, text: string): Promise<VerdictFile> 
   const mismatch = findMismatch(stated, expected, isEqual) ?? findMismatch(expected, stated, isEqual);
   check(!mismatch, `field ${mismatch} differs from the record that the proof covers`);
   check(countTokens(text) === countTokens(JSON.stringify(expected)), "a field is repeated");
-  return { record, proof, cause };
+  return { record, proof, cause, toleratedFaultCount: countToleratedFaults(genesis, proof) };
 }
 
 /** Checks finality, and judges evidence again rather than trusting the validators with it. */

@@ -3,8 +3,8 @@ import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { after, test, type TestContext } from "node:test";
 import type * as signatureModule from "../src/protocol/signature.js";
-import { buildBundle, openPageClient, startBrowser } from "./browser.js";
-import { Devnet, waitUntil } from "./devnet.js";
+import { buildBundle, countConcurrently, openPageClient, openVictim, startBrowser } from "./browser.js";
+import { Devnet } from "./devnet.js";
 import { vectors } from "./vectors.js";
 
 const timeout = 90_000;
@@ -68,22 +68,85 @@ test("two tabs share one identity and one attestation, and lose no operation", {
   assert.deepEqual(await pages[1].evaluate(() => client.attest()), []);
 });
 
+test("concurrent IndexedDB updates of several connections are atomic", { timeout }, async (context) => {
+  const page = await browser.openTab(await openProfile(context, "counter-profile"));
+  assert.deepEqual(await page.evaluate(countConcurrently), { count: 150, keyCount: 150, hasRetried: true });
+});
+
+test("a page keeps its session when the browser closes and evicts its database", { timeout }, async (context) => {
+  const profile = await openProfile(context, "eviction-profile");
+  const page = await browser.openTab(profile);
+  await openPageClient(page, { genesisText });
+  await page.evaluate(() => client.get("demo/absent"));
+  await (
+    await profile.newCDPSession(page)
+  ).send("Storage.clearDataForOrigin", { origin: new URL(page.url()).origin, storageTypes: "indexeddb" });
+  assert.deepEqual(await page.evaluate(() => indexedDB.databases()), []);
+  await page.evaluate(() => Promise.all([client.get("demo/absent"), client.get("demo/absent")]));
+  assert.equal((await page.evaluate(() => client.attest()))[0]?.operationCount, 3);
+});
+
+test("a tab that shows a dialog during a transaction blocks no other tab", { timeout }, async (context) => {
+  const profile = await openProfile(context, "dialog-profile");
+  const [blocked, other] = [await browser.openTab(profile), await browser.openTab(profile)];
+  for (const page of [blocked, other]) await openPageClient(page, { genesisText });
+  // A read loads the state, and then reads and writes it.
+  for (const transactionIndex of [0, 1, 2]) {
+    const dialogEvent = blocked.waitForEvent("dialog");
+    const blockedRead = blocked.evaluate((remainingCount) => {
+      const begin = Reflect.get(IDBDatabase.prototype, "transaction");
+      IDBDatabase.prototype.transaction = function (...transactionArguments) {
+        const showDialog = async () => {
+          for (let count = 0; count < 100; count++) await Promise.resolve();
+          alert("dialog");
+        };
+        if (remainingCount-- === 0) void showDialog();
+        return begin.apply(this, transactionArguments);
+      };
+      return client.get("demo/absent");
+    }, transactionIndex);
+    const dialog = await dialogEvent;
+    assert.equal((await other.evaluate(() => client.get("demo/absent"))).found, false);
+    await dialog.dismiss();
+    await blockedRead;
+  }
+  assert.equal((await other.evaluate(() => client.attest()))[0]?.operationCount, 6);
+});
+
+test("a returning page contacts only a server, whether it calls close or is hidden", { timeout }, async (context) => {
+  const page = await browser.openTab(await openProfile(context, "returning-profile"));
+  const routes = await page.evaluate(async (text) => {
+    const requests: string[] = [];
+    const sendRequest = fetch;
+    globalThis.fetch = (url, options) => (
+      requests.push(`${new URL(url as string).pathname}${options?.keepalive ? " keepalive" : ""}`),
+      sendRequest(url, options)
+    );
+    for (let count = 0; count < 2; count++) {
+      requests.length = 0;
+      const session = await tallyrod.Client.open({ genesis: tallyrod.parseGenesis(text) });
+      await session.get("demo/absent");
+      dispatchEvent(new Event("pagehide"));
+      await session.close();
+    }
+    return [...new Set(requests)].filter((route) => route !== "/v1/edges");
+  }, genesisText);
+  assert.deepEqual(routes, ["/v1/confirmed-read", "/v1/relay/attest keepalive", "/v1/relay/attest"]);
+});
+
 test(
   "a page reads a revoked key from a cheating server and closes, and the conviction follows with no client online",
   { timeout },
   async (context) => {
     await devnet.runCommand(["put", "demo/signing-key", devnet.getPath("client.yaml")]);
-    const endpointOverrides = await devnet.startBranch("demo/signing-key");
-    await devnet.runCommand(["delete", "demo/signing-key", "--wait", "saved"]);
-
     const profile = await openProfile(context, "victim-profile");
     const page = await browser.openTab(profile);
-    await openPageClient(page, { genesisText, endpointOverrides });
-    const { found, version } = await page.evaluate(() => client.get("demo/signing-key"));
-    assert.deepEqual({ found, version }, { found: true, version: 1 });
+    await page.evaluate(openVictim, { genesisText, uploadReceipts: true });
+    const item = await page.evaluate((overrides) => readFromBranch(overrides), await devnet.hideRevocation("demo/signing-key"));
+    assert.deepEqual(item, { found: true, version: 1, confirmed: false });
     assert.doesNotMatch(await devnet.runCommand(["verdicts"]), /convict/);
     await page.close();
-    await waitUntil("the conviction", () => devnet.exportVerdict("conviction-0"));
+    assert.equal((await devnet.waitForServedObservation()).key, "demo/signing-key");
     await profile.close();
 
     // After a restart of the browser, the attestation is still in the outbox, because no page saw it acknowledged.
@@ -103,10 +166,6 @@ test(
       },
       [genesisText, await devnet.runCommand(["verdicts", "export", "conviction-0"])] as const,
     );
-    assert.deepEqual(outcome, { operationCount: 1, code: "violation", convictionNumber: 0 });
-
-    // The closed page could not upload its receipt. The next one has, so a second conviction names the key.
-    const evidence = (await waitUntil("the second conviction", () => devnet.exportVerdict("conviction-1"))).record.conviction?.evidence;
-    assert.equal((evidence?.equivocation ?? evidence?.staleRead)?.served?.key, "demo/signing-key");
+    assert.deepEqual(outcome, { operationCount: 2, code: "violation", convictionNumber: 0 });
   },
 );

@@ -2,7 +2,9 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { type AttestationResult, getObservedRecord, MemoryStore } from "../src/index.js";
-import { decodeValue, interceptRequests, loadSigner, openTestClient } from "./clients.js";
+import { decode } from "../src/protocol/codec.js";
+import { ViewQuery } from "../src/protocol/confirmation.js";
+import { decodeValue, interceptRequests, lengthenEpochs, loadSigner, openTestClient } from "./clients.js";
 import { Devnet, waitUntil } from "./devnet.js";
 
 const devnet = await Devnet.start("--plaintext");
@@ -11,30 +13,33 @@ after(() => devnet.stop());
 const timeout = 90_000;
 const victimStore = new MemoryStore();
 
-test("a stale read fails the client closed, and its uploaded receipt names the key in the conviction", { timeout }, async (context) => {
-  const publisher = await openTestClient(context, devnet);
-  await publisher.put("demo/key", "old");
-  const endpointOverrides = await devnet.startBranch("demo/key");
-  await publisher.waitForWrite(await publisher.delete("demo/key"), "saved");
+test("a stale read reaches only an established background session, and a conviction names its key", { timeout }, async (context) => {
+  await (await openTestClient(context, devnet)).put("demo/key", "old");
+  const options = { endpointOverrides: {}, genesis: lengthenEpochs(devnet.genesis) };
+  const policies = ["background", "wait", "require"] as const;
+  const [victim, ...protectedClients] = await Promise.all(
+    policies.map(async (confirmation) => {
+      const client = await openTestClient(context, devnet, { ...options, confirmation });
+      await client.get("demo/key");
+      return client;
+    }),
+  );
+  assert.ok(victim);
+  protectedClients.push(await openTestClient(context, devnet, { ...options, confirmation: "background" }));
+  Object.assign(options.endpointOverrides, await devnet.hideRevocation("demo/key"));
 
-  const victim = await openTestClient(context, devnet, { endpointOverrides });
-  assert.equal(decodeValue((await victim.get("demo/key")).value), "old");
-  await victim.attest();
-  await assert.rejects(victim.get("demo/key"), { code: "violation", message: /aggregators report/ });
-
-  const observation = await waitUntil("a conviction that names the key", async () => {
-    const files = await Promise.all([0, 1, 2].map((number) => devnet.exportVerdict(`conviction-${number}`)));
-    return files
-      .map((file) => file?.record.conviction?.evidence)
-      .map((evidence) => (evidence?.equivocation ?? evidence?.staleRead)?.served)
-      .find(Boolean);
-  });
+  const { value, confirmed } = await victim.get("demo/key");
+  assert.deepEqual([decodeValue(value), confirmed], ["old", false]);
+  const observation = await devnet.waitForServedObservation(); // without any attestation
   assert.deepEqual([observation.key, getObservedRecord(observation)?.version], ["demo/key", 1]);
+  await assert.rejects(victim.checkViolation(), { code: "violation" });
+  for (const client of protectedClients) await assert.rejects(client.get("demo/key"), { code: "violation" });
 });
 
-test("another client learns of the conviction, and operates only if it opts out", { timeout }, async (context) => {
+test("a new session reads nothing from the convicted server, unless it opts out", { timeout }, async (context) => {
   const store = new MemoryStore();
   const client = await openTestClient(context, devnet, { store });
+  await assert.rejects(client.get("demo/key"), { code: "violation" });
   await waitUntil("the conviction", async () => (await client.getProgress()).convicted);
   await assert.rejects(client.put("demo/key", "x"), { code: "violation" });
   await assert.rejects((await openTestClient(context, devnet, { store })).checkViolation(), { code: "violation" });
@@ -45,7 +50,12 @@ test("a response from another branch is rejected, and without uploadReceipts no 
   const endpointOverrides = await devnet.startBranch("demo/key");
   const store = new MemoryStore();
   const routes = new Set<string>();
-  const transport = interceptRequests(({ url }, forward) => (routes.add(new URL(url).pathname), forward()));
+  const receiptCounts = new Set<number>();
+  const transport = interceptRequests(({ url, body }, forward) => {
+    routes.add(new URL(url).pathname);
+    if (url.endsWith("/view")) receiptCounts.add(decode(ViewQuery, body).observations.length);
+    return forward();
+  });
   const options = { store, transport, continueAfterViolation: true, uploadReceipts: false };
   await (await openTestClient(context, devnet, { ...options, endpointOverrides })).get("demo/key");
   const client = await openTestClient(context, devnet, options);
@@ -53,6 +63,7 @@ test("a response from another branch is rejected, and without uploadReceipts no 
   assert.deepEqual(await store.listKeys("receipt/"), []);
   await client.close();
   assert.ok(routes.has("/v1/attest") && !routes.has("/v1/receipts"));
+  assert.deepEqual([...receiptCounts], [0]);
 });
 
 test("a write that only a private branch holds is dropped", { timeout }, async (context) => {
@@ -91,10 +102,12 @@ test("a client that failed closed follows the successor log, and writes the drop
   await devnet.reconfigure("successor");
   await waitUntil("the write in the successor", async () => (await client.listWrites()).some(({ state }) => state === "receipted"));
   assert.equal(decodeValue((await client.get("root")).value), "2");
-  await client.close();
+  await assert.rejects(client.close(), { code: "not_covered" }); // no aggregator audits this successor
   assert.ok(attestations.some(({ direct }) => direct));
 
-  const offlineLedger = interceptRequests(({ url }, forward) => (url.endsWith("/read") ? forward() : Promise.reject(new Error("offline"))));
-  const restarted = await openTestClient(context, devnet, { store: victimStore, transport: offlineLedger });
+  const readUrls = new Set<string>();
+  const transport = interceptRequests(({ url }, forward) => (url.endsWith("read") && readUrls.add(url), forward()));
+  const restarted = await openTestClient(context, devnet, { store: victimStore, transport });
   assert.equal(decodeValue((await restarted.get("root")).value), "2");
+  assert.equal(readUrls.size, 1, "the restarted client also read from the previous log");
 });

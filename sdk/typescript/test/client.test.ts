@@ -1,28 +1,30 @@
 // Operations in Node.js against an honest devnet with TLS.
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { Client, createSigner, MemoryStore, type Store, UnknownOutcomeError, type WriteState } from "../src/index.js";
+import { Client, createSigner, MemoryStore, type Store, type WriteState } from "../src/index.js";
 import { openClient, openDirectoryStore, sendWithNode } from "../src/node.js";
-import { Acknowledgment, Attestation, hashAttestation } from "../src/protocol/attestation.js";
-import { bytesToHex, hexToBytes } from "../src/protocol/bytes.js";
+import { Acknowledgment, Attestation } from "../src/protocol/attestation.js";
+import { hexToBytes } from "../src/protocol/bytes.js";
 import { getElement } from "../src/protocol/check.js";
-import { decode, encode, uint } from "../src/protocol/codec.js";
-import { buildStatement, hashHex, Prefix } from "../src/protocol/hash.js";
+import { decode, encode } from "../src/protocol/codec.js";
 import { ReadRequest } from "../src/protocol/receipt.js";
-import { decodeValue, interceptRequests, loadSigner, openTestClient, waitForAbort } from "./clients.js";
+import { readBody } from "../src/routing/transport.js";
+import {
+  catchUnknownOutcome,
+  decodeValue,
+  failRequest,
+  interceptRequests,
+  lengthenEpochs,
+  loadSigner,
+  openTestClient,
+  signAcknowledgment,
+  waitForAbort,
+} from "./clients.js";
 import { Devnet, waitUntil } from "./devnet.js";
 import { genesis as otherGenesis } from "./vectors.js";
 
 const devnet = await Devnet.start();
 after(() => devnet.stop());
-
-const failRequest = () => Promise.reject(new Error("injected network error"));
-
-async function catchUnknownOutcome(operation: Promise<unknown>): Promise<UnknownOutcomeError> {
-  const error = await operation.catch((thrown: unknown) => thrown);
-  assert.ok(error instanceof UnknownOutcomeError, String(error));
-  return error;
-}
 
 /** Returns a function that runs tasks one at a time, once it has been called `taskCount` times. */
 function createSerialBarrier(taskCount: number) {
@@ -30,7 +32,9 @@ function createSerialBarrier(taskCount: number) {
   let previous: Promise<unknown> = new Promise<void>((resolve) => (release = resolve));
   return <T>(task: () => Promise<T>): Promise<T> => {
     if (--taskCount === 0) release();
-    return (previous = previous.then(task));
+    const result = previous.then(task);
+    previous = result;
+    return result;
   };
 }
 
@@ -49,7 +53,7 @@ test("against an honest devnet", { concurrency: 4, timeout: 150_000 }, async (su
     assert.deepEqual(states, ["pending", "receipted", "saved"]);
     assert.equal((await client.waitForWrite(write, "saved")).state, "saved");
     await client.close();
-    assert.deepEqual(await store.listKeys(""), ["state"]);
+    assert.deepEqual((await store.listKeys("")).sort(), ["network", "outbox-revision", "outcomes", "state"]);
   });
 
   addTest("a running client attests at the boundary, and its covering epoch is consistent", async (context) => {
@@ -77,13 +81,44 @@ test("against an honest devnet", { concurrency: 4, timeout: 150_000 }, async (su
     assert.deepEqual(isCovered, [false, true]);
   });
 
+  addTest("close fails while only a mempool holds the attestation, and says whether it is stored", async (context) => {
+    const transport = interceptRequests((request, forward) => forward({ url: request.url.replace("/attest", "/absent") }));
+    for (const store of [new MemoryStore(), await openDirectoryStore(devnet.getPath("uncovered-state"))]) {
+      const client = await openTestClient(context, devnet, { transport, store, genesis: lengthenEpochs(devnet.genesis) });
+      await client.get("demo/absent");
+      const expected = { code: "not_covered", stored: !(store instanceof MemoryStore), message: /a validator accepted it/ };
+      for (let count = 0; count < 2; count++) await assert.rejects(client.close(), expected);
+    }
+  });
+
+  addTest("getMany takes any number of keys, and splits them by count and by the size of their values", async (context) => {
+    const client = await openTestClient(context, devnet);
+    const { signal } = context;
+    await client.put("demo/many-1030", new Uint8Array(300_000));
+    const keys = Array.from({ length: 1100 }, (_, index) => `demo/many-${index}`);
+    const items = await client.getMany(keys, { signal });
+    assert.deepEqual(
+      items.map(({ key, found }) => [key, found]),
+      keys.map((key, index) => [key, index === 1030]),
+    );
+    assert.equal(new Set(items.map(({ head }) => head.size)).size, 2);
+    const largeItems = await client.getMany(new Array<string>(65).fill("demo/many-1030"), { signal });
+    assert.equal(largeItems.filter(({ value }) => value?.length === 300_000).length, 65);
+    assert.deepEqual(await client.getMany([]), []);
+  });
+
   addTest("a session that a full outbox keeps from being attested is reported, and attested later", async (context) => {
     let isAuditDown = true;
-    let firstFinalState: Uint8Array | undefined;
+    const stateRequest = { url: `${devnet.genesis.validators[0]?.url}/v1/ledger/final`, body: new Uint8Array(32), signal: context.signal };
+    const initialState = await waitUntil("a final state", async () => {
+      const response = await sendWithNode({ ...stateRequest, pinnedKey: devnet.genesis.validators[0]?.publicKey });
+      const body = await readBody(response);
+      return response.status === 200 ? body : undefined;
+    });
     const transport = interceptRequests(async (request, forward) => {
       if (isAuditDown && request.url.endsWith("/submit")) return new Uint8Array(); // accepted, never included
-      // A later final state could have a consistent epoch that covers the first attestations.
-      if (isAuditDown && request.url.endsWith("/ledger/final")) return (firstFinalState ??= await forward());
+      // A final state from after the first read could cover the first attestations.
+      if (isAuditDown && request.url.endsWith("/ledger/final")) return initialState;
       return isAuditDown && /attest|epoch/.test(request.url) ? failRequest() : forward();
     });
     let coveredCount = 0;
@@ -152,7 +187,7 @@ test("against an honest devnet", { concurrency: 4, timeout: 150_000 }, async (su
   addTest("concurrent views are all linked by the next request", async (context) => {
     const viewCounts: number[] = [];
     const transport = interceptRequests(({ url, body }, forward) => {
-      if (url.endsWith("/read")) viewCounts.push(decode(ReadRequest, body).views.sizes.length);
+      if (url.endsWith("read")) viewCounts.push(decode(ReadRequest, body).views.sizes.length);
       return forward();
     });
     const client = await openTestClient(context, devnet, { transport });
@@ -168,7 +203,7 @@ test("against an honest devnet", { concurrency: 4, timeout: 150_000 }, async (su
       const transport = interceptRequests(async ({ url, body }, forward) => {
         if (url.endsWith("/attest")) viewCounts.add(decode(Attestation, body).views.length);
         // Every read names no view, and is answered in a tick of its own.
-        if (url.endsWith("/read")) return sendAfterAllStarted(() => forward());
+        if (url.endsWith("read")) return sendAfterAllStarted(() => forward());
         return url.endsWith("/proof") && !hasProof ? failRequest() : forward();
       });
       const sendAfterAllStarted = createSerialBarrier(4);
@@ -188,8 +223,8 @@ test("against an honest devnet", { concurrency: 4, timeout: 150_000 }, async (su
       client.get("a\n"),
       client.get("\ud800"),
       client.get("a", { knownVersion: -1 }),
-      client.getMany([]),
-      client.getMany(new Array<string>(65).fill("a")),
+      client.getMany([...new Array<string>(2000).fill("a"), ""]),
+      client.get("a", { confirmation: "always" as never }),
       client.put("demo/a", new Uint8Array((16 << 20) + 1)),
       client.put("demo/a", undefined as never),
       client.delete("demo/a", { expectedVersion: 0.5 }),
@@ -229,7 +264,7 @@ test("against an honest devnet", { concurrency: 4, timeout: 150_000 }, async (su
       const origins = [...new Set([...(seenOrigins.get(pathname) ?? []), origin])];
       seenOrigins.set(pathname, origins);
       if (origin === origins[0]) return waitForAbort(request);
-      return origin === origins[1] && pathname === "/v1/read" ? failRequest() : forward();
+      return origin === origins[1] && pathname.endsWith("read") ? failRequest() : forward();
     });
     const client = await openTestClient(context, devnet, { transport });
     assert.equal((await client.get("demo/absent")).found, false);
@@ -237,24 +272,12 @@ test("against an honest devnet", { concurrency: 4, timeout: 150_000 }, async (su
   });
 
   addTest("an acknowledgment of a distant epoch is replaced", async (context) => {
-    const [distantEpoch, aggregators] = [1_000_000, getElement(devnet.genesis.log.aggregatorGroups, 0)];
+    const distantEpoch = 1_000_000;
     let faultyUrl: string | undefined;
     const transport = interceptRequests(async ({ url, body }, forward) => {
+      if (url.includes("/relay/")) return failRequest();
       if (!url.endsWith("/attest") || url !== (faultyUrl ??= url)) return forward();
-      const faultyAggregator = await loadSigner(devnet, `aggregator-${aggregators.findIndex((member) => url.startsWith(member.url))}/node`);
-      const attestation = decode(Attestation, body);
-      const root = hashHex(Prefix.batchLeaf, hashAttestation(attestation), "0101");
-      const signature = bytesToHex(
-        await faultyAggregator.sign(new Uint8Array(buildStatement("acknowledgment", attestation.log, encode(uint, distantEpoch), root))),
-      );
-      return encode(Acknowledgment, {
-        epoch: distantEpoch,
-        statuses: ["confirmed"],
-        path: { directions: 0, siblings: [] },
-        signature,
-        requestsReceipts: false,
-        configurationSequence: 0,
-      });
+      return encode(Acknowledgment, await signAcknowledgment(devnet, url, decode(Attestation, body), distantEpoch, "matched"));
     });
     const client = await openTestClient(context, devnet, { transport });
     await client.get("demo/absent");
@@ -266,10 +289,10 @@ test("against an honest devnet", { concurrency: 4, timeout: 150_000 }, async (su
     await writer.put("demo/tampered", "value");
     let tamper = (response: Uint8Array) => response;
     let rejectedCount = 0;
-    const transport = interceptRequests(async ({ url }, forward) => (url.endsWith("/read") ? tamper(await forward()) : forward()));
+    const transport = interceptRequests(async ({ url }, forward) => (url.endsWith("read") ? tamper(await forward()) : forward()));
     const client = await openTestClient(context, devnet, { transport, onAttestation: (result) => (rejectedCount += result.rejectedCount) });
     let original: Uint8Array = new Uint8Array();
-    const changeValue = (response: Uint8Array) => (original = response).with(-1, 0);
+    const changeValue = (response: Uint8Array) => (original = response).with(Buffer.from(response).lastIndexOf("value"), 0);
     for (tamper of [changeValue, () => original, (response: Uint8Array) => response.subarray(0, 150)]) {
       await assert.rejects(client.get("demo/tampered"), { code: "rejected" });
     }
@@ -285,7 +308,7 @@ test("against an honest devnet", { concurrency: 4, timeout: 150_000 }, async (su
     const transport = interceptRequests(async (request, forward) => {
       if (isOffline) return failRequest();
       const response = await forward();
-      if (!request.url.endsWith("/write")) return response;
+      if (!request.url.endsWith("write")) return response;
       isOffline = true;
       interruption.abort();
       return failRequest();
@@ -295,7 +318,7 @@ test("against an honest devnet", { concurrency: 4, timeout: 150_000 }, async (su
     await assert.rejects(openDirectoryStore(stateDirectory), { code: "invalid" });
     await first.get("demo/restart");
     const { write } = await catchUnknownOutcome(first.put("demo/restart", "once", { signal: interruption.signal }));
-    await assert.rejects(first.close({ signal: AbortSignal.timeout(200) }), { code: "unavailable" });
+    await assert.rejects(first.close({ signal: AbortSignal.timeout(200) }), { code: "not_covered", stored: true });
 
     const attestedCounts: number[] = [];
     const second = await openClient({
@@ -317,7 +340,10 @@ test("against an honest devnet", { concurrency: 4, timeout: 150_000 }, async (su
   addTest("a failing store withholds responses and writes, but not the attestation", async (context) => {
     const store: Store = new MemoryStore();
     const attestationUrls = new Set<string>();
-    const transport = interceptRequests(({ url }, forward) => (url.endsWith("/attest") && attestationUrls.add(url), forward()));
+    const transport = interceptRequests(({ url }, forward) => {
+      if (url.endsWith("/v1/attest")) attestationUrls.add(url);
+      return url.includes("/relay/") ? failRequest() : forward();
+    });
     const client = await openTestClient(context, devnet, { store, transport });
     await client.put("demo/store", "1");
     const update = context.mock.method(store, "update", () => Promise.reject(new Error("disk is full")));

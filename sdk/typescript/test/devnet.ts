@@ -8,7 +8,7 @@ import { createInterface } from "node:readline";
 import { setTimeout } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
-import { type Genesis, parseGenesis, type VerdictFile, verifyVerdictFile } from "../src/index.js";
+import { type Genesis, type Observation, parseGenesis, type VerdictFile, verifyVerdictFile } from "../src/index.js";
 
 const WAIT_TIMEOUT_MS = 60_000;
 
@@ -62,8 +62,15 @@ export class Devnet {
     return Object.fromEntries(this.genesis.log.servers.map(({ url }) => [url, branchUrl]));
   }
 
-  /** Posts a configuration: "move" gives every node another URL, and "successor", after it, starts the next log. */
-  async reconfigure(mode: "move" | "successor"): Promise<void> {
+  /** Is {@link startBranch} for a key that is then deleted on the real log. */
+  async hideRevocation(key: string): Promise<Record<string, string>> {
+    const endpointOverrides = await this.startBranch(key);
+    await this.runCommand(["delete", key, "--wait", "saved"]);
+    return endpointOverrides;
+  }
+
+  /** Acts as the owner: "move" gives every node another URL, and "successor", after it, starts the next log. */
+  async reconfigure(mode: "move" | "retire" | "successor"): Promise<void> {
     await this.#startProcess("sdkfixture", [this.directory, mode]);
   }
 
@@ -71,6 +78,21 @@ export class Devnet {
   async exportVerdict(name: string): Promise<VerdictFile | undefined> {
     const text = await this.runCommand(["verdicts", "export", name]).catch(() => undefined);
     return text === undefined ? undefined : verifyVerdictFile(this.genesis, text);
+  }
+
+  waitForVerdict(name: string): Promise<VerdictFile> {
+    return waitUntil(name, () => this.exportVerdict(name));
+  }
+
+  /** Returns the stale observation of the first conviction that has one. */
+  waitForServedObservation(): Promise<Observation> {
+    return waitUntil("a conviction that names the key", async () => {
+      const files = await Promise.all([0, 1, 2].map((number) => this.exportVerdict(`conviction-${number}`)));
+      return files
+        .map((file) => file?.record.conviction?.evidence)
+        .map((evidence) => (evidence?.equivocation ?? evidence?.staleRead)?.served)
+        .find(Boolean);
+    });
   }
 
   async stop(): Promise<void> {

@@ -1,8 +1,9 @@
 import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
-import { OutboxWrite } from "../src/client/outbox.js";
-import { listReceiptKeys, State, StoredReceipt } from "../src/client/session.js";
+import { NetworkFacts } from "../src/client/network.js";
+import { getOutcome, getPendingPrefix, OutboxWrite, Outcomes } from "../src/client/outbox-entry.js";
+import { createSession, deriveAttestationKey, keepReceipt, State, StoredReceipt } from "../src/client/session.js";
 import { bytesToHex } from "../src/protocol/bytes.js";
 import { type Codec, decode, encode } from "../src/protocol/codec.js";
 
@@ -35,6 +36,7 @@ const outboxWrite: OutboxWrite = {
   write,
   valueByteCount: getNumber(),
   state: "saved",
+  predecessorId: undefined,
   receipt: { log: getHex(), head: createHead(), index: getNumber(), leafHash: getHex() },
 };
 
@@ -99,7 +101,18 @@ test("the stored formats match their fixture, which UPDATE_FORMATS=1 rewrites", 
     state: encodeVersioned(State, state),
     write: encodeVersioned(OutboxWrite, outboxWrite),
     receipt: encodeVersioned(StoredReceipt, receipt),
-    receiptKey: listReceiptKeys({ firstNumber: 1, endNumber: 2 }).join(),
+    receiptKey: keepReceipt(createSession(state.session.log, 1), new Map(), receipt).storeKey,
+    queuedWrite: encodeVersioned(OutboxWrite, { ...outboxWrite, state: "queued", receipt: undefined, predecessorId: getHex(16) }),
+    pendingPrefix: getPendingPrefix("key"),
+    outcomes: encodeVersioned(Outcomes, [getOutcome(outboxWrite)]),
+    network: encodeVersioned(NetworkFacts, {
+      checkedLog: getHex(),
+      retiredLog: getHex(),
+      epoch: getNumber(),
+      roundTripMs: getNumber(),
+      edges: { log: getHex(), digest: getHex(), endpoints: [createEndpoint()] },
+    }),
+    attestationKey: deriveAttestationKey(state.seed, state.session.receipts).publicKey,
   };
   if (process.env.UPDATE_FORMATS) writeFileSync(fixtureUrl, `${JSON.stringify(formats, undefined, 2)}\n`);
   assert.deepEqual(formats, JSON.parse(readFileSync(fixtureUrl, "utf8")));

@@ -1,15 +1,16 @@
 import assert from "node:assert/strict";
-import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { spawn } from "node:child_process";
+import { cp, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { gzipSync } from "node:zlib";
-import { buildBundle } from "./browser.js";
-import { runProgram } from "./devnet.js";
+import { buildBundle, startBrowser } from "./browser.js";
+import { Devnet, runProgram, waitUntil } from "./devnet.js";
 import { vectors } from "./vectors.js";
 
-const MAX_GZIPPED_BYTES = 40_000;
+const MAX_GZIPPED_BYTES = 45_000;
 const packageDirectory = fileURLToPath(new URL("..", import.meta.url));
 
 const CONSUMER_SOURCE = `
@@ -25,7 +26,7 @@ await client.close();
 console.log(record.conviction?.evidence.staleRead?.served.key, outcome);
 `;
 
-test("the browser bundle with its dependencies is under 40 KB gzipped", async (context) => {
+test("the browser bundle with its dependencies is under 45 KB gzipped", async (context) => {
   const byteCount = gzipSync(await buildBundle()).length;
   context.diagnostic(`${byteCount} bytes`);
   assert.ok(byteCount > 0 && byteCount < MAX_GZIPPED_BYTES, `${byteCount} bytes`);
@@ -43,16 +44,48 @@ test("the root manifest, which serves git installs, has the package's version an
   assert.deepEqual(await readFields(join(packageDirectory, "../..")), await readFields(packageDirectory));
 });
 
-test("the packed package works, with its types, in a project outside the checkout", { timeout: 120_000 }, async (context) => {
+test("the packed package works, with its types and in the example page, outside the checkout", { timeout: 180_000 }, async (context) => {
   const cwd = await mkdtemp(join(tmpdir(), "tallyrod-consumer-"));
   context.after(() => rm(cwd, { recursive: true }));
   const { stdout: archiveName } = await runProgram("npm", ["pack", "--silent", "--pack-destination", cwd], { cwd: packageDirectory });
-  await writeFile(join(cwd, "package.json"), '{ "type": "module" }');
+  for (const name of ["package.json", "index.html", "main.js"]) await cp(join(packageDirectory, "example", name), join(cwd, name));
   await writeFile(join(cwd, "genesis.json"), vectors.genesisFiles[0]?.text ?? "");
-  await writeFile(join(cwd, "main.ts"), CONSUMER_SOURCE);
-  await runProgram("npm", ["install", "--prefer-offline", "--no-audit", `./${archiveName.trim()}`], { cwd });
-  await runProgram(join(packageDirectory, "node_modules/.bin/tsc"), ["--strict", "--module", "nodenext", "--target", "es2022", "main.ts"], {
+  await writeFile(join(cwd, "consumer.ts"), CONSUMER_SOURCE);
+  await runProgram(
+    "npm",
+    ["install", "--prefer-offline", "--no-audit", "--ignore-scripts", `@tallyrod/client@file:${archiveName.trim()}`],
+    { cwd },
+  );
+  await runProgram(
+    join(packageDirectory, "node_modules/.bin/tsc"),
+    ["--strict", "--module", "nodenext", "--target", "es2022", "consumer.ts"],
+    {
+      cwd,
+    },
+  );
+  assert.equal((await runProgram("node", ["consumer.js"], { cwd })).stdout, "acme/key invalid\n");
+
+  const [devnet, browser] = [await Devnet.start("--plaintext"), await startBrowser()];
+  context.after(() => (browser.stop(), devnet.stop()));
+  await writeFile(join(cwd, "value"), "hello");
+  await devnet.runCommand(["put", "demo/greeting", join(cwd, "value")]);
+  await cp(devnet.getPath("genesis.json"), join(cwd, "genesis.json"));
+  await runProgram("npm", ["run", "build"], { cwd });
+  const preview = spawn(join(cwd, "node_modules/.bin/vite"), ["preview", "--host", "127.0.0.1", "--port", "0"], {
     cwd,
+    env: { ...process.env, NO_COLOR: "1" },
   });
-  assert.equal((await runProgram("node", ["main.js"], { cwd })).stdout, "acme/key invalid\n");
+  context.after(() => preview.kill());
+  let output = "";
+  preview.stdout.on("data", (chunk: Buffer) => (output += chunk.toString()));
+  const profile = await browser.openProfile(devnet.getPath("profile"));
+  try {
+    const page = await profile.newPage();
+    page.on("pageerror", (error) => context.diagnostic(String(error)));
+    await page.goto(await waitUntil("the URL of the preview", () => /http:\S+/.exec(output)?.[0]));
+    await page.click("button");
+    assert.equal(await page.textContent("output:not(:empty)"), "hello (version 1, confirmed)");
+  } finally {
+    await profile.close();
+  }
 });

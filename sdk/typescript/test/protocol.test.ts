@@ -5,6 +5,7 @@ import {
   Attestation,
   hashAttestation,
   Operation,
+  RelayedAcknowledgments,
   sealDirectAttestation,
   signAttestation,
   verifyAcknowledgment,
@@ -13,7 +14,15 @@ import { bytesToHex, decodeText, encodeText, type Hex, hexToBytes } from "../src
 import { getElement, isFulfilled } from "../src/protocol/check.js";
 import { type Codec, decode, encode, uint } from "../src/protocol/codec.js";
 import { selectGroup } from "../src/protocol/configuration.js";
-import { ContractState } from "../src/protocol/contract.js";
+import {
+  Cosigners,
+  DetachedConfirmation,
+  RelayedBoundaries,
+  ViewAnswer,
+  ViewQuery,
+  withConfirmation,
+} from "../src/protocol/confirmation.js";
+import { ContractState, findCoveringEpoch } from "../src/protocol/contract.js";
 import { Evidence, verifyEvidence } from "../src/protocol/evidence.js";
 import { hashKey, hashLeaf } from "../src/protocol/hash.js";
 import { convertToJson } from "../src/protocol/json.js";
@@ -32,8 +41,11 @@ import {
   WriteResponse,
 } from "../src/protocol/receipt.js";
 import { SeedKey, validatePublicKey, verifySignature } from "../src/protocol/signature.js";
+import { compareStatuses, LogStatusProof, verifyLogStatus } from "../src/protocol/status.js";
 import { findKeyProblem, getRegistrationKey } from "../src/protocol/write.js";
 import { genesis, log, type MessageVector, type ReceiptVector, vectors } from "./vectors.js";
+
+const cosigners = new Cosigners(genesis.id, log, genesis.log);
 
 function decodeHex<T>(codec: Codec<T>, encoded: Hex): T {
   const value = decode(codec, hexToBytes(encoded));
@@ -161,5 +173,66 @@ test("contract state", () => {
       [convertToJson(audit.progress), audit.directReceipts[0]?.epoch, audit.configurations],
       [progress, directReceiptEpoch, [genesis.log]],
     );
+  }
+});
+
+test("the covering epoch of a direct attestation", () => {
+  const { state, cases } = getElement(vectors.coveringEpochs, 0);
+  const audit = getElement(decodeHex(ContractState, state).logs, 0);
+  for (const { attestation, epoch } of cases) assert.equal(findCoveringEpoch(audit, decodeHex(Attestation, attestation)), epoch);
+});
+
+test("confirmations", async () => {
+  for (const vector of vectors.confirmations) {
+    await assertSameJudgment(vector, DetachedConfirmation, async (detached) => {
+      if ((await cosigners.verifyDetachedConfirmation(vector.view, detached)).size < cosigners.quorum) throw new Error("no quorum");
+    });
+  }
+});
+
+test("a confirmed read of several leaves with shared trie nodes", async () => {
+  const vector = getElement(vectors.confirmedReads, 0);
+  const [request, response] = [decodeHex(ReadRequest, vector.request), decodeHex(withConfirmation(ReadResponse), vector.response)];
+  assert.ok(response.confirmation);
+  assert.deepEqual(
+    await cosigners.verifyConfirmation(await verifyRead(log, [], request, response), response.confirmation),
+    new Set([0, 1, 2]),
+  );
+  const observations = observeRead(request, response).filter((_, index) => index % 64 === 0);
+  assert.deepEqual(
+    observations.map((observation) => bytesToHex(encode(Observation, observation))),
+    vector.observations,
+  );
+});
+
+test("view queries and answers", async () => {
+  for (const vector of vectors.viewAnswers) {
+    const { view } = decodeHex(ViewQuery, vector.query);
+    await assertSameJudgment(vector, ViewAnswer, (answer) => cosigners.verifyViewAnswer(view, 0, answer));
+  }
+});
+
+test("log status proofs and their order", async () => {
+  const statuses = vectors.logStatuses.map(({ message }) => decodeHex(LogStatusProof, message).status);
+  for (const [index, vector] of vectors.logStatuses.entries()) {
+    await assertSameJudgment(vector, LogStatusProof, (proof) => verifyLogStatus(genesis, proof));
+    const status = getElement(statuses, index);
+    assert.deepEqual(
+      [{ conviction_index: 0, ...(convertToJson(status) as object) }, statuses.map((other) => Math.sign(compareStatuses(status, other)))],
+      [vector.status, vector.comparisons],
+    );
+  }
+});
+
+test("relayed acknowledgments and boundaries", async () => {
+  for (const vector of vectors.relayedAcknowledgments) {
+    const attestation = decodeHex(Attestation, vector.attestation);
+    await assertSameJudgment(vector, RelayedAcknowledgments, async (relayed) => {
+      for (const { member, acknowledgment } of relayed)
+        await verifyAcknowledgment(getElement(cosigners.group, member).publicKey, attestation, acknowledgment, genesis.id);
+    });
+  }
+  for (const vector of vectors.relayedBoundaries) {
+    await assertSameJudgment(vector, RelayedBoundaries, (relayed) => cosigners.verifyBoundaries(vector.nonce, relayed));
   }
 });

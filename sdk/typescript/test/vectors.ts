@@ -45,7 +45,14 @@ interface Vectors {
   observations: { observation: Hex; staleReads: boolean[]; rollbacks: boolean[]; equivocations: boolean[] }[];
   evidence: MessageVector[];
   genesisFiles: (DocumentVector & { id: Hex })[];
-  verdictFiles: (DocumentVector & { name: string; genesisIndex: number; isValid: boolean })[];
+  verdictFiles: (DocumentVector & { name: string; genesisIndex: number; isValid: boolean; toleratedFaultCount: number })[];
+  confirmations: (MessageVector & { view: TreeHead })[];
+  viewAnswers: (MessageVector & { query: Hex })[];
+  logStatuses: (MessageVector & { status: unknown; comparisons: number[] })[];
+  relayedAcknowledgments: (MessageVector & { attestation: Hex })[];
+  relayedBoundaries: (MessageVector & { nonce: Hex })[];
+  confirmedReads: { request: Hex; response: Hex; observations: Hex[] }[];
+  coveringEpochs: { state: Hex; cases: { attestation: Hex; epoch?: number }[] }[];
   contractStates: { state: Hex; progress: unknown; directReceiptEpoch: number }[];
 }
 

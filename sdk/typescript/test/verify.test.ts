@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
 import { test } from "node:test";
 import { hasCode, parseGenesis, verifyVerdictFile } from "../src/index.js";
 import { getElement } from "../src/protocol/check.js";
@@ -45,6 +46,7 @@ test("verdict files are judged as by the Go code", async () => {
   for (const vector of vectors.verdictFiles) {
     const verify = (text: string) => verifyVerdictFile(getElement(genesisFiles, vector.genesisIndex), new TextEncoder().encode(text));
     assert.equal(await isAccepted(() => verify(vector.text)), vector.isValid, vector.name);
+    if (vector.isValid) assert.equal((await verify(vector.text)).toleratedFaultCount, vector.toleratedFaultCount, vector.name);
     await assertSameEdits(vector, verify);
   }
 });
@@ -56,4 +58,11 @@ test("a verdict file with any changed field is rejected", async () => {
     await verify();
     for (const path of changeScalars(tree, name)) assert.equal(await isAccepted(verify), false, path);
   }
+});
+
+test("the proof of an operation, which this SDK cannot check, is not accepted as a verdict file", async () => {
+  const readFixture = (name: string) => readFile(new URL(`../../../verify/testdata/released/attestation/${name}`, import.meta.url), "utf8");
+  await assert.rejects(verifyVerdictFile(parseGenesis(await readFixture("genesis.json")), await readFixture("proof.json")), {
+    code: "invalid",
+  });
 });

@@ -1,18 +1,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Exchanger } from "../src/client/exchange.js";
-import { Network } from "../src/client/network.js";
-import { Nodes } from "../src/client/nodes.js";
-import { SharedState } from "../src/client/state.js";
-import { Scope } from "../src/concurrency/scope.js";
-import { MemoryStore, type Store } from "../src/index.js";
-import { genesis } from "./vectors.js";
+import { MemoryStore } from "../src/index.js";
+import { assembleClient } from "./clients.js";
 
 /** Returns the parts of a new client on `store`, whose every request is refused. */
-function startClient(store: Store) {
-  const scope = new Scope();
-  const network = new Network(genesis, new Nodes(() => Promise.resolve({ status: 400, body: [] }), {}), scope);
-  const exchanger = new Exchanger({ options: { genesis }, network, state: new SharedState(store, network), scope }, () => undefined);
+function startClient(store: MemoryStore) {
+  const { network, exchanger, scope } = assembleClient(() => Promise.resolve({ status: 400, body: [] }), store);
   return { network, loadSession: () => exchanger.loadSession(scope) };
 }
 

@@ -1,13 +1,12 @@
 import { runDetached, type Scope } from "../concurrency/scope.js";
-import { TallyrodError } from "../errors.js";
 import type { Acknowledgment } from "../protocol/attestation.js";
-import { getElement, isFulfilled } from "../protocol/check.js";
-import type { Changes } from "../store/store.js";
+import { describeError, getElement, isFulfilled } from "../protocol/check.js";
+import type { Confirmer } from "./confirmer.js";
 import { type Context, reportError } from "./context.js";
 import { Delivery } from "./delivery.js";
 import { notifyListener } from "./options.js";
 import { ProgressFollower } from "./progress.js";
-import type { AttestationResult } from "./results.js";
+import { type AttestationResult, NotCoveredError } from "./results.js";
 import { FALLBACK_FRACTION, type ScheduleState, waitUntilDue } from "./schedule.js";
 import { listReceiptKeys, removeViews, type SealedAttestation, sealSession, type Session, type State } from "./session.js";
 
@@ -25,10 +24,11 @@ export class Attester {
   /** A full outbox or a failing store has kept the session from being sealed. */
   #isSealOverdue = false;
   #isRetryScheduled = false;
-  #nextProgressCheckAt = 0;
+  readonly #runningDeliveries = new Set<SealedAttestation>();
 
   constructor(
     private readonly context: Context,
+    private readonly confirmer: Confirmer,
     /** Is called before each attestation in the background. */
     private readonly onSchedule: () => void,
   ) {}
@@ -36,7 +36,6 @@ export class Attester {
   /** Attests at the next epoch boundary, unless that is already scheduled. */
   scheduleAttestation(): void {
     const { context } = this;
-    this.#startProgressCheck();
     if (this.#isScheduled) return;
     this.#isScheduled = true;
     const attestAtBoundary = async () => {
@@ -51,20 +50,13 @@ export class Attester {
   /** Attests now. What fails stays in the outbox and is retried. */
   attestInBackground(sealsSession = true): void {
     this.onSchedule();
-    this.#attest(this.context.scope, sealsSession).catch((error: unknown) => reportError(this.context, error));
+    this.#attest(this.context.scope, sealsSession, true).catch((error: unknown) => reportError(this.context, error));
   }
 
-  /** Attests now, at the application's request. Fails with `outbox_full` if the session cannot be sealed. */
+  /** Attests now, at the application's request. Fails with a {@link NotCoveredError} unless the audit holds everything that the client has seen. */
   async linkAndAttest(scope: Scope): Promise<AttestationResult[]> {
     await this.#linkViews(scope);
-    const results = await this.#attest(scope);
-    if (this.#isSealOverdue && (await this.context.state.load()).session.isUnattested) {
-      throw new TallyrodError(
-        "outbox_full",
-        `the session is not attested, because ${MAX_SEALED_ATTESTATIONS} attestations are not covered`,
-      );
-    }
-    return results;
+    return this.#attest(scope);
   }
 
   /**
@@ -74,7 +66,7 @@ export class Attester {
   async #linkViews(parent: Scope): Promise<void> {
     const { state, network } = this.context;
     const linkViews = async (scope: Scope) => {
-      const { session } = await state.load();
+      const { session } = await scope.wait(state.load());
       if (!session.isUnattested || session.views.length <= MAX_COMPACT_VIEWS) return;
       const smaller = session.views.slice(0, -1).map((view) => view.checkpoint);
       const isPrefix = await new ProgressFollower(network, session.log).findPrefixes(
@@ -83,43 +75,84 @@ export class Attester {
         smaller,
       );
       const prefixes = smaller.filter((_, index) => isPrefix[index]);
-      await state.update((current) => current.session.log === session.log && removeViews(current.session, prefixes));
+      await scope.wait(state.update((current) => current.session.log === session.log && removeViews(current.session, prefixes)));
     };
     await isFulfilled(parent.run(linkViews, { timeoutMs: network.epochMs * LINK_FRACTION }));
   }
 
-  /** Seals the session if `sealsSession` is set, and delivers every attestation in the outbox. */
-  async #attest(scope: Scope, sealsSession = true): Promise<AttestationResult[]> {
+  /** Seals the session if `sealsSession` is set, and delivers the outbox. `skipsRunning` omits the attestations that are being delivered. */
+  async #attest(scope: Scope, sealsSession = true, skipsRunning = false): Promise<AttestationResult[]> {
     const { state } = this.context;
-    const errors: unknown[] = [];
-    const outbox = await state
-      .update((current) => {
-        if (sealsSession) this.#isSealOverdue = current.attestations.length >= MAX_SEALED_ATTESTATIONS;
-        if (sealsSession && !this.#isSealOverdue) sealSession(current, state.key);
-        return [...current.attestations];
-      })
-      .catch((error: unknown) => {
-        errors.push(error); // a failing store must not keep the views from the audit
-        this.#isSealOverdue = true;
-        return state.sealLastWritten();
-      });
-    const deliveries = outbox.map((sealed) => this.#deliver(scope, sealed).catch((error: unknown) => void errors.push(error)));
-    const results = (await Promise.all(deliveries)).filter((result) => result !== undefined);
-    const isCovered = errors.length === 0 && results.every(({ epoch }) => epoch !== undefined);
-    if (!isCovered) this.#scheduleRetry();
-    if (errors.length > 0) throw errors[0];
-    return isCovered && this.#isSealOverdue ? [...results, ...(await this.#attest(scope))] : results;
+    const storeErrors: unknown[] = [];
+    const seal = (current: State) => {
+      const isFull = current.attestations.length >= MAX_SEALED_ATTESTATIONS;
+      if (sealsSession && !isFull) sealSession(current);
+      return { outbox: [...current.attestations], isUnsealed: sealsSession && isFull && current.session.isUnattested };
+    };
+    const waitForStore = <T>(update: Promise<T>) => scope.wait(update).catch((error: unknown) => void storeErrors.push(error));
+    // A failing store must not keep the views from the audit.
+    const { outbox, isUnsealed } = (await waitForStore(state.update(seal))) ?? { outbox: state.sealLastWritten(), isUnsealed: false };
+    const skipped = new Set(skipsRunning ? [...this.#runningDeliveries].map(({ attestation }) => attestation.signature) : []);
+    const due = outbox.filter(({ attestation }) => !skipped.has(attestation.signature));
+    const outcomes = await Promise.allSettled(due.map((sealed) => this.#deliver(scope, sealed, waitForStore)));
+    if (sealsSession) this.#isSealOverdue = isUnsealed || storeErrors.length > 0;
+    const results = outcomes.flatMap((outcome) => (outcome.status === "fulfilled" ? outcome.value : []));
+    const failures = outcomes.flatMap((outcome) => (outcome.status === "rejected" ? (outcome.reason as NotCoveredError) : []));
+    const failure = failures.find((error) => !error.stored) ?? failures[0];
+    if (failure || storeErrors.length > 0 || due.length < outbox.length) this.#scheduleRetry();
+    if (failure && isUnsealed) {
+      throw new NotCoveredError(
+        "outbox_full",
+        failure.stored,
+        `${MAX_SEALED_ATTESTATIONS} earlier ones keep the session from being signed: ${describeError(failure.cause)}`,
+      );
+    }
+    if (failure) throw failure;
+    if (storeErrors.length > 0) throw storeErrors[0];
+    return isUnsealed && due.length === outbox.length ? [...results, ...(await this.#attest(scope, true, skipsRunning))] : results;
   }
 
-  async #deliver(scope: Scope, sealed: SealedAttestation): Promise<AttestationResult> {
+  /** Returns the result of a covered attestation. For any other, it throws a {@link NotCoveredError}. */
+  async #deliver(
+    scope: Scope,
+    sealed: SealedAttestation,
+    waitForStore: (update: Promise<unknown>) => Promise<unknown>,
+  ): Promise<AttestationResult> {
     const delivery = new Delivery(this.context, scope, sealed);
-    const result = await delivery.run();
-    const hasChanged = await this.context.state.update((state, changes) => {
-      if (sealed.attestation.log === state.session.log) checkStatuses(state.session, sealed, delivery.acknowledgments);
-      return recordDelivery(state, changes, sealed, result);
+    let problem: unknown;
+    this.#runningDeliveries.add(sealed);
+    const result = await delivery.run().catch((error: unknown) => void (problem = error));
+    this.#runningDeliveries.delete(sealed);
+    if (result || delivery.isObsolete) await waitForStore(this.#recordDelivery(sealed, delivery.acknowledgments, result));
+    if (result?.epoch !== undefined) return result;
+    problem ??= `no aggregator quorum (${describeError(delivery.quorumError)}); a validator accepted it, but no final block holds it`;
+    throw new NotCoveredError("not_covered", !delivery.isObsolete && !this.context.state.store.isVolatile, problem);
+  }
+
+  /** Updates the outbox. `result` is undefined for an attestation that nothing can cover any more. */
+  async #recordDelivery(
+    sealed: SealedAttestation,
+    acknowledgments: Acknowledgment[],
+    result: AttestationResult | undefined,
+  ): Promise<void> {
+    const { state, options } = this.context;
+    const { attestation, receipts } = sealed;
+    const isOnlyPosted = result !== undefined && result.epoch === undefined;
+    const receiptKeys = isOnlyPosted ? [] : await listReceiptKeys(state.store, receipts);
+    const isFirst = await state.update((current, changes) => {
+      if (attestation.log === current.session.log) checkStatuses(current.session, sealed, acknowledgments);
+      const stored = current.attestations.find((other) => other.attestation.signature === attestation.signature);
+      if (!stored) return false;
+      if (isOnlyPosted) return !stored.isPosted && (stored.isPosted = true);
+      current.attestations = current.attestations.filter((other) => other !== stored);
+      const areReceiptsShared = current.attestations.some(
+        ({ receipts: other }) => other.firstNumber === receipts.firstNumber && other.endNumber === receipts.endNumber,
+      );
+      if (!areReceiptsShared) for (const key of receiptKeys) changes.set(key, undefined);
+      return true;
     });
-    if (hasChanged) notifyListener(this.context.options.onAttestation, result);
-    return result;
+    if (!isOnlyPosted) this.confirmer.releaseViews(attestation.views);
+    if (isFirst && result) notifyListener(options.onAttestation, result);
   }
 
   #scheduleRetry(): void {
@@ -133,30 +166,6 @@ export class Attester {
     };
     runDetached(retry());
   }
-
-  /** Looks for a conviction or a new configuration, at most twice an epoch. */
-  #startProgressCheck(): void {
-    const { network, state, scope } = this.context;
-    if (performance.now() < this.#nextProgressCheckAt) return;
-    this.#nextProgressCheckAt = performance.now() + network.epochMs / 2;
-    new ProgressFollower(network, network.log.id)
-      .fetchProgress(scope)
-      .then(() => state.update(() => undefined))
-      .catch((error: unknown) => reportError(this.context, error));
-  }
-}
-
-/** Updates the outbox, and returns false if another delivery has done so. */
-function recordDelivery(state: State, changes: Changes, { attestation, receipts }: SealedAttestation, result: AttestationResult): boolean {
-  const stored = state.attestations.find((other) => other.attestation.signature === attestation.signature);
-  if (!stored) return false;
-  if (result.epoch === undefined) return !stored.isPosted && (stored.isPosted = true);
-  state.attestations = state.attestations.filter((other) => other !== stored);
-  const areReceiptsShared = state.attestations.some(
-    ({ receipts: other }) => other.firstNumber === receipts.firstNumber && other.endNumber === receipts.endNumber,
-  );
-  if (!areReceiptsShared) for (const key of listReceiptKeys(receipts)) changes.set(key, undefined);
-  return true;
 }
 
 /** Fails closed if f + 1 of the 2f + 1 acknowledgments call a view conflicting. */

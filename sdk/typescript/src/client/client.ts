@@ -1,33 +1,44 @@
-import { Scope } from "../concurrency/scope.js";
-import { checkInteger, TallyrodError } from "../errors.js";
+import { Scope, type ScopeLimits } from "../concurrency/scope.js";
+import { checkInteger, hasCode, TallyrodError } from "../errors.js";
 import type { Hex } from "../protocol/bytes.js";
-import { getElement } from "../protocol/check.js";
+import { getElement, isFulfilled } from "../protocol/check.js";
 import type { Progress } from "../protocol/record.js";
+import { Nodes } from "../routing/nodes.js";
+import { sendWithFetch } from "../routing/transport.js";
 import { openIndexedDbStore } from "../store/indexeddb.js";
 import type { Store } from "../store/store.js";
 import { Attester } from "./attester.js";
+import { Confirmer } from "./confirmer.js";
 import { type Context, reportError } from "./context.js";
 import { Exchanger } from "./exchange.js";
 import { Network } from "./network.js";
-import { Nodes } from "./nodes.js";
-import type { CallOptions, ClientOptions, GetOptions, WriteOptions } from "./options.js";
-import { getStatus, Outbox } from "./outbox.js";
+import { type CallOptions, type ClientOptions, DEFAULT_TIMEOUT_MS, type GetOptions, type WriteOptions } from "./options.js";
+import { getStatus } from "./outbox-entry.js";
+import { Outbox } from "./outbox.js";
 import { watchPage } from "./page.js";
+import { type Call, PolicyEnforcer, selectPolicy } from "./policy.js";
 import { ProgressFollower } from "./progress.js";
 import { type Mutation, Publisher } from "./publisher.js";
-import { readItems } from "./read.js";
-import type { AttestationResult, Item, Query, WriteStatus } from "./results.js";
+import { readInParts, readItems } from "./read.js";
+import { type AttestationResult, type Item, NotCoveredError, type Query, type WriteStatus } from "./results.js";
 import { Sender } from "./send.js";
+import { deriveAttestationKey } from "./session.js";
 import { SharedState } from "./state.js";
 import { Tracker } from "./tracker.js";
-import { sendWithFetch } from "./transport.js";
+import { WriteQueue } from "./write-queue.js";
 
-/** Bounds an operation that has no signal. */
-const DEFAULT_TIMEOUT_MS = 10_000;
+/** After this, `close` returns, and a blocked store closes when it can. */
+const STORE_CLOSE_TIMEOUT_MS = 2000;
+
+function getLimits({ signal }: CallOptions): ScopeLimits {
+  return { signal, timeoutMs: signal ? undefined : DEFAULT_TIMEOUT_MS, isExtensible: true };
+}
 
 /** One identity that reads, writes and attests. Calls may overlap, and several clients may share a store. */
 export class Client {
   readonly #context: Context;
+  readonly #confirmer: Confirmer;
+  readonly #enforcer: PolicyEnforcer;
   readonly #exchanger: Exchanger;
   readonly #attester: Attester;
   readonly #outbox: Outbox;
@@ -42,12 +53,19 @@ export class Client {
       new Scope(),
     );
     const context = (this.#context = { options, network, state: new SharedState(store, network), scope: new Scope() });
-    this.#attester = new Attester(context, () => void this.#resumeWrites().catch((error: unknown) => reportError(context, error)));
-    this.#exchanger = new Exchanger(context, () => this.#attester.scheduleAttestation());
+    this.#confirmer = new Confirmer(context);
+    this.#enforcer = new PolicyEnforcer(context, this.#confirmer);
+    this.#attester = new Attester(
+      context,
+      this.#confirmer,
+      () => void this.#resumeWrites().catch((error: unknown) => reportError(context, error)),
+    );
+    this.#exchanger = new Exchanger(context, this.#confirmer, this.#enforcer, () => this.#attester.scheduleAttestation());
     this.#outbox = new Outbox(context);
-    const sender = new Sender(this.#exchanger, this.#outbox);
-    this.#publisher = new Publisher(context, this.#exchanger, this.#outbox, sender);
-    this.#tracker = new Tracker(context, this.#outbox, sender);
+    const sender = new Sender(context, this.#exchanger, this.#outbox);
+    const queue = new WriteQueue(context, this.#outbox, sender);
+    this.#publisher = new Publisher(context, this.#exchanger, this.#outbox, sender, queue);
+    this.#tracker = new Tracker(context, this.#outbox, queue);
   }
 
   /** Returns a client with the state in its store, and resumes the attestations and writes that the store holds. */
@@ -55,26 +73,28 @@ export class Client {
     if (!(options.genesis as Partial<ClientOptions["genesis"]> | undefined)?.id)
       throw new TallyrodError("invalid", "genesis is not a result of parseGenesis");
     checkInteger("maxOutboxBytes", options.maxOutboxBytes ?? 1, 1);
+    selectPolicy(options.confirmation);
     if (!options.store && typeof indexedDB === "undefined") {
       throw new TallyrodError("invalid", 'store is required without IndexedDB; in Node.js, use openClient from "@tallyrod/client/node"');
     }
     const client = new Client(options, options.store ?? (await openIndexedDbStore(`tallyrod/${options.genesis.id}`)));
     const { state } = client.#context;
     try {
-      const hasBacklog = await state.update(({ session, attestations }) => session.isUnattested || attestations.length > 0);
+      const { session, attestations } = await state.open();
       await client.#resumeWrites();
-      if (hasBacklog) client.#attester.attestInBackground();
+      if (session.isUnattested || attestations.length > 0) client.#attester.attestInBackground();
     } catch (error) {
       await state.close();
       throw error;
     }
-    if (typeof document !== "undefined") watchPage(client.#context, client.#attester);
+    if (typeof document !== "undefined") watchPage(client.#context, client.#confirmer, client.#attester);
     return client;
   }
 
-  /** The key that verifies this client's attestations. */
+  /** The key that verifies this client's next attestation. Each attestation has a new one. */
   get publicKey(): Hex {
-    return this.#context.state.key.publicKey;
+    const { seed, session } = this.#context.state.getLastWritten();
+    return deriveAttestationKey(seed, session.receipts).publicKey;
   }
 
   /** Returns the verified state of `key`. */
@@ -82,15 +102,18 @@ export class Client {
     return getElement(await this.getMany([{ key, knownVersion: options.knownVersion }], options), 0);
   }
 
-  /** Reads up to 64 keys at one log position. Their values may total 16 MiB. */
+  /**
+   * Reads any number of keys. One request reads up to 1,024 keys with up to 16 MiB of values, at one log position. More take several
+   * requests, each with its own `head` and default timeout. A read of up to 64 keys is never split: it fails if their values are too large.
+   */
   getMany(queries: readonly (string | Query)[], options: CallOptions = {}): Promise<Item[]> {
-    const listQueries = () => queries.map((query) => (typeof query === "string" ? { key: query } : query));
-    return this.#runOperation(options, (scope) => readItems(this.#exchanger, scope, listQueries()));
+    return readInParts(queries, (part) => this.#runCall(options, false, (call) => readItems(this.#exchanger, call, part)));
   }
 
   /**
    * Writes the next version of `key` and returns once it is receipted. A string is stored as UTF-8. After an
-   * `UnknownOutcomeError` its `write` identifies the pending write; after any other error, nothing was or will be written.
+   * `UnknownOutcomeError` its `write` identifies the pending write; after any other error except `withdrawn`, nothing was or will be written.
+   * The writes of one key take effect in call order, also behind a pending write of an earlier client or another tab.
    */
   async put(key: string, value: Uint8Array | string, options: WriteOptions = {}): Promise<WriteStatus> {
     if (typeof value !== "string" && !((value as unknown) instanceof Uint8Array)) {
@@ -116,26 +139,37 @@ export class Client {
     const wait = async (scope: Scope) => {
       if (!["receipted", "saved"].includes(state))
         throw new TallyrodError("invalid", `state is ${JSON.stringify(state)}; expected "receipted" or "saved"`);
-      if (!this.#outbox.getEntry(write.operationId)) await this.#resumeWrites();
       return this.#tracker.waitForState(scope, write, state);
     };
     return this.#context.scope.run(wait, { signal });
   }
 
+  /**
+   * Stops sending a pending or withdrawn write. If a server may hold it, this also writes the key's current value with its version, so that
+   * it can never apply. It fails with `conflict` if the write was applied first. After `unknown_outcome`, call it again.
+   */
+  cancelWrite(write: WriteStatus, options: CallOptions = {}): Promise<WriteStatus> {
+    return this.#runCall(options, true, (call) => this.#publisher.cancelWrite(call, write)).finally(() => this.#tracker.startLoops());
+  }
+
   /** Returns the writes in the outbox, including those of other tabs. */
   listWrites(): Promise<WriteStatus[]> {
-    return this.#runOperation({}, async () => {
-      await this.#resumeWrites();
+    return this.#runOperation({}, async (scope) => {
+      await scope.wait(this.#resumeWrites());
       return this.#outbox.listEntries().map(getStatus);
     });
   }
 
-  /** Signs what has been seen since the last attestation, and delivers it with any that are still in the outbox. */
-  attest({ signal }: CallOptions = {}): Promise<AttestationResult[]> {
-    return this.#context.scope.run((scope) => this.#attester.linkAndAttest(scope), { signal });
+  /**
+   * Ends the session: signs what has been seen since the last attestation, and delivers it with any that are still in the outbox.
+   * It waits for no block, and fails with a `NotCoveredError` unless 2f + 1 aggregators or a final block hold each of them.
+   */
+  attest(options: CallOptions = {}): Promise<AttestationResult[]> {
+    this.#enforcer.endSession();
+    return this.#runOperation(options, (scope) => this.#attester.linkAndAttest(scope));
   }
 
-  /** Returns the final state of the audit of the directory's latest log. A page that makes one read calls it first, to learn of a conviction. */
+  /** Returns the final state of the audit of the directory's latest log. */
   getProgress(options: CallOptions = {}): Promise<Progress> {
     const { network, state } = this.#context;
     return this.#runOperation(options, async (scope) => {
@@ -144,44 +178,58 @@ export class Client {
         follower = new ProgressFollower(network, network.log.id);
         await follower.fetchProgress(scope);
       } while (follower.logId !== network.log.id);
-      await state.update(() => undefined);
+      await scope.wait(state.update(() => undefined));
       return follower.progress;
     });
   }
 
   /** Throws `violation` if the client fails closed. An attestation can reveal a violation after the operation returned. */
   checkViolation(): Promise<void> {
-    return this.#runOperation({}, async () => {
-      const violation = this.#exchanger.findViolation((await this.#context.state.load()).session);
+    return this.#runOperation({}, async (scope) => {
+      const violation = this.#exchanger.findViolation((await scope.wait(this.#context.state.load())).session);
       if (violation) throw violation;
     });
   }
 
   /**
    * Attests, stops the background work and closes the store. Running operations fail, so the application never
-   * sees a response that is not attested. If the attestation fails, it stays in the store and the next client sends it.
+   * sees a response that is not attested. It fails as {@link attest} does, and a repeated call has the same result.
    */
-  close({ signal }: CallOptions = {}): Promise<void> {
+  close(options: CallOptions = {}): Promise<void> {
     const { scope, network, state } = this.#context;
     const closeOnce = async () => {
       const closed = new TallyrodError("closed", "client is closed");
       scope.cancel(closed);
       try {
-        await network.scope.run((closing) => this.#attester.linkAndAttest(closing), { signal });
+        await network.scope.run((closing) => this.#attester.linkAndAttest(closing), getLimits(options));
+      } catch (error) {
+        // A signal that has aborted before the call starts no delivery.
+        const isUnsent = hasCode(error, "unavailable") && state.sealLastWritten().length > 0;
+        throw isUnsent ? new NotCoveredError("not_covered", !state.store.isVolatile, error) : error;
       } finally {
         network.scope.cancel(closed);
-        await state.close();
+        const storeClosing = this.#outbox.close().then(() => state.close());
+        const isBlocked = !(await isFulfilled(
+          new Scope().run((limited) => limited.wait(isFulfilled(storeClosing)), { timeoutMs: STORE_CLOSE_TIMEOUT_MS }),
+        ));
+        if (!isBlocked) await storeClosing;
       }
     };
     return (this.#closing ??= closeOnce());
   }
 
-  #runOperation<T>({ signal }: CallOptions, operation: (scope: Scope) => Promise<T>): Promise<T> {
-    return this.#context.scope.run(operation, { signal, timeoutMs: signal ? undefined : DEFAULT_TIMEOUT_MS });
+  #runOperation<T>(options: CallOptions, operation: (scope: Scope) => Promise<T>): Promise<T> {
+    return this.#context.scope.run(operation, getLimits(options));
+  }
+
+  #runCall<T>(options: CallOptions, isWrite: boolean, operation: (call: Call) => Promise<T>): Promise<T> {
+    return this.#runOperation(options, (scope) =>
+      operation({ scope, isWrite, policy: selectPolicy(options.confirmation ?? this.#context.options.confirmation) }),
+    );
   }
 
   #write(mutation: Mutation, options: CallOptions): Promise<WriteStatus> {
-    return this.#runOperation(options, (scope) => this.#publisher.applyMutation(scope, mutation)).finally(() => this.#tracker.startLoops());
+    return this.#runCall(options, true, (call) => this.#publisher.applyMutation(call, mutation)).finally(() => this.#tracker.startLoops());
   }
 
   async #resumeWrites(): Promise<void> {

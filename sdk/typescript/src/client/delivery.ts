@@ -1,31 +1,51 @@
 import { runDetached, type Scope } from "../concurrency/scope.js";
-import { TallyrodError } from "../errors.js";
+import { hasCode, TallyrodError } from "../errors.js";
 import {
   Acknowledgment,
   Attestation,
   hashAttestation,
+  MAX_UPLOADED_RECEIPTS,
   ReceiptUpload,
+  RelayedAcknowledgments,
   sealDirectAttestation,
   verifyAcknowledgment,
 } from "../protocol/attestation.js";
-import { describeError, getElement, isFulfilled } from "../protocol/check.js";
+import { describeError, getElement, isFulfilled, splitIntoChunks } from "../protocol/check.js";
 import { decode, encode } from "../protocol/codec.js";
 import { type Endpoint, getQuorum, selectGroup } from "../protocol/configuration.js";
-import { getWitnessCount } from "../protocol/genesis.js";
+import { findCoveringEpoch } from "../protocol/contract.js";
+import { SeedKey } from "../protocol/signature.js";
 import type { Context } from "./context.js";
-import { LEDGER_TIMEOUT_MS, RECONFIGURED, retryIfReconfigured } from "./network.js";
+import { RECONFIGURED, RELAY_TIMEOUT_MS, retryIfReconfigured } from "./network.js";
 import { ProgressFollower } from "./progress.js";
 import type { AttestationResult } from "./results.js";
-import { listReceiptKeys, type SealedAttestation, StoredReceipt } from "./session.js";
+import { deriveAttestationKey, listReceiptKeys, type SealedAttestation, StoredReceipt } from "./session.js";
 
 /** Bounds the wait for one group's acknowledgments. */
 const QUORUM_TIMEOUT_MS = 5000;
-const UPLOAD_TIMEOUT_MS = 2000;
 
-/** Hands one attestation to the audit: to its aggregators, or else straight to the ledger. */
+function selectEarliest(acknowledgments: Acknowledgment[], quorum: number): Acknowledgment[] {
+  return [...acknowledgments].sort((first, second) => first.epoch - second.epoch).slice(0, quorum);
+}
+
+/** Reports whether there is a quorum in which no aggregator delays the verdict by naming a later epoch. */
+function hasQuorumWithoutOutlier(acknowledgments: Acknowledgment[], quorum: number): boolean {
+  const epochs = selectEarliest(acknowledgments, quorum).map(({ epoch }) => epoch);
+  return epochs.length === quorum && getElement(epochs, -1) <= getElement(epochs, quorum >> 1);
+}
+
+function areAllMatched({ statuses }: Acknowledgment): boolean {
+  return statuses.every((status) => status === "matched");
+}
+
+/** Hands one attestation to the audit: through the provider, to its aggregators, or else straight to the ledger. */
 export class Delivery {
   /** 2f + 1 verified acknowledgments, ascending by epoch, or none. */
   acknowledgments: Acknowledgment[] = [];
+  /** Why no aggregator quorum covers the attestation. */
+  quorumError: unknown;
+  /** The contract has dropped the attestation's log, so nothing can cover it. */
+  isObsolete = false;
   readonly #attestation: Attestation;
   readonly #uploads: Promise<unknown>[] = [];
 
@@ -39,16 +59,41 @@ export class Delivery {
 
   /** Fails with `unavailable` if neither an aggregator quorum nor the ledger took the attestation. */
   async run(): Promise<AttestationResult> {
-    const { operations, rejectedCount } = this.#attestation;
-    const result = { hash: hashAttestation(this.#attestation), operationCount: operations.size, rejectedCount };
+    const { client, operations, rejectedCount } = this.#attestation;
+    const result = { hash: hashAttestation(this.#attestation), publicKey: client, operationCount: operations.size, rejectedCount };
     try {
-      this.acknowledgments = await retryIfReconfigured(() => this.#collectFromConfigurations());
+      this.acknowledgments =
+        (await this.#collectFromRelay().catch(() => undefined)) ?? (await retryIfReconfigured(() => this.#collectFromConfigurations()));
       return { ...result, direct: false, epoch: getElement(this.acknowledgments, -1).epoch };
     } catch (quorumError) {
-      return { ...result, direct: true, epoch: await this.#deliverDirectly(quorumError) };
+      this.quorumError = quorumError;
+      return { ...result, direct: true, epoch: await this.#deliverDirectly() };
     } finally {
-      await Promise.all(this.#uploads);
+      await isFulfilled(this.scope.wait(Promise.all(this.#uploads)));
     }
+  }
+
+  /** Counts only the acknowledgments that match every view, because the aggregators otherwise need the receipts. */
+  async #collectFromRelay(): Promise<Acknowledgment[] | undefined> {
+    const { network } = this.context;
+    const { id, ledger } = network.genesis;
+    const [configuration, successor] = network.listConfigurations(this.#attestation.log);
+    if (!configuration || this.#attestation.log !== network.log.id) return undefined;
+    const group = selectGroup(configuration, this.#attestation.client);
+    const timeoutMs = Math.min(RELAY_TIMEOUT_MS, (ledger.windowBlocks * ledger.blockIntervalMs) / 4);
+    const knownSequence = network.configuration.sequence;
+    const response = await network.callRelay(this.scope, "/v1/relay/attest", encode(Attestation, this.#attestation), timeoutMs);
+    const valid = new Map<Endpoint, Acknowledgment>();
+    for (const { member, acknowledgment } of decode(RelayedAcknowledgments, response)) {
+      const aggregator = group[member];
+      if (!aggregator || !areAllMatched(acknowledgment) || acknowledgment.configurationSequence > knownSequence) continue;
+      if (await isFulfilled(verifyAcknowledgment(aggregator.publicKey, this.#attestation, acknowledgment, id)))
+        valid.set(aggregator, acknowledgment);
+    }
+    const selected = selectEarliest([...valid.values()], getQuorum(group));
+    const isCovered =
+      hasQuorumWithoutOutlier(selected, getQuorum(group)) && getElement(selected, -1).epoch < (successor?.firstEpoch ?? Infinity);
+    return isCovered ? selected : undefined;
   }
 
   /** Returns the acknowledgments of the group that audits the last one's epoch. */
@@ -64,8 +109,8 @@ export class Delivery {
         if (!successor || getElement(acknowledgments, -1).epoch < successor.firstEpoch) return acknowledgments;
       } catch (error) {
         // Replaced aggregators may also refuse at once.
-        if (!successor) await isFulfilled(this.scope.wait(network.refreshState()));
-        if (network.configurations !== known) throw RECONFIGURED;
+        if (!successor && hasCode(error, "refused")) await isFulfilled(this.scope.wait(network.checkStatus()));
+        if (error === RECONFIGURED || network.configurations !== known) throw RECONFIGURED;
         if (!successor) throw error;
       }
     }
@@ -76,25 +121,20 @@ export class Delivery {
     const { network } = this.context;
     const { nodes } = network;
     const quorum = getQuorum(group);
-    const selectEarliest = (acknowledgments: Acknowledgment[]) =>
-      [...acknowledgments].sort((first, second) => first.epoch - second.epoch).slice(0, quorum);
     const call = {
-      endpoints: nodes.rotateEndpoints(group),
+      endpoints: nodes.orderEndpoints(group),
       neededCount: quorum,
       route: "/v1/attest",
       request: encode(Attestation, this.#attestation),
       parse: (response: Uint8Array, aggregator: Endpoint) => this.#parseAcknowledgment(response, aggregator, knownSequence),
-      // One aggregator must not delay the verdict by naming a later epoch. An outlier that nobody replaces still makes a quorum.
-      isComplete(acknowledgments: Acknowledgment[]) {
-        const epochs = selectEarliest(acknowledgments).map(({ epoch }) => epoch);
-        return getElement(epochs, -1) <= getElement(epochs, quorum >> 1);
-      },
+      // An outlier that nobody replaces still makes a quorum.
+      isComplete: (acknowledgments: Acknowledgment[]) => hasQuorumWithoutOutlier(acknowledgments, quorum),
     };
     const collect = (scope: Scope) => {
       network.watchConfigurations(scope, QUORUM_TIMEOUT_MS / 2);
       return nodes.callMany(scope, call);
     };
-    return selectEarliest(await this.scope.run(collect, { timeoutMs: QUORUM_TIMEOUT_MS }));
+    return selectEarliest(await this.scope.run(collect, { timeoutMs: QUORUM_TIMEOUT_MS }), quorum);
   }
 
   async #parseAcknowledgment(response: Uint8Array, aggregator: Endpoint, knownSequence: number): Promise<Acknowledgment> {
@@ -102,63 +142,63 @@ export class Delivery {
     await verifyAcknowledgment(aggregator.publicKey, this.#attestation, acknowledgment);
     // The old group's quorum need not intersect the new one's in a correct member.
     if (acknowledgment.configurationSequence > knownSequence) {
-      runDetached(this.context.network.refreshState());
+      runDetached(this.context.network.checkStatus());
       const message = `the aggregator acknowledges under configuration ${acknowledgment.configurationSequence}; the latest known is ${knownSequence}`;
       throw new TallyrodError("unavailable", message);
     }
-    const isUnconfirmed = acknowledgment.statuses.some((status) => status !== "confirmed");
-    if (acknowledgment.requestsReceipts && isUnconfirmed && (this.context.options.uploadReceipts ?? true)) {
-      // The upload is best effort: the acknowledgment stands without the receipts.
-      this.#uploads.push(isFulfilled(this.scope.run((scope) => this.#uploadReceipts(scope, aggregator), { timeoutMs: UPLOAD_TIMEOUT_MS })));
+    // requestsReceipts is ignored: it is unsigned, and a provider can clear it by attesting the view first.
+    if (!areAllMatched(acknowledgment) && (this.context.options.uploadReceipts ?? true)) {
+      // The acknowledgment stands without the receipts.
+      this.#uploads.push(isFulfilled(this.#uploadReceipts(aggregator)));
     }
     return acknowledgment;
   }
 
-  async #uploadReceipts(scope: Scope, aggregator: Endpoint): Promise<void> {
+  async #uploadReceipts(aggregator: Endpoint): Promise<void> {
     const { state, network } = this.context;
-    const stored = await Promise.all(listReceiptKeys(this.sealed.receipts).map((key) => state.store.get(key)));
-    const observations = stored.flatMap((receipt) => (receipt ? decode(StoredReceipt, receipt) : []));
-    if (observations.length === 0) return;
-    await network.nodes.callNode(
-      scope,
-      aggregator,
-      "/v1/receipts",
-      encode(ReceiptUpload, { attestationHash: hashAttestation(this.#attestation), observations }),
+    const stored = await Promise.all((await listReceiptKeys(state.store, this.sealed.receipts)).map((key) => state.store.get(key)));
+    const receipts = stored.flatMap((receipt) => (receipt ? decode(StoredReceipt, receipt) : []));
+    const attestationHash = hashAttestation(this.#attestation);
+    const requests = splitIntoChunks(receipts, MAX_UPLOADED_RECEIPTS).map((observations) =>
+      encode(ReceiptUpload, { attestationHash, observations }),
     );
+    await network.uploadReceipts(aggregator, "/v1/receipts", requests);
   }
 
   /** Returns the covering epoch if the final ledger state shows one, and otherwise posts the attestation. */
-  async #deliverDirectly(quorumError: unknown): Promise<number | undefined> {
-    const { genesis, nodes } = this.context.network;
+  async #deliverDirectly(): Promise<number | undefined> {
+    const { network } = this.context;
     const epoch = await this.#findCoveringEpoch().catch(() => undefined);
     if (epoch !== undefined) return epoch;
-    const call = {
-      endpoints: nodes.rotateEndpoints(genesis.validators),
-      neededCount: getWitnessCount(genesis),
-      route: "/v1/submit",
-      request: sealDirectAttestation(genesis.id, this.#attestation, this.context.state.key),
-      parse: () => undefined,
-    };
+    if (this.isObsolete) throw new TallyrodError("unavailable", `the contract no longer audits log ${this.#attestation.log}`);
+    const request = sealDirectAttestation(network.genesis.id, this.#attestation, this.#getKey());
     try {
-      await this.scope.run((scope) => nodes.callMany(scope, call), { timeoutMs: LEDGER_TIMEOUT_MS });
+      await network.callValidators(this.scope, { route: "/v1/submit", request, parse: () => undefined });
     } catch (error) {
       if (this.sealed.isPosted) return undefined;
-      const message = `no aggregator quorum (${describeError(quorumError)}), and the ledger did not accept the attestation (${describeError(error)})`;
+      const message = `no aggregator quorum (${describeError(this.quorumError)}), and the ledger did not accept the attestation (${describeError(error)})`;
       throw new TallyrodError("unavailable", message, { cause: error });
     }
     return undefined;
   }
 
-  /** The final state holds the attestation or makes it redundant: a consistent epoch covers its views, or its log is no longer audited. */
+  /** The first release signed every attestation with the seed's own key. */
+  #getKey(): SeedKey {
+    const { seed } = this.context.state.getLastWritten();
+    const key = deriveAttestationKey(seed, this.sealed.receipts);
+    return key.publicKey === this.#attestation.client ? key : new SeedKey(seed);
+  }
+
+  /** The final state holds the attestation or each of its views, or a consistent epoch covers them. */
   async #findCoveringEpoch(): Promise<number | undefined> {
     const { network } = this.context;
     const { log, views } = this.#attestation;
-    if (network.listConfigurations(log).length === 0) return 0;
-    if (!this.sealed.isPosted) return undefined;
-    const audit = (await this.scope.wait(network.refreshState())).logs.find(({ id }) => id === log);
-    const hash = hashAttestation(this.#attestation);
-    const receipt = audit?.directReceipts.find(({ attestationHash }) => attestationHash === hash);
-    if (!audit || receipt || views.some((view) => view.size > audit.progress.consistentSize)) return receipt?.epoch;
+    if (!this.sealed.isPosted && log === network.log.id) return undefined;
+    const { logs } = await this.scope.wait(network.refreshState());
+    const audit = logs.find(({ id }) => id === log);
+    this.isObsolete = !audit && logs.some(({ id }) => id === network.log.id);
+    const epoch = audit && findCoveringEpoch(audit, this.#attestation);
+    if (!audit || epoch !== undefined || views.some((view) => view.size > audit.progress.consistentSize)) return epoch;
     const isPrefix = await new ProgressFollower(network, log).findPrefixes(this.scope, audit.progress.saved, views);
     return isPrefix.every(Boolean) ? audit.progress.decidedEpochs - 1 : undefined;
   }

@@ -3,39 +3,63 @@ import { Semaphore } from "../concurrency/semaphore.js";
 import { TallyrodError } from "../errors.js";
 import { describeError, isFulfilled, tryCall } from "../protocol/check.js";
 import { type Codec, decode } from "../protocol/codec.js";
+import { type Confirmation, withConfirmation } from "../protocol/confirmation.js";
+import type { Endpoint } from "../protocol/configuration.js";
 import { Checkpoint, type Log } from "../protocol/log.js";
 import { type Frontier, ProvenRanges } from "../protocol/merkle.js";
 import { type Observation, verifyObservation } from "../protocol/observation.js";
 import { MAX_VIEWS, type Receipt, type View } from "../protocol/receipt.js";
 import { Reader } from "../protocol/stream.js";
-import type { Changes } from "../store/store.js";
+import type { ServerRequest } from "../routing/nodes.js";
+import type { Confirmer } from "./confirmer.js";
 import type { Context } from "./context.js";
+import { EdgeFinder } from "./edges.js";
 import { RECONFIGURED, retryIfReconfigured } from "./network.js";
-import { acceptCheckpoint, isBacklogged, keepReceipt, recordRejection, type Session } from "./session.js";
+import type { Call, PolicyEnforcer } from "./policy.js";
+import { UnconfirmedError } from "./results.js";
+import { acceptCheckpoint, isBacklogged, keepReceipt, type KeptReceipt, recordRejection, type Session } from "./session.js";
 
 /** How long all servers may fail before the client looks for a new configuration. */
 const SERVER_OUTAGE_MS = 1500;
+/** How long a call waits for the successor of a retired log. */
+const SUCCESSOR_TIMEOUT_MS = 10_000;
 
-/** One request to the server, and what to do with its receipt. */
-export interface Exchange<Response extends Receipt, Result> {
-  route: string;
+/** One request to the server, and what to do with its receipt. A function that runs in a transaction may run again if another tab intervenes. */
+export interface Exchange<Response extends Receipt> {
+  kind: "read" | "write";
   request: Uint8Array<ArrayBuffer>;
+  /** The URLs of replicas to try last. */
+  avoidedUrls?: string[];
   verify(log: Log, response: Response): Promise<Frontier>;
   /** Returns what the response shows about its keys. */
   observe(response: Response): Observation[];
   /** Runs in the transaction that stores the verified checkpoint. */
-  record(response: Response, session: Session, changes: Changes): Result;
+  onValid?(response: Response, session: Session): void;
+  /** Runs after that transaction, before any wait for a confirmation. */
+  onStored?(response: Response, log: Log): Promise<void>;
+}
+
+/** A response that the call's policy lets the application see. */
+export interface ExchangeResult<Response> {
+  response: Response;
+  isConfirmed: boolean;
+  server: Endpoint;
 }
 
 /** Runs verified exchanges with the server. A response reaches the caller only once its checkpoint is durable. */
 export class Exchanger {
   /** One request can link at most so many concurrent views. */
   readonly #slots = new Semaphore(MAX_VIEWS);
+  readonly #edgeFinder: EdgeFinder;
 
   constructor(
     private readonly context: Context,
+    private readonly confirmer: Confirmer,
+    private readonly enforcer: PolicyEnforcer,
     private readonly onUnattested: () => void,
-  ) {}
+  ) {
+    this.#edgeFinder = new EdgeFinder(context);
+  }
 
   /** Returns the error with which the client fails closed, if it does. */
   findViolation({ violation }: Session): TallyrodError | undefined {
@@ -46,13 +70,14 @@ export class Exchanger {
   /** Returns the session, or throws the reason why the client must not operate. */
   async loadSession(scope: Scope): Promise<Session> {
     const { state, network } = this.context;
-    let { session } = await state.load();
-    if (this.findViolation(session)) {
+    let { session } = await scope.wait(state.load());
+    if (!this.#isUsable(session)) {
       // A conviction is stored here, or a restarted client would read from the convicted server.
-      await state.update(() => undefined);
+      await scope.wait(state.update(() => undefined));
       // A successor log ends the refusal. If the validators do not answer, it stands.
-      await isFulfilled(scope.wait(network.refreshState()));
-      ({ session } = await state.load());
+      await isFulfilled(scope.wait(network.checkStatus()));
+      if (!this.findViolation(session)) await this.#waitForSuccessor(scope);
+      if (session.log !== network.log.id) ({ session } = await scope.wait(state.load()));
     }
     const violation = this.findViolation(session);
     if (violation) throw violation;
@@ -62,87 +87,155 @@ export class Exchanger {
   }
 
   /** Runs the exchange that `prepare` builds for the current views. */
-  run<Response extends Receipt, Result>(
-    scope: Scope,
+  run<Response extends Receipt>(
+    call: Call,
     responseCodec: Codec<Response>,
-    prepare: (views: View[]) => Exchange<Response, Result>,
-  ): Promise<Result> {
-    return this.#slots.run(() => retryIfReconfigured(() => this.#tryExchange(scope, responseCodec, prepare)), scope);
-  }
-
-  async #tryExchange<Response extends Receipt, Result>(
-    scope: Scope,
-    responseCodec: Codec<Response>,
-    prepare: (views: View[]) => Exchange<Response, Result>,
-  ): Promise<Result> {
-    const session = await this.loadSession(scope);
-    const { log } = this.context.network;
-    if (log.id !== session.log) throw RECONFIGURED;
-    const views = session.views.slice(-MAX_VIEWS);
-    const exchange = prepare(views);
-    const encoded = await this.#callServer(scope, exchange);
-    let response: Response | undefined;
-    let frontier: Frontier;
-    try {
-      response = decode(responseCodec, encoded);
-      frontier = await exchange.verify(log, response);
-    } catch (error) {
-      throw await this.#rejectResponse(log, encoded, response, response ? exchange.observe(response) : [], error);
-    }
-    const receipt = response;
-    return this.#updateSession(log, exchange.observe(receipt), (current, changes) => {
-      acceptCheckpoint(current, views, receipt.checkpoint, frontier);
-      return exchange.record(receipt, current, changes);
+    prepare: (views: View[]) => Exchange<Response>,
+  ): Promise<ExchangeResult<Response>> {
+    return retryIfReconfigured(async () => {
+      // A call that waits for its confirmation holds no slot.
+      const finish = await this.#slots.run(() => this.#startExchange(call, responseCodec, prepare), call.scope);
+      return finish();
     });
   }
 
-  /** Returns the first response of any replica. */
-  #callServer(parent: Scope, { route, request }: Pick<Exchange<Receipt, unknown>, "route" | "request">): Promise<Uint8Array> {
+  #isUsable(session: Session): boolean {
+    return this.context.options.continueAfterViolation === true || !(session.violation || this.context.network.isRetired);
+  }
+
+  async #waitForSuccessor(parent: Scope): Promise<void> {
     const { network } = this.context;
-    const { configuration, nodes } = network;
+    const pollStatus = async (scope: Scope) => {
+      while (network.isRetired) {
+        await scope.sleep(network.genesis.ledger.blockIntervalMs);
+        await isFulfilled(scope.wait(network.checkStatus()));
+      }
+    };
+    await isFulfilled(parent.run(pollStatus, { timeoutMs: SUCCESSOR_TIMEOUT_MS }));
+    if (network.isRetired) throw new UnconfirmedError("retired", "the owner has retired the log, and it has no successor yet");
+  }
+
+  /** Sends the request and stores the view of its response. The returned function completes the exchange. */
+  async #startExchange<Response extends Receipt>(
+    call: Call,
+    responseCodec: Codec<Response>,
+    prepare: (views: View[]) => Exchange<Response>,
+  ): Promise<() => Promise<ExchangeResult<Response>>> {
+    const { confirmer, enforcer } = this;
+    const { network } = this.context;
+    const session = await this.loadSession(call.scope);
+    const { log } = network;
+    if (log.id !== session.log) throw RECONFIGURED;
+    const views = session.views.slice(-MAX_VIEWS);
+    const exchange = prepare(views);
+    const isEstablished = enforcer.isEstablished(call);
+    const requestsConfirmation = call.policy !== "background" || !isEstablished;
+    const onEnd = enforcer.startRequest(exchange.kind === "read");
+    const route = `/v1/${requestsConfirmation ? "confirmed-" : ""}${exchange.kind}`;
+    const { encoded, server } = await this.#callServer(call.scope, { ...exchange, route, isWrite: exchange.kind === "write" });
+
+    let decoded: (Response & { confirmation?: Confirmation | undefined }) | undefined;
+    let frontier: Frontier;
+    try {
+      decoded = decode<Response>(requestsConfirmation ? withConfirmation(responseCodec) : responseCodec, encoded);
+      frontier = await exchange.verify(log, decoded);
+    } catch (error) {
+      network.nodes.rejectServer(server);
+      await call.scope.wait(this.#recordRejection(log, encoded, decoded, decoded ? exchange.observe(decoded) : []));
+      throw new TallyrodError("rejected", `response was rejected: ${describeError(error)}`, { cause: error });
+    }
+    this.#edgeFinder.noteResponse(server);
+    const response = decoded;
+    const { checkpoint, confirmation } = response;
+    const hasConfirmation = await this.#isConfirmed(call, frontier, confirmation);
+    const storeView = async () => {
+      const { result, receipts } = await this.#updateSession(log, hasConfirmation ? [] : exchange.observe(response), (current) => {
+        acceptCheckpoint(current, views, checkpoint, frontier);
+        exchange.onValid?.(response, current);
+        const isAwaited =
+          !hasConfirmation && enforcer.mustWait(call, isEstablished && enforcer.isEstablished(call), current.violation !== "");
+        return { isAwaited, isReturned: !isAwaited && this.#isUsable(current) };
+      });
+      const prefixes = views.map((view) => view.checkpoint);
+      if (!hasConfirmation)
+        return {
+          ...result,
+          view: confirmer.addView(
+            { log: log.id, checkpoint, receipts, onEnd, isAwaited: result.isAwaited },
+            prefixes,
+            requestsConfirmation,
+          ),
+        };
+      confirmer.confirmViews(checkpoint, prefixes);
+      onEnd();
+      return { ...result, view: undefined };
+    };
+    const { isReturned, view } = await call.scope.wait(storeView());
+    return async () => {
+      if (exchange.onStored) await call.scope.wait(exchange.onStored(response, log));
+      if (isReturned) return { response, isConfirmed: hasConfirmation, server };
+      if (!view?.isAwaited) throw RECONFIGURED; // the next attempt looks for a successor, and fails without one
+      return { response, isConfirmed: await this.#recheckSession(call, log, enforcer.waitForView(call, view)), server };
+    };
+  }
+
+  /** Waits for `outcome`, which a violation, a retirement or a successor overrides. */
+  async #recheckSession({ scope }: Call, log: Log, outcome: Promise<boolean>): Promise<boolean> {
+    if (!(await isFulfilled(outcome)) && scope.signal.aborted) return outcome;
+    const { session } = await scope.wait(this.context.state.load());
+    if (session.log !== log.id || !this.#isUsable(session)) throw RECONFIGURED;
+    return outcome;
+  }
+
+  /** The first status check may replace the configuration under which `confirmation` is valid. */
+  async #isConfirmed(call: Call, frontier: Frontier, confirmation: Confirmation | undefined): Promise<boolean> {
+    const { network } = this.context;
+    const wasStatusChecked = network.isStatusChecked;
+    if (!confirmation || !(await network.isConfirmed(frontier, confirmation))) return false;
+    if (wasStatusChecked) return true;
+    await this.confirmer.waitForFirstStatus(call.scope);
+    return network.isConfirmed(frontier, confirmation);
+  }
+
+  #callServer(parent: Scope, request: ServerRequest): Promise<{ encoded: Uint8Array; server: Endpoint }> {
+    const { network } = this.context;
     return parent.run((scope) => {
-      network.watchConfigurations(scope, SERVER_OUTAGE_MS);
-      return nodes.callAny(scope, {
-        endpoints: nodes.rotateEndpoints(configuration.servers),
-        route,
-        request,
-        parse: (response) => response,
-        isRefusalFinal: true,
+      network.watchConfigurations(scope, network.nodes.roundTrip.extendTimeout(SERVER_OUTAGE_MS));
+      return network.nodes.callServer(scope, network.provider, request).catch(async (error: unknown) => {
+        // Replaced servers may refuse at once.
+        if (!scope.signal.aborted) await isFulfilled(scope.wait(network.checkStatus()));
+        throw scope.signal.reason === RECONFIGURED ? RECONFIGURED : error;
       });
     });
   }
 
-  /** Counts a response that failed with `cause`, keeps whatever the server signed in it, and returns the operation's error. */
-  async #rejectResponse(
-    log: Log,
-    encoded: Uint8Array,
-    receipt: Receipt | undefined,
-    observations: Observation[],
-    cause: unknown,
-  ): Promise<TallyrodError> {
-    const checkpoint = tryCall(() => Checkpoint.read(new Reader(encoded)));
-    const isSigned = checkpoint && (await isFulfilled(log.verifyCheckpoint(checkpoint)));
+  /** Counts a response that failed verification, and keeps whatever the server signed in it. */
+  async #recordRejection(log: Log, encoded: Uint8Array, receipt: Receipt | undefined, observations: Observation[]): Promise<void> {
+    const stated = tryCall(() => Checkpoint.read(new Reader(encoded)));
+    const checkpoint = stated && (await isFulfilled(log.verifyCheckpoint(stated))) ? stated : undefined;
     const proven = receipt && tryCall(() => new ProvenRanges(receipt.proof, receipt.checkpoint));
     const isValid = await Promise.all(observations.map((observation) => isFulfilled(verifyObservation(log, observation))));
     const validObservations = observations.filter((_, index) => isValid[index]);
-    await this.#updateSession(log, validObservations, (session) => recordRejection(session, isSigned ? checkpoint : undefined, proven));
-    return new TallyrodError("rejected", `response was rejected: ${describeError(cause)}`, { cause });
+    const { receipts } = await this.#updateSession(log, validObservations, (session) => recordRejection(session, checkpoint, proven));
+    const onEnd = (error?: TallyrodError) => error && this.enforcer.endSession();
+    if (checkpoint) this.confirmer.addView({ log: log.id, checkpoint, receipts, onEnd, isAwaited: true }, []);
   }
 
   /** Applies a response of `log`, unless it can no longer be attested because the client has closed or moved on. */
   async #updateSession<Result>(
     log: Log,
     observations: Observation[],
-    apply: (session: Session, changes: Changes) => Result,
-  ): Promise<Result> {
+    apply: (session: Session) => Result,
+  ): Promise<{ result: Result; receipts: KeptReceipt[] }> {
     const { state, scope, options } = this.context;
     const outcome = await state.update(({ session }, changes) => {
       if (scope.signal.aborted || session.log !== log.id) return undefined;
-      if (options.uploadReceipts ?? true) for (const observation of observations) keepReceipt(session, changes, observation);
-      return { result: apply(session, changes) };
+      const receipts =
+        (options.uploadReceipts ?? true) ? observations.map((observation) => keepReceipt(session, changes, observation)) : [];
+      return { result: apply(session), receipts };
     });
     if (!outcome) throw scope.signal.aborted ? (scope.signal.reason as Error) : RECONFIGURED;
     this.onUnattested();
-    return outcome.result;
+    return outcome;
   }
 }

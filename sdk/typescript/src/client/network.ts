@@ -1,16 +1,29 @@
 import { runDetached, type Scope } from "../concurrency/scope.js";
+import { shareCall } from "../concurrency/shared-call.js";
+import { hasCode, TallyrodError } from "../errors.js";
 import { BoundedMap } from "../protocol/bounded-map.js";
 import { type Hex, hexToBytes, ZERO_HASH } from "../protocol/bytes.js";
-import { getElement, isFulfilled } from "../protocol/check.js";
-import type { Endpoint, LogConfiguration } from "../protocol/configuration.js";
+import { describeError, getElement, isFulfilled } from "../protocol/check.js";
+import { decode, hash, type Infer, list, optional, struct, uint, versioned } from "../protocol/codec.js";
+import { Endpoint, type LogConfiguration } from "../protocol/configuration.js";
+import { type Confirmation, Cosigners } from "../protocol/confirmation.js";
 import { type FinalState, verifyFinalState } from "../protocol/contract.js";
 import { type Genesis, getWitnessCount } from "../protocol/genesis.js";
 import { Log } from "../protocol/log.js";
+import type { Frontier } from "../protocol/merkle.js";
 import type { Progress } from "../protocol/record.js";
-import type { Nodes } from "./nodes.js";
+import { compareStatuses, GenesisMismatchError, type LogStatus, LogStatusProof, verifyLogStatus } from "../protocol/status.js";
+import { MAX_EDGES, type NodeCall, type Nodes, type Provider } from "../routing/nodes.js";
 
 /** Bounds one call to the validators. */
-export const LEDGER_TIMEOUT_MS = 5000;
+const LEDGER_TIMEOUT_MS = 5000;
+const STATUS_TIMEOUT_MS = 2000;
+/** How long the provider has to relay a request before the client goes to the aggregators itself. */
+export const RELAY_TIMEOUT_MS = 1000;
+/** Allows 64 receipts on a slow uplink. */
+const UPLOAD_TIMEOUT_MS = 3000;
+/** The contract keeps 4 logs with 4 configurations each. */
+const MAX_CONFIGURATIONS = 16;
 const REFRESH_INTERVAL_BLOCKS = 2;
 const NO_PROGRESS: Progress = {
   saved: { size: 0, root: ZERO_HASH },
@@ -20,7 +33,17 @@ const NO_PROGRESS: Progress = {
   configurationSequence: 0,
 };
 
-/** Makes a call start again under the directory's new configuration. */
+/** The edges that a client prefers among those of the list with `digest`. */
+const KnownEdges = struct({ log: hash, digest: hash, endpoints: list(Endpoint, MAX_EDGES) });
+type KnownEdges = Infer<typeof KnownEdges>;
+
+/** What a client stores about the network besides its configurations. The zero hash names no log. */
+export const NetworkFacts = versioned(
+  struct({ checkedLog: hash, retiredLog: hash, epoch: uint, roundTripMs: uint, edges: optional(KnownEdges) }),
+);
+export type NetworkFacts = Infer<typeof NetworkFacts>;
+
+/** Makes a call start again, because the directory's configuration or the status of its log has changed. */
 export const RECONFIGURED = new Error("the directory's configuration changed");
 
 /** Repeats `attempt` while it fails with {@link RECONFIGURED}. */
@@ -43,7 +66,15 @@ export class Network {
   #epoch = 0;
   readonly #watchers = new Set<Scope>();
   readonly #progress = new BoundedMap<Hex, Progress>(16);
-  #refresh: { result: Promise<FinalState>; expiresAt: number } | undefined;
+  /** The latest that any validator has proven. */
+  #status: LogStatus | undefined;
+  #edges: KnownEdges | undefined;
+  #checkedLog = ZERO_HASH;
+  #retiredLog = ZERO_HASH;
+  /** Reads the final contract state and adopts its configurations and progress. Calls within two blocks share one result. */
+  readonly refreshState: () => Promise<FinalState>;
+  /** Is {@link refreshState} for the small status of the latest log. It fails with `invalid` if the validators have another genesis file. */
+  readonly checkStatus: () => Promise<void>;
 
   constructor(
     readonly genesis: Genesis,
@@ -53,6 +84,9 @@ export class Network {
   ) {
     this.configurations = [genesis.log];
     this.log = new Log(genesis.log.descriptor);
+    const lifetimeMs = REFRESH_INTERVAL_BLOCKS * genesis.ledger.blockIntervalMs;
+    this.refreshState = shareCall(() => this.#fetchState(), lifetimeMs);
+    this.checkStatus = shareCall(() => this.#fetchStatus(), lifetimeMs);
   }
 
   /** The latest known configuration. */
@@ -65,12 +99,64 @@ export class Network {
     return this.genesis.ledger.epochBlocks * this.genesis.ledger.blockIntervalMs;
   }
 
+  /** Whether more than a third of the validators have ever proven the status of the log. */
+  get isStatusChecked(): boolean {
+    return this.#checkedLog === this.log.id;
+  }
+
+  /** Whether the owner has retired the log. */
+  get isRetired(): boolean {
+    return this.#retiredLog === this.log.id;
+  }
+
+  /** Whether the latest verdict in the latest proven status is unverified. */
+  get isUnverified(): boolean {
+    return this.#status?.unverified ?? false;
+  }
+
+  /** Whether the application has chosen the address of a server. The client then ignores edges. */
+  get hasServerOverride(): boolean {
+    return this.configuration.servers.some(({ url }) => url in this.nodes.endpointOverrides);
+  }
+
+  /** What the client knows of the edges of the latest log. */
+  get edges(): KnownEdges | undefined {
+    return this.#edges?.log === this.log.id && !this.hasServerOverride ? this.#edges : undefined;
+  }
+
+  /** The nodes that serve the latest log. */
+  get provider(): Provider {
+    return { edges: this.edges?.endpoints ?? [], servers: this.configuration.servers };
+  }
+
+  /** Uses `edges` from the next call on. */
+  adoptEdges(edges: KnownEdges): void {
+    this.#edges = edges;
+  }
+
+  /** Returns what the next client restores. */
+  getFacts(): NetworkFacts {
+    return {
+      checkedLog: this.#checkedLog,
+      retiredLog: this.#retiredLog,
+      epoch: this.#epoch,
+      edges: this.#edges,
+      roundTripMs: Math.ceil(this.nodes.roundTrip.estimateMs),
+    };
+  }
+
+  /** Takes the facts of an earlier client, before the first request. */
+  restoreFacts({ checkedLog, retiredLog, epoch, roundTripMs, edges }: NetworkFacts): void {
+    [this.#checkedLog, this.#retiredLog, this.#epoch, this.#edges] = [checkedLog, retiredLog, epoch, edges];
+    this.nodes.roundTrip.setProvisionalEstimate(roundTripMs);
+  }
+
   /** Takes verified `configurations` if they are later than the known ones. */
   adoptConfigurations(configurations: LogConfiguration[]): void {
     if ((configurations.at(-1)?.sequence ?? 0) <= this.configuration.sequence) return;
     this.configurations = configurations;
     this.log = new Log(this.configuration.descriptor);
-    for (const scope of this.#watchers) scope.cancel(RECONFIGURED);
+    this.#restartCalls();
   }
 
   /** Cancels `scope` with {@link RECONFIGURED} when the configurations change, and looks for a change if it lasts longer than `delayMs`. */
@@ -78,7 +164,7 @@ export class Network {
     const pollLedger = async () => {
       for (; ; delayMs *= 1.5) {
         await scope.sleep(delayMs);
-        await isFulfilled(this.refreshState());
+        await isFulfilled(this.checkStatus());
       }
     };
     this.#watchers.add(scope);
@@ -91,16 +177,37 @@ export class Network {
     this.#epoch = Math.max(this.#epoch, epoch);
   }
 
-  /** Returns the configuration of a log that is in force, then the scheduled ones. It is empty for a log that is no longer audited. */
-  listConfigurations(logId: Hex): LogConfiguration[] {
+  /** Returns the configuration of a log that is in force at `epoch`, then the scheduled ones. It is empty for a log that is no longer audited. */
+  listConfigurations(logId: Hex, epoch = this.#epoch): LogConfiguration[] {
     const configurations = this.configurations.filter(({ descriptor }) => new Log(descriptor).id === logId);
-    return configurations.filter((_, index) => (configurations[index + 1]?.firstEpoch ?? Infinity) > this.#epoch);
+    return configurations.filter((_, index) => (configurations[index + 1]?.firstEpoch ?? Infinity) > epoch);
   }
 
   /** Returns the aggregators of a log in force, then the scheduled ones. */
   listAggregators(logId: Hex): Endpoint[] {
-    const members = this.listConfigurations(logId).flatMap(({ aggregatorGroups }) => this.nodes.rotateEndpoints(aggregatorGroups.flat()));
+    const members = this.listConfigurations(logId).flatMap(({ aggregatorGroups }) => this.nodes.orderEndpoints(aggregatorGroups.flat()));
     return [...new Map(members.map((member) => [member.publicKey, member])).values()];
+  }
+
+  /** Returns group 0 of the configuration in force. */
+  getCosigners(): Cosigners {
+    return new Cosigners(this.genesis.id, this.log, getElement(this.listConfigurations(this.log.id), 0));
+  }
+
+  /** Returns the configuration with `sequence`, unless it was replaced before the previous epoch: all its aggregators may then be faulty. */
+  findTrustedConfiguration(sequence: number): LogConfiguration | undefined {
+    return this.listConfigurations(this.log.id, this.#epoch - 1).find((configuration) => configuration.sequence === sequence);
+  }
+
+  /** Reports whether `confirmation` confirms `view`. */
+  async isConfirmed(view: Frontier, confirmation: Confirmation): Promise<boolean> {
+    const configuration = this.findTrustedConfiguration(confirmation.configurationSequence);
+    if (!configuration) return false;
+    const cosigners = new Cosigners(this.genesis.id, this.log, configuration);
+    return cosigners.verifyConfirmation(view, confirmation).then(
+      ({ size }) => size >= cosigners.quorum,
+      () => false,
+    );
   }
 
   /** Returns the latest verified progress of a log. */
@@ -121,27 +228,85 @@ export class Network {
     });
   }
 
-  /** Reads the final contract state and adopts its configurations and progress. Calls within two blocks share one result. */
-  refreshState(): Promise<FinalState> {
-    if (!this.#refresh || this.#refresh.expiresAt < performance.now()) {
-      const setExpiry = () => (refresh.expiresAt = performance.now() + REFRESH_INTERVAL_BLOCKS * this.genesis.ledger.blockIntervalMs);
-      const refresh = { result: this.#fetchState().finally(setExpiry), expiresAt: Infinity };
-      this.#refresh = refresh;
-    }
-    return this.#refresh.result;
+  /** Makes one request over the connection that the client has to the provider, which may take `timeoutMs` besides the round trips. */
+  callRelay(parent: Scope, route: string, request: Uint8Array<ArrayBuffer>, timeoutMs: number): Promise<Uint8Array> {
+    const { nodes } = this;
+    return parent.run((scope) => nodes.callNode(scope, nodes.getCurrentServer(this.provider), route, request), {
+      timeoutMs: nodes.roundTrip.extendTimeout(timeoutMs),
+    });
   }
 
-  /** Takes the highest final state among enough validators to include a correct one. */
-  async #fetchState(): Promise<FinalState> {
+  /** Returns the results of enough validators to include a correct one. A validator whose response is invalid is not asked again. */
+  callValidators<T>(parent: Scope, call: Pick<NodeCall<T>, "route" | "request" | "parse">, timeoutMs = LEDGER_TIMEOUT_MS): Promise<T[]> {
     const { genesis, nodes } = this;
-    const call = {
-      endpoints: nodes.rotateEndpoints(genesis.validators),
+    const plan = {
+      endpoints: nodes.orderEndpoints(genesis.validators),
       neededCount: getWitnessCount(genesis),
+      isFinal: (error: unknown) => !hasCode(error, "unavailable"),
+    };
+    return parent.run((scope) => nodes.callMany(scope, { ...call, ...plan }), { timeoutMs });
+  }
+
+  /** Sends `requests` to `aggregator`, with retries, until one fails, and returns the last response. It outlasts the call that started it. */
+  async uploadReceipts(aggregator: Endpoint, route: string, requests: Uint8Array<ArrayBuffer>[]): Promise<Uint8Array | undefined> {
+    let lastResponse: Uint8Array | undefined;
+    for (const request of requests) {
+      const call = { endpoints: [aggregator], route, request, parse: (response: Uint8Array) => (lastResponse = response) };
+      if (!(await isFulfilled(this.scope.run((scope) => this.nodes.callAny(scope, call), { timeoutMs: UPLOAD_TIMEOUT_MS })))) break;
+    }
+    return lastResponse;
+  }
+
+  /** Adopts each proven status at once, but fails unless enough validators answer, because faulty ones could all show an old one. */
+  async #fetchStatus(): Promise<void> {
+    let mismatch: Error | undefined;
+    const parse = async (response: Uint8Array) => {
+      try {
+        this.#adoptStatus(await verifyLogStatus(this.genesis, decode(LogStatusProof, response)));
+      } catch (error) {
+        if (error instanceof GenesisMismatchError) mismatch = error;
+        throw error;
+      }
+    };
+    await this.callValidators(this.scope, { route: "/v1/log-status", parse }, this.nodes.roundTrip.extendTimeout(STATUS_TIMEOUT_MS)).catch(
+      (error: unknown) => {
+        throw mismatch && !this.#status && !this.isStatusChecked ? new TallyrodError("invalid", mismatch.message) : error;
+      },
+    );
+    this.#checkedLog = this.log.id;
+  }
+
+  #adoptStatus(status: LogStatus): void {
+    if (this.#status && compareStatuses(status, this.#status) <= 0) return;
+    this.#status = status;
+    const { configurations, decidedEpochs, convicted, retired } = status;
+    const { descriptor } = getElement(configurations, 0);
+    const logId = new Log(descriptor).id;
+    // Attestations of earlier logs still need their aggregators.
+    const earlier = this.configurations.filter((known) => known.descriptor.generation < descriptor.generation);
+    this.adoptConfigurations([...earlier, ...configurations].slice(-MAX_CONFIGURATIONS));
+    const hasEnded = (convicted && !this.getProgress(logId).convicted) || (retired && this.#retiredLog !== logId);
+    this.noteProgress(logId, { ...NO_PROGRESS, decidedEpochs, convicted });
+    if (retired) this.#retiredLog = logId;
+    if (hasEnded) this.#restartCalls();
+  }
+
+  #restartCalls(): void {
+    for (const scope of this.#watchers) scope.cancel(RECONFIGURED);
+  }
+
+  async #fetchState(): Promise<FinalState> {
+    const { genesis } = this;
+    const call = {
       route: "/v1/ledger/final",
       request: hexToBytes(ZERO_HASH),
       parse: (response: Uint8Array) => verifyFinalState(genesis, response),
     };
-    const states = await this.scope.run((scope) => nodes.callMany(scope, call), { timeoutMs: LEDGER_TIMEOUT_MS });
+    const states = await this.callValidators(this.scope, call).catch(async (error: unknown) => {
+      if (error instanceof TallyrodError) throw error;
+      await this.checkStatus(); // names the cause of invalid signatures if that is another genesis file
+      throw new TallyrodError("unavailable", `too few validators prove a final state: ${describeError(error)}`, { cause: error });
+    });
     const state = states.reduce((highest, other) => (other.height > highest.height ? other : highest));
     this.adoptConfigurations(state.logs.flatMap((log) => log.configurations));
     this.noteEpoch(Math.floor((state.height - genesis.ledger.windowBlocks) / genesis.ledger.epochBlocks));

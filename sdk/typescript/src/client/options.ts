@@ -1,8 +1,21 @@
 import type { Genesis } from "../protocol/genesis.js";
+import type { Transport } from "../routing/transport.js";
 import type { Signer } from "../signer.js";
 import type { Store } from "../store/store.js";
 import type { AttestationResult, WriteStatus } from "./results.js";
-import type { Transport } from "./transport.js";
+
+/** Whether a call waits until 2f + 1 aggregators have cosigned the log that answered it. Under each policy, the first call of a session waits. */
+export const CONFIRMATION_POLICIES = [
+  "require", // fails a call that is not confirmed
+  "wait", // returns an unconfirmed result only after the aggregators were told; is "background" while fewer than 2f + 1 answer
+  "background", // returns at once, and tells the aggregators within 1.5 s unless the provider sends a confirmation
+] as const;
+export type ConfirmationPolicy = (typeof CONFIRMATION_POLICIES)[number];
+
+/** Applies if neither the client nor the call selects a policy. */
+export const DEFAULT_CONFIRMATION: ConfirmationPolicy = "wait";
+/** Bounds a call that has no signal, apart from the time of a large transfer. */
+export const DEFAULT_TIMEOUT_MS = 10_000;
 
 /** Configures a client. Only `genesis` is required in a browser. */
 export interface ClientOptions {
@@ -16,13 +29,15 @@ export interface ClientOptions {
   endpointOverrides?: Record<string, string> | undefined;
   /** Default: `fetch`. */
   transport?: Transport | undefined;
-  /** Keeps operations working after a conviction or a conflict, instead of failing with `violation`. */
+  /** Default: "wait". */
+  confirmation?: ConfirmationPolicy | undefined;
+  /** Keeps operations working on a log that is convicted, conflicting, retired or unverified. */
   continueAfterViolation?: boolean | undefined;
-  /** Keeps the last 64 receipts for an aggregator that cannot confirm a view (default true). They name the keys that were read. */
+  /** Keeps the receipts of unconfirmed views for an aggregator whose log lacks one (default true). They name the keys that were read. */
   uploadReceipts?: boolean | undefined;
   /** Bounds the writes that no consistent epoch covers yet (default 1 GiB). */
   maxOutboxBytes?: number | undefined;
-  /** Is called after each change of a write's state. */
+  /** Is called after each change of a write's state, and for each pending write that it finds in the store, before it sends that. */
   onWriteState?: ((status: WriteStatus) => void) | undefined;
   /** Is called when an attestation has been acknowledged or posted to the ledger. */
   onAttestation?: ((result: AttestationResult) => void) | undefined;
@@ -34,6 +49,8 @@ export interface ClientOptions {
 export interface CallOptions {
   /** Ends the call, and replaces its default timeout. */
   signal?: AbortSignal | undefined;
+  /** Replaces the client's policy for a read or a write. */
+  confirmation?: ConfirmationPolicy | undefined;
 }
 
 /** Configures `get`. */

@@ -1,46 +1,56 @@
+import { Batcher } from "../concurrency/batcher.js";
+import { Condition } from "../concurrency/condition.js";
 import { TallyrodError } from "../errors.js";
-import type { Hex } from "../protocol/bytes.js";
-import { encode, enumeration, hash, type Infer, optional, struct, uint, versioned } from "../protocol/codec.js";
-import { TreeHead } from "../protocol/merkle.js";
-import { Write } from "../protocol/write.js";
+import { bytesToHex, generateRandomHex, type Hex, hexToBytes } from "../protocol/bytes.js";
+import { encode } from "../protocol/codec.js";
+import { describeVersion } from "../protocol/write.js";
 import type { Changes } from "../store/store.js";
-import type { Context } from "./context.js";
+import { type Context, reportError } from "./context.js";
 import { notifyListener } from "./options.js";
-import { WRITE_STATES, type WriteStatus } from "./results.js";
+import {
+  buildStatus,
+  getOutcome,
+  getPendingPrefix,
+  isFinished,
+  isPending,
+  MAX_OUTCOMES,
+  type Outcome,
+  Outcomes,
+  OutboxWrite,
+  VALUE_PREFIX,
+  WRITE_PREFIX,
+} from "./outbox-entry.js";
 import { decodeStored } from "./state.js";
 
-const WRITE_PREFIX = "write/";
-const VALUE_PREFIX = "value/";
+/** Changes with every commit, so that a commit can depend on the entries that it has read. */
+const REVISION_KEY = "outbox-revision";
+const OUTCOMES_KEY = "outcomes";
 const DEFAULT_MAX_OUTBOX_BYTES = 2 ** 30;
 /** What a write costs in the outbox besides its key and value. */
 const WRITE_OVERHEAD_BYTES = 512;
+/** Bounds the failed, superseded and withdrawn writes that are kept for listing. */
+const MAX_FINISHED_WRITES = 256;
 
-/** A signed write that no consistent epoch covers yet. Its value is stored under its own key. */
-export const OutboxWrite = versioned(
-  struct({
-    write: Write,
-    valueByteCount: uint,
-    state: enumeration(WRITE_STATES),
-    receipt: optional(struct({ log: hash, head: TreeHead, index: uint, leafHash: hash })),
-  }),
-);
-export type OutboxWrite = Infer<typeof OutboxWrite>;
-
-/** Returns the application's view of an outbox entry. */
-export function getStatus({ write: { key, version, valueHash, operationId }, state, receipt }: OutboxWrite): WriteStatus {
-  return { key, version, state, valueHash, operationId, receipt };
+/** A change of one entry. `apply` gets its stored form and returns the next; undefined means absent. It may run more than once. */
+interface Edit {
+  operationId: Hex;
+  apply: (stored: OutboxWrite | undefined) => OutboxWrite | undefined;
+  /** Further keys to change in the same commit. */
+  changes?: Changes;
 }
 
-function computeCost({ write, valueByteCount }: OutboxWrite): number {
-  return WRITE_OVERHEAD_BYTES + write.key.length + valueByteCount;
+function computeCost(entry: OutboxWrite | undefined): number {
+  return entry ? WRITE_OVERHEAD_BYTES + entry.write.key.length + entry.valueByteCount : 0;
 }
 
-/** The stored writes and this client's index of them. Tabs may work on one write at once, because every step is idempotent. */
+/** The stored writes and this client's index of them. Every change starts from the stored entry, because another tab may have advanced it. */
 export class Outbox {
+  /** Is notified after each change of the index. */
+  readonly changes = new Condition();
   readonly #entries = new Map<Hex, OutboxWrite>();
-  /** The operation IDs that a call is sending, so that no retry does. */
-  readonly claimedIds = new Set<Hex>();
-  readonly #waiters = new Set<(status: WriteStatus) => void>();
+  /** The entries without a receipt, which are few. */
+  readonly #unreceipted = new Map<Hex, OutboxWrite>();
+  readonly #batcher = new Batcher<Edit[]>((edits) => this.#commitEdits(edits.flat()));
   #byteCount = 0;
 
   constructor(private readonly context: Context) {}
@@ -55,77 +65,162 @@ export class Outbox {
     return [...this.#entries.values()];
   }
 
-  /** Adds the writes that an earlier client or another tab has stored. */
+  /** Returns the known entries without a receipt, of `key` if it is given, ascending by version. */
+  listUnreceipted(key?: string): OutboxWrite[] {
+    const entries = [...this.#unreceipted.values()].filter(({ write }) => write.key === (key ?? write.key));
+    return entries.sort((first, second) => first.write.version - second.write.version);
+  }
+
+  /** Returns the latest state of a write in the store, also of one that was removed recently. */
+  async loadOutcome(operationId: Hex): Promise<Outcome | undefined> {
+    await this.reloadEntries([operationId]);
+    const entry = this.getEntry(operationId);
+    return entry ? getOutcome(entry) : (await this.#loadOutcomes()).find((outcome) => outcome.operationId === operationId);
+  }
+
+  /** Reads the writes that an earlier client or another tab has added, resolved or removed. */
   async loadEntries(): Promise<void> {
+    const storedIds = new Set(await this.#listIds(WRITE_PREFIX));
+    const isCurrent = (operationId: Hex) => storedIds.has(operationId) && this.getEntry(operationId)?.receipt;
+    await this.reloadEntries([...storedIds, ...this.#entries.keys()].filter((operationId) => !isCurrent(operationId)));
+  }
+
+  /** Returns the pending writes of `key` in the store, in the order in which they apply. */
+  async loadPending(key: string): Promise<OutboxWrite[]> {
+    const storedIds = await this.#listIds(getPendingPrefix(key));
+    await this.reloadEntries([...storedIds, ...this.listUnreceipted(key).map(({ write }) => write.operationId)]);
+    return this.listUnreceipted(key).filter(isPending);
+  }
+
+  /** Reads entries again. */
+  reloadEntries(operationIds: Hex[]): Promise<void> {
+    return this.updateEntries(operationIds, (stored) => stored);
+  }
+
+  /** Makes capacity for `entry` by removing finished writes, or throws `outbox_full`. */
+  async ensureCapacity(entry: OutboxWrite): Promise<void> {
+    const { maxOutboxBytes = DEFAULT_MAX_OUTBOX_BYTES } = this.context.options;
+    const finished = this.listUnreceipted().filter(isFinished);
+    const unfinishedBytes = finished.reduce((byteCount, other) => byteCount - computeCost(other), this.#byteCount);
+    if (unfinishedBytes + computeCost(entry) > maxOutboxBytes) {
+      const message = `the outbox holds ${unfinishedBytes} bytes that no consistent epoch covers; ${computeCost(entry)} more would exceed maxOutboxBytes ${maxOutboxBytes}`;
+      throw new TallyrodError("outbox_full", message);
+    }
+    if (this.#byteCount + computeCost(entry) > maxOutboxBytes) await this.removeFinished(0);
+  }
+
+  /** Removes the finished writes except the latest `keptCount`. */
+  removeFinished(keptCount = MAX_FINISHED_WRITES): Promise<void> {
+    const surplus = [...this.#unreceipted.values()].filter(isFinished).reverse().slice(keptCount);
+    return this.updateEntries(
+      surplus.map(({ write }) => write.operationId),
+      (stored) => (isFinished(stored) ? undefined : stored),
+    );
+  }
+
+  /** Stores a new entry with its value. */
+  async addEntry(entry: OutboxWrite, value: Uint8Array): Promise<void> {
+    const changes: Changes = new Map(value.length > 0 ? [[VALUE_PREFIX + entry.write.operationId, value]] : []);
+    this.#byteCount += computeCost(entry); // reserved until the entry is indexed
+    await this.#batcher
+      .addItem([{ operationId: entry.write.operationId, apply: () => entry, changes }])
+      .finally(() => (this.#byteCount -= computeCost(entry)));
+  }
+
+  /** Deletes an entry durably, even if the store shows none: a failed commit may still take effect. */
+  discardEntry({ write: { key, operationId } }: OutboxWrite): Promise<void> {
+    const changes: Changes = new Map(
+      [WRITE_PREFIX, VALUE_PREFIX, getPendingPrefix(key)].map((prefix) => [prefix + operationId, undefined]),
+    );
+    return this.#batcher.addItem([{ operationId, apply: () => undefined, changes }]);
+  }
+
+  /** Replaces each of the entries that the store still has by the result of `apply`, and removes it if that is undefined. */
+  async updateEntries(operationIds: Hex[], apply: (stored: OutboxWrite) => OutboxWrite | undefined): Promise<void> {
+    if (operationIds.length > 0)
+      await this.#batcher.addItem(operationIds.map((operationId) => ({ operationId, apply: (stored) => stored && apply(stored) })));
+  }
+
+  /** Refuses further changes, and returns when the earlier ones are durable. */
+  close(): Promise<void> {
+    return this.#batcher.close();
+  }
+
+  async #listIds(prefix: string): Promise<Hex[]> {
+    return (await this.context.state.store.listKeys(prefix)).map((key) => key.slice(prefix.length));
+  }
+
+  async #loadOutcomes(): Promise<Outcome[]> {
+    const stored = await this.context.state.store.get(OUTCOMES_KEY);
+    return stored ? decodeStored(Outcomes, OUTCOMES_KEY, stored) : [];
+  }
+
+  async #commitEdits(edits: Edit[]): Promise<void> {
     const { store } = this.context.state;
-    const isUnknown = (operationId: Hex) => !this.#entries.has(operationId) && !this.claimedIds.has(operationId);
-    for (const key of await store.listKeys(WRITE_PREFIX)) {
-      const operationId = key.slice(WRITE_PREFIX.length);
-      const stored = isUnknown(operationId) && (await store.get(key));
-      if (stored && isUnknown(operationId)) this.#indexEntry(decodeStored(OutboxWrite, key, stored));
+    const formatRevision = (stored: Uint8Array | undefined) => stored && bytesToHex(stored);
+    const loadEntry = async (operationId: Hex) => {
+      const stored = await store.get(WRITE_PREFIX + operationId);
+      return [operationId, stored && decodeStored(OutboxWrite, WRITE_PREFIX + operationId, stored)] as const;
+    };
+    const revision = formatRevision(await store.get(REVISION_KEY));
+    const previous = new Map(await Promise.all([...new Set(edits.map(({ operationId }) => operationId))].map(loadEntry)));
+    const next = new Map(previous);
+    for (const { operationId, apply } of edits) next.set(operationId, apply(next.get(operationId)));
+
+    const removed = [...previous].flatMap(([operationId, entry]) =>
+      entry && !isPending(entry) && !next.get(operationId) ? getOutcome(entry) : [],
+    );
+    const needsOutcomes = removed.length > 0 || [...next].some(([operationId, entry]) => !entry && this.#entries.has(operationId));
+    const outcomes = needsOutcomes ? [...(await this.#loadOutcomes()), ...removed] : [];
+    const changes: Changes = new Map([...edits.flatMap((edit) => [...(edit.changes ?? [])]), ...listChanges(previous, next)]);
+    if (removed.length > 0) changes.set(OUTCOMES_KEY, encode(Outcomes, outcomes.slice(-MAX_OUTCOMES)));
+    if (changes.size > 0) {
+      let storedRevision: string | undefined;
+      changes.set(REVISION_KEY, hexToBytes(generateRandomHex(16)));
+      await store.update(REVISION_KEY, (stored) =>
+        (storedRevision = formatRevision(stored)) === revision ? changes : new Map<string, undefined>(),
+      );
+      if (storedRevision !== revision) return this.#commitEdits(edits);
+    }
+    const outcomesById = new Map(outcomes.map((outcome) => [outcome.operationId, outcome]));
+    for (const [operationId, entry] of next)
+      this.#indexEntry(operationId, entry, entry ? getOutcome(entry) : outcomesById.get(operationId));
+    this.changes.notifyAll();
+  }
+
+  /** Takes the durable state of a write, and tells the application if it is new. */
+  #indexEntry(operationId: Hex, entry: OutboxWrite | undefined, outcome: Outcome | undefined): void {
+    const known = this.#entries.get(operationId);
+    this.#byteCount += computeCost(entry) - computeCost(known);
+    if (entry) this.#entries.set(operationId, entry);
+    else this.#entries.delete(operationId);
+    if (entry && !entry.receipt) this.#unreceipted.set(operationId, entry);
+    else this.#unreceipted.delete(operationId);
+
+    const write = (entry ?? known)?.write;
+    if (write && outcome) {
+      const status = buildStatus(write, outcome);
+      const knownStatus = known && buildStatus(write, getOutcome(known));
+      const isNew = knownStatus ? knownStatus.state !== status.state || knownStatus.version !== status.version : status.state === "pending";
+      if (isNew) notifyListener(this.context.options.onWriteState, status);
+    } else if (known && isPending(known)) {
+      reportError(
+        this.context,
+        new TallyrodError("not_found", `the store no longer holds the pending write of ${describeVersion(known.write)}`),
+      );
     }
   }
+}
 
-  /** Returns the value of `entry`, or undefined if another tab has removed the write. */
-  async loadValue({ write, valueByteCount }: OutboxWrite): Promise<Uint8Array | undefined> {
-    return valueByteCount === 0 ? new Uint8Array() : this.context.state.store.get(VALUE_PREFIX + write.operationId);
+/** Returns the store changes from the `previous` entries to the `next`, except new values. */
+function listChanges(previous: Map<Hex, OutboxWrite | undefined>, next: Map<Hex, OutboxWrite | undefined>): Changes {
+  const changes: Changes = new Map();
+  for (const [operationId, entry] of next) {
+    const changed = entry ?? previous.get(operationId);
+    if (!changed || entry === previous.get(operationId)) continue;
+    changes.set(WRITE_PREFIX + operationId, entry && encode(OutboxWrite, entry));
+    changes.set(getPendingPrefix(changed.write.key) + operationId, entry && isPending(entry) ? Uint8Array.of(1) : undefined);
+    if (!entry) changes.set(VALUE_PREFIX + operationId, undefined);
   }
-
-  /** Throws `outbox_full` unless there is capacity for `entry`. */
-  checkCapacity(entry: OutboxWrite): void {
-    const { maxOutboxBytes = DEFAULT_MAX_OUTBOX_BYTES } = this.context.options;
-    if (this.#byteCount + computeCost(entry) <= maxOutboxBytes) return;
-    const message = `the outbox holds ${this.#byteCount} bytes that no consistent epoch covers; ${computeCost(entry)} more would exceed maxOutboxBytes ${maxOutboxBytes}`;
-    throw new TallyrodError("outbox_full", message);
-  }
-
-  /** Stores a new entry with its value. After a failure the entry is still indexed, because the transaction may have been applied. */
-  async addEntry(entry: OutboxWrite, value: Uint8Array): Promise<void> {
-    this.#indexEntry(entry);
-    await this.context.state.update((_, changes) => {
-      this.stageEntry(changes, entry);
-      if (value.length > 0) changes.set(VALUE_PREFIX + entry.write.operationId, value);
-    });
-    this.publishEntry(entry);
-  }
-
-  /** Adds the new state of an entry to a transaction. {@link publishEntry} follows once it is durable. */
-  stageEntry(changes: Changes, entry: OutboxWrite): void {
-    changes.set(WRITE_PREFIX + entry.write.operationId, encode(OutboxWrite, entry));
-  }
-
-  /** Makes the durable state of an entry visible. */
-  publishEntry(entry: OutboxWrite): void {
-    this.#indexEntry(entry);
-    notifyListener(this.context.options.onWriteState, getStatus(entry));
-    for (const wake of this.#waiters) wake(getStatus(entry));
-  }
-
-  /** Stores and publishes new states. */
-  async updateEntries(entries: OutboxWrite[]): Promise<void> {
-    if (entries.length === 0) return;
-    await this.context.state.update((_, changes) => entries.forEach((entry) => this.stageEntry(changes, entry)));
-    for (const entry of entries) this.publishEntry(entry);
-  }
-
-  /** Deletes entries and their values. */
-  async removeEntries(entries: OutboxWrite[]): Promise<void> {
-    if (entries.length === 0) return;
-    await this.context.state.update((_, changes) => {
-      for (const { write } of entries)
-        changes.set(WRITE_PREFIX + write.operationId, undefined).set(VALUE_PREFIX + write.operationId, undefined);
-    });
-    for (const entry of entries) if (this.#entries.delete(entry.write.operationId)) this.#byteCount -= computeCost(entry);
-  }
-
-  /** Calls `listener` after each change of a state, until `signal` aborts. */
-  watchStates(listener: (status: WriteStatus) => void, signal: AbortSignal): void {
-    this.#waiters.add(listener);
-    signal.addEventListener("abort", () => this.#waiters.delete(listener));
-  }
-
-  #indexEntry(entry: OutboxWrite): void {
-    if (!this.#entries.has(entry.write.operationId)) this.#byteCount += computeCost(entry);
-    this.#entries.set(entry.write.operationId, entry);
-  }
+  return changes;
 }

@@ -1,4 +1,5 @@
 import type { Scope } from "../concurrency/scope.js";
+import { hasCode, TallyrodError } from "../errors.js";
 import { type Hex, hexToBytes } from "../protocol/bytes.js";
 import { check, getElement, isFulfilled } from "../protocol/check.js";
 import { decode, encode } from "../protocol/codec.js";
@@ -6,22 +7,24 @@ import { type Endpoint, getQuorum } from "../protocol/configuration.js";
 import { verifyRecordProof } from "../protocol/finality.js";
 import { MAX_PROOF_CUTS, normalizeCuts, ProvenRanges, type TreeHead } from "../protocol/merkle.js";
 import { LedgerRecord, type Progress, ProgressRequest, ProgressResponse, ProofRequest, ProofResponse } from "../protocol/record.js";
+import type { NodeCall } from "../routing/nodes.js";
 import type { Network } from "./network.js";
 import type { WriteReceipt } from "./results.js";
 
 /** Bounds one wait for a new Progress record or for range proofs. */
 const POLL_TIMEOUT_MS = 10_000;
 /** Exceeds the 3 blocks between the commitments of a growing log. */
-const POLL_HEDGE_BLOCKS = 4;
+const POLL_HOLD_BLOCKS = 4;
 /** How long a single query waits for the aggregators before it asks the validators. */
-const QUERY_TIMEOUT_MS = 2000;
+const QUERY_TIMEOUT_MS = 1000;
 /** An even length keeps the two cuts around a leaf in one proof. */
 const POSITIONS_PER_PROOF = MAX_PROOF_CUTS - 2;
 
 /** Follows the final Progress records of one log, and judges receipts under them. */
 export class ProgressFollower {
   #nextIndex = 0;
-  /** The aggregator that answered last. */
+  #comparedAt = performance.now();
+  /** The node that gave the latest record. */
   #source: Endpoint | undefined;
 
   constructor(
@@ -39,44 +42,53 @@ export class ProgressFollower {
     const { network } = this;
     const group = getElement(network.configuration.aggregatorGroups, 0);
     const neededCount = group.length - getQuorum(group) + 1;
-    const call = { ...this.#buildCall(0), neededCount };
-    const isAnswered = await isFulfilled(scope.run((query) => network.nodes.callMany(query, call), { timeoutMs: QUERY_TIMEOUT_MS }));
+    const call = { ...this.#buildCall(0), endpoints: network.listAggregators(this.logId), neededCount };
+    const isAnswered = await isFulfilled(
+      scope.run((query) => network.nodes.callMany(query, call), { timeoutMs: network.nodes.roundTrip.extendTimeout(QUERY_TIMEOUT_MS) }),
+    );
     if (!isAnswered || this.#isConfigurationOld()) await scope.wait(network.refreshState());
   }
 
-  /** Returns when there is a new record, or after a timeout. It fails only if `scope` is canceled. */
+  /** Returns when there is a new record, or after a timeout. It fails, after a pause, if neither the aggregators nor the validators answer. */
   async pollProgress(scope: Scope): Promise<void> {
     const { network } = this;
     const { blockIntervalMs } = network.genesis.ledger;
-    const call = { ...this.#buildCall(this.#nextIndex), hedgeDelayMs: POLL_HEDGE_BLOCKS * blockIntervalMs };
+    const call = { ...this.#buildCall(this.#nextIndex), endpoints: this.#listSources(), holdMs: POLL_HOLD_BLOCKS * blockIntervalMs };
     const isAnswered = await isFulfilled(scope.run((poll) => network.nodes.callAny(poll, call), { timeoutMs: POLL_TIMEOUT_MS }));
     scope.signal.throwIfAborted();
-    // A failed refresh is repeated by the next poll.
-    if (!isAnswered || this.#isConfigurationOld()) await isFulfilled(scope.wait(network.refreshState()));
     if (!isAnswered) await scope.sleep(blockIntervalMs);
+    if (!isAnswered || this.#isConfigurationOld()) await scope.wait(network.refreshState());
+    // One source could hand out old records, one at a time, for ever.
+    if (performance.now() < this.#comparedAt + network.epochMs) return;
+    this.#comparedAt = performance.now();
+    await this.fetchProgress(scope);
   }
 
   #isConfigurationOld(): boolean {
     return this.progress.configurationSequence > this.network.configuration.sequence;
   }
 
-  #listAggregators(): Endpoint[] {
-    const isSource = (endpoint: Endpoint) => Number(endpoint.publicKey === this.#source?.publicKey);
-    return this.network.listAggregators(this.logId).sort((first, second) => isSource(second) - isSource(first));
+  /** Returns the node that answered last, the provider's relay, and the aggregators. */
+  #listSources(): Endpoint[] {
+    const { network, logId } = this;
+    const relay = logId === network.log.id ? [network.nodes.getCurrentServer(network.provider)] : [];
+    const isSource = (endpoint: Endpoint) => Number(endpoint.url === this.#source?.url);
+    return [...relay, ...network.listAggregators(logId)].sort((first, second) => isSource(second) - isSource(first));
   }
 
-  #buildCall(minimumIndex: number) {
-    const parse = async (response: Uint8Array, aggregator: Endpoint) => {
+  #buildCall(minimumIndex: number): Omit<NodeCall<void>, "endpoints"> {
+    const parse = async (response: Uint8Array, source: Endpoint) => {
       const proof = decode(ProgressResponse, response).record;
       await verifyRecordProof(this.network.genesis, proof);
       const { log, progress } = decode(LedgerRecord, hexToBytes(proof.record));
       check(progress && log === this.logId, `record ${proof.index} is not a progress record of log ${this.logId}`);
       this.network.noteProgress(log, progress);
-      check(proof.index >= minimumIndex, `aggregator has no progress record from index ${minimumIndex} on`);
-      [this.#nextIndex, this.#source] = [proof.index + 1, aggregator];
+      if (proof.index < minimumIndex)
+        throw new TallyrodError("unavailable", `${source.url} has no progress record from index ${minimumIndex} on`);
+      if (proof.index >= this.#nextIndex) [this.#nextIndex, this.#source] = [proof.index + 1, source];
     };
     return {
-      endpoints: this.#listAggregators(),
+      isFinal: (error) => !hasCode(error, "unavailable"),
       route: "/v1/progress",
       request: encode(ProgressRequest, { minimumIndex, positions: [] }),
       parse,
@@ -86,10 +98,8 @@ export class ProgressFollower {
   /** Obtains verified proofs under `tree` that together have cuts at all `positions`. */
   async #proveRanges(scope: Scope, tree: TreeHead, positions: number[]): Promise<ProvenRanges[]> {
     const { network } = this;
-    const servers = network.nodes.rotateEndpoints(network.listConfigurations(this.logId).at(-1)?.servers ?? []);
-    // The aggregators may not have replayed a head beyond the saved one yet.
-    const firstServers = servers.splice(0, tree.size > this.progress.saved.size ? 1 : 0);
-    const endpoints = [...firstServers, ...this.#listAggregators(), ...servers];
+    const servers = network.nodes.orderEndpoints(network.listConfigurations(this.logId).at(-1)?.servers ?? []);
+    const endpoints = [...new Set([...this.#listSources(), ...servers])];
     const proofs = [];
     for (let start = 0; start < positions.length; start += POSITIONS_PER_PROOF) {
       const chunk = positions.slice(start, start + POSITIONS_PER_PROOF);

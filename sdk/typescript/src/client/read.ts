@@ -1,4 +1,3 @@
-import type { Scope } from "../concurrency/scope.js";
 import { checkInteger, TallyrodError } from "../errors.js";
 import { generateRandomHex, ZERO_HASH } from "../protocol/bytes.js";
 import { getElement } from "../protocol/check.js";
@@ -9,15 +8,18 @@ import {
   deriveNonce,
   type KeyQuery,
   listViews,
+  MAX_REQUEST_KEYS,
   observeRead,
   ReadRequest,
   ReadResponse,
   verifyRead,
 } from "../protocol/receipt.js";
 import { findKeyProblem, type Write } from "../protocol/write.js";
-import type { Exchanger } from "./exchange.js";
+import { getHttpStatus, TOO_LARGE_STATUS } from "../routing/status-error.js";
+import type { Exchange, Exchanger, ExchangeResult } from "./exchange.js";
+import type { Call } from "./policy.js";
 import type { Item, Query } from "./results.js";
-import { logOperation, type Session } from "./session.js";
+import { logOperation } from "./session.js";
 
 /** Throws an `invalid` error for a key that no write can have. */
 export function checkKey(key: string): void {
@@ -25,51 +27,65 @@ export function checkKey(key: string): void {
   if (problem) throw new TallyrodError("invalid", problem);
 }
 
-/** Runs in the transaction that stores the checkpoint of a read, unless the client fails closed. */
-type RecordListener = (response: ReadResponse, session: Session) => void;
+type ReadHooks = Pick<Exchange<ReadResponse>, "onValid" | "onStored">;
 
 /** Makes one verified read. */
-async function readKeys(exchanger: Exchanger, scope: Scope, queries: KeyQuery[], onRecord?: RecordListener): Promise<ReadResponse> {
-  const outcome = await exchanger.run(scope, ReadResponse, (views) => {
+function readKeys(exchanger: Exchanger, call: Call, queries: KeyQuery[], hooks?: ReadHooks): Promise<ExchangeResult<ReadResponse>> {
+  return exchanger.run(call, ReadResponse, (views) => {
     const request = { nonce: deriveNonce(generateRandomHex(32), views.at(-1)?.checkpoint), queries, views: listViews(views) };
     return {
-      route: "/v1/read",
+      ...hooks,
+      kind: "read",
       request: encode(ReadRequest, request),
       verify: (log, response) => verifyRead(log, views, request, response),
       observe: (response) => observeRead(request, response),
-      record(response, session) {
-        const violation = exchanger.findViolation(session);
-        if (!violation) onRecord?.(response, session);
-        return violation ?? response;
-      },
     };
   });
-  if (outcome instanceof TallyrodError) throw outcome;
-  return outcome;
 }
 
 /** Returns the record of `key` without transferring its value. This read serves a write and is not in the operation log. */
-export async function readRecord(exchanger: Exchanger, scope: Scope, key: string, onRecord?: RecordListener): Promise<Write | undefined> {
-  return (await readKeys(exchanger, scope, [{ key, knownVersion: ANY_VERSION }], onRecord)).results[0]?.state.record;
+export async function readRecord(
+  exchanger: Exchanger,
+  call: Call,
+  key: string,
+  hooks?: ReadHooks,
+): Promise<{ record: Write | undefined; isConfirmed: boolean }> {
+  const { response, isConfirmed } = await readKeys(exchanger, call, [{ key, knownVersion: ANY_VERSION }], hooks);
+  return { record: response.results[0]?.state.record, isConfirmed };
 }
 
-/** Reads keys for the application, at one log position, and adds them to the operation log. */
-export async function readItems(exchanger: Exchanger, scope: Scope, queries: readonly Query[]): Promise<Item[]> {
-  checkInteger("the number of queries", queries.length, 1, MAX_READ_KEYS);
-  const keyQueries = queries.map(({ key, knownVersion = 0 }) => {
+/** Reads keys at one log position, and adds them to the operation log. */
+export async function readItems(exchanger: Exchanger, call: Call, queries: KeyQuery[]): Promise<Item[]> {
+  const buildItems = (response: ReadResponse) => queries.map((query, index) => buildItem(query, response, index));
+  const { response, isConfirmed } = await readKeys(exchanger, call, queries, {
+    onValid: (valid, session) => buildItems(valid).forEach((item) => logOperation(session, { ...item, isWrite: false })),
+  });
+  return buildItems(response).map((item) => ({ ...item, confirmed: isConfirmed }));
+}
+
+/** Validates any number of `queries`, and reads them in as few calls of `readPart` as their values allow. Up to 64 keys are never split. */
+export async function readInParts(queries: readonly (string | Query)[], readPart: (part: KeyQuery[]) => Promise<Item[]>): Promise<Item[]> {
+  const keyQueries = queries.map((query) => {
+    const { key, knownVersion = 0 }: Query = typeof query === "string" ? { key: query } : query;
     checkKey(key);
     checkInteger("knownVersion", knownVersion, 0);
     return { key, knownVersion };
   });
-  let items: Item[] = [];
-  await readKeys(exchanger, scope, keyQueries, (response, session) => {
-    items = keyQueries.map((query, index) => buildItem(query, response, index));
-    for (const { key, version, valueHash, head } of items) logOperation(session, { isWrite: false, key, version, valueHash, head });
-  });
+  const items: Item[] = [];
+  for (let keyCount = MAX_REQUEST_KEYS; items.length < keyQueries.length;) {
+    const part = keyQueries.slice(items.length, items.length + keyCount);
+    try {
+      items.push(...(await readPart(part)));
+      keyCount = Math.min(2 * keyCount, MAX_REQUEST_KEYS);
+    } catch (error) {
+      if (getHttpStatus(error) !== TOO_LARGE_STATUS || keyQueries.length <= MAX_READ_KEYS || part.length === 1) throw error;
+      keyCount = Math.max(1, part.length >> 2);
+    }
+  }
   return items;
 }
 
-function buildItem({ key, knownVersion }: KeyQuery, { checkpoint, results }: ReadResponse, index: number): Item {
+function buildItem({ key, knownVersion }: KeyQuery, { checkpoint, results }: ReadResponse, index: number): Omit<Item, "confirmed"> {
   const { state, value } = getElement(results, index);
   const found = state.record?.tombstone === false;
   const unchanged = state.record?.version === knownVersion;

@@ -26,6 +26,8 @@ export interface Item {
   valueHash: Hex;
   /** The log position of the read. */
   head: TreeHead;
+  /** Whether 2f + 1 aggregators have cosigned the log that answered. Confirmed operations are linearizable, whatever the provider does. */
+  confirmed: boolean;
 }
 
 /** The stages of a write, which normally goes from `pending` to `receipted` to `saved`. */
@@ -36,6 +38,7 @@ export const WRITE_STATES = [
   "dropped", // a final commitment contradicts its receipt
   "failed", // was pending, and is proven never to apply
   "superseded", // was pending for so long that the server no longer has the entry that would tell its outcome
+  "withdrawn", // is no longer sent, because it was canceled or is too large; a server that received it may still apply it
 ] as const;
 export type WriteState = (typeof WRITE_STATES)[number];
 
@@ -56,6 +59,8 @@ export interface WriteStatus {
   valueHash: Hex;
   operationId: Hex;
   receipt: WriteReceipt | undefined;
+  /** Whether the receipt was confirmed when `put` or `delete` returned it. */
+  confirmed: boolean;
 }
 
 /** Reports a write that may or may not have been applied. */
@@ -70,9 +75,36 @@ export class UnknownOutcomeError extends TallyrodError {
   }
 }
 
+/** Reports a call that has no result because nothing shows that the log is valid. Its code is `unavailable`, so a later call may succeed. */
+export class UnconfirmedError extends TallyrodError {
+  constructor(
+    readonly reason: "unconfirmed" | "unverified" | "retired",
+    detail: string,
+    options?: ErrorOptions,
+  ) {
+    super("unavailable", `the operation is not confirmed: ${detail}`, options);
+  }
+}
+
+/** Reports that the audit does not hold all that the client has seen. Its code is `outbox_full` if the session could not even be signed. */
+export class NotCoveredError extends TallyrodError {
+  constructor(
+    code: "not_covered" | "outbox_full",
+    /** Whether a durable store keeps the attestation for the next client. */
+    readonly stored: boolean,
+    cause: unknown,
+  ) {
+    super(code, `the attestation is not covered, and is ${stored ? "" : "not "}stored for the next session: ${describeError(cause)}`, {
+      cause,
+    });
+  }
+}
+
 /** An attestation that has been handed over. */
 export interface AttestationResult {
   hash: Hex;
+  /** The key that signed it. */
+  publicKey: Hex;
   operationCount: number;
   rejectedCount: number;
   /** Whether it went to the ledger because no aggregator quorum answered. */

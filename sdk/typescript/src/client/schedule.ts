@@ -1,9 +1,11 @@
-import { runDetached, type Scope } from "../concurrency/scope.js";
+import { runDetached } from "../concurrency/scope.js";
 import { EpochResponse } from "../protocol/attestation.js";
+import { generateRandomHex, hexToBytes } from "../protocol/bytes.js";
 import { getElement } from "../protocol/check.js";
 import { decode } from "../protocol/codec.js";
-import { getQuorum, selectGroup } from "../protocol/configuration.js";
+import { RelayedBoundaries } from "../protocol/confirmation.js";
 import type { Context } from "./context.js";
+import { RELAY_TIMEOUT_MS } from "./network.js";
 
 // The schedule is in fractions of an epoch. The comments give the times for a 30 s epoch.
 /** 1.9 s: from a session's first operation to the boundary query, and the query's timeout. */
@@ -43,21 +45,33 @@ export function estimateBoundary(last: Boundary | undefined, now: number, epochM
   return now > last.endsAt ? { epoch: last.epoch + 1, endsAt: last.endsAt + epochMs } : last;
 }
 
+/** Returns the answers of 2f + 1 aggregators, through the provider or else from themselves. */
+async function fetchAnswers({ network, scope }: Context): Promise<(EpochResponse & Boundary)[]> {
+  const { nodes, epochMs } = network;
+  const cosigners = network.getCosigners();
+  const addEndTime = (answer: EpochResponse) => ({ ...answer, endsAt: performance.now() + Math.min(answer.msToBoundary, epochMs) });
+  try {
+    const nonce = generateRandomHex(32);
+    const timeoutMs = Math.min(RELAY_TIMEOUT_MS, epochMs * QUERY_FRACTION);
+    const response = await network.callRelay(scope, "/v1/relay/boundary", hexToBytes(nonce), timeoutMs);
+    return (await cosigners.verifyBoundaries(nonce, decode(RelayedBoundaries, response))).map(addEndTime);
+  } catch {
+    const call = {
+      endpoints: nodes.orderEndpoints(cosigners.group),
+      neededCount: cosigners.quorum,
+      route: "/v1/epoch",
+      parse: (response: Uint8Array) => addEndTime(decode(EpochResponse, response)),
+    };
+    return scope.run((query) => nodes.callMany(query, call), { timeoutMs: nodes.roundTrip.extendTimeout(epochMs * QUERY_FRACTION) });
+  }
+}
+
 /** Returns the end of the epoch on the monotonic clock: the median of 2f + 1 aggregators, which a faulty one cannot move past a correct one's. */
-async function fetchBoundary({ network, state }: Context, scope: Scope): Promise<Boundary> {
-  const group = selectGroup(getElement(network.listConfigurations(network.log.id), 0), state.key.publicKey);
-  const answers = await network.nodes.callMany(scope, {
-    endpoints: network.nodes.rotateEndpoints(group),
-    neededCount: getQuorum(group),
-    hedgeDelayMs: (network.epochMs * QUERY_FRACTION) / 4,
-    route: "/v1/epoch",
-    parse(response) {
-      const answer = decode(EpochResponse, response);
-      return { ...answer, endsAt: performance.now() + Math.min(answer.msToBoundary, network.epochMs) };
-    },
-  });
+async function fetchBoundary(context: Context): Promise<Boundary> {
+  const { network } = context;
+  const answers = await fetchAnswers(context);
   const { configurationSequence } = findMedian(answers, (first, second) => first.configurationSequence - second.configurationSequence);
-  if (configurationSequence > network.configuration.sequence) runDetached(network.refreshState());
+  if (configurationSequence > network.configuration.sequence) runDetached(network.checkStatus());
   const { epoch, endsAt } = findMedian(answers, (first, second) => first.epoch - second.epoch || first.endsAt - second.endsAt);
   network.noteEpoch(epoch);
   return { epoch, endsAt };
@@ -66,9 +80,7 @@ async function fetchBoundary({ network, state }: Context, scope: Scope): Promise
 /** Returns the aggregators' boundary or, if they do not answer, an estimate. */
 async function findBoundary(context: Context, schedule: ScheduleState): Promise<Boundary | undefined> {
   const { epochMs } = context.network;
-  const answer = await context.scope
-    .run((query) => fetchBoundary(context, query), { timeoutMs: epochMs * QUERY_FRACTION })
-    .catch(() => undefined);
+  const answer = await fetchBoundary(context).catch(() => undefined);
   if (answer) schedule.lastBoundary = answer;
   return answer ?? estimateBoundary(schedule.lastBoundary, performance.now(), epochMs);
 }

@@ -1,21 +1,22 @@
 // The stored state of a client and its transitions. They are synchronous, so each runs inside one store transaction.
-import { MAX_ATTESTED_OPERATIONS, MAX_UPLOADED_RECEIPTS, Attestation, Operation, signAttestation } from "../protocol/attestation.js";
+import { MAX_ATTESTED_OPERATIONS, Attestation, Operation, signAttestation } from "../protocol/attestation.js";
 import { generateRandomHex, type Hex } from "../protocol/bytes.js";
 import { bool, encode, hash, type Infer, list, string, struct, uint, versioned } from "../protocol/codec.js";
 import { LogConfiguration } from "../protocol/configuration.js";
-import { hashLeaf } from "../protocol/hash.js";
+import { buildStatement, hashBytes, hashLeaf } from "../protocol/hash.js";
 import { Checkpoint } from "../protocol/log.js";
 import { appendNode, computeHead, Frontier, isSameHead, MAX_TREE_HEIGHT, type ProvenRanges } from "../protocol/merkle.js";
 import { Observation } from "../protocol/observation.js";
 import { MAX_VIEWS, type View } from "../protocol/receipt.js";
-import type { SeedKey } from "../protocol/signature.js";
-import type { Changes } from "../store/store.js";
+import { SeedKey } from "../protocol/signature.js";
+import type { Changes, Store } from "../store/store.js";
 
 /** Operations are refused beyond this many views, which only a client that cannot attest reaches. */
 const MAX_UNATTESTED_VIEWS = 1024;
 const MAX_STORED_ITEMS = 1 << 16;
+const RECEIPT_PREFIX = "receipt/";
 
-/** The stored receipts from `firstNumber` up to `endNumber`. */
+/** The stored receipts from `firstNumber` up to `endNumber`. Those of confirmed views are missing. */
 const ReceiptRange = struct({ firstNumber: uint, endNumber: uint });
 type ReceiptRange = Infer<typeof ReceiptRange>;
 
@@ -46,7 +47,7 @@ export type SealedAttestation = Infer<typeof SealedAttestation>;
 export const State = versioned(
   struct({
     ledger: hash,
-    /** The secret of the attestation key. */
+    /** The secret from which the attestation keys derive. */
     seed: hash,
     /** Empty while the genesis file has the latest. */
     configurations: list(LogConfiguration, MAX_STORED_ITEMS),
@@ -85,14 +86,19 @@ function addCheckpoint(checkpoints: Checkpoint[], checkpoint: Checkpoint): void 
   if (!checkpoints.some((other) => isSameHead(other, checkpoint))) checkpoints.push(checkpoint);
 }
 
+/** Keeps a view that the server could never extend for the next attestation only. */
+export function unlinkView(session: Session, view: Checkpoint): void {
+  if (session.views.some(({ checkpoint }) => isSameHead(checkpoint, view))) addCheckpoint(session.unlinkedViews, view);
+  removeViews(session, [view]);
+}
+
 /** Records a violation for each view that the signed `checkpoint` is proven not to extend. */
 function unlinkConflicts(session: Session, checkpoint: Checkpoint, proven?: ProvenRanges): void {
   for (const { checkpoint: view } of session.views) {
     const prefixRoot = view.size === checkpoint.size ? checkpoint.root : proven?.getPrefixRoot(view.size);
     if (prefixRoot === undefined || prefixRoot === view.root) continue;
     session.violation ||= `its checkpoint of size ${checkpoint.size} does not extend its checkpoint of size ${view.size}`;
-    addCheckpoint(session.unlinkedViews, view);
-    removeViews(session, [view]);
+    unlinkView(session, view);
   }
 }
 
@@ -119,32 +125,44 @@ export function recordRejection(session: Session, checkpoint: Checkpoint | undef
 /** Appends to the operation log. */
 export function logOperation(session: Session, operation: Omit<Operation, "salt">): void {
   appendNode(session.operations, hashLeaf(encode(Operation, { ...operation, salt: generateRandomHex(32) })));
+  session.isUnattested = true;
 }
 
-/** Returns the store keys of `range`. */
-export function listReceiptKeys({ firstNumber, endNumber }: ReceiptRange): string[] {
-  return Array.from({ length: endNumber - firstNumber }, (_, offset) => formatReceiptKey(firstNumber + offset));
+/** Returns the key that attests the session with `receipts`. A new key for each session gives the relaying provider no lasting identifier. */
+export function deriveAttestationKey(seed: Hex, receipts: ReceiptRange): SeedKey {
+  return new SeedKey(hashBytes(buildStatement("attestation-key", seed, encode(uint, receipts.firstNumber))));
 }
 
-function formatReceiptKey(receiptNumber: number): string {
-  return `receipt/${receiptNumber}`;
+/** Returns the keys of the receipts that `store` has in `range`. */
+export async function listReceiptKeys(store: Store, { firstNumber, endNumber }: ReceiptRange): Promise<string[]> {
+  const isInRange = (receiptNumber: number) => receiptNumber >= firstNumber && receiptNumber < endNumber;
+  const keys = firstNumber < endNumber ? await store.listKeys(RECEIPT_PREFIX) : [];
+  return keys.filter((key) => isInRange(Number(key.slice(RECEIPT_PREFIX.length))));
 }
 
-/** Stores `observation`, and deletes the session's oldest receipt beyond what one upload takes. */
-export function keepReceipt({ receipts }: Session, changes: Changes, observation: Observation): void {
-  changes.set(formatReceiptKey(receipts.endNumber++), encode(StoredReceipt, observation));
-  if (receipts.endNumber - receipts.firstNumber > MAX_UPLOADED_RECEIPTS) changes.set(formatReceiptKey(receipts.firstNumber++), undefined);
+/** An observation under a view that is not confirmed. */
+export interface KeptReceipt {
+  observation: Observation;
+  storeKey: string;
+}
+
+/** Stores `observation` until its view is confirmed or its attestation is covered. */
+export function keepReceipt({ receipts }: Session, changes: Changes, observation: Observation): KeptReceipt {
+  const storeKey = `${RECEIPT_PREFIX}${receipts.endNumber++}`;
+  changes.set(storeKey, encode(StoredReceipt, observation));
+  return { observation, storeKey };
 }
 
 /**
  * Moves the session into the outbox, as one attestation for each {@link MAX_VIEWS} views. Without
  * any view there is nothing to audit, and the count of rejections waits for the next attestation.
  */
-export function sealSession({ session, attestations }: State, key: SeedKey): void {
+export function sealSession({ seed, session, attestations }: State): void {
   const views = session.views.map((view) => view.checkpoint);
   for (const view of session.unlinkedViews) addCheckpoint(views, view);
   if (!session.isUnattested || views.length === 0) return;
   views.sort((first, second) => first.size - second.size);
+  const key = deriveAttestationKey(seed, session.receipts);
   while (views.length > 0) {
     const content = {
       log: session.log,
@@ -157,6 +175,6 @@ export function sealSession({ session, attestations }: State, key: SeedKey): voi
     session.rejectedCount = 0;
   }
   session.unlinkedViews = [];
-  session.receipts.firstNumber = session.receipts.endNumber;
+  session.receipts.firstNumber = ++session.receipts.endNumber; // the next session gets another key, also if this one kept no receipt
   session.isUnattested = false;
 }

@@ -1,15 +1,15 @@
-import { Semaphore } from "../concurrency/semaphore.js";
+import { Batcher } from "../concurrency/batcher.js";
 import { createInvalidError, TallyrodError } from "../errors.js";
-import { generateRandomHex } from "../protocol/bytes.js";
+import { generateRandomHex, type Hex } from "../protocol/bytes.js";
 import { type Codec, decode, encode } from "../protocol/codec.js";
-import { SeedKey } from "../protocol/signature.js";
 import type { Changes, Store } from "../store/store.js";
-import type { Network } from "./network.js";
+import { type Network, NetworkFacts } from "./network.js";
 import { createSession, sealSession, State } from "./session.js";
 
 const STATE_KEY = "state";
+const NETWORK_KEY = "network";
 
-/** Modifies `state`, and adds other keys to `changes`. It must not throw, because it shares a transaction. */
+/** Modifies `state`, and adds other keys to `changes`. It must not throw, because it shares a transaction, and it may run more than once. */
 type Transition<T> = (state: State, changes: Changes) => T;
 
 /** Decodes the stored value of `key`, or fails with `invalid`. */
@@ -26,20 +26,33 @@ export function decodeStored<T>(codec: Codec<T>, key: string, value: Uint8Array)
  * Updates that arrive while a transaction runs share the next one.
  */
 export class SharedState {
-  #key = new SeedKey(generateRandomHex(32));
-  #lastWritten: State | undefined;
-  #batch: { transitions: Transition<void>[]; committed: Promise<void> } | undefined;
-  readonly #transactions = new Semaphore(1);
-  #isClosed = false;
+  /** The encoded state of this client's last update. It stands in for a stored state that the browser has evicted. */
+  #lastWritten: Uint8Array;
+  /** Makes the client fail closed before the store has it, and also if the store fails. */
+  #violation: { log: Hex; reason: string } | undefined;
+  readonly #batcher = new Batcher<Transition<void>>((transitions) => this.#commitTransitions(transitions));
 
   constructor(
     readonly store: Store,
     private readonly network: Network,
-  ) {}
+  ) {
+    const session = createSession(network.log.id, 0);
+    this.#lastWritten = encode(State, {
+      ledger: network.genesis.id,
+      seed: generateRandomHex(32),
+      configurations: [],
+      session,
+      attestations: [],
+    });
+  }
 
-  /** The attestation key. It is the stored one after the first update. */
-  get key(): SeedKey {
-    return this.#key;
+  /** Gives the network what earlier clients have stored about it, and returns the state. It creates that in an empty store. */
+  async open(): Promise<State> {
+    const [stored, facts] = await Promise.all([this.store.get(STATE_KEY), this.store.get(NETWORK_KEY)]);
+    if (!stored) return this.update((state) => state);
+    const state = this.#restore((this.#lastWritten = stored));
+    if (facts) this.network.restoreFacts(decodeStored(NetworkFacts, NETWORK_KEY, facts));
+    return state;
   }
 
   /** Returns a private copy of the current state. */
@@ -47,59 +60,57 @@ export class SharedState {
     return this.#restore(await this.store.get(STATE_KEY));
   }
 
-  /** Returns the outbox of attestations as it would be if the state of this client's last update were sealed. It does not touch the store. */
+  /** Returns a private copy of the state of this client's last update. It does not touch the store. */
+  getLastWritten(): State {
+    return decode(State, this.#lastWritten);
+  }
+
+  /** Returns the outbox of attestations as it would be if {@link getLastWritten} were sealed. */
   sealLastWritten(): State["attestations"] {
-    if (!this.#lastWritten) return [];
-    const state = decode(State, encode(State, this.#lastWritten));
-    sealSession(state, this.#key);
+    const state = this.getLastWritten();
+    sealSession(state);
     return state.attestations;
+  }
+
+  /** Makes the client fail closed on `log` from now on. The next update stores that. */
+  noteViolation(log: Hex, reason: string): void {
+    this.#violation = { log, reason };
   }
 
   /** Applies `transition` durably and returns its result. */
   async update<T>(transition: Transition<T>): Promise<T> {
-    if (this.#isClosed) throw new TallyrodError("closed", "client is closed");
     let result!: T;
-    const batch = (this.#batch ??= this.#startBatch());
-    batch.transitions.push((state, changes) => (result = transition(state, changes)));
-    await batch.committed;
+    await this.#batcher.addItem((state, changes) => (result = transition(state, changes)));
     return result;
   }
 
   /** Closes the store after the updates that have been requested. */
-  close(): Promise<void> {
-    this.#isClosed = true;
-    return this.#transactions.run(() => this.store.close());
+  async close(): Promise<void> {
+    await this.#batcher.close();
+    await this.store.close();
   }
 
-  #startBatch(): { transitions: Transition<void>[]; committed: Promise<void> } {
-    const transitions: Transition<void>[] = [];
-    const committed = this.#transactions.run(async () => {
-      await Promise.resolve(); // update adds the first transition after this method returns
-      this.#batch = undefined;
-      let state: State | undefined;
-      await this.store.update(STATE_KEY, (stored) => {
-        const changes: Changes = new Map();
-        state = this.#restore(stored);
-        for (const transition of transitions) transition(state, changes);
-        return changes.set(STATE_KEY, encode(State, state));
-      });
-      this.#lastWritten = state;
+  async #commitTransitions(transitions: Transition<void>[]): Promise<void> {
+    let encoded = this.#lastWritten;
+    await this.store.update(STATE_KEY, (stored) => {
+      const changes: Changes = new Map();
+      const state = this.#restore(stored);
+      for (const transition of transitions) transition(state, changes);
+      return changes.set(STATE_KEY, (encoded = encode(State, state))).set(NETWORK_KEY, encode(NetworkFacts, this.network.getFacts()));
     });
-    return { transitions, committed };
+    this.#lastWritten = encoded;
   }
 
-  #restore(stored: Uint8Array | undefined): State {
-    const { genesis, log } = this.network;
-    const state = stored
-      ? decodeStored(State, STATE_KEY, stored)
-      : { ledger: genesis.id, seed: this.#key.seed, configurations: [], session: createSession(log.id, 0), attestations: [] };
+  #restore(stored = this.#lastWritten): State {
+    const { genesis, nodes } = this.network;
+    const state = decodeStored(State, STATE_KEY, stored);
     if (state.ledger !== genesis.id) {
       throw new TallyrodError(
         "invalid",
         `the store belongs to ledger ${state.ledger}, but the genesis file is of ledger ${genesis.id}; use another store`,
       );
     }
-    if (state.seed !== this.#key.seed) this.#key = new SeedKey(state.seed);
+    nodes.seed = state.seed;
     this.#followDirectory(state);
     return state;
   }
@@ -110,9 +121,10 @@ export class SharedState {
     network.adoptConfigurations(state.configurations);
     if (network.configuration.sequence > 0) state.configurations = network.configurations;
     if (state.session.log !== network.log.id) {
-      sealSession(state, this.#key);
+      sealSession(state);
       state.session = createSession(network.log.id, state.session.receipts.endNumber);
     }
+    if (this.#violation?.log === network.log.id) state.session.violation ||= this.#violation.reason;
     if (network.getProgress(network.log.id).convicted) state.session.violation ||= "it is convicted on the ledger";
   }
 }

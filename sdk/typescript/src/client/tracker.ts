@@ -1,63 +1,78 @@
 import { runDetached, type Scope } from "../concurrency/scope.js";
-import { TallyrodError } from "../errors.js";
-import { getElement } from "../protocol/check.js";
+import { Semaphore } from "../concurrency/semaphore.js";
+import { hasCode, TallyrodError } from "../errors.js";
+import { describeError } from "../protocol/check.js";
 import { describeVersion } from "../protocol/write.js";
 import { type Context, reportError } from "./context.js";
-import { getStatus, type Outbox, type OutboxWrite } from "./outbox.js";
+import { DEFAULT_TIMEOUT_MS } from "./options.js";
+import { buildStatus, getStatus, isPending, type OutboxWrite } from "./outbox-entry.js";
+import type { Outbox } from "./outbox.js";
 import { ProgressFollower } from "./progress.js";
 import { UnknownOutcomeError, type WriteReceipt, type WriteStatus } from "./results.js";
-import type { Sender } from "./send.js";
+import { computeResendDelay } from "./send.js";
+import type { WriteQueue } from "./write-queue.js";
 
-/** Bounds of the pause between two rounds of resending. */
-const MIN_RESEND_DELAY_MS = 250;
-const MAX_RESEND_DELAY_MS = 8000;
-/** One resend may take this long, plus its upload time at 100 KB/s. */
-const RESEND_TIMEOUT_MS = 10_000;
-const RESEND_TIMEOUT_MS_PER_BYTE = 0.01;
-/** Bounds the failed and superseded writes that are kept because no caller has seen their outcome. */
-const MAX_FINISHED_WRITES = 256;
+/** A resend gets the upload time of its values at 16 KiB/s, besides the default timeout. */
+const RESEND_TIMEOUT_MS_PER_BYTE = 0.06;
+/** Leaves half of the client's concurrent requests to the application. */
+const MAX_CONCURRENT_RESENDS = 8;
+
+function listIds(entries: OutboxWrite[]): string[] {
+  return entries.map(({ write }) => write.operationId);
+}
 
 type ReceiptedWrite = OutboxWrite & { receipt: WriteReceipt };
 
 /** Works on the outbox in the background: resends pending writes, and follows the others until a consistent epoch covers them. */
 export class Tracker {
-  #isResending = false;
+  readonly #resendingKeys = new Set<string>();
+  readonly #resendSlots = new Semaphore(MAX_CONCURRENT_RESENDS);
   #isFollowing = false;
+  #lastError: unknown;
 
   constructor(
     private readonly context: Context,
     private readonly outbox: Outbox,
-    private readonly sender: Sender,
+    private readonly queue: WriteQueue,
   ) {}
 
   /** Starts the loops that are not running. Each ends when it has no work. */
   startLoops(): void {
-    if (!this.#isResending) runDetached(this.#resendWrites());
+    for (const { write } of this.outbox.listUnreceipted().filter(isPending)) {
+      if (!this.#resendingKeys.has(write.key)) runDetached(this.#resendWrites(write.key));
+    }
     if (!this.#isFollowing) runDetached(this.#followWrites());
+    runDetached(this.outbox.removeFinished());
   }
 
   /** Returns when `write` has reached `target`, and throws if it never will. */
   async waitForState(scope: Scope, write: WriteStatus, target: "receipted" | "saved"): Promise<WriteStatus> {
+    const earlierError = this.#lastError;
     const isDecided = ({ state }: WriteStatus) => state !== "pending" && (state !== "receipted" || target === "receipted");
-    const entry = this.outbox.getEntry(write.operationId);
-    let status = entry ? getStatus(entry) : write;
-    if (entry && !isDecided(status)) {
-      const decided = new Promise<WriteStatus>((resolve) =>
-        this.outbox.watchStates(
-          (changed) => changed.operationId === write.operationId && isDecided(changed) && resolve(changed),
-          scope.signal,
-        ),
-      );
-      status = await scope.wait(decided);
-    } else if (!isDecided(status)) {
-      status = await this.#waitOutsideOutbox(scope, status);
-    }
+    const status = await this.#waitUntilDecided(scope, write, isDecided).catch((error: unknown) => {
+      if (!hasCode(error, "unavailable") || this.#lastError === earlierError) throw error;
+      throw new TallyrodError("unavailable", `${error.message}; last error: ${describeError(this.#lastError)}`, { cause: error.cause });
+    });
     const subject = describeVersion(status);
     if (status.state === "dropped") throw new TallyrodError("dropped", `a final commitment contradicts the receipt of ${subject}`);
     if (status.state === "failed")
       throw new TallyrodError("conflict", `${subject} was taken by another write, or its registration changed first`);
     if (status.state === "superseded") throw new UnknownOutcomeError(status, "the key has a later version");
-    return status;
+    if (status.state === "withdrawn") throw new TallyrodError("withdrawn", `${subject} was canceled, or refused as too large`);
+    return { ...status, confirmed: write.confirmed && status.receipt?.head.root === write.receipt?.head.root };
+  }
+
+  async #waitUntilDecided(scope: Scope, write: WriteStatus, isDecided: (status: WriteStatus) => boolean): Promise<WriteStatus> {
+    const { outbox } = this;
+    for (let status = write; ;) {
+      const outcome = await scope.wait(outbox.loadOutcome(write.operationId));
+      const entry = outbox.getEntry(write.operationId);
+      status = entry ? getStatus(entry) : outcome ? buildStatus(write, outcome) : status;
+      if (isDecided(status)) return status;
+      if (!entry) return this.#waitOutsideOutbox(scope, status);
+      this.startLoops();
+      await outbox.changes.waitUntil(scope, () => outbox.getEntry(write.operationId)?.state !== entry.state);
+    }
   }
 
   async #waitOutsideOutbox(scope: Scope, status: WriteStatus): Promise<WriteStatus> {
@@ -70,39 +85,37 @@ export class Tracker {
       );
     }
     for (const follower = new ProgressFollower(network, receipt.log); ;) {
-      await follower.pollProgress(scope);
+      await follower.pollProgress(scope).catch((error: unknown) => {
+        if (scope.signal.aborted || hasCode(error, "invalid")) throw error;
+        this.#reportError(error);
+      });
       const [state = "receipted"] = await follower.judgeReceipts(scope, follower.progress, [receipt]).catch(() => []);
       if (state !== "receipted") return { ...status, state };
     }
   }
 
-  #listUnclaimed(): OutboxWrite[] {
-    return this.outbox.listEntries().filter(({ write }) => !this.outbox.claimedIds.has(write.operationId));
+  #reportError(error: unknown): void {
+    reportError(this.context, (this.#lastError = error));
   }
 
-  async #resendWrites(): Promise<void> {
-    const listPending = () => this.#listUnclaimed().filter(({ state }) => state === "pending");
-    this.#isResending = true;
-    for (let delayMs = MIN_RESEND_DELAY_MS; listPending().length > 0; delayMs = Math.min(2 * delayMs, MAX_RESEND_DELAY_MS)) {
-      try {
-        for (const entry of listPending().sort((first, second) => first.write.version - second.write.version))
-          await this.#resendWrite(entry);
-        const finished = this.#listUnclaimed().filter(({ state }) => state === "failed" || state === "superseded");
-        await this.outbox.removeEntries(finished.slice(0, -MAX_FINISHED_WRITES));
-      } catch (error) {
-        reportError(this.context, error);
-      }
+  /** Each key has its own loop, so that a write that always fails delays no other key. */
+  async #resendWrites(key: string): Promise<void> {
+    const { scope: parent } = this.context;
+    const listPending = () => this.outbox.listUnreceipted(key).filter(isPending);
+    const resendOnce = () => {
+      const timeoutMs = listPending().reduce(
+        (sum, { valueByteCount }) => sum + Math.round(valueByteCount * RESEND_TIMEOUT_MS_PER_BYTE),
+        DEFAULT_TIMEOUT_MS,
+      );
+      return parent.run((scope) => this.queue.resendPending({ scope, policy: "background", isWrite: true }, key), { timeoutMs });
+    };
+    this.#resendingKeys.add(key);
+    for (let roundCount = 0; listPending().length > 0; roundCount++) {
+      if (roundCount > 0) await parent.sleep(computeResendDelay(roundCount - 1));
+      await this.#resendSlots.run(resendOnce).catch((error: unknown) => this.#reportError(error));
       this.startLoops();
-      await this.context.scope.sleep(delayMs);
     }
-    this.#isResending = false;
-  }
-
-  async #resendWrite(entry: OutboxWrite): Promise<void> {
-    const value = await this.outbox.loadValue(entry);
-    if (!value) return this.outbox.updateEntries([{ ...entry, state: "superseded" }]);
-    const timeoutMs = RESEND_TIMEOUT_MS + value.length * RESEND_TIMEOUT_MS_PER_BYTE;
-    await this.context.scope.run((scope) => this.sender.sendWrite(scope, entry, value), { timeoutMs });
+    this.#resendingKeys.delete(key);
   }
 
   #listReceipted(): ReceiptedWrite[] {
@@ -114,9 +127,10 @@ export class Tracker {
     this.#isFollowing = true;
     for (let follower = new ProgressFollower(network, network.log.id); this.#listReceipted().length > 0;) {
       if (follower.logId !== network.log.id) follower = new ProgressFollower(network, network.log.id);
-      await follower.pollProgress(scope);
+      scope.signal.throwIfAborted();
       // After an error the writes keep their states, and the next round asks again.
-      await this.#applyProgress(follower).catch((error: unknown) => reportError(this.context, error));
+      await follower.pollProgress(scope).catch((error: unknown) => this.#reportError(error));
+      await this.#applyProgress(follower).catch((error: unknown) => this.#reportError(error));
     }
     this.#isFollowing = false;
   }
@@ -124,7 +138,7 @@ export class Tracker {
   async #applyProgress(follower: ProgressFollower): Promise<void> {
     const { network, scope, state } = this.context;
     const { progress, logId } = follower;
-    const isOfLog = (entry: ReceiptedWrite) => entry.receipt.log === logId;
+    const isOfLog = (entry: OutboxWrite) => entry.receipt?.log === logId;
     if (logId === network.log.id) {
       const unsaved = this.#listReceipted().filter((entry) => isOfLog(entry) && entry.state === "receipted");
       const receipts = unsaved.map(({ receipt }) => receipt);
@@ -134,15 +148,24 @@ export class Tracker {
           ({ session }) => session.log === logId && (session.violation ||= "a final commitment contradicts its receipt of a write"),
         );
       }
-      const judged = unsaved.map((entry, index) => ({ ...entry, state: getElement(states, index) }));
-      await this.outbox.updateEntries(judged.filter((entry) => entry.state !== "receipted"));
-      const isCovered = (entry: ReceiptedWrite) =>
-        isOfLog(entry) && entry.state === "saved" && entry.receipt.index < progress.consistentSize;
-      await this.outbox.removeEntries(this.#listReceipted().filter(isCovered));
+      for (const judgment of ["saved", "dropped"] as const) {
+        await this.outbox.updateEntries(listIds(unsaved.filter((_, index) => states[index] === judgment)), (stored) =>
+          stored.state === "receipted" && isOfLog(stored) ? { ...stored, state: judgment } : stored,
+        );
+      }
+      const isCovered = (entry: OutboxWrite) =>
+        isOfLog(entry) && entry.state === "saved" && (entry.receipt?.index ?? Infinity) < progress.consistentSize;
+      await this.outbox.updateEntries(listIds(this.#listReceipted().filter(isCovered)), (stored) =>
+        isCovered(stored) ? undefined : stored,
+      );
     }
     // Whatever a previous log held, even if it was dropped there, is pending in its successor.
-    const ofPreviousLogs = this.#listReceipted().filter(({ receipt }) => receipt.log !== network.log.id);
-    await this.outbox.updateEntries(ofPreviousLogs.map((entry) => ({ ...entry, state: "pending", receipt: undefined })));
+    const isOfOtherLog = ({ receipt }: OutboxWrite) => receipt !== undefined && receipt.log !== network.log.id;
+    const ofOtherLogs = this.#listReceipted().filter(isOfOtherLog);
+    if (ofOtherLogs.length > 0) await state.load(); // another tab may have stored a successor, and its receipts
+    await this.outbox.updateEntries(listIds(ofOtherLogs), (stored) =>
+      isOfOtherLog(stored) ? { ...stored, state: "pending", receipt: undefined } : stored,
+    );
     this.startLoops();
   }
 }

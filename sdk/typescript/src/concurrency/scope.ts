@@ -1,4 +1,5 @@
 import { TallyrodError } from "../errors.js";
+import { Deadline } from "./deadline.js";
 
 const FINISHED = new TallyrodError("unavailable", "the call has finished");
 
@@ -6,10 +7,14 @@ const FINISHED = new TallyrodError("unavailable", "the call has finished");
 export interface ScopeLimits {
   timeoutMs?: number | undefined;
   signal?: AbortSignal | undefined;
+  /** Lets large transfers in the scope postpone its timeout. */
+  isExtensible?: boolean;
 }
 
 /** A node in a tree of cancellation. Unlike `AbortSignal.any`, it leaves nothing behind in a long-lived parent. */
 export class Scope {
+  /** The extensible timeout of this scope or of its nearest ancestor with one. */
+  deadline: Deadline | undefined;
   readonly #controller = new AbortController();
   readonly #children = new Set<Scope>();
 
@@ -25,11 +30,12 @@ export class Scope {
   }
 
   /** Runs `task` in a child scope, which is canceled when the task settles. */
-  async run<T>(task: (scope: Scope) => Promise<T>, { timeoutMs, signal }: ScopeLimits = {}): Promise<T> {
+  async run<T>(task: (scope: Scope) => Promise<T>, { timeoutMs, signal, isExtensible }: ScopeLimits = {}): Promise<T> {
     const child = new Scope();
     const cancelOnAbort = () => child.cancel(new TallyrodError("unavailable", "the operation was aborted", { cause: signal?.reason }));
     const cancelOnTimeout = () => child.cancel(new TallyrodError("unavailable", `timeout after ${timeoutMs} ms`));
-    const timer = timeoutMs === undefined ? undefined : setTimeout(cancelOnTimeout, timeoutMs);
+    const deadline = timeoutMs === undefined ? undefined : new Deadline(timeoutMs, cancelOnTimeout);
+    child.deadline = isExtensible ? deadline : this.deadline;
     signal?.addEventListener("abort", cancelOnAbort);
     this.#children.add(child);
     try {
@@ -38,7 +44,7 @@ export class Scope {
       child.signal.throwIfAborted();
       return await task(child);
     } finally {
-      clearTimeout(timer);
+      deadline?.cancel();
       signal?.removeEventListener("abort", cancelOnAbort);
       this.#children.delete(child);
       child.cancel(FINISHED);

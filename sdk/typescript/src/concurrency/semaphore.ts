@@ -40,3 +40,24 @@ export class Semaphore {
     else if (this.#waiters.delete(next)) next();
   }
 }
+
+/** One mutex for each key that is in use. */
+export class KeyedMutex {
+  readonly #mutexes = new Map<string, Semaphore>();
+
+  /** Reports whether a task of `key` runs. */
+  isLocked(key: string): boolean {
+    return this.#mutexes.has(key);
+  }
+
+  /** Is {@link Semaphore.run} among the tasks of `key`. */
+  async run<T>(key: string, task: () => Promise<T>, scope: Scope): Promise<T> {
+    const mutex = this.#mutexes.get(key) ?? new Semaphore(1);
+    this.#mutexes.set(key, mutex);
+    try {
+      return await mutex.run(task, scope);
+    } finally {
+      if (mutex.isIdle && this.#mutexes.get(key) === mutex) this.#mutexes.delete(key);
+    }
+  }
+}

@@ -16,6 +16,7 @@ import {
   uint,
   versioned,
 } from "./codec.js";
+import { MAX_GROUP_SIZE } from "./configuration.js";
 import { buildStatement, hashHex, hashLeaf, Prefix } from "./hash.js";
 import { Checkpoint } from "./log.js";
 import { BatchPath, computeBatchRoot, TreeHead } from "./merkle.js";
@@ -48,7 +49,9 @@ const UnsignedAttestation = versioned(
 export const Attestation = merge(UnsignedAttestation, struct({ signature }));
 export type Attestation = Infer<typeof Attestation>;
 
-const ViewStatuses = list(enumeration(["confirmed", "unknown", "conflicting"]), MAX_VIEWS);
+/** Whether a view is on an aggregator's log. */
+export const ViewStatus = enumeration(["matched", "unknown", "conflicting"]);
+const ViewStatuses = list(ViewStatus, MAX_VIEWS);
 
 /** An aggregator's promise to bundle an attestation in `epoch`, with its unproven opinion of each view. */
 export const Acknowledgment = struct({
@@ -61,11 +64,15 @@ export const Acknowledgment = struct({
 });
 export type Acknowledgment = Infer<typeof Acknowledgment>;
 
-/** Gives an aggregator the receipts behind an attestation whose views it could not confirm. */
+/** The response of `/v1/relay/attest`. `member` is an index in the client's group. */
+export const RelayedAcknowledgments = list(struct({ member: uint, acknowledgment: Acknowledgment }), MAX_GROUP_SIZE);
+
+/** Gives an aggregator the receipts behind an attestation whose views it could not match. */
 export const ReceiptUpload = struct({ attestationHash: hash, observations: list(Observation, MAX_UPLOADED_RECEIPTS) });
 
 /** Tells a client when to attest. */
 export const EpochResponse = struct({ epoch: uint, msToBoundary: uint, configurationSequence: uint });
+export type EpochResponse = Infer<typeof EpochResponse>;
 
 const UnsignedTransaction = versioned(struct({ ledger: hash, log: hash, sender: publicKey, bodyPosition: uint, attestation: Attestation }));
 const Transaction = merge(UnsignedTransaction, struct({ signature }));
@@ -87,17 +94,21 @@ export function sealDirectAttestation(ledger: Hex, attestation: Attestation, key
   return encode(Transaction, { ...unsigned, signature: key.sign(buildStatement("transaction", encode(UnsignedTransaction, unsigned))) });
 }
 
-/** Throws unless `aggregatorKey` acknowledged `attestation`. */
+/** Throws unless `aggregatorKey` acknowledged `attestation`. A relayed acknowledgment also signs `relayLedger` and its configuration. */
 export async function verifyAcknowledgment(
   aggregatorKey: Hex,
   attestation: Attestation,
-  { epoch, statuses, path, signature }: Acknowledgment,
+  { epoch, statuses, path, signature, configurationSequence }: Acknowledgment,
+  relayLedger?: Hex,
 ): Promise<void> {
   check(
     statuses.length === attestation.views.length,
     `acknowledgment has ${statuses.length} statuses for ${attestation.views.length} views`,
   );
   const leafHash = hashHex(Prefix.batchLeaf, hashAttestation(attestation), bytesToHex(encode(ViewStatuses, statuses)));
-  const statement = buildStatement("acknowledgment", attestation.log, encode(uint, epoch), computeBatchRoot(path, leafHash));
+  const batch = [encode(uint, epoch), computeBatchRoot(path, leafHash)];
+  const statement = relayLedger
+    ? buildStatement("relayed-acknowledgment", relayLedger, attestation.log, encode(uint, configurationSequence), ...batch)
+    : buildStatement("acknowledgment", attestation.log, ...batch);
   check(await verifySignature(aggregatorKey, statement, signature), "acknowledgment has an invalid signature");
 }

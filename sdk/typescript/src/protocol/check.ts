@@ -10,6 +10,13 @@ export function getElement<T>(items: readonly T[], index: number): T {
   return item;
 }
 
+/** Returns `items` in consecutive lists of at most `chunkLength`. */
+export function splitIntoChunks<T>(items: readonly T[], chunkLength: number): T[][] {
+  return Array.from({ length: Math.ceil(items.length / chunkLength) }, (_, index) =>
+    items.slice(index * chunkLength, (index + 1) * chunkLength),
+  );
+}
+
 /** Returns the message of a thrown value. */
 export function describeError(error: unknown): string {
   return error instanceof Error ? error.message : String(error);

@@ -143,6 +143,14 @@ export function optional<T>(codec: Codec<T>): Codec<T | undefined> {
   };
 }
 
+/** The last field of a stored value, which takes no byte if it is undefined. */
+export function trailing<T>(codec: Codec<T>): Codec<T | undefined> {
+  return {
+    write: (writer, value) => value !== undefined && codec.write(writer, value),
+    read: (reader) => (reader.remainingCount > 0 ? codec.read(reader) : undefined),
+  };
+}
+
 /** A struct field that is coded only if `isPresent` holds for the earlier fields, and is otherwise `absent`. */
 export function conditional<T, Absent>(isPresent: (siblings: Fields) => boolean, codec: Codec<T>, absent: Absent): Codec<T | Absent> {
   return {

@@ -5,6 +5,9 @@ import { hashHex } from "./hash.js";
 import { LogDescriptor } from "./log.js";
 import { validatePublicKey } from "./signature.js";
 
+/** The most aggregators that a group may have. */
+export const MAX_GROUP_SIZE = 10;
+
 /** The address and key of a node. A server's key may be zero, which JSON omits. */
 export const Endpoint = struct({ url: string(200), publicKey: withDefault(publicKey, ZERO_HASH) });
 export type Endpoint = Infer<typeof Endpoint>;
@@ -15,7 +18,7 @@ export const LogConfiguration = struct({
   descriptor: LogDescriptor,
   firstEpoch: uint,
   servers: list(Endpoint, 32),
-  aggregatorGroups: list(list(Endpoint, 10), 8),
+  aggregatorGroups: list(list(Endpoint, MAX_GROUP_SIZE), 8),
 });
 export type LogConfiguration = Infer<typeof LogConfiguration>;
 

@@ -1,3 +1,5 @@
+import { type Attestation, hashAttestation } from "./attestation.js";
+import { ZERO_HASH } from "./bytes.js";
 import { check } from "./check.js";
 import { bool, bytes, type Codec, decode, hash, type Infer, list, optional, publicKey, refine, struct, uint, versioned } from "./codec.js";
 import { LogConfiguration } from "./configuration.js";
@@ -5,7 +7,7 @@ import { FinalityProof, verifyFinality } from "./finality.js";
 import type { Genesis } from "./genesis.js";
 import { hashValue } from "./hash.js";
 import { Checkpoint } from "./log.js";
-import { TreeHead } from "./merkle.js";
+import { isSameHead, TreeHead } from "./merkle.js";
 import { BundleSummary, PostedBundle, Progress, Reason } from "./record.js";
 
 const longList = <T>(element: Codec<T>) => list(element, 1 << 14);
@@ -13,7 +15,7 @@ const shortList = <T>(element: Codec<T>) => refine(list(element, 4), (elements) 
 
 const OverdueReport = struct({ epoch: uint, height: uint, reason: Reason, unaccounted: optional(Checkpoint) });
 
-/** The audit of one log. A client uses `configurations`, `directReceipts` and `progress`. */
+/** The audit of one log. */
 const LogState = struct({
   id: hash,
   configurations: shortList(LogConfiguration),
@@ -47,6 +49,7 @@ const LogState = struct({
   progress: Progress,
   retired: bool,
 });
+type LogState = Infer<typeof LogState>;
 
 /** The state of the audit contract. `logs` has the most recent generations, oldest first. */
 export const ContractState = versioned(struct({ recordCount: uint, configurationIndex: uint, logs: shortList(LogState) }));
@@ -62,4 +65,25 @@ export async function verifyFinalState(genesis: Genesis, response: Uint8Array): 
   await verifyFinality(genesis, proof);
   check((await hashValue(state)) === proof.header.stateRoot, `contract state does not match the block at height ${proof.header.height}`);
   return { ...decode(ContractState, state), height: proof.header.height };
+}
+
+/** Returns an epoch that cannot be consistent unless `head` is on the audited log. */
+function findViewEpoch({ aggregators, views, commitments, openEpoch, requiredSize }: LogState, head: TreeHead): number | undefined {
+  // The elements with the zero key, except the first, are the views that direct attestations have opened.
+  const directViews = aggregators.filter(({ key }) => key === ZERO_HASH).slice(1);
+  const openViews = views.filter(({ epoch }) => epoch <= openEpoch);
+  const isRequired = head.size <= Math.max(requiredSize, 1) || openViews.some(({ checkpoint }) => head.size <= checkpoint.size);
+  return (
+    directViews.find(({ held }) => isSameHead(held, head))?.nextLateEpoch ??
+    openViews.find(({ checkpoint }) => isSameHead(checkpoint, head))?.epoch ??
+    (isRequired && commitments.some(({ checkpoint }) => isSameHead(checkpoint, head)) ? openEpoch : undefined)
+  );
+}
+
+/** Returns the epoch whose verdict covers `attestation`, if `audit`, the state of its log, holds it or each of its views. */
+export function findCoveringEpoch(audit: LogState, attestation: Attestation): number | undefined {
+  const epochs = attestation.views.map((view) => findViewEpoch(audit, view));
+  if (epochs.length > 0 && epochs.every((epoch) => epoch !== undefined)) return Math.max(...epochs);
+  const expectedHash = hashAttestation(attestation);
+  return audit.directReceipts.find(({ attestationHash }) => attestationHash === expectedHash)?.epoch;
 }

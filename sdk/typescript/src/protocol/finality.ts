@@ -15,11 +15,15 @@ const Header = versioned(
 );
 type Header = Infer<typeof Header>;
 
+/** The signature of the validator at an index of the genesis file. */
+export const ValidatorSignature = struct({ validator: uint, signature });
+type ValidatorSignature = Infer<typeof ValidatorSignature>;
+
 /** Proves that `header` is final, by votes for its last descendant or by the signature of each descendant's leader. */
 export const FinalityProof = struct({
   header: Header,
   descendants: list(Header, MAX_DESCENDANTS),
-  signatures: list(struct({ validator: uint, signature }), MAX_DESCENDANTS),
+  signatures: list(ValidatorSignature, MAX_DESCENDANTS),
 });
 export type FinalityProof = Infer<typeof FinalityProof>;
 
@@ -40,28 +44,40 @@ export async function verifyFinality(genesis: Genesis, proof: FinalityProof): Pr
     check(isChild, `a descendant in the finality proof is not a child of the block at height ${parent.height}`);
     parent = child;
   }
-  const statements = genesis.ledger.finality === "depth" ? listBlockStatements(genesis, proof) : listVoteStatements(genesis, proof);
-  await Promise.all(
-    proof.signatures.map(async ({ validator, signature }, index) => {
-      const isValid = await verifySignature(getElement(genesis.validators, validator).publicKey, getElement(statements, index), signature);
-      check(isValid, `the signature of validator ${validator} is invalid`);
-    }),
-  );
+  if (genesis.ledger.finality === "depth") return verifyDepth(genesis, proof);
+  const statement = buildStatement("vote", genesis.id, encode(uint, parent.height - 1), hashHeader(parent));
+  await verifyValidatorSignatures(genesis, statement, proof.signatures, getValidatorQuorum(genesis));
 }
 
-function listVoteStatements(genesis: Genesis, { descendants, signatures }: FinalityProof): Uint8Array[] {
-  const quorum = Math.floor((2 * genesis.validators.length) / 3) + 1;
-  check(signatures.length === quorum, `finality proof has ${signatures.length} votes; expected ${quorum}`);
-  const target = getElement(descendants, -1);
-  const statement = buildStatement("vote", genesis.id, encode(uint, target.height - 1), hashHeader(target));
-  return signatures.map(({ validator }, index) => {
+function getValidatorQuorum(genesis: Genesis): number {
+  return Math.floor((2 * genesis.validators.length) / 3) + 1;
+}
+
+async function verifyValidatorSignature(
+  genesis: Genesis,
+  statement: Uint8Array,
+  { validator, signature }: ValidatorSignature,
+): Promise<void> {
+  const isValid = await verifySignature(getElement(genesis.validators, validator).publicKey, statement, signature);
+  check(isValid, `the signature of validator ${validator} is invalid`);
+}
+
+/** Requires exactly `expectedCount` signatures on `statement`, in ascending validator order. */
+export async function verifyValidatorSignatures(
+  genesis: Genesis,
+  statement: Uint8Array,
+  signatures: ValidatorSignature[],
+  expectedCount: number,
+): Promise<void> {
+  check(signatures.length === expectedCount, `${signatures.length} validators have signed; expected ${expectedCount}`);
+  for (const [index, { validator }] of signatures.entries()) {
     const isAscending = validator > (signatures[index - 1]?.validator ?? -1) && validator < genesis.validators.length;
-    check(isAscending, `vote ${index} names validator ${validator}; expected ascending indexes below ${genesis.validators.length}`);
-    return statement;
-  });
+    check(isAscending, `signature ${index} names validator ${validator}; expected ascending indexes below ${genesis.validators.length}`);
+  }
+  await Promise.all(signatures.map((signed) => verifyValidatorSignature(genesis, statement, signed)));
 }
 
-function listBlockStatements(genesis: Genesis, { descendants, signatures }: FinalityProof): Uint8Array[] {
+async function verifyDepth(genesis: Genesis, { descendants, signatures }: FinalityProof): Promise<void> {
   const leaders = descendants.map((header) => header.slot % genesis.validators.length);
   const isSufficient = (chain: number[]) =>
     chain.length >= genesis.ledger.confirmationDepth && new Set(chain).size >= getWitnessCount(genesis);
@@ -69,10 +85,25 @@ function listBlockStatements(genesis: Genesis, { descendants, signatures }: Fina
     isSufficient(leaders) && !isSufficient(leaders.slice(0, -1)) && signatures.length === leaders.length,
     `finality proof is not the shortest signed chain of at least ${genesis.ledger.confirmationDepth} blocks by ${getWitnessCount(genesis)} leaders`,
   );
-  return descendants.map((header, index) => {
-    check(signatures[index]?.validator === leaders[index], `descendant ${index} is not signed by the leader of slot ${header.slot}`);
-    return buildStatement("block", genesis.id, hashHeader(header));
-  });
+  await Promise.all(
+    descendants.map(async (header, index) => {
+      const signed = getElement(signatures, index);
+      check(signed.validator === leaders[index], `descendant ${index} is not signed by the leader of slot ${header.slot}`);
+      await verifyValidatorSignature(genesis, buildStatement("block", genesis.id, hashHeader(header)), signed);
+    }),
+  );
+}
+
+/**
+ * Returns how many faulty validators could not have forged the valid `proof`. In depth mode they can extend
+ * an abandoned branch, so only the leaders at the confirmation depth or more above the record count.
+ */
+export function countToleratedFaults(genesis: Genesis, { block, finality }: RecordProof): number {
+  const maxFaultCount = genesis.validators.length - getValidatorQuorum(genesis);
+  if (genesis.ledger.finality !== "depth") return maxFaultCount;
+  const deepHeaders = finality.descendants.filter(({ height }) => height >= block.height + genesis.ledger.confirmationDepth);
+  const leaders = new Set(deepHeaders.map(({ slot }) => slot % genesis.validators.length));
+  return Math.min(Math.max(0, leaders.size - 1), maxFaultCount);
 }
 
 /** Checks every field of `proof` against `genesis`. */

@@ -20,7 +20,8 @@ import { buildStatement, hashBytes } from "./hash.js";
 import { convertFromJson, convertToJson, findMismatch, parseJson } from "./json.js";
 
 const MIN_VALIDATORS = 4;
-const MAX_VALIDATORS = 100;
+/** The most validators that a ledger may have. */
+export const MAX_VALIDATORS = 100;
 const MAX_FORK_DEPTH = 6;
 const MAX_CONFIRMATION_DEPTH = 512;
 const MAX_TRANSACTION_WRITES = 80;

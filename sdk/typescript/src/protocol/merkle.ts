@@ -1,5 +1,5 @@
 import type { Hex } from "./bytes.js";
-import { check, getElement } from "./check.js";
+import { check, getElement, splitIntoChunks } from "./check.js";
 import { hash, type Infer, list, refine, struct, uint } from "./codec.js";
 import { hashHex, Prefix } from "./hash.js";
 
@@ -7,13 +7,18 @@ import { hashHex, Prefix } from "./hash.js";
 export const MAX_TREE_HEIGHT = 48;
 export const MAX_TREE_SIZE = 2 ** MAX_TREE_HEIGHT;
 export const MAX_PROOF_CUTS = 512;
+export const MAX_BATCH_DEPTH = 32;
 
 /** Identifies the first `size` leaves of an RFC 6962 tree. */
 export const TreeHead = struct({ size: uint, root: hash });
 export type TreeHead = Infer<typeof TreeHead>;
 
 /** The compact range [0, size), which suffices to append leaves and to compute the root. */
-export const Frontier = struct({ size: uint, hashes: list(hash, MAX_TREE_HEIGHT) });
+export const Frontier = refine(
+  struct({ size: uint, hashes: list(hash, MAX_TREE_HEIGHT) }),
+  ({ size, hashes }) => hashes.length === size.toString(2).replaceAll("0", "").length,
+  "frontier does not have one hash for each set bit of its size",
+);
 export type Frontier = Infer<typeof Frontier>;
 
 /** The compact ranges [0, cuts[0]), [cuts[0], cuts[1]), ... concatenated. The last cut is the tree size. */
@@ -22,7 +27,7 @@ export type RangeProof = Infer<typeof RangeProof>;
 
 /** Leads from a leaf to the root of a batch. Bit i of `directions` is set when `siblings[i]` is the left child. */
 export const BatchPath = refine(
-  struct({ directions: uint, siblings: list(hash, 32) }),
+  struct({ directions: uint, siblings: list(hash, MAX_BATCH_DEPTH) }),
   (path) => path.directions < 2 ** path.siblings.length,
   "batch path has direction bits beyond its siblings",
 );
@@ -40,6 +45,18 @@ export function appendNode(frontier: Frontier, nodeHash: Hex, width = 1): void {
   }
   frontier.hashes.push(nodeHash);
   frontier.size += width;
+}
+
+/** Appends the compact range up to `size` from `hashes`, and adds its single leaves to `leaves` by index. */
+export function appendRange(frontier: Frontier, size: number, hashes: Iterator<Hex, undefined>, leaves?: Map<number, Hex>): void {
+  while (frontier.size < size) {
+    let width = 1;
+    while (frontier.size % (2 * width) === 0 && frontier.size + 2 * width <= size) width *= 2;
+    const nodeHash = hashes.next().value;
+    check(nodeHash, "range proof has too few hashes");
+    if (width === 1) leaves?.set(frontier.size, nodeHash);
+    appendNode(frontier, nodeHash, width);
+  }
 }
 
 /** Returns the size and root of `frontier`. */
@@ -66,20 +83,13 @@ export class ProvenRanges {
   ) {
     const { frontier } = this;
     check(proof.cuts.at(-1) === head.size && head.size <= MAX_TREE_SIZE, `range proof does not end at tree size ${head.size}`);
-    let hashCount = 0;
+    const unusedHashes = proof.hashes.values();
     for (const cut of proof.cuts) {
       check(cut > frontier.size && cut <= head.size, "range proof cuts are not strictly ascending");
-      while (frontier.size < cut) {
-        let width = 1;
-        while (frontier.size % (2 * width) === 0 && frontier.size + 2 * width <= cut) width *= 2;
-        const nodeHash = proof.hashes[hashCount++];
-        check(nodeHash, "range proof has too few hashes");
-        if (width === 1) this.#leaves.set(frontier.size, nodeHash);
-        appendNode(frontier, nodeHash, width);
-      }
+      appendRange(frontier, cut, unusedHashes, this.#leaves);
       this.#prefixes.set(cut, [...frontier.hashes]);
     }
-    check(hashCount === proof.hashes.length, "range proof has surplus hashes");
+    check(unusedHashes.next().done, "range proof has surplus hashes");
     check(computeHead(frontier).root === head.root, `range proof does not hash to root ${head.root} at size ${head.size}`);
   }
 
@@ -108,4 +118,15 @@ export function computeBatchRoot(path: BatchPath, leafHash: Hex): Hex {
       (path.directions >>> step) & 1 ? hashHex(Prefix.batchNode, sibling, node) : hashHex(Prefix.batchNode, node, sibling),
     leafHash,
   );
+}
+
+/** Returns the path from the leaf at `index` to the root of the batch of `leafHashes`, continued by `rootPath`. */
+export function buildBatchPath(leafHashes: Hex[], index: number, rootPath: BatchPath): BatchPath {
+  if (leafHashes.length <= 1) return rootPath;
+  const parents = splitIntoChunks(leafHashes, 2).map((pair) =>
+    pair.length === 2 ? hashHex(Prefix.batchNode, ...pair) : getElement(pair, 0),
+  );
+  const path = buildBatchPath(parents, index >> 1, rootPath);
+  const sibling = leafHashes[index ^ 1];
+  return sibling ? { directions: 2 * path.directions + (index & 1), siblings: [sibling, ...path.siblings] } : path;
 }

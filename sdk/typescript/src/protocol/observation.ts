@@ -2,11 +2,11 @@ import { check } from "./check.js";
 import { hash, type Infer, list, optional, struct, uint } from "./codec.js";
 import { hashHex, hashKey, Prefix } from "./hash.js";
 import { Checkpoint, type Log } from "./log.js";
-import { BatchPath, computeBatchRoot, ProvenRanges, RangeProof } from "./merkle.js";
+import { BatchPath, computeBatchRoot, MAX_BATCH_DEPTH, ProvenRanges, RangeProof } from "./merkle.js";
 import { StateProof, verifyStateProof } from "./trie.js";
 import { Entry, hashEntry, Key, type Write } from "./write.js";
 
-/** The number of keys that one read may name. */
+/** The number of keys in one leaf of a read request. */
 export const MAX_READ_KEYS = 64;
 
 /** Shows that a tick answered a read request. */
@@ -32,6 +32,8 @@ export function getObservedRecord(observation: Observation): Write | undefined {
 
 /** Throws unless `tick` contains the read request of `witness`. */
 export function verifyReadWitness({ nonce, keyHashes, path }: ReadWitness, tick: Entry): void {
+  // An observation with a longer path would not decode, so it could not become evidence.
+  check(path.siblings.length <= MAX_BATCH_DEPTH, `batch path has ${path.siblings.length} siblings; the limit is ${MAX_BATCH_DEPTH}`);
   const readsRoot = computeBatchRoot(path, hashHex(Prefix.batchLeaf, nonce, ...keyHashes));
   check(!tick.write && readsRoot === tick.readsRoot, "entry is not a tick that contains this read request");
 }

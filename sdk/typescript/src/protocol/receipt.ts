@@ -1,15 +1,16 @@
 import { type Hex, ZERO_HASH } from "./bytes.js";
-import { check, getElement } from "./check.js";
+import { check, getElement, splitIntoChunks } from "./check.js";
 import { bool, boundedUint, encode, hash, type Infer, list, optional, string, struct, uint, union } from "./codec.js";
-import { buildStatement, hashBytes, hashKey, hashValue } from "./hash.js";
+import { buildStatement, hashBytes, hashHex, hashKey, hashValue, Prefix } from "./hash.js";
 import { Checkpoint, Endorsement, type Log } from "./log.js";
-import { BatchPath, type Frontier, ProvenRanges, RangeProof } from "./merkle.js";
+import { BatchPath, buildBatchPath, type Frontier, ProvenRanges, RangeProof } from "./merkle.js";
 import { MAX_READ_KEYS, type Observation, type ReadWitness, verifyReadWitness } from "./observation.js";
-import { StateProof, verifyStateProof } from "./trie.js";
+import { restoreSharedNodes, StateProof, verifyStateProof } from "./trie.js";
 import { describeVersion, Entry, hashEntry, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, Value, Write } from "./write.js";
 
 /** Limits of one request or response. */
 export const MAX_VIEWS = 16;
+export const MAX_REQUEST_KEYS = 1024;
 export const MAX_MESSAGE_BYTES = MAX_VALUE_BYTES + (2 << 20);
 const MAX_REQUEST_WRITES = 128;
 
@@ -26,7 +27,7 @@ export const KeyQuery = struct({ key: Key, knownVersion: uint });
 export type KeyQuery = Infer<typeof KeyQuery>;
 
 /** Reads several keys at one log position. */
-export const ReadRequest = struct({ nonce: hash, queries: list(KeyQuery, MAX_READ_KEYS), views: ViewList });
+export const ReadRequest = struct({ nonce: hash, queries: list(KeyQuery, MAX_REQUEST_KEYS), views: ViewList });
 export type ReadRequest = Infer<typeof ReadRequest>;
 
 const ReadResult = struct({ state: StateProof, endorsement: optional(Endorsement), value: Value });
@@ -37,7 +38,7 @@ export const ReadResponse = struct({
   tick: Entry,
   path: BatchPath,
   proof: RangeProof,
-  results: list(ReadResult, MAX_READ_KEYS),
+  results: list(ReadResult, MAX_REQUEST_KEYS),
 });
 export type ReadResponse = Infer<typeof ReadResponse>;
 
@@ -85,16 +86,30 @@ function verifyExtension(views: View[], { checkpoint, proof }: Receipt): ProvenR
   return proven;
 }
 
-function buildWitness(request: ReadRequest, response: ReadResponse): ReadWitness {
-  return { nonce: request.nonce, keyHashes: request.queries.map((query) => hashKey(query.key)), path: response.path };
+/** Returns one witness for every {@link MAX_READ_KEYS} keys. Their leaves form a batch, whose root the tick contains. */
+function buildWitnesses({ nonce, queries }: ReadRequest, { path }: ReadResponse): ReadWitness[] {
+  const chunks = splitIntoChunks(
+    queries.map(({ key }) => hashKey(key)),
+    MAX_READ_KEYS,
+  );
+  const leafHashes = chunks.map((keyHashes) => hashHex(Prefix.batchLeaf, nonce, ...keyHashes));
+  return chunks.map((keyHashes, index) => ({ nonce, keyHashes, path: buildBatchPath(leafHashes, index, path) }));
 }
 
-/** Checks the whole receipt of a request that named `views`, completes its proof, and returns the frontier of its checkpoint. */
+/** Checks the whole receipt of a request that named `views`, completes its proofs, and returns the frontier of its checkpoint. */
 export async function verifyRead(log: Log, views: View[], request: ReadRequest, response: ReadResponse): Promise<Frontier> {
   const { checkpoint, tick, results } = response;
+  const witnesses = buildWitnesses(request, response);
+  const keyHashes = witnesses.flatMap((witness) => witness.keyHashes);
+  // Both proofs are completed before any check, so that a rejected response still gives observations.
+  if (results.length > 1 && results.length === keyHashes.length)
+    restoreSharedNodes(
+      results.map(({ state }) => state),
+      keyHashes,
+    );
   const proven = verifyExtension(views, response);
   proven.checkLeaf(checkpoint.size - 1, hashEntry(tick));
-  verifyReadWitness(buildWitness(request, response), tick);
+  for (const witness of witnesses) verifyReadWitness(witness, tick);
   check(results.length === request.queries.length, `response has ${results.length} results; expected ${request.queries.length}`);
   await Promise.all([
     log.verifyCheckpoint(checkpoint),
@@ -125,10 +140,16 @@ async function verifyReadResult(
 /** Returns what `response`, whose proof is complete, shows about each queried key. */
 export function observeRead(request: ReadRequest, response: ReadResponse): Observation[] {
   const { checkpoint, tick: entry, proof, results } = response;
-  const read = buildWitness(request, response);
-  return request.queries
-    .slice(0, results.length)
-    .map(({ key }, index) => ({ checkpoint, index: checkpoint.size - 1, entry, proof, key, state: results[index]?.state, read }));
+  const witnesses = buildWitnesses(request, response);
+  return request.queries.slice(0, results.length).map(({ key }, index) => ({
+    checkpoint,
+    index: checkpoint.size - 1,
+    entry,
+    proof,
+    key,
+    state: results[index]?.state,
+    read: witnesses[Math.floor(index / MAX_READ_KEYS)],
+  }));
 }
 
 /** Is {@link verifyRead} for writes. */

@@ -1,5 +1,5 @@
 import { getBit, type Hex, hexToBytes, ZERO_HASH } from "./bytes.js";
-import { check } from "./check.js";
+import { check, getElement } from "./check.js";
 import { type Codec, hash, type Infer, optional, refine, struct } from "./codec.js";
 import { hashHex, hashKey, Prefix } from "./hash.js";
 import { hashWrite, Write } from "./write.js";
@@ -48,20 +48,49 @@ function hashPath(keyHash: Hex, terminal: Hex, siblings: Hex[]): Hex {
   );
 }
 
+/** Returns the hash of the subtree at which the path of `keyHash` ends. */
+function hashTerminal({ record, neighbor }: StateProof, keyHash: Hex): Hex {
+  if (record) return hashHex(Prefix.trieLeaf, keyHash, hashWrite(record));
+  return neighbor ? hashHex(Prefix.trieLeaf, neighbor.keyHash, neighbor.recordHash) : ZERO_HASH;
+}
+
 /** Throws unless `proof` holds for `key` under `stateRoot`. */
-export function verifyStateProof({ record, neighbor, siblings }: StateProof, stateRoot: Hex, key: string): void {
+export function verifyStateProof(proof: StateProof, stateRoot: Hex, key: string): void {
+  const { record, neighbor, siblings } = proof;
   const keyHash = hashKey(key);
   const subject = `state proof for key ${JSON.stringify(key)}`;
-  let terminal = ZERO_HASH;
   if (record) {
     check(!neighbor && record.key === key, `${subject} holds another key`);
-    terminal = hashHex(Prefix.trieLeaf, keyHash, hashWrite(record));
   } else if (neighbor) {
     const sharedCount = countSharedBits(keyHash, neighbor.keyHash);
     check(sharedCount >= siblings.length && sharedCount < MAX_TRIE_DEPTH, `${subject} has a neighbor that is not another key on its path`);
-    terminal = hashHex(Prefix.trieLeaf, neighbor.keyHash, neighbor.recordHash);
   }
-  check(hashPath(keyHash, terminal, siblings) === stateRoot, `${subject} does not hash to state root ${stateRoot}`);
+  check(hashPath(keyHash, hashTerminal(proof, keyHash), siblings) === stateRoot, `${subject} does not hash to state root ${stateRoot}`);
+}
+
+/** Fills in the siblings that the server omitted because another of `proofs` holds or determines them. It verifies nothing. */
+export function restoreSharedNodes(proofs: StateProof[], keyHashes: Hex[]): void {
+  restoreSubtree(
+    keyHashes
+      .map((keyHash, index) => ({ keyHash, path: hexToBytes(keyHash), proof: getElement(proofs, index) }))
+      .sort((first, second) => Number(first.keyHash > second.keyHash) - Number(first.keyHash < second.keyHash)),
+    0,
+  );
+}
+
+/** Returns the hash of the subtree of `keys`, which ascend by hash and whose paths agree above `depth`. */
+function restoreSubtree(keys: { keyHash: Hex; path: Uint8Array; proof: StateProof }[], depth: number): Hex {
+  const first = getElement(keys, 0);
+  const sentSibling = first.proof.siblings[depth];
+  if (!sentSibling) return hashTerminal(first.proof, first.keyHash);
+  const children = [0, 1].map((bit) => {
+    const half = keys.filter(({ path }) => getBit(path, depth) === bit);
+    return half.length > 0 ? restoreSubtree(half, depth + 1) : sentSibling;
+  });
+  for (const { path, proof } of keys) {
+    if (proof.siblings[depth] === ZERO_HASH) proof.siblings[depth] = getElement(children, 1 - getBit(path, depth));
+  }
+  return hashHex(Prefix.trieNode, ...children);
 }
 
 /** Returns the state root after `write` replaces what `proof`, which is verified for its key, shows. */

@@ -1,24 +1,117 @@
-import { type DBSchema, openDB } from "idb";
-import type { Store } from "./store.js";
+// A transaction that waits for its tab's event loop blocks all other tabs while that tab shows a dialog or is frozen. So every
+// transaction here makes all its requests at once and commits, and an update is optimistic: it claims the revision after the one
+// that it read by adding that number as a key, which aborts the transaction if another tab has claimed it.
+import { type DBSchema, type IDBPDatabase, type IDBPObjectStore, openDB } from "idb";
+import { runDetached } from "../concurrency/scope.js";
+import { Semaphore } from "../concurrency/semaphore.js";
+import { TallyrodError } from "../errors.js";
+import { tryCall } from "../protocol/check.js";
+import type { Changes, Store } from "./store.js";
+
+/** Holds the latest revision. The keys from 1 on are the claims. */
+const REVISION_KEY = 0;
+const REVISIONS_PER_CLEANUP = 64;
 
 interface Schema extends DBSchema {
-  values: { key: string; value: Uint8Array };
+  values: { key: string | number; value: Uint8Array | number };
 }
 
-/** Opens the IndexedDB database `name`. Its transactions serialize the updates of all tabs. */
+class IndexedDbStore implements Store {
+  #connection: Promise<IDBPDatabase<Schema>> | undefined;
+  readonly #updates = new Semaphore(1);
+  #isClosed = false;
+
+  constructor(private readonly name: string) {}
+
+  async get(key: string): Promise<Uint8Array | undefined> {
+    return (await this.#runTransaction("readonly", (values) => [values.get(key)]))[0] as Uint8Array | undefined;
+  }
+
+  async listKeys(prefix: string): Promise<string[]> {
+    return (
+      await this.#runTransaction("readonly", (values) => [values.getAllKeys(IDBKeyRange.bound(prefix, `${prefix}\uffff`))])
+    )[0] as string[];
+  }
+
+  update(key: string, computeChanges: (value: Uint8Array | undefined) => Changes): Promise<void> {
+    return this.#updates.run(async () => {
+      let revision: number | undefined;
+      // The lock excludes nobody. It shows other tabs that this one may still claim an old revision.
+      while (!revision) revision = await navigator.locks.request(this.name, { mode: "shared" }, () => this.#tryUpdate(key, computeChanges));
+      if (revision % REVISIONS_PER_CLEANUP === 0) runDetached(this.#deleteClaims(revision));
+    });
+  }
+
+  close(): Promise<void> {
+    this.#isClosed = true;
+    return Promise.resolve(this.#disconnect());
+  }
+
+  /** Returns the connection, and opens one if there is none. */
+  connect(): Promise<IDBPDatabase<Schema>> {
+    if (this.#isClosed) throw new TallyrodError("closed", "store is closed");
+    const disconnect = () => this.#disconnect();
+    return (this.#connection ??= openDB<Schema>(this.name, 1, {
+      upgrade: (created) => void created.createObjectStore("values"),
+      blocking: disconnect,
+    }).catch((error: unknown) => {
+      disconnect();
+      throw error;
+    }));
+  }
+
+  #disconnect(): void {
+    if (this.#connection) runDetached(this.#connection.then((database) => database.close()));
+    this.#connection = undefined;
+  }
+
+  /** Returns the new revision, or undefined if another update intervened. */
+  async #tryUpdate(key: string, computeChanges: (value: Uint8Array | undefined) => Changes): Promise<number | undefined> {
+    const [value, previousRevision = 0] = await this.#runTransaction("readonly", (values) => [values.get(key), values.get(REVISION_KEY)]);
+    const changes = [...computeChanges(value as Uint8Array | undefined)];
+    const revision = (previousRevision as number) + 1;
+    try {
+      await this.#runTransaction("readwrite", (values) => [
+        ...changes.map(([changedKey, changed]) => (changed ? values.put(changed, changedKey) : values.delete(changedKey))),
+        values.put(revision, REVISION_KEY),
+        values.add(0, revision), // after commit(), Firefox aborts only if the last request fails
+      ]);
+      return revision;
+    } catch (error) {
+      if ((error as Error | null)?.name !== "ConstraintError") throw error;
+      return undefined;
+    }
+  }
+
+  async #deleteClaims(lastRevision: number): Promise<void> {
+    if ((await navigator.locks.query()).held?.some(({ name }) => name === this.name)) return;
+    await this.#runTransaction("readwrite", (values) => [values.delete(IDBKeyRange.bound(1, lastRevision))]);
+  }
+
+  async #runTransaction<Mode extends "readonly" | "readwrite">(
+    mode: Mode,
+    makeRequests: (values: IDBPObjectStore<Schema, ["values"], "values", Mode>) => Promise<unknown>[],
+  ): Promise<unknown[]> {
+    const begin = (database: IDBPDatabase<Schema>) => database.transaction("values", mode, { durability: "strict" });
+    const connection = this.connect();
+    const database = await connection;
+    let transaction = tryCall(() => begin(database));
+    if (!transaction && connection === this.#connection) this.#disconnect(); // the browser has closed the connection
+    transaction ??= begin(await this.connect());
+    const results = Promise.all(makeRequests(transaction.store));
+    transaction.commit();
+    try {
+      return (await Promise.all([results, transaction.done]))[0];
+    } catch (error) {
+      if ((error as Error | null)?.name === "UnknownError") this.#disconnect(); // the browser's storage process may have ended
+      throw error;
+    }
+  }
+}
+
+/** Opens the IndexedDB database `name`, which all tabs share. The store reopens a connection that the browser closes. */
 export async function openIndexedDbStore(name: string): Promise<Store> {
-  const database = await openDB<Schema>(name, 1, { upgrade: (created) => void created.createObjectStore("values") });
-  return {
-    get: (key) => database.get("values", key),
-    listKeys: (prefix) => database.getAllKeys("values", IDBKeyRange.bound(prefix, `${prefix}\uffff`)),
-    async update(key, computeChanges) {
-      const { store, done } = database.transaction("values", "readwrite", { durability: "strict" });
-      const applyChanges = async () => {
-        const changes = [...computeChanges(await store.get(key))];
-        await Promise.all(changes.map(([changedKey, value]) => (value ? store.put(value, changedKey) : store.delete(changedKey))));
-      };
-      await Promise.all([applyChanges(), done]);
-    },
-    close: () => Promise.resolve(database.close()),
-  };
+  const store = new IndexedDbStore(name);
+  await store.connect();
+  return store;
 }

@@ -2,6 +2,7 @@ import type { Changes, Store } from "./store.js";
 
 /** A store that lasts as long as the process. A crash loses its unsent attestations and unsaved writes. */
 export class MemoryStore implements Store {
+  readonly isVolatile = true;
   readonly #values = new Map<string, Uint8Array>();
 
   get(key: string): Promise<Uint8Array | undefined> {

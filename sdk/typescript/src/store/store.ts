@@ -3,13 +3,15 @@ export type Changes = Map<string, Uint8Array | undefined>;
 
 /** Durable key-value storage for the state of one client identity. Several clients may share it. */
 export interface Store {
+  /** Is set if the content ends with the process. */
+  readonly isVolatile?: boolean;
   /** Returns the value of `key`, or undefined. */
   get(key: string): Promise<Uint8Array | undefined>;
   /** Returns the keys that start with `prefix`. Keys are ASCII. */
   listKeys(prefix: string): Promise<string[]>;
   /**
-   * Calls `computeChanges` once with the value of `key`, and applies its result atomically and
-   * durably. No other update, by any client, may intervene. If it throws, nothing changes.
+   * Calls `computeChanges` with the value of `key`, and applies its result atomically and durably. If another
+   * update, by any client, intervenes, the store calls it again instead. If it throws, nothing changes.
    */
   update(key: string, computeChanges: (value: Uint8Array | undefined) => Changes): Promise<void>;
   /** Is called once by each client, when it closes. */

@@ -5,7 +5,7 @@ import { MAX_MESSAGE_BYTES } from "../protocol/receipt.js";
 /** One HTTP POST to a node. */
 export interface TransportRequest {
   url: string;
-  /** The key that the node's own TLS certificate has, or undefined if only a certificate authority vouches for it. */
+  /** The key that the node's own TLS certificate has. A certificate from a trusted authority, as a proxy has, is accepted too. */
   pinnedKey: Hex | undefined;
   body: Uint8Array<ArrayBuffer>;
   signal: AbortSignal;
@@ -33,14 +33,14 @@ async function* readChunks(reader: ReadableStreamDefaultReader<Uint8Array>): Asy
   for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) yield chunk.value;
 }
 
-/** Collects a response of at most {@link MAX_MESSAGE_BYTES}, and calls `onChunk` whenever a part arrives. */
-export async function readBody(response: TransportResponse, onChunk: () => void): Promise<Uint8Array> {
+/** Collects a response of at most {@link MAX_MESSAGE_BYTES}, and calls `onProgress` with the byte count so far whenever a part arrives. */
+export async function readBody(response: TransportResponse, onProgress?: (byteCount: number) => void): Promise<Uint8Array> {
   const chunks = [];
   let byteCount = 0;
   for await (const chunk of response.body) {
     check((byteCount += chunk.length) <= MAX_MESSAGE_BYTES, `response exceeds ${MAX_MESSAGE_BYTES} bytes`);
     chunks.push(chunk);
-    onChunk();
+    onProgress?.(byteCount);
   }
   const body = new Uint8Array(byteCount);
   for (const chunk of chunks.reverse()) body.set(chunk, (byteCount -= chunk.length));

@@ -1,0 +1,110 @@
+// The requests with which a client obtains a confirmation that did not come with its response.
+import { runDetached, type Scope } from "../concurrency/scope.js";
+import { MAX_UPLOADED_RECEIPTS } from "../protocol/attestation.js";
+import { isFulfilled, splitIntoChunks } from "../protocol/check.js";
+import { decode, encode } from "../protocol/codec.js";
+import { type Cosigners, DetachedConfirmation, MAX_CONFIRMATION_HOLD_MS, ViewAnswer, ViewQuery } from "../protocol/confirmation.js";
+import type { Endpoint } from "../protocol/configuration.js";
+import { verifyEvidence } from "../protocol/evidence.js";
+import type { Checkpoint } from "../protocol/log.js";
+import { computeHead, isSameHead, TreeHead } from "../protocol/merkle.js";
+import type { Observation } from "../protocol/observation.js";
+import { getHttpStatus, OVERLOADED_STATUS } from "../routing/status-error.js";
+import type { Network } from "./network.js";
+
+const PROVIDER_TIMEOUT_MS = 1500;
+const VIEW_QUERY_TIMEOUT_MS = 2000;
+
+/** The verified content of one aggregator's answer. Invalid cosignatures and evidence count as absent. */
+export interface VerifiedAnswer {
+  member: number;
+  status: ViewAnswer["status"];
+  cosigningMembers: number[];
+  hasEvidence: boolean;
+}
+
+/** What the answers to a view query show together. */
+export interface AnswerTally {
+  isConfirmed: boolean;
+  hasEvidence: boolean;
+  /** f + 1 members call the view conflicting. */
+  isConflicting: boolean;
+  /** f + 1 members, and so an honest one, have the view. */
+  isAdopted: boolean;
+  /** 2f + 1 members have answered. */
+  hasQuorum: boolean;
+  /** No further answer is needed. */
+  isComplete: boolean;
+}
+
+/** Judges the `answers` of distinct members. */
+export function countAnswers({ group, quorum }: Pick<Cosigners, "group" | "quorum">, answers: VerifiedAnswer[]): AnswerTally {
+  const faultCount = group.length - quorum;
+  const cosigningMembers = new Set(answers.flatMap((answer) => answer.cosigningMembers));
+  const possibleCount = group.filter((_, index) => cosigningMembers.has(index) || !answers.some(({ member }) => member === index)).length;
+  const isConfirmed = cosigningMembers.size >= quorum;
+  const hasEvidence = answers.some((answer) => answer.hasEvidence);
+  const isConflicting = answers.filter(({ status }) => status === "conflicting").length > faultCount;
+  const isAdopted = answers.length > faultCount;
+  const hasQuorum = answers.length >= quorum;
+  // With fewer than f + 1 answers, a faulty aggregator could keep both the evidence and the view to itself.
+  const isComplete = isConfirmed || isConflicting || (hasEvidence && isAdopted) || (hasQuorum && possibleCount < quorum);
+  return { isConfirmed, hasEvidence, isConflicting, isAdopted, hasQuorum, isComplete };
+}
+
+/** Reports whether the provider returns a valid confirmation of `head`. */
+export async function queryProvider(network: Network, head: TreeHead): Promise<boolean> {
+  try {
+    const response = await network.callRelay(network.scope, "/v1/confirmation", encode(TreeHead, head), PROVIDER_TIMEOUT_MS);
+    const { view, confirmation } = decode(DetachedConfirmation, response);
+    return isSameHead(computeHead(view), head) && (await network.isConfirmed(view, confirmation));
+  } catch {
+    return false;
+  }
+}
+
+async function verifyAnswer(cosigners: Cosigners, view: Checkpoint, aggregator: Endpoint, response: Uint8Array): Promise<VerifiedAnswer> {
+  const answer = decode(ViewAnswer, response);
+  const member = cosigners.group.indexOf(aggregator);
+  await cosigners.verifyViewAnswer(view, member, answer);
+  const { status, confirmation, evidence } = answer;
+  return {
+    member,
+    status,
+    cosigningMembers: confirmation ? [...(await cosigners.verifyDetachedConfirmation(view, confirmation).catch(() => []))] : [],
+    hasEvidence: evidence !== undefined && (await isFulfilled(verifyEvidence(cosigners.log, evidence))),
+  };
+}
+
+/** Gives `view` to one of `cosigners`, and to all if that one is late or decides nothing. Each that does not match it gets `receipts`. */
+export async function queryAggregators(
+  network: Network,
+  cosigners: Cosigners,
+  view: Checkpoint,
+  receipts: Observation[],
+): Promise<AnswerTally> {
+  const buildRequest = (observations: Observation[]) => encode(ViewQuery, { log: cosigners.log.id, view, observations });
+  const parse = async (response: Uint8Array, aggregator: Endpoint) => {
+    const answer = await verifyAnswer(cosigners, view, aggregator, response);
+    if (answer.status === "matched") return answer;
+    const later = await network.uploadReceipts(aggregator, "/v1/view", splitIntoChunks(receipts, MAX_UPLOADED_RECEIPTS).map(buildRequest));
+    return later ? verifyAnswer(cosigners, view, aggregator, later).catch(() => answer) : answer;
+  };
+  const collectAnswers = (scope: Scope) =>
+    network.nodes.callMany(scope, {
+      endpoints: network.nodes.orderEndpoints(cosigners.group),
+      hedgesToAll: true,
+      route: "/v1/view",
+      request: buildRequest([]),
+      parse,
+      // Calls wait for this query, so it does not wait for an aggregator to recover.
+      isFinal: (error) => getHttpStatus(error) !== OVERLOADED_STATUS,
+      isComplete(answers) {
+        const { isComplete, hasQuorum } = countAnswers(cosigners, answers);
+        if (hasQuorum) runDetached(scope.sleep(MAX_CONFIRMATION_HOLD_MS).then(() => scope.cancel(new Error("a quorum has answered"))));
+        return isComplete;
+      },
+    });
+  const timeoutMs = network.nodes.roundTrip.extendTimeout(VIEW_QUERY_TIMEOUT_MS);
+  return countAnswers(cosigners, await network.scope.run(collectAnswers, { timeoutMs }).catch(() => []));
+}

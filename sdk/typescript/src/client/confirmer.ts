@@ -1,0 +1,227 @@
+import { Condition } from "../concurrency/condition.js";
+import { runDetached, type Scope } from "../concurrency/scope.js";
+import { shareCall } from "../concurrency/shared-call.js";
+import { hasCode, type TallyrodError } from "../errors.js";
+import { MAX_UPLOADED_RECEIPTS } from "../protocol/attestation.js";
+import { BoundedMap } from "../protocol/bounded-map.js";
+import type { Hex } from "../protocol/bytes.js";
+import { describeError, isFulfilled } from "../protocol/check.js";
+import type { Checkpoint } from "../protocol/log.js";
+import { isSameHead, type TreeHead } from "../protocol/merkle.js";
+import { MAX_VIEWS } from "../protocol/receipt.js";
+import { type AnswerTally, queryAggregators, queryProvider } from "./confirmation-queries.js";
+import { type Context, reportError } from "./context.js";
+import { UnconfirmedError } from "./results.js";
+import { type KeptReceipt, unlinkView } from "./session.js";
+
+// The times from the oldest unconfirmed operation to the two queries, if no call waits. The last three total less than 1.5 s.
+const PROVIDER_DELAY_MS = 400;
+const VIEW_QUERY_DELAY_MS = 1150;
+const MAX_JITTER_MS = 200;
+const VIEW_QUERY_INTERVAL_MS = 100;
+/** The number of receipts at which the client asks the provider without a delay. */
+const URGENT_RECEIPT_COUNT = 256;
+/** 3.75 s of a 30 s epoch: how long the result of a status query is reused. */
+const STATUS_REUSE_FRACTION = 1 / 8;
+
+/** A view without a confirmation. It stands for every earlier one that it is proven to extend. */
+export interface PendingView {
+  log: Hex;
+  checkpoint: Checkpoint;
+  /** The latest head that is proven to extend `checkpoint`. */
+  extension: TreeHead;
+  receipts: KeptReceipt[];
+  /** An `idle` view has made no request. An `ended` one stays unconfirmed, unless a later view that extends it is confirmed. */
+  step: "idle" | "provider" | "aggregators" | "ended" | "confirmed";
+  providerAt: number;
+  queryAt: number;
+  /** Is called when the steps end, with the error that fails the calls that wait. */
+  onEnd: (error?: TallyrodError) => void;
+  isAwaited: boolean;
+  error?: TallyrodError | undefined;
+}
+
+/** Takes each unconfirmed view to the provider, the aggregators and the validators, until one of them decides it. */
+export class Confirmer {
+  /** Fewer than 2f + 1 aggregators answered the latest view query, and nothing was confirmed since. */
+  lacksQuorum = false;
+  /** Is notified when the steps of a view end. */
+  readonly changes = new Condition();
+  #views: PendingView[] = [];
+  /** The sizes of the latest confirmed heads, by root. */
+  readonly #confirmedSizes = new BoundedMap<Hex, number>(4 * MAX_VIEWS);
+  #nextQueryAt = 0;
+  #timer: ReturnType<typeof setTimeout> | undefined;
+  #firstStatusCheck: Promise<unknown> | undefined;
+  readonly #reuseStatus: () => Promise<void>;
+
+  constructor(private readonly context: Context) {
+    const { network } = context;
+    this.#reuseStatus = shareCall(network.checkStatus, network.epochMs * STATUS_REUSE_FRACTION);
+    network.scope.signal.addEventListener("abort", () => clearTimeout(this.#timer));
+  }
+
+  /** Starts a status check if the client knows only the genesis file, which may name aggregators that were replaced long ago. */
+  checkGenesisStatus(): void {
+    if (this.context.network.isStatusChecked) return;
+    const statusCheck = isFulfilled(this.#reuseStatus());
+    this.#firstStatusCheck ??= statusCheck;
+  }
+
+  /** Waits for the first such check, but for none that repeats it. */
+  async waitForFirstStatus(scope: Scope): Promise<void> {
+    if (this.#firstStatusCheck) await scope.wait(this.#firstStatusCheck);
+  }
+
+  /** Returns this client's views of the current log that have no confirmation. */
+  listViews(): PendingView[] {
+    return this.#views.filter(({ log, step }) => log === this.context.network.log.id && step !== "confirmed");
+  }
+
+  /** Reports whether `head` is among the latest that this client has seen confirmed. */
+  isConfirmed({ size, root }: TreeHead): boolean {
+    return this.#confirmedSizes.get(root) === size;
+  }
+
+  /** Starts the steps for a view that extends `prefixes`. If it is awaited, it goes to the aggregators at once, and not to the provider. */
+  addView(
+    view: Pick<PendingView, "log" | "checkpoint" | "receipts" | "onEnd" | "isAwaited">,
+    prefixes: TreeHead[],
+    hasAskedProvider = false,
+  ): PendingView {
+    const startAt = performance.now() + Math.random() * MAX_JITTER_MS;
+    const replaced = this.#extendViews(view.checkpoint, prefixes).filter(({ step }) => step === "ended" || step === "idle");
+    const idle = replaced.filter(({ step }) => step === "idle");
+    const receipts = [...replaced, view].flatMap((source) => source.receipts);
+    const added: PendingView = {
+      ...view,
+      receipts,
+      extension: view.checkpoint,
+      step: view.isAwaited || hasAskedProvider ? "provider" : "idle",
+      providerAt:
+        receipts.length >= URGENT_RECEIPT_COUNT ? 0 : Math.min(startAt + PROVIDER_DELAY_MS, ...idle.map(({ providerAt }) => providerAt)),
+      queryAt: view.isAwaited ? 0 : Math.min(startAt + VIEW_QUERY_DELAY_MS, ...idle.map(({ queryAt }) => queryAt)),
+    };
+    this.#views = [...this.#views.filter((other) => !replaced.includes(other)), added];
+    this.#startDueQueries();
+    return added;
+  }
+
+  /** Records that `head`, which extends `prefixes`, is confirmed. */
+  confirmViews(head: TreeHead, prefixes: TreeHead[] = []): void {
+    this.lacksQuorum = false;
+    this.#confirmedSizes.set(head.root, head.size);
+    for (const view of this.#extendViews(head, prefixes)) this.#endView(view, "confirmed");
+  }
+
+  /** Forgets the ended views under `heads`, whose receipts a covered attestation has offered. */
+  releaseViews(heads: TreeHead[]): void {
+    this.#views = this.#views.filter(({ step, extension }) => step !== "ended" || !heads.some((head) => isSameHead(head, extension)));
+  }
+
+  /** Returns the views that `head` is proven to extend, and records that in them. */
+  #extendViews(head: TreeHead, prefixes: TreeHead[]): PendingView[] {
+    const isPrefix = (candidate: TreeHead) => [head, ...prefixes].some((prefix) => isSameHead(prefix, candidate));
+    const extended = this.listViews().filter(({ checkpoint, extension }) => isPrefix(checkpoint) || isPrefix(extension));
+    for (const view of extended) if (head.size > view.extension.size) view.extension = head;
+    return extended;
+  }
+
+  #startDueQueries(): void {
+    clearTimeout(this.#timer);
+    if (this.context.network.scope.signal.aborted) return;
+    const now = performance.now();
+    const mayQuery = now >= this.#nextQueryAt;
+    let wakeAt = Infinity;
+    for (const view of this.#views.filter(({ step }) => step === "idle" || step === "provider")) {
+      if (mayQuery && now >= view.queryAt) {
+        view.step = "aggregators";
+        this.#nextQueryAt = now + VIEW_QUERY_INTERVAL_MS;
+        runDetached(this.#askAggregators(view));
+        continue;
+      }
+      if (view.step === "idle" && now >= view.providerAt) {
+        view.step = "provider";
+        runDetached(this.#askProvider(view));
+      }
+      wakeAt = Math.min(wakeAt, Math.max(view.queryAt, this.#nextQueryAt), view.step === "idle" ? view.providerAt : Infinity);
+    }
+    if (wakeAt < Infinity) this.#timer = setTimeout(() => this.#startDueQueries(), Math.ceil(wakeAt - now));
+  }
+
+  async #askProvider(view: PendingView): Promise<void> {
+    if (await queryProvider(this.context.network, view.checkpoint)) return this.confirmViews(view.checkpoint);
+    view.queryAt = 0;
+    this.#startDueQueries();
+  }
+
+  async #askAggregators(view: PendingView): Promise<void> {
+    const { network, options } = this.context;
+    if (view.log !== network.log.id) return this.#endView(view, "ended");
+    const cosigners = network.getCosigners();
+    const tally = await queryAggregators(
+      network,
+      cosigners,
+      view.checkpoint,
+      view.receipts.map(({ observation }) => observation),
+    );
+    await this.waitForFirstStatus(network.scope);
+    if (!network.findTrustedConfiguration(cosigners.sequence)) {
+      if (!tally.hasEvidence) return this.#askAggregators(view);
+      tally.isConfirmed = tally.isConflicting = false;
+    }
+    const hasViolation = tally.isConflicting || tally.hasEvidence;
+    if (hasViolation) this.#recordViolation(view, tally);
+    if (tally.isConfirmed) this.confirmViews(view.checkpoint);
+    if (view.step === "confirmed") return;
+    this.lacksQuorum = !tally.hasQuorum;
+    if (hasViolation) return this.#endView(view, "ended");
+
+    const statusError = await this.#reuseStatus()
+      .catch(network.checkStatus)
+      .catch((error: unknown) => error);
+    let error: TallyrodError | undefined;
+    if (cosigners.sequence !== network.getCosigners().sequence) return this.#askAggregators(view);
+    if (hasCode(statusError, "invalid") && !tally.isAdopted) {
+      error = statusError;
+    } else if (statusError && !tally.isAdopted) {
+      error = new UnconfirmedError("unconfirmed", `neither the aggregators nor the validators answer: ${describeError(statusError)}`);
+    } else if (network.isUnverified && !options.continueAfterViolation) {
+      error = new UnconfirmedError("unverified", "the latest verdict of the log is unverified");
+    }
+    this.#endView(view, "ended", error);
+  }
+
+  #recordViolation({ log, checkpoint }: PendingView, { isConflicting }: AnswerTally): void {
+    const { state } = this.context;
+    const conflict = `more than f aggregators report that its checkpoint of size ${checkpoint.size} conflicts with its log`;
+    state.noteViolation(log, isConflicting ? conflict : "an aggregator holds valid evidence against it");
+    state
+      .update(({ session }) => isConflicting && session.log === log && unlinkView(session, checkpoint))
+      .catch((error: unknown) => reportError(this.context, error));
+  }
+
+  #endView(view: PendingView, step: "ended" | "confirmed", error?: TallyrodError): void {
+    if (view.step === "confirmed") return;
+    Object.assign(view, { step, error });
+    view.onEnd(error);
+    this.#removeUnusedReceipts();
+    this.changes.notifyAll();
+  }
+
+  /** Deletes the receipts of confirmed views, and the oldest of those that the aggregators have been offered. */
+  #removeUnusedReceipts(): void {
+    const ended = this.#views.filter(({ step }) => step === "ended");
+    const removed = this.#views.filter(({ step }) => step === "confirmed").flatMap(({ receipts }) => receipts);
+    let surplusCount = ended.reduce((count, { receipts }) => count + receipts.length, -MAX_UPLOADED_RECEIPTS);
+    for (const { receipts } of ended) {
+      const evicted = receipts.splice(0, surplusCount);
+      surplusCount -= evicted.length;
+      removed.push(...evicted);
+    }
+    this.#views = this.#views.filter(({ step, receipts }) => step !== "confirmed" && (step !== "ended" || receipts.length > 0));
+    // After a failure, the receipts are deleted with their attestation.
+    if (removed.length > 0)
+      runDetached(this.context.state.update((_, changes) => removed.forEach(({ storeKey }) => changes.set(storeKey, undefined))));
+  }
+}

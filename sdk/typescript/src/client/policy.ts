@@ -1,0 +1,81 @@
+import type { Scope } from "../concurrency/scope.js";
+import { hasCode, TallyrodError } from "../errors.js";
+import type { Confirmer, PendingView } from "./confirmer.js";
+import type { Context } from "./context.js";
+import { CONFIRMATION_POLICIES, type ConfirmationPolicy, DEFAULT_CONFIRMATION } from "./options.js";
+import { UnconfirmedError } from "./results.js";
+
+/** One call of the application, or one piece of background work. */
+export interface Call {
+  scope: Scope;
+  policy: ConfirmationPolicy;
+  /** Is also set for the reads that serve a write. */
+  isWrite: boolean;
+}
+
+/** Returns `policy` or the default, or throws `invalid`. */
+export function selectPolicy(policy: ConfirmationPolicy = DEFAULT_CONFIRMATION): ConfirmationPolicy {
+  if (CONFIRMATION_POLICIES.includes(policy)) return policy;
+  throw new TallyrodError("invalid", `confirmation is ${JSON.stringify(policy)}; expected one of ${CONFIRMATION_POLICIES.join(", ")}`);
+}
+
+/** Decides whether a call waits for the confirmation of its view. Until a session is established, calls wait under every policy. */
+export class PolicyEnforcer {
+  /**
+   * When the steps last ended without an error for a response with a nonce, and for any response. Only the first shows that
+   * the log is valid now. The object is replaced for each session. The wall clock advances while a device sleeps.
+   */
+  #establishedAt = { reads: -Infinity, writes: -Infinity };
+  /** The configuration, of the current log, under which the session runs. The session ends with it. */
+  #sessionSequence = 0;
+
+  constructor(
+    private readonly context: Context,
+    private readonly confirmer: Confirmer,
+  ) {}
+
+  /** Makes the next call the first of a session. */
+  endSession(): void {
+    this.#establishedAt = { reads: -Infinity, writes: -Infinity };
+  }
+
+  /** Reports whether a request of `call` that starts now may return before its steps have ended. */
+  isEstablished({ isWrite }: Call): boolean {
+    const { network } = this.context;
+    if (!network.findTrustedConfiguration(this.#sessionSequence)) {
+      this.#sessionSequence = network.getCosigners().sequence;
+      this.endSession();
+    }
+    return Math.abs(Date.now() - this.#establishedAt[isWrite ? "writes" : "reads"]) < network.epochMs;
+  }
+
+  /** Starts a request. It returns the function to call when the steps for its response end. */
+  startRequest(hasNonce: boolean): (error?: TallyrodError) => void {
+    this.confirmer.checkGenesisStatus();
+    const establishedAt = this.#establishedAt;
+    return (error) => {
+      if (error) return this.endSession();
+      establishedAt.writes = Date.now();
+      if (hasNonce) establishedAt.reads = Date.now();
+    };
+  }
+
+  /** Reports whether `call` waits until the steps for its unconfirmed view have ended. After a violation no aggregator would cosign. */
+  mustWait({ policy }: Call, isEstablished: boolean, hasViolation: boolean): boolean {
+    return policy === "require" || (!hasViolation && (!isEstablished || (policy === "wait" && !this.confirmer.lacksQuorum)));
+  }
+
+  /** Returns whether `view` is confirmed once its steps have ended, or throws if `call` must not return its result. */
+  async waitForView({ scope, policy, isWrite }: Call, view: PendingView): Promise<boolean> {
+    await this.confirmer.changes
+      .waitUntil(scope, () => view.step === "ended" || view.step === "confirmed")
+      .catch((error: unknown) => {
+        throw hasCode(error, "unavailable") ? new UnconfirmedError("unconfirmed", error.message, { cause: error.cause }) : error;
+      });
+    if (view.step === "confirmed") return true;
+    const isUnverified = view.error instanceof UnconfirmedError && view.error.reason === "unverified";
+    if (view.error && !(isWrite && isUnverified)) throw view.error;
+    if (policy === "require") throw new UnconfirmedError("unconfirmed", 'the confirmation policy is "require"');
+    return false;
+  }
+}

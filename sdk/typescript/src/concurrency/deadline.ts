@@ -1,0 +1,40 @@
+/** A timeout that large transfers postpone. */
+export class Deadline {
+  #expiresAt: number;
+  /** What the transfers so far allow at their slowest accepted rates. */
+  #latestExpiresAt: number;
+  #uploadMs = 0;
+  #timer: ReturnType<typeof setTimeout>;
+
+  constructor(
+    private readonly timeoutMs: number,
+    onExpiry: () => void,
+  ) {
+    const checkExpiry = () => {
+      const remainingMs = this.#expiresAt - performance.now();
+      if (remainingMs >= 1) this.#timer = setTimeout(checkExpiry, remainingMs);
+      else onExpiry();
+    };
+    this.#expiresAt = this.#latestExpiresAt = performance.now() + timeoutMs;
+    this.#timer = setTimeout(checkExpiry, timeoutMs);
+  }
+
+  /** Restarts the timeout after a part of a download, as far as `allowedMs` for that part permits. */
+  noteDownload(allowedMs: number): void {
+    this.#latestExpiresAt += allowedMs;
+    this.#expiresAt = Math.max(this.#expiresAt, Math.min(performance.now() + this.timeoutMs, this.#latestExpiresAt));
+  }
+
+  /** Adds `allowedMs` for an upload. Only the largest upload counts, so retries do not postpone the timeout. */
+  noteUpload(allowedMs: number): void {
+    const addedMs = Math.max(allowedMs - this.#uploadMs, 0);
+    this.#uploadMs += addedMs;
+    this.#expiresAt += addedMs;
+    this.#latestExpiresAt += addedMs;
+  }
+
+  /** Stops the timer. */
+  cancel(): void {
+    clearTimeout(this.#timer);
+  }
+}

@@ -1,0 +1,52 @@
+import { getElement } from "./check.js";
+import { bool, encode, hash, type Infer, list, refine, struct, uint, versioned } from "./codec.js";
+import { LogConfiguration } from "./configuration.js";
+import { ValidatorSignature, verifyValidatorSignatures } from "./finality.js";
+import { type Genesis, getWitnessCount, MAX_VALIDATORS } from "./genesis.js";
+import { buildStatement } from "./hash.js";
+
+/** The final status of the directory's latest log. `configurations` has the one in force, then the scheduled ones. */
+export const LogStatus = versioned(
+  struct({
+    configurations: refine(list(LogConfiguration, 4), ({ length }) => length > 0, "list is empty"),
+    decidedEpochs: uint,
+    unverified: bool,
+    retired: bool,
+    convicted: bool,
+    convictionIndex: uint,
+  }),
+);
+export type LogStatus = Infer<typeof LogStatus>;
+
+/** The response of `/v1/log-status`. It proves that `status` was final, but not that no later one is. */
+export const LogStatusProof = struct({ ledger: hash, status: LogStatus, signatures: list(ValidatorSignature, MAX_VALIDATORS) });
+
+/** Reports that a node has another genesis file. */
+export class GenesisMismatchError extends Error {}
+
+/** Returns the status that `proof` shows to be final on the ledger of `genesis`. */
+export async function verifyLogStatus(genesis: Genesis, { ledger, status, signatures }: Infer<typeof LogStatusProof>): Promise<LogStatus> {
+  if (ledger !== genesis.id) {
+    throw new GenesisMismatchError(
+      `genesis mismatch: the local genesis file has ledger ID ${genesis.id}, but the remote node's has ${ledger}; ` +
+        "every field, start_time included, must be equal, except the validators' URLs",
+    );
+  }
+  await verifyValidatorSignatures(
+    genesis,
+    buildStatement("log-status", ledger, encode(LogStatus, status)),
+    signatures,
+    getWitnessCount(genesis),
+  );
+  return status;
+}
+
+/** Is positive if `first` is later than `second`. */
+export function compareStatuses(first: LogStatus, second: LogStatus): number {
+  const countFlags = ({ retired, convicted }: LogStatus) => Number(retired) + Number(convicted);
+  return (
+    getElement(first.configurations, -1).sequence - getElement(second.configurations, -1).sequence ||
+    first.decidedEpochs - second.decidedEpochs ||
+    countFlags(first) - countFlags(second)
+  );
+}

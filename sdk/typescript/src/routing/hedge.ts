@@ -1,0 +1,214 @@
+import type { Scope } from "../concurrency/scope.js";
+import { hasCode, TallyrodError } from "../errors.js";
+import { describeError } from "../protocol/check.js";
+import type { Endpoint } from "../protocol/configuration.js";
+import { HANDSHAKE_ROUND_TRIPS, MIN_HEDGE_MARGIN_MS, type RoundTrip } from "./round-trip.js";
+import { getHttpStatus, OVERLOADED_STATUS } from "./status-error.js";
+
+const MIN_BACKOFF_MS = 25;
+const MAX_BACKOFF_MS = 1000;
+/** Bounds the wait for a node that is slow but answers other calls. */
+const MAX_BUSY_WAIT_MS = 1500;
+/** How long a call goes on with the remaining nodes after most have refused it. */
+const REFUSAL_TIMEOUT_MS = 2000;
+/** How long after its last answer a connection is assumed to be open. `fetch` does not tell. */
+const CONNECTION_LIFETIME_MS = 5000;
+/** The slowest download that counts as progress: about 16 KiB/s. */
+export const MAX_DOWNLOAD_MS_PER_BYTE = 0.06;
+
+/** What all calls of a client have seen of one node. Times are those of `performance.now`. */
+export class NodeHealth {
+  answeredAt = -Infinity;
+  /** Until then, the node is tried last. */
+  suspendedUntil = 0;
+
+  /** Reports whether a request at `time` probably needs no handshake. */
+  isConnected(time: number): boolean {
+    return time < this.answeredAt + CONNECTION_LIFETIME_MS;
+  }
+}
+
+/** Which nodes a call tries, and when it ends. */
+export interface CallPlan<T> {
+  /** The nodes in order of preference. */
+  endpoints: Endpoint[];
+  /** The number of results needed, and of nodes that are called at once (default 1). */
+  neededCount?: number;
+  /** Can ask for more than `neededCount` results while nodes and time are left. */
+  isComplete?: (results: T[]) => boolean;
+  /** How long a healthy node may hold the request, as in a long poll. */
+  holdMs?: number;
+  /** Starts all remaining nodes instead of one more. */
+  hedgesToAll?: boolean;
+  /** Selects the errors after which a node is not tried again (default: refusals). */
+  isFinal?: (error: unknown) => boolean;
+}
+
+interface HedgedPlan<T> extends CallPlan<T> {
+  roundTrip: RoundTrip;
+  hedgeDelayMs: number;
+  attempt: (endpoint: Endpoint, onProgress: (byteCount: number) => void) => Promise<T>;
+  getHealth: (endpoint: Endpoint) => NodeHealth;
+  onSilence: (endpoint: Endpoint) => void;
+}
+
+/** One node of a call. A `late` attempt goes on, but needs a replacement. */
+interface Target {
+  endpoint: Endpoint;
+  state: "unstarted" | "running" | "late" | "failed" | "refused" | "succeeded";
+  error?: unknown;
+  retryAt: number;
+  startedAt: number;
+  /** When the attempt is late, unless its node answers other calls. */
+  dueAt: number;
+}
+
+function computeBackoff(baseMs: number): number {
+  return Math.min(Math.max(baseMs, MIN_BACKOFF_MS), MAX_BACKOFF_MS) * (0.5 + Math.random());
+}
+
+/**
+ * Tries nodes in order until enough of them succeed. It replaces each attempt that fails or is late,
+ * cancels none before the end, and retries a node with backoff unless it refused.
+ */
+export class HedgedCall<T> {
+  readonly #targets: Target[];
+  readonly #neededCount: number;
+  readonly #results: T[] = [];
+  readonly #startedAt = performance.now();
+  #lastError: unknown;
+  #overloadCount = 0;
+  #firstOverloadAt = 0;
+  #pausedUntil = 0;
+  #lastRefusalAt = 0;
+  #timer: ReturnType<typeof setTimeout> | undefined;
+  /** Is undefined once the call has ended. */
+  #finish: (() => void) | undefined;
+
+  constructor(
+    private readonly scope: Scope,
+    private readonly plan: HedgedPlan<T>,
+  ) {
+    this.#targets = plan.endpoints.map((endpoint) => ({ endpoint, state: "unstarted", retryAt: 0, startedAt: 0, dueAt: 0 }));
+    this.#neededCount = plan.neededCount ?? 1;
+  }
+
+  /** Returns at least `neededCount` results. The caller then cancels the scope, and with it the other attempts. */
+  async run(): Promise<T[]> {
+    const finished = new Promise<void>((resolve) => (this.#finish = resolve));
+    this.#advance();
+    const error = await this.scope.wait(finished).then(
+      () => this.#selectRefusal(),
+      (reason: unknown) => this.#addLastError(reason),
+    );
+    this.#finish = undefined;
+    clearTimeout(this.#timer);
+    if (this.#results.length < this.#neededCount) throw error;
+    return [...this.#results];
+  }
+
+  #listTargets(...states: Target["state"][]): Target[] {
+    return this.#targets.filter(({ state }) => states.includes(state));
+  }
+
+  /** Returns the refusal with the most frequent status, so that one misconfigured proxy does not decide the error. */
+  #selectRefusal(): unknown {
+    const errors = this.#listTargets("refused").map(({ error }) => error);
+    const countEqual = (error: unknown) => errors.filter((other) => getHttpStatus(other) === getHttpStatus(error)).length;
+    return (
+      errors.sort((first, second) => countEqual(second) - countEqual(first))[0] ??
+      new TallyrodError("unavailable", "no node is left to try")
+    );
+  }
+
+  #addLastError(reason: unknown): unknown {
+    if (!this.#lastError || !hasCode(reason, "unavailable")) return reason;
+    return new TallyrodError("unavailable", `${reason.message}; last error: ${describeError(this.#lastError)}`, {
+      cause: reason.cause ?? this.#lastError,
+    });
+  }
+
+  /** Keeps as many attempts running and not late as results are missing. */
+  #advance(): void {
+    clearTimeout(this.#timer);
+    if (!this.#finish || this.scope.signal.aborted) return;
+    const now = performance.now();
+    const wakeTimes = this.#listTargets("running")
+      .map((target) => this.#updateLateness(target, now))
+      .filter((time) => time > now);
+    const timelyCount = wakeTimes.length;
+    const missingCount = Math.max(this.#neededCount - this.#results.length, 1);
+    if (this.#targets.length - this.#listTargets("succeeded", "refused").length < missingCount) return this.#finish();
+    const isHedgingToAll = this.plan.hedgesToAll && this.#targets[this.#neededCount]?.state !== "unstarted";
+    if (timelyCount < missingCount || isHedgingToAll) {
+      const candidate = this.#selectCandidate(now);
+      if (2 * this.#listTargets("refused").length > this.#targets.length && timelyCount === 0 && candidate?.state !== "unstarted") {
+        if (now >= this.#lastRefusalAt + REFUSAL_TIMEOUT_MS) return this.#finish();
+        wakeTimes.push(this.#lastRefusalAt + REFUSAL_TIMEOUT_MS);
+      }
+      if (candidate) {
+        const startAt = Math.max(candidate.retryAt, this.#pausedUntil);
+        if (startAt <= now) return this.#startAttempt(candidate, now);
+        wakeTimes.push(startAt);
+      }
+    }
+    if (wakeTimes.length > 0) this.#timer = setTimeout(() => this.#advance(), Math.ceil(Math.min(...wakeTimes) - now));
+  }
+
+  /** Returns when `target` is late, and marks it if that time has come. */
+  #updateLateness(target: Target, now: number): number {
+    const silentAt = this.plan.getHealth(target.endpoint).answeredAt + MIN_HEDGE_MARGIN_MS;
+    const lateAt = this.plan.hedgesToAll ? target.dueAt : Math.max(target.dueAt, Math.min(silentAt, target.startedAt + MAX_BUSY_WAIT_MS));
+    if (now >= lateAt) target.state = "late";
+    if (now >= Math.max(lateAt, silentAt)) this.plan.onSilence(target.endpoint);
+    return lateAt;
+  }
+
+  /** Returns the first node that was not tried, or else the next to retry. An overloaded call stays with two nodes at first, because each further one costs a handshake. */
+  #selectCandidate(now: number): Target | undefined {
+    const prefersOverloaded =
+      this.#overloadCount > 1 && now - this.#firstOverloadAt < MAX_BACKOFF_MS && this.#neededCount === 1 && !this.plan.hedgesToAll;
+    const getRank = ({ error }: Target) => Number(!prefersOverloaded || getHttpStatus(error) !== OVERLOADED_STATUS);
+    return this.#listTargets("unstarted", "failed").sort(
+      (first, second) => getRank(first) - getRank(second) || first.retryAt - second.retryAt,
+    )[0];
+  }
+
+  #startAttempt(target: Target, now: number): void {
+    const { attempt, getHealth, hedgeDelayMs, holdMs = 0, roundTrip } = this.plan;
+    const delayMs = hedgeDelayMs + holdMs;
+    const dueAt = now + delayMs + (getHealth(target.endpoint).isConnected(now) ? 0 : HANDSHAKE_ROUND_TRIPS * roundTrip.estimateMs);
+    Object.assign(target, { state: "running", startedAt: now, dueAt });
+    const noteProgress = (byteCount: number) =>
+      (target.dueAt = Math.min(performance.now() + delayMs, dueAt + byteCount * MAX_DOWNLOAD_MS_PER_BYTE));
+    attempt(target.endpoint, noteProgress).then(
+      (result) => this.#recordSuccess(target, result),
+      (error: unknown) => this.#recordFailure(target, error),
+    );
+    this.#advance();
+  }
+
+  #recordSuccess(target: Target, result: T): void {
+    target.state = "succeeded";
+    if (this.#results.push(result) >= this.#neededCount && (this.plan.isComplete?.(this.#results) ?? true)) this.#finish?.();
+    else this.#advance();
+  }
+
+  #recordFailure(target: Target, error: unknown): void {
+    if (this.scope.signal.aborted) return;
+    const now = performance.now();
+    target.error = this.#lastError = error;
+    target.state = (this.plan.isFinal?.(error) ?? hasCode(error, "refused")) ? "refused" : "failed";
+    if (target.state === "refused") {
+      this.#lastRefusalAt = now;
+    } else if (getHttpStatus(error) === OVERLOADED_STATUS) {
+      // One other node is tried at once. After that the whole call backs off, so the nodes' number does not multiply the overload.
+      if (++this.#overloadCount === 1) this.#firstOverloadAt = now;
+      target.retryAt = now + computeBackoff(now - this.#firstOverloadAt);
+      if (this.#overloadCount > 1) this.#pausedUntil = target.retryAt;
+    } else {
+      target.retryAt = now + computeBackoff((now - this.#startedAt) / 4);
+    }
+    this.#advance();
+  }
+}

@@ -1,0 +1,213 @@
+import type { Scope } from "../concurrency/scope.js";
+import { TallyrodError } from "../errors.js";
+import { BoundedMap } from "../protocol/bounded-map.js";
+import { decodeText, generateRandomHex, type Hex, ZERO_HASH } from "../protocol/bytes.js";
+import { describeError, getElement } from "../protocol/check.js";
+import type { Endpoint } from "../protocol/configuration.js";
+import { hashKey } from "../protocol/hash.js";
+import { type CallPlan, HedgedCall, MAX_DOWNLOAD_MS_PER_BYTE, NodeHealth } from "./hedge.js";
+import { RoundTrip } from "./round-trip.js";
+import { getHttpStatus, StatusError } from "./status-error.js";
+import { readBody, type Transport } from "./transport.js";
+
+/** How long a node that failed or stayed silent is tried last. */
+const SUSPENSION_MS = 5000;
+const MAX_REFUSAL_BYTES = 1024;
+/** Fits TCP's initial window, so such an exchange takes one round trip. */
+const MAX_SMALL_TRANSFER_BYTES = 14 << 10;
+/** `fetch` reports no upload progress, so a request is given its time at 250 KB/s. */
+const UPLOAD_MS_PER_BYTE = 0.004;
+
+/** One request that any of several nodes can answer. */
+export interface NodeCall<T> extends CallPlan<T> {
+  route: string;
+  request?: Uint8Array<ArrayBuffer>;
+  /** Decodes and verifies a response. If it throws, the node has failed. */
+  parse: (response: Uint8Array, endpoint: Endpoint) => T | Promise<T>;
+  /** The estimate that the call's durations feed. */
+  latency?: RoundTrip;
+}
+
+/** The number of edges that a client keeps. */
+export const MAX_EDGES = 2;
+
+/** The nodes of the provider. A client prefers `edges`, in their order. */
+export interface Provider {
+  edges: Endpoint[];
+  servers: Endpoint[];
+}
+
+/** A read or a write for any replica of a log. */
+export interface ServerRequest {
+  route: string;
+  request: Uint8Array<ArrayBuffer>;
+  isWrite: boolean;
+  /** The URLs of replicas to try last. */
+  avoidedUrls?: string[] | undefined;
+}
+
+/** Calls nodes with failover, hedging and backoff, and keeps the client on one replica. */
+export class Nodes {
+  /** Orders the nodes for this client. With a stored seed it returns to the same replica, and can resume its TLS session. */
+  seed: Hex = generateRandomHex(32);
+  readonly roundTrip = new RoundTrip();
+  /** The cluster replicates each copy of a write, so the hedge delay of reads would multiply the writes just when they are slow. */
+  readonly #writeLatency = new RoundTrip();
+  readonly #health = new BoundedMap<string, NodeHealth>(512);
+  #currentUrl: string | undefined;
+  #rejectedUrl: string | undefined;
+
+  constructor(
+    private readonly transport: Transport,
+    readonly endpointOverrides: Record<string, string>,
+  ) {}
+
+  /** Returns the URL to connect to for `route`. */
+  getUrl({ url }: Endpoint, route: string): string {
+    return (this.endpointOverrides[url] ?? url).replace(/\/$/, "") + route;
+  }
+
+  /** Returns `endpoints` in this client's own order. By rendezvous hashing, a node that is added or removed moves only its own share of clients. */
+  orderEndpoints(endpoints: Endpoint[]): Endpoint[] {
+    const ranked = endpoints.map((endpoint) => ({ endpoint, rank: parseInt(hashKey(this.seed + endpoint.url), 16) }));
+    return ranked.sort((first, second) => first.rank - second.rank).map(({ endpoint }) => endpoint);
+  }
+
+  /** Returns the node of `provider` to which the client has a connection, or will have. */
+  getCurrentServer(provider: Provider): Endpoint {
+    return getElement(this.#orderServers(provider), 0);
+  }
+
+  /** Returns the healthy ones of `listed` that this client prefers, and moves it there unless it is on one of them. */
+  selectEdges(listed: Endpoint[]): Endpoint[] {
+    const edges = this.#moveSuspendedLast(this.orderEndpoints(listed)).slice(0, MAX_EDGES);
+    if (edges.length > 0 && !edges.some(({ url }) => url === this.#currentUrl)) this.#currentUrl = undefined;
+    return edges;
+  }
+
+  /** Moves the client away from a replica whose response failed verification. */
+  rejectServer({ url }: Endpoint): void {
+    this.#rejectedUrl = url;
+  }
+
+  /** Makes one request to one node. `onProgress` gets the number of bytes received so far. */
+  callNode(
+    parent: Scope,
+    endpoint: Endpoint,
+    route: string,
+    body = new Uint8Array(),
+    onProgress?: (byteCount: number) => void,
+  ): Promise<Uint8Array> {
+    return parent.run(async (scope) => {
+      const { signal } = scope;
+      const url = this.getUrl(endpoint, route);
+      const exchangeMessages = async () => {
+        const response = await this.transport({
+          url,
+          pinnedKey: endpoint.publicKey === ZERO_HASH ? undefined : endpoint.publicKey,
+          body,
+          signal,
+        });
+        return { status: response.status, content: await readBody(response, onProgress) };
+      };
+      const { status, content } = await scope.wait(exchangeMessages()).catch((error: unknown) => {
+        signal.throwIfAborted();
+        throw new TallyrodError("unavailable", `${url}: ${describeError(error)}`);
+      });
+      if (status !== 200) throw new StatusError(status, url, decodeText(content.subarray(0, MAX_REFUSAL_BYTES)));
+      Object.assign(this.#getHealth(endpoint), { answeredAt: performance.now(), suspendedUntil: 0 });
+      return content;
+    });
+  }
+
+  /** Returns the first response of any replica. It fails with a refusal only if most replicas refuse and none answers. */
+  async callServer(
+    scope: Scope,
+    provider: Provider,
+    { route, request, isWrite, avoidedUrls }: ServerRequest,
+  ): Promise<{ encoded: Uint8Array; server: Endpoint }> {
+    const results = await this.#runCall(scope, {
+      endpoints: this.#orderServers(provider, avoidedUrls),
+      route,
+      request,
+      parse: (encoded, server) => ({ encoded, server }),
+      latency: isWrite ? this.#writeLatency : this.roundTrip,
+    });
+    const result = getElement(results, 0);
+    this.#currentUrl = result.server.url;
+    return result;
+  }
+
+  /** Returns the first result of any node. */
+  async callAny<T>(scope: Scope, call: NodeCall<T>): Promise<T> {
+    return (await this.callMany(scope, call))[0] as T;
+  }
+
+  /** Returns at least `neededCount` results. Suspended nodes are tried last. */
+  callMany<T>(scope: Scope, call: NodeCall<T>): Promise<T[]> {
+    return this.#runCall(scope, { ...call, endpoints: this.#moveSuspendedLast(call.endpoints) });
+  }
+
+  #moveSuspendedLast(endpoints: Endpoint[]): Endpoint[] {
+    return [...endpoints].sort((first, second) => Number(this.#isSuspended(first)) - Number(this.#isSuspended(second)));
+  }
+
+  #orderServers({ edges, servers }: Provider, avoidedUrls: string[] = []): Endpoint[] {
+    const getRank = (server: Endpoint) => {
+      if (server.url === this.#rejectedUrl || avoidedUrls.includes(server.url)) return 4 + avoidedUrls.lastIndexOf(server.url);
+      return this.#isSuspended(server) ? 2 : Number(server.url !== this.#currentUrl);
+    };
+    return [...edges, ...this.orderEndpoints(servers)].sort((first, second) => getRank(first) - getRank(second));
+  }
+
+  #runCall<T>(parent: Scope, call: NodeCall<T>): Promise<T[]> {
+    const requestByteCount = call.request?.length ?? 0;
+    const uploadMs = Math.max(requestByteCount - MAX_SMALL_TRANSFER_BYTES, 0) * UPLOAD_MS_PER_BYTE;
+    // Only the largest download of any attempt postpones the timeout, so repeating one does not.
+    let maxByteCount = MAX_SMALL_TRANSFER_BYTES;
+    const suspend = (endpoint: Endpoint) => {
+      if (!call.holdMs) this.#getHealth(endpoint).suspendedUntil = performance.now() + SUSPENSION_MS;
+    };
+    const attempt = async (scope: Scope, endpoint: Endpoint, onProgress: (byteCount: number) => void) => {
+      const startedAt = performance.now();
+      const isConnected = this.#getHealth(endpoint).isConnected(startedAt);
+      const noteProgress = (byteCount: number) => {
+        onProgress(byteCount);
+        if (byteCount > maxByteCount) scope.deadline?.noteDownload((byteCount - maxByteCount) * MAX_DOWNLOAD_MS_PER_BYTE);
+        maxByteCount = Math.max(maxByteCount, byteCount);
+      };
+      const response = await this.callNode(scope, endpoint, call.route, call.request, noteProgress).catch((error: unknown) => {
+        const status = getHttpStatus(error);
+        if (!scope.signal.aborted && (status === 0 || status >= 500)) suspend(endpoint);
+        throw error;
+      });
+      if (requestByteCount + response.length <= MAX_SMALL_TRANSFER_BYTES && !call.holdMs) {
+        const durationMs = performance.now() - startedAt;
+        if (call.latency && isConnected) call.latency.addSample(durationMs);
+        else this.roundTrip.setProvisionalEstimate(durationMs);
+      }
+      return call.parse(response, endpoint);
+    };
+    parent.deadline?.noteUpload(uploadMs);
+    return parent.run((scope) =>
+      new HedgedCall<T>(scope, {
+        ...call,
+        roundTrip: this.roundTrip,
+        hedgeDelayMs: (call.latency?.isMeasured ? call.latency : this.roundTrip).hedgeDelayMs + uploadMs,
+        attempt: (endpoint, onProgress) => attempt(scope, endpoint, onProgress),
+        getHealth: (endpoint) => this.#getHealth(endpoint),
+        onSilence: suspend,
+      }).run(),
+    );
+  }
+
+  #isSuspended(endpoint: Endpoint): boolean {
+    return (this.#health.get(endpoint.url)?.suspendedUntil ?? 0) > performance.now();
+  }
+
+  #getHealth({ url }: Endpoint): NodeHealth {
+    const health = this.#health.get(url) ?? new NodeHealth();
+    this.#health.set(url, health);
+    return health;
+  }
+}

@@ -1,0 +1,249 @@
+// Policies, the log's status and the relay, against a devnet whose responses the tests alter. The last test retires its log.
+import assert from "node:assert/strict";
+import { after, test, type TestContext } from "node:test";
+import { type ClientOptions, MemoryStore, parseGenesis, type TransportRequest } from "../src/index.js";
+import { Acknowledgment, Attestation, ReceiptUpload, RelayedAcknowledgments } from "../src/protocol/attestation.js";
+import { bytesToHex, concatBytes } from "../src/protocol/bytes.js";
+import { getElement } from "../src/protocol/check.js";
+import { decode, encode, list, optional } from "../src/protocol/codec.js";
+import { Endpoint } from "../src/protocol/configuration.js";
+import { buildStatement } from "../src/protocol/hash.js";
+import { LogStatus, LogStatusProof } from "../src/protocol/status.js";
+import {
+  catchUnknownOutcome,
+  failRequest,
+  type Forward,
+  interceptRequests,
+  lengthenEpochs,
+  loadSigner,
+  openTestClient,
+  signAcknowledgment,
+  waitForAbort,
+} from "./clients.js";
+import { Devnet, waitUntil } from "./devnet.js";
+import { sleep } from "./virtual-time.js";
+
+const devnet = await Devnet.start("--plaintext");
+after(() => devnet.stop());
+
+const POLICIES = ["require", "wait", "background"] as const;
+const genesis = lengthenEpochs(devnet.genesis);
+
+type Handlers = Record<string, (request: TransportRequest, forward: Forward) => Promise<Uint8Array>>;
+
+/** Opens a client on whose routes, named without "/v1/", `handlers` answer. */
+async function openWithHandlers(context: TestContext, handlers: Handlers, options: Partial<ClientOptions> = {}) {
+  const routes: string[] = [];
+  const origins = new Set<string>();
+  const transport = interceptRequests((request, forward) => {
+    const [origin = "", route = ""] = request.url.split("/v1/");
+    if (route !== "edges") routes.push(route);
+    origins.add(origin);
+    return handlers[route]?.(request, forward) ?? forward();
+  });
+  return { client: await openTestClient(context, devnet, { genesis, transport, ...options }), routes, origins };
+}
+
+const withholdConfirmation: Handlers[string] = async ({ url }, forward) =>
+  concatBytes(await forward({ url: url.replace("confirmed-", "") }), Uint8Array.of(0));
+const WITHHOLDING_PROVIDER = {
+  "confirmed-read": withholdConfirmation,
+  "confirmed-write": withholdConfirmation,
+  confirmation: waitForAbort,
+};
+const NO_AGGREGATORS = { ...WITHHOLDING_PROVIDER, view: failRequest };
+
+/** Returns a handler with which the validators prove a status that has `fields`. */
+function proveStatus(fields: Partial<LogStatus>) {
+  const status = {
+    configurations: [genesis.log],
+    decidedEpochs: 9,
+    unverified: false,
+    retired: false,
+    convicted: false,
+    convictionIndex: 0,
+    ...fields,
+  };
+  const statement = new Uint8Array(buildStatement("log-status", genesis.id, encode(LogStatus, status)));
+  const signStatus = async (validator: number) => ({
+    validator,
+    signature: bytesToHex(await (await loadSigner(devnet, `validator-${validator}/node`)).sign(statement)),
+  });
+  return async () => encode(LogStatusProof, { ledger: genesis.id, status, signatures: await Promise.all([0, 1].map(signStatus)) });
+}
+
+test("a returning session is confirmed and covered through one server, with a new key", async (context) => {
+  const store = new MemoryStore();
+  const { client: first } = await openWithHandlers(context, {}, { store, confirmation: "require" });
+  assert.equal((await (await openTestClient(context, devnet)).put("demo/key", "value")).confirmed, true);
+  await first.get("demo/key");
+  const firstKey = first.publicKey;
+  assert.equal((await first.attest())[0]?.publicKey, firstKey);
+
+  const { client, routes, origins } = await openWithHandlers(context, {}, { store });
+  assert.notEqual(client.publicKey, firstKey);
+  assert.equal((await client.get("demo/key")).confirmed, true);
+  assert.deepEqual(await store.listKeys("receipt/"), []);
+  await client.close();
+  assert.deepEqual([...new Set(routes)], ["confirmed-read", "relay/attest"]);
+  assert.ok([...origins].every((origin) => genesis.log.servers.some(({ url }) => url === origin)));
+});
+
+test("under background, only the first read of a session waits, and the provider confirms the others afterwards", async (context) => {
+  const store = new MemoryStore();
+  const { client, routes } = await openWithHandlers(context, {}, { store, confirmation: "background" });
+  const isConfirmed = async (confirmation?: "wait") => (await client.get("demo/key", { confirmation })).confirmed;
+  assert.deepEqual([await isConfirmed(), await isConfirmed(), await isConfirmed("wait"), await isConfirmed()], [true, false, true, false]);
+  assert.equal((await store.listKeys("receipt/")).length, 1);
+  await waitUntil("the release of the receipt", async () => (await store.listKeys("receipt/")).length === 0);
+  assert.ok(routes.includes("confirmation"));
+  await client.attest();
+  assert.equal(await isConfirmed(), true);
+});
+
+test("a write does not establish a session for reads", async (context) => {
+  const { client } = await openWithHandlers(context, {}, { confirmation: "background", signer: await loadSigner(devnet, "owner") });
+  await client.put("first", "value", { expectedVersion: 0 });
+  assert.equal((await client.get("first")).confirmed, true);
+});
+
+test("the aggregators confirm what the provider does not", async (context) => {
+  const { client } = await openWithHandlers(context, WITHHOLDING_PROVIDER, { confirmation: "require" });
+  assert.deepEqual([(await client.get("demo/key")).confirmed, (await client.put("demo/key", "next")).confirmed], [true, true]);
+});
+
+test("without aggregators, results are marked unconfirmed, or fail under require", async (context) => {
+  const store = new MemoryStore();
+  const { client, routes } = await openWithHandlers(context, NO_AGGREGATORS, { store, signer: await loadSigner(devnet, "owner") });
+  const items = await client.getMany(Array.from({ length: 100 }, (_, index) => `demo/${index}`));
+  assert.ok(items.every(({ confirmed }) => !confirmed));
+  await waitUntil("the bound of the offered receipts", async () => (await store.listKeys("receipt/")).length === 64);
+  routes.length = 0;
+  assert.equal((await client.get("demo/key")).confirmed, false);
+  assert.ok(!routes.includes("view"), "the second read waited for the aggregators");
+  await assert.rejects(client.get("demo/key", { confirmation: "require" }), { code: "unavailable", reason: "unconfirmed" });
+  assert.equal(
+    (await catchUnknownOutcome(client.put("demo/required", "x", { confirmation: "require", expectedVersion: 0 }))).write.state,
+    "receipted",
+  );
+  assert.equal((await client.attest())[0]?.operationCount, 103);
+});
+
+test("under no policy does a session return a value from a log whose status is bad or unknown", async (context) => {
+  const cases: [Handlers, object][] = [
+    [{ "log-status": proveStatus({ convicted: true }) }, { code: "violation" }],
+    [{ ...NO_AGGREGATORS, "log-status": proveStatus({ convicted: true }) }, { code: "violation" }],
+    [{ ...NO_AGGREGATORS, "log-status": proveStatus({ unverified: true }) }, { reason: "unverified" }],
+    [
+      { ...NO_AGGREGATORS, "log-status": failRequest },
+      { reason: "unconfirmed", message: /neither the aggregators nor the validators/ },
+    ],
+  ];
+  const checkCase = async ([handlers, expected]: [Handlers, object], options: Partial<ClientOptions>) => {
+    const { client } = await openWithHandlers(context, handlers, options);
+    for (let count = 0; count < 2; count++) await assert.rejects(client.get("demo/key"), expected);
+  };
+  await Promise.all(cases.flatMap((tested) => POLICIES.map((confirmation) => checkCase(tested, { confirmation }))));
+});
+
+test("a lagging validator does not hide a conviction from a returning client", async (context) => {
+  const store = new MemoryStore();
+  await (await openWithHandlers(context, {}, { store })).client.get("demo/key");
+  let answerCount = 0;
+  const { client } = await openWithHandlers(
+    context,
+    { ...NO_AGGREGATORS, "log-status": () => proveStatus({ convicted: answerCount++ > 0 })() },
+    { store },
+  );
+  await assert.rejects(client.get("demo/key"), { code: "violation" });
+});
+
+test("an unverified log takes writes, and a confirmation suffices without validators", async (context) => {
+  const unverified = await openWithHandlers(context, { ...NO_AGGREGATORS, "log-status": proveStatus({ unverified: true }) });
+  assert.equal((await unverified.client.put("demo/unverified", "x")).confirmed, false);
+  assert.equal((await (await openWithHandlers(context, { "log-status": failRequest })).client.get("demo/key")).confirmed, true);
+});
+
+test("the aggregators of the genesis file confirm nothing once the status shows that they were replaced", async (context) => {
+  const configurations = [{ ...genesis.log, sequence: 1, firstEpoch: 2 }];
+  const proveLate = () => sleep(300).then(proveStatus({ configurations }));
+  for (const provider of [{}, WITHHOLDING_PROVIDER]) {
+    const { client } = await openWithHandlers(context, { ...provider, "log-status": proveLate });
+    assert.equal((await client.get("demo/key")).confirmed, false);
+  }
+});
+
+test("a genesis file that differs only in start_time is named as the cause", async (context) => {
+  const otherGenesis = parseGenesis({ ...(JSON.parse(devnet.genesisText) as object), start_time: "2020-01-01T00:00:00Z" });
+  const write = await (await openTestClient(context, devnet)).put("demo/genesis", "x");
+  const client = await openTestClient(context, devnet, { genesis: otherGenesis });
+  const calls = [client.get("demo/key"), client.put("demo/key", "x"), client.getProgress(), client.waitForWrite(write, "saved")];
+  await Promise.all(calls.map((call) => assert.rejects(call, { code: "invalid", message: /genesis mismatch/ })));
+});
+
+test("a client moves to a listed edge, returns to it, and falls back to the servers", async (context) => {
+  const [store, edge] = [new MemoryStore(), { url: "http://edge.test", publicKey: genesis.id }];
+  const readUrls: string[] = [];
+  let isEdgeDown = false;
+  const transport = interceptRequests(({ url }, forward) => {
+    if (url.endsWith("/edges")) return Promise.resolve(encode(optional(list(Endpoint, 1)), [edge]));
+    if (url.endsWith("read")) readUrls.push(url);
+    return url.startsWith(edge.url) && isEdgeDown
+      ? failRequest()
+      : forward({ url: url.replace(edge.url, getElement(genesis.log.servers, 0).url) });
+  });
+  const first = await openTestClient(context, devnet, { store, transport });
+  await waitUntil("a read through the edge", () => first.get("demo/key").then(() => readUrls.at(-1)?.startsWith(edge.url)));
+  [isEdgeDown, readUrls.length] = [true, 0];
+  assert.equal((await (await openTestClient(context, devnet, { store, transport })).get("demo/key")).confirmed, true);
+  assert.equal(readUrls[0], `${edge.url}/v1/confirmed-read`);
+});
+
+test("a relay that stalls or repeats a member is bypassed", async (context) => {
+  const repeatMember: Handlers[string] = async (_, forward) => {
+    const first = getElement(decode(RelayedAcknowledgments, await forward()), 0);
+    return encode(RelayedAcknowledgments, [first, first, first]);
+  };
+  for (const relay of [waitForAbort, repeatMember]) {
+    const { client, routes } = await openWithHandlers(context, { "relay/attest": relay });
+    await client.get("demo/key");
+    await client.close();
+    assert.ok(routes.filter((route) => route === "attest").length >= 3);
+  }
+});
+
+test("an aggregator that does not know a view gets all its receipts, although it requests none", async (context) => {
+  const uploadedKeys = new Set<string>();
+  const handlers: Handlers = {
+    confirmation: waitForAbort,
+    view: waitForAbort,
+    "relay/attest": failRequest,
+    attest: async ({ url, body }) => encode(Acknowledgment, await signAcknowledgment(devnet, url, decode(Attestation, body), 1, "unknown")),
+    receipts({ body }) {
+      for (const { key } of decode(ReceiptUpload, body).observations) uploadedKeys.add(key);
+      return Promise.resolve(new Uint8Array());
+    },
+  };
+  const { client } = await openWithHandlers(context, handlers, { confirmation: "background" });
+  await client.get("demo/confirmed");
+  const keys = Array.from({ length: 70 }, (_, index) => `demo/${index}`);
+  await client.getMany(keys);
+  await client.close();
+  assert.deepEqual(uploadedKeys, new Set(keys));
+});
+
+test("a retired log returns nothing, and a waiting call goes on with its successor", async (context) => {
+  await devnet.reconfigure("move");
+  await devnet.reconfigure("retire");
+  const store = await waitUntil("the final retirement", async () => {
+    const newStore = new MemoryStore();
+    const reading = (await openTestClient(context, devnet, { store: newStore })).get("demo/key", { signal: AbortSignal.timeout(2000) });
+    return reading.then(
+      () => undefined,
+      (error: unknown) => (String(error).includes("has retired the log") ? newStore : undefined),
+    );
+  });
+  const reading = (await openTestClient(context, devnet, { store })).get("demo/key", { signal: context.signal });
+  await devnet.reconfigure("successor");
+  assert.equal((await reading).version, 0);
+});

@@ -1,0 +1,47 @@
+// The timing of the confirmation steps in virtual time, and the judgment of view answers.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { countAnswers, type VerifiedAnswer } from "../src/client/confirmation-queries.js";
+import { getElement } from "../src/protocol/check.js";
+import { assembleClient, waitForAbort } from "./clients.js";
+import { genesis, log } from "./vectors.js";
+import { runInVirtualTime, sleep } from "./virtual-time.js";
+
+test("a provider that stalls cannot keep a stream of views from the aggregators for 1.5 s", (context) =>
+  runInVirtualTime(context, async () => {
+    context.mock.method(Math, "random", () => 0.999);
+    const requests: [string, number][] = [];
+    const { confirmer } = assembleClient((request) => (requests.push([new URL(request.url).pathname, Date.now()]), waitForAbort(request)));
+    const createCheckpoint = (size: number) => ({ size, root: "01".repeat(32), signature: "02".repeat(64) });
+    for (let size = 1; size <= 15; size++, await sleep(100)) {
+      const view = { log: log.id, checkpoint: createCheckpoint(size), receipts: [], onEnd: () => undefined, isAwaited: false };
+      confirmer.addView(view, [createCheckpoint(size - 1)]);
+    }
+    assert.deepEqual(requests, [
+      ["/v1/confirmation", 600],
+      ["/v1/confirmation", 1200],
+      ["/v1/view", 1350],
+    ]);
+  }));
+
+test("one aggregator cannot end a view query without a confirmation", () => {
+  const cosigners = { group: getElement(genesis.log.aggregatorGroups, 0), quorum: 3 };
+  const judge = (...answers: Partial<VerifiedAnswer>[]) => {
+    const complete = answers.map((answer, member): VerifiedAnswer => ({
+      member,
+      status: "matched",
+      cosigningMembers: [],
+      hasEvidence: false,
+      ...answer,
+    }));
+    const { isComplete, isConfirmed, isConflicting } = countAnswers(cosigners, complete);
+    return isConfirmed ? "confirmed" : isConflicting ? "conflicting" : isComplete ? "ended" : "open";
+  };
+  assert.equal(judge({ cosigningMembers: [0, 1, 2] }), "confirmed");
+  assert.equal(judge({ cosigningMembers: [0, 1] }, { cosigningMembers: [1, 3] }), "confirmed");
+  assert.equal(judge({ cosigningMembers: [0, 1] }, { cosigningMembers: [0, 1] }, {}), "open");
+  assert.equal(judge({ cosigningMembers: [0] }, {}, {}), "ended");
+  assert.equal(judge({ status: "conflicting", hasEvidence: true }), "open");
+  assert.equal(judge({ hasEvidence: true }, {}), "ended");
+  assert.equal(judge({ status: "conflicting" }, { status: "conflicting" }), "conflicting");
+});

@@ -1,0 +1,19 @@
+import type { TestContext } from "node:test";
+
+const STEP_MS = 10;
+
+export function sleep(delayMs: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, delayMs));
+}
+
+/** Runs `task`, which must do no I/O, with clocks that advance whenever it waits for a timer. */
+export async function runInVirtualTime(context: TestContext, task: () => Promise<void>): Promise<void> {
+  context.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  const originalNow = performance.now.bind(performance);
+  performance.now = () => Date.now();
+  context.after(() => (performance.now = originalNow));
+  // WebCrypto runs on another thread. Without it, signatures are verified synchronously.
+  context.mock.method(crypto.subtle, "importKey", () => Promise.reject(new Error("WebCrypto is disabled")));
+  const completion = task().then(() => true);
+  while (!(await Promise.race([completion, new Promise((resolve) => setImmediate(resolve))]))) context.mock.timers.tick(STEP_MS);
+}
