@@ -1,7 +1,8 @@
 package ledger
 
 import (
-	"sync"
+	"cmp"
+	"context"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +25,8 @@ var errQueueFull = protocol.Errorf(protocol.CodeOverloaded, "the validator has %
 // callQueue admits one public call at a time to the core, within a share of its time. So consensus
 // waits for at most one call of each queue, and a flood of one queue does not delay another.
 type callQueue struct {
-	mutex     sync.Mutex
+	// turn holds a token while a call runs.
+	turn      chan struct{}
 	callCount atomic.Int64
 	// budget counts microseconds.
 	budget *rate.Limiter
@@ -36,6 +38,7 @@ type callQueues struct{ registered, anonymous callQueue }
 func newCallQueues() *callQueues {
 	queues := new(callQueues)
 	for _, queue := range []*callQueue{&queues.registered, &queues.anonymous} {
+		queue.turn = make(chan struct{}, 1)
 		queue.budget = rate.NewLimiter(rate.Limit(queueTimePerSecond.Microseconds()), int(queueTimeBurst.Microseconds()))
 	}
 	return queues
@@ -50,25 +53,33 @@ func (q *callQueues) selectQueue(isRegistered bool) *callQueue {
 
 func (q *callQueue) isFull() bool { return q.callCount.Load() >= maxQueuedCalls }
 
+// runCall waits for the queue's turn. call returns the time that it has used.
+func (q *callQueue) runCall(ctx context.Context, call func() time.Duration) error {
+	defer q.callCount.Add(-1)
+	if q.callCount.Add(1) > maxQueuedCalls {
+		return errQueueFull
+	}
+	q.turn <- struct{}{}
+	defer func() { <-q.turn }()
+	usedTime := min(call(), queueTimeBurst)
+	if delay := q.budget.ReserveN(time.Now(), int(usedTime.Microseconds())).Delay(); delay > time.Millisecond {
+		_ = wait.Sleep(ctx, delay) // the call is complete either way
+	}
+	return nil
+}
+
 // callCore runs use as one step of the core, through queue.
 func callCore[T any](v *validator, queue *callQueue, use func(*consensus.Core) (T, error)) (result T, err error) {
-	defer queue.callCount.Add(-1)
-	if queue.callCount.Add(1) > maxQueuedCalls {
-		return result, errQueueFull
-	}
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	var elapsed time.Duration
-	isRunning := v.runStep(func() {
-		start := time.Now()
-		result, err = use(v.core)
-		elapsed = min(time.Since(start), queueTimeBurst)
+	queueErr := queue.runCall(v.ctx, func() (usedTime time.Duration) {
+		isRunning := v.runStep(func() {
+			start := time.Now()
+			result, err = use(v.core)
+			usedTime = time.Since(start)
+		})
+		if !isRunning {
+			err = protocol.Errorf(protocol.CodeUnavailable, "validator %d is stopping", v.index)
+		}
+		return usedTime
 	})
-	if !isRunning {
-		return result, protocol.Errorf(protocol.CodeUnavailable, "validator %d is stopping", v.index)
-	}
-	if delay := queue.budget.ReserveN(time.Now(), int(elapsed.Microseconds())).Delay(); delay > time.Millisecond {
-		_ = wait.Sleep(v.ctx, delay) // the next step notices the end of v.ctx
-	}
-	return result, err
+	return result, cmp.Or(queueErr, err)
 }

@@ -69,8 +69,12 @@ func (c *Core) requestSlotReports() {
 	}
 }
 
+// getReportedSlot includes a vote from before the slot moved back. The validator cannot vote
+// below it, so the ledger must move on to it if that holds for more than a third of them.
+func (c *Core) getReportedSlot() uint64 { return max(c.slot, c.votes.lastTargetSlot) }
+
 func (c *Core) sendSlotReport(to int, requestsReply bool) {
-	c.send(to, &Message{SlotReport: &SlotReport{Slot: c.slot, ClockSlot: c.clock.slot, RequestsReply: requestsReply}})
+	c.send(to, &Message{SlotReport: &SlotReport{Slot: c.getReportedSlot(), ClockSlot: c.clock.slot, RequestsReply: requestsReply}})
 }
 
 func (c *Core) receiveSlotReport(from int, report *SlotReport) {
@@ -96,7 +100,7 @@ func (c *Core) estimateDifference(report *SlotReport) int64 {
 // adoptPeersSlot moves to the highest slot that more than a third of the validators, so a correct one, have
 // reached. Moving back needs the reports of a quorum, and never passes the clock or a proven slot.
 func (c *Core) adoptPeersSlot() {
-	differences := []int64{0}
+	differences := []int64{int64(c.getReportedSlot() - c.slot)}
 	for _, peer := range c.peers {
 		if c.clock.tickCount < peer.slotEstimate.expiry {
 			differences = append(differences, peer.slotEstimate.difference)

@@ -111,3 +111,32 @@ func TestFaultyValidatorsCannotMoveTheSlot(t *testing.T) {
 		t.Fatalf("the slot is %d; expected %d", slot, c.getSlot())
 	}
 }
+
+func TestRandomClockStepsKeepSafetyAndRestoreProgress(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 7, protocol.FinalityQuorum, seed)
+			c.step += 3 * slotsPerHour * stepsPerSlot
+			for range 4 {
+				c.lossRate = []float64{0, 0.2}[c.random.IntN(2)]
+				sideCount := 1 + c.random.IntN(2)
+				for _, m := range c.members {
+					m.side, m.clockStep = c.random.IntN(sideCount), []int64{0, 0, 0, 2, slotsPerHour, -slotsPerHour, 2 * slotsPerHour}[c.random.IntN(7)]
+					if c.random.IntN(6) == 0 {
+						c.start(m)
+					}
+				}
+				c.runSlots(1 + c.random.Uint64N(40))
+			}
+			for _, m := range c.members {
+				m.side, m.clockStep, c.lossRate = 0, 0, 0
+			}
+			finalHeight := c.getHighestFinal()
+			c.runSlots(45)
+			if c.requireNormal(); c.getHighestFinal() <= finalHeight {
+				t.Fatalf("final height stays at %d", finalHeight)
+			}
+		})
+	}
+}

@@ -199,7 +199,7 @@ func (e *Endorsement) Code(c *wire.Codec) {
 	c.Bool(&e.RequestsReply)
 }
 
-// SlotReport is the sender's current slot, and the one that its clock shows.
+// SlotReport is the sender's current slot or its last vote's, whichever is later, and the one that its clock shows.
 type SlotReport struct {
 	Slot, ClockSlot uint64
 	// RequestsReply asks for the receiver's report.
