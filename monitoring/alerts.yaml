@@ -3,6 +3,19 @@
 groups:
   - name: tallyrod
     rules:
+      # The diagnosis of "tallyrod status" and the dashboard. Its labels include the severity.
+      - alert: TallyrodProblem
+        expr: tallyrod_problem == 1
+        for: 30s
+        annotations: {summary: "{{ $labels.title }}.", runbook: "{{ $labels.runbook }}"}
+
+      - alert: TallyrodDiagnosisMissing
+        expr: up{job="tallyrod-dashboard"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Dashboard {{ $labels.instance }} is down, so TallyrodProblem cannot fire.", runbook: Diagnosis}
+
+      # The other rules use each process's own metrics, so they also work without a dashboard.
       - alert: TallyrodConvicted
         expr: max(tallyrod_convictions) > 0
         labels: {severity: critical}

@@ -5,6 +5,8 @@ evaluation_interval: 15s
 tests:
   - interval: 15s
     input_series:
+      - {series: 'tallyrod_problem{job="tallyrod-dashboard", code="ledger_refuses_writes", severity="critical"}', values: 0x40 1x40}
+      - {series: 'up{job="tallyrod-dashboard", instance="dashboard-1"}', values: 1x40 0x40}
       - {series: 'tallyrod_convictions{job="tallyrod-aggregator", instance="aggregator-0"}', values: 0x40 1x40}
       - {series: 'tallyrod_verdicts_total{job="tallyrod-aggregator", instance="aggregator-0", outcome="unverified"}', values: 0x70 1x10}
       - {series: 'tallyrod_last_verdict_age_seconds{job="tallyrod-aggregator", instance="aggregator-0"}', values: 20x40 20+15x40}
@@ -23,6 +25,8 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 19m
         exp_samples:
+          - {labels: '{alertname="TallyrodProblem"}', value: 1}
+          - {labels: '{alertname="TallyrodDiagnosisMissing"}', value: 1}
           - {labels: '{alertname="TallyrodConvicted"}', value: 1}
           - {labels: '{alertname="TallyrodEpochUnverified"}', value: 1}
           - {labels: '{alertname="TallyrodVerdictOverdue"}', value: 1}

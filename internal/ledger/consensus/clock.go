@@ -51,7 +51,7 @@ func (c *Core) StartSlot(clockSlot uint64) bool {
 		return false
 	}
 	c.slot = next
-	c.mempool.removeExpired()
+	c.mempool.removeExpired(c.slot)
 	if c.tree.hasFutureBlocks {
 		c.advance()
 	}

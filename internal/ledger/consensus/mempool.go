@@ -25,6 +25,9 @@ const (
 	maxQueuedPerSender = 4
 	// maxWaitingSlots exceeds the time in which a full class drains at one transaction per block, at the default capacity.
 	maxWaitingSlots = 2048
+	// A refusal is remembered for at most refusalSlots, because the transaction may become redundant.
+	maxRememberedRefusals = 1 << 16
+	refusalSlots          = 32
 )
 
 // unrelatedAdmission is the single quota of all unrelated writes.
@@ -54,6 +57,8 @@ type mempool struct {
 	senderCounts     map[api.Admission]int
 	// included holds the applied transactions of the retained canonical chain.
 	included map[transactionID]bool
+	// refusedWrites holds the transactions that a full api.ClassQueued has recently refused, so that a repetition needs no verification.
+	refusedWrites map[transactionID]uint64
 	// isPurged is true if neither a sender's entries nor the tip have changed since purgeSender.
 	isPurged map[api.Admission]bool
 
@@ -63,7 +68,8 @@ type mempool struct {
 func newMempool(blockWrites uint64, limits Limits) mempool {
 	return mempool{
 		limits: limits, blockWrites: blockWrites, entries: map[transactionID]*mempoolEntry{}, isPurged: map[api.Admission]bool{},
-		senderWrites: map[api.Admission]uint64{}, senderCounts: map[api.Admission]int{}, included: map[transactionID]bool{},
+		refusedWrites: map[transactionID]uint64{},
+		senderWrites:  map[api.Admission]uint64{}, senderCounts: map[api.Admission]int{}, included: map[transactionID]bool{},
 	}
 }
 
@@ -173,8 +179,11 @@ func (m *mempool) forgetIncluded(transactions []appliedTransaction) {
 	}
 }
 
-// removeExpired removes the entries that have waited for maxWaitingSlots.
-func (m *mempool) removeExpired() {
+// removeExpired removes the entries that have waited for maxWaitingSlots, and old refusals.
+func (m *mempool) removeExpired(slot uint64) {
+	if slot%refusalSlots == 0 {
+		clear(m.refusedWrites)
+	}
 	var expired []*mempoolEntry
 	for _, entry := range slices.Concat(m.orphans, m.pending) {
 		if entry.waitedSlots++; entry.waitedSlots > maxWaitingSlots {

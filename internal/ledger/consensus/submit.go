@@ -15,6 +15,8 @@ const forwardedSlots = 2
 // maxForwardedWaiting bounds the transactions per slot that are forwarded although the next block cannot take them.
 const maxForwardedWaiting = 16
 
+var errQueuedClassFull = protocol.Errorf(protocol.CodeOverloaded, "the mempool's queue of direct attestations is full")
+
 // Submit adds a client's transaction to the mempool and forwards it to the next
 // leaders. It retains transaction. The error is a *protocol.Error. Success
 // promises no inclusion: a poster resubmits until the final state shows the effect.
@@ -83,6 +85,9 @@ func (c *Core) addTransaction(transaction []byte) (*mempoolEntry, error) {
 	if entry := m.entries[id]; entry != nil {
 		return entry, nil
 	}
+	if writes, wasRefused := m.refusedWrites[id]; wasRefused && !m.hasClassCapacity(&mempoolEntry{admission: api.Admission{Class: api.ClassQueued}, writes: writes}) {
+		return nil, errQueuedClassFull
+	}
 	tip := c.tree.getTip()
 	// The application decides about a repetition, because the same bytes can have an effect again.
 	if m.included[id] && (api.IsUnrelated(transaction) || c.beginBlock(tip).Apply(transaction) != nil) {
@@ -97,6 +102,12 @@ func (c *Core) addTransaction(transaction []byte) (*mempoolEntry, error) {
 	entry := newMempoolEntry(appliedTransaction{id: id, data: transaction}, admission)
 	if admission.Class < api.ClassQueued && (!m.hasSenderCapacity(entry) || !m.hasClassCapacity(entry)) {
 		c.purgeSender(admission)
+	}
+	if admission.Class == api.ClassQueued && !m.hasClassCapacity(entry) {
+		if len(m.refusedWrites) < maxRememberedRefusals {
+			m.refusedWrites[id] = entry.writes
+		}
+		return nil, errQueuedClassFull
 	}
 	if !m.addPending(entry) {
 		return nil, protocol.Errorf(protocol.CodeOverloaded, "the mempool is full for sender %x in class %d", admission.Sender, admission.Class)
