@@ -38,9 +38,10 @@ var rules = []struct {
 	{"SDK links no node", []string{"client", "mobile"}, nodeOnly},
 	{
 		"production code cannot cheat",
-		[]string{"client", "verify", "internal/ledger", "internal/server", "internal/aggregator", "internal/operations/deployment", "internal/operations/migration", "internal/operations/transfer"},
+		[]string{"client", "verify", "internal/ledger", "internal/server", "internal/edge", "internal/aggregator", "internal/operations/deployment", "internal/operations/migration", "internal/operations/transfer"},
 		testingTools,
 	},
+	{"an edge stores no directory", []string{"internal/edge"}, []string{"internal/directory", "github.com/cockroachdb/pebble", "client"}},
 	{"server and aggregator are independent", []string{"internal/server"}, []string{"internal/aggregator", "client"}},
 	{"aggregator and server are independent", []string{"internal/aggregator"}, []string{"internal/server", "client"}},
 }

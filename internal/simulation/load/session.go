@@ -37,7 +37,8 @@ func (g *Generator) hasIndependentClients() bool {
 func (c *Client) openSession() (err error) {
 	g := c.generator
 	options := g.networkOptions
-	options.EndpointOverrides = c.device.endpointOverrides
+	// The round trip in a copied Store is that of another device.
+	options.EndpointOverrides, options.RoundTrip = c.device.endpointOverrides, c.device.roundTrip
 	options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 		c.countScheduled(&g.counters.connections)
 		return dialWithRoundTrip(ctx, address, c.device.roundTrip)
