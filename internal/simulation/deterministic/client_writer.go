@@ -254,7 +254,7 @@ func (w *world) replayWrite() {
 	target := drawElement(w.random, w.endpoints...)
 	for _, sent := range w.sentWrites {
 		if sent.Write.Version == w.main.getRecord().GetVersion()+1 && target.getProcess().isRunning {
-			target.serve(&serverRequest{write: &protocol.WriteRequest{Writes: []protocol.WriteWithValue{sent}}, sender: w.adversary.process, respond: func(wire.Message, error) {}})
+			target.serve(&serverRequest{write: &protocol.WriteRequest{Writes: []protocol.WriteWithValue{sent}}, sender: w.adversary.process, respond: ignoreResponse})
 		}
 	}
 }

@@ -44,6 +44,9 @@ func addCluster(w *world) *cluster {
 		}
 	}
 	w.countEvent(fmt.Sprint("cluster of ", w.plan.voterCount, " voters"))
+	if w.plan.schedule != nil {
+		c.startSchedule(w.plan.schedule)
+	}
 	return c
 }
 
@@ -83,22 +86,26 @@ func (c *cluster) findLeader() (leader *serverReplica) {
 func (c *cluster) tick() {
 	w := c.world
 	for _, r := range c.replicas {
-		if r.isRunning && !w.faults.hasEnded && w.drawChance(w.plan.replicaRequestRate) {
-			r.sendLocalRequest()
+		switch {
+		case !r.isRunning || w.faults.hasEnded || !w.drawChance(w.plan.replicaRequestRate):
+		case w.drawChance(0.1):
+			r.sendLocalWrite(w.newWrite(r.store.getRecord().GetVersion() + 1))
+		default:
+			r.sendLocalRead()
 		}
 	}
 	c.tickFaults()
 }
 
-func (r *serverReplica) sendLocalRequest() {
-	w, request := r.world, &serverRequest{respond: func(wire.Message, error) {}}
-	if w.drawChance(0.1) {
-		request.write = &protocol.WriteRequest{Writes: w.newWrite(r.store.getRecord().GetVersion() + 1)}
-	} else {
-		request.read = w.newRead(recordKey)
-	}
-	r.serve(request)
+func (r *serverReplica) sendLocalRead() {
+	r.serve(&serverRequest{read: r.world.newRead(recordKey), respond: ignoreResponse})
 }
+
+func (r *serverReplica) sendLocalWrite(writes []protocol.WriteWithValue) {
+	r.serve(&serverRequest{write: &protocol.WriteRequest{Writes: writes}, respond: ignoreResponse})
+}
+
+func ignoreResponse(wire.Message, error) {}
 
 // checkSignature requires that all signed checkpoints are on one valid log, which it copies to the main branch.
 // Any other signature is evidence, whether or not somebody posts it in this run.

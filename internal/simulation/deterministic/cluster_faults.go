@@ -5,7 +5,6 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/protocol"
-	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // maxClockStepMillis bounds the error of a replica's wall clock.
@@ -75,9 +74,9 @@ func (c *cluster) transmit(from, to *serverReplica, route string, data []byte, r
 		if index := slices.IndexFunc(c.filters, func(filter *linkFilter) bool { return filter.matches(message) }); index >= 0 {
 			if filter := c.filters[index]; filter.delays {
 				incarnation := to.incarnation
-				// A message that is in a socket buffer reaches no later process.
+				// A message that is in a socket buffer reaches no later process. A call may wait for its connection.
 				message.receive = func() {
-					if to.incarnation == incarnation {
+					if to.incarnation == incarnation || route == replication.RouteRecovery {
 						receive()
 					}
 				}
@@ -184,11 +183,11 @@ func (c *cluster) injectFault(kind clusterFault, durationMillis uint64) {
 	case clusterBitFlip:
 		c.corruptReplica, r.flipsTick = r, w.drawChance(0.5)
 		r.flipsHead = !r.flipsTick
-		r.sendLocalRequest()
+		r.sendLocalRead()
 	case clusterBadSignature:
 		writes := w.newWrite(r.store.getRecord().GetVersion() + 1)
 		writes[0].Write.Signature[0]++
-		r.serve(&serverRequest{write: &protocol.WriteRequest{Writes: writes}, respond: func(wire.Message, error) {}})
+		r.sendLocalWrite(writes)
 	case clusterRoleChange:
 		c.swapRoles()
 	}

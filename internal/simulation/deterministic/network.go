@@ -38,6 +38,8 @@ type network struct {
 	lossRate        float64
 	// partitionsLedgerOnly exempts the links between processes that are not validators from the partition.
 	partitionsLedgerOnly bool
+	// isClusterCutOff cuts every link between a replica and another kind of process.
+	isClusterCutOff bool
 }
 
 func (w *world) addProcess(name string, program node) *process {
@@ -104,6 +106,9 @@ func (n *network) isConnected(from, to *process) bool {
 	_, isFromValidator := from.node.(*validator)
 	_, isToValidator := to.node.(*validator)
 	isSeparated := from.side != to.side && from.side != everySide && to.side != everySide && (isFromValidator || isToValidator || !n.partitionsLedgerOnly)
+	if n.isClusterCutOff && runsNode[*serverReplica](from) != runsNode[*serverReplica](to) {
+		return false
+	}
 	return !isSeparated && (len(n.cutCounts) == 0 || n.cutCounts[link{from, to}] == 0)
 }
 

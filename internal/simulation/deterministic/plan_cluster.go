@@ -9,6 +9,8 @@ type clusterPlan struct {
 	// replicaRequestRate is per logCopy and step, and clusterFaultRate per step.
 	replicaRequestRate, clusterFaultRate float64
 	clusterFaultKinds                    []clusterFault
+	// schedule, if set, replaces the random faults.
+	schedule *directedSchedule
 }
 
 func drawClusterPlan(random *rand.Rand) clusterPlan {
@@ -26,6 +28,12 @@ func (p *plan) addClusterFaults(random *rand.Rand) {
 		p.faultKinds = nil
 	}
 	p.clusterFaultKinds = []clusterFault{clusterPartition}
+	if random.IntN(2) == 0 {
+		p.schedule = &directedSchedules[random.IntN(len(directedSchedules))]
+		p.voterCount, p.readReplicaCount, p.replicaDelayMillis = p.schedule.voterCount, p.schedule.readReplicaCount, min(p.replicaDelayMillis, 3)
+		p.faultKinds, p.faultSlots, p.clusterFaultRate, p.replicaRequestRate = nil, 2*epochBlocks, 0, 0.005
+		return
+	}
 	for _, kind := range clusterFaultKinds {
 		for range drawElement(random, 0, 0, 1, 3) {
 			p.clusterFaultKinds = append(p.clusterFaultKinds, kind)

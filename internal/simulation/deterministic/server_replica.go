@@ -103,6 +103,7 @@ func (r *serverReplica) update(event func()) {
 		return
 	}
 	w := r.world
+	defer r.recoverRaftPanic()
 	event()
 	r.sequencing.SetCluster(r.getNow(), r.replication.GetStatus())
 	replicationEffects, replicationErr := r.replication.TakeEffects()
@@ -116,6 +117,17 @@ func (r *serverReplica) update(event func()) {
 	}
 	r.startReplicationEffects(&replicationEffects)
 	r.startSequencingEffects(&sequencingEffects)
+}
+
+// recoverRaftPanic ends the process when the Raft library finds one of its invariants broken, as it does after a second log has been committed.
+func (r *serverReplica) recoverRaftPanic() {
+	switch cause := recover().(type) {
+	case nil:
+	case string:
+		r.cluster.stopReplica(r, errors.New(cause))
+	default:
+		panic(cause)
+	}
 }
 
 func (r *serverReplica) startReplicationEffects(effects *replication.Effects) {

@@ -124,6 +124,9 @@ type world struct {
 // Run simulates seed.
 func Run(seed uint64, options Options) Result {
 	w := newWorld(seed, options)
+	if w.plan.schedule != nil {
+		defer w.cluster.stopSchedule()
+	}
 	for w.getSlot() < w.plan.faultSlots && w.result.Violation == nil {
 		w.runStep()
 	}
