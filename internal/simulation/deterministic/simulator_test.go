@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -34,7 +35,7 @@ func TestSeeds(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for offset := startedCount.Add(1) - 1; offset < count && failureCount.Load() < *maxFailures; offset = startedCount.Add(1) - 1 {
-				result := Run(*firstSeed+offset, options)
+				result := runSeed(t, *firstSeed+offset, options)
 				if result.Violation != nil {
 					failureCount.Add(1)
 					t.Errorf("seed %d: %v", *firstSeed+offset, result.Violation)
@@ -55,6 +56,16 @@ func TestSeeds(t *testing.T) {
 	if count >= 200 && *workload == "" && !t.Failed() {
 		requireCoverage(t, totals)
 	}
+}
+
+// runSeed names the seed of a panic, and lets the other seeds go on.
+func runSeed(t *testing.T, seed uint64, options Options) Result {
+	defer func() {
+		if cause := recover(); cause != nil {
+			t.Errorf("seed %d: panic: %v\n%s", seed, cause, debug.Stack())
+		}
+	}()
+	return Run(seed, options)
 }
 
 // requireCoverage fails if the workload no longer reaches a case that the checks are for.
