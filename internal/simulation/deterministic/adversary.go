@@ -1,6 +1,8 @@
 package deterministic
 
 import (
+	"slices"
+
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -53,13 +55,15 @@ type adversary struct {
 	// sequence makes each anonymous attestation distinct.
 	sequence   uint64
 	floodCount int
-	// pageSizes has the size of each aggregator's log after its latest page from the faulty one.
-	pageSizes [2 * groupSize]uint64
+	// shortensPages makes the faulty aggregator serve one entry at a time instead of late pages.
+	shortensPages bool
+	// pageEnds has the end of each aggregator's latest page from the faulty one.
+	pageEnds [2 * groupSize]uint64
 	providerAttack
 }
 
 func newAdversary(w *world) *adversary {
-	d := &adversary{world: w}
+	d := &adversary{world: w, shortensPages: w.drawChance(0.6)}
 	d.process = &process{name: "adversary", isRunning: true}
 	return d
 }
@@ -83,6 +87,9 @@ func (d *adversary) tick() {
 	rate := 0.05
 	if (w.observer.greatestHeight+1)%epochBlocks <= w.genesis.Ledger.WindowBlocks {
 		rate = 0.5
+	}
+	if w.getSlot() == w.plan.listingSlot && d.usesTactic(tacticOldViews, 1) {
+		d.attestToAll(slices.CompactFunc(slices.Clone(w.receipts), func(left, right protocol.Observation) bool { return left.Checkpoint == right.Checkpoint }))
 	}
 	if d.usesTactic(tacticOldViews, rate) {
 		d.attestToAll(d.drawReceipts(w.receipts))
@@ -183,20 +190,26 @@ func (d *adversary) submit(v *validator, transaction protocol.Transaction, key *
 	_ = v.submit(transaction.Seal(d.world.ledgerID, d.world.identity.ID, key)) // The adversary needs no answer.
 }
 
-// delayPage calls respond when source answers a's request for entries. The faulty aggregator
-// answers a first request at once, so that it is chosen, and each one that continues it slowly.
-func (d *adversary) delayPage(source logSource, a *aggregator, respond func()) {
-	faulty, isFaulty := source.(*byzantineAggregator)
-	if !isFaulty || !d.usesTactic(tacticSlowSource, 1) {
-		respond()
-		return
+// servePage answers a's request to source for the entries from start on. The faulty aggregator answers a first request
+// at once, so that it is chosen. Its pages then have one entry, or each that continues an earlier one is late.
+func (d *adversary) servePage(source logSource, a *aggregator, start uint64, respond func(logCopy)) {
+	served, isServed := source.getSource(a.index)
+	switch faulty, isFaulty := source.(*byzantineAggregator); {
+	case !isServed:
+		respond(logCopy{})
+	case !isFaulty || !d.usesTactic(tacticSlowSource, 1):
+		respond(served)
+	case d.shortensPages:
+		served.size = min(served.size, start+1)
+		respond(served)
+	default:
+		delayMillis := uint64(1)
+		if d.pageEnds[a.index] == start {
+			delayMillis = d.world.drawBetween(400, 1900)
+		}
+		d.pageEnds[a.index] = start + d.world.plan.pageEntries
+		d.world.scheduleOn(faulty.process, delayMillis, func() { respond(served) })
 	}
-	delayMillis := uint64(1)
-	if d.pageSizes[a.index] == a.log.size {
-		delayMillis = d.world.drawBetween(400, 1900)
-	}
-	d.pageSizes[a.index] = a.log.size + d.world.plan.pageEntries
-	d.world.scheduleOn(faulty.process, delayMillis, respond)
 }
 
 func (d *adversary) getNextLeader() *validator {

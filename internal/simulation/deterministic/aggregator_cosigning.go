@@ -68,7 +68,7 @@ func (a *aggregator) releaseCalls() {
 
 // answerPush implements member. An aggregator that lacks more than three pages fetches them itself.
 func (a *aggregator) answerPush(source logCopy, start uint64, respond func(*protocol.CosignResponse)) {
-	if start <= a.log.size && a.log.size < source.size && source.size <= a.log.size+3*a.world.plan.pageEntries {
+	if !a.world.plan.pushesNoEntries && start <= a.log.size && a.log.size < source.size && source.size <= a.log.size+3*a.world.plan.pageEntries {
 		a.replayPage(source, source.size)
 	}
 	if a.isRunning {

@@ -41,13 +41,7 @@ func (a *aggregator) fetchPage(source logSource) {
 		}
 	}
 	w.scheduleOn(a.process, fetchTimeoutMillis, func() { finish(follow.OutcomeFailed, 0) })
-	callAndHold(w, a.process, source.getProcess(), func(respond func(logCopy)) {
-		served, isServed := source.getSource(a.index)
-		if !isServed {
-			served = logCopy{}
-		}
-		w.adversary.delayPage(source, a, func() { respond(served) })
-	}, func(served logCopy) {
+	callAndHold(w, a.process, source.getProcess(), func(respond func(logCopy)) { w.adversary.servePage(source, a, start, respond) }, func(served logCopy) {
 		end := max(start, min(served.size, start+w.plan.pageEntries))
 		switch {
 		case served.size == 0 || start < served.firstHashSize || !a.replayPage(served, end):

@@ -39,6 +39,7 @@ type cheat struct {
 }
 
 var cheats = []cheat{
+	{name: "tactics only"},
 	{name: "forked", forks: true},
 	{name: "padded", forks: true, pads: true},
 	{name: "distant", forks: true, isDistant: true},
@@ -186,7 +187,7 @@ func (s *cheater) commitOnLosingBranch() {
 	if fork == nil {
 		return
 	}
-	w.schedule((fork.StartSlot+1-w.getSlot())*stepsPerSlot, func() {
+	w.schedule(3*stepsPerSlot, func() {
 		for _, index := range fork.Losers {
 			if v := w.validators[index]; s.isRunning && v.isRunning {
 				tip, state := v.core.GetTip()

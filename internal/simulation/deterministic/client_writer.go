@@ -170,16 +170,18 @@ func (r *writer) readRecord(step *outbox.Step, finish func(error)) {
 
 func (r *writer) sendWrites(step *outbox.Step, finish func(error)) {
 	c, w := r.client, r.client.world
+	for _, sent := range step.Writes[1:] {
+		if put := w.mutations[sent.Write.ValueHash]; put.endMillis == 0 {
+			put.isPipelined = true
+		}
+	}
 	call, err := c.startCall(true)
 	if err != nil {
 		finish(r.core.FailSend(step, err, w.getNow()))
 		return
 	}
 	started, request := c.addOperation(call), &serverRequest{write: &protocol.WriteRequest{Views: call.Views.List()}, requestsConfirmation: call.RequestsConfirmation}
-	for index, sent := range step.Writes {
-		if put := w.mutations[sent.Write.ValueHash]; index > 0 && put.endMillis == 0 {
-			put.isPipelined = true
-		}
+	for _, sent := range step.Writes {
 		request.write.Writes = append(request.write.Writes, protocol.WriteWithValue{Write: sent.Write, Value: r.values[sent.Sequence]})
 	}
 	w.sentWrites = append(w.sentWrites, request.write.Writes...)

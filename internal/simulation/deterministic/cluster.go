@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -87,7 +88,7 @@ func (c *cluster) tick() {
 	w := c.world
 	for _, r := range c.replicas {
 		switch {
-		case !r.isRunning || w.faults.hasEnded || !w.drawChance(w.plan.replicaRequestRate):
+		case !r.isRunning || w.getSlot() >= cmp.Or(w.plan.listingSlot, w.plan.faultSlots) || !w.drawChance(w.plan.replicaRequestRate):
 		case w.drawChance(0.1):
 			r.sendLocalWrite(w.newWrite(r.store.getRecord().GetVersion() + 1))
 		default:

@@ -120,7 +120,7 @@ func (c *cluster) tickFaults() {
 			r.backups = append(r.backups, r.disk)
 		}
 	}
-	if w.step == (w.plan.faultSlots+epochBlocks)*stepsPerSlot {
+	if w.getSlot() >= w.plan.faultSlots+epochBlocks && c.corruptReplica != nil && w.plan.voterCount == 3 {
 		c.repairDispute()
 	}
 	if !w.faults.hasEnded && w.drawChance(w.plan.clusterFaultRate) {
@@ -133,14 +133,15 @@ func (c *cluster) repairDispute() {
 	isImporting := func(r *serverReplica) bool {
 		return slices.ContainsFunc(r.tasks, func(task *replication.Task) bool { _, isImport := task.GetExporter(); return isImport })
 	}
-	if c.world.plan.voterCount > 3 || c.corruptReplica == nil || !c.corruptReplica.sequencing.GetStatus().IsDisputed || !slices.ContainsFunc(c.replicas, isImporting) {
+	isDisputed := func(r *serverReplica) bool { return r.sequencing.GetStatus().IsDisputed }
+	if !slices.ContainsFunc(c.replicas, isDisputed) || !slices.ContainsFunc(c.replicas, isImporting) {
 		return
 	}
 	c.world.countEvent("dispute repaired by the operator")
 	for _, r := range c.replicas {
 		c.world.crashProcess(r.process, 1)
 	}
-	c.corruptReplica.disk = serverDisk{}
+	c.corruptReplica.disk, c.corruptReplica = serverDisk{}, nil
 }
 
 // drawReplica prefers the leader.

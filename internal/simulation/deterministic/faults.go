@@ -19,6 +19,7 @@ const (
 	faultLinkCut         faultKind = "link cut"
 	faultValidatorCrash  faultKind = "validator crash"
 	faultValidatorDisk   faultKind = "validator disk loss"
+	faultClockStep       faultKind = "validator clock step"
 	faultAggregatorCrash faultKind = "aggregator crash"
 	faultAggregatorDisk  faultKind = "aggregator disk loss"
 	faultListing         faultKind = "aggregator listing"
@@ -29,7 +30,7 @@ const (
 )
 
 var faultKinds = []faultKind{
-	faultFork, faultOutage, faultPartition, faultLossAndDelay, faultLinkCut, faultValidatorCrash, faultValidatorDisk,
+	faultFork, faultOutage, faultPartition, faultLossAndDelay, faultLinkCut, faultValidatorCrash, faultValidatorDisk, faultClockStep,
 	faultAggregatorCrash, faultAggregatorDisk, faultListing, faultNoGossip, faultWitness, faultServerCrash, faultClusterRestart,
 }
 
@@ -96,6 +97,8 @@ func (w *world) injectFault(kind faultKind, durationSlots uint64) bool {
 		return w.reserveLedger(new(uint64(1))) && w.injectCrash(drawElement(w.random, w.validators...).process, durationSlots)
 	case faultValidatorDisk:
 		return w.reserveLedger(new(uint64(1))) && w.replaceValidatorDisk(durationSlots)
+	case faultClockStep:
+		return w.reserveLedger(&durationSlots) && w.stepValidatorClocks(durationSlots)
 	case faultAggregatorCrash:
 		return w.injectCrash(drawElement(w.random, w.aggregators...).process, durationSlots)
 	case faultAggregatorDisk:
@@ -169,9 +172,9 @@ func (w *world) injectFork() *ledgerfault.Fork {
 	if len(running) < 2 || !w.reserveLedger(new(uint64)) {
 		return nil
 	}
-	fork := ledgerfault.PlanFork(w.genesis, running, w.getSlot()+2, w.drawBetween(1, protocol.MaxForkDepth))
+	fork := ledgerfault.PlanFork(w.genesis, running, w.validators[running[0]].core.GetSlot()+3, w.drawBetween(1, protocol.MaxForkDepth))
 	fork.WinnersIncludeTransactions = w.drawChance(0.3)
-	w.faults.ledgerQuietSlot = fork.EndSlot
+	w.faults.ledgerQuietSlot = w.getSlot() + 2 + fork.EndSlot - fork.StartSlot
 	w.tracef("fork %+v", fork)
 	w.injectLedgerFault(ledgerfault.Fault{Fork: &fork})
 	return &fork
@@ -181,6 +184,19 @@ func (w *world) injectOutage(durationSlots uint64) bool {
 	outage := ledgerfault.Outage{StartSlot: w.getSlot(), EndSlot: w.getSlot() + durationSlots, HaltBlocks: w.drawChance(0.3)}
 	w.tracef("outage %+v", outage)
 	w.injectLedgerFault(ledgerfault.Fault{Outage: &outage})
+	return true
+}
+
+// stepValidatorClocks makes the clock of one validator, of some or of all wrong by seconds or by an hour.
+func (w *world) stepValidatorClocks(durationSlots uint64) bool {
+	step := ledgerfault.ClockStep{Slots: drawElement[int64](w.random, -7200, -10, -1, 1, 3, 10, 7200), EndSlot: w.getSlot() + durationSlots}
+	first, rate := drawElement(w.random, w.validators...), drawElement(w.random, 0, 0, 0.5, 1)
+	for _, v := range w.validators {
+		if v.isRunning && (v == first || w.drawChance(rate)) {
+			w.tracef("%s has the clock step %+v", v.name, step)
+			v.core.InjectFault(ledgerfault.Fault{ClockStep: &step})
+		}
+	}
 	return true
 }
 
@@ -306,7 +322,7 @@ func (w *world) takeBackups() {
 
 func (w *world) replaceValidatorDisk(downtimeSlots uint64) bool {
 	f, v := &w.faults, drawElement(w.random, w.validators[w.plan.faultyValidatorCount:w.plan.validatorCount]...)
-	f.validatorRestartSlots = slices.DeleteFunc(f.validatorRestartSlots, func(slot uint64) bool { return slot < w.observer.getFinal().header.Slot })
+	f.validatorRestartSlots = slices.DeleteFunc(f.validatorRestartSlots, func(slot uint64) bool { return slot < w.observer.getFinal().sentSlot })
 	if !v.isRunning || len(f.validatorRestartSlots)+w.plan.faultyValidatorCount >= w.plan.getValidatorFaultLimit() {
 		return false
 	}
@@ -344,7 +360,7 @@ func (w *world) endFaults() {
 	}
 	clear(w.network.cutCounts)
 	w.network.lossRate, w.network.extraDelaySteps = 0, 0
-	w.injectLedgerFault(ledgerfault.Fault{Outage: &ledgerfault.Outage{}})
+	w.injectLedgerFault(ledgerfault.Fault{Outage: &ledgerfault.Outage{}, ClockStep: &ledgerfault.ClockStep{}})
 	for _, p := range w.network.processes {
 		w.startProcess(p)
 	}

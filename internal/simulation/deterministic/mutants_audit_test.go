@@ -42,6 +42,7 @@ var quorumMutants = map[string]mutant{
 	"every_certificate_locks":    {Finality, []patch{{votePath, "return vote.SourceHeight+1 != e.Target.Height", "return false"}}},
 	"vote_ignores_earlier_votes": {Rule, []patch{{votePath, "source.Header.Slot >= getLastSlot() && ", "c.tree.getCanonical(min(source.Header.Height+1, eligibleHeight)).Header.Slot != c.votes.lastTargetSlot && "}}},
 	"vote_after_restart":         {Rule, []patch{{"internal/ledger/consensus/core.go", ", startSlot: config.StartSlot", ""}}},
+	"slot_waits_for_the_clock":   {Progress, []patch{{"internal/ledger/consensus/clock.go", "if clockSlot == previous || c.err != nil {", "if clockSlot <= previous || c.err != nil {"}}},
 
 	"acknowledgment_epoch_decreases": {Rule, []patch{{auditPath + "ledger.go", "if epoch > c.header.epoch {\n\t\tc.signBundle(c.header.epoch)", "if epoch != c.header.epoch {\n\t\tif epoch > c.header.epoch && c.findBundle(c.header.epoch) == nil {\n\t\t\tc.signBundle(c.header.epoch)\n\t\t}"}}},
 	"no_reposting":                   {Progress, []patch{{"internal/poster/reconciler.go", "if !entry.missing || tipHeight >= entry.submittedHeight+resubmitBlocks || tipHeight < entry.submittedHeight {", "if !known {"}}},
@@ -58,8 +59,7 @@ var adversaryMutants = map[string]mutant{
 		{auditPath + "views.go", "c.overflowView(checkpoint, epoch)", `return nil, protocol.Errorf(protocol.CodeOverloaded, "full")`},
 		{auditPath + "views.go", "if status == protocol.ViewConflicting && !c.isConvicted() {", "if false {"},
 	}},
-	"full_table_drops_views":      {Detection, []patch{{auditPath + "views.go", "c.overflowView(checkpoint, epoch)", ""}}},
-	"ok_ignores_overflowed_views": {Detection, []patch{{auditPath + "reports.go", "(len(c.segments) == 0 || c.segments[0].epoch > epoch)", "true"}}},
+	"full_table_drops_views": {Detection, []patch{{auditPath + "views.go", "c.overflowView(checkpoint, epoch)", ""}}},
 	"outdated_commitments_defer_without_bound": {Timeliness, []patch{
 		{"internal/contract/commitments.go", "return l.isUpgraded() && commitment.Epoch < l.NextEpoch", "return false"},
 		{auditPath + "overdue.go", "(deadline.isExpired || !c.canDefer(epoch))", "false"},

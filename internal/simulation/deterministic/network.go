@@ -85,12 +85,15 @@ func (w *world) repeat(p *process, intervalMillis uint64, event func()) {
 	w.scheduleOn(p, w.drawBetween(1, intervalMillis), run)
 }
 
-// drawDelayMillis returns the time of a message. The replicas share a data center, and validators are far from everybody.
+// drawDelayMillis returns the time of a message. The replicas share a data center, validators are far from everybody,
+// and the faulty aggregator is near.
 func (w *world) drawDelayMillis(from, to *process) uint64 {
 	extraMillis := w.network.extraDelaySteps * stepMillis
 	switch {
 	case runsNode[*validator](from) || runsNode[*validator](to):
 		return w.drawBetween(stepMillis, 2*stepMillis+extraMillis)
+	case runsNode[*byzantineAggregator](from) || runsNode[*byzantineAggregator](to):
+		return w.drawBetween(1, 3)
 	case runsNode[*serverReplica](from) && runsNode[*serverReplica](to):
 		return w.drawBetween(1, w.plan.replicaDelayMillis+extraMillis/10)
 	}

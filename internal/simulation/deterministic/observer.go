@@ -15,7 +15,9 @@ import (
 type observedBlock struct {
 	header protocol.Header
 	parent *observedBlock
-	state  api.State
+	// sentSlot is the true time of the block, whatever the clock of its leader showed.
+	sentSlot uint64
+	state    api.State
 	// transactions are those that had an effect.
 	transactions []*protocol.Transaction
 	records      [][]byte
@@ -63,7 +65,7 @@ func (o *observer) addBlock(leader *validator, sent *consensus.Block) {
 	if o.blocks[hash] != nil {
 		return
 	}
-	block := &observedBlock{header: sent.Header, parent: o.blocks[sent.Header.Parent]}
+	block := &observedBlock{header: sent.Header, parent: o.blocks[sent.Header.Parent], sentSlot: w.getSlot()}
 	execution := w.contract.BeginBlock(block.parent.state, block.header.Height)
 	for _, data := range sent.Transactions {
 		if execution.Apply(data) == nil && !api.IsUpgrade(data) {

@@ -73,6 +73,8 @@ type plan struct {
 	retirementSlot, listingSlot uint64
 
 	tactics []tactic
+	// pushesNoEntries leaves the aggregators to fetch the log, as when they are far behind.
+	pushesNoEntries bool
 	// clientsLeave makes a client go offline once its attestation has reached a quorum, even if that refused it.
 	clientsLeave bool
 	bounds

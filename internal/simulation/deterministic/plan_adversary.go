@@ -27,6 +27,7 @@ var workloads = []Workload{WorkloadAdversary, WorkloadCluster, WorkloadConfirmat
 func (p *plan) addAdversary(random *rand.Rand) {
 	p.bounds, p.clientsLeave, p.clientLossRate = drawShrunkBounds(random), random.IntN(3) > 0, drawElement(random, 0, 0, 0.3)
 	p.cheatSlot, p.faultSlots = 5+random.Uint64N(2*epochBlocks), 4*epochBlocks
+	p.replacementSlot %= p.faultSlots - epochBlocks
 	// The checks of time, of false alarms and of receipts apply only without faults.
 	if random.IntN(3) > 0 {
 		p.faultKinds = nil
@@ -47,6 +48,28 @@ func (p *plan) addAdversary(random *rand.Rand) {
 			p.tactics = append(p.tactics, candidate)
 		}
 	}
+	// Independent draws rarely combine what each of these attacks needs.
+	switch random.IntN(16) {
+	case 0, 1, 2:
+		p.cheat, p.maxVictims, p.faultKinds, p.clientsLeave = findCheat("distant"), 1, nil, true
+		p.tactics = []tactic{tacticRefuseProbes, tacticAttestFirst, drawElement(random, tacticUnreleasedViews, tacticReplayLag)}
+	case 3:
+		p.cheat, p.faultKinds = findCheat("tactics only"), nil
+		p.tactics = []tactic{drawElement(random, tacticOldCommitments, tacticOldCommitments, tacticSmallCommitments)}
+	case 4:
+		p.loadHonestProvider()
+		p.hasFaultyAggregator, p.pushesNoEntries, p.tactics, p.faultSlots = true, true, []tactic{tacticSlowSource}, 3*epochBlocks
+	case 5:
+		p.loadHonestProvider()
+		p.auditLimits.Views, p.auditLimits.DeferralEpochs = 2, 2
+		p.tactics, p.listingSlot, p.faultSlots = []tactic{tacticOldViews}, 2*epochBlocks, 6*epochBlocks
+	}
+}
+
+// loadHonestProvider makes an honest provider without faults sign about 20 checkpoints a second.
+func (p *plan) loadHonestProvider() {
+	p.cheat, p.faultKinds, p.replacedCount, p.retirementSlot, p.listingSlot = cheat{}, nil, 0, 0, 0
+	p.voterCount, p.readReplicaCount, p.replicaRequestRate, p.clientRate = 3, 0, 0.6, 0.1
 }
 
 func findCheat(name string) cheat {

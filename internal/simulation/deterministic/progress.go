@@ -72,8 +72,12 @@ func (w *world) findMissingConviction() string {
 	if !isConvicted && s.isExposed && w.faults.lostAggregator == nil {
 		return "a commitment to a side branch is not convicted"
 	}
+	// A server that gives every aggregator the side branch withholds its main log.
+	servesMain := !s.cheat.splitsAggregators || slices.ContainsFunc(w.aggregators, func(a *aggregator) bool {
+		return !s.isTargeted[a.index] && slices.Contains(w.plan.listReplacementKeys(), aggregatorKeys[a.index])
+	})
 	isExposed := func(view protocol.Checkpoint) bool {
-		return w.isCheated([]protocol.Checkpoint{view}) && (view.Size <= w.main.checkpoint.Size || !w.plan.hasTactic(tacticRefuseProbes))
+		return w.isCheated([]protocol.Checkpoint{view}) && ((servesMain && view.Size <= w.main.checkpoint.Size) || !w.plan.hasTactic(tacticRefuseProbes))
 	}
 	for _, c := range w.clients {
 		switch {

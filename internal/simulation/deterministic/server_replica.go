@@ -15,7 +15,7 @@ import (
 
 const (
 	serverTickInterval    = 6 * time.Millisecond
-	serverElectionTimeout = 400 * time.Millisecond
+	serverElectionTimeout = 300 * time.Millisecond
 )
 
 // serverReplica runs the production replication and sequencing cores the way internal/server does.
