@@ -20,6 +20,8 @@ const (
 	stepMillis   = 50
 	// recoveryEpochs is the timeout for progress after the last fault.
 	recoveryEpochs = 10
+	// maxEventsPerSlot is several times what 8 replicas cause under load. Only messages that multiply exceed it.
+	maxEventsPerSlot = 100_000
 )
 
 // signatureCache only saves time, so sharing it between runs changes no result.
@@ -90,6 +92,7 @@ type world struct {
 	// step is nowMillis in steps. queue has the events by their time in milliseconds.
 	step, nowMillis uint64
 	queue           map[uint64][]event
+	slotEventCount  int
 	network         network
 	faults          faultState
 	observer        *observer
@@ -127,12 +130,12 @@ func Run(seed uint64, options Options) Result {
 	if w.plan.schedule != nil {
 		defer w.cluster.stopSchedule()
 	}
-	for w.getSlot() < w.plan.faultSlots && w.result.Violation == nil {
+	for w.getSlot() < w.plan.faultSlots && !w.hasFailed() {
 		w.runStep()
 	}
 	w.endFaults()
 	timeoutSlot := w.getSlot() + recoveryEpochs*w.genesis.Ledger.EpochBlocks
-	for w.result.Violation == nil {
+	for !w.hasFailed() {
 		missing := w.findMissingProgress()
 		if missing == "" {
 			break
@@ -206,12 +209,21 @@ func (w *world) findAggregator(key protocol.PublicKey) *aggregator {
 	return nil
 }
 
+func (w *world) hasFailed() bool {
+	return w.result.Violation != nil || w.slotEventCount > maxEventsPerSlot
+}
+
 func (w *world) getSlot() uint64 { return w.step / stepsPerSlot }
 
 // runStep runs the events that are due, and then each running process's timers.
 func (w *world) runStep() {
 	for range stepMillis {
 		w.runMillisecond()
+	}
+	if w.slotEventCount > maxEventsPerSlot {
+		w.failf(Progress, "the nodes exchange over %d messages in one slot", maxEventsPerSlot)
+	} else if w.step%stepsPerSlot == 0 {
+		w.slotEventCount = 0
 	}
 	if w.step%stepsPerSlot == 0 && !w.faults.hasEnded {
 		w.injectFaults()
@@ -254,6 +266,7 @@ func (w *world) runMillisecond() {
 			due.run()
 		}
 	}
+	w.slotEventCount += len(w.queue[w.nowMillis])
 	delete(w.queue, w.nowMillis)
 	if w.cluster != nil && w.cluster.resumeSchedule != nil {
 		w.cluster.resumeSchedule()
