@@ -57,13 +57,15 @@ type adversary struct {
 	floodCount int
 	// shortensPages makes the faulty aggregator serve one entry at a time instead of late pages.
 	shortensPages bool
+	// uploadsReceipts uses up the budget for receipts. Without it, the victim's are accepted and must be kept.
+	uploadsReceipts bool
 	// pageEnds has the end of each aggregator's latest page from the faulty one.
 	pageEnds [2 * groupSize]uint64
 	providerAttack
 }
 
 func newAdversary(w *world) *adversary {
-	d := &adversary{world: w, shortensPages: w.drawChance(0.6)}
+	d := &adversary{world: w, shortensPages: w.drawChance(0.6), uploadsReceipts: w.drawChance(0.6)}
 	d.process = &process{name: "adversary", isRunning: true}
 	return d
 }
@@ -149,7 +151,7 @@ func (d *adversary) attestTo(aggregators []*aggregator, receipts []protocol.Obse
 	for index, receipt := range receipts {
 		sent := d.world.addAttestation(anonymousName, d.newAttestation(receipt))
 		for _, a := range aggregators {
-			if acknowledgment, isAcknowledged := a.acknowledge(sent); isAcknowledged && acknowledgment.Statuses[0] != protocol.ViewMatched {
+			if acknowledgment, isAcknowledged := a.acknowledge(sent); isAcknowledged && d.uploadsReceipts && acknowledgment.Statuses[0] != protocol.ViewMatched {
 				a.addReceipts(d.world.newUpload(sent.hash, sent.Views, receipts[index:index+1]))
 			}
 		}

@@ -8,6 +8,7 @@ import (
 type providerAttack struct {
 	// unreleased, distant and conflicting are receipts of decoyKey, which contradict no other receipt.
 	unreleased, distant, conflicting []protocol.Observation
+	fillsCommitmentSlots             bool
 	releaseStep                      uint64
 }
 
@@ -23,14 +24,14 @@ func (d *adversary) tickProvider() {
 	if w.getSlot() < w.plan.cheatSlot {
 		return
 	}
-	if w.step%stepsPerSlot == 2 {
+	if w.step%stepsPerSlot == 3 {
 		if d.usesTactic(tacticOldCommitments, 1) {
 			d.fillCommitmentSlots(0)
 		} else if d.usesTactic(tacticSmallCommitments, 1) {
 			d.fillCommitmentSlots(w.genesis.Ledger.EpochAt(w.observer.greatestHeight))
 		}
 		if s.released == nil && !w.faults.hasEnded && d.usesTactic(tacticUnreleasedViews, 0.03) {
-			d.attestToAll(d.getUnreleasedReceipts())
+			d.attestToAll(d.holdBackEntries())
 		}
 	}
 }
@@ -47,7 +48,7 @@ func (d *adversary) prepareAggregator(a *aggregator, views []protocol.Checkpoint
 		}
 	}
 	if d.usesTactic(tacticUnreleasedViews, 1) {
-		d.attest(a, d.getUnreleasedReceipts())
+		d.attest(a, d.holdBackEntries())
 	}
 	if d.usesTactic(tacticDistantViews, 1) {
 		d.attest(a, d.getDistantReceipts())
@@ -70,8 +71,8 @@ func (d *adversary) readDecoys(b *branch) (receipts []protocol.Observation) {
 	return receipts
 }
 
-// getUnreleasedReceipts returns receipts on the main log whose entries the aggregators get only some slots later.
-func (d *adversary) getUnreleasedReceipts() []protocol.Observation {
+// holdBackEntries keeps the main log's new entries from the aggregators for some slots, and returns receipts among them.
+func (d *adversary) holdBackEntries() []protocol.Observation {
 	if w, s := d.world, d.world.cheater; s.released == nil {
 		w.tracef("server holds back its entries from size %d", w.main.getSize())
 		s.released, d.releaseStep = new(w.main.getCopy()), w.step+w.drawBetween(4, drawElement[uint64](w.random, 6, epochBlocks))*stepsPerSlot
@@ -98,28 +99,23 @@ func (d *adversary) getConflictingReceipts() []protocol.Observation {
 	return d.conflicting
 }
 
-// fillCommitmentSlots keeps commitments of epoch, each one entry larger than the last, ahead of any other in the mempools.
+// fillCommitmentSlots gives the next leader a block's worth of commitments of epoch, each one entry larger than the last, before any relay can.
 func (d *adversary) fillCommitmentSlots(epoch uint64) {
-	w, s := d.world, d.world.cheater
-	leader := d.getNextLeader()
-	if !leader.isRunning {
-		return
-	}
+	w, leader := d.world, d.getNextLeader()
 	_, state := leader.core.GetTip()
-	latestSize, pendingCount := getLogState(state).LatestCommitment().Size, 3*uint64(w.plan.contractLimits.CommitmentsPerBlock)
+	latestSize, slotCount := getLogState(state).LatestCommitment().Size, uint64(w.plan.contractLimits.CommitmentsPerBlock)
 	// The commitments stay below the views that the aggregators bundle.
-	if minimumSize := latestSize + 2*pendingCount; w.main.getSize() < minimumSize {
+	if minimumSize := latestSize + 8*slotCount; w.main.getSize() < minimumSize {
 		w.main.padTo(minimumSize)
 		w.readBranch(w.main, decoyKey)
 	}
-	for size := latestSize + 1; size <= latestSize+pendingCount; size++ {
-		if s.frontRunSlots[size] == 0 || s.frontRunSlots[size]+5 < w.getSlot() {
-			s.frontRunSlots[size] = w.getSlot()
-			commitment := w.identity.SignCommitment(w.ledgerID, epoch, w.identity.SignCheckpoint(w.main.getHead(size), serverKey), serverKey)
-			proven := &protocol.ProvenCommitment{Commitment: commitment, Proof: w.main.prove(size, latestSize, size-1)}
-			sealed := protocol.Transaction{Commitment: proven}.Seal(w.ledgerID, w.identity.ID, serverKey)
-			for _, v := range w.validators {
-				_ = v.submit(sealed) // The adversary needs no answer.
+	d.fillsCommitmentSlots = true
+	for size := latestSize + 1; size <= latestSize+slotCount; size++ {
+		commitment := w.identity.SignCommitment(w.ledgerID, epoch, w.identity.SignCheckpoint(w.main.getHead(size), serverKey), serverKey)
+		proven := &protocol.ProvenCommitment{Commitment: commitment, Proof: w.main.prove(size, size-1)}
+		for _, v := range w.validators {
+			if v.index == leader.index {
+				d.submit(v, protocol.Transaction{Commitment: proven}, serverKey)
 			}
 		}
 	}

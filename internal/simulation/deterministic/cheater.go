@@ -18,7 +18,7 @@ const (
 // cheat is how the server misbehaves from plan.cheatSlot on. With the zero value, the provider is a production cluster.
 type cheat struct {
 	name string
-	// forks serves victims from a side branch that lacks the latest write, and pads makes that branch the longer one.
+	// forks serves victims from a side branch that lacks the latest write, and pads puts many entries before the cheat.
 	forks, pads bool
 	// isDistant puts the side branch beyond distantSize.
 	isDistant bool
@@ -45,6 +45,7 @@ var cheats = []cheat{
 	{name: "distant", forks: true, isDistant: true},
 	{name: "split aggregators", forks: true, splitsAggregators: true},
 	{name: "invalid state root", rollsBack: true},
+	{name: "invalid state root after padding", rollsBack: true, pads: true},
 	{name: "withheld", withholds: true},
 	{name: "forked and withheld", forks: true, withholds: true},
 	{name: "forked and withheld for a time", forks: true, withholds: true, releasesLog: true},
@@ -62,11 +63,9 @@ type cheater struct {
 	world *world
 	side  *branch
 	// released, if set, is the part of main that aggregators can read.
-	released *logCopy
-	// frontRunSlots has the slot in which the adversary last posted a commitment of each size.
-	frontRunSlots map[uint64]uint64
-	follower      *follower
-	committer     *sequencing.Committer
+	released  *logCopy
+	follower  *follower
+	committer *sequencing.Committer
 
 	// cosignatures are all those of the correct aggregators.
 	cosignatures []protocol.Cosignature
@@ -83,7 +82,7 @@ type cheater struct {
 }
 
 func addCheater(w *world) *cheater {
-	s := &cheater{world: w, frontRunSlots: map[uint64]uint64{}}
+	s := &cheater{world: w}
 	s.process, w.endpoints = w.addProcess("server", s), []endpoint{s}
 	w.applyWrites(w.main, w.newWrite(1))
 	w.readBranch(w.main, recordKey)
@@ -104,7 +103,7 @@ func (s *cheater) tick() {
 		s.startCheat()
 	}
 	// While the adversary fills the commitment slots, only the aggregators get a useful commitment.
-	if update, hasUpdate := s.follower.takeUpdate(); hasUpdate && len(s.frontRunSlots) == 0 {
+	if update, hasUpdate := s.follower.takeUpdate(); hasUpdate && !w.adversary.fillsCommitmentSlots {
 		tip := sequencing.Tip{State: s.hideConflictingViews(update.Tip), Height: update.TipHeight}
 		w.submitTransactions(s.process, must(s.committer.Reconcile(tip, update.FinalHeight, s.getCommittedCheckpoint(), w.main.nodes.ReadNode)))
 	}
@@ -170,6 +169,9 @@ func (s *cheater) startCheat() {
 		s.side = s.forkLog()
 	} else {
 		w.applyWrites(w.main, w.newWrite(staleRecord.Version+1))
+	}
+	if s.cheat.rollsBack && s.cheat.pads {
+		w.main.padTo(w.main.getSize() + paddingEntries)
 	}
 	if s.cheat.rollsBack {
 		w.main.invalidIndex = w.main.getSize()
@@ -246,8 +248,12 @@ func (s *cheater) selectBranch(c *client) *branch {
 	switch {
 	case c.branch != nil && (w.plan.maxVictims == 1 || w.drawChance(0.8)):
 		return c.branch
-	case c.branch == nil && s.side != nil && s.victimCount < w.plan.maxVictims && w.drawChance(0.3):
-		if s.victimCount, c.branch = s.victimCount+1, s.side; len(c.operations) > 1 {
+	case c.branch == nil && s.side != nil && s.victimCount < w.plan.maxVictims && (len(c.operations) > 1 || !w.plan.cheatsOpenSessions) && w.drawChance(0.3):
+		holdsBackWrite := w.adversary.usesTactic(tacticUnreleasedViews, 0.5)
+		if holdsBackWrite {
+			w.adversary.holdBackEntries()
+		}
+		if s.victimCount, c.branch = s.victimCount+1, s.side; len(c.operations) > 1 || holdsBackWrite {
 			c.branch = s.forkLog()
 		}
 		return c.branch

@@ -44,7 +44,7 @@ type client struct {
 
 func (w *world) newClient() *client {
 	c := &client{
-		world: w, policy: drawElement(w.random, w.plan.policies...), offersReceipts: w.drawChance(0.6), keySeed: w.drawHash(), store: map[string][]byte{},
+		world: w, policy: drawElement(w.random, w.plan.policies...), offersReceipts: w.drawChance(w.plan.receiptRate), keySeed: w.drawHash(), store: map[string][]byte{},
 		operationCount: drawElement(w.random, 1, 1, 1, 2, 5),
 	}
 	c.process = &process{name: fmt.Sprint("client", w.result.EventCounts["client"]), node: c}

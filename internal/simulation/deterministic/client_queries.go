@@ -139,7 +139,7 @@ func (c *client) queryView(query *session.ViewQuery) {
 		nodeCount: groupSize, firstCount: drawElement(w.random, 1, groupSize), timeoutMillis: viewQueryTimeoutMillis, isComplete: query.IsComplete,
 		ask: func(index int, receive func(session.ViewAnswer)) {
 			target := w.findMember(query.Cosigners.Group[index].PublicKey)
-			if !c.canReach(index) {
+			if w.plan.losesViewQueries || !c.canReach(index) {
 				return
 			}
 			answerView := func(respond func(*protocol.ViewAnswer)) { target.answerView(query.Cosigners, query.View, respond) }

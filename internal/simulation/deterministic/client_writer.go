@@ -31,6 +31,8 @@ type mutation struct {
 	isRefused bool
 	// isPipelined says that the write left during its call behind an unresolved one, so it applies whoever gets the version before it.
 	isPipelined bool
+	// isQueued says that the latest version assumes that the client's previous write applies.
+	isQueued bool
 	// version is that of the write in the main log, or 0.
 	version uint64
 }
@@ -212,13 +214,16 @@ func (r *writer) recordHolders(sent *operation, response *protocol.WriteResponse
 // checkEvent requires that a write whose caller has gone fails only because of another client's write.
 func (r *writer) checkEvent(event *outbox.Status) {
 	w := r.client.world
-	failed := w.mutations[event.Write.ValueHash]
+	changed := w.mutations[event.Write.ValueHash]
 	w.tracef("%s: the write of %.6s is %s with version %d, queued %t", r.client.name, event.Write.ValueHash, event.State, event.Write.Version, event.IsQueued)
-	if event.State != outbox.Failed || failed.endMillis == 0 || r.client.branch != nil {
+	if event.State == outbox.Pending {
+		changed.isQueued = event.IsQueued
+	}
+	if event.State != outbox.Failed || changed.endMillis == 0 || r.client.branch != nil {
 		return
 	}
 	w.checkWrites()
-	failed.isRefused = true
+	changed.isRefused = true
 	if slices.ContainsFunc(r.mutations, func(own *mutation) bool { return own.version == event.Write.Version }) {
 		w.failf(Saved, "%s drops its pending write of version %d, although no other client holds that version", r.client.name, event.Write.Version)
 	}
@@ -244,8 +249,8 @@ func (w *world) checkWrites() {
 		case applied.isRefused:
 			w.failf(Saved, "a write of %s has version %d, although it was reported as failed", name, write.Version)
 		case slices.ContainsFunc(applied.writer.mutations, func(own *mutation) bool { return own.version > 0 && isOvertaking(own) }) ||
-			(!applied.isPipelined && previous != nil && isOvertaking(previous)):
-			w.failf(Saved, "version %d, by %s, replaces a write whose call started after its own had ended", write.Version, name)
+			(!applied.isPipelined && previous != nil && (isOvertaking(previous) || (applied.isQueued && previous.writer != applied.writer))):
+			w.failf(Saved, "version %d, by %s, replaces a write that its call did not overlap or know", write.Version, name)
 		}
 		applied.version = write.Version
 	}

@@ -189,8 +189,8 @@ func (w *world) injectOutage(durationSlots uint64) bool {
 
 // stepValidatorClocks makes the clock of one validator, of some or of all wrong by seconds or by an hour.
 func (w *world) stepValidatorClocks(durationSlots uint64) bool {
-	step := ledgerfault.ClockStep{Slots: drawElement[int64](w.random, -7200, -10, -1, 1, 3, 10, 7200), EndSlot: w.getSlot() + durationSlots}
-	first, rate := drawElement(w.random, w.validators...), drawElement(w.random, 0, 0, 0.5, 1)
+	step := ledgerfault.ClockStep{Slots: drawElement[int64](w.random, -7200, -10, -1, 1, 3, 10, 7200, 7200), EndSlot: w.getSlot() + durationSlots}
+	first, rate := drawElement(w.random, w.validators...), drawElement(w.random, 0, 0.5, 1)
 	for _, v := range w.validators {
 		if v.isRunning && (v == first || w.drawChance(rate)) {
 			w.tracef("%s has the clock step %+v", v.name, step)
@@ -329,6 +329,8 @@ func (w *world) replaceValidatorDisk(downtimeSlots uint64) bool {
 	f.validatorRestartSlots = append(f.validatorRestartSlots, w.getSlot()+downtimeSlots+1)
 	w.crashProcess(v.process, downtimeSlots)
 	v.disk = newDisk(maps.Clone(drawElement(w.random, f.validatorBackups[v], consensus.MemoryStorage{})))
+	// Without its disk, only the clock tells the validator which slots it may have voted for.
+	v.lastVoteSlot = min(v.lastVoteSlot, w.getSlot())
 	w.tracef("%s gets an old disk with %d keys", v.name, len(v.disk.durable))
 	return true
 }

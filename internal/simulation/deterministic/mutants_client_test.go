@@ -9,6 +9,8 @@ const (
 // clientMutants each remove one rule of attestation or of the outbox.
 var clientMutants = map[string]mutant{
 	"posted_counts_as_covered":  {Detection, []patch{{sessionPath + "attestation.go", "case delivery.IsCovered:", "case delivery.IsCovered || delivery.IsPosted:"}}},
+	"C5_relay_is_trusted":       {Detection, []patch{{sessionPath + "delivery.go", "&d.Attestation.Attestation, response) != nil", "&d.Attestation.Attestation, response) != nil && false"}}},
+	"C5_repeated_member_counts": {Detection, []patch{{sessionPath + "delivery.go", "other.Aggregator == candidate.Aggregator", "false"}}},
 	"writes_share_a_version":    {Saved, []patch{{outboxPath + "queue.go", "return max(q.version, last.Write.Version)", "return q.version + 0*last.Write.Version"}}},
 	"queued_write_is_pipelined": {Saved, []patch{{outboxPath + "step.go", "return !next.IsQueued || (", "return true || ("}}},
 }
@@ -19,10 +21,14 @@ func removeSuspension(condition string) []patch {
 
 // confirmationMutants are named after the rule of docs/confirmation.md that they remove.
 var confirmationMutants = map[string]mutant{
-	"C1_cosignature_quorum":          {Confirmation, []patch{{"protocol/confirmation.go", "members.Count() >= g.Group.Quorum()", "members.Count() >= g.Group.Quorum()-1"}}},
-	"C1_cosigns_before_the_replay":   {Confirmation, []patch{{auditPath + "cosign.go", "checkpoint.Size == c.log.Size && ", ""}}},
-	"C1_no_handover":                 {Confirmation, removeSuspension("!c.cosigner.hasHandover")},
-	"C1_replaced_members_go_on":      {Confirmation, []patch{{auditPath + "cosign.go", "c.final.ConfigurationAt(c.header.epoch)", "&listConfigurations(c.final)[0]"}}},
+	"C1_cosignature_quorum":        {Confirmation, []patch{{"protocol/confirmation.go", "members.Count() >= g.Group.Quorum()", "members.Count() >= g.Group.Quorum()-1"}}},
+	"C1_cosigns_before_the_replay": {Confirmation, []patch{{auditPath + "cosign.go", "checkpoint.Size == c.log.Size && ", ""}}},
+	"C1_no_handover":               {Confirmation, removeSuspension("!c.cosigner.hasHandover")},
+	"C1_replaced_members_go_on": {Confirmation, []patch{{auditPath + "cosign.go", "c.final.ConfigurationAt(c.header.epoch)\n", `c.final.ConfigurationAt(c.header.epoch)
+		if _, _, found := c.config.Genesis.Log.FindAggregator(c.self); found {
+			configuration = &c.config.Genesis.Log
+		}
+	`}}},
 	"C2_evidence":                    {Suspension, removeSuspension("c.isConvicted() || (c.tip != nil && c.tip.ConvictionCount > 0)")},
 	"C2_retirement":                  {Suspension, removeSuspension("c.suspension.isRetired")},
 	"C2_missing_view":                {Suspension, removeSuspension("c.hasMissingView()")},
@@ -34,8 +40,6 @@ var confirmationMutants = map[string]mutant{
 	"C4_require_returns_unconfirmed": {Confirmation, []patch{{sessionPath + "call.go", "case call.policy == PolicyRequire:", "case false:"}}},
 	"C4_wait_returns_at_once":        {Confirmation, []patch{{sessionPath + "call.go", "call.policy == PolicyWait && !s.lacksQuorum", "false"}}},
 	"C4_first_call_does_not_wait":    {Suspension, []patch{{sessionPath + "call.go", "!s.isEstablished(call.startedAt, call.isWrite)", "false"}}},
-	"C5_relay_is_trusted":            {Detection, []patch{{sessionPath + "delivery.go", "&d.Attestation.Attestation, response) != nil", "&d.Attestation.Attestation, response) != nil && false"}}},
-	"C5_repeated_member_counts":      {Detection, []patch{{sessionPath + "delivery.go", "other.Aggregator == candidate.Aggregator", "false"}}},
 	"C7_held_without_values":         {Saved, []patch{{auditPath + "reports.go", "c.findCommitmentWithin(min(c.log.Size, c.log.ValuesSize))", "c.findCommitmentWithin(c.log.Size)"}}},
 	"C8_cosigns_after_the_last_head": {Confirmation, []patch{{auditPath + "retirement.go", "\tc.markRetired()\n", ""}}},
 }

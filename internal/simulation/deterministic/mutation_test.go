@@ -18,6 +18,8 @@ import (
 // CI turns it on, and so should any change to the workload or the checks (journal/deterministic-simulator.md).
 var testsMutants = flag.Bool("mutants", false, "run TestMutantsAreCaught")
 
+var mutantSeedCount = flag.Uint64("mutant-seeds", 500, "number of seeds within which each mutant must be caught")
+
 // patch replaces original, which must occur exactly once in the file at path below the module root.
 type patch struct{ path, original, replacement string }
 
@@ -50,12 +52,12 @@ func TestMutantsAreCaught(t *testing.T) {
 	forEachMutant(t, func(t *testing.T, workload Workload, m mutant) {
 		t.Parallel()
 		output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", "-cpu=1", "-overlay", writeOverlay(t, m.patches), "-run=^TestSeeds$", ".",
-			fmt.Sprint("-seed=", *firstSeed), fmt.Sprint("-seeds=", *seedCount), "-workload="+string(workload),
+			fmt.Sprint("-seed=", *firstSeed), fmt.Sprint("-seeds=", *mutantSeedCount), "-workload="+string(workload),
 			"-property="+cmp.Or(*onlyProperty, string(m.expected)), "-max-failures=1").CombinedOutput()
 		// A build error or a panic does not count as caught.
 		match := violationPattern.FindSubmatch(output)
 		if match == nil {
-			t.Fatalf("none of %d seeds reports a violation:\n%s", *seedCount, output)
+			t.Fatalf("none of %d seeds reports a violation:\n%s", *mutantSeedCount, output)
 		}
 		t.Logf("%s: %s", t.Name(), match[0])
 		if violation := Run(must(strconv.ParseUint(string(match[1]), 10, 64)), Options{Workload: workload}).Violation; violation != nil {

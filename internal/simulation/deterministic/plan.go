@@ -50,6 +50,10 @@ type plan struct {
 	cheatSlot uint64
 	// maxVictims bounds the clients that read the side branch. With one, a single lost view hides the cheat.
 	maxVictims int
+	// cheatsOpenSessions makes only a client that has already operated a victim.
+	cheatsOpenSessions bool
+	// losesViewQueries leaves the attestation as the only way of a view to the aggregators.
+	losesViewQueries bool
 	// isolatesVictim lets a victim reach only the faulty aggregator and one other at first, and makes the faulty one collude.
 	isolatesVictim bool
 	// withholdsFromWitnesses withholds the log from exactly the two correct aggregators that a victim can reach.
@@ -66,9 +70,10 @@ type plan struct {
 	faultKinds []faultKind
 	faultSlots uint64
 
-	policies    []session.Policy
-	writerRate  float64
-	withholding withholding
+	policies []session.Policy
+	// writerRate and receiptRate are the shares of the clients that write, and that offer their receipts.
+	writerRate, receiptRate float64
+	withholding             withholding
 	// In retirementSlot the owner retires the log, and in listingSlot every aggregator loads a listing, unless they are 0.
 	retirementSlot, listingSlot uint64
 
@@ -81,8 +86,8 @@ type plan struct {
 	clusterPlan
 }
 
-// directedSeedPeriod is the number of consecutive seeds of which two have a schedule that is aimed at one quorum.
-const directedSeedPeriod = 50
+// directedSeedPeriod is the number of consecutive seeds of which three have a schedule that is aimed at one rule.
+const directedSeedPeriod = 25
 
 func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 	p := plan{
@@ -95,6 +100,7 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 		maxVictims:        drawElement(random, 1, 1, 1000),
 		clientLossRate:    drawElement(random, 0, 0.3, 0.6),
 		faultSlots:        4 * epochBlocks,
+		receiptRate:       0.6,
 		bounds:            getProductionBounds(),
 	}
 	p.faultyValidatorCount = random.IntN(p.getValidatorFaultLimit() + 1)
@@ -150,6 +156,10 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 		p.cheat, p.hasFaultyAggregator, p.isolatesAggregator, p.isolatesVictim, p.replacedCount = cheat{}, true, true, false, 0
 		// The isolation must outlast the 4 epochs for which an aggregator defers a report while its peers hold the log.
 		p.faultKinds, p.faultSlots = []faultKind{faultFork, faultOutage}, 14*epochBlocks
+	case directedSeedPeriod - 6: // No log stands for the acknowledged views, so only syncing and recovery keep them.
+		p.cheat, p.cheatSlot, p.hasFaultyAggregator, p.isolatesVictim, p.replacedCount = findCheat("distant"), 5, false, false, 0
+		p.maxVictims, p.tactics, p.receiptRate = 1000, []tactic{tacticRefuseProbes}, 0
+		p.faultKinds, p.faultRate = []faultKind{faultAggregatorDisk, faultClusterRestart}, 0.05
 	}
 	return p
 }
@@ -160,6 +170,7 @@ func (p *plan) hideOneVictim(random *rand.Rand) {
 		p.cheat = drawElement(random, cheats...)
 	}
 	p.hasFaultyAggregator, p.maxVictims, p.isolatesVictim, p.cheatSlot = true, 1, true, 5+random.Uint64N(2*epochBlocks)
+	p.losesViewQueries = true
 	p.faultKinds = []faultKind{faultNoGossip, faultWitness, drawElement(random, faultKinds...)}
 }
 

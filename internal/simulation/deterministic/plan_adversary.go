@@ -3,6 +3,8 @@ package deterministic
 import (
 	"math/rand/v2"
 	"slices"
+
+	"github.com/tallyrod/tallyrod/internal/client/session"
 )
 
 // Workload names a family of plans.
@@ -82,11 +84,19 @@ func (p *plan) isProviderHonest() bool { return p.cheat == cheat{} }
 
 // aimAtConfirmation selects the cheats and events that the rules of confirmation are for.
 func (p *plan) aimAtConfirmation(random *rand.Rand) {
-	if random.IntN(3) == 0 {
+	selected := findCheat(drawElement(random,
+		"forked", "distant", "split aggregators", "split aggregators", "invalid state root after padding", "discarded value", "tactics only"))
+	if selected.pads || random.IntN(4) == 0 {
 		p.addAdversary(random)
 	}
-	p.cheat = findCheat(drawElement(random, "forked", "distant", "split aggregators", "split aggregators", "invalid state root", "discarded value"))
+	p.cheat, p.losesViewQueries = selected, false
+	if selected.name == "tactics only" {
+		p.replacedCount, p.retirementSlot = 0, epochBlocks+random.Uint64N(epochBlocks)
+	} else if !selected.splitsAggregators && random.IntN(2) == 0 {
+		p.cheatsOpenSessions, p.maxVictims, p.policies = true, 1, []session.Policy{drawElement(random, session.PolicyWait, session.PolicyBackground, session.PolicyBackground)}
+	}
 	p.cheatSlot, p.faultSlots, p.listingSlot = 5+random.Uint64N(epochBlocks), 4*epochBlocks, 0
+	p.replacementSlot %= p.faultSlots - epochBlocks
 	p.clientRate, p.clientLossRate, p.isolatesVictim = 0.6, 0, false
 	if p.cheat.isDistant && random.IntN(2) == 0 {
 		p.tactics = append(p.tactics, tacticRefuseProbes)
@@ -100,6 +110,6 @@ func (p *plan) aimAtConfirmation(random *rand.Rand) {
 	// Aggregators that compare their logs convict at once, and then cosign nothing.
 	p.maxVictims, p.faultKinds, p.partitionsProvider = 1000, append(p.faultKinds, faultNoGossip), true
 	if p.retirementSlot == 0 && random.IntN(2) == 0 {
-		p.replacedCount, p.replacementSlot, p.cheatSlot = drawElement(random, 2, groupSize), 1, epochBlocks-4+random.Uint64N(12)
+		p.replacedCount, p.replacementSlot, p.cheatSlot = drawElement(random, 2, groupSize, groupSize), 1, epochBlocks-6+random.Uint64N(22)
 	}
 }
