@@ -52,6 +52,8 @@ type Config struct {
 	TickInterval, ElectionTimeout time.Duration
 	// MinWriteRate is the number of writes a second that a leader proposes however far the aggregators lag.
 	MinWriteRate int
+	// UnreplayedEntries is how far the log may be ahead of idle aggregators before writes are paced. The default is 2,048.
+	UnreplayedEntries int
 	// Seed must differ between the processes of one replica, because it numbers their submissions.
 	Seed uint64
 }
@@ -141,6 +143,7 @@ func New[Requests any](config Config, cluster replication.Status) *Core[Requests
 	c.submissions = submissions[Requests]{nextSequence: c.random.Uint64N(wire.MaxUint / 2), pending: map[uint64]*Pending[Requests]{}}
 	c.round = round{number: c.random.Uint64(), awaited: map[protocol.PublicKey]bool{}, responsive: map[protocol.PublicKey]bool{}}
 	c.agreement.reports, c.pacer = map[uint64][]peerReport{}, newPacer(config.MinWriteRate)
+	c.pacer.unreplayedEntries = config.UnreplayedEntries
 	c.continuity = continuity{views: map[protocol.PublicKey]protocol.Checkpoint{}, queryExpiries: map[protocol.PublicKey]time.Duration{}}
 	c.SetCluster(0, cluster)
 	return c

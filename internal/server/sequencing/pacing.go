@@ -25,6 +25,8 @@ const (
 // pacer limits the leader's writes to what the fastest 2f+1 aggregators take, or else to the minimum rate.
 type pacer struct {
 	logSize, replayedSize uint64
+	// unreplayedEntries, unless it is 0, replaces baseUnreplayedEntries.
+	unreplayedEntries int
 	// replaySamples has replayedSize at the latest timer intervals, oldest first.
 	replaySamples [replaySampleCount]uint64
 	// backlog has the batches whose values the aggregators lack, or their latest maxUnreceivedBytes.
@@ -79,7 +81,7 @@ func (p *pacer) addBatch(size uint64, byteCount int) {
 // startRound takes the total of the writes that are proposed but not applied.
 func (p *pacer) startRound(unapplied writeVolume) {
 	recentEntries := max(0, int(p.replayedSize)-int(p.replaySamples[0]))
-	p.freeEntries = baseUnreplayedEntries + recentEntries - (int(p.logSize) - int(p.replayedSize)) - unapplied.writeCount
+	p.freeEntries = cmp.Or(p.unreplayedEntries, baseUnreplayedEntries) + recentEntries - (int(p.logSize) - int(p.replayedSize)) - unapplied.writeCount
 	p.freeBytes = maxUnreceivedBytes - p.backlogBytes - unapplied.byteCount
 }
 

@@ -5,12 +5,13 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // tactic is one way in which the adversary uses up a bound or a deferral.
 type tactic string
 
-// Tactics of anonymous clients and of the faulty aggregator, which need no help from the provider.
+// Tactics of clients and of the faulty aggregator, which need no help from the provider.
 const (
 	tacticOldViews           tactic = "attest old views"
 	tacticFreshViews         tactic = "attest fresh views"
@@ -18,6 +19,8 @@ const (
 	tacticReplayTransactions tactic = "replay transactions"
 	tacticGossip             tactic = "flood gossip"
 	tacticSlowSource         tactic = "serve entries slowly"
+	tacticWriteFlood         tactic = "write faster than the replay"
+	tacticRelayCommitments   tactic = "relay collected commitments"
 )
 
 // Tactics that need the provider's key.
@@ -33,7 +36,7 @@ const (
 )
 
 var (
-	anonymousTactics = []tactic{tacticOldViews, tacticFreshViews, tacticDirectLane, tacticReplayTransactions, tacticGossip, tacticSlowSource}
+	anonymousTactics = []tactic{tacticOldViews, tacticFreshViews, tacticDirectLane, tacticReplayTransactions, tacticGossip, tacticSlowSource, tacticRelayCommitments}
 	providerTactics  = []tactic{
 		tacticUnreleasedViews, tacticDistantViews, tacticConflictingViews, tacticOldCommitments, tacticSmallCommitments,
 		tacticReplayLag, tacticAttestFirst, tacticRefuseProbes,
@@ -61,6 +64,10 @@ type adversary struct {
 	uploadsReceipts bool
 	// pageEnds has the end of each aggregator's latest page from the faulty one.
 	pageEnds [2 * groupSize]uint64
+	// commitments are the server's answers to the adversary, oldest first.
+	commitments []*protocol.Commitment
+	// isWriting says that a request of the flood of writes is unanswered.
+	isWriting bool
 	providerAttack
 }
 
@@ -82,6 +89,12 @@ func (d *adversary) usesTactic(used tactic, probability float64) bool {
 func (d *adversary) tick() {
 	w := d.world
 	d.tickProvider()
+	if w.getSlot() < 2*epochBlocks && d.usesTactic(tacticWriteFlood, 1) {
+		d.floodWrites()
+	}
+	if w.step%stepsPerSlot == 3 && d.usesTactic(tacticRelayCommitments, 1) {
+		d.relayCommitment()
+	}
 	if w.step%stepsPerSlot != stepsPerSlot-1 || len(w.receipts) == 0 {
 		return
 	}
@@ -236,11 +249,52 @@ func (d *adversary) fillDirectLane(v *validator) {
 
 // replayTransactions posts the bodies of an earlier block again, anonymously or as the faulty aggregator.
 func (d *adversary) replayTransactions() {
-	w, key := d.world, clientKey
-	if w.byzantine != nil && w.drawChance(0.5) {
-		key = aggregatorKeys[0]
-	}
+	w, key := d.world, d.drawSenderKey()
 	for _, transaction := range drawElement(w.random, w.observer.finalChain...).transactions {
 		d.submit(d.getNextLeader(), *transaction, key)
 	}
+}
+
+func (d *adversary) drawSenderKey() *protocol.PrivateKey {
+	if d.world.byzantine != nil && d.world.drawChance(0.5) {
+		return aggregatorKeys[0]
+	}
+	return clientKey
+}
+
+// relayCommitment collects the server's commitments as an aggregator does, and posts the oldest that the ledger lacks.
+// Each one that a block takes invalidates the proofs of the newer ones in flight.
+func (d *adversary) relayCommitment() {
+	w, leader := d.world, d.getNextLeader()
+	for index := range uint64(3) {
+		w.scheduleOn(w.endpoints[0].getProcess(), 1+index*3*stepMillis, func() {
+			if commitment, isServed := w.endpoints[0].getCommitment(); isServed {
+				d.commitments = append(d.commitments, commitment)
+			}
+		})
+	}
+	_, state := leader.core.GetTip()
+	tip := getLogState(state)
+	d.commitments = slices.DeleteFunc(d.commitments, func(commitment *protocol.Commitment) bool { return !tip.NeedsCommitment(commitment) })
+	if len(d.commitments) > 0 {
+		proven := &protocol.ProvenCommitment{Commitment: *d.commitments[0], Proof: w.main.prove(d.commitments[0].Checkpoint.Size, tip.LatestCommitment().Size)}
+		if w.byzantine != nil {
+			d.submit(leader, protocol.Transaction{Commitment: proven}, aggregatorKeys[0])
+		}
+		d.submit(leader, protocol.Transaction{Commitment: proven}, clientKey)
+	}
+}
+
+// floodWrites is a publisher that sends up to 200 writes a second, and waits for each response.
+func (d *adversary) floodWrites() {
+	leader := d.world.cluster.findLeader()
+	if leader == nil || d.isWriting {
+		return
+	}
+	request := &serverRequest{write: new(protocol.WriteRequest), respond: func(wire.Message, error) { d.isWriting = false }}
+	for offset := range uint64(10) {
+		request.write.Writes = append(request.write.Writes, d.world.newWrite(leader.store.getRecord().GetVersion()+1+offset)...)
+	}
+	d.isWriting = true
+	leader.serve(request)
 }

@@ -37,12 +37,13 @@ func (a *aggregator) checkTransactions(transactions [][]byte) {
 	for _, data := range transactions {
 		var transaction protocol.Transaction
 		must(data, wire.Decode(data, &transaction))
-		if transaction.Bundle != nil {
+		switch report := transaction.Report; {
+		case transaction.Bundle != nil:
 			a.unsignedEpoch = max(a.unsignedEpoch, transaction.Bundle.Epoch+1)
-		} else if transaction.Report != nil && transaction.Report.OK != nil {
-			a.unsignedEpoch = max(a.unsignedEpoch, transaction.Report.OK.Epoch+1)
-			a.checkOKReport(transaction.Report.OK.Epoch)
-		} else if transaction.Report != nil && transaction.Report.Overdue != nil && a.lacksRequiredValue(transaction.Report.Overdue.Epoch) {
+		case report != nil && report.OK != nil:
+			a.unsignedEpoch = max(a.unsignedEpoch, report.OK.Epoch+1)
+			a.checkOKReport(report.OK.Epoch)
+		case report != nil && report.Overdue != nil && a.lacksRequiredValue(report.Overdue.Epoch):
 			a.recordCause(causeOverdue, a.world.nowMillis)
 		}
 	}

@@ -19,6 +19,8 @@ type bounds struct {
 	outboxLimits   outbox.Limits
 	// pageEntries is the most entries in one page of the log.
 	pageEntries uint64
+	// minWriteRate and unreplayedEntries are those of sequencing.Config.
+	minWriteRate, unreplayedEntries int
 }
 
 func getProductionBounds() bounds {
@@ -37,7 +39,7 @@ func drawShrunkBounds(random *rand.Rand) bounds {
 		&a.AdoptedEvidencePerEpoch, &a.PostedEvidence, &a.SummaryViews, &a.ProbesPerRound, &a.ProofPositions,
 		&c.Logs, &c.Configurations, &c.LateBundles, &c.CommitmentsPerBlock, &c.DirectViews, &c.DirectPerBlock, &c.DirectBurst, &c.DirectReceipts, &c.ViolationIDs,
 		&c.RememberedViews,
-		&b.mempoolLimits.SenderTransactions,
+		&b.mempoolLimits.SenderTransactions, &b.minWriteRate, &b.unreplayedEntries,
 		&b.sessionLimits.MaxAttestations, &b.sessionLimits.MaxUnattestedViews, &b.sessionLimits.MaxOfferedReceipts, &b.sessionLimits.UrgentReceipts,
 		&b.outboxLimits.MaxFinishedWrites, &b.outboxLimits.MaxRequestWrites,
 	} {

@@ -14,6 +14,7 @@ const maxStateBytes = 32 << 10
 func (o *observer) checkRecord(block *observedBlock, record *protocol.Record) {
 	w := o.world
 	switch {
+	case record.Log != w.identity.ID:
 	case record.Conviction != nil:
 		if len(w.branches) == 1 && w.main.invalidIndex == 0 {
 			w.failf(NoFalseConviction, "a server with one valid log is convicted by %s evidence", record.Conviction.Evidence.Kind())
@@ -85,6 +86,9 @@ func (o *observer) checkVerdict(verdict observedVerdict) {
 	case protocol.Consistent:
 		if !w.isValidPrefix(verdict.Audited, verdict.Audited) {
 			w.failf(Detection, "epoch %d is consistent on an invalid log of size %d", epoch, verdict.Audited.Size)
+		}
+		if w.supersededSize > 0 && verdict.Audited.Size > w.supersededSize {
+			w.failf(Detection, "epoch %d is consistent at size %d, although the log had a final successor at size %d", epoch, verdict.Audited.Size, w.supersededSize)
 		}
 		o.consistentVerdicts = append(o.consistentVerdicts, verdict)
 		for _, c := range w.attestations {

@@ -104,6 +104,9 @@ func (c *client) queryStatus(finish func(error)) {
 		}
 		if len(statuses) > 0 {
 			latest := slices.MaxFunc(statuses, (*protocol.LogStatus).Compare)
+			if latest.LatestConfiguration().Descriptor != w.identity.LogDescriptor {
+				latest = &protocol.LogStatus{Retired: true} // No node runs the successor.
+			}
 			c.hasSeenLogEnd = c.hasSeenLogEnd || latest.Convicted || latest.Retired
 			c.mergeStatus(session.NewLogFacts(latest, err == nil), latest.Configurations)
 		}

@@ -190,7 +190,7 @@ func (c *cluster) injectFault(kind clusterFault, durationMillis uint64) {
 		writes[0].Write.Signature[0]++
 		r.sendLocalWrite(writes)
 	case clusterRoleChange:
-		c.swapRoles()
+		c.swapRoles(w.random.IntN(w.plan.voterCount))
 	}
 }
 
@@ -228,10 +228,10 @@ func (c *cluster) injectPartition(r *serverReplica, durationMillis uint64) {
 }
 
 // swapRoles configures a read replica as a voter and that voter as a read replica. Each replica reloads its configuration within a second.
-func (c *cluster) swapRoles() {
+func (c *cluster) swapRoles(voterIndex int) {
 	w := c.world
 	next := replication.Membership{Version: c.membership.Version + 1, Voters: slices.Clone(c.membership.Voters), ReadReplicas: slices.Clone(c.membership.ReadReplicas)}
-	voter, readReplica := &next.Voters[w.random.IntN(len(next.Voters))], &next.ReadReplicas[w.random.IntN(len(next.ReadReplicas))]
+	voter, readReplica := &next.Voters[voterIndex], &next.ReadReplicas[w.random.IntN(len(next.ReadReplicas))]
 	w.tracef("%s replaces the voter %s", c.findReplica(*readReplica).name, c.findReplica(*voter).name)
 	*voter, *readReplica = *readReplica, *voter
 	c.membership = next

@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -19,7 +20,10 @@ type directedSchedule struct {
 	run                          func(*director)
 }
 
+const bootstrapScheduleName = "voter replacement during the first start"
+
 var directedSchedules = []directedSchedule{
+	{bootstrapScheduleName, 5, 1, (*director).replaceVoterDuringBootstrap},
 	{"recovery beside a deposed leader", 3, 0, (*director).recoverBesideDeposedLeader},
 	{"recovery beside a lagging voter", 3, 0, (*director).recoverBesideLaggingVoter},
 	{"lost acknowledged entry", 5, 0, (*director).loseAcknowledgedEntry},
@@ -44,9 +48,9 @@ type director struct {
 func (c *cluster) startSchedule(schedule *directedSchedule) {
 	c.resumeSchedule, c.stopSchedule = iter.Pull(func(yield func(struct{}) bool) {
 		d, w := &director{cluster: c, yield: yield}, c.world
-		d.sleep(w.drawBetween(4000, 8000))
-		if d.leader = c.findLeader(); d.leader == nil {
-			return
+		if d.leader = c.replicas[0]; schedule.name != bootstrapScheduleName {
+			d.sleep(w.drawBetween(4000, 8000))
+			d.leader = cmp.Or(c.findLeader(), d.leader)
 		}
 		for _, index := range w.random.Perm(schedule.voterCount) {
 			if c.replicas[index] != d.leader {
@@ -135,6 +139,20 @@ func (d *director) pause(r *serverReplica) (resume func()) {
 	}
 	extend()
 	return func() { isPaused = false }
+}
+
+func (d *director) replaceVoterDuringBootstrap() {
+	early := d.replicas[:2]
+	d.allowOnly(func(m *peerMessage) bool {
+		return m.route == replication.RouteRecovery || (m.isRecovery() && slices.Contains(early, m.to))
+	})
+	d.sleep(100)
+	d.swapRoles(0)
+	d.sleep(1000)
+	d.allowOnly((*peerMessage).isRecovery)
+	d.sleep(2100)
+	d.split(early[0], early[1], d.replicas[2])
+	d.sendRequests(4000)
 }
 
 func (d *director) recoverBesideDeposedLeader() {

@@ -19,7 +19,7 @@ func removeSuspension(condition string) []patch {
 	return []patch{{suspensionPath, "case " + condition + ":", "case false:"}}
 }
 
-// confirmationMutants are named after the rule of docs/confirmation.md that they remove.
+// confirmationMutants each remove one rule of confirmation or of migration.
 var confirmationMutants = map[string]mutant{
 	"C1_cosignature_quorum":        {Confirmation, []patch{{"protocol/confirmation.go", "members.Count() >= g.Group.Quorum()", "members.Count() >= g.Group.Quorum()-1"}}},
 	"C1_cosigns_before_the_replay": {Confirmation, []patch{{auditPath + "cosign.go", "checkpoint.Size == c.log.Size && ", ""}}},
@@ -40,6 +40,9 @@ var confirmationMutants = map[string]mutant{
 	"C4_require_returns_unconfirmed": {Confirmation, []patch{{sessionPath + "call.go", "case call.policy == PolicyRequire:", "case false:"}}},
 	"C4_wait_returns_at_once":        {Confirmation, []patch{{sessionPath + "call.go", "call.policy == PolicyWait && !s.lacksQuorum", "false"}}},
 	"C4_first_call_does_not_wait":    {Suspension, []patch{{sessionPath + "call.go", "!s.isEstablished(call.startedAt, call.isWrite)", "false"}}},
+	"superseded_log_takes_commitments": {Detection, []patch{
+		{"internal/contract/commitments.go", "return l.extension.isFrozen && ", "return false && "},
+	}},
 	"C7_held_without_values":         {Saved, []patch{{auditPath + "reports.go", "c.findCommitmentWithin(min(c.log.Size, c.log.ValuesSize))", "c.findCommitmentWithin(c.log.Size)"}}},
 	"C8_cosigns_after_the_last_head": {Confirmation, []patch{{auditPath + "retirement.go", "\tc.markRetired()\n", ""}}},
 }

@@ -16,8 +16,11 @@ var serverMutants = map[string]mutant{
 	"recovery_ignores_terms":          {NoFalseConviction, []patch{{recoveryPath, "max(c.recovery.outcome.term, bootstrapPosition.Term)", "max(c.state.Term, bootstrapPosition.Term)"}}},
 	"incarnation_follows_the_clock":   {NoFalseConviction, []patch{{recoveryPath, "known > r.incarnation", "false"}}},
 	"ballot_counts_a_restarted_voter": {NoFalseConviction, []patch{{raftPath, "c.ballot.admit(message, c.incarnations)", "true"}}},
-	"vote_below_the_floor":            {NoFalseConviction, []patch{{raftPath, "!candidate.IsBefore(c.recovery.outcome.floor)", "!candidate.IsBefore(Position{})"}}},
-	"recovered_below_the_floor":       {NoFalseConviction, []patch{{raftPath, "c.state.Last.IsBefore(c.recovery.outcome.floor)", "false"}}},
+	"bootstrap_with_other_voters": {NoFalseConviction, []patch{
+		{recoveryPath, "answer.MembershipIndex > 0 && !hasSameKeys(answer.Voters, c.configured.Voters)", "answer.MembershipIndex > 0 && false"},
+	}},
+	"vote_below_the_floor":      {NoFalseConviction, []patch{{raftPath, "!candidate.IsBefore(c.recovery.outcome.floor)", "!candidate.IsBefore(Position{})"}}},
+	"recovered_below_the_floor": {NoFalseConviction, []patch{{raftPath, "c.state.Last.IsBefore(c.recovery.outcome.floor)", "false"}}},
 	"campaign_during_recovery": {NoFalseConviction, []patch{
 		{"internal/server/replication/election.go", "if c.state.IsRecovering {", "if false {"},
 		{raftPath, "isAccepted = !c.state.IsRecovering\n", "\n"},

@@ -2,6 +2,7 @@ package deterministic
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
@@ -23,7 +24,9 @@ type observedBlock struct {
 	records      [][]byte
 }
 
-func getLogState(state api.State) *contract.LogState { return state.(*contract.State).LatestLog() }
+func getLogState(state api.State) *contract.LogState {
+	return state.(*contract.State).FindGeneration(0)
+}
 
 func (b *observedBlock) getLog() *contract.LogState { return getLogState(b.state) }
 
@@ -132,6 +135,8 @@ func (o *observer) extendFinalChain(block *observedBlock) {
 	o.finalChain, o.finalRecords = append(o.finalChain, block), append(o.finalRecords, block.records...)
 	for _, data := range block.records {
 		switch record := decodeRecord(data); {
+		case record.Log != w.identity.ID:
+			w.supersededSize = cmp.Or(w.supersededSize, w.main.getSize())
 		case record.Verdict != nil:
 			if verdict := record.Verdict; verdict.Epoch != uint64(len(o.finalVerdicts)) {
 				w.failf(Finality, "the final verdict after %d others is for epoch %d", len(o.finalVerdicts), verdict.Epoch)

@@ -65,6 +65,10 @@ func (p *plan) addAdversary(random *rand.Rand) {
 		p.loadHonestProvider()
 		p.auditLimits.Views, p.auditLimits.DeferralEpochs = 2, 2
 		p.tactics, p.listingSlot, p.faultSlots = []tactic{tacticOldViews}, 2*epochBlocks, 6*epochBlocks
+	case 6:
+		p.loadHonestProvider()
+		p.replicaRequestRate, p.replicaDelayMillis, p.pageEntries, p.auditLimits.DeferralEpochs = 0, 1, 2, 2
+		p.tactics, p.faultSlots = []tactic{tacticWriteFlood}, 3*epochBlocks
 	}
 }
 

@@ -33,7 +33,17 @@ func (r *retirement) tick() {
 		r.collectLastHeads()
 	case w.getSlot() >= r.postingSlot && !w.observer.getFinal().getLog().Retired:
 		w.submitTransactions(r.process, [][]byte{r.sealed})
+	case w.getSlot() >= r.postingSlot && w.cheater != nil && w.supersededSize == 0:
+		r.registerSuccessor()
 	}
+}
+
+// registerSuccessor supersedes the log of a provider that goes on serving it.
+func (r *retirement) registerSuccessor() {
+	w, successor := r.world, r.world.genesis.Log
+	successor.Sequence, successor.Descriptor.Generation, successor.FirstEpoch = 1, 1, w.genesis.Ledger.EpochAt(w.observer.greatestHeight+1)+1
+	w.countEvent("successor registration")
+	w.submitTransactions(r.process, [][]byte{protocol.Transaction{Configure: &successor}.Seal(w.ledgerID, successor.Descriptor.ComputeID(), ownerKey)})
 }
 
 func (r *retirement) collectLastHeads() {

@@ -73,6 +73,7 @@ func (r *serverReplica) start() {
 	r.sequencing = sequencing.New[[]*serverRequest](sequencing.Config{
 		Key: r.key, Identity: w.identity, SigningKey: serverKey, Configuration: &w.genesis.Log, Log: r,
 		TickInterval: serverTickInterval, ElectionTimeout: serverElectionTimeout, Seed: w.random.Uint64(),
+		MinWriteRate: w.plan.minWriteRate, UnreplayedEntries: w.plan.unreplayedEntries,
 	}, r.replication.GetStatus())
 	r.cosigning = cosigning.New[func([]protocol.Cosignature)](cosigning.Config{Key: r.key, LedgerID: w.ledgerID, Identity: w.identity, Log: r})
 	r.cosigning.SetConfigurations([]protocol.LogConfiguration{w.genesis.Log})

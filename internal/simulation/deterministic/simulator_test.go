@@ -74,9 +74,21 @@ func requireCoverage(t *testing.T, totals map[string]int) {
 		"finality quorum", "finality depth", "faulty validator process", "faulty aggregator", "forged transaction", "aggregator replacement", "crash during a sync",
 		"poster's tip height decreased", "direct attestation", "cheated client attested", "verdict consistent", "verdict convicted", "verdict unverified",
 		"evidence equivocation", "evidence invalid_entry", "evidence stale_read", "evidence rollback",
+		"cluster of 3 voters", "cluster of 5 voters", "read replica", "server snapshot", "diverged replica stopped", "abandoned session", "relayed attestation",
+		"view query", "timed conviction", "retirement", "successor registration", "write left in state pending", "write left in state receipted",
+		"confirmed call under require", "unconfirmed call under wait", "unconfirmed call under background",
 	}
 	for _, kind := range faultKinds {
 		expected = append(expected, "fault "+string(kind))
+	}
+	for _, kind := range clusterFaultKinds {
+		expected = append(expected, "fault "+string(kind))
+	}
+	for _, used := range slices.Concat(anonymousTactics, providerTactics) {
+		expected = append(expected, "tactic "+string(used))
+	}
+	for _, withheld := range withholdings[1:] {
+		expected = append(expected, "confirmation withheld "+string(withheld))
 	}
 	for _, cheat := range cheats {
 		expected = append(expected, "cheat "+cheat.name)

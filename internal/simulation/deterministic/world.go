@@ -1,8 +1,7 @@
-// Package deterministic runs the production ledger core, contract, poster and
-// aggregator core on a virtual clock, network and disk, with models of the
-// server and the clients. One seed determines the deployment, the faults and
-// every interleaving. A run checks safety after each step, then ends all faults
-// and requires progress.
+// Package deterministic runs the production cores of the ledger, the contract, the aggregator, the server and the
+// client on a virtual clock, network and disk, against a cheating provider and an adversary that adapts. One seed
+// determines the deployment, the faults and every interleaving. A run checks safety after each step, then ends all
+// faults and requires progress.
 package deterministic
 
 import (
@@ -111,6 +110,8 @@ type world struct {
 	serverSources []logSource
 	// retirement is nil unless the owner retires the log.
 	retirement *retirement
+	// supersededSize is the size of the main log when the registration of its successor became final, or 0.
+	supersededSize uint64
 	history
 
 	confirmedOperations  []*operation
