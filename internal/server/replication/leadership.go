@@ -67,7 +67,7 @@ func (c *Core) getOfferedDelay() time.Duration {
 	switch l := &c.leadership; {
 	case l.isResigned || c.state.IsRecovering || c.isDownloading:
 		return maxDelay
-	case c.now < l.penaltyExpiry:
+	case c.now < l.penaltyExpiry && !c.isLeader():
 		return max(c.estimateCommitDelay(), l.penaltyDelay)
 	}
 	return c.estimateCommitDelay()
@@ -91,7 +91,7 @@ func (c *Core) tickLeadership() {
 	usualDelay := c.findQuorumDelay(c.health.storageDelay, func(voter *voterHealth) time.Duration { return voter.latest.storageDelay })
 	l.storage.addSample(c.health.storageDelay > slownessFactor*usualDelay+storageDelayMargin, interval)
 	if !c.isLeader() {
-		if c.reviewPenalty(); c.now < l.linkFaultExpiry {
+		if c.reviewPenalty(); c.now < l.linkFaultExpiry && c.isSlowerThanLeader() {
 			c.checkLink()
 		}
 		return
@@ -131,13 +131,18 @@ func (c *Core) shouldShedRequests() bool {
 	return c.leadership.isResigned || c.leadership.storage.isSlow || (c.now < c.leadership.linkFaultExpiry && !c.isLeader())
 }
 
+func (c *Core) isSlowerThanLeader() bool {
+	leader := c.health.voters[c.state.Leader]
+	return leader != nil && c.estimateCommitDelay() > slownessFactor*leader.latest.commitDelay+commitDelayMargin
+}
+
 func (c *Core) reviewPenalty() {
-	l, leader := &c.leadership, c.health.voters[c.state.Leader]
-	if age := c.now - (l.penaltyExpiry - handoverPenalty); leader == nil || age < reviewDelay || age > 2*reviewDelay {
+	l := &c.leadership
+	if age := c.now - (l.penaltyExpiry - handoverPenalty); age < reviewDelay || age > 2*reviewDelay {
 		l.commits = slowness{}
 		return
 	}
-	l.commits.addSample(c.estimateCommitDelay() > slownessFactor*leader.latest.commitDelay+commitDelayMargin, c.config.GetTickInterval())
+	l.commits.addSample(c.isSlowerThanLeader(), c.config.GetTickInterval())
 	if l.commits.isSlow {
 		l.penaltyExpiry = 0
 	}

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -95,7 +96,7 @@ func TestLeaderStaysWhenAllAreSlow(t *testing.T) {
 			for _, r := range g.replicas {
 				inject(r)
 			}
-			if g.runFor(30 * time.Second); g.findLeader().state.Term > maxTerm || g.findLeader().GetStatus().ShedsRequests {
+			if g.runFor(30 * time.Second); g.findLeader().state.Term > maxTerm || slices.ContainsFunc(g.replicas, (*testReplica).shouldShedRequests) {
 				g.Errorf("the leader has status %+v; expected at most term %d and no shedding", g.findLeader().GetStatus(), maxTerm)
 			}
 		})
@@ -115,6 +116,19 @@ func TestLeadDoesNotCirculateWhenLeadingMakesSlow(t *testing.T) {
 		}
 		if actual := g.findLeader().state.Term; actual > maxTerm {
 			g.Errorf("the term is %d; expected at most %d", actual, maxTerm)
+		}
+	})
+}
+
+func TestFormerLeaderServesOnceTheOthersAreAsSlow(t *testing.T) {
+	runGroups(t, "delay", func(g *testGroup, leader *testReplica) {
+		slowFaults["delay"](leader)
+		g.runFor(3 * time.Second)
+		for _, r := range g.replicas {
+			slowFaults["delay"](r)
+		}
+		if g.runFor(5 * time.Second); leader.GetStatus().ShedsRequests {
+			g.Error("the former leader still sheds requests")
 		}
 	})
 }
