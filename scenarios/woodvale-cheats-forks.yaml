@@ -1,6 +1,6 @@
 # Woodvale's traffic with 100 online victims, each exposed on the losing branch of a 6-block fork.
 # Cheats of one instant share a fork.
-duration: 6m
+duration: 95s
 validators: 31
 transport: http
 keys:
@@ -18,9 +18,9 @@ readers:
   attest: on_close
   clock_skew: 30s
 cheats:
-  - {at: 30s, kind: stale_read, target: revoked_key, victim: online, count: 20, every: 17s, during_fork: true}
-  - {at: 30s, kind: rollback, target: cold_key, victim: online, count: 20, every: 17s, during_fork: true}
-  - {at: 30s, kind: split_view, target: cold_key, victim: online, count: 20, every: 17s, during_fork: true}
-  - {at: 30s, kind: drop_write, target: revoked_key, victim: online, count: 20, every: 17s, during_fork: true}
-  - {at: 30s, kind: false_not_found, target: revoked_key, victim: online, count: 20, every: 17s, during_fork: true}
+  - {at: 12s, kind: stale_read, target: revoked_key, victim: online, count: 20, during_fork: true}
+  - {at: 29s, kind: rollback, target: cold_key, victim: online, count: 20, during_fork: true}
+  - {at: 46s, kind: split_view, target: cold_key, victim: online, count: 20, during_fork: true}
+  - {at: 63s, kind: drop_write, target: revoked_key, victim: online, count: 20, during_fork: true}
+  - {at: 80s, kind: false_not_found, target: revoked_key, victim: online, count: 20, during_fork: true}
 expect: {convicted: true, unverified: false}

@@ -1,5 +1,5 @@
 # Woodvale's traffic with 100 online victims at random times and no fork, for the time from cheat to conviction.
-duration: 3m
+duration: 75s
 validators: 31
 transport: http
 keys:
@@ -17,9 +17,9 @@ readers:
   attest: on_close
   clock_skew: 30s
 cheats:
-  - {at: 30s, kind: stale_read, target: revoked_key, victim: online, count: 20, every: 7s, jitter: 7s}
-  - {at: 30s, kind: rollback, target: cold_key, victim: online, count: 20, every: 7s, jitter: 7s}
-  - {at: 30s, kind: split_view, target: cold_key, victim: online, count: 20, every: 7s, jitter: 7s}
-  - {at: 30s, kind: drop_write, target: revoked_key, victim: online, count: 20, every: 7s, jitter: 7s}
-  - {at: 30s, kind: false_not_found, target: revoked_key, victim: online, count: 20, every: 7s, jitter: 7s}
+  - {at: 12s, kind: stale_read, target: revoked_key, victim: online, count: 20, every: 3s, jitter: 3s}
+  - {at: 12s, kind: rollback, target: cold_key, victim: online, count: 20, every: 3s, jitter: 3s}
+  - {at: 12s, kind: split_view, target: cold_key, victim: online, count: 20, every: 3s, jitter: 3s}
+  - {at: 12s, kind: drop_write, target: revoked_key, victim: online, count: 20, every: 3s, jitter: 3s}
+  - {at: 12s, kind: false_not_found, target: revoked_key, victim: online, count: 20, every: 3s, jitter: 3s}
 expect: {convicted: true, unverified: false}
