@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"io"
+	"log"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -44,6 +46,7 @@ func startServerProxies(d *testDirectory, nodes []nodeSummary) (blocksWrites *at
 		target, err := url.Parse(node.URL)
 		testutil.RequireNoError(d, err)
 		forward := httputil.NewSingleHostReverseProxy(target)
+		forward.ErrorLog = log.New(io.Discard, "", 0) // Each command cancels its long polls.
 		proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			switch {
 			case blocksWrites.Load() && strings.HasSuffix(request.URL.Path, "write"):
