@@ -64,6 +64,22 @@ func TestBusyNodeIsReplacedAfterItsDelay(t *testing.T) {
 	}
 }
 
+func TestInflatedRoundTripDoesNotDelayHedgingToAll(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		nodes, roundTrip, startedAt := newTestNodes(4), new(RoundTrip), time.Now()
+		roundTrip.AddSample(maxRoundTrip)
+		_, err := Call[int]{Nodes: nodes, RoundTrip: roundTrip, HedgesToAll: true, Attempt: func(ctx context.Context, target *Node) (int, error) {
+			if target == nodes[0] {
+				<-ctx.Done()
+			}
+			return 0, ctx.Err()
+		}}.GetFirst(t.Context())
+		if err != nil || time.Since(startedAt) != maxHedgeToAllDelay {
+			t.Errorf("error is %v after %v; expected a result after %v", err, time.Since(startedAt), maxHedgeToAllDelay)
+		}
+	})
+}
+
 func TestNodeWithTheLatestSlowMarkComesLast(t *testing.T) {
 	nodes := newTestNodes(4)
 	nodes[1].markSlow()

@@ -14,6 +14,8 @@ const (
 	maxBusyWait = 1500 * time.Millisecond
 	minBackoff  = 25 * time.Millisecond
 	maxBackoff  = time.Second
+	// maxHedgeToAllDelay keeps a provider that inflates the round trip, together with one faulty aggregator, from delaying its conviction.
+	maxHedgeToAllDelay = 500 * time.Millisecond
 	// refusalTimeout is how long a call goes on with the remaining nodes after most have refused it.
 	refusalTimeout = 2 * time.Second
 )
@@ -111,7 +113,9 @@ func (s *schedule) updateLateness(running *target, isInitial bool, now time.Dura
 	}
 	lateAt = delay + min(running.progressAt+getDrainTime(running.byteCount), running.sentAt+time.Duration(running.byteCount)*maxTimePerByte)
 	silentAt := time.Duration(running.node.answeredAt.Load()) + minHedgeMargin
-	if !s.hedgesToAll {
+	if s.hedgesToAll {
+		lateAt = min(lateAt, s.startedAt+maxHedgeToAllDelay)
+	} else {
 		lateAt = max(lateAt, min(silentAt, running.sentAt+maxBusyWait))
 	}
 	if isInitial {
