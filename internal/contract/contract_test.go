@@ -66,6 +66,21 @@ func TestSavedNeedsQuorumOfHolders(t *testing.T) {
 	}
 }
 
+func TestOnlyTheGroupThatHoldsValuesSaves(t *testing.T) {
+	c := newChain(t, 2)
+	c.addBlock(c.sealProofs(c.log)...)
+	head := c.log.Checkpoint().TreeHead
+	held := protocol.Transaction{Report: &protocol.Report{Held: &head}}
+	c.addBlock(c.sealEach(held, 4, 5, 6, 7)...)
+	if saved := c.getLogState().Progress.Saved; saved.Size != 0 {
+		t.Fatalf("group 1 saved size %d; expected 0", saved.Size)
+	}
+	c.addBlock(c.sealEach(held, 0, 1, 2)...)
+	if saved := c.getLogState().Progress.Saved; saved != head {
+		t.Fatalf("group 0 saved size %d; expected %d", saved.Size, head.Size)
+	}
+}
+
 func TestCrossCheckConvictsForkedViewDespiteOKReports(t *testing.T) {
 	c := newChain(t, 1)
 	c.closeEpoch(0, c.forkView(1))

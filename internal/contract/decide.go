@@ -74,7 +74,11 @@ func (l *LogState) raiseSaved(head protocol.TreeHead) {
 }
 
 func (l *LogState) updateSaved() {
-	for _, group := range l.Configurations[0].AggregatorGroups {
+	groups := l.Configurations[0].AggregatorGroups
+	if l.isUpgraded() {
+		groups = groups[:1] // The others hold no values.
+	}
+	for _, group := range groups {
 		l.raiseSaved(findQuorumHead(group, func(key protocol.PublicKey) protocol.TreeHead { return l.GetAggregator(key).Held }))
 	}
 }

@@ -78,14 +78,19 @@ func (l *LogState) GetAggregator(key protocol.PublicKey) AggregatorState {
 // GetAvailableSize returns the largest commitment size that f+1 aggregators of a group, so an honest one, have replayed.
 func (l *LogState) GetAvailableSize() (size uint64) {
 	for _, group := range l.Configurations[0].AggregatorGroups {
-		sizes := make([]uint64, len(group))
-		for index, member := range group {
-			sizes[index] = l.GetAggregator(member.PublicKey).Held.Size
-		}
-		slices.Sort(sizes)
-		size = max(size, sizes[group.Quorum()-1])
+		size = max(size, l.GetAvailableSizeIn(group))
 	}
 	return size
+}
+
+// GetAvailableSizeIn is GetAvailableSize for one group.
+func (l *LogState) GetAvailableSizeIn(group protocol.AggregatorGroup) uint64 {
+	sizes := make([]uint64, len(group))
+	for index, member := range group {
+		sizes[index] = l.GetAggregator(member.PublicKey).Held.Size
+	}
+	slices.Sort(sizes)
+	return sizes[group.Quorum()-1]
 }
 
 // NeedsBundle reports whether the contract accepts aggregator's bundle for epoch,
