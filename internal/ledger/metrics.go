@@ -19,7 +19,7 @@ func newMetrics(v *validator) *metrics {
 	noBlocks := uint64(wire.MaxUint)
 	readStatus := func(get func(*api.Status) uint64) func() float64 {
 		return func() float64 {
-			status, err := v.getStatus(true, api.StatusRequest{FromHeight: &noBlocks})
+			status, err := v.getStatus(v.node.Key.Public(), api.StatusRequest{FromHeight: &noBlocks})
 			if err != nil {
 				return math.NaN()
 			}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,33 +23,50 @@ const (
 
 var errQueueFull = protocol.Errorf(protocol.CodeOverloaded, "the validator has %d waiting calls", maxQueuedCalls)
 
-// callQueue admits one public call at a time to the core, within a share of its time. So consensus
-// waits for at most one call of each queue, and a flood of one queue does not delay another.
-type callQueue struct {
+// timeShare admits one public call at a time to the core, within a share of its time. So consensus
+// waits for at most one call of each share, and a flood of one share does not delay another.
+type timeShare struct {
 	// turn holds a token while a call runs.
-	turn      chan struct{}
-	callCount atomic.Int64
+	turn chan struct{}
 	// budget counts microseconds.
 	budget *rate.Limiter
 }
 
-// callQueues reserve capacity for registered nodes.
-type callQueues struct{ registered, anonymous callQueue }
-
-func newCallQueues() *callQueues {
-	queues := new(callQueues)
-	for _, queue := range []*callQueue{&queues.registered, &queues.anonymous} {
-		queue.turn = make(chan struct{}, 1)
-		queue.budget = rate.NewLimiter(rate.Limit(queueTimePerSecond.Microseconds()), int(queueTimeBurst.Microseconds()))
-	}
-	return queues
+func newTimeShare() *timeShare {
+	return &timeShare{make(chan struct{}, 1), rate.NewLimiter(rate.Limit(queueTimePerSecond.Microseconds()), int(queueTimeBurst.Microseconds()))}
 }
 
-func (q *callQueues) selectQueue(isRegistered bool) *callQueue {
-	if isRegistered {
-		return &q.registered
+// callQueue holds the calls of one registered node, or of all anonymous callers. The queues of a share are served round-robin.
+type callQueue struct {
+	share *timeShare
+	// head holds a token while a call of this queue runs or waits for share.turn.
+	head      chan struct{}
+	callCount atomic.Int64
+}
+
+// callQueues reserve capacity for registered nodes, which the provider or a faulty aggregator cannot take from the others.
+type callQueues struct {
+	registered, anonymous *timeShare
+	mutex                 sync.Mutex
+	byNode                map[protocol.PublicKey]*callQueue
+}
+
+func newCallQueues() *callQueues {
+	return &callQueues{registered: newTimeShare(), anonymous: newTimeShare(), byNode: map[protocol.PublicKey]*callQueue{}}
+}
+
+// selectQueue takes the key of a registered node, or the zero key for an anonymous caller.
+func (q *callQueues) selectQueue(nodeKey protocol.PublicKey) *callQueue {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	queue := q.byNode[nodeKey]
+	if queue == nil {
+		if queue = (&callQueue{share: q.registered, head: make(chan struct{}, 1)}); nodeKey.IsZero() {
+			queue.share = q.anonymous
+		}
+		q.byNode[nodeKey] = queue
 	}
-	return &q.anonymous
+	return queue
 }
 
 func (q *callQueue) isFull() bool { return q.callCount.Load() >= maxQueuedCalls }
@@ -59,10 +77,12 @@ func (q *callQueue) runCall(ctx context.Context, call func() time.Duration) erro
 	if q.callCount.Add(1) > maxQueuedCalls {
 		return errQueueFull
 	}
-	q.turn <- struct{}{}
-	defer func() { <-q.turn }()
+	q.head <- struct{}{}
+	defer func() { <-q.head }()
+	q.share.turn <- struct{}{}
+	defer func() { <-q.share.turn }()
 	usedTime := min(call(), queueTimeBurst)
-	if delay := q.budget.ReserveN(time.Now(), int(usedTime.Microseconds())).Delay(); delay > time.Millisecond {
+	if delay := q.share.budget.ReserveN(time.Now(), int(usedTime.Microseconds())).Delay(); delay > time.Millisecond {
 		_ = wait.Sleep(ctx, delay) // the call is complete either way
 	}
 	return nil

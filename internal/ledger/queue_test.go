@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 func TestFloodGetsItsShareOfTimeAndDelaysNoRegisteredNode(t *testing.T) {
@@ -22,7 +24,7 @@ func TestFloodGetsItsShareOfTimeAndDelaysNoRegisteredNode(t *testing.T) {
 		for range 3 * maxQueuedCalls {
 			flood.Go(func() {
 				for ctx.Err() == nil {
-					err := queues.selectQueue(false).runCall(ctx, func() time.Duration {
+					err := queues.selectQueue(protocol.PublicKey{}).runCall(ctx, func() time.Duration {
 						servedCount.Add(1)
 						time.Sleep(callDuration)
 						return callDuration
@@ -40,8 +42,35 @@ func TestFloodGetsItsShareOfTimeAndDelaysNoRegisteredNode(t *testing.T) {
 			t.Errorf("the flood used %s and had %d refusals; expected %s and some refusals", used, refusedCount.Load(), share)
 		}
 		start := time.Now()
-		if err := queues.selectQueue(true).runCall(ctx, func() time.Duration { return callDuration }); err != nil || time.Since(start) > 0 {
+		if err := queues.selectQueue(protocol.PublicKey{1}).runCall(ctx, func() time.Duration { return callDuration }); err != nil || time.Since(start) > 0 {
 			t.Errorf("a registered node's call waited %s and returned %v", time.Since(start), err)
+		}
+	})
+}
+
+func TestRegisteredNodeWaitsForOneCallOfAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queues := newCallQueues()
+		var servedCount atomic.Int64
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		for range maxQueuedCalls {
+			flood.Go(func() {
+				_ = queues.selectQueue(protocol.PublicKey{1}).runCall(t.Context(), func() time.Duration {
+					servedCount.Add(1)
+					time.Sleep(time.Millisecond)
+					return time.Millisecond
+				})
+			})
+		}
+		synctest.Wait()
+		var precedingCount int64
+		err := queues.selectQueue(protocol.PublicKey{2}).runCall(t.Context(), func() time.Duration {
+			precedingCount = servedCount.Load()
+			return 0
+		})
+		if err != nil || precedingCount != 1 {
+			t.Errorf("the call returned %v after %d calls of the other node; expected nil after 1", err, precedingCount)
 		}
 	})
 }

@@ -21,7 +21,7 @@ const (
 // handleQuery adapts a query of the core.
 func handleQuery[Request any, P wire.Pointer[Request], Response wire.Message](v *validator, query func(*consensus.Core, *Request) (Response, error)) transport.Handler {
 	return transport.BlockingWire(func(ctx context.Context, request P) (Response, error) {
-		return callCore(v, v.queryQueues.selectQueue(transport.IsFromRegisteredNode(ctx)), func(core *consensus.Core) (Response, error) { return query(core, request) })
+		return callCore(v, v.queryQueues.selectQueue(transport.GetRegisteredKey(ctx)), func(core *consensus.Core) (Response, error) { return query(core, request) })
 	})
 }
 
@@ -50,7 +50,7 @@ func (v *validator) registerRoutes() {
 }
 
 func (v *validator) handleSubmit(call *transport.Call) {
-	queue := v.submitQueues.selectQueue(call.IsFromRegisteredNode())
+	queue := v.submitQueues.selectQueue(call.GetRegisteredKey())
 	if queue.isFull() {
 		call.Fail(errQueueFull)
 		return
@@ -69,7 +69,7 @@ func (v *validator) pollHeads(ctx context.Context, request *api.HeadsRequest) (*
 			return nil, ctx.Err()
 		}
 	}
-	return callCore(v, v.queryQueues.selectQueue(transport.IsFromRegisteredNode(ctx)), func(core *consensus.Core) (*api.Heads, error) {
+	return callCore(v, v.queryQueues.selectQueue(transport.GetRegisteredKey(ctx)), func(core *consensus.Core) (*api.Heads, error) {
 		if request.OmitsBlocks {
 			return core.GetHeads(core.GetSequence())
 		}
@@ -77,8 +77,8 @@ func (v *validator) pollHeads(ctx context.Context, request *api.HeadsRequest) (*
 	})
 }
 
-func (v *validator) getStatus(isRegistered bool, request api.StatusRequest) (*api.Status, error) {
-	return callCore(v, v.queryQueues.selectQueue(isRegistered), func(core *consensus.Core) (*api.Status, error) { return core.GetStatus(request), nil })
+func (v *validator) getStatus(nodeKey protocol.PublicKey, request api.StatusRequest) (*api.Status, error) {
+	return callCore(v, v.queryQueues.selectQueue(nodeKey), func(core *consensus.Core) (*api.Status, error) { return core.GetStatus(request), nil })
 }
 
 func (v *validator) handleStatus(ctx context.Context, encoded []byte) ([]byte, error) {
@@ -88,7 +88,7 @@ func (v *validator) handleStatus(ctx context.Context, encoded []byte) ([]byte, e
 			return nil, protocol.Errorf(protocol.CodeInvalid, "status request: %v", err)
 		}
 	}
-	status, err := v.getStatus(transport.IsFromRegisteredNode(ctx), request)
+	status, err := v.getStatus(transport.GetRegisteredKey(ctx), request)
 	if err != nil {
 		return nil, err
 	}

@@ -153,3 +153,11 @@ func (s *Server) recordOverload(err error) error {
 	s.overloadCount.Add(1)
 	return err
 }
+
+// GetRegisteredKey returns the key of [Server.SetRegisteredNodes] that the caller has proven, or the zero key.
+func (c *Call) GetRegisteredKey() (key protocol.PublicKey) {
+	if c.IsFromRegisteredNode() {
+		key = c.conn.nodeKey
+	}
+	return key
+}

@@ -153,6 +153,14 @@ func IsFromRegisteredNode(ctx context.Context) bool {
 	return found && call.IsFromRegisteredNode()
 }
 
+// GetRegisteredKey returns [Call.GetRegisteredKey] inside a [Blocking] function.
+func GetRegisteredKey(ctx context.Context) (key protocol.PublicKey) {
+	if call, found := ctx.Value(callContextKey{}).(*Call); found {
+		key = call.GetRegisteredKey()
+	}
+	return key
+}
+
 // encodeError returns the status and body that represent err on the wire.
 func encodeError(err error) (status uint16, body []byte) {
 	code, message := protocol.CodeInternal, err.Error()
