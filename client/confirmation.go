@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/routing"
@@ -96,12 +97,14 @@ func (c *Client) collectViewAnswers(query *session.ViewQuery) []session.ViewAnsw
 	if err != nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(c.network.ctx, c.network.roundTrip.ExtendTimeout(viewQueryTimeout))
+	ctx, cancel := context.WithCancel(c.network.ctx)
 	defer cancel()
+	timeout := time.AfterFunc(c.network.roundTrip.ExtendTimeout(viewQueryTimeout), cancel)
+	defer timeout.Stop()
 	answers, _ := routing.Call[session.ViewAnswer]{ // the core judges however many answers there are
 		Nodes: routing.OrderNodes(members, c.affinity.Seed), RoundTrip: &c.network.roundTrip, HedgesToAll: true,
 		Attempt: func(ctx context.Context, aggregator *routing.Node) (session.ViewAnswer, error) {
-			return askAggregator(ctx, query, aggregator, slices.Index(members, aggregator))
+			return askAggregator(ctx, query, aggregator, slices.Index(members, aggregator), timeout)
 		},
 		IsComplete: func(answers []session.ViewAnswer) bool {
 			isComplete := query.IsComplete(answers)
@@ -115,7 +118,8 @@ func (c *Client) collectViewAnswers(query *session.ViewQuery) []session.ViewAnsw
 }
 
 // askAggregator returns the latest answer of one aggregator, after it has been offered the receipts that it needs.
-func askAggregator(ctx context.Context, query *session.ViewQuery, aggregator *routing.Node, member int) (session.ViewAnswer, error) {
+// Each upload restarts timeout, because the end of the query evicts receipts and lets the application exit.
+func askAggregator(ctx context.Context, query *session.ViewQuery, aggregator *routing.Node, member int, timeout *time.Timer) (session.ViewAnswer, error) {
 	ask := func(ctx context.Context, request *protocol.ViewQuery) (session.ViewAnswer, error) {
 		var response protocol.ViewAnswer
 		if err := aggregator.CallWire(ctx, protocol.RouteView, wire.Encode(request), &response); err != nil {
@@ -129,12 +133,14 @@ func askAggregator(ctx context.Context, query *session.ViewQuery, aggregator *ro
 	} else if err != nil { // Calls wait for this query, so it does not wait for an aggregator to recover.
 		return answer, routing.MarkFinal(err)
 	}
-	for _, request := range query.ListReceiptRequests(answer) {
-		later, err := offerReceipts(ctx, aggregator, func(ctx context.Context, _ *routing.Node) (session.ViewAnswer, error) { return ask(ctx, request) })
-		if err != nil {
-			break
+	var latest atomic.Pointer[session.ViewAnswer] // An attempt may outlast offerReceipts.
+	offerReceipts(ctx, aggregator, query.ListReceiptRequests(answer), func(ctx context.Context, request *protocol.ViewQuery) error {
+		timeout.Reset(uploadTimeout)
+		later, err := ask(ctx, request)
+		if err == nil {
+			latest.Store(&later)
 		}
-		answer = later
-	}
-	return answer, nil
+		return err
+	})
+	return *cmp.Or(latest.Load(), &answer), nil
 }

@@ -132,22 +132,39 @@ func (d *delivery) requestAcknowledgment(ctx context.Context, verifier *session.
 	if errors.Is(err, session.ErrUnknownConfiguration) {
 		_, _ = d.log.network.startStatusCheck().wait(ctx) // without the configuration, err stands
 	}
-	for _, upload := range verifier.ListUploads(acknowledgment) {
-		request := wire.Encode(upload)
-		if _, err := offerReceipts(ctx, aggregator, func(ctx context.Context, _ *routing.Node) ([]byte, error) {
-			return aggregator.Call(ctx, protocol.RouteReceipts, request)
-		}); err != nil {
-			break // the acknowledgment stands without the receipts
-		}
-	}
+	offerReceipts(ctx, aggregator, verifier.ListUploads(acknowledgment), func(ctx context.Context, upload *protocol.ReceiptUpload) error {
+		_, err := aggregator.Call(ctx, protocol.RouteReceipts, wire.Encode(upload))
+		return err
+	})
 	return acknowledgment, err
 }
 
-// offerReceipts repeats attempt until aggregator takes or refuses the receipts. It outlasts ctx, which ends when others complete the quorum.
-func offerReceipts[T any](ctx context.Context, aggregator *routing.Node, attempt func(context.Context, *routing.Node) (T, error)) (T, error) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), uploadTimeout)
+// offerReceipts sends uploads until aggregator has taken or refused them. It outlasts ctx, which ends when others complete the quorum.
+// One that gets status 429 is repeated after the others, because the aggregator takes those that convict even without a budget.
+func offerReceipts[T any](ctx context.Context, aggregator *routing.Node, uploads []T, send func(context.Context, T) error) {
+	if len(uploads) == 0 {
+		return
+	}
+	timeout := time.Duration(len(uploads)) * uploadTimeout
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
-	return routing.Call[T]{Nodes: []*routing.Node{aggregator}, RoundTrip: new(routing.RoundTrip), Hold: uploadTimeout, Attempt: attempt}.GetFirst(ctx)
+	retryEnd := time.Now().Add(uploadTimeout)
+	sendRemaining := func(ctx context.Context, _ *routing.Node) (_ struct{}, refusal error) {
+		for range len(uploads) {
+			if err := send(ctx, uploads[0]); protocol.HasCode(err, protocol.CodeOverloaded) {
+				uploads, refusal = append(uploads, uploads[0]), err
+			} else if err != nil {
+				return struct{}{}, err
+			}
+			uploads = uploads[1:]
+		}
+		if time.Now().After(retryEnd) {
+			return struct{}{}, nil
+		}
+		return struct{}{}, refusal
+	}
+	// The aggregator's answer stands without the receipts.
+	_, _ = routing.Call[struct{}]{Nodes: []*routing.Node{aggregator}, RoundTrip: new(routing.RoundTrip), Hold: timeout, Attempt: sendRemaining}.GetFirst(ctx)
 }
 
 // postToLedger leaves half of the process's budget to the attestations that no validator has accepted yet.

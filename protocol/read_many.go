@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
 )
 
@@ -13,6 +14,9 @@ func HashReadRequest(nonce Hash, keyHashes ...Hash) Hash {
 	}
 	return buildRequestTree(nonce, keyHashes).Root()
 }
+
+// getRequestTreeDepth returns the length of the longest path in the tree of a read of keyCount keys.
+func getRequestTreeDepth(keyCount int) int { return bits.Len(uint(max(keyCount-1, 0) / MaxReadKeys)) }
 
 func buildRequestTree(nonce Hash, keyHashes []Hash) BatchTree {
 	var leaves []Hash

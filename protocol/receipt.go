@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -183,6 +184,8 @@ type ReadResponse struct {
 	Results    []ReadResult
 	// witnesses saves Observe hashing all keys of a request with several leaves for each of them.
 	witnesses []ReadWitness
+	// narrowedProof shows only the tick. VerifyRead sets it if Proof is long.
+	narrowedProof *RangeProof
 }
 
 // Code implements wire.Message.
@@ -207,6 +210,9 @@ func (l *Log) VerifyRead(views Views, request *ReadRequest, response *ReadRespon
 	if err := proven.CheckLeaf(response.Checkpoint.Size-1, response.Tick.LeafHash()); err != nil {
 		return Frontier{}, err
 	}
+	if depth := len(response.Path.Siblings) + getRequestTreeDepth(len(request.Queries)); depth > MaxBatchDepth {
+		return Frontier{}, fmt.Errorf("the batch path of an observation would have %d siblings; the limit is %d", depth, MaxBatchDepth)
+	}
 	witness := ReadWitness{Nonce: request.Nonce, KeyHashes: request.HashKeys(), Path: response.Path}
 	if err := witness.verify(&response.Tick); err != nil {
 		return Frontier{}, err
@@ -218,6 +224,14 @@ func (l *Log) VerifyRead(views Views, request *ReadRequest, response *ReadRespon
 		if err := l.verifyResult(query, &response.Results[index], response.Tick.StateRoot); err != nil {
 			return Frontier{}, err
 		}
+	}
+	// Every observation repeats the proof, so further cuts could make the receipts too large to upload.
+	if response.narrowedProof = nil; len(response.Proof.Hashes) > 2*MaxTreeHeight {
+		narrowed, err := proven.Narrow(response.Checkpoint.Size - 1)
+		if err != nil {
+			return Frontier{}, err
+		}
+		response.narrowedProof = &narrowed
 	}
 	return proven.Frontier, nil
 }
@@ -244,7 +258,7 @@ func (l *Log) verifyResult(query KeyQuery, result *ReadResult, stateRoot Hash) e
 // response.Proof must be complete, as it is after VerifyRead.
 func (r *ReadResponse) Observe(request *ReadRequest, index int) Observation {
 	return Observation{
-		Checkpoint: r.Checkpoint, Index: r.Checkpoint.Size - 1, Entry: r.Tick, Proof: r.Proof,
+		Checkpoint: r.Checkpoint, Index: r.Checkpoint.Size - 1, Entry: r.Tick, Proof: *cmp.Or(r.narrowedProof, &r.Proof),
 		Key: request.Queries[index].Key, State: &r.Results[index].State,
 		Read: r.getWitness(request, index),
 	}

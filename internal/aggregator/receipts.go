@@ -10,8 +10,9 @@ import (
 
 const (
 	maxAttestedViews = 4096
-	maxUploadBytes   = 1 << 20
 	maxUploadCalls   = 512
+	// maxUploadBytes exceeds protocol.MaxUploadedReceipts of the largest observations, which have about 17 KiB.
+	maxUploadBytes = 1152 << 10
 )
 
 // requestReceipts reports whether the acknowledgment of submitted asks for an upload.

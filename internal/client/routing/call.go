@@ -20,7 +20,7 @@ type Call[T any] struct {
 	NeededCount int
 	// Hold is how long a healthy node may hold the request, as in a long poll.
 	Hold time.Duration
-	// HedgesToAll starts all remaining nodes instead of one more, even if the first answers other calls.
+	// HedgesToAll starts all remaining nodes instead of one more, even if the first answers other calls or keeps sending bytes.
 	HedgesToAll bool
 	// ReplacesSlowNodes marks and hedges the nodes that take three times as long as most of those needed, and at least
 	// two hedge delays more. A lower threshold marks healthy aggregators during a boundary (journal/aggregator-overload.md).

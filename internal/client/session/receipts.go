@@ -32,9 +32,9 @@ func (c *Core) addReceipts(view *pendingView, receipts [][]byte) {
 	}
 }
 
-// evictReceipts removes the oldest receipts beyond the bound. By default it spares those that no aggregator has been offered.
+// evictReceipts removes the oldest receipts beyond the bound. By default it spares those whose ViewQuery has not ended.
 func (c *Core) evictReceipts() {
-	limit, isEvictable := c.config.Limits.MaxOfferedReceipts, func(r receipt) bool { return r.isOffered }
+	limit, isEvictable := c.config.Limits.MaxOfferedReceipts, func(r receipt) bool { return r.isOffered && r.view.step != stepAggregators }
 	if c.config.MaxReceipts != 0 {
 		limit, isEvictable = max(c.config.MaxReceipts, 0), func(receipt) bool { return true }
 	}
