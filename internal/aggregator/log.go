@@ -36,8 +36,8 @@ type replayedLog struct {
 	ledgerView *wait.Value[*ledgerView]
 	self       protocol.PublicKey
 
-	// hasBacklog is a recent result of Follower.IsLagging.
-	hasBacklog atomic.Bool
+	// hasBacklog and isReplaySlow are recent results of Follower.IsLagging and Follower.IsSlow.
+	hasBacklog, isReplaySlow atomic.Bool
 	// tickTime is the time of the latest tick, and pauseEnd the end of the lag that a pause has caused. Either may be nil.
 	tickTime, pauseEnd atomic.Pointer[time.Time]
 	size               wait.Value[uint64]
@@ -81,10 +81,11 @@ func (l *replayedLog) Close() (err error) {
 
 // GetStatus implements audit.Log.
 func (l *replayedLog) GetStatus() audit.LogStatus {
-	status := l.Store.GetStatus()
+	status, now := l.Store.GetStatus(), time.Now()
 	return audit.LogStatus{
 		Size: status.Head.Size, Checkpoint: status.Checkpoint, FirstHashSize: status.FirstHashIndex,
-		ValuesSize: l.getValuesSize(status.Head.Size), IsLagging: l.isLagging(time.Now()), IsFetchingValues: l.follower.IsFetchingValues(),
+		ValuesSize: l.getValuesSize(status.Head.Size), IsFetchingValues: l.follower.IsFetchingValues(),
+		IsLagging: l.isLagging(now), IsSlow: l.isReplaySlow.Load() || l.wasPaused(now),
 	}
 }
 
@@ -135,9 +136,11 @@ func (a *aggregator) hasSavedLog() bool {
 	return (status.ValuesSize >= view.final.Progress.Saved.Size && status.FirstHashSize == 0) || view.final.ConvictionCount > 0
 }
 
-func (l *replayedLog) isLagging(now time.Time) bool {
+func (l *replayedLog) isLagging(now time.Time) bool { return l.hasBacklog.Load() || l.wasPaused(now) }
+
+func (l *replayedLog) wasPaused(now time.Time) bool {
 	tickTime, pauseEnd := l.tickTime.Load(), l.pauseEnd.Load()
-	return l.hasBacklog.Load() || (tickTime != nil && now.Sub(*tickTime) > minPauseDuration) || (pauseEnd != nil && now.Before(*pauseEnd))
+	return (tickTime != nil && now.Sub(*tickTime) > minPauseDuration) || (pauseEnd != nil && now.Before(*pauseEnd))
 }
 
 // recordTick counts the time after a pause as lag, for as long as the pause and at most stallDuration.

@@ -25,6 +25,7 @@ func (a *aggregator) followLog() error {
 	a.goroutines.Go(func() {
 		for a.sleep(tickInterval) {
 			a.log.hasBacklog.Store(a.log.follower.IsLagging())
+			a.log.isReplaySlow.Store(a.log.follower.IsSlow())
 		}
 	})
 	if a.log.sharedValues != nil {

@@ -25,8 +25,10 @@ type LogStatus struct {
 	ValuesSize uint64
 	// FirstHashSize is the least size that HeadAt answers. It decreases as missing hashes arrive.
 	FirstHashSize uint64
-	// IsLagging says that this node, not the server, limits the replay.
+	// IsLagging says that the replay has a backlog, which either this node or the server may have caused.
 	IsLagging bool
+	// IsSlow says that this node has caused it: it was paused, loads a listing, or replays slower than an honest server may write.
+	IsSlow bool
 	// IsFetchingValues says that the values beyond ValuesSize are arriving.
 	IsFetchingValues bool
 }
@@ -212,8 +214,8 @@ func (c *Core) GetStatus() Status {
 	if largest := c.includeOverflow(c.findLargestView(func(held *view) bool { return !held.hasEvidence }), c.header.epoch); largest != nil {
 		status.LargestView = *largest
 	}
-	if c.deadline.report != nil {
-		status.Overdue = c.deadline.report.Reason
+	if len(c.deadline.reports) > 0 {
+		status.Overdue = c.deadline.reports[0].Reason
 	}
 	return status
 }

@@ -325,3 +325,10 @@ func (c *cluster) signPaddedView(tickCount int) (view protocol.Checkpoint) {
 	}
 	return view
 }
+
+// setSlow gives every member a backlog that it has caused itself.
+func (c *cluster) setSlow() {
+	for _, m := range c.members {
+		m.log.status.IsLagging, m.log.status.IsSlow = true, true
+	}
+}

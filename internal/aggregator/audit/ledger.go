@@ -18,11 +18,15 @@ type LedgerUpdate struct {
 
 // UpdateLedger adopts what the ledger shows, and signs the bundles that are due.
 func (c *Core) UpdateLedger(update LedgerUpdate) {
+	c.refreshLog()
 	// A new block opened its views no earlier than this epoch, unless a fork reopened one; Tip then lists them.
 	var openEpoch uint64
 	if c.tip != nil {
 		if update.Tip.LedgerWrites > c.tip.LedgerWrites {
 			c.deadline.laterWriteBlocks++
+		}
+		if c.log.IsSlow && update.TipHeight > c.tipHeight {
+			c.deadline.localDelayBlocks += update.TipHeight - c.tipHeight
 		}
 		openEpoch = min(c.tip.OpenEpoch, update.Tip.OpenEpoch, c.header.epoch)
 	}
@@ -34,7 +38,6 @@ func (c *Core) UpdateLedger(update LedgerUpdate) {
 	if c.tip.Retired || c.final.Retired {
 		c.markRetired()
 	}
-	c.refreshLog()
 	for _, data := range update.Transactions {
 		c.adoptTransaction(data, openEpoch)
 	}
@@ -105,6 +108,7 @@ func (c *Core) advanceEpoch() {
 			return
 		}
 		c.isRecovered, c.needsReconcile, epoch = true, true, max(epoch, peerEpoch)
+		c.deadline.localDelayBlocks += (max(epoch, c.header.epoch) - c.header.epoch + 1) * c.parameters.EpochBlocks
 	}
 	if epoch > c.header.epoch {
 		c.signBundle(c.header.epoch)

@@ -24,7 +24,8 @@ type deadline struct {
 	// startHeight is the tip height of the first omission for epoch that was not deferred, or 0.
 	// After this node's ok, each new omission has its own grace period.
 	startHeight uint64
-	report      *protocol.OverdueReport
+	// reports has that of epoch first.
+	reports []protocol.OverdueReport
 	// laterView is the result of findLaterView at laterHeight. It is kept until it is held.
 	laterView   protocol.Checkpoint
 	laterHeight uint64
@@ -34,6 +35,8 @@ type deadline struct {
 	closedHeights map[uint64]uint64
 	// downtimeBlocks is how long this node was absent, until it has replayed what it missed.
 	downtimeBlocks uint64
+	// localDelayBlocks is at least how long this node was absent or slow since its replay was last current.
+	localDelayBlocks uint64
 	// isExpired says that an omission has outlasted its bound. The following epochs get no deferral until it ends.
 	isExpired bool
 }
@@ -133,20 +136,22 @@ func (c *Core) recordClosedEpochs() {
 			heights[epoch] = c.tipHeight
 		}
 	}
-	if min(c.log.Size, c.log.ValuesSize) >= c.final.LatestCommitment().Size && !c.log.IsLagging {
-		c.deadline.downtimeBlocks = 0
+	if committedSize := c.final.LatestCommitment().Size; c.log.Size >= committedSize && !c.log.IsLagging {
+		if c.deadline.localDelayBlocks = 0; c.log.ValuesSize >= committedSize {
+			c.deadline.downtimeBlocks = 0
+		}
 	}
 }
 
-// updateDeadline returns the overdue report for the tip, or nil. isPostingProofs says that this node relays a proof.
-func (c *Core) updateDeadline(omitted omission, isPostingProofs bool) *protocol.OverdueReport {
+// updateDeadline returns the overdue reports for the tip. isPostingProofs says that this node relays a proof.
+func (c *Core) updateDeadline(omitted omission, isPostingProofs bool) []protocol.OverdueReport {
 	epoch, deadline := c.tip.NextEpoch, &c.deadline
-	previous := deadline.report
-	if deadline.report = nil; deadline.epoch != epoch || (omitted.reason == 0 && c.tip.GetSlot(c.self, epoch).OK.Size > 0) {
+	previous, lateEpochCount := deadline.reports, c.countLateEpochs()
+	if deadline.reports = nil; deadline.epoch != epoch || (omitted.reason == 0 && c.tip.GetSlot(c.self, epoch).OK.Size > 0) {
 		deadline.epoch, deadline.startHeight = epoch, 0
 	}
 	deadline.isExpired = omitted.reason != 0 && (deadline.isExpired || !c.canDefer(epoch))
-	if omitted.reason == 0 || (!deadline.isExpired && (c.isLocalDelay(omitted) || (isPostingProofs && c.canSettle(epoch)))) {
+	if omitted.reason == 0 || (!deadline.isExpired && lateEpochCount == 0 && (c.isLocalDelay(omitted) || (isPostingProofs && c.canSettle(epoch)))) {
 		return nil
 	}
 	if deadline.startHeight == 0 {
@@ -155,11 +160,37 @@ func (c *Core) updateDeadline(omitted omission, isPostingProofs bool) *protocol.
 	if c.tipHeight < deadline.startHeight+GetGraceBlocks(c.parameters) {
 		return nil
 	}
-	if deadline.report = previous; previous == nil || previous.Epoch != epoch || previous.Height != c.tipHeight {
-		deadline.report = &protocol.OverdueReport{Epoch: epoch, Height: c.tipHeight, Reason: omitted.reason, Unaccounted: omitted.unaccounted}
-		c.recordOverdue(epoch, omitted)
+	if len(previous) > 0 && previous[0].Epoch == epoch && previous[0].Height == c.tipHeight {
+		deadline.reports = previous
+		return previous
 	}
-	return deadline.report
+	// Epochs are decided in order, so their deadlines must run together. None of them can be consistent while omitted lasts.
+	for offset := range max(1, lateEpochCount) {
+		deadline.reports = append(deadline.reports, protocol.OverdueReport{Epoch: epoch + offset, Height: c.tipHeight, Reason: omitted.reason, Unaccounted: omitted.unaccounted})
+	}
+	c.recordOverdue(epoch, omitted)
+	return deadline.reports
+}
+
+// countLateEpochs counts the undecided epochs through the first that has had a view beyond the log for too long, or returns 0.
+// Only such a view can hide a violation, so their reports are not deferred.
+func (c *Core) countLateEpochs() uint64 {
+	for epoch := c.tip.NextEpoch; epoch < c.tip.OpenEpoch; epoch++ {
+		if c.tipHeight < c.deadline.closedHeights[epoch]+getViewDeferralBlocks(c.parameters)+c.deadline.localDelayBlocks {
+			break
+		}
+		if unknown := c.findLargestUnknown(epoch); unknown != nil && !c.isHeldByPeer(unknown.Size) {
+			return epoch - c.tip.NextEpoch + 1
+		}
+	}
+	return 0
+}
+
+// isHeldByPeer reports whether an honest peer has replayed size entries. It convicts if a gossiped view within them conflicts.
+func (c *Core) isHeldByPeer(size uint64) bool {
+	configuration := &c.tip.Configurations[0]
+	group, _, found := configuration.FindAggregator(c.self)
+	return found && size <= c.tip.GetAvailableSizeIn(configuration.AggregatorGroups[group])
 }
 
 // canDefer is the one bound on all deferrals of epoch. The server can cause
@@ -193,8 +224,18 @@ func (c *Core) holdsCommitment(epoch, neededSize uint64) bool {
 	return hasCommitment && min(size, c.log.ValuesSize) >= neededSize
 }
 
+// getSpareBlocks returns the blocks that an epoch has beyond the window, the deadline, finality and a fork.
+func getSpareBlocks(p protocol.LedgerParameters) uint64 {
+	return p.EpochBlocks - p.WindowBlocks - p.DeadlineBlocks - p.ConfirmationDepth - protocol.MaxForkDepth
+}
+
+// getViewDeferralBlocks returns the longest deferral after which a verdict is still final within 2 epochs.
+func getViewDeferralBlocks(p protocol.LedgerParameters) uint64 {
+	const inclusionBlocks = 2 // of the bundles and of the last report
+	return max(getSpareBlocks(p)-GetGraceBlocks(p), inclusionBlocks) - inclusionBlocks
+}
+
 // GetGraceBlocks returns how long an omission may last before the first overdue report.
-// It uses at most half of the blocks that an epoch has beyond the window, the deadline, finality and a fork.
 func GetGraceBlocks(p protocol.LedgerParameters) uint64 {
-	return min(maxGraceBlocks, (p.EpochBlocks-p.WindowBlocks-p.DeadlineBlocks-p.ConfirmationDepth-protocol.MaxForkDepth)/2)
+	return min(maxGraceBlocks, getSpareBlocks(p)/2)
 }

@@ -49,8 +49,8 @@ func (c *Core) listMissingTransactions() []protocol.Transaction {
 	}
 	omitted := c.findOmission(held)
 	c.requestCommitment(omitted.reason)
-	if report := c.updateDeadline(omitted, len(proofs) > 0); report != nil {
-		missing = append(missing, protocol.Transaction{Report: &protocol.Report{Overdue: report}})
+	for _, report := range c.updateDeadline(omitted, len(proofs) > 0) {
+		missing = append(missing, protocol.Transaction{Report: &protocol.Report{Overdue: &report}})
 	}
 	return missing
 }

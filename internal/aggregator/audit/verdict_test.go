@@ -89,7 +89,7 @@ func TestUnverifiedEpochIsFollowedByConsistentOne(t *testing.T) {
 func TestOwnLagIsNotOverdue(t *testing.T) {
 	c := newCluster(t, 0)
 	c.setReplayStopped(true)
-	c.setLagging(true)
+	c.setSlow()
 	c.attestView(writeKey(c.server, "key", "second"), 0, 1, 2)
 	c.finishEpoch(1)
 	c.requireOutcomes()
@@ -133,7 +133,7 @@ func TestViewBelowSnapshotIsNotOverdue(t *testing.T) {
 func TestEndlessReplayEndsUnverified(t *testing.T) {
 	c := newCluster(t, 0)
 	c.setReplayStopped(true)
-	c.setLagging(true)
+	c.setSlow()
 	c.attestView(writeKey(c.server, "key", "second"), 0, 1, 2)
 	c.finishEpoch(3)
 	c.requireOutcomes()

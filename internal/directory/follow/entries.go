@@ -82,7 +82,9 @@ func (f *Follower) replayBacklog(attempt *Attempt) error {
 	stages.Go(func() {
 		defer close(decoded)
 		for page := range fetched {
-			if page.decoded = directory.DecodePage(f.log, &page.response); !send(decoded, page) {
+			finishPage := f.decodeSpeed.startPage(len(page.response.Entries))
+			page.decoded = directory.DecodePage(f.log, &page.response)
+			if finishPage(); !send(decoded, page) {
 				return
 			}
 		}
@@ -123,8 +125,7 @@ func (f *Follower) appendPage(page *receivedPage) (response *protocol.EntriesRes
 	}
 	f.replayMutex.Lock()
 	defer f.replayMutex.Unlock()
-	f.replayStart.Store(new(time.Now()))
-	defer f.replayStart.Store(nil)
+	defer f.appendSpeed.startPage(len(page.response.Entries))()
 	response, decoded := &page.response, page.decoded
 	if size := f.store.Size(); page.start < size {
 		if response, err = f.trimPage(page, size); err != nil || (len(response.Entries) == 0 && response.Checkpoint.Size > size) {

@@ -18,8 +18,6 @@ import (
 const (
 	// maxReplayedBacklog is the number of trusted entries that an empty node replays instead of loading records.
 	maxReplayedBacklog = 1 << 22
-	// slowReplayDuration is the time after which replaying one page counts as this node's own lag.
-	slowReplayDuration = 200 * time.Millisecond
 	// listingRetryInterval follows a listing that no source provided.
 	listingRetryInterval = 250 * time.Millisecond
 )
@@ -64,10 +62,9 @@ type Follower struct {
 	entries, hashes, journal, listedValues *Transfer
 
 	// replayMutex keeps the log's size from changing between the trimming of a page and its replay.
-	replayMutex sync.Mutex
-	// replayStart is the start of the running replay, or nil.
-	replayStart atomic.Pointer[time.Time]
-	isLoading   atomic.Bool
+	replayMutex              sync.Mutex
+	decodeSpeed, appendSpeed speedMonitor
+	isLoading                atomic.Bool
 	// size is that of the log.
 	size wait.Value[uint64]
 
@@ -107,10 +104,14 @@ func (f *Follower) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// IsLagging reports whether this node, not the source of the entries, limits the replay.
+// IsLagging reports whether the replay has a backlog, or is slow.
 func (f *Follower) IsLagging() bool {
-	start := f.replayStart.Load()
-	return f.isLoading.Load() || (start != nil && time.Since(*start) > slowReplayDuration) || (f.entries.HasBacklog() && !f.store.NeedsInitialState())
+	return f.IsSlow() || (f.entries.HasBacklog() && !f.store.NeedsInitialState())
+}
+
+// IsSlow reports whether this node, not the source of the entries, limits the replay to less than an honest server may write.
+func (f *Follower) IsSlow() bool {
+	return f.isLoading.Load() || f.decodeSpeed.isSlow() || f.appendSpeed.isSlow()
 }
 
 // followEntries loads a listing whenever the entries that follow the log are gone or too many.

@@ -1,0 +1,74 @@
+package audit_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func TestBacklogThatTheServerCausesIsUnverifiedWithinTwoEpochs(t *testing.T) {
+	c := newCluster(t, 0)
+	c.setLagging(true)
+	c.attestView(c.signPaddedView(100), 0, 1, 2)
+	c.runToHeight(c.genesis.Ledger.WindowEndHeight(0) - 1)
+	c.isLedgerRefusing = true // as long as a fork's winning branch may
+	c.runBlocks(protocol.MaxForkDepth)
+	c.isLedgerRefusing = false
+	c.finishEpoch(0)
+	c.requireOutcomes("unverified:view_unresolved")
+}
+
+func TestSlowValuesAreDeferredOnlyUntilAViewIsMissing(t *testing.T) {
+	c := newCluster(t, 0)
+	for _, m := range c.members {
+		m.log.valuesSize, m.log.status.IsFetchingValues = c.server.Size(), true
+	}
+	writeKey(c.server, "key", "slow")
+	c.finishEpoch(1)
+	c.requireOutcomes()
+	c.attestView(c.signPaddedView(100), 0, 1, 2)
+	c.finishEpoch(2)
+	c.requireOutcomes(slices.Repeat([]string{"unverified:log_withheld"}, 3)...)
+}
+
+// Each member then has a backlog for 40 blocks after the close, which it replays at the full rate.
+func TestBacklogAfterALocalDelayIsNotOverdue(t *testing.T) {
+	for name, delayMembers := range map[string]func(c *cluster, endHeight uint64){
+		"restart": func(c *cluster, endHeight uint64) {
+			for _, m := range c.members {
+				m.core = nil
+			}
+			c.runToHeight(endHeight)
+			for _, m := range c.members {
+				c.startMember(m)
+			}
+		},
+		"slow replay": func(c *cluster, endHeight uint64) {
+			c.setSlow()
+			c.runToHeight(endHeight)
+			for _, m := range c.members {
+				m.log.status.IsSlow = false
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 0)
+			closeHeight := c.genesis.Ledger.WindowEndHeight(0)
+			c.runToHeight(closeHeight - 50)
+			c.setReplayStopped(true)
+			c.setLagging(true)
+			view := writeKey(c.server, "key", "second")
+			delayMembers(c, closeHeight-5)
+			c.runBlocks(2)
+			c.attestView(view, 0, 1, 2)
+			c.runToHeight(closeHeight + 40)
+			c.setReplayStopped(false)
+			c.runBlocks(20)
+			c.requireOutcomes("consistent")
+			if overdueCount := c.countReports(isOverdue); overdueCount > 0 {
+				t.Errorf("%d overdue reports were sent; expected none", overdueCount)
+			}
+		})
+	}
+}
