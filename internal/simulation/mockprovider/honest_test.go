@@ -1,0 +1,102 @@
+package mockprovider
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// startFalseReports has the faulty aggregator and anonymous clients misuse what an honest provider signs.
+func (c *cluster) startFalseReports() {
+	p := c.provider
+	c.startFaultyAggregator(func(listener *transport.Server) {
+		handleRoute(listener, protocol.RouteView, func(_ context.Context, query *protocol.ViewQuery) (wire.Message, error) {
+			answer := c.cosigners.SignViewAnswer(query.View.TreeHead, protocol.ViewConflicting, faultyKey)
+			answer.Evidence = &protocol.Evidence{Equivocation: &protocol.Equivocation{Smaller: query.View, Larger: query.View}}
+			return &answer, nil
+		})
+		handleRoute(listener, protocol.RouteEntries, func(_ context.Context, request *protocol.EntriesRequest) (wire.Message, error) {
+			p.Lock()
+			defer p.Unlock()
+			return p.public.buildPage(request.Start, request.Start+rand.Uint64N(2), false), nil
+		})
+	})
+	var connections [4]*transport.Client
+	for _, member := range honestMembers {
+		connections[member] = c.connectTo(c.cosigners.Group[member], faultyKey)
+	}
+	c.runRepeatedly(1, c.genesis.Ledger.BlockInterval(), func(ctx context.Context) {
+		p.Lock()
+		start := p.public.size
+		p.public.appendWrite(p.public.state.NewWrite("owner", victimKey, []byte(protocol.GenerateHash().String())))
+		page, oldView := p.public.buildPage(start, start+1, true), p.public.signCheckpoint(1+rand.Uint64N(start))
+		p.Unlock()
+		page.Values[0] = []byte("another value")
+		for _, member := range honestMembers {
+			_, _ = connections[member].Call(ctx, protocol.RouteCosign, wire.Encode(&protocol.CosignRequest{Start: start, Page: page}))
+			c.attestAnonymously(ctx, member, oldView, page.Checkpoint)
+		}
+		tip, key := c.tip.Load(), protocol.GenerateKey()
+		overdue := &protocol.OverdueReport{Epoch: tip.NextEpoch, Height: c.tipHeight.Load(), Reason: protocol.ReasonLogWithheld, Unaccounted: &page.Checkpoint}
+		c.submitToAll(ctx, protocol.Transaction{Report: &protocol.Report{Overdue: overdue}}, faultyKey)
+		c.submitToAll(ctx, protocol.Transaction{Bundle: &protocol.Bundle{BundleSummary: protocol.BundleSummary{Epoch: tip.OpenEpoch}, Folded: &oldView, Unknown: &page.Checkpoint}}, faultyKey)
+		c.submitToAll(ctx, protocol.Transaction{DirectAttestation: c.newAttestation(key, oldView, page.Checkpoint)}, key)
+	})
+}
+
+func (c *cluster) requireHonestProviderIsConsistent() {
+	c.startFalseReports()
+	c.provider.withholdConfirmations()
+	reader := c.newClient(client.Options{})
+	c.runRepeatedly(1, 200*time.Millisecond, func(ctx context.Context) {
+		if _, err := reader.Get(ctx, otherKey); errors.Is(err, client.ErrViolation) || errors.Is(err, client.ErrRejected) {
+			c.Errorf("a read from the honest provider returned %v", err)
+		}
+	})
+	c.requireVerdict(0, protocol.Consistent)
+	// The faulty member reports no ok, so the next verdict needs the restarted one.
+	c.waitForHeight(2*c.genesis.Ledger.EpochBlocks + 8)
+	c.stopAggregators[1]()
+	c.waitForHeight(2*c.genesis.Ledger.EpochBlocks + 20)
+	c.startAggregator(1)
+	c.requireVerdict(1, protocol.Consistent)
+}
+
+// With short blocks, a busy machine would itself exceed the deadline.
+func TestHonestProviderStaysConsistent(t *testing.T) {
+	skipUnlessFull(t)
+	t.Run("false reports", func(t *testing.T) { startCluster(t).requireHonestProviderIsConsistent() })
+	for name, startFlood := range ledgerFloods {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			startFlood(c)
+			c.requireHonestProviderIsConsistent()
+		})
+	}
+}
+
+// Each client asks a random member first, so some start with the faulty one.
+func TestEndlessAnswerOfOneMemberPreventsNoConfirmation(t *testing.T) {
+	skipUnlessFull(t)
+	c := startCluster(t)
+	c.answerSlowly()
+	c.provider.withholdConfirmations()
+	var sessions sync.WaitGroup
+	for range 16 {
+		reader := c.newClient(client.Options{})
+		sessions.Go(func() {
+			if item, err := reader.Get(c.Context(), otherKey); err != nil || !item.Confirmed {
+				t.Errorf("Get returned Confirmed=%t and error %v; expected a confirmed item", item.Confirmed, err)
+			}
+		})
+	}
+	sessions.Wait()
+}

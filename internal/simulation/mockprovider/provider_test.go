@@ -1,0 +1,189 @@
+package mockprovider
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// faultyMember is the aggregator whose key the provider has.
+const faultyMember = 0
+
+var (
+	faultyKey      = protocoltest.NewKey("aggregator0")
+	honestMembers  = []int{1, 2, 3}
+	errUnavailable = protocol.Errorf(protocol.CodeUnavailable, "the mock refuses the request")
+)
+
+// provider is honest until a test replaces a function field. Those run with the mutex held.
+type provider struct {
+	sync.Mutex
+	cluster *cluster
+	public  *branch
+	// lastCosignatures has the latest cosignature of each honest member, on any branch.
+	lastCosignatures map[int]protocol.Cosignature
+
+	// selectBranch returns the branch that answers an operation on key, or nil to refuse it.
+	selectBranch func(key string) *branch
+	// selectMembers returns the honest members to which served is streamed.
+	selectMembers    func(served *branch) []int
+	editRead         func(served *branch, response *protocol.ReadResponse)
+	editConfirmation func(served *branch, confirmation *protocol.Confirmation)
+	// buildPage returns a page, or nil to refuse it, and the delay of a fetched one.
+	buildPage func(served *branch, request *protocol.EntriesRequest) (*protocol.EntriesResponse, time.Duration)
+}
+
+func newProvider(c *cluster) *provider {
+	p := &provider{
+		cluster: c, public: newBranch(), lastCosignatures: map[int]protocol.Cosignature{},
+		editRead: func(*branch, *protocol.ReadResponse) {}, editConfirmation: func(*branch, *protocol.Confirmation) {},
+		buildPage: func(served *branch, request *protocol.EntriesRequest) (*protocol.EntriesResponse, time.Duration) {
+			return served.buildPage(request.Start, served.size, request.WithValues), 0
+		},
+	}
+	p.selectBranch = func(string) *branch { return p.public }
+	p.selectMembers = func(served *branch) []int {
+		if served == p.public {
+			return honestMembers
+		}
+		return nil
+	}
+	return p
+}
+
+func (p *provider) runLocked(edit func()) {
+	p.Lock()
+	defer p.Unlock()
+	edit()
+}
+
+func handleRoute[T any, P wire.Pointer[T]](listener *transport.Server, route string, handle func(context.Context, P) (wire.Message, error)) {
+	listener.Handle(route, protocol.MaxMessageBytes, transport.BlockingWire(handle))
+}
+
+// handleOperation serves answer on plainRoute, and with a confirmation on confirmedRoute.
+func handleOperation[T any, P wire.Pointer[T]](p *provider, listener *transport.Server, plainRoute, confirmedRoute string, getKey func(P) string, answer func(*branch, P) wire.Message) {
+	for _, route := range []string{plainRoute, confirmedRoute} {
+		handleRoute(listener, route, func(ctx context.Context, request P) (wire.Message, error) {
+			p.Lock()
+			served := p.selectBranch(getKey(request))
+			if served == nil {
+				p.Unlock()
+				return nil, errUnavailable
+			}
+			receipt := answer(served, request)
+			size := served.size
+			p.Unlock()
+			if route == plainRoute {
+				return receipt, nil
+			}
+			return &protocol.ConfirmedResponse{Receipt: receipt, Confirmation: p.collectConfirmation(ctx, served, size)}, nil
+		})
+	}
+}
+
+func (p *provider) registerRoutes(listener *transport.Server) {
+	handleOperation(p, listener, protocol.RouteRead, protocol.RouteConfirmedRead,
+		func(request *protocol.ReadRequest) string { return request.Queries[len(request.Queries)-1].Key },
+		func(served *branch, request *protocol.ReadRequest) wire.Message {
+			response := served.answerRead(request)
+			p.editRead(served, response)
+			return response
+		})
+	handleOperation(p, listener, protocol.RouteWrite, protocol.RouteConfirmedWrite,
+		func(request *protocol.WriteRequest) string { return request.Writes[0].Write.Key },
+		func(served *branch, request *protocol.WriteRequest) wire.Message { return served.answerWrite(request) })
+	handleRoute(listener, protocol.RouteEntries, func(ctx context.Context, request *protocol.EntriesRequest) (wire.Message, error) {
+		p.Lock()
+		page, delay := p.buildPage(p.public, request)
+		p.Unlock()
+		if page == nil {
+			return nil, errUnavailable
+		}
+		if len(page.Entries) == 0 {
+			delay = max(delay, 20*time.Millisecond)
+		}
+		return page, wait.Sleep(ctx, delay)
+	})
+	handleRoute(listener, protocol.RouteCommitment, func(context.Context, *wire.Empty) (wire.Message, error) {
+		p.Lock()
+		defer p.Unlock()
+		return new(p.signCommitment(p.cluster.getEpoch(), p.public.size)), nil
+	})
+}
+
+func (p *provider) signCommitment(epoch, size uint64) protocol.Commitment {
+	return p.public.state.SignCommitment(p.cluster.cosigners.Ledger, epoch, p.public.signCheckpoint(size), serverKey)
+}
+
+// streamBranch sends served to member, and returns its cosignature on at least size entries, or nil.
+func (p *provider) streamBranch(ctx context.Context, member int, served *branch, size uint64) *protocol.Cosignature {
+	var response protocol.CosignResponse
+	connection := p.cluster.serverConnections[member]
+	if transport.CallWire(ctx, connection, protocol.RouteCosign, &protocol.CosignRequest{}, &response) != nil {
+		return nil
+	}
+	request := &protocol.CosignRequest{MinimumSize: size, Start: min(response.ReplayedSize, size-1)}
+	p.runLocked(func() {
+		request.Page, _ = p.buildPage(served, &protocol.EntriesRequest{Start: request.Start, WithValues: true})
+	})
+	response = protocol.CosignResponse{}
+	if transport.CallWire(ctx, connection, protocol.RouteCosign, request, &response) != nil || response.Cosignature == nil || response.Cosignature.Head.Size < size {
+		return nil
+	}
+	return response.Cosignature
+}
+
+// collectConfirmation returns every cosignature that the provider can get for the first size entries of served.
+func (p *provider) collectConfirmation(ctx context.Context, served *branch, size uint64) *protocol.Confirmation {
+	var calls sync.WaitGroup
+	p.Lock()
+	cosignatures := []protocol.Cosignature{p.cluster.cosigners.Cosign(served.signCheckpoint(size).TreeHead, faultyMember, faultyKey)}
+	for _, member := range p.selectMembers(served) {
+		calls.Go(func() {
+			cosignature := p.streamBranch(ctx, member, served, size)
+			p.runLocked(func() {
+				if cosignature != nil && cosignature.Head.Size <= served.size {
+					cosignatures, p.lastCosignatures[member] = append(cosignatures, *cosignature), *cosignature
+				}
+			})
+		})
+	}
+	p.Unlock()
+	calls.Wait()
+	p.Lock()
+	defer p.Unlock()
+	confirmation := must(protocol.NewConfirmation(size, cosignatures, served.readNode))
+	p.editConfirmation(served, confirmation)
+	return confirmation
+}
+
+// serveOnce answers the next operation on key from private. Apart from that it serves only otherKey, so it answers no probe.
+func (p *provider) serveOnce(key string, private *branch) {
+	p.Lock()
+	defer p.Unlock()
+	p.selectBranch = func(requested string) (served *branch) {
+		switch requested {
+		case key:
+			served, private = private, nil
+		case otherKey:
+			served = p.public
+		}
+		return served
+	}
+}
+
+func (p *provider) refuseProbes() { p.serveOnce(victimKey, nil) }
+
+// withholdConfirmations makes every client ask the aggregators.
+func (p *provider) withholdConfirmations() {
+	p.runLocked(func() {
+		p.editConfirmation = func(_ *branch, confirmation *protocol.Confirmation) { *confirmation = protocol.Confirmation{} }
+	})
+}
