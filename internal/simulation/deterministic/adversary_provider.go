@@ -49,6 +49,7 @@ func (d *adversary) prepareAggregator(a *aggregator, views []protocol.Checkpoint
 	}
 	if d.usesTactic(tacticUnreleasedViews, 1) {
 		d.attest(a, d.holdBackEntries())
+		d.releaseStep = max(d.releaseStep, w.step+epochBlocks*stepsPerSlot) // The victim has left by then.
 	}
 	if d.usesTactic(tacticDistantViews, 1) {
 		d.attest(a, d.getDistantReceipts())

@@ -87,7 +87,8 @@ func (o *observer) checkVerdict(verdict observedVerdict) {
 		if !w.isValidPrefix(verdict.Audited, verdict.Audited) {
 			w.failf(Detection, "epoch %d is consistent on an invalid log of size %d", epoch, verdict.Audited.Size)
 		}
-		if w.supersededSize > 0 && verdict.Audited.Size > w.supersededSize {
+		// A branch without the final registration can never become final.
+		if w.supersededSize > 0 && len(verdict.block.state.(*contract.State).Logs) > 1 && verdict.Audited.Size > w.supersededSize {
 			w.failf(Detection, "epoch %d is consistent at size %d, although the log had a final successor at size %d", epoch, verdict.Audited.Size, w.supersededSize)
 		}
 		o.consistentVerdicts = append(o.consistentVerdicts, verdict)

@@ -63,6 +63,7 @@ var adversaryMutants = map[string]mutant{
 	"outdated_commitments_defer_without_bound": {Timeliness, []patch{
 		{"internal/contract/commitments.go", "return l.isUpgraded() && commitment.Epoch < l.NextEpoch", "return false"},
 		{auditPath + "overdue.go", "(deadline.isExpired || !c.canDefer(epoch))", "false"},
+		{"internal/ledger/consensus/selection.go", "s.selectFairly(classes[api.ClassRegistered], quota)", "s.selectInOrder(classes[api.ClassRegistered], quota)"},
 	}},
 	"lag_discards_receipts": {Conviction, []patch{
 		{auditPath + "receipts.go", "best, isReached := c.selectReceipt(upload.Observations)", "if c.log.IsLagging {\nreturn true\n}\nbest, isReached := c.selectReceipt(upload.Observations)"},

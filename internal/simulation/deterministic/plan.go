@@ -86,7 +86,7 @@ type plan struct {
 	clusterPlan
 }
 
-// directedSeedPeriod is the number of consecutive seeds of which three have a schedule that is aimed at one rule.
+// directedSeedPeriod is the number of consecutive seeds of which four have a schedule that is aimed at one rule.
 const directedSeedPeriod = 25
 
 func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
@@ -156,6 +156,9 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 		p.cheat, p.hasFaultyAggregator, p.isolatesAggregator, p.isolatesVictim, p.replacedCount = cheat{}, true, true, false, 0
 		// The isolation must outlast the 4 epochs for which an aggregator defers a report while its peers hold the log.
 		p.faultKinds, p.faultSlots = []faultKind{faultFork, faultOutage}, 14*epochBlocks
+	case directedSeedPeriod - 7: // A validator loses its disk while its vote still lacks a quorum.
+		p.finality, p.validatorCount, p.faultyValidatorCount = protocol.FinalityQuorum, 4, 0
+		p.faultKinds, p.faultRate = []faultKind{faultValidatorDisk, faultValidatorCrash, faultLossAndDelay, faultLossAndDelay}, 0.25
 	case directedSeedPeriod - 6: // No log stands for the acknowledged views, so only syncing and recovery keep them.
 		p.cheat, p.cheatSlot, p.hasFaultyAggregator, p.isolatesVictim, p.replacedCount = findCheat("distant"), 5, false, false, 0
 		p.maxVictims, p.tactics, p.receiptRate = 1000, []tactic{tacticRefuseProbes}, 0

@@ -25,8 +25,8 @@ const (
 // workloads is indexed by a seed modulo its length.
 var workloads = []Workload{WorkloadAdversary, WorkloadCluster, WorkloadConfirmation, WorkloadFaults, WorkloadFaults}
 
-// addAdversary shrinks the bounds and selects the adversary's tactics.
-func (p *plan) addAdversary(random *rand.Rand) {
+// drawTactics shrinks the bounds and selects the adversary's tactics.
+func (p *plan) drawTactics(random *rand.Rand) {
 	p.bounds, p.clientsLeave, p.clientLossRate = drawShrunkBounds(random), random.IntN(3) > 0, drawElement(random, 0, 0, 0.3)
 	p.cheatSlot, p.faultSlots = 5+random.Uint64N(2*epochBlocks), 4*epochBlocks
 	p.replacementSlot %= p.faultSlots - epochBlocks
@@ -50,22 +50,26 @@ func (p *plan) addAdversary(random *rand.Rand) {
 			p.tactics = append(p.tactics, candidate)
 		}
 	}
-	// Independent draws rarely combine what each of these attacks needs.
+}
+
+// addAdversary gives half of the seeds one attack, whose conditions independent draws rarely combine.
+func (p *plan) addAdversary(random *rand.Rand) {
+	p.drawTactics(random)
 	switch random.IntN(16) {
-	case 0, 1, 2:
+	case 0, 1, 2, 3:
 		p.cheat, p.maxVictims, p.faultKinds, p.clientsLeave = findCheat("distant"), 1, nil, true
-		p.tactics = []tactic{tacticRefuseProbes, tacticAttestFirst, drawElement(random, tacticUnreleasedViews, tacticReplayLag)}
-	case 3:
+		p.tactics = []tactic{tacticRefuseProbes, tacticAttestFirst, tacticDirectLane, drawElement(random, tacticUnreleasedViews, tacticUnreleasedViews, tacticReplayLag)}
+	case 4:
 		p.cheat, p.faultKinds = findCheat("tactics only"), nil
 		p.tactics = []tactic{drawElement(random, tacticOldCommitments, tacticOldCommitments, tacticSmallCommitments)}
-	case 4:
+	case 5:
 		p.loadHonestProvider()
 		p.hasFaultyAggregator, p.pushesNoEntries, p.tactics, p.faultSlots = true, true, []tactic{tacticSlowSource}, 3*epochBlocks
-	case 5:
+	case 6:
 		p.loadHonestProvider()
 		p.auditLimits.Views, p.auditLimits.DeferralEpochs = 2, 2
 		p.tactics, p.listingSlot, p.faultSlots = []tactic{tacticOldViews}, 2*epochBlocks, 6*epochBlocks
-	case 6:
+	case 7:
 		p.loadHonestProvider()
 		p.replicaRequestRate, p.replicaDelayMillis, p.pageEntries, p.auditLimits.DeferralEpochs = 0, 1, 2, 2
 		p.tactics, p.faultSlots = []tactic{tacticWriteFlood}, 3*epochBlocks
@@ -91,7 +95,7 @@ func (p *plan) aimAtConfirmation(random *rand.Rand) {
 	selected := findCheat(drawElement(random,
 		"forked", "distant", "split aggregators", "split aggregators", "invalid state root after padding", "discarded value", "tactics only"))
 	if selected.pads || random.IntN(4) == 0 {
-		p.addAdversary(random)
+		p.drawTactics(random)
 	}
 	p.cheat, p.losesViewQueries = selected, false
 	if selected.name == "tactics only" {

@@ -107,6 +107,9 @@ func (w *world) startConvictionTimer(victim *client) {
 		!w.plan.losesViewQueries && !w.plan.hasTactic(tacticUnreleasedViews) {
 		w.countEvent("timed conviction")
 		w.convictionHeight = w.observer.greatestHeight + convictionTimeoutBlocks
+		if w.plan.cheat.commitsOnLosingBranch {
+			w.convictionHeight += protocol.MaxForkDepth + 1 // The winning branch takes no transactions.
+		}
 	}
 }
 
