@@ -31,6 +31,7 @@ const (
 	tacticOldCommitments   tactic = "post commitments of an old epoch"
 	tacticSmallCommitments tactic = "post commitments that cover nothing"
 	tacticReplayLag        tactic = "induce replay lag"
+	tacticProlongLag       tactic = "prolong replay lag"
 	tacticAttestFirst      tactic = "attest the victim's view first"
 	tacticRefuseProbes     tactic = "refuse probes"
 )
@@ -39,7 +40,7 @@ var (
 	anonymousTactics = []tactic{tacticOldViews, tacticFreshViews, tacticDirectLane, tacticReplayTransactions, tacticGossip, tacticSlowSource, tacticRelayCommitments}
 	providerTactics  = []tactic{
 		tacticUnreleasedViews, tacticDistantViews, tacticConflictingViews, tacticOldCommitments, tacticSmallCommitments,
-		tacticReplayLag, tacticAttestFirst, tacticRefuseProbes,
+		tacticReplayLag, tacticProlongLag, tacticAttestFirst, tacticRefuseProbes,
 	}
 )
 
@@ -212,6 +213,8 @@ func (d *adversary) servePage(source logSource, a *aggregator, start uint64, res
 	switch faulty, isFaulty := source.(*byzantineAggregator); {
 	case !isServed:
 		respond(logCopy{})
+	case runsNode[*cheater](source.getProcess()) && a.log.isLagging && d.floodCount > 0 && !d.world.faults.hasEnded && d.usesTactic(tacticProlongLag, 1):
+		d.world.scheduleMillis(1500, func() { respond(served) })
 	case !isFaulty || !d.usesTactic(tacticSlowSource, 1):
 		respond(served)
 	case d.shortensPages:

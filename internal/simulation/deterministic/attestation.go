@@ -54,6 +54,9 @@ func (w *world) coverAttestation(covered *attestation, epoch uint64, isDirect bo
 		w.countEvent("cheated client attested")
 	}
 	covered.isCovered, covered.isDirect, covered.coveringEpoch, covered.coveredMillis = true, isDirect, epoch, w.nowMillis
+	if !isDirect && w.isCheated(covered.Views) {
+		w.cheatedEpochs[epoch] = true
+	}
 	if covered.name != anonymousName && covered.name != confirmedName {
 		w.tracef("%s: view of size %d, cheated %t, covered by epoch %d, direct %t, deliveries %v",
 			covered.name, covered.Views[0].Size, w.isCheated(covered.Views), epoch, isDirect, covered.deliveredEpochs)

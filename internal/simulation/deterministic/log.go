@@ -136,10 +136,10 @@ func (b *branch) prove(size uint64, positions ...uint64) protocol.RangeProof {
 
 // logCopy is the first size entries of a branch, under a checkpoint that may be larger.
 type logCopy struct {
-	branch     *branch
-	size       uint64
-	checkpoint protocol.Checkpoint
-	isLagging  bool
+	branch            *branch
+	size              uint64
+	checkpoint        protocol.Checkpoint
+	isLagging, isSlow bool
 	// firstHashSize is the size below which entries and hashes await their backfill, or 0.
 	firstHashSize uint64
 }
@@ -159,7 +159,7 @@ func (r *logCopy) contains(head protocol.TreeHead) bool {
 
 // GetStatus implements audit.Log.
 func (r *logCopy) GetStatus() audit.LogStatus {
-	status := audit.LogStatus{Size: r.size, ValuesSize: r.size, FirstHashSize: r.firstHashSize, Checkpoint: r.checkpoint, IsLagging: r.isLagging}
+	status := audit.LogStatus{Size: r.size, ValuesSize: r.size, FirstHashSize: r.firstHashSize, Checkpoint: r.checkpoint, IsLagging: r.isLagging, IsSlow: r.isSlow}
 	if r.size > 0 && r.branch.discardedIndex > 0 {
 		status.ValuesSize = min(r.size, r.branch.discardedIndex)
 	}

@@ -65,6 +65,7 @@ var adversaryMutants = map[string]mutant{
 		{auditPath + "overdue.go", "(deadline.isExpired || !c.canDefer(epoch))", "false"},
 		{"internal/ledger/consensus/selection.go", "s.selectFairly(classes[api.ClassRegistered], quota)", "s.selectInOrder(classes[api.ClassRegistered], quota)"},
 	}},
+	"lag_defers_a_cheated_epoch": {Timeliness, []patch{{auditPath + "overdue.go", "deadline.reports, c.countLateEpochs()", "deadline.reports, uint64(0)"}}},
 	"lag_discards_receipts": {Conviction, []patch{
 		{auditPath + "receipts.go", "best, isReached := c.selectReceipt(upload.Observations)", "if c.log.IsLagging {\nreturn true\n}\nbest, isReached := c.selectReceipt(upload.Observations)"},
 	}},

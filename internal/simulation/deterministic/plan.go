@@ -80,6 +80,8 @@ type plan struct {
 	tactics []tactic
 	// pushesNoEntries leaves the aggregators to fetch the log, as when they are far behind.
 	pushesNoEntries bool
+	// replaysSlowly makes an aggregator with a backlog take itself for the cause, which defers its reports for longer.
+	replaysSlowly bool
 	// clientsLeave makes a client go offline once its attestation has reached a quorum, even if that refused it.
 	clientsLeave bool
 	bounds

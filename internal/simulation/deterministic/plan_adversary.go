@@ -30,6 +30,7 @@ func (p *plan) drawTactics(random *rand.Rand) {
 	p.bounds, p.clientsLeave, p.clientLossRate = drawShrunkBounds(random), random.IntN(3) > 0, drawElement(random, 0, 0, 0.3)
 	p.cheatSlot, p.faultSlots = 5+random.Uint64N(2*epochBlocks), 4*epochBlocks
 	p.replacementSlot %= p.faultSlots - epochBlocks
+	p.replaysSlowly = random.IntN(3) == 0
 	// The checks of time, of false alarms and of receipts apply only without faults.
 	if random.IntN(3) > 0 {
 		p.faultKinds = nil
@@ -58,7 +59,8 @@ func (p *plan) addAdversary(random *rand.Rand) {
 	switch random.IntN(16) {
 	case 0, 1, 2, 3:
 		p.cheat, p.maxVictims, p.faultKinds, p.clientsLeave = findCheat("distant"), 1, nil, true
-		p.tactics = []tactic{tacticRefuseProbes, tacticAttestFirst, tacticDirectLane, drawElement(random, tacticUnreleasedViews, tacticUnreleasedViews, tacticReplayLag)}
+		p.tactics = []tactic{tacticRefuseProbes, tacticAttestFirst, tacticDirectLane, tacticProlongLag,
+			drawElement(random, tacticUnreleasedViews, tacticUnreleasedViews, tacticReplayLag)}
 	case 4:
 		p.cheat, p.faultKinds = findCheat("tactics only"), nil
 		p.tactics = []tactic{drawElement(random, tacticOldCommitments, tacticOldCommitments, tacticSmallCommitments)}

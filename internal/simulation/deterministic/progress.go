@@ -23,6 +23,13 @@ func (w *world) checkVerdictDelay() {
 	if w.plan.isUndisturbed() && w.observer.greatestHeight > w.genesis.Ledger.WindowEndHeight(epoch+verdictTimeoutEpochs) {
 		w.failf(Timeliness, "epoch %d has no final verdict %d epochs after its window", epoch, verdictTimeoutEpochs)
 	}
+	if w.plan.isUndisturbed() && !w.plan.replaysSlowly {
+		for cheated := epoch; w.genesis.Ledger.BoundaryHeight(cheated+1) < w.observer.greatestHeight; cheated++ {
+			if w.cheatedEpochs[cheated] {
+				w.failf(Timeliness, "epoch %d covers a cheated client, but has no final verdict 2 epochs after its start", cheated)
+			}
+		}
+	}
 	if chain := w.observer.finalChain; w.convictionHeight > 0 && uint64(len(chain)) > w.convictionHeight && chain[w.convictionHeight].getLog().ConvictionCount == 0 {
 		w.failf(Timeliness, "no conviction follows an online victim's stale read within %d blocks, at height %d", convictionTimeoutBlocks, w.convictionHeight)
 	}
@@ -104,7 +111,7 @@ func (c *client) hasConvictingReceipts() bool {
 // startConvictionTimer bounds the time to a final conviction for a victim that stays online or closes, and that can reach the aggregators.
 func (w *world) startConvictionTimer(victim *client) {
 	if w.convictionHeight == 0 && victim.hasConvictingReceipts() && !victim.abandonsSession && w.plan.clientLossRate == 0 &&
-		!w.plan.losesViewQueries && !w.plan.hasTactic(tacticUnreleasedViews) {
+		!w.plan.losesViewQueries && !w.plan.hasTactic(tacticUnreleasedViews) && !w.plan.hasTactic(tacticProlongLag) {
 		w.countEvent("timed conviction")
 		w.convictionHeight = w.observer.greatestHeight + convictionTimeoutBlocks
 		if w.plan.cheat.commitsOnLosingBranch {

@@ -114,6 +114,8 @@ type world struct {
 	supersededSize uint64
 	history
 
+	// cheatedEpochs has the covering epochs of the cheated attestations that aggregators took.
+	cheatedEpochs        map[uint64]bool
 	confirmedOperations  []*operation
 	hasFinalConfirmation bool
 	// convictionHeight, unless it is 0, is the height of the final block that must have a conviction.
@@ -173,7 +175,7 @@ func newWorld(seed uint64, options Options) *world {
 		w.validators = append(w.validators, newValidator(w, index, true))
 	}
 	w.main, w.values, w.adversary = w.addBranch(newBranch(w.identity)), map[protocol.Hash][]byte{}, newAdversary(w)
-	w.mutations = map[protocol.Hash]*mutation{}
+	w.mutations, w.cheatedEpochs = map[protocol.Hash]*mutation{}, map[uint64]bool{}
 	if w.plan.isProviderHonest() {
 		w.cluster = addCluster(w)
 	} else {
