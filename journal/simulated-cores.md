@@ -1,0 +1,43 @@
+# The server, the client and confirmation in the simulator
+
+**Decision.** An honest provider is 3 or 5 voters and up to 3 read replicas that run the `replication`, `sequencing` and `cosigning` cores. Clients run the `session` and
+`outbox` cores, and aggregators select their sources with `follow.Selector`. Only the cheating server and the faulty aggregator are models. Random faults search for
+unknown defects; one directed schedule per recovery rule shows that the rule is needed.
+
+## Design
+
+- **Time is in milliseconds.** The earlier step of 50 ms was too long for a Raft round inside a hold of 250 ms.
+- **G3 is checked at each signature.** A checkpoint that is not on the one signed log is a violation, whether or not anybody posts it.
+- **G8** compares every pair of confirmed operations by branch, version and real time, and counts a confirmed view as attested. One of the owner's last heads must contain it (C8).
+- **G9** records when each aggregator first held evidence or the retirement, and refuses a confirmed call that started after f+1 did. A distant view and an overdue value count likewise (C2).
+- **Directed schedules are coroutines**, resumed every millisecond. They stay within A5, so the unmodified code must pass them.
+- **A run ends when its messages multiply.** Two Raft mutants made leader and follower exchange ever more messages, and ran for over 8 minutes before this limit existed.
+
+## Defects found
+
+| Seed | Defect | Outcome |
+| --- | --- | --- |
+| 21851, and as a replica that never hears the leader, 62326 (1 of 96,000 each) | The voters' configuration changed while a new cluster was starting. Two groups bootstrapped with different voter lists, both were majorities, and both signed: G3 | Fixed. It is now a schedule and a mutant |
+| 448 (10 of 96,000 had this verdict) | An epoch stayed undecided because one aggregator was isolated. After each ledger outage the healthy ones reported `overdue` at once, the counts added up, and an honest provider was `unverified` | Fixed |
+| 67 of the `cluster` workload | With 3 voters, one corrupt replica and one that needs a snapshot block each other for ever | Accepted: two of three voters have failed, and refusing is safe. The simulator performs the operator's repair in this case only |
+| 19 | Two writes of one key leave in one lost request. Another client takes the first version, and the resent second write replaces it | Linearizable, because the outcome was unknown. The check exempts writes that left behind an unresolved one during their call |
+
+These seeds belong to the workloads of their time. Failures that were the simulator's own:
+
+| Failure | Correction |
+| --- | --- |
+| A replacement was scheduled after the timeout for progress | The slot is drawn within the faults |
+| No conviction although every aggregator got only the side branch and probes were refused | That server withholds its log, so `unverified` is right |
+| A validator that had voted with its clock an hour ahead lost its disk and voted for an earlier slot | The rule check forgets such votes with the disk. A2 counts that validator as faulty, and G4 is still checked |
+| `consistent` after the successor was final | It was on a minority branch without the registration, which cannot become final |
+| No conviction within 8 blocks | That cheat causes a 6-block fork without transactions, which now extends the timeout by 7 |
+
+## Rules that no mutant shows
+
+| Rule | Why |
+| --- | --- |
+| No vote in the recovered term | Survived 60 seeds. By argument it is redundant: a candidate refuses a ballot with a restarted voter, and a leader of that term is in the floor |
+| No signature during recovery | Not run. Such a head is committed and agreed all the same |
+| Cosigned heads extend the recovered views (C1) | Not run. With f = 1, a second confirmed branch needs a faulty member besides the one that lost its disk |
+
+Seven older mutants of the ledger and the aggregator are still caught by a rule check, not by a guarantee. Two of the server's are caught as a lack of progress.
