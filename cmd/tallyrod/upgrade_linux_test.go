@@ -2,6 +2,7 @@ package main
 
 import (
 	"archive/zip"
+	"errors"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -12,7 +13,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
@@ -80,9 +80,14 @@ func TestRollingUpgradeFromReleasedBinary(t *testing.T) {
 	d := newTestDirectory(t)
 	executable := d.getPath("installed")
 	testutil.RequireNoError(t, os.Symlink(*releasedBinary, executable))
-	cluster, err := devnet.Start(t.Context(), devnet.Options{
-		Directory: d.path, Executable: executable, Settings: deployment.Settings{Ledger: deployment.Ledger{BlockInterval: 100 * time.Millisecond}},
+	creator := exec.CommandContext(t.Context(), executable, "devnet", "--block-interval", "100ms", "--directory", d.path)
+	testutil.RequireNoError(t, creator.Start())
+	testutil.WaitUntil(t, commandTimeout, "the release has created the devnet", func() bool {
+		_, err := os.Stat(d.getPath(deployment.ClientFileName))
+		return err == nil
 	})
+	testutil.RequireNoError(t, errors.Join(creator.Process.Signal(os.Interrupt), creator.Wait()))
+	cluster, err := devnet.Start(t.Context(), devnet.Options{Directory: d.path, Executable: executable})
 	testutil.RequireNoError(t, err)
 	defer cluster.Stop()
 	runReleased := func(input, arguments string) string {

@@ -18,7 +18,7 @@ func (d *Diagnosis) checkServers(o *Observation) {
 			failures = append(failures, fmt.Sprintf("%s reports %.200q", report.URL, report.Status.Reason))
 		}
 	}
-	if len(failures) == len(o.Servers) {
+	if serving, _ := splitReports(o.Servers, func(status *server.Status) bool { return status.Reason == "" && status.Role != roleEdge }); len(serving) == 0 {
 		d.addProblemf(noServer, "%s", failures)
 	} else if len(failures) > 0 {
 		d.addProblemf(serverDown, "%s", failures)

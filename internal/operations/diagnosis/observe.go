@@ -11,6 +11,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/server"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -97,7 +98,7 @@ func (o Observer) Observe(ctx context.Context, audit *Audit) *Observation {
 		Genesis: o.Genesis, Audit: audit,
 		Validators: startCalls(&calls, o.Genesis.Validators, func(index int) *ValidatorStatus { return o.fetchValidatorStatus(ctx, index) }),
 		Servers: startCalls(&calls, servers, func(index int) *server.Status {
-			return fetchJSON[server.Status](ctx, servers[index].Override(o.EndpointOverrides), server.StatusPath)
+			return fetchServerStatus(ctx, servers[index].Override(o.EndpointOverrides))
 		}),
 	}
 	for _, group := range groups {
@@ -122,6 +123,19 @@ func fetchJSON[Status any](ctx context.Context, endpoint protocol.Endpoint, path
 		return nil
 	}
 	return status
+}
+
+// roleEdge marks an entry of the configuration's servers that has no status, only readiness.
+const roleEdge server.Role = "edge"
+
+func fetchServerStatus(ctx context.Context, endpoint protocol.Endpoint) *server.Status {
+	if status := fetchJSON[server.Status](ctx, endpoint, server.StatusPath); status != nil {
+		return status
+	}
+	if _, err := transport.Get(ctx, endpoint, node.ReadinessPath); err != nil {
+		return nil
+	}
+	return &server.Status{Role: roleEdge}
 }
 
 func (o Observer) fetchValidatorStatus(ctx context.Context, validator int) *ValidatorStatus {
