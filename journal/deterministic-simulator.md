@@ -1,5 +1,8 @@
 # Deterministic simulator
 
+**Decision.** One goroutine runs every production core on a virtual clock, and checks guarantees on every branch. This file records the first version, which
+modelled the server and the clients. [adaptive-adversary.md](adaptive-adversary.md) and [simulated-cores.md](simulated-cores.md) record what replaced those models.
+
 ## Problem
 
 The ledger, the contract and the aggregator each had tests, written by their authors against their own model of the other two. The guarantees
@@ -118,7 +121,7 @@ Seeds 0 to 99,999 at commit `4bd7848`, after both fixes: **0 violations**. Twent
 | clients; cheated clients that attested | 3,602,530; 264,270 |
 | final verdicts: `consistent`, `convicted`, `unverified` | 209,228; 179,416; 58,605 |
 
-## Not covered
+## Not covered by the first version
 
 The runtimes around the cores (`rpc.Client.Follow`, `directory.Store`, the aggregator's intake, the SDK's delivery) are modelled, so a bug in them is out of reach. So are Raft, several aggregator
 groups, successor logs, log pruning and snapshots, the limit on open views, full blocks, leaders that sign blocks for past slots, and the 2-epoch bound of G2.
@@ -126,4 +129,9 @@ groups, successor logs, log pruning and snapshots, the limit on open views, full
 ## A mutant that stopped being caught
 
 Once aggregators deferred an overdue report for 4 epochs while their peers hold the log, none of 300 seeds caught `overdue_quorum`: its directed schedule isolated an aggregator for only 4 epochs.
-The isolation now lasts 14, and seed 48 catches it. The change has had no second review.
+The isolation now lasts 14, and seed 48 catches it.
+
+**Review of that change (`6470612`), by a model that did not write it: as strict, accepted.** No check, limit, timeout or seed changed. Of the 20 directed seeds from 48 to 998,
+the mutant violated G6 in 0 with the old schedule and in 20 with the new one; the unmodified code violated it in none with either. Two side effects: outages in these seeds
+can last 224 slots instead of 64, because their length derives from the same field; and these seeds no longer end the isolation within the deferral. The longer schedule later
+found a real false alarm (seed 448 in [simulated-cores.md](simulated-cores.md)).

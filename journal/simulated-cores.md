@@ -17,7 +17,7 @@ unknown defects; one directed schedule per recovery rule shows that the rule is 
 
 | Seed | Defect | Outcome |
 | --- | --- | --- |
-| 21851, and as a replica that never hears the leader, 62326 (1 of 96,000 each) | The voters' configuration changed while a new cluster was starting. Two groups bootstrapped with different voter lists, both were majorities, and both signed: G3 | Fixed. It is now a schedule and a mutant |
+| 21851, and as a replica that never hears the leader, 62326 and 96056 (3 of 96,000) | The voters' configuration changed while a new cluster was starting. Two groups bootstrapped with different voter lists, both were majorities, and both signed: G3 | Fixed. It is now a schedule and a mutant |
 | 448 (10 of 96,000 had this verdict) | An epoch stayed undecided because one aggregator was isolated. After each ledger outage the healthy ones reported `overdue` at once, the counts added up, and an honest provider was `unverified` | Fixed |
 | 67 of the `cluster` workload | With 3 voters, one corrupt replica and one that needs a snapshot block each other for ever | Accepted: two of three voters have failed, and refusing is safe. The simulator performs the operator's repair in this case only |
 | 19 | Two writes of one key leave in one lost request. Another client takes the first version, and the resent second write replaces it | Linearizable, because the outcome was unknown. The check exempts writes that left behind an unresolved one during their call |

@@ -14,6 +14,7 @@ type clusterFault string
 
 const (
 	clusterPowerLoss    clusterFault = "replica power loss"
+	clusterPlannedStop  clusterFault = "planned replica stop"
 	clusterBlackout     clusterFault = "power loss of all replicas"
 	clusterDiskLoss     clusterFault = "replica disk loss"
 	clusterPartition    clusterFault = "replica partition"
@@ -26,7 +27,7 @@ const (
 )
 
 var clusterFaultKinds = []clusterFault{
-	clusterPowerLoss, clusterBlackout, clusterDiskLoss, clusterPartition, clusterPause, clusterSlowDisk, clusterClockStep, clusterBitFlip,
+	clusterPowerLoss, clusterPlannedStop, clusterBlackout, clusterDiskLoss, clusterPartition, clusterPause, clusterSlowDisk, clusterClockStep, clusterBitFlip,
 	clusterBadSignature, clusterRoleChange,
 }
 
@@ -164,6 +165,9 @@ func (c *cluster) injectFault(kind clusterFault, durationMillis uint64) {
 	switch kind {
 	case clusterPowerLoss:
 		w.crashProcessFor(r.process, durationMillis)
+	case clusterPlannedStop:
+		r.update(func() { r.replication.Resign(r.getNow()) })
+		w.scheduleOn(r.process, w.drawBetween(1, 500), func() { w.crashProcessFor(r.process, durationMillis) })
 	case clusterBlackout:
 		for _, other := range c.replicas {
 			w.scheduleOn(other.process, w.drawBetween(1, 10), func() { w.crashProcessFor(other.process, w.drawBetween(1, durationMillis)) })
