@@ -1,6 +1,6 @@
 # Validators under a flood of submissions
 
-**Decision.** Public calls reach the core through four queues: submissions and queries, of registered nodes and of everyone else. Each may use 15% of one core. A direct attestation that is redundant, waits
+**Decision.** Public calls reach the core through four shares of 15% of one core: submissions and queries, of registered nodes (served round-robin) and of everyone else. A direct attestation that is redundant, waits
 or was just refused is answered before any signature is verified.
 
 ## Problem

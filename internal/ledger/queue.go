@@ -16,9 +16,9 @@ import (
 
 const (
 	maxQueuedCalls = 1024
-	// Each queue may use the core for queueTimePerSecond, after a burst of queueTimeBurst.
-	queueTimePerSecond = 150 * time.Millisecond
-	queueTimeBurst     = 500 * time.Millisecond
+	// Each queue may use the core for queueTimeShare per second, after a burst of queueTimeBurst.
+	queueTimeShare = 150 * time.Millisecond
+	queueTimeBurst = 500 * time.Millisecond
 )
 
 var errQueueFull = protocol.Errorf(protocol.CodeOverloaded, "the validator has %d waiting calls", maxQueuedCalls)
@@ -33,7 +33,7 @@ type timeShare struct {
 }
 
 func newTimeShare() *timeShare {
-	return &timeShare{make(chan struct{}, 1), rate.NewLimiter(rate.Limit(queueTimePerSecond.Microseconds()), int(queueTimeBurst.Microseconds()))}
+	return &timeShare{make(chan struct{}, 1), rate.NewLimiter(rate.Limit(queueTimeShare.Microseconds()), int(queueTimeBurst.Microseconds()))}
 }
 
 // callQueue holds the calls of one registered node, or of all anonymous callers. The queues of a share are served round-robin.

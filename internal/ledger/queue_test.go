@@ -37,7 +37,7 @@ func TestFloodGetsItsShareOfTimeAndDelaysNoRegisteredNode(t *testing.T) {
 			})
 		}
 		time.Sleep(floodSeconds * time.Second)
-		share := floodSeconds*queueTimePerSecond + queueTimeBurst
+		share := floodSeconds*queueTimeShare + queueTimeBurst
 		if used := time.Duration(servedCount.Load()) * callDuration; (used-share).Abs() > share/100 || refusedCount.Load() == 0 {
 			t.Errorf("the flood used %s and had %d refusals; expected %s and some refusals", used, refusedCount.Load(), share)
 		}
