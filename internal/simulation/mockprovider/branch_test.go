@@ -26,6 +26,8 @@ func must[T any](value T, err error) T {
 type entryRun struct {
 	end   uint64
 	entry protocol.Entry
+	// encoded is the leaf. A test may replace it before the first proof.
+	encoded []byte
 }
 
 // branch is one of the provider's logs. It is not safe for concurrent use.
@@ -51,7 +53,7 @@ func (b *branch) clone() *branch {
 func (b *branch) appendRun(entry protocol.Entry, count uint64) protocol.Entry {
 	entry.StateRoot, entry.TimestampMillis = b.stateRoot, b.size
 	b.size += count
-	b.runs = append(b.runs, entryRun{b.size, entry})
+	b.runs = append(b.runs, entryRun{b.size, entry, wire.Encode(&entry)})
 	return entry
 }
 
@@ -76,7 +78,7 @@ func (b *branch) readNode(id protocol.NodeID) (protocol.Hash, error) {
 		return hash, nil
 	}
 	if run := b.findRun(start); end <= run.end {
-		hash = run.entry.LeafHash()
+		hash = protocol.HashLeaf(run.encoded)
 		for range id.Level {
 			hash = protocol.HashChildren(hash, hash)
 		}
@@ -102,8 +104,9 @@ func (b *branch) buildPage(start, end uint64, withValues bool) *protocol.Entries
 	end = min(end, b.size, start+protocol.MaxPageItems)
 	page := &protocol.EntriesResponse{Checkpoint: b.signCheckpoint(b.size), Proof: b.proveRanges(b.size, start, end)}
 	for index := start; index < end; index++ {
-		entry := &b.findRun(index).entry
-		page.Entries = append(page.Entries, wire.Encode(entry))
+		run := b.findRun(index)
+		entry := &run.entry
+		page.Entries = append(page.Entries, run.encoded)
 		if withValues && entry.Write != nil {
 			page.Values = append(page.Values, b.state.Values[entry.Write.ValueHash])
 		} else if withValues {

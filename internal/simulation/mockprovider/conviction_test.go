@@ -22,15 +22,15 @@ import (
 // readStale has victim read keyCount keys from stale, with victimKey in the middle, and returns the time of the cheat.
 func (c *cluster) readStale(victim *client.Client, stale *branch, keyCount int) time.Time {
 	c.Helper()
-	queries := make([]client.Query, keyCount)
+	queries := make([]client.Query, keyCount+1)
 	for index := range queries {
 		queries[index].Key = fmt.Sprintf("%01024d", index)
 	}
-	queries[keyCount/2].Key = victimKey
+	queries[keyCount/2].Key, queries[keyCount].Key = victimKey, "marker"
 	// The provider tells this request from a probe by one more key.
 	c.provider.serveOnce("marker", stale)
 	cheatTime := time.Now()
-	items, err := victim.GetMany(c.Context(), append(queries, client.Query{Key: "marker"}))
+	items, err := victim.GetMany(c.Context(), queries)
 	if err == nil && items[keyCount/2].Confirmed {
 		c.Errorf("the stale read of version %d is confirmed", items[keyCount/2].Version)
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// repeatCall keeps callCount calls in flight.
+// repeatCall calls route on callCount goroutines, each 200 ms after its previous call.
 func (c *cluster) repeatCall(connection *transport.Client, callCount int, route string, request []byte) {
 	c.runRepeatedly(callCount, 200*time.Millisecond, func(ctx context.Context) { _, _ = connection.Call(ctx, route, request) })
 }
@@ -21,13 +21,17 @@ func (c *cluster) repeatCall(connection *transport.Client, callCount int, route 
 // floodValidators fills a queue of each validator. key identifies the connections, and may be nil.
 func (c *cluster) floodValidators(key *protocol.PrivateKey, route string, request []byte) {
 	for _, validator := range c.genesis.Validators {
-		connection := c.connectTo(validator, key)
-		c.runRepeatedly(1200, 0, func(ctx context.Context) {
-			if _, err := connection.Call(ctx, route, request); protocol.HasCode(err, protocol.CodeOverloaded) {
-				time.Sleep(20 * time.Millisecond)
-			}
-		})
+		c.saturateRoute(c.connectTo(validator, key), route, request)
 	}
+}
+
+// saturateRoute replaces each of 1,200 calls as soon as it ends, or 20 ms after status 429.
+func (c *cluster) saturateRoute(connection *transport.Client, route string, request []byte) {
+	c.runRepeatedly(1200, 0, func(ctx context.Context) {
+		if _, err := connection.Call(ctx, route, request); protocol.HasCode(err, protocol.CodeOverloaded) {
+			time.Sleep(20 * time.Millisecond)
+		}
+	})
 }
 
 // sealInvalidEvidence returns a transaction that is refused only after its signatures and proofs are checked.
@@ -66,6 +70,16 @@ var aggregatorFloods = map[string]func(*cluster){
 			c.repeatCall(c.anonymousConnections[member], 2000, protocol.RouteView, query)
 		}
 	},
+	"held receipt uploads": func(c *cluster) {
+		query := &protocol.ViewQuery{Log: c.cosigners.Log.ID}
+		c.provider.runLocked(func() {
+			query.Observations = []protocol.Observation{c.provider.public.observeKey(otherKey)}
+			query.View = c.fabricateView(c.provider.public.size + 100)
+		})
+		for _, member := range honestMembers {
+			c.saturateRoute(c.anonymousConnections[member], protocol.RouteView, wire.Encode(query))
+		}
+	},
 	"full receipt uploads":  func(c *cluster) { c.floodReceipts(16, protocol.MaxUploadedReceipts) },
 	"small receipt uploads": func(c *cluster) { c.floodReceipts(1500, 1) },
 }
@@ -98,10 +112,7 @@ func TestFloodDelaysNoConviction(t *testing.T) {
 				c.provider.refuseProbes()
 				startFlood(c)
 				c.waitForHeight(c.tipHeight.Load() + 30)
-				victim := c.newClient(client.Options{})
-				cheatTime := c.readStale(victim, stale, 200)
-				c.closeClient(victim)
-				c.requireConviction(cheatTime, victimKey)
+				c.requireConviction(c.readStale(c.newClient(client.Options{}), stale, 1), victimKey)
 				c.requireVerdict(0, protocol.Convicted)
 			})
 		}

@@ -2,6 +2,7 @@ package mockprovider
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,7 +22,7 @@ var (
 	errUnavailable = protocol.Errorf(protocol.CodeUnavailable, "the mock refuses the request")
 )
 
-// provider is honest until a test replaces a function field. Those run with the mutex held.
+// provider keeps one valid log until a test replaces a function field. Those run with the mutex held.
 type provider struct {
 	sync.Mutex
 	cluster *cluster
@@ -35,7 +36,7 @@ type provider struct {
 	selectMembers    func(served *branch) []int
 	editRead         func(served *branch, response *protocol.ReadResponse)
 	editConfirmation func(served *branch, confirmation *protocol.Confirmation)
-	// buildPage returns a page, or nil to refuse it, and the delay of a fetched one.
+	// buildPage returns a page, or nil to call it pruned, and the delay of a fetched one.
 	buildPage func(served *branch, request *protocol.EntriesRequest) (*protocol.EntriesResponse, time.Duration)
 }
 
@@ -104,13 +105,14 @@ func (p *provider) registerRoutes(listener *transport.Server) {
 		page, delay := p.buildPage(p.public, request)
 		p.Unlock()
 		if page == nil {
-			return nil, errUnavailable
+			return nil, protocol.Errorf(protocol.CodePruned, "entry %d is pruned", request.Start)
 		}
 		if len(page.Entries) == 0 {
 			delay = max(delay, 20*time.Millisecond)
 		}
 		return page, wait.Sleep(ctx, delay)
 	})
+	handleRoute(listener, protocol.RouteRelayAttest, p.forgeAcknowledgments)
 	handleRoute(listener, protocol.RouteCommitment, func(context.Context, *wire.Empty) (wire.Message, error) {
 		p.Lock()
 		defer p.Unlock()
@@ -186,4 +188,15 @@ func (p *provider) withholdConfirmations() {
 	p.runLocked(func() {
 		p.editConfirmation = func(_ *branch, confirmation *protocol.Confirmation) { *confirmation = protocol.Confirmation{} }
 	})
+}
+
+// forgeAcknowledgments relays nothing. It answers with the faulty member's acknowledgment, repeated and under every index.
+func (p *provider) forgeAcknowledgments(_ context.Context, attestation *protocol.Attestation) (wire.Message, error) {
+	cosigners, relayed := p.cluster.cosigners, new(protocol.RelayedAcknowledgments)
+	forged := protocol.Acknowledgment{Statuses: slices.Repeat([]protocol.ViewStatus{protocol.ViewMatched}, len(attestation.Views))}
+	forged.Signature = faultyKey.Sign(cosigners.Log.RelayedAcknowledgmentStatement(cosigners.Ledger, 0, 0, protocol.HashAcknowledgmentLeaf(attestation.Hash(), forged.Statuses)))
+	for _, member := range []uint64{faultyMember, faultyMember, faultyMember, 1, 2, 3} {
+		relayed.Acknowledgments = append(relayed.Acknowledgments, protocol.RelayedAcknowledgment{Member: member, Acknowledgment: forged})
+	}
+	return relayed, nil
 }

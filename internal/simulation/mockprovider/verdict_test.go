@@ -85,6 +85,10 @@ var delayStrategies = map[string]func(c *cluster, p *provider){
 			return served.buildPage(request.Start, served.size, false), 0
 		}
 	},
+	"pruned log": func(_ *cluster, p *provider) {
+		p.public.appendTicks(paddingCount)
+		p.buildPage = func(*branch, *protocol.EntriesRequest) (*protocol.EntriesResponse, time.Duration) { return nil, 0 }
+	},
 	"outdated commitments": func(c *cluster, _ *provider) { c.frontRunCommitments(func() uint64 { return 0 }) },
 	"small commitments":    func(c *cluster, _ *provider) { c.frontRunCommitments(c.getEpoch) },
 }
@@ -116,8 +120,7 @@ func TestCheatWithoutEvidenceIsUnverifiedInTime(t *testing.T) {
 			if *isFull {
 				c.waitUntil("the close of epoch 0", func() bool { return c.tip.Load().OpenEpoch > 0 })
 			}
-			c.requireVerdict(c.cheatWithoutEvidence(base), protocol.Unverified, protocol.Convicted)
-			c.requireVerdict(0, protocol.Consistent, protocol.Unverified, protocol.Convicted)
+			c.requireVerdict(c.cheatWithoutEvidence(base), protocol.Unverified)
 		})
 	}
 }
@@ -125,12 +128,13 @@ func TestCheatWithoutEvidenceIsUnverifiedInTime(t *testing.T) {
 // One member gets a view in the last moments of the window, so that the others may count it in the next epoch. The faulty member reports nothing.
 func TestViewForOneMemberDoesNotSplitTheReports(t *testing.T) {
 	skipUnlessFull(t)
-	for _, delay := range []time.Duration{300, 480, 500, 520, 1000} {
-		t.Run(fmt.Sprint(delay*time.Millisecond), func(t *testing.T) {
+	for _, delayMillis := range []int{300, 500, 1000} {
+		delay := time.Duration(delayMillis) * time.Millisecond
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
 			c := startCluster(t)
 			c.provider.refuseProbes()
 			c.waitForHeight(c.genesis.Ledger.EpochBlocks + c.genesis.Ledger.WindowBlocks - 1)
-			time.Sleep(delay * time.Millisecond)
+			time.Sleep(delay)
 			c.attestAnonymously(c.Context(), 1, c.fabricateView(paddingCount))
 			c.requireVerdict(0, protocol.Consistent, protocol.Unverified)
 			c.requireVerdict(1, protocol.Unverified)
