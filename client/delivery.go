@@ -150,14 +150,15 @@ func offerReceipts[T any](ctx context.Context, aggregator *routing.Node, uploads
 	defer cancel()
 	retryEnd := time.Now().Add(uploadTimeout)
 	sendRemaining := func(ctx context.Context, _ *routing.Node) (_ struct{}, refusal error) {
-		for range len(uploads) {
-			if err := send(ctx, uploads[0]); protocol.HasCode(err, protocol.CodeOverloaded) {
-				uploads, refusal = append(uploads, uploads[0]), err
+		var refused []T
+		for _, upload := range uploads {
+			if err := send(ctx, upload); protocol.HasCode(err, protocol.CodeOverloaded) {
+				refused, refusal = append(refused, upload), err
 			} else if err != nil {
 				return struct{}{}, err
 			}
-			uploads = uploads[1:]
 		}
+		uploads = refused
 		if time.Now().After(retryEnd) {
 			return struct{}{}, nil
 		}

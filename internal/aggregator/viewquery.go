@@ -1,8 +1,6 @@
 package aggregator
 
 import (
-	"context"
-
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -33,42 +31,50 @@ func newViewAnswerKey(view protocol.TreeHead, status protocol.ViewStatus, state 
 
 // newViewHandler decodes a query on the connection's goroutine only if it has no receipts.
 func (i *intake) newViewHandler() transport.Handler {
-	handleWithReceipts := handleWire(maxUploadCalls, i.handleViewWithReceipts)
+	uploadSlots := make(chan struct{}, maxUploadCalls)
 	return func(call *transport.Call) {
-		var query protocol.ViewQuery
-		if len(call.Request) > maxBareQueryBytes {
-			handleWithReceipts(call)
-		} else if err := wire.Decode(call.Request, &query); err != nil {
-			call.Fail(protocol.Errorf(protocol.CodeInvalid, "%v", err))
-		} else {
-			i.enqueueViewQuery(call, &query)
+		if len(call.Request) <= maxBareQueryBytes {
+			i.handleViewQuery(call)
+			return
+		}
+		select {
+		case uploadSlots <- struct{}{}:
+			// The slot is free while the view waits for the replay. Otherwise cheap queries could keep a victim's receipts out.
+			i.goroutines.Go(func() {
+				defer func() { <-uploadSlots }()
+				i.handleViewQuery(call)
+			})
+		default:
+			call.Fail(protocol.Errorf(protocol.CodeOverloaded, "%d uploads of receipts are running; retry later", maxUploadCalls))
 		}
 	}
 }
 
-// resultChannel is a responder with capacity for its one result.
-type resultChannel chan func() ([]byte, error)
+// discardingResponder stands for a call that has already failed.
+type discardingResponder struct{}
 
-// Respond implements responder. It retains response.
-func (r resultChannel) Respond(response []byte) { r <- func() ([]byte, error) { return response, nil } }
+// Respond implements responder.
+func (discardingResponder) Respond([]byte) {}
 
 // Fail implements responder.
-func (r resultChannel) Fail(err error) { r <- func() ([]byte, error) { return nil, err } }
+func (discardingResponder) Fail(error) {}
 
-// handleViewWithReceipts adopts the view even if the receipts are refused.
-func (i *intake) handleViewWithReceipts(ctx context.Context, query *protocol.ViewQuery) (wire.Message, error) {
-	result := make(resultChannel, 1)
-	err := i.addReceipts(&audit.Receipts{ReceiptUpload: protocol.ReceiptUpload{Observations: query.Observations}, Views: []protocol.Checkpoint{query.View}}, (*audit.Core).AddReceipts)
-	if i.enqueueViewQuery(result, query); err != nil {
-		return nil, err
+// handleViewQuery adopts the view even if the receipts are refused.
+func (i *intake) handleViewQuery(call *transport.Call) {
+	var query protocol.ViewQuery
+	if err := wire.Decode(call.Request, &query); err != nil {
+		call.Fail(protocol.Errorf(protocol.CodeInvalid, "%v", err))
+		return
 	}
-	select {
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case getResult := <-result:
-		encoded, err := getResult()
-		return new(encodedMessage(encoded)), err
+	if len(query.Observations) > 0 {
+		receipts := &audit.Receipts{ReceiptUpload: protocol.ReceiptUpload{Observations: query.Observations}, Views: []protocol.Checkpoint{query.View}}
+		if err := i.addReceipts(receipts, (*audit.Core).AddReceipts); err != nil {
+			i.enqueueViewQuery(discardingResponder{}, &query)
+			call.Fail(err)
+			return
+		}
 	}
+	i.enqueueViewQuery(call, &query)
 }
 
 // enqueueViewQuery answers from the cache, or passes the view through the intake like that of an attestation.
