@@ -49,7 +49,7 @@ func buildTrueEvidence() map[string]*protocol.Evidence {
 	}
 	current, paddedView := honest.Observe("acme/1", protocol.Hash{}), padded.Checkpoint()
 	return map[string]*protocol.Evidence{
-		"diverging checkpoints":   honest.Accuse(short.AppendTick(protocol.Hash{})),
+		"diverging checkpoints":   honest.ProveEquivocation(short.AppendTick(protocol.Hash{})),
 		"one size, two roots":     {Equivocation: sameSize},
 		"later, lower version":    {StaleRead: &protocol.StaleRead{Served: *padded.Observe("acme/1", protocol.Hash{}), Current: *current}},
 		"one version, two values": {StaleRead: &protocol.StaleRead{Served: *twin.Observe("acme/1", protocol.Hash{}), Current: *current}},
@@ -89,11 +89,11 @@ func buildFalseEvidence() map[string]*protocol.Evidence {
 	unsigned.Root[0] ^= 1
 	return map[string]*protocol.Evidence{
 		"empty":                      {},
-		"prefix":                     log.Accuse(view),
+		"prefix":                     log.ProveEquivocation(view),
 		"same checkpoint":            {Equivocation: &protocol.Equivocation{Smaller: view, Larger: view}},
 		"different sizes, no proof":  {Equivocation: &protocol.Equivocation{Smaller: view, Larger: after.Checkpoint}},
 		"swapped checkpoints":        {Equivocation: &protocol.Equivocation{Smaller: after.Checkpoint, Larger: view, Proof: log.Prove(view.Size)}},
-		"unsigned checkpoint":        log.Accuse(unsigned),
+		"unsigned checkpoint":        log.ProveEquivocation(unsigned),
 		"earlier, lower version":     {StaleRead: &protocol.StaleRead{Served: *before, Current: *after}},
 		"later, higher version":      {StaleRead: &protocol.StaleRead{Served: *after, Current: *before}},
 		"different keys":             {StaleRead: &protocol.StaleRead{Served: *otherKey, Current: *after}},

@@ -21,7 +21,7 @@ func buildVerdictFiles(t testing.TB, genesis *protocol.Genesis) map[string][]byt
 	branch := log.Fork()
 	log.AppendWrite(log.NewWrite("acme", "acme/<key>", nil))
 	served, current := branch.Observe("acme/<key>", protocol.Hash{1}), log.Observe("acme/<key>", protocol.Hash{2})
-	evidence := log.Accuse(served.Checkpoint)
+	evidence := log.ProveEquivocation(served.Checkpoint)
 	evidence.Equivocation.Served, evidence.Equivocation.Current = served, current
 	bundles := []protocol.PostedBundle{{Aggregator: protocol.PublicKey{1}, BundleSummary: protocol.BundleSummary{Epoch: 1, OperationCount: 5}}}
 	proofs := protocoltest.ProveRecords(genesis,
@@ -135,7 +135,7 @@ func TestCheckRejectsMisleadingFiles(t *testing.T) {
 	log := protocoltest.NewLog()
 	view := log.AppendTick(protocol.Hash{})
 	log.AppendTick(protocol.Hash{})
-	falseConviction := protocol.Record{Log: log.ID, Conviction: &protocol.Conviction{Descriptor: log.LogDescriptor, Evidence: *log.Accuse(view)}}
+	falseConviction := protocol.Record{Log: log.ID, Conviction: &protocol.Conviction{Descriptor: log.LogDescriptor, Evidence: *log.ProveEquivocation(view)}}
 	withoutCause := protocol.Record{Log: log.ID, Verdict: &protocol.Verdict{Outcome: protocol.Convicted}}
 	proofs := protocoltest.ProveRecords(genesis, falseConviction, withoutCause)
 	valid := buildVerdictFiles(t, genesis)["consistent"]

@@ -172,7 +172,7 @@ func TestArrivalOrderInBlockDoesNotChangeVerdict(t *testing.T) {
 		base.addBlock(base.sealOverdue(0, base.height, 0, 1, 2)...)
 	}
 	overdue, ok := base.sealOverdue(0, base.height, 0, 1, 2), base.sealOK(0, 0, 1, 2)
-	evidence := [][]byte{base.seal("anyone", protocol.Transaction{Evidence: base.log.Accuse(forked)})}
+	evidence := [][]byte{base.seal("anyone", protocol.Transaction{Evidence: base.log.ProveEquivocation(forked)})}
 	rapid.Check(t, func(rapidT *rapid.T) {
 		for expected, transactions := range map[protocol.Outcome][][]byte{
 			protocol.Unverified: overdue, protocol.Consistent: slices.Concat(overdue, ok), protocol.Convicted: slices.Concat(overdue, ok, evidence),
@@ -217,14 +217,14 @@ func TestConvictionsAreDeduplicatedAndCapped(t *testing.T) {
 	}
 	var transactions [][]byte
 	for _, view := range views {
-		transactions = append(transactions, c.seal("anyone", protocol.Transaction{Evidence: c.log.Accuse(view)}))
+		transactions = append(transactions, c.seal("anyone", protocol.Transaction{Evidence: c.log.ProveEquivocation(view)}))
 	}
 	c.addBlock(transactions[1:]...)
 	c.expectRefusal("evidence beyond the cap", transactions[0])
 	c.advanceToWindowEnd(0)
 	c.addBlock(transactions[0])
 	c.log.AppendTick(protocol.Hash{})
-	c.expectRefusal("a recorded violation under a newer checkpoint", c.seal("another", protocol.Transaction{Evidence: c.log.Accuse(views[5])}))
+	c.expectRefusal("a recorded violation under a newer checkpoint", c.seal("another", protocol.Transaction{Evidence: c.log.ProveEquivocation(views[5])}))
 }
 
 func (c *chain) sealDirectAttestation(client string, view protocol.Checkpoint) []byte {
@@ -335,7 +335,7 @@ func TestAdmitGrantsPriorityOnlyToRegisteredSendersAndFirstEvidence(t *testing.T
 	forked := c.forkView(1)
 	honest := c.log.AppendTick(protocol.Hash{})
 	for expected, transaction := range map[api.Class][]byte{
-		api.ClassEvidence:   c.seal("anyone", protocol.Transaction{Evidence: c.log.Accuse(forked)}),
+		api.ClassEvidence:   c.seal("anyone", protocol.Transaction{Evidence: c.log.ProveEquivocation(forked)}),
 		api.ClassRegistered: c.sealBundles(0, honest, 0)[0],
 		api.ClassQueued:     c.sealDirectAttestation("aggregator0", honest),
 	} {
@@ -343,8 +343,8 @@ func TestAdmitGrantsPriorityOnlyToRegisteredSendersAndFirstEvidence(t *testing.T
 			t.Errorf("Admit returned %+v, %v; expected class %d", admission, err, expected)
 		}
 	}
-	if _, err := c.contract.Admit(c.state, 1, c.seal("aggregator0", protocol.Transaction{Evidence: c.log.Accuse(honest)})); err == nil {
-		t.Error("a false accusation was admitted")
+	if _, err := c.contract.Admit(c.state, 1, c.seal("aggregator0", protocol.Transaction{Evidence: c.log.ProveEquivocation(honest)})); err == nil {
+		t.Error("invalid evidence was admitted")
 	}
 }
 
@@ -355,10 +355,10 @@ func FuzzApply(f *testing.F) {
 	base.closeEpoch(0, view)
 	proofs := base.sealProofs(base.log)
 	base.addBlock(proofs[0])
-	accusation := base.seal("anyone", protocol.Transaction{Evidence: base.log.Accuse(view)})
+	evidence := base.seal("anyone", protocol.Transaction{Evidence: base.log.ProveEquivocation(view)})
 	configure := base.seal("owner", protocol.Transaction{Configure: &base.genesis.Log})
 	for _, seed := range slices.Concat(proofs, base.sealBundles(0, view, 3), base.sealOK(0, 3), base.sealOverdue(0, base.height, 3),
-		[][]byte{accusation, configure, base.sealDirectAttestation("client", view)}) {
+		[][]byte{evidence, configure, base.sealDirectAttestation("client", view)}) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -41,7 +41,7 @@ func TestLogStatusFollowsTheLatestLog(t *testing.T) {
 	requireLaterStatus(true, false, false, 0)
 	c.runHonestEpoch(1)
 	requireLaterStatus(false, false, false, 0)
-	c.addBlock(c.seal("anyone", protocol.Transaction{Evidence: c.log.Accuse(forked)}))
+	c.addBlock(c.seal("anyone", protocol.Transaction{Evidence: c.log.ProveEquivocation(forked)}))
 	requireLaterStatus(false, true, false, 0)
 	if c.records[previous.ConvictionIndex].Conviction == nil {
 		t.Fatalf("record %d is no conviction", previous.ConvictionIndex)

@@ -296,7 +296,7 @@ func TestViewBelowSnapshotIsComparedByProof(t *testing.T) {
 func FuzzPeerMessages(f *testing.F) {
 	log := protocoltest.NewLog()
 	view := writeKey(log, "key", "value")
-	evidence := []audit.ViewEvidence{{Evidence: *log.Accuse(view), Views: []protocol.Checkpoint{view}}}
+	evidence := []audit.ViewEvidence{{Evidence: *log.ProveEquivocation(view), Views: []protocol.Checkpoint{view}}}
 	f.Add(wire.Encode(&audit.Summary{IsComplete: true, Views: []protocol.Checkpoint{view}, Evidence: evidence}))
 	f.Add(wire.Encode(&audit.Gossip{Evidence: evidence, Receipts: []audit.Receipts{{ReceiptUpload: protocol.ReceiptUpload{Observations: readKeys(log, "key")}}}}))
 	config := audit.Config{Genesis: protocoltest.NewGenesis(1), Identity: log.Log, Key: protocoltest.NewKey("aggregator0"), Log: new(memoryLog)}

@@ -161,7 +161,7 @@ func TestForgedViewChangesNothing(t *testing.T) {
 	}
 	for _, m := range c.members {
 		m.core.ReceiveGossip(&audit.Gossip{Views: []protocol.Checkpoint{forged}})
-		m.core.ReceiveGossip(&audit.Gossip{Evidence: []audit.ViewEvidence{{Evidence: *c.server.Accuse(c.server.Checkpoint())}}})
+		m.core.ReceiveGossip(&audit.Gossip{Evidence: []audit.ViewEvidence{{Evidence: *c.server.ProveEquivocation(c.server.Checkpoint())}}})
 	}
 	c.finishEpoch(0)
 	c.requireOutcomes("consistent")

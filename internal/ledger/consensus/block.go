@@ -46,15 +46,15 @@ func applyTransaction(execution api.Execution, transaction []byte) error {
 	return execution.Apply(transaction)
 }
 
-func (c *Core) beginBlock(parent *node) api.Execution {
+func (c *Core) beginBlock(parent *chainBlock) api.Execution {
 	return c.config.Application.BeginBlock(parent.state, parent.Header.Height+1)
 }
 
-// endBlock returns the unsigned node that results from execution, or nil if
+// endBlock returns the unsigned chainBlock that results from execution, or nil if
 // the state or a record exceeds its size limit.
-func endBlock(parent *node, slot uint64, transactions [][]byte, execution api.Execution) *node {
+func endBlock(parent *chainBlock, slot uint64, transactions [][]byte, execution api.Execution) *chainBlock {
 	state, records := execution.End()
-	child := &node{parent: parent, state: state, encodedState: state.Encode(), records: records, frontier: parent.frontier}
+	child := &chainBlock{parent: parent, state: state, encodedState: state.Encode(), records: records, frontier: parent.frontier}
 	if len(child.encodedState) > api.MaxStateBytes ||
 		slices.ContainsFunc(records, func(record []byte) bool { return len(record) > protocol.MaxLedgerRecordBytes }) {
 		return nil
@@ -76,8 +76,8 @@ func endBlock(parent *node, slot uint64, transactions [][]byte, execution api.Ex
 	return child
 }
 
-// executeBlock returns the node of block, or nil if its header is not the result of its transactions.
-func (c *Core) executeBlock(parent *node, block *Block) *node {
+// executeBlock returns the chainBlock of block, or nil if its header is not the result of its transactions.
+func (c *Core) executeBlock(parent *chainBlock, block *Block) *chainBlock {
 	execution := c.beginBlock(parent)
 	var applied []appliedTransaction
 	for _, transaction := range block.Transactions {
@@ -107,7 +107,7 @@ func (c *Core) isAuthentic(block *Block, hash protocol.Hash) bool {
 
 // importBlock executes an authentic block and adds it to the tree. It reports whether it did.
 func (c *Core) importBlock(block *Block) bool {
-	parent := c.tree.nodes[block.Header.Parent]
+	parent := c.tree.chainBlocks[block.Header.Parent]
 	if parent == nil || parent.state == nil || block.Header.Slot <= parent.Header.Slot {
 		return false
 	}
@@ -116,7 +116,7 @@ func (c *Core) importBlock(block *Block) bool {
 	if child == nil {
 		return false
 	}
-	c.addNode(child)
+	c.addChainBlock(child)
 	c.write(getBlockKey(child), child.Block)
 	return true
 }
@@ -130,10 +130,10 @@ func (c *Core) receiveBlock(from int, block *Block) {
 		c.startSlotComparison()
 	}
 	hash := block.Header.Hash()
-	if c.tree.nodes[hash] != nil || !c.isWithinSlotQuota(block, hash) || !c.isAuthentic(block, hash) {
+	if c.tree.chainBlocks[hash] != nil || !c.isWithinSlotQuota(block, hash) || !c.isAuthentic(block, hash) {
 		return
 	}
-	if c.tree.nodes[block.Header.Parent] == nil {
+	if c.tree.chainBlocks[block.Header.Parent] == nil {
 		c.startSync(from, hash, block.Header.Height)
 	} else if c.importBlock(block) {
 		c.advance()
@@ -170,7 +170,7 @@ func (c *Core) ProposeBlock(capacity uint64) {
 	child.applied = applied
 	child.Signature = c.config.Key.Sign(protocol.BlockStatement(c.ledgerID, child.hash))
 	c.tree.slotBlockCounts[c.slot]++
-	c.addNode(child)
+	c.addChainBlock(child)
 	c.write(getBlockKey(child), child.Block)
 	c.send(Broadcast, &Message{Block: child.Block})
 	c.advance()

@@ -190,7 +190,7 @@ func (c *cluster) listRunning() (running []*member) {
 	return running
 }
 
-func (m *member) getTip() *node { return m.core.tree.getTip() }
+func (m *member) getTip() *chainBlock { return m.core.tree.getTip() }
 
 func (m *member) getFinalHeight() uint64 { return m.core.tree.final.Header.Height }
 

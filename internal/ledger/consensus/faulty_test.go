@@ -12,7 +12,7 @@ import (
 )
 
 // buildBlock returns a child of parent as the leader of slot would sign it, after modify if that is set.
-func (c *cluster) buildBlock(parent *node, slot uint64, transactions [][]byte, modify func(*protocol.Header)) *node {
+func (c *cluster) buildBlock(parent *chainBlock, slot uint64, transactions [][]byte, modify func(*protocol.Header)) *chainBlock {
 	execution := ledgertest.Application{}.BeginBlock(parent.state, parent.Header.Height+1)
 	for _, transaction := range transactions {
 		_ = applyTransaction(execution, transaction)
@@ -59,7 +59,7 @@ func TestBlockValidation(t *testing.T) {
 			test.corrupt(block)
 		}
 		m.core.Receive(1, &Message{Block: block})
-		if isImported := m.core.tree.nodes[block.Header.Hash()] != nil; isImported != test.isValid {
+		if isImported := m.core.tree.chainBlocks[block.Header.Hash()] != nil; isImported != test.isValid {
 			t.Errorf("%s: imported is %t", name, isImported)
 		}
 	}
@@ -88,14 +88,14 @@ func TestEquivocatingLeaderIsBoundedAndCannotSplitTheChain(t *testing.T) {
 func TestJustifiedBlockOutranksALongerChain(t *testing.T) {
 	c := newRunningCluster(t)
 	m := c.members[0]
-	justified, tip := m.core.tree.nodes[m.core.votes.justifiedHash], m.getTip()
+	justified, tip := m.core.tree.chainBlocks[m.core.votes.justifiedHash], m.getTip()
 	m.core.slot += 100
 	competing := justified.parent
 	for offset := range uint64(20) {
 		competing = c.buildBlock(competing, c.getSlot()+1+offset, nil, nil)
 		m.core.Receive(1, &Message{Block: competing.Block})
 	}
-	if m.core.tree.nodes[competing.hash] == nil || m.getTip() != tip {
+	if m.core.tree.chainBlocks[competing.hash] == nil || m.getTip() != tip {
 		t.Fatalf("the tip moved to height %d, or the longer chain was not imported", m.getTip().Header.Height)
 	}
 }

@@ -24,7 +24,7 @@ func (c *Core) advanceFinal() {
 // getLockedHeight returns the height of the highest canonical block that a certificate locks.
 func (c *Core) getLockedHeight() uint64 {
 	for _, certificate := range slices.Backward(c.votes.locking) {
-		if c.tree.isCanonical(c.tree.nodes[certificate.targetHash]) {
+		if c.tree.isCanonical(c.tree.chainBlocks[certificate.targetHash]) {
 			return certificate.Target.Height - 1
 		}
 	}
@@ -32,7 +32,7 @@ func (c *Core) getLockedHeight() uint64 {
 }
 
 // proveFinal returns the finality proof of the canonical block n, or nil if there is none.
-func (c *Core) proveFinal(n *node) *protocol.FinalityProof {
+func (c *Core) proveFinal(n *chainBlock) *protocol.FinalityProof {
 	if n == c.tree.final {
 		return c.tree.finalProof
 	}
@@ -53,9 +53,9 @@ func (c *Core) proveFinal(n *node) *protocol.FinalityProof {
 	return proof
 }
 
-func (c *Core) findLockingVotes(n *node, descendants []*node) ([]*node, []protocol.ValidatorSignature) {
+func (c *Core) findLockingVotes(n *chainBlock, descendants []*chainBlock) ([]*chainBlock, []protocol.ValidatorSignature) {
 	for _, certificate := range c.votes.locking {
-		if certificate.Target.Height > n.Header.Height && c.tree.isCanonical(c.tree.nodes[certificate.targetHash]) {
+		if certificate.Target.Height > n.Header.Height && c.tree.isCanonical(c.tree.chainBlocks[certificate.targetHash]) {
 			signatures := make([]protocol.ValidatorSignature, len(certificate.Votes))
 			for index, vote := range certificate.Votes {
 				signatures[index] = vote.ValidatorSignature
@@ -66,7 +66,7 @@ func (c *Core) findLockingVotes(n *node, descendants []*node) ([]*node, []protoc
 	return nil, nil
 }
 
-func (c *Core) findConfirmations(descendants []*node) ([]*node, []protocol.ValidatorSignature) {
+func (c *Core) findConfirmations(descendants []*chainBlock) ([]*chainBlock, []protocol.ValidatorSignature) {
 	descendants = descendants[:c.genesis.CountConfirmations(len(descendants), func(index int) uint64 { return descendants[index].Header.Slot })]
 	signatures := make([]protocol.ValidatorSignature, len(descendants))
 	for index, descendant := range descendants {

@@ -90,10 +90,10 @@ func (c *Core) receiveStatusReply(from int, reply *StatusReply) {
 // syncMissing fetches the peer's tip, or else the highest justified block, if it is missing.
 func (c *Core) syncMissing(from int, reply *StatusReply) {
 	hash, height := reply.Tip.Hash(), reply.Tip.Height
-	if c.tree.nodes[hash] != nil {
+	if c.tree.chainBlocks[hash] != nil {
 		hash, height = c.votes.justifiedHash, c.votes.justified.Target.Height
 	}
-	if c.tree.nodes[hash] == nil {
+	if c.tree.chainBlocks[hash] == nil {
 		c.recovery.nextSyncSlot = c.slot + 1
 		c.startSync(from, hash, height)
 	}
@@ -127,5 +127,5 @@ func (c *Core) checkRecovery() {
 	tipHeight := c.tree.getTip().Header.Height
 	c.recovery.isActive = 1+c.countPeers(func(peer *peerState) bool { return peer.hasReplied }) < c.genesis.GetValidatorQuorum() ||
 		c.countPeers(func(peer *peerState) bool { return peer.tipHeight > tipHeight }) >= c.genesis.GetValidatorWitnessCount() ||
-		(c.votes.justified.Target.Height > 0 && !c.tree.isCanonical(c.tree.nodes[c.votes.justifiedHash]))
+		(c.votes.justified.Target.Height > 0 && !c.tree.isCanonical(c.tree.chainBlocks[c.votes.justifiedHash]))
 }

@@ -59,7 +59,7 @@ func (c *Core) GetHeads(sequence uint64) (*api.Heads, error) {
 		sequence = 0
 	}
 	heads := &api.Heads{Sequence: c.sequence}
-	first, _ := slices.BinarySearchFunc(c.tree.imported, sequence+1, func(n *node, target uint64) int { return cmp.Compare(n.sequence, target) })
+	first, _ := slices.BinarySearchFunc(c.tree.imported, sequence+1, func(n *chainBlock, target uint64) int { return cmp.Compare(n.sequence, target) })
 	var writeCount uint64
 	for _, n := range c.tree.imported[first:] {
 		if len(heads.Blocks) == api.MaxSeenBlocks || writeCount >= api.MaxSeenWrites {
@@ -75,12 +75,12 @@ func (c *Core) GetHeads(sequence uint64) (*api.Heads, error) {
 	return heads, nil
 }
 
-func getApplicationTransactions(n *node) [][]byte {
+func getApplicationTransactions(n *chainBlock) [][]byte {
 	return slices.DeleteFunc(slices.Clone(n.Transactions), api.IsUnrelated)
 }
 
 // listAncestors returns the headers of n and of its nearest ancestors whose states are retained.
-func listAncestors(n *node, limit int) []protocol.Header {
+func listAncestors(n *chainBlock, limit int) []protocol.Header {
 	headers := make([]protocol.Header, 0, limit)
 	for ; n != nil && n.state != nil && len(headers) < limit; n = n.parent {
 		headers = append(headers, n.Header)
@@ -88,11 +88,11 @@ func listAncestors(n *node, limit int) []protocol.Header {
 	return headers
 }
 
-func (c *Core) findNodeWithState(hash protocol.Hash) (*node, error) {
+func (c *Core) findBlockWithState(hash protocol.Hash) (*chainBlock, error) {
 	if err := c.CheckReady(); err != nil {
 		return nil, err
 	}
-	if n := c.tree.nodes[hash]; n != nil && n.state != nil {
+	if n := c.tree.chainBlocks[hash]; n != nil && n.state != nil {
 		return n, nil
 	}
 	return nil, protocol.Errorf(protocol.CodeNotFound, "block %s is unknown or its state is pruned", hash)
@@ -100,7 +100,7 @@ func (c *Core) findNodeWithState(hash protocol.Hash) (*node, error) {
 
 // GetState returns the encoded state after the block with hash, on any branch.
 func (c *Core) GetState(hash protocol.Hash) ([]byte, error) {
-	n, err := c.findNodeWithState(hash)
+	n, err := c.findBlockWithState(hash)
 	if err != nil {
 		return nil, err
 	}
@@ -113,7 +113,7 @@ func (c *Core) GetFinalState(hash protocol.Hash) (*api.FinalState, error) {
 	if hash == (protocol.Hash{}) {
 		hash = c.tree.final.Header.Hash()
 	}
-	n, err := c.findNodeWithState(hash)
+	n, err := c.findBlockWithState(hash)
 	if err != nil {
 		return nil, err
 	}
@@ -206,7 +206,7 @@ func (c *Core) GetStatus(request api.StatusRequest) *api.Status {
 	for _, writes := range m.classWrites {
 		status.MempoolWrites += writes
 	}
-	lastWrite := c.tree.chain[slices.IndexFunc(c.tree.chain, func(n *node) bool { return n.Header.TotalWrites == tip.Header.TotalWrites })]
+	lastWrite := c.tree.chain[slices.IndexFunc(c.tree.chain, func(n *chainBlock) bool { return n.Header.TotalWrites == tip.Header.TotalWrites })]
 	status.WriteAgeSlots = subtractSaturating(c.slot, lastWrite.Header.Slot)
 	fromHeight := subtractSaturating(tip.Header.Height+1, defaultStatusBlocks)
 	if request.FromHeight != nil {
@@ -221,7 +221,7 @@ func (c *Core) GetStatus(request api.StatusRequest) *api.Status {
 	return status
 }
 
-func (c *Core) describeBlock(n *node) api.BlockStatus {
+func (c *Core) describeBlock(n *chainBlock) api.BlockStatus {
 	writeCount := countWrites(n.Transactions)
 	return api.BlockStatus{
 		Height: n.Header.Height, Slot: n.Header.Slot, Hash: n.hash, Parent: n.Header.Parent, Leader: c.genesis.GetLeader(n.Header.Slot),

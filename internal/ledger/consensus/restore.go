@@ -11,14 +11,14 @@ import (
 
 // restore loads the final block and the last vote, and executes the blocks above the final one again.
 func (c *Core) restore() error {
-	final := c.newGenesisNode()
+	final := c.newGenesisBlock()
 	c.votes.justified, c.votes.justifiedHash = &Certificate{Target: final.Header}, final.hash
 	var stored storedFinal
 	var proof *protocol.FinalityProof
 	found, err := c.read(finalKey, &stored)
 	if found {
 		proof = &stored.Proof
-		if final, err = c.restoreFinalNode(&stored); err == nil {
+		if final, err = c.restoreFinalBlock(&stored); err == nil {
 			c.adoptProofVotes(proof)
 		}
 	}
@@ -34,9 +34,9 @@ func (c *Core) restore() error {
 	return c.restoreBlocks(final, proof)
 }
 
-func (c *Core) newGenesisNode() *node {
+func (c *Core) newGenesisBlock() *chainBlock {
 	state := c.config.Application.GetGenesisState()
-	n := &node{state: state, encodedState: state.Encode()}
+	n := &chainBlock{state: state, encodedState: state.Encode()}
 	n.Block = &Block{Header: protocol.Header{
 		Parent: c.ledgerID, TransactionsHash: hashTransactions(nil), StateRoot: protocol.HashBytes(n.encodedState), Records: n.frontier.Head(),
 	}}
@@ -44,39 +44,39 @@ func (c *Core) newGenesisNode() *node {
 	return n
 }
 
-func (c *Core) restoreFinalNode(stored *storedFinal) (*node, error) {
+func (c *Core) restoreFinalBlock(stored *storedFinal) (*chainBlock, error) {
 	if err := stored.Proof.Verify(c.genesis, c.config.Cache); err != nil {
 		return nil, fmt.Errorf("stored final block: %w", err)
 	}
 	if err := api.CheckState(&stored.Proof.Header, stored.State); err != nil {
 		return nil, fmt.Errorf("stored final block: %w", err)
 	}
-	return c.newRootNode(&stored.Proof.Header, stored.State, stored.Records)
+	return c.newRootBlock(&stored.Proof.Header, stored.State, stored.Records)
 }
 
-// newRootNode returns a node without a parent or a body.
-func (c *Core) newRootNode(header *protocol.Header, encodedState []byte, records protocol.Frontier) (*node, error) {
+// newRootBlock returns a chainBlock without a parent or a body.
+func (c *Core) newRootBlock(header *protocol.Header, encodedState []byte, records protocol.Frontier) (*chainBlock, error) {
 	state, err := c.config.Application.DecodeState(encodedState)
 	if err != nil {
 		return nil, fmt.Errorf("decode the state at height %d: %w", header.Height, err)
 	}
-	return &node{Block: &Block{Header: *header}, hash: header.Hash(), state: state, encodedState: encodedState, frontier: records}, nil
+	return &chainBlock{Block: &Block{Header: *header}, hash: header.Hash(), state: state, encodedState: encodedState, frontier: records}, nil
 }
 
-func (c *Core) restoreBlocks(final *node, proof *protocol.FinalityProof) error {
+func (c *Core) restoreBlocks(final *chainBlock, proof *protocol.FinalityProof) error {
 	values, err := c.config.Storage.List(blockPrefix)
 	if err != nil {
 		return fmt.Errorf("list blocks: %w", err)
 	}
-	stored := make([]*node, len(values)) // in ascending order of height
+	stored := make([]*chainBlock, len(values)) // in ascending order of height
 	for index, value := range values {
 		block := new(Block)
 		if err := wire.Decode(value, protocol.WithVersion(block)); err != nil {
 			return fmt.Errorf("stored block %d: %w", index, err)
 		}
-		stored[index] = &node{Block: block, hash: block.Header.Hash(), hasBody: true}
+		stored[index] = &chainBlock{Block: block, hash: block.Header.Hash(), hasBody: true}
 	}
-	chain := []*node{final}
+	chain := []*chainBlock{final}
 	for _, n := range slices.Backward(stored) {
 		if oldest := chain[len(chain)-1]; n.hash == final.hash {
 			final.Block, final.hasBody = n.Block, true
@@ -87,7 +87,7 @@ func (c *Core) restoreBlocks(final *node, proof *protocol.FinalityProof) error {
 	slices.Reverse(chain)
 	c.resetTree(chain, proof)
 	for _, n := range stored {
-		if c.tree.nodes[n.hash] == nil && !c.importBlock(n.Block) {
+		if c.tree.chainBlocks[n.hash] == nil && !c.importBlock(n.Block) {
 			c.erase(getBlockKey(n))
 		}
 	}

@@ -55,20 +55,20 @@ func (s MemoryStorage) Apply(writes []Write) {
 
 // Keys and key prefixes. Every value is a format version followed by a message.
 const (
-	blockPrefix  = "b" // height, hash: Block
-	finalKey     = "f" // storedFinal
-	labelPrefix  = "l" // label: protocol.RecordRequest with the record's index
-	nodePrefix   = "n" // level, index: hash of a perfect subtree of the record list
-	recordPrefix = "r" // index: api.Record
-	voteKey      = "v" // storedVote
+	blockPrefix      = "b" // height, hash: Block
+	finalKey         = "f" // storedFinal
+	labelPrefix      = "l" // label: protocol.RecordRequest with the record's index
+	recordHashPrefix = "n" // level, index: hash of a perfect subtree of the record list
+	recordPrefix     = "r" // index: api.Record
+	voteKey          = "v" // storedVote
 )
 
-func getBlockKey(n *node) string {
+func getBlockKey(n *chainBlock) string {
 	return string(append(binary.BigEndian.AppendUint64([]byte(blockPrefix), n.Header.Height), n.hash[:]...))
 }
 
-func getNodeKey(id protocol.NodeID) string {
-	return string(binary.BigEndian.AppendUint64(append([]byte(nodePrefix), id.Level), id.Index))
+func getRecordHashKey(id protocol.NodeID) string {
+	return string(binary.BigEndian.AppendUint64(append([]byte(recordHashPrefix), id.Level), id.Index))
 }
 
 func getRecordKey(index uint64) string {
@@ -145,15 +145,15 @@ func (c *Core) writeRecord(frontier *protocol.Frontier, record *api.Record) {
 	}
 	leaf := record.Block.HashRecord(record.Data)
 	id, hash := protocol.NodeID{Index: record.Index}, leaf
-	c.write(getNodeKey(id), &hash)
+	c.write(getRecordHashKey(id), &hash)
 	for sibling := len(frontier.Hashes) - 1; id.Index%2 == 1; sibling-- {
 		id, hash = protocol.NodeID{Level: id.Level + 1, Index: id.Index / 2}, protocol.HashChildren(frontier.Hashes[sibling], hash)
-		c.write(getNodeKey(id), &hash)
+		c.write(getRecordHashKey(id), &hash)
 	}
 	frontier.Append(leaf)
 }
 
 func (c *Core) readNode(id protocol.NodeID) (hash protocol.Hash, err error) {
-	err = c.readRequired(getNodeKey(id), &hash)
+	err = c.readRequired(getRecordHashKey(id), &hash)
 	return hash, err
 }

@@ -115,7 +115,7 @@ func (c *Core) addTransaction(transaction []byte) (*mempoolEntry, error) {
 	return entry, nil
 }
 
-func (c *Core) admit(parent *node, transaction []byte) (api.Admission, error) {
+func (c *Core) admit(parent *chainBlock, transaction []byte) (api.Admission, error) {
 	if api.IsUnrelated(transaction) {
 		return unrelatedAdmission, nil
 	}

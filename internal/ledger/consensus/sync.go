@@ -49,7 +49,7 @@ func (c *Core) getStoredRecords() *protocol.Frontier {
 }
 
 func (c *Core) receiveSyncRequest(from int, request *SyncRequest) {
-	n := c.tree.nodes[request.Target]
+	n := c.tree.chainBlocks[request.Target]
 	if n == nil || n.Header.Height <= request.AfterHeight {
 		return
 	}
@@ -75,7 +75,7 @@ func (c *Core) receiveBlocks(from int, response *Blocks) {
 		return
 	}
 	request := c.takeSyncRequest(from)
-	if c.tree.nodes[response.Blocks[0].Header.Parent] == nil {
+	if c.tree.chainBlocks[response.Blocks[0].Header.Parent] == nil {
 		// The chains diverge earlier. Resume an interrupted transfer, or else start at the final block.
 		finalHeight := c.tree.final.Header.Height
 		for _, height := range []uint64{max(peer.syncedHeight, finalHeight), finalHeight} {
@@ -88,7 +88,7 @@ func (c *Core) receiveBlocks(from int, response *Blocks) {
 	}
 	last := c.importChain(response.Blocks)
 	c.advance()
-	if last != nil && c.tree.nodes[response.Target] == nil {
+	if last != nil && c.tree.chainBlocks[response.Target] == nil {
 		peer.syncedHeight = last.Height
 		c.requestBlocks(from, response.Target, last.Height)
 	}
@@ -101,7 +101,7 @@ func (c *Core) importChain(blocks []*Block) *protocol.Header {
 	count := 0
 	for index, block := range blocks {
 		hashes[index] = block.Header.Hash()
-		isKnown := c.tree.nodes[hashes[index]] != nil
+		isKnown := c.tree.chainBlocks[hashes[index]] != nil
 		if (index > 0 && block.Header.Parent != hashes[index-1]) || (!isKnown && !c.isAuthentic(block, hashes[index])) {
 			break
 		}
@@ -110,7 +110,7 @@ func (c *Core) importChain(blocks []*Block) *protocol.Header {
 		}
 	}
 	for index, block := range blocks[:count] {
-		if c.tree.nodes[hashes[index]] == nil && !c.importBlock(block) {
+		if c.tree.chainBlocks[hashes[index]] == nil && !c.importBlock(block) {
 			// The block that admitted its ancestors uses its quota even though it is not imported.
 			c.tree.slotBlockCounts[blocks[count-1].Header.Slot]++
 			return nil
@@ -161,7 +161,7 @@ func (c *Core) receiveSnapshot(from int, snapshot *Snapshot) {
 	c.snapshotRecords = stored
 	if stored.Size < header.Records.Size {
 		c.requestBlocks(from, snapshot.Target, request.AfterHeight)
-	} else if c.tree.isCandidate(c.tree.nodes[header.Hash()]) || c.installSnapshot(&page.Finality, snapshot.State) {
+	} else if c.tree.isCandidate(c.tree.chainBlocks[header.Hash()]) || c.installSnapshot(&page.Finality, snapshot.State) {
 		c.advance()
 		c.requestBlocks(from, snapshot.Target, header.Height)
 	}
@@ -172,20 +172,20 @@ func (c *Core) installSnapshot(proof *protocol.FinalityProof, encodedState []byt
 	if api.CheckState(&proof.Header, encodedState) != nil {
 		return false
 	}
-	final, err := c.newRootNode(&proof.Header, encodedState, c.snapshotRecords.Clone())
+	final, err := c.newRootBlock(&proof.Header, encodedState, c.snapshotRecords.Clone())
 	if err != nil {
 		c.halt(err)
 		return false
 	}
 	// The unfinalized blocks may have been orphaned. If not, their transactions fail as replays.
 	unfinalized := c.tree.getDescendants(c.tree.final.Header.Height)
-	c.tree.chain, c.tree.sideBlocks = []*node{c.tree.final}, unfinalized
+	c.tree.chain, c.tree.sideBlocks = []*chainBlock{c.tree.final}, unfinalized
 	clear(c.mempool.included)
 	c.returnOrphans()
 	for _, n := range c.tree.imported {
 		c.erase(getBlockKey(n))
 	}
-	c.resetTree([]*node{final}, proof)
+	c.resetTree([]*chainBlock{final}, proof)
 	c.writeFinal()
 	return true
 }

@@ -14,12 +14,12 @@ const (
 	maxReorganizations = 1024
 )
 
-// node is one block of the tree.
-type node struct {
+// chainBlock is one block of the tree.
+type chainBlock struct {
 	*Block
 	hash protocol.Hash
 	// parent is nil for the oldest retained block of a branch.
-	parent *node
+	parent *chainBlock
 	// hasBody is false for the genesis block and for a snapshot's block.
 	hasBody  bool
 	sequence uint64
@@ -37,66 +37,68 @@ type node struct {
 
 // tree holds the retained blocks of all branches.
 type tree struct {
-	nodes map[protocol.Hash]*node
-	// imported lists all nodes, parents before children.
-	imported []*node
+	chainBlocks map[protocol.Hash]*chainBlock
+	// imported lists all chainBlocks, parents before children.
+	imported []*chainBlock
 	// candidates lists the final block and its descendants, parents before children.
-	candidates []*node
+	candidates []*chainBlock
 	// chain is the canonical chain from the oldest retained block to the tip.
-	chain      []*node
-	final      *node
+	chain      []*chainBlock
+	final      *chainBlock
 	finalProof *protocol.FinalityProof // nil at height 0
 	// sideBlocks were imported or disconnected since the last returnOrphans.
-	sideBlocks []*node
+	sideBlocks []*chainBlock
 	// slotBlockCounts counts executed blocks, valid or not.
 	slotBlockCounts map[uint64]int
 	// hasFutureBlocks says that the last chooseTip has left out a candidate because the slot has moved back.
 	hasFutureBlocks bool
 }
 
-func (t *tree) getTip() *node { return t.chain[len(t.chain)-1] }
+func (t *tree) getTip() *chainBlock { return t.chain[len(t.chain)-1] }
 
 // getCanonical returns the canonical block at height, or nil.
-func (t *tree) getCanonical(height uint64) *node {
+func (t *tree) getCanonical(height uint64) *chainBlock {
 	if firstHeight := t.chain[0].Header.Height; height >= firstHeight && height-firstHeight < uint64(len(t.chain)) {
 		return t.chain[height-firstHeight]
 	}
 	return nil
 }
 
-func (t *tree) isCanonical(n *node) bool { return n != nil && t.getCanonical(n.Header.Height) == n }
+func (t *tree) isCanonical(n *chainBlock) bool {
+	return n != nil && t.getCanonical(n.Header.Height) == n
+}
 
 // getDescendants returns the canonical blocks above height, which must be on the chain.
-func (t *tree) getDescendants(height uint64) []*node {
+func (t *tree) getDescendants(height uint64) []*chainBlock {
 	return t.chain[height+1-t.chain[0].Header.Height:]
 }
 
-func (t *tree) isCandidate(n *node) bool { return slices.Contains(t.candidates, n) }
+func (t *tree) isCandidate(n *chainBlock) bool { return slices.Contains(t.candidates, n) }
 
 // markDescendants sets isMarked on exactly those candidates that are root or descend from it.
-func (t *tree) markDescendants(root *node) {
+func (t *tree) markDescendants(root *chainBlock) {
 	for index, candidate := range t.candidates {
 		candidate.isMarked = candidate == root || (index > 0 && candidate.parent.isMarked)
 	}
 }
 
 // resetTree replaces the tree by chain, whose last block is final.
-func (c *Core) resetTree(chain []*node, proof *protocol.FinalityProof) {
+func (c *Core) resetTree(chain []*chainBlock, proof *protocol.FinalityProof) {
 	final := chain[len(chain)-1]
 	c.tree = tree{
-		nodes: map[protocol.Hash]*node{}, imported: slices.Clone(chain), candidates: []*node{final}, chain: chain,
+		chainBlocks: map[protocol.Hash]*chainBlock{}, imported: slices.Clone(chain), candidates: []*chainBlock{final}, chain: chain,
 		final: final, finalProof: proof, slotBlockCounts: map[uint64]int{},
 	}
 	for _, n := range chain {
 		c.sequence++
-		c.tree.nodes[n.hash], n.sequence = n, c.sequence
+		c.tree.chainBlocks[n.hash], n.sequence = n, c.sequence
 	}
 }
 
-func (c *Core) addNode(n *node) {
+func (c *Core) addChainBlock(n *chainBlock) {
 	t := &c.tree
 	c.sequence++
-	t.nodes[n.hash], n.sequence = n, c.sequence
+	t.chainBlocks[n.hash], n.sequence = n, c.sequence
 	t.imported, t.sideBlocks = append(t.imported, n), append(t.sideBlocks, n)
 	if t.isCandidate(n.parent) {
 		t.candidates = append(t.candidates, n)
@@ -106,9 +108,9 @@ func (c *Core) addNode(n *node) {
 // chooseTip returns the best chain that contains the highest justified block.
 // While that block is missing, the final block takes its role and the
 // validator does not vote.
-func (c *Core) chooseTip() *node {
+func (c *Core) chooseTip() *chainBlock {
 	t := &c.tree
-	best := t.nodes[c.votes.justifiedHash]
+	best := t.chainBlocks[c.votes.justifiedHash]
 	if !t.isCandidate(best) {
 		best = t.final
 	}
@@ -125,13 +127,13 @@ func (c *Core) chooseTip() *node {
 }
 
 // setTip makes the chain end in tip, which must be a candidate.
-func (c *Core) setTip(tip *node) {
+func (c *Core) setTip(tip *chainBlock) {
 	t := &c.tree
 	oldTip := t.getTip()
 	if tip == oldTip {
 		return
 	}
-	var connected []*node
+	var connected []*chainBlock
 	base := tip
 	for ; !t.isCanonical(base); base = base.parent {
 		connected = append(connected, base)
@@ -173,7 +175,7 @@ func (c *Core) returnOrphans() {
 }
 
 // setFinal stores the records up to final, which must be a canonical candidate, and prunes.
-func (c *Core) setFinal(final *node, proof *protocol.FinalityProof) {
+func (c *Core) setFinal(final *chainBlock, proof *protocol.FinalityProof) {
 	t := &c.tree
 	for _, n := range t.getDescendants(t.final.Header.Height)[:final.Header.Height-t.final.Header.Height] {
 		if len(n.records) > 0 {
@@ -185,7 +187,7 @@ func (c *Core) setFinal(final *node, proof *protocol.FinalityProof) {
 		}
 	}
 	t.markDescendants(final)
-	t.candidates = slices.DeleteFunc(t.candidates, func(n *node) bool { return !n.isMarked })
+	t.candidates = slices.DeleteFunc(t.candidates, func(n *chainBlock) bool { return !n.isMarked })
 	t.final, t.finalProof = final, proof
 	c.writeFinal()
 	c.pruneTree()
@@ -199,7 +201,7 @@ func (c *Core) pruneTree() {
 		c.mempool.forgetIncluded(t.chain[0].applied)
 		t.chain = slices.Delete(t.chain, 0, 1)
 	}
-	t.imported = slices.DeleteFunc(t.imported, func(n *node) bool {
+	t.imported = slices.DeleteFunc(t.imported, func(n *chainBlock) bool {
 		if n.Header.Height+retainedStates < t.final.Header.Height {
 			n.state, n.encodedState = nil, nil
 		}
@@ -209,7 +211,7 @@ func (c *Core) pruneTree() {
 		if n.Header.Height >= firstHeight {
 			return false
 		}
-		delete(t.nodes, n.hash)
+		delete(t.chainBlocks, n.hash)
 		c.erase(getBlockKey(n))
 		return true
 	})

@@ -69,7 +69,7 @@ func (e *Certificate) isLocking() bool {
 // C afterwards, with a source no earlier than B. That source is justified and
 // earlier than C, so it is B or descends from B, and then so does C.
 func (c *Core) castVotes() {
-	source := c.tree.nodes[c.votes.justifiedHash]
+	source := c.tree.chainBlocks[c.votes.justifiedHash]
 	if c.genesis.Ledger.Finality != protocol.FinalityQuorum || c.recovery.isActive || !c.tree.isCanonical(source) {
 		return
 	}
@@ -87,7 +87,7 @@ func (c *Core) castVotes() {
 
 // castVote stores the vote and then broadcasts it. This validator counts it on
 // receipt like any other, so no certificate holds a vote that is not durable.
-func (c *Core) castVote(source, target *node) {
+func (c *Core) castVote(source, target *chainBlock) {
 	c.votes.lastTargetSlot = target.Header.Slot
 	c.write(voteKey, &storedVote{TargetSlot: target.Header.Slot, Source: *c.votes.justified})
 	vote := &Vote{Target: target.Header, SourceHeight: source.Header.Height}

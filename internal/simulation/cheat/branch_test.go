@@ -96,7 +96,7 @@ func TestBranchExtendsEarlierViewsAndDivergesFromTheLog(t *testing.T) {
 				t.Fatalf("the branch has size %d and the log %d with isPadded %t", first.Checkpoint.Size, log.Size(), isPadded)
 			}
 			if !isPadded {
-				testutil.RequireNoError(t, log.VerifyEvidence(log.Accuse(first.Checkpoint)))
+				testutil.RequireNoError(t, log.VerifyEvidence(log.ProveEquivocation(first.Checkpoint)))
 			}
 		})
 	}

@@ -29,7 +29,7 @@ func TestScoreAcceptsOnlyTheCheatsOwnOutcome(t *testing.T) {
 	served, othersView := log.Fork().Observe("key", protocol.Hash{1}), log.Fork().AppendTick(protocol.Hash{2})
 	log.AppendWrite(log.NewWrite("owner", "key", nil))
 	current := log.Observe("key", protocol.Hash{3})
-	unnamed, others, named := log.Accuse(served.Checkpoint), log.Accuse(othersView), log.Accuse(served.Checkpoint)
+	unnamed, others, named := log.ProveEquivocation(served.Checkpoint), log.ProveEquivocation(othersView), log.ProveEquivocation(served.Checkpoint)
 	named.Equivocation.Served, named.Equivocation.Current = served, current
 
 	for _, test := range []struct {

@@ -155,8 +155,8 @@ func (l *Log) Observe(key string, nonce protocol.Hash) *protocol.Observation {
 	return &observation
 }
 
-// Accuse returns equivocation evidence that view is not a prefix of the log. It is valid only if that is true.
-func (l *Log) Accuse(view protocol.Checkpoint) *protocol.Evidence {
+// ProveEquivocation returns equivocation evidence that view is not a prefix of the log. It is valid only if that is true.
+func (l *Log) ProveEquivocation(view protocol.Checkpoint) *protocol.Evidence {
 	return &protocol.Evidence{Equivocation: &protocol.Equivocation{Smaller: view, Larger: l.Checkpoint(), Proof: l.Prove(l.Size(), view.Size)}}
 }
 

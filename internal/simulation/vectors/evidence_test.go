@@ -81,7 +81,7 @@ func listEvidence() []namedEvidence {
 		{"two roots of one size", &protocol.Evidence{Equivocation: &protocol.Equivocation{Smaller: observations[1].Checkpoint, Larger: observations[3].Checkpoint}}},
 		{"malformed first entry", accuseLastEntry(protocoltest.NewLog(), "", func(branch *protocoltest.Log) { branch.AppendBytes(nil) })},
 		{"key that is not UTF-8", accuseWrite(log, log.NewWrite("owner", "\xff€", nil))},
-		{"prefix", log.Accuse(log.Checkpoint())},
+		{"prefix", log.ProveEquivocation(log.Checkpoint())},
 		{"two sizes without a proof", &protocol.Evidence{Equivocation: &protocol.Equivocation{Smaller: observations[0].Checkpoint, Larger: observations[1].Checkpoint}}},
 		{"invalid signature", accuseWrite(log, unsigned)},
 		{"repeated version", accuseWrite(log, log.Records["root"])},
