@@ -25,9 +25,7 @@ func (c *Core) UpdateLedger(update LedgerUpdate) {
 		if update.Tip.LedgerWrites > c.tip.LedgerWrites {
 			c.deadline.laterWriteBlocks++
 		}
-		if c.log.IsSlow && update.TipHeight > c.tipHeight {
-			c.deadline.localDelayBlocks += update.TipHeight - c.tipHeight
-		}
+		c.recordLocalDelay(update.TipHeight)
 		openEpoch = min(c.tip.OpenEpoch, update.Tip.OpenEpoch, c.header.epoch)
 	}
 	c.tip, c.final, c.tipHeight, c.finalHeight = update.Tip, update.Final, update.TipHeight, update.FinalHeight

@@ -127,6 +127,16 @@ func (c *Core) findLaterView(held protocol.TreeHead) (largest protocol.Checkpoin
 	return largest
 }
 
+// recordLocalDelay counts the blocks before newHeight that this node has missed, and that block if it is slow.
+func (c *Core) recordLocalDelay(newHeight uint64) {
+	if newHeight <= c.tipHeight {
+		return
+	}
+	if c.deadline.localDelayBlocks += newHeight - c.tipHeight - 1; c.log.IsSlow {
+		c.deadline.localDelayBlocks++
+	}
+}
+
 // recordClosedEpochs starts the deferral bound of each newly closed epoch. A fork does not restart it.
 func (c *Core) recordClosedEpochs() {
 	heights := c.deadline.closedHeights

@@ -44,6 +44,12 @@ func TestBacklogAfterALocalDelayIsNotOverdue(t *testing.T) {
 				c.startMember(m)
 			}
 		},
+		"partition": func(c *cluster, endHeight uint64) {
+			members := c.members
+			c.members = nil
+			c.runToHeight(endHeight)
+			c.members = members
+		},
 		"slow replay": func(c *cluster, endHeight uint64) {
 			c.setSlow()
 			c.runToHeight(endHeight)

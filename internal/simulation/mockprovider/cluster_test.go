@@ -166,9 +166,13 @@ func (c *cluster) runRepeatedly(goroutineCount int, interval time.Duration, run 
 	}
 }
 
+// waitUntil ends the test early if a node has stopped, or another check has failed.
 func (c *cluster) waitUntil(description string, isDone func() bool) {
 	c.Helper()
-	testutil.WaitUntil(c, waitTimeout, description, isDone)
+	testutil.WaitUntil(c, waitTimeout, description, func() bool { return c.Failed() || isDone() })
+	if c.Failed() {
+		c.FailNow()
+	}
 }
 
 // revokeKey deletes victimKey through the SDK, and returns a branch without that write once members have cosigned it.
