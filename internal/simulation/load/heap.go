@@ -13,10 +13,11 @@ import (
 
 const (
 	// The heap is resident up to residentRatio times what was live before the load. A collection scans every
-	// simulated client, which no real client would wait for, so it starts only at collectionRatio times that.
+	// simulated client, which no real client would wait for, so it starts only one such unit below.
 	// The difference is for the garbage of a boundary, during which no collection starts.
-	residentRatio   = 9
-	collectionRatio = 8
+	residentRatio = 9
+	// Independent clients have about ten times the live heap, in several processes.
+	independentResidentRatio = 5
 	// runtimeGCPercent keeps the runtime's own goal distant. Near that goal, allocating goroutines
 	// must assist the collector, which delayed reads by 100 ms (journal/woodvale-tuning.md).
 	runtimeGCPercent  = 1500
@@ -29,7 +30,21 @@ const (
 )
 
 // isHeapTuned is false for a light load, and if the user has set GOGC.
-func (g *Generator) isHeapTuned() bool { return g.isHeavy() && os.Getenv("GOGC") == "" }
+func (g *Generator) isHeapTuned() bool {
+	return (g.isHeavy() || g.hasManySessions()) && os.Getenv("GOGC") == ""
+}
+
+func (g *Generator) hasManySessions() bool {
+	const minSessionCount = 5000
+	return g.hasIndependentClients() && g.scenario.Readers.OnlineFraction*float64(g.config.Shard.countOwned(g.scenario.Readers.Count)) >= minSessionCount
+}
+
+func (g *Generator) getResidentRatio() uint64 {
+	if g.hasIndependentClients() {
+		return independentResidentRatio
+	}
+	return residentRatio
+}
 
 func measureHeap() (liveBytes, totalBytes uint64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
@@ -54,7 +69,7 @@ func (g *Generator) prepareHeap(ctx context.Context) {
 	runtime.GC()
 	liveBytes, _ := measureHeap()
 	debug.SetGCPercent(runtimeGCPercent)
-	chunks := allocateHugePages(int(liveBytes) * (residentRatio - 1))
+	chunks := allocateHugePages(int(liveBytes * (g.getResidentRatio() - 1)))
 	_ = runEach(ctx, len(chunks), runtime.GOMAXPROCS(0), func(_ context.Context, index int) error { // fails only if ctx ends
 		for offset := 0; offset < heapChunkBytes; offset += pageBytes {
 			chunks[index][offset] = 1
@@ -73,7 +88,7 @@ func (t *traffic) collectGarbage(ctx context.Context) {
 	initialBytes, _ := measureHeap()
 	for wait.Sleep(ctx, heapCheckInterval) == nil {
 		// The history of a long run outgrows the resident heap.
-		if liveBytes, totalBytes := measureHeap(); totalBytes > max(collectionRatio*initialBytes, 2*liveBytes) && !t.isAtBoundary.Load() {
+		if liveBytes, totalBytes := measureHeap(); totalBytes > max((t.getResidentRatio()-1)*initialBytes, 2*liveBytes) && !t.isAtBoundary.Load() {
 			runtime.GC()
 		}
 	}

@@ -8,18 +8,18 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/simulation/history"
 )
 
 // dialWithRoundTrip emulates a distant client: the TCP handshake and everything that it sends take roundTrip longer.
-func dialWithRoundTrip(ctx context.Context, address string, roundTrip time.Duration) (net.Conn, error) {
+func dialWithRoundTrip(ctx context.Context, address string, id history.ClientID, roundTrip time.Duration) (net.Conn, error) {
 	if roundTrip == 0 {
-		return transport.DialTCP(ctx, address)
+		return dialAsClient(ctx, address, id)
 	}
 	if err := wait.Sleep(ctx, roundTrip); err != nil {
 		return nil, err
 	}
-	socket, err := transport.DialTCP(ctx, address)
+	socket, err := dialAsClient(ctx, address, id)
 	if err != nil {
 		return nil, err
 	}

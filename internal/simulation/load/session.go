@@ -41,7 +41,7 @@ func (c *Client) openSession() (err error) {
 	options.EndpointOverrides, options.RoundTrip = c.device.endpointOverrides, c.device.roundTrip
 	options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 		c.countScheduled(&g.counters.connections)
-		return dialWithRoundTrip(ctx, address, c.device.roundTrip)
+		return dialWithRoundTrip(ctx, address, c.ID, c.device.roundTrip)
 	}
 	network, err := g.network.NewIsolatedNetwork(options)
 	if err != nil {

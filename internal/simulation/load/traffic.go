@@ -17,7 +17,7 @@ import (
 
 const (
 	// The SDK has at most inFlightSpan of one kind of traffic in flight, or
-	// a minimum if that is more. A further maxBacklog of it waits, with
+	// its share of a minimum if that is more. A further maxBacklog of it waits, with
 	// its latency running, and the rest is shed.
 	inFlightSpan      = 100 * time.Millisecond
 	minReadsInFlight  = 6000
@@ -93,8 +93,16 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 
 func (g *Generator) newPoolForRate(perSecond float64, minInFlight int) *workerPool {
 	perSecond /= float64(g.config.Shard.Count)
-	maxWorkers := max(minInFlight, int(perSecond*inFlightSpan.Seconds()))
+	maxWorkers := max(minInFlight/g.config.Shard.Count, int(perSecond*(inFlightSpan+g.getEmulatedDelay()).Seconds()))
 	return newWorkerPool(maxWorkers, min(maxQueueLength, minInFlight+int(perSecond*maxBacklog.Seconds())))
+}
+
+// getEmulatedDelay returns what the emulated round trips add at most to a call on a new connection.
+func (g *Generator) getEmulatedDelay() time.Duration {
+	if bounds := g.scenario.Readers.RoundTrip; len(bounds) > 0 {
+		return 3 * bounds[1]
+	}
+	return 0
 }
 
 // getCPUSeconds returns the user and system time of this process.
