@@ -60,6 +60,8 @@ type edge struct {
 	advertiser *edgelist.Advertiser
 	upstream   atomic.Pointer[upstream]
 	metrics    *metrics
+	// serverSeed orders the servers during one tick.
+	serverSeed atomic.Uint32
 
 	reads *queue.Queue[*readCall]
 	// pendingKeys counts the keys of the reads that wait for a batch or its answer.

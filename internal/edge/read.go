@@ -2,6 +2,7 @@ package edge
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
@@ -60,6 +61,7 @@ func (e *edge) runTicks(ctx context.Context) error {
 	defer timer.Close()
 	for public := e.node.PublicServer; ctx.Err() == nil && err == nil; {
 		start := time.Now()
+		e.serverSeed.Store(rand.Uint32())
 		public.DeferPolling(start.Add(maxDeferredTicks * e.config.TickInterval))
 		public.PollRequests()
 		if reads := e.reads.Take(); len(reads) > 0 {

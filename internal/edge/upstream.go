@@ -3,8 +3,8 @@ package edge
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -38,6 +38,7 @@ type upstream struct {
 type serverPool struct {
 	balancer *routing.Balancer
 	slots    *semaphore.Weighted
+	seed     *atomic.Uint32
 }
 
 // setServers does nothing if endpoints is unchanged.
@@ -64,7 +65,7 @@ func (e *edge) setServers(endpoints []protocol.Endpoint) error {
 	}}
 	newPool := func(nodes []*routing.Node, maxCallCount int64) *serverPool {
 		options.RoundTrip = new(routing.RoundTrip)
-		return &serverPool{routing.NewBalancer(nodes, options), semaphore.NewWeighted(maxCallCount)}
+		return &serverPool{routing.NewBalancer(nodes, options), semaphore.NewWeighted(maxCallCount), &e.serverSeed}
 	}
 	next.batches, next.smallCalls = newPool(streamNodes, maxPendingKeys), newPool(streamNodes, maxSmallCalls)
 	next.largeReads, next.largeWrites, next.pages = newPool(next.httpNodes, maxLargeCalls), newPool(next.httpNodes, maxLargeCalls), newPool(next.httpNodes, maxLargeCalls)
@@ -80,7 +81,7 @@ func (u *upstream) close() {
 	}
 }
 
-// callServer starts at a random healthy server, so that a few edges load the servers evenly.
+// callServer starts at a server that changes with each tick, so that a tick's calls share packets and a few edges load the servers evenly.
 func (p *serverPool) callServer(ctx context.Context, route string, request []byte) ([]byte, error) {
 	ctx, cancel := routing.WithDefaultTimeout(ctx, serverTimeout)
 	defer cancel()
@@ -89,7 +90,7 @@ func (p *serverPool) callServer(ctx context.Context, route string, request []byt
 	}
 	defer p.slots.Release(1)
 	response, err := p.balancer.Call(ctx, routing.Request{
-		Route: route, Body: request, IsWrite: route == protocol.RouteWrite || route == protocol.RouteConfirmedWrite, Affinity: &routing.Affinity{Seed: rand.Uint32()},
+		Route: route, Body: request, IsWrite: route == protocol.RouteWrite || route == protocol.RouteConfirmedWrite, Affinity: &routing.Affinity{Seed: p.seed.Load()},
 	})
 	return response.Body, err
 }

@@ -22,9 +22,9 @@ const dialTimeout = 5 * time.Second
 // DialFunc opens a TCP connection to address (host:port).
 type DialFunc func(ctx context.Context, address string) (net.Conn, error)
 
-// DialTCP is the default of [ClientOptions.Dial].
+// DialTCP is the default of [ClientOptions.Dial]. Calls have timeouts and streams heartbeats, so TCP keep-alive would only wake a phone's radio.
 func DialTCP(ctx context.Context, address string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", address)
+	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
 }
 
 // target is a parsed endpoint.

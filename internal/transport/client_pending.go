@@ -34,7 +34,7 @@ type PendingCall struct {
 // must not modify request until then.
 func (c *Client) Start(ctx context.Context, route string, request []byte) PendingCall {
 	call := PendingCall{client: c, route: route, request: request}
-	if c.filter != nil || cmp.Or(ctx.Err(), checkRequest(route, len(request))) != nil {
+	if cmp.Or(ctx.Err(), checkRequest(route, len(request)), c.filterCall(route)) != nil {
 		return call
 	}
 	switch pool := c.pool.(type) {
@@ -59,12 +59,17 @@ func (p *PendingCall) IsSent() bool { return p.conn != nil || p.streamCall.strea
 func (p *PendingCall) Await(ctx context.Context, deadline time.Time) (response []byte, isComplete bool) {
 	if p.streamCall.stream != nil {
 		p.awaitStream(ctx, deadline)
+	} else if p.conn != nil && p.writeErr == nil {
+		p.awaitHTTP(ctx, deadline)
 	}
-	conn := p.conn
-	if conn == nil || p.writeErr != nil {
-		return p.body, p.body != nil
+	if p.body == nil || p.client.filterCall(p.route) != nil {
+		return nil, false
 	}
-	pool := p.client.pool.(*httpPool)
+	return p.body, true
+}
+
+func (p *PendingCall) awaitHTTP(ctx context.Context, deadline time.Time) {
+	conn, pool := p.conn, p.client.pool.(*httpPool)
 	_ = conn.socket.SetReadDeadline(deadline) // fails only if the socket is closed, and then so does the read
 	stopInterruption := conn.interruptWhenDone(ctx)
 	p.body = takeSmallResponse(conn.reader, pool.maxResponseBytes)
@@ -77,7 +82,6 @@ func (p *PendingCall) Await(ctx context.Context, deadline time.Time) (response [
 		pool.releaseConn(conn, true)
 		p.conn = nil
 	}
-	return p.body, p.body != nil
 }
 
 var awaitTimers = sync.Pool{New: func() any { return time.NewTimer(time.Hour) }}
@@ -99,7 +103,7 @@ func (p *PendingCall) Finish(ctx context.Context) ([]byte, error) {
 	p.conn, p.body, p.streamCall = nil, nil, streamCall{}
 	switch {
 	case body != nil:
-		return body, nil
+		return p.client.convertResult(ctx, p.route, response{status: statusOK, body: body}, nil)
 	case started.stream != nil:
 		result, err := started.finish(ctx)
 		return p.client.convertResult(ctx, p.route, result, err)

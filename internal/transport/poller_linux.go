@@ -23,6 +23,8 @@ const (
 	pollInterval = time.Millisecond
 	// deadlineResolution is how late a deadline of a polled connection may fire.
 	deadlineResolution = 100 * time.Millisecond
+	// connsPerSweep connections are checked per deadlineResolution, so the deadlines of a fuller poller may fire later.
+	connsPerSweep = 512
 	// busyEventCount per deadlineResolution makes a poller pause between rounds: two events per round.
 	busyEventCount = int(2 * deadlineResolution / pollInterval)
 	// busyByteCount does the same for streams, where one event carries many requests.
@@ -52,6 +54,7 @@ type poller struct {
 	ready            []*polledConn
 	sending          inlineOutbox
 	lastSweep        time.Time
+	lastLoadCheck    time.Time
 	recentEventCount int
 	isBusy           bool
 
@@ -246,9 +249,11 @@ func (p *poller) runRound(mayWait bool) (isDrained bool) {
 	p.blocked = false
 	p.sending, p.outbox = p.outbox, p.sending.reset()
 	p.ready = p.notifyLocked(p.ready[:0], p.events[:eventCount])
-	if p.recentEventCount += eventCount; now.Sub(p.lastSweep) >= deadlineResolution {
+	if p.recentEventCount += eventCount; now.Sub(p.lastLoadCheck) >= deadlineResolution {
 		p.setDate(now)
-		p.lastSweep, p.ready = now, p.expireLocked(p.ready, now)
+		if p.lastLoadCheck = now; now.Sub(p.lastSweep) >= deadlineResolution*time.Duration(len(p.conns)/connsPerSweep) {
+			p.lastSweep, p.ready = now, p.expireLocked(p.ready, now)
+		}
 		p.isBusy, p.recentEventCount = p.recentByteCount.Swap(0) >= busyByteCount || p.recentEventCount >= busyEventCount, 0
 		if p.isBusy {
 			p.server.busyUntil.Store(int64(now.Sub(clockOrigin) + 2*deadlineResolution))

@@ -25,6 +25,10 @@ func writeAvailable(net.Conn, []byte) (int, error) { return 0, nil }
 
 func (*Server) wakePollers() {}
 
+func (*serverConn) park() bool { return false }
+
+func (*serverConn) unpark() {}
+
 func (*serverConn) markStream() {}
 
 func (*serverConn) respondInline(uint16, []byte) bool { return false }

@@ -69,20 +69,36 @@ func (s *Server) startConn(ctx context.Context, socket net.Conn) {
 	}
 	socket = conn.Conn
 	conn.ctx, conn.cancel = context.WithCancel(ctx)
-	context.AfterFunc(conn.ctx, func() { _ = socket.Close() })
+	context.AfterFunc(conn.ctx, func() {
+		_ = socket.Close()
+		conn.unpark()
+	})
 	s.conns[conn] = struct{}{}
 	conn.markActive()
-	s.goroutines.Go(func() {
-		if applicationProtocol, err := conn.runHandshake(); applicationProtocol == http2.NextProtoTLS {
-			conn.serveHTTP2()
-		} else if err == nil {
-			_ = s.httpServer.ServeConn(conn) // an error concerns this client alone
-		}
-		conn.cancel()
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.removeConn(conn)
-	})
+	s.goroutines.Add(1)
+	go conn.serve()
+}
+
+func (c *serverConn) serve() {
+	switch applicationProtocol, err := c.runHandshake(); {
+	case err != nil:
+	case applicationProtocol == http2.NextProtoTLS:
+		c.serveHTTP2()
+	case c.park():
+		return
+	default:
+		_ = c.server.httpServer.ServeConn(c) // an error concerns this client alone
+	}
+	c.release()
+}
+
+// release ends the connection, for which Serve waits.
+func (c *serverConn) release() {
+	defer c.server.goroutines.Done()
+	c.cancel()
+	c.server.mutex.Lock()
+	defer c.server.mutex.Unlock()
+	c.server.removeConn(c)
 }
 
 func (c *serverConn) getBacklogBytes() int64 {

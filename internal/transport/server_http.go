@@ -227,6 +227,7 @@ func (c *serverConn) setHTTPResponse(status uint16, body []byte) {
 		response.largeBody = c.newCountedBody(body)
 	}
 	response.ready <- struct{}{}
+	c.unpark()
 }
 
 func (r *httpResponse) moveTo(response *fasthttp.Response) {

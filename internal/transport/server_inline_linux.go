@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -16,8 +17,8 @@ import (
 
 // The inline path serves the common HTTP request, a small POST that arrives
 // whole on a persistent connection, on the poller's goroutine with shared
-// buffers. The connection's own goroutine sleeps meanwhile. It takes over for
-// any other request, and to send an error or a large response.
+// buffers. The connection's own goroutine takes over for any other request, and to
+// send an error or a large response. Until that first happens, it has none.
 
 const inlineResponsePrefix = "HTTP/1.1 200 OK\r\n" + allowOriginHeader + ": *\r\nContent-Type: " + contentTypeBinary + "\r\nContent-Length: "
 
@@ -27,6 +28,8 @@ type inlineState struct {
 	// active says that a response must go through the poller.
 	active   bool
 	released chan error
+	// isParked says that the connection has no goroutine.
+	isParked atomic.Bool
 	// unparsed holds bytes that the poller read and the general server has not.
 	unparsed []byte
 }
@@ -90,7 +93,7 @@ func (c *serverConn) markStream() {
 func (c *serverConn) readAfterInline(buffer []byte) (int, error) {
 	inline := c.inline
 	for c.betweenRequests && len(inline.unparsed) == 0 {
-		if c.waitWhileInline() != nil {
+		if c.lendToPoller(); c.waitWhileInline() != nil {
 			return 0, io.EOF // the general server would answer any other error with status 400
 		}
 	}
@@ -102,11 +105,47 @@ func (c *serverConn) readAfterInline(buffer []byte) (int, error) {
 	return count, nil
 }
 
-// waitWhileInline lends the connection to the poller until it needs this goroutine, and does what was needed.
+func (c *serverConn) lendToPoller() {
+	c.inline.active, c.inline.socket.nonblocking = true, true
+	c.inline.socket.poller.enqueue(c, false, nil)
+}
+
+// park leaves a new connection to the poller, and reports whether its goroutine must end.
+// That saves a stack and the general server's buffers, which most connections never need (journal/edges.md).
+func (c *serverConn) park() bool {
+	if c.inline == nil {
+		return false
+	}
+	_ = c.SetReadDeadline(time.Now().Add(c.server.options.IOTimeout)) // never fails on a polledConn
+	c.lendToPoller()
+	if c.inline.isParked.Store(true); c.ctx.Err() != nil || len(c.inline.released)+len(c.httpResponse.ready) > 0 {
+		c.unpark()
+	}
+	return true
+}
+
+// unpark starts the goroutine of a parked connection. It must follow each event that ends waitWhileInline.
+func (c *serverConn) unpark() {
+	if c.inline == nil || !c.inline.isParked.CompareAndSwap(true, false) {
+		return
+	}
+	go func() {
+		if c.waitWhileInline() == nil {
+			_ = c.server.httpServer.ServeConn(c) // an error concerns this client alone
+		}
+		c.release()
+	}()
+}
+
+// leavePoller returns the connection to its goroutine, which closes it unless err is nil.
+func (c *serverConn) leavePoller(err error) {
+	c.inline.released <- err
+	c.unpark()
+}
+
+// waitWhileInline waits until the poller needs this goroutine, and does what was needed.
 func (c *serverConn) waitWhileInline() error {
 	inline := c.inline
-	inline.active, inline.socket.nonblocking = true, true
-	inline.socket.poller.enqueue(c, false, nil)
 	var response *fasthttp.Response
 	select {
 	case <-c.ctx.Done():
@@ -149,7 +188,7 @@ func (p *poller) serveInline(ready []*polledConn, outbox inlineOutbox, now time.
 			start, _ = response.end, socket.SetReadDeadline(now.Add(httpIdleTimeout))
 		}
 		if err != nil || len(socket.unsent) > 0 {
-			conn.inline.released <- err
+			conn.leavePoller(err)
 			continue
 		}
 		p.readInline(conn) // a request may be buffered, or its event already consumed
@@ -170,10 +209,10 @@ func (p *poller) readInline(conn *serverConn) {
 	case count == 0 && err == unix.EAGAIN && len(inline.socket.unsent) == 0: //nolint:errorlint // polledConn returns a bare Errno
 		inline.socket.awaiting = conn
 	case count == 0 && !errors.Is(err, unix.EAGAIN):
-		inline.released <- err
+		conn.leavePoller(err)
 	case len(inline.socket.unsent) > 0 || !p.startInlineCall(conn, buffer[:count]):
 		inline.unparsed = bytes.Clone(buffer[:count])
-		inline.released <- nil
+		conn.leavePoller(nil)
 	}
 }
 
