@@ -159,7 +159,10 @@ func TestScheduleAttestsAtTheRelayedOrDirectBoundary(t *testing.T) {
 			c := f.newClient(client.Options{Clock: clock, OnAttestation: func(result client.AttestationResult) { results <- result }})
 			f.get(c, "key")
 			if delay := clock.fireTimer(t) + clock.fireTimer(t); delay.Seconds() < 18 || delay.Seconds() > 22 {
-				t.Fatalf("attested after %s; expected 18s to 22s", delay)
+				t.Fatalf("the boundary is after %s; expected 18s to 22s", delay)
+			}
+			if offset := clock.fireTimer(t); offset.Seconds() > 4 {
+				t.Fatalf("attested %s after the boundary; expected at most 4s", offset)
 			}
 			result := <-results
 			expectEqual(t, "scheduled", result.Scheduled, true)

@@ -64,6 +64,8 @@ type Config struct {
 	MaxReceipts int
 	// IsDurable enables TakeChanges.
 	IsDurable bool
+	// BoundaryOffset, from 0 to 1, is the share of the maximum delay after a boundary with which a confirmed session attests.
+	BoundaryOffset float64
 	// ManualAttestation turns the schedule and the retries off.
 	ManualAttestation bool
 	// ContinueAfterViolation keeps calls working on a log that is convicted, conflicting, retired or unverified.

@@ -85,6 +85,10 @@ func (c *Core) stopSchedule() { c.schedule.dueAt, c.schedule.query = Never, nil 
 // the client then asks again before it attests. It also does if it is ahead of its rate.
 func (c *Core) advanceSchedule(now time.Duration) {
 	s, timeout := &c.schedule, c.config.Ledger.EpochDuration()/queryDivisor
+	if spreadAt := c.getSpreadTime(now); now < spreadAt {
+		s.dueAt = spreadAt
+		return
+	}
 	needsRecheck := s.dueEpoch != 0 && (s.nextAttestationAt-now > timeout || (s.delayedEpoch != 0 && s.dueEpoch <= s.delayedEpoch+1))
 	if s.isPlanned && !needsRecheck {
 		c.attestIfAdmitted(now)
@@ -92,6 +96,18 @@ func (c *Core) advanceSchedule(now time.Duration) {
 	}
 	s.dueAt, s.query = Never, &BoundaryQuery{Log: c.log, Timeout: timeout, isRecheck: s.isPlanned}
 	c.getEffects().BoundaryQuery = s.query
+}
+
+// getSpreadTime spreads the attestations of confirmed sessions, which the audit already covers, over the first half of the window.
+// At one instant, 100,000 would exceed RelayTimeout, and each client would connect to the aggregators (journal/edges.md).
+func (c *Core) getSpreadTime(now time.Duration) time.Duration {
+	s, ledger := &c.schedule, c.config.Ledger
+	boundaryAt := s.knownEpochAt + time.Duration(int64(s.dueEpoch-s.knownEpoch))*ledger.EpochDuration()
+	isConfirmed := len(c.confirmation.views) == 0 && len(c.state.Views.checkpoints) == 1 && c.confirmation.firstUnconfirmable == noOperation
+	if !s.isPlanned || s.dueEpoch == 0 || boundaryAt > now || !isConfirmed {
+		return now
+	}
+	return boundaryAt + time.Duration(c.config.BoundaryOffset*float64(ledger.WindowBlocks)/2*float64(ledger.BlockInterval()))
 }
 
 // FinishBoundaryQuery ends query. boundary is nil if fewer than 2f+1 aggregators answered.
