@@ -186,9 +186,11 @@ test("against an honest devnet", { concurrency: 4, timeout: 150_000 }, async (su
 
   addTest("concurrent views are all linked by the next request", async (context) => {
     const viewCounts: number[] = [];
+    const sendAfterAllStarted = createSerialBarrier(4);
     const transport = interceptRequests(({ url, body }, forward) => {
-      if (url.endsWith("read")) viewCounts.push(decode(ReadRequest, body).views.sizes.length);
-      return forward();
+      if (!url.endsWith("read")) return forward();
+      // The first reads are answered in ticks of their own.
+      return viewCounts.push(decode(ReadRequest, body).views.sizes.length) <= 4 ? sendAfterAllStarted(() => forward()) : forward();
     });
     const client = await openTestClient(context, devnet, { transport });
     await Promise.all(Array.from({ length: 100 }, (_, index) => client.get(`demo/${index}`)));

@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import * as http from "node:http";
+import * as http2 from "node:http2";
 import * as https from "node:https";
 import { type AddressInfo, connect, type Server } from "node:net";
 import { tmpdir } from "node:os";
@@ -63,6 +64,23 @@ test("a proxy's certificate is accepted only from a trusted authority and for it
   assert.deepEqual(tunnels, [[`node.test:${tlsPort}`, `Basic ${btoa("user:p@ss")}`]]);
   assert.match(await sendRequest("other.test", env), /does not have key .*ALTNAME/);
   assert.match(await sendRequest("localhost", {}), /does not have key .*SELF_SIGNED/);
+});
+
+test("requests share one HTTP/2 connection, a response that its loss truncates is an error, and the next request reconnects", async () => {
+  const sockets: TLSSocket[] = [];
+  const server = http2.createSecureServer({ key: await readFile(keyFile), cert: await readFile(certificateFile) }, ({ url }, response) => {
+    if (url === "/truncated") response.write("part", () => setTimeout(() => sockets[0]?.destroy(), 50));
+    else response.end("whole");
+  });
+  const port = await listenOnLoopback(server.on("secureConnection", (socket: TLSSocket) => sockets.push(socket)));
+  const script = `
+    import { text } from "node:stream/consumers";
+    setInterval(String, 1000);
+    const post = (path) => sendWithNode({ url: "https://localhost:${port}" + path, body: new Uint8Array(), signal: new AbortController().signal })
+      .then(({ body }) => text(body)).catch(() => "error");
+    console.log(...(await Promise.all([post("/"), post("/")])), await post("/truncated"), await post("/"));
+    process.exit();`;
+  assert.deepEqual([await runScript(script, trustingEnvironment), sockets.length], ["whole whole error whole", 2]);
 });
 
 test("the next process resumes the TLS session", async () => {

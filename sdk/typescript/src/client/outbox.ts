@@ -68,7 +68,10 @@ export class Outbox {
   /** Returns the known entries without a receipt, of `key` if it is given, ascending by version. */
   listUnreceipted(key?: string): OutboxWrite[] {
     const entries = [...this.#unreceipted.values()].filter(({ write }) => write.key === (key ?? write.key));
-    return entries.sort((first, second) => first.write.version - second.write.version);
+    // The first release could give a put and the deletion after it one version. The deletion must win.
+    return entries.sort(
+      ({ write: first }, { write: second }) => first.version - second.version || Number(second.tombstone) - Number(first.tombstone),
+    );
   }
 
   /** Returns the latest state of a write in the store, also of one that was removed recently. */

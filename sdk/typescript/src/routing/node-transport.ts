@@ -1,98 +1,91 @@
-import { once } from "node:events";
 import * as http from "node:http";
 import * as https from "node:https";
-import { isIP, isIPv6 } from "node:net";
 import type { Duplex } from "node:stream";
-import * as tls from "node:tls";
+import type { TLSSocket } from "node:tls";
+import { runDetached } from "../concurrency/scope.js";
 import { BoundedMap } from "../protocol/bounded-map.js";
 import type { Hex } from "../protocol/bytes.js";
-import { openTunnel } from "./node-tunnel.js";
-import type { Transport } from "./transport.js";
+import { Http2Connection } from "./node-http2.js";
+import { connectTls, type SessionCache } from "./node-tls.js";
+import type { Transport, TransportRequest, TransportResponse } from "./transport.js";
 
-/** The DER of an Ed25519 SubjectPublicKeyInfo, up to the key. */
-const ED25519_KEY_PREFIX = "302a300506032b6570032100";
-/** Asks a node for the certificate of its own key, whatever the SNI name. */
-const PINNED_PROTOCOL = "tallyrod-pinned";
-const HANDSHAKE_TIMEOUT_MS = 10_000;
-/** Bounds the agents and the TLS sessions of a transport. */
+/** Bounds the connection pools and the TLS sessions of a transport. */
 export const MAX_NODE_COUNT = 512;
+/** A larger request gets a connection of its own, so that no other waits behind it. */
+const MAX_MULTIPLEXED_BYTES = 64 << 10;
 
-/** The TLS sessions of verified connections, by address and pinned key. */
-export type SessionCache = Map<string, Uint8Array>;
+function sendWithHttp1({ url, body, signal }: TransportRequest, tlsAgent?: https.Agent): Promise<TransportResponse> {
+  return new Promise((resolve, reject) => {
+    const request = (tlsAgent ? https : http).request(url, { method: "POST", agent: tlsAgent });
+    // The signal also aborts after a complete response, whose connection must stay in the pool.
+    let response: http.IncomingMessage | undefined;
+    signal.addEventListener("abort", () => {
+      reject(signal.reason as Error);
+      if (!response?.readableEnded || !request.writableFinished) request.destroy();
+    });
+    request.on("error", reject).on("response", (incoming) => resolve({ status: incoming.statusCode ?? 0, body: (response = incoming) }));
+    request.end(body);
+  });
+}
 
-/** Hands a connection to its request only after the peer has proved `pinnedKey`, or a certificate for its host from a trusted authority. */
-class VerifyingAgent extends https.Agent {
+/** The verified connections to one node: one for HTTP/2, if the peer has that, and the agent's own for HTTP/1.1. */
+class ConnectionPool extends https.Agent {
+  #http2: Http2Connection | undefined;
+  #connecting: Promise<void> | undefined;
+  #lacksHttp2 = false;
+  /** The connection on which the peer declined HTTP/2, until a request takes it. */
+  #spareSocket: TLSSocket | undefined;
+
   constructor(
+    private readonly url: URL,
     private readonly pinnedKey: Hex | undefined,
     private readonly sessions: SessionCache,
   ) {
     super({ keepAlive: true });
   }
 
-  override createConnection({ host, port }: https.RequestOptions, callback: (error: Error | null, socket: Duplex) => void): undefined {
-    const timeout = new AbortController();
-    const timer = setTimeout(() => timeout.abort(), HANDSHAKE_TIMEOUT_MS).unref();
-    const fail = callback as (error: unknown) => void;
-    this.#connect(host ?? "", Number(port), timeout.signal)
-      .finally(() => clearTimeout(timer))
-      .then(
-        (socket) => callback(null, socket),
-        (error: unknown) => fail(timeout.signal.aborted ? new Error(`TLS handshake timeout after ${HANDSHAKE_TIMEOUT_MS} ms`) : error),
-      );
+  async sendRequest(request: TransportRequest): Promise<TransportResponse> {
+    if (this.#lacksHttp2 || request.body.length > MAX_MULTIPLEXED_BYTES) return sendWithHttp1(request, this);
+    if (!this.#http2?.isOpen) await (this.#connecting ??= this.#negotiateProtocol().finally(() => (this.#connecting = undefined)));
+    request.signal.throwIfAborted();
+    return this.#http2?.sendRequest(request) ?? sendWithHttp1(request, this);
   }
 
-  async #connect(host: string, port: number, signal: AbortSignal): Promise<tls.TLSSocket> {
-    const address = `${isIPv6(host) ? `[${host}]` : host}:${port}`;
-    const sessionKey = `${address}/${this.pinnedKey ?? ""}`;
-    const session = this.sessions.get(sessionKey);
-    const socket = tls.connect({
-      host,
-      port,
-      socket: await openTunnel(address, signal),
-      servername: isIP(host) ? undefined : host,
-      session: session && Buffer.from(session),
-      ALPNProtocols: this.pinnedKey ? ["http/1.1", PINNED_PROTOCOL] : ["http/1.1"],
-      minVersion: "TLSv1.3",
-      rejectUnauthorized: false, // #verifyPeer decides
-    });
-    try {
-      await once(socket.setNoDelay().unref(), "secureConnect", { signal });
-      this.#verifyPeer(socket);
-    } catch (error) {
-      socket.destroy();
-      throw error;
-    }
-    return socket.on("session", (ticket) => this.sessions.set(sessionKey, ticket));
+  override createConnection(_: https.RequestOptions, callback: (error: Error | null, socket: Duplex) => void): undefined {
+    const connecting = this.#spareSocket?.writable
+      ? Promise.resolve(this.#spareSocket)
+      : connectTls(this.url, this.pinnedKey, ["http/1.1"], this.sessions);
+    this.#spareSocket = undefined;
+    connecting.then((socket) => callback(null, socket), callback as (error: unknown) => void);
   }
 
-  #verifyPeer(socket: tls.TLSSocket): void {
-    if (socket.authorized || socket.isSessionReused()) return;
-    const problem = `is not from a trusted authority for its host (${String(socket.authorizationError)})`;
-    if (!this.pinnedKey) throw new Error(`TLS certificate ${problem}`);
-    const keyInfo = socket.getPeerX509Certificate()?.publicKey.export({ type: "spki", format: "der" }).toString("hex");
-    if (keyInfo !== ED25519_KEY_PREFIX + this.pinnedKey)
-      throw new Error(`TLS certificate does not have key ${this.pinnedKey}, and ${problem}`);
+  override destroy(): void {
+    super.destroy();
+    this.#http2?.close();
+    this.#spareSocket?.destroy();
+    if (this.#connecting) runDetached(this.#connecting.then(() => this.destroy()));
+  }
+
+  async #negotiateProtocol(): Promise<void> {
+    const socket = await connectTls(this.url, this.pinnedKey, ["h2", "http/1.1"], this.sessions);
+    this.#lacksHttp2 = socket.alpnProtocol !== "h2";
+    this.#http2 = this.#lacksHttp2 ? undefined : new Http2Connection(this.url.origin, socket);
+    if (this.#lacksHttp2) this.#spareSocket = socket.on("error", () => undefined); // an error makes it unwritable
   }
 }
 
 /** Returns a transport with connections of its own, and the function that closes them. */
 export function createNodeTransport(sessions: SessionCache): { transport: Transport; closeConnections: () => void } {
-  const agents = new BoundedMap<Hex | undefined, VerifyingAgent>(MAX_NODE_COUNT);
-  const transport: Transport = ({ url, pinnedKey, body, signal }) =>
-    new Promise((resolve, reject) => {
-      const agent = agents.get(pinnedKey) ?? new VerifyingAgent(pinnedKey, sessions);
-      agents.set(pinnedKey, agent);
-      const request = /^https:/i.test(url) ? https.request(url, { method: "POST", agent }) : http.request(url, { method: "POST" });
-      // The signal also aborts after a complete response, whose connection must stay in the pool.
-      let response: http.IncomingMessage | undefined;
-      signal.addEventListener("abort", () => {
-        reject(signal.reason as Error);
-        if (!response?.readableEnded || !request.writableFinished) request.destroy();
-      });
-      request.on("error", reject).on("response", (incoming) => resolve({ status: incoming.statusCode ?? 0, body: (response = incoming) }));
-      request.end(body);
-    });
-  return { transport, closeConnections: () => agents.forEach((agent) => agent.destroy()) };
+  const pools = new BoundedMap<string, ConnectionPool>(MAX_NODE_COUNT);
+  const transport: Transport = async (request) => {
+    const url = new URL(request.url);
+    if (url.protocol !== "https:") return sendWithHttp1(request);
+    const poolKey = `${url.origin}/${request.pinnedKey}`;
+    const pool = pools.get(poolKey) ?? new ConnectionPool(url, request.pinnedKey, sessions);
+    pools.set(poolKey, pool);
+    return pool.sendRequest(request);
+  };
+  return { transport, closeConnections: () => pools.forEach((pool) => pool.destroy()) };
 }
 
 /**

@@ -1,0 +1,75 @@
+import * as http2 from "node:http2";
+import type { TLSSocket } from "node:tls";
+import type { TransportRequest, TransportResponse } from "./transport.js";
+
+/** The flow-control window. The default of 64 KiB would limit a download to that much per round trip. */
+const WINDOW_BYTES = 4 << 20;
+const PING_TIMEOUT_MS = 10_000;
+
+/** One HTTP/2 connection. It keeps the process alive only while it has a request. */
+export class Http2Connection {
+  readonly #session: http2.ClientHttp2Session;
+  #requestCount = 0;
+  #isPinging = false;
+
+  constructor(
+    origin: string,
+    private readonly socket: TLSSocket,
+  ) {
+    this.#session = http2.connect(origin, {
+      createConnection: () => socket,
+      settings: { initialWindowSize: WINDOW_BYTES, enablePush: false },
+    });
+    this.#session.on("error", () => undefined); // each request gets the error too
+    this.#session.setLocalWindowSize(WINDOW_BYTES);
+  }
+
+  /** Whether the connection takes further requests. */
+  get isOpen(): boolean {
+    return !this.#session.closed && !this.#session.destroyed;
+  }
+
+  /** Sends `request` on a new stream. */
+  sendRequest({ url, body, signal }: TransportRequest): Promise<TransportResponse> {
+    return new Promise((resolve, reject) => {
+      const stream = this.#session.request({ ":method": "POST", ":path": new URL(url).pathname, "content-length": body.length });
+      if (this.#requestCount++ === 0) this.#session.ref();
+      signal.addEventListener("abort", () => {
+        reject(signal.reason as Error);
+        if (!stream.readableEnded) this.#checkLiveness();
+        stream.close(http2.constants.NGHTTP2_CANCEL);
+      });
+      stream.on("error", reject).on("response", (headers) => resolve({ status: headers[":status"] ?? 0, body: readStream(stream) }));
+      stream.on("close", () => {
+        if (--this.#requestCount === 0) this.#session.unref();
+        reject(new Error(`HTTP/2 stream closed with code ${stream.rstCode}`));
+      });
+      stream.end(body);
+    });
+  }
+
+  /** Ends the connection and its requests. */
+  close(): void {
+    this.#session.destroy();
+    this.socket.destroy();
+  }
+
+  /** Closes a connection on which nothing arrives any more, as after a change of network. */
+  #checkLiveness(): void {
+    if (this.#isPinging || !this.isOpen) return;
+    const { bytesRead } = this.socket;
+    this.#isPinging = true;
+    this.#session.ping(() => undefined);
+    const closeIfSilent = () => {
+      this.#isPinging = false;
+      if (this.socket.bytesRead === bytesRead) this.close();
+    };
+    setTimeout(closeIfSilent, PING_TIMEOUT_MS).unref();
+  }
+}
+
+/** A stream whose connection is lost ends without an error, and its truncated body would count as a rejected response. */
+async function* readStream(stream: http2.ClientHttp2Stream): AsyncIterable<Uint8Array> {
+  yield* stream as AsyncIterable<Uint8Array>;
+  if (stream.rstCode) throw new Error(`HTTP/2 stream closed with code ${stream.rstCode}`);
+}

@@ -1,0 +1,59 @@
+import { once } from "node:events";
+import { isIP } from "node:net";
+import * as tls from "node:tls";
+import type { Hex } from "../protocol/bytes.js";
+import { openTunnel } from "./node-tunnel.js";
+
+/** The DER of an Ed25519 SubjectPublicKeyInfo, up to the key. */
+const ED25519_KEY_PREFIX = "302a300506032b6570032100";
+/** Asks a node for the certificate of its own key, whatever the SNI name. */
+const PINNED_PROTOCOL = "tallyrod-pinned";
+const HANDSHAKE_TIMEOUT_MS = 10_000;
+
+/** The TLS sessions of verified connections, by address and pinned key. */
+export type SessionCache = Map<string, Uint8Array>;
+
+function verifyPeer(socket: tls.TLSSocket, pinnedKey: Hex | undefined): void {
+  if (socket.authorized || socket.isSessionReused()) return;
+  const problem = `is not from a trusted authority for its host (${String(socket.authorizationError)})`;
+  if (!pinnedKey) throw new Error(`TLS certificate ${problem}`);
+  const keyInfo = socket.getPeerX509Certificate()?.publicKey.export({ type: "spki", format: "der" }).toString("hex");
+  if (keyInfo !== ED25519_KEY_PREFIX + pinnedKey) throw new Error(`TLS certificate does not have key ${pinnedKey}, and ${problem}`);
+}
+
+/** Returns a connection whose peer has proved `pinnedKey`, or a certificate for the host of `url` from a trusted authority. */
+export async function connectTls(
+  url: URL,
+  pinnedKey: Hex | undefined,
+  protocols: string[],
+  sessions: SessionCache,
+): Promise<tls.TLSSocket> {
+  const host = url.hostname.replace(/^\[|\]$/g, "");
+  const port = Number(url.port || 443);
+  const address = `${url.hostname}:${port}`;
+  const sessionKey = `${address}/${pinnedKey ?? ""}`;
+  const session = sessions.get(sessionKey);
+  const timeout = new AbortController();
+  const timer = setTimeout(() => timeout.abort(), HANDSHAKE_TIMEOUT_MS).unref();
+  let socket: tls.TLSSocket | undefined;
+  try {
+    socket = tls.connect({
+      host,
+      port,
+      socket: await openTunnel(address, timeout.signal),
+      servername: isIP(host) ? undefined : host,
+      session: session && Buffer.from(session),
+      ALPNProtocols: pinnedKey ? [...protocols, PINNED_PROTOCOL] : protocols,
+      minVersion: "TLSv1.3",
+      rejectUnauthorized: false, // verifyPeer decides
+    });
+    await once(socket.setNoDelay().unref(), "secureConnect", { signal: timeout.signal });
+    verifyPeer(socket, pinnedKey);
+    return socket.on("session", (ticket) => sessions.set(sessionKey, ticket));
+  } catch (error) {
+    socket?.destroy();
+    throw timeout.signal.aborted ? new Error(`TLS handshake timeout after ${HANDSHAKE_TIMEOUT_MS} ms`) : error;
+  } finally {
+    clearTimeout(timer);
+  }
+}
