@@ -168,3 +168,16 @@ func buildAttestationVectors() (vectors []vector) {
 	}
 	return vectors
 }
+
+// buildPaddedReadVectors has reads at an even and an odd log size whose proofs have needless cuts.
+func buildPaddedReadVectors() (vectors []vector) {
+	log, request := newLog(), &protocol.ReadRequest{Queries: []protocol.KeyQuery{{Key: "root"}}}
+	padding := takeViews(log, 2*protocol.MaxTreeHeight, false).List().Sizes
+	for range 2 {
+		response := log.Read(request)
+		response.Proof = log.Prove(log.Size(), append(padding, log.Size()-1-log.Size()%2)...)
+		must(log.VerifyRead(protocol.Views{}, request, response))
+		vectors = append(vectors, vector{"request": encode(request), "response": encode(response), "observation": encode(new(response.Observe(request, 0)))})
+	}
+	return vectors
+}

@@ -27,7 +27,7 @@ func TestCommittedVectorsAreCurrent(t *testing.T) {
 		{"genesisFiles", buildGenesisVectors()}, {"verdictFiles", buildVerdictFileVectors()}, {"contractStates", buildContractStateVectors()},
 		{"confirmations", buildConfirmationVectors()}, {"viewAnswers", buildViewAnswerVectors()}, {"logStatuses", buildLogStatusVectors()},
 		{"relayedAcknowledgments", buildRelayedAcknowledgmentVectors()}, {"relayedBoundaries", buildRelayedBoundaryVectors()},
-		{"confirmedReads", buildConfirmedReadVectors()}, {"coveringEpochs", buildCoveringEpochVectors()},
+		{"confirmedReads", buildConfirmedReadVectors()}, {"paddedReads", buildPaddedReadVectors()}, {"coveringEpochs", buildCoveringEpochVectors()},
 	})
 	if *shouldUpdate {
 		if err := os.WriteFile(vectorsPath, expected, 0o644); err != nil {

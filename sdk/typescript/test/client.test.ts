@@ -316,7 +316,11 @@ test("against an honest devnet", { concurrency: 4, timeout: 150_000 }, async (su
       return failRequest();
     });
     const interruption = new AbortController();
-    const first = await openTestClient(context, devnet, { transport, store: await openDirectoryStore(stateDirectory) });
+    const first = await openTestClient(context, devnet, {
+      transport,
+      store: await openDirectoryStore(stateDirectory),
+      genesis: lengthenEpochs(devnet.genesis),
+    });
     await assert.rejects(openDirectoryStore(stateDirectory), { code: "invalid" });
     await first.get("demo/restart");
     const { write } = await catchUnknownOutcome(first.put("demo/restart", "once", { signal: interruption.signal }));

@@ -233,6 +233,12 @@ test("an aggregator that does not know a view gets all its receipts, although it
 });
 
 test("a retired log returns nothing, and a waiting call goes on with its successor", async (context) => {
+  const { client: publisher } = await openWithHandlers(
+    context,
+    { progress: waitForAbort, "ledger/final": waitForAbort },
+    { genesis: devnet.genesis, signer: await loadSigner(devnet, "owner") },
+  );
+  for (const value of ["1", "2"]) await publisher.put("unsaved", value);
   await devnet.reconfigure("move");
   await devnet.reconfigure("retire");
   const store = await waitUntil("the final retirement", async () => {
@@ -246,4 +252,10 @@ test("a retired log returns nothing, and a waiting call goes on with its success
   const reading = (await openTestClient(context, devnet, { store })).get("demo/key", { signal: context.signal });
   await devnet.reconfigure("successor");
   assert.equal((await reading).version, 0);
+  assert.equal((await publisher.get("unsaved", { signal: context.signal })).confirmed, false);
+  assert.equal(
+    (await publisher.delete("unsaved", { signal: context.signal })).version,
+    3,
+    "the deletion overtook the puts that the successor lacks",
+  );
 });

@@ -45,3 +45,11 @@ test("one aggregator cannot end a view query without a confirmation", () => {
   assert.equal(judge({ hasEvidence: true }, {}), "ended");
   assert.equal(judge({ status: "conflicting" }, { status: "conflicting" }), "conflicting");
 });
+
+test("receipts that get status 429 do not keep the later ones from the aggregator", (context) =>
+  runInVirtualTime(context, async () => {
+    const sentIndexes: number[] = [];
+    const { network } = assembleClient(({ body }) => Promise.resolve({ status: sentIndexes.push(...body) === 1 ? 429 : 200, body: [] }));
+    await network.uploadReceipts(getElement(network.getCosigners().group, 0), "/v1/view", [Uint8Array.of(0), Uint8Array.of(1)]);
+    assert.deepEqual(sentIndexes, [0, 1, 0]);
+  }));

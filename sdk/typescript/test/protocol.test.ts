@@ -205,6 +205,14 @@ test("a confirmed read of several leaves with shared trie nodes", async () => {
   );
 });
 
+test("the observation of a read with a padded proof has the shortest one", async () => {
+  for (const vector of vectors.paddedReads) {
+    const [request, response] = [decodeHex(ReadRequest, vector.request), decodeHex(ReadResponse, vector.response)];
+    await verifyRead(log, [], request, response);
+    assert.equal(bytesToHex(encode(Observation, getElement(observeRead(request, response), 0))), vector.observation);
+  }
+});
+
 test("view queries and answers", async () => {
   for (const vector of vectors.viewAnswers) {
     const { view } = decodeHex(ViewQuery, vector.query);

@@ -52,6 +52,7 @@ interface Vectors {
   relayedAcknowledgments: (MessageVector & { attestation: Hex })[];
   relayedBoundaries: (MessageVector & { nonce: Hex })[];
   confirmedReads: { request: Hex; response: Hex; observations: Hex[] }[];
+  paddedReads: { request: Hex; response: Hex; observation: Hex }[];
   coveringEpochs: { state: Hex; cases: { attestation: Hex; epoch?: number }[] }[];
   contractStates: { state: Hex; progress: unknown; directReceiptEpoch: number }[];
 }

@@ -3,8 +3,10 @@ import assert from "node:assert/strict";
 import { after, test, type TestContext } from "node:test";
 import { type ClientOptions, MemoryStore, type Transport, type WriteStatus } from "../src/index.js";
 import { sendWithNode } from "../src/node.js";
+import { ZERO_HASH } from "../src/protocol/bytes.js";
 import { getElement } from "../src/protocol/check.js";
 import { decode, encode } from "../src/protocol/codec.js";
+import { hashBytes } from "../src/protocol/hash.js";
 import { WriteRequest } from "../src/protocol/receipt.js";
 import { catchUnknownOutcome, decodeValue, failRequest, loadSigner, openTestClient, waitForAbort } from "./clients.js";
 import { Devnet, waitUntil } from "./devnet.js";
@@ -20,9 +22,10 @@ async function openBlockedClient(context: TestContext, options: Partial<ClientOp
   const client = await openTestClient(context, devnet, { transport, onWriteState: (status) => events.push(status), ...options });
   /** Makes a write whose caller stops waiting once it is pending. Without a value, it is a deletion. */
   const leavePending = async (key: string, value?: string) => {
-    const [interruption, eventCount] = [new AbortController(), events.length];
+    const interruption = new AbortController();
+    const valueHash = value ? hashBytes(Buffer.from(value)) : ZERO_HASH;
     const outcome = catchUnknownOutcome(value ? client.put(key, value, interruption) : client.delete(key, interruption));
-    await waitUntil("the pending write", () => events.length > eventCount);
+    await waitUntil("the pending write", () => events.some((event) => event.key === key && event.valueHash === valueHash));
     interruption.abort();
     return (await outcome).write;
   };

@@ -84,11 +84,16 @@ export async function queryAggregators(
   receipts: Observation[],
 ): Promise<AnswerTally> {
   const buildRequest = (observations: Observation[]) => encode(ViewQuery, { log: cosigners.log.id, view, observations });
-  const parse = async (response: Uint8Array, aggregator: Endpoint) => {
-    const answer = await verifyAnswer(cosigners, view, aggregator, response);
+  const latestAnswers = new Map<Endpoint, Promise<VerifiedAnswer>>();
+  const offerReceipts = async (answer: VerifiedAnswer, aggregator: Endpoint) => {
     if (answer.status === "matched") return answer;
     const later = await network.uploadReceipts(aggregator, "/v1/view", splitIntoChunks(receipts, MAX_UPLOADED_RECEIPTS).map(buildRequest));
     return later ? verifyAnswer(cosigners, view, aggregator, later).catch(() => answer) : answer;
+  };
+  const parse = async (response: Uint8Array, aggregator: Endpoint) => {
+    const latestAnswer = offerReceipts(await verifyAnswer(cosigners, view, aggregator, response), aggregator);
+    latestAnswers.set(aggregator, latestAnswer);
+    return latestAnswer;
   };
   const collectAnswers = (scope: Scope) =>
     network.nodes.callMany(scope, {
@@ -106,5 +111,7 @@ export async function queryAggregators(
       },
     });
   const timeoutMs = network.nodes.roundTrip.extendTimeout(VIEW_QUERY_TIMEOUT_MS);
-  return countAnswers(cosigners, await network.scope.run(collectAnswers, { timeoutMs }).catch(() => []));
+  const tally = countAnswers(cosigners, await network.scope.run(collectAnswers, { timeoutMs }).catch(() => []));
+  // The end of the query evicts receipts and lets the application exit, so it waits for the uploads that may still convict.
+  return tally.isConfirmed ? tally : countAnswers(cosigners, await Promise.all(latestAnswers.values()));
 }

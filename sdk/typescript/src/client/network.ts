@@ -22,6 +22,7 @@ const STATUS_TIMEOUT_MS = 2000;
 export const RELAY_TIMEOUT_MS = 1000;
 /** Allows 64 receipts on a slow uplink. */
 const UPLOAD_TIMEOUT_MS = 3000;
+const MIN_UPLOAD_BACKOFF_MS = 50;
 /** The contract keeps 4 logs with 4 configurations each. */
 const MAX_CONFIGURATIONS = 16;
 const REFRESH_INTERVAL_BLOCKS = 2;
@@ -247,13 +248,28 @@ export class Network {
     return parent.run((scope) => nodes.callMany(scope, { ...call, ...plan }), { timeoutMs });
   }
 
-  /** Sends `requests` to `aggregator`, with retries, until one fails, and returns the last response. It outlasts the call that started it. */
+  /**
+   * Sends `requests` until `aggregator` has taken or refused them, and returns the last response. It outlasts the call that started it.
+   * A request that fails is repeated after the others, because the aggregator takes receipts that convict even without a budget.
+   */
   async uploadReceipts(aggregator: Endpoint, route: string, requests: Uint8Array<ArrayBuffer>[]): Promise<Uint8Array | undefined> {
     let lastResponse: Uint8Array | undefined;
-    for (const request of requests) {
-      const call = { endpoints: [aggregator], route, request, parse: (response: Uint8Array) => (lastResponse = response) };
-      if (!(await isFulfilled(this.scope.run((scope) => this.nodes.callAny(scope, call), { timeoutMs: UPLOAD_TIMEOUT_MS })))) break;
-    }
+    const remaining = new Set(requests);
+    const retriesEndAt = performance.now() + UPLOAD_TIMEOUT_MS;
+    const sendRemaining = async (scope: Scope) => {
+      for (let delayMs = MIN_UPLOAD_BACKOFF_MS; ; delayMs *= 2) {
+        for (const request of remaining) {
+          const outcome = await this.nodes.callNode(scope, aggregator, route, request).then(
+            (response) => (lastResponse = response),
+            (error: unknown) => error,
+          );
+          if (!hasCode(outcome, "unavailable")) remaining.delete(request);
+        }
+        if (remaining.size === 0 || performance.now() + delayMs > retriesEndAt) return;
+        await scope.sleep(delayMs);
+      }
+    };
+    await isFulfilled(this.scope.run(sendRemaining, { timeoutMs: requests.length * UPLOAD_TIMEOUT_MS }));
     return lastResponse;
   }
 

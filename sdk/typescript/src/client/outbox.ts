@@ -52,6 +52,8 @@ export class Outbox {
   readonly #unreceipted = new Map<Hex, OutboxWrite>();
   readonly #batcher = new Batcher<Edit[]>((edits) => this.#commitEdits(edits.flat()));
   #byteCount = 0;
+  /** The log for which the writes of its predecessors have been made pending. */
+  #requeuedLog: Hex | undefined;
 
   constructor(private readonly context: Context) {}
 
@@ -90,9 +92,26 @@ export class Outbox {
 
   /** Returns the pending writes of `key` in the store, in the order in which they apply. */
   async loadPending(key: string): Promise<OutboxWrite[]> {
+    const { log } = this.context.network;
+    if (log.descriptor.generation > 0 && log.id !== this.#requeuedLog) {
+      await this.loadEntries();
+      await this.requeueForSuccessor();
+      this.#requeuedLog = log.id;
+    }
     const storedIds = await this.#listIds(getPendingPrefix(key));
     await this.reloadEntries([...storedIds, ...this.listUnreceipted(key).map(({ write }) => write.operationId)]);
     return this.listUnreceipted(key).filter(isPending);
+  }
+
+  /** Makes whatever a previous log held, even if it was dropped there, pending in the latest log. */
+  async requeueForSuccessor(): Promise<void> {
+    const { network, state } = this.context;
+    const isOfOtherLog = ({ receipt }: OutboxWrite) => receipt !== undefined && receipt.log !== network.log.id;
+    const operationIds = this.listEntries().flatMap((entry) => (isOfOtherLog(entry) ? entry.write.operationId : []));
+    if (operationIds.length > 0) await state.load(); // another tab may have stored a successor, and its receipts
+    await this.updateEntries(operationIds, (stored) =>
+      isOfOtherLog(stored) ? { ...stored, state: "pending", receipt: undefined } : stored,
+    );
   }
 
   /** Reads entries again. */

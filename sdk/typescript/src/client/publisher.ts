@@ -100,12 +100,10 @@ export class Publisher {
     const { key, value = new Uint8Array(), expectedVersion } = mutation;
     const valueHash = mutation.value ? await hashValue(value) : ZERO_HASH;
     for (;;) {
-      await this.exchanger.loadSession(call.scope);
-      const {
-        status,
-        problem,
-        isConfirmed = false,
-      } = await this.#storeAndSend(call, await this.#buildEntry(call, mutation, valueHash, signer), value);
+      const { log } = await this.exchanger.loadSession(call.scope);
+      const entry = await this.#buildEntry(call, mutation, valueHash, signer);
+      if (log !== this.context.network.log.id) continue; // the write must follow those that the successor makes pending again
+      const { status, problem, isConfirmed = false } = await this.#storeAndSend(call, entry, value);
       if (status.receipt) {
         this.#rememberVersion(key, status.version);
         return { ...status, confirmed: isConfirmed };

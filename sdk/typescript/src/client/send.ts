@@ -55,9 +55,9 @@ export class Sender {
         : await call.scope.wait(this.context.state.store.get(VALUE_PREFIX + write.operationId));
     const avoidedUrls: string[] = [];
     for (let permanentCount = 0; ;) {
-      // Another tab may have resolved or canceled the write.
-      if (!value || avoidedUrls.length > 0) await call.scope.wait(this.outbox.reloadEntries([write.operationId]));
-      if (!this.#isUnresolved(write)) return {};
+      // Another tab may have resolved or canceled the write, and a successor log may need earlier ones first.
+      const [first] = !value || avoidedUrls.length > 0 ? await call.scope.wait(this.outbox.loadPending(write.key)) : [pending];
+      if (first?.write.operationId !== write.operationId || !this.#isUnresolved(write)) return {};
       if (!value) throw new TallyrodError("invalid", `the store lacks the value of ${describeVersion(write)}`);
       const { isConfirmed, refusal } = await this.#submitWrite(call, write, value, avoidedUrls);
       if (!refusal) return { isConfirmed };
@@ -174,7 +174,15 @@ export class Sender {
       );
       return { problem };
     };
-    if (version > write.version && (isExhausted || isTooLarge)) return finishWrite("superseded", refusal);
+    if (version > write.version && (isExhausted || isTooLarge)) {
+      // On a successor log many earlier versions are pending, and none of them can apply.
+      const isOutdated = (entry: OutboxWrite) => entry.state === "pending" && entry.write.version < version;
+      const outdatedIds = this.outbox.listUnreceipted(write.key).flatMap((entry) => (isOutdated(entry) ? entry.write.operationId : []));
+      await call.scope.wait(
+        this.outbox.updateEntries(outdatedIds, (stored) => (isOutdated(stored) ? { ...stored, state: "superseded" } : stored)),
+      );
+      return { problem: refusal };
+    }
     if (version < write.version && registration && registration.version > write.registrationVersion) {
       return finishWrite(
         "failed",

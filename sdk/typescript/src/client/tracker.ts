@@ -159,13 +159,7 @@ export class Tracker {
         isCovered(stored) ? undefined : stored,
       );
     }
-    // Whatever a previous log held, even if it was dropped there, is pending in its successor.
-    const isOfOtherLog = ({ receipt }: OutboxWrite) => receipt !== undefined && receipt.log !== network.log.id;
-    const ofOtherLogs = this.#listReceipted().filter(isOfOtherLog);
-    if (ofOtherLogs.length > 0) await state.load(); // another tab may have stored a successor, and its receipts
-    await this.outbox.updateEntries(listIds(ofOtherLogs), (stored) =>
-      isOfOtherLog(stored) ? { ...stored, state: "pending", receipt: undefined } : stored,
-    );
+    await this.outbox.requeueForSuccessor();
     this.startLoops();
   }
 }

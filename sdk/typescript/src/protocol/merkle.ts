@@ -100,6 +100,14 @@ export class ProvenRanges {
     return hashes && computeHead({ size, hashes }).root;
   }
 
+  /** Returns the shortest proof of the last leaf, or undefined if this proof does not show that. */
+  proveLastLeaf(): RangeProof | undefined {
+    const { size } = this.head;
+    const leafHash = this.#leaves.get(size - 1);
+    const prefix = this.#prefixes.get(size - 1) ?? this.frontier.hashes.slice(0, -1);
+    return leafHash ? { cuts: normalizeCuts(size, [size - 1]), hashes: [...prefix, leafHash] } : undefined;
+  }
+
   /** Reports whether the proof shows `leafHash` at `index`. */
   hasLeaf(index: number, leafHash: Hex): boolean {
     return this.#leaves.get(index) === leafHash;

@@ -38,7 +38,7 @@ export interface CallPlan<T> {
   isComplete?: (results: T[]) => boolean;
   /** How long a healthy node may hold the request, as in a long poll. */
   holdMs?: number;
-  /** Starts all remaining nodes instead of one more. */
+  /** Starts all remaining nodes instead of one more, even if the first answers other calls or keeps sending bytes. */
   hedgesToAll?: boolean;
   /** Selects the errors after which a node is not tried again (default: refusals). */
   isFinal?: (error: unknown) => boolean;
@@ -179,8 +179,9 @@ export class HedgedCall<T> {
     const delayMs = hedgeDelayMs + holdMs;
     const dueAt = now + delayMs + (getHealth(target.endpoint).isConnected(now) ? 0 : HANDSHAKE_ROUND_TRIPS * roundTrip.estimateMs);
     Object.assign(target, { state: "running", startedAt: now, dueAt });
-    const noteProgress = (byteCount: number) =>
-      (target.dueAt = Math.min(performance.now() + delayMs, dueAt + byteCount * MAX_DOWNLOAD_MS_PER_BYTE));
+    const noteProgress = (byteCount: number) => {
+      if (!this.plan.hedgesToAll) target.dueAt = Math.min(performance.now() + delayMs, dueAt + byteCount * MAX_DOWNLOAD_MS_PER_BYTE);
+    };
     attempt(target.endpoint, noteProgress).then(
       (result) => this.#recordSuccess(target, result),
       (error: unknown) => this.#recordFailure(target, error),

@@ -3,15 +3,13 @@ import { isIP } from "node:net";
 import * as tls from "node:tls";
 import type { Hex } from "../protocol/bytes.js";
 import { openTunnel } from "./node-tunnel.js";
+import type { SessionCache } from "./transport.js";
 
 /** The DER of an Ed25519 SubjectPublicKeyInfo, up to the key. */
 const ED25519_KEY_PREFIX = "302a300506032b6570032100";
 /** Asks a node for the certificate of its own key, whatever the SNI name. */
 const PINNED_PROTOCOL = "tallyrod-pinned";
 const HANDSHAKE_TIMEOUT_MS = 10_000;
-
-/** The TLS sessions of verified connections, by address and pinned key. */
-export type SessionCache = Map<string, Uint8Array>;
 
 function verifyPeer(socket: tls.TLSSocket, pinnedKey: Hex | undefined): void {
   if (socket.authorized || socket.isSessionReused()) return;

@@ -6,8 +6,8 @@ import { runDetached } from "../concurrency/scope.js";
 import { BoundedMap } from "../protocol/bounded-map.js";
 import type { Hex } from "../protocol/bytes.js";
 import { Http2Connection } from "./node-http2.js";
-import { connectTls, type SessionCache } from "./node-tls.js";
-import type { Transport, TransportRequest, TransportResponse } from "./transport.js";
+import { connectTls } from "./node-tls.js";
+import type { SessionCache, Transport, TransportRequest, TransportResponse } from "./transport.js";
 
 /** Bounds the connection pools and the TLS sessions of a transport. */
 export const MAX_NODE_COUNT = 512;

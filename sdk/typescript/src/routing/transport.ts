@@ -20,6 +20,9 @@ export interface TransportResponse {
 /** Sends a request. It rejects after a network error or an abort. */
 export type Transport = (request: TransportRequest) => Promise<TransportResponse>;
 
+/** The TLS sessions of verified connections, by address and pinned key. */
+export type SessionCache = Map<string, Uint8Array>;
+
 /** A POST without headers needs no CORS preflight. Cookies and the referrer are withheld from the provider. */
 export const FETCH_OPTIONS = { method: "POST", credentials: "omit", referrerPolicy: "no-referrer", redirect: "error" } as const;
 
