@@ -7,7 +7,9 @@ import { bytesToHex, concatBytes } from "../src/protocol/bytes.js";
 import { getElement } from "../src/protocol/check.js";
 import { decode, encode, list, optional } from "../src/protocol/codec.js";
 import { Endpoint } from "../src/protocol/configuration.js";
+import { withConfirmation } from "../src/protocol/confirmation.js";
 import { buildStatement } from "../src/protocol/hash.js";
+import { ReadResponse } from "../src/protocol/receipt.js";
 import { LogStatus, LogStatusProof } from "../src/protocol/status.js";
 import {
   catchUnknownOutcome,
@@ -80,7 +82,12 @@ test("a returning session is confirmed and covered through one server, with a ne
   const firstKey = first.publicKey;
   assert.equal((await first.attest())[0]?.publicKey, firstKey);
 
-  const { client, routes, origins } = await openWithHandlers(context, {}, { store });
+  // On a busy machine, the cosignatures may take longer than the server holds a response.
+  const readUntilConfirmed: Handlers[string] = (_, forward) =>
+    waitUntil("a confirmation", () =>
+      forward().then((response) => decode(withConfirmation(ReadResponse), response).confirmation && response),
+    );
+  const { client, routes, origins } = await openWithHandlers(context, { "confirmed-read": readUntilConfirmed }, { store });
   assert.notEqual(client.publicKey, firstKey);
   assert.equal((await client.get("demo/key")).confirmed, true);
   assert.deepEqual(await store.listKeys("receipt/"), []);

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { admitAttestation, estimateBoundary, findFurtherDelay } from "../src/client/schedule.js";
+import { admitAttestation, estimateBoundary, findFurtherDelay, findSpreadTime } from "../src/client/schedule.js";
+import { genesis } from "./vectors.js";
 
 test("a boundary gives the next one for at most one epoch", () => {
   const last = { epoch: 4, endsAt: 1000 };
@@ -27,4 +28,11 @@ test("the schedule is at most one attestation ahead, and only at a known boundar
   assert.equal(admitAttestation(schedule, 1, 20_000, 30_000), 0);
   assert.equal(admitAttestation(schedule, 1, 35_000, 30_000), 2500);
   assert.equal(admitAttestation(schedule, 2, 50_000, 30_000), 0);
+});
+
+test("confirmed sessions spread over the first half of the window after their boundary", () => {
+  const ledger = { ...genesis.ledger, blockIntervalMs: 500, epochBlocks: 60, windowBlocks: 20 };
+  const findTime = (attestedEpoch: number | undefined) =>
+    findSpreadTime({ attestedEpoch, nextAttestationAt: 0, lastBoundary: { epoch: 4, endsAt: 40_000 } }, 0.5, ledger);
+  assert.deepEqual([5, 4, undefined].map(findTime), [42_500, 12_500, 0]);
 });

@@ -7,7 +7,7 @@ import { Delivery } from "./delivery.js";
 import { notifyListener } from "./options.js";
 import { ProgressFollower } from "./progress.js";
 import { type AttestationResult, NotCoveredError } from "./results.js";
-import { FALLBACK_FRACTION, type ScheduleState, waitUntilDue } from "./schedule.js";
+import { FALLBACK_FRACTION, findSpreadTime, type ScheduleState, waitUntilDue } from "./schedule.js";
 import { listReceiptKeys, removeViews, type SealedAttestation, sealSession, type Session, type State } from "./session.js";
 
 /** Stops new attestations while so many are undelivered. The session then grows instead. */
@@ -40,6 +40,7 @@ export class Attester {
     this.#isScheduled = true;
     const attestAtBoundary = async () => {
       await waitUntilDue(context, this.#schedule);
+      await this.#spreadAttestation();
       await this.#linkViews(context.scope);
       this.#isScheduled = false;
       this.attestInBackground();
@@ -57,6 +58,18 @@ export class Attester {
   async linkAndAttest(scope: Scope): Promise<AttestationResult[]> {
     await this.#linkViews(scope);
     return this.#attest(scope);
+  }
+
+  /** Waits for a random time after the boundary, but only while the session has one view, which is confirmed. */
+  async #spreadAttestation(): Promise<void> {
+    const { scope, state, network } = this.context;
+    const { ledger } = network.genesis;
+    const attestAt = findSpreadTime(this.#schedule, Math.random(), ledger);
+    while (performance.now() < attestAt) {
+      const { views, unlinkedViews } = state.getLastWritten().session;
+      if (views.length !== 1 || unlinkedViews.length > 0 || !this.confirmer.isConfirmed(getElement(views, 0).checkpoint)) return;
+      await scope.sleep(Math.min(attestAt - performance.now(), ledger.blockIntervalMs));
+    }
   }
 
   /**

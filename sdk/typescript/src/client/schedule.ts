@@ -4,6 +4,7 @@ import { generateRandomHex, hexToBytes } from "../protocol/bytes.js";
 import { getElement } from "../protocol/check.js";
 import { decode } from "../protocol/codec.js";
 import { RelayedBoundaries } from "../protocol/confirmation.js";
+import type { Genesis } from "../protocol/genesis.js";
 import type { Context } from "./context.js";
 import { RELAY_TIMEOUT_MS } from "./network.js";
 
@@ -157,4 +158,14 @@ export async function waitUntilDue(context: Context, schedule: ScheduleState): P
     const epoch = await waitForBoundary(context, startedAt, schedule);
     delayMs = admitAttestation(schedule, epoch, performance.now(), epochMs);
   }
+}
+
+/**
+ * Returns when a session whose operations are all confirmed attests, if it is due at a known boundary: at `offset`, from 0 to 1,
+ * in the first half of the window. All clients at one instant would overrun the relay and then the aggregators.
+ */
+export function findSpreadTime({ lastBoundary, attestedEpoch }: ScheduleState, offset: number, ledger: Genesis["ledger"]): number {
+  if (!lastBoundary || attestedEpoch === undefined) return 0;
+  const blockCount = (attestedEpoch - lastBoundary.epoch - 1) * ledger.epochBlocks + (offset * ledger.windowBlocks) / 2;
+  return lastBoundary.endsAt + blockCount * ledger.blockIntervalMs;
 }

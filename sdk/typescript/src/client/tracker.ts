@@ -28,6 +28,7 @@ export class Tracker {
   readonly #resendingKeys = new Set<string>();
   readonly #resendSlots = new Semaphore(MAX_CONCURRENT_RESENDS);
   #isFollowing = false;
+  /** The latest failure of background work since the outbox was last idle. */
   #lastError: unknown;
 
   constructor(
@@ -47,10 +48,9 @@ export class Tracker {
 
   /** Returns when `write` has reached `target`, and throws if it never will. */
   async waitForState(scope: Scope, write: WriteStatus, target: "receipted" | "saved"): Promise<WriteStatus> {
-    const earlierError = this.#lastError;
     const isDecided = ({ state }: WriteStatus) => state !== "pending" && (state !== "receipted" || target === "receipted");
     const status = await this.#waitUntilDecided(scope, write, isDecided).catch((error: unknown) => {
-      if (!hasCode(error, "unavailable") || this.#lastError === earlierError) throw error;
+      if (!hasCode(error, "unavailable") || !this.#lastError) throw error;
       throw new TallyrodError("unavailable", `${error.message}; last error: ${describeError(this.#lastError)}`, { cause: error.cause });
     });
     const subject = describeVersion(status);
@@ -133,6 +133,7 @@ export class Tracker {
       await this.#applyProgress(follower).catch((error: unknown) => this.#reportError(error));
     }
     this.#isFollowing = false;
+    if (this.#resendingKeys.size === 0) this.#lastError = undefined;
   }
 
   async #applyProgress(follower: ProgressFollower): Promise<void> {
