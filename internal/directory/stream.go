@@ -3,14 +3,18 @@ package directory
 import "github.com/tallyrod/tallyrod/protocol"
 
 // BuildStreamPage returns a page of the entries from start, which is below the size of checkpoint, with their
-// inline values. A larger value is left empty, so the page never waits for the blob store.
-func (s *Store) BuildStreamPage(start uint64, checkpoint protocol.Checkpoint) (*protocol.EntriesResponse, error) {
+// inline values if withValues is set. Any other value is left empty, so the page never waits for the blob store.
+func (s *Store) BuildStreamPage(start uint64, checkpoint protocol.Checkpoint, withValues bool) (*protocol.EntriesResponse, error) {
 	page, byteCount := &protocol.EntriesResponse{Checkpoint: checkpoint}, 0
 	err := s.current.Load().scanEntries(start, min(checkpoint.Size, start+protocol.MaxPageItems), func(_ uint64, stored *storedEntry) error {
-		if byteCount += len(stored.encoded) + len(stored.value.inline); byteCount > pageBytes {
+		var value []byte
+		if withValues {
+			value = stored.value.inline
+		}
+		if byteCount += len(stored.encoded) + len(value); byteCount > pageBytes {
 			return errStopScan
 		}
-		page.Entries, page.Values = append(page.Entries, stored.encoded), append(page.Values, stored.value.inline)
+		page.Entries, page.Values = append(page.Entries, stored.encoded), append(page.Values, value)
 		return nil
 	})
 	if err == nil {

@@ -108,11 +108,13 @@ func (f *confirmer) streamLog(ctx context.Context) error {
 
 // encodeRequests returns one request for each page of push. Only the last waits for a cosignature.
 func (f *confirmer) encodeRequests(push cosigning.Push) (requests [][]byte) {
+	// Four more copies of each value could fill the uplink. The aggregators then fetch them from the other replicas.
+	withValues := !f.replica.sequencer.getStatus().IsUplinkBusy
 	for start, size := push.Start, push.Checkpoint.Size; ; {
 		request := protocol.CosignRequest{Start: start}
 		if start < size {
 			// Without the page, as after a snapshot, the aggregator fetches the entries from another replica.
-			if request.Page, _ = f.replica.store.BuildStreamPage(start, push.Checkpoint); request.Page != nil {
+			if request.Page, _ = f.replica.store.BuildStreamPage(start, push.Checkpoint, withValues); request.Page != nil {
 				start += uint64(len(request.Page.Entries))
 			}
 		}

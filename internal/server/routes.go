@@ -12,6 +12,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/receipt"
 	"github.com/tallyrod/tallyrod/internal/server/cosigning"
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/server/tiles"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -99,6 +100,9 @@ func (r *replica) waitForCheckpoint(ctx context.Context, size uint64, interval t
 }
 
 func (r *replica) answerEntries(ctx context.Context, request *protocol.EntriesRequest) (*protocol.EntriesResponse, error) {
+	if status := r.sequencer.getStatus(); request.WithValues && status.IsUplinkBusy && status.Admission != sequencing.AdmitAll {
+		return nil, errDelegated
+	}
 	if r.sequencer.getCheckpoint().Size < request.Start+fullPageEntries {
 		_ = wait.Sleep(ctx, pageInterval)
 	}

@@ -36,6 +36,8 @@ type leaderLoad struct {
 	// level applies until expiry.
 	level  Admission
 	expiry time.Duration
+	// busyExpiry is sheddingDuration after the last window of maxWindowBytes.
+	busyExpiry time.Duration
 }
 
 // noteLeaderRound takes a round of the leader that has just ended.
@@ -51,8 +53,11 @@ func (c *Core[Requests]) noteLeaderRound() {
 			l.level = AdmitNone
 		}
 	}
+	if l.byteCount >= maxWindowBytes {
+		l.busyExpiry = c.now + sheddingDuration
+	}
 	if c.now-l.windowStart >= loadWindow {
-		*l = leaderLoad{windowStart: c.now, level: l.level, expiry: l.expiry}
+		*l = leaderLoad{windowStart: c.now, level: l.level, expiry: l.expiry, busyExpiry: l.busyExpiry}
 	}
 	c.updateAdmission()
 }
@@ -62,6 +67,7 @@ func (c *Core[Requests]) updateAdmission() {
 		c.load.level = AdmitAll
 	}
 	c.status.Admission, c.status.AreWritesQueued = c.load.level, c.now < c.submissions.queueingExpiry
+	c.status.IsUplinkBusy = c.isLeader() && c.now < max(c.load.expiry, c.load.busyExpiry)
 	if c.cluster.ShedsRequests {
 		c.status.Admission = AdmitNone
 	}
