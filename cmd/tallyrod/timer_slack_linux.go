@@ -15,14 +15,9 @@ import (
 // a quarter of an aggregator's CPU and an eighth of a server's. See journal/aggregator-cpu.md.
 const timerSlack = int(time.Millisecond)
 
-// monitorSetting keeps that thread from parking while the process is idle. Only a thread that does not park slows down
-// to 100 wake-ups a second, which saves 4% of a server's CPU (journal/server-cpu.md). The setting's own
-// effect, a line of scheduler statistics on standard error, occurs at most once in 24 days.
-const monitorSetting = "schedtrace=2147483647"
-
 var nodeRoles = []deployment.Role{deployment.RoleAggregator, deployment.RoleEdge, deployment.RoleServer, deployment.RoleValidator}
 
-// init executes the program again with timerSlack if it runs a node, and with monitorSetting for a server or an edge. A thread can only set
+// init executes the program again with timerSlack if it runs a node or an edge. A thread can only set
 // its own slack, and the monitor thread has already inherited that of the main thread,
 // on which init runs. After an error the program continues with its current slack.
 func init() {
@@ -36,9 +31,6 @@ func init() {
 	// A real-time thread ignores the new value without an error.
 	if !isTooSmall() || unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) != nil || isTooSmall() {
 		return
-	}
-	if role := deployment.Role(os.Args[1]); role == deployment.RoleServer || role == deployment.RoleEdge {
-		_ = os.Setenv("GODEBUG", monitorSetting+","+os.Getenv("GODEBUG")) // A later setting takes precedence.
 	}
 	if executable, err := os.Executable(); err == nil {
 		_ = unix.Exec(executable, os.Args, os.Environ())

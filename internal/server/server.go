@@ -101,7 +101,9 @@ func (r *replica) serve(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.close()) }()
-	if err := r.open(ctx); err != nil {
+	stopRefusing := r.node.PublicServer.RefuseConnections() // Verifying a large store takes many seconds.
+	err = r.open(ctx)
+	if stopRefusing(); err != nil {
 		if ctx.Err() != nil {
 			return nil //nolint:nilerr // The caller stopped the replica.
 		}

@@ -8,7 +8,6 @@ package raftlog
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -48,10 +47,8 @@ type Log struct {
 	needsSync bool
 	active    segment
 	file      vfs.File
-	// offset is that of the last, incomplete block. encoder.buffer starts with the written part of that block.
+	// offset is where encoder.buffer is written.
 	offset int64
-	// blocks is the aligned copy of encoder.buffer that flush writes.
-	blocks []byte
 	// spare receives the result of preallocating the next segment.
 	spare chan error
 
@@ -141,17 +138,14 @@ func (l *Log) Sync() error {
 func (l *Log) flush() error {
 	l.addRecord(record{kind: kindState, fields: [3]uint64{l.state.GetTerm(), l.state.GetVote(), l.state.GetCommit()}})
 	data := l.encoder.buffer
-	l.blocks = resizeBlocks(l.blocks, len(data))
-	clear(l.blocks[copy(l.blocks, data):])
-	_, err := l.file.WriteAt(l.blocks, l.offset)
+	_, err := l.file.WriteAt(data, l.offset)
 	if err == nil {
 		err = l.file.SyncData()
 	}
 	if err != nil {
 		return fmt.Errorf("write Raft log %q: %w", l.options.Path, err)
 	}
-	completeBytes := len(data) / blockBytes * blockBytes
-	l.offset, l.encoder.buffer, l.needsSync = l.offset+int64(completeBytes), slices.Delete(data, 0, completeBytes), false
+	l.offset, l.encoder.buffer, l.needsSync = l.offset+int64(len(data)), data[:0], false
 	return nil
 }
 

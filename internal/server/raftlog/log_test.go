@@ -101,11 +101,8 @@ func TestEntriesOfEveryLengthSurviveAcrossBlocks(t *testing.T) {
 				t.Fatalf("entry %d has %d bytes that differ from the %d appended", offset+1, len(entries[0].GetData()), len(data))
 			}
 		}
-		for count := range 40 {
-			length := random.IntN(5 * blockBytes)
-			if count%4 == 0 { // The entry and the state record end a block.
-				length = 2*blockBytes - len(log.encoder.buffer) - 2*recordHeaderBytes
-			}
+		for range 40 {
+			length := random.IntN(20 << 10)
 			expected = append(expected, bytes.Repeat([]byte{byte(len(expected) + 1)}, length))
 			entry := &raftpb.Entry{Term: new(uint64(1)), Index: new(uint64(len(expected))), Data: expected[len(expected)-1]}
 			testutil.RequireNoError(t, errors.Join(log.Append([]*raftpb.Entry{entry}), log.Sync()))

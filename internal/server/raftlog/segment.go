@@ -6,7 +6,6 @@ import (
 	"io"
 	"slices"
 	"strconv"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -19,19 +18,7 @@ const (
 	entryOverheadBytes = 128
 	// preallocationStepBytes are synced at a time, because a sync of the log waits for all data that the disk is writing.
 	preallocationStepBytes = 1 << 20
-	// blockBytes divides the address, offset and length of every write, as bypassPageCache requires.
-	blockBytes = 4096
 )
-
-// resizeBlocks returns the fewest aligned blocks that hold byteCount. It reuses previous, an earlier result or nil.
-func resizeBlocks(previous []byte, byteCount int) []byte {
-	length := (byteCount + blockBytes - 1) / blockBytes * blockBytes
-	if cap(previous) >= length {
-		return previous[:length]
-	}
-	memory := make([]byte, length+blockBytes)
-	return memory[-uintptr(unsafe.Pointer(&memory[0]))%blockBytes:][:length]
-}
 
 // segment describes one file, whose name is its number.
 type segment struct {
@@ -118,8 +105,7 @@ func (l *Log) preallocateSpare() {
 			spare <- err
 			return
 		}
-		bypassPageCache(file)
-		zeros := resizeBlocks(nil, int(min(l.segmentBytes, preallocationStepBytes)))
+		zeros := make([]byte, min(l.segmentBytes, preallocationStepBytes))
 		for byteCount := int64(0); byteCount < l.segmentBytes && err == nil; byteCount += int64(len(zeros)) {
 			clear(zeros) // A vfs.File may modify the slice that it writes.
 			if _, err = file.Write(zeros); err == nil {
@@ -152,9 +138,8 @@ func (l *Log) startSegment() (err error) {
 	if err != nil {
 		return err
 	}
-	bypassPageCache(file)
 	l.file, l.active, l.offset = file, segment{number: l.active.number + 1}, 0
-	l.encoder.buffer, l.blocks = nil, nil // releases the memory of a large entry
+	l.encoder.buffer = nil // releases the memory of a large entry
 	l.encoder.appendSegmentHeader()
 	if err := l.flush(); err != nil {
 		return err

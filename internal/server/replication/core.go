@@ -86,7 +86,7 @@ type Status struct {
 	Leader protocol.PublicKey
 	// IsRecovering is true until the log has everything that this replica may have acknowledged before its start.
 	IsRecovering bool
-	// ShedsRequests says that the replica has resigned, or that its storage or its link is much slower than usual.
+	// ShedsRequests says that the replica has resigned, or that its storage is much slower than that of most voters.
 	ShedsRequests bool
 	// Membership is the applied one, which is empty before the replica has joined. Both are immutable.
 	Membership, Configured *Membership

@@ -41,8 +41,7 @@ func (p *probe) Code(c *wire.Codec) {
 
 // voterHealth is what this replica knows about another voter.
 type voterHealth struct {
-	// roundTrip is smoothed, and minRoundTrip is the least sample, or 0.
-	roundTrip, minRoundTrip time.Duration
+	roundTrip time.Duration
 	// latest is the voter's last probe, which counts until expiry.
 	latest probe
 	expiry time.Duration
@@ -128,7 +127,6 @@ func (c *Core) receiveProbe(from protocol.PublicKey, data []byte) {
 	} else if received.sendTime <= c.now { // A later one is of an earlier process.
 		voter.latest, voter.expiry, voter.unansweredTicks = received, c.now+estimateLifetime, 0
 		addSample(&voter.roundTrip, c.now-received.sendTime)
-		voter.minRoundTrip = min(cmp.Or(voter.minRoundTrip, maxDelay), c.now-received.sendTime)
 	}
 }
 

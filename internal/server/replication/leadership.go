@@ -25,6 +25,10 @@ const (
 	penaltyMargin   = 100 * time.Millisecond
 	// A replica that is still slow between one and two reviewDelay after its hand-over has a fault of its own, and gets no penalty.
 	reviewDelay = 2 * time.Second
+	// A full uplink looks like a faulty link, but would follow the lead, and a hand-over prolongs the overload.
+	// So the leader's round trips do not count for busyDuration after it has proposed busyBytesPerSecond.
+	busyBytesPerSecond = 2 << 20
+	busyDuration       = 20 * time.Second
 )
 
 // slowness is true once a condition has held for slownessDuration more than it has not, until the reverse.
@@ -45,9 +49,10 @@ type leadership struct {
 	commits, storage slowness
 	// penaltyDelay is the least delay that this replica offers until penaltyExpiry.
 	penaltyDelay, penaltyExpiry time.Duration
-	// linkFaultExpiry is the time until which a former leader leaves requests to the others.
-	linkFaultExpiry time.Duration
-	isResigned      bool
+	// proposedBytes counts from windowStart. Until busyExpiry the leader may itself fill its uplink.
+	proposedBytes           int
+	windowStart, busyExpiry time.Duration
+	isResigned              bool
 }
 
 // Resign prepares a planned stop: the replica hands over if it leads, and is not chosen as a successor.
@@ -91,9 +96,7 @@ func (c *Core) tickLeadership() {
 	usualDelay := c.findQuorumDelay(c.health.storageDelay, func(voter *voterHealth) time.Duration { return voter.latest.storageDelay })
 	l.storage.addSample(c.health.storageDelay > slownessFactor*usualDelay+storageDelayMargin, interval)
 	if !c.isLeader() {
-		if c.reviewPenalty(); c.now < l.linkFaultExpiry && c.isSlowerThanLeader() {
-			c.checkLink()
-		}
+		c.reviewPenalty()
 		return
 	}
 	heardCount := 1
@@ -104,6 +107,9 @@ func (c *Core) tickLeadership() {
 	}
 	successor, successorDelay := c.selectSuccessor()
 	ownDelay := c.estimateCommitDelay()
+	if c.now < l.busyExpiry {
+		ownDelay = c.health.storageDelay
+	}
 	l.commits.addSample(ownDelay > slownessFactor*successorDelay+commitDelayMargin, interval)
 	switch {
 	case heardCount <= len(c.membership.Voters)/2:
@@ -115,20 +121,20 @@ func (c *Core) tickLeadership() {
 		c.warnf("this leader commits in %s; handing over to %s, which would take %s", ownDelay, successor, successorDelay)
 		// The penalty stays below maxDelay, so the replica remains a successor for a leader that stops.
 		l.commits, l.penaltyDelay, l.penaltyExpiry = slowness{}, min(ownDelay+penaltyMargin, maxDelay/slownessFactor), c.now+handoverPenalty
-		c.checkLink()
 	}
 }
 
-// checkLink makes a former leader shed requests while its round trips are far above their minimum,
-// because its responses then suffer the same fault. A replica that is merely distant goes on serving.
-func (c *Core) checkLink() {
-	if c.findQuorumRoundTrip() > slownessFactor*c.findQuorumDelay(0, func(voter *voterHealth) time.Duration { return voter.minRoundTrip })+commitDelayMargin {
-		c.leadership.linkFaultExpiry = c.now + reviewDelay
+func (l *leadership) noteProposal(now time.Duration, byteCount int) {
+	if now-l.windowStart >= time.Second {
+		l.windowStart, l.proposedBytes = now, 0
+	}
+	if l.proposedBytes += byteCount; l.proposedBytes >= busyBytesPerSecond {
+		l.busyExpiry = now + busyDuration
 	}
 }
 
 func (c *Core) shouldShedRequests() bool {
-	return c.leadership.isResigned || c.leadership.storage.isSlow || (c.now < c.leadership.linkFaultExpiry && !c.isLeader())
+	return c.leadership.isResigned || c.leadership.storage.isSlow
 }
 
 func (c *Core) isSlowerThanLeader() bool {

@@ -73,8 +73,7 @@ func TestSlowLeaderHandsOverOnce(t *testing.T) {
 				g.Errorf("the term is %d; expected %d", g.findLeader().state.Term, term+1)
 			}
 			for _, r := range g.replicas {
-				// A follower sends too few messages for this model's losses to show every 2 s.
-				if expected := r == leader; r.GetStatus().ShedsRequests != expected && (name != "loss" || !expected) {
+				if expected := r == leader && name == "disk"; r.GetStatus().ShedsRequests != expected {
 					g.Errorf("ShedsRequests of replica %c is not %t", r.config.Key[0], expected)
 				}
 			}
@@ -120,15 +119,12 @@ func TestLeadDoesNotCirculateWhenLeadingMakesSlow(t *testing.T) {
 	})
 }
 
-func TestFormerLeaderServesOnceTheOthersAreAsSlow(t *testing.T) {
+func TestLeaderThatFillsItsUplinkStays(t *testing.T) {
 	runGroups(t, "delay", func(g *testGroup, leader *testReplica) {
+		leader.update(func() { leader.Propose(g.now, make([]byte, busyBytesPerSecond)) })
 		slowFaults["delay"](leader)
-		g.runFor(3 * time.Second)
-		for _, r := range g.replicas {
-			slowFaults["delay"](r)
-		}
-		if g.runFor(5 * time.Second); leader.GetStatus().ShedsRequests {
-			g.Error("the former leader still sheds requests")
+		if g.runFor(3 * time.Second); g.findLeader() != leader {
+			g.Error("the leader handed over")
 		}
 	})
 }

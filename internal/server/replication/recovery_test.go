@@ -71,7 +71,7 @@ func TestVoterDoesNotStartAClusterThatHasOtherVoters(t *testing.T) {
 		c := New(Config{Key: protocol.PublicKey{'a'}, Configured: Membership{Voters: makeKeys("abc")}, Log: raft.NewMemoryStorage()})
 		c.Tick(0, true)
 		answer := recoveryAnswer{State: logState{Term: 1, Last: bootstrapPosition}, MembershipIndex: 1, Voters: makeKeys(startedVoters)}
-		for index := 0; index < len(c.effects.Queries); index++ {
+		for index := range 4 { // two rounds with two peers
 			c.AddRecoveryAnswer(0, c.effects.Queries[index], encodeCBOR(answer))
 		}
 		if c.recovery.outcome == nil || len(c.effects.Tasks) != expectedTaskCount {

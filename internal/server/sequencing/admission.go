@@ -36,7 +36,7 @@ type leaderLoad struct {
 	// level applies until expiry.
 	level  Admission
 	expiry time.Duration
-	// busyExpiry is sheddingDuration after the last window of maxWindowBytes.
+	// busyExpiry is sheddingDuration after the last window with maxWindowBytes or with writes that did not commit.
 	busyExpiry time.Duration
 }
 
@@ -53,7 +53,7 @@ func (c *Core[Requests]) noteLeaderRound() {
 			l.level = AdmitNone
 		}
 	}
-	if l.byteCount >= maxWindowBytes {
+	if l.byteCount >= maxWindowBytes || c.window.getLag(c.now) > loadWindow {
 		l.busyExpiry = c.now + sheddingDuration
 	}
 	if c.now-l.windowStart >= loadWindow {
@@ -67,7 +67,7 @@ func (c *Core[Requests]) updateAdmission() {
 		c.load.level = AdmitAll
 	}
 	c.status.Admission, c.status.AreWritesQueued = c.load.level, c.now < c.submissions.queueingExpiry
-	c.status.IsUplinkBusy = c.isLeader() && c.now < max(c.load.expiry, c.load.busyExpiry)
+	c.status.IsUplinkBusy = c.isLeader() && c.now < c.load.busyExpiry
 	if c.cluster.ShedsRequests {
 		c.status.Admission = AdmitNone
 	}

@@ -108,7 +108,7 @@ type Status struct {
 	Refusal string
 	// Admission applies to reads and writes while Refusal is empty.
 	Admission Admission
-	// IsUplinkBusy says that this replica leads, and sheds load or has recently proposed many bytes.
+	// IsUplinkBusy says that this replica leads, and has recently proposed many bytes or seen its writes lag.
 	IsUplinkBusy bool
 	// AreWritesQueued says that this replica's writes have recently waited long, so it should admit fewer.
 	AreWritesQueued bool

@@ -210,7 +210,7 @@ func TestLeaderShedsItsClientsWhileReplicationNeedsIt(t *testing.T) {
 		if actual := c.GetStatus().Admission; actual != test.expected {
 			t.Errorf("%s: admission is %d; expected %d", name, actual, test.expected)
 		}
-		if expected := test.expected != AdmitAll || test.valueBytes == heavyBytes; c.GetStatus().IsUplinkBusy != expected {
+		if expected := test.isUnapplied || test.valueBytes == heavyBytes; c.GetStatus().IsUplinkBusy != expected {
 			t.Errorf("%s: IsUplinkBusy is not %t", name, expected)
 		}
 		if c.Tick(c.now + sheddingDuration); c.GetStatus().Admission != AdmitAll {
