@@ -112,8 +112,9 @@ func TestFloodDelaysNoConviction(t *testing.T) {
 				c.provider.refuseProbes()
 				startFlood(c)
 				c.waitForHeight(c.tipHeight.Load() + 30)
+				epoch := c.getEpoch()
 				c.requireConviction(c.readStale(c.newClient(client.Options{}), stale, 1), victimKey)
-				c.requireVerdict(0, protocol.Convicted)
+				c.requireVerdict(epoch, protocol.Convicted)
 			})
 		}
 	}
