@@ -68,7 +68,10 @@ func (w *world) getNow() time.Duration { return time.Duration(w.nowMillis) * tim
 
 func (c *client) start() {
 	w := c.world
-	config := session.Config{Ledger: &w.genesis.Ledger, Limits: &w.plan.sessionLimits, GenerateHash: w.drawHash, KeySeed: c.keySeed, IsDurable: true}
+	config := session.Config{
+		Ledger: &w.genesis.Ledger, Limits: &w.plan.sessionLimits, GenerateHash: w.drawHash, KeySeed: c.keySeed, IsDurable: true,
+		BoundaryOffset: w.random.Float64(),
+	}
 	if !c.offersReceipts {
 		config.MaxReceipts = -1
 	}
