@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/routing"
@@ -20,13 +21,15 @@ const (
 	sessionsPerEdgeRefresh = 16
 )
 
-// provider is the immutable set of nodes that take a log's reads and writes: its known edges, then its servers.
+// provider is the set of nodes that take a log's reads and writes: its known edges, then its servers.
 type provider struct {
 	*routing.Balancer
 	// edgesDigest is that of the whole list, of which edges may be a part. It is zero until a list is known.
 	edgesDigest protocol.Hash
 	endpoints   []protocol.Endpoint
 	edges       []*routing.Node
+	// sweepTime is the uptime of the next closeSpareConnections.
+	sweepTime atomic.Int64
 }
 
 // storedEdges lets a returning session connect to its edge at once.

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -46,6 +47,7 @@ func TestEdges(t *testing.T) {
 	c.checkConcurrentReads()
 	c.checkOtherRoutes()
 	c.checkAnonymousBatch()
+	c.checkSpareConnectionsClose()
 	c.checkDiscoveryAndFallback()
 	c.checkServerFailover()
 }
@@ -158,6 +160,33 @@ func (c *edgeCluster) checkAnonymousBatch() {
 	if len(response.Results[0].Value) > 0 || response.Nodes[0].IsZero() || !response.Nodes[1].IsZero() || response.Prefix.Size+uint64(len(response.Leaves)) != response.Checkpoint.Size {
 		c.Errorf("the response is %+v", response)
 	}
+}
+
+type countedConn struct {
+	net.Conn
+	onClose func()
+}
+
+func (c countedConn) Close() error {
+	c.onClose()
+	return c.Conn.Close()
+}
+
+// checkSpareConnectionsClose uses a first session, which also connects to the validators.
+func (c *edgeCluster) checkSpareConnectionsClose() {
+	var openedCount, closedCount atomic.Int64
+	session := c.openClient(client.NetworkOptions{Dial: func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := transport.DialTCP(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		openedCount.Add(1)
+		return countedConn{conn, sync.OnceFunc(func() { closedCount.Add(1) })}, nil
+	}}, client.Options{})
+	testutil.WaitUntil(c, commandTimeout, "one connection remains", func() bool {
+		_, err := session.Get(c.Context(), "a/small")
+		return err == nil && closedCount.Load() > 0 && openedCount.Load()-closedCount.Load() == 1
+	})
 }
 
 // runSession returns the names of the servers and edges to which a session of two reads connected.

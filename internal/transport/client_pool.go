@@ -38,6 +38,8 @@ type connPool struct {
 	idle      []*httpConn            // most recently used last
 	waiters   list.List              // of chan connLease, oldest first
 	dialCount int
+	// idleTime is when a connection last became idle.
+	idleTime time.Time
 	// dialDuration is that of the latest connection: two round trips with TLS.
 	dialDuration time.Duration
 	// timedWaiter is the latest waiter for which deferDials has set a timer.
@@ -129,6 +131,19 @@ func (p *connPool) closeIdleConns() {
 	p.idle = nil
 }
 
+// CloseIfUnused closes the HTTP connections of a client that has only a few, if none has been used for duration.
+func (c *Client) CloseIfUnused(duration time.Duration) {
+	pool, isHTTP := c.pool.(*httpPool)
+	if !isHTTP {
+		return
+	}
+	pool.mutex.Lock()
+	isUnused := len(pool.idle) > 0 && len(pool.open) <= min(len(pool.idle), minConcurrentDials) && time.Since(pool.idleTime) >= duration
+	if pool.mutex.Unlock(); isUnused {
+		pool.closeIdleConns()
+	}
+}
+
 func (p *connPool) close() {
 	p.cancel()
 	p.mutex.Lock()
@@ -204,7 +219,7 @@ func (p *connPool) dialForWaiters() {
 
 func (p *connPool) offerConn(conn *httpConn) {
 	if !p.answerWaiter(connLease{conn: conn}) && p.open != nil {
-		conn.isReused, p.idle = true, append(p.idle, conn)
+		conn.isReused, p.idle, p.idleTime = true, append(p.idle, conn), time.Now()
 	}
 }
 

@@ -8,6 +8,9 @@ import (
 const (
 	// preferredEdgeCount edges are tried before the servers.
 	preferredEdgeCount = 2
+	// edgeHedgeMargin outlasts an election. An edge fails over by itself, and one that has died refuses the
+	// connection, so an earlier hedge would mostly add a handshake for each waiting client (journal/edges.md).
+	edgeHedgeMargin = time.Second
 	// fallbackDuration is how long a client that no edge has answered stays with a server.
 	fallbackDuration = 30 * time.Second
 )
@@ -34,6 +37,14 @@ func (b *Balancer) orderServers(seed uint32) []*Node {
 func (b *Balancer) mayStay(affinity *Affinity, current *Node, now time.Duration) bool {
 	index := slices.Index(b.servers, current)
 	return index >= 0 && (!b.isFallback(index) || int64(now) < affinity.fallbackUntil.Load())
+}
+
+func (b *Balancer) getEdgeHedgeDelay() time.Duration {
+	if b.options.EdgeCount == 0 {
+		return 0
+	}
+	roundTrip, _ := b.options.RoundTrip.Get()
+	return roundTrip + edgeHedgeMargin
 }
 
 func (b *Balancer) isFallback(index int) bool {

@@ -131,17 +131,17 @@ func (c *replicaCall) finishWithFailover(ctx context.Context, replica *Node, pen
 	}.GetFirst(ctx)
 }
 
-// computeMinHedgeDelay is 0 for a read. The cluster replicates each copy of a
+// computeMinHedgeDelay is 0 for a read without edges. The cluster replicates each copy of a
 // write, so the delay of reads would multiply the writes just when they are slow.
 func (c *replicaCall) computeMinHedgeDelay() time.Duration {
 	if !c.IsWrite {
-		return 0
+		return c.balancer.getEdgeHedgeDelay()
 	}
 	latency := c.class.latency
 	if _, isMeasured := latency.Get(); !isMeasured {
 		latency = c.balancer.options.RoundTrip
 	}
-	return latency.getHedgeDelay() + time.Duration(len(c.Body))*replicationTimePerByte
+	return max(latency.getHedgeDelay(), c.balancer.getEdgeHedgeDelay()) + time.Duration(len(c.Body))*replicationTimePerByte
 }
 
 func (c *replicaCall) attempt(ctx context.Context, replica *Node) (Response, error) {
