@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -26,6 +27,27 @@ func (c *Client) Attest(ctx context.Context) ([]AttestationResult, error) {
 		return nil, ErrClosed
 	}
 	return c.sealAndDeliver(ctx)
+}
+
+// AdoptAttestations copies to the outbox the views and receipts that the Close of source left uncovered. Both clients must
+// have one Network. So many clients without a Store can share one Store, which they open only when an attestation is not covered.
+func (c *Client) AdoptAttestations(source *Client) error {
+	if source.network != c.network {
+		return fmt.Errorf("%w: source has another Network", ErrInvalid)
+	}
+	source.mutex.Lock()
+	originals := source.session.ListAttestations()
+	source.mutex.Unlock()
+	var isClosed bool
+	c.updateSession(func(now time.Duration) {
+		if isClosed = c.closed; !isClosed {
+			c.session.AdoptAttestations(now, originals)
+		}
+	})
+	if isClosed {
+		return ErrClosed
+	}
+	return c.persist()
 }
 
 // sealAndDeliver attests the session now. If the outbox is full, it first delivers that.

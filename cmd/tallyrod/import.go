@@ -35,12 +35,10 @@ func newImportCommand() *cobra.Command {
 			"  tallyrod import backup --config owner.yaml --dry-run",
 		Args: cobra.ExactArgs(1),
 	}
-	flags, set := &sessionFlags{clientFlags: &clientFlags{}}, command.Flags()
+	flags, set := &sessionFlags{clientFlags: addClientFlags(command)}, command.Flags()
 	var source transfer.SourceOptions
 	var options transfer.ImportOptions
-	addConfigFlag(command, &flags.configPath)
 	flags.addKeyFileFlag(command)
-	flags.addConfirmationFlag(command)
 	set.StringVar(&source.Prefix, "prefix", "", "`text` before every key, ending in a separator, such as the publisher's NAME/")
 	set.StringArrayVar(&source.Exclude, "exclude", nil, "omit the paths or keys that match this `pattern`, such as .git or '*.tmp'; repeatable")
 	set.StringArrayVar(&source.AllowSensitive, "allow-sensitive", nil, "publish what matches this `pattern` although it looks like a secret; repeatable")
@@ -88,6 +86,7 @@ func runImport(command *cobra.Command, flags *sessionFlags, sourceOptions transf
 		printProgress(command, "skipping %d special files", source.SkippedCount)
 	}
 	return flags.runWithNetwork(func(network *client.Network) error {
+		options.StoreAttestations = flags.newAttestationSaver(command)
 		var changes []transfer.Change
 		options.OnChange = func(change transfer.Change) { changes = append(changes, change) }
 		result, err := importWithProgress(command, network, source, options)

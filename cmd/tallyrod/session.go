@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -62,8 +64,7 @@ func (f *sessionFlags) runSession(command *cobra.Command, operate func(context.C
 	err = operate(ctx, c)
 	setAwaited("the aggregators to acknowledge the attestation")
 	if closeErr := c.Close(context.WithoutCancel(ctx)); errors.Is(closeErr, client.ErrNotCovered) {
-		printProgress(command, "%v", closeErr)
-		command.PostRunE = func(*cobra.Command, []string) error { return errCompletedNotCovered }
+		reportNotCovered(command, closeErr)
 	} else {
 		err = errors.Join(err, closeErr)
 	}
@@ -71,6 +72,42 @@ func (f *sessionFlags) runSession(command *cobra.Command, operate func(context.C
 		return markUsageError(err)
 	}
 	return cmp.Or(err, c.CheckViolation())
+}
+
+// reportNotCovered prints err, and makes command exit with exitNotCovered unless it fails.
+func reportNotCovered(command *cobra.Command, err error) {
+	printProgress(command, "%v", err)
+	command.PostRunE = func(*cobra.Command, []string) error { return errCompletedNotCovered }
+}
+
+// newAttestationSaver returns a function, safe for concurrent use, that copies the
+// uncovered attestations of a client without a store to the state directory.
+func (f *sessionFlags) newAttestationSaver(command *cobra.Command) func(source *client.Client) error {
+	var mutex sync.Mutex
+	directory := f.getStateDirectory(defaultStateDirectoryName)
+	reportOnce := sync.OnceFunc(func() {
+		reportNotCovered(command, fmt.Errorf("%w; it is stored for the next session, in %s", client.ErrNotCovered, directory))
+	})
+	return func(source *client.Client) (err error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(command.Context()), stateLockTimeout)
+		defer cancel()
+		mutex.Lock()
+		defer mutex.Unlock()
+		store, err := client.OpenDirectoryStore(ctx, directory)
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, store.Close()) }()
+		c, err := source.Network().NewClient(client.Options{Store: store, ManualAttestation: true, ManualResend: true})
+		if err != nil {
+			return err
+		}
+		defer c.Abandon()
+		if err = c.AdoptAttestations(source); err == nil {
+			reportOnce()
+		}
+		return err
+	}
 }
 
 func (f *sessionFlags) openClient(ctx context.Context) (*client.Client, error) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -26,6 +27,27 @@ func TestClientCommands(t *testing.T) {
 	d.expectContains(value, "second")
 	d.expectContains(message, "attestation is not covered; it is stored for the next session")
 	testutil.WaitUntil(t, commandTimeout, "status names the paused aggregators", func() bool { return strings.Contains(d.runCommand("status"), "from the aggregators https://") })
+
+	d.saveFile("keys.jsonl", `{"key": "demo/imported", "value": "imported"}`)
+	output, _ := d.runWithCode(exitNotCovered, "", "import keys.jsonl --wait receipted --state-directory importer")
+	d.expectContains(output, "1 keys written")
+	d.expectStoredAttestations("importer", 1)
+	signalAggregators(nodes, 2, syscall.SIGCONT)
+	d.runWithCode(0, "third", "put demo/key --wait saved")
+	d.expectValue("demo/imported --state-directory importer", "imported")
+	d.expectStoredAttestations("importer", 0)
+}
+
+func (d *testDirectory) expectStoredAttestations(stateDirectory string, expectedCount int) {
+	d.Helper()
+	store, err := client.OpenDirectoryStore(d.Context(), d.getPath(stateDirectory))
+	d.expectNoError(err)
+	defer store.Close()
+	count := 0
+	d.expectNoError(store.Scan(session.AttestationPrefix, func(string, []byte) error { count++; return nil }))
+	if count != expectedCount {
+		d.Fatalf("state directory %s has %d uncovered attestations; expected %d", stateDirectory, count, expectedCount)
+	}
 }
 
 func signalAggregators(nodes []nodeSummary, count int, signal syscall.Signal) {

@@ -127,6 +127,21 @@ func (c *Core) addAttestations(template Attestation, views []protocol.Checkpoint
 	return added
 }
 
+// ListAttestations returns the outbox.
+func (c *Core) ListAttestations() []*Attestation { return slices.Clone(c.attestations) }
+
+// AdoptAttestations signs the views of originals, which are of another Core, and adds them to the outbox with their receipts.
+// The copies have no operations, because this Core numbers and retains only its own. MaxAttestations does not apply: nothing else keeps these views.
+func (c *Core) AdoptAttestations(now time.Duration, originals []*Attestation) {
+	for _, original := range originals {
+		c.addAttestations(Attestation{
+			Attestation:    protocol.Attestation{Log: original.Log, Operations: new(protocol.Frontier).Head(), RejectedCount: original.RejectedCount},
+			FirstOperation: c.state.FirstOperation, Receipts: original.Receipts, SignedAt: now, IsNew: true,
+		}, original.Views)
+	}
+	c.scheduleRetry(now)
+}
+
 func (c *Core) removeAttestation(attestation *Attestation) {
 	c.attestations = deleteAndRelease(c.attestations, func(other *Attestation) bool { return other == attestation })
 	c.storeMessage(attestation.GetStoreKey, nil)

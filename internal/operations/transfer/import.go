@@ -35,6 +35,9 @@ const (
 type ImportOptions struct {
 	// Client has the signing key. Import creates its own clients from it.
 	Client client.Options
+	// StoreAttestations receives each closed client whose attestation is not covered, possibly concurrently.
+	// If it succeeds, the import continues. If it is nil, the import fails.
+	StoreAttestations func(*client.Client) error
 	// ReturnWhenReceipted skips the wait until every write is saved.
 	ReturnWhenReceipted bool
 	// SavedTimeout bounds that wait.
@@ -191,7 +194,7 @@ func (i *importer) runClient(ctx context.Context, batch []item, batches <-chan [
 	if err != nil {
 		return err
 	}
-	defer func() { err = cmp.Or(err, c.Close(context.WithoutCancel(ctx)), c.CheckViolation()) }()
+	defer func() { err = cmp.Or(err, i.closeClient(ctx, c), c.CheckViolation()) }()
 	var lastWrite client.WriteStatus
 	for keyCount, valueBytes := 0, int64(0); batch != nil; batch = <-batches {
 		err := i.importBatch(ctx, c, batch, &lastWrite)
@@ -207,6 +210,17 @@ func (i *importer) runClient(ctx context.Context, batch []item, batches <-chan [
 		i.mutex.Lock()
 		defer i.mutex.Unlock()
 		i.lastWrites = append(i.lastWrites, lastWrite)
+	}
+	return nil
+}
+
+func (i *importer) closeClient(ctx context.Context, c *client.Client) error {
+	err := c.Close(context.WithoutCancel(ctx))
+	if !errors.Is(err, client.ErrNotCovered) || i.options.StoreAttestations == nil {
+		return err
+	}
+	if storeErr := i.options.StoreAttestations(c); storeErr != nil {
+		return errors.Join(err, storeErr)
 	}
 	return nil
 }
