@@ -20,7 +20,7 @@ type cosignedLog struct {
 
 func newCosignedLog(readsRoot protocol.Hash) cosignedLog {
 	genesis, log := protocoltest.NewGenesis(1), protocoltest.NewLog()
-	heads := make([]protocol.TreeHead, 1)
+	heads := []protocol.TreeHead{{}}
 	for range 40 {
 		heads = append(heads, log.AppendTick(readsRoot).TreeHead)
 	}

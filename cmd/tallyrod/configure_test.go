@@ -45,7 +45,7 @@ func (c *ownerCluster) prepareNode(name string) addedNode {
 
 // applyTo turns the configuration of another node of the same role into that of n.
 func (n addedNode) applyTo(config *node.Config) {
-	config.KeyFile, config.DataDirectory = n.name+".key", n.name+"-data"
+	config.KeyFile, config.DataDirectory, config.AdminListenAddress = n.name+".key", n.name+"-data", ""
 	config.ListenAddress, config.PeerListenAddress = strings.TrimPrefix(n.endpoint.URL, "https://"), n.peer.Address
 }
 

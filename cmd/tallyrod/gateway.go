@@ -96,7 +96,9 @@ func runGateway(command *cobra.Command, flags *gatewayFlags) error {
 			logger.Warn("the last attestation failed; the next run with this state directory sends it", "error", err)
 		}
 	}()
-	monitor.CheckAudit(ctx, c)
+	if err := monitor.CheckAudit(ctx, c); err != nil {
+		return err
+	}
 	verifierKey := c.Network().GetVerifierKey()
 	result := map[string]string{"url": server.GetURL(), "monitoring_url": monitoringServer.GetURL(), "verifier_key": verifierKey}
 	if err := printResult(command, result, fmt.Sprintf("Gateway: %s/KEY\nMetrics: %s/metrics\nC2SP verifier key: %s", server.GetURL(), monitoringServer.GetURL(), verifierKey)); err != nil {

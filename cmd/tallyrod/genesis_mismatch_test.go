@@ -28,6 +28,7 @@ func TestEveryProcessNamesAGenesisMismatch(t *testing.T) {
 	for _, arguments := range []string{
 		"get demo/greeting --state-directory reader", "put demo/greeting --state-directory writer", "status --state-directory status",
 		"verdicts", "verdicts --follow", "dashboard --listen 127.0.0.1:0", "configure --config owner.yaml", "export exported",
+		"mirror", "gateway --listen 127.0.0.1:0",
 	} {
 		_, message := d.runWithCode(exitFailure, "value", arguments)
 		d.expectContains(arguments+": "+message, "genesis mismatch")

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 )
@@ -89,10 +90,12 @@ func (c observedClient) GetIfChanged(ctx context.Context, key string, knownVersi
 
 // CheckAudit fetches the final state of the audit, from which c learns of a
 // conviction or a successor log. While nobody answers, the gateway keeps serving.
-func (m *Monitor) CheckAudit(ctx context.Context, c *client.Client) {
-	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
-	defer cancel()
-	_, err := c.Network().GetProgress(ctx)
+// It fails only if the validators use another genesis file.
+func (m *Monitor) CheckAudit(ctx context.Context, c *client.Client) error {
+	err := fetchAuditState(ctx, c.Network())
+	if rpc.IsGenesisMismatch(err) {
+		return err
+	}
 	if isUnknown := err != nil && !errors.Is(ctx.Err(), context.Canceled); isUnknown != m.isAuditUnknown {
 		if m.isAuditUnknown = isUnknown; isUnknown {
 			m.logger.Warn("the state of the audit is unknown", "error", err)
@@ -108,14 +111,25 @@ func (m *Monitor) CheckAudit(ctx context.Context, c *client.Client) {
 		m.isClosed = false
 		m.violation.Set(0)
 	}
+	return nil
+}
+
+// fetchAuditState asks the validators if no other node proves the state in time.
+func fetchAuditState(ctx context.Context, network *client.Network) error {
+	progressCtx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	if _, err := network.GetProgress(progressCtx); err == nil {
+		return nil
+	}
+	ctx, cancel = context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	_, err := network.GetAuditStatus(ctx)
+	return err
 }
 
 // FollowAudit calls CheckAudit every checkIntervalBlocks until ctx ends.
 func (m *Monitor) FollowAudit(ctx context.Context, c *client.Client) error {
-	return wait.Repeat(ctx, checkIntervalBlocks*c.Network().Genesis().Ledger.BlockInterval(), func() error {
-		m.CheckAudit(ctx, c)
-		return nil
-	})
+	return wait.Repeat(ctx, checkIntervalBlocks*c.Network().Genesis().Ledger.BlockInterval(), func() error { return m.CheckAudit(ctx, c) })
 }
 
 // NewHandler returns the monitoring endpoints. They need a port of their own, because every path is a valid key.
