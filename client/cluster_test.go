@@ -12,7 +12,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -51,7 +51,7 @@ type interceptor func(ctx context.Context, route string, answer func() ([]byte, 
 type mockNode struct {
 	endpoint  protocol.Endpoint
 	key       *protocol.PrivateKey
-	server    *transport.Server
+	server    *inbound.Server
 	intercept interceptor
 	// log, if set, is served instead of the cluster's.
 	log                          *protocoltest.Log
@@ -93,7 +93,7 @@ func startMockCluster(getAddress func() string) *mockCluster {
 func (m *mockCluster) startNodes(role string, endpoints []protocol.Endpoint) (nodes []*mockNode) {
 	for index := range endpoints {
 		node := &mockNode{key: protocoltest.NewKey(fmt.Sprint(role, index)), callCounts: map[string]int{}}
-		node.server = must(transport.Listen(m.getAddress(), transport.ServerOptions{}))
+		node.server = must(inbound.Listen(m.getAddress(), inbound.ServerOptions{}))
 		node.endpoint = protocol.Endpoint{URL: node.server.Endpoint().URL, PublicKey: node.key.Public()}
 		endpoints[index], nodes = node.endpoint, append(nodes, node)
 		m.change(func() { m.nodes = append(m.nodes, node) })
@@ -104,7 +104,7 @@ func (m *mockCluster) startNodes(role string, endpoints []protocol.Endpoint) (no
 		}
 		for path, handle := range handlers {
 			route := cmp.Or(receiptRoutes[path], path)
-			node.server.Handle(path, protocol.MaxMessageBytes, transport.Blocking(func(ctx context.Context, request []byte) (response []byte, err error) {
+			node.server.Handle(path, protocol.MaxMessageBytes, inbound.Blocking(func(ctx context.Context, request []byte) (response []byte, err error) {
 				defer func() {
 					if err == nil && route != path {
 						response = m.attachConfirmation(node, response)

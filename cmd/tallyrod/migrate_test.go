@@ -21,7 +21,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/cheat"
 	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -167,7 +167,7 @@ func (c *ownerCluster) expectLaterWrite(writes []migration.LaterWrite, key strin
 
 // serveStaleRead answers one read of victim from a fork that hides a newer value of demo/key.
 func (c *ownerCluster) serveStaleRead(victim *client.Client) {
-	server, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{Key: protocol.GenerateKey()})
+	server, err := inbound.Listen("127.0.0.1:0", inbound.ServerOptions{Key: protocol.GenerateKey()})
 	c.expectNoError(err)
 	c.expectNoError(cheat.HandleBranch(c.Context(), server, c.cluster.Genesis, c.cluster.SigningKey, "demo/key"))
 	go func() { _ = server.Serve(c.Context()) }()

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -95,7 +95,7 @@ func (a *aggregator) answerWaiter(waiter *cosignWaiter, state *cosigningState) {
 	}
 }
 
-func (a *aggregator) handleCosign(call *transport.Call) {
+func (a *aggregator) handleCosign(call *inbound.Call) {
 	var request protocol.CosignRequest
 	if err := wire.DecodeShared(call.Request, &request); err != nil {
 		call.Fail(protocol.Errorf(protocol.CodeInvalid, "%v", err))

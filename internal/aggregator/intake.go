@@ -12,7 +12,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -95,7 +95,7 @@ func newIntake(a *aggregator) *intake {
 	}
 }
 
-func (i *intake) handleAttest(call *transport.Call) { i.enqueueAttestation(call, call.Request) }
+func (i *intake) handleAttest(call *inbound.Call) { i.enqueueAttestation(call, call.Request) }
 
 func (i *intake) enqueueAttestation(call responder, encoded []byte) {
 	i.enqueueSubmission(&submission{call: call, encoded: encoded})

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -37,7 +37,7 @@ func (a *aggregator) registerLogRoutes() {
 		}
 		ctx, cancel := context.WithTimeout(ctx, pageQueueTimeout)
 		defer cancel()
-		slots := builders[pageClass{withValues, transport.IsFromRegisteredNode(ctx)}]
+		slots := builders[pageClass{withValues, inbound.IsFromRegisteredNode(ctx)}]
 		if slots.Acquire(ctx, 1) != nil {
 			return nil, protocol.Errorf(protocol.CodeOverloaded, "%d pages are being built; retry later", maxPageBuilders)
 		}

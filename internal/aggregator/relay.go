@@ -6,7 +6,7 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -53,7 +53,7 @@ func (b *relayedBatch) completeResult() {
 	}
 }
 
-func (i *intake) handleAttestBatch(call *transport.Call) {
+func (i *intake) handleAttestBatch(call *inbound.Call) {
 	var request protocol.AttestationBatch
 	if err := wire.Decode(call.Request, &request); err != nil {
 		call.Fail(protocol.Errorf(protocol.CodeInvalid, "%v", err))

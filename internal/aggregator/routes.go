@@ -9,6 +9,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -59,17 +60,17 @@ func (a *aggregator) registerRoutes() {
 
 // handleWire runs handle on at most maxCalls goroutines, with a decoded request.
 // Registered nodes have as many again, which anonymous callers cannot take.
-func handleWire[Request any, P wire.Pointer[Request]](maxCalls int, handle func(context.Context, P) (wire.Message, error)) transport.Handler {
+func handleWire[Request any, P wire.Pointer[Request]](maxCalls int, handle func(context.Context, P) (wire.Message, error)) inbound.Handler {
 	slotsByClass := map[bool]chan struct{}{false: make(chan struct{}, maxCalls), true: make(chan struct{}, maxCalls)}
-	return transport.Blocking(func(ctx context.Context, encoded []byte) ([]byte, error) {
-		slots := slotsByClass[transport.IsFromRegisteredNode(ctx)]
+	return inbound.Blocking(func(ctx context.Context, encoded []byte) ([]byte, error) {
+		slots := slotsByClass[inbound.IsFromRegisteredNode(ctx)]
 		select {
 		case slots <- struct{}{}:
 			defer func() { <-slots }()
 		default:
 			return nil, protocol.Errorf(protocol.CodeOverloaded, "%d calls of this route are running; retry later", maxCalls)
 		}
-		return transport.AnswerWire(ctx, encoded, handle)
+		return inbound.AnswerWire(ctx, encoded, handle)
 	})
 }
 
@@ -82,7 +83,7 @@ func (a *aggregator) callNode(ctx context.Context, endpoint protocol.Endpoint, r
 }
 
 // handleLargestView lets a restarted server check that it is not behind what it has signed.
-func (a *aggregator) handleLargestView(call *transport.Call) {
+func (a *aggregator) handleLargestView(call *inbound.Call) {
 	var response protocol.LargestViewResponse
 	for _, view := range []protocol.Checkpoint{a.status.Load().LargestView, a.log.Store.GetStatus().Checkpoint} {
 		if view.Size > 0 && (response.View == nil || view.Size > response.View.Size) {
@@ -92,7 +93,7 @@ func (a *aggregator) handleLargestView(call *transport.Call) {
 	call.Respond(wire.Encode(&response))
 }
 
-func (a *aggregator) handleEpoch(call *transport.Call) {
+func (a *aggregator) handleEpoch(call *inbound.Call) {
 	if view := a.ledgerView.Load(); view == nil {
 		call.Fail(errNoLedger)
 	} else {

@@ -11,7 +11,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -51,7 +51,7 @@ func startMockServer(c *cluster) *mockServer {
 	c.Cleanup(func() { c.requireNoError(s.store.Close()) })
 	c.genesis.Log.Servers = nil
 	for index := range s.modes {
-		listener, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{Key: protocol.GenerateKey()})
+		listener, err := inbound.Listen("127.0.0.1:0", inbound.ServerOptions{Key: protocol.GenerateKey()})
 		c.requireNoError(err)
 		s.registerRoutes(listener, &s.modes[index])
 		c.genesis.Log.Servers = append(c.genesis.Log.Servers, listener.Endpoint())
@@ -61,7 +61,7 @@ func startMockServer(c *cluster) *mockServer {
 	return s
 }
 
-func handleMock[Request any, P wire.Pointer[Request]](s *mockServer, mode *atomic.Int32, handle func(P) (wire.Message, error)) transport.Handler {
+func handleMock[Request any, P wire.Pointer[Request]](s *mockServer, mode *atomic.Int32, handle func(P) (wire.Message, error)) inbound.Handler {
 	return handleWire(1000, func(ctx context.Context, request P) (wire.Message, error) {
 		if replicaMode(mode.Load()) == modePaused {
 			<-ctx.Done()
@@ -73,7 +73,7 @@ func handleMock[Request any, P wire.Pointer[Request]](s *mockServer, mode *atomi
 	})
 }
 
-func (s *mockServer) registerRoutes(listener *transport.Server, mode *atomic.Int32) {
+func (s *mockServer) registerRoutes(listener *inbound.Server, mode *atomic.Int32) {
 	handleEntries := handleMock(s, mode, func(request *protocol.EntriesRequest) (wire.Message, error) {
 		if replicaMode(mode.Load()) == modeWithholding {
 			return &protocol.EntriesResponse{Checkpoint: s.log.Checkpoint(), Proof: s.log.Prove(s.log.Size(), request.Start)}, nil
@@ -93,7 +93,7 @@ func (s *mockServer) registerRoutes(listener *transport.Server, mode *atomic.Int
 		}
 		return source.store.AnswerEntries(request, source.checkpoint)
 	})
-	listener.Handle(protocol.RouteEntries, maxQueryBytes, func(call *transport.Call) {
+	listener.Handle(protocol.RouteEntries, maxQueryBytes, func(call *inbound.Call) {
 		if s.backlog.Load() != nil {
 			handleBacklog(call)
 		} else {

@@ -2,7 +2,7 @@ package aggregator
 
 import (
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -30,9 +30,9 @@ func newViewAnswerKey(view protocol.TreeHead, status protocol.ViewStatus, state 
 }
 
 // newViewHandler decodes a query on the connection's goroutine only if it has no receipts.
-func (i *intake) newViewHandler() transport.Handler {
+func (i *intake) newViewHandler() inbound.Handler {
 	uploadSlots := make(chan struct{}, maxUploadCalls)
-	return func(call *transport.Call) {
+	return func(call *inbound.Call) {
 		if len(call.Request) <= maxBareQueryBytes {
 			i.handleViewQuery(call)
 			return
@@ -60,7 +60,7 @@ func (discardingResponder) Respond([]byte) {}
 func (discardingResponder) Fail(error) {}
 
 // handleViewQuery adopts the view even if the receipts are refused.
-func (i *intake) handleViewQuery(call *transport.Call) {
+func (i *intake) handleViewQuery(call *inbound.Call) {
 	var query protocol.ViewQuery
 	if err := wire.Decode(call.Request, &query); err != nil {
 		call.Fail(protocol.Errorf(protocol.CodeInvalid, "%v", err))

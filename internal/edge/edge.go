@@ -23,7 +23,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/receipt"
 	"github.com/tallyrod/tallyrod/internal/relay"
 	"github.com/tallyrod/tallyrod/internal/server/queue"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -108,9 +108,9 @@ func (e *edge) open(ctx context.Context) (err error) {
 	e.relay = relay.New(public, relay.Options{
 		Genesis: e.node.Genesis, Configuration: configuration, Dial: e.node.Dial, Prove: e.proveUnderHead, Registry: e.node.Registry,
 	})
-	public.Handle(protocol.RouteRead, receipt.MaxReadRequestBytes, func(call *transport.Call) { e.admitRead(call, false) })
-	public.Handle(protocol.RouteConfirmedRead, receipt.MaxReadRequestBytes, func(call *transport.Call) { e.admitRead(call, true) })
-	public.Handle(protocol.RouteConfirmation, maxQueryBytes, transport.BlockingWire(e.answerConfirmation))
+	public.Handle(protocol.RouteRead, receipt.MaxReadRequestBytes, func(call *inbound.Call) { e.admitRead(call, false) })
+	public.Handle(protocol.RouteConfirmedRead, receipt.MaxReadRequestBytes, func(call *inbound.Call) { e.admitRead(call, true) })
+	public.Handle(protocol.RouteConfirmation, maxQueryBytes, inbound.BlockingWire(e.answerConfirmation))
 	e.registerForwardedRoutes()
 	return e.setServers(configuration.Servers)
 }

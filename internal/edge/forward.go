@@ -2,6 +2,7 @@ package edge
 
 import (
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -13,7 +14,7 @@ func (e *edge) registerForwardedRoutes() {
 		protocol.RouteCommitment: 0, protocol.RouteProof: maxQueryBytes, protocol.RouteHolder: maxQueryBytes,
 		protocol.RouteEntries: maxQueryBytes, protocol.RouteRecords: maxQueryBytes,
 	} {
-		e.node.PublicServer.Handle(route, maxRequestBytes, func(call *transport.Call) {
+		e.node.PublicServer.Handle(route, maxRequestBytes, func(call *inbound.Call) {
 			if e.isStopping.Load() {
 				call.Fail(errStopping)
 			} else {
@@ -36,7 +37,7 @@ func (u *upstream) selectPool(route string, requestBytes int) *serverPool {
 }
 
 // forwardCall answers call with a server's response to the same request. It does not block.
-func (e *edge) forwardCall(call *transport.Call, route string) {
+func (e *edge) forwardCall(call *inbound.Call, route string) {
 	e.calls.Go(func() {
 		response, err := e.upstream.Load().selectPool(route, len(call.Request)).callServer(call.Context(), route, call.Request)
 		if err != nil {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/receipt"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -20,11 +20,11 @@ const (
 // readCall is an admitted read.
 type readCall struct {
 	receipt.Read
-	call *transport.Call
+	call *inbound.Call
 }
 
 // admitRead runs on the connection's goroutine.
-func (e *edge) admitRead(call *transport.Call, takesConfirmation bool) {
+func (e *edge) admitRead(call *inbound.Call, takesConfirmation bool) {
 	read := &readCall{Read: receipt.Read{TakesConfirmation: takesConfirmation}, call: call}
 	err := e.checkServing()
 	if err == nil {

@@ -36,6 +36,7 @@ var rules = []struct {
 	},
 	{"ledger is independent of the contract", []string{"internal/ledger", "internal/ledger/rpc"}, []string{"internal/contract"}},
 	{"SDK links no node", []string{"client", "mobile"}, nodeOnly},
+	{"SDK links no HTTP server", []string{"client", "mobile"}, []string{"internal/transport/inbound"}},
 	{
 		"production code cannot cheat",
 		[]string{"client", "verify", "internal/ledger", "internal/server", "internal/edge", "internal/aggregator", "internal/operations/deployment", "internal/operations/migration", "internal/operations/transfer"},

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -44,13 +44,13 @@ func (c *logStatusCache) setProof(proof *protocol.LogStatusProof) bool {
 	return true
 }
 
-func (c *logStatusCache) handleCall(call *transport.Call) {
+func (c *logStatusCache) handleCall(call *inbound.Call) {
 	current := c.current.Load()
 	if current.encoded != nil {
 		call.Respond(current.encoded)
 		return
 	}
-	transport.Blocking(func(ctx context.Context, _ []byte) ([]byte, error) {
+	inbound.Blocking(func(ctx context.Context, _ []byte) ([]byte, error) {
 		select {
 		case <-current.replaced:
 		case <-time.After(endorsementTimeout):

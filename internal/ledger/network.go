@@ -7,6 +7,8 @@ import (
 	"github.com/tallyrod/tallyrod/internal/ledger/consensus"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -48,7 +50,7 @@ func newNetwork(shell *node.Node, index int) (*network, error) {
 			return nil, fmt.Errorf("peers lacks validator %d with public_key %s", other, endpoint.PublicKey)
 		}
 	}
-	shell.PeerServer.Handle(routeMessage, transport.MaxMessageBytes, func(call *transport.Call) {
+	shell.PeerServer.Handle(routeMessage, framing.MaxMessageBytes, func(call *inbound.Call) {
 		if from, isValidator := indexes[call.Peer()]; isValidator {
 			n.enqueue(from, call.Request)
 		}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/ledger/consensus"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -19,9 +19,9 @@ const (
 )
 
 // handleQuery adapts a query of the core.
-func handleQuery[Request any, P wire.Pointer[Request], Response wire.Message](v *validator, query func(*consensus.Core, *Request) (Response, error)) transport.Handler {
-	return transport.BlockingWire(func(ctx context.Context, request P) (Response, error) {
-		return callCore(v, v.queryQueues.selectQueue(transport.GetRegisteredKey(ctx)), func(core *consensus.Core) (Response, error) { return query(core, request) })
+func handleQuery[Request any, P wire.Pointer[Request], Response wire.Message](v *validator, query func(*consensus.Core, *Request) (Response, error)) inbound.Handler {
+	return inbound.BlockingWire(func(ctx context.Context, request P) (Response, error) {
+		return callCore(v, v.queryQueues.selectQueue(inbound.GetRegisteredKey(ctx)), func(core *consensus.Core) (Response, error) { return query(core, request) })
 	})
 }
 
@@ -29,7 +29,7 @@ func (v *validator) registerRoutes() {
 	server := v.node.PublicServer
 	server.Handle(protocol.RouteSubmit, protocol.MaxTransactionBytes, v.handleSubmit)
 	server.Handle(protocol.RouteLogStatus, maxQueryBytes, v.logStatus.handleCall)
-	server.Handle(api.RouteHeads, maxQueryBytes, transport.BlockingWire(v.pollHeads))
+	server.Handle(api.RouteHeads, maxQueryBytes, inbound.BlockingWire(v.pollHeads))
 	server.Handle(api.RouteState, maxQueryBytes, handleQuery(v, func(core *consensus.Core, hash *protocol.Hash) (protocol.Layout, error) {
 		state, err := core.GetState(*hash)
 		return func(c *wire.Codec) { c.Fixed(state) }, err
@@ -46,16 +46,16 @@ func (v *validator) registerRoutes() {
 	server.Handle(api.RouteFindRecord, maxQueryBytes, handleQuery(v, func(core *consensus.Core, request *api.LabelRequest) (*protocol.RecordProof, error) {
 		return core.FindRecordProof(request.Label)
 	}))
-	server.Handle(api.RouteStatus, maxQueryBytes, transport.Blocking(v.handleStatus))
+	server.Handle(api.RouteStatus, maxQueryBytes, inbound.Blocking(v.handleStatus))
 }
 
-func (v *validator) handleSubmit(call *transport.Call) {
+func (v *validator) handleSubmit(call *inbound.Call) {
 	queue := v.submitQueues.selectQueue(call.GetRegisteredKey())
 	if queue.isFull() {
 		call.Fail(errQueueFull)
 		return
 	}
-	transport.Blocking(func(_ context.Context, transaction []byte) ([]byte, error) {
+	inbound.Blocking(func(_ context.Context, transaction []byte) ([]byte, error) {
 		return callCore(v, queue, func(*consensus.Core) ([]byte, error) { return nil, v.inputs.Submit(slices.Clone(transaction)) })
 	})(call)
 }
@@ -69,7 +69,7 @@ func (v *validator) pollHeads(ctx context.Context, request *api.HeadsRequest) (*
 			return nil, ctx.Err()
 		}
 	}
-	return callCore(v, v.queryQueues.selectQueue(transport.GetRegisteredKey(ctx)), func(core *consensus.Core) (*api.Heads, error) {
+	return callCore(v, v.queryQueues.selectQueue(inbound.GetRegisteredKey(ctx)), func(core *consensus.Core) (*api.Heads, error) {
 		if request.OmitsBlocks {
 			return core.GetHeads(core.GetSequence())
 		}
@@ -88,7 +88,7 @@ func (v *validator) handleStatus(ctx context.Context, encoded []byte) ([]byte, e
 			return nil, protocol.Errorf(protocol.CodeInvalid, "status request: %v", err)
 		}
 	}
-	status, err := v.getStatus(transport.GetRegisteredKey(ctx), request)
+	status, err := v.getStatus(inbound.GetRegisteredKey(ctx), request)
 	if err != nil {
 		return nil, err
 	}

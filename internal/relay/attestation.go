@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -24,7 +24,7 @@ const (
 
 // attestationCall is an admitted attestation with the valid acknowledgments that it has so far.
 type attestationCall struct {
-	call        *transport.Call
+	call        *inbound.Call
 	attestation protocol.Attestation
 	response    protocol.RelayedAcknowledgments
 	// matchedEpochs has the epoch of each acknowledgment that matches every view.
@@ -32,7 +32,7 @@ type attestationCall struct {
 	isAnswered    bool
 }
 
-func (r *Relay) admitAttestation(call *transport.Call) {
+func (r *Relay) admitAttestation(call *inbound.Call) {
 	admitted := &attestationCall{call: call}
 	if err := wire.Decode(call.Request, &admitted.attestation); err != nil {
 		call.Fail(protocol.Errorf(protocol.CodeInvalid, "%v", err))

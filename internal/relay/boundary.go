@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -15,7 +15,7 @@ const (
 	maxPendingBoundaries = 8 << 10
 )
 
-func (r *Relay) admitBoundaryQuery(call *transport.Call) {
+func (r *Relay) admitBoundaryQuery(call *inbound.Call) {
 	if err := wire.Decode(call.Request, new(protocol.Hash)); err != nil {
 		call.Fail(protocol.Errorf(protocol.CodeInvalid, "nonce: %v", err))
 	} else if !r.boundaries.add(call) {
@@ -24,7 +24,7 @@ func (r *Relay) admitBoundaryQuery(call *transport.Call) {
 }
 
 // relayBoundaryQueries asks each aggregator for one signature on the root of all nonces.
-func (r *Relay) relayBoundaryQueries(ctx context.Context, calls []*transport.Call) {
+func (r *Relay) relayBoundaryQueries(ctx context.Context, calls []*inbound.Call) {
 	leaves := make([]protocol.Hash, len(calls))
 	for index, call := range calls {
 		leaves[index] = protocol.HashBoundaryLeaf(protocol.Hash(call.Request))

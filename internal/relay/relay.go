@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -49,7 +50,7 @@ type Relay struct {
 	calls         *prometheus.CounterVec
 
 	attestations *batcher[*attestationCall]
-	boundaries   *batcher[*transport.Call]
+	boundaries   *batcher[*inbound.Call]
 	progress     progressFeed
 
 	mutex sync.Mutex
@@ -58,10 +59,10 @@ type Relay struct {
 }
 
 // New returns a relay that answers on server while Run runs.
-func New(server *transport.Server, options Options) *Relay {
+func New(server *inbound.Server, options Options) *Relay {
 	r := &Relay{
 		options: options, ledgerID: options.Genesis.ID(), log: protocol.NewLog(options.Configuration.Descriptor, protocol.NewSignatureCache(1<<10)),
-		attestations: newBatcher[*attestationCall](maxPendingAttestations), boundaries: newBatcher[*transport.Call](maxPendingBoundaries),
+		attestations: newBatcher[*attestationCall](maxPendingAttestations), boundaries: newBatcher[*inbound.Call](maxPendingBoundaries),
 		demotions: map[protocol.PublicKey]time.Time{},
 		calls: promauto.With(options.Registry).NewCounterVec(
 			prometheus.CounterOpts{Name: "tallyrod_relay_calls_total", Help: "Relayed attestations and boundary queries."}, []string{"route", "result"}),
@@ -69,7 +70,7 @@ func New(server *transport.Server, options Options) *Relay {
 	r.SetConfiguration(options.Configuration)
 	server.Handle(protocol.RouteRelayAttest, maxRequestBytes, r.admitAttestation)
 	server.Handle(protocol.RouteRelayBoundary, len(protocol.Hash{}), r.admitBoundaryQuery)
-	server.Handle(protocol.RouteProgress, maxRequestBytes, transport.BlockingWire(r.answerProgress))
+	server.Handle(protocol.RouteProgress, maxRequestBytes, inbound.BlockingWire(r.answerProgress))
 	return r
 }
 
@@ -101,7 +102,7 @@ func (r *Relay) callAggregator(ctx context.Context, aggregator protocol.Endpoint
 }
 
 // finishCall answers a call on route with response, or else with err.
-func (r *Relay) finishCall(route string, call *transport.Call, response wire.Message, err error) {
+func (r *Relay) finishCall(route string, call *inbound.Call, response wire.Message, err error) {
 	if err != nil {
 		r.calls.WithLabelValues(route, "failed").Inc()
 		call.Fail(err)

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -40,9 +41,9 @@ func startRelay(t *testing.T, faults ...fault) *testRelay {
 	r.log.AppendTick(protocol.Hash{})
 	r.log.AppendTick(protocol.Hash{})
 	group := r.genesis.Log.AggregatorGroups[0]
-	var servers []*transport.Server
+	var servers []*inbound.Server
 	for member := range len(group) + 1 {
-		server, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{Key: makeMemberKey(member)})
+		server, err := inbound.Listen("127.0.0.1:0", inbound.ServerOptions{Key: makeMemberKey(member)})
 		testutil.RequireNoError(t, err)
 		if servers = append(servers, server); member < len(group) {
 			group[member] = server.Endpoint()
@@ -74,8 +75,8 @@ func makeMemberKey(member int) *protocol.PrivateKey {
 }
 
 // handleWithFault serves answer, which returns the response and one of its signatures for each item.
-func handleWithFault[T any, Request wire.Pointer[T]](server *transport.Server, route string, injected fault, answer func(Request) (wire.Message, []*protocol.Signature)) {
-	server.Handle(route, protocol.MaxMessageBytes, transport.BlockingWire(func(ctx context.Context, request Request) (wire.Message, error) {
+func handleWithFault[T any, Request wire.Pointer[T]](server *inbound.Server, route string, injected fault, answer func(Request) (wire.Message, []*protocol.Signature)) {
+	server.Handle(route, protocol.MaxMessageBytes, inbound.BlockingWire(func(ctx context.Context, request Request) (wire.Message, error) {
 		if injected == faultSilent {
 			<-ctx.Done()
 		}
@@ -92,7 +93,7 @@ func handleWithFault[T any, Request wire.Pointer[T]](server *transport.Server, r
 	}))
 }
 
-func (r *testRelay) serveAggregator(server *transport.Server, member int, injected fault) {
+func (r *testRelay) serveAggregator(server *inbound.Server, member int, injected fault) {
 	key, epoch, status := makeMemberKey(member), uint64(7), protocol.ViewMatched
 	if injected == faultLateEpoch {
 		epoch = 9

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -42,7 +42,7 @@ func (r *replica) checkAdmission() error {
 }
 
 // decodeRequest fails unless the replica admits requests and the call has a valid one.
-func (r *replica) decodeRequest(call *transport.Call, request wire.Message) error {
+func (r *replica) decodeRequest(call *inbound.Call, request wire.Message) error {
 	if err := r.checkAdmission(); err != nil {
 		return err
 	}
@@ -52,7 +52,7 @@ func (r *replica) decodeRequest(call *transport.Call, request wire.Message) erro
 	return nil
 }
 
-func (r *replica) refuseOverload(call *transport.Call) {
+func (r *replica) refuseOverload(call *inbound.Call) {
 	r.metrics.overloaded.Inc()
 	call.Fail(errOverloaded)
 }

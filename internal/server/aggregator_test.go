@@ -9,7 +9,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -27,15 +27,15 @@ type mockAggregator struct {
 
 // startAuditNodes starts the mock aggregators and the validators.
 func (c *testCluster) startAuditNodes() {
-	var servers []*transport.Server
+	var servers []*inbound.Server
 	for index := range c.genesis.Log.AggregatorGroups[0] {
 		mock := &mockAggregator{member: index, key: protocoltest.NewKey(fmt.Sprint("aggregator", index))}
-		server, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{Key: mock.key})
+		server, err := inbound.Listen("127.0.0.1:0", inbound.ServerOptions{Key: mock.key})
 		testutil.RequireNoError(c, err)
-		server.Handle(protocol.RouteLargestView, 0, func(call *transport.Call) {
+		server.Handle(protocol.RouteLargestView, 0, func(call *inbound.Call) {
 			call.Respond(wire.Encode(&protocol.LargestViewResponse{View: c.largestView.Load()}))
 		})
-		server.Handle(protocol.RouteCosign, protocol.MaxMessageBytes, transport.BlockingWire(mock.cosign))
+		server.Handle(protocol.RouteCosign, protocol.MaxMessageBytes, inbound.BlockingWire(mock.cosign))
 		c.genesis.Log.AggregatorGroups[0][index] = server.Endpoint()
 		c.aggregators, servers = append(c.aggregators, mock), append(servers, server)
 	}

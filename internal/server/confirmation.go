@@ -9,6 +9,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/server/cosigning"
 	"github.com/tallyrod/tallyrod/internal/server/queue"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -74,7 +75,7 @@ func (f *confirmer) hold(size uint64, release releaseFunction) {
 	f.update(func(core *cosigningCore, now time.Duration) { core.Hold(now, size, release) })
 }
 
-func (f *confirmer) receiveAnnouncement(call *transport.Call) {
+func (f *confirmer) receiveAnnouncement(call *inbound.Call) {
 	f.update(func(core *cosigningCore, now time.Duration) { core.ReceiveAnnouncement(now, call.Request) })
 	call.Respond(nil)
 }

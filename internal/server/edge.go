@@ -6,7 +6,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/receipt"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -29,7 +29,7 @@ func (r *replica) setEdges(edges protocol.EdgeList) error {
 }
 
 // admitBatch takes the reads of an edge as one read, whose leaf is their root.
-func (r *replica) admitBatch(call *transport.Call) {
+func (r *replica) admitBatch(call *inbound.Call) {
 	batch := new(receipt.BatchRequest)
 	err := r.ledger.checkRetirement(false)
 	if err == nil {

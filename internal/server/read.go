@@ -13,7 +13,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/receipt"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -33,7 +33,7 @@ const (
 // readCall is an admitted read. Applying its batch sets one of the last three fields.
 type readCall struct {
 	receipt.Read
-	call *transport.Call
+	call *inbound.Call
 	// batch, if set, replaces Request.
 	batch *receipt.BatchRequest
 	// keyCount is what the call holds of maxPendingKeys.
@@ -71,7 +71,7 @@ func (r *replica) releaseBuffer(buffer *responseBuffer) {
 }
 
 // admitRead runs on the connection's goroutine.
-func (r *replica) admitRead(call *transport.Call, takesConfirmation bool) {
+func (r *replica) admitRead(call *inbound.Call, takesConfirmation bool) {
 	read := &readCall{Read: receipt.Read{TakesConfirmation: takesConfirmation}, call: call}
 	err := cmp.Or(r.ledger.checkRetirement(false), r.checkAdmission())
 	if err == nil {

@@ -14,7 +14,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/server/cosigning"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/server/tiles"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -30,13 +30,13 @@ const (
 
 func (r *replica) registerRoutes() {
 	public, peers := r.node.PublicServer, r.node.PeerServer
-	public.Handle(protocol.RouteRead, receipt.MaxReadRequestBytes, func(call *transport.Call) { r.admitRead(call, false) })
-	public.Handle(protocol.RouteConfirmedRead, receipt.MaxReadRequestBytes, func(call *transport.Call) { r.admitRead(call, true) })
+	public.Handle(protocol.RouteRead, receipt.MaxReadRequestBytes, func(call *inbound.Call) { r.admitRead(call, false) })
+	public.Handle(protocol.RouteConfirmedRead, receipt.MaxReadRequestBytes, func(call *inbound.Call) { r.admitRead(call, true) })
 	public.Handle(receipt.RouteBatch, receipt.MaxBatchRequestBytes, r.admitBatch)
-	public.Handle(protocol.RouteWrite, protocol.MaxMessageBytes, func(call *transport.Call) { r.admitWrite(call, false) })
-	public.Handle(protocol.RouteConfirmedWrite, protocol.MaxMessageBytes, func(call *transport.Call) { r.admitWrite(call, true) })
+	public.Handle(protocol.RouteWrite, protocol.MaxMessageBytes, func(call *inbound.Call) { r.admitWrite(call, false) })
+	public.Handle(protocol.RouteConfirmedWrite, protocol.MaxMessageBytes, func(call *inbound.Call) { r.admitWrite(call, true) })
 	public.Handle(protocol.RouteConfirmation, maxQueryBytes, serveQuery(r, r.answerConfirmation))
-	public.Handle(protocol.RouteCommitment, 0, transport.Blocking(r.ledger.answerCommitment))
+	public.Handle(protocol.RouteCommitment, 0, inbound.Blocking(r.ledger.answerCommitment))
 	public.Handle(protocol.RouteEntries, maxQueryBytes, serveQuery(r, r.answerEntries))
 	public.Handle(protocol.RouteProof, maxQueryBytes, serveQuery(r, r.answerProof))
 	public.Handle(protocol.RouteRecords, maxQueryBytes, serveQuery(r, r.answerRecords))
@@ -46,13 +46,13 @@ func (r *replica) registerRoutes() {
 
 	r.sequencer.registerRoutes(peers)
 	peers.Handle(cosigning.RouteQuorum, maxQueryBytes, r.confirmer.receiveAnnouncement)
-	peers.Handle(routeHistory, maxQueryBytes, transport.BlockingWire(r.answerHistory))
-	peers.Handle(routeFinalState, 0, transport.BlockingWire(r.ledger.answerFinalState))
+	peers.Handle(routeHistory, maxQueryBytes, inbound.BlockingWire(r.answerHistory))
+	peers.Handle(routeFinalState, 0, inbound.BlockingWire(r.ledger.answerFinalState))
 }
 
 // serveQuery adapts a function that reads the store. A local fault is CodeUnavailable, because another replica can answer.
-func serveQuery[T any, Request wire.Pointer[T], Response wire.Message](r *replica, answer func(context.Context, Request) (Response, error)) transport.Handler {
-	return transport.BlockingWire(func(ctx context.Context, request Request) (wire.Message, error) {
+func serveQuery[T any, Request wire.Pointer[T], Response wire.Message](r *replica, answer func(context.Context, Request) (Response, error)) inbound.Handler {
+	return inbound.BlockingWire(func(ctx context.Context, request Request) (wire.Message, error) {
 		if r.sequencer.getCheckpoint().Size == 0 {
 			return nil, protocol.Errorf(protocol.CodeUnavailable, "this replica has no checkpoint yet")
 		}
@@ -78,7 +78,7 @@ func newPageSlots() map[pageClass]*semaphore.Weighted {
 
 // readPage bounds the memory of concurrent pages.
 func readPage[Response any](ctx context.Context, r *replica, mayBeSlow bool, read func() (*Response, error)) (*Response, error) {
-	slots := r.pageSlots[pageClass{transport.IsFromRegisteredNode(ctx), mayBeSlow}]
+	slots := r.pageSlots[pageClass{inbound.IsFromRegisteredNode(ctx), mayBeSlow}]
 	ctx, cancel := context.WithTimeout(ctx, longPollTimeout)
 	defer cancel()
 	if slots.Acquire(ctx, 1) != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -144,17 +145,17 @@ func (s *sequencer) sendLargeMessage(peer *transport.Peer, message sequencing.Me
 	}
 }
 
-func (s *sequencer) registerRoutes(peers *transport.Server) {
+func (s *sequencer) registerRoutes(peers *inbound.Server) {
 	for route, maxBytes := range map[string]int{
 		sequencing.RouteVerify: sequencing.MaxEncodedSubmissionBytes, sequencing.RoutePropose: sequencing.MaxEncodedSubmissionBytes,
 		sequencing.RouteCollect: sequencing.RoundNumberBytes, sequencing.RouteCollected: sequencing.RoundNumberBytes, sequencing.RouteRoot: maxQueryBytes,
 	} {
-		peers.Handle(route, maxBytes, func(call *transport.Call) {
+		peers.Handle(route, maxBytes, func(call *inbound.Call) {
 			s.update(func(core *sequencingCore, now time.Duration) { core.Receive(now, call.Peer(), route, call.Request) })
 			call.Respond(nil)
 		})
 	}
-	peers.Handle(routeServing, 0, transport.Blocking(func(context.Context, []byte) ([]byte, error) { return nil, s.checkServing() }))
+	peers.Handle(routeServing, 0, inbound.Blocking(func(context.Context, []byte) ([]byte, error) { return nil, s.checkServing() }))
 }
 
 func (s *sequencer) queryLeader(leader protocol.PublicKey) {

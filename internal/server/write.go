@@ -8,14 +8,14 @@ import (
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/receipt"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // writeCall is an admitted write request.
 type writeCall struct {
-	call    *transport.Call
+	call    *inbound.Call
 	request protocol.WriteRequest
 	// takesConfirmation says that the response is a protocol.ConfirmedResponse.
 	takesConfirmation bool
@@ -28,7 +28,7 @@ type writeCall struct {
 }
 
 // admitWrite runs on the connection's goroutine.
-func (r *replica) admitWrite(call *transport.Call, takesConfirmation bool) {
+func (r *replica) admitWrite(call *inbound.Call, takesConfirmation bool) {
 	write := &writeCall{call: call, takesConfirmation: takesConfirmation}
 	if err := cmp.Or(r.ledger.checkRetirement(true), r.decodeRequest(call, &write.request)); err != nil {
 		call.Fail(err)

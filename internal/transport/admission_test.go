@@ -4,20 +4,18 @@ import (
 	"bufio"
 	"io"
 	"net/http"
-	"net/netip"
-	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 func TestIdleConnectionsExcludeNeitherClientsNorNodes(t *testing.T) {
 	t.Parallel()
 	const maxConnections = 4
-	server := listenLoopback(t, ServerOptions{Key: newTestKey(1), MaxConnections: maxConnections})
+	server := listenLoopback(t, inbound.ServerOptions{Key: newTestKey(1), MaxConnections: maxConnections})
 	server.SetRegisteredNodes([]protocol.PublicKey{newTestKey(2).Public()})
 	startServer(t, server)
 	node := newTestClient(t, server.Endpoint(), ClientOptions{Key: newTestKey(2)})
@@ -34,8 +32,8 @@ func TestIdleConnectionsExcludeNeitherClientsNorNodes(t *testing.T) {
 func TestFullServerAdmitsOnlyRegisteredNodes(t *testing.T) {
 	t.Parallel()
 	const maxCalls = 4
-	server := listenLoopback(t, ServerOptions{Key: newTestKey(1), MaxCalls: maxCalls})
-	server.Handle("/unanswered", 0, func(*Call) {})
+	server := listenLoopback(t, inbound.ServerOptions{Key: newTestKey(1), MaxCalls: maxCalls})
+	server.Handle("/unanswered", 0, func(*inbound.Call) {})
 	startServer(t, server)
 	node := newTestClient(t, server.Endpoint(), ClientOptions{Stream: true, Key: newTestKey(2)})
 	anonymous := newTestClient(t, server.Endpoint(), ClientOptions{Stream: true})
@@ -52,8 +50,8 @@ func TestFullServerAdmitsOnlyRegisteredNodes(t *testing.T) {
 func TestOneStreamCannotHoldEveryCall(t *testing.T) {
 	t.Parallel()
 	const maxCalls = 256
-	server := listenLoopback(t, ServerOptions{MaxCalls: maxCalls})
-	server.Handle("/unanswered", 0, func(*Call) {})
+	server := listenLoopback(t, inbound.ServerOptions{MaxCalls: maxCalls})
+	server.Handle("/unanswered", 0, func(*inbound.Call) {})
 	startServer(t, server)
 	greedy := newTestClient(t, server.Endpoint(), ClientOptions{Stream: true})
 	for range maxCalls {
@@ -68,8 +66,8 @@ const largeRequest = "POST /large HTTP/1.1\r\nHost: test\r\nContent-Length: 0\r\
 func TestStalledDownloadsLeaveRoomForModerateResponses(t *testing.T) {
 	t.Parallel()
 	const budget = 16 << 20
-	server := listenLoopback(t, ServerOptions{MaxResponseBytes: budget})
-	server.Handle("/large", 0, func(call *Call) { call.Respond(make([]byte, budget)) })
+	server := listenLoopback(t, inbound.ServerOptions{MaxResponseBytes: budget})
+	server.Handle("/large", 0, func(call *inbound.Call) { call.Respond(make([]byte, budget)) })
 	startServer(t, server)
 	sendRaw(t, server, largeRequest)
 	waitUntil(t, "the budget is exhausted", func() bool { return server.Stats().ResponseBytes >= budget })
@@ -82,8 +80,8 @@ func TestStalledDownloadsLeaveRoomForModerateResponses(t *testing.T) {
 func TestProgressingDownloadOutlastsTheTimeout(t *testing.T) {
 	t.Parallel()
 	const partCount, partBytes, timeout = 32, 1 << 20, 2 * time.Second
-	server := listenLoopback(t, ServerOptions{IOTimeout: timeout})
-	server.Handle("/large", 0, func(call *Call) { call.Respond(make([]byte, partCount*partBytes)) })
+	server := listenLoopback(t, inbound.ServerOptions{IOTimeout: timeout})
+	server.Handle("/large", 0, func(call *inbound.Call) { call.Respond(make([]byte, partCount*partBytes)) })
 	startServer(t, server)
 	conn := sendRaw(t, server, largeRequest)
 	testutil.RequireNoError(t, conn.SetReadBuffer(256<<10))
@@ -95,30 +93,4 @@ func TestProgressingDownloadOutlastsTheTimeout(t *testing.T) {
 		_, err := io.CopyN(io.Discard, response.Body, partBytes)
 		testutil.RequireNoError(t, err)
 	}
-}
-
-func TestHandshakeQueueAlternatesSourcesAndServesTheNewestFirst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		queue, busySource, otherSource := newHandshakeQueue(0), netip.MustParsePrefix("192.0.2.1/32"), netip.MustParsePrefix("192.0.2.2/32")
-		served, expired := make(chan int, 5), make(chan int, 5)
-		for index, source := range []netip.Prefix{busySource, otherSource, busySource, busySource, busySource} {
-			go func() {
-				if queue.acquireSlot(t.Context(), source) == nil {
-					served <- index
-				} else {
-					expired <- index
-				}
-			}()
-			synctest.Wait()
-		}
-		var order []int
-		for range 3 {
-			queue.releaseSlot()
-			order = append(order, <-served)
-		}
-		time.Sleep(2 * handshakeQueueTimeout)
-		if queue.releaseSlot(); !slices.Equal(order, []int{4, 1, 3}) || len(expired) != 2 || queue.freeSlots != 1 || len(queue.sources) != 0 {
-			t.Fatalf("served %v; %d expired; %d free slots; %d sources", order, len(expired), queue.freeSlots, len(queue.sources))
-		}
-	})
 }

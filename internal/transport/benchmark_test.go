@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -34,17 +35,17 @@ func TestMain(m *testing.M) {
 // runBenchmarkServer answers all waiting calls with 2,000 bytes each, once per
 // benchmarkBatchInterval, until standard input is closed.
 func runBenchmarkServer(useTLS bool) {
-	var options ServerOptions
+	var options inbound.ServerOptions
 	if useTLS {
 		options.Key = newTestKey(1)
 	}
-	server, err := Listen("127.0.0.1:0", options)
+	server, err := inbound.Listen("127.0.0.1:0", options)
 	if err != nil {
 		panic(err)
 	}
 	var mutex sync.Mutex
-	var waiting, batch []*Call
-	server.Handle("/read", 1024, func(call *Call) {
+	var waiting, batch []*inbound.Call
+	server.Handle("/read", 1024, func(call *inbound.Call) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		waiting = append(waiting, call)
@@ -167,7 +168,7 @@ func offerCalls(b *testing.B, client *Client, callsPerSecond int) []time.Duratio
 }
 
 func BenchmarkPeerRoundTrip(b *testing.B) {
-	server := listenLoopback(b, ServerOptions{Key: newTestKey(1), PeersOnly: true})
+	server := listenLoopback(b, inbound.ServerOptions{Key: newTestKey(1), PeersOnly: true})
 	server.SetAllowedPeers([]protocol.PublicKey{newTestKey(2).Public()})
 	startServer(b, server)
 	peer, request := newTestPeer(b, newTestKey(2), server), make([]byte, 200)

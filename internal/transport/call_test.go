@@ -10,13 +10,14 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 func TestConcurrentCallsReceiveTheirOwnResponses(t *testing.T) {
-	runModes(t, func(t *testing.T, serverOptions ServerOptions, clientOptions ClientOptions) {
+	runModes(t, func(t *testing.T, serverOptions inbound.ServerOptions, clientOptions ClientOptions) {
 		server := listenLoopback(t, serverOptions)
-		server.Handle("/async", 1<<20, func(call *Call) {
+		server.Handle("/async", 1<<20, func(call *inbound.Call) {
 			go func() {
 				buffer := bytes.Clone(call.Request)
 				call.Respond(buffer)
@@ -51,7 +52,7 @@ func TestConcurrentCallsReceiveTheirOwnResponses(t *testing.T) {
 }
 
 func TestSizeLimits(t *testing.T) {
-	runModes(t, func(t *testing.T, serverOptions ServerOptions, clientOptions ClientOptions) {
+	runModes(t, func(t *testing.T, serverOptions inbound.ServerOptions, clientOptions ClientOptions) {
 		server := listenLoopback(t, serverOptions)
 		server.Handle("/small", 100, echoRequest)
 		startServer(t, server)
@@ -73,12 +74,12 @@ func TestSizeLimits(t *testing.T) {
 }
 
 func TestErrorsKeepCodeAndMessage(t *testing.T) {
-	runModes(t, func(t *testing.T, serverOptions ServerOptions, clientOptions ClientOptions) {
+	runModes(t, func(t *testing.T, serverOptions inbound.ServerOptions, clientOptions ClientOptions) {
 		server := listenLoopback(t, serverOptions)
-		server.Handle("/pruned", 0, func(call *Call) {
+		server.Handle("/pruned", 0, func(call *inbound.Call) {
 			call.Fail(fmt.Errorf("entry 7: %w", protocol.Errorf(protocol.CodePruned, "pruned")))
 		})
-		server.Handle("/internal", 0, func(call *Call) { call.Fail(errors.New("disk failure")) })
+		server.Handle("/internal", 0, func(call *inbound.Call) { call.Fail(errors.New("disk failure")) })
 		startServer(t, server)
 		client := newTestClient(t, server.Endpoint(), clientOptions)
 		if _, err := callRoute(client, "/pruned", nil); !protocol.HasCode(err, protocol.CodePruned) || err.Error() != "entry 7: pruned" {
@@ -92,11 +93,11 @@ func TestErrorsKeepCodeAndMessage(t *testing.T) {
 }
 
 func TestCancelledCallDoesNotAffectTheNext(t *testing.T) {
-	runModes(t, func(t *testing.T, serverOptions ServerOptions, clientOptions ClientOptions) {
+	runModes(t, func(t *testing.T, serverOptions inbound.ServerOptions, clientOptions ClientOptions) {
 		server := listenLoopback(t, serverOptions)
 		ctx, cancel := context.WithCancel(t.Context())
-		held := make(chan *Call, 1)
-		server.Handle("/hold", 0, func(call *Call) { held <- call; cancel() })
+		held := make(chan *inbound.Call, 1)
+		server.Handle("/hold", 0, func(call *inbound.Call) { held <- call; cancel() })
 		startServer(t, server)
 		clientOptions.MaxConnections = 1
 		client := newTestClient(t, server.Endpoint(), clientOptions)
@@ -110,15 +111,15 @@ func TestCancelledCallDoesNotAffectTheNext(t *testing.T) {
 }
 
 func TestOverloadIsRefusedAndRecovers(t *testing.T) {
-	runModes(t, func(t *testing.T, serverOptions ServerOptions, clientOptions ClientOptions) {
+	runModes(t, func(t *testing.T, serverOptions inbound.ServerOptions, clientOptions ClientOptions) {
 		serverOptions.MaxCalls, serverOptions.MaxRequestBytes = 2, 1000
 		server := listenLoopback(t, serverOptions)
-		held := make(chan *Call, 2)
-		server.Handle("/hold", 1000, func(call *Call) { held <- call })
+		held := make(chan *inbound.Call, 2)
+		server.Handle("/hold", 1000, func(call *inbound.Call) { held <- call })
 		startServer(t, server)
 		client := newTestClient(t, server.Endpoint(), clientOptions)
 		var callers sync.WaitGroup
-		startHeldCall := func(size int) *Call {
+		startHeldCall := func(size int) *inbound.Call {
 			callers.Go(func() {
 				if _, err := callRoute(client, "/hold", make([]byte, size)); err != nil {
 					t.Error(err)
@@ -140,10 +141,10 @@ func TestOverloadIsRefusedAndRecovers(t *testing.T) {
 }
 
 func TestShutdownFailsCallsAndClientReconnects(t *testing.T) {
-	runModes(t, func(t *testing.T, serverOptions ServerOptions, clientOptions ClientOptions) {
+	runModes(t, func(t *testing.T, serverOptions inbound.ServerOptions, clientOptions ClientOptions) {
 		server := listenLoopback(t, serverOptions)
 		var started, returned atomic.Bool
-		server.Handle("/poll", 0, Blocking(func(ctx context.Context, _ []byte) ([]byte, error) {
+		server.Handle("/poll", 0, inbound.Blocking(func(ctx context.Context, _ []byte) ([]byte, error) {
 			defer returned.Store(true)
 			started.Store(true)
 			<-ctx.Done()

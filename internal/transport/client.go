@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -77,7 +78,7 @@ func NewClient(endpoint protocol.Endpoint, options ClientOptions) (*Client, erro
 	}
 	client := &Client{endpoint: endpoint, filter: options.Filter}
 	if options.Stream {
-		client.pool = newStreamPool(target, options, publicFlushInterval)
+		client.pool = newStreamPool(target, options, framing.PublicFlushInterval)
 	} else {
 		client.pool = newHTTPPool(target, options)
 	}
@@ -91,7 +92,7 @@ func (c *Client) Endpoint() protocol.Endpoint { return c.endpoint }
 // is not retained. The error is ctx.Err() if ctx ended, and otherwise a
 // *protocol.Error: the server's refusal, or CodeUnavailable if the connection failed.
 func (c *Client) Call(ctx context.Context, route string, request []byte) ([]byte, error) {
-	if err := cmp.Or(ctx.Err(), checkRequest(route, len(request)), c.filterCall(route)); err != nil {
+	if err := cmp.Or(ctx.Err(), framing.CheckRequest(route, len(request)), c.filterCall(route)); err != nil {
 		return nil, err
 	}
 	result, err := c.pool.roundTrip(ctx, route, request)
@@ -109,7 +110,7 @@ func (c *Client) convertResult(ctx context.Context, route string, result respons
 	if err := c.filterCall(route); err != nil {
 		return nil, err
 	}
-	if result.status != statusOK {
+	if result.status != framing.StatusOK {
 		return nil, newRefusal(result.status, result.body)
 	}
 	return result.body, nil
@@ -119,7 +120,7 @@ var recycledBodies sync.Pool
 
 // RecycleResponse lets a later call reuse the memory of response, which the caller must not use again.
 func RecycleResponse(response []byte) {
-	if cap(response) > 0 && cap(response) <= smallMessageBytes {
+	if cap(response) > 0 && cap(response) <= framing.SmallMessageBytes {
 		recycledBodies.Put(&response)
 	}
 }
@@ -133,7 +134,7 @@ func takeRecycledBody() []byte {
 }
 
 func newRefusal(status int, body []byte) error {
-	message := strings.ToValidUTF8(string(body[:min(len(body), maxErrorBytes)]), "?")
+	message := strings.ToValidUTF8(string(body[:min(len(body), framing.MaxErrorBytes)]), "?")
 	return &protocol.Error{Code: protocol.ErrorCode(status), Message: message}
 }
 

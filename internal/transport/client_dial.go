@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -47,7 +48,7 @@ func parseEndpoint(endpoint protocol.Endpoint, options ClientOptions) (target, e
 		result.dialSocket = DialTCP
 	}
 	if parsed.Scheme == "http" {
-		if !IsLoopbackHost(parsed.Hostname()) {
+		if !framing.IsLoopbackHost(parsed.Hostname()) {
 			return target{}, fmt.Errorf("endpoint URL %q: plaintext is allowed only on a loopback address", endpoint.URL)
 		}
 		return result, nil
@@ -71,22 +72,22 @@ func getAddress(parsed *url.URL) string {
 func newClientTLSConfig(host string, pinnedKey protocol.PublicKey, options ClientOptions) (*tls.Config, error) {
 	config := &tls.Config{
 		MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true, ServerName: host,
-		NextProtos: []string{protocolHTTP1}, ClientSessionCache: options.SessionCache,
+		NextProtos: []string{framing.ProtocolHTTP1}, ClientSessionCache: options.SessionCache,
 	}
 	if config.ClientSessionCache == nil {
 		config.ClientSessionCache = new(TicketCache)
 	}
 	if options.Key != nil {
-		certificate, err := newCertificate(options.Key)
+		certificate, err := framing.NewCertificate(options.Key)
 		if err != nil {
 			return nil, err
 		}
-		config.Certificates, config.NextProtos = []tls.Certificate{certificate}, append(config.NextProtos, protocolNode)
+		config.Certificates, config.NextProtos = []tls.Certificate{certificate}, append(config.NextProtos, framing.ProtocolNode)
 	}
 	if pinnedKey.IsZero() {
 		return config, nil
 	}
-	config.NextProtos = append(config.NextProtos, protocolPinned)
+	config.NextProtos = append(config.NextProtos, framing.ProtocolPinned)
 	config.InsecureSkipVerify = true // VerifyConnection replaces chain validation, on resumed sessions too
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		pinErr := checkPin(state, pinnedKey)
@@ -106,7 +107,7 @@ func newClientTLSConfig(host string, pinnedKey protocol.PublicKey, options Clien
 }
 
 func checkPin(state tls.ConnectionState, pinnedKey protocol.PublicKey) error {
-	key, err := getRemoteKey(state)
+	key, err := framing.GetRemoteKey(state)
 	if err == nil && key != pinnedKey {
 		return fmt.Errorf("TLS certificate has key %s, expected %s", key, pinnedKey)
 	}
@@ -126,7 +127,7 @@ func (t target) dial(ctx context.Context) (conn, socket net.Conn, err error) {
 	if err != nil || t.tlsConfig == nil {
 		return socket, socket, err
 	}
-	secured := tls.Client(&gatheringConn{Conn: socket}, t.tlsConfig)
+	secured := tls.Client(&framing.GatheringConn{Conn: socket}, t.tlsConfig)
 	if err := secured.HandshakeContext(ctx); err != nil {
 		_ = socket.Close()
 		return nil, nil, err

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -27,8 +28,8 @@ func Get(ctx context.Context, endpoint protocol.Endpoint, path string) ([]byte, 
 		return nil, err
 	}
 	defer result.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(result.Body, MaxMessageBytes))
-	if err == nil && result.StatusCode != statusOK {
+	body, err := io.ReadAll(io.LimitReader(result.Body, framing.MaxMessageBytes))
+	if err == nil && result.StatusCode != framing.StatusOK {
 		return nil, newRefusal(result.StatusCode, bytes.TrimSpace(body))
 	}
 	return body, err

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
+
 	"github.com/valyala/fasthttp"
 )
 
@@ -22,7 +24,7 @@ type httpPool struct {
 }
 
 func newHTTPPool(target target, options ClientOptions) *httpPool {
-	return &httpPool{newConnPool(target, cmp.Or(options.MaxConnections, 256), options.PrefersOneConnection), cmp.Or(options.MaxResponseBytes, MaxMessageBytes)}
+	return &httpPool{newConnPool(target, cmp.Or(options.MaxConnections, 256), options.PrefersOneConnection), cmp.Or(options.MaxResponseBytes, framing.MaxMessageBytes)}
 }
 
 func (p *httpPool) roundTrip(ctx context.Context, route string, request []byte) (response, error) {
@@ -102,7 +104,7 @@ func (p *httpPool) writeRequest(writer *bufio.Writer, route string, request []by
 	header := writer.AvailableBuffer()
 	for _, part := range [...]string{
 		"POST ", p.target.pathPrefix, route, " HTTP/1.1\r\nHost: ", p.target.hostHeader,
-		"\r\nContent-Type: " + contentTypeBinary + "\r\nContent-Length: ",
+		"\r\nContent-Type: " + framing.ContentTypeBinary + "\r\nContent-Length: ",
 	} {
 		header = append(header, part...)
 	}
@@ -117,7 +119,7 @@ func (p *httpPool) readResponse(reader *bufio.Reader) (result response, keepAliv
 		return response{}, false, noResponseError{err}
 	}
 	if body := takeSmallResponse(reader, p.maxResponseBytes); body != nil {
-		return response{status: statusOK, body: body}, true, nil
+		return response{status: framing.StatusOK, body: body}, true, nil
 	}
 	parsed := fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseResponse(parsed)

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
 )
 
 // maxStartedBytes is the largest request that fits an idle socket's buffer, so that sending it cannot block.
@@ -34,7 +36,7 @@ type PendingCall struct {
 // must not modify request until then.
 func (c *Client) Start(ctx context.Context, route string, request []byte) PendingCall {
 	call := PendingCall{client: c, route: route, request: request}
-	if cmp.Or(ctx.Err(), checkRequest(route, len(request)), c.filterCall(route)) != nil {
+	if cmp.Or(ctx.Err(), framing.CheckRequest(route, len(request)), c.filterCall(route)) != nil {
 		return call
 	}
 	switch pool := c.pool.(type) {
@@ -92,7 +94,7 @@ func (p *PendingCall) awaitStream(ctx context.Context, deadline time.Time) {
 	hasResult := p.streamCall.await(ctx, timer.C)
 	timer.Stop()
 	awaitTimers.Put(timer)
-	if result := p.streamCall.result; hasResult && result.err == nil && result.response.status == statusOK {
+	if result := p.streamCall.result; hasResult && result.err == nil && result.response.status == framing.StatusOK {
 		p.body, p.streamCall = result.response.body, streamCall{}
 	}
 }
@@ -103,7 +105,7 @@ func (p *PendingCall) Finish(ctx context.Context) ([]byte, error) {
 	p.conn, p.body, p.streamCall = nil, nil, streamCall{}
 	switch {
 	case body != nil:
-		return p.client.convertResult(ctx, p.route, response{status: statusOK, body: body}, nil)
+		return p.client.convertResult(ctx, p.route, response{status: framing.StatusOK, body: body}, nil)
 	case started.stream != nil:
 		result, err := started.finish(ctx)
 		return p.client.convertResult(ctx, p.route, result, err)
@@ -152,7 +154,7 @@ func parsePlainHeader(data []byte) (headerBytes, bodyBytes int) {
 		case "Content-Length":
 			length, err := strconv.ParseUint(string(value), 10, 16)
 			bodyBytes, lengthCount, isOK = int(length), lengthCount+1, isOK && err == nil
-		case "Content-Type", "Date", "Server", allowOriginHeader:
+		case "Content-Type", "Date", "Server", framing.AllowOriginHeader:
 			isOK = isOK && bytes.IndexByte(value, '\n') < 0
 		default:
 			isOK = false

@@ -10,13 +10,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 func TestPendingCall(t *testing.T) {
-	runModes(t, func(t *testing.T, serverOptions ServerOptions, clientOptions ClientOptions) {
-		server, held := listenLoopback(t, serverOptions), make(chan *Call, 1)
-		server.Handle("/hold", 16, func(call *Call) { held <- call })
+	runModes(t, func(t *testing.T, serverOptions inbound.ServerOptions, clientOptions ClientOptions) {
+		server, held := listenLoopback(t, serverOptions), make(chan *inbound.Call, 1)
+		server.Handle("/hold", 16, func(call *inbound.Call) { held <- call })
 		stopServer := startServer(t, server)
 		clientOptions.MaxConnections = 1
 		client := newTestClient(t, server.Endpoint(), clientOptions)

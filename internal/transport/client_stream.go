@@ -15,6 +15,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -27,7 +28,7 @@ const (
 	busyStreamCalls = 1024
 )
 
-var errSendBacklog = protocol.Errorf(protocol.CodeOverloaded, "the client's limit of %d unsent request bytes is reached", maxQueuedBytes)
+var errSendBacklog = protocol.Errorf(protocol.CodeOverloaded, "the client's limit of %d unsent request bytes is reached", framing.MaxQueuedBytes)
 
 // streamPool spreads calls over a fixed number of slots with one stream each.
 type streamPool struct {
@@ -43,7 +44,7 @@ type streamPool struct {
 func newStreamPool(target target, options ClientOptions, flushInterval time.Duration) *streamPool {
 	pool := &streamPool{
 		target:           target,
-		maxResponseBytes: cmp.Or(options.MaxResponseBytes, MaxMessageBytes),
+		maxResponseBytes: cmp.Or(options.MaxResponseBytes, framing.MaxMessageBytes),
 		idleTimeout:      cmp.Or(options.IdleTimeout, 5*time.Second),
 		flushInterval:    flushInterval,
 		slots:            make([]atomic.Pointer[clientStream], cmp.Or(options.MaxConnections, 4)),
@@ -81,7 +82,7 @@ func (p *streamPool) getStream(slotIndex int) *clientStream {
 	stream := &clientStream{
 		pool:      p,
 		startTime: time.Now(),
-		writer:    newFrameWriter(p.flushInterval, new(atomic.Int64)),
+		writer:    framing.NewFrameWriter(p.flushInterval, new(atomic.Int64)),
 		waiters:   map[uint64]chan callResult{},
 	}
 	stream.ctx, stream.cancel = context.WithCancelCause(p.ctx)
@@ -105,7 +106,7 @@ var waiterPool = sync.Pool{New: func() any { return make(chan callResult, 1) }}
 type clientStream struct {
 	pool      *streamPool
 	startTime time.Time
-	writer    *frameWriter
+	writer    *framing.FrameWriter
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
 	callCount atomic.Int64
@@ -137,7 +138,7 @@ func (s *clientStream) startCall(route string, request []byte) streamCall {
 	s.mutex.Unlock()
 
 	s.callCount.Add(1)
-	if !s.enqueue(frameRequest, call.callID, route, request) {
+	if !s.enqueue(framing.FrameRequest, call.callID, route, request) {
 		call.abandon(cmp.Or(context.Cause(s.ctx), errSendBacklog))
 	}
 	return call
@@ -172,9 +173,9 @@ func (c *streamCall) abandon(err error) {
 	c.waiter, c.result = nil, callResult{err: err}
 }
 
-func (s *clientStream) enqueue(kind frameKind, callID uint64, route string, payload []byte) bool {
-	header := frameHeader{kind: kind, callID: callID, argument: uint16(len(route))}
-	return s.writer.enqueue(header, route, payload, maxQueuedBytes)
+func (s *clientStream) enqueue(kind framing.FrameKind, callID uint64, route string, payload []byte) bool {
+	header := framing.FrameHeader{Kind: kind, CallID: callID, Argument: uint16(len(route))}
+	return s.writer.Enqueue(header, route, payload, framing.MaxQueuedBytes)
 }
 
 func (s *clientStream) takeWaiter(callID uint64) chan callResult {
@@ -185,12 +186,12 @@ func (s *clientStream) takeWaiter(callID uint64) chan callResult {
 	return waiter
 }
 
-// run owns the connection and fails the remaining calls when it ends.
+// Run owns the connection and fails the remaining calls when it ends.
 func (s *clientStream) run() {
 	var writing sync.WaitGroup
 	s.cancel(s.connectAndRead(&writing))
 	writing.Wait()
-	s.writer.close()
+	s.writer.Close()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, waiter := range s.waiters {
@@ -205,11 +206,11 @@ func (s *clientStream) connectAndRead(writing *sync.WaitGroup) error {
 		return err
 	}
 	context.AfterFunc(s.ctx, func() { _ = socket.Close() })
-	reader := bufio.NewReaderSize(idleTimeoutReader{conn, s.pool.idleTimeout}, chunkBytes)
+	reader := bufio.NewReaderSize(framing.IdleTimeoutReader{Conn: conn, Timeout: s.pool.idleTimeout}, framing.ChunkBytes)
 	if err := s.upgradeConn(conn, reader); err != nil {
 		return fmt.Errorf("stream upgrade: %w", err)
 	}
-	writing.Go(func() { s.cancel(s.writer.run(s.ctx, conn, streamWriteTimeout)) })
+	writing.Go(func() { s.cancel(s.writer.Run(s.ctx, conn, streamWriteTimeout)) })
 	for {
 		if err := s.readResponse(reader); err != nil {
 			return err
@@ -220,7 +221,7 @@ func (s *clientStream) connectAndRead(writing *sync.WaitGroup) error {
 func (s *clientStream) upgradeConn(conn net.Conn, reader *bufio.Reader) error {
 	target := s.pool.target
 	_, err := fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n",
-		target.pathPrefix+streamPath, target.hostHeader, streamProtocol)
+		target.pathPrefix+framing.StreamPath, target.hostHeader, framing.StreamProtocol)
 	if err != nil {
 		return err
 	}
@@ -229,21 +230,21 @@ func (s *clientStream) upgradeConn(conn net.Conn, reader *bufio.Reader) error {
 		return err
 	}
 	if header.StatusCode() != http.StatusSwitchingProtocols {
-		return fmt.Errorf("HTTP status %d for protocol %s, expected 101", header.StatusCode(), streamProtocol)
+		return fmt.Errorf("HTTP status %d for protocol %s, expected 101", header.StatusCode(), framing.StreamProtocol)
 	}
 	return nil
 }
 
 func (s *clientStream) readResponse(reader *bufio.Reader) error {
-	header, err := readFrameHeader(reader)
+	header, err := framing.ReadFrameHeader(reader)
 	if err != nil {
 		return err
 	}
-	if header.kind != frameResponse {
-		return fmt.Errorf("invalid server frame: kind %d", header.kind)
+	if header.Kind != framing.FrameResponse {
+		return fmt.Errorf("invalid server frame: kind %d", header.Kind)
 	}
-	result := callResult{response: response{status: int(header.argument)}}
-	if size := int(header.payloadBytes); size > s.pool.maxResponseBytes {
+	result := callResult{response: response{status: int(header.Argument)}}
+	if size := int(header.PayloadBytes); size > s.pool.maxResponseBytes {
 		result.err = newResponseSizeError(s.pool.maxResponseBytes)
 		_, err = reader.Discard(size)
 	} else {
@@ -253,7 +254,7 @@ func (s *clientStream) readResponse(reader *bufio.Reader) error {
 	if err != nil {
 		return err
 	}
-	if waiter := s.takeWaiter(header.callID); waiter != nil {
+	if waiter := s.takeWaiter(header.CallID); waiter != nil {
 		waiter <- result
 	}
 	return nil

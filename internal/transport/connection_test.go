@@ -13,18 +13,21 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 const upgradeRequest = "GET /stream HTTP/1.1\r\nHost: test\r\nConnection: Upgrade\r\nUpgrade: tallyrod-stream/1\r\n\r\n"
 
 func encodeRequestFrame(route, payload string) []byte {
-	header := frameHeader{kind: frameRequest, callID: 1, argument: uint16(len(route)), payloadBytes: uint32(len(payload))}.encode()
+	header := framing.FrameHeader{Kind: framing.FrameRequest, CallID: 1, Argument: uint16(len(route)), PayloadBytes: uint32(len(payload))}.Encode()
 	return append(header[:], route+payload...)
 }
 
 // sendRaw opens a connection, writes data, and returns the connection.
-func sendRaw(t *testing.T, server *Server, data string) *net.TCPConn {
+func sendRaw(t *testing.T, server *inbound.Server, data string) *net.TCPConn {
 	t.Helper()
 	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", server.Address())
 	if err != nil {
@@ -39,7 +42,7 @@ func sendRaw(t *testing.T, server *Server, data string) *net.TCPConn {
 }
 
 func TestHTTPRequests(t *testing.T) {
-	server := listenLoopback(t, ServerOptions{})
+	server := listenLoopback(t, inbound.ServerOptions{})
 	server.Handle("/small", 4, echoRequest)
 	for _, prefix := range []string{"/tile/", "/tile/entries/"} {
 		server.Mount(prefix, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -82,21 +85,21 @@ func TestHTTPRequests(t *testing.T) {
 }
 
 func TestHTTPClientReplacesClosedIdleConnection(t *testing.T) {
-	server := listenLoopback(t, ServerOptions{})
+	server := listenLoopback(t, inbound.ServerOptions{})
 	stop := startServer(t, server)
 	client := newTestClient(t, server.Endpoint(), ClientOptions{})
 	expectEcho(t, client)
 	stop()
-	startServer(t, listenAt(t, server.Address(), ServerOptions{}))
+	startServer(t, listenAt(t, server.Address(), inbound.ServerOptions{}))
 	expectEcho(t, client)
 }
 
 func TestStalledReaderIsBoundedAndDisconnected(t *testing.T) {
 	t.Parallel()
 	const budget, responseBytes = 4 << 20, 1 << 20
-	server := listenLoopback(t, ServerOptions{MaxResponseBytes: budget, IOTimeout: 2 * time.Second})
+	server := listenLoopback(t, inbound.ServerOptions{MaxResponseBytes: budget, IOTimeout: 2 * time.Second})
 	response := make([]byte, responseBytes)
-	server.Handle("/large", 0, func(call *Call) {
+	server.Handle("/large", 0, func(call *inbound.Call) {
 		call.Respond(response)
 		if unsent := server.Stats().ResponseBytes; unsent > budget+2*responseBytes {
 			t.Errorf("%d unsent bytes with a budget of %d", unsent, budget)
@@ -104,7 +107,7 @@ func TestStalledReaderIsBoundedAndDisconnected(t *testing.T) {
 	})
 	startServer(t, server)
 	conn := sendRaw(t, server, upgradeRequest)
-	if _, err := io.ReadFull(conn, make([]byte, len(upgradeResponse))); err != nil {
+	if _, err := io.ReadFull(conn, make([]byte, len(framing.UpgradeResponse))); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := conn.Write(bytes.Repeat(encodeRequestFrame("/large", ""), 200)); err != nil {
@@ -120,7 +123,7 @@ func TestStalledReaderIsBoundedAndDisconnected(t *testing.T) {
 
 func TestStalledRequestIsDisconnected(t *testing.T) {
 	t.Parallel()
-	server := listenLoopback(t, ServerOptions{MaxConnections: 1, IOTimeout: 2 * time.Second})
+	server := listenLoopback(t, inbound.ServerOptions{MaxConnections: 1, IOTimeout: 2 * time.Second})
 	startServer(t, server)
 	sendRaw(t, server, "POST /echo HTTP/1.1\r\nHo")
 	waitUntil(t, "the connection is accepted", func() bool { return server.Stats().Connections == 1 })
@@ -130,56 +133,42 @@ func TestStalledRequestIsDisconnected(t *testing.T) {
 
 func TestSilentServerIsDetected(t *testing.T) {
 	t.Parallel()
-	server := listenLoopback(t, ServerOptions{})
+	listener, listenErr := net.Listen("tcp", "127.0.0.1:0")
+	testutil.RequireNoError(t, listenErr)
+	defer listener.Close()
 	go func() { // completes the upgrade, then behaves like a paused process
-		if conn, err := server.listener.Accept(); err == nil {
-			_, _ = io.WriteString(conn, upgradeResponse)
+		if conn, err := listener.Accept(); err == nil {
+			_, _ = io.WriteString(conn, framing.UpgradeResponse)
 			_, _ = io.Copy(io.Discard, conn)
 			_ = conn.Close()
 		}
 	}()
-	client := newTestClient(t, server.Endpoint(), ClientOptions{Stream: true, MaxConnections: 1, IdleTimeout: 2 * time.Second})
+	client := newTestClient(t, protocol.Endpoint{URL: "http://" + listener.Addr().String()}, ClientOptions{Stream: true, MaxConnections: 1, IdleTimeout: 2 * time.Second})
 	expectCode(t, client, "/echo", nil, protocol.CodeUnavailable)
-	startServer(t, server)
+	_ = listener.Close()
+	startServer(t, listenAt(t, listener.Addr().String(), inbound.ServerOptions{}))
 	expectEcho(t, client)
 }
 
 func TestHeartbeatsKeepLongPollOpen(t *testing.T) {
 	t.Parallel()
 	const timeout = 3 * time.Second
-	server := listenLoopback(t, ServerOptions{IOTimeout: timeout})
-	server.Handle("/poll", 0, func(call *Call) { time.AfterFunc(timeout+time.Second, func() { call.Respond(nil) }) })
+	server := listenLoopback(t, inbound.ServerOptions{IOTimeout: timeout})
+	server.Handle("/poll", 0, func(call *inbound.Call) { time.AfterFunc(timeout+time.Second, func() { call.Respond(nil) }) })
 	startServer(t, server)
 	if _, err := callRoute(newTestClient(t, server.Endpoint(), ClientOptions{Stream: true, IdleTimeout: timeout}), "/poll", nil); err != nil {
 		t.Fatal(err)
 	}
 }
 
-func FuzzServerFrames(f *testing.F) {
-	f.Add(encodeRequestFrame("/echo", "payload"))
-	f.Add(encodeRequestFrame("/missing", "payload"))
-	f.Add(encodeRequestFrame("/echo", "truncated")[:24])
-	server := listenLoopback(f, ServerOptions{})
-	f.Fuzz(func(t *testing.T, data []byte) {
-		conn := &serverConn{server: server, cancel: func() {}, stream: newFrameWriter(0, &server.responseBytes)}
-		for reader := bufio.NewReader(bytes.NewReader(data)); conn.serveFrame(reader) == nil; {
-			continue
-		}
-		conn.stream.close()
-		if stats := server.Stats(); stats != (Stats{}) {
-			t.Fatalf("leaked reservations: %+v", stats)
-		}
-	})
-}
-
 func FuzzClientFrames(f *testing.F) {
-	header := frameHeader{kind: frameResponse, callID: 1, argument: statusOK, payloadBytes: 2}.encode()
+	header := framing.FrameHeader{Kind: framing.FrameResponse, CallID: 1, Argument: framing.StatusOK, PayloadBytes: 2}.Encode()
 	f.Add(append(header[:], "ok"...))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		waiter := make(chan callResult, 1)
 		stream := &clientStream{
 			pool: &streamPool{maxResponseBytes: 16}, ctx: context.Background(),
-			writer: newFrameWriter(0, new(atomic.Int64)), waiters: map[uint64]chan callResult{1: waiter},
+			writer: framing.NewFrameWriter(0, new(atomic.Int64)), waiters: map[uint64]chan callResult{1: waiter},
 		}
 		for reader := bufio.NewReader(bytes.NewReader(data)); stream.readResponse(reader) == nil; {
 			continue
@@ -191,8 +180,8 @@ func FuzzClientFrames(f *testing.F) {
 }
 
 func TestBusyStreamOpensTheNextConnection(t *testing.T) {
-	server := listenLoopback(t, ServerOptions{})
-	server.Handle("/hold", 0, func(*Call) {})
+	server := listenLoopback(t, inbound.ServerOptions{})
+	server.Handle("/hold", 0, func(*inbound.Call) {})
 	startServer(t, server)
 	client := newTestClient(t, server.Endpoint(), ClientOptions{Stream: true})
 	for range busyStreamCalls {
@@ -207,11 +196,11 @@ func TestBusyStreamOpensTheNextConnection(t *testing.T) {
 }
 
 func TestCancelledHTTPCallKeepsItsConnection(t *testing.T) {
-	server := listenLoopback(t, ServerOptions{Key: newTestKey(1)})
+	server := listenLoopback(t, inbound.ServerOptions{Key: newTestKey(1)})
 	ctx, cancel := context.WithCancel(t.Context())
-	held := make(chan *Call, 2)
-	server.Handle("/hold", 0, func(call *Call) { held <- call; cancel() })
-	server.Handle("/identify", 0, func(call *Call) { held <- call; call.Respond(nil) })
+	held := make(chan *inbound.Call, 2)
+	server.Handle("/hold", 0, func(call *inbound.Call) { held <- call; cancel() })
+	server.Handle("/identify", 0, func(call *inbound.Call) { held <- call; call.Respond(nil) })
 	startServer(t, server)
 	client := newTestClient(t, server.Endpoint(), ClientOptions{MaxConnections: 1})
 	if _, err := client.Call(ctx, "/hold", nil); !errors.Is(err, context.Canceled) {
@@ -222,7 +211,7 @@ func TestCancelledHTTPCallKeepsItsConnection(t *testing.T) {
 	if response, err := callRoute(client, "/identify", nil); err != nil || len(response) > 0 {
 		t.Fatalf("next call returned %q, %v", response, err)
 	}
-	if (<-held).conn != first.conn {
+	if (<-held).Context() != first.Context() {
 		t.Error("the next call used a new connection")
 	}
 }

@@ -1,7 +1,7 @@
 // Package transport carries requests and responses of opaque bytes on named
 // routes such as "/v1/read".
 //
-// A [Server] serves one route table in two ways on one port: as HTTP/1.1 or HTTP/2
+// An inbound.Server serves one route table in two ways on one port: as HTTP/1.1 or HTTP/2
 // POST requests, and as a stream of multiplexed frames, which a client starts with
 // the request
 //

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -16,11 +17,11 @@ func TestFlushKeepsOrderAndDoesNotWaitForTheReceiver(t *testing.T) {
 	makeMessage := func(index uint32) []byte {
 		return bytes.Repeat(binary.BigEndian.AppendUint32(nil, index), messageBytes/4)
 	}
-	server := listenLoopback(t, ServerOptions{Key: newTestKey(1), PeersOnly: true})
+	server := listenLoopback(t, inbound.ServerOptions{Key: newTestKey(1), PeersOnly: true})
 	server.SetAllowedPeers([]protocol.PublicKey{newTestKey(2).Public()})
 	var receivedCount atomic.Uint32
 	resumed := make(chan struct{})
-	server.Handle("/message", messageBytes, func(call *Call) {
+	server.Handle("/message", messageBytes, func(call *inbound.Call) {
 		if index := receivedCount.Add(1) - 1; !bytes.Equal(call.Request, makeMessage(index)) {
 			t.Errorf("message %d starts with %x", index, call.Request[:4])
 		}

@@ -9,6 +9,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 )
 
 // The data follows a valid request on one connection, so it reaches both the inline and the general parser.
@@ -19,7 +21,7 @@ func FuzzServerHTTP(f *testing.F) {
 	f.Add([]byte("POST /echo HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nok\r\n0\r\n\r\n"))
 	f.Add([]byte("POST /echo HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 99999999\r\n\r\n"))
 	f.Add([]byte("OPTIONS /echo HTTP/1.0\r\n\r\n"))
-	server := listenLoopback(f, ServerOptions{})
+	server := listenLoopback(f, inbound.ServerOptions{})
 	startServer(f, server)
 	address, err := net.ResolveTCPAddr("tcp", server.Address())
 	if err != nil {

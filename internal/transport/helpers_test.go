@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -13,17 +14,17 @@ const testTimeout = 20 * time.Second
 
 func newTestKey(seed byte) *protocol.PrivateKey { return protocol.NewKeyFromSeed([32]byte{seed}) }
 
-func echoRequest(call *Call) { call.Respond(call.Request) }
+func echoRequest(call *inbound.Call) { call.Respond(call.Request) }
 
 // listenLoopback returns a server with the route /echo that is not yet serving.
-func listenLoopback(t testing.TB, options ServerOptions) *Server {
+func listenLoopback(t testing.TB, options inbound.ServerOptions) *inbound.Server {
 	t.Helper()
 	return listenAt(t, "127.0.0.1:0", options)
 }
 
-func listenAt(t testing.TB, address string, options ServerOptions) *Server {
+func listenAt(t testing.TB, address string, options inbound.ServerOptions) *inbound.Server {
 	t.Helper()
-	server, err := Listen(address, options)
+	server, err := inbound.Listen(address, options)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -33,7 +34,7 @@ func listenAt(t testing.TB, address string, options ServerOptions) *Server {
 }
 
 // startServer serves until the test ends or stop is called.
-func startServer(t testing.TB, server *Server) (stop func()) {
+func startServer(t testing.TB, server *inbound.Server) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
 	go func() {
@@ -57,7 +58,7 @@ func newTestClient(t testing.TB, endpoint protocol.Endpoint, options ClientOptio
 	return client
 }
 
-func newTestPeer(t testing.TB, key *protocol.PrivateKey, server *Server) *Peer {
+func newTestPeer(t testing.TB, key *protocol.PrivateKey, server *inbound.Server) *Peer {
 	t.Helper()
 	peer, err := NewPeer(key, server.Endpoint().PublicKey, server.Address(), ClientOptions{})
 	if err != nil {
@@ -68,12 +69,12 @@ func newTestPeer(t testing.TB, key *protocol.PrivateKey, server *Server) *Peer {
 }
 
 // runModes runs test over HTTP and streams, with and without TLS.
-func runModes(t *testing.T, test func(t *testing.T, serverOptions ServerOptions, clientOptions ClientOptions)) {
+func runModes(t *testing.T, test func(t *testing.T, serverOptions inbound.ServerOptions, clientOptions ClientOptions)) {
 	t.Parallel()
 	for protocolName, stream := range map[string]bool{"http": false, "stream": true} {
 		for securityName, key := range map[string]*protocol.PrivateKey{"plaintext": nil, "tls": newTestKey(1)} {
 			t.Run(protocolName+"/"+securityName, func(t *testing.T) {
-				test(t, ServerOptions{Key: key}, ClientOptions{Stream: stream})
+				test(t, inbound.ServerOptions{Key: key}, ClientOptions{Stream: stream})
 			})
 		}
 	}
@@ -104,7 +105,7 @@ func waitUntil(t testing.TB, description string, isDone func() bool) {
 	testutil.WaitUntil(t, testTimeout, description, isDone)
 }
 
-func waitUntilDrained(t testing.TB, server *Server) {
+func waitUntilDrained(t testing.TB, server *inbound.Server) {
 	t.Helper()
 	waitUntil(t, "all reservations are released", func() bool {
 		stats := server.Stats()

@@ -14,11 +14,13 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-func listCertificates(issuer *httptest.Server) []CertificateSource {
-	return []CertificateSource{func() *tls.Certificate { return &issuer.TLS.Certificates[0] }}
+func listCertificates(issuer *httptest.Server) []inbound.CertificateSource {
+	return []inbound.CertificateSource{func() *tls.Certificate { return &issuer.TLS.Certificates[0] }}
 }
 
 func newRoots(issuer *httptest.Server) *x509.CertPool {
@@ -30,7 +32,7 @@ func newRoots(issuer *httptest.Server) *x509.CertPool {
 func TestBrowsersGetBothHTTPVersions(t *testing.T) {
 	issuer := httptest.NewTLSServer(nil)
 	issuer.Close()
-	server := listenLoopback(t, ServerOptions{Key: newTestKey(1), Certificates: listCertificates(issuer)})
+	server := listenLoopback(t, inbound.ServerOptions{Key: newTestKey(1), Certificates: listCertificates(issuer)})
 	server.Mount("/page", http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusAccepted) }))
 	startServer(t, server)
 	for _, version := range []int{1, 2} {
@@ -49,7 +51,7 @@ func TestBrowsersGetBothHTTPVersions(t *testing.T) {
 			_ = response.Body.Close()
 			_, dateErr := http.ParseTime(response.Header.Get("Date"))
 			if err != nil || dateErr != nil || response.ProtoMajor != version || response.StatusCode != test.expectedStatus ||
-				response.Header.Get(allowOriginHeader) != "*" || (test.expectedStatus == 200 && !bytes.Equal(received, body)) {
+				response.Header.Get(framing.AllowOriginHeader) != "*" || (test.expectedStatus == 200 && !bytes.Equal(received, body)) {
 				t.Errorf("HTTP/%d %+v returned %s %s, %v and %d bytes: %v", version, test, response.Proto, response.Status, response.Header, len(received), err)
 			}
 		}
@@ -58,7 +60,7 @@ func TestBrowsersGetBothHTTPVersions(t *testing.T) {
 }
 
 func TestPinnedClientWorksBehindAProxyThatTerminatesTLS(t *testing.T) {
-	server := listenLoopback(t, ServerOptions{})
+	server := listenLoopback(t, inbound.ServerOptions{})
 	startServer(t, server)
 	upstream := new(http.Transport)
 	defer upstream.CloseIdleConnections()
@@ -77,7 +79,7 @@ func TestPinnedClientWorksBehindAProxyThatTerminatesTLS(t *testing.T) {
 }
 
 func TestClientTunnelsThroughAForwardProxy(t *testing.T) {
-	server := listenLoopback(t, ServerOptions{Key: newTestKey(1)})
+	server := listenLoopback(t, inbound.ServerOptions{Key: newTestKey(1)})
 	startServer(t, server)
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method != http.MethodConnect || request.Host != server.Address() || request.Header.Get("Proxy-Authorization") != "Basic dTpw" {
@@ -109,7 +111,7 @@ func TestClientTunnelsThroughAForwardProxy(t *testing.T) {
 }
 
 func TestStoredTicketResumesInANewClient(t *testing.T) {
-	server := listenLoopback(t, ServerOptions{Key: newTestKey(1)})
+	server := listenLoopback(t, inbound.ServerOptions{Key: newTestKey(1)})
 	startServer(t, server)
 	stored := []byte("damaged")
 	for range 3 {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -55,17 +56,17 @@ func (p *Peer) Queue(route string, message []byte) bool { return p.send(route, m
 // Flush sends the queued messages, on the caller's goroutine as far as that needs no waiting.
 func (p *Peer) Flush() {
 	if stream := p.messages.slots[0].Load(); stream != nil {
-		stream.writer.flush()
+		stream.writer.Flush()
 	}
 }
 
 func (p *Peer) send(route string, message []byte, wakesWriter bool) bool {
-	if checkRequest(route, len(message)) != nil || p.filterCall(route) != nil {
+	if framing.CheckRequest(route, len(message)) != nil || p.filterCall(route) != nil {
 		return false
 	}
 	stream := p.messages.getStream(0)
-	header := frameHeader{kind: frameMessage, argument: uint16(len(route))}
-	return stream.ctx.Err() == nil && stream.writer.appendFrame(header, route, message, maxQueuedBytes, wakesWriter)
+	header := framing.FrameHeader{Kind: framing.FrameMessage, Argument: uint16(len(route))}
+	return stream.ctx.Err() == nil && stream.writer.AppendFrame(header, route, message, framing.MaxQueuedBytes, wakesWriter)
 }
 
 // Close closes both connections.

@@ -10,11 +10,13 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 func TestPlaintextRequiresLoopback(t *testing.T) {
-	if _, err := Listen(":0", ServerOptions{}); err == nil || !strings.Contains(err.Error(), "loopback") {
+	if _, err := inbound.Listen(":0", inbound.ServerOptions{}); err == nil || !strings.Contains(err.Error(), "loopback") {
 		t.Errorf("Listen returned %v", err)
 	}
 	if _, err := NewClient(protocol.Endpoint{URL: "http://node.invalid"}, ClientOptions{}); err == nil {
@@ -23,7 +25,7 @@ func TestPlaintextRequiresLoopback(t *testing.T) {
 }
 
 func TestServerIdentityIsVerified(t *testing.T) {
-	server := listenLoopback(t, ServerOptions{Key: newTestKey(1)})
+	server := listenLoopback(t, inbound.ServerOptions{Key: newTestKey(1)})
 	startServer(t, server)
 	for _, stream := range []bool{false, true} {
 		// The zero key selects the system roots, which reject a self-signed certificate.
@@ -39,7 +41,7 @@ func TestServerIdentityIsVerified(t *testing.T) {
 func TestCertificateSelectionAndResumption(t *testing.T) {
 	issuer := httptest.NewTLSServer(nil)
 	issuer.Close()
-	server := listenLoopback(t, ServerOptions{Key: newTestKey(1), Certificates: listCertificates(issuer)})
+	server := listenLoopback(t, inbound.ServerOptions{Key: newTestKey(1), Certificates: listCertificates(issuer)})
 	startServer(t, server)
 
 	browser := &tls.Config{ServerName: issuer.Certificate().DNSNames[0], RootCAs: x509.NewCertPool()}
@@ -63,9 +65,9 @@ func TestCertificateSelectionAndResumption(t *testing.T) {
 }
 
 func TestPeerAllowList(t *testing.T) {
-	server := listenLoopback(t, ServerOptions{Key: newTestKey(1), PeersOnly: true})
-	server.Handle("/identity", 16, BlockingCBOR(func(ctx context.Context, _ struct{}) (protocol.PublicKey, error) {
-		return PeerFromContext(ctx), nil
+	server := listenLoopback(t, inbound.ServerOptions{Key: newTestKey(1), PeersOnly: true})
+	server.Handle("/identity", 16, inbound.BlockingCBOR(func(ctx context.Context, _ struct{}) (protocol.PublicKey, error) {
+		return inbound.PeerFromContext(ctx), nil
 	}))
 	server.SetAllowedPeers([]protocol.PublicKey{newTestKey(2).Public()})
 	startServer(t, server)
@@ -86,16 +88,16 @@ func TestPeerAllowList(t *testing.T) {
 }
 
 func TestSendIsOrderedAndBounded(t *testing.T) {
-	server := listenLoopback(t, ServerOptions{Key: newTestKey(1), PeersOnly: true})
+	server := listenLoopback(t, inbound.ServerOptions{Key: newTestKey(1), PeersOnly: true})
 	var receivedCount atomic.Int64
-	server.Handle("/sequence", 16, func(call *Call) {
+	server.Handle("/sequence", 16, func(call *inbound.Call) {
 		sequence := int64(binary.BigEndian.Uint64(call.Request))
 		if expected := receivedCount.Add(1) - 1; sequence != expected {
 			t.Errorf("message %d arrived at index %d", sequence, expected)
 		}
 	})
 	var bulkCount atomic.Int64
-	server.Handle("/bulk", 1<<20, func(*Call) { bulkCount.Add(1) })
+	server.Handle("/bulk", 1<<20, func(*inbound.Call) { bulkCount.Add(1) })
 	server.SetAllowedPeers([]protocol.PublicKey{newTestKey(2).Public()})
 	peer := newTestPeer(t, newTestKey(2), server)
 
@@ -108,7 +110,7 @@ func TestSendIsOrderedAndBounded(t *testing.T) {
 	}
 	var acceptedCount int64
 	for bulk := make([]byte, 1<<20); peer.Send("/bulk", bulk); acceptedCount++ {
-		if acceptedCount > maxQueuedBytes>>20 {
+		if acceptedCount > framing.MaxQueuedBytes>>20 {
 			t.Fatal("the send queue exceeds maxQueuedBytes")
 		}
 	}

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -53,7 +55,7 @@ func (c *fragmentingConn) Write(data []byte) (int, error) {
 }
 
 // dialRaw returns a connection that has had one call, so it is idle on the inline path.
-func dialRaw(t *testing.T, server *Server) *rawClient {
+func dialRaw(t *testing.T, server *inbound.Server) *rawClient {
 	c := &rawClient{t: t, socket: &fragmentingConn{TCPConn: sendRaw(t, server, "")}}
 	c.conn = c.socket
 	if key := server.Endpoint().PublicKey; !key.IsZero() {
@@ -65,7 +67,7 @@ func dialRaw(t *testing.T, server *Server) *rawClient {
 	}
 	c.reader = bufio.NewReader(c.conn)
 	c.send(formatPost("/echo", "first"))
-	c.expectResponse(statusOK, "first")
+	c.expectResponse(framing.StatusOK, "first")
 	return c
 }
 
@@ -82,7 +84,7 @@ func (c *rawClient) expectResponse(status int, body string) {
 	testutil.RequireNoError(c.t, err)
 	actual, err := io.ReadAll(response.Body)
 	testutil.RequireNoError(c.t, errors.Join(err, response.Body.Close()))
-	if response.StatusCode != status || (status == statusOK && string(actual) != body) {
+	if response.StatusCode != status || (status == framing.StatusOK && string(actual) != body) {
 		c.t.Fatalf("status is %d with %d bytes %.60q; expected %d with %d bytes %.60q", response.StatusCode, len(actual), actual, status, len(body), body)
 	}
 }
@@ -105,17 +107,17 @@ func formatPost(route, body string) string {
 var embeddedRequest = formatPost("/embedded", "x")
 
 // runWithHTTPServer runs test with and without TLS.
-func runWithHTTPServer(t *testing.T, options ServerOptions, test func(*testing.T, *Server)) {
+func runWithHTTPServer(t *testing.T, options inbound.ServerOptions, test func(*testing.T, *inbound.Server)) {
 	t.Parallel()
 	for name, key := range map[string]*protocol.PrivateKey{"plaintext": nil, "tls": newTestKey(1)} {
 		t.Run(name, func(t *testing.T) {
 			options.Key = key
 			server := listenLoopback(t, options)
-			server.Handle("/later", 1<<20, func(call *Call) { time.AfterFunc(time.Millisecond, func() { echoRequest(call) }) })
-			server.Handle("/fail", 1<<20, func(call *Call) { go call.Fail(protocol.Errorf(protocol.CodeConflict, "refused")) })
-			server.Handle("/expand", 1<<20, func(call *Call) { call.Respond([]byte(strings.Repeat(string(call.Request), 1000))) })
+			server.Handle("/later", 1<<20, func(call *inbound.Call) { time.AfterFunc(time.Millisecond, func() { echoRequest(call) }) })
+			server.Handle("/fail", 1<<20, func(call *inbound.Call) { go call.Fail(protocol.Errorf(protocol.CodeConflict, "refused")) })
+			server.Handle("/expand", 1<<20, func(call *inbound.Call) { call.Respond([]byte(strings.Repeat(string(call.Request), 1000))) })
 			server.Handle("/small", 4, echoRequest)
-			server.Handle("/embedded", 4, func(call *Call) {
+			server.Handle("/embedded", 4, func(call *inbound.Call) {
 				t.Error("a part of a body was served as a request")
 				echoRequest(call)
 			})
@@ -134,24 +136,24 @@ type exchange struct {
 
 func drawExchange(random *rand.Rand) exchange {
 	body := fmt.Sprint(embeddedRequest, random.Uint64())
-	large := body + strings.Repeat(embeddedRequest, random.IntN(2*smallMessageBytes)/len(embeddedRequest))
+	large := body + strings.Repeat(embeddedRequest, random.IntN(2*framing.SmallMessageBytes)/len(embeddedRequest))
 	exchanges := []exchange{
-		{formatPost("/echo", body), statusOK, body},
-		{formatPost("/echo", ""), statusOK, ""},
-		{formatPost("/later", body), statusOK, body},
-		{formatPost("/later", large), statusOK, large},
-		{formatPost("/expand", body), statusOK, strings.Repeat(body, 1000)},
+		{formatPost("/echo", body), framing.StatusOK, body},
+		{formatPost("/echo", ""), framing.StatusOK, ""},
+		{formatPost("/later", body), framing.StatusOK, body},
+		{formatPost("/later", large), framing.StatusOK, large},
+		{formatPost("/expand", body), framing.StatusOK, strings.Repeat(body, 1000)},
 		{formatPost("/fail", body), http.StatusConflict, ""},
 		{formatPost("/small", body), http.StatusRequestEntityTooLarge, ""},
 		{formatPost("/unknown", large), http.StatusNotFound, ""},
 		{"OPTIONS /echo HTTP/1.1\r\nHost: a\r\n\r\n", http.StatusNoContent, ""},
-		{fmt.Sprintf("POST /echo HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", len(body), body), statusOK, body},
+		{fmt.Sprintf("POST /echo HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", len(body), body), framing.StatusOK, body},
 	}
 	return exchanges[random.IntN(len(exchanges))]
 }
 
 func TestPipelinedAndFragmentedRequestsAreAnsweredInOrder(t *testing.T) {
-	runWithHTTPServer(t, ServerOptions{}, func(t *testing.T, server *Server) {
+	runWithHTTPServer(t, inbound.ServerOptions{}, func(t *testing.T, server *inbound.Server) {
 		for seed := range uint64(8) {
 			random, client := rand.New(rand.NewPCG(seed, 0)), dialRaw(t, server)
 			if seed%2 == 1 {
@@ -188,7 +190,7 @@ func TestPipelinedAndFragmentedRequestsAreAnsweredInOrder(t *testing.T) {
 }
 
 func TestAmbiguousFramingEndsTheConnection(t *testing.T) {
-	runWithHTTPServer(t, ServerOptions{}, func(t *testing.T, server *Server) {
+	runWithHTTPServer(t, inbound.ServerOptions{}, func(t *testing.T, server *inbound.Server) {
 		chunked := "0\r\n\r\n" + embeddedRequest
 		for _, rest := range []string{
 			fmt.Sprintf("Content-Length: %d\r\nTransfer-Encoding: chunked\r\n\r\n%s", len(chunked), chunked),
@@ -210,7 +212,7 @@ func TestAmbiguousFramingEndsTheConnection(t *testing.T) {
 }
 
 func TestHalfClosedConnectionGetsItsResponses(t *testing.T) {
-	runWithHTTPServer(t, ServerOptions{}, func(t *testing.T, server *Server) {
+	runWithHTTPServer(t, inbound.ServerOptions{}, func(t *testing.T, server *inbound.Server) {
 		for _, routes := range [][]string{{}, {"/echo"}, {"/later"}, {"/later", "/echo", "/later"}} {
 			client := dialRaw(t, server)
 			for index, route := range routes {
@@ -218,7 +220,7 @@ func TestHalfClosedConnectionGetsItsResponses(t *testing.T) {
 			}
 			testutil.RequireNoError(t, client.socket.CloseWrite())
 			for index := range routes {
-				client.expectResponse(statusOK, fmt.Sprint(index))
+				client.expectResponse(framing.StatusOK, fmt.Sprint(index))
 			}
 			if rest := client.readUntilClosed(); rest != "" {
 				t.Errorf("after the responses to %q the server sent %q", routes, rest)
@@ -229,29 +231,29 @@ func TestHalfClosedConnectionGetsItsResponses(t *testing.T) {
 }
 
 func TestStalledRequestAfterInlineCallGetsIOTimeout(t *testing.T) {
-	runWithHTTPServer(t, ServerOptions{IOTimeout: 2 * time.Second}, func(t *testing.T, server *Server) {
+	runWithHTTPServer(t, inbound.ServerOptions{IOTimeout: 2 * time.Second}, func(t *testing.T, server *inbound.Server) {
 		idle, stalledHeader, stalledBody := dialRaw(t, server), dialRaw(t, server), dialRaw(t, server)
 		stalledHeader.send("POST /echo HTTP/1.1\r\nHo")
 		stalledBody.send(strings.TrimSuffix(formatPost("/echo", "abc"), "c"))
 		stalledHeader.readUntilClosed()
 		stalledBody.readUntilClosed()
 		idle.send(formatPost("/echo", "still open"))
-		idle.expectResponse(statusOK, "still open")
+		idle.expectResponse(framing.StatusOK, "still open")
 	})
 }
 
 func TestSlowReaderGetsEveryResponseAndDelaysNoOther(t *testing.T) {
-	runWithHTTPServer(t, ServerOptions{}, func(t *testing.T, server *Server) {
+	runWithHTTPServer(t, inbound.ServerOptions{}, func(t *testing.T, server *inbound.Server) {
 		const requestCount = 600 // their responses exceed the socket buffers
 		slow, other := dialRaw(t, server), dialRaw(t, server)
 		formatBody := func(index int) string { return fmt.Sprintf("%016d", index) }
 		for index := range requestCount {
 			slow.send(formatPost("/expand", formatBody(index)))
 			other.send(formatPost("/echo", "other"))
-			other.expectResponse(statusOK, "other")
+			other.expectResponse(framing.StatusOK, "other")
 		}
 		for index := range requestCount {
-			slow.expectResponse(statusOK, strings.Repeat(formatBody(index), 1000))
+			slow.expectResponse(framing.StatusOK, strings.Repeat(formatBody(index), 1000))
 		}
 	})
 }

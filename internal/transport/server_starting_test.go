@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 )
 
 func TestStartingServerRefusesConnectionsAndThenServes(t *testing.T) {
-	server, err := Listen("127.0.0.1:0", ServerOptions{})
+	server, err := inbound.Listen("127.0.0.1:0", inbound.ServerOptions{})
 	testutil.RequireNoError(t, err)
-	server.Handle("/empty", 0, func(call *Call) { call.Respond(nil) })
+	server.Handle("/empty", 0, func(call *inbound.Call) { call.Respond(nil) })
 	stop := server.RefuseConnections()
 	socket, err := net.Dial("tcp", server.Address())
 	testutil.RequireNoError(t, err)

@@ -12,19 +12,19 @@ import (
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/ledger/ledgertest"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // startValidator serves a mock validator that has state for every block.
 func startValidator(t *testing.T, state []byte, getHeads func() *api.Heads) protocol.Endpoint {
-	server, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{})
+	server, err := inbound.Listen("127.0.0.1:0", inbound.ServerOptions{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	server.Handle(api.RouteHeads, 256, func(call *transport.Call) { call.Respond(wire.Encode(getHeads())) })
-	server.Handle(api.RouteState, 256, func(call *transport.Call) { call.Respond(state) })
+	server.Handle(api.RouteHeads, 256, func(call *inbound.Call) { call.Respond(wire.Encode(getHeads())) })
+	server.Handle(api.RouteState, 256, func(call *inbound.Call) { call.Respond(state) })
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = server.Serve(t.Context()) })
 	t.Cleanup(serving.Wait)

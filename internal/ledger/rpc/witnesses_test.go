@@ -8,7 +8,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -20,9 +20,9 @@ func startFinalValidators(t *testing.T, heights ...uint64) *Client {
 		if index < len(heights) {
 			page.Finality, failure = protocoltest.ProveFinality(genesis, protocol.Header{Height: heights[index], Slot: heights[index]}), nil
 		}
-		server, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{})
+		server, err := inbound.Listen("127.0.0.1:0", inbound.ServerOptions{})
 		testutil.RequireNoError(t, err)
-		server.Handle(api.RouteRecords, 256, transport.BlockingWire(func(context.Context, *protocol.RecordRequest) (*api.RecordPage, error) { return page, failure }))
+		server.Handle(api.RouteRecords, 256, inbound.BlockingWire(func(context.Context, *protocol.RecordRequest) (*api.RecordPage, error) { return page, failure }))
 		testutil.RunInBackground(t.Context(), t, server.Serve)
 		genesis.Validators[index].URL = server.Endpoint().URL
 	}

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -68,7 +68,7 @@ func (d *Deployment) assignPorts() error {
 		if err := n.validateHosts(); err != nil {
 			return fmt.Errorf("%s: %w", n.Name, err)
 		}
-		if d.Description.Plaintext && (!transport.IsLoopbackHost(n.Host) || n.getListenHost() != n.Host) {
+		if d.Description.Plaintext && (!framing.IsLoopbackHost(n.Host) || n.getListenHost() != n.Host) {
 			return fmt.Errorf("%s: plaintext needs a loopback host and no listen_host; host is %q", n.Name, n.Host)
 		}
 		key := hostRole{strings.ToLower(n.Host), n.Role}

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -131,7 +131,7 @@ func (m *Member) validateHosts() error {
 }
 
 func (m *Member) getListenHost() string {
-	if m.ListenHost == "" && transport.IsLoopbackHost(m.Host) {
+	if m.ListenHost == "" && framing.IsLoopbackHost(m.Host) {
 		return m.Host
 	}
 	return m.ListenHost
@@ -142,7 +142,7 @@ func (m *Member) GetAdminAddress() string {
 	if m.AdminPort == 0 {
 		return ""
 	}
-	if host := m.getListenHost(); transport.IsLoopbackHost(host) {
+	if host := m.getListenHost(); framing.IsLoopbackHost(host) {
 		return joinHostPort(host, m.AdminPort)
 	}
 	return joinHostPort("127.0.0.1", m.AdminPort)

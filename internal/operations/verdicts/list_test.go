@@ -11,7 +11,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -54,10 +54,10 @@ func startHistory(t testing.TB, epochCount uint64) *history {
 	}
 	h.finality = protocoltest.ProveFinality(genesis, h.records[len(h.records)-1].Block)
 
-	server, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{})
+	server, err := inbound.Listen("127.0.0.1:0", inbound.ServerOptions{})
 	testutil.RequireNoError(t, err)
-	server.Handle(api.RouteRecords, 256, transport.BlockingWire(h.answerRecords))
-	server.Handle(api.RouteFindRecord, 256, transport.BlockingWire(h.answerWithEpoch1))
+	server.Handle(api.RouteRecords, 256, inbound.BlockingWire(h.answerRecords))
+	server.Handle(api.RouteFindRecord, 256, inbound.BlockingWire(h.answerWithEpoch1))
 	testutil.RunInBackground(t.Context(), t, server.Serve)
 	for index := range genesis.Validators {
 		genesis.Validators[index].URL = server.Endpoint().URL

@@ -5,7 +5,7 @@ import (
 	"bytes"
 	"sync/atomic"
 
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -21,7 +21,7 @@ type encodedList struct {
 }
 
 // NewAdvertiser registers the route on server. It refuses calls until SetEdges.
-func NewAdvertiser(server *transport.Server) *Advertiser {
+func NewAdvertiser(server *inbound.Server) *Advertiser {
 	advertiser := new(Advertiser)
 	server.Handle(protocol.RouteEdges, len(protocol.Hash{}), advertiser.answerCall)
 	return advertiser
@@ -32,7 +32,7 @@ func (a *Advertiser) SetEdges(edges protocol.EdgeList) {
 	a.current.Store(&encodedList{edges.ComputeDigest(), wire.Encode(&protocol.EdgesResponse{Edges: &edges})})
 }
 
-func (a *Advertiser) answerCall(call *transport.Call) {
+func (a *Advertiser) answerCall(call *inbound.Call) {
 	switch current := a.current.Load(); {
 	case current == nil:
 		call.Fail(protocol.Errorf(protocol.CodeUnavailable, "this node has no list of edges yet"))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -26,7 +27,7 @@ func (n *Node) isControlEnabled() bool { return !n.Config.ControlKey.IsZero() }
 // HandleControl registers a route that only the control key may call, with
 // [ControlClient]. It does nothing unless this is a devnet node with a control
 // key. It panics unless route starts with "/control/".
-func (n *Node) HandleControl(route string, handler transport.Handler) {
+func (n *Node) HandleControl(route string, handler inbound.Handler) {
 	if !strings.HasPrefix(route, controlRoutePrefix) {
 		panic(fmt.Sprintf("node: control route %q does not start with %q", route, controlRoutePrefix))
 	}
@@ -36,7 +37,7 @@ func (n *Node) HandleControl(route string, handler transport.Handler) {
 }
 
 func (n *Node) registerControlRoutes() {
-	n.HandleControl(profileRoute, transport.BlockingCBOR(collectCPUProfile))
+	n.HandleControl(profileRoute, inbound.BlockingCBOR(collectCPUProfile))
 	if n.isControlEnabled() && n.Config.newFilter != nil {
 		n.filter = n.Config.newFilter(n)
 	}

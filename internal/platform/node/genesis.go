@@ -8,7 +8,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -21,7 +21,7 @@ var errGenesisUnchecked = errors.New("starting: comparing the genesis file with 
 
 func (n *Node) registerLedgerIDRoute() {
 	ledgerID := n.Genesis.ID()
-	n.PublicServer.Handle(protocol.RouteLedgerID, 1, func(call *transport.Call) { call.Respond(ledgerID[:]) })
+	n.PublicServer.Handle(protocol.RouteLedgerID, 1, func(call *inbound.Call) { call.Respond(ledgerID[:]) })
 }
 
 // checkGenesis compares the genesis file with the validators' until a majority has the same one. The node

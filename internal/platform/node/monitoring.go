@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	dto "github.com/prometheus/client_model/go"
 
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 )
 
 // Paths of the monitoring endpoints on the admin port. The public port has the last two, for load balancers.
@@ -86,7 +86,7 @@ func NewMonitoringRoutes(registry *prometheus.Registry, checkReady func() error)
 	}
 }
 
-func registerTransportMetrics(registry *prometheus.Registry, port string, server *transport.Server) {
+func registerTransportMetrics(registry *prometheus.Registry, port string, server *inbound.Server) {
 	factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"port": port}, registry))
 	addGauge := func(name, help string, get func() int64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(get()) })

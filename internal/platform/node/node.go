@@ -23,6 +23,8 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/platform/keyfile"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -39,11 +41,11 @@ type Node struct {
 	Logger   *slog.Logger
 	Registry *prometheus.Registry
 	// PublicServer serves clients. Register routes on it before Serve.
-	PublicServer *transport.Server
+	PublicServer *inbound.Server
 	// PeerServer serves the configured peers. Register routes on it before Serve.
-	PeerServer *transport.Server
+	PeerServer *inbound.Server
 	// AdminServer serves the operator.
-	AdminServer *transport.Server
+	AdminServer *inbound.Server
 
 	lock             *flock.Flock
 	isGenesisChecked atomic.Bool
@@ -117,8 +119,8 @@ func (n *Node) loadIdentity() error {
 }
 
 func (n *Node) bindServers() (err error) {
-	publicOptions := transport.ServerOptions{Key: n.Key, MaxConnections: int(n.Config.MaxConnections)}
-	peerOptions := transport.ServerOptions{Key: n.Key, PeersOnly: true}
+	publicOptions := inbound.ServerOptions{Key: n.Key, MaxConnections: int(n.Config.MaxConnections)}
+	peerOptions := inbound.ServerOptions{Key: n.Key, PeersOnly: true}
 	if n.Config.Plaintext {
 		publicOptions.Key = nil
 	}
@@ -126,23 +128,23 @@ func (n *Node) bindServers() (err error) {
 		publicOptions.Filter, peerOptions.Filter = n.filterPublicCall, n.filterPeerCall
 	}
 	for _, files := range n.Config.Certificates {
-		certificate, err := transport.LoadCertificate(files.CertificateFile, files.KeyFile, n.Logger)
+		certificate, err := inbound.LoadCertificate(files.CertificateFile, files.KeyFile, n.Logger)
 		if err != nil {
 			return fmt.Errorf("certificate_file %s: %w", files.CertificateFile, err)
 		}
 		publicOptions.Certificates = append(publicOptions.Certificates, certificate)
 	}
-	if n.PublicServer, err = transport.Listen(cmp.Or(n.Config.ListenAddress, defaultListenAddress), publicOptions); err != nil {
+	if n.PublicServer, err = inbound.Listen(cmp.Or(n.Config.ListenAddress, defaultListenAddress), publicOptions); err != nil {
 		return fmt.Errorf("public port: %w", err)
 	}
-	if n.PeerServer, err = transport.Listen(cmp.Or(n.Config.PeerListenAddress, defaultListenAddress), peerOptions); err != nil {
+	if n.PeerServer, err = inbound.Listen(cmp.Or(n.Config.PeerListenAddress, defaultListenAddress), peerOptions); err != nil {
 		return fmt.Errorf("peer port: %w", err)
 	}
-	adminAddress, adminOptions := cmp.Or(n.Config.AdminListenAddress, defaultListenAddress), transport.ServerOptions{MaxConnections: maxAdminConnections}
-	if host, _, _ := net.SplitHostPort(adminAddress); !transport.IsLoopbackHost(host) { // Listen reports a malformed address
+	adminAddress, adminOptions := cmp.Or(n.Config.AdminListenAddress, defaultListenAddress), inbound.ServerOptions{MaxConnections: maxAdminConnections}
+	if host, _, _ := net.SplitHostPort(adminAddress); !framing.IsLoopbackHost(host) { // Listen reports a malformed address
 		adminOptions.Key, adminOptions.Certificates = n.Key, publicOptions.Certificates
 	}
-	if n.AdminServer, err = transport.Listen(adminAddress, adminOptions); err != nil {
+	if n.AdminServer, err = inbound.Listen(adminAddress, adminOptions); err != nil {
 		return fmt.Errorf("admin port: %w", err)
 	}
 	return nil
@@ -163,7 +165,7 @@ func (n *Node) Serve(ctx context.Context) error {
 
 // Close releases the ports, all peers and dialed clients, and the data directory.
 func (n *Node) Close() error {
-	for _, server := range []*transport.Server{n.PublicServer, n.PeerServer, n.AdminServer} {
+	for _, server := range []*inbound.Server{n.PublicServer, n.PeerServer, n.AdminServer} {
 		if server != nil {
 			server.Close()
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/platform/keyfile"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -56,7 +57,7 @@ func startNode(t *testing.T, config Config) *Node {
 	t.Helper()
 	n, err := Open(config, "validator")
 	testutil.RequireNoError(t, err)
-	echoRequest := func(call *transport.Call) { call.Respond(call.Request) }
+	echoRequest := func(call *inbound.Call) { call.Respond(call.Request) }
 	n.PublicServer.Handle("/echo", 100, echoRequest)
 	n.PeerServer.Handle("/echo", 100, echoRequest)
 	n.HandleControl("/control/echo", echoRequest)

@@ -14,7 +14,8 @@ import (
 
 	"golang.org/x/net/netutil"
 
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 )
 
 const (
@@ -47,12 +48,12 @@ func Listen(options Options) (*Server, error) {
 	}
 	server := new(Server)
 	if options.CertificateFile != "" || options.KeyFile != "" {
-		getCertificate, err := transport.LoadCertificate(options.CertificateFile, options.KeyFile, slog.Default())
+		getCertificate, err := inbound.LoadCertificate(options.CertificateFile, options.KeyFile, slog.Default())
 		if err != nil {
 			return nil, fmt.Errorf("certificate file %q and key file %q: %w", options.CertificateFile, options.KeyFile, err)
 		}
 		server.tlsConfig = &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return getCertificate(), nil }}
-	} else if !transport.IsLoopbackHost(host) {
+	} else if !framing.IsLoopbackHost(host) {
 		return nil, fmt.Errorf("listen address %q: plaintext is allowed only on a loopback address; any other needs a certificate file and a key file", options.Address)
 	}
 	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", options.Address)

@@ -22,6 +22,8 @@ import (
 	"github.com/tallyrod/tallyrod/internal/server/raftlog"
 	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -107,13 +109,13 @@ func Open(options Options) (c *Cluster, err error) {
 	c.status.Store(new(c.core.GetStatus()))
 	peers := options.Node.PeerServer
 	for _, route := range []string{replication.RouteRaft, replication.RouteRelay, replication.RouteReport, replication.RouteProbe} {
-		peers.Handle(route, transport.MaxMessageBytes, func(call *transport.Call) {
+		peers.Handle(route, framing.MaxMessageBytes, func(call *inbound.Call) {
 			c.update(func(now time.Duration) { c.core.Receive(now, call.Peer(), route, call.Request) })
 			call.Respond(nil)
 		})
 	}
-	peers.Handle(replication.RouteRecovery, 64<<10, transport.Blocking(c.answerRecovery))
-	peers.Handle(routeSnapshot, 1<<10, transport.Blocking(c.answerSnapshot))
+	peers.Handle(replication.RouteRecovery, 64<<10, inbound.Blocking(c.answerRecovery))
+	peers.Handle(routeSnapshot, 1<<10, inbound.Blocking(c.answerSnapshot))
 	return c, nil
 }
 
@@ -225,7 +227,7 @@ func (c *Cluster) sendQuery(query replication.Query) {
 
 func (c *Cluster) answerRecovery(ctx context.Context, request []byte) (answer []byte, err error) {
 	c.update(func(now time.Duration) {
-		answer, err = c.core.AnswerRecovery(now, transport.PeerFromContext(ctx), request)
+		answer, err = c.core.AnswerRecovery(now, inbound.PeerFromContext(ctx), request)
 	})
 	return answer, err
 }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -151,7 +151,7 @@ func (c *Cluster) answerSnapshot(ctx context.Context, encoded []byte) ([]byte, e
 	if err := wire.Decode(encoded, &request); err != nil {
 		return nil, err
 	}
-	peer, offset := transport.PeerFromContext(ctx), request.offset
+	peer, offset := inbound.PeerFromContext(ctx), request.offset
 	if offset == 0 {
 		if err := c.startExport(ctx, peer, request.audit); err != nil {
 			return nil, err

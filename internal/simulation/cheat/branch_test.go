@@ -8,7 +8,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -33,7 +33,7 @@ func startHonestServer(t *testing.T) (*sharedLog, *provider) {
 		log.AppendWrite(log.NewWrite("owner", fmt.Sprintf("key/%d", index), []byte("first")))
 	}
 	shared := &sharedLog{log: log}
-	server, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{})
+	server, err := inbound.Listen("127.0.0.1:0", inbound.ServerOptions{})
 	testutil.RequireNoError(t, err)
 	handleWire(server, protocol.RouteRead, func(_ context.Context, request *protocol.ReadRequest) (wire.Message, error) {
 		shared.mutex.Lock()

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -34,7 +34,7 @@ func (t *trial) addFaultsUntilScored(ctx context.Context, role deployment.Role, 
 
 // replacedNode is a listener on the public port of one of the devnet's own nodes, with that node's key.
 type replacedNode struct {
-	server *transport.Server
+	server *inbound.Server
 	key    *protocol.PrivateKey
 	// restartNode brings the honest node back, once server is closed.
 	restartNode func(context.Context) error
@@ -47,7 +47,7 @@ func (i *Injector) replaceNode(ctx context.Context, target *deployment.Node) (*r
 	if err := errors.Join(keyErr, err); err != nil {
 		return nil, err
 	}
-	options := transport.ServerOptions{Key: key}
+	options := inbound.ServerOptions{Key: key}
 	if address.Scheme == "http" {
 		options.Key = nil
 	}
@@ -55,7 +55,7 @@ func (i *Injector) replaceNode(ctx context.Context, target *deployment.Node) (*r
 	if replacement.restartNode, err = i.options.Cluster.KillNode(ctx, target); err != nil {
 		return nil, err
 	}
-	if replacement.server, err = transport.Listen(address.Host, options); err != nil {
+	if replacement.server, err = inbound.Listen(address.Host, options); err != nil {
 		return nil, errors.Join(err, replacement.restartNode(ctx))
 	}
 	return replacement, nil

@@ -3,7 +3,7 @@ package cheat
 import (
 	"context"
 
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -11,7 +11,7 @@ import (
 // servers. From the cheat on, it never answers a request that would confirm or relay the victim's view,
 // which delays the victim for longer than a refusal would.
 func (s *targetedSession) startFrontEnd() (map[string]string, error) {
-	server, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{})
+	server, err := inbound.Listen("127.0.0.1:0", inbound.ServerOptions{})
 	if err != nil {
 		return nil, err
 	}
@@ -20,7 +20,7 @@ func (s *targetedSession) startFrontEnd() (map[string]string, error) {
 		protocol.RouteProof: false, protocol.RouteHolder: false, protocol.RouteProgress: false, protocol.RouteRelayBoundary: false,
 		protocol.RouteConfirmation: true, protocol.RouteRelayAttest: true,
 	} {
-		server.Handle(route, protocol.MaxMessageBytes, transport.Blocking(func(ctx context.Context, request []byte) (response []byte, err error) {
+		server.Handle(route, protocol.MaxMessageBytes, inbound.Blocking(func(ctx context.Context, request []byte) (response []byte, err error) {
 			if isWithheld && s.hasCheated.Load() {
 				<-ctx.Done()
 			}

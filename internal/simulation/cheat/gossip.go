@@ -5,7 +5,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/aggregator"
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -22,9 +22,9 @@ func forgeViewEvidence(view ledgerView) audit.ViewEvidence {
 }
 
 // handlePeerRoutes discards the peers' gossip, and tells them that it holds no view, or only forged ones.
-func (l *lyingAggregator) handlePeerRoutes(server *transport.Server) {
-	server.Handle(aggregator.RouteGossip, protocol.MaxMessageBytes, func(call *transport.Call) { call.Respond(nil) })
-	server.Handle(aggregator.RouteSummary, protocol.MaxMessageBytes, transport.Blocking(func(ctx context.Context, _ []byte) ([]byte, error) {
+func (l *lyingAggregator) handlePeerRoutes(server *inbound.Server) {
+	server.Handle(aggregator.RouteGossip, protocol.MaxMessageBytes, func(call *inbound.Call) { call.Respond(nil) })
+	server.Handle(aggregator.RouteSummary, protocol.MaxMessageBytes, inbound.Blocking(func(ctx context.Context, _ []byte) ([]byte, error) {
 		view, err := l.monitor.getView(ctx)
 		if err != nil {
 			return nil, err

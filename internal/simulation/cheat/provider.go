@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -105,14 +106,14 @@ func (p *provider) forkLog(ctx context.Context, onSign func(protocol.Checkpoint)
 }
 
 // handleWire registers answer, which may block, for a route with a wire-encoded request and response.
-func handleWire[T any, P wire.Pointer[T]](server *transport.Server, route string, answer func(context.Context, P) (wire.Message, error)) {
-	server.Handle(route, protocol.MaxMessageBytes, transport.BlockingWire(answer))
+func handleWire[T any, P wire.Pointer[T]](server *inbound.Server, route string, answer func(context.Context, P) (wire.Message, error)) {
+	server.Handle(route, protocol.MaxMessageBytes, inbound.BlockingWire(answer))
 }
 
 // refuseRoutes makes server answer routes as an unavailable node does.
-func refuseRoutes(server *transport.Server, routes ...string) {
+func refuseRoutes(server *inbound.Server, routes ...string) {
 	for _, route := range routes {
-		server.Handle(route, protocol.MaxMessageBytes, func(call *transport.Call) {
+		server.Handle(route, protocol.MaxMessageBytes, func(call *inbound.Call) {
 			call.Fail(protocol.Errorf(protocol.CodeUnavailable, "route %s is unavailable", route))
 		})
 	}

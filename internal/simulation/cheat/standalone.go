@@ -6,13 +6,13 @@ import (
 	"github.com/goccy/go-yaml"
 
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // handleUnconfirmed serves answer on route, and without a confirmation on confirmedRoute, because no aggregator cosigns a branch.
-func handleUnconfirmed[T any, P wire.Pointer[T]](server *transport.Server, route, confirmedRoute string, answer func(context.Context, P) (wire.Message, error)) {
+func handleUnconfirmed[T any, P wire.Pointer[T]](server *inbound.Server, route, confirmedRoute string, answer func(context.Context, P) (wire.Message, error)) {
 	handleWire(server, route, answer)
 	handleWire(server, confirmedRoute, func(ctx context.Context, request P) (wire.Message, error) {
 		receipt, err := answer(ctx, request)
@@ -22,7 +22,7 @@ func handleUnconfirmed[T any, P wire.Pointer[T]](server *transport.Server, route
 
 // HandleBranch forks the log of a devnet now, and makes server answer reads and
 // writes of keys from that branch. It serves clients outside a simulated run.
-func HandleBranch(ctx context.Context, server *transport.Server, genesis *protocol.Genesis, signingKey *protocol.PrivateKey, keys ...string) error {
+func HandleBranch(ctx context.Context, server *inbound.Server, genesis *protocol.Genesis, signingKey *protocol.PrivateKey, keys ...string) error {
 	provider, err := newProvider(genesis, signingKey)
 	if err != nil {
 		return err
@@ -39,7 +39,7 @@ func HandleBranch(ctx context.Context, server *transport.Server, genesis *protoc
 // StartFrozenServer serves HandleBranch on loopback until ctx ends. It returns a
 // client.yaml, for the devnet's directory, that sends every operation there.
 func StartFrozenServer(ctx context.Context, genesis *protocol.Genesis, signingKey *protocol.PrivateKey, keys ...string) (clientConfig []byte, err error) {
-	server, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{})
+	server, err := inbound.Listen("127.0.0.1:0", inbound.ServerOptions{})
 	if err != nil {
 		return nil, err
 	}

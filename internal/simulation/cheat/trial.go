@@ -13,7 +13,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/load"
 	"github.com/tallyrod/tallyrod/internal/simulation/report"
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -123,7 +123,7 @@ func (t *trial) getOwnKey(index int) string {
 }
 
 // startServer serves until the trial is scored, then calls afterStop if it is set.
-func (t *trial) startServer(server *transport.Server, afterStop func(context.Context) error) {
+func (t *trial) startServer(server *inbound.Server, afterStop func(context.Context) error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan error, 1)
 	go func() { stopped <- server.Serve(ctx) }()

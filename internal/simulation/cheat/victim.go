@@ -13,7 +13,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/history"
 	"github.com/tallyrod/tallyrod/internal/simulation/load"
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -141,7 +141,7 @@ func (s *targetedSession) startBranch(ctx context.Context, otherKeys ...string) 
 	if s.branch, err = s.provider.forkLog(ctx, s.recordCheckpoint, append(otherKeys, s.key, registrationKey)...); err != nil {
 		return err
 	}
-	server, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{Key: s.provider.signingKey})
+	server, err := inbound.Listen("127.0.0.1:0", inbound.ServerOptions{Key: s.provider.signingKey})
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/ledger/consensus"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -25,7 +25,7 @@ type validatorStatus struct {
 // WrapValidator is a ledger.WrapCore that lets the control key inject faults.
 func WrapValidator(shell *node.Node, wrapped *consensus.Core, runStep func(func()) bool) ledger.Inputs {
 	core := NewCore(shell.Genesis, wrapped)
-	shell.HandleControl(routeFault, transport.BlockingCBOR(func(_ context.Context, fault Fault) (result validatorStatus, _ error) {
+	shell.HandleControl(routeFault, inbound.BlockingCBOR(func(_ context.Context, fault Fault) (result validatorStatus, _ error) {
 		isRunning := runStep(func() {
 			core.InjectFault(fault)
 			result = validatorStatus{Status: *core.GetStatus(api.StatusRequest{FromHeight: new(uint64(wire.MaxUint))}), IsForking: core.IsForking()}

@@ -24,6 +24,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -83,7 +84,7 @@ func startCluster(t *testing.T) *cluster {
 	public := c.provider.public
 	public.appendWrite(public.state.NewWrite("owner", victimKey, []byte("revoked later")))
 	var validators [4]node.Config
-	var replicas [4]*transport.Server
+	var replicas [4]*inbound.Server
 	var peers []node.PeerConfig
 	for index := range 4 {
 		validators[index] = newConfig(fmt.Sprint("validator", index), &c.genesis.Validators[index])
@@ -91,7 +92,7 @@ func startCluster(t *testing.T) *cluster {
 		member := &c.genesis.Log.AggregatorGroups[0][index]
 		c.aggregators[index].Config = newConfig(fmt.Sprint("aggregator", index), member)
 		c.anonymousConnections[index], c.serverConnections[index] = c.connectTo(*member, nil), c.connectTo(*member, protocoltest.NewKey("server0"))
-		replicas[index] = must(transport.Listen("127.0.0.1:0", transport.ServerOptions{Key: protocoltest.NewKey(fmt.Sprint("server", index))}))
+		replicas[index] = must(inbound.Listen("127.0.0.1:0", inbound.ServerOptions{Key: protocoltest.NewKey(fmt.Sprint("server", index))}))
 		c.provider.registerRoutes(replicas[index])
 		c.genesis.Log.Servers[index] = replicas[index].Endpoint()
 	}
@@ -131,8 +132,8 @@ func (c *cluster) waitForCosigning(members ...int) {
 }
 
 // startFaultyAggregator serves the routes that register adds, at the faulty member's address.
-func (c *cluster) startFaultyAggregator(register func(*transport.Server)) {
-	listener := must(transport.Listen(c.aggregators[faultyMember].ListenAddress, transport.ServerOptions{}))
+func (c *cluster) startFaultyAggregator(register func(*inbound.Server)) {
+	listener := must(inbound.Listen(c.aggregators[faultyMember].ListenAddress, inbound.ServerOptions{}))
 	register(listener)
 	c.runInBackground(listener.Serve)
 }

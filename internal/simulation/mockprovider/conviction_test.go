@@ -14,7 +14,7 @@ import (
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -48,7 +48,7 @@ func (c *cluster) closeClient(session *client.Client) {
 
 // answerViewsFalsely makes the faulty aggregator call each view of stale matched, and cosign it.
 func (c *cluster) answerViewsFalsely(stale *branch) {
-	c.startFaultyAggregator(func(listener *transport.Server) {
+	c.startFaultyAggregator(func(listener *inbound.Server) {
 		handleRoute(listener, protocol.RouteView, func(_ context.Context, query *protocol.ViewQuery) (wire.Message, error) {
 			answer := c.cosigners.SignViewAnswer(query.View.TreeHead, protocol.ViewMatched, faultyKey)
 			cosignatures := slices.Repeat([]protocol.Cosignature{c.cosigners.Cosign(query.View.TreeHead, faultyMember, faultyKey)}, 3)

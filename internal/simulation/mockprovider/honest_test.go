@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -17,7 +18,7 @@ import (
 // startFalseReports has the faulty aggregator and anonymous clients misuse what an honest provider signs.
 func (c *cluster) startFalseReports() {
 	p := c.provider
-	c.startFaultyAggregator(func(listener *transport.Server) {
+	c.startFaultyAggregator(func(listener *inbound.Server) {
 		handleRoute(listener, protocol.RouteView, func(_ context.Context, query *protocol.ViewQuery) (wire.Message, error) {
 			answer := c.cosigners.SignViewAnswer(query.View.TreeHead, protocol.ViewConflicting, faultyKey)
 			answer.Evidence = &protocol.Evidence{Equivocation: &protocol.Equivocation{Smaller: query.View, Larger: query.View}}

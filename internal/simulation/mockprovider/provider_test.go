@@ -9,6 +9,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -64,12 +65,12 @@ func (p *provider) runLocked(edit func()) {
 	edit()
 }
 
-func handleRoute[T any, P wire.Pointer[T]](listener *transport.Server, route string, handle func(context.Context, P) (wire.Message, error)) {
-	listener.Handle(route, protocol.MaxMessageBytes, transport.BlockingWire(handle))
+func handleRoute[T any, P wire.Pointer[T]](listener *inbound.Server, route string, handle func(context.Context, P) (wire.Message, error)) {
+	listener.Handle(route, protocol.MaxMessageBytes, inbound.BlockingWire(handle))
 }
 
 // handleOperation serves answer on plainRoute, and with a confirmation on confirmedRoute.
-func handleOperation[T any, P wire.Pointer[T]](p *provider, listener *transport.Server, plainRoute, confirmedRoute string, getKey func(P) string, answer func(*branch, P) wire.Message) {
+func handleOperation[T any, P wire.Pointer[T]](p *provider, listener *inbound.Server, plainRoute, confirmedRoute string, getKey func(P) string, answer func(*branch, P) wire.Message) {
 	for _, route := range []string{plainRoute, confirmedRoute} {
 		handleRoute(listener, route, func(ctx context.Context, request P) (wire.Message, error) {
 			p.Lock()
@@ -89,7 +90,7 @@ func handleOperation[T any, P wire.Pointer[T]](p *provider, listener *transport.
 	}
 }
 
-func (p *provider) registerRoutes(listener *transport.Server) {
+func (p *provider) registerRoutes(listener *inbound.Server) {
 	handleOperation(p, listener, protocol.RouteRead, protocol.RouteConfirmedRead,
 		func(request *protocol.ReadRequest) string { return request.Queries[len(request.Queries)-1].Key },
 		func(served *branch, request *protocol.ReadRequest) wire.Message {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -47,7 +48,7 @@ type filter struct {
 // NewFilter is the argument of node.Config.SetTrafficFilter that lets the control key call SetFaults.
 func NewFilter(n *node.Node) node.TrafficFilter {
 	f := new(filter)
-	n.HandleControl(routeFaults, transport.BlockingCBOR(func(_ context.Context, faults Faults) (uint64, error) {
+	n.HandleControl(routeFaults, inbound.BlockingCBOR(func(_ context.Context, faults Faults) (uint64, error) {
 		if previous := f.faults.Swap(&faults); previous != nil || !faults.isEmpty() {
 			n.Logger.Warn("network faults set", "faults", faults)
 		}

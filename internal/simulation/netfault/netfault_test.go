@@ -11,6 +11,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -36,8 +37,8 @@ func startNode(t *testing.T) (*node.Node, node.PeerConfig) {
 	n, err := node.Open(config, "server")
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { testutil.RequireNoError(t, n.Close()) })
-	for _, server := range []*transport.Server{n.PublicServer, n.PeerServer} {
-		server.Handle("/echo", 100, func(call *transport.Call) { call.Respond(call.Request) })
+	for _, server := range []*inbound.Server{n.PublicServer, n.PeerServer} {
+		server.Handle("/echo", 100, func(call *inbound.Call) { call.Respond(call.Request) })
 	}
 	testutil.RunInBackground(t.Context(), t, n.Serve)
 	return n, node.PeerConfig{PublicKey: n.Key.Public(), Address: n.PeerServer.Address()}

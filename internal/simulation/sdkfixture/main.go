@@ -19,7 +19,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/simulation/cheat"
 	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -46,7 +46,7 @@ func runFixture(ctx context.Context, arguments []string) error {
 	if !cluster.Genesis.Devnet {
 		return fmt.Errorf("directory %s does not hold a devnet", arguments[0])
 	}
-	server, err := transport.Listen("127.0.0.1:0", transport.ServerOptions{})
+	server, err := inbound.Listen("127.0.0.1:0", inbound.ServerOptions{})
 	if err != nil {
 		return err
 	}
@@ -69,7 +69,7 @@ func runFixture(ctx context.Context, arguments []string) error {
 	return server.Serve(ctx)
 }
 
-func startBranch(ctx context.Context, server *transport.Server, cluster *deployment.Deployment, keys []string) error {
+func startBranch(ctx context.Context, server *inbound.Server, cluster *deployment.Deployment, keys []string) error {
 	signingKey, err := cluster.LoadSigningKey()
 	if err != nil {
 		return err

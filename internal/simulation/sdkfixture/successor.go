@@ -6,14 +6,14 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // startSuccessor serves generation 1 from memory and submits its configuration.
 // It lists the devnet's aggregators, which audit only generation 0, so a client must attest on the ledger.
-func startSuccessor(ctx context.Context, server *transport.Server, cluster *deployment.Deployment) error {
+func startSuccessor(ctx context.Context, server *inbound.Server, cluster *deployment.Deployment) error {
 	configuration := cluster.Genesis.Log
 	configuration.Sequence, configuration.Servers = 2, []protocol.Endpoint{server.Endpoint()}
 	configuration.Descriptor.Generation, configuration.Descriptor.ServerKey = 1, protocoltest.NewKey("server").Public()
@@ -24,11 +24,11 @@ func startSuccessor(ctx context.Context, server *transport.Server, cluster *depl
 }
 
 // handleLog answers reads from log, and appends every write without checking it. It has no confirmations.
-func handleLog(server *transport.Server, log *protocoltest.Log) {
+func handleLog(server *inbound.Server, log *protocoltest.Log) {
 	var mutex sync.Mutex
 	handleRoutes := func(plainRoute, confirmedRoute string, answer func([]byte) (wire.Message, error)) {
 		for _, route := range []string{plainRoute, confirmedRoute} {
-			server.Handle(route, protocol.MaxMessageBytes, transport.Blocking(func(_ context.Context, request []byte) ([]byte, error) {
+			server.Handle(route, protocol.MaxMessageBytes, inbound.Blocking(func(_ context.Context, request []byte) ([]byte, error) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				response, err := answer(request)

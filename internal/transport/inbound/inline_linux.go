@@ -1,4 +1,4 @@
-package transport
+package inbound
 
 import (
 	"bufio"
@@ -12,6 +12,7 @@ import (
 	"github.com/valyala/fasthttp"
 	"golang.org/x/sys/unix"
 
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -20,7 +21,7 @@ import (
 // buffers. The connection's own goroutine takes over for any other request, and to
 // send an error or a large response. Until that first happens, it has none.
 
-const inlineResponsePrefix = "HTTP/1.1 200 OK\r\n" + allowOriginHeader + ": *\r\nContent-Type: " + contentTypeBinary + "\r\nContent-Length: "
+const inlineResponsePrefix = "HTTP/1.1 200 OK\r\n" + framing.AllowOriginHeader + ": *\r\nContent-Type: " + framing.ContentTypeBinary + "\r\nContent-Length: "
 
 // inlineState belongs to the poller from enqueue until it sends on released or starts a call.
 type inlineState struct {
@@ -51,7 +52,7 @@ func (o inlineOutbox) reset() inlineOutbox {
 }
 
 type inlineScratch struct {
-	buffer [smallMessageBytes]byte
+	buffer [framing.SmallMessageBytes]byte
 	source bytes.Reader
 	reader *bufio.Reader
 	header fasthttp.RequestHeader
@@ -77,7 +78,7 @@ func (p *poller) setDate(now time.Time) {
 }
 
 func (c *serverConn) respondInline(status uint16, body []byte) bool {
-	if c.inline == nil || !c.inline.active || status != statusOK || len(body) > smallMessageBytes {
+	if c.inline == nil || !c.inline.active || status != framing.StatusOK || len(body) > framing.SmallMessageBytes {
 		return false
 	}
 	c.inline.socket.poller.enqueue(c, true, body)
@@ -157,7 +158,7 @@ func (c *serverConn) waitWhileInline() error {
 	case <-c.httpResponse.ready:
 		response = fasthttp.AcquireResponse()
 		defer fasthttp.ReleaseResponse(response)
-		response.Header.Set(allowOriginHeader, "*")
+		response.Header.Set(framing.AllowOriginHeader, "*")
 		c.httpResponse.moveTo(response)
 	}
 	inline.active = false

@@ -1,4 +1,4 @@
-package transport
+package inbound
 
 import (
 	"context"
@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"slices"
 
-	"golang.org/x/net/http2"
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
 )
 
 func (s *Server) newTLSConfig() (*tls.Config, error) {
-	nodeCertificate, err := newCertificate(s.options.Key)
+	nodeCertificate, err := framing.NewCertificate(s.options.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -19,12 +19,12 @@ func (s *Server) newTLSConfig() (*tls.Config, error) {
 		config.ClientAuth = tls.RequireAnyClientCert
 		return config, nil
 	}
-	config.NextProtos = []string{http2.NextProtoTLS, protocolHTTP1}
+	config.NextProtos = []string{framing.ProtocolHTTP2, framing.ProtocolHTTP1}
 	// Only a node is asked for a certificate, because a browser would show a dialog.
 	nodeConfig := config.Clone()
 	nodeConfig.ClientAuth = tls.RequireAnyClientCert
 	config.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-		if !slices.Contains(hello.SupportedProtos, protocolPinned) {
+		if !slices.Contains(hello.SupportedProtos, framing.ProtocolPinned) {
 			for _, getCertificate := range s.options.Certificates {
 				if certificate := getCertificate(); hello.SupportsCertificate(certificate) == nil {
 					return certificate, nil
@@ -34,8 +34,8 @@ func (s *Server) newTLSConfig() (*tls.Config, error) {
 		return &nodeCertificate, nil
 	}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		err := hello.Conn.(*gatheringConn).Conn.(*handshakeConn).acquireSlot(hello.Context())
-		if err == nil && slices.Contains(hello.SupportedProtos, protocolNode) {
+		err := hello.Conn.(*framing.GatheringConn).Conn.(*handshakeConn).acquireSlot(hello.Context())
+		if err == nil && slices.Contains(hello.SupportedProtos, framing.ProtocolNode) {
 			return nodeConfig, nil
 		}
 		if err != nil {
@@ -56,7 +56,7 @@ func (c *serverConn) runHandshake() (applicationProtocol string, err error) {
 	defer cancel()
 	admitted := &handshakeConn{Conn: c.Conn, queue: server.handshakes}
 	defer admitted.releaseSlot()
-	secured := tls.Server(&gatheringConn{Conn: admitted}, server.tlsConfig)
+	secured := tls.Server(&framing.GatheringConn{Conn: admitted}, server.tlsConfig)
 	c.Conn = secured
 	if err := secured.HandshakeContext(ctx); err != nil {
 		return "", err
@@ -68,7 +68,7 @@ func (c *serverConn) runHandshake() (applicationProtocol string, err error) {
 	if len(state.PeerCertificates) == 0 && !server.options.PeersOnly {
 		return state.NegotiatedProtocol, nil
 	}
-	key, err := getRemoteKey(state)
+	key, err := framing.GetRemoteKey(state)
 	if err != nil {
 		return "", err
 	}

@@ -1,4 +1,4 @@
-package transport
+package framing
 
 import (
 	"crypto/ed25519"
@@ -16,16 +16,17 @@ import (
 
 // ALPN names. A client offers the last two to describe itself; no server selects them.
 const (
-	protocolHTTP1 = "http/1.1"
-	// protocolPinned asks for the certificate of the node key, whatever the SNI name.
-	protocolPinned = "tallyrod-pinned"
-	// protocolNode offers a client certificate.
-	protocolNode = "tallyrod-node"
+	ProtocolHTTP1 = "http/1.1"
+	ProtocolHTTP2 = "h2"
+	// ProtocolPinned asks for the certificate of the node key, whatever the SNI name.
+	ProtocolPinned = "tallyrod-pinned"
+	// ProtocolNode offers a client certificate.
+	ProtocolNode = "tallyrod-node"
 )
 
-// newCertificate returns a self-signed certificate for key. Only its public key
+// NewCertificate returns a self-signed certificate for key. Only its public key
 // is ever checked, so it is valid at any clock reading.
-func newCertificate(key *protocol.PrivateKey) (tls.Certificate, error) {
+func NewCertificate(key *protocol.PrivateKey) (tls.Certificate, error) {
 	seed := key.Seed()
 	signer := ed25519.NewKeyFromSeed(seed[:])
 	template := &x509.Certificate{
@@ -41,8 +42,8 @@ func newCertificate(key *protocol.PrivateKey) (tls.Certificate, error) {
 	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: signer}, nil
 }
 
-// getRemoteKey returns the key that the remote side proved in the handshake.
-func getRemoteKey(state tls.ConnectionState) (protocol.PublicKey, error) {
+// GetRemoteKey returns the key that the remote side proved in the handshake.
+func GetRemoteKey(state tls.ConnectionState) (protocol.PublicKey, error) {
 	if len(state.PeerCertificates) > 0 {
 		if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
 			return protocol.PublicKey(key), nil

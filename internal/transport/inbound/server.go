@@ -1,4 +1,4 @@
-package transport
+package inbound
 
 import (
 	"cmp"
@@ -9,13 +9,13 @@ import (
 	"net"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -116,7 +116,7 @@ func Listen(address string, options ServerOptions) (*Server, error) {
 		s.tlsConfig, err = s.newTLSConfig()
 	case options.PeersOnly || len(options.Certificates) > 0:
 		err = errors.New("plaintext cannot be combined with peer authentication or certificates")
-	case !IsLoopbackHost(host):
+	case !framing.IsLoopbackHost(host):
 		err = errors.New("plaintext is allowed only on a loopback address")
 	}
 	if err == nil {
@@ -143,7 +143,7 @@ func (s *Server) Endpoint() protocol.Endpoint {
 // Handle registers handler for the route name. Requests larger than
 // maxRequestBytes get CodeTooLarge. It panics on an invalid or duplicate route.
 func (s *Server) Handle(name string, maxRequestBytes int, handler Handler) {
-	if checkRequest(name, maxRequestBytes) != nil || s.routes[name] != nil {
+	if framing.CheckRequest(name, maxRequestBytes) != nil || s.routes[name] != nil {
 		panic(fmt.Sprintf("transport: route %q with maxRequestBytes %d is invalid or already registered", name, maxRequestBytes))
 	}
 	s.routes[name] = &route{name: name, maxRequestBytes: maxRequestBytes, handler: handler}
@@ -232,18 +232,6 @@ func (s *Server) filterCall(peer protocol.PublicKey, route string) error {
 		return nil
 	}
 	return s.options.Filter(peer, route)
-}
-
-// checkRequest reports whether a route name and a request size are representable.
-func checkRequest(route string, size int) error {
-	isInvalid := func(r rune) bool { return r <= ' ' || r > '~' || r == '?' || r == '#' || r == '%' }
-	if !strings.HasPrefix(route, "/") || len(route) > maxRouteBytes || strings.ContainsFunc(route, isInvalid) {
-		return protocol.Errorf(protocol.CodeInvalid, "route %q is not an ASCII path of at most %d bytes", route, maxRouteBytes)
-	}
-	if size > MaxMessageBytes {
-		return protocol.Errorf(protocol.CodeTooLarge, "request of %d bytes on route %s exceeds the limit of %d", size, route, MaxMessageBytes)
-	}
-	return nil
 }
 
 var clockOrigin = time.Now()

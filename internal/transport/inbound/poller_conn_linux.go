@@ -1,4 +1,4 @@
-package transport
+package inbound
 
 import (
 	"errors"
@@ -7,13 +7,12 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
 )
 
 // direction is the wait state of a connection's reader or writer.
@@ -82,26 +81,7 @@ func (c *polledConn) transfer(operation uintptr, buffer []byte) (int, error) {
 	if c.descriptor < 0 {
 		return 0, net.ErrClosed
 	}
-	return transferNonblocking(operation, uintptr(c.descriptor), buffer)
-}
-
-// writeAvailable writes what the buffer of socket, which is in Go's poller, has room for.
-// It leaves an error to the next blocking write.
-func writeAvailable(socket net.Conn, data []byte) (count int, _ error) {
-	if raw, err := socket.(syscall.Conn).SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { count, _ = transferNonblocking(unix.SYS_SENDTO, descriptor, data) })
-	}
-	return count, nil
-}
-
-// transferNonblocking makes one system call. It cannot block, so the scheduler need not know about it.
-func transferNonblocking(operation, descriptor uintptr, buffer []byte) (int, error) {
-	count, _, errno := syscall.RawSyscall6(operation, descriptor,
-		uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), unix.MSG_NOSIGNAL, 0, 0)
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(count), nil
+	return framing.TransferNonblocking(operation, uintptr(c.descriptor), buffer)
 }
 
 func (c *polledConn) Read(buffer []byte) (int, error) {

@@ -1,4 +1,4 @@
-package transport
+package framing
 
 import (
 	"bytes"
@@ -9,16 +9,16 @@ import (
 
 var gatherBufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-// gatheringConn lies beneath a TLS connection and merges the 16 KiB records of
+// GatheringConn lies beneath a TLS connection and merges the 16 KiB records of
 // one chunk, which crypto/tls writes separately, into one system call.
-type gatheringConn struct {
+type GatheringConn struct {
 	net.Conn
 	mutex sync.Mutex // the TLS reader also writes: alerts and key updates
 	// gathered has the records that are not sent yet, or is nil. Later records follow them.
 	gathered *bytes.Buffer
 }
 
-func (c *gatheringConn) Write(data []byte) (int, error) {
+func (c *GatheringConn) Write(data []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.gathered != nil {
@@ -35,7 +35,7 @@ func writeGathered(conn net.Conn, chunk []byte, write func(net.Conn, []byte) (in
 		_, err := write(conn, chunk)
 		return false, err
 	}
-	socket := secured.NetConn().(*gatheringConn)
+	socket := secured.NetConn().(*GatheringConn)
 	socket.mutex.Lock()
 	if socket.gathered == nil {
 		socket.gathered = gatherBufferPool.Get().(*bytes.Buffer)

@@ -1,4 +1,4 @@
-package transport
+package inbound
 
 import (
 	"bufio"
@@ -7,10 +7,9 @@ import (
 	"io"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
-
-const upgradeResponse = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + streamProtocol + "\r\n\r\n"
 
 // serveStream completes the upgrade and serves frames until the connection fails.
 func (c *serverConn) serveStream() {
@@ -19,21 +18,21 @@ func (c *serverConn) serveStream() {
 	if c.SetWriteDeadline(time.Now().Add(timeout)) != nil {
 		return
 	}
-	if _, err := io.WriteString(c.Conn, upgradeResponse); err != nil {
+	if _, err := io.WriteString(c.Conn, framing.UpgradeResponse); err != nil {
 		return
 	}
-	flushInterval := publicFlushInterval
+	flushInterval := framing.PublicFlushInterval
 	if server.options.PeersOnly {
 		flushInterval = 0
 	}
-	c.stream = newFrameWriter(flushInterval, &server.responseBytes)
-	c.stream.isBatched = func() bool { return server.getDeferral() > 0 }
+	c.stream = framing.NewFrameWriter(flushInterval, &server.responseBytes)
+	c.stream.IsBatched = func() bool { return server.getDeferral() > 0 }
 	c.markStream()
 	server.goroutines.Go(func() {
-		_ = c.stream.run(c.ctx, c.Conn, timeout)
+		_ = c.stream.Run(c.ctx, c.Conn, timeout)
 		c.cancel()
 	})
-	reader := bufio.NewReaderSize(idleTimeoutReader{c.Conn, timeout}, readBufferBytes)
+	reader := bufio.NewReaderSize(framing.IdleTimeoutReader{Conn: c.Conn, Timeout: timeout}, framing.ReadBufferBytes)
 	for c.serveFrame(reader) == nil {
 		c.throttleRefusals()
 	}
@@ -42,7 +41,7 @@ func (c *serverConn) serveStream() {
 // throttleRefusals stops reading from a client that has a backlog while the
 // shared response budget is exhausted, since every refusal adds to the backlog.
 func (c *serverConn) throttleRefusals() {
-	for c.getBacklogBytes() > chunkBytes && c.server.responseBytes.Load() >= c.server.options.MaxResponseBytes {
+	for c.getBacklogBytes() > framing.ChunkBytes && c.server.responseBytes.Load() >= c.server.options.MaxResponseBytes {
 		time.Sleep(10 * time.Millisecond) // closing the writer clears the backlog
 	}
 }
@@ -50,24 +49,24 @@ func (c *serverConn) throttleRefusals() {
 // serveFrame reads and dispatches one frame. An error ends the connection; a
 // refused call does not.
 func (c *serverConn) serveFrame(reader *bufio.Reader) error {
-	header, err := readFrameHeader(reader)
+	header, err := framing.ReadFrameHeader(reader)
 	if err != nil {
 		return err
 	}
-	if (header.kind != frameRequest && header.kind != frameMessage) || header.argument > maxRouteBytes {
-		return fmt.Errorf("invalid client frame: kind %d, route length %d", header.kind, header.argument)
+	if (header.Kind != framing.FrameRequest && header.Kind != framing.FrameMessage) || header.Argument > framing.MaxRouteBytes {
+		return fmt.Errorf("invalid client frame: kind %d, route length %d", header.Kind, header.Argument)
 	}
-	name, err := reader.Peek(int(header.argument))
+	name, err := reader.Peek(int(header.Argument))
 	if err != nil {
 		return err
 	}
-	size := int(header.payloadBytes)
+	size := int(header.PayloadBytes)
 	call, err := c.server.startCall(c, name, size)
 	_, _ = reader.Discard(len(name)) // cannot fail after Peek
 	if err != nil {
 		return c.refuseFrame(reader, header, size, err)
 	}
-	call.id, call.oneWay = header.callID, header.kind == frameMessage
+	call.id, call.oneWay = header.CallID, header.Kind == framing.FrameMessage
 	if consumed, err := call.readRequest(reader, size); err != nil {
 		call.finish()
 		if _, ok := errors.AsType[*protocol.Error](err); !ok {
@@ -82,9 +81,9 @@ func (c *serverConn) serveFrame(reader *bufio.Reader) error {
 	return nil
 }
 
-func (c *serverConn) refuseFrame(reader *bufio.Reader, header frameHeader, unreadBytes int, refusal error) error {
-	if header.kind == frameRequest {
-		c.sendError(header.callID, refusal)
+func (c *serverConn) refuseFrame(reader *bufio.Reader, header framing.FrameHeader, unreadBytes int, refusal error) error {
+	if header.Kind == framing.FrameRequest {
+		c.sendError(header.CallID, refusal)
 	}
 	_, err := reader.Discard(unreadBytes)
 	return err

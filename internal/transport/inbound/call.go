@@ -1,4 +1,4 @@
-package transport
+package inbound
 
 import (
 	"context"
@@ -6,14 +6,8 @@ import (
 	"io"
 	"sync/atomic"
 
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
 	"github.com/tallyrod/tallyrod/protocol"
-)
-
-const (
-	// smallMessageBytes is the size up to which a request is reserved in one
-	// step and a response is exempt from ServerOptions.MaxResponseBytes.
-	smallMessageBytes = 16 << 10
-	maxErrorBytes     = 1024
 )
 
 // Handler starts one call. It runs on the connection's goroutine, in arrival
@@ -58,7 +52,7 @@ func (c *Call) Respond(response []byte) {
 		c.sendResponse(encodeError(err))
 		return
 	}
-	c.sendResponse(statusOK, response)
+	c.sendResponse(framing.StatusOK, response)
 }
 
 func (c *Call) sendResponse(status uint16, body []byte) {
@@ -90,8 +84,8 @@ func (c *Call) finish() bool {
 
 func (c *Call) checkResponse(size int) error {
 	server := c.conn.server
-	if size > MaxMessageBytes {
-		return protocol.Errorf(protocol.CodeTooLarge, "response of %d bytes on route %s exceeds the limit of %d", size, c.route.name, MaxMessageBytes)
+	if size > framing.MaxMessageBytes {
+		return protocol.Errorf(protocol.CodeTooLarge, "response of %d bytes on route %s exceeds the limit of %d", size, c.route.name, framing.MaxMessageBytes)
 	}
 	if err := c.AdmitResponse(size); err != nil {
 		return err
@@ -105,7 +99,7 @@ func (c *Call) checkResponse(size int) error {
 func (c *Call) readRequest(reader io.Reader, limit int) (int, error) {
 	for len(c.Request) < limit {
 		filled := len(c.Request)
-		size := min(limit, max(smallMessageBytes, 4*filled))
+		size := min(limit, max(framing.SmallMessageBytes, 4*filled))
 		if err := c.reserveRequestBytes(size); err != nil {
 			return filled, err
 		}
@@ -169,5 +163,5 @@ func encodeError(err error) (status uint16, body []byte) {
 	} else if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
 		code = protocol.CodeUnavailable
 	}
-	return uint16(code), []byte(message[:min(len(message), maxErrorBytes)])
+	return uint16(code), []byte(message[:min(len(message), framing.MaxErrorBytes)])
 }

@@ -1,15 +1,15 @@
-package transport
+package inbound
 
 import (
 	"bytes"
 	"context"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"time"
 
-	"golang.org/x/net/http2"
-
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -17,22 +17,46 @@ import (
 func (c *serverConn) serveHTTP2() {
 	const maxConcurrentStreams, maxFrameBytes = 100, 16 << 10
 	timeout := c.server.options.IOTimeout
-	server := &http2.Server{MaxConcurrentStreams: maxConcurrentStreams, MaxReadFrameSize: maxFrameBytes, IdleTimeout: httpIdleTimeout, WriteByteTimeout: timeout}
-	server.ServeConn(c.Conn, &http2.ServeConnOpts{
-		Context: c.ctx, Handler: http.HandlerFunc(c.serveHTTP2Request),
-		BaseConfig: &http.Server{ReadTimeout: timeout, MaxHeaderBytes: maxHTTPHeaderBytes, ErrorLog: log.New(io.Discard, "", 0)},
-	})
-	// ServeConn does not wait for its handlers, but Server.Serve must.
-	c.cancel()
+	server := &http.Server{
+		Handler: http.HandlerFunc(c.serveHTTP2Request), ErrorLog: log.New(io.Discard, "", 0),
+		ReadTimeout: timeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: maxHTTPHeaderBytes,
+		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams, MaxReadFrameSize: maxFrameBytes, WriteByteTimeout: timeout},
+		BaseContext: func(net.Listener) context.Context { return c.ctx },
+		ConnState: func(_ net.Conn, state http.ConnState) {
+			if state == http.StateClosed {
+				c.cancel()
+			}
+		},
+	}
+	_ = server.Serve(&singleConnListener{conn: c}) // it always returns the listener's error
+	// That does not wait for its handlers, but Server.Serve must.
 	c.http2Handlers.Lock()
 }
+
+// singleConnListener gives net/http one established TLS connection, and fails when that has ended.
+type singleConnListener struct {
+	conn       *serverConn
+	isAccepted bool
+}
+
+func (l *singleConnListener) Accept() (net.Conn, error) {
+	if !l.isAccepted {
+		l.isAccepted = true
+		return l.conn.Conn, nil
+	}
+	<-l.conn.ctx.Done()
+	return nil, net.ErrClosed
+}
+
+func (l *singleConnListener) Addr() net.Addr { return l.conn.LocalAddr() }
+func (*singleConnListener) Close() error     { return nil }
 
 func (c *serverConn) serveHTTP2Request(writer http.ResponseWriter, request *http.Request) {
 	if !c.http2Handlers.TryRLock() {
 		return
 	}
 	defer c.http2Handlers.RUnlock()
-	writer.Header().Set(allowOriginHeader, "*")
+	writer.Header().Set(framing.AllowOriginHeader, "*")
 	var err error
 	switch request.Method {
 	case http.MethodPost:

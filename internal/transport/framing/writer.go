@@ -1,4 +1,4 @@
-package transport
+package framing
 
 import (
 	"context"
@@ -10,28 +10,29 @@ import (
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 )
 
+// Limits of a writer.
 const (
-	chunkBytes        = 64 << 10
+	ChunkBytes        = 64 << 10
 	heartbeatInterval = time.Second
 
-	// maxQueuedBytes is the backlog at which one connection refuses payloads.
-	maxQueuedBytes = 32 << 20
+	// MaxQueuedBytes is the backlog at which one connection refuses payloads.
+	MaxQueuedBytes = 32 << 20
 
-	// publicFlushInterval is the minimum time between two small writes on a
+	// PublicFlushInterval is the minimum time between two small writes on a
 	// public connection. Peer connections use zero. See journal/transport.md.
-	publicFlushInterval = 500 * time.Microsecond
+	PublicFlushInterval = 500 * time.Microsecond
 )
 
-var chunkPool = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
+var chunkPool = sync.Pool{New: func() any { return new([ChunkBytes]byte) }}
 
-// frameWriter coalesces frames from any number of goroutines into few writes.
+// FrameWriter coalesces frames from any number of goroutines into few writes.
 // Enqueueing never waits for the network.
-type frameWriter struct {
+type FrameWriter struct {
 	flushInterval time.Duration
 	// isBatched, if set, reports that frames come in batches, so that a pause would only delay the end of one.
-	isBatched   func() bool
+	IsBatched   func() bool
 	wakeup      chan struct{}
-	queuedBytes atomic.Int64  // enqueued and not yet written
+	QueuedBytes atomic.Int64  // enqueued and not yet written
 	totalBytes  *atomic.Int64 // the same, summed over the writers that share it
 
 	mutex  sync.Mutex
@@ -48,24 +49,25 @@ type frameWriter struct {
 	hasUnsent bool
 }
 
-func newFrameWriter(flushInterval time.Duration, totalBytes *atomic.Int64) *frameWriter {
-	return &frameWriter{flushInterval: flushInterval, totalBytes: totalBytes, wakeup: make(chan struct{}, 1)}
+// NewFrameWriter returns a writer that counts its queued bytes in totalBytes too.
+func NewFrameWriter(flushInterval time.Duration, totalBytes *atomic.Int64) *FrameWriter {
+	return &FrameWriter{flushInterval: flushInterval, totalBytes: totalBytes, wakeup: make(chan struct{}, 1)}
 }
 
-// enqueue copies one frame into the queue and wakes run. It returns false if the
+// Enqueue copies one frame into the queue and wakes run. It returns false if the
 // writer is closed or backlogLimit bytes are already queued.
-func (w *frameWriter) enqueue(header frameHeader, route string, payload []byte, backlogLimit int64) bool {
-	return w.appendFrame(header, route, payload, backlogLimit, true)
+func (w *FrameWriter) Enqueue(header FrameHeader, route string, payload []byte, backlogLimit int64) bool {
+	return w.AppendFrame(header, route, payload, backlogLimit, true)
 }
 
-// appendFrame is enqueue if wakesWriter is true. Otherwise the caller must call flush.
-func (w *frameWriter) appendFrame(header frameHeader, route string, payload []byte, backlogLimit int64, wakesWriter bool) bool {
-	header.payloadBytes = uint32(len(payload))
-	encoded := header.encode()
+// AppendFrame is enqueue if wakesWriter is true. Otherwise the caller must call flush.
+func (w *FrameWriter) AppendFrame(header FrameHeader, route string, payload []byte, backlogLimit int64, wakesWriter bool) bool {
+	header.PayloadBytes = uint32(len(payload))
+	encoded := header.Encode()
 	size := int64(frameHeaderBytes + len(route) + len(payload))
 
 	w.mutex.Lock()
-	if w.closed || w.queuedBytes.Load() >= backlogLimit {
+	if w.closed || w.QueuedBytes.Load() >= backlogLimit {
 		w.mutex.Unlock()
 		return false
 	}
@@ -83,13 +85,13 @@ func (w *frameWriter) appendFrame(header frameHeader, route string, payload []by
 	return true
 }
 
-// flush writes a small queue on the caller's goroutine, which saves a thread wake-up.
+// Flush writes a small queue on the caller's goroutine, which saves a thread wake-up.
 // It never waits: whatever the socket does not accept at once is left to run. The connection must use TLS.
-func (w *frameWriter) flush() {
-	if w.queuedBytes.Load() == 0 {
+func (w *FrameWriter) Flush() {
+	if w.QueuedBytes.Load() == 0 {
 		return
 	}
-	if w.queuedBytes.Load() <= chunkBytes && w.writing.TryLock() {
+	if w.QueuedBytes.Load() <= ChunkBytes && w.writing.TryLock() {
 		isComplete := w.conn != nil && !w.hasUnsent && w.writeQueue(writeAvailable) == nil && !w.hasUnsent
 		if w.writing.Unlock(); isComplete {
 			return
@@ -100,26 +102,26 @@ func (w *frameWriter) flush() {
 
 func appendToChunks[Bytes string | []byte](chunks [][]byte, data Bytes) [][]byte {
 	for len(data) > 0 {
-		if len(chunks) == 0 || len(chunks[len(chunks)-1]) == chunkBytes {
-			chunks = append(chunks, chunkPool.Get().(*[chunkBytes]byte)[:0])
+		if len(chunks) == 0 || len(chunks[len(chunks)-1]) == ChunkBytes {
+			chunks = append(chunks, chunkPool.Get().(*[ChunkBytes]byte)[:0])
 		}
 		last := &chunks[len(chunks)-1]
-		count := min(len(data), chunkBytes-len(*last))
+		count := min(len(data), ChunkBytes-len(*last))
 		*last = append(*last, data[:count]...)
 		data = data[count:]
 	}
 	return chunks
 }
 
-func (w *frameWriter) addQueuedBytes(delta int64) {
-	w.queuedBytes.Add(delta)
+func (w *FrameWriter) addQueuedBytes(delta int64) {
+	w.QueuedBytes.Add(delta)
 	w.totalBytes.Add(delta)
 }
 
-// run writes queued frames and heartbeats to conn until ctx ends or a write
+// Run writes queued frames and heartbeats to conn until ctx ends or a write
 // fails. A write fails when one chunk is not accepted within timeout.
-func (w *frameWriter) run(ctx context.Context, conn net.Conn, timeout time.Duration) error {
-	defer w.close()
+func (w *FrameWriter) Run(ctx context.Context, conn net.Conn, timeout time.Duration) error {
+	defer w.Close()
 	w.setConn(conn)
 	defer w.setConn(nil)
 	heartbeat := time.NewTicker(heartbeatInterval)
@@ -135,7 +137,7 @@ func (w *frameWriter) run(ctx context.Context, conn net.Conn, timeout time.Durat
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-heartbeat.C:
-			w.appendFrame(frameHeader{kind: frameHeartbeat}, "", nil, 1, false)
+			w.AppendFrame(FrameHeader{Kind: frameHeartbeat}, "", nil, 1, false)
 		case <-w.wakeup:
 		}
 		w.writing.Lock()
@@ -146,20 +148,20 @@ func (w *frameWriter) run(ctx context.Context, conn net.Conn, timeout time.Durat
 		heartbeat.Reset(heartbeatInterval) // any frame shows that the connection is alive
 		// Sleeping after the write leaves an isolated frame undelayed and
 		// coalesces the frames of a busy connection.
-		if w.queuedBytes.Load() < chunkBytes && (w.isBatched == nil || !w.isBatched()) {
+		if w.QueuedBytes.Load() < ChunkBytes && (w.IsBatched == nil || !w.IsBatched()) {
 			time.Sleep(w.flushInterval)
 		}
 	}
 }
 
-func (w *frameWriter) setConn(conn net.Conn) {
+func (w *FrameWriter) setConn(conn net.Conn) {
 	w.writing.Lock()
 	defer w.writing.Unlock()
 	w.conn = conn
 }
 
 // writeQueue passes the unsent records and all queued chunks to write. The caller holds w.writing.
-func (w *frameWriter) writeQueue(write func(net.Conn, []byte) (int, error)) (err error) {
+func (w *FrameWriter) writeQueue(write func(net.Conn, []byte) (int, error)) (err error) {
 	w.mutex.Lock()
 	w.batch, w.chunks, w.isAnnounced = w.chunks, w.batch[:0], false
 	w.mutex.Unlock()
@@ -173,15 +175,15 @@ func (w *frameWriter) writeQueue(write func(net.Conn, []byte) (int, error)) (err
 		}
 		w.hasUnsent, err = writeGathered(w.conn, chunk, write)
 		w.addQueuedBytes(-int64(len(chunk)))
-		chunkPool.Put((*[chunkBytes]byte)(chunk[:chunkBytes]))
+		chunkPool.Put((*[ChunkBytes]byte)(chunk[:ChunkBytes]))
 	}
 	return err
 }
 
-// close discards the queue. It must not be called while run is writing.
-func (w *frameWriter) close() {
+// Close discards the queue. It must not be called while run is writing.
+func (w *FrameWriter) Close() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.closed, w.chunks = true, nil
-	w.addQueuedBytes(-w.queuedBytes.Load())
+	w.addQueuedBytes(-w.QueuedBytes.Load())
 }

@@ -1,4 +1,4 @@
-package transport
+package inbound
 
 import (
 	"bytes"
@@ -12,13 +12,15 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 func TestCertificateIsReloadedUnlessItIsInvalid(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "certificate.pem")
 		writeCertificate := func(seed byte) []byte {
-			certificate, err := newCertificate(newTestKey(seed))
+			certificate, err := framing.NewCertificate(protocol.NewKeyFromSeed([32]byte{seed}))
 			testutil.RequireNoError(t, err)
 			key, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
 			testutil.RequireNoError(t, err)

@@ -1,10 +1,9 @@
 //go:build !linux
 
-package transport
+package inbound
 
 import (
 	"context"
-	"net"
 )
 
 // Batched polling needs epoll. Elsewhere each connection stays with Go's poller and the general HTTP server.
@@ -19,9 +18,6 @@ func (c *serverConn) readAfterInline(buffer []byte) (int, error) { return c.Conn
 
 // PollRequests has no effect: requests are read when they arrive.
 func (*Server) PollRequests() {}
-
-// writeAvailable leaves all data to the connection's writer.
-func writeAvailable(net.Conn, []byte) (int, error) { return 0, nil }
 
 func (*Server) wakePollers() {}
 

@@ -1,4 +1,4 @@
-package transport
+package inbound
 
 import (
 	"container/list"

@@ -1,4 +1,4 @@
-package transport
+package inbound
 
 import (
 	"context"
@@ -7,8 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/net/http2"
-
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -31,7 +30,7 @@ type serverConn struct {
 	// http2Handlers is read-locked by each running handler, and locked for good when the connection ends.
 	http2Handlers sync.RWMutex
 
-	stream       *frameWriter // nil before the upgrade
+	stream       *framing.FrameWriter // nil before the upgrade
 	httpResponse httpResponse
 
 	inline *inlineState // nil if Go's poller serves the connection
@@ -82,7 +81,7 @@ func (s *Server) startConn(ctx context.Context, socket net.Conn) {
 func (c *serverConn) serve() {
 	switch applicationProtocol, err := c.runHandshake(); {
 	case err != nil:
-	case applicationProtocol == http2.NextProtoTLS:
+	case applicationProtocol == framing.ProtocolHTTP2:
 		c.serveHTTP2()
 	case c.park():
 		return
@@ -105,7 +104,7 @@ func (c *serverConn) getBacklogBytes() int64 {
 	if c.stream == nil {
 		return c.http2UnsentBytes.Load()
 	}
-	return c.stream.queuedBytes.Load()
+	return c.stream.QueuedBytes.Load()
 }
 
 func (c *serverConn) sendError(callID uint64, err error) {
@@ -122,8 +121,8 @@ func (c *serverConn) sendResponse(callID uint64, status uint16, body []byte) {
 	}
 	// Past maxQueuedBytes only refusals are enqueued. A client that keeps
 	// calling without reading them loses its connection.
-	header := frameHeader{kind: frameResponse, callID: callID, argument: status}
-	if !c.stream.enqueue(header, "", body, 2*maxQueuedBytes+MaxMessageBytes) {
+	header := framing.FrameHeader{Kind: framing.FrameResponse, CallID: callID, Argument: status}
+	if !c.stream.Enqueue(header, "", body, 2*framing.MaxQueuedBytes+framing.MaxMessageBytes) {
 		c.cancel()
 	}
 }

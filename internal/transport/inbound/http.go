@@ -1,4 +1,4 @@
-package transport
+package inbound
 
 import (
 	"bytes"
@@ -16,13 +16,11 @@ import (
 	"github.com/valyala/fasthttp"
 	"github.com/valyala/fasthttp/fasthttpadaptor"
 
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 const (
-	contentTypeBinary = "application/octet-stream"
-	// Routes use no cookies or other ambient credentials, so any origin may call them.
-	allowOriginHeader  = "Access-Control-Allow-Origin"
 	httpIdleTimeout    = 2 * time.Minute
 	maxHTTPHeaderBytes = 8 << 10
 )
@@ -49,7 +47,7 @@ func (s *Server) newHTTPServer() *fasthttp.Server {
 		IdleTimeout:  httpIdleTimeout,
 		// A streamed body is admitted against the limits before it is read.
 		StreamRequestBody:            true,
-		MaxRequestBodySize:           smallMessageBytes,
+		MaxRequestBodySize:           framing.SmallMessageBytes,
 		DisablePreParseMultipartForm: true,
 		ReadBufferSize:               maxHTTPHeaderBytes,
 		WriteBufferSize:              8 << 10,
@@ -64,7 +62,7 @@ func (s *Server) newHTTPServer() *fasthttp.Server {
 func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
 	conn := request.Conn().(*serverConn)
 	header := &request.Response.Header
-	header.Set(allowOriginHeader, "*")
+	header.Set(framing.AllowOriginHeader, "*")
 	var err error
 	switch {
 	case request.IsPost():
@@ -74,7 +72,7 @@ func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
 		request.SetStatusCode(http.StatusNoContent)
 	case !request.IsGet() && !request.IsHead(), request.Request.Header.ContentLength() > 0, request.Request.Header.ContentLength() == -1:
 		err = protocol.Errorf(protocol.CodeInvalid, "unsupported %q request: expected POST, or GET without a body", request.Method())
-	case string(request.Path()) == streamPath:
+	case string(request.Path()) == framing.StreamPath:
 		err = conn.serveUpgrade(request)
 	default:
 		var found *mount
@@ -101,8 +99,8 @@ func setHTTPStatus(header *fasthttp.ResponseHeader, status uint16) {
 }
 
 func setContentType(setHeader func(name, value string), status uint16) {
-	if status == statusOK {
-		setHeader("Content-Type", contentTypeBinary)
+	if status == framing.StatusOK {
+		setHeader("Content-Type", framing.ContentTypeBinary)
 		return
 	}
 	setHeader("Content-Type", "text/plain; charset=utf-8")
@@ -110,8 +108,8 @@ func setContentType(setHeader func(name, value string), status uint16) {
 }
 
 func (c *serverConn) serveUpgrade(request *fasthttp.RequestCtx) error {
-	if offered := request.Request.Header.Peek("Upgrade"); string(offered) != streamProtocol {
-		return protocol.Errorf(protocol.CodeInvalid, "unsupported Upgrade header %q: expected %q", offered, streamProtocol)
+	if offered := request.Request.Header.Peek("Upgrade"); string(offered) != framing.StreamProtocol {
+		return protocol.Errorf(protocol.CodeInvalid, "unsupported Upgrade header %q: expected %q", offered, framing.StreamProtocol)
 	}
 	c.serveStream()
 	_ = c.Close() // no HTTP response may follow the frames
@@ -184,7 +182,7 @@ func (c *serverConn) newProgressReader(source io.Reader, setDeadline func(time.T
 
 func (r *progressReader) Read(buffer []byte) (int, error) {
 	if r.remainingBytes <= 0 {
-		r.remainingBytes = smallMessageBytes
+		r.remainingBytes = framing.SmallMessageBytes
 		r.conn.markActive()
 		if err := r.setDeadline(time.Now().Add(r.conn.server.options.IOTimeout)); err != nil {
 			return 0, err
@@ -221,7 +219,7 @@ type httpResponse struct {
 func (c *serverConn) setHTTPResponse(status uint16, body []byte) {
 	response := &c.httpResponse
 	response.status = status
-	if len(body) <= smallMessageBytes {
+	if len(body) <= framing.SmallMessageBytes {
 		response.smallBody = append(response.smallBody[:0], body...)
 	} else {
 		response.largeBody = c.newCountedBody(body)

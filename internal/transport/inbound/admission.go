@@ -1,9 +1,10 @@
-package transport
+package inbound
 
 import (
 	"slices"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -121,7 +122,7 @@ func (c *serverConn) releaseCall() {
 func (c *Call) reserveRequestBytes(size int) error {
 	server := c.conn.server
 	limit := server.options.MaxRequestBytes
-	if size >= smallMessageBytes {
+	if size >= framing.SmallMessageBytes {
 		limit -= limit / reserveDivisor
 	}
 	total := server.requestBytes.Add(int64(size) - c.reservedBytes)
@@ -140,7 +141,7 @@ func (c *Call) AdmitResponse(size int) error {
 	if unsent <= moderateBacklogBytes {
 		limit += limit / reserveDivisor
 	}
-	if backlog >= maxQueuedBytes || (unsent > smallMessageBytes && server.responseBytes.Load() >= limit) {
+	if backlog >= framing.MaxQueuedBytes || (unsent > framing.SmallMessageBytes && server.responseBytes.Load() >= limit) {
 		return server.recordOverload(errResponseBacklog)
 	}
 	return nil
