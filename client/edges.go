@@ -119,15 +119,19 @@ func (c *Client) saveEdges() {
 func (c *Client) refreshEdgesIfDue(log *auditedLog, source *routing.Node) {
 	nodes, now := log.nodeSet.Load(), routing.ReadUptime()
 	known, refreshTime := nodes.provider.Load(), nodes.edgeRefreshTime.Load()
-	dueTime := time.Duration(refreshTime)
-	if len(known.edges) > 0 && slices.Contains(nodes.servers, source) {
+	dueTime, isFallback := time.Duration(refreshTime), len(known.edges) > 0 && slices.Contains(nodes.servers, source)
+	if isFallback {
 		dueTime -= edgeRefreshInterval - edgeRetryInterval
 	}
 	if now < dueTime || !nodes.isProvider(source) || !nodes.edgeRefreshTime.CompareAndSwap(refreshTime, int64(now+edgeRefreshInterval)) || !c.network.usesEdges(nodes) {
 		return
 	}
+	digest := known.edgesDigest
+	if isFallback && len(known.edges) == routing.PreferredEdgeCount {
+		digest = protocol.Hash{} // These may be only the stored ones.
+	}
 	// The request is sent now, so that it precedes the attestation of a session that closes at once.
-	pending := source.Start(c.network.ctx, protocol.RouteEdges, known.edgesDigest[:])
+	pending := source.Start(c.network.ctx, protocol.RouteEdges, digest[:])
 	go func() {
 		ctx, cancel := context.WithTimeout(c.network.ctx, edgeRetryInterval)
 		defer cancel()

@@ -1,5 +1,5 @@
 # Woodvale Registry's traffic from 108,000 phones online, each on its own TLS connection, with default settings.
-# It needs about 32 cores.
+# Its clients alone need about 27 cores.
 duration: 3m
 validators: 7
 servers: {edges: 8}

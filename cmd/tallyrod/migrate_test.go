@@ -132,11 +132,11 @@ func waitForMirror(process *backgroundProcess, generation, keyCount uint64) {
 
 // describeSuccessor writes successor.yaml, with unused ports of the cluster's block.
 func (c *ownerCluster) describeSuccessor() {
-	first, members := c.cluster.Nodes[0], make([]deployment.Member, 7)
+	first, members := c.cluster.Nodes[0], make([]deployment.Member, 9)
 	for index := range members {
 		members[index] = deployment.Member{Host: first.Host, Port: first.Port + 100 + 2*uint16(index)}
 	}
-	c.expectNoError(deployment.CreateFile(c.getPath("successor.yaml"), map[string]any{"servers": members[:3], "aggregator_groups": [][]deployment.Member{members[3:]}}))
+	c.expectNoError(deployment.CreateFile(c.getPath("successor.yaml"), map[string]any{"servers": members[:3], "aggregator_groups": [][]deployment.Member{members[3:7]}, "edges": members[7:]}))
 }
 
 // startSuccessor runs migrate, starts the nodes that it lists, and returns the later writes.

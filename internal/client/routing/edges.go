@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// preferredEdgeCount edges are tried before the servers.
-	preferredEdgeCount = 2
+	// PreferredEdgeCount edges are tried before the servers.
+	PreferredEdgeCount = 2
 	// edgeHedgeMargin outlasts an election. An edge fails over by itself, and one that has died refuses the
 	// connection, so an earlier hedge would mostly add a handshake for each waiting client (journal/edges.md).
 	edgeHedgeMargin = time.Second
@@ -17,20 +17,20 @@ const (
 
 // SelectEdges returns the edges that seed prefers, whatever their health.
 func SelectEdges(edges []*Node, seed uint32) []*Node {
-	return slices.SortedFunc(slices.Values(edges), compareByPreference(seed))[:min(len(edges), preferredEdgeCount)]
+	return slices.SortedFunc(slices.Values(edges), compareByPreference(seed))[:min(len(edges), PreferredEdgeCount)]
 }
 
-// orderServers returns preferredEdgeCount healthy edges, then the servers. If too few edges are healthy, suspended ones come last.
+// orderServers returns PreferredEdgeCount healthy edges, then the servers. If too few edges are healthy, suspended ones come last.
 func (b *Balancer) orderServers(seed uint32) []*Node {
 	var healthy, suspended []*Node
 	for _, edge := range slices.SortedFunc(slices.Values(b.servers[:b.options.EdgeCount]), compareByPreference(seed)) {
 		if !edge.admitCall() {
 			suspended = append(suspended, edge)
-		} else if healthy = append(healthy, edge); len(healthy) == preferredEdgeCount {
+		} else if healthy = append(healthy, edge); len(healthy) == PreferredEdgeCount {
 			break
 		}
 	}
-	return slices.Concat(healthy, OrderNodes(b.servers[b.options.EdgeCount:], seed), suspended[:min(len(suspended), preferredEdgeCount-len(healthy))])
+	return slices.Concat(healthy, OrderNodes(b.servers[b.options.EdgeCount:], seed), suspended[:min(len(suspended), PreferredEdgeCount-len(healthy))])
 }
 
 // mayStay reports whether the client with affinity may keep its connection to current at uptime now.

@@ -233,7 +233,7 @@ func (s *replayedState) writeInitialState(outputs ...*directory.InitialStateWrit
 // linkInitialStates gives every node the file of the first node of its role.
 func (m *migration) linkInitialStates() error {
 	for _, n := range m.successor.Nodes {
-		if first := m.successor.ListNodes(n.Role)[0]; n != first {
+		if first := m.successor.ListNodes(n.Role)[0]; n != first && n.Role != deployment.RoleEdge {
 			if err := errors.Join(os.RemoveAll(n.InitialStatePath()), os.Link(first.InitialStatePath(), n.InitialStatePath())); err != nil {
 				return err
 			}
