@@ -14,6 +14,7 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/aggregator"
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
@@ -153,4 +154,25 @@ func TestObjectStorage(t *testing.T) {
 	c.expectContains(errorOutput, "object storage")
 	c.waitUntilConsistent(reader, 0)
 	c.expectNoError(c.cluster.CheckExits())
+}
+
+func TestMigrationReadsValuesFromTheAggregatorsBucket(t *testing.T) {
+	storage := s3test.Start(t)
+	c, value := startOwnerCluster(t, 0), strings.Repeat("1", 100_000)
+	for _, n := range c.cluster.ListNodes(deployment.RoleAggregator) {
+		editYAML(c, n.ConfigPath(), n.ConfigPath(), func(config *aggregator.Config) {
+			config.ObjectStorage = new(storage.Config)
+			config.ObjectStorage.Prefix = n.Name
+		})
+	}
+	injectFault(t, c.cluster, devnet.Fault{Kind: devnet.FaultRestart})
+	c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte(value)})
+	testutil.WaitUntil(t, commandTimeout, "each aggregator has moved the value to the bucket", func() bool {
+		return len(c.listAggregatorBlobs()) == 0 && len(storage.ListObjects(protocol.HashBytes([]byte(value)).String())) == 4
+	})
+	injectFault(t, c.cluster, devnet.Fault{Kind: devnet.FaultRestart}) // It empties the caches.
+	c.killNodes(deployment.RoleServer)
+	c.describeSuccessor()
+	c.startSuccessor("")
+	c.expectItem(c.openClient("client.yaml", client.Options{}), "demo/key", 1, value)
 }

@@ -125,6 +125,10 @@ func (v signedView) buildEntriesPage(blobs BlobStore, request *protocol.EntriesR
 			return err
 		}
 		value, err := loadEntryValue(blobs, index, stored)
+		if err != nil && index > request.Start { // The earlier values stay available, and the next page has the error.
+			response.Entries = response.Entries[:len(response.Values)]
+			return errStopScan
+		}
 		response.Values = append(response.Values, value)
 		return err
 	})

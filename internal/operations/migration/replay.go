@@ -114,31 +114,41 @@ func (s *replayedState) replayPage(page *follow.Page) error {
 	})
 }
 
-// fetchMissingValues asks each node for the values from the first write whose value the mirror lacks.
+// fetchMissingValues asks each node for the values that the mirror lacks.
 func (s *replayedState) fetchMissingValues(ctx context.Context, network *follow.Network) error {
 	missing, err := s.ListMissingValues()
 	servers, aggregators := network.ListSources()
 	for _, endpoint := range slices.Concat(aggregators, servers) {
-		start, end := uint64(wire.MaxUint), uint64(0)
-		for _, later := range s.laterWrites {
-			if missing[later.ValueHash] != nil {
-				start, end = min(start, *later.Index), max(end, *later.Index+1)
-			}
-		}
 		sourceCtx, cancel := context.WithTimeout(ctx, branchTimeout)
-		// After a failure, the next node is asked.
-		_ = network.NewSource(sourceCtx, endpoint).VisitEntries(start, end, true, func(page *protocol.EntriesResponse, _ int) error {
-			for _, value := range page.Values {
+		source := network.NewSource(sourceCtx, endpoint)
+		for _, later := range s.laterWrites {
+			if missing[later.ValueHash] == nil {
+				continue
+			}
+			values, isAnswering := fetchValues(source, *later.Index)
+			if !isAnswering {
+				break
+			}
+			for _, value := range values {
 				if hash := protocol.HashBytes(value); missing[hash] != nil {
 					s.AddValue(value)
 					delete(missing, hash)
 				}
 			}
-			return nil
-		})
+		}
 		cancel()
 	}
 	return errors.Join(err, ctx.Err())
+}
+
+// fetchValues returns the unverified values of the page at start. A node that answers without them may still have later values.
+func fetchValues(source follow.Source, start uint64) (values []protocol.Bytes, isAnswering bool) {
+	var page protocol.EntriesResponse
+	if source(protocol.RouteEntries, &protocol.EntriesRequest{Start: start, WithValues: true}, &page) == nil {
+		return page.Values, true
+	}
+	err := source(protocol.RouteEntries, &protocol.EntriesRequest{Start: start}, new(protocol.EntriesResponse))
+	return nil, err == nil || protocol.HasCode(err, protocol.CodePruned)
 }
 
 // deleteMissingValues replaces each record whose value is missing with the
