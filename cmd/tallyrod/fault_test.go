@@ -1,10 +1,18 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"runtime"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/operations/deployment"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 type faultCase struct{ arguments, expectedDetail string }
@@ -14,10 +22,15 @@ func checkFaults(t *testing.T, cases ...faultCase) {
 	t.Parallel()
 	d := newTestDirectory(t)
 	d.startDevnet(smallDevnetFlags)
+	genesis, err := deployment.LoadGenesis(d.getPath(deployment.GenesisFileName))
+	d.expectNoError(err)
 	values := map[string]string{}
 	for index, test := range cases {
 		if strings.HasPrefix(test.arguments, "full-disk") && runtime.GOOS != "linux" {
 			continue
+		}
+		if strings.Contains(test.arguments, protocol.RouteEntries) {
+			pollEntries(t, genesis.Log.Servers[0])
 		}
 		fault := d.startProcess("fault --json --directory . " + test.arguments)
 		key := fmt.Sprint("demo/", index)
@@ -31,6 +44,19 @@ func checkFaults(t *testing.T, cases ...faultCase) {
 		d.expectValue(key, value)
 	}
 	d.waitForAudit("demo/0")
+}
+
+// pollEntries gives block-routes a call to block. Aggregators make none while the leader pushes them its entries.
+func pollEntries(t *testing.T, server protocol.Endpoint) {
+	connection, err := transport.NewClient(server, transport.ClientOptions{})
+	testutil.RequireNoError(t, err)
+	testutil.RunInBackground(t.Context(), t, func(ctx context.Context) error {
+		defer connection.Close()
+		return wait.Repeat(ctx, 20*time.Millisecond, func() error {
+			_ = transport.CallWire(ctx, connection, protocol.RouteEntries, new(protocol.EntriesRequest), new(protocol.EntriesResponse))
+			return nil
+		})
+	})
 }
 
 func TestLedgerAndNetworkFaults(t *testing.T) {

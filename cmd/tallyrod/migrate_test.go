@@ -156,6 +156,12 @@ func (c *ownerCluster) startSuccessor(flags string) (writes []migration.LaterWri
 	return writes
 }
 
+func (c *ownerCluster) readMigrationSummary() (summary migration.Summary) {
+	content, err := os.ReadFile(c.getPath("tallyrod-successor/migration.json"))
+	c.expectNoError(errors.Join(err, json.Unmarshal(content, &summary)))
+	return summary
+}
+
 func (c *ownerCluster) expectLaterWrite(writes []migration.LaterWrite, key string, version uint64, outcome migration.Outcome) {
 	c.Helper()
 	if !slices.ContainsFunc(writes, func(write migration.LaterWrite) bool {
@@ -295,13 +301,18 @@ func TestMigrationFromAggregators(t *testing.T) {
 				mirrorProcess.stopWith(syscall.SIGTERM)
 			}
 			c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte("replacement")}, client.Mutation{Key: "demo/deleted", Delete: true})
+			var replacement protocol.IndexedEntry
 			if retention > 0 {
 				c.waitUntilPruned(c.readItem(reader, "demo/key").Head.Size - 2)
+			} else {
+				source := c.newSource(c.cluster.ListNodes(deployment.RoleServer)[0])
+				c.expectNoError(source(protocol.RouteHolder, &protocol.HolderRequest{Key: "demo/key", Version: 2}, &replacement))
 			}
 			c.expectNoError(syscall.Kill(c.cluster.GetPID(c.cluster.ListNodes(deployment.RoleAggregator)[0]), syscall.SIGKILL))
 			c.killNodes(deployment.RoleServer)
 			c.describeSuccessor()
-			if writes := c.startSuccessor(""); retention == 0 {
+			// A write is not listed if a consistent verdict covers it before the log is retired.
+			if writes := c.startSuccessor(""); retention == 0 && replacement.Index >= c.readMigrationSummary().AuditedSize {
 				c.expectLaterWrite(writes, "demo/key", 2, migration.OutcomeReplayed)
 			}
 			c.expectItem(reader, "demo/key", 2, "replacement")

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
@@ -38,7 +39,7 @@ port, and stops on SIGINT or SIGTERM.`,
 				filtered.SetTrafficFilter(netfault.NewFilter) // only a devnet's nodes use it
 			}
 			err = run(command.Context(), config)
-			if _, isConfigError := errors.AsType[node.ConfigError](err); isConfigError {
+			if _, isConfigError := errors.AsType[node.ConfigError](err); isConfigError || rpc.IsGenesisMismatch(err) {
 				return markUsageError(err)
 			}
 			return err
