@@ -25,6 +25,9 @@ const (
 	batchInterval = 20 * time.Millisecond
 	fullBatchSize = 127
 	maxBatchSize  = 1023
+	// reservedCoreCount cores verify no attestations. Every confirmed response waits for the replay, which
+	// would otherwise wait for the scheduler to preempt a batch.
+	reservedCoreCount = 2
 	// backlogBatchWeight is the number of cores that count for one batch while the replay has a backlog. The
 	// replay gets the others, because no verdict comes without it.
 	backlogBatchWeight = 4
@@ -131,7 +134,7 @@ func (i *intake) refuseSubmission(submitted *submission, err error) {
 func (i *intake) runVerification() error {
 	batches := make(chan []*submission)
 	var workers sync.WaitGroup
-	coreCount := int64(runtime.GOMAXPROCS(0))
+	coreCount := int64(max(1, runtime.GOMAXPROCS(0)-reservedCoreCount))
 	cores := semaphore.NewWeighted(coreCount)
 	for range coreCount {
 		workers.Go(func() {
