@@ -14,7 +14,9 @@ import (
 )
 
 const (
-	attestationInterval    = 20 * time.Millisecond
+	// Each batch costs every aggregator an fsync and a signature, and the relay their verification. No read waits for one.
+	attestationInterval    = 60 * time.Millisecond
+	fullAttestationCount   = 128
 	maxPendingAttestations = 16 << 10
 	// A batch goes to a quorum first, which spares the aggregators a quarter of the work, and to the
 	// rest after hedgeDelay. That exceeds the time for which an aggregator waits for its replay.

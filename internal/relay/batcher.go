@@ -13,10 +13,13 @@ import (
 type batcher[Request any] struct {
 	queued       chan Request
 	pendingCount atomic.Int64
+	// filled is signaled when queued may hold fullCount requests.
+	filled    chan struct{}
+	fullCount int
 }
 
-func newBatcher[Request any](maxPendingCount int) *batcher[Request] {
-	return &batcher[Request]{queued: make(chan Request, maxPendingCount)}
+func newBatcher[Request any](fullCount, maxPendingCount int) *batcher[Request] {
+	return &batcher[Request]{queued: make(chan Request, maxPendingCount), filled: make(chan struct{}, 1), fullCount: fullCount}
 }
 
 // add reports whether request is admitted. It never blocks.
@@ -25,15 +28,28 @@ func (b *batcher[Request]) add(request Request) bool {
 		b.pendingCount.Add(-1)
 		return false
 	}
-	b.queued <- request
+	if b.queued <- request; len(b.queued) >= b.fullCount {
+		wait.Notify(b.filled)
+	}
 	return true
 }
 
-// run starts handle for the queued requests, at once after a pause and otherwise every interval, until ctx ends.
+// waitUntilFull returns when fullCount requests are queued, or after timeout.
+func (b *batcher[Request]) waitUntilFull(timeout time.Duration) {
+	for expired := time.After(timeout); len(b.queued) < b.fullCount; {
+		select {
+		case <-b.filled:
+		case <-expired:
+			return
+		}
+	}
+}
+
+// run starts handle for the queued requests until ctx ends: at once after a pause or for a full batch, and otherwise every interval.
 func (b *batcher[Request]) run(ctx context.Context, interval time.Duration, handle func(context.Context, []Request)) {
 	var batches sync.WaitGroup
 	defer batches.Wait()
-	for ; ; _ = wait.Sleep(ctx, interval) {
+	for ; ; b.waitUntilFull(interval) {
 		var batch []Request
 		select {
 		case <-ctx.Done():

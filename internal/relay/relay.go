@@ -62,8 +62,9 @@ type Relay struct {
 func New(server *inbound.Server, options Options) *Relay {
 	r := &Relay{
 		options: options, ledgerID: options.Genesis.ID(), log: protocol.NewLog(options.Configuration.Descriptor, protocol.NewSignatureCache(1<<10)),
-		attestations: newBatcher[*attestationCall](maxPendingAttestations), boundaries: newBatcher[*inbound.Call](maxPendingBoundaries),
-		demotions: map[protocol.PublicKey]time.Time{},
+		attestations: newBatcher[*attestationCall](fullAttestationCount, maxPendingAttestations),
+		boundaries:   newBatcher[*inbound.Call](maxPendingBoundaries/2, maxPendingBoundaries),
+		demotions:    map[protocol.PublicKey]time.Time{},
 		calls: promauto.With(options.Registry).NewCounterVec(
 			prometheus.CounterOpts{Name: "tallyrod_relay_calls_total", Help: "Relayed attestations and boundary queries."}, []string{"route", "result"}),
 	}
