@@ -74,14 +74,14 @@ func (c *Client) queryView(query *session.ViewQuery) {
 const sharedViewLifetime = protocol.ViewQueryDeadline
 
 type viewQueryKey struct {
-	sequence         uint64
-	view             protocol.TreeHead
-	followsViolation bool
+	sequence                     uint64
+	view                         protocol.TreeHead
+	followsViolation, isRequired bool
 }
 
 // shareViewAnswers lets the clients of a Network that have the same view use one query. Each repeats it if an aggregator needs its receipts.
 func (c *Client) shareViewAnswers(query *session.ViewQuery) []session.ViewAnswer {
-	queries, key := &c.network.viewQueries, viewQueryKey{query.Cosigners.ConfigurationSequence, query.View.TreeHead, query.FollowsViolation}
+	queries, key := &c.network.viewQueries, viewQueryKey{query.Cosigners.ConfigurationSequence, query.View.TreeHead, query.FollowsViolation, query.IsRequired}
 	collect, isShared := queries.LoadOrStore(key, sync.OnceValue(func() []session.ViewAnswer {
 		defer time.AfterFunc(sharedViewLifetime, func() { queries.Delete(key) })
 		return c.collectViewAnswers(query)
@@ -92,7 +92,26 @@ func (c *Client) shareViewAnswers(query *session.ViewQuery) []session.ViewAnswer
 	return c.collectViewAnswers(query)
 }
 
+// collectViewAnswers does not wait for aggregators that the previous queries found down. The query goes on, to notice their return.
 func (c *Client) collectViewAnswers(query *session.ViewQuery) []session.ViewAnswer {
+	outageEnd, results := &c.network.quorumOutageEnd, make(chan []session.ViewAnswer, protocol.MaxGroupSize+1)
+	go func() {
+		answers := c.runViewQuery(query, func(sufficient []session.ViewAnswer) {
+			if int64(routing.ReadUptime()) < outageEnd.Load() {
+				results <- slices.Clone(sufficient)
+			}
+		})
+		if query.HasQuorum(answers) {
+			outageEnd.Store(0)
+		} else if !query.IsComplete(answers) {
+			outageEnd.Store(int64(routing.ReadUptime() + viewQueryTimeout))
+		}
+		results <- answers
+	}()
+	return <-results
+}
+
+func (c *Client) runViewQuery(query *session.ViewQuery, onSufficient func([]session.ViewAnswer)) []session.ViewAnswer {
 	members, err := c.network.getNodes(query.Cosigners.Group)
 	if err != nil {
 		return nil
@@ -110,6 +129,9 @@ func (c *Client) collectViewAnswers(query *session.ViewQuery) []session.ViewAnsw
 			isComplete := query.IsComplete(answers)
 			if !isComplete && query.HasQuorum(answers) {
 				time.AfterFunc(protocol.MaxConfirmationHold, cancel)
+			} else if !isComplete && query.IsSufficient(answers) {
+				time.AfterFunc(c.network.roundTrip.ExtendTimeout(protocol.MaxConfirmationHold), cancel)
+				onSufficient(answers)
 			}
 			return isComplete
 		},

@@ -41,6 +41,8 @@ type pendingView struct {
 	step            confirmationStep
 	// isAdopted says that f+1 aggregators, and so an honest one, have the view.
 	isAdopted bool
+	// isRequired is that of ViewQuery.
+	isRequired bool
 	// err fails the calls that wait at stepEnded.
 	err error
 }
@@ -72,7 +74,7 @@ func (c *Core) addPendingView(now time.Duration, call *Call, prefixes []protocol
 	s, limits, head := &c.confirmation, c.config.Limits, call.checkpoint.TreeHead
 	jitter := limits.MaxJitter * time.Duration(c.config.GenerateHash()[0]) / 256
 	added := &pendingView{
-		checkpoint: call.checkpoint, extension: head, origin: call.origin, firstOperation: noOperation,
+		checkpoint: call.checkpoint, extension: head, origin: call.origin, firstOperation: noOperation, isRequired: call.policy == PolicyRequire,
 		providerAt: now + limits.ConfirmationDelay + jitter, queryAt: now + limits.ViewQueryDelay + jitter,
 	}
 	if call.rejection == nil {
@@ -102,6 +104,7 @@ func (c *Core) addPendingView(now time.Duration, call *Call, prefixes []protocol
 
 func (c *Core) replaceView(view, replacement *pendingView) {
 	replacement.firstOperation = min(replacement.firstOperation, view.firstOperation)
+	replacement.isRequired = replacement.isRequired || view.isRequired
 	for index := range c.receipts {
 		if c.receipts[index].view == view {
 			c.receipts[index].view = replacement
@@ -217,6 +220,7 @@ func (c *Core) startDueQueries(now time.Duration) {
 		case view.step <= stepProvider && now >= view.queryAt && mayQuery:
 			query := &ViewQuery{Cosigners: c.log.GetCosigners(), View: view.checkpoint, view: view, receipts: c.offerReceipts(view)}
 			query.FollowsViolation = c.state.Violation != "" && c.config.ContinueAfterViolation
+			query.IsRequired = view.isRequired
 			view.step, view.queriedSequence = stepAggregators, query.Cosigners.ConfigurationSequence
 			s.nextQueryAt = now + c.config.Limits.ViewQueryInterval
 			c.getEffects().ViewQueries = append(c.getEffects().ViewQueries, query)

@@ -30,6 +30,8 @@ type ViewQuery struct {
 	// FollowsViolation says that the client continues on a log that it knows to be invalid. Nothing
 	// confirms its views any more, and they matter only if they show a further violation.
 	FollowsViolation bool
+	// IsRequired says that a call under PolicyRequire waits for the view.
+	IsRequired bool
 
 	view     *pendingView
 	receipts [][]byte
@@ -89,6 +91,12 @@ func AreAllMatched(answers []ViewAnswer) bool {
 
 // HasQuorum reports whether 2f+1 aggregators have answered. The driver then waits only briefly for the others.
 func (q *ViewQuery) HasQuorum(answers []ViewAnswer) bool { return q.countAnswers(answers).hasQuorum }
+
+// IsSufficient reports whether f+1 aggregators, and so an honest one, have the view in their logs, and no call requires
+// more. The audit then covers the view, so the driver waits only briefly for the others, and not at all while they are down.
+func (q *ViewQuery) IsSufficient(answers []ViewAnswer) bool {
+	return !q.IsRequired && q.countAnswers(answers).isAdopted && AreAllMatched(answers)
+}
 
 // answerTally is what the answers to a ViewQuery show together.
 type answerTally struct {
