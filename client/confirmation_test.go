@@ -108,6 +108,18 @@ func TestPolicyOfOneCallWithTwoAggregatorsDown(t *testing.T) {
 	expectError(t, getError(c.Get(client.WithConfirmation(f.ctx, "never"), "key")), client.ErrInvalid)
 }
 
+func TestSessionsStartWithTwoAggregatorsPausedAndAreConfirmedAfterwards(t *testing.T) {
+	f := newFixture(t)
+	f.change(func() { f.withholdsConfirmations, f.answersViews = true, true })
+	f.intercept(stallCall, f.aggregators[:2]...)
+	c := f.newClient(client.Options{})
+	expectEqual(t, "read is confirmed during the pause", f.get(c, "alice/key").Confirmed, false)
+	f.intercept(nil, f.aggregators[:2]...)
+	item, err := c.Get(client.WithConfirmation(f.ctx, client.ConfirmationRequire), "alice/key")
+	expectEqual(t, "error", err, nil)
+	expectEqual(t, "read is confirmed after the pause", item.Confirmed, true)
+}
+
 func TestUnverifiedLogFailsUnconfirmedReadsAndTakesWrites(t *testing.T) {
 	f := newFixture(t)
 	f.change(func() { f.commit(true); f.isUnverified = true })

@@ -103,10 +103,11 @@ func (a *aggregator) handleCosign(call *inbound.Call) {
 	}
 	waiter, limit := cosignWaiter{call, request.MinimumSize, time.Now(), request.Page != nil}, maxCosignWaiters/4
 	if call.IsFromRegisteredNode() {
-		// The pages of anonymous callers are ignored, because they could displace the stream.
 		if limit = maxCosignWaiters; request.Page != nil {
 			a.pushPage(request.Start, request.Page)
 		}
+	} else if request.Page != nil { // Without TLS, or behind a proxy that terminates it, the server is anonymous too.
+		a.log.follower.PushAnonymous(request.Start, request.Page)
 	}
 	held := &a.cosignWaiters
 	held.mutex.Lock()

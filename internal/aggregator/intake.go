@@ -234,9 +234,11 @@ func (i *intake) routeBatch(batch []*submission) {
 	var waiting []*submission
 	size, deadline := i.log.Size(), time.Now().Add(unknownViewTimeout)
 	batch = slices.DeleteFunc(batch, func(submitted *submission) bool {
-		// Forged views cost nothing, so those far beyond the log may take only half of a queue.
+		// Forged views cost nothing, so those far beyond the log may take only half of the attestations' queue.
 		count, limit := i.selectQueue(submitted)
 		mustWait := submitted.awaitedSize > size && (count.Load() <= limit/2 || submitted.awaitedSize <= size+maxAwaitedEntries)
+		// No replay covers more during one hold, and a victim sends its receipts only after the answer.
+		mustWait = mustWait && (submitted.kind != kindViewQuery || submitted.awaitedSize <= size+2*protocol.MaxPageItems)
 		if mustWait {
 			submitted.deadline, waiting = deadline, append(waiting, submitted)
 		}

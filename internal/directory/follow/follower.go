@@ -74,6 +74,8 @@ type Follower struct {
 	isStreamIdle atomic.Bool
 	// pushTime is when a pushed page was last replayed, or nil.
 	pushTime atomic.Pointer[time.Time]
+	// authenticatedPushTime is that of the latest call of Push, or nil.
+	authenticatedPushTime atomic.Pointer[time.Time]
 }
 
 // NewFollower returns a Follower of log that fills store and values.

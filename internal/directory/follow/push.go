@@ -62,6 +62,29 @@ func (q *pageQueue) findPage(matches func(*receivedPage) bool) *receivedPage {
 // Push takes an unverified page that a server has streamed, and never blocks. Its first entry has index start.
 // Pages may overlap. After a gap, or a value that a page omits, the Follower fetches what is missing.
 func (f *Follower) Push(start uint64, response *protocol.EntriesResponse) {
+	f.authenticatedPushTime.Store(new(time.Now()))
+	f.queuePage(start, response)
+}
+
+// PushAnonymous is Push for a caller that may be anyone. So that such pages cannot displace a server's, they count only
+// while Push is not called, and only if they are proven to hold signed entries that neither the log nor a queued page has.
+func (f *Follower) PushAnonymous(start uint64, response *protocol.EntriesResponse) {
+	if pushTime := f.authenticatedPushTime.Load(); pushTime != nil && time.Since(*pushTime) < streamTimeout {
+		return
+	}
+	end := start + uint64(len(response.Entries))
+	if end != response.Checkpoint.Size || end <= f.store.Size() || f.pushedEntries.findPage(func(page *receivedPage) bool { return page.getEnd() >= end }) != nil {
+		return
+	}
+	if f.log.VerifyCheckpoint(response.Checkpoint) != nil {
+		return
+	}
+	if _, err := NewPage(start, *response); err == nil {
+		f.queuePage(start, response)
+	}
+}
+
+func (f *Follower) queuePage(start uint64, response *protocol.EntriesResponse) {
 	if len(response.Entries) == 0 {
 		return
 	}
