@@ -2,7 +2,6 @@ package server
 
 import (
 	"runtime"
-	"sync/atomic"
 
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/transport/inbound"
@@ -19,7 +18,7 @@ const (
 	maxPendingWriteBytes = 64 << 20
 	writeOverheadBytes   = 3 << 10
 	writeOverheadCores   = 8
-	// While writes queue, a replica admits none beyond maxQueuedWriteBytes, which is half a second of the default minimum rate.
+	// While writes queue, the connections share maxQueuedWriteBytes, which is half a second of the default minimum rate.
 	maxQueuedWriteBytes = maxPendingWriteBytes / 8
 )
 
@@ -57,30 +56,24 @@ func (r *replica) refuseOverload(call *inbound.Call) {
 	call.Fail(errOverloaded)
 }
 
-// reserveKeys reports whether a read of keyCount keys is admitted.
-func (r *replica) reserveKeys(keyCount int) bool {
+// reserveKeys reports whether read is admitted.
+func (r *replica) reserveKeys(read *readCall) bool {
+	limit := int64(maxPendingKeys)
 	if r.sequencer.getStatus().Admission != sequencing.AdmitAll {
-		return reserve(&r.pendingKeys, int64(keyCount), maxSheddingKeys)
+		limit = maxSheddingKeys
 	}
-	return reserve(&r.pendingKeys, int64(keyCount), maxPendingKeys)
+	return r.pendingKeys.reserve(read.call.GetConnectionID(), int64(read.keyCount), limit, limit)
 }
 
 // reserveWrite sets the cost of write, and reports whether it is admitted.
 func (r *replica) reserveWrite(write *writeCall) bool {
-	if r.sequencer.getStatus().AreWritesQueued && r.pendingWriteBytes.Load() > maxQueuedWriteBytes {
-		return false
+	sharedLimit := int64(maxPendingWriteBytes)
+	if r.sequencer.getStatus().AreWritesQueued {
+		sharedLimit = maxQueuedWriteBytes
 	}
 	membership := r.cluster.GetStatus().Membership
 	write.cost = computeWriteCost(len(write.call.Request), len(write.request.Writes), len(membership.Voters)+len(membership.ReadReplicas), runtime.GOMAXPROCS(0))
-	return reserve(&r.pendingWriteBytes, write.cost, maxPendingWriteBytes)
-}
-
-func reserve(total *atomic.Int64, amount, limit int64) bool {
-	if total.Add(amount) > limit {
-		total.Add(-amount)
-		return false
-	}
-	return true
+	return r.pendingWriteBytes.reserve(write.call.GetConnectionID(), write.cost, maxPendingWriteBytes, sharedLimit)
 }
 
 // computeWriteCost raises the overhead on fewer than writeOverheadCores cores, which commit fewer writes in the same time.

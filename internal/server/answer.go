@@ -104,14 +104,20 @@ func (r *replica) failRequests(requests *requestGroup, err error) {
 	for _, write := range requests.writes {
 		write.call.Fail(err)
 	}
-	r.metrics.unavailable.Add(float64(len(requests.reads) + len(requests.writes)))
+	counter := r.metrics.unavailable
+	if protocol.HasCode(err, protocol.CodeOverloaded) {
+		counter = r.metrics.overloaded
+	}
+	counter.Add(float64(len(requests.reads) + len(requests.writes)))
 	r.releaseKeys(requests)
 	r.releaseMemory(requests)
 }
 
 // releaseKeys ends the count of requests against the limit of unanswered keys. A held response counts only as memory.
 func (r *replica) releaseKeys(requests *requestGroup) {
-	r.pendingKeys.Add(-int64(requests.countKeys()))
+	for _, read := range requests.reads {
+		r.pendingKeys.release(read.call.GetConnectionID(), int64(read.keyCount))
+	}
 }
 
 func (g *requestGroup) countKeys() (keyCount int) {
@@ -129,7 +135,7 @@ func (r *replica) releaseTick(tick signedTick) {
 
 func (r *replica) releaseMemory(requests *requestGroup) {
 	for _, write := range requests.writes {
-		r.pendingWriteBytes.Add(-write.cost)
+		r.pendingWriteBytes.release(write.call.GetConnectionID(), write.cost)
 	}
 	for _, buffer := range requests.buffers {
 		r.releaseBuffer(buffer)

@@ -39,6 +39,9 @@ type Config struct {
 	ElectionTimeout time.Duration `yaml:"election_timeout,omitempty"`
 	// MinWriteRate is the number of writes a second that the cluster takes however far the aggregators lag (default 5,000).
 	MinWriteRate int `yaml:"min_write_rate,omitempty"`
+	// ShareRate is what one connection or publisher gets of this replica each second beside light clients (default 40,000).
+	// A key that is read counts 1, and a write or a KiB of writes 8.
+	ShareRate int `yaml:"share_rate,omitempty"`
 	// Retention is the minimum age at which audited entries and superseded values are deleted (default 7 days).
 	Retention time.Duration `yaml:"retention,omitempty"`
 	// RaftLogBytes is how much applied Raft log is kept for lagging replicas (default 128 MiB).
@@ -77,6 +80,8 @@ func (c *Config) normalize() error {
 		return fmt.Errorf("election_timeout is %s; expected at least 50ms", c.ElectionTimeout)
 	case c.MinWriteRate < 0:
 		return fmt.Errorf("min_write_rate is %d; expected a positive number of writes a second", c.MinWriteRate)
+	case c.ShareRate < 0:
+		return fmt.Errorf("share_rate is %d; expected a positive number of keys a second", c.ShareRate)
 	case c.Retention < time.Second:
 		return fmt.Errorf("retention is %s; expected at least 1s", c.Retention)
 	case c.RaftLogBytes < 64<<10:

@@ -38,8 +38,8 @@ func newMetrics(r *replica) *metrics {
 	addGauge("first_retained_index", "Index of the first retained entry.", func() uint64 { return r.store.GetStatus().FirstIndex })
 	addGauge("missing_entries", "Old entries that are still being copied after a snapshot.", func() uint64 { return r.store.GetStatus().MissingCount })
 	addGauge("keys", "Keys in the state trie.", func() uint64 { return r.store.GetStatus().KeyCount })
-	addGauge("pending_read_keys", "Keys of unanswered reads.", func() uint64 { return uint64(r.pendingKeys.Load()) })
-	addGauge("pending_write_bytes", "Admission cost of unanswered writes.", func() uint64 { return uint64(r.pendingWriteBytes.Load()) })
+	addGauge("pending_read_keys", "Keys of unanswered reads.", func() uint64 { return uint64(r.pendingKeys.getTotal()) })
+	addGauge("pending_write_bytes", "Admission cost of unanswered writes.", func() uint64 { return uint64(r.pendingWriteBytes.getTotal()) })
 
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})

@@ -86,14 +86,16 @@ func (r *replica) admitRead(call *inbound.Call, takesConfirmation bool) {
 }
 
 func (r *replica) queueRead(read *readCall) {
-	if r.reserveKeys(read.keyCount) {
+	if r.reserveKeys(read) {
 		r.reads.Add(read)
 	} else {
 		r.refuseOverload(read.call)
 	}
 }
 
-func (r *replica) submitReads(reads []*readCall) {
+func (r *replica) submitReads(arrivals []*readCall) {
+	reads, refused := takeDueRequests(r, r.readShares, arrivals, (*readCall).getDemand)
+	r.failRequests(&requestGroup{reads: refused}, errOverloaded)
 	if len(reads) == 0 {
 		return
 	}
@@ -102,7 +104,7 @@ func (r *replica) submitReads(reads []*readCall) {
 		leaves[index] = read.Leaf
 	}
 	tree := protocol.NewBatchTree(leaves)
-	r.submit(requestGroup{reads: slices.Clone(reads), readsTree: tree}, &sequencing.Submission{ReadsRoot: tree.Root()})
+	r.submit(requestGroup{reads: reads, readsTree: tree}, &sequencing.Submission{ReadsRoot: tree.Root()})
 }
 
 // proveReads builds the responses of pending from the current state. An error means that the store is corrupt.

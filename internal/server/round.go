@@ -40,7 +40,13 @@ func (r *replica) runRounds(ctx context.Context) error {
 			}
 		case sequencing.WaitForWork:
 			r.node.PublicServer.ResumePolling()
+			var nextShare <-chan time.Time
+			if !r.readShares.IsEmpty() || !r.writeShares.IsEmpty() {
+				nextShare = time.After(r.config.TickInterval)
+			}
 			select {
+			case <-nextShare:
+				r.performStep(&sequencing.Step{SubmitsWrites: true, SubmitsReads: true})
 			case <-ctx.Done():
 			case <-r.sequencer.isStepDue:
 			case <-r.reads.Ready():

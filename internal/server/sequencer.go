@@ -149,6 +149,7 @@ func (s *sequencer) registerRoutes(peers *inbound.Server) {
 	for route, maxBytes := range map[string]int{
 		sequencing.RouteVerify: sequencing.MaxEncodedSubmissionBytes, sequencing.RoutePropose: sequencing.MaxEncodedSubmissionBytes,
 		sequencing.RouteCollect: sequencing.RoundNumberBytes, sequencing.RouteCollected: sequencing.RoundNumberBytes, sequencing.RouteRoot: maxQueryBytes,
+		sequencing.RouteLightClients: 0,
 	} {
 		peers.Handle(route, maxBytes, func(call *inbound.Call) {
 			s.update(func(core *sequencingCore, now time.Duration) { core.Receive(now, call.Peer(), route, call.Request) })

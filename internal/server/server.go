@@ -57,10 +57,14 @@ type replica struct {
 
 	reads  *queue.Queue[*readCall]
 	writes *queue.Queue[*writeCall]
+	// readShares and writeShares follow reads and writes. Only runRounds uses them.
+	readShares  *sequencing.ShareQueue[*readCall]
+	writeShares *sequencing.ShareQueue[*writeCall]
 	// largeAnswers send the responses of signed ticks, which the admission limits bound.
 	largeAnswers *queue.Queue[func()]
 	// pendingKeys, pendingWriteBytes and responseBytes count what admitted, unanswered requests hold.
-	pendingKeys, pendingWriteBytes, responseBytes atomic.Int64
+	pendingKeys, pendingWriteBytes quota
+	responseBytes                  atomic.Int64
 	// heldTickCount counts the signed ticks whose responses wait for a confirmation.
 	heldTickCount atomic.Int64
 	// proofs delivers the result of a completeTick that runs beside the apply loop, which alone uses the field.
@@ -87,6 +91,7 @@ func newReplica(config Config, drainTimeout time.Duration) *replica {
 	return &replica{
 		config: config, drainTimeout: drainTimeout, reads: queue.New[*readCall](), writes: queue.New[*writeCall](), largeAnswers: queue.New[func()](),
 		blobBytes: semaphore.NewWeighted(maxBlobBytes), pageSlots: newPageSlots(),
+		readShares: sequencing.NewShareQueue[*readCall](config.ShareRate), writeShares: sequencing.NewShareQueue[*writeCall](config.ShareRate),
 	}
 }
 

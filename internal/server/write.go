@@ -19,6 +19,8 @@ type writeCall struct {
 	request protocol.WriteRequest
 	// takesConfirmation says that the response is a protocol.ConfirmedResponse.
 	takesConfirmation bool
+	// isValid has the result of the first signature check of each write.
+	isValid []bool
 	// results has one element per write. One that is refused at admission is not submitted.
 	results []directory.WriteResult
 	// omittedValues lists the writes that were submitted without their value.
@@ -44,8 +46,8 @@ func (r *replica) admitWrite(call *inbound.Call, takesConfirmation bool) {
 	}
 }
 
-// submitWrites is the first signature check. It submits the writes that pass.
-func (r *replica) submitWrites(calls []*writeCall) {
+// verifyWrites is the first signature check.
+func (r *replica) verifyWrites(calls []*writeCall) {
 	if len(calls) == 0 {
 		return
 	}
@@ -56,7 +58,40 @@ func (r *replica) submitWrites(calls []*writeCall) {
 		}
 	}
 	isValid := directory.VerifySignatures(r.log, writes)
-	requests, content, byteCount := requestGroup{}, &sequencing.Submission{Writes: make([]protocol.WriteWithValue, 0, min(len(writes), sequencing.MaxSubmissionWrites))}, 0
+	for _, call := range calls {
+		call.isValid, isValid = isValid[:len(call.request.Writes)], isValid[len(call.request.Writes):]
+	}
+}
+
+// submitWrites submits the writes that are due and have valid signatures.
+func (r *replica) submitWrites(arrivals []*writeCall) {
+	r.verifyWrites(arrivals)
+	calls, refused := takeDueRequests(r, r.writeShares, arrivals, r.getWriteDemand)
+	if r.failRequests(&requestGroup{writes: refused}, errOverloaded); len(calls) == 0 {
+		return
+	}
+	if err := r.ledger.checkRetirement(true); err != nil { // The calls may have waited for seconds.
+		r.failRequests(&requestGroup{writes: calls}, err)
+		return
+	}
+	var small, large []*writeCall
+	for _, call := range calls {
+		if sequencing.IsLargeRequest(len(call.request.Writes), len(call.call.Request)) {
+			large = append(large, call)
+		} else {
+			small = append(small, call)
+		}
+	}
+	r.submitWriteCalls(small)
+	r.submitWriteCalls(large)
+}
+
+// submitWriteCalls makes as few submissions of calls as their limits allow.
+func (r *replica) submitWriteCalls(calls []*writeCall) {
+	if len(calls) == 0 {
+		return
+	}
+	requests, content, byteCount := requestGroup{}, &sequencing.Submission{Writes: make([]protocol.WriteWithValue, 0, min(len(calls), sequencing.MaxSubmissionWrites))}, 0
 	for _, call := range calls {
 		count := len(call.request.Writes)
 		if byteCount > 0 && (len(content.Writes)+count > sequencing.MaxSubmissionWrites || byteCount+len(call.call.Request) > sequencing.MaxSubmissionBytes) {
@@ -64,15 +99,15 @@ func (r *replica) submitWrites(calls []*writeCall) {
 			requests, content, byteCount = requestGroup{}, new(sequencing.Submission), 0
 		}
 		requests.writes, byteCount = append(requests.writes, call), byteCount+len(call.call.Request)
-		content.Writes, isValid = r.appendValidWrites(content.Writes, call, isValid[:count]), isValid[count:]
+		content.Writes = r.appendValidWrites(content.Writes, call)
 	}
 	r.submit(requests, content)
 }
 
-func (r *replica) appendValidWrites(valid []protocol.WriteWithValue, call *writeCall, isValid []bool) []protocol.WriteWithValue {
-	call.results = make([]directory.WriteResult, len(isValid))
+func (r *replica) appendValidWrites(valid []protocol.WriteWithValue, call *writeCall) []protocol.WriteWithValue {
+	call.results = make([]directory.WriteResult, len(call.isValid))
 	for index, next := range call.request.Writes {
-		if !isValid[index] {
+		if !call.isValid[index] {
 			call.results[index].Refusal = protocol.Errorf(protocol.CodeInvalid, "write of key %q version %d has an invalid signature", next.Write.Key, next.Write.Version)
 			continue
 		}

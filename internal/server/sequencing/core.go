@@ -30,6 +30,8 @@ const (
 	RouteCollected = "/v1/server/collected"
 	// RouteRoot takes the head that a replica has computed for a batch.
 	RouteRoot = "/v1/server/root"
+	// RouteLightClients takes an empty message, which says that its sender has light clients.
+	RouteLightClients = "/v1/server/light-clients"
 )
 
 // Log is the replica's stored log. It may grow during a call to the core.
@@ -112,6 +114,10 @@ type Status struct {
 	IsUplinkBusy bool
 	// AreWritesQueued says that this replica's writes have recently waited long, so it should admit fewer.
 	AreWritesQueued bool
+	// HasLightClients says that some replica has recently had a request of a light connection.
+	HasLightClients bool
+	// Congestion is how many times its cost a large write request is charged in addition.
+	Congestion int
 }
 
 // Core sequences the requests of one replica. Requests is the owner's description of those in one
@@ -131,6 +137,8 @@ type Core[Requests any] struct {
 	window       proposalWindow
 	pacer        pacer
 	load         leaderLoad
+	clients      clientClasses
+	congestion   congestion
 	agreement    agreement[Requests]
 	continuity   continuity
 	availability availability
@@ -147,6 +155,7 @@ func New[Requests any](config Config, cluster replication.Status) *Core[Requests
 	c.agreement.reports, c.pacer = map[uint64][]peerReport{}, newPacer(config.MinWriteRate)
 	c.pacer.unreplayedEntries = config.UnreplayedEntries
 	c.continuity = continuity{views: map[protocol.PublicKey]protocol.Checkpoint{}, queryExpiries: map[protocol.PublicKey]time.Duration{}}
+	c.clients.heavyExpiries = map[uint64]time.Duration{}
 	c.SetCluster(0, cluster)
 	return c
 }
@@ -176,6 +185,8 @@ func (c *Core[Requests]) Tick(now time.Duration) {
 	c.checkContinuity()
 	c.updateAvailability()
 	c.updateAdmission()
+	c.expireClientClasses()
+	c.updateCongestion()
 }
 
 // Receive handles a Message from an authenticated peer. It ignores an invalid one.
@@ -190,6 +201,8 @@ func (c *Core[Requests]) Receive(now time.Duration, from protocol.PublicKey, rou
 		c.receiveCollect(from, data)
 	case RouteCollected:
 		c.receiveCollected(from, data)
+	case RouteLightClients:
+		c.noteLightClient()
 	case RouteRoot:
 		c.receiveReport(from, data)
 	}

@@ -18,6 +18,8 @@ const (
 	backlogStepBytes   = 256 << 10
 	// A submission counts as one write for each pacedWriteBytes of it, if that is more than it has.
 	pacedWriteBytes = 1 << 10
+	// A submission of up to maxSmallWrites does not wait for the time that larger ones have used.
+	maxSmallWrites = 64
 	// maxPacedBurst is how much unused time the minimum rate accumulates.
 	maxPacedBurst = 250 * time.Millisecond
 )
@@ -37,6 +39,8 @@ type pacer struct {
 	freeEntries, freeBytes int
 	// writeInterval is the time of one write at the minimum rate, which allows the next at nextTime.
 	writeInterval, nextTime time.Duration
+	// nextSmallTime is nextTime for small submissions, and counts only those.
+	nextSmallTime time.Duration
 }
 
 // backlogStep is consecutive batches that end at size.
@@ -88,10 +92,13 @@ func (p *pacer) startRound(unapplied writeVolume) {
 // admit reports whether volume may be proposed now, and then counts it.
 func (p *pacer) admit(now time.Duration, volume writeVolume) bool {
 	if p.freeEntries <= 0 || p.freeBytes <= 0 {
-		if now < p.nextTime {
+		duration := p.writeInterval * time.Duration(volume.countPacedWrites())
+		if volume.countPacedWrites() <= maxSmallWrites && now >= p.nextSmallTime {
+			p.nextSmallTime = max(p.nextSmallTime, now-maxPacedBurst) + duration
+		} else if now < p.nextTime {
 			return false
 		}
-		p.nextTime = max(p.nextTime, now-maxPacedBurst) + p.writeInterval*time.Duration(max(volume.writeCount, volume.byteCount/pacedWriteBytes))
+		p.nextTime = max(p.nextTime, now-maxPacedBurst) + duration
 	}
 	p.freeEntries, p.freeBytes = p.freeEntries-volume.writeCount, p.freeBytes-volume.byteCount
 	return true

@@ -21,7 +21,7 @@ type proposalWindow struct {
 	// known has the fingerprint of each element of recent, which are the latest submissions with writes.
 	known  map[uint64]bool
 	recent []recentSubmission
-	// waiting and unapplied are in order of arrival.
+	// waiting has the small submissions first, by size. The others, and unapplied, are in order of arrival.
 	waiting   []waitingSubmission
 	unapplied []unappliedWrites
 }
@@ -42,6 +42,8 @@ type writeVolume struct{ writeCount, byteCount int }
 func (v *writeVolume) add(other writeVolume) {
 	v.writeCount, v.byteCount = v.writeCount+other.writeCount, v.byteCount+other.byteCount
 }
+
+func (v writeVolume) countPacedWrites() int { return max(v.writeCount, v.byteCount/pacedWriteBytes) }
 
 // unappliedWrites are those of one round. They expire because Raft can drop a proposal.
 type unappliedWrites struct {
@@ -68,6 +70,9 @@ func (w *proposalWindow) admit(now time.Duration, timestampMillis uint64, arriva
 			droppedBytes += len(encoded)
 		}
 	}
+	slices.SortStableFunc(w.waiting, func(a, b waitingSubmission) int {
+		return min(a.volume.countPacedWrites(), maxSmallWrites+1) - min(b.volume.countPacedWrites(), maxSmallWrites+1)
+	})
 	unapplied, added := w.sumUnapplied(now), writeVolume{}
 	pacer.startRound(unapplied)
 	w.waiting = slices.DeleteFunc(w.waiting, func(next waitingSubmission) bool {

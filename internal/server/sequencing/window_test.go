@@ -27,8 +27,8 @@ func TestWindowHoldsWritesButNotReads(t *testing.T) {
 	now := time.Hour
 	first, second, held, late := encodeTestSubmission(1, maxUnappliedBytes/2), encodeTestSubmission(2, maxUnappliedBytes/2), encodeTestSubmission(3, maxUnappliedBytes/2), encodeTestSubmission(0, 0)
 	reads := (&Submission{submissionHeader: submissionHeader{Sequence: wire.MaxUint}, ReadsRoot: protocol.Hash{1}}).Encode()
-	requireAdmission(t, &w, now, [][]byte{first, second, held, late}, [][]byte{first, second}, 0)
-	requireAdmission(t, &w, now, [][]byte{reads}, [][]byte{reads}, 0)
+	requireAdmission(t, &w, now, [][]byte{first, second, held}, [][]byte{first, second}, 0)
+	requireAdmission(t, &w, now, [][]byte{late, reads}, [][]byte{reads}, 0)
 	w.release(uint64(now.Milliseconds() - 1))
 	requireAdmission(t, &w, now+maxWindowWait+time.Millisecond, nil, nil, len(late))
 	w.release(uint64(now.Milliseconds()))

@@ -147,6 +147,9 @@ func (c *Call) AdmitResponse(size int) error {
 	return nil
 }
 
+// GetConnectionID returns a number that the calls of one connection share, and no others.
+func (c *Call) GetConnectionID() uint64 { return c.conn.id }
+
 // IsFromRegisteredNode reports whether the caller has proven a key of [Server.SetRegisteredNodes].
 func (c *Call) IsFromRegisteredNode() bool { return c.conn.isRegistered.Load() }
 

@@ -11,10 +11,13 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
+var lastConnID atomic.Uint64
+
 // serverConn is one accepted connection. It starts as HTTP and may be upgraded
 // to a stream.
 type serverConn struct {
 	net.Conn
+	id     uint64
 	server *Server
 	ctx    context.Context
 	cancel context.CancelFunc // closes the connection
@@ -60,7 +63,7 @@ func (s *Server) startConn(ctx context.Context, socket net.Conn) {
 		_ = socket.Close()
 		return
 	}
-	conn := &serverConn{Conn: socket, server: s, httpResponse: httpResponse{ready: make(chan struct{}, 1)}, betweenRequests: true}
+	conn := &serverConn{Conn: socket, id: lastConnID.Add(1), server: s, httpResponse: httpResponse{ready: make(chan struct{}, 1)}, betweenRequests: true}
 	// A peer's messages are on the critical path of a commit, so they are not polled in batches.
 	if !s.options.PeersOnly && s.attachPoller(ctx, conn) != nil {
 		s.overloadCount.Add(1) // the open-file limit
