@@ -38,6 +38,12 @@ func newMetrics(r *replica) *metrics {
 	addGauge("first_retained_index", "Index of the first retained entry.", func() uint64 { return r.store.GetStatus().FirstIndex })
 	addGauge("missing_entries", "Old entries that are still being copied after a snapshot.", func() uint64 { return r.store.GetStatus().MissingCount })
 	addGauge("keys", "Keys in the state trie.", func() uint64 { return r.store.GetStatus().KeyCount })
+	addGauge("share_factor", "Multiple of its cost that a large write request is charged; 0 while shares are not enforced.", func() uint64 {
+		if status := r.sequencer.getStatus(); status.HasLightClients {
+			return uint64(1 + status.Congestion)
+		}
+		return 0
+	})
 	addGauge("pending_read_keys", "Keys of unanswered reads.", func() uint64 { return uint64(r.pendingKeys.getTotal()) })
 	addGauge("pending_write_bytes", "Admission cost of unanswered writes.", func() uint64 { return uint64(r.pendingWriteBytes.getTotal()) })
 

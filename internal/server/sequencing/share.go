@@ -22,7 +22,8 @@ const (
 	maxShareCredit = 100 * time.Millisecond
 	// A request that would wait for longer than maxShareWait is refused.
 	maxShareWait = 4 * time.Second
-	// A connection is light unless one of its flows has exceeded its share within heavyDuration.
+	// A request of up to maxLightCost shows a light client, unless its connection has exceeded a share within heavyDuration.
+	maxLightCost  = 32
 	heavyDuration = 2 * maxShareWait
 	// A replica reports its light clients to its peers every lightReportInterval, and each report holds for lightDuration.
 	lightReportInterval = 100 * time.Millisecond
@@ -123,7 +124,7 @@ func (c *Core[Requests]) ClassifyClients(now time.Duration, demands []Demand) {
 		if demand.exceedsShare {
 			classes.heavyExpiries[demand.Connection] = now + heavyDuration
 		}
-		hasLightClient = hasLightClient || now >= classes.heavyExpiries[demand.Connection]
+		hasLightClient = hasLightClient || demand.Cost <= maxLightCost && now >= classes.heavyExpiries[demand.Connection]
 	}
 	if !hasLightClient {
 		return

@@ -83,8 +83,8 @@ func TestOnlyLightConnectionsEnableSharesOnEveryReplica(t *testing.T) {
 	heavy := []Demand{{Connection: 2, Flow: 9, Cost: GetWriteCost(1, 1<<20)}}
 	NewShareQueue[int](0).Advance(0, new(Status), []int{0}, heavy)
 	c.ClassifyClients(0, heavy)
-	if c.ClassifyClients(time.Second, []Demand{{Connection: 2, Flow: 2, Cost: 1}}); c.GetStatus().HasLightClients {
-		t.Fatal("the small read of a heavy publisher counts as a light client")
+	if c.ClassifyClients(time.Second, []Demand{{Connection: 2, Flow: 2, Cost: 1}, {Connection: 4, Flow: 4, Cost: 64}}); c.GetStatus().HasLightClients {
+		t.Fatal("the reads of a heavy publisher count as a light client")
 	}
 	for range 3 {
 		c.ClassifyClients(time.Second, []Demand{{Connection: 3, Flow: 3, Cost: 1}})
