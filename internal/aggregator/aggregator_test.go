@@ -149,6 +149,7 @@ func TestWithheldEntriesComeFromPeerOrAreReported(t *testing.T) {
 		status := c.getStatus(0)
 		return status.Replayed.Size >= view.Size && status.Overdue == 0
 	})
+	c.requireOutcome(c.getStatus(0).AcknowledgmentEpoch, protocol.Consistent)
 }
 
 func TestEmptyDiskBootstrapsAfterRetention(t *testing.T) {

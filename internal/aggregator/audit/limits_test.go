@@ -56,6 +56,32 @@ func TestFullViewTableKeepsEveryView(t *testing.T) {
 	}
 }
 
+func TestOverflowedViewOfADirectAttestationConvicts(t *testing.T) {
+	c := newCluster(t, 2)
+	attestation := &protocol.Attestation{Log: c.identity.ID, Views: []protocol.Checkpoint{c.signPaddedView(11)}}
+	attestation.Sign(protocoltest.NewKey("client"))
+	c.fillViewTables(10)
+	c.submitTransaction("client", protocol.Transaction{DirectAttestation: attestation})
+	c.runBlocks(1)
+	c.restartMembers()
+	c.setReplayStopped(false)
+	c.finishEpoch(0)
+	c.requireOutcomes("convicted")
+}
+
+func TestOverflowedViewsBeyondTheLogStayUnresolved(t *testing.T) {
+	c := newCluster(t, 2)
+	for tickCount := 1; tickCount <= 8; tickCount++ {
+		c.attestView(c.signPaddedView(tickCount), 0, 1, 2)
+	}
+	c.attestView(c.server.Checkpoint(), 0)
+	c.finishEpoch(1)
+	c.requireOutcomes("unverified:view_unresolved", "unverified:view_unresolved")
+	c.server.AppendTick(protocol.Hash{})
+	c.finishEpoch(2)
+	c.requireEvidence("equivocation")
+}
+
 func TestOverflowEndsWithoutAnOperator(t *testing.T) {
 	c := newCluster(t, 2)
 	c.fillViewTables(20)

@@ -1,0 +1,54 @@
+# Second review of changed tests
+
+Every test that changed since the first release (`ec8cefd`) was reviewed by a model that wrote none of those changes. Four replacements were less strict, and their assertions were restored.
+One of the restored tests found a data loss. **One limit stays looser: the browser bundle is 44.9 KB, and the requirement is 40 KB.**
+
+## Method
+
+The authors listed their changes. Independently, a script paired each of the release's 494 Go tests and fuzz targets, and each helper that can fail, with today's function of that name, and printed the removed
+conditions: 17 tests were gone, and 57 functions had such lines. The removed assertions of the TypeScript tests came from `git diff`. The script misses a change of setup that leaves every condition in place.
+
+## Less strict
+
+| Change | What was lost | Now |
+| --- | --- | --- |
+| `TestMigrationWithLaggingMirror` became `TestMigrationFromAggregators` | `--delete-missing-values` on a cluster, and that the key does not return to its older value | `TestMigrationWithMissingValue`. **It failed:** one lost value ended the transfer from each node, so every later value counted as missing too, and the flag would have deleted those keys. A page now ends before such a value, and `migrate` continues after it |
+| `TestFullViewTableRefusesAndForgetsNothing` and `TestLostLedgerViewEndsOKReports` asserted the defect, and were replaced | An overflowed view that came through the ledger; `unverified` until a late equivocation | Two new tests in `limits_test.go`, which pass |
+| `TestWithheldEntriesComeFromPeerOrAreReported` asserts reports instead of verdicts | Both verdicts through the real driver | The closing `consistent` is restored. `unverified` depends on a 200 ms window, so it stays in virtual time, and in `TestSimulateScoresCombinedCheats` with processes |
+| `TestSeeds` runs 200 seeds instead of 300 | 100 seeds | CI runs them |
+| The bundle limit went from 40,000 to 45,000 bytes | The requirement | Not restored. No module is above 7% of the bundle, so no single removal recovers 5 KB |
+
+## Accepted, although they assert less
+
+| Change | Reason |
+| --- | --- |
+| The server tests' `retryTimeouts` also retries a replica that sheds requests | Replicas now shed on a slow disk, and clients fail over. One that sheds for 30 s still fails the test |
+| The fork and outage tests deliver messages in order | Every assertion is kept, and the simulator forks under random delays |
+| The simulator's `checkRecovery` is skipped during an overflow | The release had no overflow. G2 is still checked, and three tests of the core restart in that state |
+| Its vote-order check forgets votes for future slots at a disk loss | Only the new clock-step fault produces them |
+| The deployment's format test ignores new YAML fields | Every released field is still compared |
+| No test that the consensus core refuses a fault outside a devnet | The core takes no faults. `TestControlRequiresDevnetAndKey` guards the control routes |
+| `FuzzServerMetrics`, the block-aligned Raft log case and the receipt request budget | The code that they tested is gone |
+
+## As strict or stricter
+
+| Area | Changes |
+| --- | --- |
+| Go SDK | The six schedule tests in virtual time, with exact times; `NotCoveredError` for nil; the hedging and balancing tests in `routing`; the mock's genesis header and verdict; the extra timer of the relayed boundary |
+| Commands | Exit code 3 in `TestClientCommands`; 502 for the stale value in `TestConvictionReachesOperators`; later writes in the mirror export; the retired log in `TestKeyRotation` |
+| Aggregator, directory | Forged for unrequested receipts; the bundle tree's sizes; `IsSlow` in the two lag tests, with a new test of the provider's lag; the second-last entry in `TestBootstrapFromLiveStore` |
+| Server, transport | The signer, sequencer and shedding tests on the cores; `HasRecentDownload`; the stalled disk of the slow leader; eviction for refusal at `max_connections` |
+| Contract, tools | Distinct views in the direct lane; `ClassQueued`; the clock tolerance between shards only; format version 3 as the later one; a complete seed for `FuzzCheckAttestation` |
+| TypeScript | `not_covered`; the new store keys; established `background` victims; `nodes.test.ts` in virtual time; the closing page's receipt |
+
+## Changed by the reviewer
+
+These three have had no second review. Each failed in a full run.
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `TestReplaceNodesUnderLoad` | The added node copied another node's admin port | It takes a free one |
+| `TestLedgerAndNetworkFaults` | Aggregators do not call `/v1/entries` while the leader pushes, so nothing was blocked | The test makes those calls |
+| `TestMigrationFromAggregators` | A write is no *later* write once a verdict covers it, which a slow run allows | It must be listed unless its index is below `audited_size` |
+
+`TestEveryProcessNamesAGenesisMismatch` failed through the product: an aggregator exited 1 instead of 2 if its ledger follower found the mismatch first.
