@@ -3,9 +3,6 @@
 duration: 10m
 validators: 7
 transport: http
-servers:
-  tick_interval: 3ms # lower latency than the default, for more server CPU
-  have_priority: true # over the aggregators and clients on their machine
 keys:
   count: 1000000
   zipf: 0.99

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -63,7 +64,8 @@ func (g *Generator) newClient(index int, phase history.Phase, settings clientSet
 	}
 	onAttestation := options.OnAttestation
 	options.OnAttestation = func(result client.AttestationResult) {
-		result.SignedAt, result.SentAt = result.SignedAt.Add(-c.clock.offset), result.SentAt.Add(-c.clock.offset)
+		// An attestation that was restored from a store has no SignedAt.
+		result.SignedAt, result.SentAt = cmp.Or(result.SignedAt, result.SentAt).Add(-c.clock.offset), result.SentAt.Add(-c.clock.offset)
 		if c.recordAttestation(result); onAttestation != nil {
 			onAttestation(result)
 		}
