@@ -7,7 +7,7 @@ The mock was written from the protocol documents, by a model that wrote none of 
 It does not speak the aggregators' peer protocol, which only the deterministic simulator covers.
 
 ```
-go test ./internal/simulation/mockprovider                                  # 60 ms blocks, outcomes only; 44 s on 2 cores
+go test ./internal/simulation/mockprovider                                  # 60 ms blocks, outcomes only
 go test ./internal/simulation/mockprovider -full -parallel 4 -timeout 30m   # default ledger, floods and deadlines
 ```
 
@@ -21,6 +21,7 @@ All figures are single runs on a 32-core machine that other jobs kept at a load 
 | A batch path of 32 siblings for a read of 65 keys | The read was accepted, but its receipts had 33 and did not decode | The response is rejected |
 | Spends the receipt budget; the stale key is in the eighth upload | The first upload got 429 and the others were never sent: `unverified` | Refused uploads are repeated after the others |
 | A read of 1,024 keys, and the victim closes | The view query ended after 2 s and evicted the receipts that were still being sent: no conviction | Each upload restarts that timeout, and a running query keeps its receipts |
+| The same read, at a load of about 100 | Conviction after 11.2 s. Each upload was held for 250 ms, in case the replay reached its view | A query far beyond the log is not held: 6.3 to 6.7 s in three runs |
 | An endless log of ticks, or one value a second | The cheat's epoch was final 300 blocks after its start | 112 blocks; the promise is 120 |
 | A full page every 1.5 s | 125 blocks | 108 to 112 blocks |
 | The faulty aggregator keeps 1,200 submissions at each validator | Conviction after 9.0 s: registered nodes shared one queue | 6.5 s, with a queue for each |

@@ -121,9 +121,10 @@ func TestReadThatMissesAConfirmedWriteIsConvicted(t *testing.T) {
 		}},
 		"endless public branch": {2 * paddingCount, 1, func(c *cluster, _ *branch) { c.provider.public.appendTicks(paddingCount) }},
 	}
+	quickCases := []string{"smaller branch", "one of 1023 keys", "false view answers", "inflated proof of several keys", "repeated cosignature", "cosignatures of the public branch"}
 	for name, test := range cases {
 		t.Run(name, func(t *testing.T) {
-			if name == "endless public branch" {
+			if !slices.Contains(quickCases, name) {
 				skipUnlessFull(t)
 			}
 			c := startCluster(t)
