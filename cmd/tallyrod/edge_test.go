@@ -137,6 +137,11 @@ func (c *edgeCluster) checkOtherRoutes() {
 	if err := c.callNode(target, protocol.RouteConfirmation, &protocol.TreeHead{Size: view.Size}, new(protocol.DetachedConfirmation)); err == nil {
 		c.Error("the edge confirmed a view with a wrong root")
 	}
+	request := protocol.ReadRequest{Queries: []protocol.KeyQuery{{Key: "a/small"}}, Views: protocol.ViewList{Sizes: []uint64{protocol.MaxTreeSize}}}
+	err := c.callNode(target, protocol.RouteRead, &request, new(protocol.ReadResponse))
+	if !protocol.HasCode(err, protocol.CodeUnavailable) || c.readMetric(target, `tallyrod_edge_forwarded_calls_total{result="failed",route="/v1/read"}`) > 0 {
+		c.Errorf("a read with a view beyond the log returned %v; expected the edge's own refusal", err)
+	}
 	var holder protocol.IndexedEntry
 	if err := c.callNode(target, protocol.RouteHolder, &protocol.HolderRequest{Key: "a/small", Version: 1}, &holder); err != nil || holder.Entry.Write.Key != "a/small" {
 		c.Errorf("the holder is %+v; error %v", holder, err)

@@ -70,9 +70,11 @@ func (e *edge) answerReads(b *batch, suffix []byte) (skippedCount int) {
 	e.hashes.mutex.RLock()
 	defer e.hashes.mutex.RUnlock()
 	for index, read := range b.reads {
-		switch {
+		switch err := receipt.CheckViews(&read.Request.Views, b.response.Checkpoint.Size); {
 		case read.TakesConfirmation != (suffix != nil):
 			skippedCount++
+		case err != nil:
+			read.call.Fail(err)
 		case b.assembleResponse(index, &response):
 			encoded = append(wire.Append(encoded[:0], &response), suffix...)
 			read.call.Respond(encoded)
