@@ -84,5 +84,5 @@ func (c *cluster) writeFile(name string, content []byte) {
 	c.t.Helper()
 	path := filepath.Join(c.directory, name)
 	testutil.RequireNoError(c.t, os.MkdirAll(filepath.Dir(path), 0o700))
-	testutil.RequireNoError(c.t, os.WriteFile(path, content, 0o600))
+	testutil.RequireNoError(c.t, os.WriteFile(path, content, 0o644))
 }

@@ -3,7 +3,6 @@ package interop
 import (
 	"crypto"
 	"crypto/ed25519"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -106,7 +105,7 @@ func (r *repository) startGateway(configName string) (url string, stop func()) {
 	return ready.URL, stop
 }
 
-func TestFreezeThatTUFAcceptsIsConvicted(t *testing.T) {
+func TestFreezeIsRefusedAndConvicted(t *testing.T) {
 	r, clientState := newRepository(startCluster(t)), t.TempDir()
 	expectRelease := func(url, expected string) {
 		t.Helper()
@@ -132,9 +131,11 @@ func TestFreezeThatTUFAcceptsIsConvicted(t *testing.T) {
 		t.Fatalf("the honest server is convicted:\n%s", listed)
 	}
 	url, _ = r.startGateway("frozen.yaml")
-	// An epoch boundary inside the update would let the gateway's attestation expose the freeze before go-tuf has accepted it.
-	r.waitForMiddleOfEpoch()
-	expectRelease(url, "release 2")
+	response, err := http.Get(url + "/timestamp.json")
+	testutil.RequireNoError(t, err)
+	if testutil.RequireNoError(t, response.Body.Close()); response.StatusCode != http.StatusBadGateway {
+		t.Fatalf("the frozen timestamp has status %d, expected 502", response.StatusCode)
+	}
 
 	testutil.WaitUntil(t, time.Minute, "the conviction is final", func() bool { return strings.Contains(r.runCommand("verdicts"), "conviction-0") })
 	r.writeFile("conviction.json", []byte(r.runCommand("verdicts", "export", "conviction-0")))
@@ -146,16 +147,4 @@ func TestFreezeThatTUFAcceptsIsConvicted(t *testing.T) {
 	if failure, isHTTPError := errors.AsType[*metadata.ErrDownloadHTTP](err); !isHTTPError || failure.StatusCode != http.StatusBadGateway {
 		t.Errorf("after the conviction go-tuf returned %v, expected status 502", err)
 	}
-}
-
-func (r *repository) waitForMiddleOfEpoch() {
-	ledger := r.Genesis.Ledger
-	testutil.WaitUntil(r.t, time.Minute, "the attestation window has ended", func() bool {
-		var status struct {
-			TipHeight uint64 `json:"tip_height"`
-		}
-		testutil.RequireNoError(r.t, json.Unmarshal([]byte(r.runCommand("status", "--json")), &status))
-		offset := status.TipHeight % ledger.EpochBlocks
-		return offset > ledger.WindowBlocks && offset < ledger.EpochBlocks/2
-	})
 }

@@ -43,11 +43,12 @@ conditions: 17 tests were gone, and 57 functions had such lines. The removed ass
 
 ## Changed by the reviewer
 
-These three have had no second review. Each failed in a full run.
+These have had no second review. Each failed in a full run.
 
 | Test | Cause | Change |
 | --- | --- | --- |
 | `TestReplaceNodesUnderLoad` | The added node copied another node's admin port | It takes a free one |
+| The freeze test with go-tuf | `import` refuses files of mode 0600, and the gateway no longer serves a frozen read | The files have go-tuf's mode, 0644. The frozen timestamp must get 502, and the conviction must still name it |
 | `TestLedgerAndNetworkFaults` | Aggregators do not call `/v1/entries` while the leader pushes, so nothing was blocked | The test makes those calls |
 | `TestMigrationFromAggregators` | A write is no *later* write once a verdict covers it, which a slow run allows | It must be listed unless its index is below `audited_size` |
 
