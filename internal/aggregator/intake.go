@@ -20,6 +20,8 @@ import (
 const (
 	// maxQueuedAttestations leaves a quarter of the transport's calls to the other routes.
 	maxQueuedAttestations = 48 << 10
+	// verificationTimeout bounds that queue in time, so that it drains quickly on few cores too.
+	verificationTimeout = 2 * time.Second
 	// A batch starts batchInterval after the previous one, or as soon as fullBatchSize attestations
 	// wait. It shares an fsync and a signature. Only a backlog gives batches of up to maxBatchSize.
 	batchInterval = 20 * time.Millisecond
@@ -36,6 +38,8 @@ const (
 	// maxAwaitedEntries is the distance from the log within which a view waits even if its queue is half full.
 	maxAwaitedEntries = 256
 )
+
+var errVerificationTimeout = protocol.Errorf(protocol.CodeOverloaded, "the attestation was queued for over %s; retry later", verificationTimeout)
 
 // responder is the part of a transport.Call that intake needs.
 type responder interface {
@@ -57,6 +61,7 @@ const (
 type submission struct {
 	kind        submissionKind
 	call        responder
+	arrivalTime time.Time
 	encoded     []byte
 	attestation protocol.Attestation
 	hash        protocol.Hash
@@ -80,7 +85,8 @@ type intake struct {
 	viewAnswers                   *lru.Cache[viewAnswerKey, []byte]
 	queuedCount, queuedQueryCount atomic.Int64
 	received                      chan *submission
-	batchFilled                   chan struct{} // signaled when received may hold fullBatchSize submissions
+	receivedQueries               chan *submission // passes received, because a read waits for each query
+	batchFilled                   chan struct{}    // signaled when received may hold fullBatchSize submissions
 	waiting, checked              chan []*submission
 	// attestedViews maps the hash of a recent attestation to its unmatched views. A miss costs only a second conviction for one cheat.
 	attestedViews *lru.Cache[protocol.Hash, []protocol.Checkpoint]
@@ -93,8 +99,8 @@ func newIntake(a *aggregator) *intake {
 	return &intake{
 		viewAnswers: viewAnswers,
 		aggregator:  a, received: make(chan *submission, capacity), batchFilled: make(chan struct{}, 1),
-		attestedViews: attestedViews,
-		waiting:       make(chan []*submission, capacity), checked: make(chan []*submission, capacity),
+		attestedViews: attestedViews, receivedQueries: make(chan *submission, maxQueuedViewQueries),
+		waiting: make(chan []*submission, capacity), checked: make(chan []*submission, capacity),
 	}
 }
 
@@ -116,10 +122,17 @@ func (i *intake) enqueueSubmission(submitted *submission) {
 		i.refuseSubmission(submitted, protocol.Errorf(protocol.CodeOverloaded, "%d requests of this route are queued; retry later", limit))
 		return
 	}
-	if i.received <- submitted; len(i.received) >= fullBatchSize-1 { // collectBatch holds the first
+	if submitted.arrivalTime = time.Now(); submitted.kind == kindViewQuery {
+		i.receivedQueries <- submitted
+	} else {
+		i.received <- submitted
+	}
+	if i.countReceived() >= fullBatchSize-1 { // collectBatch holds the first
 		wait.Notify(i.batchFilled)
 	}
 }
+
+func (i *intake) countReceived() int { return len(i.received) + len(i.receivedQueries) }
 
 func (i *intake) refuseSubmission(submitted *submission, err error) {
 	count, _ := i.selectQueue(submitted)
@@ -157,6 +170,8 @@ func (i *intake) runVerification() error {
 		select {
 		case <-i.ctx.Done():
 			return nil
+		case first := <-i.receivedQueries:
+			batches <- i.collectBatch(first, interval.C)
 		case first := <-i.received:
 			batches <- i.collectBatch(first, interval.C)
 		}
@@ -165,15 +180,18 @@ func (i *intake) runVerification() error {
 
 // collectBatch returns first and the submissions that arrive until the batch is full or timeout fires.
 func (i *intake) collectBatch(first *submission, timeout <-chan time.Time) []*submission {
-	for isDue := false; !isDue && 1+len(i.received) < fullBatchSize; {
+	for isDue := false; !isDue && 1+i.countReceived() < fullBatchSize; {
 		select {
 		case <-i.batchFilled:
 		case <-timeout:
 			isDue = true
 		}
 	}
-	batch := append(make([]*submission, 0, min(1+len(i.received), maxBatchSize)), first)
-	for len(batch) < cap(batch) {
+	batch := append(make([]*submission, 0, min(1+i.countReceived(), maxBatchSize)), first)
+	for len(batch) < min(cap(batch), maxBatchSize/2) && len(i.receivedQueries) > 0 {
+		batch = append(batch, <-i.receivedQueries)
+	}
+	for len(batch) < cap(batch) && len(i.received) > 0 {
 		batch = append(batch, <-i.received)
 	}
 	return batch
@@ -195,6 +213,9 @@ func (i *intake) verifyBatch(batch []*submission, signatures *protocol.Signature
 		attestation := &submitted.attestation
 		if submitted.kind == kindViewQuery {
 			return nil
+		}
+		if time.Since(submitted.arrivalTime) > verificationTimeout {
+			return errVerificationTimeout
 		}
 		if submitted.kind == kindDirect {
 			if err := wire.Decode(submitted.encoded, attestation); err != nil {

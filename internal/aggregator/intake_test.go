@@ -3,9 +3,11 @@ package aggregator
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
@@ -32,6 +34,29 @@ func TestBatchEndsWhenFullOrAtTimeout(t *testing.T) {
 	requireBatchSize(maxBatchSize)
 	timeout <- time.Now()
 	requireBatchSize(3)
+}
+
+type recordedFailure struct {
+	responder
+	err error
+}
+
+func (r *recordedFailure) Fail(err error) { r.err = err }
+
+func TestBacklogOfAttestationsExpiresAndDelaysNoViewQuery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		i, call := newIntake(&aggregator{metrics: &metrics{refusedAttestations: prometheus.NewCounter(prometheus.CounterOpts{Name: "refused"})}}), new(recordedFailure)
+		for range 2 * maxBatchSize {
+			i.enqueueAttestation(call, nil)
+		}
+		query := &submission{kind: kindViewQuery}
+		i.enqueueSubmission(query)
+		time.Sleep(verificationTimeout + time.Millisecond)
+		verified := i.verifyBatch(i.collectBatch(<-i.received, nil), new(protocol.SignatureBatch))
+		if !slices.Equal(verified, []*submission{query}) || !protocol.HasCode(call.err, protocol.CodeOverloaded) {
+			t.Errorf("%d submissions of the first batch pass, and the error is %v; expected only the query, and status 429", len(verified), call.err)
+		}
+	})
 }
 
 func TestViewBeyondLogWaitsOnlyWithoutBacklog(t *testing.T) {

@@ -62,7 +62,7 @@ func (r *replica) reserveKeys(read *readCall) bool {
 	if r.sequencer.getStatus().Admission != sequencing.AdmitAll {
 		limit = maxSheddingKeys
 	}
-	return r.pendingKeys.reserve(read.call.GetConnectionID(), int64(read.keyCount), limit, limit)
+	return r.pendingKeys.Reserve(read.call.GetConnectionID(), int64(read.keyCount), limit, limit)
 }
 
 // reserveWrite sets the cost of write, and reports whether it is admitted.
@@ -73,7 +73,7 @@ func (r *replica) reserveWrite(write *writeCall) bool {
 	}
 	membership := r.cluster.GetStatus().Membership
 	write.cost = computeWriteCost(len(write.call.Request), len(write.request.Writes), len(membership.Voters)+len(membership.ReadReplicas), runtime.GOMAXPROCS(0))
-	return r.pendingWriteBytes.reserve(write.call.GetConnectionID(), write.cost, maxPendingWriteBytes, sharedLimit)
+	return r.pendingWriteBytes.Reserve(write.call.GetConnectionID(), write.cost, maxPendingWriteBytes, sharedLimit)
 }
 
 // computeWriteCost raises the overhead on fewer than writeOverheadCores cores, which commit fewer writes in the same time.

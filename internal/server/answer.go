@@ -116,7 +116,7 @@ func (r *replica) failRequests(requests *requestGroup, err error) {
 // releaseKeys ends the count of requests against the limit of unanswered keys. A held response counts only as memory.
 func (r *replica) releaseKeys(requests *requestGroup) {
 	for _, read := range requests.reads {
-		r.pendingKeys.release(read.call.GetConnectionID(), int64(read.keyCount))
+		r.pendingKeys.Release(read.call.GetConnectionID(), int64(read.keyCount))
 	}
 }
 
@@ -135,7 +135,7 @@ func (r *replica) releaseTick(tick signedTick) {
 
 func (r *replica) releaseMemory(requests *requestGroup) {
 	for _, write := range requests.writes {
-		r.pendingWriteBytes.release(write.call.GetConnectionID(), write.cost)
+		r.pendingWriteBytes.Release(write.call.GetConnectionID(), write.cost)
 	}
 	for _, buffer := range requests.buffers {
 		r.releaseBuffer(buffer)

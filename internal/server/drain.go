@@ -17,7 +17,7 @@ func (r *replica) drain(ctx context.Context) {
 	defer cancel()
 	// The interval before the second idle check lets the last responses leave their sockets.
 	for idleCount := 0; idleCount < 2 && ctx.Err() == nil; _ = wait.Sleep(ctx, sequencing.TimerInterval) {
-		if idleCount++; r.cluster.Resign() || r.pendingKeys.getTotal()+r.pendingWriteBytes.getTotal()+r.heldTickCount.Load() > 0 {
+		if idleCount++; r.cluster.Resign() || r.pendingKeys.GetTotal()+r.pendingWriteBytes.GetTotal()+r.heldTickCount.Load() > 0 {
 			idleCount = 0
 		}
 	}

@@ -25,7 +25,7 @@ func TestPlannedStopHandsOverAndAnswersAdmittedRequests(t *testing.T) {
 		_, err := (&session{cluster: c}).read(leader, protocol.KeyQuery{Key: "key"})
 		admitted <- err
 	}()
-	waitUntil(t, "the read is admitted", func() bool { return leader.running.pendingKeys.getTotal() > 0 })
+	waitUntil(t, "the read is admitted", func() bool { return leader.running.pendingKeys.GetTotal() > 0 })
 	leader.cancel()
 	waitUntil(t, "the stopping replica follows another", func() bool {
 		successor := leader.running.cluster.GetStatus().Leader

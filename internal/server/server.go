@@ -24,6 +24,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/platform/logconfig"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/platform/objectstore"
+	"github.com/tallyrod/tallyrod/internal/platform/quota"
 	"github.com/tallyrod/tallyrod/internal/relay"
 	"github.com/tallyrod/tallyrod/internal/server/cluster"
 	"github.com/tallyrod/tallyrod/internal/server/queue"
@@ -63,7 +64,7 @@ type replica struct {
 	// largeAnswers send the responses of signed ticks, which the admission limits bound.
 	largeAnswers *queue.Queue[func()]
 	// pendingKeys, pendingWriteBytes and responseBytes count what admitted, unanswered requests hold.
-	pendingKeys, pendingWriteBytes quota
+	pendingKeys, pendingWriteBytes quota.Quota
 	responseBytes                  atomic.Int64
 	// heldTickCount counts the signed ticks whose responses wait for a confirmation.
 	heldTickCount atomic.Int64

@@ -73,6 +73,9 @@ type poller struct {
 func (s *Server) attachPoller(ctx context.Context, conn *serverConn) error {
 	socket := conn.Conn.(*net.TCPConn)
 	defer socket.Close()
+	if s.hasExpiredInBacklog(socket) {
+		return errHandshakeBacklog
+	}
 	index := slices.IndexFunc(s.pollers, func(p *poller) bool { return p.countConns() < connsPerPoller })
 	if index < 0 && len(s.pollers) < runtime.GOMAXPROCS(0) {
 		started, err := newPoller(s)

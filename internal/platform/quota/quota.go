@@ -1,17 +1,18 @@
-package server
+// Package quota shares a limit among connections.
+package quota
 
 import "sync"
 
-// quota counts what the unanswered requests of each connection hold of one limit. The zero value is empty.
-type quota struct {
+// Quota counts what the unanswered requests of each connection hold of one limit. The zero value is empty.
+type Quota struct {
 	mutex   sync.Mutex
 	total   int64
 	amounts map[uint64]int64
 }
 
-// reserve reports whether connection gets amount more. It may hold no more than then remains of limit, and while the
+// Reserve reports whether connection gets amount more. It may hold no more than then remains of limit, and while the
 // total exceeds sharedLimit, no more than an equal part of that. An empty quota admits any request.
-func (q *quota) reserve(connection uint64, amount, limit, sharedLimit int64) bool {
+func (q *Quota) Reserve(connection uint64, amount, limit, sharedLimit int64) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	own := q.amounts[connection] + amount
@@ -25,7 +26,8 @@ func (q *quota) reserve(connection uint64, amount, limit, sharedLimit int64) boo
 	return true
 }
 
-func (q *quota) release(connection uint64, amount int64) {
+// Release returns an amount that connection has reserved.
+func (q *Quota) Release(connection uint64, amount int64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.total -= amount
@@ -36,7 +38,8 @@ func (q *quota) release(connection uint64, amount int64) {
 	}
 }
 
-func (q *quota) getTotal() int64 {
+// GetTotal returns what all connections hold.
+func (q *Quota) GetTotal() int64 {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return q.total
