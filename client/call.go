@@ -52,9 +52,12 @@ func (s *sessionCall) exchangeMessages(ctx context.Context, route, confirmedRout
 	s.replica, responseByteCount, err = answer.Replica, len(answer.Body), wire.Decode(answer.Body, response)
 	if transport.RecycleResponse(answer.Body); err != nil {
 		s.Reject(*checkpoint, err)
-	} else {
-		verify(confirmed.Confirmation)
+		return responseByteCount, nil
 	}
+	if confirmed.Confirmation != nil {
+		s.Log = s.log.learnConfiguration(ctx, &s.client.affinity, s.Log, confirmed.Confirmation.ConfigurationSequence)
+	}
+	verify(confirmed.Confirmation)
 	return responseByteCount, nil
 }
 

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"fmt"
 	"maps"
 	"testing"
 
@@ -118,4 +119,38 @@ func TestAuditStatusHasNoDelayDuringTheWindow(t *testing.T) {
 	status := must(f.network.GetAuditStatus(f.ctx))
 	expectEqual(t, "saved head", status.Progress.Saved, f.log.Checkpoint().TreeHead)
 	expectEqual(t, "delay", status.Delay, nil)
+}
+
+func TestProviderProvesOnlyAConfigurationThatKeepsAQuorum(t *testing.T) {
+	for replacedCount := range 3 {
+		for _, readsFirst := range []bool{true, false} {
+			t.Run(fmt.Sprintf("replacedCount=%d,readsFirst=%t", replacedCount, readsFirst), func(t *testing.T) {
+				f := newFixture(t)
+				f.change(func() { f.relays, f.answersViews = true, true })
+				options := client.Options{Store: client.NewMemoryStore(), ManualAttestation: true}
+				c := f.newClient(options)
+				f.get(c, "key")
+				expectError(t, c.Close(f.ctx), nil)
+				f.restartProcess()
+				c = f.newClient(options)
+				f.get(c, "key")
+
+				configuration, _, _ := f.startReplacements()
+				configuration.Servers, configuration.FirstEpoch = f.genesis.Log.Servers, 2
+				copy(configuration.AggregatorGroups[0][replacedCount:], f.genesis.Log.AggregatorGroups[0][replacedCount:])
+				f.change(func() {
+					f.state.Logs[0].Configurations = []protocol.LogConfiguration{configuration}
+					for _, node := range f.nodes {
+						node.epoch, node.configurationSequence = 2, 1
+					}
+				})
+				if readsFirst {
+					expectEqual(t, "confirmed", f.get(c, "key").Confirmed, true)
+				}
+				expectEqual(t, "covering epoch", f.attest(c).Epoch, 2)
+				directCount := f.countCalls(protocol.RouteView, f.aggregators...) + f.countCalls(protocol.RouteAttest, f.aggregators...)
+				expectEqual(t, "aggregators were called", directCount > 0, replacedCount > 1)
+			})
+		}
+	}
 }

@@ -85,8 +85,16 @@ func (d *delivery) isOutdated() bool { return d.log.status.Load().GetSequence() 
 func (d *delivery) collectAcknowledgments(ctx context.Context) error {
 	ledger := d.log.network.genesis.Ledger
 	timeout := limitTimeout(ctx, min(session.RelayTimeout, time.Duration(ledger.WindowBlocks)*ledger.BlockInterval()/4), 1.0/3)
+	relayCtx, cancel := context.WithTimeout(ctx, d.log.network.roundTrip.ExtendTimeout(timeout))
+	defer cancel()
 	var relayed protocol.RelayedAcknowledgments
 	if d.log.callRelay(ctx, timeout, &d.client.affinity, protocol.RouteRelayAttest, d.encoded, &relayed) == nil {
+		for _, next := range relayed.Acknowledgments {
+			d.log.learnConfiguration(relayCtx, &d.client.affinity, d.log.status.Load(), next.Acknowledgment.ConfigurationSequence)
+		}
+		if d.isOutdated() {
+			d.updateLog()
+		}
 		d.ReceiveRelayed(&relayed)
 	}
 	for !d.IsCovered {

@@ -67,6 +67,8 @@ type auditedLog struct {
 	// status never has a later configuration than nodeSet.
 	status   atomic.Pointer[session.LogStatus]
 	boundary sharedFetch[timedBoundary]
+	// relayedStatus is the request of learnConfiguration.
+	relayedStatus sharedFetch[struct{}]
 
 	mutex    sync.Mutex
 	progress protocol.Progress
@@ -240,7 +242,12 @@ func (n *Network) adoptStatus(facts session.LogFacts, configurations []protocol.
 		if err != nil {
 			return nil, err
 		}
+		if known != nil && n.usesEdges(next) {
+			previous := known.provider.Load()
+			_ = log.setEdges(next, previous.edgesDigest, previous.endpoints) // without the edges, calls go to the servers
+		}
 		log.nodeSet.Store(next)
+		n.quorumOutageEnd.Store(0) // it was that of the previous configuration
 	}
 	n.logs[status.ID] = log
 	log.mergeStatus(facts, configurations)

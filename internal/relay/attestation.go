@@ -80,7 +80,7 @@ func (r *Relay) relayBatch(ctx context.Context, group protocol.AggregatorGroup, 
 			answer := memberAnswer{member: unasked[0]}
 			awaited[answer.member] = true
 			go func() {
-				if r.callAggregator(ctx, group[answer.member], protocol.RouteAttestBatch, request, &answer) != nil || len(answer.Results) != len(calls) {
+				if r.callNode(ctx, group[answer.member], protocol.RouteAttestBatch, request, &answer) != nil || len(answer.Results) != len(calls) {
 					answer.Results = nil
 				}
 				answers <- answer

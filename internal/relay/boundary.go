@@ -45,7 +45,7 @@ func (r *Relay) collectBoundaries(ctx context.Context, nonceRoot protocol.Hash) 
 	for member, aggregator := range cosigners.Group {
 		go func() {
 			answer := new(protocol.SignedBoundary)
-			if r.callAggregator(ctx, aggregator, protocol.RouteBoundary, nonceRoot[:], answer) != nil ||
+			if r.callNode(ctx, aggregator, protocol.RouteBoundary, nonceRoot[:], answer) != nil ||
 				answer.Member != uint64(member) || cosigners.VerifyBoundary(nonceRoot, answer) != nil {
 				answer = nil
 			}

@@ -81,7 +81,7 @@ func (r *Relay) fetchProgress(ctx context.Context, aggregator protocol.Endpoint,
 	var response protocol.ProgressResponse
 	var record protocol.Record
 	proof := &response.Record
-	if r.callAggregator(ctx, aggregator, protocol.RouteProgress, wire.Encode(&protocol.ProgressRequest{MinimumIndex: minimumIndex}), &response) != nil ||
+	if r.callNode(ctx, aggregator, protocol.RouteProgress, wire.Encode(&protocol.ProgressRequest{MinimumIndex: minimumIndex}), &response) != nil ||
 		proof.Index < minimumIndex || wire.Decode(proof.Record, &record) != nil || record.Log != r.log.ID || record.Progress == nil ||
 		proof.Verify(r.options.Genesis, nil) != nil {
 		return nil

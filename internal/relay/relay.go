@@ -52,6 +52,7 @@ type Relay struct {
 	attestations *batcher[*attestationCall]
 	boundaries   *batcher[*inbound.Call]
 	progress     progressFeed
+	status       statusFeed
 
 	mutex sync.Mutex
 	// demotions has the time until which an aggregator is asked last.
@@ -72,6 +73,7 @@ func New(server *inbound.Server, options Options) *Relay {
 	server.Handle(protocol.RouteRelayAttest, maxRequestBytes, r.admitAttestation)
 	server.Handle(protocol.RouteRelayBoundary, len(protocol.Hash{}), r.admitBoundaryQuery)
 	server.Handle(protocol.RouteProgress, maxRequestBytes, inbound.BlockingWire(r.answerProgress))
+	server.Handle(protocol.RouteLogStatus, 0, inbound.BlockingWire(r.answerStatus))
 	return r
 }
 
@@ -85,13 +87,14 @@ func (r *Relay) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.attestations.run(ctx, attestationInterval, r.relayAttestations) })
 	tasks.Go(func() { r.boundaries.run(ctx, boundaryInterval, r.relayBoundaryQueries) })
+	tasks.Go(func() { r.followStatus(ctx) })
 	r.followProgress(ctx)
 	tasks.Wait()
 	return nil
 }
 
-func (r *Relay) callAggregator(ctx context.Context, aggregator protocol.Endpoint, route string, request []byte, response wire.Message) error {
-	client, err := r.options.Dial(aggregator)
+func (r *Relay) callNode(ctx context.Context, endpoint protocol.Endpoint, route string, request []byte, response wire.Message) error {
+	client, err := r.options.Dial(endpoint)
 	if err != nil {
 		return err
 	}

@@ -54,6 +54,20 @@ func (d *Delivery) GetGroup() protocol.AggregatorGroup {
 // ReceiveRelayed verifies the acknowledgments that the provider relayed. They cover the attestation only if
 // every view is matched, because the aggregators otherwise need the receipts, and only without an outlier.
 func (d *Delivery) ReceiveRelayed(relayed *protocol.RelayedAcknowledgments) {
+	// The relay asks the group in force, which may be a later one than the client's lower bound of the epoch selects.
+	for index := range d.log.Configurations {
+		attempt := *d
+		if attempt.configuration = &d.log.Configurations[index]; attempt.configuration.Sequence < d.configuration.Sequence {
+			continue
+		}
+		if attempt.receiveRelayedOfGroup(relayed); attempt.IsCovered {
+			*d = attempt
+			return
+		}
+	}
+}
+
+func (d *Delivery) receiveRelayedOfGroup(relayed *protocol.RelayedAcknowledgments) {
 	group := d.GetGroup()
 	var acknowledgments []Acknowledgment
 	for index := range relayed.Acknowledgments {

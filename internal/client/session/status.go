@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/clienterror"
@@ -107,6 +108,32 @@ func (s *LogStatus) isConfirmed(view protocol.Frontier, confirmation *protocol.C
 	cosigners := protocol.NewCosigners(s.Ledger, s.Log, configuration)
 	members, err := cosigners.VerifyConfirmation(view, confirmation)
 	return err == nil && cosigners.IsQuorum(members)
+}
+
+// AcceptsBoundaries reports whether relayed has the valid answers of a configuration that is in force or scheduled.
+func (s *LogStatus) AcceptsBoundaries(nonce protocol.Hash, relayed *protocol.RelayedBoundaries) bool {
+	return slices.ContainsFunc(s.Configurations, func(next protocol.LogConfiguration) bool {
+		return next.Sequence >= s.FindConfiguration(s.Epoch).Sequence && protocol.NewCosigners(s.Ledger, s.Log, &next).VerifyBoundaries(nonce, relayed) == nil
+	})
+}
+
+// AcceptsRelayed reports whether proven configurations may come from the provider, which could hide that they were replaced since.
+// Each group must keep 2f+1 members of the latest known one, so that each of its quorums has an honest one of those.
+func (s *LogStatus) AcceptsRelayed(configurations []protocol.LogConfiguration) bool {
+	known := &s.Configurations[len(s.Configurations)-1]
+	return !slices.ContainsFunc(configurations, func(next protocol.LogConfiguration) bool {
+		return next.Descriptor != known.Descriptor || !slices.EqualFunc(known.AggregatorGroups, next.AggregatorGroups, shareQuorum)
+	})
+}
+
+func shareQuorum(first, second protocol.AggregatorGroup) bool {
+	sharedCount := 0
+	for _, member := range first {
+		if slices.ContainsFunc(second, func(other protocol.Endpoint) bool { return other.PublicKey == member.PublicKey }) {
+			sharedCount++
+		}
+	}
+	return len(first) == len(second) && sharedCount >= first.Quorum()
 }
 
 // checkGenesisStatus starts the query of a client that knows only the genesis file. Calls wait for its first attempt alone.

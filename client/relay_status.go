@@ -1,0 +1,31 @@
+package client
+
+import (
+	"context"
+
+	"github.com/tallyrod/tallyrod/internal/client/routing"
+	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// learnConfiguration returns known if it has the configuration with sequence. Otherwise it asks the provider for a
+// status proof and returns the log's latest status, so that a new configuration sends no client to the other nodes.
+func (l *auditedLog) learnConfiguration(ctx context.Context, affinity *routing.Affinity, known *session.LogStatus, sequence uint64) *session.LogStatus {
+	if sequence <= known.GetSequence() {
+		return known
+	}
+	if n := l.network; sequence > l.status.Load().GetSequence() {
+		// After a failure, the caller's next steps reach the validators.
+		_, _ = l.relayedStatus.start(n.genesis.Ledger.BlockInterval(), func() (_ struct{}, err error) {
+			var proof protocol.LogStatusProof
+			if err = l.callRelay(n.ctx, session.RelayTimeout, affinity, protocol.RouteLogStatus, nil, &proof); err == nil {
+				err = proof.Verify(n.genesis, n.options.SignatureCache)
+			}
+			if err == nil && l.status.Load().AcceptsRelayed(proof.Status.Configurations) {
+				_, err = n.adoptStatus(session.NewLogFacts(&proof.Status, false), proof.Status.Configurations)
+			}
+			return struct{}{}, err
+		}).wait(ctx)
+	}
+	return l.status.Load()
+}
