@@ -127,7 +127,7 @@ func TestProviderProvesOnlyAConfigurationThatKeepsAQuorum(t *testing.T) {
 			t.Run(fmt.Sprintf("replacedCount=%d,readsFirst=%t", replacedCount, readsFirst), func(t *testing.T) {
 				f := newFixture(t)
 				f.change(func() { f.relays, f.answersViews = true, true })
-				options := client.Options{Store: client.NewMemoryStore(), ManualAttestation: true}
+				options := client.Options{Store: client.NewMemoryStore(), ManualAttestation: true, Confirmation: client.ConfirmationRequire}
 				c := f.newClient(options)
 				f.get(c, "key")
 				expectError(t, c.Close(f.ctx), nil)

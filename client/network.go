@@ -247,7 +247,6 @@ func (n *Network) adoptStatus(facts session.LogFacts, configurations []protocol.
 			_ = log.setEdges(next, previous.edgesDigest, previous.endpoints) // without the edges, calls go to the servers
 		}
 		log.nodeSet.Store(next)
-		n.quorumOutageEnd.Store(0) // it was that of the previous configuration
 	}
 	n.logs[status.ID] = log
 	log.mergeStatus(facts, configurations)

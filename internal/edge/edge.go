@@ -171,7 +171,7 @@ func (e *edge) applyUpdate(update rpc.Update) error {
 		return nil
 	}
 	e.isRetired.Store(state.LatestLog().ID != log.ID)
-	e.relay.SetConfiguration(log.ConfigurationAt(e.node.Genesis.Ledger.EpochAt(update.Tip.Header.Height)))
+	e.relay.SetConfiguration(log.ConfigurationAt(e.node.Genesis.Ledger.OpenEpochAt(update.Tip.Header.Height)))
 	e.relay.SetFinalSequence(log.LatestConfiguration().Sequence)
 	return e.setServers(log.LatestConfiguration().Servers)
 }

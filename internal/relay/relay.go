@@ -77,7 +77,7 @@ func New(server *inbound.Server, options Options) *Relay {
 	return r
 }
 
-// SetConfiguration takes the final configuration that audits the current epoch. It must not be modified afterwards.
+// SetConfiguration takes the final configuration that audits the first open epoch, under which the aggregators sign. It must not be modified afterwards.
 func (r *Relay) SetConfiguration(configuration *protocol.LogConfiguration) {
 	r.configuration.Store(configuration)
 }

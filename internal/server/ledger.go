@@ -87,7 +87,7 @@ func (l *ledgerFollower) handleUpdate(ctx context.Context, update rpc.Update) er
 		return nil
 	}
 	r.setConfigurations(view.final.Configurations)
-	r.relay.SetConfiguration(view.final.ConfigurationAt(r.node.Genesis.Ledger.EpochAt(view.tipHeight)))
+	r.relay.SetConfiguration(view.final.ConfigurationAt(r.node.Genesis.Ledger.OpenEpochAt(view.tipHeight)))
 	r.relay.SetFinalSequence(view.final.LatestConfiguration().Sequence)
 	var postsCommitments bool
 	r.sequencer.update(func(core *sequencingCore, _ time.Duration) { postsCommitments = core.SetLedger(view.tip) })
