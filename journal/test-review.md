@@ -49,7 +49,17 @@ These have had no second review. Each failed in a full run.
 | --- | --- | --- |
 | `TestReplaceNodesUnderLoad` | The added node copied another node's admin port | It takes a free one |
 | The freeze test with go-tuf | `import` refuses files of mode 0600, and the gateway no longer serves a frozen read | The files have go-tuf's mode, 0644. The frozen timestamp must get 502, and the conviction must still name it |
+| `TestFollowerReplaysLogDuringAppends` | A leader whose writes lag refuses pages with values | On that refusal alone, the read replica must answer |
 | `TestLedgerAndNetworkFaults` | Aggregators do not call `/v1/entries` while the leader pushes, so nothing was blocked | The test makes those calls |
 | `TestMigrationFromAggregators` | A write is no *later* write once a verdict covers it, which a slow run allows | It must be listed unless its index is below `audited_size` |
 
 `TestEveryProcessNamesAGenesisMismatch` failed through the product: an aggregator exited 1 instead of 2 if its ledger follower found the mismatch first.
+
+## Failures that changed nothing
+
+Both occurred once, at a load average of 170 to 420 on 32 cores.
+
+| Test | Finding |
+| --- | --- |
+| `TestLaggingReplicaLoadsSnapshotAfterCompaction`, with the race detector | Its 3 MB write got no receipt in 30 s. With the whole cluster on a third of a core, 2 of 6 runs had one such write time out in the server, and all passed. The test now logs each retried error |
+| TypeScript, "concurrent views are all linked by the next request" | One of 100 reads timed out in its view query. The guess that queries go out one per 100 ms was wrong: with the leader's `/v1/cosign` blocked, 100 reads took 1.0 and 1.3 s, nearly all of it the client's CPU. So lack of CPU is likely, but not shown |

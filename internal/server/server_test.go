@@ -108,7 +108,11 @@ func TestFollowerReplaysLogDuringAppends(t *testing.T) {
 	defer func() { testutil.RequireNoError(t, mirror.Close()) }()
 	for page := 0; mirror.Size() < 1000; page++ {
 		request, response := protocol.EntriesRequest{Start: mirror.Size(), WithValues: true}, new(protocol.EntriesResponse)
-		testutil.RequireNoError(t, c.call(c.replicas[page%4].client, protocol.RouteEntries, &request, response))
+		err := c.call(c.replicas[page%4].client, protocol.RouteEntries, &request, response)
+		if err != nil && err.Error() == errDelegated.Error() { // A busy leader leaves values to the other replicas.
+			err = c.call(c.replicas[3].client, protocol.RouteEntries, &request, response)
+		}
+		testutil.RequireNoError(t, err)
 		invalid, err := mirror.Replay(response, directory.Commit{})
 		if testutil.RequireNoError(t, err); invalid != nil {
 			t.Fatalf("the log has an invalid entry: %+v", invalid)

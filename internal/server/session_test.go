@@ -72,6 +72,9 @@ func retryTimeouts[Result any](c *testCluster, request func() (Result, error)) (
 	c.Helper()
 	var err error
 	waitUntil(c, "a request ends without a timeout", func() bool {
+		if err != nil {
+			c.Logf("retrying after error: %v", err)
+		}
 		result, err = request()
 		refusal, isRefusal := errors.AsType[*protocol.Error](err)
 		return !isRefusal || (refusal.Message != sequencing.ErrTimeout.Error() && refusal.Message != sequencing.RefusalNoLeader && refusal.Message != errDelegated.Error())
