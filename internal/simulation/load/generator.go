@@ -110,7 +110,9 @@ func New(config Config) (*Generator, error) {
 	if s.SharedSignatureCache {
 		options.SignatureCache = protocol.NewSignatureCache(min(signatureCacheCapacity, 4*s.Keys.Count+1<<16))
 	}
-	g.networkOptions = options
+	if g.networkOptions = options; s.Transport != client.TransportStream {
+		options.MaxConnections = maxSharedConnections
+	}
 	var err error
 	if g.network, err = client.NewNetwork(config.Genesis, options); err != nil {
 		return nil, err

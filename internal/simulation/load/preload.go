@@ -22,7 +22,7 @@ const (
 	minPreloadWorkers = 8
 	preloadTimeout    = time.Minute
 	// The calls of connectionSpan get a connection before the load, from connectionReadCount reads on each.
-	connectionSpan          = 30 * time.Millisecond
+	connectionSpan          = 90 * time.Millisecond
 	connectionReadCount     = 32
 	maxReservedAttestations = 8 << 20
 )

@@ -29,8 +29,10 @@ const (
 	// maxSleep bounds the delay of a session's end and of a cancellation.
 	maxSleep = 50 * time.Millisecond
 	// attestationWorkers clients attest at once at a boundary. The others wait, and that time is counted.
-	// Each calls 3 of 4 aggregators, so they and the ending sessions fit the SDK's 1,024 connections to each.
 	attestationWorkers = 960
+	// maxSharedConnections to each server leave room for the reads beside the relayed attestations of a boundary.
+	// With the SDK's default, reads wait for a connection, as no real client would (journal/confirmation-policy.md).
+	maxSharedConnections = 2048
 )
 
 // traffic is the state of one call of Run.
