@@ -17,7 +17,7 @@ const (
 	writeCost = 8
 	// A flow may be shareBurst ahead of its rate. One request puts it at most maxShareDebt ahead.
 	shareBurst   = 20 * time.Millisecond
-	maxShareDebt = time.Second
+	maxShareDebt = 3 * time.Second
 	// maxShareCredit bounds the unused time that one step may use.
 	maxShareCredit = 100 * time.Millisecond
 	// A request that would wait for longer than maxShareWait is refused.

@@ -11,14 +11,14 @@ import (
 func TestGreedyFlowGetsItsShareAndDelaysNobody(t *testing.T) {
 	const seconds, lightRequest = 10, -1
 	for name, test := range map[string]struct {
-		demand                        Demand
-		congestion, expectedPerSecond int
+		demand                    Demand
+		congestion, expectedCount int
 	}{
-		"reads, congested":        {Demand{Cost: 1000}, 4, 40},
-		"small writes":            {Demand{Cost: GetWriteCost(100, 30<<10), IsLarge: true}, 0, 50},
-		"small writes, congested": {Demand{Cost: GetWriteCost(100, 30<<10), IsLarge: true}, 4, 10},
-		"large values":            {Demand{Cost: GetWriteCost(1, 1000<<10), IsLarge: true}, 0, 5},
-		"largest values":          {Demand{Cost: GetWriteCost(1, 16<<20), IsLarge: true}, maxCongestion, 1},
+		"reads, congested":        {Demand{Cost: 1000}, 4, 401},
+		"small writes":            {Demand{Cost: GetWriteCost(100, 30<<10), IsLarge: true}, 0, 501},
+		"small writes, congested": {Demand{Cost: GetWriteCost(100, 30<<10), IsLarge: true}, 4, 101},
+		"large values":            {Demand{Cost: GetWriteCost(1, 1000<<10), IsLarge: true}, 0, 51},
+		"largest values":          {Demand{Cost: GetWriteCost(1, 16<<20), IsLarge: true}, maxCongestion, 4},
 	} {
 		q, status := NewShareQueue[int](0), &Status{HasLightClients: true, Congestion: test.congestion}
 		var submitted []int
@@ -33,8 +33,8 @@ func TestGreedyFlowGetsItsShareAndDelaysNobody(t *testing.T) {
 			}
 			submitted, refusedCount = append(submitted, due[:len(due)-1]...), refusedCount+len(refused)
 		}
-		if count := len(submitted); count/seconds != test.expectedPerSecond || !slices.IsSorted(submitted) {
-			t.Errorf("%s: %d requests in %d s; expected %d a second, in order", name, count, seconds, test.expectedPerSecond)
+		if count := len(submitted); count != test.expectedCount || !slices.IsSorted(submitted) {
+			t.Errorf("%s: %d requests in %d s; expected %d, in order", name, count, seconds, test.expectedCount)
 		}
 		due, _ := q.Advance(seconds*time.Second, new(Status), nil, nil)
 		if expected := addedCount - len(submitted) - refusedCount; len(due) != expected || expected == 0 {
