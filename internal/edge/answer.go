@@ -11,11 +11,7 @@ import (
 
 // runBatch answers the reads of b. The server holds the batch for its confirmation only if every read takes one.
 func (e *edge) runBatch(ctx context.Context, b *batch) {
-	keyCount := 0
-	for _, read := range b.reads {
-		keyCount += len(read.Request.Queries)
-	}
-	defer e.pendingKeys.Add(-int64(keyCount))
+	defer e.releaseKeys(b.reads)
 	confirmation, err := e.fetchBatch(ctx, b)
 	if err != nil {
 		e.metrics.failedReads.Add(float64(len(b.reads)))

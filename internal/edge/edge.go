@@ -19,6 +19,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/platform/edgelist"
 	"github.com/tallyrod/tallyrod/internal/platform/logconfig"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
+	"github.com/tallyrod/tallyrod/internal/platform/quota"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/receipt"
 	"github.com/tallyrod/tallyrod/internal/relay"
@@ -65,7 +66,7 @@ type edge struct {
 
 	reads *queue.Queue[*readCall]
 	// pendingKeys counts the keys of the reads that wait for a batch or its answer.
-	pendingKeys   atomic.Int64
+	pendingKeys   quota.Quota
 	hashes        hashCache
 	confirmations confirmationCache
 	// calls are the goroutines that wait for a server.

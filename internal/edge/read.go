@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/receipt"
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -35,13 +36,34 @@ func (e *edge) admitRead(call *inbound.Call, takesConfirmation bool) {
 		call.Fail(err)
 	case keyCount > protocol.MaxReadKeys: // It is a batch by itself.
 		e.forwardRead(read)
-	case e.pendingKeys.Add(keyCount) > maxPendingKeys:
-		e.pendingKeys.Add(-keyCount)
+	case !e.pendingKeys.Reserve(call.GetConnectionID(), keyCount, maxPendingKeys, maxPendingKeys):
 		e.metrics.overloads.Inc()
 		call.Fail(errOverloaded)
 	default:
 		e.reads.Add(read)
 	}
+}
+
+func (e *edge) releaseKeys(reads []*readCall) {
+	for _, read := range reads {
+		e.pendingKeys.Release(read.call.GetConnectionID(), int64(len(read.Request.Queries)))
+	}
+}
+
+// takeDueReads limits each connection to a server's default share, from which the servers exempt an edge's batches.
+func (e *edge) takeDueReads(shares *sequencing.ShareQueue[*readCall], now time.Duration) []*readCall {
+	arrivals := e.reads.Take()
+	demands := make([]sequencing.Demand, len(arrivals))
+	for index, read := range arrivals {
+		demands[index] = sequencing.Demand{Flow: read.call.GetConnectionID(), Cost: len(read.Request.Queries)}
+	}
+	due, refused := shares.Advance(now, &sequencing.Status{HasLightClients: true}, arrivals, demands)
+	e.releaseKeys(refused)
+	for _, read := range refused {
+		e.metrics.overloads.Inc()
+		read.call.Fail(errOverloaded)
+	}
+	return due
 }
 
 func (e *edge) forwardRead(read *readCall) {
@@ -59,12 +81,13 @@ func (e *edge) runTicks(ctx context.Context) error {
 		return err
 	}
 	defer timer.Close()
+	shares, origin := sequencing.NewShareQueue[*readCall](0), time.Now()
 	for public := e.node.PublicServer; ctx.Err() == nil && err == nil; {
 		start := time.Now()
 		e.serverSeed.Store(rand.Uint32())
 		public.DeferPolling(start.Add(maxDeferredTicks * e.config.TickInterval))
 		public.PollRequests()
-		if reads := e.reads.Take(); len(reads) > 0 {
+		if reads := e.takeDueReads(shares, time.Since(origin)); len(reads) > 0 || !shares.IsEmpty() {
 			for len(reads) > 0 {
 				next := buildBatch(reads, &e.hashes)
 				reads = reads[len(next.reads):]
