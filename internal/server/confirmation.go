@@ -110,7 +110,7 @@ func (f *confirmer) streamLog(ctx context.Context) error {
 // encodeRequests returns one request for each page of push. Only the last waits for a cosignature.
 func (f *confirmer) encodeRequests(push cosigning.Push) (requests [][]byte) {
 	// Four more copies of each value could fill the uplink. The aggregators then fetch them from the other replicas.
-	withValues := !f.replica.sequencer.getStatus().IsUplinkBusy
+	withValues := f.replica.cluster.GetStatus().Leader == f.replica.key && !f.replica.sequencer.getStatus().IsUplinkBusy
 	for start, size := push.Start, push.Checkpoint.Size; ; {
 		request := protocol.CosignRequest{Start: start}
 		if start < size {

@@ -1,7 +1,8 @@
 // Package cosigning is the deterministic core that obtains confirmations for a replica's responses.
 //
 // The leader streams its signed log to the aggregators of group 0, verifies their cosignatures, and announces
-// each new quorum to the other replicas. Every replica holds its responses until a quorum covers their checkpoint.
+// each new quorum to the other replicas. A follower does so while the leader cannot reach the aggregators.
+// Every replica holds its responses until a quorum covers their checkpoint.
 //
 // The core has no clock, disk, network or goroutine. Its owner calls event methods with the time on any
 // monotonic scale, then [Core.TakeEffects]. Clients verify every confirmation, so only latency depends on it.
@@ -13,18 +14,13 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/protocol"
-	"github.com/tallyrod/tallyrod/protocol/wire"
 )
-
-// RouteQuorum takes Effects.Announcement on the peer port.
-const RouteQuorum = "/v1/server/quorum"
 
 const (
 	// TimerInterval is the interval between two calls of Core.Tick.
 	TimerInterval = 25 * time.Millisecond
 	// holdTimeout leaves time for the Tick that ends a hold.
-	holdTimeout          = protocol.MaxConfirmationHold - TimerInterval - 5*time.Millisecond
-	announcementInterval = 100 * time.Millisecond
+	holdTimeout = protocol.MaxConfirmationHold - TimerInterval - 5*time.Millisecond
 	// maxQuorums are kept, so that the confirmation of a view of the last seconds needs few hashes.
 	maxQuorums = 512
 	maxHolds   = 16 << 10
@@ -68,17 +64,12 @@ type Status struct {
 	ConfirmedSize uint64
 	// Lag is the time that the last checkpoint took to be confirmed, or without a quorum, the age of the first that was overdue.
 	Lag time.Duration
-	// ReplayedSize and ValuesSize are what the fastest 2f+1 aggregators have reported. Only a leader updates them.
+	// ReplayedSize and ValuesSize are what the fastest 2f+1 aggregators have reported to the replica that streams.
 	ReplayedSize, ValuesSize uint64
 }
 
 // quorum has cosignatures of 2f+1 members of one configuration, ascending by size.
 type quorum []protocol.Cosignature
-
-// Code implements wire.Message.
-func (q *quorum) Code(c *wire.Codec) {
-	wire.List(c, (*[]protocol.Cosignature)(q), protocol.MaxGroupSize)
-}
 
 type hold[Held any] struct {
 	unconfirmedView
@@ -114,6 +105,9 @@ type Core[Held any] struct {
 	// groups has the cosigners of each configuration that is in force or scheduled, and streams their members.
 	groups  []*protocol.Cosigners
 	streams []*stream
+	// isStreaming is true on the leader, and on a follower that probes or streams in its place.
+	isStreaming bool
+	failover    failover
 
 	effects Effects[Held]
 }
@@ -159,20 +153,13 @@ func (c *Core[Held]) Hold(now time.Duration, size uint64, held Held) {
 	}
 }
 
-// ReceiveAnnouncement takes the Effects.Announcement of another replica, which has verified its cosignatures.
-func (c *Core[Held]) ReceiveAnnouncement(now time.Duration, data []byte) {
-	var announced quorum
-	if c.now = now; wire.Decode(data, &announced) == nil && len(announced) > 0 && c.addQuorum(announced) {
-		c.advance()
-	}
-}
-
 // Tick drives all timeouts.
 func (c *Core[Held]) Tick(now time.Duration) {
-	if c.now = now; c.isLeader() && len(c.quorums) > 0 && now >= c.announcementTime+announcementInterval {
-		c.announceQuorum()
+	c.now = now
+	c.failover.addSizeSample(c.checkpoint.Size)
+	if c.advance(); c.isStreaming && now >= c.announcementTime+announcementInterval {
+		c.sendAnnouncement()
 	}
-	c.advance()
 }
 
 // TakeEffects returns and clears the pending effects.
@@ -182,10 +169,6 @@ func (c *Core[Held]) TakeEffects() (effects Effects[Held]) {
 }
 
 func (c *Core[Held]) isLeader() bool { return c.leader == c.config.Key }
-
-func (c *Core[Held]) announceQuorum() {
-	c.effects.Announcement, c.announcementTime = wire.Encode(&c.quorums[len(c.quorums)-1]), c.now
-}
 
 // addQuorum reports whether next is of a later configuration than the known ones, or confirms more.
 func (c *Core[Held]) addQuorum(next quorum) bool {
@@ -233,9 +216,5 @@ func (c *Core[Held]) advance() {
 		c.effects.Releases = append(c.effects.Releases, Release[Held]{next.held, found})
 		return true
 	})
-	if c.isLeader() && c.checkpoint.Size > 0 {
-		for _, member := range c.streams {
-			c.continueStream(member)
-		}
-	}
+	c.continueStreams()
 }

@@ -15,6 +15,7 @@ import (
 const (
 	tickInterval = 5 * time.Millisecond
 	roundTrip    = 20 * time.Millisecond
+	replicaCount = 3
 )
 
 type testLog struct {
@@ -24,16 +25,20 @@ type testLog struct {
 
 func (l testLog) HeadAt(size uint64) (protocol.TreeHead, error) { return l.heads[size], nil }
 
-// testSystem is a leader, a follower and aggregators in virtual time. The follower holds a response of each tick.
+// testSystem is a leader, two followers and aggregators in virtual time. The last follower holds a response of each tick.
 type testSystem struct {
 	*testing.T
 	log              testLog
+	replicas         [replicaCount]*Core[heldResponse]
 	leader, follower *Core[heldResponse]
 	cosigners        *protocol.Cosigners
 	now              time.Duration
 	answers          map[time.Duration][]func()
 	// faults change a member's answer, and return its delay. An answer with ReplayedSize 0 is a failed call.
 	faults map[int]func(*protocol.CosignResponse) time.Duration
+	// partitions has the delay after which every push of a replica fails, or 0.
+	partitions [replicaCount]time.Duration
+	isLagging  [replicaCount]bool
 }
 
 type heldResponse struct {
@@ -44,6 +49,7 @@ type heldResponse struct {
 type outcome struct {
 	confirmedCount, unconfirmedCount, maxBytes int
 	longestHold                                time.Duration
+	pushedEntryCounts                          [replicaCount]uint64
 }
 
 func newTestSystem(t *testing.T) *testSystem {
@@ -51,15 +57,16 @@ func newTestSystem(t *testing.T) *testSystem {
 		T: t, log: testLog{protocoltest.NewLog(), map[uint64]protocol.TreeHead{}},
 		answers: map[time.Duration][]func(){}, faults: map[int]func(*protocol.CosignResponse) time.Duration{},
 	}
-	s.leader = New[heldResponse](Config{Key: protocol.PublicKey{1}, Identity: s.log.Log.Log, Log: s.log})
-	s.follower = New[heldResponse](Config{Key: protocol.PublicKey{2}, Identity: s.log.Log.Log, Log: s.log})
+	for index := range s.replicas {
+		s.replicas[index] = New[heldResponse](Config{Key: protocol.PublicKey{byte(index + 1)}, Identity: s.log.Log.Log, Log: s.log})
+		s.replicas[index].SetLeader(0, protocol.PublicKey{1})
+	}
+	s.leader, s.follower = s.replicas[0], s.replicas[replicaCount-1]
 	s.configure(0)
-	s.leader.SetLeader(0, protocol.PublicKey{1})
-	s.follower.SetLeader(0, protocol.PublicKey{1})
 	return s
 }
 
-// configure gives the leader a configuration for each sequence. The aggregators cosign under the last.
+// configure gives the replicas a configuration for each sequence. The aggregators cosign under the last.
 func (s *testSystem) configure(sequences ...uint64) {
 	var configurations []protocol.LogConfiguration
 	for _, sequence := range sequences {
@@ -67,7 +74,9 @@ func (s *testSystem) configure(sequences ...uint64) {
 		next.Sequence = sequence
 		configurations, s.cosigners = append(configurations, next), protocol.NewCosigners(protocol.Hash{}, s.log.Log.Log, &next)
 	}
-	s.leader.SetConfigurations(configurations)
+	for _, core := range s.replicas {
+		core.SetConfigurations(configurations)
+	}
 }
 
 func (s *testSystem) runFor(duration time.Duration) (result outcome) {
@@ -77,29 +86,43 @@ func (s *testSystem) runFor(duration time.Duration) (result outcome) {
 		}
 		checkpoint := s.log.AppendTick(protocol.Hash{})
 		s.log.heads[checkpoint.Size] = checkpoint.TreeHead
-		for _, core := range []*Core[heldResponse]{s.leader, s.follower} {
-			if core.AddCheckpoint(s.now, checkpoint); s.now%TimerInterval == 0 {
+		for index, core := range s.replicas {
+			if !s.isLagging[index] {
+				core.AddCheckpoint(s.now, checkpoint)
+			}
+			if s.now%TimerInterval == 0 {
 				core.Tick(s.now)
 			}
 		}
 		s.follower.Hold(s.now, checkpoint.Size, heldResponse{checkpoint.TreeHead, s.now})
-		effects := s.leader.TakeEffects()
-		for _, push := range effects.Pushes {
-			s.scheduleAnswer(push)
-		}
-		s.follower.ReceiveAnnouncement(s.now, effects.Announcement)
-		for _, release := range s.follower.TakeEffects().Releases {
-			s.recordRelease(&result, release)
+		for index := range s.replicas {
+			s.performEffects(&result, index)
 		}
 	}
 	return result
+}
+
+func (s *testSystem) performEffects(result *outcome, sender int) {
+	effects := s.replicas[sender].TakeEffects()
+	for _, push := range effects.Pushes {
+		result.pushedEntryCounts[sender] += push.Checkpoint.Size - push.Start
+		s.scheduleAnswer(sender, push)
+	}
+	for index, core := range s.replicas {
+		if index != sender {
+			core.ReceiveAnnouncement(s.now, effects.Announcement)
+		}
+	}
+	for _, release := range effects.Releases {
+		s.recordRelease(result, release)
+	}
 }
 
 func (s *testSystem) cosign(head protocol.TreeHead, member int) *protocol.Cosignature {
 	return new(s.cosigners.Cosign(head, member, protocoltest.NewKey(fmt.Sprint("aggregator", member))))
 }
 
-func (s *testSystem) scheduleAnswer(push Push) {
+func (s *testSystem) scheduleAnswer(sender int, push Push) {
 	member, head, delay := slices.Index(s.cosigners.Group, push.To), push.Checkpoint.TreeHead, roundTrip
 	answer := &protocol.CosignResponse{ReplayedSize: head.Size, ValuesSize: head.Size, Cosignature: s.cosign(head, member)}
 	if fault := s.faults[member]; fault != nil {
@@ -107,7 +130,10 @@ func (s *testSystem) scheduleAnswer(push Push) {
 			answer = nil
 		}
 	}
-	s.answers[s.now+delay] = append(s.answers[s.now+delay], func() { s.leader.AddAnswer(s.now, push, answer) })
+	if s.partitions[sender] > 0 {
+		answer, delay = nil, s.partitions[sender]
+	}
+	s.answers[s.now+delay] = append(s.answers[s.now+delay], func() { s.replicas[sender].AddAnswer(s.now, push, answer) })
 }
 
 func (s *testSystem) recordRelease(result *outcome, release Release[heldResponse]) {

@@ -11,6 +11,8 @@ import (
 const (
 	// PushTimeout is how long the owner waits for the answer to a Push.
 	PushTimeout = 2 * time.Second
+	// answerTimeout makes a silent aggregator count as unreachable. One that lags still answers within protocol.MaxConfirmationHold.
+	answerTimeout = 2 * protocol.MaxConfirmationHold
 	// maxInflightPushes cover a round trip of 100 ms with one push per tick. A slower aggregator gets several ticks in one.
 	maxInflightPushes = 16
 	// An aggregator that lacks more than maxResentEntries fetches them itself.
@@ -28,13 +30,15 @@ type Push struct {
 	Checkpoint protocol.Checkpoint
 }
 
-// stream is the leader's state for one aggregator.
+// stream is this replica's state for one aggregator.
 type stream struct {
 	endpoint      protocol.Endpoint
 	sentSize      uint64
 	inflightCount int
 	hasFailed     bool
 	retryTime     time.Duration
+	// answerDeadline applies while inflightCount is positive.
+	answerDeadline time.Duration
 
 	replayedSize, valuesSize uint64
 	// cosignatures are verified, on the log, of one configuration and ascending by size.
@@ -70,9 +74,10 @@ func (s *stream) getCosignedSize(sequence uint64) uint64 {
 	return 0
 }
 
-func (c *Core[Held]) continueStream(member *stream) {
+// continueStream sends the next push to member if it is due. A probe has no entries, and a member that has failed gets only probes.
+func (c *Core[Held]) continueStream(member *stream, isProbe bool) {
 	size := c.checkpoint.Size
-	if member.hasFailed || member.sentSize >= size {
+	if isProbe || member.hasFailed || member.sentSize >= size {
 		hasCosigned := slices.ContainsFunc(c.groups, func(group *protocol.Cosigners) bool {
 			return member.getCosignedSize(group.ConfigurationSequence) >= size
 		})
@@ -89,6 +94,12 @@ func (c *Core[Held]) continueStream(member *stream) {
 	if start+maxResentEntries < c.previousSize || start+protocol.MaxPageItems < size {
 		start = cmp.Or(c.previousSize, size)
 	}
+	if isProbe || member.hasFailed {
+		start = size
+	}
+	if member.inflightCount == 0 {
+		member.answerDeadline = c.now + answerTimeout
+	}
 	member.sentSize, member.retryTime = size, c.now+retryInterval
 	member.inflightCount++
 	c.effects.Pushes = append(c.effects.Pushes, Push{member.endpoint, start, c.checkpoint})
@@ -104,14 +115,17 @@ func (c *Core[Held]) AddAnswer(now time.Duration, push Push, answer *protocol.Co
 		member.retryTime = now + retryInterval
 		return
 	}
+	member.answerDeadline = now + answerTimeout
 	// Answers may be reordered, but only a restart lowers the sizes, and then the last answer has them.
 	if member.inflightCount == 0 {
 		member.replayedSize, member.valuesSize = 0, 0
 	}
 	logSize := c.config.Log.Size()
 	member.replayedSize, member.valuesSize = max(member.replayedSize, min(answer.ReplayedSize, logSize)), max(member.valuesSize, min(answer.ValuesSize, logSize))
-	c.status.ReplayedSize = c.findQuorumSize(c.groups[0], func(next *stream) uint64 { return next.replayedSize })
-	c.status.ValuesSize = c.findQuorumSize(c.groups[0], func(next *stream) uint64 { return next.valuesSize })
+	if !c.isPartitioned() {
+		c.status.ReplayedSize = c.findQuorumSize(c.groups[0], func(next *stream) uint64 { return next.replayedSize })
+		c.status.ValuesSize = c.findQuorumSize(c.groups[0], func(next *stream) uint64 { return next.valuesSize })
+	}
 	if answer.Cosignature != nil {
 		c.addCosignature(member, answer.Cosignature)
 	}
@@ -145,7 +159,7 @@ func (c *Core[Held]) addCosignature(member *stream, cosignature *protocol.Cosign
 	}
 	member.cosignatures = append(member.cosignatures[max(0, len(member.cosignatures)+1-maxRecentCosignatures):], *cosignature)
 	if next := c.selectQuorum(group); next != nil && c.addQuorum(next) {
-		c.announceQuorum()
+		c.sendAnnouncement()
 	}
 }
 

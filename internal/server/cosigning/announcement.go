@@ -1,0 +1,123 @@
+package cosigning
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// RouteQuorum takes Effects.Announcement on the peer port.
+const RouteQuorum = "/v1/server/quorum"
+
+const (
+	announcementInterval = 100 * time.Millisecond
+	// announcementLifetime is how long an announcement decides whether a follower streams.
+	announcementLifetime = 500 * time.Millisecond
+	// A follower lags if it lacks what the recipient had signed sizeSampleCount timer intervals ago.
+	sizeSampleCount = 8
+)
+
+// announcement is the state of a replica that streams.
+type announcement struct {
+	sender protocol.PublicKey
+	// isPartitioned says that fewer than 2f+1 aggregators answer the sender.
+	isPartitioned                        bool
+	signedSize, replayedSize, valuesSize uint64
+	// quorum is the latest, or empty.
+	quorum quorum
+}
+
+// Code implements wire.Message.
+func (a *announcement) Code(c *wire.Codec) {
+	a.sender.Code(c)
+	c.Bool(&a.isPartitioned)
+	c.Uint(&a.signedSize)
+	c.Uint(&a.replayedSize)
+	c.Uint(&a.valuesSize)
+	wire.List(c, (*[]protocol.Cosignature)(&a.quorum), protocol.MaxGroupSize)
+}
+
+// failover decides whether a follower streams. While the leader announces a partition from the aggregators, every
+// follower probes them. Of those that reach 2f+1 and do not lag, the one with the least key streams.
+type failover struct {
+	// partitionExpiry ends the leader's partition, and standbyExpiry the stream of a follower with a lesser key.
+	partitionExpiry, standbyExpiry time.Duration
+	// sizeSamples has this replica's signed size at the latest timer intervals, oldest first.
+	sizeSamples [sizeSampleCount]uint64
+}
+
+func (f *failover) addSizeSample(size uint64) {
+	copy(f.sizeSamples[:], f.sizeSamples[1:])
+	f.sizeSamples[sizeSampleCount-1] = size
+}
+
+// ReceiveAnnouncement takes the Effects.Announcement of another replica, which has verified its cosignatures.
+func (c *Core[Held]) ReceiveAnnouncement(now time.Duration, data []byte) {
+	var received announcement
+	if c.now = now; wire.Decode(data, &received) != nil {
+		return
+	}
+	switch f := &c.failover; {
+	case received.sender == c.leader && received.isPartitioned:
+		f.partitionExpiry = now + announcementLifetime
+	case received.sender == c.leader:
+		f.partitionExpiry = 0
+	case !received.isPartitioned && received.signedSize >= f.sizeSamples[0] && bytes.Compare(received.sender[:], c.config.Key[:]) < 0:
+		f.standbyExpiry = now + announcementLifetime
+	}
+	if !received.isPartitioned && (!c.isStreaming || c.isPartitioned()) {
+		logSize := c.config.Log.Size()
+		c.status.ReplayedSize, c.status.ValuesSize = min(received.replayedSize, logSize), min(received.valuesSize, logSize)
+	}
+	if len(received.quorum) > 0 {
+		c.addQuorum(received.quorum)
+	}
+	c.advance()
+}
+
+func (c *Core[Held]) sendAnnouncement() {
+	next := announcement{
+		sender: c.config.Key, isPartitioned: c.isPartitioned(),
+		signedSize: c.checkpoint.Size, replayedSize: c.status.ReplayedSize, valuesSize: c.status.ValuesSize,
+	}
+	if len(c.quorums) > 0 {
+		next.quorum = c.quorums[len(c.quorums)-1]
+	}
+	c.effects.Announcement, c.announcementTime = wire.Encode(&next), c.now
+}
+
+// isPartitioned reports whether fewer than 2f+1 members of the configuration in force answer this replica.
+func (c *Core[Held]) isPartitioned() bool {
+	if len(c.groups) == 0 {
+		return true
+	}
+	reachableCount := 0
+	for _, endpoint := range c.groups[0].Group {
+		if member := findStream(c.streams, endpoint); !member.hasFailed && (member.inflightCount == 0 || c.now < member.answerDeadline) {
+			reachableCount++
+		}
+	}
+	return reachableCount < c.groups[0].Group.Quorum()
+}
+
+// continueStreams sends the pushes that are due, if this replica streams.
+func (c *Core[Held]) continueStreams() {
+	wasStreaming := c.isStreaming
+	if c.isStreaming = c.isLeader() || (c.now < c.failover.partitionExpiry && c.now >= c.failover.standbyExpiry); !c.isStreaming {
+		return
+	}
+	if !wasStreaming && !c.isLeader() {
+		for _, member := range c.streams {
+			member.hasFailed, member.sentSize = true, c.status.ConfirmedSize // until it answers a probe
+		}
+	}
+	// If the aggregators themselves have failed, the remaining ones would get every entry from every replica.
+	isProbe := !c.isLeader() && c.isPartitioned()
+	if c.checkpoint.Size > 0 {
+		for _, member := range c.streams {
+			c.continueStream(member, isProbe)
+		}
+	}
+}
