@@ -146,7 +146,6 @@ func (c *Core) Propose(now time.Duration, proposal []byte) {
 	if c.now = now; c.raft == nil {
 		return
 	}
-	c.leadership.noteProposal(now, len(proposal))
 	var entries []*raftpb.Entry
 	for fragment := range slices.Chunk(proposal, maxFragmentBytes) {
 		entries = append(entries, &raftpb.Entry{Data: slices.Concat([]byte{fragmentContinued}, fragment)})

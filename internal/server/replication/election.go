@@ -24,12 +24,21 @@ type election struct {
 
 func (e *election) getHeartbeatTicks() int { return e.timeoutTicks / heartbeatsPerTimeout }
 
-// getTimeoutTicks is one missed heartbeat if the leader refuses connections, as it does after its process has died.
-func (e *election) getTimeoutTicks() int {
-	if e.isLeaderUnreachable {
-		return e.getHeartbeatTicks() + 1
+// getSilenceTimeoutTicks is doubled while the log is busy. A full uplink drops packets, and a
+// TCP connection that loses a retransmission too is silent for longer than the default timeout.
+func (c *Core) getSilenceTimeoutTicks() int {
+	if c.isLogBusy() {
+		return 2 * c.election.timeoutTicks
 	}
-	return e.timeoutTicks
+	return c.election.timeoutTicks
+}
+
+// getTimeoutTicks is one missed heartbeat if the leader refuses connections, as it does after its process has died.
+func (c *Core) getTimeoutTicks() int {
+	if c.election.isLeaderUnreachable {
+		return c.election.getHeartbeatTicks() + 1
+	}
+	return c.getSilenceTimeoutTicks()
 }
 
 // resetElectionTimer lets the voters succeed a known leader in turn, so that they do not split the vote. Later attempts are random.
@@ -48,8 +57,8 @@ func (c *Core) tickElection() {
 	if roundTrip := c.findQuorumRoundTrip(); roundTrip < maxDelay {
 		e.timeoutTicks += int(2 * roundTrip / c.config.GetTickInterval())
 	}
-	// A leader that receives nothing still sends, until its TCP window is full.
-	if leader := c.health.voters[c.state.Leader]; leader != nil && c.now < leader.expiry && leader.unansweredTicks >= e.timeoutTicks {
+	// A leader that receives nothing still sends, until its TCP window is full. A busy one's answers wait behind its appends.
+	if leader := c.health.voters[c.state.Leader]; leader != nil && c.now < leader.expiry && leader.unansweredTicks >= e.timeoutTicks && !c.isLogBusy() {
 		e.isLeaderUnreachable = true
 	}
 	if e.isLeading {
@@ -57,7 +66,7 @@ func (c *Core) tickElection() {
 			e.tickCredit -= e.timeoutTicks
 			c.raft.Tick()
 		}
-	} else if e.silentTicks++; e.silentTicks >= e.getTimeoutTicks()+e.delayTicks && c.isVoter() {
+	} else if e.silentTicks++; e.silentTicks >= c.getTimeoutTicks()+e.delayTicks && c.isVoter() {
 		c.resetElectionTimer()
 		if c.state.IsRecovering {
 			_ = c.raft.ForgetLeader() // A local message is never refused.
@@ -77,7 +86,7 @@ func (c *Core) noteElectionMessage(message *raftpb.Message) {
 		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		// The library ignores a candidate for as long as it knows a leader. The candidate's timer may be one tick ahead.
-		if e.silentTicks < e.getTimeoutTicks()-1 {
+		if e.silentTicks < c.getTimeoutTicks()-1 {
 			return
 		}
 		if (Position{message.GetLogTerm(), message.GetIndex()}).IsBefore(c.state.Last) {

@@ -26,7 +26,7 @@ const (
 	// A replica that is still slow between one and two reviewDelay after its hand-over has a fault of its own, and gets no penalty.
 	reviewDelay = 2 * time.Second
 	// A full uplink looks like a faulty link, but would follow the lead, and a hand-over prolongs the overload.
-	// So the leader's round trips do not count for busyDuration after it has proposed busyBytesPerSecond.
+	// So the leader's round trips do not count for busyDuration after any leader has proposed busyBytesPerSecond.
 	busyBytesPerSecond = 2 << 20
 	busyDuration       = 20 * time.Second
 )
@@ -101,13 +101,13 @@ func (c *Core) tickLeadership() {
 	}
 	heardCount := 1
 	for _, voter := range c.health.voters {
-		if voter.silentTicks < c.election.timeoutTicks-1 {
+		if voter.silentTicks < c.getSilenceTimeoutTicks()-1 {
 			heardCount++
 		}
 	}
 	successor, successorDelay := c.selectSuccessor()
 	ownDelay := c.estimateCommitDelay()
-	if c.now < l.busyExpiry {
+	if c.isLogBusy() {
 		ownDelay = c.health.storageDelay
 	}
 	l.commits.addSample(ownDelay > slownessFactor*successorDelay+commitDelayMargin, interval)
@@ -124,14 +124,24 @@ func (c *Core) tickLeadership() {
 	}
 }
 
-func (l *leadership) noteProposal(now time.Duration, byteCount int) {
-	if now-l.windowStart >= time.Second {
-		l.windowStart, l.proposedBytes = now, 0
+// noteEntries takes the entries that the log gains. Committed ones do not count, because they may be an old backlog.
+func (c *Core) noteEntries(entries []*raftpb.Entry) {
+	l, commitIndex := &c.leadership, c.raft.BasicStatus().GetCommit()
+	if c.now-l.windowStart >= time.Second {
+		l.windowStart, l.proposedBytes = c.now, 0
 	}
-	if l.proposedBytes += byteCount; l.proposedBytes >= busyBytesPerSecond {
-		l.busyExpiry = now + busyDuration
+	for _, entry := range entries {
+		if entry.GetIndex() > commitIndex {
+			l.proposedBytes += len(entry.GetData())
+		}
+	}
+	if l.proposedBytes >= busyBytesPerSecond {
+		l.busyExpiry = c.now + busyDuration
 	}
 }
+
+// isLogBusy reports whether replication may be filling the leader's uplink.
+func (c *Core) isLogBusy() bool { return c.now < c.leadership.busyExpiry }
 
 func (c *Core) shouldShedRequests() bool {
 	return c.leadership.isResigned || c.leadership.storage.isSlow

@@ -128,3 +128,35 @@ func TestLeaderThatFillsItsUplinkStays(t *testing.T) {
 		}
 	})
 }
+
+func TestBusyLeaderSurvivesRetransmissionTimeouts(t *testing.T) {
+	runGroups(t, "stall", func(g *testGroup, leader *testReplica) {
+		term := leader.state.Term
+		leader.update(func() { leader.Propose(g.now, make([]byte, busyBytesPerSecond)) })
+		g.runFor(100 * time.Millisecond)
+		stallEnd := g.now + 3*testElectionTimeout/2
+		leader.getSendDelay = func() time.Duration { return max(0, stallEnd-g.now) }
+		if g.runFor(2 * time.Second); g.findLeader().state.Term != term {
+			g.Errorf("the term is %d; expected %d", g.findLeader().state.Term, term)
+		}
+	})
+}
+
+func TestBusyLeaderIsReplacedWhenItFails(t *testing.T) {
+	for isKilled, maxGap := range map[bool]time.Duration{true: 150 * time.Millisecond, false: 700 * time.Millisecond} {
+		runGroups(t, fmt.Sprint("killed=", isKilled), func(g *testGroup, leader *testReplica) {
+			leader.update(func() { leader.Propose(g.now, make([]byte, busyBytesPerSecond)) })
+			g.runFor(100 * time.Millisecond)
+			leader.isStopped, leader.refusesConnections = true, isKilled
+			g.runFor(time.Second)
+			successor := g.findLeader()
+			if g.longestGap > maxGap {
+				g.Errorf("the longest gap is %s; expected at most %s", g.longestGap, maxGap)
+			}
+			slowFaults["delay"](successor)
+			if g.runFor(3 * time.Second); g.findLeader() != successor {
+				g.Error("the successor handed over, although it inherited the load")
+			}
+		})
+	}
+}

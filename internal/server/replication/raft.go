@@ -153,6 +153,7 @@ func (c *Core) handleReady(ready raft.Ready) {
 	}
 	if count := len(ready.Entries); count > 0 {
 		c.state.Last = Position{ready.Entries[count-1].GetTerm(), ready.Entries[count-1].GetIndex()}
+		c.noteEntries(ready.Entries)
 	}
 	for _, message := range ready.Messages {
 		switch message.GetType() {
