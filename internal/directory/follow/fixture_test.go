@@ -119,6 +119,7 @@ type holder struct {
 	provider    *provider
 	fileSystem  *vfs.MemFS
 	stop        func()
+	upstream    protocol.Endpoint
 	omitsValues atomic.Bool
 	unmatched   atomic.Pointer[protocol.Checkpoint]
 }
@@ -184,7 +185,7 @@ func (h *holder) answerRequest(_ context.Context, request wire.Message) (wire.Me
 
 func (h *holder) GetProgress() Progress {
 	savedSize := h.provider.saved.Load().Size
-	return Progress{SavedSize: savedSize, TrustedSize: savedSize, CommittedSize: savedSize, NeedsValues: !h.omitsValues.Load()}
+	return Progress{SavedSize: savedSize, TrustedSize: savedSize, CommittedSize: savedSize, NeedsValues: !h.omitsValues.Load(), ValueUpstream: h.upstream}
 }
 
 func (h *holder) WaitForTrustedHead(ctx context.Context, size uint64) (protocol.TreeHead, error) {

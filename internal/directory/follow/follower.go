@@ -35,6 +35,8 @@ type Progress struct {
 	IsBehind bool
 	// NeedsValues says that this node must hold the values.
 	NeedsValues bool
+	// ValueUpstream, unless zero, is the peer that provides the values while it keeps up.
+	ValueUpstream protocol.Endpoint
 }
 
 // Auditor is the owner of a Follower. Calls are concurrent.
@@ -65,6 +67,7 @@ type Follower struct {
 	replayMutex              sync.Mutex
 	decodeSpeed, appendSpeed speedMonitor
 	isLoading                atomic.Bool
+	haveValuesLagged         atomic.Bool
 	// size is that of the log.
 	size wait.Value[uint64]
 
@@ -85,6 +88,7 @@ func NewFollower(network *Network, log *protocol.Log, store *directory.Store, va
 	f.entries = &Transfer{Network: network, Name: "entries", Timing: EntryTiming, GetDemand: f.getEntryDemand, Fetch: f.fetchEntries, CanSkip: f.canSkipEntries}
 	f.hashes = &Transfer{Network: network, Name: "log hashes", Timing: bulkTiming, GetDemand: f.getHashDemand, Fetch: f.fetchHashes}
 	f.journal = &Transfer{Network: network, Name: "values", Timing: bulkTiming, GetDemand: f.getJournalDemand, Fetch: f.fetchJournal, CanSkip: f.canSkipJournal}
+	f.journal.GetUpstream = f.getValueUpstream
 	f.listedValues = &Transfer{Network: network, Name: "listed values", Timing: bulkTiming, GetDemand: f.getListedValueDemand, Fetch: f.fetchListedValues}
 	return f
 }

@@ -37,6 +37,8 @@ type Transfer struct {
 	Fetch func(ctx context.Context, attempt *Attempt) error
 	// CanSkip, if set, reports whether a listing could replace data that is pruned.
 	CanSkip func() bool
+	// GetUpstream, if set, returns Selector.Upstream.
+	GetUpstream func() protocol.Endpoint
 
 	mutex     sync.Mutex // guards the fields below
 	startTime time.Time
@@ -96,8 +98,13 @@ func (t *Transfer) selectAttempts(ctx context.Context, rotation int) (selected [
 	demand := t.GetDemand()
 	servers, peers := t.ListSources()
 	first := rotation % max(1, len(servers))
+	var upstream protocol.Endpoint
+	if t.GetUpstream != nil {
+		upstream = t.GetUpstream()
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.selector.Upstream = upstream
 	for _, endpoint := range t.selector.Select(t.getMillis(), demand, slices.Concat(servers[first:], servers[:first]), peers) {
 		attempt, doublings := &Attempt{transfer: t, endpoint: endpoint}, min(t.failures[endpoint].timeoutCount, maxTimeoutDoublings)
 		attemptCtx, cancel := context.WithCancel(ctx)

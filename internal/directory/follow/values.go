@@ -25,10 +25,12 @@ func (f *Follower) IsFetchingValues() bool {
 
 // maintainValues does what the value store needs apart from downloads.
 func (f *Follower) maintainValues(ctx context.Context) error {
+	var lag lagMonitor
 	return wait.Repeat(ctx, valueSyncInterval, func() error {
 		if !f.auditor.GetProgress().NeedsValues {
 			return nil
 		}
+		f.haveValuesLagged.Store(lag.addSample(f.store.Size(), f.values.GetStatus().Size))
 		// The entries that follow the journal were pruned before this node held values, or skipped by a listing.
 		if status, firstIndex := f.values.GetStatus(), f.store.GetStatus().FirstIndex; status.Size < firstIndex {
 			return f.startValueListing()
@@ -85,6 +87,9 @@ func (f *Follower) fetchJournal(ctx context.Context, attempt *Attempt) error {
 		}
 		if err := attempt.Source(protocol.RouteEntries, &protocol.EntriesRequest{Start: start, WithValues: true}, &page); err != nil {
 			return err
+		}
+		if len(page.Entries) == 0 && attempt.endpoint == f.getValueUpstream() {
+			return nil // It is still fetching them.
 		}
 		f.waitForReplay(ctx, start+uint64(len(page.Entries)))
 		validCount, err := f.values.Append(start, &page)
@@ -149,4 +154,11 @@ func (f *Follower) addListedValues(ctx context.Context, page *protocol.RecordsRe
 		f.waitForReplay(ctx, size+1)
 	}
 	return byteCount, nil
+}
+
+func (f *Follower) getValueUpstream() protocol.Endpoint {
+	if f.haveValuesLagged.Load() {
+		return protocol.Endpoint{}
+	}
+	return f.auditor.GetProgress().ValueUpstream
 }
