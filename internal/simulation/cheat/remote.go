@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
@@ -55,12 +56,14 @@ func (r *RemoteCheats) Run(ctx context.Context, generator *load.Generator, recor
 		return err
 	}
 	defer injector.Close()
+	// An online victim's cheat lasts until its attestation, which must not delay the next cheat.
+	var injections sync.WaitGroup
 	for _, cheat := range r.cheats {
-		if err := wait.Sleep(ctx, time.Until(start.Add(cheat.At))); err != nil {
-			return err
+		if wait.Sleep(ctx, time.Until(start.Add(cheat.At))) == nil {
+			injections.Go(func() { injector.Inject(ctx, []scenario.Cheat{cheat}) })
 		}
-		injector.Inject(ctx, []scenario.Cheat{cheat})
 	}
+	injections.Wait()
 	_, checks, err := injector.WaitForResults(ctx)
 	return errors.Join(err, check.JoinFailures(checks))
 }
