@@ -57,14 +57,17 @@ Unless stated, these ran on that VM while other jobs oversubscribed it. CPU time
 
 Not tried: accepting without Go's poller (at most 2% by the profile), longer relay batches, and copying state proofs without decoding them (2 to 3%).
 
-## Edges against read replicas
+## Edges, read replicas and etcd
 
-Only one pair of runs finished before the machine became unusable, at 4,000 operations a second and 7,000 clients online, with 3 voters:
+One run each, with independent TLS clients, 3 voters and Woodvale's sessions per operation, on the shared VM. The etcd row is from `benchmarks/peers`, with gRPC.
 
-| | Servers and edges, µs per operation | All nodes | Read p50; p99 | Load average |
-| --- | --- | --- | --- | --- |
-| One edge | 328 + 162 | 819 | 14; 26 ms | 48 |
-| One read replica | 578 | 876 | 19; 77 ms | 143 |
+| Online; operations/s | System | Servers and edges, µs per operation | All nodes | Read p50; p99, ms | Load average afterwards |
+| --- | --- | --- | --- | --- | --- |
+| 7,000; 4,000 | One edge | 328 + 162 | 819 | 14; 26 | 48 |
+| | One read replica | 578 | 876 | 19; 77 | 143 |
+| 12,000; 7,111 | One edge | 158 + 118 | 438 | 14; 39 | 23 |
+| | One read replica | 397 | 573 | 23; 269 | 63 |
+| | etcd 3.7.5, 3 nodes, on all cores | 857 | 857 | 2.5; 506 | 32 |
 
-The cost per tick dominates at that rate, and the latencies say more about the machine than the design. The comparison at full load is open: replace `edges` with `replicas` in
+Fixed costs dominate every system at these rates, and the tails say more about the machine than the design. The comparison at full load is open: replace `edges` with `replicas` in
 `scenarios/woodvale-phones.yaml`.
