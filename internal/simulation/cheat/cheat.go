@@ -197,7 +197,9 @@ func (i *Injector) addTrials(cheats []scenario.Cheat) (trials []*trial) {
 			Injector: i, cheat: cheat, number: len(i.trials), kind: kinds[cheat.Kind],
 			result: report.Cheat{Kind: cheat.Kind, DuringFork: cheat.DuringFork},
 		}
-		t.isExposing = t.showsOwnCheckpoint
+		if t.isExposing = t.showsOwnCheckpoint; cheat.Kind.IsByServer() {
+			i.options.Generator.NoteServerCheat()
+		}
 		if cheat.Kind == scenario.CheatLosingBranchCommitment {
 			t.cheat.DuringFork, t.result.DuringFork = false, true // it causes its own fork
 		}

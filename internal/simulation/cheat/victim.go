@@ -103,11 +103,17 @@ func (s *targetedSession) waitForAttestation(ctx context.Context) error {
 	})
 }
 
+// expectsRefusalKey marks a context in which a missing confirmation is a definite result.
+type expectsRefusalKey struct{}
+
 // repeatOperation repeats an operation that timed out, until it has a definite result or ctx ends.
 // A cheat's set-up needs some receipt, and an overloaded or faulty cluster does not give one at every attempt.
 func repeatOperation[T any](ctx context.Context, operate func() (T, error)) (result T, err error) {
 	retryErr := retry(ctx, func(int) error {
-		if result, err = operate(); errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnknownOutcome) {
+		if result, err = operate(); errors.Is(err, client.ErrUnconfirmed) && ctx.Value(expectsRefusalKey{}) != nil {
+			return nil
+		}
+		if errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnknownOutcome) {
 			return err
 		}
 		return nil
@@ -159,11 +165,26 @@ func (s *targetedSession) startBranch(ctx context.Context, otherKeys ...string) 
 	return nil
 }
 
+func (s *targetedSession) getVictimPolicy() client.ConfirmationPolicy {
+	if s.cheat.Victim == scenario.VictimOnline {
+		return s.options.Generator.GetPolicy()
+	}
+	return client.ConfirmationBackground
+}
+
+// isProtection reports whether err is the victim's SDK keeping the branch's response from the application.
+func (s *targetedSession) isProtection(err error) bool {
+	mayRefuse := s.failsClosed || s.getVictimPolicy() == client.ConfirmationRequire
+	return mayRefuse && (errors.Is(err, client.ErrViolation) || errors.Is(err, client.ErrUnconfirmed))
+}
+
 // redirect sends the operations made with the returned context to the branch, and notes the time of the cheat.
 func (s *targetedSession) redirect(ctx context.Context) context.Context {
 	s.cheatTime, s.victims = time.Now(), []history.ClientID{s.victim.ID}
-	if s.hasCheated.Store(true); s.cheat.Victim != scenario.VictimOnline {
-		ctx = client.WithConfirmation(ctx, client.ConfirmationBackground)
+	s.hasCheated.Store(true)
+	ctx = client.WithConfirmation(ctx, s.getVictimPolicy())
+	if s.getVictimPolicy() == client.ConfirmationRequire {
+		ctx = context.WithValue(ctx, expectsRefusalKey{}, true)
 	}
 	return client.WithServer(ctx, s.endpoint)
 }
@@ -172,10 +193,6 @@ func (s *targetedSession) redirect(ctx context.Context) context.Context {
 // unless the aggregators warn it first.
 func (s *targetedSession) readStaleVersion(ctx context.Context, currentVersion uint64) error {
 	item, err := s.victim.Get(s.redirect(ctx), s.key)
-	if s.result.IsVictimProtected = s.failsClosed && (errors.Is(err, client.ErrViolation) || errors.Is(err, client.ErrUnconfirmed)); s.result.IsVictimProtected {
-		s.protectedVictims, s.victims = s.victims, nil
-		return nil
-	}
 	if err != nil {
 		return fmt.Errorf("the victim did not accept the response: %w", err)
 	}
@@ -188,7 +205,9 @@ func (s *targetedSession) readStaleVersion(ctx context.Context, currentVersion u
 // newAction returns the action that runs steps and then has both clients attest, the victim first.
 func (s *targetedSession) newAction(steps action) action {
 	return func(ctx context.Context) error {
-		if err := steps(ctx); err != nil {
+		if err := steps(ctx); s.isProtection(err) {
+			s.result.IsVictimProtected, s.protectedVictims, s.victims = true, s.victims, nil
+		} else if err != nil {
 			return err
 		}
 		victimErr := s.waitForAttestation(ctx)

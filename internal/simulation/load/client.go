@@ -59,6 +59,9 @@ func (g *Generator) newClient(index int, phase history.Phase, settings clientSet
 	c.clock.offset = time.Duration((2*random.Float64() - 1) * float64(g.scenario.Readers.ClockSkew))
 	options.AttestationKey = protocol.NewKeyFromSeed([32]byte(generateBytes(random.Uint64(), 32)))
 	options.Clock, options.ContinueAfterViolation, options.Confirmation = &c.clock, !settings.failsClosed, g.scenario.Readers.Confirmation
+	if phase != history.PhaseLoad {
+		options.Confirmation = g.getPolicyAfterCheat()
+	}
 	if options.SigningKey != nil {
 		options.OnWriteState = c.recordWriteState
 	}

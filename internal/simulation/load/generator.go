@@ -72,7 +72,8 @@ type Generator struct {
 	publishers, readers []*Client
 	counters            counters
 	// lastEpoch is the largest covering epoch of an acknowledged attestation.
-	lastEpoch atomic.Uint64
+	lastEpoch        atomic.Uint64
+	hasServerCheated atomic.Bool
 
 	mutex sync.Mutex
 	// extraClients are those outside the schedule, and extraKeys the keys that they wrote.
@@ -157,6 +158,19 @@ func (g *Generator) Close() {
 		}
 	}
 	g.network.Close()
+}
+
+// NoteServerCheat makes the scheduled clients stop requiring confirmations, which a convicted log never gets.
+func (g *Generator) NoteServerCheat() { g.hasServerCheated.Store(true) }
+
+// GetPolicy returns the readers' confirmation policy.
+func (g *Generator) GetPolicy() client.ConfirmationPolicy { return g.scenario.Readers.Confirmation }
+
+func (g *Generator) getPolicyAfterCheat() client.ConfirmationPolicy {
+	if g.GetPolicy() == client.ConfirmationRequire {
+		return client.ConfirmationWait
+	}
+	return g.GetPolicy()
 }
 
 // GetTipHeight returns the greatest height that any validator has reported.

@@ -125,6 +125,13 @@ func (g *Generator) sleepUntil(ctx context.Context, end history.Time, onWake fun
 	return ctx.Err() == nil
 }
 
+func (t *traffic) getOperationContext() context.Context {
+	if t.hasServerCheated.Load() {
+		return client.WithConfirmation(t.callCtx, t.getPolicyAfterCheat())
+	}
+	return t.callCtx
+}
+
 // offer submits operation, or counts it as shed.
 func (t *traffic) offer(pool *workerPool, operation func()) bool {
 	t.counters.offered.Add(1)
@@ -155,7 +162,7 @@ func (t *traffic) sendWrites(ctx context.Context) {
 			if !write.isDelete {
 				mutation.Value = generateBytes(write.valueSeed, write.valueSize)
 			}
-			_, err := t.getPublisher(write.keyIndex).write(t.callCtx, mutation, t.start+write.at)
+			_, err := t.getPublisher(write.keyIndex).write(t.getOperationContext(), mutation, t.start+write.at)
 			t.counters.countResult(err)
 		})
 	}
@@ -190,7 +197,7 @@ func (t *traffic) sendReads(ctx context.Context) (openReaders []*Client) {
 }
 
 func (t *traffic) performRead(reader *Client, read scheduledRead) {
-	item, err := reader.read(t.callCtx, t.keys.formatKey(read.keyIndex), t.start+read.at)
+	item, err := reader.read(t.getOperationContext(), t.keys.formatKey(read.keyIndex), t.start+read.at)
 	t.counters.readLatencies.add(t.recorder.Now() - t.start - read.at)
 	t.counters.proofBytes.Add(uint64(item.ProofByteCount))
 	t.counters.countResult(err)
