@@ -19,6 +19,9 @@ func prepareDropWrite(ctx context.Context, t *trial) (action, error) {
 	}
 	return session.newAction(func(ctx context.Context) error {
 		status, err := session.updateKey(session.redirect(ctx), session.victim)
+		if session.isProtection(err) && status.Receipt == (client.WriteReceipt{}) {
+			t.namedKeys = nil // the victim refused the read before its write, so no key has two records
+		}
 		if err != nil {
 			return fmt.Errorf("the victim did not accept the receipt: %w", err)
 		}
