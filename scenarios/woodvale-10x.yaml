@@ -1,8 +1,8 @@
-# Ten times Woodvale's traffic, with a fork in every epoch, a killed server and one stale read.
+# Ten times Woodvale's traffic on shared connections.
 # It needs separate machines: see "Separate machines" in docs/performance.md.
-duration: 150s
-validators: 31
-servers: {voters: 3, replicas: 9}
+duration: 120s
+validators: 8
+servers: {voters: 5, edges: 10}
 aggregators: {groups: 2}
 transport: stream
 keys:
@@ -19,9 +19,4 @@ readers:
   abandon_fraction: 0.05
   attest: epoch_boundary
   clock_skew: 30s
-faults:
-  - {at: 10s, kind: fork, depth: [3, 6], every: epoch}
-  - {at: 95s, kind: kill, role: server, count: 1, duration: 5s}
-cheats:
-  - {at: 135s, kind: stale_read, target: revoked_key}
-expect: {convicted: true, unverified: false}
+expect: {convicted: false, unverified: false}

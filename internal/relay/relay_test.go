@@ -26,13 +26,14 @@ const (
 	faultLateEpoch        fault = "late epoch"
 )
 
-// testRelay is a relay with four mock aggregators.
+// testRelay is a relay with four mock aggregators, which also answer for the validators.
 type testRelay struct {
 	*testing.T
 	genesis   *protocol.Genesis
 	log       *protocoltest.Log
 	cosigners *protocol.Cosigners
 	client    *transport.Client
+	relay     *Relay
 }
 
 // startRelay gives the first aggregators one of faults each.
@@ -66,6 +67,10 @@ func startRelay(t *testing.T, faults ...fault) *testRelay {
 		clients[server.Endpoint()], r.client = client, client
 		testutil.RunInBackground(t.Context(), t, server.Serve)
 	}
+	for index, validator := range r.genesis.Validators {
+		clients[validator] = clients[group[index%len(group)]]
+	}
+	r.relay = relay
 	testutil.RunInBackground(t.Context(), t, relay.Run)
 	return r
 }
@@ -113,6 +118,12 @@ func (r *testRelay) serveAggregator(server *inbound.Server, member int, injected
 	handleWithFault(server, protocol.RouteBoundary, injected, func(nonceRoot *protocol.Hash) (wire.Message, []*protocol.Signature) {
 		signed := r.cosigners.SignBoundary(*nonceRoot, protocol.EpochResponse{Epoch: epoch}, member, key)
 		return &signed, []*protocol.Signature{&signed.Signature}
+	})
+	handleWithFault(server, protocol.RouteLogStatus, injected, func(*wire.Empty) (wire.Message, []*protocol.Signature) {
+		configuration := r.genesis.Log
+		configuration.Sequence = 1
+		proof := protocoltest.ProveLogStatus(r.genesis, protocol.LogStatus{Configurations: []protocol.LogConfiguration{configuration}})
+		return proof, []*protocol.Signature{&proof.Signatures[0].Signature}
 	})
 	handleWithFault(server, protocol.RouteProgress, injected, func(*protocol.ProgressRequest) (wire.Message, []*protocol.Signature) {
 		proof := protocoltest.ProveRecords(r.genesis, protocol.Record{Log: r.log.ID, Progress: &protocol.Progress{Saved: r.log.Checkpoint().TreeHead}})[0]
@@ -204,5 +215,16 @@ func TestRefusalsNameTheirCause(t *testing.T) {
 		if err := r.call(test.route, test.request, new(wire.Empty)); !protocol.HasCode(err, test.expected) {
 			t.Errorf("%s: error is %v; expected code %d", test.route, err, test.expected)
 		}
+	}
+}
+
+func TestRelayProvesANewConfigurationDespiteFaultyValidators(t *testing.T) {
+	r := startRelay(t, faultRefusing, faultSilent, faultInvalidSignature)
+	r.relay.SetFinalSequence(1)
+	var proof protocol.LogStatusProof
+	testutil.RequireNoError(t, r.call(protocol.RouteLogStatus, new(wire.Empty), &proof))
+	testutil.RequireNoError(t, proof.Verify(r.genesis, nil))
+	if sequence := proof.Status.LatestConfiguration().Sequence; sequence != 1 {
+		t.Fatalf("the proven sequence is %d; expected 1", sequence)
 	}
 }
