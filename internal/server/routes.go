@@ -99,8 +99,14 @@ func (r *replica) waitForCheckpoint(ctx context.Context, size uint64, interval t
 	return nil
 }
 
+// isUplinkReserved reports whether replication needs this replica's uplink, so that others should serve the pages of values.
+func (r *replica) isUplinkReserved() bool {
+	status := r.sequencer.getStatus()
+	return (status.IsUplinkBusy && status.Admission != sequencing.AdmitAll) || r.cluster.GetStatus().IsBusyRelay
+}
+
 func (r *replica) answerEntries(ctx context.Context, request *protocol.EntriesRequest) (*protocol.EntriesResponse, error) {
-	if status := r.sequencer.getStatus(); request.WithValues && status.IsUplinkBusy && status.Admission != sequencing.AdmitAll {
+	if request.WithValues && r.isUplinkReserved() {
 		return nil, errDelegated
 	}
 	if r.sequencer.getCheckpoint().Size < request.Start+fullPageEntries {

@@ -88,6 +88,8 @@ type Status struct {
 	IsRecovering bool
 	// ShedsRequests says that the replica has resigned, or that its storage is much slower than that of most voters.
 	ShedsRequests bool
+	// IsBusyRelay says that the replica passes the appends of a busy log on to other read replicas.
+	IsBusyRelay bool
 	// Membership is the applied one, which is empty before the replica has joined. Both are immutable.
 	Membership, Configured *Membership
 }
@@ -143,7 +145,7 @@ func New(config Config) *Core {
 func (c *Core) GetStatus() Status {
 	return Status{
 		Term: c.state.Term, Leader: c.state.Leader, IsRecovering: c.state.IsRecovering, ShedsRequests: c.shouldShedRequests(),
-		Membership: c.membership, Configured: &c.configured.Membership,
+		IsBusyRelay: c.now < c.relays.forwardingExpiry && c.isLogBusy(), Membership: c.membership, Configured: &c.configured.Membership,
 	}
 }
 

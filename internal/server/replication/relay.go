@@ -56,6 +56,8 @@ type relayPlan struct {
 	activeUntil, excludedUntil map[uint64]time.Duration
 	heard                      map[uint64]bool
 	queue                      []queuedAppend
+	// forwardingExpiry is relayPenalty after this replica last passed an append on.
+	forwardingExpiry time.Duration
 }
 
 func newRelayPlan() relayPlan {
@@ -155,6 +157,7 @@ func (c *Core) receiveRelayedAppend(from protocol.PublicKey, data []byte) {
 	for _, id := range relayed.recipients {
 		if id != c.id && isFromAuthor {
 			c.sendRelayedAppend(id, relayedAppend{[]uint64{id}, relayed.encoded})
+			c.relays.forwardingExpiry = c.now + relayPenalty
 		}
 	}
 	if (isFromAuthor || !c.isVoter()) && c.raft != nil && slices.Contains(relayed.recipients, c.id) {

@@ -52,6 +52,25 @@ func TestEqualAppendsShareOneMessageInOrder(t *testing.T) {
 	}
 }
 
+func TestRelayIsBusyOnlyWhileItForwardsABusyLog(t *testing.T) {
+	g := startGroup(t, "abc", 0)
+	leader := g.findLeader()
+	peers := leader.membership.ListPeers(leader.config.Key)
+	relay, member := g.findReplica(peers[0]), g.findReplica(peers[1])
+	message := encodeRaftMessage(&raftpb.Message{Type: raftpb.MsgApp.Enum(), From: &leader.id, Term: &leader.state.Term})
+	leader.update(func() { leader.sendRelayedAppend(relay.id, relayedAppend{[]uint64{member.id}, message}) })
+	if g.runFor(100 * time.Millisecond); relay.GetStatus().IsBusyRelay {
+		t.Error("IsBusyRelay is true without writes")
+	}
+	leader.update(func() { leader.Propose(g.now, make([]byte, busyBytesPerSecond)) })
+	if g.runFor(100 * time.Millisecond); !relay.GetStatus().IsBusyRelay || member.GetStatus().IsBusyRelay {
+		t.Errorf("the relay has status %+v and the member %+v; expected IsBusyRelay only on the relay", relay.GetStatus(), member.GetStatus())
+	}
+	if g.runFor(relayPenalty); relay.GetStatus().IsBusyRelay {
+		t.Error("IsBusyRelay is true after the forwarding has ended")
+	}
+}
+
 func FuzzRelayedAppend(f *testing.F) {
 	f.Add(wire.Encode(&relayedAppend{[]uint64{1, 1 << 62}, []byte("message")}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
