@@ -1,5 +1,8 @@
 # Faults and ten times the load on separate machines
 
+**Decision.** The directory is one log on five voters behind edges. That carries Woodvale's load from independent clients, and misses ten times that load:
+see [Behind edges, with confirmation](#behind-edges-with-confirmation) and [Partitioning](#partitioning). The sections before those describe the first release.
+
 Every node had its own AMD EPYC virtual machine, except the validators of the later runs at ten times the load and the aggregators of the later scaling runs. Traffic ran through tunnels that use the machine's cores (1.3 to 1.7 cores on a
 busy replica), a first touch of a memory page took 10 µs, and the hypervisor withheld 0 to 48% of a machine's CPU time, changing from
 minute to minute. Cluster figures are single runs. docs/performance.md has the final ones.
@@ -192,3 +195,64 @@ Three servers collapse as well, and have no peers to spare. With 16,000 reads a 
 On separate machines, with the changes of [aggregator-overload.md](aggregator-overload.md) too, a trial with 2,000,000 keys (95 s, unchecked) and then the full scenario at `6470612` both carried the load.
 The leader sent 90 MB/s in the trial. These runs do not separate the changes from each other or from the machines. In the full run the stale read was checked by the shard that served it;
 the merged history showed no violation for G2 to time, and I did not establish why.
+
+## Behind edges, with confirmation
+
+Machines had 8 cores, and the validators' 4. A round trip took at least 2 ms. Each row is one run with five voters, checked as in [independent-check.md](independent-check.md#with-confirmation-and-edges) unless it says otherwise.
+All but the first had `cache_bytes` 6 GiB, `raft_log_bytes` 2 GiB, `GOGC=200` and CUBIC. The 12 replicas were not run again, so the first release's 632,500 operations/s come from other machines.
+
+| Run, commit | Offered per second; keys | Nodes | Result |
+| --- | --- | --- | --- |
+| 1, `5f3eacb` | 60,000 reads and 4,000 writes from 108,000 independent clients; 1,000,000 | 8 edges, 1 group | All completed. Between faults, read p50 about 44 ms and p99 80 ms, on 17.4 cores: edges 9.9, servers 3.7, aggregators 3.3 |
+| 2, `5f3eacb` | 600,000 and 40,000 on shared streams; 10,000,000 | 10 edges, 2 groups | **About 500,000 a second**, of which 30,000 were writes; 87.5% completed, all confirmed, with a p50 of 12 s in the generator's queue. 9,400 per core. A boundary of 1,000,000 took 3.6 to 5.1 s. Slowest verdict 45 s |
+| 3, `a12cf4d` | 600,000 reads, with 4,000, 20,000 and then 40,000 writes; 2,000,000 | The same, with `min_write_rate` 200,000 | With 4,000 writes it kept up, at 16,800 per core, read p50 63 ms and p99 1.9 s from one stall. From 20,000 on it fell behind |
+| 4, `a12cf4d` | 600,000 and 4,000 from 1,000,000 independent clients; 1,000,000 | 72 edges on 36 machines, 2 groups | The edges held 1,017,000 connections, but served **230,000 a second** from the start, and 38,000 after an aggregator was killed. Aborted and not checked |
+| 5, `a12cf4d` | Release day on shared streams: 600,000 reads, then 1,800,000 for 40 s with 80% on 5 keys and an edge killed; 4,000 writes; 1,000,000 | 31 edges, 1 group | Read p50 46 ms and p99 108 ms for the first 10 s. **At most 1,350,000 a second**, and under 100,000 at each boundary; 66% completed. Slowest verdict **86 s** |
+| 6, `a12cf4d` | 60,000 and 4,000; 10,000,000 | No edges, 1 group | A killed replica was ready 19.2 s after its start, and an aggregator 11.4 s; in run 2 an aggregator took 22.9 s. Not checked |
+
+### The time of one read
+
+These are the means of the nodes' own timers. The link's time is the edge's batch less the two server stages.
+
+| Stage, ms | Run 1 | Run 3, 4,000 writes/s | Run 3, 18,500 writes/s | Run 2, 30,000 writes/s |
+| --- | --- | --- | --- | --- |
+| Server: submission to signed tick | 13 | 18 | 29 | 44 |
+| Server: waiting for cosignatures | 10 | 10 | 36 | 35 |
+| of which one aggregator's replay and sync | 2.6 | 4 | 34 | 36 |
+| Edge to server and back, and building the proofs | 9 | 17 | 20 | 21 |
+| Client to edge and back, the edge's tick, and verification (from the p50) | 12 | | | |
+
+Ten times the reads add 13 ms. The writes add the rest, because a read waits for the whole batch of writes before its tick, first on the server and then on the aggregators.
+
+### The bottlenecks
+
+**Writes.** The preload of 10,000,000 new keys ran at 32,000 a second with the default backpressure. With `min_write_rate` 200,000 it averaged 39,000, and held 46,000 to 48,000 for 90 s; that run also had no edges and a later commit.
+Servers used 3 to 4 of 8 cores and aggregators 3 to 5, so the limit is the latency of the stages and not CPU. Backpressure allows about 100 ms of writes between proposal and replay, and that path took longer.
+The cost of widening it was not measured; a confirmation is held for only 250 ms. At `5f3eacb` the lead also moved over 20 times under this load; at `a12cf4d` it stayed in run 3.
+In run 2 a read spent 100 ms at the edge. The generators then had their limit of calls in flight with idle cores, so a part of the miss may be theirs.
+
+**Handshakes.** A client without a confirmation, or whose relayed request fails, connects to the aggregators. One aggregator completed 4,000 to 6,000 handshakes a second on 6 busy cores, tunnel included.
+In run 4 the wait for cosignatures averaged 69 ms, clients kept arriving at the aggregators at 5,900 handshakes a second, and the network's tunnels to those machines stopped answering. What started that is not established.
+
+**Attestations.** Run 5 gave one group 1,080,000 attestations within a few seconds, which was my error in sizing; two groups carried them in run 2. Reads on the shared connections nearly stopped meanwhile,
+although the edges' batches averaged under 60 ms. Why they did, and what limited the rate to 1,350,000 with edges and generators under half busy, is not established.
+
+**One key** took 2,200 writes a second at any offered rate from 3,000 to 24,000 (`b58bd3f`): one request of 128 per confirmed round trip.
+
+## Partitioning
+
+This is a design only. One log is below the 100,000 writes a second that were asked for. On these machines partitioning becomes necessary at about 30,000 writes a second,
+or somewhere between 4,000 and 18,000 if reads must stay under 80 ms.
+
+| Part | Design |
+| --- | --- |
+| State | The first bits of a key's hash select one of P partitions. Each is a subtree of today's trie, with its own log, voters and aggregator processes |
+| One view per client | A root log has only ticks. Each tick has the nonces of the reads and the root of a tree over the P heads. Views, attestations, commitments and verdicts refer to that log alone |
+| A read | Its proof grows by log P hashes, from the partition's head to the tick |
+| A write | Its receipt waits for the first tick that includes its partition's head, so real-time order across keys is that of the ticks |
+| Registrations | They are entries of the root log, and a partition's batch names the tick whose registrations it used |
+| Cosigning | Each operator's aggregator cosigns a tick once its own P processes have replayed those heads |
+| Evidence | A partition head that does not extend the previous tick's is a new kind |
+
+It adds one Raft round to every operation, makes every read wait for the slowest partition, and needs a new entry format, so a successor log and new clients.
+A cheaper first step keeps the one log and lets a read's tick pass the writes that are still being verified and applied. Independent logs per partition were rejected, because a client would need a view and an attestation for each.
