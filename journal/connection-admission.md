@@ -23,3 +23,31 @@ finished after its client's timeout. Idle connections filled `max_connections` a
 nginx 1.22, HAProxy 2.6 and Caddy 2.6 each terminated TLS in front of all 11 nodes of a devnet. A 5 MB `put --wait saved` and its `get` passed through all three at once.
 `verdicts` failed behind nginx (400) and Caddy (502): the operator commands used the stream upgrade, which neither forwards by default. They now use plain HTTP requests.
 With the settings in docs/deployment.md the upgrade passes too. The nodes of that devnet reached each other directly.
+
+## Overload of a devnet
+
+Eleven nodes pinned to 2 cores of a shared 32-core machine, 200 ms blocks, generators on 4 other cores. Each figure is one run of about 30 s or less, with the load average in parentheses.
+Other work took a varying part of those cores, so capacity varied twofold between runs.
+
+| Case | ec8cefd | Now |
+| --- | --- | --- |
+| 9,600 ClientHellos a second to 4 aggregators for 12 s, then 600 | Goodput fell from 2,981/s to 0, and had not recovered 9 s later (280-450) | 6,300 to 7,100/s (470-550); 8,300 to 9,000/s (215-285); recovered within 3 s in the second run, in 3 to 6 s in the first |
+| 16,400 idle connections on each server, then all aggregators restart | No read succeeded; an epoch was `unverified` (55-71) | 573 of 573 reads, p99 27 ms; all `consistent` (39-53) |
+| 150 downloads of 16 MiB at 1 MB/s, beside batched writes | 128 of 256 writes failed; an epoch was `unverified` (158-215) | 2,560 of 2,560 writes; all `consistent` (152-204). Reads had a p99 of 542 ms (ec8cefd: 361) |
+| One download at 600 kB/s | Cut off (213) | Complete after 28 s (178-213) |
+| 75,000 reads of 16 keys a second on 300 connections for 6 s, about 6 times the capacity | Mean 7,600/s, 64% of that at 27,000/s (87-109) | Mean 12,000/s, 97% (96-107) |
+| 165,000 attestations a second for 4 s, about 3 times the capacity | 43,000 to 67,000/s, against 44,000 at 50,000/s (88-96) | 47,000 to 62,000/s, against 44,000 (107-110) |
+
+No slot was lost during the read floods. In the other cases the slot exceeded the height by 1 or 2 at the end, as it does right after a start. No verdict of the present version was later than in the run with one download, give or take 3 blocks.
+
+**Recovery from floods is partly open.** In the last two rows it took about 4 s and 6 to 7 s on both versions, but the generator was itself seconds behind and sent its backlog afterwards.
+With a generator that skips late requests, latency was normal within 4 s, the resolution being 2 s (load 166-191). That one reached over 3 times the capacity in reads, but only 1.5 times in attestations.
+
+Two queues were bounded in items and not in time:
+
+- The kernel's accept queue held 4,036 of 4,096 connections, in arrival order and in front of the handshake queue. At load 500, an answered ClientHello had waited for 3 to 4 s.
+  A connection that has waited for 1 s in a long accept queue is now closed unread. The only later run (load 95-101) had a p50 of 1.0 to 1.1 s, as did one before it at load 215-285, so the gain is not shown.
+- An aggregator's 49,152 attestations were 3.6 s of work here, and view queries waited among them. An attestation now expires after 2 s, which gave a p99 of 2.3 s, and queries go first.
+  The queries' latency under a flood was not measured.
+
+Floods of ledger submissions, of relayed attestations and through an edge were not run here.
