@@ -28,6 +28,7 @@ conditions: 17 tests were gone, and 57 functions had such lines. The removed ass
 | Its vote-order check forgets votes for future slots at a disk loss | Only the new clock-step fault produces them |
 | The deployment's format test ignores new YAML fields | Every released field is still compared |
 | No test that the consensus core refuses a fault outside a devnet | The core takes no faults. `TestControlRequiresDevnetAndKey` guards the control routes |
+| The `drop_write` cheat needs no named key if the victim refused before it had a receipt | No write was dropped, so no key has two records. The conviction is still required |
 | `FuzzServerMetrics`, the block-aligned Raft log case and the receipt request budget | The code that they tested is gone |
 
 ## As strict or stricter
@@ -50,16 +51,15 @@ These have had no second review. Each failed in a full run.
 | `TestReplaceNodesUnderLoad` | The added node copied another node's admin port | It takes a free one |
 | The freeze test with go-tuf | `import` refuses files of mode 0600, and the gateway no longer serves a frozen read | The files have go-tuf's mode, 0644. The frozen timestamp must get 502, and the conviction must still name it |
 | `TestFollowerReplaysLogDuringAppends` | A leader whose writes lag refuses pages with values | On that refusal alone, the read replica must answer |
+| `TestAttestationIsProvableAfterClusterRestart` | A duplicate now gets a request for receipts while its view is not replayed | It must get one exactly if the view is unmatched |
 | `TestLedgerAndNetworkFaults` | Aggregators do not call `/v1/entries` while the leader pushes, so nothing was blocked | The test makes those calls |
 | `TestMigrationFromAggregators` | A write is no *later* write once a verdict covers it, which a slow run allows | It must be listed unless its index is below `audited_size` |
 
 `TestEveryProcessNamesAGenesisMismatch` failed through the product: an aggregator exited 1 instead of 2 if its ledger follower found the mismatch first.
 
-## Failures that changed nothing
-
-Both occurred once, at a load average of 170 to 420 on 32 cores.
+## Failures that changed no test
 
 | Test | Finding |
 | --- | --- |
-| `TestLaggingReplicaLoadsSnapshotAfterCompaction`, with the race detector | Its 3 MB write got no receipt in 30 s. With the whole cluster on a third of a core, 2 of 6 runs had one such write time out in the server, and all passed. The test now logs each retried error |
-| TypeScript, "concurrent views are all linked by the next request" | One of 100 reads timed out in its view query. The guess that queries go out one per 100 ms was wrong: with the leader's `/v1/cosign` blocked, 100 reads took 1.0 and 1.3 s, nearly all of it the client's CPU. So lack of CPU is likely, but not shown |
+| Three server tests with values of 0.5 to 16 MB, with the race detector | Writes timed out. I first blamed the machine's load, but it recurred. Two thirds of the profile was the detector's runtime, mostly in the kernel. With `GORACE=clear_shadow_mmap_threshold=1000000000`, `TestLargeConditionalAndMultiKeyReads` took 3.7 and 4.0 s instead of 16 and 23 s, so CI sets it |
+| TypeScript, "concurrent views are all linked by the next request" | Once, at a load average of 170 to 420 on 32 cores, one of 100 reads timed out in its view query. The guess that queries go out one per 100 ms was wrong: with the leader's `/v1/cosign` blocked, 100 reads took 1.0 and 1.3 s, nearly all of it the client's CPU. So lack of CPU is likely, but not shown |

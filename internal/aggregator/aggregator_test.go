@@ -28,8 +28,8 @@ func TestAttestationIsProvableAfterClusterRestart(t *testing.T) {
 		stop()
 	}
 	c.startAggregators(0, 1, 2)
-	if duplicate := c.sendAttestation(attestation, 0); duplicate.Epoch != epoch || duplicate.RequestsReceipts {
-		t.Fatalf("the duplicate's acknowledgment is %+v; expected epoch %d and no request", duplicate, epoch)
+	if duplicate := c.sendAttestation(attestation, 0); duplicate.Epoch != epoch || duplicate.RequestsReceipts != (duplicate.Statuses[0] != protocol.ViewMatched) {
+		t.Fatalf("the duplicate's acknowledgment is %+v; expected epoch %d, and a request only for an unmatched view", duplicate, epoch)
 	}
 	bundle := c.requireOutcome(epoch, protocol.Consistent).Bundles[0]
 	if bundle.Attestations.Size != 1 || bundle.OperationCount != 7 {
