@@ -1,7 +1,7 @@
 # Leadership
 
 **Decision.** Voters compare the commit delay that each would have as leader, and a leader that is twice as slow as another hands over. Round trips do not count while the leader
-proposes 2 MiB a second or more. The core owns the election timer: 300 ms plus two round trips, or one missed heartbeat if the leader refuses connections. docs/nodes.md has the rules.
+proposes 2 MiB a second or more. The core owns the election timer: 300 ms plus two round trips, doubled while the log is busy, or one missed heartbeat if the leader refuses connections. docs/nodes.md has the rules.
 
 **Problem.** A leader with 200 ms of delay, 5% loss or a disk of 20 operations a second kept the lead, and any failover took 0.5 to 0.8 s. The Raft library also draws its timeouts
 from a random source that no seed controls.
@@ -54,4 +54,4 @@ Each cell is the slowest read of the 30th second, in seconds, on three machines.
 
 Every backlog was shrinking, but more slowly than the release's. The aggregators now receive every value, which takes about 40 Mbit/s of the three servers' little spare capacity.
 The runs with 6 servers were behind before the burst in every build, at load averages of up to 13, so they do not separate the uplink from the processors. Two of the last three completed only three quarters of the operations.
-The full reproduction with 12 replicas was not repeated.
+The full reproduction with 12 replicas was not repeated. stream-uplink.md has the causes and the fix.

@@ -1,7 +1,7 @@
 # The server's cores
 
 **Decision.** Three deterministic cores hold the server's decisions: `replication`, `sequencing` and `cosigning`. Each has one mutex in its driver, and the goroutine that has an event also performs its effects.
-Only the leader streams to the aggregators, and it paces writes by a window. Of four earlier tunings, only the encoding of responses before their signature stays.
+The leader streams to the aggregators unless it cannot reach them (stream-uplink.md), and it paces writes by a window. Of four earlier tunings, only the encoding of responses before their signature stays.
 
 **Problem.** No seed had explored the decision to sign, and confirmation had to be added to the same code.
 
