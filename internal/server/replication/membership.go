@@ -97,7 +97,8 @@ func planStep(current, target *Membership, isCaughtUp func(protocol.PublicKey) b
 	if slices.ContainsFunc(target.Voters, func(key protocol.PublicKey) bool { return !isCaughtUp(key) }) {
 		return membershipStep{}, false
 	}
-	for _, key := range current.Voters {
+	// A lagging voter leaves first. Otherwise a single one of the remaining voters might hold the committed entries.
+	for _, key := range slices.Concat(slices.DeleteFunc(slices.Clone(current.Voters), isCaughtUp), current.Voters) {
 		if !slices.Contains(target.Voters, key) && len(current.Voters) >= len(target.Voters) {
 			return membershipStep{raftpb.ConfChangeAddLearnerNode, key}, true
 		}

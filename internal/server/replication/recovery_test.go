@@ -104,6 +104,7 @@ func TestBallotRejectsVoteOfRestartedReplica(t *testing.T) {
 func TestMembershipPlan(t *testing.T) {
 	for _, test := range []struct{ current, target, lagging, expectedVoterSets string }{
 		{"abc", "abd", "c", "abc ab abd"},
+		{"abc", "ade", "c", "abc ab abd ad ade"},
 		{"abc", "abd", "d", "abc"},
 		{"abc", "abd", "b", "abc"},
 		{"abc", "abcde", "", "abc abcd abcde"},
