@@ -116,6 +116,7 @@ type Core struct {
 	acknowledged Position
 	// restoredIndex is that of the last snapshot, which includes every earlier membership change.
 	restoredIndex uint64
+	demotion      demotion
 	isDownloading bool
 	election      election
 	health        health

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"math"
 	"slices"
 	"time"
 
@@ -36,6 +37,8 @@ func (s storage) Snapshot() (*raftpb.Snapshot, error) {
 
 func (c *Core) startRaft(hardState *raftpb.HardState) {
 	_, c.state.Last = GetBounds(c.config.Log)
+	unapplied, _ := c.config.Log.Entries(c.applied.Index+1, c.state.Last.Index+1, math.MaxUint64) // It fails only if there are none.
+	c.demotion.noteEntries(unapplied)
 	c.state.Term = hardState.GetTerm()
 	c.election.configuredTicks = int(c.config.ElectionTimeout / c.config.GetTickInterval())
 	c.election.timeoutTicks = c.election.configuredTicks
@@ -59,10 +62,10 @@ func (c *Core) FinishAppends(now time.Duration, appends ...Append) {
 			c.startRaft(finished.HardState)
 		}
 		for _, response := range finished.responses {
-			if response.GetTo() == c.id {
-				_ = c.raft.Step(response) // The only error is this replica's own acknowledgment after its removal.
-			} else {
+			if response.GetTo() != c.id {
 				c.sendRaftMessage(response)
+			} else if !c.isLeavingVotersAcknowledgment(response) {
+				_ = c.raft.Step(response) // The only error is this replica's own acknowledgment after its removal.
 			}
 		}
 	}
@@ -99,6 +102,7 @@ func (c *Core) step(message *raftpb.Message) {
 			c.restartTerm(message)
 			return
 		}
+		isAccepted = !c.isLeavingVotersAcknowledgment(message)
 	case raftpb.MsgSnap:
 		isAccepted = c.resolveSnapshot(message)
 	default:
@@ -154,6 +158,7 @@ func (c *Core) handleReady(ready raft.Ready) {
 	if count := len(ready.Entries); count > 0 {
 		c.state.Last = Position{ready.Entries[count-1].GetTerm(), ready.Entries[count-1].GetIndex()}
 		c.noteEntries(ready.Entries)
+		c.demotion.noteEntries(ready.Entries)
 	}
 	for _, message := range ready.Messages {
 		switch message.GetType() {

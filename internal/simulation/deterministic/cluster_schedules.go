@@ -28,6 +28,7 @@ var directedSchedules = []directedSchedule{
 	{"recovery beside a lagging voter", 3, 0, (*director).recoverBesideLaggingVoter},
 	{"lost acknowledged entry", 5, 0, (*director).loseAcknowledgedEntry},
 	{"commit between two recovery answers", 3, 1, (*director).commitBetweenAnswers},
+	{"demotion beside a lagging voter", 3, 1, (*director).demoteBesideLaggingVoter},
 	{"lost vote", 5, 0, (*director).loseVote},
 	{"old disk with uncommitted entries", 3, 0, (*director).restoreUncommittedEntries},
 	{"wrong head without a report", 3, 0, (*director).flipUnreportedHead},
@@ -177,6 +178,17 @@ func (d *director) recoverBesideLaggingVoter() {
 	d.replaceDisk(restored, backup, 1)
 	reachesAll := d.world.drawChance(0.6)
 	d.allowOnly(func(m *peerMessage) bool { return m.isAmong(restored, lagging) || (reachesAll && m.isRecovery()) })
+	d.sendRequests(4000)
+}
+
+func (d *director) demoteBesideLaggingVoter() {
+	leaving, lagging := d.followers[0], d.followers[1]
+	d.allowOnly(func(m *peerMessage) bool { return m.to != lagging || !m.hasRaftType(raftpb.MsgApp) })
+	d.sendRequests(100)
+	d.swapRoles(slices.Index(d.replicas, leaving))
+	d.waitUntil(1500, func() bool { return len(d.leader.replication.GetStatus().Membership.Voters) == 2 })
+	d.replaceDisk(d.leader, serverDisk{}, 1)
+	d.split()
 	d.sendRequests(4000)
 }
 

@@ -29,7 +29,8 @@ var serverMutants = map[string]mutant{
 		{raftPath, "message.Commit = new(uint64(0))", ""},
 		{raftPath, "min(message.GetCommit(), c.acknowledged.Index)", "min(message.GetCommit(), c.state.Last.Index)"},
 	}},
-	"leader_keeps_a_lost_match_index": {Progress, []patch{{raftPath, "message.GetReject() && c.hasLostEntries(message)", "false"}}},
+	"leaving_voter_commits_its_demotion": {Progress, []patch{{"internal/server/replication/demotion.go", "return c.applied.Index < d.index &&", "return false &&"}}},
+	"leader_keeps_a_lost_match_index":    {Progress, []patch{{raftPath, "message.GetReject() && c.hasLostEntries(message)", "false"}}},
 
 	"signature_on_a_disputed_root":          {NoFalseConviction, []patch{{signingPath, "return report.head == own.head", "return true"}}},
 	"signature_without_a_prefix_proof":      {NoFalseConviction, []patch{{signingPath, "if c.isPrefix(tick.head, last.head) {", "if true {"}}},

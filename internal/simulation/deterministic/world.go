@@ -19,8 +19,8 @@ const (
 	stepMillis   = 50
 	// recoveryEpochs is the timeout for progress after the last fault.
 	recoveryEpochs = 10
-	// maxEventsPerSlot is several times what 8 replicas cause under load. Only messages that multiply exceed it.
-	maxEventsPerSlot = 100_000
+	// maxEventsPerSlot ends a run whose messages multiply.
+	maxEventsPerSlot = 30_000
 )
 
 // signatureCache only saves time, so sharing it between runs changes no result.
