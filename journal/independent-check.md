@@ -1,5 +1,8 @@
 # The independent check
 
+**Decision.** A model that did not write the code records clients under faults, and checks that record with its own program.
+[The last section](#with-confirmation-and-edges) is the current check; the others are those of the first release.
+
 A model that wrote none of the system listed its promises ([guarantees.md](../docs/guarantees.md)), read the server, aggregator, contract,
 evidence rules, the SDK's attestation path and the checker, and recorded runs with its own seeds. Each history went through `simulate`'s
 checks and through a separate script that shares no code with them. That script reported each violation planted in a copy of one history.
@@ -362,3 +365,81 @@ all validators, and twice on every node within 1.8 s. Before the check, the reco
 
 Neither program reported a failure. Of 14,720,000 operations, 14,546,635 completed, 127,341 were shed and 46,024 had an unknown outcome; `completion` is not checked for shards. None of 1,923,504 saved writes
 was lost. All 8 cheats were convicted within 13.8 s, and all 20 exported files verified. The longest gap was 11.8 s and the slowest verdict 55.0 s.
+
+## With confirmation and edges
+
+The new program uses only Go's standard library, and checked 87 million operations in under a minute on 8 cores. It reported each of 18 violations planted in copies of one history.
+Beside the load, three TypeScript writers, three TypeScript readers (one per policy) and two readers of a gateway used six shared keys and the load's two hottest. Clocks were set before each run, and the tolerance between processes was 10 ms.
+
+| Promise | Rule |
+| --- | --- |
+| An honest log is linearizable; G8 | Per key: no version goes back in real time, has two values or two writers, or has a value that nobody had written. Once for all but the victims, and once for all confirmed calls |
+| G1 | Every receipted write is settled, `saved` only k blocks after a commitment that covers it, and read back |
+| G2 | Every cheat has a conviction, no later epoch is `consistent`, and every operation has a verdict within 60 s, unless its session was abandoned or only the next session delivered its attestation |
+| G3 | No conviction, `unverified` epoch or rejected response without a cheat |
+| G4 | All reports of a record agree, and none precedes depth k |
+| G5, G7 | Every operation is attested or abandoned, at the schedule's rate; an epoch fits the ledger's capacity |
+| G9 | No call that started after a final conviction is confirmed |
+
+Not checked: G6, since no run had a ledger outage; G7's growth; G9 between the evidence and its finality, and for a retirement; order across keys; offline verification; cheats other than stale reads;
+lying aggregators; full disks; `depth` mode; object storage; browsers; and the attestations of the TypeScript and gateway clients. `tallyrod check` did not run on these histories.
+
+### Runs
+
+Each had `woodvale-phones.yaml`'s 64,000 operations/s from 108,000 independent clients in 24 processes, with 5 voters, 8 edges, 4 aggregators and 7 validators on a machine each. Run 5 had shared streams and only Go clients.
+**No run had a stale read outside a cheat, a lost saved write, a false conviction, an `unverified` epoch or a changed verdict.** Four missed the 60 s of G2.
+
+| Run, commit | Faults | Completed of offered | Saved writes | Operations with a late verdict; the slowest |
+| --- | --- | --- | --- | --- |
+| 1, `5f3eacb` | The leader delayed, killed, paused and restarted; an aggregator and an edge killed | All 6,400,000 | 1,403,414 | 58; 105 s |
+| 2, `5f3eacb` | Power loss of single nodes and of all but the edges, one-way and partial partitions, slow, old and empty disks, pauses, clock steps of one and all validators, 3 forks | 21,056,544 of 21,120,000 | 2,325,481 | 17,336; 105 s |
+| 3, `a12cf4d` | An aggregator and a server replaced, 6 cheats with kills, then a migration | **4,139,850 of 9,600,000** | 1,603,787 | 8,577; 90 s |
+| 4, before `2601b37` | The replacements and a cheat, with the first fix below | All 8,000,000 | 1,503,530 | 0; 45 s |
+| 5, before `6417c6c` | 50 cheats; twice the leader, an aggregator and 2 validators killed together | All 3,840,000 | 1,242,100 | 0; 58 s |
+| 6, `6417c6c` | The replacements, a partial partition during the hand-over, a fork, power loss of all but the edges, a cheat | 11,726,197 of 11,840,000 | 1,743,283 | 7,329; 107 s |
+| 7, `1f00f26` | An aggregator replaced; the leader slow on disk, wiped and paused; a fork; a step of all validators' clocks; 2 power losses; an edge killed; a cheat | All 8,960,000 | 1,563,870 | 0; 49 s |
+
+Runs 1 and 2 still counted attestations that the next session delivered. Run 2 also flagged the rate of 77 clients; the one that I read had such an attestation, for which the generator recorded an invalid time.
+The one late operation that I read in each of runs 2 and 6 came just before the 13 s in which every node was down. The others were not traced.
+A first attempt at run 5 was abandoned without the cheating process's history, because `load` served its cheats one after another, 7 in 170 s. It now starts each on time.
+
+| Event | Longest time without a read | Afterwards |
+| --- | --- | --- |
+| The leader is killed (runs 1, 5, 7) | 224 to 257 ms; 616 ms once in the abandoned attempt | |
+| It is paused (1, 7); restarted by SIGTERM (1) | 241 and 244 ms; under 50 ms | |
+| Its packets are delayed by 200 ms (1) | 194 ms | It handed over. Read p99 was above twice the usual 80 ms for about 4.5 s |
+| Its disk does 20 operations a second (7) | 136 ms | It handed over. Read p99 1.2 s, and usual within about 4 s |
+| A replica starts with its own, an old or an empty disk | | Ready in 3 to 9 s, 20 s and 30 s |
+| The 50 cheats of run 5 | | Convicted after 7.4 to 10.6 s |
+| One cheat among independent clients (4, 6, 7) | | 6.4, 6.4 and 6.9 s. In the overload of run 3, one of six took **51 s** |
+
+### Findings
+
+**A new configuration nearly stopped the service.** In run 3 it fell to between 8,000 and 49,000 operations/s at the hand-over, and did not recover. Every client's stored status lacked the new configuration, so each rejected the provider's confirmations,
+connected to the aggregators and validators, and then lost its list of edges. The tests had shared connections, where that happens once per process.
+
+| Change | Result |
+| --- | --- |
+| The provider relays the status proof, and the client keeps its edges (run 4) | Nothing shed, but 10 s with a median latency of 3 s. The relays switched to the new configuration a window before the aggregators did, and failed 97,000 boundary queries |
+| The relays switch with the aggregators (run 7) | Read p99 2 s in the worst 3 s, and above 300 ms for 18 s; 8,489 operations unconfirmed. Cosigning still pauses at the hand-over |
+
+Adopting any proven configuration was rejected, because a provider could show one that has since been replaced and corrupted. The client therefore requires 2f + 1 known members, so that each quorum has one honest known member where it had f + 1.
+The TypeScript SDK does not ask the provider. This fix was written by the checker, and nobody else has reviewed it.
+
+**Any loss of the provider's confirmations sends every client to the aggregators.** In run 2, three servers were cut off from two aggregators for 8 s. The service fell to 11,000 operations/s, and the backlog lasted 13 s longer.
+With a follower streaming for the leader, a similar partition in run 6 left 51,000. The [limit on handshakes](separate-machines.md#the-bottlenecks) remains.
+
+**`migrate` failed with two edges**, after it had retired the log. That was already fixed in a later commit, whose rerun resumed it. An export of the successor then had every saved write of run 3, and the TypeScript clients and the gateway followed.
+
+### Upgrade and key rotation
+
+Both ran on one machine with 4 validators, 3 voters and 4 aggregators. The release's load generator (1,800 operations/s), TypeScript SDK, gateway, mirror and `verdicts --follow` ran while each node was upgraded from `ec8cefd` in the manual's order,
+once to `f153d65` and once to `6417c6c`. Each time all 234,000 operations completed, both checkers passed, all 5 epochs were `consistent`, and both binaries listed the same verdicts. The longest gaps were 0.44 and 0.49 s.
+
+| Rotation with 20,000 keys and a mirror, s | Release | `f153d65` | `6417c6c` |
+| --- | --- | --- | --- |
+| From `migrate` to a new client's write | 15.0, 14.6, 14.6 | 14.9, 13.9, 14.5 | 14.0 |
+| Pause of a running TypeScript writer | 13.9 to 14.6 | 18.0 to 21.9 | 13.8 to 14.3 |
+| Pause of a reader; under `require` | 7.2 to 7.8 | 7.0 to 7.6; 14 | 7.1; 13.6 |
+
+At `f153d65` new writes waited behind the resubmitted writes of their key, which were settled one at a time. The SDK now settles them together.

@@ -226,7 +226,7 @@ Ten times the reads add 13 ms. The writes add the rest, because a read waits for
 
 ### The bottlenecks
 
-**Writes.** The preload of 10,000,000 new keys ran at 32,000 a second with the default backpressure. With `min_write_rate` 200,000 it averaged 39,000, and held 46,000 to 48,000 for 90 s; that run also had no edges and a later commit.
+**Writes.** The preload of 10,000,000 new keys ran at 32,000 a second with the default backpressure. With `min_write_rate` 200,000 it averaged 39,000, and 46,000 over 90 s; that run also had no edges and a later commit.
 Servers used 3 to 4 of 8 cores and aggregators 3 to 5, so the limit is the latency of the stages and not CPU. Backpressure allows about 100 ms of writes between proposal and replay, and that path took longer.
 The cost of widening it was not measured; a confirmation is held for only 250 ms. At `5f3eacb` the lead also moved over 20 times under this load; at `a12cf4d` it stayed in run 3.
 In run 2 a read spent 100 ms at the edge. The generators then had their limit of calls in flight with idle cores, so a part of the miss may be theirs.
