@@ -19,6 +19,9 @@ unknown defects; one directed schedule per recovery rule shows that the rule is 
 | --- | --- | --- |
 | 21851, and as a replica that never hears the leader, 62326 and 96056 (3 of 96,000) | The voters' configuration changed while a new cluster was starting. Two groups bootstrapped with different voter lists, both were majorities, and both signed: G3 | Fixed. It is now a schedule and a mutant |
 | 448 (10 of 96,000 had this verdict) | An epoch stayed undecided because one aggregator was isolated. After each ledger outage the healthy ones reported `overdue` at once, the counts added up, and an honest provider was `unverified` | Fixed |
+| 74601 (1 of 100,000) | A voter's demotion committed on the leader and the leaving voter while the other one lagged. The leader lost its disk, recovery asked only the two voters, and applied entries were lost with one disk | Fixed: the leaving voter's acknowledgment does not count for that entry or later ones (`replication/demotion.go`). It is now a schedule and a mutant |
+| 5901 (1 of 100,000) | Two voters were replaced at once. The current one was demoted before the stopped one, so only the leader held a signed checkpoint's entries | Fixed: a lagging voter leaves first |
+| 31656 (1 of 100,000) | A read replica's old disk listed it as a voter, so it refused relayed appends, and an idle leader never sent others | Fixed: a recovery query takes its sender out of its relay group |
 | 67 of the `cluster` workload | With 3 voters, one corrupt replica and one that needs a snapshot block each other for ever | Accepted: two of three voters have failed, and refusing is safe. The simulator performs the operator's repair in this case only |
 | 19 | Two writes of one key leave in one lost request. Another client takes the first version, and the resent second write replaces it | Linearizable, because the outcome was unknown. The check exempts writes that left behind an unresolved one during their call |
 
@@ -40,4 +43,4 @@ These seeds belong to the workloads of their time. Failures that were the simula
 | No signature during recovery | Not run. Such a head is committed and agreed all the same |
 | Cosigned heads extend the recovered views (C1) | Not run. With f = 1, a second confirmed branch needs a faulty member besides the one that lost its disk |
 
-Seven older mutants of the ledger and the aggregator are still caught by a rule check, not by a guarantee. Two of the server's are caught as a lack of progress.
+Seven older mutants of the ledger and the aggregator are still caught by a rule check, not by a guarantee. Three of the server's are caught as a lack of progress.
