@@ -1,6 +1,6 @@
 # Cheats and faults at full load
 
-These runs are of commit `e1dbe4d`; [docs/performance.md](../docs/performance.md#cheats-and-faults-at-full-load) has the current figures.
+These runs are of commit `e1dbe4d`; [first-release-figures.md](first-release-figures.md#cheats-and-faults-at-full-load) has those of the release.
 
 ## A run that was abandoned
 
