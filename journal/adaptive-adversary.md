@@ -32,7 +32,7 @@ budget for receipts on every correct aggregator, and the victim stops retrying. 
 | Lag defers a cheated epoch | G2's time | Full pages every 1.5 s. 6 of 250 seeds |
 | A local gap is overdue | honest provider `unverified` | Every checkpoint of two busy epochs, attested after a listing. Floods of 9 old views caught it in none of 80 seeds |
 | The first source is kept | the same | A faulty aggregator that is nearer than the server and sends one entry per page, a busy log, and no streamed entries. Late full pages on a quiet log caught it in none of 80 |
-| No backpressure (C6) | the same | A publisher of up to 200 writes a second against pages of 2 entries |
+| No backpressure | the same | A publisher of up to 200 writes a second against pages of 2 entries |
 
 A first adversary posted commitments several blocks ahead. The shrunk mempool refused some, a relayed commitment got through the gap, and the mutant survived 200 seeds.
 It now gives each leader exactly one block's worth.

@@ -1,7 +1,7 @@
 # Aggregator bounds under an adaptive provider
 
 **Decision.** No bound of the aggregator drops or refuses a server-signed view. Views and accepted receipts that do not fit in memory overflow to disk. Receipts are requested for every
-unmatched view and compared on arrival. All deferrals of an epoch's `overdue` reports end 4 epochs after its close. `audit.Limits` holds every bound, so that tests and the simulator shrink them.
+unmatched view and compared on arrival. All deferrals of an epoch's `overdue` reports end 4 epochs after its close, or [after 8 blocks](mock-provider.md#the-deferral) while it has a view beyond the log. `audit.Limits` holds every bound, so that tests and the simulator shrink them.
 
 ## Problem
 

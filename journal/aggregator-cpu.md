@@ -1,5 +1,8 @@
 # The aggregators' CPU
 
+**Decision.** Aggregators verify signatures in batches with curve25519-voi, batch the attestations' fsyncs, and run with 1 ms of timer slack. The vectorized verifier is removed.
+The figures below predate confirmation, which replaced the 50 ms pages with a stream of ticks and ended the deferred socket reads ([cosigning.md](cosigning.md)).
+
 ## Problem
 
 At Woodvale's load the 4 aggregators took 61 µs per operation, against a roofline of 15. Each operation causes 0.25 replayed writes and

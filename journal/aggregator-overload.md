@@ -1,5 +1,9 @@
 # Aggregators that fall behind
 
+**Decision.** The replay fetches, checks and applies pages concurrently, and has priority over intake during a backlog. Receipts wait for a lagging replay, so that evidence names the missed write, and a node's own lag is not reported as the server's.
+This entry describes the first release. Since then the server paces its writes by the replay ([server-cores.md](server-cores.md#backpressure)), receipts overflow to disk ([aggregator-bounds.md](aggregator-bounds.md)),
+and lag that the provider causes defers a missing view by at most 8 blocks ([mock-provider.md](mock-provider.md#the-deferral)).
+
 ## Problem
 
 At ten times Woodvale's load the audit collapsed (separate-machines.md): verdicts took 171 s, the ledger had 29.7 writes/s, and the evidence of the stale read
@@ -21,7 +25,7 @@ The guess was right. With a replay that had passed the victim's view but not the
 Reading the code showed two more ways to lose the name. Under lag every view is `unknown`, and the victim competed with all other clients for 50 uploads a second; now
 the first attestation of each view gets the request. And receipts on a padded branch were compared only during the first 400 ms (`TestLaggingReplayComparesAPaddedBranchAfterwards`).
 
-Limit: an aggregator holds 16,384 receipts. If it lags for long and clients upload many, a victim's can be evicted before its view conflicts. The conviction then has no name.
+Limit, since removed: an aggregator held 16,384 receipts. If it lagged for long and clients uploaded many, a victim's could be evicted before its view conflicted. The conviction then had no name.
 
 ## Own lag is not the server's debt
 

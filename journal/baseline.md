@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `a8e1a36965f5cf67238ea0c7dab03e5bdefb73ca`. Later versions are measured against it.
+**Decision.** The tag `baseline`, commit `a8e1a36965f5cf67238ea0c7dab03e5bdefb73ca`, is what [the first release](first-release-figures.md) was measured against. Later work is measured against that release, `ec8cefd`.
 
 ## Figures
 

@@ -1,5 +1,8 @@
 # Cheat injection
 
+**Decision.** A cheat is a private branch that the simulation grows from one genuine receipt and signs with the server's key, so the nodes contain no cheating code. A conviction counts only for the cheat whose checkpoint it rests on.
+The times below start at the attestation; [online-victims.md](online-victims.md) replaced that measure.
+
 ## Problem
 
 The audit is tested only if a cheat looks like a real one: valid server signatures, a real SDK that accepts the

@@ -1,6 +1,6 @@
 # The client session: core, confirmation and relay
 
-`internal/client/session` is a pure core that holds views, confirmation, the log's status, the schedule and the outbox of attestations. Package `client` performs its requests, with one timer
+**Decision.** `internal/client/session` is a pure core that holds views, confirmation, the log's status, the schedule and the outbox of attestations. Package `client` performs its requests, with one timer
 per client and no goroutine while idle. Signatures and proofs are checked on the request objects (`Call`, `ViewQuery`, `Delivery`), outside the client's lock.
 
 ## Problem

@@ -1,5 +1,7 @@
 # The Go SDK
 
+**Decision.** One Go SDK serves commands, publishers and the simulator, and the clients of a process share what they learn from the ledger. This entry has the first release's choices and figures.
+
 [client-session.md](client-session.md) has the later decisions on the session core, confirmation and the relay.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Code review
 
+**Decision.** A review by reading checks the code against the libraries and formats that it uses, and merges repeated logic. This is the first release's; its package paths are those of that time, and direct I/O has since been removed ([server-cores.md](server-cores.md)).
+
 The packages were written in parallel. This review read them for duplicated logic, dead code, import direction, and
 mismatches with the libraries and formats that they use. It was a reading with targeted tests, not a fault run.
 

@@ -1,5 +1,8 @@
 # Contract races
 
+**Decision.** The contract has no lock and no nonce. Each sender has a slot per epoch, and epochs close and are decided at the end of a block, so the order within a block changes no verdict.
+[contract-upgrade.md](contract-upgrade.md) has the later changes to its rules.
+
 ## Problem
 
 100,000 clients attest at one boundary, and the server, four aggregators and anyone with evidence write to the same audit

@@ -14,7 +14,7 @@ A summary from after that point has the sender's log checkpoint, which extends i
 The contract lists only the oldest replaced configuration. If another one lies between that and the one in force, a new member cannot find its members.
 It then cosigns only after a `consistent` verdict.
 
-A view below the node's hashes does not suspend it after 2 s, as C2 would have it, but once a request for its proof has gone unanswered.
+A view below the node's hashes does not suspend it after 2 s, as other missing views do, but once a request for its proof has gone unanswered.
 Otherwise any client with an old checkpoint could suspend a rebuilt node.
 
 ## Latency

@@ -1,5 +1,7 @@
 # Following the deployment guide
 
+**Decision.** The deployment guide is tested by following its text on separate machines with systemd. These runs and timings are of the first release; [independent-check.md](independent-check.md#upgrade-and-key-rotation) has the later upgrade and key rotation.
+
 `docs/deployment.md` had been followed only on network namespaces of one machine, with a restart loop in place of systemd. That could not show whether
 the unit file works, whether file ownership is right, or whether a step needs a file that only another party has.
 

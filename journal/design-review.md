@@ -1,5 +1,7 @@
 # Design review
 
+**Decision.** Repeated logic and unused options are merged or removed, except those under [Left as it is](#left-as-it-is). This review is of the first release, and names its packages; [docs/architecture.md](../docs/architecture.md) has today's.
+
 A second reading of the whole repository, after [code-review.md](code-review.md), for structure: import direction, repeated logic,
 unused code and options, one job per file, names, and the formats. It was a reading with targeted tests, not a fault run.
 Non-test code was read nearly in full; most tests were only searched by program.

@@ -1,5 +1,7 @@
 # Local clusters
 
+**Decision.** A devnet's nodes are one process group that ends with its supervisor. Each cluster takes a block of ports below the ephemeral range, and every injected fault must confirm its effect.
+
 The problem: `demo`, `simulate`, `devnet` and the tests each start 14 to 38 processes, several clusters run at
 once, nodes are killed and paused on purpose, and the supervisor may itself be killed. Only the GOMAXPROCS
 options were measured against each other; the other rejected options were rejected by reasoning and not built.

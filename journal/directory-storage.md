@@ -1,5 +1,8 @@
 # Storage of the log and the state trie
 
+**Decision.** The trie lives in arenas outside the Go heap, beside a ring buffer of records and the recent log hashes, so a usual read does not touch Pebble. Pebble gets entries in segments, and records in deferred, sorted batches.
+The vectorized hashing is removed. [aggregator-values.md](aggregator-values.md) has the aggregators' later value store.
+
 ## Problem
 
 A server answers 60,000 to 600,000 reads a second, each with a trie proof, a record, a value and log nodes, and a Pebble `Get` costs
@@ -151,7 +154,7 @@ and a shared encoding must still be copied. The 2.3% of prefetching is cache mis
 
 ## A whole server with 100,000,000 keys
 
-docs/performance.md has the command and the result, 219.6 bytes a key. A server signs nothing alone, so `BenchmarkCapacity` runs three. They share their tables through
+The result was 219.6 bytes a key; docs/performance.md has the command and the release's run. A server signs nothing alone, so `BenchmarkCapacity` runs three. They share their tables through
 hard links, and start from an initial state, because the entries of 100,000,000 writes would need aggregators before retention could delete them.
 
 **The first run was stopped** after the three replicas had opened, at 219 bytes a key: the disk was filling at 500 MB/s. The tables of a sorted load do not overlap,

@@ -1,5 +1,8 @@
 # Finality
 
+**Decision.** `quorum` finality is the default: checkpoints are ordered by slot, votes count by target, and a block is final at depth k. `depth` mode has no votes and tolerates only validators that crash.
+[clock-steps.md](clock-steps.md) has the later rule for slots after a clock step.
+
 ## Problem
 
 A final verdict must never change, even after a long partition in which both sides reach depth k. It must also arrive exactly at depth k, including right

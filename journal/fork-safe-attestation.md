@@ -1,12 +1,15 @@
 # Fork-safe attestation
 
+**Decision.** A client gets durable acknowledgments from 2f+1 aggregators, and `consistent` needs `ok` from 2f+1, so safety rests on a withheld report and not on a transaction that survives a fork.
+The first release refused unknown views when its table was full, which let a provider have its victim refused. They now overflow to disk ([aggregator-bounds.md](aggregator-bounds.md)).
+
 ## Problem
 
 A client attests once and goes offline. A fork of 3 to 6 blocks may then orphan whatever carried its view. If the view
 is lost, a cheat hides on the losing branch; if its absence counts against the server, an honest one gets an alarm. The ledger
 takes 200 writes/s, so 100,000 attestations would need 500 s even without forks.
 
-## Decision
+## Design
 
 The client gets durable acknowledgments from 2f+1 aggregators, and a `consistent` verdict needs `ok` from 2f+1. The two
 sets share an honest member, and that member reports `ok` only when its replayed log contains the view. So safety rests on a
@@ -56,7 +59,7 @@ While the server withholds its log, every view is unknown. These options were ju
 | Keep the largest | Unsound. The server serves the larger view later, and a smaller one on another branch is forgotten |
 | Evict, and never report `ok` again | Sound, but any long outage of an honest server ends consistent verdicts |
 | Merge views with the server's proofs | A server that withholds entries withholds proofs too |
-| Refuse new unknown views when full (chosen) | No promise is made, and the attestation stays in the client's outbox |
+| Refuse new unknown views when full (chosen at first) | No promise is made, and the attestation stays in the client's outbox. Wrong: the provider can fill the table just before its victim attests |
 
 Only views that stay unresolved on the ledger cannot be refused. They have reserved room, and the second option applies beyond it.
 
@@ -78,4 +81,4 @@ Only views that stay unresolved on the ledger cannot be refused. They have reser
 ## Left open
 
 Own lag and a slow server cannot always be told apart. A server that keeps sending full pages of a very long valid log delays the verdict
-without an overdue report, for as long as it can produce them.
+without an overdue report, for as long as it can produce them. [mock-provider.md](mock-provider.md#the-deferral) has the bound that closed this.

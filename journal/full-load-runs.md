@@ -1,5 +1,7 @@
 # Cheats and faults at full load
 
+**Decision.** A full-load scenario needs the machine to itself. The runs below predate confirmation, use the scenario files of their time, and measure convictions from the attestation; [online-victims.md](online-victims.md) has the current measure.
+
 These runs are of commit `e1dbe4d`; [first-release-figures.md](first-release-figures.md#cheats-and-faults-at-full-load) has those of the release.
 
 ## A run that was abandoned

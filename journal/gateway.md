@@ -1,5 +1,8 @@
 # Gateway, dashboard, tiles and verdict lookup
 
+**Decision.** Every gateway request is a verified read, and its cache keeps only bytes that such a read has validated. Validators index verdict records by label, and listings read pages backwards. A large value has its own bucket in a client's state.
+The timings are of the first release.
+
 All timings are from a shared 32-core AMD EPYC VM under other jobs' load.
 
 ## Gateway
@@ -25,7 +28,7 @@ All timings are from a shared 32-core AMD EPYC VM under other jobs' load.
 | Validators index records by label | Chosen for `export`: one call. The client verifies the proof and the label, so a validator can only deny a record |
 | Read pages backwards from the end | Chosen for listing: the last 100 by default, `--all` for the rest |
 
-`go test ./internal/verdicts -run - -bench List`, three runs against a stub validator:
+`go test ./internal/operations/verdicts -run - -bench List`, three runs against a stub validator:
 
 | Epochs | Every record | The last 100 |
 | --- | --- | --- |

@@ -1,5 +1,8 @@
 # The history checker and the load generator
 
+**Decision.** The checker decides linearizability by version order, with a sort and one sweep per key, and the load generator is an open loop with its own queue.
+[checker-clock-tolerance.md](checker-clock-tolerance.md) has a later correction.
+
 ## Problem
 
 Ten minutes of Woodvale's traffic are 38 million operations, and every run is checked. A general

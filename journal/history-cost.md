@@ -1,5 +1,7 @@
 # The cost of an epoch as the history grows
 
+**Decision.** The cost of history is measured with short epochs, and on a busy machine against fresh clusters that run at the same moment. The runs are of the first release, and were not repeated with confirmation.
+
 ## Problem
 
 Contract CPU, aggregator CPU and ledger writes per epoch should stay within 10% at 100 times the history. A 10-minute run of Woodvale's load only triples it.

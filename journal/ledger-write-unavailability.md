@@ -1,5 +1,7 @@
 # Ledger write unavailability
 
+**Decision.** The deadline for `unverified` counts only blocks that include fresh `overdue` reports, so no deadline passes while the ledger takes no writes.
+
 ## Problem
 
 An epoch needs a deadline, or a silent server would postpone its verdict for ever. But an honest server is also silent while

@@ -1,6 +1,9 @@
 # Protocol formats
 
-Decisions that depart from, or add to, the first architecture. The sizes are arithmetic from the layouts; measured ones are in
+**Decision.** Signed messages have one canonical binary encoding. A log's origin contains its descriptor's hash, a write signs the directory and not the log, and `saved` is decided on the ledger.
+`saved` now also covers the values ([aggregator-values.md](aggregator-values.md)).
+
+These choices depart from, or add to, the first architecture. The sizes are arithmetic from the layouts; measured ones are in
 `docs/performance.md`.
 
 ## Encoding

@@ -1,5 +1,8 @@
 # Retention and the start of a new node
 
+**Decision.** A new replica loads a short snapshot that is verified against the audit, and copies the history in the background; it is ready only when that is complete. Entries after the last `consistent` verdict are never pruned.
+The runs are of the first release. Its aggregators held no values and, after a listing, no old hashes; they now hold both ([aggregator-values.md](aggregator-values.md), [source-selection.md](source-selection.md)).
+
 ## Problem
 
 At 4,000 writes a second the log gains 354 million entries a day. Every node must delete most of that, and a new node must start without it.

@@ -5,7 +5,7 @@ see [Behind edges, with confirmation](#behind-edges-with-confirmation) and [Part
 
 Every node had its own AMD EPYC virtual machine, except the validators of the later runs at ten times the load and the aggregators of the later scaling runs. Traffic ran through tunnels that use the machine's cores (1.3 to 1.7 cores on a
 busy replica), a first touch of a memory page took 10 µs, and the hypervisor withheld 0 to 48% of a machine's CPU time, changing from
-minute to minute. Cluster figures are single runs. docs/performance.md has the final ones.
+minute to minute. Cluster figures are single runs. [first-release-figures.md](first-release-figures.md#separate-machines) has the release's final ones, and docs/performance.md today's.
 
 ## Faults at 80 ms between three sites
 

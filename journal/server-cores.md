@@ -29,7 +29,7 @@ Encoding early gained on all three. It now joins the encoded checkpoint, the res
 | Option | Why, or why not |
 | --- | --- |
 | Every replica polls every aggregator | Not built: calls and signature checks per tick grow with the replicas |
-| The leader streams, verifies, and announces each quorum | Chosen, for one more hop. A leader that cannot reach the aggregators confirms nothing, even if its followers could |
+| The leader streams, verifies, and announces each quorum | Chosen, for one more hop. At first a leader that could not reach the aggregators confirmed nothing; a follower now streams for it |
 | Small values always in the stream | Four more copies of each on the leader's uplink. It leaves them out while it is busy; that gain was not measured alone |
 
 With real aggregators on one machine and 3,400 operations a second, sampled confirmations followed their signature by 2 to 4 ms, also with one aggregator paused or dead, and no response was unconfirmed until a second one died.

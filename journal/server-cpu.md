@@ -1,5 +1,8 @@
 # Server CPU per operation
 
+**Decision.** A server works in rounds of one 6 ms tick, with one signature per tick, and polls its sockets by those rounds. The figures below are of the first release.
+Three tunings that this entry keeps have since been removed: `GODEBUG=schedtrace`, direct I/O for the Raft log, and `awaitQuorum` ([server-cores.md](server-cores.md#cpu)).
+
 Unless stated, figures are from `BenchmarkCluster`: 3 server processes, TLS, 100,000 keys with 256-byte values, open loop for 5 s, on a 32-core
 AMD EPYC virtual machine. The clients do not verify receipts.
 

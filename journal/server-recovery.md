@@ -1,5 +1,8 @@
 # Server recovery
 
+**Decision.** At every start a replica asks its peers for the highest term and the most up-to-date log, and votes only for a log that reaches it. A cold start also compares the log with the ledger and the aggregators.
+[server-cores.md](server-cores.md) has a defect of the first bootstrap that was found later, and [leadership.md](leadership.md) the current failover times.
+
 **Problem.** Raft assumes that a disk never forgets. A replica with an old disk and one lagging follower are a majority, can commit a
 second version of an entry, and two signatures on different logs convict the provider. A replica cannot tell that its disk is old.
 

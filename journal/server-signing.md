@@ -1,5 +1,7 @@
 # Where the server verifies and confirms
 
+**Decision.** Two replicas verify each write's signature, and a second replica must compute the same root before a tick is signed. In this entry "confirm" means that agreement, not the aggregators' later [confirmation](cosigning.md).
+
 **Problem.** No single bit flip or corrupt disk may get an invalid entry signed. Comparing roots covers everything after ordering. It
 does not cover a write's signature: if the only check wrongly passes, every replica computes the same invalid log.
 

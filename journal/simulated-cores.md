@@ -41,6 +41,6 @@ These seeds belong to the workloads of their time. Failures that were the simula
 | --- | --- |
 | No vote in the recovered term | Survived 60 seeds. By argument it is redundant: a candidate refuses a ballot with a restarted voter, and a leader of that term is in the floor |
 | No signature during recovery | Not run. Such a head is committed and agreed all the same |
-| Cosigned heads extend the recovered views (C1) | Not run. With f = 1, a second confirmed branch needs a faulty member besides the one that lost its disk |
+| Cosigned heads extend the recovered views | Not run. With f = 1, a second confirmed branch needs a faulty member besides the one that lost its disk |
 
 Seven older mutants of the ledger and the aggregator are still caught by a rule check, not by a guarantee. Three of the server's are caught as a lack of progress.

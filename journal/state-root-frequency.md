@@ -1,5 +1,7 @@
 # A state root per entry, or one per several entries
 
+**Decision.** Every entry holds its state root, which keeps evidence at two entries and two proofs. A root per batch would save at most 2 µs a write at Woodvale's batch sizes.
+
 ## Problem
 
 Every entry holds the state root after it, so each write rehashes its whole trie path: about 21 hashes at 1,000,000 keys.
@@ -33,7 +35,7 @@ A batch of n uniform writes shares about log2(n) levels, so the hash count alone
 n = 4,096. The measured saving is nothing at 16 and 15 to 30% at 4,096. The likely reason is that the shared levels are the cheap ones,
 which stay in the processor's cache, while the sort and the misses near the leaves remain. Skewed keys would share more; that was not measured.
 
-## Decision
+## Reasons
 
 Keep a root per entry. At 4,000 writes a second a 4 ms batch has 16 writes, and 160 at ten times that. There the alternative saves at
 most 2 µs of a write that costs a server 27 to 38 µs in storage, plus its signature check. Evidence stays at two entries and two proofs.

@@ -1,5 +1,7 @@
 # Second review of changed tests
 
+**Decision.** A test that is replaced must stay as strict, and a model that did not write the change checks that.
+
 Every test that changed since the first release (`ec8cefd`) was reviewed by a model that wrote none of those changes. Four replacements were less strict, and their assertions were restored.
 One of the restored tests found a data loss. **One limit stays looser: the browser bundle is 44.9 KB, and the requirement is 40 KB.**
 

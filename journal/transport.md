@@ -1,5 +1,8 @@
 # Transport: server CPU per call
 
+**Decision.** Streams coalesce calls with a short pause after each write. On Linux, a poller of our own serves small HTTP requests in batches, driven by the server's rounds.
+The figures are of the first release, on shared connections. [connection-admission.md](connection-admission.md) and [edges.md](edges.md) cover clients with their own.
+
 ## Problem
 
 A read is answered a few milliseconds after it arrives, together with hundreds of others, by a 2 KB receipt. The proof

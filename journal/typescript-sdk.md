@@ -1,6 +1,6 @@
 # TypeScript SDK
 
-Go-generated vectors keep the SDK compatible, all tabs share one stored state, and a closing page signs its attestation synchronously.
+**Decision.** Go-generated vectors keep the SDK compatible, all tabs share one stored state, and a closing page signs its attestation synchronously.
 [typescript-confirmation.md](typescript-confirmation.md) has the later changes to transactions, receipts and the size limit.
 
 The SDK had to judge every byte as the Go code does, in under 40 KB, in a page that can be closed at any moment and opened twice.

@@ -1,10 +1,12 @@
 # Woodvale's load on one machine
 
+**Decision.** Headline figures use default settings, so `scenarios/woodvale.yaml` no longer sets `have_priority` or the 3 ms tick that this entry chose. The runs below are of the first release, on shared connections.
+
 ## Problem
 
 `scenarios/woodvale.yaml` puts 300,000 SDK clients, 3 servers, 4 aggregators and the validators on 32 cores. At first it completed its
 64,000 operations/s on an idle machine only with a read p99 of 621 to 5,939 ms, and a boundary's 110,000 attestations took 4.8 to 7.8 s.
-The targets are 20 ms and 3 s. [docs/performance.md](../docs/performance.md) has the current figures.
+The targets were 20 ms and 3 s. [first-release-figures.md](first-release-figures.md) has the release's figures.
 
 ## Method
 
@@ -152,7 +154,7 @@ So it needs about 20 cores to acknowledge them in 3 s, or a load balancer that t
 
 ## Ten-minute runs before the scheduling and CPU work
 
-At `7c10d9c`, with a 6 ms tick and no priority. `docs/performance.md` has the current run.
+At `7c10d9c`, with a 6 ms tick and no priority. first-release-figures.md has the release's runs.
 
 | | Target | 7 validators, `quorum` | 31, `quorum` | 31, `depth` |
 | --- | --- | --- | --- | --- |
