@@ -28,30 +28,21 @@ func (g GenesisComparison) Err() error {
 
 // CompareGenesis asks every validator for its ledger ID. It returns early once a majority agrees or differs.
 func (c *Client) CompareGenesis(ctx context.Context) GenesisComparison {
-	type answer struct {
-		validator int
-		ledgerID  protocol.Hash
-		err       error
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers := make(chan answer, len(c.validators))
-	for validator := range c.validators {
-		go func() {
-			next := answer{validator: validator}
-			next.err = c.callWire(ctx, validator, protocol.RouteLedgerID, new(wire.Empty), &next.ledgerID)
-			answers <- next
-		}()
-	}
+	answers := queryAllValidators(ctx, c, func(ctx context.Context, validator int) (ledgerID protocol.Hash, err error) {
+		err = c.callWire(ctx, validator, protocol.RouteLedgerID, new(wire.Empty), &ledgerID)
+		return ledgerID, err
+	})
 	comparison, localID := GenesisComparison{witnessCount: c.genesis.GetValidatorWitnessCount()}, c.genesis.ID()
 	for range c.validators {
 		switch next := <-answers; {
 		case next.err != nil:
-		case next.ledgerID == localID:
+		case next.value == localID:
 			comparison.MatchCount++
 		default:
 			comparison.Mismatches = append(comparison.Mismatches,
-				fmt.Errorf("validator %s: %w", c.genesis.Validators[next.validator].URL, protocol.CheckLedgerID(localID, next.ledgerID)))
+				fmt.Errorf("validator %s: %w", c.genesis.Validators[next.validator].URL, protocol.CheckLedgerID(localID, next.value)))
 		}
 		if 2*max(comparison.MatchCount, len(comparison.Mismatches)) > len(c.validators) {
 			break

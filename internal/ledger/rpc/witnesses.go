@@ -53,23 +53,31 @@ func readFinal[T any](ctx context.Context, c *Client, read func(ctx context.Cont
 	return result.value, err
 }
 
+type validatorAnswer[T any] struct {
+	validator int
+	value     T
+	err       error
+}
+
+// queryAllValidators runs query for every validator concurrently. The channel has room for all answers, so the caller may stop receiving.
+func queryAllValidators[T any](ctx context.Context, c *Client, query func(ctx context.Context, validator int) (T, error)) <-chan validatorAnswer[T] {
+	answers := make(chan validatorAnswer[T], len(c.validators))
+	for validator := range c.validators {
+		go func() {
+			value, err := query(ctx, validator)
+			answers <- validatorAnswer[T]{validator, value, err}
+		}()
+	}
+	return answers
+}
+
 // GetFinalHeader asks every validator and returns the highest block with a verified finality proof, or
 // the zero header if no block is final. It needs answers from more than a third of the validators,
 // and then waits hedgeDelay for the others.
 func (c *Client) GetFinalHeader(ctx context.Context) (highest protocol.Header, _ error) {
-	type answer struct {
-		header protocol.Header
-		err    error
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers := make(chan answer, len(c.validators))
-	for validator := range c.validators {
-		go func() {
-			header, err := c.fetchFinalHeader(ctx, validator)
-			answers <- answer{header, err}
-		}()
-	}
+	answers := queryAllValidators(ctx, c, c.fetchFinalHeader)
 	var failure error
 	var deadline <-chan time.Time
 	answerCount := 0
@@ -82,8 +90,8 @@ func (c *Client) GetFinalHeader(ctx context.Context) (highest protocol.Header, _
 				failure = next.err
 				continue
 			}
-			if next.header.Height > highest.Height {
-				highest = next.header
+			if next.value.Height > highest.Height {
+				highest = next.value
 			}
 			if answerCount++; answerCount == c.genesis.GetValidatorWitnessCount() {
 				deadline = time.After(hedgeDelay)
