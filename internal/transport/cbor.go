@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/tallyrod/tallyrod/internal/transport/framing"
-
 	"github.com/fxamacker/cbor/v2"
+
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
 )
 
 // CallCBOR calls route with the CBOR encoding of request and decodes the response:

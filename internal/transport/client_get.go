@@ -11,7 +11,7 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// Get fetches a path that the server registered with [Server.Mount], on a new
+// Get fetches a path that the server registered with inbound.Server.Mount, on a new
 // connection that is authenticated as by [NewClient]. A status other than 200
 // is a *protocol.Error.
 func Get(ctx context.Context, endpoint protocol.Endpoint, path string) ([]byte, error) {

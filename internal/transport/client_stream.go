@@ -186,7 +186,7 @@ func (s *clientStream) takeWaiter(callID uint64) chan callResult {
 	return waiter
 }
 
-// Run owns the connection and fails the remaining calls when it ends.
+// run owns the connection and fails the remaining calls when it ends.
 func (s *clientStream) run() {
 	var writing sync.WaitGroup
 	s.cancel(s.connectAndRead(&writing))

@@ -77,7 +77,7 @@ func (c *rawClient) send(data string) {
 	}
 }
 
-// expectResponse compares the body only for statusOK.
+// expectResponse compares the body only for status 200.
 func (c *rawClient) expectResponse(status int, body string) {
 	c.t.Helper()
 	response, err := http.ReadResponse(c.reader, nil)

@@ -27,7 +27,7 @@ func (c *GatheringConn) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-// writeGathered writes chunk with write to conn, which is a socket or TLS over a gatheringConn. Over TLS, write
+// writeGathered writes chunk with write to conn, which is a socket or TLS over a GatheringConn. Over TLS, write
 // may accept only a part of the records. hasUnsent is then true, and the next call sends the rest first.
 func writeGathered(conn net.Conn, chunk []byte, write func(net.Conn, []byte) (int, error)) (hasUnsent bool, err error) {
 	secured, isTLS := conn.(*tls.Conn)

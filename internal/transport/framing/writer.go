@@ -29,7 +29,7 @@ var chunkPool = sync.Pool{New: func() any { return new([ChunkBytes]byte) }}
 // Enqueueing never waits for the network.
 type FrameWriter struct {
 	flushInterval time.Duration
-	// isBatched, if set, reports that frames come in batches, so that a pause would only delay the end of one.
+	// IsBatched, if set, reports that frames come in batches, so that a pause would only delay the end of one.
 	IsBatched   func() bool
 	wakeup      chan struct{}
 	QueuedBytes atomic.Int64  // enqueued and not yet written
@@ -37,15 +37,15 @@ type FrameWriter struct {
 
 	mutex  sync.Mutex
 	chunks [][]byte
-	// isAnnounced says that run has been woken for chunks.
+	// isAnnounced says that Run has been woken for chunks.
 	isAnnounced bool
 	closed      bool
 
 	// writing is held during a write. It guards the remaining fields.
 	writing sync.Mutex
-	conn    net.Conn // nil unless run is running
+	conn    net.Conn // nil unless Run is running
 	batch   [][]byte
-	// hasUnsent says that flush left records in the gatheringConn.
+	// hasUnsent says that Flush left records in the GatheringConn.
 	hasUnsent bool
 }
 
@@ -54,13 +54,13 @@ func NewFrameWriter(flushInterval time.Duration, totalBytes *atomic.Int64) *Fram
 	return &FrameWriter{flushInterval: flushInterval, totalBytes: totalBytes, wakeup: make(chan struct{}, 1)}
 }
 
-// Enqueue copies one frame into the queue and wakes run. It returns false if the
+// Enqueue copies one frame into the queue and wakes Run. It returns false if the
 // writer is closed or backlogLimit bytes are already queued.
 func (w *FrameWriter) Enqueue(header FrameHeader, route string, payload []byte, backlogLimit int64) bool {
 	return w.AppendFrame(header, route, payload, backlogLimit, true)
 }
 
-// AppendFrame is enqueue if wakesWriter is true. Otherwise the caller must call flush.
+// AppendFrame is Enqueue if wakesWriter is true. Otherwise the caller must call Flush.
 func (w *FrameWriter) AppendFrame(header FrameHeader, route string, payload []byte, backlogLimit int64, wakesWriter bool) bool {
 	header.PayloadBytes = uint32(len(payload))
 	encoded := header.Encode()
@@ -86,7 +86,7 @@ func (w *FrameWriter) AppendFrame(header FrameHeader, route string, payload []by
 }
 
 // Flush writes a small queue on the caller's goroutine, which saves a thread wake-up.
-// It never waits: whatever the socket does not accept at once is left to run. The connection must use TLS.
+// It never waits: whatever the socket does not accept at once is left to Run. The connection must use TLS.
 func (w *FrameWriter) Flush() {
 	if w.QueuedBytes.Load() == 0 {
 		return
@@ -180,7 +180,7 @@ func (w *FrameWriter) writeQueue(write func(net.Conn, []byte) (int, error)) (err
 	return err
 }
 
-// Close discards the queue. It must not be called while run is writing.
+// Close discards the queue. It must not be called while Run is writing.
 func (w *FrameWriter) Close() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

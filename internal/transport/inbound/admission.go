@@ -29,7 +29,7 @@ var (
 )
 
 // SetRegisteredNodes replaces the keys of the nodes for which a public server reserves capacity.
-// Such a node proves its key with [ClientOptions.Key], and its connections are never evicted.
+// Such a node proves its key with transport.ClientOptions.Key, and its connections are never evicted.
 func (s *Server) SetRegisteredNodes(keys []protocol.PublicKey) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

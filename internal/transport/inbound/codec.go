@@ -10,7 +10,7 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// BlockingWire is [Blocking] for a function of wire messages. It serves [CallWire].
+// BlockingWire is [Blocking] for a function of wire messages. It serves transport.CallWire.
 func BlockingWire[T any, Request wire.Pointer[T], Response wire.Message](handle func(context.Context, Request) (Response, error)) Handler {
 	return Blocking(func(ctx context.Context, encoded []byte) ([]byte, error) { return AnswerWire(ctx, encoded, handle) })
 }
@@ -29,7 +29,7 @@ func AnswerWire[T any, Request wire.Pointer[T], Response wire.Message](ctx conte
 }
 
 // BlockingCBOR is [Blocking] for a function with CBOR-encoded parameter and
-// result. It serves [CallCBOR].
+// result. It serves transport.CallCBOR.
 func BlockingCBOR[Request, Response any](handle func(ctx context.Context, request Request) (Response, error)) Handler {
 	return Blocking(func(ctx context.Context, encoded []byte) ([]byte, error) {
 		var request Request

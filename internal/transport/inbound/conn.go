@@ -122,7 +122,7 @@ func (c *serverConn) sendResponse(callID uint64, status uint16, body []byte) {
 		}
 		return
 	}
-	// Past maxQueuedBytes only refusals are enqueued. A client that keeps
+	// Past framing.MaxQueuedBytes only refusals are enqueued. A client that keeps
 	// calling without reading them loses its connection.
 	header := framing.FrameHeader{Kind: framing.FrameResponse, CallID: callID, Argument: status}
 	if !c.stream.Enqueue(header, "", body, 2*framing.MaxQueuedBytes+framing.MaxMessageBytes) {

@@ -167,7 +167,7 @@ func (c *Call) readHTTPBody(body io.Reader, limit int) (isTruncated bool, err er
 }
 
 // progressReader is the source of a transfer. It grants another IOTimeout after each
-// smallMessageBytes, so that a slow transfer continues and a stalled one does not.
+// framing.SmallMessageBytes, so that a slow transfer continues and a stalled one does not.
 type progressReader struct {
 	source      io.Reader
 	conn        *serverConn
@@ -238,7 +238,7 @@ func (r *httpResponse) moveTo(response *fasthttp.Response) {
 	r.largeBody = nil
 }
 
-// countedBody is a copy of a response that counts in unsentBytes until it has
+// countedBody is a copy of a response that counts in Server.responseBytes until it has
 // been written or its connection has ended.
 type countedBody struct {
 	*progressReader
