@@ -101,7 +101,7 @@ func (o *Outbox) Detach(call *Call, cause error) {
 			o.failWaiting(detached, cause)
 		}
 	}
-	o.noteChanges(queues...)
+	o.recordChanges(queues...)
 }
 
 // listQueues returns the distinct queues of the tasks that are not done.

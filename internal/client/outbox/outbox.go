@@ -194,7 +194,7 @@ func (o *Outbox) StartSuccessorLog() {
 		}
 		o.appendPending(kept)
 	}
-	o.noteChanges(o.listQueues()...)
+	o.recordChanges(o.listQueues()...)
 }
 
 func (o *Outbox) setState(changed *write, state State, problem error) {

@@ -98,8 +98,8 @@ func (o *Outbox) postponeRetry(queue *keyQueue, now time.Duration) {
 	queue.retryDelay = min(max(2*queue.retryDelay, o.config.MinResendDelay), o.config.MaxResendDelay)
 }
 
-// noteChanges wakes whoever can now advance queues, and deletes the idle ones.
-func (o *Outbox) noteChanges(queues ...*keyQueue) {
+// recordChanges wakes whoever can now advance queues, and deletes the idle ones.
+func (o *Outbox) recordChanges(queues ...*keyQueue) {
 	for _, queue := range queues {
 		for _, pending := range queue.pending {
 			if pending.task != nil {

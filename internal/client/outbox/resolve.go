@@ -79,7 +79,7 @@ func (o *Outbox) RecordHolder(holder *protocol.Write, proof Proof, now time.Dura
 		queue.isVersionRecent = false
 	}
 	if !queue.isSending { // The end of the step notes the changes of all its holders at once.
-		o.noteChanges(queue)
+		o.recordChanges(queue)
 	}
 }
 
@@ -137,7 +137,7 @@ func (o *Outbox) Withdraw(id protocol.OperationID) (Status, bool) {
 	if withdrawn.State == Pending {
 		queue := o.queues[withdrawn.Write.Key]
 		o.withdrawWrite(queue, withdrawn, withdrawn.Write.Version, fmt.Errorf("%w: key %q version %d was canceled", ErrWithdrawn, queue.key, withdrawn.Write.Version))
-		o.noteChanges(queue)
+		o.recordChanges(queue)
 	}
 	return withdrawn.Status, true
 }

@@ -48,7 +48,7 @@ func (o *Outbox) FinishSend(step *Step, response SendResult) {
 			queue.permanentRefusalCount++
 		}
 	}
-	o.noteChanges(step.queues...)
+	o.recordChanges(step.queues...)
 }
 
 func (w *OutgoingWrite) isUnresolved() bool {
@@ -75,7 +75,7 @@ func (o *Outbox) FailSend(step *Step, err error, now time.Duration) error {
 			o.postponeRetry(queue, now)
 		}
 	}
-	if o.noteChanges(step.queues...); isTooLarge {
+	if o.recordChanges(step.queues...); isTooLarge {
 		return nil
 	}
 	return err
@@ -102,7 +102,7 @@ func (o *Outbox) DiscardSend(step *Step, err error, now time.Duration) {
 		queue.isSending = false
 		o.postponeRetry(queue, now)
 	}
-	o.noteChanges(step.queues...)
+	o.recordChanges(step.queues...)
 }
 
 // FinishRead ends a read. records has the verified record of each of step.Keys, or nil for a key
@@ -129,7 +129,7 @@ func (o *Outbox) FinishRead(step *Step, records map[string]*protocol.Write, now 
 			o.postponeRetry(queue, now)
 		}
 	}
-	o.noteChanges(step.queues...)
+	o.recordChanges(step.queues...)
 }
 
 // IsInspecting reports whether a read looks for the outcome of refused writes.

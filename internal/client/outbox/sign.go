@@ -65,7 +65,7 @@ func (o *Outbox) signWaiting(queue *keyQueue, lastNumber uint64, now time.Durati
 		}
 	}
 	if len(queue.waiting) < waitingCount {
-		o.noteChanges(queue)
+		o.recordChanges(queue)
 	}
 }
 

@@ -137,20 +137,20 @@ func (r *runningCall[T]) startAttempt(ctx context.Context, next plan) error {
 }
 
 func (r *runningCall[T]) performAttempt(ctx context.Context, attempted *target, attempt func(context.Context, *Node) (T, error)) {
-	value, err := attempt(transport.WithProgress(ctx, func(byteCount int) { r.noteProgress(attempted, byteCount) }), attempted.node)
+	value, err := attempt(transport.WithProgress(ctx, func(byteCount int) { r.recordProgress(attempted, byteCount) }), attempted.node)
 	select {
 	case r.outcomes <- outcome[T]{attempted, value, err}:
 	case <-ctx.Done():
 	}
 }
 
-func (r *runningCall[T]) noteProgress(attempted *target, byteCount int) {
+func (r *runningCall[T]) recordProgress(attempted *target, byteCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	attempted.noteProgress(byteCount, ReadUptime())
+	attempted.recordProgress(byteCount, ReadUptime())
 	if addedBytes := attempted.byteCount - max(r.maxByteCount, maxSmallTransferBytes); addedBytes > 0 && r.timeout != nil {
 		r.maxByteCount = attempted.byteCount
-		r.timeout.noteProgress(addedBytes, attempted.byteCount)
+		r.timeout.recordProgress(addedBytes, attempted.byteCount)
 	}
 }
 

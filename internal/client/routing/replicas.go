@@ -118,7 +118,7 @@ func (c *replicaCall) finishWithFailover(ctx context.Context, replica *Node, pen
 	b := c.balancer
 	c.first.node = replica
 	if c.first.start(startedAt); pending.IsSent() {
-		c.first.noteProgress(len(c.Route)+len(c.Body), startedAt)
+		c.first.recordProgress(len(c.Route)+len(c.Body), startedAt)
 	}
 	return Call[Response]{
 		Nodes: append([]*Node{replica}, b.listAlternatives(&c.Request, replica, ReadUptime())...), RoundTrip: b.options.RoundTrip,

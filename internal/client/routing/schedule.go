@@ -36,7 +36,7 @@ func (t *target) start(now time.Duration) {
 	*t = target{node: t.node, wasStarted: true, isRunning: true, sentAt: now, progressAt: now}
 }
 
-func (t *target) noteProgress(byteCount int, now time.Duration) {
+func (t *target) recordProgress(byteCount int, now time.Duration) {
 	if t.byteCount == 0 {
 		t.sentAt = now
 	}

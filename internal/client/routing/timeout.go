@@ -60,8 +60,8 @@ func (c *timeoutContext) Value(key any) any {
 	return c.Context.Value(key)
 }
 
-// noteProgress restarts the timeout after a transfer has grown by addedBytes to byteCount, as far as its rate allows.
-func (c *timeoutContext) noteProgress(addedBytes, byteCount int) {
+// recordProgress restarts the timeout after a transfer has grown by addedBytes to byteCount, as far as its rate allows.
+func (c *timeoutContext) recordProgress(addedBytes, byteCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.latestDeadline = c.latestDeadline.Add(time.Duration(addedBytes) * maxTimePerByte)

@@ -11,8 +11,8 @@ type demotion struct {
 	index, id uint64
 }
 
-// noteEntries takes entries that replace any from the index of the first on.
-func (d *demotion) noteEntries(entries []*raftpb.Entry) {
+// recordEntries takes entries that replace any from the index of the first on.
+func (d *demotion) recordEntries(entries []*raftpb.Entry) {
 	for _, entry := range entries {
 		if entry.GetIndex() <= d.index {
 			*d = demotion{}

@@ -76,8 +76,8 @@ func (c *Core) tickElection() {
 	}
 }
 
-// noteElectionMessage takes each message of a peer before the Raft library does.
-func (c *Core) noteElectionMessage(message *raftpb.Message) {
+// recordElectionMessage takes each message of a peer before the Raft library does.
+func (c *Core) recordElectionMessage(message *raftpb.Message) {
 	e := &c.election
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:

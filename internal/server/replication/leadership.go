@@ -62,7 +62,7 @@ func (c *Core) Resign(now time.Duration) (isHandingOver bool) {
 		return false
 	}
 	successor, _ := c.selectSuccessor()
-	c.handOver(successor)
+	c.transferLeadership(successor)
 	c.advance()
 	return successor != protocol.PublicKey{}
 }
@@ -114,18 +114,18 @@ func (c *Core) tickLeadership() {
 	switch {
 	case heardCount <= len(c.membership.Voters)/2:
 		// If only its inbound traffic is lost, its heartbeats would delay an election by another timeout.
-		if c.handOver(successor) {
+		if c.transferLeadership(successor) {
 			c.warnf("this leader hears no majority; handing over to %s", successor)
 		}
-	case l.commits.isSlow && c.handOver(successor):
+	case l.commits.isSlow && c.transferLeadership(successor):
 		c.warnf("this leader commits in %s; handing over to %s, which would take %s", ownDelay, successor, successorDelay)
 		// The penalty stays below maxDelay, so the replica remains a successor for a leader that stops.
 		l.commits, l.penaltyDelay, l.penaltyExpiry = slowness{}, min(ownDelay+penaltyMargin, maxDelay/slownessFactor), c.now+handoverPenalty
 	}
 }
 
-// noteEntries takes the entries that the log gains. Committed ones do not count, because they may be an old backlog.
-func (c *Core) noteEntries(entries []*raftpb.Entry) {
+// recordEntries takes the entries that the log gains. Committed ones do not count, because they may be an old backlog.
+func (c *Core) recordEntries(entries []*raftpb.Entry) {
 	l, commitIndex := &c.leadership, c.raft.BasicStatus().GetCommit()
 	if c.now-l.windowStart >= time.Second {
 		l.windowStart, l.proposedBytes = c.now, 0
@@ -164,8 +164,8 @@ func (c *Core) reviewPenalty() {
 	}
 }
 
-// handOver stops the proposals and makes successor campaign. It reports false if that is zero or a hand-over is in progress.
-func (c *Core) handOver(successor protocol.PublicKey) bool {
+// transferLeadership stops the proposals and makes successor campaign. It reports false if that is zero or a hand-over is in progress.
+func (c *Core) transferLeadership(successor protocol.PublicKey) bool {
 	if successor == (protocol.PublicKey{}) || c.raft.BasicStatus().LeadTransferee != raft.None {
 		return false
 	}

@@ -38,7 +38,7 @@ func (s storage) Snapshot() (*raftpb.Snapshot, error) {
 func (c *Core) startRaft(hardState *raftpb.HardState) {
 	_, c.state.Last = GetBounds(c.config.Log)
 	unapplied, _ := c.config.Log.Entries(c.applied.Index+1, c.state.Last.Index+1, math.MaxUint64) // It fails only if there are none.
-	c.demotion.noteEntries(unapplied)
+	c.demotion.recordEntries(unapplied)
 	c.state.Term = hardState.GetTerm()
 	c.election.configuredTicks = int(c.config.ElectionTimeout / c.config.GetTickInterval())
 	c.election.timeoutTicks = c.election.configuredTicks
@@ -82,7 +82,7 @@ func (c *Core) receiveRaftMessage(from protocol.PublicKey, data []byte) {
 // step passes a peer's message to Raft, with the corrections that a lost disk makes necessary.
 func (c *Core) step(message *raftpb.Message) {
 	isAccepted := true
-	c.relays.noteSender(message.GetFrom())
+	c.relays.recordSender(message.GetFrom())
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		candidate := Position{Term: message.GetLogTerm(), Index: message.GetIndex()}
@@ -108,7 +108,7 @@ func (c *Core) step(message *raftpb.Message) {
 	default:
 	}
 	if isAccepted {
-		c.noteElectionMessage(message)
+		c.recordElectionMessage(message)
 		_ = c.raft.Step(message) // The errors are a local message type and a sender that is no member.
 	}
 }
@@ -157,8 +157,8 @@ func (c *Core) handleReady(ready raft.Ready) {
 	}
 	if count := len(ready.Entries); count > 0 {
 		c.state.Last = Position{ready.Entries[count-1].GetTerm(), ready.Entries[count-1].GetIndex()}
-		c.noteEntries(ready.Entries)
-		c.demotion.noteEntries(ready.Entries)
+		c.recordEntries(ready.Entries)
+		c.demotion.recordEntries(ready.Entries)
 	}
 	for _, message := range ready.Messages {
 		switch message.GetType() {

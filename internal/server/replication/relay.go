@@ -64,7 +64,7 @@ func newRelayPlan() relayPlan {
 	return relayPlan{relays: map[uint64]uint64{}, activeUntil: map[uint64]time.Duration{}, excludedUntil: map[uint64]time.Duration{}, heard: map[uint64]bool{}}
 }
 
-func (p *relayPlan) noteSender(id uint64) { p.heard[id] = true }
+func (p *relayPlan) recordSender(id uint64) { p.heard[id] = true }
 
 // assignGroups groups readReplicas by position, so that one's failure changes no other group.
 func (p *relayPlan) assignGroups(readReplicas []uint64, isLagging map[uint64]bool, now time.Duration) {

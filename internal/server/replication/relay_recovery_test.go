@@ -11,8 +11,8 @@ func TestRecoveringReadReplicaGetsAppendsDirectly(t *testing.T) {
 	leader, keys := group.findLeader(), makeKeys("rs")
 	ids := []uint64{deriveID(keys[0]), deriveID(keys[1])}
 	isRelayed := func() bool {
-		leader.relays.noteSender(ids[0])
-		leader.relays.noteSender(ids[1])
+		leader.relays.recordSender(ids[0])
+		leader.relays.recordSender(ids[1])
 		leader.relays.assignGroups(ids, nil, group.now)
 		return leader.relays.relays[ids[1]] == ids[0]
 	}

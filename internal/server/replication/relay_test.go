@@ -16,7 +16,7 @@ func TestSilentOrLaggingReadReplicaLeavesItsGroup(t *testing.T) {
 	expectRelays := func(heard []uint64, isLagging map[uint64]bool, expected map[uint64]uint64) {
 		t.Helper()
 		for _, id := range heard {
-			plan.noteSender(id)
+			plan.recordSender(id)
 		}
 		if plan.assignGroups([]uint64{1, 2, 3, 4}, isLagging, now); !maps.Equal(plan.relays, expected) {
 			t.Fatalf("relays are %v; expected %v", plan.relays, expected)

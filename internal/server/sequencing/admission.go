@@ -40,8 +40,8 @@ type leaderLoad struct {
 	busyExpiry time.Duration
 }
 
-// noteLeaderRound takes a round of the leader that has just ended.
-func (c *Core[Requests]) noteLeaderRound() {
+// recordLeaderRound takes a round of the leader that has just ended.
+func (c *Core[Requests]) recordLeaderRound() {
 	l := &c.load
 	if duration := c.now - c.round.startTime; duration > 2*c.config.TickInterval {
 		l.lateTime += duration

@@ -22,8 +22,8 @@ type congestion struct {
 	windowEnd, decayTime time.Duration
 }
 
-// noteLatency takes the time from the submission of this replica's requests to their batch.
-func (c *Core[Requests]) noteLatency(latency time.Duration) {
+// recordLatency takes the time from the submission of this replica's requests to their batch.
+func (c *Core[Requests]) recordLatency(latency time.Duration) {
 	g := &c.congestion
 	if g.windowEnd == 0 {
 		g.minLatencies[1] = latency

@@ -202,7 +202,7 @@ func (c *Core[Requests]) Receive(now time.Duration, from protocol.PublicKey, rou
 	case RouteCollected:
 		c.receiveCollected(from, data)
 	case RouteLightClients:
-		c.noteLightClient()
+		c.recordLightClient()
 	case RouteRoot:
 		c.receiveReport(from, data)
 	}

@@ -99,7 +99,7 @@ func (c *Core[Requests]) NextStep(now time.Duration, timestampMillis uint64, has
 			if now < r.deadline {
 				return Step{Wait: WaitForDeadline, Deadline: r.deadline}
 			}
-			c.noteLeaderRound()
+			c.recordLeaderRound()
 			return c.startRound()
 		case phaseRespond:
 			c.proposeBatches(timestampMillis) // Raft drops what peers sent to a former leader, and they send it again.

@@ -130,7 +130,7 @@ func (c *Core[Requests]) ClassifyClients(now time.Duration, demands []Demand) {
 		return
 	}
 	c.now = now
-	if c.noteLightClient(); now >= classes.nextReportTime {
+	if c.recordLightClient(); now >= classes.nextReportTime {
 		classes.nextReportTime = now + lightReportInterval
 		for _, peer := range c.peers {
 			c.send(peer, RouteLightClients, nil)
@@ -138,7 +138,7 @@ func (c *Core[Requests]) ClassifyClients(now time.Duration, demands []Demand) {
 	}
 }
 
-func (c *Core[Requests]) noteLightClient() {
+func (c *Core[Requests]) recordLightClient() {
 	c.clients.lightExpiry, c.status.HasLightClients = c.now+lightDuration, true
 }
 
