@@ -44,3 +44,20 @@ These seeds belong to the workloads of their time. Failures that were the simula
 | Cosigned heads extend the recovered views | Not run. With f = 1, a second confirmed branch needs a faulty member besides the one that lost its disk |
 
 Seven older mutants of the ledger and the aggregator are still caught by a rule check, not by a guarantee. Three of the server's are caught as a lack of progress.
+
+## 100,000 seeds
+
+Seeds 0 to 99,999 at commit `94a2238`: **0 violations**. Forty 8-core machines took 96 to 171 s each. Three earlier runs of these seeds found most of the defects above;
+in one, 421 seeds panicked in the simulator's own adversary, and in two, one machine's share did not finish.
+
+| | Count |
+| --- | --- |
+| clusters of 3 voters, of 5 | 26,669; 12,085 |
+| random losses of a replica's disk, voter replacements | 30,027; 4,598 |
+| clock steps of replicas, of validators | 55,684; 17,022 |
+| clients | 3,783,179 |
+| confirmed calls under `require`, `wait`, `background` | 1,076,753; 1,094,407; 668,243 |
+| final verdicts: `consistent`, `convicted`, `unverified` | 218,354; 160,666; 73,247 |
+
+All 71 mutants were caught at that commit, in at most 143 s with one workload on each of four 8-core machines. The latest first catches were seeds 270 (`C3_no_view_query`)
+and 331 (`C1_cosigns_before_the_replay`); any change to a core moves them, so the suite allows 800. The default test took 50 s on 2 cores.

@@ -18,7 +18,7 @@ import (
 // CI turns it on, and so should any change to the workload or the checks (journal/deterministic-simulator.md).
 var testsMutants = flag.Bool("mutants", false, "run TestMutantsAreCaught")
 
-var mutantSeedCount = flag.Uint64("mutant-seeds", 500, "number of seeds within which each mutant must be caught")
+var mutantSeedCount = flag.Uint64("mutant-seeds", 800, "number of seeds within which each mutant must be caught")
 
 // patch replaces original, which must occur exactly once in the file at path below the module root.
 type patch struct{ path, original, replacement string }
