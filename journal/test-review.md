@@ -41,7 +41,7 @@ conditions: 17 tests were gone, and 57 functions had such lines. The removed ass
 | Commands | Exit code 3 in `TestClientCommands`; 502 for the stale value in `TestConvictionReachesOperators`; later writes in the mirror export; the retired log in `TestKeyRotation` |
 | Aggregator, directory | Forged for unrequested receipts; the bundle tree's sizes; `IsSlow` in the two lag tests, with a new test of the provider's lag; the second-last entry in `TestBootstrapFromLiveStore` |
 | Server, transport | The signer, sequencer and shedding tests on the cores; `HasRecentDownload`; the stalled disk of the slow leader; eviction for refusal at `max_connections` |
-| Contract, tools | Distinct views in the direct lane; `ClassQueued`; the clock tolerance between shards only; format version 3 as the later one; a complete seed for `FuzzCheckAttestation` |
+| Contract, tools | Distinct views in the direct lane; `ClassQueued`; the clock tolerance between shards only; format version 3 as the later one; the cheat's epoch for epoch 0 in `TestFloodDelaysNoConviction`; a complete seed for `FuzzCheckAttestation` |
 | TypeScript | `not_covered`; the new store keys; established `background` victims; `nodes.test.ts` in virtual time; the closing page's receipt |
 
 ## Changed by the reviewer
@@ -54,6 +54,7 @@ These have had no second review. Each failed in a full run.
 | The freeze test with go-tuf | `import` refuses files of mode 0600, and the gateway no longer serves a frozen read | The files have go-tuf's mode, 0644. The frozen timestamp must get 502, and the conviction must still name it |
 | `TestFollowerReplaysLogDuringAppends` | A leader whose writes lag refuses pages with values | On that refusal alone, the read replica must answer |
 | `TestAttestationIsProvableAfterClusterRestart` | A duplicate now gets a request for receipts while its view is not replayed | It must get one exactly if the view is unmatched |
+| `TestScoreAcceptsOnlyTheCheatsOwnOutcome` | The injector now calls its load generator, which was nil | It has one |
 | `TestLedgerAndNetworkFaults` | Aggregators do not call `/v1/entries` while the leader pushes, so nothing was blocked | The test makes those calls |
 | `TestMigrationFromAggregators` | A write is no *later* write once a verdict covers it, which a slow run allows | It must be listed unless its index is below `audited_size` |
 
@@ -65,3 +66,12 @@ These have had no second review. Each failed in a full run.
 | --- | --- |
 | Three server tests with values of 0.5 to 16 MB, with the race detector | Writes timed out. I first blamed the machine's load, but it recurred. Two thirds of the profile was the detector's runtime, mostly in the kernel. With `GORACE=clear_shadow_mmap_threshold=1000000000`, `TestLargeConditionalAndMultiKeyReads` took 3.7 and 4.0 s instead of 16 and 23 s, so CI sets it |
 | TypeScript, "concurrent views are all linked by the next request" | Once, at a load average of 170 to 420 on 32 cores, one of 100 reads timed out in its view query. The guess that queries go out one per 100 ms was wrong: with the leader's `/v1/cosign` blocked, 100 reads took 1.0 and 1.3 s, nearly all of it the client's CPU. So lack of CPU is likely, but not shown |
+
+## The README's commands on 2 cores
+
+Three 2-core VMs each ran a fresh, vendored copy twice. The second VM also ran two busy loops. The first build took 85 to 165 s.
+
+| Commit | `demo`, s | `go test ./...`, s | Failed tests |
+| --- | --- | --- | --- |
+| Before the changes above | 30, 32, 28 | 582, 766, 517 | Two of those above on each VM. Once the slow leader's test, before its disk stalled |
+| `fdb27ba` | 29, 31, 29 | 585, 699, 503 | `TestAttestationIsProvableAfterClusterRestart` on the third. The runs were not repeated after its change |

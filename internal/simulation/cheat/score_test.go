@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/simulation/load"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/report"
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
@@ -48,7 +49,7 @@ func TestScoreAcceptsOnlyTheCheatsOwnOutcome(t *testing.T) {
 		{"accusation believed", scenario.CheatFalseAccusation, newFinalView(protocol.Convicted, others), "epoch 0 is convicted"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			injector := &Injector{monitor: &monitor{}, options: Options{OnResult: func(report.Cheat) {}}}
+			injector := &Injector{monitor: &monitor{}, options: Options{Generator: new(load.Generator), OnResult: func(report.Cheat) {}}}
 			injector.monitor.view.Store(test.view)
 			scored := injector.addTrials([]scenario.Cheat{{Kind: test.kind}})[0]
 			scored.namedKeys = []string{"key"}
