@@ -36,3 +36,8 @@ A larger connection pool in the generator gave no clear gain, and the cause is n
 | `31564f1`, `require` | The run never ended, and was stopped at 260 s. The clients that set up each cheat required confirmations too, and a convicted log confirms nothing | Fixed in the generator (`ddce337`): from the first cheat on, only the victims use `require` |
 | Without confirmation, on a starved host | The host withheld 39% of the CPU time. Only 34% of the operations completed; cheat to conviction was 31.2 s at p50 and 52.6 s at p99 | Not used as the starting figure, since it would overstate the gain |
 | `a12cf4d`, forks, on a starved host | 13.04 s at p50 and 13.59 s at p99, but 98.9% completed, which fails the `completion` check. The slowest verdict took 79.8 s | On the starved host, CPU per operation was at least 2.4 times the usual. The last row of the table above is the later run |
+
+## After fair shares and the voter fixes
+
+`woodvale-cheats.yaml` at `c6df69d` gave 7.59 s at the median and 8.29 s at p99. `woodvale.yaml` passed for its full ten minutes at `94a2238`, with default settings and a read p99 of 37 ms.
+Its clients attest through the generator's pool of 960 workers, whereas those of the cheat scenarios each attest on their own timer. That difference is a suspect for the slow boundaries of the latter, and is untested.
