@@ -71,18 +71,22 @@ func (j *journal) saveStatus(status *session.LogStatus) {
 	if j.savedStatus = status; isNew {
 		j.putMessage(func() string { return configurationPrefix + status.ID.String() }, (*configurationList)(&status.Configurations))
 	}
-	if status.IsChecked && (isNew || !saved.IsChecked || (len(status.Configurations) > 1 && saved.Epoch != status.Epoch)) {
-		j.putMessage(func() string { return checkedPrefix + status.ID.String() }, &checkedStatus{Epoch: status.Epoch})
+	if status.IsChecked && (isNew || !saved.IsChecked || saved.HasRelayedMembers != status.HasRelayedMembers || (len(status.Configurations) > 1 && saved.Epoch != status.Epoch)) {
+		j.putMessage(func() string { return checkedPrefix + status.ID.String() }, &checkedStatus{status.Epoch, status.HasRelayedMembers})
 	}
 }
 
 // checkedStatus is the value under checkedPrefix.
 type checkedStatus struct {
-	Epoch uint64
+	Epoch             uint64
+	HasRelayedMembers bool
 }
 
 // Code implements wire.Message.
-func (s *checkedStatus) Code(c *wire.Codec) { c.Uint(&s.Epoch) }
+func (s *checkedStatus) Code(c *wire.Codec) {
+	c.Uint(&s.Epoch)
+	c.Bool(&s.HasRelayedMembers)
+}
 
 type configurationList []protocol.LogConfiguration
 

@@ -21,8 +21,11 @@ func (l *auditedLog) learnConfiguration(ctx context.Context, affinity *routing.A
 			if err = l.callRelay(n.ctx, session.RelayTimeout, affinity, protocol.RouteLogStatus, nil, &proof); err == nil {
 				err = proof.Verify(n.genesis, n.options.SignatureCache)
 			}
-			if err == nil && l.status.Load().AcceptsRelayed(proof.Status.Configurations) {
-				_, err = n.adoptStatus(session.NewLogFacts(&proof.Status, false), proof.Status.Configurations)
+			if err != nil {
+				return struct{}{}, err
+			}
+			if facts, isAccepted := l.status.Load().AcceptRelayed(&proof.Status); isAccepted {
+				_, err = n.adoptStatus(facts, proof.Status.Configurations)
 			}
 			return struct{}{}, err
 		}).wait(ctx)

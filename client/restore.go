@@ -81,7 +81,7 @@ func (c *Client) loadStatuses() error {
 		if err != nil {
 			return err
 		}
-		if _, err := c.network.adoptStatus(session.LogFacts{Epoch: checked.Epoch, IsChecked: isChecked}, configurations); err != nil {
+		if _, err := c.network.adoptStatus(session.LogFacts{Epoch: checked.Epoch, IsChecked: isChecked, HasRelayedMembers: checked.HasRelayedMembers}, configurations); err != nil {
 			return err
 		}
 	}

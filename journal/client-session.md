@@ -50,3 +50,9 @@ servers later in a session, because a relayed call that had waited for its turn 
 
 `BenchmarkOpenReturningSession`, 31 validators: 1,130 µs with `NewNetwork` (one run), of which 62% validated the genesis file again. With `NewIsolatedNetwork`, and without validating
 the stored copy of the genesis configuration, it took 127, 80 and 60 µs.
+
+## Chained relayed configurations
+
+A review found that the overlap of a relayed configuration was checked against the latest known one, even if that was relayed too. With the history abcd, abce, aceg, two old proofs led a client from
+abcd to aceg, where one faulty member and two retired ones form a quorum. The client now stores that it has relayed members, and accepts no further ones until the validators have answered.
+Every second replacement of a member therefore sends the clients to the validators once.

@@ -2,7 +2,8 @@
 
 **Decision.** `wait` is the default. The rule was: `wait` if it meets its target of 40 ms at p99 with any one aggregator dead or slow, and otherwise `background`.
 At 1,600 operations/s it met the target with one aggregator paused and with one killed. At full load with all four it was at the target: reads 37.6 ms, writes **41.2 ms**.
-Full load with a dead or slow aggregator was not measured for this decision. One later run at full load with a dead aggregator missed the target, with **77.6 ms** for reads and **74.7 ms** for writes, so the default rests on the next paragraph and not on that rule.
+Full load with a dead or slow aggregator was not measured for this decision. One later run at full load with a dead aggregator missed the target, with **77.6 ms** for reads and **74.7 ms** for writes, so the default rests on the next paragraph and not on that rule alone.
+A second such run, at `640a847` and with the generator's pool attesting at the boundary, met it: 34.5 and 37.8 ms.
 [docs/performance.md](../docs/performance.md) has the current figures.
 
 `background` would not have lowered the p99 much. The first call of every session waits under each policy, and the simulated sessions, which end with each attestation, have about 9 reads.

@@ -75,3 +75,9 @@ Three 2-core VMs each ran a fresh, vendored copy twice. The second VM also ran t
 | --- | --- | --- | --- |
 | Before the changes above | 30, 32, 28 | 582, 766, 517 | Two of those above on each VM. Once the slow leader's test, before its disk stalled |
 | `fdb27ba` | 29, 31, 29 | 585, 699, 503 | `TestAttestationIsProvableAfterClusterRestart` on the third. The runs were not repeated after its change |
+
+## Review of the last changes
+
+A further reading found the changes to the admin port, TUF freeze, follower replay, score and ledger fault tests as strict as before, and the exception in the vote-order check justified.
+The test of a duplicate attestation accepted `conflicting` for an honest view, and no longer does. Three remain weaker: the simulator's recovery check skips a start with overflowed views,
+the migration test takes the audited size from `migrate` itself, and CI's 300 seeds are shared by four workloads.

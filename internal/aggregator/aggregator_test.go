@@ -28,7 +28,7 @@ func TestAttestationIsProvableAfterClusterRestart(t *testing.T) {
 		stop()
 	}
 	c.startAggregators(0, 1, 2)
-	if duplicate := c.sendAttestation(attestation, 0); duplicate.Epoch != epoch || duplicate.RequestsReceipts != (duplicate.Statuses[0] != protocol.ViewMatched) {
+	if duplicate := c.sendAttestation(attestation, 0); duplicate.Epoch != epoch || duplicate.Statuses[0] == protocol.ViewConflicting || duplicate.RequestsReceipts != (duplicate.Statuses[0] != protocol.ViewMatched) {
 		t.Fatalf("the duplicate's acknowledgment is %+v; expected epoch %d, and a request only for an unmatched view", duplicate, epoch)
 	}
 	bundle := c.requireOutcome(epoch, protocol.Consistent).Bundles[0]

@@ -31,6 +31,8 @@ type LogFacts struct {
 	DecidedEpochs uint64
 	// IsChecked says that the validators have proven the status at some time, so it is not just that of the genesis file.
 	IsChecked bool
+	// HasRelayedMembers says that only the provider has shown some aggregators of the latest configuration.
+	HasRelayedMembers bool
 }
 
 // NewLogFacts returns the facts of a proven status. isChecked says that it is the latest among those of more than a third of the validators.
@@ -50,6 +52,8 @@ func NewLogStatus(ledger protocol.Hash, configurations []protocol.LogConfigurati
 // Older information changes nothing, and then the result is s.
 func (s *LogStatus) Merge(facts LogFacts, configurations []protocol.LogConfiguration) *LogStatus {
 	facts.Epoch = max(facts.Epoch, s.Epoch)
+	isLatestChecked := facts.IsChecked && len(configurations) > 0 && configurations[len(configurations)-1].Sequence >= s.GetSequence()
+	facts.HasRelayedMembers = facts.HasRelayedMembers || (s.HasRelayedMembers && !isLatestChecked)
 	facts.Convicted, facts.Retired, facts.IsChecked = facts.Convicted || s.Convicted, facts.Retired || s.Retired, facts.IsChecked || s.IsChecked
 	if facts.DecidedEpochs <= s.DecidedEpochs {
 		facts.DecidedEpochs, facts.Unverified = s.DecidedEpochs, s.Unverified
@@ -117,23 +121,33 @@ func (s *LogStatus) AcceptsBoundaries(nonce protocol.Hash, relayed *protocol.Rel
 	})
 }
 
-// AcceptsRelayed reports whether proven configurations may come from the provider, which could hide that they were replaced since.
-// Each group must keep 2f+1 members of the latest known one, so that each of its quorums has an honest one of those.
-func (s *LogStatus) AcceptsRelayed(configurations []protocol.LogConfiguration) bool {
-	known := &s.Configurations[len(s.Configurations)-1]
-	return !slices.ContainsFunc(configurations, func(next protocol.LogConfiguration) bool {
-		return next.Descriptor != known.Descriptor || !slices.EqualFunc(known.AggregatorGroups, next.AggregatorGroups, shareQuorum)
-	})
+// AcceptRelayed returns the facts of a proven status if it may come from the provider, which could hide a later one. Each group
+// must keep 2f+1 members that the validators have shown, so that each of its quorums has an honest one of those.
+// A second change of members needs the validators, or a chain of relayed changes could replace them all.
+func (s *LogStatus) AcceptRelayed(status *protocol.LogStatus) (facts LogFacts, isAccepted bool) {
+	known, facts := &s.Configurations[len(s.Configurations)-1], NewLogFacts(status, false)
+	for _, next := range status.Configurations {
+		if next.Descriptor != known.Descriptor || len(next.AggregatorGroups) != len(known.AggregatorGroups) {
+			return facts, false
+		}
+		for index, group := range known.AggregatorGroups {
+			sharedCount := countSharedMembers(group, next.AggregatorGroups[index])
+			if len(group) != len(next.AggregatorGroups[index]) || sharedCount < group.Quorum() {
+				return facts, false
+			}
+			facts.HasRelayedMembers = facts.HasRelayedMembers || sharedCount < len(group)
+		}
+	}
+	return facts, !facts.HasRelayedMembers || (s.IsChecked && !s.HasRelayedMembers)
 }
 
-func shareQuorum(first, second protocol.AggregatorGroup) bool {
-	sharedCount := 0
+func countSharedMembers(first, second protocol.AggregatorGroup) (sharedCount int) {
 	for _, member := range first {
 		if slices.ContainsFunc(second, func(other protocol.Endpoint) bool { return other.PublicKey == member.PublicKey }) {
 			sharedCount++
 		}
 	}
-	return len(first) == len(second) && sharedCount >= first.Quorum()
+	return sharedCount
 }
 
 // checkGenesisStatus starts the query of a client that knows only the genesis file. Calls wait for its first attempt alone.
