@@ -51,3 +51,8 @@ Two queues were bounded in items and not in time:
   The queries' latency under a flood was not measured.
 
 Floods of ledger submissions, of relayed attestations and through an edge were not run here.
+
+## The fault controller needs its stream
+
+Plain HTTP for operator commands also moved the devnet's fault controller off its stream, so a 1 s ledger flood began with 32 TLS handshakes. In one run of `go test ./...` on 2 contended cores
+the flood delivered only 57 writes, and `TestLedgerAndNetworkFaults` failed. The controller uses a stream again. The validators' time share for anonymous submissions is a second suspect, not excluded.

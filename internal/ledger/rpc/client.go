@@ -28,6 +28,9 @@ const (
 
 // Options configures a [Client]. The zero value is valid.
 type Options struct {
+	// Stream makes the default Dial use one stream, which saves a TLS handshake for each concurrent call. It is off
+	// because proxies do not forward it by default (journal/connection-admission.md); set it for direct connections.
+	Stream bool
 	// Dial returns the connection to a validator; the caller closes it. A node
 	// passes its Node.Dial. By default the client opens its own connections.
 	Dial func(protocol.Endpoint) (*transport.Client, error)
@@ -48,7 +51,7 @@ func NewClient(genesis *protocol.Genesis, options Options) (*Client, error) {
 	c := &Client{genesis: genesis, cache: options.Cache, ownsConns: options.Dial == nil}
 	if c.ownsConns {
 		options.Dial = func(endpoint protocol.Endpoint) (*transport.Client, error) {
-			return transport.NewClient(endpoint, transport.ClientOptions{}) // HTTP passes every proxy
+			return transport.NewClient(endpoint, transport.ClientOptions{Stream: options.Stream})
 		}
 	}
 	for index, endpoint := range genesis.Validators {

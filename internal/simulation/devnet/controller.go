@@ -67,7 +67,7 @@ func newController(d *deployment.Deployment) (*Controller, error) {
 	}
 	c.ledgerController = ledgerfault.NewController(d.Genesis, validators)
 	c.ledgerController.IsSuspended = func(index int) bool { return c.hasProcessFault(c.ListNodes(deployment.RoleValidator)[index]) }
-	if c.Ledger, err = rpc.NewClient(d.Genesis, rpc.Options{}); err != nil {
+	if c.Ledger, err = rpc.NewClient(d.Genesis, rpc.Options{Stream: true}); err != nil {
 		return nil, err
 	}
 	return c, nil
