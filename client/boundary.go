@@ -23,7 +23,7 @@ func (c *Client) queryBoundary(log *auditedLog, query *session.BoundaryQuery) {
 			return timedBoundary{}, err
 		}
 		median := session.SelectBoundary(&c.network.genesis.Ledger, answers)
-		log.learnConfiguration(c.network.ctx, &c.affinity, query.Log, median.ConfigurationSequence)
+		log.resolveConfiguration(c.network.ctx, &c.affinity, query.Log, median.ConfigurationSequence)
 		log.mergeStatus(session.LogFacts{Epoch: median.Epoch}, nil)
 		return timedBoundary{median, time.Now()}, nil
 	}).wait(c.network.ctx)
@@ -41,7 +41,7 @@ func (l *auditedLog) fetchBoundaries(query *session.BoundaryQuery, affinity *rou
 	var relayed protocol.RelayedBoundaries
 	err = l.callRelay(l.network.ctx, min(session.RelayTimeout, query.Timeout), affinity, protocol.RouteRelayBoundary, nonce[:], &relayed)
 	if err == nil && len(relayed.Boundaries) > 0 &&
-		l.learnConfiguration(l.network.ctx, affinity, query.Log, relayed.Boundaries[0].Boundary.ConfigurationSequence).AcceptsBoundaries(nonce, &relayed) {
+		l.resolveConfiguration(l.network.ctx, affinity, query.Log, relayed.Boundaries[0].Boundary.ConfigurationSequence).AcceptsBoundaries(nonce, &relayed) {
 		for _, signed := range relayed.Boundaries {
 			answers = append(answers, signed.Boundary)
 		}

@@ -55,7 +55,7 @@ func (s *sessionCall) exchangeMessages(ctx context.Context, route, confirmedRout
 		return responseByteCount, nil
 	}
 	if confirmed.Confirmation != nil {
-		s.Log = s.log.learnConfiguration(ctx, &s.client.affinity, s.Log, confirmed.Confirmation.ConfigurationSequence)
+		s.Log = s.log.resolveConfiguration(ctx, &s.client.affinity, s.Log, confirmed.Confirmation.ConfigurationSequence)
 	}
 	verify(confirmed.Confirmation)
 	return responseByteCount, nil

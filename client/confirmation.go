@@ -58,7 +58,7 @@ func (c *Client) GetConfirmedOperation() uint64 {
 func (c *Client) queryConfirmation(log *auditedLog, query *session.ConfirmationQuery) {
 	var response protocol.DetachedConfirmation
 	if log.callRelay(c.network.ctx, protocol.ViewQueryDeadline, &c.affinity, protocol.RouteConfirmation, wire.Encode(&query.View), &response) == nil {
-		query.Log = log.learnConfiguration(c.network.ctx, &c.affinity, query.Log, response.Confirmation.ConfigurationSequence)
+		query.Log = log.resolveConfiguration(c.network.ctx, &c.affinity, query.Log, response.Confirmation.ConfigurationSequence)
 		query.VerifyResponse(&response)
 	}
 	c.updateSession(func(now time.Duration) { c.session.FinishConfirmationQuery(now, query) })

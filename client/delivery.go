@@ -90,7 +90,7 @@ func (d *delivery) collectAcknowledgments(ctx context.Context) error {
 	var relayed protocol.RelayedAcknowledgments
 	if d.log.callRelay(ctx, timeout, &d.client.affinity, protocol.RouteRelayAttest, d.encoded, &relayed) == nil {
 		for _, next := range relayed.Acknowledgments {
-			d.log.learnConfiguration(relayCtx, &d.client.affinity, d.log.status.Load(), next.Acknowledgment.ConfigurationSequence)
+			d.log.resolveConfiguration(relayCtx, &d.client.affinity, d.log.status.Load(), next.Acknowledgment.ConfigurationSequence)
 		}
 		if d.isOutdated() {
 			d.updateLog()

@@ -39,7 +39,7 @@ func (n *Network) startRefresh() *fetchResult[*ledgerState] {
 			if err != nil {
 				return nil, err
 			}
-			log.noteProgress(logState.Progress)
+			log.mergeProgress(logState.Progress)
 		}
 		return state, nil
 	})
@@ -96,9 +96,9 @@ type AuditDelay struct {
 	Blocks uint64 `json:"blocks"`
 	// MissingBundles lists the aggregators without a bundle, while the epoch is not closed.
 	MissingBundles []protocol.Endpoint `json:"missing_bundles,omitempty"`
-	// Server is what the server owes for the closed epoch, or 0.
+	// Server is what the closed epoch still lacks from the server, or 0.
 	Server protocol.Reason `json:"server,omitempty"`
-	// MissingReports lists the aggregators without a report, once the server owes nothing.
+	// MissingReports lists the aggregators without a report, once nothing from the server is missing.
 	MissingReports []protocol.Endpoint `json:"missing_reports,omitempty"`
 }
 

@@ -67,7 +67,7 @@ type auditedLog struct {
 	// status never has a later configuration than nodeSet.
 	status   atomic.Pointer[session.LogStatus]
 	boundary sharedFetch[timedBoundary]
-	// relayedStatus is the request of learnConfiguration.
+	// relayedStatus is the request of resolveConfiguration.
 	relayedStatus sharedFetch[struct{}]
 
 	mutex    sync.Mutex

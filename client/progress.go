@@ -35,8 +35,8 @@ type provenProgress struct {
 	source      *routing.Node
 }
 
-// noteProgress merges verified progress, whose fields only move forward, and returns the latest known.
-func (l *auditedLog) noteProgress(progress protocol.Progress) protocol.Progress {
+// mergeProgress merges verified progress, whose fields only move forward, and returns the latest known.
+func (l *auditedLog) mergeProgress(progress protocol.Progress) protocol.Progress {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	known := &l.progress
@@ -51,7 +51,7 @@ func (l *auditedLog) noteProgress(progress protocol.Progress) protocol.Progress 
 	return *known
 }
 
-func (l *auditedLog) getProgress() protocol.Progress { return l.noteProgress(protocol.Progress{}) }
+func (l *auditedLog) getProgress() protocol.Progress { return l.mergeProgress(protocol.Progress{}) }
 
 // followConfiguration adopts the directory's latest configuration if progress shows that there is a newer one.
 func (l *auditedLog) followConfiguration(ctx context.Context) error {
@@ -82,7 +82,7 @@ func (l *auditedLog) requestProgress(ctx context.Context, aggregator *routing.No
 	if record.Progress == nil || record.Log != l.ID {
 		return provenProgress{}, fmt.Errorf("record %d is not a progress record of log %s", response.Record.Index, l.ID)
 	}
-	return provenProgress{Progress: l.noteProgress(*record.Progress), recordIndex: response.Record.Index, source: aggregator}, nil
+	return provenProgress{Progress: l.mergeProgress(*record.Progress), recordIndex: response.Record.Index, source: aggregator}, nil
 }
 
 // fetchProgress returns the latest progress that any of aggregatorCount
@@ -208,8 +208,8 @@ func (p *progressPoller) findPrefixes(ctx context.Context, saved protocol.TreeHe
 	return prefixes, err
 }
 
-// judgeReceipts returns WriteSaved or WriteDropped for each receipt that progress decides.
-func (p *progressPoller) judgeReceipts(ctx context.Context, progress protocol.Progress, receipts []WriteReceipt) (map[WriteReceipt]WriteState, error) {
+// resolveWriteStates returns WriteSaved or WriteDropped for each receipt that progress decides.
+func (p *progressPoller) resolveWriteStates(ctx context.Context, progress protocol.Progress, receipts []WriteReceipt) (map[WriteReceipt]WriteState, error) {
 	sizes := make([]uint64, len(receipts))
 	for index, receipt := range receipts {
 		sizes[index] = receipt.Head.Size
@@ -289,7 +289,7 @@ func (l *auditedLog) trackWrites(relay *routing.Node) {
 			receipts = writer.appendUnsavedReceipts(receipts, l, progress.Saved.Size)
 		}
 		// After an error the writes stay receipted, and the next round asks again.
-		states, _ := poller.judgeReceipts(ctx, progress, receipts)
+		states, _ := poller.resolveWriteStates(ctx, progress, receipts)
 		for _, writer := range writers {
 			writer.applyProgress(l, progress, states)
 		}

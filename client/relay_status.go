@@ -8,9 +8,9 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// learnConfiguration returns known if it has the configuration with sequence. Otherwise it asks the provider for a
+// resolveConfiguration returns known if it has the configuration with sequence. Otherwise it asks the provider for a
 // status proof and returns the log's latest status, so that a new configuration sends no client to the other nodes.
-func (l *auditedLog) learnConfiguration(ctx context.Context, affinity *routing.Affinity, known *session.LogStatus, sequence uint64) *session.LogStatus {
+func (l *auditedLog) resolveConfiguration(ctx context.Context, affinity *routing.Affinity, known *session.LogStatus, sequence uint64) *session.LogStatus {
 	if sequence <= known.GetSequence() {
 		return known
 	}

@@ -99,7 +99,7 @@ func (n *Network) WaitUntilSaved(ctx context.Context, write WriteStatus) (WriteS
 	poller := progressPoller{log: log}
 	for progress := log.getProgress(); ctx.Err() == nil && n.ctx.Err() == nil; progress = poller.poll(ctx) {
 		// After an error the next round asks again.
-		if states, _ := poller.judgeReceipts(ctx, progress, []WriteReceipt{write.Receipt}); states[write.Receipt] != "" {
+		if states, _ := poller.resolveWriteStates(ctx, progress, []WriteReceipt{write.Receipt}); states[write.Receipt] != "" {
 			write.State = states[write.Receipt]
 			return write, explainFinalState(write)
 		}
@@ -136,7 +136,7 @@ func (c *Client) GetWriteStatus(ctx context.Context, key string, version uint64)
 	if !isOwn || own.Receipt.Log != poller.log.ID {
 		return c.findWriteInLog(ctx, callerCtx, poller, progress.Saved, key, version)
 	}
-	states, err := poller.judgeReceipts(ctx, progress, []WriteReceipt{own.Receipt})
+	states, err := poller.resolveWriteStates(ctx, progress, []WriteReceipt{own.Receipt})
 	if state := states[own.Receipt]; state != "" {
 		own.State = state
 	}

@@ -42,6 +42,14 @@ func HasCode(err error, code ErrorCode) bool {
 	return ok && refusal.Code == code
 }
 
+// DecodeRequest is wire.Decode for a request that a node has received. Its error has CodeInvalid.
+func DecodeRequest(encoded []byte, request wire.Message) error {
+	if err := wire.Decode(encoded, request); err != nil {
+		return Errorf(CodeInvalid, "%v", err)
+	}
+	return nil
+}
+
 // Refusal is the wire form of an Error inside a response.
 type Refusal struct {
 	Error Error

@@ -10,8 +10,8 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// accuseEntry runs appendEntry on a fork of log and returns evidence against the entry that it appended.
-func accuseEntry(log *protocoltest.Log, key string, appendEntry func(*protocoltest.Log)) *protocol.Evidence {
+// buildEntryEvidence runs appendEntry on a fork of log and returns evidence against the entry that it appended.
+func buildEntryEvidence(log *protocoltest.Log, key string, appendEntry func(*protocoltest.Log)) *protocol.Evidence {
 	branch, index := log.Fork(), log.Size()
 	appendEntry(branch)
 	evidence := &protocol.InvalidEntry{
@@ -27,8 +27,8 @@ func accuseEntry(log *protocoltest.Log, key string, appendEntry func(*protocolte
 	return &protocol.Evidence{InvalidEntry: evidence}
 }
 
-func accuseWrite(log *protocoltest.Log, write *protocol.Write) *protocol.Evidence {
-	return accuseEntry(log, write.Key, func(branch *protocoltest.Log) { branch.AppendWrite(write) })
+func buildWriteEvidence(log *protocoltest.Log, write *protocol.Write) *protocol.Evidence {
+	return buildEntryEvidence(log, write.Key, func(branch *protocoltest.Log) { branch.AppendWrite(write) })
 }
 
 func buildTrueEvidence() map[string]*protocol.Evidence {
@@ -56,33 +56,33 @@ func buildTrueEvidence() map[string]*protocol.Evidence {
 		"padded branch": {Rollback: &protocol.Rollback{
 			View: paddedView, Salt: protocol.Hash{7}, Answer: *honest.Observe("any", protocol.DeriveNonce(protocol.Hash{7}, paddedView)),
 		}},
-		"version out of order":        accuseWrite(log, skipped),
-		"invalid signature":           accuseWrite(log, unsigned),
-		"unregistered signer's write": accuseWrite(log, log.NewWrite("unregistered", "acme/1", nil)),
-		"publisher's registration":    accuseWrite(log, log.NewWrite("acme", "_publishers/acme", nil)),
-		"revoked publisher":           accuseWrite(revoked, log.NewWrite("acme", "acme/1", nil)),
-		"malformed first entry":       accuseEntry(protocoltest.NewLog(), "any", func(branch *protocoltest.Log) { branch.AppendBytes([]byte("malformed")) }),
-		"tick changes the state": accuseEntry(log, "any", func(branch *protocoltest.Log) {
+		"version out of order":        buildWriteEvidence(log, skipped),
+		"invalid signature":           buildWriteEvidence(log, unsigned),
+		"unregistered signer's write": buildWriteEvidence(log, log.NewWrite("unregistered", "acme/1", nil)),
+		"publisher's registration":    buildWriteEvidence(log, log.NewWrite("acme", "_publishers/acme", nil)),
+		"revoked publisher":           buildWriteEvidence(revoked, log.NewWrite("acme", "acme/1", nil)),
+		"malformed first entry":       buildEntryEvidence(protocoltest.NewLog(), "any", func(branch *protocoltest.Log) { branch.AppendBytes([]byte("malformed")) }),
+		"tick changes the state": buildEntryEvidence(log, "any", func(branch *protocoltest.Log) {
 			delete(branch.Records, "acme/7")
 			branch.AppendTick(protocol.Hash{})
 		}),
-		"write changes another key": accuseEntry(log, "acme/1", func(branch *protocoltest.Log) {
+		"write changes another key": buildEntryEvidence(log, "acme/1", func(branch *protocoltest.Log) {
 			delete(branch.Records, "acme/7")
 			branch.AppendWrite(branch.NewWrite("acme", "acme/1", nil))
 		}),
 	}
 }
 
-// buildFalseEvidence returns accusations made only of one honest log's signatures.
+// buildFalseEvidence returns evidence made only of one honest log's signatures.
 func buildFalseEvidence() map[string]*protocol.Evidence {
 	log := newPopulatedLog()
 	before := log.Observe("acme/1", protocol.Hash{})
 	write := log.NewWrite("acme", "acme/1", nil)
-	validWrite, withoutProof, wrongProof := accuseWrite(log, write), accuseWrite(log, write), accuseWrite(log, write)
+	validWrite, withoutProof, wrongProof := buildWriteEvidence(log, write), buildWriteEvidence(log, write), buildWriteEvidence(log, write)
 	withoutProof.InvalidEntry.Registration = nil
 	wrongProof.InvalidEntry.Registration = log.ProveState("_publishers/absent")
 	log.AppendWrite(write)
-	validTick := accuseEntry(log, "any", func(branch *protocoltest.Log) { branch.AppendTick(protocol.Hash{}) })
+	validTick := buildEntryEvidence(log, "any", func(branch *protocoltest.Log) { branch.AppendTick(protocol.Hash{}) })
 	view := log.AppendTick(protocol.Hash{})
 	after, otherKey := log.Observe("acme/1", protocol.DeriveNonce(protocol.Hash{}, view)), log.Observe("acme/2", protocol.Hash{})
 	unsigned := before.Checkpoint
@@ -130,7 +130,7 @@ func TestVerifyEvidenceDoesNotConvictHonestServer(t *testing.T) {
 
 func TestHonestLogCannotBeJudgedUnderAnotherDescriptor(t *testing.T) {
 	log := protocoltest.NewLog()
-	evidence := accuseWrite(log, log.NewWrite("owner", "key", nil))
+	evidence := buildWriteEvidence(log, log.NewWrite("owner", "key", nil))
 	otherOwner, otherState := log.LogDescriptor, log.LogDescriptor
 	otherOwner.Owner, otherState.InitialStateRoot = protocoltest.NewKey("unregistered").Public(), protocol.Hash{1}
 	for _, descriptor := range []protocol.LogDescriptor{otherOwner, otherState} {

@@ -65,7 +65,7 @@ func (f *gatewayFlags) openClient(ctx context.Context, monitor *gateway.Monitor)
 	config.KeyFile, config.Publisher = "", ""
 	ctx, cancel := context.WithTimeout(ctx, gatewayLockTimeout)
 	defer cancel()
-	return client.Open(ctx, config, f.getStateDirectory(gatewayStateDirectoryName), client.Options{OnAttestation: monitor.NoteAttestation})
+	return client.Open(ctx, config, f.getStateDirectory(gatewayStateDirectoryName), client.Options{OnAttestation: monitor.RecordAttestation})
 }
 
 func runGateway(command *cobra.Command, flags *gatewayFlags) error {

@@ -14,7 +14,6 @@ import (
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
-	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 const (
@@ -218,8 +217,8 @@ func (i *intake) verifyBatch(batch []*submission, signatures *protocol.Signature
 			return errVerificationTimeout
 		}
 		if submitted.kind == kindDirect {
-			if err := wire.Decode(submitted.encoded, attestation); err != nil {
-				return protocol.Errorf(protocol.CodeInvalid, "%v", err)
+			if err := protocol.DecodeRequest(submitted.encoded, attestation); err != nil {
+				return err
 			}
 		}
 		if attestation.Log != i.identity.ID {

@@ -77,8 +77,8 @@ func (a *aggregator) openPeerRequest(route string, request *peerRequest, message
 	if !budget.(*rate.Limiter).AllowN(time.Now(), len(request.payload)+peerRequestCostBytes) {
 		return protocol.Errorf(protocol.CodeOverloaded, "peer %s exceeds %d bytes per second", request.sender, peerBytesPerSecond)
 	}
-	if err := wire.Decode(request.payload, message); err != nil {
-		return protocol.Errorf(protocol.CodeInvalid, "%v", err)
+	if err := protocol.DecodeRequest(request.payload, message); err != nil {
+		return err
 	}
 	return nil
 }

@@ -31,7 +31,7 @@ func (i *intake) handleReceipts(_ context.Context, upload *protocol.ReceiptUploa
 
 // addReceipts verifies receipts and gives them to the core, unless that would drop or refuse them.
 func (a *aggregator) addReceipts(receipts *audit.Receipts, add func(*audit.Core, *audit.Receipts) error) error {
-	convicts, err := receipts.Screen(a.log)
+	convicts, err := receipts.RemoveMatched(a.log)
 	switch {
 	case err != nil || len(receipts.Observations) == 0:
 		return err

@@ -55,8 +55,8 @@ func (b *relayedBatch) completeResult() {
 
 func (i *intake) handleAttestBatch(call *inbound.Call) {
 	var request protocol.AttestationBatch
-	if err := wire.Decode(call.Request, &request); err != nil {
-		call.Fail(protocol.Errorf(protocol.CodeInvalid, "%v", err))
+	if err := protocol.DecodeRequest(call.Request, &request); err != nil {
+		call.Fail(err)
 		return
 	}
 	batch := &relayedBatch{call: call, results: make([]relayedResult, len(request.Attestations))}

@@ -62,8 +62,8 @@ func (discardingResponder) Fail(error) {}
 // handleViewQuery adopts the view even if the receipts are refused.
 func (i *intake) handleViewQuery(call *inbound.Call) {
 	var query protocol.ViewQuery
-	if err := wire.Decode(call.Request, &query); err != nil {
-		call.Fail(protocol.Errorf(protocol.CodeInvalid, "%v", err))
+	if err := protocol.DecodeRequest(call.Request, &query); err != nil {
+		call.Fail(err)
 		return
 	}
 	if len(query.Observations) > 0 {

@@ -164,9 +164,9 @@ type Delay struct {
 	Closed bool   `json:"closed"`
 	// MissingBundles lists the aggregators without a bundle, while the epoch is not closed.
 	MissingBundles []protocol.Endpoint `json:"missing_bundles"`
-	// Server is what the server owes for a closed epoch, or 0.
+	// Server is what a closed epoch still lacks from the server, or 0.
 	Server protocol.Reason `json:"server,omitempty"`
-	// MissingReports lists the aggregators without a covering ok report, once the server owes nothing.
+	// MissingReports lists the aggregators without a covering ok report, once nothing from the server is missing.
 	MissingReports []protocol.Endpoint `json:"missing_reports"`
 }
 

@@ -25,8 +25,8 @@ type Read struct {
 // Decode sets Request and its hashes. The error has CodeInvalid.
 func (r *Read) Decode(encoded []byte) error {
 	r.Request.Queries, r.Request.Views.Sizes = r.queries[:0], r.viewSizes[:0]
-	if err := wire.Decode(encoded, &r.Request); err != nil {
-		return protocol.Errorf(protocol.CodeInvalid, "%v", err)
+	if err := protocol.DecodeRequest(encoded, &r.Request); err != nil {
+		return err
 	}
 	if len(r.Request.Queries) == 0 {
 		return protocol.Errorf(protocol.CodeInvalid, "read request has no key")

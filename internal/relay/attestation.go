@@ -36,8 +36,8 @@ type attestationCall struct {
 
 func (r *Relay) admitAttestation(call *inbound.Call) {
 	admitted := &attestationCall{call: call}
-	if err := wire.Decode(call.Request, &admitted.attestation); err != nil {
-		call.Fail(protocol.Errorf(protocol.CodeInvalid, "%v", err))
+	if err := protocol.DecodeRequest(call.Request, &admitted.attestation); err != nil {
+		call.Fail(err)
 	} else if admitted.attestation.Log != r.log.ID {
 		call.Fail(protocol.Errorf(protocol.CodeNotFound, "attestation is of log %s; this relay serves log %s", admitted.attestation.Log, r.log.ID))
 	} else if !r.attestations.add(admitted) {

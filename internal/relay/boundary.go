@@ -6,7 +6,6 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
-	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 const (
@@ -16,8 +15,8 @@ const (
 )
 
 func (r *Relay) admitBoundaryQuery(call *inbound.Call) {
-	if err := wire.Decode(call.Request, new(protocol.Hash)); err != nil {
-		call.Fail(protocol.Errorf(protocol.CodeInvalid, "nonce: %v", err))
+	if err := protocol.DecodeRequest(call.Request, new(protocol.Hash)); err != nil {
+		call.Fail(err)
 	} else if !r.boundaries.add(call) {
 		r.finishCall(protocol.RouteRelayBoundary, call, nil, errOverloaded)
 	}

@@ -45,8 +45,8 @@ func (r *replica) decodeRequest(call *inbound.Call, request wire.Message) error 
 	if err := r.checkAdmission(); err != nil {
 		return err
 	}
-	if err := wire.Decode(call.Request, request); err != nil {
-		return protocol.Errorf(protocol.CodeInvalid, "%v", err)
+	if err := protocol.DecodeRequest(call.Request, request); err != nil {
+		return err
 	}
 	return nil
 }

@@ -37,8 +37,8 @@ func (s crashableSegment) SyncData() error {
 	return errPowerLoss
 }
 
-// cutPower stops targets at one moment. Their disks keep what was synced and a random part of the rest.
-func (c *testCluster) cutPower(crash vfs.CrashCloneCfg, targets ...*testReplica) {
+// simulatePowerLoss stops targets at one moment. Their disks keep what was synced and a random part of the rest.
+func (c *testCluster) simulatePowerLoss(crash vfs.CrashCloneCfg, targets ...*testReplica) {
 	for _, target := range targets {
 		target.config.fileSystem.(*crashableDisk).isPoweredOff.Store(true)
 	}
@@ -67,7 +67,7 @@ func TestPowerLossUnderLoad(t *testing.T) {
 			waitUntil(t, "the leader compacts its log", func() bool { return c.listRaftSegments(leader)[0] != segment })
 		}
 		targets := [][]*testReplica{c.replicas, c.replicas, {leader, others[0]}}[round%3]
-		c.cutPower(vfs.CrashCloneCfg{UnsyncedDataPercent: []int{0, 50}[round/3], RNG: random}, targets...)
+		c.simulatePowerLoss(vfs.CrashCloneCfg{UnsyncedDataPercent: []int{0, 50}[round/3], RNG: random}, targets...)
 		c.start(targets...)
 		c.waitUntilServing(c.replicas...)
 	}

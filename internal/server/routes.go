@@ -102,7 +102,7 @@ func (r *replica) waitForCheckpoint(ctx context.Context, size uint64, interval t
 // isUplinkReserved reports whether replication needs this replica's uplink, so that others should serve the pages of values.
 func (r *replica) isUplinkReserved() bool {
 	status := r.sequencer.getStatus()
-	return (status.IsUplinkBusy && status.Admission != sequencing.AdmitAll) || r.cluster.GetStatus().IsBusyRelay
+	return (status.IsUplinkBusy && status.Admission != sequencing.AdmitAll) || r.cluster.GetStatus().IsBusyDistributor
 }
 
 func (r *replica) answerEntries(ctx context.Context, request *protocol.EntriesRequest) (*protocol.EntriesResponse, error) {

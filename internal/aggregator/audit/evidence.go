@@ -171,8 +171,8 @@ func (c *Core) isExpired(epoch uint64) bool {
 	return c.final != nil && c.final.ConvictionCount > 0 && epoch+convictedRetentionEpochs < c.header.epoch
 }
 
-// forgetAfterConviction drops the evidence that is final, and old state that can no longer change a verdict.
-func (c *Core) forgetAfterConviction() {
+// pruneAfterConviction drops the evidence that is final, and old state that can no longer change a verdict.
+func (c *Core) pruneAfterConviction() {
 	if c.final.ConvictionCount == 0 {
 		return
 	}

@@ -48,8 +48,8 @@ func (c *Core) UpdateLedger(update LedgerUpdate) {
 	if latest := c.tip.LatestCommitment(); latest.Size > 0 {
 		c.AdoptView(latest.Checkpoint)
 	}
-	c.forgetAfterConviction()
-	c.forgetBundles()
+	c.pruneAfterConviction()
+	c.pruneBundles()
 	c.recordClosedEpochs()
 	c.advanceEpoch()
 	c.needsReconcile = true
@@ -162,7 +162,7 @@ func (c *Core) needsBundle(state *contract.LogState, bundle *protocol.Bundle) bo
 	return state.NeedsBundle(c.self, bundle.Epoch) && (bundle.Epoch >= state.NextEpoch || bundle.Attestations.Size > 0)
 }
 
-func (c *Core) forgetBundles() {
+func (c *Core) pruneBundles() {
 	c.bundles = slices.DeleteFunc(c.bundles, func(bundle *protocol.Bundle) bool {
 		isDone := bundle.Epoch < c.final.NextEpoch && !c.needsBundle(c.final, bundle)
 		if isDone {

@@ -161,7 +161,7 @@ func (c *Core) updateDeadline(omitted omission, isPostingProofs bool) []protocol
 		deadline.epoch, deadline.startHeight = epoch, 0
 	}
 	deadline.isExpired = omitted.reason != 0 && (deadline.isExpired || !c.canDefer(epoch))
-	if omitted.reason == 0 || (!deadline.isExpired && lateEpochCount == 0 && (c.isLocalDelay(omitted) || (isPostingProofs && c.canSettle(epoch)))) {
+	if omitted.reason == 0 || (!deadline.isExpired && lateEpochCount == 0 && (c.isLocalDelay(omitted) || (isPostingProofs && c.hasVerdictInputs(epoch)))) {
 		return nil
 	}
 	if deadline.startHeight == 0 {
@@ -219,9 +219,9 @@ func (c *Core) isLocalDelay(omitted omission) bool {
 	return size <= c.tip.GetAvailableSize() || (size <= c.log.Size && (size <= c.log.ValuesSize || c.log.IsFetchingValues))
 }
 
-// canSettle reports whether this node holds everything that epoch needs from
+// hasVerdictInputs reports whether this node holds everything that epoch needs from
 // the server, so that any further delay is the ledger's.
-func (c *Core) canSettle(epoch uint64) bool {
+func (c *Core) hasVerdictInputs(epoch uint64) bool {
 	return c.holdsCommitment(epoch, c.getRequiredSize(epoch)) && c.findLargestUnknown(epoch) == nil
 }
 

@@ -39,9 +39,9 @@ func ListViewsNeedingReceipts(views []protocol.Checkpoint, statuses []protocol.V
 	return needing
 }
 
-// Screen removes the observations that log contains, and reports whether one of the
+// RemoveMatched removes the observations that log contains, and reports whether one of the
 // others convicts if it is genuine. It checks no signature, and may run on any goroutine.
-func (r *Receipts) Screen(log Log) (convicts bool, err error) {
+func (r *Receipts) RemoveMatched(log Log) (convicts bool, err error) {
 	reader := Core{config: Config{Log: log}, log: log.GetStatus()}
 	r.Observations = slices.DeleteFunc(r.Observations, func(observation protocol.Observation) bool {
 		return reader.compareView(observation.Checkpoint.TreeHead) == protocol.ViewMatched

@@ -221,8 +221,8 @@ func (o *Outbox) removeWrite(removed *write) {
 	o.markRemoved(removed)
 }
 
-// keepFinished retains a finished write, so that it can be listed.
-func (o *Outbox) keepFinished(finished *write) {
+// retainFinished retains a finished write, so that it can be listed.
+func (o *Outbox) retainFinished(finished *write) {
 	if o.finished = append(o.finished, finished); len(o.finished) > o.config.MaxFinishedWrites {
 		o.evictOldestFinished()
 	}

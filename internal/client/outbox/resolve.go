@@ -114,7 +114,7 @@ func (o *Outbox) failWrite(queue *keyQueue, failed *write, problem error, should
 	queue.removePending(failed)
 	o.setState(failed, Failed, problem)
 	if failed.task == nil {
-		o.keepFinished(failed)
+		o.retainFinished(failed)
 		return
 	}
 	if o.removeWrite(failed); !shouldRetry {
@@ -151,6 +151,6 @@ func (o *Outbox) withdrawWrite(queue *keyQueue, withdrawn *write, freeVersion ui
 	queue.removePending(withdrawn)
 	o.setState(withdrawn, state, problem)
 	o.completeWrite(withdrawn, problem)
-	o.keepFinished(withdrawn)
+	o.retainFinished(withdrawn)
 	o.renumberWrites(queue, dependents, freeVersion, fmt.Errorf("%w: it was to follow key %q version %d, which was withdrawn", clienterror.ErrConflict, queue.key, withdrawn.Write.Version))
 }

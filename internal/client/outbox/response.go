@@ -168,7 +168,7 @@ func (o *Outbox) inspectRefusals(queue *keyQueue, keyVersion, registrationVersio
 			queue.removePending(refused)
 			o.setState(refused, Superseded, refusal)
 			o.detachWrite(refused, refusal)
-			o.keepFinished(refused)
+			o.retainFinished(refused)
 		case isTooLarge:
 			o.withdrawWrite(queue, refused, signed.Version, fmt.Errorf("%w: a server or a proxy refuses key %q version %d, with a value of %d bytes, as too large: %.300q",
 				ErrWithdrawn, signed.Key, signed.Version, refused.ValueBytes, refusal.Error()))

@@ -33,8 +33,8 @@ func (b *Balancer) orderServers(seed uint32) []*Node {
 	return slices.Concat(healthy, OrderNodes(b.servers[b.options.EdgeCount:], seed), suspended[:min(len(suspended), PreferredEdgeCount-len(healthy))])
 }
 
-// mayStay reports whether the client with affinity may keep its connection to current at uptime now.
-func (b *Balancer) mayStay(affinity *Affinity, current *Node, now time.Duration) bool {
+// canKeepConnection reports whether the client with affinity may keep its connection to current at uptime now.
+func (b *Balancer) canKeepConnection(affinity *Affinity, current *Node, now time.Duration) bool {
 	index := slices.Index(b.servers, current)
 	return index >= 0 && (!b.isFallback(index) || int64(now) < affinity.fallbackUntil.Load())
 }

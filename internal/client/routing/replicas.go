@@ -87,7 +87,7 @@ func (b *Balancer) recordAttempt(ctx context.Context, affinity *Affinity, replic
 
 // GetCurrentServer returns the replica to which the client with affinity has a connection, or will have.
 func (b *Balancer) GetCurrentServer(affinity *Affinity) *Node {
-	if current := affinity.current.Load(); current != nil && current.suspendedUntil.Load() == 0 && b.mayStay(affinity, current, ReadUptime()) {
+	if current := affinity.current.Load(); current != nil && current.suspendedUntil.Load() == 0 && b.canKeepConnection(affinity, current, ReadUptime()) {
 		return current
 	}
 	return b.orderServers(affinity.Seed)[0]

@@ -257,7 +257,7 @@ func (c *Core) FinishViewQuery(now time.Duration, query *ViewQuery, answers []Vi
 		return
 	}
 	if !c.log.isCosigning(query.Cosigners.ConfigurationSequence) {
-		tally = answerTally{hasEvidence: tally.hasEvidence}
+		tally = answerSummary{hasEvidence: tally.hasEvidence}
 	}
 	if tally.isConflicting {
 		c.RecordViolation(fmt.Sprintf("more than f aggregators report that its checkpoint of size %d conflicts with its log", query.View.Size))

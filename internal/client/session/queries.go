@@ -98,8 +98,8 @@ func (q *ViewQuery) IsSufficient(answers []ViewAnswer) bool {
 	return !q.IsRequired && q.countAnswers(answers).isAdopted && AreAllMatched(answers)
 }
 
-// answerTally is what the answers to a ViewQuery show together.
-type answerTally struct {
+// answerSummary is what the answers to a ViewQuery show together.
+type answerSummary struct {
 	isConfirmed, hasEvidence bool
 	// mayBeConfirmed says that the members that have not answered could complete a confirmation.
 	mayBeConfirmed bool
@@ -107,7 +107,7 @@ type answerTally struct {
 	isConflicting, isAdopted, hasQuorum bool
 }
 
-func (q *ViewQuery) countAnswers(answers []ViewAnswer) (tally answerTally) {
+func (q *ViewQuery) countAnswers(answers []ViewAnswer) (tally answerSummary) {
 	var answered, conflicting, cosigners protocol.MemberSet
 	for _, answer := range answers {
 		answered |= 1 << answer.member

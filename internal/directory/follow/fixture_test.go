@@ -168,8 +168,8 @@ func (h *holder) startRun() *holder {
 	return h
 }
 
-// cutPower stops the holder and returns what it had synced.
-func (h *holder) cutPower() *vfs.MemFS {
+// simulatePowerLoss stops the holder and returns what it had synced.
+func (h *holder) simulatePowerLoss() *vfs.MemFS {
 	defer h.stop()
 	return h.fileSystem.CrashClone(vfs.CrashCloneCfg{})
 }

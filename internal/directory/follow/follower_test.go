@@ -41,7 +41,7 @@ func TestBootstrapBackfillsEveryHashAndValue(t *testing.T) {
 		testutil.WaitUntil(t, testTimeout, "a page of hashes", func() bool { return h.store.GetStatus().FirstHashIndex < size-1 })
 		testutil.RequireNoError(t, h.store.Sync())
 		for range 2 {
-			h = p.openHolder(h.cutPower(), p.answerRequest).startRun()
+			h = p.openHolder(h.simulatePowerLoss(), p.answerRequest).startRun()
 			p.appendWrites(5)
 			h.waitForCopy()
 			for prefix := uint64(1); prefix < p.store.Size(); prefix += 1 + size/1000 {
@@ -108,7 +108,7 @@ func TestValuesOutliveTheProviderAndReplacedOnesAreDeleted(t *testing.T) {
 	p.appendWrites(300)
 	first, lagging := p.startHolder(p.answerRequest), p.startHolder(p.answerRequest)
 	lagging.waitForCopy()
-	oldDisk := lagging.cutPower()
+	oldDisk := lagging.simulatePowerLoss()
 	p.appendWrites(600)
 	first.waitForCopy()
 	p.openHolder(first.fileSystem.CrashClone(vfs.CrashCloneCfg{}), refuseRequest).checkValues()

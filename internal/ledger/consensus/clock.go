@@ -121,8 +121,8 @@ func (c *Core) getProvenSlot() uint64 {
 	return max(c.votes.justified.Target.Slot, c.tree.final.Header.Slot)
 }
 
-// passProvenSlot lets the chain continue when all validators have restarted with their clocks behind it.
-func (c *Core) passProvenSlot() {
+// advancePastProvenSlot lets the chain continue when all validators have restarted with their clocks behind it.
+func (c *Core) advancePastProvenSlot() {
 	if proven := c.getProvenSlot(); proven > c.slot {
 		c.moveToSlot(proven + voteDepth)
 	}

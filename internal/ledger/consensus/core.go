@@ -182,9 +182,9 @@ func (c *Core) Err() error { return c.err }
 
 // advance applies fork choice, finality and the voting rule to the current blocks and certificates.
 func (c *Core) advance() {
-	c.passProvenSlot()
+	c.advancePastProvenSlot()
 	c.setTip(c.chooseTip())
-	c.returnOrphans()
+	c.requeueOrphans()
 	c.advanceFinal()
 	c.updateLogStatus()
 	c.checkRecovery()

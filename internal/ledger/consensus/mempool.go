@@ -173,7 +173,7 @@ func (m *mempool) markIncluded(transactions []appliedTransaction) {
 	clear(m.isPurged)
 }
 
-func (m *mempool) forgetIncluded(transactions []appliedTransaction) {
+func (m *mempool) removeIncluded(transactions []appliedTransaction) {
 	for _, transaction := range transactions {
 		delete(m.included, transaction.id)
 	}

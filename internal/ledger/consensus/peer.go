@@ -108,13 +108,13 @@ func (c *Core) countPeers(matches func(*peerState) bool) (count int) {
 	return count
 }
 
-// isRecentlyHeard reports whether peer has been heard within two rounds of gossip.
-func (c *Core) isRecentlyHeard(peer *peerState) bool {
+// isRecentlyActive reports whether peer has been heard within two rounds of gossip.
+func (c *Core) isRecentlyActive(peer *peerState) bool {
 	return peer.lastHeardSlot+2*uint64(len(c.peers)) >= c.slot
 }
 
 func (c *Core) isQuorumReachable() bool {
-	return 1+c.countPeers(c.isRecentlyHeard) >= c.genesis.GetValidatorQuorum()
+	return 1+c.countPeers(c.isRecentlyActive) >= c.genesis.GetValidatorQuorum()
 }
 
 // checkRecovery ends recovery once a quorum, this validator included, has

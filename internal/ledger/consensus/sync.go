@@ -181,7 +181,7 @@ func (c *Core) installSnapshot(proof *protocol.FinalityProof, encodedState []byt
 	unfinalized := c.tree.getDescendants(c.tree.final.Header.Height)
 	c.tree.chain, c.tree.sideBlocks = []*chainBlock{c.tree.final}, unfinalized
 	clear(c.mempool.included)
-	c.returnOrphans()
+	c.requeueOrphans()
 	for _, n := range c.tree.imported {
 		c.erase(getBlockKey(n))
 	}

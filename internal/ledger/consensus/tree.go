@@ -46,7 +46,7 @@ type tree struct {
 	chain      []*chainBlock
 	final      *chainBlock
 	finalProof *protocol.FinalityProof // nil at height 0
-	// sideBlocks were imported or disconnected since the last returnOrphans.
+	// sideBlocks were imported or disconnected since the last requeueOrphans.
 	sideBlocks []*chainBlock
 	// slotBlockCounts counts executed blocks, valid or not.
 	slotBlockCounts map[uint64]int
@@ -140,7 +140,7 @@ func (c *Core) setTip(tip *chainBlock) {
 	}
 	if disconnected := t.getDescendants(base.Header.Height); len(disconnected) > 0 {
 		for _, n := range disconnected {
-			c.mempool.forgetIncluded(n.applied)
+			c.mempool.removeIncluded(n.applied)
 		}
 		t.sideBlocks = slices.Concat(disconnected, t.sideBlocks)
 		t.chain = t.chain[:len(t.chain)-len(disconnected)]
@@ -156,9 +156,9 @@ func (c *Core) setTip(tip *chainBlock) {
 	c.sequence++
 }
 
-// returnOrphans puts the transactions of side branches into the mempool. Each
+// requeueOrphans puts the transactions of side branches into the mempool. Each
 // is classified on its own branch, so it keeps its original priority.
-func (c *Core) returnOrphans() {
+func (c *Core) requeueOrphans() {
 	for _, n := range c.tree.sideBlocks {
 		if c.tree.isCanonical(n) {
 			continue
@@ -198,7 +198,7 @@ func (c *Core) pruneTree() {
 	t := &c.tree
 	firstHeight := subtractSaturating(t.final.Header.Height, c.config.RetainedBlocks)
 	for t.chain[0].Header.Height < firstHeight {
-		c.mempool.forgetIncluded(t.chain[0].applied)
+		c.mempool.removeIncluded(t.chain[0].applied)
 		t.chain = slices.Delete(t.chain, 0, 1)
 	}
 	t.imported = slices.DeleteFunc(t.imported, func(n *chainBlock) bool {

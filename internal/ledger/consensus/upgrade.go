@@ -27,7 +27,7 @@ func (c *Core) requestRulesEndorsement() {
 func (c *Core) listOutdatedValidators() (outdated []int) {
 	active, latest := c.config.Application.GetRulesVersions(c.tree.getTip().state)
 	for validator, signature := range c.endorsements[TopicRulesVersion].signatures {
-		if active < latest && signature == nil && c.isRecentlyHeard(&c.peers[validator]) {
+		if active < latest && signature == nil && c.isRecentlyActive(&c.peers[validator]) {
 			outdated = append(outdated, validator)
 		}
 	}

@@ -38,7 +38,7 @@ type Monitor struct {
 	isAuditUnknown, isClosed bool
 }
 
-// NewMonitor returns a monitor whose NoteAttestation belongs in client.Options.OnAttestation.
+// NewMonitor returns a monitor whose RecordAttestation belongs in client.Options.OnAttestation.
 func NewMonitor(logger *slog.Logger) *Monitor {
 	m := &Monitor{logger: logger, registry: node.NewRegistry("gateway")}
 	m.factory = promauto.With(prometheus.WrapRegistererWithPrefix("tallyrod_gateway_", m.registry))
@@ -54,8 +54,8 @@ func NewMonitor(logger *slog.Logger) *Monitor {
 	return m
 }
 
-// NoteAttestation counts an attestation.
-func (m *Monitor) NoteAttestation(client.AttestationResult) {
+// RecordAttestation counts an attestation.
+func (m *Monitor) RecordAttestation(client.AttestationResult) {
 	m.attestations.Inc()
 	m.unattestedSince.Store(0)
 }

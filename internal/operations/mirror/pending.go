@@ -89,7 +89,7 @@ func (p *pendingLog) appendPage(page *follow.Page) error {
 	name := fmt.Sprintf("%020d-%s%s", page.Start.Size, page.End.Root, pageExtension)
 	file := pageFile{filepath.Join(p.path, name), page.Start.Size, page.End, int64(len(content)) + fileOverheadBytes}
 	if err := durable.CreateFile(file.path, content, 0o600); errors.Is(err, fs.ErrExist) {
-		p.forgetOrphan(file.path) // the same entries, left out of the chain by a gap before them
+		p.removeOrphan(file.path) // the same entries, left out of the chain by a gap before them
 	} else if err != nil {
 		return err
 	}
@@ -97,7 +97,7 @@ func (p *pendingLog) appendPage(page *follow.Page) error {
 	return nil
 }
 
-func (p *pendingLog) forgetOrphan(path string) {
+func (p *pendingLog) removeOrphan(path string) {
 	if index := slices.IndexFunc(p.orphans, func(file pageFile) bool { return file.path == path }); index >= 0 {
 		p.byteCount -= p.orphans[index].byteCount
 		p.orphans = slices.Delete(p.orphans, index, index+1)
@@ -112,7 +112,7 @@ func (p *pendingLog) abandonAbove(size uint64) error {
 			return err
 		}
 		file.path += orphanExtension
-		p.forgetOrphan(file.path)
+		p.removeOrphan(file.path)
 		p.chain, p.orphans = p.chain[:len(p.chain)-1], append(p.orphans, file)
 	}
 	return nil

@@ -21,8 +21,8 @@ func expectRefusal(t *testing.T, path, expected string) {
 	}
 }
 
-// expectDamageIsFound applies each damage to a copy of tree, and expects an error that contains its key.
-func expectDamageIsFound(t *testing.T, tree string, damages map[string]func(*os.Root) error) {
+// expectCorruptionIsDetected applies each damage to a copy of tree, and expects an error that contains its key.
+func expectCorruptionIsDetected(t *testing.T, tree string, damages map[string]func(*os.Root) error) {
 	t.Helper()
 	for expected, damage := range damages {
 		path := t.TempDir()
@@ -49,7 +49,7 @@ func replaceText(name, oldText, newText string) func(*os.Root) error {
 func TestDamagedTreeIsRefused(t *testing.T) {
 	tree := t.TempDir()
 	exportValues(t, exportedValues, tree)
-	expectDamageIsFound(t, tree, map[string]func(*os.Root) error{
+	expectCorruptionIsDetected(t, tree, map[string]func(*os.Root) error{
 		`the file of key "demo/a/b" is missing`:                           removePath("demo/a"),
 		`the file of key "demo/a" is missing`:                             removePath(escapedDirectory),
 		`file ".tallyrod/records.jsonl": no such file`:                    removePath(recordsPath),
@@ -91,7 +91,7 @@ func TestExportsOfVersion1AreReadAndChecked(t *testing.T) {
 	for _, path := range []string{"testdata/version1/tree", "testdata/version1/lines.jsonl"} {
 		expectValues(t, SourceOptions{Path: path, Exclude: []string{"_publishers"}}, exportedValues)
 	}
-	expectDamageIsFound(t, "testdata/version1/tree", map[string]func(*os.Root) error{
+	expectCorruptionIsDetected(t, "testdata/version1/tree", map[string]func(*os.Root) error{
 		"it has 4 keys":                         removePath("demo/a"),
 		"with 38 value bytes":                   replaceText("demo/a/b", "child\n", ""),
 		"hidden directory .tallyrod is missing": removePath(metadataDirectory),

@@ -108,7 +108,7 @@ func Open(options Options) (c *Cluster, err error) {
 	c.core, c.tickInterval = replication.New(config), config.GetTickInterval()
 	c.status.Store(new(c.core.GetStatus()))
 	peers := options.Node.PeerServer
-	for _, route := range []string{replication.RouteRaft, replication.RouteRelay, replication.RouteReport, replication.RouteProbe} {
+	for _, route := range []string{replication.RouteRaft, replication.RouteFanout, replication.RouteReport, replication.RouteProbe} {
 		peers.Handle(route, framing.MaxMessageBytes, func(call *inbound.Call) {
 			c.update(func(now time.Duration) { c.core.Receive(now, call.Peer(), route, call.Request) })
 			call.Respond(nil)

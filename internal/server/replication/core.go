@@ -18,7 +18,7 @@ import (
 // Routes on the peer port. Their version is that of the messages.
 const (
 	RouteRaft   = "/v1/raft/message"
-	RouteRelay  = "/v1/raft/relay"
+	RouteFanout = "/v1/raft/relay"
 	RouteReport = "/v1/raft/report"
 	RouteProbe  = "/v1/raft/probe"
 	// RouteRecovery takes a Query. The other routes take a Message.
@@ -88,8 +88,8 @@ type Status struct {
 	IsRecovering bool
 	// ShedsRequests says that the replica has resigned, or that its storage is much slower than that of most voters.
 	ShedsRequests bool
-	// IsBusyRelay says that the replica passes the appends of a busy log on to other read replicas.
-	IsBusyRelay bool
+	// IsBusyDistributor says that the replica passes the appends of a busy log on to other read replicas.
+	IsBusyDistributor bool
 	// Membership is the applied one, which is empty before the replica has joined. Both are immutable.
 	Membership, Configured *Membership
 }
@@ -121,7 +121,7 @@ type Core struct {
 	election      election
 	health        health
 	leadership    leadership
-	relays        relayPlan
+	fanout        fanoutPlan
 	reports       storeReports
 
 	effects Effects
@@ -132,7 +132,7 @@ type Core struct {
 func New(config Config) *Core {
 	c := &Core{
 		config: config, id: deriveID(config.Key), random: rand.New(rand.NewPCG(config.Seed, 0)),
-		relays: newRelayPlan(), reports: storeReports{historyExpiries: map[protocol.PublicKey]time.Duration{}},
+		fanout: newFanoutPlan(), reports: storeReports{historyExpiries: map[protocol.PublicKey]time.Duration{}},
 	}
 	c.incarnations = incarnations{c.id: config.Incarnation}
 	c.Configure(config.Configured)
@@ -146,7 +146,7 @@ func New(config Config) *Core {
 func (c *Core) GetStatus() Status {
 	return Status{
 		Term: c.state.Term, Leader: c.state.Leader, IsRecovering: c.state.IsRecovering, ShedsRequests: c.shouldShedRequests(),
-		IsBusyRelay: c.now < c.relays.forwardingExpiry && c.isLogBusy(), Membership: c.membership, Configured: &c.configured.Membership,
+		IsBusyDistributor: c.now < c.fanout.forwardingExpiry && c.isLogBusy(), Membership: c.membership, Configured: &c.configured.Membership,
 	}
 }
 
@@ -164,7 +164,7 @@ func (c *Core) Tick(now time.Duration, hasHistory bool) {
 	c.tickLeadership()
 	c.tickElection()
 	c.reconcileMembership()
-	c.planRelays()
+	c.planFanout()
 	c.advance()
 }
 
@@ -178,8 +178,8 @@ func (c *Core) Receive(now time.Duration, from protocol.PublicKey, route string,
 		c.receiveProbe(from, data)
 	case RouteRaft:
 		c.receiveRaftMessage(from, data)
-	case RouteRelay:
-		c.receiveRelayedAppend(from, data)
+	case RouteFanout:
+		c.receiveFanoutAppend(from, data)
 	case RouteReport:
 		c.receiveReport(from, data)
 	}
@@ -194,8 +194,8 @@ func (c *Core) ReportUnreachable(peer protocol.PublicKey) {
 	c.election.isLeaderUnreachable = c.election.isLeaderUnreachable || peer == c.state.Leader
 	id := deriveID(peer)
 	c.raft.ReportUnreachable(id)
-	for recipient, relay := range c.relays.relays {
-		if relay == id {
+	for recipient, distributor := range c.fanout.distributors {
+		if distributor == id {
 			c.raft.ReportUnreachable(recipient)
 		}
 	}

@@ -96,7 +96,7 @@ func (c *Core) tickLeadership() {
 	usualDelay := c.findQuorumDelay(c.health.storageDelay, func(voter *voterHealth) time.Duration { return voter.latest.storageDelay })
 	l.storage.addSample(c.health.storageDelay > slownessFactor*usualDelay+storageDelayMargin, interval)
 	if !c.isLeader() {
-		c.reviewPenalty()
+		c.updatePenalty()
 		return
 	}
 	heardCount := 1
@@ -152,7 +152,7 @@ func (c *Core) isSlowerThanLeader() bool {
 	return leader != nil && c.estimateCommitDelay() > slownessFactor*leader.latest.commitDelay+commitDelayMargin
 }
 
-func (c *Core) reviewPenalty() {
+func (c *Core) updatePenalty() {
 	l := &c.leadership
 	if age := c.now - (l.penaltyExpiry - handoverPenalty); age < reviewDelay || age > 2*reviewDelay {
 		l.commits = slowness{}

@@ -82,7 +82,7 @@ func (c *Core) receiveRaftMessage(from protocol.PublicKey, data []byte) {
 // step passes a peer's message to Raft, with the corrections that a lost disk makes necessary.
 func (c *Core) step(message *raftpb.Message) {
 	isAccepted := true
-	c.relays.recordSender(message.GetFrom())
+	c.fanout.recordSender(message.GetFrom())
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		candidate := Position{Term: message.GetLogTerm(), Index: message.GetIndex()}
@@ -172,12 +172,12 @@ func (c *Core) handleReady(ready raft.Ready) {
 			c.sendRaftMessage(message)
 			c.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
 		default:
-			if !c.relays.add(message) {
+			if !c.fanout.add(message) {
 				c.sendRaftMessage(message)
 			}
 		}
 	}
-	c.sendRelayed()
+	c.flushFanout()
 }
 
 // dispatchAppend skips the work that a new commit index alone would cause: a

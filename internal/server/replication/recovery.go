@@ -89,8 +89,8 @@ func (c *Core) AnswerRecovery(now time.Duration, from protocol.PublicKey, data [
 	if c.isLeader() {
 		// This makes an idle leader probe the replica's log, which it may believe to be complete.
 		c.raft.ReportUnreachable(deriveID(from))
-		// An old disk may list the replica as a voter, and a voter takes no relayed append.
-		c.relays.excludedUntil[deriveID(from)] = now + relayPenalty
+		// An old disk may list the replica as a voter, and a voter takes no append from a distributor.
+		c.fanout.excludedUntil[deriveID(from)] = now + fanoutPenalty
 	}
 	return encodeCBOR(c.makeRecoveryAnswer()), nil
 }

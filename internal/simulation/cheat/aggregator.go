@@ -103,11 +103,11 @@ func (i *Injector) startLyingAggregator(ctx context.Context) (*lyingAggregator, 
 	i.startBackgroundTask(server.Serve)
 	i.startBackgroundTask(func(ctx context.Context) error {
 		return i.monitor.runAtEachHeight(ctx, func(view ledgerView) bool {
-			faulty.postLies(ctx, view)
+			faulty.postForgeries(ctx, view)
 			return false
 		})
 	})
-	i.startBackgroundTask(faulty.gossipLies)
+	i.startBackgroundTask(faulty.gossipForgeries)
 	i.faulty = faulty
 	return faulty, nil
 }
@@ -127,8 +127,8 @@ func forgeCheckpoint(view ledgerView) protocol.Checkpoint {
 	return forged
 }
 
-// postLies submits what the tip lacks of a bundle without the acknowledged views, and of reports on a log that it never replayed.
-func (l *lyingAggregator) postLies(ctx context.Context, view ledgerView) {
+// postForgeries submits what the tip lacks of a bundle without the acknowledged views, and of reports on a log that it never replayed.
+func (l *lyingAggregator) postForgeries(ctx context.Context, view ledgerView) {
 	submit := func(lie string, transaction protocol.Transaction) {
 		if l.submitTransaction(ctx, l.key, transaction) == nil {
 			l.toldLies.Store(lie, true)

@@ -53,7 +53,7 @@ var kinds = map[scenario.CheatKind]kind{
 	scenario.CheatWithholdLog:            {prepareWithholding, protocol.Unverified},
 	scenario.CheatWithholdCommitment:     {prepareWithholding, protocol.Unverified},
 	scenario.CheatOldCommitment:          {prepareOldCommitment, protocol.Unverified},
-	scenario.CheatFalseAccusation:        {prepareFalseAccusation, protocol.Consistent},
+	scenario.CheatFalseEvidence:          {prepareFalseEvidence, protocol.Consistent},
 	scenario.CheatReplayAttestation:      {prepareReplayAttestation, protocol.Consistent},
 	scenario.CheatDropAttestation:        {prepareLyingAggregator, protocol.Consistent},
 	scenario.CheatLyingAggregator:        {prepareLyingAggregator, protocol.Consistent},
@@ -198,7 +198,7 @@ func (i *Injector) addTrials(cheats []scenario.Cheat) (trials []*trial) {
 			result: report.Cheat{Kind: cheat.Kind, DuringFork: cheat.DuringFork},
 		}
 		if t.isExposing = t.showsOwnCheckpoint; cheat.Kind.IsByServer() {
-			i.options.Generator.NoteServerCheat()
+			i.options.Generator.RecordServerCheat()
 		}
 		if cheat.Kind == scenario.CheatLosingBranchCommitment {
 			t.cheat.DuringFork, t.result.DuringFork = false, true // it causes its own fork

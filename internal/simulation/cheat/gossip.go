@@ -38,8 +38,8 @@ func (l *lyingAggregator) handlePeerRoutes(server *inbound.Server) {
 	}))
 }
 
-// gossipLies sends each honest peer a forged view or false evidence at each height.
-func (l *lyingAggregator) gossipLies(ctx context.Context) error {
+// gossipForgeries sends each honest peer a forged view or false evidence at each height.
+func (l *lyingAggregator) gossipForgeries(ctx context.Context) error {
 	return l.monitor.runAtEachHeight(ctx, func(view ledgerView) bool {
 		if !l.tellsAllLies.Load() {
 			return false

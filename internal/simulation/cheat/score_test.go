@@ -45,8 +45,8 @@ func TestScoreAcceptsOnlyTheCheatsOwnOutcome(t *testing.T) {
 		{"conviction after a consistent epoch", scenario.CheatStaleRead, newFinalView(protocol.Consistent, named), "epoch 0 is consistent"},
 		{"withholding noticed", scenario.CheatWithholdLog, newFinalView(protocol.Unverified), ""},
 		{"withholding missed", scenario.CheatWithholdLog, newFinalView(protocol.Consistent), "epoch 0 is consistent"},
-		{"accusation ignored", scenario.CheatFalseAccusation, newFinalView(protocol.Consistent), ""},
-		{"accusation believed", scenario.CheatFalseAccusation, newFinalView(protocol.Convicted, others), "epoch 0 is convicted"},
+		{"false evidence ignored", scenario.CheatFalseEvidence, newFinalView(protocol.Consistent), ""},
+		{"false evidence accepted", scenario.CheatFalseEvidence, newFinalView(protocol.Convicted, others), "epoch 0 is convicted"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			injector := &Injector{monitor: &monitor{}, options: Options{Generator: new(load.Generator), OnResult: func(report.Cheat) {}}}

@@ -172,8 +172,8 @@ func (s *targetedSession) getVictimPolicy() client.ConfirmationPolicy {
 	return client.ConfirmationBackground
 }
 
-// isProtection reports whether err is the victim's SDK keeping the branch's response from the application.
-func (s *targetedSession) isProtection(err error) bool {
+// isSDKRejection reports whether err is the victim's SDK keeping the branch's response from the application.
+func (s *targetedSession) isSDKRejection(err error) bool {
 	mayRefuse := s.failsClosed || s.getVictimPolicy() == client.ConfirmationRequire
 	return mayRefuse && (errors.Is(err, client.ErrViolation) || errors.Is(err, client.ErrUnconfirmed))
 }
@@ -205,7 +205,7 @@ func (s *targetedSession) readStaleVersion(ctx context.Context, currentVersion u
 // newAction returns the action that runs steps and then has both clients attest, the victim first.
 func (s *targetedSession) newAction(steps action) action {
 	return func(ctx context.Context) error {
-		if err := steps(ctx); s.isProtection(err) {
+		if err := steps(ctx); s.isSDKRejection(err) {
 			s.result.IsVictimProtected, s.protectedVictims, s.victims = true, s.victims, nil
 		} else if err != nil {
 			return err

@@ -19,7 +19,7 @@ func prepareDropWrite(ctx context.Context, t *trial) (action, error) {
 	}
 	return session.newAction(func(ctx context.Context) error {
 		status, err := session.updateKey(session.redirect(ctx), session.victim)
-		if session.isProtection(err) && status.Receipt == (client.WriteReceipt{}) {
+		if session.isSDKRejection(err) && status.Receipt == (client.WriteReceipt{}) {
 			t.namedKeys = nil // the victim refused the read before its write, so no key has two records
 		}
 		if err != nil {

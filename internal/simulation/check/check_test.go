@@ -259,7 +259,7 @@ func TestHonestServerCheck(t *testing.T) {
 	convict := func(f *fixture) { f.setOutcome(3, epochCount, protocol.Convicted) }
 	runCheckCases(t, []checkCase{
 		{"false conviction", "G3", "before any cheat", convict},
-		{"conviction by a false accusation", "G3", "before any cheat", func(f *fixture) { convict(f); f.add(&history.Cheat{Kind: scenario.CheatFalseAccusation}) }},
+		{"conviction by false evidence", "G3", "before any cheat", func(f *fixture) { convict(f); f.add(&history.Cheat{Kind: scenario.CheatFalseEvidence}) }},
 		{"conviction before the cheat", "G3", "before any cheat", func(f *fixture) {
 			convict(f)
 			f.add(&history.Cheat{Kind: scenario.CheatRollback, Started: 200 * second})
@@ -375,7 +375,7 @@ func TestOutageAndCostChecks(t *testing.T) {
 		}},
 		{"cheat without a conviction", "G7", "601 ledger writes", func(f *fixture) {
 			f.editVerdicts(3, 4, func(verdict *history.Verdict) { verdict.LedgerWrites = 601 })
-			f.add(&history.Cheat{Kind: scenario.CheatFalseAccusation})
+			f.add(&history.Cheat{Kind: scenario.CheatFalseEvidence})
 		}},
 		{"too much contract work", "G7", "100000 hashes", func(f *fixture) {
 			f.editVerdicts(3, 4, func(verdict *history.Verdict) { verdict.HashCount = 100_000 })

@@ -90,7 +90,7 @@ func generateOperations(random *rand.Rand) []history.Operation {
 	return operations
 }
 
-func damageOperation(random *rand.Rand, operation *history.Operation) {
+func corruptOperation(random *rand.Rand, operation *history.Operation) {
 	switch random.IntN(5) {
 	case 0:
 		operation.Version = uint32(random.IntN(int(operation.Version) + 3))
@@ -113,7 +113,7 @@ func TestLinearizerAgreesWithPorcupine(t *testing.T) {
 		random, key := rand.New(rand.NewPCG(seed, 1)), string(rune(0x10000+seed))
 		operations := generateOperations(random)
 		for range random.IntN(4) {
-			damageOperation(random, &operations[random.IntN(len(operations))])
+			corruptOperation(random, &operations[random.IntN(len(operations))])
 		}
 		for _, operation := range operations {
 			operation.Key = key

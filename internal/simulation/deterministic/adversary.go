@@ -124,8 +124,8 @@ func (d *adversary) tick() {
 	}
 }
 
-// precedeVictim runs just before a receives views, or their receipts, from a client.
-func (d *adversary) precedeVictim(a *aggregator, views []protocol.Checkpoint) {
+// frontRunVictim runs just before a receives views, or their receipts, from a client.
+func (d *adversary) frontRunVictim(a *aggregator, views []protocol.Checkpoint) {
 	if d.floodCount == maxFloods || len(d.world.plan.tactics) == 0 || !d.world.isCheated(views) {
 		return
 	}

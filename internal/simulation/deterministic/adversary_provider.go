@@ -31,7 +31,7 @@ func (d *adversary) tickProvider() {
 			d.fillCommitmentSlots(w.genesis.Ledger.EpochAt(w.observer.greatestHeight))
 		}
 		if s.released == nil && !w.faults.hasEnded && d.usesTactic(tacticUnreleasedViews, 0.03) {
-			d.attestToAll(d.holdBackEntries())
+			d.attestToAll(d.withholdEntries())
 		}
 	}
 }
@@ -48,7 +48,7 @@ func (d *adversary) prepareAggregator(a *aggregator, views []protocol.Checkpoint
 		}
 	}
 	if d.usesTactic(tacticUnreleasedViews, 1) {
-		d.attest(a, d.holdBackEntries())
+		d.attest(a, d.withholdEntries())
 		d.releaseStep = max(d.releaseStep, w.step+epochBlocks*stepsPerSlot) // The victim has left by then.
 	}
 	if d.usesTactic(tacticDistantViews, 1) {
@@ -65,19 +65,19 @@ func (d *adversary) prepareAggregator(a *aggregator, views []protocol.Checkpoint
 	}
 }
 
-func (d *adversary) readDecoys(b *branch) (receipts []protocol.Observation) {
+func (d *adversary) readPaddingKeys(b *branch) (receipts []protocol.Observation) {
 	for range floodSize {
 		receipts = append(receipts, d.world.readBranch(b, decoyKey))
 	}
 	return receipts
 }
 
-// holdBackEntries keeps the main log's new entries from the aggregators for some slots, and returns receipts among them.
-func (d *adversary) holdBackEntries() []protocol.Observation {
+// withholdEntries keeps the main log's new entries from the aggregators for some slots, and returns receipts among them.
+func (d *adversary) withholdEntries() []protocol.Observation {
 	if w, s := d.world, d.world.cheater; s.released == nil {
 		w.tracef("server holds back its entries from size %d", w.main.getSize())
 		s.released, d.releaseStep = new(w.main.getCopy()), w.step+w.drawBetween(4, drawElement[uint64](w.random, 6, epochBlocks))*stepsPerSlot
-		d.unreleased = d.readDecoys(w.main)
+		d.unreleased = d.readPaddingKeys(w.main)
 	}
 	return d.unreleased
 }
@@ -87,7 +87,7 @@ func (d *adversary) getDistantReceipts() []protocol.Observation {
 	if d.distant == nil {
 		decoy := d.world.addBranch(d.world.main)
 		decoy.skipTo(drawElement[uint64](d.world.random, distantSize/2, 2*distantSize))
-		d.distant = d.readDecoys(decoy)
+		d.distant = d.readPaddingKeys(decoy)
 	}
 	return d.distant
 }
@@ -95,7 +95,7 @@ func (d *adversary) getDistantReceipts() []protocol.Observation {
 // getConflictingReceipts returns receipts that convict without naming recordKey.
 func (d *adversary) getConflictingReceipts() []protocol.Observation {
 	if d.conflicting == nil {
-		d.conflicting = d.readDecoys(d.world.addBranch(newBranch(d.world.identity)))
+		d.conflicting = d.readPaddingKeys(d.world.addBranch(newBranch(d.world.identity)))
 	}
 	return d.conflicting
 }

@@ -23,11 +23,11 @@ func (a *aggregator) checkRecovery() {
 		view := c.Views[0].TreeHead
 		_, isStored := a.archive[c]
 		_, isAcknowledged := c.deliveredEpochs[a.index]
-		isOwed := isStored || (hasIntactPeers && isAcknowledged && c.isCovered && !c.isDirect && c.coveredMillis < a.startMillis && w.plan.replacedCount == 0)
+		isRequired := isStored || (hasIntactPeers && isAcknowledged && c.isCovered && !c.isDirect && c.coveredMillis < a.startMillis && w.plan.replacedCount == 0)
 		extendsView := func(held protocol.Checkpoint) bool {
 			return w.findBranch(held.TreeHead).contains(view, held.Size)
 		}
-		if isOwed && !slices.ContainsFunc(summary.Views, extendsView) {
+		if isRequired && !slices.ContainsFunc(summary.Views, extendsView) {
 			w.failf(Rule, "%s has recovered without the view of %s, which it acknowledged", a.name, c.name)
 		}
 	}

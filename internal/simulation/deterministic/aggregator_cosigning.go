@@ -83,7 +83,7 @@ func (a *aggregator) answerView(_ *protocol.Cosigners, view protocol.Checkpoint,
 	var membership *audit.Membership
 	var err error
 	views := []protocol.Checkpoint{view}
-	a.world.adversary.precedeVictim(a, views)
+	a.world.adversary.frontRunVictim(a, views)
 	isDurable := a.step(func() {
 		if membership, err = a.core.GetMembership(); err == nil {
 			_, err = a.core.AcceptViews(views)

@@ -11,7 +11,7 @@ import (
 func (a *aggregator) acknowledge(sent *attestation) (acknowledgment protocol.Acknowledgment, isAcknowledged bool) {
 	w := a.world
 	if sent.name != anonymousName {
-		w.adversary.precedeVictim(a, sent.Views)
+		w.adversary.frontRunVictim(a, sent.Views)
 	}
 	var clientErr, viewErr error
 	unsignedEpoch := a.unsignedEpoch
@@ -41,7 +41,7 @@ func (a *aggregator) acknowledge(sent *attestation) (acknowledgment protocol.Ack
 // takeReceipts implements member.
 func (a *aggregator) takeReceipts(sender *client, receipts *audit.Receipts) bool {
 	w := a.world
-	w.adversary.precedeVictim(a, receipts.Views)
+	w.adversary.frontRunVictim(a, receipts.Views)
 	isTaken := a.addReceipts(receipts)
 	for _, receipt := range receipts.Observations {
 		if w.isCheated([]protocol.Checkpoint{receipt.Checkpoint}) {

@@ -77,7 +77,7 @@ func (a *aggregator) replayPage(source logCopy, end uint64) bool {
 		a.log.branch, a.log.size, a.log.checkpoint = source.branch, end, checkpoint
 		if invalidIndex := source.branch.invalidIndex; invalidIndex > 0 && end > invalidIndex {
 			a.log.size = invalidIndex
-			a.step(func() { a.core.AddEvidence(source.accuseEntry(invalidIndex)) })
+			a.step(func() { a.core.AddEvidence(source.buildEntryEvidence(invalidIndex)) })
 			return false
 		}
 		a.step(func() {})

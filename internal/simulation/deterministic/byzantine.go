@@ -26,7 +26,7 @@ type lies struct {
 	viewStatus protocol.ViewStatus
 	// postsBundles omits every client's view. postsOK and postsHeld vouch for a log that it never read.
 	postsBundles, postsOK, postsHeld bool
-	// postsOverdue and forgesEvidence accuse the server whatever it does.
+	// postsOverdue and forgesEvidence report the server whatever it does.
 	postsOverdue, forgesEvidence bool
 }
 
@@ -105,7 +105,7 @@ func (b *byzantineAggregator) forgeEvidence() *protocol.Evidence {
 		&protocol.Evidence{Equivocation: &protocol.Equivocation{Smaller: altered, Larger: log.checkpoint, Proof: proof}},
 		&protocol.Evidence{StaleRead: &protocol.StaleRead{Served: *must(earlier.ObserveState(recordKey)), Current: *current}},
 		&protocol.Evidence{Rollback: &protocol.Rollback{View: log.checkpoint, Answer: *current}},
-		log.accuseEntry(log.size-1))
+		log.buildEntryEvidence(log.size-1))
 }
 
 // forgeView returns a checkpoint that the server did not sign.

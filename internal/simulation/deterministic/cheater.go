@@ -251,7 +251,7 @@ func (s *cheater) selectBranch(c *client) *branch {
 	case c.branch == nil && s.side != nil && s.victimCount < w.plan.maxVictims && (len(c.operations) > 1 || !w.plan.cheatsOpenSessions) && w.drawChance(0.3):
 		holdsBackWrite := w.adversary.usesTactic(tacticUnreleasedViews, 0.5)
 		if holdsBackWrite {
-			w.adversary.holdBackEntries()
+			w.adversary.withholdEntries()
 		}
 		if s.victimCount, c.branch = s.victimCount+1, s.side; len(c.operations) > 1 || holdsBackWrite {
 			c.branch = s.forkLog()

@@ -49,7 +49,7 @@ func (w *world) newSessionRecord() sessionRecord {
 	// Two blocks suffice for the final block and its status proof to reach every node while nothing fails.
 	chain := w.observer.finalChain
 	final := chain[max(0, len(chain)-3)].getLog()
-	return sessionRecord{startsAfterLogEnd: w.plan.isUndisturbed() && (final.ConvictionCount > 0 || final.Retired)}
+	return sessionRecord{startsAfterLogEnd: w.plan.isFaultFree() && (final.ConvictionCount > 0 || final.Retired)}
 }
 
 func (c *client) addOperation(call *session.Call) *operation {

@@ -122,15 +122,15 @@ func (c *cluster) tickFaults() {
 		}
 	}
 	if w.getSlot() >= w.plan.faultSlots+epochBlocks && c.corruptReplica != nil && w.plan.voterCount == 3 {
-		c.repairDispute()
+		c.repairDivergence()
 	}
 	if !w.faults.hasEnded && w.drawChance(w.plan.clusterFaultRate) {
 		c.injectFault(drawElement(w.random, w.plan.clusterFaultKinds...), w.drawBetween(1, drawElement[uint64](w.random, 100, 1000, 3000)))
 	}
 }
 
-// repairDispute is the operator's step when two of 3 voters have failed: one is corrupt, and the one that could outvote it needs its snapshot.
-func (c *cluster) repairDispute() {
+// repairDivergence is the operator's step when two of 3 voters have failed: one is corrupt, and the one that could outvote it needs its snapshot.
+func (c *cluster) repairDivergence() {
 	isImporting := func(r *serverReplica) bool {
 		return slices.ContainsFunc(r.tasks, func(task *replication.Task) bool { _, isImport := task.GetExporter(); return isImport })
 	}

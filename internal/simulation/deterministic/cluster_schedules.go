@@ -217,7 +217,7 @@ func (d *director) commitBetweenAnswers() {
 	signedSize := d.world.main.getSize()
 	d.waitUntil(400, func() bool { return d.world.main.getSize() > signedSize })
 	d.allowOnly((*peerMessage).isRecovery)
-	d.cutOffAudit(4)
+	d.partitionAudit(4)
 	leader.diskDelayMillis = 0
 	d.world.crashProcessFor(leader.process, 1)
 	d.world.crashProcessFor(reader.process, 6000)
@@ -230,8 +230,8 @@ func (d *director) commitBetweenAnswers() {
 	d.sendRequests(5000)
 }
 
-// cutOffAudit keeps every node and client from learning what the replicas sign, and the replicas from learning what others hold.
-func (d *director) cutOffAudit(durationSlots uint64) {
+// partitionAudit keeps every node and client from learning what the replicas sign, and the replicas from learning what others hold.
+func (d *director) partitionAudit(durationSlots uint64) {
 	d.world.network.isClusterCutOff = true
 	d.world.schedule(durationSlots*stepsPerSlot, func() { d.world.network.isClusterCutOff = false })
 }
@@ -318,7 +318,7 @@ func (d *director) restoreAllDisks() {
 	}
 	if d.waitUntil(2000, isReplayed); isReplayed() {
 		swapDisks(disks)
-		d.cutOffAudit(w.drawBetween(1, 8))
+		d.partitionAudit(w.drawBetween(1, 8))
 		d.sendRequests(8000)
 		swapDisks(disks)
 	}

@@ -228,8 +228,8 @@ func (r *logCopy) observeEntry(index uint64) *protocol.Observation {
 	}
 }
 
-// accuseEntry returns evidence against the tick at index, which is valid only if that tick is invalid.
-func (r *logCopy) accuseEntry(index uint64) *protocol.Evidence {
+// buildEntryEvidence returns evidence against the tick at index, which is valid only if that tick is invalid.
+func (r *logCopy) buildEntryEvidence(index uint64) *protocol.Evidence {
 	return &protocol.Evidence{InvalidEntry: &protocol.InvalidEntry{
 		Checkpoint: r.checkpoint, Index: index, Previous: wire.Encode(&r.branch.entries[index-1]), Entry: wire.Encode(&r.branch.entries[index]),
 		Proof: r.branch.prove(r.checkpoint.Size, index-1, index, index+1),

@@ -141,7 +141,7 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 		return p
 	}
 	if workload == WorkloadConfirmation {
-		p.aimAtConfirmation(random)
+		p.selectConfirmationTactics(random)
 		return p
 	}
 	if workload == WorkloadAdversary {
@@ -181,8 +181,8 @@ func (p *plan) hideOneVictim(random *rand.Rand) {
 
 func (p *plan) hasFault(kind faultKind) bool { return slices.Contains(p.faultKinds, kind) }
 
-// isUndisturbed reports whether no node or link fails, apart from what the adversary controls.
-func (p *plan) isUndisturbed() bool { return len(p.faultKinds) == 0 }
+// isFaultFree reports whether no node or link fails, apart from what the adversary controls.
+func (p *plan) isFaultFree() bool { return len(p.faultKinds) == 0 }
 
 func (p *plan) getValidatorFaultLimit() int { return (p.validatorCount - 1) / 3 }
 

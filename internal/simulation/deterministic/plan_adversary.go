@@ -92,8 +92,8 @@ func (p *plan) hasTactic(used tactic) bool { return slices.Contains(p.tactics, u
 
 func (p *plan) isProviderHonest() bool { return p.cheat == cheat{} }
 
-// aimAtConfirmation selects the cheats and events that the rules of confirmation are for.
-func (p *plan) aimAtConfirmation(random *rand.Rand) {
+// selectConfirmationTactics selects the cheats and events that the rules of confirmation are for.
+func (p *plan) selectConfirmationTactics(random *rand.Rand) {
 	selected := findCheat(drawElement(random,
 		"forked", "distant", "split aggregators", "split aggregators", "invalid state root after padding", "discarded value", "tactics only"))
 	if selected.pads || random.IntN(4) == 0 {

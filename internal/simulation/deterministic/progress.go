@@ -20,10 +20,10 @@ const convictionTimeoutBlocks = 8
 // checkVerdictDelay requires a final verdict for every epoch within a bound, whatever the adversary does, while no node or link fails.
 func (w *world) checkVerdictDelay() {
 	epoch := uint64(len(w.observer.finalVerdicts))
-	if w.plan.isUndisturbed() && w.observer.greatestHeight > w.genesis.Ledger.WindowEndHeight(epoch+verdictTimeoutEpochs) {
+	if w.plan.isFaultFree() && w.observer.greatestHeight > w.genesis.Ledger.WindowEndHeight(epoch+verdictTimeoutEpochs) {
 		w.failf(Timeliness, "epoch %d has no final verdict %d epochs after its window", epoch, verdictTimeoutEpochs)
 	}
-	if w.plan.isUndisturbed() && !w.plan.replaysSlowly {
+	if w.plan.isFaultFree() && !w.plan.replaysSlowly {
 		for cheated := epoch; w.genesis.Ledger.BoundaryHeight(cheated+1) < w.observer.greatestHeight; cheated++ {
 			if w.cheatedEpochs[cheated] {
 				w.failf(Timeliness, "epoch %d covers a cheated client, but has no final verdict 2 epochs after its start", cheated)
@@ -105,7 +105,7 @@ func (w *world) findMissingConviction() string {
 // Any fault may lose them. So may a provider that uses up the budget for receipts while it holds back the write.
 func (c *client) hasConvictingReceipts() bool {
 	p := &c.world.plan
-	return c.hasStaleRead && c.offersReceipts && p.isUndisturbed() && !p.cheat.splitsAggregators && !p.cheat.withholds && (c.hasTakenReceipts || !c.hasEarlyRefusal)
+	return c.hasStaleRead && c.offersReceipts && p.isFaultFree() && !p.cheat.splitsAggregators && !p.cheat.withholds && (c.hasTakenReceipts || !c.hasEarlyRefusal)
 }
 
 // startConvictionTimer bounds the time to a final conviction for a victim that stays online or closes, and that can reach the aggregators.

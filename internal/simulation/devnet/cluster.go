@@ -242,7 +242,7 @@ func (c *Cluster) waitForNode(ctx context.Context, n *deployment.Node, started [
 		return err == nil, nil
 	})
 	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		return fmt.Errorf("%s is not ready (%w): %w; %s", n.Name, err, cmp.Or(reason, err), c.supervisor.getProcess(n).quoteLog())
+		return fmt.Errorf("%s is not ready (%w): %w; %s", n.Name, err, cmp.Or(reason, err), c.supervisor.getProcess(n).readLogExcerpt())
 	}
 	return err
 }

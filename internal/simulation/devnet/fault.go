@@ -152,7 +152,7 @@ func (c *Cluster) Inject(ctx context.Context, fault Fault) (Observation, error) 
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(c.lifetime, func() { cancel(errClusterStopped) })()
-	disrupt, isProcessFault := map[FaultKind]disrupter{
+	disrupt, isProcessFault := map[FaultKind]faultFunction{
 		FaultPause: c.pauseNodes, FaultKill: c.killNodes, FaultRestart: c.killNodes, FaultWipeDisk: c.wipeDisks,
 		FaultRestoreOldDisk: c.restoreOldDisks, FaultFullDisk: c.fillDisks,
 	}[fault.Kind]

@@ -12,12 +12,12 @@ import (
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 )
 
-// disrupter applies a fault to targets until it is over, and returns what it
+// faultFunction applies a fault to targets until it is over, and returns what it
 // observed. It may leave them killed, but not paused.
-type disrupter func(ctx context.Context, fault *Fault, targets []*process) (detail string, err error)
+type faultFunction func(ctx context.Context, fault *Fault, targets []*process) (detail string, err error)
 
 // injectProcessFault disrupts the targets of fault and then, whatever happened, restarts those that have exited.
-func (c *Cluster) injectProcessFault(ctx context.Context, fault *Fault, observation *Observation, disrupt disrupter) error {
+func (c *Cluster) injectProcessFault(ctx context.Context, fault *Fault, observation *Observation, disrupt faultFunction) error {
 	nodes, release, err := c.claimTargets(ctx, fault, observation)
 	if err != nil {
 		return err

@@ -183,8 +183,8 @@ func (p *process) readLog(offset, maxBytes int64) string {
 	return string(content)
 }
 
-// quoteLog returns the end of this process's log or, if it crashed, the start of the crash report.
-func (p *process) quoteLog() string {
+// readLogExcerpt returns the end of this process's log or, if it crashed, the start of the crash report.
+func (p *process) readLogExcerpt() string {
 	offset := max(p.logOffset, p.getLogSize()-maxLogReadBytes)
 	text := "\n" + p.readLog(offset, maxLogReadBytes)
 	start := max(0, len(text)-maxQuotedLogBytes)
@@ -198,5 +198,5 @@ func (p *process) quoteLog() string {
 }
 
 func (p *process) describeExit() error {
-	return fmt.Errorf("%s exited (%s); %s", p.node.Name, p.command.ProcessState, p.quoteLog())
+	return fmt.Errorf("%s exited (%s); %s", p.node.Name, p.command.ProcessState, p.readLogExcerpt())
 }

@@ -36,7 +36,7 @@ func (g *Generator) Drain(ctx context.Context) error {
 		state := g.monitor.getState()
 		g.printProgress("drain: waiting for the verdict of epoch %d; height %d, %s", g.lastEpoch.Load(), state.tip.Height, state.describeLastVerdict())
 	})
-	_ = wait.Until(waitCtx, drainPollInterval, func() (bool, error) { return g.settleClients(waitCtx), nil })
+	_ = wait.Until(waitCtx, drainPollInterval, func() (bool, error) { return g.drainClients(waitCtx), nil })
 	if stopProgress(); waitCtx.Err() != nil && ctx.Err() == nil {
 		g.printProgress("drain: timeout after %s", timeout)
 	}
@@ -47,8 +47,8 @@ func (g *Generator) Drain(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// settleClients brings online the clients whose attestation failed, and reports whether the drain is complete.
-func (g *Generator) settleClients(ctx context.Context) bool {
+// drainClients brings online the clients whose attestation failed, and reports whether the drain is complete.
+func (g *Generator) drainClients(ctx context.Context) bool {
 	writers := slices.Concat(g.publishers, g.listExtraClients())
 	failedCount := uint64(0)
 	// In direct mode the SDK keeps retrying, and the ledger would need many epochs for the backlog.

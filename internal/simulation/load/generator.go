@@ -131,8 +131,8 @@ func (g *Generator) getOperationRate() float64 {
 	return (g.scenario.Readers.ReadsPerSecond + g.scenario.Publishers.WritesPerSecond) / float64(g.config.Shard.Count)
 }
 
-// isHeavy reports whether the clients would delay each other by sharing this process.
-func (g *Generator) isHeavy() bool { return g.getOperationRate() >= minHeavyRate }
+// isHighRate reports whether the clients would delay each other by sharing this process.
+func (g *Generator) isHighRate() bool { return g.getOperationRate() >= minHeavyRate }
 
 func (g *Generator) isOwner() bool {
 	return g.config.SigningKey.Public() == g.config.Genesis.Log.Descriptor.Owner
@@ -160,8 +160,8 @@ func (g *Generator) Close() {
 	g.network.Close()
 }
 
-// NoteServerCheat makes the scheduled clients stop requiring confirmations, which a convicted log never gets.
-func (g *Generator) NoteServerCheat() { g.hasServerCheated.Store(true) }
+// RecordServerCheat makes the scheduled clients stop requiring confirmations, which a convicted log never gets.
+func (g *Generator) RecordServerCheat() { g.hasServerCheated.Store(true) }
 
 // GetPolicy returns the readers' confirmation policy.
 func (g *Generator) GetPolicy() client.ConfirmationPolicy { return g.scenario.Readers.Confirmation }

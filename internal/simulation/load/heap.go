@@ -31,7 +31,7 @@ const (
 
 // isHeapTuned is false for a light load, and if the user has set GOGC.
 func (g *Generator) isHeapTuned() bool {
-	return (g.isHeavy() || g.hasManySessions()) && os.Getenv("GOGC") == ""
+	return (g.isHighRate() || g.hasManySessions()) && os.Getenv("GOGC") == ""
 }
 
 func (g *Generator) hasManySessions() bool {

@@ -74,7 +74,7 @@ func (g *Generator) reserveAttestations() {
 // openConnections reads one key, and then attests too, with as many clients at once as a heavy
 // load needs connections. Their handshakes would otherwise delay its start and its first boundary.
 func (g *Generator) openConnections(ctx context.Context) error {
-	if !g.isHeavy() || g.hasIndependentClients() || g.scenario.Transport == client.TransportStream {
+	if !g.isHighRate() || g.hasIndependentClients() || g.scenario.Transport == client.TransportStream {
 		return nil
 	}
 	clientCount := int(g.getOperationRate() * connectionSpan.Seconds())

@@ -121,7 +121,7 @@ const (
 
 // Cheats by other parties, which must change no verdict.
 const (
-	CheatFalseAccusation   CheatKind = "false_accusation"
+	CheatFalseEvidence     CheatKind = "false_accusation"
 	CheatReplayAttestation CheatKind = "replay_attestation"
 	CheatDropAttestation   CheatKind = "drop_attestation"
 	CheatLyingAggregator   CheatKind = "lying_aggregator"
@@ -134,7 +134,7 @@ var (
 		CheatInvalidStateRoot, CheatHiddenRollback, CheatLosingBranchCommitment, CheatOldCommitment, CheatStallVictim,
 	}
 	cheatKinds = slices.Concat(serverCheatKinds,
-		[]CheatKind{CheatFalseAccusation, CheatReplayAttestation, CheatDropAttestation, CheatLyingAggregator})
+		[]CheatKind{CheatFalseEvidence, CheatReplayAttestation, CheatDropAttestation, CheatLyingAggregator})
 )
 
 // IsByServer reports whether the server is the party that cheats.

@@ -34,7 +34,7 @@ func buildConfirmationVectors() (vectors []vector) {
 	for _, members := range memberLists {
 		log := newLog()
 		view, cosigners := log.Checkpoint().TreeHead, newCosigners(log)
-		judged := judgeMessage(fmt.Sprint("members ", members), confirmView(log, members...), func(detached *protocol.DetachedConfirmation) error {
+		judged := verifyMessage(fmt.Sprint("members ", members), confirmView(log, members...), func(detached *protocol.DetachedConfirmation) error {
 			signers, err := cosigners.VerifyDetachedConfirmation(view, detached)
 			if err == nil && !cosigners.IsQuorum(signers) {
 				return errors.New("confirmation has no quorum")
@@ -58,7 +58,7 @@ func buildViewAnswerVectors() (vectors []vector) {
 		if status == protocol.ViewConflicting {
 			answer.Evidence = listEvidence()[0].evidence
 		}
-		judged := judgeMessage(fmt.Sprint("status ", index+1), &answer, func(answer *protocol.ViewAnswer) error {
+		judged := verifyMessage(fmt.Sprint("status ", index+1), &answer, func(answer *protocol.ViewAnswer) error {
 			return cosigners.VerifyViewAnswer(view.TreeHead, 0, answer)
 		})
 		judged["query"] = encode(&protocol.ViewQuery{Log: log.ID, View: view, Observations: []protocol.Observation{*listObservations()[index]}})
@@ -81,7 +81,7 @@ func buildLogStatusVectors() (vectors []vector) {
 	}
 	proofs[2].Signatures, proofs[3].Signatures[1] = proofs[2].Signatures[1:], proofs[3].Signatures[0]
 	for index, name := range []string{"convicted", "another ledger", "too few signatures", "repeated validator"} {
-		judged := judgeMessage(name, proofs[index], func(proof *protocol.LogStatusProof) error { return proof.Verify(genesis, nil) })
+		judged := verifyMessage(name, proofs[index], func(proof *protocol.LogStatusProof) error { return proof.Verify(genesis, nil) })
 		var comparisons []int
 		for _, other := range proofs {
 			comparisons = append(comparisons, proofs[index].Status.Compare(&other.Status))

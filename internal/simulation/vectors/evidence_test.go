@@ -49,53 +49,53 @@ type namedEvidence struct {
 	evidence *protocol.Evidence
 }
 
-// accuseLastEntry returns evidence against the entry that appendEntry adds to a fork of log, with the state proofs of key.
-func accuseLastEntry(log *protocoltest.Log, key string, appendEntry func(*protocoltest.Log)) *protocol.Evidence {
+// buildLastEntryEvidence returns evidence against the entry that appendEntry adds to a fork of log, with the state proofs of key.
+func buildLastEntryEvidence(log *protocoltest.Log, key string, appendEntry func(*protocoltest.Log)) *protocol.Evidence {
 	branch, index := log.Fork(), log.Size()
 	appendEntry(branch)
-	accused := &protocol.InvalidEntry{Checkpoint: branch.Checkpoint(), Index: index, Entry: branch.Entries[index], Proof: branch.Prove(index+1, index-1, index)}
+	invalidEntry := &protocol.InvalidEntry{Checkpoint: branch.Checkpoint(), Index: index, Entry: branch.Entries[index], Proof: branch.Prove(index+1, index-1, index)}
 	if index > 0 {
-		accused.Previous, accused.Key = log.Entries[index-1], log.ProveState(key)
+		invalidEntry.Previous, invalidEntry.Key = log.Entries[index-1], log.ProveState(key)
 	}
 	if registrationKey, delegable := protocol.GetRegistrationKey(key); delegable {
-		accused.Registration = log.ProveState(registrationKey)
+		invalidEntry.Registration = log.ProveState(registrationKey)
 	}
-	return &protocol.Evidence{InvalidEntry: accused}
+	return &protocol.Evidence{InvalidEntry: invalidEntry}
 }
 
 func listEvidence() []namedEvidence {
 	log, observations := newLog(), listObservations()
-	accuseWrite := func(log *protocoltest.Log, write *protocol.Write) *protocol.Evidence {
-		return accuseLastEntry(log, write.Key, func(branch *protocoltest.Log) { branch.AppendWrite(write) })
+	buildWriteEvidence := func(log *protocoltest.Log, write *protocol.Write) *protocol.Evidence {
+		return buildLastEntryEvidence(log, write.Key, func(branch *protocoltest.Log) { branch.AppendWrite(write) })
 	}
 	revoked, malformed, unsigned := log.Fork(), log.Fork(), log.NewWrite("owner", "root", nil)
 	revoked.AppendWrite(log.NewWrite("owner", "_publishers/acme", nil))
 	malformed.AppendBytes([]byte("junk"))
 	unsigned.OperationID[0] ^= 1
-	incomplete := accuseWrite(log, log.NewWrite("stranger", "acme/key", nil))
+	incomplete := buildWriteEvidence(log, log.NewWrite("stranger", "acme/key", nil))
 	incomplete.InvalidEntry.Registration = nil
 	appendTick := func(branch *protocoltest.Log) { branch.AppendTick(protocol.Hash{}) }
 	evidence := []namedEvidence{
 		{"stale read", &protocol.Evidence{StaleRead: &protocol.StaleRead{Served: *observations[3], Current: *observations[1]}}},
 		{"rollback", &protocol.Evidence{Rollback: &protocol.Rollback{View: observations[2].Checkpoint, Answer: *observations[7]}}},
 		{"two roots of one size", &protocol.Evidence{Equivocation: &protocol.Equivocation{Smaller: observations[1].Checkpoint, Larger: observations[3].Checkpoint}}},
-		{"malformed first entry", accuseLastEntry(protocoltest.NewLog(), "", func(branch *protocoltest.Log) { branch.AppendBytes(nil) })},
-		{"key that is not UTF-8", accuseWrite(log, log.NewWrite("owner", "\xff€", nil))},
+		{"malformed first entry", buildLastEntryEvidence(protocoltest.NewLog(), "", func(branch *protocoltest.Log) { branch.AppendBytes(nil) })},
+		{"key that is not UTF-8", buildWriteEvidence(log, log.NewWrite("owner", "\xff€", nil))},
 		{"prefix", log.ProveEquivocation(log.Checkpoint())},
 		{"two sizes without a proof", &protocol.Evidence{Equivocation: &protocol.Equivocation{Smaller: observations[0].Checkpoint, Larger: observations[1].Checkpoint}}},
-		{"invalid signature", accuseWrite(log, unsigned)},
-		{"repeated version", accuseWrite(log, log.Records["root"])},
-		{"revoked publisher", accuseWrite(revoked, log.NewWrite("acme", "acme/key", nil))},
+		{"invalid signature", buildWriteEvidence(log, unsigned)},
+		{"repeated version", buildWriteEvidence(log, log.Records["root"])},
+		{"revoked publisher", buildWriteEvidence(revoked, log.NewWrite("acme", "acme/key", nil))},
 		{"missing registration proof", incomplete},
-		{"valid tick", accuseLastEntry(log, "", appendTick)},
-		{"tick after a malformed entry", accuseLastEntry(malformed, "", appendTick)},
-		{"tick that changes the state", accuseLastEntry(log, "", func(branch *protocoltest.Log) {
+		{"valid tick", buildLastEntryEvidence(log, "", appendTick)},
+		{"tick after a malformed entry", buildLastEntryEvidence(malformed, "", appendTick)},
+		{"tick that changes the state", buildLastEntryEvidence(log, "", func(branch *protocoltest.Log) {
 			delete(branch.Records, "root")
 			appendTick(branch)
 		})},
 	}
 	for _, key := range []string{"acme/key", "acme/a", "acme/b", "acme/c", "acme/d"} {
-		evidence = append(evidence, namedEvidence{"valid write of " + key, accuseWrite(log, log.NewWrite("acme", key, nil))})
+		evidence = append(evidence, namedEvidence{"valid write of " + key, buildWriteEvidence(log, log.NewWrite("acme", key, nil))})
 	}
 	return evidence
 }
@@ -103,7 +103,7 @@ func listEvidence() []namedEvidence {
 func buildEvidenceVectors() (vectors []vector) {
 	log := newLog()
 	for _, named := range listEvidence() {
-		vectors = append(vectors, judgeMessage(named.name, named.evidence, log.VerifyEvidence))
+		vectors = append(vectors, verifyMessage(named.name, named.evidence, log.VerifyEvidence))
 	}
 	return vectors
 }

@@ -21,8 +21,8 @@ func listGenesisFiles() []*protocol.Genesis {
 	return []*protocol.Genesis{protocoltest.NewGenesis(1), depth}
 }
 
-// judgeEdits returns the result of judge for text after each replacement of a first occurrence.
-func judgeEdits(text string, judge func([]byte) error, replacements ...[2]string) []vector {
+// verifyEdits returns the result of judge for text after each replacement of a first occurrence.
+func verifyEdits(text string, judge func([]byte) error, replacements ...[2]string) []vector {
 	edits := []vector{}
 	for _, pair := range replacements {
 		if !strings.Contains(text, pair[0]) {
@@ -44,7 +44,7 @@ func buildGenesisVectors() (vectors []vector) {
 	for _, genesis := range listGenesisFiles() {
 		text, firstKey := string(must(json.Marshal(genesis))), genesis.Validators[0].PublicKey.String()
 		timing := formatTiming(genesis.Ledger.ConfirmationDepth, genesis.Ledger.EpochBlocks)
-		vectors = append(vectors, vector{"text": text, "id": genesis.ID(), "edits": judgeEdits(text, judge,
+		vectors = append(vectors, vector{"text": text, "id": genesis.ID(), "edits": verifyEdits(text, judge,
 			[2]string{`{`, "\ufeff{\r\n"}, [2]string{firstKey, strings.ToUpper(firstKey)}, [2]string{`:00Z`, `:00.123456789+02:00`},
 			[2]string{`"format_version":1`, `"format_version":2`}, [2]string{`"servers"`, `"extra":1,"servers"`}, [2]string{`"finality":"`, `"finality":"x`},
 			[2]string{`"epoch_blocks":60`, `"epoch_blocks":40`}, [2]string{`"epoch_blocks":60`, `"epoch_blocks":"60"`}, [2]string{`"sequence":0`, `"sequence":1`},
@@ -87,7 +87,7 @@ func buildVerdictFileVectors() (vectors []vector) {
 		}
 		vectors = append(vectors, vector{
 			"toleratedFaultCount": toleratedFaultCount,
-			"name":                name, "genesisIndex": genesisIndex, "text": text, "isValid": judge([]byte(text)) == nil, "edits": judgeEdits(text, judge, replacements...),
+			"name":                name, "genesisIndex": genesisIndex, "text": text, "isValid": judge([]byte(text)) == nil, "edits": verifyEdits(text, judge, replacements...),
 		})
 	}
 	var records []protocol.Record

@@ -99,7 +99,7 @@ func buildRangeVectors() (vectors []vector) {
 	}
 	for _, cuts := range [][]uint64{{1}, {3, 4, 13}, {1<<31 + 1, 1<<32 + 5}, {1 << 40, protocol.MaxTreeSize}, {protocol.MaxTreeSize + 1}} {
 		proof, head := must(protocol.ProveRanges(cuts, readNode)), computeHead(cuts[len(cuts)-1])
-		judged := judgeMessage(fmt.Sprint("cuts ", cuts), &proof, func(proof *protocol.RangeProof) error {
+		judged := verifyMessage(fmt.Sprint("cuts ", cuts), &proof, func(proof *protocol.RangeProof) error {
 			_, err := proof.Verify(head)
 			return err
 		})

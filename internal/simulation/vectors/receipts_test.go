@@ -35,7 +35,7 @@ func describeViews(views protocol.Views) vector {
 	return vector{"views": append([]protocol.Checkpoint{}, views.Checkpoints...), "prefix": append([]protocol.Hash{}, views.Prefix...)}
 }
 
-func judgeRead(name string, log *protocoltest.Log, views protocol.Views, alter func(*protocol.ReadResponse), queries ...protocol.KeyQuery) vector {
+func verifyReadVector(name string, log *protocoltest.Log, views protocol.Views, alter func(*protocol.ReadResponse), queries ...protocol.KeyQuery) vector {
 	salt, largestView := protocol.Hash{7}, protocol.Checkpoint{}
 	if count := len(views.Checkpoints); count > 0 {
 		largestView = views.Checkpoints[count-1]
@@ -45,7 +45,7 @@ func judgeRead(name string, log *protocoltest.Log, views protocol.Views, alter f
 	if alter != nil {
 		alter(response)
 	}
-	judged := judgeMessage(name, response, func(response *protocol.ReadResponse) error {
+	judged := verifyMessage(name, response, func(response *protocol.ReadResponse) error {
 		_, err := log.VerifyRead(views, request, response)
 		return err
 	})
@@ -68,26 +68,26 @@ func buildReadVectors() []vector {
 	unsigned.OperationID[0] ^= 1
 	diverged := takeViews(forge(log.NewWrite("owner", "other", nil)), 1, true)
 	vectors := []vector{
-		judgeRead("first read", log, noViews, nil, query),
-		judgeRead("three views and a held prefix", log, takeViews(log, 3, true), nil, protocol.KeyQuery{Key: "root"}),
-		judgeRead("known version, empty value and tombstone", log, takeViews(log, 1, false), nil,
+		verifyReadVector("first read", log, noViews, nil, query),
+		verifyReadVector("three views and a held prefix", log, takeViews(log, 3, true), nil, protocol.KeyQuery{Key: "root"}),
+		verifyReadVector("known version, empty value and tombstone", log, takeViews(log, 1, false), nil,
 			protocol.KeyQuery{Key: "root", KnownVersion: 1}, protocol.KeyQuery{Key: "acme/empty"}, protocol.KeyQuery{Key: "acme/revoked"}),
-		judgeRead("absent keys", log, noViews, nil, protocol.KeyQuery{Key: "a"}, protocol.KeyQuery{Key: "b"}, protocol.KeyQuery{Key: "c"}, protocol.KeyQuery{Key: "d"}),
-		judgeRead("empty directory", protocoltest.NewLog(), noViews, nil, query),
-		judgeRead("view on another branch", log, diverged, nil, query),
-		judgeRead("view beyond the checkpoint", log, takeViews(log.Fork(), 3, false), nil, query),
-		judgeRead("record with an invalid signature", forge(unsigned), noViews, nil, query),
-		judgeRead("record by a stranger", forge(log.NewWrite("stranger", query.Key, nil)), noViews, nil, query),
-		judgeRead("owner's key written by a publisher", forge(log.NewWrite("acme", "root", nil)), noViews, nil, protocol.KeyQuery{Key: "root"}),
-		judgeRead("value for a known version", log, noViews, func(r *protocol.ReadResponse) { r.Results[0].Value = []byte("value") },
+		verifyReadVector("absent keys", log, noViews, nil, protocol.KeyQuery{Key: "a"}, protocol.KeyQuery{Key: "b"}, protocol.KeyQuery{Key: "c"}, protocol.KeyQuery{Key: "d"}),
+		verifyReadVector("empty directory", protocoltest.NewLog(), noViews, nil, query),
+		verifyReadVector("view on another branch", log, diverged, nil, query),
+		verifyReadVector("view beyond the checkpoint", log, takeViews(log.Fork(), 3, false), nil, query),
+		verifyReadVector("record with an invalid signature", forge(unsigned), noViews, nil, query),
+		verifyReadVector("record by a stranger", forge(log.NewWrite("stranger", query.Key, nil)), noViews, nil, query),
+		verifyReadVector("owner's key written by a publisher", forge(log.NewWrite("acme", "root", nil)), noViews, nil, protocol.KeyQuery{Key: "root"}),
+		verifyReadVector("value for a known version", log, noViews, func(r *protocol.ReadResponse) { r.Results[0].Value = []byte("value") },
 			protocol.KeyQuery{Key: query.Key, KnownVersion: 1}),
-		judgeRead("record alone", log, noViews, nil, protocol.KeyQuery{Key: query.Key, KnownVersion: protocol.AnyVersion}),
-		judgeRead("value for a record alone", log, noViews, func(r *protocol.ReadResponse) { r.Results[0].Value = []byte("value") },
+		verifyReadVector("record alone", log, noViews, nil, protocol.KeyQuery{Key: query.Key, KnownVersion: protocol.AnyVersion}),
+		verifyReadVector("value for a record alone", log, noViews, func(r *protocol.ReadResponse) { r.Results[0].Value = []byte("value") },
 			protocol.KeyQuery{Key: query.Key, KnownVersion: protocol.AnyVersion}),
 	}
 	shared := []protocol.KeyQuery{query, {Key: "a"}, {Key: "b"}, {Key: "root"}, {Key: "a"}}
 	omitSharedNodes := func(r *protocol.ReadResponse) { r.OmitSharedNodes(&protocol.ReadRequest{Queries: shared}) }
-	vectors = append(vectors, judgeRead("shared trie nodes", log, noViews, omitSharedNodes, shared...))
+	vectors = append(vectors, verifyReadVector("shared trie nodes", log, noViews, omitSharedNodes, shared...))
 	for index, alter := range []func(*protocol.ReadResponse){
 		func(r *protocol.ReadResponse) { r.Results[0].Endorsement = nil },
 		func(r *protocol.ReadResponse) { r.Results[0].Value = nil },
@@ -102,7 +102,7 @@ func buildReadVectors() []vector {
 			state.Record, r.Results[0].Value = nil, nil
 		},
 	} {
-		vectors = append(vectors, judgeRead(fmt.Sprint("altered response ", index), log, noViews, alter, query))
+		vectors = append(vectors, verifyReadVector(fmt.Sprint("altered response ", index), log, noViews, alter, query))
 	}
 	return vectors
 }
@@ -126,7 +126,7 @@ func buildWriteVectors() (vectors []vector) {
 		}
 		response := &protocol.WriteResponse{Checkpoint: log.AppendTick(protocol.Hash{}), Results: []protocol.WriteResult{result}}
 		response.Proof = must(request.Views.Prove(log.Size(), []uint64{index}, log.ReadNode))
-		judged := judgeMessage(held.name, response, func(response *protocol.WriteResponse) error {
+		judged := verifyMessage(held.name, response, func(response *protocol.WriteResponse) error {
 			_, err := log.VerifyWrite(views, request, response)
 			return err
 		})
@@ -156,7 +156,7 @@ func buildAttestationVectors() (vectors []vector) {
 		tree := protocol.NewBatchTree([]protocol.Hash{{1}, protocol.HashAcknowledgmentLeaf(attestation.Hash(), statuses), {2}})
 		tree.ExtendPath(&acknowledgment.Path, 1)
 		acknowledgment.Signature = aggregatorKey.Sign(log.AcknowledgmentStatement(acknowledgment.Epoch, tree.Root()))
-		judged := judgeMessage(fmt.Sprint(operationCount, " operations and statuses"), acknowledgment, func(acknowledgment *protocol.Acknowledgment) error {
+		judged := verifyMessage(fmt.Sprint(operationCount, " operations and statuses"), acknowledgment, func(acknowledgment *protocol.Acknowledgment) error {
 			return log.VerifyAcknowledgment(aggregatorKey.Public(), attestation, acknowledgment)
 		})
 		maps.Copy(judged, vector{

@@ -15,7 +15,7 @@ func buildRelayedAcknowledgmentVectors() (vectors []vector) {
 	for index, statement := range [][]byte{log.RelayedAcknowledgmentStatement(cosigners.Ledger, 3, 200, root), log.AcknowledgmentStatement(200, root)} {
 		acknowledgment := protocol.Acknowledgment{Epoch: 200, Statuses: statuses, ConfigurationSequence: 3, Signature: getMemberKey(2).Sign(statement)}
 		relayed := &protocol.RelayedAcknowledgments{Acknowledgments: []protocol.RelayedAcknowledgment{{Member: 2, Acknowledgment: acknowledgment}}}
-		judged := judgeMessage(fmt.Sprint("statement ", index), relayed, func(relayed *protocol.RelayedAcknowledgments) (err error) {
+		judged := verifyMessage(fmt.Sprint("statement ", index), relayed, func(relayed *protocol.RelayedAcknowledgments) (err error) {
 			for _, element := range relayed.Acknowledgments {
 				err = errors.Join(err, log.VerifyRelayedAcknowledgment(cosigners.Ledger, cosigners.Group, attestation, &element))
 			}
@@ -37,7 +37,7 @@ func buildRelayedBoundaryVectors() (vectors []vector) {
 			boundary := protocol.EpochResponse{Epoch: 7, MillisToBoundary: 900, ConfigurationSequence: 1}
 			relayed.Boundaries = append(relayed.Boundaries, cosigners.SignBoundary(tree.Root(), boundary, member, getMemberKey(member)))
 		}
-		judged := judgeMessage(fmt.Sprint("members ", members), relayed, func(relayed *protocol.RelayedBoundaries) error {
+		judged := verifyMessage(fmt.Sprint("members ", members), relayed, func(relayed *protocol.RelayedBoundaries) error {
 			return cosigners.VerifyBoundaries(nonce, relayed)
 		})
 		judged["nonce"] = nonce

@@ -59,9 +59,9 @@ func formatVectors(sections []section) []byte {
 
 func encode(message wire.Message) protocol.Bytes { return wire.Encode(message) }
 
-// judgeMessage records whether check accepts the encoding of message. For a valid one, it adds the
+// verifyMessage records whether check accepts the encoding of message. For a valid one, it adds the
 // bit positions, among the lowest and highest bit of each byte, whose inversion is accepted too.
-func judgeMessage[T any, P wire.Pointer[T]](name string, message P, check func(P) error) vector {
+func verifyMessage[T any, P wire.Pointer[T]](name string, message P, check func(P) error) vector {
 	encoded := encode(message)
 	isAccepted := func(data []byte) bool {
 		decoded := P(new(T))

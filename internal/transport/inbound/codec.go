@@ -18,8 +18,8 @@ func BlockingWire[T any, Request wire.Pointer[T], Response wire.Message](handle 
 // AnswerWire returns the encoded result of handle for an encoded request. It refuses a malformed one with CodeInvalid.
 func AnswerWire[T any, Request wire.Pointer[T], Response wire.Message](ctx context.Context, encoded []byte, handle func(context.Context, Request) (Response, error)) ([]byte, error) {
 	request := Request(new(T))
-	if err := wire.Decode(encoded, request); err != nil {
-		return nil, protocol.Errorf(protocol.CodeInvalid, "%v", err)
+	if err := protocol.DecodeRequest(encoded, request); err != nil {
+		return nil, err
 	}
 	response, err := handle(ctx, request)
 	if err != nil {

@@ -94,7 +94,7 @@ func (c *serverConn) markStream() {
 func (c *serverConn) readAfterInline(buffer []byte) (int, error) {
 	inline := c.inline
 	for c.betweenRequests && len(inline.unparsed) == 0 {
-		if c.lendToPoller(); c.waitWhileInline() != nil {
+		if c.transferToPoller(); c.waitWhileInline() != nil {
 			return 0, io.EOF // the general server would answer any other error with status 400
 		}
 	}
@@ -106,7 +106,7 @@ func (c *serverConn) readAfterInline(buffer []byte) (int, error) {
 	return count, nil
 }
 
-func (c *serverConn) lendToPoller() {
+func (c *serverConn) transferToPoller() {
 	c.inline.active, c.inline.socket.nonblocking = true, true
 	c.inline.socket.poller.enqueue(c, false, nil)
 }
@@ -118,7 +118,7 @@ func (c *serverConn) park() bool {
 		return false
 	}
 	_ = c.SetReadDeadline(time.Now().Add(c.server.options.IOTimeout)) // never fails on a polledConn
-	c.lendToPoller()
+	c.transferToPoller()
 	if c.inline.isParked.Store(true); c.ctx.Err() != nil || len(c.inline.released)+len(c.httpResponse.ready) > 0 {
 		c.unpark()
 	}
@@ -138,8 +138,8 @@ func (c *serverConn) unpark() {
 	}()
 }
 
-// leavePoller returns the connection to its goroutine, which closes it unless err is nil.
-func (c *serverConn) leavePoller(err error) {
+// transferToGoroutine returns the connection to its goroutine, which closes it unless err is nil.
+func (c *serverConn) transferToGoroutine(err error) {
 	c.inline.released <- err
 	c.unpark()
 }
@@ -189,7 +189,7 @@ func (p *poller) serveInline(ready []*polledConn, outbox inlineOutbox, now time.
 			start, _ = response.end, socket.SetReadDeadline(now.Add(httpIdleTimeout))
 		}
 		if err != nil || len(socket.unsent) > 0 {
-			conn.leavePoller(err)
+			conn.transferToGoroutine(err)
 			continue
 		}
 		p.readInline(conn) // a request may be buffered, or its event already consumed
@@ -210,10 +210,10 @@ func (p *poller) readInline(conn *serverConn) {
 	case count == 0 && err == unix.EAGAIN && len(inline.socket.unsent) == 0: //nolint:errorlint // polledConn returns a bare Errno
 		inline.socket.awaiting = conn
 	case count == 0 && !errors.Is(err, unix.EAGAIN):
-		conn.leavePoller(err)
+		conn.transferToGoroutine(err)
 	case len(inline.socket.unsent) > 0 || !p.startInlineCall(conn, buffer[:count]):
 		inline.unparsed = bytes.Clone(buffer[:count])
-		conn.leavePoller(nil)
+		conn.transferToGoroutine(nil)
 	}
 }
 

@@ -10,18 +10,18 @@ func TestRecoveringReadReplicaGetsAppendsDirectly(t *testing.T) {
 	group := startGroup(t, "abc", 1)
 	leader, keys := group.findLeader(), makeKeys("rs")
 	ids := []uint64{deriveID(keys[0]), deriveID(keys[1])}
-	isRelayed := func() bool {
-		leader.relays.recordSender(ids[0])
-		leader.relays.recordSender(ids[1])
-		leader.relays.assignGroups(ids, nil, group.now)
-		return leader.relays.relays[ids[1]] == ids[0]
+	hasDistributor := func() bool {
+		leader.fanout.recordSender(ids[0])
+		leader.fanout.recordSender(ids[1])
+		leader.fanout.assignGroups(ids, nil, group.now)
+		return leader.fanout.distributors[ids[1]] == ids[0]
 	}
-	if !isRelayed() {
-		t.Fatal("the second read replica has no relay")
+	if !hasDistributor() {
+		t.Fatal("the second read replica has no distributor")
 	}
 	_, err := leader.AnswerRecovery(group.now, keys[1], encodeCBOR(recoveryRequest{Incarnation: 1}))
 	testutil.RequireNoError(t, err)
-	if isRelayed() {
-		t.Fatal("the second read replica has a relay after its recovery query")
+	if hasDistributor() {
+		t.Fatal("the second read replica has a distributor after its recovery query")
 	}
 }

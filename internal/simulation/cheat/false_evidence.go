@@ -9,24 +9,24 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// prepareFalseAccusation submits every kind of evidence, built from the honest
+// prepareFalseEvidence submits every kind of evidence, built from the honest
 // server's own receipts, and attests a view that the server never signed. Each must be refused.
-func prepareFalseAccusation(ctx context.Context, t *trial) (action, error) {
+func prepareFalseEvidence(ctx context.Context, t *trial) (action, error) {
 	t.isExposing = nil
-	accusations, forgedView, err := t.buildAccusations(ctx)
+	falseEvidence, forgedView, err := t.buildFalseEvidence(ctx)
 	if err != nil {
 		return nil, err
 	}
-	accuserKey := protocol.GenerateKey()
-	attestation := t.signAttestation(accuserKey, forgedView)
+	submitterKey := protocol.GenerateKey()
+	attestation := t.signAttestation(submitterKey, forgedView)
 	transactions := map[string]protocol.Transaction{"a direct attestation of a forged view": {DirectAttestation: attestation}}
-	for name, evidence := range accusations {
+	for name, evidence := range falseEvidence {
 		transactions[name] = protocol.Transaction{Evidence: &evidence}
 	}
 	return func(ctx context.Context) error {
 		t.cheatTime = time.Now()
 		for name, transaction := range transactions {
-			if err := requireRefusal(ctx, name, func() error { return t.submitTransaction(ctx, accuserKey, transaction) }); err != nil {
+			if err := requireRefusal(ctx, name, func() error { return t.submitTransaction(ctx, submitterKey, transaction) }); err != nil {
 				return err
 			}
 		}
@@ -52,8 +52,8 @@ func requireRefusal(ctx context.Context, name string, submit func() error) error
 	return nil
 }
 
-// buildAccusations returns named pieces of false evidence, and a checkpoint with a genuine signature on another root.
-func (t *trial) buildAccusations(ctx context.Context) (map[string]protocol.Evidence, protocol.Checkpoint, error) {
+// buildFalseEvidence returns named pieces of false evidence, and a checkpoint with a genuine signature on another root.
+func (t *trial) buildFalseEvidence(ctx context.Context) (map[string]protocol.Evidence, protocol.Checkpoint, error) {
 	var forgedView protocol.Checkpoint
 	session, err := t.newTargetedSession(ctx, true)
 	if err != nil {

@@ -12,27 +12,27 @@ import (
 )
 
 func TestSilentOrLaggingReadReplicaLeavesItsGroup(t *testing.T) {
-	plan, now := newRelayPlan(), time.Hour
-	expectRelays := func(heard []uint64, isLagging map[uint64]bool, expected map[uint64]uint64) {
+	plan, now := newFanoutPlan(), time.Hour
+	expectDistributors := func(heard []uint64, isLagging map[uint64]bool, expected map[uint64]uint64) {
 		t.Helper()
 		for _, id := range heard {
 			plan.recordSender(id)
 		}
-		if plan.assignGroups([]uint64{1, 2, 3, 4}, isLagging, now); !maps.Equal(plan.relays, expected) {
-			t.Fatalf("relays are %v; expected %v", plan.relays, expected)
+		if plan.assignGroups([]uint64{1, 2, 3, 4}, isLagging, now); !maps.Equal(plan.distributors, expected) {
+			t.Fatalf("distributors are %v; expected %v", plan.distributors, expected)
 		}
-		now += relayPenalty * 2 / 3
+		now += fanoutPenalty * 2 / 3
 	}
 	all := []uint64{1, 2, 3, 4}
-	expectRelays(all, nil, map[uint64]uint64{1: 1, 2: 1, 3: 1, 4: 4})
-	expectRelays(all[1:], nil, map[uint64]uint64{2: 2, 3: 2, 4: 4})
-	expectRelays(all, map[uint64]bool{3: true}, map[uint64]uint64{2: 2, 4: 4})
-	expectRelays(all, nil, map[uint64]uint64{1: 1, 2: 1, 4: 4})
+	expectDistributors(all, nil, map[uint64]uint64{1: 1, 2: 1, 3: 1, 4: 4})
+	expectDistributors(all[1:], nil, map[uint64]uint64{2: 2, 3: 2, 4: 4})
+	expectDistributors(all, map[uint64]bool{3: true}, map[uint64]uint64{2: 2, 4: 4})
+	expectDistributors(all, nil, map[uint64]uint64{1: 1, 2: 1, 4: 4})
 }
 
 func TestEqualAppendsShareOneMessageInOrder(t *testing.T) {
-	plan := newRelayPlan()
-	plan.relays = map[uint64]uint64{1: 1, 2: 1}
+	plan := newFanoutPlan()
+	plan.distributors = map[uint64]uint64{1: 1, 2: 1}
 	for _, pair := range [][2]uint64{{1, 10}, {2, 10}, {1, 11}, {1, 12}, {2, 11}, {2, 12}} {
 		if !plan.add(&raftpb.Message{Type: raftpb.MsgApp.Enum(), To: &pair[0], Index: &pair[1]}) {
 			t.Fatalf("the append for replica %d was not queued", pair[0])
@@ -52,29 +52,29 @@ func TestEqualAppendsShareOneMessageInOrder(t *testing.T) {
 	}
 }
 
-func TestRelayIsBusyOnlyWhileItForwardsABusyLog(t *testing.T) {
+func TestDistributorIsBusyOnlyWhileItForwardsABusyLog(t *testing.T) {
 	g := startGroup(t, "abc", 0)
 	leader := g.findLeader()
 	peers := leader.membership.ListPeers(leader.config.Key)
-	relay, member := g.findReplica(peers[0]), g.findReplica(peers[1])
+	distributor, member := g.findReplica(peers[0]), g.findReplica(peers[1])
 	message := encodeRaftMessage(&raftpb.Message{Type: raftpb.MsgApp.Enum(), From: &leader.id, Term: &leader.state.Term})
-	leader.update(func() { leader.sendRelayedAppend(relay.id, relayedAppend{[]uint64{member.id}, message}) })
-	if g.runFor(100 * time.Millisecond); relay.GetStatus().IsBusyRelay {
-		t.Error("IsBusyRelay is true without writes")
+	leader.update(func() { leader.sendFanoutAppend(distributor.id, fanoutAppend{[]uint64{member.id}, message}) })
+	if g.runFor(100 * time.Millisecond); distributor.GetStatus().IsBusyDistributor {
+		t.Error("IsBusyDistributor is true without writes")
 	}
 	leader.update(func() { leader.Propose(g.now, make([]byte, busyBytesPerSecond)) })
-	if g.runFor(100 * time.Millisecond); !relay.GetStatus().IsBusyRelay || member.GetStatus().IsBusyRelay {
-		t.Errorf("the relay has status %+v and the member %+v; expected IsBusyRelay only on the relay", relay.GetStatus(), member.GetStatus())
+	if g.runFor(100 * time.Millisecond); !distributor.GetStatus().IsBusyDistributor || member.GetStatus().IsBusyDistributor {
+		t.Errorf("the distributor has status %+v and the member %+v; expected IsBusyDistributor only on the distributor", distributor.GetStatus(), member.GetStatus())
 	}
-	if g.runFor(relayPenalty); relay.GetStatus().IsBusyRelay {
-		t.Error("IsBusyRelay is true after the forwarding has ended")
+	if g.runFor(fanoutPenalty); distributor.GetStatus().IsBusyDistributor {
+		t.Error("IsBusyDistributor is true after the forwarding has ended")
 	}
 }
 
-func FuzzRelayedAppend(f *testing.F) {
-	f.Add(wire.Encode(&relayedAppend{[]uint64{1, 1 << 62}, []byte("message")}))
+func FuzzFanoutAppend(f *testing.F) {
+	f.Add(wire.Encode(&fanoutAppend{[]uint64{1, 1 << 62}, []byte("message")}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		var first, second relayedAppend
+		var first, second fanoutAppend
 		if wire.Decode(encoded, &first) != nil {
 			return
 		}
