@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/effect"
 	"github.com/tallyrod/tallyrod/internal/platform/kvstore"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -31,10 +32,10 @@ func openDatabase(path string, logger *slog.Logger) (*database, error) {
 }
 
 // listCoreValues returns the values that the core keeps in memory.
-func (d *database) listCoreValues() (values []audit.Write, err error) {
+func (d *database) listCoreValues() (values []effect.Write, err error) {
 	err = d.ScanFrom(corePrefix, corePrefix, func(key string, value []byte) bool {
 		if key = key[len(corePrefix):]; key < audit.FirstOverflowKey {
-			values = append(values, audit.Write{Key: key, Value: value})
+			values = append(values, effect.Write{Key: key, Value: value})
 		}
 		return key < audit.FirstOverflowKey
 	})
@@ -42,18 +43,18 @@ func (d *database) listCoreValues() (values []audit.Write, err error) {
 }
 
 // scanCoreValues is audit.Config.ScanStored.
-func (d *database) scanCoreValues(prefix, start string, limit int) (values []audit.Write, err error) {
+func (d *database) scanCoreValues(prefix, start string, limit int) (values []effect.Write, err error) {
 	err = d.ScanFrom(corePrefix+prefix, corePrefix+start, func(key string, value []byte) bool {
-		values = append(values, audit.Write{Key: key[len(corePrefix):], Value: value})
+		values = append(values, effect.Write{Key: key[len(corePrefix):], Value: value})
 		return len(values) < limit
 	})
 	return values, err
 }
 
-func (d *database) applyCoreWrites(writes []audit.Write, sync bool) error {
-	prefixed := make([]kvstore.Write, len(writes))
+func (d *database) applyCoreWrites(writes []effect.Write, sync bool) error {
+	prefixed := make([]effect.Write, len(writes))
 	for index, write := range writes {
-		prefixed[index] = kvstore.Write{Key: corePrefix + write.Key, Value: write.Value}
+		prefixed[index] = effect.Write{Key: corePrefix + write.Key, Value: write.Value}
 	}
 	if err := d.Apply(prefixed...); err != nil || !sync {
 		return err
@@ -71,7 +72,7 @@ func codeIndex(index *uint64) wire.Message {
 
 // putIndex needs no sync: the cursor is written last, and the ledger repeats what follows it.
 func (d *database) putIndex(key string, index uint64) error {
-	return d.Apply(kvstore.Write{Key: key, Value: wire.Encode(codeIndex(&index))})
+	return d.Apply(effect.Write{Key: key, Value: wire.Encode(codeIndex(&index))})
 }
 
 func (d *database) getIndex(key string) (index uint64, found bool, err error) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
-	"github.com/tallyrod/tallyrod/internal/platform/kvstore"
+	"github.com/tallyrod/tallyrod/internal/effect"
 )
 
 const (
@@ -45,7 +45,7 @@ func (a *aggregator) pruneAttestations(final *contract.LogState) error {
 		if err != nil || epoch >= min(final.NextEpoch, a.status.Load().AcknowledgmentEpoch) || time.Since(info.ModTime()) < a.config.AttestationRetention {
 			return err
 		}
-		if err := errors.Join(a.database.Apply(kvstore.Write{Key: makeVerdictKey(epoch)}), os.Remove(path)); err != nil {
+		if err := errors.Join(a.database.Apply(effect.Write{Key: makeVerdictKey(epoch)}), os.Remove(path)); err != nil {
 			return err
 		}
 	}

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"github.com/tallyrod/tallyrod/internal/ledger/consensus"
 	"github.com/tallyrod/tallyrod/internal/platform/kvstore"
 )
 
@@ -12,13 +11,4 @@ type store struct{ *kvstore.Store }
 func (s store) List(prefix string) (values [][]byte, err error) {
 	err = s.Scan(prefix, func(_ string, value []byte) { values = append(values, value) })
 	return values, err
-}
-
-// applyWrites commits writes atomically. They are durable after the next Sync.
-func (s store) applyWrites(writes []consensus.Write) error {
-	converted := make([]kvstore.Write, len(writes))
-	for index, write := range writes {
-		converted[index] = kvstore.Write(write)
-	}
-	return s.Apply(converted...)
 }

@@ -190,7 +190,7 @@ func (v *validator) runStep(use func()) bool {
 
 func (v *validator) applyEffects(effects consensus.Effects) error {
 	v.network.sendAll(effects.Messages)
-	if err := v.store.applyWrites(effects.Writes); err != nil {
+	if err := v.store.Apply(effects.Writes...); err != nil {
 		return fmt.Errorf("write to the ledger's storage: %w", err)
 	}
 	if effects.Sync {

@@ -11,6 +11,7 @@ import (
 	"cmp"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/effect"
 	"github.com/tallyrod/tallyrod/internal/poster"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -59,14 +60,14 @@ type Config struct {
 	SummarizeEpoch func(epoch uint64) protocol.BundleSummary
 	// ScanStored returns, in key order, the first limit stored values whose keys have prefix and are not below start.
 	// It reflects the Writes of every earlier TakeEffects.
-	ScanStored func(prefix, start string, limit int) ([]Write, error)
+	ScanStored func(prefix, start string, limit int) ([]effect.Write, error)
 	Limits     Limits
 }
 
 // Effects is the output of the events since the previous TakeEffects.
 type Effects struct {
 	// Writes are applied atomically. They must be durable before any other effect if Sync is set.
-	Writes []Write
+	Writes effect.Writes
 	Sync   bool
 	// Transactions are sealed and go to the ledger.
 	Transactions [][]byte
@@ -124,7 +125,7 @@ type Core struct {
 
 // New returns a recovering core. stored is the result of all earlier Effects.Writes,
 // in key order. It may end before FirstOverflowKey.
-func New(config Config, stored []Write) (*Core, error) {
+func New(config Config, stored []effect.Write) (*Core, error) {
 	c := &Core{
 		config: config, limits: config.Limits.WithDefaults(), parameters: config.Genesis.Ledger, ledgerID: config.Genesis.ID(), self: config.Key.Public(),
 		log: config.Log.GetStatus(), peerAnswers: map[protocol.PublicKey]peerAnswer{}, unwrittenViews: map[uint64]view{},

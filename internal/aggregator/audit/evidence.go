@@ -179,7 +179,7 @@ func (c *Core) pruneAfterConviction() {
 	c.evidence = slices.DeleteFunc(c.evidence, func(held *pendingEvidence) bool {
 		isDone := c.final.HasConviction(held.id) || c.isExpired(held.epoch)
 		if isDone {
-			c.deleteValue(makeEvidenceKey(held))
+			c.effects.Writes.DeleteKey(makeEvidenceKey(held))
 		}
 		return isDone
 	})

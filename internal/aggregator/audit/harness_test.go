@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/effect"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/poster"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
@@ -91,10 +92,10 @@ func (c *cluster) addMember() *member {
 	return added
 }
 
-func (m *member) scanStored(prefix, start string, limit int) (stored []audit.Write, _ error) {
+func (m *member) scanStored(prefix, start string, limit int) (stored []effect.Write, _ error) {
 	for _, key := range slices.Sorted(maps.Keys(m.disk)) {
 		if strings.HasPrefix(key, prefix) && key >= start && len(stored) < limit {
-			stored = append(stored, audit.Write{Key: key, Value: m.disk[key]})
+			stored = append(stored, effect.Write{Key: key, Value: m.disk[key]})
 		}
 	}
 	return stored, nil

@@ -166,7 +166,7 @@ func (c *Core) pruneBundles() {
 	c.bundles = slices.DeleteFunc(c.bundles, func(bundle *protocol.Bundle) bool {
 		isDone := bundle.Epoch < c.final.NextEpoch && !c.needsBundle(c.final, bundle)
 		if isDone {
-			c.deleteValue(makeBundleKey(bundle))
+			c.effects.Writes.DeleteKey(makeBundleKey(bundle))
 		}
 		return isDone
 	})

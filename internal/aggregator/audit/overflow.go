@@ -78,7 +78,7 @@ func (c *Core) drainOverflow() {
 	c.segments = slices.DeleteFunc(c.segments, func(held *segment) bool {
 		isEmpty := c.drainSegment(held)
 		if isEmpty {
-			c.deleteValue(makeSegmentKey(held))
+			c.effects.Writes.DeleteKey(makeSegmentKey(held))
 			c.needsReconcile = true
 		}
 		return isEmpty
@@ -107,7 +107,7 @@ func (c *Core) drainSegment(held *segment) (isEmpty bool) {
 				return false
 			}
 		}
-		c.deleteValue(stored.Key)
+		c.effects.Writes.DeleteKey(stored.Key)
 		held.nextSize, held.isCompared = checkpoint.Size+1, false
 	}
 	return len(batch) < c.limits.OverflowBatch || held.nextSize > held.largest.Size

@@ -6,15 +6,10 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tallyrod/tallyrod/internal/effect"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
-
-// Write sets one key of the core's durable state, or deletes it if Value is nil.
-type Write struct {
-	Key   string
-	Value []byte
-}
 
 // The first byte of a key. Keys of one kind sort in the order of the core's lists.
 const (
@@ -79,24 +74,20 @@ func makeReceiptKey(observation *protocol.Observation) string {
 	return string(append(binary.BigEndian.AppendUint64(key, observation.Index), observation.Checkpoint.Root[:]...))
 }
 
-func (c *Core) putUnsyncedValue(key string, value wire.Message) {
-	c.effects.Writes = append(c.effects.Writes, Write{Key: key, Value: wire.Encode(protocol.WithVersion(value))})
-}
-
 func (c *Core) putValue(key string, value wire.Message) {
-	c.putUnsyncedValue(key, value)
+	c.effects.Writes.PutMessage(key, value)
 	c.effects.Sync = true
 }
 
 // scanStored halts the core if the disk fails.
-func (c *Core) scanStored(prefix, start string, limit int) []Write {
+func (c *Core) scanStored(prefix, start string, limit int) []effect.Write {
 	stored, err := c.config.ScanStored(prefix, max(prefix, start), limit)
 	c.err = cmp.Or(c.err, err)
 	return stored
 }
 
 // decodeValue halts the core and returns false if stored is corrupt.
-func (c *Core) decodeValue(stored Write, value wire.Message) bool {
+func (c *Core) decodeValue(stored effect.Write, value wire.Message) bool {
 	err := wire.Decode(stored.Value, protocol.WithVersion(value))
 	if err != nil {
 		c.err = cmp.Or(c.err, fmt.Errorf("stored key %x: %w", stored.Key, err))
@@ -112,9 +103,7 @@ func (c *Core) getValue(key string, value wire.Message) (found bool) {
 func (c *Core) putHeader() { c.putValue(string(kindHeader), &c.header) }
 
 // deleteValue needs no sync: a value that reappears is resolved or forgotten again.
-func (c *Core) deleteValue(key string) { c.effects.Writes = append(c.effects.Writes, Write{Key: key}) }
-
-func (c *Core) restore(stored []Write) error {
+func (c *Core) restore(stored []effect.Write) error {
 	for index, write := range stored {
 		if write.Key == "" || (index > 0 && write.Key <= stored[index-1].Key) {
 			return fmt.Errorf("stored key %x is empty or out of order", write.Key)
@@ -126,7 +115,7 @@ func (c *Core) restore(stored []Write) error {
 	return nil
 }
 
-func (c *Core) restoreValue(write Write) error {
+func (c *Core) restoreValue(write effect.Write) error {
 	var value wire.Message
 	switch write.Key[0] {
 	case kindHeader:

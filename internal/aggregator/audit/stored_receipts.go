@@ -68,7 +68,7 @@ func (c *Core) storeUpload(upload *Receipts) {
 	}
 	for index, key := range stored.uploadKeys {
 		stored.observation = upload.Observations[index]
-		c.putUnsyncedValue(key, &stored)
+		c.effects.Writes.PutMessage(key, &stored)
 	}
 	c.scan.isCurrent = false
 }
@@ -91,7 +91,7 @@ func (c *Core) scanStoredReceipts() {
 			return
 		}
 		if c.compareView(stored.observation.Checkpoint.TreeHead) == protocol.ViewMatched || c.isExpired(stored.epoch) {
-			c.deleteValue(value.Key)
+			c.effects.Writes.DeleteKey(value.Key)
 		} else {
 			c.examineStoredReceipt(value.Key, stored, examinedKeys)
 		}
@@ -128,6 +128,6 @@ func (c *Core) examineStoredReceipt(key string, stored *storedReceipt, examinedK
 		return
 	}
 	for _, key := range stored.uploadKeys {
-		c.deleteValue(key)
+		c.effects.Writes.DeleteKey(key)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/effect"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -281,7 +282,7 @@ func TestOtherGroupsClientIsRefused(t *testing.T) {
 
 func TestUnknownStoredVersionIsRefused(t *testing.T) {
 	config := audit.Config{Genesis: protocoltest.NewGenesis(1), Identity: protocoltest.NewLog().Log, Key: protocoltest.NewKey("aggregator0"), Log: new(memoryLog)}
-	if _, err := audit.New(config, []audit.Write{{Key: "h", Value: []byte{2, 0, 0}}}); err == nil || !strings.Contains(err.Error(), "format version 2") {
+	if _, err := audit.New(config, []effect.Write{{Key: "h", Value: []byte{2, 0, 0}}}); err == nil || !strings.Contains(err.Error(), "format version 2") {
 		t.Fatalf("error is %v; expected one that names format version 2", err)
 	}
 }

@@ -270,7 +270,7 @@ func (c *Core) removeViews(endIndex int, isRemoved func(*view) bool) {
 		if !isRemoved(held) {
 			return false
 		}
-		c.deleteValue(makeViewKey(held))
+		c.effects.Writes.DeleteKey(makeViewKey(held))
 		c.needsReconcile = true
 		return true
 	})

@@ -117,7 +117,7 @@ func (c *Core) importBlock(block *Block) bool {
 		return false
 	}
 	c.addChainBlock(child)
-	c.write(getBlockKey(child), child.Block)
+	c.effects.Writes.PutMessage(getBlockKey(child), child.Block)
 	return true
 }
 
@@ -171,7 +171,7 @@ func (c *Core) ProposeBlock(capacity uint64) {
 	child.Signature = c.config.Key.Sign(protocol.BlockStatement(c.ledgerID, child.hash))
 	c.tree.slotBlockCounts[c.slot]++
 	c.addChainBlock(child)
-	c.write(getBlockKey(child), child.Block)
+	c.effects.Writes.PutMessage(getBlockKey(child), child.Block)
 	c.send(Broadcast, &Message{Block: child.Block})
 	c.advance()
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallyrod/tallyrod/internal/effect"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/ledger/ledgertest"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -27,7 +28,7 @@ type member struct {
 	core        *Core // nil while down
 	// storage includes the writes after the last sync, and durable does not.
 	storage, durable MemoryStorage
-	unsynced         []Write
+	unsynced         []effect.Write
 	side             int
 	isFaulty         bool
 	// clockStep is the error of its clock, in slots.

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/effect"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -57,7 +58,7 @@ type Effects struct {
 	Messages []Envelope
 	// Writes must be applied atomically, after those of earlier steps. A crash
 	// may lose the batches that follow the last sync.
-	Writes []Write
+	Writes effect.Writes
 	// Sync requires that all writes so far become durable.
 	Sync bool
 	// MessagesAfterSync must not be sent before the sync has completed.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallyrod/tallyrod/internal/effect"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/ledger/ledgertest"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -117,7 +118,7 @@ func TestVoteIsStoredBeforeItIsSentAndNeverRepeatedAfterAWipe(t *testing.T) {
 	effects := m.core.TakeEffects()
 	isVote := func(envelope Envelope) bool { return envelope.Message.Vote != nil }
 	if !effects.Sync || slices.ContainsFunc(effects.Messages, isVote) || !slices.ContainsFunc(effects.MessagesAfterSync, isVote) ||
-		!slices.ContainsFunc(effects.Writes, func(write Write) bool { return write.Key == voteKey }) {
+		!slices.ContainsFunc(effects.Writes, func(write effect.Write) bool { return write.Key == voteKey }) {
 		t.Fatalf("effects are %+v", effects)
 	}
 	restartSlot := c.getSlot()

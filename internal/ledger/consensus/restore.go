@@ -88,7 +88,7 @@ func (c *Core) restoreBlocks(final *chainBlock, proof *protocol.FinalityProof) e
 	c.resetTree(chain, proof)
 	for _, n := range stored {
 		if c.tree.chainBlocks[n.hash] == nil && !c.importBlock(n.Block) {
-			c.erase(getBlockKey(n))
+			c.effects.Writes.DeleteKey(getBlockKey(n))
 		}
 	}
 	return nil

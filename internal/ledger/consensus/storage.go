@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tallyrod/tallyrod/internal/effect"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -18,12 +19,6 @@ type Storage interface {
 	Get(key string) ([]byte, error)
 	// List returns the values of all keys with prefix, in ascending order of key.
 	List(prefix string) ([][]byte, error)
-}
-
-// Write sets Key to Value, or deletes it if Value is nil.
-type Write struct {
-	Key   string
-	Value []byte
 }
 
 // MemoryStorage is a Storage for tests and simulation. maps.Clone copies it.
@@ -43,7 +38,7 @@ func (s MemoryStorage) List(prefix string) (values [][]byte, err error) {
 }
 
 // Apply performs writes.
-func (s MemoryStorage) Apply(writes []Write) {
+func (s MemoryStorage) Apply(writes []effect.Write) {
 	for _, write := range writes {
 		if write.Value == nil {
 			delete(s, write.Key)
@@ -95,12 +90,6 @@ func (s *storedVote) Code(c *wire.Codec) {
 	s.Source.Code(c)
 }
 
-func (c *Core) write(key string, value wire.Message) {
-	c.effects.Writes = append(c.effects.Writes, Write{Key: key, Value: wire.Encode(protocol.WithVersion(value))})
-}
-
-func (c *Core) erase(key string) { c.effects.Writes = append(c.effects.Writes, Write{Key: key}) }
-
 // readValue returns the value of key, or nil, after the writes of the current step.
 func (c *Core) readValue(key string) ([]byte, error) {
 	for _, write := range slices.Backward(c.effects.Writes) {
@@ -133,22 +122,22 @@ func (c *Core) readRequired(key string, message wire.Message) error {
 
 func (c *Core) writeFinal() {
 	final := c.tree.final
-	c.write(finalKey, &storedFinal{api.FinalState{Proof: *c.tree.finalProof, State: final.encodedState}, final.frontier})
+	c.effects.Writes.PutMessage(finalKey, &storedFinal{api.FinalState{Proof: *c.tree.finalProof, State: final.encodedState}, final.frontier})
 	c.effects.Sync = true
 }
 
 // writeRecord stores a final record and the subtrees that it completes, and appends it to frontier.
 func (c *Core) writeRecord(frontier *protocol.Frontier, record *api.Record) {
-	c.write(getRecordKey(record.Index), record)
+	c.effects.Writes.PutMessage(getRecordKey(record.Index), record)
 	if label := c.config.Application.LabelRecord(record.Data); label != "" {
-		c.write(labelPrefix+label, &protocol.RecordRequest{Index: record.Index})
+		c.effects.Writes.PutMessage(labelPrefix+label, &protocol.RecordRequest{Index: record.Index})
 	}
 	leaf := record.Block.HashRecord(record.Data)
 	id, hash := protocol.NodeID{Index: record.Index}, leaf
-	c.write(getRecordHashKey(id), &hash)
+	c.effects.Writes.PutMessage(getRecordHashKey(id), &hash)
 	for sibling := len(frontier.Hashes) - 1; id.Index%2 == 1; sibling-- {
 		id, hash = protocol.NodeID{Level: id.Level + 1, Index: id.Index / 2}, protocol.HashChildren(frontier.Hashes[sibling], hash)
-		c.write(getRecordHashKey(id), &hash)
+		c.effects.Writes.PutMessage(getRecordHashKey(id), &hash)
 	}
 	frontier.Append(leaf)
 }

@@ -183,7 +183,7 @@ func (c *Core) installSnapshot(proof *protocol.FinalityProof, encodedState []byt
 	clear(c.mempool.included)
 	c.requeueOrphans()
 	for _, n := range c.tree.imported {
-		c.erase(getBlockKey(n))
+		c.effects.Writes.DeleteKey(getBlockKey(n))
 	}
 	c.resetTree([]*chainBlock{final}, proof)
 	c.writeFinal()

@@ -212,7 +212,7 @@ func (c *Core) pruneTree() {
 			return false
 		}
 		delete(t.chainBlocks, n.hash)
-		c.erase(getBlockKey(n))
+		c.effects.Writes.DeleteKey(getBlockKey(n))
 		return true
 	})
 	// No block can be imported at or before the slot of the oldest block with a state.

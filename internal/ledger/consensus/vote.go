@@ -89,7 +89,7 @@ func (c *Core) castVotes() {
 // receipt like any other, so no certificate holds a vote that is not durable.
 func (c *Core) castVote(source, target *chainBlock) {
 	c.votes.lastTargetSlot = target.Header.Slot
-	c.write(voteKey, &storedVote{TargetSlot: target.Header.Slot, Source: *c.votes.justified})
+	c.effects.Writes.PutMessage(voteKey, &storedVote{TargetSlot: target.Header.Slot, Source: *c.votes.justified})
 	vote := &Vote{Target: target.Header, SourceHeight: source.Header.Height}
 	vote.Signature = c.config.Key.Sign(protocol.VoteStatement(c.ledgerID, vote.SourceHeight, target.hash))
 	c.effects.Sync = true

@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyrod/tallyrod/internal/effect"
 )
 
 // Store is safe for concurrent use until Close.
@@ -70,14 +72,8 @@ func (s *Store) ScanFrom(prefix, start string, visit func(key string, value []by
 	return iterator.Close()
 }
 
-// Write sets Key to Value, or deletes it if Value is nil.
-type Write struct {
-	Key   string
-	Value []byte
-}
-
 // Apply commits writes atomically. They are durable after the next Sync.
-func (s *Store) Apply(writes ...Write) (err error) {
+func (s *Store) Apply(writes ...effect.Write) (err error) {
 	if len(writes) == 0 {
 		return nil
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tallyrod/tallyrod/internal/effect"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
@@ -24,7 +25,7 @@ func openTestStore(t *testing.T, fileSystem vfs.FS) *Store {
 func TestPowerLossDuringOpenKeepsSyncedWrites(t *testing.T) {
 	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
 	store := openTestStore(t, disk)
-	testutil.RequireNoError(t, errors.Join(store.Apply(Write{"key", []byte("value")}), store.Sync()))
+	testutil.RequireNoError(t, errors.Join(store.Apply(effect.Write{Key: "key", Value: []byte("value")}), store.Sync()))
 	disk = disk.CrashClone(vfs.CrashCloneCfg{})
 	var mutex sync.Mutex
 	var images []*vfs.MemFS
@@ -49,10 +50,10 @@ func TestSyncCoversEarlierWrites(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	store := openTestStore(t, disk)
 	testutil.RequireNoError(t, errors.Join(
-		store.Apply(Write{"a", []byte("0")}, Write{"b2", []byte("2")}, Write{"b3", []byte("3")}, Write{"c", []byte("4")}),
-		store.Apply(Write{"b1", []byte("1")}, Write{Key: "b3"}),
+		store.Apply(effect.Write{Key: "a", Value: []byte("0")}, effect.Write{Key: "b2", Value: []byte("2")}, effect.Write{Key: "b3", Value: []byte("3")}, effect.Write{Key: "c", Value: []byte("4")}),
+		store.Apply(effect.Write{Key: "b1", Value: []byte("1")}, effect.Write{Key: "b3"}),
 		store.Sync(),
-		store.Apply(Write{"b4", []byte("unsynced")})))
+		store.Apply(effect.Write{Key: "b4", Value: []byte("unsynced")})))
 
 	recovered := openTestStore(t, disk.CrashClone(vfs.CrashCloneCfg{}))
 	var pairs []string

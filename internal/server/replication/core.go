@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tallyrod/tallyrod/internal/effect"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -76,7 +77,7 @@ type Effects struct {
 	Appends []Append
 	// Tasks go to Applier.Run in order, and then to FinishTask.
 	Tasks    []*Task
-	Warnings []string
+	Warnings effect.Warnings
 }
 
 // Status is a replica's view of the cluster. Two of them are equal if nothing has changed.

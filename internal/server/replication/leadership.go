@@ -115,10 +115,10 @@ func (c *Core) tickLeadership() {
 	case heardCount <= len(c.membership.Voters)/2:
 		// If only its inbound traffic is lost, its heartbeats would delay an election by another timeout.
 		if c.transferLeadership(successor) {
-			c.warnf("this leader hears no majority; handing over to %s", successor)
+			c.effects.Warnings.Addf("this leader hears no majority; handing over to %s", successor)
 		}
 	case l.commits.isSlow && c.transferLeadership(successor):
-		c.warnf("this leader commits in %s; handing over to %s, which would take %s", ownDelay, successor, successorDelay)
+		c.effects.Warnings.Addf("this leader commits in %s; handing over to %s, which would take %s", ownDelay, successor, successorDelay)
 		// The penalty stays below maxDelay, so the replica remains a successor for a leader that stops.
 		l.commits, l.penaltyDelay, l.penaltyExpiry = slowness{}, min(ownDelay+penaltyMargin, maxDelay/slownessFactor), c.now+handoverPenalty
 	}

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"cmp"
-	"fmt"
 	"io"
 	"log"
 	"math"
@@ -126,12 +125,8 @@ func (c *Core) hasLostEntries(rejection *raftpb.Message) (hasLost bool) {
 
 // restartTerm makes the leader win a new term at once. Raft lowers a follower's match index at no other time.
 func (c *Core) restartTerm(rejection *raftpb.Message) {
-	c.warnf("follower %s lost acknowledged entries; starting a new term", c.findKey(rejection.GetFrom()))
+	c.effects.Warnings.Addf("follower %s lost acknowledged entries; starting a new term", c.findKey(rejection.GetFrom()))
 	_ = c.raft.Step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: rejection.From, To: &c.id, Term: new(rejection.GetTerm() + 1)})
-}
-
-func (c *Core) warnf(format string, arguments ...any) {
-	c.effects.Warnings = append(c.effects.Warnings, fmt.Sprintf(format, arguments...))
 }
 
 // advance turns the Raft library's output into effects. Every event ends with it, so recovery answers include

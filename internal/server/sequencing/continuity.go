@@ -127,7 +127,7 @@ func (c *Core[Requests]) checkContinuity() {
 	})
 	if index >= 0 && isPastGracePeriod && !check.isReported {
 		check.isReported = true
-		c.warnf("the log of size %d lacks the checkpoint of size %d and root %s that this server signed; nothing is served until a disk that has it returns",
+		c.effects.Warnings.Addf("the log of size %d lacks the checkpoint of size %d and root %s that this server signed; nothing is served until a disk that has it returns",
 			c.config.Log.Size(), checkpoints[index].Size, checkpoints[index].Root)
 	}
 	c.status.IsContinuityChecked = index < 0 && (isPastGracePeriod || (check.tip != nil && hasQuorum))

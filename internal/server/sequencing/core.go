@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/effect"
 	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -93,7 +94,7 @@ type Effects[Requests any] struct {
 	// ViewQueries are asked on protocol.RouteLargestView. The answers go to AddLargestView.
 	ViewQueries []protocol.Endpoint
 	ResendCount int
-	Warnings    []string
+	Warnings    effect.Warnings
 }
 
 // Status is a snapshot of a Core. Two of them are equal if nothing has changed.

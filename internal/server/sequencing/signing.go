@@ -159,13 +159,9 @@ func (c *Core[Requests]) compareReports(position int) {
 				ErrDiverged, own.index, own.head.Size, own.head.Root, report.head.Size, report.head.Root)
 		} else if !c.status.IsDisputed {
 			c.status.IsDisputed = true
-			c.warnf("replica %s computed another root at Raft index %d; waiting for a third", report.peer, own.index)
+			c.effects.Warnings.Addf("replica %s computed another root at Raft index %d; waiting for a third", report.peer, own.index)
 		}
 	}
-}
-
-func (c *Core[Requests]) warnf(format string, arguments ...any) {
-	c.effects.Warnings = append(c.effects.Warnings, fmt.Sprintf(format, arguments...))
 }
 
 // signAgreedTicks signs the ticks up to position, whose head a peer has computed too.

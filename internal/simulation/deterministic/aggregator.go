@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/directory/follow"
+	"github.com/tallyrod/tallyrod/internal/effect"
 	"github.com/tallyrod/tallyrod/internal/ledger/consensus"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -64,9 +65,9 @@ func newAggregator(w *world, index int) *aggregator {
 func (a *aggregator) start() {
 	w := a.world
 	a.disk.reopen(w)
-	var stored []audit.Write
+	var stored []effect.Write
 	for _, key := range slices.Sorted(maps.Keys(a.disk.durable)) {
-		stored = append(stored, audit.Write{Key: key, Value: a.disk.durable[key]})
+		stored = append(stored, effect.Write{Key: key, Value: a.disk.durable[key]})
 	}
 	config := audit.Config{
 		Genesis: w.genesis, Identity: w.identity, Key: aggregatorKeys[a.index], Log: &a.log,
@@ -81,13 +82,13 @@ func (a *aggregator) start() {
 	a.selector, a.peerSources, a.cosigningState = follow.NewSelector[logSource](w.nowMillis, follow.EntryTiming), nil, cosigningState{}
 }
 
-func (a *aggregator) scanStored(prefix, start string, limit int) (stored []audit.Write, err error) {
+func (a *aggregator) scanStored(prefix, start string, limit int) (stored []effect.Write, err error) {
 	for key, value := range a.disk.visible {
 		if strings.HasPrefix(key, prefix) && key >= start {
-			stored = append(stored, audit.Write{Key: key, Value: value})
+			stored = append(stored, effect.Write{Key: key, Value: value})
 		}
 	}
-	slices.SortFunc(stored, func(left, right audit.Write) int { return strings.Compare(left.Key, right.Key) })
+	slices.SortFunc(stored, func(left, right effect.Write) int { return strings.Compare(left.Key, right.Key) })
 	return stored[:min(limit, len(stored))], nil
 }
 
@@ -148,11 +149,7 @@ func (a *aggregator) step(use func()) bool {
 	if err != nil {
 		w.failf(Progress, "%s halted: %v", a.name, err)
 	}
-	batch := make([]consensus.Write, len(effects.Writes))
-	for index, write := range effects.Writes {
-		batch[index] = consensus.Write(write)
-	}
-	if !a.disk.write(w, a.process, batch, effects.Sync) {
+	if !a.disk.write(w, a.process, effects.Writes, effects.Sync) {
 		return false
 	}
 	a.checkRecovery()

@@ -3,6 +3,7 @@ package deterministic
 import (
 	"maps"
 
+	"github.com/tallyrod/tallyrod/internal/effect"
 	"github.com/tallyrod/tallyrod/internal/ledger/consensus"
 )
 
@@ -10,7 +11,7 @@ import (
 type disk struct {
 	// visible includes the unsynced batches, and durable does not.
 	visible, durable consensus.MemoryStorage
-	unsynced         [][]consensus.Write
+	unsynced         [][]effect.Write
 }
 
 func newDisk(durable consensus.MemoryStorage) disk {
@@ -31,7 +32,7 @@ func (d *disk) persist(batchCount int) {
 }
 
 // write applies batch for p. It returns false if p crashes before the sync completes.
-func (d *disk) write(w *world, p *process, batch []consensus.Write, mustSync bool) bool {
+func (d *disk) write(w *world, p *process, batch []effect.Write, mustSync bool) bool {
 	if len(batch) > 0 {
 		d.visible.Apply(batch)
 		d.unsynced = append(d.unsynced, batch)
