@@ -16,10 +16,12 @@ import (
 )
 
 const (
-	// The SDK has at most inFlightSpan of one kind of traffic in flight, or
-	// its share of a minimum if that is more. A further maxBacklog of it waits, with
+	// The SDK has at most readSpan of the peak reads and writeSpan of the peak writes in flight, or
+	// its share of a minimum if that is more. A further maxBacklog of them waits, with
 	// its latency running, and the rest is shed.
-	inFlightSpan      = 100 * time.Millisecond
+	readSpan = 100 * time.Millisecond
+	// A write takes up to three round trips: the key's previous write, the read of its version, and its own.
+	writeSpan         = 3 * readSpan
 	minReadsInFlight  = 6000
 	minWritesInFlight = 2048
 	maxBacklog        = 10 * time.Second
@@ -51,10 +53,14 @@ type traffic struct {
 // Run sends the scheduled operations from start on, whatever their latency.
 // It returns when they have finished and every session has ended.
 func (g *Generator) Run(ctx context.Context, start time.Time) error {
-	s := g.scenario
+	s := schedule{Scenario: g.scenario, keys: g.keys, shard: g.config.Shard}
+	var peak segment
+	for _, next := range s.listSegments() {
+		peak.readsPerSecond, peak.writesPerSecond = max(peak.readsPerSecond, next.readsPerSecond), max(peak.writesPerSecond, next.writesPerSecond)
+	}
 	t := &traffic{
-		Generator: g, schedule: schedule{Scenario: s, keys: g.keys, shard: g.config.Shard},
-		reads: g.newPoolForRate(s.Readers.ReadsPerSecond, minReadsInFlight), writes: g.newPoolForRate(s.Publishers.WritesPerSecond, minWritesInFlight),
+		Generator: g, schedule: s,
+		reads: g.newPoolForRate(peak.readsPerSecond, readSpan, minReadsInFlight), writes: g.newPoolForRate(peak.writesPerSecond, writeSpan, minWritesInFlight),
 		sessionEnds: newWorkerPool(attestationWorkers, len(g.readers)+1), callCtx: context.WithoutCancel(ctx), start: g.recorder.ConvertTime(start),
 	}
 	t.sleepUntil(ctx, t.start, nil)
@@ -93,7 +99,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 	return ctx.Err()
 }
 
-func (g *Generator) newPoolForRate(perSecond float64, minInFlight int) *workerPool {
+func (g *Generator) newPoolForRate(perSecond float64, inFlightSpan time.Duration, minInFlight int) *workerPool {
 	perSecond /= float64(g.config.Shard.Count)
 	maxWorkers := max(minInFlight/g.config.Shard.Count, int(perSecond*(inFlightSpan+g.getEmulatedDelay()).Seconds()))
 	return newWorkerPool(maxWorkers, min(maxQueueLength, minInFlight+int(perSecond*maxBacklog.Seconds())))
