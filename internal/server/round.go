@@ -4,10 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
-	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // maxDeferredRounds is for how many tick intervals the transport leaves requests to a round that is late.
@@ -26,7 +24,7 @@ func (r *replica) runRounds(ctx context.Context) error {
 			core.SetAggregatorProgress(progress.ReplayedSize, progress.ValuesSize)
 			step = core.NextStep(now, uint64(max(0, time.Now().UnixMilli())), !r.reads.IsEmpty() || !r.writes.IsEmpty())
 		})
-		if r.performStep(&step); step.Wait != sequencing.WaitNone {
+		if r.performStep(ctx, &step); step.Wait != sequencing.WaitNone {
 			r.node.FlushPeers()
 		}
 		switch remaining := step.Deadline - time.Since(r.sequencer.startTime); step.Wait {
@@ -41,12 +39,12 @@ func (r *replica) runRounds(ctx context.Context) error {
 		case sequencing.WaitForWork:
 			r.node.PublicServer.ResumePolling()
 			var nextShare <-chan time.Time
-			if !r.readShares.IsEmpty() || !r.writeShares.IsEmpty() {
+			if !r.readShares.IsEmpty() || r.hasDelayedWrites() {
 				nextShare = time.After(r.config.TickInterval)
 			}
 			select {
 			case <-nextShare:
-				r.performStep(&sequencing.Step{SubmitsWrites: true, SubmitsReads: true})
+				r.performStep(ctx, &sequencing.Step{SubmitsWrites: true, SubmitsReads: true})
 			case <-ctx.Done():
 			case <-r.sequencer.isStepDue:
 			case <-r.reads.Ready():
@@ -57,24 +55,20 @@ func (r *replica) runRounds(ctx context.Context) error {
 	return err
 }
 
-func (r *replica) performStep(step *sequencing.Step) {
+func (r *replica) performStep(ctx context.Context, step *sequencing.Step) {
 	if step.IsRoundStart {
 		r.node.FlushPeers() // The previous round may have ended without a pause.
 		// Requests stay in their sockets until a round polls for them.
 		r.node.PublicServer.DeferPolling(time.Now().Add(maxDeferredRounds * r.config.TickInterval))
 	}
 	if len(step.Unverified) > 0 {
-		valid, errs := sequencing.VerifySubmissions(step.Unverified, func(writes []*protocol.Write) []bool { return directory.VerifySignatures(r.log, writes) })
-		for _, err := range errs {
-			r.node.Logger.Error("a replica submitted corrupt data or an invalid signature", "error", err)
-		}
-		r.sequencer.update(func(core *sequencingCore, _ time.Duration) { core.AddVerified(valid) })
+		r.startSecondCheck(ctx, step.Unverified)
 	}
 	if step.SubmitsWrites || step.SubmitsReads {
 		r.node.PublicServer.PollRequests()
 	}
 	if step.SubmitsWrites {
-		r.submitWrites(r.writes.Take())
+		r.startFirstCheck(ctx)
 	}
 	if step.SubmitsReads {
 		r.submitReads(r.reads.Take())

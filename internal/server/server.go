@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -58,9 +59,12 @@ type replica struct {
 
 	reads  *queue.Queue[*readCall]
 	writes *queue.Queue[*writeCall]
-	// readShares and writeShares follow reads and writes. Only runRounds uses them.
-	readShares  *sequencing.ShareQueue[*readCall]
-	writeShares *sequencing.ShareQueue[*writeCall]
+	// readShares and writeShares follow reads and writes. Only runRounds uses readShares.
+	readShares      *sequencing.ShareQueue[*readCall]
+	writeShareMutex sync.Mutex
+	writeShares     *sequencing.ShareQueue[*writeCall]
+	// firstChecks verifies this replica's writes, and secondChecks those of others.
+	firstChecks, secondChecks signatureStage
 	// largeAnswers send the responses of signed ticks, which the admission limits bound.
 	largeAnswers *queue.Queue[func()]
 	// pendingKeys, pendingWriteBytes and responseBytes count what admitted, unanswered requests hold.
@@ -92,6 +96,7 @@ func newReplica(config Config, drainTimeout time.Duration) *replica {
 	return &replica{
 		config: config, drainTimeout: drainTimeout, reads: queue.New[*readCall](), writes: queue.New[*writeCall](), largeAnswers: queue.New[func()](),
 		blobBytes: semaphore.NewWeighted(maxBlobBytes), pageSlots: newPageSlots(),
+		firstChecks: make(signatureStage, maxQueuedChecks), secondChecks: make(signatureStage, maxQueuedChecks),
 		readShares: sequencing.NewShareQueue[*readCall](config.ShareRate), writeShares: sequencing.NewShareQueue[*writeCall](config.ShareRate),
 	}
 }
@@ -199,7 +204,7 @@ func (r *replica) run(callerCtx context.Context) error {
 	})
 	for _, task := range []func(context.Context) error{
 		r.node.Serve, r.cluster.Run, r.sequencer.run, r.runRounds, r.runLargeAnswers, r.confirmer.runTimer, r.confirmer.streamLog, r.ledger.run,
-		r.enforceRetention, r.reloadMembership, r.uploadValues, r.backfillLog, r.relay.Run,
+		r.enforceRetention, r.reloadMembership, r.uploadValues, r.backfillLog, r.relay.Run, r.firstChecks.run, r.secondChecks.run,
 	} {
 		group.Go(func() error { return task(ctx) })
 	}

@@ -46,26 +46,8 @@ func (r *replica) admitWrite(call *inbound.Call, takesConfirmation bool) {
 	}
 }
 
-// verifyWrites is the first signature check.
-func (r *replica) verifyWrites(calls []*writeCall) {
-	if len(calls) == 0 {
-		return
-	}
-	var writes []*protocol.Write
-	for _, call := range calls {
-		for index := range call.request.Writes {
-			writes = append(writes, &call.request.Writes[index].Write)
-		}
-	}
-	isValid := directory.VerifySignatures(r.log, writes)
-	for _, call := range calls {
-		call.isValid, isValid = isValid[:len(call.request.Writes)], isValid[len(call.request.Writes):]
-	}
-}
-
-// submitWrites submits the writes that are due and have valid signatures.
+// submitWrites submits the writes that are due and have valid signatures. The caller holds writeShareMutex.
 func (r *replica) submitWrites(arrivals []*writeCall) {
-	r.verifyWrites(arrivals)
 	calls, refused := takeDueRequests(r, r.writeShares, arrivals, r.getWriteDemand)
 	if r.failRequests(&requestGroup{writes: refused}, errOverloaded); len(calls) == 0 {
 		return

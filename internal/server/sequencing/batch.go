@@ -72,8 +72,8 @@ var maxReadSubmissionBytes = len((&Submission{submissionHeader: submissionHeader
 
 func hasWrites(encodedSubmission []byte) bool { return len(encodedSubmission) > maxReadSubmissionBytes }
 
-// countWrites returns the number of writes that an encoded submission announces, without decoding them.
-func countWrites(encodedSubmission []byte) (count int) {
+// CountWrites returns the number of writes that an encoded submission announces, without decoding them.
+func CountWrites(encodedSubmission []byte) (count int) {
 	// The error is for the bytes after the count.
 	_ = wire.DecodeShared(encodedSubmission, protocol.Layout(func(c *wire.Codec) {
 		new(Submission).codePrefix(c)

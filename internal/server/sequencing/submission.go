@@ -18,6 +18,8 @@ const (
 	transferBytesPerSecond   = 1 << 20
 	minVerifyingReadReplicas = 3
 	maxQueuedBytes           = 128 << 20
+	// MaxInlineWrites signatures take about a millisecond. The owner verifies more beside the rounds.
+	MaxInlineWrites = 40
 )
 
 // ErrTimeout is the failure of a submission after RequestTimeout.
@@ -89,17 +91,17 @@ func (c *Core[Requests]) ReportUndelivered(now time.Duration, message Message) {
 func (c *Core[Requests]) sendSubmission(pending *Pending[Requests]) {
 	if !hasWrites(pending.encoded) {
 		c.sendToLeader(pending.encoded)
-	} else if verifier := c.selectVerifier(); verifier != (protocol.PublicKey{}) {
+	} else if verifier := c.selectVerifier(CountWrites(pending.encoded)); verifier != (protocol.PublicKey{}) {
 		pending.verifier, pending.verifierOffset = verifier, c.submissions.verifierOffset
 		c.send(verifier, RouteVerify, pending.encoded)
 	}
 }
 
-// selectVerifier returns the replica for the second check of this one's writes. In a small cluster that is the
-// leader, which saves a hop. In a large one the leader is the busiest replica, so it is a neighbor by key order.
-func (c *Core[Requests]) selectVerifier() protocol.PublicKey {
+// selectVerifier returns the replica for the second check of this one's writes. For few writes in a small cluster that is
+// the leader, which saves a hop. Otherwise the leader is the busiest replica, so it is a neighbor by key order.
+func (c *Core[Requests]) selectVerifier(writeCount int) protocol.PublicKey {
 	switch {
-	case len(c.cluster.Membership.ReadReplicas) >= minVerifyingReadReplicas:
+	case len(c.cluster.Membership.ReadReplicas) >= minVerifyingReadReplicas, writeCount > MaxInlineWrites && len(c.members) > 2:
 		neighbors := slices.DeleteFunc(slices.Clone(c.members), func(key protocol.PublicKey) bool { return key == c.cluster.Leader })
 		slices.SortFunc(neighbors, replication.CompareKeys)
 		position, _ := slices.BinarySearchFunc(neighbors, c.config.Key, replication.CompareKeys)

@@ -65,7 +65,7 @@ func (w *proposalWindow) admit(now time.Duration, timestampMillis uint64, arriva
 		case !hasWrites(encoded):
 			admitted = append(admitted, encoded)
 		case w.addFingerprint(now, encoded):
-			w.waiting = append(w.waiting, waitingSubmission{encoded, writeVolume{countWrites(encoded), len(encoded)}, now + maxWindowWait + getTransferTime(len(encoded))})
+			w.waiting = append(w.waiting, waitingSubmission{encoded, writeVolume{CountWrites(encoded), len(encoded)}, now + maxWindowWait + getTransferTime(len(encoded))})
 		default:
 			droppedBytes += len(encoded)
 		}
