@@ -127,6 +127,9 @@ func (t target) dial(ctx context.Context) (conn, socket net.Conn, err error) {
 	if err != nil || t.tlsConfig == nil {
 		return socket, socket, err
 	}
+	if len(t.tlsConfig.Certificates) > 0 { // Only a node has one.
+		framing.ShortenRetransmissionTimeout(socket)
+	}
 	secured := tls.Client(&framing.GatheringConn{Conn: socket}, t.tlsConfig)
 	if err := secured.HandshakeContext(ctx); err != nil {
 		_ = socket.Close()

@@ -110,6 +110,7 @@ type clientStream struct {
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
 	callCount atomic.Int64
+	socket    atomic.Pointer[net.Conn] // nil until it is connected
 
 	mutex      sync.Mutex
 	lastCallID uint64
@@ -205,6 +206,7 @@ func (s *clientStream) connectAndRead(writing *sync.WaitGroup) error {
 	if err != nil {
 		return err
 	}
+	s.socket.Store(&socket)
 	context.AfterFunc(s.ctx, func() { _ = socket.Close() })
 	reader := bufio.NewReaderSize(framing.IdleTimeoutReader{Conn: conn, Timeout: s.pool.idleTimeout}, framing.ChunkBytes)
 	if err := s.upgradeConn(conn, reader); err != nil {

@@ -9,12 +9,12 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// Peer is a client of a PeersOnly server. Calls and one-way messages use
+// Peer is a client of a PeersOnly server. Calls, one-way messages and urgent messages use
 // separate connections, so a bulk transfer does not delay consensus messages;
-// there is no ordering between the two.
+// there is no ordering between the three.
 type Peer struct {
 	*Client
-	messages *streamPool
+	messages, urgentMessages *streamPool
 }
 
 // NewPeer returns a client that authenticates as key to the server with
@@ -38,7 +38,7 @@ func NewPeer(key *protocol.PrivateKey, peerKey protocol.PublicKey, address strin
 	target.tlsConfig.VerifyConnection = func(state tls.ConnectionState) error { return checkPin(state, peerKey) }
 	return &Peer{
 		Client:   &Client{endpoint: endpoint, filter: options.Filter, pool: newStreamPool(target, options, 0)},
-		messages: newStreamPool(target, options, 0),
+		messages: newStreamPool(target, options, 0), urgentMessages: newStreamPool(target, options, 0),
 	}, nil
 }
 
@@ -47,24 +47,46 @@ func NewPeer(key *protocol.PrivateKey, peerKey protocol.PublicKey, address strin
 // last connection attempt has just failed. An accepted message is still lost if
 // the connection fails. The messages of one connection reach the handler in
 // order; across a reconnection, messages of the old connection may arrive late.
-func (p *Peer) Send(route string, message []byte) bool { return p.send(route, message, true) }
+func (p *Peer) Send(route string, message []byte) bool {
+	return p.send(p.messages, route, message, true)
+}
 
 // Queue is Send, except that the message waits for Flush. The two save a thread wake-up, and
 // send several messages with one system call.
-func (p *Peer) Queue(route string, message []byte) bool { return p.send(route, message, false) }
+func (p *Peer) Queue(route string, message []byte) bool {
+	return p.send(p.messages, route, message, false)
+}
+
+// QueueUrgent is Queue for a small message that must not wait behind the others.
+func (p *Peer) QueueUrgent(route string, message []byte) bool {
+	return p.send(p.urgentMessages, route, message, false)
+}
 
 // Flush sends the queued messages, on the caller's goroutine as far as that needs no waiting.
 func (p *Peer) Flush() {
-	if stream := p.messages.slots[0].Load(); stream != nil {
-		stream.writer.Flush()
+	for _, pool := range []*streamPool{p.urgentMessages, p.messages} {
+		if stream := pool.slots[0].Load(); stream != nil {
+			stream.writer.Flush()
+		}
 	}
 }
 
-func (p *Peer) send(route string, message []byte, wakesWriter bool) bool {
+// CountSegments sums [framing.CountSegments] over the connections of one-way messages. The counts wrap around, and fall when a connection ends.
+func (p *Peer) CountSegments() (sentCount, lostCount uint32) {
+	for _, pool := range []*streamPool{p.messages, p.urgentMessages} {
+		if stream := pool.slots[0].Load(); stream != nil && stream.socket.Load() != nil {
+			sent, lost := framing.CountSegments(*stream.socket.Load())
+			sentCount, lostCount = sentCount+sent, lostCount+lost
+		}
+	}
+	return sentCount, lostCount
+}
+
+func (p *Peer) send(pool *streamPool, route string, message []byte, wakesWriter bool) bool {
 	if framing.CheckRequest(route, len(message)) != nil || p.filterCall(route) != nil {
 		return false
 	}
-	stream := p.messages.getStream(0)
+	stream := pool.getStream(0)
 	header := framing.FrameHeader{Kind: framing.FrameMessage, Argument: uint16(len(route))}
 	return stream.ctx.Err() == nil && stream.writer.AppendFrame(header, route, message, framing.MaxQueuedBytes, wakesWriter)
 }
@@ -73,4 +95,5 @@ func (p *Peer) send(route string, message []byte, wakesWriter bool) bool {
 func (p *Peer) Close() {
 	p.Client.Close()
 	p.messages.close()
+	p.urgentMessages.close()
 }

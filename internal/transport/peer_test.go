@@ -120,3 +120,18 @@ func TestSendIsOrderedAndBounded(t *testing.T) {
 	})
 	waitUntilDrained(t, server)
 }
+
+func TestUrgentMessagePassesABlockedOne(t *testing.T) {
+	server := listenLoopback(t, inbound.ServerOptions{Key: newTestKey(1), PeersOnly: true})
+	var isBlocked, isReceived atomic.Bool
+	server.Handle("/block", 0, func(*inbound.Call) { isBlocked.Store(true); <-t.Context().Done() })
+	server.Handle("/urgent", 0, func(*inbound.Call) { isReceived.Store(true) })
+	server.SetAllowedPeers([]protocol.PublicKey{newTestKey(2).Public()})
+	startServer(t, server)
+	peer := newTestPeer(t, newTestKey(2), server)
+	peer.Send("/block", nil)
+	waitUntil(t, "the first message blocks its connection", isBlocked.Load)
+	peer.QueueUrgent("/urgent", nil)
+	peer.Flush()
+	waitUntil(t, "the urgent message arrives", isReceived.Load)
+}

@@ -84,6 +84,14 @@ func (c *polledConn) transfer(operation uintptr, buffer []byte) (int, error) {
 	return framing.TransferNonblocking(operation, uintptr(c.descriptor), buffer)
 }
 
+// Control is that of a syscall.RawConn. After Close the descriptor is invalid.
+func (c *polledConn) Control(control func(descriptor uintptr)) error {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	control(uintptr(c.descriptor))
+	return nil
+}
+
 func (c *polledConn) Read(buffer []byte) (int, error) {
 	for len(buffer) > 0 {
 		if c.drained && !c.hungUp.Load() {

@@ -72,6 +72,7 @@ func (c *serverConn) runHandshake() (applicationProtocol string, err error) {
 	if err != nil {
 		return "", err
 	}
+	framing.ShortenRetransmissionTimeout(admitted.Conn)
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
 	switch {
