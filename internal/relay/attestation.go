@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -18,10 +19,9 @@ const (
 	attestationInterval    = 60 * time.Millisecond
 	fullAttestationCount   = 128
 	maxPendingAttestations = 16 << 10
-	// A batch goes to a quorum first, which spares the aggregators a quarter of the work, and to the
-	// rest after hedgeDelay. That exceeds the time for which an aggregator waits for its replay.
-	hedgeDelay       = protocol.MaxConfirmationHold + 100*time.Millisecond
-	demotionDuration = 2 * time.Second
+	// A batch goes to a quorum first, which spares the aggregators a quarter of the work, and to
+	// others after hedgeDelay. That exceeds the time for which an aggregator waits for its replay.
+	hedgeDelay = protocol.MaxConfirmationHold + 100*time.Millisecond
 )
 
 // attestationCall is an admitted attestation with the valid acknowledgments that it has so far.
@@ -61,9 +61,9 @@ func (r *Relay) relayAttestations(ctx context.Context, calls []*attestationCall)
 	batches.Wait()
 }
 
-// memberAnswer has no results if the call failed.
 type memberAnswer struct {
-	member int
+	aggregator *routing.Node
+	member     int
 	protocol.AcknowledgmentBatch
 }
 
@@ -73,41 +73,27 @@ func (r *Relay) relayBatch(ctx context.Context, group protocol.AggregatorGroup, 
 	for _, next := range calls {
 		batch.Attestations = append(batch.Attestations, next.attestation)
 	}
-	request, answers := wire.Encode(&batch), make(chan memberAnswer, len(group))
-	unasked, awaited := r.orderMembers(group), map[int]bool{}
-	askMembers := func(count int) {
-		for ; count > 0 && len(unasked) > 0; count, unasked = count-1, unasked[1:] {
-			answer := memberAnswer{member: unasked[0]}
-			awaited[answer.member] = true
-			go func() {
-				if r.callNode(ctx, group[answer.member], protocol.RouteAttestBatch, request, &answer) != nil || len(answer.Results) != len(calls) {
-					answer.Results = nil
-				}
-				answers <- answer
-			}()
-		}
-	}
-	askMembers(group.Quorum())
-	for hedge := time.After(hedgeDelay); len(awaited) > 0; {
-		select {
-		case <-hedge:
-			for member := range awaited {
-				r.demote(group[member])
+	request, members := wire.Encode(&batch), r.dialGroup(group)
+	// The acknowledgments that each call has collected decide its outcome, whatever ends the batch.
+	_, _ = routing.Call[*memberAnswer]{
+		Nodes: routing.OrderNodes(slices.Collect(maps.Keys(members)), rand.Uint32()), NeededCount: group.Quorum(), HedgeDelay: hedgeDelay,
+		Attempt: func(ctx context.Context, aggregator *routing.Node) (*memberAnswer, error) {
+			answer := &memberAnswer{aggregator: aggregator, member: members[aggregator]}
+			if aggregator.CallWire(ctx, protocol.RouteAttestBatch, request, answer) == nil && len(answer.Results) == len(calls) {
+				return answer, nil
+			} else if ctx.Err() == nil {
+				aggregator.MarkSlow()
 			}
-			askMembers(len(unasked))
-		case answer := <-answers:
-			if delete(awaited, answer.member); !r.addAnswer(group, calls, &answer) {
-				r.demote(group[answer.member])
-				askMembers(1)
+			return nil, routing.MarkFinal(errNoQuorum)
+		},
+		IsSufficient: func(answer *memberAnswer) bool {
+			if !r.addAnswer(group, calls, answer) {
+				answer.aggregator.MarkSlow()
 			}
-			if !slices.ContainsFunc(calls, func(next *attestationCall) bool { return !next.isAnswered }) {
-				return
-			}
-			if len(awaited) == 0 {
-				askMembers(len(unasked))
-			}
-		}
-	}
+			return !slices.ContainsFunc(calls, func(next *attestationCall) bool { return !next.isAnswered })
+		},
+		IsComplete: func([]*memberAnswer) bool { return false },
+	}.Run(ctx)
 	for _, next := range calls {
 		if next.isAnswered {
 			continue
@@ -145,18 +131,20 @@ func (r *Relay) addAnswer(group protocol.AggregatorGroup, calls []*attestationCa
 	return hasMatch
 }
 
-// orderMembers returns the indexes of group in random order, with the demoted members last.
-func (r *Relay) orderMembers(group protocol.AggregatorGroup) []int {
+// dialGroup maps the members of group that have a valid endpoint to their indexes.
+func (r *Relay) dialGroup(group protocol.AggregatorGroup) map[*routing.Node]int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	maps.DeleteFunc(r.demotions, func(_ protocol.PublicKey, expiry time.Time) bool { return time.Now().After(expiry) })
-	members := rand.Perm(len(group))
-	slices.SortStableFunc(members, func(a, b int) int { return r.demotions[group[a].PublicKey].Compare(r.demotions[group[b].PublicKey]) })
+	members := make(map[*routing.Node]int, len(group))
+	for index, endpoint := range group {
+		client, err := r.options.Dial(endpoint)
+		if err != nil {
+			continue
+		}
+		if known := r.aggregators[endpoint]; known == nil || known.Client != client {
+			r.aggregators[endpoint] = routing.NewNode(client)
+		}
+		members[r.aggregators[endpoint]] = index
+	}
 	return members
-}
-
-func (r *Relay) demote(aggregator protocol.Endpoint) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.demotions[aggregator.PublicKey] = time.Now().Add(demotionDuration)
 }

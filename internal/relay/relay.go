@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -55,8 +56,8 @@ type Relay struct {
 	status       statusFeed
 
 	mutex sync.Mutex
-	// demotions has the time until which an aggregator is asked last.
-	demotions map[protocol.PublicKey]time.Time
+	// aggregators retains the health of each aggregator between batches.
+	aggregators map[protocol.Endpoint]*routing.Node
 }
 
 // New returns a relay that answers on server while Run runs.
@@ -65,7 +66,7 @@ func New(server *inbound.Server, options Options) *Relay {
 		options: options, ledgerID: options.Genesis.ID(), log: protocol.NewLog(options.Configuration.Descriptor, protocol.NewSignatureCache(1<<10)),
 		attestations: newBatcher[*attestationCall](fullAttestationCount, maxPendingAttestations),
 		boundaries:   newBatcher[*inbound.Call](maxPendingBoundaries/2, maxPendingBoundaries),
-		demotions:    map[protocol.PublicKey]time.Time{},
+		aggregators:  map[protocol.Endpoint]*routing.Node{},
 		calls: promauto.With(options.Registry).NewCounterVec(
 			prometheus.CounterOpts{Name: "tallyrod_relay_calls_total", Help: "Relayed attestations and boundary queries."}, []string{"route", "result"}),
 	}

@@ -16,6 +16,8 @@ const maxSmallTransferBytes = 14 << 10
 type Call[T any] struct {
 	Nodes     []*Node
 	RoundTrip *RoundTrip
+	// HedgeDelay, if set, replaces RoundTrip for nodes that are nearby: an attempt is late after it, and its node is marked slow.
+	HedgeDelay time.Duration
 	// NeededCount is the number of successes needed, and of nodes started at once (default 1).
 	NeededCount int
 	// Hold is how long a healthy node may hold the request, as in a long poll.
@@ -30,6 +32,8 @@ type Call[T any] struct {
 	IsFatal func(error) bool
 	// IsComplete, if set, can ask for more than NeededCount results.
 	IsComplete func([]T) bool
+	// IsSufficient, if set, sees each result and can end the call with fewer than NeededCount. The call then lasts while any node is left.
+	IsSufficient func(T) bool
 
 	// replicas is set for a call of a Balancer, which has started the attempt at Nodes[0]. finishFirst completes that attempt.
 	replicas    *replicaCall
@@ -53,7 +57,7 @@ func (c Call[T]) Run(ctx context.Context) ([]T, error) {
 	r.timeout, _ = ctx.Value(timeoutContextKey{}).(*timeoutContext)
 	r.schedule = schedule{
 		roundTrip: c.RoundTrip, neededCount: max(c.NeededCount, 1), hold: c.Hold, hedgesToAll: c.HedgesToAll, replacesSlowNodes: c.ReplacesSlowNodes,
-		startedAt: ReadUptime(), slowAt: never,
+		fixedHedgeDelay: c.HedgeDelay, canEndEarly: c.IsSufficient != nil, startedAt: ReadUptime(), slowAt: never,
 	}
 	for _, node := range c.Nodes {
 		r.schedule.targets = append(r.schedule.targets, &target{node: node})
@@ -169,12 +173,20 @@ func (r *runningCall[T]) recordOutcome(ctx context.Context, finished outcome[T])
 	if finished.err != nil {
 		return false, nil
 	}
+	if isSmall && r.HedgeDelay == 0 {
+		r.addSample(sample)
+	}
+	if r.results = append(r.results, finished.value); r.IsSufficient != nil && r.IsSufficient(finished.value) {
+		return true, nil
+	}
+	return len(r.results) >= r.schedule.neededCount && (r.IsComplete == nil || r.IsComplete(r.results)), nil
+}
+
+func (r *runningCall[T]) addSample(sample time.Duration) {
 	// Other nodes' answers include syncs and queues, so they serve only as a first sample.
-	if _, isMeasured := r.RoundTrip.Get(); isSmall && r.replicas != nil {
+	if _, isMeasured := r.RoundTrip.Get(); r.replicas != nil {
 		r.replicas.class.latency.AddSample(sample)
-	} else if isSmall && !isMeasured && r.Hold == 0 {
+	} else if !isMeasured && r.Hold == 0 {
 		r.RoundTrip.AddSample(sample)
 	}
-	r.results = append(r.results, finished.value)
-	return len(r.results) >= r.schedule.neededCount && (r.IsComplete == nil || r.IsComplete(r.results)), nil
 }

@@ -82,7 +82,7 @@ func TestInflatedRoundTripDoesNotDelayHedgingToAll(t *testing.T) {
 
 func TestNodeWithTheLatestSlowMarkComesLast(t *testing.T) {
 	nodes := newTestNodes(4)
-	nodes[1].markSlow()
+	nodes[1].MarkSlow()
 	nodes[0].slowUntil.Store(nodes[1].slowUntil.Load() + 1)
 	for seed := range uint32(12) {
 		if ordered := OrderNodes(nodes, seed); ordered[2] != nodes[1] || ordered[3] != nodes[0] {
@@ -102,4 +102,38 @@ func TestAddedNodeTakesOnlyItsShareOfTheClients(t *testing.T) {
 	if slices.Min(clientCounts) < 900 || slices.Max(clientCounts) > 1100 {
 		t.Errorf("the nodes have %v clients; expected about 1000 each", clientCounts)
 	}
+}
+
+func TestFixedHedgeDelayReplacesEachLateNode(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const hedgeDelay = 30 * time.Millisecond
+		nodes, startedAt := newTestNodes(4), time.Now()
+		_, err := Call[int]{Nodes: nodes, HedgeDelay: hedgeDelay, Attempt: func(ctx context.Context, target *Node) (int, error) {
+			if slices.Index(nodes, target) < 2 {
+				<-ctx.Done()
+			}
+			return 0, ctx.Err()
+		}}.GetFirst(t.Context())
+		if err != nil || time.Since(startedAt) != 2*hedgeDelay || !slices.Equal(OrderNodes(nodes, 0)[2:], nodes[:2]) {
+			t.Errorf("error is %v after %v; expected a result after %v, and the late nodes last", err, time.Since(startedAt), 2*hedgeDelay)
+		}
+	})
+}
+
+func TestSufficientResultEndsACallThatCannotReachItsCount(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		nodes := newTestNodes(4)
+		results, err := Call[int]{
+			Nodes: nodes, HedgeDelay: time.Second, NeededCount: 3, IsSufficient: func(result int) bool { return result == 1 },
+			Attempt: func(_ context.Context, target *Node) (int, error) {
+				if target != nodes[3] {
+					return 0, MarkFinal(protocol.Errorf(protocol.CodeUnavailable, "unavailable"))
+				}
+				return 1, nil
+			},
+		}.Run(t.Context())
+		if err != nil || !slices.Equal(results, []int{1}) {
+			t.Errorf("results are %v with error %v; expected the last node's", results, err)
+		}
+	})
 }

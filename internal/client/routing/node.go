@@ -1,4 +1,4 @@
-// Package routing decides which nodes receive a client's request, and when. [Call] is the
+// Package routing decides which nodes receive a request, and when. [Call] is the
 // only hedging and retry loop, [Balancer] selects among the replicas of a log, and
 // [Limiter] bounds the calls of a process under overload. docs/protocol.md specifies the rules.
 package routing
@@ -78,7 +78,8 @@ func (n *Node) CallWire(ctx context.Context, route string, request []byte, respo
 
 func (n *Node) suspend() { n.suspendedUntil.Store(int64(ReadUptime() + probeInterval)) }
 
-func (n *Node) markSlow() { n.slowUntil.Store(int64(ReadUptime() + slowDuration)) }
+// MarkSlow makes [OrderNodes] list the node after the healthy ones for slowDuration.
+func (n *Node) MarkSlow() { n.slowUntil.Store(int64(ReadUptime() + slowDuration)) }
 
 func (n *Node) isSlow() bool { return int64(ReadUptime()) < n.slowUntil.Load() }
 

@@ -45,10 +45,10 @@ func (t *target) recordProgress(byteCount int, now time.Duration) {
 
 // schedule decides when each node of one call is tried.
 type schedule struct {
-	roundTrip                      *RoundTrip
-	neededCount                    int
-	hold, minHedgeDelay            time.Duration
-	hedgesToAll, replacesSlowNodes bool
+	roundTrip                                   *RoundTrip
+	neededCount                                 int
+	hold, minHedgeDelay, fixedHedgeDelay        time.Duration
+	hedgesToAll, replacesSlowNodes, canEndEarly bool
 
 	targets                                   []*target
 	successCount, refusalCount, overloadCount int
@@ -75,13 +75,13 @@ func (s *schedule) planNext(now time.Duration) plan {
 		}
 		if lateAt := s.updateLateness(running, index < s.neededCount, now); !running.isLate {
 			timelyCount, next.wakeAt = timelyCount+1, min(next.wakeAt, lateAt)
-			if running.byteCount == 0 { // Its first byte may bring lateAt forward.
+			if running.byteCount == 0 && s.fixedHedgeDelay == 0 { // Its first byte may bring lateAt forward.
 				next.wakeAt = min(next.wakeAt, now+s.roundTrip.getHedgeDelay())
 			}
 		}
 	}
 	missingCount := max(s.neededCount-s.successCount, 1)
-	if len(s.targets)-s.successCount-s.refusalCount < missingCount {
+	if remainingCount := len(s.targets) - s.successCount - s.refusalCount; remainingCount == 0 || (remainingCount < missingCount && !s.canEndEarly) {
 		return plan{err: s.selectError()}
 	}
 	if timelyCount >= missingCount && !s.isHedgingToAll() {
@@ -107,6 +107,13 @@ func (s *schedule) isHedgingToAll() bool {
 
 // updateLateness returns when running is late unless it makes progress, and marks it and its node if that time has come.
 func (s *schedule) updateLateness(running *target, isInitial bool, now time.Duration) (lateAt time.Duration) {
+	if s.fixedHedgeDelay > 0 {
+		lateAt = running.sentAt + s.fixedHedgeDelay
+		if running.isLate = now >= lateAt; running.isLate {
+			running.node.MarkSlow()
+		}
+		return lateAt
+	}
 	delay := max(s.roundTrip.getHedgeDelay(), s.minHedgeDelay) + s.hold
 	if roundTrip, _ := s.roundTrip.Get(); running.byteCount == 0 { // The delay has one round trip of the handshakes.
 		delay += (handshakeRoundTrips - 1) * roundTrip
@@ -120,7 +127,7 @@ func (s *schedule) updateLateness(running *target, isInitial bool, now time.Dura
 	}
 	if isInitial {
 		if lateAt = min(lateAt, s.slowAt); now >= s.slowAt {
-			running.node.markSlow()
+			running.node.MarkSlow()
 		}
 	}
 	if running.isLate = now >= lateAt; running.isLate && now >= silentAt && s.hold == 0 {

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -42,7 +43,7 @@ type Options struct {
 type Client struct {
 	genesis    *protocol.Genesis
 	cache      *protocol.SignatureCache
-	validators []*transport.Client
+	validators []*routing.Node
 	ownsConns  bool
 }
 
@@ -59,7 +60,7 @@ func NewClient(genesis *protocol.Genesis, options Options) (*Client, error) {
 		if err != nil {
 			return nil, fmt.Errorf("validator %d: %w", index, err)
 		}
-		c.validators = append(c.validators, validator)
+		c.validators = append(c.validators, routing.NewNode(validator))
 	}
 	return c, nil
 }
@@ -79,12 +80,20 @@ func (c *Client) Close() {
 // final state shows the effect.
 func (c *Client) Submit(ctx context.Context, transaction []byte) error {
 	transaction = slices.Clone(transaction)
-	plan := callPlan{validators: rand.Perm(len(c.validators)), fanout: submitFanout, maxRefusals: submitFanout}
-	_, err := callValidators(ctx, plan, func(ctx context.Context, validator int) (struct{}, error) {
-		// The other submissions continue after the first acceptance, which may be a lie.
-		return struct{}{}, c.SubmitTo(context.WithoutCancel(ctx), validator, transaction)
+	// A result is nil or a refusal. Only other failures are replaced, so a full ledger gets no additional submissions.
+	call := newCall(c, rand.Perm(len(c.validators)), func(ctx context.Context, validator int) (refusal, err error) {
+		// The other submissions continue after the first acceptance, which may be false.
+		if err = c.SubmitTo(context.WithoutCancel(ctx), validator, transaction); isRefusal(err) {
+			return err, nil
+		}
+		return nil, err
 	})
-	return err
+	call.NeededCount, call.IsSufficient = submitFanout, func(refusal error) bool { return refusal == nil }
+	refusals, err := call.Run(ctx)
+	if len(refusals) > 0 {
+		return refusals[len(refusals)-1]
+	}
+	return cmp.Or(ctx.Err(), err)
 }
 
 // SubmitTo sends transaction to the validator at an index only.
@@ -118,61 +127,22 @@ func (c *Client) call(ctx context.Context, validator int, route string, request 
 func (c *Client) callWire(ctx context.Context, validator int, route string, request, response wire.Message) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return transport.CallWire(ctx, c.validators[validator], route, request, response)
+	return transport.CallWire(ctx, c.validators[validator].Client, route, request, response)
 }
 
-// callPlan says which validators callValidators tries.
-type callPlan struct {
-	validators []int
-	// fanout calls start at once. Each failure and each hedgeDelay starts one more.
-	fanout int
-	// maxRefusals ends the attempt after so many answers with a 4xx code.
-	maxRefusals int
-}
-
-// callValidators returns the first successful result. Otherwise it returns a
-// refusal if there was one, or else another error.
-func callValidators[T any](ctx context.Context, plan callPlan, call func(ctx context.Context, validator int) (T, error)) (zero T, err error) {
-	type outcome struct {
-		value T
-		err   error
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	outcomes := make(chan outcome, len(plan.validators))
-	startedCount, refusalCount := 0, 0
-	startCall := func() {
-		if startedCount < len(plan.validators) {
-			go func(validator int) {
-				value, err := call(ctx, validator)
-				outcomes <- outcome{value, err}
-			}(plan.validators[startedCount])
-			startedCount++
+// newCall returns a call that tries each of validators at most once, in order.
+func newCall[T any](c *Client, validators []int, attempt func(ctx context.Context, validator int) (T, error)) routing.Call[T] {
+	call := routing.Call[T]{HedgeDelay: hedgeDelay, Attempt: func(ctx context.Context, validator *routing.Node) (T, error) {
+		value, err := attempt(ctx, slices.Index(c.validators, validator))
+		if err != nil {
+			err = routing.MarkFinal(err)
 		}
+		return value, err
+	}}
+	for _, index := range validators {
+		call.Nodes = append(call.Nodes, c.validators[index])
 	}
-	for range plan.fanout {
-		startCall()
-	}
-	var refusal error
-	for finishedCount := 0; finishedCount < len(plan.validators) && refusalCount < plan.maxRefusals; {
-		select {
-		case <-ctx.Done():
-			return zero, ctx.Err()
-		case <-time.After(hedgeDelay):
-		case result := <-outcomes:
-			if finishedCount, err = finishedCount+1, result.err; err == nil {
-				return result.value, nil
-			}
-			if isRefusal(err) {
-				refusal, refusalCount = err, refusalCount+1
-				if startedCount-finishedCount+refusalCount >= plan.maxRefusals {
-					continue // the calls in flight can settle the attempt
-				}
-			}
-		}
-		startCall()
-	}
-	return zero, cmp.Or(refusal, err)
+	return call
 }
 
 func isRefusal(err error) bool {

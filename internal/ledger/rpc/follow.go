@@ -178,7 +178,7 @@ func (f *follower) refreshFinal(ctx context.Context) bool {
 		return false
 	}
 	hash := header.Hash()
-	final, err := callValidators(ctx, newWitnessPlan(witnesses), func(ctx context.Context, validator int) (*api.FinalState, error) {
+	final, err := callWitnesses(ctx, f.client, witnesses, func(ctx context.Context, validator int) (*api.FinalState, error) {
 		return f.client.fetchFinalState(ctx, validator, &header)
 	})
 	if err != nil {
@@ -206,7 +206,7 @@ func (f *follower) refreshTip(ctx context.Context) bool {
 	state := f.update.Tip.State
 	if header.StateRoot != f.update.Tip.Header.StateRoot {
 		var err error
-		state, err = callValidators(ctx, newWitnessPlan(witnesses), func(ctx context.Context, validator int) ([]byte, error) {
+		state, err = callWitnesses(ctx, f.client, witnesses, func(ctx context.Context, validator int) ([]byte, error) {
 			return f.client.fetchState(ctx, validator, &header)
 		})
 		if err != nil {
@@ -217,9 +217,10 @@ func (f *follower) refreshTip(ctx context.Context) bool {
 	return true
 }
 
-func newWitnessPlan(witnesses []int) callPlan {
+// callWitnesses returns the first successful result.
+func callWitnesses[T any](ctx context.Context, c *Client, witnesses []int, fetch func(ctx context.Context, validator int) (T, error)) (T, error) {
 	rand.Shuffle(len(witnesses), func(i, j int) { witnesses[i], witnesses[j] = witnesses[j], witnesses[i] })
-	return callPlan{validators: witnesses, fanout: 1, maxRefusals: len(witnesses)}
+	return newCall(c, witnesses, fetch).GetFirst(ctx)
 }
 
 func (c *Client) fetchState(ctx context.Context, validator int, header *protocol.Header) ([]byte, error) {

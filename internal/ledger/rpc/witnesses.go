@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -33,8 +34,7 @@ func readFinal[T any](ctx context.Context, c *Client, read func(ctx context.Cont
 	}
 	var notFoundCount atomic.Int64
 	var failure atomic.Pointer[error]
-	plan := callPlan{validators: rand.Perm(len(c.validators)), fanout: 1, maxRefusals: len(c.validators)}
-	result, err := callValidators(ctx, plan, func(ctx context.Context, validator int) (answer, error) {
+	result, err := newCall(c, rand.Perm(len(c.validators)), func(ctx context.Context, validator int) (answer, error) {
 		value, err := read(ctx, validator)
 		switch {
 		case err == nil:
@@ -44,13 +44,13 @@ func readFinal[T any](ctx context.Context, c *Client, read func(ctx context.Cont
 			return answer{err: err}, nil
 		}
 		return answer{value: value}, err
-	})
+	}).GetFirst(ctx)
 	if err == nil {
 		return result.value, result.err
 	} else if cause := failure.Load(); cause != nil && ctx.Err() == nil {
 		err = c.newWitnessError(ctx, int(notFoundCount.Load()), *cause)
 	}
-	return result.value, err
+	return result.value, cmp.Or(ctx.Err(), err)
 }
 
 type validatorAnswer[T any] struct {
