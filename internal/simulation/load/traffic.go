@@ -298,9 +298,9 @@ func (t *traffic) startProgress() (stop func()) {
 	var previousCount uint64
 	return startProgress(func() {
 		completedCount, state := t.counters.completed.Load(), t.monitor.getState()
-		line := fmt.Sprintf("load: %.0f of %.0f s, %.0f operations/s, read p99 %s, %d in flight, %d failed, %d shed; height %d, %s",
+		line := fmt.Sprintf("load: %.0f of %.0f s, %.0f operations/s, read %s, %d in flight, %d failed, %d shed; height %d, %s",
 			(t.recorder.Now() - t.start).Seconds(), t.scenario.Duration.Seconds(), float64(completedCount-previousCount)/progressInterval.Seconds(),
-			t.counters.readLatencies.takeP99(), t.reads.pendingCount.Load()+t.writes.pendingCount.Load(),
+			t.counters.readLatencies.takePercentiles(), t.reads.pendingCount.Load()+t.writes.pendingCount.Load(),
 			t.counters.failed.Load(), t.counters.shed.Load(), state.tip.Height, state.describeLastVerdict())
 		if err := *cmp.Or(t.counters.firstError.Swap(nil), new(error)); err != nil {
 			line += "; error: " + err.Error()
