@@ -37,7 +37,7 @@ type Config struct {
 	TickInterval time.Duration `yaml:"tick_interval,omitempty"`
 	// ElectionTimeout is the minimum time without a leader before an election (default 300 ms).
 	ElectionTimeout time.Duration `yaml:"election_timeout,omitempty"`
-	// MinWriteRate is the number of writes a second that the cluster takes however far the aggregators lag (default 5,000).
+	// MinWriteRate is the number of writes a second that the cluster takes however far the aggregators lag (default 100).
 	MinWriteRate int `yaml:"min_write_rate,omitempty"`
 	// ShareRate is what one connection or publisher gets of this replica each second beside light clients (default 40,000).
 	// A key that is read counts 1, and a write or a KiB of writes 8.

@@ -44,6 +44,8 @@ func (a *announcement) Code(c *wire.Codec) {
 type failover struct {
 	// partitionExpiry ends the leader's partition, and standbyExpiry the stream of a follower with a lesser key.
 	partitionExpiry, standbyExpiry time.Duration
+	// reachableExpiry ends the latest announcement of a replica that reaches 2f+1 aggregators.
+	reachableExpiry time.Duration
 	// sizeSamples has this replica's signed size at the latest timer intervals, oldest first.
 	sizeSamples [sizeSampleCount]uint64
 }
@@ -69,6 +71,7 @@ func (c *Core[Held]) ReceiveAnnouncement(now time.Duration, data []byte) {
 	}
 	if !received.isPartitioned && (!c.isStreaming || c.isPartitioned()) {
 		logSize := c.config.Log.Size()
+		c.failover.reachableExpiry = now + announcementLifetime
 		c.status.ReplayedSize, c.status.ValuesSize = min(received.replayedSize, logSize), min(received.valuesSize, logSize)
 	}
 	if len(received.quorum) > 0 {
@@ -105,6 +108,7 @@ func (c *Core[Held]) isPartitioned() bool {
 // continueStreams sends the pushes that are due, if this replica streams.
 func (c *Core[Held]) continueStreams() {
 	wasStreaming := c.isStreaming
+	c.status.IsUnreachable = c.now >= c.failover.reachableExpiry && c.isPartitioned()
 	if c.isStreaming = c.isLeader() || (c.now < c.failover.partitionExpiry && c.now >= c.failover.standbyExpiry); !c.isStreaming {
 		return
 	}

@@ -6,41 +6,60 @@ import (
 )
 
 // DefaultMinWriteRate is the default of Config.MinWriteRate.
-const DefaultMinWriteRate = 5000
+const DefaultMinWriteRate = 100
 
 const (
-	// The log may be ahead of the aggregators by baseUnreplayedEntries and what they replayed in the last
-	// replaySampleCount timer intervals. That keeps them busy, and a confirmation well within its hold.
+	// outageWriteRate is the minimum rate while fewer than 2f+1 aggregators answer, because no lower rate would bring a verdict sooner.
+	outageWriteRate = 5000
+	// The window is how far the log may be ahead of the aggregators: baseUnreplayedEntries and what they
+	// replayed in the last windowSpan. That keeps them busy, and a confirmation well within its hold.
 	baseUnreplayedEntries = 2048
-	replaySampleCount     = 4
+	windowSpan            = 4 * TimerInterval
 	// maxUnreceivedBytes bounds the writes whose values the aggregators lack. It is tracked in steps of backlogStepBytes.
 	maxUnreceivedBytes = 64 << 20
 	backlogStepBytes   = 256 << 10
 	// A submission counts as one write for each pacedWriteBytes of it, if that is more than it has.
 	pacedWriteBytes = 1 << 10
-	// A submission of up to maxSmallWrites does not wait for the time that larger ones have used.
+	// A submission of up to maxSmallWrites does not wait for the credit that larger ones have used.
 	maxSmallWrites = 64
 	// maxPacedBurst is how much unused time the minimum rate accumulates.
 	maxPacedBurst = 250 * time.Millisecond
 )
 
-// pacer limits the leader's writes to what the fastest 2f+1 aggregators take, or else to the minimum rate.
+// AggregatorProgress is the state of the fastest 2f+1 aggregators.
+type AggregatorProgress struct {
+	// ReplayedSize and ValuesSize are the log sizes up to which they have replayed the entries and received the values.
+	ReplayedSize, ValuesSize uint64
+	// IsUnreachable says that fewer than 2f+1 answer.
+	IsUnreachable bool
+}
+
+// pacer limits the leader's writes to what the fastest 2f+1 aggregators take.
+//
+// It spreads the window evenly over windowSpan. Released at once, the window would be one batch that occupies one
+// stage after the other, and every read would wait for it (journal/write-pipeline.md).
+// Beyond the window it admits half of the aggregators' progress, so that their lag shrinks, or else the minimum rate.
 type pacer struct {
-	logSize, replayedSize uint64
-	// unreplayedEntries, unless it is 0, replaces baseUnreplayedEntries.
-	unreplayedEntries int
-	// replaySamples has replayedSize at the latest timer intervals, oldest first.
-	replaySamples [replaySampleCount]uint64
+	minWriteRate, baseEntries int
+	// maxRoundTime bounds the unused time that one round may use within the window.
+	maxRoundTime time.Duration
+
+	logSize  uint64
+	progress AggregatorProgress
+	// replaySamples has the replayed size at the latest timer intervals, oldest first.
+	replaySamples [windowSpan/TimerInterval + 1]uint64
 	// backlog has the batches whose values the aggregators lack, or their latest maxUnreceivedBytes.
 	backlog      []backlogStep
 	backlogBytes int
 
-	// freeEntries and freeBytes are what the current round may still propose beyond the minimum rate.
+	// roundTime and roundProgress are those at the start of the current round.
+	roundTime     time.Duration
+	roundProgress AggregatorProgress
+	// freeEntries and freeBytes are the rest of the window.
 	freeEntries, freeBytes int
-	// writeInterval is the time of one write at the minimum rate, which allows the next at nextTime.
-	writeInterval, nextTime time.Duration
-	// nextSmallTime is nextTime for small submissions, and counts only those.
-	nextSmallTime time.Duration
+	// The credits are in writes, and may be overdrawn. spreadCredit applies within the window, and
+	// lagCredit beyond it. smallCredit is lagCredit for small submissions, and counts only those.
+	spreadCredit, lagCredit, smallCredit float64
 }
 
 // backlogStep is consecutive batches that end at size.
@@ -49,14 +68,17 @@ type backlogStep struct {
 	byteCount int
 }
 
-func newPacer(minWriteRate int) pacer {
-	return pacer{writeInterval: time.Second / time.Duration(cmp.Or(minWriteRate, DefaultMinWriteRate))}
+func newPacer(config Config) pacer {
+	return pacer{
+		minWriteRate: cmp.Or(config.MinWriteRate, DefaultMinWriteRate), baseEntries: cmp.Or(config.UnreplayedEntries, baseUnreplayedEntries),
+		maxRoundTime: max(2*config.TickInterval, TimerInterval/2),
+	}
 }
 
-// SetAggregatorProgress takes the log sizes up to which the fastest 2f+1 aggregators have replayed the entries and received the values.
-func (c *Core[Requests]) SetAggregatorProgress(replayedSize, valuesSize uint64) {
+// SetAggregatorProgress takes the latest reports of the aggregators.
+func (c *Core[Requests]) SetAggregatorProgress(progress AggregatorProgress) {
 	p := &c.pacer
-	for p.replayedSize = replayedSize; len(p.backlog) > 0 && p.backlog[0].size <= valuesSize; {
+	for p.progress = progress; len(p.backlog) > 0 && p.backlog[0].size <= progress.ValuesSize; {
 		p.dropOldestStep()
 	}
 }
@@ -67,7 +89,7 @@ func (p *pacer) dropOldestStep() {
 
 func (p *pacer) sampleReplay() {
 	copy(p.replaySamples[:], p.replaySamples[1:])
-	p.replaySamples[replaySampleCount-1] = p.replayedSize
+	p.replaySamples[len(p.replaySamples)-1] = p.progress.ReplayedSize
 }
 
 // addBatch takes an applied batch of byteCount bytes that ends at size.
@@ -82,24 +104,49 @@ func (p *pacer) addBatch(size uint64, byteCount int) {
 	}
 }
 
+func subtractSizes(later, earlier uint64) int { return max(0, int(later)-int(earlier)) }
+
 // startRound takes the total of the writes that are proposed but not applied.
-func (p *pacer) startRound(unapplied writeVolume) {
-	recentEntries := max(0, int(p.replayedSize)-int(p.replaySamples[0]))
-	p.freeEntries = cmp.Or(p.unreplayedEntries, baseUnreplayedEntries) + recentEntries - (int(p.logSize) - int(p.replayedSize)) - unapplied.writeCount
+func (p *pacer) startRound(now time.Duration, unapplied writeVolume) {
+	recentEntries := subtractSizes(p.replaySamples[len(p.replaySamples)-1], p.replaySamples[0])
+	p.freeEntries = p.baseEntries + recentEntries - subtractSizes(p.logSize, p.progress.ReplayedSize) - unapplied.writeCount
 	p.freeBytes = maxUnreceivedBytes - p.backlogBytes - unapplied.byteCount
+
+	elapsed, spreadRate := now-p.roundTime, float64(baseUnreplayedEntries+recentEntries)/windowSpan.Seconds()
+	p.spreadCredit = min(p.spreadCredit+spreadRate*elapsed.Seconds(), spreadRate*p.maxRoundTime.Seconds())
+
+	minRate, progressCount := float64(p.minWriteRate), subtractSizes(p.progress.ReplayedSize, p.roundProgress.ReplayedSize)
+	if p.progress.IsUnreachable {
+		minRate = max(minRate, outageWriteRate)
+	}
+	if p.freeBytes <= 0 {
+		progressCount = subtractSizes(p.progress.ValuesSize, p.roundProgress.ValuesSize)
+	}
+	// A lagging aggregator reports a whole page at once, so that credit lasts for several rounds.
+	for _, credit := range []*float64{&p.lagCredit, &p.smallCredit} {
+		*credit = max(min(*credit+minRate*elapsed.Seconds(), minRate*maxPacedBurst.Seconds()), min(*credit+float64(progressCount)/2, float64(p.baseEntries)/2))
+	}
+	p.roundTime, p.roundProgress = now, p.progress
 }
 
-// admit reports whether volume may be proposed now, and then counts it.
-func (p *pacer) admit(now time.Duration, volume writeVolume) bool {
+// admit reports whether volume may be proposed in this round, and then counts it.
+func (p *pacer) admit(volume writeVolume) bool {
+	pacedCount := float64(volume.countPacedWrites())
+	isSmall := pacedCount <= maxSmallWrites
+	if p.spreadCredit < 0 && (!isSmall || p.spreadCredit < -MaxSubmissionWrites) {
+		return false
+	}
 	if p.freeEntries <= 0 || p.freeBytes <= 0 {
-		duration := p.writeInterval * time.Duration(volume.countPacedWrites())
-		if volume.countPacedWrites() <= maxSmallWrites && now >= p.nextSmallTime {
-			p.nextSmallTime = max(p.nextSmallTime, now-maxPacedBurst) + duration
-		} else if now < p.nextTime {
+		if isSmall && p.smallCredit >= 0 {
+			p.smallCredit -= pacedCount
+		} else if p.lagCredit < 0 {
 			return false
 		}
-		p.nextTime = max(p.nextTime, now-maxPacedBurst) + duration
+		p.lagCredit -= pacedCount
+	} else {
+		// The progress has reopened the window, and must not count twice. The aggregators have also taken what was overdrawn.
+		p.lagCredit, p.smallCredit = 0, 0
 	}
-	p.freeEntries, p.freeBytes = p.freeEntries-volume.writeCount, p.freeBytes-volume.byteCount
+	p.freeEntries, p.freeBytes, p.spreadCredit = p.freeEntries-volume.writeCount, p.freeBytes-volume.byteCount, p.spreadCredit-float64(volume.writeCount)
 	return true
 }

@@ -8,44 +8,98 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// runGreedyWriter offers submissions without limit for 10 s, to aggregators that take the given volume each second.
-func runGreedyWriter(submission, capacity writeVolume) (admitted, maxBacklog writeVolume) {
+// greedyWriter offers submissions without limit, to aggregators that take capacity each second.
+type greedyWriter struct {
+	submission, capacity writeVolume
+	initialLag           int
+	isUnreachable        bool
+	// The aggregators report their progress every reportInterval, or at once.
+	reportInterval time.Duration
+}
+
+type greedyResult struct {
+	admitted, maxBacklog     writeVolume
+	finalLag, maxRoundWrites int
+}
+
+// run lasts 10 s.
+func (g greedyWriter) run() (result greedyResult) {
 	const step = 5 * time.Millisecond
-	c := &Core[string]{pacer: newPacer(0)}
-	var taken writeVolume
+	const stepCount = int(time.Second / step)
+	c := &Core[string]{pacer: newPacer(Config{TickInterval: step})}
+	total, taken := writeVolume{writeCount: g.initialLag}, writeVolume{}
+	c.pacer.addBatch(uint64(g.initialLag), 0)
 	for now := time.Duration(0); now < 10*time.Second; now += step {
-		for c.pacer.startRound(writeVolume{}); c.pacer.admit(now, submission); {
-			admitted.add(submission)
-			c.pacer.addBatch(uint64(admitted.writeCount), submission.byteCount)
+		previousCount := total.writeCount
+		for c.pacer.startRound(now, writeVolume{}); c.pacer.admit(g.submission); {
+			total.add(g.submission)
+			result.admitted.add(g.submission)
+			c.pacer.addBatch(uint64(total.writeCount), g.submission.byteCount)
 		}
-		maxBacklog = writeVolume{max(maxBacklog.writeCount, admitted.writeCount-taken.writeCount), max(maxBacklog.byteCount, admitted.byteCount-taken.byteCount)}
-		const stepCount = int(time.Second / step)
-		taken = writeVolume{min(admitted.writeCount, taken.writeCount+capacity.writeCount/stepCount), min(admitted.byteCount, taken.byteCount+capacity.byteCount/stepCount)}
-		c.SetAggregatorProgress(uint64(taken.writeCount), uint64(taken.byteCount/submission.byteCount*submission.writeCount))
+		result.maxRoundWrites = max(result.maxRoundWrites, total.writeCount-previousCount)
+		result.maxBacklog = writeVolume{max(result.maxBacklog.writeCount, total.writeCount-taken.writeCount), max(result.maxBacklog.byteCount, total.byteCount-taken.byteCount)}
+		taken = writeVolume{min(total.writeCount, taken.writeCount+g.capacity.writeCount/stepCount), min(total.byteCount, taken.byteCount+g.capacity.byteCount/stepCount)}
+		if now%max(g.reportInterval, step) == 0 {
+			c.SetAggregatorProgress(AggregatorProgress{
+				uint64(taken.writeCount), uint64(g.initialLag + taken.byteCount/g.submission.byteCount*g.submission.writeCount), g.isUnreachable,
+			})
+		}
 		if now%TimerInterval == 0 {
 			c.pacer.sampleReplay()
 		}
 	}
-	return admitted, maxBacklog
+	result.finalLag = total.writeCount - taken.writeCount
+	return result
 }
 
-func TestWritesFollowTheAggregatorsDownToTheMinimumRate(t *testing.T) {
-	small, large := writeVolume{100, 40 << 10}, writeVolume{1, 1 << 20}
-	if admitted, backlog := runGreedyWriter(small, writeVolume{30_000, 1 << 30}); admitted.writeCount < 300_000 || backlog.writeCount > 30_000/5 {
-		t.Errorf("at 30,000 writes a second, %+v is admitted with a backlog of %+v; expected that rate and under 200 ms", admitted, backlog)
+var pacedSubmissions = []writeVolume{{1, 400}, {100, 40 << 10}, {MaxSubmissionWrites, 200 << 10}}
+
+func TestWritesFollowTheAggregators(t *testing.T) {
+	for _, submission := range pacedSubmissions {
+		for _, rate := range []int{1000, 30_000, 200_000} {
+			result := greedyWriter{submission: submission, capacity: writeVolume{rate, 1 << 30}}.run()
+			if maxBacklog := baseUnreplayedEntries + rate/10 + 2*submission.writeCount + 10; result.admitted.writeCount < rate*10*95/100 || result.maxBacklog.writeCount > maxBacklog {
+				t.Errorf("submissions of %+v at %d writes a second: %+v; expected that rate and a backlog of at most %d", submission, rate, result, maxBacklog)
+			}
+		}
 	}
-	if admitted, backlog := runGreedyWriter(large, writeVolume{30_000, 20 << 20}); admitted.byteCount < 200<<20 || backlog.byteCount > maxUnreceivedBytes+4<<20 {
-		t.Errorf("at 20 MiB a second, %+v is admitted with a backlog of %+v", admitted, backlog)
+	if result := (greedyWriter{submission: writeVolume{1, 1 << 20}, capacity: writeVolume{30_000, 20 << 20}}).run(); result.admitted.byteCount < 200<<20 || result.maxBacklog.byteCount > maxUnreceivedBytes+4<<20 {
+		t.Errorf("at 20 MiB a second: %+v", result)
 	}
-	admitted, _ := runGreedyWriter(small, writeVolume{})
-	if expected := 10*DefaultMinWriteRate + baseUnreplayedEntries; admitted.writeCount < expected-100 || admitted.writeCount > expected+100 {
-		t.Errorf("without aggregators, %d writes are admitted; expected %d", admitted.writeCount, expected)
+}
+
+func TestStalledAndUnreachableAggregatorsLeaveAMinimumRate(t *testing.T) {
+	for _, submission := range pacedSubmissions {
+		for isUnreachable, rate := range map[bool]int{false: DefaultMinWriteRate, true: outageWriteRate} {
+			actual, expected := greedyWriter{submission: submission, isUnreachable: isUnreachable}.run().admitted.writeCount, 10*rate+baseUnreplayedEntries
+			if actual < expected-int(float64(rate)*windowSpan.Seconds()) || actual > expected+2*submission.writeCount {
+				t.Errorf("%d writes are admitted in submissions of %+v with isUnreachable %t; expected %d", actual, submission, isUnreachable, expected)
+			}
+		}
+	}
+}
+
+func TestLaggingAggregatorsCatchUpWhileWritesContinue(t *testing.T) {
+	for _, submission := range pacedSubmissions {
+		result := greedyWriter{submission: submission, capacity: writeVolume{10_000, 1 << 30}, initialLag: 100_000}.run()
+		if result.admitted.writeCount < 49_000 || result.finalLag > 51_000 {
+			t.Errorf("submissions of %+v: %+v; expected half of the replay for new writes, and half for the lag", submission, result)
+		}
+	}
+}
+
+func TestBurstsOfProgressDoNotBecomeLargeBatches(t *testing.T) {
+	for _, submission := range pacedSubmissions {
+		result := greedyWriter{submission: submission, capacity: writeVolume{40_000, 1 << 30}, reportInterval: 75 * time.Millisecond}.run()
+		if result.admitted.writeCount < 300_000 || result.maxRoundWrites > 1600 {
+			t.Errorf("submissions of %+v: %+v; expected 300,000 writes, in rounds far below the 3,000 of one report", submission, result)
+		}
 	}
 }
 
 func TestPacedLeaderProposesReadsAtOnceAndReportsQueuedWrites(t *testing.T) {
 	c := newTestCore(t, 1, 0)
-	c.pacer = newPacer(1)
+	c.pacer = newPacer(Config{MinWriteRate: 1})
 	c.pacer.addBatch(2*baseUnreplayedEntries, 0)
 	// runRound returns the number of writes that a round proposes with a read.
 	runRound := func() int {
@@ -70,7 +124,7 @@ func TestPacedLeaderProposesReadsAtOnceAndReportsQueuedWrites(t *testing.T) {
 	if c.Tick(RequestTimeout / 3); !c.GetStatus().AreWritesQueued {
 		t.Error("the status does not report the queued writes")
 	}
-	c.SetAggregatorProgress(2*baseUnreplayedEntries, 2*baseUnreplayedEntries)
+	c.SetAggregatorProgress(AggregatorProgress{ReplayedSize: 2 * baseUnreplayedEntries, ValuesSize: 2 * baseUnreplayedEntries})
 	if count := runRound(); count != 2 {
 		t.Errorf("%d writes are proposed after the aggregators caught up; expected 2", count)
 	}

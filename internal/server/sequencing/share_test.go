@@ -105,9 +105,9 @@ func TestOnlyLightConnectionsEnableSharesOnEveryReplica(t *testing.T) {
 }
 
 func TestSmallSubmissionsPassPacedLargeOnes(t *testing.T) {
-	const seconds, largeBytes = 6, 500 << 10
+	const seconds, largeBytes, minRate = 6, 500 << 10, 5000
 	var w proposalWindow
-	pacer, pacedCount := newPacer(0), 0
+	pacer, pacedCount := newPacer(Config{MinWriteRate: minRate}), 0
 	pacer.addBatch(2*baseUnreplayedEntries, 0)
 	for now := time.Duration(0); now < seconds*time.Second; now += 50 * time.Millisecond {
 		small := encodeTestSubmission(uint64(now), 1)
@@ -117,7 +117,7 @@ func TestSmallSubmissionsPassPacedLargeOnes(t *testing.T) {
 		}
 		pacedCount += 1 + (len(admitted)-1)*largeBytes/pacedWriteBytes
 	}
-	if rate := pacedCount / seconds; rate < DefaultMinWriteRate-100 || rate > DefaultMinWriteRate+100 {
-		t.Errorf("%d writes or KiB a second are proposed; expected %d", rate, DefaultMinWriteRate)
+	if rate := pacedCount / seconds; rate < minRate-100 || rate > minRate+100 {
+		t.Errorf("%d writes or KiB a second are proposed; expected %d", rate, minRate)
 	}
 }

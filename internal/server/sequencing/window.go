@@ -74,12 +74,12 @@ func (w *proposalWindow) admit(now time.Duration, timestampMillis uint64, arriva
 		return min(a.volume.countPacedWrites(), maxSmallWrites+1) - min(b.volume.countPacedWrites(), maxSmallWrites+1)
 	})
 	unapplied, added := w.sumUnapplied(now), writeVolume{}
-	pacer.startRound(unapplied)
+	pacer.startRound(now, unapplied)
 	w.waiting = slices.DeleteFunc(w.waiting, func(next waitingSubmission) bool {
 		switch {
 		case now > next.deadline:
 			droppedBytes += len(next.encoded)
-		case unapplied.byteCount+added.byteCount < maxUnappliedBytes && pacer.admit(now, next.volume):
+		case unapplied.byteCount+added.byteCount < maxUnappliedBytes && pacer.admit(next.volume):
 			admitted = append(admitted, next.encoded)
 			added.add(next.volume)
 		default:

@@ -2,6 +2,7 @@ package deterministic
 
 import (
 	"github.com/tallyrod/tallyrod/internal/server/cosigning"
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -10,7 +11,7 @@ func (r *serverReplica) updateCosigning(event func()) {
 	r.cosigning.SetLeader(r.getNow(), r.replication.GetStatus().Leader)
 	event()
 	status, effects := r.cosigning.GetStatus(), r.cosigning.TakeEffects()
-	r.sequencing.SetAggregatorProgress(status.ReplayedSize, status.ValuesSize)
+	r.sequencing.SetAggregatorProgress(sequencing.AggregatorProgress{ReplayedSize: status.ReplayedSize, ValuesSize: status.ValuesSize, IsUnreachable: status.IsUnreachable})
 	for _, push := range effects.Pushes {
 		r.sendPush(push)
 	}
