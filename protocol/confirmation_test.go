@@ -134,7 +134,7 @@ func TestConfirmationMessagesRoundTrip(t *testing.T) {
 		&protocol.ViewQuery{Log: log.ID, View: log.Checkpoint()},
 		&protocol.ViewAnswer{ConfigurationSequence: 1, Status: protocol.ViewUnknown, Confirmation: detached},
 		&protocol.AttestationBatch{Attestations: []protocol.Attestation{{RejectedCount: 1}}},
-		&protocol.AcknowledgmentBatch{Results: []protocol.AcknowledgmentResult{{Acknowledgment: &acknowledgment}, {Refusal: &protocol.Refusal{}}}},
+		&protocol.AcknowledgmentBatch{Trees: []protocol.AcknowledgmentTree{{Epoch: 2, ConfigurationSequence: 1, Leaves: []protocol.AcknowledgedAttestation{{Index: 3}}}}},
 		&protocol.RelayedAcknowledgments{Acknowledgments: []protocol.RelayedAcknowledgment{{Member: 1, Acknowledgment: acknowledgment}}},
 		&protocol.RelayedBoundaries{Boundaries: []protocol.SignedBoundary{{Member: 2, Boundary: protocol.EpochResponse{Epoch: 1}}}},
 	} {

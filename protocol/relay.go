@@ -29,26 +29,6 @@ type AttestationBatch struct {
 // Code implements wire.Message.
 func (b *AttestationBatch) Code(c *wire.Codec) { wire.List(c, &b.Attestations, MaxBatchAttestations) }
 
-// AcknowledgmentResult answers one attestation of a batch; exactly one field is set.
-type AcknowledgmentResult struct {
-	// Acknowledgment signs RelayedAcknowledgmentStatement.
-	Acknowledgment *Acknowledgment
-	Refusal        *Refusal
-}
-
-// Code implements wire.Message.
-func (r *AcknowledgmentResult) Code(c *wire.Codec) {
-	wire.Union(c, wire.Case(&r.Acknowledgment), wire.Case(&r.Refusal))
-}
-
-// AcknowledgmentBatch has one result for each attestation of an AttestationBatch.
-type AcknowledgmentBatch struct {
-	Results []AcknowledgmentResult
-}
-
-// Code implements wire.Message.
-func (b *AcknowledgmentBatch) Code(c *wire.Codec) { wire.List(c, &b.Results, MaxBatchAttestations) }
-
 // RelayedAcknowledgment is the acknowledgment of the aggregator at index Member of the client's group.
 // Its RequestsReceipts has no meaning: a client whose view is not matched goes to the aggregators itself.
 type RelayedAcknowledgment struct {

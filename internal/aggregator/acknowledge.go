@@ -64,32 +64,30 @@ func (i *intake) acceptSubmission(core *audit.Core, submitted *submission) (err 
 	return err
 }
 
-// acknowledgeBatch signs once for each epoch and kind in batch. Only duplicates have an earlier epoch.
+// acknowledgeBatch signs once for the direct attestations of each epoch in batch. Only duplicates have an earlier epoch.
 func (i *intake) acknowledgeBatch(batch []*submission, state *cosigningState) {
-	type group struct {
-		epoch uint64
-		kind  submissionKind
-	}
-	groups := map[group][]*submission{}
+	groups := map[uint64][]*submission{}
 	for _, submitted := range batch {
-		if key := (group{submitted.epoch, submitted.kind}); key.kind == kindViewQuery {
+		switch submitted.kind {
+		case kindViewQuery:
 			i.answerViewQuery(submitted, state)
-		} else {
-			groups[key] = append(groups[key], submitted)
+		case kindRelayed:
+			i.requestReceipts(submitted)
+			i.queuedCount.Add(-1)
+			submitted.isDurable = true
+			submitted.call.Respond(nil)
+		case kindDirect:
+			groups[submitted.epoch] = append(groups[submitted.epoch], submitted)
 		}
 	}
 	var buffer []byte
-	for key, members := range groups {
+	for epoch, members := range groups {
 		leaves := make([]protocol.Hash, len(members))
 		for index, submitted := range members {
 			leaves[index] = protocol.HashAcknowledgmentLeaf(submitted.hash, submitted.statuses)
 		}
 		tree := protocol.NewBatchTree(leaves)
-		statement := i.identity.AcknowledgmentStatement(key.epoch, tree.Root())
-		if key.kind == kindRelayed {
-			statement = i.identity.RelayedAcknowledgmentStatement(i.ledgerID, members[0].configurationSequence, key.epoch, tree.Root())
-		}
-		acknowledgment := protocol.Acknowledgment{Epoch: key.epoch, Signature: i.node.Key.Sign(statement)}
+		acknowledgment := protocol.Acknowledgment{Epoch: epoch, Signature: i.node.Key.Sign(i.identity.AcknowledgmentStatement(epoch, tree.Root()))}
 		for index, submitted := range members {
 			acknowledgment.Statuses, acknowledgment.Path = submitted.statuses, protocol.BatchPath{Siblings: acknowledgment.Path.Siblings[:0]}
 			acknowledgment.RequestsReceipts = i.requestReceipts(submitted)

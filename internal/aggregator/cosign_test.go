@@ -97,11 +97,13 @@ func TestRelayedAnswersAreSigned(t *testing.T) {
 	for member := range 3 {
 		var response protocol.AcknowledgmentBatch
 		c.requireNoError(c.callAggregator(member, protocol.RouteAttestBatch, batch, &response))
-		if refusal := response.Results[1].Refusal; refusal == nil || refusal.Error.Code != protocol.CodeInvalid {
-			t.Fatalf("refusal is %+v; expected CodeInvalid", refusal)
+		hashes := []protocol.Hash{batch.Attestations[0].Hash(), batch.Attestations[1].Hash(), batch.Attestations[2].Hash()}
+		acknowledgments := c.server.log.ExpandAcknowledgments(c.genesis.ID(), c.genesis.Log.AggregatorGroups[0][member].PublicKey, batch, hashes, &response)
+		if acknowledgments[1] != nil {
+			t.Fatal("an attestation with an invalid signature is acknowledged")
 		}
 		for _, index := range []int{0, 2} {
-			relayed := &protocol.RelayedAcknowledgment{Member: uint64(member), Acknowledgment: *response.Results[index].Acknowledgment}
+			relayed := &protocol.RelayedAcknowledgment{Member: uint64(member), Acknowledgment: *acknowledgments[index]}
 			c.requireNoError(c.server.log.VerifyRelayedAcknowledgment(c.genesis.ID(), c.genesis.Log.AggregatorGroups[0], &batch.Attestations[index], relayed))
 		}
 		c.requireNoError(c.callAggregator(member, protocol.RouteBoundary, new(protocol.HashBoundaryLeaf(nonce)), &boundaries.Boundaries[member]))

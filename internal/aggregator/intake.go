@@ -70,6 +70,8 @@ type submission struct {
 	deadline    time.Time
 	// epoch and configurationSequence go into the acknowledgment.
 	epoch, configurationSequence uint64
+	// isDurable says that a relayed attestation may be acknowledged.
+	isDurable bool
 }
 
 func (s *submission) isMatched() bool {
@@ -84,8 +86,9 @@ type intake struct {
 	viewAnswers                   *lru.Cache[viewAnswerKey, []byte]
 	queuedCount, queuedQueryCount atomic.Int64
 	received                      chan *submission
-	receivedQueries               chan *submission // passes received, because a read waits for each query
-	batchFilled                   chan struct{}    // signaled when received may hold fullBatchSize submissions
+	receivedQueries               chan *submission   // passes received, because a read waits for each query
+	batchFilled                   chan struct{}      // signaled when received may hold fullBatchSize submissions
+	receivedBatches               chan []*submission // relayed batches that are verified as they are
 	waiting, checked              chan []*submission
 	// attestedViews maps the hash of a recent attestation to its unmatched views. A miss costs only a second conviction for one cheat.
 	attestedViews *lru.Cache[protocol.Hash, []protocol.Checkpoint]
@@ -96,8 +99,9 @@ func newIntake(a *aggregator) *intake {
 	viewAnswers, _ := lru.New[viewAnswerKey, []byte](maxCachedViewAnswers)
 	const capacity = maxQueuedAttestations + maxQueuedViewQueries
 	return &intake{
-		viewAnswers: viewAnswers,
-		aggregator:  a, received: make(chan *submission, capacity), batchFilled: make(chan struct{}, 1),
+		receivedBatches: make(chan []*submission, maxQueuedAttestations/minSeparateBatchSize),
+		viewAnswers:     viewAnswers,
+		aggregator:      a, received: make(chan *submission, capacity), batchFilled: make(chan struct{}, 1),
 		attestedViews: attestedViews, receivedQueries: make(chan *submission, maxQueuedViewQueries),
 		waiting: make(chan []*submission, capacity), checked: make(chan []*submission, capacity),
 	}
@@ -117,11 +121,23 @@ func (i *intake) selectQueue(submitted *submission) (count *atomic.Int64, limit 
 }
 
 func (i *intake) enqueueSubmission(submitted *submission) {
+	if i.admitSubmission(submitted) {
+		i.enqueueAdmitted(submitted)
+	}
+}
+
+// admitSubmission counts submitted against its queue, or refuses it and returns false.
+func (i *intake) admitSubmission(submitted *submission) bool {
 	if count, limit := i.selectQueue(submitted); count.Add(1) > limit {
 		i.refuseSubmission(submitted, protocol.Errorf(protocol.CodeOverloaded, "%d requests of this route are queued; retry later", limit))
-		return
+		return false
 	}
-	if submitted.arrivalTime = time.Now(); submitted.kind == kindViewQuery {
+	submitted.arrivalTime = time.Now()
+	return true
+}
+
+func (i *intake) enqueueAdmitted(submitted *submission) {
+	if submitted.kind == kindViewQuery {
 		i.receivedQueries <- submitted
 	} else {
 		i.received <- submitted
@@ -151,7 +167,7 @@ func (i *intake) runVerification() error {
 	for range coreCount {
 		workers.Go(func() {
 			var signatures protocol.SignatureBatch
-			for batch := range batches {
+			for batch := i.takeBatch(batches); batch != nil; batch = i.takeBatch(batches) {
 				weight := int64(1)
 				if i.log.hasBacklog.Load() {
 					weight = min(backlogBatchWeight, coreCount)
@@ -175,6 +191,15 @@ func (i *intake) runVerification() error {
 			batches <- i.collectBatch(first, interval.C)
 		}
 	}
+}
+
+// takeBatch returns the next batch to verify, or nil once collected is closed.
+func (i *intake) takeBatch(collected <-chan []*submission) (batch []*submission) {
+	select {
+	case batch = <-collected:
+	case batch = <-i.receivedBatches:
+	}
+	return batch
 }
 
 // collectBatch returns first and the submissions that arrive until the batch is full or timeout fires.

@@ -1,9 +1,8 @@
 package aggregator
 
 import (
-	"bytes"
 	"context"
-	"errors"
+	"slices"
 	"sync/atomic"
 
 	"github.com/tallyrod/tallyrod/internal/transport/inbound"
@@ -11,46 +10,50 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-const maxAttestationBatchBytes = (protocol.MaxBatchAttestations + 1) * maxAttestationBytes
+const (
+	maxAttestationBatchBytes = (protocol.MaxBatchAttestations + 1) * maxAttestationBytes
+	// A relayed batch of minSeparateBatchSize attestations is verified at once, and not with other submissions.
+	minSeparateBatchSize = 32
+)
 
-// relayedBatch collects the results of a protocol.AttestationBatch.
+// relayedBatch is a protocol.AttestationBatch on its way through the intake. It is the responder of its submissions.
 type relayedBatch struct {
+	intake       *intake
 	call         responder
-	results      []relayedResult
+	submissions  []submission
 	pendingCount atomic.Int64
 }
 
-// relayedResult is the responder of one attestation. It encodes as a protocol.AcknowledgmentResult.
-type relayedResult struct {
-	batch          *relayedBatch
-	acknowledgment *encodedMessage
-	refusal        *protocol.Refusal
-}
-
-// Code implements wire.Message.
-func (r *relayedResult) Code(c *wire.Codec) {
-	wire.Union(c, wire.Case(&r.acknowledgment), wire.Case(&r.refusal))
-}
-
 // Respond implements responder.
-func (r *relayedResult) Respond(acknowledgment []byte) {
-	r.acknowledgment = new(encodedMessage(bytes.Clone(acknowledgment)))
-	r.batch.completeResult()
-}
+func (b *relayedBatch) Respond([]byte) { b.completeSubmission() }
 
-// Fail implements responder.
-func (r *relayedResult) Fail(err error) {
-	r.refusal = &protocol.Refusal{Error: protocol.Error{Code: protocol.CodeInternal, Message: err.Error()}}
-	if refusal, found := errors.AsType[*protocol.Error](err); found {
-		r.refusal.Error = *refusal
-	}
-	r.batch.completeResult()
-}
+// Fail implements responder. A client that lacks a quorum goes to the aggregators itself, and gets the error then.
+func (b *relayedBatch) Fail(error) { b.completeSubmission() }
 
-func (b *relayedBatch) completeResult() {
-	if b.pendingCount.Add(-1) == 0 {
-		b.call.Respond(wire.Encode(protocol.Layout(func(c *wire.Codec) { wire.List(c, &b.results, protocol.MaxBatchAttestations) })))
+// completeSubmission answers the call after its last submission.
+func (b *relayedBatch) completeSubmission() {
+	if b.pendingCount.Add(-1) > 0 {
+		return
 	}
+	var trees []protocol.AcknowledgmentTree
+	hashes := make([]protocol.Hash, len(b.submissions))
+	for index := range b.submissions {
+		submitted := &b.submissions[index]
+		if hashes[index] = submitted.hash; !submitted.isDurable {
+			continue
+		}
+		position := slices.IndexFunc(trees, func(tree protocol.AcknowledgmentTree) bool {
+			return tree.Epoch == submitted.epoch && tree.ConfigurationSequence == submitted.configurationSequence
+		})
+		if position < 0 {
+			position, trees = len(trees), append(trees, protocol.AcknowledgmentTree{Epoch: submitted.epoch, ConfigurationSequence: submitted.configurationSequence})
+		}
+		trees[position].Leaves = append(trees[position].Leaves, protocol.AcknowledgedAttestation{Index: uint64(index), Statuses: submitted.statuses})
+	}
+	for position := range trees {
+		b.intake.identity.SignAcknowledgmentTree(b.intake.ledgerID, &trees[position], hashes, b.intake.node.Key)
+	}
+	b.call.Respond(wire.Encode(&protocol.AcknowledgmentBatch{Trees: trees}))
 }
 
 func (i *intake) handleAttestBatch(call *inbound.Call) {
@@ -59,14 +62,24 @@ func (i *intake) handleAttestBatch(call *inbound.Call) {
 		call.Fail(err)
 		return
 	}
-	batch := &relayedBatch{call: call, results: make([]relayedResult, len(request.Attestations))}
-	batch.pendingCount.Store(int64(len(batch.results)) + 1)
-	defer batch.completeResult() // for the extra count, so that an empty batch is answered too
+	batch := &relayedBatch{intake: i, call: call, submissions: make([]submission, len(request.Attestations))}
+	batch.pendingCount.Store(int64(len(batch.submissions)) + 1)
+	defer batch.completeSubmission() // for the extra count, so that an empty batch is answered too
+	admitted, buffer := make([]*submission, 0, len(batch.submissions)), make([]byte, 0, len(call.Request))
 	for index, attestation := range request.Attestations {
-		batch.results[index].batch = batch
-		submitted := &submission{call: &batch.results[index], kind: kindRelayed, attestation: attestation}
-		submitted.encoded = wire.Encode(&submitted.attestation)
-		i.enqueueSubmission(submitted)
+		submitted, start := &batch.submissions[index], len(buffer)
+		*submitted = submission{call: batch, kind: kindRelayed, attestation: attestation}
+		buffer = wire.Append(buffer, &submitted.attestation)
+		if submitted.encoded = buffer[start:]; i.admitSubmission(submitted) {
+			admitted = append(admitted, submitted)
+		}
+	}
+	if len(admitted) >= minSeparateBatchSize {
+		i.receivedBatches <- admitted
+		return
+	}
+	for _, submitted := range admitted {
+		i.enqueueAdmitted(submitted)
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 const (
 	// Each batch costs every aggregator an fsync and a signature, and the relay their verification. No read waits for one.
 	attestationInterval    = 60 * time.Millisecond
-	fullAttestationCount   = 128
+	fullAttestationCount   = 64
 	maxPendingAttestations = 16 << 10
 	// A batch goes to a quorum first, which spares the aggregators a quarter of the work, and to
 	// others after hedgeDelay. That exceeds the time for which an aggregator waits for its replay.
@@ -64,23 +64,27 @@ func (r *Relay) relayAttestations(ctx context.Context, calls []*attestationCall)
 type memberAnswer struct {
 	aggregator *routing.Node
 	member     int
-	protocol.AcknowledgmentBatch
+	// acknowledgments has a verified one, or nil, for each attestation of the batch.
+	acknowledgments []*protocol.Acknowledgment
 }
 
 // relayBatch answers each call as soon as a quorum covers it, and the others with what they have at the end.
 func (r *Relay) relayBatch(ctx context.Context, group protocol.AggregatorGroup, calls []*attestationCall) {
-	var batch protocol.AttestationBatch
-	for _, next := range calls {
-		batch.Attestations = append(batch.Attestations, next.attestation)
+	batch, hashes := protocol.AttestationBatch{Attestations: make([]protocol.Attestation, len(calls))}, make([]protocol.Hash, len(calls))
+	for index, next := range calls {
+		batch.Attestations[index], hashes[index] = next.attestation, next.attestation.Hash()
+		next.response.Acknowledgments = make([]protocol.RelayedAcknowledgment, 0, group.Quorum())
+		next.matchedEpochs = make([]uint64, 0, group.Quorum())
 	}
 	request, members := wire.Encode(&batch), r.dialGroup(group)
 	// The acknowledgments that each call has collected decide its outcome, whatever ends the batch.
 	_, _ = routing.Call[*memberAnswer]{
 		Nodes: routing.OrderNodes(slices.Collect(maps.Keys(members)), rand.Uint32()), NeededCount: group.Quorum(), HedgeDelay: hedgeDelay,
 		Attempt: func(ctx context.Context, aggregator *routing.Node) (*memberAnswer, error) {
-			answer := &memberAnswer{aggregator: aggregator, member: members[aggregator]}
-			if aggregator.CallWire(ctx, protocol.RouteAttestBatch, request, answer) == nil && len(answer.Results) == len(calls) {
-				return answer, nil
+			var response protocol.AcknowledgmentBatch
+			if aggregator.CallWire(ctx, protocol.RouteAttestBatch, request, &response) == nil {
+				member := members[aggregator]
+				return &memberAnswer{aggregator, member, r.log.ExpandAcknowledgments(r.ledgerID, group[member].PublicKey, &batch, hashes, &response)}, nil
 			} else if ctx.Err() == nil {
 				aggregator.MarkSlow()
 			}
@@ -108,20 +112,17 @@ func (r *Relay) relayBatch(ctx context.Context, group protocol.AggregatorGroup, 
 
 // addAnswer answers the calls that answer completes. It reports whether answer matches the views of any call.
 func (r *Relay) addAnswer(group protocol.AggregatorGroup, calls []*attestationCall, answer *memberAnswer) (hasMatch bool) {
-	for index, result := range answer.Results {
+	for index, acknowledgment := range answer.acknowledgments {
 		next := calls[index]
-		if next.isAnswered || result.Acknowledgment == nil {
+		if next.isAnswered || acknowledgment == nil {
 			continue
 		}
-		relayed := protocol.RelayedAcknowledgment{Member: uint64(answer.member), Acknowledgment: *result.Acknowledgment}
-		if r.log.VerifyRelayedAcknowledgment(r.ledgerID, group, &next.attestation, &relayed) != nil {
-			continue
-		}
+		relayed := protocol.RelayedAcknowledgment{Member: uint64(answer.member), Acknowledgment: *acknowledgment}
 		next.response.Acknowledgments = append(next.response.Acknowledgments, relayed)
-		if slices.ContainsFunc(result.Acknowledgment.Statuses, func(status protocol.ViewStatus) bool { return status != protocol.ViewMatched }) {
+		if slices.ContainsFunc(acknowledgment.Statuses, func(status protocol.ViewStatus) bool { return status != protocol.ViewMatched }) {
 			continue
 		}
-		next.matchedEpochs, hasMatch = append(next.matchedEpochs, result.Acknowledgment.Epoch), true
+		next.matchedEpochs, hasMatch = append(next.matchedEpochs, acknowledgment.Epoch), true
 		slices.Sort(next.matchedEpochs)
 		if count, hasOutlier := group.SelectAcknowledgments(next.matchedEpochs); count > 0 && !hasOutlier {
 			next.isAnswered = true

@@ -106,14 +106,15 @@ func (r *testRelay) serveAggregator(server *inbound.Server, member int, injected
 	if injected == faultUnknownView {
 		status = protocol.ViewUnknown
 	}
-	handleWithFault(server, protocol.RouteAttestBatch, injected, func(batch *protocol.AttestationBatch) (_ wire.Message, signatures []*protocol.Signature) {
-		response := new(protocol.AcknowledgmentBatch)
-		for _, attestation := range batch.Attestations {
-			next := &protocol.Acknowledgment{Epoch: epoch, Statuses: []protocol.ViewStatus{status}}
-			next.Signature = key.Sign(r.log.RelayedAcknowledgmentStatement(r.cosigners.Ledger, 0, epoch, protocol.HashAcknowledgmentLeaf(attestation.Hash(), next.Statuses)))
-			response.Results, signatures = append(response.Results, protocol.AcknowledgmentResult{Acknowledgment: next}), append(signatures, &next.Signature)
+	handleWithFault(server, protocol.RouteAttestBatch, injected, func(batch *protocol.AttestationBatch) (wire.Message, []*protocol.Signature) {
+		response := &protocol.AcknowledgmentBatch{Trees: []protocol.AcknowledgmentTree{{Epoch: epoch}}}
+		tree, hashes := &response.Trees[0], []protocol.Hash{}
+		for index, attestation := range batch.Attestations {
+			tree.Leaves = append(tree.Leaves, protocol.AcknowledgedAttestation{Index: uint64(index), Statuses: []protocol.ViewStatus{status}})
+			hashes = append(hashes, attestation.Hash())
 		}
-		return response, signatures
+		r.log.SignAcknowledgmentTree(r.cosigners.Ledger, tree, hashes, key)
+		return response, []*protocol.Signature{&tree.Signature}
 	})
 	handleWithFault(server, protocol.RouteBoundary, injected, func(nonceRoot *protocol.Hash) (wire.Message, []*protocol.Signature) {
 		signed := r.cosigners.SignBoundary(*nonceRoot, protocol.EpochResponse{Epoch: epoch}, member, key)

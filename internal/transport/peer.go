@@ -48,11 +48,11 @@ func NewPeer(key *protocol.PrivateKey, peerKey protocol.PublicKey, address strin
 // the connection fails. The messages of one connection reach the handler in
 // order; across a reconnection, messages of the old connection may arrive late.
 func (p *Peer) Send(route string, message []byte) bool {
-	return p.send(p.messages, route, message, true)
+	defer p.Flush()
+	return p.Queue(route, message)
 }
 
-// Queue is Send, except that the message waits for Flush. The two save a thread wake-up, and
-// send several messages with one system call.
+// Queue is Send, except that the message waits for Flush. The two send several messages with one system call.
 func (p *Peer) Queue(route string, message []byte) bool {
 	return p.send(p.messages, route, message, false)
 }

@@ -174,7 +174,10 @@ func (l *lyingAggregator) answerAttestationBatch(ctx context.Context, batch *pro
 		if err != nil {
 			return nil, err
 		}
-		response.Results = append(response.Results, protocol.AcknowledgmentResult{Acknowledgment: acknowledgment})
+		response.Trees = append(response.Trees, protocol.AcknowledgmentTree{
+			Epoch: acknowledgment.Epoch, ConfigurationSequence: l.genesis.Log.Sequence, Signature: acknowledgment.Signature,
+			Leaves: []protocol.AcknowledgedAttestation{{Index: uint64(index), Statuses: acknowledgment.Statuses}},
+		})
 	}
 	return response, nil
 }
