@@ -42,6 +42,9 @@ type streamPool struct {
 }
 
 func newStreamPool(target target, options ClientOptions, flushInterval time.Duration) *streamPool {
+	if options.Key != nil {
+		flushInterval = 0
+	}
 	pool := &streamPool{
 		target:           target,
 		maxResponseBytes: cmp.Or(options.MaxResponseBytes, framing.MaxMessageBytes),

@@ -54,12 +54,12 @@ func (p *Peer) Send(route string, message []byte) bool {
 
 // Queue is Send, except that the message waits for Flush. The two send several messages with one system call.
 func (p *Peer) Queue(route string, message []byte) bool {
-	return p.send(p.messages, route, message, false)
+	return p.send(p.messages, route, message)
 }
 
 // QueueUrgent is Queue for a small message that must not wait behind the others.
 func (p *Peer) QueueUrgent(route string, message []byte) bool {
-	return p.send(p.urgentMessages, route, message, false)
+	return p.send(p.urgentMessages, route, message)
 }
 
 // Flush sends the queued messages, on the caller's goroutine as far as that needs no waiting.
@@ -82,13 +82,13 @@ func (p *Peer) CountSegments() (sentCount, lostCount uint32) {
 	return sentCount, lostCount
 }
 
-func (p *Peer) send(pool *streamPool, route string, message []byte, wakesWriter bool) bool {
+func (p *Peer) send(pool *streamPool, route string, message []byte) bool {
 	if framing.CheckRequest(route, len(message)) != nil || p.filterCall(route) != nil {
 		return false
 	}
 	stream := pool.getStream(0)
 	header := framing.FrameHeader{Kind: framing.FrameMessage, Argument: uint16(len(route))}
-	return stream.ctx.Err() == nil && stream.writer.AppendFrame(header, route, message, framing.MaxQueuedBytes, wakesWriter)
+	return stream.ctx.Err() == nil && stream.writer.AppendFrame(header, route, message, framing.MaxQueuedBytes, false)
 }
 
 // Close closes both connections.

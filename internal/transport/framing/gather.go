@@ -16,15 +16,26 @@ type GatheringConn struct {
 	mutex sync.Mutex // the TLS reader also writes: alerts and key updates
 	// gathered has the records that are not sent yet, or is nil. Later records follow them.
 	gathered *bytes.Buffer
+	// hasWriter leaves the TLS reader's records to the next writeGathered. If they could block, a
+	// peer that requests a key update and stops reading would block FrameWriter.Flush.
+	hasWriter bool
 }
 
 func (c *GatheringConn) Write(data []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.gathered != nil {
-		return c.gathered.Write(data)
+	if !c.hasWriter {
+		return c.Conn.Write(data)
 	}
-	return c.Conn.Write(data)
+	c.startGathering()
+	return c.gathered.Write(data)
+}
+
+// startGathering needs c.mutex.
+func (c *GatheringConn) startGathering() {
+	if c.hasWriter = true; c.gathered == nil {
+		c.gathered = gatherBufferPool.Get().(*bytes.Buffer)
+	}
 }
 
 // writeGathered writes chunk with write to conn, which is a socket or TLS over a GatheringConn. Over TLS, write
@@ -37,9 +48,7 @@ func writeGathered(conn net.Conn, chunk []byte, write func(net.Conn, []byte) (in
 	}
 	socket := secured.NetConn().(*GatheringConn)
 	socket.mutex.Lock()
-	if socket.gathered == nil {
-		socket.gathered = gatherBufferPool.Get().(*bytes.Buffer)
-	}
+	socket.startGathering()
 	socket.mutex.Unlock()
 
 	if _, err := secured.Write(chunk); err != nil {

@@ -12,14 +12,15 @@ import (
 
 // Limits of a writer.
 const (
-	ChunkBytes        = 64 << 10
-	heartbeatInterval = time.Second
+	ChunkBytes         = 64 << 10
+	heartbeatInterval  = time.Second
+	heartbeatAlignment = heartbeatInterval / 4
 
 	// MaxQueuedBytes is the backlog at which one connection refuses payloads.
 	MaxQueuedBytes = 32 << 20
 
 	// PublicFlushInterval is the minimum time between two small writes on a
-	// public connection. Peer connections use zero. See journal/transport.md.
+	// public connection. Connections between nodes, which batch their calls, use zero. See journal/transport.md.
 	PublicFlushInterval = 500 * time.Microsecond
 )
 
@@ -145,13 +146,21 @@ func (w *FrameWriter) Run(ctx context.Context, conn net.Conn, timeout time.Durat
 		if w.writing.Unlock(); err != nil {
 			return err
 		}
-		heartbeat.Reset(heartbeatInterval) // any frame shows that the connection is alive
+		heartbeat.Reset(w.getHeartbeatDelay()) // any frame shows that the connection is alive
 		// Sleeping after the write leaves an isolated frame undelayed and
 		// coalesces the frames of a busy connection.
 		if w.QueuedBytes.Load() < ChunkBytes && (w.IsBatched == nil || !w.IsBatched()) {
 			time.Sleep(w.flushInterval)
 		}
 	}
+}
+
+// getHeartbeatDelay aligns the heartbeats between nodes with the wall clock, so that those of all connections share one wake-up.
+func (w *FrameWriter) getHeartbeatDelay() time.Duration {
+	if w.flushInterval > 0 {
+		return heartbeatInterval
+	}
+	return heartbeatInterval - time.Duration(time.Now().Nanosecond())%heartbeatAlignment
 }
 
 func (w *FrameWriter) setConn(conn net.Conn) {

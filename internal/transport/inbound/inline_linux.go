@@ -88,6 +88,7 @@ func (c *serverConn) respondInline(status uint16, body []byte) bool {
 func (c *serverConn) markStream() {
 	if c.inline != nil {
 		c.inline.socket.isStream.Store(true)
+		c.inline.socket.isNodeStream = c.isRegistered.Load()
 	}
 }
 

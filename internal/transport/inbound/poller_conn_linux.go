@@ -49,6 +49,8 @@ type polledConn struct {
 	// idle has a value once the reader has handled all data that the last event announced.
 	idle     chan struct{}
 	isStream atomic.Bool
+	// isNodeStream says that the bytes read are a few large calls, which must not make the poller pause.
+	isNodeStream bool
 	// hungUp says that no further event will come, though data or an error may remain to be read.
 	hungUp atomic.Bool
 	// nonblocking makes Read return EAGAIN, and Write keep what it cannot send in unsent, instead of waiting.
@@ -102,7 +104,9 @@ func (c *polledConn) Read(buffer []byte) (int, error) {
 		}
 		count, err := c.transfer(unix.SYS_RECVFROM, buffer)
 		c.drained = count < len(buffer)
-		c.poller.recentByteCount.Add(int64(count))
+		if !c.isNodeStream {
+			c.poller.recentByteCount.Add(int64(count))
+		}
 		switch {
 		case err == nil && count == 0:
 			c.hungUp.Store(true)

@@ -22,7 +22,7 @@ func (c *serverConn) serveStream() {
 		return
 	}
 	flushInterval := framing.PublicFlushInterval
-	if server.options.PeersOnly {
+	if server.options.PeersOnly || c.isRegistered.Load() {
 		flushInterval = 0
 	}
 	c.stream = framing.NewFrameWriter(flushInterval, &server.responseBytes)
