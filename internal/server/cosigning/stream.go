@@ -150,9 +150,12 @@ func (c *Core[Held]) addCosignature(member *stream, cosignature *protocol.Cosign
 		return
 	}
 	group := c.groups[index]
-	head, err := c.config.Log.HeadAt(cosignature.Head.Size)
-	if err != nil || head != cosignature.Head || group.VerifyCosignature(cosignature) != nil || group.Group[cosignature.Member] != member.endpoint {
-		return
+	// A cosignature on a confirmed size, usually that of the slowest member, can be in no further quorum.
+	if len(c.quorums) == 0 || c.quorums[0][0].ConfigurationSequence != sequence || cosignature.Head.Size > c.status.ConfirmedSize {
+		head, err := c.config.Log.HeadAt(cosignature.Head.Size)
+		if err != nil || head != cosignature.Head || group.VerifyCosignature(cosignature) != nil || group.Group[cosignature.Member] != member.endpoint {
+			return
+		}
 	}
 	if member.getCosignedSize(sequence) == 0 {
 		member.cosignatures = nil
