@@ -83,13 +83,15 @@ func (a *appender) stageWrite(entry *protocol.Entry, encoded []byte, prepared *p
 	storedValue, err := a.store.storeValue(write, value)
 	if err != nil {
 		return err
+	} else if prepared.reference != nil {
+		storedValue.length = prepared.reference.ValueBytes
 	}
 	stored := storedEntry{encoded: encoded, previous: links{leaf.EntryLink, leaf.SkipLink}, value: storedValue}
 	if a.next.hasValues {
 		stored.previousRecordHash = leaf.RecordHash
 	}
 	previousUsage := a.next.Usage
-	a.next.Usage, leaf.ValueBytes = previousUsage.addWrite(write, value, &prepared.leaf), storedValue.length
+	a.next.Usage, leaf.ValueBytes = previousUsage.addWrite(write, storedValue, &prepared.leaf), storedValue.length
 	position := stored.previous.advance(a.getNextIndex(), write.Version)
 	leaf.RecordHash, leaf.Version, leaf.EntryLink, leaf.SkipLink = prepared.recordHash, write.Version, position.entry, position.skip
 	if name, isRegistration := getRegisteredName(write.Key); isRegistration {

@@ -1,12 +1,12 @@
 package directory
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -47,7 +47,11 @@ func openBlobStore(fileSystem vfs.FS, storePath string, share func(BlobStore) Sh
 	return share(local), nil
 }
 
-const temporarySuffix = ".tmp"
+const (
+	temporarySuffix = ".tmp"
+	// blobSyncBytes are synced at a time, because a sync of the log waits for all data that the disk is writing.
+	blobSyncBytes = 256 << 10
+)
 
 // fileBlobStore keeps one file per blob in one directory.
 type fileBlobStore struct {
@@ -78,9 +82,15 @@ func (b *fileBlobStore) Put(hash protocol.Hash, value []byte) error {
 	if err != nil {
 		return err
 	}
-	// A vfs.File may modify the slice that it writes, so copy through a buffer.
-	_, err = io.Copy(file, struct{ io.Reader }{bytes.NewReader(value)})
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	var buffer []byte
+	for chunk := range slices.Chunk(value, blobSyncBytes) {
+		buffer = append(buffer[:0], chunk...) // A vfs.File may modify the slice that it writes.
+		_, err = file.Write(buffer)
+		if err = errors.Join(err, file.SyncData()); err != nil {
+			break
+		}
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
 		return errors.Join(err, b.fileSystem.Remove(temporaryPath))
 	}
 	if err := b.fileSystem.Rename(temporaryPath, b.getPath(hash)); err != nil {

@@ -234,8 +234,7 @@ func (s *Store) loadShard(loaded *dataset, shard int) (summary loadedShard, err 
 		if _, isRegistration := getRegisteredName(record.write.Key); isRegistration {
 			summary.registrations = append(summary.registrations, new(record.write))
 		}
-		summary.Usage = summary.addWrite(&record.write, record.value.inline, new(trie.Leaf))
-		summary.StoredBytes += record.value.length - uint64(len(record.value.inline)) // that of a blob
+		summary.Usage = summary.addWrite(&record.write, record.value, new(trie.Leaf))
 		if hasSpace {
 			leaf.CacheOffset = loaded.cache.preload(&record)
 			hasSpace = leaf.CacheOffset != 0

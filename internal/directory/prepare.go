@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/tallyrod/tallyrod/internal/directory/trie"
+	"github.com/tallyrod/tallyrod/internal/valueref"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -18,6 +19,8 @@ type preparedWrite struct {
 	recordHash protocol.Hash
 	// valueErr is the result of checkValue.
 	valueErr error
+	// reference, if set, stands for the value.
+	reference *valueref.Reference
 	// isAuthorized is true if, before the batch, the write passes the transition rule apart from its version.
 	isAuthorized bool
 }

@@ -91,7 +91,7 @@ func (s *Store) deleteUnreferencedBlobs() error {
 			if s.isStaging || s.snapshotCount > 0 {
 				return nil
 			}
-			return current.keyspace.deleteBlobIfUnreferenced(s.database, s.blobs, hash)
+			return s.deleteBlobIfUnused(current, hash)
 		}); err != nil {
 			return err
 		}

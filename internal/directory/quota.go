@@ -34,21 +34,21 @@ func parseQuota(value []byte) uint64 {
 }
 
 // addWrite returns the usage after write replaces the record of previous, whose version is 0 for a new key.
-func (u Usage) addWrite(write *protocol.Write, value []byte, previous *trie.Leaf) Usage {
-	if u.StoredBytes = u.StoredBytes + uint64(len(value)) - previous.ValueBytes; previous.Version == 0 {
+func (u Usage) addWrite(write *protocol.Write, value storedValue, previous *trie.Leaf) Usage {
+	if u.StoredBytes = u.StoredBytes + value.length - previous.ValueBytes; previous.Version == 0 {
 		u.StoredBytes += uint64(len(write.Key)) + recordOverheadBytes
 	}
 	if write.Key == QuotaKey {
-		u.MaxStoredBytes = parseQuota(value)
+		u.MaxStoredBytes = parseQuota(value.inline)
 	}
 	return u
 }
 
 // checkQuota refuses a malformed cap, and a publisher's write that grows the directory beyond the cap.
-func (u Usage) checkQuota(write *protocol.Write, value []byte, previous *trie.Leaf) error {
+func (u Usage) checkQuota(write *protocol.Write, value storedValue, previous *trie.Leaf) error {
 	switch next := u.addWrite(write, value, previous); {
 	case write.Key == QuotaKey && !write.Tombstone && next.MaxStoredBytes == 0:
-		return protocol.Errorf(protocol.CodeInvalid, "value of key %q is %.40q; expected a positive size such as 500 GiB", QuotaKey, value)
+		return protocol.Errorf(protocol.CodeInvalid, "value of key %q is %.40q; expected a positive size such as 500 GiB", QuotaKey, value.inline)
 	case write.RegistrationVersion > 0 && u.MaxStoredBytes > 0 && next.StoredBytes > max(u.StoredBytes, u.MaxStoredBytes):
 		return protocol.Errorf(protocol.CodeTooLarge, "write of key %q would raise the directory to %d stored bytes; its owner has set %s to %d",
 			write.Key, next.StoredBytes, QuotaKey, u.MaxStoredBytes)

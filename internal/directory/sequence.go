@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/tallyrod/tallyrod/internal/valueref"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -14,6 +15,10 @@ type Batch struct {
 	Writes          []protocol.WriteWithValue
 	TimestampMillis uint64
 	ReadsRoot       protocol.Hash
+	// References are for Writes with an empty Value.
+	References []valueref.Reference
+	// FetchValue returns a referenced value that the store has not pinned, or CodePruned for a superseded one that no replica retains.
+	FetchValue func(*protocol.Write) ([]byte, error)
 	// IsPipelined lets Sequence return while a large batch is still being written, unless the commit has Sync.
 	// The caller must never change Writes. A write error then fails the store's next call.
 	IsPipelined bool
@@ -24,7 +29,7 @@ type Batch struct {
 // WriteResult is the entry of an accepted write, or the refusal of another.
 type WriteResult struct {
 	protocol.IndexedEntry
-	// Refusal is a *protocol.Error: CodeConflict, CodeForbidden, CodeInvalid or CodeTooLarge.
+	// Refusal is a *protocol.Error: CodeConflict, CodeForbidden, CodeInvalid, CodeTooLarge, or CodeUnavailable for an expired reference.
 	Refusal error
 }
 
@@ -54,8 +59,11 @@ func (s *Store) Sequence(batch Batch, commit Commit) (*Sequenced, error) {
 		prepared := appender.prepareWrites(len(batch.Writes), true, func(position int) (*protocol.Write, []byte) {
 			return &batch.Writes[position].Write, batch.Writes[position].Value
 		})
+		for index, reference := range batch.References {
+			prepared[reference.WriteIndex].reference = &batch.References[index]
+		}
 		for position := range batch.Writes {
-			if err := appender.sequenceWrite(&batch.Writes[position], &prepared[position], batch.TimestampMillis, &result.Results[position]); err != nil {
+			if err := appender.sequenceWrite(&batch.Writes[position], &prepared[position], &batch, &result.Results[position]); err != nil {
 				return err
 			}
 		}
@@ -81,15 +89,24 @@ func (s *Store) Sequence(batch Batch, commit Commit) (*Sequenced, error) {
 	return result, nil
 }
 
-func (a *appender) sequenceWrite(record *protocol.WriteWithValue, prepared *preparedWrite, timestampMillis uint64, result *WriteResult) error {
+func (a *appender) sequenceWrite(record *protocol.WriteWithValue, prepared *preparedWrite, batch *Batch, result *WriteResult) error {
+	value := storedValue{length: uint64(len(record.Value)), inline: record.Value}
+	if prepared.reference != nil {
+		value.length, prepared.valueErr = prepared.reference.ValueBytes, checkReference(prepared.reference, a.getNextIndex())
+	}
 	refusal := cmp.Or(a.checkWrite(&record.Write, prepared), prepared.valueErr)
 	if refusal == nil {
-		refusal = a.next.checkQuota(&record.Write, record.Value, &prepared.leaf)
+		refusal = a.next.checkQuota(&record.Write, value, &prepared.leaf)
 	}
 	if result.Refusal = refusal; refusal != nil {
 		return nil //nolint:nilerr // A refusal is a result, not a fault.
 	}
-	result.Index, result.Entry = a.getNextIndex(), protocol.Entry{TimestampMillis: timestampMillis, Write: &record.Write}
+	if prepared.reference != nil {
+		if err := a.store.ensureBlob(&record.Write, batch.FetchValue); err != nil {
+			return err
+		}
+	}
+	result.Index, result.Entry = a.getNextIndex(), protocol.Entry{TimestampMillis: batch.TimestampMillis, Write: &record.Write}
 	return a.stageWrite(&result.Entry, nil, prepared, record.Value)
 }
 

@@ -66,10 +66,11 @@ type Status struct {
 
 // Store is one log with its state.
 type Store struct {
-	options  Options
-	database *database
-	blobs    BlobStore
-	current  atomic.Pointer[dataset]
+	options     Options
+	database    *database
+	blobs       BlobStore
+	current     atomic.Pointer[dataset]
+	runningPins runningPins
 
 	// writerMutex serializes changes and guards the fields up to stateMutex.
 	writerMutex sync.Mutex
@@ -95,7 +96,7 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	store := &Store{options: options, database: database}
+	store := &Store{options: options, database: database, runningPins: runningPins{counts: map[protocol.Hash]int{}}}
 	if err := store.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open directory store %q: %w", options.Path, err), database.close())
 	}

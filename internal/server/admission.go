@@ -45,8 +45,8 @@ func (r *replica) decodeRequest(call *inbound.Call, request wire.Message) error 
 	if err := r.checkAdmission(); err != nil {
 		return err
 	}
-	if err := protocol.DecodeRequest(call.Request, request); err != nil {
-		return err
+	if err := wire.DecodeShared(call.Request, request); err != nil { // A copy of a large value would delay the garbage collector, and so every goroutine.
+		return protocol.Errorf(protocol.CodeInvalid, "%v", err)
 	}
 	return nil
 }

@@ -30,7 +30,7 @@ func TestBusyLeaderLeavesRequestsToItsPeers(t *testing.T) {
 	waitUntil(t, "the leader refuses a read", func() bool {
 		leader, others := c.findLeader()
 		writeCount++
-		client.requireWrite(others[0], c.makeOwnerWrite(fmt.Sprint(writeCount), 1, make([]byte, 512<<10)))
+		client.fillRaftLog(others[0], fmt.Sprint(writeCount), 512<<10)
 		_, err := client.read(leader, protocol.KeyQuery{Key: "key"})
 		return protocol.HasCode(err, protocol.CodeUnavailable) && strings.Contains(err.Error(), errDelegated.Error())
 	})

@@ -22,6 +22,7 @@ func (r *replica) Apply(index uint64, proposal, metadata []byte) error {
 	}
 	sequenced, err := r.store.Sequence(directory.Batch{
 		TimestampMillis: batch.TimestampMillis, Writes: batch.Writes, ReadsRoot: batch.ReadsRoot, IsPipelined: true, BeforeUpdate: r.waitForProofs,
+		References: batch.References, FetchValue: r.fetchValue,
 	}, directory.Commit{Metadata: metadata})
 	if err != nil {
 		return err

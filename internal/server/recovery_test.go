@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -293,7 +294,7 @@ func TestEveryVoterKeepsItsRaftLogDuringADownload(t *testing.T) {
 	firstSegment, client := slices.Min(c.listRaftSegments(voter)), &session{cluster: c}
 	isCompacted := func() bool { return !slices.Contains(c.listRaftSegments(voter), firstSegment) }
 	for version := uint64(1); version <= expectedBytes/raftLogBytes+4 && !isCompacted(); version++ {
-		client.requireWrite(voter, c.makeOwnerWrite("blob", version, make([]byte, raftLogBytes)))
+		client.fillRaftLog(voter, fmt.Sprint(version), raftLogBytes)
 	}
 	waitUntil(t, "the follower compacts its log", isCompacted)
 	c.stop(voter) // This completes the compaction.

@@ -45,6 +45,7 @@ func (r *replica) registerRoutes() {
 	public.Mount(tiles.Prefix, tiles.NewHandler(r.log, r.store, r.sequencer.getCheckpoint))
 
 	r.sequencer.registerRoutes(peers)
+	r.registerValueRoutes(peers)
 	peers.Handle(cosigning.RouteQuorum, maxQueryBytes, r.confirmer.receiveAnnouncement)
 	peers.Handle(routeHistory, maxQueryBytes, inbound.BlockingWire(r.answerHistory))
 	peers.Handle(routeFinalState, 0, inbound.BlockingWire(r.ledger.answerFinalState))

@@ -78,11 +78,15 @@ type replica struct {
 	slowCalls errgroup.Group
 	blobBytes *semaphore.Weighted
 	pageSlots map[pageClass]*semaphore.Weighted
+	// pinBytes bounds the values that this replica is sending to the others.
+	pinBytes       *semaphore.Weighted
+	pinFailureTime atomic.Pointer[time.Time]
 
 	// isHistoryLost is true while every peer answers that it lacks the missing part of the log too.
 	isHistoryLost atomic.Bool
 	drainTimeout  time.Duration
-	// stop ends Run with an error.
+	// stop ends ctx, and Run with an error.
+	ctx  context.Context
 	stop context.CancelCauseFunc
 }
 
@@ -95,7 +99,7 @@ func Run(ctx context.Context, config Config) error {
 func newReplica(config Config, drainTimeout time.Duration) *replica {
 	return &replica{
 		config: config, drainTimeout: drainTimeout, reads: queue.New[*readCall](), writes: queue.New[*writeCall](), largeAnswers: queue.New[func()](),
-		blobBytes: semaphore.NewWeighted(maxBlobBytes), pageSlots: newPageSlots(),
+		blobBytes: semaphore.NewWeighted(maxBlobBytes), pageSlots: newPageSlots(), pinBytes: semaphore.NewWeighted(protocol.MaxValueBytes),
 		firstChecks: make(signatureStage, maxQueuedChecks), secondChecks: make(signatureStage, maxQueuedChecks),
 		readShares: sequencing.NewShareQueue[*readCall](config.ShareRate), writeShares: sequencing.NewShareQueue[*writeCall](config.ShareRate),
 	}
@@ -191,8 +195,8 @@ func (r *replica) openStorage(ctx context.Context, membership replication.Member
 
 func (r *replica) run(callerCtx context.Context) error {
 	ctx, stop := context.WithCancelCause(context.WithoutCancel(callerCtx))
-	r.stop = stop
 	group, ctx := errgroup.WithContext(ctx)
+	r.ctx, r.stop = ctx, stop
 	group.Go(func() error {
 		defer stop(nil)
 		select {

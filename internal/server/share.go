@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 )
 
@@ -43,8 +42,7 @@ func (r *replica) getWriteDemand(call *writeCall) sequencing.Demand {
 	if demand.Cost == sequencing.GetWriteCost(1, 0) || slices.Contains(call.isValid, false) {
 		return demand
 	}
-	var current directory.Lookup
-	if r.store.Read(first.Key, &current) == nil && (current.Proof.Record == nil || current.Proof.Record.Version < first.Version) {
+	if r.isVersionFree(first) {
 		demand.Flow = publisherFlowBit | binary.BigEndian.Uint64(first.Signer[:])
 	}
 	return demand

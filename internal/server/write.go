@@ -58,14 +58,31 @@ func (r *replica) submitWrites(arrivals []*writeCall) {
 	}
 	var small, large []*writeCall
 	for _, call := range calls {
-		if sequencing.IsLargeRequest(len(call.request.Writes), len(call.call.Request)) {
+		switch {
+		case slices.ContainsFunc(call.request.Writes, isLargeValue):
+			if !r.startSlowCall(func() { r.submitLargeValues(call) }) {
+				r.failRequests(&requestGroup{writes: []*writeCall{call}}, errOverloaded)
+			}
+		case sequencing.IsLargeRequest(len(call.request.Writes), len(call.call.Request)):
 			large = append(large, call)
-		} else {
+		default:
 			small = append(small, call)
 		}
 	}
 	r.submitWriteCalls(small)
 	r.submitWriteCalls(large)
+}
+
+// submitLargeValues submits call after the transfer of its large values.
+func (r *replica) submitLargeValues(call *writeCall) {
+	requests, content := requestGroup{writes: []*writeCall{call}}, &sequencing.Submission{Writes: r.appendValidWrites(nil, call)}
+	r.replaceLargeValues(content)
+	if err := r.ledger.checkRetirement(true); err != nil {
+		r.failRequests(&requests, err)
+		return
+	}
+	r.submit(requests, content)
+	r.node.FlushPeers()
 }
 
 // submitWriteCalls makes as few submissions of calls as their limits allow.
@@ -93,9 +110,13 @@ func (r *replica) appendValidWrites(valid []protocol.WriteWithValue, call *write
 			call.results[index].Refusal = protocol.Errorf(protocol.CodeInvalid, "write of key %q version %d has an invalid signature", next.Write.Key, next.Write.Version)
 			continue
 		}
-		// Only the committed order decides authorization, but a stranger's large value need not be replicated to be refused.
-		if len(next.Value) > directory.MaxInlineValueBytes && !r.isAuthorized(&next.Write) {
+		// Only the committed order decides, but the large value of a stranger or of a repeated write need not be replicated to be refused.
+		if isLargeValue(next) && (!r.isAuthorized(&next.Write) || !r.isVersionFree(&next.Write)) {
 			next.Value, call.omittedValues = nil, append(call.omittedValues, index)
+		} else if isLargeValue(next) {
+			if call.results[index].Refusal = next.CheckValue(); call.results[index].Refusal != nil {
+				continue
+			}
 		}
 		valid = append(valid, next)
 	}
@@ -109,6 +130,12 @@ func (r *replica) isAuthorized(write *protocol.Write) bool {
 		return false
 	}
 	return r.log.CheckWrite(write, write.Version-1, registration.Proof.Record) == nil
+}
+
+// isVersionFree reports whether this replica has applied no write with the key and version of write.
+func (r *replica) isVersionFree(write *protocol.Write) bool {
+	var current directory.Lookup
+	return r.store.Read(write.Key, &current) == nil && (current.Proof.Record == nil || current.Proof.Record.Version < write.Version)
 }
 
 // takeResults consumes the results of the writes that were submitted, and returns the rest.

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/valueref"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -32,20 +33,42 @@ type submissionHeader struct {
 // Submission is what one replica adds to a batch: the root of its reads, or its writes.
 type Submission struct {
 	submissionHeader
-	ReadsRoot protocol.Hash
-	Writes    []protocol.WriteWithValue
+	ReadsRoot  protocol.Hash
+	Writes     []protocol.WriteWithValue
+	References []valueref.Reference
 }
 
-func (s *Submission) codePrefix(c *wire.Codec) {
+// referencesMarker, in place of the number of writes, precedes the references and that number.
+const referencesMarker = MaxSubmissionWrites + 1
+
+// codePrefix codes everything before the first write, and returns the number of writes.
+func (s *Submission) codePrefix(c *wire.Codec) (writeCount int) {
 	s.Origin.Code(c)
 	c.Uint(&s.Sequence)
 	s.ReadsRoot.Code(c)
+	count := uint64(len(s.Writes))
+	if len(s.References) > 0 {
+		count = referencesMarker
+	}
+	if c.Uint(&count); count <= MaxSubmissionWrites {
+		return int(count)
+	}
+	wire.List(c, &s.References, MaxSubmissionWrites)
+	writeCount = c.Count(len(s.Writes), MaxSubmissionWrites)
+	if count != referencesMarker || len(s.References) == 0 || slices.ContainsFunc(s.References, func(next valueref.Reference) bool { return next.WriteIndex >= uint64(writeCount) }) {
+		c.Failf("submission of %d writes has marker %d and references %v", writeCount, count, s.References)
+	}
+	return writeCount
 }
 
 // Code implements wire.Message.
 func (s *Submission) Code(c *wire.Codec) {
-	s.codePrefix(c)
-	wire.List(c, &s.Writes, MaxSubmissionWrites)
+	if writeCount := s.codePrefix(c); c.Decoding() {
+		s.Writes = make([]protocol.WriteWithValue, writeCount)
+	}
+	for index := range s.Writes {
+		s.Writes[index].Code(c)
+	}
 }
 
 // Encode appends a checksum, which protects the bytes from the second signature check to each replica's store.
@@ -73,13 +96,17 @@ var maxReadSubmissionBytes = len((&Submission{submissionHeader: submissionHeader
 func hasWrites(encodedSubmission []byte) bool { return len(encodedSubmission) > maxReadSubmissionBytes }
 
 // CountWrites returns the number of writes that an encoded submission announces, without decoding them.
-func CountWrites(encodedSubmission []byte) (count int) {
-	// The error is for the bytes after the count.
-	_ = wire.DecodeShared(encodedSubmission, protocol.Layout(func(c *wire.Codec) {
-		new(Submission).codePrefix(c)
-		count = c.Count(0, MaxSubmissionWrites)
-	}))
-	return count
+func CountWrites(encodedSubmission []byte) int {
+	return measureSubmission(encodedSubmission).writeCount
+}
+
+// measureSubmission counts the referenced values too.
+func measureSubmission(encoded []byte) writeVolume {
+	prefix, volume := new(Submission), writeVolume{byteCount: len(encoded)}
+	// The error is for the bytes after the prefix.
+	_ = wire.DecodeShared(encoded, protocol.Layout(func(c *wire.Codec) { volume.writeCount = prefix.codePrefix(c) }))
+	volume.byteCount += valueref.SumBytes(prefix.References)
+	return volume
 }
 
 // encodedBatch is one proposal.
@@ -99,6 +126,7 @@ func (b *encodedBatch) Code(c *wire.Codec) {
 type Batch struct {
 	TimestampMillis uint64
 	Writes          []protocol.WriteWithValue
+	References      []valueref.Reference
 	// ReadsTree has the submissions' roots as its leaves. ReadsRoot is its root, or zero without reads.
 	ReadsTree protocol.BatchTree
 	ReadsRoot protocol.Hash
@@ -133,6 +161,10 @@ func DecodeBatch(proposal []byte) (*Batch, error) {
 			continue
 		}
 		batch.parts = append(batch.parts, batchPart{next.submissionHeader, writeCount, len(readsRoots)})
+		for _, reference := range next.References {
+			reference.WriteIndex += uint64(writeCount)
+			batch.References = append(batch.References, reference)
+		}
 		if writes, writeCount = append(writes, next.Writes), writeCount+len(next.Writes); next.ReadsRoot != (protocol.Hash{}) {
 			readsRoots = append(readsRoots, next.ReadsRoot)
 		}

@@ -43,13 +43,13 @@ type Demand struct {
 
 // GetWriteCost returns the Demand.Cost of a request of byteCount bytes with writeCount writes.
 func GetWriteCost(writeCount, byteCount int) int {
-	return writeCost * writeVolume{writeCount, byteCount}.countPacedWrites()
+	return writeCost * writeVolume{writeCount: writeCount, byteCount: byteCount}.countPacedWrites()
 }
 
 // IsLargeRequest reports whether a write request yields to smaller ones: it is slowed by
 // Status.Congestion, and stays out of their submissions, which the leader proposes first.
 func IsLargeRequest(writeCount, byteCount int) bool {
-	return writeVolume{writeCount, byteCount}.countPacedWrites() > maxSmallWrites/4
+	return writeVolume{writeCount: writeCount, byteCount: byteCount}.countPacedWrites() > maxSmallWrites/4
 }
 
 // ShareQueue delays the requests of flows that exceed the share rate, and keeps the order within each flow.

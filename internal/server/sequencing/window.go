@@ -48,6 +48,7 @@ func (v writeVolume) countPacedWrites() int { return max(v.writeCount, v.byteCou
 // unappliedWrites are those of one round. They expire because Raft can drop a proposal.
 type unappliedWrites struct {
 	writeVolume
+	encodedBytes    int
 	timestampMillis uint64
 	time, expiry    time.Duration
 }
@@ -65,7 +66,7 @@ func (w *proposalWindow) admit(now time.Duration, timestampMillis uint64, arriva
 		case !hasWrites(encoded):
 			admitted = append(admitted, encoded)
 		case w.addFingerprint(now, encoded):
-			w.waiting = append(w.waiting, waitingSubmission{encoded, writeVolume{CountWrites(encoded), len(encoded)}, now + maxWindowWait + getTransferTime(len(encoded))})
+			w.waiting = append(w.waiting, waitingSubmission{encoded, measureSubmission(encoded), now + maxWindowWait + getTransferTime(len(encoded))})
 		default:
 			droppedBytes += len(encoded)
 		}
@@ -73,22 +74,24 @@ func (w *proposalWindow) admit(now time.Duration, timestampMillis uint64, arriva
 	slices.SortStableFunc(w.waiting, func(a, b waitingSubmission) int {
 		return min(a.volume.countPacedWrites(), maxSmallWrites+1) - min(b.volume.countPacedWrites(), maxSmallWrites+1)
 	})
-	unapplied, added := w.sumUnapplied(now), writeVolume{}
+	unapplied, unappliedBytes := w.sumUnapplied(now)
+	added, addedBytes := writeVolume{}, 0
 	pacer.startRound(now, unapplied)
 	w.waiting = slices.DeleteFunc(w.waiting, func(next waitingSubmission) bool {
 		switch {
 		case now > next.deadline:
 			droppedBytes += len(next.encoded)
-		case unapplied.byteCount+added.byteCount < maxUnappliedBytes && pacer.admit(next.volume):
+		case unappliedBytes+addedBytes < maxUnappliedBytes && pacer.admit(next.volume):
 			admitted = append(admitted, next.encoded)
 			added.add(next.volume)
+			addedBytes += len(next.encoded)
 		default:
 			return false
 		}
 		return true
 	})
 	if added.byteCount > 0 {
-		w.unapplied = append(w.unapplied, unappliedWrites{added, timestampMillis, now, now + GetRequestTimeout(added.byteCount)})
+		w.unapplied = append(w.unapplied, unappliedWrites{added, addedBytes, timestampMillis, now, now + GetRequestTimeout(addedBytes)})
 	}
 	return admitted, droppedBytes
 }
@@ -106,12 +109,13 @@ func (w *proposalWindow) addFingerprint(now time.Duration, encoded []byte) bool 
 	return true
 }
 
-func (w *proposalWindow) sumUnapplied(now time.Duration) (total writeVolume) {
+func (w *proposalWindow) sumUnapplied(now time.Duration) (total writeVolume, encodedBytes int) {
 	w.unapplied = slices.DeleteFunc(w.unapplied, func(writes unappliedWrites) bool { return now > writes.expiry })
 	for _, writes := range w.unapplied {
 		total.add(writes.writeVolume)
+		encodedBytes += writes.encodedBytes
 	}
-	return total
+	return total, encodedBytes
 }
 
 // getLag returns the age of the oldest unapplied writes, or 0.

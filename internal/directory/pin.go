@@ -1,0 +1,138 @@
+package directory
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/tallyrod/tallyrod/internal/valueref"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// A blob may be stored before its write is ordered, so that no batch waits for its bytes. A pin keeps it
+// for as long as Sequence accepts a reference to it. Both end at a log size, so no clock takes part.
+
+// pinEntries is the lifetime of a pin, which is 10 s at 100,000 writes a second.
+const pinEntries = 1 << 20
+
+// pinPrefix, a value hash and an expiry size form the database key of a pin. Pins outlast a dataset.
+const pinPrefix = "\x00p"
+
+// Pin says that a store keeps the value with ValueHash until its log has ExpirySize entries.
+type Pin struct {
+	ValueHash  protocol.Hash
+	ExpirySize uint64
+}
+
+// Code implements wire.Message.
+func (p *Pin) Code(c *wire.Codec) {
+	p.ValueHash.Code(c)
+	c.Uint(&p.ExpirySize)
+}
+
+func (p *Pin) makeKey() []byte {
+	return binary.BigEndian.AppendUint64(slices.Concat([]byte(pinPrefix), p.ValueHash[:]), p.ExpirySize)
+}
+
+// runningPins counts the running calls of PinValue by value hash.
+type runningPins struct {
+	mutex  sync.Mutex
+	counts map[protocol.Hash]int
+}
+
+func (p *runningPins) addCount(hash protocol.Hash, delta int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.counts[hash] += delta; p.counts[hash] == 0 {
+		delete(p.counts, hash)
+	}
+}
+
+// PinValue durably stores value as a blob. It does not block the writer.
+func (s *Store) PinValue(value []byte) (Pin, error) {
+	pin := Pin{ValueHash: protocol.HashBytes(value)}
+	s.runningPins.addCount(pin.ValueHash, 1)
+	defer s.runningPins.addCount(pin.ValueHash, -1)
+	if err := s.blobs.Put(pin.ValueHash, value); err != nil {
+		return pin, err
+	}
+	pin.ExpirySize = s.Size() + pinEntries
+	changes := s.database.newBatch()
+	changes.setBytes(pin.makeKey(), nil)
+	return pin, s.database.commit(changes, true)
+}
+
+func (s *Store) hasPin(hash protocol.Hash) (found bool, err error) {
+	err = s.database.scan((&Pin{hash, 0}).makeKey(), (&Pin{hash, math.MaxUint64}).makeKey(), func(_, _ []byte) error {
+		found = true
+		return errStopScan
+	})
+	return found, err
+}
+
+// DeleteExpiredPins lets the next Prune delete the blobs whose writes were never applied.
+func (s *Store) DeleteExpiredPins() error { return s.deletePins(s.Size()) }
+
+func (s *Store) deletePins(size uint64) error {
+	changes := s.database.newBatch()
+	err := s.database.scan([]byte(pinPrefix), []byte{pinPrefix[0], pinPrefix[1] + 1}, func(key, _ []byte) error {
+		if binary.BigEndian.Uint64(key[len(key)-8:]) <= size {
+			changes.delete(key)
+		}
+		return nil
+	})
+	if err != nil || changes.pebble.Empty() {
+		return err
+	}
+	return s.database.commit(changes, true) // The sync also makes size durable.
+}
+
+// deleteBlobIfUnused must be called by the writer.
+func (s *Store) deleteBlobIfUnused(current *dataset, hash protocol.Hash) error {
+	s.runningPins.mutex.Lock()
+	defer s.runningPins.mutex.Unlock()
+	if isPinned, err := s.hasPin(hash); err != nil || isPinned || s.runningPins.counts[hash] > 0 {
+		return err
+	}
+	return current.keyspace.deleteBlobIfUnreferenced(s.database, s.blobs, hash)
+}
+
+// ReadBlob returns the value of write for the Batch.FetchValue of another replica.
+// Its error is CodePruned if the store lacks the value and has a later version of the key.
+func (s *Store) ReadBlob(write *protocol.Write) ([]byte, error) {
+	value, err := loadValue(s.blobs, write, storedValue{length: protocol.MaxValueBytes})
+	if current := new(Lookup); errors.Is(err, fs.ErrNotExist) && s.Read(write.Key, current) == nil && current.Proof.Record != nil && current.Proof.Record.Version > write.Version {
+		err = protocol.Errorf(protocol.CodePruned, "the value of key %q version %d is superseded and not retained", write.Key, write.Version)
+	}
+	return value, err
+}
+
+// checkReference returns the refusal of a write that would get the log index entryIndex, or nil.
+func checkReference(reference *valueref.Reference, entryIndex uint64) error {
+	switch {
+	case reference.ValueBytes <= MaxInlineValueBytes || reference.ValueBytes > protocol.MaxValueBytes:
+		return protocol.Errorf(protocol.CodeInvalid, "referenced value has %d bytes; expected over %d and at most %d", reference.ValueBytes, MaxInlineValueBytes, protocol.MaxValueBytes)
+	case entryIndex >= reference.ExpirySize:
+		return protocol.Errorf(protocol.CodeUnavailable, "the stored value expired at log size %d; send the write again", reference.ExpirySize)
+	}
+	return nil
+}
+
+// ensureBlob fetches the referenced value of write unless it is pinned.
+func (s *Store) ensureBlob(write *protocol.Write, fetchValue func(*protocol.Write) ([]byte, error)) error {
+	if isPinned, err := s.hasPin(write.ValueHash); err != nil || isPinned {
+		return err
+	}
+	value, err := fetchValue(write)
+	if protocol.HasCode(err, protocol.CodePruned) {
+		return nil
+	} else if err := cmp.Or(err, checkValue(write, value)); err != nil {
+		return err
+	}
+	return s.blobs.Put(write.ValueHash, value)
+}

@@ -1,0 +1,136 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/internal/server/replication"
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
+	"github.com/tallyrod/tallyrod/internal/valueref"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// A value in a batch delays every request behind it. So every replica stores a large value first, and the batch
+// has only a reference. If any replica fails to, the value goes through Raft instead (journal/large-values.md).
+const (
+	routePinValue   = "/v1/server/pin-value"   // the value, directory.Pin
+	routeFetchValue = "/v1/server/fetch-value" // protocol.Write, the value
+	// pinSuspension follows a failure, so that an unresponsive replica does not delay every large write.
+	pinSuspension   = 10 * time.Second
+	fetchRetryDelay = 250 * time.Millisecond
+)
+
+func (r *replica) registerValueRoutes(peers *inbound.Server) {
+	peers.Handle(routePinValue, protocol.MaxValueBytes, inbound.Blocking(func(_ context.Context, value []byte) ([]byte, error) {
+		pin, err := r.store.PinValue(value)
+		return wire.Encode(&pin), err
+	}))
+	peers.Handle(routeFetchValue, maxQueryBytes, inbound.Blocking(func(_ context.Context, request []byte) ([]byte, error) {
+		var write protocol.Write
+		if err := protocol.DecodeRequest(request, &write); err != nil {
+			return nil, err
+		}
+		return r.store.ReadBlob(&write)
+	}))
+}
+
+// listPeers returns the other replicas that are members or are configured to become members.
+func (r *replica) listPeers() []protocol.PublicKey {
+	status := r.cluster.GetStatus()
+	keys := slices.Concat(status.Membership.ListPeers(r.key), status.Configured.ListPeers(r.key))
+	slices.SortFunc(keys, replication.CompareKeys)
+	return slices.Compact(keys)
+}
+
+func (r *replica) callPeer(key protocol.PublicKey, route string, request []byte, transferBytes int) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(r.ctx, sequencing.GetRequestTimeout(transferBytes))
+	defer cancel()
+	peer := r.node.Peer(key)
+	if peer == nil {
+		return nil, fmt.Errorf("member %s is not in peers", key)
+	}
+	return peer.Call(ctx, route, request)
+}
+
+func isLargeValue(write protocol.WriteWithValue) bool {
+	return len(write.Value) > directory.MaxInlineValueBytes
+}
+
+// replaceLargeValues replaces each large value of content that every replica has stored with a reference.
+func (r *replica) replaceLargeValues(content *sequencing.Submission) {
+	for index := range content.Writes {
+		write := &content.Writes[index]
+		if !isLargeValue(*write) {
+			continue
+		}
+		if expirySize, isPinned := r.pinValue(write); isPinned {
+			content.References = append(content.References, valueref.Reference{WriteIndex: uint64(index), ValueBytes: uint64(len(write.Value)), ExpirySize: expirySize})
+			write.Value = nil
+		}
+	}
+}
+
+func (r *replica) pinValue(write *protocol.WriteWithValue) (expirySize uint64, isPinned bool) {
+	if r.pinBytes.Acquire(r.ctx, int64(len(write.Value))) != nil {
+		return 0, false
+	}
+	defer r.pinBytes.Release(int64(len(write.Value)))
+	if failureTime := r.pinFailureTime.Load(); failureTime != nil && time.Since(*failureTime) < pinSuspension {
+		return 0, false
+	}
+	keys := append(r.listPeers(), r.key)
+	expirySizes, errs := make([]uint64, len(keys)), make([]error, len(keys))
+	var calls sync.WaitGroup
+	for index, key := range keys {
+		calls.Go(func() { expirySizes[index], errs[index] = r.pinOnReplica(key, write) })
+	}
+	if calls.Wait(); errors.Join(errs...) != nil {
+		r.pinFailureTime.Store(new(time.Now()))
+		r.node.Logger.Warn("a replica did not store a large value; such values go through the Raft log", "duration", pinSuspension, "error", errors.Join(errs...))
+		return 0, false
+	}
+	return slices.Min(expirySizes), true
+}
+
+func (r *replica) pinOnReplica(key protocol.PublicKey, write *protocol.WriteWithValue) (expirySize uint64, err error) {
+	var pin directory.Pin
+	var response []byte
+	if key == r.key {
+		pin, err = r.store.PinValue(write.Value)
+	} else if response, err = r.callPeer(key, routePinValue, write.Value, len(write.Value)); err == nil {
+		err = wire.Decode(response, &pin)
+	}
+	if err == nil && pin.ValueHash != write.Write.ValueHash {
+		err = fmt.Errorf("replica %s stored a value with hash %s; expected %s", key, pin.ValueHash, write.Write.ValueHash)
+	}
+	return pin.ExpirySize, err
+}
+
+// fetchValue implements directory.Batch.FetchValue, for a replica that has joined or lost its disk since the value was pinned.
+func (r *replica) fetchValue(write *protocol.Write) ([]byte, error) {
+	for ; r.ctx.Err() == nil; _ = wait.Sleep(r.ctx, fetchRetryDelay) {
+		var errs []error
+		for _, key := range r.listPeers() {
+			value, err := r.callPeer(key, routeFetchValue, wire.Encode(write), protocol.MaxValueBytes)
+			if err == nil {
+				if err = (&protocol.WriteWithValue{Write: *write, Value: value}).CheckValue(); err == nil {
+					return value, nil
+				}
+			}
+			errs = append(errs, err)
+		}
+		if index := slices.IndexFunc(errs, func(err error) bool { return protocol.HasCode(err, protocol.CodePruned) }); index >= 0 && r.ctx.Err() == nil {
+			return nil, errs[index]
+		}
+		r.node.Logger.Warn("no replica provides a committed value", "key", write.Key, "version", write.Version, "error", errors.Join(errs...))
+	}
+	return nil, r.ctx.Err()
+}

@@ -1,0 +1,29 @@
+// Package valueref defines what a server's batch holds in place of a large value. It is pure, so the sequencing core and the store share it.
+package valueref
+
+import (
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// Reference stands for a value that every replica stored before its write was submitted.
+type Reference struct {
+	// WriteIndex is the index of the write in its submission or batch.
+	WriteIndex, ValueBytes uint64
+	// ExpirySize is the log size until which every replica keeps the value.
+	ExpirySize uint64
+}
+
+// Code implements wire.Message.
+func (r *Reference) Code(c *wire.Codec) {
+	c.Uint(&r.WriteIndex)
+	c.Uint(&r.ValueBytes)
+	c.Uint(&r.ExpirySize)
+}
+
+// SumBytes returns the total size of the values of references.
+func SumBytes(references []Reference) (byteCount int) {
+	for _, reference := range references {
+		byteCount += int(reference.ValueBytes)
+	}
+	return byteCount
+}
