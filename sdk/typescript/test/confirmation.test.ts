@@ -1,16 +1,22 @@
 // Policies, the log's status and the relay, against a devnet whose responses the tests alter. The last test retires its log.
 import assert from "node:assert/strict";
 import { after, test, type TestContext } from "node:test";
+import { queryAggregators } from "../src/client/confirmation-queries.js";
+import { Network, NetworkFacts } from "../src/client/network.js";
+import { Scope } from "../src/concurrency/scope.js";
 import { type ClientOptions, MemoryStore, parseGenesis, type TransportRequest } from "../src/index.js";
-import { Acknowledgment, Attestation, ReceiptUpload, RelayedAcknowledgments } from "../src/protocol/attestation.js";
+import { Acknowledgment, Attestation, ReceiptUpload, RelayedAcknowledgments, ViewStatus } from "../src/protocol/attestation.js";
 import { bytesToHex, concatBytes } from "../src/protocol/bytes.js";
 import { getElement } from "../src/protocol/check.js";
-import { decode, encode, list, optional } from "../src/protocol/codec.js";
+import { decode, encode, list, optional, uint } from "../src/protocol/codec.js";
 import { Endpoint } from "../src/protocol/configuration.js";
-import { withConfirmation } from "../src/protocol/confirmation.js";
+import { Confirmation, ViewAnswer, withConfirmation } from "../src/protocol/confirmation.js";
 import { buildStatement } from "../src/protocol/hash.js";
+import { TreeHead } from "../src/protocol/merkle.js";
 import { ReadResponse } from "../src/protocol/receipt.js";
+import { verifySignature } from "../src/protocol/signature.js";
 import { LogStatus, LogStatusProof } from "../src/protocol/status.js";
+import { Nodes } from "../src/routing/nodes.js";
 import {
   catchUnknownOutcome,
   failRequest,
@@ -23,7 +29,7 @@ import {
   waitForAbort,
 } from "./clients.js";
 import { Devnet, waitUntil } from "./devnet.js";
-import { sleep } from "./virtual-time.js";
+import { runInVirtualTime, sleep } from "./virtual-time.js";
 
 const devnet = await Devnet.start("--plaintext");
 after(() => devnet.stop());
@@ -178,6 +184,87 @@ test("the aggregators of the genesis file confirm nothing once the status shows 
     const { client } = await openWithHandlers(context, { ...provider, "log-status": proveLate });
     assert.equal((await client.get("demo/key")).confirmed, false);
   }
+});
+
+test("the provider relays a configuration only if it keeps a quorum of the aggregators that the validators have shown", async () => {
+  const group = getElement(genesis.log.aggregatorGroups, 0);
+  const replaceMembers = (replacedCount: number) =>
+    group.map((member, index) => (index < replacedCount ? { ...member, publicKey: String(index).repeat(64) } : member));
+  let handler = proveStatus({});
+  const openNetwork = () =>
+    new Network(
+      devnet.genesis,
+      new Nodes(
+        interceptRequests(() => handler()),
+        {},
+      ),
+      new Scope(),
+    );
+  let network = openNetwork();
+  // Each step has a new client, which gets what the previous one has stored.
+  const restartNetwork = () => {
+    const previous = network;
+    network = openNetwork();
+    network.adoptConfigurations(previous.configurations);
+    network.restoreFacts(decode(NetworkFacts, encode(NetworkFacts, previous.getFacts())));
+  };
+  const isAdopted = async (members: Endpoint[]) => {
+    restartNetwork();
+    const sequence = network.configuration.sequence + 1;
+    handler = proveStatus({ configurations: [{ ...genesis.log, sequence, aggregatorGroups: [members] }] });
+    await network.resolveConfiguration(network.scope, sequence);
+    return network.configuration.sequence === sequence;
+  };
+  assert.equal(await isAdopted(replaceMembers(1)), false, "before any status check");
+  assert.equal(await isAdopted(group), true, "the same members");
+  await network.checkStatus();
+  assert.equal(await isAdopted(replaceMembers(2)), false, "no quorum remains");
+  assert.equal(await isAdopted(group.slice(1)), false, "a smaller group");
+  assert.equal(await isAdopted(group), true, "the same members again");
+  assert.equal(await isAdopted(replaceMembers(1)), true, "one new member");
+  assert.equal(await isAdopted(replaceMembers(2)), false, "a second relayed change");
+  await network.checkStatus();
+  assert.equal(await isAdopted(replaceMembers(3)), true, "after the validators have shown the second");
+});
+
+test("a confirmation that names an unknown configuration makes the client ask the provider first", async (context) => {
+  const store = new MemoryStore();
+  await (await openWithHandlers(context, {}, { store })).client.get("demo/key");
+  const nameNextConfiguration: Handlers[string] = async ({ url }, forward) =>
+    concatBytes(
+      await forward({ url: url.replace("confirmed-", "") }),
+      encode(optional(Confirmation), { configurationSequence: 1, cosignatures: [], hashes: [] }),
+    );
+  const { client, routes } = await openWithHandlers(context, { "confirmed-read": nameNextConfiguration }, { store });
+  assert.equal((await client.get("demo/key")).confirmed, true);
+  assert.deepEqual(routes.filter((route) => route === "log-status" || route === "view").slice(0, 2), ["log-status", "view"]);
+});
+
+test("with two paused aggregators, only a view query under require lasts until its timeout", async (context) => {
+  const view = { size: 1, root: "01".repeat(32), signature: "02".repeat(64) };
+  const group = getElement(genesis.log.aggregatorGroups, 0);
+  const answers = new Map<string, Uint8Array>();
+  const transport = interceptRequests(async (request) => answers.get(request.url) ?? waitForAbort(request));
+  const network = new Network(genesis, new Nodes(transport, {}), new Scope());
+  const parts = [genesis.id, network.log.id, encode(uint, 0), encode(TreeHead, view), encode(ViewStatus, "matched")];
+  for (const member of [0, 1]) {
+    const signer = await loadSigner(devnet, `aggregator-${member}/node`);
+    const statement = new Uint8Array(buildStatement("view-answer", ...parts));
+    const signature = bytesToHex(await signer.sign(statement));
+    assert.ok(await verifySignature(signer.publicKey, statement, signature)); // A cached result takes no virtual time.
+    const answer = { configurationSequence: 0, status: "matched", signature, confirmation: undefined, evidence: undefined } as const;
+    answers.set(`${getElement(group, member).url}/v1/view`, encode(ViewAnswer, answer));
+  }
+  await runInVirtualTime(context, async () => {
+    const measureQuery = async (isRequired: boolean) => {
+      const startedAt = Date.now();
+      assert.ok((await queryAggregators(network, network.getCosigners(), view, [], isRequired)).isAdopted);
+      return Date.now() - startedAt;
+    };
+    network.nodes.roundTrip.addSample(0);
+    context.mock.method(network.nodes, "orderEndpoints", () => group);
+    assert.deepEqual([await measureQuery(false), await measureQuery(false), await measureQuery(true)], [250, 0, 2000]);
+  });
 });
 
 test("a genesis file that differs only in start_time is named as the cause", async (context) => {

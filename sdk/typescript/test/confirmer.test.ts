@@ -26,7 +26,7 @@ test("a provider that stalls cannot keep a stream of views from the aggregators 
 
 test("one aggregator cannot end a view query without a confirmation", () => {
   const cosigners = { group: getElement(genesis.log.aggregatorGroups, 0), quorum: 3 };
-  const judge = (...answers: Partial<VerifiedAnswer>[]) => {
+  const classifyAnswers = (...answers: Partial<VerifiedAnswer>[]) => {
     const complete = answers.map((answer, member): VerifiedAnswer => ({
       member,
       status: "matched",
@@ -37,13 +37,13 @@ test("one aggregator cannot end a view query without a confirmation", () => {
     const { isComplete, isConfirmed, isConflicting } = countAnswers(cosigners, complete);
     return isConfirmed ? "confirmed" : isConflicting ? "conflicting" : isComplete ? "ended" : "open";
   };
-  assert.equal(judge({ cosigningMembers: [0, 1, 2] }), "confirmed");
-  assert.equal(judge({ cosigningMembers: [0, 1] }, { cosigningMembers: [1, 3] }), "confirmed");
-  assert.equal(judge({ cosigningMembers: [0, 1] }, { cosigningMembers: [0, 1] }, {}), "open");
-  assert.equal(judge({ cosigningMembers: [0] }, {}, {}), "ended");
-  assert.equal(judge({ status: "conflicting", hasEvidence: true }), "open");
-  assert.equal(judge({ hasEvidence: true }, {}), "ended");
-  assert.equal(judge({ status: "conflicting" }, { status: "conflicting" }), "conflicting");
+  assert.equal(classifyAnswers({ cosigningMembers: [0, 1, 2] }), "confirmed");
+  assert.equal(classifyAnswers({ cosigningMembers: [0, 1] }, { cosigningMembers: [1, 3] }), "confirmed");
+  assert.equal(classifyAnswers({ cosigningMembers: [0, 1] }, { cosigningMembers: [0, 1] }, {}), "open");
+  assert.equal(classifyAnswers({ cosigningMembers: [0] }, {}, {}), "ended");
+  assert.equal(classifyAnswers({ status: "conflicting", hasEvidence: true }), "open");
+  assert.equal(classifyAnswers({ hasEvidence: true }, {}), "ended");
+  assert.equal(classifyAnswers({ status: "conflicting" }, { status: "conflicting" }), "conflicting");
 });
 
 test("receipts that get status 429 do not keep the later ones from the aggregator", (context) =>

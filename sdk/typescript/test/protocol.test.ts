@@ -150,15 +150,15 @@ test("evidence", async () => {
 
 test("evidence from every pair of observations", async () => {
   const observations = vectors.observations.map(({ observation }) => decodeHex(Observation, observation));
-  const judgeAll = (build: (second: Observation) => Evidence) =>
+  const verifyAll = (build: (second: Observation) => Evidence) =>
     Promise.all(observations.map((second) => isFulfilled(verifyEvidence(log, build(second)))));
   for (const [index, served] of observations.entries()) {
     const { staleReads, rollbacks, equivocations } = getElement(vectors.observations, index);
     const { checkpoint } = served;
-    assert.deepEqual(await judgeAll((current) => ({ staleRead: { served, current } })), staleReads);
-    assert.deepEqual(await judgeAll((answer) => ({ rollback: { view: checkpoint, salt: "00".repeat(32), answer } })), rollbacks);
+    assert.deepEqual(await verifyAll((current) => ({ staleRead: { served, current } })), staleReads);
+    assert.deepEqual(await verifyAll((answer) => ({ rollback: { view: checkpoint, salt: "00".repeat(32), answer } })), rollbacks);
     assert.deepEqual(
-      await judgeAll((current) => ({
+      await verifyAll((current) => ({
         equivocation: { smaller: checkpoint, larger: current.checkpoint, proof: current.proof, served, current },
       })),
       equivocations,

@@ -12,7 +12,7 @@ function startClient(store: MemoryStore) {
 test("a conviction that refused an operation outlasts a restart", async () => {
   const store = new MemoryStore();
   const { network, loadSession } = startClient(store);
-  network.noteProgress(network.log.id, { ...network.getProgress(network.log.id), convicted: true });
+  network.mergeProgress(network.log.id, { ...network.getProgress(network.log.id), convicted: true });
   await assert.rejects(loadSession(), { code: "violation" });
   await assert.rejects(startClient(store).loadSession(), { code: "violation" });
 });

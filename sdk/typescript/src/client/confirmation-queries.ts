@@ -24,7 +24,7 @@ export interface VerifiedAnswer {
 }
 
 /** What the answers to a view query show together. */
-export interface AnswerTally {
+export interface AnswerSummary {
   isConfirmed: boolean;
   hasEvidence: boolean;
   /** f + 1 members call the view conflicting. */
@@ -37,8 +37,8 @@ export interface AnswerTally {
   isComplete: boolean;
 }
 
-/** Judges the `answers` of distinct members. */
-export function countAnswers({ group, quorum }: Pick<Cosigners, "group" | "quorum">, answers: VerifiedAnswer[]): AnswerTally {
+/** Summarizes the `answers` of distinct members. */
+export function countAnswers({ group, quorum }: Pick<Cosigners, "group" | "quorum">, answers: VerifiedAnswer[]): AnswerSummary {
   const faultCount = group.length - quorum;
   const cosigningMembers = new Set(answers.flatMap((answer) => answer.cosigningMembers));
   const possibleCount = group.filter((_, index) => cosigningMembers.has(index) || !answers.some(({ member }) => member === index)).length;
@@ -57,6 +57,7 @@ export async function queryProvider(network: Network, head: TreeHead): Promise<b
   try {
     const response = await network.callRelay(network.scope, "/v1/confirmation", encode(TreeHead, head), PROVIDER_TIMEOUT_MS);
     const { view, confirmation } = decode(DetachedConfirmation, response);
+    await network.resolveConfiguration(network.scope, confirmation.configurationSequence);
     return isSameHead(computeHead(view), head) && (await network.isConfirmed(view, confirmation));
   } catch {
     return false;
@@ -76,13 +77,20 @@ async function verifyAnswer(cosigners: Cosigners, view: Checkpoint, aggregator: 
   };
 }
 
-/** Gives `view` to one of `cosigners`, and to all if that one is late or decides nothing. Each that does not match it gets `receipts`. */
-export async function queryAggregators(
+/**
+ * Gives `view` to one of `cosigners`, and to all if that one is late or decides nothing. Each that does not match it gets `receipts`.
+ * Once f + 1 have matched it, the audit covers it. Unless `isRequired`, the query then waits only briefly for the others, and not at all while they are down.
+ */
+export function queryAggregators(
   network: Network,
   cosigners: Cosigners,
   view: Checkpoint,
   receipts: Observation[],
-): Promise<AnswerTally> {
+  isRequired = false,
+): Promise<AnswerSummary> {
+  const { roundTrip } = network.nodes;
+  let returnEarly: (summary: AnswerSummary) => void;
+  const earlySummary = new Promise<AnswerSummary>((resolve) => (returnEarly = resolve));
   const buildRequest = (observations: Observation[]) => encode(ViewQuery, { log: cosigners.log.id, view, observations });
   const latestAnswers = new Map<Endpoint, Promise<VerifiedAnswer>>();
   const offerReceipts = async (answer: VerifiedAnswer, aggregator: Endpoint) => {
@@ -105,13 +113,27 @@ export async function queryAggregators(
       // Calls wait for this query, so it does not wait for an aggregator to recover.
       isFinal: (error) => getHttpStatus(error) !== OVERLOADED_STATUS,
       isComplete(answers) {
-        const { isComplete, hasQuorum } = countAnswers(cosigners, answers);
-        if (hasQuorum) runDetached(scope.sleep(MAX_CONFIRMATION_HOLD_MS).then(() => scope.cancel(new Error("a quorum has answered"))));
-        return isComplete;
+        const summary = countAnswers(cosigners, answers);
+        const cancelAfter = (delayMs: number) =>
+          runDetached(scope.sleep(delayMs).then(() => scope.cancel(new Error("enough aggregators have answered"))));
+        if (summary.isComplete) return true;
+        if (summary.hasQuorum) {
+          cancelAfter(MAX_CONFIRMATION_HOLD_MS);
+        } else if (!isRequired && summary.isAdopted && answers.every(({ status }) => status === "matched")) {
+          cancelAfter(roundTrip.extendTimeout(MAX_CONFIRMATION_HOLD_MS));
+          if (performance.now() < network.quorumOutageEndsAt) returnEarly(summary);
+        }
+        return false;
       },
     });
-  const timeoutMs = network.nodes.roundTrip.extendTimeout(VIEW_QUERY_TIMEOUT_MS);
-  const tally = countAnswers(cosigners, await network.scope.run(collectAnswers, { timeoutMs }).catch(() => []));
-  // The end of the query evicts receipts and lets the application exit, so it waits for the uploads that may still convict.
-  return tally.isConfirmed ? tally : countAnswers(cosigners, await Promise.all(latestAnswers.values()));
+  const runQuery = async () => {
+    const timeoutMs = roundTrip.extendTimeout(VIEW_QUERY_TIMEOUT_MS);
+    let summary = countAnswers(cosigners, await network.scope.run(collectAnswers, { timeoutMs }).catch(() => []));
+    // The end of the query evicts receipts and lets the application exit, so it waits for the uploads that may still convict.
+    if (!summary.isConfirmed) summary = countAnswers(cosigners, await Promise.all(latestAnswers.values()));
+    if (summary.hasQuorum) network.quorumOutageEndsAt = 0;
+    else if (!summary.isComplete) network.quorumOutageEndsAt = performance.now() + VIEW_QUERY_TIMEOUT_MS;
+    return summary;
+  };
+  return Promise.race([earlySummary, runQuery()]);
 }

@@ -9,7 +9,7 @@ import { describeError, isFulfilled } from "../protocol/check.js";
 import type { Checkpoint } from "../protocol/log.js";
 import { isSameHead, type TreeHead } from "../protocol/merkle.js";
 import { MAX_VIEWS } from "../protocol/receipt.js";
-import { type AnswerTally, queryAggregators, queryProvider } from "./confirmation-queries.js";
+import { type AnswerSummary, queryAggregators, queryProvider } from "./confirmation-queries.js";
 import { type Context, reportError } from "./context.js";
 import { UnconfirmedError } from "./results.js";
 import { type KeptReceipt, unlinkView } from "./session.js";
@@ -38,6 +38,8 @@ export interface PendingView {
   /** Is called when the steps end, with the error that fails the calls that wait. */
   onEnd: (error?: TallyrodError) => void;
   isAwaited: boolean;
+  /** A call under the policy "require" waits for it. */
+  isRequired?: boolean;
   error?: TallyrodError | undefined;
 }
 
@@ -85,7 +87,7 @@ export class Confirmer {
 
   /** Starts the steps for a view that extends `prefixes`. If it is awaited, it goes to the aggregators at once, and not to the provider. */
   addView(
-    view: Pick<PendingView, "log" | "checkpoint" | "receipts" | "onEnd" | "isAwaited">,
+    view: Pick<PendingView, "log" | "checkpoint" | "receipts" | "onEnd" | "isAwaited" | "isRequired">,
     prefixes: TreeHead[],
     hasAskedProvider = false,
   ): PendingView {
@@ -159,22 +161,23 @@ export class Confirmer {
     const { network, options } = this.context;
     if (view.log !== network.log.id) return this.#endView(view, "ended");
     const cosigners = network.getCosigners();
-    const tally = await queryAggregators(
+    const summary = await queryAggregators(
       network,
       cosigners,
       view.checkpoint,
       view.receipts.map(({ observation }) => observation),
+      view.isRequired,
     );
     await this.waitForFirstStatus(network.scope);
     if (!network.findTrustedConfiguration(cosigners.sequence)) {
-      if (!tally.hasEvidence) return this.#askAggregators(view);
-      tally.isConfirmed = tally.isConflicting = false;
+      if (!summary.hasEvidence) return this.#askAggregators(view);
+      summary.isConfirmed = summary.isConflicting = false;
     }
-    const hasViolation = tally.isConflicting || tally.hasEvidence;
-    if (hasViolation) this.#recordViolation(view, tally);
-    if (tally.isConfirmed) this.confirmViews(view.checkpoint);
+    const hasViolation = summary.isConflicting || summary.hasEvidence;
+    if (hasViolation) this.#recordViolation(view, summary);
+    if (summary.isConfirmed) this.confirmViews(view.checkpoint);
     if (view.step === "confirmed") return;
-    this.lacksQuorum = !tally.hasQuorum;
+    this.lacksQuorum = !summary.hasQuorum;
     if (hasViolation) return this.#endView(view, "ended");
 
     const statusError = await this.#reuseStatus()
@@ -182,9 +185,9 @@ export class Confirmer {
       .catch((error: unknown) => error);
     let error: TallyrodError | undefined;
     if (cosigners.sequence !== network.getCosigners().sequence) return this.#askAggregators(view);
-    if (hasCode(statusError, "invalid") && !tally.isAdopted) {
+    if (hasCode(statusError, "invalid") && !summary.isAdopted) {
       error = statusError;
-    } else if (statusError && !tally.isAdopted) {
+    } else if (statusError && !summary.isAdopted) {
       error = new UnconfirmedError("unconfirmed", `neither the aggregators nor the validators answer: ${describeError(statusError)}`);
     } else if (network.isUnverified && !options.continueAfterViolation) {
       error = new UnconfirmedError("unverified", "the latest verdict of the log is unverified");
@@ -192,10 +195,10 @@ export class Confirmer {
     this.#endView(view, "ended", error);
   }
 
-  #recordViolation({ log, checkpoint }: PendingView, { isConflicting }: AnswerTally): void {
+  #recordViolation({ log, checkpoint }: PendingView, { isConflicting }: AnswerSummary): void {
     const { state } = this.context;
     const conflict = `more than f aggregators report that its checkpoint of size ${checkpoint.size} conflicts with its log`;
-    state.noteViolation(log, isConflicting ? conflict : "an aggregator holds valid evidence against it");
+    state.setViolation(log, isConflicting ? conflict : "an aggregator holds valid evidence against it");
     state
       .update(({ session }) => isConflicting && session.log === log && unlinkView(session, checkpoint))
       .catch((error: unknown) => reportError(this.context, error));

@@ -21,7 +21,7 @@ export class EdgeFinder {
   constructor(private readonly context: Context) {}
 
   /** Asks `node`, which has just given a valid response, for the list of edges if that is due. */
-  noteResponse(node: Endpoint): void {
+  recordResponse(node: Endpoint): void {
     const { network } = this.context;
     const { edges, configuration } = network;
     if (network.hasServerOverride) return;

@@ -144,7 +144,7 @@ export class Exchanger {
       await call.scope.wait(this.#recordRejection(log, encoded, decoded, decoded ? exchange.observe(decoded) : []));
       throw new TallyrodError("rejected", `response was rejected: ${describeError(error)}`, { cause: error });
     }
-    this.#edgeFinder.noteResponse(server);
+    this.#edgeFinder.recordResponse(server);
     const response = decoded;
     const { checkpoint, confirmation } = response;
     const hasConfirmation = await this.#isConfirmed(call, frontier, confirmation);
@@ -161,7 +161,7 @@ export class Exchanger {
         return {
           ...result,
           view: confirmer.addView(
-            { log: log.id, checkpoint, receipts, onEnd, isAwaited: result.isAwaited },
+            { log: log.id, checkpoint, receipts, onEnd, isAwaited: result.isAwaited, isRequired: call.policy === "require" },
             prefixes,
             requestsConfirmation,
           ),
@@ -191,6 +191,7 @@ export class Exchanger {
   async #isConfirmed(call: Call, frontier: Frontier, confirmation: Confirmation | undefined): Promise<boolean> {
     const { network } = this.context;
     const wasStatusChecked = network.isStatusChecked;
+    if (confirmation) await network.resolveConfiguration(call.scope, confirmation.configurationSequence);
     if (!confirmation || !(await network.isConfirmed(frontier, confirmation))) return false;
     if (wasStatusChecked) return true;
     await this.confirmer.waitForFirstStatus(call.scope);

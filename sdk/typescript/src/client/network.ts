@@ -4,8 +4,8 @@ import { hasCode, TallyrodError } from "../errors.js";
 import { BoundedMap } from "../protocol/bounded-map.js";
 import { type Hex, hexToBytes, ZERO_HASH } from "../protocol/bytes.js";
 import { describeError, getElement, isFulfilled } from "../protocol/check.js";
-import { decode, hash, type Infer, list, optional, struct, uint, versioned } from "../protocol/codec.js";
-import { Endpoint, type LogConfiguration } from "../protocol/configuration.js";
+import { decode, hash, type Infer, list, optional, struct, trailing, uint, versioned } from "../protocol/codec.js";
+import { countReplacedMembers, Endpoint, type LogConfiguration } from "../protocol/configuration.js";
 import { type Confirmation, Cosigners } from "../protocol/confirmation.js";
 import { type FinalState, verifyFinalState } from "../protocol/contract.js";
 import { type Genesis, getWitnessCount } from "../protocol/genesis.js";
@@ -40,7 +40,14 @@ type KnownEdges = Infer<typeof KnownEdges>;
 
 /** What a client stores about the network besides its configurations. The zero hash names no log. */
 export const NetworkFacts = versioned(
-  struct({ checkedLog: hash, retiredLog: hash, epoch: uint, roundTripMs: uint, edges: optional(KnownEdges) }),
+  struct({
+    checkedLog: hash,
+    retiredLog: hash,
+    epoch: uint,
+    roundTripMs: uint,
+    edges: optional(KnownEdges),
+    checkedSequence: trailing(uint),
+  }),
 );
 export type NetworkFacts = Infer<typeof NetworkFacts>;
 
@@ -64,6 +71,8 @@ export class Network {
   configurations: LogConfiguration[];
   /** The directory's latest log. */
   log: Log;
+  /** Until this time, a view query does not wait for the aggregators that an earlier one found down. */
+  quorumOutageEndsAt = 0;
   #epoch = 0;
   readonly #watchers = new Set<Scope>();
   readonly #progress = new BoundedMap<Hex, Progress>(16);
@@ -72,6 +81,9 @@ export class Network {
   #edges: KnownEdges | undefined;
   #checkedLog = ZERO_HASH;
   #retiredLog = ZERO_HASH;
+  /** The latest configuration whose aggregators the validators have shown to this client. Those of a later one may come from the provider. */
+  #checkedSequence = 0;
+  readonly #relayStatus: () => Promise<void>;
   /** Reads the final contract state and adopts its configurations and progress. Calls within two blocks share one result. */
   readonly refreshState: () => Promise<FinalState>;
   /** Is {@link refreshState} for the small status of the latest log. It fails with `invalid` if the validators have another genesis file. */
@@ -88,6 +100,7 @@ export class Network {
     const lifetimeMs = REFRESH_INTERVAL_BLOCKS * genesis.ledger.blockIntervalMs;
     this.refreshState = shareCall(() => this.#fetchState(), lifetimeMs);
     this.checkStatus = shareCall(() => this.#fetchStatus(), lifetimeMs);
+    this.#relayStatus = shareCall(() => this.#fetchRelayedStatus(), genesis.ledger.blockIntervalMs);
   }
 
   /** The latest known configuration. */
@@ -142,12 +155,14 @@ export class Network {
       retiredLog: this.#retiredLog,
       epoch: this.#epoch,
       edges: this.#edges,
+      checkedSequence: this.#checkedSequence,
       roundTripMs: Math.ceil(this.nodes.roundTrip.estimateMs),
     };
   }
 
   /** Takes the facts of an earlier client, before the first request. */
-  restoreFacts({ checkedLog, retiredLog, epoch, roundTripMs, edges }: NetworkFacts): void {
+  restoreFacts({ checkedLog, retiredLog, epoch, roundTripMs, edges, checkedSequence = 0 }: NetworkFacts): void {
+    this.#checkedSequence = checkedSequence;
     [this.#checkedLog, this.#retiredLog, this.#epoch, this.#edges] = [checkedLog, retiredLog, epoch, edges];
     this.nodes.roundTrip.setProvisionalEstimate(roundTripMs);
   }
@@ -158,6 +173,11 @@ export class Network {
     this.configurations = configurations;
     this.log = new Log(this.configuration.descriptor);
     this.#restartCalls();
+  }
+
+  /** Asks the provider for the configuration with `sequence` if that is unknown. After a failure, the caller's next steps reach the validators. */
+  async resolveConfiguration(scope: Scope, sequence: number): Promise<void> {
+    if (sequence > this.configuration.sequence) await isFulfilled(scope.wait(this.#relayStatus()));
   }
 
   /** Cancels `scope` with {@link RECONFIGURED} when the configurations change, and looks for a change if it lasts longer than `delayMs`. */
@@ -174,7 +194,7 @@ export class Network {
   }
 
   /** Raises the lower bound of the ledger's current epoch. */
-  noteEpoch(epoch: number): void {
+  mergeEpoch(epoch: number): void {
     this.#epoch = Math.max(this.#epoch, epoch);
   }
 
@@ -217,9 +237,9 @@ export class Network {
   }
 
   /** Merges verified `progress`, whose fields only move forward. */
-  noteProgress(logId: Hex, progress: Progress): void {
+  mergeProgress(logId: Hex, progress: Progress): void {
     const known = this.getProgress(logId);
-    this.noteEpoch(progress.decidedEpochs);
+    this.mergeEpoch(progress.decidedEpochs);
     this.#progress.set(logId, {
       saved: progress.saved.size > known.saved.size ? progress.saved : known.saved,
       consistentSize: Math.max(known.consistentSize, progress.consistentSize),
@@ -278,18 +298,41 @@ export class Network {
     let mismatch: Error | undefined;
     const parse = async (response: Uint8Array) => {
       try {
-        this.#adoptStatus(await verifyLogStatus(this.genesis, decode(LogStatusProof, response)));
+        const status = await verifyLogStatus(this.genesis, decode(LogStatusProof, response));
+        this.#adoptStatus(status);
+        return getElement(status.configurations, -1).sequence;
       } catch (error) {
         if (error instanceof GenesisMismatchError) mismatch = error;
         throw error;
       }
     };
-    await this.callValidators(this.scope, { route: "/v1/log-status", parse }, this.nodes.roundTrip.extendTimeout(STATUS_TIMEOUT_MS)).catch(
-      (error: unknown) => {
-        throw mismatch && !this.#status && !this.isStatusChecked ? new TallyrodError("invalid", mismatch.message) : error;
-      },
-    );
+    const sequences = await this.callValidators(
+      this.scope,
+      { route: "/v1/log-status", parse },
+      this.nodes.roundTrip.extendTimeout(STATUS_TIMEOUT_MS),
+    ).catch((error: unknown) => {
+      throw mismatch && !this.#status && !this.isStatusChecked ? new TallyrodError("invalid", mismatch.message) : error;
+    });
     this.#checkedLog = this.log.id;
+    this.#checkedSequence = Math.max(this.#checkedSequence, ...sequences);
+  }
+
+  /**
+   * The provider could hide a later status, so each group must keep 2f + 1 members that the validators have shown.
+   * A second change of members needs the validators, or a chain of relayed changes could replace them all.
+   */
+  async #fetchRelayedStatus(): Promise<void> {
+    const response = await this.callRelay(this.scope, "/v1/log-status", new Uint8Array(), RELAY_TIMEOUT_MS);
+    const status = await verifyLogStatus(this.genesis, decode(LogStatusProof, response));
+    const replacedCount = Math.max(
+      ...status.configurations.map((next) =>
+        new Log(next.descriptor).id === this.log.id ? countReplacedMembers(this.configuration, next) : Infinity,
+      ),
+    );
+    const areMembersChecked = this.isStatusChecked && this.#checkedSequence === this.configuration.sequence;
+    if (replacedCount === Infinity || (replacedCount > 0 && !areMembersChecked)) return;
+    this.#adoptStatus(status);
+    if (areMembersChecked && replacedCount === 0) this.#checkedSequence = this.configuration.sequence;
   }
 
   #adoptStatus(status: LogStatus): void {
@@ -302,7 +345,7 @@ export class Network {
     const earlier = this.configurations.filter((known) => known.descriptor.generation < descriptor.generation);
     this.adoptConfigurations([...earlier, ...configurations].slice(-MAX_CONFIGURATIONS));
     const hasEnded = (convicted && !this.getProgress(logId).convicted) || (retired && this.#retiredLog !== logId);
-    this.noteProgress(logId, { ...NO_PROGRESS, decidedEpochs, convicted });
+    this.mergeProgress(logId, { ...NO_PROGRESS, decidedEpochs, convicted });
     if (retired) this.#retiredLog = logId;
     if (hasEnded) this.#restartCalls();
   }
@@ -325,8 +368,8 @@ export class Network {
     });
     const state = states.reduce((highest, other) => (other.height > highest.height ? other : highest));
     this.adoptConfigurations(state.logs.flatMap((log) => log.configurations));
-    this.noteEpoch(Math.floor((state.height - genesis.ledger.windowBlocks) / genesis.ledger.epochBlocks));
-    for (const log of state.logs) this.noteProgress(log.id, log.progress);
+    this.mergeEpoch(Math.floor((state.height - genesis.ledger.windowBlocks) / genesis.ledger.epochBlocks));
+    for (const log of state.logs) this.mergeProgress(log.id, log.progress);
     return state;
   }
 }

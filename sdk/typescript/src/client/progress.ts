@@ -82,7 +82,7 @@ export class ProgressFollower {
       await verifyRecordProof(this.network.genesis, proof);
       const { log, progress } = decode(LedgerRecord, hexToBytes(proof.record));
       check(progress && log === this.logId, `record ${proof.index} is not a progress record of log ${this.logId}`);
-      this.network.noteProgress(log, progress);
+      this.network.mergeProgress(log, progress);
       if (proof.index < minimumIndex)
         throw new TallyrodError("unavailable", `${source.url} has no progress record from index ${minimumIndex} on`);
       if (proof.index >= this.#nextIndex) [this.#nextIndex, this.#source] = [proof.index + 1, source];
@@ -124,7 +124,7 @@ export class ProgressFollower {
   }
 
   /** Returns the state that `progress` proves for each of `receipts`. */
-  async judgeReceipts(
+  async resolveWriteStates(
     scope: Scope,
     { saved, convicted }: Progress,
     receipts: WriteReceipt[],

@@ -1,9 +1,8 @@
-import { runDetached } from "../concurrency/scope.js";
 import { EpochResponse } from "../protocol/attestation.js";
 import { generateRandomHex, hexToBytes } from "../protocol/bytes.js";
 import { getElement } from "../protocol/check.js";
 import { decode } from "../protocol/codec.js";
-import { RelayedBoundaries } from "../protocol/confirmation.js";
+import { Cosigners, RelayedBoundaries } from "../protocol/confirmation.js";
 import type { Genesis } from "../protocol/genesis.js";
 import type { Context } from "./context.js";
 import { RELAY_TIMEOUT_MS } from "./network.js";
@@ -49,14 +48,19 @@ export function estimateBoundary(last: Boundary | undefined, now: number, epochM
 /** Returns the answers of 2f + 1 aggregators, through the provider or else from themselves. */
 async function fetchAnswers({ network, scope }: Context): Promise<(EpochResponse & Boundary)[]> {
   const { nodes, epochMs } = network;
-  const cosigners = network.getCosigners();
   const addEndTime = (answer: EpochResponse) => ({ ...answer, endsAt: performance.now() + Math.min(answer.msToBoundary, epochMs) });
   try {
     const nonce = generateRandomHex(32);
     const timeoutMs = Math.min(RELAY_TIMEOUT_MS, epochMs * QUERY_FRACTION);
     const response = await network.callRelay(scope, "/v1/relay/boundary", hexToBytes(nonce), timeoutMs);
-    return (await cosigners.verifyBoundaries(nonce, decode(RelayedBoundaries, response))).map(addEndTime);
+    const relayed = decode(RelayedBoundaries, response);
+    await network.resolveConfiguration(scope, getElement(relayed.boundaries, 0).boundary.configurationSequence);
+    const verifications = network
+      .listConfigurations(network.log.id)
+      .map((configuration) => new Cosigners(network.genesis.id, network.log, configuration).verifyBoundaries(nonce, relayed));
+    return (await Promise.any(verifications)).map(addEndTime);
   } catch {
+    const cosigners = network.getCosigners();
     const call = {
       endpoints: nodes.orderEndpoints(cosigners.group),
       neededCount: cosigners.quorum,
@@ -72,9 +76,9 @@ async function fetchBoundary(context: Context): Promise<Boundary> {
   const { network } = context;
   const answers = await fetchAnswers(context);
   const { configurationSequence } = findMedian(answers, (first, second) => first.configurationSequence - second.configurationSequence);
-  if (configurationSequence > network.configuration.sequence) runDetached(network.checkStatus());
+  await network.resolveConfiguration(context.scope, configurationSequence);
   const { epoch, endsAt } = findMedian(answers, (first, second) => first.epoch - second.epoch || first.endsAt - second.endsAt);
-  network.noteEpoch(epoch);
+  network.mergeEpoch(epoch);
   return { epoch, endsAt };
 }
 

@@ -73,7 +73,7 @@ export class SharedState {
   }
 
   /** Makes the client fail closed on `log` from now on. The next update stores that. */
-  noteViolation(log: Hex, reason: string): void {
+  setViolation(log: Hex, reason: string): void {
     this.#violation = { log, reason };
   }
 

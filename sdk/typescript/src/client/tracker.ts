@@ -89,7 +89,7 @@ export class Tracker {
         if (scope.signal.aborted || hasCode(error, "invalid")) throw error;
         this.#reportError(error);
       });
-      const [state = "receipted"] = await follower.judgeReceipts(scope, follower.progress, [receipt]).catch(() => []);
+      const [state = "receipted"] = await follower.resolveWriteStates(scope, follower.progress, [receipt]).catch(() => []);
       if (state !== "receipted") return { ...status, state };
     }
   }
@@ -143,7 +143,7 @@ export class Tracker {
     if (logId === network.log.id) {
       const unsaved = this.#listReceipted().filter((entry) => isOfLog(entry) && entry.state === "receipted");
       const receipts = unsaved.map(({ receipt }) => receipt);
-      const states = await follower.judgeReceipts(scope, progress, receipts);
+      const states = await follower.resolveWriteStates(scope, progress, receipts);
       if (states.includes("dropped")) {
         await state.update(
           ({ session }) => session.log === logId && (session.violation ||= "a final commitment contradicts its receipt of a write"),

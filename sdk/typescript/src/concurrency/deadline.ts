@@ -20,13 +20,13 @@ export class Deadline {
   }
 
   /** Restarts the timeout after a part of a download, as far as `allowedMs` for that part permits. */
-  noteDownload(allowedMs: number): void {
+  recordDownload(allowedMs: number): void {
     this.#latestExpiresAt += allowedMs;
     this.#expiresAt = Math.max(this.#expiresAt, Math.min(performance.now() + this.timeoutMs, this.#latestExpiresAt));
   }
 
   /** Adds `allowedMs` for an upload. Only the largest upload counts, so retries do not postpone the timeout. */
-  noteUpload(allowedMs: number): void {
+  recordUpload(allowedMs: number): void {
     const addedMs = Math.max(allowedMs - this.#uploadMs, 0);
     this.#uploadMs += addedMs;
     this.#expiresAt += addedMs;

@@ -56,3 +56,13 @@ export function validateConfiguration({ descriptor, servers, aggregatorGroups }:
   for (const { length } of aggregatorGroups) check(length % 3 === 1, `an aggregator group has ${length} members; expected 3f+1`);
   validateMembers(aggregatorGroups.flat(), [descriptor.serverKey]);
 }
+
+/** Returns how many aggregators of `known` are replaced in `next`, or Infinity unless every group keeps its size and 2f + 1 members. */
+export function countReplacedMembers(known: LogConfiguration, next: LogConfiguration): number {
+  if (next.aggregatorGroups.length !== known.aggregatorGroups.length) return Infinity;
+  return known.aggregatorGroups.reduce((total, group, index) => {
+    const keys = getElement(next.aggregatorGroups, index).map(({ publicKey }) => publicKey);
+    const sharedCount = group.filter(({ publicKey }) => keys.includes(publicKey)).length;
+    return keys.length === group.length && sharedCount >= getQuorum(group) ? total + group.length - sharedCount : Infinity;
+  }, 0);
+}

@@ -179,10 +179,10 @@ export class HedgedCall<T> {
     const delayMs = hedgeDelayMs + holdMs;
     const dueAt = now + delayMs + (getHealth(target.endpoint).isConnected(now) ? 0 : HANDSHAKE_ROUND_TRIPS * roundTrip.estimateMs);
     Object.assign(target, { state: "running", startedAt: now, dueAt });
-    const noteProgress = (byteCount: number) => {
+    const recordProgress = (byteCount: number) => {
       if (!this.plan.hedgesToAll) target.dueAt = Math.min(performance.now() + delayMs, dueAt + byteCount * MAX_DOWNLOAD_MS_PER_BYTE);
     };
-    attempt(target.endpoint, noteProgress).then(
+    attempt(target.endpoint, recordProgress).then(
       (result) => this.#recordSuccess(target, result),
       (error: unknown) => this.#recordFailure(target, error),
     );

@@ -171,12 +171,12 @@ export class Nodes {
     const attempt = async (scope: Scope, endpoint: Endpoint, onProgress: (byteCount: number) => void) => {
       const startedAt = performance.now();
       const isConnected = this.#getHealth(endpoint).isConnected(startedAt);
-      const noteProgress = (byteCount: number) => {
+      const recordProgress = (byteCount: number) => {
         onProgress(byteCount);
-        if (byteCount > maxByteCount) scope.deadline?.noteDownload((byteCount - maxByteCount) * MAX_DOWNLOAD_MS_PER_BYTE);
+        if (byteCount > maxByteCount) scope.deadline?.recordDownload((byteCount - maxByteCount) * MAX_DOWNLOAD_MS_PER_BYTE);
         maxByteCount = Math.max(maxByteCount, byteCount);
       };
-      const response = await this.callNode(scope, endpoint, call.route, call.request, noteProgress).catch((error: unknown) => {
+      const response = await this.callNode(scope, endpoint, call.route, call.request, recordProgress).catch((error: unknown) => {
         const status = getHttpStatus(error);
         if (!scope.signal.aborted && (status === 0 || status >= 500)) suspend(endpoint);
         throw error;
@@ -188,7 +188,7 @@ export class Nodes {
       }
       return call.parse(response, endpoint);
     };
-    parent.deadline?.noteUpload(uploadMs);
+    parent.deadline?.recordUpload(uploadMs);
     return parent.run((scope) =>
       new HedgedCall<T>(scope, {
         ...call,
