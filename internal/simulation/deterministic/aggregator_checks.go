@@ -1,8 +1,10 @@
 package deterministic
 
 import (
+	"math"
 	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -15,9 +17,10 @@ func (a *aggregator) checkRecovery() {
 	}
 	a.isRecoveryChecked = true
 	w, summary := a.world, a.core.Summarize(true)
-	if len(summary.Evidence) > 0 || summary.OverflowEpoch != nil || w.observer.getFinal().getLog().ConvictionCount > 0 {
+	if len(summary.Evidence) > 0 || w.observer.getFinal().getLog().ConvictionCount > 0 {
 		return
 	}
+	views := append(summary.Views, a.listOverflowedViews()...)
 	hasIntactPeers := !slices.ContainsFunc(w.aggregators, func(peer *aggregator) bool { return peer != a && len(peer.lostLogs) > 0 })
 	for _, c := range w.attestations {
 		view := c.Views[0].TreeHead
@@ -27,10 +30,20 @@ func (a *aggregator) checkRecovery() {
 		extendsView := func(held protocol.Checkpoint) bool {
 			return w.findBranch(held.TreeHead).contains(view, held.Size)
 		}
-		if isRequired && !slices.ContainsFunc(summary.Views, extendsView) {
+		if isRequired && !slices.ContainsFunc(views, extendsView) {
 			w.failf(Rule, "%s has recovered without the view of %s, which it acknowledged", a.name, c.name)
 		}
 	}
+}
+
+// listOverflowedViews reads the views that are only on disk, of which a summary has just the largest.
+func (a *aggregator) listOverflowedViews() (views []protocol.Checkpoint) {
+	for _, stored := range must(a.scanStored(audit.FirstOverflowKey, "", math.MaxInt)) {
+		var view protocol.Checkpoint
+		must(0, wire.Decode(stored.Value, protocol.WithVersion(&view)))
+		views = append(views, view)
+	}
+	return views
 }
 
 func (a *aggregator) checkTransactions(transactions [][]byte) {

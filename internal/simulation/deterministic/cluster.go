@@ -112,6 +112,9 @@ func ignoreResponse(wire.Message, error) {}
 // Any other signature is evidence, whether or not somebody posts it in this run.
 func (c *cluster) checkSignature(r *serverReplica, checkpoint protocol.Checkpoint) (isOnLog bool) {
 	w, main := c.world, c.world.main
+	if r.replication.GetStatus().IsRecovering {
+		w.failf(Rule, "%s signs a checkpoint of size %d during its recovery", r.name, checkpoint.Size)
+	}
 	if previousSize := main.getSize(); checkpoint.Size > previousSize && r.store.contains(checkpoint.TreeHead, r.Size()) &&
 		(previousSize == 0 || r.store.contains(main.checkpoint.TreeHead, r.Size())) {
 		main.copyEntries(r.store.entries[previousSize:checkpoint.Size])

@@ -30,6 +30,7 @@ var directedSchedules = []directedSchedule{
 	{"commit between two recovery answers", 3, 1, (*director).commitBetweenAnswers},
 	{"demotion beside a lagging voter", 3, 1, (*director).demoteBesideLaggingVoter},
 	{"lost vote", 5, 0, (*director).loseVote},
+	{"two candidates of one term", 3, 1, (*director).electTwiceInOneTerm},
 	{"old disk with uncommitted entries", 3, 0, (*director).restoreUncommittedEntries},
 	{"wrong head without a report", 3, 0, (*director).flipUnreportedHead},
 	{"snapshot of a corrupt leader", 5, 0, (*director).exportCorruptStore},
@@ -260,6 +261,64 @@ func (d *director) loseVote() {
 	d.split(leader, holder)
 	d.removeFilters(delayed)
 	resumeCandidate()
+	d.sendRequests(4000)
+}
+
+// electTwiceInOneTerm restarts a leader that has synced no entry of its term, while the voter that has loses them. No floor then has that term.
+// One entry is still in flight when another candidate of the term asks for a vote.
+func (d *director) electTwiceInOneTerm() {
+	w, voter, first, second, reader := d.world, d.leader, d.followers[0], d.followers[1], d.replicas[3]
+	term := voter.replication.GetStatus().Term
+	d.allowOnly((*peerMessage).isRecovery)
+	w.crashProcessFor(voter.process, 1)
+	d.sleep(5)
+	d.waitUntil(500, voter.isRecovered)
+	var voteRequests []*peerMessage
+	startCampaign := func(candidate *serverReplica) (resume func()) {
+		d.allowOnly(func(m *peerMessage) bool {
+			if m.hasRaftType(raftpb.MsgVote) {
+				voteRequests = append(voteRequests, m)
+				return false
+			}
+			return m.isAmong(candidate, voter) && (m.from == candidate || m.hasRaftType(raftpb.MsgPreVoteResp))
+		})
+		d.waitUntil(2000, func() bool { return candidate.disk.hardState.GetTerm() > term })
+		return d.pause(candidate)
+	}
+	requestVote := func(from, to *serverReplica) {
+		for _, m := range voteRequests {
+			if m.from == from && m.to == to {
+				w.send(from.process, to.process, m.receive)
+			}
+		}
+	}
+	resumeSecond, resumeFirst := startCampaign(second), startCampaign(first)
+	first.diskDelayMillis = 100_000
+	backup := voter.disk
+	d.split(second)
+	requestVote(first, voter)
+	resumeFirst()
+	hasEntryOfTerm := func() bool { return voter.getLastPosition().Term > term }
+	d.waitUntil(100, hasEntryOfTerm)
+	inFlight := d.addFilter(true, func(m *peerMessage) bool { return m.from == first && m.to == voter && m.hasRaftType(raftpb.MsgApp) })
+	d.allowOnly(func(m *peerMessage) bool { return m.isAmong(first, reader) })
+	d.replaceDisk(voter, backup, 1)
+	d.sleep(2)
+	first.sendLocalRead()
+	d.sleep(50)
+	first.diskDelayMillis = 0
+	w.crashProcessFor(first.process, 1)
+	d.allowOnly((*peerMessage).isRecovery)
+	d.sleep(uint64(replication.QueryTimeout.Milliseconds()) - 80)
+	resumeSecond()
+	d.waitUntil(200, func() bool { return first.isRecovered() && voter.isRecovered() })
+	d.allowOnly(func(m *peerMessage) bool { return m.route != sequencing.RouteRoot })
+	requestVote(second, first)
+	d.waitUntil(100, hasEntryOfTerm)
+	d.removeFilters(inFlight)
+	d.allowOnly(func(m *peerMessage) bool {
+		return m.route != sequencing.RouteRoot || m.isAmong(first, second) || m.isAmong(voter, reader)
+	})
 	d.sendRequests(4000)
 }
 

@@ -61,6 +61,9 @@ func (w *world) injectFaults() {
 	if w.getSlot() == w.plan.cheatSlot && w.plan.hasFault(faultNoGossip) {
 		w.cutGossip()
 	}
+	if w.getSlot() == w.plan.cheatSlot+1 && w.plan.auditSchedule != nil {
+		w.adversary.startAuditSchedule(w.plan.auditSchedule)
+	}
 	if w.getSlot() == epochBlocks/2 && w.plan.isolatesAggregator {
 		w.cutLinks(w.aggregators[0].process, w.network.processes[len(w.validators):], w.plan.faultSlots)
 	}

@@ -46,11 +46,17 @@ var quorumMutants = map[string]mutant{
 
 	"acknowledgment_epoch_decreases": {Rule, []patch{{auditPath + "ledger.go", "if epoch > c.header.epoch {\n\t\tc.signBundle(c.header.epoch)", "if epoch != c.header.epoch {\n\t\tif epoch > c.header.epoch && c.findBundle(c.header.epoch) == nil {\n\t\t\tc.signBundle(c.header.epoch)\n\t\t}"}}},
 	"no_reposting":                   {Progress, []patch{{"internal/poster/reconciler.go", "if !entry.missing || tipHeight >= entry.submittedHeight+resubmitBlocks || tipHeight < entry.submittedHeight {", "if !known {"}}},
-	"aggregator_does_not_sync":       {Rule, []patch{{auditPath + "storage.go", "c.effects.Sync = true", ""}}},
-	"aggregator_skips_recovery":      {Rule, []patch{{auditPath + "peers.go", "c.hasQuorum(group, nil)", "true"}}},
 	"prefix_convicts":                {NoFalseConviction, []patch{{"protocol/evidence.go", "if prefix == e.Smaller.TreeHead {", "if prefix == e.Larger.TreeHead && e.Smaller == e.Larger {"}}},
 	"deadline_of_one_block":          {Rule, []patch{{decidePath, "slot.OverdueCount >= deadlineBlocks", "slot.OverdueCount > 0"}}},
 	"slots_are_kept":                 {BoundedState, []patch{{decidePath, "return slot.Epoch == epoch })", "return false })"}}},
+}
+
+// auditMutants each remove one of the aggregator's rules of storage and recovery.
+var auditMutants = map[string]mutant{
+	"aggregator_does_not_sync":   {Detection, []patch{{auditPath + "storage.go", "c.effects.Sync = true", ""}}},
+	"aggregator_skips_recovery":  {Detection, []patch{{auditPath + "peers.go", "c.hasQuorum(group, nil)", "true"}, {auditPath + "peers.go", "(isReplaced || ", "(true || isReplaced || "}}},
+	"C1_ignores_recovered_views": {Confirmation, []patch{{auditPath + "cosign.go", "\t\topened.suspensionMillis = 0\n", ""}}},
+	"ok_with_overflowed_views":   {Detection, []patch{{auditPath + "reports.go", "(len(c.segments) == 0 || c.segments[0].epoch > epoch)", "true"}}},
 }
 
 // adversaryMutants restore the defects that only an adversary who adapts can use.

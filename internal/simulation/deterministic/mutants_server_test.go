@@ -19,8 +19,9 @@ var serverMutants = map[string]mutant{
 	"bootstrap_with_other_voters": {NoFalseConviction, []patch{
 		{recoveryPath, "answer.MembershipIndex > 0 && !hasSameKeys(answer.Voters, c.configured.Voters)", "answer.MembershipIndex > 0 && false"},
 	}},
-	"vote_below_the_floor":      {NoFalseConviction, []patch{{raftPath, "!candidate.IsBefore(c.recovery.outcome.floor)", "!candidate.IsBefore(Position{})"}}},
-	"recovered_below_the_floor": {NoFalseConviction, []patch{{raftPath, "c.state.Last.IsBefore(c.recovery.outcome.floor)", "false"}}},
+	"vote_in_the_recovered_term": {NoFalseConviction, []patch{{recoveryPath, "Vote: &c.id, ", ""}}},
+	"vote_below_the_floor":       {NoFalseConviction, []patch{{raftPath, "!candidate.IsBefore(c.recovery.outcome.floor)", "!candidate.IsBefore(Position{})"}}},
+	"recovered_below_the_floor":  {NoFalseConviction, []patch{{raftPath, "c.state.Last.IsBefore(c.recovery.outcome.floor)", "false"}}},
 	"campaign_during_recovery": {NoFalseConviction, []patch{
 		{"internal/server/replication/election.go", "if c.state.IsRecovering {", "if false {"},
 		{raftPath, "isAccepted = !c.state.IsRecovering\n", "\n"},
@@ -32,8 +33,12 @@ var serverMutants = map[string]mutant{
 	"leaving_voter_commits_its_demotion": {Progress, []patch{{"internal/server/replication/demotion.go", "return c.applied.Index < d.index &&", "return false &&"}}},
 	"leader_keeps_a_lost_match_index":    {Progress, []patch{{raftPath, "message.GetReject() && c.hasLostEntries(message)", "false"}}},
 
-	"signature_on_a_disputed_root":          {NoFalseConviction, []patch{{signingPath, "return report.head == own.head", "return true"}}},
-	"signature_without_a_prefix_proof":      {NoFalseConviction, []patch{{signingPath, "if c.isPrefix(tick.head, last.head) {", "if true {"}}},
+	"signature_on_a_disputed_root":     {NoFalseConviction, []patch{{signingPath, "return report.head == own.head", "return true"}}},
+	"signature_without_a_prefix_proof": {NoFalseConviction, []patch{{signingPath, "if c.isPrefix(tick.head, last.head) {", "if true {"}}},
+	// A recovering replica applies only committed entries, so no guarantee depends on this rule alone.
+	"signature_during_recovery": {Rule, []patch{
+		{signingPath, "case c.cluster.IsRecovering:", "case false:"}, {continuityPath, " || c.cluster.IsRecovering", ""},
+	}},
 	"export_of_a_disputed_store":            {NoFalseConviction, []patch{{signingPath, "case s.IsDisputed:", "case false:"}}},
 	"one_signature_check":                   {NoFalseConviction, []patch{{"internal/server/sequencing/submission.go", "if !hasWrites(pending.encoded) {", "if true {"}}},
 	"signature_before_the_continuity_check": {NoFalseConviction, []patch{{signingPath, "case !c.status.IsContinuityChecked:", "case false:"}}},

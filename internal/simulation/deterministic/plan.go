@@ -78,6 +78,8 @@ type plan struct {
 	retirementSlot, listingSlot uint64
 
 	tactics []tactic
+	// auditSchedule, if set, replaces the random faults.
+	auditSchedule *auditSchedule
 	// pushesNoEntries leaves the aggregators to fetch the log, as when they are far behind.
 	pushesNoEntries bool
 	// replaysSlowly makes an aggregator with a backlog take itself for the cause, which defers its reports for longer.
@@ -138,6 +140,10 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 	}
 	if workload == WorkloadCluster {
 		p.addClusterFaults(random)
+		return p
+	}
+	if workload == WorkloadAudit {
+		p.applyAuditSchedule(&auditSchedules[random.IntN(len(auditSchedules))], random)
 		return p
 	}
 	if workload == WorkloadConfirmation {

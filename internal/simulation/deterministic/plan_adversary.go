@@ -20,10 +20,17 @@ const (
 	WorkloadCluster Workload = "cluster"
 	// WorkloadConfirmation has a provider that tries to get two branches confirmed, or one after its end.
 	WorkloadConfirmation Workload = "confirmation"
+	// WorkloadAudit has the schedules for the aggregator's rules of storage and recovery.
+	WorkloadAudit Workload = "audit"
 )
 
-// workloads is indexed by a seed modulo its length.
-var workloads = []Workload{WorkloadAdversary, WorkloadCluster, WorkloadConfirmation, WorkloadFaults, WorkloadFaults}
+// selectWorkload gives WorkloadAudit, whose runs vary least, one seed in 11.
+func selectWorkload(seed uint64) Workload {
+	if seed%11 == 10 {
+		return WorkloadAudit
+	}
+	return []Workload{WorkloadAdversary, WorkloadCluster, WorkloadConfirmation, WorkloadFaults, WorkloadFaults}[seed%5]
+}
 
 // drawTactics shrinks the bounds and selects the adversary's tactics.
 func (p *plan) drawTactics(random *rand.Rand) {

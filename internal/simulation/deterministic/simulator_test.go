@@ -90,6 +90,9 @@ func requireCoverage(t *testing.T, totals map[string]int) {
 	for _, withheld := range withholdings[1:] {
 		expected = append(expected, "confirmation withheld "+string(withheld))
 	}
+	for _, schedule := range auditSchedules {
+		expected = append(expected, "schedule "+schedule.name)
+	}
 	for _, cheat := range cheats {
 		expected = append(expected, "cheat "+cheat.name)
 	}

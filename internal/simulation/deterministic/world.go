@@ -161,7 +161,7 @@ func Run(seed uint64, options Options) Result {
 
 func newWorld(seed uint64, options Options) *world {
 	w := &world{options: options, random: rand.New(rand.NewPCG(seed, 0)), queue: map[uint64][]event{}, result: Result{EventCounts: map[string]int{}}}
-	w.plan = drawPlan(seed, cmp.Or(options.Workload, workloads[seed%uint64(len(workloads))]), w.random)
+	w.plan = drawPlan(seed, cmp.Or(options.Workload, selectWorkload(seed)), w.random)
 	w.genesis = w.plan.newGenesis()
 	w.ledgerID, w.identity = w.genesis.ID(), protocol.NewLog(w.genesis.Log.Descriptor, signatureCache)
 	w.contract = contract.NewWithLimits(w.genesis, signatureCache, w.plan.contractLimits)
