@@ -89,16 +89,7 @@ func TestClientFollowsASuccessorLog(t *testing.T) {
 	must(f.network.GetProgress(f.ctx))
 	expectError(t, getError(c.Get(f.ctx, "key")), client.ErrViolation)
 
-	f.restartProcess()
-	configuration, servers, aggregators := f.startReplacements()
-	configuration.Descriptor.Generation = 1
-	successor.Log = protocol.NewLog(configuration.Descriptor, nil)
-	f.change(func() {
-		f.state.Logs = append(f.state.Logs, contract.LogState{ID: successor.ID, Configurations: []protocol.LogConfiguration{configuration}})
-		for _, node := range append(servers, aggregators...) {
-			node.log = successor
-		}
-	})
+	aggregators := f.restartWithSuccessor(successor)
 	c = f.newClient(options)
 	f.get(c, "key")
 	for _, write := range []client.WriteStatus{migrated, lost} {
@@ -111,6 +102,43 @@ func TestClientFollowsASuccessorLog(t *testing.T) {
 	expectError(t, c.Close(f.ctx), nil)
 	expectEqual(t, "operations attested to the old log", f.listAttestations(f.aggregators...)[0].Operations.Size, 3)
 	expectEqual(t, "attestations of the successor", len(f.listAttestations(aggregators...)), 1)
+}
+
+func TestWriteThatTheSuccessorHoldsIsNotPending(t *testing.T) {
+	f := newFixture(t)
+	options := client.Options{Store: client.NewMemoryStore(), ManualResend: true}
+	c := f.newClient(options)
+	f.put(c, "alice/migrated", "value")
+	f.put(c, "alice/lost", "value")
+	f.change(func() { f.publishProgress(func(progress *protocol.Progress) { progress.Convicted = true }) })
+	must(f.network.GetProgress(f.ctx))
+	expectError(t, getError(c.Get(f.ctx, "key")), client.ErrViolation)
+
+	successor := protocoltest.NewLog()
+	f.restartWithSuccessor(successor)
+	f.change(func() {
+		successor.Values = f.log.Values
+		successor.AppendWrite(f.log.Records["alice/migrated"])
+	})
+	c = f.newClient(options)
+	f.get(c, "key")
+	expectEqual(t, "state of the migrated write", must(c.GetWriteStatus(f.ctx, "alice/migrated", 1)).State, client.WriteReceipted)
+	expectEqual(t, "state of the lost write", must(c.GetWriteStatus(f.ctx, "alice/lost", 1)).State, client.WritePending)
+}
+
+// restartWithSuccessor registers successor as generation 1 on new nodes, and returns its aggregators.
+func (f *fixture) restartWithSuccessor(successor *protocoltest.Log) []*mockNode {
+	f.restartProcess()
+	configuration, servers, aggregators := f.startReplacements()
+	configuration.Descriptor.Generation = 1
+	successor.Log = protocol.NewLog(configuration.Descriptor, nil)
+	f.change(func() {
+		f.state.Logs = append(f.state.Logs, contract.LogState{ID: successor.ID, Configurations: []protocol.LogConfiguration{configuration}})
+		for _, node := range append(servers, aggregators...) {
+			node.log = successor
+		}
+	})
+	return aggregators
 }
 
 func TestAuditStatusHasNoDelayDuringTheWindow(t *testing.T) {

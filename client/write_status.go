@@ -122,7 +122,7 @@ func (c *Client) GetWriteStatus(ctx context.Context, key string, version uint64)
 		return WriteStatus{}, fmt.Errorf("%w: version is %d; the first write of a key has version 1", ErrInvalid, version)
 	}
 	own, isOwn := c.findOwnWrite(key, version)
-	if isOwn && own.State != WriteReceipted {
+	if isOwn && own.State != WriteReceipted && !c.isInSuccessorLog(ctx, own) {
 		return own, nil
 	}
 	callerCtx := ctx
@@ -141,6 +141,20 @@ func (c *Client) GetWriteStatus(ctx context.Context, key string, version uint64)
 		own.State = state
 	}
 	return own, err
+}
+
+// isInSuccessorLog reports whether own is pending although it is the key's record in a successor log. A migration
+// makes every write in the outbox pending, also those that the successor starts with. A failed read gives false.
+func (c *Client) isInSuccessorLog(ctx context.Context, own WriteStatus) (isCurrent bool) {
+	if own.State != WritePending || c.network.current.Load().Generation == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout/4)
+	defer cancel()
+	err := c.readRecords(ctx, []string{own.Key}, func(_ string, record *protocol.Write, _ *readExchange) {
+		isCurrent = record != nil && record.OperationID == own.OperationID
+	})
+	return err == nil && isCurrent
 }
 
 // findOwnWrite prefers the write that got a receipt, because several may have competed for one version.

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/operations/migration"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
@@ -23,6 +24,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 const migrateArguments = "migrate successor.yaml --config owner.yaml --json"
@@ -308,19 +310,38 @@ func TestMigrationFromAggregators(t *testing.T) {
 				source := c.newSource(c.cluster.ListNodes(deployment.RoleServer)[0])
 				c.expectNoError(source(protocol.RouteHolder, &protocol.HolderRequest{Key: "demo/key", Version: 2}, &replacement))
 			}
+			c.runWithCode(0, "own", "put demo/own --wait saved")
 			c.expectNoError(syscall.Kill(c.cluster.GetPID(c.cluster.ListNodes(deployment.RoleAggregator)[0]), syscall.SIGKILL))
 			c.killNodes(deployment.RoleServer)
 			c.describeSuccessor()
 			// A write is not listed if a consistent verdict covers it before the log is retired.
-			if writes := c.startSuccessor(""); retention == 0 && replacement.Index >= c.readMigrationSummary().AuditedSize {
+			if writes := c.startSuccessor(""); retention == 0 && replacement.Index >= c.fetchFirstLogConsistentSize() {
 				c.expectLaterWrite(writes, "demo/key", 2, migration.OutcomeReplayed)
 			}
 			c.expectItem(reader, "demo/key", 2, "replacement")
+			// It is receipted if the command's background resend comes first.
+			if status := c.runCommand("status demo/own --json"); !strings.Contains(status, `"state":"receipted"`) {
+				c.expectContains(status, `"state":"saved"`)
+			}
 			c.expectItem(reader, "demo/deleted", 2, "")
 			c.expectItem(reader, "demo/kept", 1, largeValue)
 			c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte("on the successor")})
 		})
 	}
+}
+
+// fetchFirstLogConsistentSize returns the largest size of the genesis file's log that a final consistent verdict covers.
+func (c *ownerCluster) fetchFirstLogConsistentSize() (size uint64) {
+	logID := protocol.NewLog(c.cluster.Genesis.Log.Descriptor, nil).ID
+	c.expectNoError(c.cluster.Ledger.VisitRecords(c.Context(), 0, func(final api.Record) error {
+		var record protocol.Record
+		err := wire.Decode(final.Data, &record)
+		if err == nil && record.Log == logID && record.Verdict != nil && record.Verdict.Outcome == protocol.Consistent {
+			size = max(size, record.Verdict.Audited.Size)
+		}
+		return err
+	}))
+	return size
 }
 
 func (c *ownerCluster) waitUntilPruned(index uint64) {

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/mobile"
 )
@@ -25,20 +26,15 @@ func TestMobileClient(t *testing.T) {
 	d.runCommand("publisher add phone --config owner.yaml " + publicKey)
 	phone, err := mobile.Open(config)
 	testutil.RequireNoError(t, err)
-	expectCode := func(err error, expected string) {
-		if t.Helper(); err == nil || mobile.GetErrorCode(err.Error()) != expected {
-			t.Errorf("error is %v; expected code %s", err, expected)
-		}
-	}
 
 	_, err = phone.Put("phone/1400", []byte("device key"))
 	testutil.RequireNoError(t, err)
 	_, err = phone.CompareAndSet("phone/1400", 0, nil)
-	expectCode(err, mobile.ErrorConflict)
+	expectMobileCode(t, err, mobile.ErrorConflict)
 	_, err = phone.Put("demo/key", nil)
-	expectCode(err, mobile.ErrorUnauthorized)
+	expectMobileCode(t, err, mobile.ErrorUnauthorized)
 	_, err = phone.GetIfChanged("phone/1400", -1)
-	expectCode(err, mobile.ErrorInvalid)
+	expectMobileCode(t, err, mobile.ErrorInvalid)
 
 	queries := mobile.NewQueryList()
 	for index := range 1500 {
@@ -50,7 +46,7 @@ func TestMobileClient(t *testing.T) {
 		t.Errorf("item 1400 is %+v with error %v", item, err)
 	}
 	_, err = items.Get(items.Size())
-	expectCode(err, mobile.ErrorInvalid)
+	expectMobileCode(t, err, mobile.ErrorInvalid)
 
 	deletion, err := phone.Delete("phone/1400")
 	testutil.RequireNoError(t, err)
@@ -59,5 +55,57 @@ func TestMobileClient(t *testing.T) {
 	}
 	testutil.RequireNoError(t, phone.Close())
 	_, err = phone.Get("phone/1400")
-	expectCode(err, mobile.ErrorClosed)
+	expectMobileCode(t, err, mobile.ErrorClosed)
+}
+
+func TestMobileClientAttestsAndCancelsAnOfflineWrite(t *testing.T) {
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	genesis, err := os.ReadFile(c.getPath("genesis.json"))
+	c.expectNoError(err)
+	config := mobile.NewConfig(string(genesis), t.TempDir())
+	config.SigningKey, err = mobile.GenerateSigningKey()
+	c.expectNoError(err)
+	publicKey, err := mobile.GetPublicKey(config.SigningKey)
+	c.expectNoError(err)
+	c.runCommand("publisher add phone --config owner.yaml " + publicKey)
+	phone, err := mobile.Open(config)
+	c.expectNoError(err)
+	applied, err := phone.Put("phone/key", []byte("first"))
+	c.expectNoError(err)
+	c.expectNoError(phone.Attest())
+	_, err = phone.CancelWrite(applied)
+	expectMobileCode(t, err, mobile.ErrorConflict)
+	_, err = phone.CancelWrite(nil)
+	expectMobileCode(t, err, mobile.ErrorInvalid)
+
+	c.killNodes(deployment.RoleAggregator)
+	_, err = phone.Get("phone/key")
+	c.expectNoError(err)
+	expectMobileCode(t, phone.Attest(), mobile.ErrorNotCovered)
+
+	c.killNodes(deployment.RoleServer)
+	expectLastWrite := func(state string) *mobile.Write {
+		writes := phone.ListWrites()
+		last, err := writes.Get(writes.Size() - 1)
+		if t.Helper(); err != nil || last.Key != "phone/key" || last.Version != 2 || last.State != state {
+			t.Fatalf("the last write is %+v with error %v; expected version 2 in state %s", last, err, state)
+		}
+		return last
+	}
+	_, err = phone.CompareAndSet("phone/key", 1, []byte("offline"))
+	expectMobileCode(t, err, mobile.ErrorUnknownOutcome)
+	_, err = phone.CancelWrite(expectLastWrite("pending"))
+	expectMobileCode(t, err, mobile.ErrorUnknownOutcome)
+	expectLastWrite("withdrawn")
+	if err := phone.Close(); err != nil { // A final block may hold the attestation by now.
+		expectMobileCode(t, err, mobile.ErrorNotCovered)
+	}
+	expectMobileCode(t, phone.Attest(), mobile.ErrorClosed)
+}
+
+func expectMobileCode(t *testing.T, err error, expected string) {
+	if t.Helper(); err == nil || mobile.GetErrorCode(err.Error()) != expected {
+		t.Errorf("error is %v; expected code %s", err, expected)
+	}
 }
