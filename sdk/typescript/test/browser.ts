@@ -6,6 +6,7 @@ import { text } from "node:stream/consumers";
 import { fileURLToPath } from "node:url";
 import { build } from "esbuild";
 import { type BrowserContext, chromium, type Page } from "playwright-core";
+import { packageOptions } from "../scripts/build-options.js";
 import type * as sdk from "../src/index.js";
 import { runProgram } from "./devnet.js";
 
@@ -19,7 +20,9 @@ declare global {
 /** Returns the minified browser bundle of a module, by default the whole SDK, with its dependencies. */
 export async function buildBundle(modulePath = "../src/index.ts", globalName = "tallyrod"): Promise<Uint8Array> {
   const entryPoints = [fileURLToPath(new URL(modulePath, import.meta.url))];
-  const { outputFiles } = await build({ entryPoints, bundle: true, minify: true, globalName, target: "es2022", write: false });
+  const packaged = await build({ ...packageOptions, entryPoints, write: false });
+  const stdin = { contents: packaged.outputFiles[0]?.text ?? "", resolveDir: fileURLToPath(new URL(".", import.meta.url)) };
+  const { outputFiles } = await build({ stdin, bundle: true, minify: true, globalName, target: "es2022", write: false });
   return outputFiles[0]?.contents ?? new Uint8Array();
 }
 

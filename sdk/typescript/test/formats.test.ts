@@ -111,6 +111,7 @@ test("the stored formats match their fixture, which UPDATE_FORMATS=1 rewrites", 
       epoch: getNumber(),
       roundTripMs: getNumber(),
       edges: { log: getHex(), digest: getHex(), endpoints: [createEndpoint()] },
+      checkedSequence: 65,
     }),
     attestationKey: deriveAttestationKey(state.seed, state.session.receipts).publicKey,
   };

@@ -1,6 +1,6 @@
-import { bytesToHex } from "@noble/hashes/utils.js";
+import { etc } from "@noble/ed25519";
 
-export { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+export const { bytesToHex, concatBytes, hexToBytes } = etc;
 
 /** Lowercase hexadecimal. Hashes, keys and signatures have this form, so `===` compares them. */
 export type Hex = string;

@@ -1,7 +1,6 @@
 // A transaction that waits for its tab's event loop blocks all other tabs while that tab shows a dialog or is frozen. So every
 // transaction here makes all its requests at once and commits, and an update is optimistic: it claims the revision after the one
 // that it read by adding that number as a key, which aborts the transaction if another tab has claimed it.
-import { type DBSchema, type IDBPDatabase, type IDBPObjectStore, openDB } from "idb";
 import { runDetached } from "../concurrency/scope.js";
 import { Semaphore } from "../concurrency/semaphore.js";
 import { TallyrodError } from "../errors.js";
@@ -12,12 +11,8 @@ import type { Changes, Store } from "./store.js";
 const REVISION_KEY = 0;
 const REVISIONS_PER_CLEANUP = 64;
 
-interface Schema extends DBSchema {
-  values: { key: string | number; value: Uint8Array | number };
-}
-
 class IndexedDbStore implements Store {
-  #connection: Promise<IDBPDatabase<Schema>> | undefined;
+  #connection: Promise<IDBDatabase> | undefined;
   readonly #updates = new Semaphore(1);
   #isClosed = false;
 
@@ -48,12 +43,17 @@ class IndexedDbStore implements Store {
   }
 
   /** Returns the connection, and opens one if there is none. */
-  connect(): Promise<IDBPDatabase<Schema>> {
+  connect(): Promise<IDBDatabase> {
     if (this.#isClosed) throw new TallyrodError("closed", "store is closed");
     const disconnect = () => this.#disconnect();
-    return (this.#connection ??= openDB<Schema>(this.name, 1, {
-      upgrade: (created) => void created.createObjectStore("values"),
-      blocking: disconnect,
+    return (this.#connection ??= new Promise<IDBDatabase>((resolve, reject) => {
+      const request = indexedDB.open(this.name, 1);
+      request.onupgradeneeded = () => request.result.createObjectStore("values");
+      request.onerror = () => reject(request.error ?? new Error(`cannot open database ${this.name}`));
+      request.onsuccess = () => {
+        request.result.onversionchange = disconnect;
+        resolve(request.result);
+      };
     }).catch((error: unknown) => {
       disconnect();
       throw error;
@@ -88,20 +88,23 @@ class IndexedDbStore implements Store {
     await this.#runTransaction("readwrite", (values) => [values.delete(IDBKeyRange.bound(1, lastRevision))]);
   }
 
-  async #runTransaction<Mode extends "readonly" | "readwrite">(
-    mode: Mode,
-    makeRequests: (values: IDBPObjectStore<Schema, ["values"], "values", Mode>) => Promise<unknown>[],
-  ): Promise<unknown[]> {
-    const begin = (database: IDBPDatabase<Schema>) => database.transaction("values", mode, { durability: "strict" });
+  async #runTransaction(mode: IDBTransactionMode, makeRequests: (values: IDBObjectStore) => { result: unknown }[]): Promise<unknown[]> {
+    const begin = (database: IDBDatabase) => database.transaction("values", mode, { durability: "strict" });
     const connection = this.connect();
     const database = await connection;
     let transaction = tryCall(() => begin(database));
     if (!transaction && connection === this.#connection) this.#disconnect(); // the browser has closed the connection
     transaction ??= begin(await this.connect());
-    const results = Promise.all(makeRequests(transaction.store));
+    const requests = makeRequests(transaction.objectStore("values"));
     transaction.commit();
     try {
-      return (await Promise.all([results, transaction.done]))[0];
+      await new Promise((resolve, reject) => {
+        transaction.oncomplete = resolve;
+        // After commit(), Firefox reports the cause only on the request.
+        transaction.onerror = ({ target }) => reject((target as unknown as { error: Error }).error);
+        transaction.onabort = () => reject(transaction.error ?? new DOMException("the transaction was aborted", "AbortError"));
+      });
+      return requests.map(({ result }) => result);
     } catch (error) {
       if ((error as Error | null)?.name === "UnknownError") this.#disconnect(); // the browser's storage process may have ended
       throw error;
