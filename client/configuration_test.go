@@ -117,7 +117,8 @@ func TestWriteThatTheSuccessorHoldsIsNotPending(t *testing.T) {
 	successor := protocoltest.NewLog()
 	f.restartWithSuccessor(successor)
 	f.change(func() {
-		successor.Values = f.log.Values
+		successor.Records, successor.Values = maps.Clone(f.log.Records), f.log.Values
+		delete(successor.Records, "alice/lost")
 		successor.AppendWrite(f.log.Records["alice/migrated"])
 	})
 	c = f.newClient(options)

@@ -39,3 +39,13 @@ The machine was noisy: a later series of the first row gave 166, 148 and 126 µs
 
 - A first estimate from the TCP handshake. Behind a proxy that terminates TCP nearby it is near zero, and every first request would be hedged. The cost of 600 ms is that a new client waits up to 1.4 s for a silent replica.
 - Storing the last replica. Clients would never return to a restarted one. A stored seed with rendezvous hashing does, at the cost of one failover per session while the replica is down.
+
+## The other hedging loops
+
+| Code | Outcome |
+| --- | --- |
+| `ledger/rpc` | Uses `routing.Call` with a fixed `HedgeDelay`. A submission counts a refusal as one of its three results, so a full ledger gets no more requests than before |
+| The relay's attestation batches | Likewise, and `routing.Node` has replaced its own table of slow aggregators. One is asked last for 5 s instead of 2 s. After an answer that matches nothing, the spare starts when the others have answered or are late, not at once |
+| `edge/upstream.go` | Already used `routing.Balancer` |
+| `follow.Selector` | Stays. It serves an endless transfer and keeps measuring every source's throughput, which a call that ends at its first results cannot do. It also has no clock, so the simulator runs it |
+| The relay's polls for progress and status | Stay. Each is one endless long poll or periodic query that moves to the next node, without hedging |

@@ -22,7 +22,16 @@ It also showed that three voters stop for good if one computes a wrong root whil
 | That with responses encoded after the signature | 35.4; 36.4; 38.1 | 22.7; 19.6; 22.6 |
 
 Runs of one build on one machine differ by 2 to 6 µs. The scheduler trace and direct I/O gained nothing on two of the machines and are removed, although each is 3% better in the mean of all runs.
-Encoding early gained on all three. It now joins the encoded checkpoint, the rest of the receipt and the confirmation, and needs no offset of the signature. `awaitQuorum` went with the SDK's old delivery and was not measured again.
+Encoding early gained on all three. It now joins the encoded checkpoint, the rest of the receipt and the confirmation, and needs no offset of the signature.
+
+`awaitQuorum` went with the SDK's old delivery, and was measured afterwards on a copy of `ec8cefd`: 2,000 attestations on one core, alternately, with the mock aggregators' CPU included and a load average of 50 to 130.
+
+| | CPU per attestation, ms | Bytes allocated per session |
+| --- | --- | --- |
+| With, taken in 1,999 of 2,000 | 3.79; 4.23; 4.82 | 20,906 |
+| Without | 4.44; 4.82; 5.02 | 23,551 |
+
+It gains 4 to 15% in each pair, although runs of one build differ by more. It stays removed, because it served only the delivery straight to the aggregators, which is now the fallback of the relay.
 
 ## The stream
 

@@ -35,15 +35,29 @@ These seeds belong to the workloads of their time. Failures that were the simula
 | `consistent` after the successor was final | It was on a minority branch without the registration, which cannot become final |
 | No conviction within 8 blocks | That cheat causes a 6-block fork without transactions, which now extends the timeout by 7 |
 
-## Rules that no mutant shows
+## Rules that random seeds do not show
 
-| Rule | Why |
+| Rule | Schedule | Violation without the rule |
+| --- | --- | --- |
+| No vote in the recovered term | A leader restarts before it has synced an entry of its term, while the one voter with such an entry loses its disk. It then votes for a second candidate of that term | G3 |
+| The aggregator syncs | Every aggregator loses power just after it has acknowledged a distant view | G2 |
+| The aggregator recovers | Each loses its disk once the previous one has recovered, which exceeds A4 | G2 |
+| Cosigned heads extend the recovered views | Two cosigners of the main log lose their disks in turn, also beyond A4, and replay a shorter branch | G8 |
+| No `ok` with overflowed views | A conflicting view is on disk behind 100 valid ones, and the entries arrive after the epoch has closed | G2 |
+
+The first had survived 60 seeds, and an argument said that it was redundant: a leader of that term is in the floor. That was wrong, because the leader's entries need not be on any voter's disk.
+Two leaders in one term were not enough either. With only the empty entry in flight nothing differed, and with a batch at the read replica alone that replica stopped. The batch must also reach the voter.
+
+Six mutants are caught only by a rule check, and three of the server's as a lack of progress.
+
+| Mutant | Why no guarantee breaks |
 | --- | --- |
-| No vote in the recovered term | Survived 60 seeds. By argument it is redundant: a candidate refuses a ballot with a restarted voter, and a leader of that term is in the floor |
-| No signature during recovery | Not run. Such a head is committed and agreed all the same |
-| Cosigned heads extend the recovered views | Not run. With f = 1, a second confirmed branch needs a faulty member besides the one that lost its disk |
+| A signature during recovery | Such a head is committed and agreed all the same. No G3 violation in 100 seeds |
+| A validator's vote after a restart | It matters only after a disk loss, and A2 counts that validator as faulty |
+| A vote that ignores earlier votes | G4 needs two justified branches whose certificates are withheld in turn. That schedule was not built |
+| The bundle quorum, a decreasing acknowledgment epoch, a deadline of one block | Other defences overlap them ([deterministic-simulator.md](deterministic-simulator.md)) |
 
-Seven older mutants of the ledger and the aggregator are still caught by a rule check, not by a guarantee. Three of the server's are caught as a lack of progress.
+Edges are not simulated. They have no core and no state, so a model of their subtree would run none of their code.
 
 ## 100,000 seeds
 

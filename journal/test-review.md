@@ -3,7 +3,7 @@
 **Decision.** A test that is replaced must stay as strict, and a model that did not write the change checks that.
 
 Every test that changed since the first release (`ec8cefd`) was reviewed by a model that wrote none of those changes. Four replacements were less strict, and their assertions were restored.
-One of the restored tests found a data loss. **One limit stays looser: the browser bundle is 44.9 KB, and the requirement is 40 KB.**
+One of the restored tests found a data loss. The bundle's limit of 40 KB was [restored later](typescript-bundle.md).
 
 ## Method
 
@@ -18,7 +18,7 @@ conditions: 17 tests were gone, and 57 functions had such lines. The removed ass
 | `TestFullViewTableRefusesAndForgetsNothing` and `TestLostLedgerViewEndsOKReports` asserted the defect, and were replaced | An overflowed view that came through the ledger; `unverified` until a late equivocation | Two new tests in `limits_test.go`, which pass |
 | `TestWithheldEntriesComeFromPeerOrAreReported` asserts reports instead of verdicts | Both verdicts through the real driver | The closing `consistent` is restored. `unverified` depends on a 200 ms window, so it stays in virtual time, and in `TestSimulateScoresCombinedCheats` with processes |
 | `TestSeeds` runs 200 seeds instead of 300 | 100 seeds | CI runs them |
-| The bundle limit went from 40,000 to 45,000 bytes | The requirement | Not restored. No module is above 7% of the bundle, so no single removal recovers 5 KB |
+| The bundle limit went from 40,000 to 45,000 bytes | The requirement | [Restored](typescript-bundle.md) |
 
 ## Accepted, although they assert less
 
@@ -79,5 +79,6 @@ Three 2-core VMs each ran a fresh, vendored copy twice. The second VM also ran t
 ## Review of the last changes
 
 A further reading found the changes to the admin port, TUF freeze, follower replay, score and ledger fault tests as strict as before, and the exception in the vote-order check justified.
-The test of a duplicate attestation accepted `conflicting` for an honest view, and no longer does. Three remain weaker: the simulator's recovery check skips a start with overflowed views,
+The test of a duplicate attestation accepted `conflicting` for an honest view, and no longer does. Three remained weaker: the simulator's recovery check skips a start with overflowed views,
 the migration test takes the audited size from `migrate` itself, and CI's 300 seeds are shared by four workloads.
+The recovery check now reads the overflowed views from the disk, and the migration test takes the size from the ledger's verdicts.

@@ -85,7 +85,6 @@ func TestSyncedChangesSurvivePowerLoss(t *testing.T) {
 }
 
 // Raft counts votes by the membership at its commit index, which must not be older than the one that came with the last entry.
-// The operating system's files use direct I/O, which refuses an unaligned write.
 func TestEntriesOfEveryLengthSurviveAcrossBlocks(t *testing.T) {
 	random, options := rand.New(rand.NewPCG(1, 0)), Options{FileSystem: vfs.Default, Path: t.TempDir(), RetainedBytes: 1 << 20}
 	var expected [][]byte
