@@ -158,12 +158,6 @@ func (c *ownerCluster) startSuccessor(flags string) (writes []migration.LaterWri
 	return writes
 }
 
-func (c *ownerCluster) readMigrationSummary() (summary migration.Summary) {
-	content, err := os.ReadFile(c.getPath("tallyrod-successor/migration.json"))
-	c.expectNoError(errors.Join(err, json.Unmarshal(content, &summary)))
-	return summary
-}
-
 func (c *ownerCluster) expectLaterWrite(writes []migration.LaterWrite, key string, version uint64, outcome migration.Outcome) {
 	c.Helper()
 	if !slices.ContainsFunc(writes, func(write migration.LaterWrite) bool {

@@ -20,7 +20,7 @@ func (a *aggregator) checkRecovery() {
 	if len(summary.Evidence) > 0 || w.observer.getFinal().getLog().ConvictionCount > 0 {
 		return
 	}
-	views := append(summary.Views, a.listOverflowedViews()...)
+	views := slices.Concat(summary.Views, a.listOverflowedViews())
 	hasIntactPeers := !slices.ContainsFunc(w.aggregators, func(peer *aggregator) bool { return peer != a && len(peer.lostLogs) > 0 })
 	for _, c := range w.attestations {
 		view := c.Views[0].TreeHead
