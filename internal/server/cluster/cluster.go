@@ -159,7 +159,15 @@ func (c *Cluster) Resign() (isHandingOver bool) {
 
 func (c *Cluster) tick() (err error) {
 	hasHistory := c.options.StateMachine.HasHistory()
-	c.update(func(now time.Duration) { c.core.Tick(now, hasHistory) })
+	c.update(func(now time.Duration) {
+		for _, key := range c.GetStatus().Membership.Voters {
+			if peer := c.options.Node.Peer(key); peer != nil {
+				sentCount, lostCount := peer.CountSegments()
+				c.core.RecordSegments(key, sentCount, lostCount)
+			}
+		}
+		c.core.Tick(now, hasHistory)
+	})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.err
@@ -185,7 +193,7 @@ func (c *Cluster) update(event func(now time.Duration)) {
 		c.tasks.Add(task)
 	}
 	for _, message := range effects.Messages {
-		if peer := c.options.Node.Peer(message.To); peer == nil || !peer.Queue(message.Route, message.Data) {
+		if !c.queueMessage(message) {
 			c.core.ReportUnreachable(message.To)
 		}
 	}
@@ -195,6 +203,14 @@ func (c *Cluster) update(event func(now time.Duration)) {
 	for _, warning := range effects.Warnings {
 		c.options.Node.Logger.Warn(warning)
 	}
+}
+
+func (c *Cluster) queueMessage(message replication.Message) bool {
+	peer := c.options.Node.Peer(message.To)
+	if peer != nil && message.Route == replication.RouteProbe {
+		return peer.QueueUrgent(message.Route, message.Data)
+	}
+	return peer != nil && peer.Queue(message.Route, message.Data)
 }
 
 func (c *Cluster) publishStatus() {
@@ -209,6 +225,9 @@ func (c *Cluster) publishStatus() {
 	}
 	if previous.Leader != status.Leader || previous.Term != status.Term {
 		logger.Info("leadership changed", "term", status.Term, "leader", status.Leader)
+	}
+	if previous.ShedsRequests != status.ShedsRequests {
+		logger.Info("shedding of requests changed", "sheds_requests", status.ShedsRequests)
 	}
 	if previous.Membership != status.Membership {
 		logger.Info("membership changed", "voters", status.Membership.Voters, "read_replicas", status.Membership.ReadReplicas)

@@ -21,7 +21,8 @@ const (
 	RouteRaft   = "/v1/raft/message"
 	RouteFanout = "/v1/raft/relay"
 	RouteReport = "/v1/raft/report"
-	RouteProbe  = "/v1/raft/probe"
+	// RouteProbe takes messages that should not wait behind the others.
+	RouteProbe = "/v1/raft/probe"
 	// RouteRecovery takes a Query. The other routes take a Message.
 	RouteRecovery = "/v1/raft/recovery"
 )
@@ -87,7 +88,7 @@ type Status struct {
 	Leader protocol.PublicKey
 	// IsRecovering is true until the log has everything that this replica may have acknowledged before its start.
 	IsRecovering bool
-	// ShedsRequests says that the replica has resigned, or that its storage is much slower than that of most voters.
+	// ShedsRequests says that the replica has resigned, or that its storage or network is much slower than that of most voters.
 	ShedsRequests bool
 	// IsBusyDistributor says that the replica passes the appends of a busy log on to other read replicas.
 	IsBusyDistributor bool

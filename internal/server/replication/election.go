@@ -1,12 +1,26 @@
 package replication
 
 import (
-	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
-const heartbeatsPerTimeout = 5
+const (
+	heartbeatsPerTimeout = 5
+	// A leader that answers probes is replaced after a third of the election timeout, or minShortTimeout. A killed process
+	// is that silent too, because the kernel frees its memory before it closes its sockets (journal/leadership.md).
+	shortTimeoutDivisor = 3
+	minShortTimeout     = 100 * time.Millisecond
+	// unreachableTicks is the timeout for a leader that refuses connections.
+	unreachableTicks = 2
+	// Answers to probes keep a leader for up to maxProbedTimeouts election timeouts after its last Raft message.
+	maxProbedTimeouts = 4
+	// The whole election timeout applies for backoffDuration after a leader was replaced that had only stalled.
+	backoffDuration = time.Minute
+)
 
 // election replaces the election timer of the Raft library, whose random source no seed controls. Only a
 // leader passes its ticks to the library. The timer counts ticks, so a pause of this process does not expire it.
@@ -16,38 +30,49 @@ type election struct {
 	// tickCredit slows the library's clock by the ratio of the two.
 	tickCredit int
 	isLeading  bool
-	// silentTicks have passed since the last message of a leader. The replica campaigns delayTicks after the timeout.
+	// silentTicks have passed since a leader's last Raft message or answer to a probe. The replica campaigns delayTicks after the timeout.
 	silentTicks, delayTicks int
-	// isLeaderUnreachable says that a message for the leader could not be sent since then, or that it answers no probes.
+	// raftSilentTicks have passed since a leader's last Raft message.
+	raftSilentTicks int
+	// isLeaderUnreachable says that a message for the leader could not be sent since it was last heard, or that it answers no probes.
 	isLeaderUnreachable bool
+	// isYielding says that a better candidate has campaigned since this replica did. Both would split the vote.
+	isYielding bool
+
+	suspicion     suspicion
+	backoffExpiry time.Duration
+}
+
+// suspicion is a leader that this replica has given up for its silence.
+type suspicion struct {
+	leader     protocol.PublicKey
+	reviewTime time.Duration
 }
 
 func (e *election) getHeartbeatTicks() int { return e.timeoutTicks / heartbeatsPerTimeout }
 
-// getSilenceTimeoutTicks is doubled while the log is busy. A full uplink drops packets, and a
-// TCP connection that loses a retransmission too is silent for longer than the default timeout.
-func (c *Core) getSilenceTimeoutTicks() int {
-	if c.isLogBusy() {
-		return 2 * c.election.timeoutTicks
-	}
-	return c.election.timeoutTicks
+func (c *Core) getShortTimeout() time.Duration {
+	return max(c.config.ElectionTimeout/shortTimeoutDivisor, minShortTimeout)
 }
 
-// getTimeoutTicks is one missed heartbeat if the leader refuses connections, as it does after its process has died.
 func (c *Core) getTimeoutTicks() int {
-	if c.election.isLeaderUnreachable {
-		return c.election.getHeartbeatTicks() + 1
+	e, leader, shortTimeout := &c.election, c.health.voters[c.state.Leader], c.getShortTimeout()
+	switch {
+	case e.isLeaderUnreachable:
+		return unreachableTicks
+	case leader == nil && e.raftSilentTicks < 2*e.timeoutTicks: // An election is in progress, and has two syncs.
+		shortTimeout += 2 * c.health.storageDelay
+	case leader == nil || c.now >= leader.expiry || c.now < e.backoffExpiry:
+		return e.timeoutTicks
 	}
-	return c.getSilenceTimeoutTicks()
+	return e.timeoutTicks - max(0, e.configuredTicks-int(shortTimeout/c.config.GetTickInterval()))
 }
 
-// resetElectionTimer lets the voters succeed a known leader in turn, so that they do not split the vote. Later attempts are random.
+// resetElectionTimer adds a random delay to every campaign but the first after a leader.
 func (c *Core) resetElectionTimer() {
-	e, voters := &c.election, c.membership.Voters
-	e.silentTicks, e.isLeaderUnreachable, e.delayTicks = 0, false, c.random.IntN(e.timeoutTicks)
-	if leaderIndex := slices.Index(voters, c.state.Leader); leaderIndex >= 0 && c.isVoter() {
-		rank := (slices.Index(voters, c.config.Key) - leaderIndex - 1 + len(voters)) % len(voters)
-		e.delayTicks = rank * e.getHeartbeatTicks()
+	e := &c.election
+	if e.silentTicks, e.isLeaderUnreachable, e.delayTicks = 0, false, 0; c.state.Leader.IsZero() {
+		e.delayTicks = c.random.IntN(c.getTimeoutTicks())
 	}
 }
 
@@ -57,22 +82,58 @@ func (c *Core) tickElection() {
 	if roundTrip := c.findQuorumRoundTrip(); roundTrip < maxDelay {
 		e.timeoutTicks += int(2 * roundTrip / c.config.GetTickInterval())
 	}
-	// A leader that receives nothing still sends, until its TCP window is full. A busy one's answers wait behind its appends.
-	if leader := c.health.voters[c.state.Leader]; leader != nil && c.now < leader.expiry && leader.unansweredTicks >= e.timeoutTicks && !c.isLogBusy() {
+	// A leader that receives nothing still sends, until its TCP window is full.
+	if leader := c.health.voters[c.state.Leader]; leader != nil && c.now < leader.expiry && leader.unansweredTicks >= e.timeoutTicks {
 		e.isLeaderUnreachable = true
 	}
-	if e.isLeading {
+	if c.reviewSuspicion(); e.isLeading {
 		if e.tickCredit += e.configuredTicks; e.tickCredit >= e.timeoutTicks {
 			e.tickCredit -= e.timeoutTicks
 			c.raft.Tick()
 		}
-	} else if e.silentTicks++; e.silentTicks >= c.getTimeoutTicks()+e.delayTicks && c.isVoter() {
-		c.resetElectionTimer()
-		if c.state.IsRecovering {
-			_ = c.raft.ForgetLeader() // A local message is never refused.
-		} else {
-			_ = c.raft.Campaign() // Likewise.
-		}
+		return
+	}
+	e.raftSilentTicks++
+	if e.silentTicks++; e.silentTicks >= c.getTimeoutTicks()+e.delayTicks && c.isVoter() {
+		c.startCampaign()
+	}
+}
+
+func (c *Core) startCampaign() {
+	c.suspectLeader()
+	c.election.isYielding = false
+	c.resetElectionTimer()
+	if c.state.IsRecovering {
+		_ = c.raft.ForgetLeader() // A local message is never refused.
+	} else {
+		_ = c.raft.Campaign() // Likewise.
+	}
+}
+
+func (c *Core) suspectLeader() {
+	if !c.state.Leader.IsZero() && !c.election.isLeaderUnreachable {
+		c.election.suspicion = suspicion{c.state.Leader, c.now + 2*c.config.ElectionTimeout}
+	}
+}
+
+// reviewSuspicion starts the backoff if a replaced leader answers promptly again.
+func (c *Core) reviewSuspicion() {
+	e := &c.election
+	voter := c.health.voters[e.suspicion.leader]
+	if voter == nil || c.now < e.suspicion.reviewTime {
+		return
+	}
+	silence := time.Duration(voter.unansweredTicks) * c.config.GetTickInterval()
+	if c.state.Leader != e.suspicion.leader && max(silence, voter.roundTrip) < c.getShortTimeout() {
+		e.backoffExpiry = c.now + backoffDuration
+	}
+	e.suspicion = suspicion{}
+}
+
+// recordLeaderAnswer takes an answer to a probe in which the leader says that it still leads. Its Raft messages may wait behind large appends.
+func (c *Core) recordLeaderAnswer() {
+	if e := &c.election; e.raftSilentTicks < maxProbedTimeouts*e.timeoutTicks {
+		e.silentTicks, e.isLeaderUnreachable = 0, false
 	}
 }
 
@@ -82,18 +143,27 @@ func (c *Core) recordElectionMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if message.GetTerm() >= c.state.Term {
-			e.silentTicks, e.isLeaderUnreachable = 0, false
+			e.silentTicks, e.raftSilentTicks, e.isLeaderUnreachable = 0, 0, false
 		}
-	case raftpb.MsgVote, raftpb.MsgPreVote:
-		// The library ignores a candidate for as long as it knows a leader. The candidate's timer may be one tick ahead.
-		if e.silentTicks < c.getTimeoutTicks()-1 {
-			return
-		}
-		if (Position{message.GetLogTerm(), message.GetIndex()}).IsBefore(c.state.Last) {
-			e.delayTicks = 0
-		} else {
-			_ = c.raft.ForgetLeader() // A local message is never refused.
-		}
+	case raftpb.MsgPreVote:
+		c.recordCandidate(message.GetFrom(), Position{message.GetLogTerm(), message.GetIndex()})
 	default:
+	}
+}
+
+func (c *Core) recordCandidate(id uint64, last Position) {
+	e, isBehind := &c.election, last.IsBefore(c.state.Last)
+	switch {
+	case c.state.Leader.IsZero() && isBehind:
+		e.delayTicks = 0
+	case c.state.Leader.IsZero():
+		e.isYielding = e.isYielding || last != c.state.Last || id < c.id
+	case e.silentTicks < c.getTimeoutTicks()-1: // The candidate's timer may be one tick ahead.
+	case isBehind && c.isVoter():
+		c.startCampaign()
+	default:
+		// The library ignores a candidate for as long as it knows a leader.
+		c.suspectLeader()
+		_ = c.raft.ForgetLeader() // A local message is never refused.
 	}
 }

@@ -41,6 +41,11 @@ type testEvent struct {
 	run  func()
 }
 
+type testConnection struct {
+	to      protocol.PublicKey
+	isProbe bool
+}
+
 // testReplica is a core with its disk and its faults.
 type testReplica struct {
 	*Core
@@ -51,8 +56,13 @@ type testReplica struct {
 	// getSendDelay and syncDelay add to the time of each message and append, which stay in order.
 	getSendDelay  func() time.Duration
 	syncDelay     time.Duration
-	deliveryTimes map[protocol.PublicKey]time.Duration
-	syncTime      time.Duration
+	deliveryTimes map[testConnection]time.Duration
+	// stallEnd delays the messages that are no probes.
+	stallEnd time.Duration
+	// lossPercent of the segments are reported as lost.
+	lossPercent            int
+	sentCounts, lostCounts [256]uint32
+	syncTime               time.Duration
 }
 
 // startGroup returns a group of the named voters that has a leader.
@@ -60,7 +70,7 @@ func startGroup(t *testing.T, names string, seed uint64) *testGroup {
 	g := &testGroup{T: t, random: rand.New(rand.NewPCG(seed, 0)), trace: sha256.New()}
 	for _, key := range makeKeys(names) {
 		config := Config{Key: key, Configured: Membership{Voters: makeKeys(names)}, ElectionTimeout: testElectionTimeout, Log: raft.NewMemoryStorage(), Seed: g.random.Uint64()}
-		r := &testReplica{Core: New(config), group: g, getSendDelay: func() time.Duration { return 0 }, deliveryTimes: map[protocol.PublicKey]time.Duration{}}
+		r := &testReplica{Core: New(config), group: g, getSendDelay: func() time.Duration { return 0 }, deliveryTimes: map[testConnection]time.Duration{}}
 		r.applier, g.replicas = NewApplier(r, Applied{}), append(g.replicas, r)
 		r.repeat(config.GetTickInterval(), func() { r.Tick(g.now, true) })
 		r.repeat(proposalInterval, func() { r.Propose(g.now, []byte("proposal")) })
@@ -109,11 +119,19 @@ func (r *testReplica) repeat(interval time.Duration, event func()) {
 	g.schedule(time.Duration(g.random.Int64N(int64(interval))), run)
 }
 
-func (r *testReplica) transmit(to *testReplica, event func()) {
-	if g := r.group; !r.dropsOutbound && !to.dropsInbound {
-		r.deliveryTimes[to.config.Key] = max(r.deliveryTimes[to.config.Key], g.now+time.Millisecond/2+r.getSendDelay())
-		g.schedule(r.deliveryTimes[to.config.Key], func() { to.update(event) })
+func (r *testReplica) transmit(to *testReplica, isProbe bool, event func()) {
+	g, connection, name := r.group, testConnection{to.config.Key, isProbe}, to.config.Key[0]
+	if r.dropsOutbound || to.dropsInbound {
+		return
 	}
+	if r.sentCounts[name]++; r.lossPercent > 0 && g.random.IntN(100) < r.lossPercent {
+		r.lostCounts[name]++
+	}
+	r.RecordSegments(to.config.Key, r.sentCounts[name], r.lostCounts[name])
+	if r.deliveryTimes[connection] = max(r.deliveryTimes[connection], g.now+time.Millisecond/2+r.getSendDelay()); !isProbe {
+		r.deliveryTimes[connection] = max(r.deliveryTimes[connection], r.stallEnd)
+	}
+	g.schedule(r.deliveryTimes[connection], func() { to.update(event) })
 }
 
 func (r *testReplica) update(event func()) {
@@ -133,14 +151,14 @@ func (r *testReplica) update(event func()) {
 		if to.refusesConnections {
 			r.ReportUnreachable(message.To)
 		}
-		r.transmit(to, func() { to.Receive(g.now, r.config.Key, message.Route, message.Data) })
+		r.transmit(to, message.Route == RouteProbe, func() { to.Receive(g.now, r.config.Key, message.Route, message.Data) })
 	}
 	for _, query := range effects.Queries {
 		to := g.findReplica(query.To)
-		r.transmit(to, func() {
+		r.transmit(to, false, func() {
 			answer, err := to.AnswerRecovery(g.now, r.config.Key, query.Data)
 			testutil.RequireNoError(g, err)
-			to.transmit(r, func() { r.AddRecoveryAnswer(g.now, query, answer) })
+			to.transmit(r, false, func() { r.AddRecoveryAnswer(g.now, query, answer) })
 		})
 	}
 	for _, next := range effects.Appends {

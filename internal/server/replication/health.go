@@ -9,30 +9,39 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// Every voter estimates how long a commit would take if it led: the round trip to a
+// Every voter estimates how long a commit would take if it led: the round trip and loss to a
 // quorum, and its own storage. The estimates of all voters are thus comparable.
 const (
-	probeInterval = 50 * time.Millisecond
+	probeInterval = 25 * time.Millisecond
 	// estimateLifetime is how long a voter's estimate counts after its last probe.
 	estimateLifetime = time.Second
 	maxDelay         = 2 * time.Second
 	// A sample has the weight 1/smoothingDivisor in an estimate.
-	smoothingDivisor = 8
+	smoothingDivisor = 16
+	// A loss rate covers about lossSegmentCount segments. Each percent above toleratedLoss counts as 40 ms of round trip,
+	// because a lost segment delays everything behind it, and so the slowest commits and not the average one.
+	lossSegmentCount = 128
+	toleratedLoss    = 0.01
+	totalLossDelay   = 4 * time.Second
 )
 
-// probe measures the round trip between two voters, on the connection of the Raft messages.
+// probe measures the round trip between two voters.
 type probe struct {
-	isResponse bool
+	isResponse, isLeading, isPenalized bool
 	// sendTime is that of the request, on its sender's scale.
 	sendTime time.Duration
-	// commitDelay and storageDelay are the sender's estimates. commitDelay is maxDelay if it must not lead.
-	commitDelay, storageDelay time.Duration
+	// commitDelay, storageDelay and networkDelay are the sender's estimates. commitDelay is maxDelay if it must not lead.
+	commitDelay, storageDelay, networkDelay time.Duration
+	// lossDelay is that of the sender's segments to the recipient.
+	lossDelay time.Duration
 }
 
 // Code implements wire.Message.
 func (p *probe) Code(c *wire.Codec) {
 	c.Bool(&p.isResponse)
-	for _, duration := range []*time.Duration{&p.sendTime, &p.commitDelay, &p.storageDelay} {
+	c.Bool(&p.isLeading)
+	c.Bool(&p.isPenalized)
+	for _, duration := range []*time.Duration{&p.sendTime, &p.commitDelay, &p.storageDelay, &p.networkDelay, &p.lossDelay} {
 		microseconds := uint64(duration.Microseconds())
 		c.Uint(&microseconds)
 		*duration = time.Duration(microseconds) * time.Microsecond
@@ -42,11 +51,42 @@ func (p *probe) Code(c *wire.Codec) {
 // voterHealth is what this replica knows about another voter.
 type voterHealth struct {
 	roundTrip time.Duration
+	// lossRate is that of this replica's segments to the voter, up to sentCount and lostCount.
+	lossRate             float64
+	sentCount, lostCount uint32
 	// latest is the voter's last probe, which counts until expiry.
 	latest probe
 	expiry time.Duration
 	// silentTicks have passed since its last message, and unansweredTicks since its last answer to a probe.
 	silentTicks, unansweredTicks int
+}
+
+// addRoundTrip lets the estimate fall faster than it rises, so that one stall does not look like a slow link.
+func (v *voterHealth) addRoundTrip(sample time.Duration) {
+	if addSample(&v.roundTrip, sample); sample < v.roundTrip {
+		v.roundTrip -= (v.roundTrip - sample) / 4
+	}
+}
+
+func (v *voterHealth) getLossDelay() time.Duration {
+	return time.Duration(max(0, v.lossRate-toleratedLoss) * float64(totalLossDelay))
+}
+
+func (v *voterHealth) getLinkDelay() time.Duration {
+	return min(v.roundTrip+max(v.getLossDelay(), v.latest.lossDelay), maxDelay)
+}
+
+// RecordSegments takes the total counts of the transport's segments to peer, which may wrap around or restart.
+func (c *Core) RecordSegments(peer protocol.PublicKey, sentCount, lostCount uint32) {
+	voter := c.health.voters[peer]
+	if voter == nil {
+		return
+	}
+	// The lost ones are negative when a retransmission turns out to be spurious.
+	if sent, lost := int32(sentCount-voter.sentCount), int32(lostCount-voter.lostCount); sent >= 0 {
+		voter.lossRate = max(0, voter.lossRate+(float64(lost)-float64(voter.lossRate*float64(sent)))/float64(sent+lossSegmentCount))
+	}
+	voter.sentCount, voter.lostCount = sentCount, lostCount
 }
 
 // queueTimer measures how long operations take that finish in order.
@@ -112,7 +152,10 @@ func (c *Core) tickHealth() {
 }
 
 func (c *Core) sendProbe(to protocol.PublicKey, isResponse bool, sendTime time.Duration) {
-	c.send(to, RouteProbe, wire.Encode(&probe{isResponse, sendTime, c.getOfferedDelay(), c.health.storageDelay}))
+	c.send(to, RouteProbe, wire.Encode(&probe{
+		isResponse: isResponse, isLeading: c.election.isLeading, isPenalized: c.now < c.leadership.penaltyExpiry, sendTime: sendTime, commitDelay: c.getOfferedDelay(),
+		storageDelay: c.health.storageDelay, networkDelay: c.estimateNetworkDelay(), lossDelay: c.health.voters[to].getLossDelay(),
+	}))
 }
 
 func (c *Core) receiveProbe(from protocol.PublicKey, data []byte) {
@@ -126,7 +169,10 @@ func (c *Core) receiveProbe(from protocol.PublicKey, data []byte) {
 		c.sendProbe(from, true, received.sendTime)
 	} else if received.sendTime <= c.now { // A later one is of an earlier process.
 		voter.latest, voter.expiry, voter.unansweredTicks = received, c.now+estimateLifetime, 0
-		addSample(&voter.roundTrip, c.now-received.sendTime)
+		voter.addRoundTrip(c.now - received.sendTime)
+		if received.isLeading && from == c.state.Leader {
+			c.recordLeaderAnswer()
+		}
 	}
 }
 
@@ -148,6 +194,10 @@ func (c *Core) findQuorumRoundTrip() time.Duration {
 	return c.findQuorumDelay(0, func(voter *voterHealth) time.Duration { return voter.roundTrip })
 }
 
+func (c *Core) estimateNetworkDelay() time.Duration {
+	return c.findQuorumDelay(0, (*voterHealth).getLinkDelay)
+}
+
 func (c *Core) estimateCommitDelay() time.Duration {
-	return min(c.health.storageDelay+c.findQuorumRoundTrip(), maxDelay)
+	return min(c.health.storageDelay+c.estimateNetworkDelay(), maxDelay)
 }

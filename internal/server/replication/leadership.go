@@ -19,6 +19,10 @@ const (
 	slownessDuration  = 600 * time.Millisecond
 	// Any voter leaves requests to the others while its storage delay exceeds a majority's likewise, by storageDelayMargin.
 	storageDelayMargin = 50 * time.Millisecond
+	// The same holds for its network delay. If that recovers within reviewDelay, the requests caused
+	// it and would only overload another voter, so the rule is off for overloadDuration.
+	networkDelayMargin = 25 * time.Millisecond
+	overloadDuration   = 20 * time.Second
 	// For handoverPenalty a former leader offers the delay that it had plus penaltyMargin. If leading
 	// itself makes a replica slow, or all are erratic, the lead therefore visits each voter at most once in that time.
 	handoverPenalty = 2 * time.Minute
@@ -26,7 +30,7 @@ const (
 	// A replica that is still slow between one and two reviewDelay after its hand-over has a fault of its own, and gets no penalty.
 	reviewDelay = 2 * time.Second
 	// A full uplink looks like a faulty link, but would follow the lead, and a hand-over prolongs the overload.
-	// So the leader's round trips do not count for busyDuration after any leader has proposed busyBytesPerSecond.
+	// So for busyDuration after any leader has proposed busyBytesPerSecond, the leader's network counts only while no voter has a penalty.
 	busyBytesPerSecond = 2 << 20
 	busyDuration       = 20 * time.Second
 )
@@ -46,7 +50,9 @@ func (s *slowness) addSample(isExceeded bool, duration time.Duration) {
 }
 
 type leadership struct {
-	commits, storage slowness
+	commits, storage, network slowness
+	// networkHealthyTime is the last at which network was not slow. It is ignored until overloadExpiry.
+	networkHealthyTime, overloadExpiry time.Duration
 	// penaltyDelay is the least delay that this replica offers until penaltyExpiry.
 	penaltyDelay, penaltyExpiry time.Duration
 	// proposedBytes counts from windowStart. Until busyExpiry the leader may itself fill its uplink.
@@ -95,19 +101,19 @@ func (c *Core) tickLeadership() {
 	l, interval := &c.leadership, c.config.GetTickInterval()
 	usualDelay := c.findQuorumDelay(c.health.storageDelay, func(voter *voterHealth) time.Duration { return voter.latest.storageDelay })
 	l.storage.addSample(c.health.storageDelay > slownessFactor*usualDelay+storageDelayMargin, interval)
-	if !c.isLeader() {
+	if c.sampleNetwork(); !c.isLeader() {
 		c.updatePenalty()
 		return
 	}
-	heardCount := 1
+	heardCount, hasPenalizedVoter := 1, false
 	for _, voter := range c.health.voters {
-		if voter.silentTicks < c.getSilenceTimeoutTicks()-1 {
-			heardCount++
+		if voter.silentTicks < c.election.timeoutTicks-1 {
+			heardCount, hasPenalizedVoter = heardCount+1, hasPenalizedVoter || voter.latest.isPenalized
 		}
 	}
 	successor, successorDelay := c.selectSuccessor()
 	ownDelay := c.estimateCommitDelay()
-	if c.isLogBusy() {
+	if c.isLogBusy() && hasPenalizedVoter {
 		ownDelay = c.health.storageDelay
 	}
 	l.commits.addSample(ownDelay > slownessFactor*successorDelay+commitDelayMargin, interval)
@@ -122,6 +128,21 @@ func (c *Core) tickLeadership() {
 		// The penalty stays below maxDelay, so the replica remains a successor for a leader that stops.
 		l.commits, l.penaltyDelay, l.penaltyExpiry = slowness{}, min(ownDelay+penaltyMargin, maxDelay/slownessFactor), c.now+handoverPenalty
 	}
+}
+
+func (c *Core) sampleNetwork() {
+	l, wasSlow := &c.leadership, c.leadership.network.isSlow
+	ownDelay := c.estimateNetworkDelay()
+	usualDelay := c.findQuorumDelay(ownDelay, func(voter *voterHealth) time.Duration { return voter.latest.networkDelay })
+	// Loss on every link makes all estimates erratic, so the majority's must be low.
+	isExceeded := usualDelay < networkDelayMargin && ownDelay > slownessFactor*usualDelay+networkDelayMargin
+	if l.network.addSample(isExceeded && c.now >= l.overloadExpiry, c.config.GetTickInterval()); l.network.isSlow {
+		return
+	}
+	if wasSlow && c.now < l.networkHealthyTime+reviewDelay {
+		l.overloadExpiry = c.now + overloadDuration
+	}
+	l.networkHealthyTime = c.now
 }
 
 // recordEntries takes the entries that the log gains. Committed ones do not count, because they may be an old backlog.
@@ -144,7 +165,7 @@ func (c *Core) recordEntries(entries []*raftpb.Entry) {
 func (c *Core) isLogBusy() bool { return c.now < c.leadership.busyExpiry }
 
 func (c *Core) shouldShedRequests() bool {
-	return c.leadership.isResigned || c.leadership.storage.isSlow
+	return c.leadership.isResigned || c.leadership.storage.isSlow || c.leadership.network.isSlow
 }
 
 func (c *Core) isSlowerThanLeader() bool {

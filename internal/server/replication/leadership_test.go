@@ -25,9 +25,9 @@ func TestServiceResumesAfterTheLeaderFails(t *testing.T) {
 		inject func(*testReplica)
 		maxGap time.Duration
 	}{
-		"killed":       {func(r *testReplica) { r.isStopped, r.refusesConnections = true, true }, 150 * time.Millisecond},
-		"paused":       {func(r *testReplica) { r.isStopped = true }, 400 * time.Millisecond},
-		"outbound cut": {func(r *testReplica) { r.dropsOutbound = true }, 400 * time.Millisecond},
+		"killed":       {func(r *testReplica) { r.isStopped, r.refusesConnections = true, true }, 100 * time.Millisecond},
+		"paused":       {func(r *testReplica) { r.isStopped = true }, 150 * time.Millisecond},
+		"outbound cut": {func(r *testReplica) { r.dropsOutbound = true }, 150 * time.Millisecond},
 		"inbound cut":  {func(r *testReplica) { r.dropsInbound = true }, 400 * time.Millisecond},
 		"inbound cut that fills the TCP window": {func(r *testReplica) {
 			r.dropsInbound = true
@@ -47,6 +47,7 @@ func TestServiceResumesAfterTheLeaderFails(t *testing.T) {
 var slowFaults = map[string]func(*testReplica){
 	"delay": func(r *testReplica) { r.getSendDelay = func() time.Duration { return 200 * time.Millisecond } },
 	"loss": func(r *testReplica) {
+		r.lossPercent = 5
 		// One message in 20 waits for a fast retransmission, and one in 200 for a timeout.
 		r.getSendDelay = func() time.Duration {
 			switch draw := r.group.random.IntN(200); {
@@ -73,11 +74,11 @@ func TestSlowLeaderHandsOverOnce(t *testing.T) {
 				g.Errorf("the term is %d; expected %d", g.findLeader().state.Term, term+1)
 			}
 			for _, r := range g.replicas {
-				if expected := r == leader && name == "disk"; r.GetStatus().ShedsRequests != expected {
+				if expected := r == leader; r.GetStatus().ShedsRequests != expected {
 					g.Errorf("ShedsRequests of replica %c is not %t", r.config.Key[0], expected)
 				}
 			}
-			leader.syncDelay, leader.getSendDelay = 0, func() time.Duration { return 0 }
+			leader.syncDelay, leader.lossPercent, leader.getSendDelay = 0, 0, func() time.Duration { return 0 }
 			if g.runFor(5 * time.Second); leader.GetStatus().ShedsRequests {
 				g.Error("the replica sheds requests after its fault has ended")
 			}
@@ -119,43 +120,77 @@ func TestLeadDoesNotCirculateWhenLeadingMakesSlow(t *testing.T) {
 	})
 }
 
-func TestLeaderThatFillsItsUplinkStays(t *testing.T) {
-	runGroups(t, "delay", func(g *testGroup, leader *testReplica) {
-		leader.update(func() { leader.Propose(g.now, make([]byte, busyBytesPerSecond)) })
-		slowFaults["delay"](leader)
-		if g.runFor(3 * time.Second); g.findLeader() != leader {
-			g.Error("the leader handed over")
+func TestFullUplinkCausesOneHandover(t *testing.T) {
+	runGroups(t, "queue", func(g *testGroup, leader *testReplica) {
+		maxTerm := leader.state.Term + 1
+		leader.update(func() { leader.Propose(g.now, make([]byte, 2*busyBytesPerSecond)) })
+		for _, r := range g.replicas {
+			r.getSendDelay = func() time.Duration { return map[bool]time.Duration{true: 50 * time.Millisecond}[r.isLeader()] }
+		}
+		if g.runFor(15 * time.Second); g.findLeader().state.Term > maxTerm {
+			g.Errorf("the term is %d; expected at most %d", g.findLeader().state.Term, maxTerm)
 		}
 	})
 }
 
-func TestBusyLeaderSurvivesRetransmissionTimeouts(t *testing.T) {
-	runGroups(t, "stall", func(g *testGroup, leader *testReplica) {
-		term := leader.state.Term
-		leader.update(func() { leader.Propose(g.now, make([]byte, busyBytesPerSecond)) })
-		g.runFor(100 * time.Millisecond)
-		stallEnd := g.now + 3*testElectionTimeout/2
-		leader.getSendDelay = func() time.Duration { return max(0, stallEnd-g.now) }
-		if g.runFor(2 * time.Second); g.findLeader().state.Term != term {
-			g.Errorf("the term is %d; expected %d", g.findLeader().state.Term, term)
-		}
-	})
+func TestLeaderSurvivesStalledAppendsForALimitedTime(t *testing.T) {
+	for stall, staysLeader := range map[time.Duration]bool{3 * testElectionTimeout / 2: true, time.Minute: false} {
+		runGroups(t, stall.String(), func(g *testGroup, leader *testReplica) {
+			term := leader.state.Term
+			leader.stallEnd = g.now + stall
+			if g.runFor(2 * time.Second); (g.findLeader().state.Term == term) != staysLeader {
+				g.Errorf("the term went from %d to %d", term, g.findLeader().state.Term)
+			}
+		})
+	}
 }
 
-func TestBusyLeaderIsReplacedWhenItFails(t *testing.T) {
-	for isKilled, maxGap := range map[bool]time.Duration{true: 150 * time.Millisecond, false: 700 * time.Millisecond} {
+func TestBusyLeaderIsReplacedAsFastAsAnIdleOne(t *testing.T) {
+	for _, isKilled := range []bool{true, false} {
 		runGroups(t, fmt.Sprint("killed=", isKilled), func(g *testGroup, leader *testReplica) {
 			leader.update(func() { leader.Propose(g.now, make([]byte, busyBytesPerSecond)) })
-			g.runFor(100 * time.Millisecond)
-			leader.isStopped, leader.refusesConnections = true, isKilled
-			g.runFor(time.Second)
-			successor := g.findLeader()
-			if g.longestGap > maxGap {
-				g.Errorf("the longest gap is %s; expected at most %s", g.longestGap, maxGap)
+			for _, r := range g.replicas { // The followers' logs differ.
+				r.getSendDelay = func() time.Duration { return time.Duration(g.random.IntN(4000)) * time.Microsecond }
 			}
-			slowFaults["delay"](successor)
-			if g.runFor(3 * time.Second); g.findLeader() != successor {
-				g.Error("the successor handed over, although it inherited the load")
+			g.runFor(100 * time.Millisecond)
+			g.replicas[g.random.IntN(len(g.replicas))].dropsInbound = true
+			g.runFor(proposalInterval)
+			for _, r := range g.replicas {
+				r.dropsInbound = false
+			}
+			leader.isStopped, leader.refusesConnections = true, isKilled
+			if g.runFor(time.Second); g.longestGap > 150*time.Millisecond {
+				g.Errorf("the longest gap is %s; expected at most 150ms", g.longestGap)
+			}
+		})
+	}
+}
+
+func TestShortStallsCauseOneElection(t *testing.T) {
+	runGroups(t, "stalls", func(g *testGroup, leader *testReplica) {
+		maxTerm := leader.state.Term + 1
+		for range 10 {
+			stallEnd := g.now + 2*minShortTimeout
+			g.findLeader().getSendDelay = func() time.Duration { return max(0, stallEnd-g.now) }
+			g.runFor(3 * time.Second)
+		}
+		if leader = g.findLeader(); leader.state.Term > maxTerm {
+			g.Errorf("the term is %d; expected at most %d", leader.state.Term, maxTerm)
+		}
+		leader.isStopped, g.longestGap = true, 0
+		if g.runFor(time.Second); g.longestGap > 400*time.Millisecond {
+			g.Errorf("the longest gap during the backoff is %s; expected at most 400ms", g.longestGap)
+		}
+	})
+}
+
+func TestSlowFollowerShedsRequests(t *testing.T) {
+	for name, inject := range slowFaults {
+		runGroups(t, name, func(g *testGroup, leader *testReplica) {
+			follower := g.replicas[(slices.Index(g.replicas, leader)+1)%len(g.replicas)]
+			inject(follower)
+			if g.runFor(3 * time.Second); !follower.GetStatus().ShedsRequests || g.findLeader() != leader || leader.GetStatus().ShedsRequests {
+				g.Errorf("the follower has status %+v and the leader %+v; expected only the first to shed", follower.GetStatus(), leader.GetStatus())
 			}
 		})
 	}

@@ -106,7 +106,8 @@ func (c *Core) step(message *raftpb.Message) {
 		isAccepted = c.resolveSnapshot(message)
 	default:
 	}
-	if isAccepted {
+	isYielded := c.election.isYielding && message.GetType() == raftpb.MsgPreVoteResp && !message.GetReject()
+	if isAccepted && !isYielded {
 		c.recordElectionMessage(message)
 		_ = c.raft.Step(message) // The errors are a local message type and a sender that is no member.
 	}
