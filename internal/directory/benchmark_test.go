@@ -2,7 +2,6 @@ package directory
 
 import (
 	"flag"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"strconv"
@@ -27,19 +26,18 @@ type workload struct {
 	template protocol.WriteWithValue
 }
 
-func newWorkload(b *testing.B, omitValues bool) *workload {
+func newWorkload(b *testing.B) *workload {
 	f := &fixture{t: b, random: rand.New(rand.NewPCG(1, 0)), records: map[string]protocol.WriteWithValue{}}
-	f.store = openStore(b, Options{Path: b.TempDir(), Log: testLog, OmitValues: omitValues})
+	f.store = openStore(b, Options{Path: b.TempDir(), Log: testLog})
 	f.sequence(f.rotatePublisher())
 	return &workload{f.store, f.random, make([]uint32, *keyCount), f.makeWrite("acme/template", f.drawBytes(*valueBytes))}
 }
 
 func formatKey(number int) string { return "acme/package-" + strconv.Itoa(number) }
 
-// drawKey inverts the continuous approximation of a Zipf distribution with exponent 0.99.
-func (w *workload) drawKey() int {
-	const exponent = 1 - 0.99
-	return int(math.Pow(1+w.random.Float64()*(math.Pow(float64(*keyCount), exponent)-1), 1/exponent)) - 1
+// drawZipf returns a rank below count. It inverts the continuous approximation of a Zipf distribution.
+func drawZipf(random *rand.Rand, exponent float64, count int) int {
+	return int(math.Pow(1+random.Float64()*(math.Pow(float64(count+1), 1-exponent)-1), 1/(1-exponent))) - 1
 }
 
 func (w *workload) makeBatch(length int, selectKey func(offset int) int) Batch {
@@ -86,14 +84,14 @@ func runWithCPU(b *testing.B, name string, run func(b *testing.B)) {
 }
 
 func BenchmarkServer(b *testing.B) {
-	w := newWorkload(b, false)
+	w := newWorkload(b)
 	w.writeEveryKey(b)
 	for w.store.database.pebble.Metrics().Compact.NumInProgress > 0 {
 		time.Sleep(100 * time.Millisecond)
 	}
 	keys := make([]string, 1<<21)
 	for index := range keys {
-		keys[index] = formatKey(w.drawKey())
+		keys[index] = formatKey(drawZipf(w.random, 0.99, *keyCount))
 	}
 	runWithCPU(b, "read", func(b *testing.B) {
 		var lookup Lookup
@@ -123,36 +121,6 @@ func BenchmarkServer(b *testing.B) {
 	runWithCPU(b, "tick", func(b *testing.B) {
 		for range b.N {
 			w.sequence(b, Batch{})
-		}
-	})
-	for _, length := range []int{25, 160, 400} {
-		runWithCPU(b, fmt.Sprintf("write/batch=%d", length), func(b *testing.B) {
-			for done := 0; done < b.N; done += length {
-				w.sequence(b, w.makeBatch(length, func(int) int { return w.drawKey() }))
-			}
-		})
-	}
-}
-
-// BenchmarkReplay times an aggregator's work per signed write, in pages of 256.
-func BenchmarkReplay(b *testing.B) {
-	source, follower := newWorkload(b, true), newWorkload(b, true)
-	source.writeEveryKey(b)
-	follower.writeEveryKey(b)
-	b.Run("page=256", func(b *testing.B) {
-		for done := 0; done < b.N; done += 256 {
-			b.StopTimer()
-			batch := source.makeBatch(256, func(int) int { return source.drawKey() })
-			for offset := range batch.Writes {
-				batch.Writes[offset].Write.RegistrationVersion = 0
-				testLog.SignWrite(&batch.Writes[offset].Write, ownerKey)
-			}
-			source.sequence(b, batch)
-			page := fetchPage(b, source.store, follower.store)
-			b.StartTimer()
-			if invalid, err := follower.store.Replay(page, Commit{}); invalid != nil || err != nil {
-				b.Fatalf("Replay returned %+v, %v", invalid, err)
-			}
 		}
 	})
 }

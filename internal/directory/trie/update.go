@@ -71,6 +71,7 @@ func (t *Trie) Undo() {
 	}
 	t.shards = t.undo.shards
 	t.nodeAllocator.blockCount, t.leafAllocator.blockCount = t.undo.nodeBlocks, t.undo.leafBlocks
+	t.undo = undoLog{}
 	for index := range t.shards {
 		t.setShardRoot(index, t.shards[index].subtree)
 	}

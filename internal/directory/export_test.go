@@ -1,0 +1,34 @@
+package directory
+
+import (
+	"github.com/tallyrod/tallyrod/internal/directory/trie"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// These names are for throughput_test.go, which is in another package because it imports follow.
+var (
+	BenchmarkKeyCount            = keyCount
+	TestLog, OwnerKey, ServerKey = testLog, ownerKey, serverKey
+	GetProcessCPU, DrawZipf      = getProcessCPU, drawZipf
+)
+
+// FindVersion returns the version of key in an idle store.
+func (s *Store) FindVersion(key string) uint64 {
+	if leaf := s.current.Load().trie.Find(new(protocol.HashKey(key))); leaf != nil {
+		return leaf.Version
+	}
+	return 0
+}
+
+// ComputeStateRoots returns the state root that an idle store would have after each of writes.
+func (s *Store) ComputeStateRoots(writes []protocol.WriteWithValue) []protocol.Hash {
+	leaves := make([]trie.Leaf, len(writes))
+	for index := range writes {
+		leaves[index] = makeLeaf(&writes[index].Write)
+	}
+	defer s.current.Load().trie.Undo()
+	return s.current.Load().trie.Apply(leaves)
+}
+
+func (s *Store) FormatMetrics() string      { return s.database.pebble.Metrics().String() }
+func (v *ValueStore) FormatMetrics() string { return v.database.pebble.Metrics().String() }
