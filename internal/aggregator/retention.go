@@ -12,7 +12,7 @@ import (
 
 const (
 	maxRetentionInterval = time.Minute
-	// valueRetentionEpochs is how long the values of saved entries stay in the journal, for peers that lag or list.
+	// valueRetentionEpochs is how long, at least, the values of saved entries stay in the journal, for peers that lag or list.
 	valueRetentionEpochs = 2
 )
 
@@ -60,12 +60,16 @@ type sizeSample struct {
 	size uint64
 }
 
-// addSize records the current size. It removes the sizes that are at least age old, and returns the last of those, or 0.
-func (h *sizeHistory) addSize(size uint64, age time.Duration) (expiredSize uint64) {
-	for *h = append(*h, sizeSample{time.Now(), size}); len(*h) > 0 && time.Since((*h)[0].time) >= age; *h = (*h)[1:] {
-		expiredSize = (*h)[0].size
+// addSize records the current size. It returns the last size that is at least age old, or 0, and removes the earlier ones.
+func (h *sizeHistory) addSize(size uint64, age time.Duration) uint64 {
+	*h = append(*h, sizeSample{time.Now(), size})
+	for len(*h) > 1 && time.Since((*h)[1].time) >= age {
+		*h = (*h)[1:]
 	}
-	return expiredSize
+	if oldest := (*h)[0]; time.Since(oldest.time) >= age {
+		return oldest.size
+	}
+	return 0
 }
 
 // pruneEntries drops the entries below size, which have been under a consistent verdict for
@@ -77,12 +81,14 @@ func (a *aggregator) pruneEntries(size uint64) error {
 	return a.log.Prune(size)
 }
 
-// compactValues deletes the values that saved writes have replaced.
+// compactValues deletes the values that saved writes have replaced, at the latest after EntryRetention.
 func (a *aggregator) compactValues() error {
 	ledger := a.node.Genesis.Ledger
 	retention := min(a.config.EntryRetention, valueRetentionEpochs*ledger.EpochDuration())
-	for saved := new(sizeHistory); a.sleep(max(ledger.BlockInterval(), retention/8)); {
-		if err := a.log.values.Compact(saved.addSize(a.ledgerView.Load().final.Progress.Saved.Size, retention)); err != nil {
+	var deletable, expired sizeHistory
+	for a.sleep(ledger.BlockInterval()) {
+		savedSize := a.ledgerView.Load().final.Progress.Saved.Size
+		if err := a.log.values.Compact(deletable.addSize(savedSize, retention), expired.addSize(savedSize, a.config.EntryRetention)); err != nil {
 			return fmt.Errorf("compact values: %w", err)
 		}
 	}

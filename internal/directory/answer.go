@@ -163,17 +163,9 @@ func (s *Store) AnswerRecords(request *protocol.RecordsRequest) (*protocol.Recor
 
 // buildRecordsPage lists each record for which substitute, which may change it, returns true.
 func (s *Store) buildRecordsPage(blobs BlobStore, request *protocol.RecordsRequest, substitute func(*storedRecord) (bool, error)) (*protocol.RecordsResponse, error) {
-	if err := s.runWriter(s.storeRecords); err != nil {
-		return nil, err
-	}
 	const registrationBytes = 256 // apart from the publisher's name, which is part of the record's key
 	listed, response, byteCount := s.current.Load(), new(protocol.RecordsResponse), 0
-	_, end := listed.keyspace.getKindBounds(kindRecord)
-	err := s.database.scan(append(listed.keyspace.makeHashKey(kindRecord, &request.After), 0), end, func(key, value []byte) (err error) {
-		var record storedRecord
-		if err := decodeStored(key, value, &record); err != nil {
-			return err
-		}
+	err := listed.scanRecords(&request.After, func(_ *protocol.Hash, record storedRecord) (err error) {
 		if isListed, err := substitute(&record); err != nil || !isListed {
 			return err
 		}

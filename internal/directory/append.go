@@ -40,8 +40,6 @@ type appender struct {
 	// latest maps a key hash to the position in entries of its latest write.
 	latest        map[protocol.Hash]int
 	registrations map[string]*protocol.Write
-	// isPipelined is Batch.IsPipelined.
-	isPipelined bool
 }
 
 // newAppender starts a batch of at most entryCount entries. The caller is the writer.
@@ -144,11 +142,10 @@ func (a *appender) updateTrie() []protocol.Hash {
 func (a *appender) commit(completeEntries func() []protocol.Hash, needsSync bool) (err error) {
 	defer func() { a.store.unusable = err }()
 	current, changes, firstIndex := a.current, a.store.database.newBatch(), a.next.Head.Size
-	isPipelined := a.isPipelined && len(a.entries) > MinPipelinedWrites
 	current.cache.putPending(current.trie)
 	var cacheOffsets []uint64
 	var records sync.WaitGroup
-	if isPipelined {
+	if len(a.entries) > MinPipelinedWrites {
 		records.Go(func() { cacheOffsets = a.setRecords() })
 	} else {
 		cacheOffsets = a.setRecords()
@@ -157,23 +154,24 @@ func (a *appender) commit(completeEntries func() []protocol.Hash, needsSync bool
 	if records.Wait(); err != nil {
 		return err
 	}
-	for index, offset := range cacheOffsets {
-		current.trie.GetUpdatedLeaf(index).CacheOffset = offset
-	}
-	byteCount := 0
-	for position := range a.entries {
-		byteCount += a.entries[position].stored.countBytes()
-	}
 	a.next.StateRoot, a.next.KeyCount = current.trie.Root(), current.trie.CountLeaves()
-	current.deferred.advance(changes, a.next, byteCount)
-	if isPipelined && !needsSync {
-		return current.startCommit(changes, a.next, func() { a.putEntries(changes, firstIndex) })
+	stored := a.putEntries(changes, firstIndex)
+	if err := current.commit(changes, a.next, needsSync); err != nil {
+		return err
 	}
-	a.putEntries(changes, firstIndex)
-	return current.commit(changes, a.next, needsSync)
+	writeCount, byteCount := 0, 0
+	for position := range a.entries {
+		if byteCount += stored[position].countBytes(); a.entries[position].entry.Write != nil {
+			leaf := current.trie.GetUpdatedLeaf(writeCount)
+			leaf.CacheOffset, leaf.Position = cacheOffsets[writeCount], stored[position].position
+			writeCount++
+		}
+	}
+	a.store.advanceRotation(current, byteCount)
+	return nil
 }
 
-// setRecords updates the registry, the cache and the deferred records, but not the trie.
+// setRecords updates the registry and the cache, but not the trie.
 // It returns the cache offset of each write, or 0 for a superseded one.
 func (a *appender) setRecords() []uint64 {
 	cacheOffsets := make([]uint64, 0, len(a.entries))
@@ -184,15 +182,14 @@ func (a *appender) setRecords() []uint64 {
 		}
 		if a.current.registry.setCurrent(staged.entry.Write); !staged.isSuperseded {
 			offset = a.current.cache.put(staged.leaf.CacheOffset, staged.entry.Write, staged.stored.value)
-			a.current.deferred.add(&staged.leaf.KeyHash, staged.getRecord())
 		}
 		cacheOffsets = append(cacheOffsets, offset)
 	}
 	return cacheOffsets
 }
 
-// putEntries adds the staged entries, registrations and blob references to changes. It reads nothing that a later batch changes.
-func (a *appender) putEntries(changes *batch, firstIndex uint64) {
+// putEntries adds the staged entries, registrations and blob references to changes. Its commit sets the position of each returned entry.
+func (a *appender) putEntries(changes *batch, firstIndex uint64) []storedEntry {
 	entries := make([]storedEntry, len(a.entries))
 	for position := range a.entries {
 		staged := &a.entries[position]
@@ -205,4 +202,5 @@ func (a *appender) putEntries(changes *batch, firstIndex uint64) {
 		}
 	}
 	a.current.logKeyspace.putEntries(changes, firstIndex, entries)
+	return entries
 }

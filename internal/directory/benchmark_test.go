@@ -48,7 +48,7 @@ func (w *workload) makeBatch(length int, selectKey func(offset int) int) Batch {
 		writes[offset] = w.template
 		writes[offset].Write.Key, writes[offset].Write.Version = formatKey(number), uint64(w.versions[number])
 	}
-	return Batch{Writes: writes, IsPipelined: true}
+	return Batch{Writes: writes}
 }
 
 func (w *workload) sequence(b *testing.B, batch Batch) {

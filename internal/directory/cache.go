@@ -2,6 +2,7 @@ package directory
 
 import (
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/tallyrod/tallyrod/internal/directory/offheap"
@@ -37,6 +38,8 @@ type recordCache struct {
 	ring []byte
 	// end is the offset of the next slot. Offsets never wrap. They start at len(ring)+slotAlignment, so 0 is evicted.
 	end uint64
+	// isPreloaded says that preload has filled the ring.
+	isPreloaded atomic.Bool
 
 	mutex        sync.Mutex
 	pending      []*storedRecord
@@ -106,11 +109,15 @@ func (s *slot) fill(inline []byte, capacity uint16, write *protocol.Write, value
 
 // preload caches record unless the ring is full, and returns its offset or 0. Calls may be concurrent.
 func (c *recordCache) preload(record *storedRecord) uint64 {
+	if c.isPreloaded.Load() {
+		return 0
+	}
 	capacity := getSlotCapacity(record.value)
 	c.mutex.Lock()
 	offset := c.end
 	if offset+slotBytes+MaxInlineValueBytes > 2*uint64(len(c.ring)) {
 		c.mutex.Unlock()
+		c.isPreloaded.Store(true)
 		return 0
 	}
 	c.end += slotBytes + capacity

@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyrod/tallyrod/internal/directory/commitlog"
 	"github.com/tallyrod/tallyrod/internal/platform/kvstore"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -27,64 +27,90 @@ func corruptf(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %w", ErrCorrupt, fmt.Errorf(format, arguments...))
 }
 
-// database wraps Pebble, which panics when it is used after Close or when a commit fails.
+// database is an ordered map in Pebble whose write-ahead log is a commit log. That log is also the only
+// copy of the appended entries, so Pebble never rewrites them. See journal/write-ceiling.md.
+// Pebble panics when it is used after Close or when it cannot write its manifest.
 type database struct {
-	pebble *pebble.DB
+	pebble  *pebble.DB
+	options *pebble.Options
+	path    string
+	// log is nil during the recovery.
+	log atomic.Pointer[commitlog.Log]
 	// gate is read-locked by each call and write-locked for ever by close.
 	gate sync.RWMutex
-	// failure is a commit error or a checksum mismatch. No commit follows it.
+	// failure is a write error or a checksum mismatch. No commit follows it.
 	failure atomic.Pointer[error]
 	// hasPanicked means that Pebble may still hold a lock that its Close needs.
 	hasPanicked atomic.Bool
-	// background is the latest commit of startCommit, or nil.
-	background atomic.Pointer[backgroundCommit]
+	// backgroundErrors ends the wait for a flush, which Pebble would retry for ever.
+	backgroundErrors chan error
+
+	// commitMutex gives the commit log and Pebble the same order. It guards appendErr and entryEnds.
+	commitMutex sync.Mutex
+	appendErr   error
+	// entryEnds maps the start of a file of the commit log to the index after its highest entry.
+	entryEnds map[uint64]uint64
+	// flushedPosition is a position in the commit log that no recovery will precede.
+	flushedPosition atomic.Uint64
+	// deletedIndex is an index below which entries may be missing from the commit log.
+	deletedIndex          atomic.Uint64
+	isSyncing, isFlushing atomic.Bool
 }
 
-type backgroundCommit struct {
-	done chan struct{}
-	err  error
-}
-
-// Sizes of a memtable. Pebble preallocates several write-ahead log files of that size.
+// Sizes of the block cache, from which Pebble deducts its memtables.
 const (
-	logMemTableBytes   = 64 << 20
-	valueMemTableBytes = 16 << 20
+	logCacheBytes   = 256 << 20
+	valueCacheBytes = 80 << 20
 )
 
-func openDatabase(path string, fileSystem vfs.FS, memTableBytes int64) (*database, error) {
-	opened := new(database)
-	options := &pebble.Options{
-		// The default listener panics; with this one, the read that found the mismatch returns an error.
-		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-			opened.failure.Store(new(corruptf("file %q: %w", info.Path, info.Details)))
-		}},
-		FS: bufferedTableFS{kvstore.ManifestSyncingFS{FS: fileSystem}}, Logger: quietLogger{},
+// openDatabase opens or creates the database of the store at path. options has the file system and the limits.
+func openDatabase(path string, options *Options, cacheBytes int64) (*database, error) {
+	d := &database{path: path, backgroundErrors: make(chan error), entryEnds: map[uint64]uint64{}}
+	d.options = &pebble.Options{
+		EventListener: &pebble.EventListener{
+			// The default listener panics; with this one, the read that found the mismatch returns an error.
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				d.failure.Store(new(corruptf("file %q: %w", info.Path, info.Details)))
+			},
+			BackgroundError: d.reportBackgroundError,
+		},
+		FS: &tableFS{kvstore.ManifestSyncingFS{FS: options.FileSystem}, d.syncBeforeTable}, Logger: quietLogger{}, DisableWAL: true,
 		FormatMajorVersion: pebble.FormatValueSeparation, // FormatNewest would convert stores at a library upgrade
-		// Pebble deducts its memtables, usually two, from the block cache.
-		CacheSize: 5 * memTableBytes, MemTableSize: uint64(memTableBytes), MemTableStopWritesThreshold: 4,
+		CacheSize:          cacheBytes, MemTableSize: uint64(cacheBytes / 8), MemTableStopWritesThreshold: 6,
 		// The tables of a sorted load do not overlap. Without a limit on their count they stay in level 0, and the first writes rewrite them all.
-		L0CompactionThreshold: 16, L0CompactionFileThreshold: 64, L0StopWritesThreshold: 64, LBaseMaxBytes: 512 << 20, BytesPerSync: 4 << 20,
+		L0CompactionThreshold: 16, L0CompactionFileThreshold: 64, L0StopWritesThreshold: 64, LBaseMaxBytes: 512 << 20, BytesPerSync: tableSyncBytes,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 4 },
 	}
-	options.TargetFileSizes[0] = 16 << 20
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	d.options.TargetFileSizes[0] = 16 << 20
+	d.options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	d.options.Experimental.DisableIngestAsFlushable = func() bool { return true } // Only Pebble's own write-ahead log would make that durable.
 	// Hashes and signatures do not compress.
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	d.options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	d.options.EnsureDefaults()
 	var err error
-	if opened.pebble, err = pebble.Open(path, options); err != nil {
-		return nil, fmt.Errorf("open directory store %q: %w", path, err)
-	}
-	return opened, nil
-}
-
-// acquire delays close until release. Calls may nest. It first waits for the commit of
-// startCommit and returns its error, so no call sees the database without that commit.
-func (d *database) acquire() error {
-	if background := d.background.Load(); background != nil {
-		if <-background.done; background.err != nil {
-			return background.err
+	if d.pebble, err = pebble.Open(d.joinPath("database"), d.options); err == nil {
+		if err = d.recoverCommits(options.logFileBytes); err != nil {
+			err = errors.Join(err, d.pebble.Close())
 		}
 	}
+	if err != nil {
+		return nil, fmt.Errorf("open directory store %q: %w", path, err)
+	}
+	return d, nil
+}
+
+func (d *database) joinPath(name string) string { return d.options.FS.PathJoin(d.path, name) }
+
+func (d *database) reportBackgroundError(err error) {
+	slog.Error("storage engine error", "error", err)
+	select {
+	case d.backgroundErrors <- err:
+	default:
+	}
+}
+
+// acquire delays close until release. Calls may nest.
+func (d *database) acquire() error {
 	if !d.gate.TryRLock() {
 		return ErrClosed
 	}
@@ -95,10 +121,11 @@ func (d *database) release() { d.gate.RUnlock() }
 
 func (d *database) close() error {
 	d.gate.Lock()
-	if d.hasPanicked.Load() {
-		return d.getFailure()
+	err := errors.Join(d.getFailure(), d.log.Load().Sync())
+	if !d.hasPanicked.Load() {
+		err = errors.Join(err, d.pebble.Close())
 	}
-	return errors.Join(d.getFailure(), d.pebble.Close())
+	return errors.Join(err, d.log.Load().Close())
 }
 
 func (d *database) getFailure() error {
@@ -108,58 +135,12 @@ func (d *database) getFailure() error {
 	return nil
 }
 
-// batch is a set of changes that commit applies atomically.
-type batch struct {
-	pebble *pebble.Batch
-	buffer []byte
-}
-
-// batchPool keeps the buffers of committed batches.
-var batchPool = sync.Pool{New: func() any { return new(batch) }}
-
-func (d *database) newBatch() *batch {
-	changes := batchPool.Get().(*batch)
-	changes.pebble = d.pebble.NewBatch()
-	return changes
-}
-
-// The methods of an unindexed pebble.Batch never return an error.
-
-func (b *batch) setBytes(key, value []byte)    { _ = b.pebble.Set(key, value, nil) }
-func (b *batch) delete(key []byte)             { _ = b.pebble.Delete(key, nil) }
-func (b *batch) deleteRange(begin, end []byte) { _ = b.pebble.DeleteRange(begin, end, nil) }
-
-func (b *batch) set(key []byte, message wire.Message) {
-	b.buffer = wire.Append(b.buffer[:0], message)
-	b.setBytes(key, b.buffer)
-}
-
-// commit applies and releases changes. With sync, it also makes every earlier commit durable.
-func (d *database) commit(changes *batch, sync bool) error {
+// runWrite runs write unless the database is closed or has failed. An error or a panic of write is such a failure.
+func (d *database) runWrite(write func() error) (err error) {
 	if err := d.acquire(); err != nil {
 		return err
 	}
 	defer d.release()
-	return d.commitAcquired(changes, sync)
-}
-
-// startCommit calls complete and then commits changes without a sync, both on another goroutine. Only the writer calls it.
-func (d *database) startCommit(changes *batch, complete func()) error {
-	if err := d.acquire(); err != nil {
-		return err
-	}
-	background := &backgroundCommit{done: make(chan struct{})}
-	d.background.Store(background)
-	go func() {
-		defer d.release()
-		defer close(background.done)
-		complete()
-		background.err = d.commitAcquired(changes, false)
-	}()
-	return d.getFailure()
-}
-
-func (d *database) commitAcquired(changes *batch, sync bool) (err error) {
 	if err := d.getFailure(); err != nil {
 		return err
 	}
@@ -168,17 +149,22 @@ func (d *database) commitAcquired(changes *batch, sync bool) (err error) {
 			d.hasPanicked.Store(true)
 			err = fmt.Errorf("%v", cause)
 		}
-		if err != nil {
-			failure := fmt.Errorf("directory store must be reopened after a failed commit: %w", err)
-			d.failure.Store(&failure)
-			err = failure
+		if err != nil && !errors.Is(err, ErrClosed) {
+			d.failure.CompareAndSwap(nil, new(fmt.Errorf("directory store must be reopened after a failed commit: %w", err)))
+			err = d.getFailure()
 		}
 	}()
-	defer batchPool.Put(changes)
-	if changes.pebble.Empty() {
-		_ = changes.pebble.LogData(nil, nil) // Pebble does not sync for an empty batch.
+	return write()
+}
+
+// startTask calls runWrite on another goroutine, unless isRunning says that an earlier one has not returned.
+func (d *database) startTask(isRunning *atomic.Bool, task func() error) {
+	if isRunning.CompareAndSwap(false, true) {
+		go func() {
+			defer isRunning.Store(false)
+			_ = d.runWrite(task) // The next commit returns the error.
+		}()
 	}
-	return errors.Join(changes.pebble.Commit(&pebble.WriteOptions{Sync: sync}), changes.pebble.Close())
 }
 
 // get decodes the value at key into message and reports whether key exists.

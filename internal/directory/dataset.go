@@ -2,15 +2,11 @@ package directory
 
 import (
 	"bytes"
-	"runtime"
 	"slices"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallyrod/tallyrod/internal/directory/trie"
 	"github.com/tallyrod/tallyrod/protocol"
-	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // dataset is the whole content of a store. A Loader or Import fills the next
@@ -22,7 +18,7 @@ type dataset struct {
 	hashes                *hashTree
 	trie                  *trie.Trie
 	cache                 *recordCache
-	deferred              deferredRecords
+	deferred              *deferredRecords
 	registry              registry
 }
 
@@ -38,18 +34,8 @@ func (d *dataset) makeNextState(commit Commit) (*state, error) {
 
 // commit stores changes with next, then publishes next.
 func (d *dataset) commit(changes *batch, next *state, sync bool) error {
-	changes.set(stateKey, next)
+	changes.setState(next)
 	if err := d.database.commit(changes, sync); err != nil {
-		return err
-	}
-	d.publish(next)
-	return nil
-}
-
-// startCommit is commit without a sync. It overlaps complete, which adds to changes, and the database's work with the caller's next steps.
-func (d *dataset) startCommit(changes *batch, next *state, complete func()) error {
-	changes.set(stateKey, next)
-	if err := d.database.startCommit(changes, complete); err != nil {
 		return err
 	}
 	d.publish(next)
@@ -103,7 +89,7 @@ func (s *Store) loadDataset(stored state) (*dataset, error) {
 		trie:   trie.New(), cache: newRecordCache(s.options.CacheBytes),
 		registry: registry{map[registrationID]*protocol.Write{}, map[string]*protocol.Write{}},
 	}
-	for _, step := range []func(*dataset, *state) error{s.loadLog, s.loadRegistrations, s.recoverRecords, s.loadRecords} {
+	for _, step := range []func(*dataset, *state) error{s.loadLog, s.loadRegistrations, s.loadRotation, s.loadRecords} {
 		if err := step(loaded, &stored); err != nil {
 			loaded.free()
 			return nil, err
@@ -176,73 +162,9 @@ func (s *Store) loadRegistrations(loaded *dataset, _ *state) error {
 	return nil
 }
 
-func (s *Store) loadRecords(loaded *dataset, stored *state) error {
-	var group errgroup.Group
-	var shards [trie.ShardCount]loadedShard
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index := range shards {
-		group.Go(func() (err error) {
-			shards[index], err = s.loadShard(loaded, index)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	stored.Usage = Usage{}
-	for _, shard := range shards {
-		stored.StoredBytes, stored.MaxStoredBytes = stored.StoredBytes+shard.StoredBytes, max(stored.MaxStoredBytes, shard.MaxStoredBytes)
-		for _, registration := range shard.registrations {
-			loaded.registry.setCurrent(registration)
-		}
-	}
-	if loaded.trie.Rehash(); loaded.trie.Root() != stored.StateRoot {
-		return corruptf("%d records hash to state root %s; expected %s", loaded.trie.CountLeaves(), loaded.trie.Root(), stored.StateRoot)
-	}
-	return nil
-}
-
-// loadedShard summarizes the records of one shard of the trie.
-type loadedShard struct {
-	Usage
-	registrations []*protocol.Write
-}
-
-func (s *Store) loadShard(loaded *dataset, shard int) (summary loadedShard, err error) {
-	begin, end := loaded.keyspace.getKindBounds(kindRecord)
-	if shard < trie.ShardCount-1 {
-		end = []byte{begin[0], begin[1], byte((shard + 1) * 256 / trie.ShardCount)}
-	}
-	begin = append(begin, byte(shard*256/trie.ShardCount))
-	var record storedRecord
-	var buffer []byte
-	hasSpace := true
-	err = s.database.scan(begin, end, func(key, value []byte) error {
-		record = storedRecord{}
-		if err := decodeStored(key, value, &record); err != nil {
-			return err
-		}
-		buffer = wire.Append(buffer[:0], &record.write)
-		leaf := trie.Leaf{Version: record.write.Version, EntryLink: record.links.entry, SkipLink: record.links.skip, ValueBytes: record.value.length}
-		leaf.KeyHash, leaf.RecordHash = protocol.HashKey(record.write.Key), protocol.HashBytes(buffer)
-		if string(key[2:]) != string(leaf.KeyHash[:]) {
-			return corruptf("record of key %q is at database key %x", record.write.Key, key)
-		}
-		if err := s.checkRecord(loaded, &record); err != nil {
-			return err
-		}
-		if _, isRegistration := getRegisteredName(record.write.Key); isRegistration {
-			summary.registrations = append(summary.registrations, new(record.write))
-		}
-		summary.Usage = summary.addWrite(&record.write, record.value, new(trie.Leaf))
-		if hasSpace {
-			leaf.CacheOffset = loaded.cache.preload(&record)
-			hasSpace = leaf.CacheOffset != 0
-		}
-		loaded.trie.Load(&leaf)
-		return nil
-	})
-	return summary, err
+func (s *Store) loadRotation(loaded *dataset, stored *state) (err error) {
+	loaded.deferred = &deferredRecords{database: s.database, keyspace: loaded.keyspace, scanEntries: loaded.scanEntries, minStepBytes: s.options.minStepBytes}
+	return loaded.deferred.load(stored.recordsSize, stored.Head.Size)
 }
 
 // checkRecord checks what the state root does not cover: the inline value and the registration.

@@ -4,140 +4,215 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 
+	"github.com/tallyrod/tallyrod/internal/directory/commitlog"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// A write's entry holds all of its record, so the record reaches the database
-// later: sorted, and once for all the writes of its key meanwhile. The partitions
-// of the key hashes are stored in rotation, which keeps each commit short. After
-// a restart, the entries from state.recordsSize on restore what was not stored.
-// See journal/directory-storage.md.
+// A write's entry holds all of its record, so the record reaches Pebble much later: sorted, and once for
+// all the writes of its key meanwhile (rotation.go). Until then it is read from the commit log.
 
-const (
-	// partitionCount partitions are selected by the first byte of the key hash.
-	partitionCount = 256
-	// partitionStepBytes of appended entries and values advance the rotation by one partition.
-	// A rotation, 32 MiB, bounds both the deferred records and the entries that Open reads.
-	partitionStepBytes = 128 << 10
-)
+// partitionCount partitions are selected by the first byte of the key hash.
+const partitionCount = 256
 
-// deferredRecords holds the records that are newer than the database's. Its owner's stateMutex guards it.
+// deferredRecords is an index of the writes that are newer than the stored records. It reads them from the log, so appending does not change it.
 type deferredRecords struct {
-	partitions [partitionCount]partition
-	// next is the partition that has waited longest.
-	next int
-	// appendedBytes have not advanced the rotation yet.
-	appendedBytes int
-	// scratch is the argument of the encoder, which would otherwise be allocated for each record.
-	scratch storedRecord
+	database     *database
+	keyspace     keyspace
+	scanEntries  entryScanner
+	minStepBytes uint64
+
+	// isRotating and unscannedBytes belong to Store.advanceRotation.
+	isRotating     atomic.Bool
+	unscannedBytes uint64
+	// storeMutex serializes the steps of the rotation.
+	storeMutex sync.Mutex
+
+	// mutex guards the fields below.
+	mutex    sync.Mutex
+	rotation rotation
+	// partitions have the writes from their stored size up to scannedSize.
+	partitions  [partitionCount]partition
+	scannedSize uint64
+	// stepBytes is the size of the entries and values that were scanned since the latest step.
+	stepBytes uint64
 }
 
+// deferredWrite has the position of a write's entry in the commit log. Positions ascend with the entries' indexes.
+type deferredWrite struct {
+	keyHash  protocol.Hash
+	position uint64
+}
+
+// compareWrites orders by key hash, and then the latest write first.
+func compareWrites(left, right deferredWrite) int {
+	if order := cmp.Compare(binary.BigEndian.Uint64(left.keyHash[:]), binary.BigEndian.Uint64(right.keyHash[:])); order != 0 {
+		return order
+	}
+	return cmp.Or(bytes.Compare(left.keyHash[:], right.keyHash[:]), cmp.Compare(right.position, left.position))
+}
+
+// partition shares its slices with clones and readers, so their elements never change.
 type partition struct {
-	// data holds a key hash and an encoded storedRecord for each of spans, oldest first.
-	data  []byte
-	spans []recordSpan
-	// storedSize is the log size at which the partition was last stored.
-	storedSize uint64
+	// sorted has the latest write of each key, apart from those in recent.
+	sorted, recent []deferredWrite
 }
 
-type recordSpan struct {
-	keyPrefix  uint64
-	begin, end int
-}
-
-func (p *partition) getKeyHash(span recordSpan) *protocol.Hash {
-	return (*protocol.Hash)(p.data[span.begin:])
-}
-
-func (p *partition) getRecord(span recordSpan) []byte {
-	return p.data[span.begin+len(protocol.Hash{}) : span.end]
-}
-
-func (d *deferredRecords) add(keyHash *protocol.Hash, record storedRecord) {
-	target := &d.partitions[keyHash[0]]
-	begin := len(target.data)
-	d.scratch = record
-	target.data = wire.Append(append(target.data, keyHash[:]...), &d.scratch)
-	target.spans = append(target.spans, recordSpan{binary.BigEndian.Uint64(keyHash[:]), begin, len(target.data)})
-}
-
-// find returns the latest encoded record of keyHash, or nil.
-func (d *deferredRecords) find(keyHash *protocol.Hash) []byte {
-	source, keyPrefix := &d.partitions[keyHash[0]], binary.BigEndian.Uint64(keyHash[:])
-	for _, span := range slices.Backward(source.spans) {
-		if span.keyPrefix == keyPrefix && *source.getKeyHash(span) == *keyHash {
-			return source.getRecord(span)
+// sortWrites returns the latest write of each key, in the order of the key hashes.
+func (p *partition) sortWrites() []deferredWrite {
+	if len(p.recent) == 0 {
+		return p.sorted
+	}
+	// The merge fills merged from its start, and never overtakes the unread part of recent.
+	merged, older := slices.Concat(p.sorted, p.recent), p.sorted
+	recent := merged[len(older):]
+	slices.SortFunc(recent, compareWrites)
+	for index := 0; len(older) > 0; index++ {
+		if len(recent) > 0 && compareWrites(recent[0], older[0]) < 0 {
+			merged[index], recent = recent[0], recent[1:]
+		} else {
+			merged[index], older = older[0], older[1:]
 		}
 	}
-	return nil
+	*p = partition{sorted: slices.CompactFunc(merged, func(left, right deferredWrite) bool { return left.keyHash == right.keyHash })}
+	return p.sorted
 }
 
-// advance moves to changes the partitions that are due after byteCount more bytes of entries.
-func (d *deferredRecords) advance(changes *batch, next *state, byteCount int) {
-	d.appendedBytes += byteCount
-	d.moveToBatch(changes, next, min(partitionCount, d.appendedBytes/partitionStepBytes))
-	d.appendedBytes %= partitionStepBytes
-}
-
-// moveToBatch moves count partitions to changes, and sets next.recordsSize. next is the state that changes will commit.
-func (d *deferredRecords) moveToBatch(changes *batch, next *state, count int) {
-	for range count {
-		d.partitions[d.next].moveToBatch(changes, next)
-		d.next = (d.next + 1) % partitionCount
+// clone returns a copy that reads further entries with scanEntries. The caller holds mutex.
+func (d *deferredRecords) clone(scanEntries entryScanner) *deferredRecords {
+	copied := &deferredRecords{database: d.database, keyspace: d.keyspace, scanEntries: scanEntries, rotation: d.rotation, scannedSize: d.scannedSize}
+	for index, source := range &d.partitions {
+		copied.partitions[index] = partition{source.sorted, slices.Clip(source.recent)}
 	}
-	next.recordsSize = d.partitions[d.next].storedSize
+	return copied
 }
 
-func (p *partition) moveToBatch(changes *batch, next *state) {
-	slices.SortFunc(p.spans, func(left, right recordSpan) int {
-		if left.keyPrefix != right.keyPrefix {
-			return cmp.Compare(left.keyPrefix, right.keyPrefix)
+// extend adds the entries below size, until isDone, which may be nil, returns true. The caller holds mutex.
+func (d *deferredRecords) extend(size uint64, isDone func() bool) error {
+	stepSize := slices.Max(d.rotation[:])
+	return d.scanEntries(d.scannedSize, size, func(index uint64, stored *storedEntry) error {
+		if isDone != nil && isDone() {
+			return errStopScan
 		}
-		return cmp.Or(bytes.Compare(p.getKeyHash(left)[:], p.getKeyHash(right)[:]), right.begin-left.begin)
+		entry, err := decodeEntry(index, stored)
+		if err != nil {
+			return err
+		}
+		if d.scannedSize = index + 1; index >= stepSize {
+			d.stepBytes += uint64(len(stored.encoded)) + stored.value.length
+		}
+		if entry.Write == nil {
+			return nil
+		}
+		if keyHash := protocol.HashKey(entry.Write.Key); index >= d.rotation[keyHash[0]] {
+			target := &d.partitions[keyHash[0]]
+			target.recent = append(target.recent, deferredWrite{keyHash, stored.position})
+		}
+		return nil
 	})
-	var key []byte
-	for index, span := range p.spans {
-		if keyHash := p.getKeyHash(span); index == 0 || *keyHash != *p.getKeyHash(p.spans[index-1]) {
-			key = append(append(key[:0], byte(next.keyspace), kindRecord), keyHash[:]...)
-			changes.setBytes(key, p.getRecord(span))
-		}
-	}
-	if p.data, p.spans, p.storedSize = p.data[:0], p.spans[:0], next.Head.Size; cap(p.data) > 2*partitionStepBytes {
-		p.data, p.spans = nil, nil // A hot key made it larger than its share.
-	}
 }
 
-// storeRecords brings every record in the database up to date. The caller is the writer.
-func (s *Store) storeRecords(current *dataset) error {
-	next := *current.state.Load()
-	if next.recordsSize == next.Head.Size {
+// readRecord fills the zero record from the entry of write, and then it points into *buffer. It uses the stored
+// record if the position is 0, or if the entry has been deleted, which happens only after its record is stored.
+// The caller has acquired the database.
+func (d *deferredRecords) readRecord(write *deferredWrite, buffer *[]byte, record *storedRecord) (found bool, err error) {
+	logged, err := &loggedEntry{storedEntry: new(storedEntry)}, commitlog.ErrMissing
+	if write.position != 0 {
+		err = d.database.readLoggedEntry(write.position, buffer, logged)
+	}
+	if errors.Is(err, commitlog.ErrMissing) {
+		return d.database.get(d.keyspace.makeHashKey(kindRecord, &write.keyHash), record)
+	} else if err != nil {
+		return false, err
+	}
+	entry, err := decodeEntry(logged.index, logged.storedEntry)
+	if err == nil && entry.Write != nil {
+		*record = logged.makeRecord(logged.index, entry.Write)
+	}
+	return entry.Write != nil, err
+}
+
+// recordEncoder reuses its buffers to turn deferred writes into database pairs.
+type recordEncoder struct {
+	*deferredRecords
+	record            storedRecord
+	input, key, value []byte
+}
+
+// visitPair passes the key and the value of the record of write to visit.
+func (e *recordEncoder) visitPair(write *deferredWrite, visit func(key, value []byte) error) error {
+	e.record = storedRecord{}
+	if found, err := e.readRecord(write, &e.input, &e.record); err != nil {
+		return err
+	} else if !found {
+		return corruptf("position %d of the commit log has no write of key hash %s", write.position, write.keyHash)
+	}
+	e.key, e.value = append(append(e.key[:0], byte(e.keyspace), kindRecord), write.keyHash[:]...), wire.Append(e.value[:0], &e.record)
+	return visit(e.key, e.value)
+}
+
+// scan visits the pairs of kindRecord from the database key begin on, as if the writes below size were stored. scanStored reads those that are.
+func (d *deferredRecords) scan(scanStored scanFunction, size uint64, begin []byte, visit func(key, value []byte) error) (err error) {
+	encoder, first := &recordEncoder{deferredRecords: d}, 0
+	if len(begin) > 2 {
+		first = int(begin[2])
+	}
+	for index := first; index < partitionCount && err == nil; index++ {
+		end := []byte{byte(d.keyspace), kindRecord, byte(index + 1)}
+		if index == partitionCount-1 {
+			_, end = d.keyspace.getKindBounds(kindRecord)
+		}
+		// A write leaves its partition only after its record is stored, so the partition is read first.
+		d.mutex.Lock()
+		err = d.extend(size, nil)
+		writes := d.partitions[index].sortWrites()
+		if d.mutex.Unlock(); err == nil {
+			err, begin = encoder.mergePairs(scanStored, begin, end, writes, visit), end
+		}
+	}
+	if errors.Is(err, errStopScan) {
 		return nil
 	}
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	changes := s.database.newBatch()
-	current.deferred.moveToBatch(changes, &next, partitionCount)
-	s.unusable = current.commit(changes, &next, false)
-	return s.unusable
+	return err
 }
 
-// recoverRecords stores the records of the entries from stored.recordsSize on. loadRecords then verifies them with the others.
-func (s *Store) recoverRecords(loaded *dataset, stored *state) error {
-	err := loaded.scanEntries(stored.recordsSize, stored.Head.Size, func(index uint64, found *storedEntry) error {
-		entry, err := decodeEntry(index, found)
-		if err == nil && entry.Write != nil {
-			position := found.previous.advance(index, entry.Write.Version)
-			loaded.deferred.add(new(protocol.HashKey(entry.Write.Key)), storedRecord{*entry.Write, position, found.value})
+// mergePairs visits the union of the stored pairs in [begin, end) and writes, which replace them. It also returns errStopScan.
+func (e *recordEncoder) mergePairs(scanStored scanFunction, begin, end []byte, writes []deferredWrite, visit func(key, value []byte) error) (err error) {
+	compareKey := func(write deferredWrite, key []byte) int { return bytes.Compare(write.keyHash[:], key[2:]) }
+	skippedCount, _ := slices.BinarySearchFunc(writes, begin, compareKey)
+	writes = writes[skippedCount:]
+	scanErr := scanStored(begin, end, func(key, value []byte) error {
+		isReplaced := false
+		for ; err == nil && len(writes) > 0 && compareKey(writes[0], key) <= 0; writes = writes[1:] {
+			isReplaced, err = compareKey(writes[0], key) == 0, e.visitPair(&writes[0], visit)
+		}
+		if err == nil && !isReplaced {
+			err = visit(key, value)
 		}
 		return err
 	})
-	if err != nil {
-		return corruptf("entries from index %d, which hold the latest records: %w", stored.recordsSize, err)
+	for err = cmp.Or(scanErr, err); err == nil && len(writes) > 0; writes = writes[1:] {
+		err = e.visitPair(&writes[0], visit)
 	}
-	changes := s.database.newBatch()
-	loaded.deferred.moveToBatch(changes, stored, partitionCount)
-	return s.database.commit(changes, false)
+	return err
+}
+
+// scanRecords visits the records whose key hash is above after, in order. Each is at least as recent as the log was at the call.
+func (d *dataset) scanRecords(after *protocol.Hash, visit func(keyHash *protocol.Hash, record storedRecord) error) error {
+	if err := d.database.acquire(); err != nil {
+		return err
+	}
+	defer d.database.release()
+	return d.deferred.scan(d.database.scan, d.state.Load().Head.Size, append(d.keyspace.makeHashKey(kindRecord, after), 0), func(key, value []byte) error {
+		var record storedRecord
+		if err := decodeStored(key, value, &record); err != nil {
+			return err
+		}
+		return visit(new(protocol.HashKey(record.write.Key)), record)
+	})
 }

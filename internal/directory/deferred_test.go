@@ -11,7 +11,7 @@ import (
 
 func TestRecordsSurviveCrashesDuringRotations(t *testing.T) {
 	const batchWrites, valueBytes = 16, MaxInlineValueBytes / 2
-	const rotationBatches = partitionCount * partitionStepBytes / (batchWrites * valueBytes)
+	const rotationBatches = partitionCount * testStepBytes / (batchWrites * valueBytes)
 	f := newFixture(t, 30)
 	for round := range 5 * rotationBatches / 2 {
 		writes := make([]protocol.WriteWithValue, batchWrites)
@@ -19,6 +19,7 @@ func TestRecordsSurviveCrashesDuringRotations(t *testing.T) {
 			writes[index] = f.makeWrite(fmt.Sprint("acme/", f.random.IntN(1+f.random.IntN(400))), f.drawBytes(valueBytes))
 		}
 		f.sequence(writes...)
+		testutil.RequireNoError(t, f.store.storeRecords(f.store.current.Load(), f.store.Size(), 0)) // Completes the due steps.
 		stored := f.store.current.Load().state.Load()
 		if tail, limit := stored.Head.Size-stored.recordsSize, uint64((rotationBatches+1)*(batchWrites+1)); tail > limit {
 			t.Fatalf("round %d: recovery would read %d entries; the limit is %d", round, tail, limit)

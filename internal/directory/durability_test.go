@@ -103,7 +103,11 @@ func TestDiskErrors(t *testing.T) {
 // flipStoredByte changes the first stored copy of content among the database values of one kind.
 func flipStoredByte(t *testing.T, store *Store, kind byte, content []byte) {
 	if kind == kindRecord {
-		testutil.RequireNoError(t, store.runWriter(store.storeRecords))
+		storeAllRecords(t, store)
+	} else if kind == kindSegment {
+		testutil.RequireNoError(t, store.database.flush())
+		flipFileByte(t, store.options.FileSystem, "store/commits", content)
+		return
 	}
 	changes := store.database.newBatch()
 	begin, end := store.current.Load().keyspace.getKindBounds(kind)
@@ -121,6 +125,22 @@ func flipStoredByte(t *testing.T, store *Store, kind byte, content []byte) {
 		t.Fatalf("no value of kind %c contains %x", kind, content)
 	}
 	testutil.RequireNoError(t, store.database.commit(changes, true))
+}
+
+// flipFileByte changes the first copy of content in each file of directory.
+func flipFileByte(t *testing.T, fileSystem vfs.FS, directory string, content []byte) {
+	names, err := fileSystem.List(directory)
+	testutil.RequireNoError(t, err)
+	for _, name := range names {
+		file, err := fileSystem.OpenReadWrite(directory+"/"+name, vfs.WriteCategoryUnspecified)
+		testutil.RequireNoError(t, err)
+		data, err := io.ReadAll(file)
+		testutil.RequireNoError(t, err)
+		if offset := bytes.Index(data, content); offset >= 0 {
+			_, err = file.WriteAt([]byte{^content[0]}, int64(offset))
+		}
+		testutil.RequireNoError(t, errors.Join(err, file.Close()))
+	}
 }
 
 func TestCorruptionIsAnError(t *testing.T) {
@@ -179,24 +199,9 @@ func TestYetiCorruptTableIsAnError(t *testing.T) {
 	f := newFixture(t, 24)
 	value := f.drawBytes(100)
 	f.sequence(f.makeWrite("acme/a", value))
-	testutil.RequireNoError(t, f.store.database.pebble.Flush())
+	storeAllRecords(t, f.store)
 	testutil.RequireNoError(t, f.store.Close())
-	fileSystem := f.store.options.FileSystem
-	names, err := fileSystem.List("store/database")
-	testutil.RequireNoError(t, err)
-	for _, name := range names {
-		if !strings.HasSuffix(name, ".sst") {
-			continue
-		}
-		file, err := fileSystem.OpenReadWrite("store/database/"+name, vfs.WriteCategoryUnspecified)
-		testutil.RequireNoError(t, err)
-		content, err := io.ReadAll(file)
-		testutil.RequireNoError(t, err)
-		if offset := bytes.Index(content, value); offset >= 0 {
-			_, err = file.WriteAt([]byte{^value[0]}, int64(offset))
-		}
-		testutil.RequireNoError(t, errors.Join(err, file.Close()))
-	}
+	flipFileByte(t, f.store.options.FileSystem, "store/database", value)
 	if _, err := Open(f.store.options); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("error is %v; expected ErrCorrupt", err)
 	}

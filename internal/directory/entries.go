@@ -1,8 +1,6 @@
 package directory
 
 import (
-	"encoding/binary"
-
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -10,62 +8,9 @@ import (
 // maxChainSteps bounds the entries that FindWrite reads, which reaches about 60,000 versions back.
 const maxChainSteps = 1024
 
-// putEntries adds entries, the first at firstIndex, to changes.
-func (k keyspace) putEntries(changes *batch, firstIndex uint64, entries []storedEntry) {
-	begin, byteCount := 0, 0
-	for offset := range entries {
-		byteCount += entries[offset].countBytes()
-		if byteCount >= segmentBytes || offset == len(entries)-1 {
-			changes.set(k.makeSegmentKey(firstIndex+uint64(offset)), new(segment(entries[begin:offset+1])))
-			begin, byteCount = offset+1, 0
-		}
-	}
-}
-
 // scanEntries visits the entries in [begin, end) without checking their hashes. At a missing one it returns CodePruned, or errInGap.
 func (d *dataset) scanEntries(begin, end uint64, visit func(index uint64, entry *storedEntry) error) error {
-	return d.logKeyspace.scanEntries(d.database.scan, begin, end, d.hashes.hasGaps.Load(), visit)
-}
-
-// scanFunction is database.scan, or its equivalent for a snapshot.
-type scanFunction func(begin, end []byte, visit func(key, value []byte) error) error
-
-func (k keyspace) scanEntries(scan scanFunction, begin, end uint64, hadGaps bool, visit func(index uint64, entry *storedEntry) error) error {
-	if begin >= end {
-		return nil
-	}
-	index, isStopped := begin, false
-	_, upperBound := k.getKindBounds(kindSegment)
-	err := scan(k.makeSegmentKey(begin), upperBound, func(key, value []byte) error {
-		var entries segment
-		if err := decodeStored(key, value, &entries); err != nil {
-			return err
-		}
-		if len(key) != 2+8 {
-			return corruptf("segment has database key %x", key)
-		}
-		segmentEnd := binary.BigEndian.Uint64(key[2:]) + 1
-		if segmentEnd-index > uint64(len(entries)) {
-			return errStopScan
-		}
-		for ; index < min(end, segmentEnd); index++ {
-			if err := visit(index, &entries[uint64(len(entries))-(segmentEnd-index)]); err != nil {
-				isStopped = true
-				return err
-			}
-		}
-		if index == end {
-			return errStopScan
-		}
-		return nil
-	})
-	if err == nil && index < end && !isStopped {
-		if hadGaps {
-			return errInGap
-		}
-		return protocol.Errorf(protocol.CodePruned, "entry %d is not retained", index)
-	}
-	return err
+	return d.database.scanEntries(d.database.scan, d.logKeyspace, begin, end, d.hashes.hasGaps.Load(), visit)
 }
 
 func (d *dataset) checkLeafHash(index uint64, entry *storedEntry) error {

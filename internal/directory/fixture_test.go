@@ -29,8 +29,10 @@ func requireCode(t testing.TB, err error, code protocol.ErrorCode) {
 	}
 }
 
+const testStepBytes = 128 << 10
+
 func makeOptions() Options {
-	return Options{Path: "store", FileSystem: vfs.NewCrashableMem(), Log: testLog, CacheBytes: minCacheBytes}
+	return Options{Path: "store", FileSystem: vfs.NewCrashableMem(), Log: testLog, CacheBytes: minCacheBytes, logFileBytes: 64 << 10, minStepBytes: testStepBytes}
 }
 
 func openStore(t testing.TB, options Options) *Store {
@@ -51,6 +53,11 @@ func reopenStore(t testing.TB, store *Store) *Store {
 	t.Helper()
 	testutil.RequireNoError(t, store.Close())
 	return openStore(t, store.options)
+}
+
+func storeAllRecords(t testing.TB, store *Store) {
+	t.Helper()
+	testutil.RequireNoError(t, store.storeRecords(store.current.Load(), store.Size(), store.Size()))
 }
 
 func signHead(store *Store) protocol.Checkpoint {
@@ -119,7 +126,7 @@ func (f *fixture) drawWrite() protocol.WriteWithValue {
 // sequence appends writes, which must be valid.
 func (f *fixture) sequence(writes ...protocol.WriteWithValue) {
 	f.t.Helper()
-	result, err := f.store.Sequence(Batch{Writes: writes, TimestampMillis: uint64(len(f.entries)), IsPipelined: true}, Commit{})
+	result, err := f.store.Sequence(Batch{Writes: writes, TimestampMillis: uint64(len(f.entries))}, Commit{})
 	testutil.RequireNoError(f.t, err)
 	for _, accepted := range append(result.Results, WriteResult{IndexedEntry: result.Tick}) {
 		if accepted.Refusal != nil || accepted.Index != uint64(len(f.entries)) {

@@ -2,19 +2,37 @@ package directory
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// storageVersion covers every database key and value, and the snapshot stream.
-const storageVersion = 1
+const (
+	// storageVersion covers every database key and value, and the snapshot stream.
+	storageVersion = 1
+	// layoutVersion precedes the value of stateKey. Layout 1 has no commit log, and its value starts with storageVersion.
+	layoutVersion = 2
+)
 
 // MaxMetadataBytes bounds Commit.Metadata.
 const MaxMetadataBytes = 64 << 10
 
-// stateKey holds the state, which names the current dataset.
-var stateKey = []byte{0}
+// The keys outside every keyspace.
+var (
+	// stateKey holds the state, which names the current dataset.
+	stateKey = []byte{0}
+	// fileKeyPrefix and the start of a file of the commit log hold its value in database.entryEnds.
+	fileKeyPrefix = []byte{0, 'f'}
+	// positionKey holds the position in the commit log after the latest commit.
+	positionKey = []byte{0, 'p'}
+)
+
+func makeFileKey(start uint64) []byte {
+	return binary.BigEndian.AppendUint64(slices.Clip(fileKeyPrefix), start)
+}
+
+func codeUint(value *uint64) protocol.Layout { return func(c *wire.Codec) { c.Uint(value) } }
 
 // keyspace is the first byte, 1 to lastKeyspace, of every database key of one dataset.
 type keyspace uint8
@@ -24,9 +42,10 @@ const lastKeyspace keyspace = 254
 // The second byte of a database key.
 const (
 	kindBlobReference = 'b' // value hash, key hash, version: links
-	kindSegment       = 'e' // index of the last entry: segment
+	kindSegment       = 'e' // index of the last entry: segment or segmentReference
 	kindRegistration  = 'g' // key hash, version: protocol.Write
 	kindHashBase      = 'h' // nothing: the protocol.Frontier of the part of state.base whose hashes are still missing
+	kindRotation      = 'p' // nothing: rotation
 	kindRecord        = 'r' // key hash: storedRecord
 	kindTile          = 't' // tile level, tile index: tileHashes
 )
@@ -141,6 +160,13 @@ type storedEntry struct {
 	// previousRecordHash is zero for a new key, a tick, and in a store without values. It links a snapshot to an audited state.
 	previousRecordHash protocol.Hash
 	value              storedValue
+	// position is that of the entry in the commit log, or 0 if it is in a segment. It is not encoded.
+	position uint64
+}
+
+// makeRecord returns the record of write, which is in this entry at index.
+func (e *storedEntry) makeRecord(index uint64, write *protocol.Write) storedRecord {
+	return storedRecord{*write, e.previous.advance(index, write.Version), e.value}
 }
 
 func (e *storedEntry) countBytes() int { return len(e.encoded) + len(e.value.inline) }

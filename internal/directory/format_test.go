@@ -21,7 +21,10 @@ func TestFormatsMatchTheirFixture(t *testing.T) {
 	testutil.RequireNoError(t, errors.Join(snapshot.Export(&stream, nil), snapshot.Close()))
 	writer := NewInitialStateWriter(&initialState, true)
 	testutil.RequireNoError(t, errors.Join(writer.WritePage(*formattest.NewSample[protocol.RecordsResponse]()), writer.Finish()))
+	commits, err := f.store.database.log.Load().ReadAt(make([]byte, 1<<16), 0)
+	testutil.RequireNoError(t, err)
 	formattest.CompareWithFixture(t, map[string]any{
+		"commit log": commits, "commit log keys": slices.Concat(makeFileKey(1), positionKey, keyspace(1).makeRotationKey()), "rotation": wire.Encode(&rotation{1, 300}),
 		"tile key": keyspace(1).makeTileKey(tileID{level: 2, index: 3}), "tile": formattest.NewSample[tileHashes](),
 		"state": formattest.NewSample[state](), "record": formattest.NewSample[storedRecord](), "segment": formattest.NewSample[segment](),
 		"snapshot, with each key and value of a store": stream.Bytes(), "snapshot link": formattest.NewSample[linkStart](),

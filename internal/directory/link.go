@@ -87,11 +87,8 @@ func (n *Snapshot) findLinkStart(audit *Audit) *linkStart {
 
 // exportLink writes the replaced leaves, and then the entries.
 func (n *Snapshot) exportLink(output *bufio.Writer, start *linkStart) error {
-	scan := func(begin, end []byte, visit func(key, value []byte) error) error {
-		return scanReader(n.pebble, begin, end, visit)
-	}
-	log, end := n.state.logKeyspace, n.state.Head.Size
-	err := log.scanEntries(scan, start.size, end, false, func(index uint64, stored *storedEntry) error {
+	end := n.state.Head.Size
+	err := n.scanEntries(start.size, end, func(index uint64, stored *storedEntry) error {
 		if stored.previousRecordHash == (protocol.Hash{}) || stored.previous.entry > start.size {
 			return nil
 		}
@@ -105,7 +102,7 @@ func (n *Snapshot) exportLink(output *bufio.Writer, start *linkStart) error {
 	if err != nil {
 		return err
 	}
-	return log.scanEntries(scan, start.getFirstIndex(), end, false, func(_ uint64, stored *storedEntry) error {
+	return n.scanEntries(start.getFirstIndex(), end, func(_ uint64, stored *storedEntry) error {
 		return writeFrame(output, frameLinkEntry, nil, stored.encoded)
 	})
 }

@@ -48,6 +48,7 @@ func TestLinkedSnapshotIsAcceptedFromEveryAuditedSize(t *testing.T) {
 
 // replaceRecord makes the store hold write without an entry for it, and appends a tick with the resulting state root.
 func (f *fixture) replaceRecord(record protocol.WriteWithValue) {
+	storeAllRecords(f.t, f.store)
 	testutil.RequireNoError(f.t, f.store.runWriter(func(current *dataset) error {
 		keyHash, changes := protocol.HashKey(record.Write.Key), f.store.database.newBatch()
 		leaf := trie.Leaf{TrieLeaf: protocol.TrieLeaf{KeyHash: keyHash, RecordHash: record.Write.Hash()}, Version: record.Write.Version}

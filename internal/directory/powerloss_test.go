@@ -41,12 +41,16 @@ func (r *crashRecorder) recordImage(operation errorfs.Op) error {
 	return nil
 }
 
+func (r *crashRecorder) takeImages() (images []crashImage) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	images, r.images = r.images, nil
+	return images
+}
+
 // checkImages requires each image to hold one of models, which are indexed by log size, with its values.
 func (r *crashRecorder) checkImages(t *testing.T, models map[uint64]fixture) (imageCount int) {
-	r.mutex.Lock()
-	images := r.images
-	r.images = nil
-	r.mutex.Unlock()
+	images := r.takeImages()
 	for _, image := range images {
 		options := makeOptions()
 		options.FileSystem = image.disk
@@ -71,7 +75,7 @@ func TestPowerLossDuringCommitsImportsAndPruning(t *testing.T) {
 	options.FileSystem = errorfs.Wrap(recorder.disk, errorfs.InjectorFunc(recorder.recordImage))
 	store, imageCount := openStore(t, options), 0
 	for round := range roundCount {
-		batch := Batch{Writes: make([]protocol.WriteWithValue, MinPipelinedWrites+1), TimestampMillis: uint64(len(f.entries)), IsPipelined: true}
+		batch := Batch{Writes: make([]protocol.WriteWithValue, MinPipelinedWrites+1), TimestampMillis: uint64(len(f.entries))}
 		for index := range batch.Writes {
 			batch.Writes[index] = f.drawWrite()
 		}

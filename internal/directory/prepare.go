@@ -1,10 +1,8 @@
 package directory
 
 import (
-	"runtime"
-	"sync"
-
 	"github.com/tallyrod/tallyrod/internal/directory/trie"
+	"github.com/tallyrod/tallyrod/internal/platform/parallel"
 	"github.com/tallyrod/tallyrod/internal/valueref"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -29,9 +27,7 @@ type preparedWrite struct {
 // several cores for a long list. getWrite returns a nil write for a position that has none.
 func (a *appender) prepareWrites(count int, checksValues bool, getWrite func(position int) (write *protocol.Write, value []byte)) []preparedWrite {
 	prepared, keyHashes := make([]preparedWrite, count), make([]protocol.Hash, count)
-	workerCount := max(1, min(runtime.GOMAXPROCS(0), count/writesPerWorker))
-	prepareShare := func(worker int) {
-		begin, end := worker*count/workerCount, (worker+1)*count/workerCount
+	parallel.ForEachRange(count, writesPerWorker, func(begin, end int) {
 		for position := begin; position < end; position++ {
 			if write, value := getWrite(position); write != nil {
 				keyHashes[position], prepared[position].recordHash = protocol.HashKey(write.Key), write.Hash()
@@ -49,12 +45,6 @@ func (a *appender) prepareWrites(count int, checksValues bool, getWrite func(pos
 				prepared[position].leaf = *leaf
 			}
 		}
-	}
-	var workers sync.WaitGroup
-	for worker := 1; worker < workerCount; worker++ {
-		workers.Go(func() { prepareShare(worker) })
-	}
-	prepareShare(0)
-	workers.Wait()
+	})
 	return prepared
 }

@@ -12,17 +12,23 @@ import (
 // registrations stay. It blocks the writer only for single commits and
 // deletions, so it may run in its own goroutine.
 func (s *Store) Prune(belowIndex uint64) error {
+	pruned := s.current.Load()
+	size := pruned.state.Load().Head.Size
+	if err := s.storeRecords(pruned, size, min(size, belowIndex)); err != nil {
+		return err
+	}
+	var files obsoleteFiles
 	err := s.runWriter(func(current *dataset) error {
-		if belowIndex > current.state.Load().recordsSize {
-			if err := s.storeRecords(current); err != nil {
-				return err
-			}
-		}
 		next, changes := *current.state.Load(), s.database.newBatch()
-		next.raiseFirstIndex(changes, belowIndex)
+		if next.raiseFirstIndex(changes, min(belowIndex, next.recordsSize)); s.snapshotCount == 0 {
+			files = s.database.listObsoleteFiles(min(next.FirstIndex, next.getFirstNeededIndex()))
+		}
 		return current.commit(changes, &next, false)
 	})
 	if err != nil {
+		return err
+	}
+	if err := s.database.deleteFiles(files); err != nil {
 		return err
 	}
 	if err := s.deleteBlobReferences(); err != nil {

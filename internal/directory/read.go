@@ -87,12 +87,12 @@ func (s *Store) read(current *dataset, key string, keyHash *protocol.Hash, looku
 }
 
 func (s *Store) readRecord(current *dataset, leaf *trie.Leaf) (record *storedRecord, err error) {
-	record, key, found := new(storedRecord), current.keyspace.makeHashKey(kindRecord, &leaf.KeyHash), true
-	if encoded := current.deferred.find(&leaf.KeyHash); encoded != nil {
-		err = decodeStored(key, encoded, record)
-	} else {
-		found, err = s.database.get(key, record)
+	position := leaf.Position
+	if leaf.EntryLink <= current.state.Load().recordsSize {
+		position = 0 // An old file is unlikely to be open or in the page cache.
 	}
+	record = new(storedRecord)
+	found, err := current.deferred.readRecord(&deferredWrite{leaf.KeyHash, position}, new([]byte), record)
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,9 @@ package directory
 import (
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/platform/parallel"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -23,19 +25,31 @@ func wrongData(cause error) error { return fmt.Errorf("%w: %s", ErrWrongData, ca
 type DecodedPage struct {
 	*protocol.EntriesResponse
 	// signed holds the entries before the first that is malformed or has an invalid signature.
-	signed []protocol.Entry
+	signed     []protocol.Entry
+	leafHashes []protocol.Hash
 }
 
 // DecodePage decodes the entries of response and checks their signatures for log, on every core.
 func DecodePage(log *protocol.Log, response *protocol.EntriesResponse) *DecodedPage {
-	return &DecodedPage{response, decodeSignedEntries(log, response.Entries)}
+	count := len(response.Entries)
+	entries, leafHashes, isValid := make([]protocol.Entry, count), make([]protocol.Hash, count), make([]bool, count+1)
+	parallel.ForEachRange(count, minSignatureBatch, func(begin, end int) {
+		writes := make([]*protocol.Write, end-begin)
+		for offset := begin; offset < end; offset++ {
+			leafHashes[offset] = protocol.HashLeaf(response.Entries[offset])
+			if isValid[offset] = wire.Decode(response.Entries[offset], &entries[offset]) == nil; isValid[offset] {
+				writes[offset-begin] = entries[offset].Write
+			}
+		}
+		verifySerially(log, writes, isValid[begin:end])
+	})
+	return &DecodedPage{response, entries[:slices.Index(isValid, false)], leafHashes}
 }
 
 // page is a DecodedPage whose entries are proven to follow the local log.
 type page struct {
 	*DecodedPage
-	start      uint64
-	leafHashes []protocol.Hash
+	start uint64
 	// nodes holds the proof's nodes.
 	nodes protocol.PartialTree
 }
@@ -103,12 +117,11 @@ func (d *dataset) verifyPage(response *DecodedPage) (*page, error) {
 	if err != nil {
 		return nil, err
 	}
-	verified := &page{response, start, make([]protocol.Hash, len(response.Entries)), protocol.PartialTree{}}
+	verified := &page{response, start, protocol.PartialTree{}}
 	for offset, encoded := range response.Entries {
 		if len(encoded) > protocol.MaxEntryBytes {
 			return nil, wrongData(fmt.Errorf("entry %d has %d bytes; the limit is %d", frontier.Size, len(encoded), protocol.MaxEntryBytes))
 		}
-		verified.leafHashes[offset] = protocol.HashLeaf(encoded)
 		frontier.Append(verified.leafHashes[offset])
 	}
 	if end, _ := proven.PrefixHead(frontier.Size); frontier.Size > 0 && end != frontier.Head() {
@@ -119,27 +132,6 @@ func (d *dataset) verifyPage(response *DecodedPage) (*page, error) {
 	}
 	verified.nodes.AddProof(proven)
 	return verified, nil
-}
-
-// decodeSignedEntries returns the entries before the first that is malformed or has an invalid signature.
-func decodeSignedEntries(log *protocol.Log, encoded []protocol.Bytes) []protocol.Entry {
-	entries := make([]protocol.Entry, len(encoded))
-	writes, writeOffsets := make([]*protocol.Write, 0, len(encoded)), make([]int, 0, len(encoded))
-	for offset := range entries {
-		if wire.Decode(encoded[offset], &entries[offset]) != nil {
-			entries = entries[:offset]
-			break
-		}
-		if write := entries[offset].Write; write != nil {
-			writes, writeOffsets = append(writes, write), append(writeOffsets, offset)
-		}
-	}
-	for position, isValid := range VerifySignatures(log, writes) {
-		if !isValid {
-			return entries[:writeOffsets[position]]
-		}
-	}
-	return entries
 }
 
 // stagePage stages the entries before the first that breaks a rule other than the state root's.

@@ -19,9 +19,6 @@ type Batch struct {
 	References []valueref.Reference
 	// FetchValue returns a referenced value that the store has not pinned, or CodePruned for a superseded one that no replica retains.
 	FetchValue func(*protocol.Write) ([]byte, error)
-	// IsPipelined lets Sequence return while a large batch is still being written, unless the commit has Sync.
-	// The caller must never change Writes. A write error then fails the store's next call.
-	IsPipelined bool
 	// BeforeUpdate, if set, runs once the writes are checked and before reads can see any of them. Its error fails the batch.
 	BeforeUpdate func() error
 }
@@ -55,7 +52,6 @@ func (s *Store) Sequence(batch Batch, commit Commit) (*Sequenced, error) {
 		if err != nil {
 			return err
 		}
-		appender.isPipelined = batch.IsPipelined
 		prepared := appender.prepareWrites(len(batch.Writes), true, func(position int) (*protocol.Write, []byte) {
 			return &batch.Writes[position].Write, batch.Writes[position].Value
 		})

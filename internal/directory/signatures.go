@@ -1,9 +1,10 @@
 package directory
 
 import (
-	"runtime"
+	"slices"
 	"sync"
 
+	"github.com/tallyrod/tallyrod/internal/platform/parallel"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -18,22 +19,26 @@ var signatureBatches = sync.Pool{New: func() any { return new(protocol.Signature
 // VerifySignatures returns the validity of each write's signature, using every core for a long list.
 func VerifySignatures(log *protocol.Log, writes []*protocol.Write) []bool {
 	isValid := make([]bool, len(writes))
-	workerCount := max(1, min(runtime.GOMAXPROCS(0), len(writes)/minSignatureBatch))
-	verifyShare := func(worker int) {
-		batch := signatureBatches.Get().(*protocol.SignatureBatch)
-		defer signatureBatches.Put(batch)
-		for begin, end := worker*len(writes)/workerCount, (worker+1)*len(writes)/workerCount; begin < end; begin += maxSignatureBatch {
-			for _, write := range writes[begin:min(begin+maxSignatureBatch, end)] {
+	parallel.ForEachRange(len(writes), minSignatureBatch, func(begin, end int) { verifySerially(log, writes[begin:end], isValid[begin:end]) })
+	return isValid
+}
+
+// verifySerially sets isValid at the index of each write that is not nil.
+func verifySerially(log *protocol.Log, writes []*protocol.Write, isValid []bool) {
+	batch := signatureBatches.Get().(*protocol.SignatureBatch)
+	defer signatureBatches.Put(batch)
+	for chunk := range slices.Chunk(writes, maxSignatureBatch) {
+		for _, write := range chunk {
+			if write != nil {
 				batch.AddRecurring(write.Signer, log.WriteStatement(write), write.Signature)
 			}
-			copy(isValid[begin:], batch.Verify())
 		}
+		results := batch.Verify()
+		for offset, write := range chunk {
+			if write != nil {
+				isValid[offset], results = results[0], results[1:]
+			}
+		}
+		isValid = isValid[len(chunk):]
 	}
-	var workers sync.WaitGroup
-	for worker := 1; worker < workerCount; worker++ {
-		workers.Go(func() { verifyShare(worker) })
-	}
-	verifyShare(0)
-	workers.Wait()
-	return isValid
 }

@@ -2,6 +2,8 @@ package directory
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -39,26 +41,48 @@ const (
 
 // Snapshot is the state of a store at one moment.
 type Snapshot struct {
-	store     *Store
-	state     *state
-	pebble    *pebble.Snapshot
+	store  *Store
+	state  *state
+	pebble *pebble.Snapshot
+	// deferred has the records that are newer than those of pebble.
+	deferred  *deferredRecords
 	closeOnce sync.Once
 }
 
 // NewSnapshot copies no stored data; later changes do not affect the snapshot. Close it before closing the store.
 func (s *Store) NewSnapshot() (snapshot *Snapshot, err error) {
+	for snapshot == nil && err == nil {
+		snapshot, err = s.takeSnapshot(s.current.Load())
+	}
+	return snapshot, err
+}
+
+// takeSnapshot returns nil if source is no longer the current dataset.
+func (s *Store) takeSnapshot(source *dataset) (snapshot *Snapshot, err error) {
+	source.deferred.mutex.Lock()
+	defer source.deferred.mutex.Unlock()
 	err = s.runWriter(func(current *dataset) error {
-		if err := s.storeRecords(current); err != nil {
-			return err
+		if current != source {
+			return nil
 		}
 		if err := s.database.acquire(); err != nil {
 			return err
 		}
 		s.snapshotCount++
 		snapshot = &Snapshot{store: s, state: current.state.Load(), pebble: s.database.pebble.NewSnapshot()}
+		snapshot.deferred = source.deferred.clone(snapshot.scanEntries)
 		return nil
 	})
 	return snapshot, err
+}
+
+// scan is database.scan for the snapshot.
+func (n *Snapshot) scan(begin, end []byte, visit func(key, value []byte) error) error {
+	return scanReader(n.pebble, begin, end, visit)
+}
+
+func (n *Snapshot) scanEntries(begin, end uint64, visit func(index uint64, entry *storedEntry) error) error {
+	return n.store.database.scanEntries(n.scan, n.state.logKeyspace, begin, end, false, visit)
 }
 
 // GetStatus returns the status that Import restores.
@@ -82,6 +106,7 @@ func (n *Snapshot) Export(destination io.Writer, audit *Audit) error {
 	checksum := sha256.New()
 	output := bufio.NewWriterSize(io.MultiWriter(destination, checksum), streamBufferBytes)
 	exported := *n.state
+	exported.recordsSize = exported.Head.Size
 	tailBegin := exported.Head.Size - min(exported.Head.Size, snapshotTailEntries)
 	if count := len(exported.gaps); count > 0 {
 		tailBegin = max(tailBegin, exported.gaps[count-1].end)
@@ -100,7 +125,12 @@ func (n *Snapshot) Export(destination io.Writer, audit *Audit) error {
 		if err != nil {
 			return
 		}
-		err = scanReader(n.pebble, begin, end, func(key, value []byte) error {
+		err = n.scan(begin, end, func(key, value []byte) (err error) {
+			if key[1] == kindSegment {
+				if value, err = n.store.database.resolveSegment(key, value); err != nil {
+					return err
+				}
+			}
 			if len(key) == blobReferenceBytes && key[1] == kindBlobReference && blobReference(key).getValueHash() != lastBlob {
 				if isExported, err := n.exportBlob(output, key, value, tailBegin); err != nil {
 					return err
@@ -111,8 +141,12 @@ func (n *Snapshot) Export(destination io.Writer, audit *Audit) error {
 			return writeFrame(output, framePair, key[1:], value)
 		})
 	}
-	for _, kind := range []byte{kindBlobReference, kindRegistration, kindRecord} {
+	for _, kind := range []byte{kindBlobReference, kindRegistration} {
 		exportRange(exported.keyspace.getKindBounds(kind))
+	}
+	if err == nil {
+		begin, _ := exported.keyspace.getKindBounds(kindRecord)
+		err = n.deferred.scan(n.scan, exported.Head.Size, begin, func(key, value []byte) error { return writeFrame(output, framePair, key[1:], value) })
 	}
 	log := exported.logKeyspace
 	exportRange(log.makeSegmentKey(tailBegin), log.makeSegmentKey(exported.Head.Size))
@@ -133,7 +167,12 @@ func (n *Snapshot) exportBlob(output *bufio.Writer, reference blobReference, enc
 	var position links
 	var record storedRecord
 	recordKey := n.state.keyspace.makeHashKey(kindRecord, reference.getKeyHash())
-	err = scanReader(n.pebble, recordKey, append(recordKey, 0), func(key, value []byte) error { return decodeStored(key, value, &record) })
+	err = n.deferred.scan(n.scan, n.state.Head.Size, recordKey, func(key, value []byte) error {
+		if !bytes.Equal(key, recordKey) {
+			return errStopScan
+		}
+		return cmp.Or(decodeStored(key, value, &record), errStopScan)
+	})
 	if err := errors.Join(err, decodeStored(reference, encodedLinks, &position)); err != nil {
 		return false, err
 	}
@@ -248,6 +287,8 @@ func (t *staging) importFrames(reader *frameReader, link *linkVerifier) error {
 			if shared, isShared := t.store.blobs.(SharedBlobStore); !isShared || shared.GetLocation() != string(value) {
 				err = fmt.Errorf("the snapshot's values are in object storage at %q, which this node is not configured to use", value)
 			}
+		case frameType == framePair && len(key) > 0 && (key[0] == kindRotation || (key[0] == kindSegment && isSegmentReference(value))):
+			err = wrongData(fmt.Errorf("snapshot has a pair at key %x that only its exporter can use", key))
 		case frameType == framePair:
 			t.changes.setBytes(append([]byte{byte(t.keyspace)}, key...), value)
 			err = t.flush(stagingBatchBytes)

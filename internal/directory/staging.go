@@ -6,20 +6,22 @@ import (
 )
 
 // stagingBatchBytes is the size at which a staging commits its batch.
-const stagingBatchBytes = 4 << 20
+const stagingBatchBytes = 16 << 20
 
 // staging fills the keyspace of the next dataset. The store serves its current one meanwhile.
 type staging struct {
 	store    *Store
 	keyspace keyspace
 	changes  *batch
+	// flushed is closed when the previous batch is durable. It is nil before the first.
+	flushed <-chan struct{}
 	// keepsLog makes finish add the current dataset's log to the staged one.
 	keepsLog bool
 	isEnded  bool
 }
 
 func (s *Store) beginStaging() (*staging, error) {
-	next := &staging{store: s, changes: s.database.newBatch()}
+	next := &staging{store: s, changes: s.database.newBulkBatch()}
 	return next, s.runWriter(func(current *dataset) error {
 		if s.isStaging {
 			return errors.New("another Loader or Import is running")
@@ -42,14 +44,20 @@ func (t *staging) flush(minimumBytes int) error {
 	if full.pebble.Len() < minimumBytes {
 		return nil
 	}
-	t.changes = t.store.database.newBatch()
-	return t.store.database.commit(full, false)
+	err := t.store.database.waitForFlush(t.flushed)
+	if t.changes = t.store.database.newBulkBatch(); err == nil {
+		t.flushed, err = t.store.database.commitBulk(full)
+	}
+	return err
 }
 
 // finish verifies the staged data against next, and replaces the store's content with it.
 func (t *staging) finish(next state, metadata []byte) error {
 	next.keyspace, next.logKeyspace, next.recordsSize = t.keyspace, t.keyspace, next.Head.Size
 	if err := errors.Join(next.setMetadata(metadata), t.store.checkState(&next), t.flush(0)); err != nil {
+		return err
+	}
+	if err := t.store.database.waitForFlush(t.flushed); err != nil {
 		return err
 	}
 	loaded, err := t.store.loadDataset(next)

@@ -35,6 +35,9 @@ type Options struct {
 	CacheBytes int
 	// ShareBlobs, if set, is given the files under Path that hold values above MaxInlineValueBytes. The store uses its result instead.
 	ShareBlobs func(local BlobStore) SharedBlobStore
+
+	// logFileBytes and minStepBytes default to the constants of the same names.
+	logFileBytes, minStepBytes uint64
 }
 
 // Commit says how a change is persisted.
@@ -76,10 +79,10 @@ type Store struct {
 	writerMutex sync.Mutex
 	// isStaging is true while a Loader or Import fills the next dataset.
 	isStaging bool
-	// snapshotCount open snapshots keep blobs from being deleted.
+	// snapshotCount open snapshots keep blobs and files of the commit log from being deleted.
 	snapshotCount int
 
-	// stateMutex guards the trie, cache, deferred records and registry against the writer, and unusable.
+	// stateMutex guards the trie, cache and registry against the writer, and unusable.
 	stateMutex sync.RWMutex
 	// unusable is ErrClosed, or the commit failure after which the trie is ahead of the disk.
 	unusable error
@@ -92,7 +95,8 @@ func Open(options Options) (*Store, error) {
 	if options.CacheBytes == 0 && !options.OmitValues {
 		options.CacheBytes = DefaultCacheBytes
 	}
-	database, err := openDatabase(options.FileSystem.PathJoin(options.Path, "database"), options.FileSystem, logMemTableBytes)
+	options.logFileBytes, options.minStepBytes = cmp.Or(options.logFileBytes, logFileBytes), cmp.Or(options.minStepBytes, minStepBytes)
+	database, err := openDatabase(options.Path, &options, logCacheBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -108,12 +112,16 @@ func (s *Store) load() (err error) {
 		return err
 	}
 	var stored state
-	if found, err := s.database.get(stateKey, &stored); err != nil {
+	layout, err := s.database.loadState(&stored)
+	if err != nil {
 		return err
-	} else if !found {
+	} else if layout == 0 {
 		stored = s.makeEmptyState(1)
 	}
 	if err := s.checkState(&stored); err != nil {
+		return err
+	}
+	if err := s.database.upgradeLayout(layout, &stored, stored.logKeyspace, stored.recordsSize); err != nil {
 		return err
 	}
 	loaded, err := s.loadDataset(stored)
@@ -172,7 +180,7 @@ func (s *Store) NeedsInitialState() bool {
 }
 
 // Sync makes every earlier change durable. It does not block the writer.
-func (s *Store) Sync() error { return s.database.commit(s.database.newBatch(), true) }
+func (s *Store) Sync() error { return s.database.sync() }
 
 // SaveMetadata commits without appending.
 func (s *Store) SaveMetadata(commit Commit) error {

@@ -2,27 +2,62 @@ package directory
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// tableBufferBytes replaces Pebble's writes of 4 KiB, which cost the kernel four times as much per byte.
-const tableBufferBytes = 256 << 10
+const (
+	// tableBufferBytes replaces Pebble's writes of 4 KiB, which cost the kernel four times as much per byte.
+	tableBufferBytes = 256 << 10
+	// tableSyncBytes of a table are sent to the disk together. A sync of a commit may have to wait for them.
+	tableSyncBytes = 1 << 20
+)
 
-// bufferedTableFS buffers the writes to tables. Pebble writes a table once, in sequence, and reads it only after closing it.
-type bufferedTableFS struct{ vfs.FS }
+// tableFS buffers the writes to tables, and calls beforeTable before it creates one.
+// Pebble writes a table once, in sequence, and reads it only after closing it.
+type tableFS struct {
+	vfs.FS
+	beforeTable func() error
+}
 
-func (f bufferedTableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (f *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if !strings.HasSuffix(name, ".sst") {
+		return f.FS.Create(name, category)
+	}
+	if err := f.beforeTable(); err != nil {
+		return nil, err
+	}
 	file, err := f.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, ".sst") {
-		return file, err
+	if err != nil {
+		return nil, err
 	}
 	return bufferedTable{file, bufio.NewWriterSize(file, tableBufferBytes)}, nil
 }
 
-func (f bufferedTableFS) Unwrap() vfs.FS { return f.FS }
+func (f *tableFS) Unwrap() vfs.FS { return f.FS }
+
+// ingestTable durably adds the pairs that fill passes to add, in ascending order of their keys. They go
+// straight into a table, not through the commit log or a memtable. Calls must be serial.
+func (d *database) ingestTable(fill func(add func(key, value []byte) error) error) error {
+	return d.runWrite(func() error {
+		path := d.joinPath("ingested.sst")
+		file, err := d.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: tableSyncBytes})
+		table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), d.options.MakeWriterOptions(0, d.pebble.TableFormat()))
+		if err := errors.Join(fill(table.Set), table.Close()); err != nil {
+			return err
+		}
+		return d.pebble.Ingest(context.Background(), []string{path})
+	})
+}
 
 type bufferedTable struct {
 	vfs.File

@@ -176,7 +176,7 @@ func copyOffHeap(b *testing.B, message wire.Message) []byte {
 }
 
 func sequenceWrites(b *testing.B, store *directory.Store, writes []protocol.WriteWithValue) *directory.Sequenced {
-	result, err := store.Sequence(directory.Batch{Writes: writes, IsPipelined: true}, directory.Commit{})
+	result, err := store.Sequence(directory.Batch{Writes: writes}, directory.Commit{})
 	testutil.RequireNoError(b, err)
 	for index := range result.Results {
 		if refusal := result.Results[index].Refusal; refusal != nil {
@@ -304,8 +304,8 @@ func BenchmarkReplay(b *testing.B) {
 // startCompaction compacts values as often as an aggregator does, and once more in the returned function.
 func startCompaction(b *testing.B, values *directory.ValueStore) (stop func()) {
 	ctx, cancel := context.WithCancel(b.Context())
-	compact, result := func() error { return values.Compact(math.MaxUint64) }, make(chan error)
-	go func() { result <- wait.Repeat(ctx, 7500*time.Millisecond, compact) }()
+	compact, result := func() error { return values.Compact(math.MaxUint64, 0) }, make(chan error)
+	go func() { result <- wait.Repeat(ctx, 500*time.Millisecond, compact) }()
 	return func() {
 		cancel()
 		testutil.RequireNoError(b, <-result)

@@ -48,12 +48,13 @@ func (s *valueState) Code(c *wire.Codec) {
 // ValueStore holds the values of a Store that omits them. It has its own database, so
 // the replay of entries never waits for a value. It is safe for concurrent use.
 //
-// Its journal has recent entries with their values. Its records have, for each key, the
-// last write below the journal. Compact moves saved entries from the first to the second.
+// Its journal has recent entries with their values. Its records have, for each key, the last write
+// below the journal or a later saved one. Compact moves saved entries from the first to the second.
 type ValueStore struct {
 	log      *Store
 	database *database
 	blobs    BlobStore
+	deferred *deferredRecords
 	// writerMutex serializes changes.
 	writerMutex sync.Mutex
 	// state is that of the latest commit, and synced that of the latest durable one.
@@ -63,23 +64,32 @@ type ValueStore struct {
 // OpenValues opens or creates the values of log at path. A new store starts with a listing. shareBlobs is as in Options.
 func OpenValues(log *Store, path string, shareBlobs func(local BlobStore) SharedBlobStore) (_ *ValueStore, err error) {
 	v := &ValueStore{log: log}
-	if v.database, err = openDatabase(log.options.FileSystem.PathJoin(path, "database"), log.options.FileSystem, valueMemTableBytes); err != nil {
+	if v.database, err = openDatabase(path, &log.options, valueCacheBytes); err != nil {
 		return nil, err
 	}
-	stored := &valueState{logID: log.options.Log.ID, ValueStatus: ValueStatus{IsListing: true}}
 	if v.blobs, err = openBlobStore(log.options.FileSystem, path, shareBlobs); err == nil {
-		_, err = v.database.get(stateKey, stored)
-	}
-	if err == nil && stored.logID != log.options.Log.ID {
-		err = fmt.Errorf("stored data belongs to log %s; expected log %s", stored.logID, log.options.Log.ID)
-	}
-	if err == nil {
-		err = v.commit(v.database.newBatch(), stored, true)
+		err = v.load()
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open value store %q: %w", path, err), v.database.close())
 	}
 	return v, nil
+}
+
+func (v *ValueStore) load() error {
+	options := &v.log.options
+	stored := &valueState{logID: options.Log.ID, ValueStatus: ValueStatus{IsListing: true}}
+	layout, err := v.database.loadState(stored)
+	if err != nil {
+		return err
+	} else if stored.logID != options.Log.ID {
+		return fmt.Errorf("stored data belongs to log %s; expected log %s", stored.logID, options.Log.ID)
+	}
+	v.deferred = &deferredRecords{database: v.database, keyspace: valueKeyspace, scanEntries: v.scanJournal, minStepBytes: options.minStepBytes}
+	if err := errors.Join(v.database.upgradeLayout(layout, stored, valueKeyspace, stored.FirstIndex), v.deferred.load(stored.FirstIndex, stored.Size)); err != nil {
+		return err
+	}
+	return v.commit(v.database.newBatch(), stored, true)
 }
 
 // Close waits for running calls and releases the store. Call it once.
@@ -95,14 +105,15 @@ func (v *ValueStore) GetSyncedStatus() ValueStatus { return v.synced.Load().Valu
 func (v *ValueStore) Sync() error {
 	v.writerMutex.Lock()
 	defer v.writerMutex.Unlock()
-	if v.state.Load() == v.synced.Load() {
-		return nil
+	err := v.database.sync()
+	if err == nil {
+		v.synced.Store(v.state.Load())
 	}
-	return v.commit(v.database.newBatch(), v.state.Load(), true)
+	return err
 }
 
 func (v *ValueStore) commit(changes *batch, next *valueState, sync bool) error {
-	changes.set(stateKey, next)
+	changes.setState(next)
 	if err := v.database.commit(changes, sync); err != nil {
 		return err
 	}
@@ -138,7 +149,7 @@ func (v *ValueStore) Append(start uint64, page *protocol.EntriesResponse) (valid
 		for offset := next.Size - start; offset < uint64(len(writes)); offset++ {
 			stored := storedEntry{encoded: page.Entries[offset]}
 			if write := writes[offset]; write != nil {
-				if stored.value, err = v.putValue(changes, write, page.Values[offset]); err != nil {
+				if stored.value, err = v.putValue(changes, write, page.Values[offset], start+offset+1); err != nil {
 					return err
 				}
 			}
@@ -171,19 +182,20 @@ func (v *ValueStore) verifyEntries(start uint64, page *protocol.EntriesResponse)
 }
 
 // putValue returns the stored form of a checked value, and adds the reference that keeps its blob to changes.
-func (v *ValueStore) putValue(changes *batch, write *protocol.Write, value []byte) (storedValue, error) {
+// entryLink is 0 unless write is in the journal.
+func (v *ValueStore) putValue(changes *batch, write *protocol.Write, value []byte, entryLink uint64) (storedValue, error) {
 	stored, err := putValue(v.blobs, write, value)
 	if stored.isBlob() {
-		valueKeyspace.putBlobReference(changes, new(protocol.HashKey(write.Key)), &storedRecord{write: *write})
+		valueKeyspace.putBlobReference(changes, new(protocol.HashKey(write.Key)), &storedRecord{write: *write, links: links{entry: entryLink}})
 	}
 	return stored, err
 }
 
 func (v *ValueStore) scanJournal(begin, end uint64, visit func(index uint64, entry *storedEntry) error) error {
-	return valueKeyspace.scanEntries(v.database.scan, begin, end, false, visit)
+	return v.database.scanEntries(v.database.scan, valueKeyspace, begin, end, false, visit)
 }
 
-// readRecord returns the record of keyHash below the journal. Its version is 0 if there is none.
+// readRecord returns the stored record of keyHash. Its version is 0 if there is none.
 func (v *ValueStore) readRecord(keyHash *protocol.Hash) (record storedRecord, err error) {
 	_, err = v.database.get(valueKeyspace.makeHashKey(kindRecord, keyHash), &record)
 	return record, err

@@ -1,56 +1,51 @@
 package directory
 
-import (
-	"bytes"
-	"maps"
-	"slices"
-
-	"github.com/tallyrod/tallyrod/protocol"
-)
-
-// compactionBatchBytes of the journal are moved in one commit.
-const compactionBatchBytes = 8 << 20
-
-// Compact moves the journal below savedSize to the records, and deletes the values that those writes replace.
-func (v *ValueStore) Compact(savedSize uint64) error {
-	end := min(savedSize, v.GetStatus().Size)
-	if end <= v.GetStatus().FirstIndex {
-		return nil
-	}
-	for v.GetStatus().FirstIndex < end {
-		if err := v.update(func(changes *batch, next *valueState) error { return v.compactBatch(changes, next, end) }); err != nil {
-			return err
+// Compact moves saved entries from the journal to the records, and deletes the values that those writes replace.
+// It moves every entry below requiredSize, and those below savedSize as the rotation of the records reaches them.
+func (v *ValueStore) Compact(savedSize, requiredSize uint64) error {
+	before := v.GetStatus()
+	size := min(savedSize, before.Size)
+	err := v.deferred.store(size, min(size, requiredSize), v.log.GetStatus().KeyCount, func(step *rotationStep) error {
+		// AddListed compares versions with the stored records, so they must not change during that call.
+		isListing := v.GetStatus().IsListing
+		if !isListing {
+			if err := step.ingestRecords(); err != nil {
+				return err
+			}
 		}
+		v.writerMutex.Lock()
+		defer v.writerMutex.Unlock()
+		if isListing {
+			if err := step.ingestRecords(); err != nil {
+				return err
+			}
+		}
+		changes, next := v.database.newBatch(), *v.state.Load()
+		if recordsSize := step.putRotation(changes); recordsSize > next.FirstIndex {
+			changes.deleteRange(valueKeyspace.makeSegmentKey(next.FirstIndex), valueKeyspace.makeSegmentKey(recordsSize))
+			next.FirstIndex = recordsSize
+		}
+		return v.commit(changes, &next, false)
+	})
+	firstIndex := v.GetStatus().FirstIndex
+	if err != nil || firstIndex == before.FirstIndex {
+		return err
+	}
+	if err := v.database.deleteFiles(v.database.listObsoleteFiles(firstIndex)); err != nil {
+		return err
 	}
 	return v.deleteReplacedBlobs()
 }
 
-func (v *ValueStore) compactBatch(changes *batch, next *valueState, end uint64) error {
-	begin, byteCount, records := next.FirstIndex, 0, map[protocol.Hash]*storedRecord{}
-	err := v.scanJournal(begin, end, func(index uint64, stored *storedEntry) error {
-		if byteCount += stored.countBytes(); byteCount > compactionBatchBytes {
-			return errStopScan
-		}
-		entry, err := decodeEntry(index, stored)
-		if next.FirstIndex = index + 1; entry.Write != nil {
-			records[protocol.HashKey(entry.Write.Key)] = &storedRecord{write: *entry.Write, value: stored.value}
-		}
-		return err
-	})
-	for _, keyHash := range slices.SortedFunc(maps.Keys(records), func(left, right protocol.Hash) int { return bytes.Compare(left[:], right[:]) }) {
-		changes.set(valueKeyspace.makeHashKey(kindRecord, &keyHash), records[keyHash])
-	}
-	if begin < next.FirstIndex {
-		changes.deleteRange(valueKeyspace.makeSegmentKey(begin), valueKeyspace.makeSegmentKey(next.FirstIndex))
-	}
-	return err
-}
-
-// deleteReplacedBlobs drops the references of the writes that a record has replaced, and then every blob without one.
+// deleteReplacedBlobs drops the references of the writes below the journal that a record has replaced, and then every blob without one.
 func (v *ValueStore) deleteReplacedBlobs() error {
-	changes := v.database.newBatch()
+	changes, firstIndex := v.database.newBatch(), v.GetStatus().FirstIndex
 	begin, end := valueKeyspace.getKindBounds(kindBlobReference)
-	err := v.database.scan(begin, end, func(key, _ []byte) error {
+	err := v.database.scan(begin, end, func(key, value []byte) error {
+		var position links
+		if err := decodeStored(key, value, &position); err != nil || position.entry > firstIndex {
+			return err
+		}
 		if len(key) != blobReferenceBytes {
 			return corruptf("blob reference has database key %x", key)
 		}

@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"cmp"
+
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -10,19 +12,27 @@ import (
 // StartListing restarts the journal at index start, if it ends below. The entries below start must be saved.
 func (v *ValueStore) StartListing(start uint64) error {
 	for v.GetStatus().Size < start {
-		if err := v.Compact(start); err != nil {
+		if err := v.Compact(start, start); err != nil {
 			return err
 		}
-		if err := v.update(func(_ *batch, next *valueState) error {
-			if next.FirstIndex == next.Size && next.Size < start {
-				next.ValueStatus = ValueStatus{FirstIndex: start, Size: start, IsListing: true}
-			}
-			return nil
-		}); err != nil {
+		if err := v.skipJournal(start); err != nil {
 			return err
 		}
 	}
 	return v.Sync()
+}
+
+// skipJournal moves the journal to start if it is empty and below start.
+func (v *ValueStore) skipJournal(start uint64) error {
+	v.deferred.storeMutex.Lock()
+	defer v.deferred.storeMutex.Unlock()
+	return v.update(func(_ *batch, next *valueState) error {
+		if next.FirstIndex < next.Size || next.Size >= start {
+			return nil
+		}
+		next.ValueStatus = ValueStatus{FirstIndex: start, Size: start, IsListing: true}
+		return v.deferred.load(start, start)
+	})
 }
 
 // listedRecordBytes is the typical size of a record without its value.
@@ -62,35 +72,24 @@ func (s *listingStep) run() error {
 	case next.FirstIndex == 0 && s.log.options.Log.InitialStateRoot.IsZero():
 		next.IsListing = false
 		return nil
-	case log.recordsSize < next.FirstIndex:
-		if err := s.log.runWriter(s.log.storeRecords); err != nil {
-			return err
-		}
 	}
 	isComplete, recordCount := true, 0
-	_, end := listed.keyspace.getKindBounds(kindRecord)
-	err := s.log.database.scan(append(listed.keyspace.makeHashKey(kindRecord, &next.ListedThrough), 0), end, func(key, value []byte) (err error) {
-		var record storedRecord
-		if err := decodeStored(key, value, &record); err != nil {
-			return err
-		}
-		keyHash := protocol.HashKey(record.write.Key)
+	err := listed.scanRecords(&next.ListedThrough, func(keyHash *protocol.Hash, record storedRecord) (err error) {
 		if isComplete = recordCount < protocol.MaxPageItems; isComplete {
-			isComplete, err = s.addRecord(&keyHash, &record)
+			isComplete, err = s.addRecord(keyHash, &record)
 		}
-		if err == nil && !isComplete {
-			return errStopScan
+		if err != nil || !isComplete {
+			return cmp.Or(err, errStopScan)
 		}
-		next.ListedThrough, recordCount = keyHash, recordCount+1
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	// A Loader that finishes deletes the records under the scan.
-	return s.log.runReader(func(current *dataset) error {
-		next.IsListing = !isComplete || current != listed
+		next.ListedThrough, recordCount = *keyHash, recordCount+1
 		return nil
+	})
+	// A Loader that finishes deletes the records and entries under the scan.
+	return s.log.runReader(func(current *dataset) error {
+		if next.IsListing = !isComplete || current != listed; current != listed {
+			return nil
+		}
+		return err
 	})
 }
 
@@ -101,7 +100,7 @@ func (s *listingStep) addRecord(keyHash *protocol.Hash, record *storedRecord) (i
 			return true, err
 		}
 		if value, found := s.values[write.ValueHash]; found || write.Tombstone {
-			stored, err := s.putValue(s.changes, write, value)
+			stored, err := s.putValue(s.changes, write, value, 0)
 			s.changes.set(valueKeyspace.makeHashKey(kindRecord, keyHash), &storedRecord{write: *write, value: stored})
 			s.byteCount += listedRecordBytes + len(value)
 			return true, err

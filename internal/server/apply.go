@@ -21,7 +21,7 @@ func (r *replica) Apply(index uint64, proposal, metadata []byte) error {
 		r.node.Logger.Error("skipped a corrupt submission", "error", err)
 	}
 	sequenced, err := r.store.Sequence(directory.Batch{
-		TimestampMillis: batch.TimestampMillis, Writes: batch.Writes, ReadsRoot: batch.ReadsRoot, IsPipelined: true, BeforeUpdate: r.waitForProofs,
+		TimestampMillis: batch.TimestampMillis, Writes: batch.Writes, ReadsRoot: batch.ReadsRoot, BeforeUpdate: r.waitForProofs,
 		References: batch.References, FetchValue: r.fetchValue,
 	}, directory.Commit{Metadata: metadata})
 	if err != nil {

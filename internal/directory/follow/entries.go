@@ -82,9 +82,7 @@ func (f *Follower) replayBacklog(attempt *Attempt) error {
 	stages.Go(func() {
 		defer close(decoded)
 		for page := range fetched {
-			finishPage := f.decodeSpeed.startPage(len(page.response.Entries))
-			page.decoded = directory.DecodePage(f.log, &page.response)
-			if finishPage(); !send(decoded, page) {
+			if f.decodePage(page); !send(decoded, page) {
 				return
 			}
 		}
@@ -95,6 +93,14 @@ func (f *Follower) replayBacklog(attempt *Attempt) error {
 		}
 	}
 	return nil
+}
+
+// decodePage checks the signatures of the entries of page, unless the server has not signed it.
+func (f *Follower) decodePage(page *receivedPage) {
+	if page.err == nil && f.log.VerifyCheckpoint(page.response.Checkpoint) == nil {
+		defer f.decodeSpeed.startPage(len(page.response.Entries))()
+		page.decoded = directory.DecodePage(f.log, &page.response)
+	}
 }
 
 // replayPage appends the part of page that is beyond the log, and gives the auditor whatever does not match the log.

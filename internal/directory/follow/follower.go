@@ -72,9 +72,10 @@ type Follower struct {
 	size wait.Value[uint64]
 
 	pushedEntries, pushedValues pageQueue
-	// pushed wakes replayPushed, which sets isStreamIdle while it waits.
-	pushed       chan struct{}
-	isStreamIdle atomic.Bool
+	// pushed wakes replayPushed.
+	pushed chan struct{}
+	// takenEnd follows the last pushed page that is being replayed, or is 0.
+	takenEnd atomic.Uint64
 	// pushTime is when a pushed page was last replayed, or nil.
 	pushTime atomic.Pointer[time.Time]
 	// authenticatedPushTime is that of the latest call of Push, or nil.

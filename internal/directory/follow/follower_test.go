@@ -114,7 +114,7 @@ func TestValuesOutliveTheProviderAndReplacedOnesAreDeleted(t *testing.T) {
 	p.openHolder(first.fileSystem.CrashClone(vfs.CrashCloneCfg{}), refuseRequest).checkValues()
 
 	p.saveLog()
-	testutil.RequireNoError(t, first.values.Compact(p.store.Size()))
+	testutil.RequireNoError(t, first.values.Compact(p.store.Size(), p.store.Size()))
 	blobs := map[protocol.Hash]bool{}
 	for _, record := range p.records {
 		if len(record.Value) > directory.MaxInlineValueBytes {

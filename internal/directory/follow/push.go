@@ -2,10 +2,14 @@ package follow
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -16,6 +20,8 @@ const (
 	maxQueuedBytes = 64 << 20
 	// streamTimeout is how long after a pushed page the sources are not polled.
 	streamTimeout = time.Second
+	// Queued pages share a replay until it has maxJoinedEntries. More would delay the first of them for little gain.
+	maxJoinedEntries = 1024
 )
 
 // pageQueue holds pushed pages in the order of their arrival. It is safe for concurrent use.
@@ -97,48 +103,75 @@ func (f *Follower) queuePage(start uint64, response *protocol.EntriesResponse) {
 	wait.Notify(f.pushed)
 }
 
-// replayPushed replays the pushed pages as soon as they continue the log. Those that arrive during a replay share the next sync.
+// replayPushed replays the pushed pages as soon as they continue the log. Those that arrive during a replay
+// share the next sync. While it appends many entries, it checks the signatures of the next ones.
 func (f *Follower) replayPushed(ctx context.Context) error {
-	for {
+	appends, ctx := errgroup.WithContext(ctx)
+	appends.SetLimit(1)
+	for ctx.Err() == nil {
 		_, grown := f.size.Watch()
-		pages := f.takeConsecutivePages()
-		if joined := joinPages(pages); joined != nil {
-			pages = []*receivedPage{joined}
-		}
-		for _, page := range pages {
-			if err := f.replayPage(page); err == nil {
-				f.pushTime.Store(new(time.Now()))
-			} else if !IsSourceError(err) {
-				return err
-			}
-		}
-		if len(pages) == 0 || ctx.Err() != nil {
-			f.isStreamIdle.Store(true)
+		wasIdle := f.takenEnd.Load() == 0
+		pages, end, entryCount := f.takeConsecutivePages()
+		if len(pages) == 0 {
 			select {
 			case <-f.pushed:
 			case <-grown:
 			case <-ctx.Done():
-				return nil
 			}
-			f.isStreamIdle.Store(false)
+			continue
+		}
+		if joined := joinPages(pages); joined != nil {
+			pages = []*receivedPage{joined}
+		}
+		if pages[0].start >= f.store.Size() {
+			f.decodePage(pages[0])
+		}
+		if !wasIdle || entryCount > directory.MinPipelinedWrites {
+			appends.Go(func() error { return f.appendPushed(pages, end) })
+		} else if err := f.appendPushed(pages, end); err != nil {
+			return errors.Join(err, appends.Wait())
 		}
 	}
+	return appends.Wait()
 }
 
-// hasPushGap reports whether a pushed page waits for entries that no running replay provides.
-func (f *Follower) hasPushGap() bool {
-	return f.isStreamIdle.Load() && f.pushedEntries.findPage(func(page *receivedPage) bool { return page.start > f.store.Size() }) != nil
+// appendPushed replays the result of takeConsecutivePages. It returns only a local fault.
+func (f *Follower) appendPushed(pages []*receivedPage, end uint64) error {
+	defer f.takenEnd.CompareAndSwap(end, 0)
+	for _, page := range pages {
+		if err := f.replayPage(page); err == nil {
+			f.pushTime.Store(new(time.Now()))
+		} else if !IsSourceError(err) {
+			return err
+		}
+	}
+	return nil
 }
 
-func (f *Follower) takeConsecutivePages() []*receivedPage {
-	end, entryCount := f.store.Size(), 0
-	return f.pushedEntries.takePages(func(page *receivedPage) bool {
-		if page.start > end || entryCount >= protocol.MaxPageItems {
+// getPushedEnd returns the size that the log will have if the running replays of pushed pages succeed.
+func (f *Follower) getPushedEnd() uint64 { return max(f.takenEnd.Load(), f.store.Size()) }
+
+// hasPushGap reports whether the pushed pages wait for entries that no running replay provides.
+func (f *Follower) hasPushGap() (hasPage bool) {
+	next := f.pushedEntries.findPage(func(page *receivedPage) bool {
+		hasPage = true
+		return page.start <= f.getPushedEnd()
+	})
+	return hasPage && next == nil
+}
+
+// takeConsecutivePages also returns the value that it has given to takenEnd, and the number of entries in pages.
+func (f *Follower) takeConsecutivePages() (pages []*receivedPage, end uint64, entryCount int) {
+	end = f.getPushedEnd()
+	pages = f.pushedEntries.takePages(func(page *receivedPage) bool {
+		if page.start > end || entryCount >= maxJoinedEntries {
 			return false
 		}
 		end, entryCount = max(end, page.getEnd()), entryCount+len(page.response.Entries)
+		f.takenEnd.Store(end)
 		return true
 	})
+	return pages, end, entryCount
 }
 
 // joinPages returns the entries of pages under the checkpoint of the last one, or nil unless there are several that are adjacent on one log.

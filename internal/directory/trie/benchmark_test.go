@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/tallyrod/tallyrod/internal/platform/parallel"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -17,7 +18,7 @@ var keyCount = flag.Uint64("keys", 1_000_000, "number of keys in the benchmarked
 func BenchmarkTrie(b *testing.B) {
 	trie := New()
 	defer trie.Free()
-	forEachShard(func(shardIndex int) {
+	parallel.ForEach(ShardCount, ShardCount, func(shardIndex int) {
 		for number := uint64(shardIndex); number < *keyCount; number += ShardCount {
 			trie.Load(new(makeLeaf(number)))
 		}
@@ -47,8 +48,8 @@ func BenchmarkTrie(b *testing.B) {
 		}
 	})
 	for _, batchLength := range []int{16, 128, 512, 4096} {
-		runBatches("serial", batchLength, func(batch []Leaf) { trie.apply(batch, false) })
-		runBatches("parallel", batchLength, func(batch []Leaf) { trie.apply(batch, true) })
+		runBatches("serial", batchLength, func(batch []Leaf) { trie.apply(batch, 1) })
+		runBatches("parallel", batchLength, func(batch []Leaf) { trie.apply(batch, ShardCount) })
 		runBatches("root-per-batch", batchLength, trie.applyWithOneRoot)
 	}
 }

@@ -24,7 +24,7 @@ func GetShard(keyHash *protocol.Hash) int { return int(keyHash[0] >> (8 - shardB
 // Leaf is one key's record hash, with attributes that the trie stores but does not hash.
 type Leaf struct {
 	protocol.TrieLeaf
-	Version, EntryLink, SkipLink, CacheOffset, ValueBytes uint64
+	Version, EntryLink, SkipLink, Position, CacheOffset, ValueBytes uint64
 }
 
 // reference is empty, a node index, or leafFlag plus a leaf index.

@@ -72,7 +72,7 @@ func TestApplyAndUndoMatchModel(t *testing.T) {
 			for index := range updates {
 				updates[index] = drawLeaf(random)
 			}
-			for index, root := range trie.apply(updates, random.IntN(2) == 0) {
+			for index, root := range trie.apply(updates, 1+random.IntN(2)*ShardCount) {
 				if expected[updates[index].KeyHash] = updates[index]; root != expected.computeRoot() {
 					t.Fatalf("seed %d round %d: wrong root after update %d", seed, round, index)
 				}
@@ -113,11 +113,11 @@ func TestLoadAndApplyAgreeAcrossChunks(t *testing.T) {
 	loaded.Rehash()
 	applied.Rehash()
 	before := applied.Root()
-	applied.apply(leaves[len(leaves)-20000:], true)
+	applied.apply(leaves[len(leaves)-20000:], ShardCount)
 	if applied.Undo(); applied.Root() != before {
 		t.Fatal("Undo did not restore the root")
 	}
-	applied.apply(leaves[len(leaves)-20000:], true)
+	applied.apply(leaves[len(leaves)-20000:], ShardCount)
 	if expected := hashLeaves(leaves, 0); loaded.Root() != expected || applied.Root() != expected {
 		t.Fatalf("roots are %s and %s; expected %s", loaded.Root(), applied.Root(), expected)
 	}

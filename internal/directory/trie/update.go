@@ -1,16 +1,14 @@
 package trie
 
 import (
-	"runtime"
 	"slices"
-	"sync"
 
+	"github.com/tallyrod/tallyrod/internal/platform/parallel"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// parallelThreshold is the smallest batch whose shards are updated in
-// parallel. See journal/directory-storage.md.
-const parallelThreshold = 256
+// updatesPerWorker is the least number of updates that pays for a goroutine. See journal/write-ceiling.md.
+const updatesPerWorker = 40
 
 // change records what one update replaced: the reference at slot, and the leaf if the key existed.
 type change struct {
@@ -31,14 +29,15 @@ type undoLog struct {
 // Apply stores each leaf in order and returns the state root after each one.
 // It retains updates until the next call.
 func (t *Trie) Apply(updates []Leaf) []protocol.Hash {
-	return t.apply(updates, len(updates) >= parallelThreshold && runtime.GOMAXPROCS(0) > 1)
+	return t.apply(updates, len(updates)/updatesPerWorker)
 }
 
-func (t *Trie) apply(updates []Leaf, inParallel bool) []protocol.Hash {
+func (t *Trie) apply(updates []Leaf, workerCount int) []protocol.Hash {
+	inParallel := workerCount > 1
 	changes := slices.Grow(t.undo.changes[:0], len(updates))[:len(updates)]
 	t.undo = undoLog{updates, changes, t.shards, t.nodeAllocator.blockCount, t.leafAllocator.blockCount}
 	if inParallel {
-		forEachShard(func(shardIndex int) {
+		parallel.ForEach(workerCount, ShardCount, func(shardIndex int) {
 			for index := range updates {
 				if GetShard(&updates[index].KeyHash) == shardIndex {
 					t.update(&updates[index], &changes[index])
@@ -164,16 +163,8 @@ func (t *Trie) Load(leaf *Leaf) { t.insert(leaf, new(change)) }
 
 // Rehash recomputes every hash, the shards in parallel.
 func (t *Trie) Rehash() {
-	forEachShard(func(index int) { t.shards[index].hash = t.rehashSubtree(t.shards[index].reference) })
+	parallel.ForEach(ShardCount, ShardCount, func(index int) { t.shards[index].hash = t.rehashSubtree(t.shards[index].reference) })
 	for index := range t.shards {
 		t.setShardRoot(index, t.shards[index].subtree)
 	}
-}
-
-func forEachShard(visit func(shardIndex int)) {
-	var group sync.WaitGroup
-	for shardIndex := range ShardCount {
-		group.Go(func() { visit(shardIndex) })
-	}
-	group.Wait()
 }

@@ -1,0 +1,232 @@
+// Package commitlog is an append-only sequence of checksummed frames in files. A position is
+// a byte offset in that sequence, and each file is named after the position of its first byte.
+package commitlog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyrod/tallyrod/internal/platform/durable"
+)
+
+const (
+	fileNameFormat = "%016x.log"
+	// maxOpenReaders bounds the file descriptors for reading.
+	maxOpenReaders = 256
+)
+
+// ErrMissing means that no file has the requested range.
+var ErrMissing = errors.New("range is not in the commit log")
+
+// Log is safe for concurrent use, except that calls of Append must be serial.
+type Log struct {
+	fileSystem vfs.FS
+	path       string
+	// A file ends with the frame that makes it fileBytes long.
+	fileBytes uint64
+	// end follows the last frame, and syncedEnd the last durable one.
+	end, syncedEnd atomic.Uint64
+	// active is the last file, which starts at activeStart. Only Append uses them.
+	active      vfs.File
+	activeStart uint64
+
+	// syncMutex serializes syncs and guards syncErr.
+	syncMutex sync.Mutex
+	syncErr   error
+
+	// mutex guards the fields below. It is read-locked while one of readers is in use.
+	mutex sync.RWMutex
+	// starts has the position of each file, in ascending order.
+	starts  []uint64
+	readers map[uint64]vfs.File
+	// writers are the files that may have unsynced frames. The last one is active.
+	writers []vfs.File
+}
+
+// GetEnd returns the position of the next frame.
+func (l *Log) GetEnd() uint64 { return l.end.Load() }
+
+// CountUnsyncedBytes returns the size of the frames that a power loss may remove.
+func (l *Log) CountUnsyncedBytes() uint64 {
+	syncedEnd := l.syncedEnd.Load()
+	return l.end.Load() - syncedEnd
+}
+
+func (l *Log) getPath(start uint64) string {
+	return l.fileSystem.PathJoin(l.path, fmt.Sprintf(fileNameFormat, start))
+}
+
+// Append writes frame at GetEnd, and returns the start of its file. It overwrites frame, whose
+// body follows HeaderBytes unused bytes. After an error the caller must not append again.
+func (l *Log) Append(frame []byte) (fileStart uint64, err error) {
+	position := l.end.Load()
+	if position-l.activeStart >= l.fileBytes {
+		if err := l.createFile(position); err != nil {
+			return 0, err
+		}
+	}
+	encodeHeader(frame, position, l.syncedEnd.Load())
+	if _, err := l.active.Write(frame); err != nil {
+		return 0, err
+	}
+	l.end.Store(position + uint64(len(frame)))
+	return l.activeStart, nil
+}
+
+func (l *Log) createFile(start uint64) error {
+	file, err := l.fileSystem.Create(l.getPath(start), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.active, l.activeStart, l.writers, l.starts = file, start, append(l.writers, file), append(l.starts, start)
+	return nil
+}
+
+// Sync makes every appended frame durable. It does not block Append. An error is permanent,
+// because the kernel may have dropped the data and would not report that again.
+func (l *Log) Sync() error {
+	requiredEnd := l.end.Load()
+	l.syncMutex.Lock()
+	defer l.syncMutex.Unlock()
+	if l.syncErr == nil && l.syncedEnd.Load() < requiredEnd {
+		end := l.end.Load()
+		if l.syncErr = l.syncWriters(); l.syncErr == nil {
+			l.syncedEnd.Store(end)
+		}
+	}
+	return l.syncErr
+}
+
+func (l *Log) syncWriters() (err error) {
+	l.mutex.RLock()
+	writers := l.writers
+	l.mutex.RUnlock()
+	for _, file := range writers {
+		err = errors.Join(err, file.SyncData())
+	}
+	if full := writers[:len(writers)-1]; len(full) > 0 {
+		l.mutex.Lock()
+		l.writers = l.writers[len(full):]
+		l.mutex.Unlock()
+		return errors.Join(err, closeFiles(full...), durable.SyncDirectory(l.fileSystem.OpenDir, l.path))
+	}
+	return err
+}
+
+func closeFiles(files ...vfs.File) (err error) {
+	for _, file := range files {
+		err = errors.Join(err, file.Close())
+	}
+	return err
+}
+
+// ReadAt returns the part of buffer that it filled from position on, which is shorter at the end of a file.
+// It returns ErrMissing if that part is empty. It verifies no checksum.
+func (l *Log) ReadAt(buffer []byte, position uint64) ([]byte, error) {
+	for {
+		count, err := l.readOpenFile(buffer, position)
+		switch {
+		case errors.Is(err, errNotOpen):
+			if err := l.openReader(position); err != nil {
+				return nil, err
+			}
+		case !errors.Is(err, io.EOF):
+			return buffer[:count], err
+		case count == 0:
+			return nil, ErrMissing
+		default:
+			return buffer[:count], nil
+		}
+	}
+}
+
+var errNotOpen = errors.New("file is not open")
+
+// findStart returns the start of the last file that does not start after position. The caller holds mutex.
+func (l *Log) findStart(position uint64) (uint64, error) {
+	index, _ := slices.BinarySearch(l.starts, position+1)
+	if index == 0 {
+		return 0, ErrMissing
+	}
+	return l.starts[index-1], nil
+}
+
+func (l *Log) readOpenFile(buffer []byte, position uint64) (int, error) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	start, err := l.findStart(position)
+	if err != nil {
+		return 0, err
+	}
+	if file := l.readers[start]; file != nil {
+		return file.ReadAt(buffer, int64(position-start))
+	}
+	return 0, errNotOpen
+}
+
+func (l *Log) openReader(position uint64) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	start, err := l.findStart(position)
+	if err != nil || l.readers[start] != nil {
+		return err
+	}
+	if len(l.readers) == maxOpenReaders {
+		for evicted := range l.readers { // The order is random.
+			err = l.closeReader(evicted)
+			break
+		}
+	}
+	file, openErr := l.fileSystem.Open(l.getPath(start))
+	if openErr == nil {
+		l.readers[start] = file
+	}
+	return errors.Join(err, openErr)
+}
+
+// closeReader requires mutex.
+func (l *Log) closeReader(start uint64) error {
+	file := l.readers[start]
+	if delete(l.readers, start); file == nil {
+		return nil
+	}
+	return file.Close()
+}
+
+// ListFiles returns the start of each file in ascending order. The last file is the active one.
+func (l *Log) ListFiles() []uint64 {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return slices.Clone(l.starts)
+}
+
+// DeleteFile removes the file at start, if it exists. It must not be the active one.
+func (l *Log) DeleteFile(start uint64) error {
+	l.mutex.Lock()
+	index, found := slices.BinarySearch(l.starts, start)
+	if found {
+		l.starts = slices.Delete(l.starts, index, index+1)
+	}
+	err := l.closeReader(start)
+	if l.mutex.Unlock(); !found {
+		return err
+	}
+	return errors.Join(err, l.fileSystem.Remove(l.getPath(start)))
+}
+
+// Close syncs and closes the files. No other call may run or follow.
+func (l *Log) Close() error {
+	err := l.Sync()
+	for start := range l.readers {
+		err = errors.Join(err, l.closeReader(start))
+	}
+	return errors.Join(err, closeFiles(l.writers...))
+}

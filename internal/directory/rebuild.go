@@ -1,0 +1,145 @@
+package directory
+
+import (
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyrod/tallyrod/internal/directory/trie"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// rebuildChunkEntries are read by one task, which then updates each shard once.
+const rebuildChunkEntries = 2048
+
+// rebuilder fills the trie, the cache and the current registrations of a dataset, on every core.
+type rebuilder struct {
+	store  *Store
+	target *dataset
+	shards [trie.ShardCount]rebuiltShard
+}
+
+// rebuiltShard summarizes the records of one shard of the trie. mutex also guards that shard.
+type rebuiltShard struct {
+	mutex sync.Mutex
+	Usage
+	// registrations of one name ascend by version.
+	registrations []*protocol.Write
+	buffer        []byte
+	_             [64]byte // Keeps shards on separate cache lines.
+}
+
+// loadRecords loads the stored records and then the deferred ones, and verifies all of them against the state root.
+func (s *Store) loadRecords(loaded *dataset, stored *state) error {
+	r := &rebuilder{store: s, target: loaded}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for shard := range r.shards {
+		group.Go(func() error { return r.addStoredRecords(shard) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	// The latest entries come first, so that a superseded write is rarely hashed.
+	for end := stored.Head.Size; end > stored.recordsSize; end -= min(end, rebuildChunkEntries) {
+		group.Go(func() error {
+			return r.addDeferredRecords(max(stored.recordsSize, end-min(end, rebuildChunkEntries)), end)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return corruptf("entries from index %d, which hold the latest records: %w", stored.recordsSize, err)
+	}
+	stored.Usage = Usage{}
+	for index := range r.shards {
+		shard := &r.shards[index]
+		stored.StoredBytes, stored.MaxStoredBytes = stored.StoredBytes+shard.StoredBytes, max(stored.MaxStoredBytes, shard.MaxStoredBytes)
+		for _, registration := range shard.registrations {
+			loaded.registry.setCurrent(registration)
+		}
+	}
+	if loaded.trie.Rehash(); loaded.trie.Root() != stored.StateRoot {
+		return corruptf("%d records hash to state root %s; expected %s", loaded.trie.CountLeaves(), loaded.trie.Root(), stored.StateRoot)
+	}
+	return nil
+}
+
+func (r *rebuilder) addStoredRecords(shard int) error {
+	begin, end := r.target.keyspace.getKindBounds(kindRecord)
+	if shard < trie.ShardCount-1 {
+		end = []byte{begin[0], begin[1], byte((shard + 1) * 256 / trie.ShardCount)}
+	}
+	begin = append(begin, byte(shard*256/trie.ShardCount))
+	var record storedRecord
+	return r.store.database.scan(begin, end, func(key, value []byte) error {
+		record = storedRecord{}
+		if err := wire.DecodeShared(value, &record); err != nil {
+			return corruptf("value at database key %x: %w", key, err)
+		}
+		keyHash := protocol.HashKey(record.write.Key)
+		if string(key[2:]) != string(keyHash[:]) {
+			return corruptf("record of key %q is at database key %x", record.write.Key, key)
+		}
+		return r.addRecord(deferredWrite{keyHash: keyHash}, &record, new(trie.Leaf))
+	})
+}
+
+// addDeferredRecords adds each write of the entries in [begin, end) whose version is the highest of its key so far.
+func (r *rebuilder) addDeferredRecords(begin, end uint64) error {
+	type candidate struct {
+		loggedEntry
+		write *protocol.Write
+	}
+	var keyHashes [trie.ShardCount][]protocol.Hash
+	var candidates [trie.ShardCount][]candidate
+	err := r.target.scanEntries(begin, end, func(index uint64, stored *storedEntry) error {
+		entry, err := decodeEntry(index, stored)
+		if err != nil || entry.Write == nil {
+			return err
+		}
+		if keyHash := protocol.HashKey(entry.Write.Key); index >= r.target.deferred.rotation[keyHash[0]] {
+			shard := trie.GetShard(&keyHash)
+			keyHashes[shard], candidates[shard] = append(keyHashes[shard], keyHash), append(candidates[shard], candidate{loggedEntry{index, stored}, entry.Write})
+		}
+		return nil
+	})
+	record, absent := new(storedRecord), new(trie.Leaf)
+	for step := uint64(0); step < trie.ShardCount && err == nil; step++ {
+		shard := (end/rebuildChunkEntries*7 + step) % trie.ShardCount // Concurrent tasks start at different shards.
+		r.shards[shard].mutex.Lock()
+		r.target.trie.Prefetch(keyHashes[shard], func(*trie.Leaf) {})
+		for offset := len(candidates[shard]) - 1; offset >= 0 && err == nil; offset-- {
+			next, keyHash := &candidates[shard][offset], &keyHashes[shard][offset]
+			previous := r.target.trie.Find(keyHash)
+			if previous == nil {
+				previous = absent
+			}
+			if next.write.Version > previous.Version {
+				*record = next.makeRecord(next.index, next.write)
+				err = r.addRecord(deferredWrite{*keyHash, next.position}, record, previous)
+			}
+		}
+		r.shards[shard].mutex.Unlock()
+	}
+	return err
+}
+
+// addRecord replaces previous, whose version is 0 for a new key. The caller has exclusive use of the key's shard.
+func (r *rebuilder) addRecord(source deferredWrite, record *storedRecord, previous *trie.Leaf) error {
+	if err := r.store.checkRecord(r.target, record); err != nil {
+		return err
+	}
+	shard := &r.shards[trie.GetShard(&source.keyHash)]
+	if _, isRegistration := getRegisteredName(record.write.Key); isRegistration {
+		shard.registrations = append(shard.registrations, new(record.write))
+	}
+	shard.Usage = shard.addWrite(&record.write, record.value, previous)
+	shard.buffer = wire.Append(shard.buffer[:0], &record.write)
+	r.target.trie.Load(&trie.Leaf{
+		TrieLeaf: protocol.TrieLeaf{KeyHash: source.keyHash, RecordHash: protocol.HashBytes(shard.buffer)},
+		Version:  record.write.Version, EntryLink: record.links.entry, SkipLink: record.links.skip, ValueBytes: record.value.length,
+		Position: source.position, CacheOffset: r.target.cache.preload(record),
+	})
+	return nil
+}
