@@ -169,6 +169,11 @@ func (d *database) startTask(isRunning *atomic.Bool, task func() error) {
 
 // get decodes the value at key into message and reports whether key exists.
 func (d *database) get(key []byte, message wire.Message) (bool, error) {
+	return d.visitValue(key, func(key, value []byte) error { return decodeStored(key, value, message) })
+}
+
+// visitValue is scan for one key, and reports whether that exists.
+func (d *database) visitValue(key []byte, visit func(key, value []byte) error) (bool, error) {
 	if err := d.acquire(); err != nil {
 		return false, err
 	}
@@ -179,7 +184,7 @@ func (d *database) get(key []byte, message wire.Message) (bool, error) {
 	} else if err != nil {
 		return false, err
 	}
-	return true, errors.Join(decodeStored(key, value, message), closer.Close())
+	return true, errors.Join(visit(key, value), closer.Close())
 }
 
 func decodeStored(key, value []byte, message wire.Message) error {

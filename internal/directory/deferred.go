@@ -11,7 +11,6 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/directory/commitlog"
 	"github.com/tallyrod/tallyrod/protocol"
-	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // A write's entry holds all of its record, so the record reaches Pebble much later: sorted, and once for
@@ -99,17 +98,14 @@ func (d *deferredRecords) extend(size uint64, isDone func() bool) error {
 		if isDone != nil && isDone() {
 			return errStopScan
 		}
-		entry, err := decodeEntry(index, stored)
-		if err != nil {
-			return err
-		}
 		if d.scannedSize = index + 1; index >= stepSize {
 			d.stepBytes += uint64(len(stored.encoded)) + stored.value.length
 		}
-		if entry.Write == nil {
+		write, key := stored.splitWrite()
+		if write == nil {
 			return nil
 		}
-		if keyHash := protocol.HashKey(entry.Write.Key); index >= d.rotation[keyHash[0]] {
+		if keyHash := protocol.HashKey(string(key)); index >= d.rotation[keyHash[0]] {
 			target := &d.partitions[keyHash[0]]
 			target.recent = append(target.recent, deferredWrite{keyHash, stored.position})
 		}
@@ -117,43 +113,32 @@ func (d *deferredRecords) extend(size uint64, isDone func() bool) error {
 	})
 }
 
-// readRecord fills the zero record from the entry of write, and then it points into *buffer. It uses the stored
-// record if the position is 0, or if the entry has been deleted, which happens only after its record is stored.
-// The caller has acquired the database.
-func (d *deferredRecords) readRecord(write *deferredWrite, buffer *[]byte, record *storedRecord) (found bool, err error) {
-	logged, err := &loggedEntry{storedEntry: new(storedEntry)}, commitlog.ErrMissing
-	if write.position != 0 {
-		err = d.database.readLoggedEntry(write.position, buffer, logged)
-	}
-	if errors.Is(err, commitlog.ErrMissing) {
-		return d.database.get(d.keyspace.makeHashKey(kindRecord, &write.keyHash), record)
-	} else if err != nil {
-		return false, err
-	}
-	entry, err := decodeEntry(logged.index, logged.storedEntry)
-	if err == nil && entry.Write != nil {
-		*record = logged.makeRecord(logged.index, entry.Write)
-	}
-	return entry.Write != nil, err
-}
-
 // recordEncoder reuses its buffers to turn deferred writes into database pairs.
 type recordEncoder struct {
 	*deferredRecords
-	record            storedRecord
+	entry             storedEntry
+	logged            loggedEntry
 	input, key, value []byte
 }
 
-// visitPair passes the key and the value of the record of write to visit.
+// visitPair passes the key and the value of the record of write to visit. It uses the stored record if the position
+// is 0, or if the entry has been deleted, which happens only after its record is stored. The caller has acquired the database.
 func (e *recordEncoder) visitPair(write *deferredWrite, visit func(key, value []byte) error) error {
-	e.record = storedRecord{}
-	if found, err := e.readRecord(write, &e.input, &e.record); err != nil {
-		return err
-	} else if !found {
-		return corruptf("position %d of the commit log has no write of key hash %s", write.position, write.keyHash)
+	e.key = append(append(e.key[:0], byte(e.keyspace), kindRecord), write.keyHash[:]...)
+	e.entry, e.logged.storedEntry = storedEntry{}, &e.entry
+	if write.position != 0 {
+		if err := e.database.readLoggedEntry(write.position, &e.input, &e.logged); err == nil {
+			e.value = e.entry.appendRecord(e.value[:0], e.logged.index)
+			return visit(e.key, e.value)
+		} else if !errors.Is(err, commitlog.ErrMissing) {
+			return err
+		}
 	}
-	e.key, e.value = append(append(e.key[:0], byte(e.keyspace), kindRecord), write.keyHash[:]...), wire.Append(e.value[:0], &e.record)
-	return visit(e.key, e.value)
+	found, err := e.database.visitValue(e.key, visit)
+	if err == nil && !found {
+		return corruptf("record of key hash %s is missing", write.keyHash)
+	}
+	return err
 }
 
 // scan visits the pairs of kindRecord from the database key begin on, as if the writes below size were stored. scanStored reads those that are.

@@ -104,7 +104,8 @@ func TestDiskErrors(t *testing.T) {
 func flipStoredByte(t *testing.T, store *Store, kind byte, content []byte) {
 	if kind == kindRecord {
 		storeAllRecords(t, store)
-	} else if kind == kindSegment {
+	}
+	if kind == kindSegment {
 		testutil.RequireNoError(t, store.database.flush())
 		flipFileByte(t, store.options.FileSystem, "store/commits", content)
 		return

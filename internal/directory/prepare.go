@@ -38,7 +38,7 @@ func (a *appender) prepareWrites(count int, checksValues bool, getWrite func(pos
 				}
 			}
 		}
-		a.current.prefetch(keyHashes[begin:end])
+		a.current.prefetch(keyHashes[begin:end], count < writesPerWorker) // Other cores hash the paths of a long list.
 		for position := begin; position < end; position++ {
 			prepared[position].leaf.KeyHash = keyHashes[position]
 			if leaf := a.current.trie.Find(&keyHashes[position]); leaf != nil {

@@ -36,15 +36,15 @@ func (s *Store) Read(key string, lookup *Lookup) error {
 // Prefetch makes the next Read of each key faster. It has no other effect.
 func (s *Store) Prefetch(keyHashes []protocol.Hash) {
 	_ = s.runReader(func(current *dataset) error { // Read reports the same error.
-		current.prefetch(keyHashes)
+		current.prefetch(keyHashes, true)
 		return nil
 	})
 }
 
 // prefetch loads the keys' paths and cached records into the processor's cache.
-func (d *dataset) prefetch(keyHashes []protocol.Hash) {
+func (d *dataset) prefetch(keyHashes []protocol.Hash, withHashes bool) {
 	var sum uint32
-	d.trie.Prefetch(keyHashes, func(leaf *trie.Leaf) {
+	d.trie.Prefetch(keyHashes, withHashes, func(leaf *trie.Leaf) {
 		if cached, _ := d.cache.findSlot(leaf.CacheOffset); cached != nil {
 			sum += uint32(cached.valueHash[0]) + cached.valueLength
 		}
@@ -92,12 +92,14 @@ func (s *Store) readRecord(current *dataset, leaf *trie.Leaf) (record *storedRec
 		position = 0 // An old file is unlikely to be open or in the page cache.
 	}
 	record = new(storedRecord)
-	found, err := current.deferred.readRecord(&deferredWrite{leaf.KeyHash, position}, new([]byte), record)
+	err = (&recordEncoder{deferredRecords: current.deferred}).visitPair(&deferredWrite{leaf.KeyHash, position}, func(key, value []byte) error {
+		return decodeStored(key, value, record)
+	})
 	if err != nil {
 		return nil, err
 	}
-	if !found || record.write.Hash() != leaf.RecordHash {
-		return nil, corruptf("record of key hash %s is missing or does not match the state trie", leaf.KeyHash)
+	if record.write.Hash() != leaf.RecordHash {
+		return nil, corruptf("record of key hash %s does not match the state trie", leaf.KeyHash)
 	}
 	return record, s.checkRecord(current, record)
 }

@@ -85,38 +85,38 @@ func (r *rebuilder) addStoredRecords(shard int) error {
 	})
 }
 
-// addDeferredRecords adds each write of the entries in [begin, end) whose version is the highest of its key so far.
+// addDeferredRecords adds each write of the entries in [begin, end) that is the latest of its key so far.
 func (r *rebuilder) addDeferredRecords(begin, end uint64) error {
-	type candidate struct {
-		loggedEntry
-		write *protocol.Write
-	}
 	var keyHashes [trie.ShardCount][]protocol.Hash
-	var candidates [trie.ShardCount][]candidate
+	var candidates [trie.ShardCount][]loggedEntry
 	err := r.target.scanEntries(begin, end, func(index uint64, stored *storedEntry) error {
-		entry, err := decodeEntry(index, stored)
-		if err != nil || entry.Write == nil {
-			return err
+		write, key := stored.splitWrite()
+		if write == nil {
+			return nil
 		}
-		if keyHash := protocol.HashKey(entry.Write.Key); index >= r.target.deferred.rotation[keyHash[0]] {
+		if keyHash := protocol.HashKey(string(key)); index >= r.target.deferred.rotation[keyHash[0]] {
 			shard := trie.GetShard(&keyHash)
-			keyHashes[shard], candidates[shard] = append(keyHashes[shard], keyHash), append(candidates[shard], candidate{loggedEntry{index, stored}, entry.Write})
+			keyHashes[shard], candidates[shard] = append(keyHashes[shard], keyHash), append(candidates[shard], loggedEntry{index, stored})
 		}
 		return nil
 	})
+	var encoded []byte
 	record, absent := new(storedRecord), new(trie.Leaf)
 	for step := uint64(0); step < trie.ShardCount && err == nil; step++ {
 		shard := (end/rebuildChunkEntries*7 + step) % trie.ShardCount // Concurrent tasks start at different shards.
 		r.shards[shard].mutex.Lock()
-		r.target.trie.Prefetch(keyHashes[shard], func(*trie.Leaf) {})
+		r.target.trie.Prefetch(keyHashes[shard], false, nil)
 		for offset := len(candidates[shard]) - 1; offset >= 0 && err == nil; offset-- {
 			next, keyHash := &candidates[shard][offset], &keyHashes[shard][offset]
 			previous := r.target.trie.Find(keyHash)
 			if previous == nil {
 				previous = absent
 			}
-			if next.write.Version > previous.Version {
-				*record = next.makeRecord(next.index, next.write)
+			if next.index < previous.EntryLink {
+				continue
+			}
+			encoded, *record = next.appendRecord(encoded[:0], next.index), storedRecord{}
+			if err = wire.DecodeShared(encoded, record); err == nil {
 				err = r.addRecord(deferredWrite{*keyHash, next.position}, record, previous)
 			}
 		}

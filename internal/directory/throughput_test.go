@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"runtime"
 	"runtime/pprof"
@@ -23,7 +24,6 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
-	"os"
 )
 
 // Run these benchmarks with -benchtime 1x. Each case is long enough to include flushes and compactions.
@@ -277,6 +277,8 @@ func (a *streamAuditor) OnGrowth()                  { a.size.Update(func(size *u
 func BenchmarkReplay(b *testing.B) {
 	g := newGenerator(b, true)
 	values, err := directory.OpenValues(g.store, b.TempDir(), nil)
+	testutil.RequireNoError(b, err)
+	_, err = values.AddListed(nil) // Ends the listing of the empty log.
 	testutil.RequireNoError(b, err)
 	b.Run("preload", func(b *testing.B) {
 		defer startCompaction(b, values)()

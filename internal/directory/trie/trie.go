@@ -18,6 +18,8 @@ const (
 	ShardCount = 1 << shardBits
 )
 
+const prefetchWidth = 32
+
 // GetShard returns the shard of keyHash. Shards are consecutive ranges of key hashes.
 func GetShard(keyHash *protocol.Hash) int { return int(keyHash[0] >> (8 - shardBits)) }
 
@@ -105,10 +107,9 @@ func (t *Trie) Find(keyHash *protocol.Hash) *Leaf {
 	return t.getLeaf(current)
 }
 
-// Prefetch loads the paths of keyHashes into the processor's cache, and calls visit with each leaf that ends one.
-// It descends prefetchWidth paths in step, so that their cache misses overlap.
-func (t *Trie) Prefetch(keyHashes []protocol.Hash, visit func(*Leaf)) {
-	const prefetchWidth = 32
+// Prefetch loads the paths of keyHashes into the processor's cache, with their hashes if withHashes is set. Unless visit is nil,
+// it gets each leaf that ends a path. Prefetch descends prefetchWidth paths in step, so that their cache misses overlap.
+func (t *Trie) Prefetch(keyHashes []protocol.Hash, withHashes bool, visit func(*Leaf)) {
 	var sum uint64
 	for group := range slices.Chunk(keyHashes, prefetchWidth) {
 		var current [prefetchWidth]reference
@@ -119,18 +120,20 @@ func (t *Trie) Prefetch(keyHashes []protocol.Hash, visit func(*Leaf)) {
 			hasNode = false
 			for index := range group {
 				if node := current[index]; node.isNode() {
-					sum += uint64(t.hashes.get(uint32(node))[0][0])
+					if withHashes {
+						sum += uint64(t.hashes.get(uint32(node))[0][0])
+					}
 					current[index], hasNode = t.children.get(uint32(node))[getBit(&group[index], depth)], true
 				}
 			}
 		}
 		for _, end := range current[:len(group)] {
 			if end.isLeaf() {
-				sum += uint64(t.getLeaf(end).KeyHash[0]) + t.getLeaf(end).CacheOffset
+				sum += uint64(t.getLeaf(end).KeyHash[0]) + t.getLeaf(end).Version + t.getLeaf(end).ValueBytes
 			}
 		}
 		for _, end := range current[:len(group)] {
-			if end.isLeaf() {
+			if end.isLeaf() && visit != nil {
 				visit(t.getLeaf(end))
 			}
 		}

@@ -33,23 +33,15 @@ func (t *Trie) Apply(updates []Leaf) []protocol.Hash {
 }
 
 func (t *Trie) apply(updates []Leaf, workerCount int) []protocol.Hash {
-	inParallel := workerCount > 1
 	changes := slices.Grow(t.undo.changes[:0], len(updates))[:len(updates)]
 	t.undo = undoLog{updates, changes, t.shards, t.nodeAllocator.blockCount, t.leafAllocator.blockCount}
-	if inParallel {
-		parallel.ForEach(workerCount, ShardCount, func(shardIndex int) {
-			for index := range updates {
-				if GetShard(&updates[index].KeyHash) == shardIndex {
-					t.update(&updates[index], &changes[index])
-				}
-			}
-		})
+	if workerCount > 1 {
+		parallel.ForEach(workerCount, ShardCount, func(shardIndex int) { t.updateShards(updates, changes, shardIndex, shardIndex+1) })
+	} else {
+		t.updateShards(updates, changes, 0, ShardCount)
 	}
 	roots := make([]protocol.Hash, len(updates))
 	for index := range updates {
-		if !inParallel {
-			t.update(&updates[index], &changes[index])
-		}
 		t.setShardRoot(GetShard(&updates[index].KeyHash), changes[index].root)
 		roots[index] = t.Root()
 	}
@@ -76,9 +68,23 @@ func (t *Trie) Undo() {
 	}
 }
 
-func (t *Trie) update(leaf *Leaf, change *change) {
-	t.insert(leaf, change)
-	change.root = t.rehashPath(&leaf.KeyHash)
+// updateShards applies the updates of the shards in [begin, end). It prefetches on the core that hashes.
+func (t *Trie) updateShards(updates []Leaf, changes []change, begin, end int) {
+	indexes, keyHashes := make([]int, 0, prefetchWidth), make([]protocol.Hash, 0, prefetchWidth)
+	for next := range updates {
+		if shardIndex := GetShard(&updates[next].KeyHash); begin <= shardIndex && shardIndex < end {
+			indexes, keyHashes = append(indexes, next), append(keyHashes, updates[next].KeyHash)
+		}
+		if len(indexes) < prefetchWidth && next < len(updates)-1 {
+			continue
+		}
+		t.Prefetch(keyHashes, true, nil)
+		for _, index := range indexes {
+			t.insert(&updates[index], &changes[index])
+			changes[index].root = t.rehashPath(&updates[index].KeyHash)
+		}
+		indexes, keyHashes = indexes[:0], keyHashes[:0]
+	}
 }
 
 // insert stores leaf. Of the hashes, it sets only those beside the leaf's path.
