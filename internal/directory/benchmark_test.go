@@ -86,9 +86,7 @@ func runWithCPU(b *testing.B, name string, run func(b *testing.B)) {
 func BenchmarkServer(b *testing.B) {
 	w := newWorkload(b)
 	w.writeEveryKey(b)
-	for w.store.database.pebble.Metrics().Compact.NumInProgress > 0 {
-		time.Sleep(100 * time.Millisecond)
-	}
+	testutil.RequireNoError(b, w.store.FinishBackgroundWork())
 	keys := make([]string, 1<<21)
 	for index := range keys {
 		keys[index] = formatKey(drawZipf(w.random, 0.99, *keyCount))

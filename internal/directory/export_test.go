@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"time"
+
 	"github.com/tallyrod/tallyrod/internal/directory/trie"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -28,6 +30,24 @@ func (s *Store) ComputeStateRoots(writes []protocol.WriteWithValue) []protocol.H
 	}
 	defer s.current.Load().trie.Undo()
 	return s.current.Load().trie.Apply(leaves)
+}
+
+// FinishBackgroundWork takes the due steps of the rotation and waits for the compactions.
+func (s *Store) FinishBackgroundWork() error {
+	defer s.database.waitForCompactions()
+	return s.storeRecords(s.current.Load(), s.Size(), 0)
+}
+
+// FinishBackgroundWork is that of Store for a journal that is entirely saved.
+func (v *ValueStore) FinishBackgroundWork() error {
+	defer v.database.waitForCompactions()
+	return v.Compact(v.GetStatus().Size, 0)
+}
+
+func (d *database) waitForCompactions() {
+	for d.pebble.Metrics().Compact.NumInProgress > 0 {
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 func (s *Store) FormatMetrics() string      { return s.database.pebble.Metrics().String() }

@@ -85,7 +85,7 @@ func (g *generator) preload(b *testing.B, visit func([]protocol.WriteWithValue, 
 		g.publishers, registrations = append(g.publishers, key), append(registrations, protocol.WriteWithValue{Write: write, Value: publicKey[:]})
 	}
 	visit(registrations, sequenceWrites(b, g.store, registrations))
-	measureWrites(b, "preload", *directory.BenchmarkKeyCount, func() []time.Duration {
+	g.measureWrites(b, "preload", *directory.BenchmarkKeyCount, func() []time.Duration {
 		for g.keyCount < *directory.BenchmarkKeyCount {
 			writes := g.makeWrites(min(2000, *directory.BenchmarkKeyCount-g.keyCount), true)
 			visit(writes, sequenceWrites(b, g.store, writes))
@@ -187,7 +187,7 @@ func sequenceWrites(b *testing.B, store *directory.Store, writes []protocol.Writ
 }
 
 // measureWrites reports the rate of run, the CPU time of the whole process, and quantiles of the latencies that run returns.
-func measureWrites(b *testing.B, name string, writeCount int, run func() []time.Duration) {
+func (g *generator) measureWrites(b *testing.B, name string, writeCount int, run func() []time.Duration) {
 	if runtime.GC(); *profileDirectory != "" {
 		profile, err := os.Create(filepath.Join(*profileDirectory, filepath.Dir(b.Name())+"-"+name+".pprof"))
 		testutil.RequireNoError(b, err)
@@ -197,6 +197,9 @@ func measureWrites(b *testing.B, name string, writeCount int, run func() []time.
 	b.ResetTimer()
 	startCPU := directory.GetProcessCPU(b)
 	latencies := run()
+	if name != "open" {
+		testutil.RequireNoError(b, g.store.FinishBackgroundWork())
+	}
 	b.StopTimer()
 	b.ReportMetric(float64(writeCount)/b.Elapsed().Seconds(), "writes/s")
 	b.ReportMetric(float64((directory.GetProcessCPU(b)-startCPU).Microseconds())/float64(writeCount), "cpu-µs/write")
@@ -221,7 +224,7 @@ func (c writeCase) waitForTick(start time.Time, index int) time.Time {
 func (g *generator) measureOpen(b *testing.B) {
 	fmt.Println("\n" + g.store.FormatMetrics())
 	testutil.RequireNoError(b, g.store.Close())
-	measureWrites(b, "open", g.keyCount, func() (_ []time.Duration) {
+	g.measureWrites(b, "open", g.keyCount, func() (_ []time.Duration) {
 		var err error
 		g.store, err = directory.Open(g.options)
 		testutil.RequireNoError(b, err)
@@ -246,7 +249,7 @@ func BenchmarkApply(b *testing.B) {
 			for batch := range slices.Chunk(g.makeCaseWrites(c), c.batchWrites) {
 				batches = append(batches, copyOffHeap(b, new(encodedWrites(batch))))
 			}
-			measureWrites(b, c.String(), len(batches)*c.batchWrites, func() (latencies []time.Duration) {
+			g.measureWrites(b, c.String(), len(batches)*c.batchWrites, func() (latencies []time.Duration) {
 				start := time.Now()
 				for index, encoded := range batches {
 					arrival := c.waitForTick(start, index)
@@ -255,7 +258,6 @@ func BenchmarkApply(b *testing.B) {
 					sequenceWrites(b, g.store, writes)
 					latencies = append(latencies, time.Since(arrival))
 				}
-				testutil.RequireNoError(b, g.store.Sync())
 				return latencies
 			})
 		})
@@ -295,7 +297,7 @@ func BenchmarkReplay(b *testing.B) {
 	for _, c := range writeCases {
 		b.Run(c.String(), func(b *testing.B) {
 			pages := g.makePages(b, c)
-			measureWrites(b, c.String(), len(pages)*c.batchWrites, func() []time.Duration { return c.streamPages(b, g.store, values, pages) })
+			g.measureWrites(b, c.String(), len(pages)*c.batchWrites, func() []time.Duration { return c.streamPages(b, g.store, values, pages) })
 		})
 	}
 	fmt.Println("\n" + values.FormatMetrics())
@@ -311,7 +313,7 @@ func startCompaction(b *testing.B, values *directory.ValueStore) (stop func()) {
 	return func() {
 		cancel()
 		testutil.RequireNoError(b, <-result)
-		testutil.RequireNoError(b, compact())
+		testutil.RequireNoError(b, values.FinishBackgroundWork())
 	}
 }
 
