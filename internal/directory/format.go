@@ -25,7 +25,7 @@ var (
 	// fileKeyPrefix and the start of a file of the commit log hold its value in database.entryEnds.
 	fileKeyPrefix = []byte{0, 'f'}
 	// positionKey holds the position in the commit log after the latest commit.
-	positionKey = []byte{0, 'p'}
+	positionKey = []byte{0, 'c'}
 )
 
 func makeFileKey(start uint64) []byte {
