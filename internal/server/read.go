@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/platform/parallel"
 	"github.com/tallyrod/tallyrod/internal/receipt"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/transport/inbound"
@@ -23,8 +24,9 @@ const (
 	maxResponseBytes = 256 << 20
 	maxBlobBytes     = 128 << 20
 	maxSlowCalls     = 4096
-	// readsPerWorker is the least number of proofs that pays for a goroutine.
+	// readsPerWorker is the least number of proofs that pays for a goroutine, and keysPerWorker that of one request's keys.
 	readsPerWorker   = 256
+	keysPerWorker    = 128
 	readsPerPrefetch = 64
 	// bufferStepBytes is the unit in which a response buffer counts against maxResponseBytes.
 	bufferStepBytes = 64 << 10
@@ -199,11 +201,11 @@ func (r *replica) reserveResponse(buffer *responseBuffer, valueBytes int) bool {
 func (a *readAnswer) lookUp(store *directory.Store, queries []protocol.KeyQuery) (inlineBytes, blobBytes int, err error) {
 	a.lookups = slices.Grow(a.lookups[:0], len(queries))[:len(queries)]
 	a.response.Results = a.response.Results[:0]
+	if err := readKeys(store, queries, a.lookups); err != nil {
+		return 0, 0, err
+	}
 	for index, query := range queries {
 		lookup := &a.lookups[index]
-		if err := store.Read(query.Key, lookup); err != nil {
-			return 0, 0, err
-		}
 		if size := a.response.Checkpoint.Size; lookup.Size != size {
 			return 0, 0, protocol.Errorf(protocol.CodeUnavailable, "a snapshot of size %d replaced the state at size %d", lookup.Size, size)
 		}
@@ -214,6 +216,26 @@ func (a *readAnswer) lookUp(store *directory.Store, queries []protocol.KeyQuery)
 		a.response.Results = append(a.response.Results, protocol.ReadResult{State: lookup.Proof, Endorsement: lookup.Endorsement, Value: lookup.Value})
 	}
 	return inlineBytes, blobBytes, nil
+}
+
+// readKeys fills lookups. It uses several cores for many keys, because the next batch waits for them.
+func readKeys(store *directory.Store, queries []protocol.KeyQuery, lookups []directory.Lookup) error {
+	if len(queries) == 1 { // prefetchReads has loaded its path.
+		return store.Read(queries[0].Key, &lookups[0])
+	}
+	errs := make([]error, (len(queries)+readsPerPrefetch-1)/readsPerPrefetch)
+	parallel.ForEach(1+len(queries)/keysPerWorker, len(errs), func(chunk int) {
+		var keyHashes [readsPerPrefetch]protocol.Hash
+		begin, end := chunk*readsPerPrefetch, min((chunk+1)*readsPerPrefetch, len(queries))
+		for index := begin; index < end; index++ {
+			keyHashes[index-begin] = protocol.HashKey(queries[index].Key)
+		}
+		store.Prefetch(keyHashes[:end-begin])
+		for index := begin; index < end && errs[chunk] == nil; index++ {
+			errs[chunk] = store.Read(queries[index].Key, &lookups[index])
+		}
+	})
+	return cmp.Or(errs...)
 }
 
 // answerReads answers the reads that frame is for, and returns the number of the others.
