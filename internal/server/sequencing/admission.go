@@ -21,7 +21,7 @@ const (
 const (
 	loadWindow       = 250 * time.Millisecond
 	sheddingDuration = 2 * time.Second
-	minSparePeers    = 5
+	minSparePeers    = 4
 	// maxWindowBytes of proposals in a loadWindow are about 6,000 small writes a second.
 	maxWindowBytes = 512 << 10
 )

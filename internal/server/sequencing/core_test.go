@@ -179,8 +179,8 @@ func TestLeaderShedsItsClientsWhileReplicationNeedsIt(t *testing.T) {
 		expected                     Admission
 	}{
 		"light writes":              {3, 10, false, false, AdmitAll},
-		"heavy writes, five peers":  {3, heavyBytes, false, false, AdmitNone},
-		"heavy writes, four peers":  {2, heavyBytes, false, false, AdmitAll},
+		"heavy writes, four peers":  {2, heavyBytes, false, false, AdmitNone},
+		"heavy writes, three peers": {1, heavyBytes, false, false, AdmitAll},
 		"late rounds, only voters":  {0, 10, true, false, AdmitAll},
 		"late rounds, three peers":  {1, 10, true, false, AdmitFew},
 		"late rounds, five peers":   {3, 10, true, false, AdmitNone},
