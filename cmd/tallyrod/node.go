@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -11,6 +12,10 @@ import (
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 )
+
+// minHeapGrowthBytes are allocated at least between two garbage collections. The runtime has no such setting, but it counts
+// an untouched allocation as live. A busy edge otherwise collects 7 times a second (journal/write-pipeline.md).
+const minHeapGrowthBytes = 256 << 20
 
 // newNodeCommand returns the command that loads a Config from --config and runs one node with it.
 func newNodeCommand[Config any](role deployment.Role, summary string, run func(context.Context, Config) error) *cobra.Command {
@@ -37,6 +42,9 @@ port, and stops on SIGINT or SIGTERM.`,
 				SetTrafficFilter(func(*node.Node) node.TrafficFilter)
 			}); ok {
 				filtered.SetTrafficFilter(netfault.NewFilter) // only a devnet's nodes use it
+			}
+			if role != deployment.RoleValidator {
+				defer runtime.KeepAlive(make([]byte, minHeapGrowthBytes))
 			}
 			err = run(command.Context(), config)
 			if _, isConfigError := errors.AsType[node.ConfigError](err); isConfigError || rpc.IsGenesisMismatch(err) {
