@@ -5,11 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/platform/objectstore"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
@@ -44,9 +48,9 @@ type Config struct {
 	ShareRate int `yaml:"share_rate,omitempty"`
 	// Retention is the minimum age at which audited entries and superseded values are deleted (default 7 days).
 	Retention time.Duration `yaml:"retention,omitempty"`
-	// RaftLogBytes is how much applied Raft log is kept for lagging replicas (default 128 MiB).
+	// RaftLogBytes is how much applied Raft log is kept for lagging replicas (default 1/32 of the memory, from 128 MiB to 1 GiB).
 	RaftLogBytes int64 `yaml:"raft_log_bytes,omitempty"`
-	// CacheBytes bounds the record and value cache (default 512 MiB).
+	// CacheBytes bounds the record and value cache (default 1/8 of the memory, from 512 MiB to 3 GiB).
 	CacheBytes int `yaml:"cache_bytes,omitempty"`
 	// ObjectStorage takes large values off the local disk, and keeps entries retrievable after Retention. It is off by
 	// default because it needs a bucket; set it if the values outgrow the disk or history must stay (journal/object-storage.md).
@@ -60,12 +64,25 @@ type Config struct {
 // higher MembershipVersion there replaces Peers and Voters without a restart, and Edges always applies.
 func (c *Config) WatchFile(path string) { c.watchedFile = path }
 
+// getMemoryLimit returns the limit of the process's cgroup or else the machine's memory, or 0 if both are unknown.
+var getMemoryLimit = sync.OnceValue(func() uint64 {
+	byteCount, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	return byteCount
+})
+
+// setDefaultSizes lets a machine that is large enough for ten times Woodvale's load keep most
+// of its records in the cache, and enough Raft log for a replica to restart without a snapshot.
+func (c *Config) setDefaultSizes(memoryBytes uint64) {
+	c.RaftLogBytes = cmp.Or(c.RaftLogBytes, int64(min(max(memoryBytes/32, 128<<20), 1<<30)))
+	c.CacheBytes = cmp.Or(c.CacheBytes, int(min(max(memoryBytes/8, directory.DefaultCacheBytes), 3<<30, math.MaxInt/2)))
+}
+
 // normalize applies the defaults and validates the fields that node.Open does not.
 func (c *Config) normalize() error {
 	c.TickInterval = cmp.Or(c.TickInterval, 6*time.Millisecond)
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 300*time.Millisecond)
 	c.Retention = cmp.Or(c.Retention, 7*24*time.Hour)
-	c.RaftLogBytes = cmp.Or(c.RaftLogBytes, 128<<20)
+	c.setDefaultSizes(getMemoryLimit())
 	c.fileSystem = cmp.Or(c.fileSystem, vfs.Default)
 	switch {
 	case c.SigningKeyFile == "":
