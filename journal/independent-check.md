@@ -415,6 +415,10 @@ A first attempt at run 5 was abandoned without the cheating process's history, b
 
 ### Findings
 
+**The late verdicts after a power loss were of sessions that had closed during it.** Two runs on one machine, with 720 independent clients and every node down for 13 s, reproduced them: 144 and 1,289 operations, up to 119 s.
+The two clients that were read in full could not deliver their attestation, stored it and went offline, and their next session delivered it about 55 s later. Every late operation had that gap, and all but one were confirmed.
+The generator had recorded the time of delivery as the time of signing, which hid the cause. The history now marks such an attestation as `restored`.
+
 **A new configuration nearly stopped the service.** In run 3 it fell to between 8,000 and 49,000 operations/s at the hand-over, and did not recover. Every client's stored status lacked the new configuration, so each rejected the provider's confirmations,
 connected to the aggregators and validators, and then lost its list of edges. The tests had shared connections, where that happens once per process.
 

@@ -139,6 +139,8 @@ type Attestation struct {
 	IsDirect       bool   `json:"direct,omitempty"`
 	// EndsSession is false for an attestation that an epoch boundary caused.
 	EndsSession bool `json:"ends_session,omitempty"`
+	// IsRestored says that an earlier session signed the attestation and could not deliver it. Signed is then Invoked.
+	IsRestored bool `json:"restored,omitempty"`
 }
 
 // DirectPost is an attestation that a validator accepted instead of a quorum of aggregators.

@@ -161,7 +161,11 @@ func (c *operationCounter) countCompleted(totals *operationTotals, key *history.
 	if totals.Audited++; isDuringLoad {
 		totals.AuditedDuringLoad++
 	}
-	if attestation != nil && !isAbandoned {
+	switch {
+	case attestation == nil || isAbandoned:
+	case attestation.IsRestored:
+		totals.AttestedByLaterSession++
+	default:
 		totals.verdicts.add(int64(audited - operation.Returned))
 	}
 }
@@ -173,6 +177,7 @@ func (t *operationTotals) merge(other *operationTotals) {
 	t.CompletedDuringLoad += other.CompletedDuringLoad
 	t.AuditedDuringLoad += other.AuditedDuringLoad
 	t.Abandoned += other.Abandoned
+	t.AttestedByLaterSession += other.AttestedByLaterSession
 	t.Conflicts += other.Conflicts
 	t.Rejected += other.Rejected
 	t.Unknown += other.Unknown

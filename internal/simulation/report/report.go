@@ -25,7 +25,7 @@ type Report struct {
 	ReadLatencyMillis         Distribution `json:"read_latency_ms"`
 	WriteReceiptLatencyMillis Distribution `json:"write_receipt_latency_ms"`
 	WriteSavedSeconds         Distribution `json:"write_saved_seconds"`
-	// OperationToVerdictSeconds leaves out the operations of abandoned sessions.
+	// OperationToVerdictSeconds leaves out the operations of abandoned sessions, and those in AttestedByLaterSession.
 	OperationToVerdictSeconds Distribution `json:"operation_to_verdict_seconds"`
 	AttestationLatencyMillis  Distribution `json:"attestation_latency_ms"`
 	// These two are over the Cheats that were convicted.
@@ -70,6 +70,8 @@ type Operations struct {
 	AuditedPerCoreSecond float64 `json:"audited_per_core_second"`
 	// Abandoned operations completed unconfirmed in a session that did not attest and had no successor that did.
 	Abandoned uint64 `json:"abandoned"`
+	// AttestedByLaterSession operations are in a session that closed without reaching the aggregators.
+	AttestedByLaterSession uint64 `json:"attested_by_later_session,omitempty"`
 	// Shed operations were never sent, because too many were in flight.
 	Shed      uint64 `json:"shed"`
 	Conflicts uint64 `json:"conflicts"`

@@ -106,6 +106,16 @@ func TestRatesLeaveOutOperationsThatCompleteAfterTheLoad(t *testing.T) {
 	}
 }
 
+func TestRestoredAttestationIsCountedApartFromTheVerdictLatency(t *testing.T) {
+	h := newHistory()
+	h.Add(&history.Operation{Client: 4, Key: "k", Version: 1, Outcome: history.OutcomeOK, Number: 1, Invoked: time.Second, Returned: time.Second},
+		&history.Attestation{Client: 4, Epoch: 1, FirstOperation: 1, OperationCount: 1, IsRestored: true})
+	r := Build(h, check.Options{})
+	if r.Operations.Audited != 3 || r.Operations.AttestedByLaterSession != 1 || r.OperationToVerdictSeconds.Max != 18.992 || !strings.Contains(r.FormatSummary(), "Attested later") {
+		t.Errorf("operations are %+v and the latency is %+v; expected 3 audited, 1 attested by a later session and 18.992 s", r.Operations, r.OperationToVerdictSeconds)
+	}
+}
+
 func TestWriteHasEveryPublicFieldForAnEmptyHistory(t *testing.T) {
 	path := filepath.Join(t.TempDir(), FileName)
 	if err := Build(new(history.History), check.Options{}).Write(path); err != nil {

@@ -30,6 +30,9 @@ func (r *Report) FormatSummary() string {
 	if operations.Completed < operations.Offered {
 		printRow("Not completed", "%d shed, %d unknown, %d rejected", operations.Shed, operations.Unknown, operations.Rejected)
 	}
+	if operations.AttestedByLaterSession > 0 {
+		printRow("Attested later", "%d operations of sessions that closed without reaching the aggregators", operations.AttestedByLaterSession)
+	}
 	if r.SessionsPerSecond > 0 {
 		printRow("Independent sessions", "%.0f/s, with %.2f connections each", r.SessionsPerSecond, r.ConnectionsPerSession)
 	}
