@@ -42,6 +42,7 @@ func (e *edge) fetchBatch(ctx context.Context, b *batch) (*protocol.Confirmation
 		return nil, err
 	}
 	e.metrics.batchDuration.Observe(time.Since(start).Seconds())
+	e.shares.RecordLatency(time.Since(e.startTime), time.Since(start))
 	response := &b.response
 	confirmed, message := protocol.ConfirmedResponse{Receipt: response}, wire.Message(response)
 	if b.request.TakesConfirmation {

@@ -24,6 +24,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/receipt"
 	"github.com/tallyrod/tallyrod/internal/relay"
 	"github.com/tallyrod/tallyrod/internal/server/queue"
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -64,7 +65,9 @@ type edge struct {
 	// serverSeed orders the servers during one tick.
 	serverSeed atomic.Uint32
 
-	reads *queue.Queue[*readCall]
+	reads     *queue.Queue[*readCall]
+	shares    *sequencing.ShareController
+	startTime time.Time
 	// pendingKeys counts the keys of the reads that wait for a batch or its answer.
 	pendingKeys   quota.Quota
 	hashes        hashCache
@@ -81,7 +84,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return node.ConfigError{Err: fmt.Errorf("tick_interval is %s; expected 0 to 1s", config.TickInterval)}
 	}
 	config.TickInterval = cmp.Or(config.TickInterval, defaultTickInterval)
-	e := &edge{config: config, reads: queue.New[*readCall]()}
+	e := &edge{config: config, reads: queue.New[*readCall](), shares: sequencing.NewShareController(0, config.TickInterval), startTime: time.Now()}
 	if e.node, err = node.Open(config.Config, "edge"); err != nil {
 		return err
 	}

@@ -55,9 +55,9 @@ func (e *edge) takeDueReads(shares *sequencing.ShareQueue[*readCall], now time.D
 	arrivals := e.reads.Take()
 	demands := make([]sequencing.Demand, len(arrivals))
 	for index, read := range arrivals {
-		demands[index] = sequencing.Demand{Flow: read.call.GetConnectionID(), Cost: len(read.Request.Queries)}
+		demands[index] = sequencing.NewReadDemand(read.call.GetConnectionID(), len(read.Request.Queries))
 	}
-	due, refused := shares.Advance(now, &sequencing.Status{HasLightClients: true}, arrivals, demands)
+	due, refused := shares.Advance(now, true, arrivals, demands)
 	e.releaseKeys(refused)
 	for _, read := range refused {
 		e.metrics.overloads.Inc()
@@ -81,13 +81,13 @@ func (e *edge) runTicks(ctx context.Context) error {
 		return err
 	}
 	defer timer.Close()
-	shares, origin := sequencing.NewShareQueue[*readCall](0), time.Now()
+	shares := sequencing.NewShareQueue[*readCall](e.shares)
 	for public := e.node.PublicServer; ctx.Err() == nil && err == nil; {
 		start := time.Now()
 		e.serverSeed.Store(rand.Uint32())
 		public.DeferPolling(start.Add(maxDeferredTicks * e.config.TickInterval))
 		public.PollRequests()
-		if reads := e.takeDueReads(shares, time.Since(origin)); len(reads) > 0 || !shares.IsEmpty() {
+		if reads := e.takeDueReads(shares, time.Since(e.startTime)); len(reads) > 0 || !shares.IsEmpty() {
 			for len(reads) > 0 {
 				next := buildBatch(reads, &e.hashes)
 				reads = reads[len(next.reads):]

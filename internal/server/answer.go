@@ -32,6 +32,9 @@ type responseFrame struct {
 func (r *replica) dispatchTick(tick signedTick) {
 	signingTime := time.Now()
 	r.confirmer.update(func(core *cosigningCore, now time.Duration) { core.AddCheckpoint(now, tick.Checkpoint) })
+	for _, pending := range tick.Submissions {
+		r.submitNextParts(&pending.Requests)
+	}
 	r.runAnswer(tick, func() {
 		heldCount := r.answerCalls(tick, responseFrame{checkpoint: tick.Checkpoint})
 		for _, pending := range tick.Submissions {
@@ -128,6 +131,7 @@ func (g *requestGroup) countKeys() (keyCount int) {
 }
 
 func (r *replica) releaseTick(tick signedTick) {
+	r.recordLatency(tick)
 	for _, pending := range tick.Submissions {
 		r.releaseMemory(&pending.Requests)
 	}

@@ -38,11 +38,11 @@ func newMetrics(r *replica) *metrics {
 	addGauge("first_retained_index", "Index of the first retained entry.", func() uint64 { return r.store.GetStatus().FirstIndex })
 	addGauge("missing_entries", "Old entries that are still being copied after a snapshot.", func() uint64 { return r.store.GetStatus().MissingCount })
 	addGauge("keys", "Keys in the state trie.", func() uint64 { return r.store.GetStatus().KeyCount })
-	addGauge("share_factor", "Multiple of its cost that a large write request is charged; 0 while shares are not enforced.", func() uint64 {
-		if status := r.sequencer.getStatus(); status.HasLightClients {
-			return uint64(1 + status.Congestion)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "share_factor", Help: "Multiple of share_rate that a heavy client gets; 0 while shares are not enforced."}, func() float64 {
+		if !r.sequencer.getStatus().HasLightClients {
+			return 0
 		}
-		return 0
+		return r.shares.GetFactor()
 	})
 	addGauge("pending_read_keys", "Keys of unanswered reads.", func() uint64 { return uint64(r.pendingKeys.GetTotal()) })
 	addGauge("pending_write_bytes", "Admission cost of unanswered writes.", func() uint64 { return uint64(r.pendingWriteBytes.GetTotal()) })

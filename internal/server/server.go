@@ -59,6 +59,7 @@ type replica struct {
 
 	reads  *queue.Queue[*readCall]
 	writes *queue.Queue[*writeCall]
+	shares *sequencing.ShareController
 	// readShares and writeShares follow reads and writes. Only runRounds uses readShares.
 	readShares      *sequencing.ShareQueue[*readCall]
 	writeShareMutex sync.Mutex
@@ -101,7 +102,6 @@ func newReplica(config Config, drainTimeout time.Duration) *replica {
 		config: config, drainTimeout: drainTimeout, reads: queue.New[*readCall](), writes: queue.New[*writeCall](), largeAnswers: queue.New[func()](),
 		blobBytes: semaphore.NewWeighted(maxBlobBytes), pageSlots: newPageSlots(), pinBytes: semaphore.NewWeighted(protocol.MaxValueBytes),
 		firstChecks: make(signatureStage, maxQueuedChecks), secondChecks: make(signatureStage, maxQueuedChecks),
-		readShares: sequencing.NewShareQueue[*readCall](config.ShareRate), writeShares: sequencing.NewShareQueue[*writeCall](config.ShareRate),
 	}
 }
 
@@ -162,6 +162,8 @@ func (r *replica) open(ctx context.Context) error {
 	r.relay = relay.New(r.node.PublicServer, relay.Options{
 		Genesis: r.node.Genesis, Configuration: configuration, Dial: r.node.Dial, Prove: r.proveUnderHead, Registry: r.node.Registry,
 	})
+	r.shares = sequencing.NewShareController(r.config.ShareRate, r.config.TickInterval)
+	r.readShares, r.writeShares = sequencing.NewShareQueue[*readCall](r.shares), sequencing.NewShareQueue[*writeCall](r.shares)
 	r.slowCalls.SetLimit(maxSlowCalls)
 	r.metrics = newMetrics(r)
 	r.registerRoutes()

@@ -2,6 +2,7 @@ package server
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -17,17 +18,30 @@ func takeDueRequests[Request any](r *replica, queue *sequencing.ShareQueue[Reque
 	for index, request := range arrivals {
 		demands[index] = getDemand(request)
 	}
-	if due, refused = queue.Advance(now, r.sequencer.getStatus(), arrivals, demands); len(arrivals) > 0 {
+	if due, refused = queue.Advance(now, r.sequencer.getStatus().HasLightClients, arrivals, demands); len(arrivals) > 0 {
 		r.sequencer.update(func(core *sequencingCore, now time.Duration) { core.ClassifyClients(now, demands) })
 	}
 	return due, refused
+}
+
+// recordLatency takes an answered tick. Its latest submission has waited for nothing but the tick.
+func (r *replica) recordLatency(tick signedTick) {
+	now, latency := time.Since(r.sequencer.startTime), time.Duration(math.MaxInt64)
+	for _, pending := range tick.Submissions {
+		if len(pending.Requests.reads)+len(pending.Requests.writes) > 0 {
+			latency = min(latency, now-pending.SubmitTime)
+		}
+	}
+	if latency <= now {
+		r.shares.RecordLatency(now, latency)
+	}
 }
 
 // getDemand exempts a registered node: the batch of an edge has the reads of many clients.
 func (read *readCall) getDemand() sequencing.Demand {
 	demand := sequencing.Demand{Connection: read.call.GetConnectionID(), Flow: read.call.GetConnectionID()}
 	if !read.call.IsFromRegisteredNode() {
-		demand.Cost = read.keyCount
+		demand = sequencing.NewReadDemand(demand.Connection, read.keyCount)
 	}
 	return demand
 }
@@ -46,4 +60,48 @@ func (r *replica) getWriteDemand(call *writeCall) sequencing.Demand {
 		demand.Flow = publisherFlowBit | binary.BigEndian.Uint64(first.Signer[:])
 	}
 	return demand
+}
+
+// Beside light clients, a large request is submitted in parts, each once the previous one is signed.
+const (
+	maxPartCount = 64
+	// minPartWrites applies while writes wait for their share, and idlePartWrites otherwise. A KiB counts as a write.
+	minPartWrites, idlePartWrites = 32, 256
+)
+
+// getPartCost returns the writeCall.partCost of requests that are due now. The caller holds writeShareMutex.
+func (r *replica) getPartCost() int {
+	switch {
+	case !r.sequencer.getStatus().HasLightClients:
+		return math.MaxInt
+	case r.writeShares.IsEmpty():
+		return max(r.shares.GetTickCost(), sequencing.GetWriteCost(idlePartWrites, 0))
+	}
+	return max(r.shares.GetTickCost(), sequencing.GetWriteCost(minPartWrites, 0))
+}
+
+// selectNextPart advances partBegin and partEnd.
+func (w *writeCall) selectNextPart() {
+	writes, byteCount := w.request.Writes, 0
+	for w.partBegin = w.partEnd; w.partEnd < len(writes); w.partEnd++ {
+		if count := w.partEnd - w.partBegin; count*maxPartCount >= len(writes) && sequencing.GetWriteCost(count, byteCount) >= w.partCost {
+			return
+		}
+		if next := writes[w.partEnd]; !isLargeValue(next) {
+			byteCount += len(next.Write.Key) + len(next.Value)
+		}
+	}
+}
+
+func (w *writeCall) hasNextPart() bool { return w.partEnd < len(w.request.Writes) }
+
+// submitNextParts moves the calls that have another part from signed to new submissions.
+func (r *replica) submitNextParts(signed *requestGroup) {
+	signed.writes = slices.DeleteFunc(signed.writes, func(call *writeCall) bool {
+		hasNextPart := call.hasNextPart()
+		if hasNextPart {
+			r.startPart(call)
+		}
+		return hasNextPart
+	})
 }

@@ -27,6 +27,8 @@ type writeCall struct {
 	omittedValues []int
 	// cost is what the call holds of maxPendingWriteBytes.
 	cost int64
+	// The latest submission has the writes from partBegin up to partEnd, which cost about partCost at most.
+	partBegin, partEnd, partCost int
 }
 
 // admitWrite runs on the connection's goroutine.
@@ -57,12 +59,12 @@ func (r *replica) submitWrites(arrivals []*writeCall) {
 		return
 	}
 	var small, large []*writeCall
+	partCost := r.getPartCost()
 	for _, call := range calls {
+		call.results, call.partCost = make([]directory.WriteResult, len(call.isValid)), partCost
 		switch {
-		case slices.ContainsFunc(call.request.Writes, isLargeValue):
-			if !r.startSlowCall(func() { r.submitLargeValues(call) }) {
-				r.failRequests(&requestGroup{writes: []*writeCall{call}}, errOverloaded)
-			}
+		case slices.ContainsFunc(call.request.Writes, isLargeValue) || sequencing.GetWriteCost(len(call.request.Writes), len(call.call.Request)) > partCost:
+			r.startPart(call)
 		case sequencing.IsLargeRequest(len(call.request.Writes), len(call.call.Request)):
 			large = append(large, call)
 		default:
@@ -73,8 +75,14 @@ func (r *replica) submitWrites(arrivals []*writeCall) {
 	r.submitWriteCalls(large)
 }
 
-// submitLargeValues submits call after the transfer of its large values.
-func (r *replica) submitLargeValues(call *writeCall) {
+func (r *replica) startPart(call *writeCall) {
+	if !r.startSlowCall(func() { r.submitPart(call) }) {
+		r.failRequests(&requestGroup{writes: []*writeCall{call}}, errOverloaded)
+	}
+}
+
+// submitPart submits the next part of call, after the transfer of its large values.
+func (r *replica) submitPart(call *writeCall) {
 	requests, content := requestGroup{writes: []*writeCall{call}}, &sequencing.Submission{Writes: r.appendValidWrites(nil, call)}
 	r.replaceLargeValues(content)
 	if err := r.ledger.checkRetirement(true); err != nil {
@@ -103,9 +111,11 @@ func (r *replica) submitWriteCalls(calls []*writeCall) {
 	r.submit(requests, content)
 }
 
+// appendValidWrites appends those of the next part of call.
 func (r *replica) appendValidWrites(valid []protocol.WriteWithValue, call *writeCall) []protocol.WriteWithValue {
-	call.results = make([]directory.WriteResult, len(call.isValid))
-	for index, next := range call.request.Writes {
+	call.selectNextPart()
+	for index := call.partBegin; index < call.partEnd; index++ {
+		next := call.request.Writes[index]
 		if !call.isValid[index] {
 			call.results[index].Refusal = protocol.Errorf(protocol.CodeInvalid, "write of key %q version %d has an invalid signature", next.Write.Key, next.Write.Version)
 			continue
@@ -140,7 +150,7 @@ func (r *replica) isVersionFree(write *protocol.Write) bool {
 
 // takeResults consumes the results of the writes that were submitted, and returns the rest.
 func (w *writeCall) takeResults(results []directory.WriteResult) []directory.WriteResult {
-	for index := range w.results {
+	for index := w.partBegin; index < w.partEnd; index++ {
 		if w.results[index].Refusal != nil {
 			continue
 		}

@@ -1,49 +1,99 @@
 package sequencing
 
-import "time"
-
-// A small cluster cannot take even the share rate without delaying everybody. So large write requests cost more while
-// this replica's submissions take over twice their shortest recent time plus congestionTicks tick intervals.
-const (
-	congestionTicks = 2
-	maxCongestion   = 7
-	// Status.Congestion rises by 1 for each timer interval of delay, and falls by 1 in each congestionDecay without any.
-	congestionDecay = 250 * time.Millisecond
-	// The shortest time is that of the current and the previous latencyWindow.
-	latencyWindow = 10 * time.Second
+import (
+	"cmp"
+	"math"
+	"sync"
+	"time"
 )
 
-// congestion decides Status.Congestion.
-type congestion struct {
-	// minLatencies are those of the previous and the current window, or 0 before the first sample.
-	minLatencies [2]time.Duration
-	// maxDelay is the largest excess over the threshold since the previous timer interval.
-	maxDelay             time.Duration
-	windowEnd, decayTime time.Duration
+// What a cluster can take without delaying its light clients depends on its machines. So the share rate has a
+// factor, which rises while a flow waits and ticks are answered in their usual time, and falls with each late tick.
+const (
+	minShareFactor = 1.0 / 8
+	maxShareFactor = 64
+	// The logarithm of the factor rises by factorStep for a tick that is not late. It falls by latePenalty
+	// such steps for a late one, times the ratio of its latency to the threshold, up to maxLateRatio.
+	factorStep   = 0.015
+	latePenalty  = 6
+	maxLateRatio = 3
+	// A tick is late after one tick interval more than lateRatio times the baseline.
+	lateRatio = 1.5
+	// Each tick moves the baseline toward its latency by one part in baselineDivisor, so it follows the median.
+	baselineDivisor = 32
+	// A queue's report of a heavy flow holds for reportDuration.
+	reportDuration = 250 * time.Millisecond
+)
+
+// ShareController sets the rate of the ShareQueues of one node. It is safe for concurrent use.
+type ShareController struct {
+	rate         int
+	tickInterval time.Duration
+
+	mutex  sync.Mutex
+	factor float64
+	// baseline is the latency without heavy flows. While they may be its cause, it stays within maxBaseline.
+	baseline, maxBaseline time.Duration
+	// These follow the last flow that was heavy, that was so beside light clients, and that had to wait.
+	heavyExpiry, sharingExpiry, limitingExpiry time.Duration
 }
 
-// recordLatency takes the time from the submission of this replica's requests to their batch.
-func (c *Core[Requests]) recordLatency(latency time.Duration) {
-	g := &c.congestion
-	if g.windowEnd == 0 {
-		g.minLatencies[1] = latency
-	}
-	if c.now >= g.windowEnd {
-		g.minLatencies, g.windowEnd = [2]time.Duration{g.minLatencies[1], latency}, c.now+latencyWindow
-	}
-	g.minLatencies[1] = min(g.minLatencies[1], latency)
-	g.maxDelay = max(g.maxDelay, latency-2*min(g.minLatencies[0], g.minLatencies[1])-congestionTicks*c.config.TickInterval)
+// NewShareController returns a controller whose factor is 1. A rate of 0 selects DefaultShareRate.
+func NewShareController(rate int, tickInterval time.Duration) *ShareController {
+	return &ShareController{rate: cmp.Or(rate, DefaultShareRate), tickInterval: tickInterval, factor: 1}
 }
 
-func (c *Core[Requests]) updateCongestion() {
-	g := &c.congestion
-	switch {
-	case g.maxDelay > 0:
-		c.status.Congestion = min(c.status.Congestion+1+int(g.maxDelay/TimerInterval), maxCongestion)
-	case c.now >= g.decayTime:
-		c.status.Congestion = max(c.status.Congestion-1, 0)
-	default:
+// GetFactor returns the multiple of the share rate that a flow now gets.
+func (c *ShareController) GetFactor() float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.factor
+}
+
+// GetTickCost returns the Demand.Cost that a flow now gets in one tick interval.
+func (c *ShareController) GetTickCost() int {
+	return int(float64(c.rate) * c.GetFactor() * c.tickInterval.Seconds())
+}
+
+// RecordLatency takes the time from the submission of a tick's latest requests to their answer.
+func (c *ShareController) RecordLatency(now, latency time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.baseline == 0 {
+		c.baseline, c.maxBaseline = latency, latency
+	}
+	step := c.baseline / baselineDivisor
+	if latency < c.baseline/2 {
+		step = c.baseline / 4
+	}
+	c.baseline += min(max(latency-c.baseline, -step), step)
+	if now >= c.heavyExpiry {
+		c.maxBaseline = c.baseline
+		c.factor = math.Pow(c.factor, 1-factorStep/4)
 		return
 	}
-	g.maxDelay, g.decayTime = 0, c.now+congestionDecay
+	isLimiting := now < c.limitingExpiry
+	if isLimiting && c.factor == minShareFactor {
+		c.maxBaseline = c.baseline
+	}
+	c.baseline, c.maxBaseline = min(c.baseline, c.maxBaseline), min(c.maxBaseline, c.baseline*5/4)
+	switch ratio := float64(latency) / (lateRatio*float64(c.baseline) + float64(c.tickInterval)); {
+	case now >= c.sharingExpiry:
+	case ratio > 1:
+		c.factor = max(c.factor*math.Exp(-latePenalty*factorStep*min(ratio, maxLateRatio)), minShareFactor)
+	case isLimiting:
+		c.factor = min(c.factor*math.Exp(factorStep), maxShareFactor)
+	}
+}
+
+// recordHeavyFlow says that a flow exceeds the configured rate.
+func (c *ShareController) recordHeavyFlow(now time.Duration, hasLightClients, isWaiting bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.heavyExpiry = now + reportDuration; hasLightClients {
+		c.sharingExpiry = c.heavyExpiry
+	}
+	if isWaiting {
+		c.limitingExpiry = c.heavyExpiry
+	}
 }

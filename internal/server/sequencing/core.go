@@ -117,8 +117,6 @@ type Status struct {
 	AreWritesQueued bool
 	// HasLightClients says that some replica has recently had a request of a light connection.
 	HasLightClients bool
-	// Congestion is how many times its cost a large write request is charged in addition.
-	Congestion int
 }
 
 // Core sequences the requests of one replica. Requests is the owner's description of those in one
@@ -139,7 +137,6 @@ type Core[Requests any] struct {
 	pacer        pacer
 	load         leaderLoad
 	clients      clientClasses
-	congestion   congestion
 	agreement    agreement[Requests]
 	continuity   continuity
 	availability availability
@@ -186,7 +183,6 @@ func (c *Core[Requests]) Tick(now time.Duration) {
 	c.updateAvailability()
 	c.updateAdmission()
 	c.expireClientClasses()
-	c.updateCongestion()
 }
 
 // Receive handles a Message from an authenticated peer. It ignores an invalid one.

@@ -1,7 +1,6 @@
 package sequencing
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -9,7 +8,7 @@ import (
 
 // Every request waits for the whole batch that it is in, and for those before it. So no order of requests protects a
 // light client from a heavy one: the batches must stay small. One rule does that. While the cluster has light
-// clients, each flow is submitted at no more than the share rate. A flow is a connection or a publisher (journal/fair-shares.md).
+// clients, each flow is submitted at no more than the rate of a ShareController. A flow is a connection or a publisher (journal/fair-shares.md).
 const (
 	// DefaultShareRate is in units of cost a second. A key that is read costs 1.
 	DefaultShareRate = 40_000
@@ -35,10 +34,15 @@ type Demand struct {
 	Connection, Flow uint64
 	// Cost is 0 for a request that is never delayed.
 	Cost int
-	// IsLarge is the result of IsLargeRequest.
+	// IsLarge requests may get less than the configured rate. Others may be those of many clients behind a proxy.
 	IsLarge bool
 	// exceedsShare is set by ShareQueue.Advance.
 	exceedsShare bool
+}
+
+// NewReadDemand describes a read of keyCount keys.
+func NewReadDemand(connection uint64, keyCount int) Demand {
+	return Demand{Connection: connection, Flow: connection, Cost: keyCount, IsLarge: keyCount > maxLightCost}
 }
 
 // GetWriteCost returns the Demand.Cost of a request of byteCount bytes with writeCount writes.
@@ -46,8 +50,7 @@ func GetWriteCost(writeCount, byteCount int) int {
 	return writeCost * writeVolume{writeCount: writeCount, byteCount: byteCount}.countPacedWrites()
 }
 
-// IsLargeRequest reports whether a write request yields to smaller ones: it is slowed by
-// Status.Congestion, and stays out of their submissions, which the leader proposes first.
+// IsLargeRequest reports whether a write request yields to smaller ones: it stays out of their submissions, which the leader proposes first.
 func IsLargeRequest(writeCount, byteCount int) bool {
 	return writeVolume{writeCount: writeCount, byteCount: byteCount}.countPacedWrites() > maxSmallWrites/4
 }
@@ -55,13 +58,15 @@ func IsLargeRequest(writeCount, byteCount int) bool {
 // ShareQueue delays the requests of flows that exceed the share rate, and keeps the order within each flow.
 // It is not safe for concurrent use.
 type ShareQueue[Request any] struct {
-	rate time.Duration
-	// nextTimes has the time at which the share rate covers the submitted requests of each flow, unless that is past.
-	nextTimes map[uint64]time.Duration
+	controller *ShareController
+	debts      map[uint64]flowDebt
 	// stepTime is that of the previous Advance.
 	stepTime time.Duration
 	waiting  []delayedRequest[Request]
 }
+
+// flowDebt is how far a flow is ahead of the controller's rate and of the configured one. Both are in time at the configured rate.
+type flowDebt struct{ current, configured time.Duration }
 
 type delayedRequest[Request any] struct {
 	request     Request
@@ -69,42 +74,63 @@ type delayedRequest[Request any] struct {
 	arrivalTime time.Duration
 }
 
-// NewShareQueue returns an empty queue. A rate of 0 selects DefaultShareRate.
-func NewShareQueue[Request any](rate int) *ShareQueue[Request] {
-	return &ShareQueue[Request]{rate: time.Duration(cmp.Or(rate, DefaultShareRate)), nextTimes: map[uint64]time.Duration{}}
+// NewShareQueue returns an empty queue.
+func NewShareQueue[Request any](controller *ShareController) *ShareQueue[Request] {
+	return &ShareQueue[Request]{controller: controller, debts: map[uint64]flowDebt{}}
+}
+
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(float64(duration) * factor)
 }
 
 // Advance adds arrivals, which demands describe, and removes the requests to submit now and those to refuse.
-func (q *ShareQueue[Request]) Advance(now time.Duration, status *Status, arrivals []Request, demands []Demand) (due, refused []Request) {
+func (q *ShareQueue[Request]) Advance(now time.Duration, hasLightClients bool, arrivals []Request, demands []Demand) (due, refused []Request) {
 	for index, request := range arrivals {
 		q.waiting = append(q.waiting, delayedRequest[Request]{request, &demands[index], now})
 	}
+	// A late step gets the requests of a longer time, so it gives the credit of that time.
+	credit, factor := min(now-q.stepTime, maxShareCredit), q.controller.GetFactor()
+	currentCredit, backlogs, hasHeavyFlow := scaleDuration(credit, factor), map[uint64]time.Duration{}, false
+	q.repayDebts(now-q.stepTime-credit, factor)
 	due = make([]Request, 0, len(q.waiting))
-	backlogs := map[uint64]time.Duration{}
 	q.waiting = slices.DeleteFunc(q.waiting, func(next delayedRequest[Request]) bool {
 		demand := next.demand
-		// A late step gets the requests of a longer time, so it gives the credit of that time.
-		nextTime, duration := max(q.nextTimes[demand.Flow], q.stepTime, now-maxShareCredit), min(time.Duration(demand.Cost)*time.Second/q.rate, maxShareDebt)
+		debt, duration := q.debts[demand.Flow], min(time.Duration(demand.Cost)*time.Second/time.Duration(q.controller.rate), maxShareDebt)
+		charge := min(duration, scaleDuration(maxShareDebt, factor))
+		if !demand.IsLarge {
+			charge = scaleDuration(duration, min(factor, 1))
+		}
 		switch {
-		case !status.HasLightClients:
-			nextTime = min(nextTime+duration, now+2*shareBurst) // The flow stays heavy, but accumulates no delay.
-		case nextTime <= now+shareBurst && demand.IsLarge:
-			nextTime += min(duration*time.Duration(1+status.Congestion), maxShareDebt)
-		case nextTime <= now+shareBurst:
-			nextTime += duration
-		case now-next.arrivalTime+backlogs[demand.Flow] < maxShareWait:
-			demand.exceedsShare, backlogs[demand.Flow] = true, backlogs[demand.Flow]+duration
+		case !hasLightClients:
+		case debt.current <= currentCredit+scaleDuration(shareBurst, min(factor, 1)):
+			debt.current += charge
+		case now-next.arrivalTime+scaleDuration(backlogs[demand.Flow], 1/factor) < maxShareWait:
+			demand.exceedsShare, backlogs[demand.Flow] = true, backlogs[demand.Flow]+charge
 			return false
 		default:
 			demand.exceedsShare, refused = true, append(refused, next.request)
 			return true
 		}
-		q.nextTimes[demand.Flow], demand.exceedsShare, due = nextTime, nextTime > now+shareBurst, append(due, next.request)
+		debt.configured = min(debt.configured+duration, credit+2*shareBurst)
+		q.debts[demand.Flow], demand.exceedsShare, due = debt, debt.configured > credit+shareBurst, append(due, next.request)
+		hasHeavyFlow = hasHeavyFlow || demand.exceedsShare
 		return true
 	})
-	maps.DeleteFunc(q.nextTimes, func(_ uint64, nextTime time.Duration) bool { return nextTime <= now })
+	if q.repayDebts(credit, factor); hasHeavyFlow || len(q.waiting) > 0 {
+		q.controller.recordHeavyFlow(now, hasLightClients, len(q.waiting) > 0)
+	}
 	q.stepTime = now
 	return due, refused
+}
+
+func (q *ShareQueue[Request]) repayDebts(elapsed time.Duration, factor float64) {
+	for flow, debt := range q.debts {
+		if debt = (flowDebt{max(0, debt.current-scaleDuration(elapsed, factor)), max(0, debt.configured-elapsed)}); debt == (flowDebt{}) {
+			delete(q.debts, flow)
+		} else {
+			q.debts[flow] = debt
+		}
+	}
 }
 
 // IsEmpty reports whether no request waits.

@@ -8,23 +8,30 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
+func newTestQueue() *ShareQueue[int] {
+	return NewShareQueue[int](NewShareController(0, testTickInterval))
+}
+
 func TestGreedyFlowGetsItsShareAndDelaysNobody(t *testing.T) {
 	const seconds, lightRequest = 10, -1
 	for name, test := range map[string]struct {
-		demand                    Demand
-		congestion, expectedCount int
+		demand        Demand
+		factor        float64
+		expectedCount int
 	}{
-		"reads, congested":        {Demand{Cost: 1000}, 4, 401},
-		"small writes":            {Demand{Cost: GetWriteCost(100, 30<<10), IsLarge: true}, 0, 501},
-		"small writes, congested": {Demand{Cost: GetWriteCost(100, 30<<10), IsLarge: true}, 4, 101},
-		"large values":            {Demand{Cost: GetWriteCost(1, 1000<<10), IsLarge: true}, 0, 51},
-		"largest values":          {Demand{Cost: GetWriteCost(1, 16<<20), IsLarge: true}, maxCongestion, 4},
+		"reads, congested":        {Demand{Cost: 1000}, 0.2, 401},
+		"small writes":            {Demand{Cost: GetWriteCost(100, 30<<10), IsLarge: true}, 1, 501},
+		"small writes, congested": {Demand{Cost: GetWriteCost(100, 30<<10), IsLarge: true}, 0.2, 101},
+		"large values":            {Demand{Cost: GetWriteCost(1, 1000<<10), IsLarge: true}, 1, 51},
+		"large values, idle":      {Demand{Cost: GetWriteCost(1, 1000<<10), IsLarge: true}, 10, 500},
+		"largest values":          {Demand{Cost: GetWriteCost(1, 16<<20), IsLarge: true}, minShareFactor, 4},
 	} {
-		q, status := NewShareQueue[int](0), &Status{HasLightClients: true, Congestion: test.congestion}
+		q := newTestQueue()
+		q.controller.factor = test.factor
 		var submitted []int
 		var addedCount, refusedCount int
 		for now := time.Duration(0); now < seconds*time.Second; addedCount, now = addedCount+1, now+testTickInterval {
-			due, refused := q.Advance(now, status, []int{addedCount, lightRequest}, []Demand{test.demand, {Flow: 2, Cost: 10}})
+			due, refused := q.Advance(now, true, []int{addedCount, lightRequest}, []Demand{test.demand, {Flow: 2, Cost: 10}})
 			if len(due) == 0 || len(due) > 2 || due[len(due)-1] != lightRequest {
 				t.Fatalf("%s: requests %v are due at %s; expected the light one and at most one more", name, due, now)
 			}
@@ -36,44 +43,45 @@ func TestGreedyFlowGetsItsShareAndDelaysNobody(t *testing.T) {
 		if count := len(submitted); count != test.expectedCount || !slices.IsSorted(submitted) {
 			t.Errorf("%s: %d requests in %d s; expected %d, in order", name, count, seconds, test.expectedCount)
 		}
-		due, _ := q.Advance(seconds*time.Second, new(Status), nil, nil)
+		due, _ := q.Advance(seconds*time.Second, false, nil, nil)
 		if expected := addedCount - len(submitted) - refusedCount; len(due) != expected || expected == 0 {
 			t.Errorf("%s: without light clients, %d requests are due; expected the remaining %d", name, len(due), expected)
 		}
-		if q.Advance((seconds+1)*time.Second, status, nil, nil); len(q.nextTimes) > 0 {
-			t.Errorf("%s: idle flows remain: %v", name, q.nextTimes)
+		if q.Advance(seconds*time.Second+maxShareDebt, true, nil, nil); len(q.debts) > 0 {
+			t.Errorf("%s: idle flows remain: %v", name, q.debts)
 		}
 	}
 }
 
 func TestLateStepDoesNotDelayAFlowWithinItsShare(t *testing.T) {
 	const count = DefaultShareRate / 10
-	q, status := NewShareQueue[int](0), &Status{HasLightClients: true}
-	q.Advance(time.Second, status, nil, nil)
-	if due, _ := q.Advance(1100*time.Millisecond, status, make([]int, count), slices.Repeat([]Demand{{Cost: 1}}, count)); len(due) != count {
+	q := newTestQueue()
+	q.Advance(time.Second, true, nil, nil)
+	if due, _ := q.Advance(1100*time.Millisecond, true, make([]int, count), slices.Repeat([]Demand{{Cost: 1}}, count)); len(due) != count {
 		t.Errorf("%d of %d requests are due", len(due), count)
 	}
 }
 
-func TestCongestionFollowsDelayAndNotDistance(t *testing.T) {
-	c := newTestCore(t, 2, 0)
-	for _, phase := range []struct {
-		latency, duration time.Duration
-		expected          int
-	}{
-		{50 * time.Millisecond, time.Second, 0},
-		{200 * time.Millisecond, time.Second, maxCongestion},
-		{50 * time.Millisecond, 2 * time.Second, 0},
-		{200 * time.Millisecond, 3 * latencyWindow, 0},
-	} {
-		for end := c.now + phase.duration; c.now < end; c.Tick(c.now) {
-			content := new(Submission)
-			c.Submit(c.now, "read", content)
-			c.now += phase.latency
-			c.receiveRoot(2, c.apply(content, nil))
-		}
-		if actual := c.GetStatus().Congestion; actual != phase.expected {
-			t.Fatalf("congestion is %d after %s at a latency of %s; expected %d", actual, phase.duration, phase.latency, phase.expected)
+// The cluster works off its backlog at capacity units a second, and each tick waits for that backlog.
+func TestGreedyFlowGetsTheSpareCapacityOfAnyCluster(t *testing.T) {
+	const requestCost, phaseDuration = 64, 20 * time.Second
+	for _, capacity := range []int{DefaultShareRate / 4, DefaultShareRate, 10 * DefaultShareRate} {
+		q, now := newTestQueue(), time.Duration(0)
+		for _, distance := range []time.Duration{10 * time.Millisecond, 100 * time.Millisecond, 10 * time.Millisecond} {
+			var backlog, maxBacklog time.Duration
+			totalCost := 0
+			for end := now + phaseDuration; now < end; now += testTickInterval {
+				q.controller.RecordLatency(now, distance+backlog)
+				count := 200 - len(q.waiting)
+				due, _ := q.Advance(now, true, make([]int, count), slices.Repeat([]Demand{NewReadDemand(1, requestCost)}, count))
+				backlog = max(0, backlog-testTickInterval+time.Duration(len(due)*requestCost)*time.Second/time.Duration(capacity))
+				if now >= end-phaseDuration/2 {
+					totalCost, maxBacklog = totalCost+len(due)*requestCost, max(maxBacklog, backlog)
+				}
+			}
+			if rate := totalCost / int(phaseDuration/2/time.Second); rate < capacity*2/3 || maxBacklog > distance+4*testTickInterval {
+				t.Errorf("capacity %d at distance %s: the flow gets %d a second and delays others by %s", capacity, distance, rate, maxBacklog)
+			}
 		}
 	}
 }
@@ -81,7 +89,7 @@ func TestCongestionFollowsDelayAndNotDistance(t *testing.T) {
 func TestOnlyLightConnectionsEnableSharesOnEveryReplica(t *testing.T) {
 	c, peer := newTestCore(t, 2, 0), newTestCore(t, 2, 0)
 	heavy := []Demand{{Connection: 2, Flow: 9, Cost: GetWriteCost(1, 1<<20)}}
-	NewShareQueue[int](0).Advance(0, new(Status), []int{0}, heavy)
+	newTestQueue().Advance(0, false, []int{0}, heavy)
 	c.ClassifyClients(0, heavy)
 	if c.ClassifyClients(time.Second, []Demand{{Connection: 2, Flow: 2, Cost: 1}, {Connection: 4, Flow: 4, Cost: 64}}); c.GetStatus().HasLightClients {
 		t.Fatal("the reads of a heavy publisher count as a light client")

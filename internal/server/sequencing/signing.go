@@ -68,7 +68,6 @@ func (c *Core[Requests]) RecordBatch(now time.Duration, index uint64, batch *Bat
 	tick := &AppliedTick[Requests]{rootReport: rootReport{index, head}, deadline: now + GetRequestTimeout(batch.byteCount)}
 	for _, part := range batch.parts {
 		if pending := c.submissions.pending[part.Sequence]; pending != nil && part.Origin == c.config.Key {
-			c.recordLatency(now - pending.SubmitTime)
 			if delete(c.submissions.pending, part.Sequence); hasWrites(pending.encoded) {
 				c.submissions.writeLatency = now - pending.SubmitTime
 			}
