@@ -28,6 +28,7 @@ type harness struct {
 	now    time.Duration
 	// records and values are the store.
 	records, values map[uint64][]byte
+	woken           []*outbox.Call
 
 	// log has each key's writes by version, and contents each value by its hash.
 	log      map[string][]protocol.Write
@@ -63,6 +64,7 @@ func (h *harness) restart() {
 
 func (h *harness) commit() {
 	effects := h.TakeEffects()
+	h.woken = append(h.woken, effects.Woken...)
 	for _, value := range effects.Values {
 		h.values[value.Sequence] = value.Bytes
 	}

@@ -232,3 +232,24 @@ func TestWritesApplyInOrderOrAreReportedUnderRandomFaults(t *testing.T) {
 		}
 	}
 }
+
+func TestBacklogOfOneKeyDrainsWithLinearlyManyWakeups(t *testing.T) {
+	const callCount = 16 * protocol.MaxRequestWrites
+	h := newHarness(t)
+	var calls []*outbox.Call
+	for range callCount {
+		calls = append(calls, h.Submit([]outbox.Mutation{h.newPut("key", "value")}, h.now))
+	}
+	// Like a driver, it advances a call that waits only after an effect wakes it.
+	h.woken = append(h.woken, calls[0])
+	for index := 0; index < len(h.woken); index++ {
+		for step := h.NextStep(h.woken[index], h.now); step != nil && len(step.Keys)+len(step.Writes) > 0; step = h.NextStep(h.woken[index], h.now) {
+			h.expectError(h.performStep(step), nil)
+		}
+		h.commit()
+	}
+	h.expectEqual("applied writes", len(h.log["key"]), callCount)
+	if len(h.woken) > 5*callCount {
+		t.Errorf("%d calls were woken %d times", callCount, len(h.woken))
+	}
+}

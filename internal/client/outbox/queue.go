@@ -106,7 +106,8 @@ func (o *Outbox) recordChanges(queues ...*keyQueue) {
 				o.effects.Woken = append(o.effects.Woken, pending.task.call)
 			}
 		}
-		for _, waiting := range queue.waiting {
+		// Later tasks cannot be in the next request. Waking them all would take time in proportion to the backlog.
+		for _, waiting := range queue.waiting[:min(len(queue.waiting), o.config.MaxRequestWrites)] {
 			o.effects.Woken = append(o.effects.Woken, waiting.call)
 		}
 		o.effects.NeedsResend = o.effects.NeedsResend || queue.needsResend()
