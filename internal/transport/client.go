@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/transport/framing"
@@ -114,23 +113,6 @@ func (c *Client) convertResult(ctx context.Context, route string, result respons
 		return nil, newRefusal(result.status, result.body)
 	}
 	return result.body, nil
-}
-
-var recycledBodies sync.Pool
-
-// RecycleResponse lets a later call reuse the memory of response, which the caller must not use again.
-func RecycleResponse(response []byte) {
-	if cap(response) > 0 && cap(response) <= framing.SmallMessageBytes {
-		recycledBodies.Put(&response)
-	}
-}
-
-// takeRecycledBody returns an empty slice that is not nil, and has a capacity if a response was recycled.
-func takeRecycledBody() []byte {
-	if body, found := recycledBodies.Get().(*[]byte); found {
-		return (*body)[:0]
-	}
-	return []byte{}
 }
 
 func newRefusal(status int, body []byte) error {

@@ -116,7 +116,7 @@ func checkPin(state tls.ConnectionState, pinnedKey protocol.PublicKey) error {
 
 // dial returns the connection to use and the socket beneath it. Closing the
 // socket never blocks, whereas closing a TLS connection writes an alert.
-func (t target) dial(ctx context.Context) (conn, socket net.Conn, err error) {
+func (t target) dial(ctx context.Context, wrapSocket func(net.Conn) net.Conn) (conn, socket net.Conn, err error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	if t.proxy != nil {
@@ -130,12 +130,53 @@ func (t target) dial(ctx context.Context) (conn, socket net.Conn, err error) {
 	if len(t.tlsConfig.Certificates) > 0 { // Only a node has one.
 		framing.ShortenRetransmissionTimeout(socket)
 	}
-	secured := tls.Client(&framing.GatheringConn{Conn: socket}, t.tlsConfig)
+	secured := tls.Client(wrapSocket(socket), t.tlsConfig)
 	if err := secured.HandshakeContext(ctx); err != nil {
 		_ = socket.Close()
 		return nil, nil, err
 	}
+	if coalescing, found := secured.NetConn().(*coalescingConn); found {
+		coalescing.isEstablished = true
+	}
 	return secured, socket, nil
+}
+
+func newGatheringConn(socket net.Conn) net.Conn { return &framing.GatheringConn{Conn: socket} }
+
+// coalescingConn lies beneath a TLS client that writes before it reads. It sends the
+// last flight of the handshake in one packet with the first request.
+type coalescingConn struct {
+	net.Conn
+	// isEstablished is set after the handshake, until which Write only appends to unsent.
+	isEstablished bool
+	unsent        []byte
+}
+
+func newCoalescingConn(socket net.Conn) net.Conn { return &coalescingConn{Conn: socket} }
+
+func (c *coalescingConn) Read(buffer []byte) (int, error) {
+	if !c.isEstablished && len(c.unsent) > 0 {
+		if err := c.sendUnsent(); err != nil {
+			return 0, err
+		}
+	}
+	return c.Conn.Read(buffer)
+}
+
+func (c *coalescingConn) Write(data []byte) (int, error) {
+	if c.isEstablished && c.unsent == nil {
+		return c.Conn.Write(data)
+	}
+	if c.unsent = append(c.unsent, data...); !c.isEstablished {
+		return len(data), nil
+	}
+	return len(data), c.sendUnsent()
+}
+
+func (c *coalescingConn) sendUnsent() error {
+	_, err := c.Conn.Write(c.unsent)
+	c.unsent = nil
+	return err
 }
 
 // dialTunnel connects to the target through its proxy.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/transport/framing"
@@ -24,17 +25,28 @@ type httpPool struct {
 }
 
 func newHTTPPool(target target, options ClientOptions) *httpPool {
-	return &httpPool{newConnPool(target, cmp.Or(options.MaxConnections, 256), options.PrefersOneConnection), cmp.Or(options.MaxResponseBytes, framing.MaxMessageBytes)}
+	p := &httpPool{newConnPool(target, cmp.Or(options.MaxConnections, 256), options.PrefersOneConnection), cmp.Or(options.MaxResponseBytes, framing.MaxMessageBytes)}
+	p.connPool.discardResponse = p.discardResponse
+	return p
 }
 
 func (p *httpPool) roundTrip(ctx context.Context, route string, request []byte) (response, error) {
+	var encoded []byte
+	if p.prefersOneConn && isShortCall(route, request) {
+		encoded = append(p.appendHeader(make([]byte, 0, 256+len(request)), route, len(request)), request...)
+	}
 	for isRetry := false; ; isRetry = true {
-		conn, err := p.acquireConn(ctx)
-		if err != nil {
-			return response{}, err
+		lease := p.acquireConn(ctx, encoded)
+		if lease.err != nil {
+			return response{}, lease.err
 		}
-		mayBeStale := conn.isReused && !isRetry
-		result, err := p.exchange(ctx, conn, func() error { return p.writeRequest(conn.writer, route, request) })
+		mayBeStale := lease.conn.isReused && !isRetry
+		result, err := p.exchange(ctx, lease.conn, func() error {
+			if lease.isSent {
+				return nil
+			}
+			return p.writeRequest(lease.conn, route, request)
+		})
 		if !mayBeStale || !p.shouldRetry(ctx, err) {
 			return result, err
 		}
@@ -57,7 +69,7 @@ type noResponseError struct{ error }
 // exchange performs one call and then returns conn to the pool or closes it.
 func (p *httpPool) exchange(ctx context.Context, conn *httpConn, send func() error) (response, error) {
 	stopInterruption := conn.interruptWhenDone(ctx)
-	conn.stream.onProgress, _ = ctx.Value(progressContextKey{}).(func(int))
+	conn.stream.onProgress = getProgressCallback(ctx)
 	// A server that refuses a large request responds and closes without reading
 	// it, so the response is read even if the write fails.
 	writeErr := send()
@@ -100,18 +112,30 @@ func (p *httpPool) discardResponse(conn *httpConn) {
 	p.releaseConn(conn, keepAlive && conn.socket.SetDeadline(time.Time{}) == nil)
 }
 
-func (p *httpPool) writeRequest(writer *bufio.Writer, route string, request []byte) error {
-	header := writer.AvailableBuffer()
+func (p *httpPool) writeRequest(conn *httpConn, route string, request []byte) error {
+	writer := requestWriters.Get().(*bufio.Writer)
+	defer requestWriters.Put(writer)
+	defer writer.Reset(nil)
+	writer.Reset(&conn.stream)
+	_, _ = writer.Write(p.appendHeader(writer.AvailableBuffer(), route, len(request))) // Flush reports any error
+	_, _ = writer.Write(request)
+	err := writer.Flush()
+	if err == nil && isShortCall(route, request) {
+		p.startPipeline(conn)
+	}
+	return err
+}
+
+var requestWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, framing.SmallMessageBytes) }}
+
+func (p *httpPool) appendHeader(header []byte, route string, bodyBytes int) []byte {
 	for _, part := range [...]string{
 		"POST ", p.target.pathPrefix, route, " HTTP/1.1\r\nHost: ", p.target.hostHeader,
 		"\r\nContent-Type: " + framing.ContentTypeBinary + "\r\nContent-Length: ",
 	} {
 		header = append(header, part...)
 	}
-	header = append(strconv.AppendInt(header, int64(len(request)), 10), "\r\n\r\n"...)
-	_, _ = writer.Write(header) // Flush reports any error
-	_, _ = writer.Write(request)
-	return writer.Flush()
+	return append(strconv.AppendInt(header, int64(bodyBytes), 10), "\r\n\r\n"...)
 }
 
 func (p *httpPool) readResponse(reader *bufio.Reader) (result response, keepAlive bool, err error) {

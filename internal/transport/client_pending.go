@@ -47,7 +47,7 @@ func (c *Client) Start(ctx context.Context, route string, request []byte) Pendin
 			break
 		}
 		if call.conn = pool.takeIdleConn(); call.conn != nil {
-			call.writeErr = pool.writeRequest(call.conn.writer, route, request)
+			call.writeErr = pool.writeRequest(call.conn, route, request)
 		}
 	}
 	return call
@@ -136,7 +136,8 @@ func takeSmallResponse(reader *bufio.Reader, maxBodyBytes int) []byte {
 	if err != nil {
 		return nil
 	}
-	body := append(takeRecycledBody(), message[headerBytes:]...)
+	body := allocateBody(bodyBytes)
+	copy(body, message[headerBytes:])
 	_, _ = reader.Discard(len(message)) // cannot fail after Peek
 	return body
 }

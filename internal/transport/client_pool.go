@@ -23,12 +23,17 @@ const (
 	queueMargin    = 100 * time.Millisecond
 )
 
+// maxDialBackoff bounds the time after a failed dial in which calls fail without another.
+const maxDialBackoff = time.Second
+
 // connPool lends HTTP connections. A call that finds none idle takes the first
 // that another call releases or that a dial opens.
 type connPool struct {
 	target         target
 	maxConns       int
 	prefersOneConn bool
+	// discardResponse reads one response and releases the connection.
+	discardResponse func(*httpConn)
 	// ctx ends the dials when the pool closes.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -36,7 +41,7 @@ type connPool struct {
 	mutex     sync.Mutex
 	open      map[*httpConn]struct{} // nil after close
 	idle      []*httpConn            // most recently used last
-	waiters   list.List              // of chan connLease, oldest first
+	waiters   list.List              // of *connWaiter, oldest first
 	dialCount int
 	// idleTime is when a connection last became idle.
 	idleTime time.Time
@@ -44,22 +49,39 @@ type connPool struct {
 	dialDuration time.Duration
 	// timedWaiter is the latest waiter for which deferDials has set a timer.
 	timedWaiter *list.Element
+	// Every dial since outageTime has failed, the latest with dialErr. None starts before redialTime.
+	dialErr                error
+	outageTime, redialTime time.Time
+}
+
+// connWaiter is a call without a connection. It is in connPool.waiters unless follower is set.
+type connWaiter struct {
+	leases   chan connLease
+	element  *list.Element
+	follower *follower
+	// request is the whole HTTP request, or nil if it may not be pipelined.
+	request    []byte
+	onProgress func(byteCount int)
 }
 
 type httpConn struct {
 	socket net.Conn
-	stream progressConn // beneath reader and writer
+	stream progressConn // beneath reader
 	reader *bufio.Reader
-	writer *bufio.Writer
 	// interrupted receives an element when interruptWhenDone has set the deadline.
 	interrupted chan struct{}
 	// isReused says that the connection has carried a call or has been idle.
 	isReused bool
+	// connPool.mutex guards these two.
+	acceptsFollowers bool
+	followers        []*follower
 }
 
 type connLease struct {
 	conn *httpConn
-	err  error
+	// isSent says that the request was pipelined.
+	isSent bool
+	err    error
 }
 
 func newConnPool(target target, maxConns int, prefersOneConn bool) *connPool {
@@ -68,35 +90,44 @@ func newConnPool(target target, maxConns int, prefersOneConn bool) *connPool {
 	return p
 }
 
-// acquireConn returns a connection that the caller must pass to releaseConn.
-func (p *connPool) acquireConn(ctx context.Context) (*httpConn, error) {
+// acquireConn leases a connection that the caller must pass to releaseConn. It may pipeline request, unless that is nil.
+func (p *connPool) acquireConn(ctx context.Context, request []byte) connLease {
 	p.mutex.Lock()
 	if p.open == nil {
 		p.mutex.Unlock()
-		return nil, errClientClosed
+		return connLease{err: errClientClosed}
 	}
 	if conn := p.popIdleConn(); conn != nil {
 		p.mutex.Unlock()
-		return conn, nil
+		return connLease{conn: conn}
 	}
-	leases := make(chan connLease, 1)
-	waiter := p.waiters.PushBack(leases)
+	waiting := &connWaiter{leases: make(chan connLease, 1), request: request, onProgress: getProgressCallback(ctx)}
+	waiting.element = p.waiters.PushBack(waiting)
+	p.sendFollowers()
 	p.startDials()
 	p.mutex.Unlock()
 
 	select {
-	case lease := <-leases:
-		return lease.conn, lease.err
+	case lease := <-waiting.leases:
+		return lease
 	case <-ctx.Done():
+		p.cancelWaiter(waiting)
+		return connLease{err: ctx.Err()}
 	}
+}
+
+func (p *connPool) cancelWaiter(waiting *connWaiter) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(leases) == 0 {
-		p.waiters.Remove(waiter)
-	} else if lease := <-leases; lease.conn != nil {
+	if waiting.follower != nil {
+		waiting.follower.detachWaiter()
+	} else if len(waiting.leases) == 0 {
+		p.waiters.Remove(waiting.element)
+	} else if lease := <-waiting.leases; lease.isSent {
+		go p.discardResponse(lease.conn)
+	} else if lease.conn != nil {
 		p.offerConn(lease.conn)
 	}
-	return nil, ctx.Err()
 }
 
 // takeIdleConn is acquireConn without waiting. It returns nil if no connection is idle.
@@ -107,16 +138,21 @@ func (p *connPool) takeIdleConn() *httpConn {
 }
 
 func (p *connPool) releaseConn(conn *httpConn, isReusable bool) {
-	if !isReusable {
+	if conn.stream.responseBytes = 0; !isReusable {
 		_ = conn.socket.Close()
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if conn.isReused = true; isReusable {
+	switch conn.isReused = true; {
+	case !isReusable:
+		delete(p.open, conn)
+		p.recallFollowers(conn)
+	case p.passToFollower(conn):
+		p.sendFollowers()
+	default:
+		conn.acceptsFollowers = false
 		p.offerConn(conn)
-		return
 	}
-	delete(p.open, conn)
 	p.startDials()
 }
 
@@ -150,6 +186,7 @@ func (p *connPool) close() {
 	defer p.mutex.Unlock()
 	for conn := range p.open {
 		_ = conn.socket.Close()
+		p.recallFollowers(conn)
 	}
 	p.open, p.idle = nil, nil
 	for p.waiters.Len() > 0 {
@@ -160,9 +197,10 @@ func (p *connPool) close() {
 // dial gives a new connection, or its error, to the oldest waiter.
 func (p *connPool) dial() {
 	startedAt := time.Now()
-	stream, socket, err := p.target.dial(p.ctx)
+	stream, socket, err := p.target.dial(p.ctx, newCoalescingConn)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.recordDial(err)
 	switch p.dialCount--; {
 	case err != nil:
 		p.answerWaiter(connLease{err: err})
@@ -170,7 +208,8 @@ func (p *connPool) dial() {
 		_ = socket.Close()
 	default:
 		conn := &httpConn{socket: socket, stream: progressConn{Conn: stream}, interrupted: make(chan struct{}, 1)}
-		conn.reader, conn.writer = bufio.NewReader(&conn.stream), bufio.NewWriter(&conn.stream)
+		conn.reader = bufio.NewReader(&conn.stream)
+		conn.stream.onLargeResponse = func() { p.redirectFollowers(conn) }
 		p.open[conn], p.dialDuration = struct{}{}, time.Since(startedAt)
 		p.offerConn(conn)
 	}
@@ -178,6 +217,15 @@ func (p *connPool) dial() {
 }
 
 // The caller of each method below holds the mutex.
+
+// recordDial backs off for a quarter of the outage so far. Each call's own backoff would multiply the dials by their number.
+func (p *connPool) recordDial(err error) {
+	now := time.Now()
+	if p.dialErr == nil {
+		p.outageTime = now
+	}
+	p.dialErr, p.redialTime = err, now.Add(min(now.Sub(p.outageTime)/4, maxDialBackoff))
+}
 
 func (p *connPool) popIdleConn() (conn *httpConn) {
 	if last := len(p.idle) - 1; last >= 0 {
@@ -187,7 +235,7 @@ func (p *connPool) popIdleConn() (conn *httpConn) {
 }
 
 func (p *connPool) startDials() {
-	if p.prefersOneConn && len(p.open)+p.dialCount == 1 && p.waiters.Len() <= maxQueuedCalls {
+	if p.prefersOneConn && len(p.open)+p.dialCount == 1 && !p.isQueueTooLong() {
 		p.deferDials()
 	} else {
 		p.dialForWaiters()
@@ -211,7 +259,13 @@ func (p *connPool) deferDials() {
 }
 
 func (p *connPool) dialForWaiters() {
-	for p.dialCount < min(p.waiters.Len(), p.maxConns-len(p.open), max(minConcurrentDials, len(p.open)/connsPerDial)) {
+	maxDialCount := max(minConcurrentDials, len(p.open)/connsPerDial)
+	if p.prefersOneConn && p.dialErr != nil && len(p.open) == 0 {
+		for maxDialCount = 1; p.waiters.Len() > 0 && time.Now().Before(p.redialTime); {
+			p.answerWaiter(connLease{err: p.dialErr})
+		}
+	}
+	for p.dialCount < min(p.waiters.Len(), p.maxConns-len(p.open), maxDialCount) {
 		p.dialCount++
 		go p.dial()
 	}
@@ -227,7 +281,7 @@ func (p *connPool) offerConn(conn *httpConn) {
 func (p *connPool) answerWaiter(lease connLease) bool {
 	oldest := p.waiters.Front()
 	if oldest != nil {
-		p.waiters.Remove(oldest).(chan connLease) <- lease
+		p.waiters.Remove(oldest).(*connWaiter).leases <- lease
 	}
 	return oldest != nil
 }

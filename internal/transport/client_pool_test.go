@@ -38,13 +38,13 @@ func TestOverlappingCallsShareOneConnection(t *testing.T) {
 			var calls sync.WaitGroup
 			for range test.callCount {
 				calls.Go(func() {
-					conn, err := pool.acquireConn(t.Context())
-					if err != nil {
-						t.Error(err)
+					lease := pool.acquireConn(t.Context(), nil)
+					if lease.err != nil {
+						t.Error(lease.err)
 						return
 					}
 					time.Sleep(test.callDuration)
-					pool.releaseConn(conn, true)
+					pool.releaseConn(lease.conn, true)
 				})
 			}
 			calls.Wait()
@@ -55,4 +55,29 @@ func TestOverlappingCallsShareOneConnection(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFailedDialDelaysTheNextForAllCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const outageDuration = 20 * time.Second
+		start, dialCount := time.Now(), 0
+		target, err := parseEndpoint(protocol.Endpoint{URL: "http://127.0.0.1:1"}, ClientOptions{Dial: func(context.Context, string) (net.Conn, error) {
+			if dialCount++; time.Since(start) < outageDuration {
+				return nil, net.ErrClosed
+			}
+			socket, _ := net.Pipe()
+			return socket, nil
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		pool := newConnPool(target, 16, true)
+		defer pool.close()
+		for pool.acquireConn(t.Context(), nil).err != nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+		if elapsed := time.Since(start); dialCount > 50 || elapsed > outageDuration+maxDialBackoff {
+			t.Errorf("2,000 calls caused %d dials, and the pool connected after %s", dialCount, elapsed)
+		}
+	})
 }

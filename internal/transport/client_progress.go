@@ -16,14 +16,26 @@ func WithProgress(ctx context.Context, onProgress func(byteCount int)) context.C
 	return context.WithValue(ctx, progressContextKey{}, onProgress)
 }
 
+// getProgressCallback returns nil without WithProgress.
+func getProgressCallback(ctx context.Context) func(byteCount int) {
+	onProgress, _ := ctx.Value(progressContextKey{}).(func(int))
+	return onProgress
+}
+
 // progressConn reports the transfers of the call that holds the connection.
 type progressConn struct {
 	net.Conn
 	onProgress func(byteCount int) // nil between calls
+	// onLargeResponse is called when responseBytes, which each call resets, reaches maxBlockingBytes.
+	onLargeResponse func()
+	responseBytes   int
 }
 
 func (c *progressConn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
+	if c.responseBytes += count; c.responseBytes >= maxBlockingBytes && c.responseBytes-count < maxBlockingBytes {
+		c.onLargeResponse()
+	}
 	if count > 0 && c.onProgress != nil {
 		c.onProgress(count)
 	}

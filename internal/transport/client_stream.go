@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -205,7 +204,7 @@ func (s *clientStream) run() {
 }
 
 func (s *clientStream) connectAndRead(writing *sync.WaitGroup) error {
-	conn, socket, err := s.pool.target.dial(s.ctx)
+	conn, socket, err := s.pool.target.dial(s.ctx, newGatheringConn)
 	if err != nil {
 		return err
 	}
@@ -253,7 +252,7 @@ func (s *clientStream) readResponse(reader *bufio.Reader) error {
 		result.err = newResponseSizeError(s.pool.maxResponseBytes)
 		_, err = reader.Discard(size)
 	} else {
-		result.response.body = slices.Grow(takeRecycledBody(), size)[:size]
+		result.response.body = allocateBody(size)
 		_, err = io.ReadFull(reader, result.response.body)
 	}
 	if err != nil {

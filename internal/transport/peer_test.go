@@ -46,7 +46,7 @@ func TestCertificateSelectionAndResumption(t *testing.T) {
 
 	browser := &tls.Config{ServerName: issuer.Certificate().DNSNames[0], RootCAs: x509.NewCertPool()}
 	browser.RootCAs.AddCert(issuer.Certificate())
-	_, socket, err := target{address: server.Address(), tlsConfig: browser, dialSocket: DialTCP}.dial(t.Context())
+	_, socket, err := target{address: server.Address(), tlsConfig: browser, dialSocket: DialTCP}.dial(t.Context(), newGatheringConn)
 	if err != nil {
 		t.Fatalf("handshake with the operator's certificate: %v", err)
 	}
@@ -54,7 +54,7 @@ func TestCertificateSelectionAndResumption(t *testing.T) {
 
 	pinned := newTestClient(t, server.Endpoint(), ClientOptions{})
 	expectEcho(t, pinned)
-	conn, socket, err := pinned.pool.(*httpPool).target.dial(t.Context())
+	conn, socket, err := pinned.pool.(*httpPool).target.dial(t.Context(), newGatheringConn)
 	if err != nil {
 		t.Fatal(err)
 	}

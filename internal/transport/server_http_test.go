@@ -106,13 +106,20 @@ func formatPost(route, body string) string {
 // embeddedRequest is only ever sent as part of a body, so its handler must not run.
 var embeddedRequest = formatPost("/embedded", "x")
 
-// runWithHTTPServer runs test with and without TLS.
+// runWithHTTPServer runs test with and without TLS, and with direct writes.
 func runWithHTTPServer(t *testing.T, options inbound.ServerOptions, test func(*testing.T, *inbound.Server)) {
+	runWithHTTPServerRoutes(t, options, func(*inbound.Server) {}, test)
+}
+
+func runWithHTTPServerRoutes(t *testing.T, options inbound.ServerOptions, addRoutes func(*inbound.Server), test func(*testing.T, *inbound.Server)) {
 	t.Parallel()
-	for name, key := range map[string]*protocol.PrivateKey{"plaintext": nil, "tls": newTestKey(1)} {
+	for name, key := range map[string]*protocol.PrivateKey{"plaintext": nil, "tls": newTestKey(1), "direct": newTestKey(1)} {
 		t.Run(name, func(t *testing.T) {
 			options.Key = key
 			server := listenLoopback(t, options)
+			if addRoutes(server); name == "direct" {
+				server.EnableDirectWrites()
+			}
 			server.Handle("/later", 1<<20, func(call *inbound.Call) { time.AfterFunc(time.Millisecond, func() { echoRequest(call) }) })
 			server.Handle("/fail", 1<<20, func(call *inbound.Call) { go call.Fail(protocol.Errorf(protocol.CodeConflict, "refused")) })
 			server.Handle("/expand", 1<<20, func(call *inbound.Call) { call.Respond([]byte(strings.Repeat(string(call.Request), 1000))) })

@@ -12,6 +12,8 @@ import (
 const (
 	// SmallMessageBytes is the size up to which a server reserves a request in one step and always sends a response.
 	SmallMessageBytes = 16 << 10
+	// MaxPipelinedCalls is how many calls of one HTTP/1.1 connection run at once.
+	MaxPipelinedCalls = 8
 	MaxErrorBytes     = 1024
 	ContentTypeBinary = "application/octet-stream"
 	// Routes use no cookies or other ambient credentials, so any origin may call them.

@@ -95,34 +95,3 @@ func (q *handshakeQueue) removeWaiter(source *handshakeSource, waiter *list.Elem
 	}
 	return granted
 }
-
-// handshakeConn lies beneath a server's TLS connection. It holds a slot from the ClientHello
-// until the next I/O, so that a slow or silent client holds none.
-type handshakeConn struct {
-	net.Conn
-	queue   *handshakeQueue
-	hasSlot bool // false after the handshake, so that concurrent I/O only reads it
-}
-
-func (c *handshakeConn) acquireSlot(ctx context.Context) error {
-	err := c.queue.acquireSlot(ctx, getSourcePrefix(c.RemoteAddr()))
-	c.hasSlot = err == nil
-	return err
-}
-
-func (c *handshakeConn) releaseSlot() {
-	if c.hasSlot {
-		c.hasSlot = false
-		c.queue.releaseSlot()
-	}
-}
-
-func (c *handshakeConn) Read(buffer []byte) (int, error) {
-	c.releaseSlot()
-	return c.Conn.Read(buffer)
-}
-
-func (c *handshakeConn) Write(buffer []byte) (int, error) {
-	c.releaseSlot()
-	return c.Conn.Write(buffer)
-}

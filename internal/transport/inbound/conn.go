@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/transport/framing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -21,7 +22,10 @@ type serverConn struct {
 	server *Server
 	ctx    context.Context
 	cancel context.CancelFunc // closes the connection
-	peer   protocol.PublicKey
+	// stopClosing ends that effect of cancel, and returns false if it is too late.
+	stopClosing func() bool
+	socket      net.Conn // beneath TLS
+	peer        protocol.PublicKey
 	// nodeKey is the key that the client of a public server has proven, or zero.
 	nodeKey protocol.PublicKey
 
@@ -29,7 +33,8 @@ type serverConn struct {
 	callCount    atomic.Int64
 	lastActive   atomic.Int64 // in nanoseconds since clockOrigin
 
-	http2UnsentBytes atomic.Int64
+	// unsentBytes is the size of the waiting responses of HTTP/2 and of pipelined requests.
+	unsentBytes atomic.Int64
 	// http2Handlers is read-locked by each running handler, and locked for good when the connection ends.
 	http2Handlers sync.RWMutex
 
@@ -63,15 +68,15 @@ func (s *Server) startConn(ctx context.Context, socket net.Conn) {
 		_ = socket.Close()
 		return
 	}
-	conn := &serverConn{Conn: socket, id: lastConnID.Add(1), server: s, httpResponse: httpResponse{ready: make(chan struct{}, 1)}, betweenRequests: true}
+	conn := &serverConn{Conn: socket, socket: socket, id: lastConnID.Add(1), server: s, httpResponse: httpResponse{ready: make(chan struct{}, 1)}, betweenRequests: true}
 	// A peer's messages are on the critical path of a commit, so they are not polled in batches.
 	if !s.options.PeersOnly && s.attachPoller(ctx, conn) != nil {
-		s.overloadCount.Add(1) // the open-file limit
+		s.overloadCount.Add(1)
+		_ = socket.Close()
 		return
 	}
-	socket = conn.Conn
 	conn.ctx, conn.cancel = context.WithCancel(ctx)
-	context.AfterFunc(conn.ctx, func() {
+	conn.stopClosing = context.AfterFunc(conn.ctx, func() {
 		_ = socket.Close()
 		conn.unpark()
 	})
@@ -82,9 +87,12 @@ func (s *Server) startConn(ctx context.Context, socket net.Conn) {
 }
 
 func (c *serverConn) serve() {
+	wait.GrowStack()
 	switch applicationProtocol, err := c.runHandshake(); {
 	case err != nil:
+		c.markStarted()
 	case applicationProtocol == framing.ProtocolHTTP2:
+		c.markStarted()
 		c.serveHTTP2()
 	case c.park():
 		return
@@ -97,6 +105,9 @@ func (c *serverConn) serve() {
 // release ends the connection, for which Serve waits.
 func (c *serverConn) release() {
 	defer c.server.goroutines.Done()
+	if c.stopClosing() { // That saves a goroutine.
+		_ = c.socket.Close()
+	}
 	c.cancel()
 	c.server.mutex.Lock()
 	defer c.server.mutex.Unlock()
@@ -105,7 +116,7 @@ func (c *serverConn) release() {
 
 func (c *serverConn) getBacklogBytes() int64 {
 	if c.stream == nil {
-		return c.http2UnsentBytes.Load()
+		return c.unsentBytes.Load()
 	}
 	return c.stream.QueuedBytes.Load()
 }

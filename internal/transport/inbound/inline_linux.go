@@ -6,12 +6,14 @@ import (
 	"errors"
 	"io"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
 	"golang.org/x/sys/unix"
 
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/transport/framing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -33,12 +35,15 @@ type inlineState struct {
 	isParked atomic.Bool
 	// unparsed holds bytes that the poller read and the general server has not.
 	unparsed []byte
+	pipeline pipeline
 }
 
 // inlineOutbox holds the connections that return to a poller, each with a response, which may be empty.
 type inlineOutbox struct {
 	responses []inlineResponse
 	data      []byte
+	// isAnnounced says that the poller has been woken for responses.
+	isAnnounced bool
 }
 
 type inlineResponse struct {
@@ -58,36 +63,84 @@ type inlineScratch struct {
 	header fasthttp.RequestHeader
 }
 
-// enqueue hands conn to the poller, which sends body if there is a response and then awaits the next request.
-func (p *poller) enqueue(conn *serverConn, hasResponse bool, body []byte) {
+// scratchPool serves the goroutines other than a poller's.
+var scratchPool = sync.Pool{New: func() any { return new(inlineScratch) }}
+
+// enqueueResponse hands conn to the poller, which sends body and then awaits the next request.
+func (p *poller) enqueueResponse(conn *serverConn, body []byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	outbox := &p.outbox
-	if hasResponse {
-		outbox.data = strconv.AppendInt(append(outbox.data, inlineResponsePrefix...), int64(len(body)), 10)
-		outbox.data = append(append(outbox.data, p.headerSuffix...), body...)
-	}
-	if outbox.responses = append(outbox.responses, inlineResponse{conn, len(outbox.data)}); len(outbox.responses) == 1 {
+	p.outbox.data = p.appendResponse(p.outbox.data, body)
+	p.enqueueLocked(conn, true)
+}
+
+// enqueue hands conn to the poller, which awaits its next request. A pausing poller is woken only if isUrgent.
+func (p *poller) enqueue(conn *serverConn, isUrgent bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.enqueueLocked(conn, isUrgent)
+}
+
+func (p *poller) enqueueLocked(conn *serverConn, isUrgent bool) {
+	p.outbox.responses = append(p.outbox.responses, inlineResponse{conn, len(p.outbox.data)})
+	if p.blocked || isUrgent && !p.outbox.isAnnounced {
+		p.outbox.isAnnounced = true
 		p.wakeLocked()
 	}
 }
 
-// setDate sets the Date field of inline responses. The caller holds p.mutex.
-func (p *poller) setDate(now time.Time) {
-	p.headerSuffix = append(fasthttp.AppendHTTPDate(append(p.headerSuffix[:0], "\r\nDate: "...), now), "\r\n\r\n"...)
+func (p *poller) appendResponse(data, body []byte) []byte {
+	data = strconv.AppendInt(append(data, inlineResponsePrefix...), int64(len(body)), 10)
+	return append(append(data, *p.headerSuffix.Load()...), body...)
 }
 
+// setDate sets the Date field of inline responses.
+func (p *poller) setDate(now time.Time) {
+	p.headerSuffix.Store(new("\r\nDate: " + string(fasthttp.AppendHTTPDate(nil, now)) + "\r\n\r\n"))
+}
+
+// respondInline ends the head of the pipeline, and reports whether it has taken the response.
 func (c *serverConn) respondInline(status uint16, body []byte) bool {
-	if c.inline == nil || !c.inline.active || status != framing.StatusOK || len(body) > framing.SmallMessageBytes {
+	if c.inline == nil || !c.inline.active {
 		return false
 	}
-	c.inline.socket.poller.enqueue(c, true, body)
+	hasBacklog, socket := c.inline.pipeline.setHeadRunning(false), c.inline.socket
+	if status != framing.StatusOK || len(body) > framing.SmallMessageBytes {
+		return false
+	}
+	if !c.server.writesDirectly {
+		socket.poller.enqueueResponse(c, body)
+		return true
+	}
+	scratch := scratchPool.Get().(*inlineScratch)
+	defer scratchPool.Put(scratch)
+	if c.writeInline(socket.poller.appendResponse(scratch.buffer[:0], body), time.Now()) {
+		socket.poller.enqueue(c, hasBacklog)
+	}
 	return true
+}
+
+// writeInline sends response, or else returns false and the connection to its goroutine.
+func (c *serverConn) writeInline(response []byte, now time.Time) bool {
+	_, err := c.Write(response)
+	if _ = c.inline.socket.SetReadDeadline(now.Add(httpIdleTimeout)); err != nil || len(c.inline.socket.unsent) > 0 {
+		c.transferToGoroutine(err)
+		return false
+	}
+	return true
+}
+
+// markStarted ends the wait of PollRequests for a new connection.
+func (c *serverConn) markStarted() {
+	if c.inline != nil {
+		c.inline.socket.hasReader.Store(false)
+		wait.Notify(c.inline.socket.idle)
+	}
 }
 
 func (c *serverConn) markStream() {
 	if c.inline != nil {
-		c.inline.socket.isStream.Store(true)
+		c.inline.socket.hasReader.Store(true)
 		c.inline.socket.isNodeStream = c.isRegistered.Load()
 	}
 }
@@ -109,17 +162,23 @@ func (c *serverConn) readAfterInline(buffer []byte) (int, error) {
 
 func (c *serverConn) transferToPoller() {
 	c.inline.active, c.inline.socket.nonblocking = true, true
-	c.inline.socket.poller.enqueue(c, false, nil)
+	c.inline.socket.poller.enqueue(c, true)
 }
 
-// park leaves a new connection to the poller, and reports whether its goroutine must end.
+// park starts the first call of a new connection, leaves that to the poller, and reports whether its goroutine must end.
 // That saves a stack and the general server's buffers, which most connections never need (journal/edges.md).
 func (c *serverConn) park() bool {
 	if c.inline == nil {
 		return false
 	}
 	_ = c.SetReadDeadline(time.Now().Add(c.server.options.IOTimeout)) // never fails on a polledConn
-	c.transferToPoller()
+	c.inline.active, c.inline.socket.nonblocking = true, true
+	scratch := scratchPool.Get().(*inlineScratch)
+	if c.readInline(scratch) {
+		c.inline.socket.poller.enqueue(c, false)
+	}
+	scratchPool.Put(scratch)
+	c.markStarted()
 	if c.inline.isParked.Store(true); c.ctx.Err() != nil || len(c.inline.released)+len(c.httpResponse.ready) > 0 {
 		c.unpark()
 	}
@@ -141,6 +200,10 @@ func (c *serverConn) unpark() {
 
 // transferToGoroutine returns the connection to its goroutine, which closes it unless err is nil.
 func (c *serverConn) transferToGoroutine(err error) {
+	if err != nil && c.inline.isParked.CompareAndSwap(true, false) {
+		c.release()
+		return
+	}
 	c.inline.released <- err
 	c.unpark()
 }
@@ -183,63 +246,81 @@ func (c *serverConn) waitWhileInline() error {
 func (p *poller) serveInline(ready []*polledConn, outbox inlineOutbox, now time.Time) {
 	start := 0
 	for _, response := range outbox.responses {
-		conn, socket := response.conn, response.conn.inline.socket
-		var err error
-		if response.end > start {
-			_, err = conn.Write(outbox.data[start:response.end])
-			start, _ = response.end, socket.SetReadDeadline(now.Add(httpIdleTimeout))
+		if conn := response.conn; response.end == start || conn.writeInline(outbox.data[start:response.end], now) {
+			// A request may be buffered, or its event already consumed.
+			conn.inline.socket.isAwaited = conn.readInline(&p.scratch)
 		}
-		if err != nil || len(socket.unsent) > 0 {
-			conn.transferToGoroutine(err)
-			continue
-		}
-		p.readInline(conn) // a request may be buffered, or its event already consumed
+		start = response.end
 	}
 	for _, socket := range ready {
-		if socket.awaiting != nil {
-			p.readInline(socket.awaiting)
+		if socket.isAwaited {
+			socket.isAwaited = socket.owner.readInline(&p.scratch)
+		} else {
+			socket.owner.readAhead(&p.scratch)
 		}
 	}
 }
 
-// readInline starts the connection's next call, keeps waiting for one, or releases the connection.
-func (p *poller) readInline(conn *serverConn) {
-	inline, buffer := conn.inline, p.scratch.buffer[:]
-	inline.socket.awaiting = nil
-	count, err := conn.Conn.Read(buffer)
-	switch {
-	case count == 0 && err == unix.EAGAIN && len(inline.socket.unsent) == 0: //nolint:errorlint // polledConn returns a bare Errno
-		inline.socket.awaiting = conn
-	case count == 0 && !errors.Is(err, unix.EAGAIN):
-		conn.transferToGoroutine(err)
-	case len(inline.socket.unsent) > 0 || !p.startInlineCall(conn, buffer[:count]):
-		inline.unparsed = bytes.Clone(buffer[:count])
-		conn.transferToGoroutine(nil)
+// readInline starts the connection's next call or releases the connection, unless no request has arrived.
+func (c *serverConn) readInline(scratch *inlineScratch) (isIdle bool) {
+	if c.advancePipeline(scratch) {
+		return false
 	}
+	count, err := c.Conn.Read(scratch.buffer[:])
+	hasUnsent := len(c.inline.socket.unsent) > 0
+	switch {
+	case count == 0 && err == unix.EAGAIN && !hasUnsent: //nolint:errorlint // polledConn returns a bare Errno
+		return true
+	case count == 0 && !errors.Is(err, unix.EAGAIN):
+		c.transferToGoroutine(err)
+	case hasUnsent || !c.startInlineCall(scratch, count):
+		c.inline.unparsed = bytes.Clone(scratch.buffer[:count])
+		c.transferToGoroutine(nil)
+	}
+	return false
 }
 
-// startInlineCall starts or refuses a call if data is exactly one common request.
-func (p *poller) startInlineCall(conn *serverConn, data []byte) bool {
-	scratch := &p.scratch
-	if scratch.source.Reset(data); scratch.reader == nil {
+// startInlineCall starts or refuses a call if the first byteCount bytes of scratch are exactly one common request.
+func (c *serverConn) startInlineCall(scratch *inlineScratch, byteCount int) bool {
+	request, isCommon := c.parseInlineRequest(scratch, byteCount)
+	if request.err != nil {
+		c.sendError(0, request.err)
+	} else if isCommon {
+		c.inline.pipeline.setHeadRunning(true)
+		request.runHandler(scratch)
+		c.readAhead(scratch)
+	}
+	return isCommon
+}
+
+// inlineRequest is an admitted call whose body is in an inlineScratch, or the error that refuses it.
+type inlineRequest struct {
+	call *Call
+	err  error
+}
+
+func (c *serverConn) parseInlineRequest(scratch *inlineScratch, byteCount int) (request inlineRequest, isCommon bool) {
+	if scratch.source.Reset(scratch.buffer[:byteCount]); scratch.reader == nil {
 		scratch.reader = bufio.NewReaderSize(nil, len(scratch.buffer))
 	}
 	scratch.reader.Reset(&scratch.source)
 	header := &scratch.header
 	if header.Read(scratch.reader) != nil || !header.IsPost() || !header.IsHTTP11() || header.ConnectionClose() ||
-		header.ContentLength() != scratch.reader.Buffered() || len(data)-header.ContentLength() > maxHTTPHeaderBytes ||
+		header.ContentLength() != scratch.reader.Buffered() || byteCount-header.ContentLength() > maxHTTPHeaderBytes ||
 		len(header.Peek("Expect")) > 0 || len(header.Host()) == 0 {
-		return false
+		return request, false
 	}
-	call, err := conn.server.startCall(conn, header.RequestURI(), header.ContentLength())
+	call, err := c.server.startCall(c, header.RequestURI(), header.ContentLength())
 	if protocol.HasCode(err, protocol.CodeNotFound) {
-		return false // the general server normalizes the path
-	} else if err != nil {
-		conn.sendError(0, err)
-	} else if _, err := call.readRequest(scratch.reader, header.ContentLength()); err != nil {
-		call.Fail(err)
-	} else {
-		call.route.handler(call)
+		return request, false // the general server normalizes the path
 	}
-	return true
+	return inlineRequest{call, err}, true
+}
+
+func (r inlineRequest) runHandler(scratch *inlineScratch) {
+	if _, err := r.call.readRequest(scratch.reader, scratch.header.ContentLength()); err != nil {
+		r.call.Fail(err)
+	} else {
+		r.call.route.handler(r.call)
+	}
 }

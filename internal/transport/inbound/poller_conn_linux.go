@@ -40,24 +40,29 @@ func (d *direction) isExpired(now time.Time) bool {
 
 // polledConn is a TCP connection for one reader and one writer at a time.
 type polledConn struct {
-	poller                      *poller
-	key                         int32 // in poller.conns
-	localAddress, remoteAddress net.Addr
-	reading, writing            direction
+	poller           *poller // nil before attachPoller
+	key              int32   // in poller.conns
+	localAddress     net.Addr
+	remoteAddress    net.TCPAddr
+	reading, writing direction
 	// drained says that the last read emptied the socket, so the next one waits for an event first.
 	drained bool
 	// idle has a value once the reader has handled all data that the last event announced.
-	idle     chan struct{}
-	isStream atomic.Bool
+	idle chan struct{}
+	// hasReader says that PollRequests waits for idle: the connection is a stream, or has not started its first call.
+	hasReader atomic.Bool
 	// isNodeStream says that the bytes read are a few large calls, which must not make the poller pause.
 	isNodeStream bool
 	// hungUp says that no further event will come, though data or an error may remain to be read.
 	hungUp atomic.Bool
+	// hasWaitedToWrite spares most connections a cache miss for each event.
+	hasWaitedToWrite atomic.Bool
 	// nonblocking makes Read return EAGAIN, and Write keep what it cannot send in unsent, instead of waiting.
 	nonblocking bool
 	unsent      []byte
-	// awaiting is the HTTP connection for whose next request the poller waits. Only the poller accesses it.
-	awaiting *serverConn
+	owner       *serverConn
+	// isAwaited says that the poller waits for the next HTTP request. Only the poller accesses it.
+	isAwaited bool
 
 	mutex      sync.RWMutex // keeps Close from releasing descriptor during a system call
 	descriptor int          // -1 after Close
@@ -68,13 +73,17 @@ func (c *polledConn) notify(events uint32) {
 		c.hungUp.Store(true)
 	}
 	if events&^unix.EPOLLOUT != 0 {
-		select {
-		case <-c.idle:
-		default:
+		if c.hasReader.Load() {
+			select {
+			case <-c.idle:
+			default:
+			}
 		}
 		c.reading.signal()
 	}
-	c.writing.signal()
+	if c.hasWaitedToWrite.Load() {
+		c.writing.signal()
+	}
 }
 
 func (c *polledConn) transfer(operation uintptr, buffer []byte) (int, error) {
@@ -145,7 +154,7 @@ func (c *polledConn) Write(buffer []byte) (int, error) {
 			return len(buffer), nil
 		case c.writing.isExpired(time.Now()):
 			return written, os.ErrDeadlineExceeded
-		default:
+		case c.hasWaitedToWrite.Swap(true): // The first time, an event may have been missed.
 			<-c.writing.ready
 		}
 	}
@@ -160,15 +169,17 @@ func (c *polledConn) Close() error {
 	if descriptor < 0 {
 		return net.ErrClosed
 	}
-	c.poller.mutex.Lock()
-	delete(c.poller.conns, c.key)
-	c.poller.mutex.Unlock()
+	if c.poller != nil {
+		c.poller.mutex.Lock()
+		delete(c.poller.conns, c.key)
+		c.poller.mutex.Unlock()
+	}
 	c.notify(unix.EPOLLHUP)
 	return unix.Close(descriptor)
 }
 
 func (c *polledConn) LocalAddr() net.Addr  { return c.localAddress }
-func (c *polledConn) RemoteAddr() net.Addr { return c.remoteAddress }
+func (c *polledConn) RemoteAddr() net.Addr { return &c.remoteAddress }
 
 func (c *polledConn) SetDeadline(deadline time.Time) error {
 	return errors.Join(c.reading.setDeadline(deadline), c.writing.setDeadline(deadline))

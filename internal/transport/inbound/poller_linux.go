@@ -32,6 +32,8 @@ const (
 	// connsPerPoller is how many connections a poller takes before the next one
 	// is used. Fewer, fuller pollers share each wake-up among more requests.
 	connsPerPoller = 128
+	// connsPerReadingPoller applies instead if the pollers write no responses.
+	connsPerReadingPoller = 8192
 	// pollRequestsTimeout bounds the time for which PollRequests starts further work or waits.
 	pollRequestsTimeout = time.Millisecond
 )
@@ -46,6 +48,8 @@ type poller struct {
 	server          *Server
 	// recentByteCount is what the connections have read in this deadlineResolution.
 	recentByteCount atomic.Int64
+	// headerSuffix follows the content length of an inline response.
+	headerSuffix atomic.Pointer[string]
 
 	// serving is held by the goroutine that runs a round. It guards the fields up to mutex.
 	serving          sync.Mutex
@@ -64,19 +68,20 @@ type poller struct {
 	conns   map[int32]*polledConn
 	lastKey int32
 	outbox  inlineOutbox
-	// headerSuffix follows the content length of an inline response. The first round sets it.
-	headerSuffix []byte
-	blocked      bool // in, or about to enter, a waiting epoll_wait
+	blocked bool // in, or about to enter, a waiting epoll_wait
 }
 
-// attachPoller moves conn from Go's poller to one of the server's. On error the connection is closed.
+// attachPoller gives conn to one of the server's pollers.
 func (s *Server) attachPoller(ctx context.Context, conn *serverConn) error {
-	socket := conn.Conn.(*net.TCPConn)
-	defer socket.Close()
+	socket := conn.Conn.(*polledConn)
 	if s.hasExpiredInBacklog(socket) {
 		return errHandshakeBacklog
 	}
-	index := slices.IndexFunc(s.pollers, func(p *poller) bool { return p.countConns() < connsPerPoller })
+	fullCount := connsPerPoller
+	if s.writesDirectly {
+		fullCount = connsPerReadingPoller
+	}
+	index := slices.IndexFunc(s.pollers, func(p *poller) bool { return p.countConns() < fullCount })
 	if index < 0 && len(s.pollers) < runtime.GOMAXPROCS(0) {
 		started, err := newPoller(s)
 		if err != nil {
@@ -84,16 +89,15 @@ func (s *Server) attachPoller(ctx context.Context, conn *serverConn) error {
 		}
 		s.goroutines.Go(func() { started.run(ctx) })
 		index, s.pollers = len(s.pollers), append(s.pollers, started)
+		s.pollerCount.Add(1)
 	}
 	selected := slices.MinFunc(s.pollers, func(a, b *poller) int { return cmp.Compare(a.countConns(), b.countConns()) })
 	if index >= 0 {
 		selected = s.pollers[index]
 	}
-	polled, err := selected.adopt(socket)
-	if err == nil {
-		conn.Conn, conn.inline = polled, &inlineState{socket: polled, released: make(chan error, 1)}
-	}
-	return err
+	conn.inline, socket.owner = &inlineState{socket: socket, released: make(chan error, 1)}, conn
+	socket.hasReader.Store(true)
+	return selected.adopt(socket)
 }
 
 func newPoller(server *Server) (*poller, error) {
@@ -107,6 +111,7 @@ func newPoller(server *Server) (*poller, error) {
 		p.stop()
 		return nil, err
 	}
+	p.setDate(time.Now())
 	return p, nil
 }
 
@@ -132,29 +137,17 @@ func (p *poller) countConns() int {
 	return len(p.conns)
 }
 
-// adopt duplicates the descriptor of socket, since Go's poller releases a descriptor only by closing it.
-func (p *poller) adopt(socket *net.TCPConn) (*polledConn, error) {
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
-	conn := &polledConn{poller: p, idle: make(chan struct{}, 1), localAddress: socket.LocalAddr(), remoteAddress: socket.RemoteAddr()}
-	conn.reading.ready, conn.writing.ready = make(chan struct{}, 1), make(chan struct{}, 1)
-	controlErr := raw.Control(func(descriptor uintptr) { conn.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
-	if err = errors.Join(err, controlErr); err != nil {
-		return nil, err
-	}
+func (p *poller) adopt(conn *polledConn) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if err = net.ErrClosed; p.conns != nil {
-		err = p.register(conn.descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP)
+	if p.conns == nil {
+		return net.ErrClosed
 	}
-	if err != nil {
-		_ = unix.Close(conn.descriptor)
-		return nil, err
+	if err := p.register(conn.descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP); err != nil {
+		return err
 	}
-	conn.key, p.conns[p.lastKey] = p.lastKey, conn
-	return conn, nil
+	conn.poller, conn.key, p.conns[p.lastKey] = p, p.lastKey, conn
+	return nil
 }
 
 // wakeLocked starts the next round early. The caller holds p.mutex.
@@ -186,7 +179,7 @@ func (s *Server) wakePollers() {
 }
 
 // PollRequests starts the calls that DeferPolling has left unread. The handlers of
-// small HTTP requests run on the caller's goroutine; it waits for those of streams.
+// small HTTP requests run on the caller's goroutine; it waits for those of streams and new connections.
 func (s *Server) PollRequests() {
 	deadline := time.Now().Add(pollRequestsTimeout)
 	var streams []*polledConn
@@ -198,12 +191,15 @@ func (s *Server) PollRequests() {
 				wait.Notify(p.wake)
 			}
 			for _, conn := range p.ready {
-				if conn.isStream.Load() {
+				if conn.hasReader.Load() {
 					streams = append(streams, conn)
 				}
 			}
 			p.serving.Unlock()
 		}
+	}
+	if len(streams) == 0 {
+		return
 	}
 	timeout := time.NewTimer(time.Until(deadline))
 	defer timeout.Stop()
@@ -257,10 +253,11 @@ func (p *poller) runRound(mayWait bool) (isDrained bool) {
 		if p.lastLoadCheck = now; now.Sub(p.lastSweep) >= deadlineResolution*time.Duration(len(p.conns)/connsPerSweep) {
 			p.lastSweep, p.ready = now, p.expireLocked(p.ready, now)
 		}
-		p.isBusy, p.recentEventCount = p.recentByteCount.Swap(0) >= busyByteCount || p.recentEventCount >= busyEventCount, 0
-		if p.isBusy {
+		p.isBusy = p.recentByteCount.Swap(0) >= busyByteCount || p.recentEventCount >= busyEventCount
+		if p.isBusy || p.recentEventCount*int(p.server.pollerCount.Load()) >= busyEventCount {
 			p.server.busyUntil.Store(int64(now.Sub(clockOrigin) + 2*deadlineResolution))
 		}
+		p.recentEventCount = 0
 	}
 	p.mutex.Unlock()
 	p.serveInline(p.ready, p.sending, now)
@@ -284,8 +281,9 @@ func (p *poller) waitForEvents(events []unix.EpollEvent, mayWait bool) int {
 func (p *poller) notifyLocked(ready []*polledConn, events []unix.EpollEvent) []*polledConn {
 	for _, event := range events {
 		if conn := p.conns[event.Fd]; conn != nil {
-			conn.notify(event.Events)
-			ready = append(ready, conn)
+			if conn.notify(event.Events); event.Events != unix.EPOLLOUT {
+				ready = append(ready, conn)
+			}
 		}
 	}
 	return ready

@@ -18,30 +18,33 @@ import (
 // A connection may close, and the next get its descriptor, between epoll_wait and the handling of its events.
 func TestEventOfClosedConnectionDoesNotReachItsSuccessor(t *testing.T) {
 	server := listenEcho(t, ServerOptions{})
-	acceptPair := func() (client, accepted *net.TCPConn) {
+	acceptPair := func() (client *net.TCPConn, accepted *polledConn) {
 		client, err := net.DialTCP("tcp", nil, server.listener.Addr().(*net.TCPAddr))
 		testutil.RequireNoError(t, err)
 		t.Cleanup(func() { _ = client.Close() })
 		conn, err := server.listener.Accept()
 		testutil.RequireNoError(t, err)
 		t.Cleanup(func() { _ = conn.Close() })
-		return client, conn.(*net.TCPConn)
+		return client, conn.(*polledConn)
 	}
-	firstClient, firstSocket := acceptPair()
-	_, secondSocket := acceptPair()
+	firstClient, first := acceptPair()
+	secondClient, err := net.Dial("tcp", server.Address())
+	testutil.RequireNoError(t, err)
+	defer secondClient.Close()
 	p, err := newPoller(new(Server))
 	testutil.RequireNoError(t, err)
 	defer p.stop()
 
-	first, err := p.adopt(firstSocket)
-	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, p.adopt(first))
 	testutil.RequireNoError(t, firstClient.CloseWrite())
 	events := make([]unix.EpollEvent, 1)
 	testutil.WaitUntil(t, 20*time.Second, "the hang-up is reported", func() bool { return p.waitForEvents(events, true) == 1 && events[0].Events&unix.EPOLLRDHUP != 0 })
 	testutil.RequireNoError(t, first.Close())
-	second, err := p.adopt(secondSocket)
+	secondSocket, err := server.listener.Accept()
 	testutil.RequireNoError(t, err)
-	defer second.Close()
+	defer secondSocket.Close()
+	second := secondSocket.(*polledConn)
+	testutil.RequireNoError(t, p.adopt(second))
 
 	if p.notifyLocked(nil, events); second.hungUp.Load() {
 		t.Fatal("the new connection is marked as hung up, so its Read would spin on the poller's goroutine")

@@ -4,6 +4,7 @@ package inbound
 
 import (
 	"context"
+	"net"
 )
 
 // Batched polling needs epoll. Elsewhere each connection stays with Go's poller and the general HTTP server.
@@ -24,6 +25,12 @@ func (*Server) wakePollers() {}
 func (*serverConn) park() bool { return false }
 
 func (*serverConn) unpark() {}
+
+func newPublicListener(listener *net.TCPListener, _ bool) (deadlineListener, error) {
+	return listener, nil
+}
+
+func (*serverConn) markStarted() {}
 
 func (*serverConn) markStream() {}
 

@@ -28,6 +28,10 @@ type ServerOptions struct {
 	Key *protocol.PrivateKey
 	// Certificates are served to clients whose SNI name they match.
 	Certificates []CertificateSource
+	// RepeatsMLKEM makes every resumed session repeat the post-quantum key exchange, so that a quantum computer
+	// cannot read a recording even with a stolen ticket or ticket key. It is off by default because it
+	// costs an edge about a tenth more CPU (journal/edge-cpu.md). Turn it on if that threat matters.
+	RepeatsMLKEM bool
 	// PeersOnly requires mutual TLS with a key from [Server.SetAllowedPeers].
 	PeersOnly bool
 	// Filter, if set, refuses a call by returning an error. It runs before the
@@ -70,7 +74,7 @@ type route struct {
 // before calling Serve.
 type Server struct {
 	options    ServerOptions
-	listener   net.Listener
+	listener   deadlineListener
 	tlsConfig  *tls.Config
 	httpServer *fasthttp.Server
 	routes     map[string]*route
@@ -79,6 +83,8 @@ type Server struct {
 
 	// nextPollTime and busyUntil are in nanoseconds since clockOrigin. busyUntil is in the future while any poller is busy.
 	nextPollTime, busyUntil atomic.Int64
+	pollerCount             atomic.Int64
+	writesDirectly          bool
 
 	callCount     atomic.Int64
 	requestBytes  atomic.Int64
@@ -120,8 +126,7 @@ func Listen(address string, options ServerOptions) (*Server, error) {
 		err = errors.New("plaintext is allowed only on a loopback address")
 	}
 	if err == nil {
-		// Every connection has an idle timeout, so TCP keep-alive would only cost system calls.
-		s.listener, err = (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
+		s.listener, err = s.listenForConnections(address)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("listen address %q: %w", address, err)
@@ -235,6 +240,10 @@ func (s *Server) filterCall(peer protocol.PublicKey, route string) error {
 }
 
 var clockOrigin = time.Now()
+
+// EnableDirectWrites makes [Call.Respond] write a small HTTP response to the socket itself, and uses few pollers. That saves
+// thread wake-ups if the goroutines that respond have nothing more urgent to do. It must precede Serve.
+func (s *Server) EnableDirectWrites() { s.writesDirectly = true }
 
 // DeferPolling lets a busy server leave new requests unread until deadline or PollRequests,
 // which saves thread wake-ups when their handlers would only queue them.

@@ -1,7 +1,6 @@
 package inbound
 
 import (
-	"context"
 	"crypto/tls"
 	"fmt"
 	"slices"
@@ -33,15 +32,18 @@ func (s *Server) newTLSConfig() (*tls.Config, error) {
 		}
 		return &nodeCertificate, nil
 	}
+	shortConfig := enableShortResumption(config)
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		err := hello.Conn.(*framing.GatheringConn).Conn.(*handshakeConn).acquireSlot(hello.Context())
-		if err == nil && slices.Contains(hello.SupportedProtos, framing.ProtocolNode) {
+		socket := hello.Conn.(*framing.GatheringConn).Conn.(*handshakeConn)
+		switch err := socket.acquireSlot(socket.ctx); {
+		case err != nil:
+			return nil, s.recordOverload(err)
+		case slices.Contains(hello.SupportedProtos, framing.ProtocolNode):
 			return nodeConfig, nil
+		case !s.options.RepeatsMLKEM && allowsShortResumption(config, socket.firstRecord):
+			return shortConfig, nil
 		}
-		if err != nil {
-			s.overloadCount.Add(1)
-		}
-		return nil, err
+		return config, nil
 	}
 	return config, nil
 }
@@ -52,14 +54,15 @@ func (c *serverConn) runHandshake() (applicationProtocol string, err error) {
 	if server.tlsConfig == nil {
 		return "", nil
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, server.options.IOTimeout)
-	defer cancel()
-	admitted := &handshakeConn{Conn: c.Conn, queue: server.handshakes}
-	defer admitted.releaseSlot()
-	secured := tls.Server(&framing.GatheringConn{Conn: admitted}, server.tlsConfig)
-	c.Conn = secured
-	if err := secured.HandshakeContext(ctx); err != nil {
+	socket := c.Conn
+	admitted := &handshakeConn{Conn: socket, ctx: c.ctx, queue: server.handshakes}
+	gathering := &framing.GatheringConn{Conn: admitted}
+	secured := tls.Server(gathering, server.tlsConfig)
+	if err := admitted.runHandshake(secured, server.options.IOTimeout); err != nil {
 		return "", err
+	}
+	if c.Conn = secured; len(admitted.unread) == 0 {
+		gathering.Conn = socket
 	}
 	state := secured.ConnectionState()
 	if server.handshakeCount.Add(1); state.DidResume {
@@ -72,7 +75,7 @@ func (c *serverConn) runHandshake() (applicationProtocol string, err error) {
 	if err != nil {
 		return "", err
 	}
-	framing.ShortenRetransmissionTimeout(admitted.Conn)
+	framing.ShortenRetransmissionTimeout(socket)
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
 	switch {

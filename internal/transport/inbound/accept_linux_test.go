@@ -16,11 +16,11 @@ func TestOldConnectionExpiresOnlyInALongAcceptQueue(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		t.Cleanup(func() { _ = client.Close() })
 	}
-	acceptSocket := func() *net.TCPConn {
+	acceptSocket := func() *polledConn {
 		socket, err := server.listener.Accept()
 		testutil.RequireNoError(t, err)
 		t.Cleanup(func() { _ = socket.Close() })
-		return socket.(*net.TCPConn)
+		return socket.(*polledConn)
 	}
 	first := acceptSocket()
 	testutil.WaitUntil(t, time.Minute, "the first connection expires", func() bool { return server.hasExpiredInBacklog(first) })

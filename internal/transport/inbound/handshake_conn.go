@@ -1,0 +1,88 @@
+package inbound
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"io"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	recordHeaderBytes = 5
+	recordHandshake   = 22
+	// maxFirstRecordBytes exceeds the ClientHello of every SDK and browser.
+	maxFirstRecordBytes = 4 << 10
+)
+
+var firstRecordPool = sync.Pool{New: func() any { return new([maxFirstRecordBytes]byte) }}
+
+// handshakeConn lies beneath a server's TLS connection. It holds a slot of queue from the
+// ClientHello until the next I/O, so that a slow or silent client holds none.
+type handshakeConn struct {
+	net.Conn
+	ctx     context.Context
+	queue   *handshakeQueue
+	hasSlot bool // false after the handshake, so that concurrent I/O only reads it
+	// firstRecord starts with the client's first record, and unread is the part that Read has not returned.
+	firstRecord, unread []byte
+}
+
+// runHandshake performs the handshake of secured, which is on top of c.
+func (c *handshakeConn) runHandshake(secured *tls.Conn, timeout time.Duration) error {
+	buffer := firstRecordPool.Get().(*[maxFirstRecordBytes]byte)
+	defer firstRecordPool.Put(buffer)
+	defer c.releaseSlot()
+	if err := c.SetDeadline(time.Now().Add(timeout)); err != nil {
+		return err
+	}
+	if err := c.readFirstRecord(buffer[:]); err != nil {
+		return err
+	}
+	if err := secured.Handshake(); err != nil { //nolint:noctx // The end of c.ctx closes the socket.
+		return err
+	}
+	c.firstRecord, c.unread = nil, bytes.Clone(c.unread)
+	return c.SetDeadline(time.Time{})
+}
+
+func (c *handshakeConn) readFirstRecord(buffer []byte) error {
+	count, err := io.ReadAtLeast(c.Conn, buffer, recordHeaderBytes)
+	if size := min(recordHeaderBytes+int(binary.BigEndian.Uint16(buffer[3:])), len(buffer)); err == nil && buffer[0] == recordHandshake && count < size {
+		var restCount int
+		restCount, err = io.ReadAtLeast(c.Conn, buffer[count:], size-count)
+		count += restCount
+	}
+	c.firstRecord, c.unread = buffer[:count], buffer[:count]
+	return err
+}
+
+func (c *handshakeConn) acquireSlot(ctx context.Context) error {
+	err := c.queue.acquireSlot(ctx, getSourcePrefix(c.RemoteAddr()))
+	c.hasSlot = err == nil
+	return err
+}
+
+func (c *handshakeConn) releaseSlot() {
+	if c.hasSlot {
+		c.hasSlot = false
+		c.queue.releaseSlot()
+	}
+}
+
+func (c *handshakeConn) Read(buffer []byte) (int, error) {
+	if c.releaseSlot(); len(c.unread) == 0 {
+		return c.Conn.Read(buffer)
+	}
+	count := copy(buffer, c.unread)
+	c.unread = c.unread[count:]
+	return count, nil
+}
+
+func (c *handshakeConn) Write(buffer []byte) (int, error) {
+	c.releaseSlot()
+	return c.Conn.Write(buffer)
+}
