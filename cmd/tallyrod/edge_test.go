@@ -162,7 +162,7 @@ func (c *edgeCluster) checkAnonymousBatch() {
 	testutil.WaitUntil(c, commandTimeout, "a server answers a batch", func() bool {
 		return c.callNode(c.ListNodes(deployment.RoleServer)[0], receipt.RouteBatch, &request, &response) == nil
 	})
-	if len(response.Results[0].Value) > 0 || response.Nodes[0].IsZero() || !response.Nodes[1].IsZero() || response.Prefix.Size+uint64(len(response.Leaves)) != response.Checkpoint.Size {
+	if _, err := response.Proof.Verify(response.Checkpoint.TreeHead); err != nil || len(response.Results[0].Value) > 0 || response.Nodes[0].IsZero() || !response.Nodes[1].IsZero() {
 		c.Errorf("the response is %+v", response)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/receipt"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -11,6 +12,8 @@ import (
 
 // runBatch answers the reads of b. The server holds the batch for its confirmation only if every read takes one.
 func (e *edge) runBatch(ctx context.Context, b *batch) {
+	wait.GrowStack()
+	defer b.recycle()
 	defer e.releaseKeys(b.reads)
 	confirmation, err := e.fetchBatch(ctx, b)
 	if err != nil {
@@ -43,6 +46,7 @@ func (e *edge) fetchBatch(ctx context.Context, b *batch) (*protocol.Confirmation
 	}
 	e.metrics.batchDuration.Observe(time.Since(start).Seconds())
 	e.shares.RecordLatency(time.Since(e.startTime), time.Since(start))
+	b.encoded = encoded
 	response := &b.response
 	confirmed, message := protocol.ConfirmedResponse{Receipt: response}, wire.Message(response)
 	if b.request.TakesConfirmation {
@@ -55,8 +59,9 @@ func (e *edge) fetchBatch(ctx context.Context, b *batch) (*protocol.Confirmation
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "the response has %d results and %d nodes; expected %d and %d",
 			len(response.Results), len(response.Nodes), len(b.request.Queries), len(b.request.Nodes))
 	}
+	response.RestoreSharedSiblings()
 	e.confirmations.addConfirmation(confirmed.Confirmation)
-	return confirmed.Confirmation, e.hashes.addLeaves(response.Prefix, response.Leaves, response.Checkpoint.TreeHead)
+	return confirmed.Confirmation, e.hashes.addProof(&response.Proof, response.Checkpoint.TreeHead)
 }
 
 // answerReads answers the reads that take no confirmation if suffix is nil, and otherwise those that take one.
@@ -64,8 +69,6 @@ func (e *edge) fetchBatch(ctx context.Context, b *batch) (*protocol.Confirmation
 func (e *edge) answerReads(b *batch, suffix []byte) (skippedCount int) {
 	var response protocol.ReadResponse
 	encoded, answeredCount := make([]byte, 0, 4<<10), 0
-	e.hashes.mutex.RLock()
-	defer e.hashes.mutex.RUnlock()
 	for index, read := range b.reads {
 		switch err := receipt.CheckViews(&read.Request.Views, b.response.Checkpoint.Size); {
 		case read.TakesConfirmation != (suffix != nil):

@@ -1,9 +1,13 @@
 package edge
 
 import (
+	"cmp"
+	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/tallyrod/tallyrod/internal/receipt"
+	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -21,24 +25,51 @@ type batch struct {
 	keyIndexes  map[string]int
 	nodeIndexes map[protocol.NodeID]int
 	hashes      *hashCache
-	response    receipt.BatchResponse
+	// keys are request.Queries with the first bytes of their hashes.
+	keys []batchKey
+	// response points into encoded.
+	response receipt.BatchResponse
+	encoded  []byte
+}
+
+type batchKey struct {
+	protocol.KeyQuery
+	hashPrefix uint64
+}
+
+// batchPool saves allocating the state proofs.
+var batchPool = sync.Pool{New: func() any { return &batch{keyIndexes: map[string]int{}, nodeIndexes: map[protocol.NodeID]int{}} }}
+
+// recycle follows the last use of b.
+func (b *batch) recycle() {
+	results := b.response.Results
+	for index := range results {
+		results[index] = protocol.ReadResult{State: protocol.StateProof{Siblings: results[index].State.Siblings[:0]}}
+	}
+	transport.RecycleResponse(b.encoded)
+	clear(b.keyIndexes)
+	clear(b.nodeIndexes)
+	*b = batch{keyIndexes: b.keyIndexes, nodeIndexes: b.nodeIndexes, keys: b.keys[:0], request: receipt.BatchRequest{Queries: b.request.Queries[:0]}}
+	b.response.Results = results[:0]
+	batchPool.Put(b)
 }
 
 // buildBatch takes as many of the first reads as fit one request.
 func buildBatch(reads []*readCall, hashes *hashCache) *batch {
 	reads = reads[:min(len(reads), protocol.MaxRequestKeys)]
-	b := &batch{keyIndexes: make(map[string]int, len(reads)), nodeIndexes: map[protocol.NodeID]int{}, hashes: hashes}
+	b := batchPool.Get().(*batch)
 	leaves := make([]protocol.Hash, 0, len(reads))
 	var missing []protocol.NodeID
 	hashes.mutex.RLock()
 	defer hashes.mutex.RUnlock()
-	b.request = receipt.BatchRequest{KnownSize: hashes.head.Size, Queries: make([]protocol.KeyQuery, 0, len(reads)), TakesConfirmation: true}
+	b.hashes, b.request.KnownSize, b.request.TakesConfirmation = hashes, hashes.head.Size, true
 	for _, read := range reads {
-		if len(b.request.Queries)+len(read.Request.Queries) > protocol.MaxRequestKeys || len(b.request.Nodes)+maxReadNodes > receipt.MaxBatchNodes {
+		if len(b.keys)+len(read.Request.Queries) > protocol.MaxRequestKeys || len(b.request.Nodes)+maxReadNodes > receipt.MaxBatchNodes {
 			break
 		}
-		for _, query := range read.Request.Queries {
-			b.addQuery(query)
+		b.addQuery(read.Request.Queries[0], read.FirstKeyHash)
+		for _, query := range read.Request.Queries[1:] {
+			b.addQuery(query, protocol.HashKey(query.Key))
 		}
 		missing = hashes.appendMissingNodes(missing[:0], &read.Request.Views)
 		for _, node := range missing {
@@ -50,17 +81,21 @@ func buildBatch(reads []*readCall, hashes *hashCache) *batch {
 	}
 	b.reads, b.tree = slices.Clone(reads[:len(leaves)]), protocol.NewBatchTree(leaves)
 	b.request.ReadsRoot = b.tree.Root()
+	slices.SortFunc(b.keys, func(left, right batchKey) int { return cmp.Compare(left.hashPrefix, right.hashPrefix) })
+	for index, key := range b.keys {
+		b.keyIndexes[key.Key], b.request.Queries = index, append(b.request.Queries, key.KeyQuery)
+	}
 	return b
 }
 
 // addQuery makes the batch fetch the key once, with its value unless no query for it needs that.
-func (b *batch) addQuery(query protocol.KeyQuery) {
+func (b *batch) addQuery(query protocol.KeyQuery, keyHash protocol.Hash) {
 	index, found := b.keyIndexes[query.Key]
 	if !found {
-		b.keyIndexes[query.Key], b.request.Queries = len(b.request.Queries), append(b.request.Queries, query)
+		b.keyIndexes[query.Key], b.keys = len(b.keys), append(b.keys, batchKey{query, binary.BigEndian.Uint64(keyHash[:])})
 		return
 	}
-	switch merged := &b.request.Queries[index]; {
+	switch merged := &b.keys[index]; {
 	case merged.KnownVersion == protocol.AnyVersion:
 		merged.KnownVersion = query.KnownVersion
 	case query.KnownVersion != protocol.AnyVersion && query.KnownVersion != merged.KnownVersion:
@@ -80,8 +115,9 @@ func (b *batch) readNode(node protocol.NodeID) (protocol.Hash, error) {
 }
 
 // assembleResponse overwrites response with that of the read at index, and reports whether the batch has all that it needs.
-// The caller has read-locked b.hashes.
 func (b *batch) assembleResponse(index int, response *protocol.ReadResponse) bool {
+	b.hashes.mutex.RLock()
+	defer b.hashes.mutex.RUnlock()
 	read, valueBytes := b.reads[index], 0
 	response.Checkpoint, response.Tick, response.Results = b.response.Checkpoint, b.response.Tick, response.Results[:0]
 	for _, query := range read.Request.Queries {

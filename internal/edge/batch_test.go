@@ -41,6 +41,11 @@ func (t testTree) getFrontier(size uint64) *protocol.Frontier {
 	return &protocol.Frontier{Size: size, Hashes: proof.Hashes}
 }
 
+func (t testTree) proveRanges(size uint64, positions ...uint64) *protocol.RangeProof {
+	proof, _ := protocol.ProveRanges(protocol.NormalizeCuts(size, positions...), t.readNode)
+	return &proof
+}
+
 func newTestRead(t *testing.T, views protocol.ViewList, queries ...protocol.KeyQuery) *readCall {
 	read := new(readCall)
 	testutil.RequireNoError(t, read.Decode(wire.Encode(&protocol.ReadRequest{Queries: queries, Views: views})))
@@ -49,16 +54,23 @@ func newTestRead(t *testing.T, views protocol.ViewList, queries ...protocol.KeyQ
 
 func TestBatchProvesViewsOfAnyAge(t *testing.T) {
 	tree, random, hashes := newTestTree(2*cachedLeafCount), rand.New(rand.NewPCG(1, 2)), new(hashCache)
-	for round, knownSize := 0, uint64(0); knownSize < 2*cachedLeafCount-2*receipt.MaxBatchLeaves; round++ {
-		size, start := knownSize+2+random.Uint64N(receipt.MaxBatchLeaves-2), knownSize
+	const maxTickEntries, maxTickCount = 2000, 8
+	tickSizes := []uint64{1}
+	for round, knownSize := 0, uint64(1); knownSize < 2*cachedLeafCount-maxTickCount*maxTickEntries; round++ {
+		firstTick := len(tickSizes) - 1
+		for range 1 + random.IntN(maxTickCount) {
+			tickSizes = append(tickSizes, tickSizes[len(tickSizes)-1]+1+random.Uint64N(maxTickEntries))
+		}
+		lastTick := len(tickSizes) - 1
+		size := tickSizes[lastTick]
 		var reads []*readCall
 		if round%25 == 24 { // The edge was idle, so the cache gets a gap.
-			start = size - 1
+			firstTick = lastTick
 		} else {
 			for range 10 {
 				views := protocol.ViewList{HoldsPrefix: random.IntN(2) == 0}
 				for range random.IntN(4) {
-					views.Sizes = append(views.Sizes, size-1-random.Uint64N(min(size-1, 1<<random.IntN(22))))
+					views.Sizes = append(views.Sizes, tickSizes[lastTick-1-random.IntN(min(lastTick, 1<<random.IntN(12)))])
 				}
 				slices.Sort(views.Sizes)
 				reads = append(reads, newTestRead(t, views, protocol.KeyQuery{Key: "a/b"}))
@@ -68,24 +80,24 @@ func TestBatchProvesViewsOfAnyAge(t *testing.T) {
 		for _, node := range b.request.Nodes {
 			b.response.Nodes = append(b.response.Nodes, tree[node.Level][node.Index])
 		}
-		testutil.RequireNoError(t, hashes.addLeaves(*tree.getFrontier(start), tree[0][start:size], tree.getFrontier(size).Head()))
+		testutil.RequireNoError(t, hashes.addProof(tree.proveRanges(size, append(slices.Clone(tickSizes[firstTick:]), size-1)...), tree.getFrontier(size).Head()))
 		for _, read := range b.reads {
 			expected, _ := read.Request.Views.Prove(size, []uint64{size - 1}, tree.readNode)
 			if actual, err := read.Request.Views.Prove(size, []uint64{size - 1}, b.readNode); err != nil || !reflect.DeepEqual(actual, expected) {
 				t.Fatalf("the proof of %+v from size %d to %d differs; error %v", read.Request.Views, knownSize, size, err)
 			}
 		}
-		if missing := hashes.appendMissingNodes(nil, &protocol.ViewList{Sizes: []uint64{(start + size) / 2}}); len(missing) > 0 {
+		if missing := hashes.appendMissingNodes(nil, &protocol.ViewList{Sizes: []uint64{tickSizes[(firstTick+lastTick)/2]}}); len(missing) > 0 {
 			t.Fatalf("a recent view needs the nodes %v", missing)
 		}
 		knownSize = size
 	}
 }
 
-func TestHashCacheRejectsWrongLeaves(t *testing.T) {
+func TestHashCacheRejectsWrongHashes(t *testing.T) {
 	tree, hashes := newTestTree(8), new(hashCache)
-	err := hashes.addLeaves(*tree.getFrontier(3), tree[0][4:8], tree.getFrontier(7).Head())
-	if _, readErr := hashes.readNode(protocol.NodeID{Index: 3}); !errors.Is(err, errWrongLeaves) || readErr == nil {
+	err := hashes.addProof(tree.proveRanges(7, 3), protocol.TreeHead{Size: 7, Root: tree.getFrontier(8).Head().Root})
+	if _, readErr := hashes.readNode(protocol.NodeID{Index: 3}); !errors.Is(err, errWrongHashes) || readErr == nil {
 		t.Fatalf("addLeaves returned %v, and readNode %v", err, readErr)
 	}
 }

@@ -108,6 +108,7 @@ func (e *edge) open(ctx context.Context) (err error) {
 		return err
 	}
 	public := e.node.PublicServer
+	public.EnableDirectWrites()
 	e.metrics, e.advertiser = newMetrics(e.node.Registry), edgelist.NewAdvertiser(public)
 	e.relay = relay.New(public, relay.Options{
 		Genesis: e.node.Genesis, Configuration: configuration, Dial: e.node.Dial, Prove: e.proveUnderHead, Registry: e.node.Registry,

@@ -2,7 +2,6 @@ package edge
 
 import (
 	"errors"
-	"math/bits"
 	"sync"
 
 	"github.com/tallyrod/tallyrod/protocol"
@@ -17,10 +16,10 @@ const (
 
 var (
 	errNodeMissing = errors.New("the log hash is not cached")
-	errWrongLeaves = protocol.Errorf(protocol.CodeUnavailable, "the server's log hashes do not match its checkpoint")
+	errWrongHashes = protocol.Errorf(protocol.CodeUnavailable, "the server's log hashes do not match its checkpoint")
 )
 
-// hashCache holds the latest nodes of each level of the log's tree. The zero value is empty.
+// hashCache holds the latest nodes of each level of the log's tree that a proof between two ticks needs. The zero value is empty.
 type hashCache struct {
 	// mutex is read-locked by the callers of readNode and appendMissingNodes.
 	mutex  sync.RWMutex
@@ -36,31 +35,34 @@ type cachedNode struct {
 
 func countSlots(level uint8) uint64 { return max(uint64(cachedLeafCount)>>level, minLevelSlots) }
 
-// addLeaves caches the nodes of prefix and those that leaves complete, if together they hash to head.
-func (c *hashCache) addLeaves(prefix protocol.Frontier, leaves []protocol.Hash, head protocol.TreeHead) error {
+// addProof caches the nodes of proof and their ancestors, if they hash to head.
+func (c *hashCache) addProof(proof *protocol.RangeProof, head protocol.TreeHead) error {
 	if head.Size > protocol.MaxTreeSize {
-		return errWrongLeaves
+		return errWrongHashes
 	}
 	type hashedNode struct {
 		protocol.NodeID
 		hash protocol.Hash
 	}
-	nodes := make([]hashedNode, 0, 2*(len(prefix.Hashes)+len(leaves)))
-	for node := range protocol.RangeNodes(0, prefix.Size) {
-		nodes = append(nodes, hashedNode{node, prefix.Hashes[len(nodes)]})
-	}
-	frontier := prefix.Clone()
-	for _, hash := range leaves {
-		nodes = append(nodes, hashedNode{protocol.NodeID{Index: frontier.Size}, hash})
-		for level := range uint8(bits.TrailingZeros64(frontier.Size + 1)) {
-			last := len(frontier.Hashes) - 1
-			hash, frontier.Hashes = protocol.HashChildren(frontier.Hashes[last], hash), frontier.Hashes[:last]
-			nodes = append(nodes, hashedNode{protocol.NodeID{Level: level + 1, Index: frontier.Size >> (level + 1)}, hash})
+	nodes, unused := make([]hashedNode, 0, 128), proof.Hashes
+	frontier := protocol.Frontier{Hashes: make([]protocol.Hash, 0, protocol.MaxTreeHeight)}
+	for _, cut := range proof.Cuts {
+		for node := range protocol.RangeNodes(frontier.Size, min(cut, head.Size)) {
+			if len(unused) == 0 {
+				return errWrongHashes
+			}
+			hash := unused[0]
+			unused, frontier.Size, nodes = unused[1:], frontier.Size+1<<node.Level, append(nodes, hashedNode{node, hash})
+			for node.Index%2 == 1 {
+				last := len(frontier.Hashes) - 1
+				node, hash = protocol.NodeID{Level: node.Level + 1, Index: node.Index / 2}, protocol.HashChildren(frontier.Hashes[last], hash)
+				frontier.Hashes, nodes = frontier.Hashes[:last], append(nodes, hashedNode{node, hash})
+			}
+			frontier.Hashes = append(frontier.Hashes, hash)
 		}
-		frontier = protocol.Frontier{Size: frontier.Size + 1, Hashes: append(frontier.Hashes, hash)}
 	}
 	if frontier.Head() != head {
-		return errWrongLeaves
+		return errWrongHashes
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -12,7 +12,7 @@ const RouteBatch = "/v1/read-batch"
 // Limits of a batch, which has at most protocol.MaxRequestKeys keys.
 const (
 	MaxBatchNodes        = 4096
-	MaxBatchLeaves       = 8192
+	MaxBatchTicks        = 256
 	MaxBatchValueBytes   = 2 << 20
 	MaxBatchRequestBytes = MaxReadRequestBytes + 10*MaxBatchNodes
 )
@@ -21,8 +21,9 @@ const (
 type BatchRequest struct {
 	// ReadsRoot is the root of the batch tree of the reads' leaves.
 	ReadsRoot protocol.Hash
-	Queries   []protocol.KeyQuery
-	// KnownSize is the log size from which the edge needs the leaf hashes.
+	// Queries should ascend by key hash, which makes the response smallest.
+	Queries []protocol.KeyQuery
+	// KnownSize is the log size from which the edge needs the log hashes.
 	KnownSize uint64
 	// Nodes are those below KnownSize that the edge lacks.
 	Nodes             []protocol.NodeID
@@ -47,12 +48,11 @@ func (r *BatchRequest) Code(c *wire.Codec) {
 
 // BatchResponse answers a BatchRequest.
 type BatchResponse struct {
-	// Path starts at ReadsRoot, and Proof is empty. A result lacks its value if that is
-	// in the blob store or would exceed MaxBatchValueBytes.
+	// Path starts at ReadsRoot. Proof shows the tick, and is cut after each of the latest MaxBatchTicks ticks that
+	// end at KnownSize or later. A result lacks its value if that is in the blob store or would exceed MaxBatchValueBytes.
 	protocol.ReadResponse
-	// Prefix and Leaves hash to the checkpoint. Prefix has KnownSize unless that needs more than MaxBatchLeaves.
-	Prefix protocol.Frontier
-	Leaves []protocol.Hash
+	// SharedCounts says how many of its first siblings each state proof omits, because they are those of the previous one.
+	SharedCounts []uint64
 	// Nodes has the hash of each requested node, or zero if the server lacks it.
 	Nodes []protocol.Hash
 }
@@ -60,7 +60,27 @@ type BatchResponse struct {
 // Code implements wire.Message.
 func (r *BatchResponse) Code(c *wire.Codec) {
 	r.ReadResponse.Code(c)
-	r.Prefix.Code(c)
-	wire.List(c, &r.Leaves, MaxBatchLeaves)
+	wire.Uints(c, &r.SharedCounts, protocol.MaxRequestKeys)
 	wire.List(c, &r.Nodes, MaxBatchNodes)
+}
+
+// OmitSharedSiblings sets SharedCounts and clears those siblings.
+func (r *BatchResponse) OmitSharedSiblings() {
+	r.SharedCounts = make([]uint64, len(r.Results))
+	for index := len(r.Results) - 1; index > 0; index-- {
+		siblings, previous, count := r.Results[index].State.Siblings, r.Results[index-1].State.Siblings, 0
+		for count < min(len(siblings), len(previous)) && siblings[count] == previous[count] {
+			count++
+		}
+		r.SharedCounts[index] = uint64(count)
+		clear(siblings[:count])
+	}
+}
+
+// RestoreSharedSiblings undoes OmitSharedSiblings.
+func (r *BatchResponse) RestoreSharedSiblings() {
+	for index := 1; index < min(len(r.Results), len(r.SharedCounts)); index++ {
+		previous := r.Results[index-1].State.Siblings
+		copy(r.Results[index].State.Siblings, previous[:min(uint64(len(previous)), r.SharedCounts[index])])
+	}
 }

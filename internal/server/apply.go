@@ -53,6 +53,7 @@ func (r *replica) waitForProofs() (err error) {
 
 // completeTick prepares the responses of tick, which then waits for its signature.
 func (r *replica) completeTick(tick *sequencing.AppliedTick[requestGroup], readsTree protocol.BatchTree, sequenced *directory.Sequenced) error {
+	r.tickSizes.addSize(sequenced.Head.Size)
 	for _, pending := range tick.Submissions {
 		results := sequenced.Results[pending.FirstWrite:]
 		for _, write := range pending.Requests.writes {

@@ -3,6 +3,9 @@ package server
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"sort"
+	"sync"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/receipt"
@@ -11,11 +14,11 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// A batch counts against maxPendingKeys with its keys, and one more for nodesPerKey nodes and for leavesPerKey leaves,
+// A batch counts against maxPendingKeys with its keys, and one more for nodesPerKey nodes and for ticksPerKey ticks,
 // which take about as long. So an anonymous caller gets no more work done with batches than with reads.
 const (
-	nodesPerKey  = 16
-	leavesPerKey = 64
+	nodesPerKey = 16
+	ticksPerKey = 2
 )
 
 // setEdges replaces the edges that clients are told, and that capacity is reserved for.
@@ -39,11 +42,7 @@ func (r *replica) admitBatch(call *inbound.Call) {
 		call.Fail(err)
 		return
 	}
-	size := r.store.Size()
-	if batch.KnownSize > size || size-batch.KnownSize > receipt.MaxBatchLeaves {
-		batch.KnownSize = size
-	}
-	read := &readCall{call: call, batch: batch, keyCount: len(batch.Queries) + len(batch.Nodes)/nodesPerKey + int(size-batch.KnownSize)/leavesPerKey}
+	read := &readCall{call: call, batch: batch, keyCount: len(batch.Queries) + len(batch.Nodes)/nodesPerKey + len(r.tickSizes.listAfter(batch.KnownSize))/ticksPerKey}
 	read.Leaf, read.TakesConfirmation = batch.ReadsRoot, batch.TakesConfirmation
 	r.queueRead(read)
 }
@@ -61,7 +60,6 @@ func (r *replica) proveBatch(read *readCall, buffer *responseBuffer) error {
 		return err
 	}
 	response, valueBytes := receipt.BatchResponse{ReadResponse: buffer.answer.response}, 0
-	response.Proof = protocol.RangeProof{}
 	for index := range response.Results {
 		if result := &response.Results[index]; valueBytes+len(result.Value) > receipt.MaxBatchValueBytes {
 			result.Value = nil
@@ -76,26 +74,42 @@ func (r *replica) proveBatch(read *readCall, buffer *responseBuffer) error {
 		r.metrics.overloaded.Inc()
 		return errOverloaded
 	}
+	response.OmitSharedSiblings()
 	begin := len(buffer.data)
 	buffer.data = wire.Append(buffer.data, &response)
 	read.encoded = buffer.data[begin:]
 	return nil
 }
 
-func (r *replica) addLogHashes(response *receipt.BatchResponse, request *receipt.BatchRequest) error {
-	size := response.Checkpoint.Size
-	start := size - min(size-min(request.KnownSize, size-1), receipt.MaxBatchLeaves)
-	prefix, err := protocol.ProveRanges([]uint64{start}, r.store.ReadNode)
+// tickSizes has the log's size after each of the latest ticks. Every view of a client is at such a size.
+type tickSizes struct {
+	mutex sync.Mutex
+	// sizes is ascending, and its elements are immutable.
+	sizes []uint64
+}
+
+func (t *tickSizes) addSize(size uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.sizes = append(t.sizes[max(0, len(t.sizes)+1-receipt.MaxBatchTicks):], size)
+}
+
+func (t *tickSizes) listAfter(size uint64) []uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Clip(t.sizes[sort.Search(len(t.sizes), func(index int) bool { return t.sizes[index] > size }):])
+}
+
+func (r *replica) addLogHashes(response *receipt.BatchResponse, request *receipt.BatchRequest) (err error) {
+	size, positions := response.Checkpoint.Size, r.tickSizes.listAfter(max(request.KnownSize, 1)-1)
+	response.Proof, err = protocol.ProveRanges(protocol.NormalizeCuts(size, append(positions, size-1)...), r.store.ReadNode)
+	if err != nil && !errors.Is(err, directory.ErrCorrupt) { // A snapshot or the retention has removed earlier ticks.
+		response.Proof, err = protocol.ProveRanges(protocol.NormalizeCuts(size, size-1), r.store.ReadNode)
+	}
 	if err != nil {
 		return err
 	}
-	response.Prefix = protocol.Frontier{Size: start, Hashes: prefix.Hashes}
-	response.Leaves, response.Nodes = make([]protocol.Hash, size-start), make([]protocol.Hash, len(request.Nodes))
-	for offset := range response.Leaves {
-		if response.Leaves[offset], err = r.store.ReadNode(protocol.NodeID{Index: start + uint64(offset)}); err != nil {
-			return err
-		}
-	}
+	response.Nodes = make([]protocol.Hash, len(request.Nodes))
 	for index, node := range request.Nodes {
 		if response.Nodes[index], err = r.store.ReadNode(node); errors.Is(err, directory.ErrCorrupt) {
 			return err

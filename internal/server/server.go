@@ -53,6 +53,7 @@ type replica struct {
 	metrics    *metrics
 	advertiser *edgelist.Advertiser
 	edges      atomic.Pointer[protocol.EdgeList]
+	tickSizes  tickSizes
 	// bucket and values are nil without Config.ObjectStorage.
 	bucket *objectstore.Bucket
 	values *objectstore.Values

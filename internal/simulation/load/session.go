@@ -15,7 +15,7 @@ import (
 )
 
 // sessionWorkers sessions of a shard are opened at once before the load.
-const sessionWorkers = 32
+const sessionWorkers = 64
 
 // device is what an independent client keeps between its sessions. As on a phone, each
 // session is a new SDK client on a new Network, which restores its state from a Store.

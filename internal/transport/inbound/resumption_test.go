@@ -20,7 +20,9 @@ type testSocket struct {
 	reader io.Reader
 }
 
-func newTestSocket(pipe net.Conn) testSocket { return testSocket{pipe, bufio.NewReaderSize(pipe, 1<<16)} }
+func newTestSocket(pipe net.Conn) testSocket {
+	return testSocket{pipe, bufio.NewReaderSize(pipe, 1<<16)}
+}
 
 func (s testSocket) Read(buffer []byte) (int, error) { return s.reader.Read(buffer) }
 
