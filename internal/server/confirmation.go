@@ -45,6 +45,12 @@ func (f *confirmer) getStatus() cosigning.Status {
 	return f.core.GetStatus()
 }
 
+func (f *confirmer) getCosignatures(size uint64) []protocol.Cosignature {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.core.GetCosignatures(size)
+}
+
 // update passes an event to the core and performs its effects on the caller's goroutine.
 func (f *confirmer) update(event func(core *cosigningCore, now time.Duration)) {
 	node := f.replica.node
@@ -138,24 +144,4 @@ func (f *confirmer) finishPush(ctx context.Context, push cosigning.Push, started
 		}
 	}
 	f.update(func(core *cosigningCore, now time.Duration) { core.AddAnswer(now, push, answer) })
-}
-
-// answerConfirmation confirms the view of an earlier response.
-func (r *replica) answerConfirmation(ctx context.Context, view *protocol.TreeHead) (*protocol.DetachedConfirmation, error) {
-	if err := r.checkHead(*view); err != nil {
-		return nil, err
-	}
-	released := make(chan []protocol.Cosignature, 1)
-	r.confirmer.hold(view.Size, func(cosignatures []protocol.Cosignature) { released <- cosignatures })
-	select {
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case cosignatures := <-released:
-		if cosignatures == nil {
-			r.metrics.unconfirmed.Inc()
-			return nil, protocol.Errorf(protocol.CodeUnavailable, "no quorum of aggregators has cosigned size %d", view.Size)
-		}
-		r.metrics.confirmed.Inc()
-		return protocol.NewDetachedConfirmation(view.Size, cosignatures, r.store.ReadNode)
-	}
 }

@@ -35,7 +35,7 @@ func (r *replica) registerRoutes() {
 	public.Handle(receipt.RouteBatch, receipt.MaxBatchRequestBytes, r.admitBatch)
 	public.Handle(protocol.RouteWrite, protocol.MaxMessageBytes, func(call *inbound.Call) { r.admitWrite(call, false) })
 	public.Handle(protocol.RouteConfirmedWrite, protocol.MaxMessageBytes, func(call *inbound.Call) { r.admitWrite(call, true) })
-	public.Handle(protocol.RouteConfirmation, maxQueryBytes, serveQuery(r, r.answerConfirmation))
+	public.Handle(protocol.RouteConfirmation, maxQueryBytes, r.newConfirmationHandler())
 	public.Handle(protocol.RouteCommitment, 0, inbound.Blocking(r.ledger.answerCommitment))
 	public.Handle(protocol.RouteEntries, maxQueryBytes, serveQuery(r, r.answerEntries))
 	public.Handle(protocol.RouteProof, maxQueryBytes, serveQuery(r, r.answerProof))

@@ -155,6 +155,9 @@ func (c *Core[Held]) Hold(now time.Duration, size uint64, held Held) {
 	}
 }
 
+// GetCosignatures returns what a Hold for size would be released with at once, or nil.
+func (c *Core[Held]) GetCosignatures(size uint64) []protocol.Cosignature { return c.findQuorum(size) }
+
 // Tick drives all timeouts.
 func (c *Core[Held]) Tick(now time.Duration) {
 	c.now = now
