@@ -98,16 +98,25 @@ func (c *Core) advanceSchedule(now time.Duration) {
 	c.getEffects().BoundaryQuery = s.query
 }
 
-// getSpreadTime spreads the attestations of confirmed sessions, which the audit already covers, over the first half of the window.
-// At one instant, 100,000 would exceed RelayTimeout, and each client would connect to the aggregators (journal/edges.md).
+// getSpreadTime spreads the attestations of a boundary over the start of the window. At one instant, 100,000 would
+// delay reads and exceed RelayTimeout, and each client would connect to the aggregators (journal/confirmation-policy.md).
 func (c *Core) getSpreadTime(now time.Duration) time.Duration {
 	s, ledger := &c.schedule, c.config.Ledger
 	boundaryAt := s.knownEpochAt + time.Duration(int64(s.dueEpoch-s.knownEpoch))*ledger.EpochDuration()
-	isConfirmed := len(c.confirmation.views) == 0 && len(c.state.Views.checkpoints) == 1 && c.confirmation.firstUnconfirmable == noOperation
-	if !s.isPlanned || s.dueEpoch == 0 || boundaryAt > now || !isConfirmed {
+	if !s.isPlanned || s.dueEpoch == 0 || boundaryAt > now {
 		return now
 	}
-	return boundaryAt + time.Duration(c.config.BoundaryOffset*float64(ledger.WindowBlocks)/2*float64(ledger.BlockInterval()))
+	spread := time.Duration(ledger.WindowBlocks) * ledger.BlockInterval() / 2
+	if c.canChangeVerdict() {
+		spread /= 4 // The rest of the window is for the timeouts of the relay and the aggregators, and for the ledger.
+	}
+	return boundaryAt + time.Duration(c.config.BoundaryOffset*float64(spread))
+}
+
+// canChangeVerdict is false if the audit covers the session without its attestation, or if the log is known to be invalid.
+func (c *Core) canChangeVerdict() bool {
+	isConfirmed := len(c.confirmation.views) == 0 && c.confirmation.firstUnconfirmable == noOperation
+	return len(c.state.Views.checkpoints) != 1 || len(c.state.UnlinkedViews) > 0 || (!isConfirmed && c.state.Violation == "")
 }
 
 // FinishBoundaryQuery ends query. boundary is nil if fewer than 2f+1 aggregators answered.
