@@ -2,6 +2,7 @@ package aggregator
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
@@ -9,8 +10,11 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// maxCommitSize bounds the time for which a commit holds the core.
-const maxCommitSize = 4096
+const (
+	// maxCommitSize submissions share an fsync. maxStepSize bounds the time for which they keep cosigning from the core.
+	maxCommitSize = 4096
+	maxStepSize   = 256
+)
 
 // runCommits stores everything that was checked during the previous commit with one fsync.
 // The core is free during that fsync, so that it does not delay cosigning.
@@ -26,20 +30,26 @@ func (i *intake) runCommits() error {
 			batch = append(batch, <-i.checked...)
 		}
 		start := time.Now()
-		var state *cosigningState
-		isDurable := i.step(func(core *audit.Core) {
-			batch = i.filterBatch(batch, func(submitted *submission) error { return i.acceptSubmission(core, submitted) })
-			state = readCosigningState(core)
-		})
-		if !isDurable {
-			return nil
+		var acknowledgments []func()
+		for part := range slices.Chunk(batch, maxStepSize) {
+			var state *cosigningState
+			isDurable := i.step(func(core *audit.Core) {
+				part = i.filterBatch(part, func(submitted *submission) error { return i.acceptSubmission(core, submitted) })
+				state = readCosigningState(core)
+			})
+			if !isDurable {
+				return nil
+			}
+			acknowledgments = append(acknowledgments, func() { i.acknowledgeBatch(part, state) })
 		}
 		// Views come first: a stored attestation is acknowledged again with its old epoch.
 		if err := i.archive.sync(); err != nil {
 			return fmt.Errorf("storage failed, so nothing more is acknowledged: %w", err)
 		}
 		i.metrics.commitDuration.Observe(time.Since(start).Seconds())
-		i.goroutines.Go(func() { i.acknowledgeBatch(batch, state) })
+		for _, acknowledge := range acknowledgments {
+			i.goroutines.Go(acknowledge)
+		}
 	}
 }
 

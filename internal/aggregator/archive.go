@@ -171,7 +171,7 @@ func (a *archive) openFile(epoch uint64, validBytes int64) (err error) {
 }
 
 // addAttestation stores an attestation for epoch unless it is a duplicate, and
-// returns the epoch that holds it. Between two syncs, epoch must not change.
+// returns the epoch that holds it.
 func (a *archive) addAttestation(epoch uint64, submitted *submission) (holdingEpoch uint64, isNew bool, err error) {
 	for _, index := range a.recent {
 		if _, found := index.hashes[hashPrefix(submitted.hash[:])]; found {
@@ -180,7 +180,7 @@ func (a *archive) addAttestation(epoch uint64, submitted *submission) (holdingEp
 	}
 	if len(a.recent) == 0 || a.recent[len(a.recent)-1].summary.Epoch < epoch {
 		a.recent = append(slices.Delete(a.recent, 0, max(0, len(a.recent)+1-indexedEpochCount)), newEpochIndex(epoch))
-		a.err = errors.Join(a.err, a.openFile(epoch, 0))
+		a.err = errors.Join(a.sync(), a.openFile(epoch, 0))
 	}
 	switch index := a.recent[len(a.recent)-1]; {
 	case index.summary.Epoch != epoch:

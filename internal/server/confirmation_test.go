@@ -85,6 +85,11 @@ func TestEveryReplicaConfirmsWhileAQuorumCosigns(t *testing.T) {
 	if detached.View.Head() != view || !c.verifyConfirmation(detached.View, &detached.Confirmation) {
 		t.Errorf("confirmation is of view %v; expected %v", detached.View.Head(), view)
 	}
+	cached := new(protocol.DetachedConfirmation)
+	testutil.RequireNoError(t, c.call(target.client, protocol.RouteConfirmation, &view, cached))
+	if cached.View.Head() != view || !c.verifyConfirmation(cached.View, &cached.Confirmation) {
+		t.Errorf("second confirmation is of view %v; expected %v", cached.View.Head(), view)
+	}
 	view.Root[0] ^= 1
 	requireCode(t, c.call(target.client, protocol.RouteConfirmation, &view, detached), protocol.CodeUnavailable)
 }
