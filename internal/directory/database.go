@@ -81,7 +81,9 @@ func openDatabase(path string, options *Options, cacheBytes int64) (*database, e
 		L0CompactionThreshold: 16, L0CompactionFileThreshold: 64, L0StopWritesThreshold: 64, LBaseMaxBytes: 512 << 20, BytesPerSync: tableSyncBytes,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 4 },
 	}
-	d.options.TargetFileSizes[0] = 16 << 20
+	// A compaction rewrites whole tables, so those of the two levels below 0 are smaller than a partition of a large directory.
+	d.options.TargetFileSizes = [...]int64{16 << 20, 8 << 20, 8 << 20, 32 << 20, 64 << 20, 128 << 20, 256 << 20}
+	d.options.Levels[0].BlockSize = 16 << 10
 	d.options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	d.options.Experimental.DisableIngestAsFlushable = func() bool { return true } // Only Pebble's own write-ahead log would make that durable.
 	// Hashes and signatures do not compress.

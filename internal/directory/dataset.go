@@ -167,17 +167,21 @@ func (s *Store) loadRotation(loaded *dataset, stored *state) (err error) {
 	return loaded.deferred.load(stored.recordsSize, stored.Head.Size)
 }
 
-// checkRecord checks what the state root does not cover: the inline value and the registration.
-func (s *Store) checkRecord(holder *dataset, record *storedRecord) error {
+// The state root covers neither a record's inline value nor the presence of its registration, so these functions check them.
+
+func (s *Store) checkInlineValue(record *storedRecord) error {
 	write, value := &record.write, record.value
 	if value.isBlob() != (value.length != uint64(len(value.inline))) || value.length > protocol.MaxValueBytes {
 		return corruptf("value of key %q has length %d and %d inline bytes", write.Key, value.length, len(value.inline))
 	}
-	if !s.options.OmitValues && !value.isBlob() {
-		if _, err := loadValue(s.blobs, write, value); err != nil {
-			return err
-		}
+	if s.options.OmitValues || value.isBlob() {
+		return nil
 	}
+	_, err := loadValue(s.blobs, write, value)
+	return err
+}
+
+func (s *Store) checkRegistration(holder *dataset, write *protocol.Write) error {
 	if err := s.options.Log.CheckWrite(write, write.Version-1, holder.registry.findRegistration(write)); err != nil {
 		return corruptf("record lacks its registration: %s", err.Error())
 	}

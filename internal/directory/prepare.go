@@ -8,7 +8,7 @@ import (
 )
 
 // writesPerWorker is the least number of writes whose preparation pays for a goroutine.
-const writesPerWorker = 96
+const writesPerWorker = 48
 
 // preparedWrite is the work on a write that does not depend on the other writes of its batch.
 type preparedWrite struct {
@@ -38,7 +38,7 @@ func (a *appender) prepareWrites(count int, checksValues bool, getWrite func(pos
 				}
 			}
 		}
-		a.current.prefetch(keyHashes[begin:end], count < writesPerWorker) // Other cores hash the paths of a long list.
+		a.current.prefetch(keyHashes[begin:end], count < 2*writesPerWorker) // Other cores hash the paths of a long list.
 		for position := begin; position < end; position++ {
 			prepared[position].leaf.KeyHash = keyHashes[position]
 			if leaf := a.current.trie.Find(&keyHashes[position]); leaf != nil {

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"iter"
 	"runtime"
 
@@ -101,7 +102,7 @@ func (s *Store) readRecord(current *dataset, leaf *trie.Leaf) (record *storedRec
 	if record.write.Hash() != leaf.RecordHash {
 		return nil, corruptf("record of key hash %s does not match the state trie", leaf.KeyHash)
 	}
-	return record, s.checkRecord(current, record)
+	return record, cmp.Or(s.checkInlineValue(record), s.checkRegistration(current, &record.write))
 }
 
 // LoadBlob sets lookup.Value if Read left it in the blob store. It takes no

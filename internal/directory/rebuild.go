@@ -1,8 +1,12 @@
 package directory
 
 import (
+	"cmp"
+	"hash/maphash"
 	"runtime"
+	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,6 +23,9 @@ type rebuilder struct {
 	store  *Store
 	target *dataset
 	shards [trie.ShardCount]rebuiltShard
+	// signers is a direct-mapped cache of hashes under seed, for checkRegistration.
+	signers [1 << 16]atomic.Uint64
+	seed    maphash.Seed
 }
 
 // rebuiltShard summarizes the records of one shard of the trie. mutex also guards that shard.
@@ -33,7 +40,7 @@ type rebuiltShard struct {
 
 // loadRecords loads the stored records and then the deferred ones, and verifies all of them against the state root.
 func (s *Store) loadRecords(loaded *dataset, stored *state) error {
-	r := &rebuilder{store: s, target: loaded}
+	r := &rebuilder{store: s, target: loaded, seed: maphash.MakeSeed()}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for shard := range r.shards {
@@ -125,12 +132,28 @@ func (r *rebuilder) addDeferredRecords(begin, end uint64) error {
 	return err
 }
 
+// checkRegistration is that of Store, but usually once for all records of one publisher. The registry does not fit in the processor's cache.
+func (r *rebuilder) checkRegistration(write *protocol.Write) error {
+	type signer struct {
+		keyPrefix           string
+		registrationVersion uint64
+		key                 protocol.PublicKey
+	}
+	hash := maphash.Comparable(r.seed, signer{write.Key[:strings.IndexByte(write.Key, '/')+1], write.RegistrationVersion, write.Signer})
+	slot := &r.signers[hash%uint64(len(r.signers))]
+	if slot.Load() == hash && protocol.ValidateKey(write.Key) == nil {
+		return nil
+	}
+	slot.Store(hash) // An error ends the rebuild.
+	return r.store.checkRegistration(r.target, write)
+}
+
 // addRecord replaces previous, whose version is 0 for a new key. The caller has exclusive use of the key's shard.
 func (r *rebuilder) addRecord(source deferredWrite, record *storedRecord, previous *trie.Leaf) error {
-	if err := r.store.checkRecord(r.target, record); err != nil {
+	shard := &r.shards[trie.GetShard(&source.keyHash)]
+	if err := cmp.Or(r.store.checkInlineValue(record), r.checkRegistration(&record.write)); err != nil {
 		return err
 	}
-	shard := &r.shards[trie.GetShard(&source.keyHash)]
 	if _, isRegistration := getRegisteredName(record.write.Key); isRegistration {
 		shard.registrations = append(shard.registrations, new(record.write))
 	}

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
-	"github.com/tallyrod/tallyrod/internal/platform/parallel"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -21,29 +21,43 @@ var (
 // wrongData does not wrap cause, whose error code or ErrCorrupt would describe a local fault.
 func wrongData(cause error) error { return fmt.Errorf("%w: %s", ErrWrongData, cause.Error()) }
 
-// DecodedPage is an EntriesResponse after the part of its replay that needs no Store.
+// DecodedPage is an EntriesResponse with the part of its replay that needs no Store.
 type DecodedPage struct {
 	*protocol.EntriesResponse
-	// signed holds the entries before the first that is malformed or has an invalid signature.
-	signed     []protocol.Entry
+	// entries are those before the first that is malformed.
+	entries    []protocol.Entry
 	leafHashes []protocol.Hash
+	// countSigned waits for the signature check. It returns the number of entries before the first invalid signature.
+	countSigned func() int
 }
 
-// DecodePage decodes the entries of response and checks their signatures for log, on every core.
+// DecodePage decodes the entries of response. If they are many, it starts to check their signatures for log, on every core.
 func DecodePage(log *protocol.Log, response *protocol.EntriesResponse) *DecodedPage {
 	count := len(response.Entries)
-	entries, leafHashes, isValid := make([]protocol.Entry, count), make([]protocol.Hash, count), make([]bool, count+1)
-	parallel.ForEachRange(count, minSignatureBatch, func(begin, end int) {
-		writes := make([]*protocol.Write, end-begin)
-		for offset := begin; offset < end; offset++ {
-			leafHashes[offset] = protocol.HashLeaf(response.Entries[offset])
-			if isValid[offset] = wire.Decode(response.Entries[offset], &entries[offset]) == nil; isValid[offset] {
-				writes[offset-begin] = entries[offset].Write
-			}
+	decoded := &DecodedPage{EntriesResponse: response, entries: make([]protocol.Entry, count), leafHashes: make([]protocol.Hash, count)}
+	writes, writeOffsets := make([]*protocol.Write, 0, count), make([]int, 0, count)
+	for offset, encoded := range response.Entries {
+		if wire.Decode(encoded, &decoded.entries[offset]) != nil {
+			decoded.entries = decoded.entries[:offset]
+			break
 		}
-		verifySerially(log, writes, isValid[begin:end])
+		if write := decoded.entries[offset].Write; write != nil {
+			writes, writeOffsets = append(writes, write), append(writeOffsets, offset)
+		}
+	}
+	decoded.countSigned = sync.OnceValue(func() int {
+		if position := slices.Index(VerifySignatures(log, writes), false); position >= 0 {
+			return writeOffsets[position]
+		}
+		return len(decoded.entries)
 	})
-	return &DecodedPage{response, entries[:slices.Index(isValid, false)], leafHashes}
+	if len(writes) >= MinPipelinedWrites {
+		go decoded.countSigned()
+	}
+	for offset, encoded := range response.Entries {
+		decoded.leafHashes[offset] = protocol.HashLeaf(encoded)
+	}
+	return decoded
 }
 
 // page is a DecodedPage whose entries are proven to follow the local log.
@@ -134,9 +148,9 @@ func (d *dataset) verifyPage(response *DecodedPage) (*page, error) {
 	return verified, nil
 }
 
-// stagePage stages the entries before the first that breaks a rule other than the state root's.
+// stagePage stages the entries before the first that breaks a rule other than those of state roots and signatures.
 func (a *appender) stagePage(page *page) error {
-	entries := page.signed
+	entries := page.entries
 	getValue := func(offset int) []byte {
 		if !a.next.hasValues {
 			return nil
@@ -173,8 +187,9 @@ func (a *appender) replayPage(page *page, sync bool) error {
 	a.store.stateMutex.Lock()
 	defer a.store.stateMutex.Unlock()
 	a.current.cache.putPending(a.current.trie) // The queued records are older than this page.
-	for offset, stateRoot := range a.updateTrie() {
-		if a.entries[offset].entry.StateRoot != stateRoot {
+	stateRoots, signedCount := a.updateTrie(), page.countSigned()
+	for offset, stateRoot := range stateRoots {
+		if offset == signedCount || a.entries[offset].entry.StateRoot != stateRoot {
 			a.current.trie.Undo()
 			a.truncate(offset)
 			a.updateTrie()

@@ -15,7 +15,7 @@ import (
 type receivedPage struct {
 	start    uint64
 	response protocol.EntriesResponse
-	// decoded is set if the signatures are already checked.
+	// decoded is set by decodePage.
 	decoded *directory.DecodedPage
 	// err is the failure of the request.
 	err error
@@ -95,10 +95,9 @@ func (f *Follower) replayBacklog(attempt *Attempt) error {
 	return nil
 }
 
-// decodePage checks the signatures of the entries of page, unless the server has not signed it.
+// decodePage starts to check the signatures of the entries of page, unless the server has not signed it.
 func (f *Follower) decodePage(page *receivedPage) {
 	if page.err == nil && f.log.VerifyCheckpoint(page.response.Checkpoint) == nil {
-		defer f.decodeSpeed.startPage(len(page.response.Entries))()
 		page.decoded = directory.DecodePage(f.log, &page.response)
 	}
 }

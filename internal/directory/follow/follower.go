@@ -64,10 +64,10 @@ type Follower struct {
 	entries, hashes, journal, listedValues *Transfer
 
 	// replayMutex keeps the log's size from changing between the trimming of a page and its replay.
-	replayMutex              sync.Mutex
-	decodeSpeed, appendSpeed speedMonitor
-	isLoading                atomic.Bool
-	haveValuesLagged         atomic.Bool
+	replayMutex      sync.Mutex
+	appendSpeed      speedMonitor
+	isLoading        atomic.Bool
+	haveValuesLagged atomic.Bool
 	// size is that of the log.
 	size wait.Value[uint64]
 
@@ -118,7 +118,7 @@ func (f *Follower) IsLagging() bool {
 
 // IsSlow reports whether this node, not the source of the entries, limits the replay to less than an honest server may write.
 func (f *Follower) IsSlow() bool {
-	return f.isLoading.Load() || f.decodeSpeed.isSlow() || f.appendSpeed.isSlow()
+	return f.isLoading.Load() || f.appendSpeed.isSlow()
 }
 
 // followEntries loads a listing whenever the entries that follow the log are gone or too many.

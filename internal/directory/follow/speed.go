@@ -6,13 +6,13 @@ import (
 )
 
 const (
-	// A stage of the replay is slow if a page takes longer than minSlowDuration, and than maxEntryDuration for each entry.
+	// The replay is slow if a page takes longer than minSlowDuration, and than maxEntryDuration for each entry.
 	minSlowDuration = 200 * time.Millisecond
 	// maxEntryDuration gives twice the server's default min_write_rate, so backpressure bounds the lag of a node that is not slow.
 	maxEntryDuration = 100 * time.Microsecond
 )
 
-// speedMonitor times one stage of the replay, without the waits for its source. It is safe for concurrent use.
+// speedMonitor times the replay, without the waits for its source. It is safe for concurrent use.
 type speedMonitor struct {
 	// deadline is the time at which the running page becomes slow, or nil.
 	deadline atomic.Pointer[time.Time]

@@ -90,6 +90,8 @@ func (f *Follower) fetchJournal(ctx context.Context, attempt *Attempt) error {
 		}
 		if len(page.Entries) == 0 && attempt.endpoint == f.getValueUpstream() {
 			return nil // It is still fetching them.
+		} else if len(page.Entries) == 0 {
+			return SourceErrorf("the source does not have the value of entry %d yet", start)
 		}
 		f.waitForReplay(ctx, start+uint64(len(page.Entries)))
 		validCount, err := f.values.Append(start, &page)

@@ -80,15 +80,18 @@ func (t *Trie) updateShards(updates []Leaf, changes []change, begin, end int) {
 		}
 		t.Prefetch(keyHashes, true, nil)
 		for _, index := range indexes {
-			t.insert(&updates[index], &changes[index])
-			changes[index].root = t.rehashPath(&updates[index].KeyHash)
+			change := &changes[index]
+			if movedHash := t.insert(&updates[index], change); movedHash != nil {
+				*movedHash = protocol.HashTrieLeaf(&change.leaf.KeyHash, &change.leaf.RecordHash)
+			}
+			change.root = t.rehashPath(&updates[index].KeyHash)
 		}
 		indexes, keyHashes = indexes[:0], keyHashes[:0]
 	}
 }
 
-// insert stores leaf. Of the hashes, it sets only those beside the leaf's path.
-func (t *Trie) insert(leaf *Leaf, change *change) {
+// insert stores leaf and sets no hash. If it has moved change.leaf, it returns where the hash of that leaf belongs.
+func (t *Trie) insert(leaf *Leaf, change *change) (movedHash *protocol.Hash) {
 	shard := &t.shards[GetShard(&leaf.KeyHash)]
 	slot, depth := &shard.reference, shardBits
 	for ; slot.isNode(); depth++ {
@@ -99,18 +102,19 @@ func (t *Trie) insert(leaf *Leaf, change *change) {
 		occupant := t.getLeaf(*slot)
 		if change.leaf = *occupant; occupant.KeyHash == leaf.KeyHash {
 			*occupant, change.updated = *leaf, occupant
-			return
+			return nil
 		}
-		slot = t.splitLeaf(shard, slot, depth, &leaf.KeyHash)
+		slot, movedHash = t.splitLeaf(shard, slot, depth, &leaf.KeyHash)
 	}
 	*slot = leafFlag | reference(t.leafAllocator.allocate(&shard.leafCursor, t.leaves.grow))
 	change.updated = t.getLeaf(*slot)
 	*change.updated = *leaf
 	shard.leafCount++
+	return movedHash
 }
 
-// splitLeaf moves the leaf at slot down to the depth where it differs from keyHash, and returns the slot beside it.
-func (t *Trie) splitLeaf(shard *shard, slot *reference, depth int, keyHash *protocol.Hash) *reference {
+// splitLeaf moves the leaf at slot down to the depth where it differs from keyHash, and returns the slot beside it and its own hash, which is not set.
+func (t *Trie) splitLeaf(shard *shard, slot *reference, depth int, keyHash *protocol.Hash) (*reference, *protocol.Hash) {
 	moved := *slot
 	occupant := t.getLeaf(moved)
 	for ; ; depth++ {
@@ -118,8 +122,8 @@ func (t *Trie) splitLeaf(shard *shard, slot *reference, depth int, keyHash *prot
 		children, hashes, bit := t.children.get(node), t.hashes.get(node), getBit(keyHash, depth)
 		*children, *hashes, *slot = [2]reference{}, [2]protocol.Hash{}, reference(node)
 		if slot = &children[bit]; getBit(&occupant.KeyHash, depth) != bit {
-			children[bit^1], hashes[bit^1] = moved, protocol.HashTrieLeaf(&occupant.KeyHash, &occupant.RecordHash)
-			return slot
+			children[bit^1] = moved
+			return slot, &hashes[bit^1]
 		}
 	}
 }
