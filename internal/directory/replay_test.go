@@ -3,6 +3,7 @@ package directory
 import (
 	"errors"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
@@ -66,6 +67,24 @@ func TestReplayConvictsInvalidEntry(t *testing.T) {
 				f.checkConviction(t, entries, at.start, at.index)
 			}
 		})
+	}
+}
+
+// Sequence checks no signature, so every state root of these logs is right.
+func TestReplayConvictsForgedSignatureAlone(t *testing.T) {
+	for _, test := range []struct{ writeCount, forgedOffset int }{{1, 0}, {5, 2}, {2 * MinPipelinedWrites, 0}, {2 * MinPipelinedWrites, 2*MinPipelinedWrites - 1}} {
+		f, follower := newFixture(t, 14), openFollower(t, true)
+		expectedIndex, writes := uint64(len(f.entries)+test.forgedOffset), make([]protocol.WriteWithValue, test.writeCount)
+		for index := range writes {
+			writes[index] = f.makeWrite(strconv.Itoa(index%50), nil)
+		}
+		writes[test.forgedOffset].Write.Signature[40] ^= 1
+		f.sequence(writes...)
+		invalid, err := follower.Replay(fetchPage(t, f.store, follower), Commit{})
+		status := reopenStore(t, follower).GetStatus()
+		if err != nil || invalid == nil || invalid.Index != expectedIndex || status.Head.Size != expectedIndex {
+			t.Errorf("%+v: Replay returned %+v, %v at size %d; expected evidence against entry %d", test, invalid, err, status.Head.Size, expectedIndex)
+		}
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 type receivedPage struct {
 	start    uint64
 	response protocol.EntriesResponse
-	// decoded is set by decodePage.
+	// decoded is set once the check of the signatures may have started.
 	decoded *directory.DecodedPage
 	// err is the failure of the request.
 	err error
@@ -82,7 +82,7 @@ func (f *Follower) replayBacklog(attempt *Attempt) error {
 	stages.Go(func() {
 		defer close(decoded)
 		for page := range fetched {
-			if f.decodePage(page); !send(decoded, page) {
+			if page.decoded = directory.DecodePage(f.log, &page.response); !send(decoded, page) {
 				return
 			}
 		}
@@ -93,13 +93,6 @@ func (f *Follower) replayBacklog(attempt *Attempt) error {
 		}
 	}
 	return nil
-}
-
-// decodePage starts to check the signatures of the entries of page, unless the server has not signed it.
-func (f *Follower) decodePage(page *receivedPage) {
-	if page.err == nil && f.log.VerifyCheckpoint(page.response.Checkpoint) == nil {
-		page.decoded = directory.DecodePage(f.log, &page.response)
-	}
 }
 
 // replayPage appends the part of page that is beyond the log, and gives the auditor whatever does not match the log.
@@ -124,7 +117,6 @@ func (f *Follower) replayPage(page *receivedPage) error {
 // appendPage syncs before the entries become visible, because a matched view is stored nowhere else.
 // It returns the response that it compared with the log.
 func (f *Follower) appendPage(page *receivedPage) (response *protocol.EntriesResponse, invalid *protocol.InvalidEntry, err error) {
-	// No signature of an entry is checked for a page that the server has not signed.
 	if err := f.log.VerifyCheckpoint(page.response.Checkpoint); err != nil {
 		return nil, nil, SourceError{err}
 	}

@@ -124,7 +124,7 @@ func (f *Follower) replayPushed(ctx context.Context) error {
 			pages = []*receivedPage{joined}
 		}
 		if pages[0].start >= f.store.Size() {
-			f.decodePage(pages[0])
+			pages[0].decoded = directory.DecodePage(f.log, &pages[0].response)
 		}
 		if !wasIdle || entryCount > directory.MinPipelinedWrites {
 			appends.Go(func() error { return f.appendPushed(pages, end) })

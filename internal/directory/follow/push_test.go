@@ -1,10 +1,12 @@
 package follow
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -32,4 +34,38 @@ func TestAnonymousPushQueuesEachSignedPageOnce(t *testing.T) {
 		}
 	}
 	h.startRun().waitForCopy()
+}
+
+func TestStreamOfSmallLargeRepeatedAndForgedPages(t *testing.T) {
+	t.Parallel()
+	p := newProvider(t)
+	h := p.startHolder(refuseRequest)
+	pushFrom := func(start uint64, isForged bool) {
+		page, err := p.store.BuildStreamPage(start, p.checkpoint.Load(), true)
+		if testutil.RequireNoError(t, err); isForged {
+			page.Entries[0] = []byte("forged")
+		}
+		h.Push(start, page)
+	}
+	for round := range 24 {
+		start, writes := p.store.Size(), make([]protocol.WriteWithValue, []int{0, 3, directory.MinPipelinedWrites + 1}[p.random.IntN(3)])
+		for index := range writes {
+			writes[index] = p.makeWrite(strconv.Itoa(p.random.IntN(200)), 64)
+		}
+		if p.appendBatch(writes...); round == 12 {
+			h.waitForSize(start)
+			pushFrom(start, true)
+			testutil.WaitUntil(t, testTimeout, "the refusal", func() bool {
+				return h.pushedEntries.findPage(func(*receivedPage) bool { return true }) == nil && h.takenEnd.Load() == 0
+			})
+		}
+		if pushFrom(start, false); round%5 == 4 {
+			pushFrom(start-2, false)
+		}
+	}
+	h.waitForCopy()
+}
+
+func (h *holder) waitForSize(size uint64) {
+	testutil.WaitUntil(h.provider.t, testTimeout, "the earlier pages", func() bool { return h.store.Size() == size })
 }
