@@ -1,6 +1,6 @@
 # Storage of the log and the state trie
 
-**Decision.** The trie lives in arenas outside the Go heap, beside a ring buffer of records and the recent log hashes, so a usual read does not touch Pebble. Pebble gets entries in segments, and records in deferred, sorted batches.
+**Decision.** The trie lives in arenas outside the Go heap, beside a ring buffer of records and the recent log hashes, so a usual read does not touch Pebble. [write-ceiling.md](write-ceiling.md) has the commit log and the rotation that replaced the segments and deferred batches below.
 The vectorized hashing is removed. [aggregator-values.md](aggregator-values.md) has the aggregators' later value store.
 
 ## Problem
