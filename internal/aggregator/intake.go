@@ -26,9 +26,6 @@ const (
 	batchInterval = 20 * time.Millisecond
 	fullBatchSize = 127
 	maxBatchSize  = 1023
-	// reservedCoreCount cores verify no attestations. Every confirmed response waits for the replay, which
-	// would otherwise wait for the scheduler to preempt a batch.
-	reservedCoreCount = 2
 	// backlogBatchWeight is the number of cores that count for one batch while the replay has a backlog. The
 	// replay gets the others, because no verdict comes without it.
 	backlogBatchWeight = 4
@@ -78,7 +75,7 @@ func (s *submission) isMatched() bool {
 	return !slices.ContainsFunc(s.statuses, func(status protocol.ViewStatus) bool { return status != protocol.ViewMatched })
 }
 
-// intake is a pipeline: verification on all cores, a wait for the replay if a
+// intake is a pipeline: parallel verification, a wait for the replay if a
 // view needs it, one commit at a time, and signing. The two counts bound all stages
 // together, so no send between them blocks.
 type intake struct {
@@ -162,7 +159,8 @@ func (i *intake) refuseSubmission(submitted *submission, err error) {
 func (i *intake) runVerification() error {
 	batches := make(chan []*submission)
 	var workers sync.WaitGroup
-	coreCount := int64(max(1, runtime.GOMAXPROCS(0)-reservedCoreCount))
+	// Every confirmed response waits for the replay, which therefore keeps half of the cores.
+	coreCount := int64(max(1, runtime.GOMAXPROCS(0)/2))
 	cores := semaphore.NewWeighted(coreCount)
 	for range coreCount {
 		workers.Go(func() {
