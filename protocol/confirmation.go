@@ -100,7 +100,27 @@ func NewCosigners(ledger Hash, log *Log, configuration *LogConfiguration) *Cosig
 
 // getConfigurationStatement returns a statement that is valid under one configuration of l on one ledger.
 func (l *Log) getConfigurationStatement(purpose string, ledger Hash, sequence uint64, parts ...wire.Message) []byte {
-	return Statement(purpose, append([]wire.Message{&ledger, &l.ID, Uint(sequence)}, parts...)...)
+	return wire.Encode(&configurationStatement{purpose, ledger, l, sequence, parts})
+}
+
+// configurationStatement is a Statement that starts with a ledger, a log and a configuration sequence.
+type configurationStatement struct {
+	purpose  string
+	ledger   Hash
+	log      *Log
+	sequence uint64
+	parts    []wire.Message
+}
+
+// Code implements wire.Message.
+func (s *configurationStatement) Code(c *wire.Codec) {
+	codePurpose(c, s.purpose)
+	s.ledger.Code(c)
+	s.log.ID.Code(c)
+	c.Uint(&s.sequence)
+	for _, part := range s.parts {
+		part.Code(c)
+	}
 }
 
 func (g *Cosigners) getStatement(purpose string, parts ...wire.Message) []byte {
@@ -108,12 +128,16 @@ func (g *Cosigners) getStatement(purpose string, parts ...wire.Message) []byte {
 }
 
 func (g *Cosigners) verifyStatement(sequence, member uint64, signature Signature, purpose string, parts ...wire.Message) error {
+	return g.verifyEncodedStatement(sequence, member, signature, purpose, g.getStatement(purpose, parts...))
+}
+
+func (g *Cosigners) verifyEncodedStatement(sequence, member uint64, signature Signature, purpose string, statement []byte) error {
 	switch {
 	case sequence != g.ConfigurationSequence:
 		return fmt.Errorf("%s has configuration sequence %d; expected %d", purpose, sequence, g.ConfigurationSequence)
 	case member >= uint64(len(g.Group)):
 		return fmt.Errorf("%s names member %d of a group of %d", purpose, member, len(g.Group))
-	case !g.Log.Cache.Verify(g.Group[member].PublicKey, g.getStatement(purpose, parts...), signature):
+	case !g.Log.Cache.Verify(g.Group[member].PublicKey, statement, signature):
 		return fmt.Errorf("%s of member %d has an invalid signature", purpose, member)
 	}
 	return nil
@@ -134,7 +158,7 @@ func (g *Cosigners) VerifyCosignature(cosignature *Cosignature) error {
 func (g *Cosigners) VerifyConfirmation(view Frontier, confirmation *Confirmation) (members MemberSet, err error) {
 	frontier := Frontier{Size: view.Size, Hashes: append(make([]Hash, 0, MaxTreeHeight+1), view.Hashes...)}
 	hashes := confirmation.Hashes
-	var head TreeHead
+	var statement []byte // of the frontier's head, which most cosignatures share
 	for _, compact := range confirmation.Cosignatures {
 		if compact.Size < max(frontier.Size, 1) || compact.Size > MaxTreeSize {
 			return 0, fmt.Errorf("cosigned size %d is outside %d to %d", compact.Size, max(frontier.Size, 1), uint64(MaxTreeSize))
@@ -143,12 +167,12 @@ func (g *Cosigners) VerifyConfirmation(view Frontier, confirmation *Confirmation
 			if len(hashes) == 0 {
 				return 0, errors.New("confirmation has too few hashes")
 			}
-			frontier, hashes = frontier.withNode(node.Level, hashes[0]), hashes[1:]
+			frontier, hashes, statement = frontier.withNode(node.Level, hashes[0]), hashes[1:], nil
 		}
-		if head.Size != frontier.Size {
-			head = frontier.Head()
+		if statement == nil {
+			statement = g.getStatement("cosignature", new(frontier.Head()))
 		}
-		if err := g.VerifyCosignature(&Cosignature{confirmation.ConfigurationSequence, compact.Member, head, compact.Signature}); err != nil {
+		if err := g.verifyEncodedStatement(confirmation.ConfigurationSequence, compact.Member, compact.Signature, "cosignature", statement); err != nil {
 			return 0, err
 		}
 		members |= 1 << compact.Member
