@@ -1,9 +1,12 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/routing"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 const spareConnectionTimeout = 2 * time.Second
@@ -23,4 +26,23 @@ func (l *auditedLog) closeSpareConnections(current *routing.Node) {
 			node.CloseIfUnused(spareConnectionTimeout)
 		}
 	}
+}
+
+// newDatagramOptions returns nil if datagrams would bypass the application's Dial.
+func (n *Network) newDatagramOptions(routes []string) *transport.DatagramOptions {
+	options := &transport.DatagramOptions{Routes: routes, Dial: n.options.DialDatagrams, GetTimeout: n.roundTrip.GetRetransmissionTimeout}
+	if options.Dial == nil && n.options.Dial != nil {
+		return nil
+	} else if options.Dial == nil {
+		options.Dial = transport.DialUDP
+	}
+	return options
+}
+
+// selectDatagramOptions need not tell aggregators from the provider's nodes, which get no call on an aggregator's datagram routes.
+func (n *Network) selectDatagramOptions(endpoint protocol.Endpoint) *transport.DatagramOptions {
+	if slices.Contains(n.genesis.Validators, endpoint) {
+		return n.validatorDatagrams
+	}
+	return n.aggregatorDatagrams
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/datagram"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -40,10 +41,12 @@ type Network struct {
 	deliveryLimiter routing.Limiter
 	roundTrip       routing.RoundTrip
 	directPosts     *rate.Limiter
+	// The datagram options are nil if the Network sends none.
+	aggregatorDatagrams, validatorDatagrams *transport.DatagramOptions
 	// current is the directory's latest known log.
-	current     atomic.Pointer[auditedLog]
-	refresh     sharedFetch[*ledgerState]
-	statusCheck sharedFetch[struct{}]
+	current                   atomic.Pointer[auditedLog]
+	refresh                   sharedFetch[*ledgerState]
+	statusCheck, statusSample sharedFetch[struct{}]
 
 	nodesMutex sync.Mutex
 	nodes      map[nodeKey]*routing.Node
@@ -129,6 +132,7 @@ func newValidatedNetwork(genesis *protocol.Genesis, ledgerID protocol.Hash, opti
 		directPosts: rate.NewLimiter(rate.Every(genesis.Ledger.BlockInterval()/directPostsPerBlock), directPostBurst),
 		nodes:       map[nodeKey]*routing.Node{}, logs: map[protocol.Hash]*auditedLog{},
 	}
+	n.aggregatorDatagrams, n.validatorDatagrams = n.newDatagramOptions(datagram.AggregatorRoutes), n.newDatagramOptions(datagram.ValidatorRoutes)
 	if options.RoundTrip > 0 {
 		n.roundTrip.AddSample(options.RoundTrip)
 	}
@@ -182,7 +186,7 @@ func (n *Network) getNodeByKey(key nodeKey) (*routing.Node, error) {
 		target := key.Override(n.options.EndpointOverrides)
 		connection, err := transport.NewClient(target, transport.ClientOptions{
 			Stream: n.options.Transport == TransportStream, MaxConnections: n.options.MaxConnections, PrefersOneConnection: true,
-			Dial: n.options.Dial, SessionCache: n.getTicketCache(target),
+			Dial: n.options.Dial, SessionCache: n.getTicketCache(target), Datagrams: n.selectDatagramOptions(key.Endpoint),
 		})
 		if err != nil {
 			return nil, err

@@ -19,8 +19,10 @@ type NetworkOptions struct {
 	MaxConnections int
 	// RoundTrip is the first estimate for hedging and timeouts (default: the one in a client's Store, or else 600 ms).
 	RoundTrip time.Duration
-	// Dial, if set, opens each connection, below TLS.
+	// Dial, if set, opens each connection, below TLS. No traffic bypasses it unless DialDatagrams is set too.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// DialDatagrams, if set, opens each connected UDP socket, for a small call to an aggregator or a validator. After an error the call uses HTTPS.
+	DialDatagrams func(ctx context.Context, address string) (net.Conn, error)
 }
 
 // Options configures a [Client]. The zero value is a reader whose state lives in memory.

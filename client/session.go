@@ -32,7 +32,7 @@ func (c *Client) applyEffects() {
 		c.callsFinished = nil
 	}
 	if effects.QueryStatus {
-		go c.queryStatus()
+		go c.queryStatus(effects.IsStatusSampled)
 	}
 	for _, query := range effects.ConfirmationQueries {
 		go c.queryConfirmation(c.log, query)

@@ -80,6 +80,8 @@ type ViewQuery struct {
 	View Checkpoint
 	// Observations are the view's receipts. A client adds them after an answer that does not match the view.
 	Observations []Observation
+	// OmitsEvidence says that the client already knows of a violation. Evidence is most of an answer's size.
+	OmitsEvidence bool
 }
 
 // Code implements wire.Message.
@@ -87,6 +89,7 @@ func (q *ViewQuery) Code(c *wire.Codec) {
 	q.Log.Code(c)
 	q.View.Code(c)
 	wire.List(c, &q.Observations, MaxUploadedReceipts)
+	c.Bool(&q.OmitsEvidence)
 }
 
 // ViewAnswer is an aggregator's statement that it has adopted a view. It is sent after fsync.

@@ -43,6 +43,7 @@ func newFaultCommand() *cobra.Command {
 		newSubcommand("clock-step", devnet.FaultClockStep, "Step the clocks of validators, then correct them", addDurationFlag, addTargetFlags, addClockStepFlag),
 		newSubcommand("partition", devnet.FaultPartition, "Cut nodes off from the others", addDurationFlag, addTargetFlags, addPartitionFlags),
 		newSubcommand("block-routes", devnet.FaultBlockRoutes, "Block routes on all servers", addDurationFlag, addRouteFlags),
+		newSubcommand("withhold-confirmations", devnet.FaultWithholdConfirmations, "Send every client to the aggregators", addDurationFlag),
 		newSubcommand("pause", devnet.FaultPause, "Stop nodes with SIGSTOP, then continue them", addDurationFlag, addTargetFlags),
 		newSubcommand("kill", devnet.FaultKill, "Kill nodes with SIGKILL, then restart them", addDurationFlag, addTargetFlags),
 		newSubcommand("wipe-disk", devnet.FaultWipeDisk, "Kill nodes and restart them with empty disks", addDowntimeFlag, addTargetFlags),
@@ -55,7 +56,8 @@ that did not take effect is an error.
 
 --directory is that of a running 'tallyrod devnet', or the output of 'tallyrod
 init --devnet' for a cluster on other machines, where only fork, outage, flood,
-clock-step, partition and block-routes work. Production nodes accept no fault.`
+clock-step, partition, block-routes and withhold-confirmations work. Production
+nodes accept no fault.`
 	command.Example = "  tallyrod fault fork --depth 6\n  tallyrod fault kill --role server --duration 5s\n  tallyrod fault partition --role validator --count 3"
 	command.PersistentFlags().StringVar(&directory, "directory", defaultDevnetDirectory, "`directory` of the devnet")
 	return command

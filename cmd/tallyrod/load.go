@@ -15,8 +15,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyrod/tallyrod/internal/platform/keyfile"
-	"github.com/tallyrod/tallyrod/internal/simulation/cheat"
+	"github.com/tallyrod/tallyrod/internal/simulation"
 	"github.com/tallyrod/tallyrod/internal/simulation/check"
+	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
 	"github.com/tallyrod/tallyrod/internal/simulation/history"
 	"github.com/tallyrod/tallyrod/internal/simulation/load"
 	"github.com/tallyrod/tallyrod/internal/simulation/report"
@@ -27,7 +28,7 @@ func init() { registerCommand(groupTesting, newLoadCommand) }
 
 type loadFlags struct {
 	overrides                                     scenarioOverrides
-	signingKeyPath                                string
+	signingKeyPath, devnetDirectory               string
 	configPath, outputDirectory, shard, startTime string
 	writesHistory                                 bool
 }
@@ -45,8 +46,9 @@ has the key of publisher NAME and not the owner's.
 To share one scenario among N machines, give each its own --shard and the same
 --start-time, then pass all output directories to 'tallyrod check'.
 
-With --signing-key it also serves the scenario's stale_read cheats, which convict
-the log for good. That needs a devnet, and works on shard 0 only.`,
+With --signing-key it also serves the scenario's cheats against single clients,
+which convict the log for good. With --directory it injects the scenario's ledger
+and network faults. Both need a devnet, and work on shard 0 only.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			run, err := flags.prepareRun(arguments[0])
@@ -62,7 +64,8 @@ the log for good. That needs a devnet, and works on shard 0 only.`,
 	command.Flags().StringVar(&flags.shard, "shard", "0/1", "run share I of N, written `I/N` with I from 0")
 	command.Flags().StringVar(&flags.startTime, "start-time", "", "RFC 3339 `time` at which the traffic starts (default: after the preload); - prints a line after the preload and then reads the time from standard input")
 	flags.overrides.addClientFlags(command)
-	command.Flags().StringVar(&flags.signingKeyPath, "signing-key", "", "`file` with the servers' signing key, to serve the scenario's stale reads")
+	command.Flags().StringVar(&flags.signingKeyPath, "signing-key", "", "`file` with the servers' signing key, to serve the scenario's cheats")
+	command.Flags().StringVar(&flags.devnetDirectory, "directory", "", "output `directory` of 'tallyrod init --devnet', to inject the scenario's faults and forks")
 	return command
 }
 
@@ -73,27 +76,32 @@ type loadRun struct {
 	start time.Time
 	// readStart, if set, returns start after the preload.
 	readStart func() (time.Time, error)
-	// cheats is nil without --signing-key.
-	cheats *cheat.RemoteCheats
+	injection simulation.RemoteInjection
 }
 
 func (f *loadFlags) prepareRun(scenarioPath string) (run loadRun, err error) {
 	if run.config, run.start, err = f.buildConfig(scenarioPath); err != nil {
 		return run, err
 	}
-	if run.config.Scenario.Faults = nil; f.signingKeyPath == "" {
+	if f.signingKeyPath == "" {
 		run.config.Scenario.Cheats = nil
-		return run, nil
-	}
-	signingKey, err := keyfile.Load(f.signingKeyPath)
-	if err == nil {
-		run.cheats, err = cheat.NewRemoteCheats(run.config, signingKey)
-	}
-	if err != nil {
+	} else if run.injection.SigningKey, err = keyfile.Load(f.signingKeyPath); err != nil {
 		return run, fmt.Errorf("--signing-key: %w", err)
+	}
+	if f.devnetDirectory == "" {
+		run.config.Scenario.Faults = nil
+	} else if run.injection.Controller, err = devnet.OpenController(f.devnetDirectory); err != nil {
+		return run, fmt.Errorf("--directory: %w", err)
+	}
+	if run.hasInjection() {
+		if err := run.injection.Validate(run.config); err != nil {
+			return run, fmt.Errorf("--signing-key or --directory: %w", err)
+		}
 	}
 	return run, nil
 }
+
+func (r *loadRun) hasInjection() bool { return r.injection != simulation.RemoteInjection{} }
 
 // buildConfig returns the configuration without its recorder, and the start time or zero.
 func (f *loadFlags) buildConfig(scenarioPath string) (config load.Config, start time.Time, err error) {
@@ -198,9 +206,9 @@ func generateLoad(ctx context.Context, run loadRun) error {
 	}
 	// A cheat that fails does not cancel the traffic, so the history stays complete.
 	var cheats errgroup.Group
-	if run.cheats != nil {
+	if run.hasInjection() {
 		cheats.Go(func() error {
-			return run.cheats.Run(ctx, generator, run.config.Recorder, run.start, run.config.Progress)
+			return run.injection.Run(ctx, run.config, generator, run.start)
 		})
 	}
 	trafficErr, cheatErr := generator.Run(ctx, run.start), cheats.Wait()

@@ -79,10 +79,10 @@ func TestLoadServesStaleRead(t *testing.T) {
 	directory.startDevnet("--validators 4 --block-interval 50ms")
 	traffic := fmt.Sprintf(loadScenario, "on_close")
 	directory.saveFile("stale.yaml", traffic+"cheats: [{at: 500ms, kind: stale_read, target: revoked_key}]\n")
-	directory.saveFile("rollback.yaml", traffic+"cheats: [{at: 500ms, kind: rollback}]\n")
+	directory.saveFile("withhold.yaml", traffic+"cheats: [{at: 500ms, kind: withhold_log}]\n")
 	const signingKey = " --config owner.yaml --signing-key nodes/server-0/signing.key"
 	for arguments, expected := range map[string]string{
-		"load rollback.yaml" + signingKey: "expected stale_read",
+		"load withhold.yaml" + signingKey: "needs the node processes",
 		"load stale.yaml --shard 1/2 --start-time 2999-01-01T00:00:00Z --output-directory shard" + signingKey: "expected shard 0",
 		"load stale.yaml --config owner.yaml --signing-key nodes/server-0/node.key":                           "the log's server key",
 	} {

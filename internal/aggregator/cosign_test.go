@@ -38,9 +38,14 @@ func TestViewIsConfirmedUntilThereIsEvidence(t *testing.T) {
 	latest := c.server.writeKey("other", "first")
 	for index := range 3 {
 		c.waitForCosignature(index, latest.Size)
-		if members, err := c.getCosigners().VerifyDetachedConfirmation(view.TreeHead, c.queryView(index, view).Confirmation); err != nil || members != 1<<index {
-			t.Fatalf("members are %b with error %v; expected member %d", members, err, index)
-		}
+		c.waitUntil("one answer has all cosignatures", func() bool {
+			members, err := c.getCosigners().VerifyDetachedConfirmation(view.TreeHead, c.queryView(index, view).Confirmation)
+			if err != nil || (members != 1<<index && members != 0b111) {
+				t.Fatalf("members are %b with error %v; expected member %d, or all", members, err, index)
+			}
+			c.queryView(index, c.server.writeKey("other", "next")) // A new view repeats a collection that has timed out.
+			return members == 0b111
+		})
 	}
 	answer := c.queryView(0, served.Checkpoint, *served)
 	if answer.Status != protocol.ViewConflicting || answer.Confirmation != nil || answer.Evidence == nil || answer.Evidence.Equivocation.Served.Key != "key" {
@@ -48,6 +53,11 @@ func TestViewIsConfirmedUntilThereIsEvidence(t *testing.T) {
 	}
 	if answer = c.queryView(0, view); answer.Confirmation != nil || answer.Evidence == nil {
 		t.Fatalf("the repeated answer is %+v; expected evidence and no confirmation", answer)
+	}
+	answer = protocol.ViewAnswer{}
+	c.requireNoError(c.callAggregator(0, protocol.RouteView, &protocol.ViewQuery{Log: c.server.log.ID, View: view, OmitsEvidence: true}, &answer))
+	if answer.Confirmation != nil || answer.Evidence != nil {
+		t.Fatalf("the answer with OmitsEvidence is %+v; expected neither evidence nor a confirmation", answer)
 	}
 }
 

@@ -80,7 +80,9 @@ func (s *submission) isMatched() bool {
 // together, so no send between them blocks.
 type intake struct {
 	*aggregator
-	viewAnswers                   *lru.Cache[viewAnswerKey, []byte]
+	viewAnswers                   *lru.Cache[viewAnswerKey, protocol.ViewAnswer]
+	viewCallers                   viewCallers
+	peerCosignatures              peerCosignatures
 	queuedCount, queuedQueryCount atomic.Int64
 	received                      chan *submission
 	receivedQueries               chan *submission   // passes received, because a read waits for each query
@@ -93,7 +95,7 @@ type intake struct {
 
 func newIntake(a *aggregator) *intake {
 	attestedViews, _ := lru.New[protocol.Hash, []protocol.Checkpoint](maxAttestedViews) // It fails only for a size below 1.
-	viewAnswers, _ := lru.New[viewAnswerKey, []byte](maxCachedViewAnswers)
+	viewAnswers, _ := lru.New[viewAnswerKey, protocol.ViewAnswer](maxCachedViewAnswers)
 	const capacity = maxQueuedAttestations + maxQueuedViewQueries
 	return &intake{
 		receivedBatches: make(chan []*submission, maxQueuedAttestations/minSeparateBatchSize),

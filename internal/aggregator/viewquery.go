@@ -1,6 +1,8 @@
 package aggregator
 
 import (
+	"sync"
+
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -8,25 +10,93 @@ import (
 )
 
 const (
-	// maxQueuedViewQueries is separate from maxQueuedAttestations, so that queries cannot displace attestations.
+	// maxQueuedViewQueries counts distinct views. It is separate from maxQueuedAttestations, so that queries cannot displace attestations.
 	maxQueuedViewQueries = 8 << 10
+	// maxJoinedViewQueries bounds the further queries for those views.
+	maxJoinedViewQueries = 16 << 10
 	// maxCachedViewAnswers covers the checkpoints of several seconds. Hundreds of clients share each.
 	maxCachedViewAnswers = 2048
 	// maxBareQueryBytes exceeds the size of a query without receipts.
 	maxBareQueryBytes = 160
 )
 
-// viewAnswerKey holds everything on which the answer to a view query depends, except which extension is cosigned.
+var errJoinedViewQueries = protocol.Errorf(protocol.CodeOverloaded, "%d view queries wait for the answer to an equal one; retry later", maxJoinedViewQueries)
+
+// viewAnswerKey holds everything on which the answer to a view query depends, except the evidence and which extension is cosigned.
 type viewAnswerKey struct {
 	view       protocol.TreeHead
 	status     protocol.ViewStatus
 	membership *audit.Membership
-	evidence   *protocol.Evidence
-	isCosigned bool
+	// isCosigned says that the answer has this node's cosignature, and isConfirmed that it has those of 2f peers too.
+	isCosigned, isConfirmed bool
 }
 
-func newViewAnswerKey(view protocol.TreeHead, status protocol.ViewStatus, state *cosigningState) viewAnswerKey {
-	return viewAnswerKey{view, status, state.membership, state.evidence, status == protocol.ViewMatched && state.getCosignedSize() >= view.Size}
+// getViewAnswerKey also returns the peers' cosignatures if key.isConfirmed is set.
+func (i *intake) getViewAnswerKey(view protocol.TreeHead, status protocol.ViewStatus, state *cosigningState) (key viewAnswerKey, peers []protocol.Cosignature) {
+	key = viewAnswerKey{view: view, status: status, membership: state.membership, isCosigned: status == protocol.ViewMatched && state.getCosignedSize() >= view.Size}
+	if key.isCosigned {
+		peers, key.isConfirmed = i.peerCosignatures.findCovering(state.membership, view.Size)
+	}
+	return key, peers
+}
+
+// viewCaller is a call that waits for the answer about its view.
+type viewCaller struct {
+	responder
+	omitsEvidence bool
+}
+
+func (c viewCaller) sendAnswer(answer protocol.ViewAnswer, evidence *protocol.Evidence) {
+	if !c.omitsEvidence {
+		answer.Evidence = evidence
+	}
+	c.Respond(wire.Encode(&answer))
+}
+
+// viewCallers lets all queries for one view share one submission. An honest log has a few hundred
+// checkpoints a second, so no number of its clients fills the queue that a victim's view needs.
+type viewCallers struct {
+	mutex       sync.Mutex
+	byView      map[protocol.Checkpoint][]viewCaller
+	joinedCount int
+}
+
+func (v *viewCallers) addCaller(view protocol.Checkpoint, caller viewCaller) (isFirst bool, err error) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if isFirst = len(v.byView[view]) == 0; !isFirst {
+		if v.joinedCount == maxJoinedViewQueries {
+			return false, errJoinedViewQueries
+		}
+		v.joinedCount++
+	} else if v.byView == nil {
+		v.byView = map[protocol.Checkpoint][]viewCaller{}
+	}
+	v.byView[view] = append(v.byView[view], caller)
+	return isFirst, nil
+}
+
+func (v *viewCallers) takeCallers(view protocol.Checkpoint) []viewCaller {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	callers := v.byView[view]
+	v.joinedCount -= len(callers) - 1
+	delete(v.byView, view)
+	return callers
+}
+
+// viewResponder passes the refusal of a submission on to the callers of its view.
+type viewResponder struct {
+	discardingResponder
+	callers *viewCallers
+	view    protocol.Checkpoint
+}
+
+// Fail implements responder.
+func (r viewResponder) Fail(err error) {
+	for _, caller := range r.callers.takeCallers(r.view) {
+		caller.Fail(err)
+	}
 }
 
 // newViewHandler decodes a query on the connection's goroutine only if it has no receipts.
@@ -79,29 +149,55 @@ func (i *intake) handleViewQuery(call *inbound.Call) {
 
 // enqueueViewQuery answers from the cache, or passes the view through the intake like that of an attestation.
 func (i *intake) enqueueViewQuery(call responder, query *protocol.ViewQuery) {
+	caller, state := viewCaller{call, query.OmitsEvidence}, i.cosigning.Load()
+	expectedStatus := protocol.ViewMatched
+	if query.View.Size > i.log.Size() {
+		expectedStatus = protocol.ViewUnknown
+	}
+	key, _ := i.getViewAnswerKey(query.View.TreeHead, expectedStatus, state)
 	if query.Log != i.identity.ID || query.View.Size == 0 {
 		call.Fail(protocol.Errorf(protocol.CodeInvalid, "view has size %d in log %s; expected a positive size in log %s", query.View.Size, query.Log, i.identity.ID))
-	} else if encoded, found := i.viewAnswers.Peek(newViewAnswerKey(query.View.TreeHead, protocol.ViewMatched, i.cosigning.Load())); found {
-		call.Respond(encoded)
-	} else {
-		i.enqueueSubmission(&submission{call: call, kind: kindViewQuery, attestation: protocol.Attestation{Views: []protocol.Checkpoint{query.View}}})
+	} else if answer, found := i.viewAnswers.Peek(key); found {
+		caller.sendAnswer(answer, state.evidence)
+	} else if isFirst, err := i.viewCallers.addCaller(query.View, caller); err != nil {
+		call.Fail(err)
+	} else if isFirst {
+		i.enqueueSubmission(&submission{
+			call: viewResponder{callers: &i.viewCallers, view: query.View}, kind: kindViewQuery, attestation: protocol.Attestation{Views: []protocol.Checkpoint{query.View}},
+		})
 	}
 	i.metrics.viewQueries.Inc()
 }
 
 // answerViewQuery is called once the view is durable. state is that of the step which compared it.
 func (i *intake) answerViewQuery(submitted *submission, state *cosigningState) {
-	key := newViewAnswerKey(submitted.attestation.Views[0].TreeHead, submitted.statuses[0], state)
-	encoded, found := i.viewAnswers.Peek(key)
-	if !found {
-		answer := key.membership.SignViewAnswer(key.view, key.status, i.node.Key)
-		if answer.Evidence = key.evidence; key.isCosigned {
-			// It fails only if a snapshot has replaced the log since. The answer stands without it.
-			answer.Confirmation, _ = protocol.NewDetachedConfirmation(key.view.Size, []protocol.Cosignature{*state.cosignature}, i.log.ReadNode)
+	i.goroutines.Go(func() {
+		view := submitted.attestation.Views[0]
+		answer := i.buildViewAnswer(view.TreeHead, submitted.statuses[0], state)
+		callers := i.viewCallers.takeCallers(view)
+		evidence := i.cosigning.Load().evidence // The receipts of a caller that joined late may have produced it.
+		i.queuedQueryCount.Add(-1)
+		for _, caller := range callers {
+			caller.sendAnswer(answer, evidence)
 		}
-		encoded = wire.Encode(&answer)
-		i.viewAnswers.Add(key, encoded)
+	})
+}
+
+// buildViewAnswer may wait for the peers' cosignatures. The answer has no evidence.
+func (i *intake) buildViewAnswer(view protocol.TreeHead, status protocol.ViewStatus, state *cosigningState) protocol.ViewAnswer {
+	key, peers := i.getViewAnswerKey(view, status, state)
+	if key.isCosigned && !key.isConfirmed {
+		i.collectCosignatures(state.membership, view.Size)
+		key, peers = i.getViewAnswerKey(view, status, state)
 	}
-	i.queuedQueryCount.Add(-1)
-	submitted.call.Respond(encoded)
+	answer, found := i.viewAnswers.Peek(key)
+	if found {
+		return answer
+	}
+	if answer = key.membership.SignViewAnswer(view, status, i.node.Key); key.isCosigned {
+		// It fails only if a snapshot has replaced the log since. The answer stands without it.
+		answer.Confirmation, _ = protocol.NewDetachedConfirmation(view.Size, append([]protocol.Cosignature{*state.cosignature}, peers...), i.log.ReadNode)
+	}
+	i.viewAnswers.Add(key, answer)
+	return answer
 }

@@ -74,9 +74,9 @@ func (r *run) injectFault(ctx context.Context, fault scenario.Fault, hooks cheat
 	}
 	event := &history.Fault{Kind: fault.Kind, Role: fault.Role, Count: fault.Count, Started: r.recorder.Now()}
 	scheduledEnd := event.Started + fault.Duration // an outage counts from before its injection, which takes time
-	observation, err := r.cluster.Inject(ctx, devnet.Fault{
+	observation, err := r.runFault(ctx, devnet.Fault{
 		Kind: kind, Duration: fault.Duration, Role: deployment.Role(fault.Role), Count: fault.Count,
-		Depth: uint64(fault.Depth.Max), HaltBlocks: fault.HaltBlocks, IsForkComplete: hooks.IsComplete,
+		Depth: uint64(fault.Depth.Max), HaltBlocks: fault.HaltBlocks, IsForkComplete: hooks.IsComplete, ForkStartLead: hooks.StartLead,
 		OnStart: func() {
 			event.Started = r.recorder.Now()
 			hooks.OnStart()
@@ -98,9 +98,17 @@ func (r *run) checkFaults() check.Result {
 	return check.NewResult("faults", errors.Join(r.faultErrors...), "%d took effect", r.faultCount)
 }
 
+// startInjector takes the options that describe the nodes. The caller must close r.injector.
+func (r *run) startInjector(options cheat.Options) (err error) {
+	options.Generator, options.Recorder, options.InjectFork, options.OnResult = r.generator, r.recorder, r.injectFork, r.printCheat
+	options.FaultDuration, options.IsOnlyCheat = sumFaultDurations(r.Scenario), len(r.Scenario.ListCheats()) == 1
+	r.injector, err = cheat.NewInjector(options)
+	return err
+}
+
 // scheduleCheats starts the cheats of each instant together, so that they can share a fork.
 func (r *run) scheduleCheats(ctx context.Context, group *errgroup.Group, start time.Time) {
-	firstEpoch := r.cluster.Genesis.Ledger.EpochAt(r.generator.GetTipHeight())
+	firstHeight := r.generator.GetTipHeight()
 	for cheats := r.Scenario.ListCheats(); len(cheats) > 0; {
 		end := slices.IndexFunc(cheats, func(later scenario.Cheat) bool { return later.At > cheats[0].At })
 		if end < 0 {
@@ -111,7 +119,7 @@ func (r *run) scheduleCheats(ctx context.Context, group *errgroup.Group, start t
 		group.Go(func() error {
 			err := sleepUntil(ctx, start.Add(simultaneous[0].At))
 			if err == nil && r.DelaysCheats {
-				_, err = r.generator.WaitForEpoch(ctx, firstEpoch)
+				_, err = r.generator.WaitForEpoch(ctx, r.cluster.Genesis.Ledger.EpochAt(firstHeight))
 			}
 			if err == nil {
 				r.injector.Inject(ctx, simultaneous)

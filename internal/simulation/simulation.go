@@ -50,13 +50,14 @@ type Options struct {
 	OnCheat func(report.Cheat)
 }
 
-// run is the state of one call of Run.
+// run is the state of one call of Run, or of RemoteInjection.Run, which has no cluster.
 type run struct {
 	Options
 	cluster   *devnet.Cluster
 	recorder  *history.Recorder
 	generator *load.Generator
 	injector  *cheat.Injector
+	runFault  func(context.Context, devnet.Fault) (devnet.Observation, error)
 	// generator runs the first of shardCount shards, and shards the others.
 	shardCount int
 	shards     []*shardProcess
@@ -165,12 +166,8 @@ func (r *run) runClients(ctx context.Context) (_ []report.Cheat, _ []check.Resul
 		return nil, nil, err
 	}
 	defer r.generator.Close()
-	r.injector, err = cheat.NewInjector(cheat.Options{
-		Cluster: r.cluster, Generator: r.generator, Recorder: r.recorder,
-		InjectFork: r.injectFork, FaultDuration: sumFaultDurations(r.Scenario), OnResult: r.printCheat,
-		IsOnlyCheat: len(r.Scenario.ListCheats()) == 1,
-	})
-	if err != nil {
+	r.runFault = r.cluster.Inject
+	if err := r.startInjector(cheat.Options{Cluster: r.cluster, Genesis: r.cluster.Genesis, Ledger: r.cluster.Ledger, SigningKey: r.cluster.SigningKey}); err != nil {
 		return nil, nil, err
 	}
 	defer r.injector.Close()

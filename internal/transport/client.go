@@ -46,6 +46,8 @@ type ClientOptions struct {
 	SessionCache tls.ClientSessionCache
 	// Dial opens each connection (default [DialTCP]).
 	Dial DialFunc
+	// Datagrams, if set, selects routes that [Client.Call] tries over UDP first.
+	Datagrams *DatagramOptions
 }
 
 // roundTripper is a pool of connections to one server.
@@ -62,9 +64,10 @@ type response struct {
 // Client calls one endpoint. It connects on demand, replaces failed
 // connections, and is meant to be shared by any number of goroutines.
 type Client struct {
-	endpoint protocol.Endpoint
-	filter   func(route string) error
-	pool     roundTripper
+	endpoint  protocol.Endpoint
+	filter    func(route string) error
+	pool      roundTripper
+	datagrams *datagramPath
 }
 
 // NewClient validates endpoint and returns a client without connecting. An
@@ -75,7 +78,7 @@ func NewClient(endpoint protocol.Endpoint, options ClientOptions) (*Client, erro
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{endpoint: endpoint, filter: options.Filter}
+	client := &Client{endpoint: endpoint, filter: options.Filter, datagrams: newDatagramPath(target, endpoint.PublicKey, options.Datagrams)}
 	if options.Stream {
 		client.pool = newStreamPool(target, options, framing.PublicFlushInterval)
 	} else {
@@ -93,6 +96,10 @@ func (c *Client) Endpoint() protocol.Endpoint { return c.endpoint }
 func (c *Client) Call(ctx context.Context, route string, request []byte) ([]byte, error) {
 	if err := cmp.Or(ctx.Err(), framing.CheckRequest(route, len(request)), c.filterCall(route)); err != nil {
 		return nil, err
+	}
+	if c.datagrams.acceptsCall(route, request) {
+		result, err := c.datagrams.roundTrip(ctx, c.pool, route, request)
+		return c.convertResult(ctx, route, result, err)
 	}
 	result, err := c.pool.roundTrip(ctx, route, request)
 	return c.convertResult(ctx, route, result, err)
@@ -121,7 +128,11 @@ func newRefusal(status int, body []byte) error {
 }
 
 // Close closes all connections and fails current and later calls.
-func (c *Client) Close() { c.pool.close() }
+func (c *Client) Close() {
+	if c.pool.close(); c.datagrams != nil {
+		c.datagrams.cancel()
+	}
+}
 
 func (c *Client) filterCall(route string) error {
 	if c.filter == nil {

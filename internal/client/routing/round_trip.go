@@ -53,3 +53,8 @@ func (r *RoundTrip) getHedgeDelay() time.Duration {
 	estimate, _ := r.Get()
 	return estimate + min(max(4*time.Duration(r.variation.Load()), minHedgeMargin), maxHedgeMargin)
 }
+
+// GetRetransmissionTimeout returns the time after which a datagram is sent again. It has a low bound, because the provider can inflate the estimate.
+func (r *RoundTrip) GetRetransmissionTimeout() time.Duration {
+	return min(r.getHedgeDelay(), maxHedgeToAllDelay)
+}

@@ -152,7 +152,8 @@ func (c *Core) startSteps(now time.Duration, call *Call) {
 		})
 		return
 	}
-	if c.mustWait(call) {
+	// After a violation such a call does not wait, but a further violation is reported as soon as the first.
+	if c.mustWait(call) || (call.policy == PolicyWait && c.state.Violation != "") {
 		call.view.queryAt = now
 	}
 	c.startDueQueries(now)

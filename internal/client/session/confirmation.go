@@ -24,7 +24,13 @@ const (
 	stepConfirmed
 )
 
-const noOperation = math.MaxUint64
+const (
+	noOperation = math.MaxUint64
+	// A ViewQuery that has not reached an honest aggregator is repeated after a delay that doubles.
+	// Otherwise a short overload or loss of signal would delay a conviction until the attestation.
+	maxViewQueryRepeats = 4
+	firstRepeatDelay    = 500 * time.Millisecond
+)
 
 // pendingView is a view without a confirmation. It stands for every earlier one that it is proven to extend.
 type pendingView struct {
@@ -41,6 +47,11 @@ type pendingView struct {
 	step            confirmationStep
 	// isAdopted says that f+1 aggregators, and so an honest one, have the view.
 	isAdopted bool
+	// acceptsSampledStatus says that f+1 aggregators have cosigned the view. So an honest one is
+	// in force and knows of no evidence, retirement or overdue item, and the validators can add little.
+	acceptsSampledStatus bool
+	// remainingRepeats, unless it is 0, makes a view at stepEnded repeat its ViewQuery at queryAt.
+	remainingRepeats uint8
 	// isRequired is that of ViewQuery.
 	isRequired bool
 	// err fails the calls that wait at stepEnded.
@@ -62,6 +73,8 @@ type confirmationState struct {
 	nextQueryAt time.Duration
 
 	isQueryingStatus, isAwaitingFirstStatus bool
+	// isStatusSampled is Effects.IsStatusSampled of the latest query, and hasSampledStatus that of the latest result.
+	isStatusSampled, hasSampledStatus bool
 	// deferredResults wait for the first status, because the aggregators of the genesis file may have been replaced.
 	deferredResults []func(now time.Duration)
 	// statusErr is the result of the latest status query, which is reused until statusExpiresAt.
@@ -156,6 +169,7 @@ func (s *confirmationState) resetEstablishment() {
 
 // endView leaves view unconfirmed. After an error, calls wait again under every policy.
 func (c *Core) endView(now time.Duration, view *pendingView, err error) {
+	view.scheduleRepeat(now)
 	if view.step, view.err = stepEnded, err; err == nil {
 		c.establishSession(now, view.origin)
 	} else {
@@ -163,11 +177,20 @@ func (c *Core) endView(now time.Duration, view *pendingView, err error) {
 	}
 }
 
+func (v *pendingView) scheduleRepeat(now time.Duration) {
+	v.queryAt = now + firstRepeatDelay<<(maxViewQueryRepeats-v.remainingRepeats)
+}
+
+// awaitsViewQuery reports whether a ViewQuery is due at queryAt.
+func (v *pendingView) awaitsViewQuery() bool {
+	return v.step <= stepProvider || (v.step == stepEnded && v.remainingRepeats > 0)
+}
+
 // stopConfirming takes no further step for the selected views, unless a call waits for them.
 func (c *Core) stopConfirming(isSelected func(*pendingView) bool) {
 	for _, view := range c.confirmation.views {
 		if isSelected(view) && !slices.ContainsFunc(c.calls, func(call *Call) bool { return call.view == view }) {
-			view.step = stepEnded
+			view.step, view.remainingRepeats = stepEnded, 0
 		}
 	}
 	c.releaseViews()
@@ -181,7 +204,7 @@ func (c *Core) releaseViews() {
 	})
 	s := &c.confirmation
 	s.views = deleteAndRelease(s.views, func(view *pendingView) bool {
-		if view.step != stepEnded || containsHead(c.state.Views.checkpoints, view.extension) {
+		if view.step != stepEnded || view.remainingRepeats > 0 || containsHead(c.state.Views.checkpoints, view.extension) {
 			return view.step == stepConfirmed
 		}
 		s.firstUnconfirmable = min(s.firstUnconfirmable, view.firstOperation)
@@ -205,7 +228,7 @@ func (c *Core) getConfirmationTime() time.Duration {
 		if view.step == stepIdle {
 			earliest = min(earliest, view.providerAt)
 		}
-		if view.step <= stepProvider {
+		if view.awaitsViewQuery() {
 			earliest = min(earliest, max(view.queryAt, c.confirmation.nextQueryAt))
 		}
 	}
@@ -217,11 +240,13 @@ func (c *Core) startDueQueries(now time.Duration) {
 	mayQuery := now >= s.nextQueryAt
 	for _, view := range s.views {
 		switch {
-		case view.step <= stepProvider && now >= view.queryAt && mayQuery:
+		case view.awaitsViewQuery() && now >= view.queryAt && mayQuery:
 			query := &ViewQuery{Cosigners: c.log.GetCosigners(), View: view.checkpoint, view: view, receipts: c.offerReceipts(view)}
 			query.FollowsViolation = c.state.Violation != "" && c.config.ContinueAfterViolation
 			query.IsRequired = view.isRequired
-			view.step, view.queriedSequence = stepAggregators, query.Cosigners.ConfigurationSequence
+			if view.queryAt = Never; view.step != stepEnded {
+				view.step, view.queriedSequence, view.remainingRepeats = stepAggregators, query.Cosigners.ConfigurationSequence, maxViewQueryRepeats
+			}
 			s.nextQueryAt = now + c.config.Limits.ViewQueryInterval
 			c.getEffects().ViewQueries = append(c.getEffects().ViewQueries, query)
 		case view.step == stepIdle && now >= view.providerAt:
@@ -272,15 +297,22 @@ func (c *Core) FinishViewQuery(now time.Duration, query *ViewQuery, answers []Vi
 	if tally.isConfirmed {
 		c.confirmViews(now, query.View.TreeHead, nil)
 	}
+	if tally.isAdopted || query.IsComplete(answers) {
+		view.remainingRepeats = 0
+	} else if view.step == stepEnded && view.remainingRepeats > 0 {
+		view.remainingRepeats--
+		view.scheduleRepeat(now)
+	}
 	if view.step == stepAggregators {
 		s.lacksQuorum, view.isAdopted, view.step = !tally.hasQuorum, tally.isAdopted, stepStatus
+		view.acceptsSampledStatus = tally.isCosigned && c.log.IsChecked
 		switch {
 		case c.state.Violation != "":
 			c.endView(now, view, nil)
-		case s.statusErr == nil && now < s.statusExpiresAt:
+		case s.statusErr == nil && now < s.statusExpiresAt && (view.acceptsSampledStatus || !s.hasSampledStatus):
 			c.applyStatus(now, view)
 		default:
-			c.startStatusQuery()
+			c.startStatusQuery(view.acceptsSampledStatus)
 		}
 	}
 	c.evictReceipts()

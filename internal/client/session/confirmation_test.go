@@ -307,7 +307,7 @@ func TestClientThatContinuesAfterAConvictionSendsOneCheapQuery(t *testing.T) {
 	h := newHarness(t, session.Config{ManualAttestation: true, ContinueAfterViolation: true})
 	h.UpdateLog(h.now, h.GetLog().Merge(session.LogFacts{Convicted: true}, nil))
 	for range 3 {
-		expectEqual(t, "outcome", describeOutcome(h.readKey(session.PolicyWait, "key")), "unconfirmed")
+		expectEqual(t, "outcome", describeOutcome(h.readKey(session.PolicyBackground, "key")), "unconfirmed")
 		h.advanceClock(protocol.ViewQueryDeadline / 3)
 	}
 	expectEqual(t, "query counts", [2]int{len(h.requests.ConfirmationQueries), len(h.requests.ViewQueries)}, [2]int{0, 1})
@@ -316,4 +316,8 @@ func TestClientThatContinuesAfterAConvictionSendsOneCheapQuery(t *testing.T) {
 		expectEqual(t, "complete after "+status.String(), query.IsComplete([]session.ViewAnswer{h.verifyAnswer(query, 0, status, nil)}), isComplete)
 	}
 	expectEqual(t, "status is queried", h.collectRequests().QueryStatus, false)
+	h.advanceClock(time.Minute)
+	expectEqual(t, "view query count after the answer", len(h.requests.ViewQueries), 0)
+	expectEqual(t, "outcome under wait", describeOutcome(h.readKey(session.PolicyWait, "key")), "unconfirmed")
+	expectEqual(t, "query counts at once under wait", [2]int{len(h.collectRequests().ConfirmationQueries), len(h.requests.ViewQueries)}, [2]int{0, 1})
 }

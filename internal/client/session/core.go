@@ -78,6 +78,8 @@ type Effects struct {
 	FinishedCalls []*Call
 	// QueryStatus asks for the log's status from more than a third of the validators: UpdateLog, then FinishStatusQuery.
 	QueryStatus bool
+	// IsStatusSampled makes QueryStatus need only one random validator, whose status does not set LogFacts.IsChecked.
+	IsStatusSampled bool
 	// ConfirmationQueries go to the provider: FinishConfirmationQuery.
 	ConfirmationQueries []*ConfirmationQuery
 	// ViewQueries go to the aggregators: FinishViewQuery.
@@ -165,7 +167,7 @@ func (c *Core) UpdateLog(now time.Duration, log *LogStatus) {
 		c.state = State{Log: log.ID, FirstOperation: c.state.FirstOperation, OldestOperation: c.state.OldestOperation}
 		c.isStateChanged = true
 		for _, view := range c.confirmation.views {
-			view.step = stepEnded
+			view.step, view.remainingRepeats = stepEnded, 0
 		}
 	}
 	if !log.isCosigning(c.log.FindConfiguration(c.log.Epoch).Sequence) {

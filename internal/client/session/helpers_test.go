@@ -64,6 +64,9 @@ func (h *harness) collectRequests() *session.Effects {
 	r.TickAt, r.QueryStatus = effects.TickAt, r.QueryStatus || effects.QueryStatus
 	r.ConfirmationQueries, r.ViewQueries = append(r.ConfirmationQueries, effects.ConfirmationQueries...), append(r.ViewQueries, effects.ViewQueries...)
 	r.LinkQueries, r.Deliveries = append(r.LinkQueries, effects.LinkQueries...), append(r.Deliveries, effects.Deliveries...)
+	if effects.QueryStatus {
+		r.IsStatusSampled = effects.IsStatusSampled
+	}
 	if effects.BoundaryQuery != nil {
 		r.BoundaryQuery = effects.BoundaryQuery
 	}

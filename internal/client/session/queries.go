@@ -47,7 +47,7 @@ type ViewAnswer struct {
 
 // NewRequest returns the first request to each aggregator, which has no receipts.
 func (q *ViewQuery) NewRequest() *protocol.ViewQuery {
-	return &protocol.ViewQuery{Log: q.Cosigners.Log.ID, View: q.View}
+	return &protocol.ViewQuery{Log: q.Cosigners.Log.ID, View: q.View, OmitsEvidence: q.FollowsViolation}
 }
 
 // VerifyAnswer checks the response of the aggregator at index member. Invalid cosignatures and evidence count as absent.
@@ -69,7 +69,8 @@ func (q *ViewQuery) ListReceiptRequests(answer ViewAnswer) (requests []*protocol
 		return nil
 	}
 	for _, observations := range decodeReceipts(q.receipts) {
-		requests = append(requests, &protocol.ViewQuery{Log: q.Cosigners.Log.ID, View: q.View, Observations: observations})
+		request := q.NewRequest()
+		request.Observations, requests = observations, append(requests, request)
 	}
 	return requests
 }
@@ -103,8 +104,8 @@ type answerSummary struct {
 	isConfirmed, hasEvidence bool
 	// mayBeConfirmed says that the members that have not answered could complete a confirmation.
 	mayBeConfirmed bool
-	// isConflicting and isAdopted need f+1 members, and hasQuorum 2f+1.
-	isConflicting, isAdopted, hasQuorum bool
+	// isConflicting, isAdopted and isCosigned need f+1 members, and hasQuorum 2f+1.
+	isConflicting, isAdopted, isCosigned, hasQuorum bool
 }
 
 func (q *ViewQuery) countAnswers(answers []ViewAnswer) (tally answerSummary) {
@@ -121,5 +122,6 @@ func (q *ViewQuery) countAnswers(answers []ViewAnswer) (tally answerSummary) {
 	faultCount, allMembers := len(group)-group.Quorum(), protocol.MemberSet(1<<len(group)-1)
 	tally.isConfirmed, tally.mayBeConfirmed = q.Cosigners.IsQuorum(cosigners), q.Cosigners.IsQuorum(cosigners|allMembers&^answered)
 	tally.isConflicting, tally.isAdopted, tally.hasQuorum = conflicting.Count() > faultCount, answered.Count() > faultCount, q.Cosigners.IsQuorum(answered)
+	tally.isCosigned = cosigners.Count() > faultCount
 	return tally
 }

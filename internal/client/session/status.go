@@ -154,28 +154,31 @@ func countSharedMembers(first, second protocol.AggregatorGroup) (sharedCount int
 func (c *Core) checkGenesisStatus(now time.Duration) {
 	if s := &c.confirmation; !c.log.IsChecked && !s.isQueryingStatus && now >= s.statusExpiresAt {
 		s.isAwaitingFirstStatus = s.statusExpiresAt == 0
-		c.startStatusQuery()
+		c.startStatusQuery(false)
 	}
 }
 
-func (c *Core) startStatusQuery() {
-	if !c.confirmation.isQueryingStatus {
-		c.confirmation.isQueryingStatus, c.getEffects().QueryStatus = true, true
+func (c *Core) startStatusQuery(isSampled bool) {
+	if s := &c.confirmation; !s.isQueryingStatus {
+		s.isQueryingStatus, c.getEffects().QueryStatus = true, true
+		s.isStatusSampled, c.getEffects().IsStatusSampled = isSampled, isSampled
 	}
 }
 
 // FinishStatusQuery ends Effects.QueryStatus, after UpdateLog with whatever the validators proved.
-// err is nil if more than a third of them answered.
+// err is nil if enough of them answered.
 func (c *Core) FinishStatusQuery(now time.Duration, err error) {
 	s := &c.confirmation
-	s.isAwaitingFirstStatus, s.statusErr = false, err
+	s.isAwaitingFirstStatus, s.statusErr, s.hasSampledStatus = false, err, s.isStatusSampled
 	s.statusExpiresAt = now + c.config.Ledger.EpochDuration()/statusReuseDivisor
 	for _, applyResult := range s.deferredResults {
 		applyResult(now)
 	}
 	s.isQueryingStatus, s.deferredResults = false, nil
 	for _, view := range s.views {
-		if view.step == stepStatus {
+		if view.step == stepStatus && s.hasSampledStatus && !view.acceptsSampledStatus {
+			c.startStatusQuery(false)
+		} else if view.step == stepStatus {
 			c.applyStatus(now, view)
 		}
 	}

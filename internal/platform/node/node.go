@@ -23,6 +23,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/platform/keyfile"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/datagram"
 	"github.com/tallyrod/tallyrod/internal/transport/framing"
 	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -92,7 +93,7 @@ func (n *Node) open(role string) (err error) {
 	if n.lock, err = lockDataDirectory(n.Config.DataDirectory, expected); err != nil {
 		return fmt.Errorf("data_directory %s: %w", n.Config.DataDirectory, err)
 	}
-	if err := n.bindServers(); err != nil {
+	if err := n.bindServers(role); err != nil {
 		return err
 	}
 	n.SetNotReady("starting")
@@ -118,9 +119,10 @@ func (n *Node) loadIdentity() error {
 	return err
 }
 
-func (n *Node) bindServers() (err error) {
+func (n *Node) bindServers(role string) (err error) {
 	publicOptions := inbound.ServerOptions{Key: n.Key, MaxConnections: int(n.Config.MaxConnections)}
 	peerOptions := inbound.ServerOptions{Key: n.Key, PeersOnly: true}
+	publicOptions.DatagramRoutes = map[string][]string{"aggregator": datagram.AggregatorRoutes, "validator": datagram.ValidatorRoutes}[role]
 	if n.Config.Plaintext {
 		publicOptions.Key = nil
 	}

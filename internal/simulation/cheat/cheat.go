@@ -59,8 +59,17 @@ var kinds = map[scenario.CheatKind]kind{
 	scenario.CheatLyingAggregator:        {prepareLyingAggregator, protocol.Consistent},
 }
 
+// NeedsOnlySigningKey reports whether a cheat of kind runs without control of the nodes.
+func NeedsOnlySigningKey(kind scenario.CheatKind) bool {
+	return kind.HasVictim() && kind != scenario.CheatHiddenRollback
+}
+
 // Options are the parts of a run that cheats act on.
 type Options struct {
+	Genesis    *protocol.Genesis
+	Ledger     *rpc.Client
+	SigningKey *protocol.PrivateKey
+	// Cluster may be nil if every cheat passes NeedsOnlySigningKey.
 	Cluster   *devnet.Cluster
 	Generator *load.Generator
 	Recorder  *history.Recorder
@@ -101,13 +110,10 @@ type Injector struct {
 }
 
 // NewInjector starts following the ledger. The caller must call Close.
-func NewInjector(options Options) (*Injector, error) {
-	return newInjector(options, options.Cluster.Genesis, options.Cluster.Ledger, options.Cluster.SigningKey)
-}
-
-func newInjector(options Options, genesis *protocol.Genesis, ledger *rpc.Client, signingKey *protocol.PrivateKey) (_ *Injector, err error) {
+func NewInjector(options Options) (_ *Injector, err error) {
+	genesis, ledger := options.Genesis, options.Ledger
 	i := &Injector{options: options, genesis: genesis, ledgerID: genesis.ID(), ledger: ledger, serverTakeover: make(chan struct{}, 1)}
-	if i.provider, err = newProvider(genesis, signingKey); err != nil {
+	if i.provider, err = newProvider(genesis, options.SigningKey); err != nil {
 		return nil, err
 	}
 	i.aggregators = make([][]*transport.Client, len(genesis.Log.AggregatorGroups))
@@ -161,15 +167,19 @@ func (i *Injector) Inject(ctx context.Context, cheats []scenario.Cheat) {
 			i.scorers.Go(func() { t.finishTrial(timeout) })
 		}
 	}
+	runTrial := func(t *trial) {
+		t.runAction(ctx)
+		startScoring(t)
+	}
 	var tasks, preparations sync.WaitGroup
 	for _, t := range trials {
-		if t.cheat.DuringFork {
+		// Online victims wait for each other, so that none learns of another's evidence before it is cheated.
+		if t.cheat.DuringFork || t.cheat.Victim == scenario.VictimOnline {
 			preparations.Go(func() { t.runPreparation(ctx) })
 		} else {
 			tasks.Go(func() {
 				t.runPreparation(ctx)
-				t.runAction(ctx)
-				startScoring(t)
+				runTrial(t)
 			})
 		}
 	}
@@ -178,6 +188,8 @@ func (i *Injector) Inject(ctx context.Context, cheats []scenario.Cheat) {
 	for _, t := range trials {
 		if t.cheat.DuringFork {
 			forkGroups[t.forkHeight] = append(forkGroups[t.forkHeight], t)
+		} else if t.cheat.Victim == scenario.VictimOnline {
+			tasks.Go(func() { runTrial(t) })
 		}
 	}
 	for height, group := range forkGroups {

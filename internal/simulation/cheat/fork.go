@@ -16,9 +16,10 @@ import (
 // forkLeadTime is about how long a fork instruction takes to apply, apart from the wait for the next slot.
 const forkLeadTime = 150 * time.Millisecond
 
-// ForkHooks are the callbacks of the same names in ledgerfault.ForkOptions.
+// ForkHooks are the fields of the same names in ledgerfault.ForkOptions.
 type ForkHooks struct {
 	OnStart    func()
+	StartLead  time.Duration
 	IsComplete func(pendingTransactions [][]byte) bool
 }
 
@@ -34,6 +35,9 @@ func (i *Injector) runDuringFork(ctx context.Context, height uint64, trials []*t
 				actions.Go(func() { t.runAction(ctx) })
 			}
 		}}
+		for _, t := range trials {
+			hooks.StartLead = max(hooks.StartLead, t.cheat.ForkDelay)
+		}
 		// A transaction that is due at a height would never come while the fork is held.
 		if height == 0 {
 			hooks.IsComplete = func(pending [][]byte) bool {

@@ -93,7 +93,11 @@ func DescribeResult(result report.Cheat) string {
 	if result.Detail != "" {
 		return fmt.Sprintf("cheat %s failed: %s", result.Kind, result.Detail)
 	}
-	return fmt.Sprintf("cheat %s: %s after %.1f s", result.Kind, result.Outcome, result.CheatToVerdictSeconds)
+	line := fmt.Sprintf("cheat %s: %s after %.1f s", result.Kind, result.Outcome, result.CheatToVerdictSeconds)
+	if result.IsVictimProtected {
+		return line + "; the victim's SDK refused the response"
+	}
+	return line
 }
 
 // wrapCause returns an error with message, which wraps cause unless that is nil.

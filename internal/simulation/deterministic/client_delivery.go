@@ -79,7 +79,9 @@ func (d *delivery) collectFromGroup() {
 		case d.IsCovered:
 			d.finish()
 		default:
-			c.queryStatus(func(error) {})
+			if len(acknowledgments) <= groupSize-aggregatorQuorum {
+				c.queryStatus(false, func(error) {})
+			}
 			d.postToLedger()
 		}
 	})
@@ -91,7 +93,7 @@ func (d *delivery) requestAcknowledgment(aggregator protocol.Endpoint, receive f
 	w.requestAcknowledgment(c.process, aggregator.PublicKey, d.recorded, false, func(response protocol.Acknowledgment) {
 		acknowledgment, err := d.VerifyAcknowledgment(aggregator, &response)
 		if errors.Is(err, session.ErrUnknownConfiguration) {
-			c.queryStatus(func(error) {})
+			c.queryStatus(false, func(error) {})
 		}
 		if err != nil {
 			return

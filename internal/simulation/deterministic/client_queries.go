@@ -59,7 +59,7 @@ func hasCount[Answer any](count int) func([]Answer) bool {
 
 func (c *client) startQueries(effects *session.Effects) {
 	if effects.QueryStatus {
-		c.queryStatus(func(err error) { c.update(func() { c.core.FinishStatusQuery(c.world.getNow(), err) }) })
+		c.queryStatus(effects.IsStatusSampled, func(err error) { c.update(func() { c.core.FinishStatusQuery(c.world.getNow(), err) }) })
 	}
 	for _, query := range effects.ConfirmationQueries {
 		c.queryConfirmation(query)
@@ -89,9 +89,12 @@ func (c *client) canReach(memberIndex int) bool {
 	}
 }
 
-func (c *client) queryStatus(finish func(error)) {
+func (c *client) queryStatus(isSampled bool, finish func(error)) {
 	w := c.world
 	witnessCount := w.genesis.GetValidatorWitnessCount()
+	if isSampled {
+		witnessCount = 1
+	}
 	collection[*protocol.LogStatus]{
 		nodeCount: w.plan.validatorCount, firstCount: witnessCount, timeoutMillis: statusTimeoutMillis, isComplete: hasCount[*protocol.LogStatus](witnessCount),
 		ask: func(index int, receive func(*protocol.LogStatus)) {
@@ -108,7 +111,7 @@ func (c *client) queryStatus(finish func(error)) {
 				latest = &protocol.LogStatus{Retired: true} // No node runs the successor.
 			}
 			c.hasSeenLogEnd = c.hasSeenLogEnd || latest.Convicted || latest.Retired
-			c.mergeStatus(session.NewLogFacts(latest, err == nil), latest.Configurations)
+			c.mergeStatus(session.NewLogFacts(latest, err == nil && !isSampled), latest.Configurations)
 		}
 		finish(err)
 	})

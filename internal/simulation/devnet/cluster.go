@@ -116,7 +116,7 @@ func (c *Cluster) open(options Options) (err error) {
 	if c.Controller, err = newController(d); err != nil {
 		return err
 	}
-	c.cleanups = append(c.cleanups, c.closeConnections)
+	c.cleanups = append(c.cleanups, c.CloseConnections)
 	if c.OwnerKey, err = d.LoadOwnerKey(); err != nil {
 		return err
 	}

@@ -46,6 +46,15 @@ type Controller struct {
 	networkFaults map[*networkFault]bool
 }
 
+// OpenController loads the output of 'tallyrod init --devnet' in directory, without connecting. The caller must call CloseConnections.
+func OpenController(directory string) (*Controller, error) {
+	d, err := deployment.Load(directory)
+	if err != nil {
+		return nil, err
+	}
+	return newController(d)
+}
+
 // newController loads the control key of d, without connecting.
 func newController(d *deployment.Deployment) (*Controller, error) {
 	controlKey, err := d.LoadControlKey()
@@ -73,7 +82,8 @@ func newController(d *deployment.Deployment) (*Controller, error) {
 	return c, nil
 }
 
-func (c *Controller) closeConnections() {
+// CloseConnections leaves the nodes running.
+func (c *Controller) CloseConnections() {
 	c.Ledger.Close()
 	for _, client := range c.clients {
 		client.Close()

@@ -28,6 +28,8 @@ const (
 	FaultPartition FaultKind = "partition"
 	// FaultBlockRoutes makes all servers refuse InboundRoutes and not call OutboundRoutes.
 	FaultBlockRoutes FaultKind = "block_routes"
+	// FaultWithholdConfirmations makes all servers and edges give clients no confirmation and relay nothing. The aggregators fetch the log.
+	FaultWithholdConfirmations FaultKind = "withhold_confirmations"
 )
 
 // Faults that need the processes, and so a Cluster. Each ends when its targets are ready again.
@@ -88,6 +90,8 @@ type Fault struct {
 	// OnStart, if set, is called once the fault is in effect; for a fork, as
 	// ledgerfault.ForkOptions.OnStart. It must not block.
 	OnStart func() `json:"-"`
+	// ForkStartLead is ledgerfault.ForkOptions.StartLead.
+	ForkStartLead time.Duration `json:"-"`
 	// IsForkComplete is ledgerfault.ForkOptions.IsComplete.
 	IsForkComplete func(pendingTransactions [][]byte) bool `json:"-"`
 }
@@ -107,7 +111,7 @@ type Observation struct {
 // Validate checks the fields that do not depend on the cluster.
 func (f *Fault) Validate() error {
 	hasTargets := slices.Contains([]FaultKind{FaultPartition, FaultPause, FaultKill, FaultWipeDisk, FaultRestoreOldDisk, FaultFullDisk, FaultClockStep}, f.Kind)
-	needsDuration := slices.Contains([]FaultKind{FaultLedgerOutage, FaultLedgerFlood, FaultPartition, FaultBlockRoutes, FaultPause, FaultFullDisk, FaultClockStep}, f.Kind)
+	needsDuration := slices.Contains([]FaultKind{FaultLedgerOutage, FaultLedgerFlood, FaultPartition, FaultBlockRoutes, FaultWithholdConfirmations, FaultPause, FaultFullDisk, FaultClockStep}, f.Kind)
 	roles := []deployment.Role{deployment.RoleValidator, deployment.RoleServer, deployment.RoleAggregator, deployment.RoleEdge}
 	switch {
 	case !hasTargets && !needsDuration && f.Kind != FaultFork && f.Kind != FaultRestart:
@@ -143,6 +147,7 @@ func (c *Controller) Inject(ctx context.Context, fault Fault) (Observation, erro
 	return runFault(ctx, fault, map[FaultKind]injector{
 		FaultFork: c.injectFork, FaultLedgerOutage: c.injectOutage, FaultLedgerFlood: c.injectFlood,
 		FaultPartition: c.injectPartition, FaultBlockRoutes: c.injectBlockRoutes, FaultClockStep: c.injectClockStep,
+		FaultWithholdConfirmations: c.injectWithholding,
 	}[fault.Kind])
 }
 

@@ -26,7 +26,7 @@ const (
 )
 
 func (c *Controller) injectFork(ctx context.Context, fault *Fault, observation *Observation) (err error) {
-	observation.ReorganizationDepth, err = c.ledgerController.InjectFork(ctx, ledgerfault.ForkOptions{Depth: fault.Depth, OnStart: fault.OnStart, IsComplete: fault.IsForkComplete})
+	observation.ReorganizationDepth, err = c.ledgerController.InjectFork(ctx, ledgerfault.ForkOptions{Depth: fault.Depth, OnStart: fault.OnStart, StartLead: fault.ForkStartLead, IsComplete: fault.IsForkComplete})
 	observation.Detail = fmt.Sprintf("the losing validators reorganized %d blocks", observation.ReorganizationDepth)
 	return err
 }

@@ -158,6 +158,17 @@ func (c *Controller) injectBlockRoutes(ctx context.Context, fault *Fault, observ
 	return c.runNetworkFault(ctx, fault, observation, byNode)
 }
 
+func (c *Controller) injectWithholding(ctx context.Context, fault *Fault, observation *Observation) error {
+	byNode := map[*deployment.Node]netfault.Faults{}
+	for _, n := range slices.Concat(c.ListNodes(deployment.RoleServer), c.ListNodes(deployment.RoleEdge)) {
+		byNode[n] = netfault.Faults{
+			BlockedInboundRoutes:  []string{protocol.RouteConfirmation, protocol.RouteRelayAttest, protocol.RouteRelayBoundary, protocol.RouteProgress},
+			BlockedOutboundRoutes: []string{protocol.RouteCosign},
+		}
+	}
+	return c.runNetworkFault(ctx, fault, observation, byNode)
+}
+
 // addConfirmedRoutes makes a block of reads or writes apply under every confirmation policy.
 func addConfirmedRoutes(routes []string) []string {
 	for plain, confirmed := range map[string]string{protocol.RouteRead: protocol.RouteConfirmedRead, protocol.RouteWrite: protocol.RouteConfirmedWrite} {

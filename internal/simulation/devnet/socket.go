@@ -92,15 +92,11 @@ func InjectInDirectory(ctx context.Context, directory string, fault Fault) (Obse
 	if _, err := os.Stat(filepath.Join(directory, deployment.DescriptionFileName)); err != nil {
 		return injectThroughSocket(ctx, directory, fault)
 	}
-	d, err := deployment.Load(directory)
+	controller, err := OpenController(directory)
 	if err != nil {
 		return Observation{}, OptionsError{err}
 	}
-	controller, err := newController(d)
-	if err != nil {
-		return Observation{}, OptionsError{err}
-	}
-	defer controller.closeConnections()
+	defer controller.CloseConnections()
 	return controller.Inject(ctx, fault)
 }
 

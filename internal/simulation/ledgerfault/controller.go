@@ -49,6 +49,8 @@ type ForkOptions struct {
 	// slot before the first losing block. Whatever is submitted from then until
 	// the last losing block is orphaned. It must not block.
 	OnStart func()
+	// StartLead calls OnStart that much earlier.
+	StartLead time.Duration
 	// IsComplete, if set, holds the last losing block back until it accepts the
 	// pending transactions of every loser, for at most 30 s. It must not block.
 	IsComplete func(pendingTransactions [][]byte) bool
@@ -68,7 +70,7 @@ func (c *Controller) InjectFork(ctx context.Context, options ForkOptions) (obser
 	if err != nil {
 		return 0, err
 	}
-	if err := c.waitForForkBase(ctx, &fork); err != nil {
+	if err := c.waitForForkBase(ctx, &fork, options.StartLead); err != nil {
 		return 0, err
 	}
 	if options.OnStart != nil {
@@ -105,7 +107,7 @@ func (c *Controller) scheduleFork(ctx context.Context, options ForkOptions) (For
 		if err != nil {
 			return Fork{}, err
 		}
-		fork := PlanFork(c.genesis, running, c.genesis.GetSlot(time.Now().Add(leadTime))+1, options.Depth)
+		fork := PlanFork(c.genesis, running, c.genesis.GetSlot(time.Now().Add(leadTime+options.StartLead+min(options.StartLead, c.genesis.Ledger.BlockInterval())))+1, options.Depth)
 		fork.HoldsLastBlock = options.IsComplete != nil
 		if fork.HoldsLastBlock {
 			fork.EndSlot += uint64(maxHoldTime / c.genesis.Ledger.BlockInterval())
@@ -246,9 +248,9 @@ func (c *Controller) waitUntilNoFork(ctx context.Context) (running []int, err er
 	return running, err
 }
 
-// waitForForkBase returns when no further block can precede the fork.
-func (c *Controller) waitForForkBase(ctx context.Context, fork *Fork) error {
-	if err := wait.Sleep(ctx, time.Until(c.genesis.GetSlotStart(fork.StartSlot-1))); err != nil {
+// waitForForkBase returns when no further block can precede the fork, or lead before the slot of the last such block.
+func (c *Controller) waitForForkBase(ctx context.Context, fork *Fork, lead time.Duration) error {
+	if err := wait.Sleep(ctx, time.Until(c.genesis.GetSlotStart(fork.StartSlot-1))-lead); err != nil || lead > 0 {
 		return err
 	}
 	// A validator makes its block before it reports the slot, and one that does not answer makes none.

@@ -46,9 +46,9 @@ func (c *skewedClock) Now() time.Time { return time.Now().Add(c.offset) }
 
 // clientSettings are the SDK's options and the fields of [ClientOptions] that the generator applies.
 type clientSettings struct {
-	options           client.Options
-	failsClosed       bool
-	endpointOverrides map[string]string
+	options                     client.Options
+	failsClosed, dropsDatagrams bool
+	endpointOverrides           map[string]string
 }
 
 // newClient creates the client with a global index, from which the seed derives its key and clock offset.
@@ -68,13 +68,14 @@ func (g *Generator) newClient(index int, phase history.Phase, settings clientSet
 	onAttestation := options.OnAttestation
 	options.OnAttestation = func(result client.AttestationResult) {
 		// An attestation that was restored from a store has no SignedAt.
+		isRestored := result.SignedAt.IsZero()
 		result.SignedAt, result.SentAt = cmp.Or(result.SignedAt, result.SentAt).Add(-c.clock.offset), result.SentAt.Add(-c.clock.offset)
-		if c.recordAttestation(result); onAttestation != nil {
+		if c.recordAttestation(result, isRestored); onAttestation != nil {
 			onAttestation(result)
 		}
 	}
 	if settings.endpointOverrides != nil {
-		c.device = &device{options: options, endpointOverrides: settings.endpointOverrides}
+		c.device = &device{options: options, endpointOverrides: settings.endpointOverrides, dropsDatagrams: settings.dropsDatagrams}
 		return c, c.openSession()
 	}
 	if phase != history.PhaseLoad || !g.hasIndependentClients() {
@@ -85,6 +86,7 @@ func (g *Generator) newClient(index int, phase history.Phase, settings clientSet
 	if bounds := g.scenario.Readers.RoundTrip; len(bounds) > 0 {
 		c.device.roundTrip = bounds[0] + time.Duration(random.Int64N(int64(bounds[1]-bounds[0])+1))
 	}
+	c.device.isHTTPSOnly = random.Float64() < g.scenario.Readers.HTTPSOnlyFraction
 	if options.SigningKey != nil {
 		return c, c.openSession()
 	}
@@ -252,7 +254,7 @@ func (c *Client) recordWriteState(write client.WriteStatus) {
 	c.generator.recorder.Record(status)
 }
 
-func (c *Client) recordAttestation(result client.AttestationResult) {
+func (c *Client) recordAttestation(result client.AttestationResult, isRestored bool) {
 	recorder := c.generator.recorder
 	if !result.Covered {
 		recorder.Record(&history.DirectPost{Client: c.ID, Observed: recorder.Now()})
@@ -262,7 +264,7 @@ func (c *Client) recordAttestation(result client.AttestationResult) {
 		Client: c.ID, Epoch: result.Epoch, Signed: recorder.ConvertTime(result.SignedAt),
 		Invoked: recorder.ConvertTime(result.SentAt), Returned: recorder.Now(),
 		FirstOperation: uint32(result.FirstOperation), OperationCount: uint32(result.OperationCount),
-		RejectedCount: uint32(result.RejectedCount), ViewCount: uint32(result.ViewCount), ByteCount: uint32(result.ByteCount), IsDirect: result.Direct,
+		RejectedCount: uint32(result.RejectedCount), ViewCount: uint32(result.ViewCount), ByteCount: uint32(result.ByteCount), IsDirect: result.Direct, IsRestored: isRestored,
 	}
 	attestation.EndsSession = !result.Scheduled && attestation.GetEndOperation()-1 <= c.sessionEnd.Load()
 	if !result.Direct {

@@ -24,11 +24,13 @@ const (
 	FaultLedgerOutage   FaultKind = "ledger_outage"
 	FaultLedgerFlood    FaultKind = "ledger_flood"
 	FaultRestartCluster FaultKind = "restart_cluster"
+	// FaultWithholdConfirmations is a fault, because an honest provider's outage looks the same.
+	FaultWithholdConfirmations FaultKind = "withhold_confirmations"
 )
 
 var (
 	nodeFaultKinds = []FaultKind{FaultPartition, FaultPause, FaultKill, FaultWipeDisk, FaultRestoreOldDisk, FaultFullDisk, FaultClockStep}
-	faultKinds     = append([]FaultKind{FaultFork, FaultLedgerOutage, FaultLedgerFlood, FaultRestartCluster}, nodeFaultKinds...)
+	faultKinds     = append([]FaultKind{FaultFork, FaultLedgerOutage, FaultLedgerFlood, FaultRestartCluster, FaultWithholdConfirmations}, nodeFaultKinds...)
 )
 
 // HasRole reports whether a fault of this kind hits some nodes of one role.
@@ -182,6 +184,10 @@ type Cheat struct {
 	Jitter time.Duration `yaml:"jitter"`
 	// DuringFork puts the first transaction that exposes the cheat on a losing branch.
 	DuringFork bool `yaml:"during_fork"`
+	// ForkDelay is the time from the cheat to the last block before its fork.
+	ForkDelay time.Duration `yaml:"fork_delay"`
+	// DropsDatagrams puts an online victim on a network that silently drops UDP.
+	DropsDatagrams bool `yaml:"drop_datagrams"`
 	// WithoutReceipts turns off the victim's upload of receipts, so a conviction cannot name the key.
 	WithoutReceipts bool `yaml:"without_receipts"`
 }

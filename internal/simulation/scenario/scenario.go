@@ -160,6 +160,8 @@ type Readers struct {
 	Connections  ConnectionMode            `yaml:"connections"`
 	// RoundTrip is empty, or the least and the greatest emulated round trip of an independent client.
 	RoundTrip []time.Duration `yaml:"round_trip"`
+	// HTTPSOnlyFraction of the independent clients send no datagrams, as in a browser or behind a proxy.
+	HTTPSOnlyFraction float64 `yaml:"https_only_fraction"`
 }
 
 // Burst changes the traffic for a time. A nil field leaves its quantity unchanged.

@@ -133,11 +133,15 @@ func (s *Scenario) validateTraffic() error {
 		checkRange("readers.boundary_spread", s.Readers.BoundarySpread, 0, s.Ledger.GetParameters().EpochDuration()),
 		checkChoice("readers.confirmation", s.Readers.Confirmation, client.ConfirmationRequire, client.ConfirmationWait, client.ConfirmationBackground),
 		s.Readers.validateConnections(),
+		checkRange("readers.https_only_fraction", s.Readers.HTTPSOnlyFraction, 0, 1),
 		checkRange("readers.clock_skew", s.Readers.ClockSkew, 0, 3650*maxDuration))
 }
 
 func (r *Readers) validateConnections() error {
 	const maxRoundTrip = 2 * time.Second
+	if r.HTTPSOnlyFraction != 0 && r.Connections != ConnectionsIndependent {
+		return fmt.Errorf("readers.https_only_fraction is %v with %s connections; expected independent connections", r.HTTPSOnlyFraction, r.Connections)
+	}
 	if err := checkChoice("readers.connections", r.Connections, ConnectionsShared, ConnectionsIndependent); err != nil || len(r.RoundTrip) == 0 {
 		return err
 	}
@@ -226,8 +230,15 @@ func (s *Scenario) validateCheat(cheat *Cheat) error {
 	if cheat.Victim != "" && (cheat.Victim != VictimOnline || !cheat.Kind.HasVictim()) {
 		return fmt.Errorf("victim is %q for kind %s; expected %s, for a kind that serves one client", cheat.Victim, cheat.Kind, VictimOnline)
 	}
+	if cheat.ForkDelay != 0 && (!cheat.DuringFork || cheat.Victim != VictimOnline) {
+		return fmt.Errorf("fork_delay needs during_fork, and victim %s", VictimOnline)
+	}
+	if cheat.DropsDatagrams && cheat.Victim != VictimOnline {
+		return fmt.Errorf("drop_datagrams needs victim %s", VictimOnline)
+	}
 	return cmp.Or(
 		checkChoice("kind", cheat.Kind, cheatKinds...),
+		checkRange("fork_delay", cheat.ForkDelay, 0, 2*protocol.ViewQueryDeadline),
 		checkRange("jitter", cheat.Jitter, 0, s.Duration),
 		checkChoice("target", cheat.Target, TargetHotKey, TargetColdKey, TargetRevokedKey),
 		checkRange("at", cheat.At, 0, s.Duration),

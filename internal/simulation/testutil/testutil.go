@@ -18,7 +18,7 @@ const (
 	pollInterval = 5 * time.Millisecond
 	// The ports lie below those of a devnet and below every ephemeral range,
 	// so no outgoing connection takes the port of a stopped node.
-	firstPort, portCount = 2000, 5000
+	firstPort, portCount = 2000, 4000
 )
 
 // RequireNoError ends the test if err is not nil.
@@ -61,13 +61,14 @@ func RunInBackground(ctx context.Context, t testing.TB, run func(context.Context
 	return stop
 }
 
-// ReserveAddress returns a free loopback TCP address. Until the test ends it
-// binds the same UDP port, which keeps other tests from choosing the address.
+// ReserveAddress returns a free loopback address. Until the test ends it binds
+// the UDP port that is portCount higher, which keeps other tests from choosing the address.
 func ReserveAddress(t testing.TB) string {
 	t.Helper()
 	for range portCount {
-		address := fmt.Sprint("127.0.0.1:", firstPort+rand.IntN(portCount))
-		reservation, err := net.ListenPacket("udp", address)
+		port := firstPort + rand.IntN(portCount)
+		address := fmt.Sprint("127.0.0.1:", port)
+		reservation, err := net.ListenPacket("udp", fmt.Sprint("127.0.0.1:", port+portCount))
 		if err != nil {
 			continue
 		}

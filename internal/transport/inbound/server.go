@@ -9,8 +9,10 @@ import (
 	"net"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -38,6 +40,8 @@ type ServerOptions struct {
 	// handler and again before the response is sent. For a mounted handler,
 	// route is the prefix.
 	Filter func(peer protocol.PublicKey, route string) error
+	// DatagramRoutes are also served on the UDP port with the same number, unless Key is nil.
+	DatagramRoutes []string
 
 	// MaxConnections bounds open connections (default 16,384). A further
 	// connection evicts one that has been idle for long.
@@ -62,6 +66,8 @@ type Stats struct {
 	Overloads     int64 // calls and connections refused by a limit since the start
 	Handshakes    int64 // completed since the start
 	Resumptions   int64 // among Handshakes
+	// DatagramCalls and DatagramKeyExchanges count since the start.
+	DatagramCalls, DatagramKeyExchanges int64
 }
 
 type route struct {
@@ -75,6 +81,7 @@ type route struct {
 type Server struct {
 	options    ServerOptions
 	listener   deadlineListener
+	datagrams  *datagramServer // nil without a UDP port
 	tlsConfig  *tls.Config
 	httpServer *fasthttp.Server
 	routes     map[string]*route
@@ -93,6 +100,8 @@ type Server struct {
 
 	handshakes                      *handshakeQueue
 	handshakeCount, resumptionCount atomic.Int64
+
+	datagramCallCount, keyExchangeCount atomic.Int64
 
 	mutex                sync.Mutex
 	conns                map[*serverConn]struct{}
@@ -126,12 +135,27 @@ func Listen(address string, options ServerOptions) (*Server, error) {
 		err = errors.New("plaintext is allowed only on a loopback address")
 	}
 	if err == nil {
-		s.listener, err = s.listenForConnections(address)
+		err = s.bindPorts(address)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("listen address %q: %w", address, err)
 	}
 	return s, nil
+}
+
+// bindPorts selects another free TCP port if the UDP port with its number is in use.
+func (s *Server) bindPorts(address string) (err error) {
+	s.listener, err = s.listenForConnections(address)
+	if err != nil || s.options.Key == nil || len(s.options.DatagramRoutes) == 0 {
+		return err
+	}
+	if err = s.listenForDatagrams(); err != nil {
+		s.Close()
+	}
+	if errors.Is(err, syscall.EADDRINUSE) && strings.HasSuffix(address, ":0") {
+		return s.bindPorts(address)
+	}
+	return err
 }
 
 // Address returns the bound host:port.
@@ -179,6 +203,8 @@ func (s *Server) Stats() Stats {
 		Overloads:     s.overloadCount.Load(),
 		Handshakes:    s.handshakeCount.Load(),
 		Resumptions:   s.resumptionCount.Load(),
+
+		DatagramCalls: s.datagramCallCount.Load(), DatagramKeyExchanges: s.keyExchangeCount.Load(),
 	}
 }
 
@@ -189,6 +215,9 @@ func (s *Server) Serve(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, s.Close)
+	if s.datagrams != nil {
+		s.goroutines.Go(func() { s.datagrams.serve(ctx) })
+	}
 	for {
 		socket, err := s.listener.Accept()
 		switch {
@@ -205,7 +234,11 @@ func (s *Server) Serve(ctx context.Context) error {
 }
 
 // Close releases the port, which also ends Serve.
-func (s *Server) Close() { _ = s.listener.Close() }
+func (s *Server) Close() {
+	if _ = s.listener.Close(); s.datagrams != nil {
+		_ = s.datagrams.socket.Close()
+	}
+}
 
 // startCall admits a call of requestBytes bytes on the route name.
 func (s *Server) startCall(conn *serverConn, name []byte, requestBytes int) (*Call, error) {

@@ -91,7 +91,8 @@ export function queryAggregators(
   const { roundTrip } = network.nodes;
   let returnEarly: (summary: AnswerSummary) => void;
   const earlySummary = new Promise<AnswerSummary>((resolve) => (returnEarly = resolve));
-  const buildRequest = (observations: Observation[]) => encode(ViewQuery, { log: cosigners.log.id, view, observations });
+  const buildRequest = (observations: Observation[]) =>
+    encode(ViewQuery, { log: cosigners.log.id, view, observations, omitsEvidence: false });
   const latestAnswers = new Map<Endpoint, Promise<VerifiedAnswer>>();
   const offerReceipts = async (answer: VerifiedAnswer, aggregator: Endpoint) => {
     if (answer.status === "matched") return answer;

@@ -41,7 +41,12 @@ function sendKeepaliveRequests({ state, network }: Context, confirmer: Confirmer
   const { group } = network.getCosigners();
   for (const { log, checkpoint, receipts } of confirmer.listViews().reverse()) {
     for (let count = Math.min(receipts.length, MAX_UPLOADED_RECEIPTS); count > 0; count--) {
-      const body = encode(ViewQuery, { log, view: checkpoint, observations: receipts.slice(-count).map(({ observation }) => observation) });
+      const body = encode(ViewQuery, {
+        log,
+        view: checkpoint,
+        observations: receipts.slice(-count).map(({ observation }) => observation),
+        omitsEvidence: true,
+      });
       if (body.length * group.length > remainingBytes) continue;
       sendToAll(group, "/v1/view", body);
       break;

@@ -1,7 +1,7 @@
 import { EpochResponse, MAX_UPLOADED_RECEIPTS, ViewStatus } from "./attestation.js";
 import type { Hex } from "./bytes.js";
 import { check } from "./check.js";
-import { type Codec, encode, hash, type Infer, list, merge, optional, signature, struct, uint } from "./codec.js";
+import { bool, type Codec, encode, hash, type Infer, list, merge, optional, signature, struct, uint } from "./codec.js";
 import { type Endpoint, getQuorum, type LogConfiguration, MAX_GROUP_SIZE } from "./configuration.js";
 import { Evidence } from "./evidence.js";
 import { buildStatement, hashHex, Prefix } from "./hash.js";
@@ -41,7 +41,12 @@ export function withConfirmation<T>(receipt: Codec<T>): Codec<T & { confirmation
 }
 
 /** Gives an aggregator a view for which the provider has sent no confirmation. */
-export const ViewQuery = struct({ log: hash, view: Checkpoint, observations: list(Observation, MAX_UPLOADED_RECEIPTS) });
+export const ViewQuery = struct({
+  log: hash,
+  view: Checkpoint,
+  observations: list(Observation, MAX_UPLOADED_RECEIPTS),
+  omitsEvidence: bool,
+});
 
 /** An aggregator's statement that it has adopted a view. The signature covers the view and the first two fields. */
 export const ViewAnswer = struct({

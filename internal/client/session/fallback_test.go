@@ -1,0 +1,81 @@
+package session_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/client/clienterror"
+	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// answerWithCosignatures ends the oldest view query with two answers, of which the first cosignerCount have their member's cosignature.
+func (h *harness) answerWithCosignatures(cosignerCount int) {
+	query := takeFirst(h.t, &h.collectRequests().ViewQueries)
+	var answers []session.ViewAnswer
+	for member := range 2 {
+		answers = append(answers, h.verifyAnswer(query, member, protocol.ViewMatched, func(answer *protocol.ViewAnswer) {
+			if member < cosignerCount {
+				answer.Confirmation = h.confirmView(query.View.TreeHead, member)
+			}
+		}))
+	}
+	h.FinishViewQuery(h.now, query, answers)
+}
+
+func TestStatusIsSampledOnlyAfterAnHonestCosignature(t *testing.T) {
+	for cosignerCount, isSampled := range []bool{false, false, true} {
+		h := newHarness(t, manualConfig)
+		call := h.readKey(session.PolicyWait, "key")
+		h.answerWithCosignatures(cosignerCount)
+		expectEqual(t, fmt.Sprint("sampled after cosignatures: ", cosignerCount), h.collectRequests().IsStatusSampled, isSampled)
+		h.answerStatusQuery(session.LogFacts{Convicted: true}, nil)
+		expectError(t, call.Err, clienterror.ErrViolation)
+	}
+}
+
+func TestSampledStatusDoesNotServeAViewWithoutCosignatures(t *testing.T) {
+	for _, isSampleRunning := range []bool{false, true} {
+		h := newHarness(t, manualConfig)
+		h.readKey(session.PolicyRequire, "first")
+		h.answerWithCosignatures(2)
+		if !isSampleRunning {
+			h.answerStatusQuery(session.LogFacts{}, nil)
+		}
+		call := h.readKey(session.PolicyRequire, "second")
+		h.advanceClock(session.DefaultLimits.ViewQueryInterval)
+		h.answerViewQuery(unknownQuorum...)
+		if isSampleRunning {
+			h.answerStatusQuery(session.LogFacts{}, nil)
+		}
+		expectEqual(t, "outcome", describeOutcome(call), "waiting")
+		expectEqual(t, "status is sampled", h.collectRequests().IsStatusSampled, false)
+		h.answerStatusQuery(session.LogFacts{Retired: true}, nil)
+		expectError(t, call.Err, clienterror.ErrRetired)
+	}
+}
+
+func TestViewQueryIsRepeatedUntilAnHonestAggregatorAnswers(t *testing.T) {
+	for failureCount, expected := range map[int]string{0: "[0s]", 2: "[0s 500ms 1.5s]", 9: "[0s 500ms 1.5s 3.5s 7.5s]"} {
+		h := newHarness(t, manualConfig)
+		call := h.readKey(session.PolicyWait, "key")
+		var queryTimes []time.Duration
+		for ; h.now < time.Minute; h.advanceClock(100 * time.Millisecond) {
+			if len(h.collectRequests().ViewQueries) == 0 {
+				continue
+			}
+			statuses := unknownQuorum
+			if queryTimes = append(queryTimes, h.now); len(queryTimes) <= failureCount {
+				statuses = statuses[:1]
+			}
+			expectEqual(t, "offered keys", fmt.Sprint(h.listOfferedKeys(h.answerViewQuery(statuses...))), "[key]")
+			if len(queryTimes) == 1 {
+				h.answerStatusQuery(session.LogFacts{}, nil)
+			}
+			expectEqual(t, "outcome", describeOutcome(call), "unconfirmed")
+			expectEqual(t, "status is queried again", h.collectRequests().QueryStatus, false)
+		}
+		expectEqual(t, "query times", fmt.Sprint(queryTimes), expected)
+	}
+}
