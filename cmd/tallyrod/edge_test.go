@@ -48,6 +48,7 @@ func TestEdges(t *testing.T) {
 	c.checkOtherRoutes()
 	c.checkAnonymousBatch()
 	c.checkSpareConnectionsClose()
+	c.checkRoundTrips()
 	c.checkDiscoveryAndFallback()
 	c.checkServerFailover()
 }
@@ -227,6 +228,44 @@ func (c *edgeCluster) waitForSingleConnection(store client.Store, prefix string)
 		return len(names) == 1 && strings.HasPrefix(names[0], prefix)
 	})
 	return names[0]
+}
+
+// flightCountingConn counts a round trip for each write that follows a read, and for the first.
+type flightCountingConn struct {
+	net.Conn
+	isWriting      *atomic.Bool
+	roundTripCount *atomic.Int64
+}
+
+func (c flightCountingConn) Read(buffer []byte) (int, error) {
+	defer c.isWriting.Store(false)
+	return c.Conn.Read(buffer)
+}
+
+func (c flightCountingConn) Write(data []byte) (int, error) {
+	if !c.isWriting.Swap(true) {
+		c.roundTripCount.Add(1)
+	}
+	return c.Conn.Write(data)
+}
+
+// checkRoundTrips repeats its session, because one in 16 also asks for the list of edges.
+func (c *edgeCluster) checkRoundTrips() {
+	store := client.NewMemoryStore()
+	c.waitForSingleConnection(store, "edge")
+	testutil.WaitUntil(c, commandTimeout, "a returning session takes 3 round trips to its first value and 1 to close", func() bool {
+		var roundTripCount atomic.Int64
+		session := c.openClient(client.NetworkOptions{Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			roundTripCount.Add(1)
+			conn, err := transport.DialTCP(ctx, address)
+			return flightCountingConn{conn, new(atomic.Bool), &roundTripCount}, err
+		}}, client.Options{Store: store})
+		_, err := session.Get(c.Context(), "a/small")
+		testutil.RequireNoError(c, err)
+		readCount := roundTripCount.Swap(0)
+		testutil.RequireNoError(c, session.Close(c.Context()))
+		return readCount == 3 && roundTripCount.Load() == 1
+	})
 }
 
 func (c *edgeCluster) advertiseEdges(edges ...*deployment.Node) {

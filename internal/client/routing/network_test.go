@@ -44,6 +44,8 @@ type link struct {
 	roundTrip, timePerByte time.Duration
 	random                 *rand.Rand
 	responseBytes          int
+	// isPipelined lets the round trips of one connection overlap. Its responses are empty.
+	isPipelined bool
 }
 
 type testReplica struct {
@@ -59,15 +61,20 @@ func runInVirtualTime(t *testing.T, test func(*testing.T)) {
 }
 
 func runOnNetwork(t *testing.T, replicaCount int, roundTrip time.Duration, test func(*testNetwork)) {
+	runOnLink(t, replicaCount, link{roundTrip: roundTrip}, test)
+}
+
+func runOnLink(t *testing.T, replicaCount int, initial link, test func(*testNetwork)) {
+	initial.random = rand.New(rand.NewPCG(1, 1))
 	runInVirtualTime(t, func(t *testing.T) {
-		n := &testNetwork{t: t, link: link{roundTrip: roundTrip, random: rand.New(rand.NewPCG(1, 1))}}
+		n := &testNetwork{t: t, link: initial}
 		replicas, nodes := map[*Node]*testReplica{}, make([]*Node, replicaCount)
 		defer time.Sleep(time.Hour) // The servers' goroutines end.
 		for index := range nodes {
 			replica := new(testReplica)
 			replica.status.Store(http.StatusOK)
 			client, err := transport.NewClient(protocol.Endpoint{URL: fmt.Sprint("http://127.0.0.1:", index+1)}, transport.ClientOptions{
-				Dial: func(context.Context, string) (net.Conn, error) { return n.connect(replica) },
+				Dial: func(context.Context, string) (net.Conn, error) { return n.connect(replica) }, PrefersOneConnection: initial.isPipelined,
 			})
 			if err != nil {
 				t.Fatal(err)
@@ -106,8 +113,25 @@ func (n *testNetwork) connect(replica *testReplica) (net.Conn, error) {
 		}
 	}
 	client, server := net.Pipe()
-	go n.serveConnection(replica, server)
+	if n.changeLink(func(*link) {}).isPipelined {
+		go n.servePipeline(replica, server)
+	} else {
+		go n.serveConnection(replica, server)
+	}
 	return client, nil
+}
+
+func (n *testNetwork) servePipeline(replica *testReplica, connection net.Conn) {
+	defer connection.Close()
+	for reader := bufio.NewReader(connection); ; replica.requestCount.Add(1) {
+		if _, err := http.ReadRequest(reader); err != nil {
+			return
+		}
+		go func() {
+			n.sleepRoundTrip()
+			_, _ = io.WriteString(connection, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+		}()
+	}
 }
 
 func (n *testNetwork) serveConnection(replica *testReplica, connection net.Conn) {

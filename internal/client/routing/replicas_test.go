@@ -3,7 +3,9 @@ package routing
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
@@ -27,6 +29,28 @@ func TestSessionUsesOneConnectionAndRepeatsNoRequest(t *testing.T) {
 				n.expectTraffic(1, 100)
 			})
 		}
+	}
+}
+
+func TestOverlappingReadsShareOneConnectionWithoutWaiting(t *testing.T) {
+	const readCount, meanInterval = 200, 1800 * time.Millisecond // as in a session of Woodvale
+	for _, roundTrip := range roundTrips {
+		runOnLink(t, 3, link{roundTrip: roundTrip, isPipelined: true}, func(n *testNetwork) {
+			n.options.RoundTrip.AddSample(roundTrip)
+			var reads sync.WaitGroup
+			random, connectedAt := rand.New(rand.NewPCG(2, 2)), time.Now().Add(handshakeRoundTrips*roundTrip*6/5)
+			for index := range readCount {
+				reads.Go(func() {
+					limit := max(time.Until(connectedAt), 0) + roundTrip*6/5
+					if duration, err := n.sendRequest(Request{}); err != nil || duration > limit {
+						t.Errorf("round trip %v: read %d took %v; expected at most %v; error %v", roundTrip, index, duration, limit, err)
+					}
+				})
+				time.Sleep(roundTrip/4 + time.Duration(float64(index%2)*random.ExpFloat64()*float64(2*meanInterval)))
+			}
+			reads.Wait()
+			n.expectTraffic(1, readCount)
+		})
 	}
 }
 
