@@ -60,6 +60,15 @@ func DecodePage(log *protocol.Log, response *protocol.EntriesResponse) *DecodedP
 	return decoded
 }
 
+// Trim returns what DecodePage would for suffix, which has the last entries of p, without checking their signatures again.
+func (p *DecodedPage) Trim(log *protocol.Log, suffix *protocol.EntriesResponse) *DecodedPage {
+	skippedCount := len(p.Entries) - len(suffix.Entries)
+	if len(suffix.Entries) == 0 || p.countSigned() < skippedCount {
+		return DecodePage(log, suffix)
+	}
+	return &DecodedPage{suffix, p.entries[skippedCount:], p.leafHashes[skippedCount:], func() int { return p.countSigned() - skippedCount }}
+}
+
 // page is a DecodedPage whose entries are proven to follow the local log.
 type page struct {
 	*DecodedPage

@@ -80,7 +80,10 @@ func TestReplayConvictsForgedSignatureAlone(t *testing.T) {
 		}
 		writes[test.forgedOffset].Write.Signature[40] ^= 1
 		f.sequence(writes...)
-		invalid, err := follower.Replay(fetchPage(t, f.store, follower), Commit{})
+		decoded := DecodePage(testLog, fetchPage(t, f.store, follower))
+		_, err := follower.Replay(signPage(t, f.encodeEntries(), 0, 2), Commit{})
+		testutil.RequireNoError(t, err)
+		invalid, err := follower.ReplayDecoded(decoded.Trim(testLog, fetchPage(t, f.store, follower)), Commit{})
 		status := reopenStore(t, follower).GetStatus()
 		if err != nil || invalid == nil || invalid.Index != expectedIndex || status.Head.Size != expectedIndex {
 			t.Errorf("%+v: Replay returned %+v, %v at size %d; expected evidence against entry %d", test, invalid, err, status.Head.Size, expectedIndex)

@@ -128,7 +128,9 @@ func (f *Follower) appendPage(page *receivedPage) (response *protocol.EntriesRes
 		if response, err = f.trimPage(page, size); err != nil || (len(response.Entries) == 0 && response.Checkpoint.Size > size) {
 			return response, nil, err
 		}
-		decoded = nil
+		if decoded != nil {
+			decoded = decoded.Trim(f.log, response)
+		}
 	}
 	if decoded == nil {
 		invalid, err = f.store.Replay(response, directory.Commit{Sync: true})

@@ -81,7 +81,12 @@ func (l *Log) replayFile(replayed *contents, summary *segment) (isChained bool, 
 		return false, err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	data, err := io.ReadAll(file)
+	info, err := file.Stat()
+	if err != nil {
+		return false, err
+	}
+	data := make([]byte, info.Size())
+	_, err = io.ReadFull(file, data)
 	// After a process crash the last records may be in the page cache only.
 	if err := errors.Join(err, file.SyncData()); err != nil {
 		return false, err
