@@ -1,7 +1,7 @@
 # The size of the TypeScript bundle
 
-**Decision.** The whole SDK with its dependency is 39,966 bytes, minified by esbuild and gzipped, against a limit of 40,000. The package has short internal property names and source maps,
-its own SHA-256 and SHA-512, and no IndexedDB wrapper. No feature or error message was removed.
+**Decision.** The whole SDK with its dependencies is **42,654 bytes**, minified by esbuild and gzipped, against a target of 40,000. The package has short internal property names, source maps and no IndexedDB wrapper.
+A SHA-2 of our own met the target with 34 bytes to spare, and was withdrawn: every proof and signature depends on those hashes, so they come from an audited library.
 
 ## Problem
 
@@ -11,7 +11,7 @@ Confirmation, routing and edges took the bundle to 44,926 bytes, and the test's 
 
 | Change | Bytes saved by itself | Outcome |
 | --- | --- | --- |
-| `sha2.ts` for `@noble/hashes`, whose streaming classes and argument checks the SDK does not use | 2,634 | Kept |
+| `sha2.ts` for `@noble/hashes`, whose streaming classes and argument checks the SDK does not use | 2,634 | Withdrawn |
 | Short internal property names | 1,270 | Kept, for the members of classes and interfaces |
 | Also the names that occur in a platform's declarations, unless the SDK uses those | 225 more | Too easy to get wrong |
 | Also the fields of codecs | 740 more, at most | They appear in JSON and in error messages |
@@ -21,7 +21,6 @@ Confirmation, routing and edges took the bundle to 44,926 bytes, and the test's 
 | Loading the write path on demand | Not built | The total stays, and an offline page could not load it |
 
 With both libraries kept, short names and swc gave 42,464 bytes, and 41,432 without `idb`. So the limit and a library's SHA-2 exclude each other.
-A test compares both hashes with OpenSSL at every length below 600 bytes and at three longer ones, and the Go vectors cover them too.
 
 | CPU time in Node.js 20, three runs, µs | `@noble/hashes` | `sha2.ts` |
 | --- | --- | --- |
@@ -29,7 +28,7 @@ A test compares both hashes with OpenSSL at every length below 600 bytes and at 
 | SHA-256 of 4 KiB | 40; 43; 41 | 52; 52; 52 |
 | SHA-512 of 200 bytes | 12; 6; 5 | 247; 230; 250 |
 
-SHA-512 uses `BigInt`. It runs a few times for each attestation, and for a verification only if WebCrypto does not accept the signature.
+That SHA-512 used `BigInt`.
 
 ## What went wrong
 

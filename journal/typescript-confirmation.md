@@ -1,7 +1,7 @@
 # Confirmation, tabs and connections in the TypeScript SDK
 
 **Decision.** The TypeScript SDK follows the Go SDK's rules for confirmation, the relay, write order and routing. Its IndexedDB updates are optimistic, every change of a write starts from the stored entry,
-Node.js uses HTTP/2, and the first release's stored layouts are unchanged. The bundle grew from about 33 to 44.9 KB gzipped, so its test's limit went from 40 to 45 KB, until [typescript-bundle.md](typescript-bundle.md) restored it.
+Node.js uses HTTP/2, and the first release's stored layouts are unchanged. The bundle grew from about 33 to 44.9 KB gzipped, so its test's limit went from 40 to 45 KB, until [typescript-bundle.md](typescript-bundle.md) lowered it to 43.
 
 All figures are from one 32-core machine that other work shared.
 

@@ -1,5 +1,5 @@
+import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, encodeText, type Hex, hexToBytes } from "./bytes.js";
-import { sha256 } from "./sha2.js";
 
 /** The first byte of a tree hash's input, which separates the node types. */
 export const Prefix = { logLeaf: "00", logNode: "01", trieLeaf: "02", trieNode: "03", batchLeaf: "04", batchNode: "05" } as const;

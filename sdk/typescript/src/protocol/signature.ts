@@ -1,9 +1,9 @@
 import * as ed25519 from "@noble/ed25519";
+import { sha512 } from "@noble/hashes/sha2.js";
 import { BoundedMap } from "./bounded-map.js";
 import { bytesToHex, type Hex, hexToBytes } from "./bytes.js";
 import { check, tryCall } from "./check.js";
 import { hashBytes } from "./hash.js";
-import { sha512 } from "./sha2.js";
 
 ed25519.hashes.sha512 = sha512;
 
