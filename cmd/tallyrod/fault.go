@@ -50,6 +50,8 @@ func newFaultCommand() *cobra.Command {
 		newSubcommand("restore-old-disk", devnet.FaultRestoreOldDisk, "Kill nodes and restart them with earlier copies of their disks",
 			addDowntimeFlag, addTargetFlags, addDiskAgeFlag),
 		newSubcommand("full-disk", devnet.FaultFullDisk, "Fail every file write of nodes (Linux)", addDurationFlag, addTargetFlags),
+		newSubcommand("slow-disk", devnet.FaultSlowDisk, "Limit the disks of servers to 20 operations a second", addDurationFlag, addTargetFlags),
+		newSubcommand("planned-restart", devnet.FaultPlannedRestart, "Stop nodes with SIGTERM and restart them, one at a time", addDowntimeFlag, addTargetFlags),
 		newSubcommand("restart", devnet.FaultRestart, "Kill all nodes at once, then restart them", addDowntimeFlag))
 	command.Long = `Inject a fault, wait until it is over, and print what was observed. A fault
 that did not take effect is an error.
@@ -72,7 +74,11 @@ func addDowntimeFlag(set *pflag.FlagSet, fault *devnet.Fault) {
 }
 
 func addTargetFlags(set *pflag.FlagSet, fault *devnet.Fault) {
-	set.StringVar((*string)(&fault.Role), "role", string(deployment.RoleValidator), "`role` of the targets: validator, server (the leader first) or aggregator")
+	defaultRole := deployment.RoleValidator
+	if fault.Kind == devnet.FaultSlowDisk {
+		defaultRole = deployment.RoleServer
+	}
+	set.StringVar((*string)(&fault.Role), "role", string(defaultRole), "`role` of the targets: validator, server (the leader first), edge or aggregator")
 	set.IntVar(&fault.Count, "count", 1, "number of targets")
 	set.StringSliceVar(&fault.NodeNames, "nodes", nil, "`names` of the targets, such as server-2, instead of --role and --count")
 }

@@ -60,6 +60,9 @@ type Config struct {
 	fileSystem  vfs.FS
 }
 
+// SetFileSystem replaces the operating system's file system for the Raft log and the store.
+func (c *Config) SetFileSystem(fileSystem vfs.FS) { c.fileSystem = fileSystem }
+
 // WatchFile makes the replica read the configuration at path every second. A
 // higher MembershipVersion there replaces Peers and Voters without a restart, and Edges always applies.
 func (c *Config) WatchFile(path string) { c.watchedFile = path }

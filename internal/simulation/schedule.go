@@ -33,6 +33,10 @@ func sumFaultDurations(s *scenario.Scenario) (total time.Duration) {
 	return total
 }
 
+func needsProxies(s *scenario.Scenario) bool {
+	return slices.ContainsFunc(s.Faults, func(fault scenario.Fault) bool { return devnet.FaultKind(fault.Kind).NeedsProxies() })
+}
+
 // scheduleFaults starts each fault at its time. One that fails is reported by checkFaults and does not end the run.
 func (r *run) scheduleFaults(ctx context.Context, group *errgroup.Group, start time.Time) {
 	for _, fault := range r.Scenario.ListFaults() {
@@ -73,6 +77,9 @@ func (r *run) injectFault(ctx context.Context, fault scenario.Fault, hooks cheat
 	default:
 	}
 	event := &history.Fault{Kind: fault.Kind, Role: fault.Role, Count: fault.Count, Started: r.recorder.Now()}
+	if fault.Kind == scenario.FaultPlannedRestart {
+		event.Count = 1 // The checker must excuse no lost quorum.
+	}
 	scheduledEnd := event.Started + fault.Duration // an outage counts from before its injection, which takes time
 	observation, err := r.runFault(ctx, devnet.Fault{
 		Kind: kind, Duration: fault.Duration, Role: deployment.Role(fault.Role), Count: fault.Count,

@@ -140,7 +140,7 @@ func (r *run) startCluster(ctx context.Context, onUnexpectedExit func(error)) (e
 			Ledger: deployment.Ledger(s.Ledger), Plaintext: !s.TLS,
 			TickInterval: s.Servers.TickInterval, Retention: s.Retention,
 		},
-		OnUnexpectedExit: onUnexpectedExit,
+		ProxiesServers: needsProxies(s), OnUnexpectedExit: onUnexpectedExit,
 	})
 	return err
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/internal/simulation/linkfault"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -36,6 +37,8 @@ type Cluster struct {
 	OwnerKey, SigningKey *protocol.PrivateKey
 
 	supervisor *supervisor
+	// proxies is nil without Options.ProxiesServers.
+	proxies *linkfault.Network
 	// lifetime ends when Stop is called.
 	lifetime    context.Context
 	endLifetime context.CancelCauseFunc
@@ -122,6 +125,11 @@ func (c *Cluster) open(options Options) (err error) {
 	}
 	if c.SigningKey, err = d.LoadSigningKey(); err != nil {
 		return err
+	}
+	if options.ProxiesServers {
+		if err := c.startProxies(); err != nil {
+			return err
+		}
 	}
 	return c.openSupervisor(options)
 }

@@ -46,6 +46,16 @@ const (
 	FaultFullDisk FaultKind = "full_disk"
 	// FaultRestart is FaultKill for all nodes at once.
 	FaultRestart FaultKind = "restart"
+	// FaultPlannedRestart stops one target after the other with SIGTERM, and restarts it after Duration.
+	FaultPlannedRestart FaultKind = "planned_restart"
+	// FaultSlowDisk limits servers to 20 writes and syncs a second.
+	FaultSlowDisk FaultKind = "slow_disk"
+	// FaultDelay adds 200 ms to what servers send to their peers and clients, and FaultLoss drops 5% of it.
+	FaultDelay FaultKind = "delay"
+	FaultLoss  FaultKind = "loss"
+	// FaultOutboundCut and FaultInboundCut stop one direction of those connections.
+	FaultOutboundCut FaultKind = "outbound_cut"
+	FaultInboundCut  FaultKind = "inbound_cut"
 )
 
 // Scope selects from whom a partition cuts its targets off.
@@ -110,8 +120,10 @@ type Observation struct {
 
 // Validate checks the fields that do not depend on the cluster.
 func (f *Fault) Validate() error {
-	hasTargets := slices.Contains([]FaultKind{FaultPartition, FaultPause, FaultKill, FaultWipeDisk, FaultRestoreOldDisk, FaultFullDisk, FaultClockStep}, f.Kind)
-	needsDuration := slices.Contains([]FaultKind{FaultLedgerOutage, FaultLedgerFlood, FaultPartition, FaultBlockRoutes, FaultWithholdConfirmations, FaultPause, FaultFullDisk, FaultClockStep}, f.Kind)
+	hasTargets := f.Kind.isDegradation() ||
+		slices.Contains([]FaultKind{FaultPartition, FaultPlannedRestart, FaultPause, FaultKill, FaultWipeDisk, FaultRestoreOldDisk, FaultFullDisk, FaultClockStep}, f.Kind)
+	needsDuration := f.Kind.isDegradation() ||
+		slices.Contains([]FaultKind{FaultLedgerOutage, FaultLedgerFlood, FaultPartition, FaultBlockRoutes, FaultWithholdConfirmations, FaultPause, FaultFullDisk, FaultClockStep}, f.Kind)
 	roles := []deployment.Role{deployment.RoleValidator, deployment.RoleServer, deployment.RoleAggregator, deployment.RoleEdge}
 	switch {
 	case !hasTargets && !needsDuration && f.Kind != FaultFork && f.Kind != FaultRestart:
@@ -159,9 +171,11 @@ func (c *Cluster) Inject(ctx context.Context, fault Fault) (Observation, error) 
 	defer context.AfterFunc(c.lifetime, func() { cancel(errClusterStopped) })()
 	disrupt, isProcessFault := map[FaultKind]faultFunction{
 		FaultPause: c.pauseNodes, FaultKill: c.killNodes, FaultRestart: c.killNodes, FaultWipeDisk: c.wipeDisks,
-		FaultRestoreOldDisk: c.restoreOldDisks, FaultFullDisk: c.fillDisks,
+		FaultRestoreOldDisk: c.restoreOldDisks, FaultFullDisk: c.fillDisks, FaultPlannedRestart: c.restartInTurn,
 	}[fault.Kind]
-	if !isProcessFault {
+	if fault.Kind.isDegradation() {
+		disrupt = c.degradeServers
+	} else if !isProcessFault {
 		return c.Controller.Inject(ctx, fault)
 	}
 	return runFault(ctx, fault, func(ctx context.Context, fault *Fault, observation *Observation) error {

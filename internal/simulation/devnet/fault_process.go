@@ -111,6 +111,32 @@ func (c *Cluster) killNodes(ctx context.Context, fault *Fault, targets []*proces
 	return fmt.Sprintf("the processes died of SIGKILL and stayed down for %s", fault.Duration), wait.Sleep(ctx, fault.Duration)
 }
 
+func (c *Cluster) restartInTurn(ctx context.Context, fault *Fault, targets []*process) (string, error) {
+	fault.notifyStart()
+	for _, p := range targets {
+		if p.hasExited() {
+			return "", fmt.Errorf("no effect: %w", p.describeExit())
+		}
+		p.isExitExpected.Store(true)
+		p.sendSignal(syscall.SIGTERM)
+		select {
+		case <-p.exited:
+		case <-time.After(readyTimeout):
+			p.kill()
+		}
+		if !p.command.ProcessState.Success() {
+			return "", p.describeExit()
+		}
+		if err := wait.Sleep(ctx, fault.Duration); err != nil {
+			return "", err
+		}
+		if err := c.startNodes(ctx, []*deployment.Node{p.node}); err != nil {
+			return "", err
+		}
+	}
+	return "each process exited with status 0, and was ready before the next one stopped", nil
+}
+
 func (c *Cluster) fillDisks(ctx context.Context, fault *Fault, targets []*process) (string, error) {
 	logOffsets := map[*process]int64{}
 	for _, p := range targets {

@@ -41,6 +41,8 @@ type Options struct {
 	// AggregatorGroupCount is the number of groups, each of AggregatorGroupSize (default 4) aggregators.
 	AggregatorGroupCount, AggregatorGroupSize int
 	deployment.Settings
+	// ProxiesServers passes every connection to a server through this process, which costs CPU time and two open files each.
+	ProxiesServers bool
 
 	// OnUnexpectedExit is called when a node exits although no fault explains
 	// it. The error quotes the node's log. It must not block.

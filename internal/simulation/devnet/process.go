@@ -83,7 +83,11 @@ func (s *supervisor) startProcess(n *deployment.Node) (*process, error) {
 		return nil, err
 	}
 	p.logOffset = p.getLogSize()
-	p.command = exec.Command(s.options.Executable, string(n.Role), "--config", n.ConfigPath())
+	configPath := n.ConfigPath()
+	if s.options.ProxiesServers && n.Role == deployment.RoleServer {
+		configPath = filepath.Join(n.Directory, proxiedConfigFileName)
+	}
+	p.command = exec.Command(s.options.Executable, string(n.Role), "--config", configPath)
 	p.command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(getMaxProcs(n.Role)))
 	p.command.SysProcAttr = s.watchdog.getGroupAttributes()
 	// Hiding the *os.File makes exec copy through a pipe, so a node with a full disk can still log.

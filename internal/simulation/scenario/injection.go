@@ -24,13 +24,20 @@ const (
 	FaultLedgerOutage   FaultKind = "ledger_outage"
 	FaultLedgerFlood    FaultKind = "ledger_flood"
 	FaultRestartCluster FaultKind = "restart_cluster"
+	FaultPlannedRestart FaultKind = "planned_restart"
+	FaultSlowDisk       FaultKind = "slow_disk"
+	FaultDelay          FaultKind = "delay"
+	FaultLoss           FaultKind = "loss"
+	FaultOutboundCut    FaultKind = "outbound_cut"
+	FaultInboundCut     FaultKind = "inbound_cut"
 	// FaultWithholdConfirmations is a fault, because an honest provider's outage looks the same.
 	FaultWithholdConfirmations FaultKind = "withhold_confirmations"
 )
 
 var (
-	nodeFaultKinds = []FaultKind{FaultPartition, FaultPause, FaultKill, FaultWipeDisk, FaultRestoreOldDisk, FaultFullDisk, FaultClockStep}
-	faultKinds     = append([]FaultKind{FaultFork, FaultLedgerOutage, FaultLedgerFlood, FaultRestartCluster, FaultWithholdConfirmations}, nodeFaultKinds...)
+	serverFaultKinds = []FaultKind{FaultSlowDisk, FaultDelay, FaultLoss, FaultOutboundCut, FaultInboundCut}
+	nodeFaultKinds   = append([]FaultKind{FaultPartition, FaultPause, FaultKill, FaultWipeDisk, FaultRestoreOldDisk, FaultFullDisk, FaultClockStep, FaultPlannedRestart}, serverFaultKinds...)
+	faultKinds       = append([]FaultKind{FaultFork, FaultLedgerOutage, FaultLedgerFlood, FaultRestartCluster, FaultWithholdConfirmations}, nodeFaultKinds...)
 )
 
 // HasRole reports whether a fault of this kind hits some nodes of one role.
@@ -54,7 +61,7 @@ type Fault struct {
 	// Every repeats the fault until the load ends.
 	Every Period `yaml:"every"`
 	Role  Role   `yaml:"role"`
-	// Count is the number of nodes that are hit at once.
+	// Count is the number of nodes that are hit at once, or in turn by a planned restart.
 	Count    int           `yaml:"count"`
 	Duration time.Duration `yaml:"duration"`
 	// Depth is that of a fork.

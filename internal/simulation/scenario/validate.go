@@ -201,6 +201,10 @@ func (s *Scenario) validateFault(fault *Fault) error {
 		return fmt.Errorf("role and count do not apply to kind %s", fault.Kind)
 	case fault.Kind == FaultClockStep && cmp.Or(fault.Role, RoleValidator) != RoleValidator:
 		return fmt.Errorf("role is %s; kind %s applies to validators", fault.Role, fault.Kind)
+	case slices.Contains(serverFaultKinds, fault.Kind):
+		if fault.Role = cmp.Or(fault.Role, RoleServer); fault.Role != RoleServer {
+			return fmt.Errorf("role is %s; kind %s applies to servers", fault.Role, fault.Kind)
+		}
 	case fault.Kind == FaultFork && fault.Duration != 0:
 		return errors.New("duration does not apply to kind fork; its depth determines it")
 	case fault.Kind == FaultFork:
@@ -208,7 +212,9 @@ func (s *Scenario) validateFault(fault *Fault) error {
 		maxDepth := int(s.Ledger.ConfirmationDepth) - 1
 		return cmp.Or(checkRange("depth", fault.Depth.Min, 1, maxDepth), checkRange("depth", fault.Depth.Max, 1, maxDepth))
 	}
-	fault.Duration = cmp.Or(fault.Duration, defaultFaultDuration)
+	if fault.Kind != FaultPlannedRestart {
+		fault.Duration = cmp.Or(fault.Duration, defaultFaultDuration)
+	}
 	if err := checkRange("duration", fault.Duration, 0, maxDuration); err != nil || !fault.Kind.HasRole() {
 		return err
 	}
