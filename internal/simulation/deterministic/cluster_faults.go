@@ -20,6 +20,8 @@ const (
 	clusterPartition    clusterFault = "replica partition"
 	clusterPause        clusterFault = "replica pause"
 	clusterSlowDisk     clusterFault = "slow replica disk"
+	clusterSlowLink     clusterFault = "slow replica link"
+	clusterLossyLink    clusterFault = "lossy replica link"
 	clusterClockStep    clusterFault = "replica clock step"
 	clusterBitFlip      clusterFault = "replica bit flip"
 	clusterBadSignature clusterFault = "wrong signature check"
@@ -28,13 +30,17 @@ const (
 
 var clusterFaultKinds = []clusterFault{
 	clusterPowerLoss, clusterPlannedStop, clusterBlackout, clusterDiskLoss, clusterPartition, clusterPause, clusterSlowDisk, clusterClockStep, clusterBitFlip,
-	clusterBadSignature, clusterRoleChange,
+	clusterBadSignature, clusterRoleChange, clusterSlowLink, clusterLossyLink,
 }
 
 // replicaFaults is the state of the faults of one replica.
 type replicaFaults struct {
 	clockOffsetMillis, diskDelayMillis uint64
 	backups                            []serverDisk
+	// sendDelayMillis and lossRate apply to the messages for other replicas, which sentCount and lostCount count.
+	sendDelayMillis      uint64
+	lossRate             float64
+	sentCount, lostCount uint32
 	// hasLostDisk counts the replica against assumption A5 until it has recovered and synced.
 	hasLostDisk bool
 	// flipsTick and flipsHead make the next result wrong: the stored tick, or only the head that is computed for it.
@@ -86,7 +92,17 @@ func (c *cluster) transmit(from, to *serverReplica, route string, data []byte, r
 			return
 		}
 	}
-	c.world.send(from.process, to.process, receive)
+	switch from.sentCount++; {
+	case from.lossRate > 0 && c.world.drawChance(from.lossRate):
+		from.lostCount++
+	case from.sendDelayMillis > 0:
+		c.world.scheduleOn(to.process, from.sendDelayMillis, func() { c.world.send(from.process, to.process, receive) })
+	default:
+		c.world.send(from.process, to.process, receive)
+	}
+	if from.lostCount > 0 && from.isRunning {
+		from.replication.RecordSegments(to.key, from.sentCount, from.lostCount)
+	}
 }
 
 // isConnected reports whether a call between two replicas can succeed.
@@ -183,6 +199,12 @@ func (c *cluster) injectFault(kind clusterFault, durationMillis uint64) {
 	case clusterSlowDisk:
 		r.diskDelayMillis = w.drawBetween(10, 300)
 		w.scheduleMillis(durationMillis, func() { r.diskDelayMillis = 0 })
+	case clusterSlowLink:
+		r.sendDelayMillis = w.drawBetween(10, 300)
+		w.scheduleMillis(durationMillis, func() { r.sendDelayMillis = 0 })
+	case clusterLossyLink:
+		r.lossRate = drawElement(w.random, 0.05, 0.3)
+		w.scheduleMillis(durationMillis, func() { r.lossRate = 0 })
 	case clusterClockStep:
 		r.clockOffsetMillis = w.drawBetween(0, 2*maxClockStepMillis)
 	case clusterBitFlip:
