@@ -39,7 +39,7 @@ type Config struct {
 	Edges protocol.EdgeList `yaml:"edges,omitempty"`
 	// TickInterval is the minimum time between two batches (default 6 ms).
 	TickInterval time.Duration `yaml:"tick_interval,omitempty"`
-	// ElectionTimeout is the minimum time without a leader before an election (default 300 ms).
+	// ElectionTimeout is the longest silence of a leader before an election (default 300 ms). Usually a third of it suffices.
 	ElectionTimeout time.Duration `yaml:"election_timeout,omitempty"`
 	// MinWriteRate is the number of writes a second that the cluster takes however far the aggregators lag (default 100).
 	MinWriteRate int `yaml:"min_write_rate,omitempty"`
