@@ -3,6 +3,7 @@ package edge
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
@@ -17,6 +18,8 @@ const (
 	// maxDeferredTicks is for how many tick intervals the transport leaves requests to a tick that is late.
 	maxDeferredTicks = 4
 )
+
+var sharedPendingKeys = int64(sequencing.SharedKeysPerCore * runtime.GOMAXPROCS(0))
 
 // readCall is an admitted read.
 type readCall struct {
@@ -36,7 +39,7 @@ func (e *edge) admitRead(call *inbound.Call, takesConfirmation bool) {
 		call.Fail(err)
 	case keyCount > protocol.MaxReadKeys: // It is a batch by itself.
 		e.forwardRead(read)
-	case !e.pendingKeys.Reserve(call.GetConnectionID(), keyCount, maxPendingKeys, maxPendingKeys):
+	case !e.pendingKeys.Reserve(call.GetConnectionID(), keyCount, maxPendingKeys, sharedPendingKeys):
 		e.metrics.overloads.Inc()
 		call.Fail(errOverloaded)
 	default:

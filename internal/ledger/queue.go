@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -81,6 +82,7 @@ func (q *callQueue) runCall(ctx context.Context, call func() time.Duration) erro
 	defer func() { <-q.head }()
 	q.share.turn <- struct{}{}
 	defer func() { <-q.share.turn }()
+	runtime.Gosched() // A goroutine inherits the time slice of the one that wakes it, so the waiting calls would keep a core from consensus.
 	usedTime := min(call(), queueTimeBurst)
 	if delay := q.share.budget.ReserveN(time.Now(), int(usedTime.Microseconds())).Delay(); delay > time.Millisecond {
 		_ = wait.Sleep(ctx, delay) // the call is complete either way

@@ -23,6 +23,8 @@ const (
 )
 
 var (
+	sharedPendingKeys = int64(sequencing.SharedKeysPerCore * runtime.GOMAXPROCS(0))
+
 	errOverloaded = protocol.Errorf(protocol.CodeOverloaded, "this replica has too many unanswered requests")
 	// errDelegated is not CodeOverloaded, which would make a client reduce its calls to the other replicas too.
 	errDelegated = protocol.Errorf(protocol.CodeUnavailable, "this replica leaves reads and writes to the other replicas")
@@ -58,11 +60,14 @@ func (r *replica) refuseOverload(call *inbound.Call) {
 
 // reserveKeys reports whether read is admitted.
 func (r *replica) reserveKeys(read *readCall) bool {
-	limit := int64(maxPendingKeys)
+	limit, sharedLimit := int64(maxPendingKeys), sharedPendingKeys
 	if r.sequencer.getStatus().Admission != sequencing.AdmitAll {
 		limit = maxSheddingKeys
 	}
-	return r.pendingKeys.Reserve(read.call.GetConnectionID(), int64(read.keyCount), limit, limit)
+	if read.call.IsFromRegisteredNode() {
+		sharedLimit = limit
+	}
+	return r.pendingKeys.Reserve(read.call.GetConnectionID(), int64(read.keyCount), limit, sharedLimit)
 }
 
 // reserveWrite sets the cost of write, and reports whether it is admitted.

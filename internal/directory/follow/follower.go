@@ -22,6 +22,9 @@ const (
 	listingRetryInterval = 250 * time.Millisecond
 )
 
+// journalTiming lets a value of the largest size arrive before a second source is asked for it.
+var journalTiming = Timing{PollMillis: bulkTiming.PollMillis, HedgeMillis: 600}
+
 // EntryTiming makes pages of entries large enough to share a signature batch and an fsync.
 var EntryTiming = Timing{PollMillis: 50, HedgeMillis: 100}
 
@@ -88,7 +91,7 @@ func NewFollower(network *Network, log *protocol.Log, store *directory.Store, va
 	f.size.Store(store.Size())
 	f.entries = &Transfer{Network: network, Name: "entries", Timing: EntryTiming, GetDemand: f.getEntryDemand, Fetch: f.fetchEntries, CanSkip: f.canSkipEntries}
 	f.hashes = &Transfer{Network: network, Name: "log hashes", Timing: bulkTiming, GetDemand: f.getHashDemand, Fetch: f.fetchHashes}
-	f.journal = &Transfer{Network: network, Name: "values", Timing: bulkTiming, GetDemand: f.getJournalDemand, Fetch: f.fetchJournal, CanSkip: f.canSkipJournal}
+	f.journal = &Transfer{Network: network, Name: "values", Timing: journalTiming, GetDemand: f.getJournalDemand, Fetch: f.fetchJournal, CanSkip: f.canSkipJournal}
 	f.journal.GetUpstream = f.getValueUpstream
 	f.listedValues = &Transfer{Network: network, Name: "listed values", Timing: bulkTiming, GetDemand: f.getListedValueDemand, Fetch: f.fetchListedValues}
 	return f

@@ -11,12 +11,12 @@ type Quota struct {
 }
 
 // Reserve reports whether connection gets amount more. It may hold no more than then remains of limit, and while the
-// total exceeds sharedLimit, no more than an equal part of that. An empty quota admits any request.
+// total exceeds sharedLimit, no more than an equal part of that, or 1. An empty quota admits any request.
 func (q *Quota) Reserve(connection uint64, amount, limit, sharedLimit int64) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	own := q.amounts[connection] + amount
-	if q.total > 0 && own > limit-q.total-amount || q.total > sharedLimit && own > sharedLimit/int64(len(q.amounts)+1) {
+	if q.total > 0 && own > limit-q.total-amount || q.total > sharedLimit && own > max(1, sharedLimit/int64(len(q.amounts)+1)) {
 		return false
 	}
 	if q.amounts == nil {

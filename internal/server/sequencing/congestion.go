@@ -14,13 +14,15 @@ const (
 	maxShareFactor = 64
 	// The logarithm of the factor rises by factorStep for a tick that is not late. It falls by latePenalty
 	// such steps for a late one, times the ratio of its latency to the threshold, up to maxLateRatio.
-	factorStep   = 0.015
-	latePenalty  = 6
+	factorStep   = 0.01
+	latePenalty  = 12
 	maxLateRatio = 3
 	// A tick is late after one tick interval more than lateRatio times the baseline.
 	lateRatio = 1.5
 	// Each tick moves the baseline toward its latency by one part in baselineDivisor, so it follows the median.
 	baselineDivisor = 32
+	// Its limit rises more slowly, because the heavy flows of other replicas are unknown.
+	maxBaselineDivisor = 2048
 	// A queue's report of a heavy flow holds for reportDuration.
 	reportDuration = 250 * time.Millisecond
 )
@@ -32,7 +34,7 @@ type ShareController struct {
 
 	mutex  sync.Mutex
 	factor float64
-	// baseline is the latency without heavy flows. While they may be its cause, it stays within maxBaseline.
+	// baseline is the latency without heavy flows. maxBaseline does not rise while they may be the cause of a delay.
 	baseline, maxBaseline time.Duration
 	// These follow the last flow that was heavy, that was so beside light clients, and that had to wait.
 	heavyExpiry, sharingExpiry, limitingExpiry time.Duration
@@ -67,17 +69,14 @@ func (c *ShareController) RecordLatency(now, latency time.Duration) {
 		step = c.baseline / 4
 	}
 	c.baseline += min(max(latency-c.baseline, -step), step)
-	if now >= c.heavyExpiry {
-		c.maxBaseline = c.baseline
-		c.factor = math.Pow(c.factor, 1-factorStep/4)
-		return
-	}
 	isLimiting := now < c.limitingExpiry
-	if isLimiting && c.factor == minShareFactor {
-		c.maxBaseline = c.baseline
+	if now >= c.heavyExpiry || (isLimiting && c.factor == minShareFactor) {
+		c.maxBaseline += c.maxBaseline / maxBaselineDivisor
 	}
 	c.baseline, c.maxBaseline = min(c.baseline, c.maxBaseline), min(c.maxBaseline, c.baseline*5/4)
 	switch ratio := float64(latency) / (lateRatio*float64(c.baseline) + float64(c.tickInterval)); {
+	case now >= c.heavyExpiry:
+		c.factor = math.Pow(c.factor, 1-factorStep/4)
 	case now >= c.sharingExpiry:
 	case ratio > 1:
 		c.factor = max(c.factor*math.Exp(-latePenalty*factorStep*min(ratio, maxLateRatio)), minShareFactor)

@@ -12,6 +12,8 @@ import (
 const (
 	// DefaultShareRate is in units of cost a second. A key that is read costs 1.
 	DefaultShareRate = 40_000
+	// Beyond SharedKeysPerCore unanswered keys, which are about 60 ms of work, the connections of a node hold equal parts.
+	SharedKeysPerCore = 4096
 	// writeCost is that of one write, or of pacedWriteBytes of a request if that is more.
 	writeCost = 8
 	// A flow may be shareBurst ahead of its rate. One request puts it at most maxShareDebt ahead.

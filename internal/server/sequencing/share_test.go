@@ -64,7 +64,7 @@ func TestLateStepDoesNotDelayAFlowWithinItsShare(t *testing.T) {
 
 // The cluster works off its backlog at capacity units a second, and each tick waits for that backlog.
 func TestGreedyFlowGetsTheSpareCapacityOfAnyCluster(t *testing.T) {
-	const requestCost, phaseDuration = 64, 20 * time.Second
+	const requestCost, phaseDuration = 64, time.Minute
 	for _, capacity := range []int{DefaultShareRate / 4, DefaultShareRate, 10 * DefaultShareRate} {
 		q, now := newTestQueue(), time.Duration(0)
 		for _, distance := range []time.Duration{10 * time.Millisecond, 100 * time.Millisecond, 10 * time.Millisecond} {

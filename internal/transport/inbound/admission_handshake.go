@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -13,14 +14,20 @@ import (
 // handshakeQueueTimeout is how long a ClientHello waits for its key exchange.
 const handshakeQueueTimeout = time.Second
 
+// unstartedConnsPerSlot keeps a burst of connections in the accept queue, and out of the scheduler's, where it would delay every goroutine.
+const unstartedConnsPerSlot = 32
+
 var errHandshakeBacklog = errors.New("the queue of TLS handshakes is too long")
 
 // handshakeQueue bounds the key exchanges that run at once, so that open connections keep their
 // share of the cores. It serves source addresses in turn, and each one's newest handshake first:
 // in arrival order, an overloaded server would work only for clients that have already timed out.
 type handshakeQueue struct {
-	mutex     sync.Mutex
-	freeSlots int
+	mutex      sync.Mutex
+	freeSlots  int
+	hasOneCore bool
+	// unstarted has a token for each accepted connection whose goroutine has yet to run.
+	unstarted chan struct{}
 	// rotation holds each *handshakeSource of sources, the next to be served first.
 	rotation list.List
 	sources  map[netip.Prefix]*handshakeSource
@@ -34,7 +41,10 @@ type handshakeSource struct {
 }
 
 func newHandshakeQueue(slotCount int) *handshakeQueue {
-	return &handshakeQueue{freeSlots: slotCount, sources: map[netip.Prefix]*handshakeSource{}}
+	return &handshakeQueue{
+		freeSlots: slotCount, unstarted: make(chan struct{}, slotCount*unstartedConnsPerSlot),
+		hasOneCore: runtime.GOMAXPROCS(0) == 1, sources: map[netip.Prefix]*handshakeSource{},
+	}
 }
 
 // getSourcePrefix returns an IPv4 address, or the /64 network that one IPv6 subscriber controls.
@@ -49,6 +59,9 @@ func (q *handshakeQueue) acquireSlot(ctx context.Context, prefix netip.Prefix) e
 	if q.freeSlots > 0 {
 		q.freeSlots--
 		q.mutex.Unlock()
+		if q.hasOneCore {
+			runtime.Gosched() // The others would otherwise wait in the scheduler's queue, oldest first.
+		}
 		return nil
 	}
 	source := q.sources[prefix]
@@ -62,6 +75,7 @@ func (q *handshakeQueue) acquireSlot(ctx context.Context, prefix netip.Prefix) e
 
 	select {
 	case <-granted:
+		runtime.Gosched() // A goroutine inherits the time slice of the one that wakes it, so the waiters would keep a core from all others.
 		return nil
 	case <-ctx.Done():
 	case <-time.After(handshakeQueueTimeout):

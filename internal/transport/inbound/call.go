@@ -30,6 +30,7 @@ type Call struct {
 	oneWay        bool
 	blocking      bool
 	finished      atomic.Bool
+	isOverloaded  atomic.Bool
 	// deliverResponse, if set, takes the response in place of conn.
 	deliverResponse func(status uint16, body []byte)
 }
@@ -68,7 +69,9 @@ func (c *Call) sendResponse(status uint16, body []byte) {
 // otherwise CodeInternal.
 func (c *Call) Fail(err error) {
 	if c.finish() {
-		c.sendResponse(encodeError(err))
+		status, body := encodeError(err)
+		c.isOverloaded.Store(status == uint16(protocol.CodeOverloaded))
+		c.sendResponse(status, body)
 	}
 }
 

@@ -39,6 +39,7 @@ type serverConn struct {
 	http2Handlers sync.RWMutex
 
 	stream       *framing.FrameWriter // nil before the upgrade
+	overload     streamOverload
 	httpResponse httpResponse
 
 	inline *inlineState // nil if Go's poller serves the connection
@@ -62,18 +63,26 @@ func isTransientAcceptError(err error) bool {
 }
 
 func (s *Server) startConn(ctx context.Context, socket net.Conn) {
+	if conn := s.addConn(ctx, socket); conn != nil {
+		s.handshakes.unstarted <- struct{}{}
+		go conn.serve()
+	}
+}
+
+// addConn closes socket and returns nil unless it is admitted.
+func (s *Server) addConn(ctx context.Context, socket net.Conn) *serverConn {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.admitConn() {
 		_ = socket.Close()
-		return
+		return nil
 	}
 	conn := &serverConn{Conn: socket, socket: socket, id: lastConnID.Add(1), server: s, httpResponse: httpResponse{ready: make(chan struct{}, 1)}, betweenRequests: true}
 	// A peer's messages are on the critical path of a commit, so they are not polled in batches.
 	if !s.options.PeersOnly && s.attachPoller(ctx, conn) != nil {
 		s.overloadCount.Add(1)
 		_ = socket.Close()
-		return
+		return nil
 	}
 	conn.ctx, conn.cancel = context.WithCancel(ctx)
 	conn.stopClosing = context.AfterFunc(conn.ctx, func() {
@@ -83,10 +92,11 @@ func (s *Server) startConn(ctx context.Context, socket net.Conn) {
 	s.conns[conn] = struct{}{}
 	conn.markActive()
 	s.goroutines.Add(1)
-	go conn.serve()
+	return conn
 }
 
 func (c *serverConn) serve() {
+	<-c.server.handshakes.unstarted
 	wait.GrowStack()
 	switch applicationProtocol, err := c.runHandshake(); {
 	case err != nil:

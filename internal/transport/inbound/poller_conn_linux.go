@@ -47,6 +47,8 @@ type polledConn struct {
 	reading, writing direction
 	// drained says that the last read emptied the socket, so the next one waits for an event first.
 	drained bool
+	// onDrained, if set, runs once before that wait.
+	onDrained func()
 	// idle has a value once the reader has handled all data that the last event announced.
 	idle chan struct{}
 	// hasReader says that PollRequests waits for idle: the connection is a stream, or has not started its first call.
@@ -129,7 +131,20 @@ func (c *polledConn) Read(buffer []byte) (int, error) {
 	return 0, nil
 }
 
+// runWhenDrained makes the reader call function once it has read all that has arrived.
+func (c *serverConn) runWhenDrained(function func()) {
+	if c.inline != nil {
+		c.inline.socket.onDrained = function
+	}
+}
+
 func (c *polledConn) waitUntilReadable() {
+	if c.onDrained != nil {
+		hadReader := c.hasReader.Swap(false)
+		c.onDrained()
+		c.onDrained = nil
+		c.hasReader.Store(hadReader)
+	}
 	if len(c.reading.ready) == 0 {
 		wait.Notify(c.idle)
 	}

@@ -35,3 +35,5 @@ func (*serverConn) markStarted() {}
 func (*serverConn) markStream() {}
 
 func (*serverConn) respondInline(uint16, []byte) bool { return false }
+
+func (*serverConn) runWhenDrained(func()) {}

@@ -49,6 +49,7 @@ func (c *serverConn) throttleRefusals() {
 // serveFrame reads and dispatches one frame. An error ends the connection; a
 // refused call does not.
 func (c *serverConn) serveFrame(reader *bufio.Reader) error {
+	c.expireOverload(reader)
 	header, err := framing.ReadFrameHeader(reader)
 	if err != nil {
 		return err
@@ -61,7 +62,7 @@ func (c *serverConn) serveFrame(reader *bufio.Reader) error {
 		return err
 	}
 	size := int(header.PayloadBytes)
-	call, err := c.server.startCall(c, name, size)
+	call, err := c.startStreamCall(name, size)
 	_, _ = reader.Discard(len(name)) // cannot fail after Peek
 	if err != nil {
 		return c.refuseFrame(reader, header, size, err)
@@ -75,6 +76,7 @@ func (c *serverConn) serveFrame(reader *bufio.Reader) error {
 		return c.refuseFrame(reader, header, size-consumed, err)
 	}
 	call.route.handler(call)
+	c.recordHandlerResult(call, size)
 	if call.oneWay && !call.blocking {
 		call.finish()
 	}
