@@ -23,6 +23,8 @@ type options struct {
 	rate                                     float64
 	duration                                 time.Duration
 	connectionCount, maxCalls                int
+	shardIndex, shardCount                   int
+	startTime                                time.Time
 	skipsPreload                             bool
 	processes                                processGroups
 }
@@ -53,6 +55,9 @@ func main() {
 	flag.IntVar(&o.connectionCount, "connections", 18, "gRPC connections to a peer, unless the scenario has independent clients")
 	flag.IntVar(&o.maxCalls, "max-calls", 1024, "reads, and writes, in flight to a peer; at most 250 for immudb")
 	flag.BoolVar(&o.skipsPreload, "skip-preload", false, "use the keys that an earlier run left in a peer")
+	flag.IntVar(&o.shardCount, "shard-count", 1, "processes that divide a peer's clients, keys and traffic among them")
+	flag.IntVar(&o.shardIndex, "shard-index", 0, "which of those this process is, from 0")
+	flag.TextVar(&o.startTime, "start-time", time.Time{}, "RFC 3339 `time` at which a peer's load starts (default: after the preload)")
 	flag.Parse()
 	if err := run(context.Background(), o); err != nil {
 		fmt.Fprintln(os.Stderr, "peers:", err)
@@ -89,9 +94,11 @@ func run(ctx context.Context, o options) error {
 }
 
 func (o *options) loadScenario() (*scenario.Scenario, error) {
-	if o.address == "" || len(o.processes) == 0 || min(o.connectionCount, o.maxCalls) < 1 {
-		return nil, fmt.Errorf("expected -address, -pids, and positive -connections and -max-calls; got %q, %q, %d and %d",
-			o.address, o.processes, o.connectionCount, o.maxCalls)
+	if o.address == "" || min(o.connectionCount, o.maxCalls) < 1 {
+		return nil, fmt.Errorf("expected -address, and positive -connections and -max-calls; got %q, %d and %d", o.address, o.connectionCount, o.maxCalls)
+	}
+	if o.shardIndex < 0 || o.shardIndex >= o.shardCount || o.shardCount > 1 && o.system == "tallyrod" {
+		return nil, fmt.Errorf("-shard-index is %d of %d; expected an index below the count, and 'tallyrod load' for shards of Tallyrod", o.shardIndex, o.shardCount)
 	}
 	s, err := scenario.Load(o.scenarioPath)
 	if err != nil {
@@ -102,6 +109,12 @@ func (o *options) loadScenario() (*scenario.Scenario, error) {
 		s.Readers.ReadsPerSecond *= scale
 		s.Publishers.WritesPerSecond *= scale
 	}
+	for _, count := range []*int{&s.Keys.Count, &s.Readers.Count, &s.Publishers.Count} {
+		*count /= o.shardCount
+	}
+	s.Readers.ReadsPerSecond /= float64(o.shardCount)
+	s.Publishers.WritesPerSecond /= float64(o.shardCount)
+	s.Seed += uint64(o.shardIndex)
 	s.Duration, s.Transport = cmp.Or(o.duration, s.Duration), cmp.Or(client.Transport(o.transport), s.Transport)
 	return s, s.Validate()
 }

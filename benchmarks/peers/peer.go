@@ -31,6 +31,8 @@ type session interface {
 type peerClient struct {
 	workload   load.Workload
 	valueBytes int
+	// keyPrefix separates the keys of the shards.
+	keyPrefix string
 	// maxCalls delays the schedule of an overloaded peer. Latency still counts from the scheduled time.
 	maxCalls int
 	// readers and writers are one pool unless the clients are independent.
@@ -47,6 +49,9 @@ func measurePeer(
 		return nil, fmt.Errorf("scenario %s must have one value size of at least %d bytes, no missing keys and no deletes", s.Name, seedBytes)
 	}
 	p := &peerClient{workload: load.NewWorkload(s), valueBytes: sizes[0].Size, maxCalls: o.maxCalls, revisions: make([]atomic.Uint64, s.Keys.Count)}
+	if o.shardCount > 1 {
+		p.keyPrefix = fmt.Sprint(o.shardIndex, "/")
+	}
 	p.writers = &sessionPool{open: open}
 	defer p.writers.close()
 	p.readers = p.writers
@@ -66,7 +71,10 @@ func measurePeer(
 			return nil, fmt.Errorf("preload: %w", err)
 		}
 	}
-	if isIndependent {
+	if !o.startTime.IsZero() && time.Now().After(o.startTime) {
+		return nil, fmt.Errorf("the preload ended %s after -start-time", time.Since(o.startTime))
+	}
+	if time.Sleep(time.Until(o.startTime)); isIndependent {
 		p.readers.scheduleExpiries(time.Now(), s.Readers.SessionDuration)
 	}
 	return p.measureLoad(ctx, o)
@@ -138,7 +146,7 @@ func (p *peerClient) generateValue(keyIndex int, seed uint64) []byte {
 }
 
 func (p *peerClient) writeKey(ctx context.Context, keyIndex int) error {
-	key, previous := p.workload.FormatKey(keyIndex), p.revisions[keyIndex].Load()
+	key, previous := p.keyPrefix+p.workload.FormatKey(keyIndex), p.revisions[keyIndex].Load()
 	var revision uint64
 	err := p.writers.callSession(ctx, func(writer session) (err error) {
 		revision, err = writer.putValue(ctx, key, p.generateValue(keyIndex, rand.Uint64()))
@@ -153,7 +161,7 @@ func (p *peerClient) writeKey(ctx context.Context, keyIndex int) error {
 
 // readKey fails unless the value was written to the key and is no older than any completed call's.
 func (p *peerClient) readKey(ctx context.Context, keyIndex int) error {
-	key, previous := p.workload.FormatKey(keyIndex), p.revisions[keyIndex].Load()
+	key, previous := p.keyPrefix+p.workload.FormatKey(keyIndex), p.revisions[keyIndex].Load()
 	var value []byte
 	var revision uint64
 	err := p.readers.callSession(ctx, func(reader session) (err error) {
