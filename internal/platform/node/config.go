@@ -34,6 +34,8 @@ type Config struct {
 	Plaintext bool `yaml:"plaintext,omitempty"`
 	// MaxConnections bounds the open connections of ListenAddress (default 16,384).
 	MaxConnections uint32 `yaml:"max_connections,omitempty"`
+	// RepeatMLKEM is inbound.ServerOptions.RepeatsMLKEM, which says why it is off by default.
+	RepeatMLKEM bool `yaml:"repeat_mlkem,omitempty"`
 	// Certificates are served to browsers, selected by SNI name.
 	Certificates []CertificateConfig `yaml:"certificates,omitempty"`
 	// Peers may use the peer port. An entry for this node's own key is ignored.

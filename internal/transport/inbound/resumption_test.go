@@ -37,7 +37,7 @@ func newTLSServer(t testing.TB) (server *Server) {
 }
 
 // runSession returns the state of a connection on which the client has received its ticket.
-func runSession(t *testing.T, server *Server, config *tls.Config) (tls.ConnectionState, error) {
+func runSession(t testing.TB, server *Server, config *tls.Config) (tls.ConnectionState, error) {
 	clientSocket, serverSocket := net.Pipe()
 	defer clientSocket.Close()
 	go func() {
@@ -72,6 +72,21 @@ func TestResumptionOmitsMLKEMOnlyAfterOneOnTheSameDay(t *testing.T) {
 		server.options.RepeatsMLKEM = true
 		expectSession("RepeatsMLKEM", true, tls.X25519MLKEM768)
 	})
+}
+
+// BenchmarkHandshake measures the client and the server together.
+func BenchmarkHandshake(b *testing.B) {
+	for _, name := range []string{"full", "resumed_with_mlkem", "resumed"} {
+		b.Run(name, func(b *testing.B) {
+			server := newTLSServer(b)
+			server.options.RepeatsMLKEM = name == "resumed_with_mlkem"
+			config := &tls.Config{InsecureSkipVerify: true, SessionTicketsDisabled: name == "full", ClientSessionCache: tls.NewLRUClientSessionCache(1)}
+			for b.Loop() {
+				_, err := runSession(b, server, config)
+				testutil.RequireNoError(b, err)
+			}
+		})
+	}
 }
 
 func FuzzParseClientHello(f *testing.F) {
