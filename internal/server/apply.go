@@ -1,7 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
@@ -11,7 +13,7 @@ import (
 )
 
 // Apply implements cluster.StateMachine. It appends a committed batch and builds the proofs of this
-// replica's reads. Those of a large batch overlap the next one, until that changes the state.
+// replica's reads. Those of a large batch overlap the next ones, which wait only for their lookups.
 func (r *replica) Apply(index uint64, proposal, metadata []byte) error {
 	batch, err := sequencing.DecodeBatch(proposal)
 	if err != nil {
@@ -21,7 +23,7 @@ func (r *replica) Apply(index uint64, proposal, metadata []byte) error {
 		r.node.Logger.Error("skipped a corrupt submission", "error", err)
 	}
 	sequenced, err := r.store.Sequence(directory.Batch{
-		TimestampMillis: batch.TimestampMillis, Writes: batch.Writes, ReadsRoot: batch.ReadsRoot, BeforeUpdate: r.waitForProofs,
+		TimestampMillis: batch.TimestampMillis, Writes: batch.Writes, ReadsRoot: batch.ReadsRoot, BeforeUpdate: r.proofs.waitForStateRead,
 		References: batch.References, FetchValue: r.fetchValue,
 	}, directory.Commit{Metadata: metadata})
 	if err != nil {
@@ -31,35 +33,61 @@ func (r *replica) Apply(index uint64, proposal, metadata []byte) error {
 	r.sequencer.update(func(core *sequencingCore, now time.Duration) {
 		tick = core.RecordBatch(now, index, batch, sequenced.Head)
 	})
-	r.node.FlushPeers()
-	switch {
-	case tick == nil: // The sequencer has failed, and stops the replica.
-	case len(sequenced.Results) < directory.MinPipelinedWrites:
-		return r.completeTick(tick, batch.ReadsTree, sequenced)
-	default:
-		r.proofs = make(chan error, 1)
-		go func(result chan<- error) { result <- r.completeTick(tick, batch.ReadsTree, sequenced) }(r.proofs)
+	if tick == nil { // The sequencer has failed, and stops the replica.
+		return nil
 	}
+	previous, keyCount := r.proofs, 0
+	for _, pending := range tick.Submissions {
+		keyCount += pending.Requests.countKeys()
+	}
+	if len(sequenced.Results) < directory.MinPipelinedWrites && keyCount < readsPerWorker {
+		r.node.FlushPeers()
+		if err := cmp.Or(r.readState(tick, batch.ReadsTree, sequenced), previous.waitForCompletion()); err != nil {
+			return err
+		}
+		return r.completeTick(tick, sequenced.Head.Size)
+	}
+	stateRead, completed := make(chan error, 1), make(chan error, 1)
+	r.proofs = tickProofs{sync.OnceValue(func() error { return <-stateRead }), sync.OnceValue(func() error { return <-completed })}
+	go func() {
+		err := r.readState(tick, batch.ReadsTree, sequenced)
+		stateRead <- err
+		if err = cmp.Or(err, previous.waitForCompletion()); err == nil {
+			err = r.completeTick(tick, sequenced.Head.Size)
+		}
+		if err != nil {
+			r.stop(err)
+		}
+		completed <- err
+	}()
+	r.node.FlushPeers()
 	return nil
 }
 
-// waitForProofs returns the result of the previous batch's completeTick.
-func (r *replica) waitForProofs() (err error) {
-	if r.proofs != nil {
-		err, r.proofs = <-r.proofs, nil
-	}
-	return err
-}
+// tickProofs waits for the two stages of a tick's responses, and returns the error of each.
+type tickProofs struct{ waitForStateRead, waitForCompletion func() error }
 
-// completeTick prepares the responses of tick, which then waits for its signature.
-func (r *replica) completeTick(tick *sequencing.AppliedTick[requestGroup], readsTree protocol.BatchTree, sequenced *directory.Sequenced) error {
-	r.tickSizes.addSize(sequenced.Head.Size)
+var completedProofs = tickProofs{func() error { return nil }, func() error { return nil }}
+
+// readState is the part of tick's responses that needs the state at that tick.
+func (r *replica) readState(tick *sequencing.AppliedTick[requestGroup], readsTree protocol.BatchTree, sequenced *directory.Sequenced) error {
 	for _, pending := range tick.Submissions {
 		results := sequenced.Results[pending.FirstWrite:]
 		for _, write := range pending.Requests.writes {
 			results = write.takeResults(results)
 		}
 		if err := r.proveReads(pending, readsTree, sequenced); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// completeTick prepares the rest of the responses of tick, which ends at size and then waits for its signature.
+func (r *replica) completeTick(tick *sequencing.AppliedTick[requestGroup], size uint64) error {
+	r.tickSizes.addSize(size)
+	for _, pending := range tick.Submissions {
+		if err := r.encodeBatches(&pending.Requests); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/platform/parallel"
 	"github.com/tallyrod/tallyrod/internal/receipt"
 	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -47,19 +48,50 @@ func (r *replica) admitBatch(call *inbound.Call) {
 	r.queueRead(read)
 }
 
-// proveBatch is proveRead for the batch of an edge.
-func (r *replica) proveBatch(read *readCall, buffer *responseBuffer) error {
-	var keyHashes [readsPerPrefetch]protocol.Hash
-	for index, query := range read.batch.Queries {
-		offset := index % readsPerPrefetch
-		if keyHashes[offset] = protocol.HashKey(query.Key); offset == readsPerPrefetch-1 || index == len(read.batch.Queries)-1 {
-			r.store.Prefetch(keyHashes[:offset+1])
-		}
-	}
-	if _, _, err := buffer.answer.lookUp(r.store, read.batch.Queries); err != nil {
+// batchAnswers has the lookups of batches. Apart from the buffers, which wait for a confirmation, they stay in the processor's cache.
+var batchAnswers = sync.Pool{New: func() any { return new(readAnswer) }}
+
+// lookUpBatch is proveRead for the batch of an edge, whose response starts like header. It leaves the rest to encodeBatches.
+func (r *replica) lookUpBatch(read *readCall, header *protocol.ReadResponse) error {
+	answer := batchAnswers.Get().(*readAnswer)
+	answer.response.Checkpoint, answer.response.Tick, answer.response.Path = header.Checkpoint, header.Tick, header.Path
+	answer.response.Path.Siblings = slices.Clone(header.Path.Siblings)
+	inlineBytes, _, err := answer.lookUp(r.store, read.batch.Queries)
+	if err != nil {
 		return err
 	}
-	response, valueBytes := receipt.BatchResponse{ReadResponse: buffer.answer.response}, 0
+	buffer := bufferPool.Get().(*responseBuffer)
+	if !r.reserveResponse(buffer, inlineBytes) {
+		r.metrics.overloaded.Inc()
+		return errOverloaded
+	}
+	read.batchAnswer, read.batchBuffer = answer, buffer
+	return nil
+}
+
+// encodeBatches completes the responses to the edges among requests. An error means that the store is corrupt.
+func (r *replica) encodeBatches(requests *requestGroup) error {
+	var batches []*readCall
+	for _, read := range requests.reads {
+		if read.batchAnswer != nil {
+			batches, requests.buffers = append(batches, read), append(requests.buffers, read.batchBuffer)
+		}
+	}
+	if len(batches) == 0 {
+		return nil
+	}
+	parallel.ForEach(1+requests.countKeys()/(2*readsPerWorker), len(batches), func(index int) { batches[index].err = r.encodeBatch(batches[index]) })
+	for _, read := range batches {
+		if errors.Is(read.err, directory.ErrCorrupt) {
+			return read.err
+		}
+	}
+	return nil
+}
+
+func (r *replica) encodeBatch(read *readCall) error {
+	defer batchAnswers.Put(read.batchAnswer)
+	response, valueBytes := receipt.BatchResponse{ReadResponse: read.batchAnswer.response}, 0
 	for index := range response.Results {
 		if result := &response.Results[index]; valueBytes+len(result.Value) > receipt.MaxBatchValueBytes {
 			result.Value = nil
@@ -70,14 +102,9 @@ func (r *replica) proveBatch(read *readCall, buffer *responseBuffer) error {
 	if err := r.addLogHashes(&response, read.batch); err != nil {
 		return err
 	}
-	if !r.reserveResponse(buffer, valueBytes) {
-		r.metrics.overloaded.Inc()
-		return errOverloaded
-	}
 	response.OmitSharedSiblings()
-	begin := len(buffer.data)
-	buffer.data = wire.Append(buffer.data, &response)
-	read.encoded = buffer.data[begin:]
+	read.batchBuffer.data = wire.Append(read.batchBuffer.data, &response)
+	read.encoded, read.batchAnswer = read.batchBuffer.data, nil
 	return nil
 }
 

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/parallel"
 	"github.com/tallyrod/tallyrod/internal/receipt"
@@ -38,6 +36,9 @@ type readCall struct {
 	call *inbound.Call
 	// batch, if set, replaces Request.
 	batch *receipt.BatchRequest
+	// batchAnswer is set from the lookups of batch until its encoding into batchBuffer.
+	batchAnswer *readAnswer
+	batchBuffer *responseBuffer
 	// keyCount is what the call holds of maxPendingKeys.
 	keyCount int
 
@@ -141,11 +142,9 @@ func (r *replica) proveReads(pending *pendingSubmission, batchTree protocol.Batc
 	if workerCount == 1 {
 		return prove(0)
 	}
-	var workers errgroup.Group
-	for worker := range workerCount {
-		workers.Go(func() error { return prove(worker) })
-	}
-	return workers.Wait()
+	errs := make([]error, workerCount)
+	parallel.ForEach(workerCount, workerCount, func(worker int) { errs[worker] = prove(worker) })
+	return cmp.Or(errs...)
 }
 
 func (r *replica) prefetchReads(reads []*readCall) {
@@ -159,7 +158,7 @@ func (r *replica) prefetchReads(reads []*readCall) {
 // proveRead completes buffer.answer, and encodes it unless it needs a blob.
 func (r *replica) proveRead(read *readCall, buffer *responseBuffer) error {
 	if read.batch != nil {
-		return r.proveBatch(read, buffer)
+		return r.lookUpBatch(read, &buffer.answer.response)
 	}
 	answer := buffer.answer
 	inlineBytes, blobBytes, err := answer.lookUp(r.store, read.Request.Queries)

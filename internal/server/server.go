@@ -74,8 +74,8 @@ type replica struct {
 	responseBytes                  atomic.Int64
 	// heldTickCount counts the signed ticks whose responses wait for a confirmation.
 	heldTickCount atomic.Int64
-	// proofs delivers the result of a completeTick that runs beside the apply loop, which alone uses the field.
-	proofs chan error
+	// proofs are the latest that run beside the apply loop, which alone uses the field.
+	proofs tickProofs
 	// slowCalls answers the requests that need the disk after their batch is signed.
 	slowCalls errgroup.Group
 	blobBytes *semaphore.Weighted
@@ -102,7 +102,7 @@ func newReplica(config Config, drainTimeout time.Duration) *replica {
 	return &replica{
 		config: config, drainTimeout: drainTimeout, reads: queue.New[*readCall](), writes: queue.New[*writeCall](), largeAnswers: queue.New[func()](),
 		blobBytes: semaphore.NewWeighted(maxBlobBytes), pageSlots: newPageSlots(), pinBytes: semaphore.NewWeighted(protocol.MaxValueBytes),
-		firstChecks: make(signatureStage, maxQueuedChecks), secondChecks: make(signatureStage, maxQueuedChecks),
+		firstChecks: make(signatureStage, maxQueuedChecks), secondChecks: make(signatureStage, maxQueuedChecks), proofs: completedProofs,
 	}
 }
 
@@ -215,7 +215,7 @@ func (r *replica) run(callerCtx context.Context) error {
 	} {
 		group.Go(func() error { return task(ctx) })
 	}
-	err := errors.Join(group.Wait(), r.waitForProofs(), r.slowCalls.Wait())
+	err := errors.Join(group.Wait(), r.proofs.waitForCompletion(), r.slowCalls.Wait())
 	if cause := context.Cause(ctx); err == nil && errors.Is(cause, directory.ErrCorrupt) {
 		err = cause
 	}
