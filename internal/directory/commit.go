@@ -21,6 +21,8 @@ const (
 	logFileBytes = 64 << 20
 	// A sync starts after backgroundSyncBytes of commits, so that the disk never gets a long burst.
 	backgroundSyncBytes = 1 << 20
+	// maxUnsyncedBytes bounds the commits in memory while the disk is slow.
+	maxUnsyncedBytes = 64 << 20
 	// A flush starts after backgroundFlushBytes of commits, which bounds those that a recovery repeats.
 	backgroundFlushBytes = 256 << 20
 )
@@ -69,9 +71,9 @@ func (d *database) commit(changes *batch, sync bool) error {
 		if batchPool.Put(changes); log.GetEnd() >= d.flushedPosition.Load()+backgroundFlushBytes {
 			d.startTask(&d.isFlushing, d.flush)
 		}
-		if sync {
+		if byteCount := log.CountUnsyncedBytes(); sync || byteCount >= maxUnsyncedBytes {
 			return log.Sync()
-		} else if log.CountUnsyncedBytes() >= backgroundSyncBytes {
+		} else if byteCount >= backgroundSyncBytes {
 			d.startTask(&d.isSyncing, log.Sync)
 		}
 		return nil
@@ -81,18 +83,12 @@ func (d *database) commit(changes *batch, sync bool) error {
 func (d *database) appendBatch(log *commitlog.Log, changes *batch) error {
 	d.commitMutex.Lock()
 	defer d.commitMutex.Unlock()
-	if d.appendErr != nil {
-		return d.appendErr
-	}
 	entryEnd := changes.putSegmentReferences(log.GetEnd())
 	encoded := changes.pebble.Repr()
 	changes.frame = binary.BigEndian.AppendUint64(append(changes.frame, encoded...), uint64(len(encoded)))
 	changes.frame = binary.BigEndian.AppendUint64(changes.frame, entryEnd)
-	var fileStart uint64
-	if fileStart, d.appendErr = log.Append(changes.frame); d.appendErr == nil {
-		d.appendErr = d.applyBatch(changes, entryEnd, fileStart, log.GetEnd())
-	}
-	return d.appendErr
+	fileStart := log.Append(changes.frame)
+	return d.applyBatch(changes, entryEnd, fileStart, log.GetEnd())
 }
 
 // applyBatch gives Pebble the changes of the frame that ends at position end, in the file at fileStart.

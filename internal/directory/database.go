@@ -45,9 +45,8 @@ type database struct {
 	// backgroundErrors ends the wait for a flush, which Pebble would retry for ever.
 	backgroundErrors chan error
 
-	// commitMutex gives the commit log and Pebble the same order. It guards appendErr and entryEnds.
+	// commitMutex gives the commit log and Pebble the same order. It guards entryEnds.
 	commitMutex sync.Mutex
-	appendErr   error
 	// entryEnds maps the start of a file of the commit log to the index after its highest entry.
 	entryEnds map[uint64]uint64
 	// flushedPosition is a position in the commit log that no recovery will precede.

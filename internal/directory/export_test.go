@@ -49,6 +49,3 @@ func (d *database) waitForCompactions() {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
-
-func (s *Store) FormatMetrics() string      { return s.database.pebble.Metrics().String() }
-func (v *ValueStore) FormatMetrics() string { return v.database.pebble.Metrics().String() }

@@ -21,6 +21,7 @@ func TestFormatsMatchTheirFixture(t *testing.T) {
 	testutil.RequireNoError(t, errors.Join(snapshot.Export(&stream, nil), snapshot.Close()))
 	writer := NewInitialStateWriter(&initialState, true)
 	testutil.RequireNoError(t, errors.Join(writer.WritePage(*formattest.NewSample[protocol.RecordsResponse]()), writer.Finish()))
+	testutil.RequireNoError(t, f.store.Sync())
 	commits, err := f.store.database.log.Load().ReadAt(make([]byte, 1<<16), 0)
 	testutil.RequireNoError(t, err)
 	formattest.CompareWithFixture(t, map[string]any{

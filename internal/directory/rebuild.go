@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"hash/maphash"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -107,29 +108,40 @@ func (r *rebuilder) addDeferredRecords(begin, end uint64) error {
 		}
 		return nil
 	})
-	var encoded []byte
-	record, absent := new(storedRecord), new(trie.Leaf)
-	for step := uint64(0); step < trie.ShardCount && err == nil; step++ {
-		shard := (end/rebuildChunkEntries*7 + step) % trie.ShardCount // Concurrent tasks start at different shards.
-		r.shards[shard].mutex.Lock()
-		r.target.trie.Prefetch(keyHashes[shard], false, nil)
-		for offset := len(candidates[shard]) - 1; offset >= 0 && err == nil; offset-- {
-			next, keyHash := &candidates[shard][offset], &keyHashes[shard][offset]
-			previous := r.target.trie.Find(keyHash)
-			if previous == nil {
-				previous = absent
-			}
-			if next.index < previous.EntryLink {
-				continue
-			}
-			encoded, *record = next.appendRecord(encoded[:0], next.index), storedRecord{}
-			if err = wire.DecodeShared(encoded, record); err == nil {
-				err = r.addRecord(deferredWrite{*keyHash, next.position}, record, previous)
-			}
+	// The first pass skips the shards that another task is updating.
+	for step := 0; step < 2*trie.ShardCount && err == nil; step++ {
+		shard := (int(end/rebuildChunkEntries%trie.ShardCount)*7 + step) % trie.ShardCount
+		mutex := &r.shards[shard].mutex
+		if len(candidates[shard]) == 0 || (step < trie.ShardCount && !mutex.TryLock()) {
+			continue
+		} else if step >= trie.ShardCount {
+			mutex.Lock()
 		}
-		r.shards[shard].mutex.Unlock()
+		err, candidates[shard] = r.addLatestWrites(keyHashes[shard], candidates[shard]), nil
+		mutex.Unlock()
 	}
 	return err
+}
+
+// addLatestWrites takes writes of one locked shard, in the order of the log.
+func (r *rebuilder) addLatestWrites(keyHashes []protocol.Hash, writes []loggedEntry) error {
+	r.target.trie.Prefetch(keyHashes, false, nil)
+	var encoded []byte
+	record, absent := new(storedRecord), new(trie.Leaf)
+	for offset, write := range slices.Backward(writes) {
+		previous := cmp.Or(r.target.trie.Find(&keyHashes[offset]), absent)
+		if write.index < previous.EntryLink {
+			continue
+		}
+		encoded, *record = write.appendRecord(encoded[:0], write.index), storedRecord{}
+		if err := wire.DecodeShared(encoded, record); err != nil {
+			return err
+		}
+		if err := r.addRecord(deferredWrite{keyHashes[offset], write.position}, record, previous); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkRegistration is that of Store, but usually once for all records of one publisher. The registry does not fit in the processor's cache.

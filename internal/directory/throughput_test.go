@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -195,7 +196,7 @@ func (g *generator) measureWrites(b *testing.B, name string, writeCount int, run
 		defer func() { pprof.StopCPUProfile(); testutil.RequireNoError(b, profile.Close()) }()
 	}
 	b.ResetTimer()
-	startCPU := directory.GetProcessCPU(b)
+	startCPU, startBytes := directory.GetProcessCPU(b), countDiskWriteBytes(b)
 	latencies := run()
 	if name != "open" {
 		testutil.RequireNoError(b, g.store.FinishBackgroundWork())
@@ -203,11 +204,18 @@ func (g *generator) measureWrites(b *testing.B, name string, writeCount int, run
 	b.StopTimer()
 	b.ReportMetric(float64(writeCount)/b.Elapsed().Seconds(), "writes/s")
 	b.ReportMetric(float64((directory.GetProcessCPU(b)-startCPU).Microseconds())/float64(writeCount), "cpu-µs/write")
+	b.ReportMetric(float64(countDiskWriteBytes(b)-startBytes)/float64(writeCount), "disk-B/write")
 	if slices.Sort(latencies); len(latencies) > 0 {
 		for _, percent := range []int{50, 90, 99} {
 			b.ReportMetric(latencies[len(latencies)*percent/100].Seconds()*1e3, fmt.Sprintf("p%d-ms", percent))
 		}
 	}
+}
+
+func countDiskWriteBytes(b *testing.B) int64 {
+	var usage syscall.Rusage
+	testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return 512 * usage.Oublock
 }
 
 // waitForTick returns the arrival time of the batch at index, which precedes the call if the caller is late.
@@ -222,7 +230,6 @@ func (c writeCase) waitForTick(start time.Time, index int) time.Time {
 }
 
 func (g *generator) measureOpen(b *testing.B) {
-	fmt.Println("\n" + g.store.FormatMetrics())
 	testutil.RequireNoError(b, g.store.Close())
 	g.measureWrites(b, "open", g.keyCount, func() (_ []time.Duration) {
 		var err error
@@ -300,7 +307,6 @@ func BenchmarkReplay(b *testing.B) {
 			g.measureWrites(b, c.String(), len(pages)*c.batchWrites, func() []time.Duration { return c.streamPages(b, g.store, values, pages) })
 		})
 	}
-	fmt.Println("\n" + values.FormatMetrics())
 	testutil.RequireNoError(b, values.Close())
 	b.Run("open", g.measureOpen)
 }

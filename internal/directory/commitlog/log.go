@@ -24,7 +24,7 @@ const (
 // ErrMissing means that no file has the requested range.
 var ErrMissing = errors.New("range is not in the commit log")
 
-// Log is safe for concurrent use, except that calls of Append must be serial.
+// Log is safe for concurrent use. Frames stay in memory until the next Sync, so Append never waits for the disk.
 type Log struct {
 	fileSystem vfs.FS
 	path       string
@@ -32,21 +32,33 @@ type Log struct {
 	fileBytes uint64
 	// end follows the last frame, and syncedEnd the last durable one.
 	end, syncedEnd atomic.Uint64
-	// active is the last file, which starts at activeStart. Only Append uses them.
+
+	// bufferMutex guards the fields up to syncMutex.
+	bufferMutex sync.Mutex
+	// chunks have the frames from syncedEnd on. A Sync is writing the first sealedCount.
+	chunks      []chunk
+	sealedCount int
+	spare       []byte
+	lastStart   uint64
+
+	// syncMutex serializes syncs and guards the fields up to mutex.
+	syncMutex   sync.Mutex
+	syncErr     error
 	active      vfs.File
 	activeStart uint64
-
-	// syncMutex serializes syncs and guards syncErr.
-	syncMutex sync.Mutex
-	syncErr   error
+	writeBuffer [256 << 10]byte
 
 	// mutex guards the fields below. It is read-locked while one of readers is in use.
 	mutex sync.RWMutex
 	// starts has the position of each file, in ascending order.
 	starts  []uint64
 	readers map[uint64]vfs.File
-	// writers are the files that may have unsynced frames. The last one is active.
-	writers []vfs.File
+}
+
+// chunk is consecutive frames from position on, for the file at fileStart.
+type chunk struct {
+	fileStart, position uint64
+	data                []byte
 }
 
 // GetEnd returns the position of the next frame.
@@ -62,31 +74,36 @@ func (l *Log) getPath(start uint64) string {
 	return l.fileSystem.PathJoin(l.path, fmt.Sprintf(fileNameFormat, start))
 }
 
-// Append writes frame at GetEnd, and returns the start of its file. It overwrites frame, whose
-// body follows HeaderBytes unused bytes. After an error the caller must not append again.
-func (l *Log) Append(frame []byte) (fileStart uint64, err error) {
+// Append adds frame at GetEnd, and returns the start of its file. The body of frame follows HeaderBytes unused bytes.
+func (l *Log) Append(frame []byte) (fileStart uint64) {
+	l.bufferMutex.Lock()
+	defer l.bufferMutex.Unlock()
 	position := l.end.Load()
-	if position-l.activeStart >= l.fileBytes {
-		if err := l.createFile(position); err != nil {
-			return 0, err
-		}
+	if position-l.lastStart >= l.fileBytes {
+		l.lastStart = position
+	}
+	if len(l.chunks) == l.sealedCount || l.lastStart == position {
+		l.chunks, l.spare = append(l.chunks, chunk{l.lastStart, position, l.spare}), nil
 	}
 	encodeHeader(frame, position, l.syncedEnd.Load())
-	if _, err := l.active.Write(frame); err != nil {
-		return 0, err
-	}
+	last := &l.chunks[len(l.chunks)-1]
+	last.data = append(last.data, frame...)
 	l.end.Store(position + uint64(len(frame)))
-	return l.activeStart, nil
+	return l.lastStart
 }
 
+// createFile makes a new file the active one.
 func (l *Log) createFile(start uint64) error {
 	file, err := l.fileSystem.Create(l.getPath(start), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
+	if err := durable.SyncDirectory(l.fileSystem.OpenDir, l.path); err != nil {
+		return errors.Join(err, file.Close())
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.active, l.activeStart, l.writers, l.starts = file, start, append(l.writers, file), append(l.starts, start)
+	l.active, l.activeStart, l.starts = file, start, append(l.starts, start)
 	return nil
 }
 
@@ -96,41 +113,66 @@ func (l *Log) Sync() error {
 	requiredEnd := l.end.Load()
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
-	if l.syncErr == nil && l.syncedEnd.Load() < requiredEnd {
-		end := l.end.Load()
-		if l.syncErr = l.syncWriters(); l.syncErr == nil {
-			l.syncedEnd.Store(end)
+	if l.syncErr != nil || l.syncedEnd.Load() >= requiredEnd {
+		return l.syncErr
+	}
+	l.bufferMutex.Lock()
+	sealed := l.chunks
+	l.sealedCount = len(sealed)
+	l.bufferMutex.Unlock()
+	for _, next := range sealed {
+		if l.syncErr = l.writeChunk(next); l.syncErr != nil {
+			return l.syncErr
+		}
+		end := next.position + uint64(len(next.data))
+		l.bufferMutex.Lock()
+		l.chunks[0], l.chunks, l.sealedCount, l.spare = chunk{}, l.chunks[1:], l.sealedCount-1, next.data[:0]
+		l.syncedEnd.Store(end)
+		l.bufferMutex.Unlock()
+	}
+	return nil
+}
+
+// writeChunk makes next durable.
+func (l *Log) writeChunk(next chunk) error {
+	if previous := l.active; next.fileStart != l.activeStart {
+		if err := l.createFile(next.fileStart); err != nil {
+			return err
+		}
+		if err := previous.Close(); err != nil {
+			return err
 		}
 	}
-	return l.syncErr
+	for part := range slices.Chunk(next.data, len(l.writeBuffer)) {
+		// A vfs.File may modify the slice that it writes.
+		if _, err := l.active.Write(l.writeBuffer[:copy(l.writeBuffer[:], part)]); err != nil {
+			return err
+		}
+	}
+	return l.active.SyncData()
 }
 
-func (l *Log) syncWriters() (err error) {
-	l.mutex.RLock()
-	writers := l.writers
-	l.mutex.RUnlock()
-	for _, file := range writers {
-		err = errors.Join(err, file.SyncData())
+// readChunks is ReadAt for the frames in memory. It returns nil if position is not among them.
+func (l *Log) readChunks(buffer []byte, position uint64) []byte {
+	if position < l.syncedEnd.Load() {
+		return nil
 	}
-	if full := writers[:len(writers)-1]; len(full) > 0 {
-		l.mutex.Lock()
-		l.writers = l.writers[len(full):]
-		l.mutex.Unlock()
-		return errors.Join(err, closeFiles(full...), durable.SyncDirectory(l.fileSystem.OpenDir, l.path))
+	l.bufferMutex.Lock()
+	defer l.bufferMutex.Unlock()
+	for _, next := range l.chunks {
+		if offset := position - next.position; offset < uint64(len(next.data)) {
+			return buffer[:copy(buffer, next.data[offset:])]
+		}
 	}
-	return err
+	return nil
 }
 
-func closeFiles(files ...vfs.File) (err error) {
-	for _, file := range files {
-		err = errors.Join(err, file.Close())
-	}
-	return err
-}
-
-// ReadAt returns the part of buffer that it filled from position on, which is shorter at the end of a file.
+// ReadAt returns the part of buffer that it filled from position on, which may end with the frame.
 // It returns ErrMissing if that part is empty. It verifies no checksum.
 func (l *Log) ReadAt(buffer []byte, position uint64) ([]byte, error) {
+	if data := l.readChunks(buffer, position); data != nil {
+		return data, nil
+	}
 	for {
 		count, err := l.readOpenFile(buffer, position)
 		switch {
@@ -228,5 +270,5 @@ func (l *Log) Close() error {
 	for start := range l.readers {
 		err = errors.Join(err, l.closeReader(start))
 	}
-	return errors.Join(err, closeFiles(l.writers...))
+	return errors.Join(err, l.active.Close())
 }

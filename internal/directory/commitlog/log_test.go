@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
@@ -22,11 +23,7 @@ func openLog(disk vfs.FS, position uint64) (log *Log, bodies [][]byte, err error
 	return log, bodies, err
 }
 
-func appendBody(t *testing.T, log *Log, body []byte) {
-	t.Helper()
-	_, err := log.Append(append(make([]byte, HeaderBytes), body...))
-	testutil.RequireNoError(t, err)
-}
+func appendBody(log *Log, body []byte) { log.Append(append(make([]byte, HeaderBytes), body...)) }
 
 func TestRepeatedPowerLossKeepsAPrefixWithEverySyncedFrame(t *testing.T) {
 	for seed := range uint64(40) {
@@ -34,7 +31,13 @@ func TestRepeatedPowerLossKeepsAPrefixWithEverySyncedFrame(t *testing.T) {
 		var appended [][]byte
 		syncedCount := 0
 		for round := range 12 {
-			log, recovered, err := openLog(disk, 0)
+			syncFailure := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpFileSyncData && random.IntN(2) == 0 {
+					return errorfs.ErrInjected
+				}
+				return nil
+			})}
+			log, recovered, err := openLog(errorfs.Wrap(disk, syncFailure), 0)
 			testutil.RequireNoError(t, err)
 			if len(recovered) < syncedCount || len(recovered) > len(appended) || !slices.EqualFunc(recovered, appended[:len(recovered)], bytes.Equal) {
 				t.Fatalf("seed %d, round %d: recovered %d frames; expected a prefix of %d to %d", seed, round, len(recovered), syncedCount, len(appended))
@@ -43,10 +46,13 @@ func TestRepeatedPowerLossKeepsAPrefixWithEverySyncedFrame(t *testing.T) {
 			for range random.IntN(12) {
 				// Equal lengths put a new frame at the position of a discarded one.
 				appended = append(appended, bytes.Repeat([]byte{byte(round + 1), byte(len(appended))}, 3000))
-				if appendBody(t, log, appended[len(appended)-1]); random.IntN(8) == 0 {
+				if appendBody(log, appended[len(appended)-1]); random.IntN(8) == 0 {
 					testutil.RequireNoError(t, log.Sync())
 					syncedCount = len(appended)
 				}
+			}
+			if syncFailure.On(); log.Sync() == nil { // A failure leaves written frames that are not synced.
+				syncedCount = len(appended)
 			}
 			if isPowerLoss := random.IntN(3) > 0; isPowerLoss {
 				disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(101), RNG: random})
@@ -69,7 +75,7 @@ func TestLossOfASyncedFrameIsAnError(t *testing.T) {
 		log, _, err := openLog(vfs.NewMem(), 0)
 		testutil.RequireNoError(t, err)
 		for range 6 {
-			appendBody(t, log, make([]byte, testFileBytes/2))
+			appendBody(log, make([]byte, testFileBytes/2))
 			testutil.RequireNoError(t, log.Sync())
 		}
 		testutil.RequireNoError(t, errors.Join(log.Close(), damage(log)))
@@ -84,7 +90,7 @@ func TestReadsBeyondTheOpenFileLimitAndAfterDeletion(t *testing.T) {
 	log, _, err := openLog(vfs.NewMem(), 0)
 	testutil.RequireNoError(t, err)
 	for index := range fileCount {
-		appendBody(t, log, bytes.Repeat([]byte{byte(index)}, testFileBytes))
+		appendBody(log, bytes.Repeat([]byte{byte(index)}, testFileBytes))
 	}
 	testutil.RequireNoError(t, errors.Join(log.Sync(), log.DeleteFile(deletedIndex*frameBytes)))
 	for step := range uint64(2 * fileCount) {

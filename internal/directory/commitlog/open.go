@@ -42,9 +42,7 @@ func Open(fileSystem vfs.FS, path string, fileBytes, position uint64, visit Visi
 	}
 	l.end.Store(end)
 	l.syncedEnd.Store(end)
-	if err := durable.SyncDirectory(fileSystem.OpenDir, path); err != nil {
-		return nil, errors.Join(err, l.Close())
-	}
+	l.lastStart = end
 	return l, nil
 }
 
