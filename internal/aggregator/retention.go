@@ -6,6 +6,8 @@ import (
 	"os"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/effect"
 )
@@ -86,9 +88,13 @@ func (a *aggregator) compactValues() error {
 	ledger := a.node.Genesis.Ledger
 	retention := min(a.config.EntryRetention, valueRetentionEpochs*ledger.EpochDuration())
 	var deletable, expired sizeHistory
+	var requiredSize uint64
+	// A required compaction touches every partition, so it must be rare.
+	expiry := rate.Sometimes{Interval: max(ledger.BlockInterval(), retention/8)}
 	for a.sleep(ledger.BlockInterval()) {
 		savedSize := a.ledgerView.Load().final.Progress.Saved.Size
-		if err := a.log.values.Compact(deletable.addSize(savedSize, retention), expired.addSize(savedSize, a.config.EntryRetention)); err != nil {
+		expiry.Do(func() { requiredSize = expired.addSize(savedSize, a.config.EntryRetention) })
+		if err := a.log.values.Compact(deletable.addSize(savedSize, retention), requiredSize); err != nil {
 			return fmt.Errorf("compact values: %w", err)
 		}
 	}

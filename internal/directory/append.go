@@ -28,7 +28,7 @@ type stagedEntry struct {
 }
 
 func (e *stagedEntry) getRecord() storedRecord {
-	return storedRecord{*e.entry.Write, links{e.leaf.EntryLink, e.leaf.SkipLink}, e.stored.value}
+	return storedRecord{*e.entry.Write, links{e.leaf.EntryLink.Get(), e.leaf.SkipLink.Get()}, e.stored.value}
 }
 
 // appender stages and applies one batch. Sequence and Replay both append through it.
@@ -84,14 +84,15 @@ func (a *appender) stageWrite(entry *protocol.Entry, encoded []byte, prepared *p
 	} else if prepared.reference != nil {
 		storedValue.length = prepared.reference.ValueBytes
 	}
-	stored := storedEntry{encoded: encoded, previous: links{leaf.EntryLink, leaf.SkipLink}, value: storedValue}
+	stored := storedEntry{encoded: encoded, previous: links{leaf.EntryLink.Get(), leaf.SkipLink.Get()}, value: storedValue}
 	if a.next.hasValues {
 		stored.previousRecordHash = leaf.RecordHash
 	}
 	previousUsage := a.next.Usage
-	a.next.Usage, leaf.ValueBytes = previousUsage.addWrite(write, storedValue, &prepared.leaf), storedValue.length
+	a.next.Usage, leaf.ValueBytes = previousUsage.addWrite(write, storedValue, &prepared.leaf), uint32(storedValue.length)
 	position := stored.previous.advance(a.getNextIndex(), write.Version)
-	leaf.RecordHash, leaf.Version, leaf.EntryLink, leaf.SkipLink = prepared.recordHash, write.Version, position.entry, position.skip
+	leaf.RecordHash, leaf.Version = prepared.recordHash, write.Version
+	leaf.EntryLink, leaf.SkipLink = trie.MakeUint48(position.entry), trie.MakeUint48(position.skip)
 	if name, isRegistration := getRegisteredName(write.Key); isRegistration {
 		if a.registrations == nil {
 			a.registrations = map[string]*protocol.Write{}

@@ -89,7 +89,7 @@ func (s *Store) FindWrite(key string, version uint64) (protocol.IndexedEntry, er
 	keyHash := protocol.HashKey(key)
 	if err := s.runReader(func(current *dataset) error {
 		if leaf := current.trie.Find(&keyHash); leaf != nil {
-			holder, position, positionVersion = current, links{leaf.EntryLink, leaf.SkipLink}, leaf.Version
+			holder, position, positionVersion = current, links{leaf.EntryLink.Get(), leaf.SkipLink.Get()}, leaf.Version
 		}
 		return nil
 	}); err != nil {

@@ -35,7 +35,7 @@ func parseQuota(value []byte) uint64 {
 
 // addWrite returns the usage after write replaces the record of previous, whose version is 0 for a new key.
 func (u Usage) addWrite(write *protocol.Write, value storedValue, previous *trie.Leaf) Usage {
-	if u.StoredBytes = u.StoredBytes + value.length - previous.ValueBytes; previous.Version == 0 {
+	if u.StoredBytes = u.StoredBytes + value.length - uint64(previous.ValueBytes); previous.Version == 0 {
 		u.StoredBytes += uint64(len(write.Key)) + recordOverheadBytes
 	}
 	if write.Key == QuotaKey {

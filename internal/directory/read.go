@@ -89,7 +89,7 @@ func (s *Store) read(current *dataset, key string, keyHash *protocol.Hash, looku
 
 func (s *Store) readRecord(current *dataset, leaf *trie.Leaf) (record *storedRecord, err error) {
 	position := leaf.Position
-	if leaf.EntryLink <= current.state.Load().recordsSize {
+	if leaf.EntryLink.Get() <= current.state.Load().recordsSize {
 		position = 0 // An old file is unlikely to be open or in the page cache.
 	}
 	record = new(storedRecord)

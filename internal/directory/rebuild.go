@@ -130,7 +130,7 @@ func (r *rebuilder) addLatestWrites(keyHashes []protocol.Hash, writes []loggedEn
 	record, absent := new(storedRecord), new(trie.Leaf)
 	for offset, write := range slices.Backward(writes) {
 		previous := cmp.Or(r.target.trie.Find(&keyHashes[offset]), absent)
-		if write.index < previous.EntryLink {
+		if write.index < previous.EntryLink.Get() {
 			continue
 		}
 		encoded, *record = write.appendRecord(encoded[:0], write.index), storedRecord{}
@@ -173,8 +173,8 @@ func (r *rebuilder) addRecord(source deferredWrite, record *storedRecord, previo
 	shard.buffer = wire.Append(shard.buffer[:0], &record.write)
 	r.target.trie.Load(&trie.Leaf{
 		TrieLeaf: protocol.TrieLeaf{KeyHash: source.keyHash, RecordHash: protocol.HashBytes(shard.buffer)},
-		Version:  record.write.Version, EntryLink: record.links.entry, SkipLink: record.links.skip, ValueBytes: record.value.length,
-		Position: source.position, CacheOffset: r.target.cache.preload(record),
+		Version:  record.write.Version, EntryLink: trie.MakeUint48(record.links.entry), SkipLink: trie.MakeUint48(record.links.skip),
+		ValueBytes: uint32(record.value.length), Position: source.position, CacheOffset: r.target.cache.preload(record),
 	})
 	return nil
 }

@@ -108,8 +108,8 @@ func (s *listingStep) addRecord(keyHash *protocol.Hash, record *storedRecord) (i
 	}
 	err = s.log.runReader(func(current *dataset) error {
 		leaf := current.trie.Find(keyHash)
-		if isDone = leaf != nil && leaf.EntryLink > s.next.FirstIndex; isDone && leaf.Version > 1 {
-			s.next.FirstCompleteSize = max(s.next.FirstCompleteSize, leaf.EntryLink)
+		if isDone = leaf != nil && leaf.EntryLink.Get() > s.next.FirstIndex; isDone && leaf.Version > 1 {
+			s.next.FirstCompleteSize = max(s.next.FirstCompleteSize, leaf.EntryLink.Get())
 		}
 		return nil
 	})

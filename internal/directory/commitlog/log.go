@@ -92,18 +92,19 @@ func (l *Log) Append(frame []byte) (fileStart uint64) {
 	return l.lastStart
 }
 
-// createFile makes a new file the active one.
+// createFile makes a new file the active one. It replaces any file at start atomically, because Open needs one there.
 func (l *Log) createFile(start uint64) error {
-	file, err := l.fileSystem.Create(l.getPath(start), vfs.WriteCategoryUnspecified)
+	temporaryPath := l.fileSystem.PathJoin(l.path, "next.tmp")
+	file, err := l.fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if err := durable.SyncDirectory(l.fileSystem.OpenDir, l.path); err != nil {
+	if err := errors.Join(l.fileSystem.Rename(temporaryPath, l.getPath(start)), durable.SyncDirectory(l.fileSystem.OpenDir, l.path)); err != nil {
 		return errors.Join(err, file.Close())
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.active, l.activeStart, l.starts = file, start, append(l.starts, start)
+	l.active, l.activeStart, l.starts = file, start, slices.Compact(append(l.starts, start))
 	return nil
 }
 

@@ -105,3 +105,19 @@ func TestReadsBeyondTheOpenFileLimitAndAfterDeletion(t *testing.T) {
 	}
 	testutil.RequireNoError(t, log.Close())
 }
+
+func TestPowerLossWhileOpenReplacesTheOnlyFile(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	log, _, err := openLog(disk, 0)
+	testutil.RequireNoError(t, err)
+	appendBody(log, []byte("deleted"))
+	testutil.RequireNoError(t, log.Close())
+	position := log.GetEnd()
+	log, _, err = openLog(disk, position)
+	testutil.RequireNoError(t, errors.Join(err, log.DeleteFile(0), log.Close()))
+	_, _, err = openLog(errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
+		_, _, err := openLog(disk.CrashClone(vfs.CrashCloneCfg{}), position)
+		return err
+	})), position)
+	testutil.RequireNoError(t, err)
+}

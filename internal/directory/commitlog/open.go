@@ -29,7 +29,7 @@ func Open(fileSystem vfs.FS, path string, fileBytes, position uint64, visit Visi
 		return nil, err
 	}
 	for _, start := range l.ListFiles() {
-		if start >= end {
+		if start > end {
 			err = errors.Join(err, l.DeleteFile(start))
 		}
 	}

@@ -26,8 +26,21 @@ func GetShard(keyHash *protocol.Hash) int { return int(keyHash[0] >> (8 - shardB
 // Leaf is one key's record hash, with attributes that the trie stores but does not hash.
 type Leaf struct {
 	protocol.TrieLeaf
-	Version, EntryLink, SkipLink, Position, CacheOffset, ValueBytes uint64
+	Version, Position, CacheOffset uint64
+	EntryLink, SkipLink            Uint48
+	ValueBytes                     uint32
 }
+
+// Uint48 is wide enough for a log index, and keeps a Leaf at 96 bytes.
+type Uint48 [3]uint16
+
+// MakeUint48 keeps the low 48 bits of value.
+func MakeUint48(value uint64) Uint48 {
+	return Uint48{uint16(value), uint16(value >> 16), uint16(value >> 32)}
+}
+
+// Get returns the value.
+func (u Uint48) Get() uint64 { return uint64(u[0]) | uint64(u[1])<<16 | uint64(u[2])<<32 }
 
 // reference is empty, a node index, or leafFlag plus a leaf index.
 type reference uint32
@@ -129,7 +142,7 @@ func (t *Trie) Prefetch(keyHashes []protocol.Hash, withHashes bool, visit func(*
 		}
 		for _, end := range current[:len(group)] {
 			if end.isLeaf() {
-				sum += uint64(t.getLeaf(end).KeyHash[0]) + t.getLeaf(end).Version + t.getLeaf(end).ValueBytes
+				sum += uint64(t.getLeaf(end).KeyHash[0]) + uint64(t.getLeaf(end).ValueBytes)
 			}
 		}
 		for _, end := range current[:len(group)] {
