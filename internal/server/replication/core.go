@@ -116,6 +116,8 @@ type Core struct {
 	raft *raft.RawNode
 	// acknowledged is the highest append that this process has accepted from the leader of acknowledged.Term.
 	acknowledged Position
+	// heartbeatResponders have answered a heartbeat since the last tick.
+	heartbeatResponders []uint64
 	// restoredIndex is that of the last snapshot, which includes every earlier membership change.
 	restoredIndex uint64
 	demotion      demotion
@@ -162,6 +164,7 @@ func (c *Core) Tick(now time.Duration, hasHistory bool) {
 	if now >= c.reports.nextTime {
 		c.sendReport(hasHistory)
 	}
+	c.heartbeatResponders = c.heartbeatResponders[:0]
 	c.tickHealth()
 	c.tickLeadership()
 	c.tickElection()

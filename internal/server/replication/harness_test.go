@@ -30,7 +30,8 @@ type testGroup struct {
 	events   []testEvent
 	replicas []*testReplica
 	// trace covers every message and its time.
-	trace hash.Hash
+	trace     hash.Hash
+	sentBytes int
 	// longestGap is the longest time without a commit of a proposal on any replica.
 	commitTime, longestGap time.Duration
 	commitIndex            uint64
@@ -147,6 +148,7 @@ func (r *testReplica) update(event func()) {
 	}
 	for _, message := range effects.Messages {
 		_, _ = fmt.Fprintf(g.trace, "%d%s", g.now, message.Data)
+		g.sentBytes += len(message.Data)
 		to := g.findReplica(message.To)
 		if to.refusesConnections {
 			r.ReportUnreachable(message.To)

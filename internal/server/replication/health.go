@@ -27,7 +27,7 @@ const (
 
 // probe measures the round trip between two voters.
 type probe struct {
-	isResponse, isLeading, isPenalized bool
+	isResponse, isLeading, hasNetworkPenalty bool
 	// sendTime is that of the request, on its sender's scale.
 	sendTime time.Duration
 	// commitDelay, storageDelay and networkDelay are the sender's estimates. commitDelay is maxDelay if it must not lead.
@@ -40,7 +40,7 @@ type probe struct {
 func (p *probe) Code(c *wire.Codec) {
 	c.Bool(&p.isResponse)
 	c.Bool(&p.isLeading)
-	c.Bool(&p.isPenalized)
+	c.Bool(&p.hasNetworkPenalty)
 	for _, duration := range []*time.Duration{&p.sendTime, &p.commitDelay, &p.storageDelay, &p.networkDelay, &p.lossDelay} {
 		microseconds := uint64(duration.Microseconds())
 		c.Uint(&microseconds)
@@ -153,7 +153,8 @@ func (c *Core) tickHealth() {
 
 func (c *Core) sendProbe(to protocol.PublicKey, isResponse bool, sendTime time.Duration) {
 	c.send(to, RouteProbe, wire.Encode(&probe{
-		isResponse: isResponse, isLeading: c.election.isLeading, isPenalized: c.now < c.leadership.penaltyExpiry, sendTime: sendTime, commitDelay: c.getOfferedDelay(),
+		isResponse: isResponse, isLeading: c.election.isLeading, hasNetworkPenalty: c.now < c.leadership.penaltyExpiry && c.leadership.isNetworkPenalty,
+		sendTime: sendTime, commitDelay: c.getOfferedDelay(),
 		storageDelay: c.health.storageDelay, networkDelay: c.estimateNetworkDelay(), lossDelay: c.health.voters[to].getLossDelay(),
 	}))
 }

@@ -30,7 +30,7 @@ const (
 	// A replica that is still slow between one and two reviewDelay after its hand-over has a fault of its own, and gets no penalty.
 	reviewDelay = 2 * time.Second
 	// A full uplink looks like a faulty link, but would follow the lead, and a hand-over prolongs the overload.
-	// So for busyDuration after any leader has proposed busyBytesPerSecond, the leader's network counts only while no voter has a penalty.
+	// So for busyDuration after any leader has proposed busyBytesPerSecond, the leader's network counts only while no voter has a penalty for its own.
 	busyBytesPerSecond = 2 << 20
 	busyDuration       = 20 * time.Second
 )
@@ -55,6 +55,8 @@ type leadership struct {
 	networkHealthyTime, overloadExpiry time.Duration
 	// penaltyDelay is the least delay that this replica offers until penaltyExpiry.
 	penaltyDelay, penaltyExpiry time.Duration
+	// isNetworkPenalty says that its network delay exceeded networkDelayMargin at the hand-over.
+	isNetworkPenalty bool
 	// proposedBytes counts from windowStart. Until busyExpiry the leader may itself fill its uplink.
 	proposedBytes           int
 	windowStart, busyExpiry time.Duration
@@ -108,7 +110,7 @@ func (c *Core) tickLeadership() {
 	heardCount, hasPenalizedVoter := 1, false
 	for _, voter := range c.health.voters {
 		if voter.silentTicks < c.election.timeoutTicks-1 {
-			heardCount, hasPenalizedVoter = heardCount+1, hasPenalizedVoter || voter.latest.isPenalized
+			heardCount, hasPenalizedVoter = heardCount+1, hasPenalizedVoter || voter.latest.hasNetworkPenalty
 		}
 	}
 	successor, successorDelay := c.selectSuccessor()
@@ -124,7 +126,8 @@ func (c *Core) tickLeadership() {
 			c.effects.Warnings.Addf("this leader hears no majority; handing over to %s", successor)
 		}
 	case l.commits.isSlow && c.transferLeadership(successor):
-		c.effects.Warnings.Addf("this leader commits in %s; handing over to %s, which would take %s", ownDelay, successor, successorDelay)
+		c.effects.Warnings.Addf("this leader commits in %s, of which storage takes %s; handing over to %s, which would take %s", ownDelay, c.health.storageDelay, successor, successorDelay)
+		l.isNetworkPenalty = c.estimateNetworkDelay() > networkDelayMargin
 		// The penalty stays below maxDelay, so the replica remains a successor for a leader that stops.
 		l.commits, l.penaltyDelay, l.penaltyExpiry = slowness{}, min(ownDelay+penaltyMargin, maxDelay/slownessFactor), c.now+handoverPenalty
 	}

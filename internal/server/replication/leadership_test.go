@@ -195,3 +195,19 @@ func TestSlowFollowerShedsRequests(t *testing.T) {
 		})
 	}
 }
+
+func TestReturningLeaderGetsFewCopiesOfAnEntry(t *testing.T) {
+	const proposalBytes = 400 << 10
+	runGroups(t, "stall", func(g *testGroup, leader *testReplica) {
+		leader.dropsInbound, leader.stallEnd = true, g.now+5*time.Second
+		g.runFor(2 * time.Second)
+		leader.dropsInbound = false
+		successor := g.findLeader()
+		successor.update(func() { successor.Propose(g.now, make([]byte, proposalBytes)) })
+		g.runFor(time.Second)
+		g.sentBytes = 0
+		if g.runFor(3 * time.Second); g.sentBytes > 4*proposalBytes || leader.state.Last.Index+2 < successor.state.Last.Index {
+			g.Errorf("%d bytes were sent, and the logs end at %v and %v; expected few copies of %d bytes", g.sentBytes, leader.state.Last, successor.state.Last, proposalBytes)
+		}
+	})
+}

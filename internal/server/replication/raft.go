@@ -96,6 +96,11 @@ func (c *Core) step(message *raftpb.Message) {
 			message.Commit = new(uint64(0))
 		}
 		message.Commit = new(min(message.GetCommit(), c.acknowledged.Index))
+	case raftpb.MsgHeartbeatResp:
+		// Each can make the library repeat a full append, and a follower that was paused or cut off answers many at once.
+		if isAccepted = !slices.Contains(c.heartbeatResponders, message.GetFrom()); isAccepted {
+			c.heartbeatResponders = append(c.heartbeatResponders, message.GetFrom())
+		}
 	case raftpb.MsgAppResp:
 		if message.GetReject() && c.hasLostEntries(message) {
 			c.restartTerm(message)
