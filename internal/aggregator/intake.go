@@ -21,6 +21,8 @@ const (
 	maxQueuedAttestations = 48 << 10
 	// verificationTimeout bounds that queue in time, so that it drains quickly on few cores too.
 	verificationTimeout = 2 * time.Second
+	// A relay waits for less than a second, so it would discard a later acknowledgment.
+	relayedVerificationTimeout = 600 * time.Millisecond
 	// A batch starts batchInterval after the previous one, or as soon as fullBatchSize attestations
 	// wait. It shares an fsync and a signature. Only a backlog gives batches of up to maxBatchSize.
 	batchInterval = 20 * time.Millisecond
@@ -238,7 +240,7 @@ func (i *intake) verifyBatch(batch []*submission, signatures *protocol.Signature
 		if submitted.kind == kindViewQuery {
 			return nil
 		}
-		if time.Since(submitted.arrivalTime) > verificationTimeout {
+		if age := time.Since(submitted.arrivalTime); age > verificationTimeout || (age > relayedVerificationTimeout && submitted.kind == kindRelayed) {
 			return errVerificationTimeout
 		}
 		if submitted.kind == kindDirect {

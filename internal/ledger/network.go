@@ -1,8 +1,11 @@
 package ledger
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/consensus"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
@@ -15,33 +18,47 @@ import (
 
 const (
 	routeMessage = "/v1/ledger/message"
-	// Limits of one sender's share of the inbox. The protocol repairs dropped messages.
+	// Limits of one sender's share of an inbox. The protocol repairs dropped messages.
 	maxQueuedMessages = 128
 	maxQueuedBytes    = 4 << 20
 )
 
 type receivedMessage struct {
 	from    int
-	encoded []byte
+	message *consensus.Message
+	// The message holds byteCount bytes of share until it is taken.
+	share     *inboxShare
+	byteCount int64
 }
 
 type inboxShare struct {
 	messageCount, byteCount atomic.Int64
 }
 
+// inbox has a share for each validator.
+type inbox struct {
+	messages chan receivedMessage
+	shares   []inboxShare
+}
+
+func newInbox(validatorCount int) inbox {
+	return inbox{make(chan receivedMessage, maxQueuedMessages*validatorCount), make([]inboxShare, validatorCount)}
+}
+
 // network carries consensus messages between validators, and from a validator to itself.
 type network struct {
 	index  int
 	peers  []*transport.Peer // nil at index
-	inbox  chan receivedMessage
-	shares []inboxShare
+	logger *slog.Logger
+	// forwards has the forwarded transactions, which anybody can cause, so that they neither delay nor displace a block.
+	inbox, forwards inbox
 }
 
 func newNetwork(shell *node.Node, index int) (*network, error) {
 	validators := shell.Genesis.Validators
 	n := &network{
 		index: index, peers: make([]*transport.Peer, len(validators)),
-		inbox: make(chan receivedMessage, maxQueuedMessages*len(validators)), shares: make([]inboxShare, len(validators)),
+		inbox: newInbox(len(validators)), forwards: newInbox(len(validators)), logger: shell.Logger,
 	}
 	indexes := map[protocol.PublicKey]int{}
 	for other, endpoint := range validators {
@@ -61,12 +78,19 @@ func newNetwork(shell *node.Node, index int) (*network, error) {
 
 // enqueue drops the message if its sender has used its share of the inbox.
 func (n *network) enqueue(from int, encoded []byte) {
-	share, size := &n.shares[from], int64(len(encoded))
+	message, selected := new(consensus.Message), n.inbox
+	if err := wire.Decode(encoded, message); err != nil {
+		n.logger.Warn("malformed peer message", "validator", from, "error", err)
+		return
+	} else if message.Forward != nil {
+		selected = n.forwards
+	}
+	share, size := &selected.shares[from], int64(len(encoded))
 	if messageCount, byteCount := share.messageCount.Add(1), share.byteCount.Add(size); messageCount > maxQueuedMessages || byteCount-size > maxQueuedBytes {
 		share.release(size)
 		return
 	}
-	n.inbox <- receivedMessage{from: from, encoded: encoded}
+	selected.messages <- receivedMessage{from, message, share, size}
 }
 
 func (s *inboxShare) release(byteCount int64) {
@@ -74,11 +98,22 @@ func (s *inboxShare) release(byteCount int64) {
 	s.byteCount.Add(-byteCount)
 }
 
-// decodeMessage must be called once for each message taken from the inbox.
-func (n *network) decodeMessage(received receivedMessage) (*consensus.Message, error) {
-	n.shares[received.from].release(int64(len(received.encoded)))
-	message := new(consensus.Message)
-	return message, wire.Decode(received.encoded, message)
+// takeMessage waits for a message, and returns a forward only if no other waits. Its message is nil after timeout or the end of ctx.
+func (n *network) takeMessage(ctx context.Context, timeout <-chan time.Time) (received receivedMessage) {
+	forwards := n.forwards.messages
+	if len(n.inbox.messages) > 0 {
+		forwards = nil
+	}
+	select {
+	case <-ctx.Done():
+		return received
+	case <-timeout:
+		return received
+	case received = <-n.inbox.messages:
+	case received = <-forwards:
+	}
+	received.share.release(received.byteCount)
+	return received
 }
 
 func (n *network) sendAll(envelopes []consensus.Envelope) {

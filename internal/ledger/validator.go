@@ -139,23 +139,16 @@ func (v *validator) open(config Config, newApplication NewApplication) (err erro
 // runCore feeds the core with peer messages and with the start of each slot.
 func (v *validator) runCore() error {
 	genesis := v.node.Genesis
-	timer := time.NewTimer(0)
-	for {
-		select {
-		case <-v.ctx.Done():
-			return nil
-		case <-timer.C:
-			slot := genesis.GetSlot(time.Now())
-			v.runStep(func() {})
-			timer.Reset(min(time.Until(genesis.GetSlotStart(slot+1)), genesis.Ledger.BlockInterval())) // the clock may have been set back
-		case received := <-v.network.inbox:
-			if message, err := v.network.decodeMessage(received); err != nil {
-				v.node.Logger.Warn("malformed peer message", "validator", received.from, "error", err)
-			} else {
-				v.runStep(func() { v.inputs.Receive(received.from, message) })
-			}
+	for timer := time.NewTimer(0); v.ctx.Err() == nil; {
+		if received := v.network.takeMessage(v.ctx, timer.C); received.message != nil {
+			v.runStep(func() { v.inputs.Receive(received.from, received.message) })
+			continue
 		}
+		slot := genesis.GetSlot(time.Now())
+		v.runStep(func() {})
+		timer.Reset(min(time.Until(genesis.GetSlotStart(slot+1)), genesis.Ledger.BlockInterval())) // the clock may have been set back
 	}
+	return nil
 }
 
 // runStep brings the core to the current slot, calls use, and carries out the

@@ -3,19 +3,31 @@ package relay
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 )
 
+// Requests that wait at the aggregators for longer than batchTimeout take their capacity and are never answered. So the
+// limit of pending requests falls with each batch that is slow enough to be hedged (journal/connection-admission.md).
+const (
+	slowBatchDuration = hedgeDelay - 50*time.Millisecond
+	minPendingLimit   = 512
+	// The limit returns to its maximum after limitLifetime without a slow batch.
+	limitLifetime = 5 * time.Second
+)
+
 // batcher gathers requests, and bounds those that are queued or in a running batch.
 type batcher[Request any] struct {
-	queued       chan Request
-	pendingCount atomic.Int64
+	queued chan Request
 	// filled is signaled when queued may hold fullCount requests.
 	filled    chan struct{}
 	fullCount int
+
+	// mutex guards the fields below.
+	mutex                      sync.Mutex
+	pendingCount, pendingLimit int
+	slowBatchTime              time.Time
 }
 
 func newBatcher[Request any](fullCount, maxPendingCount int) *batcher[Request] {
@@ -24,14 +36,36 @@ func newBatcher[Request any](fullCount, maxPendingCount int) *batcher[Request] {
 
 // add reports whether request is admitted. It never blocks.
 func (b *batcher[Request]) add(request Request) bool {
-	if b.pendingCount.Add(1) > int64(cap(b.queued)) {
-		b.pendingCount.Add(-1)
+	if !b.reserveSlot() {
 		return false
 	}
 	if b.queued <- request; len(b.queued) >= b.fullCount {
 		wait.Notify(b.filled)
 	}
 	return true
+}
+
+func (b *batcher[Request]) reserveSlot() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.pendingCount >= b.pendingLimit && time.Since(b.slowBatchTime) > limitLifetime {
+		b.pendingLimit = cap(b.queued)
+	}
+	if b.pendingCount >= b.pendingLimit {
+		return false
+	}
+	b.pendingCount++
+	return true
+}
+
+func (b *batcher[Request]) finishBatch(requestCount int, startTime time.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	limit := b.pendingLimit + requestCount/8
+	if time.Since(startTime) > slowBatchDuration {
+		limit, b.slowBatchTime = max(b.pendingLimit-requestCount*3/4, minPendingLimit), time.Now()
+	}
+	b.pendingCount, b.pendingLimit = b.pendingCount-requestCount, min(limit, cap(b.queued))
 }
 
 // waitUntilFull returns when fullCount requests are queued, or after timeout.
@@ -61,7 +95,7 @@ func (b *batcher[Request]) run(ctx context.Context, interval time.Duration, hand
 			batch = append(batch, <-b.queued)
 		}
 		batches.Go(func() {
-			defer b.pendingCount.Add(-int64(len(batch)))
+			defer b.finishBatch(len(batch), time.Now())
 			ctx, cancel := context.WithTimeout(ctx, batchTimeout)
 			defer cancel()
 			handle(ctx, batch)

@@ -66,7 +66,7 @@ func (r *replica) getWriteDemand(call *writeCall) sequencing.Demand {
 const (
 	maxPartCount = 64
 	// minPartWrites applies while writes wait for their share, and idlePartWrites otherwise. A KiB counts as a write.
-	minPartWrites, idlePartWrites = 32, 256
+	minPartWrites, idlePartWrites = 64, 256
 )
 
 // getPartCost returns the writeCall.partCost of requests that are due now. The caller holds writeShareMutex.

@@ -5,8 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
@@ -24,8 +25,10 @@ const (
 	routePinValue   = "/v1/server/pin-value"   // the value, directory.Pin
 	routeFetchValue = "/v1/server/fetch-value" // protocol.Write, the value
 	// pinSuspension follows a failure, so that an unresponsive replica does not delay every large write.
-	pinSuspension   = 10 * time.Second
-	fetchRetryDelay = 250 * time.Millisecond
+	pinSuspension = 10 * time.Second
+	// maxConcurrentPinBytes of one value are in transfer at a time, or its copies for a third of the replicas.
+	maxConcurrentPinBytes = 1 << 20
+	fetchRetryDelay       = 250 * time.Millisecond
 )
 
 func (r *replica) registerValueRoutes(peers *inbound.Server) {
@@ -87,14 +90,18 @@ func (r *replica) pinValue(write *protocol.WriteWithValue) (expirySize uint64, i
 		return 0, false
 	}
 	keys := append(r.listPeers(), r.key)
-	expirySizes, errs := make([]uint64, len(keys)), make([]error, len(keys))
-	var calls sync.WaitGroup
+	expirySizes := make([]uint64, len(keys))
+	var calls errgroup.Group
+	calls.SetLimit(max(1, maxConcurrentPinBytes/len(write.Value), len(keys)/3))
 	for index, key := range keys {
-		calls.Go(func() { expirySizes[index], errs[index] = r.pinOnReplica(key, write) })
+		calls.Go(func() (err error) {
+			expirySizes[index], err = r.pinOnReplica(key, write)
+			return err
+		})
 	}
-	if calls.Wait(); errors.Join(errs...) != nil {
+	if err := calls.Wait(); err != nil {
 		r.pinFailureTime.Store(new(time.Now()))
-		r.node.Logger.Warn("a replica did not store a large value; such values go through the Raft log", "duration", pinSuspension, "error", errors.Join(errs...))
+		r.node.Logger.Warn("a replica did not store a large value; such values go through the Raft log", "duration", pinSuspension, "error", err)
 		return 0, false
 	}
 	return slices.Min(expirySizes), true

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,6 +18,9 @@ const handshakeQueueTimeout = time.Second
 // unstartedConnsPerSlot keeps a burst of connections in the accept queue, and out of the scheduler's, where it would delay every goroutine.
 const unstartedConnsPerSlot = 32
 
+// A goroutine inherits the time slice of the one that wakes it, so the waiters would keep a core from all others unless some yield.
+const grantsPerYield = 8
+
 var errHandshakeBacklog = errors.New("the queue of TLS handshakes is too long")
 
 // handshakeQueue bounds the key exchanges that run at once, so that open connections keep their
@@ -25,7 +29,7 @@ var errHandshakeBacklog = errors.New("the queue of TLS handshakes is too long")
 type handshakeQueue struct {
 	mutex      sync.Mutex
 	freeSlots  int
-	hasOneCore bool
+	grantCount atomic.Uint64
 	// unstarted has a token for each accepted connection whose goroutine has yet to run.
 	unstarted chan struct{}
 	// rotation holds each *handshakeSource of sources, the next to be served first.
@@ -43,7 +47,7 @@ type handshakeSource struct {
 func newHandshakeQueue(slotCount int) *handshakeQueue {
 	return &handshakeQueue{
 		freeSlots: slotCount, unstarted: make(chan struct{}, slotCount*unstartedConnsPerSlot),
-		hasOneCore: runtime.GOMAXPROCS(0) == 1, sources: map[netip.Prefix]*handshakeSource{},
+		sources: map[netip.Prefix]*handshakeSource{},
 	}
 }
 
@@ -59,9 +63,6 @@ func (q *handshakeQueue) acquireSlot(ctx context.Context, prefix netip.Prefix) e
 	if q.freeSlots > 0 {
 		q.freeSlots--
 		q.mutex.Unlock()
-		if q.hasOneCore {
-			runtime.Gosched() // The others would otherwise wait in the scheduler's queue, oldest first.
-		}
 		return nil
 	}
 	source := q.sources[prefix]
@@ -75,7 +76,9 @@ func (q *handshakeQueue) acquireSlot(ctx context.Context, prefix netip.Prefix) e
 
 	select {
 	case <-granted:
-		runtime.Gosched() // A goroutine inherits the time slice of the one that wakes it, so the waiters would keep a core from all others.
+		if q.grantCount.Add(1)%grantsPerYield == 0 {
+			runtime.Gosched()
+		}
 		return nil
 	case <-ctx.Done():
 	case <-time.After(handshakeQueueTimeout):

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/transport/framing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -97,7 +96,6 @@ func (s *Server) addConn(ctx context.Context, socket net.Conn) *serverConn {
 
 func (c *serverConn) serve() {
 	<-c.server.handshakes.unstarted
-	wait.GrowStack()
 	switch applicationProtocol, err := c.runHandshake(); {
 	case err != nil:
 		c.markStarted()

@@ -9,6 +9,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
 )
 
 const (
@@ -42,6 +44,11 @@ func (c *handshakeConn) runHandshake(secured *tls.Conn, timeout time.Duration) e
 	if err := c.readFirstRecord(buffer[:]); err != nil {
 		return err
 	}
+	// A refusal before this point costs no parsing, no stack and no alert.
+	if err := c.acquireSlot(c.ctx); err != nil {
+		return err
+	}
+	wait.GrowStack()
 	if err := secured.Handshake(); err != nil { //nolint:noctx // The end of c.ctx closes the socket.
 		return err
 	}
@@ -61,6 +68,9 @@ func (c *handshakeConn) readFirstRecord(buffer []byte) error {
 }
 
 func (c *handshakeConn) acquireSlot(ctx context.Context) error {
+	if c.hasSlot {
+		return nil
+	}
 	err := c.queue.acquireSlot(ctx, getSourcePrefix(c.RemoteAddr()))
 	c.hasSlot = err == nil
 	return err
@@ -74,7 +84,8 @@ func (c *handshakeConn) releaseSlot() {
 }
 
 func (c *handshakeConn) Read(buffer []byte) (int, error) {
-	if c.releaseSlot(); len(c.unread) == 0 {
+	if len(c.unread) == 0 {
+		c.releaseSlot()
 		return c.Conn.Read(buffer)
 	}
 	count := copy(buffer, c.unread)

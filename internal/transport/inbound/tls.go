@@ -2,6 +2,7 @@ package inbound
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -35,9 +36,9 @@ func (s *Server) newTLSConfig() (*tls.Config, error) {
 	shortConfig := enableShortResumption(config)
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		socket := hello.Conn.(*framing.GatheringConn).Conn.(*handshakeConn)
-		switch err := socket.acquireSlot(socket.ctx); {
+		switch err := socket.acquireSlot(socket.ctx); { // A ClientHello of several records has released its slot.
 		case err != nil:
-			return nil, s.recordOverload(err)
+			return nil, err
 		case slices.Contains(hello.SupportedProtos, framing.ProtocolNode):
 			return nodeConfig, nil
 		case !s.options.RepeatsMLKEM && allowsShortResumption(config, socket.firstRecord):
@@ -58,7 +59,9 @@ func (c *serverConn) runHandshake() (applicationProtocol string, err error) {
 	admitted := &handshakeConn{Conn: socket, ctx: c.ctx, queue: server.handshakes}
 	gathering := &framing.GatheringConn{Conn: admitted}
 	secured := tls.Server(gathering, server.tlsConfig)
-	if err := admitted.runHandshake(secured, server.options.IOTimeout); err != nil {
+	if err := admitted.runHandshake(secured, server.options.IOTimeout); errors.Is(err, errHandshakeBacklog) {
+		return "", server.recordOverload(err)
+	} else if err != nil {
 		return "", err
 	}
 	if c.Conn = secured; len(admitted.unread) == 0 {

@@ -1,0 +1,44 @@
+package relay
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
+)
+
+// The aggregators work in order of arrival, also on the batches that have timed out.
+func TestFloodedBatcherKeepsTheGoodputOfTheAggregators(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacity, seconds = 4000, 20
+		b := newBatcher[int](fullAttestationCount, maxPendingAttestations)
+		var mutex sync.Mutex
+		idleTime, measurementStart, answeredCount := time.Now(), time.Now().Add(seconds/2*time.Second), 0
+		t.Cleanup(func() { time.Sleep(attestationInterval) })
+		go b.run(t.Context(), attestationInterval, func(ctx context.Context, batch []int) {
+			mutex.Lock()
+			delay := max(0, time.Until(idleTime)) + time.Duration(len(batch))*time.Second/capacity
+			idleTime = time.Now().Add(delay)
+			mutex.Unlock()
+			if wait.Sleep(ctx, delay) == nil && time.Now().After(measurementStart) {
+				mutex.Lock()
+				answeredCount += len(batch)
+				mutex.Unlock()
+			}
+		})
+		for range seconds * 100 {
+			for range 3 * capacity / 100 {
+				b.add(0)
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if rate := answeredCount / (seconds / 2); rate < capacity*9/10 {
+			t.Errorf("%d requests a second are answered; expected 90%% of %d", rate, capacity)
+		}
+	})
+}
