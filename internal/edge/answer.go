@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/receipt"
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -45,7 +46,7 @@ func (e *edge) fetchBatch(ctx context.Context, b *batch) (*protocol.Confirmation
 		return nil, err
 	}
 	e.metrics.batchDuration.Observe(time.Since(start).Seconds())
-	e.shares.RecordLatency(time.Since(e.startTime), time.Since(start))
+	e.shares.RecordLatency(time.Since(e.startTime), sequencing.KindReads, time.Since(start))
 	b.encoded = encoded
 	response := &b.response
 	confirmed, message := protocol.ConfirmedResponse{Receipt: response}, wire.Message(response)

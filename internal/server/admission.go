@@ -25,7 +25,8 @@ const (
 var (
 	sharedPendingKeys = int64(sequencing.SharedKeysPerCore * runtime.GOMAXPROCS(0))
 
-	errOverloaded = protocol.Errorf(protocol.CodeOverloaded, "this replica has too many unanswered requests")
+	errOverloaded       = protocol.Errorf(protocol.CodeOverloaded, "this replica has too many unanswered requests")
+	errAppliedElsewhere = protocol.Errorf(protocol.CodeUnavailable, "the versions of this request were written while it waited; send it again")
 	// errDelegated is not CodeOverloaded, which would make a client reduce its calls to the other replicas too.
 	errDelegated = protocol.Errorf(protocol.CodeUnavailable, "this replica leaves reads and writes to the other replicas")
 )

@@ -2,7 +2,6 @@ package server
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"runtime"
 	"slices"
@@ -44,7 +43,7 @@ type readCall struct {
 
 	// encoded is the response with a zero signature.
 	encoded []byte
-	// deferred is a response that needs the blob store.
+	// deferred is a response that becomes a download.
 	deferred *readAnswer
 	err      error
 }
@@ -155,7 +154,7 @@ func (r *replica) prefetchReads(reads []*readCall) {
 	r.store.Prefetch(keyHashes[:len(reads)])
 }
 
-// proveRead completes buffer.answer, and encodes it unless it needs a blob.
+// proveRead completes buffer.answer, and encodes it unless it becomes a download.
 func (r *replica) proveRead(read *readCall, buffer *responseBuffer) error {
 	if read.batch != nil {
 		return r.lookUpBatch(read, &buffer.answer.response)
@@ -171,7 +170,7 @@ func (r *replica) proveRead(read *readCall, buffer *responseBuffer) error {
 	case !r.reserveResponse(buffer, inlineBytes):
 		r.metrics.overloaded.Inc()
 		return errOverloaded
-	case blobBytes > 0:
+	case blobBytes > 0 || inlineBytes > minDownloadBytes:
 		read.deferred, buffer.answer = answer, new(readAnswer)
 		buffer.deferredBytes += inlineBytes
 		return nil
@@ -249,9 +248,8 @@ func (r *replica) answerReads(reads []*readCall, frame responseFrame) (skippedCo
 		case read.err != nil:
 			read.call.Fail(read.err)
 		case read.deferred != nil:
-			if read.deferred.response.Checkpoint = frame.checkpoint; !r.startSlowCall(func() { r.answerBlobRead(read, frame.suffix) }) {
-				r.refuseOverload(read.call)
-			}
+			read.deferred.response.Checkpoint = frame.checkpoint
+			r.queueDownload(read, frame.suffix)
 		default:
 			response = append(append(response[:checkpointBytes], read.encoded[checkpointBytes:]...), frame.suffix...)
 			read.call.Respond(response)
@@ -259,31 +257,4 @@ func (r *replica) answerReads(reads []*readCall, frame responseFrame) (skippedCo
 	}
 	r.metrics.reads.Add(float64(len(reads) - skippedCount))
 	return skippedCount
-}
-
-func (r *replica) answerBlobRead(read *readCall, suffix []byte) {
-	answer, valueBytes := read.deferred, 0
-	for index := range answer.lookups {
-		valueBytes += answer.lookups[index].BlobBytes + len(answer.lookups[index].Value)
-	}
-	if err := read.call.AdmitResponse(valueBytes); err != nil {
-		read.call.Fail(err)
-		return
-	}
-	ctx, cancel := context.WithTimeout(read.call.Context(), sequencing.RequestTimeout)
-	defer cancel()
-	if r.blobBytes.Acquire(ctx, int64(valueBytes)) != nil {
-		r.refuseOverload(read.call)
-		return
-	}
-	defer r.blobBytes.Release(int64(valueBytes))
-	for index := range answer.lookups {
-		if err := r.store.LoadBlob(&answer.lookups[index]); err != nil {
-			r.node.Logger.Error("cannot load a value", "error", err)
-			read.call.Fail(protocol.Errorf(protocol.CodeUnavailable, "%v", err))
-			return
-		}
-		answer.response.Results[index].Value = answer.lookups[index].Value
-	}
-	read.call.Respond(append(wire.Append(make([]byte, 0, valueBytes+len(suffix)+len(answer.lookups)<<12), &answer.response), suffix...))
 }

@@ -69,6 +69,7 @@ type replica struct {
 	firstChecks, secondChecks signatureStage
 	// largeAnswers send the responses of signed ticks, which the admission limits bound.
 	largeAnswers *queue.Queue[func()]
+	downloads    *queue.Queue[*download]
 	// pendingKeys, pendingWriteBytes and responseBytes count what admitted, unanswered requests hold.
 	pendingKeys, pendingWriteBytes quota.Quota
 	responseBytes                  atomic.Int64
@@ -101,7 +102,7 @@ func Run(ctx context.Context, config Config) error {
 func newReplica(config Config, drainTimeout time.Duration) *replica {
 	return &replica{
 		config: config, drainTimeout: drainTimeout, reads: queue.New[*readCall](), writes: queue.New[*writeCall](), largeAnswers: queue.New[func()](),
-		blobBytes: semaphore.NewWeighted(maxBlobBytes), pageSlots: newPageSlots(), pinBytes: semaphore.NewWeighted(protocol.MaxValueBytes),
+		downloads: queue.New[*download](), blobBytes: semaphore.NewWeighted(maxBlobBytes), pageSlots: newPageSlots(), pinBytes: semaphore.NewWeighted(protocol.MaxValueBytes),
 		firstChecks: make(signatureStage, maxQueuedChecks), secondChecks: make(signatureStage, maxQueuedChecks), proofs: completedProofs,
 	}
 }
@@ -165,6 +166,7 @@ func (r *replica) open(ctx context.Context) error {
 	})
 	r.shares = sequencing.NewShareController(r.config.ShareRate, r.config.TickInterval)
 	r.readShares, r.writeShares = sequencing.NewShareQueue[*readCall](r.shares), sequencing.NewShareQueue[*writeCall](r.shares)
+	r.writeShares.IsObsolete = r.isAppliedElsewhere
 	r.slowCalls.SetLimit(maxSlowCalls)
 	r.metrics = newMetrics(r)
 	r.registerRoutes()
@@ -211,7 +213,7 @@ func (r *replica) run(callerCtx context.Context) error {
 	})
 	for _, task := range []func(context.Context) error{
 		r.node.Serve, r.cluster.Run, r.sequencer.run, r.runRounds, r.runLargeAnswers, r.confirmer.runTimer, r.confirmer.streamLog, r.ledger.run,
-		r.enforceRetention, r.reloadMembership, r.uploadValues, r.backfillLog, r.relay.Run, r.firstChecks.run, r.secondChecks.run,
+		r.enforceRetention, r.reloadMembership, r.uploadValues, r.backfillLog, r.relay.Run, r.runDownloads, r.firstChecks.run, r.secondChecks.run,
 	} {
 		group.Go(func() error { return task(ctx) })
 	}

@@ -24,17 +24,31 @@ func takeDueRequests[Request any](r *replica, queue *sequencing.ShareQueue[Reque
 	return due, refused
 }
 
-// recordLatency takes an answered tick. Its latest submission has waited for nothing but the tick.
+// recordLatency takes an answered tick.
 func (r *replica) recordLatency(tick signedTick) {
-	now, latency := time.Since(r.sequencer.startTime), time.Duration(math.MaxInt64)
+	now, kind, latency := time.Since(r.sequencer.startTime), sequencing.KindReads, time.Duration(math.MaxInt64)
 	for _, pending := range tick.Submissions {
-		if len(pending.Requests.reads)+len(pending.Requests.writes) > 0 {
-			latency = min(latency, now-pending.SubmitTime)
+		if requests := &pending.Requests; len(requests.reads)+len(requests.writes) > 0 && now-pending.SubmitTime < latency {
+			kind, latency = requests.getKind(), now-pending.SubmitTime
 		}
 	}
 	if latency <= now {
-		r.shares.RecordLatency(now, latency)
+		r.shares.RecordLatency(now, kind, latency)
 	}
+}
+
+func (g *requestGroup) getKind() sequencing.SubmissionKind {
+	switch {
+	case len(g.writes) == 0:
+		return sequencing.KindReads
+	case g.writes[0].isLarge():
+		return sequencing.KindLargeWrites
+	}
+	return sequencing.KindSmallWrites
+}
+
+func (w *writeCall) isLarge() bool {
+	return sequencing.IsLargeRequest(len(w.request.Writes), len(w.call.Request))
 }
 
 // getDemand exempts a registered node: the batch of an edge has the reads of many clients.
@@ -52,14 +66,28 @@ func (read *readCall) getDemand() sequencing.Demand {
 func (r *replica) getWriteDemand(call *writeCall) sequencing.Demand {
 	connection, first := call.call.GetConnectionID(), &call.request.Writes[0].Write
 	demand := sequencing.Demand{Connection: connection, Flow: connection, Cost: sequencing.GetWriteCost(len(call.request.Writes), len(call.call.Request))}
-	demand.IsLarge = sequencing.IsLargeRequest(len(call.request.Writes), len(call.call.Request))
+	demand.IsLarge = call.isLarge()
 	if demand.Cost == sequencing.GetWriteCost(1, 0) || slices.Contains(call.isValid, false) {
 		return demand
 	}
-	if r.isVersionFree(first) {
+	if call.wasUnapplied = r.isVersionFree(first); call.wasUnapplied {
 		demand.Flow = publisherFlowBit | binary.BigEndian.Uint64(first.Signer[:])
 	}
 	return demand
+}
+
+// isAppliedElsewhere reports whether call is a hedged copy, and another was applied while it waited. A client that still needs the receipts sends it again.
+func (r *replica) isAppliedElsewhere(call *writeCall) bool {
+	writes := call.request.Writes
+	return call.wasUnapplied && !r.isVersionFree(&writes[0].Write) && !r.isVersionFree(&writes[len(writes)-1].Write)
+}
+
+// countEarlyChecks returns how many signatures of call are verified on arrival. If it may wait for its share, the first suffices to name its flow.
+func (r *replica) countEarlyChecks(call *writeCall) int {
+	if count := len(call.request.Writes); count < minPartWrites || !r.sequencer.getStatus().HasLightClients {
+		return count
+	}
+	return 1
 }
 
 // Beside light clients, a large request is submitted in parts, each once the previous one is signed.

@@ -45,14 +45,15 @@ func (r *replica) startFirstCheck(ctx context.Context) {
 	calls := slices.Clone(r.writes.Take())
 	var writes []*protocol.Write
 	for _, call := range calls {
-		for index := range call.request.Writes {
+		call.isValid = make([]bool, r.countEarlyChecks(call))
+		for index := range call.isValid {
 			writes = append(writes, &call.request.Writes[index].Write)
 		}
 	}
 	r.firstChecks.startCheck(ctx, len(writes), func() {
 		isValid := r.verifySignatures(writes)
 		for _, call := range calls {
-			call.isValid, isValid = isValid[:len(call.request.Writes)], isValid[len(call.request.Writes):]
+			isValid = isValid[copy(call.isValid, isValid):]
 		}
 		r.writeShareMutex.Lock()
 		r.submitWrites(calls)
@@ -64,6 +65,17 @@ func (r *replica) startFirstCheck(ctx context.Context) {
 			}
 		}
 	})
+}
+
+// completeFirstCheck verifies the writes of call's current part that startFirstCheck has left.
+func (r *replica) completeFirstCheck(call *writeCall) {
+	var writes []*protocol.Write
+	for index := len(call.isValid); index < call.partEnd; index++ {
+		writes = append(writes, &call.request.Writes[index].Write)
+	}
+	if len(writes) > 0 {
+		call.isValid = append(call.isValid, r.verifySignatures(writes)...)
+	}
 }
 
 // startSecondCheck verifies the submissions of other replicas, and passes the valid ones to the leader.

@@ -19,8 +19,10 @@ type writeCall struct {
 	request protocol.WriteRequest
 	// takesConfirmation says that the response is a protocol.ConfirmedResponse.
 	takesConfirmation bool
-	// isValid has the result of the first signature check of each write.
+	// isValid has the result of the first signature check of each write that has had it.
 	isValid []bool
+	// wasUnapplied says that the version of the first write was free on arrival.
+	wasUnapplied bool
 	// results has one element per write. One that is refused at admission is not submitted.
 	results []directory.WriteResult
 	// omittedValues lists the writes that were submitted without their value.
@@ -51,7 +53,14 @@ func (r *replica) admitWrite(call *inbound.Call, takesConfirmation bool) {
 // submitWrites submits the writes that are due and have valid signatures. The caller holds writeShareMutex.
 func (r *replica) submitWrites(arrivals []*writeCall) {
 	calls, refused := takeDueRequests(r, r.writeShares, arrivals, r.getWriteDemand)
-	if r.failRequests(&requestGroup{writes: refused}, errOverloaded); len(calls) == 0 {
+	for index, call := range refused {
+		err := errOverloaded
+		if r.isAppliedElsewhere(call) {
+			err = errAppliedElsewhere
+		}
+		r.failRequests(&requestGroup{writes: refused[index : index+1]}, err)
+	}
+	if len(calls) == 0 {
 		return
 	}
 	if err := r.ledger.checkRetirement(true); err != nil { // The calls may have waited for seconds.
@@ -61,11 +70,12 @@ func (r *replica) submitWrites(arrivals []*writeCall) {
 	var small, large []*writeCall
 	partCost := r.getPartCost()
 	for _, call := range calls {
-		call.results, call.partCost = make([]directory.WriteResult, len(call.isValid)), partCost
+		call.results, call.partCost = make([]directory.WriteResult, len(call.request.Writes)), partCost
 		switch {
-		case slices.ContainsFunc(call.request.Writes, isLargeValue) || sequencing.GetWriteCost(len(call.request.Writes), len(call.call.Request)) > partCost:
+		case slices.ContainsFunc(call.request.Writes, isLargeValue), len(call.isValid) < len(call.request.Writes),
+			sequencing.GetWriteCost(len(call.request.Writes), len(call.call.Request)) > partCost:
 			r.startPart(call)
-		case sequencing.IsLargeRequest(len(call.request.Writes), len(call.call.Request)):
+		case call.isLarge():
 			large = append(large, call)
 		default:
 			small = append(small, call)
@@ -114,6 +124,7 @@ func (r *replica) submitWriteCalls(calls []*writeCall) {
 // appendValidWrites appends those of the next part of call.
 func (r *replica) appendValidWrites(valid []protocol.WriteWithValue, call *writeCall) []protocol.WriteWithValue {
 	call.selectNextPart()
+	r.completeFirstCheck(call)
 	for index := call.partBegin; index < call.partEnd; index++ {
 		next := call.request.Writes[index]
 		if !call.isValid[index] {

@@ -27,15 +27,42 @@ const (
 	reportDuration = 250 * time.Millisecond
 )
 
+// SubmissionKind separates submissions whose usual latencies differ.
+type SubmissionKind uint8
+
+// Kinds of submissions, from the fastest to the slowest.
+const (
+	KindReads SubmissionKind = iota
+	KindSmallWrites
+	KindLargeWrites
+	submissionKindCount
+)
+
+// baseline is the latency without heavy flows. Its limit does not rise while they may be the cause of a delay.
+type baseline struct{ latency, limit time.Duration }
+
+func (b *baseline) addSample(latency time.Duration, mayRise bool) {
+	if b.latency == 0 {
+		*b = baseline{latency, latency}
+	}
+	step := b.latency / baselineDivisor
+	if latency < b.latency/2 {
+		step = b.latency / 4
+	}
+	if b.latency += min(max(latency-b.latency, -step), step); mayRise {
+		b.limit += b.limit / maxBaselineDivisor
+	}
+	*b = baseline{min(b.latency, b.limit), min(b.limit, b.latency*5/4)}
+}
+
 // ShareController sets the rate of the ShareQueues of one node. It is safe for concurrent use.
 type ShareController struct {
 	rate         int
 	tickInterval time.Duration
 
-	mutex  sync.Mutex
-	factor float64
-	// baseline is the latency without heavy flows. maxBaseline does not rise while they may be the cause of a delay.
-	baseline, maxBaseline time.Duration
+	mutex     sync.Mutex
+	factor    float64
+	baselines [submissionKindCount]baseline
 	// These follow the last flow that was heavy, that was so beside light clients, and that had to wait.
 	heavyExpiry, sharingExpiry, limitingExpiry time.Duration
 }
@@ -57,24 +84,13 @@ func (c *ShareController) GetTickCost() int {
 	return int(float64(c.rate) * c.GetFactor() * c.tickInterval.Seconds())
 }
 
-// RecordLatency takes the time from the submission of a tick's latest requests to their answer.
-func (c *ShareController) RecordLatency(now, latency time.Duration) {
+// RecordLatency takes the time from a tick's fastest submission to its answer.
+func (c *ShareController) RecordLatency(now time.Duration, kind SubmissionKind, latency time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.baseline == 0 {
-		c.baseline, c.maxBaseline = latency, latency
-	}
-	step := c.baseline / baselineDivisor
-	if latency < c.baseline/2 {
-		step = c.baseline / 4
-	}
-	c.baseline += min(max(latency-c.baseline, -step), step)
 	isLimiting := now < c.limitingExpiry
-	if now >= c.heavyExpiry || (isLimiting && c.factor == minShareFactor) {
-		c.maxBaseline += c.maxBaseline / maxBaselineDivisor
-	}
-	c.baseline, c.maxBaseline = min(c.baseline, c.maxBaseline), min(c.maxBaseline, c.baseline*5/4)
-	switch ratio := float64(latency) / (lateRatio*float64(c.baseline) + float64(c.tickInterval)); {
+	c.baselines[kind].addSample(latency, now >= c.heavyExpiry || (isLimiting && c.factor == minShareFactor))
+	switch ratio := float64(latency) / (lateRatio*float64(c.baselines[kind].latency) + float64(c.tickInterval)); {
 	case now >= c.heavyExpiry:
 		c.factor = math.Pow(c.factor, 1-factorStep/4)
 	case now >= c.sharingExpiry:

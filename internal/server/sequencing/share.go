@@ -60,6 +60,9 @@ func IsLargeRequest(writeCount, byteCount int) bool {
 // ShareQueue delays the requests of flows that exceed the share rate, and keeps the order within each flow.
 // It is not safe for concurrent use.
 type ShareQueue[Request any] struct {
+	// IsObsolete, if set, is asked about a request that becomes due after a wait. An obsolete one is refused at no cost to its flow.
+	IsObsolete func(Request) bool
+
 	controller *ShareController
 	debts      map[uint64]flowDebt
 	// stepTime is that of the previous Advance.
@@ -102,9 +105,12 @@ func (q *ShareQueue[Request]) Advance(now time.Duration, hasLightClients bool, a
 		if !demand.IsLarge {
 			charge = scaleDuration(duration, min(factor, 1))
 		}
-		switch {
+		switch isDue := !hasLightClients || debt.current <= currentCredit+scaleDuration(shareBurst, min(factor, 1)); {
+		case isDue && next.arrivalTime < now && q.IsObsolete != nil && q.IsObsolete(next.request):
+			refused = append(refused, next.request)
+			return true
 		case !hasLightClients:
-		case debt.current <= currentCredit+scaleDuration(shareBurst, min(factor, 1)):
+		case isDue:
 			debt.current += charge
 		case now-next.arrivalTime+scaleDuration(backlogs[demand.Flow], 1/factor) < maxShareWait:
 			demand.exceedsShare, backlogs[demand.Flow] = true, backlogs[demand.Flow]+charge

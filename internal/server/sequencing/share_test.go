@@ -53,6 +53,16 @@ func TestGreedyFlowGetsItsShareAndDelaysNobody(t *testing.T) {
 	}
 }
 
+func TestObsoleteRequestTakesNoShare(t *testing.T) {
+	q := newTestQueue()
+	q.IsObsolete = func(request int) bool { return request < 2 }
+	first, _ := q.Advance(0, true, []int{0, 1, 2}, slices.Repeat([]Demand{{Cost: DefaultShareRate}}, 3))
+	second, refused := q.Advance(time.Second, true, nil, nil)
+	if !slices.Equal(append(first, second...), []int{0, 2}) || !slices.Equal(refused, []int{1}) {
+		t.Errorf("%v and %v are due, and %v refused; expected only the obsolete request that has waited to be refused", first, second, refused)
+	}
+}
+
 func TestLateStepDoesNotDelayAFlowWithinItsShare(t *testing.T) {
 	const count = DefaultShareRate / 10
 	q := newTestQueue()
@@ -71,7 +81,7 @@ func TestGreedyFlowGetsTheSpareCapacityOfAnyCluster(t *testing.T) {
 			var backlog, maxBacklog time.Duration
 			totalCost := 0
 			for end := now + phaseDuration; now < end; now += testTickInterval {
-				q.controller.RecordLatency(now, distance+backlog)
+				q.controller.RecordLatency(now, KindReads, distance+backlog)
 				count := 200 - len(q.waiting)
 				due, _ := q.Advance(now, true, make([]int, count), slices.Repeat([]Demand{NewReadDemand(1, requestCost)}, count))
 				backlog = max(0, backlog-testTickInterval+time.Duration(len(due)*requestCost)*time.Second/time.Duration(capacity))

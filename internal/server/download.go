@@ -1,0 +1,95 @@
+package server
+
+import (
+	"context"
+	"math/bits"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const (
+	// A response with a blob, or with over minDownloadBytes of other values, is a download.
+	minDownloadBytes = 256 << 10
+	// downloadBytesPerCost take about as long to send as one key takes to read.
+	downloadBytesPerCost = 1 << 10
+)
+
+// download is a signed response that is too large to be encoded and sent with its tick.
+type download struct {
+	call       *inbound.Call
+	answer     *readAnswer
+	suffix     []byte
+	valueBytes int
+}
+
+// getDemand has one flow for each power of two of the size, because a downloader opens a connection for each request.
+func (d *download) getDemand() sequencing.Demand {
+	return sequencing.Demand{Connection: d.call.GetConnectionID(), Flow: uint64(bits.Len(uint(d.valueBytes))), Cost: 1 + d.valueBytes/downloadBytesPerCost}
+}
+
+func (r *replica) queueDownload(read *readCall, suffix []byte) {
+	d := &download{call: read.call, answer: read.deferred, suffix: suffix}
+	for index := range d.answer.lookups {
+		d.valueBytes += d.answer.lookups[index].BlobBytes + len(d.answer.lookups[index].Value)
+	}
+	if err := d.call.AdmitResponse(d.valueBytes); err != nil {
+		d.call.Fail(err)
+	} else {
+		r.downloads.Add(d)
+	}
+}
+
+// runDownloads starts each download when its share allows.
+func (r *replica) runDownloads(ctx context.Context) error {
+	shares := sequencing.NewShareQueue[*download](r.shares)
+	shares.IsObsolete = func(d *download) bool { return d.call.Context().Err() != nil }
+	for {
+		var nextShare <-chan time.Time
+		if !shares.IsEmpty() {
+			nextShare = time.After(r.config.TickInterval)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-nextShare:
+		case <-r.downloads.Ready():
+		}
+		due, refused := takeDueRequests(r, shares, r.downloads.Take(), (*download).getDemand)
+		for _, d := range due {
+			if !r.startSlowCall(func() { r.sendDownload(d) }) {
+				refused = append(refused, d)
+			}
+		}
+		for _, d := range refused {
+			r.refuseOverload(d.call)
+		}
+	}
+}
+
+func (r *replica) sendDownload(d *download) {
+	answer := d.answer
+	if err := d.call.AdmitResponse(d.valueBytes); err != nil {
+		d.call.Fail(err)
+		return
+	}
+	ctx, cancel := context.WithTimeout(d.call.Context(), sequencing.RequestTimeout)
+	defer cancel()
+	if r.blobBytes.Acquire(ctx, int64(d.valueBytes)) != nil {
+		r.refuseOverload(d.call)
+		return
+	}
+	defer r.blobBytes.Release(int64(d.valueBytes))
+	for index := range answer.lookups {
+		if err := r.store.LoadBlob(&answer.lookups[index]); err != nil {
+			r.node.Logger.Error("cannot load a value", "error", err)
+			d.call.Fail(protocol.Errorf(protocol.CodeUnavailable, "%v", err))
+			return
+		}
+		answer.response.Results[index].Value = answer.lookups[index].Value
+	}
+	d.call.Respond(append(wire.Append(make([]byte, 0, d.valueBytes+len(d.suffix)+len(answer.lookups)<<12), &answer.response), d.suffix...))
+}
