@@ -39,6 +39,8 @@ type pendingView struct {
 	extension protocol.TreeHead
 	// firstOperation is a lower bound of the numbers of the operations under the view, or noOperation.
 	firstOperation uint64
+	// receivedAt is the time of the earliest of those operations.
+	receivedAt time.Duration
 	// providerAt and queryAt are the times of the ConfirmationQuery and of the ViewQuery.
 	providerAt, queryAt time.Duration
 	// queriedSequence is that of the configuration whose aggregators the ViewQuery asked.
@@ -88,7 +90,7 @@ func (c *Core) addPendingView(now time.Duration, call *Call, prefixes []protocol
 	jitter := limits.MaxJitter * time.Duration(c.config.GenerateHash()[0]) / 256
 	added := &pendingView{
 		checkpoint: call.checkpoint, extension: head, origin: call.origin, firstOperation: noOperation, isRequired: call.policy == PolicyRequire,
-		providerAt: now + limits.ConfirmationDelay + jitter, queryAt: now + limits.ViewQueryDelay + jitter,
+		receivedAt: now, providerAt: now + limits.ConfirmationDelay + jitter, queryAt: now + limits.ViewQueryDelay + jitter,
 	}
 	if call.rejection == nil {
 		_, _, added.firstOperation = c.GetOperationRange()
@@ -116,6 +118,7 @@ func (c *Core) addPendingView(now time.Duration, call *Call, prefixes []protocol
 }
 
 func (c *Core) replaceView(view, replacement *pendingView) {
+	replacement.receivedAt = min(replacement.receivedAt, view.receivedAt)
 	replacement.firstOperation = min(replacement.firstOperation, view.firstOperation)
 	replacement.isRequired = replacement.isRequired || view.isRequired
 	for index := range c.receipts {

@@ -140,14 +140,14 @@ func (c *Core) TakeEffects() (effects Effects) {
 	if c.effects != nil {
 		effects, c.effects = *c.effects, nil
 	}
-	effects.TickAt = min(c.schedule.dueAt, c.retryAt, c.getConfirmationTime())
+	effects.TickAt = min(c.getScheduleTime(), c.retryAt, c.getConfirmationTime())
 	return effects
 }
 
 // Tick starts the work that is due at now.
 func (c *Core) Tick(now time.Duration) {
 	c.startDueQueries(now)
-	if now >= c.schedule.dueAt {
+	if now >= c.getScheduleTime() {
 		c.advanceSchedule(now)
 	}
 	if now >= c.retryAt {

@@ -81,14 +81,10 @@ func (c *Core) startSchedule(now time.Duration) {
 
 func (c *Core) stopSchedule() { c.schedule.dueAt, c.schedule.query = Never, nil }
 
-// advanceSchedule acts at dueAt. While the ledger loses slots, every announced time is early, so
+// advanceSchedule acts at getScheduleTime. While the ledger loses slots, every announced time is early, so
 // the client then asks again before it attests. It also does if it is ahead of its rate.
 func (c *Core) advanceSchedule(now time.Duration) {
 	s, timeout := &c.schedule, c.config.Ledger.EpochDuration()/queryDivisor
-	if spreadAt := c.getSpreadTime(now); now < spreadAt {
-		s.dueAt = spreadAt
-		return
-	}
 	needsRecheck := s.dueEpoch != 0 && (s.nextAttestationAt-now > timeout || (s.delayedEpoch != 0 && s.dueEpoch <= s.delayedEpoch+1))
 	if s.isPlanned && !needsRecheck {
 		c.attestIfAdmitted(now)
@@ -98,24 +94,25 @@ func (c *Core) advanceSchedule(now time.Duration) {
 	c.getEffects().BoundaryQuery = s.query
 }
 
-// getSpreadTime spreads the attestations of a boundary over the start of the window. At one instant, 100,000 would
-// delay reads and exceed RelayTimeout, and each client would connect to the aggregators (journal/confirmation-policy.md).
-func (c *Core) getSpreadTime(now time.Duration) time.Duration {
+// getScheduleTime returns when advanceSchedule is due. It spreads the attestations of a boundary over the start of the window. At one
+// instant, 100,000 would exceed RelayTimeout, and even their timers would delay the reads of a process (journal/confirmation-cost.md).
+func (c *Core) getScheduleTime() time.Duration {
 	s, ledger := &c.schedule, c.config.Ledger
 	boundaryAt := s.knownEpochAt + time.Duration(int64(s.dueEpoch-s.knownEpoch))*ledger.EpochDuration()
-	if !s.isPlanned || s.dueEpoch == 0 || boundaryAt > now {
-		return now
+	if !s.isPlanned || s.dueEpoch == 0 || boundaryAt > s.dueAt {
+		return s.dueAt
 	}
 	spread := time.Duration(ledger.WindowBlocks) * ledger.BlockInterval() / 2
-	if c.canChangeVerdict() {
+	if c.canChangeVerdict(boundaryAt) {
 		spread /= 4 // The rest of the window is for the timeouts of the relay and the aggregators, and for the ledger.
 	}
-	return boundaryAt + time.Duration(c.config.BoundaryOffset*float64(spread))
+	return max(s.dueAt, boundaryAt+time.Duration(c.config.BoundaryOffset*float64(spread)))
 }
 
-// canChangeVerdict is false if the audit covers the session without its attestation, or if the log is known to be invalid.
-func (c *Core) canChangeVerdict() bool {
-	isConfirmed := len(c.confirmation.views) == 0 && c.confirmation.firstUnconfirmable == noOperation
+// canChangeVerdict is false if the audit covers the operations before boundaryAt without an attestation, or if the log is known to be invalid.
+func (c *Core) canChangeVerdict(boundaryAt time.Duration) bool {
+	isConfirmed := c.confirmation.firstUnconfirmable == noOperation &&
+		!slices.ContainsFunc(c.confirmation.views, func(view *pendingView) bool { return view.receivedAt <= boundaryAt })
 	return len(c.state.Views.checkpoints) != 1 || len(c.state.UnlinkedViews) > 0 || (!isConfirmed && c.state.Violation == "")
 }
 

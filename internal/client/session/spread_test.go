@@ -27,3 +27,20 @@ func TestUnconfirmedSessionAttestsEarlyUnlessTheLogIsInvalid(t *testing.T) {
 		expectEqual(t, "delivery count", len(h.collectRequests().Deliveries), 1)
 	}
 }
+
+func TestNoTimerFiresAtTheBoundary(t *testing.T) {
+	h := newHarness(t, session.Config{BoundaryOffset: 0.75})
+	h.runSchedule(19*time.Second, newLedgerBoundaries(20*time.Second), true)
+	expectEqual(t, "TickAt", h.collectRequests().TickAt, 23*time.Second)
+}
+
+func TestReadAfterTheBoundaryDoesNotAdvanceTheAttestation(t *testing.T) {
+	h := newHarness(t, session.Config{BoundaryOffset: 0.75})
+	h.runSchedule(19*time.Second, newLedgerBoundaries(20*time.Second), true)
+	h.advanceClock(22*time.Second - h.now)
+	h.readKey(session.PolicyBackground, "a/key")
+	h.advanceClock(time.Second - time.Millisecond)
+	expectEqual(t, "delivery count before the offset", len(h.collectRequests().Deliveries), 0)
+	h.advanceClock(time.Millisecond)
+	expectEqual(t, "delivery count", len(h.collectRequests().Deliveries), 1)
+}
