@@ -54,14 +54,24 @@ func (c *Client) GetConfirmedOperation() uint64 {
 	return c.session.GetConfirmedOperation()
 }
 
-// queryConfirmation asks the provider.
+// queryConfirmation asks the provider, unless another client of the Network has the confirmation of the same view.
 func (c *Client) queryConfirmation(log *auditedLog, query *session.ConfirmationQuery) {
-	var response protocol.DetachedConfirmation
-	if log.callRelay(c.network.ctx, protocol.ViewQueryDeadline, &c.affinity, protocol.RouteConfirmation, wire.Encode(&query.View), &response) == nil {
-		query.Log = log.resolveConfiguration(c.network.ctx, &c.affinity, query.Log, response.Confirmation.ConfigurationSequence)
-		query.VerifyResponse(&response)
+	if shared, found := log.confirmations.Load(query.View); !found || !query.VerifyResponse(shared.(*protocol.DetachedConfirmation)) {
+		c.fetchConfirmation(log, query)
 	}
 	c.updateSession(func(now time.Duration) { c.session.FinishConfirmationQuery(now, query) })
+}
+
+func (c *Client) fetchConfirmation(log *auditedLog, query *session.ConfirmationQuery) {
+	response := new(protocol.DetachedConfirmation)
+	if log.callRelay(c.network.ctx, protocol.ViewQueryDeadline, &c.affinity, protocol.RouteConfirmation, wire.Encode(&query.View), response) != nil {
+		return
+	}
+	query.Log = log.resolveConfiguration(c.network.ctx, &c.affinity, query.Log, response.Confirmation.ConfigurationSequence)
+	if view := query.View; query.VerifyResponse(response) {
+		log.confirmations.Store(view, response)
+		time.AfterFunc(sharedViewLifetime, func() { log.confirmations.Delete(view) })
+	}
 }
 
 // queryView asks the aggregators.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/client"
@@ -47,6 +48,36 @@ func TestAggregatorsConfirmWhatTheProviderDoesNot(t *testing.T) {
 	f.change(func() {
 		expectEqual(t, "an aggregator has receipts", slices.ContainsFunc(f.aggregators, func(n *mockNode) bool { return len(n.uploads) > 0 }), false)
 	})
+}
+
+func TestClientsOfANetworkShareTheProvidersConfirmation(t *testing.T) {
+	f := newFixture(t)
+	options := client.Options{Confirmation: client.ConfirmationBackground}
+	first, second := f.newClient(options), f.newClient(options)
+	f.put(first, "alice/first", "old")
+	f.put(second, "alice/second", "old")
+	// The second client's write is applied before the first's, and answered after that is confirmed, under the same checkpoint.
+	applied, confirmed, written := make(chan struct{}), make(chan struct{}), make(chan client.WriteStatus)
+	markApplied := sync.OnceFunc(func() { close(applied) })
+	f.intercept(editResponse(protocol.RouteWrite, func(response *protocol.WriteResponse) {
+		markApplied()
+		<-confirmed
+		f.change(func() {
+			log := f.getLog(f.servers[1])
+			views := protocol.ViewList{Sizes: response.Proof.Cuts[:1], HoldsPrefix: true}
+			response.Checkpoint, response.Proof = log.Checkpoint(), must(views.Prove(log.Size(), []uint64{response.Results[0].Holder.Index}, log.ReadNode))
+		})
+	}), f.servers[1])
+	go func() {
+		written <- must(second.Put(client.WithServer(f.ctx, f.servers[1].endpoint), "alice/second", []byte("new")))
+	}()
+	<-applied
+	status := must(first.Put(client.WithServer(f.ctx, f.servers[0].endpoint), "alice/first", []byte("new")))
+	waitUntil(t, "the first write is confirmed", func() bool { return first.GetConfirmedOperation() == status.Operation })
+	f.change(func() { f.withholdsConfirmations = true })
+	close(confirmed)
+	status = <-written
+	waitUntil(t, "the second write is confirmed", func() bool { return second.GetConfirmedOperation() == status.Operation })
 }
 
 // startStaleServer returns a server that lacks the last writes of "alice/key", and whose next views conflict with the aggregators' log.

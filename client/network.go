@@ -72,6 +72,8 @@ type auditedLog struct {
 	boundary sharedFetch[timedBoundary]
 	// relayedStatus is the request of resolveConfiguration.
 	relayedStatus sharedFetch[struct{}]
+	// confirmations maps a recent view to the *protocol.DetachedConfirmation that a client has verified.
+	confirmations sync.Map
 
 	mutex    sync.Mutex
 	progress protocol.Progress

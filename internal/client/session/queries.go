@@ -16,10 +16,11 @@ type ConfirmationQuery struct {
 	confirmedSequence uint64
 }
 
-// VerifyResponse checks the provider's response.
-func (q *ConfirmationQuery) VerifyResponse(response *protocol.DetachedConfirmation) {
+// VerifyResponse reports whether the provider's response confirms the view.
+func (q *ConfirmationQuery) VerifyResponse(response *protocol.DetachedConfirmation) bool {
 	q.isConfirmed = response.View.Head() == q.View && q.Log.isConfirmed(response.View, &response.Confirmation)
 	q.confirmedSequence = response.Confirmation.ConfigurationSequence
+	return q.isConfirmed
 }
 
 // ViewQuery gives View to the aggregators of Cosigners.Group, on protocol.RouteView. The driver asks one,
