@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/receipt"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -13,7 +12,6 @@ import (
 
 // runBatch answers the reads of b. The server holds the batch for its confirmation only if every read takes one.
 func (e *edge) runBatch(ctx context.Context, b *batch) {
-	wait.GrowStack()
 	defer b.recycle()
 	defer e.releaseKeys(b.reads)
 	confirmation, err := e.fetchBatch(ctx, b)

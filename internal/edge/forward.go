@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -40,7 +39,6 @@ func (u *upstream) selectPool(route string, requestBytes int) *serverPool {
 // forwardCall answers call with a server's response to the same request. It does not block.
 func (e *edge) forwardCall(call *inbound.Call, route string) {
 	e.calls.Go(func() {
-		wait.GrowStack()
 		response, err := e.upstream.Load().selectPool(route, len(call.Request)).callServer(call.Context(), route, call.Request)
 		if err != nil {
 			e.metrics.forwardedCalls.WithLabelValues(route, "failed").Inc()

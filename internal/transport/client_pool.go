@@ -7,8 +7,6 @@ import (
 	"net"
 	"sync"
 	"time"
-
-	"github.com/tallyrod/tallyrod/internal/platform/wait"
 )
 
 // At most minConcurrentDials connections are being opened, or one for every
@@ -198,7 +196,6 @@ func (p *connPool) close() {
 
 // dial gives a new connection, or its error, to the oldest waiter.
 func (p *connPool) dial() {
-	wait.GrowStack()
 	startedAt := time.Now()
 	stream, socket, err := p.target.dial(p.ctx, newCoalescingConn)
 	p.mutex.Lock()

@@ -8,6 +8,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/platform/hugepage"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 )
 
@@ -26,7 +27,6 @@ const (
 	pageBytes         = 4096
 	// initialHeapBytes exceeds the heap during the preload of 300,000 clients and a million keys.
 	initialHeapBytes = 3 << 30
-	heapChunkBytes   = 32 << 20
 )
 
 // isHeapTuned is false for a light load, and if the user has set GOGC.
@@ -56,8 +56,7 @@ func measureHeap() (liveBytes, totalBytes uint64) {
 // pages, because each operation and each collection accesses them at random.
 func (g *Generator) adviseInitialHeap() {
 	if g.isHeapTuned() {
-		allocateHugePages(initialHeapBytes)
-		runtime.GC()
+		hugepage.AdviseHeap(initialHeapBytes)
 	}
 }
 
@@ -69,9 +68,9 @@ func (g *Generator) prepareHeap(ctx context.Context) {
 	runtime.GC()
 	liveBytes, _ := measureHeap()
 	debug.SetGCPercent(runtimeGCPercent)
-	chunks := allocateHugePages(int(liveBytes * (g.getResidentRatio() - 1)))
+	chunks := hugepage.AllocateChunks(int(liveBytes * (g.getResidentRatio() - 1)))
 	_ = runEach(ctx, len(chunks), runtime.GOMAXPROCS(0), func(_ context.Context, index int) error { // fails only if ctx ends
-		for offset := 0; offset < heapChunkBytes; offset += pageBytes {
+		for offset := 0; offset < len(chunks[index]); offset += pageBytes {
 			chunks[index][offset] = 1
 		}
 		return nil
@@ -92,15 +91,4 @@ func (t *traffic) collectGarbage(ctx context.Context) {
 			runtime.GC()
 		}
 	}
-}
-
-// allocateHugePages returns byteCount bytes of the heap in chunks. The runtime clears an allocation of which any
-// part was in use before, so a single one would be resident on small pages before the advice could apply.
-func allocateHugePages(byteCount int) (chunks [][]byte) {
-	for range byteCount / heapChunkBytes {
-		chunk := make([]byte, heapChunkBytes)
-		adviseHugePages(chunk)
-		chunks = append(chunks, chunk)
-	}
-	return chunks
 }

@@ -9,8 +9,6 @@ import (
 	"net"
 	"sync"
 	"time"
-
-	"github.com/tallyrod/tallyrod/internal/platform/wait"
 )
 
 const (
@@ -48,7 +46,6 @@ func (c *handshakeConn) runHandshake(secured *tls.Conn, timeout time.Duration) e
 	if err := c.acquireSlot(c.ctx); err != nil {
 		return err
 	}
-	wait.GrowStack()
 	if err := secured.Handshake(); err != nil { //nolint:noctx // The end of c.ctx closes the socket.
 		return err
 	}

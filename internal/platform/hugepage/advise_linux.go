@@ -1,4 +1,4 @@
-package load
+package hugepage
 
 import "golang.org/x/sys/unix"
 

@@ -1,5 +1,5 @@
 //go:build !linux
 
-package load
+package hugepage
 
 func adviseHugePages([]byte) {}
