@@ -69,9 +69,10 @@ type edge struct {
 	shares    *sequencing.ShareController
 	startTime time.Time
 	// pendingKeys counts the keys of the reads that wait for a batch or its answer.
-	pendingKeys   quota.Quota
-	hashes        hashCache
-	confirmations confirmationCache
+	pendingKeys    quota.Quota
+	forwardedCalls quota.Quota
+	hashes         hashCache
+	confirmations  confirmationCache
 	// calls are the goroutines that wait for a server.
 	calls sync.WaitGroup
 

@@ -6,7 +6,11 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-const maxSmallRequestBytes = 16 << 10
+const (
+	maxSmallRequestBytes = 16 << 10
+	// Beyond sharedForwardedCalls, the connections hold equal parts, because a server sees them all as one.
+	sharedForwardedCalls = 2048
+)
 
 func (e *edge) registerForwardedRoutes() {
 	for route, maxRequestBytes := range map[string]int{
@@ -38,7 +42,13 @@ func (u *upstream) selectPool(route string, requestBytes int) *serverPool {
 
 // forwardCall answers call with a server's response to the same request. It does not block.
 func (e *edge) forwardCall(call *inbound.Call, route string) {
+	if !e.forwardedCalls.Reserve(call.GetConnectionID(), 1, maxSmallCalls, sharedForwardedCalls) {
+		e.metrics.overloads.Inc()
+		call.Fail(errOverloaded)
+		return
+	}
 	e.calls.Go(func() {
+		defer e.forwardedCalls.Release(call.GetConnectionID(), 1)
 		response, err := e.upstream.Load().selectPool(route, len(call.Request)).callServer(call.Context(), route, call.Request)
 		if err != nil {
 			e.metrics.forwardedCalls.WithLabelValues(route, "failed").Inc()

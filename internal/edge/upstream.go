@@ -18,9 +18,11 @@ import (
 const (
 	// serverTimeout covers an election. A large transfer extends it while it makes progress.
 	serverTimeout = 3 * time.Second
-	// maxLargeCalls bounds the concurrent calls of each kind whose request or response may have protocol.MaxMessageBytes.
+	// maxLargeCalls bounds the concurrent calls of each kind whose response may have protocol.MaxMessageBytes.
 	maxLargeCalls = 16
-	maxSmallCalls = 16 << 10
+	// The public port bounds the bytes of large writes.
+	maxLargeWrites = 256
+	maxSmallCalls  = 16 << 10
 )
 
 var errServersReplaced = protocol.Errorf(protocol.CodeUnavailable, "the log's servers were replaced")
@@ -51,7 +53,7 @@ func (e *edge) setServers(endpoints []protocol.Endpoint) error {
 	var streamNodes []*routing.Node
 	for _, endpoint := range endpoints {
 		stream, streamErr := e.node.Dial(endpoint)
-		pool, err := transport.NewClient(endpoint, transport.ClientOptions{Key: e.node.Key})
+		pool, err := transport.NewClient(endpoint, transport.ClientOptions{MaxConnections: maxLargeWrites + 2*maxLargeCalls, Key: e.node.Key})
 		if err := errors.Join(streamErr, err); err != nil {
 			return err
 		}
@@ -68,7 +70,7 @@ func (e *edge) setServers(endpoints []protocol.Endpoint) error {
 		return &serverPool{routing.NewBalancer(nodes, options), semaphore.NewWeighted(maxCallCount), &e.serverSeed}
 	}
 	next.batches, next.smallCalls = newPool(streamNodes, maxPendingKeys), newPool(streamNodes, maxSmallCalls)
-	next.largeReads, next.largeWrites, next.pages = newPool(next.httpNodes, maxLargeCalls), newPool(next.httpNodes, maxLargeCalls), newPool(next.httpNodes, maxLargeCalls)
+	next.largeReads, next.largeWrites, next.pages = newPool(next.httpNodes, maxLargeCalls), newPool(next.httpNodes, maxLargeWrites), newPool(next.httpNodes, maxLargeCalls)
 	if e.upstream.Store(next); previous != nil {
 		previous.close()
 	}

@@ -65,6 +65,7 @@ type replica struct {
 	readShares      *sequencing.ShareQueue[*readCall]
 	writeShareMutex sync.Mutex
 	writeShares     *sequencing.ShareQueue[*writeCall]
+	recentSigners   recentSigners
 	// firstChecks verifies this replica's writes, and secondChecks those of others.
 	firstChecks, secondChecks signatureStage
 	// largeAnswers send the responses of signed ticks, which the admission limits bound.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // publisherFlowBit separates the flows of publishers from those of connections.
@@ -60,14 +61,33 @@ func (read *readCall) getDemand() sequencing.Demand {
 	return demand
 }
 
+const (
+	signerWindow       = 100 * time.Millisecond
+	maxUnchargedWrites = 32
+)
+
+// recentSigners counts the single small writes of each signer in the current signerWindow.
+type recentSigners struct {
+	windowEnd   time.Time
+	writeCounts map[protocol.PublicKey]int
+}
+
+func (s *recentSigners) addWrite(signer protocol.PublicKey) (writeCount int) {
+	if now := time.Now(); now.After(s.windowEnd) {
+		*s = recentSigners{now.Add(signerWindow), make(map[protocol.PublicKey]int, len(s.writeCounts))}
+	}
+	s.writeCounts[signer]++
+	return s.writeCounts[signer]
+}
+
 // getWriteDemand charges a request to the signer of its first write, however many connections that publisher opens.
-// Anybody can copy a write from the log, so one that is applied already counts for the connection. So does a single
-// small write, which is not worth a lookup.
+// Anybody can copy a write from the log, so one that is applied already counts for the connection. So do a signer's
+// first single small writes in each signerWindow, which are not worth a lookup. The caller holds writeShareMutex.
 func (r *replica) getWriteDemand(call *writeCall) sequencing.Demand {
 	connection, first := call.call.GetConnectionID(), &call.request.Writes[0].Write
 	demand := sequencing.Demand{Connection: connection, Flow: connection, Cost: sequencing.GetWriteCost(len(call.request.Writes), len(call.call.Request))}
 	demand.IsLarge = call.isLarge()
-	if demand.Cost == sequencing.GetWriteCost(1, 0) || slices.Contains(call.isValid, false) {
+	if slices.Contains(call.isValid, false) || (demand.Cost == sequencing.GetWriteCost(1, 0) && r.recentSigners.addWrite(first.Signer) <= maxUnchargedWrites) {
 		return demand
 	}
 	if call.wasUnapplied = r.isVersionFree(first); call.wasUnapplied {
