@@ -97,7 +97,10 @@ func (p *connPool) sendFollower(conn *httpConn, waiting *connWaiter) {
 	p.waiters.Remove(waiting.element)
 	sent := &follower{waiter: waiting, byteCount: len(waiting.request)}
 	waiting.follower, conn.followers = sent, append(conn.followers, sent)
-	if _, _ = conn.stream.Conn.Write(waiting.request); waiting.onProgress != nil { // The reader sees a broken connection.
+	if _, err := conn.stream.Conn.Write(waiting.request); err != nil {
+		// A canceled call's deadline fails only some writes, and the later responses would go to the wrong calls.
+		_ = conn.socket.Close()
+	} else if waiting.onProgress != nil {
 		waiting.onProgress(len(waiting.request))
 	}
 	sent.timer = time.AfterFunc(p.dialDuration+pipelineMargin, func() {

@@ -121,3 +121,26 @@ func TestPipelinedCallsReceiveTheirOwnResponses(t *testing.T) {
 		callers.Wait()
 	})
 }
+
+func TestCanceledCallShiftsNoPipelinedResponseWithoutTLS(t *testing.T) {
+	t.Parallel()
+	server := listenLoopback(t, inbound.ServerOptions{})
+	server.Handle(protocol.RouteRead, 16, echoRequest)
+	startServer(t, server)
+	client := newTestClient(t, server.Endpoint(), ClientOptions{PrefersOneConnection: true, MaxConnections: 1})
+	var callers sync.WaitGroup
+	for caller := range uint64(4) {
+		callers.Go(func() {
+			random := rand.New(rand.NewPCG(1, caller))
+			for index := 0; index < 2000 && !t.Failed(); index++ {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Duration(random.IntN(300))*time.Microsecond)
+				request := fmt.Sprint(caller, index)
+				if response, err := client.Call(ctx, protocol.RouteRead, []byte(request)); err == nil && string(response) != request {
+					t.Errorf("request %q has response %q", request, response)
+				}
+				cancel()
+			}
+		})
+	}
+	callers.Wait()
+}
