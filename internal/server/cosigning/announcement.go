@@ -92,23 +92,34 @@ func (c *Core[Held]) sendAnnouncement() {
 }
 
 // isPartitioned reports whether fewer than 2f+1 members of the configuration in force answer this replica.
-func (c *Core[Held]) isPartitioned() bool {
+func (c *Core[Held]) isPartitioned() bool { return !c.hasQuorumOf(c.isReachable) }
+
+func (c *Core[Held]) isReachable(member *stream) bool {
+	return !member.hasFailed && (member.inflightCount == 0 || c.now < member.answerDeadline)
+}
+
+func (c *Core[Held]) isReplaying(member *stream) bool {
+	return c.isReachable(member) || c.now < member.laggingExpiry
+}
+
+// hasQuorumOf reports whether 2f+1 members of the configuration in force match.
+func (c *Core[Held]) hasQuorumOf(matches func(*stream) bool) bool {
 	if len(c.groups) == 0 {
-		return true
+		return false
 	}
-	reachableCount := 0
+	matchCount := 0
 	for _, endpoint := range c.groups[0].Group {
-		if member := findStream(c.streams, endpoint); !member.hasFailed && (member.inflightCount == 0 || c.now < member.answerDeadline) {
-			reachableCount++
+		if matches(findStream(c.streams, endpoint)) {
+			matchCount++
 		}
 	}
-	return reachableCount < c.groups[0].Group.Quorum()
+	return matchCount >= c.groups[0].Group.Quorum()
 }
 
 // continueStreams sends the pushes that are due, if this replica streams.
 func (c *Core[Held]) continueStreams() {
 	wasStreaming := c.isStreaming
-	c.status.IsUnreachable = c.now >= c.failover.reachableExpiry && c.isPartitioned()
+	c.status.IsUnreachable = c.now >= c.failover.reachableExpiry && !c.hasQuorumOf(c.isReplaying)
 	if c.isStreaming = c.isLeader() || (c.now < c.failover.partitionExpiry && c.now >= c.failover.standbyExpiry); !c.isStreaming {
 		return
 	}

@@ -66,7 +66,7 @@ type Status struct {
 	Lag time.Duration
 	// ReplayedSize and ValuesSize are what the fastest 2f+1 aggregators have reported to the replica that streams.
 	ReplayedSize, ValuesSize uint64
-	// IsUnreachable says that fewer than 2f+1 aggregators answer this replica, and that no other has recently announced more.
+	// IsUnreachable says that fewer than 2f+1 aggregators answer this replica, even late, and that no other has recently announced more.
 	IsUnreachable bool
 }
 

@@ -13,6 +13,9 @@ const (
 	PushTimeout = 2 * time.Second
 	// answerTimeout makes a silent aggregator count as unreachable. One that lags still answers within protocol.MaxConfirmationHold.
 	answerTimeout = 2 * protocol.MaxConfirmationHold
+	// laggingTimeout replaces answerTimeout for the pacing of writes, if the last answer showed a lag. An
+	// overloaded aggregator answers late, and would otherwise get the higher write rate of an outage.
+	laggingTimeout = 10 * time.Second
 	// maxInflightPushes cover a round trip of 100 ms with one push per tick. A slower aggregator gets several ticks in one.
 	maxInflightPushes = 16
 	// An aggregator that lacks more than maxResentEntries fetches them itself.
@@ -39,6 +42,8 @@ type stream struct {
 	retryTime     time.Duration
 	// answerDeadline applies while inflightCount is positive.
 	answerDeadline time.Duration
+	// laggingExpiry is 0 unless the last answer lacked more than maxResentEntries.
+	laggingExpiry time.Duration
 
 	replayedSize, valuesSize uint64
 	// cosignatures are verified, on the log, of one configuration and ascending by size.
@@ -122,7 +127,10 @@ func (c *Core[Held]) AddAnswer(now time.Duration, push Push, answer *protocol.Co
 	}
 	logSize := c.config.Log.Size()
 	member.replayedSize, member.valuesSize = max(member.replayedSize, min(answer.ReplayedSize, logSize)), max(member.valuesSize, min(answer.ValuesSize, logSize))
-	if !c.isPartitioned() {
+	if member.laggingExpiry = 0; member.replayedSize+maxResentEntries < logSize {
+		member.laggingExpiry = now + laggingTimeout
+	}
+	if c.hasQuorumOf(c.isReplaying) {
 		c.status.ReplayedSize = c.findQuorumSize(c.groups[0], func(next *stream) uint64 { return next.replayedSize })
 		c.status.ValuesSize = c.findQuorumSize(c.groups[0], func(next *stream) uint64 { return next.valuesSize })
 	}
