@@ -12,9 +12,10 @@ import (
 
 // Limits of a writer.
 const (
-	ChunkBytes         = 64 << 10
-	heartbeatInterval  = time.Second
-	heartbeatAlignment = heartbeatInterval / 4
+	ChunkBytes        = 64 << 10
+	heartbeatInterval = time.Second
+	// nodeHeartbeatInterval applies between nodes. It is below half of their idle timeout.
+	nodeHeartbeatInterval = 2 * time.Second
 
 	// MaxQueuedBytes is the backlog at which one connection refuses payloads.
 	MaxQueuedBytes = 32 << 20
@@ -33,6 +34,7 @@ type FrameWriter struct {
 	// IsBatched, if set, reports that frames come in batches, so that a pause would only delay the end of one.
 	IsBatched   func() bool
 	wakeup      chan struct{}
+	hasFlushed  atomic.Bool   // since the last heartbeat was due
 	QueuedBytes atomic.Int64  // enqueued and not yet written
 	totalBytes  *atomic.Int64 // the same, summed over the writers that share it
 
@@ -95,6 +97,7 @@ func (w *FrameWriter) Flush() {
 	if w.QueuedBytes.Load() <= ChunkBytes && w.writing.TryLock() {
 		isComplete := w.conn != nil && !w.hasUnsent && w.writeQueue(writeAvailable) == nil && !w.hasUnsent
 		if w.writing.Unlock(); isComplete {
+			w.hasFlushed.Store(true)
 			return
 		}
 	}
@@ -138,6 +141,10 @@ func (w *FrameWriter) Run(ctx context.Context, conn net.Conn, timeout time.Durat
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-heartbeat.C:
+			if w.hasFlushed.Swap(false) {
+				heartbeat.Reset(w.getHeartbeatDelay())
+				continue
+			}
 			w.AppendFrame(FrameHeader{Kind: frameHeartbeat}, "", nil, 1, false)
 		case <-w.wakeup:
 		}
@@ -160,7 +167,7 @@ func (w *FrameWriter) getHeartbeatDelay() time.Duration {
 	if w.flushInterval > 0 {
 		return heartbeatInterval
 	}
-	return heartbeatInterval - time.Duration(time.Now().Nanosecond())%heartbeatAlignment
+	return nodeHeartbeatInterval - time.Duration(time.Now().Nanosecond())
 }
 
 func (w *FrameWriter) setConn(conn net.Conn) {
