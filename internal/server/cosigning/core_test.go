@@ -214,3 +214,36 @@ func TestConfirmationsContinueUnderTheNextConfiguration(t *testing.T) {
 		t.Errorf("outcome is %+v, and the first view has cosignatures %v", result, s.follower.findQuorum(1))
 	}
 }
+
+func TestOverloadedAggregatorsAreNoOutage(t *testing.T) {
+	s := newTestSystem(t)
+	s.runFor(time.Second)
+	s.faults[0], s.faults[1] = refuseCall, refuseCall
+	if s.runFor(answerTimeout); !s.leader.GetStatus().IsUnreachable {
+		t.Fatal("IsUnreachable is false after two aggregators without a lag have stopped")
+	}
+	for range maxResentEntries {
+		s.log.AppendTick(protocol.Hash{})
+	}
+	replayedSize := s.leader.GetStatus().ReplayedSize
+	for member := range s.cosigners.Group {
+		s.faults[member] = func(answer *protocol.CosignResponse) time.Duration {
+			*answer = protocol.CosignResponse{ReplayedSize: replayedSize + uint64(s.now/time.Second)}
+			return PushTimeout - tickInterval
+		}
+	}
+	s.runFor(2 * PushTimeout)
+	initialSize := s.leader.GetStatus().ReplayedSize
+	for range laggingTimeout / TimerInterval {
+		if s.runFor(TimerInterval); s.leader.GetStatus().IsUnreachable {
+			t.Fatalf("IsUnreachable is true at %s, although all aggregators answer", s.now)
+		}
+	}
+	if size := s.leader.GetStatus().ReplayedSize; size <= initialSize {
+		t.Errorf("ReplayedSize is %d; expected more than %d", size, initialSize)
+	}
+	s.faults[0], s.faults[1] = refuseCall, refuseCall
+	if s.runFor(laggingTimeout + 2*PushTimeout); !s.leader.GetStatus().IsUnreachable {
+		t.Error("IsUnreachable is false after two lagging aggregators have stopped")
+	}
+}
