@@ -215,6 +215,11 @@ func TestConfirmationsContinueUnderTheNextConfiguration(t *testing.T) {
 	}
 }
 
+// longerLog has maxResentEntries further entries.
+type longerLog struct{ Log }
+
+func (l longerLog) Size() uint64 { return l.Log.Size() + maxResentEntries }
+
 func TestOverloadedAggregatorsAreNoOutage(t *testing.T) {
 	s := newTestSystem(t)
 	s.runFor(time.Second)
@@ -222,9 +227,7 @@ func TestOverloadedAggregatorsAreNoOutage(t *testing.T) {
 	if s.runFor(answerTimeout); !s.leader.GetStatus().IsUnreachable {
 		t.Fatal("IsUnreachable is false after two aggregators without a lag have stopped")
 	}
-	for range maxResentEntries {
-		s.log.AppendTick(protocol.Hash{})
-	}
+	s.leader.config.Log = longerLog{s.log}
 	replayedSize := s.leader.GetStatus().ReplayedSize
 	for member := range s.cosigners.Group {
 		s.faults[member] = func(answer *protocol.CosignResponse) time.Duration {
