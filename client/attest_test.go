@@ -315,6 +315,24 @@ func TestLinkingKeepsTheViewOfAnotherBranch(t *testing.T) {
 	expectEqual(t, "smaller view", f.listAttestations(f.aggregators...)[0].Views[0].TreeHead, stale.Head)
 }
 
+func TestExpiredAttestationIsNotReportedAsUndecided(t *testing.T) {
+	f := newFixture(t)
+	c := f.newClient(client.Options{Store: client.NewMemoryStore()})
+	f.get(c, "key")
+	f.attest(c)
+	f.change(func() {
+		f.commit(true)
+		f.commit(true)
+	})
+	f.intercept(func(_ context.Context, route string, answer func() ([]byte, error)) ([]byte, error) {
+		if route == protocol.RouteBundleProof {
+			return nil, protocol.Errorf(protocol.CodeNotFound, "no retained bundle")
+		}
+		return answer()
+	}, f.aggregators...)
+	expectError(t, getError(c.ProveOperation(f.ctx, 1)), client.ErrNotFound)
+}
+
 func TestProveOperation(t *testing.T) {
 	f := newFixture(t)
 	c := f.newClient(client.Options{Store: client.NewMemoryStore(), RetainedOperations: 4})

@@ -144,7 +144,10 @@ func (n *Network) completeProof(ctx context.Context, file verify.AttestationFile
 	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
 	progress, err := log.fetchRecentProgress(ctx)
-	if covering := acknowledgments[len(acknowledgments)-1].Epoch; err == nil && progress.DecidedEpochs <= covering {
+	covering := acknowledgments[len(acknowledgments)-1].Epoch
+	// An aggregator may learn of a verdict later than this client, but not an epoch later.
+	isVerdictOld := err == nil && progress.DecidedEpochs > covering+1
+	if err == nil && progress.DecidedEpochs <= covering {
 		return nil, fmt.Errorf("%w: epoch %d is not decided", ErrNotFinal, covering)
 	}
 	complete, err := routing.Call[*verify.AttestationFile]{
@@ -158,7 +161,9 @@ func (n *Network) completeProof(ctx context.Context, file verify.AttestationFile
 			return log.linkToVerdict(ctx, file, &proof, aggregator)
 		},
 	}.GetFirst(ctx)
-	if protocol.HasCode(err, protocol.CodeNotFound) {
+	if isMissing := protocol.HasCode(err, protocol.CodeNotFound); isMissing && isVerdictOld {
+		return nil, fmt.Errorf("%w: the aggregators no longer retain the attestations of epoch %d: %w", ErrNotFound, covering, err)
+	} else if isMissing {
 		return nil, fmt.Errorf("%w: %w", ErrNotFinal, err)
 	}
 	return complete, err
