@@ -88,12 +88,15 @@ func openDatabase(path string, options *Options, cacheBytes int64) (*database, e
 	// Hashes and signatures do not compress.
 	d.options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	d.options.EnsureDefaults()
-	var err error
-	if d.pebble, err = pebble.Open(d.joinPath("database"), d.options); err == nil {
-		if err = d.recoverCommits(options.logFileBytes); err != nil {
-			err = errors.Join(err, d.pebble.Close())
+	err := d.recoverPanic(func() (err error) {
+		if d.pebble, err = pebble.Open(d.joinPath("database"), d.options); err != nil {
+			return err
 		}
-	}
+		if err := d.recoverCommits(options.logFileBytes); err != nil {
+			return errors.Join(err, d.pebble.Close())
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, fmt.Errorf("open directory store %q: %w", path, err)
 	}
@@ -137,7 +140,7 @@ func (d *database) getFailure() error {
 }
 
 // runWrite runs write unless the database is closed or has failed. An error or a panic of write is such a failure.
-func (d *database) runWrite(write func() error) (err error) {
+func (d *database) runWrite(write func() error) error {
 	if err := d.acquire(); err != nil {
 		return err
 	}
@@ -145,17 +148,23 @@ func (d *database) runWrite(write func() error) (err error) {
 	if err := d.getFailure(); err != nil {
 		return err
 	}
+	err := d.recoverPanic(write)
+	if err == nil || errors.Is(err, ErrClosed) {
+		return err
+	}
+	d.failure.CompareAndSwap(nil, new(fmt.Errorf("directory store must be reopened after a failed commit: %w", err)))
+	return d.getFailure()
+}
+
+// recoverPanic returns a panic of run as an error.
+func (d *database) recoverPanic(run func() error) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			d.hasPanicked.Store(true)
 			err = fmt.Errorf("%v", cause)
 		}
-		if err != nil && !errors.Is(err, ErrClosed) {
-			d.failure.CompareAndSwap(nil, new(fmt.Errorf("directory store must be reopened after a failed commit: %w", err)))
-			err = d.getFailure()
-		}
 	}()
-	return write()
+	return run()
 }
 
 // startTask calls runWrite on another goroutine, unless isRunning says that an earlier one has not returned.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -196,7 +197,7 @@ func TestCorruptionAfterOpenIsAnError(t *testing.T) {
 	}
 }
 
-func TestYetiCorruptTableIsAnError(t *testing.T) {
+func TestCorruptTableIsAnError(t *testing.T) {
 	f := newFixture(t, 24)
 	value := f.drawBytes(100)
 	f.sequence(f.makeWrite("acme/a", value))
@@ -205,5 +206,18 @@ func TestYetiCorruptTableIsAnError(t *testing.T) {
 	flipFileByte(t, f.store.options.FileSystem, "store/database", value)
 	if _, err := Open(f.store.options); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("error is %v; expected ErrCorrupt", err)
+	}
+}
+
+func TestOpenOnAFullDiskIsAnError(t *testing.T) {
+	options := makeOptions()
+	options.FileSystem = errorfs.Wrap(options.FileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	if _, err := Open(options); err == nil || !strings.Contains(err.Error(), syscall.ENOSPC.Error()) {
+		t.Fatalf("error is %v; expected %v", err, syscall.ENOSPC)
 	}
 }

@@ -22,7 +22,7 @@ func TestFormatsMatchTheirFixture(t *testing.T) {
 	writer := NewInitialStateWriter(&initialState, true)
 	testutil.RequireNoError(t, errors.Join(writer.WritePage(*formattest.NewSample[protocol.RecordsResponse]()), writer.Finish()))
 	testutil.RequireNoError(t, f.store.Sync())
-	commits, err := f.store.database.log.Load().ReadAt(make([]byte, 1<<16), 0)
+	commits, err := f.store.database.log.Load().ReadAt(make([]byte, f.store.database.log.Load().GetEnd()), 0)
 	testutil.RequireNoError(t, err)
 	formattest.CompareWithFixture(t, map[string]any{
 		"commit log": commits, "commit log keys": slices.Concat(makeFileKey(1), positionKey, keyspace(1).makeRotationKey()), "rotation": wire.Encode(&rotation{1, 300}),

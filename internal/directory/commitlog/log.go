@@ -3,6 +3,7 @@
 package commitlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -19,6 +20,10 @@ const (
 	fileNameFormat = "%016x.log"
 	// maxOpenReaders bounds the file descriptors for reading.
 	maxOpenReaders = 256
+	// A sync of less than smallSyncBytes that extends its file also writes zeroedBytes after its frames.
+	// The next ones overwrite those, which spares them a commit of the file system's journal.
+	smallSyncBytes = 32 << 10
+	zeroedBytes    = 256 << 10
 )
 
 // ErrMissing means that no file has the requested range.
@@ -42,17 +47,20 @@ type Log struct {
 	lastStart   uint64
 
 	// syncMutex serializes syncs and guards the fields up to mutex.
-	syncMutex   sync.Mutex
-	syncErr     error
-	active      vfs.File
-	activeStart uint64
-	writeBuffer [256 << 10]byte
+	syncMutex sync.Mutex
+	syncErr   error
+	active    vfs.File
+	// activeEnd follows the zeros in the active file.
+	activeStart, activeEnd uint64
+	writeBuffer            [256 << 10]byte
 
 	// mutex guards the fields below. It is read-locked while one of readers is in use.
 	mutex sync.RWMutex
 	// starts has the position of each file, in ascending order.
 	starts  []uint64
 	readers map[uint64]vfs.File
+	// ends has the end of each file whose successor was deleted.
+	ends map[uint64]uint64
 }
 
 // chunk is consecutive frames from position on, for the file at fileStart.
@@ -104,7 +112,7 @@ func (l *Log) createFile(start uint64) error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.active, l.activeStart, l.starts = file, start, slices.Compact(append(l.starts, start))
+	l.active, l.activeStart, l.activeEnd, l.starts = file, start, start, slices.Compact(append(l.starts, start))
 	return nil
 }
 
@@ -144,13 +152,31 @@ func (l *Log) writeChunk(next chunk) error {
 			return err
 		}
 	}
-	for part := range slices.Chunk(next.data, len(l.writeBuffer)) {
-		// A vfs.File may modify the slice that it writes.
-		if _, err := l.active.Write(l.writeBuffer[:copy(l.writeBuffer[:], part)]); err != nil {
-			return err
+	if err := l.writeAt(next.data, next.position); err != nil {
+		return err
+	}
+	if end := next.position + uint64(len(next.data)); len(next.data) < smallSyncBytes && end > l.activeEnd {
+		for l.activeEnd = end; l.activeEnd < end+min(zeroedBytes, l.fileBytes); l.activeEnd += uint64(len(zeros)) {
+			if err := l.writeAt(zeros[:], l.activeEnd); err != nil {
+				return err
+			}
 		}
 	}
 	return l.active.SyncData()
+}
+
+// zeros is short, because Linux sizes the units of its page cache by the write, and a sync scans each unit that is dirty.
+var zeros [16 << 10]byte
+
+func (l *Log) writeAt(data []byte, position uint64) error {
+	for part := range slices.Chunk(data, len(l.writeBuffer)) {
+		// A vfs.File may modify the slice that it writes.
+		if _, err := l.active.WriteAt(l.writeBuffer[:copy(l.writeBuffer[:], part)], int64(position-l.activeStart)); err != nil {
+			return err
+		}
+		position += uint64(len(part))
+	}
+	return nil
 }
 
 // readChunks is ReadAt for the frames in memory. It returns nil if position is not among them.
@@ -193,10 +219,13 @@ func (l *Log) ReadAt(buffer []byte, position uint64) ([]byte, error) {
 
 var errNotOpen = errors.New("file is not open")
 
-// findStart returns the start of the last file that does not start after position. The caller holds mutex.
+// findStart returns the start of the file that may have position. The caller holds mutex.
 func (l *Log) findStart(position uint64) (uint64, error) {
 	index, _ := slices.BinarySearch(l.starts, position+1)
 	if index == 0 {
+		return 0, ErrMissing
+	}
+	if end, found := l.ends[l.starts[index-1]]; found && position >= end {
 		return 0, ErrMissing
 	}
 	return l.starts[index-1], nil
@@ -256,6 +285,9 @@ func (l *Log) DeleteFile(start uint64) error {
 	l.mutex.Lock()
 	index, found := slices.BinarySearch(l.starts, start)
 	if found {
+		if delete(l.ends, start); index > 0 {
+			l.ends[l.starts[index-1]] = cmp.Or(l.ends[l.starts[index-1]], start)
+		}
 		l.starts = slices.Delete(l.starts, index, index+1)
 	}
 	err := l.closeReader(start)

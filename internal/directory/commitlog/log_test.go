@@ -95,7 +95,7 @@ func TestReadsBeyondTheOpenFileLimitAndAfterDeletion(t *testing.T) {
 	testutil.RequireNoError(t, errors.Join(log.Sync(), log.DeleteFile(deletedIndex*frameBytes)))
 	for step := range uint64(2 * fileCount) {
 		index := step % fileCount
-		data, err := log.ReadAt(make([]byte, 10), (index+1)*frameBytes-1)
+		data, err := log.ReadAt(make([]byte, 1), (index+1)*frameBytes-1)
 		if isDeleted := index == deletedIndex; errors.Is(err, ErrMissing) != isDeleted || (!isDeleted && !bytes.Equal(data, []byte{byte(index)})) {
 			t.Fatalf("the end of file %d is %x, with error %v", index, data, err)
 		}

@@ -20,7 +20,7 @@ type Visitor func(body []byte, fileStart, end uint64) error
 // Open opens or creates the log in the directory path, with files of about fileBytes. It makes the frames
 // from position on durable and passes them to visit. It discards what follows the first incomplete frame.
 func Open(fileSystem vfs.FS, path string, fileBytes, position uint64, visit Visitor) (*Log, error) {
-	l := &Log{fileSystem: fileSystem, path: path, fileBytes: fileBytes, readers: map[uint64]vfs.File{}}
+	l := &Log{fileSystem: fileSystem, path: path, fileBytes: fileBytes, readers: map[uint64]vfs.File{}, ends: map[uint64]uint64{}}
 	if err := l.loadStarts(); err != nil {
 		return nil, err
 	}
@@ -43,6 +43,7 @@ func Open(fileSystem vfs.FS, path string, fileBytes, position uint64, visit Visi
 	l.end.Store(end)
 	l.syncedEnd.Store(end)
 	l.lastStart = end
+	clear(l.ends) // The active file will grow over the deleted ones.
 	return l, nil
 }
 
