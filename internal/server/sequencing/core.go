@@ -149,7 +149,7 @@ type Core[Requests any] struct {
 func New[Requests any](config Config, cluster replication.Status) *Core[Requests] {
 	c := &Core[Requests]{config: config, random: rand.New(rand.NewPCG(config.Seed, 1)), status: Status{Refusal: "starting"}}
 	c.submissions = submissions[Requests]{nextSequence: c.random.Uint64N(wire.MaxUint / 2), pending: map[uint64]*Pending[Requests]{}}
-	c.round = round{number: c.random.Uint64(), awaited: map[protocol.PublicKey]bool{}, responsive: map[protocol.PublicKey]bool{}}
+	c.round = round{number: c.random.Uint64(), awaited: map[protocol.PublicKey]bool{}, responsive: map[protocol.PublicKey]bool{}, active: map[protocol.PublicKey]bool{}}
 	c.agreement.reports, c.pacer = map[uint64][]peerReport{}, newPacer(config)
 	c.continuity = continuity{views: map[protocol.PublicKey]protocol.Checkpoint{}, queryExpiries: map[protocol.PublicKey]time.Duration{}}
 	c.clients.heavyExpiries = map[uint64]time.Duration{}

@@ -60,9 +60,11 @@ type round struct {
 	startTime, deadline time.Duration
 
 	number uint64
-	// awaited are the peers that the round waits for: those that answered during the previous one.
+	// awaited are the peers that the round waits for: those that answered the previous one before its end.
+	// A shorter wait would make each submission that just misses it wait for a whole round.
 	awaited, responsive map[protocol.PublicKey]bool
-	// peerCount is the initial size of awaited.
+	// active are the peers that have answered any round during this one. peerCount is their number in the previous one.
+	active    map[protocol.PublicKey]bool
 	peerCount int
 
 	// requested answers the latest RouteCollect, until a round takes it as its response.
@@ -83,7 +85,7 @@ func (c *Core[Requests]) NextStep(now time.Duration, timestampMillis uint64, has
 			return c.startRound()
 		case phaseRequest:
 			c.requestSubmissions()
-			r.phase, r.deadline = phaseCollect, now+interval/2
+			r.phase, r.deadline = phaseCollect, max(r.startTime+interval, now+interval/2)
 		case phaseCollect:
 			if len(r.awaited) > 0 && now < r.deadline {
 				return Step{Wait: WaitForPeers, Deadline: r.deadline}
@@ -137,8 +139,9 @@ func (c *Core[Requests]) requestSubmissions() {
 	r := &c.round
 	r.number++
 	r.awaited, r.responsive = r.responsive, r.awaited
-	r.peerCount = len(r.awaited)
+	r.peerCount = len(r.active)
 	clear(r.responsive)
+	clear(r.active)
 	number := binary.BigEndian.AppendUint64(nil, r.number)
 	for _, key := range c.peers {
 		c.send(key, RouteCollect, number)
@@ -151,8 +154,10 @@ func (c *Core[Requests]) receiveCollect(leader protocol.PublicKey, number []byte
 
 func (c *Core[Requests]) receiveCollected(peer protocol.PublicKey, number []byte) {
 	r := &c.round
-	r.responsive[peer] = true
-	if len(number) == RoundNumberBytes && binary.BigEndian.Uint64(number) == r.number && r.awaited[peer] {
+	if r.active[peer] = true; len(number) != RoundNumberBytes || binary.BigEndian.Uint64(number) != r.number {
+		return
+	}
+	if r.responsive[peer] = true; r.awaited[peer] {
 		if delete(r.awaited, peer); len(r.awaited) == 0 && r.phase == phaseCollect {
 			c.effects.IsStepDue = true
 		}
