@@ -11,7 +11,7 @@ const DefaultMinWriteRate = 100
 const (
 	// outageWriteRate is the minimum rate while fewer than 2f+1 aggregators answer, because no lower rate would bring a verdict sooner.
 	outageWriteRate = 5000
-	// The window is how far the log may be ahead of the aggregators: baseUnreplayedEntries and what they
+	// The window is how far the log may be ahead of the aggregators: baseUnreplayedEntries and half of what they
 	// replayed in the last windowSpan. That keeps them busy, and a confirmation well within its hold.
 	baseUnreplayedEntries = 2048
 	windowSpan            = 4 * TimerInterval
@@ -36,7 +36,7 @@ type AggregatorProgress struct {
 
 // pacer limits the leader's writes to what the fastest 2f+1 aggregators take.
 //
-// It spreads the window evenly over windowSpan. Released at once, the window would be one batch that occupies one
+// It spreads the writes evenly, at a little over the recent replay rate. Released at once, the window would be one batch that occupies one
 // stage after the other, and every read would wait for it (journal/write-pipeline.md).
 // Beyond the window it admits half of the aggregators' progress, so that their lag shrinks, or else the minimum rate.
 type pacer struct {
@@ -109,7 +109,7 @@ func subtractSizes(later, earlier uint64) int { return max(0, int(later)-int(ear
 // startRound takes the total of the writes that are proposed but not applied.
 func (p *pacer) startRound(now time.Duration, unapplied writeVolume) {
 	recentEntries := subtractSizes(p.replaySamples[len(p.replaySamples)-1], p.replaySamples[0])
-	p.freeEntries = p.baseEntries + recentEntries - subtractSizes(p.logSize, p.progress.ReplayedSize) - unapplied.writeCount
+	p.freeEntries = p.baseEntries + recentEntries/2 - subtractSizes(p.logSize, p.progress.ReplayedSize) - unapplied.writeCount
 	p.freeBytes = maxUnreceivedBytes - p.backlogBytes - unapplied.byteCount
 
 	elapsed, spreadRate := now-p.roundTime, float64(baseUnreplayedEntries+recentEntries)/windowSpan.Seconds()

@@ -58,7 +58,7 @@ func TestWritesFollowTheAggregators(t *testing.T) {
 	for _, submission := range pacedSubmissions {
 		for _, rate := range []int{1000, 30_000, 200_000} {
 			result := greedyWriter{submission: submission, capacity: writeVolume{rate, 1 << 30}}.run()
-			if maxBacklog := baseUnreplayedEntries + rate/10 + 2*submission.writeCount + 10; result.admitted.writeCount < rate*10*95/100 || result.maxBacklog.writeCount > maxBacklog {
+			if maxBacklog := baseUnreplayedEntries + rate/20 + 2*submission.writeCount + 10; result.admitted.writeCount < rate*10*95/100 || result.maxBacklog.writeCount > maxBacklog {
 				t.Errorf("submissions of %+v at %d writes a second: %+v; expected that rate and a backlog of at most %d", submission, rate, result, maxBacklog)
 			}
 		}
