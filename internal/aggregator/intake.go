@@ -31,6 +31,10 @@ const (
 	// backlogBatchWeight is the number of cores that count for one batch while the replay has a backlog. The
 	// replay gets the others, because no verdict comes without it.
 	backlogBatchWeight = 4
+	// A batch counts for one more core for each entriesPerWeight streamed entries that share one replay, because reads wait for those.
+	entriesPerWeight = 320
+	// Relayed batches that wait are verified together up to maxJoinedBatchSize attestations, which costs less for each.
+	maxJoinedBatchSize = 192
 	// unknownViewTimeout is how long a view beyond the log waits for the replay.
 	unknownViewTimeout = protocol.MaxConfirmationHold - 2*batchInterval
 	// maxAwaitedEntries is the distance from the log within which a view waits even if its queue is half full.
@@ -170,9 +174,9 @@ func (i *intake) runVerification() error {
 		workers.Go(func() {
 			var signatures protocol.SignatureBatch
 			for batch := i.takeBatch(batches); batch != nil; batch = i.takeBatch(batches) {
-				weight := int64(1)
+				weight := min(1+int64(i.log.follower.GetStreamLoad())/entriesPerWeight, coreCount)
 				if i.log.hasBacklog.Load() {
-					weight = min(backlogBatchWeight, coreCount)
+					weight = min(max(weight, backlogBatchWeight), coreCount)
 				}
 				if cores.Acquire(i.ctx, weight) == nil {
 					i.routeBatch(i.verifyBatch(batch, &signatures))
@@ -200,6 +204,14 @@ func (i *intake) takeBatch(collected <-chan []*submission) (batch []*submission)
 	select {
 	case batch = <-collected:
 	case batch = <-i.receivedBatches:
+	}
+	for batch != nil && len(batch) < maxJoinedBatchSize {
+		select {
+		case next := <-i.receivedBatches:
+			batch = append(batch, next...)
+		default:
+			return batch
+		}
 	}
 	return batch
 }

@@ -37,10 +37,13 @@ func (p *receivedPage) measure() (byteCount int, isFull bool) {
 }
 
 func (f *Follower) getEntryDemand() Demand {
+	if f.GetStreamLoad() >= maxJoinedEntries && f.takenEnd.Load() > f.store.Size() {
+		return DemandNone // The replay limits the stream, and would check the fetched entries twice.
+	}
 	if progress := f.auditor.GetProgress(); progress.IsBehind || f.store.Size() < progress.CommittedSize {
 		return DemandMissing
 	}
-	if pushTime := f.pushTime.Load(); pushTime != nil && time.Since(*pushTime) < streamTimeout && !f.hasPushGap() {
+	if last := f.lastPush.Load(); last != nil && time.Since(last.time) < streamTimeout && !f.hasPushGap() {
 		return DemandNone
 	}
 	return DemandPoll

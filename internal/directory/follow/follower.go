@@ -79,8 +79,8 @@ type Follower struct {
 	pushed chan struct{}
 	// takenEnd follows the last pushed page that is being replayed, or is 0.
 	takenEnd atomic.Uint64
-	// pushTime is when a pushed page was last replayed, or nil.
-	pushTime atomic.Pointer[time.Time]
+	// lastPush is the latest replay of a pushed page, or nil.
+	lastPush atomic.Pointer[pushedReplay]
 	// authenticatedPushTime is that of the latest call of Push, or nil.
 	authenticatedPushTime atomic.Pointer[time.Time]
 }

@@ -22,6 +22,8 @@ const (
 	streamTimeout = time.Second
 	// Queued pages share a replay until it has maxJoinedEntries. More would delay the first of them for little gain.
 	maxJoinedEntries = 1024
+	// A replay shows the load of the stream for loadDuration.
+	loadDuration = 100 * time.Millisecond
 )
 
 // pageQueue holds pushed pages in the order of their arrival. It is safe for concurrent use.
@@ -139,13 +141,28 @@ func (f *Follower) replayPushed(ctx context.Context) error {
 func (f *Follower) appendPushed(pages []*receivedPage, end uint64) error {
 	defer f.takenEnd.CompareAndSwap(end, 0)
 	for _, page := range pages {
+		previousSize := f.store.Size()
 		if err := f.replayPage(page); err == nil {
-			f.pushTime.Store(new(time.Now()))
+			f.lastPush.Store(&pushedReplay{time.Now(), int(page.getEnd() - min(previousSize, page.getEnd()))})
 		} else if !IsSourceError(err) {
 			return err
 		}
 	}
 	return nil
+}
+
+type pushedReplay struct {
+	time       time.Time
+	entryCount int
+}
+
+// GetStreamLoad returns the number of entries that the latest replay of pushed pages added, or 0 if that is not recent.
+// Pages join while they wait, so it grows with the backlog. Only valid, new entries can raise it.
+func (f *Follower) GetStreamLoad() int {
+	if last := f.lastPush.Load(); last != nil && time.Since(last.time) < loadDuration {
+		return last.entryCount
+	}
+	return 0
 }
 
 // getPushedEnd returns the size that the log will have if the running replays of pushed pages succeed.

@@ -3,6 +3,8 @@ package follow
 import (
 	"strconv"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -68,4 +70,24 @@ func TestStreamOfSmallLargeRepeatedAndForgedPages(t *testing.T) {
 
 func (h *holder) waitForSize(size uint64) {
 	testutil.WaitUntil(h.provider.t, testTimeout, "the earlier pages", func() bool { return h.store.Size() == size })
+}
+
+func TestNoEntriesAreFetchedWhileTheReplayLimitsTheStream(t *testing.T) {
+	t.Parallel()
+	p := newProvider(t)
+	h := p.openHolder(vfs.NewCrashableMem(), refuseRequest)
+	p.saved.Update(func(head *protocol.TreeHead) { head.Size = 1 })
+	synctest.Test(t, func(t *testing.T) {
+		for _, test := range []struct {
+			entryCount int
+			age        time.Duration
+			takenEnd   uint64
+			expected   Demand
+		}{{maxJoinedEntries, 0, 1, DemandNone}, {maxJoinedEntries - 1, 0, 1, DemandMissing}, {maxJoinedEntries, loadDuration, 1, DemandMissing}, {maxJoinedEntries, 0, 0, DemandMissing}} {
+			h.lastPush.Store(&pushedReplay{time.Now().Add(-test.age), test.entryCount})
+			if h.takenEnd.Store(test.takenEnd); h.getEntryDemand() != test.expected {
+				t.Errorf("the demand is %v for %+v", h.getEntryDemand(), test)
+			}
+		}
+	})
 }
