@@ -1,8 +1,8 @@
 # Ten times Woodvale's traffic on shared connections.
 # It needs separate machines: see "Separate machines" in docs/performance.md.
 duration: 120s
-validators: 8
-servers: {voters: 5, edges: 10}
+validators: 7
+servers: {voters: 5, edges: 16}
 aggregators: {groups: 2}
 transport: stream
 keys:

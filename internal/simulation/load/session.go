@@ -106,7 +106,8 @@ func (c *Client) isIndependentReader() bool { return c.device != nil && c.device
 // prepareDevices makes every reader a returning client, and opens the sessions that are online at the start.
 // To save a first session of each, the readers start with copies of the state that a few real ones have stored.
 func (g *Generator) prepareDevices(ctx context.Context) error {
-	const templatesPerNode = 64
+	// A template selects the edge of its copies, so all shards together need some hundreds for each edge.
+	templatesPerNode := min(64, max(4, 512/g.config.Shard.Count))
 	templates := make([][]client.Change, min(len(g.readers), templatesPerNode*max(len(g.config.Genesis.Log.Servers), g.scenario.Servers.Edges)))
 	err := runEach(ctx, len(templates), sessionWorkers, func(ctx context.Context, index int) (err error) {
 		templates[index], err = g.runFirstSessions(ctx, g.readers[index])

@@ -1,0 +1,28 @@
+# Three release days at ten times Woodvale's traffic: three times the reads for 40 s, most of them on five keys.
+# It needs separate machines: see "Separate machines" in docs/performance.md.
+duration: 170s
+validators: 7
+servers: {voters: 5, edges: 32}
+aggregators: {groups: 2}
+transport: stream
+keys:
+  count: 10000000
+  zipf: 0.99
+  value_bytes: [{size: 64, weight: 90}, {size: 1200, weight: 9}, {size: 4096, weight: 1}]
+publishers: {count: 20000, writes_per_second: 40000, delete_fraction: 0.01, zipf: 0.8}
+readers:
+  count: 3000000
+  online_fraction: 0.36 # 1,080,000 sessions attest at each boundary
+  reads_per_second: 600000
+  missing_key_fraction: 0.02
+  session_duration: 30s
+  abandon_fraction: 0.05
+  attest: epoch_boundary
+  clock_skew: 30s
+bursts:
+  - {at: 15s, duration: 40s, read_multiplier: 3, hot_keys: 5, hot_fraction: 0.8}
+  - {at: 70s, duration: 40s, read_multiplier: 3, hot_keys: 5, hot_fraction: 0.8}
+  - {at: 125s, duration: 40s, read_multiplier: 3, hot_keys: 5, hot_fraction: 0.8}
+faults:
+  - {at: 35s, kind: kill, role: edge, every: 55s}
+expect: {convicted: false, unverified: false}
