@@ -197,6 +197,10 @@ func (m *mockCluster) listHandlers(node *mockNode) map[string]mockHandler {
 			return wire.Encode(&api.Heads{Tips: headers, Finals: headers}), nil
 		},
 		api.RouteState: func([]byte) ([]byte, error) { return m.state.Encode(), nil },
+		api.RouteFinal: func([]byte) ([]byte, error) {
+			proof := protocoltest.ProveFinality(m.genesis, protocol.Header{Height: 1, StateRoot: protocol.HashBytes(m.state.Encode())})
+			return wire.Encode(&api.FinalState{Proof: proof, State: m.state.Encode()}), nil
+		},
 	}
 }
 

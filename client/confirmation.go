@@ -132,7 +132,7 @@ func (c *Client) runViewQuery(query *session.ViewQuery, onSufficient func([]sess
 	timeout := time.AfterFunc(c.network.roundTrip.ExtendTimeout(viewQueryTimeout), cancel)
 	defer timeout.Stop()
 	answers, _ := routing.Call[session.ViewAnswer]{ // the core judges however many answers there are
-		Nodes: routing.OrderNodes(members, c.affinity.Seed), RoundTrip: &c.network.roundTrip, HedgesToAll: true,
+		Nodes: routing.OrderNodes(members, c.affinity.Seed), RoundTrip: &c.network.roundTrip, HedgesToAll: true, Hold: protocol.MaxConfirmationHold,
 		Attempt: func(ctx context.Context, aggregator *routing.Node) (session.ViewAnswer, error) {
 			return askAggregator(ctx, query, aggregator, slices.Index(members, aggregator), timeout)
 		},

@@ -30,7 +30,7 @@ func (l *auditedLog) closeSpareConnections(current *routing.Node) {
 
 // newDatagramOptions returns nil if datagrams would bypass the application's Dial.
 func (n *Network) newDatagramOptions(routes []string) *transport.DatagramOptions {
-	options := &transport.DatagramOptions{Routes: routes, Dial: n.options.DialDatagrams, GetTimeout: n.roundTrip.GetRetransmissionTimeout}
+	options := &transport.DatagramOptions{Routes: routes, Dial: n.options.DialDatagrams, GetTimeout: n.roundTrip.GetDatagramTimeout}
 	if options.Dial == nil && n.options.Dial != nil {
 		return nil
 	} else if options.Dial == nil {

@@ -211,8 +211,8 @@ func (d *delivery) postToLedger(ctx context.Context) error {
 
 // checkLedger leaves the delivery unchanged if the validators do not answer.
 func (d *delivery) checkLedger(ctx context.Context) {
-	if state, err := d.log.network.startRefresh().wait(ctx); err == nil {
-		d.ReceiveFinalState(state.final, func(saved protocol.TreeHead, sizes []uint64) map[protocol.TreeHead]bool {
+	if state, err := d.log.network.startFinalStateSample().wait(ctx); err == nil {
+		d.ReceiveFinalState(state, func(saved protocol.TreeHead, sizes []uint64) map[protocol.TreeHead]bool {
 			prefixes, _ := (&progressPoller{log: d.log}).findPrefixes(ctx, saved, sizes) // it returns only proven heads
 			return prefixes
 		})

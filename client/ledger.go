@@ -3,11 +3,13 @@ package client
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -68,6 +70,34 @@ func (n *Network) fetchLedgerState() (state *ledgerState, err error) {
 	}
 	state.final, err = contract.DecodeState(first.Final.State)
 	return state, err
+}
+
+// startFinalStateSample reads the proven state from one random validator, which may lag. That suits
+// a caller that asks again later: in an outage of the aggregators, startRefresh would connect every client to every validator.
+func (n *Network) startFinalStateSample() *fetchResult[*contract.State] {
+	return n.finalStateSample.start(refreshIntervalBlocks*n.genesis.Ledger.BlockInterval(), func() (*contract.State, error) {
+		validators, err := n.getNodes(n.genesis.Validators)
+		if err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeout(n.ctx, ledgerTimeout)
+		defer cancel()
+		return routing.Call[*contract.State]{
+			Nodes: routing.OrderNodes(validators, rand.Uint32()), RoundTrip: &n.roundTrip,
+			Attempt: func(ctx context.Context, validator *routing.Node) (*contract.State, error) {
+				var latestBlock protocol.Hash
+				var final api.FinalState
+				err := validator.CallWire(ctx, api.RouteFinal, latestBlock[:], &final)
+				if err == nil {
+					err = final.Verify(n.genesis, n.options.SignatureCache)
+				}
+				if err != nil {
+					return nil, routing.MarkFinal(err)
+				}
+				return contract.DecodeState(final.State)
+			},
+		}.GetFirst(ctx)
+	})
 }
 
 // AuditStatus is the state of the audit of the directory's latest log.

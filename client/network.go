@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/internal/transport/datagram"
@@ -46,6 +47,7 @@ type Network struct {
 	// current is the directory's latest known log.
 	current                   atomic.Pointer[auditedLog]
 	refresh                   sharedFetch[*ledgerState]
+	finalStateSample          sharedFetch[*contract.State]
 	statusCheck, statusSample sharedFetch[struct{}]
 
 	nodesMutex sync.Mutex

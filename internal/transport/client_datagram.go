@@ -2,11 +2,7 @@ package transport
 
 import (
 	"context"
-	"crypto/rand"
-	"errors"
-	"fmt"
 	"net"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,8 +17,11 @@ const (
 	maxDatagramCalls = 8
 	// minPaddedBytes lets a view answer or a log status return without a second request.
 	minPaddedBytes = 640
-	// A connection is tried too after so many unanswered transmissions: the first number until the endpoint has answered a datagram.
-	initialTransmissions, establishedTransmissions = 2, 4
+	// probeDelay is the silence after which a path that has not answered before is probed. Most answers come sooner.
+	probeDelay = 100 * time.Millisecond
+	// echoedHedgeDelay replaces the timeout once a probe is echoed. The handshakes of all its clients would slow a slow node further,
+	// but one whose datagram port is flooded can answer only over a connection.
+	echoedHedgeDelay = 1500 * time.Millisecond
 )
 
 // DatagramOptions makes a [Client] call some routes over UDP, so that the server needs no handshake and keeps no connection.
@@ -32,7 +31,7 @@ type DatagramOptions struct {
 	Routes []string
 	// Dial opens a connected UDP socket.
 	Dial DialFunc
-	// GetTimeout returns the time after which a request is sent again.
+	// GetTimeout returns the time after which a datagram that a node answers at once counts as lost.
 	GetTimeout func() time.Duration
 
 	// isBlocked is the latest observation of any endpoint, and the assumption for one that has none.
@@ -107,7 +106,7 @@ func (p *datagramPath) roundTrip(ctx context.Context, pool roundTripper, route s
 		return response{status: int(result.Status), body: result.Body}, nil
 	}
 	fallback, fallbackErr := callPool()
-	if err != nil && fallbackErr == nil {
+	if fallbackErr == nil && p.answeredAddress.Load() == nil {
 		p.recordOutcome(nil)
 	}
 	return fallback, fallbackErr
@@ -119,87 +118,31 @@ func (p *datagramPath) recordOutcome(answeredAddress *string) {
 	p.options.isBlocked.Store(answeredAddress == nil)
 }
 
-// planExchange returns the address to dial, and the number of unanswered transmissions that start the hedge.
-func (p *datagramPath) planExchange() (address string, hedgeThreshold int) {
-	if answered := p.answeredAddress.Load(); answered != nil {
-		return *answered, establishedTransmissions
-	}
-	if p.isBlocked.Load() || p.options.isBlocked.Load() {
-		return p.address, 0
-	}
-	return p.address, initialTransmissions
-}
-
 // exchangeDatagrams sends request until it is answered, the port is unreachable or ctx ends. It calls startHedge at most once.
 // The response has OmittedBytes only if no padding would let the body pass.
 func (p *datagramPath) exchangeDatagrams(ctx context.Context, request *datagram.Request, startHedge func()) (datagram.Response, error) {
-	address, hedgeThreshold := p.planExchange()
+	exchange, address := datagramExchange{request: request, timeout: p.options.GetTimeout(), startHedge: startHedge}, p.address
+	exchange.probeAt, exchange.hedgeAt = probeDelay, probeDelay+exchange.timeout
+	if answered := p.answeredAddress.Load(); answered != nil {
+		address, exchange.probeAt, exchange.hedgeAt = *answered, exchange.getRetransmissionDelay(), exchange.getRetransmissionDelay()+exchange.timeout
+	} else if p.isBlocked.Load() || p.options.isBlocked.Load() {
+		exchange.probeAt, exchange.hedgeAt = 0, 0
+	}
 	socket, err := p.options.Dial(ctx, address)
 	if err != nil {
 		return datagram.Response{}, err
 	}
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-	exchange := datagramExchange{socket: socket, responses: map[datagram.MessageID]*datagram.Assembly{}}
-	if exchange.key, err = p.getKey(); err != nil {
+	key, err := p.getKey()
+	if err != nil {
 		return datagram.Response{}, err
 	}
-	timeout, paddedBytes := p.options.GetTimeout(), minPaddedBytes
-	for transmissionCount := 0; ; transmissionCount++ {
-		if transmissionCount == hedgeThreshold {
-			startHedge()
-		}
-		if transmissionCount >= hedgeThreshold {
-			timeout *= 2
-		}
-		request.Padding = make([]byte, max(0, paddedBytes-len(request.Body)))
-		result, err := exchange.sendAndReceive(request, timeout)
-		if errors.Is(err, os.ErrDeadlineExceeded) {
-			p.answeredAddress.Store(nil) // The node may have moved.
-			continue
-		} else if err != nil {
-			return result, err
-		}
+	result, err := exchange.run(socket, key)
+	if err == nil || exchange.isEchoed {
 		p.recordOutcome(new(socket.RemoteAddr().String()))
-		neededBytes := int(min(result.OmittedBytes, datagram.MaxBodyBytes)) / datagram.MaxAmplification
-		if result.OmittedBytes > datagram.MaxBodyBytes || neededBytes <= paddedBytes {
-			return result, nil
-		}
-		paddedBytes = neededBytes
+	} else if exchange.hedgeAt == never || ctx.Err() == nil {
+		p.answeredAddress.Store(nil) // The node may have moved.
 	}
-}
-
-// datagramExchange is the socket of one call.
-type datagramExchange struct {
-	socket net.Conn
-	key    *datagram.Key
-	// responses has an element for each transmission, because the response to an earlier one may still arrive.
-	responses map[datagram.MessageID]*datagram.Assembly
-}
-
-// sendAndReceive ignores every datagram that is not an authentic response to a transmission of this exchange.
-func (e *datagramExchange) sendAndReceive(request *datagram.Request, timeout time.Duration) (datagram.Response, error) {
-	var id datagram.MessageID
-	_, _ = rand.Read(id[:]) // never fails
-	e.responses[id] = new(datagram.Assembly)
-	err := e.socket.SetReadDeadline(time.Now().Add(timeout))
-	for _, encoded := range e.key.SealRequest(id, request) {
-		if err == nil {
-			_, err = e.socket.Write(encoded)
-		}
-	}
-	for buffer := make([]byte, datagram.MaxDatagramBytes); err == nil; {
-		var byteCount int
-		byteCount, err = e.socket.Read(buffer)
-		fragment, isValid := datagram.ParseFragment(buffer[:byteCount])
-		if !isValid || e.responses[fragment.ID] == nil {
-			continue
-		}
-		if message := e.responses[fragment.ID].AddFragment(fragment); message != nil {
-			if result, err := e.key.OpenResponse(fragment.ID, message); err == nil {
-				return result, nil
-			}
-		}
-	}
-	return datagram.Response{}, fmt.Errorf("datagram call of route %s: %w", request.Route, err)
+	return result, err
 }

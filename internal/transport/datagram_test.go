@@ -8,8 +8,10 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport/datagram"
 	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -153,4 +155,44 @@ func TestCloseEndsADatagramCall(t *testing.T) {
 		t.Fatalf("error is %v; expected CodeUnavailable", err)
 	}
 	expectCode(t, client, "/echo", nil, protocol.CodeUnavailable)
+}
+
+func TestEchoPostponesTheHedge(t *testing.T) {
+	t.Parallel()
+	for hasEcho, expected := range map[bool]time.Duration{false: 300 * time.Millisecond, true: echoedHedgeDelay} {
+		synctest.Test(t, func(t *testing.T) {
+			socket, node := net.Pipe()
+			go func() {
+				for buffer, err := make([]byte, datagram.MaxDatagramBytes), error(nil); err == nil; {
+					var byteCount int
+					byteCount, err = node.Read(buffer)
+					if id, isProbe := datagram.ParseProbe(buffer[:byteCount]); isProbe && hasEcho {
+						_, err = node.Write(datagram.NewEcho(id))
+					}
+				}
+			}()
+			path, start := &datagramPath{nodeKey: newTestKey(1).Public(), options: new(testPath).newOptions(200 * time.Millisecond).Datagrams}, time.Now()
+			path.options.Dial = func(context.Context, string) (net.Conn, error) { return socket, nil }
+			_, _ = path.exchangeDatagrams(t.Context(), &datagram.Request{Route: "/hold"}, func() { _ = socket.Close() })
+			if delay := time.Since(start); delay != expected {
+				t.Errorf("with an echo: %t, the hedge starts after %s; expected %s", hasEcho, delay, expected)
+			}
+		})
+	}
+}
+
+func TestNodeEchoesAProbeButNotAnEcho(t *testing.T) {
+	t.Parallel()
+	socket, err := DialUDP(t.Context(), startDatagramServer(t, "127.0.0.1:0", inbound.ServerOptions{DatagramRoutes: testDatagramRoutes}).Address())
+	testutil.RequireNoError(t, err)
+	defer socket.Close()
+	for _, encoded := range [][]byte{{}, make([]byte, 2000), datagram.NewEcho(datagram.MessageID{1}), datagram.NewProbe(datagram.MessageID{2})} {
+		_, err = socket.Write(encoded)
+		testutil.RequireNoError(t, err)
+	}
+	buffer := make([]byte, datagram.MaxDatagramBytes)
+	testutil.RequireNoError(t, socket.SetReadDeadline(time.Now().Add(testTimeout)))
+	if byteCount, err := socket.Read(buffer); !bytes.Equal(buffer[:byteCount], datagram.NewEcho(datagram.MessageID{2})) {
+		t.Fatalf("the first answer is %x with error %v; expected the probe's echo", buffer[:byteCount], err)
+	}
 }

@@ -54,7 +54,8 @@ func (r *RoundTrip) getHedgeDelay() time.Duration {
 	return estimate + min(max(4*time.Duration(r.variation.Load()), minHedgeMargin), maxHedgeMargin)
 }
 
-// GetRetransmissionTimeout returns the time after which a datagram is sent again. It has a low bound, because the provider can inflate the estimate.
-func (r *RoundTrip) GetRetransmissionTimeout() time.Duration {
-	return min(r.getHedgeDelay(), maxHedgeToAllDelay)
+// GetDatagramTimeout returns the time after which a datagram counts as lost. It has a low bound, because the provider can inflate the estimate.
+func (r *RoundTrip) GetDatagramTimeout() time.Duration {
+	const maxDatagramTimeout = 700 * time.Millisecond
+	return min(r.getHedgeDelay(), maxDatagramTimeout)
 }

@@ -130,7 +130,7 @@ func (s *schedule) updateLateness(running *target, isInitial bool, now time.Dura
 			running.node.MarkSlow()
 		}
 	}
-	if running.isLate = now >= lateAt; running.isLate && now >= silentAt && s.hold == 0 {
+	if running.isLate = now >= lateAt; running.isLate && now >= silentAt && (s.hold == 0 || s.hedgesToAll) {
 		running.node.suspend()
 	}
 	return lateAt
@@ -177,6 +177,8 @@ func (s *schedule) recordOutcome(finished *target, err error, now time.Duration)
 		if finished.retryAt = now + computeBackoff(now-s.firstOverloadAt); s.overloadCount > 1 {
 			s.pausedUntil = finished.retryAt
 		}
+	case s.neededCount > 1:
+		finished.retryAt = now + computeBackoff(8*elapsed) // Without a quorum, every client repeats such calls until their timeout.
 	default:
 		finished.retryAt = now + computeBackoff(elapsed/4) // An outage may end at any time, whereas retries prolong an overload.
 	}

@@ -19,13 +19,15 @@ const (
 	// The SDK has at most readSpan of the peak reads and writeSpan of the peak writes in flight, or
 	// its share of a minimum if that is more. A further maxBacklog of them waits, with
 	// its latency running, and the rest is shed.
-	readSpan = 100 * time.Millisecond
-	// A write takes up to three round trips: the key's previous write, the read of its version, and its own.
-	writeSpan         = 3 * readSpan
+	readSpan = 250 * time.Millisecond
+	// A write may need the read of its version first.
+	writeSpan         = 2 * readSpan
 	minReadsInFlight  = 6000
 	minWritesInFlight = 2048
-	maxBacklog        = 10 * time.Second
-	maxQueueLength    = 8 << 20
+	// independentSpan is added for independent clients, which do not wait for each other when all their calls take longer.
+	independentSpan = 400 * time.Millisecond
+	maxBacklog      = 10 * time.Second
+	maxQueueLength  = 8 << 20
 	// minSleep batches the sends of a high rate, so that each does not cost a timer.
 	minSleep = 100 * time.Microsecond
 	// maxSleep bounds the delay of a session's end and of a cancellation.
@@ -100,7 +102,9 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 }
 
 func (g *Generator) newPoolForRate(perSecond float64, inFlightSpan time.Duration, minInFlight int) *workerPool {
-	perSecond /= float64(g.config.Shard.Count)
+	if perSecond /= float64(g.config.Shard.Count); g.hasIndependentClients() {
+		inFlightSpan += independentSpan
+	}
 	maxWorkers := max(minInFlight/g.config.Shard.Count, int(perSecond*(inFlightSpan+g.getEmulatedDelay()).Seconds()))
 	return newWorkerPool(maxWorkers, min(maxQueueLength, minInFlight+int(perSecond*maxBacklog.Seconds())))
 }

@@ -70,3 +70,22 @@ func (a *Assembly) AddFragment(fragment Fragment) []byte {
 	}
 	return slices.Concat(a.payloads[:fragment.count]...)
 }
+
+// NewProbe returns a header without fragments. A node echoes it at once, which tells a slow node from a blocked path.
+func NewProbe(id MessageID) []byte { return append([]byte{formatVersion, 0, 0}, id[:]...) }
+
+// ParseProbe is the inverse of NewProbe.
+func ParseProbe(datagram []byte) (id MessageID, isValid bool) { return parseHeaderOnly(datagram, 0) }
+
+// NewEcho returns the answer to a probe. It is no probe itself, so two nodes cannot be made to answer each other.
+func NewEcho(id MessageID) []byte { return append([]byte{formatVersion, 1, 0}, id[:]...) }
+
+// ParseEcho is the inverse of NewEcho.
+func ParseEcho(datagram []byte) (id MessageID, isValid bool) { return parseHeaderOnly(datagram, 1) }
+
+func parseHeaderOnly(datagram []byte, index byte) (id MessageID, isValid bool) {
+	if len(datagram) != headerBytes || [3]byte(datagram) != [3]byte{formatVersion, index, 0} {
+		return id, false
+	}
+	return MessageID(datagram[3:]), true
+}

@@ -92,6 +92,9 @@ func (d *datagramServer) readRequests(enqueue func(*datagramRequest)) {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
+		if id, isProbe := datagram.ParseProbe(encoded); isProbe {
+			d.socket.sendDatagram(datagram.NewEcho(id), source)
+		}
 		fragment, isValid := datagram.ParseFragment(encoded)
 		if !isValid {
 			continue

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"syscall"
 
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
@@ -18,6 +19,7 @@ const datagramBufferBytes = 8 << 20
 // with several, the kernel may select another, whose datagrams the client would drop.
 type datagramSocket struct {
 	*net.UDPConn
+	raw     syscall.RawConn
 	payload [datagram.MaxDatagramBytes + 1]byte
 	control [128]byte
 	// lastControl is the control message of the latest request, and lastReplyControl the one that answers it.
@@ -44,7 +46,8 @@ func listenUDP(address string) (*datagramSocket, error) {
 		_ = ipv4.NewPacketConn(conn).SetControlMessage(ipv4.FlagDst, true)
 		_ = ipv6.NewPacketConn(conn).SetControlMessage(ipv6.FlagDst, true)
 	}
-	return &datagramSocket{UDPConn: conn}, nil
+	raw, err := conn.SyscallConn()
+	return &datagramSocket{UDPConn: conn, raw: raw}, err
 }
 
 // receiveDatagram must not be called concurrently. encoded is valid until the next call.
@@ -69,6 +72,14 @@ func makeReplyControl(control []byte) []byte {
 	return nil
 }
 
+// sendDatagram never blocks, and an error is a lost datagram. A write of the UDPConn would serialize all senders on one lock.
 func (s *datagramSocket) sendDatagram(encoded []byte, destination datagramSource) {
-	_, _, _ = s.WriteMsgUDPAddrPort(encoded, destination.replyControl, destination.address) // An error is a lost datagram.
+	ip, port := destination.address.Addr(), int(destination.address.Port())
+	var address syscall.Sockaddr = &syscall.SockaddrInet6{Addr: ip.As16(), Port: port}
+	if ip.Is4() {
+		address = &syscall.SockaddrInet4{Addr: ip.As4(), Port: port}
+	}
+	_ = s.raw.Control(func(descriptor uintptr) {
+		_ = syscall.Sendmsg(int(descriptor), encoded, destination.replyControl, address, 0)
+	})
 }
