@@ -130,7 +130,7 @@ func (c *Core[Held]) SetLeader(now time.Duration, leader protocol.PublicKey) {
 	// Confirmations that are overdue because the leader failed say nothing about the aggregators.
 	c.leader, c.unconfirmed, c.overdueSize = leader, nil, 0
 	for _, member := range c.streams {
-		member.sentSize = c.status.ConfirmedSize
+		member.sentSize, member.hasFailed = c.status.ConfirmedSize, false // Nor do failed pushes of an earlier term.
 	}
 	c.advance()
 }

@@ -250,3 +250,21 @@ func TestOverloadedAggregatorsAreNoOutage(t *testing.T) {
 		t.Error("IsUnreachable is false after two lagging aggregators have stopped")
 	}
 }
+
+func TestNewLeaderPushesEntriesDespiteFailuresInAnEarlierTerm(t *testing.T) {
+	s := newTestSystem(t)
+	setLeader := func(key protocol.PublicKey) {
+		for _, core := range s.replicas {
+			core.SetLeader(s.now, key)
+		}
+	}
+	s.partitions[0] = roundTrip
+	s.runFor(time.Second)
+	setLeader(protocol.PublicKey{2})
+	s.runFor(time.Second)
+	s.partitions[0] = 0
+	setLeader(protocol.PublicKey{1})
+	if result := s.runFor(tickInterval); result.pushedEntryCounts[0] == 0 {
+		t.Error("the first pushes have no entries, so the aggregators would hold them until their timeout")
+	}
+}

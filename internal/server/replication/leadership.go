@@ -33,6 +33,8 @@ const (
 	// So for busyDuration after any leader has proposed busyBytesPerSecond, the leader's network counts only while no voter has a penalty for its own.
 	busyBytesPerSecond = 2 << 20
 	busyDuration       = 20 * time.Second
+	// busyDelayMargin replaces commitDelayMargin meanwhile, because leading then slows any replica.
+	busyDelayMargin = 25 * time.Millisecond
 )
 
 // slowness is true once a condition has held for slownessDuration more than it has not, until the reverse.
@@ -114,11 +116,13 @@ func (c *Core) tickLeadership() {
 		}
 	}
 	successor, successorDelay := c.selectSuccessor()
-	ownDelay := c.estimateCommitDelay()
-	if c.isLogBusy() && hasPenalizedVoter {
-		ownDelay = c.health.storageDelay
+	ownDelay, margin := c.estimateCommitDelay(), commitDelayMargin
+	if c.isLogBusy() {
+		if margin = busyDelayMargin; hasPenalizedVoter {
+			ownDelay = c.health.storageDelay
+		}
 	}
-	l.commits.addSample(ownDelay > slownessFactor*successorDelay+commitDelayMargin, interval)
+	l.commits.addSample(ownDelay > slownessFactor*successorDelay+margin, interval)
 	switch {
 	case heardCount <= len(c.membership.Voters)/2:
 		// If only its inbound traffic is lost, its heartbeats would delay an election by another timeout.

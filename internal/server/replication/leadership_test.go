@@ -133,6 +133,16 @@ func TestFullUplinkCausesOneHandover(t *testing.T) {
 	})
 }
 
+func TestSlightlySlowLeaderOfABusyLogStays(t *testing.T) {
+	runGroups(t, "disk", func(g *testGroup, leader *testReplica) {
+		leader.update(func() { leader.Propose(g.now, make([]byte, busyBytesPerSecond)) })
+		leader.syncDelay = 15 * time.Millisecond
+		if g.runFor(3 * time.Second); g.findLeader() != leader {
+			g.Error("the leader handed over")
+		}
+	})
+}
+
 func TestLeaderSurvivesStalledAppendsForALimitedTime(t *testing.T) {
 	for stall, staysLeader := range map[time.Duration]bool{3 * testElectionTimeout / 2: true, time.Minute: false} {
 		runGroups(t, stall.String(), func(g *testGroup, leader *testReplica) {
