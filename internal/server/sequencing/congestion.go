@@ -17,8 +17,9 @@ const (
 	factorStep   = 0.01
 	latePenalty  = 12
 	maxLateRatio = 3
-	// A tick is late after one tick interval more than lateRatio times the baseline.
-	lateRatio = 1.5
+	// A tick is late after one tick interval more than lateRatio times the baseline. The
+	// configured rate is not spare capacity, so congestedRatio applies up to a factor of 1.
+	lateRatio, congestedRatio = 1.5, 2.25
 	// Each tick moves the baseline toward its latency by one part in baselineDivisor, so it follows the median.
 	baselineDivisor = 32
 	// Its limit rises more slowly, because the heavy flows of other replicas are unknown.
@@ -90,7 +91,11 @@ func (c *ShareController) RecordLatency(now time.Duration, kind SubmissionKind, 
 	defer c.mutex.Unlock()
 	isLimiting := now < c.limitingExpiry
 	c.baselines[kind].addSample(latency, now >= c.heavyExpiry || (isLimiting && c.factor == minShareFactor))
-	switch ratio := float64(latency) / (lateRatio*float64(c.baselines[kind].latency) + float64(c.tickInterval)); {
+	allowedRatio := lateRatio
+	if c.factor <= 1 {
+		allowedRatio = congestedRatio
+	}
+	switch ratio := float64(latency) / (allowedRatio*float64(c.baselines[kind].latency) + float64(c.tickInterval)); {
 	case now >= c.heavyExpiry:
 		c.factor = math.Pow(c.factor, 1-factorStep/4)
 	case now >= c.sharingExpiry:

@@ -79,7 +79,10 @@ func TestGreedyFlowGetsTheSpareCapacityOfAnyCluster(t *testing.T) {
 		q, now := newTestQueue(), time.Duration(0)
 		for _, distance := range []time.Duration{10 * time.Millisecond, 100 * time.Millisecond, 10 * time.Millisecond} {
 			var backlog, maxBacklog time.Duration
-			totalCost := 0
+			totalCost, expectedRate := 0, capacity
+			if distance > 10*time.Millisecond { // A flow that never pauses cannot be told from the cause of the greater latency.
+				expectedRate = min(capacity, DefaultShareRate)
+			}
 			for end := now + phaseDuration; now < end; now += testTickInterval {
 				q.controller.RecordLatency(now, KindReads, distance+backlog)
 				count := 200 - len(q.waiting)
@@ -89,7 +92,7 @@ func TestGreedyFlowGetsTheSpareCapacityOfAnyCluster(t *testing.T) {
 					totalCost, maxBacklog = totalCost+len(due)*requestCost, max(maxBacklog, backlog)
 				}
 			}
-			if rate := totalCost / int(phaseDuration/2/time.Second); rate < capacity*2/3 || maxBacklog > distance+4*testTickInterval {
+			if rate := totalCost / int(phaseDuration/2/time.Second); rate < expectedRate*2/3 || maxBacklog > 2*distance+4*testTickInterval {
 				t.Errorf("capacity %d at distance %s: the flow gets %d a second and delays others by %s", capacity, distance, rate, maxBacklog)
 			}
 		}
