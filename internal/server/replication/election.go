@@ -4,8 +4,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/tallyrod/tallyrod/protocol"
 )
 
 const (
@@ -18,8 +16,10 @@ const (
 	unreachableTicks = 2
 	// Answers to probes keep a leader for up to maxProbedTimeouts election timeouts after its last Raft message.
 	maxProbedTimeouts = 4
-	// The whole election timeout applies for backoffDuration after a leader was replaced that had only stalled.
-	backoffDuration = time.Minute
+	// The whole election timeout applies for backoffDuration after a leader was replaced that had only stalled. While the log is busy,
+	// each further such election doubles it, because the queue of a full uplink follows the lead.
+	backoffDuration     = time.Minute
+	maxBackoffDoublings = 2
 )
 
 // election replaces the election timer of the Raft library, whose random source no seed controls. Only a
@@ -39,14 +39,17 @@ type election struct {
 	// isYielding says that a better candidate has campaigned since this replica did. Both would split the vote.
 	isYielding bool
 
-	suspicion     suspicion
+	// backoffCount is the number of needless elections, until backoffExpiry.
+	backoffCount  int
 	backoffExpiry time.Duration
 }
 
-// suspicion is a leader that this replica has given up for its silence.
+// suspicion says that this replica has given up a leader for its silence. The zero value is none.
 type suspicion struct {
-	leader     protocol.PublicKey
-	reviewTime time.Duration
+	// The election was needless if that leader is heard before deadline, unless it is still slow at reviewTime.
+	deadline, reviewTime time.Duration
+	// isCounted says that backoffCount includes it.
+	isCounted bool
 }
 
 func (e *election) getHeartbeatTicks() int { return e.timeoutTicks / heartbeatsPerTimeout }
@@ -60,9 +63,13 @@ func (c *Core) getTimeoutTicks() int {
 	switch {
 	case e.isLeaderUnreachable:
 		return unreachableTicks
+	case e.backoffCount > 1 && c.isLogBusy():
+		return e.timeoutTicks << min(e.backoffCount-1, maxBackoffDoublings)
+	case e.backoffCount > 0:
+		return e.timeoutTicks
 	case leader == nil && e.raftSilentTicks < 2*e.timeoutTicks: // An election is in progress, and has two syncs.
 		shortTimeout += 2 * c.health.storageDelay
-	case leader == nil || c.now >= leader.expiry || c.now < e.backoffExpiry:
+	case leader == nil || c.now >= leader.expiry:
 		return e.timeoutTicks
 	}
 	return e.timeoutTicks - max(0, e.configuredTicks-int(shortTimeout/c.config.GetTickInterval()))
@@ -82,11 +89,11 @@ func (c *Core) tickElection() {
 	if roundTrip := c.findQuorumRoundTrip(); roundTrip < maxDelay {
 		e.timeoutTicks += int(2 * roundTrip / c.config.GetTickInterval())
 	}
-	// A leader that receives nothing still sends, until its TCP window is full.
-	if leader := c.health.voters[c.state.Leader]; leader != nil && c.now < leader.expiry && leader.unansweredTicks >= e.timeoutTicks {
+	// A leader that receives nothing still sends, until its TCP window is full. A busy one's answers may be lost in its full uplink.
+	if leader := c.health.voters[c.state.Leader]; leader != nil && c.now < leader.expiry && leader.unansweredTicks >= e.timeoutTicks && !c.isLogBusy() {
 		e.isLeaderUnreachable = true
 	}
-	if c.reviewSuspicion(); e.isLeading {
+	if c.updateBackoff(); e.isLeading {
 		if e.tickCredit += e.configuredTicks; e.tickCredit >= e.timeoutTicks {
 			e.tickCredit -= e.timeoutTicks
 			c.raft.Tick()
@@ -111,23 +118,26 @@ func (c *Core) startCampaign() {
 }
 
 func (c *Core) suspectLeader() {
-	if !c.state.Leader.IsZero() && !c.election.isLeaderUnreachable {
-		c.election.suspicion = suspicion{c.state.Leader, c.now + 2*c.config.ElectionTimeout}
+	if leader := c.health.voters[c.state.Leader]; leader != nil && !c.election.isLeaderUnreachable {
+		leader.suspicion = suspicion{deadline: c.now + 2*c.config.ElectionTimeout, reviewTime: c.now + reviewDelay}
 	}
 }
 
-// reviewSuspicion starts the backoff if a replaced leader answers promptly again.
-func (c *Core) reviewSuspicion() {
+func (c *Core) updateBackoff() {
 	e := &c.election
-	voter := c.health.voters[e.suspicion.leader]
-	if voter == nil || c.now < e.suspicion.reviewTime {
-		return
+	if c.now >= e.backoffExpiry {
+		e.backoffCount = 0
 	}
-	silence := time.Duration(voter.unansweredTicks) * c.config.GetTickInterval()
-	if c.state.Leader != e.suspicion.leader && max(silence, voter.roundTrip) < c.getShortTimeout() {
-		e.backoffExpiry = c.now + backoffDuration
+	for key, voter := range c.health.voters {
+		switch s := &voter.suspicion; {
+		case s.isCounted && c.now >= s.reviewTime:
+			if *s = (suspicion{}); voter.roundTrip >= c.getShortTimeout() && key != c.state.Leader {
+				e.backoffCount--
+			}
+		case !s.isCounted && c.now < s.deadline && voter.silentTicks <= 1 && c.state.Leader != key && !c.state.Leader.IsZero():
+			s.isCounted, e.backoffCount, e.backoffExpiry = true, e.backoffCount+1, c.now+backoffDuration
+		}
 	}
-	e.suspicion = suspicion{}
 }
 
 // recordLeaderAnswer takes an answer to a probe in which the leader says that it still leads. Its Raft messages may wait behind large appends.

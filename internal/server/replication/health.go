@@ -59,6 +59,7 @@ type voterHealth struct {
 	expiry time.Duration
 	// silentTicks have passed since its last message, and unansweredTicks since its last answer to a probe.
 	silentTicks, unansweredTicks int
+	suspicion                    suspicion
 }
 
 // addRoundTrip lets the estimate fall faster than it rises, so that one stall does not look like a slow link.
@@ -153,7 +154,7 @@ func (c *Core) tickHealth() {
 
 func (c *Core) sendProbe(to protocol.PublicKey, isResponse bool, sendTime time.Duration) {
 	c.send(to, RouteProbe, wire.Encode(&probe{
-		isResponse: isResponse, isLeading: c.election.isLeading, hasNetworkPenalty: c.now < c.leadership.penaltyExpiry && c.leadership.isNetworkPenalty,
+		isResponse: isResponse, isLeading: c.election.isLeading, hasNetworkPenalty: c.hasNetworkPenalty(),
 		sendTime: sendTime, commitDelay: c.getOfferedDelay(),
 		storageDelay: c.health.storageDelay, networkDelay: c.estimateNetworkDelay(), lossDelay: c.health.voters[to].getLossDelay(),
 	}))

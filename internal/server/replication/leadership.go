@@ -109,7 +109,7 @@ func (c *Core) tickLeadership() {
 		c.updatePenalty()
 		return
 	}
-	heardCount, hasPenalizedVoter := 1, false
+	heardCount, hasPenalizedVoter := 1, c.hasNetworkPenalty()
 	for _, voter := range c.health.voters {
 		if voter.silentTicks < c.election.timeoutTicks-1 {
 			heardCount, hasPenalizedVoter = heardCount+1, hasPenalizedVoter || voter.latest.hasNetworkPenalty
@@ -173,6 +173,10 @@ func (c *Core) isLogBusy() bool { return c.now < c.leadership.busyExpiry }
 
 func (c *Core) shouldShedRequests() bool {
 	return c.leadership.isResigned || c.leadership.storage.isSlow || c.leadership.network.isSlow
+}
+
+func (c *Core) hasNetworkPenalty() bool {
+	return c.now < c.leadership.penaltyExpiry && c.leadership.isNetworkPenalty
 }
 
 func (c *Core) isSlowerThanLeader() bool {

@@ -120,17 +120,23 @@ func TestLeadDoesNotCirculateWhenLeadingMakesSlow(t *testing.T) {
 	})
 }
 
-func TestFullUplinkCausesOneHandover(t *testing.T) {
-	runGroups(t, "queue", func(g *testGroup, leader *testReplica) {
-		maxTerm := leader.state.Term + 1
-		leader.update(func() { leader.Propose(g.now, make([]byte, 2*busyBytesPerSecond)) })
-		for _, r := range g.replicas {
-			r.getSendDelay = func() time.Duration { return map[bool]time.Duration{true: 50 * time.Millisecond}[r.isLeader()] }
-		}
-		if g.runFor(15 * time.Second); g.findLeader().state.Term > maxTerm {
-			g.Errorf("the term is %d; expected at most %d", g.findLeader().state.Term, maxTerm)
-		}
-	})
+func TestLeadDoesNotCirculateWithAFullUplink(t *testing.T) {
+	// A queue that is longer than the timeout costs an election for each step of the backoff.
+	for queueDelay, maxChangeCount := range map[time.Duration]uint64{50 * time.Millisecond: 1, 450 * time.Millisecond: 5} {
+		runGroups(t, queueDelay.String(), func(g *testGroup, leader *testReplica) {
+			maxTerm := leader.state.Term + maxChangeCount
+			leader.update(func() { leader.Propose(g.now, make([]byte, 2*busyBytesPerSecond)) })
+			g.runFor(50 * time.Millisecond)
+			for _, r := range g.replicas {
+				r.getSendDelay = func() time.Duration { // The queue builds up after its first commit.
+					return map[bool]time.Duration{true: queueDelay}[r.isLeader() && r.applied.Term == r.state.Term]
+				}
+			}
+			if g.runFor(15 * time.Second); g.findLeader().state.Term > maxTerm {
+				g.Errorf("the term is %d; expected at most %d", g.findLeader().state.Term, maxTerm)
+			}
+		})
+	}
 }
 
 func TestSlightlySlowLeaderOfABusyLogStays(t *testing.T) {
