@@ -3,7 +3,9 @@ package directory
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/platform/parallel"
 	"github.com/tallyrod/tallyrod/internal/valueref"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -43,46 +45,70 @@ type Sequenced struct {
 // rule and the quota, in order, and then a tick. The result depends only on the log and on
 // batch. An error is a local fault; the batch is then not visible.
 func (s *Store) Sequence(batch Batch, commit Commit) (*Sequenced, error) {
-	if batch.TimestampMillis > wire.MaxUint {
-		return nil, fmt.Errorf("timestamp %d exceeds the limit %d", batch.TimestampMillis, uint64(wire.MaxUint))
+	results, err := s.SequenceAll([]Batch{batch}, commit)
+	if err != nil {
+		return nil, err
 	}
-	result := &Sequenced{Results: make([]WriteResult, len(batch.Writes))}
-	err := s.runWriter(func(current *dataset) error {
-		appender, err := s.newAppender(current, len(batch.Writes)+1, commit)
+	return &results[0], nil
+}
+
+// SequenceAll has the results of Sequence for each of batches, but is one change, which uses the cores better.
+// No read sees the state between two of them.
+func (s *Store) SequenceAll(batches []Batch, commit Commit) ([]Sequenced, error) {
+	results := make([]Sequenced, len(batches))
+	var writes []*protocol.WriteWithValue
+	for _, batch := range batches {
+		writes = slices.Grow(writes, len(batch.Writes))
+		for index := range batch.Writes {
+			writes = append(writes, &batch.Writes[index])
+		}
+	}
+	return results, s.runWriter(func(current *dataset) error {
+		appender, err := s.newAppender(current, len(writes)+len(batches), commit)
 		if err != nil {
 			return err
 		}
-		prepared := appender.prepareWrites(len(batch.Writes), true, func(position int) (*protocol.Write, []byte) {
-			return &batch.Writes[position].Write, batch.Writes[position].Value
+		prepared := appender.prepareWrites(len(writes), true, func(position int) (*protocol.Write, []byte) {
+			return &writes[position].Write, writes[position].Value
 		})
-		for index, reference := range batch.References {
-			prepared[reference.WriteIndex].reference = &batch.References[index]
-		}
-		for position := range batch.Writes {
-			if err := appender.sequenceWrite(&batch.Writes[position], &prepared[position], &batch, &result.Results[position]); err != nil {
+		for index := range batches {
+			if err := appender.stageBatch(&batches[index], prepared, &results[index]); err != nil {
 				return err
 			}
-		}
-		result.Tick = protocol.IndexedEntry{
-			Index: appender.getNextIndex(), Entry: protocol.Entry{TimestampMillis: batch.TimestampMillis, ReadsRoot: batch.ReadsRoot},
-		}
-		appender.stageTick(&result.Tick.Entry, nil)
-		if batch.BeforeUpdate != nil {
-			if err := batch.BeforeUpdate(); err != nil {
-				return err
-			}
+			prepared = prepared[len(batches[index].Writes):]
 		}
 
 		s.stateMutex.Lock()
 		defer s.stateMutex.Unlock()
 		err = appender.commit(func() []protocol.Hash { return appender.encodeEntries(appender.updateTrie()) }, commit.Sync)
-		result.Head = appender.next.Head
+		for index := 0; index < len(results) && err == nil; index++ {
+			if results[index].Head = appender.next.Head; index < len(results)-1 {
+				results[index].Head, err = s.HeadAt(results[index].Tick.Index + 1)
+			}
+		}
 		return err
 	})
-	if err != nil {
-		return nil, err
+}
+
+// stageBatch stages the writes of batch, with which prepared starts, and its tick.
+func (a *appender) stageBatch(batch *Batch, prepared []preparedWrite, result *Sequenced) error {
+	if batch.TimestampMillis > wire.MaxUint {
+		return fmt.Errorf("timestamp %d exceeds the limit %d", batch.TimestampMillis, uint64(wire.MaxUint))
 	}
-	return result, nil
+	for index, reference := range batch.References {
+		prepared[reference.WriteIndex].reference = &batch.References[index]
+	}
+	result.Results = make([]WriteResult, len(batch.Writes))
+	for position := range batch.Writes {
+		if err := a.sequenceWrite(&batch.Writes[position], &prepared[position], batch, &result.Results[position]); err != nil {
+			return err
+		}
+	}
+	result.Tick = protocol.IndexedEntry{Index: a.getNextIndex(), Entry: protocol.Entry{TimestampMillis: batch.TimestampMillis, ReadsRoot: batch.ReadsRoot}}
+	if a.stageTick(&result.Tick.Entry, nil); batch.BeforeUpdate == nil {
+		return nil
+	}
+	return batch.BeforeUpdate()
 }
 
 func (a *appender) sequenceWrite(record *protocol.WriteWithValue, prepared *preparedWrite, batch *Batch, result *WriteResult) error {
@@ -109,14 +135,17 @@ func (a *appender) sequenceWrite(record *protocol.WriteWithValue, prepared *prep
 // encodeEntries completes the staged entries with their state roots and returns their leaf hashes.
 func (a *appender) encodeEntries(stateRoots []protocol.Hash) []protocol.Hash {
 	const typicalEntryBytes = 256
-	buffer := make([]byte, 0, typicalEntryBytes*len(a.entries))
+	const entriesPerWorker = 256
 	leafHashes := make([]protocol.Hash, len(a.entries))
-	for position := range a.entries {
-		staged, begin := &a.entries[position], len(buffer)
-		staged.entry.StateRoot = stateRoots[position]
-		buffer = wire.Append(buffer, staged.entry)
-		staged.stored.encoded = buffer[begin:]
-		leafHashes[position] = protocol.HashLeaf(staged.stored.encoded)
-	}
+	parallel.ForEachRange(len(a.entries), entriesPerWorker, func(first, end int) {
+		buffer := make([]byte, 0, typicalEntryBytes*(end-first))
+		for position := first; position < end; position++ {
+			staged, begin := &a.entries[position], len(buffer)
+			staged.entry.StateRoot = stateRoots[position]
+			buffer = wire.Append(buffer, staged.entry)
+			staged.stored.encoded = buffer[begin:]
+			leafHashes[position] = protocol.HashLeaf(staged.stored.encoded)
+		}
+	})
 	return leafHashes
 }

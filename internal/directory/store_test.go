@@ -3,6 +3,7 @@ package directory
 import (
 	"errors"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -227,4 +228,26 @@ func TestOpenRefusesOtherOptions(t *testing.T) {
 			t.Errorf("error is %v; expected one that contains %q", err, expected)
 		}
 	}
+}
+
+func TestSequenceAllMatchesSequence(t *testing.T) {
+	f, merged := newFixture(t, 80), newFixture(t, 80).store
+	var batches []Batch
+	var expected []Sequenced
+	for round := range 40 {
+		batch := Batch{TimestampMillis: uint64(round), ReadsRoot: protocol.Hash{byte(round)}}
+		for range f.random.IntN(50) {
+			if batch.Writes = append(batch.Writes, f.drawWrite()); f.random.IntN(10) == 0 {
+				batch.Writes = append(batch.Writes, batch.Writes[0]) // It is refused.
+			}
+		}
+		result, err := f.store.Sequence(batch, Commit{})
+		testutil.RequireNoError(t, err)
+		batches, expected, f.entries = append(batches, batch), append(expected, *result), append(f.entries, result.Tick.Entry)
+	}
+	if actual, err := merged.SequenceAll(batches, Commit{}); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("SequenceAll returned error %v, or other results than Sequence", err)
+	}
+	f.checkRecords(merged)
+	f.checkRecords(reopenStore(t, merged))
 }

@@ -8,27 +8,59 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/internal/server/cluster"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// Apply implements cluster.StateMachine. It appends a committed batch and builds the proofs of this
-// replica's reads. Those of a large batch overlap the next ones, which wait only for their lookups.
-func (r *replica) Apply(index uint64, proposal, metadata []byte) error {
-	batch, err := sequencing.DecodeBatch(proposal)
-	if err != nil {
-		return err
+// A backlog of at least minMergedBatches is appended in changes of about maxMergedWrites.
+const (
+	minMergedBatches = 4
+	maxMergedWrites  = 4096
+)
+
+// Apply implements cluster.StateMachine. A batch with a submission of this replica ends a change, because its reads need the state at its tick.
+func (r *replica) Apply(proposals []cluster.Proposal) error {
+	var batches []*sequencing.Batch
+	writeCount := 0
+	for index, proposal := range proposals {
+		batch, err := sequencing.DecodeBatch(proposal.Data)
+		if err != nil {
+			return err
+		}
+		batches, writeCount = append(batches, batch), writeCount+len(batch.Writes)
+		if len(proposals) < minMergedBatches || index == len(proposals)-1 || writeCount >= maxMergedWrites || batch.HasOrigin(r.key) {
+			if err := r.appendBatches(proposals[index+1-len(batches):index+1], batches); err != nil {
+				return err
+			}
+			batches, writeCount = nil, 0
+		}
 	}
-	for _, err := range batch.Skipped {
-		r.node.Logger.Error("skipped a corrupt submission", "error", err)
+	return nil
+}
+
+// appendBatches makes one change of the store from batches, which are the decoded proposals.
+func (r *replica) appendBatches(proposals []cluster.Proposal, batches []*sequencing.Batch) error {
+	inputs := make([]directory.Batch, len(batches))
+	for index, batch := range batches {
+		for _, err := range batch.Skipped {
+			r.node.Logger.Error("skipped a corrupt submission", "error", err)
+		}
+		inputs[index] = directory.Batch{
+			TimestampMillis: batch.TimestampMillis, Writes: batch.Writes, ReadsRoot: batch.ReadsRoot, BeforeUpdate: r.proofs.waitForStateRead,
+			References: batch.References, FetchValue: r.fetchValue,
+		}
 	}
-	sequenced, err := r.store.Sequence(directory.Batch{
-		TimestampMillis: batch.TimestampMillis, Writes: batch.Writes, ReadsRoot: batch.ReadsRoot, BeforeUpdate: r.proofs.waitForStateRead,
-		References: batch.References, FetchValue: r.fetchValue,
-	}, directory.Commit{Metadata: metadata})
-	if err != nil {
-		return err
+	results, err := r.store.SequenceAll(inputs, directory.Commit{Metadata: proposals[len(proposals)-1].Metadata})
+	for index := 0; index < len(batches) && err == nil; index++ {
+		err = r.startResponses(proposals[index].Index, batches[index], &results[index])
 	}
+	return err
+}
+
+// startResponses records the batch at a Raft index and builds the proofs of this replica's
+// reads. Those of a large batch overlap the next ones, which wait only for their lookups.
+func (r *replica) startResponses(index uint64, batch *sequencing.Batch, sequenced *directory.Sequenced) error {
 	var tick *sequencing.AppliedTick[requestGroup]
 	r.sequencer.update(func(core *sequencingCore, now time.Duration) {
 		tick = core.RecordBatch(now, index, batch, sequenced.Head)

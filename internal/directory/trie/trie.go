@@ -60,6 +60,9 @@ type subtree struct {
 	reference reference
 }
 
+// topLevels is a binary heap: element 1 is the root, and element ShardCount+s is shard s.
+type topLevels [2 * ShardCount]subtree
+
 type shard struct {
 	subtree
 	nodeCursor, leafCursor uint32
@@ -71,8 +74,7 @@ type shard struct {
 // hashes are in separate arenas: a descent follows only the dense references,
 // and the processor overlaps the cache misses on the hashes.
 type Trie struct {
-	// top is a binary heap: top[1] is the root and top[ShardCount+s] is shard s.
-	top                          [2 * ShardCount]subtree
+	top                          topLevels
 	shards                       [ShardCount]shard
 	children                     arena[[2]reference]
 	hashes                       arena[[2]protocol.Hash]
@@ -175,18 +177,18 @@ func (t *Trie) Prove(keyHash *protocol.Hash, siblings []protocol.Hash) ([]protoc
 }
 
 // setShardRoot records the root of a shard and rehashes the levels above it.
-func (t *Trie) setShardRoot(shardIndex int, root subtree) {
+func (t *topLevels) setShardRoot(shardIndex int, root subtree) {
 	position := ShardCount + shardIndex
-	t.top[position] = root
+	t[position] = root
 	for position /= 2; position > 0; position /= 2 {
-		left, right := &t.top[2*position], &t.top[2*position+1]
+		left, right := &t[2*position], &t[2*position+1]
 		switch {
 		case right.reference == empty && !left.reference.isNode():
-			t.top[position] = *left
+			t[position] = *left
 		case left.reference == empty && !right.reference.isNode():
-			t.top[position] = *right
+			t[position] = *right
 		default:
-			t.top[position] = subtree{protocol.HashTrieNode(&left.hash, &right.hash), topNode}
+			t[position] = subtree{protocol.HashTrieNode(&left.hash, &right.hash), topNode}
 		}
 	}
 }

@@ -7,8 +7,11 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// updatesPerWorker is the least number of updates that pays for a goroutine. See journal/write-ceiling.md.
-const updatesPerWorker = 40
+// The least numbers of updates that pay for a goroutine, within the shards and above them. See journal/write-ceiling.md.
+const (
+	updatesPerWorker = 40
+	rootsPerWorker   = 256
+)
 
 // change records what one update replaced: the reference at slot, and the leaf if the key existed.
 type change struct {
@@ -40,11 +43,23 @@ func (t *Trie) apply(updates []Leaf, workerCount int) []protocol.Hash {
 	} else {
 		t.updateShards(updates, changes, 0, ShardCount)
 	}
-	roots := make([]protocol.Hash, len(updates))
-	for index := range updates {
-		t.setShardRoot(GetShard(&updates[index].KeyHash), changes[index].root)
-		roots[index] = t.Root()
-	}
+	roots, initial := make([]protocol.Hash, len(updates)), t.top
+	parallel.ForEachRange(len(updates), rootsPerWorker, func(begin, end int) {
+		top, knownShards := initial, 0
+		for index := begin - 1; index >= 0 && knownShards != 1<<ShardCount-1; index-- {
+			if shardIndex := GetShard(&updates[index].KeyHash); knownShards&(1<<shardIndex) == 0 {
+				top.setShardRoot(shardIndex, changes[index].root)
+				knownShards |= 1 << shardIndex
+			}
+		}
+		for index := begin; index < end; index++ {
+			top.setShardRoot(GetShard(&updates[index].KeyHash), changes[index].root)
+			roots[index] = top[1].hash
+		}
+		if end == len(updates) {
+			t.top = top
+		}
+	})
 	return roots
 }
 
@@ -64,7 +79,7 @@ func (t *Trie) Undo() {
 	t.nodeAllocator.blockCount, t.leafAllocator.blockCount = t.undo.nodeBlocks, t.undo.leafBlocks
 	t.undo = undoLog{}
 	for index := range t.shards {
-		t.setShardRoot(index, t.shards[index].subtree)
+		t.top.setShardRoot(index, t.shards[index].subtree)
 	}
 }
 
@@ -175,6 +190,6 @@ func (t *Trie) Load(leaf *Leaf) { t.insert(leaf, new(change)) }
 func (t *Trie) Rehash() {
 	parallel.ForEach(ShardCount, ShardCount, func(index int) { t.shards[index].hash = t.rehashSubtree(t.shards[index].reference) })
 	for index := range t.shards {
-		t.setShardRoot(index, t.shards[index].subtree)
+		t.top.setShardRoot(index, t.shards[index].subtree)
 	}
 }

@@ -29,10 +29,16 @@ import (
 
 const routeSnapshot = "/v1/raft/snapshot"
 
+// Proposal is committed at the Raft index Index.
+type Proposal struct {
+	Index          uint64
+	Data, Metadata []byte
+}
+
 // StateMachine turns committed proposals into changes of the store.
 type StateMachine interface {
-	// Apply commits the effect of the proposal at a Raft index to the store, with metadata.
-	Apply(index uint64, proposal, metadata []byte) error
+	// Apply commits the effects of proposals to the store, in order. Each commit has the metadata of its last proposal.
+	Apply(proposals []Proposal) error
 	// CheckExport returns nil once the store's state at size may be copied to another replica.
 	CheckExport(ctx context.Context, size uint64) error
 	// FindAudit returns what a snapshot from exporter must be verified against, or nil if nothing applies.

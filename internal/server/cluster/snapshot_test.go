@@ -32,4 +32,4 @@ func TestUnlinkedTimeoutDoesNotApplyToUnrelatedSnapshots(t *testing.T) {
 
 type discardingMachine struct{ StateMachine }
 
-func (discardingMachine) Apply(uint64, []byte, []byte) error { return nil }
+func (discardingMachine) Apply([]Proposal) error { return nil }

@@ -37,6 +37,8 @@ type replicatedStore struct {
 	Options
 	ctx      context.Context
 	unlinked unlinkedSnapshots
+	// pending wait for applyPending, so that the state machine sees a backlog as a whole.
+	pending []Proposal
 }
 
 func (s *replicatedStore) Commit(index uint64, proposal, metadata []byte) error {
@@ -45,18 +47,35 @@ func (s *replicatedStore) Commit(index uint64, proposal, metadata []byte) error 
 	case s.ctx.Err() != nil:
 		return s.ctx.Err()
 	case proposal == nil:
+		if err := s.applyPending(); err != nil {
+			return err
+		}
 		return s.Store.SaveMetadata(directory.Commit{Metadata: metadata})
 	}
-	return s.StateMachine.Apply(index, proposal, metadata)
+	const maxPendingProposals = 64
+	if s.pending = append(s.pending, Proposal{index, proposal, metadata}); len(s.pending) < maxPendingProposals {
+		return nil
+	}
+	return s.applyPending()
+}
+
+func (s *replicatedStore) applyPending() error {
+	proposals := s.pending
+	s.pending = nil
+	return s.StateMachine.Apply(proposals)
 }
 
 func (s *replicatedStore) Sync() error { return s.Store.Sync() }
 
 func (c *Cluster) runTasks(ctx context.Context) error {
-	applier := replication.NewApplier(&replicatedStore{Options: c.options, ctx: ctx}, c.initial)
+	store := &replicatedStore{Options: c.options, ctx: ctx}
+	applier := replication.NewApplier(store, c.initial)
 	err := c.tasks.Consume(ctx, func(tasks []*replication.Task) error {
 		for _, task := range tasks {
 			if err := applier.Run(task); err != nil {
+				return err
+			}
+			if err := store.applyPending(); err != nil {
 				return err
 			}
 			c.update(func(now time.Duration) { c.core.FinishTask(now, task) })

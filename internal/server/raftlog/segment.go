@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyrod/tallyrod/internal/platform/durable"
+	"github.com/tallyrod/tallyrod/internal/platform/parallel"
 )
 
 const (
@@ -50,8 +51,16 @@ func (l *Log) replaySegments() (*contents, error) {
 		return nil, err
 	}
 	slices.Sort(names)
-	replayed := new(contents)
-	for _, name := range names {
+	replayed, data, errs := new(contents), make([][]byte, len(names)), make([]error, len(names))
+	parallel.ForEach(len(names), len(names), func(index int) {
+		if _, err := strconv.ParseUint(names[index], 10, 64); err == nil {
+			data[index], errs[index] = l.readFile(names[index])
+		}
+	})
+	if err := errors.Join(errs...); err != nil {
+		return nil, err
+	}
+	for index, name := range names {
 		number, err := strconv.ParseUint(name, 10, 64)
 		if err != nil {
 			continue
@@ -59,7 +68,7 @@ func (l *Log) replaySegments() (*contents, error) {
 		l.active.number = number
 		if !l.IsDamaged {
 			summary := segment{number: number}
-			isChained, err := l.replayFile(replayed, &summary)
+			isChained, err := replayed.replaySegment(data[index], &summary)
 			if err != nil {
 				return nil, fmt.Errorf("segment %s: %w", name, err)
 			}
@@ -75,23 +84,20 @@ func (l *Log) replaySegments() (*contents, error) {
 	return replayed, l.syncDirectory(fileSystem.PathDir(l.options.Path))
 }
 
-func (l *Log) replayFile(replayed *contents, summary *segment) (isChained bool, err error) {
-	file, err := l.options.FileSystem.OpenReadWrite(l.getSegmentPath(summary.number), vfs.WriteCategoryUnspecified)
+func (l *Log) readFile(name string) (data []byte, err error) {
+	file, err := l.options.FileSystem.OpenReadWrite(l.getPath(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	info, err := file.Stat()
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	data := make([]byte, info.Size())
+	data = make([]byte, info.Size())
 	_, err = io.ReadFull(file, data)
 	// After a process crash the last records may be in the page cache only.
-	if err := errors.Join(err, file.SyncData()); err != nil {
-		return false, err
-	}
-	return replayed.replaySegment(data, summary)
+	return data, errors.Join(err, file.SyncData())
 }
 
 func (l *Log) syncDirectory(path string) error {

@@ -175,3 +175,8 @@ func DecodeBatch(proposal []byte) (*Batch, error) {
 	}
 	return batch, nil
 }
+
+// HasOrigin reports whether the batch has a submission of the replica origin.
+func (b *Batch) HasOrigin(origin protocol.PublicKey) bool {
+	return slices.ContainsFunc(b.parts, func(part batchPart) bool { return part.Origin == origin })
+}
