@@ -103,13 +103,20 @@ func (s *Store) deleteBlobIfUnused(current *dataset, hash protocol.Hash) error {
 }
 
 // ReadBlob returns the value of write for the Batch.FetchValue of another replica.
-// Its error is CodePruned if the store lacks the value and has a later version of the key.
+// Its error is CodePruned if the store has pruned the write and its superseded value.
 func (s *Store) ReadBlob(write *protocol.Write) ([]byte, error) {
 	value, err := loadValue(s.blobs, write, storedValue{length: protocol.MaxValueBytes})
-	if current := new(Lookup); errors.Is(err, fs.ErrNotExist) && s.Read(write.Key, current) == nil && current.Proof.Record != nil && current.Proof.Record.Version > write.Version {
-		err = protocol.Errorf(protocol.CodePruned, "the value of key %q version %d is superseded and not retained", write.Key, write.Version)
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, findErr := s.FindWrite(write.Key, write.Version); protocol.HasCode(findErr, protocol.CodePruned) && s.isSuperseded(write) {
+			return nil, findErr
+		}
 	}
 	return value, err
+}
+
+func (s *Store) isSuperseded(write *protocol.Write) bool {
+	var current Lookup
+	return s.Read(write.Key, &current) == nil && current.Proof.Record != nil && current.Proof.Record.Version > write.Version
 }
 
 // checkReference returns the refusal of a write that would get the log index entryIndex, or nil.

@@ -83,8 +83,8 @@ type replica struct {
 	blobBytes *semaphore.Weighted
 	pageSlots map[pageClass]*semaphore.Weighted
 	// pinBytes bounds the values that this replica is sending to the others.
-	pinBytes       *semaphore.Weighted
-	pinFailureTime atomic.Pointer[time.Time]
+	pinBytes                       *semaphore.Weighted
+	pinFailureTime, pinSuccessTime atomic.Pointer[time.Time]
 
 	// isHistoryLost is true while every peer answers that it lacks the missing part of the log too.
 	isHistoryLost atomic.Bool

@@ -41,3 +41,26 @@ func TestPublisherIsRefusedBeyondItsShareOnlyBesideALightClient(t *testing.T) {
 		t.Errorf("an idle cluster refuses %d writes", count)
 	}
 }
+
+func TestPartsOfALargeRequestAreVerifiedAndAppliedInOrder(t *testing.T) {
+	t.Parallel()
+	const forgedIndex = protocol.MaxRequestWrites - 1
+	c := startCluster(t, 3, 0)
+	client, keyCount := &session{cluster: c}, 0
+	waitUntil(t, "a request spans several ticks", func() bool {
+		keyCount++
+		writes := make([]protocol.WriteWithValue, protocol.MaxRequestWrites)
+		for index := range writes {
+			writes[index] = c.makeOwnerWrite(fmt.Sprint(keyCount), uint64(index+1), make([]byte, 8<<10))
+		}
+		writes[forgedIndex].Write.Signature[0]++
+		(&session{cluster: c}).requireRead(c.replicas[1], protocol.KeyQuery{Key: "light"})
+		results := retryTimeouts(c, func() ([]protocol.WriteResult, error) { return client.write(c.replicas[0], writes...) })
+		for index, result := range results {
+			if isApplied := result.Holder != nil && *result.Holder.Entry.Write == writes[index].Write; isApplied != (index != forgedIndex) {
+				t.Fatalf("write %d has result %+v; expected only write %d to be refused", index, result, forgedIndex)
+			}
+		}
+		return results[forgedIndex-1].Holder.Index-results[0].Holder.Index >= forgedIndex
+	})
+}

@@ -22,17 +22,22 @@ import (
 // A value in a batch delays every request behind it. So every replica stores a large value first, and the batch
 // has only a reference. If any replica fails to, the value goes through Raft instead (journal/large-values.md).
 const (
-	routePinValue   = "/v1/server/pin-value"   // the value, directory.Pin
+	routePinValue   = "/v1/server/pin-value"   // the value, directory.Pin; or an empty probe, empty
 	routeFetchValue = "/v1/server/fetch-value" // protocol.Write, the value
 	// pinSuspension follows a failure, so that an unresponsive replica does not delay every large write.
 	pinSuspension = 10 * time.Second
 	// maxConcurrentPinBytes of one value are in transfer at a time, or its copies for a third of the replicas.
 	maxConcurrentPinBytes = 1 << 20
-	fetchRetryDelay       = 250 * time.Millisecond
+	// Unless every replica has answered within probeTimeout, each must answer a probe in that time, which is far below a transfer's timeout.
+	probeTimeout    = 500 * time.Millisecond
+	fetchRetryDelay = 250 * time.Millisecond
 )
 
 func (r *replica) registerValueRoutes(peers *inbound.Server) {
 	peers.Handle(routePinValue, protocol.MaxValueBytes, inbound.Blocking(func(_ context.Context, value []byte) ([]byte, error) {
+		if len(value) == 0 {
+			return nil, nil
+		}
 		pin, err := r.store.PinValue(value)
 		return wire.Encode(&pin), err
 	}))
@@ -53,8 +58,8 @@ func (r *replica) listPeers() []protocol.PublicKey {
 	return slices.Compact(keys)
 }
 
-func (r *replica) callPeer(key protocol.PublicKey, route string, request []byte, transferBytes int) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(r.ctx, sequencing.GetRequestTimeout(transferBytes))
+func (r *replica) callPeer(key protocol.PublicKey, route string, request []byte, timeout time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
 	peer := r.node.Peer(key)
 	if peer == nil {
@@ -89,9 +94,32 @@ func (r *replica) pinValue(write *protocol.WriteWithValue) (expirySize uint64, i
 	if failureTime := r.pinFailureTime.Load(); failureTime != nil && time.Since(*failureTime) < pinSuspension {
 		return 0, false
 	}
-	keys := append(r.listPeers(), r.key)
-	expirySizes := make([]uint64, len(keys))
+	expirySize, err := r.pinOnAllReplicas(write)
+	if err != nil {
+		r.pinFailureTime.Store(new(time.Now()))
+		r.node.Logger.Warn("a replica did not store a large value; such values go through the Raft log", "duration", pinSuspension, "error", err)
+		return 0, false
+	}
+	r.pinSuccessTime.Store(new(time.Now()))
+	return expirySize, true
+}
+
+func (r *replica) pinOnAllReplicas(write *protocol.WriteWithValue) (expirySize uint64, err error) {
 	var calls errgroup.Group
+	keys := r.listPeers()
+	if successTime := r.pinSuccessTime.Load(); successTime == nil || time.Since(*successTime) > probeTimeout {
+		for _, key := range keys {
+			calls.Go(func() error {
+				_, err := r.callPeer(key, routePinValue, nil, probeTimeout)
+				return err
+			})
+		}
+		if err := calls.Wait(); err != nil {
+			return 0, err
+		}
+	}
+	keys = append(keys, r.key)
+	expirySizes := make([]uint64, len(keys))
 	calls.SetLimit(max(1, maxConcurrentPinBytes/len(write.Value), len(keys)/3))
 	for index, key := range keys {
 		calls.Go(func() (err error) {
@@ -99,12 +127,8 @@ func (r *replica) pinValue(write *protocol.WriteWithValue) (expirySize uint64, i
 			return err
 		})
 	}
-	if err := calls.Wait(); err != nil {
-		r.pinFailureTime.Store(new(time.Now()))
-		r.node.Logger.Warn("a replica did not store a large value; such values go through the Raft log", "duration", pinSuspension, "error", err)
-		return 0, false
-	}
-	return slices.Min(expirySizes), true
+	err = calls.Wait()
+	return slices.Min(expirySizes), err
 }
 
 func (r *replica) pinOnReplica(key protocol.PublicKey, write *protocol.WriteWithValue) (expirySize uint64, err error) {
@@ -112,7 +136,7 @@ func (r *replica) pinOnReplica(key protocol.PublicKey, write *protocol.WriteWith
 	var response []byte
 	if key == r.key {
 		pin, err = r.store.PinValue(write.Value)
-	} else if response, err = r.callPeer(key, routePinValue, write.Value, len(write.Value)); err == nil {
+	} else if response, err = r.callPeer(key, routePinValue, write.Value, sequencing.GetRequestTimeout(len(write.Value))); err == nil {
 		err = wire.Decode(response, &pin)
 	}
 	if err == nil && pin.ValueHash != write.Write.ValueHash {
@@ -126,7 +150,7 @@ func (r *replica) fetchValue(write *protocol.Write) ([]byte, error) {
 	for ; r.ctx.Err() == nil; _ = wait.Sleep(r.ctx, fetchRetryDelay) {
 		var errs []error
 		for _, key := range r.listPeers() {
-			value, err := r.callPeer(key, routeFetchValue, wire.Encode(write), protocol.MaxValueBytes)
+			value, err := r.callPeer(key, routeFetchValue, wire.Encode(write), sequencing.GetRequestTimeout(protocol.MaxValueBytes))
 			if err == nil {
 				if err = (&protocol.WriteWithValue{Write: *write, Value: value}).CheckValue(); err == nil {
 					return value, nil

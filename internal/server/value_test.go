@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -38,18 +39,21 @@ func TestLargeValueBypassesRaftOnlyIfEveryReplicaStoresIt(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 1)
 	client, origin := &session{cluster: c}, c.replicas[0]
-	for _, key := range []string{"pinned", "inline"} {
-		if key == "inline" {
-			c.setFaults(c.replicas[3], netfault.Faults{BlockedInboundRoutes: []string{routePinValue}})
-		}
-		value := makeLargeValue(key)
-		client.requireWrite(origin, c.makeOwnerWrite(key, 1, value))
+	writeCount := 0
+	writeValue := func() (isInline bool) {
+		writeCount++
+		key := fmt.Sprint("key-", writeCount)
+		origin.running.pinFailureTime.Store(nil)
+		client.requireWrite(origin, c.makeOwnerWrite(key, 1, makeLargeValue(key)))
 		for _, target := range c.replicas {
-			client.requireValue(target, key, value)
+			client.requireValue(target, key, makeLargeValue(key))
 		}
-		if actual := isInRaftLog(t, c.replicas[0], value) || isInRaftLog(t, c.replicas[1], value); actual != (key == "inline") {
-			t.Errorf("the %s value is in the Raft log: %t", key, actual)
-		}
+		return isInRaftLog(t, c.replicas[0], makeLargeValue(key)) || isInRaftLog(t, c.replicas[1], makeLargeValue(key))
+	}
+	// A replica of a busy machine may answer too late.
+	waitUntil(t, "a value bypasses the Raft log", func() bool { return !writeValue() })
+	if c.setFaults(c.replicas[3], netfault.Faults{BlockedInboundRoutes: []string{routePinValue}}); !writeValue() {
+		t.Error("a value that one replica has not stored is not in the Raft log")
 	}
 }
 
@@ -82,6 +86,8 @@ func TestReplicaWithAnOldDiskFetchesReferencedValues(t *testing.T) {
 	for _, target := range c.replicas[:2] {
 		client.requireValue(target, "key", makeLargeValue("current"))
 		testutil.RequireNoError(t, target.running.store.Prune(target.running.store.Size()-1))
+		// Pruning does this once the value's pin has expired.
+		testutil.RequireNoError(t, os.RemoveAll(target.running.getPath("directory/blobs/"+protocol.HashBytes(makeLargeValue("pruned")).String())))
 	}
 	c.stop(restored)
 	restore()

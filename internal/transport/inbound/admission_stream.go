@@ -18,7 +18,10 @@ const (
 	maxTurnDelay       = 250 * time.Millisecond
 )
 
-var errRouteOverloaded = protocol.Errorf(protocol.CodeOverloaded, "the previous call of this route exceeded a limit")
+var (
+	routeOverloadedBody = []byte("this route is overloaded")
+	errRouteOverloaded  = protocol.Errorf(protocol.CodeOverloaded, "%s", routeOverloadedBody)
+)
 
 // streamTurns belongs to the process, as the cores do.
 var streamTurns = rate.NewLimiter(rate.Limit(turnsPerCoreSecond*runtime.GOMAXPROCS(0)), 1)

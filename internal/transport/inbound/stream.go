@@ -84,7 +84,11 @@ func (c *serverConn) serveFrame(reader *bufio.Reader) error {
 }
 
 func (c *serverConn) refuseFrame(reader *bufio.Reader, header framing.FrameHeader, unreadBytes int, refusal error) error {
-	if header.Kind == framing.FrameRequest {
+	switch {
+	case header.Kind != framing.FrameRequest:
+	case errors.Is(refusal, errRouteOverloaded): // This is most calls of a flood.
+		c.sendResponse(header.CallID, uint16(protocol.CodeOverloaded), routeOverloadedBody)
+	default:
 		c.sendError(header.CallID, refusal)
 	}
 	_, err := reader.Discard(unreadBytes)
