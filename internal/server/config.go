@@ -50,7 +50,7 @@ type Config struct {
 	Retention time.Duration `yaml:"retention,omitempty"`
 	// RaftLogBytes is how much applied Raft log is kept for lagging replicas (default 1/32 of the memory, from 128 MiB to 1 GiB).
 	RaftLogBytes int64 `yaml:"raft_log_bytes,omitempty"`
-	// CacheBytes bounds the record and value cache (default 1/8 of the memory, from 512 MiB to 3 GiB).
+	// CacheBytes bounds the record and value cache (default 1/6 of the memory, from 512 MiB to 6 GiB).
 	CacheBytes int `yaml:"cache_bytes,omitempty"`
 	// ObjectStorage takes large values off the local disk, and keeps entries retrievable after Retention. It is off by
 	// default because it needs a bucket; set it if the values outgrow the disk or history must stay (journal/object-storage.md).
@@ -73,11 +73,11 @@ var getMemoryLimit = sync.OnceValue(func() uint64 {
 	return byteCount
 })
 
-// setDefaultSizes lets a machine that is large enough for ten times Woodvale's load keep most
+// setDefaultSizes lets a machine that is large enough for ten times Woodvale's load keep all
 // of its records in the cache, and enough Raft log for a replica to restart without a snapshot.
 func (c *Config) setDefaultSizes(memoryBytes uint64) {
 	c.RaftLogBytes = cmp.Or(c.RaftLogBytes, int64(min(max(memoryBytes/32, 128<<20), 1<<30)))
-	c.CacheBytes = cmp.Or(c.CacheBytes, int(min(max(memoryBytes/8, directory.DefaultCacheBytes), 3<<30, math.MaxInt/2)))
+	c.CacheBytes = cmp.Or(c.CacheBytes, int(min(max(memoryBytes/6, directory.DefaultCacheBytes), 6<<30, math.MaxInt/2)))
 }
 
 // normalize applies the defaults and validates the fields that node.Open does not.

@@ -3,7 +3,7 @@ package server
 import "testing"
 
 func TestDefaultSizesFollowTheMemory(t *testing.T) {
-	for memoryBytes, expected := range map[uint64][2]int64{0: {128 << 20, 512 << 20}, 8 << 30: {256 << 20, 1 << 30}, 1 << 40: {1 << 30, 3 << 30}} {
+	for memoryBytes, expected := range map[uint64][2]int64{0: {128 << 20, 512 << 20}, 12 << 30: {384 << 20, 2 << 30}, 1 << 40: {1 << 30, 6 << 30}} {
 		var config Config
 		if config.setDefaultSizes(memoryBytes); [2]int64{config.RaftLogBytes, int64(config.CacheBytes)} != expected {
 			t.Errorf("with %d bytes of memory, raft_log_bytes is %d and cache_bytes %d; expected %d", memoryBytes, config.RaftLogBytes, config.CacheBytes, expected)
