@@ -2,6 +2,7 @@
 
 **Decision.** One controller in `internal/transport` admits handshakes, connections, calls and bytes for every role. Key exchanges run on half the cores, newest first and in turn by source
 address. A full port evicts its least recently active connection. Registered nodes prove their key with a client certificate and have a reserve.
+A stream whose call was refused takes turns with the others, and a relay admits only what the aggregators answer in time.
 
 ## Problem
 
@@ -40,7 +41,7 @@ Other work took a varying part of those cores, so capacity varied twofold betwee
 
 No slot was lost during the read floods. In the other cases the slot exceeded the height by 1 or 2 at the end, as it does right after a start. No verdict of the present version was later than in the run with one download, give or take 3 blocks.
 
-**Recovery from floods is partly open.** In the last two rows it took about 4 s and 6 to 7 s on both versions, but the generator was itself seconds behind and sent its backlog afterwards.
+**Recovery.** In the last two rows it took about 4 s and 6 to 7 s on both versions, but the generator was itself seconds behind and sent its backlog afterwards.
 With a generator that skips late requests, latency was normal within 4 s, the resolution being 2 s (load 166-191). That one reached over 3 times the capacity in reads, but only 1.5 times in attestations.
 
 Two queues were bounded in items and not in time:
@@ -50,7 +51,22 @@ Two queues were bounded in items and not in time:
 - An aggregator's 49,152 attestations were 3.6 s of work here, and view queries waited among them. An attestation now expires after 2 s, which gave a p99 of 2.3 s, and queries go first.
   The queries' latency under a flood was not measured.
 
-Floods of ledger submissions, of relayed attestations and through an edge were not run here.
+## Three times the capacity, with a separate probe
+
+The flooded node has one core of an 8-core virtual machine, or two for handshakes, and the generator four. It sends encoded requests on 300 streams, or a ClientHello or a datagram with a new key for each, and skips what is late.
+The peak is the best of a closed loop and of 1 and 1.25 times its rate. Three times the peak then lasts 9 s. Another process sends a request every 20 ms, and recovery ends with its last one that fails or takes over 250 ms.
+This generator sends far more than the earlier one, and showed collapses that it had hidden. Each cell is one run.
+
+| Flood | Goodput before | Cause | Change | After |
+| --- | --- | --- | --- | --- |
+| Reads of one key at a server | 23% | Profile: 74% of the CPU in the streams' readers and writers, which answered each refusal by itself, and 11% in proofs. The replica then shed all requests as slow | Buffered calls are refused undecoded, the stream waits for a turn, and connections share 4,096 keys per core | 101%, with all three servers flooded |
+| The same at an edge | 22% | | The same | 86% |
+| Relayed attestations | 81%, and 0% after the change above | 16,384 pending attestations outlasted the relay's 900 ms, so the aggregators worked for batches that had expired | The relay's limit falls with each batch over 300 ms, and an aggregator drops a relayed attestation after 600 ms | 115% |
+| Handshakes, on one core | 82% and 84%; recovery 3.2 and 4.1 s | On one core the queue never forms, so connections waited in the kernel, oldest first | Every handshake yields once | **21%**: each refusal parsed the ClientHello and sent an alert. Dropped |
+| | | | The slot is taken before the parsing, every eighth waiter yields, and 32 connections per slot may wait for the scheduler | 36%; recovery 1.7 s |
+
+A refused connection still costs 70 to 80 µs, mostly in `accept` and `close`, against 370 µs for a key exchange. On two or more cores the half without key exchanges pays for that.
+Dropping SYNs with a socket filter would be cheaper, but their retransmissions outlast the flood by seconds. Closing the listener at intervals would also refuse the registered nodes. Neither was built.
 
 ## The fault controller needs its stream
 

@@ -1,15 +1,38 @@
 # Fair shares among clients, publishers and value sizes
 
-**Decision.** While any replica has light clients, each flow is submitted at no more than `share_rate`. A flow is a connection, or the publisher of a write request.
-Large write requests count up to 8 times while commits are delayed. A connection holds no more of a limit than it leaves free, and the leader proposes small submissions first.
-An edge applies the same queue to its connections. The rule is in `sequencing/share.go`.
+**Decision.** While any replica has light clients, each flow gets `share_rate` times a factor from 1/8 to 64, which follows the latency of ticks. A flow is a connection, a publisher, or a size class of large responses.
+A large write request is verified and submitted in parts, and [large values](large-values.md) bypass the log. A connection holds no more of a limit than it leaves free, and the leader proposes small submissions first.
+An edge applies the same queue to its connections. The rules are in `sequencing/share.go` and `sequencing/congestion.go`.
 
 ## Problem
 
 One stream connection could fill all 32,768 pending keys. A request waits for its whole batch and those before it, so one greedy client or publisher raised the others' median read about tenfold.
 The target is the others' p99 within 2 times.
 
-## Figures
+## Method
+
+An 11-node cluster runs on 4 cores of an 8-core virtual machine, and the generators on the other 4. The others are 16 SDK sessions with 300 confirmed reads and 100 writes a second, in an open loop.
+Each case is 4 s alone and then 9 s beside the greedy client. "Seven machines" gives each server and aggregator 4 cores of its own, behind tunnels.
+
+## The adaptive rate
+
+The fixed rate of the next section left capacity unused: on seven machines, importing 30,000 keys took 10.2 s beside light clients and 2.3 s without, and 80 MiB 35.0 and 4.1 s.
+Each row is one run and adds to those above it. The read p99 alone was 13 to 23 ms.
+
+| Step | Result |
+| --- | --- |
+| The factor rises until ticks are late. The baseline follows the median whenever this replica has no heavy flow | Worse: the others' p50 climbed from 9 to 36 ms over the cases. A heavy flow on another replica can raise that baseline; the host was slower too |
+| The baseline rises by at most 8% a second. Large requests go in parts | Beside 128 values of 32 KiB a request, p99 37 ms instead of 167 to 267. Values of 1 MiB ran at 16 a second instead of 3 to 6 |
+| Parts of 64 writes instead of 32 | Batches of small writes fell to 1,800 writes a second, at a p99 of 45 ms. The profile showed lookups of conflicting entries: the SDK hedged the requests that waited, and the copies took the share |
+| A copy that was applied elsewhere is refused at no cost, and signatures are verified when a part is due | 2,100 a second at 30 ms |
+| Large responses share by size class | Beside 4 downloads of 16 MiB in a loop, p99 33 ms instead of 59 to 80 |
+| A baseline for each kind of submission | No gain shown |
+| Single small writes count for their publisher beyond 320 a second | Not measured alone. 1,000 concurrent ones still saturate the 4 cores at 5,600 a second, which is within their share |
+| The factor falls below 1 only at 2.25 times the baseline, instead of 1.5 | On seven machines the keys took 2.4 s instead of 3.1, and 80 MiB 3.4 instead of 3.8 |
+
+Single small writes are never limited to less than `share_rate`. Otherwise the late ticks of an epoch boundary would throttle a publisher that writes at a steady, ordinary rate.
+
+## The fixed rate
 
 An 11-node devnet pinned to 2 cores of a shared 32-core machine, with generators on 4 others. The others are 8 readers and 16 writers of 256 bytes, with the released Go SDK, so without confirmations.
 Three alternating runs of 4 s per case, at load averages of 138-133, 103-88 and 104-78 (shares) and 132-105, 106-111 and 69-52 (ec8cefd). A p99 rests on 200 to 1,100 samples.
@@ -26,12 +49,12 @@ Three alternating runs of 4 s per case, at load averages of 138-133, 103-88 and 
 Up to 1 MiB, the median p99 is 0.8 to 1.5 times that beside nobody, against 3.9 to 7.3 on ec8cefd. Five of the 24 single figures exceed 2 times, and the baseline itself varies 4 times, so the target is likely but not established.
 Two earlier runs at load 25-40 were worse (up to 9 times). There the greedy flow started 0.7 s before the first light client, so its unlimited start was in the sample.
 
-**16 MiB misses the target, and is worse than on ec8cefd.** A value is one Raft entry, so no rate hides it. In one run, servers and aggregators used about 3 CPU seconds for each value, against 1.1 on ec8cefd,
-whose aggregators had stored far fewer of them by then. The commit before the shares was as slow (853 and 2,349 ms, load 96). Replicating values in chunks, outside the batches, was not tried.
+**16 MiB missed the target, and was worse than on ec8cefd.** A value was one Raft entry, so no rate hides it. In one run, servers and aggregators used about 3 CPU seconds for each value, against 1.1 on ec8cefd,
+whose aggregators had stored far fewer of them by then. The commit before the shares was as slow (853 and 2,349 ms, load 96).
 
 **The cost.** Beside one light client, importing 15,000 keys took 16.2 s instead of 5.3, and 40 MiB 12.2 s instead of 2.8 (load 32-39, against the commit before).
 On the idle devnet the keys took 9.0, 7.2, 8.5 and 8.1 s against 5.8, 5.7, 7.6 and 8.1: bursts of one-key reads during the import count as light clients, which enforces the shares for about a third of the time.
-Their source was not identified. The effect on peak throughput is unmeasured.
+Their source was not identified.
 
 ## Options
 
