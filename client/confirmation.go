@@ -144,10 +144,27 @@ func (c *Client) runViewQuery(query *session.ViewQuery, onSufficient func([]sess
 				time.AfterFunc(c.network.roundTrip.ExtendTimeout(protocol.MaxConfirmationHold), cancel)
 				onSufficient(answers)
 			}
-			return isComplete
+			return isComplete || hasOnlyEvidence(answers)
 		},
 	}.Run(ctx)
-	return answers
+	if !hasOnlyEvidence(answers) || query.IsComplete(answers) {
+		return answers
+	}
+	// Every client gets here within seconds of a cheat. It needs only f further members, and not their evidence.
+	informed, group := *query, query.Cosigners.Group
+	informed.FollowsViolation = true
+	others := slices.Delete(slices.Clone(members), answers[0].GetMember(), answers[0].GetMember()+1)
+	further, _ := routing.Call[session.ViewAnswer]{
+		Nodes: routing.OrderNodes(others, c.affinity.Seed), NeededCount: len(group) - group.Quorum(), RoundTrip: &c.network.roundTrip, HedgesToAll: true, Hold: protocol.MaxConfirmationHold,
+		Attempt: func(ctx context.Context, aggregator *routing.Node) (session.ViewAnswer, error) {
+			return askAggregator(ctx, &informed, aggregator, slices.Index(members, aggregator), timeout)
+		},
+	}.Run(ctx)
+	return append(answers, further...)
+}
+
+func hasOnlyEvidence(answers []session.ViewAnswer) bool {
+	return len(answers) == 1 && answers[0].HasEvidence()
 }
 
 // askAggregator returns the latest answer of one aggregator, after it has been offered the receipts that it needs.

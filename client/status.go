@@ -60,6 +60,7 @@ func (n *Network) fetchStatuses(validatorCount int) ([]*protocol.LogStatus, erro
 	defer cancel()
 	return routing.Call[*protocol.LogStatus]{
 		Nodes: routing.OrderNodes(validators, rand.Uint32()), NeededCount: validatorCount, RoundTrip: &n.roundTrip,
+		Hold: protocol.MaxConfirmationHold,
 		Attempt: func(ctx context.Context, validator *routing.Node) (*protocol.LogStatus, error) {
 			var proof protocol.LogStatusProof
 			if err := validator.CallWire(ctx, protocol.RouteLogStatus, nil, &proof); err != nil {

@@ -102,6 +102,8 @@ type ViewAnswer struct {
 	Confirmation *DetachedConfirmation
 	// Evidence is the aggregator's evidence against the log, if it holds any.
 	Evidence *Evidence
+	// IsStatusNormal says that the aggregator knows of no evidence, retirement, successor or unverified latest verdict.
+	IsStatusNormal bool
 }
 
 // Code implements wire.Message.
@@ -111,6 +113,7 @@ func (a *ViewAnswer) Code(c *wire.Codec) {
 	a.Signature.Code(c)
 	wire.Optional(c, &a.Confirmation)
 	wire.Optional(c, &a.Evidence)
+	c.Bool(&a.IsStatusNormal)
 }
 
 // SignViewAnswer returns the signed part of an answer. It is the same for every client with that view.

@@ -56,7 +56,7 @@ func TestViewIsConfirmedUntilThereIsEvidence(t *testing.T) {
 	}
 	answer = protocol.ViewAnswer{}
 	c.requireNoError(c.callAggregator(0, protocol.RouteView, &protocol.ViewQuery{Log: c.server.log.ID, View: view, OmitsEvidence: true}, &answer))
-	if answer.Confirmation != nil || answer.Evidence != nil {
+	if answer.Confirmation != nil || answer.Evidence != nil || answer.IsStatusNormal {
 		t.Fatalf("the answer with OmitsEvidence is %+v; expected neither evidence nor a confirmation", answer)
 	}
 }
@@ -69,7 +69,7 @@ func TestQueriedViewSuspendsCosigningUntilItsEntriesArrive(t *testing.T) {
 		c.server.modes[index].Store(int32(modeWithholding))
 	}
 	view := c.server.writeKey("key", "second")
-	if answer := c.queryView(0, view); answer.Status != protocol.ViewUnknown || answer.Confirmation != nil {
+	if answer := c.queryView(0, view); answer.Status != protocol.ViewUnknown || answer.Confirmation != nil || !answer.IsStatusNormal {
 		t.Fatalf("answer is %+v; expected unknown and no confirmation", answer)
 	}
 	c.waitUntil("the suspension", func() bool { return c.getStatus(1).Suspension == audit.SuspensionMissingView })
@@ -91,7 +91,7 @@ func TestRetirementOutlastsARestart(t *testing.T) {
 	}
 	c.stops[0]()
 	c.startAggregators(0)
-	if answer := c.queryView(0, view); answer.Confirmation != nil || c.getStatus(0).Suspension != audit.SuspensionRetired {
+	if answer := c.queryView(0, view); answer.Confirmation != nil || answer.IsStatusNormal || c.getStatus(0).Suspension != audit.SuspensionRetired {
 		t.Fatalf("answer is %+v with suspension %q; expected no confirmation, and retired", answer, c.getStatus(0).Suspension)
 	}
 }

@@ -95,6 +95,8 @@ type intake struct {
 	batchFilled                   chan struct{}      // signaled when received may hold fullBatchSize submissions
 	receivedBatches               chan []*submission // relayed batches that are verified as they are
 	waiting, checked              chan []*submission
+	// awaitedUntil is the uptime until which a view query may wait for the replay.
+	awaitedUntil atomic.Int64
 	// attestedViews maps the hash of a recent attestation to its unmatched views. A miss costs only a second conviction for one cheat.
 	attestedViews *lru.Cache[protocol.Hash, []protocol.Checkpoint]
 }

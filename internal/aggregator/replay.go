@@ -75,7 +75,7 @@ func (a logAuditor) GetProgress() follow.Progress {
 	}
 	return follow.Progress{
 		SavedSize: view.final.Progress.Saved.Size, TrustedSize: findAnchor(view.final).Size, CommittedSize: view.tip.LatestCommitment().Size,
-		IsBehind: a.status.Load().IsLogBehind, NeedsValues: view.needsValues(a.log.self),
+		IsBehind: a.status.Load().IsLogBehind, IsAwaited: a.intake.isLogAwaited(), NeedsValues: view.needsValues(a.log.self),
 		ValueUpstream: findValueUpstream(&view.final.Configurations[0], a.log.self),
 	}
 }

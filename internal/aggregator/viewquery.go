@@ -2,6 +2,7 @@ package aggregator
 
 import (
 	"sync"
+	"time"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/transport/inbound"
@@ -46,12 +47,17 @@ type viewCaller struct {
 	omitsEvidence bool
 }
 
-func (c viewCaller) sendAnswer(answer protocol.ViewAnswer, evidence *protocol.Evidence) {
-	if !c.omitsEvidence {
-		answer.Evidence = evidence
+// sendViewAnswer adds the unsigned fields, from the latest state: the receipts of caller may have produced evidence.
+func (i *intake) sendViewAnswer(caller viewCaller, answer protocol.ViewAnswer) {
+	state, verdict := i.cosigning.Load(), i.lastVerdict.Load()
+	if !caller.omitsEvidence {
+		answer.Evidence = state.evidence
 	}
-	c.Respond(wire.Encode(&answer))
+	answer.IsStatusNormal = state.suspension.IsStatusNormal() && (verdict == nil || verdict.Outcome == protocol.Consistent)
+	caller.Respond(wire.Encode(&answer))
 }
+
+func (i *intake) isLogAwaited() bool { return int64(time.Since(i.startTime)) < i.awaitedUntil.Load() }
 
 // viewCallers lets all queries for one view share one submission. An honest log has a few hundred
 // checkpoints a second, so no number of its clients fills the queue that a victim's view needs.
@@ -153,12 +159,13 @@ func (i *intake) enqueueViewQuery(call responder, query *protocol.ViewQuery) {
 	expectedStatus := protocol.ViewMatched
 	if query.View.Size > i.log.Size() {
 		expectedStatus = protocol.ViewUnknown
+		i.awaitedUntil.Store(int64(time.Since(i.startTime) + unknownViewTimeout))
 	}
 	key, _ := i.getViewAnswerKey(query.View.TreeHead, expectedStatus, state)
 	if query.Log != i.identity.ID || query.View.Size == 0 {
 		call.Fail(protocol.Errorf(protocol.CodeInvalid, "view has size %d in log %s; expected a positive size in log %s", query.View.Size, query.Log, i.identity.ID))
 	} else if answer, found := i.viewAnswers.Peek(key); found {
-		caller.sendAnswer(answer, state.evidence)
+		i.sendViewAnswer(caller, answer)
 	} else if isFirst, err := i.viewCallers.addCaller(query.View, caller); err != nil {
 		call.Fail(err)
 	} else if isFirst {
@@ -175,10 +182,9 @@ func (i *intake) answerViewQuery(submitted *submission, state *cosigningState) {
 		view := submitted.attestation.Views[0]
 		answer := i.buildViewAnswer(view.TreeHead, submitted.statuses[0], state)
 		callers := i.viewCallers.takeCallers(view)
-		evidence := i.cosigning.Load().evidence // The receipts of a caller that joined late may have produced it.
 		i.queuedQueryCount.Add(-1)
 		for _, caller := range callers {
-			caller.sendAnswer(answer, evidence)
+			i.sendViewAnswer(caller, answer)
 		}
 	})
 }

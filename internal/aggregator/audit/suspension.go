@@ -24,6 +24,9 @@ const (
 	SuspensionOverdue     Suspension = "overdue"
 )
 
+// IsStatusNormal reports whether the node is a working member that knows of no evidence, retirement or successor.
+func (s Suspension) IsStatusNormal() bool { return s == "" || s == SuspensionMissingView }
+
 // suspensionState holds the causes of a suspension that must outlast a restart.
 type suspensionState struct {
 	isRetired bool

@@ -49,8 +49,8 @@ type pendingView struct {
 	step            confirmationStep
 	// isAdopted says that f+1 aggregators, and so an honest one, have the view.
 	isAdopted bool
-	// acceptsSampledStatus says that f+1 aggregators have cosigned the view. So an honest one is
-	// in force and knows of no evidence, retirement or overdue item, and the validators can add little.
+	// acceptsSampledStatus says that f+1 aggregators have set IsStatusNormal. So an honest
+	// one is in force and has read the same ledger, and the validators can add little.
 	acceptsSampledStatus bool
 	// remainingRepeats, unless it is 0, makes a view at stepEnded repeat its ViewQuery at queryAt.
 	remainingRepeats uint8
@@ -82,6 +82,8 @@ type confirmationState struct {
 	// statusErr is the result of the latest status query, which is reused until statusExpiresAt.
 	statusErr       error
 	statusExpiresAt time.Duration
+	// statusRetryAt is until when a failed query also serves the calls that it fails. Repeating it at once would sustain an overload.
+	statusRetryAt time.Duration
 }
 
 // addPendingView records that the checkpoint of call, which extends prefixes, needs a confirmation.
@@ -308,11 +310,11 @@ func (c *Core) FinishViewQuery(now time.Duration, query *ViewQuery, answers []Vi
 	}
 	if view.step == stepAggregators {
 		s.lacksQuorum, view.isAdopted, view.step = !tally.hasQuorum, tally.isAdopted, stepStatus
-		view.acceptsSampledStatus = tally.isCosigned && c.log.IsChecked
+		view.acceptsSampledStatus = tally.isStatusNormal && c.log.IsChecked
 		switch {
 		case c.state.Violation != "":
 			c.endView(now, view, nil)
-		case s.statusErr == nil && now < s.statusExpiresAt && (view.acceptsSampledStatus || !s.hasSampledStatus):
+		case (s.statusErr == nil || view.isAdopted || now < s.statusRetryAt) && now < s.statusExpiresAt && (view.acceptsSampledStatus || !s.hasSampledStatus):
 			c.applyStatus(now, view)
 		default:
 			c.startStatusQuery(view.acceptsSampledStatus)

@@ -10,36 +10,34 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// answerWithCosignatures ends the oldest view query with two answers, of which the first cosignerCount have their member's cosignature.
-func (h *harness) answerWithCosignatures(cosignerCount int) {
+// answerWithNormalStatus ends the oldest view query with two answers, of which the first normalCount have IsStatusNormal.
+func (h *harness) answerWithNormalStatus(normalCount int) {
 	query := takeFirst(h.t, &h.collectRequests().ViewQueries)
 	var answers []session.ViewAnswer
 	for member := range 2 {
 		answers = append(answers, h.verifyAnswer(query, member, protocol.ViewMatched, func(answer *protocol.ViewAnswer) {
-			if member < cosignerCount {
-				answer.Confirmation = h.confirmView(query.View.TreeHead, member)
-			}
+			answer.IsStatusNormal = member < normalCount
 		}))
 	}
 	h.FinishViewQuery(h.now, query, answers)
 }
 
-func TestStatusIsSampledOnlyAfterAnHonestCosignature(t *testing.T) {
-	for cosignerCount, isSampled := range []bool{false, false, true} {
+func TestStatusIsSampledOnlyIfAnHonestAggregatorFindsItNormal(t *testing.T) {
+	for normalCount, isSampled := range []bool{false, false, true} {
 		h := newHarness(t, manualConfig)
 		call := h.readKey(session.PolicyWait, "key")
-		h.answerWithCosignatures(cosignerCount)
-		expectEqual(t, fmt.Sprint("sampled after cosignatures: ", cosignerCount), h.collectRequests().IsStatusSampled, isSampled)
+		h.answerWithNormalStatus(normalCount)
+		expectEqual(t, fmt.Sprint("sampled after normal answers: ", normalCount), h.collectRequests().IsStatusSampled, isSampled)
 		h.answerStatusQuery(session.LogFacts{Convicted: true}, nil)
 		expectError(t, call.Err, clienterror.ErrViolation)
 	}
 }
 
-func TestSampledStatusDoesNotServeAViewWithoutCosignatures(t *testing.T) {
+func TestSampledStatusDoesNotServeOtherViews(t *testing.T) {
 	for _, isSampleRunning := range []bool{false, true} {
 		h := newHarness(t, manualConfig)
 		h.readKey(session.PolicyRequire, "first")
-		h.answerWithCosignatures(2)
+		h.answerWithNormalStatus(2)
 		if !isSampleRunning {
 			h.answerStatusQuery(session.LogFacts{}, nil)
 		}

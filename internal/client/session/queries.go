@@ -40,10 +40,10 @@ type ViewQuery struct {
 
 // ViewAnswer is the verified content of one aggregator's answer.
 type ViewAnswer struct {
-	member      int
-	status      protocol.ViewStatus
-	cosigners   protocol.MemberSet
-	hasEvidence bool
+	member                      int
+	status                      protocol.ViewStatus
+	cosigners                   protocol.MemberSet
+	hasEvidence, isStatusNormal bool
 }
 
 // NewRequest returns the first request to each aggregator, which has no receipts.
@@ -56,7 +56,7 @@ func (q *ViewQuery) VerifyAnswer(member int, response *protocol.ViewAnswer) (Vie
 	if err := q.Cosigners.VerifyViewAnswer(q.View.TreeHead, member, response); err != nil {
 		return ViewAnswer{}, err
 	}
-	answer := ViewAnswer{member: member, status: response.Status}
+	answer := ViewAnswer{member: member, status: response.Status, isStatusNormal: response.IsStatusNormal}
 	if response.Confirmation != nil {
 		answer.cosigners, _ = q.Cosigners.VerifyDetachedConfirmation(q.View.TreeHead, response.Confirmation)
 	}
@@ -86,6 +86,12 @@ func (q *ViewQuery) IsComplete(answers []ViewAnswer) bool {
 	return tally.isConfirmed || tally.isConflicting || (tally.hasEvidence && tally.isAdopted) || (tally.hasQuorum && !tally.mayBeConfirmed)
 }
 
+// GetMember returns the index of the aggregator.
+func (a ViewAnswer) GetMember() int { return a.member }
+
+// HasEvidence reports whether the answer has valid evidence against the log.
+func (a ViewAnswer) HasEvidence() bool { return a.hasEvidence }
+
 // AreAllMatched reports whether none of answers asks for receipts, so that they serve every client with the same view.
 func AreAllMatched(answers []ViewAnswer) bool {
 	return !slices.ContainsFunc(answers, func(answer ViewAnswer) bool { return answer.status != protocol.ViewMatched })
@@ -105,16 +111,19 @@ type answerSummary struct {
 	isConfirmed, hasEvidence bool
 	// mayBeConfirmed says that the members that have not answered could complete a confirmation.
 	mayBeConfirmed bool
-	// isConflicting, isAdopted and isCosigned need f+1 members, and hasQuorum 2f+1.
-	isConflicting, isAdopted, isCosigned, hasQuorum bool
+	// isConflicting, isAdopted and isStatusNormal need f+1 members, and hasQuorum 2f+1.
+	isConflicting, isAdopted, isStatusNormal, hasQuorum bool
 }
 
 func (q *ViewQuery) countAnswers(answers []ViewAnswer) (tally answerSummary) {
-	var answered, conflicting, cosigners protocol.MemberSet
+	var answered, conflicting, normal, cosigners protocol.MemberSet
 	for _, answer := range answers {
 		answered |= 1 << answer.member
 		if answer.status == protocol.ViewConflicting {
 			conflicting |= 1 << answer.member
+		}
+		if answer.isStatusNormal {
+			normal |= 1 << answer.member
 		}
 		cosigners |= answer.cosigners
 		tally.hasEvidence = tally.hasEvidence || answer.hasEvidence
@@ -123,6 +132,6 @@ func (q *ViewQuery) countAnswers(answers []ViewAnswer) (tally answerSummary) {
 	faultCount, allMembers := len(group)-group.Quorum(), protocol.MemberSet(1<<len(group)-1)
 	tally.isConfirmed, tally.mayBeConfirmed = q.Cosigners.IsQuorum(cosigners), q.Cosigners.IsQuorum(cosigners|allMembers&^answered)
 	tally.isConflicting, tally.isAdopted, tally.hasQuorum = conflicting.Count() > faultCount, answered.Count() > faultCount, q.Cosigners.IsQuorum(answered)
-	tally.isCosigned = cosigners.Count() > faultCount
+	tally.isStatusNormal = normal.Count() > faultCount
 	return tally
 }

@@ -171,6 +171,7 @@ func (c *Core) FinishStatusQuery(now time.Duration, err error) {
 	s := &c.confirmation
 	s.isAwaitingFirstStatus, s.statusErr, s.hasSampledStatus = false, err, s.isStatusSampled
 	s.statusExpiresAt = now + c.config.Ledger.EpochDuration()/statusReuseDivisor
+	s.statusRetryAt = (now + s.statusExpiresAt) / 2
 	for _, applyResult := range s.deferredResults {
 		applyResult(now)
 	}

@@ -40,10 +40,14 @@ func (f *Follower) getEntryDemand() Demand {
 	if f.GetStreamLoad() >= maxJoinedEntries && f.takenEnd.Load() > f.store.Size() {
 		return DemandNone // The replay limits the stream, and would check the fetched entries twice.
 	}
-	if progress := f.auditor.GetProgress(); progress.IsBehind || f.store.Size() < progress.CommittedSize {
+	progress, last := f.auditor.GetProgress(), f.lastPush.Load()
+	if progress.IsAwaited && (last == nil || time.Since(last.time) > 2*selectionInterval) {
+		return DemandAwaited
+	}
+	if progress.IsBehind || f.store.Size() < progress.CommittedSize {
 		return DemandMissing
 	}
-	if last := f.lastPush.Load(); last != nil && time.Since(last.time) < streamTimeout && !f.hasPushGap() {
+	if last != nil && time.Since(last.time) < streamTimeout && !f.hasPushGap() {
 		return DemandNone
 	}
 	return DemandPoll

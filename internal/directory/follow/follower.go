@@ -36,6 +36,8 @@ type Progress struct {
 	CommittedSize uint64
 	// IsBehind says that a signed checkpoint has been beyond the log for a while.
 	IsBehind bool
+	// IsAwaited says that a client waits for entries beyond the log.
+	IsAwaited bool
 	// NeedsValues says that this node must hold the values.
 	NeedsValues bool
 	// ValueUpstream, unless zero, is the peer that provides the values while it keeps up.

@@ -30,6 +30,8 @@ const (
 	DemandPoll
 	// DemandMissing says that data is known to exist, so all sources are compared.
 	DemandMissing
+	// DemandAwaited is DemandMissing while clients wait, so a server is asked twice per poll interval.
+	DemandAwaited
 )
 
 // Outcome classifies the answer to one request.
@@ -128,12 +130,16 @@ func (s *Selector[Source]) Select(nowMillis uint64, demand Demand, servers, peer
 		return !state.wasAsked || nowMillis >= state.startMillis+hedgeMillis*5/2
 	}
 	needsRequest := nowMillis >= s.nextPollMillis
-	needsServer := !slices.ContainsFunc(servers, func(server Source) bool { return !isStale(s.states[server]) })
+	isUrgent := demand == DemandAwaited && !s.HasBacklog(nowMillis)
+	needsServer := !slices.ContainsFunc(servers, func(server Source) bool {
+		state := s.states[server]
+		return !isStale(state) && (!isUrgent || state.isBusy || nowMillis < state.startMillis+s.timing.PollMillis/3)
+	})
 	for _, source := range s.rankSources() {
 		state := s.states[source]
 		if state.isBusy {
 			needsRequest = needsRequest && nowMillis >= state.startMillis+hedgeMillis
-		} else if nowMillis >= state.retryMillis && (needsRequest || (needsServer && state.isServer) || (demand == DemandMissing && isStale(state))) {
+		} else if nowMillis >= state.retryMillis && (needsRequest || (needsServer && state.isServer) || (demand >= DemandMissing && isStale(state))) {
 			state.isBusy, state.wasAsked, state.startMillis = true, true, nowMillis
 			selected, needsRequest, needsServer = append(selected, source), false, needsServer && !state.isServer
 		}

@@ -50,7 +50,7 @@ func TestFaultySourceCannotKeepFollowerBehind(t *testing.T) {
 		"slightly too little": {1, 190}, "no answer": {20_000, 0}, "refusal": {1, 0},
 	} {
 		for _, backlog := range []uint64{0, 200_000} {
-			for _, demand := range []Demand{DemandPoll, DemandMissing} {
+			for _, demand := range []Demand{DemandPoll, DemandMissing, DemandAwaited} {
 				if lag, _ := runModel([]modelSource{{150, modelPageEntries}, faulty, faulty}, backlog, 8000, demand); lag > oneSecondOfEntries {
 					t.Errorf("peers with %s, backlog %d, demand %d: lag is %d entries", name, backlog, demand, lag)
 				}
@@ -79,5 +79,13 @@ func TestPeerAloneCannotClaimThatEntriesArePruned(t *testing.T) {
 		if isPruned := selector.IsPruned(now + 1000); isPruned != (serverOutcome == OutcomeFailed) {
 			t.Errorf("IsPruned is %t after server outcome %d", isPruned, serverOutcome)
 		}
+	}
+}
+
+func TestAwaitedEntriesComeFromAServerAtOnce(t *testing.T) {
+	const entriesOf30Millis = 120
+	lag, requestCounts := runModel([]modelSource{{5, modelPageEntries}, {1, 190}, {1, 190}}, 0, 8000, DemandAwaited)
+	if lag > entriesOf30Millis || requestCounts[0] > 18_000/15 {
+		t.Errorf("lag is %d entries after %d requests to the server; expected at most %d, and one request per 15 ms", lag, requestCounts[0], entriesOf30Millis)
 	}
 }

@@ -98,6 +98,7 @@ func (a *aggregator) answerView(_ *protocol.Cosigners, view protocol.Checkpoint,
 		if answer.Evidence = a.core.GetEvidence(); answer.Status == protocol.ViewMatched && a.hasCosigned(view.Size) {
 			answer.Confirmation, _ = protocol.NewDetachedConfirmation(view.Size, []protocol.Cosignature{*a.cosignature}, a.log.ReadNode) // The answer stands without it.
 		}
+		answer.IsStatusNormal = a.suspension.IsStatusNormal()
 		respond(&answer)
 	})
 }

@@ -158,6 +158,7 @@ func (b *byzantineAggregator) answerView(expected *protocol.Cosigners, view prot
 		return
 	}
 	answer := expected.SignViewAnswer(view.TreeHead, b.viewStatus, aggregatorKeys[0])
+	answer.IsStatusNormal = true
 	cosignatures := slices.Repeat(b.cosign(expected, view.TreeHead), aggregatorQuorum)
 	answer.Confirmation = must(protocol.NewDetachedConfirmation(view.Size, cosignatures, b.world.findBranch(view.TreeHead).nodes.ReadNode))
 	if b.forgesEvidence && b.world.main.getSize() > 1 {

@@ -55,6 +55,7 @@ export const ViewAnswer = struct({
   signature,
   confirmation: optional(DetachedConfirmation),
   evidence: optional(Evidence),
+  isStatusNormal: bool,
 });
 export type ViewAnswer = Infer<typeof ViewAnswer>;
 
