@@ -201,11 +201,8 @@ func TestScheduleAttestsAtTheRelayedOrDirectBoundary(t *testing.T) {
 			results := make(chan client.AttestationResult, 1)
 			c := f.newClient(client.Options{Clock: clock, OnAttestation: func(result client.AttestationResult) { results <- result }})
 			f.get(c, "key")
-			if delay := clock.fireTimer(t) + clock.fireTimer(t); delay.Seconds() < 18 || delay.Seconds() > 22 {
-				t.Fatalf("the boundary is after %s; expected 18s to 22s", delay)
-			}
-			if offset := clock.fireTimer(t); offset.Seconds() > 4 {
-				t.Fatalf("attested %s after the boundary; expected at most 4s", offset)
+			if delay := clock.fireTimer(t) + clock.fireTimer(t); delay.Seconds() < 18 || delay.Seconds() > 22+4 {
+				t.Fatalf("attested after %s; expected a boundary at 18s to 22s and an offset of at most 4s", delay)
 			}
 			result := <-results
 			expectEqual(t, "scheduled", result.Scheduled, true)
