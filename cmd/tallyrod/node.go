@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
+	"github.com/tallyrod/tallyrod/internal/platform/hugepage"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 )
@@ -16,6 +17,9 @@ import (
 // minHeapGrowthBytes are allocated at least between two garbage collections. The runtime has no such setting, but it counts
 // an untouched allocation as live. A busy edge otherwise collects 7 times a second (journal/write-pipeline.md).
 const minHeapGrowthBytes = 256 << 20
+
+// hugePageHeapBytes exceeds the heap of a busy node, in which each request accesses another connection's state (journal/edge-cpu.md).
+const hugePageHeapBytes = 768 << 20
 
 // newNodeCommand returns the command that loads a Config from --config and runs one node with it.
 func newNodeCommand[Config any](role deployment.Role, summary string, run func(context.Context, Config) error) *cobra.Command {
@@ -45,6 +49,7 @@ port, and stops on SIGINT or SIGTERM.`,
 			}
 			if role != deployment.RoleValidator {
 				defer runtime.KeepAlive(make([]byte, minHeapGrowthBytes))
+				hugepage.AdviseHeap(hugePageHeapBytes)
 			}
 			err = run(command.Context(), config)
 			if _, isConfigError := errors.AsType[node.ConfigError](err); isConfigError || rpc.IsGenesisMismatch(err) {
