@@ -16,7 +16,7 @@ import (
 
 const (
 	// Each batch costs every aggregator an fsync and a signature, and the relay their verification. No read waits for one.
-	attestationInterval    = 60 * time.Millisecond
+	attestationInterval    = 100 * time.Millisecond
 	fullAttestationCount   = 64
 	maxPendingAttestations = 16 << 10
 	// A batch goes to a quorum first, which spares the aggregators a quarter of the work, and to

@@ -68,14 +68,23 @@ func (b *batcher[Request]) finishBatch(requestCount int, startTime time.Time) {
 	b.pendingCount, b.pendingLimit = b.pendingCount-requestCount, min(limit, cap(b.queued))
 }
 
-// waitUntilFull returns when fullCount requests are queued, or after timeout.
-func (b *batcher[Request]) waitUntilFull(timeout time.Duration) {
-	for expired := time.After(timeout); len(b.queued) < b.fullCount; {
+// waitForCount reports whether count requests, which is at least fullCount, are queued within timeout.
+func (b *batcher[Request]) waitForCount(count int, timeout time.Duration) bool {
+	for expired := time.After(timeout); len(b.queued) < count; {
 		select {
 		case <-b.filled:
 		case <-expired:
-			return
+			return false
 		}
+	}
+	return true
+}
+
+// waitUntilFull returns after interval at the latest. A burst gets small batches for their
+// latency, and steady traffic larger ones for their cost (journal/confirmation-cost.md).
+func (b *batcher[Request]) waitUntilFull(interval time.Duration) {
+	if !b.waitForCount(b.fullCount, interval/4) {
+		b.waitForCount(2*b.fullCount, interval*3/4)
 	}
 }
 

@@ -42,3 +42,19 @@ func TestFloodedBatcherKeepsTheGoodputOfTheAggregators(t *testing.T) {
 		}
 	})
 }
+
+func TestBatchSizeFollowsTheRate(t *testing.T) {
+	for gap, expectedSize := range map[time.Duration]int{100 * time.Microsecond: fullAttestationCount, 600 * time.Microsecond: 2 * fullAttestationCount, 3 * time.Millisecond: 33} {
+		synctest.Test(t, func(t *testing.T) {
+			b, sizes := newBatcher[int](fullAttestationCount, maxPendingAttestations), make(chan int, 3)
+			t.Cleanup(func() { time.Sleep(2 * attestationInterval) })
+			go b.run(t.Context(), attestationInterval, func(_ context.Context, batch []int) { sizes <- len(batch) })
+			for ; len(sizes) < 2; time.Sleep(gap) {
+				b.add(0)
+			}
+			if first, second := <-sizes, <-sizes; first != 1 || second != expectedSize {
+				t.Errorf("at one request per %s, the batches have %d and %d; expected 1 and %d", gap, first, second, expectedSize)
+			}
+		})
+	}
+}

@@ -65,7 +65,7 @@ func New(server *inbound.Server, options Options) *Relay {
 	r := &Relay{
 		options: options, ledgerID: options.Genesis.ID(), log: protocol.NewLog(options.Configuration.Descriptor, protocol.NewSignatureCache(1<<10)),
 		attestations: newBatcher[*attestationCall](fullAttestationCount, maxPendingAttestations),
-		boundaries:   newBatcher[*inbound.Call](maxPendingBoundaries/2, maxPendingBoundaries),
+		boundaries:   newBatcher[*inbound.Call](maxPendingBoundaries/4, maxPendingBoundaries),
 		aggregators:  map[protocol.Endpoint]*routing.Node{},
 		calls: promauto.With(options.Registry).NewCounterVec(
 			prometheus.CounterOpts{Name: "tallyrod_relay_calls_total", Help: "Relayed attestations and boundary queries."}, []string{"route", "result"}),
