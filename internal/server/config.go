@@ -7,13 +7,12 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/platform/memory"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/platform/objectstore"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
@@ -67,12 +66,6 @@ func (c *Config) SetFileSystem(fileSystem vfs.FS) { c.fileSystem = fileSystem }
 // higher MembershipVersion there replaces Peers and Voters without a restart, and Edges always applies.
 func (c *Config) WatchFile(path string) { c.watchedFile = path }
 
-// getMemoryLimit returns the limit of the process's cgroup or else the machine's memory, or 0 if both are unknown.
-var getMemoryLimit = sync.OnceValue(func() uint64 {
-	byteCount, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
-	return byteCount
-})
-
 // setDefaultSizes lets a machine that is large enough for ten times Woodvale's load keep all
 // of its records in the cache, and enough Raft log for a replica to restart without a snapshot.
 func (c *Config) setDefaultSizes(memoryBytes uint64) {
@@ -85,7 +78,7 @@ func (c *Config) normalize() error {
 	c.TickInterval = cmp.Or(c.TickInterval, 6*time.Millisecond)
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 300*time.Millisecond)
 	c.Retention = cmp.Or(c.Retention, 7*24*time.Hour)
-	c.setDefaultSizes(getMemoryLimit())
+	c.setDefaultSizes(memory.GetLimit())
 	c.fileSystem = cmp.Or(c.fileSystem, vfs.Default)
 	switch {
 	case c.SigningKeyFile == "":

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/platform/hugepage"
+	"github.com/tallyrod/tallyrod/internal/platform/memory"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 )
 
@@ -19,7 +20,11 @@ const (
 	residentRatio = 9
 	// Independent clients have about ten times the live heap, in several processes.
 	independentResidentRatio = 5
-	// runtimeGCPercent keeps the runtime's own goal distant. Near that goal, allocating goroutines
+	// A collection delays reads for 200 ms, so the only load process of a run uses up to a quarter of the memory to make
+	// them rare. It takes no more than the run's garbage, at garbageBytesPerOperation (journal/confirmation-cost.md).
+	memoryDivisor            = 4
+	garbageBytesPerOperation = 8 << 10
+	// runtimeGCPercent, scaled with the resident heap, keeps the runtime's own goal distant. Near that goal, allocating goroutines
 	// must assist the collector, which delayed reads by 100 ms (journal/woodvale-tuning.md).
 	runtimeGCPercent  = 1500
 	drainGCPercent    = 300
@@ -39,11 +44,16 @@ func (g *Generator) hasManySessions() bool {
 	return g.hasIndependentClients() && g.scenario.Readers.OnlineFraction*float64(g.config.Shard.countOwned(g.scenario.Readers.Count)) >= minSessionCount
 }
 
-func (g *Generator) getResidentRatio() uint64 {
+// getResidentRatio returns the size of the resident heap in units of liveBytes.
+func (g *Generator) getResidentRatio(liveBytes uint64) uint64 {
 	if g.hasIndependentClients() {
 		return independentResidentRatio
 	}
-	return residentRatio
+	if g.config.Shard.Count > 1 {
+		return residentRatio
+	}
+	garbageBytes := uint64(g.getOperationRate()*g.scenario.Duration.Seconds()) * garbageBytesPerOperation
+	return max(residentRatio, min(memory.GetLimit()/memoryDivisor/liveBytes, 2+garbageBytes/liveBytes))
 }
 
 func measureHeap() (liveBytes, totalBytes uint64) {
@@ -67,8 +77,9 @@ func (g *Generator) prepareHeap(ctx context.Context) {
 	}
 	runtime.GC()
 	liveBytes, _ := measureHeap()
-	debug.SetGCPercent(runtimeGCPercent)
-	chunks := hugepage.AllocateChunks(int(liveBytes * (g.getResidentRatio() - 1)))
+	ratio := g.getResidentRatio(liveBytes)
+	debug.SetGCPercent(runtimeGCPercent * int(max(ratio, residentRatio)) / residentRatio)
+	chunks := hugepage.AllocateChunks(int(liveBytes * (ratio - 1)))
 	_ = runEach(ctx, len(chunks), runtime.GOMAXPROCS(0), func(_ context.Context, index int) error { // fails only if ctx ends
 		for offset := 0; offset < len(chunks[index]); offset += pageBytes {
 			chunks[index][offset] = 1
@@ -87,7 +98,7 @@ func (t *traffic) collectGarbage(ctx context.Context) {
 	initialBytes, _ := measureHeap()
 	for wait.Sleep(ctx, heapCheckInterval) == nil {
 		// The history of a long run outgrows the resident heap.
-		if liveBytes, totalBytes := measureHeap(); totalBytes > max((t.getResidentRatio()-1)*initialBytes, 2*liveBytes) && !t.isAtBoundary.Load() {
+		if liveBytes, totalBytes := measureHeap(); totalBytes > max((t.getResidentRatio(initialBytes)-1)*initialBytes, 2*liveBytes) && !t.isAtBoundary.Load() {
 			runtime.GC()
 		}
 	}
