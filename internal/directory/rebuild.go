@@ -130,7 +130,8 @@ func (r *rebuilder) addLatestWrites(keyHashes []protocol.Hash, writes []loggedEn
 	record, absent := new(storedRecord), new(trie.Leaf)
 	for offset, write := range slices.Backward(writes) {
 		previous := cmp.Or(r.target.trie.Find(&keyHashes[offset]), absent)
-		if write.index < previous.EntryLink.Get() {
+		// A stored record of this very write is from a step whose commit was lost. The repeated step may store an older one, so the leaf needs the position.
+		if write.index+1 < previous.EntryLink.Get() {
 			continue
 		}
 		encoded, *record = write.appendRecord(encoded[:0], write.index), storedRecord{}
