@@ -118,6 +118,8 @@ type health struct {
 	appends, tasks queueTimer
 	storageDelay   time.Duration
 	nextProbeTime  time.Duration
+	// hasCaughtUp is false until the replica has applied the backlog of its start.
+	hasCaughtUp bool
 }
 
 func addSample(estimate *time.Duration, sample time.Duration) {
@@ -144,11 +146,23 @@ func (c *Core) tickHealth() {
 		return
 	}
 	h.nextProbeTime = c.now + probeInterval - c.config.GetTickInterval()/2
-	addSample(&h.storageDelay, h.appends.takeSample(c.now)+h.tasks.takeSample(c.now))
+	c.addStorageSample(h.appends.takeSample(c.now) + h.tasks.takeSample(c.now))
 	for _, key := range c.membership.Voters {
 		if h.voters[key] != nil {
 			c.sendProbe(key, false, c.now)
 		}
+	}
+}
+
+// addStorageSample restarts the estimate after the first catch-up, whose delays say nothing about the storage.
+func (c *Core) addStorageSample(sample time.Duration) {
+	const maxUnappliedEntries = 16
+	h := &c.health
+	if addSample(&h.storageDelay, sample); h.hasCaughtUp || c.state.IsRecovering {
+		return
+	}
+	if sample < storageDelayMargin && c.applied.Index+maxUnappliedEntries >= c.state.Last.Index {
+		h.hasCaughtUp, h.storageDelay, c.leadership.storage = true, sample, slowness{}
 	}
 }
 
