@@ -8,8 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/tallyrod/tallyrod/internal/simulation/crashdisk"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -32,7 +31,7 @@ func requireCode(t testing.TB, err error, code protocol.ErrorCode) {
 const testStepBytes = 128 << 10
 
 func makeOptions() Options {
-	return Options{Path: "store", FileSystem: vfs.NewCrashableMem(), Log: testLog, CacheBytes: minCacheBytes, logFileBytes: 64 << 10, minStepBytes: testStepBytes}
+	return Options{Path: "store", FileSystem: crashdisk.New(), Log: testLog, CacheBytes: minCacheBytes, logFileBytes: 64 << 10, minStepBytes: testStepBytes}
 }
 
 func openStore(t testing.TB, options Options) *Store {

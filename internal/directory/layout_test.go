@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tallyrod/tallyrod/internal/platform/durable"
+	"github.com/tallyrod/tallyrod/internal/simulation/crashdisk"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
@@ -24,11 +25,11 @@ func (f *fixture) appendReleasedHistory() {
 	}
 }
 
-func extractReleasedStore(t *testing.T) *vfs.MemFS {
+func extractReleasedStore(t *testing.T) *crashdisk.Disk {
 	archive, err := zip.OpenReader("testdata/released-store.zip")
 	testutil.RequireNoError(t, err)
 	defer archive.Close()
-	disk := vfs.NewCrashableMem()
+	disk := crashdisk.New()
 	testutil.RequireNoError(t, fs.WalkDir(archive, "store", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return errors.Join(err, disk.MkdirAll(name, 0o700), durable.SyncDirectory(disk.OpenDir, path.Dir(name)))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyrod/tallyrod/internal/simulation/crashdisk"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/valueref"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -32,7 +33,7 @@ func TestReferenceHasTheEffectOfItsValue(t *testing.T) {
 	pin, err := pinned.PinValue(write.Value)
 	testutil.RequireNoError(t, err)
 	options := pinned.options
-	options.FileSystem = options.FileSystem.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	options.FileSystem = options.FileSystem.(*crashdisk.Disk).CrashClone(vfs.CrashCloneCfg{})
 	pinned = openStore(t, options)
 	testutil.RequireNoError(t, errors.Join(pinned.DeleteExpiredPins(), pinned.Prune(pinned.Size())))
 

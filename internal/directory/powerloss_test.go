@@ -10,19 +10,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tallyrod/tallyrod/internal/simulation/crashdisk"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // crashImage is a disk after a power loss, and the log size that the store had reported as durable.
 type crashImage struct {
-	disk       *vfs.MemFS
+	disk       *crashdisk.Disk
 	syncedSize uint64
 }
 
 // crashRecorder takes an image before about one in period of the writes to its disk, including Pebble's in the background.
 type crashRecorder struct {
-	disk       *vfs.MemFS
+	disk       *crashdisk.Disk
 	period     int
 	syncedSize atomic.Uint64
 
@@ -70,7 +71,7 @@ func (r *crashRecorder) checkImages(t *testing.T, models map[uint64]fixture) (im
 func TestPowerLossDuringCommitsImportsAndPruning(t *testing.T) {
 	const seed, roundCount, period = 50, 12, 12
 	f, models := newFixture(t, seed), map[uint64]fixture{}
-	recorder := &crashRecorder{disk: vfs.NewCrashableMem(), period: period, random: rand.New(rand.NewPCG(seed, 1))}
+	recorder := &crashRecorder{disk: crashdisk.New(), period: period, random: rand.New(rand.NewPCG(seed, 1))}
 	options := makeOptions()
 	options.FileSystem = errorfs.Wrap(recorder.disk, errorfs.InjectorFunc(recorder.recordImage))
 	store, imageCount := openStore(t, options), 0

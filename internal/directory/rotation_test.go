@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tallyrod/tallyrod/internal/simulation/crashdisk"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -80,7 +81,7 @@ func TestListingsAndSnapshotsDuringRotations(t *testing.T) {
 func TestPowerLossKeepsReplayedEntriesAndSyncedValues(t *testing.T) {
 	const seed, roundCount = 71, 16
 	f, models := newFixture(t, seed), map[uint64]fixture{0: {t: t}}
-	recorder := &crashRecorder{disk: vfs.NewCrashableMem(), period: 80, random: rand.New(rand.NewPCG(seed, 1))}
+	recorder := &crashRecorder{disk: crashdisk.New(), period: 80, random: rand.New(rand.NewPCG(seed, 1))}
 	openBoth := func(disk vfs.FS) (*Store, *ValueStore) {
 		options := makeRotatingOptions()
 		options.FileSystem, options.OmitValues = disk, true
@@ -93,7 +94,7 @@ func TestPowerLossKeepsReplayedEntriesAndSyncedValues(t *testing.T) {
 		return store, values
 	}
 	store, values := openBoth(errorfs.Wrap(recorder.disk, errorfs.InjectorFunc(recorder.recordImage)))
-	checkImage := func(disk *vfs.MemFS, replayedSize, heldSize uint64) {
+	checkImage := func(disk *crashdisk.Disk, replayedSize, heldSize uint64) {
 		recovered, recoveredValues := openBoth(disk)
 		size, valuesSize := recovered.Size(), recoveredValues.GetStatus().Size
 		if size < replayedSize || valuesSize < heldSize {

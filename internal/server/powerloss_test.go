@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/crashdisk"
 )
 
 var errPowerLoss = errors.New("power loss")
@@ -15,7 +17,7 @@ var errPowerLoss = errors.New("power loss")
 // crashableDisk fails each sync of the Raft log that ends after isPoweredOff is set,
 // so a replica acknowledges nothing that a later CrashClone lacks.
 type crashableDisk struct {
-	*vfs.MemFS
+	*crashdisk.Disk
 	isPoweredOff atomic.Bool
 }
 
@@ -25,7 +27,7 @@ type crashableSegment struct {
 }
 
 func (d *crashableDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := d.MemFS.OpenReadWrite(name, category, options...)
+	file, err := d.Disk.OpenReadWrite(name, category, options...)
 	return crashableSegment{file, d}, err
 }
 
@@ -43,7 +45,7 @@ func (c *testCluster) simulatePowerLoss(crash vfs.CrashCloneCfg, targets ...*tes
 		target.config.fileSystem.(*crashableDisk).isPoweredOff.Store(true)
 	}
 	for _, target := range targets {
-		target.config.fileSystem = &crashableDisk{MemFS: target.config.fileSystem.(*crashableDisk).CrashClone(crash)}
+		target.config.fileSystem = &crashableDisk{Disk: target.config.fileSystem.(*crashableDisk).CrashClone(crash)}
 	}
 	for _, target := range targets {
 		target.cancel()
@@ -56,7 +58,7 @@ func (c *testCluster) simulatePowerLoss(crash vfs.CrashCloneCfg, targets ...*tes
 func TestPowerLossUnderLoad(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 1, func(config *Config) {
-		config.fileSystem, config.RaftLogBytes = &crashableDisk{MemFS: vfs.NewCrashableMem()}, 64<<10
+		config.fileSystem, config.RaftLogBytes = &crashableDisk{Disk: crashdisk.New()}, 64<<10
 	})
 	load, random := c.startWorkload(), rand.New(rand.NewPCG(3, 4))
 	for round := range 6 {

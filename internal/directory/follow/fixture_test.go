@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/internal/simulation/crashdisk"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -117,7 +118,7 @@ func answerFromStore(store *directory.Store, checkpoint protocol.Checkpoint, req
 type holder struct {
 	*Follower
 	provider    *provider
-	fileSystem  *vfs.MemFS
+	fileSystem  *crashdisk.Disk
 	stop        func()
 	upstream    protocol.Endpoint
 	omitsValues atomic.Bool
@@ -125,7 +126,7 @@ type holder struct {
 }
 
 // openHolder returns a holder whose sources are one server and peers.
-func (p *provider) openHolder(fileSystem *vfs.MemFS, server answerFunction, peers ...answerFunction) *holder {
+func (p *provider) openHolder(fileSystem *crashdisk.Disk, server answerFunction, peers ...answerFunction) *holder {
 	store, err := directory.Open(directory.Options{Path: "log", FileSystem: fileSystem, Log: p.log, OmitValues: true})
 	testutil.RequireNoError(p.t, err)
 	values, err := directory.OpenValues(store, "values", nil)
@@ -160,7 +161,7 @@ func newNetwork(server answerFunction, peers ...answerFunction) *Network {
 }
 
 func (p *provider) startHolder(server answerFunction, peers ...answerFunction) *holder {
-	return p.openHolder(vfs.NewCrashableMem(), server, peers...).startRun()
+	return p.openHolder(crashdisk.New(), server, peers...).startRun()
 }
 
 func (h *holder) startRun() *holder {
@@ -169,7 +170,7 @@ func (h *holder) startRun() *holder {
 }
 
 // simulatePowerLoss stops the holder and returns what it had synced.
-func (h *holder) simulatePowerLoss() *vfs.MemFS {
+func (h *holder) simulatePowerLoss() *crashdisk.Disk {
 	defer h.stop()
 	return h.fileSystem.CrashClone(vfs.CrashCloneCfg{})
 }

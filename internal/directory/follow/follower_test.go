@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/internal/simulation/crashdisk"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -59,7 +60,7 @@ func TestLogWithoutValuesFetchesThemWhileWritesContinue(t *testing.T) {
 	t.Parallel()
 	p := newProvider(t)
 	p.appendWrites(1500)
-	h := p.openHolder(vfs.NewCrashableMem(), p.answerRequest)
+	h := p.openHolder(crashdisk.New(), p.answerRequest)
 	h.omitsValues.Store(true)
 	h.startRun().waitForEntries()
 	p.saveAndPrune()

@@ -6,9 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/simulation/crashdisk"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -16,7 +15,7 @@ import (
 func TestAnonymousPushQueuesEachSignedPageOnce(t *testing.T) {
 	t.Parallel()
 	p := newProvider(t)
-	h := p.openHolder(vfs.NewCrashableMem(), refuseRequest)
+	h := p.openHolder(crashdisk.New(), refuseRequest)
 	p.appendWrites(3)
 	for _, test := range []struct {
 		name          string
@@ -75,7 +74,7 @@ func (h *holder) waitForSize(size uint64) {
 func TestNoEntriesAreFetchedWhileTheReplayLimitsTheStream(t *testing.T) {
 	t.Parallel()
 	p := newProvider(t)
-	h := p.openHolder(vfs.NewCrashableMem(), refuseRequest)
+	h := p.openHolder(crashdisk.New(), refuseRequest)
 	p.saved.Update(func(head *protocol.TreeHead) { head.Size = 1 })
 	synctest.Test(t, func(t *testing.T) {
 		for _, test := range []struct {

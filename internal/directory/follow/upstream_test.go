@@ -5,8 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/tallyrod/tallyrod/internal/simulation/crashdisk"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -16,7 +15,7 @@ func TestUpstreamThatSendsOnlyEmptyPagesCannotWithholdValues(t *testing.T) {
 	p := newProvider(t)
 	p.appendWrites(20)
 	var requestCount atomic.Int64
-	h := p.openHolder(vfs.NewCrashableMem(), p.answerRequest, func(_ context.Context, request wire.Message) (wire.Message, error) {
+	h := p.openHolder(crashdisk.New(), p.answerRequest, func(_ context.Context, request wire.Message) (wire.Message, error) {
 		if entries, isEntries := request.(*protocol.EntriesRequest); !isEntries || !entries.WithValues {
 			return nil, errDown
 		}
