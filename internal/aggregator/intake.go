@@ -31,6 +31,8 @@ const (
 	// backlogBatchWeight is the number of cores that count for one batch while the replay has a backlog. The
 	// replay gets the others, because no verdict comes without it.
 	backlogBatchWeight = 4
+	// A node that fetches a busy log is always a few pages behind.
+	maxUsualBacklogEntries = 4 * protocol.MaxPageItems
 	// A batch counts for one more core for each entriesPerWeight streamed entries that share one replay, because reads wait for those.
 	entriesPerWeight = 320
 	// Relayed batches that wait are verified together up to maxJoinedBatchSize attestations, which costs less for each.
@@ -176,10 +178,7 @@ func (i *intake) runVerification() error {
 		workers.Go(func() {
 			var signatures protocol.SignatureBatch
 			for batch := i.takeBatch(batches); batch != nil; batch = i.takeBatch(batches) {
-				weight := min(1+int64(i.log.follower.GetStreamLoad())/entriesPerWeight, coreCount)
-				if i.log.hasBacklog.Load() {
-					weight = min(max(weight, backlogBatchWeight), coreCount)
-				}
+				weight := min(i.getBatchWeight(), coreCount)
 				if cores.Acquire(i.ctx, weight) == nil {
 					i.routeBatch(i.verifyBatch(batch, &signatures))
 					cores.Release(weight)
@@ -199,6 +198,15 @@ func (i *intake) runVerification() error {
 			batches <- i.collectBatch(first, interval.C)
 		}
 	}
+}
+
+// getBatchWeight returns the number of cores that count for one batch, which leaves the others to the replay.
+func (i *intake) getBatchWeight() int64 {
+	weight := 1 + int64(i.log.follower.GetStreamLoad())/entriesPerWeight
+	if i.log.isReplaySlow.Load() || i.log.backlogEntries.Load() > maxUsualBacklogEntries {
+		return max(weight, backlogBatchWeight)
+	}
+	return weight
 }
 
 // takeBatch returns the next batch to verify, or nil once collected is closed.

@@ -24,7 +24,11 @@ func (a *aggregator) followLog() error {
 	}
 	a.goroutines.Go(func() {
 		for a.sleep(tickInterval) {
-			a.log.hasBacklog.Store(a.log.follower.IsLagging())
+			hasBacklog, backlogEntries := a.log.follower.IsLagging(), uint64(0)
+			if a.log.hasBacklog.Store(hasBacklog); hasBacklog {
+				backlogEntries = a.getStatus().ReplayLag
+			}
+			a.log.backlogEntries.Store(backlogEntries)
 			a.log.isReplaySlow.Store(a.log.follower.IsSlow())
 		}
 	})

@@ -206,7 +206,7 @@ func BenchmarkCapacity(b *testing.B) {
 	genesis, initialPath := protocoltest.NewGenesis(1), b.TempDir()
 	createInitialStore(b, initialPath, &genesis.Log.Descriptor)
 	debug.FreeOSMemory()
-	c := newClusterWithGenesis(b, genesis, 3, 0, func(config *Config) { config.RaftLogBytes, config.CacheBytes = 0, 0 })
+	c := newClusterWithGenesis(b, genesis, 3, 0, func(config *Config) { config.RaftLogBytes, config.CacheBytes = 128<<20, 512<<20 })
 	for _, target := range c.replicas {
 		tableBytes := cloneStore(b, initialPath, filepath.Join(target.config.DataDirectory, "directory"))
 		b.ReportMetric(float64(tableBytes)/float64(*capacityKeyCount), "disk-B/key")

@@ -242,7 +242,7 @@ func TestBacklogOfOneKeyDrainsWithLinearlyManyWakeups(t *testing.T) {
 	}
 	// Like a driver, it advances a call that waits only after an effect wakes it.
 	h.woken = append(h.woken, calls[0])
-	for index := 0; index < len(h.woken); index++ {
+	for index := 0; index < len(h.woken); index++ { //nolint:intrange // The loop appends to h.woken.
 		for step := h.NextStep(h.woken[index], h.now); step != nil && len(step.Keys)+len(step.Writes) > 0; step = h.NextStep(h.woken[index], h.now) {
 			h.expectError(h.performStep(step), nil)
 		}

@@ -8,7 +8,7 @@ import (
 const (
 	// The replay is slow if a page takes longer than minSlowDuration, and than maxEntryDuration for each entry.
 	minSlowDuration = 200 * time.Millisecond
-	// maxEntryDuration gives twice the server's default min_write_rate, so backpressure bounds the lag of a node that is not slow.
+	// maxEntryDuration gives twice the rate that a server takes without a quorum, so backpressure bounds the lag of a node that is not slow.
 	maxEntryDuration = 100 * time.Microsecond
 )
 

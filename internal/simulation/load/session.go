@@ -109,7 +109,7 @@ func (g *Generator) prepareDevices(ctx context.Context) error {
 	// A template selects the edge of its copies, so all shards together need some hundreds for each edge.
 	templatesPerNode := min(64, max(4, 512/g.config.Shard.Count))
 	templates := make([][]client.Change, min(len(g.readers), templatesPerNode*max(len(g.config.Genesis.Log.Servers), g.scenario.Servers.Edges)))
-	err := runEach(ctx, len(templates), max(1, sessionWorkers/g.config.Shard.Count), func(ctx context.Context, index int) (err error) {
+	err := runEach(ctx, len(templates), max(4, sessionWorkers/g.config.Shard.Count), func(ctx context.Context, index int) (err error) {
 		templates[index], err = g.runFirstSessions(ctx, g.readers[index])
 		return err
 	})
