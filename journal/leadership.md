@@ -1,7 +1,8 @@
 # Leadership
 
-**Decision.** Voters compare the commit delay that each would have as leader, and a leader that is twice as slow as another hands over. Round trips do not count while the leader
-proposes 2 MiB a second or more. The core owns the election timer: 300 ms plus two round trips, doubled while the log is busy, or one missed heartbeat if the leader refuses connections. docs/nodes.md has the rules.
+**Decision.** Voters probe each other on separate connections, and replace a leader after 100 ms of silence. A needless election brings back the whole timeout of 300 ms for a minute, and further ones
+double it while the log is busy. Voters also compare the commit delay that each would have as leader, with the kernel's count of lost segments. A leader that is twice as slow as another hands over, and a voter
+that is much slower than a majority refuses clients. docs/nodes.md has the rules. [At peak load](#at-peak-load) has the latest changes; the sections before it describe the first design, whose timeout was 300 or 600 ms.
 
 **Problem.** A leader with 200 ms of delay, 5% loss or a disk of 20 operations a second kept the lead, and any failover took 0.5 to 0.8 s. The Raft library also draws its timeouts
 from a random source that no seed controls.
@@ -55,3 +56,48 @@ Each cell is the slowest read of the 30th second, in seconds, on three machines.
 Every backlog was shrinking, but more slowly than the release's. The aggregators now receive every value, which takes about 40 Mbit/s of the three servers' little spare capacity.
 The runs with 6 servers were behind before the burst in every build, at load averages of up to 13, so they do not separate the uplink from the processors. Two of the last three completed only three quarters of the operations.
 The full reproduction with 12 replicas was not repeated. stream-uplink.md has the causes and the fix.
+
+## At peak load
+
+Five voters, four aggregators and three edges ran on virtual machines of 3 or 4 cores, about 2 ms apart, with Woodvale's 64,000 operations a second from six load processes on shared connections.
+A gap is the longest time in which one or two of those processes completed no read, so it is an upper bound.
+
+### Time budget of a failover
+
+A client polled each follower's status every 3 ms while the leader was paused, with 5 MB of writes a second. Times are in ms from the fault.
+
+| Step | Three pauses | A fourth |
+| --- | --- | --- |
+| A follower has the next term: detection and the pre-vote | 85; 90; 87 | 90 |
+| It leads | 89; 96; 91 | 90 |
+| It has signed a new checkpoint: resubmission and the first commit | 106; 101; 102 | 99 |
+| That checkpoint is confirmed | 114; 121; 130 | 379 |
+
+Detection is three quarters of it. A request that went to the silent leader itself waits for its hedge, about 240 ms, and the second after the fault was back to normal.
+
+### Changes, each by itself
+
+| Change | Evidence | Result |
+| --- | --- | --- |
+| A timeout of 100 ms | The first design waited for a killed leader to refuse connections. A socket of a killed server with 1.3 to 2 GiB closed only after 142 to 270 ms, because the kernel frees the memory first | Over HTTP through edges, three kills: 97, 116 and 105 ms. The one of three that I read of the build before: 230 ms, and then another of 87. Pauses: 80 to 106 ms against 184 to 237 |
+| No order of succession | A follower with a shorter log lost its turn, and the others could then split the vote. Now the first timer campaigns, and a candidate yields to a better one in the pre-vote | Not measured alone |
+| A connection for probes | They waited behind appends, which was the reason for the doubled timeout | With 5 MB of writes a second, 85 to 103 ms after three kills and 77 to 94 ms after three pauses |
+| Loss from `TCP_INFO`, and a minimum retransmission timeout of 20 ms between nodes | 5% loss adds only about 2 ms to the mean round trip, which is the threshold | Hand-over after 0.8 s, and no second with a read p99 over 78 ms. The two were not measured separately |
+| One heartbeat response per follower and tick | When a paused leader returned, commits stalled for up to 271 ms. It answered every queued heartbeat, and the Raft library repeated a full append for each: 62 copies in virtual time | Worst read p99 in the second of six returns: 74 to 178 ms, against 93 to 357 ms and two hand-overs |
+| A new leader forgets its failed pushes | The fourth column above, seen in three runs. By the code, a replica whose pushes timed out in a pause starts its next term with empty ones, which the aggregators hold for 250 ms. I first blamed the epoch's verdict, which became final in the same second | Tested in virtual time |
+| A voter with a slow or lossy link refuses clients again | A delayed follower kept a fifth of an edge's batches until they were hedged. The earlier form compared a voter with its own past; this one compares it with a healthy majority, and is off for 20 s if the refusal itself cured the delay | It refuses after 0.7 to 2 s. Not measured alone |
+
+### The cost: a full uplink
+
+The servers' links were capped at 200 Mbit/s, with values of 16 KiB: a saturating preload, then 3,000 reads and 110 writes a second, doubled for 5 s. The cap queues packets for 300 to 1,000 ms, also those of probes.
+I had expected the probes' own connection to be enough. But the queue looks exactly like a delay fault, and it follows the lead.
+
+| Build | Last term | Preload, s | Highest read p99 of a second, s |
+| --- | --- | --- | --- |
+| The first design | 3; aborted | 12; 22 | 4.7 |
+| 100 ms, and a backoff only if the old leader answers promptly | 17; 20 | 29; 34 | 2.7; 5.2 |
+| Chosen: it counts when the old leader is heard at all, is withdrawn if that one stays slow, and doubles on a busy log | 5; 4 | 21; 11 | 4.5; 4.8 |
+
+In virtual time, a queue of 450 ms caused up to 77 changes of leader in 15 s before the last row, and at most 5 with it. So a timeout of 600 ms or more remains, but only after two needless elections on a busy log.
+
+Not done: a leader with a slow disk still stops all commits until it hands over. Read replicas exchange no probes, so one with a bad link keeps its clients until they hedge.

@@ -1,7 +1,7 @@
 # The aggregators' share of the servers' uplinks
 
 **Decision.** When the leader leaves values out of the stream, one aggregator fetches them from the servers and the others fetch them along a binary tree. A read replica that relays
-a busy log serves no pages of values. While the log is busy, voters wait twice as long for a silent leader. The leader streams; a follower does only while the leader cannot reach 2f + 1 aggregators.
+a busy log serves no pages of values. The longer election timeout below has since become a backoff (leadership.md). The leader streams; a follower does only while the leader cannot reach 2f + 1 aggregators.
 
 **Problem.** With confirmation, the full-uplink reproductions drained more slowly than the release, and some lost a quarter of their operations (leadership.md).
 

@@ -23,6 +23,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/platform/keyfile"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
+	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
@@ -233,6 +234,20 @@ func (c *testCluster) waitUntilServing(targets ...*testReplica) {
 			return status.Reason == "" && status.Leader != protocol.PublicKey{}
 		})
 	}
+}
+
+// dropProbes is for a test whose fault needs the roles to stay. Without probes, no leader hands over, however busy the machine is.
+func dropProbes(config *Config) {
+	config.SetTrafficFilter(func(n *node.Node) node.TrafficFilter { return probeFilter{netfault.NewFilter(n)} })
+}
+
+type probeFilter struct{ node.TrafficFilter }
+
+func (f probeFilter) FilterInbound(key protocol.PublicKey, route string) error {
+	if route == replication.RouteProbe {
+		return protocol.Errorf(protocol.CodeNotFound, "route %s is disabled", route)
+	}
+	return f.TrafficFilter.FilterInbound(key, route)
 }
 
 // findLeader returns the leader and the other replicas.

@@ -141,7 +141,7 @@ func TestIdleClusterAppendsNothing(t *testing.T) {
 
 func TestOverloadIsRefusedAndReleased(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3, 0)
+	c := startCluster(t, 3, 0, dropProbes)
 	_, followers := c.findLeader()
 	c.setFaults(followers[0], netfault.Faults{BlockedOutboundRoutes: []string{sequencing.RoutePropose}})
 	queries := make([]protocol.KeyQuery, protocol.MaxReadKeys)
@@ -167,7 +167,7 @@ func TestOverloadIsRefusedAndReleased(t *testing.T) {
 
 func TestNothingIsSignedWithoutSecondRootOrSecondVerification(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3, 0)
+	c := startCluster(t, 3, 0, dropProbes)
 	leader, followers := c.findLeader()
 	client := &session{cluster: c}
 	c.setFaults(leader, netfault.Faults{BlockedInboundRoutes: []string{sequencing.RouteRoot}, BlockedOutboundRoutes: []string{sequencing.RouteVerify}})
@@ -223,7 +223,7 @@ func (c *testCluster) dialLedger() *rpc.Client {
 
 func TestCommitmentsCrossChecksAndLedgerOutage(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3, 0)
+	c := startCluster(t, 3, 0, dropProbes)
 	ledger, client := c.dialLedger(), &session{cluster: c}
 	leader, followers := c.findLeader()
 	// The leader signs no root between the two writes, so the first view needs a cross-check.
