@@ -32,7 +32,7 @@ const (
 	// replay gets the others, because no verdict comes without it.
 	backlogBatchWeight = 4
 	// A node that fetches a busy log is always a few pages behind.
-	maxUsualBacklogEntries = 4 * protocol.MaxPageItems
+	maxUsualBacklogEntries = 2 * protocol.MaxPageItems
 	// A batch counts for one more core for each entriesPerWeight streamed entries that share one replay, because reads wait for those.
 	entriesPerWeight = 320
 	// Relayed batches that wait are verified together up to maxJoinedBatchSize attestations, which costs less for each.
@@ -203,7 +203,7 @@ func (i *intake) runVerification() error {
 // getBatchWeight returns the number of cores that count for one batch, which leaves the others to the replay.
 func (i *intake) getBatchWeight() int64 {
 	weight := 1 + int64(i.log.follower.GetStreamLoad())/entriesPerWeight
-	if i.log.isReplaySlow.Load() || i.log.backlogEntries.Load() > maxUsualBacklogEntries {
+	if i.log.isFarBehind.Load() {
 		return max(weight, backlogBatchWeight)
 	}
 	return weight
@@ -296,7 +296,7 @@ func (i *intake) verifyBatch(batch []*submission, signatures *protocol.Signature
 // routeBatch holds back the submissions with a view beyond the log, unless the replay
 // has a backlog. Their wait would then time out, and only slow the clients.
 func (i *intake) routeBatch(batch []*submission) {
-	if i.log.hasBacklog.Load() {
+	if i.log.isFarBehind.Load() {
 		i.compareBatch(batch)
 		return
 	}

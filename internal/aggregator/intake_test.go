@@ -69,7 +69,7 @@ func TestViewBeyondLogWaitsOnlyWithoutBacklog(t *testing.T) {
 	if i.routeBatch([]*submission{submitted}); len(i.waiting) != 1 || len(i.checked) != 0 {
 		t.Fatalf("without a backlog, %d batches wait and %d are checked; expected 1 and 0", len(i.waiting), len(i.checked))
 	}
-	i.log.hasBacklog.Store(true)
+	i.log.isFarBehind.Store(true)
 	if i.routeBatch([]*submission{submitted}); len(i.checked) != 1 || !slices.Equal(submitted.statuses, []protocol.ViewStatus{protocol.ViewUnknown}) {
 		t.Fatalf("with a backlog, %d batches are checked and the statuses are %v; expected 1 and [unknown]", len(i.checked), submitted.statuses)
 	}

@@ -38,8 +38,8 @@ type replayedLog struct {
 
 	// hasBacklog and isReplaySlow are recent results of Follower.IsLagging and Follower.IsSlow.
 	hasBacklog, isReplaySlow atomic.Bool
-	// backlogEntries is a recent Status.ReplayLag while hasBacklog is set, and otherwise 0.
-	backlogEntries atomic.Uint64
+	// isFarBehind says that the replay is slow, or that its backlog exceeds maxUsualBacklogEntries.
+	isFarBehind atomic.Bool
 	// tickTime is the time of the latest tick, and pauseEnd the end of the lag that a pause has caused. Either may be nil.
 	tickTime, pauseEnd atomic.Pointer[time.Time]
 	size               wait.Value[uint64]

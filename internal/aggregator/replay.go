@@ -24,12 +24,10 @@ func (a *aggregator) followLog() error {
 	}
 	a.goroutines.Go(func() {
 		for a.sleep(tickInterval) {
-			hasBacklog, backlogEntries := a.log.follower.IsLagging(), uint64(0)
-			if a.log.hasBacklog.Store(hasBacklog); hasBacklog {
-				backlogEntries = a.getStatus().ReplayLag
-			}
-			a.log.backlogEntries.Store(backlogEntries)
-			a.log.isReplaySlow.Store(a.log.follower.IsSlow())
+			hasBacklog, isSlow := a.log.follower.IsLagging(), a.log.follower.IsSlow()
+			a.log.hasBacklog.Store(hasBacklog)
+			a.log.isReplaySlow.Store(isSlow)
+			a.log.isFarBehind.Store(isSlow || (hasBacklog && a.getStatus().ReplayLag > maxUsualBacklogEntries))
 		}
 	})
 	if a.log.sharedValues != nil {
