@@ -260,6 +260,11 @@ func TestHonestServerCheck(t *testing.T) {
 	runCheckCases(t, []checkCase{
 		{"false conviction", "G3", "before any cheat", convict},
 		{"conviction by false evidence", "G3", "before any cheat", func(f *fixture) { convict(f); f.add(&history.Cheat{Kind: scenario.CheatFalseEvidence}) }},
+		{"rejected honest response", "G3", "attested 1 rejected responses", func(f *fixture) {
+			attestation := newAttestation(victim, 0, 1, 0)
+			attestation.RejectedCount = 1
+			f.add(&attestation)
+		}},
 		{"conviction before the cheat", "G3", "before any cheat", func(f *fixture) {
 			convict(f)
 			f.add(&history.Cheat{Kind: scenario.CheatRollback, Started: 200 * second})

@@ -153,7 +153,7 @@ func (c *checker) checkDetection(totals *keyTotals) Result {
 	return totals.g2.getResult("G2", "%d violations among attested operations; none under a consistent epoch, none with a late verdict", totals.attestedCount)
 }
 
-// checkHonestServer checks G3, and that every unverified epoch has a cause.
+// checkHonestServer checks G3, and that every rejected response and unverified epoch has a cause.
 func (c *checker) checkHonestServer(violationCount int) Result {
 	var found failures
 	hasCheated := func(instant history.Time) bool {
@@ -161,6 +161,11 @@ func (c *checker) checkHonestServer(violationCount int) Result {
 	}
 	if c.firstConviction != never && !hasCheated(c.firstConviction) {
 		found.addf("the server was convicted at %.3fs, before any cheat by it", c.firstConviction.Seconds())
+	}
+	for _, attestation := range c.Attestations {
+		if attestation.RejectedCount > 0 && !hasCheated(attestation.Returned) {
+			found.addf("client %d attested %d rejected responses at %.3fs, before any cheat", attestation.Client, attestation.RejectedCount, attestation.Returned.Seconds())
+		}
 	}
 	unverifiedCount := 0
 	for index, verdict := range c.verdicts {
