@@ -113,11 +113,7 @@ func (r *replica) submitReads(arrivals []*readCall) {
 func (r *replica) proveReads(pending *pendingSubmission, batchTree protocol.BatchTree, sequenced *directory.Sequenced) error {
 	own := &pending.Requests
 	readCount := len(own.reads)
-	shareSize := readsPerWorker
-	if len(sequenced.Results) >= directory.MinPipelinedWrites {
-		shareSize /= 4
-	}
-	workerCount := min(runtime.GOMAXPROCS(0), readCount, (own.countKeys()+shareSize-1)/shareSize)
+	workerCount := min(runtime.GOMAXPROCS(0), readCount, (own.countKeys()+readsPerPrefetch-1)/readsPerPrefetch)
 	for range workerCount {
 		own.buffers = append(own.buffers, bufferPool.Get().(*responseBuffer))
 	}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
@@ -62,7 +63,10 @@ func (r *replica) performStep(ctx context.Context, step *sequencing.Step) {
 		r.node.PublicServer.DeferPolling(time.Now().Add(maxDeferredRounds * r.config.TickInterval))
 	}
 	if len(step.Unverified) > 0 {
-		r.startSecondCheck(ctx, step.Unverified)
+		// The check overlaps the poll, because every read of the round waits for both.
+		var check sync.WaitGroup
+		check.Go(func() { r.startSecondCheck(ctx, step.Unverified) })
+		defer check.Wait()
 	}
 	if step.SubmitsWrites || step.SubmitsReads {
 		r.node.PublicServer.PollRequests()
