@@ -49,6 +49,7 @@ func (s *Server) classifyConn(conn *serverConn) {
 	isRegistered := !conn.nodeKey.IsZero() && slices.Contains(s.registeredNodes, conn.nodeKey) && s.registeredConnCounts[conn.nodeKey] < maxConnsPerNode
 	if conn.isRegistered.Store(isRegistered); isRegistered {
 		s.registeredConnCounts[conn.nodeKey]++
+		s.handshakes.addNodeSource(getSourcePrefix(conn.socket.RemoteAddr()))
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
 // handshakeQueueTimeout is how long a ClientHello waits for its key exchange.
@@ -20,6 +22,12 @@ const unstartedConnsPerSlot = 32
 
 // A goroutine inherits the time slice of the one that wakes it, so the waiters would keep a core from all others unless some yield.
 const grantsPerYield = 8
+
+const (
+	maxNodeSources = 4096
+	// A slow rotation of fewer than minFloodSources is a pause of the process.
+	minFloodSources = 64
+)
 
 var errHandshakeBacklog = errors.New("the queue of TLS handshakes is too long")
 
@@ -35,18 +43,23 @@ type handshakeQueue struct {
 	// rotation holds each *handshakeSource of sources, the next to be served first.
 	rotation list.List
 	sources  map[netip.Prefix]*handshakeSource
+	// nodeSources has the addresses from which registered nodes have connected. They join the rotation at its front.
+	nodeSources *simplelru.LRU[netip.Prefix, struct{}]
 }
 
 // handshakeSource has at least one waiter.
 type handshakeSource struct {
-	prefix  netip.Prefix
-	element *list.Element // in rotation
-	waiters list.List     // of chan struct{}, oldest first
+	prefix       netip.Prefix
+	element      *list.Element // in rotation
+	rotationTime time.Time     // when it joined the rotation or was last served
+	waiters      list.List     // of chan struct{}, oldest first
 }
 
 func newHandshakeQueue(slotCount int) *handshakeQueue {
+	nodeSources, _ := simplelru.NewLRU[netip.Prefix, struct{}](maxNodeSources, nil) // It fails only for a size below 1.
 	return &handshakeQueue{
-		freeSlots: slotCount, unstarted: make(chan struct{}, slotCount*unstartedConnsPerSlot),
+		nodeSources: nodeSources,
+		freeSlots:   slotCount, unstarted: make(chan struct{}, slotCount*unstartedConnsPerSlot),
 		sources: map[netip.Prefix]*handshakeSource{},
 	}
 }
@@ -55,6 +68,21 @@ func newHandshakeQueue(slotCount int) *handshakeQueue {
 func getSourcePrefix(address net.Addr) netip.Prefix {
 	ip := address.(*net.TCPAddr).AddrPort().Addr().Unmap()
 	return netip.PrefixFrom(ip, min(ip.BitLen(), 64)).Masked()
+}
+
+func (q *handshakeQueue) addNodeSource(prefix netip.Prefix) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.nodeSources.Add(prefix, struct{}{})
+}
+
+// admitsSource reports whether a new connection is worth reading. While one rotation takes
+// over half of the timeout, closing it at once costs less and lets its client fail over sooner.
+func (q *handshakeQueue) admitsSource(prefix netip.Prefix) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.sources) < minFloodSources || q.nodeSources.Contains(prefix) ||
+		time.Since(q.rotation.Front().Value.(*handshakeSource).rotationTime) <= handshakeQueueTimeout/2
 }
 
 // acquireSlot waits for a slot, which the caller must pass to releaseSlot.
@@ -67,8 +95,11 @@ func (q *handshakeQueue) acquireSlot(ctx context.Context, prefix netip.Prefix) e
 	}
 	source := q.sources[prefix]
 	if source == nil {
-		source = &handshakeSource{prefix: prefix}
+		source = &handshakeSource{prefix: prefix, rotationTime: time.Now()}
 		source.element, q.sources[prefix] = q.rotation.PushBack(source), source
+		if q.nodeSources.Contains(prefix) {
+			q.rotation.MoveToFront(source.element)
+		}
 	}
 	granted := make(chan struct{}, 1)
 	waiter := source.waiters.PushBack(granted)
@@ -102,6 +133,7 @@ func (q *handshakeQueue) releaseSlot() {
 	}
 	q.rotation.MoveToBack(next)
 	source := next.Value.(*handshakeSource)
+	source.rotationTime = time.Now()
 	q.removeWaiter(source, source.waiters.Back()) <- struct{}{}
 }
 

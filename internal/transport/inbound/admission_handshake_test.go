@@ -33,3 +33,32 @@ func TestHandshakeQueueAlternatesSourcesAndServesTheNewestFirst(t *testing.T) {
 		}
 	})
 }
+
+func TestRegisteredNodePassesAFloodFromManySources(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue, node, stranger := newHandshakeQueue(0), netip.MustParsePrefix("198.51.100.1/32"), netip.MustParsePrefix("198.51.100.2/32")
+		served := make(chan netip.Prefix, 1)
+		startHandshake := func(source netip.Prefix) {
+			go func() {
+				if queue.acquireSlot(t.Context(), source) == nil {
+					served <- source
+				}
+			}()
+			synctest.Wait()
+		}
+		queue.addNodeSource(node)
+		for index := range byte(minFloodSources) {
+			startHandshake(netip.PrefixFrom(netip.AddrFrom4([4]byte{192, 0, 2, index}), 32))
+		}
+		if !queue.admitsSource(stranger) {
+			t.Error("a burst that has just arrived excludes a client")
+		}
+		if time.Sleep(handshakeQueueTimeout * 3 / 4); queue.admitsSource(stranger) || !queue.admitsSource(node) {
+			t.Error("a slow rotation must admit only the node")
+		}
+		startHandshake(node)
+		if queue.releaseSlot(); <-served != node {
+			t.Error("the node is not served first")
+		}
+	})
+}

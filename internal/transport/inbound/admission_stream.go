@@ -14,7 +14,7 @@ import (
 // take the capacity that would end them. After one, an anonymous stream has its buffered calls of that
 // route refused undecoded, and waits for a turn before it reads again (journal/connection-admission.md).
 const (
-	turnsPerCoreSecond = 2000
+	turnsPerCoreSecond = 1000
 	maxTurnDelay       = 250 * time.Millisecond
 )
 

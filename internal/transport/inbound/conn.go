@@ -62,7 +62,10 @@ func isTransientAcceptError(err error) bool {
 }
 
 func (s *Server) startConn(ctx context.Context, socket net.Conn) {
-	if conn := s.addConn(ctx, socket); conn != nil {
+	if !s.handshakes.admitsSource(getSourcePrefix(socket.RemoteAddr())) {
+		s.overloadCount.Add(1)
+		_ = socket.Close()
+	} else if conn := s.addConn(ctx, socket); conn != nil {
 		s.handshakes.unstarted <- struct{}{}
 		go conn.serve()
 	}
