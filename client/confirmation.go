@@ -76,8 +76,12 @@ func (c *Client) fetchConfirmation(log *auditedLog, query *session.ConfirmationQ
 
 // queryView asks the aggregators.
 func (c *Client) queryView(query *session.ViewQuery) {
+	start := time.Now()
 	answers := c.shareViewAnswers(query)
-	c.updateSession(func(now time.Duration) { c.session.FinishViewQuery(now, query, answers) })
+	isOverloaded := time.Since(start) >= viewQueryTimeout && c.network.countReachable(query.Cosigners.Group) > query.GetFaultCount()
+	finished := *query // An attempt may outlast the query.
+	finished.IsOverloaded = isOverloaded
+	c.updateSession(func(now time.Duration) { c.session.FinishViewQuery(now, &finished, answers) })
 	_ = c.persist() // the next operation repeats a failed commit and reports it
 }
 
@@ -132,7 +136,7 @@ func (c *Client) runViewQuery(query *session.ViewQuery, onSufficient func([]sess
 	timeout := time.AfterFunc(c.network.roundTrip.ExtendTimeout(viewQueryTimeout), cancel)
 	defer timeout.Stop()
 	answers, _ := routing.Call[session.ViewAnswer]{ // the core judges however many answers there are
-		Nodes: routing.OrderNodes(members, c.affinity.Seed), RoundTrip: &c.network.roundTrip, HedgesToAll: true, Hold: protocol.MaxConfirmationHold,
+		Nodes: routing.OrderNodes(members, c.affinity.Seed), RoundTrip: &c.network.roundTrip, HedgesToAll: true, WitnessCount: query.GetFaultCount() + 1, Hold: protocol.MaxConfirmationHold,
 		Attempt: func(ctx context.Context, aggregator *routing.Node) (session.ViewAnswer, error) {
 			return askAggregator(ctx, query, aggregator, slices.Index(members, aggregator), timeout)
 		},
@@ -151,11 +155,11 @@ func (c *Client) runViewQuery(query *session.ViewQuery, onSufficient func([]sess
 		return answers
 	}
 	// Every client gets here within seconds of a cheat. It needs only f further members, and not their evidence.
-	informed, group := *query, query.Cosigners.Group
+	informed := *query
 	informed.FollowsViolation = true
 	others := slices.Delete(slices.Clone(members), answers[0].GetMember(), answers[0].GetMember()+1)
 	further, _ := routing.Call[session.ViewAnswer]{
-		Nodes: routing.OrderNodes(others, c.affinity.Seed), NeededCount: len(group) - group.Quorum(), RoundTrip: &c.network.roundTrip, HedgesToAll: true, Hold: protocol.MaxConfirmationHold,
+		Nodes: routing.OrderNodes(others, c.affinity.Seed), NeededCount: query.GetFaultCount(), RoundTrip: &c.network.roundTrip, HedgesToAll: true, Hold: protocol.MaxConfirmationHold,
 		Attempt: func(ctx context.Context, aggregator *routing.Node) (session.ViewAnswer, error) {
 			return askAggregator(ctx, &informed, aggregator, slices.Index(members, aggregator), timeout)
 		},

@@ -46,3 +46,12 @@ func (n *Network) selectDatagramOptions(endpoint protocol.Endpoint) *transport.D
 	}
 	return n.aggregatorDatagrams
 }
+
+func (n *Network) countReachable(endpoints []protocol.Endpoint) (reachableCount int) {
+	for _, endpoint := range endpoints {
+		if node, err := n.getNode(endpoint); err == nil && node.IsReachable() {
+			reachableCount++
+		}
+	}
+	return reachableCount
+}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/routing"
@@ -33,8 +32,6 @@ type delivery struct {
 	encoded []byte
 	// sequence is that of the latest configuration that the Delivery knows.
 	sequence uint64
-	// missingWitnesses is f+1 less the acknowledgments of the group that was asked last.
-	missingWitnesses atomic.Int32
 }
 
 func newDelivery(c *Client, started *session.Delivery) *delivery {
@@ -68,6 +65,10 @@ func (d *delivery) run(ctx context.Context) (err error) {
 		return nil
 	case d.IsObsolete:
 		return errLogDropped
+	}
+	// The ledger takes a thousandth of what overloaded aggregators do, and their overload must not spread to it.
+	if errors.Is(quorumErr, context.DeadlineExceeded) && network.countReachable(d.GetGroup()) >= d.GetGroup().Quorum() {
+		return fmt.Errorf("no aggregator quorum (%w)", quorumErr)
 	}
 	if err := d.postToLedger(ctx); err != nil {
 		return fmt.Errorf("no aggregator quorum (%w), and the ledger did not accept the attestation (%w)", quorumErr, err)
@@ -105,7 +106,7 @@ func (d *delivery) collectAcknowledgments(ctx context.Context) error {
 		if d.isOutdated() {
 			d.updateLog()
 		} else if hasNextGroup := d.ReceiveAcknowledgments(acknowledgments); !hasNextGroup && !d.IsCovered {
-			d.checkStatusUnlessAcknowledged()
+			d.log.network.startStatusSample()
 			return fmt.Errorf("%d of %d acknowledgments: %w", len(acknowledgments), d.GetGroup().Quorum(), err)
 		}
 	}
@@ -121,28 +122,16 @@ func (d *delivery) collectFromGroup(ctx context.Context) ([]Acknowledgment, erro
 	timeout := limitTimeout(ctx, quorumTimeout, 2.0/3) // the rest is for the ledger
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	d.missingWitnesses.Store(int32(len(group) - group.Quorum() + 1))
-	defer time.AfterFunc(timeout/2, d.checkStatusUnlessAcknowledged).Stop()
+	defer time.AfterFunc(timeout/2, func() { network.startStatusSample() }).Stop()
 	verifier := *d.Delivery // an attempt may outlast this collection
 	return routing.Call[Acknowledgment]{
 		Nodes: routing.OrderNodes(members, d.client.affinity.Seed), NeededCount: group.Quorum(), RoundTrip: &network.roundTrip, ReplacesSlowNodes: true,
 		Attempt: func(ctx context.Context, aggregator *routing.Node) (Acknowledgment, error) {
-			acknowledgment, err := d.requestAcknowledgment(ctx, &verifier, aggregator)
-			if err == nil && ctx.Err() == nil {
-				d.missingWitnesses.Add(-1)
-			}
-			return acknowledgment, err
+			return d.requestAcknowledgment(ctx, &verifier, aggregator)
 		},
 		IsFatal:    func(error) bool { return d.isOutdated() },
 		IsComplete: d.IsComplete,
 	}.Run(ctx)
-}
-
-// checkStatusUnlessAcknowledged looks for a later configuration, unless an honest aggregator has shown the known one to be in force.
-func (d *delivery) checkStatusUnlessAcknowledged() {
-	if d.missingWitnesses.Load() > 0 {
-		d.log.network.startStatusCheck()
-	}
 }
 
 // requestAcknowledgment verifies an aggregator's response, and offers it the receipts that it needs.

@@ -34,17 +34,20 @@ func (n *Network) startRefresh() *fetchResult[*ledgerState] {
 		if err != nil {
 			return nil, fmt.Errorf("read the contract state from the validators: %w", err)
 		}
-		for index := range state.final.Logs {
-			logState := &state.final.Logs[index]
-			facts := session.LogFacts{Epoch: n.genesis.Ledger.OpenEpochAt(state.finalHeight), Retired: logState.Retired}
-			log, err := n.adoptStatus(facts, logState.Configurations)
-			if err != nil {
-				return nil, err
-			}
-			log.mergeProgress(logState.Progress)
-		}
-		return state, nil
+		return state, n.adoptFinalState(state.final, state.finalHeight)
 	})
+}
+
+func (n *Network) adoptFinalState(state *contract.State, height uint64) error {
+	for index := range state.Logs {
+		logState := &state.Logs[index]
+		log, err := n.adoptStatus(session.LogFacts{Epoch: n.genesis.Ledger.OpenEpochAt(height), Retired: logState.Retired}, logState.Configurations)
+		if err != nil {
+			return err
+		}
+		log.mergeProgress(logState.Progress)
+	}
+	return nil
 }
 
 func (n *Network) fetchLedgerState() (state *ledgerState, err error) {
@@ -72,7 +75,7 @@ func (n *Network) fetchLedgerState() (state *ledgerState, err error) {
 	return state, err
 }
 
-// startFinalStateSample reads the proven state from one random validator, which may lag. That suits
+// startFinalStateSample reads and adopts the proven state of one random validator, which may lag. That suits
 // a caller that asks again later: in an outage of the aggregators, startRefresh would connect every client to every validator.
 func (n *Network) startFinalStateSample() *fetchResult[*contract.State] {
 	return n.finalStateSample.start(refreshIntervalBlocks*n.genesis.Ledger.BlockInterval(), func() (*contract.State, error) {
@@ -94,7 +97,11 @@ func (n *Network) startFinalStateSample() *fetchResult[*contract.State] {
 				if err != nil {
 					return nil, routing.MarkFinal(err)
 				}
-				return contract.DecodeState(final.State)
+				state, err := contract.DecodeState(final.State)
+				if err != nil {
+					return nil, err
+				}
+				return state, n.adoptFinalState(state, final.Proof.Header.Height)
 			},
 		}.GetFirst(ctx)
 	})

@@ -145,7 +145,7 @@ func newValidatedNetwork(genesis *protocol.Genesis, ledgerID protocol.Hash, opti
 		return nil, err
 	}
 	n.getLedger = sync.OnceValues(func() (*rpc.Client, error) {
-		return rpc.NewClient(genesis, rpc.Options{Dial: n.dialValidator, Cache: options.SignatureCache})
+		return rpc.NewClient(genesis, rpc.Options{Dial: n.dialValidator, Cache: options.SignatureCache, RoundTrip: &n.roundTrip})
 	})
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	return n, nil

@@ -152,7 +152,7 @@ func (p *progressPoller) poll(ctx context.Context) protocol.Progress {
 		p.nextIndex, p.source = next.recordIndex+1, next.source
 		_ = log.followConfiguration(ctx)
 	case ctx.Err() == nil && (!answered.Load() || log.status.Load().Convicted):
-		_, _ = log.network.startRefresh().wait(ctx)
+		_, _ = log.network.startFinalStateSample().wait(ctx)
 		_ = wait.Sleep(ctx, log.network.genesis.Ledger.BlockInterval())
 	}
 	return log.getProgress()

@@ -55,7 +55,7 @@ func (l *auditedLog) newBalancer(nodes *nodeSet, edges, servers []*routing.Node)
 	return routing.NewBalancer(slices.Concat(edges, servers), routing.BalancerOptions{
 		EdgeCount: len(edges),
 		RoundTrip: &l.network.roundTrip,
-		OnOutage:  func() { l.network.startStatusCheck() },
+		OnOutage:  func() { l.network.startStatusSample() },
 		CheckConfiguration: func() error {
 			if l.network.current.Load() != l || l.nodeSet.Load() != nodes {
 				return errReconfigured

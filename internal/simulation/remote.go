@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -80,10 +82,21 @@ func (i RemoteInjection) Run(ctx context.Context, config load.Config, generator 
 	r.scheduleCheats(ctx, &injections, start)
 	injectionErr := injections.Wait()
 	cheats, checks, err := r.injector.WaitForResults(ctx)
-	var summary report.Report
-	if summary.SetCheats(cheats); summary.CheatToConvictionSeconds.Count > 0 {
-		seconds := summary.CheatToConvictionSeconds
-		r.printProgress("cheat to conviction: %d of %d cheats, p50 %.2f s, p99 %.2f s, max %.2f s", seconds.Count, len(cheats), seconds.P50, seconds.P99, seconds.Max)
-	}
+	r.printConvictionTimes(cheats)
 	return errors.Join(injectionErr, err, check.JoinFailures(append(checks, r.checkFaults())))
+}
+
+// printConvictionTimes prints one distribution for each policy, with and without a fork.
+func (r *run) printConvictionTimes(cheats []report.Cheat) {
+	groups := map[string][]report.Cheat{}
+	for _, next := range cheats {
+		name := fmt.Sprintf("%s, during_fork %t", cmp.Or(next.Confirmation, string(r.Scenario.Readers.Confirmation)), next.DuringFork)
+		groups[name] = append(groups[name], next)
+	}
+	for _, name := range slices.Sorted(maps.Keys(groups)) {
+		var summary report.Report
+		summary.SetCheats(groups[name])
+		seconds := summary.CheatToConvictionSeconds
+		r.printProgress("cheat to conviction (%s): %d of %d cheats, p50 %.2f s, p99 %.2f s, max %.2f s", name, seconds.Count, len(groups[name]), seconds.P50, seconds.P99, seconds.Max)
+	}
 }

@@ -19,24 +19,26 @@ const (
 	minPaddedBytes = 640
 	// probeDelay is the silence after which a path that has not answered before is probed. Most answers come sooner.
 	probeDelay = 100 * time.Millisecond
-	// echoedHedgeDelay replaces the timeout once a probe is echoed. The handshakes of all its clients would slow a slow node further,
-	// but one whose datagram port is flooded can answer only over a connection.
-	echoedHedgeDelay = 1500 * time.Millisecond
+	// openPathHedgeDelay is how long the calls on a path that passes datagrams may stay unanswered before one is hedged. The handshakes
+	// of all its clients would slow a slow node further, but one whose datagram port is flooded can answer only over a connection.
+	openPathHedgeDelay = 3 * time.Second
 )
 
 // DatagramOptions makes a [Client] call some routes over UDP, so that the server needs no handshake and keeps no connection.
 // A call continues over a connection if it gets no answer or is too large. An endpoint without TLS or a pinned
-// key, with a path, or behind HTTPS_PROXY gets no datagram. Clients on one network may share the options.
+// key, with a path, or behind HTTPS_PROXY gets no datagram.
 type DatagramOptions struct {
 	Routes []string
 	// Dial opens a connected UDP socket.
 	Dial DialFunc
 	// GetTimeout returns the time after which a datagram that a node answers at once counts as lost.
 	GetTimeout func() time.Duration
-
-	// isBlocked is the latest observation of any endpoint, and the assumption for one that has none.
-	isBlocked atomic.Bool
+	// Network is shared by the clients on one host.
+	Network *DatagramNetwork
 }
+
+// DatagramNetwork is the latest observation of any endpoint, and the assumption for one that has none. The zero value has no observation.
+type DatagramNetwork struct{ isBlocked, isOpen atomic.Bool }
 
 // DialUDP is the usual [DatagramOptions.Dial].
 func DialUDP(ctx context.Context, address string) (net.Conn, error) {
@@ -55,6 +57,8 @@ type datagramPath struct {
 	callCount atomic.Int32
 	// answeredAddress is the IP address and port that answered the latest call, or nil. It saves a DNS query.
 	answeredAddress atomic.Pointer[string]
+	// unansweredTime is the total duration of the calls since the latest answer.
+	unansweredTime atomic.Int64
 	// isBlocked says that only a connection answered the latest call.
 	isBlocked atomic.Bool
 }
@@ -76,6 +80,11 @@ func (p *datagramPath) getKey() (key *datagram.Key, err error) {
 		p.key.Store(key)
 	}
 	return key, err
+}
+
+// IsReachable reports whether the endpoint has answered a datagram or a probe, and no call has shown it to be down since.
+func (c *Client) IsReachable() bool {
+	return c.datagrams != nil && c.datagrams.answeredAddress.Load() != nil
 }
 
 // acceptsCall is false for a nil path.
@@ -115,7 +124,8 @@ func (p *datagramPath) roundTrip(ctx context.Context, pool roundTripper, route s
 func (p *datagramPath) recordOutcome(answeredAddress *string) {
 	p.answeredAddress.Store(answeredAddress)
 	p.isBlocked.Store(answeredAddress == nil)
-	p.options.isBlocked.Store(answeredAddress == nil)
+	p.options.Network.isBlocked.Store(answeredAddress == nil)
+	p.options.Network.isOpen.Store(answeredAddress != nil)
 }
 
 // exchangeDatagrams sends request until it is answered, the port is unreachable or ctx ends. It calls startHedge at most once.
@@ -123,10 +133,13 @@ func (p *datagramPath) recordOutcome(answeredAddress *string) {
 func (p *datagramPath) exchangeDatagrams(ctx context.Context, request *datagram.Request, startHedge func()) (datagram.Response, error) {
 	exchange, address := datagramExchange{request: request, timeout: p.options.GetTimeout(), startHedge: startHedge}, p.address
 	exchange.probeAt, exchange.hedgeAt = probeDelay, probeDelay+exchange.timeout
+	exchange.openPathHedgeAt = openPathHedgeDelay - time.Duration(p.unansweredTime.Load())
 	if answered := p.answeredAddress.Load(); answered != nil {
-		address, exchange.probeAt, exchange.hedgeAt = *answered, exchange.getRetransmissionDelay(), exchange.getRetransmissionDelay()+exchange.timeout
-	} else if p.isBlocked.Load() || p.options.isBlocked.Load() {
+		address, exchange.probeAt, exchange.hedgeAt = *answered, never, exchange.openPathHedgeAt
+	} else if p.isBlocked.Load() || p.options.Network.isBlocked.Load() {
 		exchange.probeAt, exchange.hedgeAt = 0, 0
+	} else if p.options.Network.isOpen.Load() { // Only a firewall at this node would block the path.
+		exchange.probeAt, exchange.hedgeAt = exchange.timeout, exchange.timeout+exchange.getRetransmissionDelay()
 	}
 	socket, err := p.options.Dial(ctx, address)
 	if err != nil {
@@ -138,10 +151,16 @@ func (p *datagramPath) exchangeDatagrams(ctx context.Context, request *datagram.
 	if err != nil {
 		return datagram.Response{}, err
 	}
+	recordAnswer := func() { p.recordOutcome(new(socket.RemoteAddr().String())) }
+	exchange.onEcho = recordAnswer
+	start := time.Now()
 	result, err := exchange.run(socket, key)
-	if err == nil || exchange.isEchoed {
-		p.recordOutcome(new(socket.RemoteAddr().String()))
-	} else if exchange.hedgeAt == never || ctx.Err() == nil {
+	if err == nil {
+		p.unansweredTime.Store(0)
+		recordAnswer()
+		return result, nil
+	}
+	if p.unansweredTime.Add(int64(time.Since(start))); !exchange.isEchoed && (exchange.hedgeAt == never || ctx.Err() == nil) {
 		p.answeredAddress.Store(nil) // The node may have moved.
 	}
 	return result, err

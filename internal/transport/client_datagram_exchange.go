@@ -16,21 +16,23 @@ const never = time.Duration(math.MaxInt64)
 
 // datagramExchange is the retransmission schedule of one call.
 type datagramExchange struct {
-	request    *datagram.Request
-	timeout    time.Duration
-	startHedge func()
+	request            *datagram.Request
+	timeout            time.Duration
+	startHedge, onEcho func()
 	// The times of the next events are relative to the start.
 	transmitAt, probeAt, hedgeAt time.Duration
-	isEchoed                     bool
+	// openPathHedgeAt replaces hedgeAt after an echo.
+	openPathHedgeAt time.Duration
+	isEchoed        bool
 
 	latestID datagram.MessageID
 	// responses has an element for each transmission, because the response to an earlier one may still arrive.
 	responses map[datagram.MessageID]*datagram.Assembly
 }
 
-// getRetransmissionDelay allows for a node that holds the request.
+// getRetransmissionDelay allows for a node that queues and holds the request. The caller tries other nodes sooner.
 func (e *datagramExchange) getRetransmissionDelay() time.Duration {
-	return e.timeout + protocol.MaxConfirmationHold
+	return 2 * (e.timeout + protocol.MaxConfirmationHold)
 }
 
 func (e *datagramExchange) run(socket net.Conn, key *datagram.Key) (datagram.Response, error) {
@@ -66,7 +68,7 @@ func (e *datagramExchange) performDueEvent(socket net.Conn, key *datagram.Key, n
 	case now >= e.transmitAt:
 		_, _ = rand.Read(e.latestID[:]) // never fails
 		e.responses[e.latestID], e.request.Padding = new(datagram.Assembly), make([]byte, max(0, paddedBytes-len(e.request.Body)))
-		datagrams, e.transmitAt = key.SealRequest(e.latestID, e.request), now+max(now, e.getRetransmissionDelay())
+		datagrams, e.transmitAt = key.SealRequest(e.latestID, e.request), now+max(2*now, e.getRetransmissionDelay())
 	case now >= e.probeAt:
 		datagrams, e.probeAt, e.hedgeAt = [][]byte{datagram.NewProbe(e.latestID)}, never, now+e.hedgeAt-e.probeAt
 	case now >= e.hedgeAt:
@@ -82,7 +84,8 @@ func (e *datagramExchange) performDueEvent(socket net.Conn, key *datagram.Key, n
 // receiveDatagram ignores everything but the echo and the authentic response of a transmission of this exchange.
 func (e *datagramExchange) receiveDatagram(key *datagram.Key, encoded []byte) (result datagram.Response, isAnswered bool) {
 	if id, isEcho := datagram.ParseEcho(encoded); isEcho && e.responses[id] != nil {
-		e.isEchoed, e.probeAt, e.hedgeAt = true, never, max(e.hedgeAt, echoedHedgeDelay)
+		e.isEchoed, e.probeAt, e.hedgeAt = true, never, max(e.hedgeAt, e.openPathHedgeAt)
+		e.onEcho()
 	}
 	fragment, isValid := datagram.ParseFragment(encoded)
 	if !isValid || e.responses[fragment.ID] == nil {

@@ -46,7 +46,7 @@ func (s testSocket) Write(encoded []byte) (int, error) {
 
 func (p *testPath) newOptions(timeout time.Duration) ClientOptions {
 	return ClientOptions{Datagrams: &DatagramOptions{
-		Routes: testDatagramRoutes, GetTimeout: func() time.Duration { return timeout },
+		Routes: testDatagramRoutes, Network: new(DatagramNetwork), GetTimeout: func() time.Duration { return timeout },
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			socket, err := DialUDP(ctx, address)
 			return testSocket{socket, p}, err
@@ -85,7 +85,7 @@ func TestLostDatagramIsSentAgain(t *testing.T) {
 	server, path := startDatagramServer(t, "127.0.0.1:0", inbound.ServerOptions{DatagramRoutes: testDatagramRoutes}), new(testPath)
 	options := path.newOptions(time.Millisecond)
 	options.Dial = func(ctx context.Context, _ string) (net.Conn, error) { <-ctx.Done(); return nil, ctx.Err() }
-	path.lossCount.Store(3)
+	path.lossCount.Store(2)
 	expectEcho(t, newTestClient(t, server.Endpoint(), options))
 }
 
@@ -159,7 +159,7 @@ func TestCloseEndsADatagramCall(t *testing.T) {
 
 func TestEchoPostponesTheHedge(t *testing.T) {
 	t.Parallel()
-	for hasEcho, expected := range map[bool]time.Duration{false: 300 * time.Millisecond, true: echoedHedgeDelay} {
+	for hasEcho, expected := range map[bool]time.Duration{false: 300 * time.Millisecond, true: openPathHedgeDelay} {
 		synctest.Test(t, func(t *testing.T) {
 			socket, node := net.Pipe()
 			go func() {

@@ -24,6 +24,9 @@ type Call[T any] struct {
 	Hold time.Duration
 	// HedgesToAll starts all remaining nodes instead of one more, even if the first answers other calls or keeps sending bytes.
 	HedgesToAll bool
+	// WitnessCount, if set, bounds the nodes that are tried in the first maxBusyWait while none has answered.
+	// So many include an honest one, and each further one would add to an overload.
+	WitnessCount int
 	// ReplacesSlowNodes marks and hedges the nodes that take three times as long as most of those needed, and at least
 	// two hedge delays more. A lower threshold marks healthy aggregators during a boundary (journal/aggregator-overload.md).
 	ReplacesSlowNodes bool
@@ -56,7 +59,7 @@ func (c Call[T]) Run(ctx context.Context) ([]T, error) {
 	r := &runningCall[T]{Call: c, outcomes: make(chan outcome[T])}
 	r.timeout, _ = ctx.Value(timeoutContextKey{}).(*timeoutContext)
 	r.schedule = schedule{
-		roundTrip: c.RoundTrip, neededCount: max(c.NeededCount, 1), hold: c.Hold, hedgesToAll: c.HedgesToAll, replacesSlowNodes: c.ReplacesSlowNodes,
+		roundTrip: c.RoundTrip, neededCount: max(c.NeededCount, 1), hold: c.Hold, hedgesToAll: c.HedgesToAll, witnessCount: c.WitnessCount, replacesSlowNodes: c.ReplacesSlowNodes,
 		fixedHedgeDelay: c.HedgeDelay, canEndEarly: c.IsSufficient != nil, startedAt: ReadUptime(), slowAt: never,
 	}
 	for _, node := range c.Nodes {

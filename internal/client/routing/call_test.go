@@ -137,3 +137,26 @@ func TestSufficientResultEndsACallThatCannotReachItsCount(t *testing.T) {
 		}
 	})
 }
+
+func TestSilentWitnessesAreReplacedLate(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		nodes, startedAt := newTestNodes(4), time.Now()
+		expected := []time.Duration{0, maxHedgeToAllDelay, maxBusyWait, maxBusyWait}
+		_, err := Call[int]{
+			Nodes: nodes, RoundTrip: new(RoundTrip), HedgesToAll: true, WitnessCount: 2,
+			Attempt: func(ctx context.Context, target *Node) (int, error) {
+				index := slices.Index(nodes, target)
+				if delay := time.Since(startedAt); delay != expected[index] {
+					t.Errorf("node %d is tried after %v; expected %v", index, delay, expected[index])
+				}
+				if index < 3 {
+					<-ctx.Done()
+				}
+				return 0, ctx.Err()
+			},
+		}.GetFirst(t.Context())
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -3,6 +3,7 @@ package routing
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tallyrod/tallyrod/protocol"
@@ -46,7 +47,7 @@ func (t *target) recordProgress(byteCount int, now time.Duration) {
 // schedule decides when each node of one call is tried.
 type schedule struct {
 	roundTrip                                   *RoundTrip
-	neededCount                                 int
+	neededCount, witnessCount                   int
 	hold, minHedgeDelay, fixedHedgeDelay        time.Duration
 	hedgesToAll, replacesSlowNodes, canEndEarly bool
 
@@ -88,6 +89,9 @@ func (s *schedule) planNext(now time.Duration) plan {
 		return next
 	}
 	candidate, startAt := s.selectCandidate(now)
+	if s.witnessCount > 0 && s.successCount+s.refusalCount == 0 && slices.Index(s.targets, candidate) >= s.witnessCount {
+		startAt = max(startAt, s.startedAt+maxBusyWait)
+	}
 	if s.refusalCount > len(s.targets)/2 && timelyCount == 0 && (candidate == nil || candidate.wasStarted) {
 		if next.wakeAt = min(next.wakeAt, s.lastRefusalAt+refusalTimeout); now >= next.wakeAt {
 			return plan{err: s.selectError()}

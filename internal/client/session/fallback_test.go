@@ -77,3 +77,19 @@ func TestViewQueryIsRepeatedUntilAnHonestAggregatorAnswers(t *testing.T) {
 		expectEqual(t, "query times", fmt.Sprint(queryTimes), expected)
 	}
 }
+
+func TestOverloadedAggregatorsCostOneStatusQueryAtATime(t *testing.T) {
+	h := newHarness(t, manualConfig)
+	for _, isQueried := range []bool{true, false, true} {
+		call := h.readKey(session.PolicyWait, "key")
+		query := h.collectRequests().ViewQueries[len(h.requests.ViewQueries)-1]
+		query.IsOverloaded = true
+		h.FinishViewQuery(h.now, query, nil)
+		if expectEqual(t, "status is queried", h.collectRequests().QueryStatus, isQueried); isQueried {
+			expectEqual(t, "status is sampled", h.requests.IsStatusSampled, true)
+			h.answerStatusQuery(session.LogFacts{}, errTimeout)
+		}
+		expectError(t, call.Err, clienterror.ErrUnconfirmed)
+		h.advanceClock(time.Second)
+	}
+}

@@ -33,6 +33,8 @@ type ViewQuery struct {
 	FollowsViolation bool
 	// IsRequired says that a call under PolicyRequire waits for the view.
 	IsRequired bool
+	// IsOverloaded is set by the driver if the query has timed out although f+1 members are reachable.
+	IsOverloaded bool
 
 	view     *pendingView
 	receipts [][]byte
@@ -45,6 +47,9 @@ type ViewAnswer struct {
 	cosigners                   protocol.MemberSet
 	hasEvidence, isStatusNormal bool
 }
+
+// GetFaultCount returns f, the number of members that may be faulty.
+func (q *ViewQuery) GetFaultCount() int { return len(q.Cosigners.Group) - q.Cosigners.Group.Quorum() }
 
 // NewRequest returns the first request to each aggregator, which has no receipts.
 func (q *ViewQuery) NewRequest() *protocol.ViewQuery {
@@ -129,7 +134,7 @@ func (q *ViewQuery) countAnswers(answers []ViewAnswer) (tally answerSummary) {
 		tally.hasEvidence = tally.hasEvidence || answer.hasEvidence
 	}
 	group := q.Cosigners.Group
-	faultCount, allMembers := len(group)-group.Quorum(), protocol.MemberSet(1<<len(group)-1)
+	faultCount, allMembers := q.GetFaultCount(), protocol.MemberSet(1<<len(group)-1)
 	tally.isConfirmed, tally.mayBeConfirmed = q.Cosigners.IsQuorum(cosigners), q.Cosigners.IsQuorum(cosigners|allMembers&^answered)
 	tally.isConflicting, tally.isAdopted, tally.hasQuorum = conflicting.Count() > faultCount, answered.Count() > faultCount, q.Cosigners.IsQuorum(answered)
 	tally.isStatusNormal = normal.Count() > faultCount

@@ -37,6 +37,8 @@ type Options struct {
 	Dial func(protocol.Endpoint) (*transport.Client, error)
 	// Cache may be nil.
 	Cache *protocol.SignatureCache
+	// RoundTrip, if set, paces the hedges of a client that may be far away, and one of many.
+	RoundTrip *routing.RoundTrip
 }
 
 // Client calls the validators of one ledger. It is safe for concurrent use.
@@ -44,12 +46,13 @@ type Client struct {
 	genesis    *protocol.Genesis
 	cache      *protocol.SignatureCache
 	validators []*routing.Node
+	roundTrip  *routing.RoundTrip
 	ownsConns  bool
 }
 
 // NewClient returns a client without connecting.
 func NewClient(genesis *protocol.Genesis, options Options) (*Client, error) {
-	c := &Client{genesis: genesis, cache: options.Cache, ownsConns: options.Dial == nil}
+	c := &Client{genesis: genesis, cache: options.Cache, roundTrip: options.RoundTrip, ownsConns: options.Dial == nil}
 	if c.ownsConns {
 		options.Dial = func(endpoint protocol.Endpoint) (*transport.Client, error) {
 			return transport.NewClient(endpoint, transport.ClientOptions{Stream: options.Stream})
@@ -139,6 +142,9 @@ func newCall[T any](c *Client, validators []int, attempt func(ctx context.Contex
 		}
 		return value, err
 	}}
+	if c.roundTrip != nil {
+		call.HedgeDelay, call.RoundTrip, call.Hold = 0, c.roundTrip, callTimeout/3
+	}
 	for _, index := range validators {
 		call.Nodes = append(call.Nodes, c.validators[index])
 	}

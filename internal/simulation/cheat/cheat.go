@@ -207,7 +207,7 @@ func (i *Injector) addTrials(cheats []scenario.Cheat) (trials []*trial) {
 	for _, cheat := range cheats {
 		t := &trial{
 			Injector: i, cheat: cheat, number: len(i.trials), kind: kinds[cheat.Kind],
-			result: report.Cheat{Kind: cheat.Kind, DuringFork: cheat.DuringFork},
+			result: report.Cheat{Kind: cheat.Kind, DuringFork: cheat.DuringFork, Confirmation: string(cheat.Confirmation)},
 		}
 		if t.isExposing = t.showsOwnCheckpoint; cheat.Kind.IsByServer() {
 			i.options.Generator.RecordServerCheat()

@@ -94,6 +94,9 @@ func DescribeResult(result report.Cheat) string {
 		return fmt.Sprintf("cheat %s failed: %s", result.Kind, result.Detail)
 	}
 	line := fmt.Sprintf("cheat %s: %s after %.1f s", result.Kind, result.Outcome, result.CheatToVerdictSeconds)
+	if result.Confirmation != "" {
+		line += " under " + result.Confirmation
+	}
 	if result.IsVictimProtected {
 		return line + "; the victim's SDK refused the response"
 	}

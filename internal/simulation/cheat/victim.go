@@ -167,7 +167,7 @@ func (s *targetedSession) startBranch(ctx context.Context, otherKeys ...string) 
 
 func (s *targetedSession) getVictimPolicy() client.ConfirmationPolicy {
 	if s.cheat.Victim == scenario.VictimOnline {
-		return s.options.Generator.GetPolicy()
+		return cmp.Or(s.cheat.Confirmation, s.options.Generator.GetPolicy())
 	}
 	return client.ConfirmationBackground
 }

@@ -79,9 +79,7 @@ func (d *delivery) collectFromGroup() {
 		case d.IsCovered:
 			d.finish()
 		default:
-			if len(acknowledgments) <= groupSize-aggregatorQuorum {
-				c.queryStatus(false, func(error) {})
-			}
+			c.queryStatus(true, func(error) {})
 			d.postToLedger()
 		}
 	})

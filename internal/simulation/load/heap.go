@@ -40,7 +40,7 @@ func (g *Generator) isHeapTuned() bool {
 }
 
 func (g *Generator) hasManySessions() bool {
-	const minSessionCount = 5000
+	const minSessionCount = 2000
 	return g.hasIndependentClients() && g.scenario.Readers.OnlineFraction*float64(g.config.Shard.countOwned(g.scenario.Readers.Count)) >= minSessionCount
 }
 

@@ -151,6 +151,8 @@ type Cheat struct {
 	// Epoch is the covering epoch.
 	Epoch      uint64 `json:"epoch"`
 	DuringFork bool   `json:"during_fork"`
+	// Confirmation is set if the cheat names its own policy.
+	Confirmation string `json:"confirmation,omitempty"`
 	// LosingBlock is the position from 1, in the losing branch, of the block with the first exposing transaction.
 	LosingBlock int `json:"losing_block,omitempty"`
 	// Evidence is the kind of the first conviction's evidence.

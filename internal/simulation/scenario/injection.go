@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/tallyrod/tallyrod/client"
 )
 
 // FaultKind names a fault.
@@ -187,6 +189,8 @@ type Cheat struct {
 	Every  Period `yaml:"every"`
 	Target Target `yaml:"target"`
 	Victim Victim `yaml:"victim"`
+	// Confirmation is the policy of an online victim (default: the readers').
+	Confirmation client.ConfirmationPolicy `yaml:"confirmation"`
 	// Jitter bounds the uniform delay of each instance.
 	Jitter time.Duration `yaml:"jitter"`
 	// DuringFork puts the first transaction that exposes the cheat on a losing branch.

@@ -239,11 +239,12 @@ func (s *Scenario) validateCheat(cheat *Cheat) error {
 	if cheat.ForkDelay != 0 && (!cheat.DuringFork || cheat.Victim != VictimOnline) {
 		return fmt.Errorf("fork_delay needs during_fork, and victim %s", VictimOnline)
 	}
-	if cheat.DropsDatagrams && cheat.Victim != VictimOnline {
-		return fmt.Errorf("drop_datagrams needs victim %s", VictimOnline)
+	if (cheat.DropsDatagrams || cheat.Confirmation != "") && cheat.Victim != VictimOnline {
+		return fmt.Errorf("drop_datagrams and confirmation need victim %s", VictimOnline)
 	}
 	return cmp.Or(
 		checkChoice("kind", cheat.Kind, cheatKinds...),
+		cheat.Confirmation.Validate(),
 		checkRange("fork_delay", cheat.ForkDelay, 0, 2*protocol.ViewQueryDeadline),
 		checkRange("jitter", cheat.Jitter, 0, s.Duration),
 		checkChoice("target", cheat.Target, TargetHotKey, TargetColdKey, TargetRevokedKey),

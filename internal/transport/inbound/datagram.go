@@ -20,7 +20,7 @@ const (
 	// maxPartialRequests bounds the requests whose fragments are arriving. A further one evicts the oldest.
 	maxPartialRequests = 1024
 	// maxQueuedPerWorker lets a request wait about 100 ms for its key exchange, which is less than a client's timeout.
-	maxQueuedPerWorker = 2048
+	maxQueuedPerWorker = 1024
 )
 
 // datagramServer serves ServerOptions.DatagramRoutes. It drops what it has no capacity for, and the client repeats that.
@@ -55,11 +55,11 @@ func (s *Server) listenForDatagrams() (err error) {
 	return err
 }
 
-// serve returns when the socket is closed. Requests with a new key have their own queue and half
-// of the cores, so that a flood of them starves neither the known clients nor the connections.
+// serve returns when the socket is closed. Requests with a new key have their own queue and three
+// quarters of the cores, so that a flood of them starves neither the known clients nor the connections.
 func (d *datagramServer) serve(ctx context.Context) {
 	d.conn = &serverConn{Conn: d.socket, id: lastConnID.Add(1), server: d.server, ctx: ctx}
-	workerCount := (runtime.GOMAXPROCS(0) + 1) / 2
+	workerCount := max(1, runtime.GOMAXPROCS(0)*3/4)
 	withSecret, withoutSecret := make(chan *datagramRequest, workerCount*maxQueuedPerWorker), make(chan *datagramRequest, workerCount*maxQueuedPerWorker)
 	for queue, handle := range map[chan *datagramRequest]func(*datagramRequest){withSecret: d.handleRequest, withoutSecret: d.exchangeKey} {
 		defer close(queue)
@@ -116,9 +116,13 @@ func (d *datagramServer) readRequests(enqueue func(*datagramRequest)) {
 }
 
 func (d *datagramServer) exchangeKey(request *datagramRequest) {
-	d.server.keyExchangeCount.Add(1)
 	var err error
-	if request.secret, err = d.nodeKey.DeriveSecret(request.keyID); err == nil {
+	var isCached bool // A request that was queued earlier may have had the same key.
+	if request.secret, isCached = d.secrets.Peek(request.keyID); !isCached {
+		d.server.keyExchangeCount.Add(1)
+		request.secret, err = d.nodeKey.DeriveSecret(request.keyID)
+	}
+	if err == nil {
 		d.secrets.Add(request.keyID, request.secret)
 		d.handleRequest(request)
 	}
