@@ -40,8 +40,14 @@ func (l *auditedLog) fetchBoundaries(query *session.BoundaryQuery, affinity *rou
 	cosigners, nonce := query.Log.GetCosigners(), protocol.GenerateHash()
 	var relayed protocol.RelayedBoundaries
 	err = l.callRelay(l.network.ctx, min(session.RelayTimeout, query.Timeout), affinity, protocol.RouteRelayBoundary, nonce[:], &relayed)
-	if err == nil && len(relayed.Boundaries) > 0 &&
-		l.resolveConfiguration(l.network.ctx, affinity, query.Log, relayed.Boundaries[0].Boundary.ConfigurationSequence).AcceptsBoundaries(nonce, &relayed) {
+	isRelayed := err == nil && len(relayed.Boundaries) > 0 &&
+		l.resolveConfiguration(l.network.ctx, affinity, query.Log, relayed.Boundaries[0].Boundary.ConfigurationSequence).AcceptsBoundaries(nonce, &relayed)
+	if !isRelayed {
+		relayed = protocol.RelayedBoundaries{}
+		err = l.network.callAggregatorRelay(l.network.ctx, min(session.RelayTimeout, query.Timeout), cosigners.Group, affinity.Seed, protocol.RouteRelayBoundary, nonce[:], &relayed)
+		isRelayed = err == nil && query.Log.AcceptsBoundaries(nonce, &relayed)
+	}
+	if isRelayed {
 		for _, signed := range relayed.Boundaries {
 			answers = append(answers, signed.Boundary)
 		}

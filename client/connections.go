@@ -30,7 +30,7 @@ func (l *auditedLog) closeSpareConnections(current *routing.Node) {
 
 // newDatagramOptions returns nil if datagrams would bypass the application's Dial.
 func (n *Network) newDatagramOptions(routes []string) *transport.DatagramOptions {
-	options := &transport.DatagramOptions{Routes: routes, Dial: n.options.DialDatagrams, GetTimeout: n.roundTrip.GetDatagramTimeout}
+	options := &transport.DatagramOptions{Routes: routes, Network: &n.datagramNetwork, Dial: n.options.DialDatagrams, GetTimeout: n.roundTrip.GetDatagramTimeout}
 	if options.Dial == nil && n.options.Dial != nil {
 		return nil
 	} else if options.Dial == nil {
@@ -39,9 +39,11 @@ func (n *Network) newDatagramOptions(routes []string) *transport.DatagramOptions
 	return options
 }
 
-// selectDatagramOptions need not tell aggregators from the provider's nodes, which get no call on an aggregator's datagram routes.
-func (n *Network) selectDatagramOptions(endpoint protocol.Endpoint) *transport.DatagramOptions {
-	if slices.Contains(n.genesis.Validators, endpoint) {
+func (n *Network) selectDatagramOptions(key nodeKey) *transport.DatagramOptions {
+	if key.kind != kindAuditor {
+		return nil
+	}
+	if slices.Contains(n.genesis.Validators, key.Endpoint) {
 		return n.validatorDatagrams
 	}
 	return n.aggregatorDatagrams

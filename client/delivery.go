@@ -101,6 +101,10 @@ func (d *delivery) collectAcknowledgments(ctx context.Context) error {
 		}
 		d.ReceiveRelayed(&relayed)
 	}
+	if relayed := new(protocol.RelayedAcknowledgments); !d.IsCovered &&
+		d.log.network.callAggregatorRelay(ctx, timeout, d.GetGroup(), d.client.affinity.Seed, protocol.RouteRelayAttest, d.encoded, relayed) == nil {
+		d.ReceiveRelayed(relayed)
+	}
 	for !d.IsCovered {
 		acknowledgments, err := d.collectFromGroup(ctx)
 		if d.isOutdated() {

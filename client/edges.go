@@ -61,7 +61,7 @@ func (l *auditedLog) setEdges(nodes *nodeSet, digest protocol.Hash, endpoints pr
 	}
 	edges := make([]*routing.Node, len(endpoints))
 	for index, endpoint := range endpoints {
-		if edges[index], err = l.network.getNodeByKey(nodeKey{endpoint, true}); err != nil {
+		if edges[index], err = l.network.getNodeByKey(nodeKey{endpoint, kindEdge}); err != nil {
 			return err
 		}
 	}
@@ -78,8 +78,8 @@ func (l *auditedLog) setEdges(nodes *nodeSet, digest protocol.Hash, endpoints pr
 func (n *Network) releaseEdge(endpoint protocol.Endpoint) {
 	n.nodesMutex.Lock()
 	defer n.nodesMutex.Unlock()
-	if edge := n.nodes[nodeKey{endpoint, true}]; edge != nil {
-		delete(n.nodes, nodeKey{endpoint, true})
+	if edge := n.nodes[nodeKey{endpoint, kindEdge}]; edge != nil {
+		delete(n.nodes, nodeKey{endpoint, kindEdge})
 		n.tickets.Delete(edge.Endpoint())
 		edge.Close()
 	}

@@ -44,6 +44,7 @@ type Network struct {
 	directPosts     *rate.Limiter
 	// The datagram options are nil if the Network sends none.
 	aggregatorDatagrams, validatorDatagrams *transport.DatagramOptions
+	datagramNetwork                         transport.DatagramNetwork
 	// current is the directory's latest known log.
 	current                   atomic.Pointer[auditedLog]
 	refresh                   sharedFetch[*ledgerState]
@@ -101,10 +102,19 @@ func (r *nodeSet) getServers() []protocol.Endpoint {
 	return r.configurations[len(r.configurations)-1].Servers
 }
 
-// nodeKey separates the edges, which the provider may name and remove at will, from the other nodes.
+type nodeKind uint8
+
+const (
+	// kindAuditor is an aggregator or a validator. Only those get datagrams.
+	kindAuditor nodeKind = iota
+	kindServer
+	// kindEdge is separate because the provider may name and remove edges at will.
+	kindEdge
+)
+
 type nodeKey struct {
 	protocol.Endpoint
-	isEdge bool
+	kind nodeKind
 }
 
 // NewNetwork returns a Network for the ledger and directory of genesis. It connects on demand.
@@ -190,7 +200,7 @@ func (n *Network) getNodeByKey(key nodeKey) (*routing.Node, error) {
 		target := key.Override(n.options.EndpointOverrides)
 		connection, err := transport.NewClient(target, transport.ClientOptions{
 			Stream: n.options.Transport == TransportStream, MaxConnections: n.options.MaxConnections, PrefersOneConnection: true,
-			Dial: n.options.Dial, SessionCache: n.getTicketCache(target), Datagrams: n.selectDatagramOptions(key.Endpoint),
+			Dial: n.options.Dial, SessionCache: n.getTicketCache(target), Datagrams: n.selectDatagramOptions(key),
 		})
 		if err != nil {
 			return nil, err
@@ -205,10 +215,14 @@ func (n *Network) getTicketCache(target protocol.Endpoint) *transport.TicketCach
 	return cache.(*transport.TicketCache)
 }
 
-func (n *Network) getNodes(endpoints []protocol.Endpoint) (nodes []*routing.Node, err error) {
+func (n *Network) getNodes(endpoints []protocol.Endpoint) ([]*routing.Node, error) {
+	return n.getNodesOfKind(endpoints, kindAuditor)
+}
+
+func (n *Network) getNodesOfKind(endpoints []protocol.Endpoint, kind nodeKind) (nodes []*routing.Node, err error) {
 	nodes = make([]*routing.Node, len(endpoints))
 	for index, endpoint := range endpoints {
-		if nodes[index], err = n.getNode(endpoint); err != nil {
+		if nodes[index], err = n.getNodeByKey(nodeKey{endpoint, kind}); err != nil {
 			return nil, err
 		}
 	}
@@ -216,7 +230,7 @@ func (n *Network) getNodes(endpoints []protocol.Endpoint) (nodes []*routing.Node
 }
 
 func (n *Network) newNodeSet(log *auditedLog, configurations []protocol.LogConfiguration) (*nodeSet, error) {
-	servers, err := n.getNodes(configurations[len(configurations)-1].Servers)
+	servers, err := n.getNodesOfKind(configurations[len(configurations)-1].Servers, kindServer)
 	if err != nil {
 		return nil, err
 	}

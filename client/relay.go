@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/routing"
+	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
@@ -17,6 +19,25 @@ func (l *auditedLog) callRelay(ctx context.Context, timeout time.Duration, affin
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return relayNode{l.nodeSet.Load().provider.Load().GetCurrentServer(affinity)}.callWire(ctx, route, request, response)
+}
+
+// callAggregatorRelay is callRelay to the member of group that the client asks first about its views.
+// It is only for datagrams: a connection to a slow member would cost more than the relay saves.
+func (n *Network) callAggregatorRelay(ctx context.Context, timeout time.Duration, group protocol.AggregatorGroup, seed uint32, route string, request []byte, response wire.Message) error {
+	members, err := n.getNodes(group)
+	if err != nil {
+		return err
+	}
+	aggregator := routing.OrderNodes(members, seed)[0]
+	if !aggregator.HasDatagrams() {
+		return errors.ErrUnsupported
+	}
+	ctx, cancel := context.WithTimeout(ctx, limitTimeout(ctx, timeout+n.roundTrip.GetDatagramTimeout(), 1.0/3))
+	defer cancel()
+	if err = (relayNode{aggregator}).callWire(ctx, route, request, response); ctx.Err() != nil {
+		aggregator.MarkSlow()
+	}
+	return err
 }
 
 // relayNode is a server whose calls leave its health alone, because a failure is usually that of the aggregators.

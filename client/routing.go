@@ -42,7 +42,7 @@ func (c *Client) callServer(ctx context.Context, log *auditedLog, request routin
 	balancer := nodes.provider.Load().Balancer
 	if override := getServerOverride(ctx); override == nil {
 		request.Affinity = &c.affinity
-	} else if server, err := c.network.getNode(*override); err != nil {
+	} else if server, err := c.network.getNodeByKey(nodeKey{*override, kindServer}); err != nil {
 		return routing.Response{}, err
 	} else {
 		balancer, request.Affinity = log.newBalancer(nodes, nil, []*routing.Node{server}), new(routing.Affinity)

@@ -17,6 +17,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/platform/logconfig"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/internal/relay"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -26,16 +27,18 @@ const (
 )
 
 type aggregator struct {
-	config    Config
-	node      *node.Node
-	cache     *protocol.SignatureCache
-	ledger    *rpc.Client
-	ledgerID  protocol.Hash
-	identity  *protocol.Log
-	log       *replayedLog
-	database  *database
-	intake    *intake
-	metrics   *metrics
+	config   Config
+	node     *node.Node
+	cache    *protocol.SignatureCache
+	ledger   *rpc.Client
+	ledgerID protocol.Hash
+	identity *protocol.Log
+	log      *replayedLog
+	database *database
+	intake   *intake
+	metrics  *metrics
+	// relay serves the clients whose provider does not, so that each needs a key exchange with only one aggregator.
+	relay     *relay.Relay
 	startTime time.Time
 
 	// ctx ends when the aggregator stops. stop ends it with the cause.
@@ -122,6 +125,7 @@ func (a *aggregator) open() error {
 	a.cosigning.Store(readCosigningState(a.core))
 	a.intake, a.metrics = newIntake(a), newMetrics(a)
 	a.registerRoutes()
+	a.relay = relay.New(a.node.PublicServer, relay.Options{Genesis: a.node.Genesis, Configuration: configuration, Dial: a.node.Dial, Registry: a.node.Registry})
 	a.node.SetNotReady("recovering: waiting for the ledger and for a quorum of aggregators")
 	return nil
 }
@@ -143,6 +147,7 @@ func (a *aggregator) closeStorage() (err error) {
 func (a *aggregator) serve() error {
 	for _, run := range []func() error{
 		func() error { return a.node.Serve(a.ctx) },
+		func() error { return a.relay.Run(a.ctx) },
 		a.runTicks, a.runCosigning, a.followLedger, a.followRecords, a.followLog, a.pollPeers, a.runRetention,
 		a.intake.runVerification, a.intake.runWaiting, a.intake.runCommits,
 	} {
@@ -155,6 +160,9 @@ func (a *aggregator) serve() error {
 func (a *aggregator) runTicks() error {
 	for a.sleep(tickInterval) {
 		a.log.recordTick(time.Now())
+		if view := a.ledgerView.Load(); view != nil {
+			a.relay.SetConfiguration(view.final.ConfigurationAt(a.status.Load().AcknowledgmentEpoch))
+		}
 		a.step(func(*audit.Core) {})
 	}
 	return nil

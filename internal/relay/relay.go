@@ -38,6 +38,7 @@ type Options struct {
 	// Dial returns the shared client of an aggregator.
 	Dial func(protocol.Endpoint) (*transport.Client, error)
 	// Prove returns the proof of positions under head, or an error if head is not on the provider's log.
+	// Without it, the relay forwards only attestations and boundary queries.
 	Prove    func(ctx context.Context, head protocol.TreeHead, positions []uint64) (protocol.RangeProof, error)
 	Registry prometheus.Registerer
 }
@@ -73,8 +74,10 @@ func New(server *inbound.Server, options Options) *Relay {
 	r.SetConfiguration(options.Configuration)
 	server.Handle(protocol.RouteRelayAttest, maxRequestBytes, r.admitAttestation)
 	server.Handle(protocol.RouteRelayBoundary, len(protocol.Hash{}), r.admitBoundaryQuery)
-	server.Handle(protocol.RouteProgress, maxRequestBytes, inbound.BlockingWire(r.answerProgress))
-	server.Handle(protocol.RouteLogStatus, 0, inbound.BlockingWire(r.answerStatus))
+	if options.Prove != nil {
+		server.Handle(protocol.RouteProgress, maxRequestBytes, inbound.BlockingWire(r.answerProgress))
+		server.Handle(protocol.RouteLogStatus, 0, inbound.BlockingWire(r.answerStatus))
+	}
 	return r
 }
 
@@ -88,8 +91,10 @@ func (r *Relay) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.attestations.run(ctx, attestationInterval, r.relayAttestations) })
 	tasks.Go(func() { r.boundaries.run(ctx, boundaryInterval, r.relayBoundaryQueries) })
-	tasks.Go(func() { r.followStatus(ctx) })
-	r.followProgress(ctx)
+	if r.options.Prove != nil {
+		tasks.Go(func() { r.followStatus(ctx) })
+		r.followProgress(ctx)
+	}
 	tasks.Wait()
 	return nil
 }

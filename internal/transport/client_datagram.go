@@ -82,6 +82,9 @@ func (p *datagramPath) getKey() (key *datagram.Key, err error) {
 	return key, err
 }
 
+// HasDatagrams reports whether the client may send datagrams to its endpoint.
+func (c *Client) HasDatagrams() bool { return c.datagrams != nil }
+
 // IsReachable reports whether the endpoint has answered a datagram or a probe, and no call has shown it to be down since.
 func (c *Client) IsReachable() bool {
 	return c.datagrams != nil && c.datagrams.answeredAddress.Load() != nil
