@@ -46,7 +46,7 @@ type election struct {
 
 // suspicion says that this replica has given up a leader for its silence. The zero value is none.
 type suspicion struct {
-	// The election was needless if that leader is heard before deadline, unless it is still slow at reviewTime.
+	// The election was needless if that leader answers a probe before deadline, unless it is still slow at reviewTime.
 	deadline, reviewTime time.Duration
 	// isCounted says that backoffCount includes it.
 	isCounted bool
@@ -134,7 +134,7 @@ func (c *Core) updateBackoff() {
 			if *s = (suspicion{}); voter.roundTrip >= c.getShortTimeout() && key != c.state.Leader {
 				e.backoffCount--
 			}
-		case !s.isCounted && c.now < s.deadline && voter.silentTicks <= 1 && c.state.Leader != key && !c.state.Leader.IsZero():
+		case !s.isCounted && c.now < s.deadline && voter.unansweredTicks <= 1 && c.state.Leader != key && !c.state.Leader.IsZero():
 			s.isCounted, e.backoffCount, e.backoffExpiry = true, e.backoffCount+1, c.now+backoffDuration
 		}
 	}

@@ -227,3 +227,24 @@ func TestReturningLeaderGetsFewCopiesOfAnEntry(t *testing.T) {
 		}
 	})
 }
+
+func TestRealFaultStartsNoBackoff(t *testing.T) {
+	for name, inject := range map[string]func(*testReplica){
+		"delay": slowFaults["delay"],
+		"inbound cut with retransmissions": func(r *testReplica) {
+			retransmissionTime := r.group.now + 2*minShortTimeout
+			r.dropsInbound, r.getSendDelay = true, func() time.Duration { return max(0, retransmissionTime-r.group.now) }
+		},
+	} {
+		runGroups(t, name, func(g *testGroup, leader *testReplica) {
+			inject(leader)
+			g.runFor(3 * time.Second)
+			leader.dropsInbound, leader.getSendDelay = false, func() time.Duration { return 0 }
+			g.runFor(2 * time.Second)
+			g.findLeader().isStopped, g.longestGap = true, 0
+			if g.runFor(time.Second); g.longestGap > 150*time.Millisecond {
+				g.Errorf("the longest gap after the next fault is %s; expected at most 150ms", g.longestGap)
+			}
+		})
+	}
+}
