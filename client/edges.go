@@ -28,6 +28,8 @@ type provider struct {
 	edgesDigest protocol.Hash
 	endpoints   []protocol.Endpoint
 	edges       []*routing.Node
+	// storedSpare is the second of the stored edges until it has answered, which may mean that the first was removed.
+	storedSpare atomic.Pointer[routing.Node]
 	// sweepTime is the uptime of the next closeSpareConnections.
 	sweepTime atomic.Int64
 }
@@ -99,6 +101,9 @@ func (c *Client) restoreEdges() error {
 	} else {
 		nodes.edgeRefreshTime.Store(0)
 	}
+	if restored := nodes.provider.Load(); len(restored.edges) > 1 {
+		restored.storedSpare.Store(restored.edges[1])
+	}
 	return nil
 }
 
@@ -122,6 +127,10 @@ func (c *Client) refreshEdgesIfDue(log *auditedLog, source *routing.Node) {
 	dueTime, isFallback := time.Duration(refreshTime), len(known.edges) > 0 && slices.Contains(nodes.servers, source)
 	if isFallback {
 		dueTime -= edgeRefreshInterval - edgeRetryInterval
+	}
+	if known.storedSpare.Load() == source {
+		known.storedSpare.Store(nil)
+		dueTime = 0
 	}
 	if now < dueTime || !nodes.isProvider(source) || !nodes.edgeRefreshTime.CompareAndSwap(refreshTime, int64(now+edgeRefreshInterval)) || !c.network.usesEdges(nodes) {
 		return

@@ -281,6 +281,18 @@ func (c *edgeCluster) advertiseEdges(edges ...*deployment.Node) {
 	}
 }
 
+func (c *edgeCluster) checkRemovedEdgeIsForgotten(store client.Store, removed, other *deployment.Node) {
+	c.advertiseEdges(other)
+	testutil.WaitUntil(c, commandTimeout, "the other edge has the new list", func() bool {
+		var response protocol.EdgesResponse
+		return c.callNode(other, protocol.RouteEdges, new(protocol.Hash), &response) == nil && response.Edges != nil && len(*response.Edges) == 1
+	})
+	injectFault(c.T, c.Cluster, devnet.Fault{Kind: devnet.FaultKill, NodeNames: []string{removed.Name}, OnStart: func() { c.runSession(store) }})
+	if names := c.runSession(store); slices.Contains(names, removed.Name) {
+		c.Errorf("a session connected to %q; expected the previous one to have learned of the removal of %s", names, removed.Name)
+	}
+}
+
 func (c *edgeCluster) checkDiscoveryAndFallback() {
 	store := client.NewMemoryStore()
 	preferred, other := c.edges[0], c.edges[1]
@@ -296,6 +308,7 @@ func (c *edgeCluster) checkDiscoveryAndFallback() {
 		injectFault(c.T, c.Cluster, devnet.Fault{Kind: devnet.FaultKill, NodeNames: killedNames, OnStart: func() { c.waitForSingleConnection(store, prefix) }})
 		c.waitForSingleConnection(store, preferred.Name)
 	}
+	c.checkRemovedEdgeIsForgotten(store, preferred, other)
 	c.advertiseEdges()
 	c.waitForSingleConnection(store, "server")
 	c.advertiseEdges(other)

@@ -293,6 +293,24 @@ test("a client moves to a listed edge, returns to it, and falls back to the serv
   assert.equal(readUrls[0], `${edge.url}/v1/confirmed-read`);
 });
 
+test("a session that its second edge answers asks for the list", async (context) => {
+  const [store, edges] = [new MemoryStore(), ["a", "b"].map((name) => ({ url: `http://${name}.edge.test`, publicKey: genesis.id }))];
+  const urls: string[] = [];
+  let removedUrl = "none";
+  const transport = interceptRequests(({ url }, forward) => {
+    urls.push(url);
+    if (url.endsWith("/edges")) return Promise.resolve(encode(optional(list(Endpoint, 2)), edges));
+    if (url.startsWith(removedUrl)) return failRequest();
+    return forward({ url: url.replace(/^.*edge\.test/, getElement(genesis.log.servers, 0).url) });
+  });
+  const findUsedEdge = () => edges.find(({ url }) => urls.includes(`${url}/v1/confirmed-read`));
+  const first = await openTestClient(context, devnet, { store, transport });
+  await waitUntil("a read through an edge", () => first.get("demo/key").then(() => findUsedEdge() !== undefined));
+  [removedUrl, urls.length] = [String(findUsedEdge()?.url), 0];
+  await (await openTestClient(context, devnet, { store, transport })).get("demo/key");
+  await waitUntil("a request for the list", () => Promise.resolve(urls.some((url) => url.endsWith("/edges"))));
+});
+
 test("a relay that stalls or repeats a member is bypassed", async (context) => {
   const repeatMember: Handlers[string] = async (_, forward) => {
     const first = getElement(decode(RelayedAcknowledgments, await forward()), 0);

@@ -26,7 +26,8 @@ export class EdgeFinder {
     const { edges, configuration } = network;
     if (network.hasServerOverride) return;
     const now = performance.now();
-    this.#askedAt ??= edges && Math.random() >= REFRESH_PROBABILITY ? now : -Infinity;
+    // An answer of the second stored edge may mean that the first was removed.
+    this.#askedAt ??= edges && edges.endpoints[1]?.url !== node.url && Math.random() >= REFRESH_PROBABILITY ? now : -Infinity;
     const isFallback = edges?.endpoints.length && configuration.servers.some(({ url }) => url === node.url);
     if (now < this.#askedAt + REFRESH_INTERVAL_MS && !(isFallback && now >= this.#fallbackAskedAt + FALLBACK_INTERVAL_MS)) return;
     this.#askedAt = this.#fallbackAskedAt = now;
