@@ -29,6 +29,28 @@ so the final runs fill the page cache first. The runs under "Steps" did not.
 
 So a replica needs about 7.5 µs and an aggregator 25. They took 33 to 41 and 76 to 94. Pebble wrote 5.5 KB per write on a replica, and 8.6 KB on an aggregator.
 
+## Result
+
+One machine with a busy host, the builds alternating, with `-ticks 1200`. The budget ended the series after two rounds; the first figure of three is an earlier run with 2,500 ticks.
+
+| Figure | Before (`69fbf9a`) | After (`5b0edc0`) |
+| --- | --- | --- |
+| Apply 240 writes, p50 ms | 3.7; 4.1 | 1.8; 3.1; 2.3 |
+| p99 ms | 23; 41 | 2.5; 10; 5.2 |
+| CPU per write, µs | 42; 45 | 28; 40; 31 |
+| Apply at 100,000 writes/s, µs | 39; 35 | 23; 31; 27 |
+| Apply 10,000,000 new keys, writes/s | 142,000; 134,000 | 244,000; 164,000; 201,000 |
+| Replay and sync 240 writes, p50 ms | 39; 13 | 4.8; 5.1 |
+| p99 ms | 78; 48 | 7.3; 13 |
+| CPU per write, µs | 123; 100 | 69; 73 |
+| Replay ceiling, writes/s | 42,000; 56,000 | 103,000; 115,000 |
+| CPU per write there, µs | 85; 79 | 55; 51 |
+| Disk bytes per write at 240: replica; aggregator | 5,600; 9,900 | 1,500; 1,600 |
+
+At Woodvale's 24 writes a tick and 1,000,000 keys, both builds ran side by side for 132 s, three times. A replica took 52, 57 and 48 µs per write before and 46, 48 and 43 after; an aggregator 125, 121 and 120, and 117, 118 and 110.
+
+An aggregator misses the 2 ms, and needs 5.7 cores for 100,000 writes a second. At 240 writes its profile has 31 µs of signatures per write, 8 of rotations, 7 of the trie and 4 of the commit and its sync.
+
 ## Steps
 
 One run each, each adding to the previous, so small differences are noise.
@@ -83,7 +105,16 @@ The replicas caught up at about 70,000 writes a second. A tick of 240 writes is 
 So a backlog is now applied in changes of 4,096 writes, and Raft segments are read in parallel. After an outage of 8 s at about 30,000 writes a second, on one saturated machine with 200,000 keys, a replica was ready
 after 6.9, 9.8 and 9.1 s before, and 3.9, 4.5 and 5.0 s after. It then shed requests for 2.2 s, because its backlog had counted as slow storage; now that lasts 0.8 to 1.1 s.
 
+With the merged backlog, at the full 640,000 operations a second (`c5e6334`, one run, outages of 5 s), **five of six restarts missed the 15 s**:
+
+| Seconds from the start | Listening | Catch-up, writes/s | Ready | Answering reads, or cosigning |
+| --- | --- | --- | --- | --- |
+| Replica | 8.0; 14.6; 12.0 | 160,000; 91,000; 117,000 | 12.5; 29.9; 20.9 | 14.6; 32.8; 23.6 |
+| Aggregator | 9.5; 10.2; 12.0 | 87,000; 96,000; 71,000 | 21.1; 17.4; 29.1 | 21.9; 21.1; 33.8 |
+
+The rates are computed from the inflow. The hosts stole up to 2.9 of a machine's 8 cores, and each second of opening adds up to a second of catching up, so opening is the bottleneck.
+
 Opening takes 4.7 µs of CPU per key, with no large part left: stored records 46%, the rotation's entries 37% and inner hashes 13%. Checking each publisher once, and not hashing moved leaves, took it from 5.7 µs.
-Stored trie leaves would nearly halve it, but a start would no longer verify the records or warm the cache. That was not built.
+Stored trie leaves might nearly halve it, but a start would no longer verify the records or warm the cache. That was not built.
 
 The same run preloaded 61,000 to 80,000 confirmed writes a second on at most 4 cores a node, but 35,000 for its first 70 s, when the followers sent almost nothing and so seem to have had no clients.
