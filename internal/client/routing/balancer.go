@@ -20,13 +20,17 @@ const (
 	// A replica's latency is a moving average of about latencySampleCount calls, which expires after latencyLifetime.
 	latencySampleCount = 128
 	latencyLifetime    = 100 * time.Millisecond
+	// A server is slow if another is slowLatencyFactor times faster.
+	slowLatencyFactor = 2
 )
 
-// BalancerOptions connects a Balancer to its owner. Every field but EdgeCount is required.
+// BalancerOptions connects a Balancer to its owner. Every field but the first two is required.
 type BalancerOptions struct {
 	// EdgeCount says how many of the first servers are edges.
 	EdgeCount int
-	RoundTrip *RoundTrip
+	// AvoidsSlowServers gives a slow server one call at a time. It suits an owner that is connected to all of them.
+	AvoidsSlowServers bool
+	RoundTrip         *RoundTrip
 	// CheckConfiguration runs before each attempt. Its error, once the servers are replaced, ends the call.
 	CheckConfiguration func() error
 	// OnOutage is called when no server has answered a call for a while. It must not block.
@@ -77,7 +81,7 @@ func (b *Balancer) selectServer(request *Request, now time.Duration) *Node {
 	if b.callCount < minBalancedCalls {
 		index = slices.Index(b.servers, b.GetCurrentServer(request.Affinity))
 	}
-	if index < 0 || now < b.loads[index].refusedUntil {
+	if index < 0 || now < b.loads[index].refusedUntil || b.options.AvoidsSlowServers && b.isSlowAndBusy(index) {
 		index = b.selectLeastLoaded(now)
 	}
 	b.mutex.Unlock()
@@ -148,6 +152,12 @@ func (l *serverLoad) computeCost() float64 {
 		return math.MaxFloat64 // its first call is unanswered
 	}
 	return float64(l.callCount+maxRunLength) * float64(l.latency) * float64(l.latency)
+}
+
+func (b *Balancer) isSlowAndBusy(index int) bool {
+	return b.loads[index].callCount > 0 && slices.ContainsFunc(b.loads, func(other serverLoad) bool {
+		return other.latency > 0 && slowLatencyFactor*other.latency < b.loads[index].latency
+	})
 }
 
 func (b *Balancer) isAvailable(index int, now time.Duration) bool {

@@ -17,7 +17,11 @@ func newTestBalancer(serverCount int) *Balancer {
 }
 
 // simulateCalls starts a call every 40 µs of a fake clock, and returns the server of each.
-func simulateCalls(t *testing.T, b *Balancer, callCount int, getLatency func(index, callNumber int) time.Duration) (indexes []int) {
+func simulateCalls(t *testing.T, b *Balancer, callCount int, getLatency func(index, callNumber int) time.Duration) []int {
+	return simulateCallsAtInterval(t, b, callCount, 40*time.Microsecond, getLatency)
+}
+
+func simulateCallsAtInterval(t *testing.T, b *Balancer, callCount int, interval time.Duration, getLatency func(index, callNumber int) time.Duration) (indexes []int) {
 	synctest.Test(t, func(*testing.T) {
 		var calls sync.WaitGroup
 		origin := time.Now()
@@ -28,7 +32,7 @@ func simulateCalls(t *testing.T, b *Balancer, callCount int, getLatency func(ind
 			latency := getLatency(index, number)
 			indexes = append(indexes, index)
 			calls.Go(func() { time.Sleep(latency); b.finishCall(index, startedAt, startedAt+latency, nil) })
-			time.Sleep(40 * time.Microsecond)
+			time.Sleep(interval)
 		}
 		calls.Wait()
 	})
@@ -58,5 +62,21 @@ func TestSlowAndStalledServersReceiveFewCalls(t *testing.T) {
 	}
 	if runCount := len(slices.Compact(indexes)); runCount > 2*len(indexes)/maxRunLength {
 		t.Fatalf("%d calls form %d runs; expected runs of about %d calls", len(indexes), runCount, maxRunLength)
+	}
+}
+
+func TestEdgeGivesASlowServerOneBatchAtATime(t *testing.T) {
+	const slowCount, tickInterval = 2000, 6 * time.Millisecond
+	b := newTestBalancer(5)
+	b.options.AvoidsSlowServers = true
+	indexes := simulateCallsAtInterval(t, b, 5*slowCount, tickInterval, func(index, callNumber int) time.Duration {
+		if index == 0 && callNumber < slowCount {
+			return 500 * time.Millisecond
+		}
+		return 30 * time.Millisecond
+	})
+	countAtFirst := func(part []int) int { return len(slices.DeleteFunc(part, func(index int) bool { return index > 0 })) }
+	if whileSlow, afterRecovery := countAtFirst(indexes[:slowCount]), countAtFirst(indexes[4*slowCount:]); whileSlow > slowCount/40 || afterRecovery < slowCount/7 {
+		t.Errorf("of %d calls, the server got %d while it was slow and %d after its recovery", slowCount, whileSlow, afterRecovery)
 	}
 }
