@@ -36,15 +36,15 @@ func (p *connPool) startPipeline(conn *httpConn) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	conn.acceptsFollowers = true
-	p.sendFollowers()
+	conn.acceptsPipelinedCalls = true
+	p.sendPipelinedCalls()
 }
 
-// redirectFollowers is called while conn receives a large response.
-func (p *connPool) redirectFollowers(conn *httpConn) {
+// redirectPipelinedCalls is called while conn receives a large response.
+func (p *connPool) redirectPipelinedCalls(conn *httpConn) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.recallFollowers(conn) {
+	if p.recallPipelinedCalls(conn) {
 		p.dialForWaiters()
 	}
 }
@@ -65,38 +65,38 @@ func (p *connPool) isQueueTooLong() bool {
 	return count > p.getQueueLimit() || count > maxQueuedCalls && p.waiters.Back().Value.(*connWaiter).request == nil
 }
 
-// sendFollowers sends the requests of the waiting short calls, if there is one connection and it accepts them.
-func (p *connPool) sendFollowers() {
+// sendPipelinedCalls sends the requests of the waiting short calls, if there is one connection and it accepts them.
+func (p *connPool) sendPipelinedCalls() {
 	if len(p.open) != 1 || p.waiters.Len() == 0 {
 		return
 	}
 	conn := slices.Collect(maps.Keys(p.open))[0]
-	for next := p.waiters.Front(); next != nil && conn.acceptsFollowers && len(conn.followers) < p.getQueueLimit(); {
+	for next := p.waiters.Front(); next != nil && conn.acceptsPipelinedCalls && len(conn.pipelinedCalls) < p.getQueueLimit(); {
 		waiting := next.Value.(*connWaiter)
-		if next = next.Next(); waiting.request != nil && conn.countFollowerBytes()+len(waiting.request) <= maxStartedBytes {
-			p.sendFollower(conn, waiting)
+		if next = next.Next(); waiting.request != nil && conn.countPipelinedBytes()+len(waiting.request) <= maxStartedBytes {
+			p.sendPipelinedCall(conn, waiting)
 		}
 	}
 }
 
-func (c *httpConn) countFollowerBytes() (byteCount int) {
-	for _, follower := range c.followers {
-		byteCount += follower.byteCount
+func (c *httpConn) countPipelinedBytes() (byteCount int) {
+	for _, sent := range c.pipelinedCalls {
+		byteCount += sent.byteCount
 	}
 	return byteCount
 }
 
-// follower is a pipelined request. Its response is discarded if waiter is nil.
-type follower struct {
+// pipelinedCall is a pipelined request. Its response is discarded if waiter is nil.
+type pipelinedCall struct {
 	waiter    *connWaiter
 	byteCount int
 	timer     *time.Timer
 }
 
-func (p *connPool) sendFollower(conn *httpConn, waiting *connWaiter) {
+func (p *connPool) sendPipelinedCall(conn *httpConn, waiting *connWaiter) {
 	p.waiters.Remove(waiting.element)
-	sent := &follower{waiter: waiting, byteCount: len(waiting.request)}
-	waiting.follower, conn.followers = sent, append(conn.followers, sent)
+	sent := &pipelinedCall{waiter: waiting, byteCount: len(waiting.request)}
+	waiting.pipelinedCall, conn.pipelinedCalls = sent, append(conn.pipelinedCalls, sent)
 	if _, err := conn.stream.Conn.Write(waiting.request); err != nil {
 		// A canceled call's deadline fails only some writes, and the later responses would go to the wrong calls.
 		_ = conn.socket.Close()
@@ -106,16 +106,16 @@ func (p *connPool) sendFollower(conn *httpConn, waiting *connWaiter) {
 	sent.timer = time.AfterFunc(p.dialDuration+pipelineMargin, func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		if sent.waiter != nil && p.recallFollowers(conn) {
+		if sent.waiter != nil && p.recallPipelinedCalls(conn) {
 			p.dialForWaiters()
 		}
 	})
 }
 
-// recallFollowers makes the pipelined calls of conn wait for a connection again, and reports whether there were any.
-func (p *connPool) recallFollowers(conn *httpConn) (hasRecalled bool) {
-	conn.acceptsFollowers = false
-	for _, sent := range slices.Backward(conn.followers) {
+// recallPipelinedCalls makes the pipelined calls of conn wait for a connection again, and reports whether there were any.
+func (p *connPool) recallPipelinedCalls(conn *httpConn) (hasRecalled bool) {
+	conn.acceptsPipelinedCalls = false
+	for _, sent := range slices.Backward(conn.pipelinedCalls) {
 		if waiting := sent.detachWaiter(); waiting != nil {
 			waiting.element, hasRecalled = p.waiters.PushFront(waiting), true
 		}
@@ -123,13 +123,13 @@ func (p *connPool) recallFollowers(conn *httpConn) (hasRecalled bool) {
 	return hasRecalled
 }
 
-// passToFollower gives conn to the call whose response is next, and returns false if there is none.
-func (p *connPool) passToFollower(conn *httpConn) bool {
-	if len(conn.followers) == 0 {
+// passToPipelinedCall gives conn to the call whose response is next, and returns false if there is none.
+func (p *connPool) passToPipelinedCall(conn *httpConn) bool {
+	if len(conn.pipelinedCalls) == 0 {
 		return false
 	}
-	waiting := conn.followers[0].detachWaiter()
-	if conn.followers = slices.Delete(conn.followers, 0, 1); waiting != nil {
+	waiting := conn.pipelinedCalls[0].detachWaiter()
+	if conn.pipelinedCalls = slices.Delete(conn.pipelinedCalls, 0, 1); waiting != nil {
 		waiting.leases <- connLease{conn: conn, isSent: true}
 	} else {
 		go p.discardResponse(conn)
@@ -137,9 +137,9 @@ func (p *connPool) passToFollower(conn *httpConn) bool {
 	return true
 }
 
-func (f *follower) detachWaiter() (waiting *connWaiter) {
+func (f *pipelinedCall) detachWaiter() (waiting *connWaiter) {
 	if waiting, f.waiter = f.waiter, nil; waiting != nil {
-		waiting.follower = nil
+		waiting.pipelinedCall = nil
 	}
 	f.timer.Stop()
 	return waiting

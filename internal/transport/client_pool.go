@@ -54,11 +54,11 @@ type connPool struct {
 	outageTime, redialTime time.Time
 }
 
-// connWaiter is a call without a connection. It is in connPool.waiters unless follower is set.
+// connWaiter is a call without a connection. It is in connPool.waiters unless pipelinedCall is set.
 type connWaiter struct {
-	leases   chan connLease
-	element  *list.Element
-	follower *follower
+	leases        chan connLease
+	element       *list.Element
+	pipelinedCall *pipelinedCall
 	// request is the whole HTTP request, or nil if it may not be pipelined.
 	request    []byte
 	onProgress func(byteCount int)
@@ -73,8 +73,8 @@ type httpConn struct {
 	// isReused says that the connection has carried a call or has been idle.
 	isReused bool
 	// connPool.mutex guards these two.
-	acceptsFollowers bool
-	followers        []*follower
+	acceptsPipelinedCalls bool
+	pipelinedCalls        []*pipelinedCall
 }
 
 type connLease struct {
@@ -103,7 +103,7 @@ func (p *connPool) acquireConn(ctx context.Context, request []byte) connLease {
 	}
 	waiting := &connWaiter{leases: make(chan connLease, 1), request: request, onProgress: getProgressCallback(ctx)}
 	waiting.element = p.waiters.PushBack(waiting)
-	p.sendFollowers()
+	p.sendPipelinedCalls()
 	p.startDials()
 	p.mutex.Unlock()
 
@@ -119,8 +119,8 @@ func (p *connPool) acquireConn(ctx context.Context, request []byte) connLease {
 func (p *connPool) cancelWaiter(waiting *connWaiter) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if waiting.follower != nil {
-		waiting.follower.detachWaiter()
+	if waiting.pipelinedCall != nil {
+		waiting.pipelinedCall.detachWaiter()
 	} else if len(waiting.leases) == 0 {
 		p.waiters.Remove(waiting.element)
 	} else if lease := <-waiting.leases; lease.isSent {
@@ -146,11 +146,11 @@ func (p *connPool) releaseConn(conn *httpConn, isReusable bool) {
 	switch conn.isReused = true; {
 	case !isReusable:
 		delete(p.open, conn)
-		p.recallFollowers(conn)
-	case p.passToFollower(conn):
-		p.sendFollowers()
+		p.recallPipelinedCalls(conn)
+	case p.passToPipelinedCall(conn):
+		p.sendPipelinedCalls()
 	default:
-		conn.acceptsFollowers = false
+		conn.acceptsPipelinedCalls = false
 		p.offerConn(conn)
 	}
 	p.startDials()
@@ -186,7 +186,7 @@ func (p *connPool) close() {
 	defer p.mutex.Unlock()
 	for conn := range p.open {
 		_ = conn.socket.Close()
-		p.recallFollowers(conn)
+		p.recallPipelinedCalls(conn)
 	}
 	p.open, p.idle = nil, nil
 	for p.waiters.Len() > 0 {
@@ -209,7 +209,7 @@ func (p *connPool) dial() {
 	default:
 		conn := &httpConn{socket: socket, stream: progressConn{Conn: stream}, interrupted: make(chan struct{}, 1)}
 		conn.reader = bufio.NewReader(&conn.stream)
-		conn.stream.onLargeResponse = func() { p.redirectFollowers(conn) }
+		conn.stream.onLargeResponse = func() { p.redirectPipelinedCalls(conn) }
 		p.open[conn], p.dialDuration = struct{}{}, time.Since(startedAt)
 		p.offerConn(conn)
 	}

@@ -15,14 +15,14 @@ type pipeline struct {
 	// mutex is held while readAhead reads the connection.
 	mutex sync.Mutex
 	// isHeadRunning says that nothing but readAhead uses the connection.
-	isHeadRunning bool
-	followers     []*follower
-	// unparsed is what readAhead read after the followers and could not start.
+	isHeadRunning  bool
+	pipelinedCalls []*pipelinedCall
+	// unparsed is what readAhead read after the pipelined calls and could not start.
 	unparsed []byte
 }
 
-// follower is a pipelined call. pipeline.mutex guards its fields.
-type follower struct {
+// pipelinedCall is a pipelined call. pipeline.mutex guards its fields.
+type pipelinedCall struct {
 	isHead bool
 	status uint16
 	body   []byte
@@ -35,27 +35,27 @@ func (p *pipeline) setHeadRunning(isRunning bool) (hasBacklog bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isHeadRunning = isRunning
-	return len(p.followers)+len(p.unparsed) > 0
+	return len(p.pipelinedCalls)+len(p.unparsed) > 0
 }
 
 // readAhead starts the requests that have arrived behind a running head.
 func (c *serverConn) readAhead(scratch *inlineScratch) {
-	for next, request := c.readFollower(scratch); next != nil; next, request = c.readFollower(scratch) {
+	for next, request := c.readPipelinedCall(scratch); next != nil; next, request = c.readPipelinedCall(scratch) {
 		if request.err != nil {
 			status, body := encodeError(request.err)
-			c.answerFollower(next, status, body)
+			c.answerPipelinedCall(next, status, body)
 			continue
 		}
-		request.call.deliverResponse = func(status uint16, body []byte) { c.answerFollower(next, status, body) }
+		request.call.deliverResponse = func(status uint16, body []byte) { c.answerPipelinedCall(next, status, body) }
 		request.runHandler(scratch)
 	}
 }
 
-func (c *serverConn) readFollower(scratch *inlineScratch) (next *follower, request inlineRequest) {
+func (c *serverConn) readPipelinedCall(scratch *inlineScratch) (next *pipelinedCall, request inlineRequest) {
 	p := &c.inline.pipeline
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !p.isHeadRunning || len(p.followers)+1 >= framing.MaxPipelinedCalls || len(p.unparsed)+len(c.inline.socket.unsent) > 0 {
+	if !p.isHeadRunning || len(p.pipelinedCalls)+1 >= framing.MaxPipelinedCalls || len(p.unparsed)+len(c.inline.socket.unsent) > 0 {
 		return nil, request
 	}
 	count, _ := c.Conn.Read(scratch.buffer[:]) // readInline gets the same error after the responses.
@@ -67,12 +67,12 @@ func (c *serverConn) readFollower(scratch *inlineScratch) (next *follower, reque
 		p.unparsed = bytes.Clone(scratch.buffer[:count])
 		return nil, request
 	}
-	next = new(follower)
-	p.followers = append(p.followers, next)
+	next = new(pipelinedCall)
+	p.pipelinedCalls = append(p.pipelinedCalls, next)
 	return next, request
 }
 
-func (c *serverConn) answerFollower(answered *follower, status uint16, body []byte) {
+func (c *serverConn) answerPipelinedCall(answered *pipelinedCall, status uint16, body []byte) {
 	p := &c.inline.pipeline
 	if p.mutex.Lock(); answered.isHead {
 		p.mutex.Unlock()
@@ -88,7 +88,7 @@ func (c *serverConn) answerFollower(answered *follower, status uint16, body []by
 // advancePipeline follows a response. It reports whether readAhead had read the next request.
 func (c *serverConn) advancePipeline(scratch *inlineScratch) bool {
 	p := &c.inline.pipeline
-	if p.mutex.Lock(); len(p.followers) == 0 {
+	if p.mutex.Lock(); len(p.pipelinedCalls) == 0 {
 		unparsed := p.unparsed
 		p.unparsed = nil
 		if p.mutex.Unlock(); unparsed != nil {
@@ -97,9 +97,9 @@ func (c *serverConn) advancePipeline(scratch *inlineScratch) bool {
 		}
 		return unparsed != nil
 	}
-	p.followers[0].isHead = true
-	head := *p.followers[0]
-	p.followers, p.isHeadRunning = slices.Delete(p.followers, 0, 1), true
+	p.pipelinedCalls[0].isHead = true
+	head := *p.pipelinedCalls[0]
+	p.pipelinedCalls, p.isHeadRunning = slices.Delete(p.pipelinedCalls, 0, 1), true
 	p.mutex.Unlock()
 	switch {
 	case head.releaseBody == nil:
@@ -112,7 +112,7 @@ func (c *serverConn) advancePipeline(scratch *inlineScratch) bool {
 	return true
 }
 
-func (c *serverConn) sendStoredResponse(head follower) {
+func (c *serverConn) sendStoredResponse(head pipelinedCall) {
 	defer head.releaseBody()
 	c.sendResponse(0, head.status, head.body)
 }
