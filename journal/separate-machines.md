@@ -1,7 +1,7 @@
 # Faults and ten times the load on separate machines
 
-**Decision.** The directory is one log on five voters behind edges. That carries Woodvale's load from independent clients, and misses ten times that load:
-see [Behind edges, with confirmation](#behind-edges-with-confirmation) and [Partitioning](#partitioning). The sections before those describe the first release.
+**Decision.** The directory is one log on five voters behind edges. The state is partitioned inside each node, and the log is not: see [Partitioning](#partitioning).
+[Behind edges, with confirmation](#behind-edges-with-confirmation) has the first runs of that design, which missed ten times Woodvale's load, and [write-pipeline.md](write-pipeline.md) the later ones. The sections before those describe the first release.
 
 Every node had its own AMD EPYC virtual machine, except the validators of the later runs at ten times the load and the aggregators of the later scaling runs. Traffic ran through tunnels that use the machine's cores (1.3 to 1.7 cores on a
 busy replica), a first touch of a memory page took 10 µs, and the hypervisor withheld 0 to 48% of a machine's CPU time, changing from
@@ -235,14 +235,17 @@ In run 2 a read spent 100 ms at the edge. The generators then had their limit of
 In run 4 the wait for cosignatures averaged 69 ms, clients kept arriving at the aggregators at 5,900 handshakes a second, and the network's tunnels to those machines stopped answering. What started that is not established.
 
 **Attestations.** Run 5 gave one group 1,080,000 attestations within a few seconds, which was my error in sizing; two groups carried them in run 2. Reads on the shared connections nearly stopped meanwhile,
-although the edges' batches averaged under 60 ms. Why they did, and what limited the rate to 1,350,000 with edges and generators under half busy, is not established.
+although the edges' batches averaged under 60 ms. Why they did is not established; it did not recur with three groups. The limit of 1,350,000 was [the generator's](write-pipeline.md#wrong-guesses).
 
 **One key** took 2,200 writes a second at any offered rate from 3,000 to 24,000 (`b58bd3f`): one request of 128 per confirmed round trip.
 
 ## Partitioning
 
-This is a design only. One log is below the 100,000 writes a second that were asked for. On these machines partitioning becomes necessary at about 30,000 writes a second,
-or somewhere between 4,000 and 18,000 if reads must stay under 80 ms.
+**Built:** each node updates 16 partitions of the state in parallel ([write-ceiling.md](write-ceiling.md)), and signature checks, lookups and proofs run beside the apply loop ([write-pipeline.md](write-pipeline.md)).
+That raised one log from 32,000 confirmed writes a second to 74,000, or 87,000 at best. The target was 100,000.
+
+**Not built:** partitions of the log. On these machines they become necessary at about 75,000 writes a second without reads, where the apply loop and the leader's link are both full.
+Beside 600,000 reads a second, 40,000 writes were carried and more were not tried. Partitions would not shorten a read, which waits for [stages in series](write-pipeline.md#the-time-of-one-read). The design:
 
 | Part | Design |
 | --- | --- |
@@ -255,4 +258,4 @@ or somewhere between 4,000 and 18,000 if reads must stay under 80 ms.
 | Evidence | A partition head that does not extend the previous tick's is a new kind |
 
 It adds one Raft round to every operation, makes every read wait for the slowest partition, and needs a new entry format, so a successor log and new clients.
-A cheaper first step keeps the one log and lets a read's tick pass the writes that are still being verified and applied. Independent logs per partition were rejected, because a client would need a view and an attestation for each.
+Independent logs per partition were rejected, because a client would need a view and an attestation for each.

@@ -1,11 +1,12 @@
 # The pipeline at ten times the load
 
 **Decision.** The directory stays one log. Signature checks, the encoding of proofs and the aggregators' intake run beside the path from a tick to its confirmation, and the leader spreads writes evenly over the ticks.
-Five voters and three read replicas behind edges then carry 640,000 confirmed operations a second with default settings. They miss the targets for latency and for CPU.
+Five voters and three read replicas behind edges then carry 640,000 confirmed operations a second on shared connections, with default settings.
+They miss the targets for latency, CPU, boundaries and restarts, and a run with a million independent clients collapsed: see [Final runs](#final-runs).
 
 **Problem.** With confirmation, five voters carried about 500,000 operations a second and 32,000 writes, with idle cores ([separate-machines.md](separate-machines.md#behind-edges-with-confirmation)).
 
-Servers, aggregators and load processes had virtual machines of 8 cores, and edges of 4. A loaded round trip took 2 to 4 ms, a tunnel carried at most about 260 MB/s, and the hosts withheld up to 3.5 of one machine's cores.
+Servers, aggregators and load processes had virtual machines of 8 cores, and edges of 3 or 4. A loaded round trip took 2 to 4 ms, a tunnel carried at most about 260 MB/s, and the hosts withheld up to 3.5 of one machine's cores.
 TCP used CUBIC. Every row below is one run, and each pair of rows with a new number had other machines.
 
 ## Trials
@@ -51,3 +52,87 @@ At saturation the same four settings gave 47,000, 54,000, 53,000 and 61,000 writ
 - Touching the machines' memory once did nothing, because they return freed memory to the host. A file write ran at 210 MB/s, and at 2,500 MB/s after the page cache had been filled. Trial 3 and all later runs fill it first.
 - The earlier release day stopped at 1,350,000 reads a second because the generator sized its calls in flight by the steady rate: 60,000 calls of 45 ms.
 - I blamed the first group for slow boundaries. The queue of 10,000 to 23,000 attestations was in the second, which fetches the log, is always about 100 ms behind, and so verified on one core.
+
+## The time of one read
+
+These are means from trial 3 while it kept up, with the clients' p50 at 68 ms. A write takes the same path, and 7 ms more for its two signature checks.
+
+| Stage | ms |
+| --- | --- |
+| Client to edge and back, the edge's tick, and verification (the remainder) | 11 |
+| Edge to server and back, with the proofs | 12.5 |
+| Admission | 1.1 |
+| Waiting for the round, and its poll | 7 |
+| Raft commit | 7 |
+| The leader's apply | 2.9 |
+| The followers' roots, for the signature | 6 |
+| The aggregators' replay and sync | 13.5 |
+| Messages between those stages | 6.5 |
+
+No stage exceeds a fifth. The path has about seven round trips, two ticks of 5 ms, and three applications of the same batch in series: leader, follower, aggregator. A p50 of 25 ms needs fewer of them, which is a change of the protocol.
+
+## Final runs
+
+All had default settings, five voters, three read replicas, and seven validators on one machine. **Each load ran once, after one preload**, so the three periods of a run are not independent runs.
+The budget for machines allowed no more, and only 2,560,000 keys in the last two.
+
+### Shared connections
+
+`c5e6334`, 10,000,000 keys, 16 edges, two groups, 24 load machines. In each period of 75 s the leader and one aggregator were killed and restarted.
+All 144,000,000 operations completed, confirmed and audited, and `tallyrod check` passed. The longest gap between reads was 111 ms.
+
+| Figure | Target | Periods 1, 2, 3 | Measured bottleneck |
+| --- | --- | --- | --- |
+| Read p50, ms | 25 | **107, 114, 99** | About 70 without a fault or boundary, as above. Boundaries lasted 57% of the run, and during one the wait for cosignatures rose from 15 ms to 26 to 71 |
+| Read p99, ms | 80 | **1,067, 1,464, 469** | About 140 without a fault or boundary. From 60 to 100 s one load machine was saturated and started its calls up to 3.4 s late; the other 23 had a median p99 of 232 to 297 |
+| Write p50 and p99, ms | | 112, 121, 103 and 729, 1,614, 381 | The slowest took 23 s; the cause was not examined |
+| Audited operations/s per core | 20,000 | **9,700** over all | Aggregators 29.8 cores, servers 21.4, edges 14.6. Eight aggregators each verify and replay every write, and eight replicas apply it. Signatures are the largest item of both |
+| A boundary of 1,000,000 to 1,100,000, s | 4 | **16.0 to 22.9**, seven times | The second group verified on one core. `227546f` corrects that, and only the next run includes it |
+| A restarted replica serves, s | 15 | 14.6, **32.8, 23.6** | It was ready after 12.5, 29.9 and 20.9 s. Catching up gains only about 55,000 entries a second on the growing log |
+| A restarted aggregator is current, s | 15 | **23.5, 22.3, 54.8** | The same; ready after 21.1, 17.4 and 29.1 s |
+| Operation to verdict, s | 60 | p99 57.6, slowest **65.5** | Presumably the slow boundaries |
+
+### Release day
+
+`8c8fb8b`, 34 edges, three groups, 42 load machines, shared connections. The 40,000 writes a second continued through three bursts of 1,800,000 reads a second for 40 s, 80% of them on five keys. An edge was killed in each burst.
+`tallyrod check` passed on 252,218,048 operations, all confirmed and audited, at 19,100 a second and core.
+
+| Figure | Target | Bursts 1, 2, 3 |
+| --- | --- | --- |
+| Reads completed, all confirmed | 99.9% | 100%, **99.64%, 99.55%** |
+| Read p50, ms | | 91, 94, 85 |
+| Read p99, ms | 150 | **Over 4,000** in each, and 12,000 over all |
+| Operation to verdict, s | 60 | p99.9 45.8, slowest **64.9** |
+| Before the first burst, at 640,000 a second: read p50 and p99, ms | | 62 and 152 |
+| Six boundaries, s | 4 | 2.9 to 6.2 at the median load machine, **9.4 to 11.7** at the slowest |
+
+**The load machines were the limit.** An edge's batch averaged 45 to 70 ms inside and outside the bursts, except for 100 ms when the lead moved once. In the first burst 8 of the 42 machines were saturated and queued their calls for seconds.
+One of them shed all 581,851 missing reads, and another timed out 191 writes. The slowest receipt took 69 s. Between boundaries the three with the most idle CPU saw a p99 of 134 to 147 ms, and the median one about 200. During a boundary most were saturated.
+
+### Independent clients
+
+`8c8fb8b`, 1,008,000 clients on their own TLS connections, 72 edges, two groups, 62 load machines. **It collapsed before the first fault**: 449,000 operations a second in the first 5 s, then 160,000, 83,000 and 50,000.
+I stopped it after 30 s, so it has no checked history. In the first 5 s:
+
+- The load machines used 281 cores, 625 µs per operation, and had only 1 to 2 of their 8 idle. At that cost, 640,000 would have filled them.
+- The host withheld 3.2 cores from one replica, which answered in 1.4 s. An edge's batch averaged 215 ms, although the edges used 58 of their 250 cores.
+- Clients went past the edges. Every server made about 1,050 full handshakes a second, and an aggregator of the first group 890, besides 3,200 datagram key exchanges.
+
+Then a boundary came. The extra connections exhausted the limit of 20,000 descriptors per load process, of which its clients need 16,300, so that calls failed locally with "too many open files".
+The run does not separate these causes, and does not show whether real clients would recover.
+
+### The write ceiling
+
+Two preloads of 10,000,000 new keys, with confirmation, took 135.8 s (five voters, `85dc4c3`) and 134.4 s (eight replicas, `c5e6334`): **74,000 a second**, against 32,000 before and a target of 100,000.
+After the publishers' first requests they ran at 70,000 to 84,000 and at 82,000 to 87,000. Two limits meet there: a replica's apply loop takes 9 to 10 µs per write, and the leader sends 230 to 262 MB/s, all that its tunnel carries.
+
+### Voters or replicas
+
+| Servers | Keys | Result at 640,000 offered |
+| --- | --- | --- |
+| 12 replicas, no edges, no confirmation (the first release, other machines) | 10,000,000 | 630,000 a second, 11,900 per core, p50 35 ms |
+| Five voters, 16 edges (trial 3) | 2,560,000 | About 620,000, 11,100 per core, with nothing to spare for a failure |
+| Five voters, 16 edges (trial 4) | 10,000,000 | Fell behind, with a cache that was too small |
+| Five voters, three replicas, 16 edges | 10,000,000 | 640,000 through six kills, 9,700 per core |
+
+Twelve replicas with confirmation were not run, nor five voters with the final cache.

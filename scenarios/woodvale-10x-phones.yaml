@@ -2,7 +2,7 @@
 # It needs separate machines: see "Separate machines" in docs/performance.md.
 duration: 60s
 validators: 7
-servers: {voters: 5, edges: 72}
+servers: {voters: 5, replicas: 3, edges: 72}
 aggregators: {groups: 2}
 keys:
   count: 10000000

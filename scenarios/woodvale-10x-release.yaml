@@ -2,8 +2,8 @@
 # It needs separate machines: see "Separate machines" in docs/performance.md.
 duration: 170s
 validators: 7
-servers: {voters: 5, edges: 32}
-aggregators: {groups: 2}
+servers: {voters: 5, replicas: 3, edges: 34}
+aggregators: {groups: 3}
 transport: stream
 keys:
   count: 10000000

@@ -2,7 +2,7 @@
 # It needs separate machines: see "Separate machines" in docs/performance.md.
 duration: 120s
 validators: 7
-servers: {voters: 5, edges: 16}
+servers: {voters: 5, replicas: 3, edges: 16}
 aggregators: {groups: 2}
 transport: stream
 keys:
