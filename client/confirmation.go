@@ -98,8 +98,13 @@ type viewQueryKey struct {
 func (c *Client) shareViewAnswers(query *session.ViewQuery) []session.ViewAnswer {
 	queries, key := &c.network.viewQueries, viewQueryKey{query.Cosigners.ConfigurationSequence, query.View.TreeHead, query.FollowsViolation, query.IsRequired}
 	collect, isShared := queries.LoadOrStore(key, sync.OnceValue(func() []session.ViewAnswer {
-		defer time.AfterFunc(sharedViewLifetime, func() { queries.Delete(key) })
-		return c.collectViewAnswers(query)
+		answers := c.collectViewAnswers(query)
+		if len(answers) > query.GetFaultCount() || query.IsComplete(answers) {
+			time.AfterFunc(sharedViewLifetime, func() { queries.Delete(key) })
+		} else {
+			queries.Delete(key) // No honest aggregator may have the view, so its repeat must be sent.
+		}
+		return answers
 	}))
 	if answers := collect.(func() []session.ViewAnswer)(); !isShared || session.AreAllMatched(answers) {
 		return answers

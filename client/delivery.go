@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -17,6 +18,8 @@ const (
 	quorumTimeout = 5 * time.Second
 	// uploadTimeout allows 64 receipts on a slow uplink.
 	uploadTimeout = 3 * time.Second
+	// uploadHedgeDelay leaves most of that to a connection. Datagrams of several fragments may be lost although the query passed.
+	uploadHedgeDelay = uploadTimeout / 3
 )
 
 var (
@@ -89,10 +92,10 @@ func (d *delivery) isOutdated() bool { return d.log.status.Load().GetSequence() 
 func (d *delivery) collectAcknowledgments(ctx context.Context) error {
 	ledger := d.log.network.genesis.Ledger
 	timeout := limitTimeout(ctx, min(session.RelayTimeout, time.Duration(ledger.WindowBlocks)*ledger.BlockInterval()/4), 1.0/3)
-	relayCtx, cancel := context.WithTimeout(ctx, d.log.network.roundTrip.ExtendTimeout(timeout))
+	relayCtx, cancel := context.WithTimeout(ctx, limitTimeout(ctx, d.log.network.extendRelayTimeout(timeout), 1.0/2))
 	defer cancel()
 	var relayed protocol.RelayedAcknowledgments
-	if d.log.callRelay(ctx, timeout, &d.client.affinity, protocol.RouteRelayAttest, d.encoded, &relayed) == nil {
+	if d.log.callRelay(relayCtx, timeout, &d.client.affinity, protocol.RouteRelayAttest, d.encoded, &relayed) == nil {
 		for _, next := range relayed.Acknowledgments {
 			d.log.resolveConfiguration(relayCtx, &d.client.affinity, d.log.status.Load(), next.Acknowledgment.ConfigurationSequence)
 		}
@@ -129,7 +132,7 @@ func (d *delivery) collectFromGroup(ctx context.Context) ([]Acknowledgment, erro
 	defer time.AfterFunc(timeout/2, func() { network.startStatusSample() }).Stop()
 	verifier := *d.Delivery // an attempt may outlast this collection
 	return routing.Call[Acknowledgment]{
-		Nodes: routing.OrderNodes(members, d.client.affinity.Seed), NeededCount: group.Quorum(), RoundTrip: &network.roundTrip, ReplacesSlowNodes: true,
+		Nodes: routing.OrderNodes(members, d.client.affinity.Seed), NeededCount: group.Quorum(), RoundTrip: &network.roundTrip, ReplacesSlowNodes: true, MaxHedgeDelay: timeout / 3,
 		Attempt: func(ctx context.Context, aggregator *routing.Node) (Acknowledgment, error) {
 			return d.requestAcknowledgment(ctx, &verifier, aggregator)
 		},
@@ -162,7 +165,7 @@ func offerReceipts[T any](ctx context.Context, aggregator *routing.Node, uploads
 		return
 	}
 	timeout := time.Duration(len(uploads)) * uploadTimeout
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	ctx, cancel := context.WithTimeout(transport.WithDatagramHedgeDelay(context.WithoutCancel(ctx), uploadHedgeDelay), timeout)
 	defer cancel()
 	retryEnd := time.Now().Add(uploadTimeout)
 	sendRemaining := func(ctx context.Context, _ *routing.Node) (_ struct{}, refusal error) {

@@ -6,15 +6,22 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/routing"
+	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
+
+// extendRelayTimeout allows for a connection that is busy or closed. It adds at most
+// session.RelayTimeout, because the provider can inflate the round trip to make an attestation miss its window.
+func (n *Network) extendRelayTimeout(timeout time.Duration) time.Duration {
+	return min(n.roundTrip.ExtendTimeout(timeout), timeout+session.RelayTimeout)
+}
 
 // callRelay makes one call over the connection that the client already has, and waits for timeout besides the round trips.
 // If it fails, the caller goes to the aggregators itself.
 func (l *auditedLog) callRelay(ctx context.Context, timeout time.Duration, affinity *routing.Affinity, route string, request []byte, response wire.Message) error {
 	if _, isMeasured := l.network.roundTrip.Get(); isMeasured {
-		timeout = l.network.roundTrip.ExtendTimeout(timeout) // the connection may be busy or closed
+		timeout = l.network.extendRelayTimeout(timeout)
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

@@ -40,6 +40,13 @@ type DatagramOptions struct {
 // DatagramNetwork is the latest observation of any endpoint, and the assumption for one that has none. The zero value has no observation.
 type DatagramNetwork struct{ isBlocked, isOpen atomic.Bool }
 
+type hedgeDelayContextKey struct{}
+
+// WithDatagramHedgeDelay returns a context under which a call also uses a connection once its datagrams have been unanswered for delay, or sooner.
+func WithDatagramHedgeDelay(ctx context.Context, delay time.Duration) context.Context {
+	return context.WithValue(ctx, hedgeDelayContextKey{}, delay)
+}
+
 // DialUDP is the usual [DatagramOptions.Dial].
 func DialUDP(ctx context.Context, address string) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "udp", address)
@@ -143,6 +150,9 @@ func (p *datagramPath) exchangeDatagrams(ctx context.Context, request *datagram.
 		exchange.probeAt, exchange.hedgeAt = 0, 0
 	} else if p.options.Network.isOpen.Load() { // Only a firewall at this node would block the path.
 		exchange.probeAt, exchange.hedgeAt = exchange.timeout, exchange.timeout+exchange.getRetransmissionDelay()
+	}
+	if delay, found := ctx.Value(hedgeDelayContextKey{}).(time.Duration); found {
+		exchange.probeAt, exchange.hedgeAt, exchange.openPathHedgeAt = min(exchange.probeAt, delay/2), min(exchange.hedgeAt, delay), min(exchange.openPathHedgeAt, delay)
 	}
 	socket, err := p.options.Dial(ctx, address)
 	if err != nil {

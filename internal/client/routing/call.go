@@ -18,6 +18,8 @@ type Call[T any] struct {
 	RoundTrip *RoundTrip
 	// HedgeDelay, if set, replaces RoundTrip for nodes that are nearby: an attempt is late after it, and its node is marked slow.
 	HedgeDelay time.Duration
+	// MaxHedgeDelay, if set, is the age at which any attempt is late. A call with a fixed timeout needs it, because the provider can inflate RoundTrip.
+	MaxHedgeDelay time.Duration
 	// NeededCount is the number of successes needed, and of nodes started at once (default 1).
 	NeededCount int
 	// Hold is how long a healthy node may hold the request, as in a long poll.
@@ -60,7 +62,7 @@ func (c Call[T]) Run(ctx context.Context) ([]T, error) {
 	r.timeout, _ = ctx.Value(timeoutContextKey{}).(*timeoutContext)
 	r.schedule = schedule{
 		roundTrip: c.RoundTrip, neededCount: max(c.NeededCount, 1), hold: c.Hold, hedgesToAll: c.HedgesToAll, witnessCount: c.WitnessCount, replacesSlowNodes: c.ReplacesSlowNodes,
-		fixedHedgeDelay: c.HedgeDelay, canEndEarly: c.IsSufficient != nil, startedAt: ReadUptime(), slowAt: never,
+		fixedHedgeDelay: c.HedgeDelay, maxHedgeDelay: c.MaxHedgeDelay, canEndEarly: c.IsSufficient != nil, startedAt: ReadUptime(), slowAt: never,
 	}
 	for _, node := range c.Nodes {
 		r.schedule.targets = append(r.schedule.targets, &target{node: node})

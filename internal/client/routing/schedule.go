@@ -46,10 +46,10 @@ func (t *target) recordProgress(byteCount int, now time.Duration) {
 
 // schedule decides when each node of one call is tried.
 type schedule struct {
-	roundTrip                                   *RoundTrip
-	neededCount, witnessCount                   int
-	hold, minHedgeDelay, fixedHedgeDelay        time.Duration
-	hedgesToAll, replacesSlowNodes, canEndEarly bool
+	roundTrip                                           *RoundTrip
+	neededCount, witnessCount                           int
+	hold, minHedgeDelay, maxHedgeDelay, fixedHedgeDelay time.Duration
+	hedgesToAll, replacesSlowNodes, canEndEarly         bool
 
 	targets                                   []*target
 	successCount, refusalCount, overloadCount int
@@ -123,6 +123,9 @@ func (s *schedule) updateLateness(running *target, isInitial bool, now time.Dura
 		delay += (handshakeRoundTrips - 1) * roundTrip
 	}
 	lateAt = delay + min(running.progressAt+getDrainTime(running.byteCount), running.sentAt+time.Duration(running.byteCount)*maxTimePerByte)
+	if s.maxHedgeDelay > 0 { // It also applies to a node that keeps sending bytes.
+		lateAt = min(lateAt, running.sentAt+s.maxHedgeDelay)
+	}
 	silentAt := time.Duration(running.node.answeredAt.Load()) + minHedgeMargin
 	if s.hedgesToAll {
 		lateAt = min(lateAt, s.startedAt+maxHedgeToAllDelay)

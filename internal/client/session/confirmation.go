@@ -50,8 +50,8 @@ type pendingView struct {
 	// isAdopted says that f+1 aggregators, and so an honest one, have the view.
 	isAdopted bool
 	// acceptsSampledStatus says that f+1 aggregators have set IsStatusNormal. So an honest
-	// one is in force and has read the same ledger, and the validators can add little. It is
-	// also set in an overload of the aggregators, which must not spread to the ledger.
+	// one is in force and has read the same ledger, and the validators can add little. It is also set in an overload
+	// of the aggregators, which must not spread to the ledger, but not for a session's first call: the provider can cause one.
 	acceptsSampledStatus bool
 	// remainingRepeats, unless it is 0, makes a view at stepEnded repeat its ViewQuery at queryAt.
 	remainingRepeats uint8
@@ -311,7 +311,7 @@ func (c *Core) FinishViewQuery(now time.Duration, query *ViewQuery, answers []Vi
 	}
 	if view.step == stepAggregators {
 		s.lacksQuorum, view.isAdopted, view.step = !tally.hasQuorum, tally.isAdopted, stepStatus
-		view.acceptsSampledStatus = (tally.isStatusNormal || query.IsOverloaded) && c.log.IsChecked
+		view.acceptsSampledStatus = (tally.isStatusNormal || (query.IsOverloaded && !tally.isAdopted && s.isEstablished(now, false))) && c.log.IsChecked
 		switch {
 		case c.state.Violation != "":
 			c.endView(now, view, nil)

@@ -78,6 +78,32 @@ func TestViewQueryIsRepeatedUntilAnHonestAggregatorAnswers(t *testing.T) {
 	}
 }
 
+func TestOverloadSamplesTheStatusOnlyInAnEstablishedSessionWithoutAnswers(t *testing.T) {
+	for _, test := range []struct {
+		isEstablished bool
+		answerCount   int
+		isSampled     bool
+	}{{true, 0, true}, {true, 1, true}, {true, 2, false}, {false, 0, false}} {
+		h := newHarness(t, manualConfig)
+		if test.isEstablished {
+			h.readKey(session.PolicyWait, "first")
+			h.answerViewQuery(unknownQuorum...)
+			h.answerStatusQuery(session.LogFacts{}, nil)
+			h.advanceClock(5 * time.Second) // The status expires.
+		}
+		h.readKey(session.PolicyWait, "key")
+		query := takeFirst(t, &h.collectRequests().ViewQueries)
+		var answers []session.ViewAnswer
+		for member := range test.answerCount {
+			answers = append(answers, h.verifyAnswer(query, member, protocol.ViewUnknown, func(*protocol.ViewAnswer) {}))
+		}
+		query.IsOverloaded = true
+		h.FinishViewQuery(h.now, query, answers)
+		expectEqual(t, "status is queried", h.collectRequests().QueryStatus, true)
+		expectEqual(t, fmt.Sprintf("status is sampled for %+v", test), h.requests.IsStatusSampled, test.isSampled)
+	}
+}
+
 func TestOverloadedAggregatorsCostOneStatusQueryAtATime(t *testing.T) {
 	h := newHarness(t, manualConfig)
 	for _, isQueried := range []bool{true, false, true} {
@@ -86,7 +112,6 @@ func TestOverloadedAggregatorsCostOneStatusQueryAtATime(t *testing.T) {
 		query.IsOverloaded = true
 		h.FinishViewQuery(h.now, query, nil)
 		if expectEqual(t, "status is queried", h.collectRequests().QueryStatus, isQueried); isQueried {
-			expectEqual(t, "status is sampled", h.requests.IsStatusSampled, true)
 			h.answerStatusQuery(session.LogFacts{}, errTimeout)
 		}
 		expectError(t, call.Err, clienterror.ErrUnconfirmed)
