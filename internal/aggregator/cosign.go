@@ -95,6 +95,14 @@ func (a *aggregator) answerWaiter(waiter *cosignWaiter, state *cosigningState) {
 	}
 }
 
+// isServerKey keeps the pages of a faulty aggregator or validator from displacing those of the servers.
+func (a *aggregator) isServerKey(key protocol.PublicKey) bool {
+	view := a.ledgerView.Load()
+	return view != nil && !key.IsZero() && slices.ContainsFunc(view.final.Configurations, func(configuration protocol.LogConfiguration) bool {
+		return slices.ContainsFunc(configuration.Servers, func(server protocol.Endpoint) bool { return server.PublicKey == key })
+	})
+}
+
 func (a *aggregator) handleCosign(call *inbound.Call) {
 	var request protocol.CosignRequest
 	if err := wire.DecodeShared(call.Request, &request); err != nil {
@@ -103,9 +111,10 @@ func (a *aggregator) handleCosign(call *inbound.Call) {
 	}
 	waiter, limit := cosignWaiter{call, request.MinimumSize, time.Now(), request.Page != nil}, maxCosignWaiters/4
 	if call.IsFromRegisteredNode() {
-		if limit = maxCosignWaiters; request.Page != nil {
-			a.pushPage(request.Start, request.Page)
-		}
+		limit = maxCosignWaiters
+	}
+	if request.Page != nil && a.isServerKey(call.GetRegisteredKey()) {
+		a.pushPage(request.Start, request.Page)
 	} else if request.Page != nil { // Without TLS, or behind a proxy that terminates it, the server is anonymous too.
 		a.log.follower.PushAnonymous(request.Start, request.Page)
 	}

@@ -29,9 +29,11 @@ type DecodedPage struct {
 	leafHashes []protocol.Hash
 	// countSigned waits for the signature check. It returns the number of entries before the first invalid signature.
 	countSigned func() int
+	// hasManyWrites says that the check pays for a goroutine.
+	hasManyWrites bool
 }
 
-// DecodePage decodes the entries of response. If they are many, it starts to check their signatures for log, on every core.
+// DecodePage decodes the entries of response, which is of log.
 func DecodePage(log *protocol.Log, response *protocol.EntriesResponse) *DecodedPage {
 	count := len(response.Entries)
 	decoded := &DecodedPage{EntriesResponse: response, entries: make([]protocol.Entry, count), leafHashes: make([]protocol.Hash, count)}
@@ -51,13 +53,45 @@ func DecodePage(log *protocol.Log, response *protocol.EntriesResponse) *DecodedP
 		}
 		return len(decoded.entries)
 	})
-	if len(writes) >= MinPipelinedWrites {
-		go decoded.countSigned()
-	}
+	decoded.hasManyWrites = len(writes) >= MinPipelinedWrites
 	for offset, encoded := range response.Entries {
 		decoded.leafHashes[offset] = protocol.HashLeaf(encoded)
 	}
 	return decoded
+}
+
+// StartSignatureCheck starts to check the signatures of many writes on every core, before their replay, and returns
+// a function that waits for that. It returns nil unless they are proven to be the entries from start of a checkpoint of log.
+func (p *DecodedPage) StartSignatureCheck(log *protocol.Log, start uint64) (waitForCheck func()) {
+	if !p.hasManyWrites || log.VerifyCheckpoint(p.Checkpoint) != nil {
+		return nil
+	}
+	proven, err := p.Proof.Verify(p.Checkpoint.TreeHead)
+	if err != nil {
+		return nil
+	}
+	nodes := protocol.PartialTree{}
+	nodes.AddProof(proven)
+	if frontier, err := readFrontier(start, nodes.ReadNode); err != nil || p.checkInclusion(frontier, proven) != nil {
+		return nil
+	}
+	go p.countSigned()
+	return func() { p.countSigned() }
+}
+
+// checkInclusion returns an error unless proven shows the entries of p after frontier, which it modifies.
+func (p *DecodedPage) checkInclusion(frontier protocol.Frontier, proven protocol.ProvenRanges) error {
+	start := frontier.Size
+	for offset, encoded := range p.Entries {
+		if len(encoded) > protocol.MaxEntryBytes {
+			return fmt.Errorf("entry %d has %d bytes; the limit is %d", frontier.Size, len(encoded), protocol.MaxEntryBytes)
+		}
+		frontier.Append(p.leafHashes[offset])
+	}
+	if end, _ := proven.PrefixHead(frontier.Size); frontier.Size > 0 && end != frontier.Head() {
+		return fmt.Errorf("entries %d to %d are not under the checkpoint", start, frontier.Size)
+	}
+	return nil
 }
 
 // Trim returns what DecodePage would for suffix, which has the last entries of p, without checking their signatures again.
@@ -66,7 +100,7 @@ func (p *DecodedPage) Trim(log *protocol.Log, suffix *protocol.EntriesResponse) 
 	if len(suffix.Entries) == 0 || p.countSigned() < skippedCount {
 		return DecodePage(log, suffix)
 	}
-	return &DecodedPage{suffix, p.entries[skippedCount:], p.leafHashes[skippedCount:], func() int { return p.countSigned() - skippedCount }}
+	return &DecodedPage{suffix, p.entries[skippedCount:], p.leafHashes[skippedCount:], func() int { return p.countSigned() - skippedCount }, false}
 }
 
 // page is a DecodedPage whose entries are proven to follow the local log.
@@ -98,6 +132,9 @@ func (s *Store) ReplayDecoded(response *DecodedPage, commit Commit) (invalid *pr
 		verified, err := current.verifyPage(response)
 		if err != nil || len(response.Entries) == 0 {
 			return err
+		}
+		if response.hasManyWrites {
+			go response.countSigned()
 		}
 		appender, err := s.newAppender(current, len(response.Entries), commit)
 		if err != nil {
@@ -140,19 +177,13 @@ func (d *dataset) verifyPage(response *DecodedPage) (*page, error) {
 	if err != nil {
 		return nil, err
 	}
-	verified := &page{response, start, protocol.PartialTree{}}
-	for offset, encoded := range response.Entries {
-		if len(encoded) > protocol.MaxEntryBytes {
-			return nil, wrongData(fmt.Errorf("entry %d has %d bytes; the limit is %d", frontier.Size, len(encoded), protocol.MaxEntryBytes))
-		}
-		frontier.Append(verified.leafHashes[offset])
-	}
-	if end, _ := proven.PrefixHead(frontier.Size); frontier.Size > 0 && end != frontier.Head() {
-		return nil, wrongData(fmt.Errorf("entries %d to %d are not under the checkpoint", start, frontier.Size))
+	if err := response.checkInclusion(frontier, proven); err != nil {
+		return nil, wrongData(err)
 	}
 	if local.hasValues && len(response.Values) != len(response.Entries) {
 		return nil, wrongData(fmt.Errorf("response has %d values; expected %d", len(response.Values), len(response.Entries)))
 	}
+	verified := &page{response, start, protocol.PartialTree{}}
 	verified.nodes.AddProof(proven)
 	return verified, nil
 }

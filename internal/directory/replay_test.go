@@ -91,6 +91,27 @@ func TestReplayConvictsForgedSignatureAlone(t *testing.T) {
 	}
 }
 
+func TestOnlyAProvenPageStartsItsSignatureCheck(t *testing.T) {
+	f, writes := newFixture(t, 15), make([]protocol.WriteWithValue, MinPipelinedWrites)
+	start := len(f.entries)
+	for index := range writes {
+		writes[index] = f.makeWrite(strconv.Itoa(index), nil)
+	}
+	f.sequence(writes...)
+	for name, change := range map[string]func(*protocol.EntriesResponse){
+		"nothing":   func(*protocol.EntriesResponse) {},
+		"signature": func(r *protocol.EntriesResponse) { r.Checkpoint.Signature[0] ^= 1 },
+		"proof":     func(r *protocol.EntriesResponse) { r.Proof.Hashes[0][0] ^= 1 },
+		"entry":     func(r *protocol.EntriesResponse) { r.Entries[1] = r.Entries[2] },
+	} {
+		response := signPage(t, f.encodeEntries(), start, len(f.entries))
+		change(response)
+		if isStarted := DecodePage(testLog, response).StartSignatureCheck(testLog, uint64(start)) != nil; isStarted != (name == "nothing") {
+			t.Errorf("after a change of %s, the check has isStarted=%t", name, isStarted)
+		}
+	}
+}
+
 func (f *fixture) checkConviction(t *testing.T, entries []protocol.Bytes, start, index int) {
 	follower := openFollower(t, true)
 	_, err := follower.Replay(signPage(t, entries, 0, start), Commit{})

@@ -15,8 +15,9 @@ import (
 type receivedPage struct {
 	start    uint64
 	response protocol.EntriesResponse
-	// decoded is set once the check of the signatures may have started.
-	decoded *directory.DecodedPage
+	// decoded is set by decodeEntries, and waitForCheck if that has started to check the signatures.
+	decoded      *directory.DecodedPage
+	waitForCheck func()
 	// err is the failure of the request.
 	err error
 	// pushedBytes is the size of a page in a pageQueue.
@@ -28,6 +29,11 @@ func fetchPage(source Source, start uint64) *receivedPage {
 	page.err = source(protocol.RouteEntries, &protocol.EntriesRequest{Start: start}, &page.response)
 	page.response.Values = nil // Padding must not count as throughput.
 	return page
+}
+
+func (p *receivedPage) decodeEntries(log *protocol.Log) {
+	p.decoded = directory.DecodePage(log, &p.response)
+	p.waitForCheck = p.decoded.StartSignatureCheck(log, p.start)
 }
 
 func (p *receivedPage) getEnd() uint64 { return p.start + uint64(len(p.response.Entries)) }
@@ -89,7 +95,7 @@ func (f *Follower) replayBacklog(attempt *Attempt) error {
 	stages.Go(func() {
 		defer close(decoded)
 		for page := range fetched {
-			if page.decoded = directory.DecodePage(f.log, &page.response); !send(decoded, page) {
+			if page.decodeEntries(f.log); !send(decoded, page) {
 				return
 			}
 		}
@@ -106,6 +112,9 @@ func (f *Follower) replayBacklog(attempt *Attempt) error {
 func (f *Follower) replayPage(page *receivedPage) error {
 	if page.err != nil {
 		return page.err
+	}
+	if page.waitForCheck != nil {
+		defer page.waitForCheck() // Otherwise the checks of refused pages would accumulate.
 	}
 	response, invalid, err := f.appendPage(page)
 	f.publishSize()

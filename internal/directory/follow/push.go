@@ -126,7 +126,7 @@ func (f *Follower) replayPushed(ctx context.Context) error {
 			pages = []*receivedPage{joined}
 		}
 		if pages[0].start >= f.store.Size() {
-			pages[0].decoded = directory.DecodePage(f.log, &pages[0].response)
+			pages[0].decodeEntries(f.log)
 		}
 		if !wasIdle || entryCount > directory.MinPipelinedWrites {
 			appends.Go(func() error { return f.appendPushed(pages, end) })
