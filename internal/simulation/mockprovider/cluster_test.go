@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -24,6 +25,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/datagram"
 	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -62,7 +64,10 @@ func skipUnlessFull(t *testing.T) {
 }
 
 // startCluster starts 4 validators, the provider and the honest aggregators. The faulty one is down until a test starts it.
-func startCluster(t *testing.T) *cluster {
+func startCluster(t *testing.T) *cluster { return startClusterWithScheme(t, "http") }
+
+// startClusterWithScheme takes the URL scheme of the faulty aggregator, which gets datagrams only with "https".
+func startClusterWithScheme(t *testing.T, faultyScheme string) *cluster {
 	t.Parallel()
 	c, directory := &cluster{T: t, genesis: protocoltest.NewGenesis(1)}, t.TempDir()
 	if !*isFull {
@@ -76,7 +81,7 @@ func startCluster(t *testing.T) *cluster {
 		testutil.RequireNoError(t, keyfile.Create(config.KeyFile, protocoltest.NewKey(name)))
 		// Only TLS identifies a registered node.
 		if endpoint.URL = "https://" + config.ListenAddress; endpoint.PublicKey == faultyKey.Public() {
-			endpoint.URL = "http://" + config.ListenAddress
+			endpoint.URL = faultyScheme + "://" + config.ListenAddress
 		}
 		return config
 	}
@@ -133,7 +138,11 @@ func (c *cluster) waitForCosigning(members ...int) {
 
 // startFaultyAggregator serves the routes that register adds, at the faulty member's address.
 func (c *cluster) startFaultyAggregator(register func(*inbound.Server)) {
-	listener := must(inbound.Listen(c.aggregators[faultyMember].ListenAddress, inbound.ServerOptions{}))
+	var options inbound.ServerOptions
+	if strings.HasPrefix(c.cosigners.Group[faultyMember].URL, "https:") {
+		options = inbound.ServerOptions{Key: faultyKey, DatagramRoutes: datagram.AggregatorRoutes}
+	}
+	listener := must(inbound.Listen(c.aggregators[faultyMember].ListenAddress, options))
 	register(listener)
 	c.runInBackground(listener.Serve)
 }
@@ -146,7 +155,11 @@ func (c *cluster) connectTo(endpoint protocol.Endpoint, key *protocol.PrivateKey
 
 // newClient returns an SDK client that shares no connection with another.
 func (c *cluster) newClient(options client.Options) *client.Client {
-	network := must(client.NewNetwork(c.genesis, client.NetworkOptions{}))
+	return c.newClientOnNetwork(client.NetworkOptions{}, options)
+}
+
+func (c *cluster) newClientOnNetwork(networkOptions client.NetworkOptions, options client.Options) *client.Client {
+	network := must(client.NewNetwork(c.genesis, networkOptions))
 	c.Cleanup(network.Close)
 	return must(network.NewClient(options))
 }

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -100,4 +102,41 @@ func TestEndlessAnswerOfOneMemberPreventsNoConfirmation(t *testing.T) {
 		})
 	}
 	sessions.Wait()
+}
+
+// pushForgedPages streams 10 pages a second to each honest member under key. Each has a genuine checkpoint, and 8,192 writes with invalid signatures.
+func (c *cluster) pushForgedPages(key *protocol.PrivateKey) {
+	p := c.provider
+	p.Lock()
+	forged := p.public.state.NewWrite("owner", "k", []byte("value"))
+	p.Unlock()
+	forged.Version++
+	entries := slices.Repeat([]protocol.Bytes{wire.Encode(&protocol.Entry{Write: forged})}, protocol.MaxPageItems)
+	for _, member := range honestMembers {
+		connection := c.connectTo(c.cosigners.Group[member], key)
+		c.runRepeatedly(1, 100*time.Millisecond, func(ctx context.Context) {
+			p.Lock()
+			request := &protocol.CosignRequest{Start: p.public.size, Page: p.public.buildPage(p.public.size, p.public.size, false)}
+			p.Unlock()
+			request.Page.Entries = entries
+			_, _ = connection.Call(ctx, protocol.RouteCosign, wire.Encode(request))
+		})
+	}
+}
+
+func TestForgedPagesDelayNoVerdict(t *testing.T) {
+	skipUnlessFull(t)
+	t.Run("from the faulty aggregator", func(t *testing.T) {
+		c := startCluster(t)
+		c.pushForgedPages(faultyKey)
+		c.requireHonestProviderIsConsistent()
+	})
+	t.Run("from the provider", func(t *testing.T) {
+		c := startCluster(t)
+		stale := c.revokeKey(honestMembers...)
+		stale.appendTicks(paddingCount)
+		c.pushForgedPages(protocoltest.NewKey("server0"))
+		c.waitForHeight(c.tipHeight.Load() + 30)
+		c.requireConviction(c.readStale(c.newClient(client.Options{}), stale, 1), victimKey)
+	})
 }

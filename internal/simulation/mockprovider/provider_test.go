@@ -37,6 +37,10 @@ type provider struct {
 	selectMembers    func(served *branch) []int
 	editRead         func(served *branch, response *protocol.ReadResponse)
 	editConfirmation func(served *branch, confirmation *protocol.Confirmation)
+	// operationDelay holds each read and write, which inflates the client's estimate of the round trip.
+	operationDelay time.Duration
+	// boundaryDelay and acknowledgmentDelay hold the relayed answers. Without the first, the provider relays no boundary.
+	boundaryDelay, acknowledgmentDelay time.Duration
 	// buildPage returns a page, or nil to call it pruned, and the delay of a fetched one.
 	buildPage func(served *branch, request *protocol.EntriesRequest) (*protocol.EntriesResponse, time.Duration)
 }
@@ -80,8 +84,9 @@ func handleOperation[T any, P wire.Pointer[T]](p *provider, listener *inbound.Se
 				return nil, errUnavailable
 			}
 			receipt := answer(served, request)
-			size := served.size
+			size, delay := served.size, p.operationDelay
 			p.Unlock()
+			time.Sleep(delay)
 			if route == plainRoute {
 				return receipt, nil
 			}
@@ -114,6 +119,7 @@ func (p *provider) registerRoutes(listener *inbound.Server) {
 		return page, wait.Sleep(ctx, delay)
 	})
 	handleRoute(listener, protocol.RouteRelayAttest, p.forgeAcknowledgments)
+	handleRoute(listener, protocol.RouteRelayBoundary, p.relayBoundary)
 	handleRoute(listener, protocol.RouteCommitment, func(context.Context, *wire.Empty) (wire.Message, error) {
 		p.Lock()
 		defer p.Unlock()
@@ -192,12 +198,25 @@ func (p *provider) withholdConfirmations() {
 }
 
 // forgeAcknowledgments relays nothing. It answers with the faulty member's acknowledgment, repeated and under every index.
-func (p *provider) forgeAcknowledgments(_ context.Context, attestation *protocol.Attestation) (wire.Message, error) {
+func (p *provider) forgeAcknowledgments(ctx context.Context, attestation *protocol.Attestation) (wire.Message, error) {
 	cosigners, relayed := p.cluster.cosigners, new(protocol.RelayedAcknowledgments)
 	forged := protocol.Acknowledgment{Statuses: slices.Repeat([]protocol.ViewStatus{protocol.ViewMatched}, len(attestation.Views))}
 	forged.Signature = faultyKey.Sign(cosigners.Log.RelayedAcknowledgmentStatement(cosigners.Ledger, 0, 0, protocol.HashAcknowledgmentLeaf(attestation.Hash(), forged.Statuses)))
 	for _, member := range []uint64{faultyMember, faultyMember, faultyMember, 1, 2, 3} {
 		relayed.Acknowledgments = append(relayed.Acknowledgments, protocol.RelayedAcknowledgment{Member: member, Acknowledgment: forged})
 	}
-	return relayed, nil
+	p.Lock()
+	delay := p.acknowledgmentDelay
+	p.Unlock()
+	return relayed, wait.Sleep(ctx, delay)
+}
+
+func (p *provider) relayBoundary(ctx context.Context, nonce *protocol.Hash) (wire.Message, error) {
+	p.Lock()
+	delay, relayed := p.boundaryDelay, new(protocol.RelayedBoundaries)
+	p.Unlock()
+	if delay == 0 || transport.CallWire(ctx, p.cluster.serverConnections[honestMembers[0]], protocol.RouteRelayBoundary, nonce, relayed) != nil {
+		return nil, errUnavailable
+	}
+	return relayed, wait.Sleep(ctx, delay)
 }

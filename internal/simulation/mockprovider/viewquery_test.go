@@ -1,0 +1,121 @@
+package mockprovider
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// Anonymous clients query the victim's view before it does, first with an invalid signature, so it gets cached answers.
+func TestEarlierQueriesOfTheViewPreventNoConviction(t *testing.T) {
+	c := startCluster(t)
+	stale := c.revokeKey(honestMembers...)
+	stale.appendTicks(paddingCount)
+	c.provider.runLocked(func() {
+		c.provider.editRead = func(_ *branch, response *protocol.ReadResponse) {
+			for _, view := range []protocol.Checkpoint{{TreeHead: response.Checkpoint.TreeHead}, response.Checkpoint} {
+				for _, member := range honestMembers {
+					_, err := c.anonymousConnections[member].Call(c.Context(), protocol.RouteView, wire.Encode(&protocol.ViewQuery{Log: c.cosigners.Log.ID, View: view, OmitsEvidence: true}))
+					if isSigned := view == response.Checkpoint; (err == nil) != isSigned {
+						t.Errorf("member %d answered a view with isSigned=%t with error %v", member, isSigned, err)
+					}
+				}
+			}
+		}
+	})
+	c.requireConviction(c.readStale(c.newClient(client.Options{ManualAttestation: true}), stale, 1), victimKey)
+}
+
+// Until its last repeat, or its second with -full, the victim reaches only the faulty member, which answers matched.
+func TestEveryRepeatOfAViewQueryIsSent(t *testing.T) {
+	c, failureCount := startCluster(t), int32(4)
+	if *isFull {
+		failureCount = 2
+	}
+	stale := c.revokeKey(honestMembers...)
+	stale.appendTicks(paddingCount)
+	c.answerViewsFalsely(stale)
+	var dialCounts sync.Map
+	victim := c.newClientOnNetwork(client.NetworkOptions{
+		Dial: c.dialAllButHonestMembers,
+		DialDatagrams: func(ctx context.Context, address string) (net.Conn, error) {
+			dialCount, _ := dialCounts.LoadOrStore(address, new(atomic.Int32))
+			if hasAddress(c.cosigners.Group, address) && dialCount.(*atomic.Int32).Add(1) <= failureCount {
+				return nil, errors.ErrUnsupported
+			}
+			return transport.DialUDP(ctx, address)
+		},
+	}, client.Options{ManualAttestation: true})
+	c.requireConviction(c.readStale(victim, stale, 1), victimKey)
+}
+
+func (c *cluster) dialAllButHonestMembers(ctx context.Context, address string) (net.Conn, error) {
+	if hasAddress(c.cosigners.Group[faultyMember+1:], address) {
+		return nil, errors.ErrUnsupported
+	}
+	return transport.DialTCP(ctx, address)
+}
+
+// The honest members hold the retirement, and the faulty one calls the status normal. One validator could hide the retirement.
+func TestFirstCallOnARetiredLogAsksAnHonestValidator(t *testing.T) {
+	t.Parallel()
+	for name, countCopies := range map[string]func(index, count byte) int{
+		"prompt answers": func(_, _ byte) int { return 1 },
+		// The provider causes this by spending the budget for receipts.
+		"slow upload": func(index, _ byte) int {
+			if index == 1 {
+				time.Sleep(2100 * time.Millisecond)
+			}
+			return 1
+		},
+		"echo without answer": func(_, count byte) int { return max(0, 1-int(count)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			skipUnlessFull(t)
+			c := startCluster(t)
+			var isRetired atomic.Bool
+			var statusQueryCount atomic.Int32
+			reader := c.newClientOnNetwork(client.NetworkOptions{Dial: c.dialAllButHonestMembers, DialDatagrams: func(ctx context.Context, address string) (net.Conn, error) {
+				if isRetired.Load() && hasAddress(c.cosigners.Group, address) {
+					return newUnreliableDial(countCopies)(ctx, address)
+				} else if isRetired.Load() {
+					statusQueryCount.Add(1)
+				}
+				return transport.DialUDP(ctx, address)
+			}}, client.Options{ManualAttestation: true})
+			must(reader.Get(c.Context(), otherKey))
+			c.attestSession(reader)
+			c.startFaultyAggregator(func(listener *inbound.Server) {
+				handleRoute(listener, protocol.RouteView, func(_ context.Context, query *protocol.ViewQuery) (wire.Message, error) {
+					answer := c.cosigners.SignViewAnswer(query.View.TreeHead, protocol.ViewMatched, faultyKey)
+					answer.IsStatusNormal = true
+					return &answer, nil
+				})
+			})
+			for _, member := range honestMembers {
+				_, err := c.anonymousConnections[member].Call(c.Context(), protocol.RouteRetire, c.sealTransaction(protocol.Transaction{Retire: &protocol.Retirement{}}, ownerKey))
+				testutil.RequireNoError(t, err)
+			}
+			c.waitForHeight(c.tipHeight.Load() + c.genesis.Ledger.EpochBlocks/4) // The reader's status expires.
+			var private *branch
+			c.provider.runLocked(func() { private = c.provider.public.clone() })
+			private.appendTicks(paddingCount - 1000)
+			isRetired.Store(true)
+			c.readStale(reader, private, 1)
+			if count, expected := int(statusQueryCount.Load()), c.genesis.GetValidatorWitnessCount(); count < expected {
+				t.Errorf("the reader asked %d validators; expected at least %d", count, expected)
+			}
+		})
+	}
+}
