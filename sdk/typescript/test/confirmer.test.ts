@@ -24,6 +24,16 @@ test("a provider that stalls cannot keep a stream of views from the aggregators 
     ]);
   }));
 
+test("a view query that no aggregator answers is repeated four times", (context) =>
+  runInVirtualTime(context, async () => {
+    let queryCount = 0;
+    const { confirmer } = assembleClient((request) => ((queryCount += Number(request.url.endsWith("/v1/view"))), waitForAbort(request)));
+    const checkpoint = { size: 1, root: "01".repeat(32), signature: "02".repeat(64) };
+    confirmer.addView({ log: log.id, checkpoint, receipts: [], onEnd: () => undefined, isAwaited: true }, []);
+    await sleep(60_000);
+    assert.equal(queryCount, 5 * getElement(genesis.log.aggregatorGroups, 0).length);
+  }));
+
 test("one aggregator cannot end a view query without a confirmation", () => {
   const cosigners = { group: getElement(genesis.log.aggregatorGroups, 0), quorum: 3 };
   const classifyAnswers = (...answers: Partial<VerifiedAnswer>[]) => {

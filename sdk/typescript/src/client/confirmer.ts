@@ -19,6 +19,8 @@ const PROVIDER_DELAY_MS = 400;
 const VIEW_QUERY_DELAY_MS = 1150;
 const MAX_JITTER_MS = 200;
 const VIEW_QUERY_INTERVAL_MS = 100;
+/** The delays before each repetition of a query that has reached no honest aggregator. */
+const REPEAT_DELAYS_MS = [500, 1000, 2000, 4000];
 /** The number of receipts at which the client asks the provider without a delay. */
 const URGENT_RECEIPT_COUNT = 256;
 /** 3.75 s of a 30 s epoch: how long the result of a status query is reused. */
@@ -40,6 +42,8 @@ export interface PendingView {
   isAwaited: boolean;
   /** A call under the policy "require" waits for it. */
   isRequired?: boolean;
+  /** A later view stands for it. */
+  isReplaced?: boolean;
   error?: TallyrodError | undefined;
 }
 
@@ -93,6 +97,7 @@ export class Confirmer {
   ): PendingView {
     const startAt = performance.now() + Math.random() * MAX_JITTER_MS;
     const replaced = this.#extendViews(view.checkpoint, prefixes).filter(({ step }) => step === "ended" || step === "idle");
+    for (const earlier of replaced) earlier.isReplaced = true;
     const idle = replaced.filter(({ step }) => step === "idle");
     const receipts = [...replaced, view].flatMap((source) => source.receipts);
     const added: PendingView = {
@@ -178,6 +183,7 @@ export class Confirmer {
     if (summary.isConfirmed) this.confirmViews(view.checkpoint);
     if (view.step === "confirmed") return;
     this.lacksQuorum = !summary.hasQuorum;
+    if (!summary.isAdopted) runDetached(this.#repeatQuery(view));
     if (hasViolation) return this.#endView(view, "ended");
 
     const statusError = await this.#reuseStatus()
@@ -193,6 +199,19 @@ export class Confirmer {
       error = new UnconfirmedError("unverified", "the latest verdict of the log is unverified");
     }
     this.#endView(view, "ended", error);
+  }
+
+  /** Keeps a short overload or loss of signal from delaying a conviction until the attestation. No call waits for it. */
+  async #repeatQuery(view: PendingView): Promise<void> {
+    const { network } = this.context;
+    const receipts = view.receipts.map(({ observation }) => observation);
+    for (const delayMs of REPEAT_DELAYS_MS) {
+      await network.scope.sleep(delayMs);
+      if (view.step === "confirmed" || view.isReplaced || view.log !== network.log.id) return;
+      const summary = await queryAggregators(network, network.getCosigners(), view.checkpoint, receipts);
+      if (summary.hasEvidence) this.#recordViolation(view, summary);
+      if (summary.isAdopted || summary.isConfirmed) return;
+    }
   }
 
   #recordViolation({ log, checkpoint }: PendingView, { isConflicting }: AnswerSummary): void {
