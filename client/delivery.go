@@ -69,10 +69,6 @@ func (d *delivery) run(ctx context.Context) (err error) {
 	case d.IsObsolete:
 		return errLogDropped
 	}
-	// The ledger takes a thousandth of what overloaded aggregators do, and their overload must not spread to it.
-	if errors.Is(quorumErr, context.DeadlineExceeded) && network.countReachable(d.GetGroup()) >= d.GetGroup().Quorum() {
-		return fmt.Errorf("no aggregator quorum (%w)", quorumErr)
-	}
 	if err := d.postToLedger(ctx); err != nil {
 		return fmt.Errorf("no aggregator quorum (%w), and the ledger did not accept the attestation (%w)", quorumErr, err)
 	}
