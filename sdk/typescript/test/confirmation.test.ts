@@ -253,7 +253,7 @@ test("with two paused aggregators, only a view query under require lasts until i
     const signature = bytesToHex(await signer.sign(statement));
     assert.ok(await verifySignature(signer.publicKey, statement, signature)); // A cached result takes no virtual time.
     const answer = { configurationSequence: 0, status: "matched", signature, confirmation: undefined, evidence: undefined } as const;
-    answers.set(`${getElement(group, member).url}/v1/view`, encode(ViewAnswer, answer));
+    answers.set(`${getElement(group, member).url}/v1/view`, encode(ViewAnswer, { ...answer, isStatusNormal: true }));
   }
   await runInVirtualTime(context, async () => {
     const measureQuery = async (isRequired: boolean) => {
