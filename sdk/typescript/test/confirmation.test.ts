@@ -267,6 +267,21 @@ test("with two paused aggregators, only a view query under require lasts until i
   });
 });
 
+test("an inflated round trip extends the waits for the relay and for a silent aggregator only within their bounds", (context) =>
+  runInVirtualTime(context, async () => {
+    const startedAt = Date.now();
+    const requestTimes: number[] = [];
+    const transport = interceptRequests((request) => {
+      requestTimes.push(Date.now() - startedAt);
+      return waitForAbort(request);
+    });
+    const network = new Network(genesis, new Nodes(transport, {}), new Scope());
+    network.nodes.roundTrip.addSample(2000);
+    await assert.rejects(network.callRelay(network.scope, "/v1/relay/attest", new Uint8Array(), 1000));
+    await queryAggregators(network, network.getCosigners(), { size: 1, root: "01".repeat(32), signature: "02".repeat(64) }, []);
+    assert.deepEqual(requestTimes.slice(0, 5), [0, 2000, 3500, 3500, 3500]);
+  }));
+
 test("a genesis file that differs only in start_time is named as the cause", async (context) => {
   const otherGenesis = parseGenesis({ ...(JSON.parse(devnet.genesisText) as object), start_time: "2020-01-01T00:00:00Z" });
   const write = await (await openTestClient(context, devnet)).put("demo/genesis", "x");

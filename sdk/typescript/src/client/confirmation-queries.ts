@@ -14,6 +14,8 @@ import type { Network } from "./network.js";
 
 const PROVIDER_TIMEOUT_MS = 1500;
 const VIEW_QUERY_TIMEOUT_MS = 2000;
+/** Keeps a conviction within 10 s if the first aggregator is silent. */
+const MAX_VIEW_HEDGE_DELAY_MS = 1500;
 
 /** The verified content of one aggregator's answer. Invalid cosignatures and evidence count as absent. */
 export interface VerifiedAnswer {
@@ -108,6 +110,7 @@ export function queryAggregators(
     network.nodes.callMany(scope, {
       endpoints: network.nodes.orderEndpoints(cosigners.group),
       hedgesToAll: true,
+      maxHedgeDelayMs: MAX_VIEW_HEDGE_DELAY_MS,
       route: "/v1/view",
       request: buildRequest([]),
       parse,

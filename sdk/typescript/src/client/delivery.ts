@@ -124,6 +124,7 @@ export class Delivery {
     const call = {
       endpoints: nodes.orderEndpoints(group),
       neededCount: quorum,
+      maxHedgeDelayMs: QUORUM_TIMEOUT_MS / 3,
       route: "/v1/attest",
       request: encode(Attestation, this.#attestation),
       parse: (response: Uint8Array, aggregator: Endpoint) => this.#parseAcknowledgment(response, aggregator, knownSequence),

@@ -253,7 +253,8 @@ export class Network {
   callRelay(parent: Scope, route: string, request: Uint8Array<ArrayBuffer>, timeoutMs: number): Promise<Uint8Array> {
     const { nodes } = this;
     return parent.run((scope) => nodes.callNode(scope, nodes.getCurrentServer(this.provider), route, request), {
-      timeoutMs: nodes.roundTrip.extendTimeout(timeoutMs),
+      // The provider could otherwise inflate the round trip until an attestation misses its window.
+      timeoutMs: Math.min(nodes.roundTrip.extendTimeout(timeoutMs), timeoutMs + RELAY_TIMEOUT_MS),
     });
   }
 

@@ -40,6 +40,8 @@ export interface CallPlan<T> {
   holdMs?: number;
   /** Starts all remaining nodes instead of one more, even if the first answers other calls or keeps sending bytes. */
   hedgesToAll?: boolean;
+  /** The age at which any attempt is late. A call with a deadline needs it, because the provider can inflate the round trip. */
+  maxHedgeDelayMs?: number;
   /** Selects the errors after which a node is not tried again (default: refusals). */
   isFinal?: (error: unknown) => boolean;
 }
@@ -158,7 +160,8 @@ export class HedgedCall<T> {
   /** Returns when `target` is late, and marks it if that time has come. */
   #updateLateness(target: Target, now: number): number {
     const silentAt = this.plan.getHealth(target.endpoint).answeredAt + MIN_HEDGE_MARGIN_MS;
-    const lateAt = this.plan.hedgesToAll ? target.dueAt : Math.max(target.dueAt, Math.min(silentAt, target.startedAt + MAX_BUSY_WAIT_MS));
+    const dueAt = this.plan.hedgesToAll ? target.dueAt : Math.max(target.dueAt, Math.min(silentAt, target.startedAt + MAX_BUSY_WAIT_MS));
+    const lateAt = Math.min(dueAt, target.startedAt + (this.plan.maxHedgeDelayMs ?? Infinity));
     if (now >= lateAt) target.state = "late";
     if (now >= Math.max(lateAt, silentAt)) this.plan.onSilence(target.endpoint);
     return lateAt;
