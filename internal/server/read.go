@@ -27,6 +27,8 @@ const (
 	readsPerPrefetch = 64
 	// bufferStepBytes is the unit in which a response buffer counts against maxResponseBytes.
 	bufferStepBytes = 64 << 10
+	// maxPooledBufferBytes covers a worker's responses in one tick of an overloaded replica.
+	maxPooledBufferBytes = 16 << 20
 )
 
 // readCall is an admitted read. Applying its batch sets one of the last three fields.
@@ -67,7 +69,7 @@ var bufferPool = sync.Pool{New: func() any { return &responseBuffer{answer: new(
 
 func (r *replica) releaseBuffer(buffer *responseBuffer) {
 	r.responseBytes.Add(-buffer.reservedBytes)
-	if buffer.data, buffer.deferredBytes, buffer.reservedBytes = buffer.data[:0], 0, 0; cap(buffer.data) <= 64*bufferStepBytes {
+	if buffer.data, buffer.deferredBytes, buffer.reservedBytes = buffer.data[:0], 0, 0; cap(buffer.data) <= maxPooledBufferBytes {
 		bufferPool.Put(buffer)
 	}
 }
