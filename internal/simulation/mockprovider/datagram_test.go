@@ -29,9 +29,13 @@ func (s unreliableSocket) Write(encoded []byte) (byteCount int, err error) {
 	return len(encoded), err
 }
 
-func newUnreliableDial(countCopies func(index, count byte) int) transport.DialFunc {
+// newUnreliableDial affects only the datagrams to aggregators.
+func (c *cluster) newUnreliableDial(countCopies func(index, count byte) int) transport.DialFunc {
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		socket, err := transport.DialUDP(ctx, address)
+		if !hasAddress(c.cosigners.Group, address) {
+			return socket, err
+		}
 		return unreliableSocket{socket, countCopies}, err
 	}
 }
@@ -51,7 +55,7 @@ func TestUnreliableDatagramsPreventNoConviction(t *testing.T) {
 			c := startCluster(t)
 			stale := c.revokeKey(honestMembers...)
 			stale.appendTicks(paddingCount - 1000)
-			victim := c.newClientOnNetwork(client.NetworkOptions{DialDatagrams: newUnreliableDial(countCopies)}, client.Options{ManualAttestation: true})
+			victim := c.newClientOnNetwork(client.NetworkOptions{DialDatagrams: c.newUnreliableDial(countCopies)}, client.Options{ManualAttestation: true})
 			c.requireConviction(c.readStale(victim, stale, 1), victimKey)
 		})
 	}

@@ -140,3 +140,40 @@ func TestForgedPagesDelayNoVerdict(t *testing.T) {
 		c.requireConviction(c.readStale(c.newClient(client.Options{}), stale, 1), victimKey)
 	})
 }
+
+// The faulty member answers its peers first: with cosignatures of other heads, and with acknowledgment trees that are malformed or name a late epoch.
+func TestFaultyPeerSpoilsNoAnswerOfAnHonestMember(t *testing.T) {
+	c := startCluster(t)
+	c.startFaultyAggregator(func(listener *inbound.Server) {
+		handleRoute(listener, protocol.RouteCosign, func(_ context.Context, request *protocol.CosignRequest) (wire.Message, error) {
+			return &protocol.CosignResponse{Cosignature: new(c.cosigners.Cosign(c.fabricateView(request.MinimumSize).TreeHead, faultyMember, faultyKey))}, nil
+		})
+		handleRoute(listener, protocol.RouteAttestBatch, func(_ context.Context, batch *protocol.AttestationBatch) (wire.Message, error) {
+			late := protocol.AcknowledgmentTree{Epoch: 1000, Leaves: []protocol.AcknowledgedAttestation{{Statuses: []protocol.ViewStatus{protocol.ViewMatched}}}}
+			c.cosigners.Log.SignAcknowledgmentTree(c.cosigners.Ledger, &late, []protocol.Hash{batch.Attestations[0].Hash()}, faultyKey)
+			return &protocol.AcknowledgmentBatch{Trees: []protocol.AcknowledgmentTree{{}, late, late, {Leaves: []protocol.AcknowledgedAttestation{{Index: wire.MaxUint}}}}}, nil
+		})
+	})
+	var view protocol.Checkpoint
+	c.provider.runLocked(func() { view = c.provider.public.signCheckpoint(c.provider.public.size) })
+	connection := c.anonymousConnections[honestMembers[0]]
+	c.waitUntil("2f+1 relayed acknowledgments of a current epoch", func() bool {
+		attestation, relayed := c.newAttestation(protocol.GenerateKey(), view), new(protocol.RelayedAcknowledgments)
+		err := transport.CallWire(c.Context(), connection, protocol.RouteRelayAttest, attestation, relayed)
+		return err == nil && len(slices.DeleteFunc(relayed.Acknowledgments, func(next protocol.RelayedAcknowledgment) bool {
+			return next.Acknowledgment.Epoch == 1000 || c.cosigners.Log.VerifyRelayedAcknowledgment(c.cosigners.Ledger, c.cosigners.Group, attestation, &next) != nil
+		})) == c.cosigners.Group.Quorum()
+	})
+	c.waitUntil("a confirmation in one view answer", func() bool {
+		var answer protocol.ViewAnswer
+		c.provider.runLocked(func() { view = c.provider.public.observeKey(otherKey).Checkpoint })
+		if transport.CallWire(c.Context(), connection, protocol.RouteView, &protocol.ViewQuery{Log: c.cosigners.Log.ID, View: view}, &answer) != nil || answer.Confirmation == nil {
+			return false
+		}
+		members, err := c.cosigners.VerifyDetachedConfirmation(view.TreeHead, answer.Confirmation)
+		if err != nil {
+			t.Errorf("an honest member sent an invalid confirmation: %v", err)
+		}
+		return c.cosigners.IsQuorum(members)
+	})
+}

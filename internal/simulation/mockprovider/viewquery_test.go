@@ -3,6 +3,7 @@ package mockprovider
 import (
 	"context"
 	"errors"
+	"math/bits"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -88,7 +89,7 @@ func TestFirstCallOnARetiredLogAsksAnHonestValidator(t *testing.T) {
 			var statusQueryCount atomic.Int32
 			reader := c.newClientOnNetwork(client.NetworkOptions{Dial: c.dialAllButHonestMembers, DialDatagrams: func(ctx context.Context, address string) (net.Conn, error) {
 				if isRetired.Load() && hasAddress(c.cosigners.Group, address) {
-					return newUnreliableDial(countCopies)(ctx, address)
+					return c.newUnreliableDial(countCopies)(ctx, address)
 				} else if isRetired.Load() {
 					statusQueryCount.Add(1)
 				}
@@ -118,4 +119,65 @@ func TestFirstCallOnARetiredLogAsksAnHonestValidator(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The faulty member answers first, with evidence that no other node has. The victim then asks only f further members.
+func TestPrivateEvidencePreventsNoConviction(t *testing.T) {
+	c := startCluster(t)
+	stale := c.revokeKey(honestMembers...)
+	stale.appendTicks(paddingCount)
+	var hasAnswered atomic.Bool
+	c.startFaultyAggregator(func(listener *inbound.Server) {
+		handleRoute(listener, protocol.RouteView, func(_ context.Context, query *protocol.ViewQuery) (wire.Message, error) {
+			answer := c.cosigners.SignViewAnswer(query.View.TreeHead, protocol.ViewMatched, faultyKey)
+			answer.Evidence = &protocol.Evidence{Equivocation: &protocol.Equivocation{Smaller: c.fabricateView(1), Larger: c.fabricateView(1)}}
+			hasAnswered.Store(true)
+			return &answer, nil
+		})
+	})
+	victim := c.newClientOnNetwork(client.NetworkOptions{Dial: c.dialAllButHonestMembers, DialDatagrams: func(ctx context.Context, address string) (net.Conn, error) {
+		if hasAddress(c.cosigners.Group, address) && !hasAnswered.Load() {
+			return nil, errors.ErrUnsupported
+		}
+		return transport.DialUDP(ctx, address)
+	}}, client.Options{ManualAttestation: true})
+	c.requireConviction(c.readStale(victim, stale, 1), victimKey)
+}
+
+// Each round is 18,000 queries for one view that waits for the replay. The provider also queries the victim's view first.
+func TestFullQueueOfJoinedQueriesDelaysNoConviction(t *testing.T) {
+	skipUnlessFull(t)
+	c := startCluster(t)
+	stale := c.revokeKey(honestMembers...)
+	stale.appendTicks(1000)
+	encodeQuery := func(view protocol.Checkpoint) []byte {
+		return wire.Encode(&protocol.ViewQuery{Log: c.cosigners.Log.ID, View: view})
+	}
+	c.provider.refuseProbes()
+	var fullMembers atomic.Uint32
+	var roundCount atomic.Uint64 // Two views of one size would convict.
+	for _, member := range honestMembers {
+		c.runRepeatedly(1, 0, func(ctx context.Context) {
+			query, calls := encodeQuery(c.fabricateView(2000+roundCount.Add(1))), make([]transport.PendingCall, 18_000)
+			for index := range calls {
+				calls[index] = c.anonymousConnections[member].Start(ctx, protocol.RouteView, query)
+			}
+			for index := range calls {
+				if _, err := calls[index].Finish(ctx); protocol.HasCode(err, protocol.CodeOverloaded) {
+					fullMembers.Or(1 << member)
+				}
+			}
+		})
+	}
+	c.waitUntil("status 429 from each honest member", func() bool { return bits.OnesCount32(fullMembers.Load()) == len(honestMembers) })
+	c.provider.runLocked(func() {
+		c.provider.editRead = func(_ *branch, response *protocol.ReadResponse) {
+			for _, member := range honestMembers {
+				go func() {
+					_, _ = c.serverConnections[member].Call(c.Context(), protocol.RouteView, encodeQuery(response.Checkpoint))
+				}()
+			}
+		}
+	})
+	c.requireConviction(c.readStale(c.newClient(client.Options{ManualAttestation: true}), stale, 1), victimKey)
 }
