@@ -61,3 +61,44 @@ So the old assumption that aggregators keep up with the server is reduced to a s
 A padded branch is not convicted if the provider withholds the contradicting write, spends the receipt budget until the victim leaves, and refuses probes. A larger budget would gain nothing.
 A withheld write is unconfirmed, so the provider can also receipt it at a higher index on a third branch. The two receipts then fit one valid log, and no evidence exists.
 The `unverified` cases of the mock do that. A confirmed write is in the aggregators' log, where a receipt that misses it is exempt from the budget.
+
+## Datagrams, shared queries and relays
+
+Another model that wrote none of the product extended the mock to the rules added since `69fbf9a`. It read the documents first, but it read the code before it wrote the cases, and most findings came from there.
+Figures are single runs with `-full`.
+
+### First pass
+
+| Behaviour | Before | Change |
+| --- | --- | --- |
+| The view query passes, but the later fragments of its receipts are lost | `unverified`. The HTTPS hedge was due after 3 s, which is also the upload's timeout | An upload hedges after 1 s: convicted in 7.4 s |
+| Two view queries reach only the faulty member, which answers `matched` | Convicted in 13.9 s. The process kept the failed result for 1.5 s and answered the repeats from it | Only a result with an honest member's answer is kept: 7.9 s |
+| The honest members hold a retirement, and the view query takes 2 s | A session's first call asked one validator, even after three answers without `is_status_normal` | An overload permits that only in an established session with at most f answers |
+| Reads take 2 s, which inflates the round trip. The relay and the faulty member are silent | 0 of 8 attestations were accepted within the window. The relay got 7 s, and the hedge to the spare member was due at the timeout of 5 s | The relay gets at most 2 s, and the hedge is due after 1.7 s: 8 of 8 |
+| The same, and `Close` has a deadline of 3 s | The relay took all of it | It gets half |
+| The same in the TypeScript SDK, in virtual time | Its formulas gave the relay 7 s, and the first member of a view query over 7 s | 2 s and 1.5 s; its attestations hedge like Go's, without a test |
+| Each member gets 10 pushed pages a second, with a genuine checkpoint and 8,192 forged writes | Their signatures were checked on every core before the proof: 81 s of CPU in the test, and a conviction in 8.1 s | Only proven pages are checked, and only servers push unverified ones: 19 s and 6.5 s |
+
+Four of these have one cause: a delay that grows with a value the provider controls, or that was raised against overload, inside a timeout that stayed fixed. The simulator models those drivers, so it could not see them.
+I expected the forged pages to exhaust the memory, because nothing waited for their checks. At this rate the process used 296 MB instead of 132.
+
+The sample during an overload protects the validators. It stays for established sessions, because G9 is about a session's first call. I did not measure the validators' load after the change.
+Dating a relayed boundary from its request would remove the provider's remaining 2 s there, but lets it make clients attest too early. The waits can still add up to more than the window if the faulty member is also the client's relay.
+The view query has then already put the view into the operation's epoch.
+
+### Second pass
+
+It found no defect in the code.
+
+| Behaviour | Result |
+| --- | --- |
+| Each datagram five times | Convicted in 6.2 s |
+| Aggregators echo probes and get no other datagram | 9.7 s, with little margin. It was 10.9 s with the validators in that state too, which falls under the documented exception for saturation |
+| The victim's view is queried first, with an invalid and a valid signature, so `unknown` is cached | 6.4 s |
+| The queue of joined queries is full | 6.5 s |
+| The faulty member answers first, with evidence that only it has | 6.1 s |
+| It gives its peers cosignatures of other heads, and malformed or late acknowledgment trees | One honest member still returns a confirmation and a quorum of acknowledgments |
+| It gives the server's core late, invalid cosignatures and false progress | No invalid confirmation; two honest members set the pace |
+
+The last row corrects a claim of the manual: with a lying member the server does not wait for the slowest honest one, whose `ok` the verdict needs. That follows from the rule, and was not run on a devnet.
+The mock replaces the server, so values stored by reference were only read: a value is pinned only after its hash, signer and version are checked.

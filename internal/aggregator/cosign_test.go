@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -120,4 +121,16 @@ func TestRelayedAnswersAreSigned(t *testing.T) {
 	}
 	c.requireNoError(c.getCosigners().VerifyBoundaries(nonce, boundaries))
 	c.requireNoError(c.callAggregator(0, protocol.RouteAttestBatch, new(protocol.AttestationBatch), new(protocol.AcknowledgmentBatch)))
+}
+
+func TestOnlyServersPushUnverifiedPages(t *testing.T) {
+	a, genesis := new(aggregator), protocoltest.NewGenesis(1)
+	a.ledgerView.Store(&ledgerView{final: &contract.LogState{Configurations: []protocol.LogConfiguration{genesis.Log}}})
+	for role, endpoint := range map[string]protocol.Endpoint{
+		"server": genesis.Log.Servers[1], "aggregator": genesis.Log.AggregatorGroups[0][0], "validator": genesis.Validators[0], "anonymous": {},
+	} {
+		if isServer := a.isServerKey(endpoint.PublicKey); isServer != (role == "server") {
+			t.Errorf("isServerKey is %t for role %s", isServer, role)
+		}
+	}
 }

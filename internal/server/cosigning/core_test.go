@@ -186,6 +186,31 @@ func TestOneFaultyAggregatorDelaysAndSpoilsNothing(t *testing.T) {
 	}
 }
 
+// The late cosignatures of member 0 are on confirmed sizes, so they are stored unverified. Member 1 then lags behind them.
+func TestLyingMemberNeitherJoinsAQuorumNorOutpacesTwoHonestOnes(t *testing.T) {
+	s := newTestSystem(t)
+	s.faults[0] = func(answer *protocol.CosignResponse) time.Duration {
+		answer.ReplayedSize, answer.ValuesSize, answer.Cosignature.Signature = 1<<40, 1<<40, protocol.Signature{}
+		return 2 * roundTrip
+	}
+	s.runFor(200 * time.Millisecond)
+	s.faults[1] = func(*protocol.CosignResponse) time.Duration { return 5 * roundTrip }
+	if result := s.runFor(500 * time.Millisecond); result.confirmedCount == 0 || result.unconfirmedCount > 0 {
+		t.Errorf("outcome is %+v; expected only valid confirmations", result)
+	}
+	stalledSize := s.log.Size()
+	for _, member := range []int{1, 2} {
+		s.faults[member] = func(answer *protocol.CosignResponse) time.Duration {
+			*answer = protocol.CosignResponse{ReplayedSize: stalledSize, ValuesSize: stalledSize}
+			return roundTrip
+		}
+	}
+	s.runFor(time.Second)
+	if status := s.leader.GetStatus(); status.ReplayedSize != stalledSize || status.ValuesSize != stalledSize || status.IsUnreachable {
+		t.Errorf("status is %+v; expected the writes to be paced by size %d", status, stalledSize)
+	}
+}
+
 func TestNothingIsHeldWithoutAQuorum(t *testing.T) {
 	s := newTestSystem(t)
 	s.runFor(100 * time.Millisecond)
