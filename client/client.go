@@ -140,6 +140,7 @@ func (c *Client) closeSession(ctx context.Context) error {
 
 	_, err := c.sealAndDeliver(ctx)
 	c.Abandon()
+	c.waitForNotifier(ctx)
 	if err = cmp.Or(err, c.closeJournal()); c.release != nil {
 		err = errors.Join(err, c.release())
 	}

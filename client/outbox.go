@@ -1,6 +1,9 @@
 package client
 
 import (
+	"context"
+	"time"
+
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
 	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -15,6 +18,8 @@ type outboxDriver struct {
 	events                   []WriteStatus
 	changed                  chan struct{}
 	isNotifying, isResending bool
+	// notifierDone is not nil while runNotifier runs, and is closed at its end.
+	notifierDone chan struct{}
 	// isResendAllowed overrides Options.ManualResend.
 	isResendAllowed bool
 }
@@ -90,17 +95,55 @@ func (c *Client) commitOutbox() error {
 	err := c.persist()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for o := c.outbox; len(o.events) > 0 && !o.isNotifying; {
-		events := o.events
-		o.events, o.isNotifying = nil, true
-		c.mutex.Unlock()
-		for _, event := range events {
-			c.options.OnWriteState(event)
+	if o := c.outbox; len(o.events) > 0 && !o.isNotifying {
+		// Concurrent calls can add events without end, so this caller reports only those so far.
+		if c.reportEvents(); o.isNotifying {
+			o.notifierDone = make(chan struct{})
+			go c.runNotifier()
 		}
-		c.mutex.Lock()
-		o.isNotifying = false
 	}
 	return err
+}
+
+// reportEvents releases the mutex while it calls OnWriteState. isNotifying stays set if further events have arrived.
+func (c *Client) reportEvents() {
+	o := c.outbox
+	events := o.events
+	o.events, o.isNotifying = nil, true
+	c.mutex.Unlock()
+	for _, event := range events {
+		c.options.OnWriteState(event)
+	}
+	c.mutex.Lock()
+	o.isNotifying = len(o.events) > 0
+}
+
+// runNotifier reports events until none is left. It takes the mutex.
+func (c *Client) runNotifier() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.outbox.isNotifying {
+		c.reportEvents()
+	}
+	close(c.outbox.notifierDone)
+	c.outbox.notifierDone = nil
+}
+
+// waitForNotifier returns when runNotifier or ctx has ended, or after DefaultTimeout. It takes the mutex.
+func (c *Client) waitForNotifier(ctx context.Context) {
+	var done <-chan struct{}
+	c.mutex.Lock()
+	if c.outbox != nil {
+		done = c.outbox.notifierDone
+	}
+	if c.mutex.Unlock(); done == nil {
+		return
+	}
+	select {
+	case <-done:
+	case <-ctx.Done():
+	case <-time.After(DefaultTimeout):
+	}
 }
 
 // loadWrites runs before the client is shared, so it needs no mutex.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
@@ -276,4 +277,32 @@ func TestPublisherLifecycle(t *testing.T) {
 	must(owner.RotatePublisher(f.ctx, "bob", second.Public()))
 	expectError(t, getError(bob.Put(f.ctx, "bob/key", nil)), client.ErrUnauthorized)
 	expectEqual(t, "outbox length", len(bob.ListWrites()), 2)
+}
+
+func TestWriteDoesNotWaitForTheNotificationsOfLaterWrites(t *testing.T) {
+	f := newFixture(t)
+	var c *client.Client
+	var receiptedKeys []string
+	closing := make(chan struct{})
+	c = f.newClient(client.Options{OnWriteState: func(status client.WriteStatus) {
+		if status.State != client.WriteReceipted {
+			return
+		}
+		if status.Key == "alice/first" { // Another write completes during this notification.
+			if _, err := c.Put(f.ctx, "alice/second", nil); err != nil {
+				t.Error(err)
+			}
+		} else {
+			select {
+			case <-closing:
+			case <-time.After(client.DefaultTimeout):
+				t.Error("the first Put did not return during the notification of the second")
+			}
+		}
+		receiptedKeys = append(receiptedKeys, status.Key)
+	}})
+	f.put(c, "alice/first", "value")
+	close(closing)
+	expectError(t, c.Close(f.ctx), nil)
+	expectEqual(t, "keys reported before Close returned", fmt.Sprint(receiptedKeys), "[alice/first alice/second]")
 }
