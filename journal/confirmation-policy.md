@@ -1,13 +1,12 @@
 # The default confirmation policy
 
 **Decision.** `wait` is the default. The rule was: `wait` if it meets its target of 40 ms at p99 with any one aggregator dead or slow, and otherwise `background`.
-At 1,600 operations/s it met the target with one aggregator paused and with one killed. At full load with all four it was at the target: reads 37.6 ms, writes **41.2 ms**.
-Full load with a dead or slow aggregator was not measured for this decision. One later run at full load with a dead aggregator missed the target, with **77.6 ms** for reads and **74.7 ms** for writes, so the default rests on the next paragraph and not on that rule alone.
-A second such run, at `640a847` and with the generator's pool attesting at the boundary, met it: 34.5 and 37.8 ms.
-[docs/performance.md](../docs/performance.md) has the current figures.
+At Woodvale's full load with the SDK's own attestation schedule, reads and writes had a p99 of 30.4 and 35.9 ms with one aggregator dead throughout (`916c4ec`),
+and 37.0 and **43.3** ms with one paused for 8 s and then one killed. With all four, two runs had 25.4 to 33.8 ms, and one on a busy host **119**.
+[confirmation-cost.md](confirmation-cost.md) has the changes since the runs below, and [docs/performance.md](../docs/performance.md) the current figures.
 
-`background` would not have lowered the p99 much. The first call of every session waits under each policy, and the simulated sessions, which end with each attestation, have about 9 reads.
-Its p99 is therefore about the 90th percentile of a confirmed read. It lowers the median, by 2 ms on one machine and by the whole round trip with distant aggregators, and lets a stale read reach the application.
+`background` does not lower the p99: it had 27.7 and 30.6 ms. The first call of every session waits under each policy, and the rest of the tail is common to both.
+It lowers the median, by 4 ms on one machine and by the whole round trip with distant aggregators. It costs a phone a second request for most reads, and lets a stale read reach the application.
 
 ## The three policies
 
@@ -42,8 +41,6 @@ A tick of 6 ms has 24 writes at Woodvale's rate. The limits are calculated from 
 
 The metrics are means of one 30 s run at full load, with a boundary, on a machine with other work. At 1,600 operations/s, 82% of the pages were answered within 2 ms and 82% of the ticks released within 4 ms.
 With the proxy the mean was 45.2 to 45.6 ms, against 3.9 to 4.1 ms without, so the stream pays one round trip and no more.
-
-Not tried: streaming a tick's entries before it is signed, so that the aggregators check the publishers' signatures while the servers replicate. Those checks are 60% of the replay's CPU.
 
 ## Cost at full load
 

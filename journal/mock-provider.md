@@ -55,6 +55,7 @@ A devnet was offered 4,000 writes a second for 120 s. Each aggregator had one co
 | 5,000, the default | 500 to 1,500 entries/s | The lag reached 400,000 entries. All epochs were `consistent`, but epoch 0 only at block 452 |
 
 So the old assumption that aggregators keep up with the server is reduced to a sizing rule, not removed: they must replay more than `min_write_rate`.
+Its default is now 100; [confirmation-cost.md](confirmation-cost.md#aggregators-that-answer-late) has the runs with that.
 
 ## What stays `unverified`
 

@@ -26,7 +26,7 @@ In all of these every operation completed, every check passed and no stale read 
 The fork starts at the cheat, so it overlaps the victim's wait for its confirmation. A fork that starts later was not measured.
 
 The read p99 is worse than without confirmation. It is 23 to 37 ms in the 5 s intervals between boundaries, and from 200 ms to over 1 s at them. From the first cheat, at 12 s, every client goes to the aggregators.
-A larger connection pool in the generator gave no clear gain, and the cause is not established.
+A larger connection pool in the generator gave no clear gain. [confirmation-cost.md](confirmation-cost.md#the-slow-seconds) has the causes, which were found later.
 
 ## Failed runs
 
@@ -40,4 +40,4 @@ A larger connection pool in the generator gave no clear gain, and the cause is n
 ## After fair shares and the voter fixes
 
 `woodvale-cheats.yaml` at `c6df69d` gave 7.59 s at the median and 8.29 s at p99. `woodvale.yaml` passed for its full ten minutes at `94a2238`, with default settings and a read p99 of 37 ms.
-Its clients attest through the generator's pool of 960 workers, whereas those of the cheat scenarios each attest on their own timer. That difference is a suspect for the slow boundaries of the latter, and is untested.
+Its clients attest through the generator's pool of 960 workers, whereas those of the cheat scenarios each attest on their own timer. That difference was the cause of the slow boundaries of the latter.

@@ -21,7 +21,8 @@ const (
 	maxResponseBytes = 256 << 20
 	maxBlobBytes     = 128 << 20
 	maxSlowCalls     = 4096
-	// readsPerWorker is the least number of proofs that pays for a goroutine, and keysPerWorker that of one request's keys.
+	// readsPerWorker is the least number of proofs that pays for overlapping the next batch. One goroutine
+	// proves at least readsPerPrefetch reads, or keysPerWorker keys of one request.
 	readsPerWorker   = 256
 	keysPerWorker    = 128
 	readsPerPrefetch = 64

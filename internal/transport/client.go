@@ -35,7 +35,7 @@ type ClientOptions struct {
 	// MaxResponseBytes bounds one response (default MaxMessageBytes).
 	MaxResponseBytes int
 	// IdleTimeout replaces a stream on which not even a heartbeat has arrived
-	// (default 5 s; must exceed 1 s).
+	// (default 5 s; must exceed 1 s, or 2 s with Key).
 	IdleTimeout time.Duration
 	// Filter, if set, fails a call by returning an error. It runs before the
 	// request is sent and again when the response has arrived.
