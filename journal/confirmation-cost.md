@@ -25,7 +25,7 @@ The last change only makes an artifact of the generator rarer. The first release
 **Wrong guesses.** I suspected the relay and the aggregators' lock. After the first fix I took the remaining spike for the attestations' own CPU, until the timeline showed that it ended after one of their four seconds.
 
 What remains in `woodvale-cheats.yaml` (p99 84.9 and 84.2 ms) is two events. At the first cheat the aggregators stop cosigning, so the servers hold 250 ms of responses and their clients then
-go to the aggregators: 55,000 reads took over 20 ms, and the slowest 417. The other is one collection of 380 ms, since unconfirmed sessions keep 2 GB of receipts. The other 5 s intervals of the second run had 23 to 28 ms, and one 50.
+go to the aggregators: 55,000 reads took over 20 ms, and the slowest 417. The other is one collection of 380 ms, since the live heap has grown from 1.4 to 3.9 GB. The other 5 s intervals of the second run had 23 to 28 ms, and one 50.
 
 ## Stages of a confirmation
 
