@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -194,27 +194,43 @@ func TestYetiCorruptReplicaStopsWithoutSigning(t *testing.T) {
 
 func TestMammothFullDisksGiveNoReceiptAndRecover(t *testing.T) {
 	t.Parallel()
-	var isFull atomic.Bool
-	fileSystem := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFull.Load() && operation.Kind == errorfs.OpFileWriteAt {
-			return syscall.ENOSPC
-		}
-		return nil
-	}))
-	c := startCluster(t, 3, 0, func(config *Config) { config.fileSystem = fileSystem })
+	var fullDisks sync.Map // by data directory
+	c := startCluster(t, 3, 0, func(config *Config) {
+		path := config.DataDirectory
+		config.fileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if _, isFull := fullDisks.Load(path); isFull && operation.Kind == errorfs.OpFileWriteAt {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+	})
 	client := &session{cluster: c}
 	client.requireWrite(c.replicas[0], c.makeOwnerWrite("key", 1, []byte("one")))
 	leader, _ := c.findLeader()
-	isFull.Store(true)
+	for _, target := range c.replicas {
+		fullDisks.Store(target.config.DataDirectory, true)
+	}
 	_, err := client.write(leader, c.makeOwnerWrite("key", 2, []byte("two")))
 	requireCode(t, err, protocol.CodeUnavailable)
-	for _, target := range c.replicas {
-		if err := c.waitForExit(target); !errors.Is(err, syscall.ENOSPC) {
-			t.Errorf("replica exited with %v; expected ENOSPC", err)
+	// The last replica may have nothing to write until the others are back.
+	remaining := slices.Clone(c.replicas)
+	for _, exitCount := range []int{2, 1} {
+		var exited []*testReplica
+		for range exitCount {
+			var index int
+			waitUntil(t, "a replica exits", func() bool {
+				index = slices.IndexFunc(remaining, func(target *testReplica) bool { return len(target.exited) > 0 })
+				return index >= 0
+			})
+			if err := c.waitForExit(remaining[index]); !errors.Is(err, syscall.ENOSPC) {
+				t.Errorf("replica exited with %v; expected ENOSPC", err)
+			}
+			fullDisks.Delete(remaining[index].config.DataDirectory)
+			exited = append(exited, remaining[index])
+			remaining = slices.Delete(remaining, index, index+1)
 		}
+		c.start(exited...)
 	}
-	isFull.Store(false)
-	c.start(c.replicas...)
 	c.waitUntilServing(c.replicas...)
 	client.requireValue(c.replicas[2], "key", []byte("one"))
 }
