@@ -68,6 +68,33 @@ This generator sends far more than the earlier one, and showed collapses that it
 A refused connection still costs 70 to 80 µs, mostly in `accept` and `close`, against 370 µs for a key exchange. On two or more cores the half without key exchanges pays for that.
 Dropping SYNs with a socket filter would be cheaper, but their retransmissions outlast the flood by seconds. Closing the listener at intervals would also refuse the registered nodes. Neither was built.
 
+Two changes followed. Turns by address gave a registered node no better chance than each phone, so an address from which one has connected goes first. A connection that would wait for over half a second is closed unread.
+One core then kept 51% of its handshakes. That is less than before, and is the price of the shorter recovery.
+
+Three floods each at 2efc89a, with the peak as the best of three rates. The host is shared: the peak of one case varied up to twofold, which explains the figures far above 100%.
+
+| Flood | Goodput, % of the peak | Longest recovery, s |
+| --- | --- | --- |
+| Reads of one key, servers | 86, 79, 86 | 0 |
+| Reads of 16 keys, servers | 85, 71, 68 | 0 |
+| Reads, edge | 193, 90, 78 | 0 |
+| Attestations, aggregator | 111, 100, 116 | 1.5 |
+| Relayed attestations, server; edge | 106, 89, 90; 99, 96, 90 | 0.2 |
+| Datagrams, aggregator; validator | 130, 83, 100; 85, 87, 178 | 0.2 |
+| Handshakes, server; edge | 89, 62, 90; 91, 61, 101 | 1.0 |
+| Handshakes, aggregator; validator | 98, 66, 79; 77, 93, 110 | 1.1 |
+
+No slot was lost, and no verdict was more than one block later than usual.
+A profile of the first row showed 16% of the CPU in growing response buffers, because a full tick exceeded the size that their pool keeps. With a larger limit it is 5%.
+
+The earlier cases were repeated three times at 2efc89a, with the nodes on 4 cores. No slot was lost, and the epoch's verdict was `consistent` and on time.
+
+| Case | Result |
+| --- | --- |
+| 16,400 idle connections on each server, then all aggregators restart | A new client's reads all succeed, with a p99 of 8, 12 and 8 ms. A write is saved |
+| 150 clients download 16 MiB at 1 MB/s; some get 429 and retry | The others' read p99 is 25, 30 and 11 ms. No write fails |
+| One download at 4 Mbit/s | Complete after 34 s |
+
 ## The fault controller needs its stream
 
 Plain HTTP for operator commands also moved the devnet's fault controller off its stream, so a 1 s ledger flood began with 32 TLS handshakes. In one run of `go test ./...` on 2 contended cores

@@ -30,3 +30,7 @@ The two changes of the third row were not measured apart. I expected garbage col
 
 A replica without the value fetches it before it applies the write. If a peer has already pruned that write and its superseded value, the replica applies it without the value.
 The deterministic simulator has no store, so it does not cover references; tests with real replicas do.
+
+A paused replica delayed each such write by the timeout of its transfer, so the replicas are probed first.
+One run of `tallyrod simulate` with values of 40 and 300 kB had two wiped disks, an old disk, a pause, a full disk and a kill of all servers. All 85,800 operations completed, and all checks passed.
+During a rolling upgrade from the release, the released client wrote values of 3 MB and read all of them back.

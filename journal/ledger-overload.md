@@ -32,3 +32,5 @@ The same flood for 30 s, with all 14 nodes on 2 cores of an otherwise idle virtu
 | Forwards have their own inbox | 66; on 4 cores 68 |
 
 Every validator forwarded each new transaction to the next leaders, outside their time shares. Up to 768 such messages stood before a block in the leader's one inbox, and a full share dropped the block.
+
+Three more runs on 4 cores had 68 blocks in 68 slots and no reorganization. The validators together used 1.0 to 1.4 cores.
