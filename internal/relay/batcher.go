@@ -92,7 +92,7 @@ func (b *batcher[Request]) waitUntilFull(interval time.Duration) {
 func (b *batcher[Request]) run(ctx context.Context, interval time.Duration, handle func(context.Context, []Request)) {
 	var batches sync.WaitGroup
 	defer batches.Wait()
-	for ; ; b.waitUntilFull(interval) {
+	for ; ctx.Err() == nil; b.waitUntilFull(interval) {
 		var batch []Request
 		select {
 		case <-ctx.Done():

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime/pprof"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -199,6 +200,7 @@ func (c *testCluster) waitForExit(target *testReplica) error {
 		target.exited = nil
 		return err
 	case <-time.After(testTimeout):
+		_ = pprof.Lookup("goroutine").WriteTo(c.Output(), 1)
 		c.Fatalf("timeout: exit of %s", target.config.DataDirectory)
 		return nil
 	}
