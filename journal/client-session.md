@@ -46,6 +46,8 @@ Taking turns adds no wait for one overlapping call: the pool already gave it the
 At 20 to 300 ms, most went to a second server early in a session; the generator gives each reader another reader's stored round-trip estimate. At 600 ms, most went to nodes other than
 servers later in a session, because a relayed call that had waited for its turn timed out.
 
+[Pipelining](pipelining.md) has since replaced taking turns.
+
 ## Opening a session
 
 `BenchmarkOpenReturningSession`, 31 validators: 1,130 µs with `NewNetwork` (one run), of which 62% validated the genesis file again. With `NewIsolatedNetwork`, and without validating

@@ -1,7 +1,7 @@
 # Latency of a read through an edge
 
 **Decision.** An edge keeps its own 6 ms tick and a random server for each, but gives a slow server one batch at a time. The p99 target of 50 ms is met on one machine at a quarter of the load.
-It is missed on the separate machines, whose network takes about half of a read's time.
+It is missed on the separate machines, whose network takes a third of a median read and half of a session's first.
 
 ## Time budget
 

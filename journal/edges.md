@@ -2,7 +2,7 @@
 
 **Decision.** Stateless edges hold the phones' connections and send one batch per tick to a server. Servers advertise them; a client stores its two preferred ones,
 hedges after 1 s, and falls back to the servers. Read replicas stay, for shared connections and for released clients. The target of 110 µs per operation on all nodes is
-missed: one run on separate machines used 272.
+missed: separate machines use 175 to 183. [edge-cpu.md](edge-cpu.md) and [edge-latency.md](edge-latency.md) have the work that followed the first version, which the next sections describe.
 
 ## Problem
 
@@ -69,5 +69,52 @@ One run each, with independent TLS clients, 3 voters and Woodvale's sessions per
 | | One read replica | 397 | 573 | 23; 269 | 63 |
 | | etcd 3.7.5, 3 nodes, on all cores | 857 | 857 | 2.5; 506 | 32 |
 
-Fixed costs dominate every system at these rates, and the tails say more about the machine than the design. The comparison at full load is open: replace `edges` with `replicas` in
-`scenarios/woodvale-phones.yaml`.
+Fixed costs dominate every system at these rates, and the tails say more about the machine than the design.
+
+### Read replicas, alternating
+
+At `2efc89a`, on one shared 32-core VM with `GOMAXPROCS=4`: 27,000 clients online, 16,000 operations a second on 50,000 keys for 25 s. Every operation completed. This was not run at full load.
+
+| Beside 3 voters | All nodes, µs per operation | Read p50, ms | Read p99, ms |
+| --- | --- | --- | --- |
+| 2 edges | 333; 290; 342 | 15.7; 16.5; 15.6 | 36; 35; 29 |
+| 2 read replicas | 337; 369; 383 | 11.8; 12.5; 11.6 | 33; 34; 72 |
+
+### etcd, alternating
+
+Three etcd 3.7.5 nodes on machines of 8 cores held 54,000 readers and 1,000 publishers, at 18,360 of 20,000 files each. Both systems were offered 32,000 operations a second on 100,000 keys of 208 bytes for 30 s.
+The driver ran as five processes (`-shard-count 5`), each with a fifth of the keys. Tallyrod had 4 edges, and its build had the preference for the leader that was dropped afterwards.
+
+| System | Completed a second | CPU per operation, µs | Read p99, ms |
+| --- | --- | --- | --- |
+| Tallyrod, all nodes | 32,000 in each | 225; 230; 225 | 84; 90; 90 |
+| etcd | 29,200; 30,900 | 391; 370 | 3,500 to 4,000; 1,200 to 2,400, by process |
+
+That is 58 to 62% of etcd's CPU, so the target of half is missed. Tallyrod's fixed cost per tick is the difference: at twice the clients, which etcd cannot hold, it uses 175 to 183 µs.
+Two further etcd runs lost four of the five processes: one to my script, which started them too early, and one to etcd's `too many requests`. At that fifth of the load etcd used about 900 µs.
+
+## Full load
+
+`scenarios/woodvale-phones.yaml` for 40 s at `55795ee`, with 3 voters, 4 aggregators and 8 edges each on a machine of 4 cores, 7 validators on one, and 14 load processes.
+The runs ended without the drain, so G1 and G4 could not pass and later verdicts were not seen. The other checks passed.
+
+| Figure | Target | Three runs |
+| --- | --- | --- |
+| Completed and confirmed | 99.9% | All 2,560,006 |
+| Read p50, ms | | 38; 54; 50 |
+| Read p99, ms | 50 | 123; 146; 133 |
+| A bare TCP handshake between five pairs of the machines meanwhile, p50, ms | | 1.5 to 3.4; 2.0 to 5.0; 2.7 to 4.5 |
+| The same, p99 | | 9 to 16; 9 to 33; 9 to 40 |
+| All nodes, µs per operation | 110 | 183; 181; 175 |
+| Edges; aggregators; servers | | 90, 88, 81; 54, 52, 52; 36, 39, 39 |
+
+The p99 is worse than the first version's 80 ms. That run had machines of 8 cores and other hosts, and the two versions were not compared at full load on the same machines.
+
+With `attest: epoch_boundary` and 100,000 keys, two boundaries of 109,800 attestations took 1.49 and 1.67 s, and one at `2faf3a0` took 1.84 s. None failed.
+
+## Adding and removing an edge
+
+At a quarter of the load on one machine (`179bdfd`), one of three edges was replaced in the list at 5 s and stopped at 20 s. In both runs of 60 s, all 960,000 operations completed and every check passed.
+The slowest read took 0.8 and 1.2 s, and the p99 was 116 and 184 ms. A client moves to the added edge only in its next session, so that had 2 connections at the end where readers return after 53 s, and 4,905 where they return after 3 s.
+
+Before that commit, only one session in 16 asked for the list, so a client kept trying a removed edge. Now a session that its second edge answers asks at once.
