@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/simulation/history"
+	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -266,7 +267,9 @@ func (c *Client) recordAttestation(result client.AttestationResult, isRestored b
 		FirstOperation: uint32(result.FirstOperation), OperationCount: uint32(result.OperationCount),
 		RejectedCount: uint32(result.RejectedCount), ViewCount: uint32(result.ViewCount), ByteCount: uint32(result.ByteCount), IsDirect: result.Direct, IsRestored: isRestored,
 	}
-	attestation.EndsSession = !result.Scheduled && attestation.GetEndOperation()-1 <= c.sessionEnd.Load()
+	// sessionEnd omits the operations whose calls failed, so it decides only if the generator also attests at the boundaries.
+	attestsAtBoundaries := c.generator.scenario.Readers.Attest == scenario.AttestEpochBoundary
+	attestation.EndsSession = !result.Scheduled && (!attestsAtBoundaries || attestation.GetEndOperation()-1 <= c.sessionEnd.Load())
 	if !result.Direct {
 		raiseTo(&c.generator.lastEpoch, result.Epoch)
 	}
