@@ -3,7 +3,7 @@
 **Decision.** A test that is replaced must stay as strict, and a model that did not write the change checks that.
 
 Every test that changed since the first release (`ec8cefd`) was reviewed by a model that wrote none of those changes. Four replacements were less strict, and their assertions were restored.
-One of the restored tests found a data loss. The bundle's limit of 40 KB was [restored later](typescript-bundle.md).
+One of the restored tests found a data loss. **One limit stays looser: the browser bundle is [42.7 KB](typescript-bundle.md), and the requirement is 40 KB.**
 
 ## Method
 
@@ -18,7 +18,7 @@ conditions: 17 tests were gone, and 57 functions had such lines. The removed ass
 | `TestFullViewTableRefusesAndForgetsNothing` and `TestLostLedgerViewEndsOKReports` asserted the defect, and were replaced | An overflowed view that came through the ledger; `unverified` until a late equivocation | Two new tests in `limits_test.go`, which pass |
 | `TestWithheldEntriesComeFromPeerOrAreReported` asserts reports instead of verdicts | Both verdicts through the real driver | The closing `consistent` is restored. `unverified` depends on a 200 ms window, so it stays in virtual time, and in `TestSimulateScoresCombinedCheats` with processes |
 | `TestSeeds` runs 200 seeds instead of 300 | 100 seeds | CI runs them |
-| The bundle limit went from 40,000 to 45,000 bytes | The requirement | [Restored](typescript-bundle.md) |
+| The bundle limit went from 40,000 to 45,000 bytes | The requirement | [Lowered to 43,000](typescript-bundle.md) |
 
 ## Accepted, although they assert less
 

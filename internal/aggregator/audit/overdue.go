@@ -186,7 +186,8 @@ func (c *Core) updateDeadline(omitted omission, isPostingProofs bool) []protocol
 // Only such a view can hide a violation, so their reports are not deferred.
 func (c *Core) countLateEpochs() uint64 {
 	for epoch := c.tip.NextEpoch; epoch < c.tip.OpenEpoch; epoch++ {
-		if c.tipHeight < c.deadline.closedHeights[epoch]+getViewDeferralBlocks(c.parameters)+c.deadline.localDelayBlocks {
+		lateHeight := c.deadline.closedHeights[epoch] + getViewDeferralBlocks(c.parameters)
+		if c.tipHeight < lateHeight || (c.tipHeight < lateHeight+c.deadline.localDelayBlocks && !c.isOverdueAtPeer(epoch)) {
 			break
 		}
 		if unknown := c.findLargestUnknown(epoch); unknown != nil && !c.isHeldByPeer(unknown.Size) {
@@ -194,6 +195,23 @@ func (c *Core) countLateEpochs() uint64 {
 		}
 	}
 	return 0
+}
+
+// isOverdueAtPeer reports whether f+1 members of this node's group, and so an honest one, have reported epoch overdue.
+// Without that, a server could keep a restarted node behind, and so delay the verdict together with one faulty member.
+func (c *Core) isOverdueAtPeer(epoch uint64) bool {
+	configuration := c.tip.ConfigurationAt(epoch)
+	index, _, found := configuration.FindAggregator(c.self)
+	if !found {
+		return false
+	}
+	group, reporterCount := configuration.AggregatorGroups[index], 0
+	for _, member := range group {
+		if c.tip.GetSlot(member.PublicKey, epoch).OverdueCount > 0 {
+			reporterCount++
+		}
+	}
+	return reporterCount > len(group)-group.Quorum()
 }
 
 // isHeldByPeer reports whether an honest peer has replayed size entries. It convicts if a gossiped view within them conflicts.

@@ -19,6 +19,20 @@ func TestBacklogThatTheServerCausesIsUnverifiedWithinTwoEpochs(t *testing.T) {
 	c.requireOutcomes("unverified:view_unresolved")
 }
 
+// The fourth member is silent, so the verdict needs the reports of the third, which was slow earlier and is now kept behind.
+func TestLocalDelayEndsWhenPeersReportTheEpochOverdue(t *testing.T) {
+	c := newCluster(t, 0)
+	closeHeight := c.genesis.Ledger.WindowEndHeight(0)
+	c.setLagging(true)
+	c.members[2].log.status.IsSlow = true
+	c.attestView(c.signPaddedView(100), 0, 1, 2)
+	c.members[3].core = nil
+	c.runToHeight(closeHeight)
+	c.members[2].log.status.IsSlow = false
+	c.finishEpoch(0)
+	c.requireOutcomes("unverified:view_unresolved")
+}
+
 func TestSlowValuesAreDeferredOnlyUntilAViewIsMissing(t *testing.T) {
 	c := newCluster(t, 0)
 	for _, m := range c.members {

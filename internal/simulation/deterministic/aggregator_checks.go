@@ -11,6 +11,7 @@ import (
 
 // checkRecovery requires that a recovered aggregator still accounts for the views that it acknowledged:
 // all of those on its disk, and those of a quorum unless another member has lost its disk too.
+// A view that a peer has only on disk stays there, and the aggregator must then go on asking that peer.
 func (a *aggregator) checkRecovery() {
 	if a.isRecoveryChecked || !a.core.GetStatus().IsRecovered {
 		return
@@ -30,7 +31,10 @@ func (a *aggregator) checkRecovery() {
 		extendsView := func(held protocol.Checkpoint) bool {
 			return w.findBranch(held.TreeHead).contains(view, held.Size)
 		}
-		if isRequired && !slices.ContainsFunc(views, extendsView) {
+		isAwaitedFrom := func(peer *aggregator) bool {
+			return a.core.NeedsCompleteSummary(aggregatorKeys[peer.index].Public()) && slices.ContainsFunc(peer.listOverflowedViews(), extendsView)
+		}
+		if isRequired && !slices.ContainsFunc(views, extendsView) && (isStored || !slices.ContainsFunc(w.aggregators, isAwaitedFrom)) {
 			w.failf(Rule, "%s has recovered without the view of %s, which it acknowledged", a.name, c.name)
 		}
 	}
