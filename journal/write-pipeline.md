@@ -85,7 +85,7 @@ All 144,000,000 operations completed, confirmed and audited, and `tallyrod check
 | --- | --- | --- | --- |
 | Read p50, ms | 25 | **107, 114, 99** | About 70 without a fault or boundary, as above. Boundaries lasted 57% of the run, and during one the wait for cosignatures rose from 15 ms to 26 to 71 |
 | Read p99, ms | 80 | **1,067, 1,464, 469** | About 140 without a fault or boundary. From 60 to 100 s one load machine was saturated and started its calls up to 3.4 s late; the other 23 had a median p99 of 232 to 297 |
-| Write p50 and p99, ms | | 112, 121, 103 and 729, 1,614, 381 | The slowest took 23 s; the cause was not examined |
+| Write p50 and p99, ms | | 112, 121, 103 and 729, 1,614, 381 | [The slowest](#the-slowest-write) took 23 s |
 | Audited operations/s per core | 20,000 | **9,700** over all | Aggregators 29.8 cores, servers 21.4, edges 14.6. Eight aggregators each verify and replay every write, and eight replicas apply it. Signatures are the largest item of both |
 | A boundary of 1,000,000 to 1,100,000, s | 4 | **16.0 to 22.9**, seven times | The second group verified on one core. `227546f` corrects that, and only the next run includes it |
 | A restarted replica serves, s | 15 | 14.6, **32.8, 23.6** | It was ready after 12.5, 29.9 and 20.9 s. Catching up gains only about 55,000 entries a second on the growing log |
@@ -119,7 +119,7 @@ I stopped it after 30 s, so it has no checked history. In the first 5 s:
 - Clients went past the edges. Every server made about 1,050 full handshakes a second, and an aggregator of the first group 890, besides 3,200 datagram key exchanges.
 
 Then a boundary came. The extra connections exhausted the limit of 20,000 descriptors per load process, of which its clients need 16,300, so that calls failed locally with "too many open files".
-The run does not separate these causes, and does not show whether real clients would recover.
+The run does not separate these causes, and does not show whether real clients would recover. See [The collapse on one machine](#the-collapse-on-one-machine).
 
 ### The write ceiling
 
@@ -136,3 +136,63 @@ After the publishers' first requests they ran at 70,000 to 84,000 and at 82,000 
 | Five voters, three replicas, 16 edges | 10,000,000 | 640,000 through six kills, 9,700 per core |
 
 Twelve replicas with confirmation were not run, nor five voters with the final cache.
+
+## The collapse on one machine
+
+**It is not fixed.** One slow replica does not cause it. Load processes near saturation do, and so can a stall of 2 s, after which the clients' extra connections keep the nodes or the load processes saturated.
+
+12,000 independent clients offered 7,680 operations a second, in the proportions of `woodvale-10x-phones.yaml`. Five servers shared 2 cores, four edges 2, four aggregators 1, the validators 1, and four load processes 8.
+Without a fault these used about 1.4, 1.1, 0.7, 0.1 and 2 to 3 cores, with 400 handshakes a second at the edges and 1.05 sockets per client.
+Other work kept the machine's load average between 40 and 175, at a lower priority. **Each result is one run, some faults shared a run, and no history was drained or checked.** "Later" is `d40733f` unless stated.
+Nodes were slowed with SIGSTOP and SIGCONT. Recovery is the time from the end of the cause until every read takes under 1 s.
+
+| Cause | `8c8fb8b` | Later |
+| --- | --- | --- |
+| One replica stopped for 1.4 of every 1.5 s | No loss, no extra handshake | The same, twice; also when it ran 4 ms in 154 |
+| Load processes on 3 cores for 8 s | No loss | No loss, also on 2 cores |
+| Load processes on 3 cores for 54 s | **Fell behind after 1 s**, before any fault | **Fell to 3,100 a second at the first boundary**, while an edge's batch took 17 to 53 ms |
+| The same runs, after a stall and with 8 cores again | Down to 450 a second; no recovery in 25 s | 3,200 to 6,500 a second; recovery in 20 s |
+| All servers stopped for 2 s | Recovery in 10 s; 3.4 sockets per client | 4 and 4 s; 1.8 and 2.0 sockets; 11 s with load processes on 4 cores |
+| The same, with 1.23 descriptors per client as in the large run | Not run | 2 s, and one operation of 384,000 failed |
+| All edges stopped for 1.4 of every 2.1 s, for 10 s | **About 100 a second**; another test shared 4 of the load cores | At least 4,600 a second; recovery in 5 s; 2.0 sockets; 1,000 handshakes a second at the servers |
+
+The limit on descriptors is therefore no cause. It prevented extra connections, and recovery was faster with it.
+
+### Without a bound on the calls in flight
+
+The generator admits 6,000 reads at once, and real clients have no such bound. A burst of 1 ms at the end of the scenario removed it. All servers were stopped for 2 s, and the edges were slowed 22 s later.
+
+| Commit | After the stall | Most sockets per client in those 22 s | Afterwards |
+| --- | --- | --- | --- |
+| `8c8fb8b` | **About 2,000 a second, no recovery** | 6.6 | Under 700 a second |
+| `d40733f` | Recovery in 6 s | 3.2 | Recovery in 1 s; every operation completed |
+| `5d2a1c9` | Recovery in 15 s | 3.7 | Recovery in 4 s, then **a collapse at the next boundary** |
+| `5d2a1c9` | **2,600 to 5,100 a second, no recovery** | 6.5 | No recovery |
+| `5d2a1c9`; half of the clients, one core each for servers and edges, 10 for the load | **No recovery in 62 s**; 36% of the run's operations completed | 7.9 | Servers and edges stayed saturated; the load processes used 5 to 6 cores |
+
+No commit between the two later ones changes the routing of calls, so the differences are probably those of the machine.
+
+- A read that has waited 1 s goes to the second edge, and then to one more server each second. A pipelined call opens another connection to the same edge sooner. The client has a ticket for only one node.
+  In the fourth run the edges made up to 2,100 handshakes a second and the servers 1,100, and they held 42,000 and 20,000 connections. Nothing slows these hedges while all nodes are slow.
+- At the boundary of the third run the aggregators' core was saturated, and clients turned from the relay to the aggregators. The load processes opened 31,000 more sockets and spent 7.7 of their 8 cores in the kernel.
+  That suggests an exhausted range of UDP ports, which real clients do not share. It was not profiled.
+
+**The hedges are the bottleneck.** I repeated the stall of the last row with `edgeHedgeMargin` and the margin in `pipelineMargin` at 8 s. It recovered in 3 s, with at most 1.3 sockets per client, and every operation completed.
+That change was not kept: a paused edge would cost its clients 8 s, and a longer stall would presumably collapse as before.
+Not tried: a delay that grows with each hedge of a client, and an edge that tells its clients that it is waiting for the servers.
+
+### The slowest write
+
+The write of 23 s started only 1.2 s late and succeeded, although its timeout was 10 s. So it did not wait in the key's queue or at a server.
+The call that reported a state to `OnWriteState` went on reporting for as long as concurrent calls added events, regardless of its context. Since `0a3e8ae` it reports one batch, and a goroutine reports the rest.
+
+One client had 1,000 concurrent writers and a callback of 100 µs, for 12 s on 4 busy cores. The first pair shared them with a load run that collapsed during its second half.
+
+| Figure | Before | After |
+| --- | --- | --- |
+| Slowest write, s | 17.1, 21.3, 18.7 | 6.6, 1.3, 1.2 |
+| p99, s | 1.9, 0.8, 1.4 | 5.1, 0.8, 0.6 |
+| Failed writes | 2, 3, 0 | 0, 0, 0 |
+| Writes/s | 1,319, 3,354, 3,826 | 505, 3,309, 3,979 |
+
+The large runs have no stack dump, so this cause is inferred for them.
