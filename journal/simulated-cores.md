@@ -75,3 +75,12 @@ in one, 421 seeds panicked in the simulator's own adversary, and in two, one mac
 
 All 71 mutants were caught at that commit, in at most 143 s with one workload on each of four 8-core machines. The latest first catches were seeds 270 (`C3_no_view_query`)
 and 331 (`C1_cosigns_before_the_replay`); any change to a core moves them, so the suite allows 800. The default test took 50 s on 2 cores.
+
+### After the datagrams, the faster elections and the new pacing
+
+The same seeds at `072e60c` gave two violations. At `0ea24c1` they gave **0**, in 215 to 344 s on each of twenty 8-core machines.
+
+| Seed | Violation | Outcome |
+| --- | --- | --- |
+| 41450 | A cheated epoch had no verdict after 2 epochs. A new member counted the time before it joined as its own delay, and the provider kept it behind, so that allowance never ended. With one faulty member, only two reported `overdue` | Fixed: the allowance ends once f + 1 members report the epoch. Letting it decay with each catch-up was rejected on paper, since the provider sets that pace too. Two such members beside a faulty one can still defer, for up to 4 epochs |
+| 12135 | An aggregator recovered without a view that its peers held only on disk | The check was wrong, and had just stopped skipping overflows. Such a node reports no `ok` and goes on asking; the check now requires the latter. A second reader accepted both changes |
