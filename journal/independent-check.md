@@ -1,7 +1,7 @@
 # The independent check
 
 **Decision.** A model that did not write the code records clients under faults, and checks that record with its own program.
-[The last section](#with-confirmation-and-edges) is the current check; the others are those of the first release.
+[The last section](#with-the-commit-log-and-datagrams) is the current check; the others are earlier ones.
 
 A model that wrote none of the system listed its promises ([guarantees.md](../docs/guarantees.md)), read the server, aggregator, contract,
 evidence rules, the SDK's attestation path and the checker, and recorded runs with its own seeds. Each history went through `simulate`'s
@@ -447,3 +447,75 @@ once to `f153d65` and once to `6417c6c`. Each time all 234,000 operations comple
 | Pause of a reader; under `require` | 7.2 to 7.8 | 7.0 to 7.6; 14 | 7.1; 13.6 |
 
 At `f153d65` new writes waited behind the resubmitted writes of their key, which were settled one at a time. The SDK now settles them together.
+
+## With the commit log and datagrams
+
+A further model reviewed the changes since `69fbf9a` and extended the previous section's program. A second program verifies verdict files and bundle proofs, and was written from `docs/ledger.md` and `docs/protocol.md`.
+Together they reported each of 36 planted violations. The last commit checked is `7487632`.
+
+| Promise | Added rule |
+| --- | --- |
+| Order across keys | The log positions of the TypeScript clients' calls follow real time, and each read is the state at its position |
+| G5 for TypeScript and the gateway | Each TypeScript attestation is proven in a bundle of its epoch's verdict. One operation of the gateway is proven with `attestation prove` |
+| G7 | An epoch's cost does not double without direct attestations |
+| G8 without an attestation | A confirmed call that its session did not attest is under a verdict within 2 epochs |
+| G9 | No call is confirmed that started after two aggregators showed the suspension `evidence` or `retired` |
+| Offline verification | Every record's finality proof, and the evidence of each equivocation. Of other evidence, only the signatures |
+
+### Full load
+
+Each run had 64,000 operations/s from 108,000 independent clients, with TypeScript clients and a gateway. The 5 voters, 8 edges, 4 aggregators and 7 validators had a machine each.
+*Faults* were kills, pauses, old, empty and slow disks, clock steps, delay, loss, one-way and partial partitions, 3 forks, a ledger outage, withheld confirmations, and power loss of three nodes and then of all.
+*Cheats* were the replacement of an aggregator and a server, then 9 cheats of 8 kinds with a fork, and a migration after the load.
+
+**No run had a stale read outside a cheat, a lost saved write, a false conviction, a wrong confirmation, an `unverified` epoch or a changed verdict.** Both cheat runs missed the 60 s of G2.
+
+| Run, commit | Completed of offered | Saved writes | Late operations; slowest verdict | Cheat to conviction; in a fork |
+| --- | --- | --- | --- | --- |
+| Faults, `64e0efa` | 19,840,193 of 21,120,000 | 2,292,441 | 0; 57.7 s | |
+| Faults, `47c08ae` | 20,637,625 of 21,120,000 | 2,315,292 | 0; 52.2 s | |
+| Cheats, `a307b82` with the change of `c606311` | 10,676,428 of 10,880,000 | 1,683,131 | **10,048; 77.8 s** | at most 9.8 s; 13.3 s |
+| Cheats, `7487632` | 10,859,951 of 10,880,000 | 1,683,020 | **477; 77.8 s** | at most 9.0 s; 13.7 s |
+
+- The late operations were attested after the first cheat. Every client then goes to the aggregators, and the simulated ones keep running: the median read took 7 to 24 s, and attestations missed their window. The conviction was final long before those verdicts.
+- The 1.4 million confirmed calls that their session did not attest, or attested late, were under a verdict within 45.4 s.
+- After the power loss of all nodes, nothing was served for 17 and 19 s. Apart from that, the second fault run's longest gap was 0.3 s. Withholding the confirmations for 5 s raised the median read to 2.8 and 3.7 s.
+- In the first fault run, my script restarted a wiped server before its port was free. It stayed down, so the faults of two more servers lost the majority. G7's rule flagged two epochs there, which followed 4,084 direct attestations.
+- An export of the first successor had every saved write. Its aggregators were suspended as `overdue` for 20 to 28 s just after their start, so `require` failed meanwhile. Which item was overdue was not recorded, nor were the successor's verdicts.
+- In the last run the new server did not become ready, and the machines were gone before I had its log or the successor's export. A local repeat did the same, because my script had left the previous run's server on that port.
+
+### Small clusters
+
+| Run | Result |
+| --- | --- |
+| Upgrade from `ec8cefd` with the release's load generator, TypeScript SDK, gateway, mirror and `verdicts --follow`, and values of up to 2 MB. One node of each role was killed. In the last run, on `7487632`, a released server and a new one also loaded snapshots | All 234,000 operations completed, every epoch was `consistent`, both binaries listed the same verdicts, and three exports were equal. So it was on three earlier commits |
+| The 23 cheat scenarios, and a lying aggregator with a split view during a ledger outage of 35 s | All passed on `7487632` |
+| `depth` mode, SeaweedFS, Chromium and Firefox, with full, old and empty disks and a restart of every node | On `7487632`, only verdicts of up to 62.5 s, across the time for which all aggregators or all nodes were down |
+| 27 epochs of load | 132 to 141 ledger writes in each whole one after the first |
+| Key rotation with TypeScript clients and a gateway | G9 held, and no write was lost |
+| Really full disks on all servers and all aggregators, and three power losses, on 8 machines (`40bda90`) | None of 922,568 saved writes lost. Verdicts took up to 74.8 s, because the aggregators were down at a boundary |
+
+One batch of these on `47c08ae` ran all at once on an overloaded machine. The upgrade, the `depth` run and four scenarios failed it with lost load or late verdicts, and were repeated with fewer at a time.
+In that batch the lying aggregator got a covering epoch of 1,001 accepted, which the protocol allows when another member does not answer. One independent client failed the product's G5 by 0.1 s, which was not traced.
+
+### Findings
+
+| Found by | Defect | Fix |
+| --- | --- | --- |
+| Rejected responses of an honest server | After a canceled call, pipelined calls without TLS got each other's responses | `be5be32`. `tallyrod check` had passed those runs, and no longer does |
+| Reading, then a test | A crash during a rotation step could make a later read report a corrupt store | `86e33ce` |
+| Reading | A provider that floods the aggregators could keep attestations from the ledger | `7ce5aba` |
+| Full disks | A node panicked when it started on one | `aa0cf60` |
+| A short retention | `attestation prove` waited 5 minutes for an expired attestation | `a704ba2` |
+| Two paused aggregators | The generator counted late ends of sessions toward G5's rate: 75 clients failed, and none afterwards | `c606311` |
+| A new test of repeated power losses, which passed 300 seeds | The crash tests could deadlock in Pebble's in-memory file system | `8dd6e4d` |
+| Key rotation | The old log's last epoch gets no verdict once the aggregators have moved | Not fixed; G2 now says so |
+
+Changed tests that are weaker than before:
+- `TestLeadDoesNotCirculateWithAFullUplink` allows 1 or 5 changes of leader instead of none.
+- `TestBatchProvesViewsOfAnyAge` has views only at ticks.
+- `TestScheduleAttestsAtTheRelayedOrDirectBoundary` bounds the sum of two delays.
+- The mock provider's case of an echo without an answer was narrowed after it missed 10 s with the validators' datagrams dropped too.
+
+**Not checked:** a migration under load; the fault run on `7487632`, which adds one audit rule to `47c08ae`; `depth` mode, object storage, browsers, full disks, lying aggregators and withheld logs at full load;
+G9's rule for a session's first call; further aggregator groups and read replicas; Android, iOS, macOS and AWS. The review covered the storage, audit, signing and client changes, and little of admission and fair shares.
