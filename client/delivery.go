@@ -60,7 +60,7 @@ func (d *delivery) run(ctx context.Context) (err error) {
 			return nil
 		}
 	}
-	if d.IsPosted || d.log != network.current.Load() {
+	if (d.IsPosted && !d.SkipsLedger()) || d.log != network.current.Load() {
 		d.checkLedger(ctx)
 	}
 	switch {
@@ -68,6 +68,8 @@ func (d *delivery) run(ctx context.Context) (err error) {
 		return nil
 	case d.IsObsolete:
 		return errLogDropped
+	case d.SkipsLedger():
+		return fmt.Errorf("no aggregator quorum: %w", quorumErr)
 	}
 	if err := d.postToLedger(ctx); err != nil {
 		return fmt.Errorf("no aggregator quorum (%w), and the ledger did not accept the attestation (%w)", quorumErr, err)
@@ -109,7 +111,9 @@ func (d *delivery) collectAcknowledgments(ctx context.Context) error {
 		if d.isOutdated() {
 			d.updateLog()
 		} else if hasNextGroup := d.ReceiveAcknowledgments(acknowledgments); !hasNextGroup && !d.IsCovered {
-			d.log.network.startStatusSample()
+			if !d.IsMatched {
+				d.log.network.startStatusSample()
+			}
 			return fmt.Errorf("%d of %d acknowledgments: %w", len(acknowledgments), d.GetGroup().Quorum(), err)
 		}
 	}
@@ -125,7 +129,7 @@ func (d *delivery) collectFromGroup(ctx context.Context) ([]Acknowledgment, erro
 	timeout := limitTimeout(ctx, quorumTimeout, 2.0/3) // the rest is for the ledger
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	defer time.AfterFunc(timeout/2, func() { network.startStatusSample() }).Stop()
+	defer time.AfterFunc(timeout/2, func() { network.startStickyStatusSample() }).Stop()
 	verifier := *d.Delivery // an attempt may outlast this collection
 	return routing.Call[Acknowledgment]{
 		Nodes: routing.OrderNodes(members, d.client.affinity.Seed), NeededCount: group.Quorum(), RoundTrip: &network.roundTrip, ReplacesSlowNodes: true, MaxHedgeDelay: timeout / 3,
@@ -197,6 +201,9 @@ func (d *delivery) postToLedger(ctx context.Context) error {
 	ledger, err := network.getLedger()
 	if err != nil {
 		return err
+	}
+	if d.IsMatched {
+		return ledger.SubmitWithFanout(ctx, d.NewTransaction(), 1)
 	}
 	return ledger.Submit(ctx, d.NewTransaction())
 }

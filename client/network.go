@@ -50,6 +50,8 @@ type Network struct {
 	refresh                   sharedFetch[*ledgerState]
 	finalStateSample          sharedFetch[*contract.State]
 	statusCheck, statusSample sharedFetch[struct{}]
+	stickyStatusSample        sharedFetch[struct{}]
+	validatorSeed             rotatingSeed
 
 	nodesMutex sync.Mutex
 	nodes      map[nodeKey]*routing.Node

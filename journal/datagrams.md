@@ -2,7 +2,7 @@
 
 **Decision.** The Go SDK reaches aggregators and validators by [sealed UDP datagrams](../docs/protocol.md#datagrams), with HTTPS as the hedge. It needs one aggregator, which answers for its peers, and usually no validator.
 A provider that withholds every confirmation from 108,000 independent clients then costs them about 50 ms a call and no throughput. Over HTTPS alone, nine tenths of the throughput is lost.
-Two cases still collapse: a population without datagrams, and two aggregators down while the validators have half a core each.
+A population without datagrams still collapses. While two aggregators are down, a client keeps one validator for an epoch, and its schedule posts no attestation that f + 1 members have matched.
 
 ## Why
 
@@ -54,4 +54,32 @@ One run each at `d40733f`, stopped 25 s after the outage without a drain.
 | Two of four aggregators killed; **a quarter** of the load | **Collapse.** Throughput held for 40 s, and then fell to 6,000 to 13,000 of 16,000 operations a second. The ledger stopped after 20 s. Neither had recovered 25 s after the restart |
 
 In the second run the validators' machines, 14 cores for 31 validators, had no idle time from 18 s on, and about half of their busy time went to the virtual network. The load machines saturated just after them.
-Without a quorum every session polls a validator for the status, posts its attestation and polls the final state. Which of these dominates was not measured, nor were validators on their own machines.
+That run was not repeated after the changes below.
+
+## The validators' load without a quorum
+
+`tallyrod simulate` reproduces the collapse on one busy machine: 3,000 online independent readers, 1,810 operations a second, an edge, 31 validators pinned to 2 cores, and two aggregators killed for 45 s.
+Temporary counters gave these sums over all validators, in 5 s intervals, from one run each. Idle, they use 0.6 cores.
+
+| Per second | Before, about 5 to 25 s into the outage | Before, at about 35 s | After, from 5 s on |
+| --- | --- | --- | --- |
+| Status queries | 830 to 1,090 | 1,490 | 720 to 890 |
+| Submissions | 300 to 720 | 3,060 | 100 to 220 |
+| Final states; nodes request 14 | 14 to 55 | 480 | 14 |
+| Key exchanges | 1,070 to 1,520 | 1,640 | 190 to 370 |
+| TLS handshakes | 0 to 39 | 250 | 0 |
+| Cores | 1.3 to 1.8 | 2.0 | 1.1 to 1.6 |
+| Blocks, of 2 | 2 | 1.2, then 0.2 | 2 |
+
+Before, throughput fell to under 100 operations a second, and the simulator had no file descriptor left to restart the aggregators.
+After, all 117,650 operations completed, with a read p99 of 69 ms, and every check passed.
+
+I expected the status queries to dominate, but 760 a second, each with a key exchange, added only 0.2 cores. Submissions dominate: each goes to three validators, which verify and forward it, and each retry of a growing outbox repeats that.
+
+| Change | Effect; all were measured together |
+| --- | --- |
+| If f + 1 members match every view, scheduled deliveries neither post nor poll, and `Attest` and `Close` post to one validator | The rows for submissions, final states and handshakes |
+| One order of the validators for an epoch | Key exchanges for status queries fall from nearly one each to about one per session |
+
+A view that no honest member has in its log cannot get f + 1 matches, so that victim posts as before. A client that looks for a new configuration or a successor still draws a new validator each time.
+Closing sessions still fill the mempool's direct lane, and the validators stayed at 1.4 cores while it was full. Clients still retry the dead aggregators, and cost 2.2 ms per operation.

@@ -195,7 +195,9 @@ func (c *Core) startRetries() {
 	c.retryAt = Never
 	for _, attestation := range c.attestations {
 		if !attestation.isLinking && attestation.deliveryCount == 0 {
-			c.getEffects().Deliveries = append(c.getEffects().Deliveries, c.startDelivery(attestation))
+			delivery := c.startDelivery(attestation)
+			delivery.isScheduled = true
+			c.getEffects().Deliveries = append(c.getEffects().Deliveries, delivery)
 		}
 	}
 }

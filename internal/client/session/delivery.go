@@ -22,7 +22,7 @@ var ErrUnknownConfiguration = errors.New("the aggregators use an unknown configu
 //
 //  1. It sends the attestation to the provider: ReceiveRelayed.
 //  2. It asks the members of GetGroup until IsComplete or a timeout: ReceiveAcknowledgments, which may select another group.
-//  3. If IsPosted, it reads the final contract state: ReceiveFinalState.
+//  3. It stops if SkipsLedger. If IsPosted, it reads the final contract state: ReceiveFinalState.
 //  4. It submits NewTransaction, and sets IsPosted if a validator accepts that.
 type Delivery struct {
 	Attestation *Attestation
@@ -35,7 +35,12 @@ type Delivery struct {
 	Acknowledgments []Acknowledgment
 	// IsObsolete says that the contract has dropped the attestation's log, so nothing can cover it.
 	IsObsolete bool
+	// IsMatched says that the group had no quorum, but that f+1 members, and so an honest one, have acknowledged
+	// the attestation with every view in their logs. The ledger would give the audit no new view.
+	IsMatched bool
 
+	// isScheduled is false if the application has requested the delivery.
+	isScheduled   bool
 	config        *Config
 	log           *LogStatus
 	configuration *protocol.LogConfiguration
@@ -140,12 +145,27 @@ func (d *Delivery) ReceiveAcknowledgments(acknowledgments []Acknowledgment) (has
 			return false
 		}
 	}
+	d.IsMatched = countMatchingAggregators(acknowledgments) > len(d.GetGroup())-d.GetGroup().Quorum()
 	index := slices.IndexFunc(d.log.Configurations, func(next protocol.LogConfiguration) bool { return next.Sequence > d.configuration.Sequence })
 	if index >= 0 {
 		d.configuration = &d.log.Configurations[index]
 	}
 	return index >= 0
 }
+
+func countMatchingAggregators(acknowledgments []Acknowledgment) int {
+	aggregators := map[protocol.PublicKey]bool{}
+	for _, acknowledgment := range acknowledgments {
+		if !acknowledgment.hasUnmatchedView() {
+			aggregators[acknowledgment.Aggregator] = true
+		}
+	}
+	return len(aggregators)
+}
+
+// SkipsLedger reports whether the delivery leaves the ledger to a later one. In an outage of the aggregators, every
+// session's retries would otherwise saturate the validators and fill the direct lane, which victims need (journal/datagrams.md).
+func (d *Delivery) SkipsLedger() bool { return d.IsMatched && d.isScheduled }
 
 // ReceiveFinalState covers the attestation if the final contract state holds it, or if a consistent epoch covers all its views.
 // findPrefixes returns the heads that are proven to be prefixes of saved, at sizes.

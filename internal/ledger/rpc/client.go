@@ -82,6 +82,11 @@ func (c *Client) Close() {
 // refusal. Acceptance promises no inclusion: the caller resubmits until the
 // final state shows the effect.
 func (c *Client) Submit(ctx context.Context, transaction []byte) error {
+	return c.SubmitWithFanout(ctx, transaction, submitFanout)
+}
+
+// SubmitWithFanout is Submit to validatorCount validators.
+func (c *Client) SubmitWithFanout(ctx context.Context, transaction []byte, validatorCount int) error {
 	transaction = slices.Clone(transaction)
 	// A result is nil or a refusal. Only other failures are replaced, so a full ledger gets no additional submissions.
 	call := newCall(c, rand.Perm(len(c.validators)), func(ctx context.Context, validator int) (refusal, err error) {
@@ -91,7 +96,7 @@ func (c *Client) Submit(ctx context.Context, transaction []byte) error {
 		}
 		return nil, err
 	})
-	call.NeededCount, call.IsSufficient = submitFanout, func(refusal error) bool { return refusal == nil }
+	call.NeededCount, call.IsSufficient = validatorCount, func(refusal error) bool { return refusal == nil }
 	refusals, err := call.Run(ctx)
 	if len(refusals) > 0 {
 		return refusals[len(refusals)-1]

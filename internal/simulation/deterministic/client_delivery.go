@@ -76,8 +76,10 @@ func (d *delivery) collectFromGroup() {
 			d.collectFromGroup()
 		case d.ReceiveAcknowledgments(acknowledgments):
 			d.collectFromGroup()
-		case d.IsCovered:
+		case d.IsCovered || d.SkipsLedger():
 			d.finish()
+		case d.IsMatched:
+			d.postToLedger()
 		default:
 			c.queryStatus(true, func(error) {})
 			d.postToLedger()

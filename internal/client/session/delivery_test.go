@@ -1,0 +1,44 @@
+package session_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func TestScheduledDeliverySkipsLedgerOnlyIfAnHonestAggregatorMatchesEveryView(t *testing.T) {
+	newAcknowledgment := func(member int, status protocol.ViewStatus) session.Acknowledgment {
+		return session.Acknowledgment{Aggregator: getAggregatorKey(member).Public(), Statuses: []protocol.ViewStatus{protocol.ViewMatched, status}}
+	}
+	matched := newAcknowledgment(0, protocol.ViewMatched)
+	for name, test := range map[string]struct {
+		acknowledgments []session.Acknowledgment
+		expected        bool
+	}{
+		"f+1 members":      {[]session.Acknowledgment{matched, newAcknowledgment(1, protocol.ViewMatched)}, true},
+		"no member":        {nil, false},
+		"one member twice": {[]session.Acknowledgment{matched, matched}, false},
+		"conflicting view": {[]session.Acknowledgment{matched, newAcknowledgment(1, protocol.ViewConflicting)}, false},
+		"unknown view":     {[]session.Acknowledgment{matched, newAcknowledgment(1, protocol.ViewUnknown)}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, session.Config{})
+			h.readConfirmed()
+			h.advanceClock(2 * time.Second)
+			h.FinishBoundaryQuery(h.now, h.collectRequests().BoundaryQuery, nil)
+			h.advanceClock(10 * time.Second)
+			expectSkip := func(delivery *session.Delivery, expected bool) {
+				delivery.SetLog(h.getGenesisStatus())
+				delivery.ReceiveAcknowledgments(test.acknowledgments)
+				expectEqual(t, "IsMatched", delivery.IsMatched, test.expected)
+				expectEqual(t, "SkipsLedger", delivery.SkipsLedger(), expected)
+				h.FinishDelivery(h.now, delivery)
+				expectEqual(t, "outbox size", len(h.ListAttestations()), 1)
+			}
+			expectSkip(takeFirst(t, &h.collectRequests().Deliveries), test.expected)
+			expectSkip(h.StartDeliveries()[0], false)
+		})
+	}
+}
