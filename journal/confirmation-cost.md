@@ -118,3 +118,9 @@ These runs had 90 s of load, 200 reads a second and default settings on an 8-cor
 Two limits remain. The window of 2,048 entries is more than such aggregators replay in a hold of 250 ms, so only 2 to 11% of the operations were confirmed, and read p99 was 1.6 to 2.4 s.
 And pacing cannot help an aggregator that has no time for attestations. With 5 to 14 ms of every 100 on a machine at a load average of 200, epoch 2 was decided on time, but few attestations were acknowledged
 until the load ended, and operations waited up to 222 s. In one of those three runs, two clients also failed the G5 check of the attestation rate; that was not traced.
+
+## Outages at full load
+
+Each lasted 90 s of a 100 s run on 200,000 keys, three times. Every check passed, and all operations but one write completed.
+With the ledger halted, all were confirmed, and read p99 was 24.6, 31.5 and 25.8 ms. With two aggregators killed it was **6,577, 473 and 1,325** ms: after the first 5 s it stayed
+near 50 ms for 25 s and then rose, and every run stalled 55 to 60 s into the outage. That stall was not profiled.

@@ -1,11 +1,11 @@
 # The default confirmation policy
 
 **Decision.** `wait` is the default. The rule was: `wait` if it meets its target of 40 ms at p99 with any one aggregator dead or slow, and otherwise `background`.
-At Woodvale's full load with the SDK's own attestation schedule, reads and writes had a p99 of 30.4 and 35.9 ms with one aggregator dead throughout (`916c4ec`),
-and 37.0 and **43.3** ms with one paused for 8 s and then one killed. With all four, two runs had 25.4 to 33.8 ms, and one on a busy host **119**.
+At Woodvale's full load with the SDK's own attestation schedule, one aggregator was paused for 20 s and then one killed for 32 s. Read p99 was 27.7, 29.1 and **44.8** ms,
+and write p99 32.1, 33.4 and **54.0** (`55795ee`); the host withheld 8, 7 and 62 core-seconds. With all four, two runs had 25.4 to 33.8 ms, and one on a busy host **119**.
 [confirmation-cost.md](confirmation-cost.md) has the changes since the runs below, and [docs/performance.md](../docs/performance.md) the current figures.
 
-`background` does not lower the p99: it had 27.7 and 30.6 ms. The first call of every session waits under each policy, and the rest of the tail is common to both.
+`background` lowers the p99 little: it had 21.4, 79.2 and 223.9 ms, with 16, 79 and 48 core-seconds withheld. The first call of every session waits under each policy, and the rest of the tail is common to both.
 It lowers the median, by 4 ms on one machine and by the whole round trip with distant aggregators. It costs a phone a second request for most reads, and lets a stale read reach the application.
 
 ## The three policies

@@ -24,6 +24,15 @@ It also showed that three voters stop for good if one computes a wrong root whil
 Runs of one build on one machine differ by 2 to 6 µs. The scheduler trace and direct I/O gained nothing on two of the machines and are removed, although each is 3% better in the mean of all runs.
 Encoding early gained on all three. It now joins the encoded checkpoint, the rest of the receipt and the confirmation, and needs no offset of the signature.
 
+The split alone later ran eight times in turn with the release, on a quiet 32-core machine:
+
+| | `ec8cefd` | The cores alone, `869dc34` |
+| --- | --- | --- |
+| µs per operation | 22.4; 21.4; 20.4; 22.4; 21.3; 20.8; 23.8; 24.0 | 24.4; 20.7; 23.4; 20.9; 23.5; 21.8; 24.3; 24.4 |
+| p99, ms | 16.1; 16.2; 15.6; 16.8; 15.2; 15.6; 17.3; 16.5 | 17.9; 16.8; 17.3; 15.1; 16.3; 15.6; 17.3; 17.2 |
+
+Against a limit of 5%, the medians are **7.1** and **5.2%** higher, and the means 3.8 and 3.2%. Both medians lie within the release's range.
+
 `awaitQuorum` went with the SDK's old delivery, and was measured afterwards on a copy of `ec8cefd`: 2,000 attestations on one core, alternately, with the mock aggregators' CPU included and a load average of 50 to 130.
 
 | | CPU per attestation, ms | Bytes allocated per session |
