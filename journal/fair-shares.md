@@ -14,6 +14,31 @@ The target is the others' p99 within 2 times.
 An 11-node cluster runs on 4 cores of an 8-core virtual machine, and the generators on the other 4. The others are 16 SDK sessions with 300 confirmed reads and 100 writes a second, in an open loop.
 Each case is 4 s alone and then 9 s beside the greedy client. "Seven machines" gives each server and aggregator 4 cores of its own, behind tunnels.
 
+## Results
+
+At 5c9af58, with 11 nodes on 4 cores of a quiet virtual machine. The others' read p99 alone was 8 to 12 ms, and 13 to 18 ms through an edge. The table has its multiple in each run; the third series was cut short.
+
+| Beside | At the servers | Through an edge |
+| --- | --- | --- |
+| One connection reading single keys | 1.3, 1.7, 1.3 | 1.6, 1.6 |
+| One connection reading 64 keys at a time | 1.7, 2.4, 2.0 | 1.8, 1.8 |
+| Batches of 128 small writes | 2.8, 2.0, 2.4 | 2.3, 1.8 |
+| Values of 32 KiB | 1.9, 2.0, 2.0 | 2.1, 1.6 |
+| Values of 64 KiB | 2.0, 2.0, 1.8 | 1.4, 1.4 |
+| Values of 1 MiB | 1.6, 1.7, 1.8 | 1.3, 1.4 |
+| Values of 16 MiB | 2.5, 1.9 (21 and 16 ms) | 1.9, 1.6 (30 and 20 ms) |
+| 4 downloads of 16 MiB in a loop | 2.1, 3.9 | 6.4, 7.5 (104 and 96 ms) |
+| 1,000 concurrent single writes | 4.7, 5.8, 5.8 (47 to 61 ms) | 5.1, 4.0 |
+
+**18 of the 43 figures exceed 2 times, so the target is missed.** Outside the last two rows the largest is 2.8, and no p99 exceeds 33 ms.
+The single writes ran at about 12,000 a second and kept 2.9 to 3.6 of the 4 cores busy: the factor was at its minimum, which does not apply to them. The downloads through an edge were not profiled.
+
+**Import is not yet work-conserving there.** 30,000 keys took 7.6 and 4.2 s beside light clients and 2.1 and 1.5 s without, and the others' read p99 was 93 and 49 ms. 80 MiB took 4.1 and 2.6 s against 1.7 and 1.5, at 17 and 13 ms.
+One earlier run on seven machines gave 2.4 s against 1.5 for the keys (the fixed rate: 10.2 against 2.3), and 3.4 s against 2.3 for 80 MiB (35.0 against 4.1).
+
+**The cost at peak throughput.** Three servers of one core answered 433,000, 433,000 and 434,000 reads a second on 300 streams. With the light clients and their work, which enforce the shares, it was 427,000, 426,000 and 404,000.
+The share queue and the quotas took 0.5%, 1.6% and 0.6% of a server's profile.
+
 ## The adaptive rate
 
 The fixed rate of the next section left capacity unused: on seven machines, importing 30,000 keys took 10.2 s beside light clients and 2.3 s without, and 80 MiB 35.0 and 4.1 s.

@@ -55,7 +55,7 @@ Each cell is the slowest read of the 30th second, in seconds, on three machines.
 
 Every backlog was shrinking, but more slowly than the release's. The aggregators now receive every value, which takes about 40 Mbit/s of the three servers' little spare capacity.
 The runs with 6 servers were behind before the burst in every build, at load averages of up to 13, so they do not separate the uplink from the processors. Two of the last three completed only three quarters of the operations.
-The full reproduction with 12 replicas was not repeated. stream-uplink.md has the causes and the fix.
+stream-uplink.md has the causes, the fix and the full reproduction with 12 replicas.
 
 ## At peak load
 

@@ -42,7 +42,23 @@ can delay its children's values, and so `saved`, by 2 s. An aggregator with two 
 
 **What remains.** With values of 20 KiB, no build recovered within 15 s on six servers. The release completed 92% and 96% of the operations (load averages 135 and 61), the build before 100% and 94% (215 and 48),
 and the chosen one 100% (16) without a change of leader. Its relay group dissolved and the leader sent 190 Mbit/s to its peers. Not tried: a relay that sheds its clients before its group dissolves.
-The runs with 4 KiB values and with 12 replicas need more cores and were not repeated.
+
+## The reproductions with 4 KiB values, repeated
+
+One machine with a network namespace for each server, and each version with its own generator. The versions alternated while other jobs shared the cores, at a resolution of 5 s.
+
+| Case | Now | The release |
+| --- | --- | --- |
+| 12 replicas, 400 Mbit/s, 4 KiB, as in separate-machines.md; 69fbf9a and cead993 | Recovered 5 to 10 s after the burst, twice | 5 to 15 s twice; not at load average 120 |
+| The same at 5c9af58 (load average) | No backlog (40); recovered after about 20 s (101); still draining at the end (136). No failure | Within 5 s (81); collapsed with failures (248, 162) |
+| 3 servers, 400 Mbit/s, 16,000 reads a second: operations/s from 20 to 35 s | 16,300; 16,700; 15,900; 16,400. The backlog stays about level | 12,200; 11,500; 12,500; 11,700. It grows |
+| 6 servers, 200 Mbit/s | Draining in three runs, no failure | Collapsed twice, recovered once in 10 s |
+| CPU overload and a killed leader, scaled to 10,000 operations/s on a virtual machine | No backlog from 30, 35 and 30 s on, no failure | From 35 to 40 s, never, and from 20 s; 50,659, 53,907 and 0 failed or shed |
+| 3 servers, 200 Mbit/s, 7,000 reads a second; ddf97f6 | **Slower:** 13,700 and 6,300 in flight at 40 s, of 30,000; no failure | Drained by 30 to 35 s, from 22,000 |
+
+The last case has only about 40 Mbit/s to spare. In one of its runs the leader pushed 23 Mbit/s to the aggregators, which the release does not. In both, its uplink was full, while the followers sent 152 to 174 Mbit/s against the release's 196 to 199.
+A third to two thirds of the followers' responses were unconfirmed, and the lead moved twice. The released generator did not drain against the new nodes either.
+Two changes that make the leader shed its clients earlier, on late rounds or at a quarter of the lag, left 3,700 and 9,900 in flight in one run each. Both were dropped.
 
 ## A leader that cannot reach the aggregators
 
