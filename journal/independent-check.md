@@ -519,3 +519,9 @@ Changed tests that are weaker than before:
 
 **Not checked:** a migration under load; the fault run on `7487632`, which adds one audit rule to `47c08ae`; `depth` mode, object storage, browsers, full disks, lying aggregators and withheld logs at full load;
 G9's rule for a session's first call; further aggregator groups and read replicas; Android, iOS, macOS and AWS. The review covered the storage, audit, signing and client changes, and little of admission and fair shares.
+
+### The README's commands on 2 cores
+
+Three fresh clones ran at once, each pinned to 2 cores of a machine that other jobs saturated. Twice the demo took 285 and 281 s with its build, and the tests passed in 729 and 724 s.
+Beside two busy loops the demo passed in 466 s, but **the tests failed**: `TestLoadAndCheck`, `TestClientCommands` and `TestEmptyNodesStartAfterPruning` timed out in calls, and `cmd/tallyrod` exceeded its 10 minutes.
+On two otherwise idle cores with the busy loops, `TestClientCommands` failed again at `28a7ee6`, at the same read of a large value: the replica reached no leader. Not traced or fixed; the shorter election timeouts are the first suspect.

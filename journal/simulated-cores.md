@@ -84,3 +84,5 @@ The same seeds at `072e60c` gave two violations. At `0ea24c1` they gave **0**, i
 | --- | --- | --- |
 | 41450 | A cheated epoch had no verdict after 2 epochs. A new member counted the time before it joined as its own delay, and the provider kept it behind, so that allowance never ended. With one faulty member, only two reported `overdue` | Fixed: the allowance ends once f + 1 members report the epoch. Letting it decay with each catch-up was rejected on paper, since the provider sets that pace too. Two such members beside a faulty one can still defer, for up to 4 epochs |
 | 12135 | An aggregator recovered without a view that its peers held only on disk | The check was wrong, and had just stopped skipping overflows. Such a node reports no `ok` and goes on asking; the check now requires the latter. A second reader accepted both changes |
+
+At `28a7ee6`, which changes the SDK's direct posts, 57,000 of these seeds gave no violation. They ran mostly in batches of 500, a few of which failed the coverage assertion for a rare tactic.
