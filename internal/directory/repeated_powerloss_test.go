@@ -31,16 +31,10 @@ func TestStoresContinueAfterRepeatedPowerLoss(t *testing.T) {
 
 // runUntilPowerLoss continues the log of f on image, and returns a random later image.
 func (f *fixture) runUntilPowerLoss(image crashImage, omitValues bool) crashImage {
-	t, options := f.t, makeRotatingOptions()
+	t := f.t
 	recorder := &crashRecorder{disk: image.disk, period: 60, random: rand.New(rand.NewPCG(f.random.Uint64(), 1))}
 	recorder.syncedSize.Store(image.syncedSize)
-	options.FileSystem, options.OmitValues = errorfs.Wrap(image.disk, errorfs.InjectorFunc(recorder.recordImage)), omitValues
-	store, err := Open(options)
-	testutil.RequireNoError(t, err)
-	values, err := OpenValues(store, "values", nil)
-	testutil.RequireNoError(t, err)
-	_, err = values.AddListed(nil)
-	testutil.RequireNoError(t, err)
+	store, values := openRotatingStores(t, errorfs.Wrap(image.disk, errorfs.InjectorFunc(recorder.recordImage)), omitValues)
 	if size := min(store.Size(), values.GetStatus().Size); size < image.syncedSize {
 		t.Fatalf("recovered size is %d; expected at least %d", size, image.syncedSize)
 	}

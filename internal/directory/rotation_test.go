@@ -77,25 +77,27 @@ func TestListingsAndSnapshotsDuringRotations(t *testing.T) {
 	f.checkRecords(reopenStore(t, f.store))
 }
 
+func openRotatingStores(t testing.TB, disk vfs.FS, omitValues bool) (*Store, *ValueStore) {
+	t.Helper()
+	options := makeRotatingOptions()
+	options.FileSystem, options.OmitValues = disk, omitValues
+	store, err := Open(options)
+	testutil.RequireNoError(t, err)
+	values, err := OpenValues(store, "values", nil)
+	testutil.RequireNoError(t, err)
+	_, err = values.AddListed(nil)
+	testutil.RequireNoError(t, err)
+	return store, values
+}
+
 // The sizes that an aggregator cosigns, or reports as held, are those that these calls have synced.
 func TestPowerLossKeepsReplayedEntriesAndSyncedValues(t *testing.T) {
 	const seed, roundCount = 71, 16
 	f, models := newFixture(t, seed), map[uint64]fixture{0: {t: t}}
 	recorder := &crashRecorder{disk: crashdisk.New(), period: 80, random: rand.New(rand.NewPCG(seed, 1))}
-	openBoth := func(disk vfs.FS) (*Store, *ValueStore) {
-		options := makeRotatingOptions()
-		options.FileSystem, options.OmitValues = disk, true
-		store, err := Open(options)
-		testutil.RequireNoError(t, err)
-		values, err := OpenValues(store, "values", nil)
-		testutil.RequireNoError(t, err)
-		_, err = values.AddListed(nil)
-		testutil.RequireNoError(t, err)
-		return store, values
-	}
-	store, values := openBoth(errorfs.Wrap(recorder.disk, errorfs.InjectorFunc(recorder.recordImage)))
+	store, values := openRotatingStores(t, errorfs.Wrap(recorder.disk, errorfs.InjectorFunc(recorder.recordImage)), true)
 	checkImage := func(disk *crashdisk.Disk, replayedSize, heldSize uint64) {
-		recovered, recoveredValues := openBoth(disk)
+		recovered, recoveredValues := openRotatingStores(t, disk, true)
 		size, valuesSize := recovered.Size(), recoveredValues.GetStatus().Size
 		if size < replayedSize || valuesSize < heldSize {
 			t.Fatalf("recovered %d entries and the values of %d; expected at least %d and %d", size, valuesSize, replayedSize, heldSize)
