@@ -60,6 +60,9 @@ func (n *Network) NewClient(options Options) (*Client, error) {
 	if err := options.Confirmation.Validate(); err != nil {
 		return nil, err
 	}
+	if options.ContinueAfterViolation {
+		options.Confirmation = cmp.Or(options.Confirmation, ConfirmationWait)
+	}
 	options.Confirmation = cmp.Or(options.Confirmation, DefaultConfirmation)
 	options.MaxOutboxBytes = cmp.Or(options.MaxOutboxBytes, outbox.DefaultLimits().MaxBytes)
 	options.RetainedOperations = cmp.Or(options.RetainedOperations, defaultRetainedOperations)

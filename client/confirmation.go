@@ -28,7 +28,7 @@ const (
 	// ConfirmationBackground returns at once, and obtains the confirmation afterwards.
 	ConfirmationBackground = session.PolicyBackground
 	// DefaultConfirmation applies if neither Options nor WithConfirmation selects a policy.
-	DefaultConfirmation = ConfirmationWait
+	DefaultConfirmation = ConfirmationRequire
 )
 
 // viewQueryTimeout bounds a view query, besides its round trips. It allows a hedge and two held answers.

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -39,12 +40,13 @@ func (f *fixture) restartProcess() {
 	f.t.Cleanup(f.network.Close)
 }
 
-// newClient returns a client of publisher alice that attests manually unless options has a Clock.
+// newClient returns a client of publisher alice that attests manually unless options has a Clock. Its default policy is wait.
 func (f *fixture) newClient(options client.Options) *client.Client {
 	f.t.Helper()
 	if options.ManualAttestation = options.Clock == nil; options.SigningKey == nil {
 		options.SigningKey = protocoltest.NewKey("alice")
 	}
+	options.Confirmation = cmp.Or(options.Confirmation, client.ConfirmationWait)
 	c, err := f.network.NewClient(options)
 	expectError(f.t, err, nil)
 	return c

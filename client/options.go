@@ -54,6 +54,7 @@ type Options struct {
 	DirectAttestation bool
 	// ContinueAfterViolation keeps operations working after a conviction or a conflict, and
 	// on a retired or unverified log, instead of failing with ErrViolation, ErrRetired or ErrUnverified.
+	// Such a log is not confirmed, so the option also changes the default of Confirmation to ConfirmationWait.
 	ContinueAfterViolation bool
 	// MaxReceipts bounds the receipts of unconfirmed views (at most 64, about 1.7 KB each), which go to an
 	// aggregator whose log lacks the view. They name the keys that were read. A negative value keeps and uploads

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -59,6 +60,7 @@ func (c *edgeCluster) openClient(networkOptions client.NetworkOptions, options c
 	network, err := client.NewNetwork(c.Genesis, networkOptions)
 	testutil.RequireNoError(c, err)
 	c.Cleanup(network.Close)
+	options.Confirmation = cmp.Or(options.Confirmation, client.ConfirmationWait)
 	opened, err := network.NewClient(options)
 	testutil.RequireNoError(c, err)
 	return opened

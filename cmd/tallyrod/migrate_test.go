@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -58,6 +59,7 @@ func (d *testDirectory) expectNoError(err error) {
 func (c *ownerCluster) openClient(configName string, options client.Options) *client.Client {
 	config, err := client.LoadConfig(c.getPath(configName))
 	c.expectNoError(err)
+	options.Confirmation = cmp.Or(options.Confirmation, client.ConfirmationWait)
 	opened, err := client.Open(c.Context(), config, "", options)
 	c.expectNoError(err)
 	c.Cleanup(func() {

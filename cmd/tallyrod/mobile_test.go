@@ -69,6 +69,7 @@ func TestMobileClientAttestsAndCancelsAnOfflineWrite(t *testing.T) {
 	publicKey, err := mobile.GetPublicKey(config.SigningKey)
 	c.expectNoError(err)
 	c.runCommand("publisher add phone --config owner.yaml " + publicKey)
+	config.Confirmation = "wait"
 	phone, err := mobile.Open(config)
 	c.expectNoError(err)
 	applied, err := phone.Put("phone/key", []byte("first"))
@@ -83,6 +84,12 @@ func TestMobileClientAttestsAndCancelsAnOfflineWrite(t *testing.T) {
 	_, err = phone.Get("phone/key")
 	c.expectNoError(err)
 	expectMobileCode(t, phone.Attest(), mobile.ErrorNotCovered)
+
+	reader, err := mobile.Open(mobile.NewConfig(string(genesis), t.TempDir()))
+	c.expectNoError(err)
+	_, err = reader.Get("phone/key")
+	expectMobileCode(t, err, mobile.ErrorUnavailable)
+	expectMobileCode(t, reader.Close(), mobile.ErrorNotCovered)
 
 	c.killNodes(deployment.RoleServer)
 	expectLastWrite := func(state string) *mobile.Write {

@@ -23,13 +23,16 @@ func TestClientCommands(t *testing.T) {
 
 	signalAggregators(nodes, 2, syscall.SIGSTOP)
 	defer signalAggregators(nodes, 2, syscall.SIGCONT)
-	value, message := d.runWithCode(exitNotCovered, "", "get demo/key")
+	if value, _ := d.runWithCode(1, "", "get demo/key --state-directory default-policy"); value != "" {
+		t.Errorf("get printed the unconfirmed value %q under the default policy", value)
+	}
+	value, message := d.runWithCode(exitNotCovered, "", "get demo/key --confirmation wait")
 	d.expectContains(value, "second")
 	d.expectContains(message, "attestation is not covered; it is stored for the next session")
 	testutil.WaitUntil(t, commandTimeout, "status names the paused aggregators", func() bool { return strings.Contains(d.runCommand("status"), "from the aggregators https://") })
 
 	d.saveFile("keys.jsonl", `{"key": "demo/imported", "value": "imported"}`)
-	output, _ := d.runWithCode(exitNotCovered, "", "import keys.jsonl --wait receipted --state-directory importer")
+	output, _ := d.runWithCode(exitNotCovered, "", "import keys.jsonl --wait receipted --confirmation wait --state-directory importer")
 	d.expectContains(output, "1 keys written")
 	d.expectStoredAttestations("importer", 1)
 	signalAggregators(nodes, 2, syscall.SIGCONT)

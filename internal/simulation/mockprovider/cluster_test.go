@@ -1,6 +1,7 @@
 package mockprovider
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -161,6 +162,7 @@ func (c *cluster) newClient(options client.Options) *client.Client {
 func (c *cluster) newClientOnNetwork(networkOptions client.NetworkOptions, options client.Options) *client.Client {
 	network := must(client.NewNetwork(c.genesis, networkOptions))
 	c.Cleanup(network.Close)
+	options.Confirmation = cmp.Or(options.Confirmation, client.ConfirmationWait)
 	return must(network.NewClient(options))
 }
 

@@ -40,10 +40,10 @@ export async function loadSigner(devnet: Devnet, name: string): Promise<Signer> 
   return importSigner(await readFile(devnet.getPath(`nodes/${name}.key`), "utf8"));
 }
 
-/** Opens a client of the publisher "demo", which is closed after the test. */
+/** Opens a client of the publisher "demo", which is closed after the test. Its policy is "wait" unless `options` has the property. */
 export async function openTestClient(context: TestContext, devnet: Devnet, options: Partial<ClientOptions> = {}): Promise<Client> {
   const defaults = { genesis: devnet.genesis, store: new MemoryStore(), transport: sendWithNode, signer: await loadSigner(devnet, "demo") };
-  const client = await Client.open({ ...defaults, ...options });
+  const client = await Client.open({ ...defaults, confirmation: "wait", ...options });
   // A test that depends on the final attestation closes the client itself.
   context.after(() => client.close({ signal: AbortSignal.abort() }).catch(() => undefined));
   return client;

@@ -142,6 +142,13 @@ test("without aggregators, results are marked unconfirmed, or fail under require
   assert.equal((await client.attest())[0]?.operationCount, 103);
 });
 
+test("the default policy returns no unconfirmed value, unless the client continues after a violation", async (context) => {
+  const { client } = await openWithHandlers(context, NO_AGGREGATORS, { confirmation: undefined });
+  for (let count = 0; count < 2; count++) await assert.rejects(client.get("demo/key"), { code: "unavailable", reason: "unconfirmed" });
+  const continuing = await openWithHandlers(context, NO_AGGREGATORS, { confirmation: undefined, continueAfterViolation: true });
+  assert.equal((await continuing.client.get("demo/key")).confirmed, false);
+});
+
 test("under no policy does a session return a value from a log whose status is bad or unknown", async (context) => {
   const cases: [Handlers, object][] = [
     [{ "log-status": proveStatus({ convicted: true }) }, { code: "violation" }],

@@ -73,7 +73,7 @@ export class Client {
     if (!(options.genesis as Partial<ClientOptions["genesis"]> | undefined)?.id)
       throw new TallyrodError("invalid", "genesis is not a result of parseGenesis");
     checkInteger("maxOutboxBytes", options.maxOutboxBytes ?? 1, 1);
-    selectPolicy(options.confirmation);
+    selectPolicy(options);
     if (!options.store && typeof indexedDB === "undefined") {
       throw new TallyrodError("invalid", 'store is required without IndexedDB; in Node.js, use openClient from "@tallyrod/client/node"');
     }
@@ -224,7 +224,7 @@ export class Client {
 
   #runCall<T>(options: CallOptions, isWrite: boolean, operation: (call: Call) => Promise<T>): Promise<T> {
     return this.#runOperation(options, (scope) =>
-      operation({ scope, isWrite, policy: selectPolicy(options.confirmation ?? this.#context.options.confirmation) }),
+      operation({ scope, isWrite, policy: selectPolicy(this.#context.options, options.confirmation) }),
     );
   }
 

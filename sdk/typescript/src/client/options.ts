@@ -13,7 +13,7 @@ export const CONFIRMATION_POLICIES = [
 export type ConfirmationPolicy = (typeof CONFIRMATION_POLICIES)[number];
 
 /** Applies if neither the client nor the call selects a policy. */
-export const DEFAULT_CONFIRMATION: ConfirmationPolicy = "wait";
+export const DEFAULT_CONFIRMATION: ConfirmationPolicy = "require";
 /** Bounds a call that has no signal, apart from the time of a large transfer. */
 export const DEFAULT_TIMEOUT_MS = 10_000;
 
@@ -29,7 +29,7 @@ export interface ClientOptions {
   endpointOverrides?: Record<string, string> | undefined;
   /** Default: `fetch`. */
   transport?: Transport | undefined;
-  /** Default: "wait". */
+  /** Default: "require", or "wait" with `continueAfterViolation`, because such a log is not confirmed. */
   confirmation?: ConfirmationPolicy | undefined;
   /** Keeps operations working on a log that is convicted, conflicting, retired or unverified. */
   continueAfterViolation?: boolean | undefined;

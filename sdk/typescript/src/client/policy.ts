@@ -2,7 +2,7 @@ import type { Scope } from "../concurrency/scope.js";
 import { hasCode, TallyrodError } from "../errors.js";
 import type { Confirmer, PendingView } from "./confirmer.js";
 import type { Context } from "./context.js";
-import { CONFIRMATION_POLICIES, type ConfirmationPolicy, DEFAULT_CONFIRMATION } from "./options.js";
+import { type ClientOptions, CONFIRMATION_POLICIES, type ConfirmationPolicy, DEFAULT_CONFIRMATION } from "./options.js";
 import { UnconfirmedError } from "./results.js";
 
 /** One call of the application, or one piece of background work. */
@@ -13,8 +13,9 @@ export interface Call {
   isWrite: boolean;
 }
 
-/** Returns `policy` or the default, or throws `invalid`. */
-export function selectPolicy(policy: ConfirmationPolicy = DEFAULT_CONFIRMATION): ConfirmationPolicy {
+/** Returns `callPolicy`, the client's policy or the default, or throws `invalid`. */
+export function selectPolicy(options: ClientOptions, callPolicy?: ConfirmationPolicy): ConfirmationPolicy {
+  const policy = callPolicy ?? options.confirmation ?? (options.continueAfterViolation ? "wait" : DEFAULT_CONFIRMATION);
   if (CONFIRMATION_POLICIES.includes(policy)) return policy;
   throw new TallyrodError("invalid", `confirmation is ${JSON.stringify(policy)}; expected one of ${CONFIRMATION_POLICIES.join(", ")}`);
 }
