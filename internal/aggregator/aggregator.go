@@ -34,6 +34,7 @@ type aggregator struct {
 	ledgerID protocol.Hash
 	identity *protocol.Log
 	log      *replayedLog
+	writes   *writeIndex
 	database *database
 	intake   *intake
 	metrics  *metrics
@@ -115,8 +116,9 @@ func (a *aggregator) open() error {
 	if err != nil {
 		return err
 	}
+	a.writes = newWriteIndex(a.log.Store)
 	a.core, err = audit.New(audit.Config{
-		Genesis: a.node.Genesis, Identity: a.identity, Key: a.node.Key, Log: a.log, SummarizeEpoch: a.archive.summarizeEpoch, ScanStored: a.database.scanCoreValues,
+		Genesis: a.node.Genesis, Identity: a.identity, Key: a.node.Key, Log: a.newCoreLog(), SummarizeEpoch: a.archive.summarizeEpoch, ScanStored: a.database.scanCoreValues,
 	}, stored)
 	if err != nil {
 		return err
@@ -148,6 +150,7 @@ func (a *aggregator) serve() error {
 	for _, run := range []func() error{
 		func() error { return a.node.Serve(a.ctx) },
 		func() error { return a.relay.Run(a.ctx) },
+		func() error { return a.writes.runLookups(a.ctx) },
 		a.runTicks, a.runCosigning, a.followLedger, a.followRecords, a.followLog, a.pollPeers, a.runRetention,
 		a.intake.runVerification, a.intake.runWaiting, a.intake.runCommits,
 	} {

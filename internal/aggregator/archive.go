@@ -161,13 +161,14 @@ func (a *archive) openFile(epoch uint64, validBytes int64) (err error) {
 	if err := a.close(); err != nil {
 		return err
 	}
-	if a.file, err = os.OpenFile(a.getFilePath(epoch), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
+	if a.file, err = os.OpenFile(a.getFilePath(epoch), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
 		return err
 	}
 	if validBytes == 0 {
 		a.pending = append(a.pending, protocol.FormatVersion)
 	}
-	return errors.Join(a.file.Truncate(validBytes), a.file.Sync(), durable.SyncDirectory(os.Open, a.path))
+	_, err = a.file.Seek(validBytes, io.SeekStart)
+	return errors.Join(err, a.file.Truncate(validBytes), durable.RewriteRange(a.file, 0, validBytes), a.file.Sync(), durable.SyncDirectory(os.Open, a.path))
 }
 
 // addAttestation stores an attestation for epoch unless it is a duplicate, and
@@ -180,7 +181,9 @@ func (a *archive) addAttestation(epoch uint64, submitted *submission) (holdingEp
 	}
 	if len(a.recent) == 0 || a.recent[len(a.recent)-1].summary.Epoch < epoch {
 		a.recent = append(slices.Delete(a.recent, 0, max(0, len(a.recent)+1-indexedEpochCount)), newEpochIndex(epoch))
-		a.err = errors.Join(a.sync(), a.openFile(epoch, 0))
+		if a.sync() == nil { // The next start repairs only the last file.
+			a.err = a.openFile(epoch, 0)
+		}
 	}
 	switch index := a.recent[len(a.recent)-1]; {
 	case index.summary.Epoch != epoch:

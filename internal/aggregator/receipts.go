@@ -31,15 +31,18 @@ func (i *intake) handleReceipts(_ context.Context, upload *protocol.ReceiptUploa
 
 // addReceipts verifies receipts and gives them to the core, unless that would drop or refuse them.
 func (a *aggregator) addReceipts(receipts *audit.Receipts, add func(*audit.Core, *audit.Receipts) error) error {
-	convicts, err := receipts.RemoveMatched(a.log)
-	switch {
-	case err != nil || len(receipts.Observations) == 0:
+	if err := receipts.RemoveMatched(a.log); err != nil || len(receipts.Observations) == 0 {
 		return err
-	case !convicts && !a.status.Load().HasReceiptBudget:
-		return audit.ErrReceiptBudget
 	}
 	if err := receipts.Verify(a.identity); err != nil {
 		return protocol.Errorf(protocol.CodeInvalid, "%v", err)
+	}
+	// This also locates the old writes that the core will compare.
+	convicts, err := receipts.CompareWithLog(a.newUploadLog())
+	if err != nil {
+		return err
+	} else if !convicts && !a.status.Load().HasReceiptBudget {
+		return audit.ErrReceiptBudget
 	}
 	a.receiptMutex.Lock()
 	defer a.receiptMutex.Unlock()

@@ -1,6 +1,13 @@
 package audit
 
-import "github.com/tallyrod/tallyrod/protocol"
+import (
+	"errors"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// ErrLookupPending is the result of Log.ObserveWrite while the log's owner locates the write in the background. The core asks again.
+var ErrLookupPending = errors.New("the lookup of an old write is pending")
 
 // divergence ranks how a receipt differs from the log.
 type divergence int
@@ -22,6 +29,17 @@ type comparison struct {
 	served, current *protocol.Observation
 	divergence      divergence
 	isConflicting   bool
+	// isLookupPending says that current may not be the final choice.
+	isLookupPending bool
+}
+
+// selection is the result of comparing the receipts of one upload.
+type selection struct {
+	// best is the convicting receipt that differs most from the log, or nil.
+	best *comparison
+	// isReached says that no checkpoint is unknown.
+	isReached       bool
+	isLookupPending bool
 }
 
 // outranks prefers the greater divergence, then the write that was missed for longest.
@@ -32,11 +50,10 @@ func (m *comparison) outranks(other *comparison) bool {
 	return m.divergence == divergenceSuperseded && m.current.Index < other.current.Index
 }
 
-// selectReceipt returns the convicting receipt that differs most from the log, or nil.
-// The choice is the same on every aggregator, so their evidence has one ID.
-// isReached says that no checkpoint is unknown.
-func (c *Core) selectReceipt(observations []protocol.Observation) (best *comparison, isReached bool) {
-	isReached = true
+// selectReceipt makes the same choice on every aggregator, unless a lookup is pending, so their evidence has one ID.
+func (c *Core) selectReceipt(observations []protocol.Observation) selection {
+	var best *comparison
+	isReached, isLookupPending := true, false
 	for index := range observations {
 		served := &observations[index]
 		status := c.compareView(served.Checkpoint.TreeHead)
@@ -45,12 +62,12 @@ func (c *Core) selectReceipt(observations []protocol.Observation) (best *compari
 		}
 		compared := c.compareReceipt(served)
 		compared.isConflicting = status == protocol.ViewConflicting
-		isReached = isReached && compared.isConflicting
+		isReached, isLookupPending = isReached && compared.isConflicting, isLookupPending || compared.isLookupPending
 		if compared.current != nil && (compared.isConflicting || served.Contradicts(compared.current)) && (best == nil || compared.outranks(best)) {
 			best = compared
 		}
 	}
-	return best, isReached
+	return selection{best, isReached, isLookupPending}
 }
 
 func (c *Core) addReceiptEvidence(selected *comparison, views []protocol.Checkpoint) bool {
@@ -74,14 +91,15 @@ func (c *Core) compareReceipt(served *protocol.Observation) *comparison {
 	if !c.checkLogError(err) {
 		return compared
 	}
-	if latest := current.Record(); record != nil && latest.GetVersion() >= record.Version && *latest != *record {
-		if same, err := c.config.Log.ObserveWrite(served.Key, record.Version); c.checkLogError(err) && *same.Record() != *record {
+	// A server can sign a record of version 0, which no log has.
+	if latest := current.Record(); record.GetVersion() > 0 && latest.GetVersion() >= record.Version && *latest != *record {
+		if same := c.observeWrite(compared, record.Version); same != nil && *same.Record() != *record {
 			compared.current, compared.divergence = same, divergenceRecord
 			return compared
 		}
 	}
 	if current.Record().GetVersion() > record.GetVersion() {
-		if next, err := c.config.Log.ObserveWrite(served.Key, record.GetVersion()+1); c.checkLogError(err) {
+		if next := c.observeWrite(compared, record.GetVersion()+1); next != nil {
 			current = next
 		}
 	}
@@ -95,4 +113,15 @@ func (c *Core) compareReceipt(served *protocol.Observation) *comparison {
 		compared.divergence = divergenceSuperseded
 	}
 	return compared
+}
+
+// observeWrite returns the log's write of version of the compared key, or nil.
+func (c *Core) observeWrite(compared *comparison, version uint64) *protocol.Observation {
+	observation, err := c.config.Log.ObserveWrite(compared.served.Key, version)
+	if errors.Is(err, ErrLookupPending) {
+		compared.isLookupPending = true
+	} else if c.checkLogError(err) {
+		return observation
+	}
+	return nil
 }

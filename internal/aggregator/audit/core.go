@@ -43,7 +43,7 @@ type Log interface {
 	ReadNode(protocol.NodeID) (protocol.Hash, error)
 	// Prove proves positions within the log under the size of a LogStatus.Checkpoint.
 	Prove(size uint64, positions ...uint64) (protocol.RangeProof, error)
-	// ObserveWrite returns the entry that wrote version of key, under LogStatus.Checkpoint.
+	// ObserveWrite returns the entry that wrote version of key, under LogStatus.Checkpoint, or ErrLookupPending.
 	ObserveWrite(key string, version uint64) (*protocol.Observation, error)
 	// ObserveState returns the latest record of key, under LogStatus.Checkpoint.
 	ObserveState(key string) (*protocol.Observation, error)

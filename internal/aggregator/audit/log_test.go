@@ -17,6 +17,8 @@ type memoryLog struct {
 	baseSize uint64
 	// valuesSize, unless it is 0, is the size beyond which values are missing.
 	valuesSize uint64
+	// isLookupPending makes ObserveWrite return audit.ErrLookupPending.
+	isLookupPending bool
 }
 
 func (l *memoryLog) replayFrom(server *protocoltest.Log) {
@@ -59,6 +61,9 @@ func (l *memoryLog) observeEntry(key string, index uint64) (*protocol.Observatio
 }
 
 func (l *memoryLog) ObserveWrite(key string, version uint64) (*protocol.Observation, error) {
+	if l.isLookupPending {
+		return nil, audit.ErrLookupPending
+	}
 	for index := range l.status.Size {
 		if observation, err := l.observeEntry(key, index); err != nil {
 			return nil, err

@@ -39,15 +39,21 @@ func ListViewsNeedingReceipts(views []protocol.Checkpoint, statuses []protocol.V
 	return needing
 }
 
-// RemoveMatched removes the observations that log contains, and reports whether one of the
-// others convicts if it is genuine. It checks no signature, and may run on any goroutine.
-func (r *Receipts) RemoveMatched(log Log) (convicts bool, err error) {
+// RemoveMatched removes the observations whose checkpoints log contains. It uses nothing
+// but their tree heads, so it may precede Verify. It may run on any goroutine.
+func (r *Receipts) RemoveMatched(log Log) error {
 	reader := Core{config: Config{Log: log}, log: log.GetStatus()}
 	r.Observations = slices.DeleteFunc(r.Observations, func(observation protocol.Observation) bool {
 		return reader.compareView(observation.Checkpoint.TreeHead) == protocol.ViewMatched
 	})
-	best, _ := reader.selectReceipt(r.Observations)
-	return best != nil, reader.err
+	return reader.err
+}
+
+// CompareWithLog reports whether one of the observations, which have passed Verify, convicts. It may run on any goroutine.
+func (r *Receipts) CompareWithLog(log Log) (convicts bool, err error) {
+	reader := Core{config: Config{Log: log}, log: log.GetStatus()}
+	selected := reader.selectReceipt(r.Observations)
+	return selected.best != nil, reader.err
 }
 
 // Verify checks every observation and narrows its proof. It is the costly part
@@ -74,6 +80,8 @@ type pendingReceipts struct {
 	examinedSize  uint64
 	examinedStage waitStage
 	isConflicting bool
+	// isLookupPending says that the latest examination ended with ErrLookupPending.
+	isLookupPending bool
 }
 
 // waitStage is how far the wait of an upload for a differing record has come.
@@ -229,7 +237,7 @@ func (c *Core) examinePendingReceipts() {
 		if c.nowMillis <= upload.addedMillis+awaitedSizeMillis || knownSize < upload.awaitedSize {
 			upload.awaitedSize = knownSize
 		}
-		hasNewEntries := upload.dueSize <= c.log.Size && upload.examinedSize < c.log.Size && examinedCount < c.limits.OverflowBatch
+		hasNewEntries := (upload.isLookupPending || (upload.dueSize <= c.log.Size && upload.examinedSize < c.log.Size)) && examinedCount < c.limits.OverflowBatch
 		if hasNewEntries {
 			examinedCount += len(upload.Observations)
 		}
@@ -249,7 +257,12 @@ func (c *Core) examinePendingReceipts() {
 // examineUpload reports whether upload has convicted or needs no further examination.
 func (c *Core) examineUpload(upload *pendingReceipts, stage waitStage) bool {
 	upload.examinedSize, upload.examinedStage = c.log.Size, stage
-	best, isReached := c.selectReceipt(upload.Observations)
+	selected := c.selectReceipt(upload.Observations)
+	best, isReached := selected.best, selected.isReached
+	if upload.isLookupPending = selected.isLookupPending; upload.isLookupPending {
+		upload.isConflicting = upload.isConflicting || best != nil
+		return false
+	}
 	if best == nil {
 		return isReached
 	}

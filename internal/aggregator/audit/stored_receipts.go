@@ -83,8 +83,9 @@ func (c *Core) scanStoredReceipts() {
 		*scan = receiptScan{isCurrent: len(c.effects.Writes) == 0}
 	}
 	batch := c.scanStored(string(kindReceipt), scan.nextKey, c.limits.OverflowBatch)
-	scan.nextRoundMillis, scan.nextKey = c.nowMillis+scanRoundMillis, ""
-	examinedKeys := map[string]bool{}
+	scan.nextRoundMillis = c.nowMillis + scanRoundMillis
+	start, examinedKeys, isLookupPending := *scan, map[string]bool{}, false
+	scan.nextKey = ""
 	for index, value := range batch {
 		stored := new(storedReceipt)
 		if !c.decodeValue(value, stored) {
@@ -92,26 +93,30 @@ func (c *Core) scanStoredReceipts() {
 		}
 		if c.compareView(stored.observation.Checkpoint.TreeHead) == protocol.ViewMatched || c.isExpired(stored.epoch) {
 			c.effects.Writes.DeleteKey(value.Key)
-		} else {
-			c.examineStoredReceipt(value.Key, stored, examinedKeys)
+		} else if c.examineStoredReceipt(value.Key, stored, examinedKeys) {
+			isLookupPending = true
 		}
 		if index+1+len(examinedKeys) >= c.limits.OverflowBatch {
 			scan.nextKey = value.Key + "\x00"
-			return
+			break
 		}
+	}
+	if isLookupPending { // The next round repeats this one.
+		*scan = start
+		scan.isCurrent = false
 	}
 }
 
 // examineStoredReceipt examines the upload of a receipt that convicts, and adds its keys to examinedKeys.
-func (c *Core) examineStoredReceipt(key string, stored *storedReceipt, examinedKeys map[string]bool) {
+func (c *Core) examineStoredReceipt(key string, stored *storedReceipt, examinedKeys map[string]bool) (isLookupPending bool) {
 	if evidence := c.scan.findContradiction(&stored.observation); evidence != nil {
 		c.AddEvidence(&protocol.Evidence{StaleRead: evidence}, evidence.Served.Checkpoint)
 	}
 	if examinedKeys[key] {
-		return
+		return false
 	}
-	if best, _ := c.selectReceipt([]protocol.Observation{stored.observation}); best == nil {
-		return
+	if selected := c.selectReceipt([]protocol.Observation{stored.observation}); selected.best == nil {
+		return selected.isLookupPending
 	}
 	upload, stage := &pendingReceipts{Receipts: &Receipts{Views: stored.views}}, stageTimedOut
 	for _, key := range stored.uploadKeys {
@@ -125,9 +130,10 @@ func (c *Core) examineStoredReceipt(key string, stored *storedReceipt, examinedK
 	}
 	if !c.examineUpload(upload, stage) {
 		c.scan.isCurrent = false
-		return
+		return upload.isLookupPending
 	}
 	for _, key := range stored.uploadKeys {
 		c.effects.Writes.DeleteKey(key)
 	}
+	return false
 }
