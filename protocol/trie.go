@@ -124,6 +124,9 @@ func (p *StateProof) Code(c *wire.Codec) {
 	wire.Optional(c, &p.Record)
 	wire.Optional(c, &p.Neighbor)
 	depthCount := c.Count(len(p.Siblings), MaxTrieDepth)
+	if depthCount > MaxTrieDepth { // Only JSON yields such a proof. Its encoding does not decode.
+		return
+	}
 	if c.Decoding() && depthCount > 0 {
 		p.Siblings = wire.Extend(p.Siblings, depthCount)
 		clear(p.Siblings)

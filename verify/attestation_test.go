@@ -105,6 +105,35 @@ func TestAttestationFileLinksTheOperationToTheAuditedLog(t *testing.T) {
 	}
 }
 
+func TestAttestationFileFollowsTheRulesOfAClient(t *testing.T) {
+	serveRecord := func(edit func(*protocoltest.Log, *protocol.Write)) func(*attestedRead) {
+		return func(r *attestedRead) {
+			edit(r.auditedLog, r.auditedLog.Records[r.operation.Key])
+			r.observation, r.outcome = *r.auditedLog.Observe(r.operation.Key, protocol.Hash{}), protocol.Unverified
+		}
+	}
+	for expectedText, edit := range map[string]func(*attestedRead){
+		"answered the read at entry 2": func(r *attestedRead) {
+			log := r.auditedLog
+			log.AppendWrite(log.NewWrite("alice", r.operation.Key, nil))
+			r.observation.Checkpoint, r.observation.Proof = log.Checkpoint(), log.Prove(log.Size(), r.observation.Index, r.observation.Index+1)
+		},
+		"exceeds the limit": func(r *attestedRead) { r.observation.State.Siblings = make([]protocol.Hash, protocol.MaxTrieDepth+1) },
+		"invalid signature": serveRecord(func(_ *protocoltest.Log, record *protocol.Write) { record.Signature[0]++ }),
+		"unauthorized": serveRecord(func(log *protocoltest.Log, record *protocol.Write) {
+			record.RegistrationVersion = 0
+			log.SignWrite(record, protocoltest.NewKey("server"))
+		}),
+	} {
+		read := newAttestedRead()
+		edit(read)
+		read.operation.Head, read.views = read.observation.Checkpoint.TreeHead, []protocol.Checkpoint{read.observation.Checkpoint}
+		if _, err := read.buildFile(protocoltest.NewGenesis(1)); err == nil || !strings.Contains(err.Error(), expectedText) {
+			t.Errorf("error is %v; expected %q in it", err, expectedText)
+		}
+	}
+}
+
 func TestFilesOfTheFirstRelease(t *testing.T) {
 	readFile := func(name string) []byte {
 		content, err := os.ReadFile(filepath.Join("testdata", "released", name))

@@ -53,6 +53,12 @@ func (f *AttestationFile) verifyReceipt() (*OperationReceipt, error) {
 	if receipt.Observation = *observation; !showsOperation(observation, &f.Operation) {
 		return nil, errors.New("the receipt shows another operation than the attested one")
 	}
+	if !f.Operation.IsWrite && observation.Index != observation.Checkpoint.Size-1 {
+		return nil, fmt.Errorf("the server answered the read at entry %d, and not at the attested log size %d", observation.Index, observation.Checkpoint.Size)
+	}
+	if err := verifyRecordSigner(log, observation.Record()); err != nil {
+		return nil, fmt.Errorf("a client rejects this receipt: %w", err)
+	}
 	if !slices.ContainsFunc(f.Attestation.Views, func(view protocol.Checkpoint) bool {
 		return view.Size >= f.Operation.Head.Size && log.VerifyCheckpoint(view) == nil
 	}) {
@@ -71,6 +77,17 @@ func showsOperation(observation *protocol.Observation, operation *protocol.Opera
 		return observed == *operation && record != nil
 	}
 	return observed == *operation && observation.Read != nil
+}
+
+// verifyRecordSigner leaves a publisher's registration, which a file lacks, to the verdict.
+func verifyRecordSigner(log *protocol.Log, record *protocol.Write) error {
+	if record == nil {
+		return nil
+	}
+	if _, isDelegable := protocol.GetRegistrationKey(record.Key); isDelegable && record.RegistrationVersion > 0 {
+		return log.VerifyWriteSignature(record)
+	}
+	return log.VerifyRecord(record, nil)
 }
 
 func verifyAuditProof(proof *protocol.RangeProof, head protocol.TreeHead, verdict *protocol.Verdict) error {
