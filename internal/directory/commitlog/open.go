@@ -76,7 +76,12 @@ func (l *Log) visitFrames(end uint64, visit Visitor) (uint64, error) {
 		if err != nil {
 			return 0, err
 		}
-		for frame, found := decodeFrame(data, position); found; frame, found = decodeFrame(data, position) {
+		for len(data) >= HeaderBytes {
+			frame, found := decodeFrame(data, position)
+			if !found { // A frame after a damaged header can show that the header was synced.
+				data, position = data[1:], position+1
+				continue
+			}
 			isNext := position == end && frame.isBodyValid
 			data, position = data[HeaderBytes+len(frame.body):], position+uint64(HeaderBytes+len(frame.body))
 			if frame.syncedEnd > end {
@@ -102,7 +107,7 @@ func (l *Log) syncAndRead(index int, position uint64) (data []byte, err error) {
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	info, err := file.Stat()
-	if err := errors.Join(err, file.SyncData()); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	end := start + uint64(info.Size())
@@ -111,6 +116,12 @@ func (l *Log) syncAndRead(index int, position uint64) (data []byte, err error) {
 	}
 	if end < position {
 		return nil, fmt.Errorf("%w: file %q ends at position %d; expected at least %d", ErrCorrupt, l.getPath(start), end, position)
+	}
+	if index+1 == len(l.starts) { // No file follows one whose sync has failed.
+		err = durable.RewriteRange(file, int64(position-start), int64(end-position))
+	}
+	if err := errors.Join(err, file.SyncData()); err != nil {
+		return nil, err
 	}
 	data = make([]byte, end-position)
 	_, err = io.ReadFull(io.NewSectionReader(file, int64(position-start), int64(len(data))), data)

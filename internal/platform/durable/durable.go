@@ -86,3 +86,13 @@ func SyncDirectory[Directory syncCloser](open func(path string) (Directory, erro
 	}
 	return errors.Join(directory.Sync(), directory.Close())
 }
+
+// RewriteRange writes length bytes of file from offset back to it, so that the next sync stores them. After a failed sync,
+// also of an earlier process, Linux keeps the unwritten bytes readable but omits them from later syncs.
+func RewriteRange(file interface {
+	io.ReaderAt
+	io.WriterAt
+}, offset, length int64) error {
+	_, err := io.CopyN(io.NewOffsetWriter(file, offset), io.NewSectionReader(file, offset, length), length)
+	return err
+}

@@ -51,10 +51,16 @@ func (l *Log) replaySegments() (*contents, error) {
 		return nil, err
 	}
 	slices.Sort(names)
+	lastIndex := -1
+	for index, name := range names {
+		if _, err := strconv.ParseUint(name, 10, 64); err == nil {
+			lastIndex = index
+		}
+	}
 	replayed, data, errs := new(contents), make([][]byte, len(names)), make([]error, len(names))
 	parallel.ForEach(len(names), len(names), func(index int) {
 		if _, err := strconv.ParseUint(names[index], 10, 64); err == nil {
-			data[index], errs[index] = l.readFile(names[index])
+			data[index], errs[index] = l.readFile(names[index], index == lastIndex)
 		}
 	})
 	if err := errors.Join(errs...); err != nil {
@@ -84,7 +90,7 @@ func (l *Log) replaySegments() (*contents, error) {
 	return replayed, l.syncDirectory(fileSystem.PathDir(l.options.Path))
 }
 
-func (l *Log) readFile(name string) (data []byte, err error) {
+func (l *Log) readFile(name string, isLast bool) (data []byte, err error) {
 	file, err := l.options.FileSystem.OpenReadWrite(l.getPath(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
@@ -95,7 +101,10 @@ func (l *Log) readFile(name string) (data []byte, err error) {
 		return nil, err
 	}
 	data = make([]byte, info.Size())
-	_, err = io.ReadFull(file, data)
+	// No segment follows one whose sync has failed.
+	if _, err = io.ReadFull(file, data); err == nil && isLast {
+		err = durable.RewriteRange(file, 0, info.Size())
+	}
 	// After a process crash the last records may be in the page cache only.
 	return data, errors.Join(err, file.SyncData())
 }
