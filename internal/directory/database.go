@@ -29,7 +29,7 @@ func corruptf(format string, arguments ...any) error {
 
 // database is an ordered map in Pebble whose write-ahead log is a commit log. That log is also the only
 // copy of the appended entries, so Pebble never rewrites them. See journal/write-ceiling.md.
-// Pebble panics when it is used after Close or when it cannot write its manifest.
+// Pebble panics when it is used after Close, and ends the process when it cannot write its manifest.
 type database struct {
 	pebble  *pebble.DB
 	options *pebble.Options
@@ -44,6 +44,8 @@ type database struct {
 	hasPanicked atomic.Bool
 	// backgroundErrors ends the wait for a flush, which Pebble would retry for ever.
 	backgroundErrors chan error
+	// isStalled says that a commit waits inside Pebble for a flush or a compaction.
+	isStalled atomic.Bool
 
 	// commitMutex gives the commit log and Pebble the same order. It guards entryEnds.
 	commitMutex sync.Mutex
@@ -72,8 +74,10 @@ func openDatabase(path string, options *Options, cacheBytes int64) (*database, e
 				d.failure.Store(new(corruptf("file %q: %w", info.Path, info.Details)))
 			},
 			BackgroundError: d.reportBackgroundError,
+			WriteStallBegin: func(pebble.WriteStallBeginInfo) { d.isStalled.Store(true) },
+			WriteStallEnd:   func() { d.isStalled.Store(false) },
 		},
-		FS: &tableFS{kvstore.ManifestSyncingFS{FS: options.FileSystem}, d.syncBeforeTable}, Logger: quietLogger{}, DisableWAL: true,
+		FS: &tableFS{kvstore.ManifestSyncingFS{FS: options.FileSystem}, d.syncBeforeTable}, Logger: kvstore.EngineLogger{Logger: slog.Default()}, DisableWAL: true,
 		FormatMajorVersion: pebble.FormatValueSeparation, // FormatNewest would convert stores at a library upgrade
 		CacheSize:          cacheBytes, MemTableSize: uint64(cacheBytes / 8), MemTableStopWritesThreshold: 6,
 		// The tables of a sorted load do not overlap. Without a limit on their count they stay in level 0, and the first writes rewrite them all.
@@ -105,8 +109,14 @@ func openDatabase(path string, options *Options, cacheBytes int64) (*database, e
 
 func (d *database) joinPath(name string) string { return d.options.FS.PathJoin(d.path, name) }
 
+// reportBackgroundError fails the database. A stalled commit cannot return that failure, so the process ends then.
 func (d *database) reportBackgroundError(err error) {
-	slog.Error("storage engine error", "error", err)
+	if d.isStalled.Load() {
+		d.options.Logger.Fatalf("%s: %v", d.path, err)
+	}
+	if d.recordFailure(err) {
+		d.options.Logger.Errorf("%s: %v", d.path, err)
+	}
 	select {
 	case d.backgroundErrors <- err:
 	default:
@@ -152,8 +162,13 @@ func (d *database) runWrite(write func() error) error {
 	if err == nil || errors.Is(err, ErrClosed) {
 		return err
 	}
-	d.failure.CompareAndSwap(nil, new(fmt.Errorf("directory store must be reopened after a failed commit: %w", err)))
+	d.recordFailure(err)
 	return d.getFailure()
+}
+
+// recordFailure reports whether err is the first failure.
+func (d *database) recordFailure(err error) bool {
+	return d.failure.CompareAndSwap(nil, new(fmt.Errorf("directory store must be reopened after a failed commit: %w", err)))
 }
 
 // recoverPanic returns a panic of run as an error.
@@ -232,13 +247,3 @@ func scanReader(reader pebble.Reader, begin, end []byte, visit func(key, value [
 	}
 	return err
 }
-
-type quietLogger struct{}
-
-func (quietLogger) Infof(string, ...any) {}
-
-func (quietLogger) Errorf(format string, arguments ...any) {
-	slog.Error("storage engine error", "message", fmt.Sprintf(format, arguments...))
-}
-
-func (quietLogger) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(format, arguments...)) }

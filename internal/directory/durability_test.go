@@ -218,7 +218,5 @@ func TestOpenOnAFullDiskIsAnError(t *testing.T) {
 		}
 		return nil
 	}))
-	if _, err := Open(options); err == nil || !strings.Contains(err.Error(), syscall.ENOSPC.Error()) {
-		t.Fatalf("error is %v; expected %v", err, syscall.ENOSPC)
-	}
+	testutil.RequireFatalExit(t, syscall.ENOSPC.Error(), func() { _, _ = Open(options) })
 }

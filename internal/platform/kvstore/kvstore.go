@@ -1,5 +1,5 @@
 // Package kvstore is a small ordered key-value store in Pebble, for the durable
-// state of a protocol core. A failed commit, as on a full disk, ends the process.
+// state of a protocol core. A failed commit, flush or compaction, as on a full disk, ends the process.
 package kvstore
 
 import (
@@ -26,7 +26,15 @@ func Open(directory string, logger *slog.Logger) (*Store, error) {
 }
 
 func openStore(fileSystem vfs.FS, directory string, logger *slog.Logger) (*Store, error) {
-	database, err := pebble.Open(directory, &pebble.Options{FS: ManifestSyncingFS{fileSystem}, Logger: pebbleLogger{logger}})
+	engineLogger := EngineLogger{logger}
+	// Pebble would retry for ever, and block commits once its memtables are full.
+	listener := &pebble.EventListener{
+		BackgroundError: func(err error) { engineLogger.Fatalf("%s: %v", directory, err) },
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			engineLogger.Fatalf("%s is corrupt: %v", info.Path, info.Details)
+		},
+	}
+	database, err := pebble.Open(directory, &pebble.Options{FS: ManifestSyncingFS{fileSystem}, Logger: engineLogger, EventListener: listener})
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", directory, err)
 	}
@@ -98,18 +106,21 @@ func (s *Store) Sync() error { return s.database.LogData(nil, pebble.Sync) }
 // Close releases the directory.
 func (s *Store) Close() error { return s.database.Close() }
 
-type pebbleLogger struct{ logger *slog.Logger }
+// EngineLogger is a pebble.Logger whose fatal errors end the process with exit code 1.
+type EngineLogger struct{ Logger *slog.Logger }
 
-func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.logger.Debug("storage", "detail", fmt.Sprintf(format, arguments...))
+// Infof implements pebble.Logger.
+func (l EngineLogger) Infof(format string, arguments ...any) {
+	l.Logger.Debug("storage", "detail", fmt.Sprintf(format, arguments...))
 }
 
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.logger.Error("storage error", "detail", fmt.Sprintf(format, arguments...))
+// Errorf implements pebble.Logger.
+func (l EngineLogger) Errorf(format string, arguments ...any) {
+	l.Logger.Error("storage error", "detail", fmt.Sprintf(format, arguments...))
 }
 
-// Fatalf must not return: Pebble would report the failed commit as a success.
-func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+// Fatalf must not return: Pebble would report the failed commit as a success. A panic would leave its locks held.
+func (l EngineLogger) Fatalf(format string, arguments ...any) {
 	l.Errorf(format, arguments...)
 	os.Exit(1)
 }
