@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/operations/gateway"
+	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/platform/webserver"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -85,7 +86,7 @@ func runGateway(command *cobra.Command, flags *gatewayFlags) error {
 	}
 	defer monitoringServer.Close()
 
-	ctx, logger := command.Context(), slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).With("role", "gateway")
+	ctx, logger := command.Context(), slog.New(slog.NewJSONHandler(node.GetLogOutput(), nil)).With("role", "gateway")
 	monitor := gateway.NewMonitor(logger)
 	c, err := flags.openClient(ctx, monitor)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
+	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/platform/webserver"
 )
 
@@ -78,7 +79,7 @@ func addMirrorFlags(command *cobra.Command) *mirror.Options {
 		if options.RetainedEntries == 0 || options.MaxPendingBytes <= 0 {
 			return newUsageError("--retained-entries is %d and --max-pending-bytes is %d; expected positive numbers", options.RetainedEntries, options.MaxPendingBytes)
 		}
-		options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		options.Logger = slog.New(slog.NewTextHandler(node.GetLogOutput(), nil))
 		return nil
 	}
 	return options

@@ -86,7 +86,7 @@ func (n *Node) open(role string) (err error) {
 	if err := level.UnmarshalText([]byte(cmp.Or(n.Config.LogLevel, "info"))); err != nil {
 		return fmt.Errorf("log_level %q: expected debug, info, warn or error", n.Config.LogLevel)
 	}
-	n.Logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).
+	n.Logger = slog.New(slog.NewJSONHandler(GetLogOutput(), &slog.HandlerOptions{Level: level})).
 		With("role", role, "node", n.Key.Public().String()[:8])
 
 	expected := marker{Version: dataFormatVersion, Role: role, PublicKey: n.Key.Public(), LedgerID: n.Genesis.ID().String()}
