@@ -1,7 +1,9 @@
 package inbound
 
 import (
+	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/transport/framing"
@@ -119,6 +121,31 @@ func (c *serverConn) releaseCall() {
 	c.callCount.Add(-1)
 }
 
+// byteCounts has the bytes in flight of either the anonymous callers or the registered nodes. Small
+// anonymous messages can exceed a limit, so the reserve of registered nodes depends on their own count alone.
+type byteCounts struct{ requests, responses atomic.Int64 }
+
+func (c *serverConn) getByteCounts() *byteCounts {
+	if c.isRegistered.Load() {
+		return &c.server.registeredBytes
+	}
+	return &c.server.anonymousBytes
+}
+
+func (s *Server) getRequestBytes() int64 {
+	return s.anonymousBytes.requests.Load() + s.registeredBytes.requests.Load()
+}
+
+func (s *Server) getResponseBytes() int64 {
+	return s.anonymousBytes.responses.Load() + s.registeredBytes.responses.Load()
+}
+
+func (c *serverConn) isResponseLimitReached(limit int64) bool {
+	server := c.server
+	isInReserve := c.isRegistered.Load() && server.registeredBytes.responses.Load() < server.options.MaxResponseBytes/reserveDivisor
+	return !isInReserve && server.getResponseBytes() >= limit
+}
+
 // reserveRequestBytes raises the call's reservation to size.
 func (c *Call) reserveRequestBytes(size int) error {
 	server := c.conn.server
@@ -126,8 +153,10 @@ func (c *Call) reserveRequestBytes(size int) error {
 	if size >= framing.SmallMessageBytes {
 		limit -= limit / reserveDivisor
 	}
-	total := server.requestBytes.Add(int64(size) - c.reservedBytes)
-	if c.reservedBytes = int64(size); total > c.conn.getLimit(limit) {
+	c.byteCounts = cmp.Or(c.byteCounts, c.conn.getByteCounts())
+	classBytes := c.byteCounts.requests.Add(int64(size) - c.reservedBytes)
+	isInReserve := c.byteCounts == &server.registeredBytes && classBytes <= server.options.MaxRequestBytes/reserveDivisor
+	if c.reservedBytes = int64(size); !isInReserve && server.getRequestBytes() > c.conn.getLimit(limit) {
 		return server.recordOverload(errRequestBacklog)
 	}
 	return nil
@@ -142,7 +171,7 @@ func (c *Call) AdmitResponse(size int) error {
 	if unsent <= moderateBacklogBytes {
 		limit += limit / reserveDivisor
 	}
-	if backlog >= framing.MaxQueuedBytes || (unsent > framing.SmallMessageBytes && server.responseBytes.Load() >= limit) {
+	if backlog >= framing.MaxQueuedBytes || (unsent > framing.SmallMessageBytes && c.conn.isResponseLimitReached(limit)) {
 		return server.recordOverload(errResponseBacklog)
 	}
 	return nil

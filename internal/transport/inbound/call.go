@@ -27,6 +27,7 @@ type Call struct {
 	route         *route
 	id            uint64
 	reservedBytes int64
+	byteCounts    *byteCounts // has reservedBytes
 	oneWay        bool
 	blocking      bool
 	finished      atomic.Bool
@@ -81,7 +82,9 @@ func (c *Call) finish() bool {
 		return false
 	}
 	c.conn.releaseCall()
-	c.conn.server.requestBytes.Add(-c.reservedBytes)
+	if c.byteCounts != nil {
+		c.byteCounts.requests.Add(-c.reservedBytes)
+	}
 	return !c.oneWay
 }
 

@@ -238,7 +238,7 @@ func (r *httpResponse) moveTo(response *fasthttp.Response) {
 	r.largeBody = nil
 }
 
-// countedBody is a copy of a response that counts in Server.responseBytes until it has
+// countedBody is a copy of a response that counts in byteCounts.responses until it has
 // been written or its connection has ended.
 type countedBody struct {
 	*progressReader
@@ -248,7 +248,7 @@ type countedBody struct {
 
 func (c *serverConn) newCountedBody(body []byte) *countedBody {
 	ctx, release := context.WithCancel(c.ctx)
-	countUntilDone(ctx, int64(len(body)), &c.server.responseBytes)
+	countUntilDone(ctx, int64(len(body)), &c.getByteCounts().responses)
 	return &countedBody{c.newProgressReader(bytes.NewReader(bytes.Clone(body)), c.SetWriteDeadline), len(body), release}
 }
 

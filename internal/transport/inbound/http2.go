@@ -97,7 +97,7 @@ func (c *serverConn) serveHTTP2Post(writer http.ResponseWriter, request *http.Re
 	}
 	results := make(chan result, 1)
 	call.deliverResponse = func(status uint16, body []byte) {
-		countUntilDone(ctx, int64(len(body)), &c.server.responseBytes, &c.unsentBytes)
+		countUntilDone(ctx, int64(len(body)), &c.getByteCounts().responses, &c.unsentBytes)
 		results <- result{status, bytes.NewReader(bytes.Clone(body))}
 	}
 	call.route.handler(call)

@@ -81,7 +81,7 @@ func (c *serverConn) answerPipelinedCall(answered *pipelinedCall, status uint16,
 	}
 	defer p.mutex.Unlock()
 	ctx, releaseBody := context.WithCancel(c.ctx)
-	countUntilDone(ctx, int64(len(body)), &c.server.responseBytes, &c.unsentBytes)
+	countUntilDone(ctx, int64(len(body)), &c.getByteCounts().responses, &c.unsentBytes)
 	answered.status, answered.body, answered.releaseBody = status, bytes.Clone(body), releaseBody
 }
 

@@ -93,10 +93,9 @@ type Server struct {
 	pollerCount             atomic.Int64
 	writesDirectly          bool
 
-	callCount     atomic.Int64
-	requestBytes  atomic.Int64
-	responseBytes atomic.Int64
-	overloadCount atomic.Int64
+	callCount                       atomic.Int64
+	anonymousBytes, registeredBytes byteCounts
+	overloadCount                   atomic.Int64
 
 	handshakes                      *handshakeQueue
 	handshakeCount, resumptionCount atomic.Int64
@@ -198,8 +197,8 @@ func (s *Server) Stats() Stats {
 	return Stats{
 		Connections:   int64(len(s.conns)),
 		Calls:         s.callCount.Load(),
-		RequestBytes:  s.requestBytes.Load(),
-		ResponseBytes: s.responseBytes.Load(),
+		RequestBytes:  s.getRequestBytes(),
+		ResponseBytes: s.getResponseBytes(),
 		Overloads:     s.overloadCount.Load(),
 		Handshakes:    s.handshakeCount.Load(),
 		Resumptions:   s.resumptionCount.Load(),

@@ -25,7 +25,7 @@ func (c *serverConn) serveStream() {
 	if server.options.PeersOnly || c.isRegistered.Load() {
 		flushInterval = 0
 	}
-	c.stream = framing.NewFrameWriter(flushInterval, &server.responseBytes)
+	c.stream = framing.NewFrameWriter(flushInterval, &c.getByteCounts().responses)
 	c.stream.IsBatched = func() bool { return server.getDeferral() > 0 }
 	c.markStream()
 	server.goroutines.Go(func() {
@@ -41,7 +41,7 @@ func (c *serverConn) serveStream() {
 // throttleRefusals stops reading from a client that has a backlog while the
 // shared response budget is exhausted, since every refusal adds to the backlog.
 func (c *serverConn) throttleRefusals() {
-	for c.getBacklogBytes() > framing.ChunkBytes && c.server.responseBytes.Load() >= c.server.options.MaxResponseBytes {
+	for c.getBacklogBytes() > framing.ChunkBytes && c.isResponseLimitReached(c.server.options.MaxResponseBytes) {
 		time.Sleep(10 * time.Millisecond) // closing the writer clears the backlog
 	}
 }

@@ -27,7 +27,7 @@ func FuzzServerFrames(f *testing.F) {
 	}
 	server := listenEcho(f, ServerOptions{})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		conn := &serverConn{server: server, cancel: func() {}, stream: framing.NewFrameWriter(0, &server.responseBytes)}
+		conn := &serverConn{server: server, cancel: func() {}, stream: framing.NewFrameWriter(0, &server.anonymousBytes.responses)}
 		for reader := bufio.NewReader(bytes.NewReader(data)); conn.serveFrame(reader) == nil; {
 			continue
 		}
@@ -49,7 +49,7 @@ func TestBufferedCallsAfterAnOverloadAreRefusedWithoutTheirHandler(t *testing.T)
 			call.Respond(nil)
 		})
 	}
-	conn := &serverConn{server: server, cancel: func() {}, stream: framing.NewFrameWriter(0, &server.responseBytes)}
+	conn := &serverConn{server: server, cancel: func() {}, stream: framing.NewFrameWriter(0, &server.anonymousBytes.responses)}
 	for _, calls := range [][][2]string{{{"/full", "first"}, {"/full", "second"}, {"/other", "other"}, {"/full", "s"}, {"/full", "third"}}, {{"/full", "later"}}} {
 		var data []byte
 		for _, call := range calls {
