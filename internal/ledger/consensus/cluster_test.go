@@ -207,7 +207,7 @@ func (c *cluster) requireNormal() {
 		if tip.hash != running[0].getTip().hash {
 			c.t.Fatalf("slot %d: validator %d has tip %+v; expected %+v", c.getSlot(), m.index, tip.Header, running[0].getTip().Header)
 		}
-		if expected := subtractSaturating(tip.Header.Height, c.genesis.Ledger.ConfirmationDepth); m.getFinalHeight() != expected {
+		if expected := subtractSaturating(tip.Header.Height, ledgertest.GetFinalityDepth(c.genesis)); m.getFinalHeight() != expected {
 			c.t.Fatalf("slot %d: validator %d has final height %d; expected %d", c.getSlot(), m.index, m.getFinalHeight(), expected)
 		}
 	}

@@ -11,6 +11,8 @@ func (c *Core) advanceFinal() {
 	height := subtractSaturating(c.tree.getTip().Header.Height, c.genesis.Ledger.ConfirmationDepth)
 	if c.genesis.Ledger.Finality == protocol.FinalityQuorum {
 		height = min(height, c.getLockedHeight())
+	} else {
+		height = min(height, c.getMajorityHeight())
 	}
 	for ; height > c.tree.final.Header.Height; height-- {
 		candidate := c.tree.getCanonical(height)
@@ -19,6 +21,18 @@ func (c *Core) advanceFinal() {
 			return
 		}
 	}
+}
+
+// getMajorityHeight returns the height of the highest canonical block on which more than half of
+// the validators have built. The two sides of a partition cannot both have one on their own branches.
+func (c *Core) getMajorityHeight() uint64 {
+	leaders := map[int]bool{}
+	for _, block := range slices.Backward(c.tree.getDescendants(c.tree.final.Header.Height)) {
+		if leaders[c.genesis.GetLeader(block.Header.Slot)] = true; 2*len(leaders) > len(c.genesis.Validators) {
+			return block.Header.Height - 1
+		}
+	}
+	return 0
 }
 
 // getLockedHeight returns the height of the highest canonical block that a certificate locks.

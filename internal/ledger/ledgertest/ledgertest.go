@@ -124,3 +124,11 @@ func (e *execution) Apply(transaction []byte) error {
 }
 
 func (e *execution) End() (api.State, [][]byte) { return e.state, e.records }
+
+// GetFinalityDepth returns the depth at which a block is final while every validator leads in turn.
+func GetFinalityDepth(genesis *protocol.Genesis) uint64 {
+	if genesis.Ledger.Finality == protocol.FinalityDepth {
+		return max(genesis.Ledger.ConfirmationDepth, uint64(len(genesis.Validators)/2+1))
+	}
+	return genesis.Ledger.ConfirmationDepth
+}

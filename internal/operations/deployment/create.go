@@ -32,6 +32,9 @@ func Create(directory string, description Description) (*Deployment, []KeyFile, 
 	if description.Generation > 0 {
 		return nil, nil, fmt.Errorf("generation is %d; only 'tallyrod migrate' creates a successor", description.Generation)
 	}
+	if description.Ledger.Finality == protocol.FinalityDepth && !description.Devnet {
+		return nil, nil, fmt.Errorf("finality is %q, in which one faulty validator can forge a final verdict; expected %q outside a devnet", protocol.FinalityDepth, protocol.FinalityQuorum)
+	}
 	return create(directory, description, (*Deployment).buildGenesis)
 }
 

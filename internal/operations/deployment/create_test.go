@@ -100,6 +100,7 @@ func TestInvalidDescriptionsAreRefused(t *testing.T) {
 	key := protocoltest.NewKey("shared").Public()
 	for expected, change := range map[string]func(*Description){
 		"name is required":                       func(d *Description) { d.Name = "" },
+		"outside a devnet":                       func(d *Description) { d.Ledger.Finality = protocol.FinalityDepth },
 		"control_key is set":                     func(d *Description) { d.ControlKey = key },
 		"server-0: plaintext needs a loopback":   func(d *Description) { d.Plaintext = true },
 		"validator-0 and validator-1 both use":   func(d *Description) { d.Validators[1].Port = 7401 },

@@ -99,7 +99,7 @@ func (c *cluster) requireNormal() {
 	c.Helper()
 	expected := getStatus(c.cores[0]).Tip
 	for _, core := range c.cores {
-		if status := getStatus(core); status.Tip != expected || status.Final.Height+c.genesis.Ledger.ConfirmationDepth != expected.Height {
+		if status := getStatus(core); status.Tip != expected || status.Final.Height+ledgertest.GetFinalityDepth(c.genesis) != expected.Height {
 			c.Fatalf("slot %d: validator %d has tip %+v and final height %d; expected tip %+v", c.slot, status.Validator, status.Tip, status.Final.Height, expected)
 		}
 	}
@@ -112,13 +112,17 @@ func (c *cluster) runFork(depth, firstSequence uint64) (fork Fork, transactions 
 		running = append(running, core.GetIndex())
 	}
 	fork = PlanFork(c.genesis, running, c.slot+1, depth)
+	return fork, c.runPlannedFork(fork, firstSequence)
+}
+
+func (c *cluster) runPlannedFork(fork Fork, firstSequence uint64) (transactions [][]byte) {
 	c.injectFault(Fault{Fork: &fork})
 	for c.runSlots(fork.StartSlot - 1 - c.slot); slices.ContainsFunc(c.cores, (*Core).IsForking); c.runSlots(1) {
 		transaction, err := c.submit(0, firstSequence+uint64(len(transactions)))
 		testutil.RequireNoError(c.T, err)
 		transactions = append(transactions, transaction)
 	}
-	return fork, transactions
+	return transactions
 }
 
 func (c *cluster) requireLosersReorganized(fork Fork) {
@@ -172,7 +176,10 @@ func TestForkDeeperThanKChangesNoFinalBlockInQuorumMode(t *testing.T) {
 func TestForkDeeperThanKHaltsTheLosersInDepthMode(t *testing.T) {
 	c := newCluster(t, 7, protocol.FinalityDepth)
 	c.mayHalt = true
-	fork, _ := c.runFork(15, 0)
+	// Only a majority can finalize the losing branch.
+	fork := PlanFork(c.genesis, []int{0, 1, 2, 3, 4, 5, 6}, c.slot+1, 15)
+	fork.Losers = []int{0, 2, 4, 6}
+	c.runPlannedFork(fork, 0)
 	c.runSlots(40)
 	for index, core := range c.cores {
 		if isLoser := slices.Contains(fork.Losers, index); errors.Is(core.Err(), consensus.ErrFinalityConflict) != isLoser {
