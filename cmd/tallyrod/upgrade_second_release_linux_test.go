@@ -1,0 +1,32 @@
+package main
+
+import (
+	"strings"
+	"testing"
+)
+
+// 6f73e8b wrote the fixture: a devnet with an edge, a client's state, a mirror, both kinds of export, a verdict file and an attestation file.
+func TestDataOfTheSecondReleaseOpens(t *testing.T) {
+	t.Parallel()
+	d, genesis := extractReleasedDevnet(t, "testdata/second-release-devnet.zip")
+	largeValue := strings.Repeat("large", 20_000)
+	d.expectMirrorExport("mirrored", map[string]string{"greeting": "hello", "large": largeValue})
+	d.expectContains(d.runCommand("verify proof.json --genesis genesis.json"), "the verdict covers the operation")
+	expectedVerdict := d.runCommand("verify epoch-0.json --genesis genesis.json")
+
+	d.startDevnet("")
+	d.waitForLatestRules(genesis)
+	d.runCommand("attestation prove demo/large --output stored-operation.json")
+	d.expectValue("demo/greeting", "hello")
+	d.expectValue("demo/large", largeValue)
+	d.runWithCode(0, "recreated", "put demo/deleted --if-version 2 --wait saved")
+	d.waitForAudit("demo/deleted")
+	for prefix, path := range map[string]string{"tree/": "backup", "lines/": "backup.jsonl"} {
+		d.runCommand("import " + path + " --config owner.yaml --prefix " + prefix)
+		d.expectValue(prefix+"demo/greeting", "hello")
+		d.expectValue(prefix+"demo/large", largeValue)
+	}
+	if actual, _ := d.runWithCode(0, d.runCommand("verdicts export epoch-0"), "verify - --genesis genesis.json"); actual != expectedVerdict {
+		t.Errorf("the verdict after the upgrade is %q; expected %q", actual, expectedVerdict)
+	}
+}
