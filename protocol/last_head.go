@@ -2,7 +2,7 @@ package protocol
 
 import "github.com/tallyrod/tallyrod/protocol/wire"
 
-// RouteRetire gives an aggregator of group 0 the owner's retirement of the log.
+// RouteRetire gives an aggregator the owner's retirement of the log.
 const RouteRetire = "/v1/retire" // a sealed Transaction with Retire, LastHead
 
 // LastHead is an aggregator's statement that it has durably stopped
@@ -20,4 +20,10 @@ func (g *Cosigners) SignLastHead(head TreeHead, member int, key *PrivateKey) Las
 // VerifyLastHead checks that last is of this configuration and signed by the member that it names.
 func (g *Cosigners) VerifyLastHead(last *LastHead) error {
 	return g.verifyStatement(last.ConfigurationSequence, last.Member, last.Signature, "last-head", &last.Head)
+}
+
+// VerifySigner checks that key signed h, under any configuration of log. It ignores Member.
+func (h *LastHead) VerifySigner(ledger Hash, log *Log, key PublicKey) error {
+	signer := Cosigners{Ledger: ledger, Log: log, ConfigurationSequence: h.ConfigurationSequence, Group: AggregatorGroup{{PublicKey: key}}}
+	return signer.verifyStatement(h.ConfigurationSequence, 0, h.Signature, "last-head", &h.Head)
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,7 +11,9 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/operations/transfer"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 func init() { registerCommand(groupClient, newImportCommand) }
@@ -46,6 +49,7 @@ func newImportCommand() *cobra.Command {
 	set.BoolVar(&options.DryRun, "dry-run", false, "check the input and list each change, but write nothing")
 	skipsNewer := set.Bool("skip-newer", false, "restore an export without the keys that have newer writes")
 	overwritesNewer := set.Bool("overwrite-newer", false, "restore an export over newer writes, which brings back deleted and revoked keys")
+	isNameUnique := set.Bool("assume-unique-name", false, "restore another log's export into a directory that an earlier release created; no other cluster may have had its name and owner key")
 	command.MarkFlagsMutuallyExclusive("skip-newer", "overwrite-newer")
 	wait := set.String("wait", string(client.WriteSaved), "return when every write has this `state`: receipted or saved")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -58,12 +62,12 @@ func newImportCommand() *cobra.Command {
 			options.Newer = transfer.OverwriteNewer
 		}
 		source.Path, options.ReturnWhenReceipted = arguments[0], client.WriteState(*wait) == client.WriteReceipted
-		return runImport(command, flags, source, options)
+		return runImport(command, flags, source, options, *isNameUnique)
 	}
 	return command
 }
 
-func runImport(command *cobra.Command, flags *sessionFlags, sourceOptions transfer.SourceOptions, options transfer.ImportOptions) error {
+func runImport(command *cobra.Command, flags *sessionFlags, sourceOptions transfer.SourceOptions, options transfer.ImportOptions, isNameUnique bool) error {
 	config, err := flags.loadConfig()
 	if err != nil {
 		return err
@@ -86,6 +90,11 @@ func runImport(command *cobra.Command, flags *sessionFlags, sourceOptions transf
 		printProgress(command, "skipping %d special files", source.SkippedCount)
 	}
 	return flags.runWithNetwork(func(network *client.Network) error {
+		if !isNameUnique {
+			if err := checkRestoreTarget(command.Context(), network, source); err != nil {
+				return err
+			}
+		}
 		options.StoreAttestations = flags.newAttestationSaver(command)
 		var changes []transfer.Change
 		options.OnChange = func(change transfer.Change) { changes = append(changes, change) }
@@ -101,6 +110,23 @@ func runImport(command *cobra.Command, flags *sessionFlags, sourceOptions transf
 		}
 		return printResult(command, result, formatImportResult(result, options.DryRun))
 	})
+}
+
+// checkRestoreTarget refuses an export that may be of another cluster with the same name and owner. That cluster's public writes would be valid here.
+func checkRestoreTarget(ctx context.Context, network *client.Network, source *transfer.Source) error {
+	genesis := network.Genesis()
+	first := genesis.Log.Descriptor
+	if !source.IsExport || genesis.Devnet || deployment.HasUniqueName(first.Directory) || source.ExportedLog == first.ComputeID() {
+		return nil
+	}
+	if source.ExportedLog != (protocol.Hash{}) {
+		if status, err := network.GetAuditStatus(ctx); err != nil || status.Log == source.ExportedLog {
+			return err
+		}
+	}
+	return newUsageError("nothing was imported: the export is not known to be of this cluster. If it is of another one with the name %q and the same owner key, "+
+		"anyone could submit that cluster's writes here and bring back revoked keys.\nRestore into a cluster that this release's 'tallyrod init' has created, "+
+		"or pass --assume-unique-name if no other cluster had this name and owner key", first.Directory)
 }
 
 func importWithProgress(command *cobra.Command, network *client.Network, source *transfer.Source, options transfer.ImportOptions) (transfer.ImportResult, error) {

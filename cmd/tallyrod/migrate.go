@@ -49,6 +49,7 @@ func newMigrateCommand() *cobra.Command {
 	command.Flags().StringVar(&outputDirectory, "output-directory", "tallyrod-successor", "`directory` to write, or of the migration to resume")
 	command.Flags().BoolVar(&options.PrepareOnly, "prepare-only", false, "retire the log and write the files, but stop before registering the successor")
 	command.Flags().BoolVar(&options.DeleteMissingValues, "delete-missing-values", false, "delete the keys whose latest value neither the mirror nor any node has")
+	command.Flags().BoolVar(&options.DeleteConflictingKeys, "delete-conflicting-keys", false, "delete the keys for which the aggregators cannot tell which of two writes was confirmed")
 	command.Flags().BoolVar(&options.WithoutAggregators, "without-aggregators", false, "go on without 2f+1 aggregators, although confirmed writes that were not saved may be lost")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		description, err := node.LoadYAML[deployment.Description](arguments[0])
@@ -73,8 +74,10 @@ func newMigrateCommand() *cobra.Command {
 			summary, err := migration.Run(command.Context(), remote, successor, options)
 			if _, isMissing := errors.AsType[*migration.MissingValuesError](err); isMissing {
 				return fmt.Errorf("%w\nRun the command again when a node that has them answers. If none will, --delete-missing-values deletes these keys, and their publishers write them again", err)
+			} else if _, isConflict := errors.AsType[*migration.ConflictError](err); isConflict {
+				return fmt.Errorf("%w\nRun the command again when every aggregator answers. If all have, --delete-conflicting-keys deletes these keys, and their publishers must write them again", err)
 			} else if errors.Is(err, migration.ErrNoQuorum) {
-				return fmt.Errorf("%w\nRun the command again when they answer. If they never will, --without-aggregators keeps every saved write, but may lose confirmed ones", err)
+				return fmt.Errorf("%w\nRun the command again when they answer. If they never will, --without-aggregators goes on with what the mirror and the other nodes have, and may lose confirmed writes", err)
 			} else if err != nil {
 				return err
 			}
@@ -86,8 +89,9 @@ func newMigrateCommand() *cobra.Command {
 
 func printMigration(command *cobra.Command, successor *deployment.Deployment, keyFiles []deployment.KeyFile, summary *migration.Summary, isRegistered bool) error {
 	counts := summary.WriteCounts
-	lines := []string{fmt.Sprintf("Later writes: %d replayed, %d invalid, %d deleted for a missing value. %s lists them.",
-		counts[migration.OutcomeReplayed], counts[migration.OutcomeInvalid], counts[migration.OutcomeValueMissing], filepath.Join(successor.Directory, migration.LaterWritesFileName))}
+	lines := []string{fmt.Sprintf("Later writes: %d replayed, %d invalid, %d deleted for a missing value, %d deleted for a conflict. %s lists them.",
+		counts[migration.OutcomeReplayed], counts[migration.OutcomeInvalid], counts[migration.OutcomeValueMissing], counts[migration.OutcomeConflict],
+		filepath.Join(successor.Directory, migration.LaterWritesFileName))}
 	state := "registered"
 	if !isRegistered {
 		state = "prepared; run the command again without --prepare-only to register it"

@@ -26,15 +26,19 @@ func (c *Core) markRetired() {
 	}
 }
 
-// Retire ends cosigning permanently if sealed passes CheckRetirement. A recovered member of group 0 also returns its last head.
+// Retire ends cosigning permanently if sealed passes CheckRetirement. A recovered node also returns
+// its last head. One outside group 0 signs as member 0: until a handover is complete, only replaced members know what they confirmed.
 func (c *Core) Retire(sealed []byte) (*protocol.LastHead, error) {
 	if err := CheckRetirement(sealed, c.ledgerID, c.config.Identity); err != nil {
 		return nil, err
 	}
 	c.markRetired()
+	if err := c.checkRecovery(); err != nil {
+		return nil, err
+	}
 	membership, err := c.GetMembership()
 	if err != nil {
-		return nil, err
+		membership = &Membership{Cosigners: protocol.NewCosigners(c.ledgerID, c.config.Identity, c.final.ConfigurationAt(c.header.epoch))}
 	}
 	c.refreshLog()
 	head := new(protocol.Frontier).Head()

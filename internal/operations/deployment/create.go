@@ -35,6 +35,9 @@ func Create(directory string, description Description) (*Deployment, []KeyFile, 
 	if description.Ledger.Finality == protocol.FinalityDepth && !description.Devnet {
 		return nil, nil, fmt.Errorf("finality is %q, in which one faulty validator can forge a final verdict; expected %q outside a devnet", protocol.FinalityDepth, protocol.FinalityQuorum)
 	}
+	if !description.Devnet || !description.OwnerKey.IsZero() {
+		description.Name = makeUniqueName(description.Name)
+	}
 	return create(directory, description, (*Deployment).buildGenesis)
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/directory/follow"
+	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -19,40 +20,53 @@ import (
 const (
 	retirementTimeout = 30 * time.Second
 	retryInterval     = 250 * time.Millisecond
-	// stragglerTimeout is how long the other aggregators may take once a quorum has answered.
+	// Once a quorum has answered, the other aggregators may take stragglerTimeout, or tieBreakTimeout if the heads differ.
 	stragglerTimeout = time.Second
+	tieBreakTimeout  = 5 * time.Second
 )
 
-// ErrNoQuorum means that too few aggregators told which writes they may have confirmed.
-var ErrNoQuorum = errors.New("fewer than 2f+1 aggregators of group 0 provided their last head")
+// ErrNoQuorum means that too few aggregators told which writes they may have confirmed, or which values they have.
+var ErrNoQuorum = errors.New("fewer than 2f+1 aggregators of group 0 answered")
 
-// hasQuorum reports whether heads are from 2f+1 members of one configuration of log.
+// hasQuorum reports whether heads are from 2f+1 members of every configuration of log. New members know nothing of
+// the writes that their predecessors confirmed until the handover is complete, and old members nothing of the later ones.
 func hasQuorum(log *contract.LogState, heads []protocol.LastHead) bool {
-	return slices.ContainsFunc(log.Configurations, func(configuration protocol.LogConfiguration) bool {
+	return !slices.ContainsFunc(log.Configurations, func(configuration protocol.LogConfiguration) bool {
 		members := map[uint64]bool{}
 		for _, last := range heads {
 			if last.ConfigurationSequence == configuration.Sequence {
 				members[last.Member] = true
 			}
 		}
-		return len(members) >= configuration.AggregatorGroups[0].Quorum()
+		return len(members) < configuration.AggregatorGroups[0].Quorum()
 	})
 }
 
-// checkAggregators requires an answer from 2f+1 aggregators, without which a retirement could not be completed.
-func checkAggregators(ctx context.Context, network *follow.Network) error {
-	_, aggregators := network.ListSources()
-	problems := network.CallEach(ctx, aggregators, protocol.AggregatorGroup(aggregators).Quorum(), func(source follow.Source) error {
-		return source(protocol.RouteEpoch, new(wire.Empty), new(protocol.EpochResponse))
+// includesQuorums reports whether nodes has 2f+1 members of group 0 of each of configurations.
+func includesQuorums(configurations []protocol.LogConfiguration, nodes []protocol.Endpoint) bool {
+	return !slices.ContainsFunc(configurations, func(configuration protocol.LogConfiguration) bool {
+		return mirror.CountMembers(configuration.AggregatorGroups[0], nodes...) < configuration.AggregatorGroups[0].Quorum()
 	})
-	if problems != nil {
-		return fmt.Errorf("%w:\n%w", ErrNoQuorum, problems)
+}
+
+// checkAggregators requires an answer from 2f+1 aggregators of each configuration, without which a retirement could not be completed.
+func (m *migration) checkAggregators(ctx context.Context, network *follow.Network) error {
+	for _, configuration := range m.configurations {
+		group := configuration.AggregatorGroups[0]
+		members := slices.DeleteFunc(mirror.ListAggregators(m.configurations), func(member protocol.Endpoint) bool { return mirror.CountMembers(group, member) == 0 })
+		problems := network.CallEach(ctx, members, group.Quorum(), func(source follow.Source) error {
+			return source(protocol.RouteEpoch, new(wire.Empty), new(protocol.EpochResponse))
+		})
+		if problems != nil {
+			return fmt.Errorf("%w in configuration %d:\n%w", ErrNoQuorum, configuration.Sequence, problems)
+		}
 	}
 	return nil
 }
 
-// stopCosigning gives the retirement of log to group 0 of each of its configurations. It returns the verified answers.
-func (m *migration) stopCosigning(ctx context.Context, log *contract.LogState) []protocol.LastHead {
+// stopCosigning gives the retirement of log to group 0 of each of its configurations. It returns the verified
+// answers, each once for every configuration that has its signer in group 0, and the failures of the other members.
+func (m *migration) stopCosigning(ctx context.Context, log *contract.LogState) ([]protocol.LastHead, []error) {
 	sealed := protocol.Transaction{Retire: new(protocol.Retirement)}.Seal(m.remote.Genesis.ID(), log.ID, m.OwnerKey)
 	request, identity := protocol.Layout(func(c *wire.Codec) { c.Fixed(sealed) }), protocol.NewLog(log.Descriptor(), nil)
 	ctx, cancel := context.WithTimeout(ctx, retirementTimeout)
@@ -60,38 +74,66 @@ func (m *migration) stopCosigning(ctx context.Context, log *contract.LogState) [
 	var heads wait.Value[[]protocol.LastHead]
 	var calls sync.WaitGroup
 	if m.WithoutAggregators {
-		time.AfterFunc(stragglerTimeout, cancel)
+		time.AfterFunc(tieBreakTimeout, cancel)
 	}
-	for index := range log.Configurations {
-		cosigners := protocol.NewCosigners(m.remote.Genesis.ID(), identity, &log.Configurations[index])
-		for _, member := range cosigners.Group {
-			calls.Go(func() {
-				var last protocol.LastHead
-				if wait.Until(ctx, retryInterval, func() (bool, error) {
-					return m.remote.NewSource(ctx, member)(protocol.RouteRetire, request, &last) == nil && cosigners.VerifyLastHead(&last) == nil, nil
-				}) != nil {
-					return
+	members := mirror.ListAggregators(log.Configurations)
+	problems := make([]error, len(members))
+	for index, member := range members {
+		calls.Go(func() {
+			var last protocol.LastHead
+			if wait.Until(ctx, retryInterval, func() (bool, error) {
+				err := m.remote.NewSource(ctx, member)(protocol.RouteRetire, request, &last)
+				if err == nil {
+					err = last.VerifySigner(m.remote.Genesis.ID(), identity, member.PublicKey)
 				}
-				if heads.Update(func(all *[]protocol.LastHead) { *all = append(slices.Clip(*all), last) }); hasQuorum(log, heads.Load()) {
-					time.AfterFunc(stragglerTimeout, cancel)
+				if err != nil && (ctx.Err() == nil || problems[index] == nil) {
+					problems[index] = fmt.Errorf("%s: %w", member.URL, err)
 				}
-			})
-		}
+				return err == nil, nil
+			}) != nil {
+				return
+			}
+			problems[index] = nil
+			heads.Update(func(all *[]protocol.LastHead) { *all = slices.Concat(*all, listMemberHeads(log, member, last.Head)) })
+			if all := heads.Load(); hasQuorum(log, all) && slices.ContainsFunc(all, func(other protocol.LastHead) bool { return other.Head != last.Head }) {
+				time.AfterFunc(tieBreakTimeout, cancel)
+			} else if hasQuorum(log, all) {
+				time.AfterFunc(stragglerTimeout, cancel)
+			}
+		})
 	}
 	calls.Wait()
-	return heads.Load()
+	return heads.Load(), problems
 }
 
-// fetchConfirmed returns the branches beyond the saved head of log that hold every write that may have been confirmed.
-func (m *migration) fetchConfirmed(ctx context.Context, network *follow.Network, log *contract.LogState, lastHeads []protocol.LastHead) ([]branch, error) {
-	heads := make([]protocol.TreeHead, len(lastHeads))
-	for index, last := range lastHeads {
-		heads[index] = last.Head
+// listMemberHeads returns head, without a signature, for each configuration of log that has member in group 0.
+func listMemberHeads(log *contract.LogState, member protocol.Endpoint, head protocol.TreeHead) (heads []protocol.LastHead) {
+	for _, configuration := range log.Configurations {
+		if group, index, found := configuration.FindAggregator(member.PublicKey); found && group == 0 {
+			heads = append(heads, protocol.LastHead{ConfigurationSequence: configuration.Sequence, Member: uint64(index), Head: head})
+		}
+	}
+	return heads
+}
+
+// fetchConfirmed returns the branches beyond the saved head of log that hold every write that may have been confirmed, and those of storedHeads.
+func (m *migration) fetchConfirmed(ctx context.Context, network *follow.Network, log *contract.LogState, lastHeads []protocol.LastHead, storedHeads ...protocol.TreeHead) ([]rankedBranch, error) {
+	heads := slices.Clone(storedHeads)
+	for _, last := range lastHeads {
+		heads = append(heads, last.Head)
 	}
 	branches, problems := fetchBranches(ctx, network, log.Progress.Saved, heads)
 	usable := slices.DeleteFunc(slices.Clone(lastHeads), func(last protocol.LastHead) bool { return problems[last.Head] != nil })
 	if !hasQuorum(log, usable) && !m.WithoutAggregators {
-		return nil, errors.Join(slices.AppendSeq([]error{ErrNoQuorum}, maps.Values(problems))...)
+		return nil, errors.Join(slices.AppendSeq([]error{fmt.Errorf("%w with their last head and its entries", ErrNoQuorum)}, maps.Values(problems))...)
 	}
-	return branches, nil
+	ranked := rankBranches(branches, problems, log.Configurations, lastHeads)
+	for _, stored := range storedHeads {
+		if index := slices.IndexFunc(branches, func(b branch) bool { return b.contains(stored) }); index >= 0 {
+			ranked[index].preferredSize = max(ranked[index].preferredSize, stored.Size)
+		} else if problems[stored] != nil {
+			return nil, problems[stored]
+		}
+	}
+	return ranked, ctx.Err()
 }

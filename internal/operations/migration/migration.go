@@ -1,6 +1,6 @@
 // Package migration replaces a directory's log with a successor that has every saved or confirmed write.
 //
-// The owner first retires the log, on the ledger, which fixes its saved head, and at the
+// The owner first retires the log, on the ledger, which fixes its saved head, and then at the
 // aggregators, which stop cosigning. The later writes are then
 // replayed into the successor's initial state, before it is registered,
 // so no client can read the successor without them. docs/data.md has the procedure.
@@ -13,9 +13,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
@@ -35,8 +35,8 @@ const (
 	summaryFileName = "migration.json"
 )
 
-// catchUpTimeout keeps a slow server from delaying a migration without end.
-const catchUpTimeout = 10 * time.Minute
+// A trial that takes over maxTrialDuration is repeated, so that the writes made meanwhile are not fetched during the outage.
+const maxTrialDuration = time.Minute
 
 // Options configures Run.
 type Options struct {
@@ -47,6 +47,9 @@ type Options struct {
 	// default because a node that is merely down would then cost data; turn it on
 	// when the old provider is gone or withholds (journal/migration.md).
 	DeleteMissingValues bool
+	// DeleteConflictingKeys deletes the keys of a ConflictError. It is off by default because a further aggregator's last
+	// head may still decide them; turn it on when all that will ever answer have (journal/bug-migration-split-heads.md).
+	DeleteConflictingKeys bool
 	// WithoutAggregators goes on without the last heads of 2f+1 aggregators. It is off by default because the successor may
 	// then lack confirmed writes that were not saved; turn it on when they are gone for good (journal/migration.md).
 	WithoutAggregators bool
@@ -67,23 +70,17 @@ type Summary struct {
 	WriteCounts map[Outcome]int `json:"write_counts"`
 }
 
-// MissingValuesError lists the keys whose latest value no one provided.
-type MissingValuesError struct{ Keys []string }
-
-func (e *MissingValuesError) Error() string {
-	const maxListedKeys = 20
-	return fmt.Sprintf("neither the mirror nor any node has the latest value of %d keys, among them %q", len(e.Keys), e.Keys[:min(len(e.Keys), maxListedKeys)])
-}
-
 type migration struct {
 	Options
 	remote    *mirror.Remote
 	successor *deployment.Deployment
+	// configurations is the latest result of Remote.FetchConfigurations.
+	configurations []protocol.LogConfiguration
 }
 
 // Run migrates to successor, a deployment from [deployment.CreateSuccessor]. A rerun resumes it.
 func Run(ctx context.Context, remote *mirror.Remote, successor *deployment.Deployment, options Options) (*Summary, error) {
-	m := &migration{options, remote, successor}
+	m := &migration{Options: options, remote: remote, successor: successor}
 	summary, err := m.readSummary()
 	if errors.Is(err, fs.ErrNotExist) {
 		summary, err = m.prepare(ctx)
@@ -110,7 +107,7 @@ func (m *migration) readSummary() (*Summary, error) {
 }
 
 // prepare retires the log and writes the successor's initial state.
-func (m *migration) prepare(ctx context.Context) (_ *Summary, err error) {
+func (m *migration) prepare(ctx context.Context) (summary *Summary, err error) {
 	log := m.remote.GetFinalState().LatestLog()
 	if actual, expected := m.successor.Description.Generation, log.Descriptor().Generation+1; actual != expected {
 		return nil, fmt.Errorf("%s describes generation %d; the next generation is %d", m.successor.Directory, actual, expected)
@@ -120,77 +117,114 @@ func (m *migration) prepare(ctx context.Context) (_ *Summary, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, base.Close()) }()
+	if err := base.ResumeRecovery(); err != nil {
+		return nil, err
+	}
 	network := m.remote.NewNetwork(log.ID, m.Mirror.Logger)
 	if !log.Retired {
 		// Retirement cannot be undone, so a trial comes first.
 		m.OnStep("copying every saved write")
-		if err := m.runTrial(ctx, network, base, log); err != nil {
+		if err := m.repeatTrial(ctx, network, base); err != nil {
 			return nil, fmt.Errorf("the log is unchanged: %w", err)
 		}
 	}
 	m.OnStep(fmt.Sprintf("retiring generation %d and waiting for finality", log.Descriptor().Generation))
-	var lastHeads []protocol.LastHead
-	var stopping sync.WaitGroup
-	stopping.Go(func() { lastHeads = m.stopCosigning(ctx, log) })
 	retired, err := m.retireLog(ctx, log.ID)
-	if stopping.Wait(); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	m.OnStep("replaying the later writes and writing the initial state")
-	state, err := m.buildState(ctx, network, base, retired, lastHeads)
+	state, err := m.buildState(ctx, network, base, *retired)
+	if err == nil {
+		summary, err = m.writeFiles(state)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("the log is retired and has no successor yet: %w", err)
 	}
-	return m.writeFiles(state)
+	return summary, nil
 }
 
-// runTrial requires every saved write and a quorum of aggregators.
-func (m *migration) runTrial(ctx context.Context, network *follow.Network, base *mirror.Mirror, log *contract.LogState) error {
-	if !m.WithoutAggregators {
-		if err := checkAggregators(ctx, network); err != nil {
+// repeatTrial runs trials until one is short, or no shorter than half of the previous one.
+func (m *migration) repeatTrial(ctx context.Context, network *follow.Network, base *mirror.Mirror) error {
+	for previousDuration := time.Duration(math.MaxInt64); ; {
+		start, log := time.Now(), m.remote.GetFinalState().LatestLog()
+		if log.ID != base.Log.ID {
+			return fmt.Errorf("another migration has registered log %s", log.ID)
+		}
+		if err := m.runTrial(ctx, network, base, log); err != nil || time.Since(start) < maxTrialDuration || time.Since(start) > previousDuration/2 {
 			return err
 		}
+		previousDuration = time.Since(start)
+	}
+}
+
+// runTrial requires every saved write with its value, and a quorum of aggregators.
+func (m *migration) runTrial(ctx context.Context, network *follow.Network, base *mirror.Mirror, log *contract.LogState) (err error) {
+	if m.configurations, err = m.remote.FetchConfigurations(ctx, log); err == nil && !m.WithoutAggregators {
+		err = m.checkAggregators(ctx, network)
+	}
+	if err != nil {
+		return err
 	}
 	state, err := m.replaySaved(ctx, network, base, log, log.Progress.Saved.Size)
 	if err != nil {
 		return err
 	}
+	state.isTrial = true
 	return m.completeValues(ctx, network, state)
 }
 
-func (m *migration) buildState(ctx context.Context, network *follow.Network, base *mirror.Mirror, log *contract.LogState, lastHeads []protocol.LastHead) (*replayedState, error) {
-	branches, err := m.fetchConfirmed(ctx, network, log, lastHeads)
+// buildState runs once the retirement of log is final. An honest server has stopped taking writes by then, so the last heads cover its receipts.
+func (m *migration) buildState(ctx context.Context, network *follow.Network, base *mirror.Mirror, log contract.LogState) (_ *replayedState, err error) {
+	if m.configurations, err = m.remote.FetchConfigurations(ctx, &log); err != nil {
+		return nil, err
+	}
+	log.Predecessor, log.Configurations = nil, m.configurations
+	signedSize := m.remote.FetchSize(ctx, &log)
+	lastHeads, problems := m.stopCosigning(ctx, &log)
+	if !hasQuorum(&log, lastHeads) && !m.WithoutAggregators {
+		return nil, fmt.Errorf("%w with their last head:\n%w", ErrNoQuorum, errors.Join(problems...))
+	}
+	state, err := m.replaySaved(ctx, network, base, &log, signedSize)
 	if err != nil {
 		return nil, err
 	}
-	state, err := m.replaySaved(ctx, network, base, log, m.remote.FetchSize(ctx, log))
+	branches, err := m.fetchConfirmed(ctx, network, &log, lastHeads, base.Store.GetStatus().Head)
 	if err == nil {
 		err = state.replayUnsaved(branches)
 	}
+	if err == nil {
+		err = m.resolveConflicts(state)
+	}
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, errors.Join(problems...))
+	}
+	if signedSize > max(log.Progress.Saved.Size, base.GetHead().Size) && (len(branches) == 0 || signedSize > branches[0].getSize()) {
+		m.Mirror.Logger.Warn("no node provided the last entries that a server has signed; their writers submit them to the successor again", "signed_size", signedSize)
 	}
 	return state, m.completeValues(ctx, network, state)
 }
 
-// replaySaved lets the mirror fetch up to size entries, and returns the state at the saved head of log.
+// replaySaved lets the mirror fetch up to size entries, and returns the state at the saved
+// head of log. If no node provides the entries, it loads a listing, whose state may be later.
 func (m *migration) replaySaved(ctx context.Context, network *follow.Network, base *mirror.Mirror, log *contract.LogState, size uint64) (*replayedState, error) {
-	if err := base.CatchUp(ctx, m.remote, log, size, catchUpTimeout); err != nil {
-		return nil, err
+	var listingErr error
+	for needsListing := base.NeedsListing(log); ; needsListing = true {
+		if needsListing {
+			if listingErr = base.LoadRecords(ctx, m.remote, log); listingErr != nil && !follow.IsSourceError(listingErr) {
+				return nil, listingErr
+			}
+		}
+		if err := base.CatchUp(ctx, m.remote, log, size); err != nil {
+			return nil, err
+		}
+		state := newReplayedState(base, log.Progress.Saved)
+		if err := state.replaySaved(ctx, network); err == nil {
+			return state, nil
+		} else if needsListing || !follow.IsSourceError(err) {
+			return nil, errors.Join(err, listingErr)
+		}
 	}
-	state := newReplayedState(base, log.Progress.Saved)
-	return state, state.replaySaved(ctx, network)
-}
-
-func (m *migration) completeValues(ctx context.Context, network *follow.Network, state *replayedState) error {
-	if err := state.fetchMissingValues(ctx, network); err != nil {
-		return err
-	}
-	keys, err := state.deleteMissingValues(m.OwnerKey)
-	if err == nil && len(keys) > 0 && !m.DeleteMissingValues {
-		return &MissingValuesError{keys}
-	}
-	return err
 }
 
 func (m *migration) writeFiles(state *replayedState) (_ *Summary, err error) {

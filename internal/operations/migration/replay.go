@@ -2,10 +2,8 @@ package migration
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
@@ -20,16 +18,18 @@ type Outcome string
 const (
 	// OutcomeReplayed is in the successor's initial state, unless a later write of its key is.
 	OutcomeReplayed Outcome = "replayed"
-	// OutcomeInvalid breaks the transition rule, or conflicts with a write on another branch. Such a write was never saved.
+	// OutcomeInvalid breaks the transition rule, or conflicts with a write on another branch. Such a write was never saved or confirmed.
 	OutcomeInvalid Outcome = "invalid"
 	// OutcomeValueMissing is the key's latest write and may have been confirmed, but no one provided
 	// its value. The key is deleted, because its earlier value must not be served as current.
 	OutcomeValueMissing Outcome = "value_missing"
+	// OutcomeConflict is of a key that has different writes on two branches, either of which may have been confirmed. The key is deleted.
+	OutcomeConflict Outcome = "conflict"
 )
 
 // LaterWrite is a write after the state in the mirror's store.
 type LaterWrite struct {
-	// Index is the position in the old log.
+	// Index is the position in the old log. It is nil for a record of the store whose value is missing.
 	Index     *uint64       `json:"index,omitempty"`
 	Key       string        `json:"key"`
 	Version   uint64        `json:"version"`
@@ -46,8 +46,12 @@ type replayedState struct {
 	base        *mirror.Mirror
 	saved       protocol.TreeHead
 	laterWrites []LaterWrite
-	// listed holds the hashes of laterWrites, because branches share writes.
+	// listed holds the hashes of laterWrites and of the unsaved writes in the store, because branches share writes.
 	listed map[protocol.Hash]bool
+	// conflicts is the result of findConflicts.
+	conflicts map[string]uint64
+	// isTrial says that the log is not retired yet.
+	isTrial bool
 }
 
 func newReplayedState(base *mirror.Mirror, saved protocol.TreeHead) *replayedState {
@@ -58,7 +62,7 @@ func newReplayedState(base *mirror.Mirror, saved protocol.TreeHead) *replayedSta
 func (s *replayedState) replaySaved(ctx context.Context, network *follow.Network) error {
 	stored, held := s.base.Store.GetStatus().Head, s.base.GetHead()
 	if s.base.Store.NeedsInitialState() {
-		return errors.New("no node provided the records of the log")
+		return follow.SourceErrorf("the mirror lacks the initial state of the log")
 	}
 	if stored.Size >= s.saved.Size && s.saved.Size > 0 {
 		isOnLog, err := network.IsPrefix(ctx, s.saved, stored)
@@ -76,13 +80,16 @@ func (s *replayedState) replaySaved(ctx context.Context, network *follow.Network
 		return err
 	}
 	if held.Size < s.saved.Size {
-		missing, err := fetchBranch(ctx, network, held.Size, s.saved)
+		if s.saved.Size-held.Size > mirror.MaxReplayedBacklog {
+			return follow.SourceErrorf("the mirror has %d of %d saved entries, and no node provided the next with its value", held.Size, s.saved.Size)
+		}
+		missing, err := fetchBranch(ctx, mirror.Failover{Network: network, HasAlternative: true}, held.Size, s.saved)
 		if err != nil {
-			return fmt.Errorf("the mirror has %d of %d saved entries, and no node provided the others:\n%w", held.Size, s.saved.Size, err)
+			return fmt.Errorf("the mirror has %d of %d saved entries, and %w", held.Size, s.saved.Size, err)
 		} else if !missing.contains(held) {
 			return errOtherBranch
 		}
-		return missing.visitPages(replayPage)
+		return missing.visitRange(held.Size, s.saved.Size, replayPage)
 	}
 	if s.saved.Size > 0 && end != s.saved {
 		return errOtherBranch
@@ -90,85 +97,41 @@ func (s *replayedState) replaySaved(ctx context.Context, network *follow.Network
 	return nil
 }
 
-var errOtherBranch = errors.New("the mirror holds a branch of the log that was not saved; run the command again with a new --mirror-directory")
+var errOtherBranch = follow.SourceErrorf("the mirror holds a branch of the log that was not saved")
 
-// replayUnsaved replays branches, and then what only the mirror holds. Of two writes with one key and version, the first wins.
-func (s *replayedState) replayUnsaved(branches []branch) error {
-	for _, pages := range branches {
-		if err := pages.visitPages(s.replayPage); err != nil {
-			return err
+// replayUnsaved replays the preferred entries of branches, their other entries, and then what
+// only the mirror holds. Of two writes with one key and version, the first wins. It sets conflicts.
+func (s *replayedState) replayUnsaved(branches []rankedBranch) (err error) {
+	stored := s.base.Store.GetStatus().Head
+	for _, b := range branches {
+		if b.contains(stored) {
+			err = errors.Join(err, b.visitRange(0, stored.Size, s.markListed))
 		}
 	}
-	return s.base.VisitPending(s.saved.Size, wire.MaxUint, s.replayPage)
+	err = errors.Join(err, s.replayPreferred(branches))
+	for _, b := range branches {
+		err = errors.Join(err, b.visitRange(b.preferredSize, wire.MaxUint, s.replayPage))
+	}
+	return errors.Join(err, s.base.VisitPending(s.saved.Size, wire.MaxUint, s.replayPage))
+}
+
+func (s *replayedState) markListed(page *follow.Page) error {
+	for _, write := range follow.DecodeWrites(page.Entries) {
+		if write != nil {
+			s.listed[write.Hash()] = true
+		}
+	}
+	return nil
 }
 
 func (s *replayedState) replayPage(page *follow.Page) error {
 	return s.ApplyPage(page, func(index uint64, write *protocol.Write, violation string) {
 		later := LaterWrite{&index, write.Key, write.Version, write.Tombstone, write.ValueHash, index < s.saved.Size, OutcomeReplayed, violation}
 		if violation != "" {
-			if later.Outcome = OutcomeInvalid; s.listed[write.Hash()] || index < s.base.Store.Size() {
+			if later.Outcome = OutcomeInvalid; s.listed[write.Hash()] {
 				return
 			}
 		}
 		s.laterWrites, s.listed[write.Hash()] = append(s.laterWrites, later), true
 	})
-}
-
-// fetchMissingValues asks each node for the values that the mirror lacks.
-func (s *replayedState) fetchMissingValues(ctx context.Context, network *follow.Network) error {
-	missing, err := s.ListMissingValues()
-	servers, aggregators := network.ListSources()
-	for _, endpoint := range slices.Concat(aggregators, servers) {
-		sourceCtx, cancel := context.WithTimeout(ctx, branchTimeout)
-		source := network.NewSource(sourceCtx, endpoint)
-		for _, later := range s.laterWrites {
-			if missing[later.ValueHash] == nil {
-				continue
-			}
-			values, isAnswering := fetchValues(source, *later.Index)
-			if !isAnswering {
-				break
-			}
-			for _, value := range values {
-				if hash := protocol.HashBytes(value); missing[hash] != nil {
-					s.AddValue(value)
-					delete(missing, hash)
-				}
-			}
-		}
-		cancel()
-	}
-	return errors.Join(err, ctx.Err())
-}
-
-// fetchValues returns the unverified values of the page at start. A node that answers without them may still have later values.
-func fetchValues(source follow.Source, start uint64) (values []protocol.Bytes, isAnswering bool) {
-	var page protocol.EntriesResponse
-	if source(protocol.RouteEntries, &protocol.EntriesRequest{Start: start, WithValues: true}, &page) == nil {
-		return page.Values, true
-	}
-	err := source(protocol.RouteEntries, &protocol.EntriesRequest{Start: start}, new(protocol.EntriesResponse))
-	return nil, err == nil || protocol.HasCode(err, protocol.CodePruned)
-}
-
-// deleteMissingValues replaces each record whose value is missing with the
-// owner's tombstone of the next version. It returns those keys, sorted.
-func (s *replayedState) deleteMissingValues(ownerKey *protocol.PrivateKey) (keys []string, err error) {
-	missing, err := s.ListMissingValues()
-	versions := map[string]uint64{}
-	for _, records := range missing {
-		for _, record := range records {
-			tombstone := &protocol.Write{Key: record.Key, Version: record.Version + 1, Tombstone: true}
-			_, _ = rand.Read(tombstone.OperationID[:]) // It never fails.
-			s.base.Log.SignWrite(tombstone, ownerKey)
-			versions[record.Key], keys, err = record.Version, append(keys, record.Key), errors.Join(err, s.SetRecord(tombstone))
-		}
-	}
-	for index := range s.laterWrites {
-		if later := &s.laterWrites[index]; later.Outcome == OutcomeReplayed && versions[later.Key] == later.Version {
-			later.Outcome = OutcomeValueMissing
-		}
-	}
-	slices.Sort(keys)
-	return keys, err
 }

@@ -53,8 +53,8 @@ func newNetwork(logs ...*protocoltest.Log) *follow.Network {
 			log := logs[slices.Index(aggregators, endpoint)]
 			if proof, isProof := request.(*protocol.ProofRequest); isProof {
 				response.(*protocol.ProofResponse).Proof = log.Prove(min(proof.Size, log.Size()), proof.Positions...)
-			} else {
-				*response.(*protocol.EntriesResponse) = listEntries(log, request.(*protocol.EntriesRequest).Start)
+			} else if entries, isEntries := request.(*protocol.EntriesRequest); isEntries { // A listing is empty.
+				*response.(*protocol.EntriesResponse) = listEntries(log, entries.Start)
 			}
 			return nil
 		},
@@ -135,7 +135,7 @@ func TestSavedEntriesMustMatchSavedHead(t *testing.T) {
 func TestEveryBranchThatMayBeConfirmedIsIncluded(t *testing.T) {
 	confirmed := protocoltest.NewLog()
 	confirmed.Register("alice")
-	base, saved := newBase(t, confirmed), confirmed.Checkpoint().TreeHead
+	base, baseWithoutValues, saved := newBase(t, confirmed), newBase(t, confirmed), confirmed.Checkpoint().TreeHead
 	appendValue := func(log *protocoltest.Log, key, value string) {
 		log.AppendWrite(log.NewWrite("owner", key, []byte(value)))
 	}
@@ -169,7 +169,7 @@ func TestEveryBranchThatMayBeConfirmedIsIncluded(t *testing.T) {
 	}
 
 	delete(confirmed.Values, protocol.HashBytes([]byte("confirmed")))
-	m.OwnerKey, state = protocoltest.NewKey("owner"), newReplayedState(base, saved)
+	m.OwnerKey, state = protocoltest.NewKey("owner"), newReplayedState(baseWithoutValues, saved)
 	expectNoError(t, state.replayUnsaved(branches))
 	if missing, _ := errors.AsType[*MissingValuesError](m.completeValues(t.Context(), network, state)); missing == nil || !slices.Equal(missing.Keys, []string{"contended"}) {
 		t.Errorf("missing values are %v; expected that of the confirmed write", missing)

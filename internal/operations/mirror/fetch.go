@@ -3,7 +3,6 @@ package mirror
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/directory/follow"
@@ -16,27 +15,18 @@ type fetcher struct {
 	*Mirror
 	remote   *Remote
 	transfer *follow.Transfer
-	// isFinal says that the log is being replaced, so a listing does not wait to be saved.
-	isFinal bool
-
-	// The mirror's mutex guards the fields below.
-	isLoading, hasListingFailed bool
-	progressTime                time.Time
+	// isLoading is guarded by the mirror's mutex.
+	isLoading bool
 }
 
-func newFetcher(m *Mirror, remote *Remote, isFinal bool) *fetcher {
-	f := &fetcher{Mirror: m, remote: remote, isFinal: isFinal, progressTime: time.Now()}
+func newFetcher(m *Mirror, remote *Remote) *fetcher {
+	f := &fetcher{Mirror: m, remote: remote}
 	f.transfer = &follow.Transfer{
 		Network: remote.NewNetwork(m.Log.ID, m.options.Logger), Name: "entries",
 		Timing:    follow.Timing{PollMillis: uint64(pollInterval.Milliseconds()), HedgeMillis: uint64(hedgeDelay.Milliseconds())},
 		GetDemand: f.getDemand, Fetch: f.fetchPages, CanSkip: func() bool { return f.getDemand() == follow.DemandMissing },
 	}
 	return f
-}
-
-// hasFailed reports whether no source provides the next entry. The caller holds the mutex.
-func (f *fetcher) hasFailed() bool {
-	return !f.isLoading && (f.hasListingFailed || f.transfer.IsExhausted() || time.Since(f.progressTime) > stallTimeout)
 }
 
 // run returns nil when ctx ends or the ledger has dropped the log, or else a local fault.
@@ -46,7 +36,7 @@ func (f *fetcher) run(ctx context.Context) error {
 		if log == nil {
 			return nil
 		}
-		if isPruned || f.Store.NeedsInitialState() || (f.getSize() == 0 && log.Progress.Saved.Size > maxReplayedBacklog && (f.isFinal || !log.Retired)) {
+		if isPruned || f.Store.NeedsInitialState() || (f.getSize() == 0 && log.Progress.Saved.Size > MaxReplayedBacklog && !log.Retired) {
 			if err := f.loadListing(ctx, log); follow.IsSourceError(err) && ctx.Err() == nil {
 				f.options.Logger.Warn("cannot load a listing", "error", err)
 				_ = wait.Sleep(ctx, retryInterval) // The loop checks ctx.
@@ -80,23 +70,14 @@ func (f *fetcher) loadListing(ctx context.Context, log *contract.LogState) (err 
 	f.mutex.Lock()
 	f.isLoading = true
 	f.mutex.Unlock()
-	if f.isFinal {
-		err = f.remote.loadReplayedListing(ctx, log, f.Store)
-	} else {
-		err = f.remote.LoadListing(ctx, log, f.Store, nil)
-	}
+	err = f.remote.LoadListing(ctx, log, f.Store, nil)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.isLoading, f.hasListingFailed, f.progressTime = false, err != nil, time.Now(); err != nil {
+	if f.isLoading = false; err != nil {
 		return err
 	}
-	f.savedSize = f.Store.Size()
-	f.options.Logger.Info("loaded a listing", "size", f.savedSize, "key_count", f.Store.GetStatus().KeyCount)
-	pending, err := openPendingLog(f.pending.path, f.Store.GetStatus().Head)
-	if err == nil {
-		f.pending = pending
-	}
-	return err
+	f.options.Logger.Info("loaded a listing", "size", f.Store.Size(), "key_count", f.Store.GetStatus().KeyCount)
+	return f.openPending()
 }
 
 func (f *fetcher) fetchPages(_ context.Context, attempt *follow.Attempt) error {
@@ -108,9 +89,6 @@ func (f *fetcher) fetchPages(_ context.Context, attempt *follow.Attempt) error {
 		} else if page == nil {
 			return err
 		}
-		f.mutex.Lock()
-		f.progressTime = time.Now()
-		f.mutex.Unlock()
 		if !attempt.Report(follow.MeasurePage(page.Start.Size, &page.EntriesResponse, len(page.Entries))) {
 			return nil
 		}

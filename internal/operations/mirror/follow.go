@@ -20,14 +20,10 @@ const (
 	// pollInterval is far below the time in which a write becomes saved, and bounds the rate of page files.
 	pollInterval  = 200 * time.Millisecond
 	retryInterval = time.Second
-	// maxReplayedBacklog is the number of saved entries that an empty mirror replays instead of loading a listing.
-	maxReplayedBacklog = 1 << 20
+	// MaxReplayedBacklog is the number of saved entries that an empty mirror replays instead of loading a listing.
+	MaxReplayedBacklog = 1 << 20
 	// hedgeDelay is how long a source may take before the next is asked too.
 	hedgeDelay = 300 * time.Millisecond
-	// unsavedTimeout bounds how long CatchUp takes unsaved entries.
-	unsavedTimeout = 5 * time.Second
-	// stallTimeout ends a CatchUp that receives no entry.
-	stallTimeout = 25 * time.Second
 )
 
 var errAbandoned = errors.New("the server signed two branches of the log; the unsaved entries are fetched again")
@@ -65,7 +61,7 @@ func Run(ctx context.Context, remote *Remote, options Options, onStatus func(Sta
 // followLog returns nil when ctx ends or the log has a successor.
 func (m *Mirror) followLog(ctx context.Context, remote *Remote, onStatus func(Status) error) error {
 	var nextReportedEpoch uint64
-	return m.follow(ctx, newFetcher(m, remote, false), func(log *contract.LogState, _ bool) (isDone bool, err error) {
+	return m.follow(ctx, newFetcher(m, remote), func(log *contract.LogState) (isDone bool, err error) {
 		if remote.GetFinalState().LatestLog().ID != m.Log.ID {
 			return true, nil
 		}
@@ -87,31 +83,9 @@ func (m *Mirror) getStatus(log *contract.LogState) Status {
 	}
 }
 
-// CatchUp fetches the entries of log up to size, for at most timeout. Afterwards the pending
-// entries agree with the saved log as far as both reach. The failure of a source is only logged.
-func (m *Mirror) CatchUp(ctx context.Context, remote *Remote, log *contract.LogState, size uint64, timeout time.Duration) error {
-	fetchCtx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	deadline := time.Now().Add(unsavedTimeout)
-	err := m.follow(fetchCtx, newFetcher(m, remote, true), func(_ *contract.LogState, hasFailed bool) (bool, error) {
-		if m.GetHead().Size < log.Progress.Saved.Size || m.Store.NeedsInitialState() {
-			deadline = time.Now().Add(unsavedTimeout)
-			return hasFailed, nil
-		}
-		return hasFailed || m.GetHead().Size >= size || time.Now().After(deadline), nil
-	})
-	if err == nil {
-		err = m.compareWithSaved(ctx, remote, log)
-	}
-	if errors.Is(err, errAbandoned) {
-		return nil
-	}
-	return err
-}
-
 // follow fetches entries, and applies those that are audited, until ctx ends or checkDone returns true.
-// checkDone runs every pollInterval with the mutex locked. hasFailed says that no source provides the next entry.
-func (m *Mirror) follow(ctx context.Context, fetcher *fetcher, checkDone func(log *contract.LogState, hasFailed bool) (bool, error)) error {
+// checkDone runs every pollInterval with the mutex locked.
+func (m *Mirror) follow(ctx context.Context, fetcher *fetcher, checkDone func(log *contract.LogState) (bool, error)) error {
 	var fetching sync.WaitGroup
 	defer fetching.Wait()
 	runCtx, stop := context.WithCancelCause(ctx)
@@ -136,7 +110,7 @@ func (m *Mirror) follow(ctx context.Context, fetcher *fetcher, checkDone func(lo
 				return false, err
 			}
 		}
-		return checkDone(log, fetcher.hasFailed())
+		return checkDone(log)
 	})
 	if ctx.Err() != nil {
 		return nil //nolint:nilerr // The end of ctx is a normal end.
@@ -196,6 +170,11 @@ func (m *Mirror) applyAudited(ctx context.Context, remote *Remote, log *contract
 		return nil
 	}
 	err := m.pending.visitRange(m.Store.Size(), size, func(page *follow.Page) error {
+		if m.logCopy == m.recovery {
+			if err := m.AddValues(ListValues(&page.EntriesResponse)); err != nil {
+				return err
+			}
+		}
 		invalid, err := m.Store.Replay(&page.EntriesResponse, directory.Commit{})
 		if invalid != nil {
 			return fmt.Errorf("entry %d is invalid, although a consistent verdict covers it", invalid.Index)
@@ -208,5 +187,8 @@ func (m *Mirror) applyAudited(ctx context.Context, remote *Remote, log *contract
 	if err != nil {
 		return err
 	}
-	return errors.Join(m.pending.deleteBelow(size), m.Store.Prune(size-min(size, m.options.RetainedEntries)), m.deletePredecessors())
+	if m.logCopy == m.primary {
+		err = m.deletePredecessors()
+	}
+	return errors.Join(err, m.pending.deleteBelow(size), m.Store.Prune(size-min(size, m.options.RetainedEntries)))
 }

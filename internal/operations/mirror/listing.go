@@ -25,7 +25,7 @@ const (
 // Writes may continue meanwhile. onRecords, if set, receives the count so far.
 func (r *Remote) LoadListing(ctx context.Context, log *contract.LogState, store *directory.Store, onRecords func(recordCount int64)) error {
 	listing := r.newListing(log, store)
-	listing.OnRecords, listing.VerifyHead = onRecords, func(ctx context.Context, head protocol.TreeHead) error {
+	listing.WithValues, listing.OnRecords, listing.VerifyHead = true, onRecords, func(ctx context.Context, head protocol.TreeHead) error {
 		saved, err := r.waitUntilSaved(ctx, log.ID, head.Size)
 		if err != nil {
 			return err
@@ -35,7 +35,7 @@ func (r *Remote) LoadListing(ctx context.Context, log *contract.LogState, store 
 	return listing.Load(ctx)
 }
 
-// loadReplayedListing is LoadListing for a log that may never be saved again. The
+// loadReplayedListing is LoadListing without values, for a log that may never be saved again. The
 // state is at or beyond the saved head, and f+1 aggregators, so an honest one, have replayed it.
 func (r *Remote) loadReplayedListing(ctx context.Context, log *contract.LogState, store *directory.Store) error {
 	listing, saved := r.newListing(log, store), log.Progress.Saved
@@ -45,12 +45,17 @@ func (r *Remote) loadReplayedListing(ctx context.Context, log *contract.LogState
 				return err
 			}
 		}
-		ctx, cancel := context.WithTimeout(ctx, replayTimeout)
-		defer cancel()
-		_, aggregators := listing.ListSources()
-		return listing.CallEach(ctx, aggregators, len(aggregators)-protocol.AggregatorGroup(aggregators).Quorum()+1, func(source follow.Source) error {
-			return checkReplayed(source, head)
-		})
+		var problems error
+		for _, configuration := range r.listKnownConfigurations(log) {
+			group := configuration.AggregatorGroups[0]
+			groupCtx, cancel := context.WithTimeout(ctx, replayTimeout)
+			err := listing.CallEach(groupCtx, group, len(group)-group.Quorum()+1, func(source follow.Source) error { return checkReplayed(source, head) })
+			if cancel(); err == nil {
+				return nil
+			}
+			problems = errors.Join(problems, err)
+		}
+		return problems
 	}
 	return listing.Load(ctx)
 }
@@ -70,12 +75,12 @@ func checkReplayed(source follow.Source, head protocol.TreeHead) error {
 	return err
 }
 
-// newListing returns a listing with values that lacks only VerifyHead.
+// newListing returns a listing that lacks only VerifyHead.
 func (r *Remote) newListing(log *contract.LogState, store *directory.Store) *follow.Listing {
 	identity := protocol.NewLog(log.Descriptor(), nil)
 	return &follow.Listing{
 		Network: r.NewNetwork(log.ID, slog.New(slog.DiscardHandler)), Log: identity, Store: store,
-		WithValues: true, MinimumSize: log.Progress.Saved.Size,
+		MinimumSize: log.Progress.Saved.Size,
 		CheckWrites: func(writes []*protocol.Write) error {
 			if index := slices.Index(directory.VerifySignatures(identity, writes), false); index >= 0 {
 				return fmt.Errorf("record of key %q version %d has an invalid signature", writes[index].Key, writes[index].Version)

@@ -19,6 +19,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/platform/durable"
+	"github.com/tallyrod/tallyrod/internal/platform/kvstore"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -30,8 +31,9 @@ const (
 
 const (
 	// currentFileName names the log that the mirror follows.
-	currentFileName  = "current.json"
-	generationPrefix = "generation-"
+	currentFileName    = "current.json"
+	generationPrefix   = "generation-"
+	storeDirectoryName = "audited"
 	// storeCacheBytes is small because a mirror answers no reads.
 	storeCacheBytes = 1 << 20
 )
@@ -51,15 +53,45 @@ type Options struct {
 // Mirror is the copy of one log. It is not safe for concurrent use, and one process has it open at a time.
 type Mirror struct {
 	Log *protocol.Log
-	// Store is the audited state. Callers only read it.
-	Store *directory.Store
+	// logCopy is primary, unless a migration has replaced it with recovery.
+	*logCopy
+	primary, recovery *logCopy
+	// fetchedValues has those of AddValues. It and recovery are nil until they are needed.
+	fetchedValues *kvstore.Store
 
 	options Options
-	// mutex guards the fields below while the mirror follows the log.
-	mutex   sync.Mutex
+	// mutex guards logCopy, except for its Store, while the mirror follows the log.
+	mutex sync.Mutex
+}
+
+type logCopy struct {
+	// Store is the audited state. Callers only read it.
+	Store   *directory.Store
+	path    string
 	pending *pendingLog
 	// savedSize is the size up to which the entries are known to be those of the saved log.
 	savedSize uint64
+}
+
+func openCopy(path string, options directory.Options) (_ *logCopy, err error) {
+	c := &logCopy{path: path}
+	options.Path = filepath.Join(path, storeDirectoryName)
+	if c.Store, err = directory.Open(options); err != nil {
+		return nil, fmt.Errorf("it is in use by a running 'tallyrod mirror', or damaged: %w", err)
+	}
+	if err := c.openPending(); err != nil {
+		return nil, errors.Join(err, c.Store.Close())
+	}
+	return c, nil
+}
+
+// openPending follows each replacement of the store's content.
+func (c *logCopy) openPending() error {
+	pending, err := openPendingLog(filepath.Join(c.path, "pending"), c.Store.GetStatus().Head)
+	if err == nil {
+		c.pending, c.savedSize = pending, c.Store.Size()
+	}
+	return err
 }
 
 type currentFile struct {
@@ -102,12 +134,10 @@ func Open(options Options, descriptor protocol.LogDescriptor) (*Mirror, error) {
 	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	path := getLogPath(options.Path, m.Log)
-	if m.Store, err = OpenStore(filepath.Join(path, "audited"), m.Log); err != nil {
-		return nil, fmt.Errorf("mirror directory %s is in use by a running 'tallyrod mirror', or damaged: %w", options.Path, err)
+	if m.primary, err = openCopy(getLogPath(options.Path, m.Log), directory.Options{Log: m.Log, CacheBytes: storeCacheBytes}); err != nil {
+		return nil, fmt.Errorf("mirror directory %s: %w", options.Path, err)
 	}
-	m.savedSize = m.Store.Size()
-	if m.pending, err = openPendingLog(filepath.Join(path, "pending"), m.Store.GetStatus().Head); err == nil && previous != descriptor {
+	if m.logCopy = m.primary; previous != descriptor {
 		err = m.writeCurrentFile()
 	}
 	if err != nil {
@@ -125,12 +155,21 @@ func (m *Mirror) writeCurrentFile() error {
 }
 
 // Close releases the mirror.
-func (m *Mirror) Close() error { return m.Store.Close() }
+func (m *Mirror) Close() (err error) {
+	if m.recovery != nil {
+		err = m.recovery.Store.Close()
+	}
+	if m.fetchedValues != nil {
+		err = errors.Join(err, m.fetchedValues.Close())
+	}
+	m.recovery, m.fetchedValues = nil, nil
+	return errors.Join(err, m.primary.Store.Close())
+}
 
 // LoadSuccessor verifies the initial state file of a successor log, and keeps it as that log's copy.
 func (m *Mirror) LoadSuccessor(descriptor protocol.LogDescriptor, initialStatePath string) error {
 	log := protocol.NewLog(descriptor, nil)
-	store, err := OpenStore(filepath.Join(getLogPath(m.options.Path, log), "audited"), log)
+	store, err := OpenStore(filepath.Join(getLogPath(m.options.Path, log), storeDirectoryName), log)
 	if err != nil {
 		return err
 	}
@@ -150,11 +189,11 @@ func (m *Mirror) deletePredecessors() error {
 }
 
 // GetHead returns the end of the pending entries.
-func (m *Mirror) GetHead() protocol.TreeHead {
-	if count := len(m.pending.chain); count > 0 {
-		return m.pending.chain[count-1].end
+func (c *logCopy) GetHead() protocol.TreeHead {
+	if count := len(c.pending.chain); count > 0 {
+		return c.pending.chain[count-1].end
 	}
-	return m.Store.GetStatus().Head
+	return c.Store.GetStatus().Head
 }
 
 // VisitPending visits the pending entries from index start up to end, in order. They have their values.
@@ -164,7 +203,11 @@ func (m *Mirror) VisitPending(start, end uint64, visit func(*follow.Page) error)
 
 // VisitValues visits the value of every pending write, on any branch of the log.
 func (m *Mirror) VisitValues(visit func(hash protocol.Hash, value []byte) error) error {
-	for _, file := range slices.Concat(m.pending.chain, m.pending.orphans) {
+	files := slices.Concat(m.pending.chain, m.pending.orphans)
+	if m.logCopy != m.primary {
+		files = slices.Concat(files, m.primary.pending.chain, m.primary.pending.orphans)
+	}
+	for _, file := range files {
 		page, err := file.read()
 		if err != nil {
 			return err

@@ -17,8 +17,6 @@ const (
 	maxPageBytes   = 1 << 20
 )
 
-var emptyValueHash = protocol.HashBytes(nil)
-
 // Overlay is the store of a stopped mirror with later writes on top, in memory. It changes nothing in the mirror.
 type Overlay struct {
 	base *Mirror
@@ -26,14 +24,17 @@ type Overlay struct {
 	changed map[string]*protocol.Write
 	// registrations has every replaced version of a registration, since a record may be signed under it.
 	registrations []protocol.Write
-	// values are those of AddValue.
-	values map[protocol.Hash][]byte
-	lookup directory.Lookup
+	lookup        directory.Lookup
 }
 
 // NewOverlay returns an overlay without later writes.
 func (m *Mirror) NewOverlay() *Overlay {
-	return &Overlay{base: m, changed: map[string]*protocol.Write{}, values: map[protocol.Hash][]byte{}}
+	return &Overlay{base: m, changed: map[string]*protocol.Write{}}
+}
+
+// Clone returns an independent overlay with the same records.
+func (o *Overlay) Clone() *Overlay {
+	return &Overlay{base: o.base, changed: maps.Clone(o.changed), registrations: slices.Clone(o.registrations)}
 }
 
 // ApplyPage applies the valid writes of page, and passes every write to visit with the rule that it breaks, or "".
@@ -106,71 +107,116 @@ func (o *Overlay) ComputeRoot() (protocol.Hash, error) {
 	return o.base.Store.ComputeStateRoot(maps.Values(o.changed))
 }
 
-// AddValue provides a value that the mirror lacks.
-func (o *Overlay) AddValue(value []byte) { o.values[protocol.HashBytes(value)] = value }
-
-// ListMissingValues returns the changed records whose value is missing, under its hash.
-func (o *Overlay) ListMissingValues() (map[protocol.Hash][]*protocol.Write, error) {
-	return o.visitChanged(true, func(*protocol.Write, []byte) error { return nil })
-}
-
-// visitChanged visits the changed records, except those that it returns because their value is missing.
-func (o *Overlay) visitChanged(withValues bool, visit func(record *protocol.Write, value []byte) error) (map[protocol.Hash][]*protocol.Write, error) {
-	missing := map[protocol.Hash][]*protocol.Write{}
-	for _, record := range o.changed {
-		if withValues && !record.Tombstone && record.ValueHash != emptyValueHash {
-			missing[record.ValueHash] = append(missing[record.ValueHash], record)
-		} else if err := visit(record, nil); err != nil {
-			return nil, err
-		}
-	}
-	visitValue := func(hash protocol.Hash, value []byte) error {
-		for _, record := range missing[hash] {
-			if err := visit(record, value); err != nil {
-				return err
-			}
-		}
-		delete(missing, hash)
-		return nil
-	}
-	for hash, value := range o.values {
-		if err := visitValue(hash, value); err != nil {
-			return nil, err
-		}
-	}
-	if len(missing) == 0 {
-		return missing, nil
-	}
-	return missing, o.base.VisitValues(visitValue)
+// ListMissingValues reads every value, and returns the records whose value is absent or damaged.
+func (o *Overlay) ListMissingValues() ([]*protocol.Write, error) {
+	return o.visitAvailable(true, func(*protocol.RecordsResponse) error { return nil })
 }
 
 // VisitRecords passes every record and the registrations that they need to visit, in no order. It fails if a requested value is missing.
 func (o *Overlay) VisitRecords(withValues bool, visit func(*protocol.RecordsResponse) error) error {
-	err := o.base.Store.VisitRecords(withValues, func(page *protocol.RecordsResponse) error {
-		page.Records = slices.DeleteFunc(page.Records, func(record protocol.WriteWithValue) bool { return o.changed[record.Write.Key] != nil })
-		return visit(page)
-	})
+	missing, err := o.visitAvailable(withValues, visit)
+	if err == nil && len(missing) > 0 {
+		return fmt.Errorf("the mirror lacks %d values, among them that of key %q version %d", len(missing), missing[0].Key, missing[0].Version)
+	}
+	return err
+}
+
+// visitAvailable is VisitRecords, except for the records that it returns because their value is missing.
+func (o *Overlay) visitAvailable(withValues bool, visit func(*protocol.RecordsResponse) error) ([]*protocol.Write, error) {
+	output := &pageBuilder{base: o.base, withValues: withValues, visit: visit}
+	if err := o.addStored(output); err != nil {
+		return nil, err
+	}
 	for chunk := range slices.Chunk(o.registrations, maxPageRecords) {
-		if err == nil {
-			err = visit(&protocol.RecordsResponse{Registrations: chunk})
+		if err := visit(&protocol.RecordsResponse{Registrations: chunk}); err != nil {
+			return nil, err
 		}
 	}
-	if err != nil {
-		return err
+	if err := o.addChanged(output); err != nil {
+		return nil, err
 	}
-	page, pageBytes := new(protocol.RecordsResponse), 0
-	missing, err := o.visitChanged(withValues, func(record *protocol.Write, value []byte) error {
-		page.Records, pageBytes = append(page.Records, protocol.WriteWithValue{Write: *record, Value: value}), pageBytes+len(value)
-		if len(page.Records) < maxPageRecords && pageBytes < maxPageBytes {
-			return nil
+	return output.missing, output.flushPage()
+}
+
+// addStored adds the unchanged records. If the store lacks a value of a page, it looks for each of them by itself.
+func (o *Overlay) addStored(output *pageBuilder) error {
+	var lacksValues bool
+	return directory.VisitPages(func(request *protocol.RecordsRequest) (*protocol.RecordsResponse, error) {
+		page, err := o.base.Store.AnswerRecords(request)
+		if lacksValues = err != nil; lacksValues {
+			return o.base.Store.AnswerRecords(&protocol.RecordsRequest{After: request.After})
 		}
-		defer func() { page, pageBytes = new(protocol.RecordsResponse), 0 }()
-		return visit(page)
+		return page, nil
+	}, output.withValues, func(page *protocol.RecordsResponse) error {
+		page.Records = slices.DeleteFunc(page.Records, func(record protocol.WriteWithValue) bool { return o.changed[record.Write.Key] != nil })
+		if !lacksValues {
+			return output.visit(page)
+		}
+		for _, record := range page.Records {
+			if err := output.addRecord(&record.Write, nil); err != nil {
+				return err
+			}
+		}
+		return output.visit(&protocol.RecordsResponse{Registrations: page.Registrations})
 	})
-	if err != nil {
-		return err
-	} else if len(missing) > 0 {
-		return fmt.Errorf("the mirror lacks %d values", len(missing))
+}
+
+// addChanged looks for the values in the pending pages first.
+func (o *Overlay) addChanged(output *pageBuilder) error {
+	remaining := map[protocol.Hash][]*protocol.Write{}
+	for _, record := range o.changed {
+		remaining[record.ValueHash] = append(remaining[record.ValueHash], record)
 	}
-	return visit(page)
+	addRecords := func(valueHash protocol.Hash, value []byte) error {
+		for _, record := range remaining[valueHash] {
+			if err := output.addRecord(record, value); err != nil {
+				return err
+			}
+		}
+		delete(remaining, valueHash)
+		return nil
+	}
+	if output.withValues {
+		if err := o.base.VisitValues(addRecords); err != nil {
+			return err
+		}
+	}
+	for valueHash := range remaining {
+		if err := addRecords(valueHash, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pageBuilder collects single records into pages for visit.
+type pageBuilder struct {
+	base       *Mirror
+	withValues bool
+	visit      func(*protocol.RecordsResponse) error
+
+	records   []protocol.WriteWithValue
+	byteCount int
+	missing   []*protocol.Write
+}
+
+// addRecord looks the value up if it is needed and nil.
+func (b *pageBuilder) addRecord(record *protocol.Write, value []byte) (err error) {
+	if b.withValues && hasValue(record) && value == nil {
+		if value, err = b.base.findValue(record); value == nil {
+			b.missing = append(b.missing, record)
+			return err
+		}
+	}
+	b.records, b.byteCount = append(b.records, protocol.WriteWithValue{Write: *record, Value: value}), b.byteCount+len(value)
+	if len(b.records) < maxPageRecords && b.byteCount < maxPageBytes {
+		return nil
+	}
+	return b.flushPage()
+}
+
+func (b *pageBuilder) flushPage() error {
+	page := &protocol.RecordsResponse{Records: b.records}
+	b.records, b.byteCount = nil, 0
+	return b.visit(page)
 }

@@ -38,14 +38,16 @@ type Remote struct {
 
 	view wait.Value[*LedgerView]
 
-	mutex   sync.Mutex // guards clients
+	mutex   sync.Mutex // guards the fields below
 	clients map[protocol.Endpoint]*transport.Client
+	// configurations has the results of FetchConfiguration.
+	configurations map[uint64]*protocol.LogConfiguration
 }
 
 // Connect returns once the validators have answered. endpointOverrides is that of client.yaml.
 func Connect(ctx context.Context, genesis *protocol.Genesis, endpointOverrides map[string]string) (_ *Remote, err error) {
 	r := &Remote{Genesis: genesis, endpointOverrides: endpointOverrides, clients: map[protocol.Endpoint]*transport.Client{}}
-	r.call = r.callNode
+	r.call, r.configurations = r.callNode, map[uint64]*protocol.LogConfiguration{}
 	if r.Ledger, err = rpc.NewClient(genesis, rpc.Options{Dial: r.dial}); err != nil {
 		return nil, err
 	}
@@ -105,11 +107,12 @@ func (r *Remote) dial(endpoint protocol.Endpoint) (*transport.Client, error) {
 	return r.clients[endpoint], nil
 }
 
-// NewNetwork returns the calls to the nodes that hold the values of the log with the given ID: its servers and the aggregators of group 0.
+// NewNetwork returns the calls to the nodes that hold the values of the log with the given ID:
+// its servers and the aggregators of group 0, including the replaced ones until their handover is complete.
 func (r *Remote) NewNetwork(id protocol.Hash, logger *slog.Logger) *follow.Network {
 	return &follow.Network{Call: r.call, Logger: logger, ListSources: func() (servers, peers []protocol.Endpoint) {
 		if log := r.GetFinalState().FindLog(id); log != nil {
-			return log.LatestConfiguration().Servers, log.Configurations[0].AggregatorGroups[0]
+			return log.LatestConfiguration().Servers, ListAggregators(r.listKnownConfigurations(log))
 		}
 		return nil, nil
 	}}

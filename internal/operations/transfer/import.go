@@ -77,6 +77,8 @@ type importer struct {
 	network       *client.Network
 	options       ImportOptions
 	bytesInFlight *semaphore.Weighted
+	// verifierKey names the log on which the pass started. Indexes and heads of different logs are not comparable.
+	verifierKey string
 
 	mutex     sync.Mutex
 	result    ImportResult
@@ -84,8 +86,8 @@ type importer struct {
 	refused   NewerError
 	// lastWrites has the latest write of each finished client. Its receipt covers that client's earlier writes.
 	lastWrites []client.WriteStatus
-	// newestUnchanged is the key that was found unchanged at the largest log size.
-	newestUnchanged client.Item
+	// lastReads has the head at which each finished client last found a key unchanged.
+	lastReads []protocol.TreeHead
 }
 
 // Import gives every key of source its value. It writes only keys whose verified value hash differs, so a rerun
@@ -95,6 +97,9 @@ func Import(ctx context.Context, network *client.Network, source *Source, option
 	options.Client.ManualAttestation, options.Client.AttestationKey = true, protocol.GenerateKey()
 	if options.OnProgress == nil {
 		options.OnProgress = func(Stage, int64) {}
+	}
+	if _, err := network.GetProgress(ctx); err != nil { // It finds the latest log.
+		return ImportResult{}, err
 	}
 	if !source.IsExport {
 		options.Newer = OverwriteNewer
@@ -110,7 +115,7 @@ func Import(ctx context.Context, network *client.Network, source *Source, option
 }
 
 func runPass(ctx context.Context, network *client.Network, source *Source, options ImportOptions) (ImportResult, error) {
-	i := &importer{network: network, options: options, bytesInFlight: semaphore.NewWeighted(maxBytesInFlight)}
+	i := &importer{network: network, options: options, bytesInFlight: semaphore.NewWeighted(maxBytesInFlight), verifierKey: network.GetVerifierKey()}
 	group, groupCtx := errgroup.WithContext(ctx)
 	batches := make(chan []item)
 	group.Go(func() error {
@@ -129,7 +134,7 @@ func runPass(ctx context.Context, network *client.Network, source *Source, optio
 	}
 	if err := group.Wait(); err == nil && i.refused.ChangeCount > 0 {
 		return i.result, &i.refused
-	} else if err != nil || options.DryRun || options.ReturnWhenReceipted {
+	} else if err = cmp.Or(err, i.checkSameLog()); err != nil || options.DryRun || options.ReturnWhenReceipted {
 		return i.result, err
 	}
 	options.OnProgress(StageSaving, 0)
@@ -140,6 +145,14 @@ func runPass(ctx context.Context, network *client.Network, source *Source, optio
 		err = fmt.Errorf("every key is receipted, but not all were saved within %s; 'tallyrod status' names who delays it: %w", options.SavedTimeout, err)
 	}
 	return i.result, err
+}
+
+// checkSameLog fails once the clients have followed a successor log, which may lack what they wrote or read before.
+func (i *importer) checkSameLog() error {
+	if i.network.GetVerifierKey() != i.verifierKey {
+		return fmt.Errorf("%w: a migration replaced the log during the import", client.ErrUnknownOutcome)
+	}
+	return nil
 }
 
 // sendBatches acquires the value bytes of each batch from bytesInFlight. The receiver releases them.
@@ -196,8 +209,9 @@ func (i *importer) runClient(ctx context.Context, batch []item, batches <-chan [
 	}
 	defer func() { err = cmp.Or(err, i.closeClient(ctx, c), c.CheckViolation()) }()
 	var lastWrite client.WriteStatus
+	var lastRead protocol.TreeHead
 	for keyCount, valueBytes := 0, int64(0); batch != nil; batch = <-batches {
-		err := i.importBatch(ctx, c, batch, &lastWrite)
+		err := i.importBatch(ctx, c, batch, &lastWrite, &lastRead)
 		batchBytes := countValueBytes(batch)
 		if i.bytesInFlight.Release(batchBytes); err != nil {
 			return err
@@ -206,10 +220,13 @@ func (i *importer) runClient(ctx context.Context, batch []item, batches <-chan [
 			break
 		}
 	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
 	if lastWrite.State != "" {
-		i.mutex.Lock()
-		defer i.mutex.Unlock()
 		i.lastWrites = append(i.lastWrites, lastWrite)
+	}
+	if lastRead.Size > 0 {
+		i.lastReads = append(i.lastReads, lastRead)
 	}
 	return nil
 }
@@ -229,12 +246,11 @@ func (i *importer) closeClient(ctx context.Context, c *client.Client) error {
 type batchPlan struct {
 	changes   []Change
 	mutations []client.Mutation
-	// unchangedCount counts the live keys that have their value. lastUnchanged may also be a deleted one.
+	// unchangedCount counts the live keys that have their value.
 	unchangedCount int64
-	lastUnchanged  client.Item
 }
 
-func (i *importer) importBatch(ctx context.Context, c *client.Client, batch []item, lastWrite *client.WriteStatus) error {
+func (i *importer) importBatch(ctx context.Context, c *client.Client, batch []item, lastWrite *client.WriteStatus, lastRead *protocol.TreeHead) error {
 	items, err := readVersions(ctx, c, batch, protocol.MaxReadKeys)
 	if err != nil {
 		return err
@@ -248,7 +264,7 @@ func (i *importer) importBatch(ctx context.Context, c *client.Client, batch []it
 		current := &items[index]
 		change, differs := planChange(&next, valueHash, current, i.options.Newer)
 		if !differs {
-			if plan.lastUnchanged = *current; current.Found {
+			if *lastRead = current.Head; current.Found {
 				plan.unchangedCount++
 			}
 		} else if plan.changes = append(plan.changes, change); change.Action != ActionRefuse && change.Action != ActionSkip {
@@ -327,9 +343,6 @@ func (i *importer) countBatch(keyCount int, plan *batchPlan) error {
 		}
 	}
 	i.result.UnchangedCount += plan.unchangedCount
-	if plan.lastUnchanged.Head.Size > i.newestUnchanged.Head.Size {
-		i.newestUnchanged = plan.lastUnchanged
-	}
 	switch i.doneCount += int64(keyCount); {
 	case i.options.DryRun:
 		i.options.OnProgress(StageComparing, i.doneCount)
@@ -343,10 +356,8 @@ func (i *importer) countBatch(keyCount int, plan *batchPlan) error {
 
 // waitUntilSaved covers the unchanged keys too, since an interrupted run may have written them just before.
 func (i *importer) waitUntilSaved(ctx context.Context) error {
-	if read := i.newestUnchanged; read.Version > 0 {
-		if err := i.waitUntilReadIsSaved(ctx, read.Head); err != nil {
-			return err
-		}
+	if err := i.waitUntilReadsAreSaved(ctx); err != nil {
+		return err
 	}
 	for _, write := range i.lastWrites {
 		if _, err := i.network.WaitUntilSaved(ctx, write); err != nil {
@@ -356,14 +367,21 @@ func (i *importer) waitUntilSaved(ctx context.Context) error {
 	return nil
 }
 
-func (i *importer) waitUntilReadIsSaved(ctx context.Context, head protocol.TreeHead) error {
+func (i *importer) waitUntilReadsAreSaved(ctx context.Context) error {
+	if len(i.lastReads) == 0 {
+		return nil
+	}
 	audit, err := i.network.GetAuditStatus(ctx)
-	if err != nil {
+	if err := cmp.Or(err, i.checkSameLog()); err != nil {
 		return err
 	}
-	receipt := client.WriteReceipt{Log: audit.Log, Head: head, Index: head.Size - 1}
-	if _, err = i.network.WaitUntilSaved(ctx, client.WriteStatus{Receipt: receipt}); errors.Is(err, client.ErrDropped) {
-		return fmt.Errorf("%w: a final commitment contradicts a read at log size %d", client.ErrViolation, head.Size)
+	for _, head := range i.lastReads {
+		receipt := client.WriteReceipt{Log: audit.Log, Head: head, Index: head.Size - 1}
+		if _, err := i.network.WaitUntilSaved(ctx, client.WriteStatus{Receipt: receipt}); errors.Is(err, client.ErrDropped) {
+			return fmt.Errorf("%w: a final commitment contradicts a read at log size %d", client.ErrViolation, head.Size)
+		} else if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }

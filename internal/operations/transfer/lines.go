@@ -50,6 +50,12 @@ func (s *Source) openLines() error {
 	s.walk = func(visit func(item) error) (bool, error) {
 		return walkLines(io.NewSectionReader(file, 0, math.MaxInt64), &s.filter, visit)
 	}
+	_ = scanLines(io.NewSectionReader(file, 0, math.MaxInt64), func(_ int, first *line, _ error) error { // The walk reports every problem.
+		if first.Export != nil {
+			s.ExportedLog = first.Export.Log
+		}
+		return io.EOF
+	})
 	return nil
 }
 

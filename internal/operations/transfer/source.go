@@ -81,6 +81,8 @@ type Source struct {
 	KeyCount, SkippedCount int64
 	// IsExport says that the input is an earlier state of a directory, so importing it could undo later writes.
 	IsExport bool
+	// ExportedLog is the log that the export's manifest names. It is zero without a manifest.
+	ExportedLog protocol.Hash
 
 	options SourceOptions
 	filter  filter

@@ -1,0 +1,61 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/directory"
+)
+
+// A migration that cannot extend the mirror entry by entry continues in a recovery copy: a store without values, loaded from
+// a listing. Each value is then verified and stored by itself, so it can come from any node, and a rerun keeps it.
+const recoveryDirectoryName = "recovery"
+
+func (m *Mirror) getRecoveryPath() string {
+	return filepath.Join(getLogPath(m.options.Path, m.Log), recoveryDirectoryName)
+}
+
+func (m *Mirror) openRecoveryCopy() (err error) {
+	if m.recovery == nil {
+		m.recovery, err = openCopy(m.getRecoveryPath(), directory.Options{Log: m.Log, OmitValues: true})
+	}
+	if err != nil {
+		return fmt.Errorf("%s is unusable; delete it, and the command fetches its content again: %w", m.getRecoveryPath(), err)
+	}
+	return nil
+}
+
+// ResumeRecovery continues in the recovery copy of an earlier migration, if that is ahead of the mirror.
+func (m *Mirror) ResumeRecovery() error {
+	if _, err := os.Stat(m.getRecoveryPath()); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	err := m.openRecoveryCopy()
+	if err == nil && (m.recovery.GetHead().Size > m.GetHead().Size || m.Store.NeedsInitialState()) {
+		m.logCopy = m.recovery
+	}
+	return err
+}
+
+// NeedsListing reports whether the entries of log cannot fill the mirror, or are too many.
+func (m *Mirror) NeedsListing(log *contract.LogState) bool {
+	return m.Store.NeedsInitialState() || (m.GetHead().Size == 0 && log.Progress.Saved.Size > MaxReplayedBacklog)
+}
+
+// LoadRecords continues in the recovery copy, with a state at or beyond the saved head of log. [Overlay.ListMissingValues] names the values to fetch.
+func (m *Mirror) LoadRecords(ctx context.Context, remote *Remote, log *contract.LogState) error {
+	err := m.openRecoveryCopy()
+	if err == nil {
+		err = remote.loadReplayedListing(ctx, log, m.recovery.Store)
+	}
+	if err != nil {
+		return err
+	}
+	m.logCopy = m.recovery
+	return m.openPending()
+}
