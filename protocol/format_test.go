@@ -26,6 +26,10 @@ func TestFormatsMatchTheirFixture(t *testing.T) {
 	}
 	formattest.AddVariants[protocol.Transaction](formats, "transaction")
 	formattest.AddVariants[protocol.Report](formats, "report")
+	formattest.AddVariants[protocol.Report](formats, "report without values")
+	for _, report := range []any{formats["report OK"], formats["report Held"], formats["transaction Report"].(*protocol.Transaction).Report} {
+		report.(*protocol.Report).OmitsValues = false
+	}
 	formattest.AddVariants[protocol.Evidence](formats, "evidence")
 	formattest.AddVariants[protocol.Record](formats, "record")
 	for _, outcome := range []protocol.Outcome{protocol.Convicted, protocol.Unverified} {

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -165,17 +166,28 @@ func (x *CrossCheck) Code(c *wire.Codec) {
 	x.Proof.Code(c)
 }
 
-// Report is an aggregator's statement about its replayed log. Exactly one field is set.
+// Report is an aggregator's statement about its replayed log. Exactly one pointer is set.
 type Report struct {
 	OK      *OKReport
 	Overdue *OverdueReport
 	// Held is a commitment up to which the aggregator has durably replayed a valid log.
 	Held *TreeHead
+	// OmitsValues says that OK or Held covers only the entries. Such a report never makes a write saved.
+	OmitsValues bool
 }
 
 // Code implements wire.Message.
 func (r *Report) Code(c *wire.Codec) {
-	wire.Union(c, wire.Case(&r.OK), wire.Case(&r.Overdue), wire.Case(&r.Held))
+	var withValues, withoutValues Report
+	if r.OmitsValues {
+		withoutValues = *r
+	} else {
+		withValues = *r
+	}
+	wire.Union(c, wire.Case(&withValues.OK), wire.Case(&r.Overdue), wire.Case(&withValues.Held), wire.Case(&withoutValues.OK), wire.Case(&withoutValues.Held))
+	if c.Decoding() {
+		r.OK, r.Held, r.OmitsValues = cmp.Or(withValues.OK, withoutValues.OK), cmp.Or(withValues.Held, withoutValues.Held), withoutValues != Report{}
+	}
 }
 
 // OKReport says that the aggregator's replayed log is valid and contains

@@ -151,6 +151,12 @@ func (l *LogState) retireEpoch(verdict *protocol.Verdict) {
 		if replaced := l.Configurations[0]; l.Predecessor == nil {
 			l.Predecessor = &replaced
 		}
+		for index := range l.Aggregators {
+			aggregator := &l.Aggregators[index]
+			if group, _, found := l.Configurations[0].FindAggregator(aggregator.Key); l.HasThirdRules() && found && group > 0 && l.isValueHolder(aggregator.Key, l.NextEpoch) {
+				aggregator.Held = protocol.TreeHead{} // It covered no values.
+			}
+		}
 		l.Configurations = l.Configurations[1:]
 		l.Aggregators = slices.DeleteFunc(l.Aggregators, func(aggregator AggregatorState) bool { return !l.isRegistered(aggregator.Key) })
 	}

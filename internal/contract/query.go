@@ -51,6 +51,20 @@ func (l *LogState) IsAggregator(key protocol.PublicKey, epoch uint64) bool {
 	return found
 }
 
+// isValueHolder reports whether key is in group 0 in epoch.
+func (l *LogState) isValueHolder(key protocol.PublicKey, epoch uint64) bool {
+	group, _, found := l.ConfigurationAt(epoch).FindAggregator(key)
+	return found && group == 0
+}
+
+// ListConfigurations returns the Predecessor, the configuration in force, and the scheduled ones.
+func (l *LogState) ListConfigurations() []protocol.LogConfiguration {
+	if l.Predecessor == nil {
+		return l.Configurations
+	}
+	return append([]protocol.LogConfiguration{*l.Predecessor}, l.Configurations...)
+}
+
 func (l *LogState) findSlot(aggregator protocol.PublicKey, epoch uint64) *Slot {
 	return find(l.Slots, func(slot *Slot) bool { return slot.Epoch == epoch && slot.Aggregator == aggregator })
 }

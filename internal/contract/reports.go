@@ -1,12 +1,21 @@
 package contract
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 func (a audit) applyReport(sender protocol.PublicKey, report *protocol.Report) error {
+	// A transaction stays valid, so anyone could post such a report after its sender has moved to group 0.
+	if report.OmitsValues {
+		if !a.HasThirdRules() {
+			return errors.New("a report without values needs rules version 3")
+		} else if a.isValueHolder(sender, a.NextEpoch) || (report.OK != nil && a.isValueHolder(sender, report.OK.Epoch)) {
+			return fmt.Errorf("sender %s is in group 0, so its report must cover the values", sender)
+		}
+	}
 	switch {
 	case report.OK != nil:
 		return a.applyOK(sender, report.OK)

@@ -13,8 +13,9 @@ import (
 // file does not name one, and changes to a later one by an api.Upgrade.
 const (
 	firstRulesVersion = 1
-	// LatestRulesVersion restricts commitments and direct attestations, and freezes superseded logs.
-	LatestRulesVersion = 2
+	// Version 2 restricts commitments and direct attestations, and freezes superseded logs.
+	// LatestRulesVersion distinguishes the reports of aggregators that hold no values.
+	LatestRulesVersion = 3
 )
 
 // logExtension is the state that rules after the first add to a log. It is zero under the first rules.
@@ -34,6 +35,9 @@ type directView struct {
 }
 
 func (l *LogState) isUpgraded() bool { return l.extension.rulesVersion > firstRulesVersion }
+
+// HasThirdRules reports whether rules version 3 or a later one applies to the next block.
+func (l *LogState) HasThirdRules() bool { return l.extension.rulesVersion >= 3 }
 
 // GetRulesVersion returns the version of the rules for the next block.
 func (s *State) GetRulesVersion() uint64 {
