@@ -63,6 +63,7 @@ func (s *Store) activate(next *dataset, changes *batch) error {
 			changes.deleteRange(deleted[0], deleted[1])
 		}
 	}
+	next.registry.putCorrections(changes)
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	if err := next.commit(changes, next.state.Load(), true); err != nil {
@@ -87,7 +88,7 @@ func (s *Store) loadDataset(stored state) (*dataset, error) {
 		database: s.database, keyspace: stored.keyspace, logKeyspace: stored.logKeyspace,
 		hashes: newHashTree(s.database, stored.logKeyspace, hashBase),
 		trie:   trie.New(), cache: newRecordCache(s.options.CacheBytes),
-		registry: registry{map[registrationID]*protocol.Write{}, map[string]*protocol.Write{}},
+		registry: registry{map[registrationID]*protocol.Write{}, map[string]*protocol.Write{}, map[string]*protocol.Write{}},
 	}
 	for _, step := range []func(*dataset, *state) error{s.loadLog, s.loadRegistrations, s.loadRotation, s.loadRecords} {
 		if err := step(loaded, &stored); err != nil {
@@ -145,8 +146,14 @@ func (s *Store) loadRegistrations(loaded *dataset, _ *state) error {
 	var registrations []*protocol.Write
 	begin, end := loaded.keyspace.getKindBounds(kindRegistration)
 	err := s.database.scan(begin, end, func(key, value []byte) error {
-		registrations = append(registrations, new(protocol.Write))
-		return decodeStored(key, value, registrations[len(registrations)-1])
+		registration := new(protocol.Write)
+		if err := decodeStored(key, value, registration); err != nil {
+			return err
+		} else if !bytes.Equal(key, loaded.keyspace.makeRegistrationKey(registration)) {
+			return corruptf("registration %q version %d is at database key %x", registration.Key, registration.Version, key)
+		}
+		registrations = append(registrations, registration)
+		return nil
 	})
 	if err != nil {
 		return err

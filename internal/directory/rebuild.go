@@ -35,8 +35,10 @@ type rebuiltShard struct {
 	Usage
 	// registrations of one name ascend by version.
 	registrations []*protocol.Write
-	buffer        []byte
-	_             [64]byte // Keeps shards on separate cache lines.
+	// unregistered records are checked again once the registrations are corrected.
+	unregistered []*protocol.Write
+	buffer       []byte
+	_            [64]byte // Keeps shards on separate cache lines.
 }
 
 // loadRecords loads the stored records and then the deferred ones, and verifies all of them against the state root.
@@ -60,11 +62,16 @@ func (s *Store) loadRecords(loaded *dataset, stored *state) error {
 		return corruptf("entries from index %d, which hold the latest records: %w", stored.recordsSize, err)
 	}
 	stored.Usage = Usage{}
+	var registrations, unregistered []*protocol.Write
 	for index := range r.shards {
 		shard := &r.shards[index]
 		stored.StoredBytes, stored.MaxStoredBytes = stored.StoredBytes+shard.StoredBytes, max(stored.MaxStoredBytes, shard.MaxStoredBytes)
-		for _, registration := range shard.registrations {
-			loaded.registry.setCurrent(registration)
+		registrations, unregistered = append(registrations, shard.registrations...), append(unregistered, shard.unregistered...)
+	}
+	loaded.registry.correctRegistrations(loaded.keyspace, registrations)
+	for _, write := range unregistered {
+		if err := s.checkRegistration(loaded, write); err != nil {
+			return err
 		}
 	}
 	if loaded.trie.Rehash(); loaded.trie.Root() != stored.StateRoot {
@@ -157,15 +164,18 @@ func (r *rebuilder) checkRegistration(write *protocol.Write) error {
 	if slot.Load() == hash && protocol.ValidateKey(write.Key) == nil {
 		return nil
 	}
-	slot.Store(hash) // An error ends the rebuild.
+	slot.Store(hash) // The caller keeps a write that fails.
 	return r.store.checkRegistration(r.target, write)
 }
 
 // addRecord replaces previous, whose version is 0 for a new key. The caller has exclusive use of the key's shard.
 func (r *rebuilder) addRecord(source deferredWrite, record *storedRecord, previous *trie.Leaf) error {
 	shard := &r.shards[trie.GetShard(&source.keyHash)]
-	if err := cmp.Or(r.store.checkInlineValue(record), r.checkRegistration(&record.write)); err != nil {
+	if err := r.store.checkInlineValue(record); err != nil {
 		return err
+	}
+	if r.checkRegistration(&record.write) != nil {
+		shard.unregistered = append(shard.unregistered, new(record.write))
 	}
 	if _, isRegistration := getRegisteredName(record.write.Key); isRegistration {
 		shard.registrations = append(shard.registrations, new(record.write))

@@ -30,6 +30,8 @@ type registry struct {
 	versions map[registrationID]*protocol.Write
 	// current holds the registrations that are in the state trie, by name.
 	current map[string]*protocol.Write
+	// corrections maps database keys to their verified registrations, or to nil, until the dataset is activated.
+	corrections map[string]*protocol.Write
 }
 
 // findRegistration returns the registration under which a publisher signed record, or nil.
@@ -51,7 +53,40 @@ func (r *registry) setCurrent(write *protocol.Write) {
 // putRegistration adds write to changes if it is a registration.
 func (k keyspace) putRegistration(changes *batch, write *protocol.Write) {
 	if _, found := getRegisteredName(write.Key); found {
-		keyHash := protocol.HashKey(write.Key)
-		changes.set(binary.BigEndian.AppendUint64(k.makeHashKey(kindRegistration, &keyHash), write.Version), write)
+		changes.set(k.makeRegistrationKey(write), write)
 	}
+}
+
+func (k keyspace) makeRegistrationKey(registration *protocol.Write) []byte {
+	return binary.BigEndian.AppendUint64(k.makeHashKey(kindRegistration, new(protocol.HashKey(registration.Key))), registration.Version)
+}
+
+// correctRegistrations makes the loaded versions agree with applied, the registrations that the state root covers. The owner
+// also signs registrations that never apply, and a listing or snapshot may contain those or omit the applied ones.
+func (r *registry) correctRegistrations(k keyspace, applied []*protocol.Write) {
+	for _, registration := range applied {
+		name, _ := getRegisteredName(registration.Key)
+		if stored := r.versions[registrationID{name, registration.Version}]; stored == nil || *stored != *registration {
+			r.corrections[string(k.makeRegistrationKey(registration))] = registration
+		}
+		r.setCurrent(registration)
+	}
+	for id, registration := range r.versions {
+		if id.version > r.current[id.name].GetVersion() {
+			r.corrections[string(k.makeRegistrationKey(registration))] = nil
+			delete(r.versions, id)
+		}
+	}
+}
+
+// putCorrections moves corrections to changes.
+func (r *registry) putCorrections(changes *batch) {
+	for key, registration := range r.corrections {
+		if registration == nil {
+			changes.delete([]byte(key))
+		} else {
+			changes.set([]byte(key), registration)
+		}
+	}
+	r.corrections = nil
 }
