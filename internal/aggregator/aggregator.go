@@ -49,6 +49,7 @@ type aggregator struct {
 	callCounts sync.Map // of callClass to *atomic.Int64
 
 	ledgerView    wait.Value[*ledgerView]
+	isLogUnlisted atomic.Bool
 	progress      wait.Value[*progress]
 	lastVerdict   atomic.Pointer[VerdictStatus]
 	status        atomic.Pointer[audit.Status]
@@ -63,7 +64,6 @@ type aggregator struct {
 	mutex        sync.Mutex // guards the fields below
 	core         *audit.Core
 	archive      *archive
-	hasBeenReady bool
 }
 
 // Run runs an aggregator until ctx ends, and then returns nil. It returns an
@@ -128,7 +128,7 @@ func (a *aggregator) open() error {
 	a.intake, a.metrics = newIntake(a), newMetrics(a)
 	a.registerRoutes()
 	a.relay = relay.New(a.node.PublicServer, relay.Options{Genesis: a.node.Genesis, Configuration: configuration, Dial: a.node.Dial, Registry: a.node.Registry})
-	a.node.SetNotReady("recovering: waiting for the ledger and for a quorum of aggregators")
+	a.node.SetNotReady(reasonRecovering)
 	return nil
 }
 
@@ -166,7 +166,9 @@ func (a *aggregator) runTicks() error {
 		if view := a.ledgerView.Load(); view != nil {
 			a.relay.SetConfiguration(view.final.ConfigurationAt(a.status.Load().AcknowledgmentEpoch))
 		}
-		a.step(func(*audit.Core) {})
+		if a.step(func(*audit.Core) {}) {
+			a.updateReadiness()
+		}
 	}
 	return nil
 }
@@ -197,11 +199,6 @@ func (a *aggregator) step(use func(*audit.Core)) bool {
 	status := a.core.GetStatus()
 	if previous := a.status.Swap(&status); status.IsRecovered && !previous.IsRecovered {
 		a.node.Logger.Info("recovered", "acknowledgment_epoch", status.AcknowledgmentEpoch, "open_views", status.OpenViewCount)
-		a.node.SetNotReady("replaying the saved log")
-	}
-	if status.IsRecovered && !a.hasBeenReady && a.hasSavedLog() {
-		a.hasBeenReady = true
-		a.node.SetReady()
 	}
 	return true
 }

@@ -66,8 +66,7 @@ func (a *aggregator) applyUpdate(update *rpc.Update) (err error) {
 	if view.final, err = a.decodeLogState(&update.Final); err != nil {
 		return err
 	}
-	if view.tip == nil || view.final == nil {
-		a.node.SetNotReady(fmt.Sprintf("the ledger does not list the log of generation %d", a.config.Generation))
+	if a.isLogUnlisted.Store(view.tip == nil || view.final == nil); a.isLogUnlisted.Load() {
 		return nil
 	}
 	a.node.ReserveCapacity(view.final.Configurations...)

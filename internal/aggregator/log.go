@@ -83,20 +83,20 @@ func (l *replayedLog) Close() (err error) {
 
 // GetStatus implements audit.Log.
 func (l *replayedLog) GetStatus() audit.LogStatus {
-	status, now := l.Store.GetStatus(), time.Now()
+	status, view, now := l.Store.GetStatus(), l.ledgerView.Load(), time.Now()
 	return audit.LogStatus{
 		Size: status.Head.Size, Checkpoint: status.Checkpoint, FirstHashSize: status.FirstHashIndex,
-		ValuesSize: l.getValuesSize(status.Head.Size), IsFetchingValues: l.follower.IsFetchingValues(),
+		ValuesSize: l.getValuesSize(view, status.Head.Size), OmitsValues: view != nil && !view.needsValues(l.self), IsFetchingValues: l.follower.IsFetchingValues(),
 		IsLagging: l.isLagging(now), IsSlow: l.isReplaySlow.Load() || l.wasPaused(now),
 	}
 }
 
 // getValuesSize returns LogStatus.ValuesSize for a log of logSize entries.
-func (l *replayedLog) getValuesSize(logSize uint64) uint64 {
-	view, synced := l.ledgerView.Load(), l.values.GetSyncedStatus()
+func (l *replayedLog) getValuesSize(view *ledgerView, logSize uint64) uint64 {
+	synced := l.values.GetSyncedStatus()
 	if view != nil && !view.needsValues(l.self) {
 		return logSize
-	} else if view == nil || synced.IsListing {
+	} else if view == nil || synced.IsListing || !l.values.IsIntact(synced.Size) {
 		return 0
 	}
 	size := min(logSize, synced.Size)
@@ -104,8 +104,10 @@ func (l *replayedLog) getValuesSize(logSize uint64) uint64 {
 		if commitment.Size > size {
 			continue
 		}
-		// The core would report this commitment, although a listing has skipped some of its records.
-		if !synced.HasState(max(commitment.Size, min(size, view.final.Progress.Saved.Size))) {
+		// The core would report this commitment, although some of its values are damaged or a listing has skipped them.
+		savedSize := view.final.Progress.Saved.Size
+		stateSize := max(commitment.Size, min(size, savedSize))
+		if !synced.HasState(stateSize) || !l.values.IsIntact(stateSize) || (savedSize < commitment.Size && commitment.Size < synced.FirstIndex) {
 			return 0
 		}
 		break
@@ -113,29 +115,19 @@ func (l *replayedLog) getValuesSize(logSize uint64) uint64 {
 	return size
 }
 
-// needsValues reports whether self is in group 0 on any branch, or in no group yet.
+// needsValues reports whether self is in group 0 on any branch, or in no group. A replaced
+// group 0 counts until the next consistent verdict, which shows that its successors have the values.
 func (v *ledgerView) needsValues(self protocol.PublicKey) bool {
 	isMember := false
 	for _, state := range []*contract.LogState{v.tip, v.final} {
-		for index := range state.Configurations {
-			group, _, found := state.Configurations[index].FindAggregator(self)
+		for _, configuration := range state.ListConfigurations() {
+			group, _, found := configuration.FindAggregator(self)
 			if isMember = isMember || found; found && group == 0 {
 				return true
 			}
 		}
 	}
 	return !isMember
-}
-
-// hasSavedLog delays readiness, so that an operator who replaces one disk after another keeps
-// enough copies of the log, its hashes and its values. A convicted server may never provide them.
-func (a *aggregator) hasSavedLog() bool {
-	view := a.ledgerView.Load()
-	if view == nil {
-		return false
-	}
-	status := a.log.GetStatus()
-	return (status.ValuesSize >= view.final.Progress.Saved.Size && status.FirstHashSize == 0) || view.final.ConvictionCount > 0
 }
 
 func (l *replayedLog) isLagging(now time.Time) bool { return l.hasBacklog.Load() || l.wasPaused(now) }

@@ -2,10 +2,12 @@ package aggregator
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -32,7 +34,7 @@ func (a *aggregator) registerLogRoutes() {
 		builders[pageClass{class&1 > 0, class&2 > 0}] = semaphore.NewWeighted(maxPageBuilders)
 	}
 	buildPage := func(ctx context.Context, withValues bool, build func() (wire.Message, error)) (wire.Message, error) {
-		if view := a.ledgerView.Load(); withValues && view != nil && !view.needsValues(a.log.self) {
+		if view := a.ledgerView.Load(); withValues && view != nil && !view.needsValues(a.log.self) && a.log.values.GetStatus().IsListing {
 			return nil, protocol.Errorf(protocol.CodeNotFound, "only the aggregators of group 0 store values")
 		}
 		ctx, cancel := context.WithTimeout(ctx, pageQueueTimeout)
@@ -42,7 +44,11 @@ func (a *aggregator) registerLogRoutes() {
 			return nil, protocol.Errorf(protocol.CodeOverloaded, "%d pages are being built; retry later", maxPageBuilders)
 		}
 		defer slots.Release(1)
-		return build()
+		page, err := build()
+		if !withValues && errors.Is(err, directory.ErrCorrupt) { // The follower repairs the values, or stops.
+			a.stop(err)
+		}
+		return page, err
 	}
 	server.Handle(protocol.RouteEntries, maxQueryBytes, handleWire(maxPageWaiters, func(ctx context.Context, request *protocol.EntriesRequest) (wire.Message, error) {
 		a.waitForEntry(ctx, request.Start)

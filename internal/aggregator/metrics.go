@@ -41,7 +41,7 @@ func newMetrics(a *aggregator) *metrics {
 	addGauge("decided_epochs", "First epoch without a final verdict.", func(status Status) uint64 { return status.Progress.DecidedEpochs })
 	addGauge("replayed_entries", "Size of the replayed log.", func(status Status) uint64 { return status.Replayed.Size })
 	addGauge("values_lag_entries", "Replayed entries beyond the last state whose values are durable.", func(status Status) uint64 {
-		return status.Replayed.Size - a.log.getValuesSize(status.Replayed.Size)
+		return status.Replayed.Size - a.log.getValuesSize(a.ledgerView.Load(), status.Replayed.Size)
 	})
 	addGauge("missing_log_hashes", "Log hashes that a listing skipped and that are not copied yet.", func(Status) uint64 { return a.log.Store.GetStatus().FirstHashIndex })
 	addGauge("replay_lag_entries", "Signed entries that are not replayed yet.", func(status Status) uint64 { return status.ReplayLag })

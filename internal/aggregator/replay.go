@@ -75,10 +75,14 @@ func (a logAuditor) GetProgress() follow.Progress {
 	if view == nil {
 		return follow.Progress{}
 	}
+	var groups []protocol.AggregatorGroup
+	for _, configuration := range view.final.ListConfigurations() {
+		groups = append(groups, configuration.AggregatorGroups...)
+	}
 	return follow.Progress{
 		SavedSize: view.final.Progress.Saved.Size, TrustedSize: findAnchor(view.final).Size, CommittedSize: view.tip.LatestCommitment().Size,
 		IsBehind: a.status.Load().IsLogBehind, IsAwaited: a.intake.isLogAwaited(), NeedsValues: view.needsValues(a.log.self),
-		ValueUpstream: findValueUpstream(&view.final.Configurations[0], a.log.self),
+		ValueUpstream: findValueUpstream(&view.final.Configurations[0], a.log.self), Groups: groups,
 	}
 }
 

@@ -24,7 +24,7 @@ const (
 	modePaused
 	// modeWithholding answers requests for entries with none.
 	modeWithholding
-	// modeWithholdingValues answers requests for entries without their values.
+	// modeWithholdingValues answers requests for entries and records without their values.
 	modeWithholdingValues
 )
 
@@ -104,6 +104,7 @@ func (s *mockServer) registerRoutes(listener *inbound.Server, mode *atomic.Int32
 		return s.store.AnswerProof(request, protocol.Checkpoint{})
 	}))
 	listener.Handle(protocol.RouteRecords, maxQueryBytes, handleMock(s, mode, func(request *protocol.RecordsRequest) (wire.Message, error) {
+		request.WithValues = request.WithValues && replicaMode(mode.Load()) != modeWithholdingValues
 		return s.store.AnswerRecords(request)
 	}))
 	listener.Handle(protocol.RouteCommitment, maxQueryBytes, handleMock(s, mode, func(*wire.Empty) (wire.Message, error) {

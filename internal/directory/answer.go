@@ -179,9 +179,14 @@ func (s *Store) buildRecordsPage(blobs BlobStore, request *protocol.RecordsReque
 		if request.WithValues {
 			item.Value, err = loadValue(blobs, &record.write, record.value)
 		}
-		response.Records = append(response.Records, item)
+		if err == nil {
+			response.Records = append(response.Records, item)
+		}
 		return err
 	})
+	if request.WithValues && len(response.Records) > 0 {
+		err = nil // The earlier values stay available, and the next page has the error.
+	}
 	if err == nil {
 		err = s.runReader(func(current *dataset) error { return current.addRegistrations(listed, response) })
 	}

@@ -36,6 +36,8 @@ type SharedBlobStore interface {
 	GetLocation() string
 	// GetLocal is Get, but returns fs.ErrNotExist for a blob that has been moved.
 	GetLocal(hash protocol.Hash) ([]byte, error)
+	// IsShared reports whether the shared storage has the blob. It returns protocol.CodeUnavailable if that does not answer.
+	IsShared(hash protocol.Hash) (bool, error)
 }
 
 // openBlobStore opens the blobs of the store at storePath. share is Options.ShareBlobs.

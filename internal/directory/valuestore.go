@@ -55,6 +55,7 @@ type ValueStore struct {
 	database *database
 	blobs    BlobStore
 	deferred *deferredRecords
+	damage   valueDamage
 	// writerMutex serializes changes.
 	writerMutex sync.Mutex
 	// state is that of the latest commit, and synced that of the latest durable one.
@@ -63,7 +64,7 @@ type ValueStore struct {
 
 // OpenValues opens or creates the values of log at path. A new store starts with a listing. shareBlobs is as in Options.
 func OpenValues(log *Store, path string, shareBlobs func(local BlobStore) SharedBlobStore) (_ *ValueStore, err error) {
-	v := &ValueStore{log: log}
+	v := &ValueStore{log: log, damage: valueDamage{values: map[DamagedValue]uint64{}}}
 	if v.database, err = openDatabase(path, &log.options, valueCacheBytes); err != nil {
 		return nil, err
 	}

@@ -14,24 +14,30 @@ func (v *ValueStore) AnswerEntries(request *protocol.EntriesRequest) (*protocol.
 	if err != nil {
 		return nil, err
 	}
-	return view.buildEntriesPage(v.blobs, request, func(begin, end uint64, visit func(uint64, *storedEntry) error) error {
+	blobs := &trackedBlobs{BlobStore: v.blobs}
+	page, err := view.buildEntriesPage(blobs, request, func(begin, end uint64, visit func(uint64, *storedEntry) error) error {
 		return v.scanJournal(begin, min(end, status.Size), visit)
 	})
+	return page, v.checkFailedRead(blobs, err)
 }
 
 // AnswerRecords is Store.AnswerRecords for a request with values. In place of a record
 // whose value has not arrived it lists the key's latest one whose value has, if any.
+// During a listing, the page ends before a key without one.
 func (v *ValueStore) AnswerRecords(request *protocol.RecordsRequest) (*protocol.RecordsResponse, error) {
-	if v.GetStatus().IsListing {
-		return nil, protocol.Errorf(protocol.CodeUnavailable, "this node does not have all values")
-	}
-	return v.log.buildRecordsPage(v.blobs, request, func(record *storedRecord) (bool, error) {
+	isListing := v.GetStatus().IsListing
+	blobs := &trackedBlobs{BlobStore: v.blobs}
+	page, err := v.log.buildRecordsPage(blobs, request, func(record *storedRecord) (bool, error) {
 		err := v.findHeldRecord(record)
 		if protocol.HasCode(err, protocol.CodePruned) { // Compact has moved the entry meanwhile.
 			err = v.findHeldRecord(record)
 		}
+		if err == nil && isListing && record.write.Version == 0 {
+			return false, protocol.Errorf(protocol.CodeNotFound, "this node has yet to fetch the value of the next record")
+		}
 		return record.write.Version > 0, err
 	})
+	return page, v.checkFailedRead(blobs, err)
 }
 
 // findHeldRecord replaces record, which is from the log, with the latest one of its key that has a value.

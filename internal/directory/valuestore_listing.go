@@ -52,6 +52,12 @@ func (v *ValueStore) AddListed(records []protocol.WriteWithValue) (byteCount int
 	return step.byteCount, err
 }
 
+// canListValuesBelow reports whether the links of the records show which were written below firstIndex.
+// A loaded record has no link, so the journal must start at or after the load.
+func (s *state) canListValuesBelow(firstIndex uint64) bool {
+	return firstIndex <= s.Head.Size && (s.FirstIndex == 0 || firstIndex > s.base.Size)
+}
+
 // listingStep is one call of AddListed.
 type listingStep struct {
 	*ValueStore
@@ -66,9 +72,9 @@ func (s *listingStep) run() error {
 		return nil
 	}
 	listed, next := s.log.current.Load(), s.next
-	switch log := listed.state.Load(); {
-	case next.FirstIndex > log.Head.Size || (log.FirstIndex > 0 && next.FirstIndex <= log.base.Size):
-		return nil // A loaded record has no link, so the journal must start at or after the load.
+	switch {
+	case !listed.state.Load().canListValuesBelow(next.FirstIndex):
+		return nil
 	case next.FirstIndex == 0 && s.log.options.Log.InitialStateRoot.IsZero():
 		next.IsListing = false
 		return nil

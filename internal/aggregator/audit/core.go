@@ -24,6 +24,8 @@ type LogStatus struct {
 	Checkpoint protocol.Checkpoint
 	// ValuesSize is the largest size up to which the current values of every unsaved prefix are durable.
 	ValuesSize uint64
+	// OmitsValues says that this node need not hold values. ValuesSize is then Size.
+	OmitsValues bool
 	// FirstHashSize is the least size that HeadAt answers. It decreases as missing hashes arrive.
 	FirstHashSize uint64
 	// IsLagging says that the replay has a backlog, which either this node or the server may have caused.

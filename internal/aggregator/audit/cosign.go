@@ -69,7 +69,7 @@ func (c *Core) requireView(checkpoint protocol.Checkpoint) {
 
 // hasLastHeads reports whether the handover to the configuration of sequence is complete.
 func (c *Core) hasLastHeads(sequence uint64) bool {
-	configurations := listConfigurations(c.final)
+	configurations := c.final.ListConfigurations()
 	count := 1 + slices.IndexFunc(configurations, func(configuration protocol.LogConfiguration) bool { return configuration.Sequence == sequence })
 	// The contract lists only the oldest replaced configuration. For one that it omits, a consistent verdict must stand in.
 	return configurations[0].Sequence+uint64(count) == sequence+1 && c.hasHandover(configurations[:count], configurations[count-1].FirstEpoch)

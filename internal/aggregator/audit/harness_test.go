@@ -51,7 +51,7 @@ type cluster struct {
 	submitted []*protocol.Transaction
 	// isPostingStopped stops the server's transactions, and isCommitmentHidden its answers too.
 	isPostingStopped, isCommitmentHidden bool
-	isLedgerRefusing                     bool
+	isLedgerRefusing, isFinalityPaused   bool
 	// isCensored, if set, selects transactions that no block includes.
 	isCensored func(*protocol.Transaction) bool
 }
@@ -176,7 +176,9 @@ func (c *cluster) appendBlock() (included [][]byte) {
 	}
 	state, records := execution.End()
 	c.blocks, c.mempool = append(c.blocks, block{state, records}), nil
-	c.finalHeight = max(c.finalHeight, c.getHeight()-min(c.getHeight(), c.genesis.Ledger.ConfirmationDepth))
+	if !c.isFinalityPaused {
+		c.finalHeight = max(c.finalHeight, c.getHeight()-min(c.getHeight(), c.genesis.Ledger.ConfirmationDepth))
+	}
 	return included
 }
 

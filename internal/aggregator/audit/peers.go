@@ -3,7 +3,6 @@ package audit
 import (
 	"slices"
 
-	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -132,13 +131,14 @@ func (c *Core) NeedsCompleteSummary(peer protocol.PublicKey) bool {
 		return true
 	}
 	return slices.ContainsFunc(c.tip.Configurations, func(configuration protocol.LogConfiguration) bool {
-		return !answer.hasReached(&configuration) && configuration.FirstEpoch <= c.parameters.OpenEpochAt(c.tipHeight) && !c.hasHandover(listConfigurations(c.tip), configuration.FirstEpoch)
+		return !answer.hasReached(&configuration) && configuration.FirstEpoch <= c.parameters.OpenEpochAt(c.tipHeight) && !c.hasHandover(c.tip.ListConfigurations(), configuration.FirstEpoch)
 	})
 }
 
 // ReceiveSummary adopts the answer of peer to a request made since this core was created.
 func (c *Core) ReceiveSummary(peer protocol.PublicKey, summary *Summary) {
-	if !summary.IsComplete || !c.NeedsCompleteSummary(peer) {
+	answer := peerAnswer{header{epoch: summary.AcknowledgmentEpoch, finalSequence: summary.FinalSequence}, summary.OverflowEpoch}
+	if !summary.IsComplete || !c.NeedsCompleteSummary(peer) || c.isRepeatedAnswer(peer, answer) {
 		c.ReceiveGossip(&Gossip{Views: summary.Views, Evidence: summary.Evidence})
 		return
 	}
@@ -152,16 +152,20 @@ func (c *Core) ReceiveSummary(peer protocol.PublicKey, summary *Summary) {
 		// This node may have acknowledged the view in any epoch, so it applies to all.
 		c.requireView(checkpoint)
 	}
-	c.peerAnswers[peer], c.needsReconcile = peerAnswer{header{epoch: summary.AcknowledgmentEpoch, finalSequence: summary.FinalSequence}, summary.OverflowEpoch}, true
+	c.peerAnswers[peer], c.needsReconcile = answer, true
 	c.advanceEpoch()
 }
 
-// listConfigurations returns the retired configuration whose views may be unaudited, the one in force, and the scheduled ones.
-func listConfigurations(state *contract.LogState) []protocol.LogConfiguration {
-	if state.Predecessor == nil {
-		return state.Configurations
+// isRepeatedAnswer reports whether answer advances neither the recovery nor a handover. Its views then count for the current epoch only.
+// Otherwise each poll during a long handover would add the peer's latest checkpoint to the closed epochs, and make them overdue.
+func (c *Core) isRepeatedAnswer(peer protocol.PublicKey, answer peerAnswer) bool {
+	previous, hasAnswered := c.peerAnswers[peer]
+	if !hasAnswered || c.tip == nil || !c.isRecovered || (previous.overflowEpoch != nil && answer.covers(*previous.overflowEpoch)) {
+		return false
 	}
-	return append([]protocol.LogConfiguration{*state.Predecessor}, state.Configurations...)
+	return !slices.ContainsFunc(c.tip.Configurations, func(configuration protocol.LogConfiguration) bool {
+		return answer.hasReached(&configuration) && !previous.hasReached(&configuration)
+	})
 }
 
 // ListPeers returns the other aggregators of every current configuration.
@@ -170,7 +174,7 @@ func (c *Core) ListPeers() (peers []protocol.Endpoint) {
 		return nil
 	}
 	// The latest configuration has the current address of a node that has moved.
-	for _, configuration := range slices.Backward(listConfigurations(c.tip)) {
+	for _, configuration := range slices.Backward(c.tip.ListConfigurations()) {
 		for _, member := range slices.Concat(configuration.AggregatorGroups...) {
 			if member.PublicKey != c.self && !slices.ContainsFunc(peers, func(peer protocol.Endpoint) bool { return peer.PublicKey == member.PublicKey }) {
 				peers = append(peers, member)
@@ -203,7 +207,7 @@ func (c *Core) hasQuorum(group protocol.AggregatorGroup, matches func(peerAnswer
 // findOwnGroup returns the group from which this node recovers, or nil.
 func (c *Core) findOwnGroup() protocol.AggregatorGroup {
 	// A replaced aggregator recovers too, because the handover counts only answers from after its last epoch.
-	for _, configuration := range slices.Concat(c.final.Configurations, listConfigurations(c.tip)) {
+	for _, configuration := range slices.Concat(c.final.Configurations, c.tip.ListConfigurations()) {
 		if groupIndex, _, found := configuration.FindAggregator(c.self); found {
 			return configuration.AggregatorGroups[groupIndex]
 		}
@@ -230,7 +234,7 @@ func (c *Core) findRecoveredEpoch() (epoch uint64, hasQuorum bool) {
 func (c *Core) hasPeerViews(epoch uint64) bool {
 	// After a replacement, the handover stands for the recovery, and the old group may be gone.
 	isReplaced := !slices.EqualFunc(c.recoveryGroup, c.findOwnGroup(), func(left, right protocol.Endpoint) bool { return left.PublicKey == right.PublicKey })
-	return c.isRecovered && c.hasHandover(listConfigurations(c.tip), epoch) && (isReplaced || c.hasQuorum(c.recoveryGroup, func(answer peerAnswer) bool { return answer.covers(epoch) }))
+	return c.isRecovered && c.hasHandover(c.tip.ListConfigurations(), epoch) && (isReplaced || c.hasQuorum(c.recoveryGroup, func(answer peerAnswer) bool { return answer.covers(epoch) }))
 }
 
 // hasHandover reports whether this node has the views that the aggregators before those of epoch acknowledged.

@@ -37,14 +37,14 @@ func (c *Core) listMissingTransactions() []protocol.Transaction {
 	}
 	missing = append(missing, c.listMissingBundles()...)
 	held := c.findCommitmentWithin(min(c.log.Size, c.log.ValuesSize))
-	proofs := c.listMissingProofs()
+	proofs, omitsValues := c.listMissingProofs(), c.log.OmitsValues && c.tip.HasThirdRules()
 	missing = append(missing, proofs...)
 	if held.Size > c.tip.GetAggregator(c.self).Held.Size && c.tip.IsAggregator(c.self, c.tip.NextEpoch) {
-		missing = append(missing, protocol.Transaction{Report: &protocol.Report{Held: &held}})
+		missing = append(missing, protocol.Transaction{Report: &protocol.Report{Held: &held, OmitsValues: omitsValues}})
 	}
 	for epoch := c.tip.NextEpoch; epoch < c.tip.OpenEpoch; epoch++ {
 		if requiredSize := c.getRequiredSize(epoch); c.tip.GetSlot(c.self, epoch).OK.Size < requiredSize && held.Size >= requiredSize && c.canReportOK(epoch) {
-			missing = append(missing, protocol.Transaction{Report: &protocol.Report{OK: &protocol.OKReport{Epoch: epoch, Commitment: held}}})
+			missing = append(missing, protocol.Transaction{Report: &protocol.Report{OK: &protocol.OKReport{Epoch: epoch, Commitment: held}, OmitsValues: omitsValues}})
 		}
 	}
 	omitted := c.findOmission(held)

@@ -42,6 +42,8 @@ type Progress struct {
 	NeedsValues bool
 	// ValueUpstream, unless zero, is the peer that provides the values while it keeps up.
 	ValueUpstream protocol.Endpoint
+	// Groups are those of the final configurations. Any f+1 members of one can vouch for a listing.
+	Groups []protocol.AggregatorGroup
 }
 
 // Auditor is the owner of a Follower. Calls are concurrent.
@@ -66,7 +68,7 @@ type Follower struct {
 	values  *directory.ValueStore
 	auditor Auditor
 
-	entries, hashes, journal, listedValues *Transfer
+	entries, hashes, journal, listedValues, repairs *Transfer
 
 	// replayMutex keeps the log's size from changing between the trimming of a page and its replay.
 	replayMutex      sync.Mutex
@@ -96,6 +98,7 @@ func NewFollower(network *Network, log *protocol.Log, store *directory.Store, va
 	f.journal = &Transfer{Network: network, Name: "values", Timing: journalTiming, GetDemand: f.getJournalDemand, Fetch: f.fetchJournal, CanSkip: f.canSkipJournal}
 	f.journal.GetUpstream = f.getValueUpstream
 	f.listedValues = &Transfer{Network: network, Name: "listed values", Timing: bulkTiming, GetDemand: f.getListedValueDemand, Fetch: f.fetchListedValues}
+	f.repairs = &Transfer{Network: network, Name: "damaged values", Timing: journalTiming, GetDemand: f.getRepairDemand, Fetch: f.fetchDamagedValues}
 	return f
 }
 
@@ -105,6 +108,7 @@ func (f *Follower) Run(ctx context.Context) error {
 	for name, run := range map[string]func(context.Context) error{
 		"replay": f.followEntries, "backfill log hashes": f.hashes.Run,
 		"fetch values": f.followJournal, "list values": f.listedValues.Run, "sync values": f.maintainValues,
+		"verify values": f.verifyValues, "repair values": f.repairs.Run,
 	} {
 		group.Go(func() error {
 			if err := run(ctx); err != nil && ctx.Err() == nil {
@@ -164,14 +168,7 @@ func (f *Follower) loadListing(ctx context.Context) error {
 	defer f.publishSize()
 	listing := Listing{
 		Network: f.network, Log: f.log, Store: f.store, MinimumSize: trustedSize, IsInitialState: trustedSize == 0,
-		BeforeReplace: f.auditor.BeforeReplace,
-		VerifyHead: func(ctx context.Context, head protocol.TreeHead) error {
-			trusted, err := f.auditor.WaitForTrustedHead(ctx, head.Size)
-			if err != nil {
-				return err
-			}
-			return f.network.CheckPrefix(ctx, head, trusted)
-		},
+		BeforeReplace: f.auditor.BeforeReplace, VerifyHead: f.verifyListedHead,
 	}
 	return listing.Load(ctx)
 }

@@ -8,10 +8,12 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"path"
 	"sync"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
@@ -65,6 +67,18 @@ func (v *Values) GetLocation() string { return v.bucket.location }
 
 // GetLocal implements directory.SharedBlobStore.
 func (v *Values) GetLocal(hash protocol.Hash) ([]byte, error) { return v.BlobStore.Get(hash) }
+
+// IsShared implements directory.SharedBlobStore.
+func (v *Values) IsShared(hash protocol.Hash) (bool, error) {
+	ctx, progress := watchProgress(v.ctx)
+	defer progress.stop()
+	target := makeValueObject(hash)
+	_, err := v.bucket.client.StatObject(ctx, v.bucket.name, path.Join(v.bucket.prefix, target.name), minio.StatObjectOptions{})
+	if err != nil && minio.ToErrorResponse(err).Code != minio.NoSuchKey {
+		return false, v.bucket.reportReadFailure(protocol.CodeUnavailable, target, err)
+	}
+	return err == nil, nil
+}
 
 // List returns nothing, so the store deletes no value: archived entries refer to the superseded ones.
 func (v *Values) List() ([]protocol.Hash, error) { return nil, nil }

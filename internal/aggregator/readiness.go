@@ -1,0 +1,41 @@
+package aggregator
+
+import (
+	"fmt"
+)
+
+const reasonRecovering = "recovering: waiting for the ledger and for a quorum of aggregators"
+
+// updateReadiness makes /readyz describe what the disk holds now, so that an operator
+// who replaces one disk after another keeps enough copies of the log, its hashes and its values.
+func (a *aggregator) updateReadiness() {
+	if reason := a.findNotReadyReason(); reason == "" {
+		a.node.SetReady()
+	} else {
+		a.node.SetNotReady(reason)
+	}
+}
+
+func (a *aggregator) findNotReadyReason() string {
+	view := a.ledgerView.Load()
+	if a.isLogUnlisted.Load() {
+		return fmt.Sprintf("the ledger does not list the log of generation %d", a.config.Generation)
+	} else if view == nil || !a.status.Load().IsRecovered {
+		return reasonRecovering
+	}
+	saved := view.final.Progress.Saved
+	if head, err := a.log.HeadAt(saved.Size); (saved.Size > 0 && (err != nil || head != saved)) || a.log.Store.GetStatus().FirstHashIndex > 0 || a.log.NeedsInitialState() {
+		return "replaying the saved log"
+	}
+	damagedCount, isVerified := a.log.values.GetDamage()
+	switch synced := a.log.values.GetSyncedStatus(); {
+	case !view.needsValues(a.log.self):
+	case damagedCount > 0:
+		return fmt.Sprintf("fetching %d values that are missing or damaged on this disk", damagedCount)
+	case !isVerified:
+		return "verifying the stored values"
+	case !synced.HasState(max(saved.Size, synced.Size)):
+		return "fetching the saved values"
+	}
+	return ""
+}
