@@ -13,6 +13,8 @@ const (
 	storageVersion = 1
 	// layoutVersion precedes the value of stateKey. Layout 1 has no commit log, and its value starts with storageVersion.
 	layoutVersion = 2
+	// convertingLayout takes its place during the conversion from layout 1.
+	convertingLayout = 127
 )
 
 // MaxMetadataBytes bounds Commit.Metadata.
