@@ -47,6 +47,8 @@ type database struct {
 	// isStalled says that a commit waits inside Pebble for a flush or a compaction.
 	isStalled atomic.Bool
 
+	// ingestMutex guards the one file of ingestTable.
+	ingestMutex sync.Mutex
 	// commitMutex gives the commit log and Pebble the same order. It guards entryEnds.
 	commitMutex sync.Mutex
 	// entryEnds maps the start of a file of the commit log to the index after its highest entry.

@@ -42,8 +42,10 @@ func (f *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 func (f *tableFS) Unwrap() vfs.FS { return f.FS }
 
 // ingestTable durably adds the pairs that fill passes to add, in ascending order of their keys. They go
-// straight into a table, not through the commit log or a memtable. Calls must be serial.
+// straight into a table, not through the commit log or a memtable.
 func (d *database) ingestTable(fill func(add func(key, value []byte) error) error) error {
+	d.ingestMutex.Lock() // A step of a replaced dataset may still be running.
+	defer d.ingestMutex.Unlock()
 	return d.runWrite(func() error {
 		path := d.joinPath("ingested.sst")
 		file, err := d.options.FS.Create(path, vfs.WriteCategoryUnspecified)
