@@ -1,11 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/goccy/go-yaml"
 	"github.com/spf13/cobra"
@@ -15,7 +15,6 @@ import (
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
-	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -26,14 +25,14 @@ const configureHelp = `Without FILE, print the servers and aggregators that the 
 With FILE, an edited copy of that output, post it with the directory owner's key and
 wait until it is final. Clients then use its servers. Its aggregators take over at the
 start of an epoch. Start each new node first: the command refuses one that does not
-answer with its key. Running the command again with the same FILE posts nothing.
+answer with its key, role and log. Running the command again with the same FILE posts
+nothing, unless an earlier list has stopped the audit for lack of a quorum.
 
 Keep a replaced aggregator running until --wait handover has returned.`
 
 const (
-	waitFinal          = "final"
-	waitHandover       = "handover"
-	healthCheckTimeout = 10 * time.Second
+	waitFinal    = "final"
+	waitHandover = "handover"
 )
 
 // nodeList is the part of a log's configuration that the owner may change.
@@ -109,6 +108,10 @@ func postNodeList(command *cobra.Command, config *client.Config, remote *mirror.
 		return nil, err
 	}
 	timeout := rpc.GetFinalityTimeout(remote.Genesis)
+	unstartable := findUnstartableConfiguration(command.Context(), remote.GetFinalState().LatestLog(), config.EndpointOverrides)
+	if unstartable != nil {
+		timeout += contract.MaxPendingEpochs * remote.Genesis.Ledger.EpochDuration()
+	}
 	ctx, cancel := context.WithTimeoutCause(command.Context(), timeout,
 		fmt.Errorf("the configuration was not final within %s, but may still become so; run the command again", timeout))
 	defer cancel()
@@ -120,17 +123,28 @@ func postNodeList(command *cobra.Command, config *client.Config, remote *mirror.
 	}
 	log := view.Final.LatestLog()
 	previous := log.LatestConfiguration()
-	if nodes.isListedIn(previous) {
+	if nodes.isListedIn(previous) && unstartable == nil {
 		return previous, nil
-	} else if log.Retired {
+	} else if log.Retired && unstartable == nil {
 		return nil, errors.New("the log is retired; 'tallyrod migrate' registers its successor")
 	}
 	next := protocol.LogConfiguration{Sequence: previous.Sequence + 1, Descriptor: previous.Descriptor, Servers: nodes.Servers, AggregatorGroups: nodes.AggregatorGroups}
 	if err := next.Validate(); err != nil {
 		return nil, markUsageError(err)
 	}
-	if err := checkNewNodes(ctx, previous, &next, config.EndpointOverrides); err != nil {
-		return nil, err
+	err = cmp.Or(checkPromotions(log, &next), checkNewNodes(ctx, previous, &next, config.EndpointOverrides))
+	if err == nil && (unstartable != nil || !slices.EqualFunc(previous.AggregatorGroups, next.AggregatorGroups, slices.Equal)) {
+		err = checkQuorums(ctx, &next, config.EndpointOverrides)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("nothing was posted, because %w", err)
+	}
+	isCorrection := false
+	if unstartable != nil {
+		printProgress(command, "configuration %d lacks a quorum of aggregators; it can be replaced in epoch %d", unstartable.Sequence, unstartable.FirstEpoch+contract.CorrectionDelayEpochs)
+		if isCorrection, err = waitForCorrection(ctx, remote, unstartable); err != nil {
+			return nil, err
+		}
 	}
 	printProgress(command, "posting configuration %d", next.Sequence)
 	final, err := remote.Post(ctx, ownerKey, log.ID,
@@ -139,6 +153,9 @@ func postNodeList(command *cobra.Command, config *client.Config, remote *mirror.
 			// The margin makes the configuration final before its first epoch starts, also after a fork.
 			parameters, scheduled := remote.Genesis.Ledger, next
 			scheduled.FirstEpoch = max(parameters.EpochAt(view.TipHeight+parameters.ConfirmationDepth+protocol.MaxForkDepth), previous.FirstEpoch) + 1
+			if isCorrection && view.Tip.LatestLog().OpenEpoch == unstartable.FirstEpoch {
+				scheduled.FirstEpoch = unstartable.FirstEpoch
+			}
 			return protocol.Transaction{Configure: &scheduled}
 		})
 	if err != nil {
@@ -150,22 +167,14 @@ func postNodeList(command *cobra.Command, config *client.Config, remote *mirror.
 	return nil, fmt.Errorf("another command has posted configuration %d; check its nodes and run this command again", getSequence(final))
 }
 
-// checkNewNodes catches a wrong URL or key. An epoch whose aggregators lack a quorum could never be decided.
-func checkNewNodes(ctx context.Context, previous, next *protocol.LogConfiguration, endpointOverrides map[string]string) error {
-	ctx, cancel := context.WithTimeout(ctx, healthCheckTimeout)
-	defer cancel()
-	listEndpoints := func(configuration *protocol.LogConfiguration) []protocol.Endpoint {
-		return append(slices.Concat(configuration.AggregatorGroups...), configuration.Servers...)
-	}
-	for _, endpoint := range listEndpoints(next) {
-		if slices.Contains(listEndpoints(previous), endpoint) {
-			continue
-		}
-		if _, err := transport.Get(ctx, endpoint.Override(endpointOverrides), node.HealthPath); err != nil {
-			return fmt.Errorf("nothing was posted, because the new node at %s does not answer with key %s: %w", endpoint.URL, endpoint.PublicKey, err)
-		}
-	}
-	return nil
+// waitForCorrection returns once the contract lets a correction replace unstartable, or with false once that has closed an epoch.
+func waitForCorrection(ctx context.Context, remote *mirror.Remote, unstartable *protocol.LogConfiguration) (canCorrect bool, err error) {
+	_, err = remote.WaitUntil(ctx, func(view *mirror.LedgerView) bool {
+		log := view.Tip.LatestLog()
+		canCorrect = log.CanCorrectFrom(unstartable.FirstEpoch, remote.Genesis.Ledger.EpochAt(view.FinalHeight))
+		return canCorrect || log.OpenEpoch > unstartable.FirstEpoch
+	})
+	return canCorrect, err
 }
 
 // waitForHandover returns once no undecided epoch needs the aggregators before those of configuration.

@@ -3,9 +3,20 @@ package contract
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tallyrod/tallyrod/protocol"
 )
+
+// CorrectionDelayEpochs after its first epoch, a configuration that has not closed that epoch can be replaced from it on.
+const CorrectionDelayEpochs = 3
+
+// CanCorrectFrom reports whether a configuration from firstEpoch on replaces the one in force and the scheduled ones.
+// Epochs are decided in order, so no later configuration could follow aggregators that never had a quorum.
+func (l *LogState) CanCorrectFrom(firstEpoch, currentEpoch uint64) bool {
+	return l.HasThirdRules() && l.Predecessor != nil && firstEpoch == l.Configurations[0].FirstEpoch && firstEpoch == l.OpenEpoch &&
+		currentEpoch >= firstEpoch+CorrectionDelayEpochs
+}
 
 func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 	configuration, log := *transaction.Configure, b.state.LatestLog()
@@ -24,7 +35,10 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 	if err := configuration.Validate(); err != nil {
 		return err
 	}
-	if transaction.Log == log.ID {
+	switch {
+	case transaction.Log == log.ID && log.CanCorrectFrom(configuration.FirstEpoch, currentEpoch):
+		log.replaceConfigurations([]protocol.LogConfiguration{configuration})
+	case transaction.Log == log.ID:
 		if earliest := max(currentEpoch, latest.FirstEpoch) + 1; configuration.FirstEpoch < earliest {
 			return fmt.Errorf("first_epoch is %d; expected at least %d", configuration.FirstEpoch, earliest)
 		}
@@ -32,7 +46,7 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 			return fmt.Errorf("%d configurations are already scheduled", b.limits.Configurations-1)
 		}
 		log.Configurations = append(log.Configurations, configuration)
-	} else {
+	default:
 		if descriptor.Generation != latest.Descriptor.Generation+1 {
 			return fmt.Errorf("successor has generation %d; expected %d", descriptor.Generation, latest.Descriptor.Generation+1)
 		}
@@ -49,6 +63,21 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 	}
 	b.state.ConfigurationIndex = b.emit(transaction.Log, protocol.Record{Configuration: &configuration})
 	return nil
+}
+
+// replaceConfigurations puts the first of next in force.
+func (l *LogState) replaceConfigurations(next []protocol.LogConfiguration) {
+	replaced := l.Configurations[0]
+	if l.Configurations = next; l.Predecessor == nil {
+		l.Predecessor = &replaced
+	}
+	l.Aggregators = slices.DeleteFunc(l.Aggregators, func(aggregator AggregatorState) bool { return !l.isRegistered(aggregator.Key) })
+	for index := range l.Aggregators {
+		aggregator := &l.Aggregators[index]
+		if group, _, found := replaced.FindAggregator(aggregator.Key); l.HasThirdRules() && found && group > 0 && l.isValueHolder(aggregator.Key, l.NextEpoch) {
+			aggregator.Held = protocol.TreeHead{} // It covered no values.
+		}
+	}
 }
 
 func (l *LogState) applyRetirement(sender protocol.PublicKey) error {

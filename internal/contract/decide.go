@@ -67,6 +67,10 @@ func findQuorumHead(group protocol.AggregatorGroup, getHead func(protocol.Public
 	return heads[group.Quorum()-1]
 }
 
+func (l *LogState) findHeldHead(group protocol.AggregatorGroup) protocol.TreeHead {
+	return findQuorumHead(group, func(key protocol.PublicKey) protocol.TreeHead { return l.GetAggregator(key).Held })
+}
+
 func (l *LogState) raiseSaved(head protocol.TreeHead) {
 	if head.Size > l.Progress.Saved.Size && !l.Retired {
 		l.Progress.Saved = head
@@ -79,7 +83,7 @@ func (l *LogState) updateSaved() {
 		groups = groups[:1] // The others hold no values.
 	}
 	for _, group := range groups {
-		l.raiseSaved(findQuorumHead(group, func(key protocol.PublicKey) protocol.TreeHead { return l.GetAggregator(key).Held }))
+		l.raiseSaved(l.findHeldHead(group))
 	}
 }
 
@@ -139,26 +143,20 @@ func (l *LogState) retireEpoch(verdict *protocol.Verdict) {
 		}
 	}
 	verdict.LedgerWrites, verdict.HashCount, l.LedgerWrites, l.HashCount = l.LedgerWrites, l.HashCount, 0, 0
-	l.raiseSaved(verdict.Audited)
+	if l.HasThirdRules() {
+		l.updateSaved() // The ok reports may omit the values.
+	} else {
+		l.raiseSaved(verdict.Audited)
+	}
 	l.Progress.ConsistentSize = max(l.Progress.ConsistentSize, min(verdict.Audited.Size, l.Progress.Saved.Size))
 	l.RequiredSize = l.GetRequiredSize(epoch)
 	l.NextEpoch++
-	if verdict.Outcome == protocol.Consistent {
+	if verdict.Outcome == protocol.Consistent && (!l.HasThirdRules() || l.findHeldHead(l.Configurations[0].AggregatorGroups[0]).Size >= l.Progress.Saved.Size) {
 		l.Predecessor = nil
 	}
 	l.Slots = slices.DeleteFunc(l.Slots, func(slot Slot) bool { return slot.Epoch == epoch })
 	if len(l.Configurations) > 1 && l.Configurations[1].FirstEpoch <= l.NextEpoch {
-		if replaced := l.Configurations[0]; l.Predecessor == nil {
-			l.Predecessor = &replaced
-		}
-		for index := range l.Aggregators {
-			aggregator := &l.Aggregators[index]
-			if group, _, found := l.Configurations[0].FindAggregator(aggregator.Key); l.HasThirdRules() && found && group > 0 && l.isValueHolder(aggregator.Key, l.NextEpoch) {
-				aggregator.Held = protocol.TreeHead{} // It covered no values.
-			}
-		}
-		l.Configurations = l.Configurations[1:]
-		l.Aggregators = slices.DeleteFunc(l.Aggregators, func(aggregator AggregatorState) bool { return !l.isRegistered(aggregator.Key) })
+		l.replaceConfigurations(l.Configurations[1:])
 	}
 }
 

@@ -131,9 +131,10 @@ func (l *LogState) findCommitment(head protocol.TreeHead) *AcceptedCommitment {
 	return find(l.Commitments, func(commitment *AcceptedCommitment) bool { return commitment.TreeHead == head })
 }
 
-// HasCommitmentFor reports whether the server has committed in epoch or later.
+// HasCommitmentFor reports whether the server has committed in epoch or later. The servers of a retired log
+// may stop, so its latest commitment stands for every epoch. A view beyond it still prevents a consistent verdict.
 func (l *LogState) HasCommitmentFor(epoch uint64) bool {
-	return len(l.Commitments) > 0 && l.CommitmentEpoch >= epoch
+	return len(l.Commitments) > 0 && (l.CommitmentEpoch >= epoch || (l.Retired && l.HasThirdRules()))
 }
 
 // GetRequiredSize returns the least commitment size that covers every view opened through epoch.

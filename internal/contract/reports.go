@@ -8,17 +8,15 @@ import (
 )
 
 func (a audit) applyReport(sender protocol.PublicKey, report *protocol.Report) error {
-	// A transaction stays valid, so anyone could post such a report after its sender has moved to group 0.
-	if report.OmitsValues {
-		if !a.HasThirdRules() {
-			return errors.New("a report without values needs rules version 3")
-		} else if a.isValueHolder(sender, a.NextEpoch) || (report.OK != nil && a.isValueHolder(sender, report.OK.Epoch)) {
-			return fmt.Errorf("sender %s is in group 0, so its report must cover the values", sender)
-		}
-	}
+	// Held of group 0 must cover the values. A transaction stays valid, so that also concerns one signed in another group.
+	lacksValues := report.OmitsValues && (a.isValueHolder(sender, a.NextEpoch) || (report.OK != nil && a.isValueHolder(sender, report.OK.Epoch)))
 	switch {
+	case report.OmitsValues && !a.HasThirdRules():
+		return errors.New("a report without values needs rules version 3")
 	case report.OK != nil:
-		return a.applyOK(sender, report.OK)
+		return a.applyOK(sender, report.OK, !lacksValues)
+	case lacksValues:
+		return fmt.Errorf("sender %s is in group 0, so its held report must cover the values", sender)
 	case report.Overdue != nil:
 		return a.applyOverdue(sender, report.Overdue)
 	}
@@ -38,7 +36,7 @@ func (a audit) checkReportEpoch(sender protocol.PublicKey, epoch uint64) error {
 	return nil
 }
 
-func (a audit) applyOK(sender protocol.PublicKey, report *protocol.OKReport) error {
+func (a audit) applyOK(sender protocol.PublicKey, report *protocol.OKReport, raisesHeld bool) error {
 	if err := a.checkReportEpoch(sender, report.Epoch); err != nil {
 		return err
 	}
@@ -49,7 +47,7 @@ func (a audit) applyOK(sender protocol.PublicKey, report *protocol.OKReport) err
 		return a.refuseUnmatched(report.Commitment, "ok report names no recent commitment")
 	}
 	a.editSlot(sender, report.Epoch).OK = report.Commitment
-	if aggregator := a.editAggregator(sender); report.Commitment.Size > aggregator.Held.Size {
+	if aggregator := a.editAggregator(sender); raisesHeld && report.Commitment.Size > aggregator.Held.Size {
 		aggregator.Held = report.Commitment
 	}
 	return nil

@@ -23,7 +23,7 @@ type LogState struct {
 	// Configurations starts with the one in force at NextEpoch; later ones are scheduled.
 	Configurations []protocol.LogConfiguration
 	// Predecessor is the replaced configuration whose aggregators may hold views
-	// that no consistent verdict covers yet. A new aggregator recovers them.
+	// that no consistent verdict covers yet, or saved values that their successors lack. A new aggregator recovers them.
 	Predecessor *protocol.LogConfiguration
 	// NextEpoch is the first epoch without a verdict, and OpenEpoch the first that is not closed.
 	NextEpoch, OpenEpoch uint64

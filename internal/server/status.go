@@ -27,6 +27,7 @@ const (
 // Status is a replica's unsigned report about itself.
 type Status struct {
 	PublicKey protocol.PublicKey `json:"public_key"`
+	Log       protocol.Hash      `json:"log"`
 	Role      Role               `json:"role"`
 	// Leader is the leader's node key, or zero if none is known.
 	Leader protocol.PublicKey `json:"leader,omitzero"`
@@ -56,7 +57,7 @@ type Status struct {
 func (r *replica) getStatus() Status {
 	state, sequencer := r.cluster.GetStatus(), r.sequencer.getStatus()
 	status := Status{
-		PublicKey: r.key, Role: RoleReadReplica, Leader: state.Leader, Term: state.Term, Size: sequencer.Checkpoint.Size,
+		PublicKey: r.key, Log: r.log.ID, Role: RoleReadReplica, Leader: state.Leader, Term: state.Term, Size: sequencer.Checkpoint.Size,
 		Recovering: state.IsRecovering || !sequencer.IsContinuityChecked, Voters: state.Membership.Voters,
 		MissingEntries: r.store.GetStatus().MissingCount, Reason: sequencer.Refusal, ConfirmedSize: r.confirmer.getStatus().ConfirmedSize,
 		ReadCount: node.ReadCounter(r.metrics.reads), WriteCount: node.ReadCounter(r.metrics.writes),

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/aggregator"
+	"github.com/tallyrod/tallyrod/internal/server"
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func TestNewNodesMustHaveTheirRoleKeyAndLog(t *testing.T) {
+	previous, key := protocoltest.NewGenesis(1).Log, protocoltest.NewKey("new").Public()
+	logID := previous.Descriptor.ComputeID()
+	startNode := func(status any) protocol.Endpoint {
+		listener := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(status) }))
+		t.Cleanup(listener.Close)
+		return protocol.Endpoint{URL: listener.URL, PublicKey: key}
+	}
+	previous.Servers = []protocol.Endpoint{startNode(server.Status{PublicKey: key, Log: logID})}
+	for name, test := range map[string]struct {
+		isServer bool
+		endpoint protocol.Endpoint
+		expected string
+	}{
+		"aggregator":                {false, startNode(aggregator.Status{PublicKey: key, Log: logID}), "<nil>"},
+		"server":                    {true, startNode(server.Status{PublicKey: key, Log: logID}), "<nil>"},
+		"listed server":             {false, previous.Servers[0], "role aggregator"},
+		"aggregator as a server":    {true, startNode(aggregator.Status{PublicKey: key, Log: logID}), "role server"},
+		"another key":               {false, startNode(aggregator.Status{PublicKey: previous.Descriptor.Owner, Log: logID}), "has key"},
+		"aggregator of another log": {false, startNode(aggregator.Status{PublicKey: key, Log: protocol.Hash{1}}), "belongs to log"},
+		"server of another log":     {true, startNode(server.Status{PublicKey: key, Log: protocol.Hash{1}}), "belongs to log"},
+	} {
+		next := previous
+		if test.isServer {
+			next.Servers = []protocol.Endpoint{test.endpoint}
+		} else {
+			next.AggregatorGroups = []protocol.AggregatorGroup{{test.endpoint}}
+		}
+		if err := checkNewNodes(t.Context(), &previous, &next, nil); !strings.Contains(fmt.Sprint(err), test.expected) {
+			t.Errorf("%s: error is %v; expected %q", name, err, test.expected)
+		}
+	}
+}
+
+func TestLongCorrectedListRestartsTheAudit(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte("before")})
+	c.saveFile("original.yaml", c.runCommand("configure"))
+	// Two nodes pass the check and then never work.
+	var listeners []*httptest.Server
+	c.editNodeList(func(nodes *nodeList) {
+		for index := range 2 {
+			status := aggregator.Status{PublicKey: protocol.GenerateKey().Public(), Log: c.cluster.Genesis.Log.Descriptor.ComputeID()}
+			listeners = append(listeners, httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(status) })))
+			nodes.AggregatorGroups[0][index] = protocol.Endpoint{URL: listeners[index].URL, PublicKey: status.PublicKey}
+		}
+	})
+	c.expectContains(c.runCommand("configure nodes.yaml --config owner.yaml"), "Configuration 1 is final")
+	for _, listener := range listeners {
+		listener.Close()
+	}
+	c.expectContains(c.runCommand("configure original.yaml --config owner.yaml --wait handover"), "Configuration 2 is in force")
+	c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte("after")})
+	c.expectContains(c.runCommand("get demo/key --confirmation require"), "after")
+	if verdicts := c.runCommand("verdicts"); strings.Contains(verdicts, "unverified") {
+		t.Errorf("the honest provider has an unverified epoch:\n%s", verdicts)
+	}
+}
