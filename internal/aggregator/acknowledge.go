@@ -60,6 +60,9 @@ func (i *intake) acceptSubmission(core *audit.Core, submitted *submission) (err 
 	} else {
 		epoch, err = core.CheckClient(submitted.attestation.Client)
 	}
+	if err == nil && i.log.isDiskFull.Load() && slices.Contains(submitted.statuses, protocol.ViewUnknown) {
+		err = errDiskReserve // A conflicting view convicts, so it is taken.
+	}
 	if err == nil && !submitted.isMatched() {
 		submitted.statuses, err = core.AcceptViews(submitted.attestation.Views)
 	}

@@ -102,7 +102,7 @@ func (a *aggregator) open() error {
 		return err
 	}
 	a.identity = protocol.NewLog(configuration.Descriptor, a.cache)
-	path := filepath.Join(a.config.DataDirectory, fmt.Sprint("generation-", a.identity.Generation))
+	path := a.getGenerationPath(a.identity.Generation)
 	if err := a.openLog(path); err != nil {
 		return err
 	}
@@ -129,7 +129,7 @@ func (a *aggregator) open() error {
 	a.registerRoutes()
 	a.relay = relay.New(a.node.PublicServer, relay.Options{Genesis: a.node.Genesis, Configuration: configuration, Dial: a.node.Dial, Registry: a.node.Registry})
 	a.node.SetNotReady(reasonRecovering)
-	return nil
+	return a.checkDiskReserve()
 }
 
 func (a *aggregator) closeStorage() (err error) {
@@ -162,6 +162,9 @@ func (a *aggregator) serve() error {
 
 func (a *aggregator) runTicks() error {
 	for a.sleep(tickInterval) {
+		if err := a.checkDiskReserve(); err != nil {
+			return err
+		}
 		a.log.recordTick(time.Now())
 		if view := a.ledgerView.Load(); view != nil {
 			a.relay.SetConfiguration(view.final.ConfigurationAt(a.status.Load().AcknowledgmentEpoch))
@@ -197,6 +200,7 @@ func (a *aggregator) step(use func(*audit.Core)) bool {
 	a.publishCosigningState(cosigning)
 	a.sendEffects(&effects)
 	status := a.core.GetStatus()
+	status.HasReceiptBudget = status.HasReceiptBudget && !a.log.isDiskFull.Load()
 	if previous := a.status.Swap(&status); status.IsRecovered && !previous.IsRecovered {
 		a.node.Logger.Info("recovered", "acknowledgment_epoch", status.AcknowledgmentEpoch, "open_views", status.OpenViewCount)
 	}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/platform/objectstore"
 )
@@ -25,6 +27,9 @@ type Config struct {
 	// ObjectStorage takes large values off the local disk. It is off by default because it needs a bucket, which must
 	// not be the provider's; set it if the values outgrow the disk (journal/aggregator-values.md).
 	ObjectStorage *objectstore.Config `yaml:"object_storage,omitempty"`
+
+	// fileSystem reports the free space.
+	fileSystem vfs.FS
 }
 
 func (c *Config) applyDefaults() error {
@@ -32,5 +37,6 @@ func (c *Config) applyDefaults() error {
 		return fmt.Errorf("attestation_retention is %s and entry_retention is %s; expected positive durations", c.AttestationRetention, c.EntryRetention)
 	}
 	c.AttestationRetention, c.EntryRetention = cmp.Or(c.AttestationRetention, 24*time.Hour), cmp.Or(c.EntryRetention, time.Hour)
+	c.fileSystem = cmp.Or(c.fileSystem, vfs.Default)
 	return nil
 }

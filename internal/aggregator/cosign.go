@@ -109,6 +109,9 @@ func (a *aggregator) handleCosign(call *inbound.Call) {
 		call.Fail(protocol.Errorf(protocol.CodeInvalid, "%v", err))
 		return
 	}
+	if a.log.isDiskFull.Load() {
+		request.Page = nil
+	}
 	waiter, limit := cosignWaiter{call, request.MinimumSize, time.Now(), request.Page != nil}, maxCosignWaiters/4
 	if call.IsFromRegisteredNode() {
 		limit = maxCosignWaiters

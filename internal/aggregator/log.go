@@ -40,6 +40,8 @@ type replayedLog struct {
 	hasBacklog, isReplaySlow atomic.Bool
 	// isFarBehind says that the replay is slow, or that its backlog exceeds maxUsualBacklogEntries.
 	isFarBehind atomic.Bool
+	// isDiskFull says that less than the reserve is free.
+	isDiskFull atomic.Bool
 	// tickTime is the time of the latest tick, and pauseEnd the end of the lag that a pause has caused. Either may be nil.
 	tickTime, pauseEnd atomic.Pointer[time.Time]
 	size               wait.Value[uint64]
@@ -68,7 +70,7 @@ func (a *aggregator) openLog(path string) error {
 	if a.log.values, err = directory.OpenValues(store, filepath.Join(path, "values"), shareBlobs); err != nil {
 		return err
 	}
-	network := &follow.Network{Call: a.callNode, ListSources: a.listSources, Logger: a.node.Logger}
+	network := &follow.Network{Call: a.callSource, ListSources: a.listSources, Logger: a.node.Logger}
 	a.log.follower = follow.NewFollower(network, a.identity, store, a.log.values, logAuditor{a})
 	return store.LoadInitialState(a.config.InitialStateFile)
 }
@@ -87,14 +89,16 @@ func (l *replayedLog) GetStatus() audit.LogStatus {
 	return audit.LogStatus{
 		Size: status.Head.Size, Checkpoint: status.Checkpoint, FirstHashSize: status.FirstHashIndex,
 		ValuesSize: l.getValuesSize(view, status.Head.Size), OmitsValues: view != nil && !view.needsValues(l.self), IsFetchingValues: l.follower.IsFetchingValues(),
-		IsLagging: l.isLagging(now), IsSlow: l.isReplaySlow.Load() || l.wasPaused(now),
+		IsReceivingValues: l.follower.IsReceivingValues() && !l.isDiskFull.Load(), IsLagging: l.isLagging(now), IsSlow: l.isReplaySlow.Load() || l.wasPaused(now),
 	}
 }
 
 // getValuesSize returns LogStatus.ValuesSize for a log of logSize entries.
 func (l *replayedLog) getValuesSize(view *ledgerView, logSize uint64) uint64 {
 	synced := l.values.GetSyncedStatus()
-	if view != nil && !view.needsValues(l.self) {
+	if l.isDiskFull.Load() {
+		return 0 // A node that refuses attestations must not report ok.
+	} else if view != nil && !view.needsValues(l.self) {
 		return logSize
 	} else if view == nil || synced.IsListing || !l.values.IsIntact(synced.Size) {
 		return 0

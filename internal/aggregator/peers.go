@@ -99,6 +99,9 @@ func (a *aggregator) handleGossip(_ context.Context, request *peerRequest) (wire
 	if err != nil {
 		return nil, err
 	}
+	if a.log.isDiskFull.Load() {
+		views = nil // The sender keeps them.
+	}
 	a.step(func(core *audit.Core) { core.ReceiveGossip(&audit.Gossip{Views: views, Evidence: gossip.Evidence}) })
 	for index := range gossip.Receipts {
 		err := a.addReceipts(&gossip.Receipts[index], func(core *audit.Core, receipts *audit.Receipts) error {

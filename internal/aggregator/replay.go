@@ -8,7 +8,9 @@ import (
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/directory/follow"
+	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 const (
@@ -40,6 +42,23 @@ func (a *aggregator) followLog() error {
 // pushPage queues a streamed page, whose first entry has index start, for the replay. It never blocks.
 func (a *aggregator) pushPage(start uint64, page *protocol.EntriesResponse) {
 	a.log.follower.Push(start, page)
+}
+
+// callSource is follow.Network.Call. A page of values has its own connection, so that it delays no entries, shows its progress and can be canceled.
+func (a *aggregator) callSource(ctx context.Context, endpoint protocol.Endpoint, route string, request, response wire.Message) error {
+	if a.log.isDiskFull.Load() {
+		return errDiskReserve
+	}
+	entries, _ := request.(*protocol.EntriesRequest)
+	records, _ := request.(*protocol.RecordsRequest)
+	if (entries == nil || !entries.WithValues) && (records == nil || !records.WithValues) {
+		return a.callNode(ctx, endpoint, route, request, response)
+	}
+	client, err := a.node.DialHTTP(endpoint)
+	if err != nil {
+		return err
+	}
+	return transport.CallWire(ctx, client, route, request, response)
 }
 
 func (a *aggregator) listSources() (servers, peers []protocol.Endpoint) {

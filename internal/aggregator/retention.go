@@ -27,7 +27,8 @@ func (a *aggregator) runRetention() error {
 			if view.needsValues(a.log.self) {
 				size = min(size, a.log.values.GetSyncedStatus().Size)
 			}
-			if err := errors.Join(a.pruneEntries(audited.addSize(size, a.config.EntryRetention)), a.pruneAttestations(view.final)); err != nil {
+			if err := errors.Join(a.pruneEntries(audited.addSize(size, a.config.EntryRetention)), a.pruneAttestations(view.final),
+				a.deleteEarlierGenerations(view.final.Progress, a.findNotReadyReason() == "")); err != nil {
 				return fmt.Errorf("retention: %w", err)
 			}
 		}

@@ -41,8 +41,8 @@ func (m *encodedMessage) Code(c *wire.Codec) { c.Fixed(*m) }
 
 func (a *aggregator) registerRoutes() {
 	server := a.node.PublicServer
-	server.Handle(protocol.RouteAttest, maxAttestationBytes, a.intake.handleAttest)
-	server.Handle(protocol.RouteAttestBatch, maxAttestationBatchBytes, a.intake.handleAttestBatch)
+	server.Handle(protocol.RouteAttest, maxAttestationBytes, a.refuseWithoutDiskSpace(a.intake.handleAttest))
+	server.Handle(protocol.RouteAttestBatch, maxAttestationBatchBytes, a.refuseWithoutDiskSpace(a.intake.handleAttestBatch))
 	server.Handle(protocol.RouteCosign, protocol.MaxMessageBytes, a.handleCosign)
 	server.Handle(protocol.RouteView, maxUploadBytes, a.intake.newViewHandler())
 	server.Handle(protocol.RouteRetire, maxQueryBytes, handleWire(maxSigningCalls, a.handleRetire))

@@ -16,7 +16,11 @@ func WithProgressTimeout(ctx context.Context, timeout time.Duration, minBytesPer
 	timer := time.AfterFunc(timeout, func() {
 		cancel(fmt.Errorf("no response, or one slower than %d bytes per second: %w", minBytesPerSecond, context.DeadlineExceeded))
 	})
+	onProgress := getProgressCallback(ctx)
 	return WithProgress(ctx, func(byteCount int) {
+		if onProgress != nil {
+			onProgress(byteCount)
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		remaining := min(timeout, time.Until(deadline)+time.Duration(byteCount)*time.Second/time.Duration(minBytesPerSecond))

@@ -34,6 +34,8 @@ type LogStatus struct {
 	IsSlow bool
 	// IsFetchingValues says that the values beyond ValuesSize are arriving.
 	IsFetchingValues bool
+	// IsReceivingValues says that only this node's link or disk delays them. Neither ok nor cosigning then waits for them.
+	IsReceivingValues bool
 }
 
 // Log is the replayed log. It only grows, possibly during a call to the core.

@@ -243,13 +243,13 @@ func (c *Core) hasVerdictInputs(epoch uint64) bool {
 	return c.holdsCommitment(epoch, c.getRequiredSize(epoch)) && c.findLargestUnknown(epoch) == nil
 }
 
-// holdsCommitment reports whether this node has the entries and values up to neededSize, and a commitment for epoch that covers them.
+// holdsCommitment reports whether the server has provided the entries and values up to neededSize, and a commitment for epoch that covers them.
 func (c *Core) holdsCommitment(epoch, neededSize uint64) bool {
 	size, hasCommitment := c.findCommitmentWithin(c.log.Size).Size, c.tip.HasCommitmentFor(epoch)
 	if replayed := c.relay.replayed; replayed != nil && c.tip.NeedsCommitment(replayed) {
 		size, hasCommitment = replayed.Checkpoint.Size, hasCommitment || replayed.Epoch >= epoch
 	}
-	return hasCommitment && min(size, c.log.ValuesSize) >= neededSize
+	return hasCommitment && min(size, c.getProvidedSize()) >= neededSize
 }
 
 // getSpareBlocks returns the blocks that an epoch has beyond the window, the deadline, finality and a fork.

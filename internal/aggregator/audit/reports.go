@@ -42,17 +42,31 @@ func (c *Core) listMissingTransactions() []protocol.Transaction {
 	if held.Size > c.tip.GetAggregator(c.self).Held.Size && c.tip.IsAggregator(c.self, c.tip.NextEpoch) {
 		missing = append(missing, protocol.Transaction{Report: &protocol.Report{Held: &held, OmitsValues: omitsValues}})
 	}
+	provided := c.findCommitmentWithin(c.getProvidedSize())
 	for epoch := c.tip.NextEpoch; epoch < c.tip.OpenEpoch; epoch++ {
-		if requiredSize := c.getRequiredSize(epoch); c.tip.GetSlot(c.self, epoch).OK.Size < requiredSize && held.Size >= requiredSize && c.canReportOK(epoch) {
-			missing = append(missing, protocol.Transaction{Report: &protocol.Report{OK: &protocol.OKReport{Epoch: epoch, Commitment: held}, OmitsValues: omitsValues}})
+		requiredSize := c.getRequiredSize(epoch)
+		report := &protocol.Report{OK: &protocol.OKReport{Epoch: epoch, Commitment: held}, OmitsValues: omitsValues}
+		if held.Size < requiredSize && provided.Size >= requiredSize && c.tipHeight >= c.deadline.closedHeights[epoch]+getViewDeferralBlocks(c.parameters) {
+			report.OK.Commitment, report.OmitsValues = provided, true
+		}
+		if c.tip.GetSlot(c.self, epoch).OK.Size < requiredSize && report.OK.Commitment.Size >= requiredSize && c.canReportOK(epoch) {
+			missing = append(missing, protocol.Transaction{Report: report})
 		}
 	}
-	omitted := c.findOmission(held)
+	omitted := c.findOmission(provided)
 	c.requestCommitment(omitted.reason)
 	for _, report := range c.updateDeadline(omitted, len(proofs) > 0) {
 		missing = append(missing, protocol.Transaction{Report: &protocol.Report{Overdue: &report}})
 	}
 	return missing
+}
+
+// getProvidedSize returns the size up to which the server withholds neither entries nor values from this node.
+func (c *Core) getProvidedSize() uint64 {
+	if c.log.IsReceivingValues && c.tip.HasThirdRules() {
+		return c.log.Size
+	}
+	return min(c.log.Size, c.log.ValuesSize)
 }
 
 // findCommitmentWithin returns the largest commitment at the tip that the first size entries of the log contain, or zero.

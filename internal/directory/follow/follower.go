@@ -73,6 +73,7 @@ type Follower struct {
 	// replayMutex keeps the log's size from changing between the trimming of a page and its replay.
 	replayMutex      sync.Mutex
 	appendSpeed      speedMonitor
+	arrivals         arrivalMonitor
 	isLoading        atomic.Bool
 	haveValuesLagged atomic.Bool
 	// size is that of the log.
@@ -99,6 +100,10 @@ func NewFollower(network *Network, log *protocol.Log, store *directory.Store, va
 	f.journal.GetUpstream = f.getValueUpstream
 	f.listedValues = &Transfer{Network: network, Name: "listed values", Timing: bulkTiming, GetDemand: f.getListedValueDemand, Fetch: f.fetchListedValues}
 	f.repairs = &Transfer{Network: network, Name: "damaged values", Timing: journalTiming, GetDemand: f.getRepairDemand, Fetch: f.fetchDamagedValues}
+	for _, transfer := range []*Transfer{f.journal, f.listedValues, f.repairs} {
+		transfer.OnVerified = f.arrivals.addBytes
+	}
+	f.arrivals.setCredit(maxArrivalCredit)
 	return f
 }
 

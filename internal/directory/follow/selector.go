@@ -47,6 +47,8 @@ const (
 	OutcomeFailed
 	// OutcomePruned says that the source no longer has the data.
 	OutcomePruned
+	// OutcomeRedundant says that the request was canceled, because another source was further with the page.
+	OutcomeRedundant
 )
 
 // Result is the answer to one request.
@@ -71,6 +73,8 @@ type sourceState struct {
 	bytesPerSecond             uint64
 	// failureCount counts the failures since the source's last valid answer.
 	failureCount uint64
+	// isRedundant says that retryMillis waits for another source.
+	isRedundant bool
 }
 
 func (s *sourceState) getScore() uint64 {
@@ -173,7 +177,17 @@ func (s *Selector[Source]) rankSources() []Source {
 func (s *Selector[Source]) Record(nowMillis uint64, source Source, result Result) {
 	state, wasFastest := s.states[source], s.isFastest(source) || s.isUpstream(source)
 	state.isBusy = false
+	// The end of a long download ends the backoff of the sources that it made redundant.
+	if result.Outcome != OutcomeRedundant && nowMillis >= state.startMillis+uint64(comparisonDelay.Milliseconds()) {
+		for _, other := range s.states {
+			if other.isRedundant {
+				other.isRedundant, other.retryMillis = false, 0
+			}
+		}
+	}
 	switch result.Outcome {
+	case OutcomeRedundant:
+		state.isRedundant, state.retryMillis = true, nowMillis+redundantBackoffMillis
 	case OutcomeFull:
 		state.bytesPerSecond, state.failureCount = 1000*result.ByteCount/max(1, result.DurationMillis), 0
 		s.nextPollMillis, s.backlogEndMillis, s.prunedMillis = 0, nowMillis+backlogMillis, 0
@@ -211,6 +225,10 @@ func (s *Selector[Source]) Continue(nowMillis uint64, source Source) bool {
 func (s *Selector[Source]) isFastest(source Source) bool {
 	score := s.states[source].getScore()
 	return !slices.ContainsFunc(s.sources, func(other Source) bool { return s.states[other].getScore() > score })
+}
+
+func (s *Selector[Source]) hasFailed(source Source) bool {
+	return s.states[source] == nil || s.states[source].failureCount > 0
 }
 
 func (s *Selector[Source]) isUpstream(source Source) bool {

@@ -39,6 +39,10 @@ type Transfer struct {
 	CanSkip func() bool
 	// GetUpstream, if set, returns Selector.Upstream.
 	GetUpstream func() protocol.Endpoint
+	// OnVerified, if set, receives the size of each verified page.
+	OnVerified func(byteCount int)
+
+	downloads sync.Map // of *download to nil
 
 	mutex     sync.Mutex // guards the fields below
 	startTime time.Time
@@ -105,12 +109,13 @@ func (t *Transfer) selectAttempts(ctx context.Context, rotation int) (selected [
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.selector.Upstream = upstream
+	t.cancelRedundantDownloads()
 	for _, endpoint := range t.selector.Select(t.getMillis(), demand, slices.Concat(servers[first:], servers[:first]), peers) {
 		attempt, doublings := &Attempt{transfer: t, endpoint: endpoint}, min(t.failures[endpoint].timeoutCount, maxTimeoutDoublings)
 		attemptCtx, cancel := context.WithCancel(ctx)
 		attempt.cancel, attempt.Source = cancel, func(route string, request, response wire.Message) error {
 			defer func(start time.Time) { attempt.callDuration.Store(int64(time.Since(start))) }(time.Now())
-			return t.callWithTimeout(attemptCtx, getTimeout(route)<<doublings, endpoint, route, request, response)
+			return t.callSource(attemptCtx, getTimeout(route)<<doublings, endpoint, route, request, response)
 		}
 		selected = append(selected, attempt)
 	}
@@ -158,6 +163,9 @@ func (a *Attempt) Report(byteCount int, isFull bool) (mayContinue bool) {
 	if isFull {
 		result.Outcome = OutcomeFull
 	}
+	if t.OnVerified != nil {
+		t.OnVerified(byteCount)
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if history, found := t.failures[a.endpoint]; found && time.Duration(a.callDuration.Load()) < proofTimeout {
@@ -179,6 +187,8 @@ func (a *Attempt) finish(err error) {
 	t, result := a.transfer, Result{Outcome: OutcomeFailed}
 	if protocol.HasCode(err, protocol.CodePruned) {
 		result.Outcome = OutcomePruned
+	} else if errors.Is(err, errRedundant) {
+		result.Outcome = OutcomeRedundant
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -187,7 +197,7 @@ func (a *Attempt) finish(err error) {
 	if errors.Is(err, context.DeadlineExceeded) {
 		history.timeoutCount++
 	}
-	if time.Since(history.warningTime) > warningInterval {
+	if result.Outcome != OutcomeRedundant && time.Since(history.warningTime) > warningInterval {
 		history.warningTime = time.Now()
 		t.Logger.Warn("source is skipped", "data", t.Name, "url", a.endpoint.URL, "error", err)
 	}

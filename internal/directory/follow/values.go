@@ -20,7 +20,8 @@ const (
 // IsFetchingValues reports whether a server may still provide the values that are missing.
 func (f *Follower) IsFetchingValues() bool {
 	return (f.getJournalDemand() == DemandNone || !f.journal.HaveServersFailed() || f.canSkipJournal()) &&
-		(f.getListedValueDemand() == DemandNone || !f.listedValues.HaveServersFailed())
+		(f.getListedValueDemand() == DemandNone || !f.listedValues.HaveServersFailed()) &&
+		(f.getRepairDemand() == DemandNone || !f.repairs.HaveServersFailed())
 }
 
 // maintainValues does what the value store needs apart from downloads.
@@ -30,6 +31,7 @@ func (f *Follower) maintainValues(ctx context.Context) error {
 		if !f.auditor.GetProgress().NeedsValues {
 			return nil
 		}
+		f.updateArrivalCredit()
 		f.haveValuesLagged.Store(lag.addSample(f.store.Size(), f.values.GetStatus().Size))
 		// The entries that follow the journal were pruned before this node held values, or skipped by a listing.
 		if status, firstIndex := f.values.GetStatus(), f.store.GetStatus().FirstIndex; status.Size < firstIndex {

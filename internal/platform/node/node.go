@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -53,9 +54,9 @@ type Node struct {
 	notReadyReason   atomic.Pointer[string] // nil when ready
 	filter           TrafficFilter          // nil outside a devnet
 
-	mutex   sync.RWMutex
-	peers   map[protocol.PublicKey]*transport.Peer
-	clients []*transport.Client
+	mutex                sync.RWMutex
+	peers                map[protocol.PublicKey]*transport.Peer
+	clients, httpClients []*transport.Client
 }
 
 // ConfigError says that a node cannot start with its configuration. Every error of [Open] is one.
@@ -177,7 +178,7 @@ func (n *Node) Close() error {
 	for _, peer := range n.peers {
 		peer.Close()
 	}
-	for _, client := range n.clients {
+	for _, client := range slices.Concat(n.clients, n.httpClients) {
 		client.Close()
 	}
 	if n.lock == nil {

@@ -74,19 +74,28 @@ func (n *Node) SetPeers(configs []PeerConfig) error {
 // connecting. The client uses one stream, obeys devnet faults by
 // endpoint.PublicKey, and is shared by all callers; only [Node.Close] closes it.
 func (n *Node) Dial(endpoint protocol.Endpoint) (*transport.Client, error) {
+	return n.dial(&n.clients, endpoint, transport.ClientOptions{Stream: true, MaxConnections: 1})
+}
+
+// DialHTTP is Dial for large responses. Each call has its own connection, so it delays no other call.
+func (n *Node) DialHTTP(endpoint protocol.Endpoint) (*transport.Client, error) {
+	return n.dial(&n.httpClients, endpoint, transport.ClientOptions{MaxConnections: 4})
+}
+
+func (n *Node) dial(clients *[]*transport.Client, endpoint protocol.Endpoint, options transport.ClientOptions) (*transport.Client, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for _, client := range n.clients {
+	for _, client := range *clients {
 		if client.Endpoint() == endpoint {
 			return client, nil
 		}
 	}
-	options := transport.ClientOptions{Stream: true, MaxConnections: 1, Key: n.Key, Filter: n.newOutboundFilter(endpoint.PublicKey)}
+	options.Key, options.Filter = n.Key, n.newOutboundFilter(endpoint.PublicKey)
 	client, err := transport.NewClient(endpoint, options)
 	if err != nil {
 		return nil, err
 	}
-	n.clients = append(n.clients, client)
+	*clients = append(*clients, client)
 	return client, nil
 }
 

@@ -1,0 +1,56 @@
+package aggregator
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// sizedFileSystem reports a large disk with freeBytes.
+type sizedFileSystem struct {
+	vfs.FS
+	freeBytes atomic.Uint64
+}
+
+func (f *sizedFileSystem) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: f.freeBytes.Load(), TotalBytes: 1 << 40}, nil
+}
+
+func TestDiskReserveStopsGrowthAndKeepsSavedValuesAvailable(t *testing.T) {
+	t.Parallel()
+	c, disk := newCluster(t), new(sizedFileSystem)
+	disk.freeBytes.Store(maxReserveBytes)
+	c.configs[0].fileSystem = disk
+	c.startAggregators(0, 1, 2)
+	c.waitUntilSaved(c.server.writeKey("key", "second").Size)
+
+	disk.freeBytes.Store(maxReserveBytes - 1)
+	c.waitForReadiness(0, errDiskReserve.Error())
+	// A request that started before may still add entries, so the test waits for a later block.
+	height := c.getStatus(0).TipHeight
+	c.waitUntil("a final block", func() bool { return c.getStatus(0).FinalHeight > height })
+	view := c.server.writeKey("key", "third")
+	var page *protocol.EntriesResponse
+	c.server.editLog(func(*protocoltest.Log) { page = c.server.buildPage(0) })
+	var response protocol.CosignResponse
+	if c.requireNoError(c.callAggregator(0, protocol.RouteCosign, &protocol.CosignRequest{Page: page, MinimumSize: view.Size}, &response)); response.ReplayedSize >= view.Size {
+		t.Fatalf("the node stored %d entries in its reserve", response.ReplayedSize)
+	}
+	for route, request := range map[string]wire.Message{
+		protocol.RouteAttest: c.newAttestation(1, view), protocol.RouteView: &protocol.ViewQuery{Log: c.server.log.ID, View: view},
+	} {
+		if err := c.callAggregator(0, route, request, emptyMessage); !protocol.HasCode(err, protocol.CodeOverloaded) {
+			t.Errorf("%s has error %v; expected CodeOverloaded", route, err)
+		}
+	}
+	c.requireValue(0, "second")
+
+	disk.freeBytes.Store(maxReserveBytes)
+	c.waitUntilSaved(view.Size)
+	c.requireValue(0, "third")
+}
