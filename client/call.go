@@ -21,6 +21,8 @@ type sessionCall struct {
 	// avoidedURLs names the replicas to try last, and replica is the one that answered.
 	avoidedURLs []string
 	replica     *routing.Node
+	// startSequence is that of the configuration whose servers got the request.
+	startSequence uint64
 }
 
 func (c *Client) startCall(ctx context.Context, isWrite bool) (call sessionCall, err error) {
@@ -31,6 +33,7 @@ func (c *Client) startCall(ctx context.Context, isWrite bool) (call sessionCall,
 	call.client = c
 	call.log, err = c.admitOperation(ctx, func(now time.Duration) (err error) {
 		call.Call, err = c.session.StartCall(now, policy, isWrite)
+		call.startSequence = c.session.GetLog().GetSequence()
 		return err
 	})
 	return call, err
@@ -52,13 +55,22 @@ func (s *sessionCall) exchangeMessages(ctx context.Context, route, confirmedRout
 	s.replica, responseByteCount, err = answer.Replica, len(answer.Body), wire.Decode(answer.Body, response)
 	if transport.RecycleResponse(answer.Body); err != nil {
 		s.Reject(*checkpoint, err)
-		return responseByteCount, nil
+	} else {
+		verify(s.resolveCosigners(ctx, confirmed.Confirmation))
 	}
-	if confirmed.Confirmation != nil {
-		s.Log = s.log.resolveConfiguration(ctx, &s.client.affinity, s.Log, confirmed.Confirmation.ConfigurationSequence)
+	if !s.HasCheckpoint() { // A successor may answer at the same address, and that is no rejection.
+		s.client.network.checkStatusAfterFailure(ctx)
 	}
-	verify(confirmed.Confirmation)
 	return responseByteCount, nil
+}
+
+// resolveCosigners gives the call the status that says whether the signers of confirmation are in force. Without one, it returns nil.
+func (s *sessionCall) resolveCosigners(ctx context.Context, confirmation *protocol.Confirmation) *protocol.Confirmation {
+	if confirmation == nil || s.client.network.awaitRecentStatus(ctx) != nil {
+		return nil
+	}
+	s.Log = s.log.resolveConfiguration(ctx, &s.client.affinity, s.log.status.Load(), confirmation.ConfigurationSequence)
+	return confirmation
 }
 
 // finishCall gives the response to the core, waits for the outcome that the policy asks for, and makes the session durable.
@@ -85,6 +97,9 @@ func (s *sessionCall) finishCall(ctx context.Context, onValid, onFinished func()
 	}
 	if errors.Is(err, ErrRejected) {
 		c.affinity.Reject(s.replica)
+		if c.network.checkStatusAfterFailure(ctx); c.network.current.Load().status.Load().GetSequence() > s.startSequence {
+			return errReconfigured
+		}
 	}
 	if errors.Is(err, session.ErrLogReplaced) {
 		return errReconfigured

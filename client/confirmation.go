@@ -67,7 +67,10 @@ func (c *Client) fetchConfirmation(log *auditedLog, query *session.ConfirmationQ
 	if log.callRelay(c.network.ctx, protocol.ViewQueryDeadline, &c.affinity, protocol.RouteConfirmation, wire.Encode(&query.View), response) != nil {
 		return
 	}
-	query.Log = log.resolveConfiguration(c.network.ctx, &c.affinity, query.Log, response.Confirmation.ConfigurationSequence)
+	if c.network.awaitRecentStatus(c.network.ctx) != nil {
+		return
+	}
+	query.Log = log.resolveConfiguration(c.network.ctx, &c.affinity, log.status.Load(), response.Confirmation.ConfigurationSequence)
 	if view := query.View; query.VerifyResponse(response) {
 		log.confirmations.Store(view, response)
 		time.AfterFunc(sharedViewLifetime, func() { log.confirmations.Delete(view) })
@@ -79,6 +82,9 @@ func (c *Client) queryView(query *session.ViewQuery) {
 	start := time.Now()
 	answers := c.shareViewAnswers(query)
 	isOverloaded := time.Since(start) >= viewQueryTimeout && c.network.countReachable(query.Cosigners.Group) > query.GetFaultCount()
+	if len(answers) > 0 && c.network.awaitRecentStatus(c.network.ctx) != nil {
+		answers = nil
+	}
 	finished := *query // An attempt may outlast the query.
 	finished.IsOverloaded = isOverloaded
 	c.updateSession(func(now time.Duration) { c.session.FinishViewQuery(now, &finished, answers) })

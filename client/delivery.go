@@ -33,8 +33,8 @@ type delivery struct {
 	client  *Client
 	log     *auditedLog
 	encoded []byte
-	// sequence is that of the latest configuration that the Delivery knows.
-	sequence uint64
+	// status is what the Delivery knows of its log.
+	status *session.LogStatus
 }
 
 func newDelivery(c *Client, started *session.Delivery) *delivery {
@@ -79,12 +79,15 @@ func (d *delivery) run(ctx context.Context) (err error) {
 }
 
 func (d *delivery) updateLog() {
-	status := d.log.status.Load()
-	d.SetLog(status)
-	d.sequence = status.GetSequence()
+	d.status = d.log.status.Load()
+	d.SetLog(d.status)
 }
 
-func (d *delivery) isOutdated() bool { return d.log.status.Load().GetSequence() > d.sequence }
+// isOutdated reports whether the log has a later configuration, or a later one in force, than the Delivery knows.
+func (d *delivery) isOutdated() bool {
+	latest := d.log.status.Load()
+	return latest.GetSequence() > d.status.GetSequence() || latest.FindConfiguration(latest.Epoch).Sequence > d.status.FindConfiguration(d.status.Epoch).Sequence
+}
 
 // collectAcknowledgments returns nil if 2f+1 aggregators cover the attestation.
 func (d *delivery) collectAcknowledgments(ctx context.Context) error {
@@ -92,22 +95,25 @@ func (d *delivery) collectAcknowledgments(ctx context.Context) error {
 	timeout := limitTimeout(ctx, min(session.RelayTimeout, time.Duration(ledger.WindowBlocks)*ledger.BlockInterval()/4), 1.0/3)
 	relayCtx, cancel := context.WithTimeout(ctx, limitTimeout(ctx, d.log.network.extendRelayTimeout(timeout), 1.0/2))
 	defer cancel()
+	d.log.network.prefetchStatus()
 	var relayed protocol.RelayedAcknowledgments
 	if d.log.callRelay(relayCtx, timeout, &d.client.affinity, protocol.RouteRelayAttest, d.encoded, &relayed) == nil {
 		for _, next := range relayed.Acknowledgments {
 			d.log.resolveConfiguration(relayCtx, &d.client.affinity, d.log.status.Load(), next.Acknowledgment.ConfigurationSequence)
 		}
-		if d.isOutdated() {
-			d.updateLog()
-		}
-		d.ReceiveRelayed(&relayed)
+		d.receiveRelayed(ctx, &relayed)
 	}
 	if relayed := new(protocol.RelayedAcknowledgments); !d.IsCovered &&
 		d.log.network.callAggregatorRelay(ctx, timeout, d.GetGroup(), d.client.affinity.Seed, protocol.RouteRelayAttest, d.encoded, relayed) == nil {
-		d.ReceiveRelayed(relayed)
+		d.receiveRelayed(ctx, relayed)
 	}
 	for !d.IsCovered {
 		acknowledgments, err := d.collectFromGroup(ctx)
+		if len(acknowledgments) > 0 {
+			if err := d.log.network.awaitRecentStatus(ctx); err != nil {
+				return fmt.Errorf("the validators have not shown which aggregators are in force: %w", err)
+			}
+		}
 		if d.isOutdated() {
 			d.updateLog()
 		} else if hasNextGroup := d.ReceiveAcknowledgments(acknowledgments); !hasNextGroup && !d.IsCovered {
@@ -118,6 +124,13 @@ func (d *delivery) collectAcknowledgments(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (d *delivery) receiveRelayed(ctx context.Context, relayed *protocol.RelayedAcknowledgments) {
+	if d.log.network.awaitRecentStatus(ctx) == nil {
+		d.updateLog()
+		d.ReceiveRelayed(relayed)
+	}
 }
 
 func (d *delivery) collectFromGroup(ctx context.Context) ([]Acknowledgment, error) {

@@ -26,7 +26,7 @@ type fetchResult[T any] struct {
 func (s *sharedFetch[T]) start(maxAge time.Duration, fetch func() (T, error)) *fetchResult[T] {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.latest != nil && (s.latest.finishedAt.IsZero() || time.Since(s.latest.finishedAt) < maxAge) {
+	if s.latest != nil && (s.latest.finishedAt.IsZero() || getAge(s.latest.finishedAt) < maxAge) {
 		return s.latest
 	}
 	result := &fetchResult[T]{done: make(chan struct{})}
@@ -39,6 +39,13 @@ func (s *sharedFetch[T]) start(maxAge time.Duration, fetch func() (T, error)) *f
 		close(result.done)
 	}()
 	return result
+}
+
+// discardResult makes the next start fetch again.
+func (s *sharedFetch[T]) discardResult() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.latest = nil
 }
 
 func (r *fetchResult[T]) wait(ctx context.Context) (zero T, err error) {

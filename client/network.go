@@ -53,6 +53,10 @@ type Network struct {
 	stickyStatusSample        sharedFetch[struct{}]
 	validatorSeed             rotatingSeed
 
+	statusValidity              atomic.Pointer[statusValidity]
+	statusRenewal, failureCheck sharedFetch[struct{}]
+	failureChecks               *rate.Limiter
+
 	nodesMutex sync.Mutex
 	nodes      map[nodeKey]*routing.Node
 
@@ -96,6 +100,9 @@ type nodeSet struct {
 	edgeRefreshTime atomic.Int64
 	// groups is indexed by configuration, then by group.
 	groups [][][]*routing.Node
+	// lifetime ends, by markReplaced, when the log has a later node set or a successor.
+	lifetime     context.Context
+	markReplaced context.CancelFunc
 }
 
 func (r *nodeSet) getSequence() uint64 { return r.configurations[len(r.configurations)-1].Sequence }
@@ -148,6 +155,8 @@ func newValidatedNetwork(genesis *protocol.Genesis, ledgerID protocol.Hash, opti
 		directPosts: rate.NewLimiter(rate.Every(genesis.Ledger.BlockInterval()/directPostsPerBlock), directPostBurst),
 		nodes:       map[nodeKey]*routing.Node{}, logs: map[protocol.Hash]*auditedLog{},
 	}
+	n.statusValidity.Store(new(statusValidity))
+	n.failureChecks = rate.NewLimiter(rate.Every(genesis.Ledger.EpochDuration()/failureCheckDivisor), failureCheckBurst)
 	n.aggregatorDatagrams, n.validatorDatagrams = n.newDatagramOptions(datagram.AggregatorRoutes), n.newDatagramOptions(datagram.ValidatorRoutes)
 	if options.RoundTrip > 0 {
 		n.roundTrip.AddSample(options.RoundTrip)
@@ -237,6 +246,7 @@ func (n *Network) newNodeSet(log *auditedLog, configurations []protocol.LogConfi
 		return nil, err
 	}
 	result := &nodeSet{configurations: configurations, servers: servers, groups: make([][][]*routing.Node, len(configurations))}
+	result.lifetime, result.markReplaced = context.WithCancel(context.Background())
 	result.provider.Store(&provider{Balancer: log.newBalancer(result, nil, servers)})
 	result.edgeRefreshTime.Store(int64(routing.ReadUptime() + edgeRetryInterval))
 	for index, configuration := range configurations {
@@ -266,6 +276,9 @@ func (n *Network) adoptStatus(facts session.LogFacts, configurations []protocol.
 		if err != nil {
 			return nil, err
 		}
+		if known != nil {
+			defer known.markReplaced()
+		}
 		if known != nil && n.usesEdges(next) {
 			previous := known.provider.Load()
 			_ = log.setEdges(next, previous.edgesDigest, previous.endpoints) // without the edges, calls go to the servers
@@ -274,8 +287,11 @@ func (n *Network) adoptStatus(facts session.LogFacts, configurations []protocol.
 	}
 	n.logs[status.ID] = log
 	log.mergeStatus(facts, configurations)
-	if current := n.current.Load(); current == nil || log.Generation > current.Generation {
+	if current := n.current.Load(); current == nil {
 		n.current.Store(log)
+	} else if log.Generation > current.Generation {
+		n.current.Store(log)
+		current.nodeSet.Load().markReplaced()
 	}
 	return log, nil
 }

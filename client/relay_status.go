@@ -26,6 +26,8 @@ func (l *auditedLog) resolveConfiguration(ctx context.Context, affinity *routing
 			}
 			if facts, isAccepted := l.status.Load().AcceptRelayed(&proof.Status); isAccepted {
 				_, err = n.adoptStatus(facts, proof.Status.Configurations)
+			} else if proof.Status.LatestConfiguration().Sequence > n.current.Load().status.Load().GetSequence() {
+				n.statusCheck.discardResult() // It is proven to be outdated.
 			}
 			return struct{}{}, err
 		}).wait(ctx)

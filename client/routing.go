@@ -47,7 +47,14 @@ func (c *Client) callServer(ctx context.Context, log *auditedLog, request routin
 	} else {
 		balancer, request.Affinity = log.newBalancer(nodes, nil, []*routing.Node{server}), new(routing.Affinity)
 	}
-	return balancer.Call(ctx, request)
+	c.network.prefetchStatus()
+	response, err := balancer.Call(ctx, request)
+	if err != nil && !errors.Is(err, errReconfigured) && !errors.Is(err, context.Canceled) {
+		if c.network.checkStatusAfterFailure(ctx); nodes.lifetime.Err() != nil && ctx.Err() == nil {
+			err = errReconfigured
+		}
+	}
+	return response, err
 }
 
 // newBalancer returns a balancer whose calls end when nodes is no longer the directory's node set.
@@ -55,7 +62,8 @@ func (l *auditedLog) newBalancer(nodes *nodeSet, edges, servers []*routing.Node)
 	return routing.NewBalancer(slices.Concat(edges, servers), routing.BalancerOptions{
 		EdgeCount: len(edges),
 		RoundTrip: &l.network.roundTrip,
-		OnOutage:  func() { l.network.startStatusSample() },
+		OnOutage:  func() { go l.network.checkStatusAfterFailure(l.network.ctx) },
+		Replaced:  nodes.lifetime.Done(),
 		CheckConfiguration: func() error {
 			if l.network.current.Load() != l || l.nodeSet.Load() != nodes {
 				return errReconfigured

@@ -136,7 +136,10 @@ func (c *Client) admitOperation(ctx context.Context, check func(now time.Duratio
 	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
 	defer cancel()
 	for {
-		_, _ = c.network.startStatusSample().wait(ctx) // if the validators do not answer, the refusal stands
+		// The frequent sample finds a successor soon. The check keeps one validator from hiding it.
+		sample := c.network.startStatusSample()
+		c.network.checkStatusAfterFailure(ctx)
+		_, _ = sample.wait(ctx) // if the validators do not answer, the refusal stands
 		c.updateSession(runCheck)
 		if !errors.Is(err, ErrRetired) || wait.Sleep(ctx, refreshIntervalBlocks*c.network.genesis.Ledger.BlockInterval()) != nil {
 			return log, err

@@ -65,11 +65,15 @@ func (n *Network) startStickyStatusSample() *fetchResult[struct{}] {
 // startStatusFetch asks validatorCount validators for the final status of the directory's latest log, and adopts the latest that one proves.
 func (n *Network) startStatusFetch(fetch *sharedFetch[struct{}], validatorCount int, seed uint32) *fetchResult[struct{}] {
 	return fetch.start(refreshIntervalBlocks*n.genesis.Ledger.BlockInterval(), func() (struct{}, error) {
+		startedAt := time.Now()
 		statuses, err := n.fetchStatuses(validatorCount, seed)
 		if len(statuses) > 0 {
 			latest, isChecked := slices.MaxFunc(statuses, (*protocol.LogStatus).Compare), len(statuses) >= n.genesis.GetValidatorWitnessCount()
 			if _, err := n.adoptStatus(session.NewLogFacts(latest, isChecked), latest.Configurations); err != nil {
 				return struct{}{}, err
+			}
+			if isChecked {
+				n.statusValidity.Store(&statusValidity{startedAt, n.genesis.Ledger.EpochDuration() / renewalDivisor})
 			}
 		}
 		if err != nil {

@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"net"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -11,6 +13,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 var confirmationPolicies = []string{"require", "wait", "background"}
@@ -50,14 +53,20 @@ func TestReadsContinueUnconfirmedWithTwoAggregatorsDown(t *testing.T) {
 	d.expectContains(message, "the view is not confirmed")
 }
 
-// countSessionConnections returns the number of connections of a session of 10 confirmed reads, or 0 if the session fails.
+func isValidatorAddress(genesis *protocol.Genesis, address string) bool {
+	return slices.ContainsFunc(genesis.Validators, func(validator protocol.Endpoint) bool { return strings.HasSuffix(validator.URL, "//"+address) })
+}
+
+// countSessionConnections returns the number of connections, besides those of the status check, of a session of 10 confirmed reads, or 0 if the session fails.
 func countSessionConnections(d *testDirectory) int64 {
 	ctx := d.Context()
 	genesis, err := loadGenesis(d.getPath("client.yaml"), "")
 	testutil.RequireNoError(d.T, err)
 	var connectionCount atomic.Int64
 	network, err := client.NewNetwork(genesis, client.NetworkOptions{Dial: func(ctx context.Context, address string) (net.Conn, error) {
-		connectionCount.Add(1)
+		if !isValidatorAddress(genesis, address) {
+			connectionCount.Add(1)
+		}
 		return new(net.Dialer).DialContext(ctx, "tcp", address)
 	}})
 	testutil.RequireNoError(d.T, err)

@@ -258,6 +258,9 @@ func (c *edgeCluster) checkRoundTrips() {
 	testutil.WaitUntil(c, commandTimeout, "a returning session takes 3 round trips to its first value and 1 to close", func() bool {
 		var roundTripCount atomic.Int64
 		session := c.openClient(client.NetworkOptions{Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			if isValidatorAddress(c.Genesis, address) { // The status check runs in parallel.
+				return transport.DialTCP(ctx, address)
+			}
 			roundTripCount.Add(1)
 			conn, err := transport.DialTCP(ctx, address)
 			return flightCountingConn{conn, new(atomic.Bool), &roundTripCount}, err

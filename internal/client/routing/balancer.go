@@ -24,7 +24,7 @@ const (
 	slowLatencyFactor = 2
 )
 
-// BalancerOptions connects a Balancer to its owner. Every field but the first two is required.
+// BalancerOptions connects a Balancer to its owner. RoundTrip and the functions are required.
 type BalancerOptions struct {
 	// EdgeCount says how many of the first servers are edges.
 	EdgeCount int
@@ -33,6 +33,8 @@ type BalancerOptions struct {
 	RoundTrip         *RoundTrip
 	// CheckConfiguration runs before each attempt. Its error, once the servers are replaced, ends the call.
 	CheckConfiguration func() error
+	// Replaced is closed once CheckConfiguration fails. It ends the calls that silent servers hold.
+	Replaced <-chan struct{}
 	// OnOutage is called when no server has answered a call for a while. It must not block.
 	OnOutage func()
 }

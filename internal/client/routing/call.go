@@ -107,7 +107,7 @@ func (r *runningCall[T]) runAttempts(ctx context.Context) ([]T, error) {
 		if next.err != nil {
 			return r.results, next.err
 		}
-		if next.target != nil {
+		if next.target != nil || r.schedule.targets[0].isLate {
 			failoverAt = min(failoverAt, now)
 		}
 		hedgeSlots := r.replicas.getRequiredHedgeSlots(next)
@@ -121,6 +121,8 @@ func (r *runningCall[T]) runAttempts(ctx context.Context) ([]T, error) {
 		select {
 		case <-ctx.Done():
 		case <-timer.C:
+		case <-r.replicas.getReplacedChannel():
+			return r.results, r.replicas.balancer.options.CheckConfiguration()
 		case hedgeSlots <- struct{}{}:
 			r.replicas.hasHedgeSlot = true
 		case finished := <-r.outcomes:

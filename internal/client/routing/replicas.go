@@ -195,6 +195,14 @@ func (c *replicaCall) watchOutage(failoverAt, now time.Duration) (wakeAt time.Du
 	return never
 }
 
+// getReplacedChannel returns BalancerOptions.Replaced. c may be nil.
+func (c *replicaCall) getReplacedChannel() <-chan struct{} {
+	if c == nil {
+		return nil
+	}
+	return c.balancer.options.Replaced
+}
+
 // getRequiredHedgeSlots returns the semaphore that must admit next, or nil if it may start now. c may be nil.
 func (c *replicaCall) getRequiredHedgeSlots(next plan) chan<- struct{} {
 	if c == nil || c.hasHedgeSlot || next.target == nil || !next.isHedge {

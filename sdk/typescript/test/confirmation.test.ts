@@ -98,8 +98,8 @@ test("a returning session is confirmed and covered through one server, with a ne
   assert.equal((await client.get("demo/key")).confirmed, true);
   assert.deepEqual(await store.listKeys("receipt/"), []);
   await client.close();
-  assert.deepEqual([...new Set(routes)], ["confirmed-read", "relay/attest"]);
-  assert.ok([...origins].every((origin) => genesis.log.servers.some(({ url }) => url === origin)));
+  assert.deepEqual([...new Set(routes)], ["log-status", "confirmed-read", "relay/attest"]);
+  assert.ok([...origins].every((origin) => [...genesis.log.servers, ...genesis.validators].some(({ url }) => url === origin)));
 });
 
 test("under background, only the first read of a session waits, and the provider confirms the others afterwards", async (context) => {
@@ -193,6 +193,37 @@ test("the aggregators of the genesis file confirm nothing once the status shows 
   }
 });
 
+test("replaced aggregators neither confirm nor cover for a returning client", async (context) => {
+  const replacements = [0, 1, 2, 3].map((index) => ({ url: `http://aggregator-${index}.test`, publicKey: String(index).repeat(64) }));
+  const configurations = [{ ...genesis.log, sequence: 1, firstEpoch: 2, aggregatorGroups: [replacements] }];
+  const forwardToOldGroup: Handlers[string] = ({ url }, forward) => (url.includes(".test/") ? failRequest() : forward());
+  const handlers = {
+    "log-status": () => sleep(300).then(proveStatus({ configurations })),
+    view: forwardToOldGroup,
+    attest: forwardToOldGroup,
+  };
+  const openReturningClient = async (provider: Handlers) => {
+    const store = new MemoryStore();
+    const { client } = await openWithHandlers(context, { "relay/attest": failRequest, attest: failRequest }, { store });
+    await client.get("demo/key");
+    return (await openWithHandlers(context, { ...provider, ...handlers }, { store, confirmation: "require" })).client;
+  };
+  await Promise.all(
+    [{}, { ...WITHHOLDING_PROVIDER, "relay/attest": failRequest }].map(async (provider) => {
+      await assert.rejects((await openReturningClient(provider)).get("demo/key"), { reason: "unconfirmed" });
+      await assert.rejects((await openReturningClient(provider)).attest({ signal: AbortSignal.timeout(2000) }), { code: "not_covered" });
+    }),
+  );
+});
+
+test("a provider that fails every call cannot flood the validators", async (context) => {
+  const ledger = { ...devnet.genesis.ledger, blockIntervalMs: 1, epochBlocks: 3_600_000 };
+  const handlers = { "confirmed-read": () => sleep(10).then(() => Uint8Array.of(0)) };
+  const { client, routes } = await openWithHandlers(context, handlers, { genesis: { ...genesis, ledger } });
+  for (let count = 0; count < 20; count++) await assert.rejects(client.get("demo/key"), { code: "rejected" });
+  assert.ok(routes.filter((route) => route === "log-status").length <= 2 * genesis.validators.length);
+});
+
 test("the provider relays a configuration only if it keeps a quorum of the aggregators that the validators have shown", async () => {
   const group = getElement(genesis.log.aggregatorGroups, 0);
   const replaceMembers = (replacedCount: number) =>
@@ -242,7 +273,10 @@ test("a confirmation that names an unknown configuration makes the client ask th
       await forward({ url: url.replace("confirmed-", "") }),
       encode(optional(Confirmation), { configurationSequence: 1, cosignatures: [], hashes: [] }),
     );
-  const { client, routes } = await openWithHandlers(context, { "confirmed-read": nameNextConfiguration }, { store });
+  const handlers: Handlers = {};
+  const { client, routes } = await openWithHandlers(context, handlers, { store });
+  await client.get("demo/key"); // The first call also asks the validators.
+  [handlers["confirmed-read"], routes.length] = [nameNextConfiguration, 0];
   assert.equal((await client.get("demo/key")).confirmed, true);
   assert.deepEqual(routes.filter((route) => route === "log-status" || route === "view").slice(0, 2), ["log-status", "view"]);
 });
@@ -373,6 +407,10 @@ test("a retired log returns nothing, and a waiting call goes on with its success
     { genesis: devnet.genesis, signer: await loadSigner(devnet, "owner") },
   );
   for (const value of ["1", "2"]) await publisher.put("unsaved", value);
+  const offlineStore = new MemoryStore();
+  const { client: offlineClient } = await openWithHandlers(context, {}, { store: offlineStore });
+  await offlineClient.get("demo/key");
+  await offlineClient.close();
   await devnet.reconfigure("move");
   await devnet.reconfigure("retire");
   const store = await waitUntil("the final retirement", async () => {
@@ -386,6 +424,10 @@ test("a retired log returns nothing, and a waiting call goes on with its success
   const reading = (await openTestClient(context, devnet, { store })).get("demo/key", { signal: context.signal });
   await devnet.reconfigure("successor");
   assert.equal((await reading).version, 0);
+  const answerGarbageAtOldUrls: Handlers[string] = ({ url }, forward) =>
+    genesis.log.servers.some((server) => url.startsWith(`${server.url}/v1/`)) ? Promise.resolve(Uint8Array.of(0)) : forward();
+  const returning = await openWithHandlers(context, { "confirmed-read": answerGarbageAtOldUrls }, { store: offlineStore });
+  assert.equal((await returning.client.get("demo/key")).version, 0, "the first call of a client that was offline");
   assert.equal((await publisher.get("unsaved", { signal: context.signal })).confirmed, false);
   assert.equal(
     (await publisher.delete("unsaved", { signal: context.signal })).version,

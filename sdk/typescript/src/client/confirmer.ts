@@ -1,11 +1,11 @@
 import { Condition } from "../concurrency/condition.js";
-import { runDetached, type Scope } from "../concurrency/scope.js";
+import { runDetached } from "../concurrency/scope.js";
 import { shareCall } from "../concurrency/shared-call.js";
 import { hasCode, type TallyrodError } from "../errors.js";
 import { MAX_UPLOADED_RECEIPTS } from "../protocol/attestation.js";
 import { BoundedMap } from "../protocol/bounded-map.js";
 import type { Hex } from "../protocol/bytes.js";
-import { describeError, isFulfilled } from "../protocol/check.js";
+import { describeError } from "../protocol/check.js";
 import type { Checkpoint } from "../protocol/log.js";
 import { isSameHead, type TreeHead } from "../protocol/merkle.js";
 import { MAX_VIEWS } from "../protocol/receipt.js";
@@ -58,25 +58,12 @@ export class Confirmer {
   readonly #confirmedSizes = new BoundedMap<Hex, number>(4 * MAX_VIEWS);
   #nextQueryAt = 0;
   #timer: ReturnType<typeof setTimeout> | undefined;
-  #firstStatusCheck: Promise<unknown> | undefined;
   readonly #reuseStatus: () => Promise<void>;
 
   constructor(private readonly context: Context) {
     const { network } = context;
     this.#reuseStatus = shareCall(network.checkStatus, network.epochMs * STATUS_REUSE_FRACTION);
     network.scope.signal.addEventListener("abort", () => clearTimeout(this.#timer));
-  }
-
-  /** Starts a status check if the client knows only the genesis file, which may name aggregators that were replaced long ago. */
-  checkGenesisStatus(): void {
-    if (this.context.network.isStatusChecked) return;
-    const statusCheck = isFulfilled(this.#reuseStatus());
-    this.#firstStatusCheck ??= statusCheck;
-  }
-
-  /** Waits for the first such check, but for none that repeats it. */
-  async waitForFirstStatus(scope: Scope): Promise<void> {
-    if (this.#firstStatusCheck) await scope.wait(this.#firstStatusCheck);
   }
 
   /** Returns this client's views of the current log that have no confirmation. */
@@ -173,7 +160,7 @@ export class Confirmer {
       view.receipts.map(({ observation }) => observation),
       view.isRequired,
     );
-    await this.waitForFirstStatus(network.scope);
+    if (summary.isAdopted || summary.isConfirmed) await network.waitForRecentStatus(network.scope);
     if (!network.findTrustedConfiguration(cosigners.sequence)) {
       if (!summary.hasEvidence) return this.#askAggregators(view);
       summary.isConfirmed = summary.isConflicting = false;

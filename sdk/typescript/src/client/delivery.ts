@@ -61,6 +61,7 @@ export class Delivery {
   async run(): Promise<AttestationResult> {
     const { client, operations, rejectedCount } = this.#attestation;
     const result = { hash: hashAttestation(this.#attestation), publicKey: client, operationCount: operations.size, rejectedCount };
+    this.context.network.prefetchStatus();
     try {
       this.acknowledgments =
         (await this.#collectFromRelay().catch(() => undefined)) ?? (await retryIfReconfigured(() => this.#collectFromConfigurations()));
@@ -77,12 +78,14 @@ export class Delivery {
   async #collectFromRelay(): Promise<Acknowledgment[] | undefined> {
     const { network } = this.context;
     const { id, ledger } = network.genesis;
-    const [configuration, successor] = network.listConfigurations(this.#attestation.log);
-    if (!configuration || this.#attestation.log !== network.log.id) return undefined;
-    const group = selectGroup(configuration, this.#attestation.client);
+    if (this.#attestation.log !== network.log.id) return undefined;
     const timeoutMs = Math.min(RELAY_TIMEOUT_MS, (ledger.windowBlocks * ledger.blockIntervalMs) / 4);
-    const knownSequence = network.configuration.sequence;
     const response = await network.callRelay(this.scope, "/v1/relay/attest", encode(Attestation, this.#attestation), timeoutMs);
+    await network.waitForRecentStatus(this.scope);
+    const [configuration, successor] = network.listConfigurations(this.#attestation.log);
+    if (!configuration) return undefined;
+    const group = selectGroup(configuration, this.#attestation.client);
+    const knownSequence = network.configuration.sequence;
     const valid = new Map<Endpoint, Acknowledgment>();
     for (const { member, acknowledgment } of decode(RelayedAcknowledgments, response)) {
       const aggregator = group[member];
@@ -106,6 +109,8 @@ export class Delivery {
       try {
         const group = selectGroup(configuration, this.#attestation.client);
         const acknowledgments = await this.#collectFromGroup(group, getElement(configurations, -1).sequence);
+        await network.waitForRecentStatus(this.scope);
+        if (network.listConfigurations(this.#attestation.log)[0] !== configurations[0]) throw RECONFIGURED;
         if (!successor || getElement(acknowledgments, -1).epoch < successor.firstEpoch) return acknowledgments;
       } catch (error) {
         // Replaced aggregators may also refuse at once.

@@ -124,7 +124,7 @@ export class Exchanger {
     const { confirmer, enforcer } = this;
     const { network } = this.context;
     const session = await this.loadSession(call.scope);
-    const { log } = network;
+    const { log, configuration } = network;
     if (log.id !== session.log) throw RECONFIGURED;
     const views = session.views.slice(-MAX_VIEWS);
     const exchange = prepare(views);
@@ -142,6 +142,8 @@ export class Exchanger {
     } catch (error) {
       network.nodes.rejectServer(server);
       await call.scope.wait(this.#recordRejection(log, encoded, decoded, decoded ? exchange.observe(decoded) : []));
+      await isFulfilled(call.scope.wait(network.checkStatusAfterFailure()));
+      if (network.configuration !== configuration) throw RECONFIGURED;
       throw new TallyrodError("rejected", `response was rejected: ${describeError(error)}`, { cause: error });
     }
     this.#edgeFinder.recordResponse(server);
@@ -187,14 +189,12 @@ export class Exchanger {
     return outcome;
   }
 
-  /** The first status check may replace the configuration under which `confirmation` is valid. */
+  /** The status check may replace the configuration under which `confirmation` is valid. */
   async #isConfirmed(call: Call, frontier: Frontier, confirmation: Confirmation | undefined): Promise<boolean> {
     const { network } = this.context;
-    const wasStatusChecked = network.isStatusChecked;
-    if (confirmation) await network.resolveConfiguration(call.scope, confirmation.configurationSequence);
-    if (!confirmation || !(await network.isConfirmed(frontier, confirmation))) return false;
-    if (wasStatusChecked) return true;
-    await this.confirmer.waitForFirstStatus(call.scope);
+    if (!confirmation) return false;
+    await network.waitForRecentStatus(call.scope);
+    await network.resolveConfiguration(call.scope, confirmation.configurationSequence);
     return network.isConfirmed(frontier, confirmation);
   }
 
@@ -204,7 +204,7 @@ export class Exchanger {
       network.watchConfigurations(scope, network.nodes.roundTrip.extendTimeout(SERVER_OUTAGE_MS));
       return network.nodes.callServer(scope, network.provider, request).catch(async (error: unknown) => {
         // Replaced servers may refuse at once.
-        if (!scope.signal.aborted) await isFulfilled(scope.wait(network.checkStatus()));
+        if (!scope.signal.aborted) await isFulfilled(scope.wait(network.checkStatusAfterFailure()));
         throw scope.signal.reason === RECONFIGURED ? RECONFIGURED : error;
       });
     });
@@ -214,6 +214,8 @@ export class Exchanger {
   async #recordRejection(log: Log, encoded: Uint8Array, receipt: Receipt | undefined, observations: Observation[]): Promise<void> {
     const stated = tryCall(() => Checkpoint.read(new Reader(encoded)));
     const checkpoint = stated && (await isFulfilled(log.verifyCheckpoint(stated))) ? stated : undefined;
+    // A successor may answer at the same address, and that is no rejection.
+    if (!checkpoint) await this.context.network.checkStatusAfterFailure();
     const proven = receipt && tryCall(() => new ProvenRanges(receipt.proof, receipt.checkpoint));
     const isValid = await Promise.all(observations.map((observation) => isFulfilled(verifyObservation(log, observation))));
     const validObservations = observations.filter((_, index) => isValid[index]);

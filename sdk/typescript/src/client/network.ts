@@ -26,6 +26,11 @@ const MIN_UPLOAD_BACKOFF_MS = 50;
 /** The contract keeps 4 logs with 4 configurations each. */
 const MAX_CONFIGURATIONS = 16;
 const REFRESH_INTERVAL_BLOCKS = 2;
+// A client in use repeats its status check after these fractions of an epoch, so that no call waits for it.
+const RENEWAL_FRACTION = 1 / 2;
+const FAILED_RENEWAL_FRACTION = 1 / 8;
+/** The provider's failures cause one status check in this fraction of an epoch. */
+const FAILURE_CHECK_FRACTION = 1 / 4;
 const NO_PROGRESS: Progress = {
   saved: { size: 0, root: ZERO_HASH },
   consistentSize: 0,
@@ -83,11 +88,16 @@ export class Network {
   #retiredLog = ZERO_HASH;
   /** The latest configuration whose aggregators the validators have shown to this client. Those of a later one may come from the provider. */
   #checkedSequence = 0;
+  /** The time of the latest status check on the wall clock, which advances while a device sleeps. */
+  #statusCheckedAt = -Infinity;
+  #renewalFraction = 0;
   readonly #relayStatus: () => Promise<void>;
   /** Reads the final contract state and adopts its configurations and progress. Calls within two blocks share one result. */
   readonly refreshState: () => Promise<FinalState>;
   /** Is {@link refreshState} for the small status of the latest log. It fails with `invalid` if the validators have another genesis file. */
   readonly checkStatus: () => Promise<void>;
+  /** Is {@link checkStatus} after nodes have failed a call. It never fails, and its rate is lower because the provider can fail every call. */
+  readonly checkStatusAfterFailure: () => Promise<unknown>;
 
   constructor(
     readonly genesis: Genesis,
@@ -100,6 +110,7 @@ export class Network {
     const lifetimeMs = REFRESH_INTERVAL_BLOCKS * genesis.ledger.blockIntervalMs;
     this.refreshState = shareCall(() => this.#fetchState(), lifetimeMs);
     this.checkStatus = shareCall(() => this.#fetchStatus(), lifetimeMs);
+    this.checkStatusAfterFailure = shareCall(() => isFulfilled(this.checkStatus()), this.epochMs * FAILURE_CHECK_FRACTION);
     this.#relayStatus = shareCall(() => this.#fetchRelayedStatus(), genesis.ledger.blockIntervalMs);
   }
 
@@ -175,6 +186,27 @@ export class Network {
     this.#restartCalls();
   }
 
+  /** Starts the check that {@link waitForRecentStatus} would wait for, in parallel with the caller's request. */
+  prefetchStatus(): void {
+    if (this.#statusAgeEpochs >= 1) runDetached(this.checkStatus());
+  }
+
+  /**
+   * Returns once the validators have been asked within the last epoch, which is shorter than a hand-over: replaced aggregators may all be faulty.
+   * A check that fails counts, because calls must go on through an outage of the ledger. The caller has just received a response, so it is not offline.
+   */
+  async waitForRecentStatus(scope: Scope): Promise<void> {
+    if (this.#statusAgeEpochs < this.#renewalFraction) return;
+    const renewal = this.checkStatus().catch(() => {
+      [this.#statusCheckedAt, this.#renewalFraction] = [Date.now(), FAILED_RENEWAL_FRACTION];
+    });
+    if (this.#statusAgeEpochs >= 1) await scope.wait(renewal);
+  }
+
+  get #statusAgeEpochs(): number {
+    return Math.abs(Date.now() - this.#statusCheckedAt) / this.epochMs;
+  }
+
   /** Asks the provider for the configuration with `sequence` if that is unknown. After a failure, the caller's next steps reach the validators. */
   async resolveConfiguration(scope: Scope, sequence: number): Promise<void> {
     if (sequence > this.configuration.sequence) await isFulfilled(scope.wait(this.#relayStatus()));
@@ -185,7 +217,7 @@ export class Network {
     const pollLedger = async () => {
       for (; ; delayMs *= 1.5) {
         await scope.sleep(delayMs);
-        await isFulfilled(this.checkStatus());
+        await this.checkStatusAfterFailure();
       }
     };
     this.#watchers.add(scope);
@@ -296,6 +328,7 @@ export class Network {
 
   /** Adopts each proven status at once, but fails unless enough validators answer, because faulty ones could all show an old one. */
   async #fetchStatus(): Promise<void> {
+    const startedAt = Date.now();
     let mismatch: Error | undefined;
     const parse = async (response: Uint8Array) => {
       try {
@@ -314,6 +347,7 @@ export class Network {
     ).catch((error: unknown) => {
       throw mismatch && !this.#status && !this.isStatusChecked ? new TallyrodError("invalid", mismatch.message) : error;
     });
+    [this.#statusCheckedAt, this.#renewalFraction] = [startedAt, RENEWAL_FRACTION];
     this.#checkedLog = this.log.id;
     this.#checkedSequence = Math.max(this.#checkedSequence, ...sequences);
   }

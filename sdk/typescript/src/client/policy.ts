@@ -52,7 +52,7 @@ export class PolicyEnforcer {
 
   /** Starts a request. It returns the function to call when the steps for its response end. */
   startRequest(hasNonce: boolean): (error?: TallyrodError) => void {
-    this.confirmer.checkGenesisStatus();
+    this.context.network.prefetchStatus();
     const establishedAt = this.#establishedAt;
     return (error) => {
       if (error) return this.endSession();

@@ -1,0 +1,127 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// runSession leaves the state of one confirmed session in options.Store.
+func (f *fixture) runSession(options client.Options) {
+	c := f.newClient(options)
+	f.get(c, "alice/key")
+	expectError(f.t, c.Close(f.ctx), nil)
+	f.restartProcess()
+}
+
+func delayCall(_ context.Context, _ string, answer func() ([]byte, error)) ([]byte, error) {
+	time.Sleep(100 * time.Millisecond)
+	return answer()
+}
+
+func answerGarbage(context.Context, string, func() ([]byte, error)) ([]byte, error) {
+	return []byte("<html>"), nil
+}
+
+func TestFirstCallReachesTheSuccessor(t *testing.T) {
+	for name, intercept := range map[string]interceptor{
+		"foreign signature": editResponse(protocol.RouteRead, func(r *protocol.ReadResponse) { r.Checkpoint.Signature[0]++ }),
+		"signed garbage":    editResponse(protocol.RouteRead, func(r *protocol.ReadResponse) { r.Results = nil }),
+		"status 404":        failWith(protocol.CodeNotFound),
+		"garbage":           answerGarbage,
+		"silence":           stallCall,
+	} {
+		for _, state := range []string{"new", "returning", "running"} {
+			t.Run(name+"/"+state, func(t *testing.T) {
+				f := newFixture(t)
+				f.appendWrite("alice", "alice/key", "revoked")
+				options := client.Options{Store: client.NewMemoryStore(), Confirmation: client.ConfirmationRequire, ManualAttestation: true}
+				if state == "returning" {
+					f.runSession(options)
+				}
+				network := must(client.NewNetwork(f.genesis, client.NetworkOptions{RoundTrip: time.Millisecond}))
+				defer network.Close()
+				c := must(network.NewClient(options))
+				if state == "running" {
+					f.get(c, "alice/key")
+					time.Sleep(2 * f.genesis.Ledger.BlockInterval()) // The Network reuses a status for this time.
+				}
+				f.restartWithSuccessor(protocoltest.NewLog())
+				f.intercept(intercept, f.servers...)
+				f.intercept(delayCall, f.validators...)
+				expectEqual(t, "found", f.get(c, "alice/key").Found, false)
+
+				network.Close()
+				f.intercept(failWith(protocol.CodeForbidden), f.validators...)
+				expectEqual(t, "found with only the stored status", f.get(f.newClient(options), "alice/key").Found, false)
+			})
+		}
+	}
+}
+
+func TestFailingProviderCannotFloodTheValidators(t *testing.T) {
+	f := newFixture(t)
+	c := f.newDefaultClient()
+	f.intercept(answerGarbage, f.servers...)
+	start := time.Now()
+	for range 100 {
+		expectError(t, getError(c.Get(f.ctx, "key")), client.ErrRejected)
+		time.Sleep(50 * time.Millisecond)
+	}
+	limit := 3 + int(time.Since(start)/(f.genesis.Ledger.EpochDuration()/4))
+	for _, validator := range f.validators {
+		if callCount := f.countCalls(protocol.RouteLogStatus, validator); callCount > limit {
+			t.Errorf("a validator got %d status queries; expected at most %d", callCount, limit)
+		}
+	}
+}
+
+// replaceAggregators makes the validators, and nobody else, show a finished hand-over to a new group, which it returns.
+// The servers go on with the signatures of the old group.
+func (f *fixture) replaceAggregators() []*mockNode {
+	configuration, _, replacements := f.startReplacements()
+	configuration.Servers, configuration.FirstEpoch = f.genesis.Log.Servers, 1
+	f.intercept(editResponse(protocol.RouteLogStatus, func(proof *protocol.LogStatusProof) {
+		time.Sleep(100 * time.Millisecond) // The provider answers first.
+		*proof = *protocoltest.ProveLogStatus(f.genesis, protocol.LogStatus{Configurations: []protocol.LogConfiguration{configuration}, DecidedEpochs: 2})
+	}), f.validators...)
+	return replacements
+}
+
+func TestReplacedAggregatorsNeitherConfirmNorCover(t *testing.T) {
+	for _, restarts := range []bool{true, false} {
+		for _, reads := range []bool{true, false} {
+			for _, relays := range []bool{true, false} {
+				t.Run(fmt.Sprintf("restarts=%t,reads=%t,relays=%t", restarts, reads, relays), func(t *testing.T) {
+					f := newFixture(t)
+					f.change(func() { f.genesis.Ledger.BlockIntervalMillis = 50 })
+					f.restartProcess()
+					options := client.Options{Store: client.NewMemoryStore(), Confirmation: client.ConfirmationRequire}
+					c := f.newClient(options)
+					f.get(c, "key")
+					f.change(func() { f.relays, f.withholdsConfirmations, f.answersViews = relays, !relays, true })
+					replacements := f.replaceAggregators()
+					if restarts {
+						f.restartProcess()
+						c = f.newClient(options)
+					} else {
+						time.Sleep(f.genesis.Ledger.EpochDuration())
+					}
+					if reads {
+						expectError(t, getError(c.Get(f.ctx, "key")), client.ErrUnconfirmed)
+					}
+					for _, acknowledgment := range f.attest(c).Acknowledgments {
+						isSigner := func(node *mockNode) bool { return node.key.Public() == acknowledgment.Aggregator }
+						expectEqual(t, "the acknowledgment is from the new group", slices.ContainsFunc(replacements, isSigner), true)
+					}
+				})
+			}
+		}
+	}
+}
