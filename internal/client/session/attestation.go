@@ -109,6 +109,7 @@ func (c *Core) sealSession(now time.Duration, isScheduled bool) []*Attestation {
 	}, views)
 	s.FirstOperation, s.Operations, s.RejectedCount = s.FirstOperation+s.Operations.Size, protocol.Frontier{}, 0
 	s.UnlinkedViews, s.ReceiptCount, s.Unattested, c.isStateChanged = nil, 0, false, true
+	c.pruneAttestedViews()
 	return sealed
 }
 

@@ -64,6 +64,8 @@ type pendingView struct {
 // confirmationState is not stored: a restarted client begins a session, and its attestation covers the earlier views.
 type confirmationState struct {
 	views []*pendingView
+	// confirmedViews are among State.Views, while that has several. They are ascending by size.
+	confirmedViews []protocol.Checkpoint
 	// firstUnconfirmable is the least firstOperation of the views that nothing can confirm any more.
 	firstUnconfirmable uint64
 	// sessionNumber counts the ended sessions, so that the views of one do not establish the next.
@@ -146,6 +148,7 @@ func (c *Core) confirmViews(now time.Duration, head protocol.TreeHead, prefixes 
 			c.establishSession(now, view.origin)
 		}
 	}
+	c.pruneConfirmedViews(head)
 	c.releaseViews()
 }
 

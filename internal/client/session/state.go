@@ -98,7 +98,15 @@ func (c *Core) Restore(now time.Duration, stored Stored) {
 			attestation.Receipts = nil
 		}
 	}
-	if c.state.Unattested {
+	switch {
+	case !c.state.Unattested:
+		c.pruneAttestedViews()
+	case len(c.state.Views.checkpoints) > max(maxRetainedViews, c.config.Limits.MaxUnattestedViews/2) && !c.isBacklogged():
+		// No confirmation will remove these views, so calls would fail until the next attestation.
+		if query := c.startLinkQuery(c.sealSession(now, !c.config.ManualAttestation)); query != nil {
+			c.getEffects().LinkQueries = append(c.getEffects().LinkQueries, query)
+		}
+	default:
 		c.startSchedule(now)
 	}
 	c.scheduleRetry(now)

@@ -9,6 +9,9 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
+// maxRetainedViews bounds the confirmed or attested views that wait for a request to link them.
+const maxRetainedViews = 4 * protocol.MaxViews
+
 // viewSet holds the checkpoints that are not proven to be a prefix of another,
 // ascending by size. Requests in flight share its slices, so they are never modified.
 type viewSet struct {
@@ -46,6 +49,11 @@ func (s viewSet) extend(prefixes []protocol.Checkpoint, checkpoint protocol.Chec
 	}
 	index, _ := slices.BinarySearchFunc(next.checkpoints, checkpoint, compareSizes)
 	return viewSet{checkpoints: slices.Insert(next.checkpoints, index, checkpoint), frontiers: slices.Insert(next.frontiers, index, frontier)}
+}
+
+// listSurplus returns the views below the maxRetainedViews largest.
+func (s viewSet) listSurplus() []protocol.Checkpoint {
+	return s.checkpoints[:max(0, len(s.checkpoints)-maxRetainedViews)]
 }
 
 // withoutFrontiers returns the set for which the next proof is complete, and so can prove a conflict.
@@ -97,5 +105,28 @@ func (c *Core) unlinkConflicts(checkpoint protocol.Checkpoint, proven *protocol.
 func (c *Core) addUnlinkedView(view protocol.Checkpoint) {
 	if !containsHead(c.state.UnlinkedViews, view.TreeHead) {
 		c.state.UnlinkedViews = append(c.state.UnlinkedViews, view)
+	}
+}
+
+// pruneConfirmedViews records that head is confirmed, and removes the surplus views that are confirmed. Concurrent
+// calls can leave views faster than requests link them. The largest confirmed view extends the others, and always stays.
+func (c *Core) pruneConfirmedViews(head protocol.TreeHead) {
+	s, views := &c.confirmation, c.state.Views
+	if len(views.checkpoints) <= 1 {
+		s.confirmedViews = nil
+		return
+	}
+	s.confirmedViews = slices.DeleteFunc(slices.Clone(views.checkpoints), func(view protocol.Checkpoint) bool {
+		return view.TreeHead != head && !containsHead(s.confirmedViews, view.TreeHead)
+	})
+	for ; len(s.confirmedViews) > 1 && containsHead(views.listSurplus(), s.confirmedViews[0].TreeHead); s.confirmedViews = s.confirmedViews[1:] {
+		c.state.Views, c.isStateChanged = c.state.Views.remove(s.confirmedViews[0]), true
+	}
+}
+
+// pruneAttestedViews removes the surplus views. An attestation must have them all.
+func (c *Core) pruneAttestedViews() {
+	if surplus := c.state.Views.listSurplus(); len(surplus) > 0 {
+		c.state.Views, c.isStateChanged = c.state.Views.remove(surplus...), true
 	}
 }

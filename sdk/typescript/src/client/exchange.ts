@@ -17,7 +17,15 @@ import { EdgeFinder } from "./edges.js";
 import { RECONFIGURED, retryIfReconfigured } from "./network.js";
 import type { Call, PolicyEnforcer } from "./policy.js";
 import { UnconfirmedError } from "./results.js";
-import { acceptCheckpoint, isBacklogged, keepReceipt, type KeptReceipt, recordRejection, type Session } from "./session.js";
+import {
+  acceptCheckpoint,
+  isBacklogged,
+  keepReceipt,
+  type KeptReceipt,
+  pruneConfirmedViews,
+  recordRejection,
+  type Session,
+} from "./session.js";
 
 /** How long all servers may fail before the client looks for a new configuration. */
 const SERVER_OUTAGE_MS = 1500;
@@ -153,6 +161,7 @@ export class Exchanger {
     const storeView = async () => {
       const { result, receipts } = await this.#updateSession(log, hasConfirmation ? [] : exchange.observe(response), (current) => {
         acceptCheckpoint(current, views, checkpoint, frontier);
+        pruneConfirmedViews(current, (view) => confirmer.isConfirmed(view));
         exchange.onValid?.(response, current);
         const isAwaited =
           !hasConfirmation && enforcer.mustWait(call, isEstablished && enforcer.isEstablished(call), current.violation !== "");

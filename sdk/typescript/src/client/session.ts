@@ -111,6 +111,12 @@ export function acceptCheckpoint(session: Session, namedViews: View[], checkpoin
   session.isUnattested = true;
 }
 
+/** Removes the confirmed views that no request would name, which several tabs can leave. The largest confirmed view extends them, and stays. */
+export function pruneConfirmedViews(session: Session, isConfirmed: (view: Checkpoint) => boolean): void {
+  const prefixes = session.views.filter(({ checkpoint }) => isConfirmed(checkpoint)).slice(0, -1);
+  session.views = session.views.filter((view, index, { length }) => index >= length - MAX_VIEWS || !prefixes.includes(view));
+}
+
 /** Counts a rejected response. `checkpoint` is given if the server signed it, and `proven` if its proof holds. */
 export function recordRejection(session: Session, checkpoint: Checkpoint | undefined, proven: ProvenRanges | undefined): void {
   session.rejectedCount = Math.min(session.rejectedCount + 1, MAX_ATTESTED_OPERATIONS);
@@ -175,6 +181,7 @@ export function sealSession({ seed, session, attestations }: State): void {
     session.rejectedCount = 0;
   }
   session.unlinkedViews = [];
+  session.views = session.views.slice(-MAX_VIEWS); // no request would name the others, and the audit gets them
   session.receipts.firstNumber = ++session.receipts.endNumber; // the next session gets another key, also if this one kept no receipt
   session.isUnattested = false;
 }
