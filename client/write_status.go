@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 
-	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -167,18 +165,11 @@ func (c *Client) findOwnWrite(key string, version uint64) (own WriteStatus, foun
 	return own, found
 }
 
-// findWriteInLog reports a write as saved if a holder of the log proves its
-// entry under saved, and as receipted if only under a signed checkpoint. A verified read proves absence.
+// findWriteInLog reports a write as saved if a holder of the log proves its entry under saved, and as receipted if only under
+// the view of a new read. So the checkpoint is confirmed as the policy asks, and attested. That read also proves absence.
 func (c *Client) findWriteInLog(ctx, callerCtx context.Context, poller progressPoller, saved protocol.TreeHead, key string, version uint64) (WriteStatus, error) {
-	log, request := poller.log, wire.Encode(&protocol.HolderRequest{Key: key, Version: version})
-	holderCtx, cancel := context.WithTimeout(ctx, DefaultTimeout/4)
-	defer cancel()
-	status, holderErr := routing.Call[WriteStatus]{
-		Nodes: log.listHolders(rand.Uint32()), RoundTrip: &c.network.roundTrip,
-		Attempt: func(ctx context.Context, holder *routing.Node) (WriteStatus, error) {
-			return proveHolder(ctx, log, holder, request, saved, key, version)
-		},
-	}.GetFirst(holderCtx)
+	query := holderQuery{HolderRequest: protocol.HolderRequest{Key: key, Version: version}, log: poller.log, saved: saved}
+	status, holderErr := query.findHolder(ctx)
 	if holderErr == nil {
 		return status, nil
 	}
@@ -189,6 +180,12 @@ func (c *Client) findWriteInLog(ctx, callerCtx context.Context, poller progressP
 		current, tickReceipt = record, WriteReceipt{Log: c.log.ID, Head: head, Index: head.Size - 1, LeafHash: exchange.response.Tick.LeafHash()}
 	}); err != nil {
 		return WriteStatus{}, err
+	}
+	if errors.Is(holderErr, errHolderNotSaved) && current.GetVersion() >= version && tickReceipt.Log == query.log.ID {
+		query.view = tickReceipt.Head
+		if status, holderErr = query.findHolder(ctx); holderErr == nil {
+			return status, nil
+		}
 	}
 	if current.GetVersion() == version {
 		// The entry is pruned or from an earlier log. The write is saved if a tick whose state has its record is.
@@ -205,33 +202,4 @@ func (c *Client) findWriteInLog(ctx, callerCtx context.Context, poller progressP
 		return WriteStatus{}, fmt.Errorf("%w: key %q has version %d, so version %d was not written", ErrNotFound, key, current.GetVersion(), version)
 	}
 	return WriteStatus{}, fmt.Errorf("key %q has reached version %d, but no node proves the entry of version %d: %w", key, current.Version, version, holderErr)
-}
-
-// proveHolder obtains the entry of key and version from holder, with its proof under saved or else under a signed checkpoint.
-func proveHolder(ctx context.Context, log *auditedLog, holder *routing.Node, request []byte, saved protocol.TreeHead, key string, version uint64) (WriteStatus, error) {
-	var held protocol.IndexedEntry
-	if err := holder.CallWire(ctx, protocol.RouteHolder, request, &held); err != nil {
-		return WriteStatus{}, err
-	}
-	write := held.Entry.Write
-	if write == nil || write.Key != key || write.Version != version {
-		return WriteStatus{}, fmt.Errorf("entry %d does not hold key %q version %d", held.Index, key, version)
-	}
-	status := WriteStatus{Key: key, Version: version, State: WriteSaved, ValueHash: write.ValueHash, OperationID: write.OperationID}
-	proofRequest := protocol.ProofRequest{Size: saved.Size, Positions: []uint64{held.Index, held.Index + 1}}
-	if held.Index >= saved.Size {
-		status.State, proofRequest.Size = WriteReceipted, 0
-	}
-	var response protocol.ProofResponse
-	if err := holder.CallWire(ctx, protocol.RouteProof, wire.Encode(&proofRequest), &response); err != nil {
-		return WriteStatus{}, err
-	}
-	status.Receipt = WriteReceipt{Log: log.ID, Head: saved, Index: held.Index, LeafHash: held.Entry.LeafHash()}
-	if status.State == WriteReceipted {
-		if err := errors.Join(log.VerifyCheckpoint(response.Checkpoint), log.VerifyWriteSignature(write)); err != nil {
-			return WriteStatus{}, err
-		}
-		status.Receipt.Head = response.Checkpoint.TreeHead
-	}
-	return status, response.Proof.VerifyInclusion(status.Receipt.Head, held.Index, status.Receipt.LeafHash)
 }
