@@ -73,7 +73,7 @@ var adversaryMutants = map[string]mutant{
 	}},
 	"lag_defers_a_cheated_epoch": {Timeliness, []patch{{auditPath + "overdue.go", "deadline.reports, c.countLateEpochs()", "deadline.reports, uint64(0)"}}},
 	"lag_discards_receipts": {Conviction, []patch{
-		{auditPath + "receipts.go", "best, isReached := c.selectReceipt(upload.Observations)", "if c.log.IsLagging {\nreturn true\n}\nbest, isReached := c.selectReceipt(upload.Observations)"},
+		{auditPath + "receipts.go", "selected := c.selectReceipt(upload.Observations)", "if c.log.IsLagging {\nreturn true\n}\nselected := c.selectReceipt(upload.Observations)"},
 	}},
 	"full_table_evicts_receipts": {Conviction, []patch{
 		{auditPath + "receipts.go", "c.storeUpload(upload.Receipts)", ""}, {auditPath + "receipts.go", "c.storeUpload(c.receipts.uploads[0].Receipts)", ""},
