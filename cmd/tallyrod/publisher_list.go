@@ -61,10 +61,13 @@ func readPublisherRows(input io.Reader) (rows []tableRow, err error) {
 	}
 	reader := csv.NewReader(strings.NewReader(text))
 	reader.Comma, reader.FieldsPerRecord = rune((match[1] + match[2])[0]), -1
-	reader.TrimLeadingSpace = true
+	reader.TrimLeadingSpace = reader.Comma != '\t' // It would also remove the tab after an empty cell.
 	for {
 		fields, err := reader.Read()
 		if errors.Is(err, io.EOF) {
+			if reader.Comma == '\t' {
+				removeAlignmentTabs(rows)
+			}
 			return rows, nil
 		} else if err != nil {
 			return nil, err
@@ -72,11 +75,25 @@ func readPublisherRows(input io.Reader) (rows []tableRow, err error) {
 		lineNumber, _ := reader.FieldPos(0)
 		switch {
 		case lineNumber == 1 && fields[0] == "sep=": // Excel's declaration of the delimiter
-		case reader.Comma == '\t' && len(fields) == 1: // Tabs and spaces may be mixed.
-			addRow(lineNumber, strings.Fields(fields[0]))
+		case reader.Comma == '\t' && len(listFilledFields(fields)) == 1: // Tabs and spaces may be mixed.
+			addRow(lineNumber, strings.Fields(strings.Join(fields, "")))
 		default:
 			addRow(lineNumber, fields)
 		}
+	}
+}
+
+func listFilledFields(fields []string) []string {
+	return slices.DeleteFunc(slices.Clone(fields), func(field string) bool { return field == "" })
+}
+
+// removeAlignmentTabs treats consecutive tabs as one in a table of two columns. In a wider one they enclose empty cells.
+func removeAlignmentTabs(rows []tableRow) {
+	if len(rows) == 0 || len(listFilledFields(rows[0].fields)) > 2 {
+		return
+	}
+	for index := range rows {
+		rows[index].fields = listFilledFields(rows[index].fields)
 	}
 }
 

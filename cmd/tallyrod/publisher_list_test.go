@@ -24,6 +24,7 @@ func TestPublisherListAsPeopleSaveIt(t *testing.T) {
 		"commas":            "alice, KEY1\nzoë ,KEY2,\n,,\n",
 		"semicolons":        "sep=;\r\nname;public_key\r\n\"alice\";\"KEY1\"\r\nzoë;KEY2\r\n",
 		"other columns":     "Key,Publisher,Note\nKEY1,alice,\"a; b, c\"\nKEY2,zoë,\n",
+		"empty tab cell":    "key\temail\tname\tteam\nKEY1\ta@example.com\talice\tweb\nKEY2\t\tzoë\tpayments\n",
 		"CR":                "alice,KEY1\rzoë,KEY2\r",
 		"repeated row":      "alice,KEY1\n\ufeffzoë,KEY2\nalice,KEY1\n",
 	} {
