@@ -67,6 +67,9 @@ func (w *world) injectFaults() {
 	if w.getSlot() == epochBlocks/2 && w.plan.isolatesAggregator {
 		w.cutLinks(w.aggregators[0].process, w.network.processes[len(w.validators):], w.plan.faultSlots)
 	}
+	if w.getSlot() == w.plan.replacementSlot {
+		w.injectHandoverFaults()
+	}
 	if w.getSlot() == w.plan.listingSlot {
 		for _, a := range w.aggregators {
 			a.loadListing(w.plan.faultSlots - w.getSlot())

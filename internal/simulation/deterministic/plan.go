@@ -45,6 +45,9 @@ type plan struct {
 	// replacedCount aggregators, those at the group's highest indexes, are replaced during the run.
 	replacedCount   int
 	replacementSlot uint64
+	// In replacementSlot, finality pauses for finalityPauseSlots, and the new members may load a listing.
+	finalityPauseSlots     uint64
+	newMembersLoadListings bool
 
 	cheat     cheat
 	cheatSlot uint64
@@ -140,6 +143,10 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 	}
 	if workload == WorkloadCluster {
 		p.addClusterFaults(random)
+		return p
+	}
+	if workload == WorkloadHandover {
+		p.scheduleHandover(random)
 		return p
 	}
 	if workload == WorkloadAudit {

@@ -22,6 +22,8 @@ const (
 	WorkloadConfirmation Workload = "confirmation"
 	// WorkloadAudit has the schedules for the aggregator's rules of storage and recovery.
 	WorkloadAudit Workload = "audit"
+	// WorkloadHandover replaces aggregators while finality pauses. No seed selects it by default.
+	WorkloadHandover Workload = "handover"
 )
 
 // selectWorkload gives WorkloadAudit, whose runs vary least, one seed in 11.
