@@ -84,6 +84,10 @@ func (a *aggregator) callNode(ctx context.Context, endpoint protocol.Endpoint, r
 
 // handleLargestView lets a restarted server check that it is not behind what it has signed.
 func (a *aggregator) handleLargestView(call *inbound.Call) {
+	if !a.status.Load().IsRecovered { // Its disk may lack checkpoints that it has cosigned.
+		call.Fail(protocol.Errorf(protocol.CodeUnavailable, "this aggregator has not recovered the views of the ledger and its peers yet"))
+		return
+	}
 	var response protocol.LargestViewResponse
 	for _, view := range []protocol.Checkpoint{a.status.Load().LargestView, a.log.Store.GetStatus().Checkpoint} {
 		if view.Size > 0 && (response.View == nil || view.Size > response.View.Size) {

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/server/cluster"
+	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -133,3 +134,6 @@ func (r *replica) CheckExport(ctx context.Context, size uint64) error {
 	start := time.Now()
 	return wait.Until(ctx, sequencing.TimerInterval, func() (bool, error) { return r.sequencer.getStatus().CheckExport(size, time.Since(start)) })
 }
+
+// GetAuditState implements cluster.StateMachine.
+func (r *replica) GetAuditState() replication.AuditState { return r.sequencer.getStatus().Audit }

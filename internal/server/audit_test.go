@@ -51,7 +51,7 @@ func (c *testCluster) appendOffline(target *testReplica, write protocol.WriteWit
 	testutil.RequireNoError(c, errors.Join(err, store.Close()))
 }
 
-// The only disk left is self-consistent, so its copies would confirm its roots.
+// The newest disk is self-consistent, so its copies would confirm its roots.
 func TestWrongSnapshotIsNotLoaded(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"forged write", "other branch", "other branch during a ledger outage"} {
@@ -59,6 +59,7 @@ func TestWrongSnapshotIsNotLoaded(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, 3, 0)
 			exporter, importers, client := c.replicas[0], c.replicas[1:], &session{cluster: c}
+			restoreImporters := c.backUpDuringRestart(importers...)
 			c.stop(exporter)
 			restoreOld := c.backUpDisks(exporter)
 			c.start(exporter)
@@ -72,8 +73,10 @@ func TestWrongSnapshotIsNotLoaded(t *testing.T) {
 			} else {
 				restoreOld()
 			}
-			c.appendOffline(exporter, write, 1000)
-			c.wipeDisk(importers...)
+			const tickCount = 1000
+			c.appendOffline(exporter, write, tickCount)
+			c.deleteRaftLog(exporter)
+			restoreImporters()
 			c.start(exporter)
 			c.waitUntilListening(exporter)
 			waitUntil(t, "the exporter knows the saved head", func() bool { return getSavedSize(exporter) > 0 })
@@ -84,7 +87,7 @@ func TestWrongSnapshotIsNotLoaded(t *testing.T) {
 			c.findLeader()
 			c.requireRefusal(2*sequencing.ContinuityGracePeriod+time.Second, c.replicas...)
 			for _, importer := range importers {
-				if c.waitUntilListening(importer); importer.running.store.Size() > 0 {
+				if c.waitUntilListening(importer); importer.running.store.Size() >= tickCount {
 					t.Fatalf("%s loaded a snapshot of size %d", importer.config.DataDirectory, importer.running.store.Size())
 				}
 			}
@@ -109,15 +112,15 @@ func TestUnlinkedSnapshotIsLoadedAfterTimeout(t *testing.T) {
 	c := startCluster(t, 3, 0)
 	c.writeLongLog(c.replicas[0])
 	c.blockInboundRoutes(c.replicas, routeHistory)
-	c.stop(c.replicas[0])
-	c.wipeDisk(c.replicas[0])
-	c.start(c.replicas[0])
-	c.waitUntilServing(c.replicas...)
-	c.stopAll()
-	c.stopLedger()
-	c.wipeDisk(c.replicas[1:]...)
-	c.start(c.replicas...)
-	c.waitUntilServing(c.replicas...)
+	for _, target := range c.replicas {
+		if target == c.replicas[2] {
+			c.stopLedger()
+		}
+		c.stop(target)
+		c.wipeDisk(target)
+		c.start(target)
+		c.waitUntilServing(c.replicas...)
+	}
 	(&session{cluster: c}).requireValue(c.replicas[2], "long/0/0", []byte("value"))
 }
 

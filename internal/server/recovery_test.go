@@ -123,9 +123,10 @@ func TestColdStartTakesTheOnlyCurrentDisk(t *testing.T) {
 	c := startCluster(t, 3, 0)
 	client := &session{cluster: c}
 	leader, followers := c.findLeader()
+	restoreOld := c.backUpDuringRestart(followers...)
 	client.requireWrite(leader, c.makeOwnerWrite("key", 1, []byte("value")))
 	c.stopAll()
-	c.wipeDisk(followers...)
+	restoreOld()
 	c.start(followers...)
 	c.requireRefusal(time.Second, followers...)
 	c.start(leader)

@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// routeServing answers a LeaderQuery on the peer port.
+	// routeServing answers one of HeadQueries on the peer port.
 	routeServing = "/v1/server/serving"
+	// continuityQueryTimeout allows for a new connection to a distant node.
+	continuityQueryTimeout = 5 * time.Second
 	// A message above maxOneWayBytes stays off the connection that carries Raft's heartbeats.
 	maxOneWayBytes = 512 << 10
 )
@@ -101,8 +103,8 @@ func (s *sequencer) update(event func(core *sequencingCore, now time.Duration)) 
 	for _, failure := range effects.Failures {
 		r.failRequests(&failure.Requests, failure.Err)
 	}
-	if effects.LeaderQuery != (protocol.PublicKey{}) {
-		go s.queryLeader(effects.LeaderQuery)
+	for _, voter := range effects.HeadQueries {
+		go s.queryVoter(voter)
 	}
 	for _, aggregator := range effects.ViewQueries {
 		go s.queryAggregator(aggregator)
@@ -156,20 +158,27 @@ func (s *sequencer) registerRoutes(peers *inbound.Server) {
 			call.Respond(nil)
 		})
 	}
-	peers.Handle(routeServing, 0, inbound.Blocking(func(context.Context, []byte) ([]byte, error) { return nil, s.checkServing() }))
+	peers.Handle(routeServing, 0, inbound.BlockingWire(s.answerServedHead))
 }
 
-func (s *sequencer) queryLeader(leader protocol.PublicKey) {
-	ctx, cancel := context.WithTimeout(context.Background(), sequencing.QueryTimeout)
-	defer cancel()
-	if peer := s.replica.node.Peer(leader); peer != nil {
-		_, err := peer.Call(ctx, routeServing, nil)
-		s.update(func(core *sequencingCore, _ time.Duration) { core.AddLeaderAnswer(leader, err == nil) })
+func (s *sequencer) answerServedHead(context.Context, *wire.Empty) (wire.Message, error) {
+	var head protocol.TreeHead
+	if s.update(func(core *sequencingCore, _ time.Duration) { head = core.GetServedHead() }); head.Size == 0 {
+		return nil, protocol.Errorf(protocol.CodeUnavailable, "this replica does not serve")
 	}
+	return &head, nil
+}
+
+func (s *sequencer) queryVoter(voter protocol.PublicKey) {
+	var head protocol.TreeHead
+	if response, err := s.replica.callPeer(voter, routeServing, nil, continuityQueryTimeout); err != nil || wire.Decode(response, &head) != nil {
+		head = protocol.TreeHead{}
+	}
+	s.update(func(core *sequencingCore, _ time.Duration) { core.AddServedHead(voter, head) })
 }
 
 func (s *sequencer) queryAggregator(aggregator protocol.Endpoint) {
-	ctx, cancel := context.WithTimeout(context.Background(), sequencing.QueryTimeout)
+	ctx, cancel := context.WithTimeout(s.replica.ctx, continuityQueryTimeout)
 	defer cancel()
 	response := new(protocol.LargestViewResponse)
 	if client, err := s.replica.node.Dial(aggregator); err != nil || transport.CallWire(ctx, client, protocol.RouteLargestView, new(wire.Empty), response) != nil {

@@ -45,6 +45,8 @@ type StateMachine interface {
 	FindAudit(ctx context.Context, exporter *transport.Peer) *directory.Audit
 	// HasHistory reports whether the store's log has no gap that a peer could fill.
 	HasHistory() bool
+	// GetAuditState returns what the ledger and the aggregators show about the log.
+	GetAuditState() replication.AuditState
 }
 
 // Options configure a Cluster.
@@ -172,6 +174,7 @@ func (c *Cluster) tick() (err error) {
 				c.core.RecordSegments(key, sentCount, lostCount)
 			}
 		}
+		c.core.SetAuditState(c.options.StateMachine.GetAuditState())
 		c.core.Tick(now, hasHistory)
 	})
 	c.mutex.Lock()

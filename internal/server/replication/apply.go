@@ -28,9 +28,13 @@ type Applied struct {
 	// MembershipIndex is the index of the entry that set Membership.
 	MembershipIndex uint64
 	Membership      Membership
+	ClusterID       ClusterID
 }
 
-// Code implements wire.Message.
+// identifiedMetadataVersion is followed by a ClusterID and by metadata of version 1.
+const identifiedMetadataVersion = 2
+
+// Code implements wire.Message for version 1, which has no ClusterID.
 func (a *Applied) Code(c *wire.Codec) {
 	c.Version(protocol.FormatVersion)
 	c.Uint(&a.Term)
@@ -39,8 +43,18 @@ func (a *Applied) Code(c *wire.Codec) {
 	a.Membership.Code(c)
 }
 
+func (a *Applied) encode() []byte {
+	if a.ClusterID == (ClusterID{}) {
+		return wire.Encode(a)
+	}
+	return wire.Append(append([]byte{identifiedMetadataVersion}, a.ClusterID[:]...), a)
+}
+
 // DecodeApplied decodes the metadata of a store, which is empty for a new one.
 func DecodeApplied(metadata []byte) (applied Applied, err error) {
+	if len(metadata) > 1+len(applied.ClusterID) && metadata[0] == identifiedMetadataVersion {
+		applied.ClusterID, metadata = ClusterID(metadata[1:]), metadata[1+len(applied.ClusterID):]
+	}
 	if len(metadata) > 0 {
 		err = wire.Decode(metadata, &applied)
 	}
@@ -91,7 +105,7 @@ func (a *Applier) Run(task *Task) error {
 	defer func() { task.applied = a.applied }()
 	if task.message == nil {
 		a.applied = task.applied
-		return errors.Join(a.store.Commit(a.applied.Index, nil, wire.Encode(&a.applied)), a.store.Sync())
+		return errors.Join(a.store.Commit(a.applied.Index, nil, a.applied.encode()), a.store.Sync())
 	}
 	if a.applied.Index < task.message.GetSnapshot().GetMetadata().GetIndex() {
 		metadata, err := a.store.Import(task.exporter)
@@ -138,7 +152,7 @@ func (a *Applier) applyEntry(entry *raftpb.Entry) error {
 		proposal = data[1:]
 	}
 	a.fragments, a.applied.Position = nil, Position{entry.GetTerm(), entry.GetIndex()}
-	return a.store.Commit(a.applied.Index, proposal, wire.Encode(&a.applied))
+	return a.store.Commit(a.applied.Index, proposal, a.applied.encode())
 }
 
 // Propose appends proposal, which is not empty, to the log if this replica leads. It may be lost in any case.

@@ -88,6 +88,13 @@ type Status struct {
 	Leader protocol.PublicKey
 	// IsRecovering is true until the log has everything that this replica may have acknowledged before its start.
 	IsRecovering bool
+	// RecoveryRefusal says why the replica does not recover although all voters answer, or is empty.
+	RecoveryRefusal string
+	// ColdStartCount grows whenever a majority of the voters is found to recover at once. The
+	// cluster then cannot prove that its log is current, also if this replica has kept running.
+	ColdStartCount uint64
+	// ClusterID is that of the store or, while that is empty, that of the peers from which the replica recovers.
+	ClusterID ClusterID
 	// ShedsRequests says that the replica has resigned, or that its storage or network is much slower than that of most voters.
 	ShedsRequests bool
 	// IsBusyDistributor says that the replica passes the appends of a busy log on to other read replicas.
@@ -103,6 +110,7 @@ type Core struct {
 	random *rand.Rand
 	now    time.Duration
 
+	clusterID  ClusterID
 	state      logState
 	applied    Applied
 	membership *Membership
@@ -151,6 +159,7 @@ func (c *Core) GetStatus() Status {
 	return Status{
 		Term: c.state.Term, Leader: c.state.Leader, IsRecovering: c.state.IsRecovering, ShedsRequests: c.shouldShedRequests(),
 		IsBusyDistributor: c.now < c.fanout.forwardingExpiry && c.isLogBusy(), Membership: c.membership, Configured: &c.configured.Membership,
+		RecoveryRefusal: c.recovery.refusal, ColdStartCount: c.recovery.coldStartCount, ClusterID: c.clusterID,
 	}
 }
 
@@ -173,8 +182,12 @@ func (c *Core) Tick(now time.Duration, hasHistory bool) {
 	c.advance()
 }
 
-// Receive handles a Message from an authenticated peer. It ignores an invalid one.
+// Receive handles a Message from an authenticated peer. It ignores an invalid one, and one of another cluster.
 func (c *Core) Receive(now time.Duration, from protocol.PublicKey, route string, data []byte) {
+	data, isOwnCluster := c.clusterID.CutTag(data)
+	if !isOwnCluster {
+		return
+	}
 	if c.now = now; c.health.voters[from] != nil {
 		c.health.voters[from].silentTicks = 0
 	}
@@ -227,7 +240,7 @@ func (c *Core) TakeEffects() (Effects, error) {
 func (c *Core) isLeader() bool { return c.state.Leader == c.config.Key }
 
 func (c *Core) send(to protocol.PublicKey, route string, data []byte) {
-	c.effects.Messages = append(c.effects.Messages, Message{to, route, data})
+	c.effects.Messages = append(c.effects.Messages, Message{to, route, c.clusterID.AppendTag(data)})
 }
 
 func (c *Core) setApplied(applied Applied) {
@@ -235,5 +248,7 @@ func (c *Core) setApplied(applied Applied) {
 		c.membership = new(applied.Membership)
 		c.updateHealthVoters()
 	}
-	c.applied = applied
+	if c.applied = applied; applied.Index > 0 {
+		c.clusterID = applied.ClusterID
+	}
 }

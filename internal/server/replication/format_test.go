@@ -7,6 +7,9 @@ import (
 )
 
 func TestFormatsMatchTheirFixture(t *testing.T) {
-	formattest.CompareWithFixture(t, map[string]any{"applied state": formattest.NewSample[Applied](), "fragment types": []byte{fragmentLast, fragmentContinued}})
+	formattest.CompareWithFixture(t, map[string]any{
+		"applied state": formattest.NewSample[Applied](), "applied state with a cluster ID": formattest.NewSample[Applied]().encode(),
+		"fragment types": []byte{fragmentLast, fragmentContinued},
+	})
 	formattest.RequireLeadingVersion(t, new(Applied))
 }

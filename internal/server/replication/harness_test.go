@@ -73,6 +73,7 @@ func startGroup(t *testing.T, names string, seed uint64) *testGroup {
 		config := Config{Key: key, Configured: Membership{Voters: makeKeys(names)}, ElectionTimeout: testElectionTimeout, Log: raft.NewMemoryStorage(), Seed: g.random.Uint64()}
 		r := &testReplica{Core: New(config), group: g, getSendDelay: func() time.Duration { return 0 }, deliveryTimes: map[testConnection]time.Duration{}}
 		r.applier, g.replicas = NewApplier(r, Applied{}), append(g.replicas, r)
+		r.SetAuditState(AuditState{IsLogNew: true})
 		r.repeat(config.GetTickInterval(), func() { r.Tick(g.now, true) })
 		r.repeat(proposalInterval, func() { r.Propose(g.now, []byte("proposal")) })
 	}

@@ -216,6 +216,7 @@ func (c *Core) sendRaftMessage(message *raftpb.Message) {
 }
 
 func encodeRaftMessage(message *raftpb.Message) []byte {
-	encoded, _ := proto.Marshal(message) // The type has neither strings nor required fields, so it always encodes.
+	buffer := make([]byte, 0, proto.Size(message)+clusterTagBytes)
+	encoded, _ := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(buffer, message) // The type has neither strings nor required fields, so it always encodes.
 	return encoded
 }

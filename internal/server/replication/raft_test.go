@@ -21,7 +21,7 @@ func startCore(t *testing.T, floor Position) *Core {
 	membership := Membership{Voters: makeKeys("abc")}
 	c := New(Config{
 		Key: protocol.PublicKey{'a'}, Configured: membership, ElectionTimeout: testElectionTimeout,
-		Log: raft.NewMemoryStorage(), Applied: Applied{bootstrapPosition, 1, membership},
+		Log: raft.NewMemoryStorage(), Applied: Applied{bootstrapPosition, 1, membership, ClusterID{}},
 	})
 	c.recovery.outcome = &recoveryOutcome{floor: floor}
 	c.adoptTerm(bootstrapPosition)
@@ -77,7 +77,7 @@ func TestEarlierMembershipChangeDoesNotAlterARestoredSnapshot(t *testing.T) {
 	})[0]
 	// The store loads a snapshot in which c is a voter again.
 	for _, task := range []*Task{download, entries} {
-		task.applied = Applied{Position{*term, 9}, 8, Membership{Voters: makeKeys("abc")}}
+		task.applied = Applied{Position{*term, 9}, 8, Membership{Voters: makeKeys("abc")}, ClusterID{}}
 		c.FinishTask(0, task)
 	}
 	c.persist(t)

@@ -21,6 +21,14 @@ import (
 // QueryTimeout is how long a round of queries waits for its answers.
 const QueryTimeout = time.Second
 
+// Values of Status.RecoveryRefusal.
+const (
+	RefusalLostMajority = "a majority of the voters has lost its data, so no replica can prove that it has every signed entry; " +
+		"bring back their disks, or have the owner run `tallyrod migrate`"
+	RefusalNoBootstrap = "no peer that answers has the log, and a new cluster starts only when the ledger, a quorum of aggregators and, above membership_version 0, " +
+		"all peers show that the log is new; if all its servers are lost, have the owner run `tallyrod migrate`"
+)
+
 // bootstrapPosition is the state of a new cluster. No log has this entry, so a replica that joins later gets a snapshot.
 var bootstrapPosition = Position{Term: 1, Index: 1}
 
@@ -43,6 +51,8 @@ type logState struct {
 
 type recoveryRequest struct {
 	Incarnation uint64
+	// IsColdStart says that a majority of the voters was recovering in the sender's previous round.
+	IsColdStart bool
 }
 
 type recoveryAnswer struct {
@@ -51,6 +61,10 @@ type recoveryAnswer struct {
 	// Voters are the applied ones, or the configured ones if MembershipIndex is 0.
 	Voters       []protocol.PublicKey
 	Incarnations incarnations
+	// ClusterID is valid unless MembershipIndex is 0.
+	ClusterID ClusterID
+	// HasStartedEmpty says that the store had no state at the start of the process.
+	HasStartedEmpty bool
 }
 
 // recoveryOutcome is what a sufficient set of answers proves.
@@ -75,7 +89,24 @@ type recovery struct {
 	answers map[protocol.PublicKey]recoveryAnswer
 	// isRepetition says that the previous round was sufficient too.
 	isRepetition bool
+	// isColdStart is that of the round's requests.
+	isColdStart bool
+
+	audit          AuditState
+	refusal        string
+	coldStartCount uint64
 }
+
+// AuditState is what the ledger and the aggregators show about the log. The zero value shows nothing.
+type AuditState struct {
+	// IsLogNew says that they hold no checkpoint. No cluster starts otherwise.
+	IsLogNew bool
+	// IsConvicted says that the log has nothing left to protect.
+	IsConvicted bool
+}
+
+// SetAuditState replaces the state on which the next recovery round decides.
+func (c *Core) SetAuditState(state AuditState) { c.recovery.audit = state }
 
 // AnswerRecovery returns the answer to the Data of a peer's Query.
 func (c *Core) AnswerRecovery(now time.Duration, from protocol.PublicKey, data []byte) ([]byte, error) {
@@ -86,6 +117,9 @@ func (c *Core) AnswerRecovery(now time.Duration, from protocol.PublicKey, data [
 	}
 	c.incarnations.merge(incarnations{deriveID(from): request.Incarnation})
 	c.reports.add(now, from, storeReport{}) // Its disk may be empty now.
+	if request.IsColdStart {
+		c.recovery.coldStartCount++
+	}
 	if c.isLeader() {
 		// This makes an idle leader probe the replica's log, which it may believe to be complete.
 		c.raft.ReportUnreachable(deriveID(from))
@@ -96,21 +130,30 @@ func (c *Core) AnswerRecovery(now time.Duration, from protocol.PublicKey, data [
 }
 
 func (c *Core) makeRecoveryAnswer() recoveryAnswer {
-	answer := recoveryAnswer{State: c.state, MembershipIndex: c.applied.MembershipIndex, Voters: c.membership.Voters, Incarnations: c.incarnations}
+	answer := recoveryAnswer{
+		State: c.state, MembershipIndex: c.applied.MembershipIndex, Voters: c.membership.Voters, Incarnations: c.incarnations,
+		ClusterID: c.clusterID, HasStartedEmpty: c.config.Applied.Index == 0,
+	}
 	if answer.MembershipIndex == 0 {
 		answer.Voters = c.configured.Voters
 	}
 	return answer
 }
 
-// evaluateAnswers returns nil unless answers, which include the replica's own, suffice for its recovery.
-func evaluateAnswers(ownKey protocol.PublicKey, answers map[protocol.PublicKey]recoveryAnswer) *recoveryOutcome {
+// findNewestAnswer returns the answer with the latest membership.
+func findNewestAnswer(ownKey protocol.PublicKey, answers map[protocol.PublicKey]recoveryAnswer) recoveryAnswer {
 	newest := answers[ownKey]
 	for _, key := range slices.SortedFunc(maps.Keys(answers), CompareKeys) {
 		if answer := answers[key]; answer.MembershipIndex > newest.MembershipIndex {
 			newest = answer
 		}
 	}
+	return newest
+}
+
+// evaluateAnswers returns nil unless answers, which include the replica's own, suffice for its recovery.
+func evaluateAnswers(ownKey protocol.PublicKey, answers map[protocol.PublicKey]recoveryAnswer) *recoveryOutcome {
+	newest := findNewestAnswer(ownKey, answers)
 	outcome, answerCount, recoveredCount := recoveryOutcome{term: answers[ownKey].State.Term}, 0, 0
 	var leaderTerm uint64
 	for _, voter := range newest.Voters {
@@ -146,17 +189,17 @@ func CompareKeys(a, b protocol.PublicKey) int { return bytes.Compare(a[:], b[:])
 
 func (c *Core) tickRecovery() {
 	if c.state.IsRecovering && c.now >= c.recovery.nextTime {
-		c.startRecoveryRound(false)
+		c.startRecoveryRound(false, false)
 	}
 }
 
-func (c *Core) startRecoveryRound(isRepetition bool) {
+func (c *Core) startRecoveryRound(isRepetition, isColdStart bool) {
 	r := &c.recovery
-	r.round, r.incarnation, r.isRepetition, r.nextTime = r.round+1, c.incarnations[c.id], isRepetition, c.now+QueryTimeout
+	r.round, r.incarnation, r.isRepetition, r.isColdStart, r.nextTime = r.round+1, c.incarnations[c.id], isRepetition, isColdStart, c.now+QueryTimeout
 	r.awaited, r.answers = map[protocol.PublicKey]bool{}, map[protocol.PublicKey]recoveryAnswer{c.config.Key: c.makeRecoveryAnswer()}
 	for _, key := range c.configured.peers {
 		r.awaited[key] = true
-		c.effects.Queries = append(c.effects.Queries, Query{key, encodeCBOR(recoveryRequest{r.incarnation}), r.round})
+		c.effects.Queries = append(c.effects.Queries, Query{key, encodeCBOR(recoveryRequest{r.incarnation, isColdStart}), r.round})
 	}
 }
 
@@ -171,7 +214,7 @@ func (c *Core) AddRecoveryAnswer(now time.Duration, query Query, data []byte) {
 		r.nextTime = now
 	}
 	var answer recoveryAnswer
-	if cbor.Unmarshal(data, &answer) != nil {
+	if cbor.Unmarshal(data, &answer) != nil || c.isOfOtherCluster(&answer) {
 		return
 	}
 	if known := answer.Incarnations[c.id]; known > r.incarnation {
@@ -181,15 +224,60 @@ func (c *Core) AddRecoveryAnswer(now time.Duration, query Query, data []byte) {
 	}
 	c.incarnations.merge(answer.Incarnations)
 	r.answers[query.To] = answer
-	switch outcome := evaluateAnswers(c.config.Key, r.answers); {
-	case outcome == nil:
-	case !outcome.hasLeader && !r.isRepetition:
+	outcome := evaluateAnswers(c.config.Key, r.answers)
+	if outcome == nil {
+		return
+	}
+	isColdStart := c.hasVoterMajority(func(answer recoveryAnswer) bool { return answer.State.IsRecovering })
+	switch r.refusal = c.findRecoveryRefusal(); {
+	case r.refusal != "":
+	case !outcome.hasLeader && !r.isRepetition, isColdStart && !r.isColdStart:
 		// The answers are not simultaneous: a leader may have committed between two of them and then crashed.
-		c.startRecoveryRound(true)
+		// The second round also tells every voter of a cold start before this replica takes part.
+		c.startRecoveryRound(true, isColdStart)
 	default:
 		r.awaited, r.nextTime = nil, now+c.config.ElectionTimeout
 		c.adoptOutcome(outcome)
 	}
+}
+
+// isOfOtherCluster reports whether answer conflicts with this replica's cluster or, before it has one, with an earlier answer of the round.
+func (c *Core) isOfOtherCluster(answer *recoveryAnswer) bool {
+	expected := findNewestAnswer(c.config.Key, c.recovery.answers)
+	if c.recovery.outcome != nil {
+		expected = recoveryAnswer{MembershipIndex: bootstrapPosition.Index, ClusterID: c.clusterID}
+	}
+	return answer.MembershipIndex > 0 && expected.MembershipIndex > 0 && answer.ClusterID != expected.ClusterID
+}
+
+// hasVoterMajority reports whether most voters have given an answer that satisfies matches.
+func (c *Core) hasVoterMajority(matches func(recoveryAnswer) bool) bool {
+	voters, matchCount := findNewestAnswer(c.config.Key, c.recovery.answers).Voters, 0
+	for _, key := range voters {
+		if answer, found := c.recovery.answers[key]; found && matches(answer) {
+			matchCount++
+		}
+	}
+	return matchCount > len(voters)/2
+}
+
+// findRecoveryRefusal returns why the sufficient answers of the round may omit a signed entry, or "".
+func (c *Core) findRecoveryRefusal() string {
+	r := &c.recovery
+	if findNewestAnswer(c.config.Key, r.answers).MembershipIndex == 0 {
+		// After a change of the voters, a peer that has not answered may be one of the previous ones.
+		if !r.audit.IsLogNew || !c.isInitialVoter() || (c.configured.Version > 0 && len(r.answers) <= len(c.configured.peers)) {
+			return RefusalNoBootstrap
+		}
+		return ""
+	}
+	hasEntries := slices.ContainsFunc(slices.Collect(maps.Values(r.answers)), func(answer recoveryAnswer) bool { return bootstrapPosition.IsBefore(answer.State.Last) })
+	if hasEntries && !r.audit.IsConvicted && c.hasVoterMajority(func(answer recoveryAnswer) bool {
+		return answer.State.IsRecovering && (answer.MembershipIndex == 0 || answer.HasStartedEmpty)
+	}) {
+		return RefusalLostMajority
+	}
+	return ""
 }
 
 func (c *Core) adoptOutcome(outcome *recoveryOutcome) {
@@ -201,10 +289,13 @@ func (c *Core) adoptOutcome(outcome *recoveryOutcome) {
 		}
 		return
 	}
-	c.recovery.outcome = outcome
+	newest := findNewestAnswer(c.config.Key, c.recovery.answers)
+	if c.recovery.outcome, c.clusterID = outcome, newest.ClusterID; newest.MembershipIndex == 0 {
+		c.clusterID = deriveClusterID(newest.Voters)
+	}
 	if c.applied.Index == 0 && !bootstrapPosition.IsBefore(outcome.floor) && c.isInitialVoter() {
 		// From now on, recovery answers name these voters whatever the configuration becomes.
-		c.setApplied(Applied{bootstrapPosition, bootstrapPosition.Index, Membership{Version: c.configured.Version, Voters: c.configured.Voters}})
+		c.setApplied(Applied{bootstrapPosition, bootstrapPosition.Index, Membership{Version: c.configured.Version, Voters: c.configured.Voters}, c.clusterID})
 		c.effects.Tasks = append(c.effects.Tasks, &Task{applied: c.applied})
 	} else {
 		c.adoptTerm(Position{})

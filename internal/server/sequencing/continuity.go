@@ -11,10 +11,14 @@ import (
 )
 
 const (
-	// QueryTimeout is how long the core waits for the answer to a LeaderQuery or one of ViewQueries.
+	// QueryTimeout is how long the core waits for the answer to one of HeadQueries or ViewQueries before it asks again.
 	QueryTimeout = 500 * time.Millisecond
-	// ContinuityGracePeriod is how long the check waits for both the ledger and the aggregators before one suffices.
+	// ContinuityGracePeriod is how long the check waits for the ledger and the further groups once a quorum of the cosigning aggregators has answered.
 	ContinuityGracePeriod = 2 * time.Second
+	// emptyViewLifetime is how long the answers count that show the log to be new.
+	emptyViewLifetime = 2 * time.Second
+
+	missingCheckpointAdvice = "if no replica's disk has it, have the owner run `tallyrod migrate`"
 )
 
 // continuity compares the log with what the server signed before this start.
@@ -26,9 +30,13 @@ type continuity struct {
 	requiredSize uint64
 	// views has the largest view of each aggregator that has answered; its size is 0 if it has none.
 	views map[protocol.PublicKey]protocol.Checkpoint
+	// viewsExpiry ends the use of views by checkLogNew.
+	viewsExpiry time.Duration
+	// servedHead is that of a serving voter, until the log has reached its size. It is zero without one.
+	servedHead protocol.TreeHead
 	// queryExpiries has the time until which each unanswered query is not repeated.
 	queryExpiries map[protocol.PublicKey]time.Duration
-	// graceExpiry is set when the ledger or a quorum of aggregators has answered.
+	// graceExpiry is set when a quorum of aggregators has answered.
 	graceExpiry time.Duration
 	isReported  bool
 }
@@ -69,15 +77,32 @@ func (c *Core[Requests]) requireCheckpoints(checkpoints ...protocol.Checkpoint) 
 	}
 }
 
-// AddLeaderAnswer takes the result of a LeaderQuery. A leader that serves has passed the check for the same log.
-func (c *Core[Requests]) AddLeaderAnswer(leader protocol.PublicKey, isServing bool) {
-	delete(c.continuity.queryExpiries, leader)
-	c.status.IsContinuityChecked = c.status.IsContinuityChecked || isServing
+// restartContinuityCheck discards the answers, because more may have been signed since.
+func (c *Core[Requests]) restartContinuityCheck() {
+	c.status.IsContinuityChecked, c.continuity = false, continuity{
+		tip: c.continuity.tip, requiredSize: c.continuity.requiredSize, viewsExpiry: c.now + emptyViewLifetime,
+		views: map[protocol.PublicKey]protocol.Checkpoint{}, queryExpiries: map[protocol.PublicKey]time.Duration{},
+	}
+}
+
+// GetServedHead returns the latest signed head, or zero unless the replica serves.
+func (c *Core[Requests]) GetServedHead() protocol.TreeHead {
+	if c.status.Refusal != "" || !c.status.IsContinuityChecked {
+		return protocol.TreeHead{}
+	}
+	return c.status.Checkpoint.TreeHead
+}
+
+// AddServedHead takes the answer to one of HeadQueries, or zero if the call failed.
+func (c *Core[Requests]) AddServedHead(voter protocol.PublicKey, head protocol.TreeHead) {
+	if check := &c.continuity; c.finishQuery(voter) && check.servedHead.Size == 0 {
+		check.servedHead = head
+	}
 }
 
 // AddLargestView takes the answer to one of ViewQueries, or nil if the call failed.
 func (c *Core[Requests]) AddLargestView(aggregator protocol.PublicKey, response *protocol.LargestViewResponse) {
-	if delete(c.continuity.queryExpiries, aggregator); response == nil {
+	if !c.finishQuery(aggregator) || response == nil {
 		return
 	}
 	var view protocol.Checkpoint
@@ -97,21 +122,33 @@ func (c *Core[Requests]) startQuery(node protocol.PublicKey) bool {
 	return true
 }
 
-// checkContinuity passes the check once the log contains every checkpoint that others hold.
+// finishQuery reports whether node was asked since the start of the check, and lets it be asked again.
+func (c *Core[Requests]) finishQuery(node protocol.PublicKey) (wasAsked bool) {
+	if _, wasAsked = c.continuity.queryExpiries[node]; wasAsked {
+		c.continuity.queryExpiries[node] = 0
+	}
+	return wasAsked
+}
+
+func (c *Core[Requests]) containsHead(expected protocol.TreeHead) bool {
+	actual, err := c.config.Log.HeadAt(expected.Size)
+	return expected.Size == 0 || (err == nil && actual == expected)
+}
+
+// checkContinuity passes the check once the log contains the head of a serving voter, or every checkpoint that others hold.
 func (c *Core[Requests]) checkContinuity() {
 	check := &c.continuity
+	c.status.Audit = replication.AuditState{IsLogNew: c.checkLogNew(), IsConvicted: c.isConvicted()}
 	if c.status.IsContinuityChecked || c.cluster.IsRecovering {
 		return
 	}
-	if c.isConvicted() {
+	if c.isConvicted() || c.compareWithVoters() {
 		c.status.IsContinuityChecked = true
 		return
 	}
-	if !c.isLeader() && c.startQuery(c.cluster.Leader) {
-		c.effects.LeaderQuery = c.cluster.Leader
-	}
-	hasQuorum := c.queryAggregators()
-	if check.tip == nil && !hasQuorum {
+	// Only this quorum knows every confirmed checkpoint. The ledger trails it by several blocks.
+	hasCosigners, hasAllGroups := c.queryAggregators()
+	if !hasCosigners {
 		return
 	}
 	if check.graceExpiry == 0 {
@@ -121,26 +158,55 @@ func (c *Core[Requests]) checkContinuity() {
 	for _, key := range slices.SortedFunc(maps.Keys(check.views), replication.CompareKeys) {
 		checkpoints = append(checkpoints, check.views[key])
 	}
-	index := slices.IndexFunc(checkpoints, func(checkpoint protocol.Checkpoint) bool {
-		head, err := c.config.Log.HeadAt(checkpoint.Size)
-		return checkpoint.Size > 0 && (err != nil || head != checkpoint.TreeHead)
-	})
+	index := slices.IndexFunc(checkpoints, func(checkpoint protocol.Checkpoint) bool { return !c.containsHead(checkpoint.TreeHead) })
 	if index >= 0 && isPastGracePeriod && !check.isReported {
 		check.isReported = true
-		c.effects.Warnings.Addf("the log of size %d lacks the checkpoint of size %d and root %s that this server signed; nothing is served until a disk that has it returns",
-			c.config.Log.Size(), checkpoints[index].Size, checkpoints[index].Root)
+		c.effects.Warnings.Addf("the log of size %d lacks the checkpoint of size %d and root %s that this server signed, so nothing is served; %s",
+			c.config.Log.Size(), checkpoints[index].Size, checkpoints[index].Root, missingCheckpointAdvice)
 	}
-	c.status.IsContinuityChecked = index < 0 && (isPastGracePeriod || (check.tip != nil && hasQuorum))
+	c.status.IsContinuityChecked = index < 0 && (isPastGracePeriod || (check.tip != nil && hasAllGroups))
 }
 
-// queryAggregators asks those that have not answered, and reports whether a quorum of each group has.
-func (c *Core[Requests]) queryAggregators() (hasQuorum bool) {
+// checkLogNew reports whether the replica recovers with an empty log, and the ledger and a quorum of aggregators have no checkpoint.
+func (c *Core[Requests]) checkLogNew() bool {
+	check := &c.continuity
+	if !c.cluster.IsRecovering || c.config.Log.Size() > 0 || check.requiredSize > 0 || c.isConvicted() {
+		return false
+	}
+	if c.now >= check.viewsExpiry {
+		check.viewsExpiry = c.now + emptyViewLifetime
+		clear(check.views)
+	}
+	hasCosigners, _ := c.queryAggregators()
+	return hasCosigners && check.tip != nil
+}
+
+// compareWithVoters reports whether the log contains the head of a serving voter, which has passed the check since the last cold start.
+func (c *Core[Requests]) compareWithVoters() bool {
+	head := c.continuity.servedHead
+	if head.Size > c.config.Log.Size() {
+		return false
+	}
+	if head.Size > 0 && c.containsHead(head) {
+		return true
+	}
+	c.continuity.servedHead = protocol.TreeHead{} // A snapshot may have left it out.
+	for _, key := range c.cluster.Membership.Voters {
+		if key != c.config.Key && c.startQuery(key) {
+			c.effects.HeadQueries = append(c.effects.HeadQueries, key)
+		}
+	}
+	return false
+}
+
+// queryAggregators asks those that have not answered. It reports whether a quorum of group 0 has, and one of each group.
+func (c *Core[Requests]) queryAggregators() (hasCosigners, hasAllGroups bool) {
 	configuration := c.config.Configuration
 	if tip := c.continuity.tip; tip != nil {
 		configuration = tip.ConfigurationAt(tip.OpenEpoch)
 	}
-	hasQuorum = true
-	for _, group := range configuration.AggregatorGroups {
+	hasQuorums := make([]bool, len(configuration.AggregatorGroups))
+	for index, group := range configuration.AggregatorGroups {
 		answerCount := 0
 		for _, member := range group {
 			if _, hasAnswered := c.continuity.views[member.PublicKey]; hasAnswered {
@@ -149,7 +215,7 @@ func (c *Core[Requests]) queryAggregators() (hasQuorum bool) {
 				c.effects.ViewQueries = append(c.effects.ViewQueries, member)
 			}
 		}
-		hasQuorum = hasQuorum && answerCount >= group.Quorum()
+		hasQuorums[index] = answerCount >= group.Quorum()
 	}
-	return hasQuorum
+	return hasQuorums[0], !slices.Contains(hasQuorums, false)
 }

@@ -89,8 +89,8 @@ type Effects[Requests any] struct {
 	Failures  []Failure[Requests]
 	// IsStepDue ends the wait of the latest Step.
 	IsStepDue bool
-	// LeaderQuery, unless zero, is asked whether its Status.Refusal is empty. The answer goes to AddLeaderAnswer.
-	LeaderQuery protocol.PublicKey
+	// HeadQueries are the voters that are asked for their GetServedHead. The answers go to AddServedHead.
+	HeadQueries []protocol.PublicKey
 	// ViewQueries are asked on protocol.RouteLargestView. The answers go to AddLargestView.
 	ViewQueries []protocol.Endpoint
 	ResendCount int
@@ -105,8 +105,10 @@ type Status struct {
 	AgreedSize uint64
 	// IsDisputed says that a peer has reported another root since then.
 	IsDisputed bool
-	// IsContinuityChecked says that the log is known to contain what the cluster signed before this start.
+	// IsContinuityChecked says that the log is known to contain what the cluster signed before this start and before the last cold start.
 	IsContinuityChecked bool
+	// Audit goes to replication.Core.SetAuditState.
+	Audit replication.AuditState
 	// Refusal is why the replica does not serve, or empty.
 	Refusal string
 	// Admission applies to reads and writes while Refusal is empty.
@@ -151,7 +153,7 @@ func New[Requests any](config Config, cluster replication.Status) *Core[Requests
 	c.submissions = submissions[Requests]{nextSequence: c.random.Uint64N(wire.MaxUint / 2), pending: map[uint64]*Pending[Requests]{}}
 	c.round = round{number: c.random.Uint64(), awaited: map[protocol.PublicKey]bool{}, responsive: map[protocol.PublicKey]bool{}, active: map[protocol.PublicKey]bool{}}
 	c.agreement.reports, c.pacer = map[uint64][]peerReport{}, newPacer(config)
-	c.continuity = continuity{views: map[protocol.PublicKey]protocol.Checkpoint{}, queryExpiries: map[protocol.PublicKey]time.Duration{}}
+	c.restartContinuityCheck()
 	c.clients.heavyExpiries = map[uint64]time.Duration{}
 	c.SetCluster(0, cluster)
 	return c
@@ -167,6 +169,9 @@ func (c *Core[Requests]) SetCluster(now time.Duration, cluster replication.Statu
 		return
 	}
 	c.cluster, c.peers, c.members = cluster, cluster.Configured.ListPeers(c.config.Key), cluster.Membership.ListPeers(c.config.Key)
+	if cluster.IsRecovering != previous.IsRecovering || cluster.ColdStartCount != previous.ColdStartCount {
+		c.restartContinuityCheck()
+	}
 	if cluster.Term != previous.Term || cluster.Leader != previous.Leader {
 		c.submissions.queuedBytes -= c.window.reset()
 		c.resendSubmissions(true)

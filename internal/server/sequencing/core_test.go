@@ -42,7 +42,7 @@ func newTestCore(t *testing.T, leader byte, readReplicaCount int) *testCore {
 		Key: protocol.PublicKey{1}, Identity: identity, SigningKey: protocoltest.NewKey("server"), Configuration: configuration, Log: store,
 		TickInterval: testTickInterval, ElectionTimeout: time.Second,
 	}, replication.Status{Term: 2, Leader: protocol.PublicKey{leader}, Membership: membership, Configured: membership})
-	core.AddLeaderAnswer(protocol.PublicKey{leader}, true)
+	core.status.IsContinuityChecked = true
 	return &testCore{core, t, store}
 }
 

@@ -168,6 +168,13 @@ func (c *Core[Requests]) receiveCollected(peer protocol.PublicKey, number []byte
 // several if they are large. It reports whether there were any, or any still wait.
 func (c *Core[Requests]) proposeBatches(timestampMillis uint64) (isBusy bool) {
 	s := &c.submissions
+	if !c.status.IsContinuityChecked {
+		// A batch would fork an outdated log. The origins send their submissions again.
+		for _, encoded := range s.unproposed {
+			s.queuedBytes -= len(encoded)
+		}
+		s.unproposed = nil
+	}
 	group, droppedBytes := c.window.admit(c.now, timestampMillis, s.unproposed, &c.pacer)
 	s.unproposed, s.queuedBytes, isBusy = nil, s.queuedBytes-droppedBytes, len(group)+len(c.window.waiting) > 0
 	for len(group) > 0 {

@@ -1,6 +1,7 @@
 package sequencing
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -99,7 +100,7 @@ func (c *Core[Requests]) sendReport(report rootReport, recipients ...protocol.Pu
 	if !c.isVoter() {
 		return
 	}
-	encoded := wire.Encode(&report)
+	encoded := c.cluster.ClusterID.AppendTag(wire.Encode(&report))
 	for _, key := range recipients {
 		c.send(key, RouteRoot, encoded)
 	}
@@ -123,7 +124,7 @@ func (c *Core[Requests]) repeatReport() {
 func (c *Core[Requests]) receiveReport(peer protocol.PublicKey, data []byte) {
 	a := &c.agreement
 	var report rootReport
-	if wire.Decode(data, &report) != nil {
+	if data, isOwnCluster := c.cluster.ClusterID.CutTag(data); !isOwnCluster || wire.Decode(data, &report) != nil {
 		return
 	}
 	if report.index >= a.reportedIndex {
@@ -216,11 +217,11 @@ func (c *Core[Requests]) signTick(tick *AppliedTick[Requests]) {
 func (c *Core[Requests]) findSigningRefusal(size uint64) string {
 	switch {
 	case c.cluster.IsRecovering:
-		return "recovering from a majority of the other voters with the leader, or from all voters"
+		return cmp.Or(c.cluster.RecoveryRefusal, "recovering from a majority of the other voters with the leader, or from all voters")
 	case size < c.continuity.requiredSize:
-		return fmt.Sprintf("the log is behind a checkpoint of size %d that this server has signed", c.continuity.requiredSize)
+		return fmt.Sprintf("the log is behind a checkpoint of size %d that this server has signed; %s", c.continuity.requiredSize, missingCheckpointAdvice)
 	case !c.status.IsContinuityChecked:
-		return "the log is not yet shown to contain the checkpoints that the ledger and the aggregators hold"
+		return "the log is not yet shown to contain the checkpoints that the ledger and a quorum of aggregators hold"
 	}
 	return ""
 }

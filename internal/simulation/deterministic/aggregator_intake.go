@@ -84,5 +84,5 @@ func (a *aggregator) answerLargestView() (*protocol.LargestViewResponse, bool) {
 			response.View = &view
 		}
 	}
-	return response, true
+	return response, a.core.GetStatus().IsRecovered
 }

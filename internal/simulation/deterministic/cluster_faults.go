@@ -50,10 +50,11 @@ type replicaFaults struct {
 
 // peerMessage is a message between two replicas.
 type peerMessage struct {
-	from, to *serverReplica
-	route    string
-	data     []byte
-	receive  func()
+	from, to  *serverReplica
+	route     string
+	data      []byte
+	receive   func()
+	clusterID replication.ClusterID
 }
 
 // linkFilter stops the messages that it matches. They are lost, or delivered when the filter ends.
@@ -77,7 +78,7 @@ type clusterFaults struct {
 
 func (c *cluster) transmit(from, to *serverReplica, route string, data []byte, receive func()) {
 	if len(c.filters) > 0 {
-		message := &peerMessage{from, to, route, data, receive}
+		message := &peerMessage{from, to, route, data, receive, from.replication.GetStatus().ClusterID}
 		if index := slices.IndexFunc(c.filters, func(filter *linkFilter) bool { return filter.matches(message) }); index >= 0 {
 			if filter := c.filters[index]; filter.delays {
 				incarnation := to.incarnation

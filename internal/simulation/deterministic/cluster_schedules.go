@@ -102,7 +102,8 @@ func (m *peerMessage) isRecovery() bool {
 
 func (m *peerMessage) hasRaftType(expected raftpb.MessageType) bool {
 	message := new(raftpb.Message)
-	return m.route == replication.RouteRaft && proto.Unmarshal(m.data, message) == nil && message.GetType() == expected
+	data, _ := m.clusterID.CutTag(m.data)
+	return m.route == replication.RouteRaft && proto.Unmarshal(data, message) == nil && message.GetType() == expected
 }
 
 // sendRequests has every running replica take a request every 50 ms.

@@ -78,6 +78,7 @@ func (r *serverReplica) start() {
 	r.cosigning = cosigning.New[func([]protocol.Cosignature)](cosigning.Config{Key: r.key, LedgerID: w.ledgerID, Identity: w.identity, Log: r})
 	r.cosigning.SetConfigurations([]protocol.LogConfiguration{w.genesis.Log})
 	w.repeat(r.process, uint64(sequencing.TimerInterval.Milliseconds()), func() {
+		r.replication.SetAuditState(r.sequencing.GetStatus().Audit)
 		r.update(func() { r.replication.Tick(r.getNow(), true) })
 		r.update(func() { r.sequencing.Tick(r.getNow()) })
 		r.updateCosigning(func() { r.cosigning.Tick(r.getNow()) })
@@ -284,10 +285,10 @@ func (r *serverReplica) startSequencingEffects(effects *sequencing.Effects[[]*se
 			request.respond(nil, failure.Err)
 		}
 	}
-	if key := effects.LeaderQuery; key != (protocol.PublicKey{}) {
-		leader := r.cluster.findReplica(key)
-		call(w, r.process, leader.process, func() (bool, bool) { return leader.sequencing.GetStatus().Refusal == "", true }, func(isServing bool) {
-			r.update(func() { r.sequencing.AddLeaderAnswer(key, isServing) })
+	for _, key := range effects.HeadQueries {
+		voter := r.cluster.findReplica(key)
+		call(w, r.process, voter.process, func() (protocol.TreeHead, bool) { return voter.sequencing.GetServedHead(), true }, func(head protocol.TreeHead) {
+			r.update(func() { r.sequencing.AddServedHead(key, head) })
 		})
 	}
 	for _, aggregator := range effects.ViewQueries {

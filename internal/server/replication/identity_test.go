@@ -1,0 +1,56 @@
+package replication
+
+import (
+	"reflect"
+	"testing"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func TestMessageOfAnotherClusterIsIgnored(t *testing.T) {
+	ids := []ClusterID{{}, deriveClusterID(makeKeys("abc")), deriveClusterID(makeKeys("def"))}
+	for _, own := range ids {
+		for _, sender := range ids {
+			c := startCore(t, bootstrapPosition)
+			c.clusterID = own
+			heartbeat := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(getID('b')), To: &c.id, Term: new(uint64(2))}
+			c.Receive(0, protocol.PublicKey{'b'}, RouteRaft, sender.AppendTag(encodeRaftMessage(heartbeat)))
+			if hasLeader := !c.GetStatus().Leader.IsZero(); hasLeader != (own == sender) {
+				t.Errorf("a replica of cluster %x follows a leader of cluster %x: %t", own, sender, hasLeader)
+			}
+		}
+	}
+}
+
+func TestMetadataKeepsTheClusterID(t *testing.T) {
+	for _, id := range []ClusterID{{}, deriveClusterID(makeKeys("abc"))} {
+		expected := Applied{bootstrapPosition, 1, Membership{Voters: makeKeys("abc"), ReadReplicas: makeKeys("r")}, id}
+		if actual, err := DecodeApplied(expected.encode()); err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("decoded %+v with error %v; expected %+v", actual, err, expected)
+		}
+	}
+}
+
+func TestClusterStartsOnlyForANewLog(t *testing.T) {
+	for _, test := range []struct {
+		version                             uint64
+		isLogNew, isPeerSilent, isBootstrap bool
+	}{{0, true, true, true}, {0, false, false, false}, {1, true, true, false}, {1, true, false, true}} {
+		configured := Membership{Version: test.version, Voters: makeKeys("abc"), ReadReplicas: makeKeys("r")}
+		c := New(Config{Key: protocol.PublicKey{'a'}, Configured: configured, Log: raft.NewMemoryStorage()})
+		c.SetAuditState(AuditState{IsLogNew: test.isLogNew})
+		c.Tick(0, true)
+		for len(c.effects.Queries) > 0 {
+			query := c.effects.Queries[0]
+			if c.effects.Queries = c.effects.Queries[1:]; !test.isPeerSilent || query.To != configured.ReadReplicas[0] {
+				c.AddRecoveryAnswer(0, query, encodeCBOR(recoveryAnswer{State: logState{IsRecovering: true}, Voters: configured.Voters}))
+			}
+		}
+		if (len(c.effects.Tasks) > 0) != test.isBootstrap || len(c.effects.Appends) > 0 {
+			t.Errorf("%+v: %d tasks and %d appends", test, len(c.effects.Tasks), len(c.effects.Appends))
+		}
+	}
+}
