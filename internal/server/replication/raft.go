@@ -144,7 +144,7 @@ func (c *Core) advance() {
 	for c.raft.HasReady() {
 		c.handleReady(c.raft.Ready())
 	}
-	c.state.IsRecovering = c.state.IsRecovering && c.state.Last.IsBefore(c.recovery.outcome.floor)
+	c.state.IsRecovering = c.state.IsRecovering && (c.state.Last.IsBefore(c.recovery.outcome.floor) || c.recovery.awaitsFirstVoters)
 }
 
 func (c *Core) handleReady(ready raft.Ready) {

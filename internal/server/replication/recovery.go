@@ -63,8 +63,8 @@ type recoveryAnswer struct {
 	Incarnations incarnations
 	// ClusterID is valid unless MembershipIndex is 0.
 	ClusterID ClusterID
-	// HasStartedEmpty says that the store had no state at the start of the process.
-	HasStartedEmpty bool
+	// HasLostState says that the process started with an empty store, and that its log has not reached the floor.
+	HasLostState bool
 }
 
 // recoveryOutcome is what a sufficient set of answers proves.
@@ -91,6 +91,8 @@ type recovery struct {
 	isRepetition bool
 	// isColdStart is that of the round's requests.
 	isColdStart bool
+	// awaitsFirstVoters says that a voter of a new cluster has not stored its state. It would later count as one that has lost its disk.
+	awaitsFirstVoters bool
 
 	audit          AuditState
 	refusal        string
@@ -132,7 +134,7 @@ func (c *Core) AnswerRecovery(now time.Duration, from protocol.PublicKey, data [
 func (c *Core) makeRecoveryAnswer() recoveryAnswer {
 	answer := recoveryAnswer{
 		State: c.state, MembershipIndex: c.applied.MembershipIndex, Voters: c.membership.Voters, Incarnations: c.incarnations,
-		ClusterID: c.clusterID, HasStartedEmpty: c.config.Applied.Index == 0,
+		ClusterID: c.clusterID, HasLostState: c.config.Applied.Index == 0 && (c.recovery.outcome == nil || c.state.Last.IsBefore(c.recovery.outcome.floor)),
 	}
 	if answer.MembershipIndex == 0 {
 		answer.Voters = c.configured.Voters
@@ -237,6 +239,11 @@ func (c *Core) AddRecoveryAnswer(now time.Duration, query Query, data []byte) {
 		c.startRecoveryRound(true, isColdStart)
 	default:
 		r.awaited, r.nextTime = nil, now+c.config.ElectionTimeout
+		r.awaitsFirstVoters = !bootstrapPosition.IsBefore(outcome.floor) &&
+			slices.ContainsFunc(findNewestAnswer(c.config.Key, r.answers).Voters, func(key protocol.PublicKey) bool { return r.answers[key].State.Last.Index == 0 })
+		if r.awaitsFirstVoters {
+			r.nextTime = now
+		}
 		c.adoptOutcome(outcome)
 	}
 }
@@ -273,7 +280,7 @@ func (c *Core) findRecoveryRefusal() string {
 	}
 	hasEntries := slices.ContainsFunc(slices.Collect(maps.Values(r.answers)), func(answer recoveryAnswer) bool { return bootstrapPosition.IsBefore(answer.State.Last) })
 	if hasEntries && !r.audit.IsConvicted && c.hasVoterMajority(func(answer recoveryAnswer) bool {
-		return answer.State.IsRecovering && (answer.MembershipIndex == 0 || answer.HasStartedEmpty)
+		return answer.State.IsRecovering && (answer.MembershipIndex == 0 || answer.HasLostState)
 	}) {
 		return RefusalLostMajority
 	}
@@ -285,31 +292,25 @@ func (c *Core) adoptOutcome(outcome *recoveryOutcome) {
 		// The only copy of the earlier floor may be lost.
 		if outcome.floor.IsBefore(first.floor) {
 			first.floor = outcome.floor
-			c.advance()
 		}
+		c.advance()
 		return
 	}
 	newest := findNewestAnswer(c.config.Key, c.recovery.answers)
 	if c.recovery.outcome, c.clusterID = outcome, newest.ClusterID; newest.MembershipIndex == 0 {
 		c.clusterID = deriveClusterID(newest.Voters)
 	}
-	if c.applied.Index == 0 && !bootstrapPosition.IsBefore(outcome.floor) && c.isInitialVoter() {
+	if c.applied.Index == 0 && !bootstrapPosition.IsBefore(outcome.floor) && slices.Contains(newest.Voters, c.config.Key) {
 		// From now on, recovery answers name these voters whatever the configuration becomes.
-		c.setApplied(Applied{bootstrapPosition, bootstrapPosition.Index, Membership{Version: c.configured.Version, Voters: c.configured.Voters}, c.clusterID})
+		c.setApplied(Applied{bootstrapPosition, bootstrapPosition.Index, Membership{Voters: newest.Voters}, c.clusterID})
 		c.effects.Tasks = append(c.effects.Tasks, &Task{applied: c.applied})
 	} else {
 		c.adoptTerm(Position{})
 	}
 }
 
-// isInitialVoter reports whether this replica is a configured voter, and no peer has started the cluster with other voters.
-// Otherwise it gets the initial state in a snapshot, because two lists of voters could have disjoint majorities.
+// isInitialVoter reports whether this replica is one of the configured voters, which the round has compared with those of the others.
 func (c *Core) isInitialVoter() bool {
-	for _, answer := range c.recovery.answers {
-		if answer.MembershipIndex > 0 && !hasSameKeys(answer.Voters, c.configured.Voters) {
-			return false
-		}
-	}
 	// The configuration may have changed during the round.
 	return hasSameKeys(c.recovery.answers[c.config.Key].Voters, c.configured.Voters) && slices.Contains(c.configured.Voters, c.config.Key)
 }

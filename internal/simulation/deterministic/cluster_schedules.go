@@ -149,7 +149,7 @@ func (d *director) replaceVoterDuringBootstrap() {
 	d.allowOnly(func(m *peerMessage) bool {
 		return m.route == replication.RouteRecovery || (m.isRecovery() && slices.Contains(early, m.to))
 	})
-	d.sleep(100)
+	d.waitUntil(3000, func() bool { return early[0].metadata != nil && early[1].metadata != nil })
 	d.swapRoles(0)
 	d.sleep(1000)
 	d.allowOnly((*peerMessage).isRecovery)

@@ -17,7 +17,8 @@ var serverMutants = map[string]mutant{
 	"incarnation_follows_the_clock":   {NoFalseConviction, []patch{{recoveryPath, "known > r.incarnation", "false"}}},
 	"ballot_counts_a_restarted_voter": {NoFalseConviction, []patch{{raftPath, "c.ballot.admit(message, c.incarnations)", "true"}}},
 	"bootstrap_with_other_voters": {NoFalseConviction, []patch{
-		{recoveryPath, "answer.MembershipIndex > 0 && !hasSameKeys(answer.Voters, c.configured.Voters)", "answer.MembershipIndex > 0 && false"},
+		{recoveryPath, "Membership{Voters: newest.Voters}", "Membership{Voters: c.configured.Voters}"},
+		{recoveryPath, "slices.Contains(newest.Voters, c.config.Key)", "slices.Contains(c.configured.Voters, c.config.Key) || slices.Contains(newest.Voters, c.config.Key)"},
 	}},
 	"vote_in_the_recovered_term": {NoFalseConviction, []patch{{recoveryPath, "Vote: &c.id, ", ""}}},
 	"vote_below_the_floor":       {NoFalseConviction, []patch{{raftPath, "!candidate.IsBefore(c.recovery.outcome.floor)", "!candidate.IsBefore(Position{})"}}},
@@ -39,9 +40,11 @@ var serverMutants = map[string]mutant{
 	"signature_during_recovery": {Rule, []patch{
 		{signingPath, "case c.cluster.IsRecovering:", "case false:"}, {continuityPath, " || c.cluster.IsRecovering", ""},
 	}},
-	"export_of_a_disputed_store":            {NoFalseConviction, []patch{{signingPath, "case s.IsDisputed:", "case false:"}}},
-	"one_signature_check":                   {NoFalseConviction, []patch{{"internal/server/sequencing/submission.go", "if !hasWrites(pending.encoded) {", "if true {"}}},
-	"signature_before_the_continuity_check": {NoFalseConviction, []patch{{signingPath, "case !c.status.IsContinuityChecked:", "case false:"}}},
+	"export_of_a_disputed_store": {NoFalseConviction, []patch{{signingPath, "case s.IsDisputed:", "case false:"}}},
+	"one_signature_check":        {NoFalseConviction, []patch{{"internal/server/sequencing/submission.go", "if !hasWrites(pending.encoded) {", "if true {"}}},
+	"signature_before_the_continuity_check": {NoFalseConviction, []patch{
+		{signingPath, "case !c.status.IsContinuityChecked:", "case false:"}, {"internal/server/sequencing/round.go", "if !c.status.IsContinuityChecked {", "if false {"},
+	}},
 	"signature_behind_a_known_checkpoint": {NoFalseConviction, []patch{
 		{continuityPath, "index < 0 && ", ""}, {continuityPath, "max(c.continuity.requiredSize, checkpoint.Size)", "min(0, checkpoint.Size)"},
 	}},
