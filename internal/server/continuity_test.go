@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -116,4 +117,22 @@ func TestRunningVoterChecksItsLogAfterTheOthersRestart(t *testing.T) {
 	c.setFaults(lagging, netfault.Faults{})
 	c.findLeader()
 	c.requireRefusal(sequencing.ContinuityGracePeriod+time.Second, c.replicas...)
+}
+
+// No node can tell this from a power loss at the time of the backup (journal/bug-majority-of-lost-disks.md).
+func TestRestoredVotersDoNotContradictAClientsCheckpoint(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	restoreOld := c.backUpDuringRestart(c.replicas...)
+	c.stopLedger()
+	c.stopAll()
+	restoreOld()
+	c.start(c.replicas...)
+	var err error
+	for deadline := time.Now().Add(testTimeout); err == nil && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		if size := c.getStatus(c.replicas[0]).Size; size > 0 {
+			err = fmt.Errorf("a restored voter has signed a second log of size %d", size)
+		}
+	}
+	testutil.ExpectFailure(t, err)
 }

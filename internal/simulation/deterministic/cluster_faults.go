@@ -254,13 +254,19 @@ func (c *cluster) injectPartition(r *serverReplica, durationMillis uint64) {
 	w.scheduleMillis(durationMillis, func() { c.removeFilters(filter) })
 }
 
-// swapRoles configures a read replica as a voter and that voter as a read replica. Each replica reloads its configuration within a second.
+// swapRoles configures a read replica as a voter and that voter as a read replica.
 func (c *cluster) swapRoles(voterIndex int) {
 	w := c.world
 	next := replication.Membership{Version: c.membership.Version + 1, Voters: slices.Clone(c.membership.Voters), ReadReplicas: slices.Clone(c.membership.ReadReplicas)}
 	voter, readReplica := &next.Voters[voterIndex], &next.ReadReplicas[w.random.IntN(len(next.ReadReplicas))]
 	w.tracef("%s replaces the voter %s", c.findReplica(*readReplica).name, c.findReplica(*voter).name)
 	*voter, *readReplica = *readReplica, *voter
+	c.configure(next)
+}
+
+// configure changes every replica's configuration, which each reloads within a second.
+func (c *cluster) configure(next replication.Membership) {
+	w := c.world
 	c.membership = next
 	for _, r := range c.replicas {
 		w.scheduleOn(r.process, w.drawBetween(1, 1000), func() { r.update(func() { r.replication.Configure(c.membership) }) })

@@ -13,7 +13,7 @@ import (
 )
 
 // directedSchedule is a sequence of faults in which one rule alone prevents a second log. Random faults rarely produce it.
-// The seed still selects the replicas, the delays and the other traffic. Every schedule stays within assumption A5, except restoreAllDisks.
+// The seed still selects the replicas, the delays and the other traffic. Every schedule stays within assumption A5, except those that replace most or all disks.
 type directedSchedule struct {
 	name                         string
 	voterCount, readReplicaCount int
@@ -35,6 +35,9 @@ var directedSchedules = []directedSchedule{
 	{"wrong head without a report", 3, 0, (*director).flipUnreportedHead},
 	{"snapshot of a corrupt leader", 5, 0, (*director).exportCorruptStore},
 	{"all disks from a backup", 3, 1, (*director).restoreAllDisks},
+	{"most disks from a backup", 3, 0, (*director).restoreMostDisks},
+	{"most disks empty", 3, 0, (*director).emptyMostDisks},
+	{"all voters replaced by empty nodes", 3, 3, (*director).replaceAllVoters},
 }
 
 // director runs a directedSchedule as a coroutine that the world resumes every millisecond.
@@ -361,25 +364,11 @@ func (d *director) exportCorruptStore() {
 
 // restoreAllDisks is safe only because the aggregators hold the largest signed checkpoint.
 func (d *director) restoreAllDisks() {
-	w := d.world
-	swapDisks := func(disks []serverDisk) {
-		for index, r := range d.replicas {
-			w.crashProcessFor(r.process, 1)
-			r.disk, disks[index] = disks[index], r.disk
-		}
-	}
-	var disks []serverDisk
-	for _, r := range d.replicas {
-		disks = append(disks, r.disk)
-	}
-	d.sendRequests(500)
-	isReplayed := func() bool {
-		return !slices.ContainsFunc(w.aggregators, func(a *aggregator) bool { return a.log.size < w.main.getSize() })
-	}
-	if d.waitUntil(2000, isReplayed); isReplayed() {
-		swapDisks(disks)
-		d.partitionAudit(w.drawBetween(1, 8))
+	disks := d.listDisks()
+	if d.sendRequests(500); d.waitForReplay() {
+		d.swapDisks(d.replicas, disks)
+		d.partitionAudit(d.world.drawBetween(1, 8))
 		d.sendRequests(8000)
-		swapDisks(disks)
+		d.swapDisks(d.replicas, disks)
 	}
 }

@@ -20,6 +20,11 @@ var serverMutants = map[string]mutant{
 		{recoveryPath, "Membership{Voters: newest.Voters}", "Membership{Voters: c.configured.Voters}"},
 		{recoveryPath, "slices.Contains(newest.Voters, c.config.Key)", "slices.Contains(c.configured.Voters, c.config.Key) || slices.Contains(newest.Voters, c.config.Key)"},
 	}},
+	"recovery_from_the_last_disk": {NoFalseConviction, []patch{{recoveryPath, "return RefusalLostMajority", `return ""`}}},
+	"running_voter_ignores_a_cold_start": {NoFalseConviction, []patch{
+		{recoveryPath, "if request.IsColdStart {", "if false {"}, {continuityPath, "c.requireCheckpoints(listCheckpoints(tip)...)", ""},
+	}},
+	"bootstrap_of_a_known_log":   {Progress, []patch{{recoveryPath, "return RefusalNoBootstrap", `return ""`}}},
 	"vote_in_the_recovered_term": {NoFalseConviction, []patch{{recoveryPath, "Vote: &c.id, ", ""}}},
 	"vote_below_the_floor":       {NoFalseConviction, []patch{{raftPath, "!candidate.IsBefore(c.recovery.outcome.floor)", "!candidate.IsBefore(Position{})"}}},
 	"recovered_below_the_floor":  {NoFalseConviction, []patch{{raftPath, "c.state.Last.IsBefore(c.recovery.outcome.floor)", "false"}}},
