@@ -133,6 +133,9 @@ func postNodeList(command *cobra.Command, config *client.Config, remote *mirror.
 		return nil, markUsageError(err)
 	}
 	err = cmp.Or(checkPromotions(log, &next), checkNewNodes(ctx, previous, &next, config.EndpointOverrides))
+	if err == nil && unstartable == nil {
+		err = checkHandoverOverlap(log, &next)
+	}
 	if err == nil && (unstartable != nil || !slices.EqualFunc(previous.AggregatorGroups, next.AggregatorGroups, slices.Equal)) {
 		err = checkQuorums(ctx, &next, config.EndpointOverrides)
 	}

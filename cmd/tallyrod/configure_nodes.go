@@ -99,3 +99,21 @@ func findUnstartableConfiguration(ctx context.Context, log *contract.LogState, e
 	}
 	return nil
 }
+
+// checkHandoverOverlap refuses to replace a quorum of group 0 during its own handover. The ledger
+// lists only the oldest replaced configuration, so nobody would ask that group for what it has saved.
+func checkHandoverOverlap(log *contract.LogState, next *protocol.LogConfiguration) error {
+	holders := log.LatestConfiguration().AggregatorGroups[0]
+	listedCount := 0
+	for _, holder := range holders {
+		if slices.ContainsFunc(slices.Concat(log.ListConfigurations()[0].AggregatorGroups[0], next.AggregatorGroups[0]), func(listed protocol.Endpoint) bool {
+			return listed.PublicKey == holder.PublicKey
+		}) {
+			listedCount++
+		}
+	}
+	if listedCount < holders.Quorum() {
+		return fmt.Errorf("the handover to configuration %d is incomplete; run the command with its list and --wait handover first", log.LatestConfiguration().Sequence)
+	}
+	return nil
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/aggregator"
+	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/server"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
@@ -74,5 +75,20 @@ func TestLongCorrectedListRestartsTheAudit(t *testing.T) {
 	c.expectContains(c.runCommand("get demo/key --confirmation require"), "after")
 	if verdicts := c.runCommand("verdicts"); strings.Contains(verdicts, "unverified") {
 		t.Errorf("the honest provider has an unverified epoch:\n%s", verdicts)
+	}
+}
+
+func TestUnsafeChangesOfGroupZeroAreRefused(t *testing.T) {
+	groups := protocoltest.NewGenesis(3).Log.AggregatorGroups
+	configurations := []protocol.LogConfiguration{{AggregatorGroups: groups}, {AggregatorGroups: groups[1:]}, {AggregatorGroups: groups[2:]}}
+	log := &contract.LogState{Configurations: configurations[1:2]}
+	testutil.RequireNoError(t, checkHandoverOverlap(log, &configurations[2]))
+	if checkPromotions(log, &configurations[2]) == nil {
+		t.Error("a promotion is accepted before rules version 3")
+	}
+	log.Predecessor = &configurations[0]
+	testutil.RequireNoError(t, checkHandoverOverlap(log, &configurations[1]))
+	if checkHandoverOverlap(log, &configurations[2]) == nil {
+		t.Error("a replacement of group 0 is accepted during its handover")
 	}
 }
