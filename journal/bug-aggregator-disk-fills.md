@@ -1,0 +1,13 @@
+# The provider or a publisher could fill every aggregator's disk
+
+**Found by** the project's own records.
+
+**Symptom.** The aggregators would exit, and with them the saved values and a migration would be unavailable.
+
+**Cause.** Entries, values, views and receipts have no bound, and none can tell abuse from growth.
+
+**Fix.** Below a reserve of free space the node stores no further entries, values, attestations, unknown views of clients or receipts that do not convict. It reports no `ok` and is not ready. It still serves its data, posts evidence and `overdue` reports, and answers a migration.
+
+**Cost.** 1 GiB, or a quarter of a smaller disk. The attack still stops confirmations and makes epochs `unverified`. Views from the ledger and from peers' summaries are still stored. The test simulates the free space.
+
+**Tests.** `TestDiskReserveStopsGrowthAndKeepsSavedValuesAvailable`.
