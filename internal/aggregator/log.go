@@ -98,7 +98,8 @@ func (l *replayedLog) getValuesSize(view *ledgerView, logSize uint64) uint64 {
 	synced := l.values.GetSyncedStatus()
 	if l.isDiskFull.Load() {
 		return 0 // A node that refuses attestations must not report ok.
-	} else if view != nil && !view.needsValues(l.self) {
+	}
+	if view != nil && !view.needsValues(l.self) {
 		return logSize
 	} else if view == nil || synced.IsListing || !l.values.IsIntact(synced.Size) {
 		return 0

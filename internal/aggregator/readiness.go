@@ -22,7 +22,8 @@ func (a *aggregator) findNotReadyReason() string {
 		return fmt.Sprintf("the ledger does not list the log of generation %d", a.config.Generation)
 	} else if view == nil || !a.status.Load().IsRecovered {
 		return reasonRecovering
-	} else if a.log.isDiskFull.Load() {
+	}
+	if a.log.isDiskFull.Load() {
 		return errDiskReserve.Error()
 	}
 	saved := view.final.Progress.Saved
