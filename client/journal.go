@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -114,18 +115,40 @@ func (c *Client) persist() error {
 		changes = append(changes, Change(change))
 	}
 	j.changes = nil
+	// The outbox may be created during the commit.
+	committedOutbox, changeCount := c.outbox, uint64(0)
+	if committedOutbox != nil {
+		changeCount = committedOutbox.CountChanges()
+	}
 	c.mutex.Unlock()
 	if len(changes) == 0 {
 		return nil
 	}
 	err := j.store.Commit(changes)
-	if j.failed.Store(err != nil); err == nil {
-		return nil
-	}
 	c.mutex.Lock()
-	j.changes = append(changes, j.changes...)
-	c.mutex.Unlock()
-	return fmt.Errorf("store the client's state: %w", err)
+	defer c.mutex.Unlock()
+	if j.failed.Store(err != nil); err != nil {
+		err, j.changes = fmt.Errorf("store the client's state: %w", err), append(changes, j.changes...)
+	}
+	if committedOutbox != nil {
+		c.finishOutboxCommit(changeCount, err)
+	}
+	if err != nil { // The value of a discarded write may be what did not fit.
+		j.changes = removeOverwrittenChanges(j.changes)
+	}
+	return err
+}
+
+// removeOverwrittenChanges returns the last change of each key, in order.
+func removeOverwrittenChanges(changes []Change) (latest []Change) {
+	seenKeys := map[string]bool{}
+	for _, change := range slices.Backward(changes) {
+		if !seenKeys[change.Key] {
+			seenKeys[change.Key], latest = true, append(latest, change)
+		}
+	}
+	slices.Reverse(latest)
+	return latest
 }
 
 // closeJournal commits for the last time, so that the caller may close the Store.

@@ -9,6 +9,9 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
+// commitRetryDelay is the interval at which a writer repeats a failed commit.
+const commitRetryDelay = time.Second
+
 // outboxDriver connects the outbox core to the goroutines that wait on it. The client's mutex guards it.
 type outboxDriver struct {
 	*outbox.Outbox
@@ -22,6 +25,8 @@ type outboxDriver struct {
 	notifierDone chan struct{}
 	// isResendAllowed overrides Options.ManualResend.
 	isResendAllowed bool
+	// isCommitScheduled says that a timer repeats a failed commit.
+	isCommitScheduled bool
 }
 
 // The caller of each function in this file holds the client's mutex, unless its comment says otherwise.
@@ -103,6 +108,29 @@ func (c *Client) commitOutbox() error {
 		}
 	}
 	return err
+}
+
+// finishOutboxCommit reports the result of a commit with the first changeCount changes. The caller also holds the commit mutex.
+func (c *Client) finishOutboxCommit(changeCount uint64, err error) {
+	defer c.applyOutboxEffects()
+	o := c.outbox
+	if err == nil {
+		o.FinishCommit(changeCount)
+		return
+	}
+	// A commit can fail after its changes have reached the Store, as when the final sync fails.
+	o.FailCommit(err, func(sequence uint64) bool {
+		record, err := c.journal.store.Get(formatKey(writePrefix, sequence))
+		return record != nil || err != nil
+	})
+	if !o.isCommitScheduled && !c.closed {
+		o.isCommitScheduled = true
+		time.AfterFunc(commitRetryDelay, func() {
+			if c.changeOutbox(func(o *outboxDriver) { o.isCommitScheduled = false }); c.network.ctx.Err() == nil {
+				_ = c.commitOutbox() // A failure schedules the next attempt.
+			}
+		})
+	}
 }
 
 // reportEvents releases the mutex while it calls OnWriteState. isNotifying stays set if further events have arrived.
@@ -230,7 +258,8 @@ func (c *Client) ListWrites() (statuses []WriteStatus) {
 func newWriteStatus(write *outbox.Status) WriteStatus {
 	status := WriteStatus{
 		Key: write.Write.Key, Version: write.Write.Version, State: WriteState(write.State), ValueHash: write.Write.ValueHash,
-		OperationID: write.Write.OperationID, Receipt: WriteReceipt(write.Receipt), Operation: write.Operation, Confirmed: write.IsConfirmed,
+		OperationID: write.Write.OperationID, Receipt: WriteReceipt(write.Receipt), Operation: write.Operation,
+		Confirmed: (write.IsConfirmed && write.State == outbox.Receipted) || write.State == outbox.Saved, Replacement: write.IsReplacement,
 	}
 	if write.Problem != nil {
 		status.Reason = write.Problem.Error()

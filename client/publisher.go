@@ -76,7 +76,11 @@ func (c *Client) changeRegistration(ctx context.Context, mutation Mutation, must
 		return WriteStatus{}, err
 	case isRepeated && isPending: // The pending write may yet fail, so the mutation follows it.
 	case isRepeated && exists:
-		return c.GetWriteStatus(callerCtx, mutation.Key, latest.Version)
+		status, err := c.getHolderStatus(callerCtx, c.findOwnWrite(mutation.Key, latest.Version), mutation.Key, latest.Version)
+		if err != nil {
+			return WriteStatus{}, err
+		}
+		return c.enforcePolicy(callerCtx, status)
 	case exists && !mustExist:
 		return WriteStatus{}, fmt.Errorf("%w: publisher %q is registered with another key; rotate it instead", ErrConflict, name)
 	case !exists && mustExist && isPending:

@@ -36,8 +36,8 @@ func (c *Client) writeOne(ctx context.Context, mutation Mutation) (WriteStatus, 
 
 // WriteBatch applies mutations in order, up to 128 in a request, and returns
 // one result for each. They succeed or fail independently. Concurrent batches
-// raise the throughput, and a conditional mutation that expects version 0 needs
-// no version read. DefaultTimeout restarts with each request; once it expires,
+// raise the throughput. A request has at most one mutation of each key.
+// DefaultTimeout restarts with each request; once it expires,
 // the mutations of later requests fail with ErrUnavailable.
 func (c *Client) WriteBatch(ctx context.Context, mutations []Mutation) []WriteResult {
 	results := make([]WriteResult, len(mutations))
@@ -53,7 +53,7 @@ func (c *Client) WriteBatch(ctx context.Context, mutations []Mutation) []WriteRe
 		call, cause := c.runWriteCall(ctx, valid[:count])
 		commitErr := c.commitOutbox()
 		for position := range call.Results {
-			results[indexes[position]] = newWriteResult(&call.Results[position], commitErr)
+			results[indexes[position]] = c.newWriteResult(&call.Results[position], commitErr)
 		}
 		if valid, indexes = valid[count:], indexes[count:]; errors.Is(cause, ErrUnavailable) {
 			for _, index := range indexes {
@@ -74,14 +74,16 @@ func copyMutation(mutation Mutation) outbox.Mutation {
 }
 
 // newWriteResult converts result. commitErr is that of a commit after its call ended.
-func newWriteResult(result *outbox.Result, commitErr error) WriteResult {
+func (c *Client) newWriteResult(result *outbox.Result, commitErr error) WriteResult {
 	converted := WriteResult{WriteStatus: newWriteStatus(&result.Status), Err: result.Err}
-	switch isDiscarded := result.State == outbox.Pending && !errors.Is(result.Err, ErrUnknownOutcome); {
-	case isDiscarded && commitErr == nil:
-		converted.WriteStatus = WriteStatus{Key: converted.Key}
-	case isDiscarded: // The failed commit may have landed, and a later client would send the write.
-		converted.Err = fmt.Errorf("%w: %w", ErrUnknownOutcome, result.Err)
+	if commitErr == nil || result.Err == nil || result.State == "" || result.State == outbox.Pending {
+		return converted
 	}
+	c.changeOutbox(func(o *outboxDriver) {
+		if stored, _ := o.FindWrite(converted.OperationID); stored.State == outbox.Pending { // A later client would send it.
+			converted = WriteResult{WriteStatus: newWriteStatus(&stored), Err: fmt.Errorf("%w: %w", ErrUnknownOutcome, commitErr)}
+		}
+	})
 	return converted
 }
 

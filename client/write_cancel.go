@@ -17,36 +17,48 @@ var ErrWithdrawn = outbox.ErrWithdrawn
 // sending it at once. If a server may hold it, CancelWrite then supersedes it: it writes the key's current value,
 // or a tombstone for an absent key, with the write's version. The client's later writes of the key still apply.
 //
-// It fails with ErrConflict if the write was applied first. After ErrUnknownOutcome, call it again.
+// It fails with ErrConflict if the write was applied first. After ErrUnknownOutcome, call it again, unless the write is superseded.
 func (c *Client) CancelWrite(ctx context.Context, id protocol.OperationID) (WriteStatus, error) {
 	status, err := c.withdrawWrite(id)
+	var cause error
 	if err == nil && status.State == WriteWithdrawn {
-		cause := c.supersedeWrite(ctx, status)
-		if status, err = c.withdrawWrite(id); err == nil && status.State == WriteWithdrawn {
-			return status, fmt.Errorf("%w: key %q version %d is no longer sent, but it was not superseded, so a server that received it may apply it: %w",
-				ErrUnknownOutcome, status.Key, status.Version, cause)
-		}
+		cause = c.supersedeWrite(ctx, status)
+		status, err = c.withdrawWrite(id)
 	}
-	if err == nil && status.State != WriteFailed {
-		err = fmt.Errorf("%w: key %q version %d is already %s; only a new write can replace it", ErrConflict, status.Key, status.Version, status.State)
+	switch {
+	case err != nil || status.State == WriteFailed:
+		return status, err
+	case status.State == WriteWithdrawn:
+		return status, errors.Join(fmt.Errorf("%w: key %q version %d is no longer sent, but it was not superseded, so a server that received it may apply it",
+			ErrUnknownOutcome, status.Key, status.Version), cause)
+	case status.State == WriteSuperseded:
+		return status, fmt.Errorf("%w: no node has the entry that tells whether key %q version %d was applied", ErrUnknownOutcome, status.Key, status.Version)
 	}
-	return status, err
-}
-
-func (c *Client) withdrawWrite(id protocol.OperationID) (status WriteStatus, err error) {
-	c.changeOutbox(func(o *outboxDriver) {
-		if c.closed {
-			err = ErrClosed
-		} else if write, found := o.Withdraw(id); found {
-			status = newWriteStatus(&write)
-		} else {
-			err = fmt.Errorf("%w: the outbox has no write with operation ID %x", ErrNotFound, id)
-		}
-	})
-	if err != nil {
+	if status, err = c.enforcePolicy(ctx, status); err != nil {
 		return status, err
 	}
-	return status, c.commitOutbox()
+	return status, fmt.Errorf("%w: key %q version %d is already %s; only a new write can replace it", ErrConflict, status.Key, status.Version, status.State)
+}
+
+// withdrawWrite returns the write's status once its withdrawal is stored.
+func (c *Client) withdrawWrite(id protocol.OperationID) (WriteStatus, error) {
+	var write outbox.Status
+	var isClosed, found bool
+	c.changeOutbox(func(o *outboxDriver) {
+		if isClosed = c.closed; !isClosed {
+			write, found = o.Withdraw(id)
+		}
+	})
+	if isClosed {
+		return WriteStatus{}, ErrClosed
+	} else if !found {
+		return WriteStatus{}, fmt.Errorf("%w: the outbox has no write with operation ID %x", ErrNotFound, id)
+	}
+	if err := c.commitOutbox(); err != nil {
+		c.changeOutbox(func(o *outboxDriver) { write, _ = o.FindWrite(id) })
+		return newWriteStatus(&write), fmt.Errorf("%w: the cancellation is not stored: %w", ErrUnknownOutcome, err)
+	}
+	return newWriteStatus(&write), nil
 }
 
 // supersedeWrite finds or writes the holder of the version of a withdrawn write.
@@ -58,12 +70,19 @@ func (c *Client) supersedeWrite(ctx context.Context, withdrawn WriteStatus) erro
 	case item.Version+1 < withdrawn.Version:
 		return fmt.Errorf("the key has version %d; cancel its earlier writes first", item.Version)
 	case item.Version < withdrawn.Version:
-		replacement := Mutation{Key: item.Key, Value: item.Value, Delete: !item.Found, Conditional: true, ExpectedVersion: item.Version}
-		if _, err := c.writeOne(ctx, replacement); !errors.Is(err, ErrConflict) {
+		replacement := copyMutation(Mutation{Key: item.Key, Value: item.Value, Delete: !item.Found, Conditional: true, ExpectedVersion: item.Version})
+		replacement.IsReplacement = true
+		if err := c.checkMutation(Mutation{Key: item.Key}); err != nil {
 			return err
 		}
+		call, _ := c.runWriteCall(ctx, []outbox.Mutation{replacement})
+		if result := &call.Results[0]; (result.Err == nil && result.IsConfirmed) || (result.Err != nil && !errors.Is(result.Err, ErrConflict)) {
+			return result.Err
+		}
 	}
-	return c.readRecords(ctx, []string{item.Key}, func(_ string, record *protocol.Write, exchange *readExchange) {
-		c.recordCurrentHolder(record, exchange)
-	})
+	records, err := c.inspectKeys(ctx, []string{item.Key})
+	if err == nil {
+		c.changeOutbox(func(o *outboxDriver) { o.SupersedeWithdrawn(item.Key, records[item.Key].GetVersion()) })
+	}
+	return err
 }

@@ -1,8 +1,6 @@
 package client
 
 import (
-	"slices"
-
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
 	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -11,7 +9,7 @@ import (
 // The caller of each method in this file holds the client's mutex.
 
 // recordWriteResults passes each holder in a verified response to the outbox.
-func (c *Client) recordWriteResults(response *protocol.WriteResponse) {
+func (c *Client) recordWriteResults(response *protocol.WriteResponse, isConfirmed bool) {
 	// The proof of a batch has the cuts of all its writes, and a stored receipt needs only its own.
 	var tree protocol.PartialTree
 	if c.journal != nil && len(response.Results) > 1 {
@@ -28,29 +26,20 @@ func (c *Client) recordWriteResults(response *protocol.WriteResponse) {
 			cuts := protocol.NormalizeCuts(response.Checkpoint.Size, observation.Index, observation.Index+1)
 			observation.Proof, _ = protocol.ProveRanges(cuts, tree.ReadNode) // the tree has that leaf
 		}
-		c.recordHolder(observation, false)
+		c.recordHolder(observation, isConfirmed)
 	}
 	c.applyOutboxEffects()
-}
-
-// recordCurrentHolder passes record, which may be nil, from a verified read to the outbox. The read's tick is its receipt.
-func (c *Client) recordCurrentHolder(record *protocol.Write, exchange *readExchange) {
-	if record != nil {
-		index := slices.IndexFunc(exchange.request.Queries, func(query protocol.KeyQuery) bool { return query.Key == record.Key })
-		c.recordHolder(new(exchange.response.Observe(&exchange.request, index)), exchange.isConfirmed)
-		c.applyOutboxEffects()
-	}
 }
 
 // recordHolder passes the record of a verified observation to the outbox, and logs it as an operation if it is the client's own.
 func (c *Client) recordHolder(observation *protocol.Observation, isConfirmed bool) {
 	holder, head := observation.Record(), observation.Checkpoint.TreeHead
 	proof := outbox.Proof{IsConfirmed: isConfirmed}
+	proof.Receipt = outbox.Receipt{Log: c.log.ID, Head: head, Index: observation.Index, LeafHash: observation.Entry.LeafHash()}
 	if c.outbox.NeedsReceipt(holder) {
-		proof.Receipt = outbox.Receipt{Log: c.log.ID, Head: head, Index: observation.Index, LeafHash: observation.Entry.LeafHash()}
 		proof.Operation = c.logOperation(&protocol.Operation{IsWrite: true, Key: holder.Key, Version: holder.Version, ValueHash: holder.ValueHash, Head: head})
 		c.storeObservation(proof.Operation, observation)
-		c.log.addWriter(c, c.network.getLongPollDelay())
 	}
+	c.log.addWriter(c, c.network.getLongPollDelay())
 	c.outbox.RecordHolder(holder, proof, routing.ReadUptime())
 }

@@ -17,12 +17,6 @@ func withWriteTimeout(ctx context.Context, valueBytes int) (context.Context, con
 	return routing.WithDefaultTimeout(ctx, DefaultTimeout+time.Duration(valueBytes)*writeTimeoutPerByte)
 }
 
-// requestKind is what concurrent calls must have in common to share a request.
-type requestKind struct {
-	policy ConfirmationPolicy
-	server *protocol.Endpoint
-}
-
 // runWriteCall submits mutations and performs the call's steps until it is done. cause is why it was detached, or nil.
 func (c *Client) runWriteCall(ctx context.Context, mutations []outbox.Mutation) (call *outbox.Call, cause error) {
 	valueBytes := 0
@@ -43,7 +37,6 @@ func (c *Client) runWriteCall(ctx context.Context, mutations []outbox.Mutation) 
 		c.changeOutbox(func(o *outboxDriver) {
 			if call == nil {
 				call = o.Submit(mutations, routing.ReadUptime())
-				call.RequestKind = requestKind{c.getPolicy(ctx), getServerOverride(ctx)}
 			}
 			if cause == nil && c.closed {
 				cause = ErrClosed
@@ -57,6 +50,9 @@ func (c *Client) runWriteCall(ctx context.Context, mutations []outbox.Mutation) 
 		})
 		if step == nil {
 			return call, cause
+		}
+		if len(step.Writes) == 0 {
+			_ = c.commitOutbox() // A queued write is stored before its call can end. A failure discards it, and gives it its result.
 		}
 		cause = c.performStep(ctx, step, wakeup)
 	}
@@ -79,23 +75,36 @@ func (c *Client) ResendWrites() {
 	})
 }
 
+// ResendWritesAndWait is ResendWrites, but first sends the pending writes until none is left or timeout
+// has passed. A large transfer that makes progress restarts timeout, unless ctx has a deadline.
+// If the client is already resending, it returns at once.
+func (c *Client) ResendWritesAndWait(ctx context.Context, timeout time.Duration) {
+	defer c.ResendWrites()
+	wasResending := false
+	if c.changeOutbox(func(o *outboxDriver) { wasResending, o.isResending = o.isResending, true }); !wasResending {
+		ctx, cancel := routing.WithDefaultTimeout(ctx, timeout)
+		defer cancel()
+		c.runResendLoop(ctx)
+	}
+}
+
 // startResending wakes or starts runResendLoop. The caller holds the mutex.
 func (c *Client) startResending() {
 	if o := c.outbox; o.isResending {
 		o.wakeCall(nil)
 	} else if !c.closed && (o.isResendAllowed || !c.options.ManualResend) {
 		o.isResending = true
-		go c.runResendLoop()
+		go c.runResendLoop(c.network.ctx)
 	}
 }
 
-// runResendLoop sends the pending writes that no call waits for, until none is left.
-func (c *Client) runResendLoop() {
+// runResendLoop sends the pending writes that no call waits for, until none is left or ctx ends.
+func (c *Client) runResendLoop(ctx context.Context) {
 	for {
 		var step *outbox.Step
 		var wakeup <-chan struct{}
 		c.changeOutbox(func(o *outboxDriver) {
-			if !c.closed && c.network.ctx.Err() == nil {
+			if !c.closed && ctx.Err() == nil {
 				step = o.NextResend(routing.ReadUptime())
 				wakeup = c.prepareWait(nil, step)
 			}
@@ -104,7 +113,7 @@ func (c *Client) runResendLoop() {
 		if _ = c.commitOutbox(); step == nil { // A send repeats a failed commit, and backs off.
 			return
 		}
-		_ = c.performStep(c.network.ctx, step, wakeup) // The outbox keeps the error as the writes' problem.
+		_ = c.performStep(ctx, step, wakeup) // The outbox keeps the error as the writes' problem.
 	}
 }
 
@@ -132,13 +141,13 @@ func (c *Client) performStep(ctx context.Context, step *outbox.Step, wakeup <-ch
 	return err
 }
 
-func (c *Client) readForOutbox(ctx context.Context, step *outbox.Step) error {
+func (c *Client) readForOutbox(ctx context.Context, step *outbox.Step) (err error) {
 	records := make(map[string]*protocol.Write, len(step.Keys))
-	err := c.readRecords(ctx, step.Keys, func(key string, record *protocol.Write, exchange *readExchange) {
-		if records[key] = record; step.IsInspecting() {
-			c.recordCurrentHolder(record, exchange)
-		}
-	})
+	if step.IsInspecting() {
+		records, err = c.inspectKeys(ctx, step.Keys)
+	} else {
+		err = c.readRecords(ctx, step.Keys, func(key string, record *protocol.Write, _ *readExchange) { records[key] = record })
+	}
 	if err != nil {
 		records = nil
 	}
@@ -167,7 +176,10 @@ func (c *Client) sendWrites(ctx context.Context, step *outbox.Step) error {
 }
 
 func (c *Client) loadWriteRequest(step *outbox.Step) (request *protocol.WriteRequest, valueBytes int, err error) {
-	if err := c.commitOutbox(); err != nil {
+	if err = c.commitOutbox(); err == nil {
+		c.changeOutbox(func(*outboxDriver) { err = step.CheckWrites() })
+	}
+	if err != nil {
 		return nil, 0, err
 	}
 	request = &protocol.WriteRequest{Writes: make([]protocol.WriteWithValue, len(step.Writes))}
@@ -202,7 +214,7 @@ func (c *Client) exchangeWrites(ctx context.Context, request *protocol.WriteRequ
 	meetsPolicy := false
 	err = call.finishCall(ctx, func() {
 		result = &outbox.SendResult{Replica: call.replica.Endpoint().URL, Results: response.Results}
-		c.recordWriteResults(response)
+		c.recordWriteResults(response, call.IsConfirmed)
 	}, func() { meetsPolicy, result.IsConfirmed = true, call.IsConfirmed })
 	if result != nil && !meetsPolicy {
 		result.PolicyErr = err

@@ -12,10 +12,34 @@ import (
 // WaitForWrite returns when write, a status from this client or an earlier one
 // on its Store, has reached state: WriteReceipted or WriteSaved. It fails with
 // ErrDropped, ErrConflict, ErrWithdrawn or ErrUnknownOutcome if the write never will. Only ctx bounds the wait.
+// Under ConfirmationRequire, a receipt that cannot be confirmed gives ErrUnknownOutcome.
 func (c *Client) WaitForWrite(ctx context.Context, write WriteStatus, state WriteState) (WriteStatus, error) {
 	if state != WriteReceipted && state != WriteSaved {
 		return write, fmt.Errorf("%w: cannot wait for state %q; expected %q or %q", ErrInvalid, state, WriteReceipted, WriteSaved)
 	}
+	if write.State == "" {
+		return write, fmt.Errorf("%w: the status of key %q has no state, so it names no write", ErrInvalid, write.Key)
+	}
+	write, err := c.waitForState(ctx, write, state)
+	if err != nil {
+		return write, err
+	}
+	return c.enforcePolicy(ctx, write)
+}
+
+// enforcePolicy confirms a receipted write if the policy is ConfirmationRequire.
+func (c *Client) enforcePolicy(ctx context.Context, write WriteStatus) (WriteStatus, error) {
+	if write.State != WriteReceipted || write.Confirmed || c.getPolicy(ctx) != ConfirmationRequire {
+		return write, nil
+	}
+	if err := c.confirmReceipt(ctx, write); err != nil {
+		return write, fmt.Errorf("%w: key %q version %d is %s: %w", ErrUnknownOutcome, write.Key, write.Version, write.State, err)
+	}
+	write.Confirmed = true
+	return write, nil
+}
+
+func (c *Client) waitForState(ctx context.Context, write WriteStatus, state WriteState) (WriteStatus, error) {
 	for {
 		latest, changed, err := c.watchWrite(write.OperationID)
 		if err != nil {
@@ -53,17 +77,17 @@ func (c *Client) watchWrite(id protocol.OperationID) (WriteStatus, <-chan struct
 	return newWriteStatus(&write), c.outbox.changed, nil
 }
 
+// waitOutsideOutbox follows a write that the outbox has forgotten. Its version may have changed since that status, so another holder proves no failure.
 func (c *Client) waitOutsideOutbox(ctx context.Context, write WriteStatus, state WriteState) (WriteStatus, error) {
-	if write.State == WritePending {
+	if write.State == WritePending || write.State == WriteWithdrawn {
 		holder, err := c.GetWriteStatus(ctx, write.Key, write.Version)
-		if err != nil {
-			return write, err
+		if err != nil && !errors.Is(err, ErrNotFound) {
+			return write, fmt.Errorf("%w: %w", ErrUnknownOutcome, err)
 		}
-		if holder.OperationID == write.OperationID {
-			write = holder
-		} else {
-			write.State = WriteFailed
+		if holder.OperationID != write.OperationID {
+			return write, fmt.Errorf("%w: neither the outbox nor key %q version %d has operation ID %x", ErrUnknownOutcome, write.Key, write.Version, write.OperationID)
 		}
+		write = holder
 	}
 	if write.State == WriteReceipted && state == WriteSaved {
 		return c.network.WaitUntilSaved(ctx, write)
@@ -98,7 +122,7 @@ func (n *Network) WaitUntilSaved(ctx context.Context, write WriteStatus) (WriteS
 	for progress := log.getProgress(); ctx.Err() == nil && n.ctx.Err() == nil; progress = poller.poll(ctx) {
 		// After an error the next round asks again.
 		if states, _ := poller.resolveWriteStates(ctx, progress, []WriteReceipt{write.Receipt}); states[write.Receipt] != "" {
-			write.State = states[write.Receipt]
+			write.State, write.Confirmed = states[write.Receipt], states[write.Receipt] == WriteSaved
 			return write, explainFinalState(write)
 		}
 		if n.current.Load() != log {
@@ -108,9 +132,9 @@ func (n *Network) WaitUntilSaved(ctx context.Context, write WriteStatus) (WriteS
 	return write, errors.Join(ctx.Err(), n.ctx.Err())
 }
 
-// GetWriteStatus returns the state of the write of key and version: the
-// client's own if its outbox has one, and otherwise whichever the log holds.
-// It fails with ErrNotFound if the key has not reached that version. For a key's
+// GetWriteStatus returns the state of the write of key and version: the client's own if that is pending or has a receipt,
+// and otherwise whichever the log holds, so compare its OperationID. If the key has not reached that version, it returns
+// the client's failed or withdrawn write of it, or else ErrNotFound. For a key's
 // current version whose entry is pruned, it takes as long as a write takes to be saved, so the timeout is then an epoch.
 func (c *Client) GetWriteStatus(ctx context.Context, key string, version uint64) (WriteStatus, error) {
 	if err := protocol.ValidateKey(key); err != nil {
@@ -119,10 +143,19 @@ func (c *Client) GetWriteStatus(ctx context.Context, key string, version uint64)
 	if version == 0 || version > wire.MaxUint {
 		return WriteStatus{}, fmt.Errorf("%w: version is %d; the first write of a key has version 1", ErrInvalid, version)
 	}
-	own, isOwn := c.findOwnWrite(key, version)
-	if isOwn && own.State != WriteReceipted && !c.isInSuccessorLog(ctx, own) {
+	own := c.findOwnWrite(key, version)
+	if own.State == WriteSaved || own.State == WriteDropped || (own.State == WritePending && !c.isInSuccessorLog(ctx, own)) {
 		return own, nil
 	}
+	status, err := c.getHolderStatus(ctx, own, key, version)
+	if own.State != "" && (errors.Is(err, ErrNotFound) || (err != nil && own.State != WriteFailed && own.State != WriteReceipted)) {
+		return own, nil
+	}
+	return status, err
+}
+
+// getHolderStatus returns the state of the write that the log holds for key and version. own is the result of findOwnWrite.
+func (c *Client) getHolderStatus(ctx context.Context, own WriteStatus, key string, version uint64) (WriteStatus, error) {
 	callerCtx := ctx
 	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
@@ -131,12 +164,12 @@ func (c *Client) GetWriteStatus(ctx context.Context, key string, version uint64)
 		return own, err
 	}
 	poller := progressPoller{log: c.network.current.Load()}
-	if !isOwn || own.Receipt.Log != poller.log.ID {
+	if own.Receipt.Log != poller.log.ID {
 		return c.findWriteInLog(ctx, callerCtx, poller, progress.Saved, key, version)
 	}
 	states, err := poller.resolveWriteStates(ctx, progress, []WriteReceipt{own.Receipt})
 	if state := states[own.Receipt]; state != "" {
-		own.State = state
+		own.State, own.Confirmed = state, state == WriteSaved
 	}
 	return own, err
 }
@@ -155,14 +188,20 @@ func (c *Client) isInSuccessorLog(ctx context.Context, own WriteStatus) (isCurre
 	return err == nil && isCurrent
 }
 
-// findOwnWrite prefers the write that got a receipt, because several may have competed for one version.
-func (c *Client) findOwnWrite(key string, version uint64) (own WriteStatus, found bool) {
+// findOwnWrite prefers a write with a receipt and then a pending one, because several may have competed for one version. It returns a zero status if there is none.
+func (c *Client) findOwnWrite(key string, version uint64) (own WriteStatus) {
 	for _, status := range c.ListWrites() {
-		if status.Key == key && status.Version == version && own.Receipt == (WriteReceipt{}) {
-			own, found = status, true
+		if status.Key != key || status.Version != version {
+			continue
+		}
+		if status.Receipt != (WriteReceipt{}) {
+			return status
+		}
+		if own.State != WritePending {
+			own = status
 		}
 	}
-	return own, found
+	return own
 }
 
 // findWriteInLog reports a write as saved if a holder of the log proves its entry under saved, and as receipted if only under

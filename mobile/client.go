@@ -64,7 +64,7 @@ func Open(config *Config) (*Client, error) {
 	if err != nil {
 		return nil, addErrorCode(err)
 	}
-	c := &Client{timeout: time.Duration(config.TimeoutMillis) * time.Millisecond}
+	c := &Client{timeout: convertMillis(config.TimeoutMillis)}
 	if err := c.openClient(network, config.StateDirectory, options); err != nil {
 		network.Close()
 		return nil, addErrorCode(err)

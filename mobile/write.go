@@ -4,10 +4,16 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/tallyrod/tallyrod/client"
 )
+
+// convertMillis limits millis to the range of a time.Duration.
+func convertMillis(millis int64) time.Duration {
+	return time.Duration(min(max(millis, 0), math.MaxInt64/int64(time.Millisecond))) * time.Millisecond
+}
 
 var errNullWrite = newInvalidError(errors.New("write is null"))
 
@@ -68,7 +74,7 @@ func (c *Client) WaitUntilSaved(write *Write, timeoutMillis int64) (*Write, erro
 	if write == nil {
 		return nil, errNullWrite
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(timeoutMillis)*time.Millisecond)
+	ctx, cancel := context.WithTimeout(context.Background(), convertMillis(timeoutMillis))
 	defer cancel()
 	return convertResult(c.client.WaitForWrite(ctx, write.status, client.WriteSaved))
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// resendTimeout bounds how long a run waits for the writes of earlier runs before it does its own work.
+// resendTimeout bounds how long a run waits for the writes of earlier runs before it does its own work. The progress of a large upload restarts it.
 const resendTimeout = 2 * time.Second
 
 func init() { registerCommand(groupClient, newPendingCommand) }
@@ -77,7 +77,7 @@ func listPendingWrites(command *cobra.Command, flags *sessionFlags, key string) 
 func cancelPendingWrites(command *cobra.Command, flags *sessionFlags, key string, version uint64) error {
 	return flags.runSession(command, func(ctx context.Context, c *client.Client) (err error) {
 		writes := slices.DeleteFunc(listUnreceipted(c, key), func(write client.WriteStatus) bool {
-			return (write.State != client.WritePending && write.State != client.WriteWithdrawn) || (version != 0 && write.Version != version)
+			return (write.State != client.WritePending && write.State != client.WriteWithdrawn) || write.Replacement || (version != 0 && write.Version != version)
 		})
 		if key == "" || len(writes) == 0 {
 			return fmt.Errorf("key %q has no such pending write; 'tallyrod pending list' shows them", key)
@@ -110,12 +110,7 @@ func resendEarlierWrites(command *cobra.Command, c *client.Client) (reportOutcom
 	for _, write := range pending {
 		printProgress(command, "sending an earlier run's write of %s", describeWrite(write))
 	}
-	c.ResendWrites()
-	ctx, cancel := context.WithTimeout(command.Context(), resendTimeout)
-	defer cancel()
-	for _, write := range pending {
-		_, _ = c.WaitForWrite(ctx, write, client.WriteReceipted) // reportOutcomes shows the result
-	}
+	c.ResendWritesAndWait(command.Context(), resendTimeout)
 	return func() {
 		current := map[protocol.OperationID]client.WriteStatus{}
 		for _, write := range c.ListWrites() {

@@ -19,6 +19,8 @@ type Mutation struct {
 	// IsConditional applies the change only if the key's version is ExpectedVersion.
 	IsConditional   bool
 	ExpectedVersion uint64
+	// IsReplacement marks the mutation that takes the version of a canceled write.
+	IsReplacement bool
 }
 
 // Result is the outcome of a Mutation. Its State is empty if no write exists for it.
@@ -31,9 +33,6 @@ type Result struct {
 type Call struct {
 	// Results has one element per mutation. It is complete once the call is done.
 	Results []Result
-	// RequestKind is any comparable value for how the driver sends this call's requests, such as its
-	// confirmation policy. The driver may set it right after Submit. Only calls of one kind share a request.
-	RequestKind any
 
 	tasks     []task
 	doneCount int
@@ -47,27 +46,23 @@ type task struct {
 	Mutation
 	call   *Call
 	result *Result
-	// number orders the tasks by submission.
-	number uint64
 	queue  *keyQueue
 	write  *write
-	// hasRead says that the queue's version is from a read that started while the task waited.
+	// hasRead says that the queue's version is from a read by the task's own call.
 	hasRead, isDone bool
 }
 
 // CountSubmittable returns how many of the leading mutations may share a Call and still take effect in order; at least one
-// may. A retry after a conflict must not overtake a later mutation of its key, so a key repeats only with consecutive conditions.
+// may. A retry after a conflict must not overtake a later mutation of its key, so no key repeats.
 func CountSubmittable(mutations []Mutation) int {
-	previous, valueBytes := map[string]*Mutation{}, 0
+	keys, valueBytes := map[string]bool{}, 0
 	for index := range mutations {
 		mutation := &mutations[index]
-		earlier := previous[mutation.Key]
 		valueBytes += len(mutation.Value)
-		if index == protocol.MaxRequestWrites || (index > 0 && valueBytes > protocol.MaxValueBytes) ||
-			(earlier != nil && (!earlier.IsConditional || mutation.ExpectedVersion != earlier.ExpectedVersion+1)) {
+		if index == protocol.MaxRequestWrites || (index > 0 && valueBytes > protocol.MaxValueBytes) || keys[mutation.Key] {
 			return index
 		}
-		previous[mutation.Key] = mutation
+		keys[mutation.Key] = true
 	}
 	return len(mutations)
 }
@@ -79,8 +74,7 @@ func (o *Outbox) Submit(mutations []Mutation, now time.Duration) *Call {
 		queue := o.getQueue(mutation.Key)
 		version, isRecent := o.versions.find(mutation.Key, now)
 		queue.version, queue.isVersionRecent, queue.retryAt = max(queue.version, version), isRecent, 0
-		o.taskCount++
-		call.tasks[index] = task{Mutation: mutation, call: call, result: &call.Results[index], number: o.taskCount, queue: queue}
+		call.tasks[index] = task{Mutation: mutation, call: call, result: &call.Results[index], queue: queue}
 		queue.waiting = append(queue.waiting, &call.tasks[index])
 	}
 	return call
@@ -93,7 +87,7 @@ func (o *Outbox) Detach(call *Call, cause error) {
 	for index := range call.tasks {
 		switch detached := &call.tasks[index]; {
 		case detached.isDone:
-		case detached.write != nil:
+		case detached.write != nil && !detached.write.isRetrying:
 			o.detachWrite(detached.write, cause)
 		case len(detached.queue.pending) > 0:
 			o.failWaiting(detached, fmt.Errorf("key %q was not written, because its version %d is still pending: %w", detached.Key, detached.queue.getLastPending().Write.Version, cause))
@@ -116,10 +110,18 @@ func (c *Call) listQueues() (queues []*keyQueue) {
 
 // detachWrite tells the caller of unresolved, if it has one, that the outcome is unknown.
 func (o *Outbox) detachWrite(unresolved *write, cause error) {
+	o.markDetached(unresolved)
 	if problem := unresolved.Problem; problem != nil && !errors.Is(cause, problem) {
 		cause = fmt.Errorf("%w; earlier error: %s", cause, problem.Error())
 	}
 	o.completeWrite(unresolved, fmt.Errorf("%w: key %q version %d is %s: %w", clienterror.ErrUnknownOutcome, unresolved.Write.Key, unresolved.Write.Version, unresolved.State, cause))
+}
+
+func (o *Outbox) markDetached(detached *write) {
+	if detached.State == Pending && !detached.IsDetached {
+		detached.IsDetached = true
+		o.markDirty(detached)
+	}
 }
 
 // completeWrite gives the caller of completed, if it has one, its status and err.
@@ -143,7 +145,11 @@ func (o *Outbox) takeTask(signed *write) *task {
 
 func (o *Outbox) failWaiting(failed *task, err error) {
 	failed.queue.waiting = slices.DeleteFunc(failed.queue.waiting, func(waiting *task) bool { return waiting == failed })
-	o.completeTask(failed, Result{Err: err})
+	if failed.write == nil {
+		o.completeTask(failed, Result{Err: err})
+	} else {
+		o.failWrite(failed.queue, failed.write, err)
+	}
 }
 
 func (o *Outbox) completeTask(completed *task, result Result) {

@@ -63,17 +63,24 @@ func (h *harness) restart() {
 }
 
 func (h *harness) commit() {
+	h.FinishCommit(h.CountChanges())
 	effects := h.TakeEffects()
 	h.woken = append(h.woken, effects.Woken...)
+	storeEffects(&effects, h.records, h.values)
+}
+
+func storeEffects(effects *outbox.Effects, records, values map[uint64][]byte) {
 	for _, value := range effects.Values {
-		h.values[value.Sequence] = value.Bytes
+		if values[value.Sequence] = value.Bytes; value.Bytes == nil {
+			delete(values, value.Sequence)
+		}
 	}
 	for _, record := range effects.Stored {
-		h.records[record.Sequence] = wire.Encode(&record)
+		records[record.Sequence] = wire.Encode(&record)
 	}
 	for _, record := range effects.Removed {
-		delete(h.records, record.Sequence)
-		delete(h.values, record.Sequence)
+		delete(records, record.Sequence)
+		delete(values, record.Sequence)
 	}
 }
 
@@ -133,7 +140,7 @@ func (h *harness) performStep(step *outbox.Step) error {
 		for _, key := range step.Keys {
 			if records[key] = nil; len(h.log[key]) > 0 {
 				if records[key] = new(h.log[key][len(h.log[key])-1]); step.IsInspecting() {
-					h.RecordHolder(records[key], outbox.Proof{Receipt: outbox.Receipt{Index: 1}}, h.now)
+					h.RecordHolder(records[key], outbox.Proof{Receipt: outbox.Receipt{Index: 1}, IsConfirmed: true}, h.now)
 				}
 			}
 		}

@@ -5,13 +5,15 @@
 // A driver submits a [Call], and then performs the [Step] that [Outbox.NextStep] returns
 // until the call is done or it detaches the call. One more loop performs the steps of
 // [Outbox.NextResend], for the writes that no call waits for. After every method that
-// changes the outbox, the driver applies [Outbox.TakeEffects]. Times are offsets on any
+// changes the outbox, the driver applies [Outbox.TakeEffects], and it ends each commit with
+// [Outbox.FinishCommit] or [Outbox.FailCommit]. Times are offsets on any
 // monotonic clock. An Outbox is not safe for concurrent use.
 package outbox
 
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -24,13 +26,12 @@ type Limits struct {
 	MaxBytes int64
 	// MaxFinishedWrites bounds the failed, superseded and withdrawn writes that are kept for listing.
 	MaxFinishedWrites int
+	// MaxArchivedWrites bounds the outcomes that are kept after their writes have left the outbox.
+	MaxArchivedWrites int
 	MaxKnownVersions  int
 	// VersionLifetime is far shorter than a server retains entries, so a stale version gets a proof of conflict.
 	VersionLifetime  time.Duration
 	MaxRequestWrites int
-	// MaxPipelinedBytes is the largest value whose key's next version may be sent in the same request. A proxy
-	// may refuse a larger one, and the server would then hold a signed write whose version skips ahead.
-	MaxPipelinedBytes uint64
 	// MinSplitBytes is the size below which a request is not split after a timeout or an outage.
 	MinSplitBytes int64
 	// MaxRefusals is the number of replicas that may refuse a write before the client backs off.
@@ -42,8 +43,8 @@ type Limits struct {
 // DefaultLimits returns the limits of the SDK.
 func DefaultLimits() Limits {
 	return Limits{
-		MaxBytes: 1 << 30, MaxFinishedWrites: 256, MaxKnownVersions: 4096, VersionLifetime: 10 * time.Minute,
-		MaxRequestWrites: protocol.MaxRequestWrites, MaxPipelinedBytes: 16 << 10, MinSplitBytes: 256 << 10,
+		MaxBytes: 1 << 30, MaxFinishedWrites: 256, MaxArchivedWrites: 4096, MaxKnownVersions: 4096, VersionLifetime: 10 * time.Minute,
+		MaxRequestWrites: protocol.MaxRequestWrites, MinSplitBytes: 256 << 10,
 		MaxRefusals: 3, MinResendDelay: 250 * time.Millisecond, MaxResendDelay: 8 * time.Second,
 	}
 }
@@ -61,7 +62,7 @@ type Config struct {
 	HasStore bool
 }
 
-// Value is the value of the write with that sequence number.
+// Value is the value of the write with that sequence number. Bytes is nil for one to delete.
 type Value struct {
 	Sequence uint64
 	Bytes    []byte
@@ -72,7 +73,7 @@ type Effects struct {
 	Values []Value
 	// Removed records are deleted together with their values.
 	Stored, Removed []Record
-	// Events are the changes of a write's state or version, in order.
+	// Events are the stored changes of a write's state or version, in order.
 	Events []Status
 	// Woken are the calls that may be done or may have a new step.
 	Woken []*Call
@@ -85,7 +86,9 @@ type Outbox struct {
 	config Config
 	// writes is ascending by sequence number. finished is the subset that isFinished, in the order of eviction.
 	writes, finished []*write
-	byteCount        int64
+	// archived has left writes, and is in the order of eviction.
+	archived  []*write
+	byteCount int64
 	// queues has the keys with a pending write or a waiting task.
 	queues map[string]*keyQueue
 	// resendOrder is what is left of the current round of resending.
@@ -93,7 +96,11 @@ type Outbox struct {
 	// registrations has only those that name the signing key.
 	versions, registrations versionCache
 
-	nextSequence, taskCount, operationIDCount, logCount uint64
+	nextSequence, operationIDCount, logCount uint64
+
+	// unstored are the changes of state that wait for a commit. storedCount counts the earlier ones.
+	unstored    []stateChange
+	storedCount uint64
 
 	dirty   []*write
 	effects Effects
@@ -107,13 +114,21 @@ func New(config Config) *Outbox {
 
 // Restore adds a stored record. The driver calls it in ascending sequence order, before any other method.
 func (o *Outbox) Restore(record Record) {
-	restored := &write{Status: Status{Record: record}, wasSent: !record.IsQueued}
-	o.writes, o.nextSequence, o.byteCount = append(o.writes, restored), record.Sequence+1, o.byteCount+record.getCost()
+	restored := &write{Status: Status{Record: record}, storedState: record.State, isRestored: true}
+	if o.nextSequence = record.Sequence + 1; record.IsArchived {
+		o.archived = append(o.archived, restored)
+		return
+	}
+	o.writes, o.byteCount = append(o.writes, restored), o.byteCount+record.getCost()
 	if record.isFinished() {
 		o.finished = append(o.finished, restored)
 	} else if record.State == Pending {
-		o.appendPending(restored)
-		o.effects.NeedsResend = true
+		queue := o.getQueue(record.Write.Key)
+		if o.markDetached(restored); record.KnownVersion == 0 { // Earlier releases stored none.
+			restored.KnownVersion = queue.inferKnownVersion(record.Write.Version)
+			o.markDirty(restored)
+		}
+		queue.pending, o.effects.NeedsResend = append(queue.pending, restored), true
 	}
 }
 
@@ -135,25 +150,27 @@ func (o *Outbox) TakeEffects() Effects {
 func (o *Outbox) ListWrites() iter.Seq[*Status] {
 	return func(yield func(*Status) bool) {
 		for _, listed := range o.writes {
-			if !yield(&listed.Status) {
+			if status := listed.getVisibleStatus(); status != nil && !yield(status) {
 				return
 			}
 		}
 	}
 }
 
-// FindWrite returns the write with that operation ID.
+// FindWrite returns the write with that operation ID, also from the archive.
 func (o *Outbox) FindWrite(id protocol.OperationID) (Status, bool) {
-	if found := o.findWrite(id); found != nil {
-		return found.Status, true
+	if found := o.findWrite(id); found != nil && found.storedState != "" {
+		return *found.getVisibleStatus(), true
 	}
 	return Status{}, false
 }
 
 func (o *Outbox) findWrite(id protocol.OperationID) *write {
-	for _, candidate := range slices.Backward(o.writes) {
-		if candidate.Write.OperationID == id {
-			return candidate
+	for _, writes := range [][]*write{o.writes, o.archived} {
+		for _, candidate := range slices.Backward(writes) {
+			if candidate.Write.OperationID == id {
+				return candidate
+			}
 		}
 	}
 	return nil
@@ -162,20 +179,31 @@ func (o *Outbox) findWrite(id protocol.OperationID) *write {
 // ApplyProgress gives each receipted write the state that getState returns: Saved, Dropped, or empty
 // while it is undecided. It removes the saved writes whose entries are below consistentSize.
 func (o *Outbox) ApplyProgress(getState func(Receipt) State, consistentSize uint64) {
-	o.writes = slices.DeleteFunc(o.writes, func(tracked *write) bool {
+	for _, tracked := range o.writes {
 		if tracked.State == Receipted && getState(tracked.Receipt) != "" {
-			o.setState(tracked, getState(tracked.Receipt), nil)
+			if o.setState(tracked, getState(tracked.Receipt), nil); tracked.State == Saved {
+				o.failWithdrawn(&tracked.Write)
+			}
 		}
-		if tracked.State == Saved && tracked.Receipt.Index < consistentSize {
-			o.markRemoved(tracked)
+	}
+	o.removeSaved(consistentSize, false)
+}
+
+// removeSaved removes the saved writes whose entries are below size.
+func (o *Outbox) removeSaved(size uint64, archivesAll bool) {
+	o.writes = slices.DeleteFunc(o.writes, func(saved *write) bool {
+		isCovered := saved.State == Saved && saved.Receipt.Index < size
+		if isCovered {
+			o.releaseWrite(saved, archivesAll || saved.IsDetached)
 		}
-		return tracked.isRemoved
+		return isCovered
 	})
 }
 
-// StartSuccessorLog makes every write that the previous log held pending again.
+// StartSuccessorLog makes every unsaved write that the previous log held pending again. The successor starts with the saved ones.
 func (o *Outbox) StartSuccessorLog() {
 	o.logCount++
+	o.removeSaved(math.MaxUint64, true) // No node may prove their receipts any more.
 	o.versions.removeAll()
 	o.registrations.removeAll()
 	for _, queue := range o.queues {
@@ -184,41 +212,49 @@ func (o *Outbox) StartSuccessorLog() {
 			waiting.hasRead = false
 		}
 	}
+	hadReceipt := map[*write]bool{}
 	for _, kept := range o.writes {
-		if kept.isFinished() {
+		if kept.isFinished() || kept.isRetrying {
 			continue
 		}
 		if kept.isRefused = false; kept.State != Pending {
-			kept.Receipt, kept.Operation, kept.IsConfirmed = Receipt{}, 0, false
+			kept.Receipt, kept.Operation, kept.IsDetached = Receipt{}, 0, true
+			hadReceipt[kept] = true
 			o.setState(kept, Pending, nil)
 		}
-		o.appendPending(kept)
+		queue := o.getQueue(kept.Write.Key)
+		// The successor may give the versions of the client's earlier writes to another client.
+		if last := queue.getLastPending(); last != nil && hadReceipt[last] {
+			kept.KnownVersion = min(kept.KnownVersion, queue.inferKnownVersion(kept.Write.Version))
+			o.markDirty(kept)
+		}
+		queue.pending = append(queue.pending, kept)
 	}
 	o.recordChanges(o.listQueues()...)
 }
 
-func (o *Outbox) setState(changed *write, state State, problem error) {
-	changed.State, changed.Problem, changed.isRefused = state, problem, false
-	o.markDirty(changed)
-	o.effects.Events = append(o.effects.Events, changed.Status)
-}
-
-func (o *Outbox) markDirty(changed *write) {
-	if o.config.HasStore && !changed.isDirty {
-		changed.isDirty, o.dirty = true, append(o.dirty, changed)
+// releaseWrite archives or deletes a write that is leaving o.writes.
+func (o *Outbox) releaseWrite(released *write, shouldArchive bool) {
+	o.byteCount -= released.getCost()
+	if o.markDirty(released); !shouldArchive {
+		released.isRemoved = true
+		return
+	}
+	if o.config.HasStore && released.ValueBytes > 0 {
+		o.effects.Values = append(o.effects.Values, Value{Sequence: released.Sequence})
+	}
+	released.IsArchived, released.value = true, nil
+	if o.archived = append(o.archived, released); len(o.archived) > o.config.MaxArchivedWrites {
+		o.archived[0].isRemoved = true
+		o.markDirty(o.archived[0])
+		o.archived = slices.Delete(o.archived, 0, 1)
 	}
 }
 
-func (o *Outbox) markRemoved(removed *write) {
-	removed.isRemoved = true
-	o.byteCount -= removed.getCost()
-	o.markDirty(removed)
-}
-
-func (o *Outbox) removeWrite(removed *write) {
+func (o *Outbox) removeWrite(removed *write, shouldArchive bool) {
 	index, _ := slices.BinarySearchFunc(o.writes, removed, compareSequences)
 	o.writes = slices.Delete(o.writes, index, index+1)
-	o.markRemoved(removed)
+	o.releaseWrite(removed, shouldArchive)
 }
 
 // retainFinished retains a finished write, so that it can be listed.
@@ -228,9 +264,11 @@ func (o *Outbox) retainFinished(finished *write) {
 	}
 }
 
+// evictOldestFinished takes a withdrawn write last, because that has no outcome yet.
 func (o *Outbox) evictOldestFinished() {
-	o.removeWrite(o.finished[0])
-	o.finished = slices.Delete(o.finished, 0, 1)
+	index := max(0, slices.IndexFunc(o.finished, func(finished *write) bool { return finished.State != Withdrawn }))
+	o.removeWrite(o.finished[index], o.finished[index].State != Withdrawn)
+	o.finished = slices.Delete(o.finished, index, index+1)
 }
 
 func compareSequences(a, b *write) int { return cmp.Compare(a.Sequence, b.Sequence) }

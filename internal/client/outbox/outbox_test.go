@@ -147,15 +147,24 @@ func TestConcurrentPutsShareTheNextRequest(t *testing.T) {
 	h.expectEqual("state of a mutation that timed out unsigned", later[1].Results[0].State, "")
 	h.expectError(h.performStep(inFlight), nil)
 	h.finishCall(later[0])
-	h.expectEqual("the last call is done", later[2].IsDone(), true)
+	h.finishCall(later[2])
 	h.expectEqual("values", h.listValues("key"), "[0 1 3]")
-	h.expectEqual("request count", h.requestCount, 2)
+	h.expectEqual("request count for one key", h.requestCount, 3)
+
+	// Only puts of different keys share a request.
+	h.isBlocked = true
+	for _, key := range []string{"a", "b", "c"} {
+		h.put(key, "value")
+	}
+	h.isBlocked, h.requestCount = false, 0
+	h.resendFor(time.Minute)
+	h.expectEqual("pending writes", slices.Contains(h.listStates(), outbox.Pending), false)
+	h.expectEqual("request count for three keys", h.requestCount, 1)
 }
 
 func TestEachCallGetsTheResultOfItsOwnConfirmationPolicy(t *testing.T) {
 	h := newHarness(t)
 	relaxed, strict := h.Submit([]outbox.Mutation{h.newPut("key", "0")}, h.now), h.Submit([]outbox.Mutation{h.newPut("key", "1")}, h.now)
-	relaxed.RequestKind, strict.RequestKind = "background", "require"
 	h.expectError(h.finishCall(relaxed)[0].Err, nil)
 	h.expectEqual("values", h.listValues("key"), "[0]")
 	h.policyErr = clienterror.ErrUnconfirmed

@@ -7,21 +7,21 @@ import (
 	"time"
 )
 
-// keyQueue orders the unresolved writes of one key. At most one request carries them at a time.
+// keyQueue orders the unresolved writes of one key. Only the first is ever sent.
 type keyQueue struct {
 	key string
-	// pending is ascending by sequence number, and so by version. The tasks in waiting follow, and are not signed yet.
+	// pending is ascending by sequence number, and only its last write can have a task. The tasks in waiting follow, and are not signed yet.
 	pending []*write
 	waiting []*task
 	// version is a lower bound of the key's version. isVersionRecent says that it is probably the current one.
 	version         uint64
 	isVersionRecent bool
-	// isSending covers a send and the inspection of its refusals, and isReading a read for the waiting tasks.
-	isSending, isReading bool
+	// isSending covers a send and the inspection of its refusals.
+	isSending bool
 	retryState
 }
 
-// retryState is what the failures of a key's pending writes have left. It is reset when none is pending.
+// retryState is what the failures of a key's first pending write have left.
 type retryState struct {
 	// refusedBy has the latest replicas that refused one of the writes.
 	refusedBy []string
@@ -41,9 +41,12 @@ func (o *Outbox) getQueue(key string) *keyQueue {
 	return queue
 }
 
-func (o *Outbox) appendPending(pending *write) {
-	queue := o.getQueue(pending.Write.Key)
-	queue.pending = append(queue.pending, pending)
+// inferKnownVersion returns the KnownVersion of a write with that version which is appended to the queue.
+func (q *keyQueue) inferKnownVersion(version uint64) uint64 {
+	if last := q.getLastPending(); last != nil && last.Write.Version+1 == version {
+		return last.KnownVersion
+	}
+	return version - 1
 }
 
 func (o *Outbox) listQueues() []*keyQueue {
@@ -73,22 +76,15 @@ func (q *keyQueue) getBaseVersion() uint64 {
 	return q.version
 }
 
-// needsResend reports whether the queue has pending writes that no call is sending or waiting for.
+// needsResend reports whether no call is sending the first pending write or waiting for it.
 func (q *keyQueue) needsResend() bool {
-	return len(q.pending) > 0 && len(q.waiting) == 0 && !q.isSending &&
-		!slices.ContainsFunc(q.pending, func(pending *write) bool { return pending.task != nil })
-}
-
-// listDependents returns the queued writes whose versions assume that the pending write at index applies.
-func (q *keyQueue) listDependents(index int) []*write {
-	end := index + 1
-	for end < len(q.pending) && q.pending[end].IsQueued && q.pending[end].Write.Version == q.pending[end-1].Write.Version+1 {
-		end++
-	}
-	return slices.Clone(q.pending[index+1 : end])
+	return len(q.pending) > 0 && q.pending[0].task == nil && !q.isSending
 }
 
 func (q *keyQueue) removePending(resolved *write) {
+	if len(q.pending) > 0 && q.pending[0] == resolved {
+		q.retryState = retryState{}
+	}
 	q.pending = slices.DeleteFunc(q.pending, func(pending *write) bool { return pending == resolved })
 }
 
@@ -101,20 +97,16 @@ func (o *Outbox) postponeRetry(queue *keyQueue, now time.Duration) {
 // recordChanges wakes whoever can now advance queues, and deletes the idle ones.
 func (o *Outbox) recordChanges(queues ...*keyQueue) {
 	for _, queue := range queues {
-		for _, pending := range queue.pending {
-			if pending.task != nil {
-				o.effects.Woken = append(o.effects.Woken, pending.task.call)
-			}
-		}
-		// Later tasks cannot be in the next request. Waking them all would take time in proportion to the backlog.
-		for _, waiting := range queue.waiting[:min(len(queue.waiting), o.config.MaxRequestWrites)] {
-			o.effects.Woken = append(o.effects.Woken, waiting.call)
+		if last := queue.getLastPending(); last != nil && last.task != nil {
+			o.effects.Woken = append(o.effects.Woken, last.task.call)
+		} else if len(queue.waiting) > 0 {
+			o.effects.Woken = append(o.effects.Woken, queue.waiting[0].call)
 		}
 		o.effects.NeedsResend = o.effects.NeedsResend || queue.needsResend()
 		if len(queue.pending) > 0 {
 			continue
 		}
-		if queue.retryState = (retryState{}); len(queue.waiting) == 0 && !queue.isSending && !queue.isReading && o.queues[queue.key] == queue {
+		if queue.retryState = (retryState{}); len(queue.waiting) == 0 && !queue.isSending && o.queues[queue.key] == queue {
 			delete(o.queues, queue.key)
 		}
 	}

@@ -42,11 +42,22 @@ type Record struct {
 	Write      protocol.Write
 	ValueBytes uint64
 	State      State
-	// IsQueued says that the write was never sent, and that its version assumes that the key's previous write applies.
+	// IsQueued says that the present signature was never sent.
 	IsQueued bool
 	// IsUnconditional allows signing the write again with another version.
 	IsUnconditional bool
-	Receipt         Receipt
+	// IsConfirmed says that the checkpoint of the receipt was confirmed. A write keeps it while it is pending in a successor log.
+	IsConfirmed bool
+	// IsReplacement says that the write only takes the version of a canceled one.
+	IsReplacement bool
+	// IsDetached says that the write was pending when its call ended, so its outcome is archived.
+	IsDetached bool
+	// IsArchived says that the write has left the outbox, and is kept without its value for FindWrite.
+	IsArchived bool
+	// KnownVersion is the key's highest version that the client knew during the call.
+	// Every version between it and that of Write must be the client's own.
+	KnownVersion uint64
+	Receipt      Receipt
 	// Operation numbers the write in the client's operation log. It is 0 without a receipt.
 	Operation uint64
 }
@@ -64,21 +75,30 @@ func (r *Record) Code(c *wire.Codec) {
 	c.Uint(&r.Operation)
 }
 
-// codeState packs the flags above the state's number, so a record of the first release has neither.
+// codeState packs the flags above the state's number, so a record of an earlier release has none of the later ones.
 func (r *Record) codeState(c *wire.Codec) {
-	const stateMask, queuedFlag, unconditionalFlag = 7, 8, 16
+	const stateBits, stateMask = 3, 7
+	hasKnownVersion := r.KnownVersion > 0
+	flags := [...]*bool{&r.IsQueued, &r.IsUnconditional, &r.IsConfirmed, &r.IsReplacement, &r.IsDetached, &r.IsArchived, &hasKnownVersion}
 	packed := slices.Index(StoredStates, r.State)
-	if r.IsQueued {
-		packed |= queuedFlag
+	for index, flag := range flags {
+		if *flag {
+			packed |= 1 << (stateBits + index)
+		}
 	}
-	if r.IsUnconditional {
-		packed |= unconditionalFlag
-	}
-	switch packed = c.Count(packed, stateMask|queuedFlag|unconditionalFlag); {
+	switch packed = c.Count(packed, 1<<(stateBits+len(flags))-1); {
 	case packed&stateMask >= len(StoredStates):
 		c.Failf("write has the unknown state %d", packed&stateMask)
 	case c.Decoding():
-		r.State, r.IsQueued, r.IsUnconditional = StoredStates[packed&stateMask], packed&queuedFlag != 0, packed&unconditionalFlag != 0
+		r.State = StoredStates[packed&stateMask]
+		for index, flag := range flags {
+			*flag = packed&(1<<(stateBits+index)) != 0
+		}
+	}
+	if hasKnownVersion {
+		if c.Uint(&r.KnownVersion); r.KnownVersion == 0 {
+			c.Failf("write has the flag of a known version, but that version is 0")
+		}
 	}
 }
 
@@ -96,18 +116,39 @@ type Status struct {
 	Record
 	// Problem is why the write is finished or still pending, or nil. It is not stored.
 	Problem error
-	// IsConfirmed says that the checkpoint of the receipt was confirmed when it arrived. It is not stored.
-	IsConfirmed bool
 }
 
 // write is a write in the outbox.
 type write struct {
 	Status
+	// storedState is the latest state that the store is known to hold. It is empty before the first commit.
+	storedState State
 	// value is nil once only the store needs to hold it.
 	value []byte
 	// task is not nil while a call waits for the write.
 	task *task
+	// isRetrying says that the signature can never apply, and that task is in the waiting list for a new one.
+	isRetrying bool
+	// isRestored says that the record is from the store, which may be a backup from before the write was sent.
+	isRestored bool
 	// isRefused says that Problem is a refusal that no read has examined yet.
-	wasSent, isInFlight, isRefused bool
-	isDirty, isRemoved             bool
+	isInFlight, isRefused bool
+	isDirty, isRemoved    bool
+	// isDiscarded says that the write was neither stored, nor sent, nor visible.
+	isDiscarded bool
+}
+
+func (w *write) isSigned() bool { return w.Write.Signature != protocol.Signature{} }
+
+// getVisibleStatus returns what the application may see: nil before the write is stored, and no finished state before that is stored.
+func (w *write) getVisibleStatus() *Status {
+	if w.storedState == "" {
+		return nil
+	}
+	if w.isFinished() && w.State != w.storedState {
+		visible := Status{Record: w.Record}
+		visible.State = w.storedState
+		return &visible
+	}
+	return &w.Status
 }

@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,72 +13,106 @@ import (
 // ErrWithdrawn is documented under the same name in package client.
 var ErrWithdrawn = errors.New("write was withdrawn")
 
-// NeedsReceipt reports whether holder is a write of this outbox that is pending or withdrawn.
-func (o *Outbox) NeedsReceipt(holder *protocol.Write) bool {
-	return slices.ContainsFunc(o.listUnresolved(holder), func(own *write) bool { return own.Write == *holder })
-}
-
-// listUnresolved returns the withdrawn and then the pending writes with the key and version of holder.
-func (o *Outbox) listUnresolved(holder *protocol.Write) (writes []*write) {
+// listUnresolved returns the withdrawn and then the pending writes of key.
+func (o *Outbox) listUnresolved(key string) (writes []*write) {
 	for _, finished := range o.finished {
-		if finished.State == Withdrawn && finished.Write.Version == holder.Version && finished.Write.Key == holder.Key {
+		if finished.State == Withdrawn && finished.Write.Key == key {
 			writes = append(writes, finished)
 		}
 	}
-	if queue := o.queues[holder.Key]; queue != nil {
-		for _, pending := range queue.pending {
-			if pending.Write.Version == holder.Version {
-				writes = append(writes, pending)
-			}
-		}
+	if queue := o.queues[key]; queue != nil {
+		writes = append(writes, queue.pending...)
 	}
 	return writes
 }
 
-// Proof is what a write gets when it is receipted.
+// ListUnresolvedVersions returns the versions below keyVersion whose holders would decide a write of key, in ascending order.
+func (o *Outbox) ListUnresolvedVersions(key string, keyVersion uint64) (versions []uint64) {
+	for _, own := range o.listUnresolved(key) {
+		if own.Write.Version < keyVersion {
+			versions = append(versions, own.Write.Version)
+		}
+	}
+	slices.Sort(versions)
+	return slices.Compact(versions)
+}
+
+// NeedsReceipt reports whether holder is a write of this outbox that is pending or withdrawn.
+func (o *Outbox) NeedsReceipt(holder *protocol.Write) bool { return o.findUnresolved(holder) != nil }
+
+func (o *Outbox) findUnresolved(holder *protocol.Write) *write {
+	for _, own := range o.listUnresolved(holder.Key) {
+		// A store from a backup may have an earlier version of the write.
+		if own.Write == *holder || (own.isRestored && own.Write.OperationID == holder.OperationID && own.Write.Signer == holder.Signer &&
+			own.Write.ValueHash == holder.ValueHash && o.config.Log.VerifyWriteSignature(holder) == nil) {
+			return own
+		}
+	}
+	return nil
+}
+
+// Proof shows a holder in a signed log.
 type Proof struct {
-	Receipt   Receipt
+	Receipt Receipt
+	// Operation matters only if NeedsReceipt returns true for the holder.
 	Operation uint64
-	// IsConfirmed matters only for a read, because FinishSend gives it for a send.
+	// IsConfirmed says that the log is confirmed. For a send, FinishSend may say so later.
 	IsConfirmed bool
 }
 
-// RecordHolder takes the verified fact that holder has its key and version in the
-// current log. proof matters only if NeedsReceipt returns true for holder.
+// RecordHolder takes the verified fact that holder has its key and version in a log that the
+// server signed. Unless that log is confirmed, it decides nothing about any other write.
 func (o *Outbox) RecordHolder(holder *protocol.Write, proof Proof, now time.Duration) {
-	queue, isOwn := o.getQueue(holder.Key), o.NeedsReceipt(holder)
-	followsWithdrawn := false
-	for _, own := range o.listUnresolved(holder) {
-		switch {
-		case own.isRemoved || own.State == Failed: // as a dependent of an earlier one
-		case own.Write == *holder:
-			if followsWithdrawn = own.State == Withdrawn; followsWithdrawn {
-				o.finished = slices.DeleteFunc(o.finished, func(finished *write) bool { return finished == own })
-			}
-			queue.removePending(own)
-			own.Receipt, own.Operation, own.IsConfirmed = proof.Receipt, proof.Operation, proof.IsConfirmed
-			if o.setState(own, Receipted, nil); !own.isInFlight {
-				o.completeWrite(own, nil)
-			}
-		case own.State == Withdrawn:
-			o.setState(own, Failed, newConflictError(holder))
-		default:
-			o.resolveConflict(queue, own, followsWithdrawn)
+	queue := o.getQueue(holder.Key)
+	if proof.IsConfirmed {
+		o.restoreLostValue(queue, holder)
+	}
+	for _, earlier := range slices.Clone(queue.pending) {
+		// A successor log starts with every confirmed write, or with a later version of its key.
+		if proof.IsConfirmed && earlier.IsConfirmed && earlier.Write.Version < holder.Version {
+			o.recordReceipt(queue, earlier, Proof{Receipt: proof.Receipt, IsConfirmed: true})
 		}
 	}
-	for _, finished := range o.finished {
-		if finished.State == Withdrawn && finished.Write.Version < holder.Version && finished.Write.Key == holder.Key {
-			o.setState(finished, Superseded, finished.Problem)
-		}
-	}
-	if queue.version = max(queue.version, holder.Version); isOwn {
+	if own := o.findUnresolved(holder); own != nil {
+		own.Write = *holder
+		o.recordReceipt(queue, own, proof)
 		o.ObserveVersion(holder.Key, holder.Version, now)
 	} else {
 		o.versions.remove(holder.Key)
 		queue.isVersionRecent = false
 	}
+	if proof.IsConfirmed {
+		o.resolveConflicts(queue, holder)
+	}
 	if !queue.isSending { // The end of the step notes the changes of all its holders at once.
 		o.recordChanges(queue)
+	}
+}
+
+// restoreLostValue moves a pending write above holder, if that is the tombstone by which a migration replaced it for lack of its value.
+func (o *Outbox) restoreLostValue(queue *keyQueue, holder *protocol.Write) {
+	index := slices.IndexFunc(queue.pending, func(lost *write) bool {
+		return lost.Write.OperationID == holder.OperationID && lost.Write.Version+1 == holder.Version && !lost.Write.Tombstone
+	})
+	if index < 0 || !holder.Tombstone || holder.Signer != o.config.Log.Owner {
+		return
+	}
+	for _, pending := range queue.pending[index:] {
+		pending.KnownVersion, pending.IsQueued = max(pending.KnownVersion, holder.Version), pending.IsQueued || pending.Write.Version <= holder.Version
+		o.markDirty(pending)
+	}
+	o.assignVersion(queue.pending[index], holder.Version+1)
+	o.renumberQueued(queue, index+1, holder.Version+2)
+}
+
+func (o *Outbox) recordReceipt(queue *keyQueue, own *write, proof Proof) {
+	if own.State == Withdrawn {
+		o.finished = slices.DeleteFunc(o.finished, func(finished *write) bool { return finished == own })
+	}
+	queue.removePending(own)
+	own.Receipt, own.Operation, own.IsConfirmed, own.IsQueued = proof.Receipt, proof.Operation, proof.IsConfirmed, false
+	if o.setState(own, Receipted, nil); !own.isInFlight {
+		o.completeWrite(own, nil)
 	}
 }
 
@@ -87,48 +120,82 @@ func newConflictError(holder *protocol.Write) error {
 	return fmt.Errorf("%w: another write holds key %q version %d", clienterror.ErrConflict, holder.Key, holder.Version)
 }
 
-// resolveConflict handles a pending write whose version another holds. Without a waiting caller, it
-// moves to the next version only behind the client's own withdrawn write: it must not
-// overwrite what another client has written since, which may be a revocation.
-func (o *Outbox) resolveConflict(queue *keyQueue, loser *write, followsWithdrawn bool) {
-	index, problem := slices.Index(queue.pending, loser), newConflictError(&loser.Write)
-	if dependents := queue.listDependents(index); followsWithdrawn && index+len(dependents) == len(queue.pending)-1 {
-		o.renumberWrites(queue, append([]*write{loser}, dependents...), loser.Write.Version+1, problem)
+// failWithdrawn fails the withdrawn writes whose version a confirmed or saved holder has.
+func (o *Outbox) failWithdrawn(holder *protocol.Write) {
+	for _, finished := range o.finished {
+		if finished.State == Withdrawn && finished.Write.Version == holder.Version && finished.Write.Key == holder.Key {
+			o.setState(finished, Failed, newConflictError(holder))
+		}
+	}
+}
+
+// resolveConflicts decides the writes whose version a confirmed holder has. Without a waiting caller, a write moves up
+// only behind an earlier one of the client: it must not overwrite what was written since, which may be a revocation.
+func (o *Outbox) resolveConflicts(queue *keyQueue, holder *protocol.Write) {
+	o.failWithdrawn(holder)
+	index := slices.IndexFunc(queue.pending, func(pending *write) bool { return pending.Write.Version == holder.Version })
+	if index < 0 {
 		return
 	}
-	o.failDependents(queue, loser)
-	o.failWrite(queue, loser, problem, loser.IsUnconditional)
+	switch loser, winner := queue.pending[index], o.findWrite(holder.OperationID); {
+	case winner == nil || winner.Write != *holder:
+		o.retryOrFail(queue, loser, newConflictError(holder))
+		o.failDependents(queue, queue.pending[index:], holder.Version)
+	case winner.Sequence < loser.Sequence && loser.IsUnconditional:
+		loser.IsQueued = true
+	default:
+		for _, overtaken := range slices.Clone(queue.pending[index:]) {
+			if overtaken == loser || (overtaken.IsQueued && overtaken.Sequence < winner.Sequence) {
+				o.failWrite(queue, overtaken, newConflictError(holder))
+			}
+		}
+	}
+	queue.version = max(queue.version, holder.Version)
+	o.renumberQueued(queue, index, holder.Version+1)
 }
 
-// failDependents fails the queued writes behind loser, whose version another client may have taken.
-func (o *Outbox) failDependents(queue *keyQueue, loser *write) {
-	for _, dependent := range queue.listDependents(slices.Index(queue.pending, loser)) {
-		o.failWrite(queue, dependent, fmt.Errorf("%w: another client wrote key %q while version %d was waiting for version %d",
-			clienterror.ErrConflict, queue.key, dependent.Write.Version, loser.Write.Version), true)
+// failDependents stops those of writes that were made without knowing foreignVersion, which another client holds.
+func (o *Outbox) failDependents(queue *keyQueue, writes []*write, foreignVersion uint64) {
+	for _, dependent := range slices.Clone(writes) {
+		if dependent.KnownVersion >= foreignVersion {
+			continue
+		}
+		reason := fmt.Sprintf("another client wrote key %q version %d while version %d was pending", queue.key, foreignVersion, dependent.Write.Version)
+		if dependent.IsQueued {
+			if dependent.task != nil && dependent.IsUnconditional { // After a crash during the retry, the stored signature must not apply.
+				o.assignVersion(dependent, foreignVersion)
+			}
+			o.retryOrFail(queue, dependent, fmt.Errorf("%w: %s", clienterror.ErrConflict, reason))
+		} else { // An earlier release has sent it, or a previous log held it.
+			o.stopSending(queue, dependent, fmt.Errorf("%w: %s", ErrWithdrawn, reason))
+		}
 	}
 }
 
-// failWrite resolves a pending write that can never apply. If its caller waits and
-// shouldRetry is set, the mutation waits for a new write. Otherwise it has failed with problem.
-func (o *Outbox) failWrite(queue *keyQueue, failed *write, problem error, shouldRetry bool) {
+// retryOrFail resolves a pending write whose signature can never apply. If its caller waits, the write waits for a new one.
+func (o *Outbox) retryOrFail(queue *keyQueue, loser *write, problem error) {
+	if loser.task == nil || (!loser.IsUnconditional && errors.Is(problem, clienterror.ErrConflict)) {
+		o.failWrite(queue, loser, problem)
+		return
+	}
+	queue.removePending(loser)
+	loser.isRetrying, loser.isRefused, loser.task.hasRead = true, false, false
+	queue.waiting = slices.Insert(queue.waiting, 0, loser.task)
+}
+
+// failWrite resolves a pending write that can never apply. It stays listed unless a caller gets the problem.
+func (o *Outbox) failWrite(queue *keyQueue, failed *write, problem error) {
 	queue.removePending(failed)
-	o.setState(failed, Failed, problem)
-	if failed.task == nil {
+	if o.setState(failed, Failed, problem); failed.task == nil {
 		o.retainFinished(failed)
 		return
 	}
-	if o.removeWrite(failed); !shouldRetry {
-		o.completeWrite(failed, problem)
-		return
-	}
-	retry := o.takeTask(failed)
-	retry.hasRead = false
-	index, _ := slices.BinarySearchFunc(queue.waiting, retry, func(a, b *task) int { return cmp.Compare(a.number, b.number) })
-	queue.waiting = slices.Insert(queue.waiting, index, retry)
+	o.completeWrite(failed, problem)
+	o.removeWrite(failed, true)
 }
 
-// Withdraw stops sending the write with that operation ID if it is pending, and returns its
-// status. It has failed if it was never sent. The queued writes behind it move down one version.
+// Withdraw stops sending the write with that operation ID if it is pending, and returns its status, which
+// is not stored yet. It has failed if it was never sent. The queued writes behind it move down one version.
 func (o *Outbox) Withdraw(id protocol.OperationID) (Status, bool) {
 	withdrawn := o.findWrite(id)
 	if withdrawn == nil {
@@ -136,21 +203,36 @@ func (o *Outbox) Withdraw(id protocol.OperationID) (Status, bool) {
 	}
 	if withdrawn.State == Pending {
 		queue := o.queues[withdrawn.Write.Key]
-		o.withdrawWrite(queue, withdrawn, withdrawn.Write.Version, fmt.Errorf("%w: key %q version %d was canceled", ErrWithdrawn, queue.key, withdrawn.Write.Version))
+		if problem := fmt.Errorf("%w: key %q version %d was canceled", ErrWithdrawn, queue.key, withdrawn.Write.Version); withdrawn.isRetrying {
+			o.failWaiting(withdrawn.task, problem)
+		} else {
+			index := slices.Index(queue.pending, withdrawn)
+			o.stopSending(queue, withdrawn, problem)
+			o.renumberQueued(queue, index, withdrawn.Write.Version)
+		}
 		o.recordChanges(queue)
 	}
 	return withdrawn.Status, true
 }
 
-// withdrawWrite stops sending a pending write, and gives its dependents the versions from freeVersion.
-func (o *Outbox) withdrawWrite(queue *keyQueue, withdrawn *write, freeVersion uint64, problem error) {
-	dependents, state := queue.listDependents(slices.Index(queue.pending, withdrawn)), Withdrawn
-	if !withdrawn.wasSent {
-		state = Failed
+// stopSending fails a pending write that was never sent, and withdraws any other.
+func (o *Outbox) stopSending(queue *keyQueue, stopped *write, problem error) {
+	if stopped.IsQueued {
+		o.failWrite(queue, stopped, problem)
+		return
 	}
-	queue.removePending(withdrawn)
-	o.setState(withdrawn, state, problem)
-	o.completeWrite(withdrawn, problem)
-	o.retainFinished(withdrawn)
-	o.renumberWrites(queue, dependents, freeVersion, fmt.Errorf("%w: it was to follow key %q version %d, which was withdrawn", clienterror.ErrConflict, queue.key, withdrawn.Write.Version))
+	queue.removePending(stopped)
+	stopped.IsDetached = true
+	o.setState(stopped, Withdrawn, problem)
+	o.completeWrite(stopped, problem)
+	o.retainFinished(stopped)
+}
+
+// SupersedeWithdrawn takes the facts that a confirmed read shows keyVersion, and that no node has the holders of the withdrawn writes below it.
+func (o *Outbox) SupersedeWithdrawn(key string, keyVersion uint64) {
+	for _, own := range o.listUnresolved(key) {
+		if own.State == Withdrawn && own.Write.Version < keyVersion {
+			o.setState(own, Superseded, own.Problem)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"github.com/tallyrod/tallyrod/internal/client/clienterror"
 	"github.com/tallyrod/tallyrod/protocol"
 )
+
+var errUnconfirmedConflict = errors.New("a response that is not confirmed shows another write with this version")
 
 // SendResult is the verified response to a send.
 type SendResult struct {
@@ -20,31 +23,38 @@ type SendResult struct {
 }
 
 // FinishSend ends a send once the wait for its confirmation is over. The driver has passed each holder to
-// RecordHolder when the response arrived. A refusal is unsigned, so a read must show what became of that write.
+// RecordHolder when the response arrived. Neither a refusal nor an unconfirmed holder proves anything, so a read must show what became of that write.
 func (o *Outbox) FinishSend(step *Step, response SendResult) {
 	for index, result := range response.Results {
 		sent := &step.Writes[index]
+		if result.Holder != nil && response.IsConfirmed && step.logCount == o.logCount {
+			o.resolveConflicts(o.getQueue(sent.Write.Key), result.Holder.Entry.Write)
+		}
 		switch sent.source.isInFlight = false; {
+		case step.logCount != o.logCount && sent.isUnresolved():
 		case result.Refusal != nil && sent.isUnresolved():
 			sent.source.isRefused, sent.source.Problem = true, &result.Refusal.Error
+		case sent.isUnresolved():
+			sent.source.isRefused, sent.source.Problem = true, errUnconfirmedConflict
 		case sent.source.Receipt == Receipt{}:
 		case response.PolicyErr != nil:
 			o.detachWrite(sent.source, response.PolicyErr)
 		default:
-			sent.source.IsConfirmed = response.IsConfirmed
+			if response.IsConfirmed && !sent.source.IsConfirmed {
+				sent.source.IsConfirmed = true
+				o.markDirty(sent.source)
+			}
 			o.completeWrite(sent.source, nil)
 		}
 	}
 	for _, queue := range step.queues {
-		queue.isSending = false
-		index := slices.IndexFunc(queue.pending, func(pending *write) bool { return pending.isRefused })
-		if index < 0 {
+		if queue.isSending = false; len(queue.pending) == 0 || !queue.pending[0].isRefused {
 			continue
 		}
 		if queue.refusedBy = append(queue.refusedBy, response.Replica); len(queue.refusedBy) > o.config.MaxRefusals {
 			queue.refusedBy = queue.refusedBy[1:]
 		}
-		if clienterror.IsPermanentRefusal(queue.pending[index].Problem) {
+		if clienterror.IsPermanentRefusal(queue.pending[0].Problem) {
 			queue.permanentRefusalCount++
 		}
 	}
@@ -52,7 +62,7 @@ func (o *Outbox) FinishSend(step *Step, response SendResult) {
 }
 
 func (w *OutgoingWrite) isUnresolved() bool {
-	return w.source.State == Pending && w.source.Write == w.Write
+	return w.source.State == Pending && !w.source.isRetrying && w.source.Write == w.Write
 }
 
 // FailSend ends a send without a verified response. It returns nil if the call
@@ -81,21 +91,11 @@ func (o *Outbox) FailSend(step *Step, err error, now time.Duration) error {
 	return err
 }
 
-// DiscardSend ends a send that did not start, because the store failed with err. A write that was never sent is
-// removed if its caller waits. That caller's result is the pending write and err, because the store may hold it still.
+// DiscardSend ends a send that did not start, because the store failed with err.
 func (o *Outbox) DiscardSend(step *Step, err error, now time.Duration) {
-	for _, unsent := range slices.Backward(step.Writes) {
-		discarded := unsent.source
-		if discarded.isInFlight = false; !unsent.isUnresolved() {
-			continue
-		}
-		if discarded.Problem = err; unsent.isFirstSend && discarded.task != nil {
-			queue := o.queues[discarded.Write.Key]
-			o.renumberWrites(queue, queue.listDependents(slices.Index(queue.pending, discarded)), discarded.Write.Version, err)
-			o.completeWrite(discarded, err)
-			queue.removePending(discarded)
-			o.setState(discarded, Failed, err)
-			o.removeWrite(discarded)
+	for _, unsent := range step.Writes {
+		if unsent.source.isInFlight = false; unsent.isUnresolved() {
+			unsent.source.Problem = err
 		}
 	}
 	for _, queue := range step.queues {
@@ -106,26 +106,25 @@ func (o *Outbox) DiscardSend(step *Step, err error, now time.Duration) {
 }
 
 // FinishRead ends a read. records has the verified record of each of step.Keys, or nil for a key
-// that was never written; records itself is nil if the read failed. The driver has already passed
-// each record for which IsInspecting returns true to RecordHolder, with the read's tick as its receipt.
+// that was never written; records itself is nil if the read failed. If IsInspecting returns true, the driver has already passed to
+// RecordHolder the holders of ListUnresolvedVersions that are not pruned, and then each record, with the read's tick as its receipt.
 func (o *Outbox) FinishRead(step *Step, records map[string]*protocol.Write, now time.Duration) {
 	isUsable := records != nil && step.logCount == o.logCount
-	for _, waiting := range step.waiting {
-		waiting.hasRead = waiting.hasRead || isUsable
-	}
-	for _, queue := range step.queues {
+	for index, queue := range step.queues {
 		registrationKey, _ := protocol.GetRegistrationKey(queue.key)
+		registration, wasRead := records[registrationKey]
 		if isUsable {
 			o.ObserveVersion(queue.key, records[queue.key].GetVersion(), now)
 		}
-		if registration, wasRead := records[registrationKey]; !step.IsInspecting() {
-			if queue.isReading = false; isUsable && wasRead {
-				o.checkRegistration(queue, registrationKey, registration, now)
+		if !step.IsInspecting() {
+			if step.waiting[index].hasRead = isUsable; isUsable && wasRead {
+				o.checkRegistration(step.waiting[index], registrationKey, registration, now)
 			}
 		} else if queue.isSending = false; isUsable {
 			o.registrations.remove(registrationKey)
-			o.inspectRefusals(queue, records[queue.key].GetVersion(), registration.GetVersion(), now)
-		} else {
+			o.inspectRefusal(queue, records[queue.key].GetVersion(), registration.GetVersion(), now)
+		} else if len(queue.pending) > 0 {
+			queue.pending[0].isRefused = false // Another replica may accept the write while no read is confirmed.
 			o.postponeRetry(queue, now)
 		}
 	}
@@ -135,51 +134,71 @@ func (o *Outbox) FinishRead(step *Step, records map[string]*protocol.Write, now 
 // IsInspecting reports whether a read looks for the outcome of refused writes.
 func (s *Step) IsInspecting() bool { return len(s.Keys) > 0 && len(s.waiting) == 0 }
 
-// checkRegistration fails the tasks that were waiting before the read, unless registration names the signing key.
-func (o *Outbox) checkRegistration(queue *keyQueue, registrationKey string, registration *protocol.Write, now time.Duration) {
-	signer := o.config.SigningKey.Public()
-	if registration != nil && registration.ValueHash == protocol.HashBytes(signer[:]) {
+// checkRegistration fails waiting, unless registration names the signing key.
+func (o *Outbox) checkRegistration(waiting *task, registrationKey string, registration *protocol.Write, now time.Duration) {
+	if signer := o.config.SigningKey.Public(); registration != nil && registration.ValueHash == protocol.HashBytes(signer[:]) {
 		o.registrations.add(registrationKey, registration.Version, now)
-		return
-	}
-	for len(queue.waiting) > 0 && queue.waiting[0].hasRead {
-		o.failWaiting(queue.waiting[0], fmt.Errorf("%w: signing key %s is not registered as publisher %q",
+	} else if !waiting.isDone && !o.isOwner() {
+		o.failWaiting(waiting, fmt.Errorf("%w: signing key %s is not registered as publisher %q",
 			clienterror.ErrUnauthorized, signer, registrationKey[len(protocol.RegistrationPrefix):]))
 	}
 }
 
-// inspectRefusals decides about the refused writes of queue, none of which has keyVersion.
-func (o *Outbox) inspectRefusals(queue *keyQueue, keyVersion, registrationVersion uint64, now time.Duration) {
-	isExhausted := queue.permanentRefusalCount >= o.config.MaxRefusals
-	for _, refused := range slices.Clone(queue.pending) {
-		if !refused.isRefused {
-			continue
-		}
-		refused.isRefused = false
-		signed, refusal := refused.Write, refused.Problem
-		switch isTooLarge := protocol.HasCode(refusal, protocol.CodeTooLarge); {
-		case keyVersion < signed.Version && signed.RegistrationVersion > 0 && registrationVersion > signed.RegistrationVersion:
-			problem := fmt.Errorf("%w: the publisher's registration changed before key %q version %d was applied", clienterror.ErrUnauthorized, signed.Key, signed.Version)
-			o.renumberWrites(queue, queue.listDependents(slices.Index(queue.pending, refused)), signed.Version, problem)
-			o.failWrite(queue, refused, problem, true)
-		case !isExhausted && !isTooLarge: // Another replica may accept the write, or hold the entry that tells its outcome.
-		case keyVersion > signed.Version:
-			o.failDependents(queue, refused)
-			queue.removePending(refused)
-			o.setState(refused, Superseded, refusal)
-			o.detachWrite(refused, refusal)
-			o.retainFinished(refused)
-		case isTooLarge:
-			o.withdrawWrite(queue, refused, signed.Version, fmt.Errorf("%w: a server or a proxy refuses key %q version %d, with a value of %d bytes, as too large: %.300q",
-				ErrWithdrawn, signed.Key, signed.Version, refused.ValueBytes, refusal.Error()))
-		case refused == queue.pending[0] && signed.Version > queue.version+1 && (len(queue.waiting) > 0 || queue.getLastPending().IsQueued):
-			// A successor log lacks the previous version, and later mutations would wait for it without end.
-			o.withdrawWrite(queue, refused, queue.version+1, fmt.Errorf("%w: key %q has version %d, so version %d cannot apply", ErrWithdrawn, signed.Key, queue.version, signed.Version))
-		default:
-			o.detachWrite(refused, refusal)
-		}
+// inspectRefusal decides about the first pending write of queue, if it is refused and no holder has resolved it.
+func (o *Outbox) inspectRefusal(queue *keyQueue, keyVersion, registrationVersion uint64, now time.Duration) {
+	if len(queue.pending) == 0 || !queue.pending[0].isRefused {
+		return
 	}
-	if len(queue.refusedBy) >= o.config.MaxRefusals {
+	refused := queue.pending[0]
+	refused.isRefused = false
+	signed, refusal := refused.Write, refused.Problem
+	isExhausted := queue.permanentRefusalCount >= o.config.MaxRefusals || !refused.isSigned()
+	if isExhausted || len(queue.refusedBy) >= o.config.MaxRefusals {
 		o.postponeRetry(queue, now)
 	}
+	switch isTooLarge := protocol.HasCode(refusal, protocol.CodeTooLarge); {
+	case keyVersion < signed.Version && signed.RegistrationVersion > 0 && registrationVersion > signed.RegistrationVersion:
+		o.retryOrFail(queue, refused, fmt.Errorf("%w: the publisher's registration changed before key %q version %d was applied", clienterror.ErrUnauthorized, signed.Key, signed.Version))
+		o.renumberQueued(queue, 0, signed.Version)
+	case !isExhausted && !isTooLarge: // Another replica may accept the write, or hold the entry that tells its outcome.
+	case keyVersion > signed.Version:
+		o.supersedePending(queue, keyVersion, refusal)
+	case isTooLarge:
+		o.stopSending(queue, refused, fmt.Errorf("%w: a server or a proxy refuses key %q version %d, with a value of %d bytes, as too large: %.300q",
+			ErrWithdrawn, signed.Key, signed.Version, refused.ValueBytes, refusal.Error()))
+		o.renumberQueued(queue, 0, signed.Version)
+	case signed.Version > queue.version+1 && (len(queue.waiting) > 0 || queue.getLastPending().IsQueued):
+		o.closeGap(queue)
+	default:
+		o.detachWrite(refused, refusal)
+	}
+}
+
+// supersedePending resolves the pending writes below keyVersion, whose holders no node has.
+func (o *Outbox) supersedePending(queue *keyQueue, keyVersion uint64, refusal error) {
+	for _, pending := range slices.Clone(queue.pending) {
+		if pending.Write.Version < keyVersion && (!pending.IsQueued || pending.isRestored) {
+			queue.removePending(pending)
+			o.setState(pending, Superseded, refusal)
+			o.detachWrite(pending, refusal)
+			o.retainFinished(pending)
+		}
+	}
+	isOwnVersion := slices.ContainsFunc(slices.Concat(o.writes, o.archived), func(own *write) bool {
+		return own.Write.Version == keyVersion && own.Write.Key == queue.key && own.Receipt != Receipt{}
+	})
+	if !isOwnVersion {
+		o.failDependents(queue, queue.pending, keyVersion)
+	}
+	o.renumberQueued(queue, 0, keyVersion+1)
+}
+
+// closeGap withdraws the sent writes whose previous version a successor log lacks, because later ones would wait for it without end.
+func (o *Outbox) closeGap(queue *keyQueue) {
+	for _, pending := range slices.Clone(queue.pending) {
+		if pending.KnownVersion = min(pending.KnownVersion, queue.version); !pending.IsQueued {
+			o.stopSending(queue, pending, fmt.Errorf("%w: key %q has version %d, so version %d cannot apply", ErrWithdrawn, queue.key, queue.version, pending.Write.Version))
+		}
+	}
+	o.renumberQueued(queue, 0, queue.version+1)
 }

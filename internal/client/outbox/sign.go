@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/clienterror"
@@ -20,15 +21,15 @@ const (
 
 // decideFirstWaiting never signs a version that is more than one above the key's own or
 // its last pending write's, because a server could keep such a write and apply it later.
-func (o *Outbox) decideFirstWaiting(queue *keyQueue, now time.Duration) decision {
+func (o *Outbox) decideFirstWaiting(queue *keyQueue, call *Call, now time.Duration) decision {
 	last := queue.getLastPending()
-	// Mutations that arrive during another call's request go together in the next one.
-	if len(queue.waiting) == 0 || (last != nil && last.task != nil && (last.wasSent || len(queue.pending) >= o.config.MaxRequestWrites)) {
+	// An earlier call may need a new version after a conflict, and must not overtake this one then.
+	if len(queue.waiting) == 0 || queue.waiting[0].call != call || (last != nil && last.task != nil) {
 		return decisionWait
 	}
 	_, isRegistered := o.findRegistration(queue.key, now)
 	switch first := queue.waiting[0]; {
-	case !isRegistered, !first.IsConditional && !queue.isVersionRecent:
+	case !isRegistered, !queue.isVersionRecent:
 		return decisionRead
 	case !first.IsConditional, first.ExpectedVersion == queue.getBaseVersion():
 		return decisionSign
@@ -51,47 +52,57 @@ func (o *Outbox) findRegistration(key string, now time.Duration) (version uint64
 	return o.registrations.find(registrationKey, now)
 }
 
-// signWaiting signs or fails the leading waiting tasks of queue, up to the one with lastNumber.
-func (o *Outbox) signWaiting(queue *keyQueue, lastNumber uint64, now time.Duration) {
-	waitingCount := len(queue.waiting)
-	for len(queue.waiting) > 0 && queue.waiting[0].number <= lastNumber {
-		first, next := queue.waiting[0], o.decideFirstWaiting(queue, now)
-		if next == decisionConflict {
-			o.failWaiting(first, fmt.Errorf("%w: key %q has version %d; expected %d", clienterror.ErrConflict, first.Key, queue.version, first.ExpectedVersion))
-		} else if next != decisionSign {
-			break
-		} else if err := o.signFirstWaiting(queue, now); err != nil {
-			o.failWaiting(first, err)
+// signWaiting signs or fails the first waiting task of queue, if it is of call and needs nothing else.
+func (o *Outbox) signWaiting(queue *keyQueue, call *Call, now time.Duration) {
+	switch o.decideFirstWaiting(queue, call, now) {
+	case decisionConflict:
+		first := queue.waiting[0]
+		o.failWaiting(first, fmt.Errorf("%w: key %q has version %d; expected %d", clienterror.ErrConflict, first.Key, queue.version, first.ExpectedVersion))
+	case decisionSign:
+		if err := o.signFirstWaiting(queue, now); err != nil {
+			o.failWaiting(queue.waiting[0], err)
 		}
+	default:
+		return
 	}
-	if len(queue.waiting) < waitingCount {
-		o.recordChanges(queue)
-	}
+	o.recordChanges(queue)
 }
 
 func (o *Outbox) signFirstWaiting(queue *keyQueue, now time.Duration) error {
-	first, baseVersion := queue.waiting[0], queue.getBaseVersion()
-	signed := &write{value: first.Value, task: first}
-	signed.Record = Record{
-		Sequence: o.nextSequence, ValueBytes: uint64(len(first.Value)), IsQueued: baseVersion > queue.version, IsUnconditional: !first.IsConditional,
-		Write: protocol.Write{Key: first.Key, Version: baseVersion + 1, Tombstone: first.ValueHash == protocol.Hash{}, ValueHash: first.ValueHash},
+	first := queue.waiting[0]
+	if first.write == nil {
+		if err := o.createWrite(first); err != nil {
+			return err
+		}
 	}
-	if err := o.reserveBytes(signed.getCost()); err != nil {
+	signed := first.write
+	signed.KnownVersion, signed.isRetrying = queue.version, false
+	signed.Write.RegistrationVersion, _ = o.findRegistration(first.Key, now)
+	o.assignVersion(signed, queue.getBaseVersion()+1)
+	queue.waiting[0] = nil
+	queue.pending, queue.waiting = append(queue.pending, signed), queue.waiting[1:]
+	return nil
+}
+
+// createWrite gives waiter a write without a version.
+func (o *Outbox) createWrite(waiter *task) error {
+	created := &write{value: waiter.Value, task: waiter}
+	created.Record = Record{
+		Sequence: o.nextSequence, ValueBytes: uint64(len(waiter.Value)), IsUnconditional: !waiter.IsConditional, IsReplacement: waiter.IsReplacement,
+		Write: protocol.Write{Key: waiter.Key, Tombstone: waiter.ValueHash == protocol.Hash{}, ValueHash: waiter.ValueHash, Signer: o.config.SigningKey.Public()},
+	}
+	if err := o.reserveBytes(created.getCost()); err != nil {
 		return err
 	}
-	signed.Write.RegistrationVersion, _ = o.findRegistration(first.Key, now)
 	o.operationIDCount++
 	digest := protocol.HashBytes(protocol.Statement("operation id", &o.config.Seed, protocol.Uint(o.operationIDCount)))
-	copy(signed.Write.OperationID[:], digest[:])
-	o.config.Log.SignWrite(&signed.Write, o.config.SigningKey)
+	copy(created.Write.OperationID[:], digest[:])
 
 	o.nextSequence++
-	first.write, queue.waiting[0] = signed, nil
-	o.writes, queue.pending, queue.waiting = append(o.writes, signed), append(queue.pending, signed), queue.waiting[1:]
-	if o.config.HasStore && signed.ValueBytes > 0 {
-		o.effects.Values = append(o.effects.Values, Value{Sequence: signed.Sequence, Bytes: first.Value})
+	waiter.write, o.writes = created, append(o.writes, created)
+	if o.config.HasStore && created.ValueBytes > 0 {
+		o.effects.Values = append(o.effects.Values, Value{Sequence: created.Sequence, Bytes: waiter.Value})
 	}
-	o.setState(signed, Pending, nil)
 	return nil
 }
 
@@ -113,22 +124,32 @@ func (o *Outbox) reserveBytes(cost int64) error {
 	return nil
 }
 
-// canRenumber reports whether pending may get another version. Several signing keys may share one store.
-func (o *Outbox) canRenumber(pending *write) bool {
-	return pending.IsUnconditional && o.config.SigningKey != nil && o.config.SigningKey.Public() == pending.Write.Signer
+// signIfPossible signs pending if the outbox has its signing key. Several signing keys may share one store.
+func (o *Outbox) signIfPossible(pending *write) {
+	if o.config.SigningKey != nil && o.config.SigningKey.Public() == pending.Write.Signer {
+		o.config.Log.SignWrite(&pending.Write, o.config.SigningKey)
+	}
 }
 
-// renumberWrites signs writes again with consecutive versions from firstVersion. Their present
-// signatures must be unsent or proven never to apply. One that cannot be renumbered fails with problem.
-func (o *Outbox) renumberWrites(queue *keyQueue, writes []*write, firstVersion uint64, problem error) {
-	for _, pending := range writes {
-		if !o.canRenumber(pending) {
-			o.failWrite(queue, pending, problem, true)
+// assignVersion replaces the signature of pending, which must be unsent or proven never to apply.
+func (o *Outbox) assignVersion(pending *write, version uint64) {
+	pending.Write.Version, pending.Write.Signature, pending.IsQueued, pending.IsConfirmed = version, protocol.Signature{}, true, false
+	o.signIfPossible(pending)
+	o.setState(pending, Pending, nil)
+}
+
+// renumberQueued gives the queued writes from firstIndex on the lowest possible versions from nextVersion.
+// A conditional one whose version would change fails instead.
+func (o *Outbox) renumberQueued(queue *keyQueue, firstIndex int, nextVersion uint64) {
+	for _, pending := range slices.Clone(queue.pending[firstIndex:]) {
+		switch version := max(nextVersion, pending.KnownVersion+1); {
+		case !pending.IsQueued || version == pending.Write.Version:
+		case pending.IsUnconditional:
+			o.assignVersion(pending, version)
+		default:
+			o.failWrite(queue, pending, fmt.Errorf("%w: key %q will have version %d; expected %d", clienterror.ErrConflict, queue.key, version-1, pending.Write.Version-1))
 			continue
 		}
-		pending.Write.Version, pending.IsQueued, pending.wasSent = firstVersion, true, false
-		o.config.Log.SignWrite(&pending.Write, o.config.SigningKey)
-		o.setState(pending, Pending, nil)
-		firstVersion++
+		nextVersion = max(nextVersion, pending.Write.Version+1)
 	}
 }

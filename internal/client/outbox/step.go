@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -12,8 +13,9 @@ import (
 // Step is one action of a driver: a read if it has Keys, a send if it has Writes, and otherwise a wait.
 type Step struct {
 	// Keys are read without their values, in this order or at one log position. FinishRead must follow.
+	// If IsInspecting returns true, only a confirmed read counts.
 	Keys []string
-	// Writes go in one request, once all earlier effects are durable. FinishSend, FailSend or DiscardSend must follow.
+	// Writes go in one request, once all earlier effects are durable and CheckWrites succeeds. FinishSend, FailSend or DiscardSend must follow.
 	Writes []OutgoingWrite
 	// RefusedBy names the replicas to try last for Writes.
 	RefusedBy []string
@@ -21,7 +23,7 @@ type Step struct {
 	WakeAt time.Duration
 
 	queues []*keyQueue
-	// waiting are the tasks that the read started after. It is empty if the read inspects refusals.
+	// waiting are the tasks that the read serves. It is empty if the read inspects refusals.
 	waiting  []*task
 	logCount uint64
 }
@@ -32,32 +34,23 @@ type OutgoingWrite struct {
 	// Value is nil if it is empty, or if the driver must load it from the store.
 	Value []byte
 
-	source      *write
-	isFirstSend bool
+	source *write
 }
 
 // NextStep returns what the driver of call does next, or nil if the call is done. The
-// step may serve other calls' mutations of the same keys, and earlier pending writes of them.
+// step may serve earlier writes of the same keys, unless another call waits for them.
 func (o *Outbox) NextStep(call *Call, now time.Duration) *Step {
-	if step := o.startVersionRead(call.listQueues(), now); step != nil {
+	if step := o.startVersionRead(call, now); step != nil {
 		return step
 	}
-	for index := range call.tasks { // A request keeps the order of the call's mutations.
-		if next := &call.tasks[index]; !next.isDone {
-			o.signWaiting(next.queue, next.number, now)
-		}
+	for _, queue := range call.listQueues() {
+		o.signWaiting(queue, call, now)
 	}
 	if call.IsDone() {
 		return nil
 	}
 	queues := call.listQueues()
-	for _, queue := range queues {
-		o.signWaiting(queue, math.MaxUint64, now)
-	}
-	if step := o.startRequest(queues, call.RequestKind, now); step != nil {
-		return step
-	}
-	if step := o.startVersionRead(queues, now); step != nil {
+	if step := o.startRequest(queues, call, now); step != nil {
 		return step
 	}
 	return newWaitStep(queues, now)
@@ -111,14 +104,14 @@ func newWaitStep(queues []*keyQueue, now time.Duration) *Step {
 	return step
 }
 
-// startVersionRead returns the read of the versions and registrations that the waiting tasks of queues need, or nil.
-func (o *Outbox) startVersionRead(queues []*keyQueue, now time.Duration) *Step {
+// startVersionRead returns the read of the versions and registrations that the tasks of call need, or nil.
+func (o *Outbox) startVersionRead(call *Call, now time.Duration) *Step {
 	step := Step{logCount: o.logCount}
-	for _, queue := range queues {
-		if queue.isReading || o.decideFirstWaiting(queue, now) != decisionRead {
+	for _, queue := range call.listQueues() {
+		if o.decideFirstWaiting(queue, call, now) != decisionRead {
 			continue
 		}
-		queue.isReading, step.queues, step.waiting = true, append(step.queues, queue), append(step.waiting, queue.waiting...)
+		step.queues, step.waiting = append(step.queues, queue), append(step.waiting, queue.waiting[0])
 		if _, found := o.findRegistration(queue.key, now); !found {
 			step.addRegistrationKey(queue.key)
 		}
@@ -127,13 +120,23 @@ func (o *Outbox) startVersionRead(queues []*keyQueue, now time.Duration) *Step {
 }
 
 // startRequest returns the inspection of a refusal or else a send, for those of queues that are due, or nil.
-func (o *Outbox) startRequest(queues []*keyQueue, kind any, now time.Duration) *Step {
+// A write is left to the call that waits for it, so it gets that call's deadline and confirmation policy.
+func (o *Outbox) startRequest(queues []*keyQueue, call *Call, now time.Duration) *Step {
 	var due []*keyQueue
 	inspection := Step{logCount: o.logCount}
 	for _, queue := range queues {
+		if queue.isSending || queue.retryAt > now || len(queue.pending) == 0 {
+			continue
+		}
+		first := queue.pending[0]
+		if !first.isSigned() {
+			if o.signIfPossible(first); !first.isSigned() {
+				first.isRefused, first.Problem = true, fmt.Errorf("its version has changed, and only a client with the signing key %s can sign it again", first.Write.Signer)
+			}
+		}
 		switch {
-		case queue.isSending || queue.retryAt > now || len(queue.pending) == 0:
-		case slices.ContainsFunc(queue.pending, func(pending *write) bool { return pending.isRefused }):
+		case first.task != nil && first.task.call != call:
+		case first.isRefused:
 			// The registration is read first: a write that is absent after its registration has changed can never apply.
 			queue.isSending, inspection.queues = true, append(inspection.queues, queue)
 			inspection.addRegistrationKey(queue.key)
@@ -144,7 +147,7 @@ func (o *Outbox) startRequest(queues []*keyQueue, kind any, now time.Duration) *
 	if step := inspection.addQueueKeys(); step != nil || len(due) == 0 {
 		return step
 	}
-	return o.startSend(due, kind)
+	return o.startSend(due)
 }
 
 func (s *Step) addRegistrationKey(key string) {
@@ -164,39 +167,39 @@ func (s *Step) addQueueKeys() *Step {
 	return new(*s)
 }
 
-// startSend takes the leading pending writes of each queue while they fit in one request. The first always does.
-// It returns nil if they all belong to calls of another kind.
-func (o *Outbox) startSend(queues []*keyQueue, kind any) *Step {
+// startSend takes the first pending write of each queue while they fit in one request. The first always does. A signature
+// names no predecessor, so a second write of a key would apply after whichever write takes the version of the first.
+func (o *Outbox) startSend(queues []*keyQueue) *Step {
 	step := &Step{logCount: o.logCount}
 	cost, maxCost, valueBytes := int64(0), int64(math.MaxInt64), uint64(0)
 	for _, queue := range queues {
-		queueMaxCost := min(maxCost, cmp.Or(queue.maxRequestBytes, maxCost))
-		for index, next := range queue.pending {
-			isFull := len(step.Writes) == o.config.MaxRequestWrites || cost+next.getCost() > queueMaxCost || valueBytes+next.ValueBytes > protocol.MaxValueBytes
-			if (isFull && len(step.Writes) > 0) || (index > 0 && !o.canShareRequest(queue.pending[index-1], next)) || (next.task != nil && next.task.call.RequestKind != kind) {
-				break
-			}
-			if next.IsQueued {
-				next.IsQueued = false
-				o.markDirty(next)
-			}
-			step.Writes = append(step.Writes, OutgoingWrite{Record: next.Record, Value: next.value, source: next, isFirstSend: !next.wasSent})
-			cost, maxCost, valueBytes = cost+next.getCost(), queueMaxCost, valueBytes+next.ValueBytes
-			next.wasSent, next.isInFlight, queue.isSending = true, true, true
+		next, queueMaxCost := queue.pending[0], min(maxCost, cmp.Or(queue.maxRequestBytes, maxCost))
+		isFull := len(step.Writes) == o.config.MaxRequestWrites || cost+next.getCost() > queueMaxCost || valueBytes+next.ValueBytes > protocol.MaxValueBytes
+		if isFull && len(step.Writes) > 0 {
+			continue
 		}
-		if queue.isSending {
-			step.queues, step.RefusedBy = append(step.queues, queue), append(step.RefusedBy, queue.refusedBy...)
-		}
-	}
-	if len(step.Writes) == 0 {
-		return nil
+		o.addOutgoing(step, next)
+		cost, maxCost, valueBytes = cost+next.getCost(), queueMaxCost, valueBytes+next.ValueBytes
+		queue.isSending, step.queues, step.RefusedBy = true, append(step.queues, queue), append(step.RefusedBy, queue.refusedBy...)
 	}
 	slices.SortFunc(step.Writes, func(a, b OutgoingWrite) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	return step
 }
 
-// canShareRequest reports whether next may be sent before previous, of the same key, has a receipt. Once sent, it
-// applies after whichever write takes the previous version, which is right only while both callers are waiting.
-func (o *Outbox) canShareRequest(previous, next *write) bool {
-	return !next.IsQueued || (previous.task != nil && next.task != nil && previous.ValueBytes <= o.config.MaxPipelinedBytes)
+func (o *Outbox) addOutgoing(step *Step, next *write) {
+	if next.isInFlight = true; next.IsQueued {
+		next.IsQueued = false
+		o.markDirty(next)
+	}
+	step.Writes = append(step.Writes, OutgoingWrite{Record: next.Record, Value: next.value, source: next})
+}
+
+// CheckWrites returns the store's error if FailCommit has discarded one of the writes since the step began.
+func (s *Step) CheckWrites() error {
+	for index := range s.Writes {
+		if source := s.Writes[index].source; source.isDiscarded {
+			return source.Problem
+		}
+	}
+	return nil
 }

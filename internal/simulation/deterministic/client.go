@@ -138,13 +138,13 @@ func (c *client) startOperation() {
 		c.writer.put()
 		return
 	}
-	c.read(false, func(*protocol.ReadResponse, *session.Call) { c.finishOperation() })
+	c.read(c.policy, false, func(*protocol.ReadResponse, *session.Call) { c.finishOperation() })
 }
 
 // read calls finish with the verified response that the application may use, or with nil.
-func (c *client) read(servesWrite bool, finish func(*protocol.ReadResponse, *session.Call)) {
+func (c *client) read(policy session.Policy, servesWrite bool, finish func(*protocol.ReadResponse, *session.Call)) {
 	w := c.world
-	call, err := c.startCall(servesWrite)
+	call, err := c.startCall(policy, servesWrite)
 	if err != nil {
 		finish(nil, nil)
 		return
@@ -171,8 +171,8 @@ func (c *client) read(servesWrite bool, finish func(*protocol.ReadResponse, *ses
 	})
 }
 
-func (c *client) startCall(isWrite bool) (call *session.Call, err error) {
-	c.update(func() { call, err = c.core.StartCall(c.world.getNow(), c.policy, isWrite) })
+func (c *client) startCall(policy session.Policy, isWrite bool) (call *session.Call, err error) {
+	c.update(func() { call, err = c.core.StartCall(c.world.getNow(), policy, isWrite) })
 	return call, err
 }
 

@@ -29,8 +29,6 @@ type mutation struct {
 	startMillis, endMillis uint64
 	// isRefused says that the caller or an event was told that the write never applies.
 	isRefused bool
-	// isPipelined says that the write left during its call behind an unresolved one, so it applies whoever gets the version before it.
-	isPipelined bool
 	// isQueued says that the latest version assumes that the client's previous write applies.
 	isQueued bool
 	// version is that of the write in the main log, or 0.
@@ -53,6 +51,7 @@ func (r *writer) start() {
 
 // commit applies the effects of the core to the store.
 func (r *writer) commit() {
+	r.core.FinishCommit(r.core.CountChanges())
 	effects := r.core.TakeEffects()
 	for _, value := range effects.Values {
 		r.values[value.Sequence] = value.Bytes
@@ -153,7 +152,11 @@ func (r *writer) newProof(checkpoint protocol.Checkpoint, index uint64, entry *p
 
 func (r *writer) readRecord(step *outbox.Step, finish func(error)) {
 	w := r.client.world
-	r.client.read(true, func(response *protocol.ReadResponse, call *session.Call) {
+	policy := r.client.policy
+	if step.IsInspecting() {
+		policy = session.PolicyRequire
+	}
+	r.client.read(policy, true, func(response *protocol.ReadResponse, call *session.Call) {
 		if response == nil {
 			r.core.FinishRead(step, nil, w.getNow())
 			finish(errRequestTimeout)
@@ -172,12 +175,7 @@ func (r *writer) readRecord(step *outbox.Step, finish func(error)) {
 
 func (r *writer) sendWrites(step *outbox.Step, finish func(error)) {
 	c, w := r.client, r.client.world
-	for _, sent := range step.Writes[1:] {
-		if put := w.mutations[sent.Write.ValueHash]; put.endMillis == 0 {
-			put.isPipelined = true
-		}
-	}
-	call, err := c.startCall(true)
+	call, err := c.startCall(c.policy, true)
 	if err != nil {
 		finish(r.core.FailSend(step, err, w.getNow()))
 		return
@@ -217,7 +215,7 @@ func (r *writer) checkEvent(event *outbox.Status) {
 	changed := w.mutations[event.Write.ValueHash]
 	w.tracef("%s: the write of %.6s is %s with version %d, queued %t", r.client.name, event.Write.ValueHash, event.State, event.Write.Version, event.IsQueued)
 	if event.State == outbox.Pending {
-		changed.isQueued = event.IsQueued
+		changed.isQueued = event.Write.Version > event.KnownVersion+1
 	}
 	if event.State != outbox.Failed || changed.endMillis == 0 || r.client.branch != nil {
 		return
@@ -249,7 +247,7 @@ func (w *world) checkWrites() {
 		case applied.isRefused:
 			w.failf(Saved, "a write of %s has version %d, although it was reported as failed", name, write.Version)
 		case slices.ContainsFunc(applied.writer.mutations, func(own *mutation) bool { return own.version > 0 && isOvertaking(own) }) ||
-			(!applied.isPipelined && previous != nil && (isOvertaking(previous) || (applied.isQueued && previous.writer != applied.writer))):
+			(previous != nil && (isOvertaking(previous) || (applied.isQueued && previous.writer != applied.writer))):
 			w.failf(Saved, "version %d, by %s, replaces a write that its call did not overlap or know", write.Version, name)
 		}
 		applied.version = write.Version

@@ -11,8 +11,11 @@ var clientMutants = map[string]mutant{
 	"posted_counts_as_covered":  {Detection, []patch{{sessionPath + "attestation.go", "case delivery.IsCovered:", "case delivery.IsCovered || delivery.IsPosted:"}}},
 	"C5_relay_is_trusted":       {Detection, []patch{{sessionPath + "delivery.go", "&d.Attestation.Attestation, response) != nil", "&d.Attestation.Attestation, response) != nil && false"}}},
 	"C5_repeated_member_counts": {Detection, []patch{{sessionPath + "delivery.go", "other.Aggregator == candidate.Aggregator", "false"}}},
-	"writes_share_a_version":    {Saved, []patch{{outboxPath + "queue.go", "return max(q.version, last.Write.Version)", "return q.version + 0*last.Write.Version"}}},
-	"queued_write_is_pipelined": {Saved, []patch{{outboxPath + "step.go", "return !next.IsQueued || (", "return true || ("}}},
+	"writes_share_a_version": {Saved, []patch{
+		{outboxPath + "queue.go", "return max(q.version, last.Write.Version)", "return q.version + 0*last.Write.Version"},
+		{outboxPath + "resolve.go", "case winner.Sequence < loser.Sequence && loser.IsUnconditional:", "case false:"},
+	}},
+	"queued_write_is_pipelined": {Saved, []patch{{outboxPath + "step.go", "o.addOutgoing(step, next)", "for _, next := range queue.pending { o.addOutgoing(step, next) }"}}},
 }
 
 func removeSuspension(condition string) []patch {

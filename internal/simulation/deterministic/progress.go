@@ -129,7 +129,7 @@ func (w *world) requestFinalConfirmation() {
 	c.policy, c.isRunning, c.core = session.PolicyRequire, true, session.New(session.Config{
 		Ledger: &w.genesis.Ledger, Limits: &w.plan.sessionLimits, GenerateHash: w.drawHash, ManualAttestation: true,
 	}, c.status)
-	c.read(false, func(response *protocol.ReadResponse, _ *session.Call) {
+	c.read(c.policy, false, func(response *protocol.ReadResponse, _ *session.Call) {
 		w.hasFinalConfirmation = w.hasFinalConfirmation || response != nil
 	})
 }

@@ -1,0 +1,120 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tallyrod/tallyrod/internal/client/routing"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// confirmedRecord is what a confirmed read shows about one key.
+type confirmedRecord struct {
+	log         *auditedLog
+	observation protocol.Observation
+}
+
+// readConfirmedRecords reads keys under ConfirmationRequire, whatever the policy of ctx.
+func (c *Client) readConfirmedRecords(ctx context.Context, keys []string) (records []confirmedRecord, err error) {
+	var copyErr error
+	err = c.readRecords(WithConfirmation(ctx, ConfirmationRequire), keys, func(key string, _ *protocol.Write, exchange *readExchange) {
+		record := confirmedRecord{log: c.log}
+		index := slices.IndexFunc(exchange.request.Queries, func(query protocol.KeyQuery) bool { return query.Key == key })
+		// A later read reuses the lists of exchange.
+		if err := wire.Decode(wire.Encode(new(exchange.response.Observe(&exchange.request, index))), &record.observation); err != nil {
+			copyErr = err
+		}
+		records = append(records, record)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return records, copyErr
+}
+
+// inspectKeys gives the outbox every holder that a confirmed log proves for its unresolved writes of keys, and returns the keys' current records.
+func (c *Client) inspectKeys(ctx context.Context, keys []string) (map[string]*protocol.Write, error) {
+	confirmed, err := c.readConfirmedRecords(ctx, keys)
+	records := make(map[string]*protocol.Write, len(keys))
+	for index := 0; index < len(confirmed) && err == nil; index++ {
+		current := &confirmed[index]
+		if records[keys[index]] = current.observation.Record(); records[keys[index]] != nil {
+			err = c.recordConfirmedHolders(ctx, current.log, &current.observation)
+		}
+	}
+	return records, err
+}
+
+// recordConfirmedHolders passes the earlier holders that the outbox needs, and then current, in ascending order.
+func (c *Client) recordConfirmedHolders(ctx context.Context, log *auditedLog, current *protocol.Observation) (err error) {
+	var versions []uint64
+	c.changeOutbox(func(o *outboxDriver) { versions = o.ListUnresolvedVersions(current.Key, current.Record().Version) })
+	holders := []*protocol.Observation{current}
+	for _, version := range slices.Backward(versions) {
+		holder, err := fetchHolder(ctx, log, current.Checkpoint, current.Key, version)
+		if protocol.HasCode(err, protocol.CodePruned) || protocol.HasCode(err, protocol.CodeNotFound) {
+			break // The entries of lower versions are older.
+		} else if err != nil {
+			return fmt.Errorf("entry of key %q version %d: %w", current.Key, version, err)
+		}
+		holders = append(holders, holder)
+	}
+	c.changeOutbox(func(*outboxDriver) {
+		if err = c.checkResponseLog(log); err == nil {
+			for _, holder := range slices.Backward(holders) {
+				c.recordHolder(holder, true)
+			}
+		}
+	})
+	return err
+}
+
+// fetchHolder returns the entry of key and version with its verified proof under checkpoint.
+func fetchHolder(ctx context.Context, log *auditedLog, checkpoint protocol.Checkpoint, key string, version uint64) (*protocol.Observation, error) {
+	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
+	defer cancel()
+	request := wire.Encode(&protocol.HolderRequest{Key: key, Version: version})
+	return routing.Call[*protocol.Observation]{
+		Nodes: log.listHolders(rand.Uint32()), RoundTrip: &log.network.roundTrip,
+		Attempt: func(ctx context.Context, node *routing.Node) (*protocol.Observation, error) {
+			var held protocol.IndexedEntry
+			if err := node.CallWire(ctx, protocol.RouteHolder, request, &held); err != nil {
+				return nil, err
+			}
+			if write := held.Entry.Write; write == nil || write.Key != key || write.Version != version {
+				return nil, fmt.Errorf("entry %d does not hold key %q version %d", held.Index, key, version)
+			}
+			var response protocol.ProofResponse
+			proofRequest := protocol.ProofRequest{Size: checkpoint.Size, Positions: []uint64{held.Index, held.Index + 1}}
+			if err := node.CallWire(ctx, protocol.RouteProof, wire.Encode(&proofRequest), &response); err != nil {
+				return nil, err
+			}
+			holder := &protocol.Observation{Checkpoint: checkpoint, Index: held.Index, Entry: held.Entry, Proof: response.Proof, Key: key}
+			return holder, response.Proof.VerifyInclusion(checkpoint.TreeHead, held.Index, held.Entry.LeafHash())
+		},
+	}.GetFirst(ctx)
+}
+
+// confirmReceipt returns nil if a confirmed log has the entry of the receipt of write.
+func (c *Client) confirmReceipt(ctx context.Context, write WriteStatus) error {
+	confirmed, err := c.readConfirmedRecords(ctx, []string{write.Key})
+	if err != nil {
+		return err
+	}
+	current, receipt := &confirmed[0].observation, write.Receipt
+	if record := current.Record(); record != nil && record.OperationID == write.OperationID && record.Version == write.Version && record.ValueHash == write.ValueHash {
+		return nil
+	}
+	poller := progressPoller{log: confirmed[0].log}
+	proofs, err := poller.proveRanges(ctx, current.Checkpoint.TreeHead, []uint64{receipt.Index, receipt.Index + 1})
+	if err == nil {
+		err = proofs[0].CheckLeaf(receipt.Index, receipt.LeafHash)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrUnconfirmed, err)
+	}
+	return nil
+}

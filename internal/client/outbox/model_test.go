@@ -1,0 +1,376 @@
+package outbox_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/client/clienterror"
+	"github.com/tallyrod/tallyrod/internal/client/outbox"
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+var (
+	modelSeedCount = flag.Uint64("model-seeds", 500, "number of seeds of TestOutboxMatchesItsModel")
+	modelKeys      = []string{"alice/a", "alice/b"}
+	errStore       = errors.New("disk is full")
+)
+
+// TestOutboxMatchesItsModel interleaves the steps of concurrent calls with faults, and compares every report with the log.
+func TestOutboxMatchesItsModel(t *testing.T) {
+	for seed := range *modelSeedCount {
+		m := newModel(t, seed)
+		for range 250 {
+			m.runRandomEvent()
+		}
+		m.drain()
+		m.checkOutcomes()
+	}
+}
+
+// operation is one mutation, and what the application was told about it.
+type operation struct {
+	outbox.Mutation
+	number int
+	id     protocol.OperationID
+	// applied is its write in the log, or nil.
+	applied *protocol.Write
+	// lastVersion is the key's version at the last step of its call.
+	lastVersion uint64
+	// state is the latest one reported. isRefused says that a report promised that it never applies.
+	state                 outbox.State
+	isRefused, isCanceled bool
+}
+
+// driver is a call, or the resend loop if call is nil.
+type driver struct {
+	call       *outbox.Call
+	operations []*operation
+	// advance runs the next phase of the present step. It is nil between steps.
+	advance func() error
+}
+
+// faults are the kinds of event that one seed uses.
+type faults struct {
+	loss, refusal, forgery, otherWriter, rotation, storeError, pruning, successor, missingKey bool
+}
+
+type model struct {
+	*outbox.Outbox
+	faults
+	modelServer
+	t         *testing.T
+	seed      uint64
+	random    *rand.Rand
+	now       time.Duration
+	trace     []string
+	isHealthy bool
+
+	signingKey      *protocol.PrivateKey
+	records, values map[uint64][]byte
+	uncommitted     []outbox.Effects
+	drivers         []*driver
+	operations      []*operation
+}
+
+func newModel(t *testing.T, seed uint64) *model {
+	m := &model{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), records: map[uint64][]byte{}, values: map[uint64][]byte{}}
+	for _, fault := range []*bool{&m.refusal, &m.forgery, &m.otherWriter, &m.rotation, &m.storeError, &m.pruning, &m.successor, &m.missingKey} {
+		*fault = m.random.IntN(3) == 0
+	}
+	m.loss, m.modelServer = m.random.IntN(8) > 0, modelServer{log: map[string][]protocol.Write{}, prunedVersions: map[string]uint64{}}
+	m.rotateKey()
+	m.restart()
+	return m
+}
+
+func (m *model) tracef(format string, arguments ...any) {
+	m.trace = append(m.trace, fmt.Sprintf(format, arguments...))
+}
+
+func (m *model) requiref(condition bool, format string, arguments ...any) {
+	if !condition {
+		m.t.Fatalf("%s\nseed %d, %+v: %s", strings.Join(m.trace, "\n"), m.seed, m.faults, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// drawFault returns true once in period calls, if isEnabled.
+func (m *model) drawFault(isEnabled bool, period int) bool {
+	return isEnabled && !m.isHealthy && m.random.IntN(period) == 0
+}
+
+func (m *model) runRandomEvent() {
+	key := modelKeys[m.random.IntN(3)/2]
+	switch m.now += time.Duration(m.random.IntN(300)) * time.Millisecond; {
+	case m.drawFault(m.signingKey != nil && len(m.drivers) < 4, 8):
+		m.submit(key)
+	case m.drawFault(len(m.operations) > 0, 25):
+		m.cancel(m.operations[max(0, len(m.operations)-1-m.random.IntN(4))])
+	case m.drawFault(true, 50):
+		m.restart()
+	case m.drawFault(m.otherWriter, 20):
+		m.tracef("another client writes %s version %d", key, m.getVersion(key)+1)
+		m.log[key] = append(m.log[key], protocol.Write{Key: key, Version: m.getVersion(key) + 1, Tombstone: true})
+	case m.drawFault(len(m.received) > 0, 15):
+		m.applyWrite(m.received[max(0, len(m.received)-1-m.random.IntN(6))])
+	case m.drawFault(m.rotation, 100):
+		m.rotateKey()
+	case m.drawFault(m.pruning, 30):
+		m.prunedVersions[key] = m.getVersion(key)
+	case m.drawFault(m.successor, 100):
+		m.tracef("successor log")
+		for _, key := range modelKeys {
+			m.prunedVersions[key] = m.getVersion(key)
+		}
+		m.generation++
+		m.StartSuccessorLog()
+	case m.drawFault(true, 40):
+		m.ApplyProgress(func(outbox.Receipt) outbox.State { return outbox.Saved }, 2*m.random.Uint64N(2))
+	default:
+		m.advanceDriver(m.drivers[m.random.IntN(len(m.drivers))])
+	}
+	if m.random.IntN(4) > 0 {
+		_ = m.commit()
+	}
+}
+
+func (m *model) rotateKey() {
+	m.publisherKey = protocoltest.NewKey(fmt.Sprint("alice", m.getVersion(registrationKey)))
+	public := m.publisherKey.Public()
+	m.log[registrationKey] = append(m.log[registrationKey], protocol.Write{Key: registrationKey, Version: m.getVersion(registrationKey) + 1, ValueHash: protocol.HashBytes(public[:])})
+	m.tracef("rotation")
+}
+
+// restart loses everything that is not committed.
+func (m *model) restart() {
+	if m.signingKey = m.publisherKey; m.drawFault(m.missingKey, 2) {
+		m.signingKey = nil
+	}
+	m.tracef("restart, with a key: %t", m.signingKey != nil)
+	seed := protocol.HashBytes(fmt.Append(nil, m.random.Uint64()))
+	m.Outbox = outbox.New(outbox.Config{Limits: outbox.DefaultLimits(), Log: testLog, SigningKey: m.signingKey, Seed: seed, HasStore: true})
+	m.drivers, m.uncommitted = []*driver{{}}, nil
+	for _, sequence := range slices.Sorted(maps.Keys(m.records)) {
+		var record outbox.Record
+		m.requiref(wire.Decode(m.records[sequence], &record) == nil, "record %d does not decode", sequence)
+		m.Restore(record)
+	}
+}
+
+// commit fails before or after it has changed the store, or succeeds.
+func (m *model) commit() (err error) {
+	m.takeEffects()
+	isFailing := m.drawFault(m.storeError, 4)
+	if !isFailing || m.random.IntN(4) == 0 {
+		for _, effects := range m.uncommitted {
+			storeEffects(&effects, m.records, m.values)
+		}
+	}
+	if isFailing {
+		err = errStore
+		m.FailCommit(err, func(sequence uint64) bool { return m.records[sequence] != nil })
+	} else {
+		m.uncommitted = nil
+		m.FinishCommit(m.CountChanges())
+	}
+	m.takeEffects()
+	for listed := range m.ListWrites() {
+		m.recordReport(m.findOperation(listed.Write.OperationID), listed)
+	}
+	return err
+}
+
+func (m *model) takeEffects() outbox.Effects {
+	effects := m.TakeEffects()
+	m.uncommitted = append(m.uncommitted, effects)
+	for index, event := range effects.Events {
+		if reported := m.findOperation(event.Write.OperationID); reported != nil {
+			m.recordReport(reported, &effects.Events[index])
+		}
+	}
+	return effects
+}
+
+func (m *model) findOperation(id protocol.OperationID) *operation {
+	for _, candidate := range m.operations {
+		if candidate.id == id && id != (protocol.OperationID{}) {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (m *model) submit(key string) {
+	d, keys := new(driver), []string{key}
+	if m.random.IntN(5) == 0 {
+		keys = modelKeys
+	}
+	var mutations []outbox.Mutation
+	for _, key := range keys {
+		next := &operation{Mutation: outbox.Mutation{Key: key}, number: len(m.operations), lastVersion: m.getVersion(key)}
+		if m.random.IntN(3) > 0 {
+			if next.Value = fmt.Append(nil, next.number); m.drawFault(m.refusal, 4) {
+				next.Value = append(next.Value, make([]byte, modelMaxValueBytes)...)
+			}
+			next.ValueHash = protocol.HashBytes(next.Value)
+		}
+		if m.random.IntN(5) == 0 {
+			next.IsConditional, next.ExpectedVersion = true, []uint64{0, m.getVersion(key), m.getVersion(key) + 1}[m.random.IntN(3)]
+		}
+		m.tracef("call %d: %s, %d bytes, conditional %t on %d", next.number, key, len(next.Value), next.IsConditional, next.ExpectedVersion)
+		m.operations, d.operations, mutations = append(m.operations, next), append(d.operations, next), append(mutations, next.Mutation)
+	}
+	d.call = m.Submit(mutations, m.now)
+	m.drivers = append(m.drivers, d)
+}
+
+func (m *model) cancel(canceled *operation) {
+	if canceled.state != "" {
+		m.tracef("cancel %d", canceled.number)
+		canceled.isCanceled = true
+		m.Withdraw(canceled.id)
+	}
+}
+
+// advanceDriver starts a step or runs one phase of it, in the way of package client.
+func (m *model) advanceDriver(d *driver) {
+	for _, running := range d.operations {
+		running.lastVersion = m.getVersion(running.Key)
+	}
+	var cause error
+	if advance := d.advance; advance != nil {
+		d.advance = nil
+		cause = advance()
+	} else if m.drawFault(m.loss, 8) {
+		cause = errTimeout
+	} else {
+		cause = m.startStep(d)
+	}
+	if d.call == nil || d.advance != nil {
+		return
+	}
+	if cause != nil {
+		m.Detach(d.call, cause)
+	}
+	if d.call.IsDone() {
+		m.drivers = slices.DeleteFunc(m.drivers, func(other *driver) bool { return other == d })
+		commitErr := m.commit()
+		for index := range d.call.Results {
+			m.recordResult(d.operations[index], &d.call.Results[index], commitErr)
+		}
+	}
+}
+
+func (m *model) startStep(d *driver) error {
+	var step *outbox.Step
+	if d.call == nil {
+		step = m.NextResend(m.now)
+	} else {
+		step = m.NextStep(d.call, m.now)
+	}
+	for _, record := range m.takeEffects().Stored {
+		m.assignOperationID(&record.Write)
+	}
+	switch err := m.commit(); {
+	case step == nil:
+	case len(step.Keys) > 0:
+		d.advance = func() error { m.serveRead(d, step); return nil }
+	case len(step.Writes) > 0 && err != nil:
+		m.DiscardSend(step, err, m.now)
+		return err
+	case len(step.Writes) > 0:
+		d.advance = func() error { m.serveWrites(d, step); return nil }
+	}
+	return nil
+}
+
+// assignOperationID gives the ID of a new write to the earliest unfinished mutation of its key that has none.
+func (m *model) assignOperationID(write *protocol.Write) {
+	for _, d := range m.drivers {
+		for index, next := range d.operations {
+			if next.Key == write.Key && next.id == (protocol.OperationID{}) && d.call.Results[index].Err == nil && m.findOperation(write.OperationID) == nil {
+				next.id = write.OperationID
+			}
+		}
+	}
+	signed := m.findOperation(write.OperationID)
+	m.requiref(signed != nil && signed.ValueHash == write.ValueHash, "%s version %d is signed out of order, or with a second operation ID", write.Key, write.Version)
+}
+
+// drain ends the faults, and runs a client with the signing key until it has nothing to send. The server then replays all that it has received.
+func (m *model) drain() {
+	if m.isHealthy = true; m.signingKey == nil || m.random.IntN(2) == 0 {
+		m.restart()
+	}
+	m.tracef("no more faults")
+	for range 2000 {
+		m.now += time.Second
+		for _, d := range slices.Clone(m.drivers) {
+			m.advanceDriver(d)
+		}
+		_, hasFirst := m.FindLastPending(modelKeys[0])
+		if _, hasSecond := m.FindLastPending(modelKeys[1]); !hasFirst && !hasSecond && len(m.drivers) == 1 {
+			break
+		}
+	}
+	_ = m.commit()
+	m.requiref(len(m.drivers) == 1, "%d calls never end", len(m.drivers)-1)
+	for _, write := range m.received {
+		m.applyWrite(write)
+	}
+}
+
+func (m *model) recordResult(reported *operation, result *outbox.Result, commitErr error) {
+	m.tracef("call %d returns %q version %d: %v", reported.number, result.State, result.Write.Version, result.Err)
+	status, found := m.FindWrite(reported.id)
+	switch {
+	case result.State == "":
+		reported.isRefused = true
+		m.requiref(reported.applied == nil && reported.state == "", "call %d returns no write, although it has one", reported.number)
+	case commitErr != nil && status.State == outbox.Pending:
+		m.recordReport(reported, &status)
+	default:
+		m.requiref(result.State != outbox.Pending || (found && errors.Is(result.Err, clienterror.ErrUnknownOutcome)), "call %d returns a pending write that is not in the outbox", reported.number)
+		m.recordReport(reported, &result.Status)
+	}
+}
+
+func (m *model) recordReport(reported *operation, status *outbox.Status) {
+	if reported.state != status.State {
+		m.tracef("write %d is %s with version %d: %v", reported.number, status.State, status.Write.Version, status.Problem)
+	}
+	switch reported.state = status.State; status.State {
+	case outbox.Failed:
+		reported.isRefused = true
+		m.requiref(reported.applied == nil, "write %d is reported as failed, but was applied", reported.number)
+		m.requiref(m.mayFail(reported, status), "write %d fails without a cause other than the client's own writes", reported.number)
+	case outbox.Receipted, outbox.Saved:
+		m.requiref(reported.applied != nil && *reported.applied == status.Write, "write %d is %s, but not in the log", reported.number, status.State)
+	case outbox.Superseded:
+		m.requiref(status.Write.Version <= m.prunedVersions[reported.Key], "write %d is superseded, but its holder is retained", reported.number)
+	default:
+	}
+}
+
+func (m *model) mayFail(failed *operation, status *outbox.Status) bool {
+	return failed.isCanceled || failed.IsConditional || len(failed.Value) > modelMaxValueBytes || status.Write.RegistrationVersion < m.getVersion(registrationKey) ||
+		slices.ContainsFunc(m.log[failed.Key], func(holder protocol.Write) bool { return m.findOperation(holder.OperationID) == nil })
+}
+
+func (m *model) checkOutcomes() {
+	for _, checked := range m.operations {
+		if status, found := m.FindWrite(checked.id); found {
+			m.recordReport(checked, &status)
+		}
+		m.requiref(checked.state != outbox.Pending, "write %d has no outcome", checked.number)
+		m.requiref(checked.state != outbox.Withdrawn || checked.isCanceled || len(checked.Value) > modelMaxValueBytes, "write %d is withdrawn because of another write", checked.number)
+	}
+}

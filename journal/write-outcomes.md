@@ -1,0 +1,46 @@
+# The outcome of a write
+
+**Decision.** A key has one write in flight, and only a confirmed log can show that a sent write never applies. [protocol.md](../docs/protocol.md#write-order) has the rules.
+This replaces the sharing of requests in [write-order.md](write-order.md).
+
+## Problem
+
+Independent, model-run tests found about twenty ways in which the SDKs dropped a write, reordered two, or reported a wrong outcome. They have five causes:
+
+1. A write left the client before its predecessor had an outcome. A signature names a version and not a predecessor, so that write applied after whichever write took the previous version.
+2. The provider's signature alone proved a conflict.
+3. A write was looked up by its version, which changes.
+4. A state was reported before the store had it.
+5. The client gave up on an outcome that `/v1/holder` would have proven.
+
+## Rules
+
+1. **One write of a key in flight.** The pending writes of a key are a queue in call order, never in version order. Only the first is sent. The others are *queued*: signed and stored, but never sent.
+   A call is not signed while an earlier call of that key still waits, so a retry after a conflict cannot overtake anything.
+2. **Known version.** Each write stores the highest version of its key that the client knew when it signed, from a read or a receipt. Nothing is signed without one, not even version 1.
+3. **Proof.** A sent write fails, is superseded or gets another version only on a *confirmed* response, under every policy. Another holder in an unconfirmed response counts as a refusal.
+   A refusal is inspected by a read under `require`. If the key has a later version, `/v1/holder` and `/v1/proof` give the holder under that read's head. Only if the entry is pruned is the write `superseded`.
+4. **Another client holds version v.** That write fails, and so does each later one whose known version is below v. A caller that still waits reads again, and keeps its operation ID.
+5. **The client's own earlier write holds it.** The write moves up. A write never moves above a later one, and a canceled write is never signed again.
+6. **Renumbering.** Whenever a write leaves the queue without applying, all queued writes behind it get max(previous version, known version) + 1 in the same commit. A conditional one fails instead.
+   A client without the signing key stores the version with an empty signature, and the write waits for a client that has the key.
+7. **Store first.** A new write and a final state are invisible until their commit has succeeded. After a failed commit, a new write that the store lacks is discarded with a definite error.
+8. **Operation ID.** The outbox archives the outcome of each write that was reported as pending. For an ID that it lacks, another holder of the caller's version means an unknown outcome, never a failure.
+9. **Successor log.** Saved writes stay saved. A confirmed write whose key has a later version is in the successor's history, so it is receipted again.
+10. **`require`.** A wait for `receipted` proves the receipt's entry under a confirmed head.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Keep several writes of a key in one request, and repair afterwards | If the first loses its version, the same request applies the second. The first must then fail although it is unconditional, or apply out of order. No client-side repair exists |
+| Let the server skip a write whose predecessor in the request was refused | It trusts the server, and the skipped signature stays valid, so signing it again lets the write apply twice |
+| No renumbering: a cancellation always writes the old value with that version | After status 413 it would write a value that nobody asked for, or turn an absent key into a tombstone |
+| Remove the version cache | Every write would take two round trips, and none could be stored while the servers are unreachable. A stale version costs only a proven conflict, so the cache stays |
+| Two commits for a new write, the first one tentative | A failure of the second commit is as ambiguous as a failure of one. Reading the record back decides it without another sync |
+
+## Cost
+
+- One key takes one write per round trip instead of 128. Different keys still share a request.
+- A conditional write that expects version 0 needs a read first, unless the client has just read the key.
+- While the aggregators cannot confirm, a write that lost its version stays `pending` under `wait` and `background` too.
