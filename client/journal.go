@@ -169,7 +169,7 @@ func loadMessage(store Store, key string, message wire.Message) (found bool, err
 		return false, err
 	}
 	if err := wire.Decode(value, message); err != nil {
-		return false, fmt.Errorf("key %q: %w", key, err)
+		return false, newDecodingError(key, err)
 	}
 	return true, nil
 }
@@ -179,8 +179,16 @@ func scanMessages[T any, P wire.Pointer[T]](store Store, prefix string, visit fu
 	return store.Scan(prefix, func(key string, value []byte) error {
 		message := new(T)
 		if err := wire.Decode(value, P(message)); err != nil {
-			return fmt.Errorf("key %q: %w", key, err)
+			return newDecodingError(key, err)
 		}
 		return visit(message)
 	})
+}
+
+// newDecodingError names the Store as corrupt, unless the cause may be a later format version, which the identity carries.
+func newDecodingError(key string, cause error) error {
+	if cause = fmt.Errorf("key %q: %w", key, cause); key == identityKey {
+		return cause
+	}
+	return newCorruptionError(cause)
 }

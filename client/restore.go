@@ -107,6 +107,12 @@ func (c *Client) loadSession(stored *session.Stored) error {
 	if err != nil {
 		return err
 	}
+	// A Store without checksums may hold a damaged view, which no honest server could extend.
+	for _, view := range state.ListCheckpoints() {
+		if err := log.VerifyCheckpoint(view); err != nil {
+			return newCorruptionError(fmt.Sprintf("the signature of its view of size %d is invalid", view.Size))
+		}
+	}
 	c.createSession(log, identity.Seed)
 	if err := store.Scan(session.ReceiptPrefix, func(key string, receipt []byte) error {
 		stored.Receipts = append(stored.Receipts, session.Change{Key: key, Value: bytes.Clone(receipt)})

@@ -105,7 +105,13 @@ func (s *DirectoryStore) checkReadOnly(loadsFreelist bool) error {
 	} else if err != nil {
 		return newCorruptionError(err)
 	}
-	return errors.Join(reader.View(func(transaction *bbolt.Tx) error { return s.checkSize(transaction.Size()) }), reader.Close())
+	defer reader.Close()
+	return reader.View(func(transaction *bbolt.Tx) error {
+		if err := s.checkSize(transaction.Size()); err != nil || !loadsFreelist {
+			return err
+		}
+		return verifyContent(transaction)
+	})
 }
 
 func (s *DirectoryStore) checkSize(minBytes int64) error {
@@ -153,7 +159,7 @@ func (s *DirectoryStore) Close() error { return s.database.Close() }
 func (s *DirectoryStore) Get(key string) (value []byte, err error) {
 	err = s.runTransaction(s.database.View, func(transaction *bbolt.Tx) error {
 		if bucket := transaction.Bucket(stateBucket); bucket != nil {
-			value = bytes.Clone(resolveValue(bucket, []byte(key), bucket.Get([]byte(key))))
+			value = bytes.Clone(getValue(bucket, []byte(key)))
 		}
 		return nil
 	})
@@ -181,11 +187,24 @@ func (s *DirectoryStore) Scan(prefix string, visit func(key string, value []byte
 func (s *DirectoryStore) Commit(changes []Change) error {
 	return s.runTransaction(s.database.Update, func(transaction *bbolt.Tx) error {
 		bucket, err := transaction.CreateBucketIfNotExists(stateBucket)
-		for index := 0; index < len(changes) && err == nil; index++ {
-			err = applyChange(bucket, []byte(changes[index].Key), changes[index].Value)
+		sum, hasChecksum := loadChecksum(transaction, transaction.ID()-1)
+		if err == nil && !hasChecksum {
+			sum, err = computeChecksum(bucket)
 		}
-		return err
+		for index := 0; index < len(changes) && err == nil; index++ {
+			key, value := []byte(changes[index].Key), changes[index].Value
+			sum += computeEntryChecksum(key, value) - computeEntryChecksum(key, getValue(bucket, key))
+			err = applyChange(bucket, key, value)
+		}
+		if err != nil {
+			return err
+		}
+		return storeChecksum(transaction, sum)
 	})
+}
+
+func getValue(bucket *bbolt.Bucket, key []byte) []byte {
+	return resolveValue(bucket, key, bucket.Get(key))
 }
 
 // resolveValue returns the value of key, for which bbolt gave inline: nil for an absent key or a nested bucket.

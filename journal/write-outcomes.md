@@ -44,3 +44,8 @@ Independent, model-run tests found about twenty ways in which the SDKs dropped a
 - One key takes one write per round trip instead of 128. Different keys still share a request.
 - A conditional write that expects version 0 needs a read first, unless the client has just read the key.
 - While the aggregators cannot confirm, a write that lost its version stays `pending` under `wait` and `background` too.
+
+## The model test
+
+`TestOutboxMatchesItsModel` interleaves the steps of up to three calls and the resend loop with every kind of fault. The second release, with empty stand-ins for four new methods, fails 331 of its 500 seeds.
+The present code passes 40,000.

@@ -65,6 +65,11 @@ func (s *State) Code(c *wire.Codec) {
 	c.Uint(&s.ReceiptCount)
 }
 
+// ListCheckpoints returns the linked and the unlinked views.
+func (s *State) ListCheckpoints() []protocol.Checkpoint {
+	return append(append([]protocol.Checkpoint(nil), s.Views.checkpoints...), s.UnlinkedViews...)
+}
+
 // Stored is what the changes of an earlier Core left in the store.
 type Stored struct {
 	// State is nil if the store has no StateKey.

@@ -1,0 +1,13 @@
+# An unconfirmed response made a saved write fail
+
+**Found by** independent, model-run tests of a dishonest provider and of the Go SDK.
+
+**Symptom.** The provider applied a write, and answered from a private branch on which another write had its version. The client reported `failed`, also under `require`.
+
+**Cause.** The outbox took each holder as proof when the response arrived, before its confirmation.
+
+**Fix.** Another holder counts only in a confirmed response. Otherwise it is a refusal, which a read under `require` inspects.
+
+**Cost.** While the aggregators cannot confirm, a write that lost its version stays `pending` under every policy.
+
+**Tests.** `TestUnconfirmedConflictFailsNoWrite`.
