@@ -80,7 +80,7 @@ func (c *Client) supersedeWrite(ctx context.Context, withdrawn WriteStatus) erro
 			return result.Err
 		}
 	}
-	records, err := c.inspectKeys(ctx, []string{item.Key})
+	records, err := c.inspectKeys(ctx, ConfirmationRequire, []string{item.Key})
 	if err == nil {
 		c.changeOutbox(func(o *outboxDriver) { o.SupersedeWithdrawn(item.Key, records[item.Key].GetVersion()) })
 	}

@@ -6,22 +6,24 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/client/outbox"
 	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// confirmedRecord is what a confirmed read shows about one key.
-type confirmedRecord struct {
+// observedRecord is what a read shows about one key.
+type observedRecord struct {
 	log         *auditedLog
 	observation protocol.Observation
+	isConfirmed bool
 }
 
-// readConfirmedRecords reads keys under ConfirmationRequire, whatever the policy of ctx.
-func (c *Client) readConfirmedRecords(ctx context.Context, keys []string) (records []confirmedRecord, err error) {
+// observeRecords reads keys under policy, whatever the policy of ctx.
+func (c *Client) observeRecords(ctx context.Context, policy ConfirmationPolicy, keys []string) (records []observedRecord, err error) {
 	var copyErr error
-	err = c.readRecords(WithConfirmation(ctx, ConfirmationRequire), keys, func(key string, _ *protocol.Write, exchange *readExchange) {
-		record := confirmedRecord{log: c.log}
+	err = c.readRecords(WithConfirmation(ctx, policy), keys, func(key string, _ *protocol.Write, exchange *readExchange) {
+		record := observedRecord{log: c.log, isConfirmed: exchange.isConfirmed}
 		index := slices.IndexFunc(exchange.request.Queries, func(query protocol.KeyQuery) bool { return query.Key == key })
 		// A later read reuses the lists of exchange.
 		if err := wire.Decode(wire.Encode(new(exchange.response.Observe(&exchange.request, index))), &record.observation); err != nil {
@@ -35,21 +37,22 @@ func (c *Client) readConfirmedRecords(ctx context.Context, keys []string) (recor
 	return records, copyErr
 }
 
-// inspectKeys gives the outbox every holder that a confirmed log proves for its unresolved writes of keys, and returns the keys' current records.
-func (c *Client) inspectKeys(ctx context.Context, keys []string) (map[string]*protocol.Write, error) {
-	confirmed, err := c.readConfirmedRecords(ctx, keys)
+// inspectKeys gives the outbox every holder that a read under policy proves for its unresolved writes of keys, and returns the keys' current records.
+func (c *Client) inspectKeys(ctx context.Context, policy ConfirmationPolicy, keys []string) (map[string]*protocol.Write, error) {
+	observed, err := c.observeRecords(ctx, policy, keys)
 	records := make(map[string]*protocol.Write, len(keys))
-	for index := 0; index < len(confirmed) && err == nil; index++ {
-		current := &confirmed[index]
+	for index := 0; index < len(observed) && err == nil; index++ {
+		current := &observed[index]
 		if records[keys[index]] = current.observation.Record(); records[keys[index]] != nil {
-			err = c.recordConfirmedHolders(ctx, current.log, &current.observation)
+			err = c.recordHolders(ctx, current)
 		}
 	}
 	return records, err
 }
 
-// recordConfirmedHolders passes the earlier holders that the outbox needs, and then current, in ascending order.
-func (c *Client) recordConfirmedHolders(ctx context.Context, log *auditedLog, current *protocol.Observation) (err error) {
+// recordHolders passes the earlier holders that the outbox needs, and then the observed one, in ascending order.
+func (c *Client) recordHolders(ctx context.Context, observed *observedRecord) (err error) {
+	log, current := observed.log, &observed.observation
 	var versions []uint64
 	c.changeOutbox(func(o *outboxDriver) { versions = o.ListUnresolvedVersions(current.Key, current.Record().Version) })
 	holders := []*protocol.Observation{current}
@@ -65,7 +68,7 @@ func (c *Client) recordConfirmedHolders(ctx context.Context, log *auditedLog, cu
 	c.changeOutbox(func(*outboxDriver) {
 		if err = c.checkResponseLog(log); err == nil {
 			for _, holder := range slices.Backward(holders) {
-				c.recordHolder(holder, true)
+				c.recordHolder(holder, outbox.Proof{IsConfirmed: observed.isConfirmed, IsTrusted: true})
 			}
 		}
 	})
@@ -100,7 +103,7 @@ func fetchHolder(ctx context.Context, log *auditedLog, checkpoint protocol.Check
 
 // confirmReceipt returns nil if a confirmed log has the entry of the receipt of write.
 func (c *Client) confirmReceipt(ctx context.Context, write WriteStatus) error {
-	confirmed, err := c.readConfirmedRecords(ctx, []string{write.Key})
+	confirmed, err := c.observeRecords(ctx, ConfirmationRequire, []string{write.Key})
 	if err != nil {
 		return err
 	}

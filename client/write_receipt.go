@@ -26,15 +26,14 @@ func (c *Client) recordWriteResults(response *protocol.WriteResponse, isConfirme
 			cuts := protocol.NormalizeCuts(response.Checkpoint.Size, observation.Index, observation.Index+1)
 			observation.Proof, _ = protocol.ProveRanges(cuts, tree.ReadNode) // the tree has that leaf
 		}
-		c.recordHolder(observation, isConfirmed)
+		c.recordHolder(observation, outbox.Proof{IsConfirmed: isConfirmed})
 	}
 	c.applyOutboxEffects()
 }
 
 // recordHolder passes the record of a verified observation to the outbox, and logs it as an operation if it is the client's own.
-func (c *Client) recordHolder(observation *protocol.Observation, isConfirmed bool) {
+func (c *Client) recordHolder(observation *protocol.Observation, proof outbox.Proof) {
 	holder, head := observation.Record(), observation.Checkpoint.TreeHead
-	proof := outbox.Proof{IsConfirmed: isConfirmed}
 	proof.Receipt = outbox.Receipt{Log: c.log.ID, Head: head, Index: observation.Index, LeafHash: observation.Entry.LeafHash()}
 	if c.outbox.NeedsReceipt(holder) {
 		proof.Operation = c.logOperation(&protocol.Operation{IsWrite: true, Key: holder.Key, Version: holder.Version, ValueHash: holder.ValueHash, Head: head})

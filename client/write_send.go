@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
@@ -54,8 +55,17 @@ func (c *Client) runWriteCall(ctx context.Context, mutations []outbox.Mutation) 
 		if len(step.Writes) == 0 {
 			_ = c.commitOutbox() // A queued write is stored before its call can end. A failure discards it, and gives it its result.
 		}
-		cause = c.performStep(ctx, step, wakeup)
+		cause = c.performStep(ctx, step, wakeup, c.getInspectionPolicy(ctx))
 	}
+}
+
+// getInspectionPolicy returns the policy of the reads that decide a call's refused writes. Nobody confirms a
+// log after a violation, so a conflict would block its key for an application that has chosen to continue there.
+func (c *Client) getInspectionPolicy(ctx context.Context) ConfirmationPolicy {
+	if c.options.ContinueAfterViolation && c.getPolicy(ctx) != ConfirmationRequire {
+		return ConfirmationWait
+	}
+	return ConfirmationRequire
 }
 
 // prepareWait returns the channel that ends step if it is a wait. The caller holds the mutex.
@@ -76,7 +86,7 @@ func (c *Client) ResendWrites() {
 }
 
 // ResendWritesAndWait is ResendWrites, but first sends the pending writes until none is left or timeout
-// has passed. A large transfer that makes progress restarts timeout, unless ctx has a deadline.
+// has passed. A large transfer that has started by then goes on while it makes progress, unless ctx has a deadline.
 // If the client is already resending, it returns at once.
 func (c *Client) ResendWritesAndWait(ctx context.Context, timeout time.Duration) {
 	defer c.ResendWrites()
@@ -84,7 +94,7 @@ func (c *Client) ResendWritesAndWait(ctx context.Context, timeout time.Duration)
 	if c.changeOutbox(func(o *outboxDriver) { wasResending, o.isResending = o.isResending, true }); !wasResending {
 		ctx, cancel := routing.WithDefaultTimeout(ctx, timeout)
 		defer cancel()
-		c.runResendLoop(ctx)
+		c.runResendLoop(ctx, routing.ReadUptime()+timeout)
 	}
 }
 
@@ -94,17 +104,17 @@ func (c *Client) startResending() {
 		o.wakeCall(nil)
 	} else if !c.closed && (o.isResendAllowed || !c.options.ManualResend) {
 		o.isResending = true
-		go c.runResendLoop(c.network.ctx)
+		go c.runResendLoop(c.network.ctx, math.MaxInt64)
 	}
 }
 
-// runResendLoop sends the pending writes that no call waits for, until none is left or ctx ends.
-func (c *Client) runResendLoop(ctx context.Context) {
+// runResendLoop sends the pending writes that no call waits for, until none is left or ctx ends. No step starts after endAt.
+func (c *Client) runResendLoop(ctx context.Context, endAt time.Duration) {
 	for {
 		var step *outbox.Step
 		var wakeup <-chan struct{}
 		c.changeOutbox(func(o *outboxDriver) {
-			if !c.closed && ctx.Err() == nil {
+			if !c.closed && ctx.Err() == nil && routing.ReadUptime() < endAt {
 				step = o.NextResend(routing.ReadUptime())
 				wakeup = c.prepareWait(nil, step)
 			}
@@ -113,15 +123,15 @@ func (c *Client) runResendLoop(ctx context.Context) {
 		if _ = c.commitOutbox(); step == nil { // A send repeats a failed commit, and backs off.
 			return
 		}
-		_ = c.performStep(ctx, step, wakeup) // The outbox keeps the error as the writes' problem.
+		_ = c.performStep(ctx, step, wakeup, ConfirmationRequire) // The outbox keeps the error as the writes' problem.
 	}
 }
 
 // performStep returns nil if the call goes on, and otherwise the cause that ends it.
-func (c *Client) performStep(ctx context.Context, step *outbox.Step, wakeup <-chan struct{}) (err error) {
+func (c *Client) performStep(ctx context.Context, step *outbox.Step, wakeup <-chan struct{}, inspectionPolicy ConfirmationPolicy) (err error) {
 	switch {
 	case len(step.Keys) > 0:
-		err = c.readForOutbox(ctx, step)
+		err = c.readForOutbox(ctx, step, inspectionPolicy)
 	case len(step.Writes) > 0:
 		err = c.sendWrites(ctx, step)
 	default:
@@ -141,10 +151,10 @@ func (c *Client) performStep(ctx context.Context, step *outbox.Step, wakeup <-ch
 	return err
 }
 
-func (c *Client) readForOutbox(ctx context.Context, step *outbox.Step) (err error) {
+func (c *Client) readForOutbox(ctx context.Context, step *outbox.Step, inspectionPolicy ConfirmationPolicy) (err error) {
 	records := make(map[string]*protocol.Write, len(step.Keys))
 	if step.IsInspecting() {
-		records, err = c.inspectKeys(ctx, step.Keys)
+		records, err = c.inspectKeys(ctx, inspectionPolicy, step.Keys)
 	} else {
 		err = c.readRecords(ctx, step.Keys, func(key string, record *protocol.Write, _ *readExchange) { records[key] = record })
 	}

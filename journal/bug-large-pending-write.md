@@ -8,6 +8,8 @@
 
 **Fix.** `ResendWritesAndWait` sends them under a timeout that the transfer's progress restarts.
 
+**Failed attempts.** At first every retry restarted the timeout too, so a command never ended while a proxy refused the upload. No request now starts after the 2 s.
+
 **Cost.** The next command waits for that upload.
 
 **Tests.** `TestResendWritesAndWaitOutlastsASlowUpload`.

@@ -58,6 +58,8 @@ type Proof struct {
 	Operation uint64
 	// IsConfirmed says that the log is confirmed. For a send, FinishSend may say so later.
 	IsConfirmed bool
+	// IsTrusted lets a log that is not confirmed decide conflicts, for an application that continues after a violation.
+	IsTrusted bool
 }
 
 // RecordHolder takes the verified fact that holder has its key and version in a log that the
@@ -81,7 +83,7 @@ func (o *Outbox) RecordHolder(holder *protocol.Write, proof Proof, now time.Dura
 		o.versions.remove(holder.Key)
 		queue.isVersionRecent = false
 	}
-	if proof.IsConfirmed {
+	if proof.IsConfirmed || proof.IsTrusted {
 		o.resolveConflicts(queue, holder)
 	}
 	if !queue.isSending { // The end of the step notes the changes of all its holders at once.
