@@ -53,6 +53,8 @@ type pendingView struct {
 	// one is in force and has read the same ledger, and the validators can add little. It is also set in an overload
 	// of the aggregators, which must not spread to the ledger, but not for a session's first call: the provider can cause one.
 	acceptsSampledStatus bool
+	// mayReturnUnconfirmed says that a call under the view lacks PolicyRequire. The status then decides whether it returns a value, so no sample suffices.
+	mayReturnUnconfirmed bool
 	// remainingRepeats, unless it is 0, makes a view at stepEnded repeat its ViewQuery at queryAt.
 	remainingRepeats uint8
 	// isRequired is that of ViewQuery.
@@ -94,7 +96,8 @@ func (c *Core) addPendingView(now time.Duration, call *Call, prefixes []protocol
 	s, limits, head := &c.confirmation, c.config.Limits, call.checkpoint.TreeHead
 	jitter := limits.MaxJitter * time.Duration(c.config.GenerateHash()[0]) / 256
 	added := &pendingView{
-		checkpoint: call.checkpoint, extension: head, origin: call.origin, firstOperation: noOperation, isRequired: call.policy == PolicyRequire,
+		checkpoint: call.checkpoint, extension: head, origin: call.origin, firstOperation: noOperation,
+		isRequired: call.policy == PolicyRequire, mayReturnUnconfirmed: call.policy != PolicyRequire,
 		receivedAt: now, providerAt: now + limits.ConfirmationDelay + jitter, queryAt: now + limits.ViewQueryDelay + jitter,
 	}
 	if call.rejection == nil {
@@ -126,6 +129,7 @@ func (c *Core) replaceView(view, replacement *pendingView) {
 	replacement.receivedAt = min(replacement.receivedAt, view.receivedAt)
 	replacement.firstOperation = min(replacement.firstOperation, view.firstOperation)
 	replacement.isRequired = replacement.isRequired || view.isRequired
+	replacement.mayReturnUnconfirmed = replacement.mayReturnUnconfirmed || (view.mayReturnUnconfirmed && view.step != stepEnded)
 	for index := range c.receipts {
 		if c.receipts[index].view == view {
 			c.receipts[index].view = replacement
@@ -179,10 +183,10 @@ func (s *confirmationState) resetEstablishment() {
 // endView leaves view unconfirmed. After an error, calls wait again under every policy.
 func (c *Core) endView(now time.Duration, view *pendingView, err error) {
 	view.scheduleRepeat(now)
-	if view.step, view.err = stepEnded, err; err == nil {
-		c.establishSession(now, view.origin)
-	} else {
+	if view.step, view.err = stepEnded, err; err != nil {
 		c.confirmation.resetEstablishment()
+	} else if !view.acceptsSampledStatus {
+		c.establishSession(now, view.origin)
 	}
 }
 
@@ -314,7 +318,7 @@ func (c *Core) FinishViewQuery(now time.Duration, query *ViewQuery, answers []Vi
 	}
 	if view.step == stepAggregators {
 		s.lacksQuorum, view.isAdopted, view.step = !tally.hasQuorum, tally.isAdopted, stepStatus
-		view.acceptsSampledStatus = (tally.isStatusNormal || (query.IsOverloaded && !tally.isAdopted && s.isEstablished(now, false))) && c.log.IsChecked
+		view.acceptsSampledStatus = (tally.isStatusNormal || (query.IsOverloaded && !tally.isAdopted && s.isEstablished(now, false))) && c.log.IsChecked && !view.mayReturnUnconfirmed
 		switch {
 		case c.state.Violation != "":
 			c.endView(now, view, nil)

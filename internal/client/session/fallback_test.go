@@ -25,11 +25,31 @@ func (h *harness) answerWithNormalStatus(normalCount int) {
 func TestStatusIsSampledOnlyIfAnHonestAggregatorFindsItNormal(t *testing.T) {
 	for normalCount, isSampled := range []bool{false, false, true} {
 		h := newHarness(t, manualConfig)
-		call := h.readKey(session.PolicyWait, "key")
+		call := h.readKey(session.PolicyRequire, "key")
 		h.answerWithNormalStatus(normalCount)
 		expectEqual(t, fmt.Sprint("sampled after normal answers: ", normalCount), h.collectRequests().IsStatusSampled, isSampled)
 		h.answerStatusQuery(session.LogFacts{Convicted: true}, nil)
 		expectError(t, call.Err, clienterror.ErrViolation)
+	}
+}
+
+func TestNoUnconfirmedValueRestsOnOneValidator(t *testing.T) {
+	for _, policy := range []session.Policy{session.PolicyWait, session.PolicyBackground} {
+		for _, followsSample := range []bool{false, true} {
+			h := newHarness(t, manualConfig)
+			if followsSample {
+				h.readKey(session.PolicyRequire, "first")
+				h.answerWithNormalStatus(2)
+				h.answerStatusQuery(session.LogFacts{}, nil)
+				h.advanceClock(session.DefaultLimits.ViewQueryInterval)
+			}
+			call := h.readKey(policy, "key")
+			h.answerWithNormalStatus(2)
+			expectEqual(t, "outcome", describeOutcome(call), "waiting")
+			expectEqual(t, "status is sampled", h.collectRequests().IsStatusSampled, false)
+			h.answerStatusQuery(session.LogFacts{Retired: true}, nil)
+			expectError(t, call.Err, clienterror.ErrRetired)
+		}
 	}
 }
 
@@ -91,7 +111,7 @@ func TestOverloadSamplesTheStatusOnlyInAnEstablishedSessionWithoutAnswers(t *tes
 			h.answerStatusQuery(session.LogFacts{}, nil)
 			h.advanceClock(5 * time.Second) // The status expires.
 		}
-		h.readKey(session.PolicyWait, "key")
+		h.readKey(session.PolicyRequire, "key")
 		query := takeFirst(t, &h.collectRequests().ViewQueries)
 		var answers []session.ViewAnswer
 		for member := range test.answerCount {
