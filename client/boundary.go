@@ -15,9 +15,9 @@ type timedBoundary struct {
 	receivedAt time.Time
 }
 
-// queryBoundary shares one request among the clients of a Network.
-func (c *Client) queryBoundary(log *auditedLog, query *session.BoundaryQuery) {
-	answer, err := log.boundary.start(query.Timeout/2, func() (timedBoundary, error) {
+// startBoundaryFetch shares one request among the clients of a Network.
+func (c *Client) startBoundaryFetch(log *auditedLog, query *session.BoundaryQuery) *fetchResult[timedBoundary] {
+	return log.boundary.start(query.Timeout/2, func() (timedBoundary, error) {
 		answers, err := log.fetchBoundaries(query, &c.affinity)
 		if err != nil {
 			return timedBoundary{}, err
@@ -26,7 +26,11 @@ func (c *Client) queryBoundary(log *auditedLog, query *session.BoundaryQuery) {
 		log.resolveConfiguration(c.network.ctx, &c.affinity, query.Log, median.ConfigurationSequence)
 		log.mergeStatus(session.LogFacts{Epoch: median.Epoch}, nil)
 		return timedBoundary{median, time.Now()}, nil
-	}).wait(c.network.ctx)
+	})
+}
+
+func (c *Client) queryBoundary(log *auditedLog, query *session.BoundaryQuery) {
+	answer, err := c.startBoundaryFetch(log, query).wait(c.network.ctx)
 	var boundary *session.Boundary
 	if err == nil {
 		boundary = &answer.Boundary

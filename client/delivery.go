@@ -114,6 +114,11 @@ func (d *delivery) collectAcknowledgments(ctx context.Context) error {
 				return fmt.Errorf("the validators have not shown which aggregators are in force: %w", err)
 			}
 		}
+		if d.HasDistantOutlier(acknowledgments) {
+			boundary, _ := d.client.startBoundaryFetch(d.log, &session.BoundaryQuery{Log: d.status, Timeout: quorumTimeout / 2}).wait(ctx) // after a failure, the epoch is 0
+			d.CurrentEpoch = max(d.CurrentEpoch, boundary.Epoch)
+			err = fmt.Errorf("an aggregator names an epoch after %d: %w", d.CurrentEpoch+1, err)
+		}
 		if d.isOutdated() {
 			d.updateLog()
 		} else if hasNextGroup := d.ReceiveAcknowledgments(acknowledgments); !hasNextGroup && !d.IsCovered {

@@ -39,6 +39,9 @@ type Delivery struct {
 	// the attestation with every view in their logs. The ledger would give the audit no new view.
 	IsMatched bool
 
+	// CurrentEpoch is a lower bound of the ledger's epoch. The driver raises it by a BoundaryQuery if HasDistantOutlier.
+	CurrentEpoch uint64
+
 	// isScheduled is false if the application has requested the delivery.
 	isScheduled   bool
 	config        *Config
@@ -48,7 +51,7 @@ type Delivery struct {
 
 // SetLog takes the latest status of the attestation's log, and selects the group in force.
 func (d *Delivery) SetLog(log *LogStatus) {
-	d.log, d.configuration = log, log.FindConfiguration(log.Epoch)
+	d.log, d.configuration, d.CurrentEpoch = log, log.FindConfiguration(log.Epoch), max(d.CurrentEpoch, log.Epoch)
 }
 
 // GetGroup returns the aggregators to ask.
@@ -135,11 +138,18 @@ func (d *Delivery) IsComplete(acknowledgments []Acknowledgment) bool {
 	return len(selected) > 0 && !hasOutlier
 }
 
-// ReceiveAcknowledgments ends the collection from GetGroup. An outlier that nobody could replace still makes a quorum, for a
-// later epoch. If a later configuration audits that epoch, it returns true, and the driver asks the new GetGroup.
+// HasDistantOutlier reports whether the quorum in acknowledgments names an epoch that is more than one above the median
+// and the current one. The median alone is no bound, because members repeat their old epoch for a retried attestation.
+func (d *Delivery) HasDistantOutlier(acknowledgments []Acknowledgment) bool {
+	selected, _ := d.selectAcknowledgments(acknowledgments)
+	return len(selected) > 0 && selected[len(selected)-1].Epoch > max(selected[len(selected)/2].Epoch, d.CurrentEpoch)+1
+}
+
+// ReceiveAcknowledgments ends the collection from GetGroup. An outlier that nobody could replace still makes a quorum, unless it
+// is distant. If a later configuration audits its epoch, it returns true, and the driver asks the new GetGroup.
 func (d *Delivery) ReceiveAcknowledgments(acknowledgments []Acknowledgment) (hasNextGroup bool) {
 	selected, _ := d.selectAcknowledgments(acknowledgments)
-	if len(selected) > 0 {
+	if len(selected) > 0 && !d.HasDistantOutlier(acknowledgments) {
 		if epoch := selected[len(selected)-1].Epoch; d.log.FindConfiguration(epoch).Sequence <= d.configuration.Sequence {
 			d.IsCovered, d.Epoch, d.Acknowledgments = true, epoch, selected
 			return false

@@ -380,6 +380,18 @@ test("a relay that stalls or repeats a member is bypassed", async (context) => {
   }
 });
 
+test("one aggregator cannot set the covering epoch while another is silent", async (context) => {
+  const [faulty, silent] = getElement(genesis.log.aggregatorGroups, 0).map(({ url }) => `${url}/v1/attest`);
+  const attest: Handlers[string] = async (request, forward) => {
+    if (request.url === silent) return waitForAbort(request);
+    if (request.url !== faulty) return forward();
+    return encode(Acknowledgment, await signAcknowledgment(devnet, faulty, decode(Attestation, request.body), 1_000_000, "matched"));
+  };
+  const { client } = await openWithHandlers(context, { "relay/attest": failRequest, attest });
+  await client.get("demo/key");
+  await assert.rejects(client.attest(), { code: "not_covered" });
+});
+
 test("an aggregator that does not know a view gets all its receipts, although it requests none", async (context) => {
   const uploadedKeys = new Set<string>();
   const handlers: Handlers = {

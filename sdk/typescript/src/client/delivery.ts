@@ -19,6 +19,7 @@ import type { Context } from "./context.js";
 import { RECONFIGURED, RELAY_TIMEOUT_MS, retryIfReconfigured } from "./network.js";
 import { ProgressFollower } from "./progress.js";
 import type { AttestationResult } from "./results.js";
+import { fetchBoundary } from "./schedule.js";
 import { deriveAttestationKey, listReceiptKeys, type SealedAttestation, StoredReceipt } from "./session.js";
 
 /** Bounds the wait for one group's acknowledgments. */
@@ -133,14 +134,22 @@ export class Delivery {
       route: "/v1/attest",
       request: encode(Attestation, this.#attestation),
       parse: (response: Uint8Array, aggregator: Endpoint) => this.#parseAcknowledgment(response, aggregator, knownSequence),
-      // An outlier that nobody replaces still makes a quorum.
+      // An outlier that nobody replaces still makes a quorum, unless it is distant.
       isComplete: (acknowledgments: Acknowledgment[]) => hasQuorumWithoutOutlier(acknowledgments, quorum),
     };
     const collect = (scope: Scope) => {
       network.watchConfigurations(scope, QUORUM_TIMEOUT_MS / 2);
       return nodes.callMany(scope, call);
     };
-    return selectEarliest(await this.scope.run(collect, { timeoutMs: QUORUM_TIMEOUT_MS }), quorum);
+    const selected = selectEarliest(await this.scope.run(collect, { timeoutMs: QUORUM_TIMEOUT_MS }), quorum);
+    const { epoch } = getElement(selected, -1);
+    // The median alone is no bound, because members repeat their old epoch for a retried attestation.
+    if (
+      epoch > getElement(selected, quorum >> 1).epoch + 1 &&
+      epoch > (await fetchBoundary({ ...this.context, scope: this.scope })).epoch + 1
+    )
+      throw new TallyrodError("unavailable", `an aggregator names the future epoch ${epoch}`);
+    return selected;
   }
 
   async #parseAcknowledgment(response: Uint8Array, aggregator: Endpoint, knownSequence: number): Promise<Acknowledgment> {

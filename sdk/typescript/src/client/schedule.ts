@@ -72,7 +72,7 @@ async function fetchAnswers({ network, scope }: Context): Promise<(EpochResponse
 }
 
 /** Returns the end of the epoch on the monotonic clock: the median of 2f + 1 aggregators, which a faulty one cannot move past a correct one's. */
-async function fetchBoundary(context: Context): Promise<Boundary> {
+export async function fetchBoundary(context: Context): Promise<Boundary> {
   const { network } = context;
   const answers = await fetchAnswers(context);
   const { configurationSequence } = findMedian(answers, (first, second) => first.configurationSequence - second.configurationSequence);
