@@ -72,7 +72,8 @@ func (c *Client) ListOperations() (operations []LoggedOperation, err error) {
 
 // ProveOperation returns the offline proof that links the operation of that
 // number to the server's receipt, an attestation, a bundle, a final verdict and the
-// log that it audited. It needs a Store. It fails with ErrNotFinal until that verdict is final.
+// log that it audited. It needs a Store. It fails with ErrNotFinal until that verdict is final. An attestation
+// that went directly to the ledger joins a bundle at the first call.
 func (c *Client) ProveOperation(ctx context.Context, number uint64) (*verify.AttestationFile, error) {
 	if err := c.checkStore(); err != nil {
 		return nil, err
@@ -100,6 +101,11 @@ func (c *Client) ProveOperation(ctx context.Context, number uint64) (*verify.Att
 	if file.OperationProof, err = protocol.ProveRanges(cuts, tree.ReadNode); err != nil {
 		return nil, err
 	}
+	if len(sealed.Acknowledgments) == 0 {
+		if err := c.requestBundling(ctx, sealed); err != nil {
+			return nil, err
+		}
+	}
 	return c.network.completeProof(ctx, file, sealed.Acknowledgments)
 }
 
@@ -120,10 +126,27 @@ func (c *Client) findAttestation(number uint64) (found *session.Attestation, err
 		return nil, fmt.Errorf("%w: operation %d; the store has %d operations, from number %d", ErrNotFound, number, end-oldest, oldest)
 	case found == nil:
 		return nil, fmt.Errorf("%w: operation %d is not in an acknowledged attestation", ErrNotFinal, number)
-	case len(found.Acknowledgments) == 0:
-		return nil, fmt.Errorf("%w: operation %d was attested directly to the ledger, so no bundle holds it", ErrNotFound, number)
 	}
 	return found, nil
+}
+
+// requestBundling gives the aggregators a retained attestation that only the ledger has covered, because a proof needs a bundle.
+func (c *Client) requestBundling(ctx context.Context, sealed *session.Attestation) error {
+	d := newDelivery(c, &session.Delivery{Attestation: sealed})
+	if d.log = c.network.current.Load(); d.log.ID != sealed.Log {
+		return fmt.Errorf("%w: no bundle holds the attestation, and a successor has replaced its log", ErrNotFound)
+	}
+	d.updateLog()
+	if err := d.collectAcknowledgments(ctx); err != nil {
+		return fmt.Errorf("%w: its attestation has no aggregator quorum: %w", ErrNotFinal, err)
+	}
+	sealed.Acknowledgments = d.Acknowledgments
+	c.mutex.Lock()
+	if oldest, _, _ := c.session.GetOperationRange(); sealed.FirstOperation >= oldest {
+		c.journal.put(session.AttestedPrefix, sealed.FirstOperation, wire.Encode(sealed))
+	}
+	c.mutex.Unlock()
+	return c.persist()
 }
 
 // completeProof adds the bundle and verdict from any aggregator that acknowledged the attestation.
