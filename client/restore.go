@@ -113,6 +113,13 @@ func (c *Client) loadSession(stored *session.Stored) error {
 			return newCorruptionError(fmt.Sprintf("the signature of its view of size %d is invalid", view.Size))
 		}
 	}
+	facts := new(session.Facts)
+	if found, err := loadMessage(store, session.FactsKey, facts); err != nil {
+		return err
+	} else if found && facts.Log == log.ID {
+		stored.Facts = facts
+		log.mergeStatus(facts.Status, nil)
+	}
 	c.createSession(log, identity.Seed)
 	if err := store.Scan(session.ReceiptPrefix, func(key string, receipt []byte) error {
 		stored.Receipts = append(stored.Receipts, session.Change{Key: key, Value: bytes.Clone(receipt)})

@@ -2,11 +2,11 @@ package session
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // confirmationStep is the progress of one view toward its confirmation.
@@ -25,7 +25,7 @@ const (
 )
 
 const (
-	noOperation = math.MaxUint64
+	noOperation = wire.MaxUint
 	// A ViewQuery that has not reached an honest aggregator is repeated after a delay that doubles.
 	// Otherwise a short overload or loss of signal would delay a conviction until the attestation.
 	maxViewQueryRepeats = 4
@@ -63,13 +63,15 @@ type pendingView struct {
 	err error
 }
 
-// confirmationState is not stored: a restarted client begins a session, and its attestation covers the earlier views.
+// confirmationState is not stored, except for Facts: a restarted client begins a session, and its attestation covers the earlier views.
 type confirmationState struct {
 	views []*pendingView
 	// confirmedViews are among State.Views, while that has several. They are ascending by size.
 	confirmedViews []protocol.Checkpoint
 	// firstUnconfirmable is the least firstOperation of the views that nothing can confirm any more.
 	firstUnconfirmable uint64
+	// restoredUnconfirmable is the firstUnconfirmable of earlier Cores.
+	restoredUnconfirmable uint64
 	// sessionNumber counts the ended sessions, so that the views of one do not establish the next.
 	sessionNumber uint32
 	// readsEstablishedUntil is 0 until the steps have ended without an error for a read of this session, and then the time at which an idle
@@ -225,13 +227,13 @@ func (c *Core) releaseViews() {
 	})
 }
 
-// GetConfirmedOperation returns the number up to which every operation of this Core is known to be confirmed.
+// GetConfirmedOperation returns the number up to which every operation is known to be confirmed.
 func (c *Core) GetConfirmedOperation() uint64 {
 	_, _, first := c.GetOperationRange()
 	for _, view := range c.confirmation.views {
 		first = min(first, view.firstOperation)
 	}
-	return min(first, c.confirmation.firstUnconfirmable) - 1
+	return min(first, c.confirmation.firstUnconfirmable, c.confirmation.restoredUnconfirmable) - 1
 }
 
 // getConfirmationTime returns when startDueQueries has work next.

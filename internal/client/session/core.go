@@ -116,13 +116,14 @@ type Core struct {
 	effects        *Effects
 	changes        []Change
 	isStateChanged bool
+	storedFacts    *Facts
 }
 
 // New returns the core of a client without views.
 func New(config Config, log *LogStatus) *Core {
 	c := &Core{
 		config: config, log: log, state: State{Log: log.ID, FirstOperation: 1, OldestOperation: 1},
-		schedule: schedule{dueAt: Never}, retryAt: Never, confirmation: confirmationState{firstUnconfirmable: noOperation},
+		schedule: schedule{dueAt: Never}, retryAt: Never, confirmation: confirmationState{firstUnconfirmable: noOperation, restoredUnconfirmable: noOperation},
 	}
 	c.UpdateLog(0, log)
 	return c

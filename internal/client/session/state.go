@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 // Keys of the client's store that a Core writes. A number is 16 hexadecimal digits.
 const (
 	StateKey          = "session"
+	FactsKey          = "session-facts"
 	ReceiptPrefix     = "receipt/"     // + number: an observation that is neither confirmed nor attested
 	OperationPrefix   = "operation/"   // + operation number: a leaf of the operation log
 	AttestationPrefix = "attestation/" // + hash: an attestation in the outbox
@@ -74,6 +76,8 @@ func (s *State) ListCheckpoints() []protocol.Checkpoint {
 type Stored struct {
 	// State is nil if the store has no StateKey.
 	State *State
+	// Facts is nil if the store has no FactsKey. The driver merges its Status.
+	Facts *Facts
 	// Receipts are the keys and values under ReceiptPrefix, in order.
 	Receipts     []Change
 	Attestations []*Attestation
@@ -85,10 +89,13 @@ func (c *Core) Restore(now time.Duration, stored Stored) {
 		c.state = *stored.State
 		c.UpdateLog(now, c.log)
 	}
+	c.storedFacts = stored.Facts
+	facts := cmp.Or(stored.Facts, c.inferFacts())
+	c.confirmation.restoredUnconfirmable = facts.firstUnconfirmable
 	// The store does not say which views are confirmed, or under which view each receipt is. With several, the receipts stay until the next attestation.
 	receiptView := &pendingView{step: stepEnded}
 	for _, checkpoint := range c.state.Views.checkpoints {
-		view := &pendingView{checkpoint: checkpoint, extension: checkpoint.TreeHead, firstOperation: 1, step: stepEnded}
+		view := &pendingView{checkpoint: checkpoint, extension: checkpoint.TreeHead, firstOperation: facts.firstUnconfirmed, step: stepEnded}
 		if c.confirmation.views = append(c.confirmation.views, view); len(c.state.Views.checkpoints)+len(c.state.UnlinkedViews) == 1 {
 			receiptView = view
 		}
@@ -123,6 +130,7 @@ func (c *Core) TakeChanges() []Change {
 	if c.isStateChanged {
 		c.storeMessage(func() string { return StateKey }, &c.state)
 	}
+	c.storeChangedFacts()
 	changes := c.changes
 	c.changes, c.isStateChanged = nil, false
 	return changes

@@ -178,6 +178,14 @@ test("a lagging validator does not hide a conviction from a returning client", a
   await assert.rejects(client.get("demo/key"), { code: "violation" });
 });
 
+test("an unverified verdict survives a restart", async (context) => {
+  const store = new MemoryStore();
+  for (const status of [{ unverified: true }, { decidedEpochs: 8 }]) {
+    const { client } = await openWithHandlers(context, { ...NO_AGGREGATORS, "log-status": proveStatus(status) }, { store });
+    await assert.rejects(client.get("demo/key"), { reason: "unverified" });
+  }
+});
+
 test("an unverified log takes writes, and a confirmation suffices without validators", async (context) => {
   const unverified = await openWithHandlers(context, { ...NO_AGGREGATORS, "log-status": proveStatus({ unverified: true }) });
   assert.equal((await unverified.client.put("demo/unverified", "x")).confirmed, false);

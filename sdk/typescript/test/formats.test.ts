@@ -112,6 +112,7 @@ test("the stored formats match their fixture, which UPDATE_FORMATS=1 rewrites", 
       roundTripMs: getNumber(),
       edges: { log: getHex(), digest: getHex(), endpoints: [createEndpoint()] },
       checkedSequence: 65,
+      unverifiedEpochs: undefined,
     }),
     attestationKey: deriveAttestationKey(state.seed, state.session.receipts).publicKey,
   };

@@ -193,7 +193,9 @@ export class Exchanger {
   /** Waits for `outcome`, which a violation, a retirement or a successor overrides. */
   async #recheckSession({ scope }: Call, log: Log, outcome: Promise<boolean>): Promise<boolean> {
     if (!(await isFulfilled(outcome)) && scope.signal.aborted) return outcome;
-    const { session } = await scope.wait(this.context.state.load());
+    const { state, network } = this.context;
+    // An update stores the verdict.
+    const { session } = await scope.wait(network.isUnverified ? state.update((current) => current) : state.load());
     if (session.log !== log.id || !this.#isUsable(session)) throw RECONFIGURED;
     return outcome;
   }

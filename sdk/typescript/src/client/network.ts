@@ -52,6 +52,8 @@ export const NetworkFacts = versioned(
     roundTripMs: uint,
     edges: optional(KnownEdges),
     checkedSequence: trailing(uint),
+    /** The count of decided epochs if the last of them is unverified. */
+    unverifiedEpochs: trailing(uint),
   }),
 );
 export type NetworkFacts = Infer<typeof NetworkFacts>;
@@ -86,6 +88,7 @@ export class Network {
   #edges: KnownEdges | undefined;
   #checkedLog = ZERO_HASH;
   #retiredLog = ZERO_HASH;
+  #unverifiedEpochs = 0;
   /** The latest configuration whose aggregators the validators have shown to this client. Those of a later one may come from the provider. */
   #checkedSequence = 0;
   /** The time of the latest status check on the wall clock, which advances while a device sleeps. */
@@ -136,7 +139,7 @@ export class Network {
 
   /** Whether the latest verdict in the latest proven status is unverified. */
   get isUnverified(): boolean {
-    return this.#status?.unverified ?? false;
+    return this.#unverifiedEpochs > 0;
   }
 
   /** Whether the application has chosen the address of a server. The client then ignores edges. */
@@ -167,21 +170,24 @@ export class Network {
       epoch: this.#epoch,
       edges: this.#edges,
       checkedSequence: this.#checkedSequence,
+      unverifiedEpochs: this.#unverifiedEpochs || undefined,
       roundTripMs: Math.ceil(this.nodes.roundTrip.estimateMs),
     };
   }
 
   /** Takes the facts of an earlier client, before the first request. */
-  restoreFacts({ checkedLog, retiredLog, epoch, roundTripMs, edges, checkedSequence = 0 }: NetworkFacts): void {
-    this.#checkedSequence = checkedSequence;
+  restoreFacts({ checkedLog, retiredLog, epoch, roundTripMs, edges, checkedSequence = 0, unverifiedEpochs = 0 }: NetworkFacts): void {
+    [this.#checkedSequence, this.#unverifiedEpochs] = [checkedSequence, unverifiedEpochs];
     [this.#checkedLog, this.#retiredLog, this.#epoch, this.#edges] = [checkedLog, retiredLog, epoch, edges];
     this.nodes.roundTrip.setProvisionalEstimate(roundTripMs);
   }
 
   /** Takes verified `configurations` if they are later than the known ones. */
   adoptConfigurations(configurations: LogConfiguration[]): void {
-    if ((configurations.at(-1)?.sequence ?? 0) <= this.configuration.sequence) return;
+    const previous = this.configuration;
+    if ((configurations.at(-1)?.sequence ?? 0) <= previous.sequence) return;
     this.configurations = configurations;
+    if (this.configuration.descriptor.generation !== previous.descriptor.generation) this.#unverifiedEpochs = 0;
     this.log = new Log(this.configuration.descriptor);
     this.#restartCalls();
   }
@@ -382,6 +388,7 @@ export class Network {
     const hasEnded = (convicted && !this.getProgress(logId).convicted) || (retired && this.#retiredLog !== logId);
     this.mergeProgress(logId, { ...NO_PROGRESS, decidedEpochs, convicted });
     if (retired) this.#retiredLog = logId;
+    if (logId === this.log.id && decidedEpochs >= this.#unverifiedEpochs) this.#unverifiedEpochs = status.unverified ? decidedEpochs : 0;
     if (hasEnded) this.#restartCalls();
   }
 
