@@ -108,7 +108,11 @@ func (c *httpConn) interruptWhenDone(ctx context.Context) (stop func() bool) {
 // of an overload closed one, the handshakes would sustain the overload.
 func (p *httpPool) discardResponse(conn *httpConn) {
 	_ = conn.socket.SetDeadline(time.Now().Add(discardTimeout))
-	_, keepAlive, _ := p.readResponse(conn.reader)
+	startedAt := time.Now()
+	_, keepAlive, err := p.readResponse(conn.reader)
+	if _, isUnanswered := errors.AsType[noResponseError](err); isUnanswered {
+		p.closeIdleConnsIfSilent(time.Since(startedAt))
+	}
 	p.releaseConn(conn, keepAlive && conn.socket.SetDeadline(time.Time{}) == nil)
 }
 

@@ -167,6 +167,22 @@ func (p *connPool) closeIdleConns() {
 	p.idle = nil
 }
 
+// closeIdleConnsIfSilent is closeIdleConns unless a call has succeeded within duration. After a change of network, all connections are dead.
+func (p *connPool) closeIdleConnsIfSilent(duration time.Duration) {
+	p.mutex.Lock()
+	isSilent := time.Since(p.idleTime) >= duration
+	if p.mutex.Unlock(); isSilent {
+		p.closeIdleConns()
+	}
+}
+
+// CloseIfSilent closes the idle HTTP connections, unless a call has succeeded within duration.
+func (c *Client) CloseIfSilent(duration time.Duration) {
+	if pool, isHTTP := c.pool.(*httpPool); isHTTP {
+		pool.closeIdleConnsIfSilent(duration)
+	}
+}
+
 // CloseIfUnused closes the HTTP connections of a client that has only a few, if none has been used for duration.
 func (c *Client) CloseIfUnused(duration time.Duration) {
 	pool, isHTTP := c.pool.(*httpPool)

@@ -117,7 +117,15 @@ func (r *runningCall[T]) runAttempts(ctx context.Context) ([]T, error) {
 			}
 			continue
 		}
-		timer.Reset(min(next.wakeAt, r.replicas.watchOutage(failoverAt, now)) - now)
+		outageAt := r.replicas.getOutageTime(failoverAt)
+		if now >= outageAt {
+			r.replicas.reportOutage()
+			r.mutex.Lock()
+			r.schedule.addSecondAttempts(now)
+			r.mutex.Unlock()
+			continue
+		}
+		timer.Reset(min(next.wakeAt, outageAt) - now)
 		select {
 		case <-ctx.Done():
 		case <-timer.C:

@@ -182,17 +182,17 @@ func (c *replicaCall) releaseSlots() {
 	}
 }
 
-// watchOutage reports an outage once the failover that began at failoverAt has lasted too long, and returns when to call it again. c may be nil.
-func (c *replicaCall) watchOutage(failoverAt, now time.Duration) (wakeAt time.Duration) {
+// getOutageTime returns when reportOutage is due for the failover that began at failoverAt. c may be nil.
+func (c *replicaCall) getOutageTime(failoverAt time.Duration) time.Duration {
 	if c == nil || c.hasReportedOutage || failoverAt == never {
 		return never
 	}
-	if outageAt := failoverAt + c.balancer.options.RoundTrip.ExtendTimeout(outageDelay); now < outageAt {
-		return outageAt
-	}
+	return failoverAt + c.balancer.options.RoundTrip.ExtendTimeout(outageDelay)
+}
+
+func (c *replicaCall) reportOutage() {
 	c.hasReportedOutage = true
 	c.balancer.options.OnOutage()
-	return never
 }
 
 // getReplacedChannel returns BalancerOptions.Replaced. c may be nil.

@@ -53,6 +53,7 @@ type schedule struct {
 
 	targets                                   []*target
 	successCount, refusalCount, overloadCount int
+	secondAttemptCount                        int
 	lastErr                                   error
 	// No attempt starts before pausedUntil. At slowAt, the first attempts that still run are slow.
 	startedAt, firstOverloadAt, pausedUntil, slowAt, lastRefusalAt time.Duration
@@ -92,7 +93,7 @@ func (s *schedule) planNext(now time.Duration) plan {
 	if s.witnessCount > 0 && s.successCount+s.refusalCount == 0 && slices.Index(s.targets, candidate) >= s.witnessCount {
 		startAt = max(startAt, s.startedAt+maxBusyWait)
 	}
-	if s.refusalCount > len(s.targets)/2 && timelyCount == 0 && (candidate == nil || candidate.wasStarted) {
+	if s.refusalCount > (len(s.targets)-s.secondAttemptCount)/2 && timelyCount == 0 && (candidate == nil || candidate.wasStarted) {
 		if next.wakeAt = min(next.wakeAt, s.lastRefusalAt+refusalTimeout); now >= next.wakeAt {
 			return plan{err: s.selectError()}
 		}
@@ -103,6 +104,18 @@ func (s *schedule) planNext(now time.Duration) plan {
 		next.wakeAt = min(next.wakeAt, startAt)
 	}
 	return next
+}
+
+// addSecondAttempts adds another target for each node whose attempt is late, because that may be on a dead connection.
+// It does nothing once a node has refused the call as overloaded.
+func (s *schedule) addSecondAttempts(now time.Duration) {
+	for _, first := range s.targets {
+		if first.isRunning && first.isLate && s.overloadCount == 0 {
+			first.node.CloseIfSilent(now - first.sentAt)
+			s.targets = append(s.targets, &target{node: first.node})
+			s.secondAttemptCount++
+		}
+	}
 }
 
 func (s *schedule) isHedgingToAll() bool {

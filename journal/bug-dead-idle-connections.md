@@ -1,0 +1,16 @@
+# After a change of network, call after call timed out
+
+**Found by** an independent, model-run test of the Go SDK.
+
+**Symptom.** About 16 idle connections to each server silently dropped their bytes, as after the loss of a NAT mapping. Up to 8 calls in a row failed after 10 s each, although new connections worked.
+
+**Cause.** A call made one attempt per server while that attempt ran, and each took a dead connection. A timeout closed only that connection.
+
+**Fix.** When no server has answered for 1.5 s, the call closes the idle connections to each silent server and tries it once more. The first attempt goes on, so a slow server loses nothing.
+For any node, a canceled request that stays unanswered for 2 s closes the idle connections, unless another call has succeeded meanwhile.
+
+TCP keep-alives were rejected because they wake a phone's radio, and an idle timeout because a network can change at any time.
+
+**Cost.** In a stall of all servers, up to 256 calls of a process send one more copy to each server, on new connections. The effect on an overload was not measured.
+
+**Test.** `TestCallSucceedsAfterAllIdleConnectionsHaveDied`.
