@@ -25,14 +25,14 @@ type sessionCall struct {
 	startSequence uint64
 }
 
-func (c *Client) startCall(ctx context.Context, isWrite bool) (call sessionCall, err error) {
+func (c *Client) startCall(ctx context.Context, isWrite bool, queries ...protocol.KeyQuery) (call sessionCall, err error) {
 	policy := c.getPolicy(ctx)
 	if err := policy.Validate(); err != nil {
 		return call, err
 	}
 	call.client = c
 	call.log, err = c.admitOperation(ctx, func(now time.Duration) (err error) {
-		call.Call, err = c.session.StartCall(now, policy, isWrite)
+		call.Call, err = c.session.StartCall(now, policy, isWrite, queries...)
 		call.startSequence = c.session.GetLog().GetSequence()
 		return err
 	})

@@ -116,7 +116,7 @@ func (c *Client) read(ctx context.Context, queries []protocol.KeyQuery, servesWr
 }
 
 func (c *Client) tryRead(ctx context.Context, queries []protocol.KeyQuery, servesWrite bool, onValid, onFinished func(*readExchange)) error {
-	call, err := c.startCall(ctx, servesWrite)
+	call, err := c.startCall(ctx, servesWrite, queries...)
 	if err != nil {
 		return err
 	}

@@ -127,6 +127,12 @@ func (c *Client) loadSession(stored *session.Stored) error {
 	}); err != nil {
 		return err
 	}
+	if err := scanMessages(store, session.VersionPrefix, func(seen *session.SeenVersion) error {
+		stored.Versions = append(stored.Versions, *seen)
+		return nil
+	}); err != nil {
+		return err
+	}
 	return scanMessages(store, session.AttestationPrefix, func(attestation *session.Attestation) error {
 		if len(attestation.Views) == 0 {
 			return fmt.Errorf("attestation %s has no view", attestation.Hash())

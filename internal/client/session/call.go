@@ -49,6 +49,8 @@ type Call struct {
 	isWrite   bool
 	startedAt time.Duration
 	origin    callOrigin
+	// earlierRecords is empty, or has what the client had seen of each queried key.
+	earlierRecords []seenRecord
 
 	// The fields below are the result of verification. checkpoint is zero unless the server signed it.
 	checkpoint        protocol.Checkpoint
@@ -57,6 +59,7 @@ type Call struct {
 	confirmedSequence uint64
 	keepsReceipts     bool
 	receipts          [][]byte
+	versions          []SeenVersion
 	rejection         error
 	// proven is the valid range proof of a rejected response, or nil.
 	proven *protocol.ProvenRanges
@@ -66,8 +69,8 @@ type Call struct {
 }
 
 // StartCall returns a call with the current views, or the reason why the client must not operate.
-// isWrite is also set for the reads that serve a write.
-func (c *Core) StartCall(now time.Duration, policy Policy, isWrite bool) (*Call, error) {
+// isWrite is also set for the reads that serve a write. queries are those of a read.
+func (c *Core) StartCall(now time.Duration, policy Policy, isWrite bool, queries ...protocol.KeyQuery) (*Call, error) {
 	if err := c.CheckOperation(); err != nil {
 		return nil, err
 	}
@@ -77,6 +80,7 @@ func (c *Core) StartCall(now time.Duration, policy Policy, isWrite bool) (*Call,
 	return &Call{
 		Log: c.log, Views: c.state.Views.selectForRequest(), RequestsConfirmation: mayBeConfirmed && (policy != PolicyBackground || !s.isEstablished(now, isWrite)),
 		policy: policy, isWrite: isWrite, startedAt: now, origin: callOrigin{sessionNumber: s.sessionNumber}, keepsReceipts: c.config.MaxReceipts >= 0,
+		earlierRecords: c.listSeenRecords(queries),
 	}, nil
 }
 
@@ -129,6 +133,7 @@ func (c *Core) ReceiveResponse(now time.Duration, call *Call) error {
 		return c.recordRejection(now, call)
 	}
 	c.unlinkConflicts(call.checkpoint, nil)
+	c.recordVersions(call.versions)
 	c.state.Views = c.state.Views.extend(call.Views.Checkpoints, call.checkpoint, call.frontier)
 	if call.hasConfirmation && !c.confirmation.isAwaitingFirstStatus && c.log.isCosigning(call.confirmedSequence) {
 		c.establishSession(now, call.origin)

@@ -30,6 +30,8 @@ type Limits struct {
 	// Calls are refused beyond these two bounds, which only a client that cannot attest reaches.
 	MaxUnattestedViews      int
 	MaxUnattestedOperations uint64
+	// MaxSeenKeys bounds the keys whose latest version the client remembers. Beyond it, the older half is evicted.
+	MaxSeenKeys int
 	// MaxOfferedReceipts bounds the receipts that are kept after a ViewQuery has offered them.
 	MaxOfferedReceipts int
 	// UrgentReceipts is the number of receipts at which the client asks for a confirmation without ConfirmationDelay.
@@ -46,7 +48,7 @@ type Limits struct {
 // DefaultLimits must not be modified. Its last three delays total less than protocol.ViewQueryDeadline.
 var DefaultLimits = Limits{
 	MaxAttestations: 64, MaxUnattestedViews: 1024, MaxUnattestedOperations: protocol.MaxAttestedOperations / 2,
-	MaxOfferedReceipts: protocol.MaxUploadedReceipts, UrgentReceipts: 256,
+	MaxOfferedReceipts: protocol.MaxUploadedReceipts, UrgentReceipts: 256, MaxSeenKeys: 1 << 16,
 	ConfirmationDelay: 400 * time.Millisecond, ViewQueryDelay: 1150 * time.Millisecond,
 	MaxJitter: 200 * time.Millisecond, ViewQueryInterval: 100 * time.Millisecond,
 }
@@ -106,7 +108,8 @@ type Core struct {
 	// calls wait for their outcome.
 	calls []*Call
 	// receipts belong to views that are not confirmed, oldest first.
-	receipts []receipt
+	receipts    []receipt
+	seenRecords map[keyDigest]seenRecord
 	// attestations are signed and not known to be covered.
 	attestations []*Attestation
 	// retryAt is when attestations are delivered again.
@@ -122,7 +125,7 @@ type Core struct {
 // New returns the core of a client without views.
 func New(config Config, log *LogStatus) *Core {
 	c := &Core{
-		config: config, log: log, state: State{Log: log.ID, FirstOperation: 1, OldestOperation: 1},
+		config: config, log: log, state: State{Log: log.ID, FirstOperation: 1, OldestOperation: 1}, seenRecords: map[keyDigest]seenRecord{},
 		schedule: schedule{dueAt: Never}, retryAt: Never, confirmation: confirmationState{firstUnconfirmable: noOperation, restoredUnconfirmable: noOperation},
 	}
 	c.UpdateLog(0, log)
@@ -167,6 +170,7 @@ func (c *Core) UpdateLog(now time.Duration, log *LogStatus) {
 		c.scheduleRetry(now)
 		c.state = State{Log: log.ID, FirstOperation: c.state.FirstOperation, OldestOperation: c.state.OldestOperation}
 		c.isStateChanged = true
+		c.evictVersions(0)
 		for _, view := range c.confirmation.views {
 			view.step, view.remainingRepeats = stepEnded, 0
 		}

@@ -17,8 +17,14 @@ func (c *Call) NewReadRequest(salt protocol.Hash, queries []protocol.KeyQuery) p
 // VerifyRead checks the response to a read. confirmation may be nil, and an invalid one counts as absent.
 func (c *Call) VerifyRead(request *protocol.ReadRequest, response *protocol.ReadResponse, confirmation *protocol.Confirmation) {
 	frontier, err := c.Log.VerifyRead(c.Views, request, response)
+	if err == nil {
+		err = c.checkVersions(request, response)
+	}
 	if c.origin.hasNonce = err == nil; err == nil {
 		c.acceptCheckpoint(response.Checkpoint, frontier, confirmation)
+		for index := range response.Results {
+			c.addRecord(response.Results[index].State.Record)
+		}
 	} else {
 		c.rejectWithProof(response.Checkpoint, &response.Proof, err)
 	}
@@ -43,7 +49,13 @@ func (c *Call) VerifyWrite(request *protocol.WriteRequest, response *protocol.Wr
 		c.rejectWithProof(response.Checkpoint, &response.Proof, err)
 		return
 	}
-	if c.acceptCheckpoint(response.Checkpoint, frontier, confirmation); !c.needsReceipts() {
+	c.acceptCheckpoint(response.Checkpoint, frontier, confirmation)
+	for _, result := range response.Results {
+		if result.Holder != nil {
+			c.addRecord(result.Holder.Entry.Write)
+		}
+	}
+	if !c.needsReceipts() {
 		return
 	}
 	// Each observation repeats the whole proof, so a batch keeps only its last.

@@ -14,6 +14,7 @@ const (
 	StateKey          = "session"
 	FactsKey          = "session-facts"
 	ReceiptPrefix     = "receipt/"     // + number: an observation that is neither confirmed nor attested
+	VersionPrefix     = "version/"     // + digest of a key: its SeenVersion
 	OperationPrefix   = "operation/"   // + operation number: a leaf of the operation log
 	AttestationPrefix = "attestation/" // + hash: an attestation in the outbox
 	AttestedPrefix    = "attested/"    // + its first operation's number: a covered attestation
@@ -81,6 +82,7 @@ type Stored struct {
 	// Receipts are the keys and values under ReceiptPrefix, in order.
 	Receipts     []Change
 	Attestations []*Attestation
+	Versions     []SeenVersion
 }
 
 // Restore resumes stored state in a new Core, whose log must be that of stored.State.
@@ -88,6 +90,9 @@ func (c *Core) Restore(now time.Duration, stored Stored) {
 	if stored.State != nil {
 		c.state = *stored.State
 		c.UpdateLog(now, c.log)
+	}
+	for _, seen := range stored.Versions {
+		c.seenRecords[seen.key] = seen.seenRecord
 	}
 	c.storedFacts = stored.Facts
 	facts := cmp.Or(stored.Facts, c.inferFacts())

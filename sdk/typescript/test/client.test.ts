@@ -53,7 +53,12 @@ test("against an honest devnet", { concurrency: 4, timeout: 150_000 }, async (su
     assert.deepEqual(states, ["pending", "receipted", "saved"]);
     assert.equal((await client.waitForWrite(write, "saved")).state, "saved");
     await client.close();
-    assert.deepEqual((await store.listKeys("")).sort(), ["network", "outbox-revision", "outcomes", "state"]);
+    assert.deepEqual((await store.listKeys("")).filter((key) => !key.startsWith("versions/")).sort(), [
+      "network",
+      "outbox-revision",
+      "outcomes",
+      "state",
+    ]);
   });
 
   addTest("a running client attests at the boundary, and its covering epoch is consistent", async (context) => {

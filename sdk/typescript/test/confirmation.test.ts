@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { after, test, type TestContext } from "node:test";
 import { queryAggregators } from "../src/client/confirmation-queries.js";
 import { Network, NetworkFacts } from "../src/client/network.js";
+import { SeenVersions } from "../src/client/versions.js";
 import { Scope } from "../src/concurrency/scope.js";
 import { type ClientOptions, MemoryStore, parseGenesis, type TransportRequest } from "../src/index.js";
 import { Acknowledgment, Attestation, ReceiptUpload, RelayedAcknowledgments, ViewStatus } from "../src/protocol/attestation.js";
@@ -12,10 +13,12 @@ import { decode, encode, list, optional, uint } from "../src/protocol/codec.js";
 import { Endpoint } from "../src/protocol/configuration.js";
 import { Confirmation, ViewAnswer, withConfirmation } from "../src/protocol/confirmation.js";
 import { buildStatement } from "../src/protocol/hash.js";
+import { Log } from "../src/protocol/log.js";
 import { TreeHead } from "../src/protocol/merkle.js";
 import { ReadResponse } from "../src/protocol/receipt.js";
 import { verifySignature } from "../src/protocol/signature.js";
 import { LogStatus, LogStatusProof } from "../src/protocol/status.js";
+import type { Write } from "../src/protocol/write.js";
 import { Nodes } from "../src/routing/nodes.js";
 import {
   catchUnknownOutcome,
@@ -176,6 +179,20 @@ test("a lagging validator does not hide a conviction from a returning client", a
     { store },
   );
   await assert.rejects(client.get("demo/key"), { code: "violation" });
+});
+
+test("a read of an earlier version than the store has seen is rejected", async (context) => {
+  const [store, key] = [new MemoryStore(), "demo/rollback"];
+  const { client } = await openWithHandlers(context, {}, { store });
+  await client.put(key, "revoked");
+  const versions = new SeenVersions(store, new Log(genesis.log.descriptor).id);
+  await versions.loadRecords([key]);
+  assert.throws(() => versions.checkRecord(key, undefined), /lacks version 1/);
+  await versions.saveRecords([{ key, version: 2, operationId: "", valueHash: "" } as Write]);
+  for (const confirmation of POLICIES) {
+    const { client: restarted } = await openWithHandlers(context, {}, { store, confirmation });
+    await assert.rejects(restarted.get(key), { code: "rejected", message: /lacks version 2/ });
+  }
 });
 
 test("an unverified verdict survives a restart", async (context) => {

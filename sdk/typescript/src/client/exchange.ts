@@ -26,6 +26,7 @@ import {
   recordRejection,
   type Session,
 } from "./session.js";
+import { SeenVersions } from "./versions.js";
 
 /** How long all servers may fail before the client looks for a new configuration. */
 const SERVER_OUTAGE_MS = 1500;
@@ -38,6 +39,8 @@ export interface Exchange<Response extends Receipt> {
   request: Uint8Array<ArrayBuffer>;
   /** The URLs of replicas to try last. */
   avoidedUrls?: string[];
+  /** The keys of a read. */
+  queriedKeys?: string[];
   verify(log: Log, response: Response): Promise<Frontier>;
   /** Returns what the response shows about its keys. */
   observe(response: Response): Observation[];
@@ -136,6 +139,8 @@ export class Exchanger {
     if (log.id !== session.log) throw RECONFIGURED;
     const views = session.views.slice(-MAX_VIEWS);
     const exchange = prepare(views);
+    const versions = new SeenVersions(this.context.state.store, log.id);
+    await call.scope.wait(versions.loadRecords(exchange.queriedKeys ?? []));
     const isEstablished = enforcer.isEstablished(call);
     const requestsConfirmation = call.policy !== "background" || !isEstablished;
     const onEnd = enforcer.startRequest(exchange.kind === "read");
@@ -144,9 +149,13 @@ export class Exchanger {
 
     let decoded: (Response & { confirmation?: Confirmation | undefined }) | undefined;
     let frontier: Frontier;
+    let observations: Observation[];
     try {
       decoded = decode<Response>(requestsConfirmation ? withConfirmation(responseCodec) : responseCodec, encoded);
       frontier = await exchange.verify(log, decoded);
+      observations = exchange.observe(decoded);
+      // After a violation, the stored records may be from another branch.
+      if (!session.violation) for (const { key, state } of observations) versions.checkRecord(key, state?.record);
     } catch (error) {
       network.nodes.rejectServer(server);
       await call.scope.wait(this.#recordRejection(log, encoded, decoded, decoded ? exchange.observe(decoded) : []));
@@ -159,7 +168,7 @@ export class Exchanger {
     const { checkpoint, confirmation } = response;
     const hasConfirmation = await this.#isConfirmed(call, frontier, confirmation);
     const storeView = async () => {
-      const { result, receipts } = await this.#updateSession(log, hasConfirmation ? [] : exchange.observe(response), (current) => {
+      const { result, receipts } = await this.#updateSession(log, hasConfirmation ? [] : observations, (current) => {
         acceptCheckpoint(current, views, checkpoint, frontier);
         pruneConfirmedViews(current, (view) => confirmer.isConfirmed(view));
         exchange.onValid?.(response, current);
@@ -184,6 +193,7 @@ export class Exchanger {
     const { isReturned, view } = await call.scope.wait(storeView());
     return async () => {
       if (exchange.onStored) await call.scope.wait(exchange.onStored(response, log));
+      await call.scope.wait(versions.saveRecords(observations.flatMap(({ entry, state }) => entry.write ?? state?.record ?? [])));
       if (isReturned) return { response, isConfirmed: hasConfirmation, server };
       if (!view?.isAwaited) throw RECONFIGURED; // the next attempt looks for a successor, and fails without one
       return { response, isConfirmed: await this.#recheckSession(call, log, enforcer.waitForView(call, view)), server };

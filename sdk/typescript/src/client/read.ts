@@ -36,6 +36,7 @@ function readKeys(exchanger: Exchanger, call: Call, queries: KeyQuery[], hooks?:
     return {
       ...hooks,
       kind: "read",
+      queriedKeys: queries.map(({ key }) => key),
       request: encode(ReadRequest, request),
       verify: (log, response) => verifyRead(log, views, request, response),
       observe: (response) => observeRead(request, response),
