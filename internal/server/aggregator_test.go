@@ -21,6 +21,8 @@ type mockAggregator struct {
 	key       *protocol.PrivateKey
 	head      wait.Value[protocol.TreeHead]
 	isDown    atomic.Bool
+	// lacksValues reports that no value has arrived.
+	lacksValues atomic.Bool
 	// inspect, if set, takes each request that has a page.
 	inspect atomic.Pointer[func(*protocol.CosignRequest)]
 }
@@ -64,6 +66,9 @@ func (m *mockAggregator) cosign(_ context.Context, request *protocol.CosignReque
 	}
 	head := m.head.Load()
 	response := &protocol.CosignResponse{ReplayedSize: head.Size, ValuesSize: head.Size}
+	if m.lacksValues.Load() {
+		response.ValuesSize = 0
+	}
 	if head.Size > 0 {
 		response.Cosignature = new(m.cosigners.Cosign(head, m.member, m.key))
 	}

@@ -30,8 +30,9 @@ type confirmer struct {
 	// pushes is bounded by the core's limit of unanswered pushes.
 	pushes *queue.Queue[cosigning.Push]
 
-	mutex sync.Mutex
-	core  *cosigningCore
+	mutex      sync.Mutex
+	core       *cosigningCore
+	valueHolds valueHolds
 }
 
 func newConfirmer(r *replica) *confirmer {
@@ -58,7 +59,7 @@ func (f *confirmer) update(event func(core *cosigningCore, now time.Duration)) {
 	now := time.Since(f.startTime)
 	f.core.SetLeader(now, f.replica.cluster.GetStatus().Leader)
 	event(f.core, now)
-	effects := f.core.TakeEffects()
+	effects, dueHolds := f.core.TakeEffects(), f.valueHolds.takeDue(f.core.GetStatus(), now)
 	for _, push := range effects.Pushes {
 		f.pushes.Add(push)
 	}
@@ -73,6 +74,9 @@ func (f *confirmer) update(event func(core *cosigningCore, now time.Duration)) {
 	}
 	for _, release := range effects.Releases {
 		release.Held(release.Cosignatures)
+	}
+	for _, hold := range dueHolds {
+		hold.respond()
 	}
 }
 

@@ -244,5 +244,8 @@ func (r *replica) answerWrite(call *writeCall, frame responseFrame) {
 		call.call.Fail(err)
 		return
 	}
-	wire.Transform(&response, func(encoded []byte) any { call.call.Respond(append(encoded, frame.suffix...)); return nil })
+	wire.Transform(&response, func(encoded []byte) any {
+		r.confirmer.respondAfterValues(call, append(encoded, frame.suffix...))
+		return nil
+	})
 }

@@ -111,7 +111,7 @@ func NewFollower(network *Network, log *protocol.Log, store *directory.Store, va
 func (f *Follower) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for name, run := range map[string]func(context.Context) error{
-		"replay": f.followEntries, "backfill log hashes": f.hashes.Run,
+		"replay": f.followEntries, "backfill log hashes": f.hashes.Run, "store pushed values": f.followPushedValues,
 		"fetch values": f.followJournal, "list values": f.listedValues.Run, "sync values": f.maintainValues,
 		"verify values": f.verifyValues, "repair values": f.repairs.Run,
 	} {

@@ -45,6 +45,23 @@ func (f *Follower) maintainValues(ctx context.Context) error {
 	})
 }
 
+// followPushedValues stores streamed values as soon as their entries are replayed, because the responses to their writes wait for that.
+func (f *Follower) followPushedValues(ctx context.Context) error {
+	for {
+		_, grown := f.size.Watch()
+		if f.auditor.GetProgress().NeedsValues {
+			if err := f.storePushedValues(); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-grown:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
 func (f *Follower) getValueListingStart() uint64 {
 	log := f.store.GetStatus()
 	return max(log.FirstIndex, min(log.Head.Size, f.auditor.GetProgress().SavedSize))

@@ -22,6 +22,8 @@ const (
 	maxResentEntries = 2048
 	// retryInterval follows a failed push, and separates two pushes of one checkpoint.
 	retryInterval = 100 * time.Millisecond
+	// valueProbeDelay replaces retryInterval once for a member that has replayed a push and has yet to store its values.
+	valueProbeDelay = 10 * time.Millisecond
 	// maxRecentCosignatures of each member let a quorum use equal heads.
 	maxRecentCosignatures = 64
 )
@@ -130,9 +132,15 @@ func (c *Core[Held]) AddAnswer(now time.Duration, push Push, answer *protocol.Co
 	if member.laggingExpiry = 0; member.replayedSize+maxResentEntries < logSize {
 		member.laggingExpiry = now + laggingTimeout
 	}
-	if c.hasQuorumOf(c.isReplaying) {
+	if member.valuesSize < member.replayedSize && push.Start < push.Checkpoint.Size {
+		member.retryTime = min(member.retryTime, now+valueProbeDelay)
+	}
+	if hadValues := c.status.ValuesSize >= c.checkpoint.Size; c.hasQuorumOf(c.isReplaying) {
 		c.status.ReplayedSize = c.findQuorumSize(c.groups[0], func(next *stream) uint64 { return next.replayedSize })
 		c.status.ValuesSize = c.findQuorumSize(c.groups[0], func(next *stream) uint64 { return next.valuesSize })
+		if !hadValues && c.status.ValuesSize >= c.checkpoint.Size {
+			c.sendAnnouncement() // The other replicas hold the responses to writes until then.
+		}
 	}
 	if answer.Cosignature != nil {
 		c.addCosignature(member, answer.Cosignature)

@@ -1,0 +1,45 @@
+package server
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/server/cosigning"
+)
+
+func TestConfirmedWriteWaitsUntilAQuorumHasItsValue(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	setLacksValues := func(lacksValues bool) {
+		c.aggregators[0].lacksValues.Store(lacksValues)
+		c.aggregators[1].lacksValues.Store(lacksValues)
+	}
+	for index, target := range c.replicas {
+		write := c.makeOwnerWrite(fmt.Sprint(index), 1, []byte("value"))
+		setLacksValues(true)
+		start, fetched := time.Now(), make(chan struct{})
+		time.AfterFunc(time.Second, func() { setLacksValues(false); close(fetched) })
+		waitUntil(t, "the write is confirmed", func() bool { return c.writeConfirmed(target, write) })
+		if elapsed := time.Since(start); elapsed < time.Second {
+			t.Errorf("replica %d confirmed the write after %s, while only 2 aggregators had its value", index, elapsed)
+		}
+		<-fetched
+	}
+}
+
+func TestStalledAggregatorsDelayOnlyTheFirstWrites(t *testing.T) {
+	status, first := cosigning.Status{ValuesSize: 1}, valueHold{size: 2, timeout: valueHoldTimeout}
+	holds := &valueHolds{holds: []valueHold{first}}
+	if len(holds.takeDue(status, 0)) != 0 || len(holds.takeDue(status, valueHoldTimeout)) != 1 {
+		t.Fatal("the first hold did not last until its timeout")
+	}
+	next := valueHold{size: 3, start: valueHoldTimeout, timeout: valueHoldTimeout}
+	if !holds.isDue(&next, status, next.start) {
+		t.Error("a write waits for aggregators that have stalled")
+	}
+	status.ValuesSize++
+	if holds.takeDue(status, next.start); holds.isDue(&next, status, next.start) {
+		t.Error("a write does not wait for aggregators that fetch again")
+	}
+}
