@@ -33,10 +33,13 @@ A key that is not a usable or distinct path goes to PATH/.tallyrod/escaped.
 	var configPath string
 	addConfigFlag(command, &configPath)
 	mirrorPath := command.Flags().String(mirrorDirectoryFlagName, "", "export every write held by the stopped mirror in `directory`, without the network")
+	allowsIncomplete := command.Flags().Bool("allow-incomplete", false, "export a damaged mirror up to its first missing page, although later revocations are then missing")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		manifest, err := runExport(command, configPath, *mirrorPath, arguments[0])
+		manifest, err := runExport(command, configPath, *mirrorPath, arguments[0], *allowsIncomplete)
 		if _, isRefused := errors.AsType[*transfer.OutputError](err); isRefused {
 			return markUsageError(err)
+		} else if errors.Is(err, mirror.ErrIncomplete) {
+			return fmt.Errorf("%w\n'tallyrod mirror' fetches them again. If no node has them, --allow-incomplete exports the earlier state", err)
 		} else if err != nil {
 			return err
 		}
@@ -52,11 +55,11 @@ A key that is not a usable or distinct path goes to PATH/.tallyrod/escaped.
 	return command
 }
 
-func runExport(command *cobra.Command, configPath, mirrorPath, outputPath string) (manifest *transfer.Manifest, err error) {
+func runExport(command *cobra.Command, configPath, mirrorPath, outputPath string, allowsIncomplete bool) (manifest *transfer.Manifest, err error) {
 	var progress keyProgress
 	defer progress.finish()
 	options := transfer.ExportOptions{
-		Path:    outputPath,
+		Path: outputPath, AllowIncomplete: allowsIncomplete,
 		AsLines: strings.EqualFold(filepath.Ext(outputPath), ".jsonl"),
 		OnWrite: func(writtenCount, keyCount int64) { progress.setCount("writing", writtenCount, keyCount) },
 	}

@@ -60,6 +60,11 @@ func newMigrateCommand() *cobra.Command {
 			if options.OwnerKey, err = loadOwnerKey(config, remote.Genesis); err != nil {
 				return err
 			}
+			if err := migration.CheckSigningKey(command.Context(), remote, description.SigningKey); errors.Is(err, migration.ErrReusedKey) {
+				return newUsageError("%s: %w", arguments[0], err)
+			} else if err != nil {
+				return err
+			}
 			successor, keyFiles, err := deployment.OpenSuccessor(outputDirectory, description, remote.Genesis, remote.GetFinalState().LatestLog().Descriptor())
 			if err != nil {
 				return newUsageError("%s: %w", arguments[0], err)

@@ -3,6 +3,8 @@ package aggregator
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -72,7 +74,22 @@ func (a *aggregator) openLog(path string) error {
 	}
 	network := &follow.Network{Call: a.callSource, ListSources: a.listSources, Logger: a.node.Logger}
 	a.log.follower = follow.NewFollower(network, a.identity, store, a.log.values, logAuditor{a})
-	return store.LoadInitialState(a.config.InitialStateFile)
+	return a.loadInitialState()
+}
+
+// loadInitialState leaves the records and values to the follower if the file is absent.
+func (a *aggregator) loadInitialState() error {
+	path := a.config.InitialStateFile
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		if a.log.NeedsInitialState() {
+			a.node.Logger.Warn("the initial state file is absent, so the records come from the other nodes", "initial_state_file", path)
+		}
+		return nil
+	}
+	if err := a.log.LoadInitialState(path); err != nil {
+		return err
+	}
+	return a.log.values.LoadInitialValues(path)
 }
 
 // Close releases the log and its values.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/server/cosigning"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
 func TestConfirmedWriteWaitsUntilAQuorumHasItsValue(t *testing.T) {
@@ -42,4 +43,20 @@ func TestStalledAggregatorsDelayOnlyTheFirstWrites(t *testing.T) {
 	if holds.takeDue(status, next.start); holds.isDue(&next, status, next.start) {
 		t.Error("a write does not wait for aggregators that fetch again")
 	}
+}
+
+func TestWriteIsNeverConfirmedWithoutItsValue(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	for _, mock := range c.aggregators {
+		mock.lacksValues.Store(true)
+	}
+	var err error
+	write := c.makeOwnerWrite("key", 1, []byte("value"))
+	for start := time.Now(); err == nil && time.Since(start) < 6*valueHoldTimeout; {
+		if c.writeConfirmed(c.replicas[0], write) {
+			err = fmt.Errorf("after %s the write is confirmed, although no aggregator has its value", time.Since(start))
+		}
+	}
+	testutil.ExpectFailure(t, err)
 }

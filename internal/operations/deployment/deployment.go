@@ -2,6 +2,7 @@ package deployment
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -82,8 +83,11 @@ type Deployment struct {
 	Nodes []*Node
 }
 
-// Load reads a directory that [Create] wrote.
+// Load reads a directory that [Create] wrote. If that was interrupted, the error matches fs.ErrNotExist.
 func Load(directory string) (*Deployment, error) {
+	if _, err := os.Stat(filepath.Join(directory, incompleteFileName)); err == nil {
+		return nil, fmt.Errorf("the creation of %s was interrupted: %w", directory, fs.ErrNotExist)
+	}
 	description, err := node.LoadYAML[Description](filepath.Join(directory, DescriptionFileName))
 	if err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/goccy/go-yaml"
 	"golang.org/x/sync/errgroup"
@@ -22,7 +23,11 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-const maxConcurrentWrites = 16
+const (
+	maxConcurrentWrites = 16
+	// incompleteFileName lists the files of a deployment until all of them are written.
+	incompleteFileName = ".incomplete"
+)
 
 // CreateFile durably writes value to path, as JSON if path ends in ".json" and
 // otherwise as YAML. The file appears complete or not at all. If path exists,
@@ -71,19 +76,55 @@ func (d *Deployment) writeFiles(keyFiles []KeyFile) error {
 		}
 	}
 
+	if err := d.removeIncomplete(); err != nil {
+		return err
+	}
+	var names []string
 	for path := range writers {
+		name, err := filepath.Rel(d.Directory, path)
+		if names = append(names, name); err != nil {
+			return err
+		}
 		if _, err := os.Lstat(path); err == nil {
 			return fmt.Errorf("%s: %w; nothing was written", path, fs.ErrExist)
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
+	listPath := filepath.Join(d.Directory, incompleteFileName)
+	if err := durable.CreateFile(listPath, []byte(strings.Join(names, "\n")), 0o600); err != nil {
+		return fmt.Errorf("create %s: %w", listPath, err)
+	}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentWrites)
 	for _, write := range writers {
 		group.Go(write)
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return errors.Join(os.Remove(listPath), durable.SyncDirectory(os.Open, filepath.Dir(listPath)))
+}
+
+// removeIncomplete deletes the files of an interrupted writeFiles. Nobody has used its keys, and some of them are lost.
+func (d *Deployment) removeIncomplete() error {
+	list, err := os.ReadFile(filepath.Join(d.Directory, incompleteFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	root, err := os.OpenRoot(filepath.Clean(d.Directory))
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	for _, name := range append(strings.Fields(string(list)), incompleteFileName) {
+		if err := root.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (d *Deployment) buildNodeConfig(n *Node) any {

@@ -2,6 +2,7 @@ package migration
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -9,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/aggregator"
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
@@ -49,19 +51,45 @@ func includesQuorums(configurations []protocol.LogConfiguration, nodes []protoco
 	})
 }
 
-// checkAggregators requires an answer from 2f+1 aggregators of each configuration, without which a retirement could not be completed.
-func (m *migration) checkAggregators(ctx context.Context, network *follow.Network) error {
-	for _, configuration := range m.configurations {
-		group := configuration.AggregatorGroups[0]
-		members := slices.DeleteFunc(mirror.ListAggregators(m.configurations), func(member protocol.Endpoint) bool { return mirror.CountMembers(group, member) == 0 })
-		problems := network.CallEach(ctx, members, group.Quorum(), func(source follow.Source) error {
-			return source(protocol.RouteEpoch, new(wire.Empty), new(protocol.EpochResponse))
+// checkAggregators requires 2f+1 aggregators of each configuration that could sign a last head, without which a retirement could not be completed.
+func (m *migration) checkAggregators(ctx context.Context, logID protocol.Hash) error {
+	ctx, cancel := context.WithTimeout(ctx, retirementTimeout)
+	defer cancel()
+	members := mirror.ListAggregators(m.configurations)
+	problems := make([]error, len(members))
+	var ready wait.Value[[]protocol.Endpoint]
+	var calls sync.WaitGroup
+	for index, member := range members {
+		calls.Go(func() {
+			if err := m.waitForRecovery(ctx, member, logID); err != nil {
+				problems[index] = fmt.Errorf("%s: %w", member.URL, err)
+			} else if ready.Update(func(all *[]protocol.Endpoint) { *all = append(slices.Clip(*all), member) }); includesQuorums(m.configurations, ready.Load()) {
+				cancel()
+			}
 		})
-		if problems != nil {
-			return fmt.Errorf("%w in configuration %d:\n%w", ErrNoQuorum, configuration.Sequence, problems)
-		}
+	}
+	if calls.Wait(); !includesQuorums(m.configurations, ready.Load()) {
+		return fmt.Errorf("%w:\n%w", ErrNoQuorum, errors.Join(problems...))
 	}
 	return nil
+}
+
+func (m *migration) waitForRecovery(ctx context.Context, member protocol.Endpoint, logID protocol.Hash) error {
+	var status aggregator.Status
+	err := wait.Until(ctx, retryInterval, func() (bool, error) {
+		content, err := m.remote.FetchPath(ctx, member, aggregator.StatusPath)
+		if err == nil {
+			err = json.Unmarshal(content, &status)
+		}
+		if err == nil && status.Log != logID {
+			err = fmt.Errorf("it audits log %s; expected %s", status.Log, logID)
+		}
+		return status.IsRecovered, err
+	})
+	if err != nil && status.Log == logID {
+		return fmt.Errorf("it has not recovered its views from its peers: %w", err)
+	}
+	return err
 }
 
 // stopCosigning gives the retirement of log to group 0 of each of its configurations. It returns the verified

@@ -1,11 +1,15 @@
 package migration
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -35,6 +39,45 @@ func (m *migration) retireLog(ctx context.Context, id protocol.Hash) (*contract.
 		return nil, fmt.Errorf("another migration has registered log %s", log.ID)
 	}
 	return final.LatestLog(), nil
+}
+
+// waitForVerdicts returns once the epochs of log through lastEpoch are decided, if the successor takes over any of its
+// aggregators. Each audits one log, so those epochs would otherwise get no verdict. After a timeout it names the undecided ones.
+func (m *migration) waitForVerdicts(ctx context.Context, log *contract.LogState, lastEpoch uint64) error {
+	isReused := func(member protocol.Endpoint) bool {
+		return slices.ContainsFunc(m.successor.Nodes, func(n *deployment.Node) bool { return n.Endpoint.URL == member.URL || n.PublicKey == member.PublicKey })
+	}
+	if m.WithoutAggregators || !slices.ContainsFunc(slices.Concat(log.ConfigurationAt(lastEpoch).AggregatorGroups...), isReused) {
+		return nil
+	}
+	m.OnStep(fmt.Sprintf("waiting for the verdict of epoch %d; keep the old nodes running", lastEpoch))
+	waitCtx, cancel := context.WithTimeout(ctx, 2*rpc.GetFinalityTimeout(m.remote.Genesis))
+	defer cancel()
+	_, err := m.remote.WaitUntil(waitCtx, func(view *mirror.LedgerView) bool {
+		log = cmp.Or(view.Final.FindLog(log.ID), log)
+		return log.NextEpoch > lastEpoch || log.Progress.Convicted
+	})
+	if err != nil && ctx.Err() == nil {
+		m.Mirror.Logger.Warn("epochs of the old log are undecided, and get no verdict once its aggregators move", "first_epoch", log.NextEpoch, "last_epoch", lastEpoch)
+	}
+	return context.Cause(ctx)
+}
+
+// ErrReusedKey means that an earlier log had the successor's signing key, which may have leaked.
+var ErrReusedKey = errors.New("expected a new key")
+
+// CheckSigningKey refuses the key of every log before the latest one, which may be the successor itself.
+func CheckSigningKey(ctx context.Context, remote *mirror.Remote, key protocol.PublicKey) error {
+	latest := remote.GetFinalState().LatestLog()
+	for sequence := range latest.Configurations[0].Sequence {
+		configuration, err := remote.FetchConfiguration(ctx, sequence)
+		if err != nil || configuration.Descriptor == latest.Descriptor() {
+			return err
+		} else if configuration.Descriptor.ServerKey == key {
+			return fmt.Errorf("signing_key %s is the key of generation %d; %w", key, configuration.Descriptor.Generation, ErrReusedKey)
+		}
+	}
+	return nil
 }
 
 // registerSuccessor returns once the ledger has descriptor in a final block.

@@ -7,9 +7,7 @@
 package migration
 
 import (
-	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,11 +17,9 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
-	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
-	"github.com/tallyrod/tallyrod/internal/platform/durable"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -112,6 +108,9 @@ func (m *migration) prepare(ctx context.Context) (summary *Summary, err error) {
 	if actual, expected := m.successor.Description.Generation, log.Descriptor().Generation+1; actual != expected {
 		return nil, fmt.Errorf("%s describes generation %d; the next generation is %d", m.successor.Directory, actual, expected)
 	}
+	if err := m.checkOutput(); err != nil {
+		return nil, err
+	}
 	base, err := m.remote.OpenMirror(ctx, m.Mirror, log.Descriptor())
 	if err != nil {
 		return nil, err
@@ -133,10 +132,17 @@ func (m *migration) prepare(ctx context.Context) (summary *Summary, err error) {
 	if err != nil {
 		return nil, err
 	}
+	lastEpoch := m.remote.GetFinalEpoch()
 	m.OnStep("replaying the later writes and writing the initial state")
 	state, err := m.buildState(ctx, network, base, *retired)
 	if err == nil {
 		summary, err = m.writeFiles(state)
+	}
+	if err == nil {
+		err = m.waitForVerdicts(ctx, retired, lastEpoch)
+	}
+	if err == nil {
+		err = deployment.CreateFile(m.getPath(summaryFileName), summary)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the log is retired and has no successor yet: %w", err)
@@ -161,7 +167,7 @@ func (m *migration) repeatTrial(ctx context.Context, network *follow.Network, ba
 // runTrial requires every saved write with its value, and a quorum of aggregators.
 func (m *migration) runTrial(ctx context.Context, network *follow.Network, base *mirror.Mirror, log *contract.LogState) (err error) {
 	if m.configurations, err = m.remote.FetchConfigurations(ctx, log); err == nil && !m.WithoutAggregators {
-		err = m.checkAggregators(ctx, network)
+		err = m.checkAggregators(ctx, log.ID)
 	}
 	if err != nil {
 		return err
@@ -225,67 +231,4 @@ func (m *migration) replaySaved(ctx context.Context, network *follow.Network, ba
 			return nil, errors.Join(err, listingErr)
 		}
 	}
-}
-
-func (m *migration) writeFiles(state *replayedState) (_ *Summary, err error) {
-	summary := &Summary{
-		FormatVersion: protocol.FormatVersion, Descriptor: m.successor.BuildLogConfiguration().Descriptor,
-		AuditedSize: state.base.Store.Size(), Saved: state.saved, WriteCounts: map[Outcome]int{},
-	}
-	if summary.Descriptor.InitialStateRoot, err = state.ComputeRoot(); err != nil {
-		return nil, err
-	}
-	serverPath, aggregatorPath := m.successor.ListNodes(deployment.RoleServer)[0].InitialStatePath(), m.successor.ListNodes(deployment.RoleAggregator)[0].InitialStatePath()
-	err = durable.StreamFile(serverPath, 0o600, func(serverFile *os.File) error {
-		return durable.StreamFile(aggregatorPath, 0o600, func(aggregatorFile *os.File) error {
-			return state.writeInitialState(directory.NewInitialStateWriter(serverFile, true), directory.NewInitialStateWriter(aggregatorFile, false))
-		})
-	})
-	if err != nil {
-		return nil, err
-	}
-	if err := errors.Join(m.linkInitialStates(), m.writeLaterWrites(state.laterWrites, summary), state.base.LoadSuccessor(summary.Descriptor, serverPath)); err != nil {
-		return nil, err
-	}
-	return summary, deployment.CreateFile(m.getPath(summaryFileName), summary)
-}
-
-// writeInitialState writes every record to each of outputs.
-func (s *replayedState) writeInitialState(outputs ...*directory.InitialStateWriter) error {
-	err := s.VisitRecords(true, func(page *protocol.RecordsResponse) (err error) {
-		for _, output := range outputs {
-			err = errors.Join(err, output.WritePage(*page))
-		}
-		return err
-	})
-	for _, output := range outputs {
-		err = errors.Join(err, output.Finish())
-	}
-	return err
-}
-
-// linkInitialStates gives every node the file of the first node of its role.
-func (m *migration) linkInitialStates() error {
-	for _, n := range m.successor.Nodes {
-		if first := m.successor.ListNodes(n.Role)[0]; n != first && n.Role != deployment.RoleEdge {
-			if err := errors.Join(os.RemoveAll(n.InitialStatePath()), os.Link(first.InitialStatePath(), n.InitialStatePath())); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func (m *migration) writeLaterWrites(writes []LaterWrite, summary *Summary) error {
-	return durable.StreamFile(m.getPath(LaterWritesFileName), 0o600, func(file *os.File) error {
-		output := bufio.NewWriter(file)
-		encoder := json.NewEncoder(output)
-		for _, write := range writes {
-			summary.WriteCounts[write.Outcome]++
-			if err := encoder.Encode(write); err != nil {
-				return err
-			}
-		}
-		return output.Flush()
-	})
 }

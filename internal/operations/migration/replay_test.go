@@ -106,7 +106,7 @@ func loadSuccessor(t *testing.T, state *replayedState) *directory.Store {
 	expectNoError(t, err)
 	descriptor.Generation++
 	descriptor.InitialStateRoot, err = state.ComputeRoot()
-	expectNoError(t, errors.Join(err, state.writeInitialState(directory.NewInitialStateWriter(file, true)), file.Close()))
+	expectNoError(t, errors.Join(err, writeInitialState(state.VisitRecords, directory.NewInitialStateWriter(file, true)), file.Close()))
 	store, err := mirror.OpenStore(t.TempDir(), protocol.NewLog(descriptor, nil))
 	expectNoError(t, err)
 	t.Cleanup(func() { _ = store.Close() })

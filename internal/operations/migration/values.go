@@ -111,7 +111,7 @@ func (d *valueDownload) fetchEntries(source *mirror.PacedSource) error {
 			return err
 		case protocol.HasCode(err, protocol.CodePruned): // fetchRecords covers the writes that this search skips.
 			position, skippedCount = position+skippedCount, 2*skippedCount+1
-		case len(page.Entries) == 0 && !protocol.HasCode(err, protocol.CodeInternal): // After one unreadable value, a node may have later ones.
+		case len(page.Entries) == 0 && !lacksFirstValue(err):
 			return nil
 		}
 		if err := d.storeValues(source, mirror.ListValues(&page)); err != nil {
@@ -131,7 +131,7 @@ func (d *valueDownload) fetchRecords(source *mirror.PacedSource) error {
 		}
 		var page protocol.RecordsResponse
 		switch err := source.Source(protocol.RouteRecords, &protocol.RecordsRequest{After: decrementHash(missing.keyHash), WithValues: true}, &page); {
-		case err != nil && !protocol.HasCode(err, protocol.CodeInternal):
+		case err != nil && !lacksFirstValue(err):
 			return err
 		case err == nil && len(page.Records) == 0:
 			return nil
@@ -143,6 +143,11 @@ func (d *valueDownload) fetchRecords(source *mirror.PacedSource) error {
 		}
 	}
 	return nil
+}
+
+// lacksFirstValue reports whether err may concern only the first value of a page, so that the node may have later ones.
+func lacksFirstValue(err error) bool {
+	return protocol.HasCode(err, protocol.CodeInternal) || protocol.HasCode(err, protocol.CodeNotFound)
 }
 
 func decrementHash(hash protocol.Hash) protocol.Hash {

@@ -77,7 +77,7 @@ func (f *fetcher) loadListing(ctx context.Context, log *contract.LogState) (err 
 		return err
 	}
 	f.options.Logger.Info("loaded a listing", "size", f.Store.Size(), "key_count", f.Store.GetStatus().KeyCount)
-	return f.openPending()
+	return errors.Join(f.openPending(), f.writeCurrentFile())
 }
 
 func (f *fetcher) fetchPages(_ context.Context, attempt *follow.Attempt) error {

@@ -3,7 +3,6 @@ package mirror
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
@@ -22,6 +21,8 @@ const (
 	retryInterval = time.Second
 	// MaxReplayedBacklog is the number of saved entries that an empty mirror replays instead of loading a listing.
 	MaxReplayedBacklog = 1 << 20
+	// asOfBlocks separate two queries for the latest final block.
+	asOfBlocks = 2
 	// hedgeDelay is how long a source may take before the next is asked too.
 	hedgeDelay = 300 * time.Millisecond
 )
@@ -91,6 +92,11 @@ func (m *Mirror) follow(ctx context.Context, fetcher *fetcher, checkDone func(lo
 	runCtx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	fetching.Go(func() { stop(fetcher.run(runCtx)) })
+	fetching.Go(func() {
+		stop(wait.Until(runCtx, asOfBlocks*fetcher.remote.Genesis.Ledger.BlockInterval(), func() (bool, error) {
+			return false, fetcher.advanceAsOf(runCtx, fetcher.remote.Ledger.GetFinalHeader)
+		}))
+	})
 	err := wait.Until(runCtx, pollInterval, func() (bool, error) {
 		view := fetcher.remote.view.Load()
 		log := view.Final.FindLog(m.Log.ID)
@@ -100,11 +106,7 @@ func (m *Mirror) follow(ctx context.Context, fetcher *fetcher, checkDone func(lo
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		if !fetcher.isLoading {
-			err := m.applyAudited(runCtx, fetcher.remote, log)
-			if err == nil && m.savedSize >= log.Progress.Saved.Size && !m.Store.NeedsInitialState() {
-				err = m.setAsOf(view.FinalTime)
-			}
-			if follow.IsSourceError(err) {
+			if err := m.applyAudited(runCtx, fetcher.remote, log); follow.IsSourceError(err) {
 				m.options.Logger.Warn("cannot compare with the saved log", "size", m.GetHead().Size, "saved_size", log.Progress.Saved.Size, "error", err)
 			} else if err != nil {
 				return false, err
@@ -118,24 +120,9 @@ func (m *Mirror) follow(ctx context.Context, fetcher *fetcher, checkDone func(lo
 	return err
 }
 
-// GetAsOf returns a time before which the mirror holds every saved write, or zero if it knows none.
-func (m *Mirror) GetAsOf() time.Time {
-	if metadata := m.Store.GetStatus().Metadata; len(metadata) == 8 {
-		return time.UnixMilli(int64(binary.BigEndian.Uint64(metadata))).UTC()
-	}
-	return time.Time{}
-}
-
-func (m *Mirror) setAsOf(asOf time.Time) error {
-	if !asOf.After(m.GetAsOf()) {
-		return nil
-	}
-	return m.Store.SaveMetadata(directory.Commit{Metadata: binary.BigEndian.AppendUint64(nil, uint64(asOf.UnixMilli())), Sync: true})
-}
-
 // abandonBranch drops the pages that are not known to be saved, so that they are fetched again.
 func (m *Mirror) abandonBranch() error {
-	err := m.pending.abandonAbove(m.savedSize)
+	err := m.pending.abandonAbove(m.Store.Size(), m.savedSize)
 	m.savedSize = min(m.savedSize, m.GetHead().Size)
 	return cmp.Or[error](err, follow.SourceError{Err: errAbandoned})
 }

@@ -9,8 +9,12 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/directory/follow"
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/platform/durable"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // ledgerFileName names the ledger that the mirror follows. Format version 1 allows a mirror without it.
@@ -69,15 +73,46 @@ func (r *Remote) checkCopy(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	head, isSaved := m.Store.GetStatus().Head, false
-	if err := m.Close(); err != nil || head.Size == 0 {
-		return err
-	}
-	if head.Size <= log.Progress.Saved.Size {
+	return errors.Join(r.checkSaved(ctx, m, log), m.Close())
+}
+
+func (r *Remote) checkSaved(ctx context.Context, m *Mirror, log *contract.LogState) (err error) {
+	head := m.Store.GetStatus().Head
+	isSaved := head.Size == 0
+	if !isSaved && head.Size <= log.Progress.Saved.Size {
 		isSaved, err = r.NewNetwork(log.ID, m.options.Logger).IsPrefix(ctx, head, log.Progress.Saved)
+	}
+	if follow.IsSourceError(err) { // The nodes of a replaced log are gone.
+		isSaved, err = r.compareWithRecords(ctx, m, err)
 	}
 	if err == nil && !isSaved {
 		return fmt.Errorf("its %d audited entries are not among the %d that the ledger has saved: %w", head.Size, log.Progress.Saved.Size, ErrOtherLedger)
 	}
 	return err
+}
+
+// compareWithRecords reports whether m has the largest saved head within its entries that the ledger has recorded. Without one it returns undecided.
+func (r *Remote) compareWithRecords(ctx context.Context, m *Mirror, undecided error) (isSaved bool, err error) {
+	var saved protocol.TreeHead
+	err = r.Ledger.VisitRecords(ctx, 0, func(final api.Record) error {
+		var record protocol.Record
+		if err := wire.Decode(final.Data, &record); err != nil || record.Log != m.Log.ID || record.Progress == nil {
+			return err
+		} else if record.Progress.Saved.Size > m.GetHead().Size {
+			return errRecordFound
+		}
+		saved = record.Progress.Saved
+		return nil
+	})
+	switch {
+	case err != nil && !errors.Is(err, errRecordFound):
+		return false, err
+	case saved.Size > m.Store.Size():
+		err = m.VisitPending(saved.Size-1, saved.Size, func(page *follow.Page) error { isSaved = page.End == saved; return nil })
+		return isSaved, err
+	case saved.Size < max(1, m.Store.GetStatus().FirstHashIndex):
+		return false, undecided
+	}
+	head, err := m.Store.HeadAt(saved.Size)
+	return head == saved, err
 }

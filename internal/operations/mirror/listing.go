@@ -32,7 +32,7 @@ func (r *Remote) LoadListing(ctx context.Context, log *contract.LogState, store 
 		}
 		return listing.CheckPrefix(ctx, head, saved)
 	}
-	return listing.Load(ctx)
+	return loadAnyState(ctx, listing)
 }
 
 // loadReplayedListing is LoadListing without values, for a log that may never be saved again. The
@@ -57,7 +57,20 @@ func (r *Remote) loadReplayedListing(ctx context.Context, log *contract.LogState
 		}
 		return problems
 	}
-	return listing.Load(ctx)
+	return loadAnyState(ctx, listing)
+}
+
+// loadAnyState falls back to the initial state of a successor log that has saved nothing. Its servers may never have signed a checkpoint.
+func loadAnyState(ctx context.Context, listing *follow.Listing) error {
+	err := listing.Load(ctx)
+	if !follow.IsSourceError(err) || listing.MinimumSize > 0 || !listing.Store.NeedsInitialState() {
+		return err
+	}
+	listing.IsInitialState = true
+	if initialErr := listing.Load(ctx); !follow.IsSourceError(initialErr) {
+		return initialErr
+	}
+	return err
 }
 
 // checkReplayed waits until an aggregator serves the last entry of head, which it does only after replaying it.

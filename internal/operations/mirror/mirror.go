@@ -30,7 +30,7 @@ const (
 )
 
 const (
-	// currentFileName names the log that the mirror follows.
+	// currentFileName names the latest log whose records the mirror has.
 	currentFileName    = "current.json"
 	generationPrefix   = "generation-"
 	storeDirectoryName = "audited"
@@ -88,10 +88,11 @@ func openCopy(path string, options directory.Options) (_ *logCopy, err error) {
 // openPending follows each replacement of the store's content.
 func (c *logCopy) openPending() error {
 	pending, err := openPendingLog(filepath.Join(c.path, "pending"), c.Store.GetStatus().Head)
-	if err == nil {
-		c.pending, c.savedSize = pending, c.Store.Size()
+	if err != nil {
+		return err
 	}
-	return err
+	c.pending = pending
+	return c.restoreSavedSize()
 }
 
 type currentFile struct {
@@ -108,7 +109,7 @@ func getLogPath(path string, log *protocol.Log) string {
 	return filepath.Join(path, fmt.Sprintf("%s%d-%.16s", generationPrefix, log.Generation, log.ID))
 }
 
-// ReadDescriptor returns the log that the mirror at path last followed.
+// ReadDescriptor returns the log that the mirror at path last loaded.
 func ReadDescriptor(path string) (protocol.LogDescriptor, error) {
 	var current currentFile
 	content, err := os.ReadFile(filepath.Join(path, currentFileName))
@@ -137,7 +138,8 @@ func Open(options Options, descriptor protocol.LogDescriptor) (*Mirror, error) {
 	if m.primary, err = openCopy(getLogPath(options.Path, m.Log), directory.Options{Log: m.Log, CacheBytes: storeCacheBytes}); err != nil {
 		return nil, fmt.Errorf("mirror directory %s: %w", options.Path, err)
 	}
-	if m.logCopy = m.primary; previous != descriptor {
+	// An export uses the predecessor's copy until this one has its records.
+	if m.logCopy = m.primary; previous != descriptor && (previous == protocol.LogDescriptor{} || !m.Store.NeedsInitialState()) {
 		err = m.writeCurrentFile()
 	}
 	if err != nil {
@@ -164,16 +166,6 @@ func (m *Mirror) Close() (err error) {
 	}
 	m.recovery, m.fetchedValues = nil, nil
 	return errors.Join(err, m.primary.Store.Close())
-}
-
-// LoadSuccessor verifies the initial state file of a successor log, and keeps it as that log's copy.
-func (m *Mirror) LoadSuccessor(descriptor protocol.LogDescriptor, initialStatePath string) error {
-	log := protocol.NewLog(descriptor, nil)
-	store, err := OpenStore(filepath.Join(getLogPath(m.options.Path, log), storeDirectoryName), log)
-	if err != nil {
-		return err
-	}
-	return errors.Join(store.LoadInitialState(initialStatePath), store.Close())
 }
 
 // deletePredecessors deletes the copies of earlier generations.

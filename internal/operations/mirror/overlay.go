@@ -1,8 +1,11 @@
 package mirror
 
 import (
+	"errors"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -105,6 +108,35 @@ func (o *Overlay) SetRecord(record *protocol.Write) error {
 // ComputeRoot returns the state root of the records.
 func (o *Overlay) ComputeRoot() (protocol.Hash, error) {
 	return o.base.Store.ComputeStateRoot(maps.Values(o.changed))
+}
+
+// CreateSuccessor stores the records as the mirror's copy of a successor log, and verifies them against its descriptor. The caller closes the store.
+func (o *Overlay) CreateSuccessor(descriptor protocol.LogDescriptor) (*directory.Store, error) {
+	log := protocol.NewLog(descriptor, nil)
+	path := filepath.Join(getLogPath(o.base.options.Path, log), storeDirectoryName)
+	if err := os.RemoveAll(path); err != nil { // that of an interrupted run; the log is not registered yet
+		return nil, err
+	}
+	store, err := OpenStore(path, log)
+	if err != nil {
+		return nil, err
+	}
+	if err := o.loadInitialState(store); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return store, nil
+}
+
+func (o *Overlay) loadInitialState(store *directory.Store) error {
+	loader, err := store.NewLoader()
+	if err != nil {
+		return err
+	}
+	defer loader.Close()
+	if err := o.VisitRecords(true, loader.AddRecords); err != nil {
+		return err
+	}
+	return loader.FinishInitialState(nil)
 }
 
 // ListMissingValues reads every value, and returns the records whose value is absent or damaged.

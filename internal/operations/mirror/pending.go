@@ -37,7 +37,7 @@ func (f pageFile) read() (*follow.Page, error) {
 	}
 	page, err := decodePage(content)
 	if err != nil {
-		return nil, fmt.Errorf("%s is unusable; delete it, and the mirror fetches its entries again: %w", f.path, err)
+		return nil, fmt.Errorf("%s is unusable; delete it, and let 'tallyrod mirror' or 'tallyrod migrate' fetch its entries again: %w", f.path, err)
 	}
 	return page, nil
 }
@@ -104,16 +104,20 @@ func (p *pendingLog) removeOrphan(path string) {
 	}
 }
 
-// abandonAbove makes orphans of the pages that end above size.
-func (p *pendingLog) abandonAbove(size uint64) error {
+// abandonAbove makes orphans of the pages that end above size. Their entries from storedSize up to size stay in the chain.
+func (p *pendingLog) abandonAbove(storedSize, size uint64) error {
 	for len(p.chain) > 0 && p.chain[len(p.chain)-1].end.Size > size {
-		file := p.chain[len(p.chain)-1]
+		position := len(p.chain) - 1
+		file := p.chain[position]
+		if err := p.visitRange(max(storedSize, file.start), size, p.appendPage); err != nil {
+			return err
+		}
 		if err := os.Rename(file.path, file.path+orphanExtension); err != nil {
 			return err
 		}
 		file.path += orphanExtension
 		p.removeOrphan(file.path)
-		p.chain, p.orphans = p.chain[:len(p.chain)-1], append(p.orphans, file)
+		p.chain, p.orphans = slices.Delete(p.chain, position, position+1), append(p.orphans, file)
 	}
 	return nil
 }

@@ -23,8 +23,6 @@ const ledgerTimeout = 30 * time.Second
 type LedgerView struct {
 	TipHeight, FinalHeight uint64
 	Tip, Final             *contract.State
-	// FinalTime is the start of the final block's slot.
-	FinalTime time.Time
 }
 
 // Remote follows the ledger and calls the nodes of a directory. It is safe for concurrent use.
@@ -83,11 +81,14 @@ func (r *Remote) applyUpdate(update rpc.Update) {
 	if tipErr != nil || finalErr != nil {
 		return // a state of another format version; Connect times out
 	}
-	r.view.Store(&LedgerView{update.Tip.Header.Height, update.Final.Header.Height, tip, final, r.Genesis.GetFinalBlockTime(&update.Final.Header, time.Now())})
+	r.view.Store(&LedgerView{update.Tip.Header.Height, update.Final.Header.Height, tip, final})
 }
 
 // GetFinalState returns the latest final contract state.
 func (r *Remote) GetFinalState() *contract.State { return r.view.Load().Final }
+
+// GetFinalEpoch returns the epoch of the latest final block.
+func (r *Remote) GetFinalEpoch() uint64 { return r.Genesis.Ledger.EpochAt(r.view.Load().FinalHeight) }
 
 // WaitUntil calls isDone with the current view and with later ones, and returns the first that it accepts.
 func (r *Remote) WaitUntil(ctx context.Context, isDone func(*LedgerView) bool) (*LedgerView, error) {
@@ -121,6 +122,11 @@ func (r *Remote) NewNetwork(id protocol.Hash, logger *slog.Logger) *follow.Netwo
 // NewSource returns the calls to one server or aggregator. Each has a timeout.
 func (r *Remote) NewSource(ctx context.Context, endpoint protocol.Endpoint) follow.Source {
 	return (&follow.Network{Call: r.call}).NewSource(ctx, endpoint)
+}
+
+// FetchPath returns the response of a node to a GET request.
+func (r *Remote) FetchPath(ctx context.Context, endpoint protocol.Endpoint, path string) ([]byte, error) {
+	return transport.Get(ctx, endpoint.Override(r.endpointOverrides), path)
 }
 
 func (r *Remote) callNode(ctx context.Context, endpoint protocol.Endpoint, route string, request, response wire.Message) error {

@@ -16,6 +16,9 @@ type ExportOptions struct {
 	Path string
 	// AsLines writes one JSON Lines file instead of a tree.
 	AsLines bool
+	// AllowIncomplete exports a mirror up to its first missing page. It is off by default because
+	// the export may then have revoked keys; turn it on if no other copy is left (journal/bug-mirror-missing-page.md).
+	AllowIncomplete bool
 	// OnFetch receives the number of records that a server has listed.
 	OnFetch func(recordCount int64)
 	// OnWrite receives the number of keys that are written and their total.

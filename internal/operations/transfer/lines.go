@@ -63,6 +63,7 @@ func (s *Source) openLines() error {
 func scanLines(input io.Reader, visit func(lineNumber int, parsed *line, problem error) error) error {
 	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
 	scanner.Buffer(make([]byte, 1<<16), maxLineBytes)
+	scanner.Split(newLineSplitter())
 	lineNumber := 1
 	for ; scanner.Scan(); lineNumber++ {
 		// Concatenated files have a byte-order mark before each part.
@@ -79,6 +80,19 @@ func scanLines(input io.Reader, visit func(lineNumber int, parsed *line, problem
 		return visit(lineNumber, new(line), fmt.Errorf("line exceeds the limit of %d bytes", maxLineBytes))
 	}
 	return scanner.Err()
+}
+
+// newLineSplitter returns bufio.ScanLines, except that it does not search the start of a long line again after each read.
+func newLineSplitter() bufio.SplitFunc {
+	var searchedCount int
+	return func(data []byte, isAtEOF bool) (int, []byte, error) {
+		if !isAtEOF && bytes.IndexByte(data[searchedCount:], '\n') < 0 {
+			searchedCount = len(data)
+			return 0, nil, nil
+		}
+		searchedCount = 0
+		return bufio.ScanLines(data, isAtEOF)
+	}
 }
 
 func parseLine(text []byte) (*line, error) {

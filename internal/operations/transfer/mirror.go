@@ -16,6 +16,9 @@ func ExportMirror(ctx context.Context, source *mirror.Mirror, options ExportOpti
 	if source.GetHead().Size == 0 && source.Store.GetStatus().KeyCount == 0 {
 		return nil, fmt.Errorf("the mirror has not loaded generation %d yet", source.Log.Generation)
 	}
+	if err := source.CheckComplete(); err != nil && !options.AllowIncomplete {
+		return nil, err
+	}
 	return runExport(ctx, options, func(_ string, write func(State) error) error {
 		overlay := source.NewOverlay()
 		if err := source.VisitPending(0, wire.MaxUint, func(page *follow.Page) error {

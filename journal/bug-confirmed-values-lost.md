@@ -1,0 +1,17 @@
+# Confirmed values were lost with the provider
+
+**Found by** an independent, model-run test of the data tools, and for values above 32 KiB by the project's own records.
+
+**Symptom.** After the servers were killed under a load of 4 MB/s, 6 to 30 confirmed values of 4,000 bytes existed nowhere. Small values behind a large one were lost too.
+
+**Cause.** Aggregators cosign entries without values. A busy leader streams no values, none streams large ones, and an aggregator stores values only in log order.
+
+**Fix.** A server holds the response to a write on the confirmed route until 2f+1 aggregators report its value. Aggregators store streamed values right after the replay, and the leader asks for their progress sooner. The tombstone of `--delete-missing-values` has the lost write's operation ID, so that an outbox can write the value again.
+
+**Still open.** The hold ends after 5 s and 2 µs a byte, and does not bind a hostile provider, a writer under `background` or a reader of the value. Only the writer's outbox has such a value.
+
+**Rejected on paper.** Cosigning only entries whose values have arrived would close that, but one value of 16 MiB on a link of 20 Mbit/s would fail every read for 7 s. Refusing the write at the timeout would stop all writes behind one value that the aggregators cannot fetch. A complete fix needs a signed statement about values that both SDKs check.
+
+**Cost.** A write waits for the transfer of its value and of all earlier ones. The latency was not measured.
+
+**Tests.** `TestConfirmedWriteWaitsUntilAQuorumHasItsValue`. `TestWriteIsNeverConfirmedWithoutItsValue` is an expected failure.
