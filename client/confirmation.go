@@ -199,7 +199,7 @@ func askAggregator(ctx context.Context, query *session.ViewQuery, aggregator *ro
 		return answer, routing.MarkFinal(err)
 	}
 	var latest atomic.Pointer[session.ViewAnswer] // An attempt may outlast offerReceipts.
-	offerReceipts(ctx, aggregator, query.ListReceiptRequests(answer), func(ctx context.Context, request *protocol.ViewQuery) error {
+	isUploaded := offerReceipts(ctx, aggregator, query.ListReceiptRequests(answer), func(ctx context.Context, request *protocol.ViewQuery) error {
 		timeout.Reset(uploadTimeout)
 		later, err := ask(ctx, request)
 		if err == nil {
@@ -207,5 +207,7 @@ func askAggregator(ctx context.Context, query *session.ViewQuery, aggregator *ro
 		}
 		return err
 	})
-	return *cmp.Or(latest.Load(), &answer), nil
+	result := *cmp.Or(latest.Load(), &answer)
+	result.IsUploadFailed = !isUploaded
+	return result, nil
 }

@@ -169,40 +169,44 @@ func (d *delivery) requestAcknowledgment(ctx context.Context, verifier *session.
 	if errors.Is(err, session.ErrUnknownConfiguration) {
 		_, _ = d.log.network.startStatusCheck().wait(ctx) // without the configuration, err stands
 	}
-	offerReceipts(ctx, aggregator, verifier.ListUploads(acknowledgment), func(ctx context.Context, upload *protocol.ReceiptUpload) error {
+	isUploaded := offerReceipts(ctx, aggregator, verifier.ListUploads(acknowledgment), func(ctx context.Context, upload *protocol.ReceiptUpload) error {
 		_, err := aggregator.Call(ctx, protocol.RouteReceipts, wire.Encode(upload))
 		return err
 	})
+	if !isUploaded {
+		session.MarkUploadFailed(&acknowledgment)
+	}
 	return acknowledgment, err
 }
 
-// offerReceipts sends uploads until aggregator has taken or refused them. It outlasts ctx, which ends when others complete the quorum.
+// offerReceipts sends uploads until aggregator has taken or refused them, and reports whether it has taken all. It outlasts ctx, which ends when others complete the quorum.
 // One that gets status 429 is repeated after the others, because the aggregator takes those that convict even without a budget.
-func offerReceipts[T any](ctx context.Context, aggregator *routing.Node, uploads []T, send func(context.Context, T) error) {
+func offerReceipts[T any](ctx context.Context, aggregator *routing.Node, uploads []T, send func(context.Context, T) error) bool {
 	if len(uploads) == 0 {
-		return
+		return true
 	}
 	timeout := time.Duration(len(uploads)) * uploadTimeout
 	ctx, cancel := context.WithTimeout(transport.WithDatagramHedgeDelay(context.WithoutCancel(ctx), uploadHedgeDelay), timeout)
 	defer cancel()
 	retryEnd := time.Now().Add(uploadTimeout)
-	sendRemaining := func(ctx context.Context, _ *routing.Node) (_ struct{}, refusal error) {
+	sendRemaining := func(ctx context.Context, _ *routing.Node) (isUploaded bool, refusal error) {
 		var refused []T
 		for _, upload := range uploads {
 			if err := send(ctx, upload); protocol.HasCode(err, protocol.CodeOverloaded) {
 				refused, refusal = append(refused, upload), err
 			} else if err != nil {
-				return struct{}{}, err
+				return false, err
 			}
 		}
 		uploads = refused
 		if time.Now().After(retryEnd) {
-			return struct{}{}, nil
+			return refusal == nil, nil
 		}
-		return struct{}{}, refusal
+		return refusal == nil, refusal
 	}
 	// The aggregator's answer stands without the receipts.
-	_, _ = routing.Call[struct{}]{Nodes: []*routing.Node{aggregator}, RoundTrip: new(routing.RoundTrip), Hold: timeout, Attempt: sendRemaining}.GetFirst(ctx)
+	isUploaded, _ := routing.Call[bool]{Nodes: []*routing.Node{aggregator}, RoundTrip: new(routing.RoundTrip), Hold: timeout, Attempt: sendRemaining}.GetFirst(ctx)
+	return isUploaded
 }
 
 // postToLedger leaves half of the process's budget to the attestations that no validator has accepted yet.

@@ -3,6 +3,7 @@ package client
 import (
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
 	"github.com/tallyrod/tallyrod/internal/client/routing"
+	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -10,23 +11,8 @@ import (
 
 // recordWriteResults passes each holder in a verified response to the outbox.
 func (c *Client) recordWriteResults(response *protocol.WriteResponse, isConfirmed bool) {
-	// The proof of a batch has the cuts of all its writes, and a stored receipt needs only its own.
-	var tree protocol.PartialTree
-	if c.journal != nil && len(response.Results) > 1 {
-		proven, _ := response.Proof.Verify(response.Checkpoint.TreeHead) // VerifyWrite has accepted it
-		tree = protocol.PartialTree{}
-		tree.AddProof(proven)
-	}
-	for index, result := range response.Results {
-		if result.Holder == nil {
-			continue
-		}
-		observation := new(response.Observe(index))
-		if tree != nil {
-			cuts := protocol.NormalizeCuts(response.Checkpoint.Size, observation.Index, observation.Index+1)
-			observation.Proof, _ = protocol.ProveRanges(cuts, tree.ReadNode) // the tree has that leaf
-		}
-		c.recordHolder(observation, outbox.Proof{IsConfirmed: isConfirmed})
+	for _, observation := range session.ObserveHolders(response, c.journal != nil) {
+		c.recordHolder(&observation, outbox.Proof{IsConfirmed: isConfirmed})
 	}
 	c.applyOutboxEffects()
 }

@@ -19,7 +19,12 @@ type Acknowledgment struct {
 	Epoch      uint64             `json:"epoch"`
 	// Statuses is that aggregator's unproven opinion of each view.
 	Statuses []protocol.ViewStatus `json:"-"`
+
+	isUploadFailed bool
 }
+
+// MarkUploadFailed records that the aggregator of acknowledgment has not accepted all of Delivery.ListUploads.
+func MarkUploadFailed(acknowledgment *Acknowledgment) { acknowledgment.isUploadFailed = true }
 
 func (a Acknowledgment) hasUnmatchedView() bool {
 	return slices.ContainsFunc(a.Statuses, func(status protocol.ViewStatus) bool { return status != protocol.ViewMatched })
@@ -41,6 +46,8 @@ type Attestation struct {
 	IsNew, IsScheduled bool
 	// isLinking says that the first delivery waits for a LinkQuery.
 	isLinking bool
+	// isCovered says that the attestation stays in the outbox only for its receipts.
+	isCovered bool
 	// deliveryCount counts the running deliveries.
 	deliveryCount int
 }
@@ -219,7 +226,7 @@ func (c *Core) startDelivery(attestation *Attestation) *Delivery {
 }
 
 // FinishDelivery ends delivery, and reports whether it is the first to cover its attestation or to post it.
-// An attestation that is not covered stays in the outbox.
+// An attestation stays in the outbox until it is covered and f+1 aggregators have its receipts.
 func (c *Core) FinishDelivery(now time.Duration, delivery *Delivery) (isFirst bool) {
 	attestation := delivery.Attestation
 	attestation.deliveryCount--
@@ -228,7 +235,13 @@ func (c *Core) FinishDelivery(now time.Duration, delivery *Delivery) (isFirst bo
 		return false
 	case delivery.IsCovered:
 		c.recordCoverage(attestation, delivery.Acknowledgments)
-		return true
+		if c.needsReceiptRetry(delivery) {
+			c.scheduleRetry(now + c.config.Ledger.EpochDuration()/fallbackDivisor)
+		} else {
+			c.removeAttestation(attestation)
+		}
+		isFirst, attestation.isCovered = !attestation.isCovered, true
+		return isFirst
 	case delivery.IsObsolete:
 		c.removeAttestation(attestation)
 		return false
@@ -241,9 +254,15 @@ func (c *Core) FinishDelivery(now time.Duration, delivery *Delivery) (isFirst bo
 	return isFirst
 }
 
-// recordCoverage takes attestation out of the outbox, and fails closed if f+1 of the 2f+1 acknowledgments call a view conflicting.
+// needsReceiptRetry reports whether a covered attestation has receipts that may still convict and that no honest aggregator is known to have.
+// Such attestations get only half of the outbox, so that they keep no later view from the audit.
+func (c *Core) needsReceiptRetry(delivery *Delivery) bool {
+	return len(delivery.Attestation.Receipts) > 0 && !delivery.hasDeliveredReceipts && delivery.Attestation.Log == c.log.ID &&
+		c.state.Violation == "" && 2*len(c.attestations) <= c.config.Limits.MaxAttestations
+}
+
+// recordCoverage retains attestation for proofs, and fails closed if f+1 of the 2f+1 acknowledgments call a view conflicting.
 func (c *Core) recordCoverage(attestation *Attestation, acknowledgments []Acknowledgment) {
-	c.removeAttestation(attestation)
 	if c.config.IsDurable && attestation.Operations.Size > 0 {
 		retained := &Attestation{Attestation: attestation.Attestation, FirstOperation: attestation.FirstOperation, Acknowledgments: acknowledgments}
 		c.storeMessage(func() string { return FormatKey(AttestedPrefix, attestation.FirstOperation) }, retained)

@@ -76,11 +76,17 @@ func (c *Core) StartCall(now time.Duration, policy Policy, isWrite bool, queries
 	}
 	s := &c.confirmation
 	c.checkGenesisStatus(now)
+	keepsReceipts := c.config.MaxReceipts >= 0
+	if !c.hasReceiptCapacity() {
+		if keepsReceipts = false; c.state.Violation == "" {
+			policy = PolicyRequire
+		}
+	}
 	mayBeConfirmed := c.state.Violation == "" || policy == PolicyRequire
 	return &Call{
 		Log: c.log, Views: c.state.Views.selectForRequest(), RequestsConfirmation: mayBeConfirmed && (policy != PolicyBackground || !s.isEstablished(now, isWrite)),
-		policy: policy, isWrite: isWrite, startedAt: now, origin: callOrigin{sessionNumber: s.sessionNumber}, keepsReceipts: c.config.MaxReceipts >= 0,
 		earlierRecords: c.listSeenRecords(queries),
+		policy:         policy, isWrite: isWrite, startedAt: now, origin: callOrigin{sessionNumber: s.sessionNumber}, keepsReceipts: keepsReceipts,
 	}, nil
 }
 

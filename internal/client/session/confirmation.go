@@ -26,7 +26,7 @@ const (
 
 const (
 	noOperation = wire.MaxUint
-	// A ViewQuery that has not reached an honest aggregator is repeated after a delay that doubles.
+	// A ViewQuery that has not brought its view and receipts to an honest aggregator is repeated after a delay that doubles.
 	// Otherwise a short overload or loss of signal would delay a conviction until the attestation.
 	maxViewQueryRepeats = 4
 	firstRepeatDelay    = 500 * time.Millisecond
@@ -312,8 +312,9 @@ func (c *Core) FinishViewQuery(now time.Duration, query *ViewQuery, answers []Vi
 	if tally.isConfirmed {
 		c.confirmViews(now, query.View.TreeHead, nil)
 	}
-	if tally.isAdopted || query.IsComplete(answers) {
+	if tally.hasReceipts || (query.IsComplete(answers) && (tally.isConfirmed || c.state.Violation != "")) {
 		view.remainingRepeats = 0
+		c.markDelivered(view)
 	} else if view.step == stepEnded && view.remainingRepeats > 0 {
 		view.remainingRepeats--
 		view.scheduleRepeat(now)

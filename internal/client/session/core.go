@@ -32,7 +32,9 @@ type Limits struct {
 	MaxUnattestedOperations uint64
 	// MaxSeenKeys bounds the keys whose latest version the client remembers. Beyond it, the older half is evicted.
 	MaxSeenKeys int
-	// MaxOfferedReceipts bounds the receipts that are kept after a ViewQuery has offered them.
+	// At MaxKeptReceipts, calls get PolicyRequire and keep no receipt, so no stale read reaches the application without evidence.
+	MaxKeptReceipts int
+	// MaxOfferedReceipts bounds the receipts that are kept after a ViewQuery has delivered them.
 	MaxOfferedReceipts int
 	// UrgentReceipts is the number of receipts at which the client asks for a confirmation without ConfirmationDelay.
 	UrgentReceipts int
@@ -48,7 +50,7 @@ type Limits struct {
 // DefaultLimits must not be modified. Its last three delays total less than protocol.ViewQueryDeadline.
 var DefaultLimits = Limits{
 	MaxAttestations: 64, MaxUnattestedViews: 1024, MaxUnattestedOperations: protocol.MaxAttestedOperations / 2,
-	MaxOfferedReceipts: protocol.MaxUploadedReceipts, UrgentReceipts: 256, MaxSeenKeys: 1 << 16,
+	MaxOfferedReceipts: protocol.MaxUploadedReceipts, UrgentReceipts: 256, MaxKeptReceipts: 1 << 14, MaxSeenKeys: 1 << 16,
 	ConfirmationDelay: 400 * time.Millisecond, ViewQueryDelay: 1150 * time.Millisecond,
 	MaxJitter: 200 * time.Millisecond, ViewQueryInterval: 100 * time.Millisecond,
 }

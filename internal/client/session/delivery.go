@@ -42,6 +42,8 @@ type Delivery struct {
 	// CurrentEpoch is a lower bound of the ledger's epoch. The driver raises it by a BoundaryQuery if HasDistantOutlier.
 	CurrentEpoch uint64
 
+	// hasDeliveredReceipts says that f+1 aggregators have the receipts or do not need them.
+	hasDeliveredReceipts bool
 	// isScheduled is false if the application has requested the delivery.
 	isScheduled   bool
 	config        *Config
@@ -149,13 +151,15 @@ func (d *Delivery) HasDistantOutlier(acknowledgments []Acknowledgment) bool {
 // is distant. If a later configuration audits its epoch, it returns true, and the driver asks the new GetGroup.
 func (d *Delivery) ReceiveAcknowledgments(acknowledgments []Acknowledgment) (hasNextGroup bool) {
 	selected, _ := d.selectAcknowledgments(acknowledgments)
+	faultCount := len(d.GetGroup()) - d.GetGroup().Quorum()
+	d.hasDeliveredReceipts = countAggregatorsExcept(acknowledgments, func(a Acknowledgment) bool { return a.isUploadFailed }) > faultCount
 	if len(selected) > 0 && !d.HasDistantOutlier(acknowledgments) {
 		if epoch := selected[len(selected)-1].Epoch; d.log.FindConfiguration(epoch).Sequence <= d.configuration.Sequence {
 			d.IsCovered, d.Epoch, d.Acknowledgments = true, epoch, selected
 			return false
 		}
 	}
-	d.IsMatched = countMatchingAggregators(acknowledgments) > len(d.GetGroup())-d.GetGroup().Quorum()
+	d.IsMatched = countAggregatorsExcept(acknowledgments, Acknowledgment.hasUnmatchedView) > faultCount
 	index := slices.IndexFunc(d.log.Configurations, func(next protocol.LogConfiguration) bool { return next.Sequence > d.configuration.Sequence })
 	if index >= 0 {
 		d.configuration = &d.log.Configurations[index]
@@ -163,10 +167,10 @@ func (d *Delivery) ReceiveAcknowledgments(acknowledgments []Acknowledgment) (has
 	return index >= 0
 }
 
-func countMatchingAggregators(acknowledgments []Acknowledgment) int {
+func countAggregatorsExcept(acknowledgments []Acknowledgment, isExcluded func(Acknowledgment) bool) int {
 	aggregators := map[protocol.PublicKey]bool{}
 	for _, acknowledgment := range acknowledgments {
-		if !acknowledgment.hasUnmatchedView() {
+		if !isExcluded(acknowledgment) {
 			aggregators[acknowledgment.Aggregator] = true
 		}
 	}
@@ -194,7 +198,7 @@ func (d *Delivery) ReceiveFinalState(state *contract.State, findPrefixes func(sa
 	}
 	prefixes := findPrefixes(audit.Progress.Saved, sizes)
 	if !slices.ContainsFunc(views, func(view protocol.Checkpoint) bool { return !prefixes[view.TreeHead] }) {
-		d.Epoch, d.IsCovered = audit.Progress.DecidedEpochs-1, true
+		d.Epoch, d.IsCovered, d.hasDeliveredReceipts = audit.Progress.DecidedEpochs-1, true, true
 	}
 }
 

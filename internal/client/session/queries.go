@@ -42,6 +42,9 @@ type ViewQuery struct {
 
 // ViewAnswer is the verified content of one aggregator's answer.
 type ViewAnswer struct {
+	// IsUploadFailed is set by the driver unless the member has accepted all of ListReceiptRequests.
+	IsUploadFailed bool
+
 	member                      int
 	status                      protocol.ViewStatus
 	cosigners                   protocol.MemberSet
@@ -116,12 +119,12 @@ type answerSummary struct {
 	isConfirmed, hasEvidence bool
 	// mayBeConfirmed says that the members that have not answered could complete a confirmation.
 	mayBeConfirmed bool
-	// isConflicting, isAdopted and isStatusNormal need f+1 members, and hasQuorum 2f+1.
-	isConflicting, isAdopted, isStatusNormal, hasQuorum bool
+	// isConflicting, isAdopted, hasReceipts and isStatusNormal need f+1 members, and hasQuorum 2f+1.
+	isConflicting, isAdopted, hasReceipts, isStatusNormal, hasQuorum bool
 }
 
 func (q *ViewQuery) countAnswers(answers []ViewAnswer) (tally answerSummary) {
-	var answered, conflicting, normal, cosigners protocol.MemberSet
+	var answered, conflicting, normal, withReceipts, cosigners protocol.MemberSet
 	for _, answer := range answers {
 		answered |= 1 << answer.member
 		if answer.status == protocol.ViewConflicting {
@@ -130,6 +133,9 @@ func (q *ViewQuery) countAnswers(answers []ViewAnswer) (tally answerSummary) {
 		if answer.isStatusNormal {
 			normal |= 1 << answer.member
 		}
+		if !answer.IsUploadFailed {
+			withReceipts |= 1 << answer.member
+		}
 		cosigners |= answer.cosigners
 		tally.hasEvidence = tally.hasEvidence || answer.hasEvidence
 	}
@@ -137,6 +143,6 @@ func (q *ViewQuery) countAnswers(answers []ViewAnswer) (tally answerSummary) {
 	faultCount, allMembers := q.GetFaultCount(), protocol.MemberSet(1<<len(group)-1)
 	tally.isConfirmed, tally.mayBeConfirmed = q.Cosigners.IsQuorum(cosigners), q.Cosigners.IsQuorum(cosigners|allMembers&^answered)
 	tally.isConflicting, tally.isAdopted, tally.hasQuorum = conflicting.Count() > faultCount, answered.Count() > faultCount, q.Cosigners.IsQuorum(answered)
-	tally.isStatusNormal = normal.Count() > faultCount
+	tally.isStatusNormal, tally.hasReceipts = normal.Count() > faultCount, withReceipts.Count() > faultCount
 	return tally
 }

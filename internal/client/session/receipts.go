@@ -13,8 +13,10 @@ type receipt struct {
 	encoded []byte
 	// storeKey is empty unless the store has the receipt under its own key.
 	storeKey string
-	// isOffered says that a ViewQuery has taken the receipt, and isAttested that an attestation has.
-	isOffered, isAttested bool
+	// offeredView is the view of the latest ViewQuery that has taken the receipt.
+	offeredView *pendingView
+	// isDelivered says that f+1 aggregators have the receipt or do not need it, and isAttested that an attestation has it.
+	isDelivered, isAttested bool
 }
 
 func (c *Core) addReceipts(view *pendingView, receipts [][]byte) {
@@ -32,9 +34,9 @@ func (c *Core) addReceipts(view *pendingView, receipts [][]byte) {
 	}
 }
 
-// evictReceipts removes the oldest receipts beyond the bound. By default it spares those whose ViewQuery has not ended.
+// evictReceipts removes the oldest receipts beyond the bound. By default it spares those that are not delivered, or whose ViewQuery runs.
 func (c *Core) evictReceipts() {
-	limit, isEvictable := c.config.Limits.MaxOfferedReceipts, func(r receipt) bool { return r.isOffered && r.view.step != stepAggregators }
+	limit, isEvictable := c.config.Limits.MaxOfferedReceipts, func(r receipt) bool { return r.isDelivered && r.view.step != stepAggregators }
 	if c.config.MaxReceipts != 0 {
 		limit, isEvictable = max(c.config.MaxReceipts, 0), func(receipt) bool { return true }
 	}
@@ -73,10 +75,28 @@ func (c *Core) deleteStoredReceipt(r *receipt) {
 func (c *Core) offerReceipts(view *pendingView) (offered [][]byte) {
 	for index := range c.receipts {
 		if r := &c.receipts[index]; r.view == view {
-			offered, r.isOffered = append(offered, r.encoded), true
+			offered, r.offeredView = append(offered, r.encoded), view
 		}
 	}
 	return offered
+}
+
+// markDelivered makes the receipts that the ViewQuery of view has offered evictable.
+func (c *Core) markDelivered(view *pendingView) {
+	for index := range c.receipts {
+		if r := &c.receipts[index]; r.offeredView == view {
+			r.isDelivered = true
+		}
+	}
+}
+
+// hasReceiptCapacity reports whether the client can keep the receipts of another unconfirmed response.
+func (c *Core) hasReceiptCapacity() bool {
+	receiptCount := len(c.receipts)
+	for _, attestation := range c.attestations {
+		receiptCount += len(attestation.Receipts)
+	}
+	return receiptCount < c.config.Limits.MaxKeptReceipts
 }
 
 // attestReceipts returns the receipts that no attestation has yet. The new attestation stores them from now on.

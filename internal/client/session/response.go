@@ -32,13 +32,13 @@ func (c *Call) VerifyRead(request *protocol.ReadRequest, response *protocol.Read
 		return
 	}
 	for index := range min(len(request.Queries), len(response.Results)) {
-		observation := response.Observe(request, index)
+		observation := new(response.Observe(request, index))
 		if c.rejection != nil {
-			if _, err := c.Log.VerifyObservation(&observation); err != nil {
+			if observation, err = c.Log.VerifyObservation(observation); err != nil { // This also narrows its proof.
 				continue
 			}
 		}
-		c.receipts = append(c.receipts, wire.Encode(&observation))
+		c.receipts = append(c.receipts, wire.Encode(observation))
 	}
 }
 
@@ -58,12 +58,29 @@ func (c *Call) VerifyWrite(request *protocol.WriteRequest, response *protocol.Wr
 	if !c.needsReceipts() {
 		return
 	}
-	// Each observation repeats the whole proof, so a batch keeps only its last.
-	for index := len(response.Results) - 1; index >= 0 && c.receipts == nil; index-- {
-		if response.Results[index].Holder != nil {
-			c.receipts = [][]byte{wire.Encode(new(response.Observe(index)))}
+	for _, observation := range ObserveHolders(response, true) {
+		c.receipts = append(c.receipts, wire.Encode(&observation))
+	}
+}
+
+// ObserveHolders returns the observation of each holder in a verified response. With narrowsProofs, each proof
+// has only its own cuts. Those of the batch, or any that the server adds, could make it too large to keep and upload.
+func ObserveHolders(response *protocol.WriteResponse, narrowsProofs bool) (observations []protocol.Observation) {
+	for index, result := range response.Results {
+		if result.Holder != nil {
+			observations = append(observations, response.Observe(index))
 		}
 	}
+	if narrowsProofs {
+		proven, _ := response.Proof.Verify(response.Checkpoint.TreeHead) // VerifyWrite has accepted it
+		tree := protocol.PartialTree{}
+		tree.AddProof(proven)
+		for index, observation := range observations {
+			cuts := protocol.NormalizeCuts(response.Checkpoint.Size, observation.Index, observation.Index+1)
+			observations[index].Proof, _ = protocol.ProveRanges(cuts, tree.ReadNode) // the tree has that leaf
+		}
+	}
+	return observations
 }
 
 func (c *Call) acceptCheckpoint(checkpoint protocol.Checkpoint, frontier protocol.Frontier, confirmation *protocol.Confirmation) {

@@ -133,7 +133,7 @@ test("without aggregators, results are marked unconfirmed, or fail under require
   const { client, routes } = await openWithHandlers(context, NO_AGGREGATORS, { store, signer: await loadSigner(devnet, "owner") });
   const items = await client.getMany(Array.from({ length: 100 }, (_, index) => `demo/${index}`));
   assert.ok(items.every(({ confirmed }) => !confirmed));
-  await waitUntil("the bound of the offered receipts", async () => (await store.listKeys("receipt/")).length === 64);
+  assert.equal((await store.listKeys("receipt/")).length, 100);
   routes.length = 0;
   assert.equal((await client.get("demo/key")).confirmed, false);
   assert.ok(!routes.includes("view"), "the second read waited for the aggregators");
@@ -143,6 +143,31 @@ test("without aggregators, results are marked unconfirmed, or fail under require
     "receipted",
   );
   assert.equal((await client.attest())[0]?.operationCount, 103);
+});
+
+test("receipts are kept until f + 1 aggregators have them or match their view", async (context) => {
+  const [store, uploadedKeys] = [new MemoryStore(), new Set<string>()];
+  const keys = Array.from({ length: 100 }, (_, index) => `demo/${index}`);
+  const handlers: Handlers = {
+    ...NO_AGGREGATORS,
+    "relay/attest": failRequest,
+    attest: async ({ url, body }) => encode(Acknowledgment, await signAcknowledgment(devnet, url, decode(Attestation, body), 1, "unknown")),
+    receipts: failRequest,
+  };
+  const { client } = await openWithHandlers(context, handlers, { store });
+  await client.getMany(keys);
+  await client.close();
+  handlers.receipts = ({ body }) => {
+    for (const { key } of decode(ReceiptUpload, body).observations) uploadedKeys.add(key);
+    return Promise.resolve(new Uint8Array());
+  };
+  const { client: next } = await openWithHandlers(context, handlers, { store });
+  await next.attest();
+  assert.deepEqual([uploadedKeys, await store.listKeys("receipt/")], [new Set(keys), []]);
+
+  handlers.view = async (_, forward) => encode(ViewAnswer, { ...decode(ViewAnswer, await forward()), confirmation: undefined });
+  await next.getMany(keys);
+  await waitUntil("the bound of the delivered receipts", async () => (await store.listKeys("receipt/")).length === 64);
 });
 
 test("the default policy returns no unconfirmed value, unless the client continues after a violation", async (context) => {

@@ -136,7 +136,7 @@ export class Attester {
     this.#runningDeliveries.add(sealed);
     const result = await delivery.run().catch((error: unknown) => void (problem = error));
     this.#runningDeliveries.delete(sealed);
-    if (result || delivery.isObsolete) await waitForStore(this.#recordDelivery(sealed, delivery.acknowledgments, result));
+    if (result || delivery.isObsolete) await waitForStore(this.#recordDelivery(sealed, delivery, result));
     if (result?.epoch !== undefined) return result;
     problem ??= `no aggregator quorum (${describeError(delivery.quorumError)}); a validator accepted it, but no final block holds it`;
     throw new NotCoveredError("not_covered", !delivery.isObsolete && !this.context.state.store.isVolatile, problem);
@@ -145,7 +145,7 @@ export class Attester {
   /** Updates the outbox. `result` is undefined for an attestation that nothing can cover any more. */
   async #recordDelivery(
     sealed: SealedAttestation,
-    acknowledgments: Acknowledgment[],
+    { acknowledgments, hasDeliveredReceipts }: Delivery,
     result: AttestationResult | undefined,
   ): Promise<void> {
     const { state, options } = this.context;
@@ -156,7 +156,15 @@ export class Attester {
       if (attestation.log === current.session.log) checkStatuses(current.session, sealed, acknowledgments);
       const stored = current.attestations.find((other) => other.attestation.signature === attestation.signature);
       if (!stored) return false;
-      if (isOnlyPosted) return !stored.isPosted && (stored.isPosted = true);
+      // Receipts that may still convict keep a covered attestation, in at most half of the outbox so that it blocks no later one.
+      const needsReceiptRetry =
+        receiptKeys.length > 0 &&
+        !hasDeliveredReceipts &&
+        attestation.log === current.session.log &&
+        !current.session.violation &&
+        2 * current.attestations.length <= MAX_SEALED_ATTESTATIONS;
+      if (needsReceiptRetry) this.#scheduleRetry();
+      if (isOnlyPosted || needsReceiptRetry) return !stored.isPosted && (stored.isPosted = true);
       current.attestations = current.attestations.filter((other) => other !== stored);
       const areReceiptsShared = current.attestations.some(
         ({ receipts: other }) => other.firstNumber === receipts.firstNumber && other.endNumber === receipts.endNumber,

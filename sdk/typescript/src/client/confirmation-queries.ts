@@ -23,6 +23,8 @@ export interface VerifiedAnswer {
   status: ViewAnswer["status"];
   cosigningMembers: number[];
   hasEvidence: boolean;
+  /** The member has not accepted all the receipts that it needs. */
+  isUploadFailed?: boolean;
 }
 
 /** What the answers to a view query show together. */
@@ -33,6 +35,8 @@ export interface AnswerSummary {
   isConflicting: boolean;
   /** f + 1 members, and so an honest one, have the view. */
   isAdopted: boolean;
+  /** f + 1 members have the receipts or do not need them. */
+  hasReceipts: boolean;
   /** 2f + 1 members have answered. */
   hasQuorum: boolean;
   /** No further answer is needed. */
@@ -51,7 +55,8 @@ export function countAnswers({ group, quorum }: Pick<Cosigners, "group" | "quoru
   const hasQuorum = answers.length >= quorum;
   // With fewer than f + 1 answers, a faulty aggregator could keep both the evidence and the view to itself.
   const isComplete = isConfirmed || isConflicting || (hasEvidence && isAdopted) || (hasQuorum && possibleCount < quorum);
-  return { isConfirmed, hasEvidence, isConflicting, isAdopted, hasQuorum, isComplete };
+  const hasReceipts = answers.filter((answer) => !answer.isUploadFailed).length > faultCount;
+  return { isConfirmed, hasEvidence, isConflicting, isAdopted, hasReceipts, hasQuorum, isComplete };
 }
 
 /** Reports whether the provider returns a valid confirmation of `head`. */
@@ -98,8 +103,11 @@ export function queryAggregators(
   const latestAnswers = new Map<Endpoint, Promise<VerifiedAnswer>>();
   const offerReceipts = async (answer: VerifiedAnswer, aggregator: Endpoint) => {
     if (answer.status === "matched") return answer;
-    const later = await network.uploadReceipts(aggregator, "/v1/view", splitIntoChunks(receipts, MAX_UPLOADED_RECEIPTS).map(buildRequest));
-    return later ? verifyAnswer(cosigners, view, aggregator, later).catch(() => answer) : answer;
+    const requests = splitIntoChunks(receipts, MAX_UPLOADED_RECEIPTS).map(buildRequest);
+    const responses = await network.uploadReceipts(aggregator, "/v1/view", requests);
+    const later = responses.at(-1);
+    const latest = later ? await verifyAnswer(cosigners, view, aggregator, later).catch(() => answer) : answer;
+    return { ...latest, isUploadFailed: responses.length < requests.length };
   };
   const parse = async (response: Uint8Array, aggregator: Endpoint) => {
     const latestAnswer = offerReceipts(await verifyAnswer(cosigners, view, aggregator, response), aggregator);

@@ -23,6 +23,7 @@ const VIEW_QUERY_INTERVAL_MS = 100;
 const REPEAT_DELAYS_MS = [500, 1000, 2000, 4000];
 /** The number of receipts at which the client asks the provider without a delay. */
 const URGENT_RECEIPT_COUNT = 256;
+const MAX_KEPT_RECEIPTS = 1 << 14;
 /** 3.75 s of a 30 s epoch: how long the result of a status query is reused. */
 const STATUS_REUSE_FRACTION = 1 / 8;
 
@@ -69,6 +70,11 @@ export class Confirmer {
   /** Returns this client's views of the current log that have no confirmation. */
   listViews(): PendingView[] {
     return this.#views.filter(({ log, step }) => log === this.context.network.log.id && step !== "confirmed");
+  }
+
+  /** Whether the client can keep the receipts of another unconfirmed response. */
+  get hasReceiptCapacity(): boolean {
+    return this.listViews().reduce((count, { receipts }) => count + receipts.length, 0) < MAX_KEPT_RECEIPTS;
   }
 
   /** Reports whether `head` is among the latest that this client has seen confirmed. */
@@ -153,13 +159,7 @@ export class Confirmer {
     const { network, options } = this.context;
     if (view.log !== network.log.id) return this.#endView(view, "ended");
     const cosigners = network.getCosigners();
-    const summary = await queryAggregators(
-      network,
-      cosigners,
-      view.checkpoint,
-      view.receipts.map(({ observation }) => observation),
-      view.isRequired,
-    );
+    const summary = await this.#offerView(view, view.isRequired);
     if (summary.isAdopted || summary.isConfirmed) await network.waitForRecentStatus(network.scope);
     if (!network.findTrustedConfiguration(cosigners.sequence)) {
       if (!summary.hasEvidence) return this.#askAggregators(view);
@@ -170,7 +170,7 @@ export class Confirmer {
     if (summary.isConfirmed) this.confirmViews(view.checkpoint);
     if (view.step === "confirmed") return;
     this.lacksQuorum = !summary.hasQuorum;
-    if (!summary.isAdopted) runDetached(this.#repeatQuery(view));
+    if (!summary.hasReceipts) runDetached(this.#repeatQuery(view));
     if (hasViolation) return this.#endView(view, "ended");
 
     const statusError = await this.#reuseStatus()
@@ -188,16 +188,24 @@ export class Confirmer {
     this.#endView(view, "ended", error);
   }
 
+  /** Gives `view` and its receipts to the aggregators in force. */
+  async #offerView(view: PendingView, isRequired?: boolean): Promise<AnswerSummary> {
+    const { network } = this.context;
+    const observations = view.receipts.map(({ observation }) => observation);
+    const summary = await queryAggregators(network, network.getCosigners(), view.checkpoint, observations, isRequired);
+    if (summary.hasReceipts || summary.isConfirmed) for (const receipt of view.receipts) receipt.isDelivered = true;
+    return summary;
+  }
+
   /** Keeps a short overload or loss of signal from delaying a conviction until the attestation. No call waits for it. */
   async #repeatQuery(view: PendingView): Promise<void> {
     const { network } = this.context;
-    const receipts = view.receipts.map(({ observation }) => observation);
     for (const delayMs of REPEAT_DELAYS_MS) {
       await network.scope.sleep(delayMs);
       if (view.step === "confirmed" || view.isReplaced || view.log !== network.log.id) return;
-      const summary = await queryAggregators(network, network.getCosigners(), view.checkpoint, receipts);
+      const summary = await this.#offerView(view);
       if (summary.hasEvidence) this.#recordViolation(view, summary);
-      if (summary.isAdopted || summary.isConfirmed) return;
+      if (summary.hasReceipts || summary.isConfirmed) return this.#removeUnusedReceipts();
     }
   }
 
@@ -218,16 +226,14 @@ export class Confirmer {
     this.changes.notifyAll();
   }
 
-  /** Deletes the receipts of confirmed views, and the oldest of those that the aggregators have been offered. */
+  /** Deletes the receipts of confirmed views, and the oldest of those that are delivered. */
   #removeUnusedReceipts(): void {
     const ended = this.#views.filter(({ step }) => step === "ended");
     const removed = this.#views.filter(({ step }) => step === "confirmed").flatMap(({ receipts }) => receipts);
-    let surplusCount = ended.reduce((count, { receipts }) => count + receipts.length, -MAX_UPLOADED_RECEIPTS);
-    for (const { receipts } of ended) {
-      const evicted = receipts.splice(0, surplusCount);
-      surplusCount -= evicted.length;
-      removed.push(...evicted);
-    }
+    const delivered = ended.flatMap(({ receipts }) => receipts.filter(({ isDelivered }) => isDelivered));
+    const evicted = new Set(delivered.slice(0, -MAX_UPLOADED_RECEIPTS));
+    for (const view of ended) view.receipts = view.receipts.filter((receipt) => !evicted.has(receipt));
+    removed.push(...evicted);
     this.#views = this.#views.filter(({ step, receipts }) => step !== "confirmed" && (step !== "ended" || receipts.length > 0));
     // After a failure, the receipts are deleted with their attestation.
     if (removed.length > 0)

@@ -47,6 +47,8 @@ export class Delivery {
   quorumError: unknown;
   /** The contract has dropped the attestation's log, so nothing can cover it. */
   isObsolete = false;
+  /** f + 1 aggregators have the receipts or do not need them. */
+  hasDeliveredReceipts = false;
   readonly #attestation: Attestation;
   readonly #uploads: Promise<unknown>[] = [];
 
@@ -97,6 +99,7 @@ export class Delivery {
     const selected = selectEarliest([...valid.values()], getQuorum(group));
     const isCovered =
       hasQuorumWithoutOutlier(selected, getQuorum(group)) && getElement(selected, -1).epoch < (successor?.firstEpoch ?? Infinity);
+    this.hasDeliveredReceipts = isCovered;
     return isCovered ? selected : undefined;
   }
 
@@ -127,13 +130,24 @@ export class Delivery {
     const { network } = this.context;
     const { nodes } = network;
     const quorum = getQuorum(group);
+    const receiptHolders = new Set<Endpoint>();
+    const parse = async (response: Uint8Array, aggregator: Endpoint) => {
+      const acknowledgment = await this.#parseAcknowledgment(response, aggregator, knownSequence);
+      const deliverReceipts = async () => {
+        // requestsReceipts is ignored: it is unsigned, and a provider can clear it by attesting the view first.
+        if (areAllMatched(acknowledgment) || (await this.#uploadReceipts(aggregator)))
+          this.hasDeliveredReceipts ||= receiptHolders.add(aggregator).size > group.length - quorum;
+      };
+      this.#uploads.push(isFulfilled(deliverReceipts())); // the acknowledgment stands without the receipts
+      return acknowledgment;
+    };
     const call = {
       endpoints: nodes.orderEndpoints(group),
       neededCount: quorum,
       maxHedgeDelayMs: QUORUM_TIMEOUT_MS / 3,
       route: "/v1/attest",
       request: encode(Attestation, this.#attestation),
-      parse: (response: Uint8Array, aggregator: Endpoint) => this.#parseAcknowledgment(response, aggregator, knownSequence),
+      parse,
       // An outlier that nobody replaces still makes a quorum, unless it is distant.
       isComplete: (acknowledgments: Acknowledgment[]) => hasQuorumWithoutOutlier(acknowledgments, quorum),
     };
@@ -161,23 +175,20 @@ export class Delivery {
       const message = `the aggregator acknowledges under configuration ${acknowledgment.configurationSequence}; the latest known is ${knownSequence}`;
       throw new TallyrodError("unavailable", message);
     }
-    // requestsReceipts is ignored: it is unsigned, and a provider can clear it by attesting the view first.
-    if (!areAllMatched(acknowledgment) && (this.context.options.uploadReceipts ?? true)) {
-      // The acknowledgment stands without the receipts.
-      this.#uploads.push(isFulfilled(this.#uploadReceipts(aggregator)));
-    }
     return acknowledgment;
   }
 
-  async #uploadReceipts(aggregator: Endpoint): Promise<void> {
-    const { state, network } = this.context;
+  /** Reports whether no receipt is left to give to `aggregator`. */
+  async #uploadReceipts(aggregator: Endpoint): Promise<boolean> {
+    const { state, network, options } = this.context;
+    if (options.uploadReceipts === false) return true;
     const stored = await Promise.all((await listReceiptKeys(state.store, this.sealed.receipts)).map((key) => state.store.get(key)));
     const receipts = stored.flatMap((receipt) => (receipt ? decode(StoredReceipt, receipt) : []));
     const attestationHash = hashAttestation(this.#attestation);
     const requests = splitIntoChunks(receipts, MAX_UPLOADED_RECEIPTS).map((observations) =>
       encode(ReceiptUpload, { attestationHash, observations }),
     );
-    await network.uploadReceipts(aggregator, "/v1/receipts", requests);
+    return (await network.uploadReceipts(aggregator, "/v1/receipts", requests)).length === requests.length;
   }
 
   /** Returns the covering epoch if the final ledger state shows one, and otherwise posts the attestation. */
@@ -215,6 +226,8 @@ export class Delivery {
     const epoch = audit && findCoveringEpoch(audit, this.#attestation);
     if (!audit || epoch !== undefined || views.some((view) => view.size > audit.progress.consistentSize)) return epoch;
     const isPrefix = await new ProgressFollower(network, log).findPrefixes(this.scope, audit.progress.saved, views);
-    return isPrefix.every(Boolean) ? audit.progress.decidedEpochs - 1 : undefined;
+    const isConsistent = isPrefix.every(Boolean);
+    this.hasDeliveredReceipts ||= isConsistent;
+    return isConsistent ? audit.progress.decidedEpochs - 1 : undefined;
   }
 }

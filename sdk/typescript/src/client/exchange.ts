@@ -141,6 +141,9 @@ export class Exchanger {
     const exchange = prepare(views);
     const versions = new SeenVersions(this.context.state.store, log.id);
     await call.scope.wait(versions.loadRecords(exchange.queriedKeys ?? []));
+    // No stale read may reach the application without its evidence.
+    const { hasReceiptCapacity } = confirmer;
+    if (!hasReceiptCapacity && !session.violation) call = { ...call, policy: "require" };
     const isEstablished = enforcer.isEstablished(call);
     const requestsConfirmation = call.policy !== "background" || !isEstablished;
     const onEnd = enforcer.startRequest(exchange.kind === "read");
@@ -158,7 +161,7 @@ export class Exchanger {
       if (!session.violation) for (const { key, state } of observations) versions.checkRecord(key, state?.record);
     } catch (error) {
       network.nodes.rejectServer(server);
-      await call.scope.wait(this.#recordRejection(log, encoded, decoded, decoded ? exchange.observe(decoded) : []));
+      await call.scope.wait(this.#recordRejection(log, encoded, decoded, decoded && hasReceiptCapacity ? exchange.observe(decoded) : []));
       await isFulfilled(call.scope.wait(network.checkStatusAfterFailure()));
       if (network.configuration !== configuration) throw RECONFIGURED;
       throw new TallyrodError("rejected", `response was rejected: ${describeError(error)}`, { cause: error });
@@ -168,7 +171,7 @@ export class Exchanger {
     const { checkpoint, confirmation } = response;
     const hasConfirmation = await this.#isConfirmed(call, frontier, confirmation);
     const storeView = async () => {
-      const { result, receipts } = await this.#updateSession(log, hasConfirmation ? [] : observations, (current) => {
+      const { result, receipts } = await this.#updateSession(log, hasConfirmation || !hasReceiptCapacity ? [] : observations, (current) => {
         acceptCheckpoint(current, views, checkpoint, frontier);
         pruneConfirmedViews(current, (view) => confirmer.isConfirmed(view));
         exchange.onValid?.(response, current);

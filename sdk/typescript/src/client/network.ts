@@ -308,18 +308,18 @@ export class Network {
   }
 
   /**
-   * Sends `requests` until `aggregator` has taken or refused them, and returns the last response. It outlasts the call that started it.
+   * Sends `requests` until `aggregator` has taken or refused them, and returns the responses to those that it has taken. It outlasts the call that started it.
    * A request that fails is repeated after the others, because the aggregator takes receipts that convict even without a budget.
    */
-  async uploadReceipts(aggregator: Endpoint, route: string, requests: Uint8Array<ArrayBuffer>[]): Promise<Uint8Array | undefined> {
-    let lastResponse: Uint8Array | undefined;
+  async uploadReceipts(aggregator: Endpoint, route: string, requests: Uint8Array<ArrayBuffer>[]): Promise<Uint8Array[]> {
+    const responses: Uint8Array[] = [];
     const remaining = new Set(requests);
     const retriesEndAt = performance.now() + UPLOAD_TIMEOUT_MS;
     const sendRemaining = async (scope: Scope) => {
       for (let delayMs = MIN_UPLOAD_BACKOFF_MS; ; delayMs *= 2) {
         for (const request of remaining) {
           const outcome = await this.nodes.callNode(scope, aggregator, route, request).then(
-            (response) => (lastResponse = response),
+            (response) => responses.push(response),
             (error: unknown) => error,
           );
           if (!hasCode(outcome, "unavailable")) remaining.delete(request);
@@ -329,7 +329,7 @@ export class Network {
       }
     };
     await isFulfilled(this.scope.run(sendRemaining, { timeoutMs: requests.length * UPLOAD_TIMEOUT_MS }));
-    return lastResponse;
+    return responses;
   }
 
   /** Adopts each proven status at once, but fails unless enough validators answer, because faulty ones could all show an old one. */

@@ -5,7 +5,7 @@ import { bool, encode, hash, type Infer, list, string, struct, uint, versioned }
 import { LogConfiguration } from "../protocol/configuration.js";
 import { buildStatement, hashBytes, hashLeaf } from "../protocol/hash.js";
 import { Checkpoint } from "../protocol/log.js";
-import { appendNode, computeHead, Frontier, isSameHead, MAX_TREE_HEIGHT, type ProvenRanges } from "../protocol/merkle.js";
+import { appendNode, computeHead, Frontier, isSameHead, MAX_TREE_HEIGHT, narrowProof, type ProvenRanges } from "../protocol/merkle.js";
 import { Observation } from "../protocol/observation.js";
 import { MAX_VIEWS, type View } from "../protocol/receipt.js";
 import { SeedKey } from "../protocol/signature.js";
@@ -150,13 +150,16 @@ export async function listReceiptKeys(store: Store, { firstNumber, endNumber }: 
 export interface KeptReceipt {
   observation: Observation;
   storeKey: string;
+  /** f + 1 aggregators have it or do not need it. */
+  isDelivered?: boolean;
 }
 
 /** Stores `observation` until its view is confirmed or its attestation is covered. */
 export function keepReceipt({ receipts }: Session, changes: Changes, observation: Observation): KeptReceipt {
   const storeKey = `${RECEIPT_PREFIX}${receipts.endNumber++}`;
-  changes.set(storeKey, encode(StoredReceipt, observation));
-  return { observation, storeKey };
+  const narrowed = { ...observation, proof: narrowProof(observation.proof, observation.checkpoint, observation.index) };
+  changes.set(storeKey, encode(StoredReceipt, narrowed));
+  return { observation: narrowed, storeKey };
 }
 
 /**

@@ -1,5 +1,5 @@
 import type { Hex } from "./bytes.js";
-import { check, getElement, splitIntoChunks } from "./check.js";
+import { check, getElement, splitIntoChunks, tryCall } from "./check.js";
 import { hash, type Infer, list, refine, struct, uint } from "./codec.js";
 import { hashHex, Prefix } from "./hash.js";
 
@@ -39,23 +39,32 @@ export function isSameHead(first: TreeHead, second: TreeHead): boolean {
 }
 
 /** Appends a perfect subtree of `width` leaves. Sizes exceed 32 bits, so no bitwise operator applies. */
-export function appendNode(frontier: Frontier, nodeHash: Hex, width = 1): void {
-  for (let carry = frontier.size / width; carry % 2 === 1; carry = (carry - 1) / 2) {
+export function appendNode(frontier: Frontier, nodeHash: Hex, width = 1, nodes?: NodeHashes): void {
+  frontier.size += width;
+  for (; ; width *= 2) {
+    nodes?.set(frontier.size - width / 2, nodeHash);
+    if (frontier.size % (2 * width) !== 0) break;
     nodeHash = hashHex(Prefix.logNode, getElement(frontier.hashes.splice(-1), 0), nodeHash);
   }
   frontier.hashes.push(nodeHash);
-  frontier.size += width;
 }
 
-/** Appends the compact range up to `size` from `hashes`, and adds its single leaves to `leaves` by index. */
-export function appendRange(frontier: Frontier, size: number, hashes: Iterator<Hex, undefined>, leaves?: Map<number, Hex>): void {
+/** The hashes of perfect subtrees, by the midpoint of their range of leaves. */
+type NodeHashes = Map<number, Hex>;
+
+/** Returns the number of leaves of the first subtree in the compact range from `start` to `end`. */
+function getNodeWidth(start: number, end: number): number {
+  let width = 1;
+  while (start % (2 * width) === 0 && start + 2 * width <= end) width *= 2;
+  return width;
+}
+
+/** Appends the compact range up to `size` from `hashes`, and adds every subtree that it completes to `nodes`. */
+export function appendRange(frontier: Frontier, size: number, hashes: Iterator<Hex, undefined>, nodes?: NodeHashes): void {
   while (frontier.size < size) {
-    let width = 1;
-    while (frontier.size % (2 * width) === 0 && frontier.size + 2 * width <= size) width *= 2;
     const nodeHash = hashes.next().value;
     check(nodeHash, "range proof has too few hashes");
-    if (width === 1) leaves?.set(frontier.size, nodeHash);
-    appendNode(frontier, nodeHash, width);
+    appendNode(frontier, nodeHash, getNodeWidth(frontier.size, size), nodes);
   }
 }
 
@@ -75,7 +84,7 @@ export class ProvenRanges {
   /** The compact range of the whole tree. */
   readonly frontier: Frontier = { size: 0, hashes: [] };
   readonly #prefixes = new Map<number, Hex[]>();
-  readonly #leaves = new Map<number, Hex>();
+  readonly #nodes: NodeHashes = new Map();
 
   constructor(
     proof: RangeProof,
@@ -86,7 +95,7 @@ export class ProvenRanges {
     const unusedHashes = proof.hashes.values();
     for (const cut of proof.cuts) {
       check(cut > frontier.size && cut <= head.size, "range proof cuts are not strictly ascending");
-      appendRange(frontier, cut, unusedHashes, this.#leaves);
+      appendRange(frontier, cut, unusedHashes, this.#nodes);
       this.#prefixes.set(cut, [...frontier.hashes]);
     }
     check(unusedHashes.next().done, "range proof has surplus hashes");
@@ -100,23 +109,37 @@ export class ProvenRanges {
     return hashes && computeHead({ size, hashes }).root;
   }
 
-  /** Returns the shortest proof of the last leaf, or undefined if this proof does not show that. */
-  proveLastLeaf(): RangeProof | undefined {
-    const { size } = this.head;
-    const leafHash = this.#leaves.get(size - 1);
-    const prefix = this.#prefixes.get(size - 1) ?? this.frontier.hashes.slice(0, -1);
-    return leafHash ? { cuts: normalizeCuts(size, [size - 1]), hashes: [...prefix, leafHash] } : undefined;
+  /** Returns the shortest proof of the leaf at `index`, or throws if this proof does not show that. */
+  proveLeaf(index: number): RangeProof {
+    const cuts = normalizeCuts(this.head.size, [index, index + 1]);
+    const hashes: Hex[] = [];
+    let start = 0;
+    for (const cut of cuts) {
+      while (start < cut) {
+        const width = getNodeWidth(start, cut);
+        const nodeHash = this.#nodes.get(start + width / 2);
+        check(nodeHash, "range proof has too few hashes");
+        hashes.push(nodeHash);
+        start += width;
+      }
+    }
+    return { cuts, hashes };
   }
 
   /** Reports whether the proof shows `leafHash` at `index`. */
   hasLeaf(index: number, leafHash: Hex): boolean {
-    return this.#leaves.get(index) === leafHash;
+    return this.#nodes.get(index + 0.5) === leafHash;
   }
 
   /** Throws unless the proof shows `leafHash` at `index`. */
   checkLeaf(index: number, leafHash: Hex): void {
     check(this.hasLeaf(index, leafHash), `range proof does not include the given leaf at index ${index}`);
   }
+}
+
+/** Returns `proof`, or only its part for the leaf at `index` if further cuts could make a receipt too large to upload. */
+export function narrowProof(proof: RangeProof, head: TreeHead, index: number): RangeProof {
+  return (proof.hashes.length > 2 * MAX_TREE_HEIGHT && tryCall(() => new ProvenRanges(proof, head).proveLeaf(index))) || proof;
 }
 
 /** Returns the root that `path` reaches from `leafHash`. */

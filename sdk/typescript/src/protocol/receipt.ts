@@ -1,9 +1,9 @@
 import { type Hex, ZERO_HASH } from "./bytes.js";
-import { check, getElement, splitIntoChunks, tryCall } from "./check.js";
+import { check, getElement, splitIntoChunks } from "./check.js";
 import { bool, boundedUint, encode, hash, type Infer, list, optional, string, struct, uint, union } from "./codec.js";
 import { buildStatement, hashBytes, hashHex, hashKey, hashValue, Prefix } from "./hash.js";
 import { Checkpoint, Endorsement, type Log } from "./log.js";
-import { BatchPath, buildBatchPath, type Frontier, MAX_TREE_HEIGHT, ProvenRanges, RangeProof } from "./merkle.js";
+import { BatchPath, buildBatchPath, type Frontier, narrowProof, ProvenRanges, RangeProof } from "./merkle.js";
 import { MAX_READ_KEYS, type Observation, type ReadWitness, verifyReadWitness } from "./observation.js";
 import { restoreSharedNodes, StateProof, verifyStateProof } from "./trie.js";
 import { describeVersion, Entry, hashEntry, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, Value, Write } from "./write.js";
@@ -140,9 +140,7 @@ async function verifyReadResult(
 /** Returns what `response`, whose proof is complete, shows about each queried key. */
 export function observeRead(request: ReadRequest, response: ReadResponse): Observation[] {
   const { checkpoint, tick: entry, results } = response;
-  // Every observation repeats the proof, so further cuts could make the receipts too large to upload.
-  const isLong = response.proof.hashes.length > 2 * MAX_TREE_HEIGHT;
-  const proof = (isLong && tryCall(() => new ProvenRanges(response.proof, checkpoint).proveLastLeaf())) || response.proof;
+  const proof = narrowProof(response.proof, checkpoint, checkpoint.size - 1);
   const witnesses = buildWitnesses(request, response);
   return request.queries.slice(0, results.length).map(({ key }, index) => ({
     checkpoint,

@@ -1,0 +1,50 @@
+package client_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// countReceiptHolders returns the number of aggregators that have got a receipt of key.
+func (f *fixture) countReceiptHolders(key string) (holderCount int) {
+	f.change(func() {
+		for _, aggregator := range f.aggregators {
+			if slices.ContainsFunc(aggregator.uploads, func(observation protocol.Observation) bool { return observation.Key == key }) {
+				holderCount++
+			}
+		}
+	})
+	return holderCount
+}
+
+func TestReceiptsOutlastAViewQueryThatReachesNobody(t *testing.T) {
+	f := newFixture(t)
+	fork, c := f.startLargerFork(), f.newClient(client.Options{Confirmation: client.ConfirmationWait})
+	queries := []client.Query{{Key: "alice/key"}}
+	for index := range protocol.MaxUploadedReceipts {
+		queries = append(queries, client.Query{Key: fmt.Sprint("key", index)})
+	}
+	f.intercept(onRoute(protocol.RouteView, failWith(protocol.CodeForbidden)), f.aggregators...)
+	must(c.GetMany(client.WithServer(f.ctx, fork.endpoint), queries))
+	expectError(t, c.Close(f.ctx), nil)
+	expectEqual(t, "f+1 aggregators have the first receipt", f.countReceiptHolders("alice/key") >= 2, true)
+}
+
+func TestRefusedReceiptsAreOfferedInTheNextSession(t *testing.T) {
+	f := newFixture(t)
+	options := client.Options{Store: client.NewMemoryStore(), Confirmation: client.ConfirmationWait}
+	fork, c := f.startLargerFork(), f.newClient(options)
+	f.change(func() { f.answersViews = false })
+	f.intercept(onRoute(protocol.RouteReceipts, failWith(protocol.CodeOverloaded)), f.aggregators...)
+	must(c.Get(client.WithServer(f.ctx, fork.endpoint), "alice/key"))
+	expectError(t, c.Close(f.ctx), nil)
+	f.restartProcess()
+	f.intercept(nil, f.aggregators...)
+	expectError(t, f.newClient(options).Close(f.ctx), nil)
+	expectEqual(t, "f+1 aggregators have the receipt", f.countReceiptHolders("alice/key") >= 2, true)
+	expectEqual(t, "stored attestations", countKeys(options.Store, "attestation/"), 0)
+}

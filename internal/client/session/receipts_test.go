@@ -1,0 +1,111 @@
+package session_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/tallyrod/tallyrod/internal/client/clienterror"
+	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// provePadded returns a proof of the served log with a cut at every entry.
+func (h *harness) provePadded() protocol.RangeProof {
+	var positions []uint64
+	for position := range h.served.Size() {
+		positions = append(positions, position)
+	}
+	return h.served.Prove(h.served.Size(), positions...)
+}
+
+func (h *harness) appendTicks(tickCount int) {
+	for range tickCount {
+		h.served.AppendTick(protocol.Hash{})
+	}
+}
+
+// deleteUnconfirmed deletes keys in one request, whose response has a padded proof.
+func (h *harness) deleteUnconfirmed(keys ...string) {
+	call, err := h.StartCall(h.now, session.PolicyWait, true)
+	expectError(h.t, err, nil)
+	request, response := protocol.WriteRequest{Views: call.Views.List()}, protocol.WriteResponse{}
+	for _, key := range keys {
+		holder := &protocol.IndexedEntry{Index: h.served.Size()}
+		holder.Entry = h.served.AppendWrite(h.served.NewWrite("owner", key, nil))
+		request.Writes = append(request.Writes, protocol.WriteWithValue{Write: *holder.Entry.Write})
+		response.Results = append(response.Results, protocol.WriteResult{Holder: holder})
+	}
+	response.Checkpoint = h.served.AppendTick(protocol.Hash{})
+	response.Proof = h.provePadded()
+	call.VerifyWrite(&request, &response, nil)
+	expectError(h.t, h.ReceiveResponse(h.now, call), nil)
+}
+
+// takeOfferedReceipts returns the first upload of the oldest view query.
+func (h *harness) takeOfferedReceipts() []protocol.Observation {
+	query := takeFirst(h.t, &h.collectRequests().ViewQueries)
+	return query.ListReceiptRequests(h.verifyAnswer(query, 0, protocol.ViewUnknown, nil))[0].Observations
+}
+
+func (h *harness) expectNarrowReceipts(expectedKeys ...string) {
+	h.t.Helper()
+	var keys []string
+	for _, observation := range h.takeOfferedReceipts() {
+		_, err := h.log.VerifyObservation(&observation)
+		expectError(h.t, err, nil)
+		expectEqual(h.t, fmt.Sprint("the bound on ", len(observation.Proof.Cuts), " cuts"), len(observation.Proof.Cuts) <= 3, true)
+		keys = append(keys, observation.Key)
+	}
+	expectEqual(h.t, "keys", fmt.Sprint(keys), fmt.Sprint(expectedKeys))
+}
+
+func TestEachWriteOfABatchKeepsANarrowReceipt(t *testing.T) {
+	h := newHarness(t, manualConfig)
+	h.appendTicks(200)
+	h.deleteUnconfirmed("first", "second")
+	h.expectNarrowReceipts("first", "second")
+}
+
+func TestRejectedResponseKeepsNarrowReceipts(t *testing.T) {
+	h := newHarness(t, manualConfig)
+	h.appendTicks(200)
+	call, err := h.StartCall(h.now, session.PolicyWait, false)
+	expectError(t, err, nil)
+	request := call.NewReadRequest(protocol.Hash{}, []protocol.KeyQuery{{Key: "key"}})
+	response := h.served.Read(&request)
+	response.Proof, response.Results[0].Value = h.provePadded(), []byte("unexpected")
+	call.VerifyRead(&request, response, nil)
+	expectError(t, h.ReceiveResponse(h.now, call), clienterror.ErrRejected)
+	h.expectNarrowReceipts("key")
+}
+
+func TestCallsNeedAConfirmationAtTheReceiptLimit(t *testing.T) {
+	h := newHarness(t, manualConfig)
+	h.config.Limits.MaxKeptReceipts = 1
+	for _, expected := range []string{"unconfirmed", "failed"} {
+		call := h.readKey(session.PolicyWait, expected)
+		expectEqual(t, "offered keys", fmt.Sprint(h.listOfferedKeys(h.answerViewQuery())), "[unconfirmed]")
+		if h.collectRequests().QueryStatus {
+			h.answerStatusQuery(session.LogFacts{}, nil)
+		}
+		expectEqual(t, "outcome", describeOutcome(call), expected)
+		h.advanceClock(session.DefaultLimits.ViewQueryInterval)
+	}
+	h.readConfirmed()
+	expectEqual(t, "outcome afterwards", describeOutcome(h.readKey(session.PolicyBackground, "key")), "unconfirmed")
+}
+
+// The provider gives an unconfirmed deletion a higher index, on one hidden branch, than a later read on another.
+func TestReadThatMissesAnUnconfirmedWriteLeavesEvidence(t *testing.T) {
+	publisher, reader := newHarness(t, manualConfig), newHarness(t, manualConfig)
+	publisher.appendTicks(10)
+	publisher.deleteUnconfirmed("key")
+	reader.readKey(session.PolicyWait, "key")
+	var err error
+	if !reader.takeOfferedReceipts()[0].Contradicts(&publisher.takeOfferedReceipts()[0]) {
+		err = errors.New("the receipts of the deletion and of the stale read do not contradict each other")
+	}
+	testutil.ExpectFailure(t, err)
+}
