@@ -33,7 +33,7 @@ func checkQueries(queries []protocol.KeyQuery) error {
 		if err := protocol.ValidateKey(query.Key); err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
-		if query.KnownVersion >= protocol.AnyVersion {
+		if query.KnownVersion > protocol.AnyVersion {
 			return fmt.Errorf("%w: known version %d of key %q is too large", ErrInvalid, query.KnownVersion, query.Key)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 // Query is one key of a read.
 type Query struct {
 	Key string
-	// KnownVersion, if it is the current version, makes the server omit the value.
+	// KnownVersion, if it is the current version, makes the server omit the value. So does [protocol.AnyVersion].
 	KnownVersion uint64
 }
 

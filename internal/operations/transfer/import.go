@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -50,6 +50,9 @@ type ImportOptions struct {
 	// dry run. They are optional, and are called from one goroutine at a time.
 	OnProgress func(stage Stage, keyCount int64)
 	OnChange   func(Change)
+
+	// repairsValues also writes the unchanged keys whose value the servers cannot read.
+	repairsValues bool
 }
 
 // Stage is a part of an import.
@@ -101,12 +104,12 @@ func Import(ctx context.Context, network *client.Network, source *Source, option
 	if _, err := network.GetProgress(ctx); err != nil { // It finds the latest log.
 		return ImportResult{}, err
 	}
-	if !source.IsExport {
+	if options.repairsValues = source.IsExport; !source.IsExport {
 		options.Newer = OverwriteNewer
 	}
 	if options.Newer == RefuseNewer && !options.DryRun {
 		comparison := options
-		comparison.DryRun, comparison.OnChange = true, nil
+		comparison.DryRun, comparison.OnChange, comparison.repairsValues = true, nil, false
 		if _, err := runPass(ctx, network, source, comparison); err != nil {
 			return ImportResult{}, err
 		}
@@ -251,7 +254,11 @@ type batchPlan struct {
 }
 
 func (i *importer) importBatch(ctx context.Context, c *client.Client, batch []item, lastWrite *client.WriteStatus, lastRead *protocol.TreeHead) error {
-	items, err := readVersions(ctx, c, batch, protocol.MaxReadKeys)
+	items, err := readVersions(ctx, c, batch)
+	if err != nil {
+		return err
+	}
+	isUnreadable, err := i.findUnreadableValues(ctx, c, batch, items)
 	if err != nil {
 		return err
 	}
@@ -263,6 +270,9 @@ func (i *importer) importBatch(ctx context.Context, c *client.Client, batch []it
 		}
 		current := &items[index]
 		change, differs := planChange(&next, valueHash, current, i.options.Newer)
+		if !differs && isUnreadable[index] {
+			change.Action, differs = ActionUpdate, true
+		}
 		if !differs {
 			if *lastRead = current.Head; current.Found {
 				plan.unchangedCount++
@@ -277,6 +287,26 @@ func (i *importer) importBatch(ctx context.Context, c *client.Client, batch []it
 		}
 	}
 	return i.countBatch(len(batch), &plan)
+}
+
+// findUnreadableValues reads the current values that a restore could repair. A server keeps a
+// large value apart from its record, so an equal hash does not show that it still has the value.
+func (i *importer) findUnreadableValues(ctx context.Context, c *client.Client, batch []item, items []client.Item) ([]bool, error) {
+	isUnreadable := make([]bool, len(batch))
+	var reads errgroup.Group
+	for index, next := range batch {
+		if !i.options.repairsValues || next.valueBytes <= directory.MaxInlineValueBytes || !items[index].Found {
+			continue
+		}
+		reads.Go(func() error {
+			_, err := c.Get(ctx, next.key)
+			if isUnreadable[index] = errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrUnconfirmed); isUnreadable[index] {
+				return nil
+			}
+			return err
+		})
+	}
+	return isUnreadable, reads.Wait()
 }
 
 // writeMutations returns once each of mutations has a receipt. It advances lastWrite.
@@ -300,27 +330,13 @@ func writeMutations(ctx context.Context, c *client.Client, mutations []client.Mu
 	return nil
 }
 
-// readVersions reads the keys of batch, chunkSize at a time. It names the exported version,
-// or else version 1, as known, so most unchanged values are not transferred.
-func readVersions(ctx context.Context, c *client.Client, batch []item, chunkSize int) (items []client.Item, err error) {
-	for chunk := range slices.Chunk(batch, chunkSize) {
-		queries := make([]client.Query, len(chunk))
-		for index, next := range chunk {
-			queries[index] = client.Query{Key: next.key, KnownVersion: max(1, next.version)}
-		}
-		read, err := c.GetMany(ctx, queries)
-		if protocol.HasCode(err, protocol.CodeTooLarge) && len(chunk) > 1 {
-			read, err = readVersions(ctx, c, chunk, len(chunk)/2)
-		}
-		if err != nil {
-			return nil, err
-		}
-		for _, current := range read {
-			current.Value = nil
-			items = append(items, current)
-		}
+// readVersions reads the keys of batch without their values.
+func readVersions(ctx context.Context, c *client.Client, batch []item) ([]client.Item, error) {
+	queries := make([]client.Query, len(batch))
+	for index, next := range batch {
+		queries[index] = client.Query{Key: next.key, KnownVersion: protocol.AnyVersion}
 	}
-	return items, nil
+	return c.GetMany(ctx, queries)
 }
 
 // countBatch returns an error if a refused key ends the pass. A dry run goes on to find the others.

@@ -1,0 +1,31 @@
+package main
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
+)
+
+// 6f73e8b wrote the fixture: a devnet, a mirror, and the result of 'migrate --prepare-only'.
+func TestMigrationOfTheSecondReleaseResumes(t *testing.T) {
+	t.Parallel()
+	d, _ := extractReleasedDevnet(t, "testdata/second-release-migration.zip")
+	values := map[string]string{"greeting": "hello", "large": strings.Repeat("large", 20_000)}
+	d.expectMirrorExport("before", values)
+	cluster, err := devnet.Start(t.Context(), devnet.Options{Directory: d.path, Executable: "tallyrod"})
+	d.expectNoError(err)
+	t.Cleanup(cluster.Stop)
+	c, mirrorProcess := &ownerCluster{d, cluster}, d.startProcess("mirror --json --mirror-directory stopped-mirror")
+	c.startSuccessor("")
+	reader := c.openClient("client.yaml", client.Options{})
+	c.expectItem(reader, "demo/large", 1, values["large"])
+	c.expectItem(reader, "demo/deleted", 2, "")
+	c.saveWrites("client.yaml", client.Mutation{Key: "demo/new", Value: []byte("new")})
+	waitForMirror(mirrorProcess, 1, 5)
+	mirrorProcess.stopWith(syscall.SIGTERM)
+	values["new"] = "new"
+	d.expectMirrorExport("after", values)
+}

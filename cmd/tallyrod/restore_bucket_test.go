@@ -1,0 +1,33 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/minio/minio-go/v7"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/platform/objectstore/s3test"
+	"github.com/tallyrod/tallyrod/internal/server"
+	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func TestLongRestoreRewritesValueThatTheBucketLost(t *testing.T) {
+	testutil.RequireLongTests(t)
+	storage := s3test.Start(t)
+	c, kept, lost := startOwnerCluster(t, 0), strings.Repeat("1", 100_000), strings.Repeat("2", 100_000)
+	c.restartServers(func(config *server.Config) { config.ObjectStorage = &storage.Config })
+	reader := c.openClient("client.yaml", client.Options{})
+	c.readItem(reader, "demo/kept")
+	c.saveWrites("client.yaml", client.Mutation{Key: "demo/kept", Value: []byte(kept)}, client.Mutation{Key: "demo/lost", Value: []byte(lost)})
+	c.runCommand("export backup")
+	testutil.WaitUntil(t, commandTimeout, "every value is uploaded", func() bool { return c.countLocalValues() == 0 })
+	name := storage.ListObjects(protocol.HashBytes([]byte(lost)).String())[0]
+	c.expectNoError(storage.Client.RemoveObject(t.Context(), storage.Config.Bucket, name, minio.RemoveObjectOptions{}))
+	injectFault(t, c.cluster, devnet.Fault{Kind: devnet.FaultRestart}) // It empties the caches.
+	c.expectItem(reader, "demo/kept", 1, kept)
+	c.expectContains(c.runCommand("import backup --config owner.yaml"), "1 keys written, 2 unchanged")
+	c.expectItem(reader, "demo/lost", 2, lost)
+}
