@@ -101,9 +101,20 @@ func (c *Core) tickElection() {
 		return
 	}
 	e.raftSilentTicks++
+	if !c.isVoter() && !c.state.Leader.IsZero() && e.raftSilentTicks >= c.getReadReplicaTimeoutTicks() {
+		_ = c.raft.ForgetLeader() // A local message is never refused.
+	}
 	if e.silentTicks++; e.silentTicks >= c.getTimeoutTicks()+e.delayTicks && c.isVoter() {
 		c.startCampaign()
 	}
+}
+
+// getReadReplicaTimeoutTicks allows for heartbeats that wait behind large appends, because a read replica exchanges no probes.
+func (c *Core) getReadReplicaTimeoutTicks() int {
+	if c.isLogBusy() {
+		return maxProbedTimeouts * c.election.timeoutTicks
+	}
+	return c.election.timeoutTicks
 }
 
 func (c *Core) startCampaign() {

@@ -68,9 +68,14 @@ type testReplica struct {
 
 // startGroup returns a group of the named voters that has a leader.
 func startGroup(t *testing.T, names string, seed uint64) *testGroup {
+	return startGroupWithReadReplicas(t, names, "", seed)
+}
+
+func startGroupWithReadReplicas(t *testing.T, voterNames, readReplicaNames string, seed uint64) *testGroup {
+	membership := Membership{Voters: makeKeys(voterNames), ReadReplicas: makeKeys(readReplicaNames)}
 	g := &testGroup{T: t, random: rand.New(rand.NewPCG(seed, 0)), trace: sha256.New()}
-	for _, key := range makeKeys(names) {
-		config := Config{Key: key, Configured: Membership{Voters: makeKeys(names)}, ElectionTimeout: testElectionTimeout, Log: raft.NewMemoryStorage(), Seed: g.random.Uint64()}
+	for _, key := range makeKeys(voterNames + readReplicaNames) {
+		config := Config{Key: key, Configured: membership, ElectionTimeout: testElectionTimeout, Log: raft.NewMemoryStorage(), Seed: g.random.Uint64()}
 		r := &testReplica{Core: New(config), group: g, getSendDelay: func() time.Duration { return 0 }, deliveryTimes: map[testConnection]time.Duration{}}
 		r.applier, g.replicas = NewApplier(r, Applied{}), append(g.replicas, r)
 		r.SetAuditState(AuditState{IsLogNew: true})
@@ -193,4 +198,6 @@ func (r *testReplica) Commit(index uint64, proposal, _ []byte) error {
 
 func (r *testReplica) Sync() error { return nil }
 
-func (r *testReplica) Import(protocol.PublicKey) ([]byte, error) { return nil, nil }
+func (r *testReplica) Import(exporter protocol.PublicKey) ([]byte, error) {
+	return r.group.findReplica(exporter).applier.applied.encode(), nil
+}

@@ -19,6 +19,15 @@ func (i incarnations) merge(other incarnations) {
 	}
 }
 
+// raiseOwn makes the incarnation of the running replica ownID exceed a higher one in a candidate's encoded incarnations. A second
+// process with the same key, or one with a later clock, has left that, and the candidate would refuse every vote of this one.
+func (i incarnations) raiseOwn(ownID uint64, encoded []byte) {
+	var known incarnations
+	if cbor.Unmarshal(encoded, &known) == nil && known[ownID] > i[ownID] {
+		i[ownID] = known[ownID] + 1
+	}
+}
+
 func (i incarnations) encode() []byte { return encodeCBOR(i) }
 
 // sortedCBOR makes the bytes of a message independent of the order of map iteration.

@@ -81,8 +81,8 @@ type membershipStep struct {
 }
 
 // planStep returns the next step from current toward target. Voters change
-// only while every target voter is caught up. A replaced voter leaves before
-// its successor is promoted, so a dead one never enlarges the quorum.
+// only while every target voter is caught up. A lagging voter leaves before its successor is promoted,
+// so a dead one never enlarges the quorum. Any other leaves afterwards, so the change tolerates a failure throughout.
 func planStep(current, target *Membership, isCaughtUp func(protocol.PublicKey) bool) (membershipStep, bool) {
 	for _, key := range current.ReadReplicas {
 		if !target.contains(key) {
@@ -99,7 +99,8 @@ func planStep(current, target *Membership, isCaughtUp func(protocol.PublicKey) b
 	}
 	// A lagging voter leaves first. Otherwise a single one of the remaining voters might hold the committed entries.
 	for _, key := range slices.Concat(slices.DeleteFunc(slices.Clone(current.Voters), isCaughtUp), current.Voters) {
-		if !slices.Contains(target.Voters, key) && len(current.Voters) >= len(target.Voters) {
+		surplusCount := len(current.Voters) - len(target.Voters)
+		if !slices.Contains(target.Voters, key) && (surplusCount > 0 || (surplusCount == 0 && !isCaughtUp(key))) {
 			return membershipStep{raftpb.ConfChangeAddLearnerNode, key}, true
 		}
 	}
@@ -138,7 +139,11 @@ func (c *Core) reconcileMembership() {
 	}
 	caughtUp := map[uint64]bool{}
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		caughtUp[id] = progress.RecentActive && progress.State == tracker.StateReplicate && progress.Match+maxPromotionLag >= c.state.Last.Index
+		isActive, key := progress.RecentActive, c.findKey(id)
+		if voter := c.health.voters[key]; voter != nil && !slices.Contains(target.Voters, key) {
+			isActive = voter.silentTicks < c.election.timeoutTicks // The library clears RecentActive periodically.
+		}
+		caughtUp[id] = isActive && progress.State == tracker.StateReplicate && progress.Match+maxPromotionLag >= c.state.Last.Index
 	})
 	// Operators stop a replaced voter. It may be a last holder of the history until most of the new voters have copied that.
 	hasHistory := c.reports.hasHistoryMajority(c.now, target.Voters)

@@ -84,6 +84,7 @@ func (c *Core) step(message *raftpb.Message) {
 	c.fanout.recordSender(message.GetFrom())
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
+		c.incarnations.raiseOwn(c.id, message.GetContext())
 		candidate := Position{Term: message.GetLogTerm(), Index: message.GetIndex()}
 		isAccepted = !c.state.IsRecovering || !candidate.IsBefore(c.recovery.outcome.floor)
 	case raftpb.MsgTimeoutNow, raftpb.MsgPreVoteResp: // Either starts an election. The response may be for an earlier process.
@@ -205,6 +206,9 @@ func (c *Core) dispatchAppend(message *raftpb.Message, mustSync bool) {
 }
 
 func (c *Core) sendRaftMessage(message *raftpb.Message) {
+	if message.GetType() == raftpb.MsgPreVote {
+		message.Context = c.incarnations.encode()
+	}
 	if message.GetType() == raftpb.MsgVoteResp {
 		if message.Context = c.incarnations.encode(); !message.GetReject() {
 			c.resetElectionTimer()

@@ -104,11 +104,12 @@ func TestBallotRejectsVoteOfRestartedReplica(t *testing.T) {
 func TestMembershipPlan(t *testing.T) {
 	for _, test := range []struct{ current, target, lagging, expectedVoterSets string }{
 		{"abc", "abd", "c", "abc ab abd"},
-		{"abc", "ade", "c", "abc ab abd ad ade"},
+		{"abc", "ade", "c", "abc ab abd abde ade"},
 		{"abc", "abd", "d", "abc"},
 		{"abc", "abd", "b", "abc"},
 		{"abc", "abcde", "", "abc abcd abcde"},
-		{"abcde", "abf", "", "abcde abde abe ab abf"},
+		{"abcde", "abf", "", "abcde abde abe abef abf"},
+		{"abc", "abd", "", "abc abcd abd"},
 	} {
 		current, target := &Membership{Voters: makeKeys(test.current)}, &Membership{Voters: makeKeys(test.target), ReadReplicas: makeKeys("r")}
 		var voterSets []string

@@ -36,6 +36,7 @@ var directedSchedules = []directedSchedule{
 	{"snapshot of a corrupt leader", 5, 0, (*director).exportCorruptStore},
 	{"all disks from a backup", 3, 1, (*director).restoreAllDisks},
 	{"most disks from a backup", 3, 0, (*director).restoreMostDisks},
+	{"voter failure during a replacement", 3, 1, (*director).failVoterDuringReplacement},
 	{"most disks empty", 3, 0, (*director).emptyMostDisks},
 	{"all voters replaced by empty nodes", 3, 3, (*director).replaceAllVoters},
 }
@@ -188,9 +189,17 @@ func (d *director) recoverBesideLaggingVoter() {
 
 func (d *director) demoteBesideLaggingVoter() {
 	leaving, lagging := d.followers[0], d.followers[1]
-	d.allowOnly(func(m *peerMessage) bool { return m.to != lagging || !m.hasRaftType(raftpb.MsgApp) })
+	isLeavingSilent := false
+	d.allowOnly(func(m *peerMessage) bool {
+		return (m.to != lagging || !m.hasRaftType(raftpb.MsgApp)) && (m.from != leaving || !isLeavingSilent)
+	})
 	d.sendRequests(100)
+	// Only a voter that the leader does not hear leaves before its successor is promoted.
+	isLeavingSilent = true
+	d.sleep(400)
 	d.swapRoles(slices.Index(d.replicas, leaving))
+	d.sleep(1100)
+	isLeavingSilent = false
 	d.waitUntil(1500, func() bool { return len(d.leader.replication.GetStatus().Membership.Voters) == 2 })
 	d.replaceDisk(d.leader, serverDisk{}, 1)
 	d.split()

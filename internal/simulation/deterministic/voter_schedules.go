@@ -24,6 +24,20 @@ func (d *director) replaceAllVoters() {
 	}
 }
 
+// failVoterDuringReplacement stops one voter at about the time at which the leader begins to replace another.
+func (d *director) failVoterDuringReplacement() {
+	w, replaced, failed := d.world, d.followers[0], d.followers[1]
+	d.swapRoles(slices.Index(d.replicas, replaced))
+	d.waitUntil(1100, func() bool { return d.leader.replication.GetStatus().Configured.Version > 0 })
+	d.sleep(drawElement(w.random, 0, w.drawBetween(1, 100)))
+	w.crashProcessFor(failed.process, 8000)
+	d.sendRequests(3000)
+	signedSize := w.main.getSize()
+	if d.sendRequests(3000); w.main.getSize() == signedSize {
+		w.failf(Progress, "nothing is signed while only %s is down", failed.name)
+	}
+}
+
 // emptyMostDisks leaves only the disk of a voter that lacks entries which no aggregator has seen.
 func (d *director) emptyMostDisks() {
 	d.partitionAudit(4)
