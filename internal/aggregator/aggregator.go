@@ -27,17 +27,18 @@ const (
 )
 
 type aggregator struct {
-	config   Config
-	node     *node.Node
-	cache    *protocol.SignatureCache
-	ledger   *rpc.Client
-	ledgerID protocol.Hash
-	identity *protocol.Log
-	log      *replayedLog
-	writes   *writeIndex
-	database *database
-	intake   *intake
-	metrics  *metrics
+	configurations *logconfig.Cache
+	config         Config
+	node           *node.Node
+	cache          *protocol.SignatureCache
+	ledger         *rpc.Client
+	ledgerID       protocol.Hash
+	identity       *protocol.Log
+	log            *replayedLog
+	writes         *writeIndex
+	database       *database
+	intake         *intake
+	metrics        *metrics
 	// relay serves the clients whose provider does not, so that each needs a key exchange with only one aggregator.
 	relay     *relay.Relay
 	startTime time.Time
@@ -97,10 +98,11 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func (a *aggregator) open() error {
-	configuration, err := logconfig.WaitForGeneration(a.ctx, a.node, a.ledger, a.config.Generation)
-	if err != nil {
+	var err error
+	if a.configurations, err = logconfig.WaitForGeneration(a.ctx, a.node, a.ledger, a.config.Generation); err != nil {
 		return err
 	}
+	configuration := &a.configurations.ListConfigurations()[0]
 	a.identity = protocol.NewLog(configuration.Descriptor, a.cache)
 	path := a.getGenerationPath(a.identity.Generation)
 	if err := a.openLog(path); err != nil {

@@ -79,7 +79,7 @@ func (a *aggregator) applyUpdate(update *rpc.Update) (err error) {
 		view.peers = core.ListPeers()
 		a.ledgerView.Store(view)
 	})
-	return nil
+	return a.configurations.Update(view.final)
 }
 
 // VerdictStatus describes the latest final verdict.

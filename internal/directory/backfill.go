@@ -56,20 +56,28 @@ var errInGap = protocol.Errorf(protocol.CodeUnavailable, "this replica is still 
 // yet, by moving the snapshot's end of the log into the keyspace of previous.
 func (d *dataset) adoptLog(previous *dataset, changes *batch) error {
 	kept, next := previous.state.Load(), *d.state.Load()
-	keptSize, tailBegin, firstIndex := kept.Head.Size, next.MissingCount, next.FirstIndex
-	if keptSize == 0 || keptSize > next.Head.Size || kept.base.Size > 0 {
+	// Entries that the exporter has pruned are part of the gap, because another peer may retain them.
+	keptSize, tailBegin := kept.Head.Size, next.MissingCount
+	entriesBegin := max(tailBegin, min(next.FirstIndex, next.getFirstNeededIndex()))
+	if next.FirstIndex = 0; entriesBegin > 0 {
+		next.setGaps([]gap{{0, entriesBegin}})
+	}
+	if d.publish(new(next)); keptSize == 0 || keptSize > next.Head.Size || kept.base.Size > 0 {
 		return nil
 	}
+	if keptSize >= tailBegin {
+		if frontier, err := readFrontier(keptSize, d.hashes.readNode); err != nil || frontier.Head() != kept.Head {
+			return err // Without an error, the kept log is no prefix and is replaced.
+		}
+	}
 	gaps := slices.Clip(kept.gaps)
-	if keptSize < tailBegin {
-		if gaps = append(gaps, gap{keptSize, tailBegin}); len(gaps) > maxGaps {
+	if keptSize < entriesBegin {
+		if gaps = append(gaps, gap{keptSize, entriesBegin}); len(gaps) > maxGaps {
 			return fmt.Errorf("the log has %d gaps that no peer has filled", maxGaps)
 		}
-	} else if frontier, err := readFrontier(keptSize, d.hashes.readNode); err != nil || frontier.Head() != kept.Head {
-		return err // Without an error, the kept log is no prefix and is replaced.
 	}
 	var entries []storedEntry
-	begin := max(keptSize, tailBegin, min(firstIndex, next.getFirstNeededIndex()))
+	begin := max(keptSize, entriesBegin)
 	if err := d.scanEntries(begin, next.Head.Size, func(_ uint64, entry *storedEntry) error {
 		entries = append(entries, *entry)
 		return nil
@@ -89,9 +97,8 @@ func (d *dataset) adoptLog(previous *dataset, changes *batch) error {
 	changes.deleteRange(staged.getKindBounds(kindSegment))
 
 	next.logKeyspace, next.FirstIndex, d.logKeyspace, d.hashes.keyspace = target, kept.FirstIndex, target, target
-	next.raiseFirstIndex(changes, firstIndex)
 	next.setGaps(gaps)
-	d.state.Store(&next)
+	d.publish(&next)
 	return nil
 }
 
@@ -129,6 +136,14 @@ func (p *HistoryPage) Code(c *wire.Codec) {
 	wire.Slice(c, &p.blobs, backfillPageLeaves, func(c *wire.Codec, blob *protocol.Bytes) { wire.Bytes(c, blob, protocol.MaxValueBytes) })
 }
 
+// FindPrunedEnd returns the index after the last requested entry that the sender of the page has pruned, or 0.
+func (p *HistoryPage) FindPrunedEnd(request *HistoryRequest) uint64 {
+	if entriesBegin := request.missing.end - uint64(len(p.entries)); entriesBegin > max(p.begin, request.firstIndex) {
+		return entriesBegin
+	}
+	return 0
+}
+
 // AnswerHistory returns the next page of a peer's gap, or CodePruned if that is in a gap
 // of this store too. It verifies no tile, whose parent may be in such a gap.
 func (s *Store) AnswerHistory(request *HistoryRequest) (*HistoryPage, error) {
@@ -161,12 +176,17 @@ func (s *Store) AnswerHistory(request *HistoryRequest) (*HistoryPage, error) {
 // addHistoryEntries adds the entries in [begin, end), from the last one. It raises page.begin if they do not all fit.
 func (s *Store) addHistoryEntries(current *dataset, page *HistoryPage, begin, end uint64) error {
 	defer func() { slices.Reverse(page.entries) }()
-	for byteCount := 0; begin < end; {
+	for byteCount, chunkEntries := 0, uint64(TileWidth); begin < end; {
 		var chunk []storedEntry
-		if err := current.scanEntries(max(begin, end-min(end, TileWidth)), end, func(_ uint64, entry *storedEntry) error {
+		if err := current.scanEntries(max(begin, end-min(end, chunkEntries)), end, func(_ uint64, entry *storedEntry) error {
 			chunk = append(chunk, *entry)
 			return nil
-		}); err != nil {
+		}); protocol.HasCode(err, protocol.CodePruned) && chunkEntries > 1 {
+			chunkEntries = 1 // No peer had the entries of a former gap. This finds its end.
+			continue
+		} else if protocol.HasCode(err, protocol.CodePruned) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		for _, stored := range slices.Backward(chunk) {
@@ -218,7 +238,7 @@ func (s *Store) Backfill(fetch func(*HistoryRequest) (*HistoryPage, error)) erro
 			return nil
 		}
 		next, entriesBegin := *current.state.Load(), missing.end-uint64(len(page.entries))
-		if entriesBegin > page.begin {
+		if entriesBegin > page.begin && next.FirstIndex >= missing.begin { // Entries before the gap stay until Prune.
 			next.raiseFirstIndex(changes, entriesBegin)
 		}
 		if begin := max(entriesBegin, next.FirstIndex); begin < missing.end {

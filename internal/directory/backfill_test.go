@@ -138,7 +138,6 @@ func TestReplicasThatLagInTurnLoseNoHistory(t *testing.T) {
 func TestBackfillCopiesHashesOfPrunedEntries(t *testing.T) {
 	f, target := newFixture(t, 42), openFollower(t, false)
 	f.growLog(100)
-	replayAll(t, f.store, target)
 	f.growLog(snapshotTailEntries)
 	prunedIndex := f.store.Size() - 7
 	f.growLog(2 * snapshotTailEntries)

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tallyrod/tallyrod/internal/directory/trie"
 	"github.com/tallyrod/tallyrod/internal/valueref"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -20,8 +22,11 @@ import (
 // pinEntries is the lifetime of a pin, which is 10 s at 100,000 writes a second.
 const pinEntries = 1 << 20
 
-// pinPrefix, a value hash and an expiry size form the database key of a pin. Pins outlast a dataset.
+// pinPrefix, a value hash, an optional write ID and an expiry size form the database key of a pin. Pins outlast a dataset.
 const pinPrefix = "\x00p"
+
+// pinWriteIDBytes is the size of a key hash and a version.
+const pinWriteIDBytes = len(protocol.Hash{}) + 8
 
 // Pin says that a store keeps the value with ValueHash until its log has ExpirySize entries.
 type Pin struct {
@@ -35,8 +40,11 @@ func (p *Pin) Code(c *wire.Codec) {
 	c.Uint(&p.ExpirySize)
 }
 
-func (p *Pin) makeKey() []byte {
-	return binary.BigEndian.AppendUint64(slices.Concat([]byte(pinPrefix), p.ValueHash[:]), p.ExpirySize)
+// IsUsableAt reports whether a reference that is submitted at logSize has at least half of a pin's lifetime to be ordered.
+func (p *Pin) IsUsableAt(logSize uint64) bool { return p.ExpirySize >= logSize+pinEntries/2 }
+
+func (p *Pin) makeKey(writeID []byte) []byte {
+	return binary.BigEndian.AppendUint64(slices.Concat([]byte(pinPrefix), p.ValueHash[:], writeID), p.ExpirySize)
 }
 
 // runningPins counts the running calls of PinValue by value hash.
@@ -53,9 +61,11 @@ func (p *runningPins) addCount(hash protocol.Hash, delta int) {
 	}
 }
 
-// PinValue durably stores value as a blob. It does not block the writer.
-func (s *Store) PinValue(value []byte) (Pin, error) {
-	pin := Pin{ValueHash: protocol.HashBytes(value)}
+// PinValue durably stores the value of write as a blob. It does not block the writer.
+// The pin also ends once the version of write is taken, after which Sequence refuses every reference of that write.
+func (s *Store) PinValue(write *protocol.WriteWithValue) (Pin, error) {
+	keyHash, value := protocol.HashKey(write.Write.Key), write.Value
+	pin, writeID := Pin{ValueHash: protocol.HashBytes(value)}, binary.BigEndian.AppendUint64(keyHash[:], write.Write.Version)
 	s.runningPins.addCount(pin.ValueHash, 1)
 	defer s.runningPins.addCount(pin.ValueHash, -1)
 	if err := s.blobs.Put(pin.ValueHash, value); err != nil {
@@ -63,25 +73,25 @@ func (s *Store) PinValue(value []byte) (Pin, error) {
 	}
 	pin.ExpirySize = s.Size() + pinEntries
 	changes := s.database.newBatch()
-	changes.setBytes(pin.makeKey(), nil)
+	changes.setBytes(pin.makeKey(writeID), nil)
 	return pin, s.database.commit(changes, true)
 }
 
 func (s *Store) hasPin(hash protocol.Hash) (found bool, err error) {
-	err = s.database.scan((&Pin{hash, 0}).makeKey(), (&Pin{hash, math.MaxUint64}).makeKey(), func(_, _ []byte) error {
+	err = s.database.scan((&Pin{hash, 0}).makeKey(nil), (&Pin{hash, math.MaxUint64}).makeKey(bytes.Repeat([]byte{0xff}, pinWriteIDBytes)), func(_, _ []byte) error {
 		found = true
 		return errStopScan
 	})
 	return found, err
 }
 
-// DeleteExpiredPins lets the next Prune delete the blobs whose writes were never applied.
+// DeleteExpiredPins lets the next Prune delete the blobs that only a pin has kept.
 func (s *Store) DeleteExpiredPins() error { return s.deletePins(s.Size()) }
 
 func (s *Store) deletePins(size uint64) error {
 	changes := s.database.newBatch()
 	err := s.database.scan([]byte(pinPrefix), []byte{pinPrefix[0], pinPrefix[1] + 1}, func(key, _ []byte) error {
-		if binary.BigEndian.Uint64(key[len(key)-8:]) <= size {
+		if binary.BigEndian.Uint64(key[len(key)-8:]) <= size || s.isVersionTaken(key[len(pinPrefix)+len(protocol.Hash{}):len(key)-8]) {
 			changes.delete(key)
 		}
 		return nil
@@ -89,7 +99,26 @@ func (s *Store) deletePins(size uint64) error {
 	if err != nil || changes.pebble.Empty() {
 		return err
 	}
-	return s.database.commit(changes, true) // The sync also makes size durable.
+	return s.database.commit(changes, true) // The sync also makes size and those versions durable.
+}
+
+func (s *Store) isVersionTaken(writeID []byte) (isTaken bool) {
+	return len(writeID) == pinWriteIDBytes && s.runReader(func(current *dataset) error {
+		leaf := current.trie.Find((*protocol.Hash)(writeID))
+		isTaken = leaf != nil && leaf.Version >= binary.BigEndian.Uint64(writeID[len(protocol.Hash{}):])
+		return nil
+	}) == nil && isTaken
+}
+
+// CheckNextWrite returns the refusal that the version or the quota would cause if write were the next one to be sequenced.
+func (s *Store) CheckNextWrite(write *protocol.WriteWithValue) error {
+	return s.runReader(func(current *dataset) error {
+		leaf := cmp.Or(current.trie.Find(new(protocol.HashKey(write.Write.Key))), new(trie.Leaf))
+		if write.Write.Version != leaf.Version+1 {
+			return protocol.Errorf(protocol.CodeConflict, "write of key %q has version %d; expected %d", write.Write.Key, write.Write.Version, leaf.Version+1)
+		}
+		return current.state.Load().checkQuota(&write.Write, storedValue{uint64(len(write.Value)), write.Value}, leaf)
+	})
 }
 
 // deleteBlobIfUnused must be called by the writer.

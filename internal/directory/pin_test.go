@@ -30,7 +30,7 @@ func TestReferenceHasTheEffectOfItsValue(t *testing.T) {
 	_, err := inline.store.Sequence(Batch{Writes: []protocol.WriteWithValue{write}}, Commit{})
 	testutil.RequireNoError(t, err)
 
-	pin, err := pinned.PinValue(write.Value)
+	pin, err := pinned.PinValue(&write)
 	testutil.RequireNoError(t, err)
 	options := pinned.options
 	options.FileSystem = options.FileSystem.(*crashdisk.Disk).CrashClone(vfs.CrashCloneCfg{})
@@ -57,7 +57,7 @@ func TestReferenceHasTheEffectOfItsValue(t *testing.T) {
 func TestReferenceIsRefusedOnceItsValueMayBeDeleted(t *testing.T) {
 	f := newFixture(t, 1)
 	write := f.makeWrite("acme/large", f.drawBytes(MaxInlineValueBytes+1))
-	pin, err := f.store.PinValue(write.Value)
+	pin, err := f.store.PinValue(&write)
 	testutil.RequireNoError(t, err)
 	for _, size := range []uint64{pin.ExpirySize - 1, pin.ExpirySize} {
 		testutil.RequireNoError(t, errors.Join(f.store.deletePins(size), f.store.Prune(0)))

@@ -224,19 +224,33 @@ func (r *frameReader) readFrame() (frameType byte, key, value []byte, err error)
 	return header[0], r.buffer[:keyBytes], r.buffer[keyBytes:], nil
 }
 
+func (r *frameReader) readState() (next state, err error) {
+	frameType, _, value, err := r.readFrame()
+	if err != nil {
+		return next, err
+	}
+	if err := wire.Decode(value, &next); err != nil || frameType != frameState {
+		return next, wrongData(errors.Join(errors.New("stream does not start with a snapshot's state"), err))
+	}
+	return next, nil
+}
+
+// PeekSnapshotHead returns the head against which Import would verify source, and the whole stream.
+func PeekSnapshotHead(source io.Reader) (protocol.TreeHead, io.Reader, error) {
+	var consumed bytes.Buffer
+	next, err := (&frameReader{input: io.TeeReader(source, &consumed), checksum: sha256.New()}).readState()
+	return next.Head, io.MultiReader(&consumed, source), err
+}
+
 // Import durably replaces the records and the metadata with those of an exported
 // snapshot of the same log, after verifying it as Open does, and against audit unless
 // that is nil. The store keeps the part of the log that it has. After an error or a crash
 // it keeps its previous content.
 func (s *Store) Import(source io.Reader, audit *Audit) error {
 	reader := frameReader{input: bufio.NewReaderSize(source, streamBufferBytes), checksum: sha256.New()}
-	frameType, _, value, err := reader.readFrame()
+	next, err := reader.readState()
 	if err != nil {
 		return err
-	}
-	var next state
-	if err := wire.Decode(value, &next); err != nil || frameType != frameState {
-		return wrongData(errors.Join(errors.New("stream does not start with a snapshot's state"), err))
 	}
 	if err := s.checkState(&next); err != nil {
 		return err
@@ -244,7 +258,8 @@ func (s *Store) Import(source io.Reader, audit *Audit) error {
 	if len(next.gaps) > 1 || (len(next.gaps) == 1 && (next.gaps[0].begin > 0 || next.gaps[0].end > next.getFirstNeededIndex())) {
 		return wrongData(fmt.Errorf("snapshot of size %d has gaps %v; expected at most one, from index 0", next.Head.Size, next.gaps))
 	}
-	if frameType, _, value, err = reader.readFrame(); err != nil {
+	frameType, _, value, err := reader.readFrame()
+	if err != nil {
 		return err
 	} else if frameType != frameLinkStart {
 		return wrongData(fmt.Errorf("second snapshot frame has type %d; expected %d", frameType, frameLinkStart))

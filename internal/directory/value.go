@@ -42,10 +42,15 @@ func loadValue(blobs BlobStore, write *protocol.Write, stored storedValue) ([]by
 	if stored.isBlob() {
 		var err error
 		if value, err = blobs.Get(write.ValueHash); err != nil {
-			return nil, fmt.Errorf("load the value of key %q version %d: %w", write.Key, write.Version, err)
+			if err = fmt.Errorf("load the value of key %q version %d: %w", write.Key, write.Version, err); errors.Is(err, fs.ErrNotExist) {
+				err = &DamagedBlobError{write.ValueHash, err}
+			}
+			return nil, err
 		}
 	}
-	if err := checkValue(write, value); err != nil {
+	if err := checkValue(write, value); err != nil && stored.isBlob() {
+		return nil, &DamagedBlobError{write.ValueHash, corruptf("%s", err.Error())}
+	} else if err != nil {
 		return nil, corruptf("%s", err.Error())
 	}
 	return value, nil

@@ -55,13 +55,14 @@ type Config struct {
 }
 
 type edge struct {
-	config     Config
-	node       *node.Node
-	ledger     *rpc.Client
-	relay      *relay.Relay
-	advertiser *edgelist.Advertiser
-	upstream   atomic.Pointer[upstream]
-	metrics    *metrics
+	configurations *logconfig.Cache
+	config         Config
+	node           *node.Node
+	ledger         *rpc.Client
+	relay          *relay.Relay
+	advertiser     *edgelist.Advertiser
+	upstream       atomic.Pointer[upstream]
+	metrics        *metrics
 	// serverSeed orders the servers during one tick.
 	serverSeed atomic.Uint32
 
@@ -104,21 +105,21 @@ func (e *edge) open(ctx context.Context) (err error) {
 	if e.ledger, err = rpc.NewClient(e.node.Genesis, rpc.Options{Dial: e.node.Dial}); err != nil {
 		return err
 	}
-	configuration, err := logconfig.WaitForGeneration(ctx, e.node, e.ledger, e.config.Generation)
-	if err != nil {
+	if e.configurations, err = logconfig.WaitForGeneration(ctx, e.node, e.ledger, e.config.Generation); err != nil {
 		return err
 	}
+	configurations := e.configurations.ListConfigurations()
 	public := e.node.PublicServer
 	public.EnableDirectWrites()
 	e.metrics, e.advertiser = newMetrics(e.node.Registry), edgelist.NewAdvertiser(public)
 	e.relay = relay.New(public, relay.Options{
-		Genesis: e.node.Genesis, Configuration: configuration, Dial: e.node.Dial, Prove: e.proveUnderHead, Registry: e.node.Registry,
+		Genesis: e.node.Genesis, Configuration: &configurations[0], Dial: e.node.Dial, Prove: e.proveUnderHead, Registry: e.node.Registry,
 	})
 	public.Handle(protocol.RouteRead, receipt.MaxReadRequestBytes, func(call *inbound.Call) { e.admitRead(call, false) })
 	public.Handle(protocol.RouteConfirmedRead, receipt.MaxReadRequestBytes, func(call *inbound.Call) { e.admitRead(call, true) })
 	public.Handle(protocol.RouteConfirmation, maxQueryBytes, inbound.BlockingWire(e.answerConfirmation))
 	e.registerForwardedRoutes()
-	return e.setServers(configuration.Servers)
+	return e.setServers(configurations[len(configurations)-1].Servers)
 }
 
 func (e *edge) serve(callerCtx context.Context) error {
@@ -179,7 +180,7 @@ func (e *edge) applyUpdate(update rpc.Update) error {
 	e.isRetired.Store(state.LatestLog().ID != log.ID)
 	e.relay.SetConfiguration(log.ConfigurationAt(e.node.Genesis.Ledger.OpenEpochAt(update.Tip.Header.Height)))
 	e.relay.SetFinalSequence(log.LatestConfiguration().Sequence)
-	return e.setServers(log.LatestConfiguration().Servers)
+	return errors.Join(e.setServers(log.LatestConfiguration().Servers), e.configurations.Update(log))
 }
 
 // followEdgeList copies the servers' list of edges. The edge is ready while that succeeds.

@@ -107,7 +107,7 @@ func (r *replica) readState(tick *sequencing.AppliedTick[requestGroup], readsTre
 	for _, pending := range tick.Submissions {
 		results := sequenced.Results[pending.FirstWrite:]
 		for _, write := range pending.Requests.writes {
-			results = write.takeResults(results)
+			results = write.takeResults(r.store, results)
 		}
 		if err := r.proveReads(pending, readsTree, sequenced); err != nil {
 			return err

@@ -2,8 +2,11 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
@@ -15,6 +18,8 @@ import (
 
 const (
 	routeHistory = "/v1/server/history"
+	// routeRetention returns Config.Retention in CBOR.
+	routeRetention = "/v1/server/retention"
 	// backfillTimeout allows for a value of the largest size at 1 MB/s.
 	backfillTimeout = 20 * time.Second
 	// backfillWarningDelay is how long every peer may fail before that is logged.
@@ -22,7 +27,13 @@ const (
 )
 
 func (r *replica) answerHistory(_ context.Context, request *directory.HistoryRequest) (wire.Message, error) {
-	return r.store.AnswerHistory(request)
+	page, err := r.store.AnswerHistory(request)
+	r.ReportReadError(err)
+	return page, err
+}
+
+func (r *replica) answerRetention(context.Context, []byte) ([]byte, error) {
+	return cbor.Marshal(r.config.Retention)
 }
 
 // HasHistory implements cluster.StateMachine. Nothing waits for a part of the log that no replica has.
@@ -44,7 +55,7 @@ func (r *replica) backfillLog(ctx context.Context) error {
 		var fetchEnd time.Time
 		err := r.store.Backfill(func(request *directory.HistoryRequest) (*directory.HistoryPage, error) {
 			defer func() { fetchEnd = time.Now() }()
-			return r.fetchHistory(ctx, keys[peerIndex%len(keys)], request)
+			return r.fetchBestHistory(ctx, keys, &peerIndex, request)
 		})
 		if lackingCount++; !protocol.HasCode(err, protocol.CodePruned) {
 			lackingCount = 0
@@ -64,6 +75,43 @@ func (r *replica) backfillLog(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// fetchBestHistory asks the peer at *peerIndex. If that has pruned entries of the page, it returns the page of the peer that retains the most, and selects that one.
+// It waits for a peer that does not answer, unless the entries have also expired on one with at least this replica's retention.
+func (r *replica) fetchBestHistory(ctx context.Context, keys []protocol.PublicKey, peerIndex *int, request *directory.HistoryRequest) (*directory.HistoryPage, error) {
+	var best *directory.HistoryPage
+	var unanswered error
+	firstIndex, hasExpired := *peerIndex, false
+	for index := firstIndex; index < firstIndex+len(keys); index++ {
+		key := keys[index%len(keys)]
+		page, err := r.fetchHistory(ctx, key, request)
+		switch {
+		case err != nil && best == nil:
+			return nil, err
+		case protocol.HasCode(err, protocol.CodePruned):
+		case err != nil:
+			unanswered = fmt.Errorf("replica %s may retain entries that another has pruned: %w", key, err)
+		case page.FindPrunedEnd(request) == 0:
+			*peerIndex = index
+			return page, nil
+		default:
+			if hasExpired = hasExpired || r.retainsAsLong(key); best == nil || page.FindPrunedEnd(request) < best.FindPrunedEnd(request) {
+				best, *peerIndex = page, index
+			}
+		}
+	}
+	if hasExpired {
+		return best, nil
+	}
+	return best, unanswered
+}
+
+// retainsAsLong reports whether peer is known to have at least this replica's retention.
+func (r *replica) retainsAsLong(peer protocol.PublicKey) bool {
+	var retention time.Duration
+	response, err := r.callPeer(peer, routeRetention, nil, sequencing.RequestTimeout)
+	return err == nil && cbor.Unmarshal(response, &retention) == nil && retention >= r.config.Retention
 }
 
 func (r *replica) fetchHistory(ctx context.Context, key protocol.PublicKey, request *directory.HistoryRequest) (*directory.HistoryPage, error) {

@@ -3,8 +3,12 @@ package server
 import (
 	"context"
 	"math/bits"
+	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -70,6 +74,18 @@ func (r *replica) runDownloads(ctx context.Context) error {
 	}
 }
 
+// reserveDownloadBytes returns the budget of which d holds its size. A download that waits for the bucket delays only others that do.
+func (r *replica) reserveDownloadBytes(ctx context.Context, d *download) (*semaphore.Weighted, error) {
+	needsBucket := func(lookup directory.Lookup) bool {
+		return lookup.BlobBytes > 0 && r.values.NeedsBucket(lookup.Proof.Record.ValueHash)
+	}
+	if err := r.blobBytes.Acquire(ctx, int64(d.valueBytes)); err != nil || r.values == nil || !slices.ContainsFunc(d.answer.lookups, needsBucket) {
+		return r.blobBytes, err
+	}
+	r.blobBytes.Release(int64(d.valueBytes))
+	return r.bucketBytes, r.bucketBytes.Acquire(ctx, int64(d.valueBytes))
+}
+
 func (r *replica) sendDownload(d *download) {
 	answer := d.answer
 	if err := d.call.AdmitResponse(d.valueBytes); err != nil {
@@ -78,14 +94,16 @@ func (r *replica) sendDownload(d *download) {
 	}
 	ctx, cancel := context.WithTimeout(d.call.Context(), sequencing.RequestTimeout)
 	defer cancel()
-	if r.blobBytes.Acquire(ctx, int64(d.valueBytes)) != nil {
+	budget, err := r.reserveDownloadBytes(ctx, d)
+	if err != nil {
 		r.refuseOverload(d.call)
 		return
 	}
-	defer r.blobBytes.Release(int64(d.valueBytes))
+	defer budget.Release(int64(d.valueBytes))
 	for index := range answer.lookups {
 		if err := r.store.LoadBlob(&answer.lookups[index]); err != nil {
 			r.node.Logger.Error("cannot load a value", "error", err)
+			r.ReportReadError(err)
 			d.call.Fail(protocol.Errorf(protocol.CodeUnavailable, "%v", err))
 			return
 		}

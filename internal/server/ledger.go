@@ -10,6 +10,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/platform/logconfig"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -51,14 +52,16 @@ type ledgerFollower struct {
 	served atomic.Pointer[protocol.Commitment]
 
 	// Only run uses the remaining fields.
-	committer   *sequencing.Committer
-	submissions sync.WaitGroup
+	configurations *logconfig.Cache
+	committer      *sequencing.Committer
+	submissions    sync.WaitGroup
 }
 
-func newLedgerFollower(r *replica, client *rpc.Client, configuration *protocol.LogConfiguration) *ledgerFollower {
+func newLedgerFollower(r *replica, client *rpc.Client, configurations *logconfig.Cache) *ledgerFollower {
 	ledgerID := r.node.Genesis.ID()
 	return &ledgerFollower{
-		replica: r, client: client, ledgerID: ledgerID, initial: configuration, committer: sequencing.NewCommitter(r.node.Genesis, r.log, r.signingKey),
+		replica: r, client: client, ledgerID: ledgerID, configurations: configurations, initial: &configurations.ListConfigurations()[0],
+		committer: sequencing.NewCommitter(r.node.Genesis, r.log, r.signingKey),
 	}
 }
 
@@ -92,9 +95,9 @@ func (l *ledgerFollower) handleUpdate(ctx context.Context, update rpc.Update) er
 	var postsCommitments bool
 	r.sequencer.update(func(core *sequencingCore, _ time.Duration) { postsCommitments = core.SetLedger(view.tip) })
 	if l.view.Store(view); !postsCommitments {
-		return nil
+		return l.configurations.Update(view.final)
 	}
-	return l.post(ctx, view)
+	return errors.Join(l.post(ctx, view), l.configurations.Update(view.final))
 }
 
 // setConfigurations takes the log's final configurations: the one in force, then the scheduled ones.

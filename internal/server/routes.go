@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"net/http"
 	"time"
 
@@ -48,6 +49,8 @@ func (r *replica) registerRoutes() {
 	r.registerValueRoutes(peers)
 	peers.Handle(cosigning.RouteQuorum, maxQueryBytes, r.confirmer.receiveAnnouncement)
 	peers.Handle(routeHistory, maxQueryBytes, inbound.BlockingWire(r.answerHistory))
+	peers.Handle(routeRetention, 0, inbound.Blocking(r.answerRetention))
+	peers.Handle(routePrefix, maxQueryBytes, inbound.BlockingWire(r.answerPrefix))
 	peers.Handle(routeFinalState, 0, inbound.BlockingWire(r.ledger.answerFinalState))
 }
 
@@ -58,8 +61,7 @@ func serveQuery[T any, Request wire.Pointer[T], Response wire.Message](r *replic
 			return nil, protocol.Errorf(protocol.CodeUnavailable, "this replica has no checkpoint yet")
 		}
 		response, err := answer(ctx, request)
-		if errors.Is(err, directory.ErrCorrupt) {
-			r.stop(err)
+		if r.ReportReadError(err); errors.Is(err, directory.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
 			err = protocol.Errorf(protocol.CodeUnavailable, "%v", err)
 		}
 		return response, err

@@ -80,11 +80,15 @@ type replica struct {
 	proofs tickProofs
 	// slowCalls answers the requests that need the disk after their batch is signed.
 	slowCalls errgroup.Group
-	blobBytes *semaphore.Weighted
-	pageSlots map[pageClass]*semaphore.Weighted
+	// A download holds its size of bucketBytes if it needs the bucket, and otherwise of blobBytes.
+	blobBytes, bucketBytes *semaphore.Weighted
+	pageSlots              map[pageClass]*semaphore.Weighted
 	// pinBytes bounds the values that this replica is sending to the others.
 	pinBytes                       *semaphore.Weighted
 	pinFailureTime, pinSuccessTime atomic.Pointer[time.Time]
+	// valueSourceIndex selects the peer that requestValue asks first.
+	valueSourceIndex atomic.Uint32
+	damage           valueDamage
 
 	// isHistoryLost is true while every peer answers that it lacks the missing part of the log too.
 	isHistoryLost atomic.Bool
@@ -97,7 +101,11 @@ type replica struct {
 // Run serves until ctx ends, or until the disk fails or the other replicas outvote this one.
 // After the end of ctx it hands over the lead and answers the admitted requests, for up to a second.
 func Run(ctx context.Context, config Config) error {
-	return newReplica(config, drainTimeout).serve(ctx)
+	for {
+		if err := newReplica(config, drainTimeout).serve(ctx); !errors.Is(err, cluster.ErrStoreReplaced) {
+			return err
+		}
+	}
 }
 
 func newReplica(config Config, drainTimeout time.Duration) *replica {
@@ -105,6 +113,7 @@ func newReplica(config Config, drainTimeout time.Duration) *replica {
 		config: config, drainTimeout: drainTimeout, reads: queue.New[*readCall](), writes: queue.New[*writeCall](), largeAnswers: queue.New[func()](),
 		downloads: queue.New[*download](), blobBytes: semaphore.NewWeighted(maxBlobBytes), pageSlots: newPageSlots(), pinBytes: semaphore.NewWeighted(protocol.MaxValueBytes),
 		firstChecks: make(signatureStage, maxQueuedChecks), secondChecks: make(signatureStage, maxQueuedChecks), proofs: completedProofs,
+		bucketBytes: semaphore.NewWeighted(maxBlobBytes), damage: valueDamage{pending: map[protocol.Hash]bool{}, abandoned: map[protocol.Hash]bool{}},
 	}
 }
 
@@ -145,10 +154,11 @@ func (r *replica) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	configuration, err := logconfig.WaitForGeneration(ctx, r.node, client, r.config.Generation)
+	configurations, err := logconfig.WaitForGeneration(ctx, r.node, client, r.config.Generation)
 	if err != nil {
 		return err
 	}
+	configuration := &configurations.ListConfigurations()[0]
 	if actual, expected := r.signingKey.Public(), configuration.Descriptor.ServerKey; actual != expected {
 		return node.ConfigError{Err: fmt.Errorf("signing_key_file holds key %s; generation %d has server key %s", actual, r.config.Generation, expected)}
 	}
@@ -156,12 +166,12 @@ func (r *replica) open(ctx context.Context) error {
 	if err := r.openStorage(ctx, membership); err != nil {
 		return err
 	}
-	r.ledger, r.sequencer = newLedgerFollower(r, client, configuration), newSequencer(r, configuration)
+	r.ledger, r.sequencer = newLedgerFollower(r, client, configurations), newSequencer(r, configuration)
 	r.confirmer, r.advertiser = newConfirmer(r), edgelist.NewAdvertiser(r.node.PublicServer)
 	if err := r.setEdges(r.config.Edges); err != nil {
 		return node.ConfigError{Err: err}
 	}
-	r.setConfigurations([]protocol.LogConfiguration{*configuration})
+	r.setConfigurations(configurations.ListConfigurations())
 	r.relay = relay.New(r.node.PublicServer, relay.Options{
 		Genesis: r.node.Genesis, Configuration: configuration, Dial: r.node.Dial, Prove: r.proveUnderHead, Registry: r.node.Registry,
 	})
@@ -215,6 +225,7 @@ func (r *replica) run(callerCtx context.Context) error {
 	for _, task := range []func(context.Context) error{
 		r.node.Serve, r.cluster.Run, r.sequencer.run, r.runRounds, r.runLargeAnswers, r.confirmer.runTimer, r.confirmer.streamLog, r.ledger.run,
 		r.enforceRetention, r.reloadMembership, r.uploadValues, r.backfillLog, r.relay.Run, r.runDownloads, r.firstChecks.run, r.secondChecks.run,
+		r.verifyValues, r.repairValues, r.replaceOutdatedStore,
 	} {
 		group.Go(func() error { return task(ctx) })
 	}

@@ -42,6 +42,8 @@ type Status struct {
 	Recovering bool `json:"recovering"`
 	// MissingEntries counts the old entries that the replica is still copying after a snapshot. It serves meanwhile, but is not ready.
 	MissingEntries uint64 `json:"missing_entries"`
+	// LacksValues says that large values are not verified yet, or await a repair. The replica serves meanwhile, but is not ready.
+	LacksValues bool `json:"lacks_values,omitempty"`
 	// Reason says why the replica does not serve requests; it is empty when it does.
 	Reason string `json:"reason,omitempty"`
 	// Voters are those of the committed membership.
@@ -62,7 +64,7 @@ func (r *replica) getStatus() Status {
 		MissingEntries: r.store.GetStatus().MissingCount, Reason: sequencer.Refusal, ConfirmedSize: r.confirmer.getStatus().ConfirmedSize,
 		ReadCount: node.ReadCounter(r.metrics.reads), WriteCount: node.ReadCounter(r.metrics.writes),
 		ConfirmedCount: node.ReadCounter(r.metrics.confirmed), UnconfirmedCount: node.ReadCounter(r.metrics.unconfirmed),
-		CosigningLagSeconds: r.confirmer.getStatus().Lag.Seconds(),
+		CosigningLagSeconds: r.confirmer.getStatus().Lag.Seconds(), LacksValues: r.findValueProblem() != "",
 	}
 	if state.Leader == r.key {
 		status.Role = RoleLeader
@@ -84,12 +86,14 @@ func (r *replica) publishReadiness(previous string) (reason string) {
 	} else if reason != previous {
 		r.node.Logger.Info("not serving", "reason", reason)
 	}
-	switch {
+	switch valueProblem := r.findValueProblem(); {
 	case reason != "":
 		r.node.SetNotReady(reason)
 	case !r.HasHistory():
 		// Operators and orchestrators take readiness as the permission to stop or wipe the next replica.
 		r.node.SetNotReady(reasonCopyingHistory)
+	case valueProblem != "":
+		r.node.SetNotReady(valueProblem)
 	default:
 		r.node.SetReady()
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +23,7 @@ import (
 // A value in a batch delays every request behind it. So every replica stores a large value first, and the batch
 // has only a reference. If any replica fails to, the value goes through Raft instead (journal/large-values.md).
 const (
-	routePinValue   = "/v1/server/pin-value"   // the value, directory.Pin; or an empty probe, empty
+	routePinValue   = "/v2/server/pin-value"   // protocol.WriteWithValue, directory.Pin; or an empty probe, empty
 	routeFetchValue = "/v1/server/fetch-value" // protocol.Write, the value
 	// pinSuspension follows a failure, so that an unresponsive replica does not delay every large write.
 	pinSuspension = 10 * time.Second
@@ -34,11 +35,14 @@ const (
 )
 
 func (r *replica) registerValueRoutes(peers *inbound.Server) {
-	peers.Handle(routePinValue, protocol.MaxValueBytes, inbound.Blocking(func(_ context.Context, value []byte) ([]byte, error) {
-		if len(value) == 0 {
+	peers.Handle(routePinValue, protocol.MaxMessageBytes, inbound.Blocking(func(_ context.Context, request []byte) ([]byte, error) {
+		var write protocol.WriteWithValue
+		if len(request) == 0 {
 			return nil, nil
+		} else if err := wire.DecodeShared(request, &write); err != nil {
+			return nil, err
 		}
-		pin, err := r.store.PinValue(value)
+		pin, err := r.store.PinValue(&write)
 		return wire.Encode(&pin), err
 	}))
 	peers.Handle(routeFetchValue, maxQueryBytes, inbound.Blocking(func(_ context.Context, request []byte) ([]byte, error) {
@@ -46,7 +50,11 @@ func (r *replica) registerValueRoutes(peers *inbound.Server) {
 		if err := protocol.DecodeRequest(request, &write); err != nil {
 			return nil, err
 		}
-		return r.store.ReadBlob(&write)
+		value, err := r.store.ReadBlob(&write)
+		if r.ReportReadError(err); errors.As(err, new(*directory.DamagedBlobError)) {
+			return nil, protocol.Errorf(protocol.CodeNotFound, "%v", err)
+		}
+		return value, err
 	}))
 }
 
@@ -119,11 +127,11 @@ func (r *replica) pinOnAllReplicas(write *protocol.WriteWithValue) (expirySize u
 		}
 	}
 	keys = append(keys, r.key)
-	expirySizes := make([]uint64, len(keys))
+	expirySizes, request := make([]uint64, len(keys)), wire.Encode(write)
 	calls.SetLimit(max(1, maxConcurrentPinBytes/len(write.Value), len(keys)/3))
 	for index, key := range keys {
 		calls.Go(func() (err error) {
-			expirySizes[index], err = r.pinOnReplica(key, write)
+			expirySizes[index], err = r.pinOnReplica(key, write, request)
 			return err
 		})
 	}
@@ -131,32 +139,44 @@ func (r *replica) pinOnAllReplicas(write *protocol.WriteWithValue) (expirySize u
 	return slices.Min(expirySizes), err
 }
 
-func (r *replica) pinOnReplica(key protocol.PublicKey, write *protocol.WriteWithValue) (expirySize uint64, err error) {
+func (r *replica) pinOnReplica(key protocol.PublicKey, write *protocol.WriteWithValue, request []byte) (expirySize uint64, err error) {
 	var pin directory.Pin
 	var response []byte
 	if key == r.key {
-		pin, err = r.store.PinValue(write.Value)
-	} else if response, err = r.callPeer(key, routePinValue, write.Value, sequencing.GetRequestTimeout(len(write.Value))); err == nil {
+		pin, err = r.store.PinValue(write)
+	} else if response, err = r.callPeer(key, routePinValue, request, sequencing.GetRequestTimeout(len(write.Value))); err == nil {
 		err = wire.Decode(response, &pin)
 	}
 	if err == nil && pin.ValueHash != write.Write.ValueHash {
 		err = fmt.Errorf("replica %s stored a value with hash %s; expected %s", key, pin.ValueHash, write.Write.ValueHash)
 	}
+	if size := r.store.Size(); err == nil && !pin.IsUsableAt(size) {
+		err = fmt.Errorf("replica %s is so far behind that its copy would expire at log size %d; the log has size %d", key, pin.ExpirySize, size)
+	}
 	return pin.ExpirySize, err
+}
+
+// requestValue returns the value of write, or nil and the error of each peer. It starts with the peer that provided the previous one.
+func (r *replica) requestValue(write *protocol.Write) (value []byte, errs []error) {
+	keys, firstIndex := r.listPeers(), int(r.valueSourceIndex.Load())
+	for offset := range keys {
+		index := (firstIndex + offset) % len(keys)
+		value, err := r.callPeer(keys[index], routeFetchValue, wire.Encode(write), sequencing.GetRequestTimeout(protocol.MaxValueBytes))
+		if err = cmp.Or(err, (&protocol.WriteWithValue{Write: *write, Value: value}).CheckValue()); err == nil {
+			r.valueSourceIndex.Store(uint32(index))
+			return value, nil
+		}
+		errs = append(errs, err)
+	}
+	return nil, errs
 }
 
 // fetchValue implements directory.Batch.FetchValue, for a replica that has joined or lost its disk since the value was pinned.
 func (r *replica) fetchValue(write *protocol.Write) ([]byte, error) {
 	for ; r.ctx.Err() == nil; _ = wait.Sleep(r.ctx, fetchRetryDelay) {
-		var errs []error
-		for _, key := range r.listPeers() {
-			value, err := r.callPeer(key, routeFetchValue, wire.Encode(write), sequencing.GetRequestTimeout(protocol.MaxValueBytes))
-			if err == nil {
-				if err = (&protocol.WriteWithValue{Write: *write, Value: value}).CheckValue(); err == nil {
-					return value, nil
-				}
-			}
-			errs = append(errs, err)
+		value, errs := r.requestValue(write)
+		if value != nil {
+			return value, nil
 		}
 		if index := slices.IndexFunc(errs, func(err error) bool { return protocol.HasCode(err, protocol.CodePruned) }); index >= 0 && r.ctx.Err() == nil {
 			return nil, errs[index]

@@ -131,8 +131,8 @@ func (r *replica) appendValidWrites(valid []protocol.WriteWithValue, call *write
 			call.results[index].Refusal = protocol.Errorf(protocol.CodeInvalid, "write of key %q version %d has an invalid signature", next.Write.Key, next.Write.Version)
 			continue
 		}
-		// Only the committed order decides, but the large value of a stranger or of a repeated write need not be replicated to be refused.
-		if isLargeValue(next) && (!r.isAuthorized(&next.Write) || !r.isVersionFree(&next.Write)) {
+		// Only the committed order decides, but a large value need not be replicated to be refused, and every replica would keep it.
+		if isLargeValue(next) && (!r.isAuthorized(&next.Write) || !r.canFollow(call.request.Writes[:index], next)) {
 			next.Value, call.omittedValues = nil, append(call.omittedValues, index)
 		} else if isLargeValue(next) {
 			if call.results[index].Refusal = next.CheckValue(); call.results[index].Refusal != nil {
@@ -153,6 +153,16 @@ func (r *replica) isAuthorized(write *protocol.Write) bool {
 	return r.log.CheckWrite(write, write.Version-1, registration.Proof.Record) == nil
 }
 
+// canFollow reports whether the version of write and the quota allow it after earlier, in this replica's current state.
+func (r *replica) canFollow(earlier []protocol.WriteWithValue, write protocol.WriteWithValue) bool {
+	for _, previous := range slices.Backward(earlier) {
+		if previous.Write.Key == write.Write.Key && previous.Write.Version+1 == write.Write.Version && r.isVersionFree(&previous.Write) {
+			write.Write.Version--
+		}
+	}
+	return r.store.CheckNextWrite(&write) == nil
+}
+
 // isVersionFree reports whether this replica has applied no write with the key and version of write.
 func (r *replica) isVersionFree(write *protocol.Write) bool {
 	var current directory.Lookup
@@ -160,14 +170,17 @@ func (r *replica) isVersionFree(write *protocol.Write) bool {
 }
 
 // takeResults consumes the results of the writes that were submitted, and returns the rest.
-func (w *writeCall) takeResults(results []directory.WriteResult) []directory.WriteResult {
+func (w *writeCall) takeResults(store *directory.Store, results []directory.WriteResult) []directory.WriteResult {
 	for index := w.partBegin; index < w.partEnd; index++ {
 		if w.results[index].Refusal != nil {
 			continue
 		}
 		w.results[index], results = results[0], results[1:]
 		if slices.Contains(w.omittedValues, index) && protocol.HasCode(w.results[index].Refusal, protocol.CodeInvalid) {
-			w.results[index].Refusal = protocol.Errorf(protocol.CodeUnavailable, "the publisher's registration is newer than the request; send it again")
+			w.results[index].Refusal = protocol.Errorf(protocol.CodeUnavailable, "the directory has changed since the request arrived; send it again")
+			if err := store.CheckNextWrite(&w.request.Writes[index]); protocol.HasCode(err, protocol.CodeTooLarge) || protocol.HasCode(err, protocol.CodeInvalid) {
+				w.results[index].Refusal = err
+			}
 		}
 	}
 	return results

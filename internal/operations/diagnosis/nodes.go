@@ -39,7 +39,7 @@ func (d *Diagnosis) checkRestart(o *Observation) {
 		return
 	}
 	ready, _ := splitReports(o.Servers, func(status *server.Status) bool {
-		return slices.Contains(latest.Voters, status.PublicKey) && status.Reason == "" && !status.Recovering && status.MissingEntries == 0
+		return slices.Contains(latest.Voters, status.PublicKey) && status.Reason == "" && !status.Recovering && status.MissingEntries == 0 && !status.LacksValues
 	})
 	majority := len(latest.Voters)/2 + 1
 	if d.IsRestartSafe = len(ready) > majority; d.IsRestartSafe {

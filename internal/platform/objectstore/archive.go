@@ -31,6 +31,9 @@ func (b *Bucket) ArchiveEntries(ctx context.Context, store *directory.Store, end
 		for count := 0; count < maxConcurrentUploads && next+stride <= end; count, next = count+1, next+stride {
 			first := next
 			uploads.Go(func() error {
+				if _, err := store.ReadEncodedEntries(first, first+stride); protocol.HasCode(err, protocol.CodePruned) {
+					return nil // The peers had pruned these entries before this replica could copy them.
+				}
 				return b.ensureObject(ctx, makeArchiveObject(store, first, new(directory.Archive)), func() ([]byte, error) { return store.EncodeArchive(first) })
 			})
 		}

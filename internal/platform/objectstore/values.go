@@ -83,15 +83,25 @@ func (v *Values) IsShared(hash protocol.Hash) (bool, error) {
 // List returns nothing, so the store deletes no value: archived entries refer to the superseded ones.
 func (v *Values) List() ([]protocol.Hash, error) { return nil, nil }
 
-// Get reads the cache, the local disk or the bucket. The caller must not modify the result.
-func (v *Values) Get(hash protocol.Hash) ([]byte, error) {
+// NeedsBucket reports whether Get would wait for the bucket.
+func (v *Values) NeedsBucket(hash protocol.Hash) bool {
+	_, err := v.getCachedOrLocal(hash)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+func (v *Values) getCachedOrLocal(hash protocol.Hash) ([]byte, error) {
 	v.cacheMutex.Lock()
 	value, isCached := v.cache.Get(hash)
 	v.cacheMutex.Unlock()
 	if isCached {
 		return value, nil
 	}
-	if value, err := v.GetLocal(hash); !errors.Is(err, fs.ErrNotExist) {
+	return v.GetLocal(hash)
+}
+
+// Get reads the cache, the local disk or the bucket. The caller must not modify the result.
+func (v *Values) Get(hash protocol.Hash) ([]byte, error) {
+	if value, err := v.getCachedOrLocal(hash); !errors.Is(err, fs.ErrNotExist) {
 		return value, err
 	}
 	if !v.pendingReads.TryAcquire(1) {

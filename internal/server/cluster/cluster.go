@@ -43,6 +43,10 @@ type StateMachine interface {
 	CheckExport(ctx context.Context, size uint64) error
 	// FindAudit returns what a snapshot from exporter must be verified against, or nil if nothing applies.
 	FindAudit(ctx context.Context, exporter *transport.Peer) *directory.Audit
+	// ConfirmHead returns nil if the log of a peer other than exporter contains head.
+	ConfirmHead(exporter protocol.PublicKey, head protocol.TreeHead) error
+	// ReportReadError takes the result of a read of the store, which may be nil.
+	ReportReadError(err error)
 	// HasHistory reports whether the store's log has no gap that a peer could fill.
 	HasHistory() bool
 	// GetAuditState returns what the ledger and the aggregators show about the log.
@@ -81,6 +85,10 @@ type Cluster struct {
 	// The Raft library's flow control bounds appends and tasks.
 	appends *queue.Queue[replication.Append]
 	tasks   *queue.Queue[*replication.Task]
+
+	// storeMutex serializes the tasks and ReplaceStore, and guards isStoreReplaced.
+	storeMutex      sync.Mutex
+	isStoreReplaced bool
 
 	// syncedIndex is the compaction limit before the last sync of the store.
 	syncedIndex uint64

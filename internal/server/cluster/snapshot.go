@@ -67,8 +67,9 @@ func (s *replicatedStore) Import(exporter protocol.PublicKey) ([]byte, error) {
 		return nil, nil
 	}
 	audit := s.StateMachine.FindAudit(ctx, peer)
-	if audit != nil && s.unlinked.hasTimedOut(exporter) {
-		logger.Warn("loading a snapshot that cannot be linked to an audited state", "saved_size", audit.Saved.Size)
+	needsConfirmation := audit != nil && s.unlinked.hasTimedOut(exporter)
+	if needsConfirmation {
+		logger.Warn("the snapshot cannot be linked to an audited state, so a second replica must confirm its head", "saved_size", audit.Saved.Size)
 		audit = nil
 	}
 	fetchCtx, stopFetching := context.WithCancel(ctx)
@@ -78,7 +79,12 @@ func (s *replicatedStore) Import(exporter protocol.PublicKey) ([]byte, error) {
 		defer cancel()
 		return peer.Call(ctx, routeSnapshot, wire.Encode(&snapshotRequest{offset, audit}))
 	})
-	err := s.Store.Import(source, audit)
+	var err error
+	if needsConfirmation {
+		err = s.importConfirmed(exporter, source)
+	} else {
+		err = s.Store.Import(source, audit)
+	}
 	s.unlinked.recordImport(exporter, start, err)
 	if err != nil {
 		logger.Warn("snapshot transfer failed", "error", err)
@@ -87,6 +93,32 @@ func (s *replicatedStore) Import(exporter protocol.PublicKey) ([]byte, error) {
 	}
 	logger.Info("loaded a snapshot", "bytes", source.offset, "size", s.Store.Size(), "is_audited", audit != nil, "duration", time.Since(start))
 	return s.Store.GetStatus().Metadata, nil
+}
+
+// importConfirmed loads a snapshot whose head a replica other than exporter has too.
+func (s *replicatedStore) importConfirmed(exporter protocol.PublicKey, source io.Reader) error {
+	head, source, err := directory.PeekSnapshotHead(source)
+	if err != nil {
+		return err
+	}
+	if err := s.StateMachine.ConfirmHead(exporter, head); err != nil {
+		return fmt.Errorf("%w, and %w", directory.ErrUnlinked, err)
+	}
+	return s.Store.Import(source, nil)
+}
+
+// ErrStoreReplaced says that the Raft state in memory is obsolete, so the cluster must be opened again.
+var ErrStoreReplaced = errors.New("the outdated store was replaced with that of a peer; restarting")
+
+// ReplaceStore loads a snapshot of exporter, which need not lead. It returns ErrStoreReplaced, or nil if the transfer fails.
+func (c *Cluster) ReplaceStore(ctx context.Context, exporter protocol.PublicKey) error {
+	c.storeMutex.Lock()
+	defer c.storeMutex.Unlock()
+	if metadata, err := (&replicatedStore{Options: c.options, ctx: ctx}).Import(exporter); metadata == nil {
+		return err
+	}
+	c.isStoreReplaced = true
+	return ErrStoreReplaced
 }
 
 // download reads a peer's export chunk by chunk, and fetches one chunk ahead.
@@ -187,7 +219,11 @@ func (c *Cluster) startExport(ctx context.Context, peer protocol.PublicKey, audi
 	}
 	reader, writer := io.Pipe()
 	next := &export{reader: reader, lastUse: time.Now()}
-	next.writer.Go(func() { writer.CloseWithError(errors.Join(snapshot.Export(writer, audit), snapshot.Close())) })
+	next.writer.Go(func() {
+		err := errors.Join(snapshot.Export(writer, audit), snapshot.Close())
+		c.options.StateMachine.ReportReadError(err)
+		writer.CloseWithError(err)
+	})
 	c.exportMutex.Lock()
 	defer c.exportMutex.Unlock()
 	if previous := c.exports[peer]; previous != nil {

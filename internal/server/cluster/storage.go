@@ -71,6 +71,11 @@ func (c *Cluster) runTasks(ctx context.Context) error {
 	store := &replicatedStore{Options: c.options, ctx: ctx}
 	applier := replication.NewApplier(store, c.initial)
 	err := c.tasks.Consume(ctx, func(tasks []*replication.Task) error {
+		c.storeMutex.Lock()
+		defer c.storeMutex.Unlock()
+		if c.isStoreReplaced {
+			return ErrStoreReplaced
+		}
 		for _, task := range tasks {
 			if err := applier.Run(task); err != nil {
 				return err

@@ -94,7 +94,10 @@ func planStep(current, target *Membership, isCaughtUp func(protocol.PublicKey) b
 			return membershipStep{raftpb.ConfChangeAddLearnerNode, key}, true
 		}
 	}
-	if slices.ContainsFunc(target.Voters, func(key protocol.PublicKey) bool { return !isCaughtUp(key) }) {
+	// Once the last successor is promoted, a majority suffices to finish: operators then stop the replaced voter.
+	isLastStep := len(current.Voters) == len(target.Voters)+1 &&
+		!slices.ContainsFunc(target.Voters, func(key protocol.PublicKey) bool { return !slices.Contains(current.Voters, key) })
+	if laggingCount := len(slices.DeleteFunc(slices.Clone(target.Voters), isCaughtUp)); laggingCount > len(target.Voters)/2 || (laggingCount > 0 && !isLastStep) {
 		return membershipStep{}, false
 	}
 	// A lagging voter leaves first. Otherwise a single one of the remaining voters might hold the committed entries.

@@ -110,6 +110,7 @@ func TestMembershipPlan(t *testing.T) {
 		{"abc", "abcde", "", "abc abcd abcde"},
 		{"abcde", "abf", "", "abcde abde abe abef abf"},
 		{"abc", "abd", "", "abc abcd abd"},
+		{"abcd", "abd", "b", "abcd abd"},
 	} {
 		current, target := &Membership{Voters: makeKeys(test.current)}, &Membership{Voters: makeKeys(test.target), ReadReplicas: makeKeys("r")}
 		var voterSets []string

@@ -139,6 +139,9 @@ func (c *Core[Requests]) containsHead(expected protocol.TreeHead) bool {
 func (c *Core[Requests]) checkContinuity() {
 	check := &c.continuity
 	c.status.Audit = replication.AuditState{IsLogNew: c.checkLogNew(), IsConvicted: c.isConvicted()}
+	if c.status.IsContinuityChecked {
+		c.status.MissingHead = protocol.TreeHead{}
+	}
 	if c.status.IsContinuityChecked || c.cluster.IsRecovering {
 		return
 	}
@@ -159,6 +162,9 @@ func (c *Core[Requests]) checkContinuity() {
 		checkpoints = append(checkpoints, check.views[key])
 	}
 	index := slices.IndexFunc(checkpoints, func(checkpoint protocol.Checkpoint) bool { return !c.containsHead(checkpoint.TreeHead) })
+	if index >= 0 {
+		c.status.MissingHead = checkpoints[index].TreeHead
+	}
 	if index >= 0 && isPastGracePeriod && !check.isReported {
 		check.isReported = true
 		c.effects.Warnings.Addf("the log of size %d lacks the checkpoint of size %d and root %s that this server signed, so nothing is served; %s",

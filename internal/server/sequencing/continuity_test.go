@@ -1,6 +1,7 @@
 package sequencing
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -59,5 +60,13 @@ func TestRootReportOfAnotherClusterIsIgnored(t *testing.T) {
 		c.requireOutcomes("signed [], failed []")
 		c.Receive(0, protocol.PublicKey{2}, RouteRoot, ids[0].AppendTag(wire.Encode(&rootReport{head.Size, head})))
 		c.requireOutcomes("signed [read], failed []")
+	}
+}
+
+func TestRefusalBehindASignedViewNamesMigration(t *testing.T) {
+	c := newTestCore(t, 2, 0)
+	c.requireCheckpoints(protocol.Checkpoint{TreeHead: protocol.TreeHead{Size: 100}})
+	if c.Tick(TimerInterval); !strings.Contains(c.GetStatus().Refusal, "tallyrod migrate") {
+		t.Errorf("refusal is %q; expected it to name the command that recovers the data", c.GetStatus().Refusal)
 	}
 }

@@ -107,6 +107,8 @@ type Status struct {
 	IsDisputed bool
 	// IsContinuityChecked says that the log is known to contain what the cluster signed before this start and before the last cold start.
 	IsContinuityChecked bool
+	// MissingHead is a signed checkpoint whose absence from the log has failed that check, or zero.
+	MissingHead protocol.TreeHead
 	// Audit goes to replication.Core.SetAuditState.
 	Audit replication.AuditState
 	// Refusal is why the replica does not serve, or empty.

@@ -11,8 +11,8 @@ const (
 var serverMutants = map[string]mutant{
 	"recovery_from_a_minority":        {NoFalseConviction, []patch{{recoveryPath, "recoveredCount > len(newest.Voters)/2", "recoveredCount >= len(newest.Voters)/2"}}},
 	"recovery_without_the_leader":     {NoFalseConviction, []patch{{recoveryPath, "leaderTerm == outcome.term && leaderTerm > 0", "true"}}},
-	"cold_start_without_one_voter":    {NoFalseConviction, []patch{{recoveryPath, "answerCount < len(newest.Voters)", "answerCount < len(newest.Voters)-1"}}},
-	"cold_start_in_one_round":         {NoFalseConviction, []patch{{recoveryPath, "!outcome.hasLeader && !r.isRepetition", "false"}}},
+	"cold_start_without_one_voter":    {NoFalseConviction, []patch{{recoveryPath, "answerCount < len(newest.Voters)", "answerCount < len(newest.Voters)-1"}, {raftPath, " || c.recovery.awaitsFirstVoters", ""}}},
+	"cold_start_in_one_round":         {NoFalseConviction, []patch{{recoveryPath, "!outcome.hasLeader && !r.isRepetition, isColdStart && !r.isColdStart", "false"}}},
 	"recovery_ignores_terms":          {NoFalseConviction, []patch{{recoveryPath, "max(c.recovery.outcome.term, bootstrapPosition.Term)", "max(c.state.Term, bootstrapPosition.Term)"}}},
 	"incarnation_follows_the_clock":   {NoFalseConviction, []patch{{recoveryPath, "known > r.incarnation", "false"}}},
 	"ballot_counts_a_restarted_voter": {NoFalseConviction, []patch{{raftPath, "c.ballot.admit(message, c.incarnations)", "true"}}},

@@ -1,0 +1,113 @@
+package directory
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func TestOwnEntriesSurviveAPeerThatHasPrunedLaterOnes(t *testing.T) {
+	f, target := newFixture(t, 44), openFollower(t, false)
+	f.growLog(100)
+	replayAll(t, f.store, target)
+	keptSize := target.Size()
+	f.growLog(snapshotTailEntries)
+	prunedIndex := f.store.Size() - 7
+	f.growLog(2 * snapshotTailEntries)
+	testutil.RequireNoError(t, f.store.Prune(prunedIndex))
+	importSnapshot(t, f.store, target)
+	backfillStores(t, f.store, target)
+	target = reopenStore(t, target)
+	for index := range target.Size() {
+		if _, err := target.ReadEntry(index); index < keptSize || index >= prunedIndex {
+			testutil.RequireNoError(t, err)
+		} else {
+			requireCode(t, err, protocol.CodePruned)
+		}
+	}
+
+	// A store with such a range still provides every hash.
+	added := openFollower(t, false)
+	importSnapshot(t, target, added)
+	backfillStores(t, target, added)
+	if first := added.GetStatus().FirstIndex; first != prunedIndex {
+		t.Fatalf("first retained entry is %d; expected %d", first, prunedIndex)
+	}
+	f.checkHistory(added)
+}
+
+func TestEntriesThatTheExporterHasPrunedComeFromAnotherPeer(t *testing.T) {
+	for _, tickCount := range []int{2 * TileWidth, 2 * snapshotTailEntries} {
+		f, exporter, lagging := newFixture(t, 45), openFollower(t, false), openFollower(t, false)
+		f.growLog(100)
+		replayAll(t, f.store, lagging)
+		f.growLog(tickCount)
+		replayAll(t, f.store, exporter)
+		testutil.RequireNoError(t, exporter.Prune(exporter.Size()))
+		for _, target := range []*Store{lagging, openFollower(t, false)} {
+			importSnapshot(t, exporter, target)
+			target = reopenStore(t, target)
+			backfillStores(t, f.store, target)
+			if first := target.GetStatus().FirstIndex; first != 0 {
+				t.Fatalf("first retained entry is %d; expected 0", first)
+			}
+			f.checkHistory(target)
+		}
+	}
+}
+
+func TestPinEndsWhenItsVersionIsTaken(t *testing.T) {
+	f := newFixture(t, 1)
+	value := f.drawBytes(MaxInlineValueBytes + 1)
+	writes := []protocol.WriteWithValue{f.makeWrite("acme/first", value), f.makeWrite("acme/second", value)}
+	for index := range writes {
+		_, err := f.store.PinValue(&writes[index])
+		testutil.RequireNoError(t, err)
+	}
+	for index, write := range writes {
+		f.sequence(write)
+		f.sequence(f.makeWrite(write.Write.Key, []byte("small")))
+		testutil.RequireNoError(t, errors.Join(f.store.DeleteExpiredPins(), f.store.Prune(f.store.Size())))
+		if _, err := f.store.blobs.Get(write.Write.ValueHash); (err == nil) != (index == 0) {
+			t.Errorf("after %d of 2 writes of a value are superseded and pruned, reading it returns error %v", index+1, err)
+		}
+	}
+}
+
+// See journal/bug-pinned-values-outlive-retention.md.
+func TestPinEndsAfterTheQuotaRefusesItsWrite(t *testing.T) {
+	f := newFixture(t, 1)
+	write := f.makeWrite("acme/large", f.drawBytes(MaxInlineValueBytes+1))
+	pin, err := f.store.PinValue(&write)
+	testutil.RequireNoError(t, err)
+	f.sequence(f.makeWrite(QuotaKey, []byte("20 KiB")))
+	result, err := f.store.Sequence(makeReferencingBatch(write, pin.ExpirySize, failFetch), Commit{})
+	testutil.RequireNoError(t, errors.Join(err, f.store.DeleteExpiredPins(), f.store.Prune(f.store.Size())))
+	requireCode(t, result.Results[0].Refusal, protocol.CodeTooLarge)
+	if _, readErr := f.store.blobs.Get(pin.ValueHash); readErr == nil {
+		err = errors.New("the store keeps the refused value")
+	}
+	testutil.ExpectFailure(t, err)
+}
+
+// See journal/bug-unverified-snapshot.md.
+func TestLinkRefusesAnOutdatedWriteAfterTheSavedHead(t *testing.T) {
+	f := newFixture(t, 51)
+	revoked := f.makeWrite("key", []byte("revoked"))
+	f.sequence(revoked, f.makeWrite("key", []byte("current")))
+	audit := f.appendAuditedBatches()
+	testutil.RequireNoError(t, f.store.runWriter(func(current *dataset) error {
+		current.trie.Find(new(protocol.HashKey("key"))).Version = 0 // a bit flip that no hash covers
+		return nil
+	}))
+	result, err := f.store.Sequence(Batch{Writes: []protocol.WriteWithValue{revoked}}, Commit{})
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, result.Results[0].Refusal)
+	if openFollower(t, false).Import(bytes.NewReader(exportLinked(t, f.store, audit)), audit) == nil {
+		err = errors.New("a snapshot was loaded in which version 1 follows version 2")
+	}
+	testutil.ExpectFailure(t, err)
+}

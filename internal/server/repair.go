@@ -1,0 +1,131 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	// The pause after a pass over all large values is verificationPauseFactor times as long as the pass, or minVerificationPause.
+	verificationPauseFactor = 100
+	minVerificationPause    = 10 * time.Second
+	repairInterval          = time.Second
+
+	reasonVerifyingValues = "serving, but still verifying the large values; keep the other replicas and their disks"
+	reasonDamagedValues   = "serving, but large values are missing or damaged and no peer has provided them yet; keep the other replicas and their disks"
+)
+
+// valueDamage is the state of the large values' files.
+type valueDamage struct {
+	isVerified atomic.Bool
+	mutex      sync.Mutex
+	// pending await a repair.
+	pending map[protocol.Hash]bool
+	// abandoned have been requested from every peer in vain, and are superseded or belong in the bucket. They do not affect readiness.
+	abandoned map[protocol.Hash]bool
+}
+
+func (d *valueDamage) update(change func()) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	change()
+}
+
+func (d *valueDamage) add(hash protocol.Hash) { d.update(func() { d.pending[hash] = true }) }
+
+// findValueProblem returns why the replica is not known to hold its large values, or "". It does not wait for a bucket.
+func (r *replica) findValueProblem() (reason string) {
+	d := &r.damage
+	if r.values == nil && !d.isVerified.Load() {
+		return reasonVerifyingValues
+	}
+	d.update(func() {
+		for hash := range d.pending {
+			if !d.abandoned[hash] {
+				reason = reasonDamagedValues
+				break
+			}
+		}
+	})
+	return reason
+}
+
+// ReportReadError implements cluster.StateMachine. It starts the repair of a damaged value, and stops the replica after any other corruption.
+func (r *replica) ReportReadError(err error) {
+	if damaged, isDamaged := errors.AsType[*directory.DamagedBlobError](err); isDamaged {
+		if use, _ := r.store.FindBlobDamage(damaged.Hash); use != directory.BlobUnused { // verifyValues gets any error too.
+			r.damage.add(damaged.Hash)
+		}
+	} else if errors.Is(err, directory.ErrCorrupt) {
+		r.stop(err)
+	}
+}
+
+// verifyValues reads every large value at the start, and then periodically.
+func (r *replica) verifyValues(ctx context.Context) error {
+	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil; {
+		start := time.Now()
+		hashes, err := r.store.ListReferencedBlobs()
+		for index := 0; index < len(hashes) && err == nil && ctx.Err() == nil; index++ {
+			var use directory.BlobUse
+			if use, err = r.store.FindBlobDamage(hashes[index]); use != directory.BlobUnused {
+				r.damage.add(hashes[index])
+			}
+		}
+		if err != nil && !protocol.HasCode(err, protocol.CodeUnavailable) {
+			return err
+		}
+		r.damage.isVerified.Store(true)
+		pause = max(minVerificationPause, verificationPauseFactor*time.Since(start))
+	}
+	return nil
+}
+
+// repairValues fetches the damaged values from the peers.
+func (r *replica) repairValues(ctx context.Context) error {
+	return wait.Repeat(ctx, repairInterval, func() error {
+		var hashes []protocol.Hash
+		r.damage.update(func() { hashes = slices.Collect(maps.Keys(r.damage.pending)) })
+		for _, hash := range hashes {
+			if err := r.repairValue(hash); ctx.Err() != nil || protocol.HasCode(err, protocol.CodeUnavailable) {
+				break
+			} else if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// repairValue leaves hash pending unless the value is repaired or abandoned.
+func (r *replica) repairValue(hash protocol.Hash) error {
+	use, err := r.store.FindBlobDamage(hash)
+	if err != nil {
+		return err
+	}
+	if use != directory.BlobUnused {
+		value, errs := r.requestValue(&protocol.Write{Key: hash.String(), Version: 1, ValueHash: hash}) // A peer looks only the hash up.
+		switch {
+		case value != nil:
+			if err := r.store.RepairBlob(value); err != nil {
+				return err
+			}
+			r.node.Logger.Warn("replaced a missing or damaged value with a peer's copy", "hash", hash)
+		case r.values != nil, use == directory.BlobSuperseded && !slices.ContainsFunc(errs, func(err error) bool { return !protocol.HasCode(err, protocol.CodeNotFound) }):
+			r.damage.update(func() { r.damage.abandoned[hash] = true })
+		default:
+			return nil
+		}
+	}
+	r.damage.update(func() { delete(r.damage.pending, hash) })
+	return nil
+}

@@ -1,0 +1,172 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/server/cluster"
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
+	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func getBlobPath(target *testReplica, value []byte) string {
+	return filepath.Join(target.config.DataDirectory, "directory", "blobs", protocol.HashBytes(value).String())
+}
+
+func TestReplicaIsNotReadyUntilItHasFetchedAMissingValue(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	target, client, value := c.replicas[0], &session{cluster: c}, makeLargeValue("intact")
+	client.requireWrite(target, c.makeOwnerWrite("key", 1, value))
+	c.blockInboundRoutes(c.replicas, routeFetchValue)
+	c.stop(target)
+	testutil.RequireNoError(t, os.Remove(getBlobPath(target, value)))
+	c.start(target)
+	c.waitUntilServing(target)
+	waitUntil(t, "the replica reports the damage", func() bool {
+		readiness := c.getReadiness(target)
+		if readiness == "ok" {
+			t.Fatal("the replica is ready without its value")
+		}
+		return readiness == reasonDamagedValues
+	})
+	c.blockInboundRoutes(c.replicas)
+	c.waitUntilReady(target)
+	client.requireValue(target, "key", value)
+}
+
+func TestLeaderRepairsAValueThatItsSnapshotNeeds(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	leader, followers := c.findLeader()
+	client, value := &session{cluster: c}, makeLargeValue("intact")
+	client.requireWrite(leader, c.makeOwnerWrite("key", 1, value))
+	testutil.RequireNoError(t, os.WriteFile(getBlobPath(leader, value), makeLargeValue("broken"), 0o600))
+	c.stop(followers[0])
+	c.wipeDisk(followers[0])
+	c.start(followers[0])
+	c.waitUntilReady(followers[0])
+	client.requireValue(followers[0], "key", value)
+	waitUntil(t, "the leader has repaired its copy", func() bool {
+		content, _ := os.ReadFile(getBlobPath(leader, value))
+		return bytes.Equal(content, value)
+	})
+}
+
+func TestOutdatedVotersContinueFromANewerDisk(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	current, outdated, client := c.replicas[0], c.replicas[1:], &session{cluster: c}
+	restoreOld := c.backUpDuringRestart(c.replicas...)
+	client.requireWrite(current, c.makeOwnerWrite("key", 1, []byte("value")))
+	c.largestView.Store(&client.views.Checkpoints[0])
+	c.stopLedger()
+	currentTerm := c.getStatus(current).Term
+	c.stopAll()
+	restoreCurrent := c.backUpDisks(current)
+	restoreOld()
+	for term := uint64(0); term <= currentTerm; {
+		c.stopAll()
+		c.start(c.replicas...)
+		leader, _ := c.findLeader()
+		term = c.getStatus(leader).Term
+	}
+
+	c.stop(current)
+	restoreCurrent()
+	c.start(current)
+	waitUntil(t, "the outdated voters serve", func() bool {
+		for _, target := range outdated {
+			if len(target.exited) == 0 {
+				continue
+			}
+			if err := c.waitForExit(target); !errors.Is(err, cluster.ErrStoreReplaced) {
+				t.Fatalf("a replica exited with %v; expected %v", err, cluster.ErrStoreReplaced)
+			}
+			c.start(target) // as Run does
+		}
+		return c.getStatus(outdated[0]).Reason == "" && c.getStatus(outdated[1]).Reason == ""
+	})
+	client.requireValue(outdated[0], "key", []byte("value"))
+}
+
+func TestUnlinkedSnapshotNeedsASecondReplica(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	exporters, importer := c.replicas[:2], c.replicas[2]
+	c.writeLongLog(importer)
+	c.blockInboundRoutes(c.replicas, routeHistory)
+	for _, target := range exporters {
+		c.stop(target)
+		c.wipeDisk(target)
+		c.start(target)
+		c.waitUntilServing(c.replicas...)
+	}
+	faults := netfault.Faults{BlockedInboundRoutes: []string{routePrefix}}
+	countRequests := func() uint64 { return c.setFaults(exporters[0], faults) + c.setFaults(exporters[1], faults) }
+	countRequests()
+	c.stop(importer)
+	c.wipeDisk(importer)
+	c.start(importer)
+	c.waitUntilListening(importer)
+	waitUntil(t, "the importer has asked twice for a confirmation", func() bool {
+		if size := importer.running.store.Size(); size > 0 {
+			t.Fatalf("the replica loaded an unverified snapshot of size %d", size)
+		}
+		return countRequests() >= 2
+	})
+	c.blockInboundRoutes(exporters)
+	c.waitUntilServing(importer)
+}
+
+func TestHistoryComesFromThePeerThatRetainsTheMost(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0)
+	pruning, complete, target := c.replicas[0], c.replicas[1], c.replicas[2]
+	pruning.config.Retention = time.Hour
+	c.start(c.replicas...)
+	c.waitUntilServing(c.replicas...)
+	c.writeLongLog(pruning)
+	testutil.RequireNoError(t, pruning.running.store.Prune(pruning.running.store.Size()))
+	faults := netfault.Faults{BlockedInboundRoutes: []string{routeHistory}}
+	c.setFaults(complete, faults)
+	c.stop(target)
+	c.wipeDisk(target)
+	c.start(target)
+	c.waitUntilServing(target)
+	waitUntil(t, "the replica keeps asking the complete peer", func() bool {
+		if c.getReadiness(target) == "ok" {
+			t.Fatal("the replica is ready without the entries that a peer retains")
+		}
+		return c.setFaults(complete, faults) >= 5
+	})
+	c.blockInboundRoutes(c.replicas)
+	c.waitUntilReady(target)
+	_, err := target.running.store.ReadEntry(0)
+	testutil.RequireNoError(t, err)
+}
+
+// See journal/bug-dispute-beside-a-snapshot.md.
+func TestDisputeIsResolvedWhileTheThirdVoterNeedsASnapshot(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	corrupt, correct, empty := c.replicas[0], c.replicas[1], c.replicas[2]
+	c.stopAll()
+	c.appendOffline(corrupt, c.makeOwnerWrite("key", 1, []byte("not in the Raft log")), 0)
+	c.wipeDisk(empty)
+	c.start(c.replicas...)
+	c.waitUntilListening(correct)
+	waitUntil(t, "the roots are disputed", func() bool { return correct.running.sequencer.getStatus().IsDisputed })
+	time.Sleep(2 * sequencing.RequestTimeout)
+	var err error
+	if reason := c.getStatus(correct).Reason; reason != "" {
+		err = errors.New(reason)
+	}
+	testutil.ExpectFailure(t, err)
+}

@@ -1,0 +1,13 @@
+# One signed view beyond the log stopped all servers without advice
+
+**Found in** the project's own records ([cheat-injection.md](cheat-injection.md)).
+
+**How it shows.** The holder of the signing key signs a checkpoint larger than the log, and it reaches the ledger. No replica signs again.
+
+**Cause.** A replica cannot tell that view from entries that it has lost ([bug-majority-of-lost-disks.md](bug-majority-of-lost-disks.md)). Every read appends an entry, so serving on would convict an honest provider in that case. The stop is therefore kept.
+
+**Fix.** The refusal, the warning and the runbook name `tallyrod migrate`. The scenario `hidden_rollback_without_receipts` is not restored, because the scenario runner reads saved writes back from the servers.
+
+**Cost.** None.
+
+**Test.** `TestRefusalBehindASignedViewNamesMigration`.
