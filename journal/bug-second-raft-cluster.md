@@ -11,7 +11,7 @@ And a serving leader vouched for any log, without a root.
 **Fix.**
 
 - A cluster starts only if the ledger's tip and a quorum of aggregators hold no checkpoint of the log. Above `membership_version` 0, every peer must have answered too.
-- A new cluster has an ID, the hash of its first voters. It is in the store's metadata, in recovery answers, and at the end of every replication message and root report. A cluster of an earlier release has
+- A new cluster has an ID, the hash of its log and its first voters. It is in the store's metadata, in recovery answers, and at the end of every message of replication and sequencing. A cluster of an earlier release has
   the zero ID and no tag, so its messages and a rolling upgrade are unchanged, and it cannot decode those of a new cluster.
 - A serving voter vouches with its signed head, which the log must contain.
 

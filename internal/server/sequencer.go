@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/internal/transport/inbound"
@@ -153,7 +154,7 @@ func (s *sequencer) registerRoutes(peers *inbound.Server) {
 		sequencing.RouteCollect: sequencing.RoundNumberBytes, sequencing.RouteCollected: sequencing.RoundNumberBytes, sequencing.RouteRoot: maxQueryBytes,
 		sequencing.RouteLightClients: 0,
 	} {
-		peers.Handle(route, maxBytes, func(call *inbound.Call) {
+		peers.Handle(route, maxBytes+replication.ClusterTagBytes, func(call *inbound.Call) {
 			s.update(func(core *sequencingCore, now time.Duration) { core.Receive(now, call.Peer(), route, call.Request) })
 			call.Respond(nil)
 		})

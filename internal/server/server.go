@@ -203,7 +203,7 @@ func (r *replica) openStorage(ctx context.Context, membership replication.Member
 		return err
 	}
 	r.cluster, err = cluster.Open(cluster.Options{
-		Node: r.node, Store: r.store, StateMachine: r, Configured: membership, ElectionTimeout: r.config.ElectionTimeout,
+		Node: r.node, Store: r.store, StateMachine: r, LogID: r.log.ID, Configured: membership, ElectionTimeout: r.config.ElectionTimeout,
 		FileSystem: r.config.fileSystem, LogPath: r.getPath("raft"), LogBytes: r.config.RaftLogBytes,
 	})
 	return err

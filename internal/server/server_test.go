@@ -189,7 +189,8 @@ func TestNothingIsSignedWithoutSecondRootOrSecondVerification(t *testing.T) {
 	waitUntil(t, "the valid submission is applied", func() bool {
 		// An election drops submissions, and their origin has to send them again.
 		for _, write := range []protocol.WriteWithValue{forged, c.makeOwnerWrite("marker", 1, []byte("value"))} {
-			_, err = peer.Call(t.Context(), sequencing.RouteVerify, (&sequencing.Submission{Writes: []protocol.WriteWithValue{write}}).Encode())
+			submission := &sequencing.Submission{Writes: []protocol.WriteWithValue{write}}
+			_, err = peer.Call(t.Context(), sequencing.RouteVerify, leader.running.cluster.GetStatus().ClusterID.AppendTag(submission.Encode()))
 			testutil.RequireNoError(t, err)
 		}
 		results, err := client.read(leader, protocol.KeyQuery{Key: "marker"})

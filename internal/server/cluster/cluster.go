@@ -58,6 +58,7 @@ type Options struct {
 	Node         *node.Node
 	Store        *directory.Store
 	StateMachine StateMachine
+	LogID        protocol.Hash
 	// Configured is the membership in this replica's configuration.
 	Configured      replication.Membership
 	ElectionTimeout time.Duration
@@ -117,7 +118,7 @@ func Open(options Options) (c *Cluster, err error) {
 		options.Node.Logger.Warn("discarded the end of a damaged Raft log; recovery restores it from peers", "path", options.LogPath)
 	}
 	config := replication.Config{
-		Key: options.Node.Key.Public(), Configured: options.Configured, ElectionTimeout: options.ElectionTimeout,
+		Key: options.Node.Key.Public(), LogID: options.LogID, Configured: options.Configured, ElectionTimeout: options.ElectionTimeout,
 		Log: c.log.MemoryStorage, HardState: c.log.GetState(), Applied: c.initial, Incarnation: uint64(time.Now().UnixMicro()), Seed: rand.Uint64(),
 		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(options.Node.Logger.Handler(), slog.LevelDebug)},
 	}

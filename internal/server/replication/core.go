@@ -31,7 +31,8 @@ const maxTickInterval = 25 * time.Millisecond
 
 // Config is the input of a Core at the start of its process.
 type Config struct {
-	Key protocol.PublicKey
+	Key   protocol.PublicKey
+	LogID protocol.Hash
 	// Configured is the membership in this replica's configuration.
 	Configured      Membership
 	ElectionTimeout time.Duration

@@ -8,15 +8,15 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// clusterTagBytes is the size of a zero byte and a ClusterID.
-const clusterTagBytes = 1 + len(ClusterID{})
+// ClusterTagBytes is the size of a zero byte and a ClusterID.
+const ClusterTagBytes = 1 + len(ClusterID{})
 
-// ClusterID identifies a Raft cluster by its first voters. Two clusters have different entries at equal positions, so neither
+// ClusterID identifies a Raft cluster by its log and its first voters. Two clusters have different entries at equal positions, so neither
 // may take a message of the other. It is zero for a cluster whose stores have metadata of version 1.
 type ClusterID [8]byte
 
-func deriveClusterID(firstVoters []protocol.PublicKey) ClusterID {
-	hash := protocol.HashBytes(wire.Encode(&Membership{Voters: slices.SortedFunc(slices.Values(firstVoters), CompareKeys)}))
+func deriveClusterID(logID protocol.Hash, firstVoters []protocol.PublicKey) ClusterID {
+	hash := protocol.HashBytes(wire.Append(logID[:], &Membership{Voters: slices.SortedFunc(slices.Values(firstVoters), CompareKeys)}))
 	return ClusterID(hash[:])
 }
 
@@ -31,5 +31,5 @@ func (id ClusterID) AppendTag(message []byte) []byte {
 
 // CutTag reverses AppendTag, and reports whether message has the tag of this cluster.
 func (id ClusterID) CutTag(message []byte) (content []byte, found bool) {
-	return bytes.CutSuffix(message, id.AppendTag(make([]byte, 0, clusterTagBytes)))
+	return bytes.CutSuffix(message, id.AppendTag(make([]byte, 0, ClusterTagBytes)))
 }

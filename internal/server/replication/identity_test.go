@@ -11,7 +11,7 @@ import (
 )
 
 func TestMessageOfAnotherClusterIsIgnored(t *testing.T) {
-	ids := []ClusterID{{}, deriveClusterID(makeKeys("abc")), deriveClusterID(makeKeys("def"))}
+	ids := []ClusterID{{}, deriveClusterID(protocol.Hash{1}, makeKeys("abc")), deriveClusterID(protocol.Hash{1}, makeKeys("def")), deriveClusterID(protocol.Hash{2}, makeKeys("abc"))}
 	for _, own := range ids {
 		for _, sender := range ids {
 			c := startCore(t, bootstrapPosition)
@@ -26,7 +26,7 @@ func TestMessageOfAnotherClusterIsIgnored(t *testing.T) {
 }
 
 func TestMetadataKeepsTheClusterID(t *testing.T) {
-	for _, id := range []ClusterID{{}, deriveClusterID(makeKeys("abc"))} {
+	for _, id := range []ClusterID{{}, deriveClusterID(protocol.Hash{1}, makeKeys("abc"))} {
 		expected := Applied{bootstrapPosition, 1, Membership{Voters: makeKeys("abc"), ReadReplicas: makeKeys("r")}, id}
 		if actual, err := DecodeApplied(expected.encode()); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("decoded %+v with error %v; expected %+v", actual, err, expected)
@@ -51,6 +51,20 @@ func TestClusterStartsOnlyForANewLog(t *testing.T) {
 		}
 		if (len(c.effects.Tasks) > 0) != test.isBootstrap || len(c.effects.Appends) > 0 {
 			t.Errorf("%+v: %d tasks and %d appends", test, len(c.effects.Tasks), len(c.effects.Appends))
+		}
+	}
+}
+
+func TestReplicaDoesNotRecoverFromPeersOfAnotherLog(t *testing.T) {
+	for peerLogID, isExpected := range map[protocol.Hash]bool{{1}: true, {}: true, {2}: false} {
+		c := New(Config{Key: protocol.PublicKey{'a'}, LogID: protocol.Hash{1}, Configured: Membership{Voters: makeKeys("abc")}, Log: raft.NewMemoryStorage()})
+		c.Tick(0, true)
+		state := logState{Term: 2, Leader: protocol.PublicKey{'b'}, Last: Position{2, 9}}
+		for _, query := range c.effects.Queries {
+			c.AddRecoveryAnswer(0, query, encodeCBOR(recoveryAnswer{State: state, MembershipIndex: 1, Voters: makeKeys("abc"), LogID: peerLogID}))
+		}
+		if (c.recovery.outcome != nil) != isExpected {
+			t.Errorf("peers of log %s: outcome is %v", peerLogID, c.recovery.outcome)
 		}
 	}
 }

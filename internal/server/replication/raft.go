@@ -220,7 +220,7 @@ func (c *Core) sendRaftMessage(message *raftpb.Message) {
 }
 
 func encodeRaftMessage(message *raftpb.Message) []byte {
-	buffer := make([]byte, 0, proto.Size(message)+clusterTagBytes)
+	buffer := make([]byte, 0, proto.Size(message)+ClusterTagBytes)
 	encoded, _ := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(buffer, message) // The type has neither strings nor required fields, so it always encodes.
 	return encoded
 }

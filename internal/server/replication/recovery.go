@@ -53,6 +53,7 @@ type recoveryRequest struct {
 	Incarnation uint64
 	// IsColdStart says that a majority of the voters was recovering in the sender's previous round.
 	IsColdStart bool
+	LogID       protocol.Hash
 }
 
 type recoveryAnswer struct {
@@ -65,6 +66,7 @@ type recoveryAnswer struct {
 	ClusterID ClusterID
 	// HasLostState says that the process started with an empty store, and that its log has not reached the floor.
 	HasLostState bool
+	LogID        protocol.Hash
 }
 
 // recoveryOutcome is what a sufficient set of answers proves.
@@ -110,12 +112,15 @@ type AuditState struct {
 // SetAuditState replaces the state on which the next recovery round decides.
 func (c *Core) SetAuditState(state AuditState) { c.recovery.audit = state }
 
-// AnswerRecovery returns the answer to the Data of a peer's Query.
+// AnswerRecovery returns the answer to the Data of a peer's Query, or nil if the peer has another log.
 func (c *Core) AnswerRecovery(now time.Duration, from protocol.PublicKey, data []byte) ([]byte, error) {
 	c.now = now
 	var request recoveryRequest
 	if err := cbor.Unmarshal(data, &request); err != nil {
 		return nil, err
+	}
+	if c.isOtherLog(request.LogID) {
+		return nil, nil
 	}
 	c.incarnations.merge(incarnations{deriveID(from): request.Incarnation})
 	c.reports.add(now, from, storeReport{}) // Its disk may be empty now.
@@ -134,7 +139,8 @@ func (c *Core) AnswerRecovery(now time.Duration, from protocol.PublicKey, data [
 func (c *Core) makeRecoveryAnswer() recoveryAnswer {
 	answer := recoveryAnswer{
 		State: c.state, MembershipIndex: c.applied.MembershipIndex, Voters: c.membership.Voters, Incarnations: c.incarnations,
-		ClusterID: c.clusterID, HasLostState: c.config.Applied.Index == 0 && (c.recovery.outcome == nil || c.state.Last.IsBefore(c.recovery.outcome.floor)),
+		ClusterID: c.clusterID, LogID: c.config.LogID,
+		HasLostState: c.config.Applied.Index == 0 && (c.recovery.outcome == nil || c.state.Last.IsBefore(c.recovery.outcome.floor)),
 	}
 	if answer.MembershipIndex == 0 {
 		answer.Voters = c.configured.Voters
@@ -201,7 +207,7 @@ func (c *Core) startRecoveryRound(isRepetition, isColdStart bool) {
 	r.awaited, r.answers = map[protocol.PublicKey]bool{}, map[protocol.PublicKey]recoveryAnswer{c.config.Key: c.makeRecoveryAnswer()}
 	for _, key := range c.configured.peers {
 		r.awaited[key] = true
-		c.effects.Queries = append(c.effects.Queries, Query{key, encodeCBOR(recoveryRequest{r.incarnation, isColdStart}), r.round})
+		c.effects.Queries = append(c.effects.Queries, Query{key, encodeCBOR(recoveryRequest{r.incarnation, isColdStart, c.config.LogID}), r.round})
 	}
 }
 
@@ -216,7 +222,7 @@ func (c *Core) AddRecoveryAnswer(now time.Duration, query Query, data []byte) {
 		r.nextTime = now
 	}
 	var answer recoveryAnswer
-	if cbor.Unmarshal(data, &answer) != nil || c.isOfOtherCluster(&answer) {
+	if cbor.Unmarshal(data, &answer) != nil || c.isOtherLog(answer.LogID) || c.isOfOtherCluster(&answer) {
 		return
 	}
 	if known := answer.Incarnations[c.id]; known > r.incarnation {
@@ -246,6 +252,11 @@ func (c *Core) AddRecoveryAnswer(now time.Duration, query Query, data []byte) {
 		}
 		c.adoptOutcome(outcome)
 	}
+}
+
+// isOtherLog reports whether a peer has another log, as during a key rotation on the same machines. Earlier releases send no logID.
+func (c *Core) isOtherLog(logID protocol.Hash) bool {
+	return logID != protocol.Hash{} && logID != c.config.LogID
 }
 
 // isOfOtherCluster reports whether answer conflicts with this replica's cluster or, before it has one, with an earlier answer of the round.
@@ -298,7 +309,7 @@ func (c *Core) adoptOutcome(outcome *recoveryOutcome) {
 	}
 	newest := findNewestAnswer(c.config.Key, c.recovery.answers)
 	if c.recovery.outcome, c.clusterID = outcome, newest.ClusterID; newest.MembershipIndex == 0 {
-		c.clusterID = deriveClusterID(newest.Voters)
+		c.clusterID = deriveClusterID(c.config.LogID, newest.Voters)
 	}
 	if c.applied.Index == 0 && !bootstrapPosition.IsBefore(outcome.floor) && slices.Contains(newest.Voters, c.config.Key) {
 		// From now on, recovery answers name these voters whatever the configuration becomes.

@@ -192,9 +192,12 @@ func (c *Core[Requests]) Tick(now time.Duration) {
 	c.expireClientClasses()
 }
 
-// Receive handles a Message from an authenticated peer. It ignores an invalid one.
+// Receive handles a Message from an authenticated peer. It ignores an invalid one, and one of another cluster.
 func (c *Core[Requests]) Receive(now time.Duration, from protocol.PublicKey, route string, data []byte) {
-	c.now = now
+	data, isOwnCluster := c.cluster.ClusterID.CutTag(data)
+	if c.now = now; !isOwnCluster {
+		return
+	}
 	switch route {
 	case RouteVerify:
 		c.enqueue(&c.submissions.unverified, data)
@@ -229,6 +232,6 @@ func (c *Core[Requests]) isVoter() bool {
 
 func (c *Core[Requests]) send(to protocol.PublicKey, route string, data []byte) {
 	if to != (protocol.PublicKey{}) {
-		c.effects.Messages = append(c.effects.Messages, Message{To: to, Route: route, Data: data})
+		c.effects.Messages = append(c.effects.Messages, Message{To: to, Route: route, Data: c.cluster.ClusterID.AppendTag(slices.Clip(data))})
 	}
 }

@@ -100,7 +100,7 @@ func (c *Core[Requests]) sendReport(report rootReport, recipients ...protocol.Pu
 	if !c.isVoter() {
 		return
 	}
-	encoded := c.cluster.ClusterID.AppendTag(wire.Encode(&report))
+	encoded := wire.Encode(&report)
 	for _, key := range recipients {
 		c.send(key, RouteRoot, encoded)
 	}
@@ -124,7 +124,7 @@ func (c *Core[Requests]) repeatReport() {
 func (c *Core[Requests]) receiveReport(peer protocol.PublicKey, data []byte) {
 	a := &c.agreement
 	var report rootReport
-	if data, isOwnCluster := c.cluster.ClusterID.CutTag(data); !isOwnCluster || wire.Decode(data, &report) != nil {
+	if wire.Decode(data, &report) != nil {
 		return
 	}
 	if report.index >= a.reportedIndex {
