@@ -58,6 +58,10 @@ func (e *edge) fetchBatch(ctx context.Context, b *batch) (*protocol.Confirmation
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "the response has %d results and %d nodes; expected %d and %d",
 			len(response.Results), len(response.Nodes), len(b.request.Queries), len(b.request.Nodes))
 	}
+	// During a migration, a server of the previous log can answer at the same address.
+	if err := e.log.VerifyCheckpoint(response.Checkpoint); err != nil {
+		return nil, protocol.Errorf(protocol.CodeUnavailable, "a server answered for another log than generation %d: %v", e.log.Generation, err)
+	}
 	response.RestoreSharedSiblings()
 	e.confirmations.addConfirmation(confirmed.Confirmation)
 	return confirmed.Confirmation, e.hashes.addProof(&response.Proof, response.Checkpoint.TreeHead)

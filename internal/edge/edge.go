@@ -58,6 +58,7 @@ type edge struct {
 	configurations *logconfig.Cache
 	config         Config
 	node           *node.Node
+	log            *protocol.Log
 	ledger         *rpc.Client
 	relay          *relay.Relay
 	advertiser     *edgelist.Advertiser
@@ -109,6 +110,7 @@ func (e *edge) open(ctx context.Context) (err error) {
 		return err
 	}
 	configurations := e.configurations.ListConfigurations()
+	e.log = protocol.NewLog(configurations[0].Descriptor, nil)
 	public := e.node.PublicServer
 	public.EnableDirectWrites()
 	e.metrics, e.advertiser = newMetrics(e.node.Registry), edgelist.NewAdvertiser(public)
