@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/operations/verdicts"
@@ -103,7 +104,7 @@ func (f *verdictsFlags) listVerdicts(command *cobra.Command, reader *verdicts.Re
 }
 
 func (f *verdictsFlags) followVerdicts(command *cobra.Command, genesis *protocol.Genesis, reader *verdicts.Reader) error {
-	ctx := command.Context()
+	followers, ctx := errgroup.WithContext(command.Context())
 	firstIndex, handle := uint64(0), func(entry *verdicts.Entry) error { return printEntry(command, entry) }
 	if f.webhookURL != "" {
 		stateDirectory := cmp.Or(f.stateDirectory, filepath.Join(filepath.Dir(cmp.Or(f.genesisPath, f.configPath)), defaultStateDirectoryName))
@@ -115,16 +116,20 @@ func (f *verdictsFlags) followVerdicts(command *cobra.Command, genesis *protocol
 			printProgress(command, "delivery of %s failed: %v; retrying in %s", entry.ID, err, delay.Round(time.Millisecond))
 		}
 		firstIndex, handle = webhook.GetNextIndex(), func(entry *verdicts.Entry) error {
-			if err := printEntry(command, entry); err != nil {
-				return err
+			if entry.Conviction != nil {
+				webhook.QueueConviction(entry)
 			}
-			return webhook.Deliver(ctx, entry)
+			return printEntry(command, entry)
 		}
+		followers.Go(func() error {
+			return reader.Follow(ctx, firstIndex, func(entry *verdicts.Entry) error { return webhook.Deliver(ctx, entry) })
+		})
 	}
 	if f.webhookURL == "" && !f.all {
 		firstIndex, _ = reader.WaitForRecent(ctx, f.lastCount) // Follow reports the end of ctx
 	}
-	if err := reader.Follow(ctx, firstIndex, handle); ctx.Err() == nil {
+	followers.Go(func() error { return reader.Follow(ctx, firstIndex, handle) })
+	if err := followers.Wait(); command.Context().Err() == nil {
 		return err
 	}
 	return nil

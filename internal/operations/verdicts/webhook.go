@@ -25,6 +25,9 @@ const (
 	deliveryTimeout = 15 * time.Second
 	firstRetryDelay = 250 * time.Millisecond
 	maxRetryDelay   = time.Minute
+	// maxQueuedConvictions wait for an early delivery, and maxEarlyDeliveries of them follow each failed attempt.
+	maxQueuedConvictions = 1024
+	maxEarlyDeliveries   = 16
 )
 
 // cursor is the durable position of a Webhook.
@@ -41,16 +44,19 @@ type payload struct {
 	Text     string        `json:"text"`
 }
 
-// Webhook posts entries to a URL, each at least once and in order.
+// Webhook posts entries to a URL, each at least once and in order. A conviction is also posted while an earlier entry fails.
 type Webhook struct {
 	// OnRetry, if set, is called after each failed attempt.
 	OnRetry func(entry *Entry, err error, delay time.Duration)
 
-	url        string
-	ledgerID   protocol.Hash
-	cursorPath string
-	cursor     cursor
-	client     *http.Client
+	url         string
+	ledgerID    protocol.Hash
+	cursorPath  string
+	cursor      cursor
+	client      *http.Client
+	convictions chan *Entry
+	// wakeup ends the pause before a retry.
+	wakeup chan struct{}
 }
 
 // OpenWebhook loads the cursor of the ledger and rawURL from stateDirectory. A
@@ -61,6 +67,7 @@ func OpenWebhook(genesis *protocol.Genesis, rawURL, stateDirectory string) (*Web
 	}
 	w := &Webhook{
 		url: rawURL, ledgerID: genesis.ID(), cursor: cursor{FormatVersion: protocol.FormatVersion},
+		convictions: make(chan *Entry, maxQueuedConvictions), wakeup: make(chan struct{}, 1),
 		// Following a redirect could turn the POST into a GET, which would succeed without the body.
 		client: &http.Client{Timeout: deliveryTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
 	}
@@ -84,33 +91,68 @@ func (w *Webhook) GetNextIndex() uint64 { return w.cursor.NextIndex }
 // Deliver posts entry until the receiver answers with a 2xx status, and then
 // advances the cursor. It fails only if ctx ends or the cursor cannot be saved.
 func (w *Webhook) Deliver(ctx context.Context, entry *Entry) error {
-	body, err := json.Marshal(payload{Entry: entry, LedgerID: w.ledgerID, Text: strings.Join(entry.Explanation, " ")})
-	if err != nil {
-		return err
-	}
 	for maxDelay := firstRetryDelay; ; maxDelay = min(2*maxDelay, maxRetryDelay) {
-		err := w.post(ctx, fmt.Sprintf("%s-%d", w.ledgerID, entry.Index), body)
+		err := w.post(ctx, entry)
 		if err == nil {
 			w.cursor.NextIndex = entry.Index + 1
+			w.postConvictions(ctx, entry.Index, 0)
 			return w.saveCursor()
 		}
 		delay := maxDelay - rand.N(maxDelay/2)
 		if w.OnRetry != nil && ctx.Err() == nil {
 			w.OnRetry(entry, err, delay)
 		}
-		if wait.Sleep(ctx, delay) != nil {
+		w.postConvictions(ctx, entry.Index, maxEarlyDeliveries)
+		select {
+		case <-ctx.Done():
 			return ctx.Err()
+		case <-w.wakeup:
+		case <-time.After(delay):
 		}
 	}
 }
 
-func (w *Webhook) post(ctx context.Context, idempotencyKey string, body []byte) error {
+// QueueConviction lets entry pass the earlier ones that fail. It may run beside Deliver, which must still get entry in its turn.
+func (w *Webhook) QueueConviction(entry *Entry) {
+	w.addConviction(entry)
+	wait.Notify(w.wakeup)
+}
+
+func (w *Webhook) addConviction(entry *Entry) {
+	select {
+	case w.convictions <- entry:
+	default:
+	}
+}
+
+// postConvictions drops the queued convictions up to currentIndex, and posts the first attemptCount others. One that fails moves to the end.
+func (w *Webhook) postConvictions(ctx context.Context, currentIndex uint64, attemptCount int) {
+	var waiting, failed []*Entry
+	for range len(w.convictions) {
+		if entry := <-w.convictions; entry.Index <= currentIndex {
+			continue
+		} else if attemptCount--; attemptCount < 0 {
+			waiting = append(waiting, entry)
+		} else if w.post(ctx, entry) != nil {
+			failed = append(failed, entry)
+		}
+	}
+	for _, entry := range append(waiting, failed...) {
+		w.addConviction(entry)
+	}
+}
+
+func (w *Webhook) post(ctx context.Context, entry *Entry) error {
+	body, err := json.Marshal(payload{Entry: entry, LedgerID: w.ledgerID, Text: strings.Join(entry.Explanation, " ")})
+	if err != nil {
+		return err
+	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, w.url, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	request.Header.Set("Idempotency-Key", idempotencyKey)
+	request.Header.Set("Idempotency-Key", fmt.Sprintf("%s-%d", w.ledgerID, entry.Index))
 	response, err := w.client.Do(request)
 	if err != nil {
 		return cmp.Or(errors.Unwrap(err), err) // *url.Error quotes the URL
