@@ -15,6 +15,7 @@ import (
 	"net/url"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -96,6 +97,12 @@ func NewBucket(config Config, logID protocol.Hash, registry prometheus.Registere
 		return nil, fmt.Errorf("endpoint is %q: %w", config.Endpoint, err)
 	}
 	client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack.")) // By default it changes to the dual-stack host.
+	if endpointRegion != "" {
+		// Presigning builds a request's URL without any connection. A region that the library does not list gets the host of us-east-1.
+		if target, err := client.PresignedGetObject(context.Background(), "bucket", "name", time.Minute, nil); err != nil || !strings.Contains(target.Host, region) {
+			return nil, errors.Join(fmt.Errorf("endpoint %q is in region %q, which the S3 library of this release does not support", config.Endpoint, region), err)
+		}
+	}
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix("tallyrod_object_storage_", registry))
 	return &Bucket{
 		client: client, name: config.Bucket, prefix: prefix, location: path.Join(endpoint.Host, config.Bucket, prefix),

@@ -63,3 +63,10 @@ func TestThrottledUploadIsRepeatedWhole(t *testing.T) {
 		t.Fatalf("attempt %d had %d bytes; expected attempt %d with the whole content", attemptCount.Load(), bodyBytes.Load(), maxAttempts)
 	}
 }
+
+func TestRegionThatTheLibraryLacksIsRefused(t *testing.T) {
+	newTestBucket(t, "https://s3.us-east-1.amazonaws.com")
+	if _, err := NewBucket(Config{Endpoint: "https://s3.eu-west-99.amazonaws.com", Bucket: "values"}, protocol.Hash{}, prometheus.NewRegistry()); err == nil {
+		t.Fatal("a bucket whose requests go to us-east-1 was accepted")
+	}
+}
