@@ -166,6 +166,8 @@ type entrySummary struct {
 	Key            string  `json:"key,omitempty"`
 	ServedVersion  *uint64 `json:"served_version,omitempty"`
 	CurrentVersion *uint64 `json:"current_version,omitempty"`
+	// HasOtherRecord says that the two versions are equal and their records are not.
+	HasOtherRecord bool `json:"has_other_record,omitempty"`
 }
 
 func summarizeEntry(entry *verdicts.Entry) entrySummary {
@@ -182,6 +184,7 @@ func summarizeEntry(entry *verdicts.Entry) entrySummary {
 	if current != nil {
 		summary.CurrentVersion = new(current.Record().GetVersion())
 	}
+	summary.HasOtherRecord = served != nil && current != nil && *summary.ServedVersion == *summary.CurrentVersion && served.Contradicts(current)
 	return summary
 }
 

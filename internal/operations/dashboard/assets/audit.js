@@ -66,5 +66,5 @@ export function renderDelay({ delay, diagnosis, ledger, tip_height, aggregators,
     return delay.server ? createLabel("", "waits for the server") : createLabel("consistent", "posted");
   };
   setChildren("delay", createElement("p", { class: "sentence" }, `${diagnosis.next_verdict}.`),
-    createTable(["Aggregator", `Epoch ${delay.epoch}`], aggregators.map((aggregator) => [createElement("code", {}, aggregator.url), describeAggregator(aggregator)])));
+    createTable(["Aggregator", "State"], aggregators.map((aggregator) => [createElement("code", {}, aggregator.url), describeAggregator(aggregator)])));
 }

@@ -51,6 +51,11 @@ export function renderChain({ chain, diagnosis, ledger, tip_height, final_height
 }
 
 export function renderOrphans({ chain }) {
+  if (chain.ready_validator_count === 0) {
+    setChildren("orphan-summary");
+    setChildren("orphans", createElement("p", { class: "muted" }, "Unknown: no validator answers."));
+    return;
+  }
   setChildren("orphan-summary", `${formatNumber(chain.orphaned_count)} in all, ${formatNumber(chain.reposted_count)} reposted`);
   const orphans = (chain.orphans ?? []).toReversed().toSorted((left, right) => (right.kind === "evidence") - (left.kind === "evidence"));
   setChildren("orphans", orphans.length === 0

@@ -3,7 +3,7 @@ import { renderChain, renderOrphans } from "./chain.js";
 import { createElement, createShape, formatNumber, setChildren } from "./dom.js";
 import { parseSearch, renderConvictions, renderSelection } from "./records.js";
 
-const pollIntervalMillis = 500, requestTimeoutMillis = 5000, searchTimeoutMillis = 15000, averagedSampleCount = 2;
+const pollIntervalMillis = 500, requestTimeoutMillis = 5000, searchTimeoutMillis = 15000, retryDelayMillis = 2000, averagedSampleCount = 2;
 const loadSeries = {
   reads_per_second: "reads/s", writes_per_second: "writes/s", ledger_writes_per_second: "ledger writes/s", cosigning_lag_ms: "ms cosigning lag",
 };
@@ -48,6 +48,7 @@ async function pollSnapshot() {
     main.hidden = false;
     for (const render of [renderStatus, renderConvictions, renderChain, renderOrphans, renderDelay, renderLoad]) render(snapshot);
     renderEpochs(snapshot, selection.id);
+    renderSelection(selection, snapshot);
     failure.hidden = true;
   } catch (error) {
     setChildren("failure", `No current data: ${error.message}.`, snapshot && ` The data below is ${formatNumber((Date.now() - snapshot.receivedMillis) / 1000)} s old.`);
@@ -58,19 +59,26 @@ async function pollSnapshot() {
   setTimeout(pollSnapshot, pollIntervalMillis);
 }
 
-// Shows the record that the URL's fragment names.
-async function loadSelection() {
-  const current = selection = { id: location.hash.slice(1) };
-  if (snapshot) renderEpochs(snapshot, current.id);
-  renderSelection(current);
-  if (!current.id) return;
+// Repeats a failed request while the record is selected, because it may become final or reachable.
+async function fetchEntry(current) {
+  if (selection !== current) return;
   try {
     current.entry = await fetchJSON(`entries/${encodeURIComponent(current.id)}`, searchTimeoutMillis);
   } catch (error) {
     current.error = error.message;
+    setTimeout(fetchEntry, retryDelayMillis, current);
   }
+}
+
+// Shows the record that the URL's fragment names.
+async function loadSelection() {
+  const current = selection = { id: location.hash.slice(1) };
+  if (snapshot) renderEpochs(snapshot, current.id);
+  renderSelection(current, snapshot);
+  if (!current.id) return;
+  await fetchEntry(current);
   if (selection !== current) return;
-  renderSelection(current);
+  renderSelection(current, snapshot);
   document.getElementById("selection").scrollIntoView({ block: "nearest" });
 }
 

@@ -4,8 +4,20 @@ const createLink = (entry, text = entry.id) => createElement("a", { href: `#${en
 const createDownloadLink = (entry, text) => createElement("a", { href: `records/${entry.record_index}` }, text);
 
 function describeLastConsistent({ last_consistent, has_no_consistent }) {
-  if (!last_consistent) return has_no_consistent ? "No epoch of this log was consistent. " : "";
-  return ["The last consistent epoch is ", createLink(last_consistent, `epoch ${last_consistent.epoch}`), `, decided ${formatTime(last_consistent.time)}. `];
+  if (!last_consistent) return `${has_no_consistent ? "No epoch of this log was consistent. " : ""}Any unconfirmed read may have been stale. `;
+  return ["The last consistent epoch is ", createLink(last_consistent, `epoch ${last_consistent.epoch}`),
+    ". Any unconfirmed read that was not attested by that epoch may have been stale, whenever it took place. "];
+}
+
+const describeServedVersion = ({ served_version, has_other_record }) =>
+  has_other_record ? `${served_version}, with another record` : String(served_version ?? "");
+
+function describeCoverage(entry, snapshot) {
+  if (entry.outcome !== "unverified" || !snapshot) return [];
+  const isCovering = (verdict) => verdict?.log === entry.log && verdict.epoch > entry.epoch && verdict.outcome === "consistent";
+  if ([...snapshot.verdicts, snapshot.last_consistent].some(isCovering)) return ["A later consistent verdict covers this epoch, so its alarm has ended."];
+  const isRecent = snapshot.verdicts.some((verdict) => verdict.id === entry.id);
+  return [isRecent ? "No later verdict has covered it yet." : "'tallyrod verdicts --all' shows whether a later verdict has covered it."];
 }
 
 export function renderConvictions(snapshot) {
@@ -15,10 +27,10 @@ export function renderConvictions(snapshot) {
   setChildren("convictions",
     createElement("h2", {}, "The server cheated",
       createElement("small", {}, `${conviction_count} final conviction${conviction_count === 1 ? "" : "s"}`, first && `, the first at ${formatTime(first.time)}`)),
-    createElement("p", {}, describeLastConsistent(snapshot), "The evidence does not identify the victim: any unconfirmed read since then may have been stale."),
+    createElement("p", {}, describeLastConsistent(snapshot), "The evidence does not identify the victim."),
     createElement("div", { class: "scrolling" }, createTable(["Key", "Version served", "Current version", "Evidence", "Time", "Record", "File"], ordered.map((conviction) => [
       conviction.key ? createElement("code", {}, conviction.key) : createElement("span", { class: "muted" }, "not named"),
-      String(conviction.served_version ?? ""), String(conviction.current_version ?? ""), conviction.evidence, formatTime(conviction.time),
+      describeServedVersion(conviction), String(conviction.current_version ?? ""), conviction.evidence, formatTime(conviction.time),
       createLink(conviction), createDownloadLink(conviction, "Download"),
     ]), ordered.map((conviction) => conviction.id))),
     convictions.length < conviction_count &&
@@ -32,11 +44,11 @@ export function parseSearch(text, idSuffix) {
 }
 
 // selection has an id, and then an entry or an error.
-export function renderSelection({ id, entry, error }) {
+export function renderSelection({ id, entry, error }, snapshot) {
   if (!entry) return setChildren("selection", id && createElement("p", {}, error ?? `Looking for ${id}…`));
   setChildren("selection",
     createElement("h3", {}, entry.id, createElement("small", { class: "muted" }, ` ${formatTime(entry.time)}`)),
-    createElement("ul", {}, entry.explanation.map((sentence) => createElement("li", {}, sentence))),
+    createElement("ul", {}, [...entry.explanation, ...describeCoverage(entry, snapshot)].map((sentence) => createElement("li", {}, sentence))),
     createElement("p", { class: "actions" },
       createDownloadLink(entry, `Download ${entry.id}.json`), createElement("a", { href: "genesis.json" }, "genesis.json"), createLink(entry, "Link to this record"),
       createElement("code", { class: "muted" }, `tallyrod verify ${entry.id}.json --genesis genesis.json`)));
