@@ -47,7 +47,7 @@ func TestFailedManifestSyncOfAFlushEndsTheProcess(t *testing.T) {
 
 func TestFailedBackgroundFlushFailsTheStore(t *testing.T) {
 	failing := openFailingDatabase(t, errorfs.OpCreate, ".sst", func() {})
-	defer failing.close() //nolint:errcheck // It returns the failure.
+	defer failing.close()
 	changes := failing.newBulkBatch()
 	changes.setBytes([]byte("z"), nil)
 	_, err := failing.commitBulk(changes)

@@ -69,10 +69,10 @@ type validator struct {
 	submitQueues, queryQueues *callQueues
 	headsVersion              atomic.Pointer[headsVersion]
 
-	mutex   sync.Mutex // guards the fields below
-	core    *consensus.Core
-	inputs  Inputs
-	isReady bool
+	mutex     sync.Mutex // guards the fields below
+	core      *consensus.Core
+	inputs    Inputs
+	readiness readiness
 }
 
 // Run runs a validator until ctx ends, and then returns nil. It returns an
@@ -172,11 +172,9 @@ func (v *validator) runStep(use func()) bool {
 	if proof := v.core.GetLogStatusProof(); v.logStatus.setProof(proof) && proof != nil {
 		v.node.ReserveCapacity(proof.Status.Configurations...)
 	}
-	if !v.isReady && v.core.CheckReady() == nil {
-		v.isReady = true
-		tip, _ := v.core.GetTip()
-		v.node.Logger.Info("caught up", "validator", v.index, "height", tip.Height)
-		v.node.SetReady()
+	if v.core.CheckReady() == nil {
+		final, _ := v.core.GetFinal()
+		v.readiness.recordFinalHeight(v.node, final.Height)
 	}
 	return true
 }

@@ -39,7 +39,7 @@ var (
 	unverified          = Kind{"unverified", Critical, "The latest epoch is unverified", "Unverified"}
 	verdictLate         = Kind{"verdict_late", Critical, "A verdict is late", "No verdict"}
 	retired             = Kind{"retired", Critical, "The log is retired and has no successor", "Retired"}
-	noConfirmation      = Kind{"no_confirmation", Warning, "Operations are not confirmed", "No confirmations"}
+	noConfirmation      = Kind{"no_confirmation", Critical, "Operations are not confirmed", "No confirmations"}
 	serverDown          = Kind{"server_down", Warning, "A server does not serve", "Server not serving"}
 	aggregatorDown      = Kind{"aggregator_down", Warning, "An aggregator is down", "Missing aggregators"}
 	validatorDown       = Kind{"validator_down", Warning, "A validator is down", "Stalled finality"}
@@ -82,8 +82,12 @@ type Diagnosis struct {
 func Diagnose(observation *Observation) *Diagnosis {
 	d := &Diagnosis{Problems: []Problem{}}
 	d.checkLedger(observation)
-	d.checkServers(observation)
-	d.checkAggregators(observation)
+	if observation.Audit != nil {
+		d.checkServers(observation)
+		d.checkAggregators(observation)
+	} else if d.checkRestart(observation); !d.IsRestartSafe { // The nodes of the genesis file may have been replaced.
+		d.Restart = "unknown: only the ledger lists the current servers. Restart no ready voter"
+	}
 	d.checkVerdicts(observation)
 	slices.SortStableFunc(d.Problems, func(left, right Problem) int {
 		return cmp.Compare(slices.Index(Kinds, left.Kind), slices.Index(Kinds, right.Kind))

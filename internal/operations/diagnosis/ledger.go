@@ -28,8 +28,12 @@ func (o *Observation) getTipAgeSlots() uint64 {
 }
 
 func (d *Diagnosis) checkLedger(o *Observation) {
-	ready, downURLs := splitReports(o.Validators, isValidatorReady)
-	writable, _ := splitReports(o.Validators, func(status *ValidatorStatus) bool { return isValidatorReady(status) && !status.RefusesWrites })
+	finalHeight := o.getMedian(func(status *ValidatorStatus) uint64 { return status.Final.Height })
+	isCurrent := func(status *ValidatorStatus) bool {
+		return isValidatorReady(status) && status.Final.Height+o.Genesis.Ledger.EpochBlocks >= finalHeight
+	}
+	ready, downURLs := splitReports(o.Validators, isCurrent)
+	writable, _ := splitReports(o.Validators, func(status *ValidatorStatus) bool { return isCurrent(status) && !status.RefusesWrites })
 	if d.Validators = fmt.Sprintf("%d of %d validators ready", len(ready), len(o.Validators)); len(writable) < len(ready) {
 		d.Validators = fmt.Sprintf("%d of %d validators take writes", len(writable), len(o.Validators))
 	}
@@ -48,7 +52,7 @@ func (d *Diagnosis) checkLedger(o *Observation) {
 	}
 	d.IsLedgerAtFault = len(d.Problems) > 0
 	if len(downURLs) > 0 && d.IsLedgerReachable() {
-		d.addProblemf(validatorDown, "unreachable or catching up: %s", downURLs)
+		d.addProblemf(validatorDown, "unreachable, catching up or over an epoch behind: %s", downURLs)
 	}
 	d.checkValidatorVersionsAndClocks(o)
 }

@@ -74,5 +74,7 @@ func (d *Diagnosis) checkAggregators(o *Observation) {
 	cosigning, _ := splitReports(group, func(status *aggregator.Status) bool { return status.Suspension == "" })
 	if suspended, _ := splitReports(group, func(status *aggregator.Status) bool { return status.Suspension != "" }); len(cosigning) < getQuorum(group) && len(suspended) > 0 {
 		d.addProblemf(noConfirmation, "%d of %d aggregators cosign; one gives the reason %.200q", len(cosigning), len(group), suspended[0].Suspension)
+	} else if o.AreConfirmationsMissing && !o.lacksQuorum(group) && !d.HasProblem(noServer) {
+		d.addProblemf(noConfirmation, "no server provides a confirmation of its latest checkpoint, although %d of %d aggregators cosign", len(cosigning), len(group))
 	}
 }

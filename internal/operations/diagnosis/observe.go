@@ -75,6 +75,8 @@ type Observation struct {
 	Validators       []Report[ValidatorStatus]
 	Servers          []Report[server.Status]
 	AggregatorGroups [][]Report[aggregator.Status]
+	// AreConfirmationsMissing says that a server has a checkpoint, and that none provides a confirmation.
+	AreConfirmationsMissing bool
 }
 
 // Observer asks every node for its status.
@@ -106,8 +108,26 @@ func (o Observer) Observe(ctx context.Context, audit *Audit) *Observation {
 			return fetchJSON[aggregator.Status](ctx, group[index].Override(o.EndpointOverrides), aggregator.StatusPath)
 		}))
 	}
+	probes := startCalls(&calls, servers, func(index int) *bool { return probeConfirmation(ctx, servers[index].Override(o.EndpointOverrides)) })
 	calls.Wait()
+	confirming, _ := splitReports(probes, func(isConfirmed *bool) bool { return *isConfirmed })
+	refusing, _ := splitReports(probes, func(isConfirmed *bool) bool { return !*isConfirmed })
+	observation.AreConfirmationsMissing = len(confirming) == 0 && len(refusing) > 0
 	return observation
+}
+
+// probeConfirmation reports whether a server answers a request for the confirmation of its latest checkpoint. It returns nil without a checkpoint.
+func probeConfirmation(ctx context.Context, endpoint protocol.Endpoint) *bool {
+	client, err := transport.NewClient(endpoint, transport.ClientOptions{})
+	if err != nil {
+		return nil
+	}
+	defer client.Close()
+	var latest protocol.ProofResponse
+	if transport.CallWire(ctx, client, protocol.RouteProof, new(protocol.ProofRequest), &latest) != nil || latest.Checkpoint.Size == 0 {
+		return nil
+	}
+	return new(transport.CallWire(ctx, client, protocol.RouteConfirmation, &latest.Checkpoint.TreeHead, new(protocol.DetachedConfirmation)) == nil)
 }
 
 func startCalls[Status any](calls *sync.WaitGroup, endpoints []protocol.Endpoint, fetchStatus func(index int) *Status) []Report[Status] {
