@@ -1,8 +1,10 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -97,8 +99,7 @@ func addPublisherList(command *cobra.Command, flags *writeFlags, path string) er
 		for index, registration := range registrations {
 			if result := &results[index]; errors.Is(result.Err, client.ErrConflict) {
 				checks.Go(func() error {
-					name := strings.TrimPrefix(registration.Key, protocol.RegistrationPrefix)
-					result.WriteStatus, result.Err = c.AddPublisher(ctx, name, protocol.PublicKey(registration.Value))
+					result.WriteStatus, result.Err = findRegistration(ctx, c, registration)
 					return nil
 				})
 			}
@@ -106,4 +107,22 @@ func addPublisherList(command *cobra.Command, flags *writeFlags, path string) er
 		_ = checks.Wait() // Each result has its own error.
 		return results
 	})
+}
+
+// findRegistration returns the current record of a name that was registered before, if it has the listed key.
+// It writes nothing, because an old list must not undo a revocation.
+func findRegistration(ctx context.Context, c *client.Client, registration client.Mutation) (client.WriteStatus, error) {
+	name := strings.TrimPrefix(registration.Key, protocol.RegistrationPrefix)
+	item, err := c.Get(ctx, registration.Key)
+	switch {
+	case err != nil:
+		return client.WriteStatus{}, err
+	case !item.Found:
+		return client.WriteStatus{}, fmt.Errorf("%w: publisher %q was revoked; remove its line, or register it again with 'tallyrod publisher add NAME PUBLIC_KEY'", client.ErrConflict, name)
+	case !bytes.Equal(item.Value, registration.Value):
+		return client.WriteStatus{}, fmt.Errorf("%w: publisher %q is registered with another key; rotate it instead", client.ErrConflict, name)
+	}
+	status, err := c.GetWriteStatus(ctx, registration.Key, item.Version)
+	status.Confirmed = status.Confirmed || item.Confirmed
+	return status, err
 }
