@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { NetworkFacts } from "../src/client/network.js";
-import { getOutcome, getPendingPrefix, OutboxWrite, Outcomes } from "../src/client/outbox-entry.js";
+import { getOutcome, getPendingPrefix, NO_PREDECESSOR, OutboxEntry, OutboxWrite, Outcomes } from "../src/client/outbox-entry.js";
 import { createSession, deriveAttestationKey, keepReceipt, State, StoredReceipt } from "../src/client/session.js";
 import { bytesToHex } from "../src/protocol/bytes.js";
 import { type Codec, decode, encode } from "../src/protocol/codec.js";
@@ -115,6 +115,14 @@ test("the stored formats match their fixture, which UPDATE_FORMATS=1 rewrites", 
       unverifiedEpochs: undefined,
     }),
     attestationKey: deriveAttestationKey(state.seed, state.session.receipts).publicKey,
+    entry: encodeVersioned(OutboxEntry, {
+      ...outboxWrite,
+      predecessorId: NO_PREDECESSOR,
+      sequence: 101,
+      knownVersion: 102,
+      isUnconditional: true,
+      isConfirmed: false,
+    }),
   };
   if (process.env.UPDATE_FORMATS) writeFileSync(fixtureUrl, `${JSON.stringify(formats, undefined, 2)}\n`);
   assert.deepEqual(formats, JSON.parse(readFileSync(fixtureUrl, "utf8")));

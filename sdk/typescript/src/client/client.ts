@@ -1,4 +1,4 @@
-import { Scope, type ScopeLimits } from "../concurrency/scope.js";
+import { runDetached, Scope, type ScopeLimits } from "../concurrency/scope.js";
 import { checkInteger, hasCode, TallyrodError } from "../errors.js";
 import type { Hex } from "../protocol/bytes.js";
 import { getElement, isFulfilled } from "../protocol/check.js";
@@ -11,6 +11,7 @@ import { Attester } from "./attester.js";
 import { Confirmer } from "./confirmer.js";
 import { type Context, reportError } from "./context.js";
 import { Exchanger } from "./exchange.js";
+import { History } from "./history.js";
 import { Network } from "./network.js";
 import { type CallOptions, type ClientOptions, DEFAULT_TIMEOUT_MS, type GetOptions, type WriteOptions } from "./options.js";
 import { getStatus } from "./outbox-entry.js";
@@ -42,6 +43,7 @@ export class Client {
   readonly #exchanger: Exchanger;
   readonly #attester: Attester;
   readonly #outbox: Outbox;
+  readonly #sender: Sender;
   readonly #publisher: Publisher;
   readonly #tracker: Tracker;
   #closing: Promise<void> | undefined;
@@ -58,11 +60,11 @@ export class Client {
     this.#attester = new Attester(
       context,
       this.#confirmer,
-      () => void this.#resumeWrites().catch((error: unknown) => reportError(context, error)),
+      () => void this.#tracker.resumeWrites().catch((error: unknown) => reportError(context, error)),
     );
     this.#exchanger = new Exchanger(context, this.#confirmer, this.#enforcer, () => this.#attester.scheduleAttestation());
     this.#outbox = new Outbox(context);
-    const sender = new Sender(context, this.#exchanger, this.#outbox);
+    const sender = (this.#sender = new Sender(context, this.#exchanger, this.#outbox, new History(network)));
     const queue = new WriteQueue(context, this.#outbox, sender);
     this.#publisher = new Publisher(context, this.#exchanger, this.#outbox, sender, queue);
     this.#tracker = new Tracker(context, this.#outbox, queue);
@@ -81,12 +83,13 @@ export class Client {
     const { state } = client.#context;
     try {
       const { session, attestations } = await state.open();
-      await client.#resumeWrites();
+      await client.#tracker.resumeWrites();
       if (session.isUnattested || attestations.length > 0) client.#attester.attestInBackground();
     } catch (error) {
       await state.close();
       throw error;
     }
+    client.#tracker.watchStore();
     if (typeof document !== "undefined") watchPage(client.#context, client.#confirmer, client.#attester);
     return client;
   }
@@ -106,8 +109,10 @@ export class Client {
    * Reads any number of keys. One request reads up to 1,024 keys with up to 16 MiB of values, at one log position. More take several
    * requests, each with its own `head` and default timeout. A read of up to 64 keys is never split: it fails if their values are too large.
    */
-  getMany(queries: readonly (string | Query)[], options: CallOptions = {}): Promise<Item[]> {
-    return readInParts(queries, (part) => this.#runCall(options, false, (call) => readItems(this.#exchanger, call, part)));
+  async getMany(queries: readonly (string | Query)[], options: CallOptions = {}): Promise<Item[]> {
+    const items = await readInParts(queries, (part) => this.#runCall(options, false, (call) => readItems(this.#exchanger, call, part)));
+    for (const { key, version } of items) this.#publisher.observeVersion(key, version);
+    return items;
   }
 
   /**
@@ -135,11 +140,12 @@ export class Client {
   }
 
   /** Returns when `write`, a status from any client of this store, has reached `state`. It has no default timeout. */
-  waitForWrite(write: WriteStatus, state: "receipted" | "saved", { signal }: CallOptions = {}): Promise<WriteStatus> {
+  waitForWrite(write: WriteStatus, state: "receipted" | "saved", { signal, confirmation }: CallOptions = {}): Promise<WriteStatus> {
     const wait = async (scope: Scope) => {
       if (!["receipted", "saved"].includes(state))
         throw new TallyrodError("invalid", `state is ${JSON.stringify(state)}; expected "receipted" or "saved"`);
-      return this.#tracker.waitForState(scope, write, state);
+      const call = { scope, isWrite: true, policy: selectPolicy(this.#context.options, confirmation) };
+      return this.#sender.enforcePolicy(call, await this.#tracker.waitForState(scope, write, state));
     };
     return this.#context.scope.run(wait, { signal });
   }
@@ -155,7 +161,7 @@ export class Client {
   /** Returns the writes in the outbox, including those of other tabs. */
   listWrites(): Promise<WriteStatus[]> {
     return this.#runOperation({}, async (scope) => {
-      await scope.wait(this.#resumeWrites());
+      await scope.wait(this.#tracker.resumeWrites());
       return this.#outbox.listEntries().map(getStatus);
     });
   }
@@ -229,11 +235,8 @@ export class Client {
   }
 
   #write(mutation: Mutation, options: CallOptions): Promise<WriteStatus> {
-    return this.#runCall(options, true, (call) => this.#publisher.applyMutation(call, mutation)).finally(() => this.#tracker.startLoops());
-  }
-
-  async #resumeWrites(): Promise<void> {
-    await this.#outbox.loadEntries();
-    this.#tracker.startLoops();
+    return this.#runCall(options, true, (call) => this.#publisher.applyMutation(call, mutation)).finally(() =>
+      runDetached(this.#tracker.resumeWrites()),
+    );
   }
 }

@@ -47,7 +47,7 @@ export interface Exchange<Response extends Receipt> {
   /** Runs in the transaction that stores the verified checkpoint. */
   onValid?(response: Response, session: Session): void;
   /** Runs after that transaction, before any wait for a confirmation. */
-  onStored?(response: Response, log: Log): Promise<void>;
+  onStored?(response: Response, log: Log, hasConfirmation: boolean): Promise<void>;
 }
 
 /** A response that the call's policy lets the application see. */
@@ -195,7 +195,7 @@ export class Exchanger {
     };
     const { isReturned, view } = await call.scope.wait(storeView());
     return async () => {
-      if (exchange.onStored) await call.scope.wait(exchange.onStored(response, log));
+      if (exchange.onStored) await call.scope.wait(exchange.onStored(response, log, hasConfirmation));
       await call.scope.wait(versions.saveRecords(observations.flatMap(({ entry, state }) => entry.write ?? state?.record ?? [])));
       if (isReturned) return { response, isConfirmed: hasConfirmation, server };
       if (!view?.isAwaited) throw RECONFIGURED; // the next attempt looks for a successor, and fails without one

@@ -2,6 +2,7 @@ import { Batcher } from "../concurrency/batcher.js";
 import { Condition } from "../concurrency/condition.js";
 import { TallyrodError } from "../errors.js";
 import { bytesToHex, generateRandomHex, type Hex, hexToBytes } from "../protocol/bytes.js";
+import { isFulfilled } from "../protocol/check.js";
 import { encode } from "../protocol/codec.js";
 import { describeVersion } from "../protocol/write.js";
 import type { Changes } from "../store/store.js";
@@ -9,18 +10,21 @@ import { type Context, reportError } from "./context.js";
 import { notifyListener } from "./options.js";
 import {
   buildStatus,
+  decodeEntry,
   getOutcome,
   getPendingPrefix,
   isFinished,
   isPending,
   MAX_OUTCOMES,
+  OutboxEntry,
   type Outcome,
   Outcomes,
-  OutboxWrite,
+  PENDING_PREFIX,
   VALUE_PREFIX,
   WRITE_PREFIX,
 } from "./outbox-entry.js";
 import { decodeStored } from "./state.js";
+import { migrateEntries, requeueUnsaved } from "./write-order.js";
 
 /** Changes with every commit, so that a commit can depend on the entries that it has read. */
 const REVISION_KEY = "outbox-revision";
@@ -31,26 +35,38 @@ const WRITE_OVERHEAD_BYTES = 512;
 /** Bounds the failed, superseded and withdrawn writes that are kept for listing. */
 const MAX_FINISHED_WRITES = 256;
 
-/** A change of one entry. `apply` gets its stored form and returns the next; undefined means absent. It may run more than once. */
-interface Edit {
-  operationId: Hex;
-  apply: (stored: OutboxWrite | undefined) => OutboxWrite | undefined;
-  /** Further keys to change in the same commit. */
-  changes?: Changes;
-}
+/** The entries that a commit may change, by operation ID. Undefined removes one. */
+type Drafts = Map<Hex, OutboxEntry | undefined>;
+/** One part of a commit. It runs again if another tab intervenes. */
+type Edit = (drafts: Drafts, changes: Changes) => void;
+/** Changes the writes of one key, which are in call order, or appends one. `outcomes` are those of removed writes. */
+export type KeyEdit = (entries: OutboxEntry[], outcomes: Outcome[], changes: Changes) => void;
 
-function computeCost(entry: OutboxWrite | undefined): number {
+function computeCost(entry: OutboxEntry | undefined): number {
   return entry ? WRITE_OVERHEAD_BYTES + entry.write.key.length + entry.valueByteCount : 0;
 }
 
-/** The stored writes and this client's index of them. Every change starts from the stored entry, because another tab may have advanced it. */
+function compareSequences(first: OutboxEntry, second: OutboxEntry): number {
+  return first.sequence - second.sequence;
+}
+
+function formatRevision(stored: Uint8Array | undefined): string {
+  return stored ? bytesToHex(stored) : "";
+}
+
+/** The stored writes and this client's index of them. Every commit first loads what other tabs have changed. */
 export class Outbox {
   /** Is notified after each change of the index. */
   readonly changes = new Condition();
-  readonly #entries = new Map<Hex, OutboxWrite>();
+  readonly #entries = new Map<Hex, OutboxEntry>();
   /** The entries without a receipt, which are few. */
-  readonly #unreceipted = new Map<Hex, OutboxWrite>();
-  readonly #batcher = new Batcher<Edit[]>((edits) => this.#commitEdits(edits.flat()));
+  readonly #unreceipted = new Map<Hex, OutboxEntry>();
+  #outcomes: Outcome[] = [];
+  /** The revision of the store that the index reflects. */
+  #revision: string | undefined;
+  readonly #batcher = new Batcher<Edit>((edits) => this.#commitEdits(edits));
+  /** These precede the edits of each commit, until one succeeds. */
+  readonly #deferredEdits: Edit[] = [];
   #byteCount = 0;
   /** The log for which the writes of its predecessors have been made pending. */
   #requeuedLog: Hex | undefined;
@@ -58,69 +74,77 @@ export class Outbox {
   constructor(private readonly context: Context) {}
 
   /** Returns the entry with `operationId`, if this client knows it. */
-  getEntry(operationId: Hex): OutboxWrite | undefined {
+  getEntry(operationId: Hex): OutboxEntry | undefined {
     return this.#entries.get(operationId);
   }
 
-  /** Returns every known entry. */
-  listEntries(): OutboxWrite[] {
-    return [...this.#entries.values()];
+  /** Returns every known entry. Those of one key are in call order. */
+  listEntries(): OutboxEntry[] {
+    return [...this.#entries.values()].sort(compareSequences);
   }
 
-  /** Returns the known entries without a receipt, of `key` if it is given, ascending by version. */
-  listUnreceipted(key?: string): OutboxWrite[] {
-    const entries = [...this.#unreceipted.values()].filter(({ write }) => write.key === (key ?? write.key));
-    // The first release could give a put and the deletion after it one version. The deletion must win.
-    return entries.sort(
-      ({ write: first }, { write: second }) => first.version - second.version || Number(second.tombstone) - Number(first.tombstone),
-    );
+  /** Returns the known entries without a receipt, of `key` if it is given, in call order. */
+  listUnreceipted(key?: string): OutboxEntry[] {
+    return [...this.#unreceipted.values()].filter(({ write }) => write.key === (key ?? write.key)).sort(compareSequences);
+  }
+
+  /** Returns the highest version of `key` that has a receipt of the current log, or 0. */
+  getReceiptedVersion(key: string): number {
+    let version = 0;
+    for (const { write, receipt } of this.#entries.values()) {
+      if (write.key === key && receipt?.log === this.context.network.log.id) version = Math.max(version, write.version);
+    }
+    return version;
   }
 
   /** Returns the latest state of a write in the store, also of one that was removed recently. */
   async loadOutcome(operationId: Hex): Promise<Outcome | undefined> {
-    await this.reloadEntries([operationId]);
+    await this.loadEntries();
     const entry = this.getEntry(operationId);
-    return entry ? getOutcome(entry) : (await this.#loadOutcomes()).find((outcome) => outcome.operationId === operationId);
+    return entry ? getOutcome(entry) : this.#findRemoved(operationId);
+  }
+
+  /** Returns false only if the store shows, after all earlier commits, that it lacks the write. */
+  async mayBeStored(operationId: Hex): Promise<boolean> {
+    let isStored = true;
+    // The failure of other edits in this commit does not matter.
+    await isFulfilled(this.#batcher.addItem(() => (isStored = Boolean(this.getEntry(operationId) ?? this.#findRemoved(operationId)))));
+    return isStored;
   }
 
   /** Reads the writes that an earlier client or another tab has added, resolved or removed. */
-  async loadEntries(): Promise<void> {
-    const storedIds = new Set(await this.#listIds(WRITE_PREFIX));
-    const isCurrent = (operationId: Hex) => storedIds.has(operationId) && this.getEntry(operationId)?.receipt;
-    await this.reloadEntries([...storedIds, ...this.#entries.keys()].filter((operationId) => !isCurrent(operationId)));
+  loadEntries(): Promise<void> {
+    return this.#batcher.addItem(() => undefined);
   }
 
   /** Returns the pending writes of `key` in the store, in the order in which they apply. */
-  async loadPending(key: string): Promise<OutboxWrite[]> {
+  async loadPending(key: string): Promise<OutboxEntry[]> {
     const { log } = this.context.network;
+    await this.loadEntries();
     if (log.descriptor.generation > 0 && log.id !== this.#requeuedLog) {
-      await this.loadEntries();
       await this.requeueForSuccessor();
       this.#requeuedLog = log.id;
     }
-    const storedIds = await this.#listIds(getPendingPrefix(key));
-    await this.reloadEntries([...storedIds, ...this.listUnreceipted(key).map(({ write }) => write.operationId)]);
     return this.listUnreceipted(key).filter(isPending);
   }
 
-  /** Makes whatever a previous log held, even if it was dropped there, pending in the latest log. */
+  /** Makes the unsaved writes of a previous log pending in the latest log, which starts with the saved ones. */
   async requeueForSuccessor(): Promise<void> {
     const { network, state } = this.context;
-    const isOfOtherLog = ({ receipt }: OutboxWrite) => receipt !== undefined && receipt.log !== network.log.id;
-    const operationIds = this.listEntries().flatMap((entry) => (isOfOtherLog(entry) ? entry.write.operationId : []));
-    if (operationIds.length > 0) await state.load(); // another tab may have stored a successor, and its receipts
-    await this.updateEntries(operationIds, (stored) =>
-      isOfOtherLog(stored) ? { ...stored, state: "pending", receipt: undefined } : stored,
-    );
+    const listOutdated = () => this.listEntries().filter(({ receipt }) => receipt && receipt.log !== network.log.id);
+    const logIds = listOutdated().map(({ receipt }) => receipt?.log);
+    if (logIds.length === 0) return;
+    await state.load(); // another tab may have stored a successor, and its receipts
+    await this.#batcher.addItem((drafts, changes) => {
+      const outdated = listOutdated().filter(({ receipt }) => logIds.includes(receipt?.log));
+      for (const key of new Set(outdated.map(({ write }) => write.key)))
+        this.#createEdit(key, (entries) => requeueUnsaved(entries, network.log.id))(drafts, changes);
+      for (const { write, state } of outdated) if (state === "saved") drafts.set(write.operationId, undefined);
+    });
   }
 
-  /** Reads entries again. */
-  reloadEntries(operationIds: Hex[]): Promise<void> {
-    return this.updateEntries(operationIds, (stored) => stored);
-  }
-
-  /** Makes capacity for `entry` by removing finished writes, or throws `outbox_full`. */
-  async ensureCapacity(entry: OutboxWrite): Promise<void> {
+  /** Runs `addEntry` with capacity for `entry`, for which it removes finished writes, or throws `outbox_full`. */
+  async reserveCapacity(entry: OutboxEntry, addEntry: () => Promise<void>): Promise<void> {
     const { maxOutboxBytes = DEFAULT_MAX_OUTBOX_BYTES } = this.context.options;
     const finished = this.listUnreceipted().filter(isFinished);
     const unfinishedBytes = finished.reduce((byteCount, other) => byteCount - computeCost(other), this.#byteCount);
@@ -128,121 +152,156 @@ export class Outbox {
       const message = `the outbox holds ${unfinishedBytes} bytes that no consistent epoch covers; ${computeCost(entry)} more would exceed maxOutboxBytes ${maxOutboxBytes}`;
       throw new TallyrodError("outbox_full", message);
     }
-    if (this.#byteCount + computeCost(entry) > maxOutboxBytes) await this.removeFinished(0);
+    this.#byteCount += computeCost(entry); // reserved until the entry is indexed
+    try {
+      if (this.#byteCount > maxOutboxBytes) await this.removeFinished(0);
+      await addEntry();
+    } finally {
+      this.#byteCount -= computeCost(entry);
+    }
   }
 
-  /** Removes the finished writes except the latest `keptCount`. */
+  /** Removes the finished writes except the latest `keptCount`. A withdrawn one goes last, because it has no outcome yet. */
   removeFinished(keptCount = MAX_FINISHED_WRITES): Promise<void> {
-    const surplus = [...this.#unreceipted.values()].filter(isFinished).reverse().slice(keptCount);
+    const getRank = ({ state }: OutboxEntry) => Number(state !== "withdrawn");
+    const finished = [...this.#unreceipted.values()].filter(isFinished).reverse();
+    const surplus = finished.sort((first, second) => getRank(first) - getRank(second)).slice(keptCount);
     return this.updateEntries(
       surplus.map(({ write }) => write.operationId),
       (stored) => (isFinished(stored) ? undefined : stored),
     );
   }
 
-  /** Stores a new entry with its value. */
-  async addEntry(entry: OutboxWrite, value: Uint8Array): Promise<void> {
-    const changes: Changes = new Map(value.length > 0 ? [[VALUE_PREFIX + entry.write.operationId, value]] : []);
-    this.#byteCount += computeCost(entry); // reserved until the entry is indexed
-    await this.#batcher
-      .addItem([{ operationId: entry.write.operationId, apply: () => entry, changes }])
-      .finally(() => (this.#byteCount -= computeCost(entry)));
+  /** Applies `edit` to the stored writes of `key`, atomically and durably. */
+  updateKey(key: string, edit: KeyEdit): Promise<void> {
+    return this.#batcher.addItem(this.#createEdit(key, edit));
   }
 
-  /** Deletes an entry durably, even if the store shows none: a failed commit may still take effect. */
-  discardEntry({ write: { key, operationId } }: OutboxWrite): Promise<void> {
-    const changes: Changes = new Map(
-      [WRITE_PREFIX, VALUE_PREFIX, getPendingPrefix(key)].map((prefix) => [prefix + operationId, undefined]),
-    );
-    return this.#batcher.addItem([{ operationId, apply: () => undefined, changes }]);
+  /** Makes `edit` a part of every later commit, until one succeeds. */
+  deferUpdate(key: string, edit: KeyEdit): void {
+    this.#deferredEdits.push(this.#createEdit(key, edit));
   }
 
   /** Replaces each of the entries that the store still has by the result of `apply`, and removes it if that is undefined. */
-  async updateEntries(operationIds: Hex[], apply: (stored: OutboxWrite) => OutboxWrite | undefined): Promise<void> {
-    if (operationIds.length > 0)
-      await this.#batcher.addItem(operationIds.map((operationId) => ({ operationId, apply: (stored) => stored && apply(stored) })));
+  async updateEntries(operationIds: Hex[], apply: (stored: OutboxEntry) => OutboxEntry | undefined): Promise<void> {
+    if (operationIds.length === 0) return;
+    await this.#batcher.addItem((drafts) => {
+      for (const operationId of operationIds) {
+        const stored = drafts.has(operationId) ? drafts.get(operationId) : this.getEntry(operationId);
+        if (stored) drafts.set(operationId, apply({ ...stored }));
+      }
+    });
   }
 
   /** Refuses further changes, and returns when the earlier ones are durable. */
-  close(): Promise<void> {
-    return this.#batcher.close();
+  async close(): Promise<void> {
+    await Promise.allSettled([this.#deferredEdits.length > 0 && this.loadEntries(), this.#batcher.close()]);
   }
 
-  async #listIds(prefix: string): Promise<Hex[]> {
-    return (await this.context.state.store.listKeys(prefix)).map((key) => key.slice(prefix.length));
+  #findRemoved(operationId: Hex): Outcome | undefined {
+    return this.#outcomes.find((outcome) => outcome.operationId === operationId);
   }
 
-  async #loadOutcomes(): Promise<Outcome[]> {
-    const stored = await this.context.state.store.get(OUTCOMES_KEY);
-    return stored ? decodeStored(Outcomes, OUTCOMES_KEY, stored) : [];
+  #createEdit(key: string, edit: KeyEdit): Edit {
+    return (drafts, changes) => {
+      for (const [operationId, entry] of this.#entries) {
+        if (entry.write.key === key && !drafts.has(operationId)) drafts.set(operationId, { ...entry });
+      }
+      const entries = [...drafts.values()].filter((entry): entry is OutboxEntry => entry?.write.key === key);
+      migrateEntries(entries, this.#outcomes);
+      edit(entries.sort(compareSequences), this.#outcomes, changes);
+      for (const entry of entries) drafts.set(entry.write.operationId, entry);
+    };
+  }
+
+  /** Updates the index if the store has another revision. Only a successor log changes what matters of a receipted entry. */
+  async #refreshIndex(): Promise<void> {
+    const { store } = this.context.state;
+    const listIds = async (prefix: string) => new Set((await store.listKeys(prefix)).map((key) => key.slice(key.lastIndexOf("/") + 1)));
+    const loadEntry = async (operationId: Hex) => {
+      const stored = await store.get(WRITE_PREFIX + operationId);
+      return [operationId, stored && decodeEntry(WRITE_PREFIX + operationId, stored)] as const;
+    };
+    const revision = formatRevision(await store.get(REVISION_KEY));
+    if (revision === this.#revision) return;
+    const [storedIds, pendingIds] = await Promise.all([listIds(WRITE_PREFIX), listIds(PENDING_PREFIX)]);
+    const isCurrent = (operationId: Hex, known = this.getEntry(operationId)) =>
+      known?.receipt &&
+      known.sequence > 0 &&
+      known.receipt.log === this.context.network.log.id &&
+      storedIds.has(operationId) &&
+      !pendingIds.has(operationId);
+    const outdatedIds = [...new Set([...storedIds, ...this.#entries.keys()])].filter((operationId) => !isCurrent(operationId));
+    const loaded = await Promise.all(outdatedIds.map(loadEntry));
+    const outcomes = await store.get(OUTCOMES_KEY);
+    this.#outcomes = outcomes ? decodeStored(Outcomes, OUTCOMES_KEY, outcomes) : [];
+    this.#updateIndex(loaded, revision);
   }
 
   async #commitEdits(edits: Edit[]): Promise<void> {
-    const { store } = this.context.state;
-    const formatRevision = (stored: Uint8Array | undefined) => stored && bytesToHex(stored);
-    const loadEntry = async (operationId: Hex) => {
-      const stored = await store.get(WRITE_PREFIX + operationId);
-      return [operationId, stored && decodeStored(OutboxWrite, WRITE_PREFIX + operationId, stored)] as const;
-    };
-    const revision = formatRevision(await store.get(REVISION_KEY));
-    const previous = new Map(await Promise.all([...new Set(edits.map(({ operationId }) => operationId))].map(loadEntry)));
-    const next = new Map(previous);
-    for (const { operationId, apply } of edits) next.set(operationId, apply(next.get(operationId)));
-
-    const removed = [...previous].flatMap(([operationId, entry]) =>
-      entry && !isPending(entry) && !next.get(operationId) ? getOutcome(entry) : [],
+    await this.#refreshIndex();
+    const drafts: Drafts = new Map();
+    const changes: Changes = new Map();
+    const deferredCount = this.#deferredEdits.length;
+    const migrations = this.listUnreceipted().flatMap(({ write, sequence }) =>
+      sequence > 0 ? [] : this.#createEdit(write.key, () => undefined),
     );
-    const needsOutcomes = removed.length > 0 || [...next].some(([operationId, entry]) => !entry && this.#entries.has(operationId));
-    const outcomes = needsOutcomes ? [...(await this.#loadOutcomes()), ...removed] : [];
-    const changes: Changes = new Map([...edits.flatMap((edit) => [...(edit.changes ?? [])]), ...listChanges(previous, next)]);
-    if (removed.length > 0) changes.set(OUTCOMES_KEY, encode(Outcomes, outcomes.slice(-MAX_OUTCOMES)));
+    for (const edit of [...migrations, ...this.#deferredEdits, ...edits]) edit(drafts, changes);
+    const changed = [...drafts].filter(([operationId, draft]) => !isSameEntry(draft, this.getEntry(operationId)));
+    let [outcomes, revision] = [this.#outcomes, this.#revision];
+    for (const [operationId, draft] of changed) {
+      const entry = draft ?? this.getEntry(operationId);
+      if (!entry) continue;
+      changes.set(WRITE_PREFIX + operationId, draft && encode(OutboxEntry, draft));
+      changes.set(getPendingPrefix(entry.write.key) + operationId, draft && isPending(draft) ? Uint8Array.of(1) : undefined);
+      if (draft) continue;
+      changes.set(VALUE_PREFIX + operationId, undefined);
+      outcomes = [...outcomes.slice(1 - MAX_OUTCOMES), getOutcome(entry)];
+    }
+    if (outcomes !== this.#outcomes) changes.set(OUTCOMES_KEY, encode(Outcomes, outcomes));
     if (changes.size > 0) {
       let storedRevision: string | undefined;
-      changes.set(REVISION_KEY, hexToBytes(generateRandomHex(16)));
-      await store.update(REVISION_KEY, (stored) =>
-        (storedRevision = formatRevision(stored)) === revision ? changes : new Map<string, undefined>(),
+      changes.set(REVISION_KEY, hexToBytes((revision = generateRandomHex(16))));
+      await this.context.state.store.update(REVISION_KEY, (stored) =>
+        (storedRevision = formatRevision(stored)) === this.#revision ? changes : new Map<string, undefined>(),
       );
-      if (storedRevision !== revision) return this.#commitEdits(edits);
+      if (storedRevision !== this.#revision) return this.#commitEdits(edits);
     }
-    const outcomesById = new Map(outcomes.map((outcome) => [outcome.operationId, outcome]));
-    for (const [operationId, entry] of next)
-      this.#indexEntry(operationId, entry, entry ? getOutcome(entry) : outcomesById.get(operationId));
+    this.#deferredEdits.splice(0, deferredCount);
+    this.#outcomes = outcomes;
+    this.#updateIndex(changed, revision);
+  }
+
+  #updateIndex(entries: (readonly [Hex, OutboxEntry | undefined])[], revision: string | undefined): void {
+    this.#revision = revision;
+    for (const [operationId, entry] of entries) this.#indexEntry(operationId, entry);
     this.changes.notifyAll();
   }
 
   /** Takes the durable state of a write, and tells the application if it is new. */
-  #indexEntry(operationId: Hex, entry: OutboxWrite | undefined, outcome: Outcome | undefined): void {
+  #indexEntry(operationId: Hex, entry: OutboxEntry | undefined): void {
     const known = this.#entries.get(operationId);
     this.#byteCount += computeCost(entry) - computeCost(known);
     if (entry) this.#entries.set(operationId, entry);
     else this.#entries.delete(operationId);
     if (entry && !entry.receipt) this.#unreceipted.set(operationId, entry);
     else this.#unreceipted.delete(operationId);
+    if (entry?.receipt && entry.receipt.log !== this.#requeuedLog) this.#requeuedLog = undefined;
 
     const write = (entry ?? known)?.write;
+    const outcome = entry ? getOutcome(entry) : this.#findRemoved(operationId);
     if (write && outcome) {
       const status = buildStatus(write, outcome);
       const knownStatus = known && buildStatus(write, getOutcome(known));
       const isNew = knownStatus ? knownStatus.state !== status.state || knownStatus.version !== status.version : status.state === "pending";
       if (isNew) notifyListener(this.context.options.onWriteState, status);
-    } else if (known && isPending(known)) {
-      reportError(
-        this.context,
-        new TallyrodError("not_found", `the store no longer holds the pending write of ${describeVersion(known.write)}`),
-      );
+    } else if (known && (isPending(known) || (known.state === "receipted" && this.#outcomes.length < MAX_OUTCOMES))) {
+      const message = `the store no longer holds the ${known.receipt ? "unsaved" : "pending"} write of ${describeVersion(known.write)}`;
+      reportError(this.context, new TallyrodError("not_found", message));
     }
   }
 }
 
-/** Returns the store changes from the `previous` entries to the `next`, except new values. */
-function listChanges(previous: Map<Hex, OutboxWrite | undefined>, next: Map<Hex, OutboxWrite | undefined>): Changes {
-  const changes: Changes = new Map();
-  for (const [operationId, entry] of next) {
-    const changed = entry ?? previous.get(operationId);
-    if (!changed || entry === previous.get(operationId)) continue;
-    changes.set(WRITE_PREFIX + operationId, entry && encode(OutboxWrite, entry));
-    changes.set(getPendingPrefix(changed.write.key) + operationId, entry && isPending(entry) ? Uint8Array.of(1) : undefined);
-    if (!entry) changes.set(VALUE_PREFIX + operationId, undefined);
-  }
-  return changes;
+function isSameEntry(first: OutboxEntry | undefined, second: OutboxEntry | undefined): boolean {
+  return first && second ? (Object.keys(first) as (keyof OutboxEntry)[]).every((name) => first[name] === second[name]) : first === second;
 }

@@ -96,7 +96,7 @@ export class ProgressFollower {
   }
 
   /** Obtains verified proofs under `tree` that together have cuts at all `positions`. */
-  async #proveRanges(scope: Scope, tree: TreeHead, positions: number[]): Promise<ProvenRanges[]> {
+  async proveRanges(scope: Scope, tree: TreeHead, positions: number[]): Promise<ProvenRanges[]> {
     const { network } = this;
     const servers = network.nodes.orderEndpoints(network.listConfigurations(this.logId).at(-1)?.servers ?? []);
     const endpoints = [...new Set([...this.#listSources(), ...servers])];
@@ -117,7 +117,7 @@ export class ProgressFollower {
   /** Reports, for each of `heads`, whether it is a prefix of `tree`. */
   async findPrefixes(scope: Scope, tree: TreeHead, heads: TreeHead[]): Promise<boolean[]> {
     const sizes = new Set(heads.map((head) => head.size).filter((size) => size < tree.size));
-    const proofs = await this.#proveRanges(scope, tree, [...sizes]);
+    const proofs = await this.proveRanges(scope, tree, [...sizes]);
     return heads.map(({ size, root }) =>
       size === tree.size ? root === tree.root : proofs.some((proof) => proof.getPrefixRoot(size) === root),
     );
@@ -136,7 +136,7 @@ export class ProgressFollower {
       receipts.filter(({ head, index }, position) => !isPrefix[position] && index < saved.size && (head.size <= saved.size || convicted)),
     );
     const positions = [...unresolved].flatMap(({ index }) => [index, index + 1]);
-    const proofs = await this.#proveRanges(scope, saved, positions);
+    const proofs = await this.proveRanges(scope, saved, positions);
     return receipts.map((receipt, position) => {
       if (!unresolved.has(receipt)) return isPrefix[position] ? "saved" : "receipted";
       return proofs.some((proof) => proof.hasLeaf(receipt.index, receipt.leafHash)) ? "saved" : "dropped";

@@ -1,23 +1,29 @@
+import { Scope } from "../concurrency/scope.js";
 import { checkInteger, hasCode, TallyrodError } from "../errors.js";
 import { BoundedMap } from "../protocol/bounded-map.js";
 import { generateRandomHex, type Hex, ZERO_HASH } from "../protocol/bytes.js";
-import { getElement, isFulfilled } from "../protocol/check.js";
+import { getElement } from "../protocol/check.js";
 import { hashHex, hashValue } from "../protocol/hash.js";
 import { describeVersion, getRegistrationKey, MAX_VALUE_BYTES } from "../protocol/write.js";
 import { type Signer, signWrite } from "../signer.js";
 import type { Context } from "./context.js";
 import type { Exchanger } from "./exchange.js";
-import { buildStatus, getStatus, isPending, type OutboxWrite } from "./outbox-entry.js";
-import type { Outbox } from "./outbox.js";
+import { buildStatus, getStatus, isPending, NO_PREDECESSOR, type OutboxEntry, VALUE_PREFIX } from "./outbox-entry.js";
+import type { KeyEdit, Outbox } from "./outbox.js";
 import type { Call } from "./policy.js";
 import { checkKey, readItems, readRecord } from "./read.js";
 import { UnknownOutcomeError, type WriteStatus } from "./results.js";
-import type { Sender, SendReport } from "./send.js";
+import type { Sender } from "./send.js";
+import { appendWrite, stopSending } from "./write-order.js";
 import type { WriteQueue } from "./write-queue.js";
 
 const MAX_KNOWN_VERSIONS = 4096;
 /** Far shorter than a server retains entries, so a stale version gets a proof of conflict. */
 const KNOWN_VERSION_LIFETIME_MS = 600_000;
+/** How long a call that has ended waits to learn whether its write is stored. */
+const COMMIT_GRACE_MS = 2000;
+/** No key has a control character. */
+const REGISTRATION_CACHE_PREFIX = "\n";
 
 /** One put, or one deletion if `value` is undefined. The publisher owns `value`. */
 export interface Mutation {
@@ -49,10 +55,6 @@ export class Publisher {
   async cancelWrite(call: Call, write: WriteStatus): Promise<WriteStatus> {
     const { key, operationId } = write;
     const signer = this.#checkMutation({ key, value: undefined, expectedVersion: undefined });
-    const updateEntry = async (apply: (stored: OutboxWrite) => OutboxWrite) => {
-      await call.scope.wait(this.outbox.updateEntries([operationId], apply));
-      return this.#loadStatus(call, write);
-    };
     const supersedeWrite = async (version: number) => {
       await this.queue.sendPending(call, key);
       const current = getElement(await readItems(this.exchanger, call, [{ key, knownVersion: 0 }]), 0);
@@ -63,20 +65,32 @@ export class Publisher {
           },
         );
       }
-      const isTaken = ((await this.sender.inspectKey(call, key)).record?.version ?? 0) >= version;
-      return updateEntry((stored) => (stored.state === "withdrawn" && isTaken ? { ...stored, state: "superseded" } : stored));
+      await this.sender.inspectWithdrawn(call, key);
+      return this.#loadStatus(call, write);
     };
-    let status = await updateEntry((stored) =>
-      isPending(stored) ? { ...stored, state: stored.state === "queued" ? "canceled" : "withdrawn" } : stored,
+    await call.scope.wait(
+      this.outbox.updateKey(key, (entries) => {
+        const canceled = entries.find((entry) => entry.write.operationId === operationId && isPending(entry));
+        if (canceled) stopSending(entries, canceled, "withdrawn");
+      }),
     );
+    this.queue.stopSending(operationId);
+    await call.scope.wait(this.queue.signQueued(key));
+    let status = await this.#loadStatus(call, write);
     if (status.state === "withdrawn") {
-      this.queue.stopSending(operationId);
       status = await this.queue
         .runExclusively(call, key, () => supersedeWrite(status.version))
         .catch((error: unknown) => Promise.reject(new UnknownOutcomeError(status, error)));
     }
-    if (status.receipt) throw new TallyrodError("conflict", `${describeVersion(status)} was applied before it was canceled`);
-    return status;
+    if (status.state === "failed") return status;
+    if (!status.receipt) throw new UnknownOutcomeError(status, "no node proves which write has that version");
+    await this.sender.enforcePolicy(call, status);
+    throw new TallyrodError("conflict", `${describeVersion(status)} was applied before it was canceled`);
+  }
+
+  /** Takes the version of `key` from a verified read, which spares its next write a read of its own. */
+  observeVersion(key: string, version: number): void {
+    if (this.context.options.signer) this.#rememberVersion(key, Math.max(version, this.#findVersion(key) ?? 0));
   }
 
   #isOwner({ publicKey }: Signer): boolean {
@@ -97,48 +111,73 @@ export class Publisher {
   }
 
   async #writeUntilDecided(call: Call, mutation: Mutation, signer: Signer): Promise<WriteStatus> {
-    const { key, value = new Uint8Array(), expectedVersion } = mutation;
+    const { outbox } = this;
+    const { key, value = new Uint8Array() } = mutation;
     const valueHash = mutation.value ? await hashValue(value) : ZERO_HASH;
     for (;;) {
       const { log } = await this.exchanger.loadSession(call.scope);
       const entry = await this.#buildEntry(call, mutation, valueHash, signer);
-      if (log !== this.context.network.log.id) continue; // the write must follow those that the successor makes pending again
-      const { status, problem, isConfirmed = false } = await this.#storeAndSend(call, entry, value);
+      // The write must follow those that a successor makes pending again, and those that another tab has added meanwhile.
+      if (log !== this.context.network.log.id || !(await this.#storeEntry(call, entry, value))) continue;
+      const status = await this.#sendEntry(call, entry);
       if (status.receipt) {
         this.#rememberVersion(key, status.version);
-        return { ...status, confirmed: isConfirmed };
+        return this.sender.enforcePolicy(call, status);
       }
       this.#versions.delete(key);
-      if (problem) this.#versions.delete(getRegistrationKey(key) ?? key);
-      const isCanceled = this.outbox.getEntry(status.operationId)?.state === "canceled";
-      if (status.state === "withdrawn" || isCanceled)
-        throw problem ?? new TallyrodError("withdrawn", `${describeVersion(status)} was canceled`);
-      if (status.state !== "failed") throw new UnknownOutcomeError(status, problem ?? "the key has a later version");
-      await call.scope.wait(this.outbox.updateEntries([status.operationId], () => undefined));
-      if (!problem && expectedVersion !== undefined) throw new TallyrodError("conflict", `another write holds ${describeVersion(status)}`);
+      this.#versions.delete(REGISTRATION_CACHE_PREFIX + (getRegistrationKey(key) ?? ""));
+      const stored = outbox.getEntry(status.operationId);
+      if (status.state === "withdrawn" || stored?.state === "canceled")
+        throw new TallyrodError("withdrawn", `${describeVersion(status)} was canceled, or a server or a proxy refuses it as too large`);
+      if (status.state !== "failed") throw new UnknownOutcomeError(status, "the key has a later version");
+      // Another tab has seen the conflict, or the registration has changed. A new write must not overtake a later one.
+      const isLast =
+        outbox
+          .listEntries()
+          .filter(({ write }) => write.key === key)
+          .at(-1) === stored;
+      await call.scope.wait(outbox.updateEntries([status.operationId], () => undefined));
+      if (!isLast) throw new TallyrodError("conflict", `another write holds ${describeVersion(status)}, or its registration changed first`);
     }
   }
 
-  async #storeAndSend(call: Call, entry: OutboxWrite, value: Uint8Array): Promise<SendReport & { status: WriteStatus }> {
+  /** Returns false, and stores nothing, if the version of `entry` is no longer the next one. */
+  async #storeEntry({ scope }: Call, entry: OutboxEntry, value: Uint8Array): Promise<boolean> {
     const { outbox } = this;
-    const { key, operationId } = entry.write;
-    await call.scope.wait(outbox.ensureCapacity(entry));
-    let isStored = false;
+    const { key, operationId, version } = entry.write;
+    const progress = { isAppended: false, isDeferred: false };
+    const appendEntry: KeyEdit = (entries, outcomes, changes) => {
+      if ([...entries.map(({ write }) => write), ...outcomes].some((other) => other.operationId === operationId)) return;
+      const last = entries.filter(isPending).at(-1);
+      const isNext = version === Math.max(last?.write.version ?? 0, entry.knownVersion) + 1 && (entry.isUnconditional || !last);
+      progress.isAppended = progress.isDeferred || (isNext && !scope.signal.aborted);
+      if (!progress.isAppended) return;
+      appendWrite(entries, entry);
+      if (value.length > 0) changes.set(VALUE_PREFIX + operationId, value);
+    };
     try {
-      await call.scope.wait(outbox.addEntry(entry, value));
-      isStored = true;
-      const report = await this.queue.sendPending(call, key, operationId);
-      const status = await this.#loadStatus(call, getStatus(entry));
-      if (status.receipt && report.isConfirmed === undefined) {
-        // Another tab has obtained the receipt. A read that extends its view applies this call's policy.
-        report.isConfirmed = (await readRecord(this.exchanger, call, key)).isConfirmed;
-      }
-      return { ...report, status };
+      await scope.wait(outbox.reserveCapacity(entry, () => outbox.updateKey(key, appendEntry)));
+      return progress.isAppended;
     } catch (error) {
-      // Unless the store has durably forgotten the write, a later client may send it.
-      const isStoreFailure = !isStored && !call.scope.signal.aborted;
-      if (isStoreFailure && (await isFulfilled(call.scope.wait(outbox.discardEntry(entry))))) throw error;
-      throw new UnknownOutcomeError(getStatus(outbox.getEntry(operationId) ?? entry), error);
+      // A commit can outlast its call, or fail after its changes have reached the store.
+      const mayBeStored = () => new Scope().run((limited) => limited.wait(outbox.mayBeStored(operationId)), { timeoutMs: COMMIT_GRACE_MS });
+      if (!progress.isAppended || !(await mayBeStored().catch(() => true))) throw error;
+      progress.isDeferred = true;
+      outbox.deferUpdate(key, appendEntry);
+      throw new UnknownOutcomeError(getStatus(entry), error);
+    }
+  }
+
+  async #sendEntry(call: Call, entry: OutboxEntry): Promise<WriteStatus> {
+    const { key, operationId } = entry.write;
+    try {
+      const meetsPolicy = await this.queue.sendPending({ ...call, awaitedId: operationId }, key);
+      const status = await this.#loadStatus(call, getStatus(entry));
+      // Another tab may have obtained the receipt. A read that extends its view applies this call's policy.
+      if (status.receipt && !meetsPolicy && call.policy !== "require") await readRecord(this.exchanger, call, key);
+      return status;
+    } catch (error) {
+      throw new UnknownOutcomeError(getStatus(this.outbox.getEntry(operationId) ?? entry), error);
     }
   }
 
@@ -151,16 +190,16 @@ export class Publisher {
   }
 
   /** Signs the version after the key's own or its last pending write's. A condition can be checked only once those writes are resolved. */
-  async #buildEntry(call: Call, { key, value, expectedVersion }: Mutation, valueHash: Hex, signer: Signer): Promise<OutboxWrite> {
+  async #buildEntry(call: Call, { key, value, expectedVersion }: Mutation, valueHash: Hex, signer: Signer): Promise<OutboxEntry> {
     const isConditional = expectedVersion !== undefined;
     if (isConditional) await this.queue.sendPending(call, key);
     const lastPending = isConditional ? undefined : (await call.scope.wait(this.outbox.loadPending(key))).at(-1);
     const registrationKey = this.#isOwner(signer) ? undefined : getRegistrationKey(key);
-    const [baseVersion, registrationVersion] = await Promise.all([
-      lastPending?.write.version ?? this.#learnVersion(call, key, expectedVersion),
+    const [knownVersion, registrationVersion] = await Promise.all([
+      lastPending ? Math.max(lastPending.knownVersion, this.#findVersion(key) ?? 0) : this.#learnVersion(call, key, expectedVersion),
       registrationKey ? this.#learnRegistrationVersion(call, registrationKey, signer) : 0,
     ]);
-    const version = baseVersion + 1;
+    const version = Math.max(lastPending?.write.version ?? 0, knownVersion) + 1;
     const unsigned = {
       key,
       version,
@@ -170,20 +209,23 @@ export class Publisher {
       operationId: generateRandomHex(16),
       signer: signer.publicKey,
     };
-    const withdrawn = this.outbox.listUnreceipted(key).find(({ state, write }) => state === "withdrawn" && write.version === version);
     return {
       write: await call.scope.wait(signWrite(signer, this.context.network.log, unsigned)),
       valueByteCount: value?.length ?? 0,
-      state: lastPending ? "queued" : "pending",
+      state: "queued",
       receipt: undefined,
-      predecessorId: isConditional ? undefined : (lastPending ?? withdrawn)?.write.operationId,
+      predecessorId: NO_PREDECESSOR,
+      sequence: 0,
+      knownVersion,
+      isUnconditional: !isConditional,
+      isConfirmed: false,
     };
   }
 
-  /** A write whose version skips ahead could be applied later, so an expectation above 0 is checked first. */
+  /** A write whose version skips ahead could be applied later, and the holder of an old version may be pruned, so an expectation is checked first. */
   async #learnVersion(call: Call, key: string, expectedVersion: number | undefined): Promise<number> {
-    if (expectedVersion === 0) return 0;
-    const known = this.#findVersion(key);
+    let known = this.#findVersion(key);
+    if (known !== undefined) known = Math.max(known, this.outbox.getReceiptedVersion(key)); // from a resend or another tab
     if (known !== undefined && known === (expectedVersion ?? known)) return known;
     const version = (await readRecord(this.exchanger, call, key)).record?.version ?? 0;
     if (version === (expectedVersion ?? version)) return version;
@@ -191,12 +233,12 @@ export class Publisher {
   }
 
   async #learnRegistrationVersion(call: Call, registrationKey: string, { publicKey }: Signer): Promise<number> {
-    const known = this.#findVersion(registrationKey);
+    const known = this.#findVersion(REGISTRATION_CACHE_PREFIX + registrationKey);
     if (known !== undefined) return known;
     const { record } = await readRecord(this.exchanger, call, registrationKey);
     if (record?.valueHash !== hashHex(publicKey))
       throw new TallyrodError("unauthorized", `signing key ${publicKey} is not registered in ${JSON.stringify(registrationKey)}`);
-    this.#rememberVersion(registrationKey, record.version);
+    this.#rememberVersion(REGISTRATION_CACHE_PREFIX + registrationKey, record.version);
     return record.version;
   }
 

@@ -59,7 +59,7 @@ export interface WriteStatus {
   valueHash: Hex;
   operationId: Hex;
   receipt: WriteReceipt | undefined;
-  /** Whether the receipt was confirmed when `put` or `delete` returned it. */
+  /** Whether the receipt was confirmed or the write was saved when `put`, `delete` or `waitForWrite` returned it. */
   confirmed: boolean;
 }
 

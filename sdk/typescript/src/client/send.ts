@@ -1,17 +1,31 @@
 import { TallyrodError } from "../errors.js";
+import type { Hex } from "../protocol/bytes.js";
 import { getElement } from "../protocol/check.js";
 import { encode } from "../protocol/codec.js";
 import type { Checkpoint, Log } from "../protocol/log.js";
-import { listViews, type ReadResponse, verifyWrite, WriteRequest, WriteResponse } from "../protocol/receipt.js";
+import { listViews, verifyWrite, WriteRequest, WriteResponse } from "../protocol/receipt.js";
 import { describeVersion, type Entry, getRegistrationKey, hashEntry, hashWrite, type Write } from "../protocol/write.js";
 import { getHttpStatus, StatusError, TOO_LARGE_STATUS } from "../routing/status-error.js";
 import type { Context } from "./context.js";
-import type { Exchange, Exchanger } from "./exchange.js";
-import { type OutboxWrite, VALUE_PREFIX } from "./outbox-entry.js";
+import type { Exchanger } from "./exchange.js";
+import type { History } from "./history.js";
+import { isPending, NO_SIGNATURE, type OutboxEntry, VALUE_PREFIX } from "./outbox-entry.js";
 import type { Outbox } from "./outbox.js";
 import type { Call } from "./policy.js";
 import { readRecord } from "./read.js";
-import { logOperation } from "./session.js";
+import { UnconfirmedError, UnknownOutcomeError, type WriteReceipt, type WriteStatus } from "./results.js";
+import { logOperation, type Session } from "./session.js";
+import {
+  closeGap,
+  findOwnWrite,
+  type Holder,
+  type Inspection,
+  isUnresolved,
+  recordInspection,
+  recordReceipt,
+  stopSending,
+  supersedePending,
+} from "./write-order.js";
 
 /** The number of replicas that may refuse a write before the client backs off. */
 const MAX_REFUSALS = 3;
@@ -24,18 +38,13 @@ export function computeResendDelay(failureCount: number): number {
   return Math.min(MIN_RESEND_DELAY_MS * 2 ** failureCount, MAX_RESEND_DELAY_MS);
 }
 
-/** The write that has a key's version in the log, and the entry at `index` that shows it. */
-interface Holder {
-  write: Write;
-  index: number;
-  entry: Entry;
+/** A call whose application waits for the write with `awaitedId`. */
+export interface WriteCall extends Call {
+  awaitedId?: Hex;
 }
 
-/** What only the request that resolved a write knows about it. */
-export interface SendReport {
-  isConfirmed?: boolean;
-  /** Why the write is finished, unless another write took its version. */
-  problem?: TallyrodError;
+function buildReceipt(log: Log, { size, root }: Checkpoint, index: number, entry: Entry): WriteReceipt {
+  return { log: log.id, head: { size, root }, index, leafHash: hashEntry(entry) };
 }
 
 /** Submits durable pending writes, and records what the responses prove. A retry reuses the signed write, so it is applied at most once. */
@@ -44,62 +53,79 @@ export class Sender {
     private readonly context: Context,
     private readonly exchanger: Exchanger,
     private readonly outbox: Outbox,
+    private readonly history: History,
   ) {}
 
-  /** Sends `pending` to one replica after another until it is resolved. */
-  async sendWrite(call: Call, pending: OutboxWrite): Promise<SendReport> {
-    const { write } = pending;
+  /** Sends `pending` to one replica after another until it is resolved or has another version. Returns whether a response of this call was its receipt. */
+  async sendWrite(call: WriteCall, { write, valueByteCount }: OutboxEntry): Promise<boolean> {
+    const { outbox } = this;
     const value =
-      pending.valueByteCount === 0
-        ? new Uint8Array()
-        : await call.scope.wait(this.context.state.store.get(VALUE_PREFIX + write.operationId));
+      valueByteCount === 0 ? new Uint8Array() : await call.scope.wait(this.context.state.store.get(VALUE_PREFIX + write.operationId));
     const avoidedUrls: string[] = [];
     for (let permanentCount = 0; ;) {
       // Another tab may have resolved or canceled the write, and a successor log may need earlier ones first.
-      const [first] = !value || avoidedUrls.length > 0 ? await call.scope.wait(this.outbox.loadPending(write.key)) : [pending];
-      if (first?.write.operationId !== write.operationId || !this.#isUnresolved(write)) return {};
+      if (!value || avoidedUrls.length > 0) await call.scope.wait(outbox.loadPending(write.key));
+      if (!findFirstPending(outbox.listUnreceipted(write.key), write)) return false;
       if (!value) throw new TallyrodError("invalid", `the store lacks the value of ${describeVersion(write)}`);
-      const { isConfirmed, refusal } = await this.#submitWrite(call, write, value, avoidedUrls);
-      if (!refusal) return { isConfirmed };
+      const isSigned = write.signature !== NO_SIGNATURE;
+      const refusal = isSigned
+        ? await this.#submitWrite(call, write, value, avoidedUrls)
+        : new TallyrodError("unavailable", `only a client with the signing key ${write.signer} can sign ${describeVersion(write)}`);
+      if (!refusal) return true;
       if (refusal.code === "refused") permanentCount++;
-      const report = await this.#inspectRefusal(call, write, refusal, permanentCount >= MAX_REFUSALS);
-      if (!this.#isUnresolved(write)) return report;
-      if (permanentCount >= MAX_REFUSALS) throw refusal;
+      const isExhausted = permanentCount >= MAX_REFUSALS || !isSigned;
+      await this.#inspectRefusal(call, write, getHttpStatus(refusal) === TOO_LARGE_STATUS, isExhausted).catch((error: unknown) => {
+        // Another replica may accept the write while no read is confirmed.
+        if (!(error instanceof UnconfirmedError) || avoidedUrls.length % MAX_REFUSALS === 0) throw error;
+      });
+      if (!findFirstPending(outbox.listUnreceipted(write.key), write)) return false;
+      if (isExhausted) throw refusal;
       if (avoidedUrls.length >= MAX_REFUSALS)
         await call.scope.sleep(computeResendDelay(avoidedUrls.length - MAX_REFUSALS)).catch(() => Promise.reject(refusal));
     }
   }
 
-  /** Reads the record of `key`, and resolves this client's writes of its version. */
-  inspectKey(call: Call, key: string): Promise<{ record: Write | undefined; isConfirmed: boolean }> {
-    // The read's tick serves as the receipt, because a record in the initial state of a successor log has no entry.
-    const findHolder = ({ checkpoint, tick, results }: ReadResponse) => {
-      const write = results[0]?.state.record;
-      return write && { write, index: checkpoint.size - 1, entry: tick };
-    };
-    return readRecord(this.exchanger, call, key, this.#buildHooks(findHolder));
+  /** Resolves the withdrawn writes of `key` whose versions are taken. */
+  async inspectWithdrawn(call: Call, key: string): Promise<void> {
+    const inspection = await this.#inspectKey(call, key);
+    await call.scope.wait(
+      this.outbox.updateKey(key, (entries, outcomes) => {
+        recordInspection(entries, outcomes, inspection);
+        for (const entry of entries)
+          if (entry.state === "withdrawn" && entry.write.version <= inspection.prunedVersion) entry.state = "superseded";
+      }),
+    );
   }
 
-  #isUnresolved(write: Write, entry = this.outbox.getEntry(write.operationId)): boolean {
-    return entry?.state === "pending" && entry.write.signature === write.signature;
+  /** Returns `status` as confirmed if it is. Under the policy "require", it proves an unconfirmed receipt under a confirmed head, or throws. */
+  async enforcePolicy(call: Call, status: WriteStatus): Promise<WriteStatus> {
+    const { key, operationId, state, receipt } = status;
+    if (status.confirmed || state === "saved" || this.outbox.getEntry(operationId)?.isConfirmed) return { ...status, confirmed: true };
+    if (call.policy !== "require" || !receipt) return status;
+    try {
+      const { record, tickReceipt } = await this.#readConfirmed(call, key);
+      const isCurrent = record?.operationId === operationId && record.version === status.version && record.valueHash === status.valueHash;
+      if (isCurrent || (await this.history.hasEntry(call.scope, tickReceipt.head, receipt))) return { ...status, confirmed: true };
+      throw new UnconfirmedError("unconfirmed", "the confirmed log lacks the entry of its receipt");
+    } catch (error) {
+      throw new UnknownOutcomeError(status, error);
+    }
   }
 
-  /** Makes one attempt, and adds a replica that refuses the write to `avoidedUrls`. */
-  async #submitWrite(
-    call: Call,
-    write: Write,
-    value: Uint8Array,
-    avoidedUrls: string[],
-  ): Promise<{ isConfirmed?: boolean; refusal?: StatusError }> {
-    const findHolder = ({ results }: WriteResponse) => {
-      const holder = results[0]?.holder;
-      return holder?.entry.write && { ...holder, write: holder.entry.write };
-    };
+  #logIfOwn(session: Session, write: Write | undefined, head: WriteReceipt["head"]): void {
+    if (write && findOwnWrite(this.outbox.listUnreceipted(write.key), write, false))
+      logOperation(session, { ...write, isWrite: true, head });
+  }
+
+  /** Makes one attempt. Unless that gives a receipt, it returns why, and adds the replica to `avoidedUrls`. */
+  async #submitWrite(call: Call, write: Write, value: Uint8Array, avoidedUrls: string[]): Promise<TallyrodError | undefined> {
+    let holder: Holder | undefined;
+    const storeReceipt = (isConfirmed: boolean, shown = holder) =>
+      this.outbox.updateKey(write.key, (entries) => shown && recordReceipt(entries, shown, isConfirmed));
     try {
       const { response, isConfirmed, server } = await this.exchanger.run(call, WriteResponse, (views) => {
         const request = { writes: [{ write, value }], views: listViews(views) };
         return {
-          ...this.#buildHooks(findHolder),
           kind: "write",
           request: encode(WriteRequest, request),
           avoidedUrls,
@@ -108,107 +134,89 @@ export class Sender {
             results
               .slice(0, 1)
               .flatMap(({ holder }) => (holder ? { checkpoint, ...holder, proof, key: write.key, state: undefined, read: undefined } : [])),
+          onValid: ({ checkpoint, results }, session) => this.#logIfOwn(session, results[0]?.holder?.entry.write, checkpoint),
+          onStored: ({ checkpoint, results }, log, hasConfirmation) => {
+            const shown = results[0]?.holder;
+            holder = shown?.entry.write && { write: shown.entry.write, receipt: buildReceipt(log, checkpoint, shown.index, shown.entry) };
+            return storeReceipt(hasConfirmation);
+          },
         };
       });
+      if (isConfirmed && !this.outbox.getEntry(write.operationId)?.isConfirmed) await call.scope.wait(storeReceipt(true));
+      if (holder && hashWrite(holder.write) === hashWrite(write)) return undefined;
       const { refusal } = getElement(response.results, 0);
-      if (!refusal) return { isConfirmed };
       avoidedUrls.push(server.url);
-      return { refusal: new StatusError(refusal.status, server.url, refusal.message) };
+      return refusal
+        ? new StatusError(refusal.status, server.url, refusal.message)
+        : new TallyrodError("unavailable", `${server.url} shows another write with ${describeVersion(write)}`);
     } catch (error) {
       if (getHttpStatus(error) !== TOO_LARGE_STATUS) throw error;
-      return { refusal: error as StatusError };
+      return error as StatusError;
     }
   }
 
-  /** Returns the hooks with which a response that shows a holder resolves the writes of that key and version. */
-  #buildHooks<Response extends ReadResponse | WriteResponse>(
-    findHolder: (response: Response) => Holder | undefined,
-  ): Pick<Exchange<Response>, "onValid" | "onStored"> {
+  /** Reads `key` under the policy "require". The read's tick serves as a receipt, because a record in the initial state of a successor log has no entry. */
+  async #readConfirmed(
+    call: WriteCall,
+    key: string,
+  ): Promise<{ record: Write | undefined; isConfirmed: boolean; tickReceipt: WriteReceipt }> {
+    let tickReceipt!: WriteReceipt;
+    // Nobody confirms a log after a violation, so a conflict would block its key for an application that has chosen to continue there.
+    const trustsServer = call.awaitedId && call.policy !== "require" && this.context.options.continueAfterViolation;
+    const { record, isConfirmed } = await readRecord(this.exchanger, { ...call, policy: trustsServer ? "wait" : "require" }, key, {
+      onValid: ({ checkpoint, results }, session) => this.#logIfOwn(session, results[0]?.state.record, checkpoint),
+      onStored: ({ checkpoint, tick }, log) =>
+        Promise.resolve(void (tickReceipt = buildReceipt(log, checkpoint, checkpoint.size - 1, tick))),
+    });
+    return { record, isConfirmed, tickReceipt };
+  }
+
+  /** Returns the confirmed holders of the unresolved versions of `key` that are not pruned, and then its current record. */
+  async #inspectKey(call: WriteCall, key: string): Promise<Inspection> {
+    const { record, isConfirmed, tickReceipt } = await this.#readConfirmed(call, key);
+    const holders: Holder[] = [];
+    let nextVersion = 0;
+    for (let holder = record && { write: record, receipt: tickReceipt }; holder;) {
+      holders.unshift(holder);
+      const { version } = holder.write;
+      const lower = this.outbox.listUnreceipted(key).filter((entry) => isUnresolved(entry) && entry.write.version < version);
+      nextVersion = lower.reduce((highest, { write }) => Math.max(highest, write.version), 0);
+      holder = nextVersion ? await this.history.fetchHolder(call.scope, tickReceipt.head, key, nextVersion) : undefined;
+    }
     return {
-      onValid: (response, session) => {
-        const write = findHolder(response)?.write;
-        if (write && this.#listContenders(write).some((entry) => hashWrite(entry.write) === hashWrite(write))) {
-          logOperation(session, { ...write, isWrite: true, head: response.checkpoint });
-        }
-      },
-      onStored: async (response, log) => {
-        const holder = findHolder(response);
-        if (holder) await this.#recordHolder(log, response.checkpoint, holder);
-      },
+      holders,
+      isConfirmed,
+      version: record?.version ?? 0,
+      prunedVersion: nextVersion,
+      owner: this.context.network.log.descriptor.owner,
+      awaitedId: call.awaitedId,
     };
   }
 
-  #listContenders(holder: Write): OutboxWrite[] {
-    return this.outbox.listUnreceipted(holder.key).filter((entry) => isContender(entry, holder));
-  }
-
-  #recordHolder(log: Log, { size, root }: Checkpoint, { write, index, entry }: Holder): Promise<void> {
-    const receipt = { log: log.id, head: { size, root }, index, leafHash: hashEntry(entry) };
-    const contenders = this.#listContenders(write).map((contender) => contender.write);
-    const isOwn = contenders.some((contender) => hashWrite(contender) === hashWrite(write));
-    return this.outbox.updateEntries(
-      contenders.map(({ operationId }) => operationId),
-      (stored) => {
-        if (!isContender(stored, write)) return stored;
-        if (hashWrite(stored.write) === hashWrite(write)) return { ...stored, state: "receipted", receipt };
-        // A write moves only behind this client's own. It must not overwrite another's, which may be a revocation.
-        return isOwn && stored.predecessorId
-          ? { ...stored, state: "queued", predecessorId: write.operationId }
-          : { ...stored, state: "failed" };
-      },
-    );
-  }
-
-  /** Looks for proof of what became of a write, because a refusal is unsigned. `isExhausted` says that no other replica is left to ask. */
-  async #inspectRefusal(call: Call, write: Write, refusal: StatusError, isExhausted: boolean): Promise<SendReport> {
-    const subject = describeVersion(write);
-    const isTooLarge = refusal.status === TOO_LARGE_STATUS;
+  /** Looks for proof of what became of a write, which only a confirmed log gives. `isExhausted` says that no other replica is left to ask. */
+  async #inspectRefusal(call: WriteCall, write: Write, isTooLarge: boolean, isExhausted: boolean): Promise<void> {
     // The registration is read first: a write that is absent after its registration has changed can never be applied.
     const registrationKey = write.registrationVersion > 0 ? getRegistrationKey(write.key) : undefined;
-    const registration = registrationKey ? (await readRecord(this.exchanger, call, registrationKey)).record : undefined;
-    const { record, isConfirmed } = await this.inspectKey(call, write.key);
-    const version = record?.version ?? 0;
-    const finishWrite = async (state: OutboxWrite["state"], problem: TallyrodError) => {
-      await call.scope.wait(
-        this.outbox.updateEntries([write.operationId], (stored) => (this.#isUnresolved(write, stored) ? { ...stored, state } : stored)),
-      );
-      return { problem };
-    };
-    if (version > write.version && (isExhausted || isTooLarge)) {
-      // On a successor log many earlier versions are pending, and none of them can apply.
-      const isOutdated = (entry: OutboxWrite) => entry.state === "pending" && entry.write.version < version;
-      const outdatedIds = this.outbox.listUnreceipted(write.key).flatMap((entry) => (isOutdated(entry) ? entry.write.operationId : []));
-      await call.scope.wait(
-        this.outbox.updateEntries(outdatedIds, (stored) => (isOutdated(stored) ? { ...stored, state: "superseded" } : stored)),
-      );
-      return { problem: refusal };
-    }
-    if (version < write.version && registration && registration.version > write.registrationVersion) {
-      return finishWrite(
-        "failed",
-        new TallyrodError("unauthorized", `${JSON.stringify(registrationKey)} changed before ${subject} was applied`),
-      );
-    }
-    if (version < write.version && isTooLarge) {
-      return finishWrite(
-        "withdrawn",
-        new TallyrodError("withdrawn", `a server or a proxy refuses ${subject} as too large: ${refusal.message}`),
-      );
-    }
-    const followers = this.outbox.listUnreceipted(write.key).filter(({ state }) => state === "queued");
-    if (version + 1 < write.version && isExhausted && followers.length > 0) {
-      // A successor log lacks the previous version, and later writes of the key would wait for it without end.
-      const followerIds = followers.map((follower) => follower.write.operationId);
-      await call.scope.wait(
-        this.outbox.updateEntries(followerIds, (stored) => (stored.state === "queued" ? { ...stored, state: "failed" } : stored)),
-      );
-      return finishWrite("withdrawn", new TallyrodError("withdrawn", `${subject} cannot apply, because the key has version ${version}`));
-    }
-    return { isConfirmed: isConfirmed && version === write.version };
+    const registration = registrationKey ? (await this.#readConfirmed(call, registrationKey)).record : undefined;
+    const inspection = await this.#inspectKey(call, write.key);
+    const { version } = inspection;
+    await call.scope.wait(
+      this.outbox.updateKey(write.key, (entries, outcomes) => {
+        recordInspection(entries, outcomes, inspection);
+        const refused = findFirstPending(entries, write);
+        if (!refused) return;
+        if (version > write.version) {
+          if (isExhausted || isTooLarge) supersedePending(entries, outcomes, inspection);
+        } else if (registration && registration.version > write.registrationVersion) stopSending(entries, refused, "failed");
+        else if (isTooLarge) stopSending(entries, refused, "withdrawn");
+        else if (version + 1 < write.version && isExhausted && entries.some(({ state }) => state === "queued")) closeGap(entries, version);
+      }),
+    );
   }
 }
 
-/** Reports whether `entry` may have been sent with the version of `holder`, and its outcome is open. */
-function isContender({ state, write }: OutboxWrite, holder: Write): boolean {
-  return ["pending", "withdrawn", "superseded"].includes(state) && write.version === holder.version;
+/** Returns the first pending write of `entries`, if it is `write` with the same version. */
+function findFirstPending(entries: OutboxEntry[], write: Write): OutboxEntry | undefined {
+  const first = entries.find(isPending);
+  return first && hashWrite(first.write) === hashWrite(write) ? first : undefined;
 }

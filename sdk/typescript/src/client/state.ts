@@ -51,6 +51,11 @@ export class SharedState {
     const [stored, facts] = await Promise.all([this.store.get(STATE_KEY), this.store.get(NETWORK_KEY)]);
     if (!stored) return this.update((state) => state);
     const state = this.#restore((this.#lastWritten = stored));
+    // A damaged view would contradict every honest response.
+    const { log } = this.network;
+    await Promise.all(state.session.views.map(({ checkpoint }) => log.verifyCheckpoint(checkpoint))).catch((error: unknown) => {
+      throw new TallyrodError("invalid", "the store is damaged: the signature of a view is invalid", { cause: error });
+    });
     if (facts) this.network.restoreFacts(decodeStored(NetworkFacts, NETWORK_KEY, facts));
     return state;
   }

@@ -5,7 +5,7 @@ import { describeError } from "../protocol/check.js";
 import { describeVersion } from "../protocol/write.js";
 import { type Context, reportError } from "./context.js";
 import { DEFAULT_TIMEOUT_MS } from "./options.js";
-import { buildStatus, getStatus, isPending, type OutboxWrite } from "./outbox-entry.js";
+import { buildStatus, getStatus, isPending, type OutboxEntry } from "./outbox-entry.js";
 import type { Outbox } from "./outbox.js";
 import { ProgressFollower } from "./progress.js";
 import { UnknownOutcomeError, type WriteReceipt, type WriteStatus } from "./results.js";
@@ -16,12 +16,13 @@ import type { WriteQueue } from "./write-queue.js";
 const RESEND_TIMEOUT_MS_PER_BYTE = 0.06;
 /** Leaves half of the client's concurrent requests to the application. */
 const MAX_CONCURRENT_RESENDS = 8;
+const STORE_POLL_INTERVAL_MS = 5000;
 
-function listIds(entries: OutboxWrite[]): string[] {
+function listIds(entries: OutboxEntry[]): string[] {
   return entries.map(({ write }) => write.operationId);
 }
 
-type ReceiptedWrite = OutboxWrite & { receipt: WriteReceipt };
+type ReceiptedWrite = OutboxEntry & { receipt: WriteReceipt };
 
 /** Works on the outbox in the background: resends pending writes, and follows the others until a consistent epoch covers them. */
 export class Tracker {
@@ -44,6 +45,19 @@ export class Tracker {
     }
     if (!this.#isFollowing) runDetached(this.#followWrites());
     runDetached(this.outbox.removeFinished());
+  }
+
+  /** Loads the outbox at intervals until the client closes, to take over the writes of closed tabs. The timer keeps no process alive. */
+  watchStore(): void {
+    const timer = setInterval(() => void this.resumeWrites().catch((error: unknown) => this.#reportError(error)), STORE_POLL_INTERVAL_MS);
+    (timer as Partial<{ unref(): void }>).unref?.();
+    this.context.scope.signal.addEventListener("abort", () => clearInterval(timer));
+  }
+
+  /** Loads the outbox and starts the loops for it. */
+  async resumeWrites(): Promise<void> {
+    await this.outbox.loadEntries();
+    this.startLoops();
   }
 
   /** Returns when `write` has reached `target`, and throws if it never will. */
@@ -91,6 +105,7 @@ export class Tracker {
       });
       const [state = "receipted"] = await follower.resolveWriteStates(scope, follower.progress, [receipt]).catch(() => []);
       if (state !== "receipted") return { ...status, state };
+      if (receipt.log !== network.log.id) throw new UnknownOutcomeError(status, "a successor log replaced that of the receipt");
     }
   }
 
@@ -139,7 +154,7 @@ export class Tracker {
   async #applyProgress(follower: ProgressFollower): Promise<void> {
     const { network, scope, state } = this.context;
     const { progress, logId } = follower;
-    const isOfLog = (entry: OutboxWrite) => entry.receipt?.log === logId;
+    const isOfLog = (entry: OutboxEntry) => entry.receipt?.log === logId;
     if (logId === network.log.id) {
       const unsaved = this.#listReceipted().filter((entry) => isOfLog(entry) && entry.state === "receipted");
       const receipts = unsaved.map(({ receipt }) => receipt);
@@ -154,7 +169,7 @@ export class Tracker {
           stored.state === "receipted" && isOfLog(stored) ? { ...stored, state: judgment } : stored,
         );
       }
-      const isCovered = (entry: OutboxWrite) =>
+      const isCovered = (entry: OutboxEntry) =>
         isOfLog(entry) && entry.state === "saved" && (entry.receipt?.index ?? Infinity) < progress.consistentSize;
       await this.outbox.updateEntries(listIds(this.#listReceipted().filter(isCovered)), (stored) =>
         isCovered(stored) ? undefined : stored,

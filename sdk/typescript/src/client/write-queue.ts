@@ -3,10 +3,10 @@ import { KeyedMutex } from "../concurrency/semaphore.js";
 import type { Hex } from "../protocol/bytes.js";
 import { signWrite } from "../signer.js";
 import type { Context } from "./context.js";
-import { isPending, type OutboxWrite } from "./outbox-entry.js";
+import { isPending, NO_SIGNATURE, type OutboxEntry } from "./outbox-entry.js";
 import type { Outbox } from "./outbox.js";
 import type { Call } from "./policy.js";
-import type { Sender, SendReport } from "./send.js";
+import type { Sender, WriteCall } from "./send.js";
 
 /** Interrupts a request whose write is no longer to be sent by that caller. */
 const INTERRUPTED = new Error("the write was interrupted");
@@ -48,24 +48,45 @@ export class WriteQueue {
     }
   }
 
-  /** Resolves the pending writes of `key`, up to the one with `operationId` if that is given, and returns that one's report. */
-  async sendPending(call: Call, key: string, operationId?: Hex): Promise<SendReport> {
-    let report: SendReport = {};
+  /** Resolves the pending writes of `key`, up to the awaited one if `call` has one. Returns whether a response of `call` was that one's receipt. */
+  async sendPending(call: WriteCall, key: string): Promise<boolean> {
+    const { scope, awaitedId } = call;
     for (;;) {
-      const own = operationId === undefined ? undefined : this.outbox.getEntry(operationId);
-      if (operationId !== undefined && !(own && isPending(own))) return report;
-      const [first] = await call.scope.wait(this.outbox.loadPending(key));
-      if (!first) return report;
-      if (first.state === "queued") {
-        await call.scope.wait(this.#releaseQueued(first));
-      } else {
-        const sent = await this.#sendUntilCanceled(call, first);
-        if (first.write.operationId === operationId) report = sent;
+      await scope.wait(this.outbox.loadPending(key));
+      await scope.wait(this.signQueued(key));
+      const pending = this.outbox.listUnreceipted(key).filter(isPending);
+      const [first] = pending;
+      if (!first || (awaitedId && !pending.some(({ write }) => write.operationId === awaitedId))) return false;
+      if (first.state === "queued" && first.write.signature !== NO_SIGNATURE) {
+        await scope.wait(
+          this.outbox.updateKey(key, (entries) => {
+            const released = entries.find(isPending);
+            if (released?.write.signature === first.write.signature) released.state = "pending";
+          }),
+        );
+      } else if (!this.#needsSignature(first) && (await this.#sendUntilCanceled(call, first)) && first.write.operationId === awaitedId) {
+        return true;
       }
     }
   }
 
-  #sendUntilCanceled(call: Call, entry: OutboxWrite): Promise<SendReport> {
+  /** Signs the queued writes of `key` whose versions have changed, if this client has their signer. */
+  async signQueued(key: string): Promise<void> {
+    const { options, network } = this.context;
+    for (const entry of this.outbox.listUnreceipted(key)) {
+      if (!options.signer || !this.#needsSignature(entry)) continue;
+      const write = await signWrite(options.signer, network.log, entry.write);
+      await this.outbox.updateEntries([write.operationId], (stored) =>
+        this.#needsSignature(stored) && stored.write.version === write.version ? { ...stored, write } : stored,
+      );
+    }
+  }
+
+  #needsSignature({ state, write }: OutboxEntry): boolean {
+    return state === "queued" && write.signature === NO_SIGNATURE && write.signer === this.context.options.signer?.publicKey;
+  }
+
+  #sendUntilCanceled(call: WriteCall, entry: OutboxEntry): Promise<boolean> {
     const { operationId } = entry.write;
     return call.scope.run(async (scope) => {
       this.#sends.set(operationId, scope);
@@ -73,33 +94,10 @@ export class WriteQueue {
         return await this.sender.sendWrite({ ...call, scope }, entry);
       } catch (error) {
         if (call.scope.signal.aborted || scope.signal.reason !== INTERRUPTED) throw error;
-        return {};
+        return false;
       } finally {
         this.#sends.delete(operationId);
       }
     });
-  }
-
-  /** Makes a queued write pending, with the version that its resolved predecessors leave it, or else fails it. */
-  async #releaseQueued(queued: OutboxWrite): Promise<void> {
-    const { options, network } = this.context;
-    const version = await this.#findFreeVersion(queued);
-    let write = version === queued.write.version ? queued.write : undefined;
-    if (!write && version && options.signer?.publicKey === queued.write.signer) {
-      write = await signWrite(options.signer, network.log, { ...queued.write, version });
-    }
-    await this.outbox.updateEntries([queued.write.operationId], (stored) => {
-      if (stored.state !== "queued" || stored.write.signature !== queued.write.signature) return stored;
-      return write ? { ...stored, state: "pending", write } : { ...stored, state: "failed" };
-    });
-  }
-
-  /** Returns undefined if another client may have written the key since, because that write must not be overwritten. */
-  async #findFreeVersion(entry: OutboxWrite | undefined): Promise<number | undefined> {
-    if (!entry?.predecessorId) return undefined;
-    const predecessor = await this.outbox.loadOutcome(entry.predecessorId);
-    if (predecessor?.receipt) return predecessor.version + 1;
-    if (predecessor?.state === "canceled") return this.#findFreeVersion(this.outbox.getEntry(entry.predecessorId));
-    return predecessor?.state === "withdrawn" ? predecessor.version : undefined;
   }
 }

@@ -4,17 +4,24 @@
 import { runDetached } from "../concurrency/scope.js";
 import { Semaphore } from "../concurrency/semaphore.js";
 import { TallyrodError } from "../errors.js";
-import { tryCall } from "../protocol/check.js";
+import { isFulfilled, tryCall } from "../protocol/check.js";
 import type { Changes, Store } from "./store.js";
 
 /** Holds the latest revision. The keys from 1 on are the claims. */
 const REVISION_KEY = 0;
 const REVISIONS_PER_CLEANUP = 64;
+/** Earlier releases open version 1. The upgrade excludes their tabs, which make no claims or cannot read the outbox. */
+const DATABASE_VERSION = 2;
+const OPEN_TIMEOUT_MS = 10_000;
+/** After this, the holder of the priority lock counts as frozen. */
+const PRIORITY_TIMEOUT_MS = 2000;
 
 class IndexedDbStore implements Store {
   #connection: Promise<IDBDatabase> | undefined;
   readonly #updates = new Semaphore(1);
   #isClosed = false;
+  /** Rejects each running transaction. One that has committed gets no event if the browser closes its connection. */
+  readonly #rejecters = new Set<(error: Error) => void>();
 
   constructor(private readonly name: string) {}
 
@@ -30,9 +37,10 @@ class IndexedDbStore implements Store {
 
   update(key: string, computeChanges: (value: Uint8Array | undefined) => Changes): Promise<void> {
     return this.#updates.run(async () => {
-      let revision: number | undefined;
-      // The lock excludes nobody. It shows other tabs that this one may still claim an old revision.
-      while (!revision) revision = await navigator.locks.request(this.name, { mode: "shared" }, () => this.#tryUpdate(key, computeChanges));
+      // This lock excludes nobody. It shows other tabs that this one may still claim an old revision.
+      const attemptUpdate = () => navigator.locks.request(this.name, { mode: "shared" }, () => this.#tryUpdate(key, computeChanges));
+      let revision = await this.#runWithPriority("shared", attemptUpdate);
+      while (!revision) revision = await this.#runWithPriority("exclusive", attemptUpdate);
       if (revision % REVISIONS_PER_CLEANUP === 0) runDetached(this.#deleteClaims(revision));
     });
   }
@@ -47,11 +55,20 @@ class IndexedDbStore implements Store {
     if (this.#isClosed) throw new TallyrodError("closed", "store is closed");
     const disconnect = () => this.#disconnect();
     return (this.#connection ??= new Promise<IDBDatabase>((resolve, reject) => {
-      const request = indexedDB.open(this.name, 1);
-      request.onupgradeneeded = () => request.result.createObjectStore("values");
+      const request = indexedDB.open(this.name, DATABASE_VERSION);
+      const timer = setTimeout(() => {
+        request.onsuccess = () => request.result.close();
+        reject(new TallyrodError("unavailable", `database ${this.name} is blocked; close the tabs that run an earlier release`));
+      }, OPEN_TIMEOUT_MS);
+      request.onupgradeneeded = ({ oldVersion }) => oldVersion === 0 && request.result.createObjectStore("values");
       request.onerror = () => reject(request.error ?? new Error(`cannot open database ${this.name}`));
       request.onsuccess = () => {
+        clearTimeout(timer);
         request.result.onversionchange = disconnect;
+        request.result.onclose = () => {
+          for (const rejectTransaction of this.#rejecters)
+            rejectTransaction(new DOMException("the browser closed the database", "AbortError"));
+        };
         resolve(request.result);
       };
     }).catch((error: unknown) => {
@@ -65,11 +82,26 @@ class IndexedDbStore implements Store {
     this.#connection = undefined;
   }
 
+  /** Runs `attemptUpdate` under the lock that lets an update which has lost once run alone. Atomicity does not depend on that lock. */
+  async #runWithPriority(mode: LockMode, attemptUpdate: () => Promise<number | undefined>): Promise<number | undefined> {
+    let attempt: Promise<number | undefined> | undefined;
+    const requestLock = (options: LockOptions) =>
+      isFulfilled(navigator.locks.request(`${this.name}/priority`, options, () => (attempt ??= attemptUpdate())));
+    await requestLock({ mode, signal: AbortSignal.timeout(PRIORITY_TIMEOUT_MS) });
+    if (!attempt) await requestLock({ steal: true });
+    return attempt ?? attemptUpdate();
+  }
+
   /** Returns the new revision, or undefined if another update intervened. */
   async #tryUpdate(key: string, computeChanges: (value: Uint8Array | undefined) => Changes): Promise<number | undefined> {
-    const [value, previousRevision = 0] = await this.#runTransaction("readonly", (values) => [values.get(key), values.get(REVISION_KEY)]);
+    const [value, previousRevision = 0, claims] = await this.#runTransaction("readonly", (values) => [
+      values.get(key),
+      values.get(REVISION_KEY),
+      values.getAllKeys(IDBKeyRange.bound(1, Infinity)),
+    ]);
     const changes = [...computeChanges(value as Uint8Array | undefined)];
-    const revision = (previousRevision as number) + 1;
+    // An update that overlapped an eviction may have left a claim above the revision.
+    const revision = Math.max(previousRevision as number, (claims as number[]).at(-1) ?? 0) + 1;
     try {
       await this.#runTransaction("readwrite", (values) => [
         ...changes.map(([changedKey, changed]) => (changed ? values.put(changed, changedKey) : values.delete(changedKey))),
@@ -97,8 +129,10 @@ class IndexedDbStore implements Store {
     transaction ??= begin(await this.connect());
     const requests = makeRequests(transaction.objectStore("values"));
     transaction.commit();
+    let rejectTransaction!: (error: Error) => void;
     try {
       await new Promise((resolve, reject) => {
+        this.#rejecters.add((rejectTransaction = reject));
         transaction.oncomplete = resolve;
         // After commit(), Firefox reports the cause only on the request.
         transaction.onerror = ({ target }) => reject((target as unknown as { error: Error }).error);
@@ -108,6 +142,8 @@ class IndexedDbStore implements Store {
     } catch (error) {
       if ((error as Error | null)?.name === "UnknownError") this.#disconnect(); // the browser's storage process may have ended
       throw error;
+    } finally {
+      this.#rejecters.delete(rejectTransaction);
     }
   }
 }

@@ -1,0 +1,195 @@
+// The rules for the writes of one key, which docs/protocol.md specifies. Each function runs inside one commit, and
+// changes `entries`: all writes of the key, in call order. It may set an entry's fields, but must not modify their objects.
+import type { Hex } from "../protocol/bytes.js";
+import { hashWrite, type Write } from "../protocol/write.js";
+import { isPending, NO_SIGNATURE, type OutboxEntry, type Outcome } from "./outbox-entry.js";
+import type { WriteReceipt } from "./results.js";
+
+/** The write that has a version of a key in a signed log, and the entry that shows it. */
+export interface Holder {
+  write: Write;
+  receipt: WriteReceipt;
+}
+
+/** What a confirmed log shows about a key. */
+export interface Inspection {
+  /** Ascending by version. The last is the key's current record. */
+  holders: Holder[];
+  version: number;
+  /** The highest version whose holder no node has, or 0. */
+  prunedVersion: number;
+  /** Is false only for an application that continues after a violation. */
+  isConfirmed: boolean;
+  owner: Hex;
+  /** The write whose caller still waits, so that it may replace the current record. */
+  awaitedId: Hex | undefined;
+}
+
+/** Reports whether the write has no outcome yet. */
+export function isUnresolved(entry: OutboxEntry): boolean {
+  return isPending(entry) || entry.state === "withdrawn";
+}
+
+/** Queues `entry` with `version`. Its present signature must be unsent, or proven never to apply. */
+function assignVersion(entry: OutboxEntry, version: number): void {
+  entry.state = "queued";
+  entry.isConfirmed = false;
+  if (version !== entry.write.version) entry.write = { ...entry.write, version, signature: NO_SIGNATURE };
+}
+
+/** Gives the queued writes among `entries` the lowest possible versions from `nextVersion`. A conditional one fails instead. */
+function renumberQueued(entries: OutboxEntry[], nextVersion: number): void {
+  for (const entry of entries.filter(isPending)) {
+    const version = Math.max(nextVersion, entry.knownVersion + 1);
+    if (entry.state === "queued" && version !== entry.write.version) {
+      if (entry.isUnconditional) assignVersion(entry, version);
+      else entry.state = "failed";
+    }
+    if (isPending(entry)) nextVersion = Math.max(nextVersion, entry.write.version + 1);
+  }
+}
+
+/** Appends a copy of the queued write `entry`, with the next version. If it is the only pending one, it may be sent at once. */
+export function appendWrite(entries: OutboxEntry[], entry: OutboxEntry): void {
+  const last = entries.filter(isPending).at(-1);
+  const appended = { ...entry, sequence: (entries.at(-1)?.sequence ?? 0) + 1 };
+  entries.push(appended);
+  renumberQueued([appended], (last?.write.version ?? 0) + 1);
+  if (!last && appended.state === "queued" && appended.write.signature !== NO_SIGNATURE) appended.state = "pending";
+}
+
+/** Takes a pending write that has not applied out of the queue, and leaves its version to the next. */
+export function stopSending(entries: OutboxEntry[], stopped: OutboxEntry, state: "failed" | "withdrawn"): void {
+  stopped.state = state === "withdrawn" && stopped.state === "queued" ? "canceled" : state;
+  renumberQueued(entries.slice(entries.indexOf(stopped)), stopped.write.version);
+}
+
+/** Returns the unresolved write that `holder` is. A store from a backup may have another version of it, which only a confirmed log can show. */
+export function findOwnWrite(entries: OutboxEntry[], holder: Write, isConfirmed: boolean): OutboxEntry | undefined {
+  const { version, signature } = holder;
+  const isHolder = (write: Write) => hashWrite(isConfirmed ? { ...write, version, signature } : write) === hashWrite(holder);
+  return entries.find((entry) => entry.write.operationId === holder.operationId && isUnresolved(entry) && isHolder(entry.write));
+}
+
+/** Gives `holder` its receipt if it is an own write. */
+export function recordReceipt(entries: OutboxEntry[], holder: Holder, isConfirmed: boolean): void {
+  const own = findOwnWrite(entries, holder.write, isConfirmed);
+  if (own) Object.assign(own, holder, { state: "receipted", isConfirmed });
+  for (const entry of isConfirmed ? entries : []) {
+    if (entry.receipt && entry.write.signature === holder.write.signature) entry.isConfirmed = true;
+    if (entry.state === "withdrawn" && entry.write.version === holder.write.version) entry.state = "failed";
+  }
+}
+
+/** Decides each write whose version has a holder in `inspection`. `outcomes` are those of removed writes. */
+export function recordInspection(entries: OutboxEntry[], outcomes: Outcome[], inspection: Inspection): void {
+  for (const holder of inspection.holders) {
+    const { write, receipt } = holder;
+    if (write.tombstone && write.signer === inspection.owner) restoreLostValue(entries, write);
+    // A successor log starts with every confirmed write, or with a later version of its key.
+    for (const entry of entries.filter(isPending)) {
+      if (entry.isConfirmed && entry.write.version < write.version) Object.assign(entry, { state: "receipted", receipt });
+    }
+    recordReceipt(entries, holder, inspection.isConfirmed);
+    const loser = entries.find((entry) => isPending(entry) && entry.write.version === write.version);
+    if (!loser) continue;
+    const affected = entries.slice(entries.indexOf(loser)).filter(isPending);
+    const winner = entries.find((entry) => entry.receipt && entry.write.signature === write.signature);
+    loser.state = "queued"; // its signature can never apply
+    if (winner) {
+      for (const entry of affected) if (entry.state === "queued" && entry.sequence < winner.sequence) entry.state = "failed";
+    } else if (!outcomes.some(({ operationId, version }) => operationId === write.operationId && version === write.version)) {
+      stopDependents(affected, write.version, inspection);
+    }
+    renumberQueued(affected, write.version + 1);
+  }
+}
+
+/** Stops the writes that were made without knowing `foreignVersion`. They must not overwrite it, because it may be a revocation. */
+function stopDependents(entries: OutboxEntry[], foreignVersion: number, inspection: Inspection): void {
+  for (const entry of entries.filter((entry) => isPending(entry) && entry.knownVersion < foreignVersion)) {
+    // An earlier release has sent it, or a previous log held it.
+    if (entry.state === "pending") entry.state = "withdrawn";
+    else if (entry.isUnconditional && entry.write.operationId === inspection.awaitedId) entry.knownVersion = inspection.version;
+    else entry.state = "failed";
+  }
+}
+
+/** Moves a pending write above `tombstone`, if a migration has replaced it by that for lack of its value. */
+function restoreLostValue(entries: OutboxEntry[], { operationId, version }: Write): void {
+  const pending = entries.filter(isPending);
+  const lost = pending.find(({ write }) => write.operationId === operationId && write.version + 1 === version && !write.tombstone);
+  if (!lost) return;
+  const affected = pending.slice(pending.indexOf(lost));
+  for (const entry of affected) {
+    entry.knownVersion = Math.max(entry.knownVersion, version);
+    if (entry.write.version <= version) entry.state = "queued";
+  }
+  assignVersion(lost, version + 1);
+  renumberQueued(affected, version + 1);
+}
+
+/** Resolves the pending writes whose holders no node has. A queued one may be from a backup, and may have applied. */
+export function supersedePending(entries: OutboxEntry[], outcomes: Outcome[], inspection: Inspection): void {
+  const [version, currentId] = [inspection.version, inspection.holders.at(-1)?.write.operationId];
+  for (const entry of entries.filter(isPending)) {
+    const isUnsent = entry.state === "queued" && entry.write.operationId === inspection.awaitedId;
+    if (entry.write.version <= inspection.prunedVersion && !isUnsent) entry.state = "superseded";
+  }
+  if (![...entries.map(({ write }) => write), ...outcomes].some(({ operationId }) => operationId === currentId))
+    stopDependents(entries, version, inspection);
+  renumberQueued(entries, version + 1);
+}
+
+/** Withdraws the sent writes whose previous version a successor log lacks, because later ones would wait for it without end. */
+export function closeGap(entries: OutboxEntry[], keyVersion: number): void {
+  for (const entry of entries.filter(isPending)) {
+    entry.knownVersion = Math.min(entry.knownVersion, keyVersion);
+    if (entry.state === "pending") entry.state = "withdrawn";
+  }
+  renumberQueued(entries, keyVersion + 1);
+}
+
+/** Makes the unsaved writes that another log than `logId` held pending again, even if they were dropped there. */
+export function requeueUnsaved(entries: OutboxEntry[], logId: Hex): void {
+  let previous: OutboxEntry | undefined;
+  for (const entry of entries) {
+    const isRequeued = entry.receipt !== undefined && entry.receipt.log !== logId && entry.state !== "saved";
+    if (isRequeued) Object.assign(entry, { state: "pending", receipt: undefined });
+    if (!isPending(entry) || !(isRequeued || previous)) continue;
+    // The successor may give the versions of the client's earlier writes to another client.
+    if (previous?.write.version === entry.write.version - 1) entry.knownVersion = Math.min(entry.knownVersion, previous.knownVersion);
+    previous = entry;
+  }
+}
+
+/** Gives the entries of earlier releases their order and known version. Those renumbered a queued write only when it was next. */
+export function migrateEntries(entries: OutboxEntry[], outcomes: Outcome[]): void {
+  const legacy = entries.filter(({ sequence }) => sequence === 0);
+  const findPredecessor = ({ predecessorId }: OutboxEntry) => legacy.find(({ write }) => write.operationId === predecessorId);
+  const freeVersions = new Map<OutboxEntry, number | undefined>();
+  let sequence = 0;
+  const migrateEntry = (entry: OutboxEntry) => {
+    if (freeVersions.has(entry)) return;
+    freeVersions.set(entry, undefined);
+    const predecessor = findPredecessor(entry);
+    if (predecessor) migrateEntry(predecessor);
+    let version: number | undefined = entry.write.version;
+    const isUnsent = entry.state === "queued" || entry.state === "canceled";
+    if (isUnsent) {
+      const removed = outcomes.find(({ operationId }) => operationId === entry.predecessorId);
+      version = predecessor ? freeVersions.get(predecessor) : removed?.receipt && removed.version + 1;
+    }
+    entry.sequence = ++sequence;
+    entry.knownVersion = isUnsent && predecessor ? predecessor.knownVersion : (version ?? 1) - 1;
+    if (entry.state === "queued" && version) assignVersion(entry, version);
+    else if (entry.state === "queued") entry.state = "failed";
+    if (version && (isPending(entry) || entry.receipt)) freeVersions.set(entry, version + 1);
+    else if (entry.state === "withdrawn" || entry.state === "canceled") freeVersions.set(entry, version);
+  };
+  // The first release could give a put and the deletion after it one version. The deletion must win.
+  legacy.sort(
+    ({ write: first }, { write: second }) => first.version - second.version || Number(second.tombstone) - Number(first.tombstone),
+  );
+  legacy.forEach(migrateEntry);
+}

@@ -1,0 +1,61 @@
+import assert from "node:assert/strict";
+import { mkdtemp, readdir, readFile, rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import { openDirectoryStore } from "../src/node.js";
+import { runProgram } from "./devnet.js";
+
+async function createDirectory(context: TestContext): Promise<string> {
+  const path = await mkdtemp(join(tmpdir(), "tallyrod-store-"));
+  context.after(() => rm(path, { recursive: true }));
+  return path;
+}
+
+/** Runs `script` with `store` in another process, whose files are limited to `maxFileBlocks` blocks of 512 bytes. */
+function runInProcess(path: string, script: string, maxFileBlocks = "unlimited") {
+  const source = `process.on("SIGXFSZ", () => {});
+    const { openDirectoryStore } = await import(${JSON.stringify(new URL("../src/store/directory.ts", import.meta.url))});
+    const store = await openDirectoryStore(${JSON.stringify(path)}); ${script}`;
+  return runProgram("sh", [
+    "-c",
+    `ulimit -f ${maxFileBlocks} && exec "$@"`,
+    "sh",
+    process.execPath,
+    "--import",
+    "tsx",
+    "--input-type=module",
+    "--eval",
+    source,
+  ]);
+}
+
+test("a failed write loses no later one", async (context) => {
+  const path = await createDirectory(context);
+  const script = `const put = (key, byteCount) => store.update(key, () => new Map([[key, new Uint8Array(byteCount)]]));
+    await put("earlier", 1);
+    await put("too large", 2 << 20).catch(() => {});
+    await put("later", 1);`;
+  await runInProcess(path, script, "2048");
+  const store = await openDirectoryStore(path);
+  assert.deepEqual(await store.listKeys(""), ["earlier", "later"]);
+  await store.close();
+});
+
+test("a refused second open keeps the directory locked", async (context) => {
+  const path = await createDirectory(context);
+  const store = await openDirectoryStore(path);
+  await assert.rejects(openDirectoryStore(path), { code: "invalid" });
+  await assert.rejects(runInProcess(path, ""), /LOCK/);
+  await store.close();
+});
+
+test("a directory that was damaged after its close is refused", async (context) => {
+  const path = await createDirectory(context);
+  const store = await openDirectoryStore(path);
+  await store.update("write/1", () => new Map([["write/1", Uint8Array.of(1)]]));
+  await store.close();
+  const logPath = join(path, (await readdir(path)).find((name) => name.endsWith(".log")) ?? "");
+  await writeFile(logPath, (await readFile(logPath)).fill(0, 20, 24));
+  for (let count = 0; count < 2; count++) await assert.rejects(openDirectoryStore(path), { code: "invalid", message: /damaged/ });
+});

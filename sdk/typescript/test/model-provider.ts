@@ -1,0 +1,178 @@
+// The provider's side of the outbox's model. It stands in for the verified exchanges, so its responses need no proofs.
+import type { Exchange } from "../src/client/exchange.js";
+import type { Call } from "../src/client/policy.js";
+import { UnconfirmedError } from "../src/client/results.js";
+import type { Scope } from "../src/concurrency/scope.js";
+import { TallyrodError } from "../src/errors.js";
+import { type Hex, ZERO_HASH } from "../src/protocol/bytes.js";
+import { getElement } from "../src/protocol/check.js";
+import { decode, encode } from "../src/protocol/codec.js";
+import { hashHex } from "../src/protocol/hash.js";
+import type { Log } from "../src/protocol/log.js";
+import { ReadRequest, type Receipt, WriteRequest } from "../src/protocol/receipt.js";
+import { UnsignedWrite, type Write } from "../src/protocol/write.js";
+import { StatusError } from "../src/routing/status-error.js";
+
+export const REGISTRATION_KEY = "_publishers/demo";
+export const MAX_VALUE_BYTES = 100;
+const HEAD = { size: 2, root: ZERO_HASH };
+const FAULTS = [
+  "loss",
+  "refusal",
+  "forgery",
+  "otherWriter",
+  "rotation",
+  "storeError",
+  "pruning",
+  "successor",
+  "tabs",
+  "missingSigner",
+] as const;
+
+function formatHex(number: number, byteCount: number): Hex {
+  return number.toString(16).padStart(2 * byteCount, "0");
+}
+
+function createEntry(write?: Write) {
+  return { timestampMs: 0, stateRoot: ZERO_HASH, write, readsRoot: ZERO_HASH };
+}
+
+export class ModelProvider {
+  readonly records = new Map<string, Write[]>();
+  /** The entries up to these versions are not served. */
+  readonly prunedVersions = new Map<string, number>();
+  readonly received: Write[] = [];
+  readonly faults: string[];
+  isHealthy = false;
+  generation = 0;
+  #state: number;
+
+  constructor(
+    seed: number,
+    private readonly onApply: (write: Write) => void,
+  ) {
+    this.#state = Math.imul(seed + 1, 0x9e3779b1);
+    this.faults = FAULTS.filter((fault) => (this.drawInteger(3) === 0) !== (fault === "loss"));
+    this.rotateKey();
+  }
+
+  get log(): Log {
+    const descriptor = { generation: this.generation, owner: ZERO_HASH };
+    return {
+      id: formatHex(this.generation, 32),
+      descriptor,
+      buildWriteStatement: (write: UnsignedWrite) => encode(UnsignedWrite, write),
+    } as unknown as Log;
+  }
+
+  get publisherKey(): Hex {
+    return formatHex(this.getVersion(REGISTRATION_KEY), 32);
+  }
+
+  /** Is xorshift32. */
+  drawInteger(limit: number): number {
+    this.#state ^= this.#state << 13;
+    this.#state ^= this.#state >>> 17;
+    this.#state ^= this.#state << 5;
+    return (this.#state >>> 0) % limit;
+  }
+
+  /** Returns true once in `period` calls, if the seed has `fault`. */
+  drawFault(fault: (typeof FAULTS)[number], period: number): boolean {
+    return !this.isHealthy && this.faults.includes(fault) && this.drawInteger(period) === 0;
+  }
+
+  listRecords(key: string): Write[] {
+    return this.records.get(key) ?? [];
+  }
+
+  getVersion(key: string): number {
+    return this.listRecords(key).length;
+  }
+
+  writeAsOtherClient(key: string, valueHash = ZERO_HASH): void {
+    this.records.set(key, [...this.listRecords(key), createForeignWrite(key, this.getVersion(key) + 1, valueHash)]);
+  }
+
+  rotateKey(): void {
+    this.writeAsOtherClient(REGISTRATION_KEY, hashHex(formatHex(this.getVersion(REGISTRATION_KEY) + 1, 32)));
+  }
+
+  pruneEntries(): void {
+    for (const [key, records] of this.records) this.prunedVersions.set(key, records.length);
+  }
+
+  applyWrite(write: Write): void {
+    if (write.version !== this.getVersion(write.key) + 1 || write.registrationVersion !== this.getVersion(REGISTRATION_KEY)) return;
+    this.onApply(write);
+    this.records.set(write.key, [...this.listRecords(write.key), write]);
+  }
+
+  /** Is `Exchanger.loadSession`. */
+  loadSession(): Promise<{ log: Hex }> {
+    return Promise.resolve({ log: this.log.id });
+  }
+
+  /** Is `Exchanger.run`. */
+  async run({ scope, policy }: Call, _: unknown, prepare: (views: []) => Exchange<Receipt>) {
+    const exchange = prepare([]);
+    await this.#crossNetwork(scope);
+    const { log } = this;
+    const isForged = exchange.kind === "write" && this.drawFault("forgery", 4);
+    const isConfirmed = !isForged && !this.drawFault("forgery", 5);
+    const result =
+      exchange.kind === "write"
+        ? this.#answerWrite(exchange.request, isForged)
+        : this.#answerRead(getElement(decode(ReadRequest, exchange.request).queries, 0).key);
+    const response = { checkpoint: HEAD, tick: createEntry(), results: [result] } as unknown as Receipt;
+    await this.#crossNetwork(scope);
+    if (log.id !== this.log.id) throw new TallyrodError("unavailable", "the log was replaced");
+    await exchange.onStored?.(response, log, isConfirmed && this.drawInteger(2) === 0);
+    if (!isConfirmed && policy === "require") throw new UnconfirmedError("unconfirmed", "no cosignatures");
+    return { response, isConfirmed, server: { url: "server" } };
+  }
+
+  /** Is `History.fetchHolder`. */
+  async fetchHolder(scope: Scope, _: unknown, key: string, version: number) {
+    const [write, log] = [this.#findHolder(key, version), this.log.id];
+    await this.#crossNetwork(scope);
+    return write && { write, receipt: { log, head: HEAD, index: 1, leafHash: ZERO_HASH } };
+  }
+
+  /** Is `History.hasEntry`. The model forges no receipt of the client's own write. */
+  hasEntry(): Promise<boolean> {
+    return Promise.resolve(true);
+  }
+
+  async #crossNetwork(scope: Scope): Promise<void> {
+    await scope.sleep(this.drawInteger(40));
+    if (this.drawFault("loss", 8)) throw new TallyrodError("unavailable", "the message was lost");
+  }
+
+  #findHolder(key: string, version: number): Write | undefined {
+    return version > (this.prunedVersions.get(key) ?? 0) ? this.listRecords(key)[version - 1] : undefined;
+  }
+
+  #answerRead(key: string) {
+    return { state: { record: this.listRecords(key).at(-1) }, value: Buffer.from("replacement") };
+  }
+
+  /** A forged answer shows another holder on a private branch. */
+  #answerWrite(request: Uint8Array, isForged: boolean) {
+    const { write, value } = getElement(decode(WriteRequest, request).writes, 0);
+    this.received.push(write);
+    if (this.drawFault("loss", 3)) throw new TallyrodError("unavailable", "the request was delayed");
+    if (value.length > MAX_VALUE_BYTES) throw new StatusError(413, "proxy", "too large");
+    if (!this.drawFault("refusal", 6)) this.applyWrite(write);
+    const holder = isForged ? createForeignWrite(write.key, write.version, ZERO_HASH) : this.#findHolder(write.key, write.version);
+    const isForbidden = holder?.signature !== write.signature && write.registrationVersion !== this.getVersion(REGISTRATION_KEY);
+    return !holder || isForbidden || this.drawFault("refusal", 3)
+      ? { refusal: { status: 403, message: "" } }
+      : { holder: { index: 1, entry: createEntry(holder) } };
+  }
+}
+
+function createForeignWrite(key: string, version: number, valueHash: Hex): Write {
+  const identity = { registrationVersion: 0, operationId: formatHex(0, 16), signer: formatHex(0xffff, 32), signature: formatHex(1, 64) };
+  return { key, version, tombstone: valueHash === ZERO_HASH, valueHash, ...identity };
+}

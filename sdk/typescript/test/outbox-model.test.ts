@@ -1,0 +1,273 @@
+// Runs the real outbox, queue, sender and publisher of several tabs under seeded faults, and compares every report with the log.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Context } from "../src/client/context.js";
+import type { Exchanger } from "../src/client/exchange.js";
+import type { History } from "../src/client/history.js";
+import { CONFIRMATION_POLICIES } from "../src/client/options.js";
+import { getStatus, isPending } from "../src/client/outbox-entry.js";
+import { Outbox } from "../src/client/outbox.js";
+import type { Call } from "../src/client/policy.js";
+import { type Mutation, Publisher } from "../src/client/publisher.js";
+import { Sender } from "../src/client/send.js";
+import { WriteQueue } from "../src/client/write-queue.js";
+import { runDetached, Scope } from "../src/concurrency/scope.js";
+import { hasCode, MemoryStore, type Store, TallyrodError, UnknownOutcomeError, type WriteStatus } from "../src/index.js";
+import { type Hex, hexToBytes } from "../src/protocol/bytes.js";
+import { getElement } from "../src/protocol/check.js";
+import { hashBytes } from "../src/protocol/hash.js";
+import type { Write } from "../src/protocol/write.js";
+import { MAX_VALUE_BYTES, ModelProvider, REGISTRATION_KEY } from "./model-provider.js";
+import { runInVirtualTime, sleep } from "./virtual-time.js";
+
+const SEED_COUNT = Number(process.env.MODEL_SEEDS ?? 150);
+const KEYS = ["demo/a", "demo/a", "demo/b"];
+const STORE_ERROR = new Error("disk is full");
+
+/** One call of put or delete. */
+interface Operation extends Mutation {
+  valueHash: Hex | undefined;
+  /** The calls that must take effect before it: the earlier ones of its tab, and those that had ended. */
+  predecessors: Operation[];
+  tab: Tab;
+  /** The key's version when the call ended. */
+  lastVersion?: number;
+  /** Whether its error promised that it never applies. */
+  isRefused?: boolean;
+}
+
+type Tab = ReturnType<Model["openTab"]>;
+
+class Model {
+  readonly provider: ModelProvider;
+  readonly violations: string[] = [];
+  readonly trace: string[] = [];
+  readonly #store = new MemoryStore();
+  readonly #operations: Operation[] = [];
+  /** The latest report of each write, and the calls and cancellations that are known to belong to it. */
+  readonly #statuses = new Map<Hex, WriteStatus>();
+  readonly #operationsById = new Map<Hex, Operation>();
+  readonly #canceledIds = new Set<Hex>();
+  readonly #failedIds = new Set<Hex>();
+  readonly #registrationVersions = new Map<Hex, number>();
+  #tabs: Tab[];
+
+  constructor(seed: number) {
+    this.provider = new ModelProvider(seed, (write) => this.trace.push(`the server applies ${this.#describeWrite(write)}`));
+    this.#tabs = Array.from({ length: this.provider.drawFault("tabs", 1) ? 3 : 1 }, () => this.openTab());
+  }
+
+  openTab() {
+    const { provider } = this;
+    const scope = new Scope();
+    const registrationVersion = provider.getVersion(REGISTRATION_KEY);
+    const sign = (message: Uint8Array) => sleep(provider.drawInteger(15)).then(() => hexToBytes(hashBytes(message).repeat(2)));
+    const signer = provider.drawFault("missingSigner", 3) ? undefined : { publicKey: provider.publisherKey, sign };
+    const store: Omit<Store, "close"> = {
+      get: (key) => this.#store.get(key),
+      listKeys: (prefix) => this.#store.listKeys(prefix),
+      update: async (key, computeChanges) => {
+        await scope.sleep(provider.drawInteger(15));
+        if (provider.drawFault("storeError", 8)) throw STORE_ERROR;
+        await this.#store.update(key, computeChanges);
+        for (const storeKey of await this.#store.listKeys("write/")) {
+          if (!this.#registrationVersions.has(storeKey.slice(-32)))
+            this.#registrationVersions.set(storeKey.slice(-32), registrationVersion);
+        }
+        if (provider.drawFault("storeError", 16)) throw STORE_ERROR;
+      },
+    };
+    const options = { signer, onWriteState: (status: WriteStatus) => this.#recordStatus(status) };
+    const context = { options, network: provider, state: { store, load: () => Promise.resolve() }, scope } as unknown as Context;
+    const exchanger = provider as unknown as Exchanger;
+    const outbox = new Outbox(context);
+    const sender = new Sender(context, exchanger, outbox, provider as unknown as History);
+    const queue = new WriteQueue(context, outbox, sender);
+    return { scope, outbox, queue, publisher: new Publisher(context, exchanger, outbox, sender, queue) };
+  }
+
+  runRandomEvent(): void {
+    const { provider } = this;
+    const tab = this.#drawElement(this.#tabs);
+    const key = this.#drawElement(KEYS);
+    const kind = provider.drawInteger(20);
+    if (kind < 7) void this.#runMutation(tab, key);
+    else if (kind < 9 && this.#statuses.size > 0)
+      void this.#runCancellation(tab, this.#drawElement([...this.#statuses.values()].slice(-4)));
+    else if (kind < 11 && provider.received.length > 0) provider.applyWrite(this.#drawElement(provider.received.slice(-6)));
+    else if (kind === 11) this.#restartTab(tab);
+    else if (kind === 12) this.#coverWrites(tab);
+    else if (provider.drawFault("otherWriter", 4)) provider.writeAsOtherClient(key);
+    else if (provider.drawFault("rotation", 15)) provider.rotateKey();
+    else if (provider.drawFault("pruning", 6)) provider.pruneEntries();
+    else if (provider.drawFault("successor", 10)) this.#startSuccessor();
+    else runDetached(this.#runCall(tab, (call) => tab.queue.resendPending(call, key)));
+  }
+
+  /** Ends the faults, and runs a tab with the signer until it has nothing to send. The server then replays all that it has received. */
+  async drainWrites(): Promise<void> {
+    this.provider.isHealthy = true;
+    await sleep(1100);
+    for (const { outbox } of this.#tabs) await outbox.loadEntries();
+    const { scope, outbox, queue } = this.openTab();
+    for (const key of KEYS) {
+      await scope.run((limited) => queue.resendPending({ scope: limited, policy: "require", isWrite: true }, key), { timeoutMs: 100_000 });
+    }
+    for (const entry of outbox.listEntries()) {
+      this.#recordStatus(getStatus(entry));
+      this.#check(!isPending(entry), `${this.#describeWrite(entry.write)} has no outcome`);
+    }
+    for (const write of this.provider.received) this.provider.applyWrite(write);
+  }
+
+  checkLog(key: string): void {
+    const records = this.provider.listRecords(key);
+    for (const [index, write] of records.entries()) {
+      const name = this.#describeWrite(write);
+      this.#check(!this.#failedIds.has(write.operationId), `${name} is applied and reported as failed`);
+      const operation = this.#findOperation(write);
+      if (!operation) continue;
+      this.#check(!operation.isRefused, `${name} is applied although its call was refused`);
+      this.#check(write.version === (operation.expectedVersion ?? index) + 1, `${name} ignores its condition`);
+      for (const earlier of records.slice(0, index)) {
+        const other = this.#findOperation(earlier);
+        this.#check(other !== operation, `${name} is applied twice`);
+        this.#check(!other?.predecessors.includes(operation), `${name} is applied after a later call`);
+        const isUnseen = earlier.registrationVersion === 0 && earlier.version > (operation.lastVersion ?? Infinity);
+        this.#check(!isUnseen, `${name} replaces a version that another client wrote after its call`);
+      }
+    }
+  }
+
+  #drawElement<T>(elements: readonly T[]): T {
+    return getElement(elements, this.provider.drawInteger(elements.length));
+  }
+
+  #check(condition: boolean, violation: string): void {
+    if (!condition) this.violations.push(violation);
+  }
+
+  /** A deletion is recognized only once its call has returned a status. */
+  #findOperation({ operationId, valueHash }: Write | WriteStatus): Operation | undefined {
+    return this.#operationsById.get(operationId) ?? this.#operations.find((operation) => operation.valueHash === valueHash);
+  }
+
+  #describeWrite({ key, version, operationId }: Write | WriteStatus): string {
+    return `write ${operationId.slice(0, 4)} (${key} version ${version})`;
+  }
+
+  #runCall<T>({ scope }: Tab, task: (call: Call) => Promise<T>): Promise<T> {
+    const policy = this.#drawElement(CONFIRMATION_POLICIES);
+    return scope.run((limited) => task({ scope: limited, policy, isWrite: true }), { timeoutMs: this.#drawElement([30, 100, 200, 1000]) });
+  }
+
+  #restartTab(tab: Tab): void {
+    this.trace.push(`tab ${this.#tabs.indexOf(tab)} restarts`);
+    tab.scope.cancel(new TallyrodError("closed", "the tab was killed"));
+    this.#tabs = this.#tabs.map((other) => (other === tab ? this.openTab() : other));
+  }
+
+  #startSuccessor(): void {
+    this.trace.push("successor log");
+    this.provider.pruneEntries();
+    this.provider.generation++;
+  }
+
+  /** Does what the tracker does after a consistent epoch. */
+  #coverWrites({ outbox }: Tab): void {
+    const operationIds = outbox.listEntries().map(({ write }) => write.operationId);
+    runDetached(outbox.updateEntries(operationIds, (stored) => (stored.receipt?.log === this.provider.log.id ? undefined : stored)));
+  }
+
+  async #runMutation(tab: Tab, key: string): Promise<void> {
+    const { provider } = this;
+    const number = this.#operations.length;
+    const value =
+      provider.drawInteger(4) > 0
+        ? Buffer.from(String(number).padEnd(provider.drawFault("refusal", 4) ? MAX_VALUE_BYTES + 1 : 0))
+        : undefined;
+    const expectedVersion =
+      provider.drawInteger(5) === 0 ? this.#drawElement([0, provider.getVersion(key), provider.getVersion(key) + 1]) : undefined;
+    const predecessors = this.#operations.filter((other) => other.tab === tab || other.lastVersion !== undefined);
+    const operation: Operation = { key, value, valueHash: value && hashBytes(value), expectedVersion, predecessors, tab };
+    this.#operations.push(operation);
+    this.trace.push(
+      `call ${number} of tab ${this.#tabs.indexOf(tab)}: ${key}, ${value?.length} bytes, expected version ${expectedVersion}`,
+    );
+    const status = await this.#runCall(tab, async (call) => {
+      const receipted = await tab.publisher.applyMutation(call, operation);
+      this.#check(receipted.confirmed || call.policy !== "require", `call ${number} returns an unconfirmed write under require`);
+      return receipted;
+    }).catch((error: unknown) => {
+      this.trace.push(`call ${number} fails: ${String(error)}`);
+      this.#check(error instanceof TallyrodError || error === STORE_ERROR, `call ${number} throws ${String(error)}`);
+      const mayConflict = expectedVersion !== undefined || provider.faults.includes("otherWriter") || provider.faults.includes("rotation");
+      this.#check(mayConflict || !hasCode(error, "conflict"), `call ${number} conflicts with the client's own write`);
+      operation.isRefused = !hasCode(error, "unknown_outcome") && !hasCode(error, "withdrawn");
+      return error instanceof UnknownOutcomeError ? error.write : undefined;
+    });
+    operation.lastVersion = provider.getVersion(key);
+    if (!status) return;
+    this.trace.push(`call ${number} has ${this.#describeWrite(status)}`);
+    this.#operationsById.set(status.operationId, operation);
+    this.#recordStatus(status);
+  }
+
+  async #runCancellation(tab: Tab, write: WriteStatus): Promise<void> {
+    const name = this.#describeWrite(write);
+    this.trace.push(`cancel ${name}`);
+    this.#canceledIds.add(write.operationId);
+    try {
+      await this.#runCall(tab, (call) => tab.publisher.cancelWrite(call, write));
+      this.#failedIds.add(write.operationId);
+    } catch (error) {
+      this.#check(!hasCode(error, "conflict") || this.#isApplied(write), `the cancellation calls ${name} applied`);
+    }
+  }
+
+  #isApplied({ key, operationId }: WriteStatus): boolean {
+    return this.provider.listRecords(key).some((record) => record.operationId === operationId);
+  }
+
+  #recordStatus(status: WriteStatus): void {
+    const { provider } = this;
+    const { key, version, operationId, state } = status;
+    const name = this.#describeWrite(status);
+    this.trace.push(`${name} is ${state}`);
+    this.#statuses.set(operationId, status);
+    this.#check(this.#registrationVersions.has(operationId), `${name} is reported before it is stored`);
+    this.#check(!status.receipt || this.#isApplied(status), `${name} has a receipt, but is not in the log`);
+    this.#check(
+      state !== "superseded" || version <= (provider.prunedVersions.get(key) ?? 0),
+      `${name} is superseded, but its holder is retained`,
+    );
+    if (state !== "failed") return;
+    this.#failedIds.add(operationId);
+    const operation = this.#findOperation(status);
+    const mayFail =
+      !operation ||
+      operation.expectedVersion !== undefined ||
+      (operation.value?.length ?? 0) > MAX_VALUE_BYTES ||
+      this.#canceledIds.has(operationId) ||
+      this.#registrationVersions.get(operationId) !== provider.getVersion(REGISTRATION_KEY) ||
+      provider.listRecords(key).some((record) => record.registrationVersion === 0);
+    this.#check(mayFail, `${name} fails without a cause other than the client's own writes`);
+  }
+}
+
+test("the outbox matches its model under seeded faults", (context) =>
+  runInVirtualTime(context, async () => {
+    for (let seed = 0; seed < SEED_COUNT; seed++) {
+      const model = new Model(seed);
+      for (let eventCount = 0; eventCount < 60; eventCount++) {
+        model.runRandomEvent();
+        await sleep(model.provider.drawInteger(120));
+      }
+      await model.drainWrites().catch((error: unknown) => model.violations.push(`the last resend fails: ${String(error)}`));
+      for (const key of new Set(KEYS)) model.checkLog(key);
+      assert.ok(
+        model.violations.length === 0,
+        [...model.trace, `seed ${seed} with ${model.provider.faults.join()}:`, ...model.violations].join("\n"),
+      );
+    }
+  }));
