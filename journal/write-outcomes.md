@@ -49,3 +49,16 @@ Independent, model-run tests found about twenty ways in which the SDKs dropped a
 
 `TestOutboxMatchesItsModel` interleaves the steps of up to three calls and the resend loop with every kind of fault. The second release, with empty stand-ins for four new methods, fails 331 of its 500 seeds.
 The present code passes 40,000.
+`outbox-model.test.ts` does the same for up to three tabs of the TypeScript SDK. The second release fails 94 of its 150 seeds, and the present code passes 4,000.
+Both models replace the verified exchanges by stand-ins, and neither forges a receipt of the client's own write.
+
+## Hot keys
+
+Woodvale's hottest key gets about 31 writes a second. A scenario with that rate (4 publishers, 2,000 keys, 503 writes and 500 reads a second, 60 s) ran once with each build, on a shared 32-core machine with a load average of 140 to 200:
+
+| Build | Completed | Write to receipt, p50 | p99 | Maximum |
+| --- | --- | --- | --- | --- |
+| Second release | 60,180 of 60,180 | 9 ms | 56 ms | 258 ms |
+| One write of a key in flight | 60,180 of 60,180 | 21 ms | 497 ms | 1,221 ms |
+
+That key has 6% of the writes there, and 0.8% in the full workload. The scenarios with 40,000 writes a second were not run. Their hottest key gets several times that rate, so expect its writes to time out.
