@@ -21,6 +21,8 @@ type Batch struct {
 	References []valueref.Reference
 	// FetchValue returns a referenced value that the store has not pinned, or CodePruned for a superseded one that no replica retains.
 	FetchValue func(*protocol.Write) ([]byte, error)
+	// IgnoresQuota selects the rule of the first release.
+	IgnoresQuota bool
 	// BeforeUpdate, if set, runs once the writes are checked and before reads can see any of them. Its error fails the batch.
 	BeforeUpdate func() error
 }
@@ -117,7 +119,7 @@ func (a *appender) sequenceWrite(record *protocol.WriteWithValue, prepared *prep
 		value.length, prepared.valueErr = prepared.reference.ValueBytes, checkReference(prepared.reference, a.getNextIndex())
 	}
 	refusal := cmp.Or(a.checkWrite(&record.Write, prepared), prepared.valueErr)
-	if refusal == nil {
+	if refusal == nil && !batch.IgnoresQuota {
 		refusal = a.next.checkQuota(&record.Write, value, &prepared.leaf)
 	}
 	if result.Refusal = refusal; refusal != nil {

@@ -47,12 +47,17 @@ func (r *replica) appendBatches(proposals []cluster.Proposal, batches []*sequenc
 		for _, err := range batch.Skipped {
 			r.node.Logger.Error("skipped a corrupt submission", "error", err)
 		}
+		isQuotaEnforced, err := r.isQuotaEnforced(proposals[index].Index, batch)
+		if err != nil {
+			return err
+		}
 		inputs[index] = directory.Batch{
 			TimestampMillis: batch.TimestampMillis, Writes: batch.Writes, ReadsRoot: batch.ReadsRoot, BeforeUpdate: r.proofs.waitForStateRead,
-			References: batch.References, FetchValue: r.fetchValue,
+			References: batch.References, FetchValue: r.fetchValue, IgnoresQuota: !isQuotaEnforced,
 		}
 	}
 	results, err := r.store.SequenceAll(inputs, directory.Commit{Metadata: proposals[len(proposals)-1].Metadata})
+	r.quota.appliedSize = r.store.Size()
 	for index := 0; index < len(batches) && err == nil; index++ {
 		err = r.startResponses(proposals[index].Index, batches[index], &results[index])
 	}

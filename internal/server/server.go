@@ -54,6 +54,7 @@ type replica struct {
 	advertiser *edgelist.Advertiser
 	edges      atomic.Pointer[protocol.EdgeList]
 	tickSizes  tickSizes
+	quota      quotaActivation
 	// bucket and values are nil without Config.ObjectStorage.
 	bucket *objectstore.Bucket
 	values *objectstore.Values
@@ -163,7 +164,7 @@ func (r *replica) open(ctx context.Context) error {
 		return node.ConfigError{Err: fmt.Errorf("signing_key_file holds key %s; generation %d has server key %s", actual, r.config.Generation, expected)}
 	}
 	r.log = protocol.NewLog(configuration.Descriptor, nil)
-	if err := r.openStorage(ctx, membership); err != nil {
+	if err := errors.Join(r.openStorage(ctx, membership), r.loadQuotaStart()); err != nil {
 		return err
 	}
 	r.ledger, r.sequencer = newLedgerFollower(r, client, configurations), newSequencer(r, configuration)
@@ -225,7 +226,7 @@ func (r *replica) run(callerCtx context.Context) error {
 	for _, task := range []func(context.Context) error{
 		r.node.Serve, r.cluster.Run, r.sequencer.run, r.runRounds, r.runLargeAnswers, r.confirmer.runTimer, r.confirmer.streamLog, r.ledger.run,
 		r.enforceRetention, r.reloadMembership, r.uploadValues, r.backfillLog, r.relay.Run, r.runDownloads, r.firstChecks.run, r.secondChecks.run,
-		r.verifyValues, r.repairValues, r.replaceOutdatedStore,
+		r.verifyValues, r.repairValues, r.replaceOutdatedStore, r.activateQuota,
 	} {
 		group.Go(func() error { return task(ctx) })
 	}

@@ -38,6 +38,9 @@ type Submission struct {
 	References []valueref.Reference
 }
 
+// quotaActivationSequence marks the submission with which an upgraded cluster starts to enforce the quota. No other gets that far.
+const quotaActivationSequence = wire.MaxUint
+
 // referencesMarker, in place of the number of writes, precedes the references and that number.
 const referencesMarker = MaxSubmissionWrites + 1
 
@@ -130,6 +133,8 @@ type Batch struct {
 	// ReadsTree has the submissions' roots as its leaves. ReadsRoot is its root, or zero without reads.
 	ReadsTree protocol.BatchTree
 	ReadsRoot protocol.Hash
+	// ActivatesQuota says that a submission is from SubmitQuotaActivation.
+	ActivatesQuota bool
 	// Skipped has the error of each corrupt submission. If the leader damaged it, every
 	// replica skips it and its origin resends it. Otherwise this replica is outvoted.
 	Skipped []error
@@ -160,6 +165,7 @@ func DecodeBatch(proposal []byte) (*Batch, error) {
 			batch.Skipped = append(batch.Skipped, err)
 			continue
 		}
+		batch.ActivatesQuota = batch.ActivatesQuota || next.Sequence == quotaActivationSequence
 		batch.parts = append(batch.parts, batchPart{next.submissionHeader, writeCount, len(readsRoots)})
 		for _, reference := range next.References {
 			reference.WriteIndex += uint64(writeCount)
