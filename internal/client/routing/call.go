@@ -85,7 +85,7 @@ type runningCall[T any] struct {
 	// mutex guards the fields below, which the attempts' progress reports change.
 	mutex    sync.Mutex
 	schedule schedule
-	// maxByteCount is the largest transfer of any attempt. Repeating one does not postpone the timeout.
+	// maxByteCount is the largest transfer of one attempt, or of the latest at every node. Repeating one does not postpone the timeout.
 	maxByteCount int
 }
 
@@ -121,7 +121,7 @@ func (r *runningCall[T]) runAttempts(ctx context.Context) ([]T, error) {
 		if now >= outageAt {
 			r.replicas.reportOutage()
 			r.mutex.Lock()
-			r.schedule.addSecondAttempts(now)
+			r.schedule.addSecondAttempts(len(r.replicas.Body), now)
 			r.mutex.Unlock()
 			continue
 		}
@@ -166,9 +166,15 @@ func (r *runningCall[T]) performAttempt(ctx context.Context, attempted *target, 
 func (r *runningCall[T]) recordProgress(attempted *target, byteCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	attempted.recordProgress(byteCount, ReadUptime())
-	if addedBytes := attempted.byteCount - max(r.maxByteCount, maxSmallTransferBytes); addedBytes > 0 && r.timeout != nil {
-		r.maxByteCount = attempted.byteCount
+	now := ReadUptime()
+	attempted.recordProgress(byteCount, now)
+	countedBytes := attempted.byteCount
+	// Hedged attempts share the client's link, so each may be too slow although the link is not.
+	if totalBytes := r.schedule.countBytes(); time.Duration(totalBytes)*maxTimePerByte >= now-r.schedule.startedAt {
+		countedBytes = totalBytes
+	}
+	if addedBytes := countedBytes - max(r.maxByteCount, maxSmallTransferBytes); addedBytes > 0 && r.timeout != nil {
+		r.maxByteCount = countedBytes
 		r.timeout.recordProgress(addedBytes, attempted.byteCount)
 	}
 }

@@ -179,3 +179,14 @@ func TestAvoidedAndRejectedReplicasComeLast(t *testing.T) {
 		n.read(1)
 	})
 }
+
+func TestHedgedDownloadsThatShareAFastEnoughLinkDoNotTimeOut(t *testing.T) {
+	runOnNetwork(t, 3, time.Millisecond, func(n *testNetwork) {
+		n.read(1)
+		n.changeLink(func(l *link) { l.timePerByte, l.responseBytes = 2*maxTimePerByte, 1<<20 }) // a third of 24 KiB/s
+		if duration, err := n.sendRequest(Request{}); err != nil {
+			t.Errorf("the call returned %v after %v", err, duration)
+		}
+		n.expectTraffic(3, 4)
+	})
+}

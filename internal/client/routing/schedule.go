@@ -17,6 +17,8 @@ const (
 	maxBackoff  = time.Second
 	// maxHedgeToAllDelay keeps a provider that inflates the round trip, together with one faulty aggregator, from delaying its conviction.
 	maxHedgeToAllDelay = 500 * time.Millisecond
+	// maxHeaderBytes exceeds the header of a request, which the transport sends at most twice in one attempt.
+	maxHeaderBytes = 512
 	// refusalTimeout is how long a call goes on with the remaining nodes after most have refused it.
 	refusalTimeout = 2 * time.Second
 )
@@ -107,15 +109,27 @@ func (s *schedule) planNext(now time.Duration) plan {
 }
 
 // addSecondAttempts adds another target for each node whose attempt is late, because that may be on a dead connection.
-// It does nothing once a node has refused the call as overloaded.
-func (s *schedule) addSecondAttempts(now time.Duration) {
+// It only closes the idle connections if the request is large, and does nothing in an overload or once a response is arriving.
+func (s *schedule) addSecondAttempts(requestBytes int, now time.Duration) {
+	if s.overloadCount > 0 || slices.ContainsFunc(s.targets, func(t *target) bool { return t.isRunning && t.byteCount > 2*(requestBytes+maxHeaderBytes) }) {
+		return
+	}
 	for _, first := range s.targets {
-		if first.isRunning && first.isLate && s.overloadCount == 0 {
-			first.node.CloseIfSilent(now - first.sentAt)
+		if !first.isRunning || !first.isLate {
+			continue
+		}
+		if first.node.CloseIfSilent(now - first.sentAt); requestBytes <= maxSmallTransferBytes {
 			s.targets = append(s.targets, &target{node: first.node})
 			s.secondAttemptCount++
 		}
 	}
+}
+
+func (s *schedule) countBytes() (byteCount int) {
+	for _, attempted := range s.targets {
+		byteCount += attempted.byteCount
+	}
+	return byteCount
 }
 
 func (s *schedule) isHedgingToAll() bool {

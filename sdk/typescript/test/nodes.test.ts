@@ -87,3 +87,12 @@ test("a transfer that makes progress is neither hedged nor timed out, unless it 
     await assert.rejects(tooSlow.callServer(), /timeout after 10000 ms/);
     assert.equal(tooSlow.urls.length, 3);
   }));
+
+test("hedged downloads that share a fast enough link do not time out", (context) =>
+  runInVirtualTime(context, async () => {
+    async function* sendRecords() {
+      for (let count = 0; count < 30; count++) yield await sleep(2000).then(() => new Uint8Array(16_000));
+    }
+    const { encoded } = await createCluster(3, () => Promise.resolve({ status: 200, body: sendRecords() })).callServer();
+    assert.equal(encoded.length, 480_000);
+  }));

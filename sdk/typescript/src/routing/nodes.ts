@@ -163,7 +163,9 @@ export class Nodes {
   #runCall<T>(parent: Scope, call: NodeCall<T>): Promise<T[]> {
     const requestByteCount = call.request?.length ?? 0;
     const uploadMs = Math.max(requestByteCount - MAX_SMALL_TRANSFER_BYTES, 0) * UPLOAD_MS_PER_BYTE;
-    // Only the largest download of any attempt postpones the timeout, so repeating one does not.
+    const calledAt = performance.now();
+    const byteCounts = new Map<Endpoint, number>();
+    // Only the largest download, of one attempt or of the latest at every node, postpones the timeout. Repeating one does not.
     let maxByteCount = MAX_SMALL_TRANSFER_BYTES;
     const suspend = (endpoint: Endpoint) => {
       if (!call.holdMs) this.#getHealth(endpoint).suspendedUntil = performance.now() + SUSPENSION_MS;
@@ -173,6 +175,9 @@ export class Nodes {
       const isConnected = this.#getHealth(endpoint).isConnected(startedAt);
       const recordProgress = (byteCount: number) => {
         onProgress(byteCount);
+        // Hedged attempts share the client's link, so each may be too slow although the link is not.
+        const totalBytes = [...byteCounts.set(endpoint, byteCount).values()].reduce((sum, count) => sum + count);
+        if (totalBytes * MAX_DOWNLOAD_MS_PER_BYTE >= performance.now() - calledAt) byteCount = totalBytes;
         if (byteCount > maxByteCount) scope.deadline?.recordDownload((byteCount - maxByteCount) * MAX_DOWNLOAD_MS_PER_BYTE);
         maxByteCount = Math.max(maxByteCount, byteCount);
       };
