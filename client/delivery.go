@@ -230,8 +230,10 @@ func (d *delivery) postToLedger(ctx context.Context) error {
 	return ledger.Submit(ctx, d.NewTransaction())
 }
 
-// checkLedger leaves the delivery unchanged if the validators do not answer.
+// checkLedger leaves the delivery unchanged if the validators do not answer. It leaves time for the post, also if no holder of the log answers.
 func (d *delivery) checkLedger(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, limitTimeout(ctx, ledgerTimeout, 1.0/2))
+	defer cancel()
 	if state, err := d.log.network.startFinalStateSample().wait(ctx); err == nil {
 		d.ReceiveFinalState(state, func(saved protocol.TreeHead, sizes []uint64) map[protocol.TreeHead]bool {
 			prefixes, _ := (&progressPoller{log: d.log}).findPrefixes(ctx, saved, sizes) // it returns only proven heads

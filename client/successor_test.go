@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -124,4 +125,33 @@ func TestReplacedAggregatorsNeitherConfirmNorCover(t *testing.T) {
 			}
 		}
 	}
+}
+
+// migrateWithUnattestedSession returns the options of a client that has an attestation of a log whose nodes fail with intercept.
+func (f *fixture) migrateWithUnattestedSession(intercept interceptor) client.Options {
+	options := client.Options{Store: client.NewMemoryStore()}
+	f.get(f.newClient(options), "key")
+	f.appendWrite("alice", "alice/key", "value")
+	f.change(func() { f.commit(true) })
+	f.restartWithSuccessor(protocoltest.NewLog())
+	f.intercept(intercept, slices.Concat(f.servers, f.aggregators)...)
+	f.get(f.newClient(options), "key")
+	return options
+}
+
+func TestAttestationThatAReplacedLogCannotTakeIsReportedOnce(t *testing.T) {
+	f := newFixture(t)
+	options := f.migrateWithUnattestedSession(failWith(protocol.CodeNotFound))
+	f.change(func() { f.state.Logs[0].Views = make([]contract.View, contract.DefaultLimits().DirectViews) })
+	expectNotCovered(t, f.newClient(options).Close(f.ctx), false)
+	expectError(t, f.newClient(options).Close(f.ctx), nil)
+}
+
+func TestShortSessionPostsTheAttestationOfASilentReplacedLog(t *testing.T) {
+	f := newFixture(t)
+	options := f.migrateWithUnattestedSession(stallCall)
+	ctx, cancel := context.WithTimeout(f.ctx, client.DefaultTimeout)
+	defer cancel()
+	expectNotCovered(t, f.newClient(options).Close(ctx), true)
+	f.change(func() { expectEqual(t, "the attestation is posted", len(f.direct) > 0, true) })
 }

@@ -33,7 +33,7 @@ type Delivery struct {
 	Epoch     uint64
 	// Acknowledgments is ascending by epoch, and empty unless aggregators cover the attestation.
 	Acknowledgments []Acknowledgment
-	// IsObsolete says that the contract has dropped the attestation's log, so nothing can cover it.
+	// IsObsolete says that the attestation's log has a successor, and that the contract has dropped it or takes no further view of it.
 	IsObsolete bool
 	// IsMatched says that the group had no quorum, but that f+1 members, and so an honest one, have acknowledged
 	// the attestation with every view in their logs. The ledger would give the audit no new view.
@@ -192,6 +192,8 @@ func (d *Delivery) ReceiveFinalState(state *contract.State, findPrefixes func(sa
 	if d.Epoch, d.IsCovered = audit.FindCoveringEpoch(&d.Attestation.Attestation); d.IsCovered {
 		return
 	}
+	// The nodes that would resolve the views of a replaced log are stopped after a migration.
+	d.IsObsolete = audit.ID != state.LatestLog().ID && countOpenDirectViews(audit)+len(views) > contract.DefaultLimits().DirectViews
 	sizes := protocol.Views{Checkpoints: views}.List().Sizes
 	if slices.Max(sizes) > audit.Progress.ConsistentSize {
 		return
@@ -200,6 +202,15 @@ func (d *Delivery) ReceiveFinalState(state *contract.State, findPrefixes func(sa
 	if !slices.ContainsFunc(views, func(view protocol.Checkpoint) bool { return !prefixes[view.TreeHead] }) {
 		d.Epoch, d.IsCovered, d.hasDeliveredReceipts = audit.Progress.DecidedEpochs-1, true, true
 	}
+}
+
+func countOpenDirectViews(audit *contract.LogState) (viewCount int) {
+	for _, view := range audit.Views {
+		if view.Sender.IsZero() && !view.Resolved {
+			viewCount++
+		}
+	}
+	return viewCount
 }
 
 // NewTransaction returns the attestation as a ledger transaction, which its own key must sign.

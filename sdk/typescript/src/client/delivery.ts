@@ -10,6 +10,7 @@ import {
   sealDirectAttestation,
   verifyAcknowledgment,
 } from "../protocol/attestation.js";
+import { ZERO_HASH } from "../protocol/bytes.js";
 import { describeError, getElement, isFulfilled, splitIntoChunks } from "../protocol/check.js";
 import { decode, encode } from "../protocol/codec.js";
 import { type Endpoint, getQuorum, selectGroup } from "../protocol/configuration.js";
@@ -24,6 +25,10 @@ import { deriveAttestationKey, listReceiptKeys, type SealedAttestation, StoredRe
 
 /** Bounds the wait for one group's acknowledgments. */
 const QUORUM_TIMEOUT_MS = 5000;
+/** Leaves time to post the attestation if no holder of its log answers. */
+const PREFIX_TIMEOUT_MS = 2500;
+/** The contract's limit on the unresolved views of one log's direct attestations. */
+const MAX_DIRECT_VIEWS = 64;
 
 function selectEarliest(acknowledgments: Acknowledgment[], quorum: number): Acknowledgment[] {
   return [...acknowledgments].sort((first, second) => first.epoch - second.epoch).slice(0, quorum);
@@ -45,7 +50,7 @@ export class Delivery {
   acknowledgments: Acknowledgment[] = [];
   /** Why no aggregator quorum covers the attestation. */
   quorumError: unknown;
-  /** The contract has dropped the attestation's log, so nothing can cover it. */
+  /** The attestation's log has a successor, and the contract has dropped it or takes no further view of it. */
   isObsolete = false;
   /** f + 1 aggregators have the receipts or do not need them. */
   hasDeliveredReceipts = false;
@@ -222,10 +227,15 @@ export class Delivery {
     if (!this.sealed.isPosted && log === network.log.id) return undefined;
     const { logs } = await this.scope.wait(network.refreshState());
     const audit = logs.find(({ id }) => id === log);
-    this.isObsolete = !audit && logs.some(({ id }) => id === network.log.id);
+    // The nodes that would resolve the views of a replaced log are stopped after a migration.
+    const openViewCount = audit?.views.filter(({ sender, resolved }) => sender === ZERO_HASH && !resolved).length ?? Infinity;
+    this.isObsolete =
+      openViewCount + views.length > MAX_DIRECT_VIEWS && log !== network.log.id && logs.some(({ id }) => id === network.log.id);
     const epoch = audit && findCoveringEpoch(audit, this.#attestation);
     if (!audit || epoch !== undefined || views.some((view) => view.size > audit.progress.consistentSize)) return epoch;
-    const isPrefix = await new ProgressFollower(network, log).findPrefixes(this.scope, audit.progress.saved, views);
+    const isPrefix = await this.scope.run((scope) => new ProgressFollower(network, log).findPrefixes(scope, audit.progress.saved, views), {
+      timeoutMs: PREFIX_TIMEOUT_MS,
+    });
     const isConsistent = isPrefix.every(Boolean);
     this.hasDeliveredReceipts ||= isConsistent;
     return isConsistent ? audit.progress.decidedEpochs - 1 : undefined;
