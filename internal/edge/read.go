@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
@@ -37,8 +38,6 @@ func (e *edge) admitRead(call *inbound.Call, takesConfirmation bool) {
 	switch keyCount := int64(len(read.Request.Queries)); {
 	case err != nil:
 		call.Fail(err)
-	case keyCount > protocol.MaxReadKeys: // It is a batch by itself.
-		e.forwardRead(read)
 	case !e.pendingKeys.Reserve(call.GetConnectionID(), keyCount, maxPendingKeys, sharedPendingKeys):
 		e.metrics.overloads.Inc()
 		call.Fail(errOverloaded)
@@ -66,7 +65,14 @@ func (e *edge) takeDueReads(shares *sequencing.ShareQueue[*readCall], now time.D
 		e.metrics.overloads.Inc()
 		read.call.Fail(errOverloaded)
 	}
-	return due
+	return slices.DeleteFunc(due, func(read *readCall) bool {
+		isForwarded := len(read.Request.Queries) > protocol.MaxReadKeys // It is a batch by itself.
+		if isForwarded {
+			e.releaseKeys([]*readCall{read})
+			e.forwardRead(read)
+		}
+		return isForwarded
+	})
 }
 
 func (e *edge) forwardRead(read *readCall) {

@@ -53,7 +53,8 @@ func (e *edge) setServers(endpoints []protocol.Endpoint) error {
 	var streamNodes []*routing.Node
 	for _, endpoint := range endpoints {
 		stream, streamErr := e.node.Dial(endpoint)
-		pool, err := transport.NewClient(endpoint, transport.ClientOptions{MaxConnections: maxLargeWrites + 2*maxLargeCalls, Key: e.node.Key})
+		// Without the edge's key, a server limits these calls like any client's, and the streams remain registered.
+		pool, err := transport.NewClient(endpoint, transport.ClientOptions{MaxConnections: maxLargeWrites + 2*maxLargeCalls})
 		if err := errors.Join(streamErr, err); err != nil {
 			return err
 		}

@@ -20,6 +20,9 @@ const (
 	minDownloadBytes = 256 << 10
 	// downloadBytesPerCost take about as long to send as one key takes to read.
 	downloadBytesPerCost = 1 << 10
+	// maxDownloadBytes bounds what downloads hold besides their blobs: the other values, and lookupBytes for each key.
+	maxDownloadBytes = 256 << 20
+	lookupBytes      = 3 << 10
 )
 
 // download is a signed response that is too large to be encoded and sent with its tick.
@@ -28,6 +31,8 @@ type download struct {
 	answer     *readAnswer
 	suffix     []byte
 	valueBytes int
+	// heldBytes count against maxDownloadBytes.
+	heldBytes int64
 }
 
 // getDemand has one flow for each power of two of the size, because a downloader opens a connection for each request.
@@ -35,13 +40,24 @@ func (d *download) getDemand() sequencing.Demand {
 	return sequencing.Demand{Connection: d.call.GetConnectionID(), Flow: uint64(bits.Len(uint(d.valueBytes))), Cost: 1 + d.valueBytes/downloadBytesPerCost}
 }
 
+// getLimit leaves half of maxDownloadBytes to the downloads that hold little.
+func (d *download) getLimit() int64 {
+	if d.heldBytes > minDownloadBytes {
+		return maxDownloadBytes / 2
+	}
+	return maxDownloadBytes
+}
+
 func (r *replica) queueDownload(read *readCall, suffix []byte) {
-	d := &download{call: read.call, answer: read.deferred, suffix: suffix}
+	d := &download{call: read.call, answer: read.deferred, suffix: suffix, heldBytes: int64(cap(read.deferred.lookups) * lookupBytes)}
 	for index := range d.answer.lookups {
 		d.valueBytes += d.answer.lookups[index].BlobBytes + len(d.answer.lookups[index].Value)
+		d.heldBytes += int64(cap(d.answer.lookups[index].Value))
 	}
 	if err := d.call.AdmitResponse(d.valueBytes); err != nil {
 		d.call.Fail(err)
+	} else if r.downloadBytes.Add(d.heldBytes) > d.getLimit() {
+		r.refuseDownload(d)
 	} else {
 		r.downloads.Add(d)
 	}
@@ -69,9 +85,14 @@ func (r *replica) runDownloads(ctx context.Context) error {
 			}
 		}
 		for _, d := range refused {
-			r.refuseOverload(d.call)
+			r.refuseDownload(d)
 		}
 	}
+}
+
+func (r *replica) refuseDownload(d *download) {
+	r.downloadBytes.Add(-d.heldBytes)
+	r.refuseOverload(d.call)
 }
 
 // reserveDownloadBytes returns the budget of which d holds its size. A download that waits for the bucket delays only others that do.
@@ -87,6 +108,7 @@ func (r *replica) reserveDownloadBytes(ctx context.Context, d *download) (*semap
 }
 
 func (r *replica) sendDownload(d *download) {
+	defer r.downloadBytes.Add(-d.heldBytes)
 	answer := d.answer
 	if err := d.call.AdmitResponse(d.valueBytes); err != nil {
 		d.call.Fail(err)

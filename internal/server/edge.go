@@ -28,6 +28,7 @@ func (r *replica) setEdges(edges protocol.EdgeList) error {
 		return fmt.Errorf("edges: %w", err)
 	}
 	r.advertiser.SetEdges(edges)
+	r.node.PublicServer.SetEdges(edges)
 	r.edges.Store(&edges)
 	return nil
 }

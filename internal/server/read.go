@@ -30,6 +30,8 @@ const (
 	bufferStepBytes = 64 << 10
 	// maxPooledBufferBytes covers a worker's responses in one tick of an overloaded replica.
 	maxPooledBufferBytes = 16 << 20
+	// maxIdleValueBytes is the largest buffer that one of several lookups keeps while its value is in no response.
+	maxIdleValueBytes = 1 << 10
 )
 
 // readCall is an admitted read. Applying its batch sets one of the last three fields.
@@ -196,18 +198,21 @@ func (r *replica) reserveResponse(buffer *responseBuffer, valueBytes int) bool {
 
 // lookUp sets the response's results and returns the size of their values.
 func (a *readAnswer) lookUp(store *directory.Store, queries []protocol.KeyQuery) (inlineBytes, blobBytes int, err error) {
+	for index := 1; index < len(a.lookups); index++ {
+		discardValue(&a.lookups[index])
+	}
+	if clear(a.response.Results); cap(a.lookups) > max(protocol.MaxReadKeys, 4*len(queries)) {
+		a.lookups, a.response.Results = nil, nil
+	}
 	a.lookups = slices.Grow(a.lookups[:0], len(queries))[:len(queries)]
 	a.response.Results = a.response.Results[:0]
 	if err := readKeys(store, queries, a.lookups); err != nil {
 		return 0, 0, err
 	}
-	for index, query := range queries {
+	for index := range queries {
 		lookup := &a.lookups[index]
 		if size := a.response.Checkpoint.Size; lookup.Size != size {
 			return 0, 0, protocol.Errorf(protocol.CodeUnavailable, "a snapshot of size %d replaced the state at size %d", lookup.Size, size)
-		}
-		if query.OmitsValue(lookup.Proof.Record) {
-			lookup.Value, lookup.BlobBytes = lookup.Value[:0], 0
 		}
 		inlineBytes, blobBytes = inlineBytes+len(lookup.Value), blobBytes+lookup.BlobBytes
 		a.response.Results = append(a.response.Results, protocol.ReadResult{State: lookup.Proof, Endorsement: lookup.Endorsement, Value: lookup.Value})
@@ -215,10 +220,24 @@ func (a *readAnswer) lookUp(store *directory.Store, queries []protocol.KeyQuery)
 	return inlineBytes, blobBytes, nil
 }
 
+func discardValue(lookup *directory.Lookup) {
+	if lookup.Value, lookup.BlobBytes = lookup.Value[:0], 0; cap(lookup.Value) > maxIdleValueBytes {
+		lookup.Value = nil
+	}
+}
+
+func readKey(store *directory.Store, query protocol.KeyQuery, lookup *directory.Lookup) error {
+	err := store.Read(query.Key, lookup)
+	if err == nil && query.OmitsValue(lookup.Proof.Record) {
+		discardValue(lookup)
+	}
+	return err
+}
+
 // readKeys fills lookups. It uses several cores for many keys, because the next batch waits for them.
 func readKeys(store *directory.Store, queries []protocol.KeyQuery, lookups []directory.Lookup) error {
 	if len(queries) == 1 { // prefetchReads has loaded its path.
-		return store.Read(queries[0].Key, &lookups[0])
+		return readKey(store, queries[0], &lookups[0])
 	}
 	errs := make([]error, (len(queries)+readsPerPrefetch-1)/readsPerPrefetch)
 	parallel.ForEach(1+len(queries)/keysPerWorker, len(errs), func(chunk int) {
@@ -229,7 +248,7 @@ func readKeys(store *directory.Store, queries []protocol.KeyQuery, lookups []dir
 		}
 		store.Prefetch(keyHashes[:end-begin])
 		for index := begin; index < end && errs[chunk] == nil; index++ {
-			errs[chunk] = store.Read(queries[index].Key, &lookups[index])
+			errs[chunk] = readKey(store, queries[index], &lookups[index])
 		}
 	})
 	return cmp.Or(errs...)

@@ -69,7 +69,7 @@ func serveQuery[T any, Request wire.Pointer[T], Response wire.Message](r *replic
 	})
 }
 
-// pageClass separates the pages that must not delay each other: those of anonymous callers, and those that may wait for object storage.
+// pageClass separates the pages that must not delay each other: those of anonymous callers and edges, and those that may wait for object storage.
 type pageClass struct{ isForRegisteredNode, mayBeSlow bool }
 
 func newPageSlots() map[pageClass]*semaphore.Weighted {
@@ -82,7 +82,7 @@ func newPageSlots() map[pageClass]*semaphore.Weighted {
 
 // readPage bounds the memory of concurrent pages.
 func readPage[Response any](ctx context.Context, r *replica, mayBeSlow bool, read func() (*Response, error)) (*Response, error) {
-	slots := r.pageSlots[pageClass{inbound.IsFromRegisteredNode(ctx), mayBeSlow}]
+	slots := r.pageSlots[pageClass{inbound.IsFromRegisteredNode(ctx) && !inbound.IsFromEdge(ctx), mayBeSlow}]
 	ctx, cancel := context.WithTimeout(ctx, longPollTimeout)
 	defer cancel()
 	if slots.Acquire(ctx, 1) != nil {

@@ -72,9 +72,9 @@ type replica struct {
 	// largeAnswers send the responses of signed ticks, which the admission limits bound.
 	largeAnswers *queue.Queue[func()]
 	downloads    *queue.Queue[*download]
-	// pendingKeys, pendingWriteBytes and responseBytes count what admitted, unanswered requests hold.
+	// pendingKeys, pendingWriteBytes, responseBytes and downloadBytes count what admitted, unanswered requests hold.
 	pendingKeys, pendingWriteBytes quota.Quota
-	responseBytes                  atomic.Int64
+	responseBytes, downloadBytes   atomic.Int64
 	// heldTickCount counts the signed ticks whose responses wait for a confirmation.
 	heldTickCount atomic.Int64
 	// proofs are the latest that run beside the apply loop, which alone uses the field.

@@ -14,6 +14,8 @@ const (
 	// maxIdleBytes bounds the cached values, and maxActiveBytes the distinct values that are being sent.
 	maxIdleBytes   = 256 << 20
 	maxActiveBytes = 1 << 30
+	// Values of up to 64 KiB have a further 256 MiB, so that slow downloads of large ones do not exclude them.
+	smallValueDivisor, reserveDivisor = 1 << 14, 4
 	// minCachedBytes is the size below which a value costs less to transfer than its proof.
 	minCachedBytes = 2 << 10
 )
@@ -62,20 +64,35 @@ func (c *valueCache) acquire(item client.Item) (value []byte, isAcquired bool) {
 	defer c.mutex.Unlock()
 	shared := c.active[item.ValueHash]
 	if shared == nil {
-		if c.activeBytes+len(item.Value) > c.maxActiveBytes {
+		limit := c.maxActiveBytes
+		if len(item.Value) <= limit/smallValueDivisor {
+			limit += limit / reserveDivisor
+		}
+		if c.activeBytes+len(item.Value) > limit {
 			return nil, false
 		}
 		shared = &activeValue{value: item.Value}
 		c.active[item.ValueHash], c.activeBytes = shared, c.activeBytes+len(item.Value)
 	}
 	shared.responseCount++
-	if c.byKey.Remove(item.Key); len(shared.value) >= minCachedBytes {
-		c.byKey.Add(item.Key, cachedValue{version: item.Version, hash: item.ValueHash, value: shared.value})
-		for c.idleBytes += len(item.Key) + len(shared.value); c.idleBytes > c.maxIdleBytes; {
+	item.Value = shared.value
+	c.storeItemLocked(item)
+	return shared.value, true
+}
+
+func (c *valueCache) storeItem(item client.Item) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.storeItemLocked(item)
+}
+
+func (c *valueCache) storeItemLocked(item client.Item) {
+	if c.byKey.Remove(item.Key); len(item.Value) >= minCachedBytes {
+		c.byKey.Add(item.Key, cachedValue{version: item.Version, hash: item.ValueHash, value: item.Value})
+		for c.idleBytes += len(item.Key) + len(item.Value); c.idleBytes > c.maxIdleBytes; {
 			c.byKey.RemoveOldest()
 		}
 	}
-	return shared.value, true
 }
 
 func (c *valueCache) release(hash protocol.Hash) {

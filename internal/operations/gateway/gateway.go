@@ -1,5 +1,5 @@
 // Package gateway serves the directory to unmodified HTTP clients. Every request
-// is one verified read by a client that attests on their behalf.
+// is answered from a later verified read by a client that attests on their behalf.
 package gateway
 
 import (
@@ -47,17 +47,20 @@ type Handler struct {
 	keyPrefix               string
 	logger                  *slog.Logger
 	values                  *valueCache
+	reader                  sharedReader
 	readSlots, waitingSlots *semaphore.Weighted
 	failureLog              rate.Sometimes
 }
 
 // NewHandler returns a handler that maps the path /KEY to keyPrefix + KEY.
 func NewHandler(reader Client, keyPrefix string, logger *slog.Logger) *Handler {
-	return &Handler{
+	h := &Handler{
 		client: reader, keyPrefix: keyPrefix, logger: logger, values: newValueCache(maxIdleBytes, maxActiveBytes),
 		readSlots: semaphore.NewWeighted(maxConcurrentReads), waitingSlots: semaphore.NewWeighted(maxWaitingRequests),
 		failureLog: rate.Sometimes{Interval: time.Second},
 	}
+	h.reader = sharedReader{read: h.fetchItem, queues: map[string]*readQueue{}}
+	return h
 }
 
 // ServeHTTP implements http.Handler.
@@ -117,8 +120,6 @@ func (h *Handler) serveKey(writer http.ResponseWriter, request *http.Request) {
 // readPath reads the key that path spells, because ".", ".." and "//" are valid in a key. If that key
 // was never written, it reads the one without "." segments, which apt adds for a flat repository.
 func (h *Handler) readPath(ctx context.Context, path string) (client.Item, error) {
-	ctx, cancel := routing.WithDefaultTimeout(ctx, client.DefaultTimeout)
-	defer cancel()
 	exact, err := h.readItem(ctx, h.keyPrefix+path)
 	if err != nil || exact.Version > 0 {
 		return exact, err
@@ -132,26 +133,36 @@ func (h *Handler) readPath(ctx context.Context, path string) (client.Item, error
 	return item, err
 }
 
-// readItem returns the current record of key with its value. A cached value saves only its transfer, never the read.
+// readItem returns the current record of key with its value.
 func (h *Handler) readItem(ctx context.Context, key string) (client.Item, error) {
 	if !h.waitingSlots.TryAcquire(1) {
 		return client.Item{}, errOverloaded
 	}
 	defer h.waitingSlots.Release(1)
-	if h.readSlots.Acquire(ctx, 1) != nil {
-		return client.Item{}, errOverloaded
+	return h.reader.readKey(ctx, key)
+}
+
+// fetchItem reads key and caches its value. A cached value saves only its transfer, never the read.
+func (h *Handler) fetchItem(ctx context.Context, key string) (client.Item, error) {
+	ctx, cancel := routing.WithDefaultTimeout(ctx, client.DefaultTimeout)
+	defer cancel()
+	if err := h.readSlots.Acquire(ctx, 1); err != nil {
+		return client.Item{}, fmt.Errorf("%w: %w", errOverloaded, err)
 	}
 	defer h.readSlots.Release(1)
 	cached := h.values.get(key)
 	item, err := h.client.GetIfChanged(ctx, key, cached.version)
 	switch {
 	case err != nil || !item.Unchanged:
-		return item, err
 	case item.ValueHash != cached.hash: // a successor log has another value at this version
-		return h.client.GetIfChanged(ctx, key, 0)
+		item, err = h.client.GetIfChanged(ctx, key, 0)
+	default:
+		item.Value = cached.value
 	}
-	item.Value = cached.value
-	return item, nil
+	if err == nil {
+		h.values.storeItem(item)
+	}
+	return item, err
 }
 
 // writeFailure keeps the cause, which may name internal addresses and files, out of the response.

@@ -78,7 +78,7 @@ func (s *Server) Close() { _ = s.listener.Close() }
 // Serve serves handler until ctx ends, and then gives running requests shutdownTimeout to finish.
 func (s *Server) Serve(ctx context.Context, handler http.Handler) error {
 	server := &http.Server{
-		Handler: handler, TLSConfig: s.tlsConfig, MaxHeaderBytes: maxHeaderBytes,
+		Handler: limitRequests(handler), ConnContext: addConnToContext, TLSConfig: s.tlsConfig, MaxHeaderBytes: maxHeaderBytes,
 		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}

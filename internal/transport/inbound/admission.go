@@ -1,7 +1,6 @@
 package inbound
 
 import (
-	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -39,6 +38,19 @@ func (s *Server) SetRegisteredNodes(keys []protocol.PublicKey) {
 		return
 	}
 	s.registeredNodes = slices.Clone(keys)
+	s.classifyConns()
+}
+
+// SetEdges marks the registered nodes that make calls for anonymous clients. They have reserves of their own.
+func (s *Server) SetEdges(edges protocol.EdgeList) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.edges = slices.Clone(edges)
+	s.classifyConns()
+}
+
+// The caller of classifyConns holds s.mutex.
+func (s *Server) classifyConns() {
 	clear(s.registeredConnCounts)
 	for conn := range s.conns {
 		s.classifyConn(conn)
@@ -49,6 +61,7 @@ func (s *Server) SetRegisteredNodes(keys []protocol.PublicKey) {
 func (s *Server) classifyConn(conn *serverConn) {
 	const maxConnsPerNode = 4 * protocol.MaxServers // the servers may share one key
 	isRegistered := !conn.nodeKey.IsZero() && slices.Contains(s.registeredNodes, conn.nodeKey) && s.registeredConnCounts[conn.nodeKey] < maxConnsPerNode
+	conn.isEdge.Store(isRegistered && slices.ContainsFunc(s.edges, func(edge protocol.Endpoint) bool { return edge.PublicKey == conn.nodeKey }))
 	if conn.isRegistered.Store(isRegistered); isRegistered {
 		s.registeredConnCounts[conn.nodeKey]++
 		s.handshakes.addNodeSource(getSourcePrefix(conn.socket.RemoteAddr()))
@@ -96,9 +109,12 @@ func (c *serverConn) getEvictionRank() int64 {
 	return c.lastActive.Load() + min(c.callCount.Load(), 1)*int64(c.server.options.IOTimeout)
 }
 
-// getLimit returns limit, with the reserve if the connection is a registered node's.
+// getLimit returns limit, with the reserve if the connection is a registered node's. Edges leave half of it to the others.
 func (c *serverConn) getLimit(limit int64) int64 {
-	if c.isRegistered.Load() {
+	switch {
+	case c.isEdge.Load():
+		return limit + limit/reserveDivisor/2
+	case c.isRegistered.Load():
 		return limit + limit/reserveDivisor
 	}
 	return limit
@@ -121,28 +137,31 @@ func (c *serverConn) releaseCall() {
 	c.callCount.Add(-1)
 }
 
-// byteCounts has the bytes in flight of either the anonymous callers or the registered nodes. Small
+// byteCounts has the bytes in flight of the anonymous callers, the edges or the other registered nodes. Small
 // anonymous messages can exceed a limit, so the reserve of registered nodes depends on their own count alone.
 type byteCounts struct{ requests, responses atomic.Int64 }
 
 func (c *serverConn) getByteCounts() *byteCounts {
-	if c.isRegistered.Load() {
+	switch {
+	case c.isEdge.Load():
+		return &c.server.edgeBytes
+	case c.isRegistered.Load():
 		return &c.server.registeredBytes
 	}
 	return &c.server.anonymousBytes
 }
 
 func (s *Server) getRequestBytes() int64 {
-	return s.anonymousBytes.requests.Load() + s.registeredBytes.requests.Load()
+	return s.anonymousBytes.requests.Load() + s.edgeBytes.requests.Load() + s.registeredBytes.requests.Load()
 }
 
 func (s *Server) getResponseBytes() int64 {
-	return s.anonymousBytes.responses.Load() + s.registeredBytes.responses.Load()
+	return s.anonymousBytes.responses.Load() + s.edgeBytes.responses.Load() + s.registeredBytes.responses.Load()
 }
 
 func (c *serverConn) isResponseLimitReached(limit int64) bool {
 	server := c.server
-	isInReserve := c.isRegistered.Load() && server.registeredBytes.responses.Load() < server.options.MaxResponseBytes/reserveDivisor
+	isInReserve := c.isRegistered.Load() && c.getByteCounts().responses.Load() < server.options.MaxResponseBytes/reserveDivisor
 	return !isInReserve && server.getResponseBytes() >= limit
 }
 
@@ -153,13 +172,24 @@ func (c *Call) reserveRequestBytes(size int) error {
 	if size >= framing.SmallMessageBytes {
 		limit -= limit / reserveDivisor
 	}
-	c.byteCounts = cmp.Or(c.byteCounts, c.conn.getByteCounts())
-	classBytes := c.byteCounts.requests.Add(int64(size) - c.reservedBytes)
-	isInReserve := c.byteCounts == &server.registeredBytes && classBytes <= server.options.MaxRequestBytes/reserveDivisor
-	if c.reservedBytes = int64(size); !isInReserve && server.getRequestBytes() > c.conn.getLimit(limit) {
-		return server.recordOverload(errRequestBacklog)
+	if c.byteCounts == nil {
+		c.byteCounts = c.conn.getByteCounts()
+	}
+	addedBytes := int64(size) - c.reservedBytes.Swap(int64(size))
+	classBytes := c.byteCounts.requests.Add(addedBytes)
+	isInReserve := c.byteCounts != &server.anonymousBytes && classBytes <= server.options.MaxRequestBytes/reserveDivisor
+	for !isInReserve && server.getRequestBytes() > c.conn.getLimit(limit) {
+		if c.conn.ctx.Err() != nil || !server.uploads.evictConn(c.conn, max(size, c.announcedBytes)) {
+			return server.recordOverload(errRequestBacklog)
+		}
 	}
 	return nil
+}
+
+func (c *Call) releaseRequestBytes() {
+	if size := c.reservedBytes.Swap(0); size > 0 {
+		c.byteCounts.requests.Add(-size)
+	}
 }
 
 // AdmitResponse returns the CodeOverloaded error with which Respond would now refuse a response of size bytes.

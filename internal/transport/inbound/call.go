@@ -1,9 +1,11 @@
 package inbound
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"io"
+	"net"
 	"sync/atomic"
 
 	"github.com/tallyrod/tallyrod/internal/transport/framing"
@@ -23,15 +25,16 @@ type Call struct {
 	// and aliased for any time.
 	Request []byte
 
-	conn          *serverConn
-	route         *route
-	id            uint64
-	reservedBytes int64
-	byteCounts    *byteCounts // has reservedBytes
-	oneWay        bool
-	blocking      bool
-	finished      atomic.Bool
-	isOverloaded  atomic.Bool
+	conn           *serverConn
+	route          *route
+	id             uint64
+	announcedBytes int
+	reservedBytes  atomic.Int64
+	byteCounts     *byteCounts // has reservedBytes
+	oneWay         bool
+	blocking       bool
+	finished       atomic.Bool
+	isOverloaded   atomic.Bool
 	// deliverResponse, if set, takes the response in place of conn.
 	deliverResponse func(status uint16, body []byte)
 }
@@ -82,9 +85,7 @@ func (c *Call) finish() bool {
 		return false
 	}
 	c.conn.releaseCall()
-	if c.byteCounts != nil {
-		c.byteCounts.requests.Add(-c.reservedBytes)
-	}
+	c.releaseRequestBytes()
 	return !c.oneWay
 }
 
@@ -99,13 +100,32 @@ func (c *Call) checkResponse(size int) error {
 	return server.filterCall(c.conn.peer, c.route.name)
 }
 
-// readRequest reads until EOF or limit bytes. The buffer and its reservation
-// grow with the bytes received, so announcing a large request reserves little.
-// It returns the count of bytes consumed.
+// initialRequestBytes is the most that a request reserves before any of its body has arrived.
+const initialRequestBytes = 1 << 10
+
+// readRequest reads until EOF or limit bytes, and returns the count of bytes consumed.
 func (c *Call) readRequest(reader io.Reader, limit int) (int, error) {
-	for len(c.Request) < limit {
+	c.announcedBytes = limit
+	if buffered, isBuffered := reader.(*bufio.Reader); isBuffered && buffered.Buffered() >= limit {
+		return c.fillRequest(reader, limit)
+	}
+	server := c.conn.server
+	if server.options.PeersOnly || c.conn.isRegistered.Load() {
+		return c.fillRequest(reader, framing.SmallMessageBytes)
+	}
+	body := server.uploads.addUpload(c, reader)
+	count, err := c.fillRequest(body, initialRequestBytes)
+	if server.uploads.removeUpload(body) {
+		return count, net.ErrClosed
+	}
+	return count, err
+}
+
+// fillRequest makes the buffer and its reservation grow from initialBytes with the bytes received.
+func (c *Call) fillRequest(reader io.Reader, initialBytes int) (int, error) {
+	for len(c.Request) < c.announcedBytes {
 		filled := len(c.Request)
-		size := min(limit, max(framing.SmallMessageBytes, 4*filled))
+		size := min(c.announcedBytes, max(initialBytes, 4*filled))
 		if err := c.reserveRequestBytes(size); err != nil {
 			return filled, err
 		}
@@ -151,6 +171,12 @@ func PeerFromContext(ctx context.Context) (peer protocol.PublicKey) {
 func IsFromRegisteredNode(ctx context.Context) bool {
 	call, found := ctx.Value(callContextKey{}).(*Call)
 	return found && call.IsFromRegisteredNode()
+}
+
+// IsFromEdge reports, inside a [Blocking] function, whether the caller has proven a key of [Server.SetEdges].
+func IsFromEdge(ctx context.Context) bool {
+	call, found := ctx.Value(callContextKey{}).(*Call)
+	return found && call.conn.isEdge.Load()
 }
 
 // GetRegisteredKey returns [Call.GetRegisteredKey] inside a [Blocking] function.

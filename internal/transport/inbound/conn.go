@@ -29,6 +29,7 @@ type serverConn struct {
 	nodeKey protocol.PublicKey
 
 	isRegistered atomic.Bool
+	isEdge       atomic.Bool
 	callCount    atomic.Int64
 	lastActive   atomic.Int64 // in nanoseconds since clockOrigin
 
@@ -38,6 +39,7 @@ type serverConn struct {
 	http2Handlers sync.RWMutex
 
 	stream       *framing.FrameWriter // nil before the upgrade
+	streamSource streamSource
 	overload     streamOverload
 	httpResponse httpResponse
 

@@ -77,7 +77,7 @@ func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
 	default:
 		var found *mount
 		if found, err = conn.findMount(request.Path()); err == nil {
-			found.fastHandler(request)
+			err = conn.serveMount(found, request)
 		}
 	}
 	if err != nil {
@@ -124,6 +124,28 @@ func (c *serverConn) findMount(path []byte) (*mount, error) {
 		}
 	}
 	return nil, protocol.Errorf(protocol.CodeNotFound, "unknown path %q", path)
+}
+
+// serveMount counts the response like that of a call.
+func (c *serverConn) serveMount(found *mount, request *fasthttp.RequestCtx) error {
+	if found.fastHandler(request); len(request.Response.Body()) <= framing.SmallMessageBytes {
+		return nil
+	}
+	body := request.Response.SwapBody(nil)
+	if err := c.admitMountResponse(len(body), request.Response.Header.Set); err != nil {
+		return err
+	}
+	request.Response.SetBodyStream(c.newCountedBody(body), len(body))
+	return nil
+}
+
+func (c *serverConn) admitMountResponse(size int, setHeader func(name, value string)) error {
+	err := (&Call{conn: c}).AdmitResponse(size)
+	if err != nil {
+		setHeader("Cache-Control", "no-store") // The handler may have declared its response immutable.
+		setHeader("Retry-After", "1")
+	}
+	return err
 }
 
 func (c *serverConn) servePost(request *fasthttp.RequestCtx) error {

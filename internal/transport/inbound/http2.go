@@ -7,15 +7,15 @@ import (
 	"log"
 	"net"
 	"net/http"
-	"time"
 
 	"github.com/tallyrod/tallyrod/internal/transport/framing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
+const maxConcurrentStreams, maxFrameBytes = 100, 16 << 10
+
 // serveHTTP2 serves a client, such as a browser, that negotiated HTTP/2, until the connection ends.
 func (c *serverConn) serveHTTP2() {
-	const maxConcurrentStreams, maxFrameBytes = 100, 16 << 10
 	timeout := c.server.options.IOTimeout
 	server := &http.Server{
 		Handler: http.HandlerFunc(c.serveHTTP2Request), ErrorLog: log.New(io.Discard, "", 0),
@@ -56,6 +56,13 @@ func (c *serverConn) serveHTTP2Request(writer http.ResponseWriter, request *http
 		return
 	}
 	defer c.http2Handlers.RUnlock()
+	c.server.http2Requests.ServeRequest(c.socket, http.HandlerFunc(c.routeHTTP2Request), writer, request)
+}
+
+func (c *serverConn) routeHTTP2Request(writer http.ResponseWriter, request *http.Request) {
+	if request.Method != http.MethodPost {
+		_ = request.Body.Close() // net/http then buffers none of it.
+	}
 	writer.Header().Set(framing.AllowOriginHeader, "*")
 	var err error
 	switch request.Method {
@@ -67,16 +74,40 @@ func (c *serverConn) serveHTTP2Request(writer http.ResponseWriter, request *http
 	case http.MethodGet, http.MethodHead:
 		var found *mount
 		if found, err = c.findMount([]byte(request.URL.Path)); err == nil {
-			_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(c.server.options.IOTimeout)) // HTTP/2 supports it
-			found.handler.ServeHTTP(writer, request)
+			err = c.serveHTTP2Mount(found, writer, request)
 		}
 	default:
 		err = protocol.Errorf(protocol.CodeInvalid, "unsupported %q request: expected POST or GET", request.Method)
 	}
 	if err != nil {
+		_ = request.Body.Close()
 		status, body := encodeError(err)
 		http.Error(writer, string(body), int(status))
 	}
+}
+
+// bufferedResponse holds back the status and the body of a mounted handler.
+type bufferedResponse struct {
+	header http.Header
+	status int
+	body   bytes.Buffer
+}
+
+func (r *bufferedResponse) Header() http.Header            { return r.header }
+func (r *bufferedResponse) WriteHeader(status int)         { r.status = status }
+func (r *bufferedResponse) Write(data []byte) (int, error) { return r.body.Write(data) }
+
+// serveHTTP2Mount counts the response like that of a call.
+func (c *serverConn) serveHTTP2Mount(found *mount, writer http.ResponseWriter, request *http.Request) error {
+	response := &bufferedResponse{header: writer.Header(), status: http.StatusOK}
+	found.handler.ServeHTTP(response, request)
+	if err := c.admitMountResponse(response.body.Len(), writer.Header().Set); err != nil {
+		return err
+	}
+	countUntilDone(request.Context(), int64(response.body.Len()), &c.getByteCounts().responses, &c.unsentBytes)
+	writer.WriteHeader(response.status)
+	_, _ = io.Copy(writer, c.newProgressReader(&response.body, http.NewResponseController(writer).SetWriteDeadline)) // an error concerns this client alone
+	return nil
 }
 
 func (c *serverConn) serveHTTP2Post(writer http.ResponseWriter, request *http.Request) error {

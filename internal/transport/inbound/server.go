@@ -93,9 +93,11 @@ type Server struct {
 	pollerCount             atomic.Int64
 	writesDirectly          bool
 
-	callCount                       atomic.Int64
-	anonymousBytes, registeredBytes byteCounts
-	overloadCount                   atomic.Int64
+	callCount                                  atomic.Int64
+	anonymousBytes, edgeBytes, registeredBytes byteCounts
+	uploads                                    uploadSet
+	http2Requests                              *HTTP2Limiter
+	overloadCount                              atomic.Int64
 
 	handshakes                      *handshakeQueue
 	handshakeCount, resumptionCount atomic.Int64
@@ -106,6 +108,7 @@ type Server struct {
 	conns                map[*serverConn]struct{}
 	allowedPeers         []protocol.PublicKey
 	registeredNodes      []protocol.PublicKey
+	edges                protocol.EdgeList
 	registeredConnCounts map[protocol.PublicKey]int
 	pollers              []*poller
 }
@@ -122,6 +125,7 @@ func Listen(address string, options ServerOptions) (*Server, error) {
 		registeredConnCounts: map[protocol.PublicKey]int{}, handshakes: newHandshakeQueue((runtime.GOMAXPROCS(0) + 1) / 2),
 	}
 	s.httpServer = s.newHTTPServer()
+	s.http2Requests = NewHTTP2Limiter(max(int(options.MaxCalls/2), maxConcurrentStreams), options.IOTimeout)
 
 	host, _, err := net.SplitHostPort(address)
 	switch {

@@ -11,6 +11,20 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
+// streamSource lets any byte keep a stream open between frames, and requires progress inside one.
+type streamSource struct {
+	idle          framing.IdleTimeoutReader
+	progress      progressReader
+	isInsideFrame bool
+}
+
+func (s *streamSource) Read(buffer []byte) (int, error) {
+	if s.isInsideFrame {
+		return s.progress.Read(buffer)
+	}
+	return s.idle.Read(buffer)
+}
+
 // serveStream completes the upgrade and serves frames until the connection fails.
 func (c *serverConn) serveStream() {
 	defer c.cancel()
@@ -32,7 +46,8 @@ func (c *serverConn) serveStream() {
 		_ = c.stream.Run(c.ctx, c.Conn, timeout)
 		c.cancel()
 	})
-	reader := bufio.NewReaderSize(framing.IdleTimeoutReader{Conn: c.Conn, Timeout: timeout}, framing.ReadBufferBytes)
+	c.streamSource = streamSource{idle: framing.IdleTimeoutReader{Conn: c.Conn, Timeout: timeout}, progress: *c.newProgressReader(c.Conn, c.SetReadDeadline)}
+	reader := bufio.NewReaderSize(&c.streamSource, framing.ReadBufferBytes)
 	for c.serveFrame(reader) == nil {
 		c.throttleRefusals()
 	}
@@ -50,11 +65,15 @@ func (c *serverConn) throttleRefusals() {
 // refused call does not.
 func (c *serverConn) serveFrame(reader *bufio.Reader) error {
 	c.expireOverload(reader)
+	c.streamSource.isInsideFrame = false
 	header, err := framing.ReadFrameHeader(reader)
 	if err != nil {
 		return err
 	}
-	if (header.Kind != framing.FrameRequest && header.Kind != framing.FrameMessage) || header.Argument > framing.MaxRouteBytes {
+	c.streamSource.isInsideFrame, c.streamSource.progress.remainingBytes = true, 0
+	// A message stops counting against the limits when its handler returns, so only a peer may send one.
+	isMessage := header.Kind == framing.FrameMessage && c.server.options.PeersOnly
+	if (header.Kind != framing.FrameRequest && !isMessage) || header.Argument > framing.MaxRouteBytes {
 		return fmt.Errorf("invalid client frame: kind %d, route length %d", header.Kind, header.Argument)
 	}
 	name, err := reader.Peek(int(header.Argument))
@@ -67,7 +86,7 @@ func (c *serverConn) serveFrame(reader *bufio.Reader) error {
 	if err != nil {
 		return c.refuseFrame(reader, header, size, err)
 	}
-	call.id, call.oneWay = header.CallID, header.Kind == framing.FrameMessage
+	call.id, call.oneWay = header.CallID, isMessage
 	if consumed, err := call.readRequest(reader, size); err != nil {
 		call.finish()
 		if _, ok := errors.AsType[*protocol.Error](err); !ok {

@@ -1,0 +1,160 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/transport/framing"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
+)
+
+// sendHTTP2Headers starts requestCount requests on a new connection. It sends no body and accepts no response body.
+func sendHTTP2Headers(t *testing.T, server *inbound.Server, method, path string, bodyBytes, requestCount int) *http2.Framer {
+	t.Helper()
+	conn, err := tls.Dial("tcp", server.Address(), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{framing.ProtocolHTTP2}})
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { _ = conn.Close() })
+	framer := http2.NewFramer(conn, conn)
+	framer.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
+	_, err = io.WriteString(conn, http2.ClientPreface)
+	testutil.RequireNoError(t, errors.Join(err, conn.SetDeadline(time.Now().Add(testTimeout)), framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})))
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	for index := range requestCount {
+		block.Reset()
+		for _, field := range [][2]string{{":method", method}, {":scheme", "https"}, {":authority", "test"}, {":path", path}, {"content-length", fmt.Sprint(bodyBytes)}} {
+			testutil.RequireNoError(t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
+		}
+		testutil.RequireNoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: uint32(2*index + 1), BlockFragment: block.Bytes(), EndHeaders: true, EndStream: bodyBytes == 0}))
+	}
+	return framer
+}
+
+// readHTTP2Headers returns the header fields of the next responseCount responses.
+func readHTTP2Headers(t *testing.T, framer *http2.Framer, responseCount int) (responses []map[string]string) {
+	t.Helper()
+	for len(responses) < responseCount {
+		frame, err := framer.ReadFrame()
+		testutil.RequireNoError(t, err)
+		if headers, isHeaders := frame.(*http2.MetaHeadersFrame); isHeaders {
+			fields := map[string]string{}
+			for _, field := range headers.Fields {
+				fields[field.Name] = field.Value
+			}
+			responses = append(responses, fields)
+		}
+	}
+	return responses
+}
+
+func startRawFrame(t *testing.T, server *inbound.Server, kind framing.FrameKind, payloadBytes uint32) net.Conn {
+	t.Helper()
+	conn := sendRaw(t, server, "GET /stream HTTP/1.1\r\nHost: test\r\nConnection: Upgrade\r\nUpgrade: "+framing.StreamProtocol+"\r\n\r\n")
+	_, readErr := io.ReadFull(conn, make([]byte, len(framing.UpgradeResponse)))
+	header := framing.FrameHeader{Kind: kind, CallID: 1, Argument: uint16(len("/echo")), PayloadBytes: payloadBytes}.Encode()
+	_, writeErr := conn.Write(append(header[:], "/echo"...))
+	testutil.RequireNoError(t, errors.Join(readErr, writeErr, conn.SetDeadline(time.Now().Add(testTimeout/2))))
+	return conn
+}
+
+func expectEndOfStream(t *testing.T, conn net.Conn) {
+	t.Helper()
+	if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatal("the stream is still open")
+	}
+}
+
+func TestPublicPortRefusesOneWayFrames(t *testing.T) {
+	t.Parallel()
+	server := listenLoopback(t, inbound.ServerOptions{IOTimeout: time.Hour})
+	startServer(t, server)
+	expectEndOfStream(t, startRawFrame(t, server, framing.FrameMessage, 0))
+}
+
+func TestStalledFrameClosesItsStream(t *testing.T) {
+	t.Parallel()
+	server := listenLoopback(t, inbound.ServerOptions{IOTimeout: 2 * time.Second})
+	startServer(t, server)
+	conn := startRawFrame(t, server, framing.FrameRequest, 1<<20)
+	go func() {
+		for err := error(nil); err == nil; time.Sleep(50 * time.Millisecond) {
+			_, err = conn.Write([]byte{0})
+		}
+	}()
+	expectEndOfStream(t, conn)
+	waitUntilDrained(t, server)
+}
+
+func TestAnnouncedBodiesDoNotExcludeRequests(t *testing.T) {
+	t.Parallel()
+	const connCount, requestCount, bodyBytes = 4, 64, 1 << 10
+	server := listenLoopback(t, inbound.ServerOptions{Key: newTestKey(1), MaxRequestBytes: connCount * requestCount * bodyBytes, IOTimeout: time.Hour})
+	startServer(t, server)
+	for range connCount {
+		sendHTTP2Headers(t, server, http.MethodPost, "/echo", bodyBytes, requestCount)
+	}
+	waitUntil(t, "the budget is exhausted", func() bool { return server.Stats().RequestBytes == connCount*requestCount*bodyBytes })
+	expectEcho(t, newTestClient(t, server.Endpoint(), ClientOptions{}))
+}
+
+func TestStalledUploadsDoNotExcludeRequests(t *testing.T) {
+	t.Parallel()
+	const uploadCount, uploadBytes = 3, 1 << 20
+	for _, requestBytes := range []int{20 << 10, uploadBytes} {
+		server := listenLoopback(t, inbound.ServerOptions{MaxRequestBytes: (uploadCount + 1) * uploadBytes, IOTimeout: time.Hour})
+		startServer(t, server)
+		for range uploadCount {
+			_, err := startRawFrame(t, server, framing.FrameRequest, uploadBytes).Write(make([]byte, uploadBytes/2))
+			testutil.RequireNoError(t, err)
+		}
+		waitUntil(t, "the budget is exhausted", func() bool { return server.Stats().RequestBytes == uploadCount*uploadBytes })
+		client := newTestClient(t, server.Endpoint(), ClientOptions{})
+		waitUntil(t, "another request is answered", func() bool {
+			_, err := callRoute(client, "/echo", make([]byte, requestBytes))
+			return err == nil
+		})
+	}
+}
+
+func TestUnreadMountedResponsesCountAgainstTheLimit(t *testing.T) {
+	t.Parallel()
+	const requestCount, responseBytes, budget = 100, 1 << 20, 2 << 20
+	server := listenLoopback(t, inbound.ServerOptions{Key: newTestKey(1), MaxResponseBytes: budget, IOTimeout: time.Hour})
+	server.Mount("/tile", http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Cache-Control", "immutable")
+		_, _ = writer.Write(make([]byte, responseBytes))
+	}))
+	startServer(t, server)
+	readHTTP2Headers(t, sendHTTP2Headers(t, server, http.MethodGet, "/tile", 0, budget/responseBytes), budget/responseBytes)
+	for _, fields := range readHTTP2Headers(t, sendHTTP2Headers(t, server, http.MethodGet, "/tile", 0, requestCount), requestCount) {
+		if fields[":status"] != "429" || fields["cache-control"] != "no-store" {
+			t.Fatalf("a response beyond the limit has the fields %v; expected status 429 and no-store", fields)
+		}
+	}
+	if _, err := Get(t.Context(), server.Endpoint(), "/tile"); err == nil {
+		t.Error("a response beyond the limit was sent over HTTP/1.1")
+	}
+}
+
+func TestUnreadHTTP2RefusalsAreBounded(t *testing.T) {
+	t.Parallel()
+	const requestCount, maxCalls = 100, 400
+	server := listenLoopback(t, inbound.ServerOptions{Key: newTestKey(1), MaxCalls: maxCalls, IOTimeout: time.Hour})
+	startServer(t, server)
+	for range 6 {
+		readHTTP2Headers(t, sendHTTP2Headers(t, server, http.MethodGet, "/absent", 0, requestCount), requestCount)
+	}
+	waitUntil(t, "the connections beyond the limit are closed", func() bool { return server.Stats().Connections == maxCalls/2/requestCount })
+}
