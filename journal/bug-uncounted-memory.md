@@ -1,0 +1,20 @@
+# Anonymous callers held memory that no limit counted
+
+Found by an independent, model-run test of the network layer. Each of four loads made a process grow by 3 GiB in under 25 s.
+
+| Load | Cause | Fix |
+| --- | --- | --- |
+| Tiles over HTTP/2 with a window of 0 | Mounted handlers bypassed the admission of responses | Their bodies count as unsent responses, on both HTTP versions. A refusal replaces the tile's `Cache-Control` |
+| The same on the gateway | Only distinct values counted, and not the goroutine and buffers of each response | `HTTP2Limiter` bounds the running requests of a port, and a response that stalls for a minute is aborted |
+| Reads of 1,023 omitted values and one large value | An omitted value kept its buffer, and a queued download counted nowhere | The buffer is released at once, and downloads have a limit |
+| One-way frames to an edge | Their reservation ended when the handler returned | Only a peer port accepts them |
+
+The same mistake applied to every refusal over HTTP/2: net/http sends a short body after the handler has returned, without a deadline. Counting the tiles alone would have left one goroutine for each unread 429.
+The limiter therefore flushes inside the handler, and beyond its limit it resets a stream, because a reset needs no window.
+
+The cost is one more frame for each HTTP/2 response, an allocation for each omitted value over 1 KiB, and a copy of each tile. None was measured.
+
+## Tests
+
+`TestUnreadMountedResponsesCountAgainstTheLimit`, `TestUnreadHTTP2RefusalsAreBounded`, `TestRunningHTTP2RequestsAreBounded`, `TestUnreadResponseIsAborted`,
+`TestOmittedValuesHoldNoMemory`, `TestDownloadsCountAgainstTheirLimit` and `TestPublicPortRefusesOneWayFrames`.
