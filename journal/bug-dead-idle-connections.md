@@ -9,8 +9,11 @@
 **Fix.** When no server has answered for 1.5 s, the call closes the idle connections to each silent server and tries it once more. The first attempt goes on, so a slow server loses nothing.
 For any node, a canceled request that stays unanswered for 2 s closes the idle connections, unless another call has succeeded meanwhile.
 
+The Node.js transport had the same weakness. It now closes the silent HTTP/2 connection, or the idle HTTP/1.1 ones, when a request is aborted after 1.5 s without a response.
+There the first call can still fail, and the next succeeds. A browser manages its own connections.
+
 TCP keep-alives were rejected because they wake a phone's radio, and an idle timeout because a network can change at any time.
 
 **Cost.** In a stall of all servers, up to 256 calls of a process send one more copy to each server, on new connections. The effect on an overload was not measured.
 
-**Test.** `TestCallSucceedsAfterAllIdleConnectionsHaveDied`.
+**Tests.** `TestCallSucceedsAfterAllIdleConnectionsHaveDied` and `sdk/typescript/test/network-change.test.ts`.

@@ -5,6 +5,8 @@ import type { TransportRequest, TransportResponse } from "./transport.js";
 /** The flow-control window. The default of 64 KiB would limit a download to that much per round trip. */
 const WINDOW_BYTES = 4 << 20;
 const PING_TIMEOUT_MS = 10_000;
+/** A connection counts as dead, as after a change of network, if a request is aborted after this long without a response byte. */
+export const SILENCE_TIMEOUT_MS = 1500;
 
 /** One HTTP/2 connection. It keeps the process alive only while it has a request. */
 export class Http2Connection {
@@ -33,11 +35,13 @@ export class Http2Connection {
   sendRequest({ url, body, signal }: TransportRequest): Promise<TransportResponse> {
     return new Promise((resolve, reject) => {
       const stream = this.#session.request({ ":method": "POST", ":path": new URL(url).pathname, "content-length": body.length });
+      const [sentAt, bytesRead] = [performance.now(), this.socket.bytesRead];
       if (this.#requestCount++ === 0) this.#session.ref();
       signal.addEventListener("abort", () => {
         reject(signal.reason as Error);
         if (!stream.readableEnded) this.#checkLiveness();
         stream.close(http2.constants.NGHTTP2_CANCEL);
+        if (this.socket.bytesRead === bytesRead && performance.now() - sentAt >= SILENCE_TIMEOUT_MS) this.close();
       });
       stream.on("error", reject).on("response", (headers) => resolve({ status: headers[":status"] ?? 0, body: readStream(stream) }));
       stream.on("close", () => {

@@ -5,7 +5,7 @@ import type { TLSSocket } from "node:tls";
 import { runDetached } from "../concurrency/scope.js";
 import { BoundedMap } from "../protocol/bounded-map.js";
 import type { Hex } from "../protocol/bytes.js";
-import { Http2Connection } from "./node-http2.js";
+import { Http2Connection, SILENCE_TIMEOUT_MS } from "./node-http2.js";
 import { connectTls } from "./node-tls.js";
 import type { SessionCache, Transport, TransportRequest, TransportResponse } from "./transport.js";
 
@@ -19,9 +19,12 @@ function sendWithHttp1({ url, body, signal }: TransportRequest, tlsAgent?: https
     const request = (tlsAgent ? https : http).request(url, { method: "POST", agent: tlsAgent });
     // The signal also aborts after a complete response, whose connection must stay in the pool.
     let response: http.IncomingMessage | undefined;
+    const sentAt = performance.now();
     signal.addEventListener("abort", () => {
       reject(signal.reason as Error);
       if (!response?.readableEnded || !request.writableFinished) request.destroy();
+      if (response || performance.now() - sentAt < SILENCE_TIMEOUT_MS) return;
+      for (const socket of Object.values(tlsAgent?.freeSockets ?? {}).flat()) socket?.destroy();
     });
     request.on("error", reject).on("response", (incoming) => resolve({ status: incoming.statusCode ?? 0, body: (response = incoming) }));
     request.end(body);
