@@ -150,11 +150,11 @@ func TestUnreadMountedResponsesCountAgainstTheLimit(t *testing.T) {
 
 func TestUnreadHTTP2RefusalsAreBounded(t *testing.T) {
 	t.Parallel()
-	const requestCount, maxCalls = 100, 400
-	server := listenLoopback(t, inbound.ServerOptions{Key: newTestKey(1), MaxCalls: maxCalls, IOTimeout: time.Hour})
+	const requestCount, maxRequests = 100, 200
+	server := listenLoopback(t, inbound.ServerOptions{Key: newTestKey(1), MaxConnections: maxRequests, IOTimeout: time.Hour})
 	startServer(t, server)
 	for range 6 {
 		readHTTP2Headers(t, sendHTTP2Headers(t, server, http.MethodGet, "/absent", 0, requestCount), requestCount)
 	}
-	waitUntil(t, "the connections beyond the limit are closed", func() bool { return server.Stats().Connections == maxCalls/2/requestCount })
+	waitUntil(t, "the connections beyond the limit are closed", func() bool { return server.Stats().Connections == maxRequests/requestCount })
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/transport/framing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -100,8 +101,8 @@ func (p *connPool) sendPipelinedCall(conn *httpConn, waiting *connWaiter) {
 	if _, err := conn.stream.Conn.Write(waiting.request); err != nil {
 		// A canceled call's deadline fails only some writes, and the later responses would go to the wrong calls.
 		_ = conn.socket.Close()
-	} else if waiting.onProgress != nil {
-		waiting.onProgress(len(waiting.request))
+	} else {
+		wait.Notify(waiting.sent)
 	}
 	sent.timer = time.AfterFunc(p.dialDuration+pipelineMargin, func() {
 		p.mutex.Lock()

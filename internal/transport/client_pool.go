@@ -60,8 +60,9 @@ type connWaiter struct {
 	element       *list.Element
 	pipelinedCall *pipelinedCall
 	// request is the whole HTTP request, or nil if it may not be pipelined.
-	request    []byte
-	onProgress func(byteCount int)
+	request []byte
+	// sent is notified when the request is pipelined. The call reports that itself, because no callback may run under connPool.mutex.
+	sent chan struct{}
 }
 
 type httpConn struct {
@@ -101,18 +102,25 @@ func (p *connPool) acquireConn(ctx context.Context, request []byte) connLease {
 		p.mutex.Unlock()
 		return connLease{conn: conn}
 	}
-	waiting := &connWaiter{leases: make(chan connLease, 1), request: request, onProgress: getProgressCallback(ctx)}
+	waiting := &connWaiter{leases: make(chan connLease, 1), request: request, sent: make(chan struct{}, 1)}
 	waiting.element = p.waiters.PushBack(waiting)
 	p.sendPipelinedCalls()
 	p.startDials()
 	p.mutex.Unlock()
 
-	select {
-	case lease := <-waiting.leases:
-		return lease
-	case <-ctx.Done():
-		p.cancelWaiter(waiting)
-		return connLease{err: ctx.Err()}
+	for {
+		select {
+		case <-waiting.sent:
+			reportProgress(ctx, len(request))
+		case lease := <-waiting.leases:
+			if len(waiting.sent) > 0 {
+				reportProgress(ctx, len(request))
+			}
+			return lease
+		case <-ctx.Done():
+			p.cancelWaiter(waiting)
+			return connLease{err: ctx.Err()}
+		}
 	}
 }
 

@@ -22,6 +22,12 @@ func getProgressCallback(ctx context.Context) func(byteCount int) {
 	return onProgress
 }
 
+func reportProgress(ctx context.Context, byteCount int) {
+	if onProgress := getProgressCallback(ctx); onProgress != nil {
+		onProgress(byteCount)
+	}
+}
+
 // progressConn reports the transfers of the call that holds the connection.
 type progressConn struct {
 	net.Conn

@@ -43,7 +43,7 @@ type ServerOptions struct {
 	// DatagramRoutes are also served on the UDP port with the same number, unless Key is nil.
 	DatagramRoutes []string
 
-	// MaxConnections bounds open connections (default 16,384). A further
+	// MaxConnections bounds open connections, and also HTTP/2 requests (default 16,384). A further
 	// connection evicts one that has been idle for long.
 	MaxConnections int
 	// MaxCalls bounds unanswered calls (default 65,536).
@@ -125,7 +125,7 @@ func Listen(address string, options ServerOptions) (*Server, error) {
 		registeredConnCounts: map[protocol.PublicKey]int{}, handshakes: newHandshakeQueue((runtime.GOMAXPROCS(0) + 1) / 2),
 	}
 	s.httpServer = s.newHTTPServer()
-	s.http2Requests = NewHTTP2Limiter(max(int(options.MaxCalls/2), maxConcurrentStreams), options.IOTimeout)
+	s.http2Requests = NewHTTP2Limiter(max(options.MaxConnections, maxConcurrentStreams), options.IOTimeout)
 
 	host, _, err := net.SplitHostPort(address)
 	switch {
