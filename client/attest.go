@@ -97,8 +97,10 @@ func (c *Client) deliverOutbox(ctx context.Context) ([]AttestationResult, error)
 
 // deliverAll runs each delivery independently, so that one bad view blocks no other.
 func (c *Client) deliverAll(ctx context.Context, deliveries []*session.Delivery) ([]AttestationResult, error) {
-	// A failing store must not keep the views from the audit.
-	isStored := c.persist() == nil
+	// A failing or blocked store must not keep the views from the audit.
+	commitCtx, cancel := context.WithTimeout(ctx, limitTimeout(ctx, attestationCommitGrace, 1.0/4))
+	defer cancel()
+	isStored := c.awaitStore(commitCtx, callCommitGrace, c.persist) == nil
 	results, errs := make([]AttestationResult, len(deliveries)), make([]error, len(deliveries))
 	var group sync.WaitGroup
 	for index, delivery := range deliveries {
@@ -110,7 +112,7 @@ func (c *Client) deliverAll(ctx context.Context, deliveries []*session.Delivery)
 		}
 	}
 	group.Wait()
-	err, persistErr := cmp.Or(errs...), c.persist()
+	err, persistErr := cmp.Or(errs...), c.awaitStore(ctx, attestationCommitGrace, c.persist)
 	if slices.Contains(errs, errLogDropped) {
 		err = &NotCoveredError{Cause: errLogDropped}
 	} else if err != nil {

@@ -90,7 +90,7 @@ func (s *sessionCall) finishCall(ctx context.Context, onValid, onFinished func()
 		}
 	}
 	c.mutex.Unlock()
-	if persistErr := c.persist(); err == nil {
+	if persistErr := c.awaitStore(ctx, callCommitGrace, c.persist); err == nil {
 		s.log.closeSpareConnections(s.replica)
 		c.refreshEdgesIfDue(s.log, s.replica)
 		return persistErr

@@ -144,8 +144,11 @@ func (c *Client) closeSession(ctx context.Context) error {
 	_, err := c.sealAndDeliver(ctx)
 	c.Abandon()
 	c.waitForNotifier(ctx)
-	if err = cmp.Or(err, c.closeJournal()); c.release != nil {
-		err = errors.Join(err, c.release())
-	}
-	return err
+	closeErr := c.awaitStore(ctx, attestationCommitGrace, func() error {
+		if c.release == nil {
+			return c.closeJournal()
+		}
+		return errors.Join(c.closeJournal(), c.release())
+	})
+	return cmp.Or(err, closeErr)
 }

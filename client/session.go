@@ -121,7 +121,7 @@ func (c *Client) beginOperation(ctx context.Context) (*auditedLog, error) {
 // violation or a retirement, so it looks for one once after the first, and waits up to DefaultTimeout for one after the second. It takes the mutex.
 func (c *Client) admitOperation(ctx context.Context, check func(now time.Duration) error) (log *auditedLog, err error) {
 	if c.journal != nil && c.journal.failed.Load() {
-		if err := c.persist(); err != nil {
+		if err := c.awaitStore(ctx, callCommitGrace, c.persist); err != nil {
 			return nil, err
 		}
 	}
@@ -130,7 +130,7 @@ func (c *Client) admitOperation(ctx context.Context, check func(now time.Duratio
 		return log, err
 	}
 	// A conviction is stored here, or a restarted client would read from the convicted server.
-	if persistErr := c.persist(); persistErr != nil {
+	if persistErr := c.awaitStore(ctx, callCommitGrace, c.persist); persistErr != nil {
 		return nil, errors.Join(err, persistErr)
 	}
 	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)

@@ -1,0 +1,14 @@
+# Calls ignored their deadline while the store blocked
+
+**Found by** an independent, model-run test of the Go SDK, as a lead from reading the code.
+
+**Symptom.** With a `Store` whose commit blocks, as on a frozen disk, reads and `Close` never returned, and the attestation was not sent.
+
+**Cause.** Commits ran on the caller's goroutine, without its context.
+
+**Fix.** Reads, `Attest` and `Close` stop waiting for the commit after their context has ended, and fail with `ErrUnavailable`. The attestation is sent meanwhile.
+Writes still wait: a commit that is left running decides whether the write is pending or discarded.
+
+**Cost.** One goroutine per commit. A read can return 250 ms after its deadline, and `Close` 10 s after it, so that a slow disk still stores the attestation.
+
+**Tests.** `TestReadAndCloseEndWhileTheStoreBlocks`. `TestWriteEndsWhileTheStoreBlocks` is expected to fail.
