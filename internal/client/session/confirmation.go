@@ -312,13 +312,7 @@ func (c *Core) FinishViewQuery(now time.Duration, query *ViewQuery, answers []Vi
 	if tally.isConfirmed {
 		c.confirmViews(now, query.View.TreeHead, nil)
 	}
-	if tally.hasReceipts || (query.IsComplete(answers) && (tally.isConfirmed || c.state.Violation != "")) {
-		view.remainingRepeats = 0
-		c.markDelivered(view)
-	} else if view.step == stepEnded && view.remainingRepeats > 0 {
-		view.remainingRepeats--
-		view.scheduleRepeat(now)
-	}
+	c.recordOffer(now, view, tally.hasReceipts || tally.isConfirmed || (c.state.Violation != "" && query.IsComplete(answers)))
 	if view.step == stepAggregators {
 		s.lacksQuorum, view.isAdopted, view.step = !tally.hasQuorum, tally.isAdopted, stepStatus
 		view.acceptsSampledStatus = (tally.isStatusNormal || (query.IsOverloaded && !tally.isAdopted && s.isEstablished(now, false))) && c.log.IsChecked && !view.mayReturnUnconfirmed
@@ -333,4 +327,15 @@ func (c *Core) FinishViewQuery(now time.Duration, query *ViewQuery, answers []Vi
 	}
 	c.evictReceipts()
 	c.releaseViews()
+}
+
+// recordOffer ends the repeats of the ViewQuery of view if no aggregator needs it any more, and otherwise plans the next.
+func (c *Core) recordOffer(now time.Duration, view *pendingView, isDelivered bool) {
+	if isDelivered {
+		view.remainingRepeats = 0
+		c.markDelivered(view)
+	} else if view.step == stepEnded && view.remainingRepeats > 0 {
+		view.remainingRepeats--
+		view.scheduleRepeat(now)
+	}
 }
