@@ -58,7 +58,7 @@ type Options struct {
 	ContinueAfterViolation bool
 	// MaxReceipts bounds the receipts of unconfirmed views (at most 64, about 1.7 KB each), which go to an
 	// aggregator whose log lacks the view. They name the keys that were read. A negative value keeps and uploads
-	// none. By default each is kept until it has been offered, within 1.5 s, and then the latest 64 are.
+	// none. By default each is kept until f+1 aggregators have it, and then the latest 64 are.
 	MaxReceipts int
 	// MaxOutboxBytes bounds the writes that no consistent epoch covers yet (default 1 GiB).
 	MaxOutboxBytes int64
