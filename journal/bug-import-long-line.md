@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestLongLineTakesLinearTime`.
+**Tests.** `TestScanOfOneLineTakesLinearTime`.

@@ -119,7 +119,7 @@ func TestLongImportAcrossMigration(t *testing.T) {
 	pauseOnce := sync.OnceFunc(func() { close(paused); <-migrated })
 	go func() {
 		_, err := transfer.Import(t.Context(), network, source, transfer.ImportOptions{
-			Client: client.Options{SigningKey: c.cluster.OwnerKey}, SavedTimeout: commandTimeout,
+			Client: client.Options{SigningKey: c.cluster.OwnerKey, Confirmation: client.ConfirmationWait}, SavedTimeout: commandTimeout,
 			StoreAttestations: func(*client.Client) error { return nil }, OnProgress: func(transfer.Stage, int64) { pauseOnce() },
 		})
 		result <- err
@@ -129,8 +129,16 @@ func TestLongImportAcrossMigration(t *testing.T) {
 	case err := <-result:
 		t.Fatalf("the import ended before the migration: %v", err)
 	}
+	// The other workers finish their batches first, so that no call fails in the outage.
+	var size, growthHeight uint64
+	c.waitForLedgerView(func(view *mirror.LedgerView) bool {
+		if committedSize := view.Tip.LatestLog().LatestCommitment().Size; committedSize != size {
+			size, growthHeight = committedSize, view.TipHeight
+		}
+		return view.FinalHeight > growthHeight && view.Final.LatestLog().Progress.Saved.Size == size
+	})
 	c.startSuccessor("")
-	c.readItem(c.openClient("client.yaml", client.Options{}), "keys/0")
+	c.waitUntilConsistent(c.openClient("client.yaml", client.Options{}), 1)
 	close(migrated)
 	if err := <-result; !errors.Is(err, client.ErrUnknownOutcome) || errors.Is(err, client.ErrViolation) {
 		t.Fatalf("the import returned %v; expected an unknown outcome", err)

@@ -18,12 +18,13 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
-// A write is receipted while the retirement waits for the ledger, and the owner cannot get it from the servers.
+// The servers take a write while the retirement waits for the ledger. The owner cannot get it from them,
+// so it must be under the last heads, which its confirmation shows.
 func TestLongRotationKeepsWritesUntilTheServersStop(t *testing.T) {
 	testutil.RequireLongTests(t)
 	t.Parallel()
 	c, overrides := startOwnerCluster(t, 0), map[string]string{}
-	writer := c.openClient("client.yaml", client.Options{Confirmation: client.ConfirmationBackground})
+	writer := c.openClient("client.yaml", client.Options{Confirmation: client.ConfirmationRequire})
 	c.readItem(writer, "demo/late")
 	for _, n := range c.cluster.ListNodes(deployment.RoleServer) {
 		overrides[n.Endpoint.URL] = "https://" + testutil.ReserveAddress(t)

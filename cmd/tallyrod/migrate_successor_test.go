@@ -67,6 +67,7 @@ func TestLongSuccessorRefusesOldKeyAndTakesOverOldMirror(t *testing.T) {
 	waitForMirror(mirrorProcess, 0, 2)
 	mirrorProcess.stopWith(syscall.SIGTERM)
 	c.expectNoError(os.Remove(c.getPath("old-mirror/ledger.json"))) // The first release wrote none.
+	c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte("later")})
 	c.describeSuccessor()
 	c.startSuccessor("")
 	c.killNodes(deployment.RoleServer)

@@ -23,7 +23,7 @@ func (r smallReader) Read(buffer []byte) (int, error) {
 	return r.input.Read(buffer[:min(len(buffer), 16)])
 }
 
-func TestLongLineTakesLinearTime(t *testing.T) {
+func TestScanOfOneLineTakesLinearTime(t *testing.T) {
 	measureScan := func(lineCount int) time.Duration {
 		input, start := strings.Repeat(strings.Repeat(" ", 8<<20/lineCount)+"\n", lineCount), time.Now()
 		testutil.RequireNoError(t, scanLines(smallReader{strings.NewReader(input)}, nil))
