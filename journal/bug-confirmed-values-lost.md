@@ -14,4 +14,4 @@
 
 **Cost.** A write waits for the transfer of its value and of all earlier ones. The latency was not measured.
 
-**Tests.** `TestConfirmedWriteWaitsUntilAQuorumHasItsValue`. `TestWriteIsNeverConfirmedWithoutItsValue` is an expected failure.
+**Tests.** `TestConfirmedWriteWaitsUntilAQuorumHasItsValue`, `TestLongPublisherRestoresValueLostWithTheProvider`. `TestWriteIsNeverConfirmedWithoutItsValue` is an expected failure.

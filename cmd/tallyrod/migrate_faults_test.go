@@ -146,3 +146,29 @@ func TestLongImportAcrossMigration(t *testing.T) {
 	c.runCommand("import all.jsonl --config owner.yaml")
 	c.expectContains(c.runCommand("import all.jsonl --config owner.yaml --dry-run"), "0 keys would be written, 10000 unchanged")
 }
+
+func TestLongPublisherRestoresValueLostWithTheProvider(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	c, largeValue := startOwnerCluster(t, 0), strings.Repeat("large", 20_000)
+	publisher := c.openClient("client.yaml", client.Options{Confirmation: client.ConfirmationWait})
+	c.waitUntilConsistent(publisher, 0)
+	c.readItem(publisher, "demo/key")
+	c.signalRole(deployment.RoleValidator, syscall.SIGSTOP) // No verdict may release the value from the outbox.
+	_, err := publisher.Put(t.Context(), "demo/key", []byte(largeValue))
+	c.expectNoError(err)
+	testutil.WaitUntil(t, commandTimeout, "each aggregator has the value", func() bool { return len(c.listAggregatorBlobs()) == 4 })
+	c.killNodes(deployment.RoleServer)
+	testutil.WaitUntil(t, commandTimeout, "no aggregator has the value", func() bool {
+		paths := c.listAggregatorBlobs()
+		for _, path := range paths {
+			c.expectNoError(os.RemoveAll(path))
+		}
+		return len(paths) == 0
+	})
+	c.signalRole(deployment.RoleValidator, syscall.SIGCONT)
+	c.describeSuccessor()
+	c.startSuccessor(" --delete-missing-values")
+	testutil.WaitUntil(t, commandTimeout, "the value is restored", func() bool { return c.readItem(publisher, "demo/key").Found })
+	c.expectItem(publisher, "demo/key", 3, largeValue)
+}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -28,7 +29,8 @@ const (
 	maxClientWrites = 4096
 	maxClientBytes  = 4 << 20
 	// receiptTimeout bounds the retries of a batch whose outcome is unknown.
-	receiptTimeout = time.Minute
+	receiptTimeout    = time.Minute
+	readRetryInterval = time.Second
 )
 
 // ImportOptions configures Import.
@@ -330,13 +332,21 @@ func writeMutations(ctx context.Context, c *client.Client, mutations []client.Mu
 	return nil
 }
 
-// readVersions reads the keys of batch without their values.
-func readVersions(ctx context.Context, c *client.Client, batch []item) ([]client.Item, error) {
+// readVersions reads the keys of batch without their values. It repeats an unconfirmed
+// read for up to receiptTimeout, because the import's own writes can make the aggregators lag.
+func readVersions(ctx context.Context, c *client.Client, batch []item) (items []client.Item, err error) {
 	queries := make([]client.Query, len(batch))
 	for index, next := range batch {
 		queries[index] = client.Query{Key: next.key, KnownVersion: protocol.AnyVersion}
 	}
-	return c.GetMany(ctx, queries)
+	start := time.Now()
+	err = wait.Until(ctx, readRetryInterval, func() (bool, error) {
+		if items, err = c.GetMany(ctx, queries); errors.Is(err, client.ErrUnconfirmed) && time.Since(start) < receiptTimeout {
+			return false, nil
+		}
+		return true, err
+	})
+	return items, err
 }
 
 // countBatch returns an error if a refused key ends the pass. A dry run goes on to find the others.
