@@ -113,6 +113,7 @@ func (v signedView) buildEntriesPage(blobs BlobStore, request *protocol.EntriesR
 ) (*protocol.EntriesResponse, error) {
 	response := &protocol.EntriesResponse{Checkpoint: v.checkpoint}
 	end, byteCount := min(v.checkpoint.Size, v.state.Head.Size, request.Start+protocol.MaxPageItems), 0
+	var values []pageValue
 	err := scan(request.Start, end, func(index uint64, stored *storedEntry) error {
 		if byteCount += len(stored.encoded); request.WithValues {
 			byteCount += int(stored.value.length)
@@ -124,14 +125,15 @@ func (v signedView) buildEntriesPage(blobs BlobStore, request *protocol.EntriesR
 		if err := v.dataset.checkLeafHash(index, stored); err != nil || !request.WithValues {
 			return err
 		}
-		value, err := loadEntryValue(blobs, index, stored)
-		if err != nil && index > request.Start { // The earlier values stay available, and the next page has the error.
-			response.Entries = response.Entries[:len(response.Values)]
-			return errStopScan
-		}
-		response.Values = append(response.Values, value)
+		entry, err := decodeEntry(index, stored)
+		values = append(values, pageValue{entry.Write, stored.value})
 		return err
 	})
+	if err == nil && len(values) > 0 {
+		if response.Values, err = loadPageValues(blobs, values); len(response.Values) > 0 {
+			response.Entries, err = response.Entries[:len(response.Values)], nil // The next page has any error.
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -143,14 +145,6 @@ func (v signedView) buildEntriesPage(blobs BlobStore, request *protocol.EntriesR
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "start %d is beyond the %d entries that this node has replayed", request.Start, start)
 	}
 	return response, nil
-}
-
-func loadEntryValue(blobs BlobStore, index uint64, stored *storedEntry) ([]byte, error) {
-	entry, err := decodeEntry(index, stored)
-	if err != nil || entry.Write == nil {
-		return nil, err
-	}
-	return loadValue(blobs, entry.Write, stored.value)
 }
 
 // AnswerRecords answers RouteRecords. The next page starts after the key hash of the last record.
@@ -165,7 +159,8 @@ func (s *Store) AnswerRecords(request *protocol.RecordsRequest) (*protocol.Recor
 func (s *Store) buildRecordsPage(blobs BlobStore, request *protocol.RecordsRequest, substitute func(*storedRecord) (bool, error)) (*protocol.RecordsResponse, error) {
 	const registrationBytes = 256 // apart from the publisher's name, which is part of the record's key
 	listed, response, byteCount := s.current.Load(), new(protocol.RecordsResponse), 0
-	err := listed.scanRecords(&request.After, func(_ *protocol.Hash, record storedRecord) (err error) {
+	var values []pageValue
+	err := listed.scanRecords(&request.After, func(_ *protocol.Hash, record storedRecord) error {
 		if isListed, err := substitute(&record); err != nil || !isListed {
 			return err
 		}
@@ -175,17 +170,19 @@ func (s *Store) buildRecordsPage(blobs BlobStore, request *protocol.RecordsReque
 		if count := len(response.Records); count == protocol.MaxPageItems || (count > 0 && byteCount > pageBytes) {
 			return errStopScan
 		}
-		item := protocol.WriteWithValue{Write: record.write}
-		if request.WithValues {
-			item.Value, err = loadValue(blobs, &record.write, record.value)
+		if response.Records = append(response.Records, protocol.WriteWithValue{Write: record.write}); request.WithValues {
+			values = append(values, pageValue{&record.write, record.value})
 		}
-		if err == nil {
-			response.Records = append(response.Records, item)
-		}
-		return err
+		return nil
 	})
-	if request.WithValues && len(response.Records) > 0 {
-		err = nil // The earlier values stay available, and the next page has the error.
+	if len(values) > 0 {
+		var loaded []protocol.Bytes
+		if loaded, err = loadPageValues(blobs, values); len(loaded) > 0 {
+			response.Records, err = response.Records[:len(loaded)], nil // The next page has any error, also that of the scan.
+		}
+		for position, value := range loaded {
+			response.Records[position].Value = value
+		}
 	}
 	if err == nil {
 		err = s.runReader(func(current *dataset) error { return current.addRegistrations(listed, response) })

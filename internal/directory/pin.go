@@ -77,8 +77,17 @@ func (s *Store) PinValue(write *protocol.WriteWithValue) (Pin, error) {
 	return pin, s.database.commit(changes, true)
 }
 
+func (s *Store) scanPins(hash protocol.Hash, visit func(key, value []byte) error) error {
+	return s.database.scan((&Pin{hash, 0}).makeKey(nil), (&Pin{hash, math.MaxUint64}).makeKey(bytes.Repeat([]byte{0xff}, pinWriteIDBytes)), visit)
+}
+
+// hasPinEnded reports whether Sequence refuses every reference to the pin with database key key, from log size size on.
+func (s *Store) hasPinEnded(key []byte, size uint64) bool {
+	return binary.BigEndian.Uint64(key[len(key)-8:]) <= size || s.isVersionTaken(key[len(pinPrefix)+len(protocol.Hash{}):len(key)-8])
+}
+
 func (s *Store) hasPin(hash protocol.Hash) (found bool, err error) {
-	err = s.database.scan((&Pin{hash, 0}).makeKey(nil), (&Pin{hash, math.MaxUint64}).makeKey(bytes.Repeat([]byte{0xff}, pinWriteIDBytes)), func(_, _ []byte) error {
+	err = s.scanPins(hash, func(_, _ []byte) error {
 		found = true
 		return errStopScan
 	})
@@ -91,7 +100,7 @@ func (s *Store) DeleteExpiredPins() error { return s.deletePins(s.Size()) }
 func (s *Store) deletePins(size uint64) error {
 	changes := s.database.newBatch()
 	err := s.database.scan([]byte(pinPrefix), []byte{pinPrefix[0], pinPrefix[1] + 1}, func(key, _ []byte) error {
-		if binary.BigEndian.Uint64(key[len(key)-8:]) <= size || s.isVersionTaken(key[len(pinPrefix)+len(protocol.Hash{}):len(key)-8]) {
+		if s.hasPinEnded(key, size) {
 			changes.delete(key)
 		}
 		return nil

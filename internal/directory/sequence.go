@@ -19,7 +19,7 @@ type Batch struct {
 	ReadsRoot       protocol.Hash
 	// References are for Writes with an empty Value.
 	References []valueref.Reference
-	// FetchValue returns a referenced value that the store has not pinned, or CodePruned for a superseded one that no replica retains.
+	// FetchValue returns a referenced value that the store has not pinned, or CodePruned for one that no replica retains.
 	FetchValue func(*protocol.Write) ([]byte, error)
 	// IgnoresQuota selects the rule of the first release.
 	IgnoresQuota bool

@@ -1,7 +1,9 @@
 package directory
 
 import (
-	"fmt"
+	"bytes"
+	"errors"
+	"slices"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
@@ -15,13 +17,29 @@ func (emptySharedStorage) GetLocation() string                           { retur
 func (emptySharedStorage) IsShared(protocol.Hash) (bool, error)          { return false, nil }
 func (s emptySharedStorage) GetLocal(hash protocol.Hash) ([]byte, error) { return s.Get(hash) }
 
+// An export does not ask the shared storage, whose outage or lost object would block every recovery. So the importer must.
 func TestSnapshotDoesNotTakeALostLocalBlobAsUploaded(t *testing.T) {
+	f := newFixture(t, 1)
+	f.store.blobs = emptySharedStorage{f.store.blobs}
+	write := f.makeWrite("acme/large", f.drawBytes(MaxInlineValueBytes+1))
+	f.sequence(write)
+	testutil.RequireNoError(t, f.store.blobs.Delete(write.Write.ValueHash))
 	options := makeOptions()
 	options.ShareBlobs = func(local BlobStore) SharedBlobStore { return emptySharedStorage{local} }
-	_, location, _ := openStore(t, options).loadUnsharedBlob(protocol.Hash{1})
-	var err error
-	if location != "" {
-		err = fmt.Errorf("a snapshot would refer to %q, which lacks the blob", location)
+	importer := openStore(t, options)
+	snapshot, err := f.store.NewSnapshot()
+	testutil.RequireNoError(t, err)
+	var stream bytes.Buffer
+	testutil.RequireNoError(t, errors.Join(snapshot.Export(&stream, nil), snapshot.Close(), importer.Import(&stream, nil)))
+
+	for name, store := range map[string]*Store{"exporter": f.store, "importer": importer} {
+		if hashes, err := store.ListReferencedBlobs(); err != nil || !slices.Contains(hashes, write.Write.ValueHash) {
+			t.Fatalf("the %s would verify blobs %v, error %v; expected the lost one", name, hashes, err)
+		}
+		if use, err := store.FindBlobDamage(write.Write.ValueHash); err != nil || use != BlobCurrent {
+			t.Fatalf("the %s reports use %d for the lost blob, error %v; expected %d", name, use, err, BlobCurrent)
+		}
+		testutil.RequireNoError(t, store.RepairBlob(write.Value))
+		f.checkRecords(store)
 	}
-	testutil.ExpectFailure(t, err)
 }

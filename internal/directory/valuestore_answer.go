@@ -14,11 +14,10 @@ func (v *ValueStore) AnswerEntries(request *protocol.EntriesRequest) (*protocol.
 	if err != nil {
 		return nil, err
 	}
-	blobs := &trackedBlobs{BlobStore: v.blobs}
-	page, err := view.buildEntriesPage(blobs, request, func(begin, end uint64, visit func(uint64, *storedEntry) error) error {
+	page, err := view.buildEntriesPage(v.blobs, request, func(begin, end uint64, visit func(uint64, *storedEntry) error) error {
 		return v.scanJournal(begin, min(end, status.Size), visit)
 	})
-	return page, v.checkFailedRead(blobs, err)
+	return page, v.checkFailedRead(err)
 }
 
 // AnswerRecords is Store.AnswerRecords for a request with values. In place of a record
@@ -26,8 +25,7 @@ func (v *ValueStore) AnswerEntries(request *protocol.EntriesRequest) (*protocol.
 // During a listing, the page ends before a key without one.
 func (v *ValueStore) AnswerRecords(request *protocol.RecordsRequest) (*protocol.RecordsResponse, error) {
 	isListing := v.GetStatus().IsListing
-	blobs := &trackedBlobs{BlobStore: v.blobs}
-	page, err := v.log.buildRecordsPage(blobs, request, func(record *storedRecord) (bool, error) {
+	page, err := v.log.buildRecordsPage(v.blobs, request, func(record *storedRecord) (bool, error) {
 		err := v.findHeldRecord(record)
 		if protocol.HasCode(err, protocol.CodePruned) { // Compact has moved the entry meanwhile.
 			err = v.findHeldRecord(record)
@@ -37,7 +35,7 @@ func (v *ValueStore) AnswerRecords(request *protocol.RecordsRequest) (*protocol.
 		}
 		return record.write.Version > 0, err
 	})
-	return page, v.checkFailedRead(blobs, err)
+	return page, v.checkFailedRead(err)
 }
 
 // findHeldRecord replaces record, which is from the log, with the latest one of its key that has a value.

@@ -294,21 +294,10 @@ func (v *ValueStore) Repair(values []protocol.Bytes) (byteCount int, err error) 
 	return byteCount, nil
 }
 
-// trackedBlobs remembers the last blob that one answer has read.
-type trackedBlobs struct {
-	BlobStore
-	lastHash []byte
-}
-
-func (b *trackedBlobs) Get(hash protocol.Hash) ([]byte, error) {
-	b.lastHash = hash[:]
-	return b.BlobStore.Get(hash)
-}
-
 // checkFailedRead returns cause, the result of an answer, after recording the damaged blob that may explain it.
-func (v *ValueStore) checkFailedRead(blobs *trackedBlobs, cause error) error {
-	if cause != nil && blobs.lastHash != nil {
-		_, _ = v.verifyBlobs(context.Background(), blobs.lastHash) // The next Verify returns the same error.
+func (v *ValueStore) checkFailedRead(cause error) error {
+	if failed, isBlob := errors.AsType[blobLoadError](cause); isBlob {
+		_, _ = v.verifyBlobs(context.Background(), failed.hash[:]) // The next Verify returns the same error.
 	}
 	return cause
 }

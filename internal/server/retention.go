@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // enforceRetention deletes the entries and superseded values that are older
@@ -34,6 +35,14 @@ func (r *replica) pruneEntries(ctx context.Context, end uint64) (err error) {
 		return err
 	}
 	return errors.Join(err, r.store.Prune(end))
+}
+
+// runIfValueIsSaved keeps a value on the local disk until it is saved, so that the aggregators never need the bucket to continue the audit.
+func (r *replica) runIfValueIsSaved(hash protocol.Hash, action func() error) error {
+	if view := r.ledger.view.Load(); view != nil {
+		return r.store.RunIfBlobIsSaved(hash, view.final.Progress.Saved.Size, action)
+	}
+	return nil
 }
 
 // uploadValues moves large values to the bucket, if there is one.

@@ -193,6 +193,7 @@ func (r *replica) openStorage(ctx context.Context, membership replication.Member
 		}
 		options.ShareBlobs = func(local directory.BlobStore) directory.SharedBlobStore {
 			r.values = r.bucket.NewValues(ctx, local)
+			r.values.RunIfMovable = r.runIfValueIsSaved
 			return r.values
 		}
 	}

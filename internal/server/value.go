@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/platform/objectstore"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
@@ -51,7 +52,7 @@ func (r *replica) registerValueRoutes(peers *inbound.Server) {
 			return nil, err
 		}
 		value, err := r.store.ReadBlob(&write)
-		if r.ReportReadError(err); errors.As(err, new(*directory.DamagedBlobError)) {
+		if r.ReportReadError(err); errors.As(err, new(*directory.DamagedBlobError)) || errors.Is(err, objectstore.ErrLostValue) {
 			return nil, protocol.Errorf(protocol.CodeNotFound, "%v", err)
 		}
 		return value, err
@@ -180,6 +181,11 @@ func (r *replica) fetchValue(write *protocol.Write) ([]byte, error) {
 		}
 		if index := slices.IndexFunc(errs, func(err error) bool { return protocol.HasCode(err, protocol.CodePruned) }); index >= 0 && r.ctx.Err() == nil {
 			return nil, errs[index]
+		}
+		if len(errs) > 0 && !slices.ContainsFunc(errs, func(err error) bool { return !protocol.HasCode(err, protocol.CodeNotFound) }) {
+			// The write that replaces or restores the value is behind this one. verifyValues finds the missing blob.
+			r.node.Logger.Error("every replica has lost a committed value; continuing without it", "key", write.Key, "version", write.Version)
+			return nil, protocol.Errorf(protocol.CodePruned, "no replica has the value of key %q version %d", write.Key, write.Version)
 		}
 		r.node.Logger.Warn("no replica provides a committed value", "key", write.Key, "version", write.Version, "error", errors.Join(errs...))
 	}

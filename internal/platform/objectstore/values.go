@@ -31,11 +31,19 @@ const (
 	maxCacheBytes   = 128 << 20
 )
 
+// ErrLostValue says that the bucket has answered, and that a value's object is missing or corrupt.
+var ErrLostValue = errors.New("the value is lost")
+
+var errWrongValue = errors.New("wrong content")
+
 // Values is a directory.SharedBlobStore. It writes to the local disk only, so
 // the bucket never delays a batch; UploadPending moves the values to the bucket.
 type Values struct {
 	// BlobStore is the local disk, which holds the values that are not uploaded yet.
 	directory.BlobStore
+	// RunIfMovable calls action unless the value with hash must stay on the local disk. By default none must. Set it before the first upload.
+	RunIfMovable func(hash protocol.Hash, action func() error) error
+
 	bucket       *Bucket
 	ctx          context.Context
 	pendingReads *semaphore.Weighted
@@ -49,6 +57,7 @@ type Values struct {
 // NewValues returns the values in local and in the bucket. Its requests end with ctx.
 func (b *Bucket) NewValues(ctx context.Context, local directory.BlobStore) *Values {
 	v := &Values{BlobStore: local, bucket: b, ctx: ctx, pendingReads: semaphore.NewWeighted(maxPendingReads)}
+	v.RunIfMovable = func(_ protocol.Hash, action func() error) error { return action() }
 	v.cache, _ = simplelru.NewLRU(math.MaxInt, func(_ protocol.Hash, value []byte) { v.cacheBytes -= cap(value) }) // It fails only for a size below 1.
 	return v
 }
@@ -56,7 +65,7 @@ func (b *Bucket) NewValues(ctx context.Context, local directory.BlobStore) *Valu
 func makeValueObject(hash protocol.Hash) object {
 	return object{name: "values/" + hash.String(), maxBytes: protocol.MaxValueBytes, check: func(content []byte) error {
 		if actual := protocol.HashBytes(content); actual != hash {
-			return fmt.Errorf("content has SHA-256 %s", actual)
+			return fmt.Errorf("%w: it has SHA-256 %s", errWrongValue, actual)
 		}
 		return nil
 	}}
@@ -115,7 +124,9 @@ func (v *Values) Get(hash protocol.Hash) ([]byte, error) {
 func (v *Values) downloadToCache(hash protocol.Hash) ([]byte, error) {
 	target := makeValueObject(hash)
 	value, err := v.bucket.download(v.ctx, target)
-	if err != nil {
+	if errors.Is(err, errMissing) || errors.Is(err, errWrongValue) {
+		return nil, fmt.Errorf("%w: %w", ErrLostValue, v.bucket.reportReadFailure(protocol.CodeUnavailable, target, err))
+	} else if err != nil {
 		return nil, v.bucket.reportReadFailure(protocol.CodeUnavailable, target, err)
 	}
 	v.cacheMutex.Lock()
@@ -137,7 +148,7 @@ func (v *Values) RunUploads(ctx context.Context, logger *slog.Logger) {
 	}
 }
 
-// UploadPending moves every local value to the bucket. It ends at the first failure, after which the others stay on the local disk.
+// UploadPending moves the local values to the bucket, as RunIfMovable allows. It ends at the first failure, after which the others stay on the local disk.
 func (v *Values) UploadPending(ctx context.Context) error {
 	hashes, err := v.BlobStore.List()
 	if err != nil {
@@ -151,12 +162,18 @@ func (v *Values) UploadPending(ctx context.Context) error {
 		if failed.Err() != nil {
 			break
 		}
-		uploads.Go(func() error {
-			if err := v.bucket.ensureObject(ctx, makeValueObject(hash), func() ([]byte, error) { return v.GetLocal(hash) }); err != nil {
-				return err
-			}
-			return v.Delete(hash)
-		})
+		uploads.Go(func() error { return v.moveValue(ctx, hash) })
 	}
 	return errors.Join(uploads.Wait(), ctx.Err())
+}
+
+func (v *Values) moveValue(ctx context.Context, hash protocol.Hash) error {
+	isMovable := false
+	if err := v.RunIfMovable(hash, func() error { isMovable = true; return nil }); !isMovable {
+		return err
+	}
+	if err := v.bucket.ensureObject(ctx, makeValueObject(hash), func() ([]byte, error) { return v.GetLocal(hash) }); err != nil {
+		return err
+	}
+	return v.RunIfMovable(hash, func() error { return v.Delete(hash) }) // The same value may have been written again meanwhile.
 }

@@ -1,0 +1,59 @@
+package directory
+
+import (
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// maxConcurrentSharedLoads keeps the latency of shared storage from bounding the rate at which a follower catches up.
+const maxConcurrentSharedLoads = 16
+
+// pageValue is a value of a page that is yet to be loaded. write is nil for a tick.
+type pageValue struct {
+	write  *protocol.Write
+	stored storedValue
+}
+
+// blobLoadError names the blob at which a page ended.
+type blobLoadError struct {
+	error
+	hash protocol.Hash
+}
+
+func (e blobLoadError) Unwrap() error { return e.error }
+
+// loadPageValues returns the checked values of the leading items, and the error of the first item that it cannot load.
+func loadPageValues(blobs BlobStore, items []pageValue) ([]protocol.Bytes, error) {
+	values, errs := make([]protocol.Bytes, len(items)), make([]error, len(items))
+	_, isShared := blobs.(SharedBlobStore)
+	var hasFailed atomic.Bool
+	loadItem := func(index int) error {
+		if values[index], errs[index] = loadValue(blobs, items[index].write, items[index].stored); errs[index] != nil {
+			hasFailed.Store(true)
+		}
+		return errs[index]
+	}
+	var loads errgroup.Group
+	loads.SetLimit(maxConcurrentSharedLoads)
+	for index, item := range items {
+		if hasFailed.Load() {
+			break
+		} else if isShared && item.stored.isBlob() && item.write != nil {
+			loads.Go(func() error { return loadItem(index) })
+		} else if item.write != nil {
+			_ = loadItem(index)
+		}
+	}
+	_ = loads.Wait() // errs has the errors in the page's order.
+	for index, err := range errs {
+		if err != nil && items[index].stored.isBlob() {
+			return values[:index], blobLoadError{err, items[index].write.ValueHash}
+		} else if err != nil {
+			return values[:index], err
+		}
+	}
+	return values, nil
+}

@@ -1,0 +1,102 @@
+package server
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/platform/objectstore"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// startClusterWithBucket returns a cluster whose bucket already has values, and that bucket's objects by hash. It accepts no upload.
+func startClusterWithBucket(t *testing.T, values ...[]byte) (*testCluster, *sync.Map) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "test-access-key")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test-secret-key")
+	objects := new(sync.Map)
+	for _, value := range values {
+		objects.Store(protocol.HashBytes(value).String(), value)
+	}
+	bucket := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if value, found := objects.Load(path.Base(request.URL.Path)); found {
+			writer.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+			_, _ = writer.Write(value.([]byte))
+			return
+		}
+		writer.WriteHeader(http.StatusNotFound)
+		_, _ = io.WriteString(writer, "<Error><Code>NoSuchKey</Code></Error>")
+	}))
+	t.Cleanup(bucket.Close)
+	return startCluster(t, 3, 0, func(config *Config) {
+		config.ObjectStorage = &objectstore.Config{Endpoint: bucket.URL, Bucket: "tallyrod"}
+	}), objects
+}
+
+// moveToBucket saves the entry at index, and waits until none of targets has value on its disk.
+func (c *testCluster) moveToBucket(index uint64, value []byte, targets ...*testReplica) {
+	c.saveLog(targets[0], index+1)
+	for _, target := range targets {
+		waitUntil(c, "the value has left the local disk", func() bool {
+			_, err := os.Stat(getBlobPath(target, value))
+			return errors.Is(err, fs.ErrNotExist)
+		})
+	}
+}
+
+func TestUnsavedValueStaysOnTheLocalDisk(t *testing.T) {
+	value := makeLargeValue("value")
+	c, _ := startClusterWithBucket(t, value)
+	index := (&session{cluster: c}).requireWrite(c.replicas[0], c.makeOwnerWrite("key", 1, value)).Index
+	for _, target := range c.replicas {
+		waitUntil(t, "the replica has applied the write", func() bool { return target.running.store.Size() > index })
+		testutil.RequireNoError(t, target.running.values.UploadPending(t.Context()))
+		_, err := os.Stat(getBlobPath(target, value))
+		testutil.RequireNoError(t, err)
+	}
+	c.moveToBucket(index, value, c.replicas...)
+}
+
+func TestOldDiskCatchesUpWithoutALostObject(t *testing.T) {
+	value := makeLargeValue("value")
+	c, objects := startClusterWithBucket(t, value)
+	target, client := c.replicas[0], &session{cluster: c}
+	restoreOld := c.backUpDuringRestart(target)
+	c.moveToBucket(client.requireWrite(target, c.makeOwnerWrite("key", 1, value)).Index, value, c.replicas...)
+	client.requireWrite(target, c.makeOwnerWrite("key", 2, []byte("replacement")))
+	objects.Clear()
+	c.stop(target)
+	restoreOld()
+	c.start(target)
+	c.waitUntilServing(target)
+	client.requireValue(target, "key", []byte("replacement"))
+}
+
+func TestReplicaWithoutItsBucketIsNotReadyUntilItHasTheValues(t *testing.T) {
+	value := makeLargeValue("value")
+	c, _ := startClusterWithBucket(t, value)
+	target, client := c.replicas[0], &session{cluster: c}
+	c.moveToBucket(client.requireWrite(target, c.makeOwnerWrite("key", 1, value)).Index, value, c.replicas...)
+	c.blockInboundRoutes(c.replicas, routeFetchValue)
+	c.stop(target)
+	target.config.ObjectStorage = nil
+	c.start(target)
+	c.waitUntilServing(target)
+	waitUntil(t, "the replica reports the missing value", func() bool {
+		readiness := c.getReadiness(target)
+		if readiness == "ok" {
+			t.Fatal("the replica is ready without its value")
+		}
+		return readiness == reasonDamagedValues
+	})
+	c.blockInboundRoutes(c.replicas)
+	c.waitUntilReady(target)
+	client.requireValue(target, "key", value)
+}
