@@ -16,6 +16,7 @@ func (c *Client) Get(ctx context.Context, key string) (Item, error) {
 }
 
 // GetIfChanged is Get, but if knownVersion is current the value is not transferred and Item.Unchanged is set.
+// After a migration, that needs an earlier read of knownVersion from the successor log, by a client of the same Store.
 func (c *Client) GetIfChanged(ctx context.Context, key string, knownVersion uint64) (Item, error) {
 	var items [1]Item
 	queries := []protocol.KeyQuery{{Key: key, KnownVersion: knownVersion}}
@@ -47,7 +48,7 @@ func (c *Client) readItems(ctx context.Context, queries []protocol.KeyQuery, ite
 		for index := range queries {
 			proofByteCount -= len(exchange.response.Results[index].Value)
 		}
-		for index, query := range queries {
+		for index, query := range exchange.request.Queries {
 			result := &exchange.response.Results[index]
 			item := Item{Key: query.Key, Value: result.Value, Head: exchange.response.Checkpoint.TreeHead, ProofByteCount: proofByteCount}
 			if record := result.State.Record; record != nil {
@@ -64,6 +65,7 @@ func (c *Client) readItems(ctx context.Context, queries []protocol.KeyQuery, ite
 	}, func(exchange *readExchange) {
 		for index, item := range items {
 			items[index].Confirmed = exchange.isConfirmed
+			c.session.MarkReturned(item.Key, item.Version)
 			c.outbox.refreshVersion(item.Key, item.Version)
 		}
 	})

@@ -155,3 +155,16 @@ func TestShortSessionPostsTheAttestationOfASilentReplacedLog(t *testing.T) {
 	expectNotCovered(t, f.newClient(options).Close(ctx), true)
 	f.change(func() { expectEqual(t, "the attestation is posted", len(f.direct) > 0, true) })
 }
+
+func TestKnownVersionOfAReplacedLogIsNotCalledUnchanged(t *testing.T) {
+	f := newFixture(t)
+	options := client.Options{Store: client.NewMemoryStore()}
+	f.appendWrite("alice", "alice/key", "stolen")
+	f.runSession(options)
+	successor := protocoltest.NewLog()
+	f.restartWithSuccessor(successor)
+	f.change(func() { successor.AppendWrite(successor.NewWrite("owner", "alice/key", []byte("replacement"))) })
+	expectEqual(t, "value", string(must(f.newClient(options).GetIfChanged(f.ctx, "alice/key", 1)).Value), "replacement")
+	f.restartProcess()
+	expectEqual(t, "unchanged", must(f.newClient(options).GetIfChanged(f.ctx, "alice/key", 1)).Unchanged, true)
+}

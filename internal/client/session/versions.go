@@ -32,6 +32,8 @@ type seenRecord struct {
 	version, digest uint64
 	// logSize is that of a recent response with the record. It orders the evictions.
 	logSize uint64
+	// isReturned says that a read has given the application the value. It is set only on a successor log.
+	isReturned bool
 }
 
 // SeenVersion is the latest record of one key that a response has shown.
@@ -46,6 +48,7 @@ func (v *SeenVersion) Code(c *wire.Codec) {
 	c.Uint(&v.version)
 	c.Uint(&v.digest)
 	c.Uint(&v.logSize)
+	c.Bool(&v.isReturned)
 }
 
 func (d keyDigest) getStoreKey() string { return VersionPrefix + hex.EncodeToString(d[:]) }
@@ -67,7 +70,7 @@ func (c *Call) checkVersions(request *protocol.ReadRequest, response *protocol.R
 // addRecord notes a record of the accepted response. record may be nil.
 func (c *Call) addRecord(record *protocol.Write) {
 	if record != nil {
-		c.versions = append(c.versions, SeenVersion{digestKey(record.Key), seenRecord{record.Version, digestRecord(record), c.checkpoint.Size}})
+		c.versions = append(c.versions, SeenVersion{digestKey(record.Key), seenRecord{version: record.Version, digest: digestRecord(record), logSize: c.checkpoint.Size}})
 	}
 }
 
@@ -87,14 +90,44 @@ func (c *Core) recordVersions(versions []SeenVersion) {
 		next := &versions[index]
 		known := c.seenRecords[next.key]
 		if next.version > known.version {
+			c.seenRecords[next.key] = next.seenRecord
 			c.storeMessage(next.key.getStoreKey, next)
-		}
-		if next.version > known.version || next.digest == known.digest {
-			c.seenRecords[next.key] = seenRecord{max(next.version, known.version), next.digest, next.logSize}
+		} else if next.version == known.version {
+			known.logSize = next.logSize
+			c.seenRecords[next.key] = known
 		}
 	}
 	if limit := c.config.Limits.MaxSeenKeys; len(c.seenRecords) > limit {
 		c.evictVersions(limit / 2)
+	}
+}
+
+// clearAmbiguousVersions returns queries without the known versions that the application may have from an earlier log.
+// A migration can drop a write that is not saved, and the successor then gives its version to another.
+func (c *Call) clearAmbiguousVersions(queries []protocol.KeyQuery) []protocol.KeyQuery {
+	if c.Log.Generation == 0 {
+		return queries
+	}
+	queries = slices.Clone(queries)
+	for index, query := range queries {
+		isReturned := index < len(c.earlierRecords) && c.earlierRecords[index].isReturned && c.earlierRecords[index].version == query.KnownVersion
+		if !isReturned && query.KnownVersion != protocol.AnyVersion {
+			queries[index].KnownVersion = 0
+		}
+	}
+	return queries
+}
+
+// MarkReturned records that a read gives the application that version of key.
+func (c *Core) MarkReturned(key string, version uint64) {
+	if c.log.Generation == 0 {
+		return
+	}
+	digest := digestKey(key)
+	if seen, found := c.seenRecords[digest]; found && seen.version == version && !seen.isReturned {
+		seen.isReturned = true
+		c.seenRecords[digest] = seen
+		c.storeMessage(digest.getStoreKey, &SeenVersion{digest, seen})
 	}
 }
 

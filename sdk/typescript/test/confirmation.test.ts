@@ -498,4 +498,7 @@ test("a retired log returns nothing, and a waiting call goes on with its success
     3,
     "the deletion overtook the puts that the successor lacks",
   );
+  await publisher.put("rewritten", "value", { signal: context.signal });
+  const isUnchanged = async () => (await returning.client.get("rewritten", { knownVersion: 1, signal: context.signal })).unchanged;
+  assert.deepEqual([await isUnchanged(), await isUnchanged()], [false, true], "a known version may be from the retired log");
 });

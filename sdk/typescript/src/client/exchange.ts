@@ -55,6 +55,7 @@ export interface ExchangeResult<Response> {
   response: Response;
   isConfirmed: boolean;
   server: Endpoint;
+  log: Log;
 }
 
 /** Runs verified exchanges with the server. A response reaches the caller only once its checkpoint is durable. */
@@ -108,6 +109,14 @@ export class Exchanger {
       const finish = await this.#slots.run(() => this.#startExchange(call, responseCodec, prepare), call.scope);
       return finish();
     });
+  }
+
+  /** Returns the versions of `keys` that reads have given the application from `log`, or undefined unless that is a successor. */
+  async loadReturnedVersions(log: Log, keys: string[]): Promise<SeenVersions | undefined> {
+    if (log.descriptor.generation === 0) return undefined;
+    const versions = new SeenVersions(this.context.state.store, `${log.id}01`);
+    await versions.loadRecords(keys);
+    return versions;
   }
 
   #isUsable(session: Session): boolean {
@@ -197,9 +206,9 @@ export class Exchanger {
     return async () => {
       if (exchange.onStored) await call.scope.wait(exchange.onStored(response, log, hasConfirmation));
       await call.scope.wait(versions.saveRecords(observations.flatMap(({ entry, state }) => entry.write ?? state?.record ?? [])));
-      if (isReturned) return { response, isConfirmed: hasConfirmation, server };
+      if (isReturned) return { response, isConfirmed: hasConfirmation, server, log };
       if (!view?.isAwaited) throw RECONFIGURED; // the next attempt looks for a successor, and fails without one
-      return { response, isConfirmed: await this.#recheckSession(call, log, enforcer.waitForView(call, view)), server };
+      return { response, isConfirmed: await this.#recheckSession(call, log, enforcer.waitForView(call, view)), server, log };
     };
   }
 

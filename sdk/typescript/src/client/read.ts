@@ -58,10 +58,27 @@ export async function readRecord(
 /** Reads keys at one log position, and adds them to the operation log. */
 export async function readItems(exchanger: Exchanger, call: Call, queries: KeyQuery[]): Promise<Item[]> {
   const buildItems = (response: ReadResponse) => queries.map((query, index) => buildItem(query, response, index));
-  const { response, isConfirmed } = await readKeys(exchanger, call, queries, {
+  const { response, isConfirmed, log } = await readKeys(exchanger, call, queries, {
     onValid: (valid, session) => buildItems(valid).forEach((item) => logOperation(session, { ...item, isWrite: false })),
   });
-  return buildItems(response).map((item) => ({ ...item, confirmed: isConfirmed }));
+  const items = buildItems(response).map((item) => ({ ...item, confirmed: isConfirmed }));
+  const returned = await call.scope.wait(
+    exchanger.loadReturnedVersions(
+      log,
+      queries.map(({ key }) => key),
+    ),
+  );
+  if (!returned) return items;
+  // A migration can drop a write that is not saved, and the successor then gives its version to another.
+  const isAmbiguous = items.map(({ key, version, unchanged }) => unchanged && returned.getVersion(key) !== version);
+  if (isAmbiguous.includes(true))
+    return readItems(
+      exchanger,
+      call,
+      queries.map((query, index) => (isAmbiguous[index] ? { ...query, knownVersion: 0 } : query)),
+    );
+  await call.scope.wait(returned.saveRecords(response.results.flatMap(({ state }) => state.record ?? [])));
+  return items;
 }
 
 /** Validates any number of `queries`, and reads them in as few calls of `readPart` as their values allow. Up to 64 keys are never split. */

@@ -38,7 +38,8 @@ export class SeenVersions {
 
   constructor(
     private readonly store: Store,
-    private readonly logId: Hex,
+    /** Starts with the ID of the log. */
+    private readonly namespace: Hex,
   ) {}
 
   /** Reads the records of `keys`. */
@@ -46,6 +47,11 @@ export class SeenVersions {
     const bucketKeys = new Set(keys.map((key) => getBucketKey(this.#digestKey(key))));
     const buckets = await Promise.all([...bucketKeys].map(async (bucketKey) => decodeBucket(bucketKey, await this.store.get(bucketKey))));
     this.#records = new Map(buckets.flat());
+  }
+
+  /** Returns the loaded version of `key`, if any. */
+  getVersion(key: string): number | undefined {
+    return this.#records.get(this.#digestKey(key))?.version;
   }
 
   /** Throws unless `record` is the one that was seen of `key`, or a later one. */
@@ -76,7 +82,7 @@ export class SeenVersions {
   }
 
   #digestKey(key: string): Hex {
-    return computeDigest(this.logId, hashKey(key));
+    return computeDigest(this.namespace, hashKey(key));
   }
 
   #summarizeRecord({ key, version, operationId, valueHash }: Write): SeenRecord {

@@ -1,0 +1,14 @@
+# After a migration, a replaced value was called unchanged
+
+**Found by** an independent, model-run test of the clients.
+
+**Symptom.** A client read an unconfirmed version 2, which a migration dropped. The publisher's replacement became version 2 of the successor, and a confirmed `GetIfChanged(key, 2)` said `unchanged`.
+
+**Cause.** A version identifies a value only on one log, but the SDKs compared versions alone.
+
+**Fix.** On a successor log, a known version counts only if a read has already returned it from that log to a client of the same store. Otherwise the value is transferred.
+Ignoring known versions on every successor was rejected, because one key rotation would end conditional reads for good.
+
+**Cost.** One transfer per key and store after a migration, and one more request in TypeScript. An application that discards that result and keeps its older value is still told `unchanged`; `ValueHash` shows the difference.
+
+**Tests.** `TestKnownVersionOfAReplacedLogIsNotCalledUnchanged`, and "a retired log returns nothing, and a waiting call goes on with its successor" in TypeScript.
