@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/routing"
@@ -48,20 +49,30 @@ func (s *sessionCall) exchangeMessages(ctx context.Context, route, confirmedRout
 	if s.RequestsConfirmation {
 		routed.Route, response = confirmedRoute, &confirmed
 	}
-	answer, err := s.client.callServer(ctx, s.log, routed)
-	if err != nil {
-		return 0, err
+	// An answer without the log's signature, such as a proxy's maintenance page, is a rejection only once no other replica is left.
+	for {
+		answer, err := s.client.callServer(ctx, s.log, routed)
+		if err != nil {
+			return 0, err
+		}
+		s.replica, responseByteCount, err = answer.Replica, len(answer.Body), wire.Decode(answer.Body, response)
+		if transport.RecycleResponse(answer.Body); err != nil {
+			s.Reject(*checkpoint, err)
+		} else {
+			verify(s.resolveCosigners(ctx, confirmed.Confirmation))
+		}
+		if s.HasCheckpoint() {
+			return responseByteCount, nil
+		}
+		url := s.replica.Endpoint().URL
+		if slices.Contains(routed.AvoidedURLs, url) {
+			s.client.network.checkStatusAfterFailure(ctx) // A successor may answer at the same addresses.
+			return responseByteCount, nil
+		}
+		s.client.affinity.Reject(s.replica)
+		s.ClearRejection()
+		routed.AvoidedURLs = append(slices.Clip(routed.AvoidedURLs), url)
 	}
-	s.replica, responseByteCount, err = answer.Replica, len(answer.Body), wire.Decode(answer.Body, response)
-	if transport.RecycleResponse(answer.Body); err != nil {
-		s.Reject(*checkpoint, err)
-	} else {
-		verify(s.resolveCosigners(ctx, confirmed.Confirmation))
-	}
-	if !s.HasCheckpoint() { // A successor may answer at the same address, and that is no rejection.
-		s.client.network.checkStatusAfterFailure(ctx)
-	}
-	return responseByteCount, nil
 }
 
 // resolveCosigners gives the call the status that says whether the signers of confirmation are in force. Without one, it returns nil.

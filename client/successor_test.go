@@ -168,3 +168,13 @@ func TestKnownVersionOfAReplacedLogIsNotCalledUnchanged(t *testing.T) {
 	f.restartProcess()
 	expectEqual(t, "unchanged", must(f.newClient(options).GetIfChanged(f.ctx, "alice/key", 1)).Unchanged, true)
 }
+
+func TestCallLeavesReplicasThatAnswerWithAMaintenancePage(t *testing.T) {
+	f := newFixture(t)
+	f.intercept(answerGarbage, f.servers[1:]...)
+	for range 16 { // Each client prefers a random replica.
+		c := f.newClient(client.Options{})
+		f.put(c, "alice/key", "value")
+		expectEqual(t, "rejected count", f.attest(c).RejectedCount, 0)
+	}
+}

@@ -105,6 +105,9 @@ func (c *Call) Reject(checkpoint protocol.Checkpoint, cause error) {
 // HasCheckpoint reports whether the server of the call's log has signed the response, which may still be rejected.
 func (c *Call) HasCheckpoint() bool { return c.checkpoint.Size > 0 }
 
+// ClearRejection lets the driver repeat a request whose response had no checkpoint.
+func (c *Call) ClearRejection() { c.rejection, c.proven = nil, nil }
+
 func (c *Call) rejectWithProof(checkpoint protocol.Checkpoint, proof *protocol.RangeProof, cause error) {
 	c.Reject(checkpoint, cause)
 	if proven, err := proof.Verify(checkpoint.TreeHead); err == nil {

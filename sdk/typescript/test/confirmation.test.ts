@@ -268,6 +268,16 @@ test("replaced aggregators neither confirm nor cover for a returning client", as
   );
 });
 
+test("a call leaves the replicas that answer with a maintenance page", async (context) => {
+  const brokenUrls = new Set<string>();
+  const answerRead: Handlers[string] = ({ url }, forward) => {
+    if (brokenUrls.size < genesis.log.servers.length - 1) brokenUrls.add(url);
+    return brokenUrls.has(url) ? Promise.resolve(new TextEncoder().encode("<html>")) : forward();
+  };
+  const { client } = await openWithHandlers(context, { "confirmed-read": answerRead });
+  assert.equal((await client.get("demo/key")).confirmed, true);
+});
+
 test("a provider that fails every call cannot flood the validators", async (context) => {
   const ledger = { ...devnet.genesis.ledger, blockIntervalMs: 1, epochBlocks: 3_600_000 };
   const handlers = { "confirmed-read": () => sleep(10).then(() => Uint8Array.of(0)) };

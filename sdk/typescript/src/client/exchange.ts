@@ -58,6 +58,12 @@ export interface ExchangeResult<Response> {
   log: Log;
 }
 
+/** Returns the checkpoint with which a response starts, if the server of `log` has signed it. */
+async function findSignedCheckpoint(log: Log, encoded: Uint8Array): Promise<Checkpoint | undefined> {
+  const stated = tryCall(() => Checkpoint.read(new Reader(encoded)));
+  return stated && (await isFulfilled(log.verifyCheckpoint(stated))) ? stated : undefined;
+}
+
 /** Runs verified exchanges with the server. A response reaches the caller only once its checkpoint is durable. */
 export class Exchanger {
   /** One request can link at most so many concurrent views. */
@@ -157,7 +163,11 @@ export class Exchanger {
     const requestsConfirmation = call.policy !== "background" || !isEstablished;
     const onEnd = enforcer.startRequest(exchange.kind === "read");
     const route = `/v1/${requestsConfirmation ? "confirmed-" : ""}${exchange.kind}`;
-    const { encoded, server } = await this.#callServer(call.scope, { ...exchange, route, isWrite: exchange.kind === "write" });
+    const { encoded, server } = await this.#fetchSignedResponse(call.scope, log, {
+      ...exchange,
+      route,
+      isWrite: exchange.kind === "write",
+    });
 
     let decoded: (Response & { confirmation?: Confirmation | undefined }) | undefined;
     let frontier: Frontier;
@@ -231,6 +241,16 @@ export class Exchanger {
     return network.isConfirmed(frontier, confirmation);
   }
 
+  /** Returns an answer without the signature of `log`, such as a proxy's maintenance page, only once no other replica is left. */
+  async #fetchSignedResponse(scope: Scope, log: Log, request: ServerRequest): Promise<{ encoded: Uint8Array; server: Endpoint }> {
+    if (log.id !== this.context.network.log.id) throw RECONFIGURED; // the request names views of `log`
+    const answer = await this.#callServer(scope, request);
+    const { avoidedUrls = [] } = request;
+    if (avoidedUrls.includes(answer.server.url) || (await findSignedCheckpoint(log, answer.encoded))) return answer;
+    this.context.network.nodes.rejectServer(answer.server);
+    return this.#fetchSignedResponse(scope, log, { ...request, avoidedUrls: [...avoidedUrls, answer.server.url] });
+  }
+
   #callServer(parent: Scope, request: ServerRequest): Promise<{ encoded: Uint8Array; server: Endpoint }> {
     const { network } = this.context;
     return parent.run((scope) => {
@@ -245,8 +265,7 @@ export class Exchanger {
 
   /** Counts a response that failed verification, and keeps whatever the server signed in it. */
   async #recordRejection(log: Log, encoded: Uint8Array, receipt: Receipt | undefined, observations: Observation[]): Promise<void> {
-    const stated = tryCall(() => Checkpoint.read(new Reader(encoded)));
-    const checkpoint = stated && (await isFulfilled(log.verifyCheckpoint(stated))) ? stated : undefined;
+    const checkpoint = await findSignedCheckpoint(log, encoded);
     // A successor may answer at the same address, and that is no rejection.
     if (!checkpoint) await this.context.network.checkStatusAfterFailure();
     const proven = receipt && tryCall(() => new ProvenRanges(receipt.proof, receipt.checkpoint));
