@@ -33,6 +33,10 @@ func (c *Client) startCall(ctx context.Context, isWrite bool, queries ...protoco
 	}
 	call.client = c
 	call.log, err = c.admitOperation(ctx, func(now time.Duration) (err error) {
+		if getAge(c.lastCallAt) >= c.network.genesis.Ledger.EpochDuration() {
+			c.session.ExpireSession()
+		}
+		c.lastCallAt = time.Now()
 		call.Call, err = c.session.StartCall(now, policy, isWrite, queries...)
 		call.startSequence = c.session.GetLog().GetSequence()
 		return err

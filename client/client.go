@@ -39,6 +39,8 @@ type Client struct {
 	closed  bool
 	log     *auditedLog
 	session *session.Core
+	// lastCallAt is when the latest call started, by the system's clocks.
+	lastCallAt time.Time
 	// timer calls the core at tickAt.
 	timer  Timer
 	tickAt time.Duration

@@ -178,3 +178,25 @@ func TestCallLeavesReplicasThatAnswerWithAMaintenancePage(t *testing.T) {
 		expectEqual(t, "rejected count", f.attest(c).RejectedCount, 0)
 	}
 }
+
+func TestObsoleteAttestationDoesNotStopThePruningOfOperations(t *testing.T) {
+	f := newFixture(t)
+	options := f.migrateWithUnattestedSession(failWith(protocol.CodeNotFound))
+	f.change(func() { f.state.Logs = f.state.Logs[1:] })
+	expectNotCovered(t, f.newClient(options).Close(f.ctx), false)
+	options.RetainedOperations = 1
+	f.runSession(options)
+	expectEqual(t, "retained operations", len(must(f.newClient(options).ListOperations())), 1)
+}
+
+func TestSessionExpiresWhileTheDeviceSleeps(t *testing.T) {
+	f := newFixture(t)
+	f.change(func() { f.genesis.Ledger.BlockIntervalMillis = 50 })
+	f.restartProcess()
+	c := f.newClient(client.Options{Clock: new(manualClock), Confirmation: client.ConfirmationBackground})
+	f.get(c, "key")
+	f.change(func() { f.state.Logs[0].Progress.Convicted = true })
+	time.Sleep(f.genesis.Ledger.EpochDuration())
+	f.intercept(delayCall, f.validators...)
+	expectError(t, getError(c.Get(f.ctx, "key")), client.ErrViolation)
+}

@@ -243,6 +243,7 @@ func (c *Core) FinishDelivery(now time.Duration, delivery *Delivery) (isFirst bo
 		isFirst, attestation.isCovered = !attestation.isCovered, true
 		return isFirst
 	case delivery.IsObsolete:
+		c.retainAttestation(attestation, nil)
 		c.removeAttestation(attestation)
 		return false
 	}
@@ -261,12 +262,17 @@ func (c *Core) needsReceiptRetry(delivery *Delivery) bool {
 		c.state.Violation == "" && 2*len(c.attestations) <= c.config.Limits.MaxAttestations
 }
 
-// recordCoverage retains attestation for proofs, and fails closed if f+1 of the 2f+1 acknowledgments call a view conflicting.
-func (c *Core) recordCoverage(attestation *Attestation, acknowledgments []Acknowledgment) {
+// retainAttestation stores the record by which the driver proves and prunes the operations of attestation.
+func (c *Core) retainAttestation(attestation *Attestation, acknowledgments []Acknowledgment) {
 	if c.config.IsDurable && attestation.Operations.Size > 0 {
 		retained := &Attestation{Attestation: attestation.Attestation, FirstOperation: attestation.FirstOperation, Acknowledgments: acknowledgments}
 		c.storeMessage(func() string { return FormatKey(AttestedPrefix, attestation.FirstOperation) }, retained)
 	}
+}
+
+// recordCoverage retains attestation for proofs, and fails closed if f+1 of the 2f+1 acknowledgments call a view conflicting.
+func (c *Core) recordCoverage(attestation *Attestation, acknowledgments []Acknowledgment) {
+	c.retainAttestation(attestation, acknowledgments)
 	if attestation.Log != c.log.ID {
 		return
 	}

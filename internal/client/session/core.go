@@ -209,6 +209,12 @@ func (c *Core) EndSession() {
 	c.confirmation.sessionNumber++
 }
 
+// ExpireSession makes calls wait as after an idle epoch. The driver's clock may have stopped while the device slept.
+func (c *Core) ExpireSession() {
+	c.confirmation.resetEstablishment()
+	c.confirmation.statusExpiresAt = 0
+}
+
 // Abandon ends the session and cancels all planned work, as a crash would. The next attestation covers the session.
 func (c *Core) Abandon() {
 	c.EndSession()

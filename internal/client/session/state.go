@@ -17,7 +17,7 @@ const (
 	VersionPrefix     = "version/"     // + digest of a key: its SeenVersion
 	OperationPrefix   = "operation/"   // + operation number: a leaf of the operation log
 	AttestationPrefix = "attestation/" // + hash: an attestation in the outbox
-	AttestedPrefix    = "attested/"    // + its first operation's number: a covered attestation
+	AttestedPrefix    = "attested/"    // + its first operation's number: a covered or obsolete attestation
 )
 
 // MaxStoredItems bounds a list in the store.
