@@ -26,5 +26,6 @@ Those aggregators have followed the ledger since their own start.
 
 **Cost.** When most voters restart together, service waits for 2f+1 recovered aggregators. The loss of most voters' disks needs a migration, even if the remaining disk happens to be complete.
 
-**Tests.** `TestMajorityOfEmptyDisksIsRefused`, `TestRunningVoterChecksItsLogAfterTheOthersRestart`, `TestLedgerAloneDoesNotProveTheLogCurrent`, and the simulator's schedules "most disks empty" and
+**Tests.** `TestMajorityOfEmptyDisksIsRefused`, `TestRunningVoterChecksItsLogAfterTheOthersRestart`, `TestLedgerAloneDoesNotProveTheLogCurrent`,
+`TestAggregatorNamesNoLargestViewBeforeItsRecovery`, and the simulator's schedules "most disks empty" and
 "most disks from a backup". `TestRestoredVotersDoNotContradictAClientsCheckpoint` is the expected failure.
