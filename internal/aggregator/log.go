@@ -144,7 +144,9 @@ func (v *ledgerView) needsValues(self protocol.PublicKey) bool {
 	for _, state := range []*contract.LogState{v.tip, v.final} {
 		for _, configuration := range state.ListConfigurations() {
 			group, _, found := configuration.FindAggregator(self)
-			if isMember = isMember || found; found && group == 0 {
+			// The further groups of a predecessor include group 0 of each configuration that was replaced after it.
+			isMerged := configuration.Sequence+1 < state.Configurations[0].Sequence
+			if isMember = isMember || (found && !isMerged); found && group == 0 {
 				return true
 			}
 		}

@@ -45,6 +45,9 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 		if len(log.Configurations) == b.limits.Configurations {
 			return fmt.Errorf("%d configurations are already scheduled", b.limits.Configurations-1)
 		}
+		if groupCount := len(mergeGroups(log.ListConfigurations()...)); log.HasThirdRules() && groupCount > protocol.MaxAggregatorGroups {
+			return fmt.Errorf("%d aggregator groups would await a handover; expected at most %d, so wait for a consistent epoch", groupCount, protocol.MaxAggregatorGroups)
+		}
 		log.Configurations = append(log.Configurations, configuration)
 	default:
 		if descriptor.Generation != latest.Descriptor.Generation+1 {
@@ -65,11 +68,32 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 	return nil
 }
 
+// mergeGroups returns the groups of configurations in order. Groups with the same keys appear once, with their latest addresses.
+func mergeGroups(configurations ...protocol.LogConfiguration) (groups []protocol.AggregatorGroup) {
+	for _, configuration := range configurations {
+		for _, group := range configuration.AggregatorGroups {
+			listed := find(groups, func(other *protocol.AggregatorGroup) bool {
+				return slices.EqualFunc(*other, group, func(left, right protocol.Endpoint) bool { return left.PublicKey == right.PublicKey })
+			})
+			if listed == nil {
+				groups = append(groups, group)
+			} else {
+				*listed = group
+			}
+		}
+	}
+	return groups
+}
+
 // replaceConfigurations puts the first of next in force.
 func (l *LogState) replaceConfigurations(next []protocol.LogConfiguration) {
 	replaced := l.Configurations[0]
 	if l.Configurations = next; l.Predecessor == nil {
 		l.Predecessor = &replaced
+	} else if l.HasThirdRules() && replaced.FirstEpoch < l.NextEpoch {
+		predecessor, groups := *l.Predecessor, mergeGroups(*l.Predecessor, replaced)
+		predecessor.AggregatorGroups = groups[:min(len(groups), protocol.MaxAggregatorGroups)] // Only earlier rules scheduled more.
+		l.Predecessor = &predecessor
 	}
 	l.Aggregators = slices.DeleteFunc(l.Aggregators, func(aggregator AggregatorState) bool { return !l.isRegistered(aggregator.Key) })
 	for index := range l.Aggregators {

@@ -24,6 +24,7 @@ type LogState struct {
 	Configurations []protocol.LogConfiguration
 	// Predecessor is the replaced configuration whose aggregators may hold views
 	// that no consistent verdict covers yet, or saved values that their successors lack. A new aggregator recovers them.
+	// From rules version 3 on, the groups of configurations that were replaced after it follow its own.
 	Predecessor *protocol.LogConfiguration
 	// NextEpoch is the first epoch without a verdict, and OpenEpoch the first that is not closed.
 	NextEpoch, OpenEpoch uint64
