@@ -120,6 +120,7 @@ type Core struct {
 	cosigner             cosigner
 	relay                relay
 	deadline             deadline
+	absence              absence
 
 	// needsReconcile says that the missing transactions may have changed.
 	needsReconcile bool

@@ -25,7 +25,6 @@ func (c *Core) UpdateLedger(update LedgerUpdate) {
 		if update.Tip.LedgerWrites > c.tip.LedgerWrites {
 			c.deadline.laterWriteBlocks++
 		}
-		c.recordLocalDelay(update.TipHeight)
 		openEpoch = min(c.tip.OpenEpoch, update.Tip.OpenEpoch, c.header.epoch)
 	}
 	c.tip, c.final, c.tipHeight, c.finalHeight = update.Tip, update.Final, update.TipHeight, update.FinalHeight
@@ -106,7 +105,12 @@ func (c *Core) advanceEpoch() {
 			return
 		}
 		c.isRecovered, c.needsReconcile, epoch = true, true, max(epoch, peerEpoch)
-		c.deadline.localDelayBlocks += (max(epoch, c.header.epoch) - c.header.epoch + 1) * c.parameters.EpochBlocks
+		if !c.getValue(string(kindLastHeight), &c.absence) {
+			c.recordLocalDelay((max(epoch, c.header.epoch) - c.header.epoch + 1) * c.parameters.EpochBlocks)
+		}
+	}
+	if c.recordPresence(); c.isWindowExtended() {
+		epoch = c.absence.extendedEpoch
 	}
 	if epoch > c.header.epoch {
 		c.signBundle(c.header.epoch)

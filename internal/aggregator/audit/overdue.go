@@ -35,8 +35,8 @@ type deadline struct {
 	closedHeights map[uint64]uint64
 	// downtimeBlocks is how long this node was absent, until it has replayed what it missed.
 	downtimeBlocks uint64
-	// localDelayBlocks is at least how long this node was absent or slow since its replay was last current.
-	localDelayBlocks uint64
+	// catchUpHeight is the tip height until which a backlog may be due to this node's absence or slowness, or 0 once its replay is current.
+	catchUpHeight uint64
 	// isExpired says that an omission has outlasted its bound. The following epochs get no deferral until it ends.
 	isExpired bool
 }
@@ -127,13 +127,11 @@ func (c *Core) findLaterView(held protocol.TreeHead) (largest protocol.Checkpoin
 	return largest
 }
 
-// recordLocalDelay counts the blocks before newHeight that this node has missed, and that block if it is slow.
-func (c *Core) recordLocalDelay(newHeight uint64) {
-	if newHeight <= c.tipHeight {
-		return
-	}
-	if c.deadline.localDelayBlocks += newHeight - c.tipHeight - 1; c.log.IsSlow {
-		c.deadline.localDelayBlocks++
+// recordLocalDelay takes the number of blocks before the tip in which this node was absent or slow.
+// It replays at least twice as fast as an honest server then writes, so it needs as many blocks to catch up.
+func (c *Core) recordLocalDelay(blockCount uint64) {
+	if blockCount > 0 {
+		c.deadline.catchUpHeight = max(c.deadline.catchUpHeight+blockCount, c.tipHeight) + blockCount
 	}
 }
 
@@ -147,7 +145,7 @@ func (c *Core) recordClosedEpochs() {
 		}
 	}
 	if committedSize := c.final.LatestCommitment().Size; c.log.Size >= committedSize && !c.log.IsLagging {
-		if c.deadline.localDelayBlocks = 0; c.log.ValuesSize >= committedSize {
+		if c.deadline.catchUpHeight = 0; c.log.ValuesSize >= committedSize {
 			c.deadline.downtimeBlocks = 0
 		}
 	}
@@ -187,7 +185,7 @@ func (c *Core) updateDeadline(omitted omission, isPostingProofs bool) []protocol
 func (c *Core) countLateEpochs() uint64 {
 	for epoch := c.tip.NextEpoch; epoch < c.tip.OpenEpoch; epoch++ {
 		lateHeight := c.deadline.closedHeights[epoch] + getViewDeferralBlocks(c.parameters)
-		if c.tipHeight < lateHeight || (c.tipHeight < lateHeight+c.deadline.localDelayBlocks && !c.isOverdueAtPeer(epoch)) {
+		if c.tipHeight < lateHeight || (c.tipHeight < c.deadline.catchUpHeight && !c.isOverdueAtPeer(epoch)) {
 			break
 		}
 		if unknown := c.findLargestUnknown(epoch); unknown != nil && !c.isHeldByPeer(unknown.Size) {

@@ -21,6 +21,7 @@ const (
 	kindView         = 'v'
 	kindOverflowView = 'x'
 	kindReceipt      = 'y'
+	kindLastHeight   = 'z'
 )
 
 // FirstOverflowKey is the least key that the core reads only through Config.ScanStored.
@@ -130,7 +131,7 @@ func (c *Core) restoreValue(write effect.Write) error {
 		value = appendNew(&c.evidence)
 	case kindSegment:
 		value = appendNew(&c.segments)
-	case kindOverflowView, kindReceipt:
+	case kindOverflowView, kindReceipt, kindLastHeight:
 		return nil
 	default:
 		return errors.New("unknown kind of key")

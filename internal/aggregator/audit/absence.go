@@ -1,0 +1,56 @@
+package audit
+
+import (
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// absence tracks the blocks during which this node was down, paused, cut off or recovering.
+type absence struct {
+	// lastHeight is the greatest tip height that this node has seen while recovered, or 0 if that is unknown. It is stored without a sync.
+	lastHeight uint64
+	// extendedEpoch stays the acknowledgment epoch below extendedEndHeight, unless it closes without this node.
+	extendedEpoch, extendedEndHeight uint64
+}
+
+// Code implements wire.Message.
+func (a *absence) Code(c *wire.Codec) { c.Uint(&a.lastHeight) }
+
+// recordPresence accounts for the blocks that this recovered node has missed before the tip.
+func (c *Core) recordPresence() {
+	lastHeight := c.absence.lastHeight
+	if c.tipHeight <= lastHeight {
+		return
+	}
+	c.absence.lastHeight = c.tipHeight
+	c.effects.Writes.PutMessage(string(kindLastHeight), &c.absence)
+	if lastHeight == 0 {
+		return
+	}
+	missedBlocks := c.tipHeight - lastHeight - 1
+	if missedBlocks > protocol.MaxForkDepth {
+		c.extendWindow(lastHeight)
+	}
+	if c.log.IsSlow {
+		missedBlocks++
+	}
+	c.recordLocalDelay(missedBlocks)
+}
+
+// extendWindow waits for the retries of the clients that attested after lastHeight, at the latest boundary.
+// They attest in the first half of the window, and retry after a quarter of an epoch.
+func (c *Core) extendWindow(lastHeight uint64) {
+	const relayBlocks = 2
+	epoch := c.parameters.EpochAt(c.tipHeight)
+	if epoch > 0 && lastHeight < c.parameters.BoundaryHeight(epoch-1)+c.parameters.WindowBlocks/2+relayBlocks {
+		c.absence.extendedEpoch = epoch - 1
+		c.absence.extendedEndHeight = min(c.tipHeight+c.parameters.EpochBlocks/3, c.parameters.BoundaryHeight(epoch))
+	}
+}
+
+// isWindowExtended reports whether this node still acknowledges in extendedEpoch. Otherwise
+// a short loss of the quorum at a boundary would move its attestations a whole epoch later.
+func (c *Core) isWindowExtended() bool {
+	epoch := c.absence.extendedEpoch
+	return c.tipHeight < c.absence.extendedEndHeight && epoch >= c.tip.OpenEpoch && c.tip.NeedsBundle(c.self, epoch)
+}
