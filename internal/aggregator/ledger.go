@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -86,7 +87,7 @@ func (a *aggregator) applyUpdate(update *rpc.Update) (err error) {
 type VerdictStatus struct {
 	Epoch   uint64           `json:"epoch"`
 	Outcome protocol.Outcome `json:"outcome"`
-	// Time is the start of the slot whose block decided it.
+	// Time is when the block that decided it was made.
 	Time time.Time `json:"time"`
 }
 
@@ -120,7 +121,14 @@ func (a *aggregator) followRecords() error {
 }
 
 func (a *aggregator) recordVerdict(verdict *protocol.Verdict, final *api.Record) error {
-	a.lastVerdict.Store(&VerdictStatus{Epoch: verdict.Epoch, Outcome: verdict.Outcome, Time: a.node.Genesis.GetFinalBlockTime(&final.Block, time.Now())})
+	status := &VerdictStatus{Epoch: verdict.Epoch, Outcome: verdict.Outcome, Time: a.node.Genesis.GetFinalBlockTime(&final.Block, time.Now())}
+	a.lastVerdict.Store(status)
+	a.startCall(callClass{route: api.RouteRecordTimes}, func(ctx context.Context) error {
+		if recordTime := a.ledger.GetRecordTime(ctx, final); recordTime.Before(status.Time) {
+			a.lastVerdict.CompareAndSwap(status, &VerdictStatus{Epoch: status.Epoch, Outcome: status.Outcome, Time: recordTime})
+		}
+		return nil
+	})
 	a.metrics.verdicts.WithLabelValues(verdict.Outcome.String()).Inc()
 	a.node.Logger.Info("final verdict", "epoch", verdict.Epoch, "outcome", verdict.Outcome, "record_index", final.Index)
 	for _, bundle := range verdict.Bundles {

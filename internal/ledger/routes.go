@@ -46,6 +46,9 @@ func (v *validator) registerRoutes() {
 	server.Handle(api.RouteFindRecord, maxQueryBytes, handleQuery(v, func(core *consensus.Core, request *api.LabelRequest) (*protocol.RecordProof, error) {
 		return core.FindRecordProof(request.Label)
 	}))
+	server.Handle(api.RouteRecordTimes, maxQueryBytes, handleQuery(v, func(core *consensus.Core, request *protocol.RecordRequest) (*api.RecordTimes, error) {
+		return core.GetRecordTimes(request.Index)
+	}))
 	server.Handle(api.RouteStatus, maxQueryBytes, inbound.Blocking(v.handleStatus))
 }
 

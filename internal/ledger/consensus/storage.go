@@ -55,6 +55,7 @@ const (
 	labelPrefix      = "l" // label: protocol.RecordRequest with the record's index
 	recordHashPrefix = "n" // level, index: hash of a perfect subtree of the record list
 	recordPrefix     = "r" // index: api.Record
+	recordTimePrefix = "t" // page, index: api.RecordTime
 	voteKey          = "v" // storedVote
 )
 
@@ -127,7 +128,8 @@ func (c *Core) writeFinal() {
 }
 
 // writeRecord stores a final record and the subtrees that it completes, and appends it to frontier.
-func (c *Core) writeRecord(frontier *protocol.Frontier, record *api.Record) {
+func (c *Core) writeRecord(frontier *protocol.Frontier, record *api.Record, clockSlot uint64) {
+	c.writeRecordTime(record, clockSlot)
 	c.effects.Writes.PutMessage(getRecordKey(record.Index), record)
 	if label := c.config.Application.LabelRecord(record.Data); label != "" {
 		c.effects.Writes.PutMessage(labelPrefix+label, &protocol.RecordRequest{Index: record.Index})

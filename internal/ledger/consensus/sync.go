@@ -156,7 +156,7 @@ func (c *Core) receiveSnapshot(from int, snapshot *Snapshot) {
 	}
 	c.adoptProofVotes(&page.Finality)
 	for index := range page.Records {
-		c.writeRecord(&stored, &page.Records[index])
+		c.writeRecord(&stored, &page.Records[index], c.clock.slot)
 	}
 	c.snapshotRecords = stored
 	if stored.Size < header.Records.Size {

@@ -23,6 +23,8 @@ type chainBlock struct {
 	// hasBody is false for the genesis block and for a snapshot's block.
 	hasBody  bool
 	sequence uint64
+	// clockSlot is what the clock showed at the import.
+	clockSlot uint64
 
 	// state and encodedState are nil more than retainedStates below the final block.
 	state        api.State
@@ -91,14 +93,14 @@ func (c *Core) resetTree(chain []*chainBlock, proof *protocol.FinalityProof) {
 	}
 	for _, n := range chain {
 		c.sequence++
-		c.tree.chainBlocks[n.hash], n.sequence = n, c.sequence
+		c.tree.chainBlocks[n.hash], n.sequence, n.clockSlot = n, c.sequence, c.clock.slot
 	}
 }
 
 func (c *Core) addChainBlock(n *chainBlock) {
 	t := &c.tree
 	c.sequence++
-	t.chainBlocks[n.hash], n.sequence = n, c.sequence
+	t.chainBlocks[n.hash], n.sequence, n.clockSlot = n, c.sequence, c.clock.slot
 	t.imported, t.sideBlocks = append(t.imported, n), append(t.sideBlocks, n)
 	if t.isCandidate(n.parent) {
 		t.candidates = append(t.candidates, n)
@@ -181,7 +183,7 @@ func (c *Core) setFinal(final *chainBlock, proof *protocol.FinalityProof) {
 		if len(n.records) > 0 {
 			frontier := n.parent.frontier.Clone()
 			for _, data := range n.records {
-				c.writeRecord(&frontier, &api.Record{Index: frontier.Size, Block: n.Header, Data: data})
+				c.writeRecord(&frontier, &api.Record{Index: frontier.Size, Block: n.Header, Data: data}, n.clockSlot)
 			}
 			n.records = nil
 		}

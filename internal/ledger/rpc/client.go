@@ -48,6 +48,8 @@ type Client struct {
 	validators []*routing.Node
 	roundTrip  *routing.RoundTrip
 	ownsConns  bool
+
+	recordTimes recordTimesCache
 }
 
 // NewClient returns a client without connecting.

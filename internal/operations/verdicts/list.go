@@ -82,7 +82,7 @@ func (r *Reader) visitBacklog(ctx context.Context, firstIndex uint64, handle fun
 	}
 	nextIndex = firstIndex
 	readErr = r.ledger.VisitRecords(ctx, firstIndex, func(record api.Record) error {
-		entry, err := r.Decode(record)
+		entry, err := r.fetchEntry(ctx, record)
 		if err != nil {
 			return err
 		}
@@ -127,7 +127,7 @@ func (r *Reader) Follow(ctx context.Context, firstIndex uint64, handle func(*Ent
 		return err
 	}
 	return r.ledger.FollowRecords(ctx, nextIndex, func(record api.Record) error {
-		entry, err := r.Decode(record)
+		entry, err := r.fetchEntry(ctx, record)
 		if entry == nil {
 			return err
 		}

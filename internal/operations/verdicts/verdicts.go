@@ -24,7 +24,7 @@ type Entry struct {
 	// Index is the position in the ledger's list of records.
 	Index     uint64        `json:"record_index"`
 	BlockHash protocol.Hash `json:"block_hash"`
-	// Time is the start of the slot of the block that emitted the record.
+	// Time is when the block that emitted the record was made, by the validators' clocks.
 	Time time.Time `json:"time"`
 	protocol.Record
 	// CoveredBy is the first consistent epoch after an unverified one, if it was final when the entry was listed.
@@ -44,7 +44,7 @@ func NewReader(genesis *protocol.Genesis, ledger *rpc.Client) *Reader {
 	return &Reader{genesis: genesis, ledger: ledger, contract: contract.New(genesis, nil)}
 }
 
-// Decode returns the entry of a verified record, or nil if it is neither a verdict nor a conviction.
+// Decode returns the entry of a verified record, or nil if it is neither a verdict nor a conviction. Its Time is that of the slot.
 func (r *Reader) Decode(record api.Record) (*Entry, error) {
 	entry := &Entry{Index: record.Index, BlockHash: record.Block.Hash(), Time: r.genesis.GetSlotStart(record.Block.Slot).UTC()}
 	if err := wire.Decode(record.Data, &entry.Record); err != nil {
@@ -57,6 +57,15 @@ func (r *Reader) Decode(record api.Record) (*Entry, error) {
 	return entry, nil
 }
 
+// fetchEntry is Decode with the Time that the validators report, because slots lead the clocks after a clock step.
+func (r *Reader) fetchEntry(ctx context.Context, record api.Record) (*Entry, error) {
+	entry, err := r.Decode(record)
+	if entry != nil {
+		entry.Time = r.ledger.GetRecordTime(ctx, &record).UTC()
+	}
+	return entry, err
+}
+
 // Get returns the entry of the final record at index, without CoveredBy. It fails
 // with protocol.CodeNotFound unless that record is a verdict or a conviction.
 func (r *Reader) Get(ctx context.Context, index uint64) (*Entry, error) {
@@ -64,7 +73,7 @@ func (r *Reader) Get(ctx context.Context, index uint64) (*Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.decodeProof(proof)
+	return r.decodeProof(ctx, proof)
 }
 
 // Find is Get for the entry with an ID. It takes one call, however long the history is.
@@ -73,11 +82,11 @@ func (r *Reader) Find(ctx context.Context, id string) (*Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.decodeProof(proof)
+	return r.decodeProof(ctx, proof)
 }
 
-func (r *Reader) decodeProof(proof *protocol.RecordProof) (*Entry, error) {
-	entry, err := r.Decode(api.Record{Index: proof.Index, Block: proof.Block, Data: proof.Record})
+func (r *Reader) decodeProof(ctx context.Context, proof *protocol.RecordProof) (*Entry, error) {
+	entry, err := r.fetchEntry(ctx, api.Record{Index: proof.Index, Block: proof.Block, Data: proof.Record})
 	if entry == nil && err == nil {
 		err = protocol.Errorf(protocol.CodeNotFound, "record %d is neither a verdict nor a conviction", proof.Index)
 	}
