@@ -55,6 +55,9 @@ func (n *Node) mountMonitoring(role string) {
 	registerTransportMetrics(n.Registry, "peer", n.PeerServer)
 
 	routes := NewMonitoringRoutes(n.Registry, func() error {
+		if err := n.diskProbe.checkProgress(); err != nil {
+			return err
+		}
 		if reason := n.notReadyReason.Load(); reason != nil {
 			return errors.New(*reason)
 		}

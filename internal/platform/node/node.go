@@ -50,6 +50,7 @@ type Node struct {
 	AdminServer *inbound.Server
 
 	lock             *flock.Flock
+	diskProbe        diskProbe
 	isGenesisChecked atomic.Bool
 	notReadyReason   atomic.Pointer[string] // nil when ready
 	filter           TrafficFilter          // nil outside a devnet
@@ -163,6 +164,10 @@ func (n *Node) Serve(ctx context.Context) error {
 	group.Go(func() error { return n.PeerServer.Serve(ctx) })
 	group.Go(func() error { return n.AdminServer.Serve(ctx) })
 	group.Go(func() error { return n.checkGenesis(ctx) })
+	group.Go(func() error {
+		n.diskProbe.runWrites(ctx, n.Config.DataDirectory)
+		return nil
+	})
 	return group.Wait()
 }
 
