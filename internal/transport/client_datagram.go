@@ -22,6 +22,8 @@ const (
 	// openPathHedgeDelay is how long the calls on a path that passes datagrams may stay unanswered before one is hedged. The handshakes
 	// of all its clients would slow a slow node further, but one whose datagram port is flooded can answer only over a connection.
 	openPathHedgeDelay = 3 * time.Second
+	// timedOutDuration is the timeout of a view query. After so long without an answer the next call is hedged at once, because it may carry a victim's view.
+	timedOutDuration = 2 * time.Second
 )
 
 // DatagramOptions makes a [Client] call some routes over UDP, so that the server needs no handshake and keeps no connection.
@@ -143,7 +145,9 @@ func (p *datagramPath) recordOutcome(answeredAddress *string) {
 func (p *datagramPath) exchangeDatagrams(ctx context.Context, request *datagram.Request, startHedge func()) (datagram.Response, error) {
 	exchange, address := datagramExchange{request: request, timeout: p.options.GetTimeout(), startHedge: startHedge}, p.address
 	exchange.probeAt, exchange.hedgeAt = probeDelay, probeDelay+exchange.timeout
-	exchange.openPathHedgeAt = openPathHedgeDelay - time.Duration(p.unansweredTime.Load())
+	if unansweredTime := time.Duration(p.unansweredTime.Load()); unansweredTime < timedOutDuration {
+		exchange.openPathHedgeAt = openPathHedgeDelay - unansweredTime
+	}
 	if answered := p.answeredAddress.Load(); answered != nil {
 		address, exchange.probeAt, exchange.hedgeAt = *answered, never, exchange.openPathHedgeAt
 	} else if p.isBlocked.Load() || p.options.Network.isBlocked.Load() {

@@ -55,7 +55,7 @@ type pendingView struct {
 	acceptsSampledStatus bool
 	// mayReturnUnconfirmed says that a call under the view lacks PolicyRequire. The status then decides whether it returns a value, so no sample suffices.
 	mayReturnUnconfirmed bool
-	// remainingRepeats, unless it is 0, makes a view at stepEnded repeat its ViewQuery at queryAt.
+	// remainingRepeats, unless it is 0, makes a view at stepStatus or stepEnded repeat its ViewQuery at queryAt.
 	remainingRepeats uint8
 	// isRequired is that of ViewQuery.
 	isRequired bool
@@ -184,7 +184,9 @@ func (s *confirmationState) resetEstablishment() {
 
 // endView leaves view unconfirmed. After an error, calls wait again under every policy.
 func (c *Core) endView(now time.Duration, view *pendingView, err error) {
-	view.scheduleRepeat(now)
+	if view.step != stepStatus {
+		view.scheduleRepeat(now)
+	}
 	if view.step, view.err = stepEnded, err; err != nil {
 		c.confirmation.resetEstablishment()
 	} else if !view.acceptsSampledStatus {
@@ -198,7 +200,12 @@ func (v *pendingView) scheduleRepeat(now time.Duration) {
 
 // awaitsViewQuery reports whether a ViewQuery is due at queryAt.
 func (v *pendingView) awaitsViewQuery() bool {
-	return v.step <= stepProvider || (v.step == stepEnded && v.remainingRepeats > 0)
+	return v.step <= stepProvider || v.hasRepeats()
+}
+
+// hasRepeats does not depend on the status query, so that slow validators delay no conviction.
+func (v *pendingView) hasRepeats() bool {
+	return (v.step == stepStatus || v.step == stepEnded) && v.remainingRepeats > 0
 }
 
 // stopConfirming takes no further step for the selected views, unless a call waits for them.
@@ -259,7 +266,7 @@ func (c *Core) startDueQueries(now time.Duration) {
 			query := &ViewQuery{Cosigners: c.log.GetCosigners(), View: view.checkpoint, view: view, receipts: c.offerReceipts(view)}
 			query.FollowsViolation = c.state.Violation != "" && c.config.ContinueAfterViolation
 			query.IsRequired = view.isRequired
-			if view.queryAt = Never; view.step != stepEnded {
+			if view.queryAt = Never; !view.hasRepeats() {
 				view.step, view.queriedSequence, view.remainingRepeats = stepAggregators, query.Cosigners.ConfigurationSequence, maxViewQueryRepeats
 			}
 			s.nextQueryAt = now + c.config.Limits.ViewQueryInterval
@@ -315,6 +322,7 @@ func (c *Core) FinishViewQuery(now time.Duration, query *ViewQuery, answers []Vi
 	c.recordOffer(now, view, tally.hasReceipts || tally.isConfirmed || (c.state.Violation != "" && query.IsComplete(answers)))
 	if view.step == stepAggregators {
 		s.lacksQuorum, view.isAdopted, view.step = !tally.hasQuorum, tally.isAdopted, stepStatus
+		view.scheduleRepeat(now)
 		view.acceptsSampledStatus = (tally.isStatusNormal || (query.IsOverloaded && !tally.isAdopted && s.isEstablished(now, false))) && c.log.IsChecked && !view.mayReturnUnconfirmed
 		switch {
 		case c.state.Violation != "":
@@ -334,7 +342,7 @@ func (c *Core) recordOffer(now time.Duration, view *pendingView, isDelivered boo
 	if isDelivered {
 		view.remainingRepeats = 0
 		c.markDelivered(view)
-	} else if view.step == stepEnded && view.remainingRepeats > 0 {
+	} else if view.hasRepeats() {
 		view.remainingRepeats--
 		view.scheduleRepeat(now)
 	}

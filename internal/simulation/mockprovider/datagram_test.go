@@ -61,6 +61,20 @@ func TestUnreliableDatagramsPreventNoConviction(t *testing.T) {
 	}
 }
 
+// The victim waits for the validators' status before it reports its view.
+func TestEchoesOfAllNodesDelayNoConviction(t *testing.T) {
+	skipUnlessFull(t)
+	c := startCluster(t)
+	c.expectsLateConviction = true
+	stale := c.revokeKey(honestMembers...)
+	stale.appendTicks(paddingCount - 1000)
+	victim := c.newClientOnNetwork(client.NetworkOptions{DialDatagrams: func(ctx context.Context, address string) (net.Conn, error) {
+		socket, err := transport.DialUDP(ctx, address)
+		return unreliableSocket{socket, func(_, count byte) int { return max(0, 1-int(count)) }}, err
+	}}, client.Options{ManualAttestation: true})
+	c.requireConviction(c.readStale(victim, stale, 1), victimKey)
+}
+
 func TestWithheldConfirmationArrivesOverEitherTransportAlone(t *testing.T) {
 	c := startCluster(t)
 	c.provider.withholdConfirmations()
