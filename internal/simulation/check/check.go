@@ -123,6 +123,7 @@ func RunChecks(h *history.History, coverage *history.Coverage, options Options) 
 func (c *checker) checkKey(totals *keyTotals, key history.KeyHistory) {
 	totals.keyCount++
 	c.checkLinearizability(totals, key)
+	c.checkVerdictDeadlines(totals, key)
 	c.checkWrites(totals, key)
 	c.checkCoverage(totals, key)
 	c.checkConfirmations(totals, key)

@@ -39,17 +39,10 @@ func (a *aggregator) acknowledge(sent *attestation) (acknowledgment protocol.Ack
 }
 
 // takeReceipts implements member.
-func (a *aggregator) takeReceipts(sender *client, receipts *audit.Receipts) bool {
+func (a *aggregator) takeReceipts(receipts *audit.Receipts) bool {
 	w := a.world
 	w.adversary.frontRunVictim(a, receipts.Views)
-	isTaken := a.addReceipts(receipts)
-	for _, receipt := range receipts.Observations {
-		if w.isCheated([]protocol.Checkpoint{receipt.Checkpoint}) {
-			isContradicted := a.log.size > 0 && a.log.branch.records[a.log.size-1].GetVersion() > receipt.Record().GetVersion()
-			sender.hasTakenReceipts, sender.hasEarlyRefusal = sender.hasTakenReceipts || isTaken, sender.hasEarlyRefusal || (!isTaken && !isContradicted)
-		}
-	}
-	return isTaken
+	return a.addReceipts(receipts)
 }
 
 func (a *aggregator) addReceipts(receipts *audit.Receipts) bool {

@@ -142,7 +142,7 @@ func (b *byzantineAggregator) acknowledge(sent *attestation) (protocol.Acknowled
 }
 
 // takeReceipts implements member.
-func (*byzantineAggregator) takeReceipts(*client, *audit.Receipts) bool { return true }
+func (*byzantineAggregator) takeReceipts(*audit.Receipts) bool { return true }
 
 // cosign returns the faulty aggregator's cosignature on any head, if it is one of cosigners.
 func (*byzantineAggregator) cosign(cosigners *protocol.Cosigners, head protocol.TreeHead) []protocol.Cosignature {

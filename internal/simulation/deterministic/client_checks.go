@@ -29,9 +29,6 @@ type clientRecord struct {
 	hasFinishedDelivery bool
 	// hasStaleRead says that the client has accepted a read from branch.
 	hasStaleRead bool
-	// hasTakenReceipts and hasEarlyRefusal describe the uploads from branch to correct aggregators. An early refusal is
-	// one for lack of budget, while the aggregator's log had no entry that the receipts contradict.
-	hasTakenReceipts, hasEarlyRefusal bool
 	sessionRecord
 }
 

@@ -173,7 +173,7 @@ func (c *client) uploadReceipts(target member, upload protocol.ReceiptUpload, vi
 		nodeCount: 1, firstCount: 1, timeoutMillis: uploadTimeoutMillis, isComplete: hasCount[bool](1),
 		ask: func(_ int, receive func(bool)) {
 			call(w, c.process, target.getProcess(), func() (bool, bool) {
-				return true, target.takeReceipts(c, w.newUpload(upload.AttestationHash, views, upload.Observations))
+				return true, target.takeReceipts(w.newUpload(upload.AttestationHash, views, upload.Observations))
 			}, receive)
 		},
 	}.run(w, c.process, func([]bool) {})

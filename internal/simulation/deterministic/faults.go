@@ -42,6 +42,9 @@ type faultState struct {
 	// endHeight is the greatest height of any block when the faults ended.
 	endHeight     uint64
 	isPartitioned bool
+	// activeEndSlot is when every fault so far has ended. faultyHeights has the greatest height at each time before that, ascending.
+	activeEndSlot uint64
+	faultyHeights []uint64
 	// ledgerQuietSlot is when depth mode has recovered from its last fault and may take the next.
 	ledgerQuietSlot uint64
 	// validatorRestartSlots has the restart slot of each validator that lost its disk. It counts as faulty until a later block is final.
@@ -65,6 +68,7 @@ func (w *world) injectFaults() {
 		w.adversary.startAuditSchedule(w.plan.auditSchedule)
 	}
 	if w.getSlot() == epochBlocks/2 && w.plan.isolatesAggregator {
+		w.recordFault(w.plan.faultSlots)
 		w.cutLinks(w.aggregators[0].process, w.network.processes[len(w.validators):], w.plan.faultSlots)
 	}
 	if w.getSlot() == w.plan.replacementSlot {
@@ -79,8 +83,24 @@ func (w *world) injectFaults() {
 		return
 	}
 	kind := drawElement(w.random, w.plan.faultKinds...)
-	if w.injectFault(kind, w.drawBetween(1, drawElement(w.random, 4, 16, w.plan.faultSlots*2/3))) {
+	if durationSlots := w.drawBetween(1, drawElement(w.random, 4, 16, w.plan.faultSlots*2/3)); w.injectFault(kind, durationSlots) {
+		if kind != faultFork {
+			w.recordFault(durationSlots)
+		}
 		w.countEvent("fault " + string(kind))
+	}
+}
+
+// recordFault ignores a fault-free plan, whose scripted forks and cuts must fit within the deadlines.
+func (w *world) recordFault(durationSlots uint64) {
+	if !w.plan.isFaultFree() {
+		w.faults.activeEndSlot = max(w.faults.activeEndSlot, w.getSlot()+durationSlots+1)
+	}
+}
+
+func (w *world) recordFaultyHeight() {
+	if f, height := &w.faults, w.observer.greatestHeight; !f.hasEnded && w.getSlot() < f.activeEndSlot && !slices.Contains(f.faultyHeights, height) {
+		f.faultyHeights = append(f.faultyHeights, height)
 	}
 }
 
@@ -124,6 +144,7 @@ func (w *world) injectFault(kind faultKind, durationSlots uint64) bool {
 func (w *world) cutGossip() {
 	w.tracef("the correct aggregators are cut off from each other")
 	w.countEvent("fault " + string(faultNoGossip))
+	w.recordFault(w.plan.faultSlots) // A restarted aggregator cannot recover meanwhile.
 	for _, a := range w.aggregators {
 		for _, peer := range w.aggregators {
 			w.network.cutCounts[link{a.process, peer.process}]++
@@ -137,7 +158,8 @@ func (w *world) disableWitness(a *aggregator) {
 		return
 	}
 	w.countEvent("fault " + string(faultWitness))
-	switch durationSlots := w.drawBetween(epochBlocks/2, 2*epochBlocks); {
+	durationSlots := w.drawBetween(epochBlocks/2, 2*epochBlocks)
+	switch w.recordFault(durationSlots); {
 	case w.plan.hasFault(faultAggregatorDisk) && w.replaceAggregatorDisk(a, 0):
 	case w.drawChance(0.5):
 		w.cutLinks(a.process, w.network.processes[:len(w.validators)], durationSlots)
@@ -181,6 +203,7 @@ func (w *world) injectFork() *ledgerfault.Fork {
 	fork := ledgerfault.PlanFork(w.genesis, running, w.validators[running[0]].core.GetSlot()+3, w.drawBetween(1, protocol.MaxForkDepth))
 	fork.WinnersIncludeTransactions = w.drawChance(0.3)
 	w.faults.ledgerQuietSlot = w.getSlot() + 2 + fork.EndSlot - fork.StartSlot
+	w.recordFault(fork.EndSlot - fork.StartSlot)
 	w.tracef("fork %+v", fork)
 	w.injectLedgerFault(ledgerfault.Fault{Fork: &fork})
 	return &fork

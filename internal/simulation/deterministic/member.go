@@ -17,7 +17,7 @@ type member interface {
 	logSource
 	// acknowledge returns an acknowledgment without its signature.
 	acknowledge(sent *attestation) (protocol.Acknowledgment, bool)
-	takeReceipts(sender *client, receipts *audit.Receipts) bool
+	takeReceipts(receipts *audit.Receipts) bool
 	// answerView and answerPush call respond at most once, now or later. expected are the cosigners that the client knows.
 	answerView(expected *protocol.Cosigners, view protocol.Checkpoint, respond func(*protocol.ViewAnswer))
 	answerPush(source logCopy, start uint64, respond func(*protocol.CosignResponse))

@@ -17,15 +17,16 @@ const verdictTimeoutEpochs = 6
 // 3 until its view query, 2 for the answer and the receipts, 1 for the evidence to wait, and 2 to reach a correct leader.
 const convictionTimeoutBlocks = 8
 
-// checkVerdictDelay requires a final verdict for every epoch within a bound, whatever the adversary does, while no node or link fails.
+// checkVerdictDelay requires a final verdict for every epoch within a bound, whatever the adversary does. Only the duration of faults extends it.
 func (w *world) checkVerdictDelay() {
 	epoch := uint64(len(w.observer.finalVerdicts))
-	if w.plan.isFaultFree() && w.observer.greatestHeight > w.genesis.Ledger.WindowEndHeight(epoch+verdictTimeoutEpochs) {
+	w.recordFaultyHeight()
+	if w.observer.greatestHeight > w.genesis.Ledger.WindowEndHeight(epoch+verdictTimeoutEpochs)+w.countFaultDelayBlocks(epoch) {
 		w.failf(Timeliness, "epoch %d has no final verdict %d epochs after its window", epoch, verdictTimeoutEpochs)
 	}
-	if w.plan.isFaultFree() && !w.plan.replaysSlowly {
+	if !w.plan.replaysSlowly {
 		for cheated := epoch; w.genesis.Ledger.BoundaryHeight(cheated+1) < w.observer.greatestHeight; cheated++ {
-			if w.cheatedEpochs[cheated] {
+			if w.cheatedEpochs[cheated] && w.genesis.Ledger.BoundaryHeight(cheated+1)+w.countFaultDelayBlocks(epoch) < w.observer.greatestHeight {
 				w.failf(Timeliness, "epoch %d covers a cheated client, but has no final verdict 2 epochs after its start", cheated)
 			}
 		}
@@ -33,6 +34,16 @@ func (w *world) checkVerdictDelay() {
 	if chain := w.observer.finalChain; w.convictionHeight > 0 && uint64(len(chain)) > w.convictionHeight && chain[w.convictionHeight].getLog().ConvictionCount == 0 {
 		w.failf(Timeliness, "no conviction follows an online victim's stale read within %d blocks, at height %d", convictionTimeoutBlocks, w.convictionHeight)
 	}
+}
+
+// countFaultDelayBlocks returns how much faults may delay the verdicts from epoch on: each block
+// during which one lasted, as many again to catch up, and the time to regain finality.
+func (w *world) countFaultDelayBlocks(epoch uint64) uint64 {
+	index, _ := slices.BinarySearch(w.faults.faultyHeights, (epoch-min(epoch, 1))*epochBlocks)
+	if blockCount := uint64(len(w.faults.faultyHeights) - index); blockCount > 0 {
+		return 2*blockCount + w.plan.confirmationDepth
+	}
+	return 0
 }
 
 // findMissingProgress describes what the system has not yet done after the faults have ended, or returns "".
@@ -44,10 +55,7 @@ func (w *world) findMissingProgress() string {
 			return c.name + " has an attestation without a covering epoch, or a pending write"
 		}
 		for _, sent := range c.attestations {
-			// A client that settled for the faulty aggregator's distant epoch is audited sooner all the same.
-			if w.byzantine == nil || sent.coveringEpoch != w.byzantine.acknowledgedEpoch {
-				lastEpoch = max(lastEpoch, sent.coveringEpoch)
-			}
+			lastEpoch = max(lastEpoch, sent.coveringEpoch)
 			if isHonest && w.retirement == nil && sent.Views[len(sent.Views)-1].Size > final.Progress.Saved.Size {
 				return "an operation of " + c.name + " is not saved"
 			}
@@ -105,7 +113,7 @@ func (w *world) findMissingConviction() string {
 // Any fault may lose them. So may a provider that uses up the budget for receipts while it holds back the write.
 func (c *client) hasConvictingReceipts() bool {
 	p := &c.world.plan
-	return c.hasStaleRead && c.offersReceipts && p.isFaultFree() && !p.cheat.splitsAggregators && !p.cheat.withholds && (c.hasTakenReceipts || !c.hasEarlyRefusal)
+	return c.hasStaleRead && c.offersReceipts && p.isFaultFree() && !p.cheat.splitsAggregators && !p.cheat.withholds
 }
 
 // startConvictionTimer bounds the time to a final conviction for a victim that stays online or closes, and that can reach the aggregators.
