@@ -1,6 +1,6 @@
-# Ten times Woodvale's traffic on shared connections.
+# Ten times Woodvale's traffic on shared connections, with a fork in every epoch, a killed server and one stale read.
 # It needs separate machines: see "Separate machines" in docs/performance.md.
-duration: 120s
+duration: 150s
 validators: 7
 servers: {voters: 5, replicas: 3, edges: 16}
 aggregators: {groups: 2}
@@ -19,4 +19,9 @@ readers:
   abandon_fraction: 0.05
   attest: epoch_boundary
   clock_skew: 30s
-expect: {convicted: false, unverified: false}
+faults:
+  - {at: 10s, kind: fork, depth: [3, 6], every: epoch}
+  - {at: 95s, kind: kill, role: server, count: 1, duration: 5s}
+cheats:
+  - {at: 135s, kind: stale_read, target: revoked_key}
+expect: {convicted: true, unverified: false}

@@ -24,6 +24,7 @@ import (
 const (
 	signatureCacheCapacity = 1 << 16
 	tickInterval           = 20 * time.Millisecond
+	syncIntervalBlocks     = 2
 )
 
 type aggregator struct {
@@ -153,7 +154,7 @@ func (a *aggregator) serve() error {
 		func() error { return a.node.Serve(a.ctx) },
 		func() error { return a.relay.Run(a.ctx) },
 		func() error { return a.writes.runLookups(a.ctx) },
-		a.runTicks, a.runCosigning, a.followLedger, a.followRecords, a.followLog, a.pollPeers, a.runRetention,
+		a.runTicks, a.runSyncs, a.runCosigning, a.followLedger, a.followRecords, a.followLog, a.pollPeers, a.runRetention,
 		a.intake.runVerification, a.intake.runWaiting, a.intake.runCommits,
 	} {
 		a.goroutines.Go(func() { a.stop(run()) })
@@ -176,6 +177,11 @@ func (a *aggregator) runTicks() error {
 		}
 	}
 	return nil
+}
+
+// runSyncs makes the core's unsynced writes durable outside its lock, so that a restarted node knows how long it was down.
+func (a *aggregator) runSyncs() error {
+	return wait.Repeat(a.ctx, syncIntervalBlocks*a.node.Genesis.Ledger.BlockInterval(), a.database.Sync)
 }
 
 // sleep reports whether the aggregator is still running after duration.

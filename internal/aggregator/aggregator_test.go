@@ -138,12 +138,13 @@ func TestWithheldEntriesComeFromPeerOrAreReported(t *testing.T) {
 	c.waitUntil("entries from a peer", func() bool { return c.getStatus(3).Replayed.Size >= view.Size })
 
 	view = c.server.writeKey("key", "third")
-	c.sendAttestation(c.newAttestation(1, view), 0, 1, 2)
+	epoch := c.sendAttestation(c.newAttestation(1, view), 0, 1, 2).Epoch
 	var largest protocol.LargestViewResponse
 	if c.requireNoError(c.callAggregator(0, protocol.RouteLargestView, emptyMessage, &largest)); largest.View.Size < view.Size {
 		t.Errorf("the largest view has size %d; expected at least %d", largest.View.Size, view.Size)
 	}
 	c.waitUntil("an overdue report", func() bool { return c.getStatus(0).Overdue != 0 })
+	c.requireOutcome(epoch, protocol.Unverified)
 	c.server.modes[1].Store(int32(modeServing))
 	c.waitUntil("the entries and the end of the report", func() bool {
 		status := c.getStatus(0)

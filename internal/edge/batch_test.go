@@ -72,6 +72,9 @@ func TestBatchProvesViewsOfAnyAge(t *testing.T) {
 				for range random.IntN(4) {
 					views.Sizes = append(views.Sizes, tickSizes[lastTick-1-random.IntN(min(lastTick, 1<<random.IntN(12)))])
 				}
+				for range random.IntN(4) { // between ticks
+					views.Sizes = append(views.Sizes, knownSize-random.Uint64N(min(knownSize, 1<<random.IntN(22))))
+				}
 				slices.Sort(views.Sizes)
 				reads = append(reads, newTestRead(t, views, protocol.KeyQuery{Key: "a/b"}))
 			}

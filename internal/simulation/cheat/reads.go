@@ -96,7 +96,8 @@ func prepareHiddenRollback(ctx context.Context, t *trial) (action, error) {
 		return nil, err
 	}
 	session.branch.appendPadding()
-	current, err := session.victim.Get(session.redirect(ctx), session.key)
+	// The victim's SDK would reject a version below one that it has read itself.
+	current, err := session.honest.Get(client.WithConfirmation(session.redirect(ctx), client.ConfirmationBackground), session.key)
 	session.branch.setState(before.getState())
 	return session.newStaleReadAction(current.Version), err
 }
