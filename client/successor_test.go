@@ -143,6 +143,9 @@ func TestAttestationThatAReplacedLogCannotTakeIsReportedOnce(t *testing.T) {
 	f := newFixture(t)
 	options := f.migrateWithUnattestedSession(failWith(protocol.CodeNotFound))
 	f.change(func() { f.state.Logs[0].Views = make([]contract.View, contract.DefaultLimits().DirectViews) })
+	expectNotCovered(t, f.newClient(options).Close(f.ctx), true)
+	f.change(func() { f.state.Logs[1].OpenEpoch = 2 })
+	f.restartProcess()
 	expectNotCovered(t, f.newClient(options).Close(f.ctx), false)
 	expectError(t, f.newClient(options).Close(f.ctx), nil)
 }

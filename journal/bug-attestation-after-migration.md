@@ -7,8 +7,10 @@
 **Cause.** The attestation could only go to the ledger, which takes 64 unresolved direct views per log, and nobody resolves those of a stopped log. The SDKs gave up only when the contract dropped the log.
 Before posting, they also asked the stopped nodes for a proof, which used the caller's whole deadline.
 
-**Fix.** That request leaves time for the post. If the old aggregators give no quorum, and the final state shows that the replaced log's direct views are full, the attestation is reported once as not covered and deleted.
+**Fix.** That request leaves time for the post. If the old aggregators give no quorum, and the final state shows that the replaced log's direct views are full and its audit two epochs behind its successor's, the attestation is reported once as not covered and deleted.
 Its confirmed operations needed none. A larger table in the contract would only have moved the limit.
+
+A first version lacked the condition on the audit. Seed 113 of the deterministic simulator then lost a view while the old aggregators still ran.
 
 **Cost.** An unconfirmed view of a replaced log is then never audited. Its epochs get no verdict in any case.
 

@@ -192,8 +192,7 @@ func (d *Delivery) ReceiveFinalState(state *contract.State, findPrefixes func(sa
 	if d.Epoch, d.IsCovered = audit.FindCoveringEpoch(&d.Attestation.Attestation); d.IsCovered {
 		return
 	}
-	// The nodes that would resolve the views of a replaced log are stopped after a migration.
-	d.IsObsolete = audit.ID != state.LatestLog().ID && countOpenDirectViews(audit)+len(views) > contract.DefaultLimits().DirectViews
+	d.IsObsolete = isAuditStopped(audit, state.LatestLog()) && countOpenDirectViews(audit)+len(views) > contract.DefaultLimits().DirectViews
 	sizes := protocol.Views{Checkpoints: views}.List().Sizes
 	if slices.Max(sizes) > audit.Progress.ConsistentSize {
 		return
@@ -202,6 +201,11 @@ func (d *Delivery) ReceiveFinalState(state *contract.State, findPrefixes func(sa
 	if !slices.ContainsFunc(views, func(view protocol.Checkpoint) bool { return !prefixes[view.TreeHead] }) {
 		d.Epoch, d.IsCovered, d.hasDeliveredReceipts = audit.Progress.DecidedEpochs-1, true, true
 	}
+}
+
+// isAuditStopped reports whether a successor has closed two epochs that the aggregators of audit have not. Nobody then resolves its views.
+func isAuditStopped(audit, latest *contract.LogState) bool {
+	return latest.OpenEpoch >= max(audit.OpenEpoch, latest.Configurations[0].FirstEpoch)+2
 }
 
 func countOpenDirectViews(audit *contract.LogState) (viewCount int) {

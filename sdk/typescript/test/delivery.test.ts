@@ -24,8 +24,20 @@ async function deliverAfterMigration(context: TestContext, openViewCount: number
   network.adoptConfigurations([genesis.log, { ...genesis.log, sequence: 1, descriptor: { ...genesis.log.descriptor, generation: 1 } }]);
   const saved = { ...checkpoint, size: 2 };
   const views = Array.from({ length: openViewCount }, () => ({ sender: ZERO_HASH, epoch: 0, checkpoint: saved, resolved: false }));
-  const audit = { id: log.id, views, aggregators: [], commitments: [], directReceipts: [], progress: { saved, consistentSize: 2 } };
-  context.mock.method(network, "refreshState", () => Promise.resolve({ logs: [audit, { id: network.log.id }] } as unknown as FinalState));
+  const audit = {
+    id: log.id,
+    openEpoch: 0,
+    views,
+    aggregators: [],
+    commitments: [],
+    directReceipts: [],
+    progress: { saved, consistentSize: 2 },
+  };
+  context.mock.method(network, "refreshState", () =>
+    Promise.resolve({
+      logs: [audit, { id: network.log.id, openEpoch: 2, configurations: [network.configuration] }],
+    } as unknown as FinalState),
+  );
   const deliver = async (scope: typeof client.scope) => {
     const delivery = new Delivery(client, scope, getElement(state.sealLastWritten(), 0));
     await delivery.run().catch(() => undefined);

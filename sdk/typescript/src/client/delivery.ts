@@ -10,11 +10,10 @@ import {
   sealDirectAttestation,
   verifyAcknowledgment,
 } from "../protocol/attestation.js";
-import { ZERO_HASH } from "../protocol/bytes.js";
 import { describeError, getElement, isFulfilled, splitIntoChunks } from "../protocol/check.js";
 import { decode, encode } from "../protocol/codec.js";
 import { type Endpoint, getQuorum, selectGroup } from "../protocol/configuration.js";
-import { findCoveringEpoch } from "../protocol/contract.js";
+import { findCoveringEpoch, isClosedToViews } from "../protocol/contract.js";
 import { SeedKey } from "../protocol/signature.js";
 import type { Context } from "./context.js";
 import { RECONFIGURED, RELAY_TIMEOUT_MS, retryIfReconfigured } from "./network.js";
@@ -27,8 +26,6 @@ import { deriveAttestationKey, listReceiptKeys, type SealedAttestation, StoredRe
 const QUORUM_TIMEOUT_MS = 5000;
 /** Leaves time to post the attestation if no holder of its log answers. */
 const PREFIX_TIMEOUT_MS = 2500;
-/** The contract's limit on the unresolved views of one log's direct attestations. */
-const MAX_DIRECT_VIEWS = 64;
 
 function selectEarliest(acknowledgments: Acknowledgment[], quorum: number): Acknowledgment[] {
   return [...acknowledgments].sort((first, second) => first.epoch - second.epoch).slice(0, quorum);
@@ -227,10 +224,8 @@ export class Delivery {
     if (!this.sealed.isPosted && log === network.log.id) return undefined;
     const { logs } = await this.scope.wait(network.refreshState());
     const audit = logs.find(({ id }) => id === log);
-    // The nodes that would resolve the views of a replaced log are stopped after a migration.
-    const openViewCount = audit?.views.filter(({ sender, resolved }) => sender === ZERO_HASH && !resolved).length ?? Infinity;
-    this.isObsolete =
-      openViewCount + views.length > MAX_DIRECT_VIEWS && log !== network.log.id && logs.some(({ id }) => id === network.log.id);
+    const latest = logs.find(({ id }) => id === network.log.id);
+    this.isObsolete = latest !== undefined && (!audit || isClosedToViews(audit, latest, views.length));
     const epoch = audit && findCoveringEpoch(audit, this.#attestation);
     if (!audit || epoch !== undefined || views.some((view) => view.size > audit.progress.consistentSize)) return epoch;
     const isPrefix = await this.scope.run((scope) => new ProgressFollower(network, log).findPrefixes(scope, audit.progress.saved, views), {

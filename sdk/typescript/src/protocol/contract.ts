@@ -1,6 +1,6 @@
 import { type Attestation, hashAttestation } from "./attestation.js";
 import { ZERO_HASH } from "./bytes.js";
-import { check } from "./check.js";
+import { check, getElement } from "./check.js";
 import { bool, bytes, type Codec, decode, hash, type Infer, list, optional, publicKey, refine, struct, uint, versioned } from "./codec.js";
 import { LogConfiguration } from "./configuration.js";
 import { FinalityProof, verifyFinality } from "./finality.js";
@@ -9,6 +9,9 @@ import { hashValue } from "./hash.js";
 import { Checkpoint } from "./log.js";
 import { isSameHead, TreeHead } from "./merkle.js";
 import { BundleSummary, PostedBundle, Progress, Reason } from "./record.js";
+
+/** The contract's limit on the unresolved views of one log's direct attestations. */
+const MAX_DIRECT_VIEWS = 64;
 
 const longList = <T>(element: Codec<T>) => list(element, 1 << 14);
 const shortList = <T>(element: Codec<T>) => refine(list(element, 4), (elements) => elements.length > 0, "list is empty");
@@ -86,4 +89,12 @@ export function findCoveringEpoch(audit: LogState, attestation: Attestation): nu
   if (epochs.length > 0 && epochs.every((epoch) => epoch !== undefined)) return Math.max(...epochs);
   const expectedHash = hashAttestation(attestation);
   return audit.directReceipts.find(({ attestationHash }) => attestationHash === expectedHash)?.epoch;
+}
+
+/** Reports whether `audit` has no capacity for `viewCount` direct views, and nobody to free it: `latest` has closed two epochs that it has not. */
+export function isClosedToViews(audit: LogState, latest: LogState, viewCount: number): boolean {
+  return (
+    latest.openEpoch >= Math.max(audit.openEpoch, getElement(latest.configurations, 0).firstEpoch) + 2 &&
+    audit.views.filter(({ sender, resolved }) => sender === ZERO_HASH && !resolved).length + viewCount > MAX_DIRECT_VIEWS
+  );
 }
