@@ -13,17 +13,25 @@ const (
 	maxUnappliedBytes = 2 << 20
 	// maxWindowWait leaves a submission that is proposed the other half of its origin's timeout.
 	maxWindowWait = RequestTimeout / 2
+	// maxTotalWait applies to all copies of a submission, so that none is proposed after its origin's timeout.
+	maxTotalWait = RequestTimeout * 7 / 8
 )
 
 // proposalWindow holds a leader's submissions back until earlier ones are applied and the pacer admits them, and drops repeated and late ones.
 // Their origins then time out, so only latency and goodput depend on it. The zero value is empty.
 type proposalWindow struct {
 	// known has the fingerprint of each element of recent, which are the latest submissions with writes.
-	known  map[uint64]bool
+	known  map[uint64]*knownSubmission
 	recent []recentSubmission
 	// waiting has the small submissions first, by size. The others, and unapplied, are in order of arrival.
 	waiting   []waitingSubmission
 	unapplied []unappliedWrites
+}
+
+type knownSubmission struct {
+	// isDropped says that no copy waits or was proposed. Another may then wait until finalDeadline.
+	isDropped     bool
+	finalDeadline time.Duration
 }
 
 type recentSubmission struct {
@@ -35,6 +43,7 @@ type waitingSubmission struct {
 	encoded  []byte
 	volume   writeVolume
 	deadline time.Duration
+	known    *knownSubmission
 }
 
 type writeVolume struct{ writeCount, byteCount int }
@@ -62,12 +71,11 @@ func (w *proposalWindow) admit(now time.Duration, timestampMillis uint64, arriva
 		delete(w.known, w.recent[0].fingerprint)
 	}
 	for _, encoded := range arrivals {
-		switch {
-		case !hasWrites(encoded):
+		if !hasWrites(encoded) {
 			admitted = append(admitted, encoded)
-		case w.addFingerprint(now, encoded):
-			w.waiting = append(w.waiting, waitingSubmission{encoded, measureSubmission(encoded), now + maxWindowWait + getTransferTime(len(encoded))})
-		default:
+		} else if known := w.addFingerprint(now, encoded); known != nil {
+			w.waiting = append(w.waiting, waitingSubmission{encoded, measureSubmission(encoded), min(now+maxWindowWait+getTransferTime(len(encoded)), known.finalDeadline), known})
+		} else {
 			droppedBytes += len(encoded)
 		}
 	}
@@ -80,6 +88,7 @@ func (w *proposalWindow) admit(now time.Duration, timestampMillis uint64, arriva
 	w.waiting = slices.DeleteFunc(w.waiting, func(next waitingSubmission) bool {
 		switch {
 		case now > next.deadline:
+			next.known.isDropped = true
 			droppedBytes += len(next.encoded)
 		case unappliedBytes+addedBytes < maxUnappliedBytes && pacer.admit(next.volume):
 			admitted = append(admitted, next.encoded)
@@ -96,17 +105,22 @@ func (w *proposalWindow) admit(now time.Duration, timestampMillis uint64, arriva
 	return admitted, droppedBytes
 }
 
-// addFingerprint reports whether encoded is new. It hashes the content, so a damaged copy does not suppress an intact one.
-func (w *proposalWindow) addFingerprint(now time.Duration, encoded []byte) bool {
+// addFingerprint returns nil if a copy of encoded waits or was proposed. It hashes the content, so a damaged copy does not suppress an intact one.
+func (w *proposalWindow) addFingerprint(now time.Duration, encoded []byte) *knownSubmission {
 	fingerprint := maphash.Bytes(fingerprintSeed, encoded)
-	if w.known[fingerprint] {
-		return false
+	if known := w.known[fingerprint]; known != nil {
+		if !known.isDropped {
+			return nil
+		}
+		known.isDropped = false
+		return known
 	}
 	if w.known == nil {
-		w.known = map[uint64]bool{}
+		w.known = map[uint64]*knownSubmission{}
 	}
-	w.known[fingerprint], w.recent = true, append(w.recent, recentSubmission{fingerprint, now + GetRequestTimeout(len(encoded))})
-	return true
+	w.known[fingerprint] = &knownSubmission{finalDeadline: now + maxTotalWait + getTransferTime(len(encoded))}
+	w.recent = append(w.recent, recentSubmission{fingerprint, now + GetRequestTimeout(len(encoded))})
+	return w.known[fingerprint]
 }
 
 func (w *proposalWindow) sumUnapplied(now time.Duration) (total writeVolume, encodedBytes int) {
