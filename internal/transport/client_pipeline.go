@@ -37,7 +37,7 @@ func (p *connPool) startPipeline(conn *httpConn) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	conn.acceptsPipelinedCalls = true
+	conn.acceptsPipelinedCalls, conn.shortCallTime = true, time.Now()
 	p.sendPipelinedCalls()
 }
 
@@ -45,6 +45,7 @@ func (p *connPool) startPipeline(conn *httpConn) {
 func (p *connPool) redirectPipelinedCalls(conn *httpConn) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	conn.shortCallTime = time.Time{}
 	if p.recallPipelinedCalls(conn) {
 		p.dialForWaiters()
 	}

@@ -49,6 +49,7 @@ type connPool struct {
 	dialDuration time.Duration
 	// timedWaiter is the latest waiter for which deferDials has set a timer.
 	timedWaiter *list.Element
+	stallTimer  *time.Timer
 	// Every dial since outageTime has failed, the latest with dialErr. None starts before redialTime.
 	dialErr                error
 	outageTime, redialTime time.Time
@@ -73,7 +74,8 @@ type httpConn struct {
 	interrupted chan struct{}
 	// isReused says that the connection has carried a call or has been idle.
 	isReused bool
-	// connPool.mutex guards these two.
+	// connPool.mutex guards these three. shortCallTime is zero unless a short call waits for its response.
+	shortCallTime         time.Time
 	acceptsPipelinedCalls bool
 	pipelinedCalls        []*pipelinedCall
 }
@@ -151,7 +153,7 @@ func (p *connPool) releaseConn(conn *httpConn, isReusable bool) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	switch conn.isReused = true; {
+	switch conn.isReused, conn.shortCallTime = true, (time.Time{}); {
 	case !isReusable:
 		delete(p.open, conn)
 		p.recallPipelinedCalls(conn)
@@ -283,6 +285,9 @@ func (p *connPool) deferDials() {
 }
 
 func (p *connPool) dialForWaiters() {
+	if p.deferStalledDials() {
+		return
+	}
 	maxDialCount := max(minConcurrentDials, len(p.open)/connsPerDial)
 	if p.prefersOneConn && p.dialErr != nil && len(p.open) == 0 {
 		for maxDialCount = 1; p.waiters.Len() > 0 && time.Now().Before(p.redialTime); {

@@ -64,8 +64,8 @@ type requestClass struct {
 type serverLoad struct {
 	callCount int
 	latency   time.Duration
-	// answeredAt and refusedUntil are uptimes.
-	answeredAt, refusedUntil time.Duration
+	// These are uptimes. callCount has not been 0 since busySince.
+	answeredAt, refusedUntil, busySince time.Duration
 }
 
 // NewBalancer returns a Balancer for at least one server.
@@ -85,6 +85,11 @@ func (b *Balancer) selectServer(request *Request, now time.Duration) *Node {
 	}
 	if index < 0 || now < b.loads[index].refusedUntil || b.options.AvoidsSlowServers && b.isSlowAndBusy(index) {
 		index = b.selectLeastLoaded(now)
+	}
+	if b.needsConnection(index, now) {
+		if nextDialAt, latestIndex := b.findStall(); now < nextDialAt {
+			index = latestIndex
+		}
 	}
 	b.mutex.Unlock()
 	if request.avoids(b.servers[index]) {
@@ -117,7 +122,9 @@ func (b *Balancer) startCall(index int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.callCount++
-	b.loads[index].callCount++
+	if b.loads[index].callCount++; b.loads[index].callCount == 1 {
+		b.loads[index].busySince = ReadUptime()
+	}
 }
 
 // selectLeastLoaded continues the run, or starts one at the available server with the least cost.

@@ -61,7 +61,7 @@ func (c Call[T]) Run(ctx context.Context) ([]T, error) {
 	r := &runningCall[T]{Call: c, outcomes: make(chan outcome[T])}
 	r.timeout, _ = ctx.Value(timeoutContextKey{}).(*timeoutContext)
 	r.schedule = schedule{
-		roundTrip: c.RoundTrip, neededCount: max(c.NeededCount, 1), hold: c.Hold, hedgesToAll: c.HedgesToAll, witnessCount: c.WitnessCount, replacesSlowNodes: c.ReplacesSlowNodes,
+		replicas: c.replicas, roundTrip: c.RoundTrip, neededCount: max(c.NeededCount, 1), hold: c.Hold, hedgesToAll: c.HedgesToAll, witnessCount: c.WitnessCount, replacesSlowNodes: c.ReplacesSlowNodes,
 		fixedHedgeDelay: c.HedgeDelay, maxHedgeDelay: c.MaxHedgeDelay, canEndEarly: c.IsSufficient != nil, startedAt: ReadUptime(), slowAt: never,
 	}
 	for _, node := range c.Nodes {
@@ -173,7 +173,7 @@ func (r *runningCall[T]) recordProgress(attempted *target, byteCount int) {
 	if totalBytes := r.schedule.countBytes(); time.Duration(totalBytes)*maxTimePerByte >= now-r.schedule.startedAt {
 		countedBytes = totalBytes
 	}
-	if addedBytes := countedBytes - max(r.maxByteCount, maxSmallTransferBytes); addedBytes > 0 && r.timeout != nil {
+	if addedBytes := countedBytes - max(r.maxByteCount, maxSmallTransferBytes); addedBytes > 0 && r.timeout != nil && !r.replicas.isOversized(attempted.byteCount) {
 		r.maxByteCount = countedBytes
 		r.timeout.recordProgress(addedBytes, attempted.byteCount)
 	}

@@ -17,6 +17,8 @@ const (
 	maxHedgingCalls = 256
 	// replicationTimePerByte is what the servers may take to replicate a request: 4 MB/s.
 	replicationTimePerByte = 250 * time.Nanosecond
+	// maxWriteResponseBytes exceeds the largest response to a write.
+	maxWriteResponseBytes = 512 << 10
 	// outageDelay is how long a failover may last before the Balancer reports an outage.
 	outageDelay = 1500 * time.Millisecond
 )
@@ -193,6 +195,11 @@ func (c *replicaCall) getOutageTime(failoverAt time.Duration) time.Duration {
 func (c *replicaCall) reportOutage() {
 	c.hasReportedOutage = true
 	c.balancer.options.OnOutage()
+}
+
+// isOversized reports whether no valid exchange has byteCount bytes. c may be nil.
+func (c *replicaCall) isOversized(byteCount int) bool {
+	return c != nil && c.IsWrite && byteCount > len(c.Body)+maxWriteResponseBytes
 }
 
 // getReplacedChannel returns BalancerOptions.Replaced. c may be nil.

@@ -48,6 +48,7 @@ func (t *target) recordProgress(byteCount int, now time.Duration) {
 
 // schedule decides when each node of one call is tried.
 type schedule struct {
+	replicas                                            *replicaCall // may be nil
 	roundTrip                                           *RoundTrip
 	neededCount, witnessCount                           int
 	hold, minHedgeDelay, maxHedgeDelay, fixedHedgeDelay time.Duration
@@ -91,6 +92,7 @@ func (s *schedule) planNext(now time.Duration) plan {
 	if timelyCount >= missingCount && !s.isHedgingToAll() {
 		return next
 	}
+	s.replicas.deferConnections(s.targets, s.secondAttemptCount, now)
 	candidate, startAt := s.selectCandidate(now)
 	if s.witnessCount > 0 && s.successCount+s.refusalCount == 0 && slices.Index(s.targets, candidate) >= s.witnessCount {
 		startAt = max(startAt, s.startedAt+maxBusyWait)

@@ -43,15 +43,15 @@ export class Attester {
       await this.#spreadAttestation();
       await this.#linkViews(context.scope);
       this.#isScheduled = false;
-      this.attestInBackground();
+      this.attestInBackground(true, true);
     };
     runDetached(attestAtBoundary());
   }
 
-  /** Attests now. What fails stays in the outbox and is retried. */
-  attestInBackground(sealsSession = true): void {
+  /** Attests now. What fails stays in the outbox and is retried. `isScheduled` is that of {@link Delivery}. */
+  attestInBackground(sealsSession = true, isScheduled = false): void {
     this.onSchedule();
-    this.#attest(this.context.scope, sealsSession, true).catch((error: unknown) => reportError(this.context, error));
+    this.#attest(this.context.scope, sealsSession, true, isScheduled).catch((error: unknown) => reportError(this.context, error));
   }
 
   /** Attests now, at the application's request. Fails with a {@link NotCoveredError} unless the audit holds everything that the client has seen. */
@@ -94,7 +94,7 @@ export class Attester {
   }
 
   /** Seals the session if `sealsSession` is set, and delivers the outbox. `skipsRunning` omits the attestations that are being delivered. */
-  async #attest(scope: Scope, sealsSession = true, skipsRunning = false): Promise<AttestationResult[]> {
+  async #attest(scope: Scope, sealsSession = true, skipsRunning = false, isScheduled = false): Promise<AttestationResult[]> {
     const { state } = this.context;
     const storeErrors: unknown[] = [];
     const seal = (current: State) => {
@@ -107,7 +107,7 @@ export class Attester {
     const { outbox, isUnsealed } = (await waitForStore(state.update(seal))) ?? { outbox: state.sealLastWritten(), isUnsealed: false };
     const skipped = new Set(skipsRunning ? [...this.#runningDeliveries].map(({ attestation }) => attestation.signature) : []);
     const due = outbox.filter(({ attestation }) => !skipped.has(attestation.signature));
-    const outcomes = await Promise.allSettled(due.map((sealed) => this.#deliver(scope, sealed, waitForStore)));
+    const outcomes = await Promise.allSettled(due.map((sealed) => this.#deliver(scope, sealed, isScheduled, waitForStore)));
     if (sealsSession) this.#isSealOverdue = isUnsealed || storeErrors.length > 0;
     const results = outcomes.flatMap((outcome) => (outcome.status === "fulfilled" ? outcome.value : []));
     const failures = outcomes.flatMap((outcome) => (outcome.status === "rejected" ? (outcome.reason as NotCoveredError) : []));
@@ -122,16 +122,19 @@ export class Attester {
     }
     if (failure) throw failure;
     if (storeErrors.length > 0) throw storeErrors[0];
-    return isUnsealed && due.length === outbox.length ? [...results, ...(await this.#attest(scope, true, skipsRunning))] : results;
+    return isUnsealed && due.length === outbox.length
+      ? [...results, ...(await this.#attest(scope, true, skipsRunning, isScheduled))]
+      : results;
   }
 
   /** Returns the result of a covered attestation. For any other, it throws a {@link NotCoveredError}. */
   async #deliver(
     scope: Scope,
     sealed: SealedAttestation,
+    isScheduled: boolean,
     waitForStore: (update: Promise<unknown>) => Promise<unknown>,
   ): Promise<AttestationResult> {
-    const delivery = new Delivery(this.context, scope, sealed);
+    const delivery = new Delivery(this.context, scope, sealed, isScheduled);
     let problem: unknown;
     this.#runningDeliveries.add(sealed);
     const result = await delivery.run().catch((error: unknown) => void (problem = error));
@@ -183,7 +186,7 @@ export class Attester {
     const retry = async () => {
       await scope.sleep(network.epochMs * FALLBACK_FRACTION);
       this.#isRetryScheduled = false;
-      this.attestInBackground(this.#isSealOverdue); // the running session keeps its own schedule
+      this.attestInBackground(this.#isSealOverdue, true); // the running session keeps its own schedule
     };
     runDetached(retry());
   }

@@ -51,6 +51,8 @@ export class Delivery {
   isObsolete = false;
   /** f + 1 aggregators have the receipts or do not need them. */
   hasDeliveredReceipts = false;
+  /** f + 1 aggregators, and so an honest one, have acknowledged the attestation with every view in their logs. The ledger would give the audit no new view. */
+  #isMatched = false;
   readonly #attestation: Attestation;
   readonly #uploads: Promise<unknown>[] = [];
 
@@ -58,6 +60,8 @@ export class Delivery {
     private readonly context: Context,
     private readonly scope: Scope,
     private readonly sealed: SealedAttestation,
+    /** The client stays online and repeats the delivery. */
+    private readonly isScheduled = false,
   ) {
     this.#attestation = sealed.attestation;
   }
@@ -73,6 +77,9 @@ export class Delivery {
       return { ...result, direct: false, epoch: getElement(this.acknowledgments, -1).epoch };
     } catch (quorumError) {
       this.quorumError = quorumError;
+      // In an outage of the aggregators, every session's retries would saturate the validators and fill the direct lane, which victims need.
+      if (this.#isMatched && this.isScheduled && this.#attestation.log === this.context.network.log.id)
+        throw new TallyrodError("unavailable", `no aggregator quorum (${describeError(quorumError)})`, { cause: quorumError });
       return { ...result, direct: true, epoch: await this.#deliverDirectly() };
     } finally {
       await isFulfilled(this.scope.wait(Promise.all(this.#uploads)));
@@ -133,8 +140,11 @@ export class Delivery {
     const { nodes } = network;
     const quorum = getQuorum(group);
     const receiptHolders = new Set<Endpoint>();
+    const matchingMembers = new Set<Endpoint>();
+    this.#isMatched = false;
     const parse = async (response: Uint8Array, aggregator: Endpoint) => {
       const acknowledgment = await this.#parseAcknowledgment(response, aggregator, knownSequence);
+      if (areAllMatched(acknowledgment)) this.#isMatched = matchingMembers.add(aggregator).size > group.length - quorum;
       const deliverReceipts = async () => {
         // requestsReceipts is ignored: it is unsigned, and a provider can clear it by attesting the view first.
         if (areAllMatched(acknowledgment) || (await this.#uploadReceipts(aggregator)))
@@ -201,7 +211,12 @@ export class Delivery {
     if (this.isObsolete) throw new TallyrodError("unavailable", `the contract no longer audits log ${this.#attestation.log}`);
     const request = sealDirectAttestation(network.genesis.id, this.#attestation, this.#getKey());
     try {
-      await network.callValidators(this.scope, { route: "/v1/submit", request, parse: () => undefined });
+      await network.callValidators(this.scope, {
+        route: "/v1/submit",
+        request,
+        parse: () => undefined,
+        ...(this.#isMatched && { neededCount: 1 }),
+      });
     } catch (error) {
       if (this.sealed.isPosted) return undefined;
       const message = `no aggregator quorum (${describeError(this.quorumError)}), and the ledger did not accept the attestation (${describeError(error)})`;

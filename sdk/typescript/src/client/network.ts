@@ -297,14 +297,18 @@ export class Network {
   }
 
   /** Returns the results of enough validators to include a correct one. A validator whose response is invalid is not asked again. */
-  callValidators<T>(parent: Scope, call: Pick<NodeCall<T>, "route" | "request" | "parse">, timeoutMs = LEDGER_TIMEOUT_MS): Promise<T[]> {
+  callValidators<T>(
+    parent: Scope,
+    call: Pick<NodeCall<T>, "route" | "request" | "parse" | "neededCount">,
+    timeoutMs = LEDGER_TIMEOUT_MS,
+  ): Promise<T[]> {
     const { genesis, nodes } = this;
     const plan = {
       endpoints: nodes.orderEndpoints(genesis.validators),
       neededCount: getWitnessCount(genesis),
       isFinal: (error: unknown) => !hasCode(error, "unavailable"),
     };
-    return parent.run((scope) => nodes.callMany(scope, { ...call, ...plan }), { timeoutMs });
+    return parent.run((scope) => nodes.callMany(scope, { ...plan, ...call }), { timeoutMs });
   }
 
   /**

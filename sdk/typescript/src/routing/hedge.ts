@@ -21,6 +21,9 @@ export class NodeHealth {
   answeredAt = -Infinity;
   /** Until then, the node is tried last. */
   suspendedUntil = 0;
+  /** The number of unanswered reads and writes, which has not been 0 since `busySince`. */
+  callCount = 0;
+  busySince = 0;
 
   /** Reports whether a request at `time` probably needs no handshake. */
   isConnected(time: number): boolean {
@@ -42,6 +45,8 @@ export interface CallPlan<T> {
   hedgesToAll?: boolean;
   /** The age at which any attempt is late. A call with a deadline needs it, because the provider can inflate the round trip. */
   maxHedgeDelayMs?: number;
+  /** Returns the time before which a node that was not tried gets no attempt. */
+  getStartTime?: (endpoint: Endpoint, now: number) => number;
   /** Selects the errors after which a node is not tried again (default: refusals). */
   isFinal?: (error: unknown) => boolean;
 }
@@ -169,6 +174,7 @@ export class HedgedCall<T> {
 
   /** Returns the first node that was not tried, or else the next to retry. An overloaded call stays with two nodes at first, because each further one costs a handshake. */
   #selectCandidate(now: number): Target | undefined {
+    for (const target of this.#listTargets("unstarted")) target.retryAt = this.plan.getStartTime?.(target.endpoint, now) ?? 0;
     const prefersOverloaded =
       this.#overloadCount > 1 && now - this.#firstOverloadAt < MAX_BACKOFF_MS && this.#neededCount === 1 && !this.plan.hedgesToAll;
     const getRank = ({ error }: Target) => Number(!prefersOverloaded || getHttpStatus(error) !== OVERLOADED_STATUS);

@@ -17,6 +17,12 @@ const MAX_REFUSAL_BYTES = 1024;
 const MAX_SMALL_TRANSFER_BYTES = 14 << 10;
 /** `fetch` reports no upload progress, so a request is given its time at 250 KB/s. */
 const UPLOAD_MS_PER_BYTE = 0.004;
+/** Exceeds the largest response to a write. */
+const MAX_WRITE_RESPONSE_BYTES = 512 << 10;
+/** So many silent replicas indicate a stall of the cluster. */
+const MIN_STALLED_COUNT = 2;
+const MIN_STALL_DELAY_MS = 750;
+const MAX_STALL_DELAY_MS = 4000;
 
 /** One request that any of several nodes can answer. */
 export interface NodeCall<T> extends CallPlan<T> {
@@ -26,6 +32,8 @@ export interface NodeCall<T> extends CallPlan<T> {
   parse: (response: Uint8Array, endpoint: Endpoint) => T | Promise<T>;
   /** The estimate that the call's durations feed. */
   latency?: RoundTrip;
+  /** Bytes beyond it do not postpone the timeout. */
+  maxResponseBytes?: number;
 }
 
 /** The number of edges that a client keeps. */
@@ -132,6 +140,8 @@ export class Nodes {
       request,
       parse: (encoded, server) => ({ encoded, server }),
       latency: isWrite ? this.#writeLatency : this.roundTrip,
+      maxResponseBytes: isWrite ? MAX_WRITE_RESPONSE_BYTES : Infinity,
+      getStartTime: (endpoint, now) => this.#getStartTime(provider, endpoint, now),
     });
     const result = getElement(results, 0);
     this.#currentUrl = result.server.url;
@@ -146,6 +156,18 @@ export class Nodes {
   /** Returns at least `neededCount` results. Suspended nodes are tried last. */
   callMany<T>(scope: Scope, call: NodeCall<T>): Promise<T[]> {
     return this.#runCall(scope, { ...call, endpoints: this.#moveSuspendedLast(call.endpoints) });
+  }
+
+  /** Delays each further connection during a stall, because the handshakes of every client with every node would keep the cluster overloaded afterwards. */
+  #getStartTime({ edges, servers }: Provider, endpoint: Endpoint, now: number): number {
+    const health = this.#getHealth(endpoint);
+    const silent = [...edges, ...servers]
+      .map((node) => this.#getHealth(node))
+      .filter((other) => other.callCount > 0 && other.suspendedUntil > 0);
+    if (silent.length < MIN_STALLED_COUNT || health.callCount > 0 || health.isConnected(now)) return 0;
+    const delayMs = edges.length > 0 ? MAX_STALL_DELAY_MS : MIN_STALL_DELAY_MS * 2 ** (silent.length - MIN_STALLED_COUNT);
+    const startAt = Math.max(...silent.map(({ busySince }) => busySince)) + Math.min(delayMs, MAX_STALL_DELAY_MS);
+    return startAt > now ? startAt : 0;
   }
 
   #moveSuspendedLast(endpoints: Endpoint[]): Endpoint[] {
@@ -172,20 +194,25 @@ export class Nodes {
     };
     const attempt = async (scope: Scope, endpoint: Endpoint, onProgress: (byteCount: number) => void) => {
       const startedAt = performance.now();
-      const isConnected = this.#getHealth(endpoint).isConnected(startedAt);
+      const health = this.#getHealth(endpoint);
+      const isConnected = health.isConnected(startedAt);
+      if (call.getStartTime && health.callCount++ === 0) health.busySince = startedAt;
       const recordProgress = (byteCount: number) => {
         onProgress(byteCount);
         // Hedged attempts share the client's link, so each may be too slow although the link is not.
         const totalBytes = [...byteCounts.set(endpoint, byteCount).values()].reduce((sum, count) => sum + count);
         if (totalBytes * MAX_DOWNLOAD_MS_PER_BYTE >= performance.now() - calledAt) byteCount = totalBytes;
+        byteCount = Math.min(byteCount, call.maxResponseBytes ?? Infinity);
         if (byteCount > maxByteCount) scope.deadline?.recordDownload((byteCount - maxByteCount) * MAX_DOWNLOAD_MS_PER_BYTE);
         maxByteCount = Math.max(maxByteCount, byteCount);
       };
-      const response = await this.callNode(scope, endpoint, call.route, call.request, recordProgress).catch((error: unknown) => {
-        const status = getHttpStatus(error);
-        if (!scope.signal.aborted && (status === 0 || status >= 500)) suspend(endpoint);
-        throw error;
-      });
+      const response = await this.callNode(scope, endpoint, call.route, call.request, recordProgress)
+        .catch((error: unknown) => {
+          const status = getHttpStatus(error);
+          if (!scope.signal.aborted && (status === 0 || status >= 500)) suspend(endpoint);
+          throw error;
+        })
+        .finally(() => call.getStartTime && health.callCount--);
       if (requestByteCount + response.length <= MAX_SMALL_TRANSFER_BYTES && !call.holdMs) {
         const durationMs = performance.now() - startedAt;
         if (call.latency && isConnected) call.latency.addSample(durationMs);

@@ -1,0 +1,53 @@
+// What a delivery sends to the validators while two aggregators are down.
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { Delivery } from "../src/client/delivery.js";
+import { acceptCheckpoint } from "../src/client/session.js";
+import { Acknowledgment, Attestation, hashAttestation, ViewStatus } from "../src/protocol/attestation.js";
+import { bytesToHex } from "../src/protocol/bytes.js";
+import { getElement } from "../src/protocol/check.js";
+import { decode, encode, list, uint } from "../src/protocol/codec.js";
+import { getWitnessCount } from "../src/protocol/genesis.js";
+import { buildStatement, hashHex, Prefix } from "../src/protocol/hash.js";
+import { SeedKey } from "../src/protocol/signature.js";
+import { assembleClient } from "./clients.js";
+import { genesis } from "./vectors.js";
+
+type Status = "matched" | "unknown";
+
+function encodeAcknowledgment(key: SeedKey, attestation: Attestation, status: Status): Uint8Array {
+  const root = hashHex(Prefix.batchLeaf, hashAttestation(attestation), bytesToHex(encode(list(ViewStatus, 1), [status])));
+  const signature = key.sign(buildStatement("acknowledgment", attestation.log, encode(uint, 0), root));
+  const path = { directions: 0, siblings: [] };
+  return encode(Acknowledgment, { epoch: 0, statuses: [status], path, signature, requestsReceipts: false, configurationSequence: 0 });
+}
+
+async function countSubmissions(context: TestContext, statuses: Status[], isScheduled: boolean): Promise<number> {
+  const keys = ["01", "02", "03", "04"].map((byte) => new SeedKey(byte.repeat(32)));
+  const group = keys.map(({ publicKey }, index) => ({ url: `mock:${index}`, publicKey }));
+  let submissionCount = 0;
+  const client = assembleClient(({ url, body }) => {
+    const member = group.findIndex((aggregator) => url === `${aggregator.url}/v1/attest`);
+    const status = statuses[member];
+    if (status)
+      return Promise.resolve({ status: 200, body: [encodeAcknowledgment(getElement(keys, member), decode(Attestation, body), status)] });
+    const isSubmission = url.endsWith("/v1/submit");
+    submissionCount += Number(isSubmission);
+    return Promise.resolve({ status: isSubmission ? 200 : 503, body: [] });
+  });
+  context.after(() => client.scope.cancel(new Error("the test has ended")));
+  client.network.adoptConfigurations([{ ...genesis.log, sequence: 1, aggregatorGroups: [group] }]);
+  const checkpoint = { size: 1, root: "01".repeat(32), signature: "02".repeat(64) };
+  await client.state.update(({ session }) => acceptCheckpoint(session, [], checkpoint, { size: 1, hashes: [] }));
+  await new Delivery(client, client.scope, getElement(client.state.sealLastWritten(), 0), isScheduled).run().catch(() => undefined);
+  return submissionCount;
+}
+
+test("an attestation that f + 1 aggregators have matched is posted only on request, and to one validator", async (context) => {
+  const submissionCounts = await Promise.all([
+    countSubmissions(context, ["matched", "matched"], true),
+    countSubmissions(context, ["matched", "matched"], false),
+    countSubmissions(context, ["matched", "unknown"], true),
+  ]);
+  assert.deepEqual(submissionCounts, [0, 1, getWitnessCount(genesis)]);
+});

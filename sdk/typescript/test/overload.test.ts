@@ -1,0 +1,64 @@
+// The load that one client adds during a stall or an outage, in virtual time.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Scope } from "../src/concurrency/scope.js";
+import type { Transport } from "../src/index.js";
+import { ZERO_HASH } from "../src/protocol/bytes.js";
+import { Nodes } from "../src/routing/nodes.js";
+import { expectFailure } from "./expected-failure.js";
+import { runInVirtualTime, sleep } from "./virtual-time.js";
+
+function createCaller(edgeCount: number, transport: Transport): (isWrite?: boolean) => Promise<unknown> {
+  const nodes = new Nodes(transport, {});
+  const endpoints = Array.from({ length: 12 }, (_, index) => ({ url: `mock:${index}`, publicKey: ZERO_HASH }));
+  const provider = { edges: endpoints.slice(0, edgeCount), servers: endpoints.slice(edgeCount) };
+  return (isWrite = false) =>
+    new Scope().run((scope) => nodes.callServer(scope, provider, { route: "/", request: new Uint8Array(), isWrite }), {
+      timeoutMs: 10_000,
+      isExtensible: true,
+    });
+}
+
+test("a stalled cluster gets few connections", (context) =>
+  runInVirtualTime(context, async () => {
+    for (const [edgeCount, expectedCount] of [
+      [0, 4],
+      [2, 2],
+    ] as const) {
+      const urls = new Set<string>();
+      let stallEndsAt = 0;
+      const callServer = createCaller(edgeCount, async ({ url }) => {
+        urls.add(url);
+        await sleep(Math.max(10, stallEndsAt - performance.now()));
+        return { status: 200, body: [] };
+      });
+      for (let count = 0; count < 3; count++) await callServer();
+      stallEndsAt = performance.now() + 4000;
+      await Promise.all(Array.from({ length: 8 }, (_, index) => sleep(500 * index).then(() => callServer())));
+      assert.equal(urls.size, expectedCount);
+    }
+  }));
+
+test("a call passes two silent edges within its timeout", (context) =>
+  runInVirtualTime(context, async () => {
+    const callServer = createCaller(2, ({ url }) => sleep(/:[01]\//.test(url) ? 1e6 : 10).then(() => ({ status: 200, body: [] })));
+    await assert.doesNotReject(Promise.all(Array.from({ length: 40 }, (_, index) => sleep(500 * index).then(() => callServer()))));
+  }));
+
+async function measurePaddedCall(isWrite: boolean): Promise<number> {
+  async function* sendPadding(): AsyncGenerator<Uint8Array> {
+    for (let count = 0; count < 700; count++) yield await sleep(100).then(() => new Uint8Array(1800));
+  }
+  const startedAt = performance.now();
+  await createCaller(0, () => Promise.resolve({ status: 200, body: sendPadding() }))(isWrite).catch(() => undefined);
+  return performance.now() - startedAt;
+}
+
+test("a padded response does not prolong a write", (context) =>
+  runInVirtualTime(context, async () => assert.ok((await measurePaddedCall(true)) < 60_000, "the write took over a minute")));
+
+test("a padded response does not prolong a read", (context) =>
+  runInVirtualTime(context, async () => {
+    const durationMs = await measurePaddedCall(false);
+    await expectFailure(() => assert.ok(durationMs < 60_000, `the read took ${durationMs} ms`));
+  }));
