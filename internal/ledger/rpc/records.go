@@ -1,14 +1,23 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const (
+	minPageBytesPerSecond = 4 << 10
+	// tlsRecordDelay extends the pause after which a response is hedged, because its progress shows only once per TLS record.
+	tlsRecordDelay = 400 * time.Millisecond
 )
 
 // GetRecordProof returns the verified proof of the final record at index. It
@@ -51,8 +60,10 @@ func (c *Client) CountRecords(ctx context.Context) (uint64, error) {
 // validator at an index reports them. It fails with protocol.CodeNotFound if there are none.
 func (c *Client) GetRecordPage(ctx context.Context, validator int, firstIndex uint64) ([]api.Record, error) {
 	var page api.RecordPage
-	if err := c.callWire(ctx, validator, api.RouteRecords, &protocol.RecordRequest{Index: firstIndex}, &page); err != nil {
-		return nil, err
+	ctx, cancel := transport.WithProgressTimeout(ctx, callTimeout, minPageBytesPerSecond)
+	defer cancel()
+	if err := transport.CallWire(ctx, c.validators[validator].Client, api.RouteRecords, &protocol.RecordRequest{Index: firstIndex}, &page); err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	if _, err := page.Verify(c.genesis, c.cache, firstIndex); err != nil {
 		return nil, fmt.Errorf("validator %d: %w", validator, err)

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -34,7 +35,7 @@ func readFinal[T any](ctx context.Context, c *Client, read func(ctx context.Cont
 	}
 	var notFoundCount atomic.Int64
 	var failure atomic.Pointer[error]
-	result, err := newCall(c, rand.Perm(len(c.validators)), func(ctx context.Context, validator int) (answer, error) {
+	call := newCall(c, rand.Perm(len(c.validators)), func(ctx context.Context, validator int) (answer, error) {
 		value, err := read(ctx, validator)
 		switch {
 		case err == nil:
@@ -44,7 +45,12 @@ func readFinal[T any](ctx context.Context, c *Client, read func(ctx context.Cont
 			return answer{err: err}, nil
 		}
 		return answer{value: value}, err
-	}).GetFirst(ctx)
+	})
+	if call.RoundTrip == nil { // A fixed delay would also hedge a response that is arriving, and the copies would share the link.
+		call.HedgeDelay, call.RoundTrip, call.Hold = 0, new(routing.RoundTrip), tlsRecordDelay
+		call.RoundTrip.AddSample(hedgeDelay / 2)
+	}
+	result, err := call.GetFirst(ctx)
 	if err == nil {
 		return result.value, result.err
 	} else if cause := failure.Load(); cause != nil && ctx.Err() == nil {
