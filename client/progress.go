@@ -127,6 +127,8 @@ type progressPoller struct {
 	log       *auditedLog
 	nextIndex uint64
 	source    *routing.Node
+	// sampledAt is when poll last read a validator's state. It does so once an epoch without new records, because a replaced aggregator has none.
+	sampledAt time.Time
 }
 
 // poll returns the latest progress when there is a new record, or after pollTimeout.
@@ -151,8 +153,10 @@ func (p *progressPoller) poll(ctx context.Context) protocol.Progress {
 	case err == nil:
 		p.nextIndex, p.source = next.recordIndex+1, next.source
 		_ = log.followConfiguration(ctx)
-	case ctx.Err() == nil && (!answered.Load() || log.status.Load().Convicted):
-		_, _ = log.network.startFinalStateSample().wait(ctx)
+	case ctx.Err() == nil && (!answered.Load() || log.status.Load().Convicted || time.Since(p.sampledAt) > log.network.genesis.Ledger.EpochDuration()):
+		if _, err := log.network.startFinalStateSample().wait(ctx); err == nil {
+			p.sampledAt = time.Now()
+		}
 		_ = wait.Sleep(ctx, log.network.genesis.Ledger.BlockInterval())
 	}
 	return log.getProgress()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/client/session"
@@ -173,23 +174,30 @@ func (n *Network) completeProof(ctx context.Context, file verify.AttestationFile
 	if err == nil && progress.DecidedEpochs <= covering {
 		return nil, fmt.Errorf("%w: epoch %d is not decided", ErrNotFinal, covering)
 	}
+	var missingCount atomic.Int64
 	complete, err := routing.Call[*verify.AttestationFile]{
 		Nodes: aggregators, RoundTrip: &n.roundTrip,
-		Attempt: func(ctx context.Context, aggregator *routing.Node) (*verify.AttestationFile, error) {
+		Attempt: func(ctx context.Context, aggregator *routing.Node) (linked *verify.AttestationFile, err error) {
 			var proof protocol.BundleProof
 			request := protocol.BundleProofRequest{Epoch: epochs[aggregator], AttestationHash: file.Attestation.Hash()}
-			if err := aggregator.CallWire(ctx, protocol.RouteBundleProof, wire.Encode(&request), &proof); err != nil {
-				return nil, err
+			if err = aggregator.CallWire(ctx, protocol.RouteBundleProof, wire.Encode(&request), &proof); err == nil {
+				linked, err = log.linkToVerdict(ctx, file, &proof, aggregator)
 			}
-			return log.linkToVerdict(ctx, file, &proof, aggregator)
+			if protocol.HasCode(err, protocol.CodeNotFound) {
+				missingCount.Add(1)
+			}
+			return linked, err
 		},
 	}.GetFirst(ctx)
-	if isMissing := protocol.HasCode(err, protocol.CodeNotFound); isMissing && isVerdictOld {
-		return nil, fmt.Errorf("%w: the aggregators no longer retain the attestations of epoch %d: %w", ErrNotFound, covering, err)
-	} else if isMissing {
+	switch unansweredCount := len(aggregators) - int(missingCount.Load()); {
+	case !protocol.HasCode(err, protocol.CodeNotFound):
+		return complete, err
+	case !isVerdictOld:
 		return nil, fmt.Errorf("%w: %w", ErrNotFinal, err)
+	case unansweredCount > 0: // The verdict may list only one bundle with the attestation.
+		return nil, fmt.Errorf("%w: %d of the %d aggregators that acknowledged the attestation gave no answer, and the others have no proof", ErrUnavailable, unansweredCount, len(aggregators))
 	}
-	return complete, err
+	return nil, fmt.Errorf("%w: the aggregators no longer retain the attestations of epoch %d: %w", ErrNotFound, covering, err)
 }
 
 // linkToVerdict completes file with the bundle proof from aggregator and, under a consistent

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -109,12 +111,7 @@ func (n *Network) WaitUntilSaved(ctx context.Context, write WriteStatus) (WriteS
 	if write.Receipt == (WriteReceipt{}) {
 		return write, fmt.Errorf("%w: key %q version %d has no receipt", ErrInvalid, write.Key, write.Version)
 	}
-	log, err := n.findLog(write.Receipt.Log)
-	if err != nil { // the receipt may be from a successor log
-		if _, err = n.startRefresh().wait(ctx); err == nil {
-			log, err = n.findLog(write.Receipt.Log)
-		}
-	}
+	log, err := n.waitForLog(ctx, write.Receipt.Log)
 	if err != nil {
 		return write, err
 	}
@@ -130,6 +127,24 @@ func (n *Network) WaitUntilSaved(ctx context.Context, write WriteStatus) (WriteS
 		}
 	}
 	return write, errors.Join(ctx.Err(), n.ctx.Err())
+}
+
+// waitForLog is findLog, but asks the validators about an unknown log, which may be a successor, until they answer.
+func (n *Network) waitForLog(ctx context.Context, id protocol.Hash) (*auditedLog, error) {
+	err := wait.Until(ctx, n.genesis.Ledger.BlockInterval(), func() (bool, error) {
+		_, err := n.findLog(id)
+		if err != nil {
+			_, err = n.startRefresh().wait(ctx)
+		}
+		if rpc.IsGenesisMismatch(err) {
+			return false, err
+		}
+		return err == nil, n.ctx.Err()
+	})
+	if err != nil {
+		return nil, err
+	}
+	return n.findLog(id)
 }
 
 // GetWriteStatus returns the state of the write of key and version: the client's own if that is pending or has a receipt,

@@ -45,7 +45,7 @@ waits until the verdict that covers it is final, normally for less than two epoc
 	outputPath := prove.Flags().StringP("output", "o", "", "write the proof to this `file` instead of standard output")
 	timeout := prove.Flags().Duration("timeout", 5*time.Minute, "how long to wait for the final verdict")
 	prove.RunE = func(command *cobra.Command, arguments []string) error {
-		selector.key, flags.continueAfterViolation = strings.Join(arguments, ""), true
+		selector.key, flags.isInspection = strings.Join(arguments, ""), true
 		file, err := waitForProof(command, flags, selector, time.Now().Add(*timeout))
 		if err != nil {
 			return err
@@ -58,6 +58,7 @@ waits until the verdict that covers it is final, normally for less than two epoc
 // waitForProof releases the state directory between attempts. Each one also delivers unsent attestations.
 func waitForProof(command *cobra.Command, flags *sessionFlags, selector operationSelector, deadline time.Time) (file *verify.AttestationFile, err error) {
 	for attempt := 0; ; attempt++ {
+		command.PostRunE = nil // Only the last session decides whether an attestation is not covered.
 		err = flags.runSession(command, func(ctx context.Context, c *client.Client) (err error) {
 			if selector.number, err = selector.findOperation(c); err == nil {
 				file, err = c.ProveOperation(ctx, selector.number)

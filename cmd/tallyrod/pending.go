@@ -61,7 +61,7 @@ func listUnreceipted(c *client.Client, key string) []client.WriteStatus {
 }
 
 func listPendingWrites(command *cobra.Command, flags *sessionFlags, key string) error {
-	flags.continueAfterViolation = true
+	flags.isInspection = true
 	return flags.runSession(command, func(_ context.Context, c *client.Client) (err error) {
 		writes := listUnreceipted(c, key)
 		if len(writes) == 0 {

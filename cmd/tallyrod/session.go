@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,6 +26,9 @@ type sessionFlags struct {
 	keyFile                string
 	continueAfterViolation bool
 	holdsPendingWrites     bool
+	// isInspection makes the command work after a violation too, but with a warning and without sending a write.
+	isInspection     bool
+	violationWarning sync.Once
 }
 
 func addSessionFlags(command *cobra.Command) *sessionFlags {
@@ -57,7 +61,7 @@ func (f *sessionFlags) runSession(command *cobra.Command, operate func(context.C
 	if err != nil {
 		return err
 	}
-	if !f.holdsPendingWrites {
+	if f.canResendWrites(command, c) {
 		defer resendEarlierWrites(command, c)()
 	}
 	setAwaited("a verified answer from the directory's nodes")
@@ -68,10 +72,28 @@ func (f *sessionFlags) runSession(command *cobra.Command, operate func(context.C
 	} else {
 		err = errors.Join(err, closeErr)
 	}
+	if reason := c.GetViolation(); reason != "" && f.isInspection {
+		f.violationWarning.Do(func() { printProgress(command, "warning: %v: %s", client.ErrViolation, reason) })
+	}
 	if errors.Is(err, client.ErrInvalid) {
 		return markUsageError(err)
 	}
 	return cmp.Or(err, c.CheckViolation())
+}
+
+// canResendWrites checks for a violation on behalf of an inspection, whose client does not.
+func (f *sessionFlags) canResendWrites(command *cobra.Command, c *client.Client) bool {
+	if f.holdsPendingWrites || !f.isInspection || f.continueAfterViolation {
+		return !f.holdsPendingWrites
+	}
+	if !slices.ContainsFunc(c.ListWrites(), func(write client.WriteStatus) bool { return write.State == client.WritePending }) {
+		return false
+	}
+	if _, err := c.Network().GetProgress(command.Context()); err != nil {
+		printProgress(command, "pending writes are not sent, because the check for a conviction failed: %v", err)
+		return false
+	}
+	return c.GetViolation() == ""
 }
 
 // reportNotCovered prints err, and makes command exit with exitNotCovered unless it fails.
@@ -117,7 +139,7 @@ func (f *sessionFlags) openClient(ctx context.Context) (*client.Client, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, stateLockTimeout)
 	defer cancel()
-	c, err := client.Open(ctx, config, f.getStateDirectory(defaultStateDirectoryName), client.Options{ManualAttestation: true, ManualResend: true, ContinueAfterViolation: f.continueAfterViolation})
+	c, err := client.Open(ctx, config, f.getStateDirectory(defaultStateDirectoryName), client.Options{ManualAttestation: true, ManualResend: true, ContinueAfterViolation: f.continueAfterViolation || f.isInspection})
 	if ctx.Err() != nil {
 		return c, err
 	}

@@ -27,7 +27,7 @@ pending, receipted, saved or dropped. Exit with code 1 if there is no such write
 		hasVersion := command.Flags().Changed("version")
 		switch {
 		case len(arguments) == 1:
-			flags.continueAfterViolation = true // the answer matters most after a conviction
+			flags.isInspection = true // the answer matters most after a conviction
 			return showWriteStatus(command, flags, arguments[0], *version, hasVersion)
 		case hasVersion:
 			return newUsageError("--version needs a KEY")

@@ -113,7 +113,7 @@ func (f *writeFlags) waitUntilSaved(command *cobra.Command, results []client.Wri
 		for index := 0; index < len(results) && err == nil; index++ {
 			results[index].WriteStatus, err = network.WaitUntilSaved(ctx, results[index].WriteStatus)
 		}
-		if errors.Is(err, context.DeadlineExceeded) {
+		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() != nil {
 			return fmt.Errorf("the write is receipted, but not saved after %s; 'tallyrod status KEY' shows whether it is saved later", timeout)
 		}
 		return err

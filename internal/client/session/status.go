@@ -200,3 +200,6 @@ func (c *Core) applyStatus(now time.Duration, view *pendingView) {
 		c.endView(now, view, nil)
 	}
 }
+
+// GetViolation returns the reason of a recorded violation, or "".
+func (c *Core) GetViolation() string { return c.state.Violation }
