@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -108,8 +109,12 @@ func (c *Client) Call(ctx context.Context, route string, request []byte) ([]byte
 // convertResult turns the outcome of a round trip into that of [Client.Call].
 func (c *Client) convertResult(ctx context.Context, route string, result response, err error) ([]byte, error) {
 	if err != nil {
+		_, hasOtherKey := errors.AsType[pinError](err)
 		if _, refused := errors.AsType[*protocol.Error](err); !refused {
 			err = protocol.Errorf(protocol.CodeUnavailable, "call %s%s: %v", c.endpoint.URL, route, err)
+		}
+		if hasOtherKey {
+			err = fmt.Errorf("%w: %w", ErrKeyMismatch, err)
 		}
 		return nil, cmp.Or(ctx.Err(), err)
 	}

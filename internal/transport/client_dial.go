@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -106,10 +107,15 @@ func newClientTLSConfig(host string, pinnedKey protocol.PublicKey, options Clien
 	return config, nil
 }
 
+// ErrKeyMismatch says that the node at an address does not have the pinned key.
+var ErrKeyMismatch = errors.New("a genesis mismatch, or another node at that address")
+
+type pinError struct{ error }
+
 func checkPin(state tls.ConnectionState, pinnedKey protocol.PublicKey) error {
 	key, err := framing.GetRemoteKey(state)
 	if err == nil && key != pinnedKey {
-		return fmt.Errorf("TLS certificate has key %s, expected %s", key, pinnedKey)
+		return pinError{fmt.Errorf("TLS certificate has key %s, expected %s", key, pinnedKey)}
 	}
 	return err
 }

@@ -2,10 +2,12 @@ package routing
 
 import (
 	"cmp"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -195,7 +197,11 @@ func (s *schedule) selectCandidate(now time.Duration) (candidate *target, startA
 
 func (s *schedule) recordOutcome(finished *target, err error, now time.Duration) {
 	elapsed := now - s.startedAt
-	finished.isRunning, finished.err, s.lastErr = false, err, cmp.Or(err, s.lastErr)
+	finished.isRunning, finished.err = false, err
+	// A key mismatch explains a failed call better than a node that is down.
+	if getErrorCode(err) != protocol.CodeUnavailable || !errors.Is(s.lastErr, transport.ErrKeyMismatch) {
+		s.lastErr = cmp.Or(err, s.lastErr)
+	}
 	switch {
 	case err == nil:
 		finished.isFinished = true
