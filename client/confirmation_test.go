@@ -194,15 +194,22 @@ func TestClientGoesToTheAggregatorsIfTheRelayFails(t *testing.T) {
 }
 
 func TestScheduleAttestsAtTheRelayedOrDirectBoundary(t *testing.T) {
-	for _, relays := range []bool{false, true} {
-		t.Run(fmt.Sprint("relays=", relays), func(t *testing.T) {
+	// The offset after the boundary is at most half the window, so the shortest window shows the boundary alone.
+	for _, test := range []struct {
+		relays       bool
+		windowBlocks uint64
+		maxSeconds   float64
+	}{{false, 1, 22}, {true, 1, 22}, {false, 16, 22 + 4}, {true, 16, 22 + 4}} {
+		relays := test.relays
+		t.Run(fmt.Sprint("relays=", relays, "/window=", test.windowBlocks), func(t *testing.T) {
 			f, clock := newFixture(t), new(manualClock) // the clock starts in year 1
-			f.change(func() { f.relays = relays })
+			f.change(func() { f.relays, f.genesis.Ledger.WindowBlocks = relays, test.windowBlocks })
+			f.restartProcess()
 			results := make(chan client.AttestationResult, 1)
 			c := f.newClient(client.Options{Clock: clock, OnAttestation: func(result client.AttestationResult) { results <- result }})
 			f.get(c, "key")
-			if delay := clock.fireTimer(t) + clock.fireTimer(t); delay.Seconds() < 18 || delay.Seconds() > 22+4 {
-				t.Fatalf("attested after %s; expected a boundary at 18s to 22s and an offset of at most 4s", delay)
+			if delay := clock.fireTimer(t) + clock.fireTimer(t); delay.Seconds() < 18 || delay.Seconds() > test.maxSeconds {
+				t.Fatalf("attested after %s; expected 18s to %gs", delay, test.maxSeconds)
 			}
 			result := <-results
 			expectEqual(t, "scheduled", result.Scheduled, true)

@@ -90,6 +90,7 @@ func (c *cluster) inflateProofs(stale *branch) {
 }
 
 func TestReadThatMissesAConfirmedWriteIsConvicted(t *testing.T) {
+	t.Parallel()
 	cases := map[string]struct {
 		tickCount uint64
 		keyCount  int
@@ -150,6 +151,7 @@ func TestReadThatMissesAConfirmedWriteIsConvicted(t *testing.T) {
 
 // The session is established, so its calls do not wait. It closes before its first view query is due.
 func TestBackgroundVictimThatClosesAtOnceConvicts(t *testing.T) {
+	t.Parallel()
 	for _, laterReadCount := range []int{0, 100} {
 		t.Run(fmt.Sprint(laterReadCount, " later reads"), func(t *testing.T) {
 			c := startCluster(t)
@@ -218,6 +220,7 @@ func TestTwoBranchesAreNotBothConfirmed(t *testing.T) {
 
 // The public branch itself returns to the old state root, in a tick.
 func TestInvalidTickIsNotConfirmed(t *testing.T) {
+	t.Parallel()
 	for _, isWithheld := range []bool{false, true} {
 		t.Run(fmt.Sprint("withheld=", isWithheld), func(t *testing.T) {
 			c := startCluster(t)

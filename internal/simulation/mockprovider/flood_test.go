@@ -102,6 +102,7 @@ func (c *cluster) floodReceipts(callCount, receiptCount int) {
 }
 
 func TestFloodDelaysNoConviction(t *testing.T) {
+	t.Parallel()
 	skipUnlessFull(t)
 	for _, floods := range []map[string]func(*cluster){ledgerFloods, aggregatorFloods} {
 		for name, startFlood := range floods {

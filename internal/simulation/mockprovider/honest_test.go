@@ -75,6 +75,7 @@ func (c *cluster) requireHonestProviderIsConsistent() {
 
 // With short blocks, a busy machine would itself exceed the deadline.
 func TestHonestProviderStaysConsistent(t *testing.T) {
+	t.Parallel()
 	skipUnlessFull(t)
 	t.Run("false reports", func(t *testing.T) { startCluster(t).requireHonestProviderIsConsistent() })
 	for name, startFlood := range ledgerFloods {
@@ -125,6 +126,7 @@ func (c *cluster) pushForgedPages(key *protocol.PrivateKey) {
 }
 
 func TestForgedPagesDelayNoVerdict(t *testing.T) {
+	t.Parallel()
 	skipUnlessFull(t)
 	t.Run("from the faulty aggregator", func(t *testing.T) {
 		c := startCluster(t)

@@ -13,6 +13,7 @@ import (
 )
 
 func TestInvalidEntryIsConvictedAndNotConfirmed(t *testing.T) {
+	t.Parallel()
 	skipUnlessFull(t)
 	appendBytes := func(encoded []byte) func(*branch) {
 		return func(b *branch) {

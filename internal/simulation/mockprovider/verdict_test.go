@@ -101,6 +101,7 @@ func (p *provider) delayPages(entryCount uint64, delay time.Duration) {
 
 // With -full the delay starts one epoch before the cheat, because epochs are decided in order.
 func TestCheatWithoutEvidenceIsUnverifiedInTime(t *testing.T) {
+	t.Parallel()
 	for name, startDelay := range delayStrategies {
 		t.Run(name, func(t *testing.T) {
 			if name != "none" {
@@ -127,6 +128,7 @@ func TestCheatWithoutEvidenceIsUnverifiedInTime(t *testing.T) {
 
 // One member gets a view in the last moments of the window, so that the others may count it in the next epoch. The faulty member reports nothing.
 func TestViewForOneMemberDoesNotSplitTheReports(t *testing.T) {
+	t.Parallel()
 	skipUnlessFull(t)
 	for _, delayMillis := range []int{300, 500, 1000} {
 		delay := time.Duration(delayMillis) * time.Millisecond
