@@ -1,0 +1,17 @@
+# Records show late times after a clock step
+
+**Found by** the project's own records ([clock-steps.md](clock-steps.md)).
+
+**How it showed.** After the validators' clocks had been an hour ahead, `verdicts`, the webhook and the dashboard dated new records up to an hour late, for 32 hours.
+
+**Cause.** A record's time was the start of its block's slot, and slots keep a lead on corrected clocks.
+
+**Fix.** A validator stores its clock's slot for each record whose slot leads it. That is an upper bound of the block's time, so readers take the one that more than a third of the validators vouch for.
+
+**Rejected.** A time in the header or a new kind of record would break released clients. Capping the time at the reader's clock is right only for a record that is read at once.
+
+**Cost.** One query of all validators for each followed verdict, or for each 256 listed records.
+
+**Limits.** Records from before the upgrade keep the slot's time. So does one for which too few validators answer, or have kept their disks. Records made while the clocks are wrong have those clocks' time.
+
+**Test.** `TestRecordAfterAClockStepHasTheTimeOfItsBlock`.

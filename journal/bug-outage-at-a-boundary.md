@@ -1,0 +1,18 @@
+# A short outage at a boundary delays a verdict by an epoch
+
+**Found by** the project's own records, and reproduced by an independent, model-run test of clients' histories.
+
+**How it showed.** Two aggregators were down for 11 s across a window, and an operation's verdict took 73 s.
+
+**Cause.** A returning aggregator moved to the next epoch at once, although the old one could not close without it. The clients' retries then got the later epoch.
+
+**Fix.** An aggregator stores the last height that it saw. After an absence during the clients' attestations, it keeps that window open for a third of an epoch, unless the others close the epoch.
+It has signed nothing for that epoch, so this is an ordinary late bundle. The same outage then took 55.4 s, in one run.
+
+**Failed attempt.** The height was first stored without any sync. The core's tests passed, but a killed process lost it, and the verdict still took 73 s.
+
+**Cost.** One fsync every 2 blocks, outside the core's lock. After such an outage the epoch closes up to 20 blocks later than it did.
+
+**Still open.** Epochs count blocks and forks lose slots. Two 6-block forks with a provider that delays a cheated epoch take 62.5 s. Starved aggregators still delay verdicts.
+
+**Tests.** `TestOutageAtABoundaryExtendsTheWindow`, `TestViewInAnExtendedWindowPreventsConsistent`. `TestVerdictIsFinalWithinTwoEpochs` is the expected failure.

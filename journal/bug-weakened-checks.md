@@ -1,0 +1,20 @@
+# Tests and checks that asserted less than the promises
+
+**Found by** the project's own records ([test-review.md](test-review.md), [independent-check.md](independent-check.md)).
+
+**Cause.** Each was narrowed after a failure, or to save time.
+
+| Check | Now |
+| --- | --- |
+| `tallyrod check` timed only violations | It times every attested operation: `TestLateVerdictWithoutAViolation`. Slots lost outside forks add to the limit, as does what a short window lacks of 8 s, since the SDK's timeouts do not scale |
+| The simulator timed only seeds without faults | It times verdicts in all, and adds twice the faults' duration and k blocks. Convictions are still timed only without faults |
+| It exempted distant epochs and refused receipts | Removed. The operator's repair of a [dispute](bug-dispute-beside-a-snapshot.md) stays while that bug is open |
+| The mock provider's `-full` cases took 13 minutes | They run in parallel. The echo case of all nodes is an [expected failure](bug-late-view-query-repeat.md) |
+| A full uplink may change the leader | `TestLeaderThatFillsItsUplinkStays` is back, as an expected failure. Only a hand-over tells a full uplink from a faulty link |
+| `TestBatchProvesViewsOfAnyAge` | It has views between ticks again, up to the edge's known head. Beyond that an edge gets hashes only for ticks, and no checkpoint has another size |
+| `TestScheduleAttestsAtTheRelayedOrDirectBoundary` | A window of one block bounds the boundary alone |
+| `TestWithheldEntriesComeFromPeerOrAreReported` | It requires the `unverified` verdict again |
+| `woodvale-10x.yaml` | It has its forks, kill and cheat again. It needs separate machines and was not run |
+| The server tests retry timeouts, and three drop probes | Not restored: their result would depend on the machine's load |
+
+`scenarios/cheats/hidden_rollback.yaml` failed once the SDK rejected a version below one that it had read. A second client now reads the current version.
