@@ -57,14 +57,17 @@ func isValidatorAddress(genesis *protocol.Genesis, address string) bool {
 	return slices.ContainsFunc(genesis.Validators, func(validator protocol.Endpoint) bool { return strings.HasSuffix(validator.URL, "//"+address) })
 }
 
-// countSessionConnections returns the number of connections, besides those of the status check, of a session of 10 confirmed reads, or 0 if the session fails.
+// countSessionConnections returns the number of connections, besides those of the status check, of a session of 10 confirmed reads,
+// or 0 if the session fails or does not connect to exactly the validators of one check.
 func countSessionConnections(d *testDirectory) int64 {
 	ctx := d.Context()
 	genesis, err := loadGenesis(d.getPath("client.yaml"), "")
 	testutil.RequireNoError(d.T, err)
-	var connectionCount atomic.Int64
+	var connectionCount, validatorCount atomic.Int64
 	network, err := client.NewNetwork(genesis, client.NetworkOptions{Dial: func(ctx context.Context, address string) (net.Conn, error) {
-		if !isValidatorAddress(genesis, address) {
+		if isValidatorAddress(genesis, address) {
+			validatorCount.Add(1)
+		} else {
 			connectionCount.Add(1)
 		}
 		return new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -79,7 +82,7 @@ func countSessionConnections(d *testDirectory) int64 {
 	for count := 0; count < 10 && err == nil; count++ {
 		_, err = c.Get(ctx, "demo/key")
 	}
-	if c.Close(ctx) != nil || err != nil {
+	if c.Close(ctx) != nil || err != nil || validatorCount.Load() != int64(genesis.GetValidatorWitnessCount()) {
 		return 0
 	}
 	return connectionCount.Load()

@@ -102,6 +102,7 @@ test("a returning session is confirmed and covered through one server, with a ne
   assert.deepEqual(await store.listKeys("receipt/"), []);
   await client.close();
   assert.deepEqual([...new Set(routes)], ["log-status", "confirmed-read", "relay/attest"]);
+  assert.ok(routes.filter((route) => route === "log-status").length <= genesis.validators.length, "more than one status check");
   assert.ok([...origins].every((origin) => [...genesis.log.servers, ...genesis.validators].some(({ url }) => url === origin)));
 });
 
