@@ -6,8 +6,10 @@
 
 **Cause.** Entries, values, views and receipts have no bound, and none can tell abuse from growth.
 
-**Fix.** Below a reserve of free space the node stores no further entries, values, attestations, unknown views of clients or receipts that do not convict. It reports no `ok` and is not ready. It still serves its data, posts evidence and `overdue` reports, and answers a migration.
+**Fix.** Below a reserve of free space the node stores no further entries, values, attestations, unknown views of clients or receipts that do not convict. It reports no `ok` and is not ready. It still serves its data, posts evidence, and answers a migration.
 
-**Cost.** 1 GiB, or a quarter of a smaller disk. The attack still stops confirmations and makes epochs `unverified`. Views from the ledger and from peers' summaries are still stored. The test simulates the free space.
+At first it also posted `overdue` reports. An independent, model-run test on small file systems showed that one publisher could then make an honest provider `unverified`. A full node now posts none, and `status` counts it as down.
 
-**Tests.** `TestDiskReserveStopsGrowthAndKeepsSavedValuesAvailable`.
+**Cost.** 1 GiB, or a quarter of a smaller disk. The attack still stops confirmations and delays verdicts. Views from the ledger and from peers' summaries are still stored. The test simulates the free space.
+
+**Tests.** `TestDiskReserveStopsGrowthAndKeepsSavedValuesAvailable`, `TestFullDisksDelayTheVerdict`.

@@ -120,10 +120,11 @@ func (a *aggregator) estimateBoundary(view *ledgerView) protocol.EpochResponse {
 // Status is an aggregator's unproven report about itself and the audit.
 type Status struct {
 	audit.Status
-	PublicKey protocol.PublicKey `json:"public_key"`
-	Log       protocol.Hash      `json:"log"`
-	Replayed  protocol.TreeHead  `json:"replayed"`
-	ReplayLag uint64             `json:"replay_lag_entries"`
+	PublicKey  protocol.PublicKey `json:"public_key"`
+	Log        protocol.Hash      `json:"log"`
+	Replayed   protocol.TreeHead  `json:"replayed"`
+	ReplayLag  uint64             `json:"replay_lag_entries"`
+	IsDiskFull bool               `json:"disk_full,omitempty"`
 	// CosignedSize is 0 during a Suspension.
 	CosignedSize uint64           `json:"cosigned_size"`
 	Suspension   audit.Suspension `json:"suspension,omitempty"`
@@ -140,6 +141,7 @@ type Status struct {
 func (a *aggregator) getStatus() Status {
 	log := a.log.Store.GetStatus()
 	status := Status{Status: *a.status.Load(), PublicKey: a.node.Key.Public(), Log: a.identity.ID, Replayed: log.Head, LastVerdict: a.lastVerdict.Load()}
+	status.IsDiskFull = a.log.isDiskFull.Load()
 	cosigning := a.cosigning.Load()
 	status.CosignedSize, status.Suspension = cosigning.getCosignedSize(), cosigning.suspension
 	knownSize := max(log.Head.Size, log.Checkpoint.Size)

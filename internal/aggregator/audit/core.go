@@ -34,6 +34,8 @@ type LogStatus struct {
 	IsSlow bool
 	// IsFetchingValues says that the values beyond ValuesSize are arriving.
 	IsFetchingValues bool
+	// IsDiskFull says that this node fetches nothing, so it cannot know what the server withholds.
+	IsDiskFull bool
 	// IsReceivingValues says that only this node's link or disk delays them. Neither ok nor cosigning then waits for them.
 	IsReceivingValues bool
 }

@@ -53,7 +53,10 @@ func (c *Core) listMissingTransactions() []protocol.Transaction {
 			missing = append(missing, protocol.Transaction{Report: report})
 		}
 	}
-	omitted := c.findOmission(provided)
+	var omitted omission
+	if !c.log.IsDiskFull {
+		omitted = c.findOmission(provided)
+	}
 	c.requestCommitment(omitted.reason)
 	for _, report := range c.updateDeadline(omitted, len(proofs) > 0) {
 		missing = append(missing, protocol.Transaction{Report: &protocol.Report{Overdue: &report}})

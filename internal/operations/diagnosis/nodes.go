@@ -50,7 +50,7 @@ func (d *Diagnosis) checkRestart(o *Observation) {
 }
 
 func (o *Observation) isAggregatorRunning(status *aggregator.Status) bool {
-	return o.Audit == nil || (status.Log == o.Audit.Final.ID && status.TipHeight+o.Genesis.Ledger.EpochBlocks >= o.Audit.TipHeight)
+	return o.Audit == nil || (!status.IsDiskFull && status.Log == o.Audit.Final.ID && status.TipHeight+o.Genesis.Ledger.EpochBlocks >= o.Audit.TipHeight)
 }
 
 func getQuorum(group []Report[aggregator.Status]) int {
@@ -65,9 +65,9 @@ func (o *Observation) lacksQuorum(group []Report[aggregator.Status]) bool {
 func (d *Diagnosis) checkAggregators(o *Observation) {
 	for _, group := range o.AggregatorGroups {
 		if running, downURLs := splitReports(group, o.isAggregatorRunning); o.lacksQuorum(group) {
-			d.addProblemf(noAggregatorQuorum, "%d of %d, and a verdict needs %d; on another log, unreachable or behind the ledger: %s", len(running), len(group), getQuorum(group), downURLs)
+			d.addProblemf(noAggregatorQuorum, "%d of %d, and a verdict needs %d; on another log, out of disk space, unreachable or behind the ledger: %s", len(running), len(group), getQuorum(group), downURLs)
 		} else if len(downURLs) > 0 {
-			d.addProblemf(aggregatorDown, "on another log, unreachable or behind the ledger: %s", downURLs)
+			d.addProblemf(aggregatorDown, "on another log, out of disk space, unreachable or behind the ledger: %s", downURLs)
 		}
 	}
 	group := o.AggregatorGroups[0]

@@ -1,0 +1,19 @@
+package audit_test
+
+import "testing"
+
+func TestFullDisksDelayTheVerdict(t *testing.T) {
+	c := newCluster(t, 0)
+	setDiskFull := func(isFull bool) {
+		for _, m := range c.members {
+			m.log.status.IsDiskFull, m.isReplayStopped = isFull, isFull
+		}
+	}
+	setDiskFull(true)
+	writeKey(c.server, "key", "large")
+	c.finishEpoch(2)
+	c.requireOutcomes()
+	setDiskFull(false)
+	c.finishEpoch(3)
+	c.requireOutcomes("consistent", "consistent", "consistent", "consistent")
+}
