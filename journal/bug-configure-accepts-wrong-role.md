@@ -6,9 +6,12 @@
 
 **Cause.** The command only fetched `/healthz`. A correction began at a later epoch, and epochs are decided in order.
 
-**Fix.** The command checks each new node's role, key and log, and that each group has a quorum. Under rules version 3 the owner can replace a configuration from its own first epoch, once that has stayed open for 3 epochs.
-`configure` does so if that configuration lacks a quorum. The handover then comes from its predecessor.
+**Fix.** The command checks each new node's role, key and log, and that each group has a quorum. A list that still loses its quorum cannot be corrected, which is a known issue.
 
-**Cost.** The skipped configuration gives no handover. If it had a quorum for a time and then lost over f members, a view that only those held is lost. One that has closed an epoch cannot be skipped.
+**Failed attempt.** A contract rule let the owner replace a configuration from its own first epoch, once that had stayed open for 3 epochs. An independent, model-run test of that rule had the skipped set confirm a write first.
+After the correction a confirmed read returned the replaced key, every epoch was `consistent`, and `migrate` could not recover a saved write. That is worse than the stall, so the rule was removed.
+A safe rule needs a final record that the set has started, before which its members sign nothing; only a set without that record could be skipped.
 
-**Tests.** `TestNewNodesMustHaveTheirRoleKeyAndLog`, `TestCorrectionReplacesAggregatorsThatClosedNoEpoch` and `TestLongCorrectedListRestartsTheAudit`.
+**Cost.** New nodes must run before they are listed.
+
+**Tests.** `TestNewNodesMustHaveTheirRoleKeyAndLog`, `TestCorrectionCannotSkipAggregatorsThatClosedNoEpoch`. `TestCorrectedListRestartsTheAudit` is an expected failure.

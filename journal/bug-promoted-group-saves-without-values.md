@@ -12,3 +12,5 @@ was rejected too, because a report from a fork can exceed it. A report now says 
 **Cost.** A rules version and two report encodings. An aggregator of an earlier release does not mark its reports, so upgrade it before promoting it.
 
 **Tests.** `TestPromotedGroupSavesOnlyWhatItReportsWithValues` and `TestReportsSayWhetherTheyCoverValues`.
+
+**A gap in the first fix.** An independent, model-run test promoted a group through a list that omitted it, and its `held` survived. Every member of group 0 that was not in the replaced group 0 now starts without one (`TestPromotionInTwoStepsSavesNothingWithoutValues`).

@@ -26,7 +26,7 @@ With FILE, an edited copy of that output, post it with the directory owner's key
 wait until it is final. Clients then use its servers. Its aggregators take over at the
 start of an epoch. Start each new node first: the command refuses one that does not
 answer with its key, role and log. Running the command again with the same FILE posts
-nothing, unless an earlier list has stopped the audit for lack of a quorum.
+nothing.
 
 Keep a replaced aggregator running until --wait handover has returned.`
 
@@ -108,10 +108,6 @@ func postNodeList(command *cobra.Command, config *client.Config, remote *mirror.
 		return nil, err
 	}
 	timeout := rpc.GetFinalityTimeout(remote.Genesis)
-	unstartable := findUnstartableConfiguration(command.Context(), remote.GetFinalState().LatestLog(), config.EndpointOverrides)
-	if unstartable != nil {
-		timeout += contract.MaxPendingEpochs * remote.Genesis.Ledger.EpochDuration()
-	}
 	ctx, cancel := context.WithTimeoutCause(command.Context(), timeout,
 		fmt.Errorf("the configuration was not final within %s, but may still become so; run the command again", timeout))
 	defer cancel()
@@ -123,9 +119,9 @@ func postNodeList(command *cobra.Command, config *client.Config, remote *mirror.
 	}
 	log := view.Final.LatestLog()
 	previous := log.LatestConfiguration()
-	if nodes.isListedIn(previous) && unstartable == nil {
+	if nodes.isListedIn(previous) {
 		return previous, nil
-	} else if log.Retired && unstartable == nil {
+	} else if log.Retired {
 		return nil, errors.New("the log is retired; 'tallyrod migrate' registers its successor")
 	}
 	next := protocol.LogConfiguration{Sequence: previous.Sequence + 1, Descriptor: previous.Descriptor, Servers: nodes.Servers, AggregatorGroups: nodes.AggregatorGroups}
@@ -133,21 +129,14 @@ func postNodeList(command *cobra.Command, config *client.Config, remote *mirror.
 		return nil, markUsageError(err)
 	}
 	err = cmp.Or(checkPromotions(log, &next), checkNewNodes(ctx, previous, &next, config.EndpointOverrides))
-	if err == nil && unstartable == nil {
+	if err == nil {
 		err = checkHandoverOverlap(log, &next)
 	}
-	if err == nil && (unstartable != nil || !slices.EqualFunc(previous.AggregatorGroups, next.AggregatorGroups, slices.Equal)) {
+	if err == nil && !slices.EqualFunc(previous.AggregatorGroups, next.AggregatorGroups, slices.Equal) {
 		err = checkQuorums(ctx, &next, config.EndpointOverrides)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("nothing was posted, because %w", err)
-	}
-	isCorrection := false
-	if unstartable != nil {
-		printProgress(command, "configuration %d lacks a quorum of aggregators; it can be replaced in epoch %d", unstartable.Sequence, unstartable.FirstEpoch+contract.CorrectionDelayEpochs)
-		if isCorrection, err = waitForCorrection(ctx, remote, unstartable); err != nil {
-			return nil, err
-		}
 	}
 	printProgress(command, "posting configuration %d", next.Sequence)
 	final, err := remote.Post(ctx, ownerKey, log.ID,
@@ -156,9 +145,6 @@ func postNodeList(command *cobra.Command, config *client.Config, remote *mirror.
 			// The margin makes the configuration final before its first epoch starts, also after a fork.
 			parameters, scheduled := remote.Genesis.Ledger, next
 			scheduled.FirstEpoch = max(parameters.EpochAt(view.TipHeight+parameters.ConfirmationDepth+protocol.MaxForkDepth), previous.FirstEpoch) + 1
-			if isCorrection && view.Tip.LatestLog().OpenEpoch == unstartable.FirstEpoch {
-				scheduled.FirstEpoch = unstartable.FirstEpoch
-			}
 			return protocol.Transaction{Configure: &scheduled}
 		})
 	if err != nil {
@@ -168,16 +154,6 @@ func postNodeList(command *cobra.Command, config *client.Config, remote *mirror.
 		return latest, nil
 	}
 	return nil, fmt.Errorf("another command has posted configuration %d; check its nodes and run this command again", getSequence(final))
-}
-
-// waitForCorrection returns once the contract lets a correction replace unstartable, or with false once that has closed an epoch.
-func waitForCorrection(ctx context.Context, remote *mirror.Remote, unstartable *protocol.LogConfiguration) (canCorrect bool, err error) {
-	_, err = remote.WaitUntil(ctx, func(view *mirror.LedgerView) bool {
-		log := view.Tip.LatestLog()
-		canCorrect = log.CanCorrectFrom(unstartable.FirstEpoch, remote.Genesis.Ledger.EpochAt(view.FinalHeight))
-		return canCorrect || log.OpenEpoch > unstartable.FirstEpoch
-	})
-	return canCorrect, err
 }
 
 // waitForHandover returns once no undecided epoch needs the aggregators before those of configuration.

@@ -83,18 +83,10 @@ func checkQuorums(ctx context.Context, configuration *protocol.LogConfiguration,
 // checkPromotions refuses to move an aggregator into group 0 under rules that would count its earlier reports as if they covered values.
 func checkPromotions(log *contract.LogState, next *protocol.LogConfiguration) error {
 	for _, member := range next.AggregatorGroups[0] {
-		if group, _, found := log.LatestConfiguration().FindAggregator(member.PublicKey); found && group > 0 && !log.HasThirdRules() {
-			return fmt.Errorf("moving the aggregator at %s to group 0 needs rules version 3; upgrade the validators first", member.URL)
-		}
-	}
-	return nil
-}
-
-// findUnstartableConfiguration returns the first configuration that has yet to close an epoch and lacks the quorum to do so, or nil.
-func findUnstartableConfiguration(ctx context.Context, log *contract.LogState, endpointOverrides map[string]string) *protocol.LogConfiguration {
-	for _, configuration := range log.ListConfigurations()[1:] {
-		if log.HasThirdRules() && configuration.FirstEpoch >= log.OpenEpoch && checkQuorums(ctx, &configuration, endpointOverrides) != nil {
-			return &configuration
+		for _, earlier := range log.Configurations {
+			if group, _, found := earlier.FindAggregator(member.PublicKey); found && group > 0 && !log.HasThirdRules() {
+				return fmt.Errorf("moving the aggregator at %s to group 0 needs rules version 3; upgrade the validators first", member.URL)
+			}
 		}
 	}
 	return nil

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/aggregator"
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/server"
@@ -48,33 +47,6 @@ func TestNewNodesMustHaveTheirRoleKeyAndLog(t *testing.T) {
 		if err := checkNewNodes(t.Context(), &previous, &next, nil); !strings.Contains(fmt.Sprint(err), test.expected) {
 			t.Errorf("%s: error is %v; expected %q", name, err, test.expected)
 		}
-	}
-}
-
-func TestLongCorrectedListRestartsTheAudit(t *testing.T) {
-	testutil.RequireLongTests(t)
-	t.Parallel()
-	c := startOwnerCluster(t, 0)
-	c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte("before")})
-	c.saveFile("original.yaml", c.runCommand("configure"))
-	// Two nodes pass the check and then never work.
-	var listeners []*httptest.Server
-	c.editNodeList(func(nodes *nodeList) {
-		for index := range 2 {
-			status := aggregator.Status{PublicKey: protocol.GenerateKey().Public(), Log: c.cluster.Genesis.Log.Descriptor.ComputeID()}
-			listeners = append(listeners, httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(status) })))
-			nodes.AggregatorGroups[0][index] = protocol.Endpoint{URL: listeners[index].URL, PublicKey: status.PublicKey}
-		}
-	})
-	c.expectContains(c.runCommand("configure nodes.yaml --config owner.yaml"), "Configuration 1 is final")
-	for _, listener := range listeners {
-		listener.Close()
-	}
-	c.expectContains(c.runCommand("configure original.yaml --config owner.yaml --wait handover"), "Configuration 2 is in force")
-	c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte("after")})
-	c.expectContains(c.runCommand("get demo/key --confirmation require"), "after")
-	if verdicts := c.runCommand("verdicts"); strings.Contains(verdicts, "unverified") {
-		t.Errorf("the honest provider has an unverified epoch:\n%s", verdicts)
 	}
 }
 

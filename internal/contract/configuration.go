@@ -8,16 +8,6 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// CorrectionDelayEpochs after its first epoch, a configuration that has not closed that epoch can be replaced from it on.
-const CorrectionDelayEpochs = 3
-
-// CanCorrectFrom reports whether a configuration from firstEpoch on replaces the one in force and the scheduled ones.
-// Epochs are decided in order, so no later configuration could follow aggregators that never had a quorum.
-func (l *LogState) CanCorrectFrom(firstEpoch, currentEpoch uint64) bool {
-	return l.HasThirdRules() && l.Predecessor != nil && firstEpoch == l.Configurations[0].FirstEpoch && firstEpoch == l.OpenEpoch &&
-		currentEpoch >= firstEpoch+CorrectionDelayEpochs
-}
-
 func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 	configuration, log := *transaction.Configure, b.state.LatestLog()
 	latest, descriptor := log.LatestConfiguration(), configuration.Descriptor
@@ -35,10 +25,7 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 	if err := configuration.Validate(); err != nil {
 		return err
 	}
-	switch {
-	case transaction.Log == log.ID && log.CanCorrectFrom(configuration.FirstEpoch, currentEpoch):
-		log.replaceConfigurations([]protocol.LogConfiguration{configuration})
-	case transaction.Log == log.ID:
+	if transaction.Log == log.ID {
 		if earliest := max(currentEpoch, latest.FirstEpoch) + 1; configuration.FirstEpoch < earliest {
 			return fmt.Errorf("first_epoch is %d; expected at least %d", configuration.FirstEpoch, earliest)
 		}
@@ -49,7 +36,7 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 			return fmt.Errorf("%d aggregator groups would await a handover; expected at most %d, so wait for a consistent epoch", groupCount, protocol.MaxAggregatorGroups)
 		}
 		log.Configurations = append(log.Configurations, configuration)
-	default:
+	} else {
 		if descriptor.Generation != latest.Descriptor.Generation+1 {
 			return fmt.Errorf("successor has generation %d; expected %d", descriptor.Generation, latest.Descriptor.Generation+1)
 		}
@@ -98,8 +85,8 @@ func (l *LogState) replaceConfigurations(next []protocol.LogConfiguration) {
 	l.Aggregators = slices.DeleteFunc(l.Aggregators, func(aggregator AggregatorState) bool { return !l.isRegistered(aggregator.Key) })
 	for index := range l.Aggregators {
 		aggregator := &l.Aggregators[index]
-		if group, _, found := replaced.FindAggregator(aggregator.Key); l.HasThirdRules() && found && group > 0 && l.isValueHolder(aggregator.Key, l.NextEpoch) {
-			aggregator.Held = protocol.TreeHead{} // It covered no values.
+		if group, _, found := replaced.FindAggregator(aggregator.Key); l.HasThirdRules() && (!found || group > 0) && l.isValueHolder(aggregator.Key, l.NextEpoch) {
+			aggregator.Held = protocol.TreeHead{} // It may cover no values.
 		}
 	}
 }

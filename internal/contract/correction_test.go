@@ -1,9 +1,11 @@
 package contract_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -13,21 +15,47 @@ func (c *chain) sealConfiguration(sequence, firstEpoch uint64, groups []protocol
 	return c.seal("owner", protocol.Transaction{Configure: &next})
 }
 
-func TestCorrectionReplacesAggregatorsThatClosedNoEpoch(t *testing.T) {
+// Aggregators that have closed no epoch may still have confirmed and saved writes.
+func TestCorrectionCannotSkipAggregatorsThatClosedNoEpoch(t *testing.T) {
 	c := newChain(t, 1)
-	original := c.genesis.Log.AggregatorGroups
-	c.addBlock(c.sealConfiguration(1, 1, protocoltest.NewGenesis(2).Log.AggregatorGroups[1:]), c.sealConfiguration(2, 2, original))
+	c.addBlock(c.sealConfiguration(1, 1, protocoltest.NewGenesis(2).Log.AggregatorGroups[1:]))
 	c.runHonestEpoch(0)
-	c.advanceToWindowEnd(2)
-	c.expectRefusal("a correction before its delay", c.sealConfiguration(3, 1, original))
-	c.advanceToWindowEnd(3)
-	c.expectRefusal("a correction of a decided epoch", c.sealConfiguration(3, 0, original))
-	c.addBlock(c.sealConfiguration(3, 1, original))
-	if log := c.getLogState(); len(log.Configurations) != 1 || log.Predecessor.Sequence != 0 {
-		t.Fatalf("the log has %d configurations after predecessor %d; expected 1 after 0", len(log.Configurations), log.Predecessor.Sequence)
+	c.advanceToWindowEnd(5)
+	c.expectRefusal("a correction from the same epoch", c.sealConfiguration(2, 1, c.genesis.Log.AggregatorGroups))
+}
+
+func TestCorrectedListRestartsTheAudit(t *testing.T) {
+	c := newChain(t, 1)
+	c.addBlock(c.sealConfiguration(1, 1, protocoltest.NewGenesis(2).Log.AggregatorGroups[1:]), c.sealConfiguration(2, 2, c.genesis.Log.AggregatorGroups))
+	c.runHonestEpoch(0)
+	c.advanceToWindowEnd(5)
+	for epoch := uint64(1); epoch <= 2; epoch++ {
+		c.tryBlock(c.sealBundles(epoch, c.log.Checkpoint(), 0, 1, 2, 3)...)
 	}
-	c.runHonestEpoch(1)
-	c.expectOutcomes(protocol.Consistent, protocol.Consistent)
+	var err error
+	if c.getLogState().OpenEpoch == 1 {
+		err = errors.New("epoch 1 waits for aggregators that never ran")
+	}
+	testutil.ExpectFailure(t, err)
+}
+
+func TestPromotionInTwoStepsSavesNothingWithoutValues(t *testing.T) {
+	c := newChain(t, 2)
+	groups := c.genesis.Log.AggregatorGroups
+	c.addBlock(c.sealConfiguration(1, 1, groups[:1]), c.sealConfiguration(2, 2, []protocol.AggregatorGroup{groups[1], groups[0]}))
+	c.addBlock(c.sealProofs(c.log)...)
+	c.addBlock(c.sealEach(protocol.Transaction{Report: &protocol.Report{Held: new(c.log.Checkpoint().TreeHead), OmitsValues: true}}, 4, 5, 6, 7)...)
+	for epoch, members := range [][]int{{0, 1, 2, 4, 5, 6}, {0, 1, 2}} {
+		c.advanceToWindowEnd(uint64(epoch))
+		c.addBlock(c.sealBundles(uint64(epoch), c.log.Checkpoint(), members...)...)
+		c.addBlock(c.sealProofs(c.log)...)
+		report := &protocol.Report{OK: &protocol.OKReport{Epoch: uint64(epoch), Commitment: c.log.Checkpoint().TreeHead}, OmitsValues: true}
+		c.addBlock(c.sealEach(protocol.Transaction{Report: report}, members...)...)
+	}
+	c.addBlock()
+	if log := c.getLogState(); log.NextEpoch != 2 || log.Progress.Saved.Size != 0 {
+		t.Fatalf("size %d is saved in epoch %d; expected 0 in epoch 2", log.Progress.Saved.Size, log.NextEpoch)
+	}
 }
 
 func TestCorrectionCannotSkipAggregatorsThatClosedAnEpoch(t *testing.T) {
