@@ -46,6 +46,9 @@ func TestLongInspectionNamesAConvictionAndSendsNoWrite(t *testing.T) {
 	c.serveStaleRead(reader)
 	c.waitForStatus(reader, "a conviction", func(status *client.AuditStatus) bool { return status.Progress.Convicted })
 	c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte("third")}) // Every aggregator learns of the conviction meanwhile.
+	output, message := c.runWithCode(0, "", "status demo/key --state-directory empty")
+	c.expectContains(output, "version 3: saved")
+	c.expectContains(message, "warning: "+client.ErrViolation.Error())
 	// The first run learns of the conviction, and the second has stored it.
 	for range 2 {
 		output, message := c.runWithCode(0, "", "status demo/key --version 1 --state-directory after")
@@ -83,4 +86,20 @@ func TestLongProofSucceedsOnceItsAttestationIsDelivered(t *testing.T) {
 		}
 	}
 	d.expectNoError(prove.Wait())
+}
+
+func TestLongWriteStatusNeedsAConfirmationByDefault(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	d := newTestDirectory(t)
+	_, nodes := d.startDevnet(smallDevnetFlags)
+	d.runWithCode(0, "value", "put demo/key --wait saved")
+	signalAggregators(nodes, 2, syscall.SIGSTOP)
+	defer signalAggregators(nodes, 2, syscall.SIGCONT)
+	output, message := d.runWithCode(exitFailure, "", "status demo/key")
+	if d.expectContains(message, client.ErrUnconfirmed.Error()); output != "" {
+		t.Errorf("status printed %q for an unconfirmed current version", output)
+	}
+	output, _ = d.runWithCode(exitNotCovered, "", "status demo/key --confirmation wait")
+	d.expectContains(output, "demo/key version 1: saved")
 }

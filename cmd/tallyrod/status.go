@@ -38,8 +38,12 @@ pending, receipted, saved or dropped. Exit with code 1 if there is no such write
 }
 
 func showWriteStatus(command *cobra.Command, flags *sessionFlags, key string, version uint64, hasVersion bool) error {
+	config, err := flags.loadConfig()
+	if err != nil {
+		return err
+	}
 	var status client.WriteStatus
-	err := flags.runSession(command, func(ctx context.Context, c *client.Client) (err error) {
+	readStatus := func(ctx context.Context, c *client.Client) (err error) {
 		if !hasVersion {
 			item, err := c.Get(ctx, key)
 			if err != nil {
@@ -54,6 +58,16 @@ func showWriteStatus(command *cobra.Command, flags *sessionFlags, key string, ve
 			}
 		}
 		return err
+	}
+	err = flags.runSession(command, func(ctx context.Context, c *client.Client) error {
+		if config.Confirmation != "" || flags.continueAfterViolation || c.GetViolation() != "" {
+			return readStatus(ctx, c)
+		}
+		// The client of an inspection has a weaker default policy, which is needed only after a violation.
+		if err := readStatus(client.WithConfirmation(ctx, client.DefaultConfirmation), c); err == nil || c.GetViolation() == "" {
+			return err
+		}
+		return readStatus(ctx, c)
 	})
 	if err != nil {
 		return err

@@ -41,7 +41,8 @@ func loadPageValues(blobs BlobStore, items []pageValue) ([]protocol.Bytes, error
 	for index, item := range items {
 		if hasFailed.Load() {
 			break
-		} else if isShared && item.stored.isBlob() && item.write != nil {
+		}
+		if isShared && item.stored.isBlob() && item.write != nil {
 			loads.Go(func() error { return loadItem(index) })
 		} else if item.write != nil {
 			_ = loadItem(index)
