@@ -15,6 +15,6 @@
 | `TestScheduleAttestsAtTheRelayedOrDirectBoundary` | A window of one block bounds the boundary alone |
 | `TestWithheldEntriesComeFromPeerOrAreReported` | It requires the `unverified` verdict again |
 | `woodvale-10x.yaml` | It has its forks, kill and cheat again. It needs separate machines and was not run |
-| The server tests retry timeouts, and three drop probes | Not restored: their result would depend on the machine's load |
+| The server tests retry timeouts, and three drop probes | With `-strict` they do neither. It is not the default, because the result then depends on the machine's load |
 
 `scenarios/cheats/hidden_rollback.yaml` failed once the SDK rejected a version below one that it had read. A second client now reads the current version.

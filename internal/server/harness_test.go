@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"net/http"
@@ -33,6 +34,8 @@ import (
 )
 
 const testTimeout = 30 * time.Second
+
+var isStrict = flag.Bool("strict", false, "retry no timeout or missing leader, and drop no probes; this needs spare cores")
 
 // testCluster is a set of replicas, four validators and four mock aggregators, on loopback sockets and real files.
 type testCluster struct {
@@ -240,6 +243,9 @@ func (c *testCluster) waitUntilServing(targets ...*testReplica) {
 
 // dropProbes is for a test whose fault needs the roles to stay. Without probes, no leader hands over, however busy the machine is.
 func dropProbes(config *Config) {
+	if *isStrict {
+		return
+	}
 	config.SetTrafficFilter(func(n *node.Node) node.TrafficFilter { return probeFilter{netfault.NewFilter(n)} })
 }
 

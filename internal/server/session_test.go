@@ -77,6 +77,9 @@ func retryTimeouts[Result any](c *testCluster, request func() (Result, error)) (
 		}
 		result, err = request()
 		refusal, isRefusal := errors.AsType[*protocol.Error](err)
+		if isRefusal && *isStrict {
+			return refusal.Message != errDelegated.Error()
+		}
 		return !isRefusal || (refusal.Message != sequencing.ErrTimeout.Error() && refusal.Message != sequencing.RefusalNoLeader && refusal.Message != errDelegated.Error())
 	})
 	testutil.RequireNoError(c, err)
