@@ -8,8 +8,6 @@
 
 **Fix.** An entry may have been confirmed unless 2f+1 last heads lack it. All such entries are replayed first. If the result for a key depends on their order, because of two writes of it or a write and a change of its publisher, the command stops. `--delete-conflicting-keys` deletes the key above both versions.
 
-**Still open.** A listing counts only if f+1 aggregators have replayed its head. If the provider has given each its own branch, the entries are pruned and the mirror lacks them, the trial fails and the log stays as it is. No route lists the records at the saved head. `TestListingLoadsAlthoughEveryAggregatorIsOnItsOwnBranch` is an expected failure.
-
 **Cost.** A provider that splits the aggregators two against two can force that stop, but no older value. The heads cannot decide that case: either pair may include the faulty member that cosigned the other branch.
 
 **Tests.** `TestConfirmedWriteWinsAlthoughEveryLastHeadDiffers`, `TestUndecidableWritesStopTheMigration`, `TestForgedWriteIsNoConflict`.

@@ -51,6 +51,7 @@ func newMigrateCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.DeleteMissingValues, "delete-missing-values", false, "delete the keys whose latest value neither the mirror nor any node has")
 	command.Flags().BoolVar(&options.DeleteConflictingKeys, "delete-conflicting-keys", false, "delete the keys for which the aggregators cannot tell which of two writes was confirmed")
 	command.Flags().BoolVar(&options.WithoutAggregators, "without-aggregators", false, "go on without 2f+1 aggregators, although confirmed writes that were not saved may be lost")
+	command.Flags().BoolVar(&mirrorOptions.TrustsProvider, "trust-provider", false, "take a server's records if no aggregator is left to verify them, although the provider could undo saved writes")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		description, err := node.LoadYAML[deployment.Description](arguments[0])
 		if err != nil {
@@ -77,19 +78,29 @@ func newMigrateCommand() *cobra.Command {
 				setAwaited("this step: " + step)
 			}
 			summary, err := migration.Run(command.Context(), remote, successor, options)
-			if _, isMissing := errors.AsType[*migration.MissingValuesError](err); isMissing {
-				return fmt.Errorf("%w\nRun the command again when a node that has them answers. If none will, --delete-missing-values deletes these keys, and their publishers write them again", err)
-			} else if _, isConflict := errors.AsType[*migration.ConflictError](err); isConflict {
-				return fmt.Errorf("%w\nRun the command again when every aggregator answers. If all have, --delete-conflicting-keys deletes these keys, and their publishers must write them again", err)
-			} else if errors.Is(err, migration.ErrNoQuorum) {
-				return fmt.Errorf("%w\nRun the command again when they answer. If they never will, --without-aggregators goes on with what the mirror and the other nodes have, and may lose confirmed writes", err)
-			} else if err != nil {
-				return err
+			if err != nil {
+				return explainMigrationError(err, options.WithoutAggregators)
 			}
 			return printMigration(command, successor, keyFiles, summary, !options.PrepareOnly)
 		})
 	}
 	return command
+}
+
+func explainMigrationError(err error, withoutAggregators bool) error {
+	_, isMissing := errors.AsType[*migration.MissingValuesError](err)
+	_, isConflict := errors.AsType[*migration.ConflictError](err)
+	switch {
+	case isMissing:
+		return fmt.Errorf("%w\nRun the command again when a node that has them answers. If none will, --delete-missing-values deletes these keys, and their publishers write them again", err)
+	case isConflict:
+		return fmt.Errorf("%w\nRun the command again when every aggregator answers. If all have, --delete-conflicting-keys deletes these keys, and their publishers must write them again", err)
+	case errors.Is(err, mirror.ErrUnverifiedState) && withoutAggregators:
+		return fmt.Errorf("%w\nOne aggregator or a current mirror suffices. Without either, --trust-provider takes a server's records, in which the provider could have undone saved writes", err)
+	case errors.Is(err, migration.ErrNoQuorum):
+		return fmt.Errorf("%w\nRun the command again when they answer. If they never will, --without-aggregators goes on with what the mirror and the other nodes have, and may lose confirmed writes", err)
+	}
+	return err
 }
 
 func printMigration(command *cobra.Command, successor *deployment.Deployment, keyFiles []deployment.KeyFile, summary *migration.Summary, isRegistered bool) error {

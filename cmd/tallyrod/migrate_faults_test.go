@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
+	"github.com/tallyrod/tallyrod/internal/operations/migration"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/internal/operations/transfer"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
@@ -159,16 +160,36 @@ func TestLongPublisherRestoresValueLostWithTheProvider(t *testing.T) {
 	c.expectNoError(err)
 	testutil.WaitUntil(t, commandTimeout, "each aggregator has the value", func() bool { return len(c.listAggregatorBlobs()) == 4 })
 	c.killNodes(deployment.RoleServer)
-	testutil.WaitUntil(t, commandTimeout, "no aggregator has the value", func() bool {
+	c.deleteAggregatorBlobs()
+	c.signalRole(deployment.RoleValidator, syscall.SIGCONT)
+	c.describeSuccessor()
+	c.startSuccessor(" --delete-missing-values")
+	testutil.WaitUntil(t, commandTimeout, "the value is restored", func() bool { return c.readItem(publisher, "demo/key").Found })
+	c.expectItem(publisher, "demo/key", 3, largeValue)
+}
+
+func TestLongMigrationOfPrunedLogWithMissingValue(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	c := startOwnerCluster(t, time.Second)
+	reader := c.openClient("client.yaml", client.Options{})
+	c.saveWrites("client.yaml", client.Mutation{Key: "demo/lost", Value: make([]byte, 100_000)}, client.Mutation{Key: "demo/kept", Value: []byte("kept")})
+	c.waitUntilPruned(c.readItem(reader, "demo/kept").Head.Size - 2)
+	c.killNodes(deployment.RoleServer)
+	c.deleteAggregatorBlobs()
+	c.describeSuccessor()
+	c.expectLaterWrite(c.startSuccessor(" --delete-missing-values"), "demo/lost", 1, migration.OutcomeValueMissing)
+	c.expectItem(reader, "demo/lost", 2, "")
+	c.expectItem(reader, "demo/kept", 1, "kept")
+}
+
+// deleteAggregatorBlobs repeats the deletion, because an aggregator may have fetched a value from a peer meanwhile.
+func (c *ownerCluster) deleteAggregatorBlobs() {
+	testutil.WaitUntil(c.T, commandTimeout, "no aggregator has the value", func() bool {
 		paths := c.listAggregatorBlobs()
 		for _, path := range paths {
 			c.expectNoError(os.RemoveAll(path))
 		}
 		return len(paths) == 0
 	})
-	c.signalRole(deployment.RoleValidator, syscall.SIGCONT)
-	c.describeSuccessor()
-	c.startSuccessor(" --delete-missing-values")
-	testutil.WaitUntil(t, commandTimeout, "the value is restored", func() bool { return c.readItem(publisher, "demo/key").Found })
-	c.expectItem(publisher, "demo/key", 3, largeValue)
 }

@@ -75,7 +75,7 @@ func addMirrorFlags(command *cobra.Command) *mirror.Options {
 	set.StringVar(&options.Path, mirrorDirectoryFlagName, "tallyrod-mirror", "`directory` of the mirror")
 	set.Uint64Var(&options.RetainedEntries, "retained-entries", mirror.DefaultRetainedEntries, "audited entries to keep, with their superseded values")
 	set.Int64Var(&options.MaxPendingBytes, "max-pending-bytes", mirror.DefaultMaxPendingBytes, "bound on the entries and values that no consistent verdict covers")
-	command.PreRunE = func(command *cobra.Command, _ []string) error {
+	command.PreRunE = func(_ *cobra.Command, _ []string) error {
 		if options.RetainedEntries == 0 || options.MaxPendingBytes <= 0 {
 			return newUsageError("--retained-entries is %d and --max-pending-bytes is %d; expected positive numbers", options.RetainedEntries, options.MaxPendingBytes)
 		}

@@ -67,6 +67,9 @@ func (a *aggregator) registerLogRoutes() {
 			return a.log.AnswerRecords(request)
 		})
 	}))
+	server.Handle(protocol.RouteRecordsAt, maxQueryBytes, handleWire(maxPageWaiters, func(ctx context.Context, request *protocol.RecordsAtRequest) (wire.Message, error) {
+		return buildPage(ctx, true, func() (wire.Message, error) { return a.log.values.AnswerRecordsAt(request) })
+	}))
 	server.Handle(protocol.RouteProof, maxQueryBytes, handleWire(maxProofCalls, func(_ context.Context, request *protocol.ProofRequest) (wire.Message, error) {
 		return a.log.AnswerProof(request, protocol.Checkpoint{})
 	}))

@@ -23,7 +23,8 @@ func (a *aggregator) runRetention() error {
 	var audited sizeHistory
 	for a.sleep(interval) {
 		if view := a.ledgerView.Load(); view != nil {
-			size := min(view.final.Progress.ConsistentSize, a.log.Size())
+			// The last saved entry has the state root that verifies a listing at the saved head.
+			size := min(view.final.Progress.ConsistentSize, max(1, view.final.Progress.Saved.Size)-1, a.log.Size())
 			if view.needsValues(a.log.self) {
 				size = min(size, a.log.values.GetSyncedStatus().Size)
 			}

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // AnswerEntries is Store.AnswerEntries for a request with values. The page ends with the journal.
@@ -24,11 +25,23 @@ func (v *ValueStore) AnswerEntries(request *protocol.EntriesRequest) (*protocol.
 // whose value has not arrived it lists the key's latest one whose value has, if any.
 // During a listing, the page ends before a key without one.
 func (v *ValueStore) AnswerRecords(request *protocol.RecordsRequest) (*protocol.RecordsResponse, error) {
+	return v.listHeldRecords(request, wire.MaxUint)
+}
+
+// AnswerRecordsAt answers RouteRecordsAt. The records are one state unless Compact has moved a later entry.
+func (v *ValueStore) AnswerRecordsAt(request *protocol.RecordsAtRequest) (*protocol.RecordsResponse, error) {
+	if status := v.GetStatus(); request.Size < status.FirstIndex || request.Size > status.Size || status.IsListing {
+		return nil, protocol.Errorf(protocol.CodeNotFound, "this node does not have the records at log size %d", request.Size)
+	}
+	return v.listHeldRecords(&request.RecordsRequest, request.Size)
+}
+
+func (v *ValueStore) listHeldRecords(request *protocol.RecordsRequest, maxSize uint64) (*protocol.RecordsResponse, error) {
 	isListing := v.GetStatus().IsListing
 	page, err := v.log.buildRecordsPage(v.blobs, request, func(record *storedRecord) (bool, error) {
-		err := v.findHeldRecord(record)
+		err := v.findHeldRecord(record, maxSize)
 		if protocol.HasCode(err, protocol.CodePruned) { // Compact has moved the entry meanwhile.
-			err = v.findHeldRecord(record)
+			err = v.findHeldRecord(record, maxSize)
 		}
 		if err == nil && isListing && record.write.Version == 0 {
 			return false, protocol.Errorf(protocol.CodeNotFound, "this node has yet to fetch the value of the next record")
@@ -38,9 +51,10 @@ func (v *ValueStore) AnswerRecords(request *protocol.RecordsRequest) (*protocol.
 	return page, v.checkFailedRead(err)
 }
 
-// findHeldRecord replaces record, which is from the log, with the latest one of its key that has a value.
-func (v *ValueStore) findHeldRecord(record *storedRecord) (err error) {
+// findHeldRecord replaces record, which is from the log, with the latest one of its key within maxSize entries that has a value.
+func (v *ValueStore) findHeldRecord(record *storedRecord, maxSize uint64) (err error) {
 	status, link := v.GetStatus(), record.links.entry
+	status.Size = min(status.Size, maxSize)
 	for position := record.links; link > status.Size; link = position.entry {
 		if position.skip > status.Size {
 			link = position.skip

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -34,6 +36,8 @@ type Listing struct {
 	MinimumSize uint64
 	// IsInitialState loads the state of a successor log before its first entry.
 	IsInitialState bool
+	// IsAtMinimumSize loads the state at exactly MinimumSize, which only an aggregator provides, and only for the saved head.
+	IsAtMinimumSize bool
 	// VerifyHead returns nil once the entries under head are known to be valid, or fails after a timeout.
 	VerifyHead func(ctx context.Context, head protocol.TreeHead) error
 	// CheckWrites, if set, may refuse each page of records or entries. It runs while the page is stored.
@@ -48,6 +52,9 @@ type Listing struct {
 // and relaxes those bounds only if no source meets them. If all sources fail, the error is a SourceError.
 func (l *Listing) Load(ctx context.Context) error {
 	servers, peers := l.ListSources()
+	if l.IsAtMinimumSize {
+		servers = nil
+	}
 	endpoints := slices.Concat(servers, peers)
 	rand.Shuffle(len(servers), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
 	var problems error
@@ -76,8 +83,13 @@ func (l *Listing) newPacedSource(ctx context.Context, endpoint protocol.Endpoint
 	budget := min(time.Duration(slack)*listingGrace, pageTimeout)
 	return func(route string, request, response wire.Message) error {
 		start := time.Now()
-		if err := l.callWithTimeout(ctx, min(budget, getTimeout(route)), endpoint, route, request, response); err != nil {
-			return err
+		if records, isRecords := request.(*protocol.RecordsRequest); isRecords && l.IsAtMinimumSize {
+			route, request = protocol.RouteRecordsAt, &protocol.RecordsAtRequest{Size: l.MinimumSize, RecordsRequest: *records}
+		}
+		callCtx, cancel := transport.WithProgressTimeout(ctx, min(budget, getTimeout(route)), listingBytesPerSecond/slack)
+		defer cancel()
+		if err := l.Call(callCtx, endpoint, route, request, response); err != nil {
+			return SourceError{cmp.Or(context.Cause(callCtx), err)}
 		}
 		budget += time.Duration(slack*l.countListedBytes(response))*time.Second/listingBytesPerSecond - time.Since(start)
 		if budget <= 0 {
@@ -131,7 +143,7 @@ func (l *Listing) loadFrom(ctx context.Context, endpoint protocol.Endpoint, slac
 		return err
 	}
 	start := before.Size
-	if servers, _ := l.ListSources(); l.WithValues && !slices.Contains(servers, endpoint) {
+	if servers, _ := l.ListSources(); l.IsAtMinimumSize || (l.WithValues && !slices.Contains(servers, endpoint)) {
 		start = l.MinimumSize // An aggregator lists a key's previous record until the value of the latest has arrived.
 	}
 	last, err := l.loadEntries(loader, source, start)
@@ -185,6 +197,9 @@ func (l *Listing) loadEntries(loader *directory.Loader, source Source, start uin
 	checkpoint, err := l.fetchCheckpoint(source)
 	if err != nil {
 		return nil, err
+	}
+	if l.IsAtMinimumSize {
+		checkpoint.Size = start
 	} else if checkpoint.Size > start+maxReplayedBacklog {
 		return nil, SourceErrorf("its log grew by %d entries during the listing; the limit is %d", checkpoint.Size-start, maxReplayedBacklog)
 	}

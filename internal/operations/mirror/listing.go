@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,14 +26,21 @@ const (
 // Writes may continue meanwhile. onRecords, if set, receives the count so far.
 func (r *Remote) LoadListing(ctx context.Context, log *contract.LogState, store *directory.Store, onRecords func(recordCount int64)) error {
 	listing := r.newListing(log, store)
+	latestCtx, abandonLatest := context.WithCancel(ctx)
+	defer abandonLatest()
+	getSaved := func() protocol.TreeHead { return cmp.Or(r.GetFinalState().FindLog(log.ID), log).Progress.Saved }
 	listing.WithValues, listing.OnRecords, listing.VerifyHead = true, onRecords, func(ctx context.Context, head protocol.TreeHead) error {
+		before := getSaved()
 		saved, err := r.waitUntilSaved(ctx, log.ID, head.Size)
 		if err != nil {
+			if getSaved() == before { // No other node's latest entries will be saved either.
+				abandonLatest()
+			}
 			return err
 		}
 		return listing.CheckPrefix(ctx, head, saved)
 	}
-	return loadAnyState(ctx, listing)
+	return r.loadSavedState(ctx, listing, listing.Load(latestCtx))
 }
 
 // loadReplayedListing is LoadListing without values, for a log that may never be saved again. The
@@ -57,20 +65,36 @@ func (r *Remote) loadReplayedListing(ctx context.Context, log *contract.LogState
 		}
 		return problems
 	}
-	return loadAnyState(ctx, listing)
+	return r.loadSavedState(ctx, listing, listing.Load(ctx))
 }
 
-// loadAnyState falls back to the initial state of a successor log that has saved nothing. Its servers may never have signed a checkpoint.
-func loadAnyState(ctx context.Context, listing *follow.Listing) error {
-	err := listing.Load(ctx)
-	if !follow.IsSourceError(err) || listing.MinimumSize > 0 || !listing.Store.NeedsInitialState() {
-		return err
+// loadSavedState loads the state at the saved head if latestErr says that no node's latest state could be verified. That is
+// the initial state if a successor log has saved nothing; its servers may never have signed a checkpoint.
+func (r *Remote) loadSavedState(ctx context.Context, listing *follow.Listing, latestErr error) error {
+	log := r.GetFinalState().FindLog(listing.Log.ID)
+	if !follow.IsSourceError(latestErr) || ctx.Err() != nil || log == nil || (log.Progress.Saved.Size == 0 && !listing.Store.NeedsInitialState()) {
+		return latestErr
 	}
-	listing.IsInitialState = true
-	if initialErr := listing.Load(ctx); !follow.IsSourceError(initialErr) {
-		return initialErr
+	saved := log.Progress.Saved
+	listing.MinimumSize, listing.IsAtMinimumSize, listing.IsInitialState = saved.Size, saved.Size > 0, saved.Size == 0
+	listing.VerifyHead = func(ctx context.Context, head protocol.TreeHead) error { return listing.CheckPrefix(ctx, head, saved) }
+	err := listing.Load(ctx)
+	if follow.IsSourceError(err) {
+		return fmt.Errorf("%w\nat the saved head, %w", latestErr, err)
 	}
 	return err
+}
+
+// loadUnreplayedListing is loadReplayedListing for a state whose root only the provider vouches for.
+func (r *Remote) loadUnreplayedListing(ctx context.Context, log *contract.LogState, store *directory.Store) error {
+	listing := r.newListing(log, store)
+	listing.VerifyHead = func(ctx context.Context, head protocol.TreeHead) error {
+		if log.Progress.Saved.Size == 0 {
+			return nil
+		}
+		return listing.CheckPrefix(ctx, log.Progress.Saved, head)
+	}
+	return listing.Load(ctx)
 }
 
 // checkReplayed waits until an aggregator serves the last entry of head, which it does only after replaying it.

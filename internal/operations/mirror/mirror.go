@@ -46,6 +46,9 @@ type Options struct {
 	// MaxPendingBytes bounds the pending pages. At the bound the mirror fetches no more.
 	MaxPendingBytes int64
 	Logger          *slog.Logger
+	// TrustsProvider lets LoadRecords take a state that no aggregator has verified. It is off by default because the provider
+	// could then undo saved writes; turn it on if every aggregator is lost (journal/bug-listing-beyond-saved-head.md).
+	TrustsProvider bool
 	// Monitor, if set, receives the status of Run.
 	Monitor *Monitor
 }

@@ -10,11 +10,19 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/directory/follow"
+	"github.com/tallyrod/tallyrod/internal/platform/durable"
 )
 
 // A migration that cannot extend the mirror entry by entry continues in a recovery copy: a store without values, loaded from
 // a listing. Each value is then verified and stored by itself, so it can come from any node, and a rerun keeps it.
 const recoveryDirectoryName = "recovery"
+
+// unverifiedFileName marks a recovery copy that Options.TrustsProvider has allowed. A rerun does not continue in it.
+const unverifiedFileName = "unverified"
+
+// ErrUnverifiedState means that no state of the log is at the saved head or replayed by f+1 aggregators.
+var ErrUnverifiedState = errors.New("no listing could be verified")
 
 func (m *Mirror) getRecoveryPath() string {
 	return filepath.Join(getLogPath(m.options.Path, m.Log), recoveryDirectoryName)
@@ -34,6 +42,8 @@ func (m *Mirror) openRecoveryCopy() (err error) {
 func (m *Mirror) ResumeRecovery() error {
 	if _, err := os.Stat(m.getRecoveryPath()); errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if _, err := os.Stat(filepath.Join(m.getRecoveryPath(), unverifiedFileName)); !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	err := m.openRecoveryCopy()
 	if err == nil && (m.recovery.GetHead().Size > m.GetHead().Size || m.Store.NeedsInitialState()) {
@@ -49,9 +59,21 @@ func (m *Mirror) NeedsListing(log *contract.LogState) bool {
 
 // LoadRecords continues in the recovery copy, with a state at or beyond the saved head of log. [Overlay.ListMissingValues] names the values to fetch.
 func (m *Mirror) LoadRecords(ctx context.Context, remote *Remote, log *contract.LogState) error {
-	err := m.openRecoveryCopy()
-	if err == nil {
-		err = remote.loadReplayedListing(ctx, log, m.recovery.Store)
+	if err := m.openRecoveryCopy(); err != nil {
+		return err
+	}
+	markerPath := filepath.Join(m.getRecoveryPath(), unverifiedFileName)
+	err := remote.loadReplayedListing(ctx, log, m.recovery.Store)
+	switch {
+	case err == nil:
+		err = os.RemoveAll(markerPath)
+	case !follow.IsSourceError(err):
+	case !m.options.TrustsProvider:
+		err = fmt.Errorf("%w: %w", ErrUnverifiedState, err)
+	default:
+		if err = durable.ReplaceFile(markerPath, nil, 0o600); err == nil {
+			err = remote.loadUnreplayedListing(ctx, log, m.recovery.Store)
+		}
 	}
 	if err != nil {
 		return err

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -25,10 +24,13 @@ func TestListingLoadsAlthoughEveryAggregatorIsOnItsOwnBranch(t *testing.T) {
 		}
 		remote := newRemote(state)
 		remote.call = func(_ context.Context, endpoint protocol.Endpoint, route string, request, response wire.Message) error {
+			if records, isAtSaved := request.(*protocol.RecordsAtRequest); isAtSaved {
+				return newSource(saved, nil)(route, &records.RecordsRequest, response)
+			}
 			return newSource(branches[slices.Index(group, endpoint)], nil)(route, request, response)
 		}
 		return openMirror(t, Options{Path: t.TempDir()}).LoadRecords(t.Context(), remote, state)
 	}
 	expectNoError(t, loadRecords(3))
-	testutil.ExpectFailure(t, loadRecords(4))
+	expectNoError(t, loadRecords(4))
 }

@@ -9,11 +9,11 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"syscall"
 
 	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyrod/tallyrod/internal/platform/durable"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -48,8 +48,15 @@ func exportTree(ctx context.Context, outputPath string, state State, onWrite fun
 	if err == nil {
 		err = createFile(root, manifestPath, append(content, '\n'))
 	}
-	syscall.Sync()
-	return manifest, err
+	if err != nil {
+		return nil, err
+	}
+	return manifest, fs.WalkDir(root.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() {
+			return err
+		}
+		return durable.SyncDirectory(root.Open, name)
+	})
 }
 
 // writeValues creates the file of each live key, and completes the totals of manifest.
@@ -107,6 +114,9 @@ func createFiles(root *os.Root, files map[string][]byte) error {
 	return nil
 }
 
+// syncFile is a variable so that a test can inject a failure. Only the sync of a file reports that its write-back has failed.
+var syncFile = (*os.File).Sync
+
 // createFile never replaces a file.
 func createFile(root *os.Root, name string, content []byte) error {
 	file, err := root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
@@ -114,5 +124,5 @@ func createFile(root *os.Root, name string, content []byte) error {
 		return err
 	}
 	_, err = file.Write(content)
-	return errors.Join(err, file.Close())
+	return errors.Join(err, syncFile(file), file.Close())
 }

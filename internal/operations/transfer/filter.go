@@ -80,8 +80,9 @@ func (f *filter) checkFile(file treeFile) error {
 
 // checkContent returns errSensitive if value contains a private key.
 func checkContent(value []byte) error {
+	mayBeUTF16 := bytes.IndexByte(value, 0) >= 0
 	for _, marker := range privateKeyMarkers {
-		if bytes.Contains(value, []byte(marker)) {
+		if bytes.Contains(value, []byte(marker)) || (mayBeUTF16 && bytes.Contains(value, []byte(strings.Join(strings.Split(marker, ""), "\x00")))) {
 			return fmt.Errorf("%w: it contains the header of a private key", errSensitive)
 		}
 	}

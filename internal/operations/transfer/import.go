@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/directory"
@@ -20,8 +19,6 @@ import (
 const (
 	// A batch takes three round trips through the servers' log, so the rate depends on the batches in flight.
 	importWorkerCount = 64
-	// maxBytesInFlight bounds the values of those batches. It is what one server admits.
-	maxBytesInFlight = 64 << 20
 	// maxBatchBytes ends a batch of large values early, so that they spread over the workers.
 	maxBatchBytes = 1 << 20
 	// A client keeps every write until an epoch covers it. The source holds the same data,
@@ -79,9 +76,9 @@ type ImportResult struct {
 
 // importer is one pass over a source.
 type importer struct {
-	network       *client.Network
-	options       ImportOptions
-	bytesInFlight *semaphore.Weighted
+	network *client.Network
+	options ImportOptions
+	window  sendWindow
 	// verifierKey names the log on which the pass started. Indexes and heads of different logs are not comparable.
 	verifierKey string
 
@@ -120,12 +117,12 @@ func Import(ctx context.Context, network *client.Network, source *Source, option
 }
 
 func runPass(ctx context.Context, network *client.Network, source *Source, options ImportOptions) (ImportResult, error) {
-	i := &importer{network: network, options: options, bytesInFlight: semaphore.NewWeighted(maxBytesInFlight), verifierKey: network.GetVerifierKey()}
+	i := &importer{network: network, options: options, verifierKey: network.GetVerifierKey()}
 	group, groupCtx := errgroup.WithContext(ctx)
 	batches := make(chan []item)
 	group.Go(func() error {
 		defer close(batches)
-		return source.sendBatches(groupCtx, batches, i.bytesInFlight)
+		return source.sendBatches(groupCtx, batches, &i.window)
 	})
 	for range importWorkerCount {
 		group.Go(func() error {
@@ -160,12 +157,12 @@ func (i *importer) checkSameLog() error {
 	return nil
 }
 
-// sendBatches acquires the value bytes of each batch from bytesInFlight. The receiver releases them.
-func (s *Source) sendBatches(ctx context.Context, batches chan<- []item, bytesInFlight *semaphore.Weighted) error {
+// sendBatches acquires the value bytes of each batch from window. The receiver releases them.
+func (s *Source) sendBatches(ctx context.Context, batches chan<- []item, window *sendWindow) error {
 	var batch []item
 	var batchBytes int64
 	send := func() error {
-		if err := bytesInFlight.Acquire(ctx, batchBytes); err != nil {
+		if err := window.acquireBytes(ctx, batchBytes); err != nil {
 			return err
 		}
 		select {
@@ -218,7 +215,7 @@ func (i *importer) runClient(ctx context.Context, batch []item, batches <-chan [
 	for keyCount, valueBytes := 0, int64(0); batch != nil; batch = <-batches {
 		err := i.importBatch(ctx, c, batch, &lastWrite, &lastRead)
 		batchBytes := countValueBytes(batch)
-		if i.bytesInFlight.Release(batchBytes); err != nil {
+		if i.window.releaseBytes(batchBytes); err != nil {
 			return err
 		}
 		if keyCount, valueBytes = keyCount+len(batch), valueBytes+batchBytes; keyCount >= maxClientWrites || valueBytes >= maxClientBytes {
@@ -284,9 +281,14 @@ func (i *importer) importBatch(ctx context.Context, c *client.Client, batch []it
 		}
 	}
 	if !i.options.DryRun {
+		start, byteCount := time.Now(), 0
 		if err := writeMutations(ctx, c, plan.mutations, lastWrite); err != nil {
 			return err
 		}
+		for _, mutation := range plan.mutations {
+			byteCount += len(mutation.Value)
+		}
+		i.window.recordWrite(int64(byteCount), time.Since(start))
 	}
 	return i.countBatch(len(batch), &plan)
 }

@@ -61,7 +61,10 @@ func (s *Source) openLines() error {
 
 // scanLines passes each line that is not blank to visit, or the reason why it cannot be decoded.
 func scanLines(input io.Reader, visit func(lineNumber int, parsed *line, problem error) error) error {
-	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
+	buffered := bufio.NewReader(input)
+	mark, _ := buffered.Peek(2) // The scanner repeats a failed read.
+	isUTF16 := string(mark) == "\xff\xfe" || string(mark) == "\xfe\xff"
+	scanner := bufio.NewScanner(transform.NewReader(buffered, unicode.BOMOverride(transform.Nop)))
 	scanner.Buffer(make([]byte, 1<<16), maxLineBytes)
 	scanner.Split(newLineSplitter())
 	lineNumber := 1
@@ -72,6 +75,9 @@ func scanLines(input io.Reader, visit func(lineNumber int, parsed *line, problem
 			continue
 		}
 		parsed, problem := parseLine(text)
+		if isUTF16 && bytes.Contains(text, []byte("\ufffd")) { // The decoder substitutes it silently.
+			parsed, problem = new(line), errors.New(`it has invalid UTF-16 or U+FFFD; write an intended U+FFFD as \ufffd`)
+		}
 		if err := visit(lineNumber, parsed, problem); err != nil {
 			return err
 		}
