@@ -1,8 +1,11 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { mkdtemp, readdir, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
+import { Worker } from "node:worker_threads";
+import { ClassicLevel } from "classic-level";
 import { openDirectoryStore } from "../src/node.js";
 import { runProgram } from "./devnet.js";
 
@@ -59,3 +62,44 @@ test("a directory that was damaged after its close is refused", async (context) 
   await writeFile(logPath, (await readFile(logPath)).fill(0, 20, 24));
   for (let count = 0; count < 2; count++) await assert.rejects(openDirectoryStore(path), { code: "invalid", message: /damaged/ });
 });
+
+test("a refused open by a worker thread keeps the directory locked", async (context) => {
+  const path = await createDirectory(context);
+  const store = await openDirectoryStore(path);
+  const source = `import("tsx/esm/api")
+    .then(({ tsImport }) => tsImport("../src/store/directory.ts", ${JSON.stringify(import.meta.url)}))
+    .then(({ openDirectoryStore }) => openDirectoryStore(${JSON.stringify(path)}));`;
+  await assert.rejects(once(new Worker(source, { eval: true }), "exit"), /already held/);
+  await assert.rejects(runInProcess(path, ""), /LOCK/);
+  await store.close();
+});
+
+test("a directory that an earlier release has changed is not refused", async (context) => {
+  const path = await createDirectory(context);
+  const first = await openDirectoryStore(path);
+  await first.update("first", () => new Map([["first", Uint8Array.of(1)]]));
+  await first.close();
+  const earlierRelease = new ClassicLevel(path);
+  await earlierRelease.put("second", "2");
+  await earlierRelease.close();
+  for (let count = 0; count < 2; count++) {
+    const store = await openDirectoryStore(path);
+    assert.deepEqual(await store.listKeys(""), ["first", "second"]);
+    await store.close();
+  }
+});
+
+for (const [name, offset] of Object.entries({ first: 20, last: -8 })) {
+  test(`a directory whose ${name} commit was damaged after a crash is refused`, async (context) => {
+    const path = await createDirectory(context);
+    await runInProcess(
+      path,
+      `for (const key of "abc") await store.update(key, () => new Map([[key, new Uint8Array(40_000)]])); process.exit();`,
+    );
+    const logPath = join(path, (await readdir(path)).find((name) => name.endsWith(".log")) ?? "");
+    const content = await readFile(logPath);
+    content.subarray(offset, offset + 4).fill(0xff);
+    await writeFile(logPath, content);
+    await assert.rejects(openDirectoryStore(path), { code: "invalid", message: /damaged/ });
+  });
+}

@@ -1,0 +1,86 @@
+// Detects damage to a state directory. LevelDB skips damaged data without an error.
+import { createHash } from "node:crypto";
+import { readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { ClassicLevel } from "classic-level";
+import type { Changes } from "./store.js";
+
+export type Database = ClassicLevel<string, Uint8Array>;
+
+/** Has the XOR of the hashes of all other entries, and the number of commits. It sorts after the keys that `listKeys` returns. */
+const CHECKSUM_KEY = "\x7fchecksum";
+const HASH_BYTES = 32;
+const CHECKSUM_BYTES = HASH_BYTES + 8;
+/** Has the number of LevelDB's manifest, which grows with each open, and a lower bound of the number of commits. */
+const MARKER_FILE = "checksum";
+
+function toggleEntry(checksum: Buffer, key: string, value: Uint8Array | undefined): void {
+  if (!value) return;
+  const hash = createHash("sha256").update(`${key} ${value.length} `).update(value).digest();
+  for (const [index, byte] of hash.entries()) checksum[index] = checksum.readUInt8(index) ^ byte;
+}
+
+async function readChecksum(database: Database): Promise<Buffer> {
+  return Buffer.concat([(await database.get(CHECKSUM_KEY)) ?? new Uint8Array()], CHECKSUM_BYTES);
+}
+
+/** Returns 0 if the directory has no database. */
+async function readManifestNumber(location: string): Promise<number> {
+  return Number(/^MANIFEST-(\d+)\n$/.exec(await readFile(join(location, "CURRENT"), "utf8").catch(() => ""))?.[1] ?? 0);
+}
+
+/** Overwrites the marker without truncating it, so that a crash leaves the old or the new one. */
+function writeMarker(location: string, manifestNumber: number, commitCount: bigint, flush: boolean): Promise<void> {
+  return writeFile(join(location, MARKER_FILE), `${manifestNumber} ${commitCount}\n`.padEnd(64), { flag: "r+", flush });
+}
+
+/** Opens the database at `location`, and throws if it lacks a commit or has other content than its commits wrote. */
+export async function openAndVerify(location: string): Promise<Database> {
+  const marker = /^(\d+) (\d+)\n/.exec(await readFile(join(location, MARKER_FILE), { encoding: "utf8", flag: "a+" }));
+  // A later manifest shows an open by an earlier release, which does not update the checksum.
+  const isVerifiable = marker !== null && (await readManifestNumber(location)) <= Number(marker[1]);
+  const database: Database = new ClassicLevel(location, { valueEncoding: "view", compression: false });
+  try {
+    await database.open();
+    await verifyContent(database, isVerifiable, BigInt(marker?.[2] ?? 0));
+    return database;
+  } catch (error) {
+    await database.close();
+    throw error;
+  }
+}
+
+/** Compares the stored checksum with the content if it `isVerifiable`, and replaces it otherwise. */
+async function verifyContent(database: Database, isVerifiable: boolean, minCommitCount: bigint): Promise<void> {
+  const stored = await readChecksum(database);
+  const computed = Buffer.from(stored).fill(0, 0, HASH_BYTES);
+  for await (const [key, value] of database.iterator()) if (key !== CHECKSUM_KEY) toggleEntry(computed, key, value);
+  const commitCount = stored.readBigUInt64BE(HASH_BYTES);
+  if (isVerifiable && (!computed.equals(stored) || commitCount < minCommitCount)) {
+    await writeMarker(database.location, Number.MAX_SAFE_INTEGER, minCommitCount, true); // every later open verifies it too
+    throw new Error("it is damaged; restore it from a backup, or move it away to start without its unsaved writes and unsent attestations");
+  }
+  if (!computed.equals(stored)) await database.put(CHECKSUM_KEY, computed, { sync: true });
+  await writeMarker(database.location, await readManifestNumber(database.location), commitCount, true);
+}
+
+/** Applies `changes` and their checksum atomically and durably. Commits must not overlap. */
+export async function commitChanges(database: Database, changes: Changes): Promise<void> {
+  if (changes.size === 0) return;
+  const [checksum, previousValues, manifestNumber] = await Promise.all([
+    readChecksum(database),
+    database.getMany([...changes.keys()]),
+    readManifestNumber(database.location),
+  ]);
+  for (const [index, [key, value]] of [...changes].entries()) {
+    toggleEntry(checksum, key, previousValues[index]);
+    toggleEntry(checksum, key, value);
+  }
+  const commitCount = checksum.readBigUInt64BE(HASH_BYTES) + 1n;
+  checksum.writeBigUInt64BE(commitCount, HASH_BYTES);
+  await database.batch(
+    [...new Map(changes).set(CHECKSUM_KEY, checksum)].map(([key, value]) => (value ? { type: "put", key, value } : { type: "del", key })),
+    { sync: true },
+  );
+  await writeMarker(database.location, manifestNumber, commitCount, false).catch(() => undefined); // the old count is still a lower bound
+}
