@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -28,14 +29,17 @@ latest 256 that failed, were superseded or were withdrawn. Nothing is sent.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	cancel := &cobra.Command{
-		Use:   "cancel KEY [--version N]",
+		Use:   "cancel KEY [--version N | --operation ID]",
 		Short: "Supersede a pending write, so that it never applies",
 		Long: `Stop sending the pending writes of KEY, or the one of version N. A server may
 already hold such a write, so the command then takes its version: it writes the
 key's current value again, or a tombstone if the key is absent.
 
 Exit with code 1 if the write was applied first, or if no server answers. In the
-second case the write is no longer sent; run the command again to supersede it.`,
+second case the write is no longer sent; run the command again to supersede it.
+
+A cancellation moves the later writes of KEY down one version. If that makes N
+ambiguous, the command cancels nothing and prints each write's operation ID.`,
 		Args: cobra.ExactArgs(1),
 	}
 	command := newParentCommand("pending", "List or cancel the writes that timed out", list, cancel)
@@ -43,12 +47,14 @@ second case the write is no longer sent; run the command again to supersede it.`
 	flags.holdsPendingWrites = true
 	flags.addKeyFileFlag(cancel)
 	version := cancel.Flags().Uint64("version", 0, "cancel only the write of this `version`")
+	operationID := cancel.Flags().String("operation", "", "cancel only the write with this operation `ID`, as in 'pending list --json'")
+	cancel.MarkFlagsMutuallyExclusive("version", "operation")
 	list.RunE = func(command *cobra.Command, arguments []string) error {
 		return listPendingWrites(command, flags, strings.Join(arguments, ""))
 	}
 	command.RunE = list.RunE
 	cancel.RunE = func(command *cobra.Command, arguments []string) error {
-		return cancelPendingWrites(command, flags, arguments[0], *version)
+		return cancelPendingWrites(command, flags, arguments[0], *version, *operationID)
 	}
 	return command
 }
@@ -74,12 +80,38 @@ func listPendingWrites(command *cobra.Command, flags *sessionFlags, key string) 
 	})
 }
 
-func cancelPendingWrites(command *cobra.Command, flags *sessionFlags, key string, version uint64) error {
+// checkVersionIsUnambiguous fails if the pending write with that version may have got it from a write that left the queue. writes are those of one key.
+func checkVersionIsUnambiguous(writes []client.WriteStatus, version uint64) error {
+	firstVersion, isPending := version, false
+	for _, write := range writes {
+		if write.State == client.WritePending {
+			firstVersion, isPending = min(firstVersion, write.Version), isPending || write.Version == version
+		}
+	}
+	isRenumbered, candidates := false, ""
+	for _, write := range writes {
+		if write.Version >= firstVersion && write.Version <= version {
+			isRenumbered = isRenumbered || write.State != client.WritePending
+			candidates += fmt.Sprintf("\n  --operation %x  %s", write.OperationID[:], describeWrite(write))
+		}
+	}
+	if isPending && isRenumbered {
+		return fmt.Errorf("--version %d is ambiguous, because the versions of pending writes have changed; nothing was canceled. Select one write:%s", version, candidates)
+	}
+	return nil
+}
+
+func cancelPendingWrites(command *cobra.Command, flags *sessionFlags, key string, version uint64, operationID string) error {
 	return flags.runSession(command, func(ctx context.Context, c *client.Client) (err error) {
-		writes := slices.DeleteFunc(listUnreceipted(c, key), func(write client.WriteStatus) bool {
-			return (write.State != client.WritePending && write.State != client.WriteWithdrawn) || write.Replacement || (version != 0 && write.Version != version)
+		writes := slices.DeleteFunc(listUnreceipted(c, key), func(write client.WriteStatus) bool { return write.Replacement || key == "" })
+		if err := checkVersionIsUnambiguous(writes, version); err != nil {
+			return err
+		}
+		writes = slices.DeleteFunc(writes, func(write client.WriteStatus) bool {
+			return (write.State != client.WritePending && write.State != client.WriteWithdrawn) || (version != 0 && write.Version != version) ||
+				(command.Flags().Changed("operation") && !strings.EqualFold(operationID, hex.EncodeToString(write.OperationID[:])))
 		})
-		if key == "" || len(writes) == 0 {
+		if len(writes) == 0 {
 			return fmt.Errorf("key %q has no such pending write; 'tallyrod pending list' shows them", key)
 		}
 		// Canceling an earlier write first would send the later ones in its place.

@@ -9,6 +9,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -31,7 +32,7 @@ func TestWritesThatAProxyHoldsUp(t *testing.T) {
 			d.expectContains(output, ": pending")
 		}
 	}
-	for _, check := range []func(*testDirectory, func(string, ...string)){checkWriteOrder, checkCancellation, checkOversizedWrite, checkRevocationOrder} {
+	for _, check := range []func(*testDirectory, func(string, ...string)){checkWriteOrder, checkCancellation, checkRepeatedCancellation, checkOversizedWrite, checkRevocationOrder} {
 		check(d, runBlocked)
 	}
 }
@@ -108,6 +109,19 @@ func checkCancellation(d *testDirectory, runBlocked func(string, ...string)) {
 	runBlocked("stale", "put demo/key")
 	d.runCommand("delete demo/key --wait receipted --state-directory other-device")
 	d.expectContains(d.waitForPendingWrites(), `failed: version conflict: another write holds key "demo/key" version 4`)
+}
+
+func checkRepeatedCancellation(d *testDirectory, runBlocked func(string, ...string)) {
+	runBlocked("mistake", "put demo/repeated", "put demo/repeated", "delete demo/repeated")
+	d.runCommand("pending cancel demo/repeated --version 2")
+	_, message := d.runWithCode(exitFailure, "", "pending cancel demo/repeated --version 2")
+	match := regexp.MustCompile(`(--operation \w+) +demo/repeated version 2 \(deletion\): pending`).FindStringSubmatch(message)
+	if match == nil {
+		d.Fatalf("the error does not name the pending deletion: %s", message)
+	}
+	d.expectContains(d.runCommand("pending cancel demo/repeated "+match[1]), "version 2: canceled")
+	d.waitForPendingWrites()
+	d.expectValue("demo/repeated", "mistake")
 }
 
 func checkOversizedWrite(d *testDirectory, runBlocked func(string, ...string)) {
