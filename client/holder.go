@@ -41,7 +41,7 @@ func (q holderQuery) proveHolder(ctx context.Context, holder *routing.Node) (Wri
 		return WriteStatus{}, fmt.Errorf("entry %d does not hold key %q version %d", held.Index, q.Key, q.Version)
 	}
 	status := WriteStatus{
-		Key: q.Key, Version: q.Version, State: WriteSaved, ValueHash: write.ValueHash, OperationID: write.OperationID,
+		Key: q.Key, Version: q.Version, State: WriteSaved, Confirmed: true, ValueHash: write.ValueHash, OperationID: write.OperationID,
 		Receipt: WriteReceipt{Log: q.log.ID, Head: q.saved, Index: held.Index, LeafHash: held.Entry.LeafHash()},
 	}
 	if held.Index >= q.saved.Size {
@@ -51,7 +51,7 @@ func (q holderQuery) proveHolder(ctx context.Context, holder *routing.Node) (Wri
 		if err := q.log.VerifyWriteSignature(write); err != nil {
 			return WriteStatus{}, err
 		}
-		status.State, status.Receipt.Head = WriteReceipted, q.view
+		status.State, status.Confirmed, status.Receipt.Head = WriteReceipted, false, q.view
 	}
 	request := protocol.ProofRequest{Size: status.Receipt.Head.Size, Positions: []uint64{held.Index, held.Index + 1}}
 	var response protocol.ProofResponse

@@ -16,6 +16,7 @@ var ErrWithdrawn = outbox.ErrWithdrawn
 // CancelWrite keeps a pending or withdrawn write from ever applying, and returns its status. The client stops
 // sending it at once. If a server may hold it, CancelWrite then supersedes it: it writes the key's current value,
 // or a tombstone for an absent key, with the write's version. The client's later writes of the key still apply.
+// A write that an earlier client queued needs a confirmed read, because the Store may be a backup from before it was sent.
 //
 // It fails with ErrConflict if the write was applied first. After ErrUnknownOutcome, call it again, unless the write is superseded.
 func (c *Client) CancelWrite(ctx context.Context, id protocol.OperationID) (WriteStatus, error) {
@@ -63,6 +64,10 @@ func (c *Client) withdrawWrite(id protocol.OperationID) (WriteStatus, error) {
 
 // supersedeWrite finds or writes the holder of the version of a withdrawn write.
 func (c *Client) supersedeWrite(ctx context.Context, withdrawn WriteStatus) error {
+	var stored outbox.Status
+	if c.changeOutbox(func(o *outboxDriver) { stored, _ = o.FindWrite(withdrawn.OperationID) }); stored.IsQueued {
+		return c.inspectWithdrawn(ctx, withdrawn.Key)
+	}
 	item, err := c.Get(ctx, withdrawn.Key)
 	switch {
 	case err != nil:
@@ -80,9 +85,14 @@ func (c *Client) supersedeWrite(ctx context.Context, withdrawn WriteStatus) erro
 			return result.Err
 		}
 	}
-	records, err := c.inspectKeys(ctx, ConfirmationRequire, []string{item.Key})
+	return c.inspectWithdrawn(ctx, item.Key)
+}
+
+// inspectWithdrawn resolves the withdrawn writes of key that a confirmed read decides.
+func (c *Client) inspectWithdrawn(ctx context.Context, key string) error {
+	records, err := c.inspectKeys(ctx, ConfirmationRequire, []string{key})
 	if err == nil {
-		c.changeOutbox(func(o *outboxDriver) { o.SupersedeWithdrawn(item.Key, records[item.Key].GetVersion()) })
+		c.changeOutbox(func(o *outboxDriver) { o.SupersedeWithdrawn(key, records[key].GetVersion()) })
 	}
 	return err
 }

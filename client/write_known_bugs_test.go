@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/client"
@@ -38,4 +40,40 @@ func TestPutWithACachedVersionAppliesAfterPruning(t *testing.T) {
 	f.appendWrite("alice", "alice/key", "third")
 	f.pruneHistory()
 	testutil.ExpectFailure(t, getError(c.Put(f.ctx, "alice/key", []byte("fourth"))))
+}
+
+func TestUnconfirmedConflictFailsNoWriteWithContinueAfterViolation(t *testing.T) {
+	f := newFixture(t)
+	c := f.newClient(client.Options{Confirmation: client.ConfirmationWait, ContinueAfterViolation: true, ManualResend: true})
+	f.put(c, "alice/key", "first")
+	fork := f.startFork()
+	f.change(func() { fork.log.AppendWrite(fork.log.NewWrite("alice", "alice/key", []byte("forged"))) })
+	_, err := c.CompareAndSet(client.WithServer(f.ctx, fork.endpoint), "alice/key", 1, []byte("second"))
+	if errors.Is(err, client.ErrUnknownOutcome) {
+		err = nil
+	} else {
+		expectError(t, err, client.ErrConflict)
+	}
+	testutil.ExpectFailure(t, err)
+}
+
+// A signature names its version, so a writer loses every attempt while another one writes the key once per round trip.
+func TestDeletionAppliesBesideAFasterWriter(t *testing.T) {
+	const maxAttemptCount = 20
+	f := newFixture(t)
+	c := f.newClient(client.Options{ManualResend: true})
+	f.put(c, "alice/key", "first")
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	var attemptCount atomic.Int64
+	f.intercept(onRoute(protocol.RouteWrite, func(_ context.Context, _ string, answer func() ([]byte, error)) ([]byte, error) {
+		if attemptCount.Add(1) > maxAttemptCount {
+			cancel()
+		}
+		f.appendWrite("alice", "alice/key", "concurrent")
+		return answer()
+	}), f.servers...)
+	_, err := c.Delete(ctx, "alice/key")
+	expectEqual(t, "the unconditional deletion reports a conflict", errors.Is(err, client.ErrConflict), false)
+	testutil.ExpectFailure(t, err)
 }

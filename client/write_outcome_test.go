@@ -266,3 +266,37 @@ func TestPublisherRestoresAValueThatAMigrationDeleted(t *testing.T) {
 	item := f.get(c, lost.Key)
 	expectEqual(t, "version and value", fmt.Sprint(item.Version, " ", string(item.Value)), "3 value")
 }
+
+func TestWriteThatAMigrationLostIsNotReceipted(t *testing.T) {
+	f, options := newFixture(t), client.Options{Store: client.NewMemoryStore()}
+	c := f.newClient(options)
+	lost := f.put(c, "alice/key", "lost")
+	c = f.migrate(c, options, func(successor *protocoltest.Log) {
+		foreign := &protocol.Write{Key: lost.Key, Version: lost.Version + 1, Tombstone: true}
+		successor.SignWrite(foreign, protocoltest.NewKey("owner"))
+		successor.Records[lost.Key] = foreign
+	})
+	status, err := c.WaitForWrite(f.ctx, lost, client.WriteReceipted)
+	expectError(t, err, client.ErrUnknownOutcome)
+	expectEqual(t, "state", status.State, client.WriteSuperseded)
+}
+
+func TestCancellationOnABackupFailsNoAppliedWrite(t *testing.T) {
+	f, store, backup := newFixture(t), client.NewMemoryStore(), client.NewMemoryStore()
+	c := f.newClient(client.Options{Store: store, ManualResend: true})
+	queued := f.createPendingWrites(c, "alice/key", "first", "second")[1]
+	expectError(t, store.Scan("", func(key string, value []byte) error { return backup.Commit([]client.Change{{Key: key, Value: value}}) }), nil)
+	c.ResendWrites()
+	f.waitForWrite(c, queued, client.WriteReceipted)
+	status, err := f.newClient(client.Options{Store: backup, ManualResend: true}).CancelWrite(f.ctx, queued.OperationID)
+	expectError(t, err, client.ErrConflict)
+	expectEqual(t, "state", status.State, client.WriteReceipted)
+}
+
+func TestSavedWriteOfAnotherClientIsConfirmed(t *testing.T) {
+	f := newFixture(t)
+	f.appendWrite("alice", "alice/key", "value")
+	f.change(func() { f.commit(false) })
+	status := must(f.newClient(client.Options{}).GetWriteStatus(f.ctx, "alice/key", 1))
+	expectEqual(t, "state and confirmation", fmt.Sprint(status.State, " ", status.Confirmed), "saved true")
+}

@@ -31,8 +31,14 @@ func TestOutboxMatchesItsModel(t *testing.T) {
 		for range 250 {
 			m.runRandomEvent()
 		}
+		backup := maps.Clone(m.records)
 		m.drain()
 		m.checkOutcomes()
+		if seed%2 == 0 {
+			m.checkCancellationsOnBackup(backup)
+		} else {
+			m.checkLossyMigration()
+		}
 	}
 }
 
@@ -373,4 +379,37 @@ func (m *model) checkOutcomes() {
 		m.requiref(checked.state != outbox.Pending, "write %d has no outcome", checked.number)
 		m.requiref(checked.state != outbox.Withdrawn || checked.isCanceled || len(checked.Value) > modelMaxValueBytes, "write %d is withdrawn because of another write", checked.number)
 	}
+}
+
+// checkCancellationsOnBackup restores records, and cancels each of its pending writes that has applied since.
+func (m *model) checkCancellationsOnBackup(records map[uint64][]byte) {
+	m.records = records
+	for _, canceled := range m.operations {
+		if canceled.applied != nil {
+			m.restart()
+			status, _ := m.Withdraw(canceled.id)
+			m.requiref(status.State != outbox.Failed, "the cancellation of write %d fails it on a backup, but it was applied", canceled.number)
+		}
+	}
+}
+
+// checkLossyMigration starts a successor without the client's writes, in which another client's pruned entries have their versions.
+func (m *model) checkLossyMigration() {
+	m.tracef("successor log without the unsaved writes")
+	for _, lost := range m.operations {
+		if lost.state == outbox.Receipted {
+			lost.applied = nil
+		}
+	}
+	for _, key := range modelKeys {
+		m.prunedVersions[key], m.log[key] = m.getVersion(key), nil
+		for version := range m.prunedVersions[key] + 1 {
+			m.log[key] = append(m.log[key], protocol.Write{Key: key, Version: version + 1, Tombstone: true})
+		}
+	}
+	m.generation, m.received = m.generation+1, nil
+	m.StartSuccessorLog()
+	_ = m.commit()
+	m.drain()
+	m.checkOutcomes()
 }

@@ -82,6 +82,9 @@ func TestWriteBehindAWithdrawnOneAppliesInEitherCase(t *testing.T) {
 func TestWithdrawingAnUnsentWriteFailsIt(t *testing.T) {
 	h, results := startWithBlockedWrites(t, "first", "second", "third")
 	status, _ := h.Withdraw(results[1].Write.OperationID)
+	h.expectEqual("state of a restored write before a read", status.State, outbox.Withdrawn)
+	h.SupersedeWithdrawn("key", 1)
+	status, _ = h.Withdraw(results[1].Write.OperationID)
 	h.expectEqual("state", status.State, outbox.Failed)
 	h.resendFor(time.Minute)
 	h.expectEqual("values", h.listValues("key"), "[old first third]")

@@ -67,13 +67,8 @@ type Proof struct {
 func (o *Outbox) RecordHolder(holder *protocol.Write, proof Proof, now time.Duration) {
 	queue := o.getQueue(holder.Key)
 	if proof.IsConfirmed {
+		o.recordPredecessors(queue, holder, proof.Receipt)
 		o.restoreLostValue(queue, holder)
-	}
-	for _, earlier := range slices.Clone(queue.pending) {
-		// A successor log starts with every confirmed write, or with a later version of its key.
-		if proof.IsConfirmed && earlier.IsConfirmed && earlier.Write.Version < holder.Version {
-			o.recordReceipt(queue, earlier, Proof{Receipt: proof.Receipt, IsConfirmed: true})
-		}
 	}
 	if own := o.findUnresolved(holder); own != nil {
 		own.Write = *holder
@@ -91,12 +86,29 @@ func (o *Outbox) RecordHolder(holder *protocol.Write, proof Proof, now time.Dura
 	}
 }
 
-// restoreLostValue moves a pending write above holder, if that is the tombstone by which a migration replaced it for lack of its value.
-func (o *Outbox) restoreLostValue(queue *keyQueue, holder *protocol.Write) {
-	index := slices.IndexFunc(queue.pending, func(lost *write) bool {
-		return lost.Write.OperationID == holder.OperationID && lost.Write.Version+1 == holder.Version && !lost.Write.Tombstone
+// recordPredecessors gives receipt to the confirmed writes that preceded holder in a previous log, if holder was confirmed there too.
+// Any other holder proves nothing about them, because a migration without the aggregators can lose confirmed writes.
+func (o *Outbox) recordPredecessors(queue *keyQueue, holder *protocol.Write, receipt Receipt) {
+	index := slices.IndexFunc(queue.pending, func(own *write) bool {
+		return own.IsConfirmed && (own.Write == *holder || o.isMigrationTombstone(holder, own))
 	})
-	if index < 0 || !holder.Tombstone || holder.Signer != o.config.Log.Owner {
+	for _, earlier := range slices.Clone(queue.pending[:max(index, 0)]) {
+		if earlier.IsConfirmed {
+			o.recordReceipt(queue, earlier, Proof{Receipt: receipt, IsConfirmed: true})
+		}
+	}
+}
+
+// isMigrationTombstone reports whether holder is the tombstone by which a migration replaced lost for lack of its value.
+func (o *Outbox) isMigrationTombstone(holder *protocol.Write, lost *write) bool {
+	return holder.Tombstone && holder.Signer == o.config.Log.Owner &&
+		lost.Write.OperationID == holder.OperationID && lost.Write.Version+1 == holder.Version && !lost.Write.Tombstone
+}
+
+// restoreLostValue moves a pending write above holder, if that is its migration tombstone.
+func (o *Outbox) restoreLostValue(queue *keyQueue, holder *protocol.Write) {
+	index := slices.IndexFunc(queue.pending, func(lost *write) bool { return o.isMigrationTombstone(holder, lost) })
+	if index < 0 {
 		return
 	}
 	for _, pending := range queue.pending[index:] {
@@ -125,7 +137,14 @@ func newConflictError(holder *protocol.Write) error {
 // failWithdrawn fails the withdrawn writes whose version a confirmed or saved holder has.
 func (o *Outbox) failWithdrawn(holder *protocol.Write) {
 	for _, finished := range o.finished {
-		if finished.State == Withdrawn && finished.Write.Version == holder.Version && finished.Write.Key == holder.Key {
+		if finished.State != Withdrawn || finished.Write.Version != holder.Version || finished.Write.Key != holder.Key {
+			continue
+		}
+		if winner := o.findWrite(holder.OperationID); finished.IsQueued && winner != nil && winner.Sequence < finished.Sequence {
+			// The original of a restored store would have sent it with the next version.
+			finished.Write.Version, finished.Write.Signature = holder.Version+1, protocol.Signature{}
+			o.setState(finished, Withdrawn, finished.Problem)
+		} else {
 			o.setState(finished, Failed, newConflictError(holder))
 		}
 	}
@@ -197,7 +216,7 @@ func (o *Outbox) failWrite(queue *keyQueue, failed *write, problem error) {
 }
 
 // Withdraw stops sending the write with that operation ID if it is pending, and returns its status, which
-// is not stored yet. It has failed if it was never sent. The queued writes behind it move down one version.
+// is not stored yet. It has failed if it was certainly never sent. The queued writes behind it move down one version.
 func (o *Outbox) Withdraw(id protocol.OperationID) (Status, bool) {
 	withdrawn := o.findWrite(id)
 	if withdrawn == nil {
@@ -217,9 +236,9 @@ func (o *Outbox) Withdraw(id protocol.OperationID) (Status, bool) {
 	return withdrawn.Status, true
 }
 
-// stopSending fails a pending write that was never sent, and withdraws any other.
+// stopSending fails a pending write that was never sent, and withdraws any other. A restored one may have been sent after a backup.
 func (o *Outbox) stopSending(queue *keyQueue, stopped *write, problem error) {
-	if stopped.IsQueued {
+	if stopped.IsQueued && !stopped.isRestored {
 		o.failWrite(queue, stopped, problem)
 		return
 	}
@@ -231,10 +250,13 @@ func (o *Outbox) stopSending(queue *keyQueue, stopped *write, problem error) {
 }
 
 // SupersedeWithdrawn takes the facts that a confirmed read shows keyVersion, and that no node has the holders of the withdrawn writes below it.
+// A queued write above keyVersion fails, because that read shows no sign that it was sent.
 func (o *Outbox) SupersedeWithdrawn(key string, keyVersion uint64) {
 	for _, own := range o.listUnresolved(key) {
 		if own.State == Withdrawn && own.Write.Version < keyVersion {
 			o.setState(own, Superseded, own.Problem)
+		} else if own.State == Withdrawn && own.IsQueued {
+			o.setState(own, Failed, own.Problem)
 		}
 	}
 }

@@ -13,10 +13,11 @@ import { Sender } from "../src/client/send.js";
 import { WriteQueue } from "../src/client/write-queue.js";
 import { runDetached, Scope } from "../src/concurrency/scope.js";
 import { hasCode, MemoryStore, type Store, TallyrodError, UnknownOutcomeError, type WriteStatus } from "../src/index.js";
-import { type Hex, hexToBytes } from "../src/protocol/bytes.js";
-import { getElement } from "../src/protocol/check.js";
+import { type Hex, hexToBytes, ZERO_HASH } from "../src/protocol/bytes.js";
+import { getElement, isFulfilled } from "../src/protocol/check.js";
 import { hashBytes } from "../src/protocol/hash.js";
 import type { Write } from "../src/protocol/write.js";
+import { copyStore } from "./copy-store.js";
 import { MAX_VALUE_BYTES, ModelProvider, REGISTRATION_KEY } from "./model-provider.js";
 import { runInVirtualTime, sleep } from "./virtual-time.js";
 
@@ -34,6 +35,8 @@ interface Operation extends Mutation {
   lastVersion?: number;
   /** Whether its error promised that it never applies. */
   isRefused?: boolean;
+  /** Whether a cancellation of one of its writes succeeded. */
+  isCanceled?: boolean;
 }
 
 type Tab = ReturnType<Model["openTab"]>;
@@ -42,7 +45,7 @@ class Model {
   readonly provider: ModelProvider;
   readonly violations: string[] = [];
   readonly trace: string[] = [];
-  readonly #store = new MemoryStore();
+  #store = new MemoryStore();
   readonly #operations: Operation[] = [];
   /** The latest report of each write, and the calls and cancellations that are known to belong to it. */
   readonly #statuses = new Map<Hex, WriteStatus>();
@@ -57,7 +60,7 @@ class Model {
     this.#tabs = Array.from({ length: this.provider.drawFault("tabs", 1) ? 3 : 1 }, () => this.openTab());
   }
 
-  openTab() {
+  openTab(recordsStatuses = true) {
     const { provider } = this;
     const scope = new Scope();
     const registrationVersion = provider.getVersion(REGISTRATION_KEY);
@@ -77,7 +80,7 @@ class Model {
         if (provider.drawFault("storeError", 16)) throw STORE_ERROR;
       },
     };
-    const options = { signer, onWriteState: (status: WriteStatus) => this.#recordStatus(status) };
+    const options = { signer, onWriteState: (status: WriteStatus) => recordsStatuses && this.#recordStatus(status) };
     const context = { options, network: provider, state: { store, load: () => Promise.resolve() }, scope } as unknown as Context;
     const exchanger = provider as unknown as Exchanger;
     const outbox = new Outbox(context);
@@ -120,6 +123,36 @@ class Model {
     for (const write of this.provider.received) this.provider.applyWrite(write);
   }
 
+  async createBackup(): Promise<MemoryStore> {
+    const backup = new MemoryStore();
+    await copyStore(this.#store, backup);
+    return backup;
+  }
+
+  /** Restores `backup`, and cancels each of its pending writes that has applied since. */
+  async checkCancellationsOnBackup(backup: MemoryStore): Promise<void> {
+    this.#store = backup;
+    const tab = this.openTab(false);
+    await tab.outbox.loadEntries();
+    for (const status of tab.outbox.listEntries().filter(isPending).map(getStatus).reverse()) {
+      if (!this.#isApplied(status)) continue;
+      const isCanceled = await isFulfilled(this.#runCall(tab, (call) => tab.publisher.cancelWrite(call, status)));
+      this.#check(!isCanceled, `the cancellation fails ${this.#describeWrite(status)} on a backup, but it is applied`);
+    }
+  }
+
+  /** Starts a successor without the client's writes, in which another client's pruned entries have their versions. */
+  async checkLossyMigration(): Promise<void> {
+    this.#startSuccessor();
+    for (const key of new Set(KEYS)) {
+      const version = this.provider.getVersion(key);
+      this.provider.records.delete(key);
+      for (let count = 0; count <= version; count++) this.provider.writeAsOtherClient(key);
+    }
+    this.#tabs = [];
+    await this.drainWrites();
+  }
+
   checkLog(key: string): void {
     const records = this.provider.listRecords(key);
     for (const [index, write] of records.entries()) {
@@ -127,6 +160,7 @@ class Model {
       this.#check(!this.#failedIds.has(write.operationId), `${name} is applied and reported as failed`);
       const operation = this.#findOperation(write);
       if (!operation) continue;
+      this.#check(!operation.isCanceled, `${name} is applied although its call was canceled`);
       this.#check(!operation.isRefused, `${name} is applied although its call was refused`);
       this.#check(write.version === (operation.expectedVersion ?? index) + 1, `${name} ignores its condition`);
       for (const earlier of records.slice(0, index)) {
@@ -220,6 +254,8 @@ class Model {
     try {
       await this.#runCall(tab, (call) => tab.publisher.cancelWrite(call, write));
       this.#failedIds.add(write.operationId);
+      const operation = this.#findOperation(write);
+      if (operation) operation.isCanceled = true;
     } catch (error) {
       this.#check(!hasCode(error, "conflict") || this.#isApplied(write), `the cancellation calls ${name} applied`);
     }
@@ -263,11 +299,31 @@ test("the outbox matches its model under seeded faults", (context) =>
         model.runRandomEvent();
         await sleep(model.provider.drawInteger(120));
       }
+      const backup = await model.createBackup();
       await model.drainWrites().catch((error: unknown) => model.violations.push(`the last resend fails: ${String(error)}`));
       for (const key of new Set(KEYS)) model.checkLog(key);
+      await (seed % 2 === 0 ? model.checkCancellationsOnBackup(backup) : model.checkLossyMigration());
       assert.ok(
         model.violations.length === 0,
         [...model.trace, `seed ${seed} with ${model.provider.faults.join()}:`, ...model.violations].join("\n"),
       );
     }
+  }));
+
+test("a publisher restores a value that a migration deleted", (context) =>
+  runInVirtualTime(context, async () => {
+    const model = new Model(0);
+    const { provider } = model;
+    provider.isHealthy = true;
+    const { scope, publisher, queue } = model.openTab(false);
+    const [key, call] = ["demo/a", { scope, policy: "require", isWrite: true } satisfies Call];
+    await publisher.applyMutation(call, { key, value: Buffer.from("value"), expectedVersion: undefined });
+    const lost = getElement(provider.listRecords(key), 0);
+    const tombstone = { ...lost, version: 2, tombstone: true, valueHash: ZERO_HASH, signer: provider.log.descriptor.owner };
+    provider.records.set(key, [lost, { ...tombstone, registrationVersion: 0, signature: "01".repeat(64) }]);
+    provider.pruneEntries();
+    provider.generation++;
+    await queue.resendPending(call, key);
+    const restored = provider.listRecords(key).at(-1);
+    assert.deepEqual([restored?.version, restored?.valueHash, restored?.operationId], [3, lost.valueHash, lost.operationId]);
   }));

@@ -4,7 +4,9 @@ import { after, test, type TestContext } from "node:test";
 import { type ClientOptions, hasCode, MemoryStore, type Store, type Transport, type WriteStatus } from "../src/index.js";
 import { sendWithNode } from "../src/node.js";
 import { bytesToHex, hexToBytes, ZERO_HASH } from "../src/protocol/bytes.js";
+import { getElement } from "../src/protocol/check.js";
 import { catchUnknownOutcome, failRequest, lengthenEpochs, openTestClient, waitForAbort } from "./clients.js";
+import { copyStore } from "./copy-store.js";
 import { Devnet, waitUntil } from "./devnet.js";
 import { expectFailure } from "./expected-failure.js";
 
@@ -52,6 +54,34 @@ test("the outcome of a write", { concurrency: 4, timeout: 150_000 }, async (suit
     await waitUntil("the request of the second write", () => wasSent);
     assert.equal((await client.cancelWrite(canceled)).state, "failed");
     assert.equal((await client.waitForWrite(deletion, "receipted")).version, 2);
+  });
+
+  addTest("a waiting put is not signed again after another tab has canceled it", async (context) => {
+    const [store, release] = [new MemoryStore(), new AbortController()];
+    const delayRequest: Transport = (request) => waitUntil("the release", () => release.signal.aborted).then(() => sendWithNode(request));
+    const { client, events } = await openWriter(context, delayRequest, { store });
+    const other = await openWriter(context, failRequest, { store });
+    const put = assert.rejects(client.put("demo/other-tab", "canceled", { signal: AbortSignal.timeout(120_000) }), { code: "withdrawn" });
+    await waitUntil("the pending write", () => events.length > 0);
+    await (await openTestClient(context, devnet)).delete("demo/other-tab");
+    assert.equal((await other.client.cancelWrite(getElement(events, 0))).state, "failed");
+    release.abort();
+    await put;
+    assert.equal((await client.get("demo/other-tab")).found, false);
+  });
+
+  addTest("a cancellation on a backup fails only a write that has not applied", async (context) => {
+    const [store, backup] = [new MemoryStore(), new MemoryStore()];
+    const { client, network, leavePending } = await openWriter(context, failRequest, { store });
+    await leavePending("demo/backup", "first");
+    const [applied, unsent] = [await leavePending("demo/backup", "second"), await leavePending("demo/backup", "third")];
+    await copyStore(store, backup);
+    await client.cancelWrite(unsent);
+    network.sendWrite = sendWithNode;
+    await client.waitForWrite(applied, "receipted");
+    const restored = await openWriter(context, failRequest, { store: backup });
+    assert.equal((await restored.client.cancelWrite(unsent)).state, "failed");
+    await assert.rejects(restored.client.cancelWrite(applied), { code: "conflict" });
   });
 
   addTest("a deletion does not conflict with another tab's earlier put", async (context) => {

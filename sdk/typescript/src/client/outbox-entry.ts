@@ -31,7 +31,7 @@ export const NO_PREDECESSOR = "00".repeat(16);
 /** The number of removed writes whose last state is kept. */
 export const MAX_OUTCOMES = 1024;
 
-/** A `queued` write is pending and was never sent, because it follows an unresolved one. A `canceled` one was queued, and has failed. */
+/** A `queued` write is pending and was never sent, because it follows an unresolved one. A `canceled` one has failed, and is not retried. */
 const StoredState = enumeration([...WRITE_STATES, "queued", "canceled"]);
 const StoredReceipt = optional(struct({ log: hash, head: TreeHead, index: uint, leafHash: hash }));
 

@@ -62,6 +62,7 @@ export class Outbox {
   /** The entries without a receipt, which are few. */
   readonly #unreceipted = new Map<Hex, OutboxEntry>();
   #outcomes: Outcome[] = [];
+  #restoredIds: Set<Hex> | undefined;
   /** The revision of the store that the index reflects. */
   #revision: string | undefined;
   readonly #batcher = new Batcher<Edit>((edits) => this.#commitEdits(edits));
@@ -76,6 +77,11 @@ export class Outbox {
   /** Returns the entry with `operationId`, if this client knows it. */
   getEntry(operationId: Hex): OutboxEntry | undefined {
     return this.#entries.get(operationId);
+  }
+
+  /** Reports whether the store had the write when this client first read it. */
+  isRestored(operationId: Hex): boolean {
+    return this.#restoredIds?.has(operationId) ?? true;
   }
 
   /** Returns every known entry. Those of one key are in call order. */
@@ -225,6 +231,7 @@ export class Outbox {
     const revision = formatRevision(await store.get(REVISION_KEY));
     if (revision === this.#revision) return;
     const [storedIds, pendingIds] = await Promise.all([listIds(WRITE_PREFIX), listIds(PENDING_PREFIX)]);
+    this.#restoredIds ??= storedIds;
     const isCurrent = (operationId: Hex, known = this.getEntry(operationId)) =>
       known?.receipt &&
       known.sequence > 0 &&

@@ -8,13 +8,13 @@ import { describeVersion, getRegistrationKey, MAX_VALUE_BYTES } from "../protoco
 import { type Signer, signWrite } from "../signer.js";
 import type { Context } from "./context.js";
 import type { Exchanger } from "./exchange.js";
-import { buildStatus, getStatus, isPending, NO_PREDECESSOR, type OutboxEntry, VALUE_PREFIX } from "./outbox-entry.js";
+import { buildStatus, getStatus, isPending, NO_PREDECESSOR, NO_SIGNATURE, type OutboxEntry, VALUE_PREFIX } from "./outbox-entry.js";
 import type { KeyEdit, Outbox } from "./outbox.js";
 import type { Call } from "./policy.js";
 import { checkKey, readItems, readRecord } from "./read.js";
 import { UnknownOutcomeError, type WriteStatus } from "./results.js";
 import type { Sender } from "./send.js";
-import { appendWrite, stopSending } from "./write-order.js";
+import { appendWrite, cancelEntry } from "./write-order.js";
 import type { WriteQueue } from "./write-queue.js";
 
 const MAX_KNOWN_VERSIONS = 4096;
@@ -55,6 +55,7 @@ export class Publisher {
   async cancelWrite(call: Call, write: WriteStatus): Promise<WriteStatus> {
     const { key, operationId } = write;
     const signer = this.#checkMutation({ key, value: undefined, expectedVersion: undefined });
+    const inspectWrite = () => this.sender.inspectWithdrawn(call, key).then(() => this.#loadStatus(call, write));
     const supersedeWrite = async (version: number) => {
       await this.queue.sendPending(call, key);
       const current = getElement(await readItems(this.exchanger, call, [{ key, knownVersion: 0 }]), 0);
@@ -65,24 +66,27 @@ export class Publisher {
           },
         );
       }
-      await this.sender.inspectWithdrawn(call, key);
-      return this.#loadStatus(call, write);
+      return inspectWrite();
     };
     await call.scope.wait(
       this.outbox.updateKey(key, (entries) => {
-        const canceled = entries.find((entry) => entry.write.operationId === operationId && isPending(entry));
-        if (canceled) stopSending(entries, canceled, "withdrawn");
+        const canceled = entries.find((entry) => entry.write.operationId === operationId);
+        if (canceled) cancelEntry(entries, canceled, this.outbox.isRestored(operationId));
       }),
     );
     this.queue.stopSending(operationId);
     await call.scope.wait(this.queue.signQueued(key));
     let status = await this.#loadStatus(call, write);
     if (status.state === "withdrawn") {
-      status = await this.queue
-        .runExclusively(call, key, () => supersedeWrite(status.version))
-        .catch((error: unknown) => Promise.reject(new UnknownOutcomeError(status, error)));
+      const wasQueued = this.outbox.getEntry(operationId)?.write.signature === NO_SIGNATURE;
+      const outcome = wasQueued ? inspectWrite() : this.queue.runExclusively(call, key, () => supersedeWrite(status.version));
+      status = await outcome.catch((error: unknown) => Promise.reject(new UnknownOutcomeError(status, error)));
     }
-    if (status.state === "failed") return status;
+    if (status.state === "failed") {
+      const outcome = await call.scope.wait(this.outbox.loadOutcome(operationId));
+      if (outcome?.state === "canceled") return status;
+      throw new UnknownOutcomeError(status, "it had already failed, and its call may have made a new write with its value");
+    }
     if (!status.receipt) throw new UnknownOutcomeError(status, "no node proves which write has that version");
     await this.sender.enforcePolicy(call, status);
     throw new TallyrodError("conflict", `${describeVersion(status)} was applied before it was canceled`);
@@ -126,18 +130,19 @@ export class Publisher {
       }
       this.#versions.delete(key);
       this.#versions.delete(REGISTRATION_CACHE_PREFIX + (getRegistrationKey(key) ?? ""));
-      const stored = outbox.getEntry(status.operationId);
-      if (status.state === "withdrawn" || stored?.state === "canceled")
+      if (status.state !== "failed" && status.state !== "withdrawn") throw new UnknownOutcomeError(status, "the key has a later version");
+      // Another tab has seen the conflict, or the registration has changed. A new write must not overtake a later one, or undo a cancellation.
+      const decision = { isRetried: false };
+      const removeIfRetried = (stored: OutboxEntry) => {
+        const isLast = !outbox.listEntries().some(({ write, sequence }) => write.key === key && sequence > stored.sequence);
+        decision.isRetried = stored.state === "failed" && isLast && stored.isUnconditional === entry.isUnconditional;
+        return stored.state === "failed" ? undefined : stored;
+      };
+      if (status.state === "failed") await call.scope.wait(outbox.updateEntries([status.operationId], removeIfRetried));
+      if (decision.isRetried) continue;
+      if (status.state === "withdrawn" || outbox.getEntry(status.operationId)?.state === "canceled")
         throw new TallyrodError("withdrawn", `${describeVersion(status)} was canceled, or a server or a proxy refuses it as too large`);
-      if (status.state !== "failed") throw new UnknownOutcomeError(status, "the key has a later version");
-      // Another tab has seen the conflict, or the registration has changed. A new write must not overtake a later one.
-      const isLast =
-        outbox
-          .listEntries()
-          .filter(({ write }) => write.key === key)
-          .at(-1) === stored;
-      await call.scope.wait(outbox.updateEntries([status.operationId], () => undefined));
-      if (!isLast) throw new TallyrodError("conflict", `another write holds ${describeVersion(status)}, or its registration changed first`);
+      throw new TallyrodError("conflict", `another write holds ${describeVersion(status)}, or its registration changed first`);
     }
   }
 

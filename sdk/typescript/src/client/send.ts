@@ -85,14 +85,16 @@ export class Sender {
     }
   }
 
-  /** Resolves the withdrawn writes of `key` whose versions are taken. */
+  /** Resolves the withdrawn writes of `key` whose versions are taken, and those that were queued. */
   async inspectWithdrawn(call: Call, key: string): Promise<void> {
     const inspection = await this.#inspectKey(call, key);
     await call.scope.wait(
       this.outbox.updateKey(key, (entries, outcomes) => {
         recordInspection(entries, outcomes, inspection);
-        for (const entry of entries)
-          if (entry.state === "withdrawn" && entry.write.version <= inspection.prunedVersion) entry.state = "superseded";
+        for (const entry of entries.filter(({ state }) => state === "withdrawn")) {
+          if (entry.write.version <= inspection.prunedVersion) entry.state = "superseded";
+          else if (entry.write.signature === NO_SIGNATURE && entry.write.version > inspection.version) entry.state = "canceled";
+        }
       }),
     );
   }

@@ -64,6 +64,15 @@ export function stopSending(entries: OutboxEntry[], stopped: OutboxEntry, state:
   renumberQueued(entries.slice(entries.indexOf(stopped)), stopped.write.version);
 }
 
+/** Cancels a write. If it `isRestored`, the store may be a backup from before it was sent, so a queued one stays withdrawn, without a signature, until a read. */
+export function cancelEntry(entries: OutboxEntry[], canceled: OutboxEntry, isRestored: boolean): void {
+  if (canceled.state === "failed") canceled.state = "canceled"; // its caller must not retry it
+  if (!isPending(canceled)) return;
+  const needsRead = isRestored && canceled.state === "queued";
+  stopSending(entries, canceled, "withdrawn");
+  if (needsRead) Object.assign(canceled, { state: "withdrawn", write: { ...canceled.write, signature: NO_SIGNATURE } });
+}
+
 /** Returns the unresolved write that `holder` is. A store from a backup may have another version of it, which only a confirmed log can show. */
 export function findOwnWrite(entries: OutboxEntry[], holder: Write, isConfirmed: boolean): OutboxEntry | undefined {
   const { version, signature } = holder;
@@ -75,9 +84,16 @@ export function findOwnWrite(entries: OutboxEntry[], holder: Write, isConfirmed:
 export function recordReceipt(entries: OutboxEntry[], holder: Holder, isConfirmed: boolean): void {
   const own = findOwnWrite(entries, holder.write, isConfirmed);
   if (own) Object.assign(own, holder, { state: "receipted", isConfirmed });
+  // A retry of an earlier write would overtake it, even after it has left the outbox.
+  for (const entry of entries) if (own && !entry.receipt && entry.sequence < own.sequence) entry.isUnconditional = false;
+  const winner = entries.find(({ write }) => write.operationId === holder.write.operationId);
   for (const entry of isConfirmed ? entries : []) {
     if (entry.receipt && entry.write.signature === holder.write.signature) entry.isConfirmed = true;
-    if (entry.state === "withdrawn" && entry.write.version === holder.write.version) entry.state = "failed";
+    if (entry.state !== "withdrawn" || entry.write.version !== holder.write.version) continue;
+    // The original of a restored store would have sent a queued write with the next version.
+    if (entry.write.signature === NO_SIGNATURE && winner && winner.sequence < entry.sequence)
+      entry.write = { ...entry.write, version: entry.write.version + 1 };
+    else entry.state = "canceled";
   }
 }
 
@@ -85,11 +101,13 @@ export function recordReceipt(entries: OutboxEntry[], holder: Holder, isConfirme
 export function recordInspection(entries: OutboxEntry[], outcomes: Outcome[], inspection: Inspection): void {
   for (const holder of inspection.holders) {
     const { write, receipt } = holder;
-    if (write.tombstone && write.signer === inspection.owner) restoreLostValue(entries, write);
-    // A successor log starts with every confirmed write, or with a later version of its key.
+    const lost = write.tombstone && write.signer === inspection.owner ? findLostWrite(entries, write) : undefined;
+    const own = lost ?? findOwnWrite(entries, write, false);
+    // A migration without the aggregators can lose confirmed writes, so only a later one of them shows that the successor has them.
     for (const entry of entries.filter(isPending)) {
-      if (entry.isConfirmed && entry.write.version < write.version) Object.assign(entry, { state: "receipted", receipt });
+      if (own?.isConfirmed && entry.isConfirmed && entry.sequence < own.sequence) Object.assign(entry, { state: "receipted", receipt });
     }
+    if (lost) restoreLostValue(entries, lost, write.version);
     recordReceipt(entries, holder, inspection.isConfirmed);
     const loser = entries.find((entry) => isPending(entry) && entry.write.version === write.version);
     if (!loser) continue;
@@ -115,11 +133,16 @@ function stopDependents(entries: OutboxEntry[], foreignVersion: number, inspecti
   }
 }
 
-/** Moves a pending write above `tombstone`, if a migration has replaced it by that for lack of its value. */
-function restoreLostValue(entries: OutboxEntry[], { operationId, version }: Write): void {
+/** Returns the pending write that a migration has replaced by the given tombstone for lack of its value. */
+function findLostWrite(entries: OutboxEntry[], { operationId, version }: Write): OutboxEntry | undefined {
+  return entries
+    .filter(isPending)
+    .find(({ write }) => write.operationId === operationId && write.version + 1 === version && !write.tombstone);
+}
+
+/** Moves `lost` above the tombstone with `version`. */
+function restoreLostValue(entries: OutboxEntry[], lost: OutboxEntry, version: number): void {
   const pending = entries.filter(isPending);
-  const lost = pending.find(({ write }) => write.operationId === operationId && write.version + 1 === version && !write.tombstone);
-  if (!lost) return;
   const affected = pending.slice(pending.indexOf(lost));
   for (const entry of affected) {
     entry.knownVersion = Math.max(entry.knownVersion, version);
