@@ -9,3 +9,17 @@
 **Fix.** Saved writes stay saved. One confirmed read gives a receipt to every confirmed write below the key's version, and resolves the others together.
 
 **Tests.** `TestSuccessorLogKeepsSavedAndConfirmedWrites`.
+
+## The fix caused a bug
+
+**Found by** an independent, model-run test of the SDKs' fixes.
+
+**Symptom.** `migrate --without-aggregators` lost a confirmed deletion, and another client wrote two versions. Once those were pruned, the first client reported its deletion as saved.
+
+**Cause.** Both SDKs assumed that a successor has every confirmed write.
+
+**Fix.** Only a later write of that client, confirmed in the previous log, gives its predecessors a receipt.
+
+**Cost.** A confirmed, unsaved write that another client has overwritten ends `superseded` after a migration, as in the second release.
+
+**Tests.** `TestWriteThatAMigrationLostIsNotReceipted`, and both models' `checkLossyMigration`.

@@ -26,7 +26,7 @@ Independent, model-run tests found about twenty ways in which the SDKs dropped a
    A client without the signing key stores the version with an empty signature, and the write waits for a client that has the key.
 7. **Store first.** A new write and a final state are invisible until their commit has succeeded. After a failed commit, a new write that the store lacks is discarded with a definite error.
 8. **Operation ID.** The outbox archives the outcome of each write that was reported as pending. For an ID that it lacks, another holder of the caller's version means an unknown outcome, never a failure.
-9. **Successor log.** Saved writes stay saved. A confirmed write whose key has a later version is in the successor's history, so it is receipted again.
+9. **Successor log.** Saved writes stay saved. A confirmed write is receipted again if the successor has a later confirmed write of that client and key.
 10. **`require`.** A wait for `receipted` proves the receipt's entry under a confirmed head.
 
 ## Options

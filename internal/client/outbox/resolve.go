@@ -140,8 +140,8 @@ func (o *Outbox) failWithdrawn(holder *protocol.Write) {
 		if finished.State != Withdrawn || finished.Write.Version != holder.Version || finished.Write.Key != holder.Key {
 			continue
 		}
-		if winner := o.findWrite(holder.OperationID); finished.IsQueued && winner != nil && winner.Sequence < finished.Sequence {
-			// The original of a restored store would have sent it with the next version.
+		if winner := o.findWrite(holder.OperationID); finished.IsQueued && (winner == nil || winner.Sequence < finished.Sequence) {
+			// The original of a restored store may have sent it with a later version.
 			finished.Write.Version, finished.Write.Signature = holder.Version+1, protocol.Signature{}
 			o.setState(finished, Withdrawn, finished.Problem)
 		} else {

@@ -45,6 +45,8 @@ export class ModelProvider {
   readonly faults: string[];
   isHealthy = false;
   generation = 0;
+  /** Is added to the latency of each write request. */
+  writeDelayMs = 0;
   #state: number;
 
   constructor(
@@ -116,6 +118,7 @@ export class ModelProvider {
   /** Is `Exchanger.run`. */
   async run({ scope, policy }: Call, _: unknown, prepare: (views: []) => Exchange<Receipt>) {
     const exchange = prepare([]);
+    if (exchange.kind === "write" && this.writeDelayMs > 0) await scope.sleep(this.writeDelayMs);
     await this.#crossNetwork(scope);
     const { log } = this;
     const isForged = exchange.kind === "write" && this.drawFault("forgery", 4);

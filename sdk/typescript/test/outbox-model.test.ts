@@ -123,6 +123,19 @@ class Model {
     for (const write of this.provider.received) this.provider.applyWrite(write);
   }
 
+  /** Cancels a call's delayed write from another tab, after another client has written its key. */
+  async cancelWaitingCall(): Promise<void> {
+    const [key, waiting, canceling] = [this.#drawElement(KEYS), this.openTab(), this.openTab()];
+    this.provider.writeDelayMs = this.provider.drawInteger(400);
+    const mutation = this.#runMutation(waiting, key);
+    await sleep(this.provider.drawInteger(200));
+    this.provider.faults.push("otherWriter");
+    this.provider.writeAsOtherClient(key);
+    for (const entry of waiting.outbox.listUnreceipted(key).filter(isPending)) await this.#runCancellation(canceling, getStatus(entry));
+    await mutation;
+    await this.drainWrites();
+  }
+
   async createBackup(): Promise<MemoryStore> {
     const backup = new MemoryStore();
     await copyStore(this.#store, backup);
@@ -192,7 +205,9 @@ class Model {
 
   #runCall<T>({ scope }: Tab, task: (call: Call) => Promise<T>): Promise<T> {
     const policy = this.#drawElement(CONFIRMATION_POLICIES);
-    return scope.run((limited) => task({ scope: limited, policy, isWrite: true }), { timeoutMs: this.#drawElement([30, 100, 200, 1000]) });
+    return scope.run((limited) => task({ scope: limited, policy, isWrite: true }), {
+      timeoutMs: this.provider.isHealthy ? 5000 : this.#drawElement([30, 100, 200, 1000]),
+    });
   }
 
   #restartTab(tab: Tab): void {
@@ -301,6 +316,7 @@ test("the outbox matches its model under seeded faults", (context) =>
       }
       const backup = await model.createBackup();
       await model.drainWrites().catch((error: unknown) => model.violations.push(`the last resend fails: ${String(error)}`));
+      await model.cancelWaitingCall();
       for (const key of new Set(KEYS)) model.checkLog(key);
       await (seed % 2 === 0 ? model.checkCancellationsOnBackup(backup) : model.checkLossyMigration());
       assert.ok(

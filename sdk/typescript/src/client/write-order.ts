@@ -90,8 +90,8 @@ export function recordReceipt(entries: OutboxEntry[], holder: Holder, isConfirme
   for (const entry of isConfirmed ? entries : []) {
     if (entry.receipt && entry.write.signature === holder.write.signature) entry.isConfirmed = true;
     if (entry.state !== "withdrawn" || entry.write.version !== holder.write.version) continue;
-    // The original of a restored store would have sent a queued write with the next version.
-    if (entry.write.signature === NO_SIGNATURE && winner && winner.sequence < entry.sequence)
+    // The original of a restored store may have sent a queued write with a later version.
+    if (entry.write.signature === NO_SIGNATURE && (winner?.sequence ?? 0) < entry.sequence)
       entry.write = { ...entry.write, version: entry.write.version + 1 };
     else entry.state = "canceled";
   }
