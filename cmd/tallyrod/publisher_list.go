@@ -87,9 +87,9 @@ func listFilledFields(fields []string) []string {
 	return slices.DeleteFunc(slices.Clone(fields), func(field string) bool { return field == "" })
 }
 
-// removeAlignmentTabs treats consecutive tabs as one in a table of two columns. In a wider one they enclose empty cells.
+// removeAlignmentTabs treats consecutive tabs as one in a table without a header, which has two columns. Under a header they enclose empty cells.
 func removeAlignmentTabs(rows []tableRow) {
-	if len(rows) == 0 || len(listFilledFields(rows[0].fields)) > 2 {
+	if len(rows) == 0 || slices.ContainsFunc(rows[0].fields, keyHeaderPattern.MatchString) {
 		return
 	}
 	for index := range rows {
