@@ -84,7 +84,7 @@ func TestClientFollowsASuccessorLog(t *testing.T) {
 	successor := protocoltest.NewLog()
 	f.change(func() { successor.Records, successor.Values = maps.Clone(f.log.Records), f.log.Values })
 	lost := f.put(c, "alice/lost", "first")
-	f.put(c, "alice/lost", "second")
+	lostSecond := f.put(c, "alice/lost", "second")
 	f.change(func() { f.publishProgress(func(progress *protocol.Progress) { progress.Convicted = true }) })
 	must(f.network.GetProgress(f.ctx))
 	expectError(t, getError(c.Get(f.ctx, "key")), client.ErrViolation)
@@ -92,7 +92,7 @@ func TestClientFollowsASuccessorLog(t *testing.T) {
 	aggregators := f.restartWithSuccessor(successor)
 	c = f.newClient(options)
 	f.get(c, "key")
-	for _, write := range []client.WriteStatus{migrated, lost} {
+	for _, write := range []client.WriteStatus{migrated, lost, lostSecond} {
 		expectEqual(t, "log of the receipt", must(c.WaitForWrite(f.ctx, write, client.WriteReceipted)).Receipt.Log, successor.ID)
 	}
 	item := f.get(c, "alice/lost")

@@ -194,16 +194,20 @@ func TestClientGoesToTheAggregatorsIfTheRelayFails(t *testing.T) {
 }
 
 func TestScheduleAttestsAtTheRelayedOrDirectBoundary(t *testing.T) {
-	// The offset after the boundary is at most half the window, so the shortest window shows the boundary alone.
+	// The offset after the boundary is at most half the window, so a window of 100 ms shows the boundary alone, at 21.875 s.
 	for _, test := range []struct {
-		relays       bool
-		windowBlocks uint64
-		maxSeconds   float64
-	}{{false, 1, 22}, {true, 1, 22}, {false, 16, 22 + 4}, {true, 16, 22 + 4}} {
+		relays                            bool
+		blockIntervalMillis, windowBlocks uint64
+		maxSeconds                        float64
+	}{{false, 100, 1, 22}, {true, 100, 1, 22}, {false, 500, 16, 22 + 4}, {true, 500, 16, 22 + 4}} {
 		relays := test.relays
 		t.Run(fmt.Sprint("relays=", relays, "/window=", test.windowBlocks), func(t *testing.T) {
 			f, clock := newFixture(t), new(manualClock) // the clock starts in year 1
-			f.change(func() { f.relays, f.genesis.Ledger.WindowBlocks = relays, test.windowBlocks })
+			f.change(func() {
+				ledger := &f.genesis.Ledger
+				f.relays, ledger.WindowBlocks = relays, test.windowBlocks
+				ledger.BlockIntervalMillis, ledger.EpochBlocks = test.blockIntervalMillis, 30_000/test.blockIntervalMillis
+			})
 			f.restartProcess()
 			results := make(chan client.AttestationResult, 1)
 			c := f.newClient(client.Options{Clock: clock, OnAttestation: func(result client.AttestationResult) { results <- result }})
