@@ -6,10 +6,15 @@
 
 **Cause.** Version 1 has no count or end mark, and a manifest is not signed.
 
-**Fix.** None; both are open. A version 1 file that is cut at a line's end equals the export of a smaller directory, so it could only be refused together with every intact one.
+**Fix.** Neither file can prove itself: each equals the genuine export of another directory. The proof must come from outside.
+
+- A JSON Lines file of version 1 is refused without `--key-count`, which is the number that the first release's `export` printed.
+- `export` prints a digest that its files do not contain, and `import --digest` refuses any other content. It is a SHA-256 of sorted hashes, because the manifest's XOR can be matched by solving linear equations.
+
+**Still open.** Without `--digest`, a forged export restores, after a warning. Refusing it would protect no export of an earlier release, because those printed no digest.
 
 **Rejected on paper.** A signature by the owner: `export` has no key. Signed records with a finality proof: a recreated cluster has no reason to trust the old validators, and whoever can edit the file can also remove the manifest, which makes it an ordinary input.
 
-**Cost.** None.
+**Cost.** One more pass over the records in `export`, and 32 bytes of memory per key in both commands.
 
-**Tests.** `TestTruncatedExportOfVersion1IsRefused` and `TestForgedExportIsRefused` are expected failures.
+**Tests.** `TestTruncatedExportOfVersion1IsRefused`, `TestDigestRefusesAnExportWithAForgedManifest`. `TestForgedExportIsRefused` is the expected failure.

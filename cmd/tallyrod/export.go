@@ -50,7 +50,11 @@ A key that is not a usable or distinct path goes to PATH/.tallyrod/escaped.
 		if manifest.EscapedCount > 0 {
 			text += fmt.Sprintf("\n%d of them are not usable as paths and are in %s/.tallyrod/escaped", manifest.EscapedCount, arguments[0])
 		}
-		return printResult(command, manifest, text)
+		text += fmt.Sprintf("\nkeep its digest in another place, and restore with --digest %s", manifest.Digest)
+		return printResult(command, struct {
+			*transfer.Manifest
+			Digest string `json:"digest"`
+		}{manifest, manifest.Digest.String()}, text)
 	}
 	return command
 }

@@ -46,6 +46,11 @@ func newImportCommand() *cobra.Command {
 	set.StringArrayVar(&source.Exclude, "exclude", nil, "omit the paths or keys that match this `pattern`, such as .git or '*.tmp'; repeatable")
 	set.StringArrayVar(&source.AllowSensitive, "allow-sensitive", nil, "publish what matches this `pattern` although it looks like a secret; repeatable")
 	set.BoolVar(&source.SkipSpecialFiles, "skip-special-files", false, "omit devices, sockets, pipes and symbolic links that dangle, form a cycle or leave PATH")
+	set.Func("digest", "refuse the export unless it has this `hash`, which 'tallyrod export' printed", func(text string) error {
+		return source.ExpectedDigest.UnmarshalText([]byte(text))
+	})
+	set.IntVar(&source.ExpectedKeyCount, "key-count", 0, "`number` of keys that 'tallyrod export' printed; a JSON Lines export of format version 1 needs it")
+	command.MarkFlagsMutuallyExclusive("digest", "exclude")
 	set.BoolVar(&options.DryRun, "dry-run", false, "check the input and list each change, but write nothing")
 	skipsNewer := set.Bool("skip-newer", false, "restore an export without the keys that have newer writes")
 	overwritesNewer := set.Bool("overwrite-newer", false, "restore an export over newer writes, which brings back deleted and revoked keys")
@@ -86,6 +91,9 @@ func runImport(command *cobra.Command, flags *sessionFlags, sourceOptions transf
 		return markUsageError(err)
 	}
 	defer source.Close()
+	if source.IsExport && sourceOptions.ExpectedDigest == (protocol.Hash{}) {
+		printProgress(command, "warning: without --digest, a deliberate change of this export cannot be detected; it has digest %s", source.Digest)
+	}
 	if source.SkippedCount > 0 {
 		printProgress(command, "skipping %d special files", source.SkippedCount)
 	}

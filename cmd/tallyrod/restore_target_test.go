@@ -15,6 +15,6 @@ func TestRestoreRefusesDirectoryWithoutUniqueName(t *testing.T) {
 	d.expectNoError(err)
 	d.expectNoError(os.WriteFile(d.getPath("genesis.json"), regexp.MustCompile(`woodvale\.\w+`).ReplaceAll(genesis, []byte("woodvale")), 0o644))
 	d.expectNoError(os.CopyFS(d.getPath("version1"), os.DirFS("../../internal/operations/transfer/testdata/version1")))
-	_, message := d.runWithCode(2, "", "import version1/lines.jsonl --config owner.yaml")
+	_, message := d.runWithCode(2, "", "import version1/lines.jsonl --key-count 5 --config owner.yaml")
 	d.expectContains(message, "anyone could submit that cluster's writes here")
 }

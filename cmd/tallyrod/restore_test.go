@@ -55,11 +55,17 @@ func checkExportsOfVersion1(c *ownerCluster, reader *client.Client) {
 	for _, name := range []string{"tree", "lines.jsonl"} {
 		prefix := "demo/" + name + "/"
 		arguments := "import version1/" + name + " --wait receipted --prefix " + prefix
+		if name == "lines.jsonl" {
+			_, message := c.runWithCode(2, "", arguments)
+			c.expectContains(message, "may be truncated")
+			arguments += " --key-count 5"
+		}
 		c.expectContains(c.runCommand(arguments), "5 keys written, 0 unchanged")
 		c.expectItem(reader, prefix+"demo/a", 1, "file")
 		_, err := reader.Delete(c.Context(), prefix+"demo/a")
 		c.expectNoError(err)
 		_, message := c.runWithCode(1, "", arguments)
 		c.expectContains(message, `demo/a": deleted at version 2`)
+		c.expectContains(message, "a deliberate change of this export cannot be detected")
 	}
 }

@@ -32,7 +32,7 @@ type State struct {
 	StateRoot protocol.Hash
 	// AsOf says that the state has every write that was saved before this time. It is zero if unknown.
 	AsOf time.Time
-	// VisitRecords passes every record to visit, tombstones included, in any order. An export calls it twice.
+	// VisitRecords passes every record to visit, tombstones included, in any order. An export calls it repeatedly.
 	VisitRecords func(withValues bool, visit func(*protocol.RecordsResponse) error) error
 }
 
@@ -92,7 +92,9 @@ func runExport(ctx context.Context, options ExportOptions, openState func(scratc
 		return nil, err
 	}
 	err = openState(staging.getPath(scratchName), func(state State) (err error) {
-		manifest, err = exportState(ctx, staging.getPath(outputName), state, options.OnWrite)
+		if manifest, err = exportState(ctx, staging.getPath(outputName), state, options.OnWrite); err == nil {
+			manifest.Digest, err = state.computeDigest(ctx)
+		}
 		return err
 	})
 	if err == nil {

@@ -50,12 +50,19 @@ func (s *Source) openLines() error {
 	s.walk = func(visit func(item) error) (bool, error) {
 		return walkLines(io.NewSectionReader(file, 0, math.MaxInt64), &s.filter, visit)
 	}
-	_ = scanLines(io.NewSectionReader(file, 0, math.MaxInt64), func(_ int, first *line, _ error) error { // The walk reports every problem.
-		if first.Export != nil {
-			s.ExportedLog = first.Export.Log
+	var marks unversionedMarks
+	_ = scanLines(io.NewSectionReader(file, 0, math.MaxInt64), func(_ int, parsed *line, _ error) error { // The walk reports every problem.
+		if parsed.Export != nil {
+			s.ExportedLog = parsed.Export.Log
 		}
-		return io.EOF
+		if marks.addLine(parsed); marks.hasOtherLayout {
+			return io.EOF
+		}
+		return nil
 	})
+	if !marks.hasOtherLayout {
+		s.unversionedLineCount = marks.lineCount
+	}
 	return nil
 }
 

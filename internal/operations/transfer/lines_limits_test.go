@@ -50,7 +50,11 @@ func checkRefused(t *testing.T, content []byte) error {
 func TestTruncatedExportOfVersion1IsRefused(t *testing.T) {
 	content, err := os.ReadFile("testdata/version1/lines.jsonl")
 	testutil.RequireNoError(t, err)
-	testutil.ExpectFailure(t, checkRefused(t, content[:bytes.LastIndexByte(bytes.TrimSpace(content), '\n')]))
+	truncated, path := content[:bytes.LastIndexByte(bytes.TrimSpace(content), '\n')], filepath.Join(t.TempDir(), "export.jsonl")
+	testutil.RequireNoError(t, errors.Join(checkRefused(t, truncated), os.WriteFile(path, truncated, 0o644)))
+	if _, err := readSource(t, SourceOptions{Path: path, ExpectedKeyCount: 5}); err == nil || !strings.Contains(err.Error(), "it has 4 keys") {
+		t.Errorf("error is %v; expected one with the number of keys", err)
+	}
 }
 
 func TestForgedExportIsRefused(t *testing.T) {

@@ -35,6 +35,8 @@ type Manifest struct {
 	// AsOf is State.AsOf.
 	AsOf time.Time `json:"as_of,omitzero"`
 	Totals
+	// Digest is for SourceOptions.ExpectedDigest. The export's files omit it, because whoever can change them could change it too.
+	Digest protocol.Hash `json:"-"`
 }
 
 // Totals summarize the records of an export, whatever their order.
@@ -57,13 +59,17 @@ type record struct {
 	isDeleted bool
 }
 
+func (r record) computeHash(key string) protocol.Hash {
+	return protocol.HashBytes(append(append(binary.BigEndian.AppendUint64(nil, r.version), r.valueHash[:]...), key...))
+}
+
 func (t *Totals) addRecord(key string, added record) {
 	if added.isDeleted {
 		t.DeletedCount++
 	} else {
 		t.KeyCount++
 	}
-	hash := protocol.HashBytes(append(append(binary.BigEndian.AppendUint64(nil, added.version), added.valueHash[:]...), key...))
+	hash := added.computeHash(key)
 	for index := range hash {
 		t.Checksum[index] ^= hash[index]
 	}

@@ -88,8 +88,8 @@ func TestDamagedLinesAreRefused(t *testing.T) {
 }
 
 func TestExportsOfVersion1AreReadAndChecked(t *testing.T) {
-	for _, path := range []string{"testdata/version1/tree", "testdata/version1/lines.jsonl"} {
-		expectValues(t, SourceOptions{Path: path, Exclude: []string{"_publishers"}}, exportedValues)
+	for path, keyCount := range map[string]int{"testdata/version1/tree": 0, "testdata/version1/lines.jsonl": 5} {
+		expectValues(t, SourceOptions{Path: path, ExpectedKeyCount: keyCount, Exclude: []string{"_publishers"}}, exportedValues)
 	}
 	expectCorruptionIsDetected(t, "testdata/version1/tree", map[string]func(*os.Root) error{
 		"it has 4 keys":                         removePath("demo/a"),

@@ -3,6 +3,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,6 +74,10 @@ type SourceOptions struct {
 	Exclude []string
 	// AllowSensitive has the patterns of those to import although they look like secrets.
 	AllowSensitive []string
+	// ExpectedDigest, unless zero, is the Manifest.Digest that the export returned.
+	ExpectedDigest protocol.Hash
+	// ExpectedKeyCount is the number of keys that a JSON Lines export of format version 1 reported. Such a file needs it or ExpectedDigest.
+	ExpectedKeyCount int
 }
 
 // Source is a checked input of Import.
@@ -83,9 +88,13 @@ type Source struct {
 	IsExport bool
 	// ExportedLog is the log that the export's manifest names. It is zero without a manifest.
 	ExportedLog protocol.Hash
+	// Digest covers the keys that are not excluded, without Prefix, with their versions and values.
+	Digest protocol.Hash
 
 	options SourceOptions
 	filter  filter
+	// unversionedLineCount is 0 unless the input has the layout of a JSON Lines export of format version 1.
+	unversionedLineCount int
 	// walk visits the items that are not excluded, without Prefix, until visit returns an error.
 	walk  func(visit func(item) error) (isExport bool, err error)
 	close func() error
@@ -97,6 +106,10 @@ type InputError struct {
 	ProblemCount int
 	// HasSensitive says that a problem is a file or value that looks like a secret.
 	HasSensitive bool
+}
+
+func newInputError(format string, arguments ...any) error {
+	return &InputError{Problems: []string{fmt.Sprintf(format, arguments...)}, ProblemCount: 1}
 }
 
 func (e *InputError) Error() string {
@@ -137,7 +150,7 @@ func OpenSource(ctx context.Context, options SourceOptions) (*Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := source.check(ctx); err != nil {
+	if err := cmp.Or(source.check(ctx), source.checkKeyCount()); err != nil {
 		return nil, errors.Join(err, source.Close())
 	}
 	return source, nil
@@ -170,10 +183,11 @@ func (s *Source) isSkipped(next item) bool {
 // check refuses a repeated key too, because every rerun would write it again.
 func (s *Source) check(ctx context.Context) error {
 	var problems InputError
+	var recordHashes []protocol.Hash
 	lineNumbers := map[protocol.Hash]int{}
 	isExport, err := s.walkItems(ctx, func(next item) error {
 		if next.problem == nil {
-			_, _, next.problem = next.readValue()
+			_, next.valueHash, next.problem = next.readValue()
 		}
 		if next.problem == nil {
 			keyHash := protocol.HashBytes([]byte(next.key))
@@ -186,6 +200,7 @@ func (s *Source) check(ctx context.Context) error {
 		switch {
 		case next.problem == nil:
 			s.KeyCount++
+			recordHashes = append(recordHashes, next.computeHash(strings.TrimPrefix(next.key, s.options.Prefix)))
 		case s.isSkipped(next):
 			s.SkippedCount++
 		default:
@@ -199,7 +214,26 @@ func (s *Source) check(ctx context.Context) error {
 	if s.IsExport = isExport; err == nil && problems.ProblemCount > 0 {
 		return &problems
 	}
+	s.Digest = computeDigest(recordHashes)
+	if expected := s.options.ExpectedDigest; err == nil && expected != (protocol.Hash{}) && s.Digest != expected {
+		return newInputError("the export is altered, or is another one: it has digest %s; --digest is %s", s.Digest, expected)
+	}
 	return err
+}
+
+// checkKeyCount refuses an export without a manifest unless the caller has shown it to be complete.
+func (s *Source) checkKeyCount() error {
+	switch actual, expected := s.unversionedLineCount, s.options.ExpectedKeyCount; {
+	case actual == expected, expected == 0 && s.options.ExpectedDigest != protocol.Hash{}:
+		return nil
+	case actual == 0:
+		return newInputError("--key-count applies only to an unchanged JSON Lines export of format version 1")
+	case expected == 0:
+		return newInputError("a JSON Lines export of format version 1 has no manifest, so this file of %d keys may be truncated; "+
+			"pass --key-count with the number of keys that 'tallyrod export' printed", actual)
+	default:
+		return newInputError("the export is incomplete or altered: it has %d keys; --key-count is %d", actual, expected)
+	}
 }
 
 // unwrapPath drops the operation and path of a file error, since the caller names the file.
