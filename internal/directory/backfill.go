@@ -1,6 +1,9 @@
 package directory
 
 import (
+	"cmp"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -144,6 +147,11 @@ func (p *HistoryPage) FindPrunedEnd(request *HistoryRequest) uint64 {
 	return 0
 }
 
+// IsBetterThan compares two pages that lack requested entries. One that begins later does so because its sender retains the entry before it.
+func (p *HistoryPage) IsBetterThan(other *HistoryPage, request *HistoryRequest) bool {
+	return cmp.Or(cmp.Compare(p.FindPrunedEnd(request), other.FindPrunedEnd(request)), cmp.Compare(other.begin, p.begin)) < 0
+}
+
 // AnswerHistory returns the next page of a peer's gap, or CodePruned if that is in a gap
 // of this store too. It verifies no tile, whose parent may be in such a gap.
 func (s *Store) AnswerHistory(request *HistoryRequest) (*HistoryPage, error) {
@@ -163,6 +171,9 @@ func (s *Store) AnswerHistory(request *HistoryRequest) (*HistoryPage, error) {
 	if err := s.addHistoryEntries(current, page, max(page.begin, request.firstIndex, held.FirstIndex), end); err != nil {
 		return nil, err
 	}
+	if len(page.entries) > 0 { // Another peer may retain some of the earlier ones.
+		page.begin = max(page.begin, page.FindPrunedEnd(request))
+	}
 	for _, id := range (gap{page.begin, end}).listTiles() {
 		var bottomRow tileHashes
 		if _, err := s.database.get(current.logKeyspace.makeTileKey(id), &bottomRow); err != nil {
@@ -173,19 +184,24 @@ func (s *Store) AnswerHistory(request *HistoryRequest) (*HistoryPage, error) {
 	return page, nil
 }
 
-// addHistoryEntries adds the entries in [begin, end), from the last one. It raises page.begin if they do not all fit.
+// addHistoryEntries adds the entries in [begin, end), from the last one. It raises page.begin so that the page omits no stored one.
 func (s *Store) addHistoryEntries(current *dataset, page *HistoryPage, begin, end uint64) error {
 	defer func() { slices.Reverse(page.entries) }()
 	for byteCount, chunkEntries := 0, uint64(TileWidth); begin < end; {
 		var chunk []storedEntry
-		if err := current.scanEntries(max(begin, end-min(end, chunkEntries)), end, func(_ uint64, entry *storedEntry) error {
+		err := current.scanEntries(max(begin, end-min(end, chunkEntries)), end, func(_ uint64, entry *storedEntry) error {
 			chunk = append(chunk, *entry)
 			return nil
-		}); protocol.HasCode(err, protocol.CodePruned) && chunkEntries > 1 {
+		})
+		// The range is in no gap, but a store with one reports every missing entry as errInGap.
+		if isPruned := protocol.HasCode(err, protocol.CodePruned) || errors.Is(err, errInGap); isPruned && chunkEntries > 1 {
 			chunkEntries = 1 // No peer had the entries of a former gap. This finds its end.
 			continue
-		} else if protocol.HasCode(err, protocol.CodePruned) {
-			return nil
+		} else if isPruned {
+			return s.database.scan(current.logKeyspace.makeSegmentKey(begin), current.logKeyspace.makeSegmentKey(end-1), func(key, _ []byte) error {
+				page.begin = binary.BigEndian.Uint64(key[2:]) + 1
+				return nil
+			})
 		} else if err != nil {
 			return err
 		}
@@ -238,8 +254,15 @@ func (s *Store) Backfill(fetch func(*HistoryRequest) (*HistoryPage, error)) erro
 			return nil
 		}
 		next, entriesBegin := *current.state.Load(), missing.end-uint64(len(page.entries))
-		if entriesBegin > page.begin && next.FirstIndex >= missing.begin { // Entries before the gap stay until Prune.
-			next.raiseFirstIndex(changes, entriesBegin)
+		// Only the page with FirstIndex raises it, because this store or a peer may retain entries before any other.
+		if page.begin <= next.FirstIndex && next.FirstIndex < entriesBegin {
+			firstIndex := entriesBegin
+			if len(page.entries) == 0 {
+				if firstIndex, err = current.findStoredEntry(missing.end); err != nil {
+					return err
+				}
+			}
+			next.raiseFirstIndex(changes, firstIndex)
 		}
 		if begin := max(entriesBegin, next.FirstIndex); begin < missing.end {
 			current.logKeyspace.putEntries(changes, begin, page.entries[begin-entriesBegin:])
@@ -251,6 +274,17 @@ func (s *Store) Backfill(fetch func(*HistoryRequest) (*HistoryPage, error)) erro
 		next.setGaps(gaps)
 		return current.commit(changes, &next, false)
 	})
+}
+
+// findStoredEntry returns the index of the first stored entry from begin on, or begin if there is none.
+func (d *dataset) findStoredEntry(begin uint64) (uint64, error) {
+	_, upperBound := d.logKeyspace.getKindBounds(kindSegment)
+	err := d.database.scan(d.logKeyspace.makeSegmentKey(begin), upperBound, func(key, value []byte) error {
+		_, firstIndex, err := d.database.readSegment(key, value)
+		begin = max(begin, firstIndex)
+		return cmp.Or(err, errStopScan)
+	})
+	return begin, err
 }
 
 // verifyHistoryPage checks each tile against its parent and each entry against its tile. It adds the tiles to changes.

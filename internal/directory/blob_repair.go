@@ -57,16 +57,21 @@ func (s *Store) scanBlobReferences(scanned *dataset, hashPrefix []byte, visit fu
 
 func (s *Store) findBlobUse(hash protocol.Hash) (use BlobUse, err error) {
 	err = s.scanBlobReferences(s.current.Load(), hash[:], func(reference blobReference, position links) error {
-		return s.runReader(func(current *dataset) error {
+		mayBeRetained := false
+		if err := s.runReader(func(current *dataset) error {
 			held, leaf := current.state.Load(), current.trie.Find(reference.getKeyHash())
 			isInGap := slices.ContainsFunc(held.gaps, func(g gap) bool { return g.begin < position.entry && position.entry <= g.end })
-			if leaf != nil && leaf.Version == reference.getVersion() {
+			if mayBeRetained = position.entry > held.FirstIndex && !isInGap; leaf != nil && leaf.Version == reference.getVersion() {
 				use = BlobCurrent
-			} else if position.entry > held.FirstIndex && !isInGap {
-				use = max(use, BlobSuperseded)
 			}
 			return nil
-		})
+		}); err != nil || use != BlobUnused || !mayBeRetained {
+			return err
+		}
+		if _, err := s.ReadEntry(position.entry - 1); !protocol.HasCode(err, protocol.CodePruned) { // No peer had the entries of a former gap.
+			use = BlobSuperseded
+		}
+		return nil
 	})
 	return use, err
 }

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -85,8 +86,8 @@ func (n *Snapshot) findLinkStart(audit *Audit) *linkStart {
 	return nil
 }
 
-// exportLink writes the replaced leaves, and then the entries.
-func (n *Snapshot) exportLink(output *bufio.Writer, start *linkStart) error {
+// exportLink writes the replaced leaves, and then the entries. A leaf that was replaced from savedSize on follows its write, if that is retained.
+func (n *Snapshot) exportLink(output *bufio.Writer, start *linkStart, savedSize uint64) error {
 	end := n.state.Head.Size
 	err := n.scanEntries(start.size, end, func(index uint64, stored *storedEntry) error {
 		if stored.previousRecordHash == (protocol.Hash{}) || stored.previous.entry > start.size {
@@ -95,6 +96,14 @@ func (n *Snapshot) exportLink(output *bufio.Writer, start *linkStart) error {
 		entry, err := decodeEntry(index, stored)
 		if err != nil || entry.Write == nil {
 			return corruptf("entry %d replaces a record but has no write", index)
+		}
+		if index >= savedSize && stored.previous.entry > 0 {
+			if err := n.scanEntries(stored.previous.entry-1, stored.previous.entry, func(_ uint64, previous *storedEntry) error {
+				write, _ := previous.splitWrite()
+				return writeFrame(output, frameLinkLeaf, nil, write)
+			}); err != nil && !protocol.HasCode(err, protocol.CodePruned) {
+				return err
+			}
 		}
 		keyHash := protocol.HashKey(entry.Write.Key)
 		return writeFrame(output, frameLinkLeaf, keyHash[:], stored.previousRecordHash[:])
@@ -120,6 +129,10 @@ type linkVerifier struct {
 	pending  []protocol.Bytes
 	// hasEntries is true after the first entry, which ends the audited state.
 	hasEntries bool
+	// replaced is the leaf of the latest write in a frameLinkLeaf. A leaf of trie has version 0 if the exporter has not sent its write.
+	replaced trie.Leaf
+	// registrations are by record hash, so trie selects the current one.
+	registrations map[protocol.Hash]*protocol.Write
 }
 
 // newLinkVerifier reads the link's start. The caller frees the verifier's trie.
@@ -130,7 +143,7 @@ func newLinkVerifier(log *protocol.Log, audit *Audit, head protocol.TreeHead, en
 	if len(encodedStart) == 0 {
 		return nil, ErrUnlinked
 	}
-	v := &linkVerifier{log: log, audit: audit, head: head}
+	v := &linkVerifier{log: log, audit: audit, head: head, registrations: map[protocol.Hash]*protocol.Write{}}
 	if err := wire.Decode(encodedStart, &v.start); err != nil {
 		return nil, wrongData(err)
 	}
@@ -156,13 +169,22 @@ func (v *linkVerifier) addFrame(frameType byte, key, value []byte) error {
 	case v.hasEntries || len(v.pending) > 0:
 		return fmt.Errorf("a frame of type %d follows the entries of the link", frameType)
 	case frameType == frameLinkLeaf && len(key) == len(leaf.KeyHash) && len(value) == len(leaf.RecordHash):
-		leaf.KeyHash, leaf.RecordHash = protocol.Hash(key), protocol.Hash(value)
+		if leaf.KeyHash, leaf.RecordHash = protocol.Hash(key), protocol.Hash(value); leaf.TrieLeaf == v.replaced.TrieLeaf {
+			leaf.Version = v.replaced.Version
+		}
+	case frameType == frameLinkLeaf && len(key) == 0, frameType == framePair && len(key) > 0 && key[0] == kindRegistration:
+		write := new(protocol.Write)
+		if err := wire.Decode(value, write); err != nil {
+			return err
+		}
+		v.replaced = v.addWrite(write)
+		return nil
 	case frameType == framePair && len(key) == 1+len(leaf.KeyHash) && key[0] == kindRecord:
 		var record storedRecord
 		if err := wire.Decode(value, &record); err != nil || record.links.entry > v.start.size {
 			return err
 		}
-		leaf.KeyHash, leaf.RecordHash = protocol.Hash(key[1:]), record.write.Hash()
+		leaf.KeyHash, leaf.RecordHash, leaf.Version = protocol.Hash(key[1:]), record.write.Hash(), record.write.Version
 	default:
 		return nil
 	}
@@ -170,7 +192,31 @@ func (v *linkVerifier) addFrame(frameType byte, key, value []byte) error {
 	return nil
 }
 
-// verifyPending checks the pending entries' state roots, and the signatures that no aggregator has checked.
+// addWrite returns the leaf of write, and keeps write if it is a registration.
+func (v *linkVerifier) addWrite(write *protocol.Write) trie.Leaf {
+	leaf := makeLeaf(write)
+	if _, isRegistration := getRegisteredName(write.Key); isRegistration {
+		v.registrations[leaf.RecordHash] = write
+	}
+	leaf.Version = write.Version
+	return leaf
+}
+
+// checkWrite applies the transition rule to write. staged has the leaves, by key hash, that are newer than those of the trie.
+func (v *linkVerifier) checkWrite(write *protocol.Write, staged map[protocol.Hash]*trie.Leaf) error {
+	findLeaf := func(key string) *trie.Leaf {
+		keyHash := protocol.HashKey(key)
+		return cmp.Or(staged[keyHash], v.trie.Find(&keyHash), new(trie.Leaf))
+	}
+	previous := *findLeaf(write.Key)
+	if previous.Version == 0 && previous.RecordHash != (protocol.Hash{}) { // It is only known that the key exists.
+		previous.Version = max(write.Version, 2) - 1
+	}
+	registrationKey, _ := protocol.GetRegistrationKey(write.Key)
+	return v.log.CheckWrite(write, previous.Version, v.registrations[findLeaf(registrationKey).RecordHash])
+}
+
+// verifyPending checks the pending entries' state roots, and the signatures and transitions that no aggregator has checked.
 func (v *linkVerifier) verifyPending() error {
 	isFirstBatch := !v.hasEntries
 	if v.hasEntries = true; isFirstBatch {
@@ -181,6 +227,7 @@ func (v *linkVerifier) verifyPending() error {
 	firstIndex, entries := v.frontier.Size, make([]protocol.Entry, len(v.pending))
 	var leaves []trie.Leaf
 	var unsaved []*protocol.Write
+	staged := map[protocol.Hash]*trie.Leaf{}
 	for offset, encoded := range v.pending {
 		index, entry := v.frontier.Size, &entries[offset]
 		if err := wire.Decode(encoded, entry); err != nil {
@@ -192,10 +239,14 @@ func (v *linkVerifier) verifyPending() error {
 		if index < v.start.size {
 			entry.Write = nil // The audited state includes it.
 		} else if write := entry.Write; write != nil {
-			leaves = append(leaves, makeLeaf(write))
 			if index >= v.audit.Saved.Size {
+				if err := v.checkWrite(write, staged); err != nil {
+					return fmt.Errorf("entry %d: %w", index, err)
+				}
 				unsaved = append(unsaved, write)
 			}
+			leaf := v.addWrite(write)
+			leaves, staged[leaf.KeyHash] = append(leaves, leaf), &leaf
 		}
 	}
 	v.pending = v.pending[:0]

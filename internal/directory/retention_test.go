@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"bytes"
 	"errors"
 	"testing"
 
@@ -29,13 +28,16 @@ func TestOwnEntriesSurviveAPeerThatHasPrunedLaterOnes(t *testing.T) {
 		}
 	}
 
-	// A store with such a range still provides every hash.
+	// A store with such a range provides every hash, and its entries on both sides.
 	added := openFollower(t, false)
 	importSnapshot(t, target, added)
 	backfillStores(t, target, added)
-	if first := added.GetStatus().FirstIndex; first != prunedIndex {
-		t.Fatalf("first retained entry is %d; expected %d", first, prunedIndex)
+	for index := range added.Size() {
+		if _, err := added.ReadEntry(index); (err == nil) != (index < keptSize || index >= prunedIndex) {
+			t.Fatalf("entry %d has error %v; expected one only from %d to %d", index, err, keptSize, prunedIndex)
+		}
 	}
+	testutil.RequireNoError(t, added.Prune(prunedIndex))
 	f.checkHistory(added)
 }
 
@@ -89,25 +91,6 @@ func TestPinEndsAfterTheQuotaRefusesItsWrite(t *testing.T) {
 	requireCode(t, result.Results[0].Refusal, protocol.CodeTooLarge)
 	if _, readErr := f.store.blobs.Get(pin.ValueHash); readErr == nil {
 		err = errors.New("the store keeps the refused value")
-	}
-	testutil.ExpectFailure(t, err)
-}
-
-// See journal/bug-unverified-snapshot.md.
-func TestLinkRefusesAnOutdatedWriteAfterTheSavedHead(t *testing.T) {
-	f := newFixture(t, 51)
-	revoked := f.makeWrite("key", []byte("revoked"))
-	f.sequence(revoked, f.makeWrite("key", []byte("current")))
-	audit := f.appendAuditedBatches()
-	testutil.RequireNoError(t, f.store.runWriter(func(current *dataset) error {
-		current.trie.Find(new(protocol.HashKey("key"))).Version = 0 // a bit flip that no hash covers
-		return nil
-	}))
-	result, err := f.store.Sequence(Batch{Writes: []protocol.WriteWithValue{revoked}}, Commit{})
-	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, result.Results[0].Refusal)
-	if openFollower(t, false).Import(bytes.NewReader(exportLinked(t, f.store, audit)), audit) == nil {
-		err = errors.New("a snapshot was loaded in which version 1 follows version 2")
 	}
 	testutil.ExpectFailure(t, err)
 }

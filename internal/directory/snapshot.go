@@ -28,7 +28,7 @@ const (
 	frameBlob      = 'b' // no key
 	frameShared    = 'h' // no key; the location of a SharedBlobStore that holds a blob
 	frameLinkStart = 'a' // no key; a linkStart, or nothing if there is no link
-	frameLinkLeaf  = 'l' // a key hash, and its record's hash in the audited state
+	frameLinkLeaf  = 'l' // a key hash, and its record's hash in the audited state; or no key, and the record of the next leaf
 	frameLinkEntry = 'e' // no key; the next entry of the link
 	frameChecksum  = 'c' // the last frame: the SHA-256 of the frames before it
 
@@ -154,7 +154,7 @@ func (n *Snapshot) Export(destination io.Writer, audit *Audit) error {
 		exportRange(log.makeTileKey(getPartialTile(level, tailBegin)), log.makeTileKey(tileID{level: level + 1}))
 	}
 	if err == nil && start != nil {
-		err = n.exportLink(output, start)
+		err = n.exportLink(output, start, audit.Saved.Size)
 	}
 	if err := errors.Join(err, output.Flush()); err != nil {
 		return err

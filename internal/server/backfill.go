@@ -46,16 +46,18 @@ func (r *replica) backfillLog(ctx context.Context) error {
 	peerIndex, progressTime := rand.IntN(protocol.MaxServers), time.Now()
 	// lackingCount is the number of consecutive peers that lack the requested page.
 	lackingCount := 0
+	skippedPeers := map[protocol.PublicKey]error{}
 	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; {
 		start, keys := time.Now(), r.node.PeerKeys()
 		if delay = sequencing.TimerInterval; r.store.GetStatus().MissingCount == 0 || len(keys) == 0 {
 			progressTime = start
+			clear(skippedPeers)
 			continue
 		}
 		var fetchEnd time.Time
 		err := r.store.Backfill(func(request *directory.HistoryRequest) (*directory.HistoryPage, error) {
 			defer func() { fetchEnd = time.Now() }()
-			return r.fetchBestHistory(ctx, keys, &peerIndex, request)
+			return r.fetchBestHistory(ctx, keys, &peerIndex, skippedPeers, request)
 		})
 		if lackingCount++; !protocol.HasCode(err, protocol.CodePruned) {
 			lackingCount = 0
@@ -63,6 +65,7 @@ func (r *replica) backfillLog(ctx context.Context) error {
 		// A peer that fails later was shown to lack the page, so only a copied page revokes the finding.
 		r.isHistoryLost.Store(err != nil && (r.isHistoryLost.Load() || lackingCount >= len(keys)))
 		if err != nil {
+			clear(skippedPeers)
 			if peerIndex++; time.Since(progressTime) > backfillWarningDelay {
 				progressTime = start
 				r.node.Logger.Error("no peer provides the missing part of the log", "missing_entries", r.store.GetStatus().MissingCount, "error", err)
@@ -79,12 +82,19 @@ func (r *replica) backfillLog(ctx context.Context) error {
 
 // fetchBestHistory asks the peer at *peerIndex. If that has pruned entries of the page, it returns the page of the peer that retains the most, and selects that one.
 // It waits for a peer that does not answer, unless the entries have also expired on one with at least this replica's retention.
-func (r *replica) fetchBestHistory(ctx context.Context, keys []protocol.PublicKey, peerIndex *int, request *directory.HistoryRequest) (*directory.HistoryPage, error) {
+// It then keeps that peer's error in skippedPeers, so that the further pages do not each wait for its timeout.
+func (r *replica) fetchBestHistory(
+	ctx context.Context, keys []protocol.PublicKey, peerIndex *int, skippedPeers map[protocol.PublicKey]error, request *directory.HistoryRequest,
+) (*directory.HistoryPage, error) {
 	var best *directory.HistoryPage
 	var unanswered error
 	firstIndex, hasExpired := *peerIndex, false
 	for index := firstIndex; index < firstIndex+len(keys); index++ {
 		key := keys[index%len(keys)]
+		if best != nil && skippedPeers[key] != nil {
+			unanswered = skippedPeers[key]
+			continue
+		}
 		page, err := r.fetchHistory(ctx, key, request)
 		switch {
 		case err != nil && best == nil:
@@ -92,11 +102,12 @@ func (r *replica) fetchBestHistory(ctx context.Context, keys []protocol.PublicKe
 		case protocol.HasCode(err, protocol.CodePruned):
 		case err != nil:
 			unanswered = fmt.Errorf("replica %s may retain entries that another has pruned: %w", key, err)
+			skippedPeers[key] = unanswered
 		case page.FindPrunedEnd(request) == 0:
 			*peerIndex = index
 			return page, nil
 		default:
-			if hasExpired = hasExpired || r.retainsAsLong(key); best == nil || page.FindPrunedEnd(request) < best.FindPrunedEnd(request) {
+			if hasExpired = hasExpired || r.retainsAsLong(key); best == nil || page.IsBetterThan(best, request) {
 				best, *peerIndex = page, index
 			}
 		}
