@@ -3,6 +3,7 @@ package replication
 import (
 	"bytes"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ const QueryTimeout = time.Second
 const (
 	RefusalLostMajority = "a majority of the voters has lost its data, so no replica can prove that it has every signed entry; " +
 		"bring back their disks, or have the owner run `tallyrod migrate`"
+	RefusalOutdatedVoters = "this disk has committed entries that the voters' log lacks, and joining them would delete those; " +
+		"keep this disk and bring back the voters' current ones, or have the owner run `tallyrod migrate`"
 	RefusalNoBootstrap = "no peer that answers has the log, and a new cluster starts only when the ledger, a quorum of aggregators and, above membership_version 0, " +
 		"all peers show that the log is new; if all its servers are lost, have the owner run `tallyrod migrate`"
 )
@@ -95,6 +98,8 @@ type recovery struct {
 	isColdStart bool
 	// awaitsFirstVoters says that a voter of a new cluster has not stored its state. It would later count as one that has lost its disk.
 	awaitsFirstVoters bool
+	// remainingEnd is the last index that applyRemainingEntries has passed to the store, or 0.
+	remainingEnd uint64
 
 	audit          AuditState
 	refusal        string
@@ -237,7 +242,9 @@ func (c *Core) AddRecoveryAnswer(now time.Duration, query Query, data []byte) {
 		return
 	}
 	isColdStart := c.hasVoterMajority(func(answer recoveryAnswer) bool { return answer.State.IsRecovering })
-	switch r.refusal = c.findRecoveryRefusal(); {
+	switch r.refusal = c.findRecoveryRefusal(outcome.floor); {
+	case r.refusal == RefusalOutdatedVoters:
+		c.applyRemainingEntries()
 	case r.refusal != "":
 	case !outcome.hasLeader && !r.isRepetition, isColdStart && !r.isColdStart:
 		// The answers are not simultaneous: a leader may have committed between two of them and then crashed.
@@ -280,7 +287,7 @@ func (c *Core) hasVoterMajority(matches func(recoveryAnswer) bool) bool {
 }
 
 // findRecoveryRefusal returns why the sufficient answers of the round may omit a signed entry, or "".
-func (c *Core) findRecoveryRefusal() string {
+func (c *Core) findRecoveryRefusal(floor Position) string {
 	r := &c.recovery
 	if findNewestAnswer(c.config.Key, r.answers).MembershipIndex == 0 {
 		// After a change of the voters, a peer that has not answered may be one of the previous ones.
@@ -295,7 +302,32 @@ func (c *Core) findRecoveryRefusal() string {
 	}) {
 		return RefusalLostMajority
 	}
+	// Voters that started from a backup have a later term, so their leader would replace the entries that the store has not applied.
+	if r.outcome == nil && !r.audit.IsConvicted && floor.Index < max(c.config.HardState.GetCommit(), r.remainingEnd) || c.applied.Index < r.remainingEnd {
+		return RefusalOutdatedVoters
+	}
 	return ""
+}
+
+// applyRemainingEntries moves the committed entries into the store, which outdated voters copy.
+// A read replica adds the later ones, which may be signed, and which it cannot commit in an election.
+func (c *Core) applyRemainingEntries() {
+	lastIndex := c.state.Last.Index
+	if slices.Contains(c.membership.Voters, c.config.Key) || slices.Contains(c.configured.Voters, c.config.Key) {
+		lastIndex = min(lastIndex, c.config.HardState.GetCommit())
+	}
+	if c.recovery.remainingEnd > 0 || lastIndex <= c.applied.Index {
+		return
+	}
+	entries, _ := c.config.Log.Entries(c.applied.Index+1, lastIndex+1, math.MaxUint64) // The log has this range.
+	for index, entry := range slices.Backward(entries) {
+		if entry.GetType() != raftpb.EntryNormal || !bytes.HasPrefix(entry.GetData(), []byte{fragmentContinued}) {
+			c.recovery.remainingEnd = entry.GetIndex()
+			c.health.tasks.start(c.now)
+			c.effects.Tasks = append(c.effects.Tasks, &Task{message: &raftpb.Message{Type: raftpb.MsgStorageApply.Enum(), Entries: entries[:index+1]}})
+			return
+		}
+	}
 }
 
 func (c *Core) adoptOutcome(outcome *recoveryOutcome) {
@@ -328,6 +360,6 @@ func (c *Core) isInitialVoter() bool {
 
 // adoptTerm stores the highest term, with a vote that no candidate can use. Raft starts when that is durable.
 func (c *Core) adoptTerm(reset Position) {
-	term, commit := max(c.recovery.outcome.term, bootstrapPosition.Term), max(c.config.HardState.GetCommit(), reset.Index)
+	term, commit := max(c.recovery.outcome.term, bootstrapPosition.Term), max(c.config.HardState.GetCommit(), reset.Index, c.recovery.remainingEnd)
 	c.effects.Appends = append(c.effects.Appends, Append{Reset: reset, HardState: &raftpb.HardState{Term: &term, Vote: &c.id, Commit: &commit}})
 }
