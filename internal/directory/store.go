@@ -35,6 +35,8 @@ type Options struct {
 	CacheBytes int
 	// ShareBlobs, if set, is given the files under Path that hold values above MaxInlineValueBytes. The store uses its result instead.
 	ShareBlobs func(local BlobStore) SharedBlobStore
+	// BeforeConversion, if set, runs before Open converts a store of the first release. Its error fails Open.
+	BeforeConversion func() error
 
 	// logFileBytes and minStepBytes default to the constants of the same names.
 	logFileBytes, minStepBytes uint64
@@ -120,6 +122,11 @@ func (s *Store) load() (err error) {
 	}
 	if err := s.checkState(&stored); err != nil {
 		return err
+	}
+	if layout == 1 && s.options.BeforeConversion != nil {
+		if err := s.options.BeforeConversion(); err != nil {
+			return err
+		}
 	}
 	if err := s.database.upgradeLayout(layout, &stored, stored.logKeyspace, stored.recordsSize); err != nil {
 		return err

@@ -17,7 +17,7 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// startClusterWithBucket returns a cluster whose bucket already has values, and that bucket's objects by hash. It accepts no upload.
+// startClusterWithBucket returns a cluster whose bucket already has values, and that bucket's objects by hash. It accepts no upload, and fails each request for a nil object.
 func startClusterWithBucket(t *testing.T, values ...[]byte) (*testCluster, *sync.Map) {
 	t.Setenv("AWS_ACCESS_KEY_ID", "test-access-key")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test-secret-key")
@@ -26,7 +26,10 @@ func startClusterWithBucket(t *testing.T, values ...[]byte) (*testCluster, *sync
 		objects.Store(protocol.HashBytes(value).String(), value)
 	}
 	bucket := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if value, found := objects.Load(path.Base(request.URL.Path)); found {
+		if value, found := objects.Load(path.Base(request.URL.Path)); found && value == nil {
+			writer.WriteHeader(http.StatusForbidden)
+			return
+		} else if found {
 			writer.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
 			_, _ = writer.Write(value.([]byte))
 			return
@@ -99,4 +102,29 @@ func TestReplicaWithoutItsBucketIsNotReadyUntilItHasTheValues(t *testing.T) {
 	c.blockInboundRoutes(c.replicas)
 	c.waitUntilReady(target)
 	client.requireValue(target, "key", value)
+}
+
+func TestReplicaIsNotReadyWhileOnlyAnUnreachableBucketMayHaveAValue(t *testing.T) {
+	value := makeLargeValue("value")
+	c, objects := startClusterWithBucket(t)
+	target := c.replicas[0]
+	objects.Store(protocol.HashBytes(value).String(), nil)
+	(&session{cluster: c}).requireWrite(target, c.makeOwnerWrite("key", 1, value))
+	c.blockInboundRoutes(c.replicas, routeFetchValue)
+	c.stop(target)
+	testutil.RequireNoError(t, os.Remove(getBlobPath(target, value)))
+	c.start(target)
+	c.waitUntilServing(target)
+	for _, expected := range []string{reasonVerifyingValues, reasonDamagedValues} {
+		waitUntil(t, expected, func() bool { return c.getReadiness(target) == expected })
+		time.Sleep(2 * repairInterval)
+		if readiness := c.getReadiness(target); readiness == "ok" {
+			t.Fatalf("the replica is ready without its value; expected %q", expected)
+		}
+		objects.Clear()
+	}
+	c.blockInboundRoutes(c.replicas)
+	c.waitUntilReady(target)
+	_, err := os.Stat(getBlobPath(target, value))
+	testutil.RequireNoError(t, err)
 }

@@ -88,7 +88,7 @@ func (r *replica) fetchQuotaStart(peer protocol.PublicKey) (index uint64, isUpgr
 	return quotaStartAlways, false, err
 }
 
-// resolveQuotaStart adopts the earliest start that a replica knows. If most voters know none, they were upgraded together.
+// resolveQuotaStart adopts the earliest start that a replica knows. If most voters know none, they were upgraded together from the second release.
 func (r *replica) resolveQuotaStart() error {
 	return wait.Until(r.ctx, fetchRetryDelay, func() (bool, error) {
 		voters := r.cluster.GetStatus().Membership.Voters

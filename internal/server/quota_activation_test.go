@@ -1,6 +1,10 @@
 package server
 
 import (
+	"archive/zip"
+	"io/fs"
+	"log/slog"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -63,5 +67,27 @@ func TestQuotaAppliesOnlyAfterTheLastReplicaIsUpgraded(t *testing.T) {
 	})
 	if results[0].Refusal == nil || results[0].Refusal.Error.Code != protocol.CodeTooLarge {
 		t.Errorf("a write above the quota has result %+v; expected CodeTooLarge", results[0])
+	}
+}
+
+func TestStoreOfTheFirstReleaseAwaitsTheQuotaActivation(t *testing.T) {
+	t.Parallel()
+	descriptor := protocol.LogDescriptor{Directory: "test", Owner: protocol.NewKeyFromSeed([32]byte{1}).Public(), ServerKey: protocol.NewKeyFromSeed([32]byte{2}).Public()}
+	r := &replica{node: &node.Node{Logger: slog.New(slog.DiscardHandler)}, log: protocol.NewLog(descriptor, nil)}
+	r.config.DataDirectory, r.config.CacheBytes = t.TempDir(), 64<<20
+	archive, err := zip.OpenReader("../directory/testdata/released-store.zip")
+	testutil.RequireNoError(t, err)
+	defer archive.Close()
+	released, err := fs.Sub(archive, "store")
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, os.CopyFS(r.getPath("directory"), released))
+	for restartCount := range 2 {
+		r.quota.startIndex.Store(quotaStartUnknown)
+		testutil.RequireNoError(t, r.openStore(t.Context()))
+		testutil.RequireNoError(t, r.store.Close())
+		testutil.RequireNoError(t, r.loadQuotaStart())
+		if index := r.quota.startIndex.Load(); index != quotaStartPending {
+			t.Errorf("after %d restarts, the quota starts at Raft index %d; expected a pending activation", restartCount, index)
+		}
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -19,8 +21,10 @@ const (
 	verificationPauseFactor = 100
 	minVerificationPause    = 10 * time.Second
 	repairInterval          = time.Second
+	// maxInitialBucketLookups run at a time in the pass for which readiness waits.
+	maxInitialBucketLookups = 16
 
-	reasonVerifyingValues = "serving, but still verifying the large values; keep the other replicas and their disks"
+	reasonVerifyingValues = "serving, but still verifying the large values on its disk and in any bucket; keep the other replicas and their disks"
 	reasonDamagedValues   = "serving, but large values are missing or damaged and no peer has provided them yet; keep the other replicas and their disks"
 )
 
@@ -30,7 +34,7 @@ type valueDamage struct {
 	mutex      sync.Mutex
 	// pending await a repair.
 	pending map[protocol.Hash]bool
-	// abandoned have been requested from every peer in vain, and are superseded or belong in the bucket. They do not affect readiness.
+	// abandoned are missing on every peer too, and are superseded or belong in the bucket. They do not affect readiness.
 	abandoned map[protocol.Hash]bool
 }
 
@@ -42,10 +46,10 @@ func (d *valueDamage) update(change func()) {
 
 func (d *valueDamage) add(hash protocol.Hash) { d.update(func() { d.pending[hash] = true }) }
 
-// findValueProblem returns why the replica is not known to hold its large values, or "". It does not wait for a bucket.
+// findValueProblem returns why the replica is not known to hold its large values, or "".
 func (r *replica) findValueProblem() (reason string) {
 	d := &r.damage
-	if r.values == nil && !d.isVerified.Load() {
+	if !d.isVerified.Load() {
 		return reasonVerifyingValues
 	}
 	d.update(func() {
@@ -75,19 +79,42 @@ func (r *replica) verifyValues(ctx context.Context) error {
 	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil; {
 		start := time.Now()
 		hashes, err := r.store.ListReferencedBlobs()
-		for index := 0; index < len(hashes) && err == nil && ctx.Err() == nil; index++ {
-			var use directory.BlobUse
-			if use, err = r.store.FindBlobDamage(hashes[index]); use != directory.BlobUnused {
-				r.damage.add(hashes[index])
-			}
+		if err == nil {
+			err = r.findDamagedValues(ctx, hashes)
 		}
-		if err != nil && !protocol.HasCode(err, protocol.CodeUnavailable) {
+		if ctx.Err() != nil {
+			break
+		} else if err == nil {
+			r.damage.isVerified.Store(true)
+		} else if !protocol.HasCode(err, protocol.CodeUnavailable) {
 			return err
 		}
-		r.damage.isVerified.Store(true)
-		pause = max(minVerificationPause, verificationPauseFactor*time.Since(start))
+		if pause = repairInterval; r.damage.isVerified.Load() {
+			pause = max(minVerificationPause, verificationPauseFactor*time.Since(start))
+		}
 	}
 	return nil
+}
+
+// findDamagedValues queues the repairs that hashes need. It ends at the first value whose state is unknown.
+func (r *replica) findDamagedValues(ctx context.Context, hashes []protocol.Hash) error {
+	checks, ctx := errgroup.WithContext(ctx)
+	if checks.SetLimit(1); r.values != nil && !r.damage.isVerified.Load() {
+		checks.SetLimit(maxInitialBucketLookups)
+	}
+	for _, hash := range hashes {
+		if ctx.Err() != nil {
+			break
+		}
+		checks.Go(func() error {
+			use, err := r.store.FindBlobDamage(hash)
+			if use != directory.BlobUnused {
+				r.damage.add(hash)
+			}
+			return err
+		})
+	}
+	return checks.Wait()
 }
 
 // repairValues fetches the damaged values from the peers.
@@ -120,7 +147,8 @@ func (r *replica) repairValue(hash protocol.Hash) error {
 				return err
 			}
 			r.node.Logger.Warn("replaced a missing or damaged value with a peer's copy", "hash", hash)
-		case r.values != nil, use == directory.BlobSuperseded && !slices.ContainsFunc(errs, func(err error) bool { return !protocol.HasCode(err, protocol.CodeNotFound) }):
+		case (r.values != nil || use == directory.BlobSuperseded) &&
+			!slices.ContainsFunc(errs, func(err error) bool { return !protocol.HasCode(err, protocol.CodeNotFound) }):
 			r.damage.update(func() { r.damage.abandoned[hash] = true })
 		default:
 			return nil

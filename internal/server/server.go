@@ -185,8 +185,10 @@ func (r *replica) open(ctx context.Context) error {
 	return nil
 }
 
-func (r *replica) openStorage(ctx context.Context, membership replication.Membership) (err error) {
+func (r *replica) openStore(ctx context.Context) (err error) {
 	options := directory.Options{Path: r.getPath("directory"), FileSystem: r.config.fileSystem, Log: r.log, CacheBytes: r.config.CacheBytes}
+	// The first release ignored the quota, also in the batches that this store has yet to apply.
+	options.BeforeConversion = func() error { return r.storeQuotaStart(quotaStartPending) }
 	if r.config.ObjectStorage != nil {
 		if r.bucket, err = objectstore.NewBucket(*r.config.ObjectStorage, r.log.ID, r.node.Registry); err != nil {
 			return node.ConfigError{Err: fmt.Errorf("object_storage: %w", err)}
@@ -198,7 +200,12 @@ func (r *replica) openStorage(ctx context.Context, membership replication.Member
 		}
 	}
 	r.node.Logger.Info("verifying the stored records; requests are answered afterwards", "path", options.Path)
-	if r.store, err = directory.Open(options); err != nil {
+	r.store, err = directory.Open(options)
+	return err
+}
+
+func (r *replica) openStorage(ctx context.Context, membership replication.Membership) (err error) {
+	if err := r.openStore(ctx); err != nil {
 		return err
 	}
 	if err := r.store.LoadInitialState(r.config.InitialStateFile); err != nil {
