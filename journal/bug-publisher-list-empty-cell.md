@@ -6,8 +6,8 @@
 
 **Cause.** `csv.Reader.TrimLeadingSpace` also removes a tab that is the delimiter.
 
-**Fix.** Tabs are not trimmed. Consecutive tabs still count as one in a table of two columns, where people use them for alignment and no cell can be mistaken for another.
+**Fix.** Tabs are not trimmed. Consecutive tabs still count as one in a table without a header, where people use them for alignment. The first fix also allowed that under a header with two labels, and an independent, model-run test then shifted cells with a third, unlabeled column.
 
-**Cost.** A wider table that is aligned with repeated tabs is refused.
+**Cost.** A table with a header that is aligned with varying numbers of tabs is refused.
 
 **Tests.** `TestPublisherListAsPeopleSaveIt`.
