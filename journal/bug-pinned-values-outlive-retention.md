@@ -1,6 +1,6 @@
 # Refused and superseded large values stayed on every replica
 
-**Found by** two independent, model-run tests, of the servers' storage and of earlier testers' leads.
+**Found by** two independent, model-run tests, of the servers' storage and of leads from reading the code.
 
 **How it showed.** Values that `_max_stored_bytes` refused filled the disks, and a quiet log kept superseded values after their entries were pruned.
 
