@@ -6,7 +6,7 @@
 
 **Cause.** LevelDB went on appending behind a torn record, and its recovery skips damaged blocks without an error.
 
-**Fix.** The store reopens the database after a failed write, before any other use. It also keeps a checksum of its content while it is closed, and the client verifies its stored views. Damage after a crash, when there is no checksum, can still go unnoticed.
+**Fix.** The store reopens the database after a failed write, before any other use. It also keeps a checksum of its content while it is closed, and the client verifies its stored views. Damage after a crash, when there was no checksum, needed [a second fix](bug-damaged-client-state.md#the-fix-was-incomplete).
 
 **Cost.** Opening and closing read the whole store.
 
