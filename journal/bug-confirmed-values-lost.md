@@ -15,3 +15,9 @@
 **Cost.** A write waits for the transfer of its value and of all earlier ones. The latency was not measured.
 
 **Tests.** `TestConfirmedWriteWaitsUntilAQuorumHasItsValue`, `TestLongPublisherRestoresValueLostWithTheProvider`. `TestWriteIsNeverConfirmedWithoutItsValue` is an expected failure.
+
+## The fix let an outbox register a revoked publisher
+
+An independent, model-run test of it found that `publisher revoke` writes nothing over the tombstone of `--delete-missing-values`, and that another device's outbox later restored the registration.
+
+The tombstone of a registration now has a random operation ID, so no outbox recognizes it. The owner must add that publisher again. `TestDeletedRegistrationHasNewOperationID` shows it.

@@ -11,3 +11,9 @@
 **Cost.** A provider that splits the aggregators two against two can force that stop, but no older value. The heads cannot decide that case: either pair may include the faulty member that cosigned the other branch.
 
 **Tests.** `TestConfirmedWriteWinsAlthoughEveryLastHeadDiffers`, `TestUndecidableWritesStopTheMigration`, `TestForgedWriteIsNoConflict`.
+
+## The first fix was incomplete
+
+An independent, model-run test of it had the provider receipt versions 2 and 3 on a branch that only the mirror saw, and then confirm a deletion as version 2. `migrate` refused the other version 2, but applied version 3 on top of the deletion, because the transition rule compares only versions.
+
+An unconfirmed write now applies only if the key's previous write on its own branch is the current record. `TestAbandonedBranchDoesNotReplaceConfirmedDeletion` shows it. Anyone can still [submit that version 3 to the successor](bug-restore-replayed-writes.md).

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +11,7 @@ import (
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
+	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/internal/operations/transfer"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -99,7 +99,7 @@ func runImport(command *cobra.Command, flags *sessionFlags, sourceOptions transf
 	}
 	return flags.runWithNetwork(func(network *client.Network) error {
 		if !isNameUnique {
-			if err := checkRestoreTarget(command.Context(), network, source); err != nil {
+			if err := checkRestoreTarget(command, flags.configPath, genesis, source); err != nil {
 				return err
 			}
 		}
@@ -121,20 +121,23 @@ func runImport(command *cobra.Command, flags *sessionFlags, sourceOptions transf
 }
 
 // checkRestoreTarget refuses an export that may be of another cluster with the same name and owner. That cluster's public writes would be valid here.
-func checkRestoreTarget(ctx context.Context, network *client.Network, source *transfer.Source) error {
-	genesis := network.Genesis()
-	first := genesis.Log.Descriptor
-	if !source.IsExport || genesis.Devnet || deployment.HasUniqueName(first.Directory) || source.ExportedLog == first.ComputeID() {
+func checkRestoreTarget(command *cobra.Command, configPath string, genesis *protocol.Genesis, source *transfer.Source) error {
+	name := genesis.Log.Descriptor.Directory
+	if !source.IsExport || genesis.Devnet || deployment.HasUniqueName(name) {
 		return nil
 	}
+	problem := errors.New("it has no manifest")
 	if source.ExportedLog != (protocol.Hash{}) {
-		if status, err := network.GetAuditStatus(ctx); err != nil || status.Log == source.ExportedLog {
+		if err := runWithRemote(command, configPath, func(_ *client.Config, remote *mirror.Remote) error {
+			problem = remote.CheckSavedHead(command.Context(), source.ExportedLog, source.ExportedHead)
+			return command.Context().Err()
+		}); err != nil || problem == nil {
 			return err
 		}
 	}
-	return newUsageError("nothing was imported: the export is not known to be of this cluster. If it is of another one with the name %q and the same owner key, "+
+	return newUsageError("nothing was imported: the export is not known to be of this cluster: %v\nIf it is of another one with the name %q and the same owner key, "+
 		"anyone could submit that cluster's writes here and bring back revoked keys.\nRestore into a cluster that this release's 'tallyrod init' has created, "+
-		"or pass --assume-unique-name if no other cluster had this name and owner key", first.Directory)
+		"or pass --assume-unique-name if no other cluster had this name and owner key", problem, name)
 }
 
 func importWithProgress(command *cobra.Command, network *client.Network, source *transfer.Source, options transfer.ImportOptions) (transfer.ImportResult, error) {

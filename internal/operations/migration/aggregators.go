@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -145,16 +146,9 @@ func listMemberHeads(log *contract.LogState, member protocol.Endpoint, head prot
 }
 
 // fetchConfirmed returns the branches beyond the saved head of log that hold every write that may have been confirmed, and those of storedHeads.
+// With ErrNoQuorum, it returns the branches that it has.
 func (m *migration) fetchConfirmed(ctx context.Context, network *follow.Network, log *contract.LogState, lastHeads []protocol.LastHead, storedHeads ...protocol.TreeHead) ([]rankedBranch, error) {
-	heads := slices.Clone(storedHeads)
-	for _, last := range lastHeads {
-		heads = append(heads, last.Head)
-	}
-	branches, problems := fetchBranches(ctx, network, log.Progress.Saved, heads)
-	usable := slices.DeleteFunc(slices.Clone(lastHeads), func(last protocol.LastHead) bool { return problems[last.Head] != nil })
-	if !hasQuorum(log, usable) && !m.WithoutAggregators {
-		return nil, errors.Join(slices.AppendSeq([]error{fmt.Errorf("%w with their last head and its entries", ErrNoQuorum)}, maps.Values(problems))...)
-	}
+	branches, problems := fetchBranches(ctx, network, log.Progress.Saved, slices.Concat(storedHeads, listTreeHeads(lastHeads)))
 	ranked := rankBranches(branches, problems, log.Configurations, lastHeads)
 	for _, stored := range storedHeads {
 		if index := slices.IndexFunc(branches, func(b branch) bool { return b.contains(stored) }); index >= 0 {
@@ -163,5 +157,21 @@ func (m *migration) fetchConfirmed(ctx context.Context, network *follow.Network,
 			return nil, problems[stored]
 		}
 	}
-	return ranked, ctx.Err()
+	return ranked, cmp.Or(ctx.Err(), checkUsableHeads(log, lastHeads, problems))
+}
+
+func listTreeHeads(lastHeads []protocol.LastHead) (heads []protocol.TreeHead) {
+	for _, last := range lastHeads {
+		heads = append(heads, last.Head)
+	}
+	return heads
+}
+
+// checkUsableHeads returns ErrNoQuorum if some of lastHeads are in problems and the others are no quorum.
+func checkUsableHeads(log *contract.LogState, lastHeads []protocol.LastHead, problems map[protocol.TreeHead]error) error {
+	usable := slices.DeleteFunc(slices.Clone(lastHeads), func(last protocol.LastHead) bool { return problems[last.Head] != nil })
+	if len(usable) == len(lastHeads) || hasQuorum(log, usable) {
+		return nil
+	}
+	return errors.Join(slices.AppendSeq([]error{fmt.Errorf("%w with their last head and its entries", ErrNoQuorum)}, maps.Values(problems))...)
 }

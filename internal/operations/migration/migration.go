@@ -191,11 +191,7 @@ func (m *migration) buildState(ctx context.Context, network *follow.Network, bas
 	if !hasQuorum(&log, lastHeads) && !m.WithoutAggregators {
 		return nil, fmt.Errorf("%w with their last head:\n%w", ErrNoQuorum, errors.Join(problems...))
 	}
-	state, err := m.replaySaved(ctx, network, base, &log, signedSize)
-	if err != nil {
-		return nil, err
-	}
-	branches, err := m.fetchConfirmed(ctx, network, &log, lastHeads, base.Store.GetStatus().Head)
+	state, branches, err := m.fetchUnsaved(ctx, network, base, &log, lastHeads, signedSize)
 	if err == nil {
 		err = state.replayUnsaved(branches)
 	}

@@ -110,9 +110,16 @@ func (s *replayedState) replayUnsaved(branches []rankedBranch) (err error) {
 	}
 	err = errors.Join(err, s.replayPreferred(branches))
 	for _, b := range branches {
-		err = errors.Join(err, b.visitRange(b.preferredSize, wire.MaxUint, s.replayPage))
+		err = errors.Join(err, b.visitRange(b.preferredSize, wire.MaxUint, s.newUnconfirmedReplay()))
 	}
-	return errors.Join(err, s.base.VisitPending(s.saved.Size, wire.MaxUint, s.replayPage))
+	return errors.Join(err, s.base.VisitPending(s.saved.Size, wire.MaxUint, s.newUnconfirmedReplay()))
+}
+
+// newUnconfirmedReplay returns a visitor for the pages of one branch that nobody has confirmed. Once
+// a write of it has lost, so do the key's later ones, which would otherwise replace the winner.
+func (s *replayedState) newUnconfirmedReplay() func(*follow.Page) error {
+	previousWrites := map[string]protocol.Hash{}
+	return func(page *follow.Page) error { return s.ApplyBranchPage(page, previousWrites, s.addLaterWrite) }
 }
 
 func (s *replayedState) markListed(page *follow.Page) error {
@@ -125,13 +132,15 @@ func (s *replayedState) markListed(page *follow.Page) error {
 }
 
 func (s *replayedState) replayPage(page *follow.Page) error {
-	return s.ApplyPage(page, func(index uint64, write *protocol.Write, violation string) {
-		later := LaterWrite{&index, write.Key, write.Version, write.Tombstone, write.ValueHash, index < s.saved.Size, OutcomeReplayed, violation}
-		if violation != "" {
-			if later.Outcome = OutcomeInvalid; s.listed[write.Hash()] {
-				return
-			}
+	return s.ApplyPage(page, s.addLaterWrite)
+}
+
+func (s *replayedState) addLaterWrite(index uint64, write *protocol.Write, violation string) {
+	later := LaterWrite{&index, write.Key, write.Version, write.Tombstone, write.ValueHash, index < s.saved.Size, OutcomeReplayed, violation}
+	if violation != "" {
+		if later.Outcome = OutcomeInvalid; s.listed[write.Hash()] {
+			return
 		}
-		s.laterWrites, s.listed[write.Hash()] = append(s.laterWrites, later), true
-	})
+	}
+	s.laterWrites, s.listed[write.Hash()] = append(s.laterWrites, later), true
 }

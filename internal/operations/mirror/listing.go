@@ -145,3 +145,17 @@ func (r *Remote) waitUntilSaved(ctx context.Context, id protocol.Hash, size uint
 	}
 	return log.Progress.Saved, nil
 }
+
+// CheckSavedHead requires head to be a saved prefix of the log with logID. The ID alone does not show that, because two ledgers can have logs with one descriptor.
+func (r *Remote) CheckSavedHead(ctx context.Context, logID protocol.Hash, head protocol.TreeHead) error {
+	log := r.GetFinalState().FindLog(logID)
+	switch {
+	case log == nil:
+		return fmt.Errorf("the ledger does not list log %s", logID)
+	case head.Size > log.Progress.Saved.Size:
+		return fmt.Errorf("the head has %d entries; the log has saved %d", head.Size, log.Progress.Saved.Size)
+	case head.Size == 0: // logID covers the initial state.
+		return nil
+	}
+	return r.NewNetwork(logID, slog.New(slog.DiscardHandler)).CheckPrefix(ctx, head, log.Progress.Saved)
+}

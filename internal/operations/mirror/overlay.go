@@ -43,6 +43,12 @@ func (o *Overlay) Clone() *Overlay {
 // ApplyPage applies the valid writes of page, and passes every write to visit with the rule that it breaks, or "".
 // It ignores state roots, so one invalid entry does not cost the writes after it.
 func (o *Overlay) ApplyPage(page *follow.Page, visit func(index uint64, write *protocol.Write, violation string)) error {
+	return o.ApplyBranchPage(page, nil, visit)
+}
+
+// ApplyBranchPage is ApplyPage, but also refuses a write if the key's previous write on its branch is not the current record.
+// previousWrites has the hash of that write by key, and is updated for the branch's next page. If it is nil, the check is omitted.
+func (o *Overlay) ApplyBranchPage(page *follow.Page, previousWrites map[string]protocol.Hash, visit func(index uint64, write *protocol.Write, violation string)) error {
 	var writes []*protocol.Write
 	var indexes []uint64
 	for offset, write := range follow.DecodeWrites(page.Entries) {
@@ -51,7 +57,10 @@ func (o *Overlay) ApplyPage(page *follow.Page, visit func(index uint64, write *p
 		}
 	}
 	for position, isSigned := range directory.VerifySignatures(o.base.Log, writes) {
-		violation, err := o.findViolation(writes[position], isSigned)
+		violation, err := o.findViolation(writes[position], isSigned, previousWrites)
+		if isSigned && previousWrites != nil {
+			previousWrites[writes[position].Key] = writes[position].Hash()
+		}
 		if err == nil && violation == "" {
 			err = o.SetRecord(writes[position])
 		}
@@ -63,7 +72,7 @@ func (o *Overlay) ApplyPage(page *follow.Page, visit func(index uint64, write *p
 	return nil
 }
 
-func (o *Overlay) findViolation(write *protocol.Write, isSigned bool) (string, error) {
+func (o *Overlay) findViolation(write *protocol.Write, isSigned bool, previousWrites map[string]protocol.Hash) (string, error) {
 	if !isSigned {
 		return "invalid signature", nil
 	}
@@ -77,6 +86,9 @@ func (o *Overlay) findViolation(write *protocol.Write, isSigned bool) (string, e
 	}
 	if violation := o.base.Log.CheckWrite(write, current.GetVersion(), registration); violation != nil {
 		return violation.Error(), nil
+	}
+	if previous, found := previousWrites[write.Key]; found && current != nil && current.Hash() != previous {
+		return fmt.Sprintf("version %d of the key is from another branch", current.Version), nil
 	}
 	return "", nil
 }

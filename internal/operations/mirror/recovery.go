@@ -59,6 +59,15 @@ func (m *Mirror) NeedsListing(log *contract.LogState) bool {
 
 // LoadRecords continues in the recovery copy, with a state at or beyond the saved head of log. [Overlay.ListMissingValues] names the values to fetch.
 func (m *Mirror) LoadRecords(ctx context.Context, remote *Remote, log *contract.LogState) error {
+	return m.loadRecords(ctx, remote, log, m.options.TrustsProvider)
+}
+
+// LoadVerifiedRecords is LoadRecords without Options.TrustsProvider.
+func (m *Mirror) LoadVerifiedRecords(ctx context.Context, remote *Remote, log *contract.LogState) error {
+	return m.loadRecords(ctx, remote, log, false)
+}
+
+func (m *Mirror) loadRecords(ctx context.Context, remote *Remote, log *contract.LogState, trustsProvider bool) error {
 	if err := m.openRecoveryCopy(); err != nil {
 		return err
 	}
@@ -68,7 +77,7 @@ func (m *Mirror) LoadRecords(ctx context.Context, remote *Remote, log *contract.
 	case err == nil:
 		err = os.RemoveAll(markerPath)
 	case !follow.IsSourceError(err):
-	case !m.options.TrustsProvider:
+	case !trustsProvider:
 		err = fmt.Errorf("%w: %w", ErrUnverifiedState, err)
 	default:
 		if err = durable.ReplaceFile(markerPath, nil, 0o600); err == nil {

@@ -86,8 +86,9 @@ type Source struct {
 	KeyCount, SkippedCount int64
 	// IsExport says that the input is an earlier state of a directory, so importing it could undo later writes.
 	IsExport bool
-	// ExportedLog is the log that the export's manifest names. It is zero without a manifest.
-	ExportedLog protocol.Hash
+	// ExportedLog and ExportedHead are those that the export's manifest names. They are zero without a manifest.
+	ExportedLog  protocol.Hash
+	ExportedHead protocol.TreeHead
 	// Digest covers the keys that are not excluded, without Prefix, with their versions and values.
 	Digest protocol.Hash
 
