@@ -6,8 +6,8 @@
 
 **Cause.** A replica cannot tell that view from entries that it has lost ([bug-majority-of-lost-disks.md](bug-majority-of-lost-disks.md)). Every read appends an entry, so serving on would convict an honest provider in that case. The stop is therefore kept.
 
-**Fix.** The refusal, the warning and the runbook name `tallyrod migrate`. The scenario `hidden_rollback_without_receipts` is not restored, because the scenario runner reads saved writes back from the servers.
+**Fix.** The refusal, the warning and the runbook name `tallyrod migrate`. The scenario `hidden_rollback_without_receipts` is restored. It reads the saved writes back from the verified listing that `export` uses, and no check is relaxed.
 
 **Cost.** None.
 
-**Test.** `TestRefusalBehindASignedViewNamesMigration`.
+**Tests.** `TestRefusalBehindASignedViewNamesMigration`, `TestLongSavedWritesOutliveAHiddenRollbackWithoutReceipts`.

@@ -22,7 +22,11 @@ import (
 // pinEntries is the lifetime of a pin, which is 10 s at 100,000 writes a second.
 const pinEntries = 1 << 20
 
+// maxPinnedBytes bounds the values of refused or lost writes, whose pins last long on a quiet log.
+const maxPinnedBytes = 1 << 30
+
 // pinPrefix, a value hash, an optional write ID and an expiry size form the database key of a pin. Pins outlast a dataset.
+// The database value is the length of the pinned value as a varint, or empty if an earlier release wrote it.
 const pinPrefix = "\x00p"
 
 // pinWriteIDBytes is the size of a key hash and a version.
@@ -65,6 +69,9 @@ func (p *runningPins) addCount(hash protocol.Hash, delta int) {
 // The pin also ends once the version of write is taken, after which Sequence refuses every reference of that write.
 func (s *Store) PinValue(write *protocol.WriteWithValue) (Pin, error) {
 	keyHash, value := protocol.HashKey(write.Write.Key), write.Value
+	if err := s.reservePinnedBytes(uint64(len(value))); err != nil {
+		return Pin{}, err
+	}
 	pin, writeID := Pin{ValueHash: protocol.HashBytes(value)}, binary.BigEndian.AppendUint64(keyHash[:], write.Write.Version)
 	s.runningPins.addCount(pin.ValueHash, 1)
 	defer s.runningPins.addCount(pin.ValueHash, -1)
@@ -73,8 +80,21 @@ func (s *Store) PinValue(write *protocol.WriteWithValue) (Pin, error) {
 	}
 	pin.ExpirySize = s.Size() + pinEntries
 	changes := s.database.newBatch()
-	changes.setBytes(pin.makeKey(writeID), nil)
+	changes.setBytes(pin.makeKey(writeID), binary.AppendUvarint(nil, uint64(len(value))))
 	return pin, s.database.commit(changes, true)
+}
+
+func (s *Store) reservePinnedBytes(byteCount uint64) error {
+	if s.pinnedBytes.Add(byteCount) <= s.options.maxPinnedBytes {
+		return nil
+	}
+	if err := s.DeleteExpiredPins(); err != nil {
+		return err
+	}
+	if total := s.pinnedBytes.Add(byteCount); total > s.options.maxPinnedBytes {
+		return protocol.Errorf(protocol.CodeOverloaded, "the values of unapplied writes would have %d bytes; the limit is %d", total, s.options.maxPinnedBytes)
+	}
+	return nil
 }
 
 func (s *Store) scanPins(hash protocol.Hash, visit func(key, value []byte) error) error {
@@ -99,13 +119,16 @@ func (s *Store) DeleteExpiredPins() error { return s.deletePins(s.Size()) }
 
 func (s *Store) deletePins(size uint64) error {
 	changes := s.database.newBatch()
-	err := s.database.scan([]byte(pinPrefix), []byte{pinPrefix[0], pinPrefix[1] + 1}, func(key, _ []byte) error {
-		if s.hasPinEnded(key, size) {
+	var keptBytes uint64
+	err := s.database.scan([]byte(pinPrefix), []byte{pinPrefix[0], pinPrefix[1] + 1}, func(key, value []byte) error {
+		if byteCount, _ := binary.Uvarint(value); s.hasPinEnded(key, size) {
 			changes.delete(key)
+		} else {
+			keptBytes += byteCount
 		}
 		return nil
 	})
-	if err != nil || changes.pebble.Empty() {
+	if s.pinnedBytes.Store(keptBytes); err != nil || changes.pebble.Empty() {
 		return err
 	}
 	return s.database.commit(changes, true) // The sync also makes size and those versions durable.

@@ -77,3 +77,21 @@ func TestReferenceCountsAgainstTheQuota(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	requireCode(t, result.Results[0].Refusal, protocol.CodeTooLarge)
 }
+
+func TestValuesOfUnappliedWritesAreBounded(t *testing.T) {
+	const valueBytes = MaxInlineValueBytes + 1
+	f := newFixture(t, 1)
+	f.store.options.maxPinnedBytes = valueBytes
+	first, second := f.makeWrite("acme/first", f.drawBytes(valueBytes)), f.makeWrite("acme/second", f.drawBytes(valueBytes))
+	pin, err := f.store.PinValue(&first)
+	testutil.RequireNoError(t, err)
+	_, err = f.store.PinValue(&second)
+	requireCode(t, err, protocol.CodeOverloaded)
+	if _, err := f.store.blobs.Get(second.Write.ValueHash); err == nil {
+		t.Error("the store keeps a value above the limit")
+	}
+	_, err = f.store.Sequence(makeReferencingBatch(first, pin.ExpirySize, failFetch), Commit{})
+	testutil.RequireNoError(t, err)
+	_, err = f.store.PinValue(&second)
+	testutil.RequireNoError(t, err)
+}

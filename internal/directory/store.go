@@ -37,6 +37,8 @@ type Options struct {
 	ShareBlobs func(local BlobStore) SharedBlobStore
 	// BeforeConversion, if set, runs before Open converts a store of the first release. Its error fails Open.
 	BeforeConversion func() error
+	// maxPinnedBytes replaces the constant in tests.
+	maxPinnedBytes uint64
 
 	// logFileBytes and minStepBytes default to the constants of the same names.
 	logFileBytes, minStepBytes uint64
@@ -76,6 +78,8 @@ type Store struct {
 	blobs       BlobStore
 	current     atomic.Pointer[dataset]
 	runningPins runningPins
+	// pinnedBytes counts the values of the pins that the last deletePins kept, and of all later ones.
+	pinnedBytes atomic.Uint64
 
 	// writerMutex serializes changes and guards the fields up to stateMutex.
 	writerMutex sync.Mutex
@@ -97,6 +101,7 @@ func Open(options Options) (*Store, error) {
 	if options.CacheBytes == 0 && !options.OmitValues {
 		options.CacheBytes = DefaultCacheBytes
 	}
+	options.maxPinnedBytes = cmp.Or(options.maxPinnedBytes, maxPinnedBytes)
 	options.logFileBytes, options.minStepBytes = cmp.Or(options.logFileBytes, logFileBytes), cmp.Or(options.minStepBytes, minStepBytes)
 	database, err := openDatabase(options.Path, &options, logCacheBytes)
 	if err != nil {

@@ -146,6 +146,7 @@ func (r *replica) repairValue(hash protocol.Hash) error {
 			if err := r.store.RepairBlob(value); err != nil {
 				return err
 			}
+			r.damage.update(func() { delete(r.damage.abandoned, hash) })
 			r.node.Logger.Warn("replaced a missing or damaged value with a peer's copy", "hash", hash)
 		case (r.values != nil || use == directory.BlobSuperseded) &&
 			!slices.ContainsFunc(errs, func(err error) bool { return !protocol.HasCode(err, protocol.CodeNotFound) }):

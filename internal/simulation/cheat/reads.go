@@ -99,7 +99,14 @@ func prepareHiddenRollback(ctx context.Context, t *trial) (action, error) {
 	// The victim's SDK would reject a version below one that it has read itself.
 	current, err := session.honest.Get(client.WithConfirmation(session.redirect(ctx), client.ConfirmationBackground), session.key)
 	session.branch.setState(before.getState())
-	return session.newStaleReadAction(current.Version), err
+	rollBack := session.newStaleReadAction(current.Version)
+	if err != nil || !t.cheat.WithoutReceipts {
+		return rollBack, err
+	}
+	// Nothing can convict, and the ledger first sees the victim's view in a bundle.
+	err = rollBack(ctx)
+	t.expectedOutcome, t.forkHeight = protocol.Unverified, t.genesis.Ledger.WindowEndHeight(t.epoch)+1
+	return nil, err
 }
 
 // prepareForgeValue serves a record that its publisher never signed, under a signed state root.

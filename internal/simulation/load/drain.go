@@ -81,6 +81,13 @@ func (g *Generator) readBack(ctx context.Context) error {
 	extraBatches := slices.Collect(slices.Chunk(slices.Sorted(maps.Keys(g.extraKeys)), protocol.MaxReadKeys))
 	g.mutex.Unlock()
 	g.printProgress("drain: reading back %d keys", keyCount)
+	if slices.ContainsFunc(g.scenario.Cheats, scenario.Cheat.StopsServers) {
+		keys := slices.Concat(extraBatches...)
+		for _, batch := range batches {
+			keys = append(keys, g.listKeys(batch)...)
+		}
+		return g.readBackSavedState(ctx, keys)
+	}
 	readers := make([]*Client, readBackWorkers)
 	for index := range readers {
 		reader, err := g.newExtraClient(history.PhaseReadBack, clientSettings{options: client.Options{ManualAttestation: true, MaxReceipts: -1}})

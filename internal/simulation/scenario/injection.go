@@ -151,6 +151,9 @@ var (
 // IsByServer reports whether the server is the party that cheats.
 func (k CheatKind) IsByServer() bool { return slices.Contains(serverCheatKinds, k) }
 
+// StopsServers reports whether the cheat leaves a signed view beyond the log without a conviction, after which no replica signs.
+func (c Cheat) StopsServers() bool { return c.Kind == CheatHiddenRollback && c.WithoutReceipts }
+
 // StopsSaving reports whether the cheat keeps later writes from being saved.
 func (k CheatKind) StopsSaving() bool {
 	return k == CheatWithholdLog || k == CheatWithholdCommitment || k == CheatHiddenRollback || k == CheatOldCommitment

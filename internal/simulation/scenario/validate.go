@@ -226,9 +226,6 @@ func (s *Scenario) validateFault(fault *Fault) error {
 
 func (s *Scenario) validateCheat(cheat *Cheat) error {
 	cheat.Count, cheat.Target = cmp.Or(cheat.Count, 1), cmp.Or(cheat.Target, TargetHotKey)
-	if cheat.Kind == CheatHiddenRollback && cheat.WithoutReceipts {
-		return fmt.Errorf("without_receipts does not apply to kind %s; only receipts can convict it", cheat.Kind)
-	}
 	maxCount := maxCheatCount
 	if cheat.Kind == CheatReplayAttestation {
 		maxCount = maxReplayCount
