@@ -25,6 +25,8 @@ const (
 	RouteProgress    = "/v1/progress"     // ProgressRequest, ProgressResponse
 	RouteBundleProof = "/v1/bundle-proof" // BundleProofRequest, BundleProof
 	RouteLargestView = "/v1/largest-view" // empty, LargestViewResponse
+	// RouteStoredView is RouteLargestView, but also answers before the aggregator has recovered.
+	RouteStoredView = "/v1/stored-view" // empty, LargestViewResponse
 )
 
 // Routes of a validator.

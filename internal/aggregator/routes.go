@@ -53,6 +53,7 @@ func (a *aggregator) registerRoutes() {
 	server.Handle(protocol.RouteBundleProof, maxQueryBytes, handleWire(maxBundleProofCalls, a.handleBundleProof))
 	a.registerLogRoutes()
 	server.Handle(protocol.RouteLargestView, 0, a.handleLargestView)
+	server.Handle(protocol.RouteStoredView, 0, a.handleStoredView)
 	server.Handle(RouteGossip, maxGossipBytes, handleWire(maxBackgroundCalls, a.handleGossip))
 	server.Handle(RouteSummary, maxQueryBytes, handleWire(maxBackgroundCalls, a.handleSummary))
 	server.Mount(StatusPath, http.HandlerFunc(a.handleStatus))
@@ -88,6 +89,10 @@ func (a *aggregator) handleLargestView(call *inbound.Call) {
 		call.Fail(protocol.Errorf(protocol.CodeUnavailable, "this aggregator has not recovered the views of the ledger and its peers yet"))
 		return
 	}
+	a.handleStoredView(call)
+}
+
+func (a *aggregator) handleStoredView(call *inbound.Call) {
 	var response protocol.LargestViewResponse
 	for _, view := range []protocol.Checkpoint{a.status.Load().LargestView, a.log.Store.GetStatus().Checkpoint} {
 		if view.Size > 0 && (response.View == nil || view.Size > response.View.Size) {

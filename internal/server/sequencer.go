@@ -179,11 +179,20 @@ func (s *sequencer) queryVoter(voter protocol.PublicKey) {
 }
 
 func (s *sequencer) queryAggregator(aggregator protocol.Endpoint) {
+	response, addView := s.fetchView(aggregator, protocol.RouteLargestView), (*sequencingCore).AddLargestView
+	if response == nil {
+		response, addView = s.fetchView(aggregator, protocol.RouteStoredView), (*sequencingCore).AddStoredView
+	}
+	s.update(func(core *sequencingCore, _ time.Duration) { addView(core, aggregator.PublicKey, response) })
+}
+
+// fetchView returns nil if the call fails.
+func (s *sequencer) fetchView(aggregator protocol.Endpoint, route string) *protocol.LargestViewResponse {
 	ctx, cancel := context.WithTimeout(s.replica.ctx, continuityQueryTimeout)
 	defer cancel()
 	response := new(protocol.LargestViewResponse)
-	if client, err := s.replica.node.Dial(aggregator); err != nil || transport.CallWire(ctx, client, protocol.RouteLargestView, new(wire.Empty), response) != nil {
-		response = nil
+	if client, err := s.replica.node.Dial(aggregator); err != nil || transport.CallWire(ctx, client, route, new(wire.Empty), response) != nil {
+		return nil
 	}
-	s.update(func(core *sequencingCore, _ time.Duration) { core.AddLargestView(aggregator.PublicKey, response) })
+	return response
 }

@@ -30,6 +30,8 @@ type continuity struct {
 	requiredSize uint64
 	// views has the largest view of each aggregator that has answered; its size is 0 if it has none.
 	views map[protocol.PublicKey]protocol.Checkpoint
+	// storedViews are those of the aggregators that have not recovered, whose disks may be old.
+	storedViews map[protocol.PublicKey]protocol.Checkpoint
 	// viewsExpiry ends the use of views by checkLogNew.
 	viewsExpiry time.Duration
 	// servedHead is that of a serving voter, until the log has reached its size. It is zero without one.
@@ -81,7 +83,8 @@ func (c *Core[Requests]) requireCheckpoints(checkpoints ...protocol.Checkpoint) 
 func (c *Core[Requests]) restartContinuityCheck() {
 	c.status.IsContinuityChecked, c.continuity = false, continuity{
 		tip: c.continuity.tip, requiredSize: c.continuity.requiredSize, viewsExpiry: c.now + emptyViewLifetime,
-		views: map[protocol.PublicKey]protocol.Checkpoint{}, queryExpiries: map[protocol.PublicKey]time.Duration{},
+		views: map[protocol.PublicKey]protocol.Checkpoint{}, storedViews: map[protocol.PublicKey]protocol.Checkpoint{},
+		queryExpiries: map[protocol.PublicKey]time.Duration{},
 	}
 }
 
@@ -102,6 +105,15 @@ func (c *Core[Requests]) AddServedHead(voter protocol.PublicKey, head protocol.T
 
 // AddLargestView takes the answer to one of ViewQueries, or nil if the call failed.
 func (c *Core[Requests]) AddLargestView(aggregator protocol.PublicKey, response *protocol.LargestViewResponse) {
+	c.addView(c.continuity.views, aggregator, response)
+}
+
+// AddStoredView is AddLargestView for the answer of an aggregator that has not recovered.
+func (c *Core[Requests]) AddStoredView(aggregator protocol.PublicKey, response *protocol.LargestViewResponse) {
+	c.addView(c.continuity.storedViews, aggregator, response)
+}
+
+func (c *Core[Requests]) addView(views map[protocol.PublicKey]protocol.Checkpoint, aggregator protocol.PublicKey, response *protocol.LargestViewResponse) {
 	if !c.finishQuery(aggregator) || response == nil {
 		return
 	}
@@ -109,7 +121,7 @@ func (c *Core[Requests]) AddLargestView(aggregator protocol.PublicKey, response 
 	if response.View != nil && c.config.Identity.VerifyCheckpoint(*response.View) == nil {
 		view = *response.View
 	}
-	c.continuity.views[aggregator] = view
+	views[aggregator] = view
 	c.requireCheckpoints(view)
 }
 
@@ -158,8 +170,10 @@ func (c *Core[Requests]) checkContinuity() {
 		check.graceExpiry = c.now + ContinuityGracePeriod
 	}
 	checkpoints, isPastGracePeriod := listCheckpoints(check.tip), c.now > check.graceExpiry
-	for _, key := range slices.SortedFunc(maps.Keys(check.views), replication.CompareKeys) {
-		checkpoints = append(checkpoints, check.views[key])
+	for _, views := range []map[protocol.PublicKey]protocol.Checkpoint{check.views, check.storedViews} {
+		for _, key := range slices.SortedFunc(maps.Keys(views), replication.CompareKeys) {
+			checkpoints = append(checkpoints, views[key])
+		}
 	}
 	index := slices.IndexFunc(checkpoints, func(checkpoint protocol.Checkpoint) bool { return !c.containsHead(checkpoint.TreeHead) })
 	if index >= 0 {
@@ -182,6 +196,7 @@ func (c *Core[Requests]) checkLogNew() bool {
 	if c.now >= check.viewsExpiry {
 		check.viewsExpiry = c.now + emptyViewLifetime
 		clear(check.views)
+		clear(check.storedViews)
 	}
 	hasCosigners, _ := c.queryAggregators()
 	return hasCosigners && check.tip != nil
@@ -206,6 +221,7 @@ func (c *Core[Requests]) compareWithVoters() bool {
 }
 
 // queryAggregators asks those that have not answered. It reports whether a quorum of group 0 has, and one of each group.
+// An aggregator cannot recover in a ledger outage, so f+1 recovered ones suffice if every other member has named its stored view.
 func (c *Core[Requests]) queryAggregators() (hasCosigners, hasAllGroups bool) {
 	configuration := c.config.Configuration
 	if tip := c.continuity.tip; tip != nil {
@@ -213,15 +229,19 @@ func (c *Core[Requests]) queryAggregators() (hasCosigners, hasAllGroups bool) {
 	}
 	hasQuorums := make([]bool, len(configuration.AggregatorGroups))
 	for index, group := range configuration.AggregatorGroups {
-		answerCount := 0
+		answerCount, storedCount := 0, 0
 		for _, member := range group {
 			if _, hasAnswered := c.continuity.views[member.PublicKey]; hasAnswered {
 				answerCount++
-			} else if c.startQuery(member.PublicKey) {
+				continue
+			} else if _, isStored := c.continuity.storedViews[member.PublicKey]; isStored {
+				storedCount++
+			}
+			if c.startQuery(member.PublicKey) {
 				c.effects.ViewQueries = append(c.effects.ViewQueries, member)
 			}
 		}
-		hasQuorums[index] = answerCount >= group.Quorum()
+		hasQuorums[index] = answerCount >= group.Quorum() || (answerCount > len(group)-group.Quorum() && answerCount+storedCount == len(group))
 	}
 	return hasQuorums[0], !slices.Contains(hasQuorums, false)
 }

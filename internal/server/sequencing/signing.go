@@ -19,7 +19,7 @@ const (
 	reportInterval = 100 * time.Millisecond
 )
 
-// ErrDiverged says that two peers agree on another root than this replica has computed.
+// ErrDiverged says that most voters, and at least two, agree on another root than this replica has computed.
 var ErrDiverged = errors.New("this replica's log differs from that of two others")
 
 // rootReport is the head that a replica computed for the batch at a Raft index.
@@ -77,7 +77,8 @@ func (c *Core[Requests]) RecordBatch(now time.Duration, index uint64, batch *Bat
 		}
 	}
 	// The leader reports to every member, and another voter to the leader. The periodic report covers a faulty leader.
-	if c.isLeader() {
+	// Among more than three voters, the leader's report alone makes no majority.
+	if c.isLeader() || c.getRootQuorum() > 2 {
 		c.sendReport(tick.rootReport, c.members...)
 	} else {
 		c.sendReport(tick.rootReport, c.cluster.Leader)
@@ -143,19 +144,34 @@ func (c *Core[Requests]) receiveReport(peer protocol.PublicKey, data []byte) {
 	}
 }
 
-// compareReports signs up to the tick at position if a peer agrees, and fails if two peers agree on another head.
+// getRootQuorum returns the number of replicas that must have computed a head before it is signed, or outvotes another.
+func (c *Core[Requests]) getRootQuorum() int { return max(2, len(c.cluster.Membership.Voters)/2+1) }
+
+func countReports(reports []peerReport, matches func(peerReport) bool) (count int) {
+	for _, report := range reports {
+		if matches(report) {
+			count++
+		}
+	}
+	return count
+}
+
+// compareReports signs up to the tick at position if a quorum with this replica agrees, and fails if one agrees on another head.
 func (c *Core[Requests]) compareReports(position int) {
 	own := c.agreement.ticks[position].rootReport
 	reports := c.agreement.reports[own.index]
 	if c.err != nil {
 		return
 	}
-	if slices.ContainsFunc(reports, func(report peerReport) bool { return report.head == own.head }) {
+	if 1+countReports(reports, func(report peerReport) bool { return report.head == own.head }) >= c.getRootQuorum() {
 		c.signAgreedTicks(position)
 		return
 	}
-	for index, report := range reports {
-		if slices.ContainsFunc(reports[:index], func(other peerReport) bool { return other.head == report.head }) {
+	for _, report := range reports {
+		if own.head == report.head {
+			continue
+		}
+		if countReports(reports, func(other peerReport) bool { return other.head == report.head }) >= c.getRootQuorum() {
 			c.err = fmt.Errorf("%w: at Raft index %d it computed size %d and root %s, but they computed size %d and root %s",
 				ErrDiverged, own.index, own.head.Size, own.head.Root, report.head.Size, report.head.Root)
 		} else if !c.status.IsDisputed {
