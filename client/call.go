@@ -69,13 +69,13 @@ func (s *sessionCall) exchangeMessages(ctx context.Context, route, confirmedRout
 			return responseByteCount, nil
 		}
 		url := s.replica.Endpoint().URL
-		if slices.Contains(routed.AvoidedURLs, url) {
+		if slices.Contains(routed.ExcludedURLs, url) {
 			s.client.network.checkStatusAfterFailure(ctx) // A successor may answer at the same addresses.
 			return responseByteCount, nil
 		}
 		s.client.affinity.Reject(s.replica)
 		s.ClearRejection()
-		routed.AvoidedURLs = append(slices.Clip(routed.AvoidedURLs), url)
+		routed.ExcludedURLs = append(routed.ExcludedURLs, url)
 	}
 }
 

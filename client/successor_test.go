@@ -182,6 +182,15 @@ func TestCallLeavesReplicasThatAnswerWithAMaintenancePage(t *testing.T) {
 	}
 }
 
+func TestMaintenancePageDoesNotPreemptASlowReplica(t *testing.T) {
+	f := newFixture(t)
+	f.intercept(answerGarbage, f.servers[1:]...)
+	f.intercept(editResponse(protocol.RouteRead, func(*protocol.ReadResponse) { time.Sleep(500 * time.Millisecond) }), f.servers[0])
+	network := must(client.NewNetwork(f.genesis, client.NetworkOptions{RoundTrip: time.Millisecond}))
+	defer network.Close()
+	expectEqual(t, "confirmed", f.get(must(network.NewClient(client.Options{ManualAttestation: true})), "key").Confirmed, true)
+}
+
 func TestObsoleteAttestationDoesNotStopThePruningOfOperations(t *testing.T) {
 	f := newFixture(t)
 	options := f.migrateWithUnattestedSession(failWith(protocol.CodeNotFound))

@@ -8,6 +8,9 @@
 
 **Fix.** Both SDKs repeat the request on the other replicas if an answer lacks the log's signature. A response that the server has signed is still rejected at once, because it is the provider's own.
 
-**Cost.** If every replica gives such an answer, the call fails after one request to each.
+**Failed attempt.** The first fix only tried such a replica last. If the healthy one took longer than the hedge delay, the hedge got the page again and the call failed.
+The TypeScript test showed that on a busy machine. The repeated request now excludes the replica.
 
-**Tests.** `TestCallLeavesReplicasThatAnswerWithAMaintenancePage`, and "a call leaves the replicas that answer with a maintenance page" in TypeScript.
+**Cost.** If every replica gives such an answer, the call fails after one request to each and one more. If the others are down, it fails at its timeout, as unavailable.
+
+**Tests.** `TestCallLeavesReplicasThatAnswerWithAMaintenancePage`, `TestMaintenancePageDoesNotPreemptASlowReplica`, and "a call leaves the replicas that answer with a maintenance page" in TypeScript.

@@ -98,10 +98,13 @@ func (b *Balancer) selectServer(request *Request, now time.Duration) *Node {
 	return b.servers[index]
 }
 
-// listAlternatives returns the servers other than first in the client's order, except that
+// listAlternatives returns the servers other than first and the excluded ones in the client's order, except that
 // the unavailable ones come later, and those that request avoids come last.
 func (b *Balancer) listAlternatives(request *Request, first *Node, now time.Duration) []*Node {
-	servers := slices.DeleteFunc(b.orderServers(request.Affinity.Seed), func(server *Node) bool { return server == first })
+	hasIncludedServer := slices.ContainsFunc(b.servers, func(server *Node) bool { return !request.excludes(server) })
+	servers := slices.DeleteFunc(b.orderServers(request.Affinity.Seed), func(server *Node) bool {
+		return server == first || (hasIncludedServer && request.excludes(server))
+	})
 	getRank := func(server *Node) int {
 		switch {
 		case request.avoids(server):

@@ -44,10 +44,16 @@ type Request struct {
 	Affinity *Affinity
 	// AvoidedURLs names replicas to try last.
 	AvoidedURLs []string
+	// ExcludedURLs names replicas that get no attempt, not even a hedge, unless it names all.
+	ExcludedURLs []string
 }
 
 func (r *Request) avoids(replica *Node) bool {
-	return r.Affinity.rejected.Load() == replica || (len(r.AvoidedURLs) > 0 && slices.Contains(r.AvoidedURLs, replica.Endpoint().URL))
+	return r.Affinity.rejected.Load() == replica || r.excludes(replica) || (len(r.AvoidedURLs) > 0 && slices.Contains(r.AvoidedURLs, replica.Endpoint().URL))
+}
+
+func (r *Request) excludes(replica *Node) bool {
+	return len(r.ExcludedURLs) > 0 && slices.Contains(r.ExcludedURLs, replica.Endpoint().URL)
 }
 
 // Response is the answer to a Request.

@@ -273,7 +273,8 @@ test("a call leaves the replicas that answer with a maintenance page", async (co
   const brokenUrls = new Set<string>();
   const answerRead: Handlers[string] = ({ url }, forward) => {
     if (brokenUrls.size < genesis.log.servers.length - 1) brokenUrls.add(url);
-    return brokenUrls.has(url) ? Promise.resolve(new TextEncoder().encode("<html>")) : forward();
+    // The healthy replica answers after the hedge delay.
+    return brokenUrls.has(url) ? Promise.resolve(new TextEncoder().encode("<html>")) : sleep(1500).then(() => forward());
   };
   const { client } = await openWithHandlers(context, { "confirmed-read": answerRead });
   assert.equal((await client.get("demo/key")).confirmed, true);
@@ -458,8 +459,6 @@ test("one aggregator cannot set the covering epoch while another is silent", asy
 test("an aggregator that does not know a view gets all its receipts, although it requests none", async (context) => {
   const uploadedKeys = new Set<string>();
   const handlers: Handlers = {
-    confirmation: waitForAbort,
-    view: waitForAbort,
     "relay/attest": failRequest,
     attest: async ({ url, body }) => encode(Acknowledgment, await signAcknowledgment(devnet, url, decode(Attestation, body), 1, "unknown")),
     receipts({ body }) {
@@ -468,7 +467,8 @@ test("an aggregator that does not know a view gets all its receipts, although it
     },
   };
   const { client } = await openWithHandlers(context, handlers, { confirmation: "background" });
-  await client.get("demo/confirmed");
+  assert.equal((await client.get("demo/confirmed")).confirmed, true);
+  Object.assign(handlers, { confirmation: waitForAbort, view: waitForAbort });
   const keys = Array.from({ length: 70 }, (_, index) => `demo/${index}`);
   await client.getMany(keys);
   await client.close();

@@ -245,10 +245,10 @@ export class Exchanger {
   async #fetchSignedResponse(scope: Scope, log: Log, request: ServerRequest): Promise<{ encoded: Uint8Array; server: Endpoint }> {
     if (log.id !== this.context.network.log.id) throw RECONFIGURED; // the request names views of `log`
     const answer = await this.#callServer(scope, request);
-    const { avoidedUrls = [] } = request;
-    if (avoidedUrls.includes(answer.server.url) || (await findSignedCheckpoint(log, answer.encoded))) return answer;
+    const { excludedUrls = [] } = request;
+    if (excludedUrls.includes(answer.server.url) || (await findSignedCheckpoint(log, answer.encoded))) return answer;
     this.context.network.nodes.rejectServer(answer.server);
-    return this.#fetchSignedResponse(scope, log, { ...request, avoidedUrls: [...avoidedUrls, answer.server.url] });
+    return this.#fetchSignedResponse(scope, log, { ...request, excludedUrls: [...excludedUrls, answer.server.url] });
   }
 
   #callServer(parent: Scope, request: ServerRequest): Promise<{ encoded: Uint8Array; server: Endpoint }> {

@@ -52,6 +52,8 @@ export interface ServerRequest {
   isWrite: boolean;
   /** The URLs of replicas to try last. */
   avoidedUrls?: string[] | undefined;
+  /** The URLs of replicas that get no attempt, not even a hedge, unless it names all. */
+  excludedUrls?: string[];
 }
 
 /** Calls nodes with failover, hedging and backoff, and keeps the client on one replica. */
@@ -132,10 +134,12 @@ export class Nodes {
   async callServer(
     scope: Scope,
     provider: Provider,
-    { route, request, isWrite, avoidedUrls }: ServerRequest,
+    { route, request, isWrite, avoidedUrls, excludedUrls }: ServerRequest,
   ): Promise<{ encoded: Uint8Array; server: Endpoint }> {
+    const servers = this.#orderServers(provider, avoidedUrls);
+    const included = servers.filter(({ url }) => !excludedUrls?.includes(url));
     const results = await this.#runCall(scope, {
-      endpoints: this.#orderServers(provider, avoidedUrls),
+      endpoints: included.length > 0 ? included : servers,
       route,
       request,
       parse: (encoded, server) => ({ encoded, server }),
