@@ -13,7 +13,7 @@
 | A full uplink may change the leader | `TestLeaderThatFillsItsUplinkStays` is back, as an expected failure. Only a hand-over tells a full uplink from a faulty link |
 | `TestBatchProvesViewsOfAnyAge` | It has views between ticks again, up to the edge's known head. Beyond that an edge gets hashes only for ticks, and no checkpoint has another size |
 | `TestScheduleAttestsAtTheRelayedOrDirectBoundary` | A window of one block bounds the boundary alone |
-| `TestWithheldEntriesComeFromPeerOrAreReported` | It requires the `unverified` verdict again |
+| `TestWithheldEntriesComeFromPeerOrAreReported` | `TestLongWithheldEntriesMakeTheEpochUnverified` runs its steps with the default block interval, and requires the `unverified` verdict. With blocks of 50 ms, a busy machine reached no verdict |
 | `woodvale-10x.yaml` | It has its forks, kill and cheat again. It needs separate machines and was not run |
 | The server tests retry timeouts, and three drop probes | With `-strict` they do neither. It is not the default, because the result then depends on the machine's load |
 

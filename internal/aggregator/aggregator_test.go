@@ -10,6 +10,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -125,10 +126,19 @@ func TestEachKindOfCheatIsConvicted(t *testing.T) {
 	c.requireOutcome(c.getStatus(0).AcknowledgmentEpoch, protocol.Convicted)
 }
 
-// The verdicts depend on reports that reach a block in time, so package audit tests them in virtual time.
 func TestWithheldEntriesComeFromPeerOrAreReported(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t)
+	newCluster(t).checkWithheldEntries(false)
+}
+
+// An overdue report counts only within contract.OverdueHeightTolerance blocks, so the verdict needs the default block interval.
+func TestLongWithheldEntriesMakeTheEpochUnverified(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	newClusterWithBlockInterval(t, 500*time.Millisecond).checkWithheldEntries(true)
+}
+
+func (c *cluster) checkWithheldEntries(waitsForVerdict bool) {
 	c.startAggregators(0, 1, 2)
 	view := c.server.writeKey("key", "second")
 	c.waitUntil("the replay", func() bool { return c.getStatus(0).Replayed.Size >= view.Size })
@@ -141,10 +151,12 @@ func TestWithheldEntriesComeFromPeerOrAreReported(t *testing.T) {
 	epoch := c.sendAttestation(c.newAttestation(1, view), 0, 1, 2).Epoch
 	var largest protocol.LargestViewResponse
 	if c.requireNoError(c.callAggregator(0, protocol.RouteLargestView, emptyMessage, &largest)); largest.View.Size < view.Size {
-		t.Errorf("the largest view has size %d; expected at least %d", largest.View.Size, view.Size)
+		c.Errorf("the largest view has size %d; expected at least %d", largest.View.Size, view.Size)
 	}
 	c.waitUntil("an overdue report", func() bool { return c.getStatus(0).Overdue != 0 })
-	c.requireOutcome(epoch, protocol.Unverified)
+	if waitsForVerdict {
+		c.requireOutcome(epoch, protocol.Unverified)
+	}
 	c.server.modes[1].Store(int32(modeServing))
 	c.waitUntil("the entries and the end of the report", func() bool {
 		status := c.getStatus(0)

@@ -46,8 +46,10 @@ func (c *cluster) requireNoError(err error) {
 }
 
 // newCluster starts everything except the aggregators.
-func newCluster(t testing.TB) *cluster {
-	timeout := time.Minute
+func newCluster(t testing.TB) *cluster { return newClusterWithBlockInterval(t, 50*time.Millisecond) }
+
+func newClusterWithBlockInterval(t testing.TB, blockInterval time.Duration) *cluster {
+	timeout := 1200 * blockInterval
 	if _, isBenchmark := t.(*testing.B); isBenchmark {
 		timeout = time.Hour
 	}
@@ -56,7 +58,7 @@ func newCluster(t testing.TB) *cluster {
 	c := &cluster{TB: t, ctx: ctx, genesis: protocoltest.NewGenesis(1), stops: make([]func(), 4), clientKey: protocoltest.NewKey("client")}
 	c.genesis.StartTime = time.Now().Truncate(time.Millisecond)
 	parameters := &c.genesis.Ledger
-	parameters.BlockIntervalMillis, parameters.EpochBlocks, parameters.WindowBlocks, parameters.DeadlineBlocks = 50, 50, 4, 20
+	parameters.BlockIntervalMillis, parameters.EpochBlocks, parameters.WindowBlocks, parameters.DeadlineBlocks = uint64(blockInterval.Milliseconds()), 50, 4, 20
 	path := t.TempDir()
 	c.server = startMockServer(c)
 	newConfig := func(name string) node.Config {
