@@ -84,7 +84,8 @@ func (r *replica) verifyValues(ctx context.Context) error {
 		}
 		if ctx.Err() != nil {
 			break
-		} else if err == nil {
+		}
+		if err == nil {
 			r.damage.isVerified.Store(true)
 		} else if !protocol.HasCode(err, protocol.CodeUnavailable) {
 			return err
