@@ -13,3 +13,9 @@
 **Cost.** Three silent servers delay a report of missing values by 123 s, the sum of their timeouts. A provider that alone has a value can send it at 16 KiB/s and so prolong the outage.
 
 **Tests.** `TestValueIsDeletedOnlyAfterAQuorumLacksIt`, `TestFailoverFinishesOnSlowLinkAndLeavesSlowSource`, `TestLongMigrationWithSilentServers`.
+
+## The first fix was incomplete
+
+An independent, model-run test of it deleted one blob on every server, while the aggregators could provide no values. `--delete-missing-values` then also deleted every later key in hash order. A server answers 503 for a page that starts at a lost value, and the command left it there, as if it were down.
+
+After a 503, the command now requests the empty end of the listing. If the node answers that, it goes on with the next value. The 503 still does not count as an answer that the value is missing. `TestUnavailableValueDoesNotHideLaterValues` shows it.

@@ -2,6 +2,7 @@ package migration
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -35,6 +36,8 @@ type valueDownload struct {
 	// missing is in the order of a listing.
 	missing        []missingValue
 	remainingCount int
+	// unavailableErr is the last CodeUnavailable that lacksFirstValue has accepted from the current source.
+	unavailableErr error
 }
 
 // fetchMissingValues asks the nodes for the values that the mirror lacks. If some remain, it returns them with a *mirror.IncompleteError.
@@ -49,12 +52,13 @@ func (s *replayedState) fetchMissingValues(ctx context.Context, network *follow.
 	}
 	slices.SortFunc(d.missing, func(left, right missingValue) int { return compareKeyHash(left, right.keyHash) })
 	err = mirror.Failover{Network: network}.Run(ctx, func(source *mirror.PacedSource) error {
+		d.unavailableErr = nil
 		if err := d.fetchEntries(source); err != nil {
 			return err
 		} else if err := d.fetchRecords(source); err != nil || d.remainingCount == 0 {
 			return err
 		}
-		return follow.SourceErrorf("it lacks %d values", d.remainingCount)
+		return cmp.Or(d.unavailableErr, follow.SourceErrorf("it lacks %d values", d.remainingCount))
 	})
 	return slices.DeleteFunc(d.missing, func(value missingValue) bool { return value.isFetched }), err
 }
@@ -113,7 +117,7 @@ func (d *valueDownload) fetchEntries(source *mirror.PacedSource) error {
 			return err
 		case protocol.HasCode(err, protocol.CodePruned): // fetchRecords covers the writes that this search skips.
 			position, skippedCount = position+skippedCount, 2*skippedCount+1
-		case len(page.Entries) == 0 && !lacksFirstValue(err):
+		case len(page.Entries) == 0 && !d.lacksFirstValue(source, err):
 			return nil
 		}
 		if err := d.storeValues(source, mirror.ListValues(&page)); err != nil {
@@ -133,7 +137,7 @@ func (d *valueDownload) fetchRecords(source *mirror.PacedSource) error {
 		}
 		var page protocol.RecordsResponse
 		switch err := source.Source(protocol.RouteRecords, &protocol.RecordsRequest{After: decrementHash(missing.keyHash), WithValues: true}, &page); {
-		case err != nil && !lacksFirstValue(err):
+		case err != nil && !d.lacksFirstValue(source, err):
 			return err
 		case err == nil && len(page.Records) == 0:
 			return nil
@@ -148,7 +152,13 @@ func (d *valueDownload) fetchRecords(source *mirror.PacedSource) error {
 }
 
 // lacksFirstValue reports whether err may concern only the first value of a page, so that the node may have later ones.
-func lacksFirstValue(err error) bool {
+// A server answers CodeUnavailable for a lost value too, so a request for the empty end of the listing shows whether it still serves.
+func (d *valueDownload) lacksFirstValue(source *mirror.PacedSource, err error) bool {
+	if protocol.HasCode(err, protocol.CodeUnavailable) &&
+		source.Source(protocol.RouteRecords, &protocol.RecordsRequest{After: decrementHash(protocol.Hash{})}, new(protocol.RecordsResponse)) == nil {
+		d.unavailableErr = err
+		return true
+	}
 	return protocol.HasCode(err, protocol.CodeInternal) || protocol.HasCode(err, protocol.CodeNotFound)
 }
 
