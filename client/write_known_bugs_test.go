@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -76,4 +77,21 @@ func TestDeletionAppliesBesideAFasterWriter(t *testing.T) {
 	_, err := c.Delete(ctx, "alice/key")
 	expectEqual(t, "the unconditional deletion reports a conflict", errors.Is(err, client.ErrConflict), false)
 	testutil.ExpectFailure(t, err)
+}
+
+func TestBackupFromDuringACallFailsNoAppliedWrite(t *testing.T) {
+	f, store, backup := newFixture(t), client.NewMemoryStore(), client.NewMemoryStore()
+	c := f.newClient(client.Options{Store: store, ManualResend: true})
+	f.put(c, "alice/key", "first")
+	f.appendWrite("alice", "alice/key", "concurrent")
+	copyStore := sync.OnceValue(func() error {
+		return store.Scan("", func(key string, value []byte) error { return backup.Commit([]client.Change{{Key: key, Value: value}}) })
+	})
+	f.intercept(onRoute(protocol.RouteWrite, func(_ context.Context, _ string, answer func() ([]byte, error)) ([]byte, error) {
+		_ = copyStore()
+		return answer()
+	}), f.servers...)
+	applied := f.put(c, "alice/key", "retried")
+	expectError(t, copyStore(), nil)
+	testutil.ExpectFailure(t, getError(f.newClient(client.Options{Store: backup}).WaitForWrite(f.ctx, applied, client.WriteReceipted)))
 }

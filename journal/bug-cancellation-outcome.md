@@ -23,6 +23,8 @@ A queued write that the client found in its store is `withdrawn` until a confirm
 
 **Failed attempts.** Preferring the withdrawn write of a version was rejected: after a refusal as too large, the user may mean the pending write with that version.
 At first any other client's holder failed the restored write. Seed 948 of the TypeScript model showed that the original store can have sent it with a later version, so the search moves on.
+Seed 90 showed the same for a sent write that lost to an earlier one of the client. A method that the model's provider lacked had hidden it, by ending each such cancellation with an error.
+A sent write that lost to another client still fails, which is wrong if the backup was made while its call was waiting.
 
 **Cost.** Without a confirmed read, canceling an earlier run's queued write has an unknown outcome. No client can know what the original store sends later.
 

@@ -140,9 +140,10 @@ func (o *Outbox) failWithdrawn(holder *protocol.Write) {
 		if finished.State != Withdrawn || finished.Write.Version != holder.Version || finished.Write.Key != holder.Key {
 			continue
 		}
-		if winner := o.findWrite(holder.OperationID); finished.IsQueued && (winner == nil || winner.Sequence < finished.Sequence) {
+		winner := o.findWrite(holder.OperationID)
+		if (winner == nil && finished.IsQueued) || (winner != nil && winner.Sequence < finished.Sequence && finished.isRestored) {
 			// The original of a restored store may have sent it with a later version.
-			finished.Write.Version, finished.Write.Signature = holder.Version+1, protocol.Signature{}
+			finished.Write.Version, finished.Write.Signature, finished.IsQueued = holder.Version+1, protocol.Signature{}, true
 			o.setState(finished, Withdrawn, finished.Problem)
 		} else {
 			o.setState(finished, Failed, newConflictError(holder))

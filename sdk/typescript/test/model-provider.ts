@@ -115,6 +115,11 @@ export class ModelProvider {
     return Promise.resolve({ log: this.log.id });
   }
 
+  /** Is `Exchanger.loadReturnedVersions`. */
+  loadReturnedVersions(): Promise<undefined> {
+    return Promise.resolve(undefined);
+  }
+
   /** Is `Exchanger.run`. */
   async run({ scope, policy }: Call, _: unknown, prepare: (views: []) => Exchange<Receipt>) {
     const exchange = prepare([]);

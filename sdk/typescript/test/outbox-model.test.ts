@@ -272,6 +272,7 @@ class Model {
       const operation = this.#findOperation(write);
       if (operation) operation.isCanceled = true;
     } catch (error) {
+      this.#check(!(((error as Error).cause ?? error) instanceof TypeError), `the cancellation throws ${String(error)}`);
       this.#check(!hasCode(error, "conflict") || this.#isApplied(write), `the cancellation calls ${name} applied`);
     }
   }

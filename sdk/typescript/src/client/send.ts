@@ -123,7 +123,7 @@ export class Sender {
   async #submitWrite(call: Call, write: Write, value: Uint8Array, avoidedUrls: string[]): Promise<TallyrodError | undefined> {
     let holder: Holder | undefined;
     const storeReceipt = (isConfirmed: boolean, shown = holder) =>
-      this.outbox.updateKey(write.key, (entries) => shown && recordReceipt(entries, shown, isConfirmed));
+      this.outbox.updateKey(write.key, (entries, outcomes) => shown && recordReceipt(entries, outcomes, shown, isConfirmed));
     try {
       const { response, isConfirmed, server } = await this.exchanger.run(call, WriteResponse, (views) => {
         const request = { writes: [{ write, value }], views: listViews(views) };

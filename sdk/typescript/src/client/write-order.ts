@@ -80,8 +80,12 @@ export function findOwnWrite(entries: OutboxEntry[], holder: Write, isConfirmed:
   return entries.find((entry) => entry.write.operationId === holder.operationId && isUnresolved(entry) && isHolder(entry.write));
 }
 
+function hasOutcome(outcomes: Outcome[], write: Write): boolean {
+  return outcomes.some(({ operationId, version }) => operationId === write.operationId && version === write.version);
+}
+
 /** Gives `holder` its receipt if it is an own write. */
-export function recordReceipt(entries: OutboxEntry[], holder: Holder, isConfirmed: boolean): void {
+export function recordReceipt(entries: OutboxEntry[], outcomes: Outcome[], holder: Holder, isConfirmed: boolean): void {
   const own = findOwnWrite(entries, holder.write, isConfirmed);
   if (own) Object.assign(own, holder, { state: "receipted", isConfirmed });
   // A retry of an earlier write would overtake it, even after it has left the outbox.
@@ -90,9 +94,9 @@ export function recordReceipt(entries: OutboxEntry[], holder: Holder, isConfirme
   for (const entry of isConfirmed ? entries : []) {
     if (entry.receipt && entry.write.signature === holder.write.signature) entry.isConfirmed = true;
     if (entry.state !== "withdrawn" || entry.write.version !== holder.write.version) continue;
-    // The original of a restored store may have sent a queued write with a later version.
-    if (entry.write.signature === NO_SIGNATURE && (winner?.sequence ?? 0) < entry.sequence)
-      entry.write = { ...entry.write, version: entry.write.version + 1 };
+    // The original of a restored store may have sent it with a later version.
+    if (winner ? winner.sequence < entry.sequence : entry.write.signature === NO_SIGNATURE || hasOutcome(outcomes, holder.write))
+      entry.write = { ...entry.write, version: entry.write.version + 1, signature: NO_SIGNATURE };
     else entry.state = "canceled";
   }
 }
@@ -108,7 +112,7 @@ export function recordInspection(entries: OutboxEntry[], outcomes: Outcome[], in
       if (own?.isConfirmed && entry.isConfirmed && entry.sequence < own.sequence) Object.assign(entry, { state: "receipted", receipt });
     }
     if (lost) restoreLostValue(entries, lost, write.version);
-    recordReceipt(entries, holder, inspection.isConfirmed);
+    recordReceipt(entries, outcomes, holder, inspection.isConfirmed);
     const loser = entries.find((entry) => isPending(entry) && entry.write.version === write.version);
     if (!loser) continue;
     const affected = entries.slice(entries.indexOf(loser)).filter(isPending);
@@ -116,7 +120,7 @@ export function recordInspection(entries: OutboxEntry[], outcomes: Outcome[], in
     loser.state = "queued"; // its signature can never apply
     if (winner) {
       for (const entry of affected) if (entry.state === "queued" && entry.sequence < winner.sequence) entry.state = "failed";
-    } else if (!outcomes.some(({ operationId, version }) => operationId === write.operationId && version === write.version)) {
+    } else if (!hasOutcome(outcomes, write)) {
       stopDependents(affected, write.version, inspection);
     }
     renumberQueued(affected, write.version + 1);
