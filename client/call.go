@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -75,6 +76,8 @@ func (s *sessionCall) exchangeMessages(ctx context.Context, route, confirmedRout
 		}
 		s.client.affinity.Reject(s.replica)
 		s.ClearRejection()
+		reflect.ValueOf(receipt).Elem().SetZero() // wire.Decode needs a zero value.
+		confirmed.Confirmation = nil
 		routed.ExcludedURLs = append(routed.ExcludedURLs, url)
 	}
 }

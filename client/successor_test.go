@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // runSession leaves the state of one confirmed session in options.Store.
@@ -189,6 +191,27 @@ func TestMaintenancePageDoesNotPreemptASlowReplica(t *testing.T) {
 	network := must(client.NewNetwork(f.genesis, client.NetworkOptions{RoundTrip: time.Millisecond}))
 	defer network.Close()
 	expectEqual(t, "confirmed", f.get(must(network.NewClient(client.Options{ManualAttestation: true})), "key").Confirmed, true)
+}
+
+func TestUnsignedResponseLeavesNothingInTheNextOne(t *testing.T) {
+	f := newFixture(t)
+	f.change(func() { f.withholdsConfirmations, f.answersViews = true, true })
+	var isEdited atomic.Bool
+	f.intercept(editResponse(protocol.RouteRead, func(response *protocol.ReadResponse) {
+		if !isEdited.Swap(true) {
+			response.Checkpoint.Signature[0]++
+			return
+		}
+		f.change(func() { // The repeated read is alone in its batch, so its path is empty.
+			for nonce := range f.readNonces {
+				response.Checkpoint = f.log.AppendTick(protocol.HashReadRequest(nonce, protocol.HashKey("key")))
+			}
+			size := f.log.Size()
+			response.Tick, response.Path, response.Proof = protocol.Entry{}, protocol.BatchPath{}, f.log.Prove(size, size-1)
+			expectError(t, wire.Decode(f.log.Entries[size-1], &response.Tick), nil)
+		})
+	}), f.servers...)
+	expectEqual(t, "found", f.get(f.newClient(client.Options{}), "key").Found, false)
 }
 
 func TestObsoleteAttestationDoesNotStopThePruningOfOperations(t *testing.T) {

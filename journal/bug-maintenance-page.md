@@ -10,6 +10,7 @@
 
 **Failed attempt.** The first fix only tried such a replica last. If the healthy one took longer than the hedge delay, the hedge got the page again and the call failed.
 The TypeScript test showed that on a busy machine. The repeated request now excludes the replica.
+The Go SDK also decoded the next answer over the unsigned one, whose leftover fields made it reject a valid response (`TestUnsignedResponseLeavesNothingInTheNextOne`).
 
 **Cost.** If every replica gives such an answer, the call fails after one request to each and one more. If the others are down, it fails at its timeout, as unavailable.
 

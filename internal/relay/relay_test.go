@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"sync"
 	"testing"
 	"time"
@@ -141,6 +142,7 @@ func (r *testRelay) makeAttestation(client int) *protocol.Attestation {
 // call repeats a request that took the relay's whole timeout, which depends on the machine's speed.
 func (r *testRelay) call(route string, request, response wire.Message) (err error) {
 	for range 10 {
+		reflect.ValueOf(response).Elem().SetZero() // wire.Decode needs a zero value.
 		start := time.Now()
 		if err = transport.CallWire(r.Context(), r.client, route, request, response); time.Since(start) < batchTimeout {
 			break
