@@ -315,6 +315,7 @@ func TestMigrationFromAggregators(t *testing.T) {
 				c.expectLaterWrite(writes, "demo/key", 2, migration.OutcomeReplayed)
 			}
 			c.expectItem(reader, "demo/key", 2, "replacement")
+			c.readItem(c.openClient("client.yaml", client.Options{Confirmation: client.ConfirmationRequire}), "demo/key") // The command needs the new aggregators too.
 			// It is receipted if the command's background resend comes first.
 			if status := c.runCommand("status demo/own --json"); !strings.Contains(status, `"state":"receipted"`) {
 				c.expectContains(status, `"state":"saved"`)

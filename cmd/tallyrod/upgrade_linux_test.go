@@ -100,7 +100,7 @@ func TestReleasedMirrorAndMigrationResume(t *testing.T) {
 	t.Cleanup(cluster.Stop)
 	c, mirrorProcess := &ownerCluster{d, cluster}, d.startProcess("mirror --json --mirror-directory stopped-mirror")
 	c.startSuccessor("")
-	reader := c.openClient("client.yaml", client.Options{})
+	reader := c.openClient("client.yaml", client.Options{Confirmation: client.ConfirmationRequire}) // The commands need the new aggregators too.
 	c.expectItem(reader, "demo/key", 3, "second")
 	d.runWithCode(0, "new", "put demo/new --wait saved")
 	d.expectValue("demo/large", largeValue)
