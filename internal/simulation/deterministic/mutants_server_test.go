@@ -7,15 +7,18 @@ const (
 	continuityPath = "internal/server/sequencing/continuity.go"
 )
 
+// rootQuorumOfTwo is the rule of earlier releases. The schedules with five voters need it, because the majority rule hides their mutants.
+var rootQuorumOfTwo = patch{signingPath, "max(2, len(c.cluster.Membership.Voters)/2+1)", "2"}
+
 // serverMutants each remove one rule of recovery or of signing.
 var serverMutants = map[string]mutant{
 	"recovery_from_a_minority":        {NoFalseConviction, []patch{{recoveryPath, "recoveredCount > len(newest.Voters)/2", "recoveredCount >= len(newest.Voters)/2"}}},
-	"recovery_without_the_leader":     {NoFalseConviction, []patch{{recoveryPath, "leaderTerm == outcome.term && leaderTerm > 0", "true"}}},
+	"recovery_without_the_leader":     {NoFalseConviction, []patch{{recoveryPath, "leaderTerm == outcome.term && leaderTerm > 0", "true"}, rootQuorumOfTwo}},
 	"cold_start_without_one_voter":    {NoFalseConviction, []patch{{recoveryPath, "answerCount < len(newest.Voters)", "answerCount < len(newest.Voters)-1"}, {raftPath, " || c.recovery.awaitsFirstVoters", ""}}},
 	"cold_start_in_one_round":         {NoFalseConviction, []patch{{recoveryPath, "!outcome.hasLeader && !r.isRepetition, isColdStart && !r.isColdStart", "false"}}},
 	"recovery_ignores_terms":          {NoFalseConviction, []patch{{recoveryPath, "max(c.recovery.outcome.term, bootstrapPosition.Term)", "max(c.state.Term, bootstrapPosition.Term)"}}},
-	"incarnation_follows_the_clock":   {NoFalseConviction, []patch{{recoveryPath, "known > r.incarnation", "false"}}},
-	"ballot_counts_a_restarted_voter": {NoFalseConviction, []patch{{raftPath, "c.ballot.admit(message, c.incarnations)", "true"}}},
+	"incarnation_follows_the_clock":   {NoFalseConviction, []patch{{recoveryPath, "known > r.incarnation", "false"}, rootQuorumOfTwo}},
+	"ballot_counts_a_restarted_voter": {NoFalseConviction, []patch{{raftPath, "c.ballot.admit(message, c.incarnations)", "true"}, rootQuorumOfTwo}},
 	"bootstrap_with_other_voters": {NoFalseConviction, []patch{
 		{recoveryPath, "Membership{Voters: newest.Voters}", "Membership{Voters: c.configured.Voters}"},
 		{recoveryPath, "slices.Contains(newest.Voters, c.config.Key)", "slices.Contains(c.configured.Voters, c.config.Key) || slices.Contains(newest.Voters, c.config.Key)"},
@@ -45,7 +48,7 @@ var serverMutants = map[string]mutant{
 	"signature_during_recovery": {Rule, []patch{
 		{signingPath, "case c.cluster.IsRecovering:", "case false:"}, {continuityPath, " || c.cluster.IsRecovering", ""},
 	}},
-	"export_of_a_disputed_store": {NoFalseConviction, []patch{{signingPath, "case s.IsDisputed:", "case false:"}}},
+	"export_of_a_disputed_store": {NoFalseConviction, []patch{{signingPath, "case s.IsDisputed:", "case false:"}, rootQuorumOfTwo}},
 	"one_signature_check":        {NoFalseConviction, []patch{{"internal/server/sequencing/submission.go", "if !hasWrites(pending.encoded) {", "if true {"}}},
 	"signature_before_the_continuity_check": {NoFalseConviction, []patch{
 		{signingPath, "case !c.status.IsContinuityChecked:", "case false:"}, {"internal/server/sequencing/round.go", "if !c.status.IsContinuityChecked {", "if false {"},
