@@ -6,8 +6,9 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// blockClockSlots holds, for each block whose slot was ahead of the clock, the latest clock slot in which
-// it can have been made. After a clock step, a header's own slot does not tell that.
+// blockClockSlots holds, for each block, the clock slot from which its descendants took at least one slot each.
+// That is the header's own slot unless a clock has stepped. Later headers are then ahead of the clock, and the step
+// itself starts a slot early, so the blocks before it can reach the confirmation depth one slot sooner.
 type blockClockSlots map[protocol.Hash]*observedBlock
 
 type observedBlock struct {
@@ -18,10 +19,13 @@ type observedBlock struct {
 // addTips takes a chain's last headers, newest first, as seen in clockSlot.
 func (b blockClockSlots) addTips(tips []protocol.Header, clockSlot uint64) {
 	for _, header := range slices.Backward(tips) {
-		if header.Slot <= clockSlot+1 || b[header.Hash()] != nil {
+		if b[header.Hash()] != nil {
 			continue
 		}
 		child := &observedBlock{header.Parent, clockSlot}
+		if header.Slot <= clockSlot+1 {
+			child.clockSlot = header.Slot
+		}
 		b[header.Hash()] = child
 		for parent := b[child.parent]; parent != nil && parent.clockSlot >= child.clockSlot; child, parent = parent, b[parent.parent] {
 			parent.clockSlot = max(child.clockSlot, 1) - 1
