@@ -2,6 +2,7 @@ package cheat
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -57,7 +58,7 @@ func prepareLyingAggregator(ctx context.Context, t *trial) (action, error) {
 	}
 	// The honest process cannot have bundled the current epoch.
 	t.epoch = t.genesis.Ledger.EpochAt(view.height)
-	if err := t.readAndAttest(ctx); err != nil {
+	if err := t.attestUntilAcknowledgedBy(ctx, faulty); err != nil {
 		return nil, err
 	}
 	t.forkHeight = t.genesis.Ledger.WindowEndHeight(t.epoch) + 1
@@ -76,6 +77,19 @@ func prepareLyingAggregator(ctx context.Context, t *trial) (action, error) {
 		return nil
 	}
 	return nil, nil
+}
+
+// attestUntilAcknowledgedBy runs sessions until faulty has acknowledged an attestation. A relay
+// that called the aggregator during its replacement prefers the other members for several seconds.
+func (t *trial) attestUntilAcknowledgedBy(ctx context.Context, faulty *lyingAggregator) (sessionErr error) {
+	retryErr := retry(ctx, func(int) error {
+		sessionErr = t.readAndAttest(ctx)
+		if _, isTold := faulty.toldLies.Load(lieAcknowledgment); sessionErr == nil && !isTold {
+			return errors.New("no attestation reached the lying aggregator")
+		}
+		return nil
+	})
+	return errors.Join(sessionErr, retryErr)
 }
 
 func (i *Injector) startLyingAggregator(ctx context.Context) (*lyingAggregator, error) {
