@@ -161,7 +161,7 @@ func (c *counters) countResult(err error) {
 	c.firstError.CompareAndSwap(nil, new(err))
 }
 
-// sendWrites leaves concurrent writes of one key to the SDK, which sends them in one request with consecutive versions.
+// sendWrites leaves concurrent writes of one key to the SDK, which sends one per round trip.
 func (t *traffic) sendWrites(ctx context.Context) {
 	for write := range t.schedule.generateWrites() {
 		if !t.sleepUntil(ctx, t.start+write.at, nil) {
