@@ -303,8 +303,11 @@ func (i *importer) findUnreadableValues(ctx context.Context, c *client.Client, b
 			continue
 		}
 		reads.Go(func() error {
-			_, err := c.Get(ctx, next.key)
-			if isUnreadable[index] = errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrUnconfirmed); isUnreadable[index] {
+			err := retryUnconfirmed(ctx, func() error {
+				_, err := c.Get(ctx, next.key)
+				return err
+			})
+			if isUnreadable[index] = errors.Is(err, client.ErrUnavailable) && !isUnconfirmed(err); isUnreadable[index] {
 				return nil
 			}
 			return err
@@ -313,42 +316,73 @@ func (i *importer) findUnreadableValues(ctx context.Context, c *client.Client, b
 	return isUnreadable, reads.Wait()
 }
 
-// writeMutations returns once each of mutations has a receipt. It advances lastWrite.
-func writeMutations(ctx context.Context, c *client.Client, mutations []client.Mutation, lastWrite *client.WriteStatus) (err error) {
+// writeMutations returns once each of mutations has a receipt that satisfies the confirmation policy. It advances lastWrite.
+func writeMutations(ctx context.Context, c *client.Client, mutations []client.Mutation, lastWrite *client.WriteStatus) error {
+	var err error
+	retryErr := retryUnconfirmed(ctx, func() error {
+		if mutations, err = submitMutations(ctx, c, mutations, lastWrite); len(mutations) == 0 {
+			return nil // err, if any, is final.
+		}
+		return err
+	})
+	return cmp.Or(retryErr, err)
+}
+
+// submitMutations is one attempt of writeMutations. With its error, it returns the mutations that were not sent because the read of their version was unconfirmed.
+func submitMutations(ctx context.Context, c *client.Client, mutations []client.Mutation, lastWrite *client.WriteStatus) (unsent []client.Mutation, err error) {
 	results := c.WriteBatch(ctx, mutations)
 	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
 	defer cancel()
-	for _, result := range results {
-		if result.State == client.WritePending {
-			if result.WriteStatus, err = c.WaitForWrite(ctx, result.WriteStatus, client.WriteReceipted); err == nil {
-				result.Err = nil
-			}
+	for index, result := range results {
+		if result.State == "" && isUnconfirmed(result.Err) {
+			unsent, err = append(unsent, mutations[index]), result.Err
+			continue
+		}
+		waitForReceipt := func() (err error) {
+			result.WriteStatus, err = c.WaitForWrite(ctx, result.WriteStatus, client.WriteReceipted)
+			return err
+		}
+		isUndecided := result.State == client.WritePending || (result.State == client.WriteReceipted && isUnconfirmed(result.Err))
+		if isUndecided && retryUnconfirmed(ctx, waitForReceipt) == nil {
+			result.Err = nil
 		}
 		if result.Err != nil {
-			return result.Err
+			return nil, result.Err
 		}
 		if result.Receipt.Index >= lastWrite.Receipt.Index {
 			*lastWrite = result.WriteStatus
 		}
 	}
-	return nil
+	return unsent, err
 }
 
-// readVersions reads the keys of batch without their values. It repeats an unconfirmed
-// read for up to receiptTimeout, because the import's own writes can make the aggregators lag.
+// readVersions reads the keys of batch without their values.
 func readVersions(ctx context.Context, c *client.Client, batch []item) (items []client.Item, err error) {
 	queries := make([]client.Query, len(batch))
 	for index, next := range batch {
 		queries[index] = client.Query{Key: next.key, KnownVersion: protocol.AnyVersion}
 	}
+	err = retryUnconfirmed(ctx, func() (err error) {
+		items, err = c.GetMany(ctx, queries)
+		return err
+	})
+	return items, err
+}
+
+func isUnconfirmed(err error) bool {
+	return errors.Is(err, client.ErrUnconfirmed) || errors.Is(err, client.ErrUnverified)
+}
+
+// retryUnconfirmed repeats an unconfirmed call for up to receiptTimeout, because the import's own writes can make the aggregators lag.
+func retryUnconfirmed(ctx context.Context, call func() error) error {
 	start := time.Now()
-	err = wait.Until(ctx, readRetryInterval, func() (bool, error) {
-		if items, err = c.GetMany(ctx, queries); errors.Is(err, client.ErrUnconfirmed) && time.Since(start) < receiptTimeout {
+	return wait.Until(ctx, readRetryInterval, func() (bool, error) {
+		err := call()
+		if isUnconfirmed(err) && time.Since(start) < receiptTimeout {
 			return false, nil
 		}
 		return true, err
 	})
-	return items, err
 }
 
 // countBatch returns an error if a refused key ends the pass. A dry run goes on to find the others.
