@@ -92,7 +92,7 @@ func checkPromotions(log *contract.LogState, next *protocol.LogConfiguration) er
 	return nil
 }
 
-// checkHandoverOverlap refuses to replace a quorum of group 0 during its own handover. The ledger
+// checkHandoverOverlap refuses to replace a quorum of group 0 during its own handover. Before rules version 3 the ledger
 // lists only the oldest replaced configuration, so nobody would ask that group for what it has saved.
 func checkHandoverOverlap(log *contract.LogState, next *protocol.LogConfiguration) error {
 	holders := log.LatestConfiguration().AggregatorGroups[0]
