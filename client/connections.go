@@ -11,7 +11,7 @@ import (
 
 const spareConnectionTimeout = 2 * time.Second
 
-// closeSpareConnections closes the unused connections to all nodes but current. After
+// closeSpareConnections closes the unused connections, except one to current. After
 // one stall, every session would otherwise keep a connection to each node that it has tried.
 func (l *auditedLog) closeSpareConnections(current *routing.Node) {
 	sweepTime, now := &l.nodeSet.Load().provider.Load().sweepTime, routing.ReadUptime()
@@ -24,6 +24,8 @@ func (l *auditedLog) closeSpareConnections(current *routing.Node) {
 	for _, node := range l.network.nodes {
 		if node != current {
 			node.CloseIfUnused(spareConnectionTimeout)
+		} else {
+			node.CloseSpareConns(spareConnectionTimeout)
 		}
 	}
 }

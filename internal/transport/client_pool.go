@@ -74,8 +74,9 @@ type httpConn struct {
 	interrupted chan struct{}
 	// isReused says that the connection has carried a call or has been idle.
 	isReused bool
-	// connPool.mutex guards these three. shortCallTime is zero unless a short call waits for its response.
+	// connPool.mutex guards these four. shortCallTime is zero unless a short call waits for its response.
 	shortCallTime         time.Time
+	idleTime              time.Time
 	acceptsPipelinedCalls bool
 	pipelinedCalls        []*pipelinedCall
 }
@@ -206,6 +207,21 @@ func (c *Client) CloseIfUnused(duration time.Duration) {
 	}
 }
 
+// CloseSpareConns closes each HTTP connection that has been idle for duration, except the latest used, if the client has only a few.
+func (c *Client) CloseSpareConns(duration time.Duration) {
+	pool, isHTTP := c.pool.(*httpPool)
+	if !isHTTP {
+		return
+	}
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	for len(pool.open) <= minConcurrentDials && len(pool.idle) > 1 && time.Since(pool.idle[0].idleTime) >= duration {
+		_ = pool.idle[0].socket.Close()
+		delete(pool.open, pool.idle[0])
+		pool.idle = pool.idle[1:]
+	}
+}
+
 func (p *connPool) close() {
 	p.cancel()
 	p.mutex.Lock()
@@ -303,6 +319,7 @@ func (p *connPool) dialForWaiters() {
 func (p *connPool) offerConn(conn *httpConn) {
 	if !p.answerWaiter(connLease{conn: conn}) && p.open != nil {
 		conn.isReused, p.idle, p.idleTime = true, append(p.idle, conn), time.Now()
+		conn.idleTime = p.idleTime
 	}
 }
 
