@@ -10,6 +10,9 @@
 
 At first it also posted `overdue` reports. An independent, model-run test on small file systems showed that one publisher could then make an honest provider `unverified`. A full node now posts none, and `status` counts it as down.
 
+A second such test freed the disks after over 4 epochs, and two epochs became `unverified` during the replay of the backlog. A full node follows the ledger, so it had counted no downtime, and its deferrals had expired.
+The blocks with a full disk now count as an absence, also across a restart.
+
 **Cost.** 1 GiB, or a quarter of a smaller disk. The attack still stops confirmations and delays verdicts. Views from the ledger and from peers' summaries are still stored. The test simulates the free space.
 
-**Tests.** `TestDiskReserveStopsGrowthAndKeepsSavedValuesAvailable`, `TestFullDisksDelayTheVerdict`.
+**Tests.** `TestDiskReserveStopsGrowthAndKeepsSavedValuesAvailable`, `TestFullDisksDelayTheVerdict`, `TestBacklogAfterFullDisksIsNotOverdue`, `TestLogThatIsWithheldAfterFullDisksIsOverdue`.

@@ -11,8 +11,11 @@ It has signed nothing for that epoch, so this is an ordinary late bundle. The sa
 
 **Failed attempt.** The height was first stored without any sync. The core's tests passed, but a killed process lost it, and the verdict still took 73 s.
 
+**Incomplete at first.** An independent, model-run test of the fix kept two aggregators at their disk reserve for 8.1 s, and the verdict took 73.7 s. They refused attestations but missed no block.
+That time now counts as an absence. While the epoch cannot close without it, a full node withholds its bundle until the next boundary at most.
+
 **Cost.** One fsync every 2 blocks, outside the core's lock. After such an outage the epoch closes up to 20 blocks later than it did.
 
 **Still open.** Epochs count blocks and forks lose slots. Two 6-block forks with a provider that delays a cheated epoch take 62.5 s. Starved aggregators still delay verdicts.
 
-**Tests.** `TestOutageAtABoundaryExtendsTheWindow`, `TestViewInAnExtendedWindowPreventsConsistent`. `TestVerdictIsFinalWithinTwoEpochs` is the expected failure.
+**Tests.** `TestOutageAtABoundaryExtendsTheWindow`, `TestFullDisksAtABoundaryExtendTheWindow`, `TestViewInAnExtendedWindowPreventsConsistent`. `TestVerdictIsFinalWithinTwoEpochs` is the expected failure.

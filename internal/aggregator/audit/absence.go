@@ -5,12 +5,14 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// absence tracks the blocks during which this node was down, paused, cut off or recovering.
+// absence tracks the blocks during which this node was down, paused, cut off, recovering or at its disk reserve.
 type absence struct {
-	// lastHeight is the greatest tip height that this node has seen while recovered, or 0 if that is unknown. It is stored without a sync.
+	// lastHeight is the greatest tip height that this node has seen while not absent, or 0 if that is unknown. It is stored without a sync.
 	lastHeight uint64
 	// extendedEpoch stays the acknowledgment epoch below extendedEndHeight, unless it closes without this node.
 	extendedEpoch, extendedEndHeight uint64
+	// wasDiskFull says that the disk has been full since lastHeight.
+	wasDiskFull bool
 }
 
 // Code implements wire.Message.
@@ -22,15 +24,25 @@ func (c *Core) recordPresence() {
 	if c.tipHeight <= lastHeight {
 		return
 	}
+	missedBlocks := c.tipHeight - lastHeight - 1
+	if lastHeight > 0 && missedBlocks > protocol.MaxForkDepth {
+		c.extendWindow(lastHeight)
+	}
+	if lastHeight > 0 && c.log.IsDiskFull {
+		c.absence.wasDiskFull = true
+		return
+	}
 	c.absence.lastHeight = c.tipHeight
 	c.effects.Writes.PutMessage(string(kindLastHeight), &c.absence)
 	if lastHeight == 0 {
 		return
 	}
-	missedBlocks := c.tipHeight - lastHeight - 1
-	if missedBlocks > protocol.MaxForkDepth {
-		c.extendWindow(lastHeight)
+	if c.absence.wasDiskFull {
+		c.absence.wasDiskFull = false
+		c.deadline.downtimeBlocks += missedBlocks
 	}
+	// A restart clears wasDiskFull, and header.epoch advances while the disk is full.
+	c.deadline.downtimeBlocks = max(c.deadline.downtimeBlocks, missedBlocks-missedBlocks%c.parameters.EpochBlocks)
 	if c.log.IsSlow {
 		missedBlocks++
 	}

@@ -55,6 +55,7 @@ func (c *Core) listMissingTransactions() []protocol.Transaction {
 	}
 	var omitted omission
 	if !c.log.IsDiskFull {
+		c.recordPresence() // Space can become free between two blocks.
 		omitted = c.findOmission(provided)
 	}
 	c.requestCommitment(omitted.reason)
