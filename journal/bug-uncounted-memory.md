@@ -16,6 +16,14 @@ The unread tiles still grow a server by about 2.3 GiB, with up to 1,000 connecti
 
 The cost is one more frame for each HTTP/2 response, an allocation for each omitted value over 1 KiB, and a copy of each tile. None was measured.
 
+## The fix truncated slow downloads
+
+An independent, model-run test of the fix read 6 MiB from the gateway at a steady 12 or 16 KiB/s, and got about 3.95 MB. Each write of 32 KiB had one minute, but Linux wakes a blocked writer only once about a third of the send buffer is free.
+The minute now applies on average, also to the final flush over HTTP/2. `TCP_NOTSENT_LOWAT` was not tried: it is not portable, and a receiver also opens its window in bursts.
+
+The cost is that a client that stops reading after 288 KiB, counting the socket buffers, again holds its response for the whole 10 minutes. A window of 0 still ends it after one.
+`TestResponseTimeoutFollowsTheAverageRate` shows it.
+
 ## Tests
 
 `TestUnreadMountedResponsesCountAgainstTheLimit`, `TestUnreadHTTP2RefusalsAreBounded`, `TestRunningHTTP2RequestsAreBounded`, `TestUnreadResponseIsAborted`,

@@ -14,7 +14,8 @@ import (
 const (
 	// maxHTTP2Requests bounds the running requests of HTTP/2, as maxConnections does those of HTTP/1.1.
 	maxHTTP2Requests = 8192
-	// A response is aborted if its client takes over stallTimeout to accept chunkBytes.
+	// A response is aborted if its client takes over stallTimeout for each chunkBytes, on average.
+	// One chunk can take longer: the kernel wakes a blocked writer only once much of the send buffer is free.
 	stallTimeout = time.Minute
 	chunkBytes   = 32 << 10
 )
@@ -29,7 +30,7 @@ func addConnToContext(ctx context.Context, conn net.Conn) context.Context {
 func limitRequests(handler http.Handler) http.Handler {
 	limiter := inbound.NewHTTP2Limiter(maxHTTP2Requests, stallTimeout)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		writer = &progressWriter{ResponseWriter: writer, deadline: time.Now().Add(writeTimeout)}
+		writer = &progressWriter{ResponseWriter: writer, deadline: time.Now().Add(writeTimeout), remainingTimeout: stallTimeout}
 		if request.ProtoMajor != 2 || request.TLS == nil {
 			handler.ServeHTTP(writer, request)
 			return
@@ -43,6 +44,8 @@ func limitRequests(handler http.Handler) http.Handler {
 type progressWriter struct {
 	http.ResponseWriter
 	deadline time.Time
+	// remainingTimeout grows with the written bytes, and shrinks by the duration of each write.
+	remainingTimeout time.Duration
 }
 
 func (w *progressWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
@@ -51,11 +54,24 @@ func (w *progressWriter) Write(data []byte) (writtenBytes int, err error) {
 	controller := http.NewResponseController(w.ResponseWriter)
 	defer func() { _ = controller.SetWriteDeadline(w.deadline) }()
 	for chunk := range slices.Chunk(data, chunkBytes) {
-		_ = controller.SetWriteDeadline(time.Now().Add(min(stallTimeout, time.Until(w.deadline)))) // Write fails too.
+		startTime := time.Now()
+		_ = controller.SetWriteDeadline(w.getStallDeadline()) // Write fails too.
 		count, err := w.ResponseWriter.Write(chunk)
+		w.remainingTimeout += stallTimeout*time.Duration(count)/chunkBytes - time.Since(startTime)
 		if writtenBytes += count; err != nil {
 			return writtenBytes, err
 		}
 	}
 	return writtenBytes, nil
+}
+
+// FlushError implements http.ResponseController.Flush.
+func (w *progressWriter) FlushError() error {
+	controller := http.NewResponseController(w.ResponseWriter)
+	_ = controller.SetWriteDeadline(w.getStallDeadline()) // Flush fails too.
+	return controller.Flush()
+}
+
+func (w *progressWriter) getStallDeadline() time.Time {
+	return time.Now().Add(min(w.remainingTimeout, time.Until(w.deadline)))
 }
