@@ -10,8 +10,11 @@
 
 **Rejected.** A time in the header or a new kind of record would break released clients. Capping the time at the reader's clock is right only for a record that is read at once.
 
+**Regression.** An independent, model-run test of the fix found that `verdicts` took 45.8 s for 18 records with validators of the previous release, of which one was silent. Three silent current validators had a similar effect.
+Only a successful query was cached, and each failing one waited for its 3 s timeout. A query now ends once too few validators can still report, and a failed page is not queried for 10 s. Its records keep their slots' times meanwhile.
+
 **Cost.** One query of all validators for each followed verdict, or for each 256 listed records.
 
 **Limits.** Records from before the upgrade keep the slot's time. So does one for which too few validators answer, or have kept their disks. Records made while the clocks are wrong have those clocks' time.
 
-**Test.** `TestRecordAfterAClockStepHasTheTimeOfItsBlock`.
+**Tests.** `TestSilentValidatorsDoNotDelayEachRecordTime`, `TestRecordAfterAClockStepHasTheTimeOfItsBlock`.

@@ -11,11 +11,17 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
+// recordTimesRetryInterval is how long a page is not queried again after too few validators have reported on it.
+const recordTimesRetryInterval = 10 * time.Second
+
 // recordTimesCache holds the validators' reports on the records from firstIndex to before endIndex.
 type recordTimesCache struct {
 	mutex                sync.Mutex
 	firstIndex, endIndex uint64
 	reports              []api.RecordTimes
+	// failedPage is not queried before retryTime.
+	failedPage uint64
+	retryTime  time.Time
 }
 
 // GetRecordTime returns when the block of a final record was made. That is the start of its slot, unless the slots led the
@@ -41,6 +47,10 @@ func (c *Client) listRecordTimes(ctx context.Context, index uint64) []api.Record
 	if index >= cache.firstIndex && index < cache.endIndex {
 		return cache.reports
 	}
+	page := index / api.RecordTimesPageSize
+	if page == cache.failedPage && time.Now().Before(cache.retryTime) {
+		return nil
+	}
 	reports := c.fetchRecordTimes(ctx, index)
 	if len(reports) >= c.genesis.GetValidatorWitnessCount() {
 		cache.reports, cache.firstIndex = reports, index-index%api.RecordTimesPageSize
@@ -48,6 +58,8 @@ func (c *Client) listRecordTimes(ctx context.Context, index uint64) []api.Record
 		for _, report := range reports {
 			cache.endIndex = min(cache.endIndex, report.RecordCount)
 		}
+	} else if ctx.Err() == nil {
+		cache.failedPage, cache.retryTime = page, time.Now().Add(recordTimesRetryInterval)
 	}
 	return reports
 }
@@ -62,11 +74,11 @@ func (c *Client) fetchRecordTimes(ctx context.Context, index uint64) (reports []
 		})
 		return report, err
 	})
-	for range c.validators {
+	for pendingCount := len(c.validators) - 1; pendingCount >= 0; pendingCount-- {
 		if next := <-answers; next.err == nil {
 			reports = append(reports, next.value)
 		}
-		if len(reports) == c.genesis.GetValidatorQuorum() {
+		if len(reports) == c.genesis.GetValidatorQuorum() || len(reports)+pendingCount < c.genesis.GetValidatorWitnessCount() {
 			break
 		}
 	}
