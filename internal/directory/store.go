@@ -80,6 +80,7 @@ type Store struct {
 	runningPins runningPins
 	// pinnedBytes counts the values of the pins that the last deletePins kept, and of all later ones.
 	pinnedBytes atomic.Uint64
+	importCount atomic.Uint64
 
 	// writerMutex serializes changes and guards the fields up to stateMutex.
 	writerMutex sync.Mutex

@@ -21,6 +21,7 @@ const (
 	verificationPauseFactor = 100
 	minVerificationPause    = 10 * time.Second
 	repairInterval          = time.Second
+	importPollInterval      = 50 * time.Millisecond
 	// maxInitialBucketLookups run at a time in the pass for which readiness waits.
 	maxInitialBucketLookups = 16
 
@@ -31,7 +32,9 @@ const (
 // valueDamage is the state of the large values' files.
 type valueDamage struct {
 	isVerified atomic.Bool
-	mutex      sync.Mutex
+	// verifiedImportCount is Store.GetImportCount at the start of the last complete pass.
+	verifiedImportCount atomic.Uint64
+	mutex               sync.Mutex
 	// pending await a repair.
 	pending map[protocol.Hash]bool
 	// abandoned are missing on every peer too, and are superseded or belong in the bucket. They do not affect readiness.
@@ -46,10 +49,15 @@ func (d *valueDamage) update(change func()) {
 
 func (d *valueDamage) add(hash protocol.Hash) { d.update(func() { d.pending[hash] = true }) }
 
+// hasVerifiedValues reports whether a whole pass has run since the start and since the last snapshot import.
+func (r *replica) hasVerifiedValues() bool {
+	return r.damage.isVerified.Load() && r.damage.verifiedImportCount.Load() == r.store.GetImportCount()
+}
+
 // findValueProblem returns why the replica is not known to hold its large values, or "".
 func (r *replica) findValueProblem() (reason string) {
 	d := &r.damage
-	if !d.isVerified.Load() {
+	if !r.hasVerifiedValues() {
 		return reasonVerifyingValues
 	}
 	d.update(func() {
@@ -74,10 +82,16 @@ func (r *replica) ReportReadError(err error) {
 	}
 }
 
-// verifyValues reads every large value at the start, and then periodically.
+// verifyValues reads every large value at the start, after each snapshot import, and periodically.
 func (r *replica) verifyValues(ctx context.Context) error {
-	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil; {
+	var nextTime time.Time
+	var importCount uint64
+	isPassDue := func() (bool, error) {
+		return time.Now().After(nextTime) || importCount != r.store.GetImportCount(), nil
+	}
+	for wait.Until(ctx, importPollInterval, isPassDue) == nil {
 		start := time.Now()
+		importCount = r.store.GetImportCount()
 		hashes, err := r.store.ListReferencedBlobs()
 		if err == nil {
 			err = r.findDamagedValues(ctx, hashes)
@@ -86,13 +100,16 @@ func (r *replica) verifyValues(ctx context.Context) error {
 			break
 		}
 		if err == nil {
+			r.damage.verifiedImportCount.Store(importCount)
 			r.damage.isVerified.Store(true)
 		} else if !protocol.HasCode(err, protocol.CodeUnavailable) {
 			return err
 		}
-		if pause = repairInterval; r.damage.isVerified.Load() {
+		pause := repairInterval
+		if r.hasVerifiedValues() {
 			pause = max(minVerificationPause, verificationPauseFactor*time.Since(start))
 		}
+		nextTime = time.Now().Add(pause)
 	}
 	return nil
 }
@@ -100,7 +117,7 @@ func (r *replica) verifyValues(ctx context.Context) error {
 // findDamagedValues queues the repairs that hashes need. It ends at the first value whose state is unknown.
 func (r *replica) findDamagedValues(ctx context.Context, hashes []protocol.Hash) error {
 	checks, ctx := errgroup.WithContext(ctx)
-	if checks.SetLimit(1); r.values != nil && !r.damage.isVerified.Load() {
+	if checks.SetLimit(1); r.values != nil && !r.hasVerifiedValues() {
 		checks.SetLimit(maxInitialBucketLookups)
 	}
 	for _, hash := range hashes {
