@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/tallyrod/tallyrod/client"
 )
@@ -29,17 +30,28 @@ type sharedRead struct {
 	done chan struct{}
 	item client.Item
 	err  error
+	// previousTimedOut is closed if the previous read of the key has timed out, with previousErr.
+	previousTimedOut chan struct{}
+	previousErr      error
 }
 
 // readKey returns an item that was read after the call began.
 func (r *sharedReader) readKey(ctx context.Context, key string) (client.Item, error) {
 	queue, read := r.joinQueue(ctx, key)
 	defer r.leaveQueue(key, queue)
-	select {
-	case <-read.done:
-		return read.item, read.err
-	case <-ctx.Done():
-		return client.Item{}, ctx.Err()
+	deadline, previousTimedOut := time.Now().Add(client.DefaultTimeout), read.previousTimedOut
+	var timeout <-chan time.Time
+	for {
+		select {
+		case <-read.done:
+			return read.item, read.err
+		case <-previousTimedOut: // No request waits for two timeouts.
+			previousTimedOut, timeout = nil, time.After(time.Until(deadline))
+		case <-timeout:
+			return client.Item{}, read.previousErr
+		case <-ctx.Done():
+			return client.Item{}, ctx.Err()
+		}
 	}
 }
 
@@ -54,7 +66,7 @@ func (r *sharedReader) joinQueue(ctx context.Context, key string) (*readQueue, *
 		go r.runQueue(ctx, key, queue)
 	}
 	if queue.requestCount++; queue.next == nil {
-		queue.next = &sharedRead{done: make(chan struct{})}
+		queue.next = &sharedRead{done: make(chan struct{}), previousTimedOut: make(chan struct{})}
 	}
 	return queue, queue.next
 }
@@ -89,10 +101,9 @@ func (r *sharedReader) runQueue(ctx context.Context, key string, queue *readQueu
 		read.item, read.err = r.read(ctx, key)
 		next := r.takeNextRead(key, queue)
 		close(read.done)
-		if next != nil && errors.Is(read.err, context.DeadlineExceeded) { // No request waits for two timeouts.
-			next.err = read.err
-			close(next.done)
-			next = r.takeNextRead(key, queue)
+		if next != nil && errors.Is(read.err, context.DeadlineExceeded) {
+			next.previousErr = read.err
+			close(next.previousTimedOut)
 		}
 		read = next
 	}
