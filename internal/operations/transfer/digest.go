@@ -9,9 +9,16 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
+func compareHashes(left, right protocol.Hash) int { return bytes.Compare(left[:], right[:]) }
+
+// chainKey extends the hash of a sequence of keys by key.
+func chainKey(sequenceHash protocol.Hash, key string) protocol.Hash {
+	return protocol.HashBytes(append(sequenceHash[:], key...))
+}
+
 // computeDigest returns the SHA-256 of recordHashes, which it sorts. Unlike an XOR, it cannot be matched by other records.
 func computeDigest(recordHashes []protocol.Hash) protocol.Hash {
-	slices.SortFunc(recordHashes, func(left, right protocol.Hash) int { return bytes.Compare(left[:], right[:]) })
+	slices.SortFunc(recordHashes, compareHashes)
 	digest := sha256.New()
 	for index := range recordHashes {
 		digest.Write(recordHashes[index][:])

@@ -161,6 +161,7 @@ func (i *importer) checkSameLog() error {
 func (s *Source) sendBatches(ctx context.Context, batches chan<- []item, window *sendWindow) error {
 	var batch []item
 	var batchBytes int64
+	var keySequenceHash protocol.Hash
 	send := func() error {
 		if err := window.acquireBytes(ctx, batchBytes); err != nil {
 			return err
@@ -180,12 +181,16 @@ func (s *Source) sendBatches(ctx context.Context, batches chan<- []item, window 
 		if next.problem != nil {
 			return newChangedInputError(&next, next.problem)
 		}
+		keySequenceHash = chainKey(keySequenceHash, next.key)
 		batch, batchBytes = append(batch, next), batchBytes+next.valueBytes
 		if len(batch) < protocol.MaxRequestWrites && batchBytes < maxBatchBytes {
 			return nil
 		}
 		return send()
 	})
+	if err == nil && s.IsExport && keySequenceHash != s.keySequenceHash {
+		return newChangedInputError(new(item), fmt.Errorf("its keys are not the %d that were checked", s.KeyCount))
+	}
 	if err != nil || len(batch) == 0 {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -31,6 +32,8 @@ type item struct {
 	// mayBeSecret is false if the value has been published before, or the user has allowed it.
 	mayBeSecret bool
 	problem     error
+	// checkedExport is the item's source, if that is an export and OpenSource has returned it.
+	checkedExport *Source
 }
 
 // describeProblem returns problem with the line or file that has it.
@@ -47,7 +50,7 @@ func (i *item) describeProblem(problem error) string {
 // readValue returns the value and its hash. It checks the content at every call, since a file may change.
 func (i *item) readValue() (value []byte, hash protocol.Hash, err error) {
 	if i.isDeleted {
-		return nil, hash, nil
+		return nil, hash, i.checkUnchanged(hash)
 	}
 	if value, err = i.read(); err != nil {
 		return nil, hash, err
@@ -57,7 +60,19 @@ func (i *item) readValue() (value []byte, hash protocol.Hash, err error) {
 	} else if i.mayBeSecret {
 		err = checkContent(value)
 	}
-	return value, hash, err
+	return value, hash, cmp.Or(err, i.checkUnchanged(hash))
+}
+
+// checkUnchanged refuses a record of an export, with valueHash, that OpenSource has not read.
+func (i *item) checkUnchanged(valueHash protocol.Hash) error {
+	if i.checkedExport == nil {
+		return nil
+	}
+	hash := record{version: i.version, valueHash: valueHash}.computeHash(strings.TrimPrefix(i.key, i.checkedExport.options.Prefix))
+	if _, found := slices.BinarySearchFunc(i.checkedExport.recordHashes, hash, compareHashes); !found {
+		return fmt.Errorf("key %q differs from the export that was checked", i.key)
+	}
+	return nil
 }
 
 // SourceOptions configures OpenSource.
@@ -94,6 +109,10 @@ type Source struct {
 
 	options SourceOptions
 	filter  filter
+	// recordHashes has the sorted hashes that Digest covers, if IsExport.
+	recordHashes []protocol.Hash
+	// keySequenceHash is the result of chainKey for all keys, in the order of walk.
+	keySequenceHash protocol.Hash
 	// unversionedLineCount is 0 unless the input has the layout of a JSON Lines export of format version 1.
 	unversionedLineCount int
 	// walk visits the items that are not excluded, without Prefix, until visit returns an error.
@@ -163,7 +182,9 @@ func (s *Source) Close() error { return s.close() }
 // walkItems visits the items with their final keys, and sets the problem of one that cannot be written.
 func (s *Source) walkItems(ctx context.Context, visit func(item) error) (isExport bool, err error) {
 	return s.walk(func(next item) error {
-		next.key = s.options.Prefix + next.key
+		if next.key = s.options.Prefix + next.key; s.IsExport {
+			next.checkedExport = s
+		}
 		if next.problem == nil {
 			next.problem = protocol.ValidateKey(next.key)
 		}
@@ -200,7 +221,7 @@ func (s *Source) check(ctx context.Context) error {
 		}
 		switch {
 		case next.problem == nil:
-			s.KeyCount++
+			s.KeyCount, s.keySequenceHash = s.KeyCount+1, chainKey(s.keySequenceHash, next.key)
 			recordHashes = append(recordHashes, next.computeHash(strings.TrimPrefix(next.key, s.options.Prefix)))
 		case s.isSkipped(next):
 			s.SkippedCount++
@@ -212,10 +233,14 @@ func (s *Source) check(ctx context.Context) error {
 		}
 		return nil
 	})
-	if s.IsExport = isExport; err == nil && problems.ProblemCount > 0 {
+	if err == nil && problems.ProblemCount > 0 {
 		return &problems
 	}
 	s.Digest = computeDigest(recordHashes)
+	// The digest does not cover the marks by which an export of format version 1 is recognized.
+	if s.IsExport = isExport || s.options.ExpectedDigest != (protocol.Hash{}); s.IsExport {
+		s.recordHashes = recordHashes
+	}
 	if expected := s.options.ExpectedDigest; err == nil && expected != (protocol.Hash{}) && s.Digest != expected {
 		return newInputError("the export is altered, or is another one: it has digest %s; --digest is %s", s.Digest, expected)
 	}
