@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { mkdtemp, readdir, readFile, rm, writeFile } from "node:fs/promises";
+import { cp, mkdtemp, readdir, readFile, rm, truncate, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
@@ -8,6 +8,7 @@ import { Worker } from "node:worker_threads";
 import { ClassicLevel } from "classic-level";
 import { openDirectoryStore } from "../src/node.js";
 import { runProgram } from "./devnet.js";
+import { expectFailure } from "./expected-failure.js";
 
 async function createDirectory(context: TestContext): Promise<string> {
   const path = await mkdtemp(join(tmpdir(), "tallyrod-store-"));
@@ -102,4 +103,39 @@ for (const [name, offset] of Object.entries({ first: 20, last: -8 })) {
     await writeFile(logPath, content);
     await assert.rejects(openDirectoryStore(path), { code: "invalid", message: /damaged/ });
   });
+}
+
+test("a copy of an open directory opens although a commit followed the copy of its log", async (context) => {
+  const [path, copyPath] = [await createDirectory(context), await createDirectory(context)];
+  const store = await openDirectoryStore(path);
+  await store.update("first", () => new Map([["first", Uint8Array.of(1)]]));
+  await cp(path, copyPath, { recursive: true });
+  await store.update("second", () => new Map([["second", Uint8Array.of(2)]]));
+  await cp(join(path, "checksum"), join(copyPath, "checksum"));
+  await store.close();
+  const copy = await openDirectoryStore(copyPath);
+  assert.deepEqual(await copy.listKeys(""), ["first"]);
+  await copy.close();
+});
+
+test("a truncated copy of a closed directory is refused", async (context) => {
+  const [path, copyPath] = [await createDirectory(context), await createDirectory(context)];
+  const store = await openDirectoryStore(path);
+  await store.update("first", () => new Map([["first", Uint8Array.of(1)]]));
+  await store.close();
+  await copyWithTruncatedLog(path, copyPath);
+  await assert.rejects(openDirectoryStore(copyPath), { code: "invalid", message: /damaged/ });
+});
+
+test("a truncated copy of a crashed directory is refused (expected failure)", async (context) => {
+  const [path, copyPath] = [await createDirectory(context), await createDirectory(context)];
+  await runInProcess(path, `await store.update("first", () => new Map([["first", Uint8Array.of(1)]])); process.exit();`);
+  await copyWithTruncatedLog(path, copyPath);
+  const openAndClose = async () => (await openDirectoryStore(copyPath)).close();
+  await expectFailure(() => assert.rejects(openAndClose, { code: "invalid", message: /damaged/ }));
+});
+
+async function copyWithTruncatedLog(path: string, copyPath: string): Promise<void> {
+  await cp(path, copyPath, { recursive: true });
+  await truncate(join(copyPath, (await readdir(copyPath)).find((name) => name.endsWith(".log")) ?? ""), 10);
 }

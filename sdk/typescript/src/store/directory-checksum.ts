@@ -1,6 +1,6 @@
 // Detects damage to a state directory. LevelDB skips damaged data without an error.
 import { createHash } from "node:crypto";
-import { readFile, writeFile } from "node:fs/promises";
+import { open, readFile, stat, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { ClassicLevel } from "classic-level";
 import type { Changes } from "./store.js";
@@ -11,8 +11,12 @@ export type Database = ClassicLevel<string, Uint8Array>;
 const CHECKSUM_KEY = "\x7fchecksum";
 const HASH_BYTES = 32;
 const CHECKSUM_BYTES = HASH_BYTES + 8;
-/** Has the number of LevelDB's manifest, which grows with each open, and a lower bound of the number of commits. */
+/**
+ * Its first record has the number of LevelDB's manifest, which grows with each open, and the number of commits at the last open or close.
+ * The second has a directory ID and a later number. That does not apply to a copy, whose log may have been copied before the marker.
+ */
 const MARKER_FILE = "checksum";
+const MARKER_RECORD_BYTES = 64;
 
 function toggleEntry(checksum: Buffer, key: string, value: Uint8Array | undefined): void {
   if (!value) return;
@@ -30,19 +34,42 @@ async function readManifestNumber(location: string): Promise<number> {
 }
 
 /** Overwrites the marker without truncating it, so that a crash leaves the old or the new one. */
-function writeMarker(location: string, manifestNumber: number, commitCount: bigint, flush: boolean): Promise<void> {
-  return writeFile(join(location, MARKER_FILE), `${manifestNumber} ${commitCount}\n`.padEnd(64), { flag: "r+", flush });
+function writeMarker(location: string, manifestNumber: number, commitCount: bigint): Promise<void> {
+  return writeFile(join(location, MARKER_FILE), `${manifestNumber} ${commitCount}\n`.padEnd(2 * MARKER_RECORD_BYTES), {
+    flag: "r+",
+    flush: true,
+  });
+}
+
+/** Returns a value that differs in each copy of the directory. LevelDB never replaces or writes its lock file. */
+async function readDirectoryId(location: string): Promise<string> {
+  const { ino, birthtimeNs } = await stat(join(location, "LOCK"), { bigint: true });
+  return `${ino}:${birthtimeNs}`;
+}
+
+async function writeCommitCount(location: string, commitCount: bigint): Promise<void> {
+  const record = `${await readDirectoryId(location)} ${commitCount}\n`;
+  const file = await open(join(location, MARKER_FILE), "r+");
+  await file.write(record, MARKER_RECORD_BYTES).finally(() => file.close());
+}
+
+/** Requires all commits so far of every later copy of the directory. */
+export async function updateMarker(database: Database): Promise<void> {
+  const commitCount = (await readChecksum(database)).readBigUInt64BE(HASH_BYTES);
+  await writeMarker(database.location, await readManifestNumber(database.location), commitCount);
 }
 
 /** Opens the database at `location`, and throws if it lacks a commit or has other content than its commits wrote. */
 export async function openAndVerify(location: string): Promise<Database> {
-  const marker = /^(\d+) (\d+)\n/.exec(await readFile(join(location, MARKER_FILE), { encoding: "utf8", flag: "a+" }));
+  const markerText = await readFile(join(location, MARKER_FILE), { encoding: "utf8", flag: "a+" });
+  const marker = /^(\d+) (\d+)\n(?: *(\S+) (\d+)\n)?/.exec(markerText);
   // A later manifest shows an open by an earlier release, which does not update the checksum.
   const isVerifiable = marker !== null && (await readManifestNumber(location)) <= Number(marker[1]);
   const database: Database = new ClassicLevel(location, { valueEncoding: "view", compression: false });
   try {
     await database.open();
-    await verifyContent(database, isVerifiable, BigInt(marker?.[2] ?? 0));
+    const isOriginal = marker?.[3] === (await readDirectoryId(location));
+    await verifyContent(database, isVerifiable, BigInt(marker?.[isOriginal ? 4 : 2] ?? 0));
     return database;
   } catch (error) {
     await database.close();
@@ -57,21 +84,17 @@ async function verifyContent(database: Database, isVerifiable: boolean, minCommi
   for await (const [key, value] of database.iterator()) if (key !== CHECKSUM_KEY) toggleEntry(computed, key, value);
   const commitCount = stored.readBigUInt64BE(HASH_BYTES);
   if (isVerifiable && (!computed.equals(stored) || commitCount < minCommitCount)) {
-    await writeMarker(database.location, Number.MAX_SAFE_INTEGER, minCommitCount, true); // every later open verifies it too
+    await writeMarker(database.location, Number.MAX_SAFE_INTEGER, minCommitCount); // every later open verifies it too
     throw new Error("it is damaged; restore it from a backup, or move it away to start without its unsaved writes and unsent attestations");
   }
   if (!computed.equals(stored)) await database.put(CHECKSUM_KEY, computed, { sync: true });
-  await writeMarker(database.location, await readManifestNumber(database.location), commitCount, true);
+  await updateMarker(database);
 }
 
 /** Applies `changes` and their checksum atomically and durably. Commits must not overlap. */
 export async function commitChanges(database: Database, changes: Changes): Promise<void> {
   if (changes.size === 0) return;
-  const [checksum, previousValues, manifestNumber] = await Promise.all([
-    readChecksum(database),
-    database.getMany([...changes.keys()]),
-    readManifestNumber(database.location),
-  ]);
+  const [checksum, previousValues] = await Promise.all([readChecksum(database), database.getMany([...changes.keys()])]);
   for (const [index, [key, value]] of [...changes].entries()) {
     toggleEntry(checksum, key, previousValues[index]);
     toggleEntry(checksum, key, value);
@@ -82,5 +105,5 @@ export async function commitChanges(database: Database, changes: Changes): Promi
     [...new Map(changes).set(CHECKSUM_KEY, checksum)].map(([key, value]) => (value ? { type: "put", key, value } : { type: "del", key })),
     { sync: true },
   );
-  await writeMarker(database.location, manifestNumber, commitCount, false).catch(() => undefined); // the old count is still a lower bound
+  await writeCommitCount(database.location, commitCount).catch(() => undefined); // the old count is still a lower bound
 }

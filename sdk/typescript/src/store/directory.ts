@@ -3,7 +3,7 @@ import { join } from "node:path";
 import { ClassicLevel } from "classic-level";
 import { Semaphore } from "../concurrency/semaphore.js";
 import { createInvalidError } from "../errors.js";
-import { commitChanges, type Database, openAndVerify } from "./directory-checksum.js";
+import { commitChanges, type Database, openAndVerify, updateMarker } from "./directory-checksum.js";
 import type { Store } from "./store.js";
 
 /** An empty database that is opened first. When LevelDB refuses a second open by any thread of a process, it releases that database's file lock. */
@@ -32,6 +32,7 @@ export async function openDirectoryStore(path: string): Promise<Store> {
   };
   const runRead = <T>(read: () => Promise<T>) => (needsRecovery ? updates.run(() => recoverIfNeeded().then(read)) : read());
   const closeOnce = async () => {
+    if (!needsRecovery) await updateMarker(database).catch(() => undefined); // the old marker is still valid, as after a crash
     needsRecovery = false;
     await database.close();
     await guard.close();
