@@ -47,7 +47,10 @@ func newImportCommand() *cobra.Command {
 	set.StringArrayVar(&source.AllowSensitive, "allow-sensitive", nil, "publish what matches this `pattern` although it looks like a secret; repeatable")
 	set.BoolVar(&source.SkipSpecialFiles, "skip-special-files", false, "omit devices, sockets, pipes and symbolic links that dangle, form a cycle or leave PATH")
 	set.Func("digest", "refuse the export unless it has this `hash`, which 'tallyrod export' printed", func(text string) error {
-		return source.ExpectedDigest.UnmarshalText([]byte(text))
+		if err := source.ExpectedDigest.UnmarshalText([]byte(text)); err != nil || source.ExpectedDigest != (protocol.Hash{}) {
+			return err
+		}
+		return errors.New("no export has a digest of zero")
 	})
 	set.IntVar(&source.ExpectedKeyCount, "key-count", 0, "`number` of keys that 'tallyrod export' printed; a JSON Lines export of format version 1 needs it")
 	command.MarkFlagsMutuallyExclusive("digest", "exclude")

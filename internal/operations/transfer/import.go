@@ -333,8 +333,14 @@ func writeMutations(ctx context.Context, c *client.Client, mutations []client.Mu
 	return cmp.Or(retryErr, err)
 }
 
+// batchWriter is the part of a client that submitMutations uses.
+type batchWriter interface {
+	WriteBatch(ctx context.Context, mutations []client.Mutation) []client.WriteResult
+	WaitForWrite(ctx context.Context, write client.WriteStatus, state client.WriteState) (client.WriteStatus, error)
+}
+
 // submitMutations is one attempt of writeMutations. With its error, it returns the mutations that were not sent because the read of their version was unconfirmed.
-func submitMutations(ctx context.Context, c *client.Client, mutations []client.Mutation, lastWrite *client.WriteStatus) (unsent []client.Mutation, err error) {
+func submitMutations(ctx context.Context, c batchWriter, mutations []client.Mutation, lastWrite *client.WriteStatus) (unsent []client.Mutation, err error) {
 	results := c.WriteBatch(ctx, mutations)
 	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
 	defer cancel()
@@ -347,7 +353,8 @@ func submitMutations(ctx context.Context, c *client.Client, mutations []client.M
 			result.WriteStatus, err = c.WaitForWrite(ctx, result.WriteStatus, client.WriteReceipted)
 			return err
 		}
-		isUndecided := result.State == client.WritePending || (result.State == client.WriteReceipted && isUnconfirmed(result.Err))
+		hasReceipt := result.State == client.WriteReceipted || result.State == client.WriteSaved
+		isUndecided := result.State == client.WritePending || (hasReceipt && isUnconfirmed(result.Err))
 		if isUndecided && retryUnconfirmed(ctx, waitForReceipt) == nil {
 			result.Err = nil
 		}
