@@ -49,6 +49,9 @@ func TestLongRotationKeepsWritesUntilTheServersStop(t *testing.T) {
 			defer c.signalRole(deployment.RoleValidator, syscall.SIGCONT)
 			time.Sleep(time.Second) // Any request for the last heads that does not wait for the ledger is answered by now.
 			_, err := writer.Put(t.Context(), "demo/late", []byte("late"))
+			if err == nil {
+				_, err = writer.Put(client.WithConfirmation(t.Context(), client.ConfirmationBackground), "demo/receipted", []byte("late"))
+			}
 			return err
 		})
 	}
@@ -58,4 +61,5 @@ func TestLongRotationKeepsWritesUntilTheServersStop(t *testing.T) {
 	writes, err := os.ReadFile(c.getPath("successor/" + migration.LaterWritesFileName))
 	c.expectNoError(err)
 	c.expectContains(string(writes), "demo/late")
+	c.expectContains(string(writes), "demo/receipted")
 }
