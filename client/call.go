@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,7 +39,9 @@ func (c *Client) startCall(ctx context.Context, isWrite bool, queries ...protoco
 			c.session.ExpireSession()
 		}
 		c.lastCallAt = time.Now()
-		call.Call, err = c.session.StartCall(now, policy, isWrite, queries...)
+		if call.Call, err = c.session.StartCall(now, policy, isWrite, queries...); err == nil {
+			call.RetriesConfirmation = policy == ConfirmationRequire && ctx.Value(noRetriesContextKey{}) == nil
+		}
 		call.startSequence = c.session.GetLog().GetSequence()
 		return err
 	})
@@ -133,7 +136,9 @@ func (s *sessionCall) waitForOutcome(ctx context.Context) error {
 	c := s.client
 	for !s.IsFinished {
 		if ctx.Err() != nil {
-			return fmt.Errorf("%w: %w", ErrUnconfirmed, ctx.Err())
+			c.session.StopRetries(s.Call)
+			c.applyEffects()
+			return fmt.Errorf("%w: %w", cmp.Or(s.Err, ErrUnconfirmed), ctx.Err())
 		}
 		if c.callsFinished == nil {
 			c.callsFinished = make(chan struct{})

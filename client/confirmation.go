@@ -20,7 +20,7 @@ type ConfirmationPolicy = session.Policy
 
 // Confirmation policies. Under each, the first call of a session waits, and an unconfirmed view goes to the aggregators within 1.5 s.
 const (
-	// ConfirmationRequire fails a call that is not confirmed, with ErrUnconfirmed.
+	// ConfirmationRequire fails a call that is not confirmed by its deadline, with ErrUnconfirmed.
 	ConfirmationRequire = session.PolicyRequire
 	// ConfirmationWait returns an unconfirmed result only after the aggregators were told about it.
 	// While fewer than 2f+1 of them answer, it is ConfirmationBackground.
@@ -39,6 +39,13 @@ type policyContextKey struct{}
 // WithConfirmation returns a context whose operations use policy instead of Options.Confirmation.
 func WithConfirmation(ctx context.Context, policy ConfirmationPolicy) context.Context {
 	return context.WithValue(ctx, policyContextKey{}, policy)
+}
+
+type noRetriesContextKey struct{}
+
+// disableConfirmationRetries returns a context whose requests fail when their confirmation steps end, because other work waits for them.
+func disableConfirmationRetries(ctx context.Context) context.Context {
+	return context.WithValue(ctx, noRetriesContextKey{}, true)
 }
 
 func (c *Client) getPolicy(ctx context.Context) ConfirmationPolicy {

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/client"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -28,5 +27,5 @@ func TestReadOutlastsASuspensionOfCosigning(t *testing.T) {
 		}), aggregator)
 	}
 	_, err := f.newClient(client.Options{Confirmation: client.ConfirmationRequire}).Get(f.ctx, "key")
-	testutil.ExpectFailure(t, err)
+	expectError(t, err, nil)
 }

@@ -21,6 +21,9 @@ type observedRecord struct {
 
 // observeRecords reads keys under policy, whatever the policy of ctx.
 func (c *Client) observeRecords(ctx context.Context, policy ConfirmationPolicy, keys []string) (records []observedRecord, err error) {
+	if c.getPolicy(ctx) != ConfirmationRequire {
+		ctx = disableConfirmationRetries(ctx)
+	}
 	var copyErr error
 	err = c.readRecords(WithConfirmation(ctx, policy), keys, func(key string, _ *protocol.Write, exchange *readExchange) {
 		record := observedRecord{log: c.log, isConfirmed: exchange.isConfirmed}

@@ -110,6 +110,7 @@ func (c *Client) startResending() {
 
 // runResendLoop sends the pending writes that no call waits for, until none is left or ctx ends. No step starts after endAt.
 func (c *Client) runResendLoop(ctx context.Context, endAt time.Duration) {
+	ctx = disableConfirmationRetries(ctx)
 	for {
 		var step *outbox.Step
 		var wakeup <-chan struct{}

@@ -6,6 +6,11 @@
 
 **Cause.** All aggregators suspend cosigning together for the handover, for 0.1 to 0.9 s. By the code, the client does not repeat a view query that has been answered, so the call fails long before its timeout.
 
-**Still open.** No fix was tried. Both SDKs would have to repeat the query, without adding to an overload of the aggregators.
+**Fix.** In both SDKs a call under `require` goes on after its steps, until its deadline. It asks the provider again with a backoff, the aggregators at retries 2, 4, 8 and so on,
+and never the validators. The same covers a stall of two aggregators. Background resends, and the confirmed reads inside a call with another policy, still end with their steps.
 
-**Test.** `TestReadOutlastsASuspensionOfCosigning` is the expected failure.
+**Rejected.** Repeating the whole call would also repeat the status query, so an outage of the aggregators would multiply the validators' load.
+
+**Cost.** During an outage a call fails after its 10 s instead of after its steps. It makes up to 6 more requests to the provider and 2 more view queries.
+
+**Tests.** `TestReadOutlastsASuspensionOfCosigning`, `TestRetriesBackOffAndEndWithTheirCall`, `TestRetryingCallTakesAnyLaterResult` and `confirmation-retry.test.ts`.

@@ -39,6 +39,9 @@ type Call struct {
 	Views protocol.Views
 	// RequestsConfirmation selects the routes on which the server attaches a confirmation.
 	RequestsConfirmation bool
+	// RetriesConfirmation makes a call under PolicyRequire outlast steps that end without a confirmation.
+	// A driver that sets it calls Core.StopRetries at the call's deadline.
+	RetriesConfirmation bool
 
 	// IsFinished says that IsConfirmed and Err are final. The application gets the result only if Err is nil.
 	IsFinished  bool
@@ -212,6 +215,10 @@ func (c *Core) finishCall(call *Call) bool {
 		call.Err = view.err
 	case call.policy == PolicyRequire:
 		call.Err = fmt.Errorf("%w, and the confirmation policy is %q", clienterror.ErrUnconfirmed, PolicyRequire)
+	}
+	if call.RetriesConfirmation && c.isRetryable(call.Err) {
+		call.Err = nil
+		return false
 	}
 	call.IsFinished = true
 	return true

@@ -57,6 +57,9 @@ type pendingView struct {
 	mayReturnUnconfirmed bool
 	// remainingRepeats, unless it is 0, makes a view at stepStatus or stepEnded repeat its ViewQuery at queryAt.
 	remainingRepeats uint8
+	// retryAt is the time of the next retry at stepEnded, if a call still waits, and retryCount the number of earlier ones.
+	retryAt    time.Duration
+	retryCount uint
 	// isRequired is that of ViewQuery.
 	isRequired bool
 	// err fails the calls that wait at stepEnded.
@@ -187,6 +190,7 @@ func (c *Core) endView(now time.Duration, view *pendingView, err error) {
 	if view.step != stepStatus {
 		view.scheduleRepeat(now)
 	}
+	view.retryAt = now + firstRepeatDelay
 	if view.step, view.err = stepEnded, err; err != nil {
 		c.confirmation.resetEstablishment()
 	} else if !view.acceptsSampledStatus {
@@ -211,7 +215,7 @@ func (v *pendingView) hasRepeats() bool {
 // stopConfirming takes no further step for the selected views, unless a call waits for them.
 func (c *Core) stopConfirming(isSelected func(*pendingView) bool) {
 	for _, view := range c.confirmation.views {
-		if isSelected(view) && !slices.ContainsFunc(c.calls, func(call *Call) bool { return call.view == view }) {
+		if isSelected(view) && !c.isAwaited(view) {
 			view.step, view.remainingRepeats = stepEnded, 0
 		}
 	}
@@ -226,7 +230,7 @@ func (c *Core) releaseViews() {
 	})
 	s := &c.confirmation
 	s.views = deleteAndRelease(s.views, func(view *pendingView) bool {
-		if view.step != stepEnded || view.remainingRepeats > 0 || containsHead(c.state.Views.checkpoints, view.extension) {
+		if view.step != stepEnded || view.remainingRepeats > 0 || containsHead(c.state.Views.checkpoints, view.extension) || c.isAwaited(view) {
 			return view.step == stepConfirmed
 		}
 		s.firstUnconfirmable = min(s.firstUnconfirmable, view.firstOperation)
@@ -245,7 +249,7 @@ func (c *Core) GetConfirmedOperation() uint64 {
 
 // getConfirmationTime returns when startDueQueries has work next.
 func (c *Core) getConfirmationTime() time.Duration {
-	earliest := Never
+	earliest := c.getRetryTime()
 	for _, view := range c.confirmation.views {
 		if view.step == stepIdle {
 			earliest = min(earliest, view.providerAt)
@@ -258,6 +262,7 @@ func (c *Core) getConfirmationTime() time.Duration {
 }
 
 func (c *Core) startDueQueries(now time.Duration) {
+	c.startDueRetries(now)
 	s := &c.confirmation
 	mayQuery := now >= s.nextQueryAt
 	for _, view := range s.views {
@@ -289,7 +294,9 @@ func (c *Core) FinishConfirmationQuery(now time.Duration, query *ConfirmationQue
 		c.confirmViews(now, query.View, nil)
 		return
 	}
-	query.view.queryAt = min(query.view.queryAt, now)
+	if query.view != nil { // A retry has none, because the backoff decides when it asks the aggregators.
+		query.view.queryAt = min(query.view.queryAt, now)
+	}
 	c.startDueQueries(now)
 }
 
