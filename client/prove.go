@@ -212,16 +212,32 @@ func (l *auditedLog) linkToVerdict(ctx context.Context, file verify.AttestationF
 		if verdict.Audited.Size < size {
 			return nil, protocol.Errorf(protocol.CodeNotFound, "epoch %d audited %d entries, and the operation is at log size %d", verdict.Epoch, verdict.Audited.Size, size)
 		}
-		prover := progressPoller{log: l, source: aggregator}
-		proofs, err := prover.proveRanges(ctx, verdict.Audited, []uint64{size})
+		proven, err := l.provePrefix(ctx, verdict.Audited, size, aggregator)
 		if err != nil {
 			return nil, err
 		}
-		auditProof, err := proofs[0].Narrow(size)
+		auditProof, err := proven.Narrow(size)
 		if err != nil {
 			return nil, err
 		}
 		file.Receipt.AuditProof = &auditProof
 	}
 	return file.WithBundleProof(l.network.genesis, proof)
+}
+
+// provePrefix returns a proof under audited with a cut at size. It asks aggregator first, which may now audit a successor of l.
+func (l *auditedLog) provePrefix(ctx context.Context, audited protocol.TreeHead, size uint64, aggregator *routing.Node) (protocol.ProvenRanges, error) {
+	if l.network.current.Load() != l {
+		var response protocol.ProofResponse
+		request := protocol.LogProofRequest{Log: l.ID, ProofRequest: protocol.ProofRequest{Size: audited.Size, Positions: []uint64{size}}}
+		if aggregator.CallWire(ctx, protocol.RouteLogProof, wire.Encode(&request), &response) == nil {
+			return response.Proof.Verify(audited)
+		}
+	}
+	prover := progressPoller{log: l, source: aggregator}
+	proofs, err := prover.proveRanges(ctx, audited, []uint64{size})
+	if err != nil {
+		return protocol.ProvenRanges{}, err
+	}
+	return proofs[0], nil
 }

@@ -33,7 +33,7 @@ var requestTypes = map[string]wire.Message{
 	protocol.RouteRecords: new(protocol.RecordsRequest), protocol.RouteHolder: new(protocol.HolderRequest), protocol.RouteRecordsAt: new(protocol.RecordsAtRequest),
 	protocol.RouteAttest: new(protocol.Attestation), protocol.RouteRelayAttest: new(protocol.Attestation), protocol.RouteAttestBatch: new(protocol.AttestationBatch),
 	protocol.RouteReceipts: new(protocol.ReceiptUpload), protocol.RouteView: new(protocol.ViewQuery), protocol.RouteCosign: new(protocol.CosignRequest),
-	protocol.RouteProgress: new(protocol.ProgressRequest), protocol.RouteBundleProof: new(protocol.BundleProofRequest),
+	protocol.RouteProgress: new(protocol.ProgressRequest), protocol.RouteBundleProof: new(protocol.BundleProofRequest), protocol.RouteLogProof: new(protocol.LogProofRequest),
 	protocol.RouteBoundary: new(protocol.Hash), protocol.RouteRelayBoundary: new(protocol.Hash), protocol.RouteEdges: new(protocol.Hash),
 	protocol.RouteRetire: new(protocol.Transaction), protocol.RouteSubmit: new(protocol.Transaction), aggregator.RouteGossip: new(audit.Gossip),
 	protocol.RouteRecordProof: new(protocol.RecordRequest), api.RouteRecords: new(protocol.RecordRequest), api.RouteFindRecord: new(api.LabelRequest),

@@ -1,7 +1,8 @@
 package main
 
 import (
-	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/client"
@@ -9,14 +10,16 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
+// The aggregators keep their addresses, keys and data directories, as in docs/data.md.
 func TestLongReadHasAProofAfterRotation(t *testing.T) {
 	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	c.describeSuccessor()
+	reused := c.cluster.ListNodes(deployment.RoleAggregator)
 	editYAML(c, c.getPath("successor.yaml"), c.getPath("successor.yaml"), func(description *deployment.Description) {
-		for index, n := range c.cluster.ListNodes(deployment.RoleAggregator) {
-			description.AggregatorGroups[0][index] = deployment.Member{Host: n.Host, Port: n.Port}
+		for index, n := range reused {
+			description.AggregatorGroups[0][index] = deployment.Member{Host: n.Host, Port: n.Port, PublicKey: n.PublicKey}
 		}
 	})
 	c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte("value")})
@@ -24,11 +27,21 @@ func TestLongReadHasAProofAfterRotation(t *testing.T) {
 	c.runCommand(migrateArguments + " --prepare-only")
 	c.killNodes(deployment.RoleServer)
 	c.killNodes(deployment.RoleAggregator)
-	c.startSuccessor("")
-	c.expectItem(c.openClient("client.yaml", client.Options{Confirmation: client.ConfirmationRequire}), "demo/key", 1, "value")
-	output, err := c.newCommand("attestation prove demo/key --timeout 5s --output proof.json").CombinedOutput()
-	if err != nil {
-		err = fmt.Errorf("%w: %s", err, output)
+	successor, err := deployment.Load(c.getPath("tallyrod-successor"))
+	c.expectNoError(err)
+	aggregators := successor.ListNodes(deployment.RoleAggregator)
+	for index, n := range aggregators {
+		c.expectNoError(os.Rename(reused[index].DataDirectory(), n.DataDirectory()))
+		c.expectNoError(os.Link(filepath.Join(reused[index].Directory, "node.key"), filepath.Join(n.Directory, "node.key")))
 	}
-	testutil.ExpectFailure(t, err)
+	c.startSuccessor("")
+	for _, n := range aggregators {
+		testutil.WaitUntil(t, 2*commandTimeout, n.Name+" has deleted the old log's values", func() bool {
+			_, err := os.Stat(filepath.Join(n.DataDirectory(), "generation-0", "values"))
+			return os.IsNotExist(err)
+		})
+	}
+	c.expectItem(c.openClient("client.yaml", client.Options{Confirmation: client.ConfirmationRequire}), "demo/key", 1, "value")
+	c.runCommand("attestation prove demo/key --output proof.json")
+	c.expectContains(c.runCommand("verify proof.json --genesis "+c.getPath(deployment.GenesisFileName)), "the verdict covers the operation")
 }

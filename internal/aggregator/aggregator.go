@@ -38,6 +38,8 @@ type aggregator struct {
 	log            *replayedLog
 	writes         *writeIndex
 	database       *database
+	proofs         *proofSource
+	earlierLogs    []*earlierLog
 	intake         *intake
 	metrics        *metrics
 	// relay serves the clients whose provider does not, so that each needs a key exchange with only one aggregator.
@@ -58,7 +60,6 @@ type aggregator struct {
 	cosigning     atomic.Pointer[cosigningState]
 	cosignWaiters cosignWaiters
 	probeKeys     probeKeys
-	bundleTrees   bundleTreeCache
 	peerBudgets   sync.Map // of peerRoute to *rate.Limiter
 
 	// receiptMutex lets one upload at a time wait for mutex, so that uploads cannot delay the other steps.
@@ -109,12 +110,14 @@ func (a *aggregator) open() error {
 	if err := a.openLog(path); err != nil {
 		return err
 	}
-	if a.database, err = openDatabase(filepath.Join(path, "audit"), a.node.Logger); err != nil {
+	if a.database, err = openDatabase(filepath.Join(path, auditDirectoryName), a.node.Logger); err != nil {
 		return err
 	}
-	if a.archive, err = openArchive(filepath.Join(path, "attestations")); err != nil {
+	if a.archive, err = openArchive(filepath.Join(path, attestationsDirectoryName)); err != nil {
 		return err
 	}
+	a.proofs = &proofSource{logID: a.identity.ID, store: a.log.Store, database: a.database, archive: a.archive}
+	a.earlierLogs = a.listEarlierLogs()
 	stored, err := a.database.listCoreValues()
 	if err != nil {
 		return err
@@ -158,6 +161,9 @@ func (a *aggregator) serve() error {
 		a.intake.runVerification, a.intake.runWaiting, a.intake.runCommits,
 	} {
 		a.goroutines.Go(func() { a.stop(run()) })
+	}
+	for _, earlier := range a.earlierLogs {
+		a.goroutines.Go(func() { a.runEarlierLog(earlier) })
 	}
 	a.goroutines.Wait()
 	return context.Cause(a.ctx)

@@ -2,31 +2,73 @@ package aggregator
 
 import (
 	"context"
+	"os"
 
+	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 const maxBundleProofCalls = 512
 
+// proofSource has the stores of one log that the proof of an attestation needs.
+type proofSource struct {
+	logID       protocol.Hash
+	store       *directory.Store
+	database    *database
+	archive     *archive
+	bundleTrees bundleTreeCache
+}
+
+// handleBundleProof searches every log with a file for the epoch, because the request names no log.
 func (a *aggregator) handleBundleProof(ctx context.Context, request *protocol.BundleProofRequest) (wire.Message, error) {
-	recordIndex, found, err := a.database.getIndex(makeVerdictKey(request.Epoch))
+	proveBundle := func(source *proofSource) (wire.Message, error) { return source.proveBundle(ctx, a.ledger, request) }
+	proof, err := proveBundle(a.proofs)
+	for _, earlier := range a.earlierLogs {
+		if !protocol.HasCode(err, protocol.CodeNotFound) {
+			break
+		}
+		if _, statErr := os.Stat(earlier.archive.getFilePath(request.Epoch)); statErr == nil {
+			proof, err = earlier.readSource(proveBundle)
+		}
+	}
+	return proof, err
+}
+
+func (a *aggregator) handleLogProof(_ context.Context, request *protocol.LogProofRequest) (wire.Message, error) {
+	isFound := false
+	proveRanges := func(source *proofSource) (wire.Message, error) {
+		if isFound = source.logID == request.Log; !isFound {
+			return nil, protocol.Errorf(protocol.CodeNotFound, "this aggregator does not have log %s", request.Log)
+		}
+		return source.store.AnswerProof(&request.ProofRequest, protocol.Checkpoint{})
+	}
+	proof, err := proveRanges(a.proofs)
+	for index := 0; index < len(a.earlierLogs) && !isFound; index++ {
+		proof, err = a.earlierLogs[index].readSource(proveRanges)
+	}
+	return proof, err
+}
+
+func (s *proofSource) proveBundle(ctx context.Context, ledger *rpc.Client, request *protocol.BundleProofRequest) (wire.Message, error) {
+	recordIndex, found, err := s.database.getIndex(makeVerdictKey(request.Epoch))
 	if err != nil {
 		return nil, err
 	} else if !found {
 		return nil, protocol.Errorf(protocol.CodeNotFound, "no final verdict lists a retained bundle of this aggregator for epoch %d", request.Epoch)
 	}
-	tree, err := a.bundleTrees.loadTree(a.archive, request.Epoch)
+	tree, err := s.bundleTrees.loadTree(s.archive, request.Epoch)
 	if err != nil {
 		return nil, err
 	}
-	proof, err := tree.proveAttestation(a.archive, request.AttestationHash)
+	proof, err := tree.proveAttestation(s.archive, request.AttestationHash)
 	if err != nil {
 		return nil, err
 	}
 	verdict := tree.verdict.Load()
 	if verdict == nil {
-		if verdict, err = a.ledger.GetRecordProof(ctx, recordIndex); err != nil {
+		if verdict, err = ledger.GetRecordProof(ctx, recordIndex); err != nil {
 			return nil, err
 		}
 		tree.verdict.Store(verdict)

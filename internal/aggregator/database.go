@@ -83,3 +83,15 @@ func (d *database) getIndex(key string) (index uint64, found bool, err error) {
 	err = wire.Decode(value, codeIndex(&index))
 	return index, true, err
 }
+
+// indexVerdict stores recordIndex for each bundle of self that verdict lists, and as the cursor.
+func (d *database) indexVerdict(verdict *protocol.Verdict, recordIndex uint64, self protocol.PublicKey) error {
+	for _, bundle := range verdict.Bundles {
+		if bundle.Aggregator == self && bundle.Attestations.Size > 0 {
+			if err := d.putIndex(makeVerdictKey(bundle.Epoch), recordIndex); err != nil {
+				return err
+			}
+		}
+	}
+	return d.putIndex(cursorKey, recordIndex)
+}

@@ -1,25 +1,77 @@
 package aggregator
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// Subdirectories of a generation's directory.
+const (
+	attestationsDirectoryName = "attestations"
+	auditDirectoryName        = "audit"
+	valuesDirectoryName       = "values"
 )
 
 func (a *aggregator) getGenerationPath(generation uint64) string {
 	return filepath.Join(a.config.DataDirectory, fmt.Sprint("generation-", generation))
 }
 
+// findRetainedArchive returns the read-only archive of generation, or nil if it is known to have no attestation within AttestationRetention.
+func (a *aggregator) findRetainedArchive(generation uint64) *archive {
+	retained := &archive{path: filepath.Join(a.getGenerationPath(generation), attestationsDirectoryName)}
+	epochs, err := retained.listEpochs()
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return retained
+	} else if len(epochs) == 0 {
+		return nil
+	}
+	if info, err := os.Stat(retained.getFilePath(epochs[len(epochs)-1])); err == nil && time.Since(info.ModTime()) >= a.config.AttestationRetention {
+		return nil
+	}
+	return retained
+}
+
+// listEarlierLogs returns the earlier logs with retained attestations. Each needs a call of runEarlierLog.
+func (a *aggregator) listEarlierLogs() (logs []*earlierLog) {
+	for generation := range a.config.Generation {
+		if retained := a.findRetainedArchive(generation); retained != nil {
+			earlier := &earlierLog{generation: generation, archive: retained, closed: make(chan struct{})}
+			earlier.ctx, earlier.cancel = context.WithCancel(a.ctx)
+			logs = append(logs, earlier)
+		}
+	}
+	return logs
+}
+
 // deleteEarlierGenerations waits until this node and a quorum of group 0 hold the successor's values, and a verdict covers them.
+// It deletes only the values of a log whose attestations are still retained.
 func (a *aggregator) deleteEarlierGenerations(progress protocol.Progress, isReady bool) (err error) {
 	if progress.ConsistentSize == 0 || !isReady {
 		return nil
 	}
 	for generation := range a.config.Generation {
-		err = errors.Join(err, os.RemoveAll(a.getGenerationPath(generation)))
+		path := a.getGenerationPath(generation)
+		if a.findRetainedArchive(generation) != nil {
+			path = filepath.Join(path, valuesDirectoryName)
+		} else {
+			a.closeEarlierLog(generation)
+		}
+		err = errors.Join(err, os.RemoveAll(path))
 	}
 	return err
+}
+
+func (a *aggregator) closeEarlierLog(generation uint64) {
+	for _, earlier := range a.earlierLogs {
+		if earlier.generation == generation {
+			earlier.cancel()
+			<-earlier.closed
+		}
+	}
 }

@@ -131,12 +131,5 @@ func (a *aggregator) recordVerdict(verdict *protocol.Verdict, final *api.Record)
 	})
 	a.metrics.verdicts.WithLabelValues(verdict.Outcome.String()).Inc()
 	a.node.Logger.Info("final verdict", "epoch", verdict.Epoch, "outcome", verdict.Outcome, "record_index", final.Index)
-	for _, bundle := range verdict.Bundles {
-		if bundle.Aggregator == a.node.Key.Public() && bundle.Attestations.Size > 0 {
-			if err := a.database.putIndex(makeVerdictKey(bundle.Epoch), final.Index); err != nil {
-				return err
-			}
-		}
-	}
-	return a.database.putIndex(cursorKey, final.Index)
+	return a.database.indexVerdict(verdict, final.Index, a.node.Key.Public())
 }

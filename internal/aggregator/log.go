@@ -49,9 +49,14 @@ type replayedLog struct {
 	size               wait.Value[uint64]
 }
 
+// openLogStore opens the entries and hashes under path, the directory of the log's generation.
+func openLogStore(path string, identity *protocol.Log) (*directory.Store, error) {
+	return directory.Open(directory.Options{Path: filepath.Join(path, "log"), Log: identity, OmitValues: true})
+}
+
 // openLog sets a.log, also if it fails after opening the store. path is the directory of the log's generation.
 func (a *aggregator) openLog(path string) error {
-	store, err := directory.Open(directory.Options{Path: filepath.Join(path, "log"), Log: a.identity, OmitValues: true})
+	store, err := openLogStore(path, a.identity)
 	if err != nil {
 		return err
 	}
@@ -69,7 +74,7 @@ func (a *aggregator) openLog(path string) error {
 			return a.log.sharedValues
 		}
 	}
-	if a.log.values, err = directory.OpenValues(store, filepath.Join(path, "values"), shareBlobs); err != nil {
+	if a.log.values, err = directory.OpenValues(store, filepath.Join(path, valuesDirectoryName), shareBlobs); err != nil {
 		return err
 	}
 	network := &follow.Network{Call: a.callSource, ListSources: a.listSources, Logger: a.node.Logger}

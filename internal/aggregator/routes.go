@@ -51,6 +51,7 @@ func (a *aggregator) registerRoutes() {
 	server.Handle(protocol.RouteReceipts, maxUploadBytes, handleWire(maxUploadCalls, a.intake.handleReceipts))
 	server.Handle(protocol.RouteProgress, maxQueryBytes, handleWire(maxProgressWaiters, a.handleProgress))
 	server.Handle(protocol.RouteBundleProof, maxQueryBytes, handleWire(maxBundleProofCalls, a.handleBundleProof))
+	server.Handle(protocol.RouteLogProof, maxQueryBytes, handleWire(maxProofCalls, a.handleLogProof))
 	a.registerLogRoutes()
 	server.Handle(protocol.RouteLargestView, 0, a.handleLargestView)
 	server.Handle(protocol.RouteStoredView, 0, a.handleStoredView)
