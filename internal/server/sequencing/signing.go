@@ -76,12 +76,13 @@ func (c *Core[Requests]) RecordBatch(now time.Duration, index uint64, batch *Bat
 			tick.Submissions = append(tick.Submissions, pending)
 		}
 	}
-	// The leader reports to every member, and another voter to the leader. The periodic report covers a faulty leader.
+	// The leader reports to every member, and another voter to the leader and the read replicas. The periodic report covers a faulty leader.
 	// Among more than three voters, the leader's report alone makes no majority.
 	if c.isLeader() || c.getRootQuorum() > 2 {
 		c.sendReport(tick.rootReport, c.members...)
 	} else {
 		c.sendReport(tick.rootReport, c.cluster.Leader)
+		c.sendReport(tick.rootReport, c.cluster.Membership.ReadReplicas...)
 	}
 	return tick
 }
@@ -144,7 +145,7 @@ func (c *Core[Requests]) receiveReport(peer protocol.PublicKey, data []byte) {
 	}
 }
 
-// getRootQuorum returns the number of replicas that must have computed a head before it is signed, or outvotes another.
+// getRootQuorum returns the number of voters that must have computed a head before it is signed, or outvotes another.
 func (c *Core[Requests]) getRootQuorum() int { return max(2, len(c.cluster.Membership.Voters)/2+1) }
 
 func countReports(reports []peerReport, matches func(peerReport) bool) (count int) {
@@ -156,14 +157,17 @@ func countReports(reports []peerReport, matches func(peerReport) bool) (count in
 	return count
 }
 
-// compareReports signs up to the tick at position if a quorum with this replica agrees, and fails if one agrees on another head.
+// compareReports signs up to the tick at position if a quorum has this replica's head, and fails if one agrees on another head.
+// Only voters count, so that any two quorums intersect.
 func (c *Core[Requests]) compareReports(position int) {
 	own := c.agreement.ticks[position].rootReport
-	reports := c.agreement.reports[own.index]
+	reports := slices.DeleteFunc(append(slices.Clip(c.agreement.reports[own.index]), peerReport{c.config.Key, own.head}), func(report peerReport) bool {
+		return !slices.Contains(c.cluster.Membership.Voters, report.peer)
+	})
 	if c.err != nil {
 		return
 	}
-	if 1+countReports(reports, func(report peerReport) bool { return report.head == own.head }) >= c.getRootQuorum() {
+	if countReports(reports, func(report peerReport) bool { return report.head == own.head }) >= c.getRootQuorum() {
 		c.signAgreedTicks(position)
 		return
 	}
