@@ -97,15 +97,16 @@ func (n *Snapshot) exportLink(output *bufio.Writer, start *linkStart, savedSize 
 		if err != nil || entry.Write == nil {
 			return corruptf("entry %d replaces a record but has no write", index)
 		}
-		if index >= savedSize && stored.previous.entry > 0 {
-			if err := n.scanEntries(stored.previous.entry-1, stored.previous.entry, func(_ uint64, previous *storedEntry) error {
-				write, _ := previous.splitWrite()
-				return writeFrame(output, frameLinkLeaf, nil, write)
-			}); err != nil && !protocol.HasCode(err, protocol.CodePruned) {
+		keyHash := protocol.HashKey(entry.Write.Key)
+		if index >= savedSize {
+			record, err := n.findReplacedRecord(&keyHash, stored)
+			if record != nil && err == nil {
+				err = writeFrame(output, frameLinkLeaf, nil, wire.Encode(&record.write))
+			}
+			if err != nil {
 				return err
 			}
 		}
-		keyHash := protocol.HashKey(entry.Write.Key)
 		return writeFrame(output, frameLinkLeaf, keyHash[:], stored.previousRecordHash[:])
 	})
 	if err != nil {
@@ -133,6 +134,8 @@ type linkVerifier struct {
 	replaced trie.Leaf
 	// registrations are by record hash, so trie selects the current one.
 	registrations map[protocol.Hash]*protocol.Write
+	// batches is nil unless the snapshot has attached ones.
+	batches *batchVerifier
 }
 
 // newLinkVerifier reads the link's start. The caller frees the verifier's trie.
@@ -156,7 +159,12 @@ func newLinkVerifier(log *protocol.Log, audit *Audit, head protocol.TreeHead, en
 }
 
 // addFrame takes each frame after the link's start. The checksum ends the verification.
-func (v *linkVerifier) addFrame(frameType byte, key, value []byte) error {
+func (v *linkVerifier) addFrame(frameType byte, key, value []byte) (err error) {
+	if v.batches != nil {
+		if err := v.batches.addFrame(frameType, key, value); err != nil {
+			return err
+		}
+	}
 	var leaf trie.Leaf
 	switch {
 	case frameType == frameChecksum:
@@ -168,6 +176,9 @@ func (v *linkVerifier) addFrame(frameType byte, key, value []byte) error {
 		return nil
 	case v.hasEntries || len(v.pending) > 0:
 		return fmt.Errorf("a frame of type %d follows the entries of the link", frameType)
+	case frameType == frameBatchesStart:
+		v.batches, err = newBatchVerifier(value)
+		return err
 	case frameType == frameLinkLeaf && len(key) == len(leaf.KeyHash) && len(value) == len(leaf.RecordHash):
 		if leaf.KeyHash, leaf.RecordHash = protocol.Hash(key), protocol.Hash(value); leaf.TrieLeaf == v.replaced.TrieLeaf {
 			leaf.Version = v.replaced.Version
@@ -202,18 +213,14 @@ func (v *linkVerifier) addWrite(write *protocol.Write) trie.Leaf {
 	return leaf
 }
 
-// checkWrite applies the transition rule to write. staged has the leaves, by key hash, that are newer than those of the trie.
-func (v *linkVerifier) checkWrite(write *protocol.Write, staged map[protocol.Hash]*trie.Leaf) error {
-	findLeaf := func(key string) *trie.Leaf {
-		keyHash := protocol.HashKey(key)
-		return cmp.Or(staged[keyHash], v.trie.Find(&keyHash), new(trie.Leaf))
-	}
-	previous := *findLeaf(write.Key)
+// checkWrite applies the transition rule to write. findLeaf takes a key hash, and reads the state before write.
+func (v *linkVerifier) checkWrite(write *protocol.Write, findLeaf func(protocol.Hash) *trie.Leaf) error {
+	previous := *findLeaf(protocol.HashKey(write.Key))
 	if previous.Version == 0 && previous.RecordHash != (protocol.Hash{}) { // It is only known that the key exists.
 		previous.Version = max(write.Version, 2) - 1
 	}
 	registrationKey, _ := protocol.GetRegistrationKey(write.Key)
-	return v.log.CheckWrite(write, previous.Version, v.registrations[findLeaf(registrationKey).RecordHash])
+	return v.log.CheckWrite(write, previous.Version, v.registrations[findLeaf(protocol.HashKey(registrationKey)).RecordHash])
 }
 
 // verifyPending checks the pending entries' state roots, and the signatures and transitions that no aggregator has checked.
@@ -228,6 +235,9 @@ func (v *linkVerifier) verifyPending() error {
 	var leaves []trie.Leaf
 	var unsaved []*protocol.Write
 	staged := map[protocol.Hash]*trie.Leaf{}
+	findLeaf := func(keyHash protocol.Hash) *trie.Leaf {
+		return cmp.Or(staged[keyHash], v.trie.Find(&keyHash), new(trie.Leaf))
+	}
 	for offset, encoded := range v.pending {
 		index, entry := v.frontier.Size, &entries[offset]
 		if err := wire.Decode(encoded, entry); err != nil {
@@ -236,11 +246,16 @@ func (v *linkVerifier) verifyPending() error {
 		if v.frontier.Append(protocol.HashLeaf(encoded)); v.frontier.Size == v.audit.Saved.Size && v.frontier.Head() != v.audit.Saved {
 			return fmt.Errorf("the log has root %s at size %d; the saved log has root %s", v.frontier.Head().Root, v.frontier.Size, v.audit.Saved.Root)
 		}
+		if v.batches != nil {
+			if err := v.batches.checkEntry(v.log, index, entry, findLeaf); err != nil {
+				return fmt.Errorf("entry %d: %w", index, err)
+			}
+		}
 		if index < v.start.size {
 			entry.Write = nil // The audited state includes it.
 		} else if write := entry.Write; write != nil {
 			if index >= v.audit.Saved.Size {
-				if err := v.checkWrite(write, staged); err != nil {
+				if err := v.checkWrite(write, findLeaf); err != nil {
 					return fmt.Errorf("entry %d: %w", index, err)
 				}
 				unsaved = append(unsaved, write)
@@ -274,6 +289,9 @@ func (v *linkVerifier) finish() error {
 	}
 	if actual := v.frontier.Head(); actual != v.head {
 		return fmt.Errorf("the link ends at size %d and root %s; the snapshot has size %d and root %s", actual.Size, actual.Root, v.head.Size, v.head.Root)
+	}
+	if v.batches != nil {
+		return v.batches.checkSize(v.head.Size)
 	}
 	return nil
 }

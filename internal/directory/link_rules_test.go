@@ -41,9 +41,8 @@ func TestLinkRefusesAnOutdatedWriteAfterTheSavedHead(t *testing.T) {
 	testutil.RequireNoError(t, checkLinkRefusesOutdatedWrite(t, false))
 }
 
-// See journal/bug-unverified-snapshot.md.
 func TestLinkRefusesAnOutdatedWriteOverAPrunedOne(t *testing.T) {
-	testutil.ExpectFailure(t, checkLinkRefusesOutdatedWrite(t, true))
+	testutil.RequireNoError(t, checkLinkRefusesOutdatedWrite(t, true))
 }
 
 func TestLinkRefusesAWriteOfARevokedPublisher(t *testing.T) {

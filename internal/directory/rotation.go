@@ -136,6 +136,9 @@ func (s *Store) advanceRotation(current *dataset, byteCount int) {
 
 // storeRecords is deferredRecords.store for source. It does nothing once another dataset is current.
 func (s *Store) storeRecords(source *dataset, size, requiredSize uint64) error {
+	if s.options.GetAgreedSize != nil {
+		size = min(size, max(s.options.GetAgreedSize(), requiredSize, size-min(size, maxLinkEntries)))
+	}
 	err := source.deferred.store(size, requiredSize, source.state.Load().KeyCount, func(step *rotationStep) error {
 		if err := step.ingestRecords(); err != nil {
 			return err

@@ -32,6 +32,11 @@ const (
 	frameLinkEntry = 'e' // no key; the next entry of the link
 	frameChecksum  = 'c' // the last frame: the SHA-256 of the frames before it
 
+	// These precede the pairs of a snapshot with attached batches.
+	frameBatchesStart = 't' // no key; a batchesStart
+	frameBatch        = 'u' // no key; the next proposedBatch
+	frameReplaced     = 'r' // a key hash, and its record before the batches, or nothing
+
 	frameHeaderBytes  = 9
 	maxFrameKeyBytes  = blobReferenceBytes
 	streamBufferBytes = 256 << 10
@@ -47,6 +52,9 @@ type Snapshot struct {
 	// deferred has the records that are newer than those of pebble.
 	deferred  *deferredRecords
 	closeOnce sync.Once
+	// batchesStart is nil before AttachBatches.
+	batchesStart *batchesStart
+	batches      []proposedBatch
 }
 
 // NewSnapshot copies no stored data; later changes do not affect the snapshot. Close it before closing the store.
@@ -119,7 +127,7 @@ func (n *Snapshot) Export(destination io.Writer, audit *Audit) error {
 	if start != nil {
 		encodedStart = wire.Encode(start)
 	}
-	err := errors.Join(writeFrame(output, frameState, nil, wire.Encode(&exported)), writeFrame(output, frameLinkStart, nil, encodedStart))
+	err := errors.Join(writeFrame(output, frameState, nil, wire.Encode(&exported)), writeFrame(output, frameLinkStart, nil, encodedStart), n.exportBatches(output))
 	var lastBlob protocol.Hash
 	exportRange := func(begin, end []byte) {
 		if err != nil {
@@ -235,11 +243,11 @@ func (r *frameReader) readState() (next state, err error) {
 	return next, nil
 }
 
-// PeekSnapshotHead returns the head against which Import would verify source, and the whole stream.
-func PeekSnapshotHead(source io.Reader) (protocol.TreeHead, io.Reader, error) {
+// PeekSnapshotStatus returns the head against which Import would verify source, with the metadata, and the whole stream.
+func PeekSnapshotStatus(source io.Reader) (Status, io.Reader, error) {
 	var consumed bytes.Buffer
 	next, err := (&frameReader{input: io.TeeReader(source, &consumed), checksum: sha256.New()}).readState()
-	return next.Head, io.MultiReader(&consumed, source), err
+	return next.Status, io.MultiReader(&consumed, source), err
 }
 
 // Import durably replaces the records and the metadata with those of an exported
@@ -303,6 +311,7 @@ func (t *staging) importFrames(reader *frameReader, link *linkVerifier) error {
 		case err != nil || frameType == frameChecksum:
 			return err
 		case frameType == frameLinkLeaf || frameType == frameLinkEntry:
+		case link != nil && (frameType == frameBatchesStart || frameType == frameBatch || frameType == frameReplaced):
 		case frameType == frameBlob:
 			err = t.store.blobs.Put(protocol.HashBytes(value), value)
 		case frameType == frameShared:

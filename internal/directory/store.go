@@ -37,6 +37,8 @@ type Options struct {
 	ShareBlobs func(local BlobStore) SharedBlobStore
 	// BeforeConversion, if set, runs before Open converts a store of the first release. Its error fails Open.
 	BeforeConversion func() error
+	// GetAgreedSize, if set, returns the log size from which the store keeps the replaced records for Snapshot.AttachBatches.
+	GetAgreedSize func() uint64
 	// maxPinnedBytes replaces the constant in tests.
 	maxPinnedBytes uint64
 

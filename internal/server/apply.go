@@ -2,13 +2,10 @@ package server
 
 import (
 	"cmp"
-	"context"
 	"sync"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
-	"github.com/tallyrod/tallyrod/internal/platform/wait"
-	"github.com/tallyrod/tallyrod/internal/server/cluster"
 	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -21,7 +18,7 @@ const (
 )
 
 // Apply implements cluster.StateMachine. A batch with a submission of this replica ends a change, because its reads need the state at its tick.
-func (r *replica) Apply(proposals []cluster.Proposal) error {
+func (r *replica) Apply(proposals []replication.Proposal) error {
 	var batches []*sequencing.Batch
 	writeCount := 0
 	for index, proposal := range proposals {
@@ -41,20 +38,17 @@ func (r *replica) Apply(proposals []cluster.Proposal) error {
 }
 
 // appendBatches makes one change of the store from batches, which are the decoded proposals.
-func (r *replica) appendBatches(proposals []cluster.Proposal, batches []*sequencing.Batch) error {
+func (r *replica) appendBatches(proposals []replication.Proposal, batches []*sequencing.Batch) error {
 	inputs := make([]directory.Batch, len(batches))
 	for index, batch := range batches {
 		for _, err := range batch.Skipped {
 			r.node.Logger.Error("skipped a corrupt submission", "error", err)
 		}
-		isQuotaEnforced, err := r.isQuotaEnforced(proposals[index].Index, batch)
-		if err != nil {
+		if err := r.updateQuotaStart(proposals[index].Index, batch); err != nil {
 			return err
 		}
-		inputs[index] = directory.Batch{
-			TimestampMillis: batch.TimestampMillis, Writes: batch.Writes, ReadsRoot: batch.ReadsRoot, BeforeUpdate: r.proofs.waitForStateRead,
-			References: batch.References, FetchValue: r.fetchValue, IgnoresQuota: !isQuotaEnforced,
-		}
+		inputs[index] = r.makeStoreBatch(proposals[index].Index, batch)
+		inputs[index].BeforeUpdate = r.proofs.waitForStateRead
 	}
 	results, err := r.store.SequenceAll(inputs, directory.Commit{Metadata: proposals[len(proposals)-1].Metadata})
 	r.quota.appliedSize = r.store.Size()
@@ -134,11 +128,21 @@ func (r *replica) completeTick(tick *sequencing.AppliedTick[requestGroup], size 
 	return nil
 }
 
-// CheckExport implements cluster.StateMachine.
-func (r *replica) CheckExport(ctx context.Context, size uint64) error {
-	start := time.Now()
-	return wait.Until(ctx, sequencing.TimerInterval, func() (bool, error) { return r.sequencer.getStatus().CheckExport(size, time.Since(start)) })
+// GetSequencingStatus implements cluster.StateMachine.
+func (r *replica) GetSequencingStatus() *sequencing.Status { return r.sequencer.getStatus() }
+
+// DecodeBatch implements cluster.StateMachine.
+func (r *replica) DecodeBatch(proposal replication.Proposal) (directory.Batch, error) {
+	batch, err := sequencing.DecodeBatch(proposal.Data)
+	if err != nil {
+		return directory.Batch{}, err
+	}
+	return r.makeStoreBatch(proposal.Index, batch), nil
 }
 
-// GetAuditState implements cluster.StateMachine.
-func (r *replica) GetAuditState() replication.AuditState { return r.sequencer.getStatus().Audit }
+func (r *replica) makeStoreBatch(raftIndex uint64, batch *sequencing.Batch) directory.Batch {
+	return directory.Batch{
+		TimestampMillis: batch.TimestampMillis, Writes: batch.Writes, ReadsRoot: batch.ReadsRoot,
+		References: batch.References, FetchValue: r.fetchValue, IgnoresQuota: !r.isQuotaEnforced(raftIndex),
+	}
+}

@@ -117,10 +117,10 @@ func (r *replica) resolveQuotaStart() error {
 	})
 }
 
-// isQuotaEnforced takes the committed batches in order, before they are applied.
-func (r *replica) isQuotaEnforced(raftIndex uint64, batch *sequencing.Batch) (_ bool, err error) {
+// updateQuotaStart takes the committed batches in order, before they are applied.
+func (r *replica) updateQuotaStart(raftIndex uint64, batch *sequencing.Batch) (err error) {
 	if r.cluster.GetStatus().ClusterID != (replication.ClusterID{}) { // No earlier release can be a member.
-		return true, nil
+		return nil
 	}
 	if start := r.quota.startIndex.Load(); start == quotaStartUnknown || (start == quotaStartPending && r.quota.appliedSize != r.store.Size()) {
 		r.quota.appliedSize, err = r.store.Size(), r.resolveQuotaStart()
@@ -128,7 +128,12 @@ func (r *replica) isQuotaEnforced(raftIndex uint64, batch *sequencing.Batch) (_ 
 	if err == nil && batch.ActivatesQuota {
 		err = r.storeQuotaStart(min(raftIndex, r.quota.startIndex.Load()))
 	}
-	return raftIndex >= r.quota.startIndex.Load(), err
+	return err
+}
+
+// isQuotaEnforced takes the index of a batch that has passed updateQuotaStart.
+func (r *replica) isQuotaEnforced(raftIndex uint64) bool {
+	return r.cluster.GetStatus().ClusterID != (replication.ClusterID{}) || raftIndex >= r.quota.startIndex.Load()
 }
 
 // activateQuota submits the activation once every peer is upgraded.

@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -152,21 +153,28 @@ func TestHistoryComesFromThePeerThatRetainsTheMost(t *testing.T) {
 	testutil.RequireNoError(t, err)
 }
 
-// See journal/bug-dispute-beside-a-snapshot.md.
 func TestDisputeIsResolvedWhileTheThirdVoterNeedsASnapshot(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3, 0)
-	corrupt, correct, empty := c.replicas[0], c.replicas[1], c.replicas[2]
-	c.stopAll()
-	c.appendOffline(corrupt, c.makeOwnerWrite("key", 1, []byte("not in the Raft log")), 0)
-	c.wipeDisk(empty)
-	c.start(c.replicas...)
-	c.waitUntilListening(correct)
-	waitUntil(t, "the roots are disputed", func() bool { return correct.running.sequencer.getStatus().IsDisputed })
-	time.Sleep(2 * sequencing.RequestTimeout)
-	var err error
-	if reason := c.getStatus(correct).Reason; reason != "" {
-		err = errors.New(reason)
+	for _, isLeaderCorrupt := range []bool{false, true} {
+		t.Run(fmt.Sprint("isLeaderCorrupt=", isLeaderCorrupt), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3, 0, dropProbes)
+			leader, followers := c.findLeader()
+			corrupt, correct, empty, client := followers[0], leader, followers[1], &session{cluster: c}
+			if isLeaderCorrupt {
+				corrupt, correct = correct, corrupt
+			}
+			c.stop(followers[0]) // Its shorter log loses the next election.
+			client.requireWrite(leader, c.makeOwnerWrite("key", 1, []byte("value")))
+			c.stopAll()
+			c.appendOffline(corrupt, c.makeOwnerWrite("other", 1, []byte("not in the Raft log")), 0)
+			c.wipeDisk(empty)
+			c.start(c.replicas...)
+			if err := c.waitForExit(corrupt); !errors.Is(err, sequencing.ErrDiverged) {
+				t.Fatalf("the corrupt replica exited with %v; expected %v", err, sequencing.ErrDiverged)
+			}
+			c.waitUntilServing(correct, empty)
+			client.requireValue(empty, "key", []byte("value"))
+		})
 	}
-	testutil.ExpectFailure(t, err)
 }

@@ -91,6 +91,8 @@ type replica struct {
 	valueSourceIndex atomic.Uint32
 	damage           valueDamage
 
+	// agreedSize is that of the sequencer's status, for the store, which opens first.
+	agreedSize atomic.Uint64
 	// isHistoryLost is true while every peer answers that it lacks the missing part of the log too.
 	isHistoryLost atomic.Bool
 	drainTimeout  time.Duration
@@ -187,6 +189,7 @@ func (r *replica) open(ctx context.Context) error {
 
 func (r *replica) openStore(ctx context.Context) (err error) {
 	options := directory.Options{Path: r.getPath("directory"), FileSystem: r.config.fileSystem, Log: r.log, CacheBytes: r.config.CacheBytes}
+	options.GetAgreedSize = r.agreedSize.Load
 	// The first release ignored the quota, also in the batches that this store has yet to apply.
 	options.BeforeConversion = func() error { return r.storeQuotaStart(quotaStartPending) }
 	if r.config.ObjectStorage != nil {

@@ -21,6 +21,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/server/queue"
 	"github.com/tallyrod/tallyrod/internal/server/raftlog"
 	"github.com/tallyrod/tallyrod/internal/server/replication"
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/internal/transport/framing"
 	"github.com/tallyrod/tallyrod/internal/transport/inbound"
@@ -29,18 +30,12 @@ import (
 
 const routeSnapshot = "/v1/raft/snapshot"
 
-// Proposal is committed at the Raft index Index.
-type Proposal struct {
-	Index          uint64
-	Data, Metadata []byte
-}
-
 // StateMachine turns committed proposals into changes of the store.
 type StateMachine interface {
 	// Apply commits the effects of proposals to the store, in order. Each commit has the metadata of its last proposal.
-	Apply(proposals []Proposal) error
-	// CheckExport returns nil once the store's state at size may be copied to another replica.
-	CheckExport(ctx context.Context, size uint64) error
+	Apply(proposals []replication.Proposal) error
+	// DecodeBatch returns the store's input for an applied proposal.
+	DecodeBatch(proposal replication.Proposal) (directory.Batch, error)
 	// FindAudit returns what a snapshot from exporter must be verified against, or nil if nothing applies.
 	FindAudit(ctx context.Context, exporter *transport.Peer) *directory.Audit
 	// ConfirmHead returns nil if the log of a peer other than exporter contains head.
@@ -49,8 +44,8 @@ type StateMachine interface {
 	ReportReadError(err error)
 	// HasHistory reports whether the store's log has no gap that a peer could fill.
 	HasHistory() bool
-	// GetAuditState returns what the ledger and the aggregators show about the log.
-	GetAuditState() replication.AuditState
+	// GetSequencingStatus returns the status of the agreement on roots and of the audit.
+	GetSequencingStatus() *sequencing.Status
 }
 
 // Options configure a Cluster.
@@ -183,7 +178,7 @@ func (c *Cluster) tick() (err error) {
 				c.core.RecordSegments(key, sentCount, lostCount)
 			}
 		}
-		c.core.SetAuditState(c.options.StateMachine.GetAuditState())
+		c.core.SetAuditState(c.options.StateMachine.GetSequencingStatus().Audit)
 		c.core.Tick(now, hasHistory)
 	})
 	c.mutex.Lock()

@@ -6,11 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/internal/server/replication"
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
+	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -60,51 +64,95 @@ func (u *unlinkedSnapshots) hasTimedOut(exporter protocol.PublicKey) bool {
 	return u.exporter == exporter && u.lastTime.Sub(u.firstTime) > unlinkedTimeout
 }
 
-// Import implements replication.Store.
-func (s *replicatedStore) Import(exporter protocol.PublicKey) ([]byte, error) {
-	ctx, logger, peer, start := s.ctx, s.Node.Logger, s.Node.Peer(exporter), time.Now()
+// Import implements replication.Store. If the leader's store is wrong or cannot be verified, that of another voter may outvote it.
+func (s *replicatedStore) Import(leader protocol.PublicKey) ([]byte, error) {
+	err := s.importVerified(leader)
+	if errors.Is(err, directory.ErrWrongData) || protocol.HasCode(err, protocol.CodeConflict) || protocol.HasCode(err, protocol.CodePruned) {
+		for _, voter := range s.getStatus().Configured.Voters {
+			if err != nil && voter != leader && voter != s.Node.Key.Public() {
+				s.Node.Logger.Warn("cannot verify the snapshot; asking another voter", "error", err, "voter", voter)
+				err = s.importFromFollower(voter)
+			}
+		}
+	}
+	return s.finishImport(err)
+}
+
+// finishImport returns the result of Import after a transfer that ended with err.
+func (s *replicatedStore) finishImport(err error) ([]byte, error) {
+	if err != nil {
+		s.Node.Logger.Warn("snapshot transfer failed", "error", err)
+		_ = wait.Sleep(s.ctx, s.ElectionTimeout)
+		return nil, s.Sync() // It fails if the cause is the local disk.
+	}
+	return s.Store.GetStatus().Metadata, nil
+}
+
+func (s *replicatedStore) findAudit(exporter protocol.PublicKey) (*transport.Peer, *directory.Audit, error) {
+	peer := s.Node.Peer(exporter)
 	if peer == nil {
-		return nil, nil
+		return nil, nil, fmt.Errorf("member %s is not in peers", exporter)
 	}
-	audit := s.StateMachine.FindAudit(ctx, peer)
-	needsConfirmation := audit != nil && s.unlinked.hasTimedOut(exporter)
-	if needsConfirmation {
-		logger.Warn("the snapshot cannot be linked to an audited state, so a second replica must confirm its head", "saved_size", audit.Saved.Size)
-		audit = nil
+	return peer, s.StateMachine.FindAudit(s.ctx, peer), nil
+}
+
+// importVerified loads a snapshot that is linked to the audit or, after unlinkedTimeout, one whose head a third replica has too.
+func (s *replicatedStore) importVerified(exporter protocol.PublicKey) (err error) {
+	defer func(start time.Time) { s.unlinked.recordImport(exporter, start, err) }(time.Now())
+	peer, audit, err := s.findAudit(exporter)
+	if err != nil {
+		return err
 	}
-	fetchCtx, stopFetching := context.WithCancel(ctx)
+	if audit == nil || !s.unlinked.hasTimedOut(exporter) {
+		return s.loadSnapshot(peer, audit, func(directory.Status) error { return nil })
+	}
+	s.Node.Logger.Warn("the snapshot cannot be linked to an audited state, so a second replica must confirm its head", "saved_size", audit.Saved.Size)
+	return s.loadSnapshot(peer, nil, func(offered directory.Status) error {
+		if err := s.StateMachine.ConfirmHead(exporter, offered.Head); err != nil {
+			return fmt.Errorf("%w, and %w", directory.ErrUnlinked, err)
+		}
+		return nil
+	})
+}
+
+// importFromFollower loads a snapshot that is newer than the store and ends in the current term, so that the leader's log continues it.
+func (s *replicatedStore) importFromFollower(exporter protocol.PublicKey) error {
+	peer, audit, err := s.findAudit(exporter)
+	if err != nil {
+		return err
+	}
+	return s.loadSnapshot(peer, audit, func(offered directory.Status) error {
+		own, ownErr := replication.DecodeApplied(s.Store.GetStatus().Metadata)
+		applied, err := replication.DecodeApplied(offered.Metadata)
+		if status := s.getStatus(); applied.ClusterID != status.ClusterID || applied.Term != status.Term || applied.Index <= own.Index {
+			err = fmt.Errorf("the snapshot ends at Raft position %v; expected one of this cluster in term %d after index %d", applied.Position, status.Term, own.Index)
+		}
+		return errors.Join(ownErr, err)
+	})
+}
+
+// loadSnapshot replaces the store with that of exporter, unless checkStatus refuses it.
+func (s *replicatedStore) loadSnapshot(exporter *transport.Peer, audit *directory.Audit, checkStatus func(directory.Status) error) error {
+	start := time.Now()
+	fetchCtx, stopFetching := context.WithCancel(s.ctx)
 	defer stopFetching()
 	source := newDownload(func(offset uint64) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(fetchCtx, exportIdleTimeout)
 		defer cancel()
-		return peer.Call(ctx, routeSnapshot, wire.Encode(&snapshotRequest{offset, audit}))
+		return exporter.Call(ctx, routeSnapshot, wire.Encode(&snapshotRequest{offset, audit}))
 	})
-	var err error
-	if needsConfirmation {
-		err = s.importConfirmed(exporter, source)
-	} else {
-		err = s.Store.Import(source, audit)
-	}
-	s.unlinked.recordImport(exporter, start, err)
-	if err != nil {
-		logger.Warn("snapshot transfer failed", "error", err)
-		_ = wait.Sleep(ctx, s.ElectionTimeout)
-		return nil, s.Sync() // It fails if the cause is the local disk.
-	}
-	logger.Info("loaded a snapshot", "bytes", source.offset, "size", s.Store.Size(), "is_audited", audit != nil, "duration", time.Since(start))
-	return s.Store.GetStatus().Metadata, nil
-}
-
-// importConfirmed loads a snapshot whose head a replica other than exporter has too.
-func (s *replicatedStore) importConfirmed(exporter protocol.PublicKey, source io.Reader) error {
-	head, source, err := directory.PeekSnapshotHead(source)
+	offered, stream, err := directory.PeekSnapshotStatus(source)
 	if err != nil {
 		return err
 	}
-	if err := s.StateMachine.ConfirmHead(exporter, head); err != nil {
-		return fmt.Errorf("%w, and %w", directory.ErrUnlinked, err)
+	if err := checkStatus(offered); err != nil {
+		return err
 	}
-	return s.Store.Import(source, nil)
+	if err := s.Store.Import(stream, audit); err != nil {
+		return err
+	}
+	s.Node.Logger.Info("loaded a snapshot", "bytes", source.offset, "size", s.Store.Size(), "is_audited", audit != nil, "duration", time.Since(start))
+	return nil
 }
 
 // ErrStoreReplaced says that the Raft state in memory is obsolete, so the cluster must be opened again.
@@ -114,7 +162,8 @@ var ErrStoreReplaced = errors.New("the outdated store was replaced with that of 
 func (c *Cluster) ReplaceStore(ctx context.Context, exporter protocol.PublicKey) error {
 	c.storeMutex.Lock()
 	defer c.storeMutex.Unlock()
-	if metadata, err := (&replicatedStore{Options: c.options, ctx: ctx}).Import(exporter); metadata == nil {
+	store := &replicatedStore{Options: c.options, ctx: ctx}
+	if metadata, err := store.finishImport(store.importVerified(exporter)); metadata == nil {
 		return err
 	}
 	c.isStoreReplaced = true
@@ -214,7 +263,7 @@ func (c *Cluster) startExport(ctx context.Context, peer protocol.PublicKey, audi
 	if len(status.Metadata) == 0 {
 		return errors.Join(errors.New("this replica has no state to export"), snapshot.Close())
 	}
-	if err := c.options.StateMachine.CheckExport(ctx, status.Head.Size); err != nil {
+	if err := c.prepareExport(ctx, snapshot, audit); err != nil {
 		return errors.Join(err, snapshot.Close())
 	}
 	reader, writer := io.Pipe()
@@ -231,6 +280,36 @@ func (c *Cluster) startExport(ctx context.Context, peer protocol.PublicKey, audi
 	}
 	c.exports[peer] = next
 	return nil
+}
+
+// prepareExport waits until a quorum has agreed on the head of snapshot. Failing that, it attaches the batches since the last agreement.
+func (c *Cluster) prepareExport(ctx context.Context, snapshot *directory.Snapshot, audit *directory.Audit) error {
+	machine, status, start := c.options.StateMachine, snapshot.GetStatus(), time.Now()
+	refusal := wait.Until(ctx, sequencing.TimerInterval, func() (bool, error) {
+		return machine.GetSequencingStatus().CheckExport(status.Head.Size, time.Since(start))
+	})
+	if !errors.Is(refusal, sequencing.ErrUnagreed) && !errors.Is(refusal, sequencing.ErrDisputed) {
+		return refusal
+	}
+	applied, err := replication.DecodeApplied(status.Metadata)
+	if err != nil {
+		return err
+	}
+	proposals, err := replication.ListProposals(c.log.MemoryStorage, applied.Position)
+	if err != nil {
+		return err
+	}
+	isComplete, err := snapshot.AttachBatches(audit, machine.GetSequencingStatus().AgreedSize, func(yield func(*directory.Batch) bool) {
+		for _, proposal := range slices.Backward(proposals) {
+			if batch, err := machine.DecodeBatch(proposal); err != nil || !yield(&batch) { // The oldest may be truncated.
+				return
+			}
+		}
+	})
+	if err == nil && !isComplete && errors.Is(refusal, sequencing.ErrDisputed) {
+		return refusal
+	}
+	return err
 }
 
 // closeExports ends the exports that have been idle for idleTimeout.

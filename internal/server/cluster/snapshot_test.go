@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -32,4 +33,4 @@ func TestUnlinkedTimeoutDoesNotApplyToUnrelatedSnapshots(t *testing.T) {
 
 type discardingMachine struct{ StateMachine }
 
-func (discardingMachine) Apply([]Proposal) error { return nil }
+func (discardingMachine) Apply([]replication.Proposal) error { return nil }

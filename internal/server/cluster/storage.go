@@ -10,6 +10,7 @@ import (
 )
 
 // exportRetentionFactor multiplies the retained log while a follower loads a snapshot that it must continue from.
+// It also bounds the batches without an agreed root, which a snapshot includes.
 const exportRetentionFactor = 8
 
 // persist writes appends with one sync.
@@ -35,10 +36,11 @@ func (c *Cluster) persist(appends []replication.Append) error {
 // replicatedStore implements replication.Store until ctx ends.
 type replicatedStore struct {
 	Options
-	ctx      context.Context
-	unlinked unlinkedSnapshots
+	ctx       context.Context
+	getStatus func() *replication.Status
+	unlinked  unlinkedSnapshots
 	// pending wait for applyPending, so that the state machine sees a backlog as a whole.
-	pending []Proposal
+	pending []replication.Proposal
 }
 
 func (s *replicatedStore) Commit(index uint64, proposal, metadata []byte) error {
@@ -53,7 +55,7 @@ func (s *replicatedStore) Commit(index uint64, proposal, metadata []byte) error 
 		return s.Store.SaveMetadata(directory.Commit{Metadata: metadata})
 	}
 	const maxPendingProposals = 64
-	if s.pending = append(s.pending, Proposal{index, proposal, metadata}); len(s.pending) < maxPendingProposals {
+	if s.pending = append(s.pending, replication.Proposal{Index: index, Data: proposal, Metadata: metadata}); len(s.pending) < maxPendingProposals {
 		return nil
 	}
 	return s.applyPending()
@@ -68,7 +70,7 @@ func (s *replicatedStore) applyPending() error {
 func (s *replicatedStore) Sync() error { return s.Store.Sync() }
 
 func (c *Cluster) runTasks(ctx context.Context) error {
-	store := &replicatedStore{Options: c.options, ctx: ctx}
+	store := &replicatedStore{Options: c.options, ctx: ctx, getStatus: c.GetStatus}
 	applier := replication.NewApplier(store, c.initial)
 	err := c.tasks.Consume(ctx, func(tasks []*replication.Task) error {
 		c.storeMutex.Lock()
@@ -105,10 +107,10 @@ func (c *Cluster) compact() error {
 		}
 		c.syncedIndex = durableIndex
 	}
-	if c.HasRecentDownload() {
-		return c.log.Compact(durableIndex, exportRetentionFactor)
+	if err := c.log.Compact(durableIndex, exportRetentionFactor); err != nil || c.HasRecentDownload() {
+		return err
 	}
-	return c.log.Compact(durableIndex, 1)
+	return c.log.Compact(min(durableIndex, c.options.StateMachine.GetSequencingStatus().AgreedIndex), 1)
 }
 
 // HasRecentDownload reports whether a replica may still need the Raft log that follows its snapshot.

@@ -52,7 +52,8 @@ func (c *Core[Requests]) updateAvailability() {
 		var none Requests
 		c.Submit(c.now, none, new(Submission))
 	}
-	if reason == "" && signedSize == 0 {
+	// Requests would time out in a dispute, and add to the batches that a third replica must sequence again.
+	if reason == "" && (signedSize == 0 || (c.status.IsDisputed && c.now > c.agreement.disputeTime+RequestTimeout)) {
 		reason = "waiting for a second replica to agree on a root"
 	}
 	c.status.Refusal = reason

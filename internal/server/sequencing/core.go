@@ -2,7 +2,7 @@
 // admission, the agreement on roots and the decision to sign.
 //
 // A replica groups its requests into a submission. The leader orders the submissions of a round in a batch, which
-// Raft commits. Each replica applies the batch, and signs the resulting head once a second one reports the same.
+// Raft commits. Each replica applies the batch, and signs the resulting head once most voters report the same.
 //
 // The core has no clock, disk, network or goroutine. Its owner calls event methods with the time on any
 // monotonic scale, then [Core.TakeEffects]. Messages may be lost, repeated, delayed or reordered.
@@ -101,8 +101,8 @@ type Effects[Requests any] struct {
 type Status struct {
 	// Checkpoint is the latest signed one. Its size is 0 before the first.
 	Checkpoint protocol.Checkpoint
-	// AgreedSize is that of the last head that a peer has computed too, signed or not.
-	AgreedSize uint64
+	// AgreedSize is that of the last head that most voters have computed too, signed or not. AgreedIndex is its Raft index.
+	AgreedSize, AgreedIndex uint64
 	// IsDisputed says that a peer has reported another root since then.
 	IsDisputed bool
 	// IsContinuityChecked says that the log is known to contain what the cluster signed before this start and before the last cold start.

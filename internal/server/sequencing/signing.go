@@ -22,6 +22,14 @@ const (
 // ErrDiverged says that most voters, and at least two, agree on another root than this replica has computed.
 var ErrDiverged = errors.New("this replica's log differs from that of two others")
 
+// Errors of Status.CheckExport.
+var (
+	// ErrUnagreed says that the importer must sequence the retained batches after Status.AgreedSize again.
+	ErrUnagreed = errors.New("no quorum has agreed on this replica's root")
+	// ErrDisputed says that it must sequence all of them again.
+	ErrDisputed = protocol.Errorf(protocol.CodeConflict, "another replica disputes this replica's root")
+)
+
 // rootReport is the head that a replica computed for the batch at a Raft index.
 type rootReport struct {
 	index uint64
@@ -53,8 +61,10 @@ type agreement[Requests any] struct {
 	ticks   []*AppliedTick[Requests]
 	reports map[uint64][]peerReport
 	latest  rootReport
-	// agreedIndex is the Raft index of Status.AgreedSize, and reportedIndex the highest in any peer's report.
-	agreedIndex, reportedIndex uint64
+	// reportedIndex is the highest Raft index in any peer's report.
+	reportedIndex uint64
+	// disputeTime is when Status.IsDisputed became true.
+	disputeTime time.Duration
 	// activePeer last reported the newest root.
 	activePeer     protocol.PublicKey
 	nextReportTime time.Duration
@@ -133,7 +143,7 @@ func (c *Core[Requests]) receiveReport(peer protocol.PublicKey, data []byte) {
 		a.reportedIndex, a.activePeer = report.index, peer
 	}
 	isRepeated := slices.ContainsFunc(a.reports[report.index], func(other peerReport) bool { return other.peer == peer })
-	if report.index <= a.agreedIndex || isRepeated {
+	if report.index <= c.status.AgreedIndex || isRepeated {
 		return
 	}
 	if len(a.reports) >= maxUnagreedTicks {
@@ -179,7 +189,7 @@ func (c *Core[Requests]) compareReports(position int) {
 			c.err = fmt.Errorf("%w: at Raft index %d it computed size %d and root %s, but they computed size %d and root %s",
 				ErrDiverged, own.index, own.head.Size, own.head.Root, report.head.Size, report.head.Root)
 		} else if !c.status.IsDisputed {
-			c.status.IsDisputed = true
+			c.status.IsDisputed, c.agreement.disputeTime = true, c.now
 			c.effects.Warnings.Addf("replica %s computed another root at Raft index %d; waiting for a third", report.peer, own.index)
 		}
 	}
@@ -189,7 +199,7 @@ func (c *Core[Requests]) compareReports(position int) {
 func (c *Core[Requests]) signAgreedTicks(position int) {
 	a := &c.agreement
 	last := a.ticks[position]
-	a.agreedIndex, c.status.AgreedSize, c.status.IsDisputed = last.index, last.head.Size, false
+	c.status.AgreedIndex, c.status.AgreedSize, c.status.IsDisputed = last.index, last.head.Size, false
 	maps.DeleteFunc(a.reports, func(index uint64, _ []peerReport) bool { return index <= last.index })
 	if last.head.Size < c.continuity.requiredSize {
 		return // A faster replica's commitment is on the ledger. These ticks wait until a head that reaches it is agreed.
@@ -251,9 +261,8 @@ func (c *Core[Requests]) failTick(tick *AppliedTick[Requests], err error) {
 	tick.Submissions = nil
 }
 
-// CheckExport decides whether the store's state at size may be copied to a replica that has waited for the
-// given time. A copy of a corrupt store would agree with its roots, so a peer must have agreed first. If no replica
-// reports at all, as when this one has the only disk left, the state must at least be undisputed.
+// CheckExport decides whether the store's state at size may be copied to a replica that has waited for the given time.
+// A copy of a corrupt store would agree with its roots, so the error is ErrUnagreed or ErrDisputed unless a quorum has agreed.
 func (s *Status) CheckExport(size uint64, waited time.Duration) (isDecided bool, err error) {
 	switch {
 	case s.AgreedSize >= size:
@@ -261,7 +270,7 @@ func (s *Status) CheckExport(size uint64, waited time.Duration) (isDecided bool,
 	case waited <= RequestTimeout:
 		return false, nil
 	case s.IsDisputed:
-		return true, fmt.Errorf("another replica disputes this replica's log of size %d", size)
+		return true, ErrDisputed
 	}
-	return true, nil
+	return true, ErrUnagreed
 }

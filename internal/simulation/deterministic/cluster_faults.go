@@ -138,28 +138,9 @@ func (c *cluster) tickFaults() {
 			r.backups = append(r.backups, r.disk)
 		}
 	}
-	if w.getSlot() >= w.plan.faultSlots+epochBlocks && c.corruptReplica != nil && w.plan.voterCount == 3 {
-		c.repairDivergence()
-	}
 	if !w.faults.hasEnded && w.drawChance(w.plan.clusterFaultRate) {
 		c.injectFault(drawElement(w.random, w.plan.clusterFaultKinds...), w.drawBetween(1, drawElement[uint64](w.random, 100, 1000, 3000)))
 	}
-}
-
-// repairDivergence is the operator's step when two of 3 voters have failed: one is corrupt, and the one that could outvote it needs its snapshot.
-func (c *cluster) repairDivergence() {
-	isImporting := func(r *serverReplica) bool {
-		return slices.ContainsFunc(r.tasks, func(task *replication.Task) bool { _, isImport := task.GetExporter(); return isImport })
-	}
-	isDisputed := func(r *serverReplica) bool { return r.sequencing.GetStatus().IsDisputed }
-	if !slices.ContainsFunc(c.replicas, isDisputed) || !slices.ContainsFunc(c.replicas, isImporting) {
-		return
-	}
-	c.world.countEvent("dispute repaired by the operator")
-	for _, r := range c.replicas {
-		c.world.crashProcess(r.process, 1)
-	}
-	c.corruptReplica.disk, c.corruptReplica = serverDisk{}, nil
 }
 
 // drawReplica prefers the leader.

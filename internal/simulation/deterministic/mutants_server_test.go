@@ -48,7 +48,7 @@ var serverMutants = map[string]mutant{
 	"signature_during_recovery": {Rule, []patch{
 		{signingPath, "case c.cluster.IsRecovering:", "case false:"}, {continuityPath, " || c.cluster.IsRecovering", ""},
 	}},
-	"export_of_a_disputed_store": {NoFalseConviction, []patch{{signingPath, "case s.IsDisputed:", "case false:"}, rootQuorumOfTwo}},
+	"export_of_a_disputed_store": {NoFalseConviction, []patch{{signingPath, "return true, ErrDisputed", "return true, nil"}, rootQuorumOfTwo}},
 	"one_signature_check":        {NoFalseConviction, []patch{{"internal/server/sequencing/submission.go", "if !hasWrites(pending.encoded) {", "if true {"}}},
 	"signature_before_the_continuity_check": {NoFalseConviction, []patch{
 		{signingPath, "case !c.status.IsContinuityChecked:", "case false:"}, {"internal/server/sequencing/round.go", "if !c.status.IsContinuityChecked {", "if false {"},

@@ -41,6 +41,7 @@ type replicaMemory struct {
 	raftLog     *raft.MemoryStorage
 	store       *branch
 	metadata    []byte
+	savedHead   protocol.TreeHead
 
 	// appends and tasks wait for the disk, and reads and writes for a round.
 	appends       []replication.Append
@@ -92,6 +93,7 @@ func (r *serverReplica) tick() {
 		return
 	}
 	r.cosigning.SetConfigurations(update.Final.Configurations)
+	r.savedHead = update.Final.Progress.Saved
 	if r.sequencing.SetLedger(update.Tip) {
 		tip := sequencing.Tip{State: update.Tip, Height: update.TipHeight}
 		transactions, _ := r.committer.Reconcile(tip, update.FinalHeight, r.sequencing.GetStatus().Checkpoint, r.ReadNode) // The next update repeats it.
@@ -201,32 +203,10 @@ func (r *serverReplica) startTask() {
 		r.update(func() { r.replication.FinishTask(r.getNow(), task) })
 	}
 	if exporter, isImport := task.GetExporter(); isImport {
-		w.scheduleOn(r.process, w.drawBetween(1, 20), func() { r.downloadSnapshot(r.cluster.findReplica(exporter), finish) })
+		w.scheduleOn(r.process, w.drawBetween(1, 20), func() { r.downloadSnapshot(r.listExporters(exporter), 0, finish) })
 	} else {
 		w.scheduleOn(r.process, w.drawBetween(1, 1+r.diskDelayMillis), finish)
 	}
-}
-
-// downloadSnapshot sets r.download once exporter allows the copy or the transfer fails, and then calls finish.
-func (r *serverReplica) downloadSnapshot(exporter *serverReplica, finish func()) {
-	w, incarnation, startMillis := r.world, exporter.incarnation, r.world.nowMillis
-	snapshot := &serverDisk{entries: slices.Clip(exporter.store.entries), metadata: exporter.metadata}
-	var poll func()
-	poll = func() {
-		status := exporter.sequencing.GetStatus()
-		isDecided, err := status.CheckExport(uint64(len(snapshot.entries)), time.Duration(w.nowMillis-startMillis)*time.Millisecond)
-		switch isReachable := exporter.isRunning && exporter.incarnation == incarnation && r.cluster.isConnected(r, exporter); {
-		case !isReachable || err != nil || snapshot.metadata == nil:
-			r.download = nil
-			w.scheduleOn(r.process, uint64(serverElectionTimeout.Milliseconds()), finish)
-		case isDecided:
-			r.download = snapshot
-			w.scheduleOn(r.process, w.drawBetween(1, 100), finish)
-		default:
-			w.scheduleOn(r.process, 25, poll)
-		}
-	}
-	poll()
 }
 
 // Import implements replication.Store.
@@ -254,6 +234,7 @@ func (r *serverReplica) compact() {
 		retainedCount *= 8
 	}
 	must(0, r.Sync())
+	limit = min(limit, r.sequencing.GetStatus().AgreedIndex)
 	if base, last := replication.GetBounds(r.raftLog); min(limit, last.Index) > base.Index+retainedCount {
 		must(0, r.raftLog.Compact(min(limit, last.Index)-retainedCount))
 		r.disk.saveRaftLog(r.raftLog)
