@@ -2,11 +2,17 @@
 
 **Found by** the project's deterministic simulator ([simulated-cores.md](simulated-cores.md)).
 
-**How it shows.** One voter computes a wrong root while another is beyond the Raft log. Nothing is signed again, and `tallyrod_server_root_disputed` is 1.
+**How it showed.** One voter computes a wrong root while another is beyond the Raft log. Nothing is signed again, and `tallyrod_server_root_disputed` is 1.
 
 **Cause.** The third voter could outvote the wrong one, but needs a copy of either store first, and a copy of the wrong store would confirm it.
 
-**Not fixed.** These are two faults among three voters. The link to the audit cannot tell which store is right, because a wrong timestamp is valid, and a read replica may have signed the other one.
-A fix needs the state of the last agreed batch, as [bug-unverified-snapshot.md](bug-unverified-snapshot.md) does. The runbook names `migrate`.
+**First judged unfixable** without the state of the last agreed batch: the link to the audit cannot tell which store is right, because a wrong timestamp is valid.
 
-**Test.** `TestDisputeIsResolvedWhileTheThirdVoterNeedsASnapshot` is the expected failure.
+**Fix.** The Raft log can tell. A disputed store is exported with every batch since its last agreed root, which the importer sequences again ([bug-unverified-snapshot.md](bug-unverified-snapshot.md)).
+If the leader's store fails, the importer takes a follower's that ends in the current term. The wrong voter is then outvoted and exits.
+
+A replica keeps those batches in its Raft log, up to 8 times `raft_log_bytes`. After 2 s of a dispute it admits no requests, so only a few empty batches a second are added.
+
+**Limit.** The servers still stop if the correct voter lacks those batches or a link to the audit, as when it has itself just loaded a snapshot.
+
+**Tests.** `TestDisputeIsResolvedWhileTheThirdVoterNeedsASnapshot`, with the wrong voter as leader and as follower. The simulator's operator no longer repairs such a cluster.

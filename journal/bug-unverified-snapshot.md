@@ -10,14 +10,18 @@
 
 A linked snapshot's entries after the `saved` head must also pass the transition rule. The rebuilt trie selects each current registration by its hash, and the exporter adds each replaced write in a frame that earlier releases ignore.
 
-**Still open.** If the replaced write's entry is pruned, or the exporter runs an earlier release, the importer knows only that the key existed, and accepts any version above 1. The exporter normally waits for a second replica's root,
-so this matters only if it has computed a wrong result in its last batches while every other current replica is down.
+**Incomplete at first.** If the replaced write's entry was pruned, the importer accepted any version above 1. Even the full rule does not reveal a valid alternative, such as another timestamp or a wrong refusal.
+The exporter normally waits for an agreed root, so this mattered only if it had miscomputed its last batches while every other current replica was down.
 
 - Refusing that export would stop two intact voters of three whenever the third dies while one of them needs a snapshot.
-- So would refusing a write over a pruned one. Even the full rule does not reveal a valid alternative, such as another timestamp.
+- Exporting the state of the last agreed batch would need a Pebble snapshot for each batch, and none survives a restart.
 
-A complete fix must keep the state of the last agreed batch, so that the importer applies the later ones from the Raft log.
+**Second fix.** Such a snapshot has the batches since the last agreed or `saved` head, from the Raft log, and the records that they replaced. The importer checks those records against the link's trie, sequences the batches again and compares every entry.
+A replaced record whose entry is pruned comes from Pebble, so the rotation of the records now stays behind the agreed size. If the record is gone nevertheless, the export fails.
 
-**Cost.** A snapshot without a link needs a third replica of this release.
+**Still open.** An undisputed exporter sends only the batches that its Raft log has. If it has also lost that log, or runs an earlier release, its entries are checked only for validity.
 
-**Tests.** `TestUnlinkedSnapshotNeedsASecondReplica`. `TestLinkRefusesAnOutdatedWriteAfterTheSavedHead`. `TestLinkRefusesAWriteOfARevokedPublisher`. `TestLinkRefusesAnOutdatedWriteOverAPrunedOne` is the expected failure.
+**Cost.** A snapshot without a link needs a third replica of this release. An earlier release refuses a snapshot with batches. After a restart the exporter knows only the `saved` head, so with no second current replica a missing record can leave only `migrate`.
+
+**Tests.** `TestUnlinkedSnapshotNeedsASecondReplica`, `TestLinkRefusesAnOutdatedWriteAfterTheSavedHead`, `TestLinkRefusesAWriteOfARevokedPublisher`, `TestLinkRefusesAnOutdatedWriteOverAPrunedOne`,
+`TestSnapshotMustHaveTheResultsOfItsUnagreedBatches`, `TestUnagreedWriteNeedsTheRecordThatItReplaced`, `TestMiscomputedSnapshotOfTheOnlyCurrentVoterIsRefused`. `TestWrongTimestampIsRefusedWithoutItsBatch` is the expected failure.

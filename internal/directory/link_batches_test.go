@@ -114,3 +114,16 @@ func TestUnagreedWriteNeedsTheRecordThatItReplaced(t *testing.T) {
 	_, err = f.importWithBatches(audit, agreedSize, batches)
 	requireCode(t, err, protocol.CodePruned)
 }
+
+// See journal/bug-unverified-snapshot.md.
+func TestWrongTimestampIsRefusedWithoutItsBatch(t *testing.T) {
+	f := newFixture(t, 57)
+	audit := f.appendAuditedBatches()
+	agreedSize := f.store.Size()
+	_, err := f.store.Sequence(Batch{TimestampMillis: 1}, Commit{})
+	testutil.RequireNoError(t, err)
+	if _, importErr := f.importWithBatches(audit, agreedSize, nil); importErr == nil {
+		err = errors.New("the importer accepted an entry that only its exporter has computed")
+	}
+	testutil.ExpectFailure(t, err)
+}
