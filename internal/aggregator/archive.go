@@ -51,26 +51,44 @@ func (e *epochIndex) addAttestation(hash protocol.Hash, attestation *protocol.At
 	e.summary.RejectedCount += attestation.RejectedCount
 }
 
+// archiveFile is the part of os.File that appending needs.
+type archiveFile interface {
+	io.WriteSeeker
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Truncate(size int64) error
+	Sync() error
+}
+
 // archive stores the attestations of each epoch in an append-only file, in bundle order.
 type archive struct {
-	path string
+	path          string
+	openForAppend func(path string) (archiveFile, error)
 	// recent indexes the latest files, oldest first. Only the last one grows.
 	recent []*epochIndex
 	// syncMutex lets sync run beside summarizeEpoch. addAttestation runs beside neither.
 	syncMutex sync.Mutex
-	file      *os.File
+	file      archiveFile
 	pending   []byte
 	err       error
 }
 
 func openArchive(path string) (*archive, error) {
-	a := &archive{path: path}
-	if err := errors.Join(os.MkdirAll(path, 0o700), durable.SyncDirectory(os.Open, filepath.Dir(path))); err != nil {
+	a := &archive{path: path, openForAppend: func(path string) (archiveFile, error) { return os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600) }}
+	if err := a.load(); err != nil {
 		return nil, err
+	}
+	return a, nil
+}
+
+func (a *archive) load() error {
+	if err := errors.Join(os.MkdirAll(a.path, 0o700), durable.SyncDirectory(os.Open, filepath.Dir(a.path))); err != nil {
+		return err
 	}
 	epochs, err := a.listEpochs()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var validBytes int64
 	for _, epoch := range epochs[max(0, len(epochs)-indexedEpochCount):] {
@@ -82,14 +100,14 @@ func openArchive(path string) (*archive, error) {
 			return err
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 		a.recent = append(a.recent, index)
 	}
 	if len(epochs) > 0 {
 		err = a.openFile(epochs[len(epochs)-1], validBytes)
 	}
-	return a, err
+	return err
 }
 
 func (a *archive) getFilePath(epoch uint64) string {
@@ -161,7 +179,7 @@ func (a *archive) openFile(epoch uint64, validBytes int64) (err error) {
 	if err := a.close(); err != nil {
 		return err
 	}
-	if a.file, err = os.OpenFile(a.getFilePath(epoch), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+	if a.file, err = a.openForAppend(a.getFilePath(epoch)); err != nil {
 		return err
 	}
 	if validBytes == 0 {
