@@ -133,7 +133,9 @@ test("the aggregators confirm what the provider does not", async (context) => {
 
 test("without aggregators, results are marked unconfirmed, or fail under require", async (context) => {
   const store = new MemoryStore();
-  const { client, routes } = await openWithHandlers(context, NO_AGGREGATORS, { store, signer: await loadSigner(devnet, "owner") });
+  // A write that the client sees saved needs no confirmation.
+  const handlers = { ...NO_AGGREGATORS, progress: failRequest, "ledger/final": failRequest };
+  const { client, routes } = await openWithHandlers(context, handlers, { store, signer: await loadSigner(devnet, "owner") });
   const items = await client.getMany(Array.from({ length: 100 }, (_, index) => `demo/${index}`));
   assert.ok(items.every(({ confirmed }) => !confirmed));
   assert.equal((await store.listKeys("receipt/")).length, 100);

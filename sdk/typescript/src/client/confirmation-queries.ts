@@ -64,6 +64,7 @@ export async function queryProvider(network: Network, head: TreeHead): Promise<b
   try {
     const response = await network.callRelay(network.scope, "/v1/confirmation", encode(TreeHead, head), PROVIDER_TIMEOUT_MS);
     const { view, confirmation } = decode(DetachedConfirmation, response);
+    await network.waitForRecentStatus(network.scope);
     await network.resolveConfiguration(network.scope, confirmation.configurationSequence);
     return isSameHead(computeHead(view), head) && (await network.isConfirmed(view, confirmation));
   } catch {
@@ -93,7 +94,7 @@ export function queryAggregators(
   cosigners: Cosigners,
   view: Checkpoint,
   receipts: Observation[],
-  isRequired = false,
+  isRequired?: boolean,
 ): Promise<AnswerSummary> {
   const { roundTrip } = network.nodes;
   let returnEarly: (summary: AnswerSummary) => void;

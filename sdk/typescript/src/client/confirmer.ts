@@ -1,5 +1,5 @@
 import { Condition } from "../concurrency/condition.js";
-import { runDetached } from "../concurrency/scope.js";
+import { runDetached, type Scope } from "../concurrency/scope.js";
 import { shareCall } from "../concurrency/shared-call.js";
 import { hasCode, type TallyrodError } from "../errors.js";
 import { MAX_UPLOADED_RECEIPTS } from "../protocol/attestation.js";
@@ -21,6 +21,7 @@ const MAX_JITTER_MS = 200;
 const VIEW_QUERY_INTERVAL_MS = 100;
 /** The delays before each repetition of a query that has reached no honest aggregator. */
 const REPEAT_DELAYS_MS = [500, 1000, 2000, 4000];
+const MAX_RETRY_DELAY_MS = 2000;
 /** The number of receipts at which the client asks the provider without a delay. */
 const URGENT_RECEIPT_COUNT = 256;
 const MAX_KEPT_RECEIPTS = 1 << 14;
@@ -114,6 +115,23 @@ export class Confirmer {
     for (const view of this.#extendViews(head, prefixes)) this.#endView(view, "confirmed");
   }
 
+  /**
+   * Asks the provider again for an ended view until it is confirmed, nobody would cosign it, or `scope` ends.
+   * To limit the load of an outage, only retries 2, 4, 8 and so on also ask the aggregators, and none asks the validators.
+   */
+  async retryView(scope: Scope, view: PendingView): Promise<void> {
+    const { network, state } = this.context;
+    for (let count = 1; view.step !== "confirmed"; count++) {
+      const { session } = await scope.wait(state.load());
+      if (session.violation || session.log !== view.log || network.isRetired) return;
+      await scope.sleep(Math.min(250 * 2 ** count, MAX_RETRY_DELAY_MS));
+      if (await scope.wait(queryProvider(network, view.checkpoint))) this.confirmViews(view.checkpoint);
+      else if (count > 1 && !(count & (count - 1))) await scope.wait(this.#offerView(view));
+      // A later view may have replaced it.
+      if (this.isConfirmed(view.checkpoint)) this.#endView(view, "confirmed");
+    }
+  }
+
   /** Forgets the ended views under `heads`, whose receipts a covered attestation has offered. */
   releaseViews(heads: TreeHead[]): void {
     this.#views = this.#views.filter(({ step, extension }) => step !== "ended" || !heads.some((head) => isSameHead(head, extension)));
@@ -158,42 +176,54 @@ export class Confirmer {
   async #askAggregators(view: PendingView): Promise<void> {
     const { network, options } = this.context;
     if (view.log !== network.log.id) return this.#endView(view, "ended");
-    const cosigners = network.getCosigners();
-    const summary = await this.#offerView(view, view.isRequired);
-    if (summary.isAdopted || summary.isConfirmed) await network.waitForRecentStatus(network.scope);
-    if (!network.findTrustedConfiguration(cosigners.sequence)) {
-      if (!summary.hasEvidence) return this.#askAggregators(view);
-      summary.isConfirmed = summary.isConflicting = false;
-    }
-    const hasViolation = summary.isConflicting || summary.hasEvidence;
-    if (hasViolation) this.#recordViolation(view, summary);
-    if (summary.isConfirmed) this.confirmViews(view.checkpoint);
+    const { sequence } = network.getCosigners();
+    const summary = await this.#offerView(view);
+    if (!network.findTrustedConfiguration(sequence) && !summary.hasEvidence) return this.#askAggregators(view);
     if (view.step === "confirmed") return;
     this.lacksQuorum = !summary.hasQuorum;
     if (!summary.hasReceipts) runDetached(this.#repeatQuery(view));
-    if (hasViolation) return this.#endView(view, "ended");
+    if (summary.isConflicting || summary.hasEvidence) return this.#endView(view, "ended");
 
     const statusError = await this.#reuseStatus()
       .catch(network.checkStatus)
       .catch((error: unknown) => error);
     let error: TallyrodError | undefined;
-    if (cosigners.sequence !== network.getCosigners().sequence) return this.#askAggregators(view);
-    if (hasCode(statusError, "invalid") && !summary.isAdopted) {
-      error = statusError;
-    } else if (statusError && !summary.isAdopted) {
-      error = new UnconfirmedError("unconfirmed", `neither the aggregators nor the validators answer: ${describeError(statusError)}`);
+    if (sequence !== network.getCosigners().sequence) return this.#askAggregators(view);
+    if (statusError && !summary.isAdopted) {
+      error = hasCode(statusError, "invalid")
+        ? statusError
+        : new UnconfirmedError("unconfirmed", `neither the aggregators nor the validators answer: ${describeError(statusError)}`);
     } else if (network.isUnverified && !options.continueAfterViolation) {
       error = new UnconfirmedError("unverified", "the latest verdict of the log is unverified");
     }
     this.#endView(view, "ended", error);
   }
 
-  /** Gives `view` and its receipts to the aggregators in force. */
-  async #offerView(view: PendingView, isRequired?: boolean): Promise<AnswerSummary> {
-    const { network } = this.context;
-    const observations = view.receipts.map(({ observation }) => observation);
-    const summary = await queryAggregators(network, network.getCosigners(), view.checkpoint, observations, isRequired);
+  /** Gives `view` and its receipts to the aggregators in force, and records what their answers show. */
+  async #offerView(view: PendingView): Promise<AnswerSummary> {
+    const { network, state } = this.context;
+    const cosigners = network.getCosigners();
+    const summary = await queryAggregators(
+      network,
+      cosigners,
+      view.checkpoint,
+      view.receipts.map(({ observation }) => observation),
+      view.isRequired,
+    );
     if (summary.hasReceipts || summary.isConfirmed) for (const receipt of view.receipts) receipt.isDelivered = true;
+    if (summary.isAdopted || summary.isConfirmed) await network.waitForRecentStatus(network.scope);
+    if (!network.findTrustedConfiguration(cosigners.sequence)) summary.isConfirmed = summary.isConflicting = false;
+    if (summary.hasEvidence) state.setViolation(view.log, "an aggregator holds valid evidence against it");
+    if (summary.isConflicting) {
+      state.setViolation(
+        view.log,
+        `more than f aggregators report that its checkpoint of size ${view.checkpoint.size} conflicts with its log`,
+      );
+      state
+        .update(({ session }) => session.log === view.log && unlinkView(session, view.checkpoint))
+        .catch((error: unknown) => reportError(this.context, error));
+    }
+    if (summary.isConfirmed) this.confirmViews(view.checkpoint);
     return summary;
   }
 
@@ -204,18 +234,8 @@ export class Confirmer {
       await network.scope.sleep(delayMs);
       if (view.step === "confirmed" || view.isReplaced || view.log !== network.log.id) return;
       const summary = await this.#offerView(view);
-      if (summary.hasEvidence) this.#recordViolation(view, summary);
       if (summary.hasReceipts || summary.isConfirmed) return this.#removeUnusedReceipts();
     }
-  }
-
-  #recordViolation({ log, checkpoint }: PendingView, { isConflicting }: AnswerSummary): void {
-    const { state } = this.context;
-    const conflict = `more than f aggregators report that its checkpoint of size ${checkpoint.size} conflicts with its log`;
-    state.setViolation(log, isConflicting ? conflict : "an aggregator holds valid evidence against it");
-    state
-      .update(({ session }) => isConflicting && session.log === log && unlinkView(session, checkpoint))
-      .catch((error: unknown) => reportError(this.context, error));
   }
 
   #endView(view: PendingView, step: "ended" | "confirmed", error?: TallyrodError): void {

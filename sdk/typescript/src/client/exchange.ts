@@ -11,7 +11,7 @@ import { type Observation, verifyObservation } from "../protocol/observation.js"
 import { MAX_VIEWS, type Receipt, type View } from "../protocol/receipt.js";
 import { Reader } from "../protocol/stream.js";
 import type { ServerRequest } from "../routing/nodes.js";
-import type { Confirmer } from "./confirmer.js";
+import type { Confirmer, PendingView } from "./confirmer.js";
 import type { Context } from "./context.js";
 import { EdgeFinder } from "./edges.js";
 import { RECONFIGURED, retryIfReconfigured } from "./network.js";
@@ -189,7 +189,7 @@ export class Exchanger {
     const response = decoded;
     const { checkpoint, confirmation } = response;
     const hasConfirmation = await this.#isConfirmed(call, frontier, confirmation);
-    const storeView = async () => {
+    const storeView = async (): Promise<{ isReturned: boolean; view?: PendingView }> => {
       const { result, receipts } = await this.#updateSession(log, hasConfirmation || !hasReceiptCapacity ? [] : observations, (current) => {
         acceptCheckpoint(current, views, checkpoint, frontier);
         pruneConfirmedViews(current, (view) => confirmer.isConfirmed(view));
@@ -210,7 +210,7 @@ export class Exchanger {
         };
       confirmer.confirmViews(checkpoint, prefixes);
       onEnd();
-      return { ...result, view: undefined };
+      return result;
     };
     const { isReturned, view } = await call.scope.wait(storeView());
     return async () => {

@@ -11,6 +11,8 @@ export interface Call {
   policy: ConfirmationPolicy;
   /** Is also set for the reads that serve a write. */
   isWrite: boolean;
+  /** Under "require", the call fails when its confirmation steps end, because other work waits for it. */
+  omitsRetries?: boolean;
 }
 
 /** Returns `callPolicy`, the client's policy or the default, or throws `invalid`. */
@@ -67,15 +69,18 @@ export class PolicyEnforcer {
   }
 
   /** Returns whether `view` is confirmed once its steps have ended, or throws if `call` must not return its result. */
-  async waitForView({ scope, policy, isWrite }: Call, view: PendingView): Promise<boolean> {
-    await this.confirmer.changes
-      .waitUntil(scope, () => view.step === "ended" || view.step === "confirmed")
-      .catch((error: unknown) => {
-        throw hasCode(error, "unavailable") ? new UnconfirmedError("unconfirmed", error.message, { cause: error.cause }) : error;
-      });
+  async waitForView({ scope, policy, isWrite, omitsRetries }: Call, view: PendingView): Promise<boolean> {
+    let failure: TallyrodError | undefined;
+    try {
+      await this.confirmer.changes.waitUntil(scope, () => view.step === "ended" || view.step === "confirmed");
+      const reason = view.error instanceof UnconfirmedError && view.error.reason;
+      if (!(isWrite && reason === "unverified")) failure = view.error;
+      if (policy === "require" && !omitsRetries && (!failure || reason === "unconfirmed")) await this.confirmer.retryView(scope, view);
+    } catch (error) {
+      throw hasCode(error, "unavailable") ? (failure ?? new UnconfirmedError("unconfirmed", error.message, { cause: error.cause })) : error;
+    }
     if (view.step === "confirmed") return true;
-    const isUnverified = view.error instanceof UnconfirmedError && view.error.reason === "unverified";
-    if (view.error && !(isWrite && isUnverified)) throw view.error;
+    if (failure) throw failure;
     if (policy === "require") throw new UnconfirmedError("unconfirmed", 'the confirmation policy is "require"');
     return false;
   }

@@ -74,9 +74,15 @@ export class Sender {
       if (!refusal) return true;
       if (refusal.code === "refused") permanentCount++;
       const isExhausted = permanentCount >= MAX_REFUSALS || !isSigned;
-      await this.#inspectRefusal(call, write, getHttpStatus(refusal) === TOO_LARGE_STATUS, isExhausted).catch((error: unknown) => {
-        // Another replica may accept the write while no read is confirmed.
-        if (!(error instanceof UnconfirmedError) || avoidedUrls.length % MAX_REFUSALS === 0) throw error;
+      // Another replica may accept the write while no read is confirmed.
+      const isLastReplica = avoidedUrls.length % MAX_REFUSALS === 0;
+      await this.#inspectRefusal(
+        isLastReplica ? call : { ...call, omitsRetries: true },
+        write,
+        getHttpStatus(refusal) === TOO_LARGE_STATUS,
+        isExhausted,
+      ).catch((error: unknown) => {
+        if (!(error instanceof UnconfirmedError) || isLastReplica) throw error;
       });
       if (!findFirstPending(outbox.listUnreceipted(write.key), write)) return false;
       if (isExhausted) throw refusal;
@@ -165,7 +171,8 @@ export class Sender {
     let tickReceipt!: WriteReceipt;
     // Nobody confirms a log after a violation, so a conflict would block its key for an application that has chosen to continue there.
     const trustsServer = call.awaitedId && call.policy !== "require" && this.context.options.continueAfterViolation;
-    const { record, isConfirmed } = await readRecord(this.exchanger, { ...call, policy: trustsServer ? "wait" : "require" }, key, {
+    const readCall: Call = { omitsRetries: call.policy !== "require", ...call, policy: trustsServer ? "wait" : "require" };
+    const { record, isConfirmed } = await readRecord(this.exchanger, readCall, key, {
       onValid: ({ checkpoint, results }, session) => this.#logIfOwn(session, results[0]?.state.record, checkpoint),
       onStored: ({ checkpoint, tick }, log) =>
         Promise.resolve(void (tickReceipt = buildReceipt(log, checkpoint, checkpoint.size - 1, tick))),

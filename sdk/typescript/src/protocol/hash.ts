@@ -2,7 +2,14 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, encodeText, type Hex, hexToBytes } from "./bytes.js";
 
 /** The first byte of a tree hash's input, which separates the node types. */
-export const Prefix = { logLeaf: "00", logNode: "01", trieLeaf: "02", trieNode: "03", batchLeaf: "04", batchNode: "05" } as const;
+export const enum Prefix {
+  logLeaf = "00",
+  logNode = "01",
+  trieLeaf = "02",
+  trieNode = "03",
+  batchLeaf = "04",
+  batchNode = "05",
+}
 
 /** From this size, WebCrypto's speed outweighs the cost of its asynchronous call. */
 const MIN_NATIVE_HASH_BYTES = 8192;
