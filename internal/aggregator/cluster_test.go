@@ -36,6 +36,8 @@ type cluster struct {
 	stops     []func()
 	clients   []*transport.Client
 	clientKey *protocol.PrivateKey
+
+	validatorStops []func()
 }
 
 func (c *cluster) requireNoError(err error) {
@@ -87,11 +89,12 @@ func newClusterWithBlockInterval(t testing.TB, blockInterval time.Duration) *clu
 	c.requireNoError(errors.Join(err, os.WriteFile(validators[0].GenesisFile, encoded, 0o600)))
 	for _, config := range validators {
 		config.Peers = peers
-		testutil.RunInBackground(c.ctx, c, func(ctx context.Context) error {
+		stop := testutil.RunInBackground(c.ctx, c, func(ctx context.Context) error {
 			return ledger.Run(ctx, ledger.Config{Config: config}, func(genesis *protocol.Genesis, cache *protocol.SignatureCache) api.Application {
 				return contract.New(genesis, cache)
 			})
 		})
+		c.validatorStops = append(c.validatorStops, stop)
 	}
 	c.ledger, err = rpc.NewClient(c.genesis, rpc.Options{})
 	c.requireNoError(err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
@@ -23,6 +24,8 @@ type ledgerView struct {
 	tipHeader, finalHeader protocol.Header
 	tip, final             *contract.LogState
 	peers                  []protocol.Endpoint
+	// provenFinal is nil at height 0.
+	provenFinal *api.FinalState
 }
 
 // listServers returns the servers of the configuration in force and of the scheduled ones.
@@ -52,7 +55,13 @@ func (a *aggregator) decodeLogState(block *rpc.BlockState) (*contract.LogState, 
 }
 
 func (a *aggregator) followLedger() error {
+	stopPeerStatePolls := sync.OnceFunc(a.startPeerStatePolls())
+	defer stopPeerStatePolls()
 	return a.ledger.Follow(a.ctx, func(update rpc.Update) {
+		stopPeerStatePolls()
+		if view := a.ledgerView.Load(); view != nil && update.Final.Header.Height < view.finalHeader.Height {
+			return // A peer has shown a later final block.
+		}
 		if err := a.applyUpdate(&update); err != nil {
 			a.stop(err)
 		}
@@ -61,6 +70,9 @@ func (a *aggregator) followLedger() error {
 
 func (a *aggregator) applyUpdate(update *rpc.Update) (err error) {
 	view := &ledgerView{tipHeader: update.Tip.Header, finalHeader: update.Final.Header}
+	if update.FinalProof != nil {
+		view.provenFinal = &api.FinalState{Proof: *update.FinalProof, State: update.Final.State}
+	}
 	if view.tip, err = a.decodeLogState(&update.Tip); err != nil {
 		return err
 	}

@@ -112,6 +112,7 @@ func (l *replayedLog) GetStatus() audit.LogStatus {
 		Size: status.Head.Size, Checkpoint: status.Checkpoint, FirstHashSize: status.FirstHashIndex, IsDiskFull: l.isDiskFull.Load(),
 		ValuesSize: l.getValuesSize(view, status.Head.Size), OmitsValues: view != nil && !view.needsValues(l.self), IsFetchingValues: l.follower.IsFetchingValues(),
 		IsReceivingValues: l.follower.IsReceivingValues() && !l.isDiskFull.Load(), IsLagging: l.isLagging(now), IsSlow: l.isReplaySlow.Load() || l.wasPaused(now),
+		OverrunMillis: uint64(l.follower.GetOverrun().Milliseconds()),
 	}
 }
 

@@ -83,6 +83,12 @@ func (a *aggregator) openPeerRequest(route string, request *peerRequest, message
 	return nil
 }
 
+func (a *aggregator) callPeer(ctx context.Context, peer protocol.Endpoint, route string, request, response wire.Message) error {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	return a.callNode(ctx, peer, route, SealPeerRequest(a.identity.ID, a.node.Key, route, request), response)
+}
+
 func (a *aggregator) sendGossip(gossip *audit.Gossip, peers []protocol.Endpoint) {
 	seal := sync.OnceValue(func() wire.Message { return SealPeerRequest(a.identity.ID, a.node.Key, RouteGossip, gossip) })
 	for _, peer := range peers {
@@ -163,9 +169,7 @@ func (a *aggregator) pollPeer(ctx context.Context, peer protocol.Endpoint) {
 	var needsAll bool
 	for ctx.Err() == nil && a.step(func(core *audit.Core) { needsAll = core.NeedsCompleteSummary(peer.PublicKey) }) {
 		var summary audit.Summary
-		callContext, cancel := context.WithTimeout(ctx, fetchTimeout)
-		err := a.callNode(callContext, peer, RouteSummary, SealPeerRequest(a.identity.ID, a.node.Key, RouteSummary, codeFlag(&needsAll)), &summary)
-		if cancel(); err == nil {
+		if a.callPeer(ctx, peer, RouteSummary, codeFlag(&needsAll), &summary) == nil {
 			a.receiveSummary(peer.PublicKey, &summary)
 		}
 		if a.status.Load().IsRecovered && a.cosigning.Load().suspension != audit.SuspensionHandover {

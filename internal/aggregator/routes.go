@@ -57,6 +57,7 @@ func (a *aggregator) registerRoutes() {
 	server.Handle(protocol.RouteStoredView, 0, a.handleStoredView)
 	server.Handle(RouteGossip, maxGossipBytes, handleWire(maxBackgroundCalls, a.handleGossip))
 	server.Handle(RouteSummary, maxQueryBytes, handleWire(maxBackgroundCalls, a.handleSummary))
+	server.Handle(RouteFinalState, maxQueryBytes, handleWire(maxBackgroundCalls, a.handleFinalState))
 	server.Mount(StatusPath, http.HandlerFunc(a.handleStatus))
 }
 

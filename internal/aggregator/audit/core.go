@@ -32,6 +32,8 @@ type LogStatus struct {
 	IsLagging bool
 	// IsSlow says that this node has caused it: it was paused, loads a listing, or replays slower than an honest server may write.
 	IsSlow bool
+	// OverrunMillis is the total time that the replay of received entries has taken beyond that rate. It never decreases.
+	OverrunMillis uint64
 	// IsFetchingValues says that the values beyond ValuesSize are arriving.
 	IsFetchingValues bool
 	// IsDiskFull says that this node fetches nothing, so it cannot know what the server withholds.
@@ -136,7 +138,7 @@ func New(config Config, stored []effect.Write) (*Core, error) {
 	c := &Core{
 		config: config, limits: config.Limits.WithDefaults(), parameters: config.Genesis.Ledger, ledgerID: config.Genesis.ID(), self: config.Key.Public(),
 		log: config.Log.GetStatus(), peerAnswers: map[protocol.PublicKey]peerAnswer{}, unwrittenViews: map[uint64]view{},
-		deadline: deadline{closedHeights: map[uint64]uint64{}},
+		deadline: deadline{closedHeights: map[uint64]uint64{}, closedOverruns: map[uint64]uint64{}},
 	}
 	c.reconciler = poster.NewReconciler(c.ledgerID, config.Identity.ID, config.Key)
 	if err := c.restore(stored); err != nil {

@@ -33,6 +33,8 @@ type deadline struct {
 	laterWriteBlocks uint64
 	// closedHeights has the tip height at which this node first saw each undecided epoch closed.
 	closedHeights map[uint64]uint64
+	// closedOverruns has LogStatus.OverrunMillis at each of closedHeights.
+	closedOverruns map[uint64]uint64
 	// downtimeBlocks is how long this node was absent, until it has replayed what it missed.
 	downtimeBlocks uint64
 	// catchUpHeight is the tip height until which a backlog may be due to this node's absence or slowness, or 0 once its replay is current.
@@ -137,11 +139,13 @@ func (c *Core) recordLocalDelay(blockCount uint64) {
 
 // recordClosedEpochs starts the deferral bound of each newly closed epoch. A fork does not restart it.
 func (c *Core) recordClosedEpochs() {
-	heights := c.deadline.closedHeights
-	maps.DeleteFunc(heights, func(epoch, _ uint64) bool { return epoch+contract.MaxPendingEpochs < c.tip.NextEpoch })
+	heights, overruns := c.deadline.closedHeights, c.deadline.closedOverruns
+	isObsolete := func(epoch, _ uint64) bool { return epoch+contract.MaxPendingEpochs < c.tip.NextEpoch }
+	maps.DeleteFunc(heights, isObsolete)
+	maps.DeleteFunc(overruns, isObsolete)
 	for epoch := c.tip.NextEpoch; epoch < c.tip.OpenEpoch; epoch++ {
 		if _, found := heights[epoch]; !found {
-			heights[epoch] = c.tipHeight
+			heights[epoch], overruns[epoch] = c.tipHeight, c.log.OverrunMillis
 		}
 	}
 	if committedSize := c.final.LatestCommitment().Size; c.log.Size >= committedSize && !c.log.IsLagging {
@@ -220,9 +224,10 @@ func (c *Core) isHeldByPeer(size uint64) bool {
 }
 
 // canDefer is the one bound on all deferrals of epoch. The server can cause
-// each of them, so no event but this node's own downtime extends it.
+// each of them, so only this node's own downtime and the overrun of its replay extend it.
 func (c *Core) canDefer(epoch uint64) bool {
-	return c.tipHeight < c.deadline.closedHeights[epoch]+c.limits.DeferralEpochs*c.parameters.EpochBlocks+c.deadline.downtimeBlocks
+	overrunBlocks := (c.log.OverrunMillis - c.deadline.closedOverruns[epoch]) / c.parameters.BlockIntervalMillis
+	return c.tipHeight < c.deadline.closedHeights[epoch]+c.limits.DeferralEpochs*c.parameters.EpochBlocks+c.deadline.downtimeBlocks+overrunBlocks
 }
 
 // isLocalDelay reports whether this node, not the server, may be the cause of omitted.

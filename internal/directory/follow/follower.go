@@ -135,6 +135,9 @@ func (f *Follower) IsSlow() bool {
 	return f.isLoading.Load() || f.appendSpeed.isSlow()
 }
 
+// GetOverrun returns the total time by which this node has replayed pages slower than IsSlow allows. It never decreases.
+func (f *Follower) GetOverrun() time.Duration { return f.appendSpeed.getOverrun() }
+
 // followEntries loads a listing whenever the entries that follow the log are gone or too many.
 func (f *Follower) followEntries(ctx context.Context) error {
 	needsListing := f.store.Size() == 0 && f.auditor.GetProgress().TrustedSize > maxReplayedBacklog

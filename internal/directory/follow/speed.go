@@ -1,7 +1,7 @@
 package follow
 
 import (
-	"sync/atomic"
+	"sync"
 	"time"
 )
 
@@ -14,25 +14,47 @@ const (
 
 // speedMonitor times the replay, without the waits for its source. It is safe for concurrent use.
 type speedMonitor struct {
-	// deadline is the time at which the running page becomes slow, or nil.
-	deadline atomic.Pointer[time.Time]
-	// slowEnd follows the end of the latest slow page by that page's duration, or is nil.
-	slowEnd atomic.Pointer[time.Time]
+	mutex sync.Mutex
+	// deadline is the time at which the running page becomes slow, or zero.
+	deadline time.Time
+	// slowEnd follows the end of the latest slow page by that page's duration.
+	slowEnd time.Time
+	// overrun is the total time by which the finished pages exceeded their deadlines.
+	overrun time.Duration
 }
 
+// startPage times one page at a time.
 func (m *speedMonitor) startPage(entryCount int) (finishPage func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	start := time.Now()
-	deadline := start.Add(max(minSlowDuration, time.Duration(entryCount)*maxEntryDuration))
-	m.deadline.Store(&deadline)
+	m.deadline = start.Add(max(minSlowDuration, time.Duration(entryCount)*maxEntryDuration))
 	return func() {
-		if now := time.Now(); now.After(deadline) {
-			m.slowEnd.Store(new(now.Add(now.Sub(start))))
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		if overrun := m.getPageOverrun(); overrun > 0 {
+			m.overrun, m.slowEnd = m.overrun+overrun, time.Now().Add(time.Since(start))
 		}
-		m.deadline.CompareAndSwap(&deadline, nil)
+		m.deadline = time.Time{}
 	}
 }
 
+// getPageOverrun needs the mutex.
+func (m *speedMonitor) getPageOverrun() time.Duration {
+	if m.deadline.IsZero() {
+		return 0
+	}
+	return max(0, time.Since(m.deadline))
+}
+
+func (m *speedMonitor) getOverrun() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.overrun + m.getPageOverrun()
+}
+
 func (m *speedMonitor) isSlow() bool {
-	now, deadline, slowEnd := time.Now(), m.deadline.Load(), m.slowEnd.Load()
-	return (deadline != nil && now.After(*deadline)) || (slowEnd != nil && now.Before(*slowEnd))
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.getPageOverrun() > 0 || time.Now().Before(m.slowEnd)
 }

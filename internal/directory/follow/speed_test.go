@@ -26,3 +26,22 @@ func TestOnlyAPageBelowTheMinimumRateIsSlow(t *testing.T) {
 		})
 	}
 }
+
+func TestOverrunCountsOnlyTheTimeBeyondEachPagesDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var monitor speedMonitor
+		for _, page := range []struct {
+			entryCount         int
+			duration, expected time.Duration
+		}{{1, 200 * time.Millisecond, 0}, {10_000, 3 * time.Second, 2 * time.Second}, {10_000, time.Second / 2, 2 * time.Second}, {1, 1200 * time.Millisecond, 3 * time.Second}} {
+			finishPage := monitor.startPage(page.entryCount)
+			time.Sleep(page.duration)
+			during := monitor.getOverrun()
+			finishPage()
+			time.Sleep(time.Minute) // a wait for the source
+			if after := monitor.getOverrun(); during != page.expected || after != page.expected {
+				t.Errorf("%+v: the overrun is %s during the page and %s after it", page, during, after)
+			}
+		}
+	})
+}

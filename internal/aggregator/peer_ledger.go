@@ -1,0 +1,100 @@
+package aggregator
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// RouteFinalState gives a peer that starts during a ledger outage this node's latest final block.
+const RouteFinalState = "/v1/aggregator/final-state" // peerRequest without a payload, api.FinalState
+
+// peerStateInterval is how long a starting node waits for the validators before it asks its peers, and the period of those requests.
+const peerStateInterval = time.Second
+
+// handleFinalState answers from memory only. After a restart of all aggregators,
+// nothing but the ledger can show that their disks are not from a backup.
+func (a *aggregator) handleFinalState(_ context.Context, request *peerRequest) (wire.Message, error) {
+	if err := a.openPeerRequest(RouteFinalState, request, new(wire.Empty)); err != nil {
+		return nil, err
+	}
+	if state := a.ledgerView.Load().provenFinal; state != nil {
+		return state, nil
+	}
+	return nil, errNoLedger
+}
+
+// startPeerStatePolls applies the peers' final states until stop returns. Only then may the caller use applyUpdate.
+func (a *aggregator) startPeerStatePolls() (stop func()) {
+	ctx, cancel := context.WithCancel(a.ctx)
+	var polls sync.WaitGroup
+	var mutex sync.Mutex
+	applyIfLater := func(update *rpc.Update) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if view := a.ledgerView.Load(); view != nil && view.finalHeader.Height >= update.Final.Header.Height {
+			return
+		}
+		a.node.Logger.Warn("the validators do not answer, so the ledger's final state comes from a peer", "height", update.Final.Header.Height)
+		if err := a.applyUpdate(update); err != nil {
+			a.stop(err)
+		}
+	}
+	stored, isPolled := a.configurations.ListConfigurations(), map[protocol.PublicKey]bool{a.node.Key.Public(): true}
+	for _, configuration := range slices.Backward(stored) {
+		for _, peer := range slices.Concat(configuration.AggregatorGroups...) {
+			if isPolled[peer.PublicKey] {
+				continue
+			}
+			isPolled[peer.PublicKey] = true
+			polls.Go(func() {
+				for wait.Sleep(ctx, peerStateInterval) == nil {
+					if update := a.fetchPeerState(ctx, peer, stored); update != nil {
+						applyIfLater(update)
+					}
+				}
+			})
+		}
+	}
+	return func() { cancel(); polls.Wait() }
+}
+
+// fetchPeerState returns the verified final block of peer, or nil. It adopts the views of peer
+// first, because the restarted nodes could otherwise complete their recovery among themselves.
+func (a *aggregator) fetchPeerState(ctx context.Context, peer protocol.Endpoint, stored []protocol.LogConfiguration) *rpc.Update {
+	var final api.FinalState
+	var summary audit.Summary
+	if a.callPeer(ctx, peer, RouteFinalState, emptyMessage, &final) != nil {
+		return nil
+	}
+	update := a.verifyPeerState(&final, stored)
+	if update == nil || a.status.Load().IsRecovered {
+		return update
+	}
+	if a.callPeer(ctx, peer, RouteSummary, codeFlag(new(true)), &summary) != nil {
+		return nil
+	}
+	a.receiveSummary(peer.PublicKey, &summary)
+	return update
+}
+
+// verifyPeerState returns nil unless final is proven, and its configurations are no older than stored.
+func (a *aggregator) verifyPeerState(final *api.FinalState, stored []protocol.LogConfiguration) *rpc.Update {
+	if final.Verify(a.node.Genesis, a.cache) != nil {
+		return nil
+	}
+	block := rpc.BlockState{Header: final.Proof.Header, Hash: final.Proof.Header.Hash(), State: final.State}
+	log, err := a.decodeLogState(&block)
+	if err != nil || log == nil || log.ConfigurationAt(log.OpenEpoch).Sequence < stored[0].Sequence || log.LatestConfiguration().Sequence < stored[len(stored)-1].Sequence {
+		return nil
+	}
+	return &rpc.Update{Tip: block, Final: block, FinalProof: &final.Proof}
+}

@@ -1,0 +1,85 @@
+package aggregator
+
+import (
+	"testing"
+
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/internal/platform/node"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// newClusterInLedgerOutage returns four running aggregators whose validators have stopped.
+func newClusterInLedgerOutage(t *testing.T) *cluster {
+	t.Parallel()
+	c := newCluster(t)
+	c.startAggregators(0, 1, 2, 3)
+	for index := range 4 {
+		c.waitUntil("a final block", func() bool { return c.getStatus(index).FinalHeight > 0 })
+	}
+	for _, stop := range c.validatorStops {
+		stop()
+	}
+	return c
+}
+
+func TestRestartedAggregatorCosignsDuringALedgerOutage(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ stopped, restarted []int }{
+		"three restart":                      {[]int{0, 1, 2}, []int{0, 1, 2}},
+		"one restarts while another is down": {[]int{0, 1}, []int{0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterInLedgerOutage(t)
+			for _, index := range test.stopped {
+				c.stops[index]()
+			}
+			view := c.server.writeKey("key", "second")
+			c.startAggregators(test.restarted...)
+			for _, index := range test.restarted {
+				c.waitUntil("a cosignature", func() bool { return c.getStatus(index).CosignedSize >= view.Size })
+				var largest protocol.LargestViewResponse
+				if c.requireNoError(c.callAggregator(index, protocol.RouteLargestView, emptyMessage, &largest)); largest.View.Size < view.Size {
+					t.Errorf("aggregator %d names a view of size %d to the voters; expected at least %d", index, largest.View.Size, view.Size)
+				}
+			}
+		})
+	}
+}
+
+func TestPeerStateMustBeProvenAndHaveTheStoredConfigurations(t *testing.T) {
+	c := newClusterInLedgerOutage(t)
+	fetchState := func(sender string) (final api.FinalState, err error) {
+		err = c.callAggregator(0, RouteFinalState, SealPeerRequest(c.server.log.ID, protocoltest.NewKey(sender), RouteFinalState, emptyMessage), &final)
+		return final, err
+	}
+	if _, err := fetchState("client"); !protocol.HasCode(err, protocol.CodeForbidden) {
+		t.Errorf("a client's request has error %v; expected CodeForbidden", err)
+	}
+	final, err := fetchState("aggregator1")
+	c.requireNoError(err)
+	a := &aggregator{node: &node.Node{Genesis: c.genesis}, identity: c.server.log.Log}
+	stored := []protocol.LogConfiguration{c.genesis.Log, {Sequence: 1}}
+	if a.verifyPeerState(&final, stored[:1]) == nil || a.verifyPeerState(&final, stored) != nil {
+		t.Error("expected the state to be accepted only while no later configuration is stored")
+	}
+	if final.Proof.Header.Height++; a.verifyPeerState(&final, stored[:1]) != nil {
+		t.Error("a state with a forged header was accepted")
+	}
+}
+
+func TestAllAggregatorsRecoverDuringALedgerOutage(t *testing.T) {
+	c := newClusterInLedgerOutage(t)
+	for _, stop := range c.stops {
+		stop()
+	}
+	c.runAggregators(0, 1, 2, 3)
+	for index := range 4 {
+		c.requireNoError(c.callAggregator(index, protocol.RouteStoredView, emptyMessage, new(protocol.LargestViewResponse)))
+	}
+	c.requireNoError(wait.Sleep(c.ctx, 3*peerStateInterval))
+	_, err := c.clients[0].Call(c.ctx, protocol.RouteLargestView, nil)
+	testutil.ExpectFailure(t, err)
+}
