@@ -17,4 +17,7 @@ Only a successful query was cached, and each failing one waited for its 3 s time
 
 **Limits.** Records from before the upgrade keep the slot's time. So does one for which too few validators answer, or have kept their disks. Records made while the clocks are wrong have those clocks' time.
 
-**Tests.** `TestSilentValidatorsDoNotDelayEachRecordTime`, `TestRecordAfterAClockStepHasTheTimeOfItsBlock`.
+**What no fix can cover.** Nothing stored the time of a record from before the upgrade. A time that at most a third of the validators report is what faulty ones could report for any record, and accepting it would let them predate a conviction.
+Bounding a record by a later record's stored time was considered too. If the clocks were later set back by mistake, it would predate every earlier record, whose times were right. The slot's time is at least a true upper bound.
+
+**Tests.** `TestRecordHasItsTimeThatOneValidatorKnows` is the expected failure. `TestSilentValidatorsDoNotDelayEachRecordTime`, `TestRecordAfterAClockStepHasTheTimeOfItsBlock`.

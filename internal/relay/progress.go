@@ -2,7 +2,7 @@ package relay
 
 import (
 	"context"
-	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,12 +15,12 @@ const (
 	// progressWait is how long a query waits for its record, as on an aggregator.
 	progressWait       = 3 * time.Second
 	maxProgressWaiters = 12 << 10
-	// pollBlocks is how many block intervals one aggregator has to return a new record before the next is asked.
+	// pollBlocks is how many block intervals a poll waits for a new record.
 	pollBlocks     = 2
 	pollRetryDelay = 100 * time.Millisecond
 )
 
-// progressFeed shares one long poll of the aggregators among all clients.
+// progressFeed shares one long poll of each aggregator among all clients.
 type progressFeed struct {
 	latest      wait.Value[*progressRecord]
 	waiterCount atomic.Int64
@@ -60,18 +60,36 @@ func (r *Relay) answerProgress(ctx context.Context, request *protocol.ProgressRe
 	}), nil
 }
 
-// followProgress stays with an aggregator for as long as that returns new records.
+// followProgress polls every member of group 0, because a faulty one can return each record late.
 func (r *Relay) followProgress(ctx context.Context) {
-	for member, nextIndex := rand.IntN(protocol.MaxGroupSize), uint64(0); ctx.Err() == nil; {
-		group := r.configuration.Load().AggregatorGroups[0]
-		if record := r.fetchProgress(ctx, group[member%len(group)], nextIndex); record != nil {
-			r.progress.latest.Store(record)
-			nextIndex = record.index + 1
-		} else {
-			member++
-			_ = wait.Sleep(ctx, pollRetryDelay)
-		}
+	var polls sync.WaitGroup
+	for member := range protocol.MaxGroupSize {
+		polls.Go(func() {
+			for ctx.Err() == nil {
+				if group := r.configuration.Load().AggregatorGroups[0]; member >= len(group) || !r.pollProgress(ctx, group[member]) {
+					_ = wait.Sleep(ctx, pollRetryDelay)
+				}
+			}
+		})
 	}
+	polls.Wait()
+}
+
+// pollProgress reports whether aggregator has returned a record that was new at the start of the poll.
+func (r *Relay) pollProgress(ctx context.Context, aggregator protocol.Endpoint) bool {
+	var nextIndex uint64
+	if latest := r.progress.latest.Load(); latest != nil {
+		nextIndex = latest.index + 1
+	}
+	record := r.fetchProgress(ctx, aggregator, nextIndex)
+	if record != nil {
+		r.progress.latest.Update(func(latest **progressRecord) {
+			if *latest == nil || (*latest).index < record.index {
+				*latest = record
+			}
+		})
+	}
+	return record != nil
 }
 
 // fetchProgress returns a verified record with at least minimumIndex, or nil.

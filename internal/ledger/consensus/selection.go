@@ -11,6 +11,9 @@ import (
 // each registered sender comes before all lower classes.
 const senderSharesPerBlock = 4
 
+// maxQueuedReserve is in writes, and exceeds the largest direct attestation.
+const maxQueuedReserve = 8
+
 // selection is the choice of one block's transactions.
 type selection struct {
 	execution api.Execution
@@ -32,7 +35,10 @@ func (m *mempool) selectEntries(execution api.Execution, capacity uint64) *selec
 	s := &selection{execution: execution, capacity: capacity, isSelected: map[*mempoolEntry]bool{}, usedWrites: map[api.Admission]uint64{}}
 	quota := m.blockWrites / senderSharesPerBlock
 	s.selectInOrder(classes[api.ClassEvidence], quota)
+	reservedWrites := min(s.capacity, m.getQueuedReserve(classes[api.ClassQueued]))
+	s.capacity -= reservedWrites
 	s.selectFairly(classes[api.ClassRegistered], quota)
+	s.capacity += reservedWrites
 	s.selectInOrder(classes[api.ClassQueued], quota)
 	s.selectInOrder(classes[api.ClassOther], quota)
 	for _, entry := range slices.Concat(classes[:]...) {
@@ -43,6 +49,16 @@ func (m *mempool) selectEntries(execution api.Execution, capacity uint64) *selec
 		}
 	}
 	return s
+}
+
+// getQueuedReserve returns the writes that registered senders leave to queued, because one padded
+// transaction can exceed its sender's quota. The largest transaction still fits beside them.
+func (m *mempool) getQueuedReserve(queued []*mempoolEntry) (writes uint64) {
+	for _, entry := range queued {
+		writes += entry.writes
+	}
+	spareWrites := m.blockWrites - min(m.blockWrites, protocol.CountWrites(protocol.MaxTransactionBytes))
+	return min(writes, maxQueuedReserve, spareWrites/2)
 }
 
 // applyEntry selects entry if the block and the application have capacity for it. It returns false if it has no effect.
