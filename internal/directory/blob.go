@@ -40,9 +40,9 @@ type SharedBlobStore interface {
 	IsShared(hash protocol.Hash) (bool, error)
 }
 
-// openBlobStore opens the blobs of the store at storePath. share is Options.ShareBlobs.
-func openBlobStore(fileSystem vfs.FS, storePath string, share func(BlobStore) SharedBlobStore) (BlobStore, error) {
-	local, err := openFileBlobStore(fileSystem, fileSystem.PathJoin(storePath, "blobs"))
+// openBlobStore opens the blobs of the store at storePath. share is Options.ShareBlobs. A failed Put fails every later sync of database.
+func openBlobStore(database *database, fileSystem vfs.FS, storePath string, share func(BlobStore) SharedBlobStore) (BlobStore, error) {
+	local, err := openFileBlobStore(database, fileSystem, fileSystem.PathJoin(storePath, "blobs"))
 	if err != nil || share == nil {
 		return local, err
 	}
@@ -59,9 +59,10 @@ const (
 type fileBlobStore struct {
 	fileSystem vfs.FS
 	path       string
+	database   *database
 }
 
-func openFileBlobStore(fileSystem vfs.FS, path string) (*fileBlobStore, error) {
+func openFileBlobStore(database *database, fileSystem vfs.FS, path string) (*fileBlobStore, error) {
 	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
@@ -71,14 +72,19 @@ func openFileBlobStore(fileSystem vfs.FS, path string) (*fileBlobStore, error) {
 			err = errors.Join(err, fileSystem.Remove(fileSystem.PathJoin(path, name)))
 		}
 	}
-	return &fileBlobStore{fileSystem, path}, errors.Join(err, durable.SyncDirectory(fileSystem.OpenDir, fileSystem.PathDir(path)))
+	return &fileBlobStore{fileSystem, path, database}, errors.Join(err, durable.SyncDirectory(fileSystem.OpenDir, fileSystem.PathDir(path)))
 }
 
 func (b *fileBlobStore) getPath(hash protocol.Hash) string {
 	return b.fileSystem.PathJoin(b.path, hash.String())
 }
 
-func (b *fileBlobStore) Put(hash protocol.Hash, value []byte) error {
+func (b *fileBlobStore) Put(hash protocol.Hash, value []byte) (err error) {
+	defer func() {
+		if err != nil {
+			b.database.blobFailure.CompareAndSwap(nil, new(fmt.Errorf("write blob %s: %w", hash, err)))
+		}
+	}()
 	temporaryPath := fmt.Sprintf("%s.%x%s", b.getPath(hash), rand.Uint64(), temporarySuffix)
 	file, err := b.fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -139,7 +140,7 @@ func (d *database) repeatCommit(body []byte, fileStart, end uint64) error {
 }
 
 // sync makes every earlier commit durable. It does not block later ones.
-func (d *database) sync() error { return d.runWrite(d.log.Load().Sync) }
+func (d *database) sync() error { return cmp.Or(d.runWrite(d.log.Load().Sync), d.getBlobFailure()) }
 
 // syncBeforeTable keeps a power loss from leaving a table that is ahead of the commit log. A recovery repeats only durable commits.
 func (d *database) syncBeforeTable() error {

@@ -40,6 +40,8 @@ type database struct {
 	gate sync.RWMutex
 	// failure is a write error or a checksum mismatch. No commit follows it.
 	failure atomic.Pointer[error]
+	// blobFailure is a write error of a blob, whose caller might otherwise retry for ever.
+	blobFailure atomic.Pointer[error]
 	// hasPanicked means that Pebble may still hold a lock that its Close needs.
 	hasPanicked atomic.Bool
 	// backgroundErrors ends the wait for a flush, which Pebble would retry for ever.
@@ -146,6 +148,13 @@ func (d *database) close() error {
 
 func (d *database) getFailure() error {
 	if failure := d.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+func (d *database) getBlobFailure() error {
+	if failure := d.blobFailure.Load(); failure != nil {
 		return *failure
 	}
 	return nil

@@ -19,8 +19,12 @@ import (
 // A blob may be stored before its write is ordered, so that no batch waits for its bytes. A pin keeps it
 // for as long as Sequence accepts a reference to it. Both end at a log size, so no clock takes part.
 
-// pinEntries is the lifetime of a pin, which is 10 s at 100,000 writes a second.
-const pinEntries = 1 << 20
+// A pin lasts for pinSeconds of the log's recent growth, but from minPinEntries to pinEntries, which is 10 s at 100,000 writes a second.
+const (
+	pinSeconds    = 60
+	minPinEntries = 4096
+	pinEntries    = 1 << 20
+)
 
 // maxPinnedBytes bounds the values of refused or lost writes, whose pins last long on a quiet log.
 const maxPinnedBytes = 1 << 30
@@ -44,8 +48,8 @@ func (p *Pin) Code(c *wire.Codec) {
 	c.Uint(&p.ExpirySize)
 }
 
-// IsUsableAt reports whether a reference that is submitted at logSize has at least half of a pin's lifetime to be ordered.
-func (p *Pin) IsUsableAt(logSize uint64) bool { return p.ExpirySize >= logSize+pinEntries/2 }
+// IsUsableAt reports whether a reference that is submitted at logSize has at least half of a pin's least lifetime to be ordered.
+func (p *Pin) IsUsableAt(logSize uint64) bool { return p.ExpirySize >= logSize+minPinEntries/2 }
 
 func (p *Pin) makeKey(writeID []byte) []byte {
 	return binary.BigEndian.AppendUint64(slices.Concat([]byte(pinPrefix), p.ValueHash[:], writeID), p.ExpirySize)
@@ -78,17 +82,25 @@ func (s *Store) PinValue(write *protocol.WriteWithValue) (Pin, error) {
 	if err := s.blobs.Put(pin.ValueHash, value); err != nil {
 		return pin, err
 	}
-	pin.ExpirySize = s.Size() + pinEntries
+	pin.ExpirySize = s.Size() + max(minPinEntries, s.pinLifetime.Load())
 	changes := s.database.newBatch()
 	changes.setBytes(pin.makeKey(writeID), binary.AppendUvarint(nil, uint64(len(value))))
 	return pin, s.database.commit(changes, true)
 }
 
+// AdaptPinLifetime takes, once a second, the number of entries that the log has gained.
+func (s *Store) AdaptPinLifetime(entryCount uint64) {
+	s.pinLifetime.Store(min(pinEntries, max(pinSeconds*entryCount, s.pinLifetime.Load()*9/10)))
+}
+
+// HasPins reports whether DeleteExpiredPins has kept a pin, or one was added since.
+func (s *Store) HasPins() bool { return s.pinnedBytes.Load() > 0 }
+
 func (s *Store) reservePinnedBytes(byteCount uint64) error {
 	if s.pinnedBytes.Add(byteCount) <= s.options.maxPinnedBytes {
 		return nil
 	}
-	if err := s.DeleteExpiredPins(); err != nil {
+	if err := s.deletePins(s.Size()); err != nil {
 		return err
 	}
 	if total := s.pinnedBytes.Add(byteCount); total > s.options.maxPinnedBytes {
@@ -114,15 +126,27 @@ func (s *Store) hasPin(hash protocol.Hash) (found bool, err error) {
 	return found, err
 }
 
-// DeleteExpiredPins lets the next Prune delete the blobs that only a pin has kept.
-func (s *Store) DeleteExpiredPins() error { return s.deletePins(s.Size()) }
+// DeleteExpiredPins also deletes the blobs that only those pins have kept, unless shared storage takes them.
+// It does nothing during a snapshot's transfer, when no blob is deleted.
+func (s *Store) DeleteExpiredPins() error {
+	var isTransferring bool
+	if err := s.runWriter(func(*dataset) error {
+		isTransferring = s.isStaging || s.snapshotCount > 0
+		return nil
+	}); err != nil || isTransferring {
+		return err
+	}
+	return s.deletePins(s.Size())
+}
 
 func (s *Store) deletePins(size uint64) error {
 	changes := s.database.newBatch()
 	var keptBytes uint64
+	var released []protocol.Hash
 	err := s.database.scan([]byte(pinPrefix), []byte{pinPrefix[0], pinPrefix[1] + 1}, func(key, value []byte) error {
 		if byteCount, _ := binary.Uvarint(value); s.hasPinEnded(key, size) {
 			changes.delete(key)
+			released = append(released, protocol.Hash(key[len(pinPrefix):]))
 		} else {
 			keptBytes += byteCount
 		}
@@ -131,7 +155,11 @@ func (s *Store) deletePins(size uint64) error {
 	if s.pinnedBytes.Store(keptBytes); err != nil || changes.pebble.Empty() {
 		return err
 	}
-	return s.database.commit(changes, true) // The sync also makes size and those versions durable.
+	err = s.database.commit(changes, true) // The sync also makes size and those versions durable.
+	if _, isShared := s.blobs.(SharedBlobStore); err != nil || isShared {
+		return err
+	}
+	return s.deleteUnusedBlobs(released)
 }
 
 func (s *Store) isVersionTaken(writeID []byte) (isTaken bool) {

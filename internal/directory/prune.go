@@ -34,7 +34,11 @@ func (s *Store) Prune(belowIndex uint64) error {
 	if err := s.deleteBlobReferences(); err != nil {
 		return err
 	}
-	return s.deleteUnreferencedBlobs()
+	hashes, err := s.blobs.List()
+	if err != nil {
+		return err
+	}
+	return s.deleteUnusedBlobs(hashes)
 }
 
 // raiseFirstIndex adds the deletion of the entries below belowIndex to changes.
@@ -87,11 +91,7 @@ func (s *Store) deleteBlobReferences() error {
 	return s.runWriter(func(*dataset) error { return s.database.commit(changes, true) })
 }
 
-func (s *Store) deleteUnreferencedBlobs() error {
-	hashes, err := s.blobs.List()
-	if err != nil {
-		return err
-	}
+func (s *Store) deleteUnusedBlobs(hashes []protocol.Hash) error {
 	for _, hash := range hashes {
 		if err := s.runWriter(func(current *dataset) error {
 			if s.isStaging || s.snapshotCount > 0 {

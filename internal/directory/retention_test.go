@@ -79,7 +79,7 @@ func TestPinEndsWhenItsVersionIsTaken(t *testing.T) {
 	}
 }
 
-// See journal/bug-pinned-values-outlive-retention.md.
+// A repeated submission may pass a raised quota, so the value must stay for as long as its reference is valid.
 func TestPinEndsAfterTheQuotaRefusesItsWrite(t *testing.T) {
 	f := newFixture(t, 1)
 	write := f.makeWrite("acme/large", f.drawBytes(MaxInlineValueBytes+1))
@@ -89,8 +89,22 @@ func TestPinEndsAfterTheQuotaRefusesItsWrite(t *testing.T) {
 	result, err := f.store.Sequence(makeReferencingBatch(write, pin.ExpirySize, failFetch), Commit{})
 	testutil.RequireNoError(t, errors.Join(err, f.store.DeleteExpiredPins(), f.store.Prune(f.store.Size())))
 	requireCode(t, result.Results[0].Refusal, protocol.CodeTooLarge)
-	if _, readErr := f.store.blobs.Get(pin.ValueHash); readErr == nil {
-		err = errors.New("the store keeps the refused value")
+	_, err = f.store.blobs.Get(pin.ValueHash)
+	testutil.RequireNoError(t, err)
+	_, err = f.store.SequenceAll(make([]Batch, minPinEntries), Commit{})
+	testutil.RequireNoError(t, errors.Join(err, f.store.DeleteExpiredPins()))
+	if _, err := f.store.blobs.Get(pin.ValueHash); err == nil || f.store.HasPins() {
+		t.Error("the store keeps the refused value")
 	}
-	testutil.ExpectFailure(t, err)
+}
+
+func TestPinLifetimeFollowsTheGrowthOfTheLog(t *testing.T) {
+	f := newFixture(t, 1)
+	write := f.makeWrite("acme/large", f.drawBytes(MaxInlineValueBytes+1))
+	for _, step := range []struct{ entryCount, expected uint64 }{{0, minPinEntries}, {1000, 60_000}, {0, 54_000}, {100_000, pinEntries}} {
+		f.store.AdaptPinLifetime(step.entryCount)
+		if pin, err := f.store.PinValue(&write); err != nil || pin.ExpirySize != f.store.Size()+step.expected {
+			t.Errorf("%+v: the pin lasts for %d entries, and the error is %v", step, pin.ExpirySize-f.store.Size(), err)
+		}
+	}
 }

@@ -82,6 +82,8 @@ type Store struct {
 	runningPins runningPins
 	// pinnedBytes counts the values of the pins that the last deletePins kept, and of all later ones.
 	pinnedBytes atomic.Uint64
+	// pinLifetime is the number of entries for which a new pin lasts, unless that is below minPinEntries.
+	pinLifetime atomic.Uint64
 	importCount atomic.Uint64
 
 	// writerMutex serializes changes and guards the fields up to stateMutex.
@@ -118,7 +120,7 @@ func Open(options Options) (*Store, error) {
 }
 
 func (s *Store) load() (err error) {
-	if s.blobs, err = openBlobStore(s.options.FileSystem, s.options.Path, s.options.ShareBlobs); err != nil {
+	if s.blobs, err = openBlobStore(s.database, s.options.FileSystem, s.options.Path, s.options.ShareBlobs); err != nil {
 		return err
 	}
 	var stored state
@@ -196,6 +198,11 @@ func (s *Store) NeedsInitialState() bool {
 
 // Sync makes every earlier change durable. It does not block the writer.
 func (s *Store) Sync() error { return s.database.sync() }
+
+// GetFailure returns the disk error or corruption after which the store must be reopened, or nil.
+func (s *Store) GetFailure() error {
+	return cmp.Or(s.database.getFailure(), s.database.getBlobFailure())
+}
 
 // SaveMetadata commits without appending.
 func (s *Store) SaveMetadata(commit Commit) error {

@@ -68,7 +68,7 @@ func OpenValues(log *Store, path string, shareBlobs func(local BlobStore) Shared
 	if v.database, err = openDatabase(path, &log.options, valueCacheBytes); err != nil {
 		return nil, err
 	}
-	if v.blobs, err = openBlobStore(log.options.FileSystem, path, shareBlobs); err == nil {
+	if v.blobs, err = openBlobStore(v.database, log.options.FileSystem, path, shareBlobs); err == nil {
 		err = v.load()
 	}
 	if err != nil {

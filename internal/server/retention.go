@@ -18,7 +18,7 @@ func (r *replica) enforceRetention(ctx context.Context) error {
 		if view := r.ledger.view.Load(); view != nil {
 			// The last audited entry stays, because it links a snapshot to the verdict.
 			end := findExpiredEnd(r.store, max(view.final.Progress.ConsistentSize, 1)-1, time.Now().Add(-r.config.Retention))
-			if err := errors.Join(r.store.DeleteExpiredPins(), r.pruneEntries(ctx, end)); err != nil && ctx.Err() == nil {
+			if err := r.pruneEntries(ctx, end); err != nil && ctx.Err() == nil {
 				r.node.Logger.Error("cannot delete expired entries", "error", err)
 			}
 		}

@@ -237,7 +237,7 @@ func (r *replica) run(callerCtx context.Context) error {
 	for _, task := range []func(context.Context) error{
 		r.node.Serve, r.cluster.Run, r.sequencer.run, r.runRounds, r.runLargeAnswers, r.confirmer.runTimer, r.confirmer.streamLog, r.ledger.run,
 		r.enforceRetention, r.reloadMembership, r.uploadValues, r.backfillLog, r.relay.Run, r.runDownloads, r.firstChecks.run, r.secondChecks.run,
-		r.verifyValues, r.repairValues, r.replaceOutdatedStore, r.activateQuota,
+		r.verifyValues, r.repairValues, r.replaceOutdatedStore, r.activateQuota, r.expirePins,
 	} {
 		group.Go(func() error { return task(ctx) })
 	}

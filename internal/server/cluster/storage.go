@@ -97,6 +97,9 @@ func (c *Cluster) runTasks(ctx context.Context) error {
 
 // compact syncs the store and removes the log that it no longer needs.
 func (c *Cluster) compact() error {
+	if err := c.options.Store.GetFailure(); err != nil { // An idle replica would otherwise stay ready.
+		return err
+	}
 	c.closeExports(exportIdleTimeout)
 	c.mutex.Lock()
 	durableIndex, _ := c.core.GetCompactionLimit()
