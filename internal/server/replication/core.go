@@ -160,7 +160,7 @@ func (c *Core) GetStatus() Status {
 	return Status{
 		Term: c.state.Term, Leader: c.state.Leader, IsRecovering: c.state.IsRecovering, ShedsRequests: c.shouldShedRequests(),
 		IsBusyDistributor: c.now < c.fanout.forwardingExpiry && c.isLogBusy(), Membership: c.membership, Configured: &c.configured.Membership,
-		RecoveryRefusal: c.recovery.refusal, ColdStartCount: c.recovery.coldStartCount, ClusterID: c.clusterID,
+		RecoveryRefusal: c.getRecoveryRefusal(), ColdStartCount: c.recovery.coldStartCount, ClusterID: c.clusterID,
 	}
 }
 

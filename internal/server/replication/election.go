@@ -20,6 +20,9 @@ const (
 	// each further such election doubles it, because the queue of a full uplink follows the lead.
 	backoffDuration     = time.Minute
 	maxBackoffDoublings = 2
+	// A vote may take longer than the timeout. So each term without a leader, after toleratedLeaderlessTerms, doubles it.
+	toleratedLeaderlessTerms = 2
+	maxLeaderlessDoublings   = 3
 )
 
 // election replaces the election timer of the Raft library, whose random source no seed controls. Only a
@@ -38,6 +41,9 @@ type election struct {
 	isLeaderUnreachable bool
 	// isYielding says that a better candidate has campaigned since this replica did. Both would split the vote.
 	isYielding bool
+
+	// leaderTerm is the last term with a known leader, or that of the start.
+	leaderTerm uint64
 
 	// backoffCount is the number of needless elections, until backoffExpiry.
 	backoffCount  int
@@ -63,6 +69,8 @@ func (c *Core) getTimeoutTicks() int {
 	switch {
 	case e.isLeaderUnreachable:
 		return unreachableTicks
+	case c.state.Term > e.leaderTerm+toleratedLeaderlessTerms:
+		return e.timeoutTicks << min(c.state.Term-e.leaderTerm-toleratedLeaderlessTerms, maxLeaderlessDoublings)
 	case e.backoffCount > 1 && c.isLogBusy():
 		return e.timeoutTicks << min(e.backoffCount-1, maxBackoffDoublings)
 	case e.backoffCount > 0:

@@ -38,7 +38,7 @@ func (c *Core) startRaft(hardState *raftpb.HardState) {
 	_, c.state.Last = GetBounds(c.config.Log)
 	unapplied, _ := c.config.Log.Entries(c.applied.Index+1, c.state.Last.Index+1, math.MaxUint64) // It fails only if there are none.
 	c.demotion.recordEntries(unapplied)
-	c.state.Term = hardState.GetTerm()
+	c.state.Term, c.election.leaderTerm = hardState.GetTerm(), hardState.GetTerm()
 	c.election.configuredTicks = int(c.config.ElectionTimeout / c.config.GetTickInterval())
 	c.election.timeoutTicks = c.election.configuredTicks
 	c.resetElectionTimer()
@@ -102,6 +102,8 @@ func (c *Core) step(message *raftpb.Message) {
 		if isAccepted = !slices.Contains(c.heartbeatResponders, message.GetFrom()); isAccepted {
 			c.heartbeatResponders = append(c.heartbeatResponders, message.GetFrom())
 		}
+	case raftpb.MsgApp:
+		c.recordConflict(message)
 	case raftpb.MsgAppResp:
 		if message.GetReject() && c.hasLostEntries(message) {
 			c.restartTerm(message)
@@ -153,7 +155,9 @@ func (c *Core) handleReady(ready raft.Ready) {
 		c.state.Leader, c.election.isLeading = c.findKey(ready.Lead), ready.RaftState == raft.StateLeader
 		c.resetElectionTimer()
 	}
-	c.state.Term = max(c.state.Term, ready.GetTerm())
+	if c.state.Term = max(c.state.Term, ready.GetTerm()); !c.state.Leader.IsZero() {
+		c.election.leaderTerm = c.state.Term
+	}
 	if metadata := ready.Snapshot.GetMetadata(); metadata.GetIndex() > 0 {
 		c.state.Last, c.restoredIndex = Position{metadata.GetTerm(), metadata.GetIndex()}, metadata.GetIndex()
 	}

@@ -28,7 +28,8 @@ const (
 		"bring back their disks, or have the owner run `tallyrod migrate`"
 	RefusalOutdatedVoters = "this disk has committed entries that the voters' log lacks, and joining them would delete those; " +
 		"keep this disk and bring back the voters' current ones, or have the owner run `tallyrod migrate`"
-	RefusalNoBootstrap = "no peer that answers has the log, and a new cluster starts only when the ledger, a quorum of aggregators and, above membership_version 0, " +
+	RefusalConflictingStore = "this disk has applied an entry that the leader's log lacks; if the voters serve, delete this replica's data directory and restart it"
+	RefusalNoBootstrap      = "no peer that answers has the log, and a new cluster starts only when the ledger, a quorum of aggregators and, above membership_version 0, " +
 		"all peers show that the log is new; if all its servers are lost, have the owner run `tallyrod migrate`"
 )
 
@@ -100,6 +101,8 @@ type recovery struct {
 	awaitsFirstVoters bool
 	// remainingEnd is the last index that applyRemainingEntries has passed to the store, or 0.
 	remainingEnd uint64
+	// conflict is an applied position at which a leader's log has another entry, or zero.
+	conflict Position
 
 	audit          AuditState
 	refusal        string
@@ -328,6 +331,20 @@ func (c *Core) applyRemainingEntries() {
 			return
 		}
 	}
+}
+
+// recordConflict takes a MsgApp. Raft replaces no applied entry, so after a conflict the log never reaches its floor.
+func (c *Core) recordConflict(message *raftpb.Message) {
+	if c.state.IsRecovering && message.GetTerm() >= c.state.Term && message.GetIndex() == c.applied.Index && message.GetLogTerm() != c.applied.Term {
+		c.recovery.conflict = c.applied.Position
+	}
+}
+
+func (c *Core) getRecoveryRefusal() string {
+	if c.applied.Index > 0 && c.recovery.conflict == c.applied.Position {
+		return RefusalConflictingStore
+	}
+	return c.recovery.refusal
 }
 
 func (c *Core) adoptOutcome(outcome *recoveryOutcome) {

@@ -10,6 +10,9 @@ const (
 // rootQuorumOfTwo is the rule of earlier releases. The schedules with five voters need it, because the majority rule hides their mutants.
 var rootQuorumOfTwo = patch{signingPath, "max(2, len(c.cluster.Membership.Voters)/2+1)", "2"}
 
+// rootsOfAllReplicas is the rule of earlier releases too. Without it, a read replica and one voter cannot sign their second log.
+var rootsOfAllReplicas = patch{signingPath, "return !slices.Contains(c.cluster.Membership.Voters, report.peer)", "return false"}
+
 // serverMutants each remove one rule of recovery or of signing.
 var serverMutants = map[string]mutant{
 	"recovery_from_a_minority":        {NoFalseConviction, []patch{{recoveryPath, "recoveredCount > len(newest.Voters)/2", "recoveredCount >= len(newest.Voters)/2"}}},
@@ -28,7 +31,7 @@ var serverMutants = map[string]mutant{
 		{recoveryPath, "if request.IsColdStart {", "if false {"}, {continuityPath, "c.requireCheckpoints(listCheckpoints(tip)...)", ""},
 	}},
 	"bootstrap_of_a_known_log":   {Progress, []patch{{recoveryPath, "return RefusalNoBootstrap", `return ""`}}},
-	"vote_in_the_recovered_term": {NoFalseConviction, []patch{{recoveryPath, "Vote: &c.id, ", ""}}},
+	"vote_in_the_recovered_term": {NoFalseConviction, []patch{{recoveryPath, "Vote: &c.id, ", ""}, rootsOfAllReplicas}},
 	"vote_below_the_floor":       {NoFalseConviction, []patch{{raftPath, "!candidate.IsBefore(c.recovery.outcome.floor)", "!candidate.IsBefore(Position{})"}}},
 	"recovered_below_the_floor":  {NoFalseConviction, []patch{{raftPath, "c.state.Last.IsBefore(c.recovery.outcome.floor)", "false"}}},
 	"campaign_during_recovery": {NoFalseConviction, []patch{
