@@ -10,4 +10,4 @@
 
 **Cost.** A start writes up to 64 MiB for each commit log, 16 MiB for the Raft log, and one epoch of attestations.
 
-**Tests.** `TestFramesRecoveredAfterAFailedSyncAreDurable` and `TestEntriesRecoveredAfterAFailedSyncAreDurable`, on a disk that fails as Linux does. The archive uses the operating system directly and has no such test.
+**Tests.** `TestFramesRecoveredAfterAFailedSyncAreDurable`, `TestEntriesRecoveredAfterAFailedSyncAreDurable` and `TestAttestationsRecoveredAfterAFailedSyncAreDurable`, on a disk that fails as Linux does.

@@ -10,6 +10,6 @@
 
 **Limit.** A disk that is ahead by fewer entries than the outdated voters' elections have added is not recognized. Its owner must migrate.
 
-**Cost.** A read replica whose last entries were never committed may later exit as diverged.
+**Cost.** A read replica whose last entries were never committed may later need an empty disk ([bug-read-replica-applies-uncommitted-entries.md](bug-read-replica-applies-uncommitted-entries.md)).
 
 **Tests.** `TestReplicaDoesNotJoinVotersThatLackItsCommittedEntries`, `TestReplicaAppliesItsLogForOutdatedVoters`.

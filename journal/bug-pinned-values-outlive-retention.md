@@ -11,8 +11,15 @@ A replica refuses a pin above about 1 GiB of unapplied values, so concurrent wri
 
 **Rejected.** Ending a pin at a refusal, or after some time, is unsafe: a repeated submission may be accepted later, and every replica would wait for a value that none has.
 
-**Still open.** A value stays until its version is taken or the 1,048,576 entries have passed, if its write passes that check and then times out, or loses the quota to a concurrent write.
+**Incomplete at first.** A value stayed for those entries if its write passed that check and then timed out, or lost the quota to a concurrent write. Even then its file stayed until the next pruning, of which a cluster has none in its first week.
+
+**Second fix.** A pin lasts for a minute of the log's recent growth, and at least 4,096 entries. A replica that has had pins for 30 s adds 40 ticks a second to a quiet log, and deletes a value when its pin ends.
+The rule for references is unchanged, so safety still depends on no clock. With a bucket, the value moves there instead, and stays.
+
+The expected failure demanded the deletion right after the refusal, which is the rejected option. It now requires the value to stay until the reference has expired, and then to be gone.
 
 **Cost.** The route between peers has changed, so large values go through the Raft log during a rolling upgrade. A replica that has not applied a large write's predecessor yet answers 503, and the SDK repeats the write.
+So does one whose reference a sudden burst has overtaken. A lost write costs a quiet log 4,096 ticks, or up to 1,048,576 if the log was busy before.
 
-**Tests.** `TestRefusedLargeValueIsNotStored`, `TestPinEndsWhenItsVersionIsTaken`, `TestValuesOfUnappliedWritesAreBounded`. `TestPinEndsAfterTheQuotaRefusesItsWrite` is the expected failure.
+**Tests.** `TestRefusedLargeValueIsNotStored`, `TestPinEndsWhenItsVersionIsTaken`, `TestValuesOfUnappliedWritesAreBounded`, `TestPinEndsAfterTheQuotaRefusesItsWrite`,
+`TestPinLifetimeFollowsTheGrowthOfTheLog`, `TestValueOfALostWriteIsDeletedFromAQuietLog`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestRefusalBehindASignedViewNamesMigration`, `TestLongSavedWritesOutliveAHiddenRollbackWithoutReceipts`.
+**Tests.** `TestRefusalBehindASignedViewNamesMigration`, `TestLongSavedWritesOutliveAHiddenRollbackWithoutReceipts`. `TestServiceResumesAfterASignedViewBeyondTheLog` is the expected failure, which no safe change can make pass.

@@ -18,3 +18,18 @@
 | The server tests retry timeouts, and three drop probes | With `-strict` they do neither. It is not the default, because the result then depends on the machine's load |
 
 `scenarios/cheats/hidden_rollback.yaml` failed once the SDK rejected a version below one that it had read. A second client now reads the current version.
+
+**Mutants with two patches.** A model-run review noted that four mutants of the simulator remove two rules at once, because either rule hides the other's absence. Each rule was removed alone, and this test then failed:
+
+| Mutant | Rule | Test |
+| --- | --- | --- |
+| `cold_start_without_one_voter` | All voters answer | `TestRecoveryQuorum` |
+| | A new cluster waits for every voter's state | `TestNewClusterWaitsUntilEveryVoterHasStoredItsState` |
+| `cold_start_in_one_round` | A second round without a leader | `TestRecoveryWithoutALeaderNeedsTwoRounds` |
+| | A round that announces the cold start | `TestColdStartIsAnnouncedBeforeTheRecoveryEnds` |
+| `signature_before_the_continuity_check` | No signature | `TestAgreedHeadIsNotSignedBeforeTheContinuityCheck` |
+| | No proposal | `TestLeaderProposesNothingBeforeTheContinuityCheck` |
+| `writes_share_a_version` | A write follows the pending ones | `TestNewWriteSendsTheEarlierOnesOfItsKeyFirst` |
+| | A later write is renumbered | `TestWriteBehindAWithdrawnOneAppliesInEitherCase` |
+
+`vote_in_the_recovered_term` has needed a second patch since [only voters' roots count](bug-read-replica-counts-its-root.md). `TestReplicaGrantsNoVoteInItsRecoveredTerm` fails without its own rule.
