@@ -15,4 +15,4 @@ A replica keeps those batches in its Raft log, up to 8 times `raft_log_bytes`. A
 
 **Limit.** The servers still stop if the correct voter lacks those batches or a link to the audit, as when it has itself just loaded a snapshot.
 
-**Tests.** `TestDisputeIsResolvedWhileTheThirdVoterNeedsASnapshot`, with the wrong voter as leader and as follower. The simulator's operator no longer repairs such a cluster.
+**Tests.** `TestDisputeIsResolvedWhileTheThirdVoterNeedsASnapshot`, with the wrong voter as leader and as follower. The simulator's operator no longer repairs such a cluster. `TestDisputedStoreIsExportedWithoutItsRaftLog` is the expected failure.

@@ -127,3 +127,13 @@ func TestWrongTimestampIsRefusedWithoutItsBatch(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, err)
 }
+
+// See journal/bug-dispute-beside-a-snapshot.md.
+func TestDisputedStoreIsExportedWithoutItsRaftLog(t *testing.T) {
+	f := newFixture(t, 57)
+	isComplete, err := f.importWithBatches(f.appendAuditedBatches(), 0, nil)
+	if testutil.RequireNoError(t, err); !isComplete {
+		err = errors.New("a correct store cannot be verified, so a dispute prevents its export")
+	}
+	testutil.ExpectFailure(t, err)
+}
