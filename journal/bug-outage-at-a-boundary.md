@@ -18,5 +18,6 @@ That time now counts as an absence. While the epoch cannot close without it, a f
 
 **Still open.** Epochs count blocks and forks lose slots. Two 6-block forks with a provider that delays a cheated epoch take 62.5 s. Starved aggregators still delay verdicts.
 In the same test of the fix, packets to two aggregators' public ports were dropped for 11 s, and verdicts took 74 s. Such a node misses no block and cannot tell the outage from an idle window. No fix was tried.
+Extending the window when only its peers got attestations was considered. An attestation that arrives at the boundary itself looks the same, so healthy clusters would sometimes close 20 blocks later.
 
 **Tests.** `TestOutageAtABoundaryExtendsTheWindow`, `TestFullDisksAtABoundaryExtendTheWindow`, `TestViewInAnExtendedWindowPreventsConsistent`. `TestVerdictIsFinalWithinTwoEpochs` and `TestUnreachablePublicPortsDelayAVerdictOnlyByTheOutage` are the expected failures.

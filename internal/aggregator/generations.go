@@ -67,6 +67,23 @@ func (a *aggregator) deleteEarlierGenerations(progress protocol.Progress, isRead
 	return err
 }
 
+// freeFullDisk deletes earlier logs from a full disk, which prevents both readiness and a verdict, once this node
+// or a quorum of group 0 holds the successor's values. One call deletes their values, and the next their other data.
+func (a *aggregator) freeFullDisk(view *ledgerView) (err error) {
+	if !a.log.isDiskFull.Load() || (view.final.Progress.ConsistentSize == 0 && (!view.needsValues(a.log.self) || a.findMissingData(view) != "")) {
+		return nil
+	}
+	for generation := range a.config.Generation {
+		path := filepath.Join(a.getGenerationPath(generation), valuesDirectoryName)
+		if _, statErr := os.Stat(path); errors.Is(statErr, os.ErrNotExist) {
+			path = a.getGenerationPath(generation)
+			a.closeEarlierLog(generation)
+		}
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return err
+}
+
 func (a *aggregator) closeEarlierLog(generation uint64) {
 	for _, earlier := range a.earlierLogs {
 		if earlier.generation == generation {

@@ -26,6 +26,11 @@ func (a *aggregator) findNotReadyReason() string {
 	if a.log.isDiskFull.Load() {
 		return errDiskReserve.Error()
 	}
+	return a.findMissingData(view)
+}
+
+// findMissingData describes what the disk lacks of the saved log, or returns "".
+func (a *aggregator) findMissingData(view *ledgerView) string {
 	saved := view.final.Progress.Saved
 	if head, err := a.log.HeadAt(saved.Size); (saved.Size > 0 && (err != nil || head != saved)) || a.log.Store.GetStatus().FirstHashIndex > 0 || a.log.NeedsInitialState() {
 		return "replaying the saved log"

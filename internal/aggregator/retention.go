@@ -29,7 +29,7 @@ func (a *aggregator) runRetention() error {
 				size = min(size, a.log.values.GetSyncedStatus().Size)
 			}
 			if err := errors.Join(a.pruneEntries(audited.addSize(size, a.config.EntryRetention)), a.pruneAttestations(view.final),
-				a.deleteEarlierGenerations(view.final.Progress, a.findNotReadyReason() == "")); err != nil {
+				a.deleteEarlierGenerations(view.final.Progress, a.findNotReadyReason() == ""), a.freeFullDisk(view)); err != nil {
 				return fmt.Errorf("retention: %w", err)
 			}
 		}

@@ -1,0 +1,17 @@
+# A migration did not free a full aggregator's disk
+
+**Found by** a model-run reading of the code.
+
+**Symptom.** An aggregator that the old log had filled stayed at its reserve for the successor, and so confirmed nothing.
+
+**Cause.** It deleted earlier logs only once it was ready and the successor was `consistent`. A full node is not ready and reports no `ok`.
+
+**Fix.** A full node deletes them once it has verified the successor's saved records and values on its own disk, or the successor is `consistent`. It deletes the old values first, and the old entries and attestations only if it is still full a round later.
+
+**Cost.** The old log's operations then have no proof from that node. A round of retention takes up to a minute.
+
+**Not covered.** The successor's initial state must fit into the free space, of which the reserve is at most 1 GiB.
+Deleting keys frees nothing on a full node, because it replays no deletion, and may drop a value only once its replacement is saved.
+Verdicts wait for as long as over f nodes are full. They cannot tell a provider that filled them from a publisher, and `overdue` reports [made honest providers `unverified`](bug-aggregator-disk-fills.md). They confirm nothing new meanwhile.
+
+**Tests.** `TestMigrationFreesAFullDisk`, `TestFullDiskKeepsEarlierValuesWithoutTheSuccessorsState`. Both simulate the free space.
