@@ -36,7 +36,11 @@ func TestFormatsMatchTheirFixture(t *testing.T) {
 		verdict := formattest.NewSample[protocol.Verdict]()
 		verdict.Outcome, formats["verdict "+outcome.String()] = outcome, verdict
 	}
+	boundWrite, boundDescriptor := *write, log.LogDescriptor
+	boundWrite.Binding, boundDescriptor.WriteNonce = *formattest.NewSample[protocol.Binding](), 300
+	formats["bound write"], formats["bound write statement"], formats["bound log descriptor"] = &boundWrite, log.WriteStatement(&boundWrite), &boundDescriptor
+	formats["bound endorsement"] = &protocol.ReadResult{Endorsement: new(boundWrite.GetEndorsement())}
 	formattest.CompareWithFixture(t, formats)
-	formattest.RequireLeadingVersion(t, new(protocol.LogDescriptor), new(protocol.Entry), new(protocol.Operation), new(protocol.Attestation),
+	formattest.RequireLeadingVersion(t, new(protocol.Entry), new(protocol.Operation), new(protocol.Attestation),
 		new(protocol.Transaction), new(protocol.Header), new(protocol.Record))
 }

@@ -58,6 +58,10 @@ func (e *InvalidEntry) FindViolation(log *Log) (string, error) {
 	}
 	expectedRoot := previousRoot
 	if write := entry.Write; write != nil {
+		// This needs no state proof, since such an entry is malformed for a verifier that cannot decode a Binding.
+		if violation := log.CheckBinding(write); violation != nil {
+			return violation.Error(), nil //nolint:nilerr // the refusal is the violation
+		}
 		registration, err := e.verifyStateProofs(write.Key, previousRoot)
 		if err != nil {
 			return "", err

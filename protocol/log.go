@@ -25,11 +25,28 @@ type LogDescriptor struct {
 	ServerKey  PublicKey `json:"server_key"`
 	// InitialStateRoot is the state before entry 0; zero for an empty directory.
 	InitialStateRoot Hash `json:"initial_state_root"`
+	// WriteNonce is in the Binding of each write of this log, so that no write of another log is valid in it.
+	// It is 0 in a directory's first log, and in a successor that an earlier release has prepared.
+	WriteNonce uint64 `json:"write_nonce,omitempty" sample:"-"`
 }
+
+// boundDescriptorVersion is the format version of a descriptor with a WriteNonce.
+const boundDescriptorVersion = 2
 
 // Code implements wire.Message.
 func (d *LogDescriptor) Code(c *wire.Codec) {
-	c.Version(FormatVersion)
+	version := uint64(FormatVersion)
+	if d.WriteNonce != 0 {
+		version = boundDescriptorVersion
+	}
+	if c.Uint(&version); version != FormatVersion && version != boundDescriptorVersion {
+		c.Failf("format version %d is not supported; this release reads versions %d and %d", version, FormatVersion, boundDescriptorVersion)
+	}
+	if version == boundDescriptorVersion {
+		codeWriteNonce(c, &d.WriteNonce)
+	} else if c.Decoding() {
+		d.WriteNonce = 0
+	}
 	c.String(&d.Directory, maxDirectoryNameBytes)
 	d.Owner.Code(c)
 	c.Uint(&d.Generation)

@@ -171,7 +171,7 @@ type ReadResult struct {
 // Code implements wire.Message.
 func (r *ReadResult) Code(c *wire.Codec) {
 	r.State.Code(c)
-	wire.Optional(c, &r.Endorsement)
+	codeEndorsement(c, &r.Endorsement)
 	wire.Bytes(c, &r.Value, MaxValueBytes)
 }
 

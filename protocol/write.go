@@ -32,6 +32,8 @@ type Write struct {
 	// Version is the key's previous version plus 1. A key never written has version 0.
 	Version   uint64 `json:"version"`
 	Tombstone bool   `json:"tombstone"`
+	// Binding is zero in a directory's first log.
+	Binding Binding `json:"binding,omitzero" sample:"-"`
 	// ValueHash is the SHA-256 of the value, and zero for a tombstone.
 	ValueHash Hash `json:"value_hash"`
 	// RegistrationVersion is the version of the publisher's registration, and 0 if the owner signs.
@@ -44,12 +46,30 @@ type Write struct {
 func (w *Write) codeSigned(c *wire.Codec) {
 	c.String(&w.Key, MaxKeyBytes)
 	c.Uint(&w.Version)
-	if c.Bool(&w.Tombstone); !w.Tombstone {
+	if w.codeFlags(c); !w.Tombstone {
 		w.ValueHash.Code(c)
 	}
 	c.Uint(&w.RegistrationVersion)
 	c.Fixed(w.OperationID[:])
 	w.Signer.Code(c)
+}
+
+// codeFlags codes Tombstone and Binding.
+func (w *Write) codeFlags(c *wire.Codec) {
+	const tombstoneFlag, bindingFlag = 1, 2
+	flags := 0
+	if w.Tombstone {
+		flags |= tombstoneFlag
+	}
+	if w.Binding != (Binding{}) {
+		flags |= bindingFlag
+	}
+	if flags = c.Count(flags, tombstoneFlag|bindingFlag); c.Decoding() {
+		w.Tombstone, w.Binding = flags&tombstoneFlag != 0, Binding{}
+	}
+	if flags&bindingFlag != 0 {
+		w.Binding.Code(c)
+	}
 }
 
 // Code implements wire.Message.
@@ -90,8 +110,8 @@ func GetRegistrationKey(key string) (string, bool) {
 	return RegistrationPrefix + name, true
 }
 
-// WriteStatement returns the bytes that the signer of write signs. They name
-// the directory rather than the log, so records stay valid in a successor log.
+// WriteStatement returns the bytes that the signer of write signs. They are the same
+// in every log of the directory, so records stay valid in a successor log.
 func (l *Log) WriteStatement(write *Write) []byte { return wire.Encode(l.layOutWriteStatement(write)) }
 
 func (l *Log) layOutWriteStatement(write *Write) Layout {
@@ -102,9 +122,9 @@ func (l *Log) layOutWriteStatement(write *Write) Layout {
 	}
 }
 
-// SignWrite sets write.Signer and write.Signature.
+// SignWrite sets write.Binding, write.Signer and write.Signature.
 func (l *Log) SignWrite(write *Write, key *PrivateKey) {
-	write.Signer = key.Public()
+	write.Binding, write.Signer = l.GetBinding(), key.Public()
 	write.Signature = key.Sign(l.WriteStatement(write))
 }
 
@@ -122,16 +142,24 @@ func (l *Log) VerifyWriteSignature(write *Write) error {
 // registration is the record at GetRegistrationKey(write.Key), or nil.
 // The error has CodeInvalid, CodeForbidden, or CodeConflict for a version out of order.
 func (l *Log) CheckWrite(write *Write, currentVersion uint64, registration *Write) error {
-	if err := ValidateKey(write.Key); err != nil {
-		return Errorf(CodeInvalid, "%v", err)
+	if err := l.CheckBinding(write); err != nil {
+		return err
 	}
-	if err := l.checkSigner(write, registration); err != nil {
+	if err := l.CheckRecord(write, registration); err != nil {
 		return err
 	}
 	if write.Version != currentVersion+1 {
 		return Errorf(CodeConflict, "write of key %q has version %d; expected %d", write.Key, write.Version, currentVersion+1)
 	}
 	return nil
+}
+
+// CheckRecord is the part of CheckWrite that also holds for a record of an earlier log: its key and its signer.
+func (l *Log) CheckRecord(record, registration *Write) error {
+	if err := ValidateKey(record.Key); err != nil {
+		return Errorf(CodeInvalid, "%v", err)
+	}
+	return l.checkSigner(record, registration)
 }
 
 func (l *Log) checkSigner(write, registration *Write) error {
@@ -156,12 +184,33 @@ func (l *Log) checkSigner(write, registration *Write) error {
 type Endorsement struct {
 	OperationID OperationID
 	Signature   Signature
+	Binding     Binding `sample:"-"`
 }
 
-// Code implements wire.Message.
-func (e *Endorsement) Code(c *wire.Codec) {
-	c.Fixed(e.OperationID[:])
-	e.Signature.Code(c)
+// GetEndorsement returns the endorsement that the registration w gives.
+func (w *Write) GetEndorsement() Endorsement {
+	return Endorsement{OperationID: w.OperationID, Signature: w.Signature, Binding: w.Binding}
+}
+
+// codeEndorsement codes an endorsement that may be nil.
+func codeEndorsement(c *wire.Codec, endorsement **Endorsement) {
+	const absent, unbound, bound = 0, 1, 2
+	kind := bound
+	if *endorsement == nil {
+		kind = absent
+	} else if (*endorsement).Binding == (Binding{}) {
+		kind = unbound
+	}
+	if kind = c.Count(kind, bound); kind == absent {
+		return
+	} else if c.Decoding() {
+		*endorsement = new(Endorsement)
+	}
+	if kind == bound {
+		(*endorsement).Binding.Code(c)
+	}
+	c.Fixed((*endorsement).OperationID[:])
+	(*endorsement).Signature.Code(c)
 }
 
 // VerifyRecord checks that record was signed by the owner, or by a publisher
@@ -171,7 +220,7 @@ func (l *Log) VerifyRecord(record *Write, endorsement *Endorsement) error {
 	if registrationKey, delegable := GetRegistrationKey(record.Key); delegable && endorsement != nil {
 		registration = &Write{
 			Key: registrationKey, Version: record.RegistrationVersion, ValueHash: HashBytes(record.Signer[:]),
-			OperationID: endorsement.OperationID, Signer: l.Owner, Signature: endorsement.Signature,
+			OperationID: endorsement.OperationID, Signer: l.Owner, Signature: endorsement.Signature, Binding: endorsement.Binding,
 		}
 		if err := l.VerifyWriteSignature(registration); err != nil {
 			return err

@@ -19,6 +19,8 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 		return fmt.Errorf("configuration has sequence %d; expected %d", configuration.Sequence, latest.Sequence+1)
 	case descriptor.Directory != latest.Descriptor.Directory || descriptor.Owner != latest.Descriptor.Owner || transaction.Log != descriptor.ComputeID():
 		return errors.New("configuration names another directory, owner or log")
+	case descriptor.WriteNonce != 0 && !log.HasThirdRules():
+		return errors.New("a log with a write nonce needs rules version 3")
 	case configuration.FirstEpoch > currentEpoch+MaxPendingEpochs:
 		return fmt.Errorf("first_epoch is %d; expected at most %d", configuration.FirstEpoch, currentEpoch+MaxPendingEpochs)
 	}

@@ -14,7 +14,7 @@ import (
 const (
 	firstRulesVersion = 1
 	// Version 2 restricts commitments and direct attestations, and freezes superseded logs.
-	// LatestRulesVersion adds reports without values, keeps every replaced group, and lets a retired log stop committing.
+	// LatestRulesVersion adds reports without values and write nonces, keeps every replaced group, and lets a retired log stop committing.
 	LatestRulesVersion = 3
 )
 

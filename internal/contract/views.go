@@ -110,6 +110,9 @@ func (a audit) applyEvidence(evidence *protocol.Evidence) error {
 	if a.HasConviction(violationID) {
 		return errors.New("the violation is already recorded")
 	}
+	if !a.HasThirdRules() && evidence.NeedsBindings() {
+		return errors.New("evidence with a write nonce needs rules version 3")
+	}
 	if err := a.log.VerifyEvidence(evidence); err != nil {
 		return err
 	}

@@ -23,6 +23,7 @@ type slot struct {
 	operationID         protocol.OperationID
 	signer              protocol.PublicKey
 	signature           protocol.Signature
+	binding             protocol.Binding
 	registrationVersion uint64
 	valueLength         uint32
 	valueCapacity       uint16
@@ -70,7 +71,7 @@ func (c *recordCache) get(leaf *trie.Leaf, write *protocol.Write) (storedValue, 
 	}
 	write.Version, write.Tombstone, write.ValueHash = leaf.Version, cached.tombstone, cached.valueHash
 	write.RegistrationVersion, write.OperationID = cached.registrationVersion, cached.operationID
-	write.Signer, write.Signature = cached.signer, cached.signature
+	write.Signer, write.Signature, write.Binding = cached.signer, cached.signature, cached.binding
 	value := storedValue{length: uint64(cached.valueLength)}
 	if !value.isBlob() {
 		value.inline = inline[:value.length]
@@ -101,7 +102,7 @@ func getSlotCapacity(value storedValue) uint64 {
 // fill sets the slot, and the value in inline, which follows it.
 func (s *slot) fill(inline []byte, capacity uint16, write *protocol.Write, value storedValue) {
 	*s = slot{
-		write.ValueHash, write.OperationID, write.Signer, write.Signature,
+		write.ValueHash, write.OperationID, write.Signer, write.Signature, write.Binding,
 		write.RegistrationVersion, uint32(value.length), capacity, write.Tombstone,
 	}
 	copy(inline, value.inline)

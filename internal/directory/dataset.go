@@ -189,7 +189,7 @@ func (s *Store) checkInlineValue(record *storedRecord) error {
 }
 
 func (s *Store) checkRegistration(holder *dataset, write *protocol.Write) error {
-	if err := s.options.Log.CheckWrite(write, write.Version-1, holder.registry.findRegistration(write)); err != nil {
+	if err := s.options.Log.CheckRecord(write, holder.registry.findRegistration(write)); err != nil {
 		return corruptf("record lacks its registration: %s", err.Error())
 	}
 	return nil

@@ -81,7 +81,7 @@ func (s *Store) read(current *dataset, key string, keyHash *protocol.Hash, looku
 		lookup.BlobBytes = int(value.length)
 	}
 	if registration := current.registry.findRegistration(&lookup.record); registration != nil {
-		lookup.endorsement = protocol.Endorsement{OperationID: registration.OperationID, Signature: registration.Signature}
+		lookup.endorsement = registration.GetEndorsement()
 		lookup.Endorsement = &lookup.endorsement
 	}
 	return nil

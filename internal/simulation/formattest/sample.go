@@ -10,6 +10,7 @@ import (
 // NewSample returns a T in which every field, exported or not, has a nonzero value
 // that its path determines. A layout that reorders, adds or drops a field therefore
 // encodes the sample differently. Each list has one element, and each enumeration is 1.
+// A field with the tag sample:"-" selects another layout, so it stays zero and needs a sample of its own.
 func NewSample[T any]() *T {
 	sample := new(T)
 	fillValue(reflect.ValueOf(sample).Elem(), "")
@@ -55,6 +56,9 @@ func fillValue(value reflect.Value, path string) {
 		fillValue(value.Elem(), path)
 	case kind == reflect.Struct:
 		for field, fieldValue := range value.Fields() {
+			if field.Tag.Get("sample") == "-" {
+				continue
+			}
 			// NewAt makes an unexported field settable.
 			fillValue(reflect.NewAt(field.Type, fieldValue.Addr().UnsafePointer()).Elem(), path+"."+field.Name)
 		}

@@ -140,7 +140,7 @@ func (l *Log) Read(request *protocol.ReadRequest) *protocol.ReadResponse {
 			}
 			if registrationKey, _ := protocol.GetRegistrationKey(query.Key); record.RegistrationVersion > 0 {
 				registration := l.Records[registrationKey]
-				result.Endorsement = &protocol.Endorsement{OperationID: registration.OperationID, Signature: registration.Signature}
+				result.Endorsement = new(registration.GetEndorsement())
 			}
 		}
 		response.Results = append(response.Results, result)

@@ -87,6 +87,7 @@ async function verifyInvalidEntry(log: Log, evidence: Infer<typeof InvalidEntry>
 
 /** Returns the state root after `write`, or undefined if the transition rule forbids it. Throws if a proof is missing or invalid. */
 async function applyWrite(log: Log, write: Write, proofs: Infer<typeof InvalidEntry>, stateRoot: Hex): Promise<Hex | undefined> {
+  if (!log.acceptsBinding(write)) return undefined;
   check(proofs.key, "the state proof of the written key is missing");
   verifyStateProof(proofs.key, stateRoot, write.key);
   const registrationKey = getRegistrationKey(write.key);

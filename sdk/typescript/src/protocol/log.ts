@@ -1,26 +1,73 @@
 import { encodeText, formatLatin1, type Hex, hexToBytes } from "./bytes.js";
 import { check } from "./check.js";
-import { encode, hash, type Infer, merge, publicKey, signature, string, struct, uint, versioned } from "./codec.js";
+import {
+  checkFormatVersion,
+  type Codec,
+  encode,
+  FORMAT_VERSION,
+  hash,
+  type Infer,
+  merge,
+  publicKey,
+  signature,
+  string,
+  struct,
+  uint,
+} from "./codec.js";
 import { buildStatement, hashBytes, hashHex } from "./hash.js";
 import { MAX_TREE_SIZE, TreeHead } from "./merkle.js";
 import { verifySignature } from "./signature.js";
-import { describeVersion, getRegistrationKey, OperationId, UnsignedWrite, type Write } from "./write.js";
+import { Binding, describeVersion, getRegistrationKey, OperationId, UnsignedWrite, type Write, WriteNonce } from "./write.js";
 
 const DirectoryName = string(64);
+const DescriptorFields = struct({
+  directory: DirectoryName,
+  owner: publicKey,
+  generation: uint,
+  serverKey: publicKey,
+  initialStateRoot: hash,
+});
+/** The format version of a descriptor with a write nonce. */
+const BOUND_DESCRIPTOR_VERSION = 2;
 
 /** Everything that the validity of a log depends on. */
-export const LogDescriptor = versioned(
-  struct({ directory: DirectoryName, owner: publicKey, generation: uint, serverKey: publicKey, initialStateRoot: hash }),
-);
+export const LogDescriptor: Codec<Infer<typeof DescriptorFields> & { writeNonce?: number }> = {
+  write(writer, descriptor) {
+    writer.writeUint(descriptor.writeNonce ? BOUND_DESCRIPTOR_VERSION : FORMAT_VERSION);
+    if (descriptor.writeNonce) WriteNonce.write(writer, descriptor.writeNonce);
+    DescriptorFields.write(writer, descriptor);
+  },
+  read(reader) {
+    const version = reader.readUint();
+    if (version === BOUND_DESCRIPTOR_VERSION) return { writeNonce: WriteNonce.read(reader), ...DescriptorFields.read(reader) };
+    checkFormatVersion(version);
+    return DescriptorFields.read(reader);
+  },
+};
 export type LogDescriptor = Infer<typeof LogDescriptor>;
 
 /** A tree head signed by the server. A checkpoint held by a client is a view. */
 export const Checkpoint = merge(TreeHead, struct({ signature }));
 export type Checkpoint = Infer<typeof Checkpoint>;
 
+const EndorsementFields = struct({ operationId: OperationId, signature });
+const [ABSENT, UNBOUND, BOUND] = [0, 1, 2];
+
 /** The owner's signature on a publisher's registration. The other fields follow from any write made under it. */
-export const Endorsement = struct({ operationId: OperationId, signature });
-export type Endorsement = Infer<typeof Endorsement>;
+export type Endorsement = Infer<typeof EndorsementFields> & { binding?: Binding };
+
+/** The layout of an endorsement that may be absent. */
+export const OptionalEndorsement: Codec<Endorsement | undefined> = {
+  write(writer, endorsement) {
+    writer.writeUint(endorsement?.binding ? BOUND : endorsement ? UNBOUND : ABSENT);
+    if (endorsement?.binding) Binding.write(writer, endorsement.binding);
+    if (endorsement) EndorsementFields.write(writer, endorsement);
+  },
+  read(reader) {
+    const kind = reader.readUint(BOUND);
+    return kind === ABSENT ? undefined : { ...(kind === BOUND && { binding: Binding.read(reader) }), ...EndorsementFields.read(reader) };
+  },
+};
 
 /** Verifies the signatures of one log. */
 export class Log {
@@ -43,9 +90,20 @@ export class Log {
     );
   }
 
-  /** Returns the bytes that the signer of `write` signs. They name the directory, so they hold in a successor log. */
+  /** Returns the bytes that the signer of `write` signs. They are the same in every log of the directory. */
   buildWriteStatement(write: UnsignedWrite): Uint8Array {
     return buildStatement("write", this.directoryId, encode(UnsignedWrite, write));
+  }
+
+  /** Returns `write`, without a valid signature, for the entries of this log. A write of an earlier log passes its `originGeneration`. */
+  bindWrite<T extends UnsignedWrite>(write: T, originGeneration: number = this.descriptor.generation): T {
+    const nonce = this.descriptor.writeNonce;
+    return { ...write, binding: nonce ? { nonce, originGeneration } : undefined };
+  }
+
+  /** Reports whether `write` is for the entries of this log. */
+  acceptsBinding(write: UnsignedWrite): boolean {
+    return write.binding?.nonce === this.descriptor.writeNonce;
   }
 
   /** Reports whether `write.signer` signed `write`. */

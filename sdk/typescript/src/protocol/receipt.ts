@@ -2,7 +2,7 @@ import { type Hex, ZERO_HASH } from "./bytes.js";
 import { check, getElement, splitIntoChunks } from "./check.js";
 import { bool, boundedUint, encode, hash, type Infer, list, optional, string, struct, uint, union } from "./codec.js";
 import { buildStatement, hashBytes, hashHex, hashKey, hashValue, Prefix } from "./hash.js";
-import { Checkpoint, Endorsement, type Log } from "./log.js";
+import { Checkpoint, type Log, OptionalEndorsement } from "./log.js";
 import { BatchPath, buildBatchPath, type Frontier, narrowProof, ProvenRanges, RangeProof } from "./merkle.js";
 import { MAX_READ_KEYS, type Observation, type ReadWitness, verifyReadWitness } from "./observation.js";
 import { restoreSharedNodes, StateProof, verifyStateProof } from "./trie.js";
@@ -30,7 +30,7 @@ export type KeyQuery = Infer<typeof KeyQuery>;
 export const ReadRequest = struct({ nonce: hash, queries: list(KeyQuery, MAX_REQUEST_KEYS), views: ViewList });
 export type ReadRequest = Infer<typeof ReadRequest>;
 
-const ReadResult = struct({ state: StateProof, endorsement: optional(Endorsement), value: Value });
+const ReadResult = struct({ state: StateProof, endorsement: OptionalEndorsement, value: Value });
 
 /** The receipt of a read. `tick` is the last entry under `checkpoint`. */
 export const ReadResponse = struct({

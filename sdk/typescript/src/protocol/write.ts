@@ -1,7 +1,8 @@
 import { encodeText, type Hex, ZERO_HASH } from "./bytes.js";
 import {
-  bool,
+  boundedUint,
   bytes,
+  type Codec,
   conditional,
   encode,
   fixed,
@@ -10,6 +11,7 @@ import {
   merge,
   optional,
   publicKey,
+  refine,
   signature,
   string,
   struct,
@@ -29,16 +31,37 @@ export const Key = string(MAX_KEY_BYTES);
 export const Value = bytes(MAX_VALUE_BYTES);
 export const OperationId = fixed(16);
 
+/** The number that distinguishes the writes of a successor log from those of any other log. */
+export const WriteNonce = refine(uint, (nonce: number) => nonce > 0, "write nonce is 0; expected at least 1");
+
+/** Restricts a write to the entries of one log. `originGeneration` is the generation for which it was first signed, or 0 if that log had no nonce. */
+export const Binding = struct({ nonce: WriteNonce, originGeneration: uint });
+export type Binding = Infer<typeof Binding>;
+
+const TOMBSTONE_FLAG = 1;
+const BINDING_FLAG = 2;
+const WriteFlags = boundedUint(TOMBSTONE_FLAG | BINDING_FLAG);
+
+/** The flags of a write, and the fields that depend on them. */
+const FlaggedFields: Codec<{ tombstone: boolean; binding?: Binding; valueHash: Hex }> = {
+  write(writer, { tombstone, binding, valueHash }) {
+    WriteFlags.write(writer, (tombstone ? TOMBSTONE_FLAG : 0) | (binding ? BINDING_FLAG : 0));
+    if (binding) Binding.write(writer, binding);
+    if (!tombstone) hash.write(writer, valueHash);
+  },
+  read(reader) {
+    const flags = WriteFlags.read(reader);
+    const tombstone = (flags & TOMBSTONE_FLAG) > 0;
+    const bound = flags & BINDING_FLAG ? { binding: Binding.read(reader) } : {};
+    return { tombstone, ...bound, valueHash: tombstone ? ZERO_HASH : hash.read(reader) };
+  },
+};
+
 /** The signed fields of a {@link Write}. */
-export const UnsignedWrite = struct({
-  key: Key,
-  version: uint,
-  tombstone: bool,
-  valueHash: conditional((write) => !write.tombstone, hash, ZERO_HASH),
-  registrationVersion: uint,
-  operationId: OperationId,
-  signer: publicKey,
-});
+export const UnsignedWrite = merge(
+  merge(struct({ key: Key, version: uint }), FlaggedFields),
+  struct({ registrationVersion: uint, operationId: OperationId, signer: publicKey }),
+);
 export type UnsignedWrite = Infer<typeof UnsignedWrite>;
 
 /** A signed change to one key. A key's latest write is its record. */

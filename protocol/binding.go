@@ -1,0 +1,68 @@
+package protocol
+
+import (
+	"slices"
+
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// Binding restricts a write to the entries of one log. It is zero for a log without a WriteNonce.
+type Binding struct {
+	// Nonce is the log's WriteNonce.
+	Nonce uint64 `json:"nonce"`
+	// OriginGeneration is the generation for which the write was first signed, or 0 if that log had no WriteNonce.
+	// Only outboxes use it: they restore no write over one with a later origin.
+	OriginGeneration uint64 `json:"origin_generation"`
+}
+
+// Code implements wire.Message for a Binding that is not zero.
+func (b *Binding) Code(c *wire.Codec) {
+	codeWriteNonce(c, &b.Nonce)
+	c.Uint(&b.OriginGeneration)
+}
+
+func codeWriteNonce(c *wire.Codec, nonce *uint64) {
+	if c.Uint(nonce); *nonce == 0 {
+		c.Failf("write nonce is 0; expected at least 1")
+	}
+}
+
+// GetBinding returns the binding of a new write.
+func (l *Log) GetBinding() Binding {
+	if l.WriteNonce == 0 {
+		return Binding{}
+	}
+	return Binding{Nonce: l.WriteNonce, OriginGeneration: l.Generation}
+}
+
+// CheckBinding returns an error with CodeForbidden if write was signed for another log.
+func (l *Log) CheckBinding(write *Write) error {
+	if write.Binding.Nonce != l.WriteNonce {
+		return Errorf(CodeForbidden, "write of key %q has write nonce %d; generation %d expects %d, so it is signed for another log or by a client of an earlier release",
+			write.Key, write.Binding.Nonce, l.Generation, l.WriteNonce)
+	}
+	return nil
+}
+
+// NeedsBindings reports whether e is invalid for a verifier that cannot decode a Binding.
+func (e *Evidence) NeedsBindings() bool {
+	served, current := e.Observations()
+	if e.Rollback != nil {
+		served = &e.Rollback.Answer
+	}
+	var writes []*Write
+	var proofs []*StateProof
+	for _, observation := range []*Observation{served, current} {
+		if observation != nil {
+			writes, proofs = append(writes, observation.Entry.Write), append(proofs, observation.State)
+		}
+	}
+	if invalid := e.InvalidEntry; invalid != nil {
+		if previous := new(Entry); wire.Decode(invalid.Previous, previous) == nil && invalid.Index > 0 {
+			writes = append(writes, previous.Write)
+		}
+		proofs = append(proofs, invalid.Key, invalid.Registration)
+	}
+	isBound := func(write *Write) bool { return write != nil && write.Binding.Nonce != 0 }
+	return slices.ContainsFunc(writes, isBound) || slices.ContainsFunc(proofs, func(proof *StateProof) bool { return proof != nil && isBound(proof.Record) })
+}
