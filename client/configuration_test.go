@@ -131,7 +131,7 @@ func TestWriteThatTheSuccessorHoldsIsNotPending(t *testing.T) {
 func (f *fixture) restartWithSuccessor(successor *protocoltest.Log) []*mockNode {
 	f.restartProcess()
 	configuration, servers, aggregators := f.startReplacements()
-	configuration.Descriptor.Generation = 1
+	configuration.Descriptor.Generation, configuration.Descriptor.WriteNonce = 1, 1
 	successor.Log = protocol.NewLog(configuration.Descriptor, nil)
 	f.change(func() {
 		f.state.Logs = append(f.state.Logs, contract.LogState{ID: successor.ID, Configurations: []protocol.LogConfiguration{configuration}})

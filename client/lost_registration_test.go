@@ -1,12 +1,10 @@
 package client_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
 func TestRevocationStopsARegistrationThatAMigrationLost(t *testing.T) {
@@ -19,9 +17,11 @@ func TestRevocationStopsARegistrationThatAMigrationLost(t *testing.T) {
 	_, revocationErr := f.newClient(client.Options{SigningKey: ownerKey}).RevokePublisher(f.ctx, "bob")
 	registrar.ResendWrites()
 	_, _ = registrar.WaitForWrite(f.ctx, lost, client.WriteReceipted) // The read shows the outcome.
-	var err error
 	if f.get(registrar, lost.Key).Found {
-		err = fmt.Errorf("the publisher is registered after RevokePublisher returned: %w", revocationErr)
+		t.Fatalf("the publisher is registered after RevokePublisher returned: %v", revocationErr)
 	}
-	testutil.ExpectFailure(t, err)
+	expectError(t, revocationErr, client.ErrNotFound) // A misspelled name must not look revoked.
+	_, err := registrar.RevokePublisher(f.ctx, "bob")
+	expectError(t, err, client.ErrNotFound)
+	expectEqual(t, "version of a new registration", must(registrar.AddPublisher(f.ctx, "bob", protocoltest.NewKey("bob").Public())).Version, 2)
 }

@@ -194,7 +194,7 @@ func (c *Client) resumeWrites() {
 // resetWrites makes every write that the previous log held pending in its successor.
 func (c *Client) resetWrites() {
 	if c.outbox != nil {
-		c.outbox.StartSuccessorLog()
+		c.outbox.StartSuccessorLog(c.log.Log)
 		c.applyOutboxEffects()
 	}
 }

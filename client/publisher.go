@@ -54,6 +54,7 @@ func (c *Client) RotatePublisher(ctx context.Context, name string, key protocol.
 
 // RevokePublisher stops a registered publisher's writes. Its existing records stay valid.
 // The revocation follows any rotation, also one that is still pending or that runs concurrently.
+// It fails with ErrNotFound if name is not registered. A registration that a migration lost can then no longer apply.
 func (c *Client) RevokePublisher(ctx context.Context, name string) (WriteStatus, error) {
 	registrationKey, err := formatRegistrationKey(name)
 	if err != nil {
@@ -85,6 +86,8 @@ func (c *Client) changeRegistration(ctx context.Context, mutation Mutation, must
 		return WriteStatus{}, fmt.Errorf("%w: publisher %q is registered with another key; rotate it instead", ErrConflict, name)
 	case !exists && mustExist && isPending:
 		return WriteStatus{}, fmt.Errorf("%w: the revocation of publisher %q is pending", ErrNotFound, name)
+	case !exists && mutation.Delete && c.mayHaveLostWrites(latest):
+		return c.revokeLostRegistration(ctx, mutation, latest.GetVersion()+1)
 	case !exists && mustExist:
 		return WriteStatus{}, fmt.Errorf("%w: publisher %q is not registered", ErrNotFound, name)
 	}
@@ -92,6 +95,23 @@ func (c *Client) changeRegistration(ctx context.Context, mutation Mutation, must
 		mutation.ExpectedVersion = latest.GetVersion()
 	}
 	return c.writeOne(ctx, mutation)
+}
+
+// mayHaveLostWrites reports whether an outbox may still replace record, which may be nil, by a write that a migration lost.
+func (c *Client) mayHaveLostWrites(record *protocol.Write) bool {
+	generation := c.network.current.Load().Generation
+	return generation > 0 && (record == nil || record.Binding.OriginGeneration < generation)
+}
+
+// revokeLostRegistration takes version, which a lost registration would have. The name may be
+// misspelled, so it succeeds only if a registration took that version first.
+func (c *Client) revokeLostRegistration(ctx context.Context, revocation Mutation, version uint64) (WriteStatus, error) {
+	status, err := c.writeOne(ctx, revocation)
+	if err != nil || status.Version > version {
+		return status, err
+	}
+	return WriteStatus{}, fmt.Errorf("%w: publisher %q is not registered; it is now marked as revoked, in case a migration lost its registration",
+		ErrNotFound, revocation.Key[len(protocol.RegistrationPrefix):])
 }
 
 // findLatestRegistration returns the record of key once the client's pending writes of it have applied.

@@ -124,7 +124,13 @@ func (l *Log) layOutWriteStatement(write *Write) Layout {
 
 // SignWrite sets write.Binding, write.Signer and write.Signature.
 func (l *Log) SignWrite(write *Write, key *PrivateKey) {
-	write.Binding, write.Signer = l.GetBinding(), key.Public()
+	write.Binding = l.GetBinding()
+	l.SignBoundWrite(write, key)
+}
+
+// SignBoundWrite is SignWrite for a write that keeps its Binding.
+func (l *Log) SignBoundWrite(write *Write, key *PrivateKey) {
+	write.Signer = key.Public()
 	write.Signature = key.Sign(l.WriteStatement(write))
 }
 

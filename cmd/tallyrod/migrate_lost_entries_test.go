@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -71,8 +70,5 @@ func TestLongLostWriteIsInvalidOnSuccessor(t *testing.T) {
 		err := source(protocol.RouteWrite, &protocol.WriteRequest{Writes: []protocol.WriteWithValue{lost}}, new(protocol.WriteResponse))
 		return err == nil || mirror.IsAnswer(err)
 	})
-	if item := c.readItem(reader, "key"); item.Version != 2 {
-		err = fmt.Errorf("the key has version %d and value %q; expected the saved deletion", item.Version, item.Value)
-	}
-	testutil.ExpectFailure(t, err)
+	c.expectItem(reader, "key", 2, "")
 }

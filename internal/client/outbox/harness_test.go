@@ -95,7 +95,7 @@ func (h *harness) newPut(key, value string) outbox.Mutation {
 }
 
 func (h *harness) writeAsOtherClient(key, value string) {
-	h.log[key] = append(h.log[key], protocol.Write{Key: key, Version: uint64(len(h.log[key]) + 1), ValueHash: h.newPut(key, value).ValueHash})
+	h.log[key] = append(h.log[key], protocol.Write{Key: key, Version: uint64(len(h.log[key]) + 1), ValueHash: h.newPut(key, value).ValueHash, Binding: h.config.Log.GetBinding()})
 }
 
 func (h *harness) put(key, value string) outbox.Result { return h.runCall(h.newPut(key, value))[0] }
@@ -189,7 +189,7 @@ func (h *harness) sendWrites(step *outbox.Step) error {
 }
 
 func (h *harness) applyWrite(write protocol.Write) {
-	if write.Version == uint64(len(h.log[write.Key])+1) {
+	if write.Version == uint64(len(h.log[write.Key])+1) && h.config.Log.CheckBinding(&write) == nil {
 		h.log[write.Key] = append(h.log[write.Key], write)
 	}
 }

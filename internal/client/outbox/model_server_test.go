@@ -29,6 +29,9 @@ func newModelProof(isConfirmed bool) outbox.Proof {
 
 // applyWrite appends write if it is valid, and checks the rules of order.
 func (m *model) applyWrite(write protocol.Write) {
+	if m.getLog().CheckBinding(&write) != nil {
+		return
+	}
 	if write.Version != m.getVersion(write.Key)+1 || write.RegistrationVersion != m.getVersion(registrationKey) {
 		return
 	}

@@ -25,9 +25,13 @@ var (
 )
 
 // TestOutboxMatchesItsModel interleaves the steps of concurrent calls with faults, and compares every report with the log.
-func TestOutboxMatchesItsModel(t *testing.T) {
+func TestOutboxMatchesItsModel(t *testing.T) { checkModelSeeds(t, false) }
+
+// checkModelSeeds with hasNonces gives every seed successors, each with a write nonce.
+func checkModelSeeds(t *testing.T, hasNonces bool) {
 	for seed := range *modelSeedCount {
 		m := newModel(t, seed)
+		m.hasNonces, m.successor = hasNonces, m.successor || hasNonces
 		for range 250 {
 			m.runRandomEvent()
 		}
@@ -79,6 +83,7 @@ type model struct {
 	now       time.Duration
 	trace     []string
 	isHealthy bool
+	hasNonces bool
 
 	signingKey      *protocol.PrivateKey
 	records, values map[uint64][]byte
@@ -124,7 +129,7 @@ func (m *model) runRandomEvent() {
 		m.restart()
 	case m.drawFault(m.otherWriter, 20):
 		m.tracef("another client writes %s version %d", key, m.getVersion(key)+1)
-		m.log[key] = append(m.log[key], protocol.Write{Key: key, Version: m.getVersion(key) + 1, Tombstone: true})
+		m.log[key] = append(m.log[key], protocol.Write{Key: key, Version: m.getVersion(key) + 1, Tombstone: true, Binding: m.getLog().GetBinding()})
 	case m.drawFault(len(m.received) > 0, 15):
 		m.applyWrite(m.received[max(0, len(m.received)-1-m.random.IntN(6))])
 	case m.drawFault(m.rotation, 100):
@@ -137,7 +142,7 @@ func (m *model) runRandomEvent() {
 			m.prunedVersions[key] = m.getVersion(key)
 		}
 		m.generation++
-		m.StartSuccessorLog()
+		m.StartSuccessorLog(m.getLog())
 	case m.drawFault(true, 40):
 		m.ApplyProgress(func(outbox.Receipt) outbox.State { return outbox.Saved }, 2*m.random.Uint64N(2))
 	default:
@@ -147,6 +152,8 @@ func (m *model) runRandomEvent() {
 		_ = m.commit()
 	}
 }
+
+func (m *model) getLog() *protocol.Log { return newSuccessorLog(uint64(m.generation), m.hasNonces) }
 
 func (m *model) rotateKey() {
 	m.publisherKey = protocoltest.NewKey(fmt.Sprint("alice", m.getVersion(registrationKey)))
@@ -162,7 +169,7 @@ func (m *model) restart() {
 	}
 	m.tracef("restart, with a key: %t", m.signingKey != nil)
 	seed := protocol.HashBytes(fmt.Append(nil, m.random.Uint64()))
-	m.Outbox = outbox.New(outbox.Config{Limits: outbox.DefaultLimits(), Log: testLog, SigningKey: m.signingKey, Seed: seed, HasStore: true})
+	m.Outbox = outbox.New(outbox.Config{Limits: outbox.DefaultLimits(), Log: m.getLog(), SigningKey: m.signingKey, Seed: seed, HasStore: true})
 	m.drivers, m.uncommitted = []*driver{{}}, nil
 	for _, sequence := range slices.Sorted(maps.Keys(m.records)) {
 		var record outbox.Record
@@ -408,7 +415,7 @@ func (m *model) checkLossyMigration() {
 		}
 	}
 	m.generation, m.received = m.generation+1, nil
-	m.StartSuccessorLog()
+	m.StartSuccessorLog(m.getLog())
 	_ = m.commit()
 	m.drain()
 	m.checkOutcomes()

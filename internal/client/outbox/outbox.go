@@ -52,7 +52,7 @@ func DefaultLimits() Limits {
 // Config configures an Outbox.
 type Config struct {
 	Limits
-	// Log is any log of the directory, because a write's signature is valid in all of them.
+	// Log is the latest log that the client knows.
 	Log *protocol.Log
 	// SigningKey may be nil if the outbox only resends stored writes.
 	SigningKey *protocol.PrivateKey
@@ -201,7 +201,8 @@ func (o *Outbox) removeSaved(size uint64, archivesAll bool) {
 }
 
 // StartSuccessorLog makes every unsaved write that the previous log held pending again. The successor starts with the saved ones.
-func (o *Outbox) StartSuccessorLog() {
+func (o *Outbox) StartSuccessorLog(successor *protocol.Log) {
+	o.config.Log = successor
 	o.logCount++
 	o.removeSaved(math.MaxUint64, true) // No node may prove their receipts any more.
 	o.versions.removeAll()

@@ -184,7 +184,7 @@ func TestSuccessorLogGetsTheWritesAgainAndAGapBlocksNothing(t *testing.T) {
 		h.runCall(h.newPut("key", value), h.newPut("gap", value))
 	}
 	clear(h.log)
-	h.StartSuccessorLog()
+	h.StartSuccessorLog(testLog)
 	h.resendFor(time.Minute)
 	h.expectEqual("values", h.listValues("key"), "[first second]")
 	h.expectEqual("states", h.listStates(), "[receipted pending receipted pending]")

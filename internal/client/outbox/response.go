@@ -122,7 +122,7 @@ func (o *Outbox) FinishRead(step *Step, records map[string]*protocol.Write, now 
 			}
 		} else if queue.isSending = false; isUsable {
 			o.registrations.remove(registrationKey)
-			o.inspectRefusal(queue, records[queue.key].GetVersion(), registration.GetVersion(), now)
+			o.inspectRefusal(queue, records[queue.key], registration.GetVersion(), now)
 		} else if len(queue.pending) > 0 {
 			queue.pending[0].isRefused = false // Another replica may accept the write while no read is confirmed.
 			o.postponeRetry(queue, now)
@@ -145,13 +145,13 @@ func (o *Outbox) checkRegistration(waiting *task, registrationKey string, regist
 }
 
 // inspectRefusal decides about the first pending write of queue, if it is refused and no holder has resolved it.
-func (o *Outbox) inspectRefusal(queue *keyQueue, keyVersion, registrationVersion uint64, now time.Duration) {
+func (o *Outbox) inspectRefusal(queue *keyQueue, record *protocol.Write, registrationVersion uint64, now time.Duration) {
 	if len(queue.pending) == 0 || !queue.pending[0].isRefused {
 		return
 	}
 	refused := queue.pending[0]
 	refused.isRefused = false
-	signed, refusal := refused.Write, refused.Problem
+	signed, refusal, keyVersion := refused.Write, refused.Problem, record.GetVersion()
 	isExhausted := queue.permanentRefusalCount >= o.config.MaxRefusals || !refused.isSigned()
 	if isExhausted || len(queue.refusedBy) >= o.config.MaxRefusals {
 		o.postponeRetry(queue, now)
@@ -160,6 +160,8 @@ func (o *Outbox) inspectRefusal(queue *keyQueue, keyVersion, registrationVersion
 	case keyVersion < signed.Version && signed.RegistrationVersion > 0 && registrationVersion > signed.RegistrationVersion:
 		o.retryOrFail(queue, refused, fmt.Errorf("%w: the publisher's registration changed before key %q version %d was applied", clienterror.ErrUnauthorized, signed.Key, signed.Version))
 		o.renumberQueued(queue, 0, signed.Version)
+	case keyVersion+1 == signed.Version && o.isForEarlierLog(refused):
+		o.rebindFirstPending(queue, record)
 	case !isExhausted && !isTooLarge: // Another replica may accept the write, or hold the entry that tells its outcome.
 	case keyVersion > signed.Version:
 		o.supersedePending(queue, keyVersion, refusal)

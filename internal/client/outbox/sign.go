@@ -77,6 +77,7 @@ func (o *Outbox) signFirstWaiting(queue *keyQueue, now time.Duration) error {
 	}
 	signed := first.write
 	signed.KnownVersion, signed.isRetrying = queue.version, false
+	signed.Write.Binding = o.config.Log.GetBinding()
 	signed.Write.RegistrationVersion, _ = o.findRegistration(first.Key, now)
 	o.assignVersion(signed, queue.getBaseVersion()+1)
 	queue.waiting[0] = nil
@@ -127,7 +128,7 @@ func (o *Outbox) reserveBytes(cost int64) error {
 // signIfPossible signs pending if the outbox has its signing key. Several signing keys may share one store.
 func (o *Outbox) signIfPossible(pending *write) {
 	if o.config.SigningKey != nil && o.config.SigningKey.Public() == pending.Write.Signer {
-		o.config.Log.SignWrite(&pending.Write, o.config.SigningKey)
+		o.config.Log.SignBoundWrite(&pending.Write, o.config.SigningKey)
 	}
 }
 

@@ -2,6 +2,7 @@ package migration
 
 import (
 	"bufio"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -37,6 +38,7 @@ func (m *migration) writeFiles(state *replayedState) (_ *Summary, err error) {
 		FormatVersion: protocol.FormatVersion, Descriptor: m.successor.BuildLogConfiguration().Descriptor,
 		AuditedSize: state.base.Store.Size(), Saved: state.saved, WriteCounts: map[Outcome]int{},
 	}
+	summary.Descriptor.WriteNonce = deriveWriteNonce(m.successor.Genesis.ID(), summary.Descriptor.Generation)
 	if summary.Descriptor.InitialStateRoot, err = state.ComputeRoot(); err != nil {
 		return nil, err
 	}
@@ -52,6 +54,12 @@ func (m *migration) writeFiles(state *replayedState) (_ *Summary, err error) {
 		return nil, err
 	}
 	return summary, errors.Join(m.linkInitialState(path), m.writeLaterWrites(state.laterWrites, summary))
+}
+
+// deriveWriteNonce returns a number from 1 to 2^48. The ledger ID distinguishes clusters that share a name and an owner.
+func deriveWriteNonce(ledgerID protocol.Hash, generation uint64) uint64 {
+	digest := protocol.HashBytes(protocol.Statement("write nonce", &ledgerID, protocol.Uint(generation)))
+	return 1 + binary.BigEndian.Uint64(digest[:])>>16
 }
 
 func writeInitialState(visitRecords func(withValues bool, visit func(*protocol.RecordsResponse) error) error, output *directory.InitialStateWriter) error {

@@ -23,6 +23,19 @@ func (m *migration) withLedgerTimeout(ctx context.Context, transactionName strin
 		fmt.Errorf("the %s was not final within %s, but may still become so; run the command again to resume", transactionName, timeout))
 }
 
+// waitForRules returns once the contract accepts a successor with a write nonce.
+func (m *migration) waitForRules(ctx context.Context) error {
+	if m.remote.GetFinalState().LatestLog().HasThirdRules() {
+		return nil
+	}
+	m.OnStep("waiting for the validators to activate rules version 3")
+	ctx, cancel := context.WithTimeoutCause(ctx, rpc.GetFinalityTimeout(m.remote.Genesis),
+		errors.New("a successor log needs rules version 3, which is not active; upgrade all validators, and run the command again"))
+	defer cancel()
+	_, err := m.remote.WaitUntil(ctx, func(view *mirror.LedgerView) bool { return view.Final.LatestLog().HasThirdRules() })
+	return err
+}
+
 // retireLog returns the log's state once its saved head is final for good.
 func (m *migration) retireLog(ctx context.Context, id protocol.Hash) (*contract.LogState, error) {
 	ctx, cancel := m.withLedgerTimeout(ctx, "retirement")

@@ -111,6 +111,9 @@ func (m *migration) prepare(ctx context.Context) (summary *Summary, err error) {
 	if err := m.checkOutput(); err != nil {
 		return nil, err
 	}
+	if err := m.waitForRules(ctx); err != nil {
+		return nil, err
+	}
 	base, err := m.remote.OpenMirror(ctx, m.Mirror, log.Descriptor())
 	if err != nil {
 		return nil, err

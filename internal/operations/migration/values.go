@@ -209,17 +209,17 @@ func (m *migration) completeValues(ctx context.Context, network *follow.Network,
 }
 
 // deleteMissingValues deletes each record whose value is missing, and returns those keys, sorted.
-// The tombstone has the record's operation ID, by which an outbox that still has the value recognizes it.
+// The tombstone has the record's operation ID and binding, so that an outbox that still has the value restores it.
 // That of a registration does not: the owner cannot revoke a publisher that is not registered, so no outbox may register it again.
 func (s *replayedState) deleteMissingValues(ownerKey *protocol.PrivateKey) (keys []string, err error) {
 	missing, err := s.ListMissingValues()
 	versions := map[string]uint64{}
 	for _, record := range missing {
-		tombstone := &protocol.Write{Key: record.Key, Version: record.Version + 1, Tombstone: true, OperationID: record.OperationID}
+		tombstone := &protocol.Write{Key: record.Key, Version: record.Version + 1, Tombstone: true, Binding: record.Binding, OperationID: record.OperationID}
 		if strings.HasPrefix(record.Key, protocol.RegistrationPrefix) {
 			_, _ = rand.Read(tombstone.OperationID[:]) // It never fails.
 		}
-		s.base.Log.SignWrite(tombstone, ownerKey)
+		s.base.Log.SignBoundWrite(tombstone, ownerKey)
 		versions[record.Key], keys, err = record.Version, append(keys, record.Key), errors.Join(err, s.SetRecord(tombstone))
 	}
 	for index := range s.laterWrites {

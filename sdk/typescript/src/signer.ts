@@ -34,7 +34,7 @@ export async function importSigner(pem: string): Promise<Signer> {
   }
 }
 
-/** Returns `write` with the signature of `signer`, which is valid in every log of the directory of `log`. */
+/** Returns `write` with the signature of `signer` for the directory of `log`. It keeps its binding. */
 export async function signWrite(signer: Signer, log: Log, write: UnsignedWrite): Promise<Write> {
   return { ...write, signature: bytesToHex(await signer.sign(new Uint8Array(log.buildWriteStatement(write)))) };
 }

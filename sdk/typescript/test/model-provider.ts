@@ -8,7 +8,7 @@ import { type Hex, ZERO_HASH } from "../src/protocol/bytes.js";
 import { getElement } from "../src/protocol/check.js";
 import { decode, encode } from "../src/protocol/codec.js";
 import { hashHex } from "../src/protocol/hash.js";
-import type { Log } from "../src/protocol/log.js";
+import { Log } from "../src/protocol/log.js";
 import { ReadRequest, type Receipt, WriteRequest } from "../src/protocol/receipt.js";
 import { UnsignedWrite, type Write } from "../src/protocol/write.js";
 import { StatusError } from "../src/routing/status-error.js";
@@ -45,6 +45,8 @@ export class ModelProvider {
   readonly faults: string[];
   isHealthy = false;
   generation = 0;
+  /** Is false for the successors that earlier releases prepared. */
+  hasNonces = false;
   /** Is added to the latency of each write request. */
   writeDelayMs = 0;
   #state: number;
@@ -59,12 +61,12 @@ export class ModelProvider {
   }
 
   get log(): Log {
-    const descriptor = { generation: this.generation, owner: ZERO_HASH };
-    return {
+    const descriptor = { generation: this.generation, owner: ZERO_HASH, writeNonce: (this.hasNonces && this.generation) || undefined };
+    return Object.assign(Object.create(Log.prototype) as Log, {
       id: formatHex(this.generation, 32),
       descriptor,
       buildWriteStatement: (write: UnsignedWrite) => encode(UnsignedWrite, write),
-    } as unknown as Log;
+    });
   }
 
   get publisherKey(): Hex {
@@ -93,7 +95,7 @@ export class ModelProvider {
   }
 
   writeAsOtherClient(key: string, valueHash = ZERO_HASH): void {
-    this.records.set(key, [...this.listRecords(key), createForeignWrite(key, this.getVersion(key) + 1, valueHash)]);
+    this.records.set(key, [...this.listRecords(key), this.log.bindWrite(createForeignWrite(key, this.getVersion(key) + 1, valueHash))]);
   }
 
   rotateKey(): void {
@@ -106,6 +108,7 @@ export class ModelProvider {
 
   applyWrite(write: Write): void {
     if (write.version !== this.getVersion(write.key) + 1 || write.registrationVersion !== this.getVersion(REGISTRATION_KEY)) return;
+    if (!this.log.acceptsBinding(write)) return;
     this.onApply(write);
     this.records.set(write.key, [...this.listRecords(write.key), write]);
   }

@@ -307,25 +307,54 @@ class Model {
   }
 }
 
-test("the outbox matches its model under seeded faults", (context) =>
-  runInVirtualTime(context, async () => {
-    for (let seed = 0; seed < SEED_COUNT; seed++) {
-      const model = new Model(seed);
-      for (let eventCount = 0; eventCount < 60; eventCount++) {
-        model.runRandomEvent();
-        await sleep(model.provider.drawInteger(120));
-      }
-      const backup = await model.createBackup();
-      await model.drainWrites().catch((error: unknown) => model.violations.push(`the last resend fails: ${String(error)}`));
-      await model.cancelWaitingCall();
-      for (const key of new Set(KEYS)) model.checkLog(key);
-      await (seed % 2 === 0 ? model.checkCancellationsOnBackup(backup) : model.checkLossyMigration());
-      assert.ok(
-        model.violations.length === 0,
-        [...model.trace, `seed ${seed} with ${model.provider.faults.join()}:`, ...model.violations].join("\n"),
-      );
+/** With `hasNonces`, every seed has successors, each with a write nonce. */
+async function checkSeeds(hasNonces: boolean): Promise<void> {
+  for (let seed = 0; seed < SEED_COUNT; seed++) {
+    const model = new Model(seed);
+    model.provider.hasNonces = hasNonces;
+    if (hasNonces) model.provider.faults.push("successor");
+    for (let eventCount = 0; eventCount < 60; eventCount++) {
+      model.runRandomEvent();
+      await sleep(model.provider.drawInteger(120));
     }
-  }));
+    const backup = await model.createBackup();
+    await model.drainWrites().catch((error: unknown) => model.violations.push(`the last resend fails: ${String(error)}`));
+    await model.cancelWaitingCall();
+    for (const key of new Set(KEYS)) model.checkLog(key);
+    await (seed % 2 === 0 ? model.checkCancellationsOnBackup(backup) : model.checkLossyMigration());
+    assert.ok(
+      model.violations.length === 0,
+      [...model.trace, `seed ${seed} with ${model.provider.faults.join()}:`, ...model.violations].join("\n"),
+    );
+  }
+}
+
+test("the outbox matches its model under seeded faults", (context) => runInVirtualTime(context, () => checkSeeds(false)));
+
+test("the outbox matches its model with write nonces", (context) => runInVirtualTime(context, () => checkSeeds(true)));
+
+for (const origin of ["kept", "restored", "new"]) {
+  test(`lost writes replace no write of a successor, with a ${origin} predecessor`, (context) =>
+    runInVirtualTime(context, async () => {
+      const model = new Model(0);
+      const provider = Object.assign(model.provider, { isHealthy: true, hasNonces: true });
+      const { scope, publisher, queue, outbox } = model.openTab(false);
+      const [key, call] = ["demo/a", { scope, policy: "require", isWrite: true } satisfies Call];
+      provider.writeAsOtherClient(key);
+      for (const value of ["a", "b"]) await publisher.applyMutation(call, { key, value: Buffer.from(value), expectedVersion: undefined });
+      const listIds = () => provider.listRecords(key).map(({ operationId }) => operationId);
+      const [operationIds, predecessor] = [listIds(), getElement(provider.listRecords(key), 0)];
+      provider.generation++;
+      provider.records.set(key, [origin === "kept" ? predecessor : provider.log.bindWrite(predecessor, origin === "new" ? 1 : 0)]);
+      await queue.resendPending(call, key);
+      for (const write of provider.received) provider.applyWrite(write);
+      assert.deepEqual(listIds(), origin === "new" ? [predecessor.operationId] : operationIds);
+      assert.deepEqual(
+        outbox.listEntries().map(({ state }) => state),
+        Array(2).fill(origin === "new" ? "failed" : "receipted"),
+      );
+    }));
+}
 
 test("a publisher restores a value that a migration deleted", (context) =>
   runInVirtualTime(context, async () => {

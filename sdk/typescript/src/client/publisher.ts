@@ -205,6 +205,7 @@ export class Publisher {
       registrationKey ? this.#learnRegistrationVersion(call, registrationKey, signer) : 0,
     ]);
     const version = Math.max(lastPending?.write.version ?? 0, knownVersion) + 1;
+    const { log } = this.context.network;
     const unsigned = {
       key,
       version,
@@ -215,7 +216,7 @@ export class Publisher {
       signer: signer.publicKey,
     };
     return {
-      write: await call.scope.wait(signWrite(signer, this.context.network.log, unsigned)),
+      write: await call.scope.wait(signWrite(signer, log, log.bindWrite(unsigned))),
       valueByteCount: value?.length ?? 0,
       state: "queued",
       receipt: undefined,

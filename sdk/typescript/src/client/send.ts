@@ -21,6 +21,7 @@ import {
   type Holder,
   type Inspection,
   isUnresolved,
+  rebindWrite,
   recordInspection,
   recordReceipt,
   stopSending,
@@ -204,6 +205,8 @@ export class Sender {
 
   /** Looks for proof of what became of a write, which only a confirmed log gives. `isExhausted` says that no other replica is left to ask. */
   async #inspectRefusal(call: WriteCall, write: Write, isTooLarge: boolean, isExhausted: boolean): Promise<void> {
+    const { network } = this.context;
+    const { log } = network;
     // The registration is read first: a write that is absent after its registration has changed can never be applied.
     const registrationKey = write.registrationVersion > 0 ? getRegistrationKey(write.key) : undefined;
     const registration = registrationKey ? (await this.#readConfirmed(call, registrationKey)).record : undefined;
@@ -217,6 +220,8 @@ export class Sender {
         if (version > write.version) {
           if (isExhausted || isTooLarge) supersedePending(entries, outcomes, inspection);
         } else if (registration && registration.version > write.registrationVersion) stopSending(entries, refused, "failed");
+        else if (version + 1 === write.version && !log.acceptsBinding(write) && log.id === network.log.id)
+          rebindWrite(entries, refused, log, inspection);
         else if (isTooLarge) stopSending(entries, refused, "withdrawn");
         else if (version + 1 < write.version && isExhausted && entries.some(({ state }) => state === "queued")) closeGap(entries, version);
       }),

@@ -1,6 +1,7 @@
 // The rules for the writes of one key, which docs/protocol.md specifies. Each function runs inside one commit, and
 // changes `entries`: all writes of the key, in call order. It may set an entry's fields, but must not modify their objects.
 import type { Hex } from "../protocol/bytes.js";
+import type { Log } from "../protocol/log.js";
 import { hashWrite, type Write } from "../protocol/write.js";
 import { isPending, NO_SIGNATURE, type OutboxEntry, type Outcome } from "./outbox-entry.js";
 import type { WriteReceipt } from "./results.js";
@@ -75,8 +76,8 @@ export function cancelEntry(entries: OutboxEntry[], canceled: OutboxEntry, isRes
 
 /** Returns the unresolved write that `holder` is. A store from a backup may have another version of it, which only a confirmed log can show. */
 export function findOwnWrite(entries: OutboxEntry[], holder: Write, isConfirmed: boolean): OutboxEntry | undefined {
-  const { version, signature } = holder;
-  const isHolder = (write: Write) => hashWrite(isConfirmed ? { ...write, version, signature } : write) === hashWrite(holder);
+  const { version, binding, signature } = holder;
+  const isHolder = (write: Write) => hashWrite(isConfirmed ? { ...write, version, binding, signature } : write) === hashWrite(holder);
   return entries.find((entry) => entry.write.operationId === holder.operationId && isUnresolved(entry) && isHolder(entry.write));
 }
 
@@ -154,6 +155,26 @@ function restoreLostValue(entries: OutboxEntry[], lost: OutboxEntry, version: nu
   }
   assignVersion(lost, version + 1);
   renumberQueued(affected, version + 1);
+}
+
+/**
+ * Queues `first`, the first pending write, which is for an earlier log, for `log`. The key's record has the preceding version.
+ * If that has a later origin, the write was made without knowing it, and must not replace it.
+ */
+export function rebindWrite(entries: OutboxEntry[], first: OutboxEntry, log: Log, inspection: Inspection): void {
+  const getOrigin = (write: Write | undefined) => write?.binding?.originGeneration ?? 0;
+  const hasConflict = getOrigin(inspection.holders.at(-1)?.write) > getOrigin(first.write);
+  if (hasConflict) {
+    for (const entry of entries.filter((entry) => isPending(entry) && !log.acceptsBinding(entry.write)))
+      Object.assign(entry, { state: "queued", knownVersion: Math.min(entry.knownVersion, inspection.version - 1) });
+    stopDependents(entries, inspection.version, inspection);
+    renumberQueued(entries, inspection.version + 1);
+  }
+  // After a conflict, only a write whose caller waits is left for the earlier log, and it counts as a new one.
+  const next = entries.find(isPending);
+  if (!next || log.acceptsBinding(next.write)) return;
+  assignVersion(next, next.write.version);
+  next.write = { ...log.bindWrite(next.write, hasConflict ? undefined : getOrigin(next.write)), signature: NO_SIGNATURE };
 }
 
 /** Resolves the pending writes whose holders no node has. A queued one may be from a backup, and may have applied. */

@@ -1,6 +1,7 @@
 import type { Scope } from "../concurrency/scope.js";
 import { KeyedMutex } from "../concurrency/semaphore.js";
 import type { Hex } from "../protocol/bytes.js";
+import { hashWrite } from "../protocol/write.js";
 import { signWrite } from "../signer.js";
 import type { Context } from "./context.js";
 import { isPending, NO_SIGNATURE, type OutboxEntry } from "./outbox-entry.js";
@@ -77,7 +78,7 @@ export class WriteQueue {
       if (!options.signer || !this.#needsSignature(entry)) continue;
       const write = await signWrite(options.signer, network.log, entry.write);
       await this.outbox.updateEntries([write.operationId], (stored) =>
-        this.#needsSignature(stored) && stored.write.version === write.version ? { ...stored, write } : stored,
+        this.#needsSignature(stored) && hashWrite(stored.write) === hashWrite(entry.write) ? { ...stored, write } : stored,
       );
     }
   }

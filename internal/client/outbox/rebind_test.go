@@ -1,0 +1,98 @@
+package outbox_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/client/outbox"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func newSuccessorLog(generation uint64, hasNonce bool) *protocol.Log {
+	descriptor := testLog.LogDescriptor
+	if descriptor.Generation = generation; hasNonce {
+		descriptor.WriteNonce = generation
+	}
+	return protocol.NewLog(descriptor, nil)
+}
+
+// migrateKey starts a successor with a write nonce and the first keptCount versions of "key".
+func (h *harness) migrateKey(keptCount int) {
+	h.log["key"], h.config.Log = h.log["key"][:keptCount], newSuccessorLog(h.config.Log.Generation+1, true)
+	h.StartSuccessorLog(h.config.Log)
+	h.commit()
+}
+
+func TestOutboxMatchesItsModelWithWriteNonces(t *testing.T) { checkModelSeeds(t, true) }
+
+func TestLostWritesAreRestoredOnce(t *testing.T) {
+	for keptCount := range 4 {
+		h := newHarness(t)
+		h.runCall(h.newPut("key", "a"), h.newPut("key", "b"), h.newPut("key", "deleted"))
+		for range 2 {
+			h.migrateKey(keptCount)
+			h.restart()
+			h.resendFor(time.Minute)
+			h.replayReceived()
+			h.expectEqual("values", h.listValues("key"), "[a b deleted]")
+			h.expectEqual("states", h.listStates(), "[receipted receipted receipted]")
+		}
+	}
+}
+
+func TestLostWriteDoesNotReplaceAWriteOfASuccessor(t *testing.T) {
+	for laterMigrationCount := range 2 {
+		h := newHarness(t)
+		h.writeAsOtherClient("key", "lost")
+		h.runCall(h.newPut("key", "a"), h.newPut("key", "b"))
+		h.migrateKey(0)
+		h.writeAsOtherClient("key", "deleted")
+		for range laterMigrationCount {
+			h.migrateKey(1)
+		}
+		h.resendFor(time.Minute)
+		h.expectEqual("values", h.listValues("key"), "[deleted]")
+		h.expectEqual("states", h.listStates(), "[failed failed]")
+		h.expectError(h.put("key", "new").Err, nil)
+	}
+}
+
+func TestLostDeletionFollowsAWriteThatAnotherClientRestored(t *testing.T) {
+	writer, revoker := newHarness(t), newHarness(t)
+	revoker.log, revoker.contents = writer.log, writer.contents
+	revoker.restart() // It needs other operation IDs.
+	writer.put("key", "stolen")
+	revoker.put("key", "deleted")
+	writer.migrateKey(0)
+	revoker.migrateKey(0)
+	for _, h := range []*harness{revoker, writer, revoker} {
+		h.resendFor(time.Minute)
+	}
+	writer.expectEqual("values", writer.listValues("key"), "[stolen deleted]")
+}
+
+func TestReplayedLaterWriteGivesALostWriteNoReceipt(t *testing.T) {
+	for _, hasNonce := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasNonce=", hasNonce), func(t *testing.T) {
+			h := newHarness(t)
+			h.runCall(h.newPut("key", "a"), h.newPut("key", "b"))
+			h.log["key"], h.config.Log = nil, newSuccessorLog(1, hasNonce)
+			h.StartSuccessorLog(h.config.Log)
+			h.writeAsOtherClient("key", "deleted")
+			h.replayReceived()
+			h.refusingReplicas = map[string]protocol.ErrorCode{"a": protocol.CodeConflict, "b": protocol.CodeConflict, "c": protocol.CodeConflict}
+			h.resendFor(time.Minute)
+			var err error
+			if states := h.listStates(); states[0] == outbox.Receipted {
+				err = fmt.Errorf("the states are %v, but the log has %v", states, h.listValues("key"))
+			}
+			if hasNonce {
+				h.expectError(err, nil)
+			} else {
+				testutil.ExpectFailure(t, err)
+			}
+		})
+	}
+}

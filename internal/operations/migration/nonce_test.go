@@ -1,0 +1,34 @@
+package migration
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// checkNamesakes returns an error if generation of a cluster accepts a write of another cluster with its name and owner.
+func checkNamesakes(generation uint64) error {
+	var logs []*protocol.Log
+	for index := range time.Duration(2) {
+		genesis := protocoltest.NewGenesis(1)
+		genesis.StartTime = genesis.StartTime.Add(index * time.Hour)
+		descriptor := genesis.Log.Descriptor
+		if descriptor.Generation = generation; generation > 0 {
+			descriptor.WriteNonce = deriveWriteNonce(genesis.ID(), generation)
+		}
+		logs = append(logs, protocol.NewLog(descriptor, nil))
+	}
+	write := &protocol.Write{Key: "key", Version: 1, Tombstone: true}
+	if logs[0].SignWrite(write, protocoltest.NewKey("owner")); errors.Join(logs[1].VerifyWriteSignature(write), logs[1].CheckWrite(write, 0, nil)) == nil {
+		return errors.New("a write of one cluster is valid in the other")
+	}
+	return nil
+}
+
+func TestMigrationSeparatesClustersWithOneName(t *testing.T) { expectNoError(t, checkNamesakes(1)) }
+
+func TestClustersWithOneNameShareNoWrites(t *testing.T) { testutil.ExpectFailure(t, checkNamesakes(0)) }
