@@ -8,16 +8,22 @@
 
 **Fix.** A server holds the response to a write on the confirmed route until 2f+1 aggregators report its value. Aggregators store streamed values right after the replay, and the leader asks for their progress sooner. The tombstone of `--delete-missing-values` has the lost write's operation ID, so that an outbox can write the value again.
 
-**Still open.** The hold ends after 5 s and 2 µs a byte, and does not bind a hostile provider, a writer under `background` or a reader of the value. Only the writer's outbox has such a value.
+**Still open.** The hold does not bind a hostile provider, a writer under `background` or a reader of the value. Only the writer's outbox has such a value.
 
 **Rejected on paper.** Cosigning only entries whose values have arrived would close that, but one value of 16 MiB on a link of 20 Mbit/s would fail every read for 7 s. Refusing the write at the timeout would stop all writes behind one value that the aggregators cannot fetch. A complete fix needs a signed statement about values that both SDKs check.
 
 **Cost.** A write waits for the transfer of its value and of all earlier ones. The latency was not measured.
 
-**Tests.** `TestConfirmedWriteWaitsUntilAQuorumHasItsValue`, `TestLongPublisherRestoresValueLostWithTheProvider`. `TestWriteIsNeverConfirmedWithoutItsValue` is an expected failure.
+**Tests.** `TestConfirmedWriteWaitsUntilAQuorumHasItsValue`, `TestLongPublisherRestoresValueLostWithTheProvider`.
 
 ## The fix let an outbox register a revoked publisher
 
 An independent, model-run test of it found that `publisher revoke` writes nothing over the tombstone of `--delete-missing-values`, and that another device's outbox later restored the registration.
 
 The tombstone of a registration now has a random operation ID, so no outbox recognizes it. The owner must add that publisher again. `TestDeletedRegistrationHasNewOperationID` shows it.
+
+## The hold's timeout confirmed the write
+
+A server now answers 503 at the timeout if the response could have a confirmation. The write stays pending, and its retry is confirmed once the values have arrived. The cost is that writes with a value fail, also under `wait`, while the aggregators cosign but cannot fetch an earlier value. Reads and deletions go on. `TestWriteIsNeverConfirmedWithoutItsValue` shows it.
+
+`TestCosignatureCoversValues` is the expected failure for the rest. A prototype that cosigned only checkpoints whose values are synced failed `TestOverdueSubjectSuspendsUntilItArrives`, and was not measured. It would make every read wait for every earlier value, and undo the [fix for a successor's first minutes](bug-successor-suspended-during-listing.md).

@@ -21,8 +21,12 @@ type valueHold struct {
 	// size is the log size that includes the values.
 	size           uint64
 	start, timeout time.Duration
-	respond        func()
+	// send sends the response, or refusal if that is not nil.
+	send    func(refusal error)
+	refusal error
 }
+
+func (h *valueHold) respond() { h.send(h.refusal) }
 
 // valueHolds is guarded by the confirmer's mutex.
 type valueHolds struct {
@@ -41,6 +45,14 @@ func (v *valueHolds) isDue(hold *valueHold, status cosigning.Status, now time.Du
 		now >= hold.start+hold.timeout || (v.isStalled && now >= v.stallStart+hold.timeout)
 }
 
+// checkValues returns an error if the response of a due hold may have a confirmation, although the aggregators lack its values.
+func (h *valueHold) checkValues(status cosigning.Status) error {
+	if status.ValuesSize >= h.size || status.ConfirmedSize < h.size {
+		return nil
+	}
+	return protocol.Errorf(protocol.CodeUnavailable, "the write is in the log, but the aggregators have the values of only %d of %d entries; retry later", status.ValuesSize, h.size)
+}
+
 // takeDue removes and returns the holds that have ended.
 func (v *valueHolds) takeDue(status cosigning.Status, now time.Duration) (due []valueHold) {
 	if status.ValuesSize != v.valuesSize {
@@ -51,6 +63,7 @@ func (v *valueHolds) takeDue(status cosigning.Status, now time.Duration) (due []
 	v.checkTime, v.holds = now, slices.DeleteFunc(v.holds, func(hold valueHold) bool {
 		isDue := v.isDue(&hold, status, now)
 		if isDue {
+			hold.refusal = hold.checkValues(status)
 			due = append(due, hold)
 		}
 		return isDue
@@ -76,15 +89,25 @@ func (f *confirmer) respondAfterValues(write *writeCall, response []byte) {
 	call := write.call
 	hold := valueHold{size: write.getValuesSize(), start: time.Since(f.startTime), timeout: valueHoldTimeout + time.Duration(len(call.Request))*valueHoldPerByte}
 	f.mutex.Lock()
-	isDue, isFull := !write.takesConfirmation || f.valueHolds.isDue(&hold, f.core.GetStatus(), hold.start), len(f.valueHolds.holds) >= maxValueHolds
+	status := f.core.GetStatus()
+	isDue, isFull := !write.takesConfirmation || f.valueHolds.isDue(&hold, status, hold.start), len(f.valueHolds.holds) >= maxValueHolds
 	if !isDue && !isFull {
 		response := slices.Clone(response)
-		hold.respond = func() { call.Respond(response); f.replica.heldTickCount.Add(-1) }
+		hold.send = func(refusal error) {
+			defer f.replica.heldTickCount.Add(-1)
+			if refusal != nil {
+				call.Fail(refusal)
+			} else {
+				call.Respond(response)
+			}
+		}
 		f.replica.heldTickCount.Add(1)
 		f.valueHolds.holds = append(f.valueHolds.holds, hold)
 	}
 	f.mutex.Unlock()
-	if isDue {
+	if isDue && write.takesConfirmation && hold.checkValues(status) != nil {
+		call.Fail(hold.checkValues(status))
+	} else if isDue {
 		call.Respond(response)
 	} else if isFull {
 		call.Fail(protocol.Errorf(protocol.CodeOverloaded, "%d responses wait for the aggregators to fetch their values; retry later", maxValueHolds))

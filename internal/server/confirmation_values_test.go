@@ -2,11 +2,12 @@ package server
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/server/cosigning"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 func TestConfirmedWriteWaitsUntilAQuorumHasItsValue(t *testing.T) {
@@ -51,12 +52,26 @@ func TestWriteIsNeverConfirmedWithoutItsValue(t *testing.T) {
 	for _, mock := range c.aggregators {
 		mock.lacksValues.Store(true)
 	}
-	var err error
-	write := c.makeOwnerWrite("key", 1, []byte("value"))
-	for start := time.Now(); err == nil && time.Since(start) < 6*valueHoldTimeout; {
-		if c.writeConfirmed(c.replicas[0], write) {
-			err = fmt.Errorf("after %s the write is confirmed, although no aggregator has its value", time.Since(start))
-		}
+	request := protocol.WriteRequest{Writes: []protocol.WriteWithValue{c.makeOwnerWrite("key", 1, []byte("value"))}}
+	submitWrite := func(target *testReplica) (isConfirmed bool, err error) {
+		response := protocol.ConfirmedResponse{Receipt: new(protocol.WriteResponse)}
+		err = c.call(target.client, protocol.RouteConfirmedWrite, &request, &response)
+		return response.Confirmation != nil, err
 	}
-	testutil.ExpectFailure(t, err)
+	for range 2 { // The first request ends at the timeout of its hold, and the second finds the aggregators stalled.
+		waitUntil(t, "the write is refused for lack of its value", func() bool {
+			isConfirmed, err := submitWrite(c.replicas[0])
+			if isConfirmed {
+				t.Fatal("the write is confirmed, although no aggregator has its value")
+			}
+			return protocol.HasCode(err, protocol.CodeUnavailable) && strings.Contains(err.Error(), "have the values of only")
+		})
+	}
+	for _, mock := range c.aggregators {
+		mock.lacksValues.Store(false)
+	}
+	waitUntil(t, "the retry is confirmed", func() bool {
+		isConfirmed, _ := submitWrite(c.replicas[0])
+		return isConfirmed
+	})
 }
