@@ -11,3 +11,9 @@
 **Cost.** One more round trip during the outage.
 
 **Tests.** `TestLongRotationKeepsWritesUntilTheServersStop`.
+
+## Entries that only a server had were still dropped
+
+The project's own records listed the limit of a minute. The download in fact ended after its first round, which requires 4 MiB/s, because the aggregators had answered that they lack the entries.
+
+It now goes on at 16 KiB/s or more, and `migrate` stops if entries remain. A provider could use either to prolong the outage, so a conviction, `--delete-missing-values` or `--skip-unconfirmed-entries` selects the old limits and the warning. The command also warns if no server answers. `TestCatchUpFetchesUnsavedEntriesFromASlowServer` shows the download.

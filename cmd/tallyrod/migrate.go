@@ -50,6 +50,7 @@ func newMigrateCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.PrepareOnly, "prepare-only", false, "retire the log and write the files, but stop before registering the successor")
 	command.Flags().BoolVar(&options.DeleteMissingValues, "delete-missing-values", false, "delete the keys whose latest value neither the mirror nor any node has")
 	command.Flags().BoolVar(&options.DeleteConflictingKeys, "delete-conflicting-keys", false, "delete the keys for which the aggregators cannot tell which of two writes was confirmed")
+	command.Flags().BoolVar(&options.SkipUnconfirmedEntries, "skip-unconfirmed-entries", false, "go on without the unconfirmed entries that the old servers do not provide within a minute")
 	command.Flags().BoolVar(&options.WithoutAggregators, "without-aggregators", false, "go on without 2f+1 aggregators, although confirmed writes that were not saved may be lost")
 	command.Flags().BoolVar(&mirrorOptions.TrustsProvider, "trust-provider", false, "take a server's records if no aggregator is left to verify them, although the provider could undo saved writes")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -93,6 +94,8 @@ func explainMigrationError(err error, withoutAggregators bool) error {
 	switch {
 	case isMissing:
 		return fmt.Errorf("%w\nRun the command again when a node that has them answers. If none will, --delete-missing-values deletes these keys, and their publishers write them again", err)
+	case errors.Is(err, migration.ErrUnconfirmedEntries):
+		return fmt.Errorf("%w\nRun the command again when the old servers answer. If none will provide them, --skip-unconfirmed-entries omits their writes, which were never confirmed", err)
 	case isConflict:
 		return fmt.Errorf("%w\nRun the command again when every aggregator answers. If all have, --delete-conflicting-keys deletes these keys, and their publishers must write them again", err)
 	case errors.Is(err, mirror.ErrUnverifiedState) && withoutAggregators:

@@ -49,6 +49,9 @@ type Options struct {
 	// WithoutAggregators goes on without the last heads of 2f+1 aggregators. It is off by default because the successor may
 	// then lack confirmed writes that were not saved; turn it on when they are gone for good (journal/migration.md).
 	WithoutAggregators bool
+	// SkipUnconfirmedEntries goes on without the last entries, which no aggregator has cosigned, unless they arrive within a minute. It is off by
+	// default because their writes may have receipts; turn it on when the provider withholds or delays them (journal/bug-rotation-receipted-writes.md).
+	SkipUnconfirmedEntries bool
 	// PrepareOnly stops before the successor is registered.
 	PrepareOnly bool
 	// OnStep receives a sentence before each step.
@@ -190,6 +193,10 @@ func (m *migration) buildState(ctx context.Context, network *follow.Network, bas
 	}
 	log.Predecessor, log.Configurations = nil, m.configurations
 	signedSize := m.remote.FetchSize(ctx, &log)
+	if signedSize == 0 {
+		m.Mirror.Logger.Warn("no server answers, so the successor lacks any unconfirmed writes that only the servers have; their writers submit them again")
+	}
+	signedSize = max(signedSize, log.Progress.Saved.Size)
 	lastHeads, problems := m.stopCosigning(ctx, &log)
 	if !hasQuorum(&log, lastHeads) && !m.WithoutAggregators {
 		return nil, fmt.Errorf("%w with their last head:\n%w", ErrNoQuorum, errors.Join(problems...))
@@ -204,10 +211,24 @@ func (m *migration) buildState(ctx context.Context, network *follow.Network, bas
 	if err != nil {
 		return nil, errors.Join(err, errors.Join(problems...))
 	}
+	if err := m.completeValues(ctx, network, state); err != nil {
+		return nil, err
+	}
 	if signedSize > max(log.Progress.Saved.Size, base.GetHead().Size) && (len(branches) == 0 || signedSize > branches[0].getSize()) {
+		if !m.maySkipUnconfirmed(&log) {
+			return nil, fmt.Errorf("%w: it has signed %d entries, and the mirror has %d", ErrUnconfirmedEntries, signedSize, base.GetHead().Size)
+		}
 		m.Mirror.Logger.Warn("no node provided the last entries that a server has signed; their writers submit them to the successor again", "signed_size", signedSize)
 	}
-	return state, m.completeValues(ctx, network, state)
+	return state, nil
+}
+
+// ErrUnconfirmedEntries means that the successor would lack entries that were not confirmed, but may have receipts.
+var ErrUnconfirmedEntries = errors.New("no node provided a server's last entries")
+
+// maySkipUnconfirmed reports whether the provider is known to be faulty, so that it must not stop or prolong the migration.
+func (m *migration) maySkipUnconfirmed(log *contract.LogState) bool {
+	return m.SkipUnconfirmedEntries || m.DeleteMissingValues || log.Progress.Convicted
 }
 
 // replaySaved lets the mirror fetch up to size entries, and returns the state at the saved
@@ -220,7 +241,7 @@ func (m *migration) replaySaved(ctx context.Context, network *follow.Network, ba
 				return nil, listingErr
 			}
 		}
-		if err := base.CatchUp(ctx, m.remote, log, size); err != nil {
+		if err := base.CatchUp(ctx, m.remote, log, size, m.maySkipUnconfirmed(log)); err != nil {
 			return nil, err
 		}
 		state := newReplayedState(base, log.Progress.Saved)

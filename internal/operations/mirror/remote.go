@@ -137,7 +137,7 @@ func (r *Remote) callNode(ctx context.Context, endpoint protocol.Endpoint, route
 	return transport.CallWire(ctx, connection, route, request, response)
 }
 
-// FetchSize returns the largest size that a server of log has signed, or the saved size if that is larger.
+// FetchSize returns the largest size that a server of log has signed, or 0 if none answers.
 func (r *Remote) FetchSize(ctx context.Context, log *contract.LogState) uint64 {
 	servers, identity := log.LatestConfiguration().Servers, protocol.NewLog(log.Descriptor(), nil)
 	sizes := make([]uint64, len(servers))
@@ -151,5 +151,5 @@ func (r *Remote) FetchSize(ctx context.Context, log *contract.LogState) uint64 {
 		})
 	}
 	calls.Wait()
-	return max(log.Progress.Saved.Size, slices.Max(sizes))
+	return slices.Max(sizes)
 }
