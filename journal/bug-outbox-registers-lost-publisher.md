@@ -6,6 +6,10 @@
 
 **Cause.** A revocation needs an existing registration, so it leaves no tombstone that would supersede the lost write.
 
-**Still open.** No fix was tried. A tombstone for any unknown name would report success for a misspelled one while the real publisher stays registered, and an outbox that drops the registration loses a confirmed write. `pending cancel` on the first device stops the write.
+**Fix.** On a successor log, the revocation of an unregistered name writes a tombstone, which takes the lost registration's version, and still fails with "not registered". A lost rotation above it fails because the tombstone has a [later origin](bug-lost-write-replayed-on-successor.md).
 
-**Test.** `TestRevocationStopsARegistrationThatAMigrationLost` is the expected failure.
+**Rejected on paper.** Reporting success would hide a misspelled name while the real publisher stays registered. An outbox that drops the registration loses a confirmed write.
+
+**Cost.** A misspelled name keeps a tombstone, so `publisher add --file` refuses it.
+
+**Test.** `TestRevocationStopsARegistrationThatAMigrationLost`.

@@ -20,7 +20,7 @@ An independent, model-run test of it found two gaps.
 
 **A cluster recreated from the same description** passed the guard, which took an equal log ID for the same cluster. A descriptor does not name its ledger. `import` now requires a proof that the export's head is on the saved log. In a cluster of an earlier release, an export of a retired log whose nodes are gone, or of a mirror with unsaved entries, therefore needs `--assume-unique-name` too. `TestLongRestoreChecksHeadOfExport` shows it.
 
-**Still open: a successor reuses the versions of lost writes.** If versions 2 and 3 are lost with the provider, and the key is deleted on the successor as version 2, anyone who has version 3 can submit it. `TestLongLostWriteIsInvalidOnSuccessor` is an expected failure. The options were judged on paper only:
+**[Fixed later](bug-lost-write-replayed-on-successor.md): a successor reuses the versions of lost writes.** If versions 2 and 3 are lost with the provider, and the key is deleted on the successor as version 2, anyone who has version 3 can submit it. The options were judged on paper only:
 
 - `migrate` cannot skip those versions. It knows neither them nor their keys, which may have no record at all.
 - A server cannot tell the write from a new one, since its signature names neither the generation nor the record that it replaces.
