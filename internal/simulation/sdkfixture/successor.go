@@ -17,14 +17,13 @@ func startSuccessor(ctx context.Context, server *inbound.Server, cluster *deploy
 	configuration := cluster.Genesis.Log
 	configuration.Sequence, configuration.Servers = 2, []protocol.Endpoint{server.Endpoint()}
 	configuration.Descriptor.Generation, configuration.Descriptor.ServerKey = 1, protocoltest.NewKey("server").Public()
-	configuration.Descriptor.WriteNonce = 1
 	log := protocoltest.NewLog()
 	log.Log = protocol.NewLog(configuration.Descriptor, nil)
 	handleLog(server, log)
 	return submitConfiguration(ctx, cluster, configuration)
 }
 
-// handleLog answers reads from log, and appends every write that has its nonce. It has no confirmations.
+// handleLog answers reads from log, and appends every write without checking it. It has no confirmations.
 func handleLog(server *inbound.Server, log *protocoltest.Log) {
 	var mutex sync.Mutex
 	handleRoutes := func(plainRoute, confirmedRoute string, answer func([]byte) (wire.Message, error)) {
@@ -63,11 +62,6 @@ func appendWrites(log *protocoltest.Log, request *protocol.WriteRequest) (respon
 	response = new(protocol.WriteResponse)
 	var indexes []uint64
 	for _, submitted := range request.Writes {
-		if err := log.CheckBinding(&submitted.Write); err != nil {
-			refusal := protocol.Refusal{Error: protocol.Error{Code: protocol.CodeForbidden, Message: err.Error()}}
-			response.Results = append(response.Results, protocol.WriteResult{Refusal: &refusal})
-			continue
-		}
 		index := log.Size()
 		log.Values[submitted.Write.ValueHash] = submitted.Value
 		holder := &protocol.IndexedEntry{Index: index, Entry: log.AppendWrite(&submitted.Write)}

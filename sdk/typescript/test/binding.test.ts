@@ -26,7 +26,7 @@ test("bindings have the layouts of the Go package", () => {
 });
 
 test("a later log verifies the record of a bound write, and refuses it as an entry", async () => {
-  const signer = await createSigner((await crypto.subtle.generateKey({ name: "Ed25519" }, false, ["sign", "verify"])) as CryptoKeyPair);
+  const signer = await createSigner(await crypto.subtle.generateKey({ name: "Ed25519" }, false, ["sign", "verify"]));
   const log = new Log({ ...decodeSample(LogDescriptor, "bound log descriptor"), owner: signer.publicKey });
   const fields = { version: 1, tombstone: false, operationId: "01".repeat(16), signer: signer.publicKey };
   const createWrite = (key: string, valueHash: string, registrationVersion: number) =>

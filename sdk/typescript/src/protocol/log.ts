@@ -96,7 +96,7 @@ export class Log {
   }
 
   /** Returns `write`, without a valid signature, for the entries of this log. A write of an earlier log passes its `originGeneration`. */
-  bindWrite<T extends UnsignedWrite>(write: T, originGeneration: number = this.descriptor.generation): T {
+  bindWrite<T extends UnsignedWrite>(write: T, originGeneration = this.descriptor.generation): T {
     const nonce = this.descriptor.writeNonce;
     return { ...write, binding: nonce ? { nonce, originGeneration } : undefined };
   }

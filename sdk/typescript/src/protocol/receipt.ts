@@ -1,6 +1,6 @@
 import { type Hex, ZERO_HASH } from "./bytes.js";
 import { check, getElement, splitIntoChunks } from "./check.js";
-import { bool, boundedUint, encode, hash, type Infer, list, optional, string, struct, uint, union } from "./codec.js";
+import { bool, boundedUint, encode, hash, type Infer, list, string, struct, uint, union } from "./codec.js";
 import { buildStatement, hashBytes, hashHex, hashKey, hashValue, Prefix } from "./hash.js";
 import { Checkpoint, type Log, OptionalEndorsement } from "./log.js";
 import { BatchPath, buildBatchPath, type Frontier, narrowProof, ProvenRanges, RangeProof } from "./merkle.js";
