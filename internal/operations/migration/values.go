@@ -136,7 +136,7 @@ func (d *valueDownload) fetchRecords(source *mirror.PacedSource) error {
 			continue
 		}
 		var page protocol.RecordsResponse
-		switch err := source.Source(protocol.RouteRecords, &protocol.RecordsRequest{After: decrementHash(missing.keyHash), WithValues: true}, &page); {
+		switch err := source.Source(protocol.RouteRecords, &protocol.RecordsRequest{After: mirror.DecrementHash(missing.keyHash), WithValues: true}, &page); {
 		case err != nil && !d.lacksFirstValue(source, err):
 			return err
 		case err == nil && len(page.Records) == 0:
@@ -155,20 +155,11 @@ func (d *valueDownload) fetchRecords(source *mirror.PacedSource) error {
 // A server answers CodeUnavailable for a lost value too, so a request for the empty end of the listing shows whether it still serves.
 func (d *valueDownload) lacksFirstValue(source *mirror.PacedSource, err error) bool {
 	if protocol.HasCode(err, protocol.CodeUnavailable) &&
-		source.Source(protocol.RouteRecords, &protocol.RecordsRequest{After: decrementHash(protocol.Hash{})}, new(protocol.RecordsResponse)) == nil {
+		source.Source(protocol.RouteRecords, &protocol.RecordsRequest{After: mirror.DecrementHash(protocol.Hash{})}, new(protocol.RecordsResponse)) == nil {
 		d.unavailableErr = err
 		return true
 	}
 	return protocol.HasCode(err, protocol.CodeInternal) || protocol.HasCode(err, protocol.CodeNotFound)
-}
-
-func decrementHash(hash protocol.Hash) protocol.Hash {
-	for index := len(hash) - 1; index >= 0; index-- {
-		if hash[index]--; hash[index] != 0xff {
-			break
-		}
-	}
-	return hash
 }
 
 // MissingValuesError lists the keys whose latest value the nodes lack.

@@ -40,6 +40,8 @@ type Status struct {
 	SavedSize    uint64 `json:"saved_size"`
 	PendingBytes int64  `json:"pending_bytes"`
 	Convicted    bool   `json:"convicted"`
+	// DamagedValueCount counts the values that wait for a repair.
+	DamagedValueCount int64 `json:"damaged_value_count,omitempty"`
 	// AsOf is Mirror.GetAsOf.
 	AsOf time.Time `json:"as_of,omitzero"`
 }
@@ -81,6 +83,7 @@ func (m *Mirror) getStatus(log *contract.LogState) Status {
 	return Status{
 		Generation: m.Log.Generation, AuditedSize: audited.Head.Size, KeyCount: audited.KeyCount, Size: m.GetHead().Size,
 		SavedSize: log.Progress.Saved.Size, PendingBytes: m.pending.byteCount, Convicted: log.Progress.Convicted, AsOf: m.GetAsOf(),
+		DamagedValueCount: m.damagedValueCount.Load(),
 	}
 }
 
@@ -92,6 +95,7 @@ func (m *Mirror) follow(ctx context.Context, fetcher *fetcher, checkDone func(lo
 	runCtx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	fetching.Go(func() { stop(fetcher.run(runCtx)) })
+	fetching.Go(func() { stop(m.runRepairs(runCtx, fetcher.transfer.Network)) })
 	fetching.Go(func() {
 		stop(wait.Until(runCtx, asOfBlocks*fetcher.remote.Genesis.Ledger.BlockInterval(), func() (bool, error) {
 			return false, fetcher.advanceAsOf(runCtx, fetcher.remote.Ledger.GetFinalHeader)

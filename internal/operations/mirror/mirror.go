@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/directory/follow"
@@ -60,7 +61,8 @@ type Mirror struct {
 	*logCopy
 	primary, recovery *logCopy
 	// fetchedValues has those of AddValues. It and recovery are nil until they are needed.
-	fetchedValues *kvstore.Store
+	fetchedValues     *kvstore.Store
+	damagedValueCount atomic.Int64
 
 	options Options
 	// mutex guards logCopy, except for its Store, while the mirror follows the log.
