@@ -48,6 +48,8 @@ type Values struct {
 	ctx          context.Context
 	pendingReads *semaphore.Weighted
 	downloads    singleflight.Group
+	// corruptHashes has the objects whose last download had the wrong content.
+	corruptHashes sync.Map
 
 	cacheMutex sync.Mutex
 	cache      *simplelru.LRU[protocol.Hash, []byte]
@@ -79,6 +81,13 @@ func (v *Values) GetLocal(hash protocol.Hash) ([]byte, error) { return v.BlobSto
 
 // IsShared implements directory.SharedBlobStore.
 func (v *Values) IsShared(hash protocol.Hash) (bool, error) {
+	if _, wasCorrupt := v.corruptHashes.Load(hash); wasCorrupt {
+		_, err := v.downloadToCache(hash)
+		if errors.Is(err, ErrLostValue) {
+			return false, nil
+		}
+		return err == nil, err
+	}
 	ctx, progress := watchProgress(v.ctx)
 	defer progress.stop()
 	target := makeValueObject(hash)
@@ -124,6 +133,11 @@ func (v *Values) Get(hash protocol.Hash) ([]byte, error) {
 func (v *Values) downloadToCache(hash protocol.Hash) ([]byte, error) {
 	target := makeValueObject(hash)
 	value, err := v.bucket.download(v.ctx, target)
+	if errors.Is(err, errWrongValue) {
+		v.corruptHashes.Store(hash, true)
+	} else if err == nil {
+		v.corruptHashes.Delete(hash)
+	}
 	if errors.Is(err, errMissing) || errors.Is(err, errWrongValue) {
 		return nil, fmt.Errorf("%w: %w", ErrLostValue, v.bucket.reportReadFailure(protocol.CodeUnavailable, target, err))
 	} else if err != nil {
