@@ -156,6 +156,7 @@ func (c *Core) Tick(nowMillis uint64) {
 	c.examinePendingReceipts()
 	c.addConflictEvidence()
 	c.scheduleProbes()
+	c.repeatCommitmentRequest()
 }
 
 // TakeEffects returns and clears the pending effects. After an error, which is

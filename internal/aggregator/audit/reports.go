@@ -16,6 +16,7 @@ type relay struct {
 	// reaches it, because every newer one would be beyond the log too.
 	replayed, pending *protocol.Commitment
 	requestedHeight   uint64
+	requestedMillis   uint64
 }
 
 // AddCommitment takes an unverified commitment from the server.
@@ -122,6 +123,14 @@ func (c *Core) requestCommitment(reason protocol.Reason) {
 	latest := c.tip.LatestCommitment()
 	isStale := c.log.Size > latest.Size && c.tipHeight > latest.Height+staleCommitmentBlocks
 	if (reason != 0 || isStale) && c.relay.requestedHeight != c.tipHeight {
-		c.relay.requestedHeight, c.effects.NeedsCommitment = c.tipHeight, true
+		c.relay.requestedHeight, c.relay.requestedMillis, c.effects.NeedsCommitment = c.tipHeight, c.nowMillis, true
+	}
+}
+
+// repeatCommitmentRequest lets SuspensionOverdue end while the ledger makes no block.
+func (c *Core) repeatCommitmentRequest() {
+	const intervalBlocks = 2
+	if c.tip != nil && c.suspension.overdueSize > 0 && c.nowMillis >= c.relay.requestedMillis+intervalBlocks*c.parameters.BlockIntervalMillis {
+		c.relay.requestedMillis, c.effects.NeedsCommitment = c.nowMillis, true
 	}
 }
