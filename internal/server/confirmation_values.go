@@ -105,11 +105,12 @@ func (f *confirmer) respondAfterValues(write *writeCall, response []byte) {
 		f.valueHolds.holds = append(f.valueHolds.holds, hold)
 	}
 	f.mutex.Unlock()
-	if isDue && write.takesConfirmation && hold.checkValues(status) != nil {
+	switch {
+	case isDue && write.takesConfirmation && hold.checkValues(status) != nil:
 		call.Fail(hold.checkValues(status))
-	} else if isDue {
+	case isDue:
 		call.Respond(response)
-	} else if isFull {
+	case isFull:
 		call.Fail(protocol.Errorf(protocol.CodeOverloaded, "%d responses wait for the aggregators to fetch their values; retry later", maxValueHolds))
 	}
 }

@@ -3,7 +3,6 @@ package migration
 import (
 	"errors"
 	"testing"
-	"time"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
@@ -13,9 +12,9 @@ import (
 // checkNamesakes returns an error if generation of a cluster accepts a write of another cluster with its name and owner.
 func checkNamesakes(generation uint64) error {
 	var logs []*protocol.Log
-	for index := range time.Duration(2) {
+	for index := range 2 {
 		genesis := protocoltest.NewGenesis(1)
-		genesis.StartTime = genesis.StartTime.Add(index * time.Hour)
+		genesis.StartTime = genesis.StartTime.AddDate(0, 0, index)
 		descriptor := genesis.Log.Descriptor
 		if descriptor.Generation = generation; generation > 0 {
 			descriptor.WriteNonce = deriveWriteNonce(genesis.ID(), generation)
