@@ -8,6 +8,8 @@
 
 **Fix.** A suspended aggregator also requests it after 2 block intervals without a request. The condition that ends the suspension is unchanged, so the server must still sign a commitment for that epoch.
 
+**Still open.** By reading, a replica that has not reached the ledger since its start signs no commitment. The suspension therefore remains if every server has restarted.
+
 **Cost.** One request a second from each suspended aggregator.
 
 **Test.** `TestOverdueSuspensionEndsWithoutANewBlock`.
