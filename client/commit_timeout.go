@@ -9,9 +9,10 @@ import (
 )
 
 // A call waits this much longer than its context for the Store, so that a commit on a working disk is not left running.
-// An attestation gets more, because a canceled one is stored for the next session.
+// A write and an attestation get more, because a canceled one is stored for the next session.
 const (
 	callCommitGrace        = 250 * time.Millisecond
+	writeCommitGrace       = 2 * time.Second
 	attestationCommitGrace = 5 * time.Second
 )
 

@@ -1,13 +1,15 @@
 package client_test
 
 import (
+	"context"
 	"errors"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tallyrod/tallyrod/client"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
 var errCallHangs = errors.New("the call has not returned after its deadline")
@@ -17,10 +19,18 @@ type freezingStore struct {
 	client.Store
 	isFrozen atomic.Bool
 	testEnd  <-chan struct{}
+	// onBlocked, if set, limits the blocking to the commit of a new write.
+	onBlocked func()
 }
 
 func (s *freezingStore) Commit(changes []client.Change) error {
 	if s.isFrozen.Load() {
+		if s.onBlocked != nil {
+			if !slices.ContainsFunc(changes, func(change client.Change) bool { return strings.HasPrefix(change.Key, "value/") }) {
+				return s.Store.Commit(changes)
+			}
+			s.onBlocked()
+		}
 		<-s.testEnd
 	}
 	return s.Store.Commit(changes)
@@ -55,9 +65,20 @@ func TestReadAndCloseEndWhileTheStoreBlocks(t *testing.T) {
 
 func TestWriteEndsWhileTheStoreBlocks(t *testing.T) {
 	f := newFixture(t)
-	c, ctx := f.newFrozenClient(), f.withTimeout()
-	testutil.ExpectFailure(t, runWithWatchdog(5*time.Second, func() error {
-		_, _ = c.Put(ctx, "alice/key", nil)
-		return nil
-	}))
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	frozenCtx, unfreeze := context.WithCancel(f.ctx)
+	defer unfreeze()
+	store := &freezingStore{Store: client.NewMemoryStore(), testEnd: frozenCtx.Done(), onBlocked: cancel}
+	c := f.newClient(client.Options{Store: store})
+	f.put(c, "alice/key", "first")
+	store.isFrozen.Store(true)
+	var write client.WriteStatus
+	expectError(t, runWithWatchdog(time.Minute, func() (err error) {
+		write, err = c.Put(ctx, "alice/key", []byte("second"))
+		return err
+	}), client.ErrUnknownOutcome)
+	expectEqual(t, "state of the unstored write", write.State, "")
+	unfreeze()
+	waitUntil(t, "the write applies", func() bool { return string(f.get(c, "alice/key").Value) == "second" })
 }

@@ -10,6 +10,8 @@ import (
 
 func TestFormatsMatchTheirFixture(t *testing.T) {
 	write := formattest.NewSample[outbox.Record]()
+	retried := *write
+	retried.State, write.MayBeRetried = outbox.Pending, false
 	archived := *write
 	archived.State = outbox.Saved
 	write.IsConfirmed, write.IsReplacement, write.IsDetached, write.IsArchived, write.KnownVersion = false, false, false, false, 0
@@ -18,7 +20,8 @@ func TestFormatsMatchTheirFixture(t *testing.T) {
 	formattest.CompareWithFixture(t, map[string]any{
 		"identity": formattest.NewSample[identity](), "session": formattest.NewSample[session.State](), "configurations": formattest.NewSample[configurationList](), "attestation": formattest.NewSample[session.Attestation](),
 		"write": write, "write states": outbox.StoredStates[:6], "write states added": outbox.StoredStates[6:], "write with flags": &queued, "write with a known version": &archived,
-		"write key": formatKey(writePrefix, write.Sequence), "added keys": []string{observationPrefix, roundTripKey}, "attestation key": formattest.NewSample[session.Attestation]().GetStoreKey(),
+		"write that may be retried": &retried,
+		"write key":                 formatKey(writePrefix, write.Sequence), "added keys": []string{observationPrefix, roundTripKey}, "attestation key": formattest.NewSample[session.Attestation]().GetStoreKey(),
 		"other keys":     []string{identityKey, session.StateKey, configurationPrefix, session.ReceiptPrefix, session.OperationPrefix, session.AttestedPrefix, valuePrefix},
 		"checked status": formattest.NewSample[checkedStatus](), "ticket": formattest.NewSample[storedTicket](), "session keys added": []string{checkedPrefix, ticketKey},
 		"bbolt checksum names": []string{string(checksumBucket), string(checksumKey)}, "bbolt names": []string{stateFileName, string(stateBucket), string(largeValueKey)},

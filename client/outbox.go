@@ -27,6 +27,8 @@ type outboxDriver struct {
 	isResendAllowed bool
 	// isCommitScheduled says that a timer repeats a failed commit.
 	isCommitScheduled bool
+	// progressApplied is not nil while the Store's receipted writes await their first applyProgress, which closes it.
+	progressApplied chan struct{}
 }
 
 // The caller of each function in this file holds the client's mutex, unless its comment says otherwise.
@@ -97,7 +99,18 @@ func (c *Client) changeOutbox(change func(*outboxDriver)) {
 
 // commitOutbox makes the changes durable, and then calls OnWriteState for each event, in order and one at a time. It takes the mutex.
 func (c *Client) commitOutbox() error {
-	err := c.persist()
+	defer c.reportStoredEvents()
+	return c.persist()
+}
+
+// awaitOutboxCommit is commitOutbox for a call. It fails with ErrUnavailable if the Store blocks beyond the end of ctx.
+func (c *Client) awaitOutboxCommit(ctx context.Context) error {
+	defer c.reportStoredEvents()
+	return c.awaitStore(ctx, writeCommitGrace, c.persist)
+}
+
+// reportStoredEvents takes the mutex.
+func (c *Client) reportStoredEvents() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if o := c.outbox; len(o.events) > 0 && !o.isNotifying {
@@ -107,7 +120,6 @@ func (c *Client) commitOutbox() error {
 			go c.runNotifier()
 		}
 	}
-	return err
 }
 
 // finishOutboxCommit reports the result of a commit with the first changeCount changes. The caller also holds the commit mutex.
@@ -179,6 +191,9 @@ func (c *Client) loadWrites() error {
 	return scanMessages(c.options.Store, writePrefix, func(record *outbox.Record) error {
 		c.createOutbox()
 		c.outbox.Restore(*record)
+		if record.Receipt != (outbox.Receipt{}) && !record.IsArchived && c.outbox.progressApplied == nil {
+			c.outbox.progressApplied = make(chan struct{})
+		}
 		return nil
 	})
 }
@@ -188,6 +203,24 @@ func (c *Client) resumeWrites() {
 	if c.outbox != nil {
 		c.log.addWriter(c, 0)
 		c.applyOutboxEffects()
+	}
+}
+
+// waitForCapacity keeps the writes of earlier sessions, which may be covered by now, from causing ErrOutboxFull. It takes the mutex.
+func (c *Client) waitForCapacity(ctx context.Context, mutations []outbox.Mutation) {
+	var progressApplied <-chan struct{}
+	c.changeOutbox(func(o *outboxDriver) {
+		if o.progressApplied != nil && !o.HasCapacity(mutations) {
+			progressApplied = o.progressApplied
+		}
+	})
+	if progressApplied == nil {
+		return
+	}
+	select {
+	case <-progressApplied:
+	case <-ctx.Done():
+	case <-time.After(DefaultTimeout / 2):
 	}
 }
 
@@ -228,6 +261,10 @@ func (c *Client) applyProgress(log *auditedLog, progress protocol.Progress, stat
 			return
 		}
 		o.ApplyProgress(func(receipt outbox.Receipt) outbox.State { return outbox.State(states[WriteReceipt(receipt)]) }, progress.ConsistentSize)
+		if o.progressApplied != nil {
+			close(o.progressApplied)
+			o.progressApplied = nil
+		}
 		isTracking := false
 		for write := range o.ListWrites() {
 			if write.State == outbox.Dropped {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/tallyrod/tallyrod/protocol"
@@ -17,10 +18,12 @@ func (c *Client) GetMany(ctx context.Context, queries []Query) ([]Item, error) {
 	if err := checkQueries(keyQueries); err != nil {
 		return nil, err
 	}
+	var firstLog *auditedLog
 	for begin, requestKeys := 0, protocol.MaxRequestKeys; begin < len(queries); {
 		end := min(len(queries), begin+requestKeys)
-		switch err := c.readItems(ctx, keyQueries[begin:end], items[begin:end]); {
+		switch log, err := c.readItems(ctx, keyQueries[begin:end], items[begin:end]); {
 		case err == nil:
+			firstLog = cmp.Or(firstLog, log)
 			begin, requestKeys = end, min(2*requestKeys, protocol.MaxRequestKeys)
 		case protocol.HasCode(err, protocol.CodeTooLarge) && len(queries) > protocol.MaxReadKeys && end-begin > 1:
 			requestKeys = max(1, (end-begin)/4)
@@ -28,5 +31,6 @@ func (c *Client) GetMany(ctx context.Context, queries []Query) ([]Item, error) {
 			return nil, err
 		}
 	}
+	c.markReturned(ctx, firstLog, items)
 	return items, nil
 }

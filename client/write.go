@@ -51,7 +51,9 @@ func (c *Client) WriteBatch(ctx context.Context, mutations []Mutation) []WriteRe
 	for len(valid) > 0 {
 		count := outbox.CountSubmittable(valid)
 		call, cause := c.runWriteCall(ctx, valid[:count])
-		commitErr := c.commitOutbox()
+		commitCtx, cancel := withDefaultTimeout(ctx)
+		commitErr := c.awaitOutboxCommit(commitCtx)
+		cancel()
 		for position := range call.Results {
 			results[indexes[position]] = c.newWriteResult(&call.Results[position], commitErr)
 		}
@@ -76,11 +78,14 @@ func copyMutation(mutation Mutation) outbox.Mutation {
 // newWriteResult converts result. commitErr is that of a commit after its call ended.
 func (c *Client) newWriteResult(result *outbox.Result, commitErr error) WriteResult {
 	converted := WriteResult{WriteStatus: newWriteStatus(&result.Status), Err: result.Err}
-	if commitErr == nil || result.Err == nil || result.State == "" || result.State == outbox.Pending {
+	if commitErr == nil || result.Err == nil || result.State == "" {
 		return converted
 	}
 	c.changeOutbox(func(o *outboxDriver) {
-		if stored, _ := o.FindWrite(converted.OperationID); stored.State == outbox.Pending { // A later client would send it.
+		stored, isStored := o.FindWrite(converted.OperationID)
+		if !isStored && (result.State == outbox.Pending || errors.Is(commitErr, ErrUnavailable)) { // It is sent if the Store recovers.
+			converted.State, converted.Err = "", fmt.Errorf("%w: the write of key %q is not stored yet: %w", ErrUnknownOutcome, converted.Key, commitErr)
+		} else if stored.State == outbox.Pending && result.State != outbox.Pending { // A later client would send it.
 			converted = WriteResult{WriteStatus: newWriteStatus(&stored), Err: fmt.Errorf("%w: %w", ErrUnknownOutcome, commitErr)}
 		}
 	})

@@ -20,11 +20,11 @@ var ErrWithdrawn = outbox.ErrWithdrawn
 //
 // It fails with ErrConflict if the write was applied first. After ErrUnknownOutcome, call it again, unless the write is superseded.
 func (c *Client) CancelWrite(ctx context.Context, id protocol.OperationID) (WriteStatus, error) {
-	status, err := c.withdrawWrite(id)
+	status, err := c.withdrawWrite(ctx, id)
 	var cause error
 	if err == nil && status.State == WriteWithdrawn {
 		cause = c.supersedeWrite(ctx, status)
-		status, err = c.withdrawWrite(id)
+		status, err = c.withdrawWrite(ctx, id)
 	}
 	switch {
 	case err != nil || status.State == WriteFailed:
@@ -42,7 +42,9 @@ func (c *Client) CancelWrite(ctx context.Context, id protocol.OperationID) (Writ
 }
 
 // withdrawWrite returns the write's status once its withdrawal is stored.
-func (c *Client) withdrawWrite(id protocol.OperationID) (WriteStatus, error) {
+func (c *Client) withdrawWrite(ctx context.Context, id protocol.OperationID) (WriteStatus, error) {
+	ctx, cancel := withDefaultTimeout(ctx)
+	defer cancel()
 	var write outbox.Status
 	var isClosed, found bool
 	c.changeOutbox(func(o *outboxDriver) {
@@ -55,7 +57,7 @@ func (c *Client) withdrawWrite(id protocol.OperationID) (WriteStatus, error) {
 	} else if !found {
 		return WriteStatus{}, fmt.Errorf("%w: the outbox has no write with operation ID %x", ErrNotFound, id)
 	}
-	if err := c.commitOutbox(); err != nil {
+	if err := c.awaitOutboxCommit(ctx); err != nil {
 		c.changeOutbox(func(o *outboxDriver) { write, _ = o.FindWrite(id) })
 		return newWriteStatus(&write), fmt.Errorf("%w: the cancellation is not stored: %w", ErrUnknownOutcome, err)
 	}

@@ -68,8 +68,11 @@ func (c *Client) recordHolders(ctx context.Context, observed *observedRecord) (e
 		}
 		holders = append(holders, holder)
 	}
-	c.changeOutbox(func(*outboxDriver) {
+	c.changeOutbox(func(o *outboxDriver) {
 		if err = c.checkResponseLog(log); err == nil {
+			for _, holder := range holders {
+				o.MatchRetry(holder.Record())
+			}
 			for _, holder := range slices.Backward(holders) {
 				c.recordHolder(holder, outbox.Proof{IsConfirmed: observed.isConfirmed, IsTrusted: true})
 			}

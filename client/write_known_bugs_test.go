@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -44,7 +45,16 @@ func TestPutWithACachedVersionAppliesAfterPruning(t *testing.T) {
 }
 
 func TestUnconfirmedConflictFailsNoWriteWithContinueAfterViolation(t *testing.T) {
+	expectError(t, checkUnconfirmedConflict(t, newFixture(t)), nil)
+}
+
+func TestUnconfirmedConflictFailsNoWriteOnAConvictedLog(t *testing.T) {
 	f := newFixture(t)
+	f.change(func() { f.state.Logs[0].Progress.Convicted = true })
+	testutil.ExpectFailure(t, checkUnconfirmedConflict(t, f))
+}
+
+func checkUnconfirmedConflict(t *testing.T, f *fixture) error {
 	c := f.newClient(client.Options{Confirmation: client.ConfirmationWait, ContinueAfterViolation: true, ManualResend: true})
 	f.put(c, "alice/key", "first")
 	fork := f.startFork()
@@ -55,7 +65,7 @@ func TestUnconfirmedConflictFailsNoWriteWithContinueAfterViolation(t *testing.T)
 	} else {
 		expectError(t, err, client.ErrConflict)
 	}
-	testutil.ExpectFailure(t, err)
+	return err
 }
 
 // A signature names its version, so a writer loses every attempt while another one writes the key once per round trip.
@@ -80,10 +90,26 @@ func TestDeletionAppliesBesideAFasterWriter(t *testing.T) {
 }
 
 func TestBackupFromDuringACallFailsNoAppliedWrite(t *testing.T) {
+	for _, test := range []struct {
+		concurrentCount, laterCount int
+		expected                    client.WriteState
+		expectedErr                 error
+	}{{1, 0, client.WriteReceipted, nil}, {3, 30, client.WriteReceipted, nil}, {30, 1, client.WriteSuperseded, client.ErrUnknownOutcome}} {
+		t.Run(fmt.Sprint(test.concurrentCount, "+", test.laterCount), func(t *testing.T) {
+			write, err := restoreBackupOfRetriedPut(t, test.concurrentCount, test.laterCount)
+			expectError(t, err, test.expectedErr)
+			expectEqual(t, "state", write.State, test.expected)
+		})
+	}
+}
+
+func restoreBackupOfRetriedPut(t *testing.T, concurrentCount, laterCount int) (client.WriteStatus, error) {
 	f, store, backup := newFixture(t), client.NewMemoryStore(), client.NewMemoryStore()
 	c := f.newClient(client.Options{Store: store, ManualResend: true})
 	f.put(c, "alice/key", "first")
-	f.appendWrite("alice", "alice/key", "concurrent")
+	for range concurrentCount {
+		f.appendWrite("alice", "alice/key", "concurrent")
+	}
 	copyStore := sync.OnceValue(func() error {
 		return store.Scan("", func(key string, value []byte) error { return backup.Commit([]client.Change{{Key: key, Value: value}}) })
 	})
@@ -93,5 +119,8 @@ func TestBackupFromDuringACallFailsNoAppliedWrite(t *testing.T) {
 	}), f.servers...)
 	applied := f.put(c, "alice/key", "retried")
 	expectError(t, copyStore(), nil)
-	testutil.ExpectFailure(t, getError(f.newClient(client.Options{Store: backup}).WaitForWrite(f.ctx, applied, client.WriteReceipted)))
+	for range laterCount {
+		f.appendWrite("alice", "alice/key", "later")
+	}
+	return f.newClient(client.Options{Store: backup}).WaitForWrite(f.ctx, applied, client.WriteReceipted)
 }

@@ -26,6 +26,7 @@ func (c *Client) runWriteCall(ctx context.Context, mutations []outbox.Mutation) 
 	}
 	ctx, cancel := withWriteTimeout(ctx, valueBytes)
 	defer cancel()
+	c.waitForCapacity(ctx, mutations)
 	for {
 		// The check precedes NextStep, which signs.
 		if cause == nil && ctx.Err() != nil {
@@ -53,7 +54,7 @@ func (c *Client) runWriteCall(ctx context.Context, mutations []outbox.Mutation) 
 			return call, cause
 		}
 		if len(step.Writes) == 0 {
-			_ = c.commitOutbox() // A queued write is stored before its call can end. A failure discards it, and gives it its result.
+			_ = c.awaitOutboxCommit(ctx) // A queued write is stored before its call can end. A failure discards it, and gives it its result.
 		}
 		cause = c.performStep(ctx, step, wakeup, c.getInspectionPolicy(ctx))
 	}
@@ -62,7 +63,7 @@ func (c *Client) runWriteCall(ctx context.Context, mutations []outbox.Mutation) 
 // getInspectionPolicy returns the policy of the reads that decide a call's refused writes. Nobody confirms a
 // log after a violation, so a conflict would block its key for an application that has chosen to continue there.
 func (c *Client) getInspectionPolicy(ctx context.Context) ConfirmationPolicy {
-	if c.options.ContinueAfterViolation && c.getPolicy(ctx) != ConfirmationRequire {
+	if c.options.ContinueAfterViolation && c.getPolicy(ctx) != ConfirmationRequire && c.GetViolation() != "" {
 		return ConfirmationWait
 	}
 	return ConfirmationRequire
@@ -168,7 +169,7 @@ func (c *Client) readForOutbox(ctx context.Context, step *outbox.Step, inspectio
 
 // sendWrites submits the writes of step once they are durable. A retry reuses the signed write, so it is applied at most once.
 func (c *Client) sendWrites(ctx context.Context, step *outbox.Step) error {
-	request, valueBytes, err := c.loadWriteRequest(step)
+	request, valueBytes, err := c.loadWriteRequest(ctx, step)
 	if err != nil {
 		c.changeOutbox(func(o *outboxDriver) { o.DiscardSend(step, err, routing.ReadUptime()) })
 		return err
@@ -186,8 +187,8 @@ func (c *Client) sendWrites(ctx context.Context, step *outbox.Step) error {
 	return err
 }
 
-func (c *Client) loadWriteRequest(step *outbox.Step) (request *protocol.WriteRequest, valueBytes int, err error) {
-	if err = c.commitOutbox(); err == nil {
+func (c *Client) loadWriteRequest(ctx context.Context, step *outbox.Step) (request *protocol.WriteRequest, valueBytes int, err error) {
+	if err = c.awaitOutboxCommit(ctx); err == nil {
 		c.changeOutbox(func(*outboxDriver) { err = step.CheckWrites() })
 	}
 	if err != nil {

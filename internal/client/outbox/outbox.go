@@ -124,6 +124,7 @@ func (o *Outbox) Restore(record Record) {
 		o.finished = append(o.finished, restored)
 	} else if record.State == Pending {
 		queue := o.getQueue(record.Write.Key)
+		restored.MayBeRetried = record.MayBeRetried || (record.IsUnconditional && !record.IsDetached)
 		if o.markDetached(restored); record.KnownVersion == 0 { // Earlier releases stored none.
 			restored.KnownVersion = queue.inferKnownVersion(record.Write.Version)
 			o.markDirty(restored)

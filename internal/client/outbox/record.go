@@ -58,6 +58,8 @@ type Record struct {
 	// Every version between it and that of Write must be the client's own.
 	KnownVersion uint64
 	Receipt      Receipt
+	// MayBeRetried says that an unconditional write was restored from a store that lacks the end of its call.
+	MayBeRetried bool
 	// Operation numbers the write in the client's operation log. It is 0 without a receipt.
 	Operation uint64
 }
@@ -79,7 +81,7 @@ func (r *Record) Code(c *wire.Codec) {
 func (r *Record) codeState(c *wire.Codec) {
 	const stateBits, stateMask = 3, 7
 	hasKnownVersion := r.KnownVersion > 0
-	flags := [...]*bool{&r.IsQueued, &r.IsUnconditional, &r.IsConfirmed, &r.IsReplacement, &r.IsDetached, &r.IsArchived, &hasKnownVersion}
+	flags := [...]*bool{&r.IsQueued, &r.IsUnconditional, &r.IsConfirmed, &r.IsReplacement, &r.IsDetached, &r.IsArchived, &hasKnownVersion, &r.MayBeRetried}
 	packed := slices.Index(StoredStates, r.State)
 	for index, flag := range flags {
 		if *flag {
@@ -131,6 +133,8 @@ type write struct {
 	isRetrying bool
 	// isRestored says that the record is from the store, which may be a backup from before the write was sent.
 	isRestored bool
+	// hasUnsearchedVersions says that a retry of the write may hold a version whose holder was not fetched.
+	hasUnsearchedVersions bool
 	// isRefused says that Problem is a refusal that no read has examined yet.
 	isInFlight, isRefused bool
 	isDirty, isRemoved    bool

@@ -29,8 +29,8 @@ func (o *Outbox) listUnresolved(key string) (writes []*write) {
 // ListUnresolvedVersions returns the versions below keyVersion whose holders would decide a write of key, in ascending order.
 func (o *Outbox) ListUnresolvedVersions(key string, keyVersion uint64) (versions []uint64) {
 	for _, own := range o.listUnresolved(key) {
-		if own.Write.Version < keyVersion {
-			versions = append(versions, own.Write.Version)
+		for version := own.Write.Version; version < keyVersion && version <= own.getLastPossibleVersion(); version++ {
+			versions = append(versions, version)
 		}
 	}
 	slices.Sort(versions)
@@ -146,7 +146,7 @@ func (o *Outbox) failWithdrawn(holder *protocol.Write) {
 			finished.Write.Version, finished.Write.Signature, finished.IsQueued = holder.Version+1, protocol.Signature{}, true
 			o.setState(finished, Withdrawn, finished.Problem)
 		} else {
-			o.setState(finished, Failed, newConflictError(holder))
+			o.setState(finished, finished.getFailureState(), newConflictError(holder))
 		}
 	}
 }
@@ -160,6 +160,8 @@ func (o *Outbox) resolveConflicts(queue *keyQueue, holder *protocol.Write) {
 		return
 	}
 	switch loser, winner := queue.pending[index], o.findWrite(holder.OperationID); {
+	case winner == nil && loser.MayBeRetried && loser.isInFlight: // Only an inspection shows the later holders.
+		return
 	case winner == nil || winner.Write != *holder:
 		o.retryOrFail(queue, loser, newConflictError(holder))
 		o.failDependents(queue, queue.pending[index:], holder.Version)
@@ -208,7 +210,7 @@ func (o *Outbox) retryOrFail(queue *keyQueue, loser *write, problem error) {
 // failWrite resolves a pending write that can never apply. It stays listed unless a caller gets the problem.
 func (o *Outbox) failWrite(queue *keyQueue, failed *write, problem error) {
 	queue.removePending(failed)
-	if o.setState(failed, Failed, problem); failed.task == nil {
+	if o.setState(failed, failed.getFailureState(), problem); failed.task == nil {
 		o.retainFinished(failed)
 		return
 	}

@@ -37,7 +37,7 @@ func (o *Outbox) FinishSend(step *Step, response SendResult) {
 		case sent.isUnresolved():
 			sent.source.isRefused, sent.source.Problem = true, errUnconfirmedConflict
 		case sent.source.Receipt == Receipt{}:
-		case response.PolicyErr != nil:
+		case response.PolicyErr != nil && sent.source.State != Saved:
 			o.detachWrite(sent.source, response.PolicyErr)
 		default:
 			if response.IsConfirmed && !sent.source.IsConfirmed {

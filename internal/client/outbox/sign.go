@@ -107,6 +107,16 @@ func (o *Outbox) createWrite(waiter *task) error {
 	return nil
 }
 
+// HasCapacity reports whether the writes of mutations fit without an eviction.
+func (o *Outbox) HasCapacity(mutations []Mutation) bool {
+	byteCount := o.byteCount
+	for index := range mutations {
+		record := Record{Write: protocol.Write{Key: mutations[index].Key}, ValueBytes: uint64(len(mutations[index].Value))}
+		byteCount += record.getCost()
+	}
+	return byteCount <= o.config.MaxBytes
+}
+
 // reserveBytes evicts finished writes if cost does not fit otherwise.
 func (o *Outbox) reserveBytes(cost int64) error {
 	if o.byteCount+cost > o.config.MaxBytes {

@@ -21,7 +21,7 @@ import { type Call, PolicyEnforcer, selectPolicy } from "./policy.js";
 import { ProgressFollower } from "./progress.js";
 import { type Mutation, Publisher } from "./publisher.js";
 import { readInParts, readItems } from "./read.js";
-import { type AttestationResult, type Item, NotCoveredError, type Query, type WriteStatus } from "./results.js";
+import { type AttestationResult, type Item, NotCoveredError, type Query, WRITE_STATES, type WriteStatus } from "./results.js";
 import { Sender } from "./send.js";
 import { deriveAttestationKey } from "./session.js";
 import { SharedState } from "./state.js";
@@ -110,7 +110,9 @@ export class Client {
    * requests, each with its own `head` and default timeout. A read of up to 64 keys is never split: it fails if their values are too large.
    */
   async getMany(queries: readonly (string | Query)[], options: CallOptions = {}): Promise<Item[]> {
-    const items = await readInParts(queries, (part) => this.#runCall(options, false, (call) => readItems(this.#exchanger, call, part)));
+    const items = await readInParts(queries, (part, onReturn) =>
+      this.#runCall(options, false, (call) => readItems(this.#exchanger, call, part, onReturn)),
+    );
     for (const { key, version } of items) this.#publisher.observeVersion(key, version);
     return items;
   }
@@ -144,6 +146,8 @@ export class Client {
     const wait = async (scope: Scope) => {
       if (!["receipted", "saved"].includes(state))
         throw new TallyrodError("invalid", `state is ${JSON.stringify(state)}; expected "receipted" or "saved"`);
+      if (!WRITE_STATES.some((known) => known === (write as WriteStatus | undefined)?.state))
+        throw new TallyrodError("invalid", "write is not a WriteStatus");
       const call = { scope, isWrite: true, policy: selectPolicy(this.#context.options, confirmation) };
       return this.#sender.enforcePolicy(call, await this.#tracker.waitForState(scope, write, state));
     };

@@ -1,5 +1,6 @@
 import { Batcher } from "../concurrency/batcher.js";
 import { Condition } from "../concurrency/condition.js";
+import type { Scope } from "../concurrency/scope.js";
 import { TallyrodError } from "../errors.js";
 import { bytesToHex, generateRandomHex, type Hex, hexToBytes } from "../protocol/bytes.js";
 import { isFulfilled } from "../protocol/check.js";
@@ -7,7 +8,7 @@ import { encode } from "../protocol/codec.js";
 import { describeVersion } from "../protocol/write.js";
 import type { Changes } from "../store/store.js";
 import { type Context, reportError } from "./context.js";
-import { notifyListener } from "./options.js";
+import { DEFAULT_TIMEOUT_MS, notifyListener } from "./options.js";
 import {
   buildStatus,
   decodeEntry,
@@ -58,6 +59,8 @@ function formatRevision(stored: Uint8Array | undefined): string {
 export class Outbox {
   /** Is notified after each change of the index. */
   readonly changes = new Condition();
+  /** Whether this client has applied the audit's progress to the entries. */
+  hasProgress = false;
   readonly #entries = new Map<Hex, OutboxEntry>();
   /** The entries without a receipt, which are few. */
   readonly #unreceipted = new Map<Hex, OutboxEntry>();
@@ -106,6 +109,11 @@ export class Outbox {
   /** Returns the latest state of a write in the store, also of one that was removed recently. */
   async loadOutcome(operationId: Hex): Promise<Outcome | undefined> {
     await this.loadEntries();
+    return this.findOutcome(operationId);
+  }
+
+  /** Is {@link loadOutcome} without a read of the store. */
+  findOutcome(operationId: Hex): Outcome | undefined {
     const entry = this.getEntry(operationId);
     return entry ? getOutcome(entry) : this.#findRemoved(operationId);
   }
@@ -150,11 +158,19 @@ export class Outbox {
   }
 
   /** Runs `addEntry` with capacity for `entry`, for which it removes finished writes, or throws `outbox_full`. */
-  async reserveCapacity(entry: OutboxEntry, addEntry: () => Promise<void>): Promise<void> {
+  async reserveCapacity(scope: Scope, entry: OutboxEntry, addEntry: () => Promise<void>): Promise<void> {
     const { maxOutboxBytes = DEFAULT_MAX_OUTBOX_BYTES } = this.context.options;
     const finished = this.listUnreceipted().filter(isFinished);
     const unfinishedBytes = finished.reduce((byteCount, other) => byteCount - computeCost(other), this.#byteCount);
     if (unfinishedBytes + computeCost(entry) > maxOutboxBytes) {
+      // A consistent epoch may cover the writes of earlier sessions by now.
+      const waitForProgress = (limited: Scope) => this.changes.waitUntil(limited, () => this.hasProgress);
+      if (
+        !this.hasProgress &&
+        this.#entries.size > this.#unreceipted.size &&
+        (await isFulfilled(scope.run(waitForProgress, { timeoutMs: DEFAULT_TIMEOUT_MS / 2 })))
+      )
+        return this.reserveCapacity(scope, entry, addEntry);
       const message = `the outbox holds ${unfinishedBytes} bytes that no consistent epoch covers; ${computeCost(entry)} more would exceed maxOutboxBytes ${maxOutboxBytes}`;
       throw new TallyrodError("outbox_full", message);
     }

@@ -8,7 +8,16 @@ import { describeVersion, getRegistrationKey, MAX_VALUE_BYTES } from "../protoco
 import { type Signer, signWrite } from "../signer.js";
 import type { Context } from "./context.js";
 import type { Exchanger } from "./exchange.js";
-import { buildStatus, getStatus, isPending, NO_PREDECESSOR, NO_SIGNATURE, type OutboxEntry, VALUE_PREFIX } from "./outbox-entry.js";
+import {
+  buildStatus,
+  getOutcome,
+  getStatus,
+  isPending,
+  NO_PREDECESSOR,
+  NO_SIGNATURE,
+  type OutboxEntry,
+  VALUE_PREFIX,
+} from "./outbox-entry.js";
 import type { KeyEdit, Outbox } from "./outbox.js";
 import type { Call } from "./policy.js";
 import { checkKey, readItems, readRecord } from "./read.js";
@@ -161,7 +170,7 @@ export class Publisher {
       if (value.length > 0) changes.set(VALUE_PREFIX + operationId, value);
     };
     try {
-      await scope.wait(outbox.reserveCapacity(entry, () => outbox.updateKey(key, appendEntry)));
+      await scope.wait(outbox.reserveCapacity(scope, entry, () => outbox.updateKey(key, appendEntry)));
       return progress.isAppended;
     } catch (error) {
       // A commit can outlast its call, or fail after its changes have reached the store.
@@ -182,7 +191,9 @@ export class Publisher {
       if (status.receipt && !meetsPolicy && call.policy !== "require") await readRecord(this.exchanger, call, key);
       return status;
     } catch (error) {
-      throw new UnknownOutcomeError(getStatus(this.outbox.getEntry(operationId) ?? entry), error);
+      const status = buildStatus(entry.write, this.outbox.findOutcome(operationId) ?? getOutcome(entry));
+      if (status.state === "saved") return status;
+      throw new UnknownOutcomeError(status, error);
     }
   }
 

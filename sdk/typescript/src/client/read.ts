@@ -1,3 +1,4 @@
+import { runDetached } from "../concurrency/scope.js";
 import { checkInteger, TallyrodError } from "../errors.js";
 import { generateRandomHex, ZERO_HASH } from "../protocol/bytes.js";
 import { getElement } from "../protocol/check.js";
@@ -27,6 +28,7 @@ export function checkKey(key: string): void {
   if (problem) throw new TallyrodError("invalid", problem);
 }
 
+type ReturnHook = () => Promise<void>;
 type ReadHooks = Pick<Exchange<ReadResponse>, "onValid" | "onStored">;
 
 /** Makes one verified read. */
@@ -55,8 +57,8 @@ export async function readRecord(
   return { record: response.results[0]?.state.record, isConfirmed };
 }
 
-/** Reads keys at one log position, and adds them to the operation log. */
-export async function readItems(exchanger: Exchanger, call: Call, queries: KeyQuery[]): Promise<Item[]> {
+/** Reads keys at one log position, and adds them to the operation log. It appends to `onReturn` what must run if the application gets them. */
+export async function readItems(exchanger: Exchanger, call: Call, queries: KeyQuery[], onReturn?: ReturnHook[]): Promise<Item[]> {
   const buildItems = (response: ReadResponse) => queries.map((query, index) => buildItem(query, response, index));
   const { response, isConfirmed, log } = await readKeys(exchanger, call, queries, {
     onValid: (valid, session) => buildItems(valid).forEach((item) => logOperation(session, { ...item, isWrite: false })),
@@ -76,13 +78,17 @@ export async function readItems(exchanger: Exchanger, call: Call, queries: KeyQu
       exchanger,
       call,
       queries.map((query, index) => (isAmbiguous[index] ? { ...query, knownVersion: 0 } : query)),
+      onReturn,
     );
-  await call.scope.wait(returned.saveRecords(response.results.flatMap(({ state }) => state.record ?? [])));
+  onReturn?.push(() => returned.saveRecords(response.results.flatMap(({ state }) => state.record ?? [])));
   return items;
 }
 
 /** Validates any number of `queries`, and reads them in as few calls of `readPart` as their values allow. Up to 64 keys are never split. */
-export async function readInParts(queries: readonly (string | Query)[], readPart: (part: KeyQuery[]) => Promise<Item[]>): Promise<Item[]> {
+export async function readInParts(
+  queries: readonly (string | Query)[],
+  readPart: (part: KeyQuery[], onReturn: ReturnHook[]) => Promise<Item[]>,
+): Promise<Item[]> {
   const keyQueries = queries.map((query) => {
     const { key, knownVersion = 0 }: Query = typeof query === "string" ? { key: query } : query;
     checkKey(key);
@@ -90,16 +96,19 @@ export async function readInParts(queries: readonly (string | Query)[], readPart
     return { key, knownVersion };
   });
   const items: Item[] = [];
+  const onReturn: ReturnHook[] = [];
   for (let keyCount = MAX_REQUEST_KEYS; items.length < keyQueries.length;) {
     const part = keyQueries.slice(items.length, items.length + keyCount);
     try {
-      items.push(...(await readPart(part)));
+      items.push(...(await readPart(part, onReturn)));
       keyCount = Math.min(2 * keyCount, MAX_REQUEST_KEYS);
     } catch (error) {
       if (getHttpStatus(error) !== TOO_LARGE_STATUS || keyQueries.length <= MAX_READ_KEYS || part.length === 1) throw error;
       keyCount = Math.max(1, part.length >> 2);
     }
   }
+  // After a failure, a later read only transfers the values again.
+  for (const runHook of onReturn) runDetached(runHook());
   return items;
 }
 

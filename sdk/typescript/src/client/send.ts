@@ -21,6 +21,7 @@ import {
   type Holder,
   type Inspection,
   isUnresolved,
+  MAX_RETRY_VERSIONS,
   rebindWrite,
   recordInspection,
   recordReceipt,
@@ -171,7 +172,11 @@ export class Sender {
   ): Promise<{ record: Write | undefined; isConfirmed: boolean; tickReceipt: WriteReceipt }> {
     let tickReceipt!: WriteReceipt;
     // Nobody confirms a log after a violation, so a conflict would block its key for an application that has chosen to continue there.
-    const trustsServer = call.awaitedId && call.policy !== "require" && this.context.options.continueAfterViolation;
+    const trustsServer =
+      call.awaitedId &&
+      call.policy !== "require" &&
+      this.context.options.continueAfterViolation &&
+      this.context.state.getLastWritten().session.violation;
     const readCall: Call = { omitsRetries: call.policy !== "require", ...call, policy: trustsServer ? "wait" : "require" };
     const { record, isConfirmed } = await readRecord(this.exchanger, readCall, key, {
       onValid: ({ checkpoint, results }, session) => this.#logIfOwn(session, results[0]?.state.record, checkpoint),
@@ -185,16 +190,20 @@ export class Sender {
   async #inspectKey(call: WriteCall, key: string): Promise<Inspection> {
     const { record, isConfirmed, tickReceipt } = await this.#readConfirmed(call, key);
     const holders: Holder[] = [];
+    const mayBeRetried = (entry: OutboxEntry) => entry.isUnconditional && this.outbox.isRestored(entry.write.operationId);
     let nextVersion = 0;
     for (let holder = record && { write: record, receipt: tickReceipt }; holder;) {
       holders.unshift(holder);
       const { version } = holder.write;
       const lower = this.outbox.listUnreceipted(key).filter((entry) => isUnresolved(entry) && entry.write.version < version);
       nextVersion = lower.reduce((highest, { write }) => Math.max(highest, write.version), 0);
+      for (const entry of lower.filter(mayBeRetried))
+        nextVersion = Math.max(nextVersion, Math.min(version - 1, entry.write.version + MAX_RETRY_VERSIONS));
       holder = nextVersion ? await this.history.fetchHolder(call.scope, tickReceipt.head, key, nextVersion) : undefined;
     }
     return {
       holders,
+      mayBeRetried,
       isConfirmed,
       version: record?.version ?? 0,
       prunedVersion: nextVersion,

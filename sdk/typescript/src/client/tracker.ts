@@ -175,6 +175,8 @@ export class Tracker {
         isCovered(stored) ? undefined : stored,
       );
     }
+    this.outbox.hasProgress = true;
+    this.outbox.changes.notifyAll();
     await this.outbox.requeueForSuccessor();
     this.startLoops();
   }

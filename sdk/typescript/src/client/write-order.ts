@@ -6,6 +6,9 @@ import { hashWrite, type Write } from "../protocol/write.js";
 import { isPending, NO_SIGNATURE, type OutboxEntry, type Outcome } from "./outbox-entry.js";
 import type { WriteReceipt } from "./results.js";
 
+/** Bounds the later versions whose holders are searched for the retry of a write. */
+export const MAX_RETRY_VERSIONS = 16;
+
 /** The write that has a version of a key in a signed log, and the entry that shows it. */
 export interface Holder {
   write: Write;
@@ -22,6 +25,8 @@ export interface Inspection {
   /** Is false only for an application that continues after a violation. */
   isConfirmed: boolean;
   owner: Hex;
+  /** Reports whether the store may be a backup from during the call of `entry`, which then signed it with any later version. */
+  mayBeRetried: (entry: OutboxEntry) => boolean;
   /** The write whose caller still waits, so that it may replace the current record. */
   awaitedId: Hex | undefined;
 }
@@ -104,6 +109,11 @@ export function recordReceipt(entries: OutboxEntry[], outcomes: Outcome[], holde
 
 /** Decides each write whose version has a holder in `inspection`. `outcomes` are those of removed writes. */
 export function recordInspection(entries: OutboxEntry[], outcomes: Outcome[], inspection: Inspection): void {
+  for (const { write } of inspection.holders) {
+    const own = findOwnWrite(entries, write, inspection.isConfirmed);
+    if (own && isPending(own) && own.write.version < write.version)
+      Object.assign(own, { write, knownVersion: write.version - 1, state: "pending" });
+  }
   for (const holder of inspection.holders) {
     const { write, receipt } = holder;
     const lost = write.tombstone && write.signer === inspection.owner ? findLostWrite(entries, write) : undefined;
@@ -134,6 +144,8 @@ function stopDependents(entries: OutboxEntry[], foreignVersion: number, inspecti
     // An earlier release has sent it, or a previous log held it.
     if (entry.state === "pending") entry.state = "withdrawn";
     else if (entry.isUnconditional && entry.write.operationId === inspection.awaitedId) entry.knownVersion = inspection.version;
+    else if (inspection.mayBeRetried(entry) && inspection.version > entry.write.version + MAX_RETRY_VERSIONS + 1)
+      entry.state = "superseded";
     else entry.state = "failed";
   }
 }

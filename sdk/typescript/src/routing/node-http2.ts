@@ -1,5 +1,5 @@
 import * as http2 from "node:http2";
-import type { TLSSocket } from "node:tls";
+import type { Socket } from "node:net";
 import type { TransportRequest, TransportResponse } from "./transport.js";
 
 /** The flow-control window. The default of 64 KiB would limit a download to that much per round trip. */
@@ -16,7 +16,7 @@ export class Http2Connection {
 
   constructor(
     origin: string,
-    private readonly socket: TLSSocket,
+    private readonly socket: Socket,
   ) {
     this.#session = http2.connect(origin, {
       createConnection: () => socket,
@@ -54,7 +54,7 @@ export class Http2Connection {
 
   /** Ends the connection and its requests. */
   close(): void {
-    this.#session.destroy();
+    this.#session.destroy(new Error("the client closed the HTTP/2 connection")); // without an error, a truncated body ends normally
     this.socket.destroy();
   }
 

@@ -1,0 +1,9 @@
+# Covered writes filled a returning publisher's outbox
+
+**Found by** an independent, model-run test of the SDKs.
+
+**Cause.** A write was refused by the stored states, and its session closed before the first progress record arrived.
+
+**Fix.** In both SDKs, a write that does not fit waits up to 5 s for the client's first progress.
+
+**Tests.** `TestCoveredWritesDoNotFillTheOutboxOfTheNextSession` and `call-outcomes.test.ts`.

@@ -1,0 +1,89 @@
+// What a write call reports if its store, its confirmation or its argument is unusual.
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { MemoryStore, type Store, type WriteStatus } from "../src/index.js";
+import { readInParts } from "../src/client/read.js";
+import { concatBytes } from "../src/protocol/bytes.js";
+import { failRequest, interceptRequests, loadSigner, openTestClient } from "./clients.js";
+import { copyStore } from "./copy-store.js";
+import { Devnet, waitUntil } from "./devnet.js";
+import { sleep } from "./virtual-time.js";
+
+const devnet = await Devnet.start("--plaintext");
+after(() => devnet.stop());
+
+const withoutConfirmations = interceptRequests(async ({ url }, forward) => {
+  if (url.includes("/confirmed-")) return concatBytes(await forward({ url: url.replace("confirmed-", "") }), Uint8Array.of(0));
+  return /\/(view|confirmation)$/.test(url) ? failRequest() : forward();
+});
+
+async function createBackup(store: Store): Promise<Store> {
+  const backup = new MemoryStore();
+  await copyStore(store, backup);
+  return backup;
+}
+
+test("waitForWrite refuses what is no status", async (context) => {
+  const client = await openTestClient(context, devnet);
+  for (const write of [{}, "id", new Error(), undefined])
+    await assert.rejects(client.waitForWrite(write as WriteStatus, "saved"), { code: "invalid" });
+});
+
+test("a read that fails in its second request marks nothing as returned", async (context) => {
+  const markReturned = context.mock.fn(() => Promise.resolve());
+  const reading = readInParts(Array<string>(1025).fill("key"), (part, onReturn) =>
+    onReturn.push(markReturned) > 1 ? failRequest() : Promise.resolve(Array<never>(part.length)),
+  );
+  await assert.rejects(reading, /injected/);
+  assert.equal(markReturned.mock.callCount(), 0);
+});
+
+test("an unconfirmed conflict fails no write before a violation", async (context) => {
+  const { signal } = context;
+  const client = await openTestClient(context, devnet, { transport: withoutConfirmations, continueAfterViolation: true });
+  await client.put("demo/conflict", "first", { signal });
+  await (await openTestClient(context, devnet)).put("demo/conflict", "other", { signal });
+  await assert.rejects(client.put("demo/conflict", "second", { expectedVersion: 1 }), { code: "unknown_outcome" });
+});
+
+test("a backup from during a call fails no applied write", async (context) => {
+  const [{ signal }, store] = [context, new MemoryStore()];
+  const backups: Store[] = [];
+  const transport = interceptRequests(async ({ url }, forward) => {
+    if (url.endsWith("write")) backups.push(await createBackup(store));
+    return forward();
+  });
+  const [client, other] = [await openTestClient(context, devnet, { store, transport }), await openTestClient(context, devnet)];
+  await client.put("demo/backup", "first", { signal });
+  for (const value of "ab") await other.put("demo/backup", value, { signal });
+  backups.length = 0;
+  const applied = await client.put("demo/backup", "retried", { signal, confirmation: "require" });
+  await other.put("demo/backup", "later", { signal });
+  const restored = await openTestClient(context, devnet, { store: backups[0] });
+  assert.equal((await restored.waitForWrite(applied, "receipted", { signal })).version, 4);
+});
+
+test("a saved write needs no confirmation", async (context) => {
+  const interruption = new AbortController();
+  const onWriteState = ({ state }: WriteStatus) => state === "saved" && interruption.abort();
+  const client = await openTestClient(context, devnet, {
+    transport: withoutConfirmations,
+    onWriteState,
+    signer: await loadSigner(devnet, "owner"),
+  });
+  await client.get("saved", { signal: context.signal });
+  assert.equal((await client.put("saved", "value", { signal: interruption.signal, confirmation: "require" })).state, "saved");
+});
+
+test("covered writes do not fill the outbox of the next session", async (context) => {
+  const [{ signal }, options, value] = [context, { store: new MemoryStore(), maxOutboxBytes: 4000 }, new Uint8Array(3000)];
+  const first = await openTestClient(context, devnet, options);
+  await first.put("demo/large", value, { signal });
+  const store = await createBackup(options.store);
+  await waitUntil("a consistent epoch", async () => (await first.listWrites()).length === 0);
+  const transport = interceptRequests(({ url }, forward) => sleep(url.endsWith("/progress") ? 500 : 0).then(() => forward()));
+  assert.equal(
+    (await (await openTestClient(context, devnet, { ...options, store, transport })).put("demo/large", value, { signal })).version,
+    2,
+  );
+});
