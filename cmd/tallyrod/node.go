@@ -14,13 +14,6 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 )
 
-// minHeapGrowthBytes are allocated at least between two garbage collections. The runtime has no such setting, but it counts
-// an untouched allocation as live. A busy edge otherwise collects 7 times a second (journal/write-pipeline.md).
-const minHeapGrowthBytes = 256 << 20
-
-// hugePageHeapBytes exceeds the heap of a busy node, in which each request accesses another connection's state (journal/edge-cpu.md).
-const hugePageHeapBytes = 768 << 20
-
 // newNodeCommand returns the command that loads a Config from --config and runs one node with it.
 func newNodeCommand[Config any](role deployment.Role, summary string, run func(context.Context, Config) error) *cobra.Command {
 	var configPath string
