@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
@@ -85,11 +86,19 @@ func TestMobileClientAttestsAndCancelsAnOfflineWrite(t *testing.T) {
 	c.expectNoError(err)
 	expectMobileCode(t, phone.Attest(), mobile.ErrorNotCovered)
 
-	reader, err := mobile.Open(mobile.NewConfig(string(genesis), t.TempDir()))
-	c.expectNoError(err)
-	_, err = reader.Get("phone/key")
-	expectMobileCode(t, err, mobile.ErrorUnavailable)
-	expectMobileCode(t, reader.Close(), mobile.ErrorNotCovered)
+	readAndClose := func() error {
+		reader, err := mobile.Open(mobile.NewConfig(string(genesis), t.TempDir()))
+		c.expectNoError(err)
+		_, err = reader.Get("phone/key")
+		expectMobileCode(t, err, mobile.ErrorUnavailable)
+		return reader.Close()
+	}
+	if err := readAndClose(); err != nil { // The read outlasts an epoch, so a final block may hold its attestation.
+		expectMobileCode(t, err, mobile.ErrorNotCovered)
+	}
+	c.signalRole(deployment.RoleValidator, syscall.SIGSTOP)
+	expectMobileCode(t, readAndClose(), mobile.ErrorNotCovered)
+	c.signalRole(deployment.RoleValidator, syscall.SIGCONT)
 
 	c.killNodes(deployment.RoleServer)
 	expectLastWrite := func(state string) *mobile.Write {
