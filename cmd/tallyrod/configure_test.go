@@ -106,6 +106,7 @@ func (c *ownerCluster) killNode(n *deployment.Node) {
 // TestReplaceNodesUnderLoad replaces the leader and two aggregators, and then kills one more
 // node of each role. Both quorums then need the new nodes, which no client's genesis file lists.
 func TestReplaceNodesUnderLoad(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	c.saveFile("load.yaml", replacementScenario)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestEveryProcessNamesAGenesisMismatch(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	d := newTestDirectory(t)
 	_, nodes := d.startDevnet(smallDevnetFlags)

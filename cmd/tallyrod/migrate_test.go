@@ -286,6 +286,7 @@ func TestKeyRotation(t *testing.T) {
 // TestMigrationFromAggregators loses the provider while no mirror runs. Aggregators
 // supply the saved entries or, if they have pruned them, their records, with the values.
 func TestMigrationFromAggregators(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	for name, retention := range map[string]time.Duration{"entries after a lagging mirror": 0, "records without a mirror": time.Second} {
 		t.Run(name, func(t *testing.T) {

@@ -60,6 +60,7 @@ func TestMobileClient(t *testing.T) {
 }
 
 func TestMobileClientAttestsAndCancelsAnOfflineWrite(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	genesis, err := os.ReadFile(c.getPath("genesis.json"))

@@ -19,6 +19,7 @@ import (
 )
 
 func TestWritesThatAProxyHoldsUp(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	d := newTestDirectory(t)
 	_, nodes := d.startDevnet(smallDevnetFlags + " --plaintext")

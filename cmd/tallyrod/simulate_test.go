@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/simulation/report"
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
 const lightTraffic = `
@@ -73,6 +74,7 @@ func readTamperedFile(t *testing.T, path, pattern string) []byte {
 }
 
 func TestSimulateScoresCombinedCheats(t *testing.T) {
+	testutil.RequireLongTests(t)
 	if testing.Short() {
 		t.Skip("starts clusters")
 	}

@@ -70,6 +70,7 @@ func (c *ownerCluster) wipeNode(n *deployment.Node, message string) {
 }
 
 func TestEmptyNodesStartAfterPruning(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, time.Second)
 	c.restartServers(func(config *server.Config) { config.RaftLogBytes = 64 << 10 })
