@@ -2,17 +2,13 @@ package testutil
 
 import (
 	"os"
-	"strings"
 	"testing"
 )
 
-// RequireLongTests skips a long process test unless TALLYROD_LONG_TESTS is set.
-// CI sets it and selects these tests by the prefix of their names.
+// RequireLongTests skips a long process test unless TALLYROD_LONG_TESTS is set, as in every job of CI.
+// One whose name starts with TestLong runs there in a job of its own, without the race detector.
 func RequireLongTests(t testing.TB) {
 	t.Helper()
-	if !strings.HasPrefix(t.Name(), "TestLong") {
-		t.Fatalf("the name %s lacks the prefix TestLong, so CI would not run the test", t.Name())
-	}
 	if os.Getenv("TALLYROD_LONG_TESTS") == "" {
 		t.Skip("TALLYROD_LONG_TESTS is not set")
 	}
