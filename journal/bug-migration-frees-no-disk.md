@@ -14,4 +14,4 @@
 Deleting keys frees nothing on a full node, because it replays no deletion, and may drop a value only once its replacement is saved.
 Verdicts wait for as long as over f nodes are full. They cannot tell a provider that filled them from a publisher, and `overdue` reports [made honest providers `unverified`](bug-aggregator-disk-fills.md). They confirm nothing new meanwhile.
 
-**Tests.** `TestMigrationFreesAFullDisk`, `TestFullDiskKeepsEarlierValuesWithoutTheSuccessorsState`. Both simulate the free space.
+**Tests.** `TestMigrationFreesAFullDisk`, `TestFullDiskKeepsEarlierValuesWithoutTheSuccessorsState`. Both simulate the free space. `TestFullDisksDoNotDeferACheatedEpoch` is the expected failure for the waiting verdicts.

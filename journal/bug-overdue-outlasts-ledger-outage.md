@@ -8,7 +8,7 @@
 
 **Fix.** A suspended aggregator also requests it after 2 block intervals without a request. The condition that ends the suspension is unchanged, so the server must still sign a commitment for that epoch.
 
-**Still open.** By reading, a replica that has not reached the ledger since its start signs no commitment. The suspension therefore remains if every server has restarted.
+**Incomplete at first.** A replica that had not reached the ledger since its start signed no commitment, so the suspension remained if every server had restarted. The request now [shows the epoch](bug-servers-partitioned-from-ledger.md).
 
 **Cost.** One request a second from each suspended aggregator.
 

@@ -6,7 +6,7 @@ import "github.com/tallyrod/tallyrod/protocol/wire"
 const (
 	RouteRead       = "/v1/read"       // ReadRequest, ReadResponse
 	RouteWrite      = "/v1/write"      // WriteRequest, WriteResponse
-	RouteCommitment = "/v1/commitment" // empty, Commitment
+	RouteCommitment = "/v1/commitment" // empty or CommitmentRequest, Commitment
 )
 
 // Routes of every holder of the log: servers and aggregators.

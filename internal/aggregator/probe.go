@@ -88,12 +88,30 @@ func (a *aggregator) requestProof(request audit.ProofRequest) {
 func (a *aggregator) requestCommitment() {
 	for _, server := range a.ledgerView.Load().listServers() {
 		a.startCall(callClass{protocol.RouteCommitment, server.URL}, func(ctx context.Context) error {
-			var commitment protocol.Commitment
-			if err := a.callNode(ctx, server, protocol.RouteCommitment, emptyMessage, &commitment); err != nil {
+			commitment, err := a.fetchCommitment(ctx, server)
+			if err != nil {
 				return err
 			}
-			a.step(func(core *audit.Core) { core.AddCommitment(&commitment) })
+			a.step(func(core *audit.Core) { core.AddCommitment(commitment) })
 			return nil
 		})
 	}
+}
+
+// fetchCommitment shows the ledger's epoch to a server that lacks it. The first request is empty, because earlier releases accept no other.
+func (a *aggregator) fetchCommitment(ctx context.Context, server protocol.Endpoint) (*protocol.Commitment, error) {
+	view, genesis := a.ledgerView.Load(), a.node.Genesis
+	epoch := genesis.Ledger.EpochAt(view.tipHeader.Height)
+	var commitment, renewed protocol.Commitment
+	err := a.callNode(ctx, server, protocol.RouteCommitment, emptyMessage, &commitment)
+	if protocol.HasCode(err, protocol.CodeUnavailable) || (err == nil && commitment.Epoch < epoch) {
+		request := a.identity.SignCommitmentRequest(genesis.ID(), epoch, a.node.Key)
+		if view.provenFinal != nil {
+			request.Final = &view.provenFinal.Proof
+		}
+		if a.callNode(ctx, server, protocol.RouteCommitment, &request, &renewed) == nil {
+			return &renewed, nil
+		}
+	}
+	return &commitment, err
 }

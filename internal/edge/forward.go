@@ -15,7 +15,7 @@ const (
 func (e *edge) registerForwardedRoutes() {
 	for route, maxRequestBytes := range map[string]int{
 		protocol.RouteWrite: protocol.MaxMessageBytes, protocol.RouteConfirmedWrite: protocol.MaxMessageBytes,
-		protocol.RouteCommitment: 0, protocol.RouteProof: maxQueryBytes, protocol.RouteHolder: maxQueryBytes,
+		protocol.RouteCommitment: protocol.MaxCommitmentRequestBytes, protocol.RouteProof: maxQueryBytes, protocol.RouteHolder: maxQueryBytes,
 		protocol.RouteEntries: maxQueryBytes, protocol.RouteRecords: maxQueryBytes,
 	} {
 		e.node.PublicServer.Handle(route, maxRequestBytes, func(call *inbound.Call) {

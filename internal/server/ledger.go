@@ -49,7 +49,10 @@ type ledgerFollower struct {
 	// view is nil until the ledger has answered.
 	view atomic.Pointer[ledgerView]
 	// served is the latest answer to RouteCommitment.
-	served atomic.Pointer[protocol.Commitment]
+	served        atomic.Pointer[protocol.Commitment]
+	relayedEpochs relayedEpochs
+	// storedConfigurations are the final configurations at the start of the process.
+	storedConfigurations []protocol.LogConfiguration
 
 	// Only run uses the remaining fields.
 	configurations *logconfig.Cache
@@ -61,7 +64,7 @@ func newLedgerFollower(r *replica, client *rpc.Client, configurations *logconfig
 	ledgerID := r.node.Genesis.ID()
 	return &ledgerFollower{
 		replica: r, client: client, ledgerID: ledgerID, configurations: configurations, initial: &configurations.ListConfigurations()[0],
-		committer: sequencing.NewCommitter(r.node.Genesis, r.log, r.signingKey),
+		storedConfigurations: configurations.ListConfigurations(), committer: sequencing.NewCommitter(r.node.Genesis, r.log, r.signingKey),
 	}
 }
 
@@ -127,15 +130,16 @@ func (l *ledgerFollower) post(ctx context.Context, view *ledgerView) error {
 }
 
 // answerCommitment lets an aggregator relay a commitment to the latest checkpoint.
-func (l *ledgerFollower) answerCommitment(context.Context, []byte) ([]byte, error) {
-	r, view := l.replica, l.view.Load()
+func (l *ledgerFollower) answerCommitment(_ context.Context, request []byte) ([]byte, error) {
+	r := l.replica
 	if refusal := r.sequencer.checkServing(); refusal != nil {
 		return nil, refusal
 	}
-	if view == nil {
-		return nil, protocol.Errorf(protocol.CodeUnavailable, "this replica has not reached the ledger yet")
+	epoch, err := l.selectCommitmentEpoch(request)
+	if err != nil {
+		return nil, err
 	}
-	epoch, checkpoint, commitment := r.node.Genesis.Ledger.EpochAt(view.tipHeight), r.sequencer.getCheckpoint(), l.served.Load()
+	checkpoint, commitment := r.sequencer.getCheckpoint(), l.served.Load()
 	if commitment == nil || commitment.Epoch != epoch || commitment.Checkpoint != checkpoint {
 		commitment = new(r.log.SignCommitment(l.ledgerID, epoch, checkpoint, r.signingKey))
 		l.served.Store(commitment)
