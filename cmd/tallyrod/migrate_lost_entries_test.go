@@ -1,13 +1,13 @@
 package main
 
 import (
+	"errors"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
-	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
@@ -68,7 +68,7 @@ func TestLongLostWriteIsInvalidOnSuccessor(t *testing.T) {
 	source := c.newSource(successor.ListNodes(deployment.RoleServer)[0])
 	testutil.WaitUntil(t, commandTimeout, "the successor answers the write", func() bool {
 		err := source(protocol.RouteWrite, &protocol.WriteRequest{Writes: []protocol.WriteWithValue{lost}}, new(protocol.WriteResponse))
-		return err == nil || mirror.IsAnswer(err)
+		return err == nil || (errors.As(err, new(*protocol.Error)) && !protocol.HasCode(err, protocol.CodeUnavailable) && !protocol.HasCode(err, protocol.CodeOverloaded))
 	})
 	c.expectItem(reader, "key", 2, "")
 }

@@ -60,6 +60,8 @@ type roundTripper interface {
 type response struct {
 	status int
 	body   []byte
+	// lacksRefusalHeader is false on a stream and in a datagram, whose responses are always the node's.
+	lacksRefusalHeader bool
 }
 
 // Client calls one endpoint. It connects on demand, replaces failed
@@ -121,11 +123,21 @@ func (c *Client) convertResult(ctx context.Context, route string, result respons
 	if err := c.filterCall(route); err != nil {
 		return nil, err
 	}
-	if result.status != framing.StatusOK {
+	if result.status != framing.StatusOK && result.lacksRefusalHeader {
+		return nil, unattributedError{newRefusal(result.status, result.body)}
+	} else if result.status != framing.StatusOK {
 		return nil, newRefusal(result.status, result.body)
 	}
 	return result.body, nil
 }
+
+// unattributedError is an HTTP error status without framing.RefusalHeader.
+type unattributedError struct{ error }
+
+func (e unattributedError) Unwrap() error { return e.error }
+
+// MayBeFromProxy reports whether err is an HTTP error status that is not known to come from the node.
+func MayBeFromProxy(err error) bool { return errors.As(err, new(unattributedError)) }
 
 func newRefusal(status int, body []byte) error {
 	message := strings.ToValidUTF8(string(body[:min(len(body), framing.MaxErrorBytes)]), "?")

@@ -156,5 +156,6 @@ func (p *httpPool) readResponse(reader *bufio.Reader) (result response, keepAliv
 	} else if err != nil {
 		return response{}, false, err
 	}
-	return response{status: parsed.StatusCode(), body: parsed.SwapBody(nil)}, !parsed.ConnectionClose(), nil
+	lacksRefusalHeader := len(parsed.Header.Peek(framing.RefusalHeader)) == 0
+	return response{status: parsed.StatusCode(), body: parsed.SwapBody(nil), lacksRefusalHeader: lacksRefusalHeader}, !parsed.ConnectionClose(), nil
 }

@@ -36,7 +36,7 @@ type valueDownload struct {
 	// missing is in the order of a listing.
 	missing        []missingValue
 	remainingCount int
-	// unavailableErr is the last CodeUnavailable that lacksFirstValue has accepted from the current source.
+	// unavailableErr is the last error of the current source that leaves open whether it has a value.
 	unavailableErr error
 }
 
@@ -138,7 +138,7 @@ func (d *valueDownload) fetchRecords(source *mirror.PacedSource) error {
 		var page protocol.RecordsResponse
 		switch err := source.Source(protocol.RouteRecords, &protocol.RecordsRequest{After: mirror.DecrementHash(missing.keyHash), WithValues: true}, &page); {
 		case err != nil && !d.lacksFirstValue(source, err):
-			return err
+			return d.unavailableErr
 		case err == nil && len(page.Records) == 0:
 			return nil
 		case err == nil:
@@ -151,15 +151,20 @@ func (d *valueDownload) fetchRecords(source *mirror.PacedSource) error {
 	return nil
 }
 
-// lacksFirstValue reports whether err may concern only the first value of a page, so that the node may have later ones.
-// A server answers CodeUnavailable for a lost value too, so a request for the empty end of the listing shows whether it still serves.
+// lacksFirstValue reports whether err may concern only the first value of a page, so that the node may have later ones. A request for the empty
+// end of the listing shows whether it serves at all. It sets unavailableErr unless err is nil or that node's answer that it lacks the value.
 func (d *valueDownload) lacksFirstValue(source *mirror.PacedSource, err error) bool {
-	if protocol.HasCode(err, protocol.CodeUnavailable) &&
-		source.Source(protocol.RouteRecords, &protocol.RecordsRequest{After: mirror.DecrementHash(protocol.Hash{})}, new(protocol.RecordsResponse)) == nil {
-		d.unavailableErr = err
-		return true
+	if err == nil {
+		return false
 	}
-	return protocol.HasCode(err, protocol.CodeInternal) || protocol.HasCode(err, protocol.CodeNotFound)
+	isServing := !errors.Is(err, context.DeadlineExceeded) && !protocol.HasCode(err, protocol.CodeOverloaded) &&
+		source.Source(protocol.RouteRecords, &protocol.RecordsRequest{After: mirror.DecrementHash(protocol.Hash{})}, new(protocol.RecordsResponse)) == nil
+	if !mirror.IsAnswer(err) {
+		d.unavailableErr = err
+	} else if !isServing || protocol.HasCode(err, protocol.CodePruned) { // A listing gets CodePruned only during a compaction.
+		d.unavailableErr = follow.SourceError{Err: protocol.Errorf(protocol.CodeUnavailable, "%v", err)}
+	}
+	return isServing
 }
 
 // MissingValuesError lists the keys whose latest value the nodes lack.

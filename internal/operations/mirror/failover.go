@@ -81,8 +81,12 @@ func (f Failover) Run(ctx context.Context, download func(*PacedSource) error) er
 func isTimeout(err error) bool { return errors.Is(err, context.DeadlineExceeded) }
 
 // IsAnswer reports whether err, the fault of a source, shows that the source lacks the requested data.
+// Only the node's own answer does: a page without the data, or a refusal that concerns the data.
 func IsAnswer(err error) bool {
-	return err != nil && !isTimeout(err) && !protocol.HasCode(err, protocol.CodeUnavailable) && !protocol.HasCode(err, protocol.CodeOverloaded)
+	if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal {
+		return !transport.MayBeFromProxy(err) && slices.Contains([]protocol.ErrorCode{protocol.CodeNotFound, protocol.CodePruned, protocol.CodeInternal}, refusal.Code)
+	}
+	return err != nil && !isTimeout(err)
 }
 
 func countErrors(problems []error, matches func(error) bool) int {

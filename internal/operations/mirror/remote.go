@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -131,10 +132,13 @@ func (r *Remote) FetchPath(ctx context.Context, endpoint protocol.Endpoint, path
 
 func (r *Remote) callNode(ctx context.Context, endpoint protocol.Endpoint, route string, request, response wire.Message) error {
 	connection, err := r.dial(endpoint)
-	if err != nil {
-		return err
+	if err == nil {
+		err = transport.CallWire(ctx, connection, route, request, response)
 	}
-	return transport.CallWire(ctx, connection, route, request, response)
+	if err != nil && ctx.Err() == nil && !errors.As(err, new(*protocol.Error)) { // such as a proxy's page with status 200
+		return protocol.Errorf(protocol.CodeUnavailable, "call %s%s: %v", endpoint.URL, route, err)
+	}
+	return err
 }
 
 // FetchSize returns the largest size that a server of log has signed, or 0 if none answers.

@@ -18,6 +18,8 @@ const (
 	ContentTypeBinary = "application/octet-stream"
 	// Routes use no cookies or other ambient credentials, so any origin may call them.
 	AllowOriginHeader = "Access-Control-Allow-Origin"
+	// RefusalHeader distinguishes a node's refusal from the error page of a proxy.
+	RefusalHeader = "Tallyrod-Refusal"
 )
 
 // CBORDecoder allows as many array elements as a message has room for small

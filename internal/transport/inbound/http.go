@@ -105,6 +105,7 @@ func setContentType(setHeader func(name, value string), status uint16) {
 	}
 	setHeader("Content-Type", "text/plain; charset=utf-8")
 	setHeader("X-Content-Type-Options", "nosniff")
+	setHeader(framing.RefusalHeader, "1")
 }
 
 func (c *serverConn) serveUpgrade(request *fasthttp.RequestCtx) error {
