@@ -27,10 +27,11 @@ func (s *ValidatorSignature) Code(c *wire.Codec) {
 
 // FinalityProof proves that Header is final.
 //
-// In quorum mode, Signatures holds exactly a quorum of votes, in ascending
-// validator order, for the last descendant with its parent as the source.
+// Signatures holds exactly a quorum of votes, in ascending validator order,
+// for the last descendant with its parent as the source.
 //
-// In depth mode, Signatures[i] is the leader's signature on Descendants[i], and
+// A ledger in depth mode has a second form for its blocks before rules version 3:
+// Signatures[i] is the leader's signature on Descendants[i], and
 // Descendants is the shortest chain that has at least k blocks and whose
 // leaders are more than one third of the validators.
 type FinalityProof struct {
@@ -62,10 +63,20 @@ func (p *FinalityProof) Verify(genesis *Genesis, cache *SignatureCache) error {
 		parent, parentHash = child, child.Hash()
 		hashes[index] = parentHash
 	}
-	if genesis.Ledger.Finality == FinalityDepth {
+	if !p.HasVotes(genesis, cache) {
 		return p.verifyDepth(genesis, cache, hashes)
 	}
-	statement := VoteStatement(genesis.ID(), parent.Height-1, parentHash)
+	return p.verifyVotes(genesis, cache)
+}
+
+// HasVotes reports whether a valid proof consists of votes, rather than of the leaders' signatures. cache may be nil.
+func (p *FinalityProof) HasVotes(genesis *Genesis, cache *SignatureCache) bool {
+	return genesis.Ledger.Finality == FinalityQuorum || (len(p.Descendants) > 0 && p.verifyVotes(genesis, cache) == nil)
+}
+
+func (p *FinalityProof) verifyVotes(genesis *Genesis, cache *SignatureCache) error {
+	target := &p.Descendants[len(p.Descendants)-1]
+	statement := VoteStatement(genesis.ID(), target.Height-1, target.Hash())
 	if err := genesis.VerifyValidatorSignatures(cache, statement, p.Signatures, genesis.GetValidatorQuorum()); err != nil {
 		return fmt.Errorf("votes of the finality proof: %w", err)
 	}
@@ -91,7 +102,7 @@ func (g *Genesis) VerifyValidatorSignatures(cache *SignatureCache, statement []b
 func (p *FinalityProof) verifyDepth(genesis *Genesis, cache *SignatureCache, hashes []Hash) error {
 	getSlot := func(index int) uint64 { return p.Descendants[index].Slot }
 	if genesis.CountConfirmations(len(hashes), getSlot) != len(hashes) || len(p.Signatures) != len(hashes) {
-		return fmt.Errorf("finality proof has %d descendants and %d signatures; expected the shortest signed chain of at least %d blocks by %d leaders",
+		return fmt.Errorf("finality proof has %d descendants and %d signatures; expected a quorum of valid votes, or the shortest signed chain of at least %d blocks by %d leaders",
 			len(hashes), len(p.Signatures), genesis.Ledger.ConfirmationDepth, genesis.GetValidatorWitnessCount())
 	}
 	ledgerID := genesis.ID()
@@ -165,11 +176,11 @@ func (p *RecordProof) Verify(genesis *Genesis, cache *SignatureCache) error {
 
 // CountToleratedFaults returns how many faulty validators could not have forged this valid proof.
 //
-// In depth mode, faulty leaders can extend a branch that correct ones have built and abandoned. The record is
+// Without votes, faulty leaders can extend a branch that correct ones have built and abandoned. The record is
 // final only if a correct leader has signed a block at depth k or more above it, so only those leaders count.
 func (p *RecordProof) CountToleratedFaults(genesis *Genesis) int {
 	maxFaultCount := len(genesis.Validators) - genesis.GetValidatorQuorum()
-	if genesis.Ledger.Finality != FinalityDepth {
+	if p.Finality.HasVotes(genesis, nil) {
 		return maxFaultCount
 	}
 	leaders := map[int]bool{}

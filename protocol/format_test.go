@@ -22,7 +22,8 @@ func TestFormatsMatchTheirFixture(t *testing.T) {
 		"signed transaction":       protocol.Transaction{Retire: new(protocol.Retirement)}.Seal(ledgerID, log.ID, key),
 		"header":                   header, "header hash": new(header.Hash()), "record leaf": new(header.HashRecord([]byte{3})),
 		"block statement": protocol.BlockStatement(ledgerID, hash), "vote statement": protocol.VoteStatement(ledgerID, 3, hash),
-		"genesis file": formattest.NewSample[protocol.Genesis](), "ledger ID": new(formattest.NewSample[protocol.Genesis]().ID()),
+		"proposal statement": protocol.ProposalStatement(ledgerID, hash),
+		"genesis file":       formattest.NewSample[protocol.Genesis](), "ledger ID": new(formattest.NewSample[protocol.Genesis]().ID()),
 	}
 	formattest.AddVariants[protocol.Transaction](formats, "transaction")
 	formattest.AddVariants[protocol.Report](formats, "report")

@@ -24,7 +24,7 @@ type FinalityMode string
 const (
 	// FinalityQuorum requires depth k and a lock by more than two thirds of the validators.
 	FinalityQuorum FinalityMode = "quorum"
-	// FinalityDepth requires depth k alone.
+	// FinalityDepth requires depth k alone until rules version 3 is active, and then the same as FinalityQuorum.
 	FinalityDepth FinalityMode = "depth"
 )
 

@@ -56,6 +56,12 @@ func BlockStatement(ledgerID, blockHash Hash) []byte {
 	return Statement("block", &ledgerID, &blockHash)
 }
 
+// ProposalStatement replaces BlockStatement on a ledger in depth mode once its
+// validators vote, so that no chain of later blocks is a finality proof.
+func ProposalStatement(ledgerID, blockHash Hash) []byte {
+	return Statement("proposal", &ledgerID, &blockHash)
+}
+
 // VoteStatement returns the bytes that a validator signs to vote for the block
 // target. The source of the vote is the target's ancestor at sourceHeight.
 func VoteStatement(ledgerID Hash, sourceHeight uint64, target Hash) []byte {

@@ -15,7 +15,7 @@ func (r *Result) Explain() []string {
 		sentences = append(sentences, ExplainRecord(&r.Cause.Record)...)
 	}
 	finality := fmt.Sprintf("%d of %d validators locked it", len(r.Proof.Finality.Signatures), len(r.genesis.Validators))
-	if r.genesis.Ledger.Finality == protocol.FinalityDepth {
+	if !r.Proof.Finality.HasVotes(r.genesis, nil) {
 		finality = fmt.Sprintf("at least %d signed blocks follow it", len(r.Proof.Finality.Descendants))
 		finality += fmt.Sprintf(". In depth mode, this file proves that only if at most %d of the %d validators extend abandoned branches",
 			r.Proof.CountToleratedFaults(r.genesis), len(r.genesis.Validators))

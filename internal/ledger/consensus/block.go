@@ -102,13 +102,30 @@ func (c *Core) isAuthentic(block *Block, hash protocol.Hash) bool {
 	return !c.isFuture(&block.Header) &&
 		countWrites(block.Transactions) <= c.genesis.Ledger.WritesPerBlock &&
 		hashTransactions(block.Transactions) == block.Header.TransactionsHash &&
-		c.verifySignature(c.genesis.GetLeader(block.Header.Slot), protocol.BlockStatement(c.ledgerID, hash), block.Signature)
+		((c.genesis.Ledger.Finality == protocol.FinalityDepth && c.isSignedByLeader(block, protocol.ProposalStatement(c.ledgerID, hash))) ||
+			c.isSignedByLeader(block, protocol.BlockStatement(c.ledgerID, hash)))
+}
+
+func (c *Core) isSignedByLeader(block *Block, statement []byte) bool {
+	return c.verifySignature(c.genesis.GetLeader(block.Header.Slot), statement, block.Signature)
+}
+
+// getLeaderStatement returns what the leader signs for the child of parent with hash.
+func (c *Core) getLeaderStatement(parent *chainBlock, hash protocol.Hash) []byte {
+	if c.genesis.Ledger.Finality == protocol.FinalityDepth && c.isVotingAfter(parent) {
+		return protocol.ProposalStatement(c.ledgerID, hash)
+	}
+	return protocol.BlockStatement(c.ledgerID, hash)
 }
 
 // importBlock executes an authentic block and adds it to the tree. It reports whether it did.
 func (c *Core) importBlock(block *Block) bool {
 	parent := c.tree.chainBlocks[block.Header.Parent]
 	if parent == nil || parent.state == nil || block.Header.Slot <= parent.Header.Slot {
+		return false
+	}
+	// Without the parent, isAuthentic accepts both statements of depth mode.
+	if c.genesis.Ledger.Finality == protocol.FinalityDepth && !c.isSignedByLeader(block, c.getLeaderStatement(parent, block.Header.Hash())) {
 		return false
 	}
 	c.tree.slotBlockCounts[block.Header.Slot]++
@@ -168,7 +185,7 @@ func (c *Core) ProposeBlock(capacity uint64) {
 		return
 	}
 	child.applied = applied
-	child.Signature = c.config.Key.Sign(protocol.BlockStatement(c.ledgerID, child.hash))
+	child.Signature = c.config.Key.Sign(c.getLeaderStatement(parent, child.hash))
 	c.tree.slotBlockCounts[c.slot]++
 	c.addChainBlock(child)
 	c.effects.Writes.PutMessage(getBlockKey(child), child.Block)

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"maps"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/ledgertest"
@@ -33,8 +34,8 @@ func TestPartitionFinalizesAtMostOneSideInDepthMode(t *testing.T) {
 	}
 }
 
-func TestAbandonedBranchHasNoProofInDepthMode(t *testing.T) {
-	c := newCluster(t, 7, protocol.FinalityDepth, 4)
+// proveAbandonedBranch returns what validator 0 can assemble from the smaller side of a partition, which then loses.
+func (c *cluster) proveAbandonedBranch() *protocol.FinalityProof {
 	c.runSlots(30)
 	for _, m := range c.members[:3] {
 		m.side = 1
@@ -42,25 +43,104 @@ func TestAbandonedBranchHasNoProofInDepthMode(t *testing.T) {
 	partitionHeight := c.members[0].getTip().Header.Height
 	c.runSlots(12)
 	abandoned := c.members[0].core.tree.getDescendants(partitionHeight)
-	proof := protocol.FinalityProof{Header: abandoned[0].Header}
+	proof := &protocol.FinalityProof{Header: abandoned[0].Header}
 	for index, header := 1, proof.Header; uint64(index) <= c.genesis.Ledger.ConfirmationDepth; index++ {
 		// Validator 0 alone extends the blocks of the correct leaders.
-		if header = (protocol.Header{Height: header.Height + 1, Slot: 7 * uint64(100+index), Parent: header.Hash()}); index < len(abandoned) {
-			header = abandoned[index].Header
+		header = protocol.Header{Height: header.Height + 1, Slot: 7 * uint64(100+index), Parent: header.Hash()}
+		signature := ledgertest.NewKey(0).Sign(protocol.BlockStatement(c.genesis.ID(), header.Hash()))
+		if index < len(abandoned) {
+			header, signature = abandoned[index].Header, abandoned[index].Signature
 		}
-		leader := c.genesis.GetLeader(header.Slot)
-		signature := ledgertest.NewKey(leader).Sign(protocol.BlockStatement(c.genesis.ID(), header.Hash()))
-		proof.Descendants, proof.Signatures = append(proof.Descendants, header), append(proof.Signatures, protocol.ValidatorSignature{Validator: uint64(leader), Signature: signature})
+		leader := uint64(c.genesis.GetLeader(header.Slot))
+		proof.Descendants, proof.Signatures = append(proof.Descendants, header), append(proof.Signatures, protocol.ValidatorSignature{Validator: leader, Signature: signature})
 	}
 	for _, m := range c.members {
 		m.side = 0
 	}
 	if c.runSlots(40); c.finalHashes[proof.Header.Height] == proof.Header.Hash() {
-		t.Fatal("the branch of the smaller side is final")
+		c.t.Fatal("the branch of the smaller side is final")
 	}
+	return proof
+}
+
+// newUpgradedDepthCluster has run for longer than it retains blocks before its validators were upgraded.
+func newUpgradedDepthCluster(t *testing.T) *cluster {
+	c := newContractCluster(t, protocol.FinalityDepth, 0)
+	c.runSlots(2 * c.genesis.Ledger.EpochBlocks)
+	for _, m := range c.members {
+		c.upgradeValidator(m)
+		c.runSlots(4)
+	}
+	c.runSlots(24)
+	c.requireNormal()
+	return c
+}
+
+func TestAbandonedBranchHasNoProofInDepthMode(t *testing.T) {
+	c := newUpgradedDepthCluster(t)
+	if c.proveAbandonedBranch().Verify(c.genesis, nil) == nil {
+		t.Fatal("the proof of an abandoned block verifies")
+	}
+}
+
+func TestBranchAbandonedBeforeTheUpgradeHasNoProof(t *testing.T) {
+	c := newContractCluster(t, protocol.FinalityDepth, 0)
 	var err error
-	if proof.Verify(c.genesis, nil) == nil {
+	if c.proveAbandonedBranch().Verify(c.genesis, nil) == nil {
 		err = errors.New("the proof of an abandoned block verifies")
 	}
 	testutil.ExpectFailure(t, err)
+}
+
+// Validator 3 builds on one branch with 3 others. The other 3 build a longer one meanwhile, and it then joins them.
+func TestChangingSidesFlipNoFinalBlockInDepthMode(t *testing.T) {
+	c := newUpgradedDepthCluster(t)
+	for _, m := range c.members[:4] {
+		m.side = 1
+	}
+	c.runSlots(40)
+	for index, m := range c.members[:4] {
+		m.side = 2 + index
+	}
+	c.runSlots(60)
+	c.members[3].side = 0
+	c.runSlots(60)
+	for _, m := range c.members {
+		m.side = 0
+	}
+	c.runSlots(60)
+	c.requireNormal()
+}
+
+func TestUpgradedDepthLedgerRestartsFromAnyDisk(t *testing.T) {
+	c := newContractCluster(t, protocol.FinalityDepth, 0)
+	c.runSlots(2 * c.genesis.Ledger.EpochBlocks)
+	oldDisk := maps.Clone(c.members[0].durable)
+	for _, m := range c.members {
+		c.upgradeValidator(m)
+	}
+	c.runSlots(2 * c.genesis.Ledger.EpochBlocks)
+	c.members[0].durable, c.members[1].durable = oldDisk, MemoryStorage{}
+	for _, m := range c.members {
+		c.start(m)
+	}
+	c.runSlots(40)
+	c.requireNormal()
+	for _, m := range c.members {
+		if proof := m.core.tree.finalProof; proof.Verify(c.genesis, nil) != nil || !proof.HasVotes(c.genesis, nil) {
+			t.Fatalf("validator %d has no finality proof with votes", m.index)
+		}
+	}
+}
+
+// Its signature would enter the proofs of the blocks below it, and make them invalid.
+func TestProposalBeforeTheUpgradeIsRefused(t *testing.T) {
+	c := newContractCluster(t, protocol.FinalityDepth, 0)
+	c.runSlots(30)
+	m, slot := c.members[0], c.getSlot()+1
+	child := endBlock(m.getTip(), slot, nil, m.core.beginBlock(m.getTip()))
+	child.Signature = ledgertest.NewKey(c.genesis.GetLeader(slot)).Sign(protocol.ProposalStatement(c.genesis.ID(), child.hash))
+	if m.core.Receive(1, &Message{Block: child.Block}); m.getTip().hash == child.hash {
+		t.Fatal("the validator imported a block with the statement of a later rules version")
+	}
 }

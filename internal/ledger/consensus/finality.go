@@ -6,10 +6,19 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
+// firstVotingRulesVersion is the rules version from which the validators of a ledger in depth mode vote.
+const firstVotingRulesVersion = 3
+
+// isVotingAfter reports whether finality needs a lock on the chain that ends in block, which must have its state.
+func (c *Core) isVotingAfter(block *chainBlock) bool {
+	active, _ := c.config.Application.GetRulesVersions(block.state)
+	return c.genesis.Ledger.Finality == protocol.FinalityQuorum || active >= firstVotingRulesVersion
+}
+
 // advanceFinal makes final the highest canonical block that is k deep and has a finality proof.
 func (c *Core) advanceFinal() {
 	height := subtractSaturating(c.tree.getTip().Header.Height, c.genesis.Ledger.ConfirmationDepth)
-	if c.genesis.Ledger.Finality == protocol.FinalityQuorum {
+	if c.isVotingAfter(c.tree.getTip()) {
 		height = min(height, c.getLockedHeight())
 	} else {
 		height = min(height, c.getMajorityHeight())
@@ -52,7 +61,7 @@ func (c *Core) proveFinal(n *chainBlock) *protocol.FinalityProof {
 	}
 	descendants := c.tree.getDescendants(n.Header.Height)
 	var signatures []protocol.ValidatorSignature
-	if c.genesis.Ledger.Finality == protocol.FinalityQuorum {
+	if c.isVotingAfter(c.tree.getTip()) {
 		descendants, signatures = c.findLockingVotes(n, descendants)
 	} else {
 		descendants, signatures = c.findConfirmations(descendants)
@@ -89,9 +98,9 @@ func (c *Core) findConfirmations(descendants []*chainBlock) ([]*chainBlock, []pr
 	return descendants, signatures
 }
 
-// adoptProofVotes adopts the certificate inside a valid quorum-mode proof.
+// adoptProofVotes adopts the certificate inside a valid proof, if it has one.
 func (c *Core) adoptProofVotes(proof *protocol.FinalityProof) {
-	if c.genesis.Ledger.Finality != protocol.FinalityQuorum {
+	if !proof.HasVotes(c.genesis, c.config.Cache) {
 		return
 	}
 	certificate := &Certificate{Target: proof.Descendants[len(proof.Descendants)-1]}

@@ -28,7 +28,7 @@ func (m *Message) Code(c *wire.Codec) {
 		wire.Case(&m.Endorsement), wire.Case(&m.SlotReport))
 }
 
-// Block is a header, its leader's signature over protocol.BlockStatement, and its transactions.
+// Block is a header, its leader's signature over Core.getLeaderStatement, and its transactions.
 type Block struct {
 	Header       protocol.Header
 	Signature    protocol.Signature

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
-	"github.com/tallyrod/tallyrod/protocol"
 )
 
 type peerState struct {
@@ -74,8 +73,8 @@ func (c *Core) receiveStatusReply(from int, reply *StatusReply) {
 	}
 	peer := &c.peers[from]
 	peer.hasReplied, peer.tipHeight = true, reply.Tip.Height
-	// In quorum mode a longer conflicting chain only shows that the peer lacks the certificates.
-	peer.hasConflict = c.genesis.Ledger.Finality == protocol.FinalityDepth && reply.HasConflict && api.CompareTips(&reply.Tip, &c.tree.getTip().Header) > 0
+	// With votes, a longer conflicting chain only shows that the peer lacks the certificates.
+	peer.hasConflict = !c.isVotingAfter(c.tree.getTip()) && reply.HasConflict && api.CompareTips(&reply.Tip, &c.tree.getTip().Header) > 0
 	if c.countPeers(func(peer *peerState) bool { return peer.hasConflict }) >= c.genesis.GetValidatorWitnessCount() {
 		c.halt(fmt.Errorf("%w: more than a third of the validators follow a better chain without block %s at height %d",
 			ErrFinalityConflict, c.tree.final.hash, c.tree.final.Header.Height))

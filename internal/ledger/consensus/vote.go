@@ -70,12 +70,17 @@ func (e *Certificate) isLocking() bool {
 // earlier than C, so it is B or descends from B, and then so does C.
 func (c *Core) castVotes() {
 	source := c.tree.chainBlocks[c.votes.justifiedHash]
-	if c.genesis.Ledger.Finality != protocol.FinalityQuorum || c.recovery.isActive || !c.tree.isCanonical(source) {
+	// A ledger in depth mode has final blocks before its first vote. They are not justified, so only a skip vote starts from one.
+	isSourceJustified := c.votes.justified.Target.Height > 0 || c.tree.final.Header.Height == 0
+	if !isSourceJustified {
+		source = c.tree.final
+	}
+	if !c.isVotingAfter(c.tree.getTip()) || c.recovery.isActive || !c.tree.isCanonical(source) {
 		return
 	}
 	getLastSlot := func() uint64 { return max(c.votes.lastTargetSlot, c.votes.startSlot) }
 	eligibleHeight := subtractSaturating(c.tree.getTip().Header.Height, voteDepth)
-	if source.Header.Slot >= getLastSlot() && source.Header.Height < eligibleHeight {
+	if isSourceJustified && source.Header.Slot >= getLastSlot() && source.Header.Height < eligibleHeight {
 		c.castVote(source, c.tree.getCanonical(source.Header.Height+1))
 	}
 	if skipHeight := eligibleHeight - eligibleHeight%skipInterval; skipHeight >= source.Header.Height+skipInterval {
@@ -97,7 +102,7 @@ func (c *Core) castVote(source, target *chainBlock) {
 }
 
 func (c *Core) receiveVote(from int, vote *Vote) {
-	if c.genesis.Ledger.Finality != protocol.FinalityQuorum || !c.votes.isNew(&vote.Target, vote.SourceHeight+1 == vote.Target.Height) {
+	if !c.votes.isNew(&vote.Target, vote.SourceHeight+1 == vote.Target.Height) {
 		return
 	}
 	hash := vote.Target.Hash()

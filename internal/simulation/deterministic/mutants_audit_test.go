@@ -36,8 +36,8 @@ var quorumMutants = map[string]mutant{
 	"finality_without_lock": {Finality, []patch{
 		{finalityPath, "height = min(height, c.getLockedHeight())", ""},
 		{finalityPath, "descendants, signatures = c.findLockingVotes(n, descendants)", "descendants, signatures = c.findConfirmations(descendants)"},
-		{finalityPath, "if c.genesis.Ledger.Finality != protocol.FinalityQuorum {", "if true {"},
-		{"protocol/finality.go", "if genesis.Ledger.Finality == FinalityDepth {", "if true {"},
+		{finalityPath, "if !proof.HasVotes(c.genesis, c.config.Cache) {", "if true {"},
+		{"protocol/finality.go", "if !p.HasVotes(genesis, cache) {", "if true {"},
 	}},
 	"every_certificate_locks":    {Finality, []patch{{votePath, "return vote.SourceHeight+1 != e.Target.Height", "return false"}}},
 	"vote_ignores_earlier_votes": {Rule, []patch{{votePath, "source.Header.Slot >= getLastSlot() && ", "c.tree.getCanonical(min(source.Header.Height+1, eligibleHeight)).Header.Slot != c.votes.lastTargetSlot && "}}},

@@ -120,6 +120,7 @@ func buildVerdictFileVectors() (vectors []vector) {
 	for _, chain := range [][2]int{{7, 1}, {6, 1}, {8, 1}, {7, 4}} {
 		addFile(fmt.Sprintf("depth %d, slot step %d", chain[0], chain[1]), 1, formatVerdictFile(signChain(genesisFiles[1], *consistent, chain[0], uint64(chain[1])), nil))
 	}
+	addFile("votes in depth mode", 1, formatVerdictFile(protocoltest.ProveRecords(genesisFiles[1], records[0])[0], nil))
 	return vectors
 }
 

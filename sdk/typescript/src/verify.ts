@@ -21,7 +21,7 @@ export interface ProvenRecord {
 export interface VerdictFile extends ProvenRecord {
   /** The conviction on which a `convicted` verdict rests. */
   cause: ProvenRecord | undefined;
-  /** The file proves finality only if at most so many validators are faulty. In `depth` mode that can be 0. */
+  /** The file proves finality only if at most so many validators are faulty. Without votes that can be 0. */
   toleratedFaultCount: number;
 }
 
@@ -50,10 +50,10 @@ export async function verifyVerdictFile(genesis: Genesis, content: string | Uint
 async function verifyText(genesis: Genesis, text: string): Promise<VerdictFile> {
   const stated = parseJson(text);
   checkFormatVersion(stated.format_version);
-  const { record, proof } = await verifyRecord(genesis, stated);
+  const [{ record, proof }, hasVotes] = await verifyRecord(genesis, stated);
   check(record.verdict ?? record.conviction, "the record is neither a verdict nor a conviction");
   const convictionIndex = record.verdict?.convictionIndex;
-  const cause = stated.cause === undefined ? undefined : await verifyRecord(genesis, stated.cause);
+  const cause = stated.cause === undefined ? undefined : (await verifyRecord(genesis, stated.cause))[0];
   check((convictionIndex === undefined) === (cause === undefined), "cause must be present if and only if the verdict is convicted");
   const isNamedCause = cause?.record.conviction && cause.record.log === record.log && cause.proof.index === convictionIndex;
   check(!cause || isNamedCause, `cause is not the conviction at record index ${convictionIndex}`);
@@ -64,14 +64,14 @@ async function verifyText(genesis: Genesis, text: string): Promise<VerdictFile> 
   const mismatch = findMismatch(stated, expected, isEqual) ?? findMismatch(expected, stated, isEqual);
   check(!mismatch, `field ${mismatch} differs from the record that the proof covers`);
   check(countTokens(text) === countTokens(JSON.stringify(expected)), "a field is repeated");
-  return { record, proof, cause, toleratedFaultCount: countToleratedFaults(genesis, proof) };
+  return { record, proof, cause, toleratedFaultCount: countToleratedFaults(genesis, proof, hasVotes) };
 }
 
 /** Checks finality, and judges evidence again rather than trusting the validators with it. */
-async function verifyRecord(genesis: Genesis, stated: unknown): Promise<ProvenRecord> {
+async function verifyRecord(genesis: Genesis, stated: unknown): Promise<[proven: ProvenRecord, hasVotes: boolean]> {
   check(isContainer(stated) && isContainer(stated.proof), "proof is missing");
   const proof = decode(RecordProof, encode(RecordProof, convertFromJson(stated.proof) as RecordProof));
-  await verifyRecordProof(genesis, proof);
+  const hasVotes = await verifyRecordProof(genesis, proof);
   const record = decode(LedgerRecord, hexToBytes(proof.record));
   if (record.conviction) {
     const log = new Log(record.conviction.descriptor);
@@ -79,5 +79,5 @@ async function verifyRecord(genesis: Genesis, stated: unknown): Promise<ProvenRe
     check(isOfDirectory, "the conviction is not of a log of this genesis file's directory");
     await verifyEvidence(log, record.conviction.evidence);
   }
-  return { record, proof };
+  return [{ record, proof }, hasVotes];
 }

@@ -35,8 +35,8 @@ function hashHeader(header: Header): Hex {
   return hashBytes(buildStatement("header", encode(Header, header)));
 }
 
-/** Throws unless `proof` shows its header to be final on the ledger of `genesis`. */
-export async function verifyFinality(genesis: Genesis, proof: FinalityProof): Promise<void> {
+/** Throws unless `proof` shows its header to be final on the ledger of `genesis`. Returns whether it consists of votes. */
+export async function verifyFinality(genesis: Genesis, proof: FinalityProof): Promise<boolean> {
   check(proof.descendants.length > 0, "finality proof has no descendants");
   let parent = proof.header;
   for (const child of proof.descendants) {
@@ -44,9 +44,15 @@ export async function verifyFinality(genesis: Genesis, proof: FinalityProof): Pr
     check(isChild, `a descendant in the finality proof is not a child of the block at height ${parent.height}`);
     parent = child;
   }
-  if (genesis.ledger.finality === "depth") return verifyDepth(genesis, proof);
   const statement = buildStatement("vote", genesis.id, encode(uint, parent.height - 1), hashHeader(parent));
-  await verifyValidatorSignatures(genesis, statement, proof.signatures, getValidatorQuorum(genesis));
+  try {
+    await verifyValidatorSignatures(genesis, statement, proof.signatures, getValidatorQuorum(genesis));
+    return true;
+  } catch (error) {
+    if (genesis.ledger.finality !== "depth") throw error;
+    await verifyDepth(genesis, proof);
+    return false;
+  }
 }
 
 function getValidatorQuorum(genesis: Genesis): number {
@@ -95,19 +101,19 @@ async function verifyDepth(genesis: Genesis, { descendants, signatures }: Finali
 }
 
 /**
- * Returns how many faulty validators could not have forged the valid `proof`. In depth mode they can extend
+ * Returns how many faulty validators could not have forged the valid `proof`. Without votes they can extend
  * an abandoned branch, so only the leaders at the confirmation depth or more above the record count.
  */
-export function countToleratedFaults(genesis: Genesis, { block, finality }: RecordProof): number {
+export function countToleratedFaults(genesis: Genesis, { block, finality }: RecordProof, hasVotes: boolean): number {
   const maxFaultCount = genesis.validators.length - getValidatorQuorum(genesis);
-  if (genesis.ledger.finality !== "depth") return maxFaultCount;
+  if (hasVotes) return maxFaultCount;
   const deepHeaders = finality.descendants.filter(({ height }) => height >= block.height + genesis.ledger.confirmationDepth);
   const leaders = new Set(deepHeaders.map(({ slot }) => slot % genesis.validators.length));
   return Math.min(Math.max(0, leaders.size - 1), maxFaultCount);
 }
 
-/** Checks every field of `proof` against `genesis`. */
-export async function verifyRecordProof(genesis: Genesis, { record, index, block, range, finality }: RecordProof): Promise<void> {
+/** Checks every field of `proof` against `genesis`. Returns the result of `verifyFinality`. */
+export async function verifyRecordProof(genesis: Genesis, { record, index, block, range, finality }: RecordProof): Promise<boolean> {
   const expectedCuts = normalizeCuts(finality.header.records.size, [index, index + 1, block.records.size]).join();
   check(range.cuts.join() === expectedCuts, `record proof has cuts [${range.cuts.join()}]; expected [${expectedCuts}]`);
   const proven = new ProvenRanges(range, finality.header.records);
@@ -117,5 +123,5 @@ export async function verifyRecordProof(genesis: Genesis, { record, index, block
     proven.getPrefixRoot(block.records.size) === block.records.root,
     `the record list of block ${block.height} is not a prefix of the final list`,
   );
-  await verifyFinality(genesis, finality);
+  return verifyFinality(genesis, finality);
 }
