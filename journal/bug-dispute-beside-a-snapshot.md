@@ -13,6 +13,10 @@ If the leader's store fails, the importer takes a follower's that ends in the cu
 
 A replica keeps those batches in its Raft log, up to 8 times `raft_log_bytes`. After 2 s of a dispute it admits no requests, so only a few empty batches a second are added.
 
-**Limit.** The servers still stop if the correct voter lacks those batches or a link to the audit, as when it has itself just loaded a snapshot.
+**Incomplete at first.** The servers still stopped if the correct voter lacked those batches, as after its own import or the loss of its Raft log. An import now counts as an agreed root, and the wrong voter's Raft log provides the rest:
+it holds the input, which the importer's computation does not take on trust from either store.
 
-**Tests.** `TestDisputeIsResolvedWhileTheThirdVoterNeedsASnapshot`, with the wrong voter as leader and as follower. The simulator's operator no longer repairs such a cluster. `TestDisputedStoreIsExportedWithoutItsRaftLog` is the expected failure.
+**Limit.** The correct voter must first have copied the entries since the audited state. If no Raft log has the batches, nothing can tell the two stores apart.
+
+**Tests.** `TestDisputeIsResolvedWhileTheThirdVoterNeedsASnapshot`, with the wrong voter as leader and as follower. The simulator's operator no longer repairs such a cluster. Both cases time out if a disputed store is never exported.
+`TestDisputedStoreIsExportedWithoutItsRaftLog` moved from one store to three replicas: without peers, it demanded the import that `TestWrongTimestampIsRefusedWithoutItsBatch` forbids.

@@ -6,4 +6,10 @@
 
 **Cause.** `prepareExport` attaches unagreed batches whatever the importer's release.
 
-**Still open.** No fix was tried, and it has no test. Without those batches the importer would accept an [unverified snapshot](bug-unverified-snapshot.md), which is worse.
+**Fix.** An importer asks for the batches by its route, `/v1/raft/snapshot-with-batches`, and uses the old one if the exporter does not know that. The old route behaves as in the earlier releases: it has no batches, and refuses a disputed store.
+
+**Rejected.** A flag in the request would need the same fallback, on an error that a damaged request causes too.
+
+**Cost.** One route. A snapshot to or from an earlier release is [verified only as that release does](bug-unverified-snapshot.md).
+
+**Tests.** `TestOnlyAnImporterThatAsksGetsBatches`, `TestSnapshotOfAnEarlierReleaseIsLoaded`.

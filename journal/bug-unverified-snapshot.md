@@ -19,9 +19,12 @@ The exporter normally waits for an agreed root, so this mattered only if it had 
 **Second fix.** Such a snapshot has the batches since the last agreed or `saved` head, from the Raft log, and the records that they replaced. The importer checks those records against the link's trie, sequences the batches again and compares every entry.
 A replaced record whose entry is pruned comes from Pebble, so the rotation of the records now stays behind the agreed size. If the record is gone nevertheless, the export fails.
 
-**Still open.** An undisputed exporter sends only the batches that its Raft log has. If it has also lost that log, or runs an earlier release, its entries are checked only for validity.
+**Third fix.** An undisputed exporter still sent only the batches that its own Raft log had. It now takes the others from its peers' logs, which are equal up to a common position, and sends nothing without all of them.
+That alone would have stopped healthy clusters, because a restart forgets the agreed root and the Raft log is compacted up to it. So the head of that root, or of a verified import, is stored in `agreed-head` before each compaction.
 
-**Cost.** A snapshot without a link needs a third replica of this release. An earlier release refuses a snapshot with batches. After a restart the exporter knows only the `saved` head, so with no second current replica a missing record can leave only `migrate`.
+**Cost.** A snapshot without a link needs a third replica of this release. If every Raft log has lost a batch after the stored head, or a replaced record is gone, only `migrate` remains. A busy replica replaces one small file a second.
+Between this release and an earlier one a snapshot has no batches, so its entries are checked only for validity until the upgrade ends.
 
 **Tests.** `TestUnlinkedSnapshotNeedsASecondReplica`, `TestLinkRefusesAnOutdatedWriteAfterTheSavedHead`, `TestLinkRefusesAWriteOfARevokedPublisher`, `TestLinkRefusesAnOutdatedWriteOverAPrunedOne`,
-`TestSnapshotMustHaveTheResultsOfItsUnagreedBatches`, `TestUnagreedWriteNeedsTheRecordThatItReplaced`, `TestMiscomputedSnapshotOfTheOnlyCurrentVoterIsRefused`. `TestWrongTimestampIsRefusedWithoutItsBatch` is the expected failure.
+`TestSnapshotMustHaveTheResultsOfItsUnagreedBatches`, `TestUnagreedWriteNeedsTheRecordThatItReplaced`, `TestMiscomputedSnapshotOfTheOnlyCurrentVoterIsRefused`, `TestWrongTimestampIsRefusedWithoutItsBatch`,
+`TestMiscomputedSnapshotIsRefusedWithoutItsRaftLog`, `TestSnapshotNeedsEveryUnagreedBatch`, `TestAgreedStoreIsExportedAfterARestartWithoutItsRaftLog`.

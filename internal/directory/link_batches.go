@@ -78,8 +78,8 @@ func (b *batchesStart) Code(c *wire.Codec) {
 }
 
 // AttachBatches makes Export with audit include the batches whose entries follow both agreedSize and the saved head.
-// newestFirst starts with the snapshot's last batch. If it ends early, or there is no link to audit, isComplete is false.
-func (n *Snapshot) AttachBatches(audit *Audit, agreedSize uint64, newestFirst iter.Seq[*Batch]) (isComplete bool, err error) {
+// newestFirst starts with the snapshot's last batch. If it ends early, the error has CodePruned. Without a link to audit, isAttached is false.
+func (n *Snapshot) AttachBatches(audit *Audit, agreedSize uint64, newestFirst iter.Seq[*Batch]) (isAttached bool, err error) {
 	if n.findLinkStart(audit) == nil {
 		return false, nil
 	}
@@ -105,8 +105,11 @@ func (n *Snapshot) AttachBatches(audit *Audit, agreedSize uint64, newestFirst it
 		n.batches, boundaries = append(n.batches, makeProposedBatch(batch)), boundaries[:len(boundaries)-1]
 	}
 	slices.Reverse(n.batches)
-	n.batchesStart.size = boundaries[len(boundaries)-1]
-	return len(boundaries) == 1, nil
+	if n.batchesStart.size = boundaries[len(boundaries)-1]; len(boundaries) > 1 {
+		return false, protocol.Errorf(protocol.CodePruned, "no second replica has computed entries %d to %d, and no reachable Raft log has their batches; "+
+			"if no replica's disk has them, have the owner run `tallyrod migrate`", boundaries[0], n.batchesStart.size-1)
+	}
+	return true, nil
 }
 
 // findReplacedRecord returns the record that the write of stored has replaced, or nil if the snapshot no longer has it.

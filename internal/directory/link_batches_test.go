@@ -74,19 +74,20 @@ func TestSnapshotMustHaveTheResultsOfItsUnagreedBatches(t *testing.T) {
 	}
 }
 
-func TestRetainedBatchesAreVerifiedWithoutTheEarlierOnes(t *testing.T) {
+func TestSnapshotNeedsEveryUnagreedBatch(t *testing.T) {
 	f := newFixture(t, 55)
 	audit := f.appendAuditedBatches()
-	batches := f.makeBatchesWithRefusals()
+	batches, agreedSize := f.makeBatchesWithRefusals(), f.store.Size()
 	_, err := f.store.SequenceAll(batches, Commit{})
 	testutil.RequireNoError(t, err)
-	for first := range len(batches) + 1 {
-		if isComplete, err := f.importWithBatches(audit, 0, batches[first:]); isComplete || err != nil {
-			t.Errorf("from batch %d: isComplete is %t and the error is %v", first, isComplete, err)
-		}
+	_, err = f.importWithBatches(audit, agreedSize, batches)
+	testutil.RequireNoError(t, err)
+	for first := 1; first <= len(batches); first++ {
+		_, err := f.importWithBatches(audit, agreedSize, batches[first:])
+		requireCode(t, err, protocol.CodePruned)
 	}
 	batches[4].TimestampMillis++
-	if _, err := f.importWithBatches(audit, 0, batches[4:]); !errors.Is(err, ErrWrongData) {
+	if _, err := f.importWithBatches(audit, agreedSize, batches); !errors.Is(err, ErrWrongData) {
 		t.Errorf("error is %v; expected ErrWrongData", err)
 	}
 }
@@ -115,25 +116,12 @@ func TestUnagreedWriteNeedsTheRecordThatItReplaced(t *testing.T) {
 	requireCode(t, err, protocol.CodePruned)
 }
 
-// See journal/bug-unverified-snapshot.md.
 func TestWrongTimestampIsRefusedWithoutItsBatch(t *testing.T) {
 	f := newFixture(t, 57)
 	audit := f.appendAuditedBatches()
 	agreedSize := f.store.Size()
 	_, err := f.store.Sequence(Batch{TimestampMillis: 1}, Commit{})
 	testutil.RequireNoError(t, err)
-	if _, importErr := f.importWithBatches(audit, agreedSize, nil); importErr == nil {
-		err = errors.New("the importer accepted an entry that only its exporter has computed")
-	}
-	testutil.ExpectFailure(t, err)
-}
-
-// See journal/bug-dispute-beside-a-snapshot.md.
-func TestDisputedStoreIsExportedWithoutItsRaftLog(t *testing.T) {
-	f := newFixture(t, 57)
-	isComplete, err := f.importWithBatches(f.appendAuditedBatches(), 0, nil)
-	if testutil.RequireNoError(t, err); !isComplete {
-		err = errors.New("a correct store cannot be verified, so a dispute prevents its export")
-	}
-	testutil.ExpectFailure(t, err)
+	_, err = f.importWithBatches(audit, agreedSize, nil)
+	requireCode(t, err, protocol.CodePruned)
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/server/cluster"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
@@ -299,7 +300,7 @@ func TestEveryVoterKeepsItsRaftLogDuringADownload(t *testing.T) {
 	importer, voter := followers[0], followers[1]
 	c.stop(importer)
 	c.wipeDisk(importer)
-	faults := netfault.Faults{BlockedInboundRoutes: []string{"/v1/raft/snapshot"}}
+	faults := netfault.Faults{BlockedInboundRoutes: []string{cluster.RouteSnapshot}}
 	countDownloads := func() uint64 { return c.setFaults(leader, faults) + c.setFaults(voter, faults) }
 	previousCount := countDownloads()
 	c.start(importer)

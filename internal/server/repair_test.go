@@ -157,24 +157,38 @@ func TestDisputeIsResolvedWhileTheThirdVoterNeedsASnapshot(t *testing.T) {
 	t.Parallel()
 	for _, isLeaderCorrupt := range []bool{false, true} {
 		t.Run(fmt.Sprint("isLeaderCorrupt=", isLeaderCorrupt), func(t *testing.T) {
-			t.Parallel()
-			c := startCluster(t, 3, 0, dropProbes)
-			leader, followers := c.findLeader()
-			corrupt, correct, empty, client := followers[0], leader, followers[1], &session{cluster: c}
-			if isLeaderCorrupt {
-				corrupt, correct = correct, corrupt
-			}
-			c.stop(followers[0]) // Its shorter log loses the next election.
-			client.requireWrite(leader, c.makeOwnerWrite("key", 1, []byte("value")))
-			c.stopAll()
-			c.appendOffline(corrupt, c.makeOwnerWrite("other", 1, []byte("not in the Raft log")), 0)
-			c.wipeDisk(empty)
-			c.start(c.replicas...)
-			if err := c.waitForExit(corrupt); !errors.Is(err, sequencing.ErrDiverged) {
-				t.Fatalf("the corrupt replica exited with %v; expected %v", err, sequencing.ErrDiverged)
-			}
-			c.waitUntilServing(correct, empty)
-			client.requireValue(empty, "key", []byte("value"))
+			checkDisputeIsResolved(t, isLeaderCorrupt, func(*testCluster, *testReplica) {})
 		})
 	}
+}
+
+// Only the wrong voter has the batches that prove the correct one's store.
+func TestDisputedStoreIsExportedWithoutItsRaftLog(t *testing.T) {
+	checkDisputeIsResolved(t, true, func(c *testCluster, correct *testReplica) {
+		c.deleteRaftLog(correct)
+		testutil.RequireNoError(c, os.RemoveAll(correct.running.getPath(agreedHeadFileName)))
+	})
+}
+
+// checkDisputeIsResolved calls damageDisk with the stopped voter whose store is correct.
+func checkDisputeIsResolved(t *testing.T, isLeaderCorrupt bool, damageDisk func(*testCluster, *testReplica)) {
+	t.Parallel()
+	c := startCluster(t, 3, 0, dropProbes)
+	leader, followers := c.findLeader()
+	corrupt, correct, empty, client := followers[0], leader, followers[1], &session{cluster: c}
+	if isLeaderCorrupt {
+		corrupt, correct = correct, corrupt
+	}
+	c.stop(followers[0]) // Its shorter log loses the next election.
+	client.requireWrite(leader, c.makeOwnerWrite("key", 1, []byte("value")))
+	c.stopAll()
+	c.appendOffline(corrupt, c.makeOwnerWrite("other", 1, []byte("not in the Raft log")), 0)
+	c.wipeDisk(empty)
+	damageDisk(c, correct)
+	c.start(c.replicas...)
+	if err := c.waitForExit(corrupt); !errors.Is(err, sequencing.ErrDiverged) {
+		t.Fatalf("the corrupt replica exited with %v; expected %v", err, sequencing.ErrDiverged)
+	}
+	c.waitUntilServing(correct, empty)
+	client.requireValue(empty, "key", []byte("value"))
 }

@@ -37,6 +37,9 @@ import (
 // divergedFileName marks a data directory whose replica was outvoted on a root.
 const divergedFileName = "diverged"
 
+// agreedHeadFileName holds the latest head that a second replica has computed or verified.
+const agreedHeadFileName = "agreed-head"
+
 // replica is the state that the stages of a request share.
 type replica struct {
 	config     Config
@@ -216,7 +219,7 @@ func (r *replica) openStorage(ctx context.Context, membership replication.Member
 	}
 	r.cluster, err = cluster.Open(cluster.Options{
 		Node: r.node, Store: r.store, StateMachine: r, LogID: r.log.ID, Configured: membership, ElectionTimeout: r.config.ElectionTimeout,
-		FileSystem: r.config.fileSystem, LogPath: r.getPath("raft"), LogBytes: r.config.RaftLogBytes,
+		FileSystem: r.config.fileSystem, LogPath: r.getPath("raft"), LogBytes: r.config.RaftLogBytes, AgreedHeadPath: r.getPath(agreedHeadFileName),
 	})
 	return err
 }

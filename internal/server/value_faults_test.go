@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/objectstore"
+	"github.com/tallyrod/tallyrod/internal/server/cluster"
 	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
@@ -86,7 +87,7 @@ func TestLongLogTakesLargeWritesBesideAnEmptyReplica(t *testing.T) {
 	for _, target := range c.replicas {
 		c.start(target)
 		c.waitUntilListening(target)
-		c.setFaults(target, netfault.Faults{BlockedInboundRoutes: []string{"/v1/raft/snapshot"}})
+		c.setFaults(target, netfault.Faults{BlockedInboundRoutes: []string{cluster.RouteSnapshot}})
 	}
 	c.waitUntilServing(origin, copied)
 	(&session{cluster: c}).requireWrite(origin, c.makeOwnerWrite("key", 1, makeLargeValue("value")))

@@ -28,7 +28,12 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-const routeSnapshot = "/v1/raft/snapshot"
+const (
+	// RouteSnapshot exports a store with the batches that no quorum has agreed on.
+	RouteSnapshot = "/v1/raft/snapshot-with-batches"
+	// RouteSnapshotWithoutBatches is the route of earlier releases, which refuse those frames.
+	RouteSnapshotWithoutBatches = "/v1/raft/snapshot"
+)
 
 // StateMachine turns committed proposals into changes of the store.
 type StateMachine interface {
@@ -60,6 +65,7 @@ type Options struct {
 	FileSystem      vfs.FS
 	LogPath         string
 	LogBytes        int64
+	AgreedHeadPath  string
 }
 
 // Cluster is one replica's part of the Raft group.
@@ -70,6 +76,7 @@ type Cluster struct {
 	tickInterval time.Duration
 	// initial is the store's metadata at the start.
 	initial replication.Applied
+	agreed  *agreedHead
 
 	// mutex guards core and err, which stops the cluster.
 	mutex sync.Mutex
@@ -97,6 +104,10 @@ func Open(options Options) (c *Cluster, err error) {
 	c = &Cluster{
 		options: options, startTime: time.Now(), exports: map[protocol.PublicKey]*export{}, statusChanges: make(chan struct{}, 1),
 		appends: queue.New[replication.Append](), tasks: queue.New[*replication.Task](),
+	}
+	c.agreed = &agreedHead{path: options.AgreedHeadPath, store: options.Store}
+	if err := c.agreed.load(); err != nil {
+		return nil, err
 	}
 	status := options.Store.GetStatus()
 	if len(status.Metadata) == 0 && status.Head.Size > 0 {
@@ -127,7 +138,12 @@ func Open(options Options) (c *Cluster, err error) {
 		})
 	}
 	peers.Handle(replication.RouteRecovery, 64<<10, inbound.Blocking(c.answerRecovery))
-	peers.Handle(routeSnapshot, 1<<10, inbound.Blocking(c.answerSnapshot))
+	peers.Handle(routeProposals, 1<<10, inbound.BlockingWire(c.answerProposals))
+	for _, route := range []string{RouteSnapshot, RouteSnapshotWithoutBatches} {
+		peers.Handle(route, 1<<10, inbound.Blocking(func(ctx context.Context, request []byte) ([]byte, error) {
+			return c.answerSnapshot(ctx, request, route == RouteSnapshot)
+		}))
+	}
 	return c, nil
 }
 

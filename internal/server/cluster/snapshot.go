@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -85,7 +84,8 @@ func (s *replicatedStore) finishImport(err error) ([]byte, error) {
 		_ = wait.Sleep(s.ctx, s.ElectionTimeout)
 		return nil, s.Sync() // It fails if the cause is the local disk.
 	}
-	return s.Store.GetStatus().Metadata, nil
+	status := s.Store.GetStatus()
+	return status.Metadata, s.agreed.advance(status.Head.Size)
 }
 
 func (s *replicatedStore) findAudit(exporter protocol.PublicKey) (*transport.Peer, *directory.Audit, error) {
@@ -136,10 +136,17 @@ func (s *replicatedStore) loadSnapshot(exporter *transport.Peer, audit *director
 	start := time.Now()
 	fetchCtx, stopFetching := context.WithCancel(s.ctx)
 	defer stopFetching()
+	route := RouteSnapshot
 	source := newDownload(func(offset uint64) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(fetchCtx, exportIdleTimeout)
 		defer cancel()
-		return exporter.Call(ctx, routeSnapshot, wire.Encode(&snapshotRequest{offset, audit}))
+		request := wire.Encode(&snapshotRequest{offset, audit})
+		chunk, err := exporter.Call(ctx, route, request)
+		if offset == 0 && protocol.HasCode(err, protocol.CodeNotFound) { // The exporter runs an earlier release.
+			route = RouteSnapshotWithoutBatches
+			return exporter.Call(ctx, route, request)
+		}
+		return chunk, err
 	})
 	offered, stream, err := directory.PeekSnapshotStatus(source)
 	if err != nil {
@@ -162,7 +169,7 @@ var ErrStoreReplaced = errors.New("the outdated store was replaced with that of 
 func (c *Cluster) ReplaceStore(ctx context.Context, exporter protocol.PublicKey) error {
 	c.storeMutex.Lock()
 	defer c.storeMutex.Unlock()
-	store := &replicatedStore{Options: c.options, ctx: ctx}
+	store := &replicatedStore{Options: c.options, ctx: ctx, agreed: c.agreed}
 	if metadata, err := store.finishImport(store.importVerified(exporter)); metadata == nil {
 		return err
 	}
@@ -227,14 +234,14 @@ func (e *export) close() {
 }
 
 // answerSnapshot returns the chunk of a snapshotRequest.
-func (c *Cluster) answerSnapshot(ctx context.Context, encoded []byte) ([]byte, error) {
+func (c *Cluster) answerSnapshot(ctx context.Context, encoded []byte, acceptsBatches bool) ([]byte, error) {
 	var request snapshotRequest
 	if err := wire.Decode(encoded, &request); err != nil {
 		return nil, err
 	}
 	peer, offset := inbound.PeerFromContext(ctx), request.offset
 	if offset == 0 {
-		if err := c.startExport(ctx, peer, request.audit); err != nil {
+		if err := c.startExport(ctx, peer, request.audit, acceptsBatches); err != nil {
 			return nil, err
 		}
 	}
@@ -254,7 +261,7 @@ func (c *Cluster) answerSnapshot(ctx context.Context, encoded []byte) ([]byte, e
 	return chunk[:count], err
 }
 
-func (c *Cluster) startExport(ctx context.Context, peer protocol.PublicKey, audit *directory.Audit) error {
+func (c *Cluster) startExport(ctx context.Context, peer protocol.PublicKey, audit *directory.Audit, acceptsBatches bool) error {
 	snapshot, err := c.options.Store.NewSnapshot()
 	if err != nil {
 		return err
@@ -263,7 +270,7 @@ func (c *Cluster) startExport(ctx context.Context, peer protocol.PublicKey, audi
 	if len(status.Metadata) == 0 {
 		return errors.Join(errors.New("this replica has no state to export"), snapshot.Close())
 	}
-	if err := c.prepareExport(ctx, snapshot, audit); err != nil {
+	if err := c.prepareExport(ctx, snapshot, audit, acceptsBatches); err != nil {
 		return errors.Join(err, snapshot.Close())
 	}
 	reader, writer := io.Pipe()
@@ -283,7 +290,7 @@ func (c *Cluster) startExport(ctx context.Context, peer protocol.PublicKey, audi
 }
 
 // prepareExport waits until a quorum has agreed on the head of snapshot. Failing that, it attaches the batches since the last agreement.
-func (c *Cluster) prepareExport(ctx context.Context, snapshot *directory.Snapshot, audit *directory.Audit) error {
+func (c *Cluster) prepareExport(ctx context.Context, snapshot *directory.Snapshot, audit *directory.Audit, acceptsBatches bool) error {
 	machine, status, start := c.options.StateMachine, snapshot.GetStatus(), time.Now()
 	refusal := wait.Until(ctx, sequencing.TimerInterval, func() (bool, error) {
 		return machine.GetSequencingStatus().CheckExport(status.Head.Size, time.Since(start))
@@ -292,21 +299,12 @@ func (c *Cluster) prepareExport(ctx context.Context, snapshot *directory.Snapsho
 		return refusal
 	}
 	applied, err := replication.DecodeApplied(status.Metadata)
-	if err != nil {
-		return err
+	isAttached := false
+	if err == nil && acceptsBatches {
+		agreedSize := max(machine.GetSequencingStatus().AgreedSize, c.agreed.getSize())
+		isAttached, err = snapshot.AttachBatches(audit, agreedSize, c.listBatches(ctx, applied.Position))
 	}
-	proposals, err := replication.ListProposals(c.log.MemoryStorage, applied.Position)
-	if err != nil {
-		return err
-	}
-	isComplete, err := snapshot.AttachBatches(audit, machine.GetSequencingStatus().AgreedSize, func(yield func(*directory.Batch) bool) {
-		for _, proposal := range slices.Backward(proposals) {
-			if batch, err := machine.DecodeBatch(proposal); err != nil || !yield(&batch) { // The oldest may be truncated.
-				return
-			}
-		}
-	})
-	if err == nil && !isComplete && errors.Is(refusal, sequencing.ErrDisputed) {
+	if err == nil && !isAttached && errors.Is(refusal, sequencing.ErrDisputed) {
 		return refusal
 	}
 	return err

@@ -38,6 +38,7 @@ type replicatedStore struct {
 	Options
 	ctx       context.Context
 	getStatus func() *replication.Status
+	agreed    *agreedHead
 	unlinked  unlinkedSnapshots
 	// pending wait for applyPending, so that the state machine sees a backlog as a whole.
 	pending []replication.Proposal
@@ -70,7 +71,7 @@ func (s *replicatedStore) applyPending() error {
 func (s *replicatedStore) Sync() error { return s.Store.Sync() }
 
 func (c *Cluster) runTasks(ctx context.Context) error {
-	store := &replicatedStore{Options: c.options, ctx: ctx, getStatus: c.GetStatus}
+	store := &replicatedStore{Options: c.options, ctx: ctx, getStatus: c.GetStatus, agreed: c.agreed}
 	applier := replication.NewApplier(store, c.initial)
 	err := c.tasks.Consume(ctx, func(tasks []*replication.Task) error {
 		c.storeMutex.Lock()
@@ -104,16 +105,20 @@ func (c *Cluster) compact() error {
 	c.mutex.Lock()
 	durableIndex, _ := c.core.GetCompactionLimit()
 	c.mutex.Unlock()
+	sequenced := c.options.StateMachine.GetSequencingStatus()
 	if durableIndex != c.syncedIndex {
 		if err := c.options.Store.Sync(); err != nil {
 			return err
 		}
 		c.syncedIndex = durableIndex
 	}
+	if err := c.agreed.advance(sequenced.AgreedSize); err != nil {
+		return err
+	}
 	if err := c.log.Compact(durableIndex, exportRetentionFactor); err != nil || c.HasRecentDownload() {
 		return err
 	}
-	return c.log.Compact(min(durableIndex, c.options.StateMachine.GetSequencingStatus().AgreedIndex), 1)
+	return c.log.Compact(min(durableIndex, sequenced.AgreedIndex), 1)
 }
 
 // HasRecentDownload reports whether a replica may still need the Raft log that follows its snapshot.

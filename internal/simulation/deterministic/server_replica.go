@@ -216,6 +216,7 @@ func (r *serverReplica) Import(protocol.PublicKey) ([]byte, error) {
 	}
 	r.world.countEvent("server snapshot")
 	r.store, r.metadata = r.download.openStore(r.world.identity), r.download.metadata
+	r.disk.agreedSize = r.Size()
 	r.world.tracef("%s loads a snapshot of size %d", r.name, r.Size())
 	return r.metadata, r.Sync()
 }
@@ -234,6 +235,7 @@ func (r *serverReplica) compact() {
 		retainedCount *= 8
 	}
 	must(0, r.Sync())
+	r.disk.agreedSize = max(r.disk.agreedSize, r.sequencing.GetStatus().AgreedSize)
 	limit = min(limit, r.sequencing.GetStatus().AgreedIndex)
 	if base, last := replication.GetBounds(r.raftLog); min(limit, last.Index) > base.Index+retainedCount {
 		must(0, r.raftLog.Compact(min(limit, last.Index)-retainedCount))

@@ -39,7 +39,7 @@ func (r *serverReplica) downloadSnapshot(exporters []protocol.PublicKey, exporte
 		case !isDecided:
 			w.scheduleOn(r.process, 25, poll)
 		case isFollower && (applied.ClusterID != own.ClusterID || applied.Term != own.Term || applied.Index <= must(replication.DecodeApplied(r.metadata)).Index),
-			err != nil && !exporter.verifyBatches(snapshot, applied.Position, errors.Is(err, sequencing.ErrDisputed)):
+			err != nil && !exporter.verifyBatches(snapshot, applied.Position):
 			fail(true)
 		default:
 			if r.download = snapshot; errors.Is(err, sequencing.ErrDisputed) {
@@ -51,11 +51,28 @@ func (r *serverReplica) downloadSnapshot(exporters []protocol.PublicKey, exporte
 	poll()
 }
 
+// collectProposals returns the proposals up to applied from this replica's Raft log, preceded by those that only its peers retain.
+func (r *serverReplica) collectProposals(applied replication.Position) []replication.Proposal {
+	proposals := must(replication.ListProposals(r.raftLog, applied))
+	for _, key := range r.replication.GetStatus().Configured.ListPeers(r.key) {
+		peer, position := r.cluster.findReplica(key), applied
+		if len(proposals) > 0 {
+			position = must(replication.DecodeApplied(proposals[0].Metadata)).Position
+		}
+		if peer.isRunning && r.cluster.isConnected(r, peer) {
+			if older := must(replication.ListProposals(peer.raftLog, position)); len(older) > 0 {
+				proposals = append(older, proposals[min(1, len(proposals)):]...)
+			}
+		}
+	}
+	return proposals
+}
+
 // verifyBatches has the result of directory.Snapshot.AttachBatches on this replica, and of the importer's verification.
-func (r *serverReplica) verifyBatches(snapshot *serverDisk, applied replication.Position, needsAllBatches bool) bool {
-	w, proposals, size := r.world, must(replication.ListProposals(r.raftLog, applied)), uint64(len(snapshot.entries))
+func (r *serverReplica) verifyBatches(snapshot *serverDisk, applied replication.Position) bool {
+	w, proposals, size := r.world, r.collectProposals(applied), uint64(len(snapshot.entries))
 	exported, begin, firstProposal := snapshot.openStore(w.identity), size, len(proposals)
-	agreedSize := max(r.sequencing.GetStatus().AgreedSize, r.savedHead.Size)
+	agreedSize := max(r.sequencing.GetStatus().AgreedSize, r.disk.agreedSize, r.savedHead.Size)
 	for ; begin > agreedSize && firstProposal > 0; firstProposal-- {
 		for begin--; begin > 0 && snapshot.entries[begin-1].Write != nil; {
 			begin--
@@ -68,5 +85,5 @@ func (r *serverReplica) verifyBatches(snapshot *serverDisk, applied replication.
 		expected.appendEntry(protocol.Entry{TimestampMillis: batch.TimestampMillis, ReadsRoot: batch.ReadsRoot}, expected.getRecord())
 	}
 	isLinked := r.savedHead.Size == 0 || exported.contains(r.savedHead, size)
-	return isLinked && (begin <= agreedSize || !needsAllBatches) && expected.getHead(expected.getSize()) == exported.getHead(size)
+	return isLinked && begin <= agreedSize && expected.getHead(expected.getSize()) == exported.getHead(size)
 }

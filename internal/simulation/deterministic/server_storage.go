@@ -19,6 +19,8 @@ type serverDisk struct {
 	// entries and metadata are the store, which is synced less often than the Raft log.
 	entries  []protocol.Entry
 	metadata []byte
+	// agreedSize is that of the latest synced head that a second replica has computed or verified.
+	agreedSize uint64
 }
 
 func resetRaftLog(log *raft.MemoryStorage, base replication.Position) {
