@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -58,11 +56,12 @@ func TestLostVersionIsUnchangedForNoSecondCache(t *testing.T) {
 	f := newFixture(t)
 	c := f.replaceLostVersion()
 	f.get(c, "alice/key")
-	var err error
-	if must(c.GetIfChanged(f.ctx, "alice/key", 1)).Unchanged {
-		err = errors.New("version 1 is unchanged, although the caller may hold the lost value")
-	}
-	testutil.ExpectFailure(t, err)
+	item := must(c.GetIfChanged(f.ctx, "alice/key", 1))
+	expectEqual(t, "unchanged", item.Unchanged, false)
+	expectEqual(t, "value", string(item.Value), "replacement")
+	record := must(c.GetIfChanged(f.ctx, "alice/key", protocol.AnyVersion))
+	expectEqual(t, "value bytes for AnyVersion", len(record.Value), 0)
+	expectEqual(t, "value hash for AnyVersion", record.ValueHash, item.ValueHash)
 }
 
 func TestSavedWriteNeedsNoConfirmation(t *testing.T) {

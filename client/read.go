@@ -16,18 +16,16 @@ func (c *Client) Get(ctx context.Context, key string) (Item, error) {
 }
 
 // GetIfChanged is Get, but if knownVersion is current the value is not transferred and Item.Unchanged is set.
-// After a migration, that needs an earlier read of knownVersion from the successor log, by a client of the same Store.
+// A successor log may have given knownVersion to another value, so it always transfers the value, except for [protocol.AnyVersion].
 func (c *Client) GetIfChanged(ctx context.Context, key string, knownVersion uint64) (Item, error) {
 	var items [1]Item
 	queries := []protocol.KeyQuery{{Key: key, KnownVersion: knownVersion}}
 	if err := checkQueries(queries); err != nil {
 		return Item{}, err
 	}
-	log, err := c.readItems(ctx, queries, items[:])
-	if err != nil {
+	if err := c.readItems(ctx, queries, items[:]); err != nil {
 		return Item{}, err
 	}
-	c.markReturned(ctx, log, items[:])
 	return items[0], nil
 }
 
@@ -44,8 +42,8 @@ func checkQueries(queries []protocol.KeyQuery) error {
 }
 
 // readItems logs the operations when the response arrives, so that one attestation has them and their view. items is valid only without an error.
-func (c *Client) readItems(ctx context.Context, queries []protocol.KeyQuery, items []Item) (log *auditedLog, err error) {
-	err = c.read(ctx, queries, false, func(exchange *readExchange) {
+func (c *Client) readItems(ctx context.Context, queries []protocol.KeyQuery, items []Item) error {
+	return c.read(ctx, queries, false, func(exchange *readExchange) {
 		proofByteCount := exchange.responseByteCount
 		for index := range queries {
 			proofByteCount -= len(exchange.response.Results[index].Value)
@@ -65,28 +63,11 @@ func (c *Client) readItems(ctx context.Context, queries []protocol.KeyQuery, ite
 			items[index] = item
 		}
 	}, func(exchange *readExchange) {
-		log = c.log
 		for index, item := range items {
 			items[index].Confirmed = exchange.isConfirmed
 			c.outbox.refreshVersion(item.Key, item.Version)
 		}
 	})
-	return log, err
-}
-
-// markReturned records the items of a call that can no longer fail. log answered its first request.
-func (c *Client) markReturned(ctx context.Context, log *auditedLog, items []Item) {
-	if len(items) == 0 || log.Generation == 0 {
-		return
-	}
-	c.mutex.Lock()
-	if c.log == log {
-		for _, item := range items {
-			c.session.MarkReturned(item.Key, item.Version)
-		}
-	}
-	c.mutex.Unlock()
-	_ = c.awaitStore(ctx, callCommitGrace, c.persist) // Without the marks, a later read only transfers the values again.
 }
 
 // readExchange is a read request and its verified response.

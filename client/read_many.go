@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/tallyrod/tallyrod/protocol"
@@ -18,12 +17,10 @@ func (c *Client) GetMany(ctx context.Context, queries []Query) ([]Item, error) {
 	if err := checkQueries(keyQueries); err != nil {
 		return nil, err
 	}
-	var firstLog *auditedLog
 	for begin, requestKeys := 0, protocol.MaxRequestKeys; begin < len(queries); {
 		end := min(len(queries), begin+requestKeys)
-		switch log, err := c.readItems(ctx, keyQueries[begin:end], items[begin:end]); {
+		switch err := c.readItems(ctx, keyQueries[begin:end], items[begin:end]); {
 		case err == nil:
-			firstLog = cmp.Or(firstLog, log)
 			begin, requestKeys = end, min(2*requestKeys, protocol.MaxRequestKeys)
 		case protocol.HasCode(err, protocol.CodeTooLarge) && len(queries) > protocol.MaxReadKeys && end-begin > 1:
 			requestKeys = max(1, (end-begin)/4)
@@ -31,6 +28,5 @@ func (c *Client) GetMany(ctx context.Context, queries []Query) ([]Item, error) {
 			return nil, err
 		}
 	}
-	c.markReturned(ctx, firstLog, items)
 	return items, nil
 }

@@ -10,7 +10,8 @@ import (
 // Query is one key of a read.
 type Query struct {
 	Key string
-	// KnownVersion, if it is the current version, makes the server omit the value. So does [protocol.AnyVersion].
+	// KnownVersion, if it is the current version, makes the server omit the value, except on a successor log.
+	// [protocol.AnyVersion] always does.
 	KnownVersion uint64
 }
 

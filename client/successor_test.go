@@ -171,7 +171,7 @@ func TestKnownVersionOfAReplacedLogIsNotCalledUnchanged(t *testing.T) {
 	f.change(func() { successor.AppendWrite(successor.NewWrite("owner", "alice/key", []byte("replacement"))) })
 	expectEqual(t, "value", string(must(f.newClient(options).GetIfChanged(f.ctx, "alice/key", 1)).Value), "replacement")
 	f.restartProcess()
-	expectEqual(t, "unchanged", must(f.newClient(options).GetIfChanged(f.ctx, "alice/key", 1)).Unchanged, true)
+	expectEqual(t, "unchanged", must(f.newClient(options).GetIfChanged(f.ctx, "alice/key", 1)).Unchanged, false)
 }
 
 func TestCallLeavesReplicasThatAnswerWithAMaintenancePage(t *testing.T) {

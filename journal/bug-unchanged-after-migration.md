@@ -6,15 +6,14 @@
 
 **Cause.** A version identifies a value only on one log, but the SDKs compared versions alone.
 
-**Fix.** On a successor log, a known version counts only if a read has already returned it from that log to a client of the same store. Otherwise the value is transferred.
-Ignoring known versions on every successor was rejected, because one key rotation would end conditional reads for good.
+**First fix, which failed.** On a successor log, a known version counted once a read had returned it from that log to a client of the same store.
+A read of several requests then marked its first part although it failed. After that was corrected, any read that did not update the application's cache still made the next conditional read wrong.
+The caller that holds the lost value and the one that holds its replacement pass the same arguments, so no state in the SDK can tell them apart.
 
-**Cost.** One transfer per key and store after a migration, and one more request in TypeScript. An application that discards that result and keeps its older value is still told `unchanged`; `ValueHash` shows the difference.
+**Fix.** Both SDKs ignore a known version on every successor log, and the marks are gone. The gateway reads the record alone and compares its value hash with the cached one.
+An application can do the same; the TypeScript SDK now returns no `value` for such a read, where it returned an empty one.
 
-**Tests.** `TestKnownVersionOfAReplacedLogIsNotCalledUnchanged`, and "a retired log returns nothing, and a waiting call goes on with its successor" in TypeScript.
+**Cost.** After a migration or key rotation, every read with a known version transfers the value. Package `mobile` exposes no value hash, so it has no conditional read there.
+The gateway makes a second read when a cached value has changed, on any log.
 
-## The fix was incomplete
-
-An independent, model-run test of the SDKs found that a read of several requests marked the first part as returned although it then failed. Both SDKs now mark after the whole call (`TestFailedGetManyMakesNoVersionUnchanged`, `call-outcomes.test.ts`).
-
-**Still open.** The store cannot know which cache of the application got the value (`TestLostVersionIsUnchangedForNoSecondCache`). That needs a query by value hash, or no conditional reads on any successor.
+**Tests.** `TestLostVersionIsUnchangedForNoSecondCache`, `TestKnownVersionOfAReplacedLogIsNotCalledUnchanged`, `TestCacheSavesTransfersButNoRead`, and "a retired log returns nothing, and a waiting call goes on with its successor" in TypeScript.

@@ -28,7 +28,7 @@ func newItem(item client.Item) *Item {
 // Get reads key. An absent key is not an error.
 func (c *Client) Get(key string) (*Item, error) { return c.GetIfChanged(key, 0) }
 
-// GetIfChanged is Get, but transfers no value if knownVersion is current.
+// GetIfChanged is Get, but transfers no value if knownVersion is current and the directory has never migrated.
 func (c *Client) GetIfChanged(key string, knownVersion int64) (*Item, error) {
 	ctx, cancel := c.newContext()
 	defer cancel()

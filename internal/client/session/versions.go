@@ -32,8 +32,6 @@ type seenRecord struct {
 	version, digest uint64
 	// logSize is that of a recent response with the record. It orders the evictions.
 	logSize uint64
-	// isReturned says that a read has given the application the value. It is set only on a successor log.
-	isReturned bool
 }
 
 // SeenVersion is the latest record of one key that a response has shown.
@@ -48,7 +46,7 @@ func (v *SeenVersion) Code(c *wire.Codec) {
 	c.Uint(&v.version)
 	c.Uint(&v.digest)
 	c.Uint(&v.logSize)
-	c.Bool(&v.isReturned)
+	c.Bool(new(bool)) // reserved
 }
 
 func (d keyDigest) getStoreKey() string { return VersionPrefix + hex.EncodeToString(d[:]) }
@@ -102,7 +100,7 @@ func (c *Core) recordVersions(versions []SeenVersion) {
 	}
 }
 
-// clearAmbiguousVersions returns queries without the known versions that the application may have from an earlier log.
+// clearAmbiguousVersions returns queries without their known versions on a successor log, because the application may have them from an earlier one.
 // A migration can drop a write that is not saved, and the successor then gives its version to another.
 func (c *Call) clearAmbiguousVersions(queries []protocol.KeyQuery) []protocol.KeyQuery {
 	if c.Log.Generation == 0 {
@@ -110,25 +108,11 @@ func (c *Call) clearAmbiguousVersions(queries []protocol.KeyQuery) []protocol.Ke
 	}
 	queries = slices.Clone(queries)
 	for index, query := range queries {
-		isReturned := index < len(c.earlierRecords) && c.earlierRecords[index].isReturned && c.earlierRecords[index].version == query.KnownVersion
-		if !isReturned && query.KnownVersion != protocol.AnyVersion {
+		if query.KnownVersion != protocol.AnyVersion {
 			queries[index].KnownVersion = 0
 		}
 	}
 	return queries
-}
-
-// MarkReturned records that a read gives the application that version of key.
-func (c *Core) MarkReturned(key string, version uint64) {
-	if c.log.Generation == 0 {
-		return
-	}
-	digest := digestKey(key)
-	if seen, found := c.seenRecords[digest]; found && seen.version == version && !seen.isReturned {
-		seen.isReturned = true
-		c.seenRecords[digest] = seen
-		c.storeMessage(digest.getStoreKey, &SeenVersion{digest, seen})
-	}
 }
 
 // evictVersions keeps the keptCount most recent records.

@@ -21,9 +21,8 @@ const (
 )
 
 type cachedValue struct {
-	version uint64
-	hash    protocol.Hash
-	value   []byte
+	hash  protocol.Hash
+	value []byte
 }
 
 type activeValue struct {
@@ -88,7 +87,7 @@ func (c *valueCache) storeItem(item client.Item) {
 
 func (c *valueCache) storeItemLocked(item client.Item) {
 	if c.byKey.Remove(item.Key); len(item.Value) >= minCachedBytes {
-		c.byKey.Add(item.Key, cachedValue{version: item.Version, hash: item.ValueHash, value: item.Value})
+		c.byKey.Add(item.Key, cachedValue{hash: item.ValueHash, value: item.Value})
 		for c.idleBytes += len(item.Key) + len(item.Value); c.idleBytes > c.maxIdleBytes; {
 			c.byKey.RemoveOldest()
 		}

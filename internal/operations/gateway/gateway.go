@@ -150,11 +150,15 @@ func (h *Handler) fetchItem(ctx context.Context, key string) (client.Item, error
 		return client.Item{}, fmt.Errorf("%w: %w", errOverloaded, err)
 	}
 	defer h.readSlots.Release(1)
-	cached := h.values.get(key)
-	item, err := h.client.GetIfChanged(ctx, key, cached.version)
+	// A version identifies a value only on one log, so the cache is compared by hash.
+	cached, knownVersion := h.values.get(key), uint64(0)
+	if cached.value != nil {
+		knownVersion = protocol.AnyVersion
+	}
+	item, err := h.client.GetIfChanged(ctx, key, knownVersion)
 	switch {
-	case err != nil || !item.Unchanged:
-	case item.ValueHash != cached.hash: // a successor log has another value at this version
+	case err != nil || knownVersion == 0 || !item.Found:
+	case item.ValueHash != cached.hash:
 		item, err = h.client.GetIfChanged(ctx, key, 0)
 	default:
 		item.Value = cached.value

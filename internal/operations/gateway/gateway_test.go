@@ -14,7 +14,7 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// fakeClient answers as client.Client does, from items.
+// fakeClient answers as client.Client does on a successor log, from items.
 type fakeClient struct {
 	items                    map[string]client.Item
 	err                      error
@@ -27,8 +27,8 @@ func newItem(key string, version uint64, value string) client.Item {
 
 func (c *fakeClient) GetIfChanged(_ context.Context, key string, knownVersion uint64) (client.Item, error) {
 	item := c.items[key]
-	if c.readCount++; knownVersion != 0 && item.Version == knownVersion {
-		item.Unchanged, item.Value = true, nil
+	if c.readCount++; knownVersion == protocol.AnyVersion {
+		item.Value = nil
 	} else {
 		c.transferCount++
 	}
@@ -134,7 +134,7 @@ func TestCacheSavesTransfersButNoRead(t *testing.T) {
 		version                  uint64
 		letter                   string
 		readCount, transferCount int
-	}{{1, "a", 1, 1}, {1, "a", 2, 1}, {2, "b", 3, 2}, {2, "c", 5, 3} /* a successor log reuses version 2 */, {2, "c", 6, 3}} {
+	}{{1, "a", 1, 1}, {1, "a", 2, 1}, {2, "b", 4, 2}, {2, "c", 6, 3} /* a successor log reuses version 2 */, {2, "c", 7, 3}} {
 		value := strings.Repeat(step.letter, minCachedBytes)
 		fake.items["p/key"] = newItem("p/key", step.version, value)
 		if body := sendRequest(handler, "GET", "/key", "").Body.String(); body != value || fake.readCount != step.readCount || fake.transferCount != step.transferCount {

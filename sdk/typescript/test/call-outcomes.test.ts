@@ -2,7 +2,6 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { MemoryStore, type Store, type WriteStatus } from "../src/index.js";
-import { readInParts } from "../src/client/read.js";
 import { concatBytes } from "../src/protocol/bytes.js";
 import { failRequest, interceptRequests, loadSigner, openTestClient } from "./clients.js";
 import { copyStore } from "./copy-store.js";
@@ -27,15 +26,6 @@ test("waitForWrite refuses what is no status", async (context) => {
   const client = await openTestClient(context, devnet);
   for (const write of [{}, "id", new Error(), undefined])
     await assert.rejects(client.waitForWrite(write as WriteStatus, "saved"), { code: "invalid" });
-});
-
-test("a read that fails in its second request marks nothing as returned", async (context) => {
-  const markReturned = context.mock.fn(() => Promise.resolve());
-  const reading = readInParts(Array<string>(1025).fill("key"), (part, onReturn) =>
-    onReturn.push(markReturned) > 1 ? failRequest() : Promise.resolve(Array<never>(part.length)),
-  );
-  await assert.rejects(reading, /injected/);
-  assert.equal(markReturned.mock.callCount(), 0);
 });
 
 test("an unconfirmed conflict fails no write before a violation", async (context) => {

@@ -512,6 +512,11 @@ test("a retired log returns nothing, and a waiting call goes on with its success
     "the deletion overtook the puts that the successor lacks",
   );
   await publisher.put("rewritten", "value", { signal: context.signal });
-  const isUnchanged = async () => (await returning.client.get("rewritten", { knownVersion: 1, signal: context.signal })).unchanged;
-  assert.deepEqual([await isUnchanged(), await isUnchanged()], [false, true], "a known version may be from the retired log");
+  const readRewritten = (knownVersion: number) => returning.client.get("rewritten", { knownVersion, signal: context.signal });
+  for (let count = 0; count < 2; count++) {
+    const { unchanged, value } = await readRewritten(1);
+    assert.deepEqual([unchanged, value?.length], [false, 5], "a known version may be from the retired log");
+  }
+  const { found, value } = await readRewritten(Number.MAX_SAFE_INTEGER);
+  assert.deepEqual([found, value], [true, undefined]);
 });

@@ -118,14 +118,9 @@ export class ModelProvider {
     return Promise.resolve({ log: this.log.id });
   }
 
-  /** Is `Exchanger.loadReturnedVersions`. */
-  loadReturnedVersions(): Promise<undefined> {
-    return Promise.resolve(undefined);
-  }
-
   /** Is `Exchanger.run`. */
-  async run({ scope, policy }: Call, _: unknown, prepare: (views: []) => Exchange<Receipt>) {
-    const exchange = prepare([]);
+  async run({ scope, policy }: Call, _: unknown, prepare: (views: [], log: Log) => Exchange<Receipt>) {
+    const exchange = prepare([], this.log);
     if (exchange.kind === "write" && this.writeDelayMs > 0) await scope.sleep(this.writeDelayMs);
     await this.#crossNetwork(scope);
     const { log } = this;
@@ -140,7 +135,7 @@ export class ModelProvider {
     if (log.id !== this.log.id) throw new TallyrodError("unavailable", "the log was replaced");
     await exchange.onStored?.(response, log, isConfirmed && this.drawInteger(2) === 0);
     if (!isConfirmed && policy === "require") throw new UnconfirmedError("unconfirmed", "no cosignatures");
-    return { response, isConfirmed, server: { url: "server" } };
+    return { response, isConfirmed, server: { url: "server" }, log };
   }
 
   /** Is `History.fetchHolder`. */

@@ -110,9 +110,7 @@ export class Client {
    * requests, each with its own `head` and default timeout. A read of up to 64 keys is never split: it fails if their values are too large.
    */
   async getMany(queries: readonly (string | Query)[], options: CallOptions = {}): Promise<Item[]> {
-    const items = await readInParts(queries, (part, onReturn) =>
-      this.#runCall(options, false, (call) => readItems(this.#exchanger, call, part, onReturn)),
-    );
+    const items = await readInParts(queries, (part) => this.#runCall(options, false, (call) => readItems(this.#exchanger, call, part)));
     for (const { key, version } of items) this.#publisher.observeVersion(key, version);
     return items;
   }

@@ -104,25 +104,17 @@ export class Exchanger {
     return session;
   }
 
-  /** Runs the exchange that `prepare` builds for the current views. */
+  /** Runs the exchange that `prepare` builds for the current views and their log. */
   run<Response extends Receipt>(
     call: Call,
     responseCodec: Codec<Response>,
-    prepare: (views: View[]) => Exchange<Response>,
+    prepare: (views: View[], log: Log) => Exchange<Response>,
   ): Promise<ExchangeResult<Response>> {
     return retryIfReconfigured(async () => {
       // A call that waits for its confirmation holds no slot.
       const finish = await this.#slots.run(() => this.#startExchange(call, responseCodec, prepare), call.scope);
       return finish();
     });
-  }
-
-  /** Returns the versions of `keys` that reads have given the application from `log`, or undefined unless that is a successor. */
-  async loadReturnedVersions(log: Log, keys: string[]): Promise<SeenVersions | undefined> {
-    if (log.descriptor.generation === 0) return undefined;
-    const versions = new SeenVersions(this.context.state.store, `${log.id}01`);
-    await versions.loadRecords(keys);
-    return versions;
   }
 
   #isUsable(session: Session): boolean {
@@ -145,7 +137,7 @@ export class Exchanger {
   async #startExchange<Response extends Receipt>(
     call: Call,
     responseCodec: Codec<Response>,
-    prepare: (views: View[]) => Exchange<Response>,
+    prepare: (views: View[], log: Log) => Exchange<Response>,
   ): Promise<() => Promise<ExchangeResult<Response>>> {
     const { confirmer, enforcer } = this;
     const { network } = this.context;
@@ -153,7 +145,7 @@ export class Exchanger {
     const { log, configuration } = network;
     if (log.id !== session.log) throw RECONFIGURED;
     const views = session.views.slice(-MAX_VIEWS);
-    const exchange = prepare(views);
+    const exchange = prepare(views, log);
     const versions = new SeenVersions(this.context.state.store, log.id);
     await call.scope.wait(versions.loadRecords(exchange.queriedKeys ?? []));
     // No stale read may reach the application without its evidence.

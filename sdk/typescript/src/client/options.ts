@@ -55,7 +55,7 @@ export interface CallOptions {
 
 /** Configures `get`. */
 export interface GetOptions extends CallOptions {
-  /** If this is the current version, the server omits the value. */
+  /** If this is the current version, the server omits the value, except on a successor log. `Number.MAX_SAFE_INTEGER` always omits it. */
   knownVersion?: number | undefined;
 }
 

@@ -1,8 +1,8 @@
-import { runDetached } from "../concurrency/scope.js";
 import { checkInteger, TallyrodError } from "../errors.js";
 import { generateRandomHex, ZERO_HASH } from "../protocol/bytes.js";
 import { getElement } from "../protocol/check.js";
 import { encode } from "../protocol/codec.js";
+import type { Log } from "../protocol/log.js";
 import { MAX_READ_KEYS } from "../protocol/observation.js";
 import {
   ANY_VERSION,
@@ -28,13 +28,23 @@ export function checkKey(key: string): void {
   if (problem) throw new TallyrodError("invalid", problem);
 }
 
-type ReturnHook = () => Promise<void>;
 type ReadHooks = Pick<Exchange<ReadResponse>, "onValid" | "onStored">;
+
+/** Returns `queries` without their known versions if `log` is a successor, which may have given a lost write's version to another. */
+function clearAmbiguousVersions(log: Log, queries: KeyQuery[]): KeyQuery[] {
+  return queries.map((query) =>
+    log.descriptor.generation > 0 && query.knownVersion < ANY_VERSION ? { ...query, knownVersion: 0 } : query,
+  );
+}
 
 /** Makes one verified read. */
 function readKeys(exchanger: Exchanger, call: Call, queries: KeyQuery[], hooks?: ReadHooks): Promise<ExchangeResult<ReadResponse>> {
-  return exchanger.run(call, ReadResponse, (views) => {
-    const request = { nonce: deriveNonce(generateRandomHex(32), views.at(-1)?.checkpoint), queries, views: listViews(views) };
+  return exchanger.run(call, ReadResponse, (views, log) => {
+    const request = {
+      nonce: deriveNonce(generateRandomHex(32), views.at(-1)?.checkpoint),
+      queries: clearAmbiguousVersions(log, queries),
+      views: listViews(views),
+    };
     return {
       ...hooks,
       kind: "read",
@@ -57,58 +67,34 @@ export async function readRecord(
   return { record: response.results[0]?.state.record, isConfirmed };
 }
 
-/** Reads keys at one log position, and adds them to the operation log. It appends to `onReturn` what must run if the application gets them. */
-export async function readItems(exchanger: Exchanger, call: Call, queries: KeyQuery[], onReturn?: ReturnHook[]): Promise<Item[]> {
-  const buildItems = (response: ReadResponse) => queries.map((query, index) => buildItem(query, response, index));
+/** Reads keys at one log position, and adds them to the operation log. */
+export async function readItems(exchanger: Exchanger, call: Call, queries: KeyQuery[]): Promise<Item[]> {
   const { response, isConfirmed, log } = await readKeys(exchanger, call, queries, {
-    onValid: (valid, session) => buildItems(valid).forEach((item) => logOperation(session, { ...item, isWrite: false })),
+    onValid: (valid, session) =>
+      queries.forEach((query, index) => logOperation(session, { ...buildItem(query, valid, index), isWrite: false })),
   });
-  const items = buildItems(response).map((item) => ({ ...item, confirmed: isConfirmed }));
-  const returned = await call.scope.wait(
-    exchanger.loadReturnedVersions(
-      log,
-      queries.map(({ key }) => key),
-    ),
-  );
-  if (!returned) return items;
-  // A migration can drop a write that is not saved, and the successor then gives its version to another.
-  const isAmbiguous = items.map(({ key, version, unchanged }) => unchanged && returned.getVersion(key) !== version);
-  if (isAmbiguous.includes(true))
-    return readItems(
-      exchanger,
-      call,
-      queries.map((query, index) => (isAmbiguous[index] ? { ...query, knownVersion: 0 } : query)),
-      onReturn,
-    );
-  onReturn?.push(() => returned.saveRecords(response.results.flatMap(({ state }) => state.record ?? [])));
-  return items;
+  return clearAmbiguousVersions(log, queries).map((query, index) => ({ ...buildItem(query, response, index), confirmed: isConfirmed }));
 }
 
 /** Validates any number of `queries`, and reads them in as few calls of `readPart` as their values allow. Up to 64 keys are never split. */
-export async function readInParts(
-  queries: readonly (string | Query)[],
-  readPart: (part: KeyQuery[], onReturn: ReturnHook[]) => Promise<Item[]>,
-): Promise<Item[]> {
+export async function readInParts(queries: readonly (string | Query)[], readPart: (part: KeyQuery[]) => Promise<Item[]>): Promise<Item[]> {
   const keyQueries = queries.map((query) => {
     const { key, knownVersion = 0 }: Query = typeof query === "string" ? { key: query } : query;
     checkKey(key);
-    checkInteger("knownVersion", knownVersion, 0);
+    checkInteger("knownVersion", knownVersion, 0, ANY_VERSION);
     return { key, knownVersion };
   });
   const items: Item[] = [];
-  const onReturn: ReturnHook[] = [];
   for (let keyCount = MAX_REQUEST_KEYS; items.length < keyQueries.length;) {
     const part = keyQueries.slice(items.length, items.length + keyCount);
     try {
-      items.push(...(await readPart(part, onReturn)));
+      items.push(...(await readPart(part)));
       keyCount = Math.min(2 * keyCount, MAX_REQUEST_KEYS);
     } catch (error) {
       if (getHttpStatus(error) !== TOO_LARGE_STATUS || keyQueries.length <= MAX_READ_KEYS || part.length === 1) throw error;
       keyCount = Math.max(1, part.length >> 2);
     }
   }
-  // After a failure, a later read only transfers the values again.
-  for (const runHook of onReturn) runDetached(runHook());
   return items;
 }
 
@@ -121,7 +107,7 @@ function buildItem({ key, knownVersion }: KeyQuery, { checkpoint, results }: Rea
     found,
     version: state.record?.version ?? 0,
     unchanged,
-    value: found && !unchanged ? value : undefined,
+    value: found && !unchanged && knownVersion < ANY_VERSION ? value : undefined,
     valueHash: state.record?.valueHash ?? ZERO_HASH,
     head: { size: checkpoint.size, root: checkpoint.root },
   };

@@ -7,7 +7,7 @@ import { describeVersion } from "../protocol/write.js";
 /** One key of a read. */
 export interface Query {
   key: string;
-  /** If this is the current version, the server omits the value. */
+  /** If this is the current version, the server omits the value, except on a successor log. `Number.MAX_SAFE_INTEGER` always omits it. */
   knownVersion?: number | undefined;
 }
 
@@ -20,7 +20,7 @@ export interface Item {
   version: number;
   /** Whether `version` is the query's `knownVersion`. */
   unchanged: boolean;
-  /** Undefined if the key is not found or is unchanged. */
+  /** Undefined if the key is not found, or `knownVersion` has omitted the value. */
   value: Uint8Array | undefined;
   /** The SHA-256 of the value, and zeros unless `found`. */
   valueHash: Hex;

@@ -38,8 +38,7 @@ export class SeenVersions {
 
   constructor(
     private readonly store: Store,
-    /** Starts with the ID of the log. */
-    private readonly namespace: Hex,
+    private readonly logId: Hex,
   ) {}
 
   /** Reads the records of `keys`. */
@@ -47,11 +46,6 @@ export class SeenVersions {
     const bucketKeys = new Set(keys.map((key) => getBucketKey(this.#digestKey(key))));
     const buckets = await Promise.all([...bucketKeys].map(async (bucketKey) => decodeBucket(bucketKey, await this.store.get(bucketKey))));
     this.#records = new Map(buckets.flat());
-  }
-
-  /** Returns the loaded version of `key`, if any. */
-  getVersion(key: string): number | undefined {
-    return this.#records.get(this.#digestKey(key))?.version;
   }
 
   /** Throws unless `record` is the one that was seen of `key`, or a later one. */
@@ -82,7 +76,7 @@ export class SeenVersions {
   }
 
   #digestKey(key: string): Hex {
-    return computeDigest(this.namespace, hashKey(key));
+    return computeDigest(this.logId, hashKey(key));
   }
 
   #summarizeRecord({ key, version, operationId, valueHash }: Write): SeenRecord {
