@@ -12,4 +12,14 @@
 
 **Cost.** A copy of an open or crashed state whose log then loses its end opens as an earlier state. A truncated copy has the same bytes as a valid one that was made during a commit. A copy that spans an open or a close can still be refused. `close` has one more synchronous write.
 
-**Tests.** The three tests of copies in `directory-store.test.ts`. The last is the expected failure for that cost.
+**Tests.** The three tests of copies in `directory-store.test.ts`.
+
+## The truncated copy opened without a report
+
+**Cause.** The store ignored the number of the last commit in a copy.
+
+**Fix.** It cannot refuse such a copy, whose bytes equal those of a valid backup. Either one does lack commits of its original, so the client reports their number as `not_found`, to `onError` or else to the console.
+
+**Cost.** An undamaged backup that overlapped a commit gets the same report, once. The missing commits are not recovered.
+
+**Test.** "a truncated copy of a crashed directory reports its missing commits". It replaces an expected failure that demanded a refusal, which contradicted the test of the valid backup.

@@ -8,7 +8,7 @@
 
 **Fix.** The database has version 2, which cannot be open beside version 1. An open client reports each unsaved write that its store has lost.
 
-A client that opens after an eviction cannot report anything, because the browser deletes all of the origin's storage together. That case has a test that is expected to fail.
+An eviction while no page is open needed [another fix](bug-silent-eviction.md).
 
 **Cost.** While a first-release tab is open, a new one fails to open after 10 s. A second-release tab fails until it is reloaded.
 

@@ -5,6 +5,7 @@ import { after, test, type TestContext } from "node:test";
 import type * as signatureModule from "../src/protocol/signature.js";
 import { buildBundle, countConcurrently, openPageClient, openVictim, startBrowser } from "./browser.js";
 import { Devnet } from "./devnet.js";
+import { expectFailure } from "./expected-failure.js";
 import { vectors } from "./vectors.js";
 
 const timeout = 90_000;
@@ -84,6 +85,43 @@ test("a page keeps its session when the browser closes and evicts its database",
   assert.deepEqual(await page.evaluate(() => indexedDB.databases()), []);
   await page.evaluate(() => Promise.all([client.get("demo/absent"), client.get("demo/absent")]));
   assert.equal((await page.evaluate(() => client.attest()))[0]?.operationCount, 3);
+});
+
+/** Ends a page that has written a key, clears `storageTypes`, and returns the error codes that each of two later clients reports. */
+async function listCodesAfterEviction(context: TestContext, storageTypes: string, state: "pending" | "saved"): Promise<string[][]> {
+  const profile = await openProfile(context, `evicted-${storageTypes.length}-${state}`);
+  const [writer, nextPage] = [await browser.openTab(profile), await browser.openTab(profile)];
+  await openPageClient(writer, { genesisText, pem });
+  if (state === "saved") await writer.evaluate(async () => client.waitForWrite(await client.put("demo/evicted", "value"), "saved"));
+  else {
+    const writeRequest = writer.waitForRequest(/write$/);
+    await writer.route(/write$/, (route) => route.abort());
+    await writer.evaluate(() => void client.put("demo/evicted", "value"));
+    await writeRequest;
+  }
+  await writer.close();
+  await (
+    await profile.newCDPSession(nextPage)
+  ).send("Storage.clearDataForOrigin", { origin: new URL(nextPage.url()).origin, storageTypes });
+  return nextPage.evaluate(async (text) => {
+    const codes: string[][] = [[], []];
+    for (const reported of codes) {
+      const onError = (error: unknown) => reported.push((error as { code: string }).code);
+      await (await tallyrod.Client.open({ genesis: tallyrod.parseGenesis(text), onError })).close();
+    }
+    return codes;
+  }, genesisText);
+}
+
+test("the next page reports unsaved writes that were evicted while no page was open", { timeout }, async (context) => {
+  const storageTypes = "indexeddb,local_storage,cache_storage,file_systems,service_workers";
+  assert.deepEqual(await listCodesAfterEviction(context, storageTypes, "pending"), [["not_found"], []]);
+  assert.deepEqual(await listCodesAfterEviction(context, storageTypes, "saved"), [[], []]);
+});
+
+test("known bug: the next page reports unsaved writes that were cleared together with the cookies", { timeout }, async (context) => {
+  const codes = await listCodesAfterEviction(context, "all", "pending");
+  await expectFailure(() => assert.deepEqual(codes, [["not_found"], []]));
 });
 
 test("a tab that shows a dialog during a transaction blocks no other tab", { timeout }, async (context) => {

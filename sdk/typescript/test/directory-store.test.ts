@@ -1,14 +1,17 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { cp, mkdtemp, readdir, readFile, rm, truncate, writeFile } from "node:fs/promises";
+import { cp, mkdtemp, readdir, readFile, rm, symlink, truncate, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
+import { fileURLToPath } from "node:url";
 import { Worker } from "node:worker_threads";
 import { ClassicLevel } from "classic-level";
+import { Client, hasCode, parseGenesis } from "../src/index.js";
 import { openDirectoryStore } from "../src/node.js";
+import { failRequest } from "./clients.js";
 import { runProgram } from "./devnet.js";
-import { expectFailure } from "./expected-failure.js";
+import { vectors } from "./vectors.js";
 
 async function createDirectory(context: TestContext): Promise<string> {
   const path = await mkdtemp(join(tmpdir(), "tallyrod-store-"));
@@ -127,12 +130,42 @@ test("a truncated copy of a closed directory is refused", async (context) => {
   await assert.rejects(openDirectoryStore(copyPath), { code: "invalid", message: /damaged/ });
 });
 
-test("a truncated copy of a crashed directory is refused (expected failure)", async (context) => {
+test("a truncated copy of a crashed directory reports its missing commits", async (context) => {
   const [path, copyPath] = [await createDirectory(context), await createDirectory(context)];
   await runInProcess(path, `await store.update("first", () => new Map([["first", Uint8Array.of(1)]])); process.exit();`);
   await copyWithTruncatedLog(path, copyPath);
-  const openAndClose = async () => (await openDirectoryStore(copyPath)).close();
-  await expectFailure(() => assert.rejects(openAndClose, { code: "invalid", message: /damaged/ }));
+  const genesis = parseGenesis(vectors.genesisFiles[0]?.text ?? "");
+  const listErrors = async (directory: string) => {
+    const errors: unknown[] = [];
+    const store = await openDirectoryStore(directory);
+    await (await Client.open({ genesis, store, transport: failRequest, onError: (error) => errors.push(error) })).close();
+    return errors.filter((error) => hasCode(error, "not_found")).join();
+  };
+  assert.match(await listErrors(copyPath), /lacks the last 1 commits/);
+  assert.deepEqual([await listErrors(copyPath), await listErrors(path)], ["", ""]);
+});
+
+test("a second copy of classic-level in the process cannot open the directory or release its lock", async (context) => {
+  const [path, packagePath] = [await createDirectory(context), await createDirectory(context)];
+  const getPath = (name: string) => fileURLToPath(new URL(`../${name}`, import.meta.url));
+  for (const name of ["package.json", "src", "node_modules/classic-level"])
+    await cp(getPath(name), join(packagePath, name), { recursive: true, dereference: true });
+  for (const name of ["@noble", "abstract-level", "module-error", "node-gyp-build"])
+    await symlink(getPath(`node_modules/${name}`), join(packagePath, "node_modules", name));
+  const secondCopy = (await import(join(packagePath, "src/store/directory.ts"))) as { openDirectoryStore: typeof openDirectoryStore };
+  const store = await openDirectoryStore(path);
+  await assert.rejects(secondCopy.openDirectoryStore(path), /already held/);
+  await assert.rejects(runInProcess(path, ""), /LOCK/);
+  await store.close();
+  await (await secondCopy.openDirectoryStore(path)).close();
+});
+
+test("a backup by the same process keeps the directory locked", async (context) => {
+  const path = await createDirectory(context);
+  const store = await openDirectoryStore(path);
+  await cp(path, await createDirectory(context), { recursive: true });
+  await assert.rejects(runInProcess(path, ""), /LOCK/);
+  await store.close();
 });
 
 async function copyWithTruncatedLog(path: string, copyPath: string): Promise<void> {

@@ -8,7 +8,6 @@ import { getElement } from "../src/protocol/check.js";
 import { catchUnknownOutcome, failRequest, lengthenEpochs, openTestClient, waitForAbort } from "./clients.js";
 import { copyStore } from "./copy-store.js";
 import { Devnet, waitUntil } from "./devnet.js";
-import { expectFailure } from "./expected-failure.js";
 
 const devnet = await Devnet.start("--plaintext");
 after(() => devnet.stop());
@@ -151,16 +150,6 @@ test("the outcome of a write", { concurrency: 4, timeout: 150_000 }, async (suit
     await clearStore(store);
     await client.listWrites();
     assert.ok(errors.some((error) => hasCode(error, "not_found")));
-  });
-
-  addTest("known bug: the next client reports a pending write that was evicted while no client was open", async (context) => {
-    const [store, errors] = [new MemoryStore(), [] as unknown[]];
-    const { client, leavePending } = await openWriter(context, failRequest, { store });
-    await leavePending("demo/evicted-offline");
-    await client.close();
-    await clearStore(store);
-    const writes = await (await openTestClient(context, devnet, { store, onError: (error) => errors.push(error) })).listWrites();
-    await expectFailure(() => assert.ok(writes.length > 0 || errors.some((error) => hasCode(error, "not_found"))));
   });
 
   addTest("a damaged view is named as damage, and accuses no server", async (context) => {

@@ -13,7 +13,7 @@ import { type Context, reportError } from "./context.js";
 import { Exchanger } from "./exchange.js";
 import { History } from "./history.js";
 import { Network } from "./network.js";
-import { type CallOptions, type ClientOptions, DEFAULT_TIMEOUT_MS, type GetOptions, type WriteOptions } from "./options.js";
+import { type CallOptions, type ClientOptions, DEFAULT_TIMEOUT_MS, type GetOptions, notifyListener, type WriteOptions } from "./options.js";
 import { getStatus } from "./outbox-entry.js";
 import { Outbox } from "./outbox.js";
 import { watchPage } from "./page.js";
@@ -81,6 +81,8 @@ export class Client {
     }
     const client = new Client(options, options.store ?? (await openIndexedDbStore(`tallyrod/${options.genesis.id}`)));
     const { state } = client.#context;
+    const { lossReason } = state.store;
+    if (lossReason) notifyListener(options.onError ?? console.error, new TallyrodError("not_found", lossReason));
     try {
       const { session, attestations } = await state.open();
       await client.#tracker.resumeWrites();

@@ -41,7 +41,7 @@ export interface ClientOptions {
   onWriteState?: ((status: WriteStatus) => void) | undefined;
   /** Is called when an attestation has been acknowledged or posted to the ledger. */
   onAttestation?: ((result: AttestationResult) => void) | undefined;
-  /** Is called when background work fails. The work is retried. */
+  /** Is called when background work fails. The work is retried. A store that has lost data is reported as `not_found`. */
   onError?: ((error: unknown) => void) | undefined;
 }
 

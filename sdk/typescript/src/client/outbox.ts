@@ -298,6 +298,9 @@ export class Outbox {
   #updateIndex(entries: (readonly [Hex, OutboxEntry | undefined])[], revision: string | undefined): void {
     this.#revision = revision;
     for (const [operationId, entry] of entries) this.#indexEntry(operationId, entry);
+    this.context.state.store.markUnsavedWrites?.(
+      [...this.#entries.values()].some((entry) => isPending(entry) || entry.state === "receipted"),
+    );
     this.changes.notifyAll();
   }
 

@@ -13,7 +13,7 @@ const HASH_BYTES = 32;
 const CHECKSUM_BYTES = HASH_BYTES + 8;
 /**
  * Its first record has the number of LevelDB's manifest, which grows with each open, and the number of commits at the last open or close.
- * The second has a directory ID and a later number. That does not apply to a copy, whose log may have been copied before the marker.
+ * The second has a directory ID and a later number. A copy need not reach it, because its log may have been copied before the marker.
  */
 const MARKER_FILE = "checksum";
 const MARKER_RECORD_BYTES = 64;
@@ -59,8 +59,11 @@ export async function updateMarker(database: Database): Promise<void> {
   await writeMarker(database.location, await readManifestNumber(database.location), commitCount);
 }
 
-/** Opens the database at `location`, and throws if it lacks a commit or has other content than its commits wrote. */
-export async function openAndVerify(location: string): Promise<Database> {
+/**
+ * Opens the database at `location`, and throws if it lacks a commit or has other content than its commits wrote. A copy may lack the
+ * commits since the original's last open, because of damage or the order of copying. `missingCommitCount` counts those.
+ */
+export async function openAndVerify(location: string): Promise<{ database: Database; missingCommitCount: number }> {
   const markerText = await readFile(join(location, MARKER_FILE), { encoding: "utf8", flag: "a+" });
   const marker = /^(\d+) (\d+)\n(?: *(\S+) (\d+)\n)?/.exec(markerText);
   // A later manifest shows an open by an earlier release, which does not update the checksum.
@@ -70,7 +73,8 @@ export async function openAndVerify(location: string): Promise<Database> {
     await database.open();
     const isOriginal = marker?.[3] === (await readDirectoryId(location));
     await verifyContent(database, isVerifiable, BigInt(marker?.[isOriginal ? 4 : 2] ?? 0));
-    return database;
+    const commitCount = (await readChecksum(database)).readBigUInt64BE(HASH_BYTES);
+    return { database, missingCommitCount: Math.max(0, Number(marker?.[4] ?? 0) - Number(commitCount)) };
   } catch (error) {
     await database.close();
     throw error;

@@ -3,7 +3,8 @@ import { join } from "node:path";
 import { ClassicLevel } from "classic-level";
 import { Semaphore } from "../concurrency/semaphore.js";
 import { createInvalidError } from "../errors.js";
-import { commitChanges, type Database, openAndVerify, updateMarker } from "./directory-checksum.js";
+import { commitChanges, openAndVerify, updateMarker } from "./directory-checksum.js";
+import { lockDirectory } from "./directory-lock.js";
 import type { Store } from "./store.js";
 
 /** An empty database that is opened first. When LevelDB refuses a second open by any thread of a process, it releases that database's file lock. */
@@ -14,12 +15,17 @@ export async function openDirectoryStore(path: string): Promise<Store> {
   await mkdir(path, { recursive: true, mode: 0o700 });
   const realPath = await realpath(path);
   const createOpenError = (error: unknown) => createInvalidError(`state directory ${path}`, (error as Error).cause ?? error);
+  const releaseLock = await lockDirectory(realPath).catch((error: unknown) => Promise.reject(createOpenError(error)));
   const guard = new ClassicLevel(join(realPath, GUARD_DIRECTORY));
-  await guard.open().catch((error: unknown) => Promise.reject(createOpenError(error)));
-  let database: Database = await openAndVerify(realPath).catch(async (error: unknown) => {
-    await guard.close();
-    throw createOpenError(error);
-  });
+  const unlock = () => guard.close().finally(releaseLock);
+  const opened = await guard
+    .open()
+    .then(() => openAndVerify(realPath))
+    .catch(async (error: unknown) => {
+      await unlock();
+      throw createOpenError(error);
+    });
+  let { database } = opened;
   const updates = new Semaphore(1);
   let needsRecovery = false;
   let closing: Promise<void> | undefined;
@@ -27,7 +33,7 @@ export async function openDirectoryStore(path: string): Promise<Store> {
   const recoverIfNeeded = async () => {
     if (!needsRecovery) return;
     await database.close();
-    database = await openAndVerify(realPath);
+    ({ database } = await openAndVerify(realPath));
     needsRecovery = false;
   };
   const runRead = <T>(read: () => Promise<T>) => (needsRecovery ? updates.run(() => recoverIfNeeded().then(read)) : read());
@@ -35,9 +41,13 @@ export async function openDirectoryStore(path: string): Promise<Store> {
     if (!needsRecovery) await updateMarker(database).catch(() => undefined); // the old marker is still valid, as after a crash
     needsRecovery = false;
     await database.close();
-    await guard.close();
+    await unlock();
   };
   return {
+    lossReason:
+      opened.missingCommitCount > 0
+        ? `state directory ${path} is a copy that lacks the last ${opened.missingCommitCount} commits of its original, with their writes and attestations`
+        : undefined,
     get: (key) => runRead(() => database.get(key)),
     listKeys: (prefix) => runRead(() => database.keys({ gte: prefix, lt: `${prefix}\x7f` }).all()),
     update: (key, computeChanges) =>

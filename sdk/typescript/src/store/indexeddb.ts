@@ -5,6 +5,7 @@ import { runDetached } from "../concurrency/scope.js";
 import { Semaphore } from "../concurrency/semaphore.js";
 import { TallyrodError } from "../errors.js";
 import { isFulfilled, tryCall } from "../protocol/check.js";
+import { hasEvictionMarker, setEvictionMarker } from "./eviction-marker.js";
 import type { Changes, Store } from "./store.js";
 
 /** Holds the latest revision. The keys from 1 on are the claims. */
@@ -17,6 +18,7 @@ const OPEN_TIMEOUT_MS = 10_000;
 const PRIORITY_TIMEOUT_MS = 2000;
 
 class IndexedDbStore implements Store {
+  lossReason: string | undefined;
   #connection: Promise<IDBDatabase> | undefined;
   readonly #updates = new Semaphore(1);
   #isClosed = false;
@@ -45,6 +47,10 @@ class IndexedDbStore implements Store {
     });
   }
 
+  markUnsavedWrites(hasUnsavedWrites: boolean): void {
+    setEvictionMarker(this.name, hasUnsavedWrites);
+  }
+
   close(): Promise<void> {
     this.#isClosed = true;
     return Promise.resolve(this.#disconnect());
@@ -60,7 +66,11 @@ class IndexedDbStore implements Store {
         request.onsuccess = () => request.result.close();
         reject(new TallyrodError("unavailable", `database ${this.name} is blocked; close the tabs that run an earlier release`));
       }, OPEN_TIMEOUT_MS);
-      request.onupgradeneeded = ({ oldVersion }) => oldVersion === 0 && request.result.createObjectStore("values");
+      request.onupgradeneeded = ({ oldVersion }) => {
+        if (oldVersion > 0) return;
+        request.result.createObjectStore("values");
+        if (hasEvictionMarker(this.name)) this.lossReason = "the browser has deleted unsaved writes";
+      };
       request.onerror = () => reject(request.error ?? new Error(`cannot open database ${this.name}`));
       request.onsuccess = () => {
         clearTimeout(timer);

@@ -5,6 +5,10 @@ export type Changes = Map<string, Uint8Array | undefined>;
 export interface Store {
   /** Is set if the content ends with the process. */
   readonly isVolatile?: boolean;
+  /** Describes changes that the store found missing when it was opened. The client reports it. */
+  readonly lossReason?: string | undefined;
+  /** Notes outside the store whether it holds unsaved writes, so that a later open can detect their loss. */
+  markUnsavedWrites?(hasUnsavedWrites: boolean): void;
   /** Returns the value of `key`, or undefined. */
   get(key: string): Promise<Uint8Array | undefined>;
   /** Returns the keys that start with `prefix`. Keys are ASCII. */
