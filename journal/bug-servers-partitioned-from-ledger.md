@@ -12,4 +12,4 @@ The proof alone would fail while finality pauses. The claims alone would fail fo
 
 **Cost.** A second request to such a server. Anyone can make a server verify one finality proof per request. Servers and aggregators must both be upgraded.
 
-**Tests.** `TestServingReplicaProvidesACommitmentWithoutTheLedger`, `TestFaultyAggregatorGetsNoCommitmentForAFutureEpoch`.
+**Tests.** `TestServingReplicaProvidesACommitmentWithoutTheLedger`, `TestFaultyAggregatorGetsNoCommitmentForAFutureEpoch`, `TestAggregatorsShowTheEpochToAServerWithoutTheLedger`.

@@ -38,6 +38,7 @@ var requestTypes = map[string]wire.Message{
 	protocol.RouteRetire: new(protocol.Transaction), protocol.RouteSubmit: new(protocol.Transaction), aggregator.RouteGossip: new(audit.Gossip),
 	protocol.RouteRecordProof: new(protocol.RecordRequest), api.RouteRecords: new(protocol.RecordRequest), api.RouteFindRecord: new(api.LabelRequest),
 	api.RouteHeads: new(api.HeadsRequest), api.RouteState: new(protocol.Hash), api.RouteFinal: new(protocol.Hash),
+	protocol.RouteCommitment: new(protocol.CommitmentRequest), api.RouteRecordTimes: new(protocol.RecordRequest),
 }
 
 // messageGenerator fills messages with zero, absent, plausible and maximal fields.
@@ -106,6 +107,9 @@ func (g *messageGenerator) signValue(value any, variant int) {
 		*value = []protocol.Checkpoint{g.checkpoint, g.log.SignCheckpoint(value.TreeHead, g.signingKey)}[variant%2]
 	case *protocol.Commitment:
 		*value = g.log.SignCommitment(g.ledgerID, value.Epoch, value.Checkpoint, g.signingKey)
+	case *protocol.CommitmentRequest:
+		signed := g.log.SignCommitmentRequest(g.ledgerID, value.Epoch, g.senderKey)
+		value.Aggregator, value.Signature = signed.Aggregator, signed.Signature
 	case *protocol.Write:
 		g.log.SignWrite(value, g.senderKey)
 	case *protocol.Attestation:

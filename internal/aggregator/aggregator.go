@@ -116,6 +116,9 @@ func (a *aggregator) open() error {
 	if a.archive, err = openArchive(filepath.Join(path, attestationsDirectoryName)); err != nil {
 		return err
 	}
+	if a.archive.damagedByteCount > 0 {
+		a.node.Logger.Error("damaged attestations were removed from the latest epoch's file", "directory", a.archive.path, "bytes", a.archive.damagedByteCount)
+	}
 	a.proofs = &proofSource{logID: a.identity.ID, store: a.log.Store, database: a.database, archive: a.archive}
 	a.earlierLogs = a.listEarlierLogs()
 	stored, err := a.database.listCoreValues()

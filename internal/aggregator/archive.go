@@ -65,6 +65,8 @@ type archiveFile interface {
 type archive struct {
 	path          string
 	openForAppend func(path string) (archiveFile, error)
+	// damagedByteCount is the result of removeDamagedFrames at the start.
+	damagedByteCount int64
 	// recent indexes the latest files, oldest first. Only the last one grows.
 	recent []*epochIndex
 	// syncMutex lets sync run beside summarizeEpoch. addAttestation runs beside neither.
@@ -89,6 +91,11 @@ func (a *archive) load() error {
 	epochs, err := a.listEpochs()
 	if err != nil {
 		return err
+	}
+	if len(epochs) > 0 {
+		if a.damagedByteCount, err = a.removeDamagedFrames(epochs[len(epochs)-1]); err != nil {
+			return err
+		}
 	}
 	var validBytes int64
 	for _, epoch := range epochs[max(0, len(epochs)-indexedEpochCount):] {

@@ -3,6 +3,7 @@ package aggregator
 import (
 	"context"
 	"os"
+	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
@@ -23,7 +24,9 @@ type proofSource struct {
 
 // handleBundleProof searches every log with a file for the epoch, because the request names no log.
 func (a *aggregator) handleBundleProof(ctx context.Context, request *protocol.BundleProofRequest) (wire.Message, error) {
-	proveBundle := func(source *proofSource) (wire.Message, error) { return source.proveBundle(ctx, a.ledger, request) }
+	proveBundle := func(source *proofSource) (wire.Message, error) {
+		return source.proveBundle(ctx, a.ledger, a.node.Key.Public(), request)
+	}
 	proof, err := proveBundle(a.proofs)
 	for _, earlier := range a.earlierLogs {
 		if !protocol.HasCode(err, protocol.CodeNotFound) {
@@ -51,7 +54,7 @@ func (a *aggregator) handleLogProof(_ context.Context, request *protocol.LogProo
 	return proof, err
 }
 
-func (s *proofSource) proveBundle(ctx context.Context, ledger *rpc.Client, request *protocol.BundleProofRequest) (wire.Message, error) {
+func (s *proofSource) proveBundle(ctx context.Context, ledger *rpc.Client, self protocol.PublicKey, request *protocol.BundleProofRequest) (wire.Message, error) {
 	recordIndex, found, err := s.database.getIndex(makeVerdictKey(request.Epoch))
 	if err != nil {
 		return nil, err
@@ -62,16 +65,26 @@ func (s *proofSource) proveBundle(ctx context.Context, ledger *rpc.Client, reque
 	if err != nil {
 		return nil, err
 	}
-	proof, err := tree.proveAttestation(s.archive, request.AttestationHash)
-	if err != nil {
-		return nil, err
-	}
 	verdict := tree.verdict.Load()
 	if verdict == nil {
 		if verdict, err = ledger.GetRecordProof(ctx, recordIndex); err != nil {
 			return nil, err
 		}
+		var record protocol.Record
+		if err := wire.Decode(verdict.Record, &record); err != nil {
+			return nil, err
+		}
+		// A scan ends at the first damaged frame, and no proof can be built without every leaf.
+		if !slices.ContainsFunc(record.Verdict.Bundles, func(bundle protocol.PostedBundle) bool {
+			return bundle.Aggregator == self && bundle.Epoch == request.Epoch && bundle.Attestations.Size == uint64(len(tree.prefixes))
+		}) {
+			return nil, newDamagedBundleError(request.Epoch)
+		}
 		tree.verdict.Store(verdict)
+	}
+	proof, err := tree.proveAttestation(s.archive, request.AttestationHash)
+	if err != nil {
+		return nil, err
 	}
 	proof.Verdict = *verdict
 	return proof, nil

@@ -73,6 +73,10 @@ func describeMissingFile(err error, epoch uint64) error {
 	return err
 }
 
+func newDamagedBundleError(epoch uint64) error {
+	return protocol.Errorf(protocol.CodeInternal, "this aggregator's file of the attestations of epoch %d is damaged", epoch)
+}
+
 func (t *bundleTree) readChunk(source *archive, chunkIndex int) (protocol.PartialTree, error) {
 	file, err := os.Open(source.getFilePath(t.epoch))
 	if err != nil {
@@ -81,10 +85,13 @@ func (t *bundleTree) readChunk(source *archive, chunkIndex int) (protocol.Partia
 	defer file.Close()
 	leaves, length := make(protocol.PartialTree, chunkSize), t.offsets[chunkIndex+1]-t.offsets[chunkIndex]
 	frames := bufio.NewReaderSize(io.NewSectionReader(file, t.offsets[chunkIndex], length), int(length))
-	_, err = scanFrames(io.MultiReader(bytes.NewReader([]byte{protocol.FormatVersion}), frames), func(encoded []byte) error {
+	validBytes, err := scanFrames(io.MultiReader(bytes.NewReader([]byte{protocol.FormatVersion}), frames), func(encoded []byte) error {
 		leaves.AddLeaves(uint64(chunkIndex*chunkSize+len(leaves)), protocol.HashLeaf(encoded))
 		return nil
 	})
+	if err == nil && validBytes != 1+length {
+		err = newDamagedBundleError(t.epoch)
+	}
 	return leaves, err
 }
 

@@ -35,6 +35,8 @@ type mockServer struct {
 	modes [2]atomic.Int32
 	// commitmentEpoch follows the ledger.
 	commitmentEpoch atomic.Uint64
+	// answerCommitment, if set, answers the requests for a commitment.
+	answerCommitment atomic.Pointer[func(context.Context, []byte) ([]byte, error)]
 	// backlog, if set, answers the requests for entries.
 	backlog atomic.Pointer[backlog]
 
@@ -107,9 +109,16 @@ func (s *mockServer) registerRoutes(listener *inbound.Server, mode *atomic.Int32
 		request.WithValues = request.WithValues && replicaMode(mode.Load()) != modeWithholdingValues
 		return s.store.AnswerRecords(request)
 	}))
-	listener.Handle(protocol.RouteCommitment, maxQueryBytes, handleMock(s, mode, func(*wire.Empty) (wire.Message, error) {
+	handleCommitment := handleMock(s, mode, func(*wire.Empty) (wire.Message, error) {
 		return new(s.log.SignCommitment(s.genesis.ID(), s.commitmentEpoch.Load(), s.log.Checkpoint(), protocoltest.NewKey("server"))), nil
-	}))
+	})
+	listener.Handle(protocol.RouteCommitment, protocol.MaxCommitmentRequestBytes, func(call *inbound.Call) {
+		if answer := s.answerCommitment.Load(); answer != nil {
+			inbound.Blocking(*answer)(call)
+		} else {
+			handleCommitment(call)
+		}
+	})
 	listener.Handle(protocol.RouteRead, maxQueryBytes, handleMock(s, mode, func(request *protocol.ReadRequest) (wire.Message, error) {
 		defer s.storeEntries()
 		return s.log.Read(request), nil

@@ -37,6 +37,7 @@ var quorumMutants = map[string]mutant{
 		{finalityPath, "height = min(height, c.getLockedHeight())", ""},
 		{finalityPath, "descendants, signatures = c.findLockingVotes(n, descendants)", "descendants, signatures = c.findConfirmations(descendants)"},
 		{finalityPath, "if !proof.HasVotes(c.genesis, c.config.Cache) {", "if true {"},
+		{"internal/ledger/consensus/block.go", "&& c.isVotingAfter(parent) {", "&& false {"},
 		{"protocol/finality.go", "if !p.HasVotes(genesis, cache) {", "if true {"},
 	}},
 	"every_certificate_locks":    {Finality, []patch{{votePath, "return vote.SourceHeight+1 != e.Target.Height", "return false"}}},
