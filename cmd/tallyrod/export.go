@@ -33,19 +33,25 @@ A key that is not a usable or distinct path goes to PATH/.tallyrod/escaped.
 	var configPath string
 	addConfigFlag(command, &configPath)
 	mirrorPath := command.Flags().String(mirrorDirectoryFlagName, "", "export every write held by the stopped mirror in `directory`, without the network")
-	allowsIncomplete := command.Flags().Bool("allow-incomplete", false, "export a damaged mirror up to its first missing page, although later revocations are then missing")
+	allowsIncomplete := command.Flags().Bool("allow-incomplete", false, "export a damaged mirror up to its first missing page, although later revocations are then missing, and without the keys whose values are damaged")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		manifest, err := runExport(command, configPath, *mirrorPath, arguments[0], *allowsIncomplete)
-		if _, isRefused := errors.AsType[*transfer.OutputError](err); isRefused {
+		switch _, isRefused := errors.AsType[*transfer.OutputError](err); {
+		case isRefused:
 			return markUsageError(err)
-		} else if errors.Is(err, mirror.ErrIncomplete) {
+		case errors.Is(err, mirror.ErrIncomplete):
 			return fmt.Errorf("%w\n'tallyrod mirror' fetches them again. If no node has them, --allow-incomplete exports the earlier state", err)
-		} else if err != nil {
+		case errors.Is(err, mirror.ErrMissingValues):
+			return fmt.Errorf("%w\n'tallyrod mirror' fetches them again. If no node has them, --allow-incomplete exports the other keys", err)
+		case err != nil:
 			return err
 		}
 		text := fmt.Sprintf("%d keys exported at log size %d, state root %s", manifest.KeyCount, manifest.Head.Size, manifest.StateRoot)
 		if !manifest.AsOf.IsZero() {
 			text += "\nit has every write that was saved before " + manifest.AsOf.Format(time.RFC3339)
+		}
+		if manifest.OmittedCount > 0 {
+			text += fmt.Sprintf("\nit lacks %d further keys, whose values are damaged", manifest.OmittedCount)
 		}
 		if manifest.EscapedCount > 0 {
 			text += fmt.Sprintf("\n%d of them are not usable as paths and are in %s/.tallyrod/escaped", manifest.EscapedCount, arguments[0])
@@ -65,6 +71,7 @@ func runExport(command *cobra.Command, configPath, mirrorPath, outputPath string
 	options := transfer.ExportOptions{
 		Path: outputPath, AllowIncomplete: allowsIncomplete,
 		AsLines: strings.EqualFold(filepath.Ext(outputPath), ".jsonl"),
+		OnOmit:  func(key string) { printProgress(command, "omitting key %q, whose value is damaged", key) },
 		OnWrite: func(writtenCount, keyCount int64) { progress.setCount("writing", writtenCount, keyCount) },
 	}
 	if mirrorPath == "" {

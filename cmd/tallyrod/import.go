@@ -23,7 +23,7 @@ file, each line is {"key": "...", "value": "..."}, or has "value_base64" instead
 
 The whole input is checked first, and nothing is written unless all of it is valid.
 Anyone can read what is imported, so hidden files, files that only their owner may
-read and private keys are refused. An export must be complete and undamaged, and is
+read and private keys are refused. An export must match its --digest, and is
 refused if it would undo a newer write, such as a deletion or a revocation.
 
 A key that already has its value is not written, so a rerun resumes an interrupted
@@ -35,7 +35,7 @@ func newImportCommand() *cobra.Command {
 		Short: "Write a directory tree or a JSON Lines file, or restore an export",
 		Long:  importHelp,
 		Example: "  tallyrod import ./repository --prefix demo/ --exclude .git\n  tallyrod import keys.jsonl --prefix demo/\n" +
-			"  tallyrod import backup --config owner.yaml --dry-run",
+			"  tallyrod import backup --config owner.yaml --digest HASH",
 		Args: cobra.ExactArgs(1),
 	}
 	flags, set := &sessionFlags{clientFlags: addClientFlags(command)}, command.Flags()
@@ -52,6 +52,7 @@ func newImportCommand() *cobra.Command {
 		}
 		return errors.New("no export has a digest of zero")
 	})
+	set.BoolVar(&source.AllowUnverified, "allow-unverified", false, "restore an export without --digest, although a forged one brings back revoked keys")
 	set.IntVar(&source.ExpectedKeyCount, "key-count", 0, "`number` of keys that 'tallyrod export' printed; a JSON Lines export of format version 1 needs it")
 	command.MarkFlagsMutuallyExclusive("digest", "exclude")
 	set.BoolVar(&options.DryRun, "dry-run", false, "check the input and list each change, but write nothing")
@@ -86,7 +87,7 @@ func runImport(command *cobra.Command, flags *sessionFlags, sourceOptions transf
 		return markUsageError(err)
 	}
 	options.Client, options.SavedTimeout = client.Options{SigningKey: key, Publisher: config.Publisher, Confirmation: config.Confirmation}, rpc.GetFinalityTimeout(genesis)
-	sourceOptions.KeyFile = config.KeyFile
+	sourceOptions.KeyFile, sourceOptions.AllowUnverified = config.KeyFile, sourceOptions.AllowUnverified || options.DryRun
 	source, err := transfer.OpenSource(command.Context(), sourceOptions)
 	if problems, isInputError := errors.AsType[*transfer.InputError](err); isInputError && problems.HasSensitive {
 		return newUsageError("%w\nAnyone can read an imported value, and nothing takes it back. --exclude PATTERN omits a file; --allow-sensitive PATTERN publishes it", err)
@@ -97,6 +98,9 @@ func runImport(command *cobra.Command, flags *sessionFlags, sourceOptions transf
 	if source.IsExport && sourceOptions.ExpectedDigest == (protocol.Hash{}) {
 		printProgress(command, "warning: without --digest, a deliberate change of this export cannot be detected; it has digest %s", source.Digest)
 	}
+	if source.OmittedCount > 0 {
+		printProgress(command, "warning: this export lacks %d keys, whose values were damaged", source.OmittedCount)
+	}
 	if source.SkippedCount > 0 {
 		printProgress(command, "skipping %d special files", source.SkippedCount)
 	}
@@ -104,6 +108,15 @@ func runImport(command *cobra.Command, flags *sessionFlags, sourceOptions transf
 		if !isNameUnique {
 			if err := checkRestoreTarget(command, flags.configPath, genesis, source); err != nil {
 				return err
+			}
+		}
+		if source.IsExport && len(source.LargeKeys) > 0 {
+			printProgress(command, "checking that the servers store %d large values", len(source.LargeKeys))
+			if err := runWithRemote(command, flags.configPath, func(_ *client.Config, remote *mirror.Remote) (err error) {
+				options.LostKeys, err = remote.FindLostKeys(command.Context(), source.LargeKeys)
+				return err
+			}); err != nil {
+				return fmt.Errorf("nothing was imported: %w", err)
 			}
 		}
 		options.StoreAttestations = flags.newAttestationSaver(command)
@@ -129,18 +142,22 @@ func checkRestoreTarget(command *cobra.Command, configPath string, genesis *prot
 	if !source.IsExport || genesis.Devnet || deployment.HasUniqueName(name) {
 		return nil
 	}
-	problem := errors.New("it has no manifest")
-	if source.ExportedLog != (protocol.Hash{}) {
-		if err := runWithRemote(command, configPath, func(_ *client.Config, remote *mirror.Remote) error {
+	var problem error
+	if err := runWithRemote(command, configPath, func(_ *client.Config, remote *mirror.Remote) error {
+		switch {
+		case remote.GetFinalState().LatestLog().Descriptor().WriteNonce != 0: // No other log's write is valid in it.
+		case source.ExportedLog == protocol.Hash{}:
+			problem = errors.New("it has no manifest")
+		default:
 			problem = remote.CheckSavedHead(command.Context(), source.ExportedLog, source.ExportedHead)
-			return command.Context().Err()
-		}); err != nil || problem == nil {
-			return err
 		}
+		return command.Context().Err()
+	}); err != nil || problem == nil {
+		return err
 	}
 	return newUsageError("nothing was imported: the export is not known to be of this cluster: %v\nIf it is of another one with the name %q and the same owner key, "+
 		"anyone could submit that cluster's writes here and bring back revoked keys.\nRestore into a cluster that this release's 'tallyrod init' has created, "+
-		"or pass --assume-unique-name if no other cluster had this name and owner key", problem, name)
+		"run 'tallyrod migrate' first, or pass --assume-unique-name if no other cluster had this name and owner key", problem, name)
 }
 
 func importWithProgress(command *cobra.Command, network *client.Network, source *transfer.Source, options transfer.ImportOptions) (transfer.ImportResult, error) {

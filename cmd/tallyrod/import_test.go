@@ -61,7 +61,10 @@ func TestImportAndExport(t *testing.T) {
 		return err
 	})
 	var manifest transfer.Manifest
-	c.expectNoError(json.Unmarshal([]byte(c.runCommand("export output/tree --json")), &manifest))
+	var exported struct{ Digest string }
+	output := []byte(c.runCommand("export output/tree --json"))
+	c.expectNoError(json.Unmarshal(output, &manifest))
+	c.expectNoError(json.Unmarshal(output, &exported))
 	cancel()
 	c.expectNoError(traffic.Wait())
 	if expected := int64(len(values) + 3); manifest.KeyCount != expected {
@@ -72,14 +75,14 @@ func TestImportAndExport(t *testing.T) {
 	}
 	c.runWithCode(2, "", "export output/tree")
 
-	c.expectContains(c.runCommand("import output/tree --prefix demo/copy/"), fmt.Sprintf("%d keys written, 0 unchanged", manifest.KeyCount))
-	c.expectContains(c.runCommand("import output/tree --prefix demo/copy/"), fmt.Sprintf("0 keys written, %d unchanged", manifest.KeyCount))
+	c.expectContains(c.runCommand("import output/tree --prefix demo/copy/ --digest "+exported.Digest), fmt.Sprintf("%d keys written, 0 unchanged", manifest.KeyCount))
+	c.expectContains(c.runCommand("import output/tree --prefix demo/copy/ --digest "+exported.Digest), fmt.Sprintf("0 keys written, %d unchanged", manifest.KeyCount))
 	for key, value := range values {
 		c.expectItem(writer, "demo/copy/"+key, 1, value)
 	}
 	c.runCommand("export output/all-keys.jsonl")
 	c.runWithCode(2, "", "export output/all-keys.jsonl")
-	c.expectContains(c.runCommand("import output/all-keys.jsonl --config owner.yaml"), fmt.Sprintf("0 keys written, %d unchanged", 2*manifest.KeyCount))
+	c.expectContains(c.runCommand("import output/all-keys.jsonl --config owner.yaml --allow-unverified"), fmt.Sprintf("0 keys written, %d unchanged", 2*manifest.KeyCount))
 }
 
 func (c *ownerCluster) readCounter(name string) (count int) {

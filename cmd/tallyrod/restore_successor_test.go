@@ -26,8 +26,9 @@ func TestLongRestoreAcceptsExportOfPredecessorLog(t *testing.T) {
 	genesis, command := *c.cluster.Genesis, new(cobra.Command)
 	genesis.Devnet = false // A devnet is exempt, and its name has no random suffix.
 	command.SetContext(t.Context())
-	source, err := transfer.OpenSource(t.Context(), transfer.SourceOptions{Path: c.getPath("backup.jsonl")})
+	source, err := transfer.OpenSource(t.Context(), transfer.SourceOptions{Path: c.getPath("backup.jsonl"), AllowUnverified: true})
 	c.expectNoError(err)
 	defer source.Close()
-	testutil.ExpectFailure(t, checkRestoreTarget(command, c.getPath("owner.yaml"), &genesis, source))
+	c.expectNoError(checkRestoreTarget(command, c.getPath("owner.yaml"), &genesis, source))
+	c.expectNoError(checkRestoreTarget(command, c.getPath("owner.yaml"), &genesis, &transfer.Source{IsExport: true})) // of format version 1
 }

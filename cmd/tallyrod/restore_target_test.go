@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -17,26 +18,38 @@ import (
 
 func TestRestoreRefusesDirectoryWithoutUniqueName(t *testing.T) {
 	t.Parallel()
-	d := newTestDirectory(t)
-	const hosts = "127.0.0.1,127.0.0.1,127.0.0.1"
-	d.runCommand("init --name woodvale --output-directory . --validators 127.0.0.1," + hosts + " --servers " + hosts + " --aggregators 127.0.0.1," + hosts)
-	genesis, err := os.ReadFile(d.getPath("genesis.json"))
+	d, first := newTestDirectory(t), startOwnerCluster(t, 0).cluster.Nodes[0] // The devnet only reserves a block of ports.
+	hosts := make([]string, 11)
+	for index := range hosts {
+		hosts[index] = fmt.Sprintf("%s:%d", first.Host, int(first.Port)+100+2*index)
+	}
+	d.runCommand(fmt.Sprintf("init --name woodvale --output-directory . --block-interval 100ms --validators %s --servers %s --aggregators %s",
+		strings.Join(hosts[:4], ","), strings.Join(hosts[4:7], ","), strings.Join(hosts[7:], ",")))
+	paths, err := filepath.Glob(d.getPath("*/genesis.json"))
 	d.expectNoError(err)
-	d.expectNoError(os.WriteFile(d.getPath("genesis.json"), regexp.MustCompile(`woodvale\.\w+`).ReplaceAll(genesis, []byte("woodvale")), 0o644))
+	for _, path := range append(paths, d.getPath("genesis.json")) {
+		genesis, err := os.ReadFile(path)
+		d.expectNoError(err)
+		d.expectNoError(os.WriteFile(path, regexp.MustCompile(`woodvale\.\w+`).ReplaceAll(genesis, []byte("woodvale")), 0o644))
+	}
+	for index := range 4 {
+		d.startProcess(fmt.Sprintf("validator --config validator-%d/node.yaml", index))
+	}
 	d.expectNoError(os.CopyFS(d.getPath("version1"), os.DirFS("../../internal/operations/transfer/testdata/version1")))
-	_, message := d.runWithCode(2, "", "import version1/lines.jsonl --key-count 5 --config owner.yaml")
+	const arguments = "import version1/lines.jsonl --key-count 5 --allow-unverified --config owner.yaml"
+	_, message := d.runWithCode(2, "", arguments)
 	d.expectContains(message, "anyone could submit that cluster's writes here")
 
-	// With the flag, the command goes on to contact the cluster, which is not running.
-	command := d.newCommand("import version1/lines.jsonl --key-count 5 --config owner.yaml --assume-unique-name")
+	// With the flag, the command goes on to contact the servers, which are not running.
+	command := d.newCommand(arguments + " --assume-unique-name")
 	stderr, err := command.StderrPipe()
 	d.expectNoError(err)
 	d.expectNoError(command.Start())
 	defer func() { _, _ = command.Process.Kill(), command.Wait() }()
-	for lines := bufio.NewScanner(stderr); !strings.Contains(message, "validators") && lines.Scan(); {
+	for lines := bufio.NewScanner(stderr); !strings.Contains(message, "the servers") && lines.Scan(); {
 		message = lines.Text()
 	}
-	d.expectContains(message, "validators")
+	d.expectContains(message, "the servers")
 }
 
 func TestLongRestoreChecksHeadOfExport(t *testing.T) {
@@ -51,7 +64,7 @@ func TestLongRestoreChecksHeadOfExport(t *testing.T) {
 	genesis.Devnet = false // A devnet is exempt, and its name has no random suffix.
 	command.SetContext(t.Context())
 	for _, name := range []string{"backup.jsonl", "backup"} {
-		source, err := transfer.OpenSource(t.Context(), transfer.SourceOptions{Path: c.getPath(name)})
+		source, err := transfer.OpenSource(t.Context(), transfer.SourceOptions{Path: c.getPath(name), AllowUnverified: true})
 		c.expectNoError(err)
 		c.expectNoError(checkRestoreTarget(command, c.getPath("owner.yaml"), &genesis, source))
 		source.ExportedHead.Root[0]++ // as in the export of another cluster with the same log ID

@@ -20,7 +20,9 @@ func TestRestoreUndoesNoNewerWriteUnlessTold(t *testing.T) {
 		client.Mutation{Key: "demo/device", Delete: true})
 	c.runCommand("export new")
 
-	const flags = " --config owner.yaml --wait receipted"
+	_, refusal := c.runWithCode(2, "", "import old --overwrite-newer --config owner.yaml")
+	c.expectContains(refusal, "pass --digest")
+	const flags = " --config owner.yaml --wait receipted --allow-unverified"
 	for _, path := range []string{"old", "old.jsonl"} {
 		_, message := c.runWithCode(1, "", "import "+path+flags)
 		c.expectContains(message, `the export would undo newer writes to 3 keys:
@@ -30,7 +32,7 @@ func TestRestoreUndoesNoNewerWriteUnlessTold(t *testing.T) {
 	}
 	output, _ := c.runWithCode(1, "", "import old --dry-run"+flags)
 	c.expectContains(output, `refuse "demo/device"`)
-	c.expectContains(c.runCommand("import old --dry-run --overwrite-newer"+flags), "3 keys would be written, 1 unchanged")
+	c.expectContains(c.runCommand("import old --dry-run --overwrite-newer --config owner.yaml"), "3 keys would be written, 1 unchanged")
 	c.expectContains(c.runCommand("import old --skip-newer"+flags), "0 keys written, 1 unchanged, 3 skipped as newer")
 	reader := c.openClient("client.yaml", client.Options{})
 	c.expectItem(reader, "demo/device", 2, "")
@@ -54,7 +56,7 @@ func checkExportsOfVersion1(c *ownerCluster, reader *client.Client) {
 	c.expectNoError(os.CopyFS(c.getPath("version1"), os.DirFS("../../internal/operations/transfer/testdata/version1")))
 	for _, name := range []string{"tree", "lines.jsonl"} {
 		prefix := "demo/" + name + "/"
-		arguments := "import version1/" + name + " --wait receipted --prefix " + prefix
+		arguments := "import version1/" + name + " --allow-unverified --wait receipted --prefix " + prefix
 		if name == "lines.jsonl" {
 			_, message := c.runWithCode(2, "", arguments)
 			c.expectContains(message, "may be truncated")

@@ -22,7 +22,7 @@ func TestDataOfTheSecondReleaseOpens(t *testing.T) {
 	d.runWithCode(0, "recreated", "put demo/deleted --if-version 2 --wait saved")
 	d.waitForAudit("demo/deleted")
 	for prefix, path := range map[string]string{"tree/": "backup", "lines/": "backup.jsonl"} {
-		d.runCommand("import " + path + " --config owner.yaml --prefix " + prefix)
+		d.runCommand("import " + path + " --config owner.yaml --allow-unverified --prefix " + prefix)
 		d.expectValue(prefix+"demo/greeting", "hello")
 		d.expectValue(prefix+"demo/large", largeValue)
 	}

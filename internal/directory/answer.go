@@ -152,7 +152,11 @@ func (s *Store) AnswerRecords(request *protocol.RecordsRequest) (*protocol.Recor
 	if err := s.checkValuesRequest(request.WithValues); err != nil {
 		return nil, err
 	}
-	return s.buildRecordsPage(s.blobs, request, func(*storedRecord) (bool, error) { return true, nil })
+	blobs := s.blobs
+	if shared, isShared := blobs.(SharedBlobStore); isShared { // A restore takes a listed value as stored.
+		blobs = uncachedBlobs{shared}
+	}
+	return s.buildRecordsPage(blobs, request, func(*storedRecord) (bool, error) { return true, nil })
 }
 
 // buildRecordsPage lists each record for which substitute, which may change it, returns true.

@@ -36,9 +36,16 @@ type SharedBlobStore interface {
 	GetLocation() string
 	// GetLocal is Get, but returns fs.ErrNotExist for a blob that has been moved.
 	GetLocal(hash protocol.Hash) ([]byte, error)
+	// GetStored is Get without a cache. If it succeeds, the local disk or the shared storage has the blob.
+	GetStored(hash protocol.Hash) ([]byte, error)
 	// IsShared reports whether the shared storage has the blob. It returns protocol.CodeUnavailable if that does not answer.
 	IsShared(hash protocol.Hash) (bool, error)
 }
+
+// uncachedBlobs is a SharedBlobStore whose Get is GetStored.
+type uncachedBlobs struct{ SharedBlobStore }
+
+func (b uncachedBlobs) Get(hash protocol.Hash) ([]byte, error) { return b.GetStored(hash) }
 
 // openBlobStore opens the blobs of the store at storePath. share is Options.ShareBlobs. A failed Put fails every later sync of database.
 func openBlobStore(database *database, fileSystem vfs.FS, storePath string, share func(BlobStore) SharedBlobStore) (BlobStore, error) {

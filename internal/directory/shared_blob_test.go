@@ -13,9 +13,10 @@ import (
 // emptySharedStorage is a SharedBlobStore whose uploads have all failed.
 type emptySharedStorage struct{ BlobStore }
 
-func (emptySharedStorage) GetLocation() string                           { return "bucket" }
-func (emptySharedStorage) IsShared(protocol.Hash) (bool, error)          { return false, nil }
-func (s emptySharedStorage) GetLocal(hash protocol.Hash) ([]byte, error) { return s.Get(hash) }
+func (emptySharedStorage) GetLocation() string                            { return "bucket" }
+func (s emptySharedStorage) GetStored(hash protocol.Hash) ([]byte, error) { return s.Get(hash) }
+func (emptySharedStorage) IsShared(protocol.Hash) (bool, error)           { return false, nil }
+func (s emptySharedStorage) GetLocal(hash protocol.Hash) ([]byte, error)  { return s.Get(hash) }
 
 // An export does not ask the shared storage, whose outage or lost object would block every recovery. So the importer must.
 func TestSnapshotDoesNotTakeALostLocalBlobAsUploaded(t *testing.T) {

@@ -39,6 +39,8 @@ type valueDamage struct {
 	pending map[protocol.Hash]bool
 	// abandoned are missing on every peer too, and are superseded or belong in the bucket. They do not affect readiness.
 	abandoned map[protocol.Hash]bool
+	// lost are the abandoned values that were current when they were last examined.
+	lost map[protocol.Hash]bool
 }
 
 func (d *valueDamage) update(change func()) {
@@ -48,6 +50,11 @@ func (d *valueDamage) update(change func()) {
 }
 
 func (d *valueDamage) add(hash protocol.Hash) { d.update(func() { d.pending[hash] = true }) }
+
+func (d *valueDamage) countLost() (count int) {
+	d.update(func() { count = len(d.lost) })
+	return count
+}
 
 // hasVerifiedValues reports whether a whole pass has run since the start and since the last snapshot import.
 func (r *replica) hasVerifiedValues() bool {
@@ -92,6 +99,7 @@ func (r *replica) verifyValues(ctx context.Context) error {
 	for wait.Until(ctx, importPollInterval, isPassDue) == nil {
 		start := time.Now()
 		importCount = r.store.GetImportCount()
+		r.damage.update(func() { maps.Copy(r.damage.pending, r.damage.lost) }) // A write may have restored or replaced them.
 		hashes, err := r.store.ListReferencedBlobs()
 		if err == nil {
 			err = r.findDamagedValues(ctx, hashes)
@@ -157,6 +165,7 @@ func (r *replica) repairValue(hash protocol.Hash) error {
 	if err != nil {
 		return err
 	}
+	isLost := false
 	if use != directory.BlobUnused {
 		value, errs := r.requestValue(&protocol.Write{Key: hash.String(), Version: 1, ValueHash: hash}) // A peer looks only the hash up.
 		switch {
@@ -169,10 +178,16 @@ func (r *replica) repairValue(hash protocol.Hash) error {
 		case (r.values != nil || use == directory.BlobSuperseded) &&
 			!slices.ContainsFunc(errs, func(err error) bool { return !protocol.HasCode(err, protocol.CodeNotFound) }):
 			r.damage.update(func() { r.damage.abandoned[hash] = true })
+			isLost = use == directory.BlobCurrent
 		default:
 			return nil
 		}
 	}
-	r.damage.update(func() { delete(r.damage.pending, hash) })
+	r.damage.update(func() {
+		delete(r.damage.pending, hash)
+		if delete(r.damage.lost, hash); isLost {
+			r.damage.lost[hash] = true
+		}
+	})
 	return nil
 }

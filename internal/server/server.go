@@ -119,7 +119,7 @@ func newReplica(config Config, drainTimeout time.Duration) *replica {
 		config: config, drainTimeout: drainTimeout, reads: queue.New[*readCall](), writes: queue.New[*writeCall](), largeAnswers: queue.New[func()](),
 		downloads: queue.New[*download](), blobBytes: semaphore.NewWeighted(maxBlobBytes), pageSlots: newPageSlots(), pinBytes: semaphore.NewWeighted(protocol.MaxValueBytes),
 		firstChecks: make(signatureStage, maxQueuedChecks), secondChecks: make(signatureStage, maxQueuedChecks), proofs: completedProofs,
-		bucketBytes: semaphore.NewWeighted(maxBlobBytes), damage: valueDamage{pending: map[protocol.Hash]bool{}, abandoned: map[protocol.Hash]bool{}},
+		bucketBytes: semaphore.NewWeighted(maxBlobBytes), damage: valueDamage{pending: map[protocol.Hash]bool{}, abandoned: map[protocol.Hash]bool{}, lost: map[protocol.Hash]bool{}},
 	}
 }
 

@@ -44,6 +44,8 @@ type Status struct {
 	MissingEntries uint64 `json:"missing_entries"`
 	// LacksValues says that large values are not verified yet, or await a repair. The replica serves meanwhile, but is not ready.
 	LacksValues bool `json:"lacks_values,omitempty"`
+	// LostValueCount counts the current values that neither the bucket nor any peer has.
+	LostValueCount int `json:"lost_value_count,omitempty"`
 	// Reason says why the replica does not serve requests; it is empty when it does.
 	Reason string `json:"reason,omitempty"`
 	// Voters are those of the committed membership.
@@ -64,7 +66,7 @@ func (r *replica) getStatus() Status {
 		MissingEntries: r.store.GetStatus().MissingCount, Reason: sequencer.Refusal, ConfirmedSize: r.confirmer.getStatus().ConfirmedSize,
 		ReadCount: node.ReadCounter(r.metrics.reads), WriteCount: node.ReadCounter(r.metrics.writes),
 		ConfirmedCount: node.ReadCounter(r.metrics.confirmed), UnconfirmedCount: node.ReadCounter(r.metrics.unconfirmed),
-		CosigningLagSeconds: r.confirmer.getStatus().Lag.Seconds(), LacksValues: r.findValueProblem() != "",
+		CosigningLagSeconds: r.confirmer.getStatus().Lag.Seconds(), LacksValues: r.findValueProblem() != "", LostValueCount: r.damage.countLost(),
 	}
 	if state.Leader == r.key {
 		status.Role = RoleLeader

@@ -41,6 +41,7 @@ var (
 	retired             = Kind{"retired", Critical, "The log is retired and has no successor", "Retired"}
 	noConfirmation      = Kind{"no_confirmation", Critical, "Operations are not confirmed", "No confirmations"}
 	notSaved            = Kind{"not_saved", Critical, "Writes are not saved", "Not saved"}
+	valuesLost          = Kind{"values_lost", Critical, "The provider has lost values", "Lost values"}
 	serverDown          = Kind{"server_down", Warning, "A server does not serve", "Server not serving"}
 	aggregatorDown      = Kind{"aggregator_down", Warning, "An aggregator is down", "Missing aggregators"}
 	validatorDown       = Kind{"validator_down", Warning, "A validator is down", "Stalled finality"}
@@ -51,7 +52,7 @@ var (
 // Kinds lists every kind, each cause before its consequences.
 var Kinds = []Kind{
 	convicted, ledgerUnreachable, ledgerRefusesWrites, ledgerStalled, noServer, noAggregatorQuorum, unverified, verdictLate, retired,
-	noConfirmation, notSaved, serverDown, aggregatorDown, validatorDown, validatorOutdated, clockBehind,
+	noConfirmation, notSaved, valuesLost, serverDown, aggregatorDown, validatorDown, validatorOutdated, clockBehind,
 }
 
 // Problem is one finding.

@@ -23,6 +23,9 @@ func (d *Diagnosis) checkServers(o *Observation) {
 	} else if len(failures) > 0 {
 		d.addProblemf(serverDown, "%s", failures)
 	}
+	if affected, _ := splitReports(o.Servers, func(status *server.Status) bool { return status.LostValueCount > 0 }); len(affected) > 0 {
+		d.addProblemf(valuesLost, "a server reports %d current values that neither the bucket nor any replica has", affected[0].LostValueCount)
+	}
 	d.checkRestart(o)
 }
 

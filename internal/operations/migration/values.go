@@ -15,12 +15,8 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-const (
-	// requestCreditBytes is the progress that counts for an answer that a node lacks a value. It pays for the round trip.
-	requestCreditBytes = 16 << 10
-	// recordBytes is the typical size of a record without its value.
-	recordBytes = 200
-)
+// recordBytes is the typical size of a record without its value.
+const recordBytes = 200
 
 // missingValue is a record whose value the mirror lacked.
 type missingValue struct {
@@ -96,7 +92,7 @@ func (d *valueDownload) storeValues(source *mirror.PacedSource, records []protoc
 		}
 	}
 	if d.remainingCount -= len(fetched); len(fetched) == 0 {
-		source.AddProgress(requestCreditBytes)
+		source.AddProgress(mirror.RequestCreditBytes)
 	}
 	return d.state.base.AddValues(fetched)
 }
@@ -151,14 +147,12 @@ func (d *valueDownload) fetchRecords(source *mirror.PacedSource) error {
 	return nil
 }
 
-// lacksFirstValue reports whether err may concern only the first value of a page, so that the node may have later ones. A request for the empty
-// end of the listing shows whether it serves at all. It sets unavailableErr unless err is nil or that node's answer that it lacks the value.
+// lacksFirstValue is PacedSource.ConcernsFirstValue. It sets unavailableErr unless err is nil or the node's answer that it lacks the value.
 func (d *valueDownload) lacksFirstValue(source *mirror.PacedSource, err error) bool {
 	if err == nil {
 		return false
 	}
-	isServing := !errors.Is(err, context.DeadlineExceeded) && !protocol.HasCode(err, protocol.CodeOverloaded) &&
-		source.Source(protocol.RouteRecords, &protocol.RecordsRequest{After: mirror.DecrementHash(protocol.Hash{})}, new(protocol.RecordsResponse)) == nil
+	isServing := source.ConcernsFirstValue(err)
 	if !mirror.IsAnswer(err) {
 		d.unavailableErr = err
 	} else if !isServing || protocol.HasCode(err, protocol.CodePruned) { // A listing gets CodePruned only during a compaction.

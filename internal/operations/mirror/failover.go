@@ -117,6 +117,16 @@ func (f Failover) newPacedSource(ctx context.Context, endpoint protocol.Endpoint
 	return s
 }
 
+// ConcernsFirstValue reports whether err, the refusal of a page, may concern only its first value, so that the node may have later ones.
+// A server answers CodeUnavailable for a lost value too, so a request for the empty end of the listing shows whether it still serves.
+func (s *PacedSource) ConcernsFirstValue(err error) bool {
+	return !isTimeout(err) && !protocol.HasCode(err, protocol.CodeOverloaded) &&
+		s.Source(protocol.RouteRecords, &protocol.RecordsRequest{After: DecrementHash(protocol.Hash{})}, new(protocol.RecordsResponse)) == nil
+}
+
+// RequestCreditBytes is the progress that counts for an answer without data. It pays for the round trip.
+const RequestCreditBytes = 16 << 10
+
 // AddProgress extends the time budget for byteCount verified bytes.
 func (s *PacedSource) AddProgress(byteCount int) {
 	s.budget = min(s.limit.timeout, s.budget+time.Duration(byteCount)*time.Second/time.Duration(s.limit.minBytesPerSecond))

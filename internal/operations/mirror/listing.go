@@ -40,7 +40,14 @@ func (r *Remote) LoadListing(ctx context.Context, log *contract.LogState, store 
 		}
 		return listing.CheckPrefix(ctx, head, saved)
 	}
-	return r.loadSavedState(ctx, listing, listing.Load(latestCtx))
+	values := &valueCombiner{Network: *listing.Network}
+	listing.Call = values.callNode
+	err := listing.Load(latestCtx)
+	if follow.IsSourceError(err) && latestCtx.Err() == nil && values.wasRefused.Load() {
+		values.isEnabled = true
+		err = listing.Load(latestCtx)
+	}
+	return r.loadSavedState(ctx, listing, err)
 }
 
 // loadReplayedListing is LoadListing without values, for a log that may never be saved again. The

@@ -156,13 +156,25 @@ func (o *Overlay) ListMissingValues() ([]*protocol.Write, error) {
 	return o.visitAvailable(true, func(*protocol.RecordsResponse) error { return nil })
 }
 
-// VisitRecords passes every record and the registrations that they need to visit, in no order. It fails if a requested value is missing.
-func (o *Overlay) VisitRecords(withValues bool, visit func(*protocol.RecordsResponse) error) error {
-	missing, err := o.visitAvailable(withValues, visit)
+// ErrMissingValues means that values of current records are absent or damaged.
+var ErrMissingValues = errors.New("the mirror lacks values")
+
+// VisitRecordsExcept is VisitRecords without the records of omittedKeys, whose values may be missing.
+func (o *Overlay) VisitRecordsExcept(omittedKeys map[string]bool, withValues bool, visit func(*protocol.RecordsResponse) error) error {
+	missing, err := o.visitAvailable(withValues, func(page *protocol.RecordsResponse) error {
+		page.Records = slices.DeleteFunc(page.Records, func(record protocol.WriteWithValue) bool { return omittedKeys[record.Write.Key] })
+		return visit(page)
+	})
+	missing = slices.DeleteFunc(missing, func(record *protocol.Write) bool { return omittedKeys[record.Key] })
 	if err == nil && len(missing) > 0 {
-		return fmt.Errorf("the mirror lacks %d values, among them that of key %q version %d", len(missing), missing[0].Key, missing[0].Version)
+		return fmt.Errorf("%w: %d, among them that of key %q version %d", ErrMissingValues, len(missing), missing[0].Key, missing[0].Version)
 	}
 	return err
+}
+
+// VisitRecords passes every record and the registrations that they need to visit, in no order. It fails if a requested value is missing.
+func (o *Overlay) VisitRecords(withValues bool, visit func(*protocol.RecordsResponse) error) error {
+	return o.VisitRecordsExcept(nil, withValues, visit)
 }
 
 // visitAvailable is VisitRecords, except for the records that it returns because their value is missing.

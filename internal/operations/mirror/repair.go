@@ -56,14 +56,23 @@ func (m *Mirror) repairValue(ctx context.Context, network *follow.Network, recor
 		return err
 	}
 	return Failover{Network: network}.Run(ctx, func(source *PacedSource) error {
-		var page protocol.RecordsResponse
-		if err := source.Source(protocol.RouteRecords, &protocol.RecordsRequest{After: DecrementHash(protocol.HashKey(record.Key)), WithValues: true}, &page); err != nil {
+		value, err := fetchValue(source.Source, record)
+		if err != nil {
 			return err
-		} else if len(page.Records) == 0 || protocol.HashBytes(page.Records[0].Value) != record.ValueHash {
-			return follow.SourceErrorf("it lacks the value")
 		}
-		return m.Store.RepairBlob(page.Records[0].Value)
+		return m.Store.RepairBlob(value)
 	})
+}
+
+// fetchValue returns the verified value of record.
+func fetchValue(source follow.Source, record *protocol.Write) (protocol.Bytes, error) {
+	var page protocol.RecordsResponse
+	if err := source(protocol.RouteRecords, &protocol.RecordsRequest{After: DecrementHash(protocol.HashKey(record.Key)), WithValues: true}, &page); err != nil {
+		return nil, err
+	} else if len(page.Records) == 0 || protocol.HashBytes(page.Records[0].Value) != record.ValueHash {
+		return nil, follow.SourceErrorf("it lacks the value")
+	}
+	return page.Records[0].Value, nil
 }
 
 // DecrementHash returns the RecordsRequest.After of a page that starts at hash.

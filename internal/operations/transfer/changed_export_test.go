@@ -14,6 +14,7 @@ import (
 
 func openSource(t *testing.T, options SourceOptions) *Source {
 	t.Helper()
+	options.AllowUnverified = true
 	source, err := OpenSource(t.Context(), options)
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { testutil.RequireNoError(t, source.Close()) })

@@ -16,9 +16,11 @@ type ExportOptions struct {
 	Path string
 	// AsLines writes one JSON Lines file instead of a tree.
 	AsLines bool
-	// AllowIncomplete exports a mirror up to its first missing page. It is off by default because
-	// the export may then have revoked keys; turn it on if no other copy is left (journal/bug-mirror-missing-page.md).
+	// AllowIncomplete exports a mirror up to its first missing page, and without the keys whose values are damaged. It is off
+	// by default because the export may then have revoked keys, or lack live ones; turn it on if no other copy is left (journal/bug-mirror-missing-page.md).
 	AllowIncomplete bool
+	// OnOmit receives each key that AllowIncomplete omits.
+	OnOmit func(key string)
 	// OnFetch receives the number of records that a server has listed.
 	OnFetch func(recordCount int64)
 	// OnWrite receives the number of keys that are written and their total.
@@ -32,6 +34,8 @@ type State struct {
 	StateRoot protocol.Hash
 	// AsOf says that the state has every write that was saved before this time. It is zero if unknown.
 	AsOf time.Time
+	// OmittedCount counts the live keys under StateRoot that VisitRecords omits.
+	OmittedCount int64
 	// VisitRecords passes every record to visit, tombstones included, in any order. An export calls it repeatedly.
 	VisitRecords func(withValues bool, visit func(*protocol.RecordsResponse) error) error
 }
@@ -42,7 +46,7 @@ func newState(store *directory.Store, log protocol.Hash) State {
 }
 
 func (s State) newManifest() *Manifest {
-	return &Manifest{FormatVersion: exportFormat, Log: s.Log, Head: s.Head, StateRoot: s.StateRoot, AsOf: s.AsOf.UTC().Truncate(time.Millisecond)}
+	return &Manifest{FormatVersion: exportFormat, Log: s.Log, Head: s.Head, StateRoot: s.StateRoot, AsOf: s.AsOf.UTC().Truncate(time.Millisecond), OmittedCount: s.OmittedCount}
 }
 
 func (s State) visitEachRecord(ctx context.Context, withValues bool, visit func(*protocol.WriteWithValue) error) error {

@@ -46,7 +46,7 @@ func TestUTF16HidesNoPrivateKeyAndIsNotAltered(t *testing.T) {
 		if err := checkContent(encodeUTF16(order, "-----BEGIN "+privateKeyMarkers[0])); !errors.Is(err, errSensitive) {
 			t.Errorf("%v: a private key gives error %v", order, err)
 		}
-		if err := checkRefused(t, encodeUTF16(order, `{"key": "key", "value": "a~bc"}`)); err != nil {
+		if err := checkRefused(t, encodeUTF16(order, `{"key": "key", "value": "a~bc"}`), true); err != nil {
 			t.Errorf("%v: with a lone surrogate, %v", order, err)
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyrod/tallyrod/client"
-	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -49,9 +48,8 @@ type ImportOptions struct {
 	// dry run. They are optional, and are called from one goroutine at a time.
 	OnProgress func(stage Stage, keyCount int64)
 	OnChange   func(Change)
-
-	// repairsValues also writes the unchanged keys whose value the servers cannot read.
-	repairsValues bool
+	// LostKeys, the result of mirror.Remote.FindLostKeys, are written even if they are unchanged.
+	LostKeys map[string]bool
 }
 
 // Stage is a part of an import.
@@ -103,12 +101,12 @@ func Import(ctx context.Context, network *client.Network, source *Source, option
 	if _, err := network.GetProgress(ctx); err != nil { // It finds the latest log.
 		return ImportResult{}, err
 	}
-	if options.repairsValues = source.IsExport; !source.IsExport {
+	if !source.IsExport {
 		options.Newer = OverwriteNewer
 	}
 	if options.Newer == RefuseNewer && !options.DryRun {
 		comparison := options
-		comparison.DryRun, comparison.OnChange, comparison.repairsValues = true, nil, false
+		comparison.DryRun, comparison.OnChange = true, nil
 		if _, err := runPass(ctx, network, source, comparison); err != nil {
 			return ImportResult{}, err
 		}
@@ -262,10 +260,6 @@ func (i *importer) importBatch(ctx context.Context, c *client.Client, batch []it
 	if err != nil {
 		return err
 	}
-	isUnreadable, err := i.findUnreadableValues(ctx, c, batch, items)
-	if err != nil {
-		return err
-	}
 	var plan batchPlan
 	for index, next := range batch {
 		value, valueHash, err := next.readValue()
@@ -274,7 +268,7 @@ func (i *importer) importBatch(ctx context.Context, c *client.Client, batch []it
 		}
 		current := &items[index]
 		change, differs := planChange(&next, valueHash, current, i.options.Newer)
-		if !differs && isUnreadable[index] {
+		if !differs && current.Found && i.options.LostKeys[next.key] {
 			change.Action, differs = ActionUpdate, true
 		}
 		if !differs {
@@ -296,29 +290,6 @@ func (i *importer) importBatch(ctx context.Context, c *client.Client, batch []it
 		i.window.recordWrite(int64(byteCount), time.Since(start))
 	}
 	return i.countBatch(len(batch), &plan)
-}
-
-// findUnreadableValues reads the current values that a restore could repair. A server keeps a
-// large value apart from its record, so an equal hash does not show that it still has the value.
-func (i *importer) findUnreadableValues(ctx context.Context, c *client.Client, batch []item, items []client.Item) ([]bool, error) {
-	isUnreadable := make([]bool, len(batch))
-	var reads errgroup.Group
-	for index, next := range batch {
-		if !i.options.repairsValues || next.valueBytes <= directory.MaxInlineValueBytes || !items[index].Found {
-			continue
-		}
-		reads.Go(func() error {
-			err := retryUnconfirmed(ctx, func() error {
-				_, err := c.Get(ctx, next.key)
-				return err
-			})
-			if isUnreadable[index] = errors.Is(err, client.ErrUnavailable) && !isUnconfirmed(err); isUnreadable[index] {
-				return nil
-			}
-			return err
-		})
-	}
-	return isUnreadable, reads.Wait()
 }
 
 // writeMutations returns once each of mutations has a receipt that satisfies the confirmation policy. It advances lastWrite.

@@ -53,7 +53,7 @@ func (s *Source) openLines() error {
 	var marks unversionedMarks
 	_ = scanLines(io.NewSectionReader(file, 0, math.MaxInt64), func(_ int, parsed *line, _ error) error { // The walk reports every problem.
 		if parsed.Export != nil {
-			s.ExportedLog, s.ExportedHead = parsed.Export.Log, parsed.Export.Head
+			s.ExportedLog, s.ExportedHead, s.OmittedCount = parsed.Export.Log, parsed.Export.Head, parsed.Export.OmittedCount
 		}
 		if marks.addLine(parsed); marks.hasOtherLayout {
 			return io.EOF

@@ -36,10 +36,10 @@ func TestScanOfOneLineTakesLinearTime(t *testing.T) {
 }
 
 // checkRefused returns an error if OpenSource accepts content.
-func checkRefused(t *testing.T, content []byte) error {
+func checkRefused(t *testing.T, content []byte, allowUnverified bool) error {
 	path := filepath.Join(t.TempDir(), "export.jsonl")
 	testutil.RequireNoError(t, os.WriteFile(path, content, 0o644))
-	source, err := OpenSource(t.Context(), SourceOptions{Path: path})
+	source, err := OpenSource(t.Context(), SourceOptions{Path: path, AllowUnverified: allowUnverified})
 	if _, isRefused := errors.AsType[*InputError](err); isRefused {
 		return nil
 	}
@@ -51,7 +51,7 @@ func TestTruncatedExportOfVersion1IsRefused(t *testing.T) {
 	content, err := os.ReadFile("testdata/version1/lines.jsonl")
 	testutil.RequireNoError(t, err)
 	truncated, path := content[:bytes.LastIndexByte(bytes.TrimSpace(content), '\n')], filepath.Join(t.TempDir(), "export.jsonl")
-	testutil.RequireNoError(t, errors.Join(checkRefused(t, truncated), os.WriteFile(path, truncated, 0o644)))
+	testutil.RequireNoError(t, errors.Join(checkRefused(t, truncated, true), os.WriteFile(path, truncated, 0o644)))
 	if _, err := readSource(t, SourceOptions{Path: path, ExpectedKeyCount: 5}); err == nil || !strings.Contains(err.Error(), "it has 4 keys") {
 		t.Errorf("error is %v; expected one with the number of keys", err)
 	}
@@ -64,5 +64,5 @@ func TestForgedExportIsRefused(t *testing.T) {
 	first, firstErr := json.Marshal(&line{FormatVersion: exportFormat, Export: manifest})
 	second, secondErr := json.Marshal(forged)
 	testutil.RequireNoError(t, errors.Join(firstErr, secondErr))
-	testutil.ExpectFailure(t, checkRefused(t, fmt.Appendf(nil, "%s\n%s\n", first, second)))
+	testutil.RequireNoError(t, checkRefused(t, fmt.Appendf(nil, "%s\n%s\n", first, second), false))
 }

@@ -34,6 +34,8 @@ type Manifest struct {
 	StateRoot protocol.Hash     `json:"state_root"`
 	// AsOf is State.AsOf.
 	AsOf time.Time `json:"as_of,omitzero"`
+	// OmittedCount is State.OmittedCount. A complete export lacks it, and so has the released layout.
+	OmittedCount int64 `json:"omitted_count,omitzero" sample:"-"`
 	Totals
 	// Digest is for SourceOptions.ExpectedDigest. The export's files omit it, because whoever can change them could change it too.
 	Digest protocol.Hash `json:"-"`

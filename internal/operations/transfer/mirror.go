@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
@@ -30,6 +31,31 @@ func ExportMirror(ctx context.Context, source *mirror.Mirror, options ExportOpti
 		if err != nil {
 			return err
 		}
-		return write(State{Log: source.Log.ID, Head: source.GetHead(), StateRoot: root, AsOf: source.GetAsOf(), VisitRecords: overlay.VisitRecords})
+		state := State{Log: source.Log.ID, Head: source.GetHead(), StateRoot: root, AsOf: source.GetAsOf(), VisitRecords: overlay.VisitRecords}
+		if options.AllowIncomplete {
+			if err := state.omitMissingValues(overlay, options.OnOmit); err != nil {
+				return err
+			}
+		}
+		return write(state)
 	})
+}
+
+// omitMissingValues removes the records whose values overlay lacks. A tombstone in their place would make a restore delete keys that are live.
+func (s *State) omitMissingValues(overlay *mirror.Overlay, onOmit func(key string)) error {
+	missing, err := overlay.ListMissingValues()
+	if err != nil || len(missing) == 0 {
+		return err
+	}
+	omittedKeys := map[string]bool{}
+	for _, record := range missing {
+		if omittedKeys[record.Key] = true; onOmit != nil {
+			onOmit(record.Key)
+		}
+	}
+	s.AsOf, s.OmittedCount = time.Time{}, int64(len(missing))
+	s.VisitRecords = func(withValues bool, visit func(*protocol.RecordsResponse) error) error {
+		return overlay.VisitRecordsExcept(omittedKeys, withValues, visit)
+	}
+	return nil
 }

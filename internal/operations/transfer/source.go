@@ -14,6 +14,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -91,6 +92,9 @@ type SourceOptions struct {
 	AllowSensitive []string
 	// ExpectedDigest, unless zero, is the Manifest.Digest that the export returned.
 	ExpectedDigest protocol.Hash
+	// AllowUnverified opens an export without ExpectedDigest. It is off by default because a forged export could then
+	// bring back revoked keys; turn it on if no digest was kept and the file is trusted (journal/bug-unverifiable-exports.md).
+	AllowUnverified bool
 	// ExpectedKeyCount is the number of keys that a JSON Lines export of format version 1 reported. Such a file needs it or ExpectedDigest.
 	ExpectedKeyCount int
 }
@@ -104,8 +108,12 @@ type Source struct {
 	// ExportedLog and ExportedHead are those that the export's manifest names. They are zero without a manifest.
 	ExportedLog  protocol.Hash
 	ExportedHead protocol.TreeHead
+	// OmittedCount is that of the export's manifest.
+	OmittedCount int64
 	// Digest covers the keys that are not excluded, without Prefix, with their versions and values.
 	Digest protocol.Hash
+	// LargeKeys have values that a server keeps apart from their records.
+	LargeKeys []string
 
 	options SourceOptions
 	filter  filter
@@ -146,7 +154,7 @@ func formatList(lines []string, totalCount int) string {
 }
 
 // OpenSource reads the whole input once. It returns an *InputError unless every line
-// or file is valid, none looks like a secret, and an export is complete and undamaged.
+// or file is valid, none looks like a secret, and an export is complete, undamaged and has its expected digest.
 func OpenSource(ctx context.Context, options SourceOptions) (*Source, error) {
 	if last, _ := utf8.DecodeLastRuneInString(options.Prefix); unicode.In(last, unicode.Letter, unicode.Number, unicode.Mark) {
 		return nil, fmt.Errorf("--prefix %q would write %q as the key %q; pass %q, or end it in another separator",
@@ -170,7 +178,7 @@ func OpenSource(ctx context.Context, options SourceOptions) (*Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(source.check(ctx), source.checkKeyCount()); err != nil {
+	if err := cmp.Or(source.check(ctx), source.checkKeyCount(), source.requireDigest()); err != nil {
 		return nil, errors.Join(err, source.Close())
 	}
 	return source, nil
@@ -223,6 +231,9 @@ func (s *Source) check(ctx context.Context) error {
 		case next.problem == nil:
 			s.KeyCount, s.keySequenceHash = s.KeyCount+1, chainKey(s.keySequenceHash, next.key)
 			recordHashes = append(recordHashes, next.computeHash(strings.TrimPrefix(next.key, s.options.Prefix)))
+			if next.valueBytes > directory.MaxInlineValueBytes {
+				s.LargeKeys = append(s.LargeKeys, next.key)
+			}
 		case s.isSkipped(next):
 			s.SkippedCount++
 		default:
@@ -245,6 +256,15 @@ func (s *Source) check(ctx context.Context) error {
 		return newInputError("the export is altered, or is another one: it has digest %s; --digest is %s", s.Digest, expected)
 	}
 	return err
+}
+
+// requireDigest refuses an export that nothing outside its own files vouches for.
+func (s *Source) requireDigest() error {
+	if !s.IsExport || s.options.ExpectedDigest != (protocol.Hash{}) || s.options.AllowUnverified {
+		return nil
+	}
+	return newInputError("the input is an export, and a deliberate change of it could bring back revoked keys; " +
+		"pass --digest with the hash that 'tallyrod export' printed, or --allow-unverified if there is none and nobody can have changed the export")
 }
 
 // checkKeyCount refuses an export without a manifest unless the caller has shown it to be complete.

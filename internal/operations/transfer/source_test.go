@@ -30,6 +30,7 @@ func writeFiles(t *testing.T, files map[string]string) string {
 }
 
 func readSource(t *testing.T, options SourceOptions) (map[string]string, error) {
+	options.AllowUnverified = true
 	source, err := OpenSource(t.Context(), options)
 	if err != nil {
 		return nil, err

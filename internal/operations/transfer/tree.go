@@ -50,7 +50,7 @@ func (s *Source) openTree() error {
 	}
 	s.walk, s.close = t.walkPlain, t.root.Close
 	if manifest, err := t.readManifest(); err == nil {
-		s.ExportedLog, s.ExportedHead = manifest.Log, manifest.Head
+		s.ExportedLog, s.ExportedHead, s.OmittedCount = manifest.Log, manifest.Head, manifest.OmittedCount
 		s.walk = func(visit func(item) error) (bool, error) { return true, t.walkExport(manifest, visit) }
 	} else if !errors.Is(err, errNoExport) {
 		return errors.Join(err, t.root.Close())

@@ -62,15 +62,14 @@ func TestObjectThatAReadFoundCorruptIsNotShared(t *testing.T) {
 	}
 }
 
-// See journal/bug-restore-skips-cached-values.md.
 func TestCachedValueWithACorruptObjectSurvivesARestart(t *testing.T) {
 	var content atomic.Value
 	values, hash := serveObject(t, &content), protocol.HashBytes([]byte("intact"))
 	for _, stored := range []string{"intact", "broken"} {
 		content.Store(stored)
-		_, err := values.Get(hash)
+		_, err := values.GetStored(hash)
 		testutil.RequireNoError(t, err)
 	}
 	_, err := values.bucket.NewValues(t.Context(), values.BlobStore).Get(hash)
-	testutil.ExpectFailure(t, err)
+	testutil.RequireNoError(t, err)
 }

@@ -122,6 +122,24 @@ func (v *Values) Get(hash protocol.Hash) ([]byte, error) {
 	if value, err := v.getCachedOrLocal(hash); !errors.Is(err, fs.ErrNotExist) {
 		return value, err
 	}
+	return v.joinDownload(hash)
+}
+
+// GetStored implements directory.SharedBlobStore. It writes a cached value whose object is lost to the local disk, from which it is uploaded again.
+func (v *Values) GetStored(hash protocol.Hash) ([]byte, error) {
+	if value, err := v.GetLocal(hash); !errors.Is(err, fs.ErrNotExist) {
+		return value, err
+	}
+	value, err := v.joinDownload(hash)
+	if errors.Is(err, ErrLostValue) {
+		if cached, cacheErr := v.getCachedOrLocal(hash); cacheErr == nil {
+			return cached, v.Put(hash, cached)
+		}
+	}
+	return value, err
+}
+
+func (v *Values) joinDownload(hash protocol.Hash) ([]byte, error) {
 	if !v.pendingReads.TryAcquire(1) {
 		return nil, protocol.Errorf(protocol.CodeOverloaded, "%d reads are waiting for object storage", maxPendingReads)
 	}
