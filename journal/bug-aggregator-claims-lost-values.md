@@ -11,6 +11,6 @@ Damaged blobs are fetched singly, and missing records by a new listing. The node
 
 The first version withheld `held` for any damaged value. A test then hung on one that an unsaved write had replaced and that no source kept. Damage now blocks only the states in which the value is current.
 
-**Cost.** Each start reads all values before the node is ready or reports `held`. Later passes run at most 1% of the time. With object storage a pass looks up each object but does not read it, and the first pass needs the bucket.
+**Cost.** Each start reads all values before the node is ready or reports `held`. Later passes run at most 1% of the time. With object storage a pass looks up each object but does not read it, and readiness [needs the bucket](bug-restart-in-bucket-outage.md).
 
 **Tests.** `TestDamagedValuesAreFetchedAgain`, `TestHoldersWithDifferentDamageRepairEachOther`, `TestFailedReadStartsARepair`, `TestValueThatTheBucketLostIsFetchedAgain` and `TestNodeWithoutAValueIsNotReadyAndSavesNothing`.

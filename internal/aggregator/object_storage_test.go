@@ -1,6 +1,8 @@
 package aggregator
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/objectstore/s3test"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 func TestValueThatTheBucketLostIsFetchedAgain(t *testing.T) {
@@ -27,4 +30,37 @@ func TestValueThatTheBucketLostIsFetchedAgain(t *testing.T) {
 	c.startAggregators(0)
 	c.requireValue(0, value)
 	c.waitUntil("the second upload", isUploaded)
+}
+
+func TestAggregatorThatRestartsInABucketOutageCountsForSaved(t *testing.T) {
+	bucket := s3test.Start(t)
+	c, value := newCluster(t), strings.Repeat("v", directory.MaxInlineValueBytes+1)
+	c.configs[0].ObjectStorage = &bucket.Config
+	c.startAggregators(0, 1, 2)
+	listLocalValues := func() []string {
+		files, _ := filepath.Glob(filepath.Join(c.configs[0].DataDirectory, "generation-0", "values", "blobs", "*"))
+		return files
+	}
+	waitForUploads := func(count int) {
+		c.waitUntil("the upload", func() bool { return len(listLocalValues()) == 0 && len(bucket.ListObjects("values/")) == count })
+	}
+	c.waitUntilSaved(c.server.writeKey("saved", value).Size)
+	waitForUploads(1)
+	c.stops[1]()
+	c.server.writeKey("unsaved", value+"2")
+	waitForUploads(2)
+
+	c.stops[0]()
+	refusing := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) { response.WriteHeader(http.StatusForbidden) }))
+	defer refusing.Close()
+	unavailable := bucket.Config
+	unavailable.Endpoint, c.configs[0].ObjectStorage = refusing.URL, &unavailable
+	c.runAggregators(0)
+	c.startAggregators(1)
+	c.waitForReadiness(0, "verifying the stored values")
+	c.waitUntilSaved(c.server.writeKey("later", "small").Size)
+	if files := listLocalValues(); len(files) != 1 || filepath.Base(files[0]) != protocol.HashBytes([]byte(value+"2")).String() {
+		t.Errorf("the local values are %v; expected only the one that was unsaved at the restart", files)
+	}
+	c.waitForReadiness(0, "verifying the stored values")
 }

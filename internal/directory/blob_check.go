@@ -15,14 +15,18 @@ func isBlobDamaged(blobs BlobStore, hash protocol.Hash) (bool, error) {
 	if hasSharedStorage {
 		read = shared.GetLocal
 	}
-	switch value, err := read(hash); {
-	case err == nil:
-		return protocol.HashBytes(value) != hash, nil
+	switch isDamaged, err := isLocalBlobDamaged(read, hash); {
 	case !errors.Is(err, fs.ErrNotExist):
-		return false, err
+		return isDamaged, err
 	case !hasSharedStorage:
 		return true, nil
 	}
 	isShared, err := shared.IsShared(hash)
 	return err == nil && !isShared, err
+}
+
+// isLocalBlobDamaged reports whether read returns other content than hash names. The error is that of read.
+func isLocalBlobDamaged(read func(protocol.Hash) ([]byte, error), hash protocol.Hash) (bool, error) {
+	value, err := read(hash)
+	return err == nil && protocol.HashBytes(value) != hash, err
 }

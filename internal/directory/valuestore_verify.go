@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,8 @@ type valueDamage struct {
 	values map[DamagedValue]uint64
 	// isComplete says that Verify has examined every value, and that all damage fit in values.
 	isComplete bool
+	// isLocallyComplete is the same, except for the saved values that only unreachable shared storage has.
+	isLocallyComplete bool
 	// savedSize is the latest argument of DropReplacedDamage.
 	savedSize uint64
 	// firstIntactSize is a log size by which all of values are replaced.
@@ -48,11 +51,11 @@ func (v *ValueStore) GetDamage() (damagedCount int, isVerified bool) {
 	return len(v.damage.values), v.damage.isComplete
 }
 
-// IsIntact reports whether the store is verified, and no damaged value is current at log size size.
+// IsIntact reports whether the store is verified as far as new entries need, and no damaged value is current at log size size.
 func (v *ValueStore) IsIntact(size uint64) bool {
 	v.damage.mutex.Lock()
 	defer v.damage.mutex.Unlock()
-	return v.damage.isComplete && (len(v.damage.values) == 0 || size >= v.damage.firstIntactSize)
+	return v.damage.isLocallyComplete && (len(v.damage.values) == 0 || size >= v.damage.firstIntactSize)
 }
 
 // Verify reads every value and compares the records with the log's. A damaged blob then awaits Repair, and a missing
@@ -61,14 +64,42 @@ func (v *ValueStore) Verify(ctx context.Context, savedSize uint64) error {
 	if err := errors.Join(v.DropReplacedDamage(savedSize), v.verifyJournal(ctx, savedSize), v.verifyRecords(ctx)); err != nil {
 		return err
 	}
-	isComplete, err := v.verifyBlobs(ctx, nil)
-	if err != nil {
+	isComplete, err := v.verifyBlobs(ctx, nil, v.verifyBlob)
+	if protocol.HasCode(err, protocol.CodeUnavailable) {
+		return cmp.Or(v.verifyLocalBlobs(ctx, savedSize), err)
+	} else if err != nil {
 		return err
 	}
 	v.damage.mutex.Lock()
 	defer v.damage.mutex.Unlock()
-	v.damage.isComplete = isComplete
+	v.damage.isComplete, v.damage.isLocallyComplete = isComplete, isComplete
 	return nil
+}
+
+// verifyLocalBlobs lets a store that opens during an outage of shared storage hold new entries, as a running one does.
+// A value that is not local counts as damaged if its write is not saved, so that no first claim of it is unverified.
+func (v *ValueStore) verifyLocalBlobs(ctx context.Context, savedSize uint64) error {
+	shared, hasSharedStorage := v.blobs.(SharedBlobStore)
+	if !hasSharedStorage || v.IsIntact(math.MaxUint64) {
+		return nil
+	}
+	isComplete, err := v.verifyBlobs(ctx, nil, func(hash protocol.Hash) (bool, error) {
+		if isDamaged, err := isLocalBlobDamaged(shared.GetLocal, hash); !errors.Is(err, fs.ErrNotExist) && !isDamaged {
+			return true, err
+		}
+		v.writerMutex.Lock()
+		defer v.writerMutex.Unlock()
+		if isDamaged, err := isLocalBlobDamaged(shared.GetLocal, hash); errors.Is(err, fs.ErrNotExist) {
+			return v.recordDamage(hash, savedSize+1)
+		} else if !isDamaged {
+			return true, err
+		}
+		return v.recordDamage(hash, 0)
+	})
+	v.damage.mutex.Lock()
+	defer v.damage.mutex.Unlock()
+	v.damage.isLocallyComplete = isComplete && err == nil
+	return err
 }
 
 // verifyJournal reads the journal, and checks that the store has the records that its unsaved writes replace.
@@ -163,8 +194,8 @@ func (v *ValueStore) correctStatus(change func(next *ValueStatus)) error {
 	}), v.Sync())
 }
 
-// verifyBlobs checks the referenced blobs whose hashes start with hashPrefix. It reports whether it has recorded all damage.
-func (v *ValueStore) verifyBlobs(ctx context.Context, hashPrefix []byte) (isComplete bool, err error) {
+// verifyBlobs calls verifyBlob for the referenced blobs whose hashes start with hashPrefix. It reports whether it has recorded all damage.
+func (v *ValueStore) verifyBlobs(ctx context.Context, hashPrefix []byte, verifyBlob func(protocol.Hash) (isRecorded bool, err error)) (isComplete bool, err error) {
 	const concurrentChecks = 8
 	var checks errgroup.Group
 	checks.SetLimit(concurrentChecks)
@@ -181,7 +212,7 @@ func (v *ValueStore) verifyBlobs(ctx context.Context, hashPrefix []byte) (isComp
 		if hash := blobReference(key).getValueHash(); hash != previous {
 			previous = hash
 			checks.Go(func() error {
-				isRecorded, err := v.verifyBlob(hash)
+				isRecorded, err := verifyBlob(hash)
 				if err != nil || !isRecorded {
 					isStopped.Store(true)
 				}
@@ -205,6 +236,11 @@ func (v *ValueStore) verifyBlob(hash protocol.Hash) (isRecorded bool, err error)
 	if isDamaged, err := isBlobDamaged(v.blobs, hash); !isDamaged {
 		return true, err
 	}
+	return v.recordDamage(hash, 0)
+}
+
+// recordDamage records each write that refers to the blob with hash and has an entry link of at least firstLink. The caller holds writerMutex.
+func (v *ValueStore) recordDamage(hash protocol.Hash, firstLink uint64) (isRecorded bool, err error) {
 	v.damage.mutex.Lock()
 	defer v.damage.mutex.Unlock()
 	begin := valueKeyspace.makeHashKey(kindBlobReference, &hash)
@@ -214,13 +250,13 @@ func (v *ValueStore) verifyBlob(hash protocol.Hash) (isRecorded bool, err error)
 			return errStopScan
 		}
 		var position links
-		if err := decodeStored(key, value, &position); err != nil {
+		if err := decodeStored(key, value, &position); err != nil || position.entry < firstLink {
 			return err
 		}
 		return v.updateDamage(DamagedValue{*blobReference(key).getKeyHash(), position.entry, hash, blobReference(key).getVersion()})
 	})
 	isRecorded = len(v.damage.values) < maxDamagedValues
-	v.damage.isComplete = v.damage.isComplete && isRecorded
+	v.damage.isComplete, v.damage.isLocallyComplete = v.damage.isComplete && isRecorded, v.damage.isLocallyComplete && isRecorded
 	return isRecorded, err
 }
 
@@ -297,7 +333,7 @@ func (v *ValueStore) Repair(values []protocol.Bytes) (byteCount int, err error) 
 // checkFailedRead returns cause, the result of an answer, after recording the damaged blob that may explain it.
 func (v *ValueStore) checkFailedRead(cause error) error {
 	if failed, isBlob := errors.AsType[blobLoadError](cause); isBlob {
-		_, _ = v.verifyBlobs(context.Background(), failed.hash[:]) // The next Verify returns the same error.
+		_, _ = v.verifyBlobs(context.Background(), failed.hash[:], v.verifyBlob) // The next Verify returns the same error.
 	}
 	return cause
 }
