@@ -12,8 +12,12 @@ It adopts that peer's views first, so the restarted nodes cannot recover among t
 **Rejected.** Storing the state on disk would also cover a restart of all aggregators. But a site that is restored from one backup while its validators are down would then sign a second log, and be convicted.
 Its disks are the same, byte for byte, as after a power loss at the time of the backup. Only the ledger or a process that kept running can tell the two apart.
 
-**Still open.** If no aggregator keeps running, they wait for the ledger, and so do voters of which most have restarted.
+**Incomplete at first.** If no aggregator kept running, all waited for the ledger, although the servers were running. A starting aggregator now asks those too, after 2 s, and adopts the server's checkpoint first.
+A cheating server can offer an old state, but so could one faulty peer, and the recovery still needs the views of 2f peers.
 
-**Cost.** One route between aggregators. A peer of an earlier release does not have it.
+**Still open.** If no aggregator and no server keeps running, they wait for the ledger, for the reason above.
 
-**Tests.** `TestRestartedAggregatorCosignsDuringALedgerOutage`, which moved from the core to real nodes, and `TestPeerStateMustBeProvenAndHaveTheStoredConfigurations`. `TestAllAggregatorsRecoverDuringALedgerOutage` is the expected failure.
+**Cost.** One route between aggregators, and one on the servers. A node of an earlier release has neither.
+
+**Tests.** `TestRestartedAggregatorCosignsDuringALedgerOutage`, which moved from the core to real nodes, `TestPeerStateMustBeProvenAndHaveTheStoredConfigurations`, `TestAllAggregatorsRecoverDuringALedgerOutage`
+and `TestServerStateOutlastsTheLedgerButNotARestart`. `TestWholeSiteRecoversDuringALedgerOutage` is the expected failure.

@@ -7,6 +7,8 @@ const (
 	RouteRead       = "/v1/read"       // ReadRequest, ReadResponse
 	RouteWrite      = "/v1/write"      // WriteRequest, WriteResponse
 	RouteCommitment = "/v1/commitment" // empty or CommitmentRequest, Commitment
+	// RouteServerState is for an aggregator that starts while the validators do not answer.
+	RouteServerState = "/v1/server-state" // empty, the latest final block with its state, and the latest Checkpoint
 )
 
 // Routes of every holder of the log: servers and aggregators.

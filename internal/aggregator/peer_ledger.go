@@ -20,8 +20,11 @@ const RouteFinalState = "/v1/aggregator/final-state" // peerRequest without a pa
 // peerStateInterval is how long a starting node waits for the validators before it asks its peers, and the period of those requests.
 const peerStateInterval = time.Second
 
+// serverStateInterval is the same for the servers. It is longer, because a running peer also has the clients' views.
+const serverStateInterval = 2 * peerStateInterval
+
 // handleFinalState answers from memory only. After a restart of all aggregators,
-// nothing but the ledger can show that their disks are not from a backup.
+// nothing but the ledger or a running server can show that their disks are not from a backup.
 func (a *aggregator) handleFinalState(_ context.Context, request *peerRequest) (wire.Message, error) {
 	if err := a.openPeerRequest(RouteFinalState, request, new(wire.Empty)); err != nil {
 		return nil, err
@@ -32,7 +35,7 @@ func (a *aggregator) handleFinalState(_ context.Context, request *peerRequest) (
 	return nil, errNoLedger
 }
 
-// startPeerStatePolls applies the peers' final states until stop returns. Only then may the caller use applyUpdate.
+// startPeerStatePolls applies the final states of the peers and the servers until stop returns. Only then may the caller use applyUpdate.
 func (a *aggregator) startPeerStatePolls() (stop func()) {
 	ctx, cancel := context.WithCancel(a.ctx)
 	var polls sync.WaitGroup
@@ -43,26 +46,30 @@ func (a *aggregator) startPeerStatePolls() (stop func()) {
 		if view := a.ledgerView.Load(); view != nil && view.finalHeader.Height >= update.Final.Header.Height {
 			return
 		}
-		a.node.Logger.Warn("the validators do not answer, so the ledger's final state comes from a peer", "height", update.Final.Header.Height)
+		a.node.Logger.Warn("the validators do not answer, so the ledger's final state comes from another node", "height", update.Final.Header.Height)
 		if err := a.applyUpdate(update); err != nil {
 			a.stop(err)
 		}
 	}
 	stored, isPolled := a.configurations.ListConfigurations(), map[protocol.PublicKey]bool{a.node.Key.Public(): true}
-	for _, configuration := range slices.Backward(stored) {
-		for _, peer := range slices.Concat(configuration.AggregatorGroups...) {
-			if isPolled[peer.PublicKey] {
+	startPolls := func(sources []protocol.Endpoint, interval time.Duration, fetchState func(context.Context, protocol.Endpoint, []protocol.LogConfiguration) *rpc.Update) {
+		for _, source := range sources {
+			if isPolled[source.PublicKey] {
 				continue
 			}
-			isPolled[peer.PublicKey] = true
+			isPolled[source.PublicKey] = true
 			polls.Go(func() {
-				for wait.Sleep(ctx, peerStateInterval) == nil {
-					if update := a.fetchPeerState(ctx, peer, stored); update != nil {
+				for wait.Sleep(ctx, interval) == nil {
+					if update := fetchState(ctx, source, stored); update != nil {
 						applyIfLater(update)
 					}
 				}
 			})
 		}
+	}
+	for _, configuration := range slices.Backward(stored) {
+		startPolls(slices.Concat(configuration.AggregatorGroups...), peerStateInterval, a.fetchPeerState)
+		startPolls(configuration.Servers, serverStateInterval, a.fetchServerState)
 	}
 	return func() { cancel(); polls.Wait() }
 }
@@ -83,6 +90,21 @@ func (a *aggregator) fetchPeerState(ctx context.Context, peer protocol.Endpoint,
 		return nil
 	}
 	a.receiveSummary(peer.PublicKey, &summary)
+	return update
+}
+
+// fetchServerState is fetchPeerState for a server, which is asked only until this node has recovered.
+func (a *aggregator) fetchServerState(ctx context.Context, server protocol.Endpoint, stored []protocol.LogConfiguration) *rpc.Update {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	var state api.ServerState
+	if a.status.Load().IsRecovered || a.callNode(ctx, server, protocol.RouteServerState, emptyMessage, &state) != nil {
+		return nil
+	}
+	update := a.verifyPeerState(&state.Final, stored)
+	if update == nil || a.identity.VerifyCheckpoint(state.Checkpoint) != nil || !a.step(func(core *audit.Core) { core.AdoptView(state.Checkpoint) }) {
+		return nil
+	}
 	return update
 }
 

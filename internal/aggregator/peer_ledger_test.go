@@ -71,6 +71,35 @@ func TestPeerStateMustBeProvenAndHaveTheStoredConfigurations(t *testing.T) {
 }
 
 func TestAllAggregatorsRecoverDuringALedgerOutage(t *testing.T) {
+	c, final := newClusterInLedgerOutage(t), new(api.FinalState)
+	c.requireNoError(c.callAggregator(0, RouteFinalState, SealPeerRequest(c.server.log.ID, protocoltest.NewKey("aggregator1"), RouteFinalState, emptyMessage), final))
+	c.server.finalState.Store(final)
+	for _, stop := range c.stops {
+		stop()
+	}
+	// Only the server's answer has this view, as if the aggregators had started from a backup.
+	for index := range c.server.modes {
+		c.server.modes[index].Store(int32(modePaused))
+	}
+	view := c.server.writeKey("key", "second")
+	c.runAggregators(0, 1, 2, 3)
+	for index := range 4 {
+		var largest protocol.LargestViewResponse
+		c.waitUntil("the recovery", func() bool { return c.callAggregator(index, protocol.RouteLargestView, emptyMessage, &largest) == nil })
+		if largest.View.Size < view.Size {
+			t.Errorf("aggregator %d names a view of size %d to the voters; expected at least %d", index, largest.View.Size, view.Size)
+		}
+	}
+	for index := range c.server.modes {
+		c.server.modes[index].Store(int32(modeServing))
+	}
+	for index := range 4 {
+		c.waitUntil("a cosignature", func() bool { return c.getStatus(index).CosignedSize >= view.Size })
+	}
+}
+
+// No node that has kept running can show that the disks are not from a backup (journal/bug-voters-stop-in-ledger-outage.md).
+func TestWholeSiteRecoversDuringALedgerOutage(t *testing.T) {
 	c := newClusterInLedgerOutage(t)
 	for _, stop := range c.stops {
 		stop()

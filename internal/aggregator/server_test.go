@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/directory/follow"
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport/inbound"
@@ -39,6 +40,8 @@ type mockServer struct {
 	answerCommitment atomic.Pointer[func(context.Context, []byte) ([]byte, error)]
 	// backlog, if set, answers the requests for entries.
 	backlog atomic.Pointer[backlog]
+	// finalState is nil unless the server has run since before a ledger outage.
+	finalState atomic.Pointer[api.FinalState]
 
 	mutex sync.Mutex
 	log   *protocoltest.Log
@@ -119,6 +122,12 @@ func (s *mockServer) registerRoutes(listener *inbound.Server, mode *atomic.Int32
 			handleCommitment(call)
 		}
 	})
+	listener.Handle(protocol.RouteServerState, 0, handleMock(s, new(atomic.Int32), func(*wire.Empty) (wire.Message, error) {
+		if final := s.finalState.Load(); final != nil {
+			return &api.ServerState{Final: *final, Checkpoint: s.log.Checkpoint()}, nil
+		}
+		return nil, errNoLedger
+	}))
 	listener.Handle(protocol.RouteRead, maxQueryBytes, handleMock(s, mode, func(request *protocol.ReadRequest) (wire.Message, error) {
 		defer s.storeEntries()
 		return s.log.Read(request), nil

@@ -16,7 +16,7 @@ func (e *edge) registerForwardedRoutes() {
 	for route, maxRequestBytes := range map[string]int{
 		protocol.RouteWrite: protocol.MaxMessageBytes, protocol.RouteConfirmedWrite: protocol.MaxMessageBytes,
 		protocol.RouteCommitment: protocol.MaxCommitmentRequestBytes, protocol.RouteProof: maxQueryBytes, protocol.RouteHolder: maxQueryBytes,
-		protocol.RouteEntries: maxQueryBytes, protocol.RouteRecords: maxQueryBytes,
+		protocol.RouteEntries: maxQueryBytes, protocol.RouteRecords: maxQueryBytes, protocol.RouteServerState: 0,
 	} {
 		e.node.PublicServer.Handle(route, maxRequestBytes, func(call *inbound.Call) {
 			if e.isStopping.Load() {

@@ -55,9 +55,22 @@ func (r *replica) fetchProgress(ctx context.Context, peer *transport.Peer) (prot
 	return protocol.Progress{}, fmt.Errorf("the final state at height %d lacks log %s", final.Proof.Header.Height, r.log.ID)
 }
 
-func (l *ledgerFollower) answerFinalState(context.Context, *wire.Empty) (wire.Message, error) {
+func (l *ledgerFollower) getFinalState() (*api.FinalState, error) {
 	if view := l.view.Load(); view != nil && view.provenFinal != nil {
 		return view.provenFinal, nil
 	}
 	return nil, protocol.Errorf(protocol.CodeUnavailable, "this replica knows no final block of the ledger")
+}
+
+func (l *ledgerFollower) answerFinalState(context.Context, *wire.Empty) (wire.Message, error) {
+	return l.getFinalState()
+}
+
+// answerServerState answers from memory only, so a site that is restored from a backup cannot vouch for itself.
+func (r *replica) answerServerState(context.Context, *wire.Empty) (*api.ServerState, error) {
+	final, err := r.ledger.getFinalState()
+	if err != nil {
+		return nil, err
+	}
+	return &api.ServerState{Final: *final, Checkpoint: r.sequencer.getCheckpoint()}, nil
 }

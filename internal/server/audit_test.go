@@ -9,10 +9,13 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // saveLog reports, as each aggregator, a commitment of at least size, and waits until target knows that it is saved.
@@ -149,4 +152,25 @@ func TestConvictedLogIsCopiedFromAnyBranch(t *testing.T) {
 	c.start(c.replicas...)
 	c.waitUntilServing(c.replicas...)
 	(&session{cluster: c}).requireValue(c.replicas[2], "key", []byte("other branch"))
+}
+
+func TestServerStateOutlastsTheLedgerButNotARestart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	target := c.replicas[0]
+	var state api.ServerState
+	fetchState := func() error {
+		return transport.CallWire(t.Context(), target.client, protocol.RouteServerState, new(wire.Empty), &state)
+	}
+	waitUntil(t, "the server knows a final block", func() bool { return fetchState() == nil })
+	c.stopLedger()
+	index := (&session{cluster: c}).requireWrite(target, c.makeOwnerWrite("key", 1, []byte("value"))).Index
+	testutil.RequireNoError(t, errors.Join(fetchState(), state.Final.Verify(c.genesis, nil), c.log.VerifyCheckpoint(state.Checkpoint)))
+	if state.Checkpoint.Size <= index {
+		t.Errorf("the checkpoint has size %d; expected one above %d", state.Checkpoint.Size, index)
+	}
+	c.stop(target)
+	c.start(target)
+	c.waitUntilServing(target)
+	waitUntil(t, "the restarted server refuses", func() bool { return protocol.HasCode(fetchState(), protocol.CodeUnavailable) })
 }

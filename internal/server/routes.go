@@ -42,6 +42,7 @@ func (r *replica) registerRoutes() {
 	public.Handle(protocol.RouteProof, maxQueryBytes, serveQuery(r, r.answerProof))
 	public.Handle(protocol.RouteRecords, maxQueryBytes, serveQuery(r, r.answerRecords))
 	public.Handle(protocol.RouteHolder, maxQueryBytes, serveQuery(r, r.answerHolder))
+	public.Handle(protocol.RouteServerState, 0, serveQuery(r, r.answerServerState))
 	public.Mount(StatusPath, http.HandlerFunc(r.serveStatus))
 	public.Mount(tiles.Prefix, tiles.NewHandler(r.log, r.store, r.sequencer.getCheckpoint))
 
