@@ -6,12 +6,21 @@
 
 **Cause.** The command only fetched `/healthz`. A correction began at a later epoch, and epochs are decided in order.
 
-**Fix.** The command checks each new node's role, key and log, and that each group has a quorum. A list that still loses its quorum cannot be corrected, which is a known issue.
+**Fix.** The command checks each new node's role, key and log, and that each group has a quorum.
+
+Under rules version 3 a configuration also has to *start*: a quorum of each group reports to the ledger, and no member acknowledges or cosigns before that is final.
+Until the start the owner may replace the configuration from its own first epoch. The ledger orders the start and the correction, so a skipped set has signed nothing, and the last working set hands over instead.
+Members that stay count as started, so replacing at most f of a group is unchanged. Configurations from earlier rules count as started too.
 
 **Failed attempt.** A contract rule let the owner replace a configuration from its own first epoch, once that had stayed open for 3 epochs. An independent, model-run test of that rule had the skipped set confirm a write first.
 After the correction a confirmed read returned the replaced key, every epoch was `consistent`, and `migrate` could not recover a saved write. That is worse than the stall, so the rule was removed.
-A safe rule needs a final record that the set has started, before which its members sign nothing; only a set without that record could be skipped.
 
-**Cost.** New nodes must run before they are listed.
+**Rejected.** Scheduling a list only after its members have reported would repeat the command's check, and leave the same time in which they can fail. They therefore report as late as possible, k + 12 blocks before they take over.
 
-**Tests.** `TestNewNodesMustHaveTheirRoleKeyAndLog`, `TestCorrectionCannotSkipAggregatorsThatClosedNoEpoch`. `TestCorrectedListRestartsTheAudit` is an expected failure.
+**Limits.** A set that loses its quorum after its start is like any set in force that does: it may have confirmed writes, so only its keys or a migration help.
+
+**Cost.** New nodes must run before they are listed. If finality pauses in those k + 12 blocks, confirmations wait for it. After a correction they resume with the first `consistent` verdict.
+
+**Tests.** `TestNewNodesMustHaveTheirRoleKeyAndLog`, `TestCorrectedListRestartsTheAudit`, `TestLongCorrectedListRestoresConfirmationsAndVerdicts`, `TestCorrectedListKeepsTheViewsOfTheLastWorkingGroup`,
+`TestNewAggregatorsSignNothingBeforeTheirStartIsFinal`, `TestConfigurationSavesNothingBeforeItsStart`, `TestStartDelaysNoHandover`, `TestCorrectionCannotSkipAggregatorsOfEarlierRules`.
+`TestCorrectionCannotSkipAggregatorsThatClosedNoEpoch` now has the set report its start, and `TestNewAggregatorsTakeOver` expects its first acknowledgment after that.

@@ -31,6 +31,8 @@ func TestFormatsMatchTheirFixture(t *testing.T) {
 	for _, report := range []any{formats["report OK"], formats["report Held"], formats["transaction Report"].(*protocol.Transaction).Report} {
 		report.(*protocol.Report).OmitsValues = false
 	}
+	formats["transaction Report"].(*protocol.Transaction).Report.Start = nil
+	delete(formats, "report without values Start")
 	formattest.AddVariants[protocol.Evidence](formats, "evidence")
 	formattest.AddVariants[protocol.Record](formats, "record")
 	for _, outcome := range []protocol.Outcome{protocol.Convicted, protocol.Unverified} {

@@ -171,7 +171,8 @@ type Report struct {
 	OK      *OKReport
 	Overdue *OverdueReport
 	// Held is a commitment up to which the aggregator has durably replayed a valid log.
-	Held *TreeHead
+	Held  *TreeHead
+	Start *StartReport
 	// OmitsValues says that OK or Held covers only the entries. Such a report never makes a write saved.
 	OmitsValues bool
 }
@@ -184,11 +185,19 @@ func (r *Report) Code(c *wire.Codec) {
 	} else {
 		withValues = *r
 	}
-	wire.Union(c, wire.Case(&withValues.OK), wire.Case(&r.Overdue), wire.Case(&withValues.Held), wire.Case(&withoutValues.OK), wire.Case(&withoutValues.Held))
+	wire.Union(c, wire.Case(&withValues.OK), wire.Case(&r.Overdue), wire.Case(&withValues.Held), wire.Case(&withoutValues.OK), wire.Case(&withoutValues.Held), wire.Case(&r.Start))
 	if c.Decoding() {
 		r.OK, r.Held, r.OmitsValues = cmp.Or(withValues.OK, withoutValues.OK), cmp.Or(withValues.Held, withoutValues.Held), withoutValues != Report{}
 	}
 }
+
+// StartReport says that an aggregator runs and is about to audit under the configuration with Sequence.
+type StartReport struct {
+	Sequence uint64
+}
+
+// Code implements wire.Message.
+func (r *StartReport) Code(c *wire.Codec) { c.Uint(&r.Sequence) }
 
 // OKReport says that the aggregator's replayed log is valid and contains
 // Commitment and every view that it acknowledged or adopted through Epoch.

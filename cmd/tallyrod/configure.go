@@ -28,7 +28,8 @@ start of an epoch. Start each new node first: the command refuses one that does 
 answer with its key, role and log. Running the command again with the same FILE posts
 nothing.
 
-Keep a replaced aggregator running until --wait handover has returned.`
+Keep a replaced aggregator running until --wait handover has returned. If the new ones
+never start, post a corrected FILE once their first epoch has begun.`
 
 const (
 	waitFinal    = "final"
@@ -118,8 +119,10 @@ func postNodeList(command *cobra.Command, config *client.Config, remote *mirror.
 		return nil, err
 	}
 	log := view.Final.LatestLog()
-	previous := log.LatestConfiguration()
-	if nodes.isListedIn(previous) {
+	previous, parameters := log.LatestConfiguration(), remote.Genesis.Ledger
+	// A correction replaces the configurations that have not started in time, from the first epoch without a verdict.
+	isCorrection := log.IsStalled() && view.Tip.LatestLog().IsStalled() && !nodes.isListedIn(&log.Configurations[0])
+	if nodes.isListedIn(previous) && !isCorrection {
 		return previous, nil
 	} else if log.Retired {
 		return nil, errors.New("the log is retired; 'tallyrod migrate' registers its successor")
@@ -129,10 +132,10 @@ func postNodeList(command *cobra.Command, config *client.Config, remote *mirror.
 		return nil, markUsageError(err)
 	}
 	err = cmp.Or(checkPromotions(log, &next), checkNewNodes(ctx, previous, &next, config.EndpointOverrides))
-	if err == nil {
+	if err == nil && !isCorrection {
 		err = checkHandoverOverlap(log, &next)
 	}
-	if err == nil && !slices.EqualFunc(previous.AggregatorGroups, next.AggregatorGroups, slices.Equal) {
+	if err == nil && (isCorrection || !slices.EqualFunc(previous.AggregatorGroups, next.AggregatorGroups, slices.Equal)) {
 		err = checkQuorums(ctx, &next, config.EndpointOverrides)
 	}
 	if err != nil {
@@ -143,8 +146,11 @@ func postNodeList(command *cobra.Command, config *client.Config, remote *mirror.
 		func(state *contract.State) bool { return getSequence(state) >= next.Sequence },
 		func(view *mirror.LedgerView) protocol.Transaction {
 			// The margin makes the configuration final before its first epoch starts, also after a fork.
-			parameters, scheduled := remote.Genesis.Ledger, next
+			scheduled := next
 			scheduled.FirstEpoch = max(parameters.EpochAt(view.TipHeight+parameters.ConfirmationDepth+protocol.MaxForkDepth), previous.FirstEpoch) + 1
+			if tip := view.Tip.LatestLog(); isCorrection && tip.IsStalled() {
+				scheduled.FirstEpoch = tip.NextEpoch
+			}
 			return protocol.Transaction{Configure: &scheduled}
 		})
 	if err != nil {

@@ -27,7 +27,9 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 	if err := configuration.Validate(); err != nil {
 		return err
 	}
-	if transaction.Log == log.ID {
+	if transaction.Log == log.ID && log.IsStalled() && configuration.FirstEpoch == log.NextEpoch {
+		log.replaceConfigurations([]protocol.LogConfiguration{configuration})
+	} else if transaction.Log == log.ID {
 		if earliest := max(currentEpoch, latest.FirstEpoch) + 1; configuration.FirstEpoch < earliest {
 			return fmt.Errorf("first_epoch is %d; expected at least %d", configuration.FirstEpoch, earliest)
 		}

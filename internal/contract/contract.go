@@ -6,7 +6,7 @@
 // closed and decided at the end of a block.
 //
 // In reading order: state.go has the state, and contract.go dispatches a transaction
-// to views.go, direct.go, commitments.go, reports.go, configuration.go or upgrade.go.
+// to views.go, direct.go, commitments.go, reports.go, start.go, configuration.go or upgrade.go.
 // decide.go ends the block. admission.go, query.go, status.go and label.go change no state.
 package contract
 

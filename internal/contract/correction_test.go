@@ -1,11 +1,9 @@
 package contract_test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -15,28 +13,63 @@ func (c *chain) sealConfiguration(sequence, firstEpoch uint64, groups []protocol
 	return c.seal("owner", protocol.Transaction{Configure: &next})
 }
 
+func (c *chain) sealStarts(sequence uint64, members ...int) [][]byte {
+	return c.sealEach(protocol.Transaction{Report: &protocol.Report{Start: &protocol.StartReport{Sequence: sequence}}}, members...)
+}
+
 // Aggregators that have closed no epoch may still have confirmed and saved writes.
 func TestCorrectionCannotSkipAggregatorsThatClosedNoEpoch(t *testing.T) {
 	c := newChain(t, 1)
 	c.addBlock(c.sealConfiguration(1, 1, protocoltest.NewGenesis(2).Log.AggregatorGroups[1:]))
+	c.expectRefusal("a start by a replaced aggregator", c.sealStarts(1, 0)[0])
+	c.addBlock(c.sealStarts(1, 4, 5, 6)...)
 	c.runHonestEpoch(0)
 	c.advanceToWindowEnd(5)
 	c.expectRefusal("a correction from the same epoch", c.sealConfiguration(2, 1, c.genesis.Log.AggregatorGroups))
 }
 
+func TestCorrectionCannotSkipAggregatorsOfEarlierRules(t *testing.T) {
+	c := newChainWithFirstRules(t, 1)
+	c.addBlock(protocoltest.SignUpgrade(c.genesis, 2), c.sealConfiguration(1, 1, protocoltest.NewGenesis(2).Log.AggregatorGroups[1:]))
+	c.expectRefusal("a start under rules version 2", c.sealStarts(1, 4)[0])
+	c.runHonestEpoch(0)
+	correction := c.sealConfiguration(2, 1, c.genesis.Log.AggregatorGroups)
+	c.expectRefusal("a correction under rules version 2", correction)
+	c.addBlock(protocoltest.SignUpgrade(c.genesis, 3))
+	c.expectRefusal("a correction after the upgrade", correction)
+}
+
 func TestCorrectedListRestartsTheAudit(t *testing.T) {
 	c := newChain(t, 1)
 	c.addBlock(c.sealConfiguration(1, 1, protocoltest.NewGenesis(2).Log.AggregatorGroups[1:]), c.sealConfiguration(2, 2, c.genesis.Log.AggregatorGroups))
+	c.addBlock(c.sealStarts(1, 4, 5)...)
 	c.runHonestEpoch(0)
+	if c.getLogState().HasStarted(2) {
+		t.Fatal("configuration 2 has started before configuration 1, so a correction could lose its views")
+	}
 	c.advanceToWindowEnd(5)
-	for epoch := uint64(1); epoch <= 2; epoch++ {
-		c.tryBlock(c.sealBundles(epoch, c.log.Checkpoint(), 0, 1, 2, 3)...)
+	c.addBlock(c.sealConfiguration(3, 1, c.genesis.Log.AggregatorGroups))
+	if log := c.getLogState(); len(log.Configurations) != 1 || log.Predecessor.Sequence != 0 || len(log.Predecessor.AggregatorGroups) != 1 {
+		t.Fatalf("configurations are %+v; expected only the first and the corrected one", log.ListConfigurations())
 	}
-	var err error
-	if c.getLogState().OpenEpoch == 1 {
-		err = errors.New("epoch 1 waits for aggregators that never ran")
+	c.runHonestEpoch(1)
+	c.runHonestEpoch(2)
+	c.expectOutcomes(protocol.Consistent, protocol.Consistent, protocol.Consistent)
+}
+
+// Group 0 has a quorum, but group 1 never starts.
+func TestConfigurationSavesNothingBeforeItsStart(t *testing.T) {
+	c := newChain(t, 1)
+	c.addBlock(c.sealConfiguration(1, 1, protocoltest.NewGenesis(3).Log.AggregatorGroups[1:]))
+	c.runHonestEpoch(0)
+	c.addBlock(c.sealProofs(c.log)...)
+	saved, head := c.getLogState().Progress.Saved, c.log.Checkpoint().TreeHead
+	if c.addBlock(c.sealEach(protocol.Transaction{Report: &protocol.Report{Held: &head}}, 4, 5, 6)...); c.getLogState().Progress.Saved != saved {
+		t.Fatal("aggregators that a correction can skip have saved a write")
 	}
-	testutil.ExpectFailure(t, err)
+	if c.addBlock(c.sealStarts(1, 8, 9, 10)...); c.getLogState().Progress.Saved != head {
+		t.Fatal("the write is not saved after the start")
+	}
 }
 
 func TestPromotionInTwoStepsSavesNothingWithoutValues(t *testing.T) {

@@ -78,6 +78,9 @@ func (l *LogState) raiseSaved(head protocol.TreeHead) {
 }
 
 func (l *LogState) updateSaved() {
+	if l.IsStalled() {
+		return
+	}
 	groups := l.Configurations[0].AggregatorGroups
 	if l.isUpgraded() {
 		groups = groups[:1] // The others hold no values.

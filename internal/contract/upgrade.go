@@ -14,7 +14,7 @@ import (
 const (
 	firstRulesVersion = 1
 	// Version 2 restricts commitments and direct attestations, and freezes superseded logs.
-	// LatestRulesVersion adds reports without values and write nonces, keeps every replaced group, and lets a retired log stop committing.
+	// LatestRulesVersion adds reports without values and write nonces, keeps every replaced group, replaces one that never starts, and lets a retired log stop committing.
 	LatestRulesVersion = 3
 )
 
@@ -62,6 +62,9 @@ func (b *block) applyUpgrade(transaction []byte) error {
 	}
 	for index := range b.state.Logs {
 		extension := &b.state.Logs[index].extension
+		if !b.state.Logs[index].HasThirdRules() && upgrade.RulesVersion >= 3 {
+			b.state.Logs[index].markReplacementsStarted()
+		}
 		if extension.rulesVersion = upgrade.RulesVersion; index+1 < len(b.state.Logs) && extension.freezeHeight == 0 {
 			extension.freezeHeight, extension.isFrozen = b.height, true
 		}

@@ -22,9 +22,20 @@ type cosigner struct {
 	checkpoint protocol.Checkpoint
 }
 
-// GetMembership returns an error unless this node is a recovered member of group 0. The
-// configuration follows from the durable header, so the node never returns to an earlier one.
+// GetMembership returns an error unless this node is a recovered member of group 0, in a configuration that has started.
 func (c *Core) GetMembership() (*Membership, error) {
+	membership, err := c.findMembership()
+	if err == nil {
+		err = c.checkStart()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return membership, nil
+}
+
+// findMembership takes the configuration from the durable header, so the node never returns to an earlier one.
+func (c *Core) findMembership() (*Membership, error) {
 	if err := c.checkRecovery(); err != nil {
 		return nil, err
 	}

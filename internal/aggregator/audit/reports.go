@@ -36,7 +36,7 @@ func (c *Core) listMissingTransactions() []protocol.Transaction {
 	if !c.isRecovered {
 		return missing
 	}
-	missing = append(missing, c.listMissingBundles()...)
+	missing = slices.Concat(missing, c.listMissingStart(), c.listMissingBundles())
 	held := c.findCommitmentWithin(min(c.log.Size, c.log.ValuesSize))
 	proofs, omitsValues := c.listMissingProofs(), c.log.OmitsValues && c.tip.HasThirdRules()
 	missing = append(missing, proofs...)

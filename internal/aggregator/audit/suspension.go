@@ -50,7 +50,7 @@ func (s *suspensionState) Code(c *wire.Codec) {
 func (c *Core) putSuspension() { c.putValue(string(kindSuspension), &c.suspension) }
 
 func (c *Core) findSuspension() Suspension {
-	membership, err := c.GetMembership()
+	membership, err := c.findMembership()
 	if err == nil && !c.cosigner.hasHandover {
 		c.cosigner.hasHandover = c.hasLastHeads(membership.ConfigurationSequence)
 	}
@@ -63,6 +63,8 @@ func (c *Core) findSuspension() Suspension {
 		return SuspensionRecovering
 	case err != nil:
 		return SuspensionNotMember
+	case c.checkStart() != nil:
+		return SuspensionHandover
 	case !c.cosigner.hasHandover:
 		return SuspensionHandover
 	case c.hasMissingView():

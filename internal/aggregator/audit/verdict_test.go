@@ -230,7 +230,7 @@ func TestNewAggregatorsTakeOver(t *testing.T) {
 	for range 4 {
 		c.addMember()
 	}
-	c.runBlocks(20)
+	c.runToHeight(c.genesis.Ledger.WindowEndHeight(0) - protocol.MaxForkDepth)
 	if epoch, err := c.members[4].core.CheckClient(protocol.PublicKey{}); epoch != 1 || err != nil {
 		t.Fatalf("a new aggregator acknowledges epoch %d with error %v; expected 1", epoch, err)
 	}

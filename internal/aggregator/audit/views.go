@@ -183,7 +183,7 @@ func (c *Core) CheckClient(client protocol.PublicKey) (epoch uint64, err error) 
 		return 0, err
 	}
 	// The tip may be on a branch that lacks a final configuration. The successors would never learn of a view acknowledged there.
-	if err := cmp.Or(c.checkMembership(c.final, client), c.checkMembership(c.tip, client)); err != nil {
+	if err := cmp.Or(c.checkMembership(c.final, client), c.checkMembership(c.tip, client), c.checkStart()); err != nil {
 		return 0, err
 	}
 	return c.header.epoch, nil
