@@ -27,9 +27,10 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 	if err := configuration.Validate(); err != nil {
 		return err
 	}
-	if transaction.Log == log.ID && log.IsStalled() && configuration.FirstEpoch == log.NextEpoch {
+	switch {
+	case transaction.Log == log.ID && log.IsStalled() && configuration.FirstEpoch == log.NextEpoch:
 		log.replaceConfigurations([]protocol.LogConfiguration{configuration})
-	} else if transaction.Log == log.ID {
+	case transaction.Log == log.ID:
 		if earliest := max(currentEpoch, latest.FirstEpoch) + 1; configuration.FirstEpoch < earliest {
 			return fmt.Errorf("first_epoch is %d; expected at least %d", configuration.FirstEpoch, earliest)
 		}
@@ -40,7 +41,7 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 			return fmt.Errorf("%d aggregator groups would await a handover; expected at most %d, so wait for a consistent epoch", groupCount, protocol.MaxAggregatorGroups)
 		}
 		log.Configurations = append(log.Configurations, configuration)
-	} else {
+	default:
 		if descriptor.Generation != latest.Descriptor.Generation+1 {
 			return fmt.Errorf("successor has generation %d; expected %d", descriptor.Generation, latest.Descriptor.Generation+1)
 		}
