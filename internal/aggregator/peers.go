@@ -15,8 +15,8 @@ import (
 )
 
 // Routes between aggregators. They are on the public port, because the ledger's
-// configuration has no other address; the pinned TLS key authenticates the
-// response, and a signature the request.
+// configuration has no other address; signatures authenticate the request
+// and, through node.Node.CallSigned, the response.
 const (
 	RouteGossip  = "/v1/aggregator/gossip"  // peerRequest with audit.Gossip, empty
 	RouteSummary = "/v1/aggregator/summary" // peerRequest with a flag that asks for all views, audit.Summary
@@ -86,7 +86,7 @@ func (a *aggregator) openPeerRequest(route string, request *peerRequest, message
 func (a *aggregator) callPeer(ctx context.Context, peer protocol.Endpoint, route string, request, response wire.Message) error {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	return a.callNode(ctx, peer, route, SealPeerRequest(a.identity.ID, a.node.Key, route, request), response)
+	return a.node.CallSigned(ctx, a.identity, peer, route, SealPeerRequest(a.identity.ID, a.node.Key, route, request), response)
 }
 
 func (a *aggregator) sendGossip(gossip *audit.Gossip, peers []protocol.Endpoint) {

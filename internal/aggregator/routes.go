@@ -53,11 +53,11 @@ func (a *aggregator) registerRoutes() {
 	server.Handle(protocol.RouteBundleProof, maxQueryBytes, handleWire(maxBundleProofCalls, a.handleBundleProof))
 	server.Handle(protocol.RouteLogProof, maxQueryBytes, handleWire(maxProofCalls, a.handleLogProof))
 	a.registerLogRoutes()
-	server.Handle(protocol.RouteLargestView, 0, a.handleLargestView)
-	server.Handle(protocol.RouteStoredView, 0, a.handleStoredView)
+	a.node.HandleSigned(a.identity, protocol.RouteLargestView, 0, a.handleLargestView)
+	a.node.HandleSigned(a.identity, protocol.RouteStoredView, 0, a.handleStoredView)
 	server.Handle(RouteGossip, maxGossipBytes, handleWire(maxBackgroundCalls, a.handleGossip))
-	server.Handle(RouteSummary, maxQueryBytes, handleWire(maxBackgroundCalls, a.handleSummary))
-	server.Handle(RouteFinalState, maxQueryBytes, handleWire(maxBackgroundCalls, a.handleFinalState))
+	a.node.HandleSigned(a.identity, RouteSummary, maxQueryBytes, handleWire(maxBackgroundCalls, a.handleSummary))
+	a.node.HandleSigned(a.identity, RouteFinalState, maxQueryBytes, handleWire(maxBackgroundCalls, a.handleFinalState))
 	server.Mount(StatusPath, http.HandlerFunc(a.handleStatus))
 }
 

@@ -192,7 +192,7 @@ func (s *sequencer) fetchView(aggregator protocol.Endpoint, route string) *proto
 	ctx, cancel := context.WithTimeout(s.replica.ctx, continuityQueryTimeout)
 	defer cancel()
 	response := new(protocol.LargestViewResponse)
-	if client, err := s.replica.node.Dial(aggregator); err != nil || transport.CallWire(ctx, client, route, new(wire.Empty), response) != nil {
+	if s.replica.node.CallSigned(ctx, s.replica.log, aggregator, route, new(wire.Empty), response) != nil {
 		return nil
 	}
 	return response

@@ -24,6 +24,8 @@ type Call struct {
 	// Request belongs to the handler. It is never reused, so it may be retained
 	// and aliased for any time.
 	Request []byte
+	// WrapResponse, if the handler sets it, replaces the argument of Respond.
+	WrapResponse func(response []byte) []byte
 
 	conn           *serverConn
 	route          *route
@@ -52,6 +54,9 @@ func (c *Call) Context() context.Context { return c.conn.ctx }
 func (c *Call) Respond(response []byte) {
 	if !c.finish() {
 		return
+	}
+	if c.WrapResponse != nil {
+		response = c.WrapResponse(response)
 	}
 	if err := c.checkResponse(len(response)); err != nil {
 		c.sendResponse(encodeError(err))

@@ -1,0 +1,71 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// A public port may present any public authority's certificate, as a proxy does, so TLS does not prove the node's key.
+// A response that the caller cannot verify otherwise is therefore signed. On the signed variant of a route,
+// the request starts with a nonce, and the response with the node's signature.
+
+const (
+	signedRouteSuffix = "/signed"
+	nonceBytes        = len(protocol.Hash{})
+)
+
+// UniqueSuffixPattern matches the random suffix of a directory's name, which earlier releases did not add.
+var UniqueSuffixPattern = regexp.MustCompile(`\.[0-9a-f]{16}$`)
+
+func makeResponseStatement(log *protocol.Log, route string, request, response []byte) []byte {
+	return protocol.Statement("response"+route, &log.ID, new(protocol.HashBytes(request)), new(protocol.HashBytes(response)))
+}
+
+// HandleSigned registers handler on the public port for route, and for its variant that [Node.CallSigned] uses.
+func (n *Node) HandleSigned(log *protocol.Log, route string, maxRequestBytes int, handler inbound.Handler) {
+	n.PublicServer.Handle(route, maxRequestBytes, handler)
+	n.PublicServer.Handle(route+signedRouteSuffix, nonceBytes+maxRequestBytes, func(call *inbound.Call) {
+		request := call.Request
+		if len(request) < nonceBytes {
+			call.Fail(protocol.Errorf(protocol.CodeInvalid, "request has %d bytes; expected a nonce of %d", len(request), nonceBytes))
+			return
+		}
+		call.Request = request[nonceBytes:]
+		call.WrapResponse = func(response []byte) []byte {
+			signature := n.Key.Sign(makeResponseStatement(log, route, request, response))
+			return slices.Concat(signature[:], response)
+		}
+		handler(call)
+	})
+}
+
+// CallSigned calls route at endpoint, a node of log, and accepts only a response that its key has signed for this call.
+// It relies on TLS alone if an earlier release has created log, because a node of that release signs no response.
+func (n *Node) CallSigned(ctx context.Context, log *protocol.Log, endpoint protocol.Endpoint, route string, request, response wire.Message) error {
+	client, err := n.Dial(endpoint)
+	if err != nil {
+		return err
+	}
+	if log.WriteNonce == 0 && !UniqueSuffixPattern.MatchString(log.Directory) {
+		return transport.CallWire(ctx, client, route, request, response)
+	}
+	nonce := protocol.GenerateHash()
+	encoded := slices.Concat(nonce[:], wire.Encode(request))
+	signed, err := client.Call(ctx, route+signedRouteSuffix, encoded)
+	if err != nil {
+		return err
+	}
+	var signature protocol.Signature
+	body := signed[copy(signature[:], signed):]
+	if !endpoint.PublicKey.Verify(makeResponseStatement(log, route, encoded, body), signature) {
+		return fmt.Errorf("the response of %s%s is not signed by key %s", endpoint.URL, route, endpoint.PublicKey)
+	}
+	return wire.Decode(body, response)
+}
