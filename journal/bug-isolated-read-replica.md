@@ -8,6 +8,9 @@
 
 **Fix.** It forgets a leader that has been silent for `election_timeout`. While the log is busy it waits four times as long, because heartbeats queue behind appends and it has no probes.
 
+**Incomplete at first.** A read replica that reached only the leader stayed ready too, although it needs the roots of most voters to sign. So did one of five voters.
+Every voter reports its root every 100 ms, so a replica now refuses requests after 2 s without a majority's reports.
+
 **Cost.** None known.
 
-**Test.** `TestReadReplicaForgetsASilentLeader`.
+**Tests.** `TestReadReplicaForgetsASilentLeader`, `TestReplicaThatHearsOnlyTheLeaderDoesNotServe`.

@@ -32,4 +32,4 @@
 | `writes_share_a_version` | A write follows the pending ones | `TestNewWriteSendsTheEarlierOnesOfItsKeyFirst` |
 | | A later write is renumbered | `TestWriteBehindAWithdrawnOneAppliesInEitherCase` |
 
-`vote_in_the_recovered_term` has needed a second patch since [only voters' roots count](bug-read-replica-counts-its-root.md). `TestReplicaGrantsNoVoteInItsRecoveredTerm` fails without its own rule.
+`vote_in_the_recovered_term` needed a second patch once [only voters' roots counted](bug-read-replica-counts-its-root.md). Alone, it now must halt a healthy voter, and the other guard has the mutant `read_replica_counts_its_root` and a schedule. `TestReplicaGrantsNoVoteInItsRecoveredTerm` fails without its own rule.

@@ -14,6 +14,10 @@ const (
 	staleCheckpointTimeout = 250 * time.Millisecond
 	// RefusalNoLeader is the Status.Refusal after two election timeouts without a leader.
 	RefusalNoLeader = "the cluster has no leader that this replica can reach"
+	// RefusalNoRootQuorum is the Status.Refusal while too few voters report their roots to this replica.
+	RefusalNoRootQuorum = "this replica hears no majority of the voters, whose roots it needs to sign"
+	// maxSilentTicks counts calls of Core.Tick and not time, so that a pause of this process silences no peer.
+	maxSilentTicks = uint64(RequestTimeout / TimerInterval)
 )
 
 // availability holds the times until which each condition for serving counts as met.
@@ -21,13 +25,27 @@ type availability struct {
 	leaderExpiry, checkpointExpiry, currentLogExpiry time.Duration
 	// signedSize is that of the checkpoint that last extended checkpointExpiry.
 	signedSize uint64
+	// tickCount counts the calls of Core.Tick, and reportTicks has its value at each peer's latest root report.
+	tickCount   uint64
+	reportTicks map[protocol.PublicKey]uint64
+}
+
+// hearsRootQuorum reports whether enough voters for an agreement, with this replica if it is one, have recently reported a root.
+func (c *Core[Requests]) hearsRootQuorum() bool {
+	heardCount := 0
+	for _, key := range c.cluster.Membership.Voters {
+		if key == c.config.Key || c.availability.tickCount <= c.availability.reportTicks[key]+maxSilentTicks {
+			heardCount++
+		}
+	}
+	return heardCount >= c.getRootQuorum()
 }
 
 // updateAvailability decides whether requests are admitted. It also asks for
 // a tick when the replica lacks a current checkpoint, as after a start or a snapshot.
 func (c *Core[Requests]) updateAvailability() {
 	a, logSize, signedSize := &c.availability, c.config.Log.Size(), c.status.Checkpoint.Size
-	if c.cluster.Leader != (protocol.PublicKey{}) {
+	if a.tickCount++; c.cluster.Leader != (protocol.PublicKey{}) {
 		a.leaderExpiry = c.now + 2*c.config.ElectionTimeout
 	}
 	if signedSize > 0 && (signedSize == logSize || signedSize > a.signedSize) {
@@ -55,6 +73,8 @@ func (c *Core[Requests]) updateAvailability() {
 	// Requests would time out in a dispute, and add to the batches that a third replica must sequence again.
 	if reason == "" && (signedSize == 0 || (c.status.IsDisputed && c.now > c.agreement.disputeTime+RequestTimeout)) {
 		reason = "waiting for a second replica to agree on a root"
+	} else if reason == "" && !c.hearsRootQuorum() {
+		reason = RefusalNoRootQuorum
 	}
 	c.status.Refusal = reason
 }

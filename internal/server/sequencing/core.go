@@ -155,6 +155,7 @@ func New[Requests any](config Config, cluster replication.Status) *Core[Requests
 	c.submissions = submissions[Requests]{nextSequence: c.random.Uint64N(wire.MaxUint / 2), pending: map[uint64]*Pending[Requests]{}}
 	c.round = round{number: c.random.Uint64(), awaited: map[protocol.PublicKey]bool{}, responsive: map[protocol.PublicKey]bool{}, active: map[protocol.PublicKey]bool{}}
 	c.agreement.reports, c.pacer = map[uint64][]peerReport{}, newPacer(config)
+	c.availability.reportTicks = map[protocol.PublicKey]uint64{}
 	c.restartContinuityCheck()
 	c.clients.heavyExpiries = map[uint64]time.Duration{}
 	c.SetCluster(0, cluster)

@@ -139,6 +139,7 @@ func (c *Core[Requests]) receiveReport(peer protocol.PublicKey, data []byte) {
 	if wire.Decode(data, &report) != nil {
 		return
 	}
+	c.availability.reportTicks[peer] = c.availability.tickCount
 	if report.index >= a.reportedIndex {
 		a.reportedIndex, a.activePeer = report.index, peer
 	}

@@ -38,3 +38,25 @@ func TestFollowerReportsEachRootToTheReadReplicas(t *testing.T) {
 		t.Errorf("recipients are %v; expected %v", recipients, expected)
 	}
 }
+
+func TestReplicaThatHearsOnlyTheLeaderDoesNotServe(t *testing.T) {
+	for name, voters := range map[string][]protocol.PublicKey{"read replica": {{2}, {3}, {4}}, "one of five voters": {{1}, {2}, {3}, {4}, {5}}} {
+		c := newTestCore(t, 2, 0)
+		c.cluster.Membership.Voters = voters
+		head := c.apply(new(Submission), nil)
+		for _, phase := range []struct {
+			reporters       []byte
+			expectedRefusal string
+		}{{[]byte{2, 3}, ""}, {[]byte{2}, RefusalNoRootQuorum}, {[]byte{2, 4}, ""}} {
+			for range maxSilentTicks + 1 {
+				for _, reporter := range phase.reporters {
+					c.receiveRoot(reporter, head)
+				}
+				c.Tick(c.now + TimerInterval)
+			}
+			if actual := c.GetStatus().Refusal; actual != phase.expectedRefusal {
+				t.Errorf("%s that hears %v: refusal is %q; expected %q", name, phase.reporters, actual, phase.expectedRefusal)
+			}
+		}
+	}
+}

@@ -13,7 +13,7 @@ import (
 )
 
 // directedSchedule is a sequence of faults in which one rule alone prevents a second log. Random faults rarely produce it.
-// The seed still selects the replicas, the delays and the other traffic. Every schedule stays within assumption A5, except those that replace most or all disks.
+// The seed still selects the replicas, the delays and the other traffic. Every schedule stays within assumption A5, except those that replace most or all disks or say so.
 type directedSchedule struct {
 	name                         string
 	voterCount, readReplicaCount int
@@ -39,6 +39,7 @@ var directedSchedules = []directedSchedule{
 	{"voter failure during a replacement", 3, 1, (*director).failVoterDuringReplacement},
 	{"most disks empty", 3, 0, (*director).emptyMostDisks},
 	{"all voters replaced by empty nodes", 3, 3, (*director).replaceAllVoters},
+	{"one wrong result on a voter and a read replica", 3, 1, (*director).flipTickOnReadReplica},
 }
 
 // director runs a directedSchedule as a coroutine that the world resumes every millisecond.
@@ -355,6 +356,17 @@ func (d *director) flipUnreportedHead() {
 	d.allowOnly(func(m *peerMessage) bool { return m.to != corrupt || m.route != sequencing.RouteRoot })
 	d.corruptReplica, corrupt.flipsHead = corrupt, true
 	d.sendRequests(200)
+}
+
+// flipTickOnReadReplica exceeds assumption A5, which a read replica's root would otherwise need.
+func (d *director) flipTickOnReadReplica() {
+	corrupt, reader := d.followers[0], d.replicas[3]
+	d.allowOnly(func(m *peerMessage) bool {
+		return m.route != sequencing.RouteRoot || m.to != reader || m.from == corrupt
+	})
+	d.waitUntil(1000, func() bool { return corrupt.Size() == reader.Size() })
+	d.corruptReplica, corrupt.flipsTick, reader.flipsTick = corrupt, true, true
+	d.sendRequests(500)
 }
 
 func (d *director) exportCorruptStore() {

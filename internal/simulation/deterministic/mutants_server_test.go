@@ -10,9 +10,6 @@ const (
 // rootQuorumOfTwo is the rule of earlier releases. The schedules with five voters need it, because the majority rule hides their mutants.
 var rootQuorumOfTwo = patch{signingPath, "max(2, len(c.cluster.Membership.Voters)/2+1)", "2"}
 
-// rootsOfAllReplicas is the rule of earlier releases too. Without it, a read replica and one voter cannot sign their second log.
-var rootsOfAllReplicas = patch{signingPath, "return !slices.Contains(c.cluster.Membership.Voters, report.peer)", "return false"}
-
 // serverMutants each remove one rule of recovery or of signing.
 var serverMutants = map[string]mutant{
 	"recovery_from_a_minority":        {NoFalseConviction, []patch{{recoveryPath, "recoveredCount > len(newest.Voters)/2", "recoveredCount >= len(newest.Voters)/2"}}},
@@ -31,7 +28,7 @@ var serverMutants = map[string]mutant{
 		{recoveryPath, "if request.IsColdStart {", "if false {"}, {continuityPath, "c.requireCheckpoints(listCheckpoints(tip)...)", ""},
 	}},
 	"bootstrap_of_a_known_log":   {Progress, []patch{{recoveryPath, "return RefusalNoBootstrap", `return ""`}}},
-	"vote_in_the_recovered_term": {NoFalseConviction, []patch{{recoveryPath, "Vote: &c.id, ", ""}, rootsOfAllReplicas}},
+	"vote_in_the_recovered_term": {Progress, []patch{{recoveryPath, "Vote: &c.id, ", ""}}},
 	"vote_below_the_floor":       {NoFalseConviction, []patch{{raftPath, "!candidate.IsBefore(c.recovery.outcome.floor)", "!candidate.IsBefore(Position{})"}}},
 	"recovered_below_the_floor":  {NoFalseConviction, []patch{{raftPath, "c.state.Last.IsBefore(c.recovery.outcome.floor)", "false"}}},
 	"campaign_during_recovery": {NoFalseConviction, []patch{
@@ -46,6 +43,7 @@ var serverMutants = map[string]mutant{
 	"leader_keeps_a_lost_match_index":    {Progress, []patch{{raftPath, "message.GetReject() && c.hasLostEntries(message)", "false"}}},
 
 	"signature_on_a_disputed_root":     {NoFalseConviction, []patch{{signingPath, "return report.head == own.head", "return true"}}},
+	"read_replica_counts_its_root":     {NoFalseConviction, []patch{{signingPath, "return !slices.Contains(c.cluster.Membership.Voters, report.peer)", "return false"}}},
 	"signature_without_a_prefix_proof": {NoFalseConviction, []patch{{signingPath, "if c.isPrefix(tick.head, last.head) {", "if true {"}}},
 	// A recovering replica applies only committed entries, so no guarantee depends on this rule alone.
 	"signature_during_recovery": {Rule, []patch{
