@@ -10,7 +10,7 @@
 | The simulator timed only seeds without faults | It times verdicts in all, and adds twice the faults' duration and k blocks. Convictions are still timed only without faults |
 | It exempted distant epochs and refused receipts | Removed. The operator's repair of a [dispute](bug-dispute-beside-a-snapshot.md) stays while that bug is open |
 | The mock provider's `-full` cases took 13 minutes | They run in parallel. The echo case of all nodes is an [expected failure](bug-late-view-query-repeat.md) |
-| A full uplink may change the leader | `TestLeaderThatFillsItsUplinkStays` is back, as an expected failure. Only a hand-over tells a full uplink from a faulty link |
+| A full uplink may change the leader | `TestLeaderThatFillsItsUplinkStays` is back, and `TestLeadDoesNotCirculateWithAFullUplink` allows no change, both with [a model of the uplink](bug-nearly-full-uplink.md) |
 | `TestBatchProvesViewsOfAnyAge` | It has views between ticks again, up to the edge's known head. Beyond that an edge gets hashes only for ticks, and no checkpoint has another size |
 | `TestScheduleAttestsAtTheRelayedOrDirectBoundary` | A window of one block bounds the boundary alone |
 | `TestWithheldEntriesComeFromPeerOrAreReported` | `TestLongWithheldEntriesMakeTheEpochUnverified` runs its steps with the default block interval, and requires the `unverified` verdict. With blocks of 50 ms, a busy machine reached no verdict |

@@ -165,7 +165,8 @@ func (c *Core) Propose(now time.Duration, proposal []byte) {
 		entries = append(entries, &raftpb.Entry{Data: slices.Concat([]byte{fragmentContinued}, fragment)})
 	}
 	entries[len(entries)-1].Data[0] = fragmentLast
-	_ = c.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &c.id, Entries: entries}) // The only error is a dropped proposal.
+	c.leadership.drain.held = append(c.leadership.drain.held, entries)
+	c.releaseProposals()
 	c.advance()
 }
 

@@ -64,6 +64,11 @@ type testReplica struct {
 	lossPercent            int
 	sentCounts, lostCounts [256]uint32
 	syncTime               time.Duration
+	// All messages share one queue, which is empty at uplinkIdleTime, unless uplinkBytesPerSecond is 0.
+	uplinkBytesPerSecond int
+	uplinkIdleTime       time.Duration
+	// unappliedBytes counts the proposals of startLoad.
+	unappliedBytes int
 }
 
 // startGroup returns a group of the named voters that has a leader.
@@ -123,7 +128,7 @@ func (r *testReplica) repeat(interval time.Duration, event func()) {
 	g := r.group
 	var run func()
 	run = func() { r.update(event); g.schedule(g.now+interval, run) }
-	g.schedule(time.Duration(g.random.Int64N(int64(interval))), run)
+	g.schedule(g.now+time.Duration(g.random.Int64N(int64(interval))), run)
 }
 
 func (r *testReplica) transmit(to *testReplica, isProbe bool, event func()) {
@@ -135,7 +140,7 @@ func (r *testReplica) transmit(to *testReplica, isProbe bool, event func()) {
 		r.lostCounts[name]++
 	}
 	r.RecordSegments(to.config.Key, r.sentCounts[name], r.lostCounts[name])
-	if r.deliveryTimes[connection] = max(r.deliveryTimes[connection], g.now+time.Millisecond/2+r.getSendDelay()); !isProbe {
+	if r.deliveryTimes[connection] = max(r.deliveryTimes[connection], max(g.now, r.uplinkIdleTime)+time.Millisecond/2+r.getSendDelay()); !isProbe {
 		r.deliveryTimes[connection] = max(r.deliveryTimes[connection], r.stallEnd)
 	}
 	g.schedule(r.deliveryTimes[connection], func() { to.update(event) })
@@ -155,6 +160,9 @@ func (r *testReplica) update(event func()) {
 	for _, message := range effects.Messages {
 		_, _ = fmt.Fprintf(g.trace, "%d%s", g.now, message.Data)
 		g.sentBytes += len(message.Data)
+		if r.uplinkBytesPerSecond > 0 {
+			r.uplinkIdleTime = max(r.uplinkIdleTime, g.now) + time.Duration(len(message.Data))*time.Second/time.Duration(r.uplinkBytesPerSecond)
+		}
 		to := g.findReplica(message.To)
 		if to.refusesConnections {
 			r.ReportUnreachable(message.To)
@@ -190,6 +198,9 @@ func storeAppend(t *testing.T, log *raft.MemoryStorage, next Append) {
 }
 
 func (r *testReplica) Commit(index uint64, proposal, _ []byte) error {
+	if len(proposal) == loadProposalBytes {
+		r.unappliedBytes -= len(proposal)
+	}
 	if g := r.group; proposal != nil && index > g.commitIndex {
 		g.commitIndex, g.commitTime, g.longestGap = index, g.now, max(g.longestGap, g.now-g.commitTime)
 	}

@@ -63,6 +63,7 @@ type leadership struct {
 	proposedBytes           int
 	windowStart, busyExpiry time.Duration
 	isResigned              bool
+	drain                   uplinkDrain
 }
 
 // Resign prepares a planned stop: the replica hands over if it leads, and is not chosen as a successor.
@@ -106,9 +107,12 @@ func (c *Core) tickLeadership() {
 	usualDelay := c.findQuorumDelay(c.health.storageDelay, func(voter *voterHealth) time.Duration { return voter.latest.storageDelay })
 	l.storage.addSample(c.health.storageDelay > slownessFactor*usualDelay+storageDelayMargin, interval)
 	if c.sampleNetwork(); !c.isLeader() {
+		l.drain = uplinkDrain{}
 		c.updatePenalty()
 		return
 	}
+	c.updateDrain()
+	defer c.releaseProposals() // A hand-over comes first, or it would wait behind them.
 	heardCount, hasPenalizedVoter := 1, c.hasNetworkPenalty()
 	for _, voter := range c.health.voters {
 		if voter.silentTicks < c.election.timeoutTicks-1 {
@@ -118,18 +122,19 @@ func (c *Core) tickLeadership() {
 	successor, successorDelay := c.selectSuccessor()
 	ownDelay, margin := c.estimateCommitDelay(), commitDelayMargin
 	if c.isLogBusy() {
-		if margin = busyDelayMargin; hasPenalizedVoter {
+		if margin = busyDelayMargin; hasPenalizedVoter || c.hasOwnQueue() {
 			ownDelay = c.health.storageDelay
 		}
 	}
-	l.commits.addSample(ownDelay > slownessFactor*successorDelay+margin, interval)
+	maxCommitDelay := slownessFactor*successorDelay + margin
+	l.commits.addSample(ownDelay > maxCommitDelay, interval)
 	switch {
 	case heardCount <= len(c.membership.Voters)/2:
 		// If only its inbound traffic is lost, its heartbeats would delay an election by another timeout.
 		if c.transferLeadership(successor) {
 			c.effects.Warnings.Addf("this leader hears no majority; handing over to %s", successor)
 		}
-	case l.commits.isSlow && c.transferLeadership(successor):
+	case l.commits.isSlow && !c.startDrain(maxCommitDelay) && c.transferLeadership(successor):
 		c.effects.Warnings.Addf("this leader commits in %s, of which storage takes %s; handing over to %s, which would take %s", ownDelay, c.health.storageDelay, successor, successorDelay)
 		l.isNetworkPenalty = c.estimateNetworkDelay() > networkDelayMargin
 		// The penalty stays below maxDelay, so the replica remains a successor for a leader that stops.

@@ -120,7 +120,8 @@ func TestLeadDoesNotCirculateWhenLeadingMakesSlow(t *testing.T) {
 	})
 }
 
-func TestLeadDoesNotCirculateWithAFullUplink(t *testing.T) {
+// A delay that follows the lead without any traffic looks like a faulty link.
+func TestLeadChangesRarelyWhenADelayFollowsIt(t *testing.T) {
 	// A queue that is longer than the timeout costs an election for each step of the backoff.
 	for queueDelay, maxChangeCount := range map[time.Duration]uint64{50 * time.Millisecond: 1, 450 * time.Millisecond: 5} {
 		runGroups(t, queueDelay.String(), func(g *testGroup, leader *testReplica) {
