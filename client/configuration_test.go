@@ -76,7 +76,14 @@ func TestOperationFindsMovedServers(t *testing.T) {
 	expectEqual(t, "the new server answered", f.countCalls(protocol.RouteRead, servers...) > 0, true)
 }
 
+// A successor that an earlier release prepared has write nonce 0.
 func TestClientFollowsASuccessorLog(t *testing.T) {
+	for _, writeNonce := range []uint64{0, 1} {
+		t.Run(fmt.Sprint("writeNonce=", writeNonce), func(t *testing.T) { checkClientFollowsSuccessor(t, writeNonce) })
+	}
+}
+
+func checkClientFollowsSuccessor(t *testing.T, writeNonce uint64) {
 	f := newFixture(t)
 	options := client.Options{Store: client.NewMemoryStore()}
 	c := f.newClient(options)
@@ -89,7 +96,7 @@ func TestClientFollowsASuccessorLog(t *testing.T) {
 	must(f.network.GetProgress(f.ctx))
 	expectError(t, getError(c.Get(f.ctx, "key")), client.ErrViolation)
 
-	aggregators := f.restartWithSuccessor(successor)
+	aggregators := f.restartWithBoundSuccessor(successor, writeNonce)
 	c = f.newClient(options)
 	f.get(c, "key")
 	for _, write := range []client.WriteStatus{migrated, lost, lostSecond} {
@@ -105,6 +112,12 @@ func TestClientFollowsASuccessorLog(t *testing.T) {
 }
 
 func TestWriteThatTheSuccessorHoldsIsNotPending(t *testing.T) {
+	for _, writeNonce := range []uint64{0, 1} {
+		t.Run(fmt.Sprint("writeNonce=", writeNonce), func(t *testing.T) { checkMigratedWriteIsNotPending(t, writeNonce) })
+	}
+}
+
+func checkMigratedWriteIsNotPending(t *testing.T, writeNonce uint64) {
 	f := newFixture(t)
 	options := client.Options{Store: client.NewMemoryStore(), ManualResend: true}
 	c := f.newClient(options)
@@ -115,7 +128,7 @@ func TestWriteThatTheSuccessorHoldsIsNotPending(t *testing.T) {
 	expectError(t, getError(c.Get(f.ctx, "key")), client.ErrViolation)
 
 	successor := protocoltest.NewLog()
-	f.restartWithSuccessor(successor)
+	f.restartWithBoundSuccessor(successor, writeNonce)
 	f.change(func() {
 		successor.Records, successor.Values = maps.Clone(f.log.Records), f.log.Values
 		delete(successor.Records, "alice/lost")
@@ -129,9 +142,13 @@ func TestWriteThatTheSuccessorHoldsIsNotPending(t *testing.T) {
 
 // restartWithSuccessor registers successor as generation 1 on new nodes, and returns its aggregators.
 func (f *fixture) restartWithSuccessor(successor *protocoltest.Log) []*mockNode {
+	return f.restartWithBoundSuccessor(successor, 1)
+}
+
+func (f *fixture) restartWithBoundSuccessor(successor *protocoltest.Log, writeNonce uint64) []*mockNode {
 	f.restartProcess()
 	configuration, servers, aggregators := f.startReplacements()
-	configuration.Descriptor.Generation, configuration.Descriptor.WriteNonce = 1, 1
+	configuration.Descriptor.Generation, configuration.Descriptor.WriteNonce = 1, writeNonce
 	successor.Log = protocol.NewLog(configuration.Descriptor, nil)
 	f.change(func() {
 		f.state.Logs = append(f.state.Logs, contract.LogState{ID: successor.ID, Configurations: []protocol.LogConfiguration{configuration}})

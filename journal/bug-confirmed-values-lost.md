@@ -27,3 +27,25 @@ The tombstone of a registration now has a random operation ID, so no outbox reco
 A server now answers 503 at the timeout if the response could have a confirmation. The write stays pending, and its retry is confirmed once the values have arrived. The cost is that writes with a value fail, also under `wait`, while the aggregators cosign but cannot fetch an earlier value. Reads and deletions go on. `TestWriteIsNeverConfirmedWithoutItsValue` shows it.
 
 `TestCosignatureCoversValues` is the expected failure for the rest. A prototype that cosigned only checkpoints whose values are synced failed `TestOverdueSubjectSuspendsUntilItArrives`, and was not measured. It would make every read wait for every earlier value, and undo the [fix for a successor's first minutes](bug-successor-suspended-during-listing.md).
+
+## A second attempt failed on the real system
+
+This prototype cosigned the prefix up to the synced end of the value journal, and synced that journal after each append. It did not wait for a listing, so a successor's first minutes were unchanged.
+`TestCosignatureCoversValues` passed, and so did package `aggregator`. `TestOverdueSubjectSuspendsUntilItArrives` still failed, because it expects a cosignature while a value is withheld.
+
+Each row is one run of `simulate` for 25 s with 4,000 reads a second under `require`. Other jobs kept the load average of the 32 cores at 190 to 250, so only the order of magnitude counts.
+
+| Writes a second | Read p50 and p99 before | With the prototype |
+| --- | --- | --- |
+| 1,000, of Woodvale's sizes | 124 and 320 ms | 369 and 1,296 ms |
+| 800 of 4 KiB, which a leader does not stream | 30 and 250 ms | 242 and 1,720 ms |
+| 1,000, of which 1 has 4 MB | 73 and 197 ms | 7.4 and 13.2 s; 285 operations failed |
+
+Every read waits for every earlier value, and after 250 ms its client turns to the aggregators. So one publisher's ordinary upload stopped all readers, which is worse than a loss that the writer's outbox repairs. The prototype was dropped.
+
+Two designs remain, and neither was built:
+
+- **A second kind of cosignature, on values,** that only a write's confirmation needs. It leaves reads fast. It changes the confirmed routes, the servers' quorums, the edges and both SDKs' stored write states, and a reader can still see a value that is then lost.
+- **The prototype, with a server that gives each value to 2f+1 aggregators before it sequences the write.** That closes every case, but aggregators must store values that no entry names yet, and a busy leader must stream all values again.
+
+Holding the plain write route too was rejected: `background` promises to return at once, and a hostile provider would not hold it.

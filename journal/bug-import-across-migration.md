@@ -11,3 +11,7 @@
 **Cost.** An import that spans a migration must be run again. Repeating it automatically could undo a revocation made meanwhile.
 
 **Tests.** `TestLongImportAcrossMigration`.
+
+## The test had been eased
+
+It had come to wait for idle workers and to use the policy `wait`, so that no call failed in the outage. It now runs that case and the original one. An import whose call fails asks for the latest log, so its error names the migration too.

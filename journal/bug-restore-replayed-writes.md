@@ -25,3 +25,13 @@ An independent, model-run test of it found two gaps.
 - `migrate` cannot skip those versions. It knows neither them nor their keys, which may have no record at all.
 - A server cannot tell the write from a new one, since its signature names neither the generation nor the record that it replaces.
 - Signing either would close the gap. That changes the transition rule in every node, verifier and SDK, and released clients could no longer write to a successor.
+
+## No node can protect a log that an earlier release prepared
+
+This covers a first log whose name has no suffix, and a successor without a write nonce.
+
+A released client's write to such a log is a function of the directory's name and owner, the key, the version, the value and a random operation ID. A namesake's write, or one that a migration lost, has the same bytes that a legitimate new write could have.
+The log's nodes have never seen it, so they cannot list it either. Any rule that refuses it thus refuses some legitimate write of a released client, and a rule that refuses those with certainty refuses all of them.
+
+Ending the released clients' writes is what a migration by this release does, under the owner's signature and in a way that convicts a server that accepts them. A server's policy alone would break the same clients without the owner's consent, and would not bind the provider.
+So no fix exists short of that migration. `TestClustersWithOneNameShareNoWrites` stays the expected failure, and `TestMigrationSeparatesClustersWithOneName` shows the remedy.

@@ -104,6 +104,13 @@ func TestLongMigrationReplacesDamagedValueOfMirror(t *testing.T) {
 func TestLongImportAcrossMigration(t *testing.T) {
 	testutil.RequireLongTests(t)
 	t.Parallel()
+	t.Run("busy workers", func(t *testing.T) { checkImportAcrossMigration(t, false) })
+	t.Run("idle workers", func(t *testing.T) { checkImportAcrossMigration(t, true) })
+}
+
+// checkImportAcrossMigration migrates at once, or with areWorkersIdle when no call can fail in the outage, so that only the comparison of the logs stops the import.
+func checkImportAcrossMigration(t *testing.T, areWorkersIdle bool) {
+	t.Parallel()
 	c, values := startOwnerCluster(t, 0), map[string]string{}
 	for index := range 10_000 { // more than the workers have in flight
 		if values[fmt.Sprint("keys/", index)] = "value"; index == 5000 {
@@ -118,9 +125,13 @@ func TestLongImportAcrossMigration(t *testing.T) {
 	defer source.Close()
 	network, paused, migrated, result := c.openClient("owner.yaml", client.Options{}).Network(), make(chan struct{}), make(chan struct{}), make(chan error, 1)
 	pauseOnce := sync.OnceFunc(func() { close(paused); <-migrated })
+	options := client.Options{SigningKey: c.cluster.OwnerKey}
+	if areWorkersIdle {
+		options.Confirmation = client.ConfirmationWait
+	}
 	go func() {
 		_, err := transfer.Import(t.Context(), network, source, transfer.ImportOptions{
-			Client: client.Options{SigningKey: c.cluster.OwnerKey, Confirmation: client.ConfirmationWait}, SavedTimeout: commandTimeout,
+			Client: options, SavedTimeout: commandTimeout,
 			StoreAttestations: func(*client.Client) error { return nil }, OnProgress: func(transfer.Stage, int64) { pauseOnce() },
 		})
 		result <- err
@@ -130,16 +141,21 @@ func TestLongImportAcrossMigration(t *testing.T) {
 	case err := <-result:
 		t.Fatalf("the import ended before the migration: %v", err)
 	}
-	// The other workers finish their batches first, so that no call fails in the outage.
-	var size, growthHeight uint64
-	c.waitForLedgerView(func(view *mirror.LedgerView) bool {
-		if committedSize := view.Tip.LatestLog().LatestCommitment().Size; committedSize != size {
-			size, growthHeight = committedSize, view.TipHeight
-		}
-		return view.FinalHeight > growthHeight && view.Final.LatestLog().Progress.Saved.Size == size
-	})
+	if areWorkersIdle {
+		var size, growthHeight uint64
+		c.waitForLedgerView(func(view *mirror.LedgerView) bool {
+			if committedSize := view.Tip.LatestLog().LatestCommitment().Size; committedSize != size {
+				size, growthHeight = committedSize, view.TipHeight
+			}
+			return view.FinalHeight > growthHeight && view.Final.LatestLog().Progress.Saved.Size == size
+		})
+	}
 	c.startSuccessor("")
-	c.waitUntilConsistent(c.openClient("client.yaml", client.Options{}), 1)
+	if reader := c.openClient("client.yaml", client.Options{}); areWorkersIdle {
+		c.waitUntilConsistent(reader, 1)
+	} else {
+		c.readItem(reader, "keys/0")
+	}
 	close(migrated)
 	if err := <-result; !errors.Is(err, client.ErrUnknownOutcome) || errors.Is(err, client.ErrViolation) {
 		t.Fatalf("the import returned %v; expected an unknown outcome", err)

@@ -16,8 +16,8 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
-func TestRestoreRefusesDirectoryWithoutUniqueName(t *testing.T) {
-	t.Parallel()
+// initCluster writes the files of a cluster that is no devnet, and starts no node of it.
+func initCluster(t *testing.T) *testDirectory {
 	d, first := newTestDirectory(t), startOwnerCluster(t, 0).cluster.Nodes[0] // The devnet only reserves a block of ports.
 	hosts := make([]string, 11)
 	for index := range hosts {
@@ -25,6 +25,12 @@ func TestRestoreRefusesDirectoryWithoutUniqueName(t *testing.T) {
 	}
 	d.runCommand(fmt.Sprintf("init --name woodvale --output-directory . --block-interval 100ms --validators %s --servers %s --aggregators %s",
 		strings.Join(hosts[:4], ","), strings.Join(hosts[4:7], ","), strings.Join(hosts[7:], ",")))
+	return d
+}
+
+func TestRestoreRefusesDirectoryWithoutUniqueName(t *testing.T) {
+	t.Parallel()
+	d := initCluster(t)
 	paths, err := filepath.Glob(d.getPath("*/genesis.json"))
 	d.expectNoError(err)
 	for _, path := range append(paths, d.getPath("genesis.json")) {

@@ -42,6 +42,6 @@ func TestLongReadHasAProofAfterRotation(t *testing.T) {
 		})
 	}
 	c.expectItem(c.openClient("client.yaml", client.Options{Confirmation: client.ConfirmationRequire}), "demo/key", 1, "value")
-	c.runCommand("attestation prove demo/key --output proof.json")
+	c.runCommand("attestation prove demo/key --timeout 5s --output proof.json")
 	c.expectContains(c.runCommand("verify proof.json --genesis "+c.getPath(deployment.GenesisFileName)), "the verdict covers the operation")
 }

@@ -27,6 +27,7 @@ const (
 	// receiptTimeout bounds the retries of a batch whose outcome is unknown.
 	receiptTimeout    = time.Minute
 	readRetryInterval = time.Second
+	logChangeTimeout  = 5 * time.Second
 )
 
 // ImportOptions configures Import.
@@ -132,9 +133,11 @@ func runPass(ctx context.Context, network *client.Network, source *Source, optio
 			return nil
 		})
 	}
-	if err := group.Wait(); err == nil && i.refused.ChangeCount > 0 {
+	if err := group.Wait(); err != nil {
+		return i.result, errors.Join(i.fetchLogChange(ctx), err)
+	} else if i.refused.ChangeCount > 0 {
 		return i.result, &i.refused
-	} else if err = cmp.Or(err, i.checkSameLog()); err != nil || options.DryRun || options.ReturnWhenReceipted {
+	} else if err = i.checkSameLog(); err != nil || options.DryRun || options.ReturnWhenReceipted {
 		return i.result, err
 	}
 	options.OnProgress(StageSaving, 0)
@@ -153,6 +156,14 @@ func (i *importer) checkSameLog() error {
 		return fmt.Errorf("%w: a migration replaced the log during the import", client.ErrUnknownOutcome)
 	}
 	return nil
+}
+
+// fetchLogChange is checkSameLog after a failure, which a migration may have caused before any client learned of it.
+func (i *importer) fetchLogChange(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, logChangeTimeout)
+	defer cancel()
+	_, _ = i.network.GetProgress(ctx) // Without an answer, the failure stands alone.
+	return i.checkSameLog()
 }
 
 // sendBatches acquires the value bytes of each batch from window. The receiver releases them.

@@ -1,7 +1,7 @@
 // A real devnet for tests. `npm run build:fixtures` builds its programs.
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -72,6 +72,21 @@ export class Devnet {
   /** Acts as the owner: "move" gives every node another URL, and "successor", after it, starts the next log. */
   async reconfigure(mode: "move" | "retire" | "successor"): Promise<void> {
     await this.#startProcess("sdkfixture", [this.directory, mode]);
+  }
+
+  /** Runs `tallyrod migrate` and starts the successor's nodes, on unused ports of the devnet's block. Returns the successor's write nonce. */
+  async migrate(): Promise<number> {
+    const { hostname, port } = new URL(this.genesis.log.servers[0]?.url ?? "");
+    const members = Array.from({ length: 7 }, (_, index) => ({ host: hostname, port: Number(port) + 80 + 2 * index }));
+    const [descriptionPath, outputDirectory] = [this.getPath("successor.yaml"), this.getPath("successor")];
+    await writeFile(descriptionPath, JSON.stringify({ servers: members.slice(0, 3), aggregator_groups: [members.slice(3)] }));
+    const pathFlags = ["--output-directory", outputDirectory, "--mirror-directory", this.getPath("mirror")];
+    const output = await this.runCommand(["migrate", descriptionPath, ...pathFlags, "--json"], "owner.yaml");
+    for (const { role, config_file } of (JSON.parse(output) as { nodes: { role: string; config_file: string }[] }).nodes) {
+      this.#processes.push(spawn(findProgram("tallyrod"), [role, "--config", config_file], { stdio: "ignore" }));
+    }
+    const summary = await readFile(join(outputDirectory, "migration.json"), "utf8");
+    return (JSON.parse(summary) as { descriptor: { write_nonce: number } }).descriptor.write_nonce;
   }
 
   /** Returns the verified verdict file `name`, such as "epoch-3" or "conviction-0", or undefined if it is not final. */
