@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/routing"
@@ -35,10 +36,12 @@ type delivery struct {
 	encoded []byte
 	// status is what the Delivery knows of its log.
 	status *session.LogStatus
+	// releaseSlot ends the delivery's turn in the deliveryLimiter, if it has one. Only its first call counts.
+	releaseSlot func(isOverloaded bool)
 }
 
 func newDelivery(c *Client, started *session.Delivery) *delivery {
-	return &delivery{Delivery: started, client: c, encoded: wire.Encode(&started.Attestation.Attestation)}
+	return &delivery{Delivery: started, client: c, encoded: wire.Encode(&started.Attestation.Attestation), releaseSlot: func(bool) {}}
 }
 
 // run returns nil if the attestation is covered.
@@ -53,8 +56,10 @@ func (d *delivery) run(ctx context.Context) (err error) {
 	if err := network.deliveryLimiter.Acquire(queueCtx, nil); err != nil {
 		return err
 	}
+	var releaseOnce sync.Once
+	d.releaseSlot = func(isOverloaded bool) { releaseOnce.Do(func() { network.deliveryLimiter.Release(isOverloaded) }) }
 	quorumErr := errDirectAttestation
-	defer func() { network.deliveryLimiter.Release(errors.Is(quorumErr, context.DeadlineExceeded)) }()
+	defer func() { d.releaseSlot(errors.Is(quorumErr, context.DeadlineExceeded)) }()
 	if d.updateLog(); !d.client.options.DirectAttestation {
 		if quorumErr = d.collectAcknowledgments(ctx); quorumErr == nil {
 			return nil
@@ -148,18 +153,32 @@ func (d *delivery) collectFromGroup(ctx context.Context) ([]Acknowledgment, erro
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	defer time.AfterFunc(timeout/2, func() { network.startStickyStatusSample() }).Stop()
-	verifier := *d.Delivery // an attempt may outlast this collection
-	return routing.Call[Acknowledgment]{
+	verifier := *d.Delivery    // an attempt may outlast this collection
+	var uploadResults sync.Map // for each aggregator's key, a channel that reports whether it has taken the receipts
+	acknowledgments, err := routing.Call[Acknowledgment]{
 		Nodes: routing.OrderNodes(members, d.client.affinity.Seed), NeededCount: group.Quorum(), RoundTrip: &network.roundTrip, ReplacesSlowNodes: true, MaxHedgeDelay: timeout / 3,
 		Attempt: func(ctx context.Context, aggregator *routing.Node) (Acknowledgment, error) {
-			return d.requestAcknowledgment(ctx, &verifier, aggregator)
+			acknowledgment, err := d.requestAcknowledgment(ctx, &verifier, aggregator)
+			if uploads := verifier.ListUploads(acknowledgment); len(uploads) > 0 {
+				uploadResults.Store(acknowledgment.Aggregator, startReceiptUploads(ctx, aggregator, uploads))
+			}
+			return acknowledgment, err
 		},
 		IsFatal:    func(error) bool { return d.isOutdated() },
 		IsComplete: d.IsComplete,
 	}.Run(ctx)
+	// The provider can make the uploads slow. They neither void an acknowledgment nor delay another client's attestation.
+	if err == nil {
+		d.releaseSlot(false)
+	}
+	for index := range acknowledgments {
+		if result, found := uploadResults.Load(acknowledgments[index].Aggregator); found && !awaitUploads(ctx, result.(<-chan bool)) {
+			session.MarkUploadFailed(&acknowledgments[index])
+		}
+	}
+	return acknowledgments, err
 }
 
-// requestAcknowledgment verifies an aggregator's response, and offers it the receipts that it needs.
 func (d *delivery) requestAcknowledgment(ctx context.Context, verifier *session.Delivery, aggregator *routing.Node) (Acknowledgment, error) {
 	var response protocol.Acknowledgment
 	if err := aggregator.CallWire(ctx, protocol.RouteAttest, d.encoded, &response); err != nil {
@@ -169,14 +188,29 @@ func (d *delivery) requestAcknowledgment(ctx context.Context, verifier *session.
 	if errors.Is(err, session.ErrUnknownConfiguration) {
 		_, _ = d.log.network.startStatusCheck().wait(ctx) // without the configuration, err stands
 	}
-	isUploaded := offerReceipts(ctx, aggregator, verifier.ListUploads(acknowledgment), func(ctx context.Context, upload *protocol.ReceiptUpload) error {
-		_, err := aggregator.Call(ctx, protocol.RouteReceipts, wire.Encode(upload))
-		return err
-	})
-	if !isUploaded {
-		session.MarkUploadFailed(&acknowledgment)
-	}
 	return acknowledgment, err
+}
+
+// startReceiptUploads returns a channel with the result of offerReceipts.
+func startReceiptUploads(ctx context.Context, aggregator *routing.Node, uploads []*protocol.ReceiptUpload) <-chan bool {
+	result := make(chan bool, 1)
+	go func() {
+		result <- offerReceipts(ctx, aggregator, uploads, func(ctx context.Context, upload *protocol.ReceiptUpload) error {
+			_, err := aggregator.Call(ctx, protocol.RouteReceipts, wire.Encode(upload))
+			return err
+		})
+	}()
+	return result
+}
+
+// awaitUploads returns the result of startReceiptUploads, or false if ctx ends before there is one.
+func awaitUploads(ctx context.Context, result <-chan bool) bool {
+	select {
+	case isUploaded := <-result:
+		return isUploaded
+	case <-ctx.Done():
+		return len(result) > 0 && <-result
+	}
 }
 
 // offerReceipts sends uploads until aggregator has taken or refused them, and reports whether it has taken all. It outlasts ctx, which ends when others complete the quorum.

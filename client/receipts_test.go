@@ -48,3 +48,22 @@ func TestRefusedReceiptsAreOfferedInTheNextSession(t *testing.T) {
 	expectEqual(t, "f+1 aggregators have the receipt", f.countReceiptHolders("alice/key") >= 2, true)
 	expectEqual(t, "stored attestations", countKeys(options.Store, "attestation/"), 0)
 }
+
+// A provider that withholds its log makes every client upload receipts, and so makes the uploads slow.
+func TestStalledReceiptUploadsLeaveTheAttestationCovered(t *testing.T) {
+	f := newFixture(t)
+	fork, c := f.startLargerFork(), f.newClient(client.Options{Confirmation: client.ConfirmationWait, ManualAttestation: true})
+	var queries []client.Query
+	for index := range 2 * protocol.MaxUploadedReceipts { // Their two uploads outlast the wait for a quorum.
+		queries = append(queries, client.Query{Key: fmt.Sprint("key", index)})
+	}
+	f.intercept(onRoute(protocol.RouteView, failWith(protocol.CodeForbidden)), f.aggregators...)
+	must(c.GetMany(client.WithServer(f.ctx, fork.endpoint), queries))
+	f.intercept(onRoute(protocol.RouteReceipts, stallCall), f.aggregators...)
+	result := f.attest(c)
+	expectEqual(t, "covered by the aggregators", result.Covered && !result.Direct, true)
+
+	f.intercept(onRoute(protocol.RouteView, failWith(protocol.CodeForbidden)), f.aggregators...)
+	expectError(t, c.Close(f.ctx), nil)
+	expectEqual(t, "f+1 aggregators have the receipt", f.countReceiptHolders("key0") >= 2, true)
+}

@@ -9,9 +9,16 @@ In the one that was drained, the first `unverified` verdict came after 48 s, but
 - The timeouts lower the process's limit of concurrent deliveries to about 200, and eight successes raise it by only one. Each delivery then holds its slot through two failing relays,
   and for 3 s of receipt uploads that get 429. A goroutine dump 40 s after the load showed 2,400 deliveries waiting for a slot.
 
-## Attempt
+## Attempts
 
 Letting a queued delivery skip failing relays ended the sessions about 10 s sooner in one run, and the check still failed, so it was not kept.
-Not tried: releasing the slot at the quorum of acknowledgments, before the uploads end.
+
+The following runs had 60 s of load, 4,000 readers under `wait`, 1,100 operations a second and `withhold_log` from 10 s on, on 3 cores of a busy machine. Each is one run.
+
+| Code | Completed of 66,000 | Sessions ended | Aggregators' CPU per operation | G2 |
+| --- | --- | --- | --- | --- |
+| Unchanged | 53,558 | 230 s | 1.98 ms | Failed, with up to 196 s |
+| The slot is released at the quorum; not kept alone | 51,100 | Not within the drain timeout | | Failed |
+| [Uploads void no acknowledgment](bug-stalled-uploads-void-acknowledgments.md); kept | 55,625 | 176 s | 1.48 ms | Failed, with up to 139 s |
 
 No test shows this, because it needs saturated cores.
