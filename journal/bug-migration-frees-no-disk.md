@@ -7,11 +7,12 @@
 **Cause.** It deleted earlier logs only once it was ready and the successor was `consistent`. A full node is not ready and reports no `ok`.
 
 **Fix.** A full node deletes them once it has verified the successor's saved records and values on its own disk, or the successor is `consistent`. It deletes the old values first, and the old entries and attestations only if it is still full a round later.
+At first that needed `initial-state.bin`, because a full node fetched nothing. It may now fetch a successor's saved state into three quarters of its reserve.
 
 **Cost.** The old log's operations then have no proof from that node. A round of retention takes up to a minute.
 
 **Not covered.** The successor's initial state must fit into the free space, of which the reserve is at most 1 GiB.
-Deleting keys frees nothing on a full node, because it replays no deletion, and may drop a value only once its replacement is saved.
+Deleting keys frees nothing on a full node, because it replays no deletion, and may drop a value only once its replacement is saved. So [servers stop the growth earlier](bug-publisher-stops-all-calls.md).
 Verdicts wait for as long as over f nodes are full. They cannot tell a provider that filled them from a publisher, and `overdue` reports [made honest providers `unverified`](bug-aggregator-disk-fills.md). They confirm nothing new meanwhile.
 
-**Tests.** `TestMigrationFreesAFullDisk`, `TestFullDiskKeepsEarlierValuesWithoutTheSuccessorsState`. Both simulate the free space. `TestFullDisksDoNotDeferACheatedEpoch` is the expected failure for the waiting verdicts.
+**Tests.** `TestMigrationFreesAFullDisk`, `TestFullDiskKeepsEarlierValuesWithoutTheSuccessorsState`, `TestFullDiskIsFreedWithoutTheInitialStateFile`. All simulate the free space. `TestFullDisksDoNotDeferACheatedEpoch` is the expected failure for the waiting verdicts.

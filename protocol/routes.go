@@ -29,6 +29,8 @@ const (
 	RouteLargestView = "/v1/largest-view" // empty, LargestViewResponse
 	// RouteStoredView is RouteLargestView, but also answers before the aggregator has recovered.
 	RouteStoredView = "/v1/stored-view" // empty, LargestViewResponse
+	// RouteDiskLow tells a server that the aggregator is about to pause for lack of space.
+	RouteDiskLow = "/v1/disk-low" // empty, bool
 )
 
 // Routes of a validator.

@@ -1,11 +1,14 @@
 package aggregator
 
 import (
+	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -53,4 +56,27 @@ func TestDiskReserveStopsGrowthAndKeepsSavedValuesAvailable(t *testing.T) {
 	disk.freeBytes.Store(maxReserveBytes)
 	c.waitUntilSaved(view.Size)
 	c.requireValue(0, "third")
+}
+
+func TestLowDiskIsReportedAndFreesReplacedValues(t *testing.T) {
+	t.Parallel()
+	c, disk := newCluster(t), new(sizedFileSystem)
+	disk.freeBytes.Store(2 * maxReserveBytes)
+	c.configs[0].fileSystem = disk
+	c.startAggregators(0, 1, 2)
+	fetchIsDiskLow := func() (isLow bool) {
+		c.requireNoError(c.callAggregator(0, protocol.RouteDiskLow, emptyMessage, codeFlag(&isLow)))
+		return isLow
+	}
+	countBlobs := func() int {
+		files, _ := filepath.Glob(filepath.Join(c.configs[0].DataDirectory, "generation-0", valuesDirectoryName, "blobs", "*"))
+		return len(files)
+	}
+	if c.waitUntilSaved(c.server.writeKey("key", strings.Repeat("v", directory.MaxInlineValueBytes+1)).Size); fetchIsDiskLow() || countBlobs() != 1 {
+		t.Fatalf("the disk is low, or has %d large values; expected 1", countBlobs())
+	}
+	disk.freeBytes.Store(maxReserveBytes)
+	c.waitUntil("the report of a low disk", fetchIsDiskLow)
+	c.waitUntilSaved(c.server.writeKey("key", "").Size)
+	c.waitUntil("the deletion of the replaced value", func() bool { return countBlobs() == 0 })
 }

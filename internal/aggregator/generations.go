@@ -69,8 +69,9 @@ func (a *aggregator) deleteEarlierGenerations(progress protocol.Progress, isRead
 
 // freeFullDisk deletes earlier logs from a full disk, which prevents both readiness and a verdict, once this node
 // or a quorum of group 0 holds the successor's values. One call deletes their values, and the next their other data.
+// A low disk, which prevents only writes, waits for the verdict.
 func (a *aggregator) freeFullDisk(view *ledgerView) (err error) {
-	if !a.log.isDiskFull.Load() || (view.final.Progress.ConsistentSize == 0 && (!view.needsValues(a.log.self) || a.findMissingData(view) != "")) {
+	if !a.log.isDiskLow.Load() || (view.final.Progress.ConsistentSize == 0 && (!a.log.isDiskFull.Load() || !view.needsValues(a.log.self) || a.findMissingData(view) != "")) {
 		return nil
 	}
 	for generation := range a.config.Generation {

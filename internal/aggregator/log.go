@@ -42,8 +42,10 @@ type replayedLog struct {
 	hasBacklog, isReplaySlow atomic.Bool
 	// isFarBehind says that the replay is slow, or that its backlog exceeds maxUsualBacklogEntries.
 	isFarBehind atomic.Bool
-	// isDiskFull says that less than the reserve is free.
-	isDiskFull atomic.Bool
+	// isDiskFull says that less than the reserve is free, and isDiskLow that less than 1.5 times as much is.
+	isDiskFull, isDiskLow atomic.Bool
+	// isReserveSpent says that less than a quarter of it is free.
+	isReserveSpent atomic.Bool
 	// tickTime is the time of the latest tick, and pauseEnd the end of the lag that a pause has caused. Either may be nil.
 	tickTime, pauseEnd atomic.Pointer[time.Time]
 	size               wait.Value[uint64]

@@ -46,7 +46,7 @@ func (a *aggregator) pushPage(start uint64, page *protocol.EntriesResponse) {
 
 // callSource is follow.Network.Call. A page of values has its own connection, so that it delays no entries, shows its progress and can be canceled.
 func (a *aggregator) callSource(ctx context.Context, endpoint protocol.Endpoint, route string, request, response wire.Message) error {
-	if a.log.isDiskFull.Load() {
+	if !a.canFetchLog() {
 		return errDiskReserve
 	}
 	entries, _ := request.(*protocol.EntriesRequest)

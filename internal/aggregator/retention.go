@@ -85,7 +85,7 @@ func (a *aggregator) pruneEntries(size uint64) error {
 	return a.log.Prune(size)
 }
 
-// compactValues deletes the values that saved writes have replaced, at the latest after EntryRetention.
+// compactValues deletes the values that saved writes have replaced, at the latest after EntryRetention, or as soon as possible on a low disk.
 func (a *aggregator) compactValues() error {
 	ledger := a.node.Genesis.Ledger
 	retention := min(a.config.EntryRetention, valueRetentionEpochs*ledger.EpochDuration())
@@ -95,8 +95,13 @@ func (a *aggregator) compactValues() error {
 	expiry := rate.Sometimes{Interval: max(ledger.BlockInterval(), retention/8)}
 	for a.sleep(ledger.BlockInterval()) {
 		savedSize := a.ledgerView.Load().final.Progress.Saved.Size
-		expiry.Do(func() { requiredSize = expired.addSize(savedSize, a.config.EntryRetention) })
-		if err := a.log.values.Compact(deletable.addSize(savedSize, retention), requiredSize); err != nil {
+		deletableSize := deletable.addSize(savedSize, retention)
+		expiry.Do(func() {
+			if requiredSize = expired.addSize(savedSize, a.config.EntryRetention); a.log.isDiskLow.Load() {
+				requiredSize = deletableSize
+			}
+		})
+		if err := a.log.values.Compact(deletableSize, requiredSize); err != nil {
 			return fmt.Errorf("compact values: %w", err)
 		}
 	}

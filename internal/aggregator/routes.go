@@ -55,6 +55,7 @@ func (a *aggregator) registerRoutes() {
 	a.registerLogRoutes()
 	a.node.HandleSigned(a.identity, protocol.RouteLargestView, 0, a.handleLargestView)
 	a.node.HandleSigned(a.identity, protocol.RouteStoredView, 0, a.handleStoredView)
+	server.Handle(protocol.RouteDiskLow, 0, a.handleDiskLow)
 	server.Handle(RouteGossip, maxGossipBytes, handleWire(maxBackgroundCalls, a.handleGossip))
 	a.node.HandleSigned(a.identity, RouteSummary, maxQueryBytes, handleWire(maxBackgroundCalls, a.handleSummary))
 	a.node.HandleSigned(a.identity, RouteFinalState, maxQueryBytes, handleWire(maxBackgroundCalls, a.handleFinalState))

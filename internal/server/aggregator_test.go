@@ -21,6 +21,7 @@ type mockAggregator struct {
 	key       *protocol.PrivateKey
 	head      wait.Value[protocol.TreeHead]
 	isDown    atomic.Bool
+	isDiskLow atomic.Bool
 	// lacksValues reports that no value has arrived.
 	lacksValues atomic.Bool
 	// inspect, if set, takes each request that has a page.
@@ -36,6 +37,9 @@ func (c *testCluster) startAuditNodes() {
 		testutil.RequireNoError(c, err)
 		server.Handle(protocol.RouteLargestView, 0, func(call *inbound.Call) {
 			call.Respond(wire.Encode(&protocol.LargestViewResponse{View: c.largestView.Load()}))
+		})
+		server.Handle(protocol.RouteDiskLow, 0, func(call *inbound.Call) {
+			call.Respond(wire.Encode(protocol.Layout(func(c *wire.Codec) { c.Bool(new(mock.isDiskLow.Load())) })))
 		})
 		server.Handle(protocol.RouteCosign, protocol.MaxMessageBytes, inbound.BlockingWire(mock.cosign))
 		c.genesis.Log.AggregatorGroups[0][index] = server.Endpoint()

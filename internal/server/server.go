@@ -93,6 +93,7 @@ type replica struct {
 	// valueSourceIndex selects the peer that requestValue asks first.
 	valueSourceIndex atomic.Uint32
 	damage           valueDamage
+	aggregatorDisks  aggregatorDisks
 
 	// agreedSize is that of the sequencer's status, for the store, which opens first.
 	agreedSize atomic.Uint64
@@ -240,7 +241,7 @@ func (r *replica) run(callerCtx context.Context) error {
 	for _, task := range []func(context.Context) error{
 		r.node.Serve, r.cluster.Run, r.sequencer.run, r.runRounds, r.runLargeAnswers, r.confirmer.runTimer, r.confirmer.streamLog, r.ledger.run,
 		r.enforceRetention, r.reloadMembership, r.uploadValues, r.backfillLog, r.relay.Run, r.runDownloads, r.firstChecks.run, r.secondChecks.run,
-		r.verifyValues, r.repairValues, r.replaceOutdatedStore, r.activateQuota, r.expirePins,
+		r.verifyValues, r.repairValues, r.replaceOutdatedStore, r.activateQuota, r.expirePins, r.pollAggregatorDisks,
 	} {
 		group.Go(func() error { return task(ctx) })
 	}

@@ -131,6 +131,9 @@ func (r *replica) appendValidWrites(valid []protocol.WriteWithValue, call *write
 			call.results[index].Refusal = protocol.Errorf(protocol.CodeInvalid, "write of key %q version %d has an invalid signature", next.Write.Key, next.Write.Version)
 			continue
 		}
+		if call.results[index].Refusal = r.checkAggregatorSpace(&next.Write); call.results[index].Refusal != nil {
+			continue
+		}
 		// Only the committed order decides, but a large value need not be replicated to be refused, and every replica would keep it.
 		if isLargeValue(next) && (!r.isAuthorized(&next.Write) || !r.canFollow(call.request.Writes[:index], next)) {
 			next.Value, call.omittedValues = nil, append(call.omittedValues, index)
@@ -241,7 +244,7 @@ func (r *replica) answerWrite(call *writeCall, frame responseFrame) {
 	for position := range call.results {
 		if result := &call.results[position]; result.Refusal == nil {
 			response.Results[position].Holder, indexes = &result.IndexedEntry, append(indexes, result.Index)
-		} else if refusal, ok := errors.AsType[*protocol.Error](result.Refusal); ok && refusal.Code < protocol.CodeOverloaded {
+		} else if refusal, ok := errors.AsType[*protocol.Error](result.Refusal); ok && (refusal.Code < protocol.CodeOverloaded || call.isRefusedBesideOthers(refusal)) {
 			response.Results[position].Refusal = &protocol.Refusal{Error: *refusal}
 		} else {
 			r.metrics.unavailable.Inc()

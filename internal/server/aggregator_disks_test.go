@@ -1,0 +1,54 @@
+package server
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func TestOnlyDeletionsAreAcceptedWhileAggregatorDisksAreLow(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	target, client, keyCount := c.replicas[0], &session{cluster: c}, 0
+	sendWrites := func(writes ...protocol.WriteWithValue) ([]protocol.WriteResult, error) {
+		var response protocol.WriteResponse
+		err := transport.CallWire(t.Context(), target.client, protocol.RouteWrite, &protocol.WriteRequest{Writes: writes}, &response)
+		return response.Results, err
+	}
+	isRefused := func(write protocol.WriteWithValue) bool {
+		_, err := sendWrites(write)
+		return err != nil && err.Error() == errAggregatorDisks.Error()
+	}
+	isNewKeyRefused := func() bool { keyCount++; return isRefused(c.makeOwnerWrite(fmt.Sprint(keyCount), 1, []byte("value"))) }
+	makeDeletion := func(version uint64) protocol.WriteWithValue { return c.makeOwnerWrite("key", version, nil) }
+	stored := c.makeOwnerWrite("key", 1, []byte("value"))
+	client.requireWrite(target, stored)
+
+	c.aggregators[0].isDiskLow.Store(true)
+	for deadline := time.Now().Add(4 * diskPollInterval); time.Now().Before(deadline); {
+		if isNewKeyRefused() {
+			t.Fatal("one aggregator of four has stopped the writes")
+		}
+	}
+	c.aggregators[1].isDiskLow.Store(true)
+	waitUntil(t, "a new key is refused", isNewKeyRefused)
+	if !isRefused(c.makeOwnerWrite("key", 2, []byte("value"))) || !isRefused(makeDeletion(3)) {
+		t.Error("a put or a deletion of a future version was accepted")
+	}
+	client.requireValue(target, "key", []byte("value"))
+	client.requireWrite(target, stored) // A repeated write gets its receipt.
+	client.requireWrite(target, c.makeOwnerWrite(directory.QuotaKey, 1, []byte("1 GiB")))
+	if results, err := sendWrites(c.makeOwnerWrite("other", 1, []byte("value")), makeDeletion(2)); err != nil || results[0].Refusal == nil || results[1].Holder == nil {
+		t.Errorf("a put and a deletion in one request have the results %+v and error %v; expected a refusal and a receipt", results, err)
+	}
+	if !isRefused(makeDeletion(3)) {
+		t.Error("the deletion of a deleted key was accepted")
+	}
+
+	c.aggregators[1].isDiskLow.Store(false)
+	waitUntil(t, "a new key is accepted", func() bool { return !isNewKeyRefused() })
+}
