@@ -17,3 +17,16 @@ TCP keep-alives were rejected because they wake a phone's radio, and an idle tim
 **Cost.** In a stall of all servers, up to 256 calls of a process send one more copy to each server, on new connections. The effect on an overload was not measured.
 
 **Tests.** `TestCallSucceedsAfterAllIdleConnectionsHaveDied` and `sdk/typescript/test/network-change.test.ts`.
+
+## The first Node.js call still timed out
+
+**Found by** an independent, model-run test of the SDKs, as a lead. A test through a proxy confirmed it.
+
+**Cause.** The silent HTTP/2 connection was closed only when its request was aborted, and a call aborts nothing before its timeout.
+
+**Fix.** After 1.5 s without a byte, the connection sends a ping. It closes if nothing arrives for another 1.5 s, plus the duration of its handshake and the upload time of its open requests. The call then retries on a new connection, and succeeds after about 3 s.
+
+**Cost.** One ping per long poll. A node that is paused for over 3 s gets one more handshake from each Node.js client with a request, which was not measured under load.
+HTTP/1.1 has no ping, so a first request over 64 KiB, or to a proxy without HTTP/2, can still time out.
+
+**Tests.** "the first call after a change of network replaces its dead HTTP/2 connection", and "a held request outlasts the silence timeout while its server answers pings".

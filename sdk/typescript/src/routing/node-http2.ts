@@ -1,5 +1,6 @@
 import * as http2 from "node:http2";
 import type { Socket } from "node:net";
+import { MAX_DOWNLOAD_MS_PER_BYTE } from "./hedge.js";
 import type { TransportRequest, TransportResponse } from "./transport.js";
 
 /** The flow-control window. The default of 64 KiB would limit a download to that much per round trip. */
@@ -12,11 +13,15 @@ export const SILENCE_TIMEOUT_MS = 1500;
 export class Http2Connection {
   readonly #session: http2.ClientHttp2Session;
   #requestCount = 0;
+  /** The size of the open requests, behind which a ping may wait. */
+  #requestByteCount = 0;
   #isPinging = false;
 
   constructor(
     origin: string,
     private readonly socket: Socket,
+    /** How long the connection took to open, which is at least two round trips. */
+    private readonly handshakeMs = 0,
   ) {
     this.#session = http2.connect(origin, {
       createConnection: () => socket,
@@ -37,6 +42,7 @@ export class Http2Connection {
       const stream = this.#session.request({ ":method": "POST", ":path": new URL(url).pathname, "content-length": body.length });
       const [sentAt, bytesRead] = [performance.now(), this.socket.bytesRead];
       if (this.#requestCount++ === 0) this.#session.ref();
+      this.#watchSilence(stream, body.length);
       signal.addEventListener("abort", () => {
         reject(signal.reason as Error);
         if (!stream.readableEnded) this.#checkLiveness();
@@ -56,6 +62,25 @@ export class Http2Connection {
   close(): void {
     this.#session.destroy(new Error("the client closed the HTTP/2 connection")); // without an error, a truncated body ends normally
     this.socket.destroy();
+  }
+
+  /** Closes the connection if neither `stream` nor a ping gets any byte, so that the call tries a new one before its timeout. */
+  #watchSilence(stream: http2.ClientHttp2Stream, byteCount: number): void {
+    const { bytesRead } = this.socket;
+    const isSilent = () => this.isOpen && this.socket.bytesRead === bytesRead;
+    const sendPing = () => {
+      if (!isSilent()) return;
+      this.#session.ping(() => undefined);
+      const timeoutMs = SILENCE_TIMEOUT_MS + this.handshakeMs + this.#requestByteCount * MAX_DOWNLOAD_MS_PER_BYTE;
+      // A blocked event loop runs its timers before it reads the answer.
+      timer = setTimeout(() => setImmediate(() => isSilent() && this.close()), timeoutMs);
+    };
+    let timer = setTimeout(sendPing, SILENCE_TIMEOUT_MS);
+    this.#requestByteCount += byteCount;
+    stream.on("close", () => {
+      this.#requestByteCount -= byteCount;
+      clearTimeout(timer);
+    });
   }
 
   /** Closes a connection on which nothing arrives any more, as after a change of network. */

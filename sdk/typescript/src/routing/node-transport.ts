@@ -70,9 +70,10 @@ class ConnectionPool extends https.Agent {
   }
 
   async #negotiateProtocol(): Promise<void> {
+    const startedAt = performance.now();
     const socket = await connectTls(this.url, this.pinnedKey, ["h2", "http/1.1"], this.sessions);
     this.#lacksHttp2 = socket.alpnProtocol !== "h2";
-    this.#http2 = this.#lacksHttp2 ? undefined : new Http2Connection(this.url.origin, socket);
+    this.#http2 = this.#lacksHttp2 ? undefined : new Http2Connection(this.url.origin, socket, performance.now() - startedAt);
     if (this.#lacksHttp2) this.#spareSocket = socket.on("error", () => undefined); // an error makes it unwritable
   }
 }
