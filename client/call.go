@@ -16,6 +16,9 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
+// unknownCosignersTimeout is how long a confirmation by an unknown configuration waits for the validators, before its view goes to the aggregators.
+const unknownCosignersTimeout = time.Second
+
 // sessionCall is one read or write request, from the core to the server and back. Its methods take the mutex.
 type sessionCall struct {
 	*session.Call
@@ -57,6 +60,12 @@ func (s *sessionCall) exchangeMessages(ctx context.Context, route, confirmedRout
 	if s.RequestsConfirmation {
 		routed.Route, response = confirmedRoute, &confirmed
 	}
+	if read, isRead := request.(*protocol.ReadRequest); isRead && !slices.ContainsFunc(read.Queries, requestsValue) {
+		routed.RecordCount = len(read.Queries)
+	}
+	s.ResolveCosigners = func(view protocol.Frontier, confirmation *protocol.Confirmation) bool {
+		return s.resolveCosigners(ctx, view, confirmation)
+	}
 	// An answer without the log's signature, such as a proxy's maintenance page, is a rejection only once no other replica is left.
 	for {
 		answer, err := s.client.callServer(ctx, s.log, routed)
@@ -67,7 +76,7 @@ func (s *sessionCall) exchangeMessages(ctx context.Context, route, confirmedRout
 		if transport.RecycleResponse(answer.Body); err != nil {
 			s.Reject(*checkpoint, err)
 		} else {
-			verify(s.resolveCosigners(ctx, confirmed.Confirmation))
+			verify(confirmed.Confirmation)
 		}
 		if s.HasCheckpoint() {
 			return responseByteCount, nil
@@ -85,13 +94,26 @@ func (s *sessionCall) exchangeMessages(ctx context.Context, route, confirmedRout
 	}
 }
 
-// resolveCosigners gives the call the status that says whether the signers of confirmation are in force. Without one, it returns nil.
-func (s *sessionCall) resolveCosigners(ctx context.Context, confirmation *protocol.Confirmation) *protocol.Confirmation {
-	if confirmation == nil || s.client.network.awaitRecentStatus(ctx) != nil {
-		return nil
+func requestsValue(query protocol.KeyQuery) bool { return query.KnownVersion != protocol.AnyVersion }
+
+// resolveCosigners gives the call the status that says whether the signers of confirmation are in force. Without one, it returns false.
+func (s *sessionCall) resolveCosigners(ctx context.Context, view protocol.Frontier, confirmation *protocol.Confirmation) bool {
+	network, statusCtx := s.client.network, ctx
+	// A provider must not delay the report of a view with a confirmation that is invalid or names an unknown configuration.
+	if known := s.log.status.Load(); network.isStatusExpired() {
+		if confirmation.ConfigurationSequence > known.GetSequence() {
+			var cancel context.CancelFunc
+			statusCtx, cancel = context.WithTimeout(ctx, unknownCosignersTimeout)
+			defer cancel()
+		} else if !known.IsConfirmed(view, confirmation) {
+			return false
+		}
+	}
+	if network.awaitRecentStatus(statusCtx) != nil {
+		return false
 	}
 	s.Log = s.log.resolveConfiguration(ctx, &s.client.affinity, s.log.status.Load(), confirmation.ConfigurationSequence)
-	return confirmation
+	return true
 }
 
 // finishCall gives the response to the core, waits for the outcome that the policy asks for, and makes the session durable.

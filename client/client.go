@@ -84,7 +84,7 @@ func (c *Client) createSession(log *auditedLog, keySeed protocol.Hash) {
 	c.log, c.session = log, session.New(session.Config{
 		Ledger: &c.network.genesis.Ledger, Limits: &session.DefaultLimits, GenerateHash: protocol.GenerateHash, BoundaryOffset: rand.Float64(),
 		Key: c.options.AttestationKey, KeySeed: keySeed, MaxReceipts: c.options.MaxReceipts, IsDurable: c.options.Store != nil,
-		ManualAttestation: c.options.ManualAttestation, ContinueAfterViolation: c.options.ContinueAfterViolation,
+		ManualAttestation: c.options.ManualAttestation, ContinueAfterViolation: c.options.ContinueAfterViolation, OriginUnixMillis: c.startedAt.UnixMilli(),
 	}, log.status.Load())
 }
 

@@ -11,6 +11,8 @@ import (
 // confirmationBehavior selects what a mockCluster's nodes do. By default the servers confirm the aggregators' log, and nothing else is answered.
 type confirmationBehavior struct {
 	withholdsConfirmations, answersViews, relays, isUnverified bool
+	// editConfirmation, if set, changes the confirmation of each response.
+	editConfirmation func(*protocol.Confirmation)
 }
 
 // receiptRoutes maps each route with a confirmation to the one under which the mock counts and intercepts its receipt.
@@ -71,7 +73,9 @@ func (m *mockCluster) attachConfirmation(node *mockNode, receipt []byte) []byte 
 			return
 		}
 		if detached := m.confirmView(node, checkpoint.TreeHead); detached != nil {
-			confirmation = &detached.Confirmation
+			if confirmation = &detached.Confirmation; m.editConfirmation != nil {
+				m.editConfirmation(confirmation)
+			}
 		}
 	})
 	return wire.Append(receipt, protocol.Layout(func(c *wire.Codec) { wire.Optional(c, &confirmation) }))

@@ -24,6 +24,7 @@ func TestFormatsMatchTheirFixture(t *testing.T) {
 		"write key":                 formatKey(writePrefix, write.Sequence), "added keys": []string{observationPrefix, roundTripKey}, "attestation key": formattest.NewSample[session.Attestation]().GetStoreKey(),
 		"other keys":     []string{identityKey, session.StateKey, configurationPrefix, session.ReceiptPrefix, session.OperationPrefix, session.AttestedPrefix, valuePrefix},
 		"checked status": formattest.NewSample[checkedStatus](), "ticket": formattest.NewSample[storedTicket](), "session keys added": []string{checkedPrefix, ticketKey},
+		"scheduled attestation": formattest.NewSample[session.ScheduledAttestation](), "schedule key": session.ScheduleKey,
 		"bbolt checksum names": []string{string(checksumBucket), string(checksumKey)}, "bbolt names": []string{stateFileName, string(stateBucket), string(largeValueKey)},
 	})
 }

@@ -120,6 +120,12 @@ func (c *Client) loadSession(stored *session.Stored) error {
 		stored.Facts = facts
 		log.mergeStatus(facts.Status, nil)
 	}
+	last := new(session.ScheduledAttestation)
+	if found, err := loadMessage(store, session.ScheduleKey, last); err != nil {
+		return err
+	} else if found {
+		stored.Schedule = last
+	}
 	c.createSession(log, identity.Seed)
 	if err := store.Scan(session.ReceiptPrefix, func(key string, receipt []byte) error {
 		stored.Receipts = append(stored.Receipts, session.Change{Key: key, Value: bytes.Clone(receipt)})

@@ -29,9 +29,14 @@ func getAge(start time.Time) time.Duration {
 
 // prefetchStatus starts the check that awaitRecentStatus would wait for, in parallel with the caller's request.
 func (n *Network) prefetchStatus() {
-	if getAge(n.statusValidity.Load().checkedAt) >= n.genesis.Ledger.EpochDuration() {
+	if n.isStatusExpired() {
 		n.startStatusCheck()
 	}
+}
+
+// isStatusExpired reports whether awaitRecentStatus would wait.
+func (n *Network) isStatusExpired() bool {
+	return getAge(n.statusValidity.Load().checkedAt) >= n.genesis.Ledger.EpochDuration()
 }
 
 // awaitRecentStatus returns nil once the validators have been asked within the last epoch. A check that fails counts, because calls

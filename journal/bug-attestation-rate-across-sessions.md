@@ -6,6 +6,12 @@
 
 **Cause.** The schedule's rate is kept in memory, on the monotonic clock, so each opened client starts with a full allowance.
 
-**Not fixed.** Storing it needs the wall clock. A clock that was set back would then postpone an attestation, and G2 would depend on it.
+**Fix.** Both SDKs store the epoch and wall-clock time of the schedule's last attestation. The next client counts that one attestation toward its rate, unless the time is in the future.
+The rate admits an attestation at a known boundary even when it is one ahead, so no wrong clock can postpone that.
 
-**Test.** `TestAttestationRateHoldsAcrossSessions` is the expected failure.
+**Rejected on paper.** Restoring the whole count: a clock that was set back by about the time offline could then postpone an attestation past its boundary, and G2 would depend on the clock.
+
+**Cost.** One more stored key. A reopened client that cannot learn the boundary attests up to an epoch after the previous scheduled attestation, instead of after a quarter of an epoch.
+More than f lying aggregators can still get one attestation out of each reopened client, as its `Close` does anyway.
+
+**Tests.** `TestAttestationRateHoldsAcrossSessions`, `TestWallClockPostponesNoAttestationAtAKnownBoundary`, and "the attestation rate holds across the clients of a store" in TypeScript.

@@ -10,7 +10,15 @@
 
 **Cost.** A node that answers nothing for 2 s gets its clients' handshakes up to 1 s sooner. That was not measured under load.
 
-**Still open.** A new client's first view query follows its first status check, which takes 3 s in that state, so the conviction takes 11.7 s.
-An earlier connection to the validators would overload them in an outage ([datagrams.md](datagrams.md)).
+**Test.** `TestViewQueryIsRepeatedWhileTheValidatorsAreSilent`.
 
-**Tests.** `TestViewQueryIsRepeatedWhileTheValidatorsAreSilent`. `TestEchoesOfAllNodesDelayNoConviction` is the expected failure.
+## A new client still took 11.6 s
+
+**Cause.** A response with any confirmation, even an invalid one, waited for the first status check before its view was recorded. That check takes 3 s in this state. The Go core also held back a failed view query's result, and so its repeat, until the status.
+
+**Fix.** In both SDKs, only a confirmation that is valid under the known configuration waits for the status. One that names an unknown configuration waits up to 1 s. The Go core takes a result at once unless it has f + 1 answers or a confirmation.
+An earlier connection to the validators was rejected, because it would overload them in an outage ([datagrams.md](datagrams.md)).
+
+**Cost.** A session's first confirmation is checked twice. After a change of aggregators, a client whose validators take over 1 s makes a view query that it did not need.
+
+**Tests.** `TestEchoesOfAllNodesDelayNoConviction`, `TestViewQueryIsRepeatedBeforeTheFirstStatus`, `TestUnusableConfirmationIsReportedWhileTheValidatorsAreSilent`, and the two TypeScript tests "a response with … goes to the aggregators while the validators are silent".

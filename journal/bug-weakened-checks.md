@@ -9,7 +9,7 @@
 | `tallyrod check` timed only violations | It times every attested operation: `TestLateVerdictWithoutAViolation`. Slots lost outside forks add to the limit, as does what a short window lacks of 8 s, since the SDK's timeouts do not scale |
 | The simulator timed only seeds without faults | It times verdicts in all, and adds twice the faults' duration and k blocks. Convictions are still timed only without faults |
 | It exempted distant epochs and refused receipts | Removed. The operator's repair of a [dispute](bug-dispute-beside-a-snapshot.md) stays while that bug is open |
-| The mock provider's `-full` cases took 13 minutes | They run in parallel. The echo case of all nodes is an [expected failure](bug-late-view-query-repeat.md) |
+| The mock provider's `-full` cases took 13 minutes | They run in parallel. The echo case of all nodes is back, and [passes](bug-late-view-query-repeat.md) |
 | A full uplink may change the leader | `TestLeaderThatFillsItsUplinkStays` is back, and `TestLeadDoesNotCirculateWithAFullUplink` allows no change, both with [a model of the uplink](bug-nearly-full-uplink.md) |
 | `TestBatchProvesViewsOfAnyAge` | It has views between ticks again, up to the edge's known head. Beyond that an edge gets hashes only for ticks, and no checkpoint has another size |
 | `TestScheduleAttestsAtTheRelayedOrDirectBoundary` | A window of one block bounds the boundary alone |

@@ -19,6 +19,8 @@ const (
 	replicationTimePerByte = 250 * time.Nanosecond
 	// maxWriteResponseBytes exceeds the largest response to a write.
 	maxWriteResponseBytes = 512 << 10
+	// maxRecordBytes exceeds what one key without its value adds to the response to a read.
+	maxRecordBytes = 10 << 10
 	// outageDelay is how long a failover may last before the Balancer reports an outage.
 	outageDelay = 1500 * time.Millisecond
 )
@@ -42,6 +44,8 @@ type Request struct {
 	Body     []byte
 	IsWrite  bool
 	Affinity *Affinity
+	// RecordCount is the number of keys of a read that asks for no value, and otherwise 0.
+	RecordCount int
 	// AvoidedURLs names replicas to try last.
 	AvoidedURLs []string
 	// ExcludedURLs names replicas that get no attempt, not even a hedge, unless it names all.
@@ -205,7 +209,7 @@ func (c *replicaCall) reportOutage() {
 
 // isOversized reports whether no valid exchange has byteCount bytes. c may be nil.
 func (c *replicaCall) isOversized(byteCount int) bool {
-	return c != nil && c.IsWrite && byteCount > len(c.Body)+maxWriteResponseBytes
+	return c != nil && (c.IsWrite || c.RecordCount > 0) && byteCount > len(c.Body)+maxWriteResponseBytes+c.RecordCount*maxRecordBytes
 }
 
 // getReplacedChannel returns BalancerOptions.Replaced. c may be nil.

@@ -70,6 +70,10 @@ func TestPaddedResponseDoesNotProlongAWrite(t *testing.T) {
 	runOnNetwork(t, 3, time.Millisecond, func(n *testNetwork) { testutil.RequireNoError(n.t, checkPaddedResponse(n, Request{IsWrite: true})) })
 }
 
+func TestPaddedResponseDoesNotProlongAReadWithoutValues(t *testing.T) {
+	runOnNetwork(t, 3, time.Millisecond, func(n *testNetwork) { testutil.RequireNoError(n.t, checkPaddedResponse(n, Request{RecordCount: 1})) })
+}
+
 func TestPaddedResponseDoesNotProlongARead(t *testing.T) {
 	runOnNetwork(t, 3, time.Millisecond, func(n *testNetwork) { testutil.ExpectFailure(n.t, checkPaddedResponse(n, Request{})) })
 }

@@ -42,6 +42,8 @@ type Call struct {
 	// RetriesConfirmation makes a call under PolicyRequire outlast steps that end without a confirmation.
 	// A driver that sets it calls Core.StopRetries at the call's deadline.
 	RetriesConfirmation bool
+	// ResolveCosigners, if set, lets the driver update Log before the confirmation of a valid response is verified. If it returns false, that counts as absent.
+	ResolveCosigners func(view protocol.Frontier, confirmation *protocol.Confirmation) bool
 
 	// IsFinished says that IsConfirmed and Err are final. The application gets the result only if Err is nil.
 	IsFinished  bool

@@ -306,7 +306,8 @@ func (c *Core) FinishViewQuery(now time.Duration, query *ViewQuery, answers []Vi
 		return
 	}
 	s, view, tally := &c.confirmation, query.view, query.countAnswers(answers)
-	if s.isAwaitingFirstStatus {
+	// A result that trusts no aggregator needs no status, so slow validators do not delay the repeat.
+	if s.isAwaitingFirstStatus && tally.trustsAggregators() {
 		s.deferredResults = append(s.deferredResults, func(now time.Duration) { c.FinishViewQuery(now, query, answers) })
 		return
 	}

@@ -68,6 +68,8 @@ type Config struct {
 	MaxReceipts int
 	// IsDurable enables TakeChanges.
 	IsDurable bool
+	// OriginUnixMillis is the wall-clock time at which the Core's time is 0.
+	OriginUnixMillis int64
 	// BoundaryOffset, from 0 to 1, is the share of the maximum delay after a boundary with which a confirmed session attests.
 	BoundaryOffset float64
 	// ManualAttestation turns the schedule and the retries off.

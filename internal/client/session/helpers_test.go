@@ -195,6 +195,9 @@ func (h *harness) restartCore() {
 	for _, key := range slices.Sorted(maps.Keys(h.store)) {
 		if strings.HasPrefix(key, session.ReceiptPrefix) {
 			stored.Receipts = append(stored.Receipts, session.Change{Key: key, Value: h.store[key]})
+		} else if key == session.ScheduleKey {
+			stored.Schedule = new(session.ScheduledAttestation)
+			expectError(h.t, wire.Decode(h.store[key], stored.Schedule), nil)
 		} else if attestation := new(session.Attestation); strings.HasPrefix(key, session.AttestationPrefix) {
 			expectError(h.t, wire.Decode(h.store[key], attestation), nil)
 			stored.Attestations = append(stored.Attestations, attestation)

@@ -18,7 +18,7 @@ type ConfirmationQuery struct {
 
 // VerifyResponse reports whether the provider's response confirms the view.
 func (q *ConfirmationQuery) VerifyResponse(response *protocol.DetachedConfirmation) bool {
-	q.isConfirmed = response.View.Head() == q.View && q.Log.isConfirmed(response.View, &response.Confirmation)
+	q.isConfirmed = response.View.Head() == q.View && q.Log.IsConfirmed(response.View, &response.Confirmation)
 	q.confirmedSequence = response.Confirmation.ConfigurationSequence
 	return q.isConfirmed
 }
@@ -122,6 +122,9 @@ type answerSummary struct {
 	// isConflicting, isAdopted, hasReceipts and isStatusNormal need f+1 members, and hasQuorum 2f+1.
 	isConflicting, isAdopted, hasReceipts, isStatusNormal, hasQuorum bool
 }
+
+// trustsAggregators reports whether the summary holds only if at most f of the queried aggregators are faulty.
+func (s answerSummary) trustsAggregators() bool { return s.isAdopted || s.isConfirmed }
 
 func (q *ViewQuery) countAnswers(answers []ViewAnswer) (tally answerSummary) {
 	var answered, conflicting, normal, withReceipts, cosigners protocol.MemberSet

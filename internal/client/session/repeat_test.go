@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/session"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
 func TestViewQueryIsRepeatedWhileTheValidatorsAreSilent(t *testing.T) {
@@ -34,9 +33,28 @@ func TestAttestationRateHoldsAcrossSessions(t *testing.T) {
 	}, true)
 	expectEqual(t, "signing times of the first session", fmt.Sprint(signingTimes), "[7.5s 10s]")
 	h.restartCore()
-	var err error
 	if signingTimes = append(signingTimes, h.runSchedule(2*sessionDuration, func(time.Duration) *session.Boundary { return nil }, true)...); len(signingTimes) > 2 {
-		err = fmt.Errorf("signing times are %v; expected at most 2 in one epoch", signingTimes)
+		t.Errorf("signing times are %v; expected at most 2 in one epoch", signingTimes)
 	}
-	testutil.ExpectFailure(t, err)
+}
+
+func TestWallClockPostponesNoAttestationAtAKnownBoundary(t *testing.T) {
+	for _, step := range []time.Duration{-time.Hour, -5 * time.Second, 0, time.Hour} {
+		h := newHarness(t, session.Config{OriginUnixMillis: 1 << 40})
+		expectEqual(t, "signing times of the first session", fmt.Sprint(h.runSchedule(12*time.Second, func(time.Duration) *session.Boundary { return nil }, true)), "[7.5s]")
+		h.advanceClock(5 * time.Second)
+		h.config.OriginUnixMillis += step.Milliseconds()
+		h.restartCore()
+		expectEqual(t, fmt.Sprint("signing times after a step of ", step), fmt.Sprint(h.runSchedule(25*time.Second, newLedgerBoundaries(20*time.Second), true)), "[20s]")
+	}
+}
+
+func TestViewQueryIsRepeatedBeforeTheFirstStatus(t *testing.T) {
+	h := newHarness(t, session.Config{ManualAttestation: true})
+	h.Core = session.New(h.config, session.NewLogStatus(h.GetLog().Ledger, h.GetLog().Configurations, nil))
+	call := h.readKey(session.PolicyWait, "key")
+	h.FinishViewQuery(h.now, takeFirst(t, &h.collectRequests().ViewQueries), nil)
+	h.advanceClock(500 * time.Millisecond)
+	expectEqual(t, "repeats", len(h.collectRequests().ViewQueries), 1)
+	expectEqual(t, "the call is finished", call.IsFinished, false)
 }

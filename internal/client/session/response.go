@@ -84,7 +84,10 @@ func ObserveHolders(response *protocol.WriteResponse, narrowsProofs bool) (obser
 }
 
 func (c *Call) acceptCheckpoint(checkpoint protocol.Checkpoint, frontier protocol.Frontier, confirmation *protocol.Confirmation) {
-	c.checkpoint, c.frontier, c.hasConfirmation = checkpoint, frontier.Hashes, c.Log.isConfirmed(frontier, confirmation)
+	if confirmation != nil && c.ResolveCosigners != nil && !c.ResolveCosigners(frontier, confirmation) {
+		confirmation = nil
+	}
+	c.checkpoint, c.frontier, c.hasConfirmation = checkpoint, frontier.Hashes, c.Log.IsConfirmed(frontier, confirmation)
 	if c.hasConfirmation {
 		c.confirmedSequence = confirmation.ConfigurationSequence
 	}

@@ -189,6 +189,7 @@ func (c *Core) attestIfAdmitted(now time.Duration) {
 		s.dueAt, s.isPlanned = min(earliest, retryAt), false
 	default:
 		s.attestedEpoch, s.nextAttestationAt = s.dueEpoch, max(s.nextAttestationAt, now)+epochDuration
+		c.storeSchedule(now)
 		if query := c.startLinkQuery(c.sealSession(now, true)); query != nil {
 			c.getEffects().LinkQueries = append(c.getEffects().LinkQueries, query)
 		}

@@ -13,6 +13,7 @@ import (
 const (
 	StateKey          = "session"
 	FactsKey          = "session-facts"
+	ScheduleKey       = "session-schedule"
 	ReceiptPrefix     = "receipt/"     // + number: an observation that is neither confirmed nor attested
 	VersionPrefix     = "version/"     // + digest of a key: its SeenVersion
 	OperationPrefix   = "operation/"   // + operation number: a leaf of the operation log
@@ -79,6 +80,8 @@ type Stored struct {
 	State *State
 	// Facts is nil if the store has no FactsKey. The driver merges its Status.
 	Facts *Facts
+	// Schedule is nil if the store has no ScheduleKey.
+	Schedule *ScheduledAttestation
 	// Receipts are the keys and values under ReceiptPrefix, in order.
 	Receipts     []Change
 	Attestations []*Attestation
@@ -93,6 +96,9 @@ func (c *Core) Restore(now time.Duration, stored Stored) {
 	}
 	for _, seen := range stored.Versions {
 		c.seenRecords[seen.key] = seen.seenRecord
+	}
+	if stored.Schedule != nil {
+		c.restoreSchedule(now, stored.Schedule)
 	}
 	c.storedFacts = stored.Facts
 	facts := cmp.Or(stored.Facts, c.inferFacts())

@@ -100,8 +100,8 @@ func (s *LogStatus) isCosigning(sequence uint64) bool {
 	return s.findCosigningConfiguration(sequence) != nil
 }
 
-// isConfirmed reports whether confirmation, which may be nil, confirms the view with that frontier.
-func (s *LogStatus) isConfirmed(view protocol.Frontier, confirmation *protocol.Confirmation) bool {
+// IsConfirmed reports whether confirmation, which may be nil, confirms the view with that frontier.
+func (s *LogStatus) IsConfirmed(view protocol.Frontier, confirmation *protocol.Confirmation) bool {
 	if confirmation == nil {
 		return false
 	}

@@ -42,8 +42,6 @@ const (
 
 type cluster struct {
 	*testing.T
-	// expectsLateConviction makes convictionDeadline an expected failure.
-	expectsLateConviction bool
 
 	genesis   *protocol.Genesis
 	cosigners *protocol.Cosigners

@@ -61,11 +61,10 @@ func TestUnreliableDatagramsPreventNoConviction(t *testing.T) {
 	}
 }
 
-// The victim waits for the validators' status before it reports its view.
+// The victim's first status check takes 3 s, for which its report must not wait.
 func TestEchoesOfAllNodesDelayNoConviction(t *testing.T) {
 	skipUnlessFull(t)
 	c := startCluster(t)
-	c.expectsLateConviction = true
 	stale := c.revokeKey(honestMembers...)
 	stale.appendTicks(paddingCount - 1000)
 	victim := c.newClientOnNetwork(client.NetworkOptions{DialDatagrams: func(ctx context.Context, address string) (net.Conn, error) {

@@ -90,14 +90,8 @@ func (c *cluster) requireConviction(cheatTime time.Time, key string) {
 	testutil.RequireNoError(c, c.cosigners.Log.VerifyEvidence(&first.Conviction.Evidence))
 	delay := first.finalTime.Sub(cheatTime).Round(time.Millisecond)
 	c.Logf("%s is final after %v", first.Conviction.Evidence.Kind(), delay)
-	var err error
 	if *isFull && delay > convictionDeadline {
-		err = fmt.Errorf("the conviction took %v; expected at most %v", delay, convictionDeadline)
-	}
-	if c.expectsLateConviction {
-		testutil.ExpectFailure(c, err)
-	} else if err != nil {
-		c.Error(err)
+		c.Errorf("the conviction took %v; expected at most %v", delay, convictionDeadline)
 	}
 	c.waitForRecord("a conviction that names "+key, func(record finalRecord) bool {
 		if record.Conviction == nil {

@@ -53,7 +53,7 @@ test("against an honest devnet", { concurrency: 4, timeout: 150_000 }, async (su
     assert.deepEqual(states, ["pending", "receipted", "saved"]);
     assert.equal((await client.waitForWrite(write, "saved")).state, "saved");
     await client.close();
-    assert.deepEqual((await store.listKeys("")).filter((key) => !key.startsWith("versions/")).sort(), [
+    assert.deepEqual((await store.listKeys("")).filter((key) => !key.startsWith("versions/") && key !== "schedule").sort(), [
       "network",
       "outbox-revision",
       "outcomes",

@@ -106,6 +106,24 @@ test("a returning session is confirmed and covered through one server, with a ne
   assert.ok([...origins].every((origin) => [...genesis.log.servers, ...genesis.validators].some(({ url }) => url === origin)));
 });
 
+for (const [name, configurationSequence] of Object.entries({ "an invalid confirmation": 0, "an unknown configuration": 7 })) {
+  test(`a response with ${name} goes to the aggregators while the validators are silent`, async (context) => {
+    const statusSignals: AbortSignal[] = [];
+    let wasStatusPending: boolean | undefined;
+    const { client } = await openWithHandlers(context, {
+      "confirmed-read": async ({ url }, forward) =>
+        concatBytes(
+          await forward({ url: url.replace("confirmed-", "") }),
+          encode(optional(Confirmation), { configurationSequence, cosignatures: [], hashes: [] }),
+        ),
+      "log-status": (request) => (statusSignals.push(request.signal), waitForAbort(request)),
+      view: (_, forward) => ((wasStatusPending ??= statusSignals[0]?.aborted === false), forward()),
+    });
+    await client.get("demo/key", { signal: context.signal });
+    assert.equal(wasStatusPending, true);
+  });
+}
+
 test("under background, only the first read of a session waits, and the provider confirms the others afterwards", async (context) => {
   const store = new MemoryStore();
   const { client, routes } = await openWithHandlers(context, {}, { store, confirmation: "background" });

@@ -3,6 +3,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { NetworkFacts } from "../src/client/network.js";
 import { getOutcome, getPendingPrefix, NO_PREDECESSOR, OutboxEntry, OutboxWrite, Outcomes } from "../src/client/outbox-entry.js";
+import { ScheduledAttestation } from "../src/client/schedule.js";
 import { createSession, deriveAttestationKey, keepReceipt, State, StoredReceipt } from "../src/client/session.js";
 import { bytesToHex } from "../src/protocol/bytes.js";
 import { type Codec, decode, encode } from "../src/protocol/codec.js";
@@ -123,6 +124,7 @@ test("the stored formats match their fixture, which UPDATE_FORMATS=1 rewrites", 
       isUnconditional: true,
       isConfirmed: false,
     }),
+    schedule: bytesToHex(encode(ScheduledAttestation, { epoch: 103, unixMs: 104 })),
   };
   if (process.env.UPDATE_FORMATS) writeFileSync(fixtureUrl, `${JSON.stringify(formats, undefined, 2)}\n`);
   assert.deepEqual(formats, JSON.parse(readFileSync(fixtureUrl, "utf8")));

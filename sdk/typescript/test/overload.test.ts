@@ -8,12 +8,12 @@ import { Nodes } from "../src/routing/nodes.js";
 import { expectFailure } from "./expected-failure.js";
 import { runInVirtualTime, sleep } from "./virtual-time.js";
 
-function createCaller(edgeCount: number, transport: Transport): (isWrite?: boolean) => Promise<unknown> {
+function createCaller(edgeCount: number, transport: Transport): (isWrite?: boolean, recordCount?: number) => Promise<unknown> {
   const nodes = new Nodes(transport, {});
   const endpoints = Array.from({ length: 12 }, (_, index) => ({ url: `mock:${index}`, publicKey: ZERO_HASH }));
   const provider = { edges: endpoints.slice(0, edgeCount), servers: endpoints.slice(edgeCount) };
-  return (isWrite = false) =>
-    new Scope().run((scope) => nodes.callServer(scope, provider, { route: "/", request: new Uint8Array(), isWrite }), {
+  return (isWrite = false, recordCount = 0) =>
+    new Scope().run((scope) => nodes.callServer(scope, provider, { route: "/", request: new Uint8Array(), isWrite, recordCount }), {
       timeoutMs: 10_000,
       isExtensible: true,
     });
@@ -45,17 +45,20 @@ test("a call passes two silent edges within its timeout", (context) =>
     await assert.doesNotReject(Promise.all(Array.from({ length: 40 }, (_, index) => sleep(500 * index).then(() => callServer()))));
   }));
 
-async function measurePaddedCall(isWrite: boolean): Promise<number> {
+async function measurePaddedCall(isWrite: boolean, recordCount = 0): Promise<number> {
   async function* sendPadding(): AsyncGenerator<Uint8Array> {
     for (let count = 0; count < 700; count++) yield await sleep(100).then(() => new Uint8Array(1800));
   }
   const startedAt = performance.now();
-  await createCaller(0, () => Promise.resolve({ status: 200, body: sendPadding() }))(isWrite).catch(() => undefined);
+  await createCaller(0, () => Promise.resolve({ status: 200, body: sendPadding() }))(isWrite, recordCount).catch(() => undefined);
   return performance.now() - startedAt;
 }
 
 test("a padded response does not prolong a write", (context) =>
   runInVirtualTime(context, async () => assert.ok((await measurePaddedCall(true)) < 60_000, "the write took over a minute")));
+
+test("a padded response does not prolong a read without values", (context) =>
+  runInVirtualTime(context, async () => assert.ok((await measurePaddedCall(false, 1)) < 60_000, "the read took over a minute")));
 
 test("a padded response does not prolong a read", (context) =>
   runInVirtualTime(context, async () => {

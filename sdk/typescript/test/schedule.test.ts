@@ -1,7 +1,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { Attester } from "../src/client/attester.js";
+import { MemoryStore } from "../src/index.js";
 import { admitAttestation, estimateBoundary, findFurtherDelay, findSpreadTime } from "../src/client/schedule.js";
+import { assembleClient, failRequest } from "./clients.js";
 import { genesis } from "./vectors.js";
+import { runInVirtualTime, sleep } from "./virtual-time.js";
 
 test("a boundary gives the next one for at most one epoch", () => {
   const last = { epoch: 4, endsAt: 1000 };
@@ -36,3 +40,18 @@ test("confirmed sessions spread over the first half of the window after their bo
     findSpreadTime({ attestedEpoch, nextAttestationAt: 0, lastBoundary: { epoch: 4, endsAt: 40_000 } }, 0.5, ledger);
   assert.deepEqual([5, 4, undefined].map(findTime), [42_500, 12_500, 0]);
 });
+
+test("the attestation rate holds across the clients of a store", (context) =>
+  runInVirtualTime(context, async () => {
+    const store = new MemoryStore();
+    const attestationCounts: number[] = [];
+    for (let count = 0; count < 4; count++) {
+      const client = assembleClient(failRequest, store);
+      const onSchedule = context.mock.fn();
+      new Attester(client, client.confirmer, onSchedule).scheduleAttestation();
+      await sleep(0.4 * client.network.epochMs);
+      client.scope.cancel(new Error("the client has crashed"));
+      attestationCounts.push(onSchedule.mock.callCount());
+    }
+    assert.deepEqual(attestationCounts, [1, 0, 0, 1]);
+  }));

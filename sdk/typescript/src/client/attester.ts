@@ -7,7 +7,7 @@ import { Delivery } from "./delivery.js";
 import { notifyListener } from "./options.js";
 import { ProgressFollower } from "./progress.js";
 import { type AttestationResult, NotCoveredError } from "./results.js";
-import { FALLBACK_FRACTION, findSpreadTime, type ScheduleState, waitUntilDue } from "./schedule.js";
+import { encodeSchedule, FALLBACK_FRACTION, findSpreadTime, restoreSchedule, type ScheduleState, waitUntilDue } from "./schedule.js";
 import { listReceiptKeys, removeViews, type SealedAttestation, sealSession, type Session, type State } from "./session.js";
 
 /** Stops new attestations while so many are undelivered. The session then grows instead. */
@@ -16,6 +16,7 @@ const MAX_SEALED_ATTESTATIONS = 64;
 const MAX_COMPACT_VIEWS = 2;
 /** 1.9 s of a 30 s epoch: the timeout of the proof that links views. */
 const LINK_FRACTION = 1 / 16;
+const SCHEDULE_KEY = "schedule";
 
 /** Signs sessions and delivers them, on request and on the SDK's schedule. */
 export class Attester {
@@ -39,7 +40,11 @@ export class Attester {
     if (this.#isScheduled) return;
     this.#isScheduled = true;
     const attestAtBoundary = async () => {
+      // A failing store must not keep the views from the audit, so the schedule does not wait for it.
+      const { state, network } = context;
+      runDetached(state.store.get(SCHEDULE_KEY).then((stored) => restoreSchedule(this.#schedule, stored, network.epochMs)));
       await waitUntilDue(context, this.#schedule);
+      runDetached(state.update((_, changes) => changes.set(SCHEDULE_KEY, encodeSchedule(this.#schedule))));
       await this.#spreadAttestation();
       await this.#linkViews(context.scope);
       this.#isScheduled = false;

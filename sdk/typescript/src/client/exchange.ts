@@ -32,6 +32,8 @@ import { SeenVersions } from "./versions.js";
 const SERVER_OUTAGE_MS = 1500;
 /** How long a call waits for the successor of a retired log. */
 const SUCCESSOR_TIMEOUT_MS = 10_000;
+/** How long a confirmation by an unknown configuration waits for the validators, before its view goes to the aggregators. */
+const UNKNOWN_COSIGNERS_TIMEOUT_MS = 1000;
 
 /** One request to the server, and what to do with its receipt. A function that runs in a transaction may run again if another tab intervenes. */
 export interface Exchange<Response extends Receipt> {
@@ -41,6 +43,8 @@ export interface Exchange<Response extends Receipt> {
   avoidedUrls?: string[];
   /** The keys of a read. */
   queriedKeys?: string[];
+  /** Is that of {@link ServerRequest}. */
+  recordCount?: number;
   verify(log: Log, response: Response): Promise<Frontier>;
   /** Returns what the response shows about its keys. */
   observe(response: Response): Observation[];
@@ -228,6 +232,14 @@ export class Exchanger {
   async #isConfirmed(call: Call, frontier: Frontier, confirmation: Confirmation | undefined): Promise<boolean> {
     const { network } = this.context;
     if (!confirmation) return false;
+    // A provider must not delay the report of a view with a confirmation that is invalid or names an unknown configuration.
+    if (network.isStatusExpired) {
+      const mayBeValid =
+        confirmation.configurationSequence > network.configuration.sequence
+          ? isFulfilled(call.scope.run((scope) => network.waitForRecentStatus(scope), { timeoutMs: UNKNOWN_COSIGNERS_TIMEOUT_MS }))
+          : network.isConfirmed(frontier, confirmation);
+      if (!(await mayBeValid)) return false;
+    }
     await network.waitForRecentStatus(call.scope);
     await network.resolveConfiguration(call.scope, confirmation.configurationSequence);
     return network.isConfirmed(frontier, confirmation);

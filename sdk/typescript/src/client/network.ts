@@ -206,7 +206,12 @@ export class Network {
     const renewal = this.checkStatus().catch(() => {
       [this.#statusCheckedAt, this.#renewalFraction] = [Date.now(), FAILED_RENEWAL_FRACTION];
     });
-    if (this.#statusAgeEpochs >= 1) await scope.wait(renewal);
+    if (this.isStatusExpired) await scope.wait(renewal);
+  }
+
+  /** Whether {@link waitForRecentStatus} would wait. */
+  get isStatusExpired(): boolean {
+    return this.#statusAgeEpochs >= 1;
   }
 
   get #statusAgeEpochs(): number {

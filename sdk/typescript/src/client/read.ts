@@ -49,6 +49,7 @@ function readKeys(exchanger: Exchanger, call: Call, queries: KeyQuery[], hooks?:
       ...hooks,
       kind: "read",
       queriedKeys: queries.map(({ key }) => key),
+      recordCount: queries.every(({ knownVersion }) => knownVersion === ANY_VERSION) ? queries.length : 0,
       request: encode(ReadRequest, request),
       verify: (log, response) => verifyRead(log, views, request, response),
       observe: (response) => observeRead(request, response),

@@ -1,7 +1,7 @@
 import { EpochResponse } from "../protocol/attestation.js";
 import { generateRandomHex, hexToBytes } from "../protocol/bytes.js";
 import { getElement } from "../protocol/check.js";
-import { decode } from "../protocol/codec.js";
+import { decode, encode, struct, uint } from "../protocol/codec.js";
 import { Cosigners, RelayedBoundaries } from "../protocol/confirmation.js";
 import type { Genesis } from "../protocol/genesis.js";
 import type { Context } from "./context.js";
@@ -37,6 +37,23 @@ export interface ScheduleState {
   lastBoundary?: Boundary;
   /** The latest epoch whose start came long after its announced time. */
   delayedEpoch?: number;
+}
+
+/** The schedule's latest attestation, which counts toward the rate of the next client. `epoch` is 0 if the boundary was unknown. */
+export const ScheduledAttestation = struct({ epoch: uint, unixMs: uint });
+
+/** Returns the stored form of the attestation that `schedule` has just admitted. */
+export function encodeSchedule({ attestedEpoch = 0 }: ScheduleState): Uint8Array {
+  return encode(ScheduledAttestation, { epoch: attestedEpoch, unixMs: Date.now() });
+}
+
+/** Restores less than one epoch of the rate, so that a wrong wall clock never postpones the attestation at a known boundary. */
+export function restoreSchedule(schedule: ScheduleState, stored: Uint8Array | undefined, epochMs: number): void {
+  if (!stored || schedule.nextAttestationAt > 0) return;
+  const { epoch, unixMs } = decode(ScheduledAttestation, stored);
+  const ageMs = Date.now() - unixMs;
+  schedule.attestedEpoch = epoch || undefined;
+  if (ageMs >= 0) schedule.nextAttestationAt = performance.now() + epochMs - ageMs;
 }
 
 /** Returns the earliest time of the next boundary if `last` is less than an epoch ago, so that failing queries do not multiply the attestations. */

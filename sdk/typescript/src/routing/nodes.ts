@@ -19,6 +19,8 @@ const MAX_SMALL_TRANSFER_BYTES = 14 << 10;
 const UPLOAD_MS_PER_BYTE = 0.004;
 /** Exceeds the largest response to a write. */
 const MAX_WRITE_RESPONSE_BYTES = 512 << 10;
+/** Exceeds what one key without its value adds to the response to a read. */
+const MAX_RECORD_BYTES = 10 << 10;
 /** So many silent replicas indicate a stall of the cluster. */
 const MIN_STALLED_COUNT = 2;
 const MIN_STALL_DELAY_MS = 750;
@@ -50,6 +52,8 @@ export interface ServerRequest {
   route: string;
   request: Uint8Array<ArrayBuffer>;
   isWrite: boolean;
+  /** The number of keys of a read that asks for no value. */
+  recordCount?: number;
   /** The URLs of replicas to try last. */
   avoidedUrls?: string[] | undefined;
   /** The URLs of replicas that get no attempt, not even a hedge, unless it names all. */
@@ -134,7 +138,7 @@ export class Nodes {
   async callServer(
     scope: Scope,
     provider: Provider,
-    { route, request, isWrite, avoidedUrls, excludedUrls }: ServerRequest,
+    { route, request, isWrite, recordCount = 0, avoidedUrls, excludedUrls }: ServerRequest,
   ): Promise<{ encoded: Uint8Array; server: Endpoint }> {
     const servers = this.#orderServers(provider, avoidedUrls);
     const included = servers.filter(({ url }) => !excludedUrls?.includes(url));
@@ -144,7 +148,7 @@ export class Nodes {
       request,
       parse: (encoded, server) => ({ encoded, server }),
       latency: isWrite ? this.#writeLatency : this.roundTrip,
-      maxResponseBytes: isWrite ? MAX_WRITE_RESPONSE_BYTES : Infinity,
+      maxResponseBytes: isWrite || recordCount > 0 ? MAX_WRITE_RESPONSE_BYTES + recordCount * MAX_RECORD_BYTES : Infinity,
       getStartTime: (endpoint, now) => this.#getStartTime(provider, endpoint, now),
     });
     const result = getElement(results, 0);
