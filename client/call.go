@@ -156,6 +156,7 @@ func (s *sessionCall) waitForOutcome(ctx context.Context) error {
 		return s.Err
 	}
 	c := s.client
+	retryStop, _ := ctx.Value(retryStopContextKey{}).(<-chan struct{})
 	for !s.IsFinished {
 		if ctx.Err() != nil {
 			c.session.StopRetries(s.Call)
@@ -170,6 +171,9 @@ func (s *sessionCall) waitForOutcome(ctx context.Context) error {
 		select {
 		case <-finished:
 		case <-ctx.Done():
+		case <-retryStop:
+			retryStop = nil
+			c.updateSession(func(time.Duration) { c.session.StopRetries(s.Call) })
 		}
 		c.mutex.Lock()
 	}

@@ -167,6 +167,9 @@ func (m *mockCluster) listHandlers(node *mockNode) map[string]mockHandler {
 			}
 			return &protocol.ProofResponse{Checkpoint: log.Checkpoint(), Proof: log.Prove(size, request.Positions...)}, nil
 		}),
+		protocol.RouteLogProof: handleMessage(func(request *protocol.LogProofRequest) (wire.Message, error) {
+			return &protocol.ProofResponse{Checkpoint: m.log.Checkpoint(), Proof: m.log.Prove(request.Size, request.Positions...)}, nil
+		}),
 		protocol.RouteAttest: handleMessage(func(attestation *protocol.Attestation) (wire.Message, error) {
 			return node.acknowledge(getLog(), attestation)
 		}),

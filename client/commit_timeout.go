@@ -32,6 +32,10 @@ func (c *Client) awaitStore(ctx context.Context, grace time.Duration, useStore f
 	case err := <-results:
 		return err
 	case <-time.After(grace):
+		if grace >= writeCommitGrace {
+			c.journal.overdueCount.Add(1)
+			go func() { <-results; c.journal.overdueCount.Add(-1) }()
+		}
 		return fmt.Errorf("store the client's state: %w", routing.NewUnavailableError(ctx, nil))
 	}
 }

@@ -74,7 +74,7 @@ func TestWriteEndsWhileTheStoreBlocks(t *testing.T) {
 	f.put(c, "alice/key", "first")
 	store.isFrozen.Store(true)
 	var write client.WriteStatus
-	expectError(t, runWithWatchdog(time.Minute, func() (err error) {
+	expectError(t, runWithWatchdog(5*time.Second, func() (err error) {
 		write, err = c.Put(ctx, "alice/key", []byte("second"))
 		return err
 	}), client.ErrUnknownOutcome)

@@ -48,6 +48,14 @@ func disableConfirmationRetries(ctx context.Context) context.Context {
 	return context.WithValue(ctx, noRetriesContextKey{}, true)
 }
 
+type retryStopContextKey struct{}
+
+// withRetryStop returns a context on which stopRetries has the effect of disableConfirmationRetries, also for a running request.
+func withRetryStop(ctx context.Context) (_ context.Context, stopRetries context.CancelFunc) {
+	stopCtx, stopRetries := context.WithCancel(context.Background())
+	return context.WithValue(ctx, retryStopContextKey{}, stopCtx.Done()), stopRetries
+}
+
 func (c *Client) getPolicy(ctx context.Context) ConfirmationPolicy {
 	policy, _ := ctx.Value(policyContextKey{}).(ConfirmationPolicy)
 	return cmp.Or(policy, c.options.Confirmation)

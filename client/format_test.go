@@ -10,6 +10,8 @@ import (
 
 func TestFormatsMatchTheirFixture(t *testing.T) {
 	write := formattest.NewSample[outbox.Record]()
+	requeued := *write
+	requeued.State, requeued.PreviousReceipt, requeued.Receipt = outbox.Pending, write.Receipt, outbox.Receipt{}
 	retried := *write
 	retried.State, write.MayBeRetried = outbox.Pending, false
 	archived := *write
@@ -20,8 +22,8 @@ func TestFormatsMatchTheirFixture(t *testing.T) {
 	formattest.CompareWithFixture(t, map[string]any{
 		"identity": formattest.NewSample[identity](), "session": formattest.NewSample[session.State](), "configurations": formattest.NewSample[configurationList](), "attestation": formattest.NewSample[session.Attestation](),
 		"write": write, "write states": outbox.StoredStates[:6], "write states added": outbox.StoredStates[6:], "write with flags": &queued, "write with a known version": &archived,
-		"write that may be retried": &retried,
-		"write key":                 formatKey(writePrefix, write.Sequence), "added keys": []string{observationPrefix, roundTripKey}, "attestation key": formattest.NewSample[session.Attestation]().GetStoreKey(),
+		"write that may be retried": &retried, "write with a previous receipt": &requeued,
+		"write key": formatKey(writePrefix, write.Sequence), "added keys": []string{observationPrefix, roundTripKey}, "attestation key": formattest.NewSample[session.Attestation]().GetStoreKey(),
 		"other keys":     []string{identityKey, session.StateKey, configurationPrefix, session.ReceiptPrefix, session.OperationPrefix, session.AttestedPrefix, valuePrefix},
 		"checked status": formattest.NewSample[checkedStatus](), "ticket": formattest.NewSample[storedTicket](), "session keys added": []string{checkedPrefix, ticketKey},
 		"scheduled attestation": formattest.NewSample[session.ScheduledAttestation](), "schedule key": session.ScheduleKey,

@@ -30,6 +30,8 @@ type journal struct {
 	store Store
 	// failed is true while changes wait to be committed again.
 	failed atomic.Bool
+	// overdueCount counts the running uses of the Store that have outlasted their call by writeCommitGrace.
+	overdueCount atomic.Int64
 
 	commitMutex sync.Mutex
 	closed      bool

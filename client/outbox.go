@@ -17,6 +17,8 @@ type outboxDriver struct {
 	*outbox.Outbox
 	// wakeups has a channel, to be closed, for each call that is in a wait step. The nil call is runResendLoop.
 	wakeups map[*outbox.Call]chan struct{}
+	// retryStops has the function that ends the confirmation retries of each running call under ConfirmationRequire.
+	retryStops map[*outbox.Call]context.CancelFunc
 	// events wait for OnWriteState. changed, if not nil, is closed at the next event.
 	events                   []WriteStatus
 	changed                  chan struct{}
@@ -37,7 +39,7 @@ func (c *Client) createOutbox() {
 	if c.outbox == nil {
 		config := outbox.Config{Limits: outbox.DefaultLimits(), Log: c.log.Log, SigningKey: c.options.SigningKey, Seed: protocol.GenerateHash(), HasStore: c.journal != nil}
 		config.MaxBytes = c.options.MaxOutboxBytes
-		c.outbox = &outboxDriver{Outbox: outbox.New(config), wakeups: map[*outbox.Call]chan struct{}{}}
+		c.outbox = &outboxDriver{Outbox: outbox.New(config), wakeups: map[*outbox.Call]chan struct{}{}, retryStops: map[*outbox.Call]context.CancelFunc{}}
 	}
 }
 
@@ -74,6 +76,20 @@ func (c *Client) applyOutboxEffects() {
 	}
 }
 
+// registerCall takes a new call. One that needs no confirmation ends the retries of the earlier calls of its keys, because it waits for them.
+func (o *outboxDriver) registerCall(call *outbox.Call, policy ConfirmationPolicy, stopRetries context.CancelFunc) {
+	if policy == ConfirmationRequire {
+		o.retryStops[call] = stopRetries
+		return
+	}
+	for earlier, stopEarlier := range o.retryStops {
+		if earlier.SharesKey(call) {
+			stopEarlier()
+			delete(o.retryStops, earlier)
+		}
+	}
+}
+
 func (o *outboxDriver) wakeCall(call *outbox.Call) {
 	if wakeup := o.wakeups[call]; wakeup != nil {
 		close(wakeup)
@@ -106,7 +122,11 @@ func (c *Client) commitOutbox() error {
 // awaitOutboxCommit is commitOutbox for a call. It fails with ErrUnavailable if the Store blocks beyond the end of ctx.
 func (c *Client) awaitOutboxCommit(ctx context.Context) error {
 	defer c.reportStoredEvents()
-	return c.awaitStore(ctx, writeCommitGrace, c.persist)
+	grace := writeCommitGrace
+	if c.journal != nil && c.journal.overdueCount.Load() > 0 { // A call waits for several commits, and a blocked Store gets the grace only once.
+		grace = 0
+	}
+	return c.awaitStore(ctx, grace, c.persist)
 }
 
 // reportStoredEvents takes the mutex.
@@ -261,7 +281,7 @@ func (c *Client) applyProgress(log *auditedLog, progress protocol.Progress, stat
 			return
 		}
 		o.ApplyProgress(func(receipt outbox.Receipt) outbox.State { return outbox.State(states[WriteReceipt(receipt)]) }, progress.ConsistentSize)
-		if o.progressApplied != nil {
+		if o.progressApplied != nil && progress.Saved.Size > 0 { // A failed first poll has no saved head.
 			close(o.progressApplied)
 			o.progressApplied = nil
 		}

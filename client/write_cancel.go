@@ -83,8 +83,8 @@ func (c *Client) supersedeWrite(ctx context.Context, withdrawn WriteStatus) erro
 			return err
 		}
 		call, _ := c.runWriteCall(ctx, []outbox.Mutation{replacement})
-		if result := &call.Results[0]; (result.Err == nil && result.IsConfirmed) || (result.Err != nil && !errors.Is(result.Err, ErrConflict)) {
-			return result.Err
+		if err := call.Results[0].Err; err != nil && !errors.Is(err, ErrConflict) {
+			return err
 		}
 	}
 	return c.inspectWithdrawn(ctx, item.Key)
@@ -92,7 +92,7 @@ func (c *Client) supersedeWrite(ctx context.Context, withdrawn WriteStatus) erro
 
 // inspectWithdrawn resolves the withdrawn writes of key that a confirmed read decides.
 func (c *Client) inspectWithdrawn(ctx context.Context, key string) error {
-	records, err := c.inspectKeys(ctx, ConfirmationRequire, []string{key})
+	records, err := c.inspectKeys(ctx, []string{key})
 	if err == nil {
 		c.changeOutbox(func(o *outboxDriver) { o.SupersedeWithdrawn(key, records[key].GetVersion()) })
 	}

@@ -16,7 +16,25 @@ import (
 type observedRecord struct {
 	log         *auditedLog
 	observation protocol.Observation
-	isConfirmed bool
+}
+
+// observeDurableRecords returns the records of keys in a log that every successor includes. That is a confirmed log, or,
+// for an application that continues after a violation, a saved one, because nobody confirms a log then.
+func (c *Client) observeDurableRecords(ctx context.Context, keys []string) ([]observedRecord, error) {
+	if !c.options.ContinueAfterViolation || c.getPolicy(ctx) == ConfirmationRequire || c.GetViolation() == "" {
+		return c.observeRecords(ctx, ConfirmationRequire, keys)
+	}
+	records, err := c.observeRecords(ctx, ConfirmationWait, keys)
+	ctx, cancel := context.WithTimeout(ctx, max(DefaultTimeout, c.network.genesis.Ledger.EpochDuration()))
+	defer cancel()
+	for index := 0; index < len(records) && err == nil; index++ {
+		tick := &records[index].observation
+		receipt := WriteReceipt{Log: records[index].log.ID, Head: tick.Checkpoint.TreeHead, Index: tick.Index, LeafHash: tick.Entry.LeafHash()}
+		if _, err = c.network.WaitUntilSaved(ctx, WriteStatus{Receipt: receipt}); err != nil {
+			err = fmt.Errorf("%w: the read of key %q is not saved: %s", ErrUnconfirmed, tick.Key, err.Error())
+		}
+	}
+	return records, err
 }
 
 // observeRecords reads keys under policy, whatever the policy of ctx.
@@ -26,7 +44,7 @@ func (c *Client) observeRecords(ctx context.Context, policy ConfirmationPolicy, 
 	}
 	var copyErr error
 	err = c.readRecords(WithConfirmation(ctx, policy), keys, func(key string, _ *protocol.Write, exchange *readExchange) {
-		record := observedRecord{log: c.log, isConfirmed: exchange.isConfirmed}
+		record := observedRecord{log: c.log}
 		index := slices.IndexFunc(exchange.request.Queries, func(query protocol.KeyQuery) bool { return query.Key == key })
 		// A later read reuses the lists of exchange.
 		if err := wire.Decode(wire.Encode(new(exchange.response.Observe(&exchange.request, index))), &record.observation); err != nil {
@@ -40,14 +58,16 @@ func (c *Client) observeRecords(ctx context.Context, policy ConfirmationPolicy, 
 	return records, copyErr
 }
 
-// inspectKeys gives the outbox every holder that a read under policy proves for its unresolved writes of keys, and returns the keys' current records.
-func (c *Client) inspectKeys(ctx context.Context, policy ConfirmationPolicy, keys []string) (map[string]*protocol.Write, error) {
-	observed, err := c.observeRecords(ctx, policy, keys)
+// inspectKeys gives the outbox every holder that a confirmed or saved read proves for its unresolved writes of keys, and returns the keys' current records.
+func (c *Client) inspectKeys(ctx context.Context, keys []string) (map[string]*protocol.Write, error) {
+	observed, err := c.observeDurableRecords(ctx, keys)
 	records := make(map[string]*protocol.Write, len(keys))
 	for index := 0; index < len(observed) && err == nil; index++ {
 		current := &observed[index]
 		if records[keys[index]] = current.observation.Record(); records[keys[index]] != nil {
-			err = c.recordHolders(ctx, current)
+			if err = c.recordHolders(ctx, current); err == nil {
+				err = c.resolvePreviousReceipts(ctx, keys[index], records[keys[index]].Version)
+			}
 		}
 	}
 	return records, err
@@ -70,11 +90,13 @@ func (c *Client) recordHolders(ctx context.Context, observed *observedRecord) (e
 	}
 	c.changeOutbox(func(o *outboxDriver) {
 		if err = c.checkResponseLog(log); err == nil {
-			for _, holder := range holders {
-				o.MatchRetry(holder.Record())
-			}
+			var writes []*protocol.Write
 			for _, holder := range slices.Backward(holders) {
-				c.recordHolder(holder, outbox.Proof{IsConfirmed: observed.isConfirmed, IsTrusted: true})
+				writes = append(writes, holder.Record())
+			}
+			o.MatchRetry(writes)
+			for _, holder := range slices.Backward(holders) {
+				c.recordHolder(holder, outbox.Proof{IsConfirmed: true, IsInspected: true})
 			}
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
@@ -45,27 +46,38 @@ func TestPutWithACachedVersionAppliesAfterPruning(t *testing.T) {
 }
 
 func TestUnconfirmedConflictFailsNoWriteWithContinueAfterViolation(t *testing.T) {
-	expectError(t, checkUnconfirmedConflict(t, newFixture(t)), nil)
+	f := newFixture(t)
+	checkUnconfirmedConflict(f)
 }
 
 func TestUnconfirmedConflictFailsNoWriteOnAConvictedLog(t *testing.T) {
 	f := newFixture(t)
-	f.change(func() { f.state.Logs[0].Progress.Convicted = true })
-	testutil.ExpectFailure(t, checkUnconfirmedConflict(t, f))
+	f.change(func() { f.state.Logs[0].Progress.Convicted, f.commitsAtOnce = true, true })
+	checkUnconfirmedConflict(f)
 }
 
-func checkUnconfirmedConflict(t *testing.T, f *fixture) error {
+func checkUnconfirmedConflict(f *fixture) {
 	c := f.newClient(client.Options{Confirmation: client.ConfirmationWait, ContinueAfterViolation: true, ManualResend: true})
 	f.put(c, "alice/key", "first")
 	fork := f.startFork()
 	f.change(func() { fork.log.AppendWrite(fork.log.NewWrite("alice", "alice/key", []byte("forged"))) })
-	_, err := c.CompareAndSet(client.WithServer(f.ctx, fork.endpoint), "alice/key", 1, []byte("second"))
-	if errors.Is(err, client.ErrUnknownOutcome) {
-		err = nil
-	} else {
-		expectError(t, err, client.ErrConflict)
+	for range 4 { // The saved head then contradicts the fork.
+		f.appendWrite("alice", "alice/other", "value")
 	}
-	return err
+	write, err := c.CompareAndSet(client.WithServer(f.ctx, fork.endpoint), "alice/key", 1, []byte("second"))
+	expectError(f.t, err, client.ErrUnknownOutcome)
+	expectEqual(f.t, "state", write.State, client.WritePending)
+}
+
+func TestSavedConflictBlocksNoKeyOnAConvictedLog(t *testing.T) {
+	f := newFixture(t)
+	f.change(func() {
+		f.state.Logs[0].Progress.Convicted, f.commitsAtOnce, f.withholdsConfirmations = true, true, true
+	})
+	c := f.newClient(client.Options{ContinueAfterViolation: true, ManualResend: true})
+	f.put(c, "alice/key", "first")
+	f.appendWrite("alice", "alice/key", "concurrent")
+	expectEqual(t, "version", f.put(c, "alice/key", "second").Version, 3)
 }
 
 // A signature names its version, so a writer loses every attempt while another one writes the key once per round trip.
@@ -104,7 +116,29 @@ func TestBackupFromDuringACallFailsNoAppliedWrite(t *testing.T) {
 }
 
 func restoreBackupOfRetriedPut(t *testing.T, concurrentCount, laterCount int) (client.WriteStatus, error) {
-	f, store, backup := newFixture(t), client.NewMemoryStore(), client.NewMemoryStore()
+	f := newFixture(t)
+	backup, applied := f.createBackupOfRetriedPut(concurrentCount, laterCount)
+	return f.newClient(client.Options{Store: backup}).WaitForWrite(f.ctx, applied, client.WriteReceipted)
+}
+
+func TestCancellationDuringTheResendOfABackupFailsNoAppliedWrite(t *testing.T) {
+	f := newFixture(t)
+	backup, applied := f.createBackupOfRetriedPut(1, 1)
+	c := f.newClient(client.Options{Store: backup, ManualResend: true})
+	canceledCtx, cancel := context.WithCancel(f.ctx)
+	cancel()
+	f.intercept(onRoute(protocol.RouteWrite, func(_ context.Context, _ string, answer func() ([]byte, error)) ([]byte, error) {
+		_, _ = c.CancelWrite(canceledCtx, applied.OperationID) // It only withdraws the write.
+		return answer()
+	}), f.servers...)
+	c.ResendWritesAndWait(f.ctx, time.Minute)
+	status, err := c.CancelWrite(f.ctx, applied.OperationID)
+	expectError(t, err, client.ErrConflict)
+	expectEqual(t, "version", status.Version, applied.Version)
+}
+
+func (f *fixture) createBackupOfRetriedPut(concurrentCount, laterCount int) (client.Store, client.WriteStatus) {
+	store, backup := client.NewMemoryStore(), client.NewMemoryStore()
 	c := f.newClient(client.Options{Store: store, ManualResend: true})
 	f.put(c, "alice/key", "first")
 	for range concurrentCount {
@@ -118,9 +152,9 @@ func restoreBackupOfRetriedPut(t *testing.T, concurrentCount, laterCount int) (c
 		return answer()
 	}), f.servers...)
 	applied := f.put(c, "alice/key", "retried")
-	expectError(t, copyStore(), nil)
+	expectError(f.t, copyStore(), nil)
 	for range laterCount {
 		f.appendWrite("alice", "alice/key", "later")
 	}
-	return f.newClient(client.Options{Store: backup}).WaitForWrite(f.ctx, applied, client.WriteReceipted)
+	return backup, applied
 }

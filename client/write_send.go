@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -26,6 +27,9 @@ func (c *Client) runWriteCall(ctx context.Context, mutations []outbox.Mutation) 
 	}
 	ctx, cancel := withWriteTimeout(ctx, valueBytes)
 	defer cancel()
+	ctx, stopRetries := withRetryStop(ctx)
+	defer stopRetries()
+	defer c.changeOutbox(func(o *outboxDriver) { delete(o.retryStops, call) })
 	c.waitForCapacity(ctx, mutations)
 	for {
 		// The check precedes NextStep, which signs.
@@ -39,6 +43,7 @@ func (c *Client) runWriteCall(ctx context.Context, mutations []outbox.Mutation) 
 		c.changeOutbox(func(o *outboxDriver) {
 			if call == nil {
 				call = o.Submit(mutations, routing.ReadUptime())
+				o.registerCall(call, c.getPolicy(ctx), stopRetries)
 			}
 			if cause == nil && c.closed {
 				cause = ErrClosed
@@ -56,17 +61,8 @@ func (c *Client) runWriteCall(ctx context.Context, mutations []outbox.Mutation) 
 		if len(step.Writes) == 0 {
 			_ = c.awaitOutboxCommit(ctx) // A queued write is stored before its call can end. A failure discards it, and gives it its result.
 		}
-		cause = c.performStep(ctx, step, wakeup, c.getInspectionPolicy(ctx))
+		cause = c.performStep(ctx, step, wakeup)
 	}
-}
-
-// getInspectionPolicy returns the policy of the reads that decide a call's refused writes. Nobody confirms a
-// log after a violation, so a conflict would block its key for an application that has chosen to continue there.
-func (c *Client) getInspectionPolicy(ctx context.Context) ConfirmationPolicy {
-	if c.options.ContinueAfterViolation && c.getPolicy(ctx) != ConfirmationRequire && c.GetViolation() != "" {
-		return ConfirmationWait
-	}
-	return ConfirmationRequire
 }
 
 // prepareWait returns the channel that ends step if it is a wait. The caller holds the mutex.
@@ -125,15 +121,15 @@ func (c *Client) runResendLoop(ctx context.Context, endAt time.Duration) {
 		if _ = c.commitOutbox(); step == nil { // A send repeats a failed commit, and backs off.
 			return
 		}
-		_ = c.performStep(ctx, step, wakeup, ConfirmationRequire) // The outbox keeps the error as the writes' problem.
+		_ = c.performStep(ctx, step, wakeup) // The outbox keeps the error as the writes' problem.
 	}
 }
 
 // performStep returns nil if the call goes on, and otherwise the cause that ends it.
-func (c *Client) performStep(ctx context.Context, step *outbox.Step, wakeup <-chan struct{}, inspectionPolicy ConfirmationPolicy) (err error) {
+func (c *Client) performStep(ctx context.Context, step *outbox.Step, wakeup <-chan struct{}) (err error) {
 	switch {
 	case len(step.Keys) > 0:
-		err = c.readForOutbox(ctx, step, inspectionPolicy)
+		err = c.readForOutbox(ctx, step)
 	case len(step.Writes) > 0:
 		err = c.sendWrites(ctx, step)
 	default:
@@ -153,10 +149,10 @@ func (c *Client) performStep(ctx context.Context, step *outbox.Step, wakeup <-ch
 	return err
 }
 
-func (c *Client) readForOutbox(ctx context.Context, step *outbox.Step, inspectionPolicy ConfirmationPolicy) (err error) {
+func (c *Client) readForOutbox(ctx context.Context, step *outbox.Step) (err error) {
 	records := make(map[string]*protocol.Write, len(step.Keys))
 	if step.IsInspecting() {
-		records, err = c.inspectKeys(ctx, inspectionPolicy, step.Keys)
+		records, err = c.inspectKeys(ctx, step.Keys)
 	} else {
 		err = c.readRecords(ctx, step.Keys, func(key string, record *protocol.Write, _ *readExchange) { records[key] = record })
 	}
@@ -229,6 +225,10 @@ func (c *Client) exchangeWrites(ctx context.Context, request *protocol.WriteRequ
 		c.recordWriteResults(response, call.IsConfirmed)
 	}, func() { meetsPolicy, result.IsConfirmed = true, call.IsConfirmed })
 	if result != nil && !meetsPolicy {
+		if errors.Is(err, errReconfigured) { // The call goes on if a successor log arrives.
+			_, successorErr := c.beginOperation(ctx)
+			err = cmp.Or(successorErr, err)
+		}
 		result.PolicyErr = err
 	}
 	return result, err

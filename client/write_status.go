@@ -159,6 +159,9 @@ func (c *Client) GetWriteStatus(ctx context.Context, key string, version uint64)
 		return WriteStatus{}, fmt.Errorf("%w: version is %d; the first write of a key has version 1", ErrInvalid, version)
 	}
 	own := c.findOwnWrite(key, version)
+	if own.State == WritePending {
+		own = c.refreshPendingWrite(ctx, own)
+	}
 	if own.State == WriteSaved || own.State == WriteDropped || (own.State == WritePending && !c.isInSuccessorLog(ctx, own)) {
 		return own, nil
 	}

@@ -4,6 +4,11 @@
 
 **Symptom.** The state is copied during a put that is signed again and saved. The copy cancels it and gets `failed` without an error: in TypeScript always, and in Go while its resend is in flight.
 
-**Cause.** By reading: the [check for a retry](bug-backup-during-call.md) follows `failWithdrawn` in `outbox/resolve.go`, and covers only pending writes in `write-order.ts`.
+**Cause.** The [search for a retry](bug-backup-during-call.md) covered only pending writes, and the other holder in a send's response failed a withdrawn write before any search.
+The model tests, which now restore copies from any moment, showed two more causes: the original may have moved a queued write down, and a pruned holder hides a retry.
 
-**Still open.** No fix was tried, and it has no test. That check must also cover withdrawn writes.
+**Fix.** Only an inspection lets another client's holder decide such a write. It also matches withdrawn writes, and fetches the lower versions that a queued write may have got. If a possible version is pruned or unsearched, the write is `superseded`.
+
+**Cost.** Each cancellation of a sent write ends with a confirmed read. A write from an earlier run can be `superseded` although it has failed, because a client cannot tell its store from a copy.
+
+**Tests.** `TestCancellationDuringTheResendOfABackupFailsNoAppliedWrite`, `call-outcomes.test.ts` and both model tests.

@@ -4,6 +4,10 @@
 
 **Symptom.** With two aggregators down, a put under `require` retries for its 60 s, and a deletion of that key under `wait` times out. Both SDKs showed it in one run; `6f73e8b` does not.
 
-**Cause.** By reading: the [retries](bug-handover-fails-confirmed-calls.md) hold the key (`client/write_send.go`, `publisher.ts`).
+**Cause.** The [retries](bug-handover-fails-confirmed-calls.md) held the key. They must stay, because without them a change of configuration fails calls under the default policy.
 
-**Still open.** No fix was tried, and it has no test. The retries stay, because without them a change of configuration fails calls under the default policy.
+**Fix.** A write under `wait` or `background` ends the confirmation retries of the earlier calls of its key.
+
+**Cost.** Such an earlier call ends before its deadline, as unconfirmed. If it has a receipt, `WaitForWrite` can still confirm it.
+
+**Tests.** `TestPutThatRetriesItsConfirmationBlocksNoWriteUnderWait`, `call-outcomes.test.ts` and `outbox-model.test.ts`.

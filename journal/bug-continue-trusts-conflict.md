@@ -4,8 +4,10 @@
 
 **Cause.** The option alone made the client trust the server, so a fork could fail a write on a healthy log.
 
-**Fix.** Both SDKs do so only once they know of a violation. Before that, a conflict stays pending until a read is confirmed.
+**Fix.** A conflict stays pending until a read is confirmed. Nobody confirms a log after a violation, so both SDKs then wait until the read's tick is saved: every successor includes that log.
 
-**Still open.** Nobody confirms a convicted log, so without that trust one conflict would block its key until a migration.
+**Failed attempt.** The first fix believed the server once the client knew of a violation. A fork could then still make an applied write fail or repeat.
 
-**Tests.** `TestUnconfirmedConflictFailsNoWriteWithContinueAfterViolation` and `call-outcomes.test.ts`. `TestUnconfirmedConflictFailsNoWriteOnAConvictedLog` is the expected failure.
+**Cost.** A conflict on such a log takes as long as a write takes to be saved. If the provider commits nothing more, the write stays pending until a migration.
+
+**Tests.** `TestUnconfirmedConflictFailsNoWriteWithContinueAfterViolation`, `TestUnconfirmedConflictFailsNoWriteOnAConvictedLog`, `TestSavedConflictBlocksNoKeyOnAConvictedLog`, `call-outcomes.test.ts` and `cheat.test.ts`.

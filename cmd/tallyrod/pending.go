@@ -135,9 +135,8 @@ func describeWrite(write client.WriteStatus) string {
 }
 
 // resendEarlierWrites announces and sends the pending writes of earlier runs. The
-// returned function reports what became of them, and of any that went to a successor log.
-func resendEarlierWrites(command *cobra.Command, c *client.Client) (reportOutcomes func()) {
-	earlier := c.ListWrites()
+// returned function reports what became of them, and of any that went to a successor log. earlier are the writes at the start of the run.
+func resendEarlierWrites(command *cobra.Command, c *client.Client, earlier []client.WriteStatus) (reportOutcomes func()) {
 	pending := slices.DeleteFunc(slices.Clone(earlier), func(write client.WriteStatus) bool { return write.State != client.WritePending })
 	for _, write := range pending {
 		printProgress(command, "sending an earlier run's write of %s", describeWrite(write))
@@ -155,6 +154,28 @@ func resendEarlierWrites(command *cobra.Command, c *client.Client) (reportOutcom
 			case found && (before.State == client.WritePending || after.Receipt != before.Receipt):
 				printProgress(command, "earlier write of %s", describeWrite(after))
 			}
+		}
+	}
+}
+
+// waitForRestoredWrites waits for the pending writes among earlier, for each key on which this run has started to work. A run that
+// finds a successor log restores a key's lost writes one by one, and must not exit while an older value is current.
+func waitForRestoredWrites(ctx context.Context, c *client.Client, earlier []client.WriteStatus) {
+	current, isChanged := map[protocol.OperationID]client.WriteStatus{}, map[string]bool{}
+	for _, write := range c.ListWrites() {
+		current[write.OperationID] = write
+	}
+	for _, before := range earlier {
+		isChanged[before.Key] = isChanged[before.Key] || current[before.OperationID].Receipt != before.Receipt
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timeout := time.AfterFunc(client.DefaultTimeout, cancel)
+	defer timeout.Stop()
+	for _, before := range earlier {
+		if write := current[before.OperationID]; write.State == client.WritePending && isChanged[write.Key] {
+			_, _ = c.WaitForWrite(ctx, write, client.WriteReceipted) // resendEarlierWrites reports the outcome.
+			timeout.Reset(client.DefaultTimeout)
 		}
 	}
 }

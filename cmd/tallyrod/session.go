@@ -61,11 +61,15 @@ func (f *sessionFlags) runSession(command *cobra.Command, operate func(context.C
 	if err != nil {
 		return err
 	}
+	var earlier []client.WriteStatus
 	if f.canResendWrites(command, c) {
-		defer resendEarlierWrites(command, c)()
+		earlier = c.ListWrites()
+		defer resendEarlierWrites(command, c, earlier)()
 	}
 	setAwaited("a verified answer from the directory's nodes")
 	err = operate(ctx, c)
+	setAwaited("the receipts of an earlier run's writes")
+	waitForRestoredWrites(ctx, c, earlier)
 	setAwaited("the aggregators to acknowledge the attestation")
 	if closeErr := c.Close(context.WithoutCancel(ctx)); errors.Is(closeErr, client.ErrNotCovered) {
 		reportNotCovered(command, closeErr)

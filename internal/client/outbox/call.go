@@ -41,6 +41,12 @@ type Call struct {
 // IsDone reports whether every mutation has its result.
 func (c *Call) IsDone() bool { return c.doneCount == len(c.tasks) }
 
+// SharesKey reports whether both calls have a mutation of one key that has no result yet.
+func (c *Call) SharesKey(other *Call) bool {
+	queues := c.listQueues()
+	return slices.ContainsFunc(other.listQueues(), func(queue *keyQueue) bool { return slices.Contains(queues, queue) })
+}
+
 // task is a mutation on its way to a result. It is either in its queue's waiting list, or has a write, or is done.
 type task struct {
 	Mutation

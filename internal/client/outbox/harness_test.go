@@ -140,7 +140,7 @@ func (h *harness) performStep(step *outbox.Step) error {
 		for _, key := range step.Keys {
 			if records[key] = nil; len(h.log[key]) > 0 {
 				if records[key] = new(h.log[key][len(h.log[key])-1]); step.IsInspecting() {
-					h.RecordHolder(records[key], outbox.Proof{Receipt: outbox.Receipt{Index: 1}, IsConfirmed: true}, h.now)
+					h.RecordHolder(records[key], outbox.Proof{Receipt: outbox.Receipt{Index: 1}, IsConfirmed: true, IsInspected: true}, h.now)
 				}
 			}
 		}

@@ -29,7 +29,7 @@ func newModelProof(isConfirmed bool) outbox.Proof {
 
 // applyWrite appends write if it is valid, and checks the rules of order.
 func (m *model) applyWrite(write protocol.Write) {
-	if m.getLog().CheckBinding(&write) != nil {
+	if m.isOnBackup || m.getLog().CheckBinding(&write) != nil {
 		return
 	}
 	if write.Version != m.getVersion(write.Key)+1 || write.RegistrationVersion != m.getVersion(registrationKey) {
@@ -37,6 +37,8 @@ func (m *model) applyWrite(write protocol.Write) {
 	}
 	applied := m.findOperation(write.OperationID)
 	m.tracef("the server applies write %d as version %d", applied.number, write.Version)
+	// The outbox of another client may hold the next version, which a migration lost, and restores it over any record of an earlier origin.
+	m.requiref(write.Binding == m.getLog().GetBinding(), "write %d was in no earlier log, but a lost write may replace it", applied.number)
 	m.requiref(applied.applied == nil, "write %d applies twice", applied.number)
 	m.requiref(!applied.isRefused, "write %d applies, although it was reported as failed", applied.number)
 	for _, earlier := range m.log[write.Key] {
@@ -68,15 +70,32 @@ func (m *model) serveRead(d *driver, step *outbox.Step) {
 			if records[key] == nil || !step.IsInspecting() {
 				continue
 			}
-			for _, version := range m.ListUnresolvedVersions(key, records[key].Version) {
-				if version > m.prunedVersions[key] {
-					m.RecordHolder(&m.log[key][version-1], newModelProof(true), m.now)
-				}
-			}
-			m.RecordHolder(records[key], newModelProof(true), m.now)
+			m.inspectRecord(records[key])
 		}
 		m.FinishRead(step, records, m.now)
 		return nil
+	}
+}
+
+// inspectRecord passes the retained holders up to record, in the way of package client.
+func (m *model) inspectRecord(record *protocol.Write) {
+	var holders []*protocol.Write
+	for _, version := range m.ListUnresolvedVersions(record.Key, record.Version) {
+		if version > m.prunedVersions[record.Key] {
+			holders = append(holders, &m.log[record.Key][version-1])
+		}
+	}
+	holders = append(holders, record)
+	m.MatchRetry(holders)
+	proof := newModelProof(true)
+	proof.IsInspected = true
+	for _, holder := range holders {
+		m.RecordHolder(holder, proof, m.now)
+	}
+	for _, previous := range m.ListPreviousReceipts(record.Key, record.Version) {
+		if m.findOperation(previous.Write.OperationID).isSavedInEarlierLog {
+			m.RecordSavedInPreviousLog(&previous)
+		}
 	}
 }
 

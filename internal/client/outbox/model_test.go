@@ -1,6 +1,7 @@
 package outbox_test
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -32,14 +33,20 @@ func checkModelSeeds(t *testing.T, hasNonces bool) {
 	for seed := range *modelSeedCount {
 		m := newModel(t, seed)
 		m.hasNonces, m.successor = hasNonces, m.successor || hasNonces
-		for range 250 {
-			m.runRandomEvent()
+		var backups []storeBackup
+		for index := range 250 {
+			if m.runRandomEvent(); index%25 == 0 {
+				backups = append(backups, storeBackup{maps.Clone(m.records), m.generation})
+			}
 		}
 		backup := maps.Clone(m.records)
 		m.drain()
 		m.checkOutcomes()
 		if seed%2 == 0 {
 			m.checkCancellationsOnBackup(backup)
+			for _, earlier := range backups {
+				m.checkReportsOnBackup(earlier)
+			}
 		} else {
 			m.checkLossyMigration()
 		}
@@ -58,6 +65,10 @@ type operation struct {
 	// state is the latest one reported. isRefused says that a report promised that it never applies.
 	state                 outbox.State
 	isRefused, isCanceled bool
+	// isSavedInEarlierLog says that the store had its receipt at a migration, and that the old log saved it.
+	isSavedInEarlierLog bool
+	// lowestRestoredVersion is the lowest version that it may hold if the store of the latest restart is a backup, or 0.
+	lowestRestoredVersion uint64
 }
 
 // driver is a call, or the resend loop if call is nil.
@@ -84,6 +95,8 @@ type model struct {
 	trace     []string
 	isHealthy bool
 	hasNonces bool
+	// isOnBackup says that the client runs on a restored store, and that the log no longer changes.
+	isOnBackup bool
 
 	signingKey      *protocol.PrivateKey
 	records, values map[uint64][]byte
@@ -141,6 +154,9 @@ func (m *model) runRandomEvent() {
 		for _, key := range modelKeys {
 			m.prunedVersions[key] = m.getVersion(key)
 		}
+		if m.generation%2 == 0 {
+			m.saveReceiptedWrites()
+		}
 		m.generation++
 		m.StartSuccessorLog(m.getLog())
 	case m.drawFault(true, 40):
@@ -150,6 +166,15 @@ func (m *model) runRandomEvent() {
 	}
 	if m.random.IntN(4) > 0 {
 		_ = m.commit()
+	}
+}
+
+// saveReceiptedWrites saves the log without the client's knowledge.
+func (m *model) saveReceiptedWrites() {
+	for _, encoded := range m.records {
+		if record := new(outbox.Record); wire.Decode(encoded, record) == nil && record.State == outbox.Receipted {
+			m.findOperation(record.Write.OperationID).isSavedInEarlierLog = true
+		}
 	}
 }
 
@@ -175,6 +200,11 @@ func (m *model) restart() {
 		var record outbox.Record
 		m.requiref(wire.Decode(m.records[sequence], &record) == nil, "record %d does not decode", sequence)
 		m.Restore(record)
+		if restored := m.findOperation(record.Write.OperationID); record.State == outbox.Pending || record.State == outbox.Withdrawn {
+			if restored.lowestRestoredVersion = record.Write.Version; record.IsQueued && record.IsUnconditional {
+				restored.lowestRestoredVersion = record.KnownVersion + 1
+			}
+		}
 	}
 }
 
@@ -364,11 +394,13 @@ func (m *model) recordReport(reported *operation, status *outbox.Status) {
 	case outbox.Failed:
 		reported.isRefused = true
 		m.requiref(reported.applied == nil, "write %d is reported as failed, but was applied", reported.number)
-		m.requiref(m.mayFail(reported, status), "write %d fails without a cause other than the client's own writes", reported.number)
+		m.requiref(m.isOnBackup || m.mayFail(reported, status), "write %d fails without a cause other than the client's own writes", reported.number)
 	case outbox.Receipted, outbox.Saved:
 		m.requiref(reported.applied != nil && *reported.applied == status.Write, "write %d is %s, but not in the log", reported.number, status.State)
 	case outbox.Superseded:
-		m.requiref(status.Write.Version <= m.prunedVersions[reported.Key], "write %d is superseded, but its holder is retained", reported.number)
+		firstPossibleVersion := min(status.Write.Version, cmp.Or(reported.lowestRestoredVersion, status.Write.Version))
+		m.requiref(m.isOnBackup || firstPossibleVersion <= m.prunedVersions[reported.Key], "write %d is superseded, but its holder is retained", reported.number)
+		m.requiref(m.isOnBackup || !reported.isSavedInEarlierLog, "write %d is superseded, but an earlier log saved it", reported.number)
 	default:
 	}
 }
@@ -380,6 +412,10 @@ func (m *model) mayFail(failed *operation, status *outbox.Status) bool {
 
 func (m *model) checkOutcomes() {
 	for _, checked := range m.operations {
+		if checked.state == outbox.Withdrawn && checked.IsConditional && checked.lowestRestoredVersion > 0 && !checked.isCanceled {
+			m.inspectWithdrawn(checked.Key)
+			_ = m.commit()
+		}
 		if status, found := m.FindWrite(checked.id); found {
 			m.recordReport(checked, &status)
 		}
@@ -400,12 +436,47 @@ func (m *model) checkCancellationsOnBackup(records map[uint64][]byte) {
 	}
 }
 
+// storeBackup is a copy of the store from any time, also during a call.
+type storeBackup struct {
+	records    map[uint64][]byte
+	generation int
+}
+
+// checkReportsOnBackup restores backup, and cancels its writes at random times while it resends them.
+func (m *model) checkReportsOnBackup(backup storeBackup) {
+	m.tracef("restored backup")
+	m.records, m.isOnBackup = maps.Clone(backup.records), true
+	if m.restart(); backup.generation != m.generation {
+		m.StartSuccessorLog(m.getLog())
+	}
+	for range 40 {
+		m.now += time.Second
+		m.advanceDriver(m.drivers[0])
+		for _, canceled := range m.operations {
+			if status, _ := m.FindWrite(canceled.id); status.State == outbox.Pending && m.random.IntN(12) == 0 {
+				if m.cancel(canceled); m.random.IntN(2) == 0 {
+					m.inspectWithdrawn(canceled.Key)
+				}
+			}
+		}
+		_ = m.commit()
+	}
+}
+
+// inspectWithdrawn does the read with which package client ends a cancellation.
+func (m *model) inspectWithdrawn(key string) {
+	if m.getVersion(key) > 0 {
+		m.inspectRecord(&m.log[key][m.getVersion(key)-1])
+	}
+	m.SupersedeWithdrawn(key, m.getVersion(key))
+}
+
 // checkLossyMigration starts a successor without the client's writes, in which another client's pruned entries have their versions.
 func (m *model) checkLossyMigration() {
 	m.tracef("successor log without the unsaved writes")
 	for _, lost := range m.operations {
 		if lost.state == outbox.Receipted {
-			lost.applied = nil
+			lost.applied, lost.isSavedInEarlierLog = nil, false
 		}
 	}
 	for _, key := range modelKeys {

@@ -114,7 +114,7 @@ func New(config Config) *Outbox {
 
 // Restore adds a stored record. The driver calls it in ascending sequence order, before any other method.
 func (o *Outbox) Restore(record Record) {
-	restored := &write{Status: Status{Record: record}, storedState: record.State, isRestored: true}
+	restored := &write{Status: Status{Record: record}, storedState: record.State, isRestored: true, lowestRestoredVersion: record.getLowestVersionAfterBackup()}
 	if o.nextSequence = record.Sequence + 1; record.IsArchived {
 		o.archived = append(o.archived, restored)
 		return
@@ -220,7 +220,7 @@ func (o *Outbox) StartSuccessorLog(successor *protocol.Log) {
 			continue
 		}
 		if kept.isRefused = false; kept.State != Pending {
-			kept.Receipt, kept.Operation, kept.IsDetached = Receipt{}, 0, true
+			kept.PreviousReceipt, kept.Receipt, kept.Operation, kept.IsDetached = kept.Receipt, Receipt{}, 0, kept.task == nil
 			hadReceipt[kept] = true
 			o.setState(kept, Pending, nil)
 		}

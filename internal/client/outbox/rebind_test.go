@@ -96,3 +96,10 @@ func TestReplayedLaterWriteGivesALostWriteNoReceipt(t *testing.T) {
 		})
 	}
 }
+
+func TestWritesWithoutAReceiptFollowEachOtherOnASuccessor(t *testing.T) {
+	h, _ := startWithBlockedWrites(t, "new", "deleted")
+	h.migrateKey(1)
+	h.resendFor(time.Minute)
+	h.expectEqual("values", h.listValues("key"), "[old new deleted]")
+}

@@ -35,6 +35,14 @@ type Receipt struct {
 	LeafHash protocol.Hash
 }
 
+// Code implements wire.Message.
+func (r *Receipt) Code(c *wire.Codec) {
+	r.Log.Code(c)
+	r.Head.Code(c)
+	c.Uint(&r.Index)
+	r.LeafHash.Code(c)
+}
+
 // Record is the stored form of a signed write, without its value.
 type Record struct {
 	// Sequence numbers the client's writes in the order in which they were first signed.
@@ -58,6 +66,8 @@ type Record struct {
 	// Every version between it and that of Write must be the client's own.
 	KnownVersion uint64
 	Receipt      Receipt
+	// PreviousReceipt is the receipt of Write in an earlier log. It is zero once the write has another receipt or signature.
+	PreviousReceipt Receipt `sample:"-"`
 	// MayBeRetried says that an unconditional write was restored from a store that lacks the end of its call.
 	MayBeRetried bool
 	// Operation numbers the write in the client's operation log. It is 0 without a receipt.
@@ -70,18 +80,15 @@ func (r *Record) Code(c *wire.Codec) {
 	r.Write.Code(c)
 	c.Uint(&r.ValueBytes)
 	r.codeState(c)
-	r.Receipt.Log.Code(c)
-	r.Receipt.Head.Code(c)
-	c.Uint(&r.Receipt.Index)
-	r.Receipt.LeafHash.Code(c)
+	r.Receipt.Code(c)
 	c.Uint(&r.Operation)
 }
 
 // codeState packs the flags above the state's number, so a record of an earlier release has none of the later ones.
 func (r *Record) codeState(c *wire.Codec) {
 	const stateBits, stateMask = 3, 7
-	hasKnownVersion := r.KnownVersion > 0
-	flags := [...]*bool{&r.IsQueued, &r.IsUnconditional, &r.IsConfirmed, &r.IsReplacement, &r.IsDetached, &r.IsArchived, &hasKnownVersion, &r.MayBeRetried}
+	hasKnownVersion, hasPreviousReceipt := r.KnownVersion > 0, r.PreviousReceipt != Receipt{}
+	flags := [...]*bool{&r.IsQueued, &r.IsUnconditional, &r.IsConfirmed, &r.IsReplacement, &r.IsDetached, &r.IsArchived, &hasKnownVersion, &r.MayBeRetried, &hasPreviousReceipt}
 	packed := slices.Index(StoredStates, r.State)
 	for index, flag := range flags {
 		if *flag {
@@ -100,6 +107,11 @@ func (r *Record) codeState(c *wire.Codec) {
 	if hasKnownVersion {
 		if c.Uint(&r.KnownVersion); r.KnownVersion == 0 {
 			c.Failf("write has the flag of a known version, but that version is 0")
+		}
+	}
+	if hasPreviousReceipt {
+		if r.PreviousReceipt.Code(c); r.PreviousReceipt == (Receipt{}) {
+			c.Failf("write has the flag of a previous receipt, but that receipt is zero")
 		}
 	}
 }
@@ -133,6 +145,8 @@ type write struct {
 	isRetrying bool
 	// isRestored says that the record is from the store, which may be a backup from before the write was sent.
 	isRestored bool
+	// lowestRestoredVersion is the result of getLowestVersionAfterBackup for that record.
+	lowestRestoredVersion uint64
 	// hasUnsearchedVersions says that a retry of the write may hold a version whose holder was not fetched.
 	hasUnsearchedVersions bool
 	// isRefused says that Problem is a refusal that no read has examined yet.

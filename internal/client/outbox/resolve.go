@@ -29,7 +29,7 @@ func (o *Outbox) listUnresolved(key string) (writes []*write) {
 // ListUnresolvedVersions returns the versions below keyVersion whose holders would decide a write of key, in ascending order.
 func (o *Outbox) ListUnresolvedVersions(key string, keyVersion uint64) (versions []uint64) {
 	for _, own := range o.listUnresolved(key) {
-		for version := own.Write.Version; version < keyVersion && version <= own.getLastPossibleVersion(); version++ {
+		for version := own.getFirstPossibleVersion(); version < keyVersion && version <= own.getLastPossibleVersion(); version++ {
 			versions = append(versions, version)
 		}
 	}
@@ -56,10 +56,10 @@ type Proof struct {
 	Receipt Receipt
 	// Operation matters only if NeedsReceipt returns true for the holder.
 	Operation uint64
-	// IsConfirmed says that the log is confirmed. For a send, FinishSend may say so later.
+	// IsConfirmed says that the log is confirmed or saved. For a send, FinishSend may say so later.
 	IsConfirmed bool
-	// IsTrusted lets a log that is not confirmed decide conflicts, for an application that continues after a violation.
-	IsTrusted bool
+	// IsInspected says that a read found the holder, and that MatchRetry has seen all holders of that read.
+	IsInspected bool
 }
 
 // RecordHolder takes the verified fact that holder has its key and version in a log that the
@@ -78,8 +78,8 @@ func (o *Outbox) RecordHolder(holder *protocol.Write, proof Proof, now time.Dura
 		o.versions.remove(holder.Key)
 		queue.isVersionRecent = false
 	}
-	if proof.IsConfirmed || proof.IsTrusted {
-		o.resolveConflicts(queue, holder)
+	if proof.IsConfirmed {
+		o.resolveConflicts(queue, holder, proof.IsInspected)
 	}
 	if !queue.isSending { // The end of the step notes the changes of all its holders at once.
 		o.recordChanges(queue)
@@ -120,14 +120,20 @@ func (o *Outbox) restoreLostValue(queue *keyQueue, holder *protocol.Write) {
 }
 
 func (o *Outbox) recordReceipt(queue *keyQueue, own *write, proof Proof) {
+	o.assignReceipt(queue, own, proof)
+	if o.setState(own, Receipted, nil); !own.isInFlight {
+		o.completeWrite(own, nil)
+	}
+}
+
+// assignReceipt takes own out of the unresolved writes. The caller sets its state.
+func (o *Outbox) assignReceipt(queue *keyQueue, own *write, proof Proof) {
 	if own.State == Withdrawn {
 		o.finished = slices.DeleteFunc(o.finished, func(finished *write) bool { return finished == own })
 	}
 	queue.removePending(own)
 	own.Receipt, own.Operation, own.IsConfirmed, own.IsQueued = proof.Receipt, proof.Operation, proof.IsConfirmed, false
-	if o.setState(own, Receipted, nil); !own.isInFlight {
-		o.completeWrite(own, nil)
-	}
+	own.PreviousReceipt = Receipt{}
 }
 
 func newConflictError(holder *protocol.Write) error {
@@ -141,7 +147,7 @@ func (o *Outbox) failWithdrawn(holder *protocol.Write) {
 			continue
 		}
 		winner := o.findWrite(holder.OperationID)
-		if (winner == nil && finished.IsQueued) || (winner != nil && winner.Sequence < finished.Sequence && finished.isRestored) {
+		if finished.IsUnconditional && ((winner == nil && finished.IsQueued) || (winner != nil && winner.Sequence < finished.Sequence && finished.isRestored)) {
 			// The original of a restored store may have sent it with a later version.
 			finished.Write.Version, finished.Write.Signature, finished.IsQueued = holder.Version+1, protocol.Signature{}, true
 			o.setState(finished, Withdrawn, finished.Problem)
@@ -153,15 +159,16 @@ func (o *Outbox) failWithdrawn(holder *protocol.Write) {
 
 // resolveConflicts decides the writes whose version a confirmed holder has. Without a waiting caller, a write moves up
 // only behind an earlier one of the client: it must not overwrite what was written since, which may be a revocation.
-func (o *Outbox) resolveConflicts(queue *keyQueue, holder *protocol.Write) {
+func (o *Outbox) resolveConflicts(queue *keyQueue, holder *protocol.Write, isInspected bool) {
+	if !isInspected && o.mayHaveCausedRetry(holder) {
+		return
+	}
 	o.failWithdrawn(holder)
 	index := slices.IndexFunc(queue.pending, func(pending *write) bool { return pending.Write.Version == holder.Version })
 	if index < 0 {
 		return
 	}
 	switch loser, winner := queue.pending[index], o.findWrite(holder.OperationID); {
-	case winner == nil && loser.MayBeRetried && loser.isInFlight: // Only an inspection shows the later holders.
-		return
 	case winner == nil || winner.Write != *holder:
 		o.retryOrFail(queue, loser, newConflictError(holder))
 		o.failDependents(queue, queue.pending[index:], holder.Version)
@@ -232,6 +239,7 @@ func (o *Outbox) Withdraw(id protocol.OperationID) (Status, bool) {
 		} else {
 			index := slices.Index(queue.pending, withdrawn)
 			o.stopSending(queue, withdrawn, problem)
+			o.withdrawRestoredConditions(queue, index)
 			o.renumberQueued(queue, index, withdrawn.Write.Version)
 		}
 		o.recordChanges(queue)
@@ -259,7 +267,7 @@ func (o *Outbox) SupersedeWithdrawn(key string, keyVersion uint64) {
 		if own.State == Withdrawn && own.Write.Version < keyVersion {
 			o.setState(own, Superseded, own.Problem)
 		} else if own.State == Withdrawn && own.IsQueued {
-			o.setState(own, Failed, own.Problem)
+			o.setState(own, own.getFailureState(), own.Problem)
 		}
 	}
 }

@@ -28,7 +28,7 @@ func (o *Outbox) FinishSend(step *Step, response SendResult) {
 	for index, result := range response.Results {
 		sent := &step.Writes[index]
 		if result.Holder != nil && response.IsConfirmed && step.logCount == o.logCount {
-			o.resolveConflicts(o.getQueue(sent.Write.Key), result.Holder.Entry.Write)
+			o.resolveConflicts(o.getQueue(sent.Write.Key), result.Holder.Entry.Write, false)
 		}
 		switch sent.source.isInFlight = false; {
 		case step.logCount != o.logCount && sent.isUnresolved():
@@ -162,6 +162,8 @@ func (o *Outbox) inspectRefusal(queue *keyQueue, record *protocol.Write, registr
 		o.renumberQueued(queue, 0, signed.Version)
 	case keyVersion+1 == signed.Version && o.isForEarlierLog(refused):
 		o.rebindFirstPending(queue, record)
+	case keyVersion < signed.Version && o.isForEarlierLog(refused) && refused.task != nil && refused.IsUnconditional:
+		o.retryOrFail(queue, refused, refusal) // The migration has lost the known version, and the caller cannot wait for its return.
 	case !isExhausted && !isTooLarge: // Another replica may accept the write, or hold the entry that tells its outcome.
 	case keyVersion > signed.Version:
 		o.supersedePending(queue, keyVersion, refusal)

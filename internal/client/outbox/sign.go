@@ -145,6 +145,7 @@ func (o *Outbox) signIfPossible(pending *write) {
 // assignVersion replaces the signature of pending, which must be unsent or proven never to apply.
 func (o *Outbox) assignVersion(pending *write, version uint64) {
 	pending.Write.Version, pending.Write.Signature, pending.IsQueued, pending.IsConfirmed = version, protocol.Signature{}, true, false
+	pending.PreviousReceipt = Receipt{}
 	o.signIfPossible(pending)
 	o.setState(pending, Pending, nil)
 }

@@ -165,7 +165,7 @@ func (r *writer) readRecord(step *outbox.Step, finish func(error)) {
 		record := response.Results[0].State.Record
 		if record != nil && step.IsInspecting() {
 			proof := r.newProof(response.Checkpoint, response.Checkpoint.Size-1, &response.Tick)
-			proof.IsConfirmed = call.IsConfirmed
+			proof.IsConfirmed, proof.IsInspected = call.IsConfirmed, true
 			r.core.RecordHolder(record, proof, w.getNow())
 		}
 		r.core.FinishRead(step, map[string]*protocol.Write{recordKey: record}, w.getNow())

@@ -53,6 +53,33 @@ test("a backup from during a call fails no applied write", async (context) => {
   assert.equal((await restored.waitForWrite(applied, "receipted", { signal })).version, 4);
 });
 
+test("a backup from during a call cancels no applied write", async (context) => {
+  const [{ signal }, store] = [context, new MemoryStore()];
+  const backups: Store[] = [];
+  const transport = interceptRequests(async ({ url }, forward) => {
+    if (url.endsWith("write")) backups.push(await createBackup(store));
+    return forward();
+  });
+  const [client, other] = [await openTestClient(context, devnet, { store, transport }), await openTestClient(context, devnet)];
+  await client.put("demo/canceled", "first", { signal });
+  await other.put("demo/canceled", "concurrent", { signal });
+  backups.length = 0;
+  const applied = await client.put("demo/canceled", "retried", { signal });
+  const withoutWrites = interceptRequests(({ url }, forward) => (url.endsWith("write") ? failRequest() : forward()));
+  const restored = await openTestClient(context, devnet, { store: backups[0], transport: withoutWrites });
+  await assert.rejects(restored.cancelWrite(applied, { signal }), { code: "conflict" });
+});
+
+test("a put that retries its confirmation blocks no write under wait", async (context) => {
+  const client = await openTestClient(context, devnet, { transport: withoutConfirmations, confirmation: "wait" });
+  await client.put("demo/retrying", "first", { signal: context.signal });
+  const put = assert.rejects(client.put("demo/retrying", "second", { signal: context.signal, confirmation: "require" }), {
+    code: "unknown_outcome",
+  });
+  assert.equal((await client.delete("demo/retrying", { signal: AbortSignal.timeout(60_000) })).version, 3);
+  await put;
+});
+
 test("a saved write needs no confirmation", async (context) => {
   const interruption = new AbortController();
   const onWriteState = ({ state }: WriteStatus) => state === "saved" && interruption.abort();

@@ -80,6 +80,16 @@ test("a write that only a private branch holds is dropped", { timeout }, async (
   await assert.rejects(victim.waitForWrite(write, "saved"), { code: "dropped" });
 });
 
+test("only a saved conflict decides a write after a violation", { timeout }, async (context) => {
+  const [{ signal }, options] = [context, { signer: await loadSigner(devnet, "owner"), continueAfterViolation: true }];
+  const [client, other] = [await openTestClient(context, devnet, options), await openTestClient(context, devnet, options)];
+  await client.put("contended", "first", { signal });
+  const { receipt } = await other.put("contended", "concurrent", { signal });
+  await assert.rejects(client.put("contended", "second", { signal, expectedVersion: 1 }), { code: "conflict" });
+  assert.ok(receipt && (await client.getProgress({ signal })).saved.size > receipt.index, "the conflict is reported before it is saved");
+  assert.equal((await client.put("contended", "third", { signal })).version, 3);
+});
+
 test("a client that cannot reach the nodes of its genesis file finds the new configuration", { timeout }, async (context) => {
   const { servers, aggregatorGroups } = devnet.genesis.log;
   const endpointOverrides = Object.fromEntries([...servers, ...aggregatorGroups.flat()].map(({ url }) => [url, "retired:"]));

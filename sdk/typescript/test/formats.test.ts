@@ -123,6 +123,7 @@ test("the stored formats match their fixture, which UPDATE_FORMATS=1 rewrites", 
       knownVersion: 102,
       isUnconditional: true,
       isConfirmed: false,
+      previousReceipt: outboxWrite.receipt,
     }),
     schedule: bytesToHex(encode(ScheduledAttestation, { epoch: 103, unixMs: 104 })),
   };

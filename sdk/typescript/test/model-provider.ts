@@ -1,11 +1,12 @@
 // The provider's side of the outbox's model. It stands in for the verified exchanges, so its responses need no proofs.
 import type { Exchange } from "../src/client/exchange.js";
+import type { OutboxEntry } from "../src/client/outbox-entry.js";
 import type { Call } from "../src/client/policy.js";
 import { UnconfirmedError } from "../src/client/results.js";
 import type { Scope } from "../src/concurrency/scope.js";
 import { TallyrodError } from "../src/errors.js";
 import { type Hex, ZERO_HASH } from "../src/protocol/bytes.js";
-import { getElement } from "../src/protocol/check.js";
+import { getElement, isFulfilled } from "../src/protocol/check.js";
 import { decode, encode } from "../src/protocol/codec.js";
 import { hashHex } from "../src/protocol/hash.js";
 import { Log } from "../src/protocol/log.js";
@@ -49,6 +50,12 @@ export class ModelProvider {
   hasNonces = false;
   /** Is added to the latency of each write request. */
   writeDelayMs = 0;
+  /** Makes every response unconfirmed, so that a call under "require" retries until it ends. */
+  lacksQuorum = false;
+  /** Says that the log no longer changes, because the client runs on a restored store. */
+  isFrozen = false;
+  /** The writes that an earlier log has saved. */
+  readonly savedIds = new Set<Hex>();
   #state: number;
 
   constructor(
@@ -108,7 +115,7 @@ export class ModelProvider {
 
   applyWrite(write: Write): void {
     if (write.version !== this.getVersion(write.key) + 1 || write.registrationVersion !== this.getVersion(REGISTRATION_KEY)) return;
-    if (!this.log.acceptsBinding(write)) return;
+    if (this.isFrozen || !this.log.acceptsBinding(write)) return;
     this.onApply(write);
     this.records.set(write.key, [...this.listRecords(write.key), write]);
   }
@@ -119,13 +126,13 @@ export class ModelProvider {
   }
 
   /** Is `Exchanger.run`. */
-  async run({ scope, policy }: Call, _: unknown, prepare: (views: [], log: Log) => Exchange<Receipt>) {
+  async run({ scope, policy, omitsRetries, retryStop }: Call, _: unknown, prepare: (views: [], log: Log) => Exchange<Receipt>) {
     const exchange = prepare([], this.log);
     if (exchange.kind === "write" && this.writeDelayMs > 0) await scope.sleep(this.writeDelayMs);
     await this.#crossNetwork(scope);
     const { log } = this;
     const isForged = exchange.kind === "write" && this.drawFault("forgery", 4);
-    const isConfirmed = !isForged && !this.drawFault("forgery", 5);
+    const isConfirmed = !this.lacksQuorum && !isForged && !this.drawFault("forgery", 5);
     const result =
       exchange.kind === "write"
         ? this.#answerWrite(exchange.request, isForged)
@@ -134,6 +141,8 @@ export class ModelProvider {
     await this.#crossNetwork(scope);
     if (log.id !== this.log.id) throw new TallyrodError("unavailable", "the log was replaced");
     await exchange.onStored?.(response, log, isConfirmed && this.drawInteger(2) === 0);
+    if (this.lacksQuorum && policy === "require" && !omitsRetries)
+      await isFulfilled(scope.run((retrying) => retrying.sleep(3_600_000), { signal: retryStop }));
     if (!isConfirmed && policy === "require") throw new UnconfirmedError("unconfirmed", "no cosignatures");
     return { response, isConfirmed, server: { url: "server" }, log };
   }
@@ -143,6 +152,11 @@ export class ModelProvider {
     const [write, log] = [this.#findHolder(key, version), this.log.id];
     await this.#crossNetwork(scope);
     return write && { write, receipt: { log, head: HEAD, index: 1, leafHash: ZERO_HASH } };
+  }
+
+  /** Is `History.findSavedInPreviousLog`. */
+  findSavedInPreviousLog(_: Scope, entries: OutboxEntry[]): Promise<Hex[]> {
+    return Promise.resolve(entries.map(({ write }) => write.operationId).filter((operationId) => this.savedIds.has(operationId)));
   }
 
   /** Is `History.hasEntry`. The model forges no receipt of the client's own write. */

@@ -10,6 +10,7 @@ import { Outbox } from "../src/client/outbox.js";
 import type { Call } from "../src/client/policy.js";
 import { type Mutation, Publisher } from "../src/client/publisher.js";
 import { Sender } from "../src/client/send.js";
+import { isUnresolved } from "../src/client/write-order.js";
 import { WriteQueue } from "../src/client/write-queue.js";
 import { runDetached, Scope } from "../src/concurrency/scope.js";
 import { hasCode, MemoryStore, type Store, TallyrodError, UnknownOutcomeError, type WriteStatus } from "../src/index.js";
@@ -53,10 +54,16 @@ class Model {
   readonly #canceledIds = new Set<Hex>();
   readonly #failedIds = new Set<Hex>();
   readonly #registrationVersions = new Map<Hex, number>();
+  readonly #lowestRestoredVersions = new Map<Hex, number>();
   #tabs: Tab[];
 
   constructor(seed: number) {
-    this.provider = new ModelProvider(seed, (write) => this.trace.push(`the server applies ${this.#describeWrite(write)}`));
+    this.provider = new ModelProvider(seed, (write) => {
+      this.trace.push(`the server applies ${this.#describeWrite(write)}`);
+      // The outbox of another client may hold the next version, which a migration lost, and restores it over any record of an earlier origin.
+      const isReplaceable = (write.binding?.originGeneration ?? Infinity) < this.provider.generation;
+      this.#check(!isReplaceable, `${this.#describeWrite(write)} was in no earlier log, but a lost write may replace it`);
+    });
     this.#tabs = Array.from({ length: this.provider.drawFault("tabs", 1) ? 3 : 1 }, () => this.openTab());
   }
 
@@ -80,7 +87,14 @@ class Model {
         if (provider.drawFault("storeError", 16)) throw STORE_ERROR;
       },
     };
-    const options = { signer, onWriteState: (status: WriteStatus) => recordsStatuses && this.#recordStatus(status) };
+    const onWriteState = (status: WriteStatus): void => {
+      this.#lowestRestoredVersions.set(
+        status.operationId,
+        Math.min(outbox.getLowestRestoredVersion(status.operationId), this.#lowestRestoredVersions.get(status.operationId) ?? Infinity),
+      );
+      if (recordsStatuses) this.#recordStatus(status);
+    };
+    const options = { signer, onWriteState };
     const context = { options, network: provider, state: { store, load: () => Promise.resolve() }, scope } as unknown as Context;
     const exchanger = provider as unknown as Exchanger;
     const outbox = new Outbox(context);
@@ -103,7 +117,7 @@ class Model {
     else if (provider.drawFault("otherWriter", 4)) provider.writeAsOtherClient(key);
     else if (provider.drawFault("rotation", 15)) provider.rotateKey();
     else if (provider.drawFault("pruning", 6)) provider.pruneEntries();
-    else if (provider.drawFault("successor", 10)) this.#startSuccessor();
+    else if (provider.drawFault("successor", 10)) this.#startSuccessor(provider.generation % 2 === 0);
     else runDetached(this.#runCall(tab, (call) => tab.queue.resendPending(call, key)));
   }
 
@@ -154,9 +168,55 @@ class Model {
     }
   }
 
+  /** Restores `backup`, which may be from during a call, and cancels some of its writes while it resends them. */
+  async checkReportsOnBackup(backup: MemoryStore): Promise<void> {
+    const { provider } = this;
+    this.trace.push("restored backup");
+    [this.#store, provider.isFrozen, provider.writeDelayMs] = [backup, true, 0];
+    const tab = this.openTab(false);
+    await tab.outbox.loadEntries();
+    const applied = tab.outbox
+      .listEntries()
+      .filter(isUnresolved)
+      .map(getStatus)
+      .filter((status) => this.#isApplied(status));
+    const calls = [...new Set(KEYS)].map((key) => isFulfilled(this.#runCall(tab, (call) => tab.queue.resendPending(call, key))));
+    for (const status of applied) {
+      await sleep(provider.drawInteger(100));
+      if (provider.drawInteger(2) === 0) calls.push(isFulfilled(this.#runCall(tab, (call) => tab.publisher.cancelWrite(call, status))));
+    }
+    await Promise.all(calls);
+    for (const { write, state } of tab.outbox.listEntries()) {
+      const isFailed = (state === "failed" || state === "canceled") && applied.some(({ operationId }) => operationId === write.operationId);
+      this.#check(!isFailed, `${this.#describeWrite(write)} is ${state} on a backup, but it is applied`);
+    }
+  }
+
+  /** Deletes a key under "wait" while its put under "require" retries a confirmation that never comes. */
+  async checkWriteBehindRetries(): Promise<void> {
+    const { provider } = this;
+    const [key, { scope, publisher }] = ["demo/c", this.openTab(false)];
+    const applyMutation = (policy: Call["policy"], timeoutMs: number) =>
+      isFulfilled(
+        scope.run(
+          (limited) =>
+            publisher.applyMutation({ scope: limited, policy, isWrite: true }, { key, value: undefined, expectedVersion: undefined }),
+          { timeoutMs },
+        ),
+      );
+    if (provider.drawInteger(2) === 0) await applyMutation("wait", 5000);
+    provider.lacksQuorum = true;
+    const retrying = applyMutation("require", 60_000);
+    await sleep(provider.drawInteger(2000));
+    this.#check(await applyMutation("wait", 5000), "a write under wait fails behind the retries of another");
+    await retrying;
+    provider.lacksQuorum = false;
+  }
+
   /** Starts a successor without the client's writes, in which another client's pruned entries have their versions. */
   async checkLossyMigration(): Promise<void> {
-    this.#startSuccessor();
+    this.provider.savedIds.clear();
+    this.#startSuccessor(false);
     for (const key of new Set(KEYS)) {
       const version = this.provider.getVersion(key);
       this.provider.records.delete(key);
@@ -216,7 +276,10 @@ class Model {
     this.#tabs = this.#tabs.map((other) => (other === tab ? this.openTab() : other));
   }
 
-  #startSuccessor(): void {
+  /** With `savesWrites`, the old log saves the receipted writes without the client's knowledge. */
+  #startSuccessor(savesWrites: boolean): void {
+    for (const { operationId, receipt } of savesWrites ? this.#statuses.values() : [])
+      if (receipt?.log === this.provider.log.id) this.provider.savedIds.add(operationId);
     this.trace.push("successor log");
     this.provider.pruneEntries();
     this.provider.generation++;
@@ -289,8 +352,11 @@ class Model {
     this.#statuses.set(operationId, status);
     this.#check(this.#registrationVersions.has(operationId), `${name} is reported before it is stored`);
     this.#check(!status.receipt || this.#isApplied(status), `${name} has a receipt, but is not in the log`);
+    this.#check(state !== "superseded" || !provider.savedIds.has(operationId), `${name} is superseded, but an earlier log saved it`);
+    // A restored store may be a backup from before the write moved down.
+    const firstPossibleVersion = Math.min(version, this.#lowestRestoredVersions.get(operationId) ?? Infinity);
     this.#check(
-      state !== "superseded" || version <= (provider.prunedVersions.get(key) ?? 0),
+      state !== "superseded" || firstPossibleVersion <= (provider.prunedVersions.get(key) ?? 0),
       `${name} is superseded, but its holder is retained`,
     );
     if (state !== "failed") return;
@@ -313,8 +379,10 @@ async function checkSeeds(hasNonces: boolean): Promise<void> {
     const model = new Model(seed);
     model.provider.hasNonces = hasNonces;
     if (hasNonces) model.provider.faults.push("successor");
+    const backups: MemoryStore[] = [];
     for (let eventCount = 0; eventCount < 60; eventCount++) {
       model.runRandomEvent();
+      if (eventCount % 4 === 0) backups.push(await model.createBackup());
       await sleep(model.provider.drawInteger(120));
     }
     const backup = await model.createBackup();
@@ -322,6 +390,8 @@ async function checkSeeds(hasNonces: boolean): Promise<void> {
     await model.cancelWaitingCall();
     for (const key of new Set(KEYS)) model.checkLog(key);
     await (seed % 2 === 0 ? model.checkCancellationsOnBackup(backup) : model.checkLossyMigration());
+    await model.checkWriteBehindRetries();
+    for (const earlier of seed % 2 === 0 ? backups : []) await model.checkReportsOnBackup(earlier);
     assert.ok(
       model.violations.length === 0,
       [...model.trace, `seed ${seed} with ${model.provider.faults.join()}:`, ...model.violations].join("\n"),
@@ -353,6 +423,24 @@ for (const origin of ["kept", "restored", "new"]) {
         outbox.listEntries().map(({ state }) => state),
         Array(2).fill(origin === "new" ? "failed" : "receipted"),
       );
+    }));
+}
+
+for (const cachedVersion of [1, 2, 3]) {
+  test(`a lost write does not undo the deletion of an idle client that knows version ${cachedVersion}`, (context) =>
+    runInVirtualTime(context, async () => {
+      const model = new Model(0);
+      const provider = Object.assign(model.provider, { isHealthy: true, hasNonces: true, writeDelayMs: 1000 });
+      const { scope, publisher } = model.openTab(false);
+      const [key, call] = ["demo/a", { scope, policy: "require", isWrite: true } satisfies Call];
+      for (let count = 0; count < 3; count++) provider.writeAsOtherClient(key);
+      publisher.observeVersion(key, cachedVersion);
+      const deletion = publisher.applyMutation(call, { key, value: undefined, expectedVersion: undefined });
+      await sleep(500); // It is signed for the old log.
+      provider.generation++;
+      provider.listRecords(key).length = 1;
+      assert.equal((await deletion).version, 2);
+      assert.equal(provider.listRecords(key).at(-1)?.binding?.originGeneration, 1);
     }));
 }
 

@@ -1,20 +1,24 @@
 import type { Scope } from "../concurrency/scope.js";
-import { check } from "../protocol/check.js";
+import { concatBytes, type Hex, hexToBytes } from "../protocol/bytes.js";
+import { check, isFulfilled } from "../protocol/check.js";
 import { decode, encode, struct, uint } from "../protocol/codec.js";
-import type { TreeHead } from "../protocol/merkle.js";
+import { ProvenRanges, type TreeHead } from "../protocol/merkle.js";
+import { ProofRequest, ProofResponse } from "../protocol/record.js";
 import { describeVersion, Entry, hashEntry, Key } from "../protocol/write.js";
 import { getHttpStatus } from "../routing/status-error.js";
 import type { Network } from "./network.js";
+import type { OutboxEntry } from "./outbox-entry.js";
 import { ProgressFollower } from "./progress.js";
-import type { WriteReceipt } from "./results.js";
+import { UnconfirmedError, type WriteReceipt } from "./results.js";
 import type { Holder } from "./write-order.js";
 
 const HolderRequest = struct({ key: Key, version: uint });
 const HolderResponse = struct({ index: uint, entry: Entry });
 /** Not found, and pruned. */
 const MISSING_ENTRY_STATUSES = [404, 410];
+const PREVIOUS_LOG_TIMEOUT_MS = 2500;
 
-/** Proves earlier entries of the current log. */
+/** Proves earlier entries of the current log, and saved ones of its predecessors. */
 export class History {
   constructor(private readonly network: Network) {}
 
@@ -38,6 +42,47 @@ export class History {
         if (!MISSING_ENTRY_STATUSES.includes(getHttpStatus(error))) throw error;
         return undefined;
       });
+  }
+
+  /** Returns once the current log has saved the entry of `receipt`, and throws if it has saved another one. */
+  async waitUntilSaved(scope: Scope, receipt: WriteReceipt): Promise<void> {
+    const follower = new ProgressFollower(this.network, receipt.log);
+    while (follower.progress.saved.size <= receipt.index) await follower.pollProgress(scope);
+    if (!(await this.hasEntry(scope, follower.progress.saved, receipt)))
+      throw new UnconfirmedError("unconfirmed", "the saved log lacks the entry of its receipt");
+  }
+
+  /** Returns the operation IDs of those `entries` that the log of their previous receipt has saved. */
+  async findSavedInPreviousLog(parent: Scope, entries: OutboxEntry[]): Promise<Hex[]> {
+    const { network } = this;
+    const savedIds: Hex[] = [];
+    if (entries.some(({ previousReceipt }) => previousReceipt)) await parent.wait(network.refreshState());
+    const proveSaved = async (scope: Scope, { write, isConfirmed, previousReceipt }: OutboxEntry) => {
+      if (!previousReceipt) return;
+      const { log, index, leafHash } = previousReceipt;
+      const { saved } = network.getProgress(log);
+      const parse = (response: Uint8Array) =>
+        check(new ProvenRanges(decode(ProofResponse, response).proof, saved).hasLeaf(index, leafHash), "range proof lacks the entry");
+      if (index >= saved.size) return;
+      const request = concatBytes(hexToBytes(log), encode(ProofRequest, { size: saved.size, positions: [index, index + 1] }));
+      // A confirmed receipt needs no proof: an honest aggregator has both its head and the saved head in its log.
+      if (
+        isConfirmed ||
+        (await isFulfilled(
+          network.nodes.callAny(scope, { endpoints: network.listAggregators(log), route: "/v1/log-proof", request, parse }),
+        ))
+      )
+        savedIds.push(write.operationId);
+    };
+    // The nodes of an earlier log may be gone for good, so a missing proof leaves the write undecided.
+    await parent.run(
+      async (scope) => {
+        for (const entry of entries) await proveSaved(scope, entry);
+      },
+      { timeoutMs: PREVIOUS_LOG_TIMEOUT_MS },
+    );
+    parent.signal.throwIfAborted();
+    return savedIds;
   }
 
   /** Reports whether the log under `head` has the entry of `receipt`. */

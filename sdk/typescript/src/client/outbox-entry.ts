@@ -60,6 +60,8 @@ export const OutboxEntry = merge(
     isUnconditional: bool,
     /** Whether the receipt was confirmed. A write keeps it while it is pending in a successor log. */
     isConfirmed: bool,
+    /** The receipt of the write in an earlier log, until it is signed again. */
+    previousReceipt: StoredReceipt,
   }),
 );
 export type OutboxEntry = Infer<typeof OutboxEntry>;
@@ -69,7 +71,15 @@ export function decodeEntry(storeKey: string, stored: Uint8Array): OutboxEntry {
   const legacy = tryCall(() => decode(OutboxWrite, stored));
   if (!legacy) return decodeStored(OutboxEntry, storeKey, stored);
   const { predecessorId = NO_PREDECESSOR } = legacy;
-  return { ...legacy, predecessorId, sequence: 0, knownVersion: 0, isUnconditional: predecessorId !== NO_PREDECESSOR, isConfirmed: false };
+  return {
+    ...legacy,
+    predecessorId,
+    sequence: 0,
+    knownVersion: 0,
+    isUnconditional: predecessorId !== NO_PREDECESSOR,
+    isConfirmed: false,
+    previousReceipt: undefined,
+  };
 }
 
 /** The last states of the most recently removed writes, for the clients that did not see them. */

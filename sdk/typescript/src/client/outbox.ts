@@ -17,6 +17,7 @@ import {
   isFinished,
   isPending,
   MAX_OUTCOMES,
+  NO_SIGNATURE,
   OutboxEntry,
   type Outcome,
   Outcomes,
@@ -65,7 +66,7 @@ export class Outbox {
   /** The entries without a receipt, which are few. */
   readonly #unreceipted = new Map<Hex, OutboxEntry>();
   #outcomes: Outcome[] = [];
-  #restoredIds: Set<Hex> | undefined;
+  #restoredEntries: Map<Hex, OutboxEntry | undefined> | undefined;
   /** The revision of the store that the index reflects. */
   #revision: string | undefined;
   readonly #batcher = new Batcher<Edit>((edits) => this.#commitEdits(edits));
@@ -82,9 +83,14 @@ export class Outbox {
     return this.#entries.get(operationId);
   }
 
-  /** Reports whether the store had the write when this client first read it. */
-  isRestored(operationId: Hex): boolean {
-    return this.#restoredIds?.has(operationId) ?? true;
+  /**
+   * Returns Infinity unless the store had the write when this client first read it. That store may be a backup, so this
+   * is the lowest version with which its original may have sent the write: a queued one moves down if an earlier one is canceled.
+   */
+  getLowestRestoredVersion(operationId: Hex): number {
+    const entry = this.#restoredEntries?.get(operationId);
+    if (!entry) return Infinity;
+    return entry.state === "queued" || entry.write.signature === NO_SIGNATURE ? entry.knownVersion + 1 : entry.write.version;
   }
 
   /** Returns every known entry. Those of one key are in call order. */
@@ -226,12 +232,15 @@ export class Outbox {
 
   #createEdit(key: string, edit: KeyEdit): Edit {
     return (drafts, changes) => {
+      const outcomes = [...this.#outcomes];
       for (const [operationId, entry] of this.#entries) {
-        if (entry.write.key === key && !drafts.has(operationId)) drafts.set(operationId, { ...entry });
+        if (entry.write.key !== key) continue;
+        if (!drafts.has(operationId)) drafts.set(operationId, { ...entry });
+        else if (!drafts.get(operationId)) outcomes.push(getOutcome(entry)); // an earlier edit of this commit removes it
       }
       const entries = [...drafts.values()].filter((entry): entry is OutboxEntry => entry?.write.key === key);
-      migrateEntries(entries, this.#outcomes);
-      edit(entries.sort(compareSequences), this.#outcomes, changes);
+      migrateEntries(entries, outcomes);
+      edit(entries.sort(compareSequences), outcomes, changes);
       for (const entry of entries) drafts.set(entry.write.operationId, entry);
     };
   }
@@ -247,7 +256,6 @@ export class Outbox {
     const revision = formatRevision(await store.get(REVISION_KEY));
     if (revision === this.#revision) return;
     const [storedIds, pendingIds] = await Promise.all([listIds(WRITE_PREFIX), listIds(PENDING_PREFIX)]);
-    this.#restoredIds ??= storedIds;
     const isCurrent = (operationId: Hex, known = this.getEntry(operationId)) =>
       known?.receipt &&
       known.sequence > 0 &&
@@ -256,6 +264,7 @@ export class Outbox {
       !pendingIds.has(operationId);
     const outdatedIds = [...new Set([...storedIds, ...this.#entries.keys()])].filter((operationId) => !isCurrent(operationId));
     const loaded = await Promise.all(outdatedIds.map(loadEntry));
+    this.#restoredEntries ??= new Map(loaded);
     const outcomes = await store.get(OUTCOMES_KEY);
     this.#outcomes = outcomes ? decodeStored(Outcomes, OUTCOMES_KEY, outcomes) : [];
     this.#updateIndex(loaded, revision);

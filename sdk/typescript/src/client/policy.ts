@@ -13,6 +13,8 @@ export interface Call {
   isWrite: boolean;
   /** Under "require", the call fails when its confirmation steps end, because other work waits for it. */
   omitsRetries?: boolean;
+  /** Has the same effect from when it aborts. */
+  retryStop?: AbortSignal;
 }
 
 /** Returns `callPolicy`, the client's policy or the default, or throws `invalid`. */
@@ -69,13 +71,14 @@ export class PolicyEnforcer {
   }
 
   /** Returns whether `view` is confirmed once its steps have ended, or throws if `call` must not return its result. */
-  async waitForView({ scope, policy, isWrite, omitsRetries }: Call, view: PendingView): Promise<boolean> {
+  async waitForView({ scope, policy, isWrite, omitsRetries, retryStop }: Call, view: PendingView): Promise<boolean> {
     let failure: TallyrodError | undefined;
     try {
       await this.confirmer.changes.waitUntil(scope, () => view.step === "ended" || view.step === "confirmed");
       const reason = view.error instanceof UnconfirmedError && view.error.reason;
       if (!(isWrite && reason === "unverified")) failure = view.error;
-      if (policy === "require" && !omitsRetries && (!failure || reason === "unconfirmed")) await this.confirmer.retryView(scope, view);
+      if (policy === "require" && !omitsRetries && (!failure || reason === "unconfirmed"))
+        await scope.run((retrying) => this.confirmer.retryView(retrying, view), { signal: retryStop });
     } catch (error) {
       throw hasCode(error, "unavailable") ? (failure ?? new UnconfirmedError("unconfirmed", error.message, { cause: error.cause })) : error;
     }

@@ -80,7 +80,7 @@ export class Publisher {
     await call.scope.wait(
       this.outbox.updateKey(key, (entries) => {
         const canceled = entries.find((entry) => entry.write.operationId === operationId);
-        if (canceled) cancelEntry(entries, canceled, this.outbox.isRestored(operationId));
+        if (canceled) cancelEntry(entries, canceled, this.outbox.getLowestRestoredVersion(operationId) < Infinity);
       }),
     );
     this.queue.stopSending(operationId);
@@ -236,6 +236,7 @@ export class Publisher {
       knownVersion,
       isUnconditional: !isConditional,
       isConfirmed: false,
+      previousReceipt: undefined,
     };
   }
 

@@ -17,11 +17,11 @@ import { UnconfirmedError, UnknownOutcomeError, type WriteReceipt, type WriteSta
 import { logOperation, type Session } from "./session.js";
 import {
   closeGap,
+  failEntry,
   findOwnWrite,
   type Holder,
   type Inspection,
   isUnresolved,
-  MAX_RETRY_VERSIONS,
   rebindWrite,
   recordInspection,
   recordReceipt,
@@ -31,6 +31,8 @@ import {
 
 /** The number of replicas that may refuse a write before the client backs off. */
 const MAX_REFUSALS = 3;
+/** Bounds the later versions whose holders are searched for the retry of a restored write. */
+const MAX_RETRY_VERSIONS = 16;
 /** Bounds of the backoff of one key. */
 const MIN_RESEND_DELAY_MS = 250;
 const MAX_RESEND_DELAY_MS = 8000;
@@ -101,7 +103,8 @@ export class Sender {
         recordInspection(entries, outcomes, inspection);
         for (const entry of entries.filter(({ state }) => state === "withdrawn")) {
           if (entry.write.version <= inspection.prunedVersion) entry.state = "superseded";
-          else if (entry.write.signature === NO_SIGNATURE && entry.write.version > inspection.version) entry.state = "canceled";
+          else if (entry.write.signature === NO_SIGNATURE && entry.write.version > inspection.version)
+            failEntry(entry, "canceled", inspection);
         }
       }),
     );
@@ -165,19 +168,16 @@ export class Sender {
     }
   }
 
-  /** Reads `key` under the policy "require". The read's tick serves as a receipt, because a record in the initial state of a successor log has no entry. */
+  /** Reads `key` under the policy "require", unless the application continues after a violation. The read's tick serves as a receipt, because a record in the initial state of a successor log has no entry. */
   async #readConfirmed(
     call: WriteCall,
     key: string,
   ): Promise<{ record: Write | undefined; isConfirmed: boolean; tickReceipt: WriteReceipt }> {
     let tickReceipt!: WriteReceipt;
-    // Nobody confirms a log after a violation, so a conflict would block its key for an application that has chosen to continue there.
-    const trustsServer =
-      call.awaitedId &&
-      call.policy !== "require" &&
-      this.context.options.continueAfterViolation &&
-      this.context.state.getLastWritten().session.violation;
-    const readCall: Call = { omitsRetries: call.policy !== "require", ...call, policy: trustsServer ? "wait" : "require" };
+    // Nobody confirms such a log, so an inspection waits until its reads are saved instead.
+    const isAfterViolation =
+      call.policy !== "require" && this.context.options.continueAfterViolation && this.context.state.getLastWritten().session.violation;
+    const readCall: Call = { omitsRetries: call.policy !== "require", ...call, policy: isAfterViolation ? "wait" : "require" };
     const { record, isConfirmed } = await readRecord(this.exchanger, readCall, key, {
       onValid: ({ checkpoint, results }, session) => this.#logIfOwn(session, results[0]?.state.record, checkpoint),
       onStored: ({ checkpoint, tick }, log) =>
@@ -190,22 +190,30 @@ export class Sender {
   async #inspectKey(call: WriteCall, key: string): Promise<Inspection> {
     const { record, isConfirmed, tickReceipt } = await this.#readConfirmed(call, key);
     const holders: Holder[] = [];
-    const mayBeRetried = (entry: OutboxEntry) => entry.isUnconditional && this.outbox.isRestored(entry.write.operationId);
+    if (!isConfirmed) await this.history.waitUntilSaved(call.scope, tickReceipt);
+    const version = record?.version ?? 0;
+    const listUnresolved = () => this.outbox.listUnreceipted(key).filter(isUnresolved);
+    const getLowest = ({ write }: OutboxEntry) => this.outbox.getLowestRestoredVersion(write.operationId);
+    const mayBeRetried = (entry: OutboxEntry) => entry.isUnconditional && getLowest(entry) < Infinity;
     let nextVersion = 0;
     for (let holder = record && { write: record, receipt: tickReceipt }; holder;) {
       holders.unshift(holder);
-      const { version } = holder.write;
-      const lower = this.outbox.listUnreceipted(key).filter((entry) => isUnresolved(entry) && entry.write.version < version);
-      nextVersion = lower.reduce((highest, { write }) => Math.max(highest, write.version), 0);
-      for (const entry of lower.filter(mayBeRetried))
-        nextVersion = Math.max(nextVersion, Math.min(version - 1, entry.write.version + MAX_RETRY_VERSIONS));
+      nextVersion = 0;
+      for (const entry of listUnresolved()) {
+        const candidate = Math.min(holder.write.version - 1, entry.write.version + (mayBeRetried(entry) ? MAX_RETRY_VERSIONS : 0));
+        if (candidate >= Math.min(entry.write.version, getLowest(entry))) nextVersion = Math.max(nextVersion, candidate);
+      }
       holder = nextVersion ? await this.history.fetchHolder(call.scope, tickReceipt.head, key, nextVersion) : undefined;
     }
     return {
       holders,
-      mayBeRetried,
-      isConfirmed,
-      version: record?.version ?? 0,
+      mayHoldOtherVersion: (entry) =>
+        getLowest(entry) <= nextVersion || (mayBeRetried(entry) && version > entry.write.version + MAX_RETRY_VERSIONS + 1),
+      savedIds: await this.history.findSavedInPreviousLog(
+        call.scope,
+        listUnresolved().filter(({ write }) => write.version < version),
+      ),
+      version,
       prunedVersion: nextVersion,
       owner: this.context.network.log.descriptor.owner,
       awaitedId: call.awaitedId,
@@ -218,19 +226,23 @@ export class Sender {
     const { log } = network;
     // The registration is read first: a write that is absent after its registration has changed can never be applied.
     const registrationKey = write.registrationVersion > 0 ? getRegistrationKey(write.key) : undefined;
-    const registration = registrationKey ? (await this.#readConfirmed(call, registrationKey)).record : undefined;
+    const registrationRead = registrationKey ? await this.#readConfirmed(call, registrationKey) : undefined;
+    const registration = registrationRead?.record;
     const inspection = await this.#inspectKey(call, write.key);
+    if (registrationRead?.isConfirmed === false) await this.history.waitUntilSaved(call.scope, registrationRead.tickReceipt);
     const { version } = inspection;
     await call.scope.wait(
       this.outbox.updateKey(write.key, (entries, outcomes) => {
         recordInspection(entries, outcomes, inspection);
         const refused = findFirstPending(entries, write);
         if (!refused) return;
+        // If the migration has lost the known version, a caller cannot wait for its return.
+        const canRebind = version + 1 === write.version || (refused.isUnconditional && write.operationId === call.awaitedId);
         if (version > write.version) {
           if (isExhausted || isTooLarge) supersedePending(entries, outcomes, inspection);
         } else if (registration && registration.version > write.registrationVersion) stopSending(entries, refused, "failed");
-        else if (version + 1 === write.version && !log.acceptsBinding(write) && log.id === network.log.id)
-          rebindWrite(entries, refused, log, inspection);
+        else if (canRebind && !log.acceptsBinding(write) && log.id === network.log.id)
+          rebindWrite(entries, outcomes, refused, log, inspection);
         else if (isTooLarge) stopSending(entries, refused, "withdrawn");
         else if (version + 1 < write.version && isExhausted && entries.some(({ state }) => state === "queued")) closeGap(entries, version);
       }),

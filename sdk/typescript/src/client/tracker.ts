@@ -115,12 +115,13 @@ export class Tracker {
 
   /** Each key has its own loop, so that a write that always fails delays no other key. */
   async #resendWrites(key: string): Promise<void> {
-    const { scope: parent } = this.context;
+    const { scope: parent, options, network } = this.context;
     const listPending = () => this.outbox.listUnreceipted(key).filter(isPending);
     const resendOnce = () => {
       const timeoutMs = listPending().reduce(
         (sum, { valueByteCount }) => sum + Math.round(valueByteCount * RESEND_TIMEOUT_MS_PER_BYTE),
-        DEFAULT_TIMEOUT_MS,
+        // After a violation, an inspection waits until its read is saved.
+        DEFAULT_TIMEOUT_MS + (options.continueAfterViolation ? network.epochMs : 0),
       );
       return parent.run((scope) => this.queue.resendPending({ scope, policy: "background", isWrite: true }, key), { timeoutMs });
     };
@@ -175,7 +176,7 @@ export class Tracker {
         isCovered(stored) ? undefined : stored,
       );
     }
-    this.outbox.hasProgress = true;
+    this.outbox.hasProgress ||= progress.saved.size > 0; // a failed first poll has no saved head
     this.outbox.changes.notifyAll();
     await this.outbox.requeueForSuccessor();
     this.startLoops();

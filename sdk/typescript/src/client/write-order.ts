@@ -6,27 +6,24 @@ import { hashWrite, type Write } from "../protocol/write.js";
 import { isPending, NO_SIGNATURE, type OutboxEntry, type Outcome } from "./outbox-entry.js";
 import type { WriteReceipt } from "./results.js";
 
-/** Bounds the later versions whose holders are searched for the retry of a write. */
-export const MAX_RETRY_VERSIONS = 16;
-
 /** The write that has a version of a key in a signed log, and the entry that shows it. */
 export interface Holder {
   write: Write;
   receipt: WriteReceipt;
 }
 
-/** What a confirmed log shows about a key. */
+/** What a confirmed or saved log shows about a key. */
 export interface Inspection {
   /** Ascending by version. The last is the key's current record. */
   holders: Holder[];
   version: number;
   /** The highest version whose holder no node has, or 0. */
   prunedVersion: number;
-  /** Is false only for an application that continues after a violation. */
-  isConfirmed: boolean;
+  /** The unresolved writes that the log of their previous receipt has saved. */
+  savedIds: Hex[];
   owner: Hex;
-  /** Reports whether the store may be a backup from during the call of `entry`, which then signed it with any later version. */
-  mayBeRetried: (entry: OutboxEntry) => boolean;
+  /** Reports whether `entry` is from a store that may be a backup, and may since have got a version that `holders` lacks. */
+  mayHoldOtherVersion: (entry: OutboxEntry) => boolean;
   /** The write whose caller still waits, so that it may replace the current record. */
   awaitedId: Hex | undefined;
 }
@@ -40,6 +37,7 @@ export function isUnresolved(entry: OutboxEntry): boolean {
 function assignVersion(entry: OutboxEntry, version: number): void {
   entry.state = "queued";
   entry.isConfirmed = false;
+  entry.previousReceipt = undefined;
   if (version !== entry.write.version) entry.write = { ...entry.write, version, signature: NO_SIGNATURE };
 }
 
@@ -90,29 +88,46 @@ function hasOutcome(outcomes: Outcome[], write: Write): boolean {
   return outcomes.some(({ operationId, version }) => operationId === write.operationId && version === write.version);
 }
 
-/** Gives `holder` its receipt if it is an own write. */
-export function recordReceipt(entries: OutboxEntry[], outcomes: Outcome[], holder: Holder, isConfirmed: boolean): void {
+function isOwnWrite(entries: OutboxEntry[], outcomes: Outcome[], holder: Write | undefined): boolean {
+  return [...entries.map(({ write }) => write), ...outcomes].some(({ operationId }) => operationId === holder?.operationId);
+}
+
+/** Ends a write whose stored signature can never apply. */
+export function failEntry(entry: OutboxEntry, state: "failed" | "canceled", inspection: Inspection | undefined): void {
+  entry.state = inspection?.mayHoldOtherVersion(entry) ? "superseded" : state;
+}
+
+/** Gives `holder` its receipt if it is an own write. Another client's decides nothing without an `inspection`, which shows any retry. */
+export function recordReceipt(
+  entries: OutboxEntry[],
+  outcomes: Outcome[],
+  holder: Holder,
+  isConfirmed: boolean,
+  inspection?: Inspection,
+): void {
   const own = findOwnWrite(entries, holder.write, isConfirmed);
   if (own) Object.assign(own, holder, { state: "receipted", isConfirmed });
   // A retry of an earlier write would overtake it, even after it has left the outbox.
-  for (const entry of entries) if (own && !entry.receipt && entry.sequence < own.sequence) entry.isUnconditional = false;
+  for (const entry of entries.filter(({ receipt, sequence }) => own && !receipt && sequence < own.sequence)) {
+    entry.isUnconditional = false;
+    if (entry.state === "queued" && entry.write.version <= (inspection?.prunedVersion ?? 0)) entry.state = "superseded";
+  }
   const winner = entries.find(({ write }) => write.operationId === holder.write.operationId);
   for (const entry of isConfirmed ? entries : []) {
     if (entry.receipt && entry.write.signature === holder.write.signature) entry.isConfirmed = true;
-    if (entry.state !== "withdrawn" || entry.write.version !== holder.write.version) continue;
+    if (entry.state !== "withdrawn" || entry.write.version !== holder.write.version || !(winner ?? inspection)) continue;
     // The original of a restored store may have sent it with a later version.
     if (winner ? winner.sequence < entry.sequence : entry.write.signature === NO_SIGNATURE || hasOutcome(outcomes, holder.write))
       entry.write = { ...entry.write, version: entry.write.version + 1, signature: NO_SIGNATURE };
-    else entry.state = "canceled";
+    else failEntry(entry, "canceled", inspection);
   }
 }
 
 /** Decides each write whose version has a holder in `inspection`. `outcomes` are those of removed writes. */
 export function recordInspection(entries: OutboxEntry[], outcomes: Outcome[], inspection: Inspection): void {
   for (const { write } of inspection.holders) {
-    const own = findOwnWrite(entries, write, inspection.isConfirmed);
-    if (own && isPending(own) && own.write.version < write.version)
-      Object.assign(own, { write, knownVersion: write.version - 1, state: "pending" });
+    const own = findOwnWrite(entries, write, true);
+    if (own) Object.assign(own, { write, knownVersion: write.version - 1, state: "pending" });
   }
   for (const holder of inspection.holders) {
     const { write, receipt } = holder;
@@ -123,18 +138,23 @@ export function recordInspection(entries: OutboxEntry[], outcomes: Outcome[], in
       if (own?.isConfirmed && entry.isConfirmed && entry.sequence < own.sequence) Object.assign(entry, { state: "receipted", receipt });
     }
     if (lost) restoreLostValue(entries, lost, write.version);
-    recordReceipt(entries, outcomes, holder, inspection.isConfirmed);
+    recordReceipt(entries, outcomes, holder, true, inspection);
     const loser = entries.find((entry) => isPending(entry) && entry.write.version === write.version);
     if (!loser) continue;
     const affected = entries.slice(entries.indexOf(loser)).filter(isPending);
     const winner = entries.find((entry) => entry.receipt && entry.write.signature === write.signature);
     loser.state = "queued"; // its signature can never apply
     if (winner) {
-      for (const entry of affected) if (entry.state === "queued" && entry.sequence < winner.sequence) entry.state = "failed";
+      for (const entry of affected)
+        if (entry.state === "queued" && entry.sequence < winner.sequence) failEntry(entry, "failed", inspection);
     } else if (!hasOutcome(outcomes, write)) {
       stopDependents(affected, write.version, inspection);
     }
     renumberQueued(affected, write.version + 1);
+  }
+  for (const entry of entries) {
+    if (isUnresolved(entry) && entry.previousReceipt && inspection.savedIds.includes(entry.write.operationId))
+      Object.assign(entry, { state: "saved", receipt: entry.previousReceipt });
   }
 }
 
@@ -144,9 +164,7 @@ function stopDependents(entries: OutboxEntry[], foreignVersion: number, inspecti
     // An earlier release has sent it, or a previous log held it.
     if (entry.state === "pending") entry.state = "withdrawn";
     else if (entry.isUnconditional && entry.write.operationId === inspection.awaitedId) entry.knownVersion = inspection.version;
-    else if (inspection.mayBeRetried(entry) && inspection.version > entry.write.version + MAX_RETRY_VERSIONS + 1)
-      entry.state = "superseded";
-    else entry.state = "failed";
+    else failEntry(entry, "failed", inspection);
   }
 }
 
@@ -170,12 +188,17 @@ function restoreLostValue(entries: OutboxEntry[], lost: OutboxEntry, version: nu
 }
 
 /**
- * Queues `first`, the first pending write, which is for an earlier log, for `log`. The key's record has the preceding version.
- * If that has a later origin, the write was made without knowing it, and must not replace it.
+ * Queues `first`, the first pending write, which is for an earlier log, for `log`. The key's record has the preceding version,
+ * or any lower one if the caller waits. If that is another client's and has a later origin, the write was made without knowing it, and must not replace it.
  */
-export function rebindWrite(entries: OutboxEntry[], first: OutboxEntry, log: Log, inspection: Inspection): void {
+export function rebindWrite(entries: OutboxEntry[], outcomes: Outcome[], first: OutboxEntry, log: Log, inspection: Inspection): void {
   const getOrigin = (write: Write | undefined) => write?.binding?.originGeneration ?? 0;
-  const hasConflict = getOrigin(inspection.holders.at(-1)?.write) > getOrigin(first.write);
+  const record = inspection.holders.at(-1)?.write;
+  const hasConflict = getOrigin(record) > getOrigin(first.write) && !isOwnWrite(entries, outcomes, record);
+  if (first.write.version > inspection.version + 1) {
+    Object.assign(first, { state: "queued", knownVersion: inspection.version });
+    renumberQueued(entries, inspection.version + 1);
+  }
   if (hasConflict) {
     for (const entry of entries.filter((entry) => isPending(entry) && !log.acceptsBinding(entry.write)))
       Object.assign(entry, { state: "queued", knownVersion: Math.min(entry.knownVersion, inspection.version - 1) });
@@ -185,19 +208,20 @@ export function rebindWrite(entries: OutboxEntry[], first: OutboxEntry, log: Log
   // After a conflict, only a write whose caller waits is left for the earlier log, and it counts as a new one.
   const next = entries.find(isPending);
   if (!next || log.acceptsBinding(next.write)) return;
+  // So does one without a receipt: it may be later than the lost writes of its key, so none of them may replace it.
+  const origin = hasConflict || !next.previousReceipt ? undefined : getOrigin(next.write);
   assignVersion(next, next.write.version);
-  next.write = { ...log.bindWrite(next.write, hasConflict ? undefined : getOrigin(next.write)), signature: NO_SIGNATURE };
+  next.write = { ...log.bindWrite(next.write, origin), signature: NO_SIGNATURE };
 }
 
 /** Resolves the pending writes whose holders no node has. A queued one may be from a backup, and may have applied. */
 export function supersedePending(entries: OutboxEntry[], outcomes: Outcome[], inspection: Inspection): void {
-  const [version, currentId] = [inspection.version, inspection.holders.at(-1)?.write.operationId];
+  const { version } = inspection;
   for (const entry of entries.filter(isPending)) {
     const isUnsent = entry.state === "queued" && entry.write.operationId === inspection.awaitedId;
     if (entry.write.version <= inspection.prunedVersion && !isUnsent) entry.state = "superseded";
   }
-  if (![...entries.map(({ write }) => write), ...outcomes].some(({ operationId }) => operationId === currentId))
-    stopDependents(entries, version, inspection);
+  if (!isOwnWrite(entries, outcomes, inspection.holders.at(-1)?.write)) stopDependents(entries, version, inspection);
   renumberQueued(entries, version + 1);
 }
 
@@ -215,7 +239,7 @@ export function requeueUnsaved(entries: OutboxEntry[], logId: Hex): void {
   let previous: OutboxEntry | undefined;
   for (const entry of entries) {
     const isRequeued = entry.receipt !== undefined && entry.receipt.log !== logId && entry.state !== "saved";
-    if (isRequeued) Object.assign(entry, { state: "pending", receipt: undefined });
+    if (isRequeued) Object.assign(entry, { state: "pending", receipt: undefined, previousReceipt: entry.receipt });
     if (!isPending(entry) || !(isRequeued || previous)) continue;
     // The successor may give the versions of the client's earlier writes to another client.
     if (previous?.write.version === entry.write.version - 1) entry.knownVersion = Math.min(entry.knownVersion, previous.knownVersion);

@@ -18,6 +18,8 @@ export class WriteQueue {
   /** The scopes of the running resends by key, and of all running sends by operation ID. */
   readonly #resends = new Map<string, Scope>();
   readonly #sends = new Map<Hex, Scope>();
+  /** Ends the confirmation retries of each call under "require", whose key it maps to. */
+  readonly #retryStops = new Map<AbortController, string>();
 
   constructor(
     private readonly context: Context,
@@ -26,9 +28,14 @@ export class WriteQueue {
   ) {}
 
   /** Runs `task`, which serves a call of the application, after the earlier calls for `key`. It takes over from a resend. */
-  runExclusively<T>({ scope }: Call, key: string, task: () => Promise<T>): Promise<T> {
+  runExclusively<T>(call: Call, key: string, task: () => Promise<T>): Promise<T> {
+    const retryStop = new AbortController();
+    call.retryStop = retryStop.signal;
+    if (call.policy === "require") this.#retryStops.set(retryStop, key);
+    // A call that needs no confirmation does not wait for the retries of earlier ones.
+    else for (const [earlier, earlierKey] of this.#retryStops) if (earlierKey === key) earlier.abort();
     this.#resends.get(key)?.cancel(INTERRUPTED);
-    return this.#mutex.run(key, task, scope);
+    return this.#mutex.run(key, task, call.scope).finally(() => this.#retryStops.delete(retryStop));
   }
 
   /** Ends the retries of a write that is no longer pending. */
