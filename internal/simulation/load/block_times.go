@@ -16,8 +16,8 @@ type observedBlock struct {
 	clockSlot uint64
 }
 
-// addTips takes a chain's last headers, newest first, as seen in clockSlot.
-func (b blockClockSlots) addTips(tips []protocol.Header, clockSlot uint64) {
+// addTips takes a chain's last headers, newest first, as seen in clockSlot. A header moves at most confirmationDepth ancestors.
+func (b blockClockSlots) addTips(tips []protocol.Header, clockSlot, confirmationDepth uint64) {
 	for _, header := range slices.Backward(tips) {
 		if b[header.Hash()] != nil {
 			continue
@@ -27,8 +27,13 @@ func (b blockClockSlots) addTips(tips []protocol.Header, clockSlot uint64) {
 			child.clockSlot = header.Slot
 		}
 		b[header.Hash()] = child
-		for parent := b[child.parent]; parent != nil && parent.clockSlot >= child.clockSlot; child, parent = parent, b[parent.parent] {
+		for range confirmationDepth {
+			parent := b[child.parent]
+			if parent == nil || parent.clockSlot < child.clockSlot {
+				break
+			}
 			parent.clockSlot = max(child.clockSlot, 1) - 1
+			child = parent
 		}
 	}
 }

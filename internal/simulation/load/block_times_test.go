@@ -16,6 +16,7 @@ func TestBlockTimesAllowForASlotThatAClockStepShortens(t *testing.T) {
 		{"no step, late observation", []uint64{7, 9, 10, 11}, []uint64{12, 12, 12, 12}, []uint64{7, 9, 10, 11}},
 		{"one block per clock slot", []uint64{7, 9, 10, 11 + stepSlots}, []uint64{7, 9, 10, 11}, []uint64{7, 9, 10, 11}},
 		{"two blocks in one clock slot", []uint64{7, 9, 10, 10 + stepSlots}, []uint64{7, 9, 10, 10}, []uint64{7, 8, 9, 10}},
+		{"a block beyond the confirmation depth", []uint64{8, 9, 10, 10 + stepSlots}, []uint64{8, 9, 10, 10}, []uint64{8, 8, 9, 10}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			blocks := blockClockSlots{}
@@ -24,7 +25,7 @@ func TestBlockTimesAllowForASlotThatAClockStepShortens(t *testing.T) {
 			for index, slot := range test.headerSlots {
 				header := protocol.Header{Height: uint64(index + 1), Slot: slot, Parent: parent}
 				tips, parent = slices.Insert(tips, 0, header), header.Hash()
-				blocks.addTips(tips, test.clockSlots[index])
+				blocks.addTips(tips, test.clockSlots[index], 2)
 			}
 			var slots []uint64
 			for _, header := range slices.Backward(tips) {
