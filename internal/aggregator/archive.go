@@ -112,9 +112,9 @@ func (a *archive) load() error {
 		a.recent = append(a.recent, index)
 	}
 	if len(epochs) > 0 {
-		err = a.openFile(epochs[len(epochs)-1], validBytes)
+		a.err = a.openFile(epochs[len(epochs)-1], validBytes)
 	}
-	return err
+	return a.sync() // No commit would report the failed write of an empty file's version.
 }
 
 func (a *archive) getFilePath(epoch uint64) string {

@@ -97,7 +97,7 @@ func openDatabase(path string, options *Options, cacheBytes int64) (*database, e
 	d.options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	d.options.EnsureDefaults()
 	err := d.recoverPanic(func() (err error) {
-		if d.pebble, err = pebble.Open(d.joinPath("database"), d.options); err != nil {
+		if d.pebble, err = kvstore.OpenEngine(d.joinPath("database"), d.options); err != nil {
 			return err
 		}
 		if err := d.recoverCommits(options.logFileBytes); err != nil {

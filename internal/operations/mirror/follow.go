@@ -44,6 +44,8 @@ type Status struct {
 	DamagedValueCount int64 `json:"damaged_value_count,omitempty"`
 	// AsOf is Mirror.GetAsOf.
 	AsOf time.Time `json:"as_of,omitzero"`
+	// isVerifying says that the values have not all been read since the start.
+	isVerifying bool
 }
 
 // Run follows the directory's latest log until ctx ends or the disk fails.
@@ -79,11 +81,11 @@ func (m *Mirror) followLog(ctx context.Context, remote *Remote, onStatus func(St
 }
 
 func (m *Mirror) getStatus(log *contract.LogState) Status {
-	audited := m.Store.GetStatus()
+	audited, isVerifying := m.Store.GetStatus(), !m.hasVerifiedValues.Load()
 	return Status{
 		Generation: m.Log.Generation, AuditedSize: audited.Head.Size, KeyCount: audited.KeyCount, Size: m.GetHead().Size,
 		SavedSize: log.Progress.Saved.Size, PendingBytes: m.pending.byteCount, Convicted: log.Progress.Convicted, AsOf: m.GetAsOf(),
-		DamagedValueCount: m.damagedValueCount.Load(),
+		DamagedValueCount: m.damagedValueCount.Load(), isVerifying: isVerifying,
 	}
 }
 

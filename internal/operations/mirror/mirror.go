@@ -63,6 +63,8 @@ type Mirror struct {
 	// fetchedValues has those of AddValues. It and recovery are nil until they are needed.
 	fetchedValues     *kvstore.Store
 	damagedValueCount atomic.Int64
+	// hasVerifiedValues is set after damagedValueCount has the result of a complete scan.
+	hasVerifiedValues atomic.Bool
 
 	options Options
 	// mutex guards logCopy, except for its Store, while the mirror follows the log.

@@ -26,6 +26,9 @@ func (m *Mirror) runRepairs(ctx context.Context, network *follow.Network) error 
 			m.options.Logger.Warn("cannot verify the values; retrying", "error", err)
 			delay = repairRetryInterval
 		}
+		if m.damagedValueCount.Store(int64(len(scan.missing))); delay == valueScanInterval {
+			m.hasVerifiedValues.Store(true)
+		}
 		if err := m.repairValues(ctx, network, scan.missing); err != nil {
 			return err
 		} else if err := wait.Sleep(ctx, delay); err != nil {
@@ -36,7 +39,6 @@ func (m *Mirror) runRepairs(ctx context.Context, network *follow.Network) error 
 
 // repairValues returns once each of damaged has its value or a later version.
 func (m *Mirror) repairValues(ctx context.Context, network *follow.Network, damaged []*protocol.Write) error {
-	m.damagedValueCount.Store(int64(len(damaged)))
 	return wait.Until(ctx, repairRetryInterval, func() (bool, error) {
 		damaged = slices.DeleteFunc(damaged, func(record *protocol.Write) bool {
 			if err := m.repairValue(ctx, network, record); err != nil {

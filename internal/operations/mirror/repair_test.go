@@ -31,6 +31,9 @@ func TestMirrorReportsAndRepairsADamagedValue(t *testing.T) {
 		return os.WriteFile(path, []byte(strings.ToUpper(value)), 0o600)
 	}))
 	m = openMirror(t, options)
+	if !m.getStatus(state).isVerifying {
+		t.Error("the values count as verified before they are read")
+	}
 	var wasReported atomic.Bool
 	remote.call = func(_ context.Context, _ protocol.Endpoint, route string, request, response wire.Message) error {
 		wasReported.Store(m.getStatus(state).DamagedValueCount == 1)

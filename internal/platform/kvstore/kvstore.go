@@ -34,7 +34,7 @@ func openStore(fileSystem vfs.FS, directory string, logger *slog.Logger) (*Store
 			engineLogger.Fatalf("%s is corrupt: %v", info.Path, info.Details)
 		},
 	}
-	database, err := pebble.Open(directory, &pebble.Options{FS: ManifestSyncingFS{fileSystem}, Logger: engineLogger, EventListener: listener})
+	database, err := OpenEngine(directory, &pebble.Options{FS: ManifestSyncingFS{fileSystem}, Logger: engineLogger, EventListener: listener})
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", directory, err)
 	}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -30,18 +31,34 @@ func TestNodeWithABlockedDiskIsNotReady(t *testing.T) {
 		}
 	}
 	defer unblockDisk()
-	waitForReadiness := func(expected string) {
-		testutil.WaitUntil(t, 4*diskProbeTimeout, "/readyz returns "+expected, func() bool {
-			request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, n.AdminServer.Endpoint().URL+ReadinessPath, nil)
-			response, err := http.DefaultClient.Do(request)
-			testutil.RequireNoError(t, err)
-			defer func() { _ = response.Body.Close() }()
-			body, _ := io.ReadAll(response.Body)
-			return strings.HasPrefix(string(body), expected)
-		})
-	}
 	n.SetReady()
-	waitForReadiness("a write to data_directory has not completed")
+	waitForReadiness(t, n, "a write to data_directory has not completed")
 	unblockDisk()
-	waitForReadiness("ok")
+	waitForReadiness(t, n, "ok")
+}
+
+func TestNodeWithAFailingDiskIsNotReady(t *testing.T) {
+	if t.Parallel(); runtime.GOOS != "linux" {
+		t.Skip("only Linux has /dev/full")
+	}
+	config := newTestConfig(t, 1, false)
+	path := filepath.Join(config.DataDirectory, probeFileName)
+	testutil.RequireNoError(t, os.MkdirAll(config.DataDirectory, 0o700))
+	testutil.RequireNoError(t, os.Symlink("/dev/full", path))
+	n := startNode(t, config)
+	n.SetReady()
+	waitForReadiness(t, n, "a write to data_directory has failed")
+	testutil.RequireNoError(t, os.Remove(path))
+	waitForReadiness(t, n, "ok")
+}
+
+func waitForReadiness(t *testing.T, n *Node, expected string) {
+	testutil.WaitUntil(t, 4*diskProbeTimeout, "/readyz returns "+expected, func() bool {
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, n.AdminServer.Endpoint().URL+ReadinessPath, nil)
+		response, err := http.DefaultClient.Do(request)
+		testutil.RequireNoError(t, err)
+		defer func() { _ = response.Body.Close() }()
+		body, _ := io.ReadAll(response.Body)
+		return strings.HasPrefix(string(body), expected)
+	})
 }

@@ -60,7 +60,7 @@ type Node struct {
 	clients, httpClients []*transport.Client
 }
 
-// ConfigError says that a node cannot start with its configuration. Every error of [Open] is one.
+// ConfigError says that a node cannot start with its configuration. Every error of [Open] is one, except that of a full or failed disk.
 type ConfigError struct{ Err error }
 
 func (e ConfigError) Error() string { return e.Err.Error() }
@@ -71,7 +71,9 @@ func (e ConfigError) Unwrap() error { return e.Err }
 // ports. role is "validator", "server" or "aggregator". The node starts not ready.
 func Open(config Config, role string) (*Node, error) {
 	n := &Node{Config: config}
-	if err := n.open(role); err != nil {
+	if err := n.open(role); isDiskError(err) {
+		return nil, errors.Join(err, n.Close())
+	} else if err != nil {
 		return nil, ConfigError{errors.Join(err, n.Close())}
 	}
 	return n, nil
