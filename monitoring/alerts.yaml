@@ -86,6 +86,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Gateway {{ $labels.instance }} has rejected a response or fails closed.", runbook: Gateway}
 
+      - alert: TallyrodGatewayUnavailable
+        expr: tallyrod_gateway_unavailable == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Gateway {{ $labels.instance }} gets no verified answer.", runbook: Gateway}
+
       - alert: TallyrodGatewayNotAttesting
         expr: tallyrod_gateway_unattested_age_seconds > 90 or up{job="tallyrod-gateway"} == 0
         for: 30s

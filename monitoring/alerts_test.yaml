@@ -19,6 +19,7 @@ tests:
       - {series: 'up{job="tallyrod-validator", instance="validator-0"}', values: 1x40 0x40}
       - {series: 'tallyrod_server_serving{job="tallyrod-server", instance="server-0"}', values: 1x40 0x40}
       - {series: 'tallyrod_gateway_violation{job="tallyrod-gateway", instance="gateway-0"}', values: 0x40 1x40}
+      - {series: 'tallyrod_gateway_unavailable{job="tallyrod-gateway", instance="gateway-0"}', values: 0x40 1x40}
       - {series: 'tallyrod_gateway_unattested_age_seconds{job="tallyrod-gateway", instance="gateway-0"}', values: 20x40 20+15x40}
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 9m, exp_samples: []}
@@ -39,4 +40,5 @@ tests:
           - {labels: '{alertname="TallyrodServerNotServing"}', value: 1}
           - {labels: '{alertname="TallyrodNoServerServing"}', value: 1}
           - {labels: '{alertname="TallyrodGatewayFailing"}', value: 1}
+          - {labels: '{alertname="TallyrodGatewayUnavailable"}', value: 1}
           - {labels: '{alertname="TallyrodGatewayNotAttesting"}', value: 1}

@@ -110,5 +110,6 @@ func runGateway(command *cobra.Command, flags *gatewayFlags) error {
 	group.Go(func() error { return server.Serve(groupContext, handler) })
 	group.Go(func() error { return monitoringServer.Serve(groupContext, monitor.NewHandler(c)) })
 	group.Go(func() error { return monitor.FollowAudit(groupContext, c) })
+	group.Go(func() error { return monitor.ProbeReads(groupContext, c) })
 	return group.Wait()
 }

@@ -45,6 +45,7 @@ var (
 	serverDown          = Kind{"server_down", Warning, "A server does not serve", "Server not serving"}
 	aggregatorDown      = Kind{"aggregator_down", Warning, "An aggregator is down", "Missing aggregators"}
 	validatorDown       = Kind{"validator_down", Warning, "A validator is down", "Stalled finality"}
+	nodeNotReady        = Kind{"node_not_ready", Warning, "A node is not ready", "Node not ready"}
 	validatorOutdated   = Kind{"validator_outdated", Warning, "A validator needs the upgrade", "Outdated validators"}
 	clockBehind         = Kind{"clock_behind", Warning, "The ledger is ahead of a validator's clock", "Clocks"}
 )
@@ -52,7 +53,7 @@ var (
 // Kinds lists every kind, each cause before its consequences.
 var Kinds = []Kind{
 	convicted, ledgerUnreachable, ledgerRefusesWrites, ledgerStalled, noServer, noAggregatorQuorum, unverified, verdictLate, retired,
-	noConfirmation, notSaved, valuesLost, serverDown, aggregatorDown, validatorDown, validatorOutdated, clockBehind,
+	noConfirmation, notSaved, valuesLost, serverDown, aggregatorDown, validatorDown, nodeNotReady, validatorOutdated, clockBehind,
 }
 
 // Problem is one finding.
@@ -87,6 +88,7 @@ func Diagnose(observation *Observation) *Diagnosis {
 	if observation.Audit != nil {
 		d.checkServers(observation)
 		d.checkAggregators(observation)
+		d.checkReadiness(observation)
 	} else if d.checkRestart(observation); !d.IsRestartSafe { // The nodes of the genesis file may have been replaced.
 		d.Restart = "unknown: only the ledger lists the current servers. Restart no ready voter"
 	}

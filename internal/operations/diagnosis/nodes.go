@@ -41,7 +41,8 @@ func (d *Diagnosis) checkRestart(o *Observation) {
 		d.Restart = "unknown: no server reports the voters"
 		return
 	}
-	ready, _ := splitReports(o.Servers, func(status *server.Status) bool {
+	candidates := slices.DeleteFunc(slices.Clone(o.Servers), func(report Report[server.Status]) bool { return o.NotReadyReasons[report.URL] != "" })
+	ready, _ := splitReports(candidates, func(status *server.Status) bool {
 		return slices.Contains(latest.Voters, status.PublicKey) && status.Reason == "" && !status.Recovering && status.MissingEntries == 0 && !status.LacksValues
 	})
 	majority := len(latest.Voters)/2 + 1
@@ -80,4 +81,23 @@ func (d *Diagnosis) checkAggregators(o *Observation) {
 	} else if o.AreConfirmationsMissing && !o.lacksQuorum(group) && !d.HasProblem(noServer) {
 		d.addProblemf(noConfirmation, "no server provides a confirmation of its latest checkpoint, although %d of %d aggregators cosign", len(cosigning), len(group))
 	}
+}
+
+// checkReadiness names the nodes that look healthy in their status, but whose disk is blocked or lacks data.
+func (d *Diagnosis) checkReadiness(o *Observation) {
+	failures := describeUnreadyNodes(o, o.Servers, func(status *server.Status) bool { return status.Reason == "" })
+	failures = append(failures, describeUnreadyNodes(o, slices.Concat(o.AggregatorGroups...), o.isAggregatorRunning)...)
+	if len(failures) > 0 {
+		d.addProblemf(nodeNotReady, "%s", failures)
+	}
+}
+
+// describeUnreadyNodes omits the nodes that isWorking refuses, because other problems name them.
+func describeUnreadyNodes[Status any](o *Observation, reports []Report[Status], isWorking func(*Status) bool) (failures urlList) {
+	for _, report := range reports {
+		if reason := o.NotReadyReasons[report.URL]; reason != "" && report.Status != nil && isWorking(report.Status) {
+			failures = append(failures, fmt.Sprintf("%s reports %.200q", report.URL, reason))
+		}
+	}
+	return failures
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -77,6 +78,8 @@ type Observation struct {
 	AggregatorGroups [][]Report[aggregator.Status]
 	// AreConfirmationsMissing says that a server has a checkpoint, and that none provides a confirmation.
 	AreConfirmationsMissing bool
+	// NotReadyReasons maps the URL of each server and aggregator whose /readyz returns 503 to that body.
+	NotReadyReasons map[string]string
 }
 
 // Observer asks every node for its status.
@@ -109,11 +112,28 @@ func (o Observer) Observe(ctx context.Context, audit *Audit) *Observation {
 		}))
 	}
 	probes := startCalls(&calls, servers, func(index int) *bool { return probeConfirmation(ctx, servers[index].Override(o.EndpointOverrides)) })
+	nodes := slices.Concat(servers, []protocol.Endpoint(slices.Concat(groups...)))
+	readiness := startCalls(&calls, nodes, func(index int) *string { return fetchNotReadyReason(ctx, nodes[index].Override(o.EndpointOverrides)) })
 	calls.Wait()
+	observation.NotReadyReasons = map[string]string{}
+	for _, report := range readiness {
+		if report.Status != nil {
+			observation.NotReadyReasons[report.URL] = *report.Status
+		}
+	}
 	confirming, _ := splitReports(probes, func(isConfirmed *bool) bool { return *isConfirmed })
 	refusing, _ := splitReports(probes, func(isConfirmed *bool) bool { return !*isConfirmed })
 	observation.AreConfirmationsMissing = len(confirming) == 0 && len(refusing) > 0
 	return observation
+}
+
+// fetchNotReadyReason returns nil for a node that is ready or unreachable.
+func fetchNotReadyReason(ctx context.Context, endpoint protocol.Endpoint) *string {
+	_, err := transport.Get(ctx, endpoint, node.ReadinessPath)
+	if refusal, found := errors.AsType[*protocol.Error](err); found && refusal.Code == protocol.CodeUnavailable {
+		return &refusal.Message
+	}
+	return nil
 }
 
 // probeConfirmation reports whether a server answers a request for the confirmation of its latest checkpoint. It returns nil without a checkpoint.

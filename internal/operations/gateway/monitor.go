@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -34,6 +35,8 @@ type Monitor struct {
 	violation    prometheus.Gauge
 	// unattestedSince is the time, in Unix nanoseconds, of the first read after the last attestation, or 0.
 	unattestedSince atomic.Int64
+	// needsProbe says that the latest read has failed, and isUnavailable that no read has succeeded since a probe failed.
+	needsProbe, isUnavailable atomic.Bool
 	// CheckAudit logs only changes of these.
 	isAuditUnknown, isClosed bool
 }
@@ -51,6 +54,12 @@ func NewMonitor(logger *slog.Logger) *Monitor {
 			}
 			return 0
 		})
+	m.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "unavailable", Help: "1 while the gateway gets no verified answer, even without a value."}, func() float64 {
+		if m.isUnavailable.Load() {
+			return 1
+		}
+		return 0
+	})
 	return m
 }
 
@@ -72,7 +81,7 @@ func (m *Monitor) Instrument(handler http.Handler) http.Handler {
 	return promhttp.InstrumentHandlerCounter(requests, promhttp.InstrumentHandlerTimeToWriteHeader(duration, handler))
 }
 
-// ObserveReads returns reader, which starts the age of unattested reads with each verified one.
+// ObserveReads returns reader, which starts the age of unattested reads with each verified one, and a probe with each failed one.
 func (m *Monitor) ObserveReads(reader Client) Client { return observedClient{reader, m} }
 
 type observedClient struct {
@@ -82,7 +91,8 @@ type observedClient struct {
 
 func (c observedClient) GetIfChanged(ctx context.Context, key string, knownVersion uint64) (client.Item, error) {
 	item, err := c.reader.GetIfChanged(ctx, key, knownVersion)
-	if err == nil {
+	if c.monitor.needsProbe.Store(err != nil); err == nil {
+		c.monitor.isUnavailable.Store(false)
 		c.monitor.unattestedSince.CompareAndSwap(0, time.Now().UnixNano())
 	}
 	return item, err
@@ -135,7 +145,7 @@ func (m *Monitor) FollowAudit(ctx context.Context, c *client.Client) error {
 // NewHandler returns the monitoring endpoints. They need a port of their own, because every path is a valid key.
 func (m *Monitor) NewHandler(c *client.Client) http.Handler {
 	routes := http.NewServeMux()
-	for path, handler := range node.NewMonitoringRoutes(m.registry, c.CheckViolation) {
+	for path, handler := range node.NewMonitoringRoutes(m.registry, func() error { return cmp.Or(c.CheckViolation(), m.checkAvailability()) }) {
 		routes.Handle("GET "+path, handler)
 	}
 	return routes
