@@ -32,7 +32,7 @@ func TestBatchOfAnotherLogIsNotCached(t *testing.T) {
 		descriptor.Generation = generation
 		e := &edge{log: protocol.NewLog(descriptor, nil), metrics: newMetrics(prometheus.NewRegistry()), shares: sequencing.NewShareController(0, defaultTickInterval)}
 		balancer := routing.NewBalancer([]*routing.Node{routing.NewNode(connection)}, routing.BalancerOptions{RoundTrip: new(routing.RoundTrip)})
-		e.upstream.Store(&upstream{batches: &serverPool{balancer, semaphore.NewWeighted(1), &e.serverSeed}})
+		e.upstream.Store(&upstream{batches: &serverPool{balancer: balancer, slots: semaphore.NewWeighted(1), seed: &e.serverSeed}})
 		if _, err := e.fetchBatch(t.Context(), new(batch)); (err == nil) != (generation == 0) {
 			t.Errorf("an edge of generation %d got error %v for a batch of generation 0", generation, err)
 		}

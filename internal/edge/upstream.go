@@ -20,6 +20,9 @@ const (
 	serverTimeout = 3 * time.Second
 	// maxLargeCalls bounds the concurrent calls of each kind whose response may have protocol.MaxMessageBytes.
 	maxLargeCalls = 16
+	// A large read that has no response after stalledReadDelay lets another start, up to maxLargeReads.
+	stalledReadDelay = 250 * time.Millisecond
+	maxLargeReads    = 256
 	// The public port bounds the bytes of large writes.
 	maxLargeWrites = 256
 	maxSmallCalls  = 16 << 10
@@ -41,6 +44,19 @@ type serverPool struct {
 	balancer *routing.Balancer
 	slots    *semaphore.Weighted
 	seed     *atomic.Uint32
+	// downloads is nil except for large reads.
+	downloads *transport.DownloadLimiter
+}
+
+func newServerPool(nodes []*routing.Node, maxCallCount int64, options routing.BalancerOptions, seed *atomic.Uint32) *serverPool {
+	options.RoundTrip = new(routing.RoundTrip)
+	return &serverPool{balancer: routing.NewBalancer(nodes, options), slots: semaphore.NewWeighted(maxCallCount), seed: seed}
+}
+
+func newLargeReadPool(nodes []*routing.Node, options routing.BalancerOptions, seed *atomic.Uint32) *serverPool {
+	pool := newServerPool(nodes, maxLargeReads, options, seed)
+	pool.downloads = transport.NewDownloadLimiter(maxLargeCalls, stalledReadDelay)
+	return pool
 }
 
 // setServers does nothing if endpoints is unchanged.
@@ -54,7 +70,7 @@ func (e *edge) setServers(endpoints []protocol.Endpoint) error {
 	for _, endpoint := range endpoints {
 		stream, streamErr := e.node.Dial(endpoint)
 		// Without the edge's key, a server limits these calls like any client's, and the streams remain registered.
-		pool, err := transport.NewClient(endpoint, transport.ClientOptions{MaxConnections: maxLargeWrites + 2*maxLargeCalls})
+		pool, err := transport.NewClient(endpoint, transport.ClientOptions{MaxConnections: maxLargeWrites + maxLargeReads + maxLargeCalls})
 		if err := errors.Join(streamErr, err); err != nil {
 			return err
 		}
@@ -66,12 +82,10 @@ func (e *edge) setServers(endpoints []protocol.Endpoint) error {
 		}
 		return nil
 	}}
-	newPool := func(nodes []*routing.Node, maxCallCount int64) *serverPool {
-		options.RoundTrip = new(routing.RoundTrip)
-		return &serverPool{routing.NewBalancer(nodes, options), semaphore.NewWeighted(maxCallCount), &e.serverSeed}
-	}
-	next.batches, next.smallCalls = newPool(streamNodes, maxPendingKeys), newPool(streamNodes, maxSmallCalls)
-	next.largeReads, next.largeWrites, next.pages = newPool(next.httpNodes, maxLargeCalls), newPool(next.httpNodes, maxLargeWrites), newPool(next.httpNodes, maxLargeCalls)
+	seed := &e.serverSeed
+	next.batches, next.smallCalls = newServerPool(streamNodes, maxPendingKeys, options, seed), newServerPool(streamNodes, maxSmallCalls, options, seed)
+	next.largeWrites, next.pages = newServerPool(next.httpNodes, maxLargeWrites, options, seed), newServerPool(next.httpNodes, maxLargeCalls, options, seed)
+	next.largeReads = newLargeReadPool(next.httpNodes, options, seed)
 	if e.upstream.Store(next); previous != nil {
 		previous.close()
 	}
@@ -92,6 +106,14 @@ func (p *serverPool) callServer(ctx context.Context, route string, request []byt
 		return nil, errOverloaded
 	}
 	defer p.slots.Release(1)
+	if p.downloads != nil {
+		limitedCtx, release, err := p.downloads.Acquire(ctx)
+		if err != nil {
+			return nil, errOverloaded
+		}
+		defer release()
+		ctx = limitedCtx
+	}
 	response, err := p.balancer.Call(ctx, routing.Request{
 		Route: route, Body: request, IsWrite: route == protocol.RouteWrite || route == protocol.RouteConfirmedWrite, Affinity: &routing.Affinity{Seed: p.seed.Load()},
 	})

@@ -117,7 +117,11 @@ func (r *replica) sendDownload(d *download) {
 	ctx, cancel := context.WithTimeout(d.call.Context(), sequencing.RequestTimeout)
 	defer cancel()
 	budget, err := r.reserveDownloadBytes(ctx, d)
-	if err != nil {
+	if err != nil && budget == r.bucketBytes {
+		// After a 429, a gateway or an edge would limit its reads of other keys too.
+		d.call.Fail(protocol.Errorf(protocol.CodeUnavailable, "too many reads wait for the bucket"))
+		return
+	} else if err != nil {
 		r.refuseOverload(d.call)
 		return
 	}

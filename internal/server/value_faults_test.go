@@ -122,4 +122,9 @@ func TestBucketOutageDelaysNoLocalValue(t *testing.T) {
 	reader.Go(func() { _, _ = (&session{cluster: c}).read(target, protocol.KeyQuery{Key: "uploaded"}) })
 	waitUntil(t, "a read waits for the bucket", isRequested.Load)
 	client.requireValue(target, "local", local)
+
+	testutil.RequireNoError(t, target.running.bucketBytes.Acquire(t.Context(), int64(maxBlobBytes-len(uploaded))))
+	if _, err := client.read(target, protocol.KeyQuery{Key: "uploaded"}); !protocol.HasCode(err, protocol.CodeUnavailable) {
+		t.Errorf("without a budget for the bucket, the error is %v; expected 503, after which clients limit no other read", err)
+	}
 }

@@ -73,7 +73,7 @@ func (p *httpPool) exchange(ctx context.Context, conn *httpConn, send func() err
 	// A server that refuses a large request responds and closes without reading
 	// it, so the response is read even if the write fails.
 	writeErr := send()
-	result, keepAlive, err := p.readResponse(conn.reader)
+	result, keepAlive, err := p.readResponse(ctx, conn.reader)
 	if conn.stream.onProgress = nil; !stopInterruption() {
 		if _, isUnanswered := errors.AsType[noResponseError](err); isUnanswered && writeErr == nil {
 			go p.discardResponse(conn)
@@ -109,7 +109,7 @@ func (c *httpConn) interruptWhenDone(ctx context.Context) (stop func() bool) {
 func (p *httpPool) discardResponse(conn *httpConn) {
 	_ = conn.socket.SetDeadline(time.Now().Add(discardTimeout))
 	startedAt := time.Now()
-	_, keepAlive, err := p.readResponse(conn.reader)
+	_, keepAlive, err := p.readResponse(context.Background(), conn.reader)
 	if _, isUnanswered := errors.AsType[noResponseError](err); isUnanswered {
 		p.closeIdleConnsIfSilent(time.Since(startedAt))
 	}
@@ -142,12 +142,15 @@ func (p *httpPool) appendHeader(header []byte, route string, bodyBytes int) []by
 	return append(strconv.AppendInt(header, int64(bodyBytes), 10), "\r\n\r\n"...)
 }
 
-func (p *httpPool) readResponse(reader *bufio.Reader) (result response, keepAlive bool, err error) {
+func (p *httpPool) readResponse(ctx context.Context, reader *bufio.Reader) (result response, keepAlive bool, err error) {
 	if _, err := reader.Peek(1); err != nil {
 		return response{}, false, noResponseError{err}
 	}
 	if body := takeSmallResponse(reader, p.maxResponseBytes); body != nil {
 		return response{status: framing.StatusOK, body: body}, true, nil
+	}
+	if err := admitResponse(ctx, reader); err != nil {
+		return response{}, false, err
 	}
 	parsed := fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseResponse(parsed)

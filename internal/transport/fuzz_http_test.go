@@ -36,7 +36,7 @@ func FuzzServerHTTP(f *testing.F) {
 		_, _ = conn.SetLinger(0), conn.SetDeadline(time.Now().Add(testTimeout))
 		_, _ = io.WriteString(conn, request)
 		reader := bufio.NewReader(conn)
-		if first, _, err := (&httpPool{maxResponseBytes: 16}).readResponse(reader); err != nil || string(first.body) != "ok" {
+		if first, _, err := (&httpPool{maxResponseBytes: 16}).readResponse(t.Context(), reader); err != nil || string(first.body) != "ok" {
 			t.Fatalf("the valid request has response %+v and error %v", first, err)
 		}
 		_, _ = conn.Write(data)
@@ -52,7 +52,7 @@ func FuzzClientHTTP(f *testing.F) {
 	f.Add([]byte("HTTP/1.1 429 Too Many Requests\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nno\r\n0\r\n\r\n"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		pool := &httpPool{maxResponseBytes: 16}
-		if result, _, err := pool.readResponse(bufio.NewReader(bytes.NewReader(data))); err == nil && len(result.body) > pool.maxResponseBytes {
+		if result, _, err := pool.readResponse(t.Context(), bufio.NewReader(bytes.NewReader(data))); err == nil && len(result.body) > pool.maxResponseBytes {
 			t.Fatalf("the response has %d bytes; expected at most %d", len(result.body), pool.maxResponseBytes)
 		}
 	})

@@ -19,12 +19,15 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/client/routing"
+	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 const (
 	// maxConcurrentReads bounds the responses that are being received and verified.
 	maxConcurrentReads = 128
+	// stalledReadDelay is the time after which a read without a large response lets another start.
+	stalledReadDelay = time.Second
 	// maxWaitingRequests bounds those reads and the requests that wait for one.
 	maxWaitingRequests = 4096
 	// VersionHeader states the key's version, also with status 404.
@@ -43,20 +46,21 @@ type Client interface {
 
 // Handler answers GET and HEAD /KEY.
 type Handler struct {
-	client                  Client
-	keyPrefix               string
-	logger                  *slog.Logger
-	values                  *valueCache
-	reader                  sharedReader
-	readSlots, waitingSlots *semaphore.Weighted
-	failureLog              rate.Sometimes
+	client       Client
+	keyPrefix    string
+	logger       *slog.Logger
+	values       *valueCache
+	reader       sharedReader
+	readSlots    *transport.DownloadLimiter
+	waitingSlots *semaphore.Weighted
+	failureLog   rate.Sometimes
 }
 
 // NewHandler returns a handler that maps the path /KEY to keyPrefix + KEY.
 func NewHandler(reader Client, keyPrefix string, logger *slog.Logger) *Handler {
 	h := &Handler{
 		client: reader, keyPrefix: keyPrefix, logger: logger, values: newValueCache(maxIdleBytes, maxActiveBytes),
-		readSlots: semaphore.NewWeighted(maxConcurrentReads), waitingSlots: semaphore.NewWeighted(maxWaitingRequests),
+		readSlots: transport.NewDownloadLimiter(maxConcurrentReads, stalledReadDelay), waitingSlots: semaphore.NewWeighted(maxWaitingRequests),
 		failureLog: rate.Sometimes{Interval: time.Second},
 	}
 	h.reader = sharedReader{read: h.fetchItem, queues: map[string]*readQueue{}}
@@ -146,10 +150,11 @@ func (h *Handler) readItem(ctx context.Context, key string) (client.Item, error)
 func (h *Handler) fetchItem(ctx context.Context, key string) (client.Item, error) {
 	ctx, cancel := routing.WithDefaultTimeout(ctx, client.DefaultTimeout)
 	defer cancel()
-	if err := h.readSlots.Acquire(ctx, 1); err != nil {
+	ctx, release, err := h.readSlots.Acquire(ctx)
+	if err != nil {
 		return client.Item{}, fmt.Errorf("%w: %w", errOverloaded, err)
 	}
-	defer h.readSlots.Release(1)
+	defer release()
 	// A version identifies a value only on one log, so the cache is compared by hash.
 	cached, knownVersion := h.values.get(key), uint64(0)
 	if cached.value != nil {

@@ -1,0 +1,44 @@
+package edge
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/client/routing"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/transport/inbound"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func TestUnavailableValuesBlockNoOtherLargeRead(t *testing.T) {
+	server, err := inbound.Listen("127.0.0.1:0", inbound.ServerOptions{})
+	testutil.RequireNoError(t, err)
+	var stalledCount atomic.Int64
+	server.Handle(protocol.RouteRead, maxQueryBytes, inbound.Blocking(func(ctx context.Context, request []byte) ([]byte, error) {
+		if string(request) == "unavailable" {
+			stalledCount.Add(1)
+			<-ctx.Done()
+		}
+		return make([]byte, 1<<20), nil
+	}))
+	testutil.RunInBackground(t.Context(), t, server.Serve)
+	client, err := transport.NewClient(server.Endpoint(), transport.ClientOptions{})
+	testutil.RequireNoError(t, err)
+	defer client.Close()
+	pool := newLargeReadPool([]*routing.Node{routing.NewNode(client)}, routing.BalancerOptions{OnOutage: func() {}, CheckConfiguration: func() error { return nil }}, new(atomic.Uint32))
+
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	for range maxLargeCalls {
+		reads.Go(func() { _, _ = pool.callServer(ctx, protocol.RouteRead, []byte("unavailable")) })
+	}
+	testutil.WaitUntil(t, 20*time.Second, "the reads wait for their values", func() bool { return stalledCount.Load() >= maxLargeCalls })
+	_, err = pool.callServer(ctx, protocol.RouteRead, []byte("available"))
+	testutil.RequireNoError(t, err)
+}
