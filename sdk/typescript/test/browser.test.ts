@@ -74,6 +74,26 @@ test("concurrent IndexedDB updates of several connections are atomic", { timeout
   assert.deepEqual(await page.evaluate(countConcurrently), { count: 150, keyCount: 150, hasRetried: true });
 });
 
+test("IndexedDB returns values that Chromium keeps in files, while another connection replaces them", { timeout }, async (context) => {
+  const page = await browser.openTab(await openProfile(context, "large-value-profile"));
+  const result = await page.evaluate(async () => {
+    const increment = (value: Uint8Array | undefined) => {
+      const next = Uint8Array.from({ length: 200_000 }, () => Math.random() * 256); // Chromium compresses a value first
+      next[0] = (value?.[0] ?? 0) + 1;
+      return new Map([["large", next]]);
+    };
+    const runConnection = async () => {
+      const store = await tallyrod.openIndexedDbStore("large");
+      for (let count = 0; count < 20; count++) await Promise.all([store.update("large", increment), store.get("large")]);
+      return store;
+    };
+    const [store] = await Promise.all([runConnection(), runConnection()]);
+    const value = await store.get("large");
+    return { count: value?.[0], byteCount: value?.length };
+  });
+  assert.deepEqual(result, { count: 40, byteCount: 200_000 });
+});
+
 test("a page keeps its session when the browser closes and evicts its database", { timeout }, async (context) => {
   const profile = await openProfile(context, "eviction-profile");
   const page = await browser.openTab(profile);

@@ -130,7 +130,10 @@ class IndexedDbStore implements Store {
     await this.#runTransaction("readwrite", (values) => [values.delete(IDBKeyRange.bound(1, lastRevision))]);
   }
 
-  async #runTransaction(mode: IDBTransactionMode, makeRequests: (values: IDBObjectStore) => { result: unknown }[]): Promise<unknown[]> {
+  async #runTransaction(
+    mode: IDBTransactionMode,
+    makeRequests: (values: IDBObjectStore) => Pick<IDBRequest<unknown>, "result" | "readyState" | "addEventListener">[],
+  ): Promise<unknown[]> {
     const begin = (database: IDBDatabase) => database.transaction("values", mode, { durability: "strict" });
     const connection = this.connect();
     const database = await connection;
@@ -143,7 +146,13 @@ class IndexedDbStore implements Store {
     try {
       await new Promise((resolve, reject) => {
         this.#rejecters.add((rejectTransaction = reject));
-        transaction.oncomplete = resolve;
+        // After commit(), Chromium completes a transaction before it has loaded a value of over 64 KiB from its file.
+        const resolveWhenLoaded = () => {
+          const pending = requests.find(({ readyState }) => readyState === "pending");
+          if (pending) pending.addEventListener("success", resolveWhenLoaded);
+          else resolve(undefined);
+        };
+        transaction.oncomplete = resolveWhenLoaded;
         // After commit(), Firefox reports the cause only on the request.
         transaction.onerror = ({ target }) => reject((target as unknown as { error: Error }).error);
         transaction.onabort = () => reject(transaction.error ?? new DOMException("the transaction was aborted", "AbortError"));
