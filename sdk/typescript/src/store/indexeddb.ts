@@ -17,6 +17,8 @@ const OPEN_TIMEOUT_MS = 10_000;
 /** After this, the holder of the priority lock counts as frozen. */
 const PRIORITY_TIMEOUT_MS = 2000;
 
+type StoreRequest = EventTarget & Pick<IDBRequest<unknown>, "result" | "readyState">;
+
 class IndexedDbStore implements Store {
   lossReason: string | undefined;
   #connection: Promise<IDBDatabase> | undefined;
@@ -130,10 +132,7 @@ class IndexedDbStore implements Store {
     await this.#runTransaction("readwrite", (values) => [values.delete(IDBKeyRange.bound(1, lastRevision))]);
   }
 
-  async #runTransaction(
-    mode: IDBTransactionMode,
-    makeRequests: (values: IDBObjectStore) => Pick<IDBRequest<unknown>, "result" | "readyState" | "addEventListener">[],
-  ): Promise<unknown[]> {
+  async #runTransaction(mode: IDBTransactionMode, makeRequests: (values: IDBObjectStore) => StoreRequest[]): Promise<unknown[]> {
     const begin = (database: IDBDatabase) => database.transaction("values", mode, { durability: "strict" });
     const connection = this.connect();
     const database = await connection;
