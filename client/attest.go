@@ -128,6 +128,7 @@ func (c *Client) deliverAttestation(ctx context.Context, started *session.Delive
 	var isFirst bool
 	c.updateSession(func(now time.Duration) {
 		if isFirst = c.session.FinishDelivery(now, started); d.IsCovered && c.journal != nil {
+			c.storeProofSources(d)
 			c.pruneOperations()
 		}
 	})

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 
 	"github.com/tallyrod/tallyrod/internal/client/routing"
@@ -107,7 +106,7 @@ func (c *Client) ProveOperation(ctx context.Context, number uint64) (*verify.Att
 			return nil, err
 		}
 	}
-	return c.network.completeProof(ctx, file, sealed.Acknowledgments)
+	return c.completeProof(ctx, file, sealed.Acknowledgments)
 }
 
 func (c *Client) findAttestation(number uint64) (found *session.Attestation, err error) {
@@ -151,19 +150,27 @@ func (c *Client) requestBundling(ctx context.Context, sealed *session.Attestatio
 }
 
 // completeProof adds the bundle and verdict from any aggregator that acknowledged the attestation.
-func (n *Network) completeProof(ctx context.Context, file verify.AttestationFile, acknowledgments []Acknowledgment) (*verify.AttestationFile, error) {
-	log, err := n.findLog(file.Attestation.Log)
+func (c *Client) completeProof(ctx context.Context, file verify.AttestationFile, acknowledgments []Acknowledgment) (*verify.AttestationFile, error) {
+	log, err := c.network.findLog(file.Attestation.Log)
 	if err != nil {
 		return nil, err
 	}
 	epochs, aggregators := map[*routing.Node]uint64{}, []*routing.Node{}
-	for _, groups := range log.nodeSet.Load().groups {
-		for _, aggregator := range slices.Concat(groups...) {
-			index := slices.IndexFunc(acknowledgments, func(a Acknowledgment) bool { return a.Aggregator == aggregator.Endpoint().PublicKey })
-			if index >= 0 && !slices.Contains(aggregators, aggregator) {
-				epochs[aggregator], aggregators = acknowledgments[index].Epoch, append(aggregators, aggregator)
-			}
+	for _, acknowledgment := range acknowledgments {
+		endpoint, found, err := c.findProofSource(log, acknowledgment.Aggregator)
+		if err != nil {
+			return nil, err
+		} else if !found {
+			continue
 		}
+		aggregator, err := c.network.getNode(endpoint)
+		if err != nil {
+			return nil, err
+		}
+		epochs[aggregator], aggregators = acknowledgment.Epoch, append(aggregators, aggregator)
+	}
+	if len(aggregators) == 0 {
+		return nil, fmt.Errorf("%w: the aggregators that hold the attestation were replaced, and an earlier release did not store their URLs", ErrNotFound)
 	}
 	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
@@ -176,7 +183,7 @@ func (n *Network) completeProof(ctx context.Context, file verify.AttestationFile
 	}
 	var missingCount atomic.Int64
 	complete, err := routing.Call[*verify.AttestationFile]{
-		Nodes: aggregators, RoundTrip: &n.roundTrip,
+		Nodes: aggregators, RoundTrip: &c.network.roundTrip,
 		Attempt: func(ctx context.Context, aggregator *routing.Node) (linked *verify.AttestationFile, err error) {
 			var proof protocol.BundleProof
 			request := protocol.BundleProofRequest{Epoch: epochs[aggregator], AttestationHash: file.Attestation.Hash()}
