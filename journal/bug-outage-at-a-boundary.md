@@ -17,7 +17,6 @@ That time now counts as an absence. While the epoch cannot close without it, a f
 **Cost.** One fsync every 2 blocks, outside the core's lock. After such an outage the epoch closes up to 20 blocks later than it did.
 
 **Still open.** Epochs count blocks and forks lose slots. Two 6-block forks with a provider that delays a cheated epoch take 62.5 s. Starved aggregators still delay verdicts.
-In the same test of the fix, packets to two aggregators' public ports were dropped for 11 s, and verdicts took 74 s. Such a node misses no block and cannot tell the outage from an idle window. No fix was tried.
-Extending the window when only its peers got attestations was considered. An attestation that arrives at the boundary itself looks the same, so healthy clusters would sometimes close 20 blocks later.
+[Unreachable ports](bug-unreachable-aggregator-ports.md) had the same effect.
 
-**Tests.** `TestOutageAtABoundaryExtendsTheWindow`, `TestFullDisksAtABoundaryExtendTheWindow`, `TestViewInAnExtendedWindowPreventsConsistent`. `TestVerdictIsFinalWithinTwoEpochs` and `TestUnreachablePublicPortsDelayAVerdictOnlyByTheOutage` are the expected failures.
+**Tests.** `TestOutageAtABoundaryExtendsTheWindow`, `TestFullDisksAtABoundaryExtendTheWindow`, `TestViewInAnExtendedWindowPreventsConsistent`. `TestVerdictIsFinalWithinTwoEpochs` is the expected failure.

@@ -13,6 +13,8 @@ type absence struct {
 	extendedEpoch, extendedEndHeight uint64
 	// wasDiskFull says that the disk has been full since lastHeight.
 	wasDiskFull bool
+	// polledHeight is the tip height at a peer's latest poll, or at the end of the recovery.
+	polledHeight uint64
 }
 
 // Code implements wire.Message.
@@ -27,6 +29,10 @@ func (c *Core) recordPresence() {
 	missedBlocks := c.tipHeight - lastHeight - 1
 	if lastHeight > 0 && missedBlocks > protocol.MaxForkDepth {
 		c.extendWindow(lastHeight)
+	}
+	// Each peer polls every 2 blocks, on the port that clients and relays use too.
+	if c.tipHeight > c.absence.polledHeight+protocol.MaxForkDepth {
+		c.extendWindow(c.absence.polledHeight)
 	}
 	if lastHeight > 0 && c.log.IsDiskFull {
 		c.absence.wasDiskFull = true

@@ -23,8 +23,8 @@ type member struct {
 	core *audit.Core // nil while it is down
 	log  *memoryLog
 	disk map[string][]byte
-	// isReplayStopped stops its log, and isMuted drops its gossip and refuses summaries.
-	isReplayStopped, isMuted bool
+	// isReplayStopped stops its log, isMuted drops its gossip and its summaries, and isUnreachable its peers' polls.
+	isReplayStopped, isMuted, isUnreachable bool
 	// effects accumulates the probes and proof requests.
 	effects audit.Effects
 }
@@ -206,8 +206,10 @@ func (c *cluster) runBlocks(count uint64) {
 		for _, m := range c.listRunning() {
 			m.core.UpdateLedger(update)
 			for _, peer := range c.listRunning() {
-				if key := peer.key.Public(); peer != m && !peer.isMuted {
-					m.core.ReceiveSummary(key, peer.core.Summarize(m.core.NeedsCompleteSummary(key)))
+				if key := peer.key.Public(); peer != m && !peer.isUnreachable {
+					if summary := peer.core.Summarize(m.core.NeedsCompleteSummary(key)); !peer.isMuted {
+						m.core.ReceiveSummary(key, summary)
+					}
 				}
 			}
 			c.applyEffects(m)

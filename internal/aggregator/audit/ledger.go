@@ -105,6 +105,7 @@ func (c *Core) advanceEpoch() {
 			return
 		}
 		c.isRecovered, c.needsReconcile, epoch = true, true, max(epoch, peerEpoch)
+		c.absence.polledHeight = c.tipHeight
 		if !c.getValue(string(kindLastHeight), &c.absence) {
 			c.recordLocalDelay((max(epoch, c.header.epoch) - c.header.epoch + 1) * c.parameters.EpochBlocks)
 		}

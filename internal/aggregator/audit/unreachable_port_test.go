@@ -9,13 +9,15 @@ import (
 )
 
 // Members 0 and 1 follow the ledger, but no client reaches them across a boundary. The operation is from the start of epoch 0.
-func TestUnreachablePublicPortsDelayAVerdictOnlyByTheOutage(t *testing.T) {
+func checkVerdictAfterUnreachableMembers(t *testing.T, arePortsUnreachable bool) error {
 	const outageBlocks = 22
 	c := newCluster(t, 0)
 	ledger, view := c.genesis.Ledger, c.server.AppendTick(protocol.Hash{})
 	c.runToHeight(ledger.BoundaryHeight(0))
 	c.attestView(view, 2, 3)
+	c.members[0].isUnreachable, c.members[1].isUnreachable = arePortsUnreachable, arePortsUnreachable
 	c.runBlocks(outageBlocks)
+	c.members[0].isUnreachable, c.members[1].isUnreachable = false, false
 	c.attestView(view, 0)
 	coveringEpoch, err := c.members[0].core.CheckClient(protocol.PublicKey{})
 	c.requireNoError(err)
@@ -25,5 +27,21 @@ func TestUnreachablePublicPortsDelayAVerdictOnlyByTheOutage(t *testing.T) {
 	}
 	c.finishEpoch(1)
 	c.requireOutcomes("consistent", "consistent")
-	testutil.ExpectFailure(t, err)
+	return err
+}
+
+func TestUnreachablePublicPortsDelayAVerdictOnlyByTheOutage(t *testing.T) {
+	testutil.RequireNoError(t, checkVerdictAfterUnreachableMembers(t, true))
+}
+
+func TestPartitionOfAClientDelaysItsVerdictOnlyByTheOutage(t *testing.T) {
+	testutil.ExpectFailure(t, checkVerdictAfterUnreachableMembers(t, false))
+}
+
+func TestOneUnreachablePortDelaysNoVerdict(t *testing.T) {
+	c := newCluster(t, 0)
+	c.members[0].isUnreachable = true
+	c.attestView(c.signPaddedView(100), 1, 2, 3)
+	c.finishEpoch(0)
+	c.requireOutcomes("unverified:view_unresolved")
 }
