@@ -44,14 +44,12 @@ func (a *aggregator) pushPage(start uint64, page *protocol.EntriesResponse) {
 	a.log.follower.Push(start, page)
 }
 
-// callSource is follow.Network.Call. A page of values has its own connection, so that it delays no entries, shows its progress and can be canceled.
+// callSource is follow.Network.Call. A page of entries or values has its own connection, so that it delays no other call, shows its progress and can be canceled.
 func (a *aggregator) callSource(ctx context.Context, endpoint protocol.Endpoint, route string, request, response wire.Message) error {
 	if !a.canFetchLog() {
 		return errDiskReserve
 	}
-	entries, _ := request.(*protocol.EntriesRequest)
-	records, _ := request.(*protocol.RecordsRequest)
-	if (entries == nil || !entries.WithValues) && (records == nil || !records.WithValues) {
+	if records, _ := request.(*protocol.RecordsRequest); route != protocol.RouteEntries && (records == nil || !records.WithValues) {
 		return a.callNode(ctx, endpoint, route, request, response)
 	}
 	client, err := a.node.DialHTTP(endpoint)

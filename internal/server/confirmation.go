@@ -102,11 +102,15 @@ func (f *confirmer) streamLog(ctx context.Context) error {
 	var requests [][]byte
 	return f.pushes.Consume(ctx, func(pushes []cosigning.Push) error {
 		for _, push := range pushes {
-			if push.Start != encoded.Start || push.Checkpoint != encoded.Checkpoint {
+			if requests == nil || push.Start != encoded.Start || push.Checkpoint != encoded.Checkpoint {
 				encoded, requests = push, f.encodeRequests(push)
 			}
 			var started []transport.PendingCall
-			if client, err := f.replica.node.Dial(push.To); err == nil {
+			dial := f.replica.node.Dial
+			if push.IsProgressQuery {
+				dial = f.replica.node.DialHTTP
+			}
+			if client, err := dial(push.To); err == nil {
 				for _, request := range requests {
 					started = append(started, client.Start(ctx, protocol.RouteCosign, request))
 				}

@@ -58,12 +58,13 @@ func (t *Transfer) callSource(ctx context.Context, timeout time.Duration, endpoi
 	return nil
 }
 
-// cancelRedundantDownloads ignores the unverified bytes of a source whose last answer failed. The caller holds mutex.
+// cancelRedundantDownloads counts a source's unverified bytes only against those that have failed at least as often, as all do on a congested link.
+// The caller holds mutex.
 func (t *Transfer) cancelRedundantDownloads() {
 	for key := range t.downloads.Range {
 		for otherKey := range t.downloads.Range {
 			ahead, other := key.(*download), otherKey.(*download)
-			if ahead.endpoint != other.endpoint && !t.selector.hasFailed(ahead.endpoint) && time.Since(other.startTime) > comparisonDelay && ahead.isAheadOf(other) {
+			if ahead.endpoint != other.endpoint && !t.selector.hasFailedMore(ahead.endpoint, other.endpoint) && time.Since(other.startTime) > comparisonDelay && ahead.isAheadOf(other) {
 				other.cancel(errRedundant)
 				t.downloads.Delete(other)
 			}

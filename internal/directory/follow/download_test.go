@@ -55,10 +55,25 @@ func TestProgressExtendsTheTimeoutOfAPage(t *testing.T) {
 	testutil.RequireNoError(t, newHTTPTransfer().callSource(t.Context(), 4*time.Second, source, protocol.RouteEntries, nil, nil))
 }
 
-func TestSlowLinkDoesNotCarryAPageFromEverySource(t *testing.T) {
+func TestSlowLinkDoesNotCarryAPageFromEverySource(t *testing.T) { requireFewPageCopies(t, 0) }
+
+func TestSlowLinkDoesNotCarryAPageFromEverySourceAfterAllHaveFailed(t *testing.T) {
+	requireFewPageCopies(t, 6)
+}
+
+func TestFailingSourceCancelsNoWorkingOne(t *testing.T) {
+	selector := NewSelector[int](0, EntryTiming)
+	selector.Select(0, DemandMissing, []int{1}, []int{2})
+	if selector.Record(0, 2, Result{Outcome: OutcomeFailed}); !selector.hasFailedMore(2, 1) || selector.hasFailedMore(1, 2) {
+		t.Error("expected that only the source without a failure may cancel the other")
+	}
+}
+
+// requireFewPageCopies fetches one page from 6 sources, after failureCount failed attempts.
+func requireFewPageCopies(t *testing.T, failureCount int64) {
 	t.Parallel()
 	const pageBytes = 4 << 20
-	var sentBytes atomic.Int64
+	var sentBytes, attemptCount atomic.Int64
 	sources, link := make([]protocol.Endpoint, 6), time.Tick(20*time.Millisecond)
 	for index := range sources {
 		sources[index] = startSlowSource(t, pageBytes, link, &sentBytes)
@@ -67,6 +82,9 @@ func TestSlowLinkDoesNotCarryAPageFromEverySource(t *testing.T) {
 	defer stop()
 	transfer := newHTTPTransfer(sources...)
 	transfer.Fetch = func(_ context.Context, attempt *Attempt) error {
+		if attemptCount.Add(1) <= failureCount {
+			return SourceError{context.DeadlineExceeded}
+		}
 		err := attempt.Source(protocol.RouteEntries, nil, nil)
 		if err == nil {
 			stop()

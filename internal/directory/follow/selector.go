@@ -227,8 +227,10 @@ func (s *Selector[Source]) isFastest(source Source) bool {
 	return !slices.ContainsFunc(s.sources, func(other Source) bool { return s.states[other].getScore() > score })
 }
 
-func (s *Selector[Source]) hasFailed(source Source) bool {
-	return s.states[source] == nil || s.states[source].failureCount > 0
+// hasFailedMore limits the failures of other that count, so that a source which keeps failing cancels nothing in the end.
+func (s *Selector[Source]) hasFailedMore(source, other Source) bool {
+	const maxFailureCount = 16
+	return s.states[source] == nil || s.states[other] == nil || s.states[source].failureCount > min(s.states[other].failureCount, maxFailureCount)
 }
 
 func (s *Selector[Source]) isUpstream(source Source) bool {

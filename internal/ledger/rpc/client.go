@@ -128,6 +128,12 @@ func (c *Client) GetStatus(ctx context.Context, validator int, request api.Statu
 	return status, nil
 }
 
+// GetQueuedViews returns an unverified page from the validator at an index.
+func (c *Client) GetQueuedViews(ctx context.Context, validator int, request *api.QueuedViewsRequest) (page api.QueuedViews, err error) {
+	err = c.callWire(ctx, validator, api.RouteQueuedViews, request, &page)
+	return page, err
+}
+
 func (c *Client) call(ctx context.Context, validator int, route string, request []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -135,7 +141,11 @@ func (c *Client) call(ctx context.Context, validator int, route string, request 
 }
 
 func (c *Client) callWire(ctx context.Context, validator int, route string, request, response wire.Message) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	return c.callWireWithTimeout(ctx, callTimeout, validator, route, request, response)
+}
+
+func (c *Client) callWireWithTimeout(ctx context.Context, timeout time.Duration, validator int, route string, request, response wire.Message) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return transport.CallWire(ctx, c.validators[validator].Client, route, request, response)
 }

@@ -3,6 +3,7 @@ package rpc
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -22,6 +23,8 @@ const (
 	maxPollsPerSlot  = 8
 	maxRetryDelay    = 250 * time.Millisecond
 	rememberedBlocks = 4 * api.MaxSeenBlocks
+	// maxBlocksTimeout lets a slow link carry a full page of blocks from every validator. A repeated poll has no fewer blocks.
+	maxBlocksTimeout = 32 * callTimeout
 	// maxUndeliveredBytes bounds the blocks that wait for the first Update.
 	maxUndeliveredBytes = 64 << 20
 	// A validator's blocks are unproven, and a poster checks signatures in them. So each validator may
@@ -61,10 +64,15 @@ func (c *Client) startPollers(ctx context.Context, pollers *sync.WaitGroup, firs
 		pollers.Go(func() {
 			limiter := rate.NewLimiter(rate.Every(interval/maxPollsPerSlot), maxPollsPerSlot)
 			writeLimiter := rate.NewLimiter(rate.Limit(float64(maxReportedBlocksPerSlot*blockWrites)/interval.Seconds()), reportedWritesBurst+blockWrites)
-			request := first
+			request, timeout := first, callTimeout
 			for limiter.Wait(ctx) == nil {
 				heads := new(api.Heads)
-				err := c.callWire(ctx, validator, api.RouteHeads, &request, heads)
+				err := c.callWireWithTimeout(ctx, timeout, validator, api.RouteHeads, &request, heads)
+				if errors.Is(err, context.DeadlineExceeded) && !request.OmitsBlocks {
+					timeout = min(2*timeout, maxBlocksTimeout)
+				} else if len(heads.Tips) > 0 {
+					timeout = max(timeout/2, callTimeout)
+				}
 				writeCount := countReportedWrites(heads.Blocks)
 				if err != nil || writeCount > api.MaxSeenWrites+blockWrites || writeLimiter.WaitN(ctx, writeCount) != nil {
 					handle(validator, new(api.Heads))

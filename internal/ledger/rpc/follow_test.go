@@ -23,7 +23,7 @@ func startValidator(t *testing.T, state []byte, getHeads func() *api.Heads) prot
 	if err != nil {
 		t.Fatal(err)
 	}
-	server.Handle(api.RouteHeads, 256, func(call *inbound.Call) { call.Respond(wire.Encode(getHeads())) })
+	server.Handle(api.RouteHeads, 256, func(call *inbound.Call) { go func() { call.Respond(wire.Encode(getHeads())) }() })
 	server.Handle(api.RouteState, 256, func(call *inbound.Call) { call.Respond(state) })
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = server.Serve(t.Context()) })

@@ -99,7 +99,7 @@ func (c *Core[Held]) isReachable(member *stream) bool {
 }
 
 func (c *Core[Held]) isReplaying(member *stream) bool {
-	return c.isReachable(member) || c.now < member.laggingExpiry
+	return c.isReachable(member) || c.now < max(member.laggingExpiry, member.congestionExpiry)
 }
 
 // hasQuorumOf reports whether 2f+1 members of the configuration in force match.
@@ -133,6 +133,7 @@ func (c *Core[Held]) continueStreams() {
 	if c.checkpoint.Size > 0 {
 		for _, member := range c.streams {
 			c.continueStream(member, isProbe)
+			c.queryProgress(member)
 		}
 	}
 }

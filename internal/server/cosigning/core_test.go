@@ -39,6 +39,8 @@ type testSystem struct {
 	// partitions has the delay after which every push of a replica fails, or 0.
 	partitions [replicaCount]time.Duration
 	isLagging  [replicaCount]bool
+	// congestedSize, unless 0, is the answer to every progress query, while the other pushes time out.
+	congestedSize uint64
 }
 
 type heldResponse struct {
@@ -128,6 +130,11 @@ func (s *testSystem) scheduleAnswer(sender int, push Push) {
 	if fault := s.faults[member]; fault != nil {
 		if delay = fault(answer); answer.ReplayedSize == 0 {
 			answer = nil
+		}
+	}
+	if s.congestedSize > 0 {
+		if answer = (&protocol.CosignResponse{ReplayedSize: s.congestedSize}); !push.IsProgressQuery {
+			answer, delay = nil, PushTimeout
 		}
 	}
 	if s.partitions[sender] > 0 {
@@ -273,6 +280,25 @@ func TestOverloadedAggregatorsAreNoOutage(t *testing.T) {
 	s.faults[0], s.faults[1] = refuseCall, refuseCall
 	if s.runFor(laggingTimeout + 2*PushTimeout); !s.leader.GetStatus().IsUnreachable {
 		t.Error("IsUnreachable is false after two lagging aggregators have stopped")
+	}
+}
+
+func TestCongestedStreamsAreNoOutage(t *testing.T) {
+	s := newTestSystem(t)
+	s.runFor(time.Second)
+	s.congestedSize = s.log.Size()
+	s.runFor(answerTimeout + 2*TimerInterval + 2*roundTrip)
+	for s.congestedSize = s.log.Size(); s.now < laggingTimeout+2*PushTimeout; {
+		if s.runFor(TimerInterval); s.leader.GetStatus().IsUnreachable {
+			t.Fatalf("IsUnreachable is true at %s, although all aggregators answer on another connection", s.now)
+		}
+	}
+	if size := s.leader.GetStatus().ReplayedSize; size != s.congestedSize {
+		t.Errorf("ReplayedSize is %d; expected %d", size, s.congestedSize)
+	}
+	s.partitions[0] = PushTimeout
+	if s.runFor(laggingTimeout + PushTimeout); !s.leader.GetStatus().IsUnreachable {
+		t.Error("IsUnreachable is false after the aggregators have stopped answering")
 	}
 }
 

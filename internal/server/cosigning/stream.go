@@ -24,6 +24,8 @@ const (
 	retryInterval = 100 * time.Millisecond
 	// valueProbeDelay replaces retryInterval once for a member that has replayed a push and has yet to store its values.
 	valueProbeDelay = 10 * time.Millisecond
+	// progressQueryInterval separates the progress queries to a member whose stream does not answer.
+	progressQueryInterval = time.Second
 	// maxRecentCosignatures of each member let a quorum use equal heads.
 	maxRecentCosignatures = 64
 )
@@ -33,6 +35,8 @@ type Push struct {
 	To         protocol.Endpoint
 	Start      uint64
 	Checkpoint protocol.Checkpoint
+	// IsProgressQuery marks a call that has no entries, waits for no cosignature, and needs another connection than the other pushes.
+	IsProgressQuery bool
 }
 
 // stream is this replica's state for one aggregator.
@@ -46,6 +50,8 @@ type stream struct {
 	answerDeadline time.Duration
 	// laggingExpiry is 0 unless the last answer lacked more than maxResentEntries.
 	laggingExpiry time.Duration
+	// congestionExpiry is laggingTimeout after the last answer to a progress query.
+	congestionExpiry, progressQueryTime time.Duration
 
 	replayedSize, valuesSize uint64
 	// cosignatures are verified, on the log, of one configuration and ascending by size.
@@ -109,13 +115,28 @@ func (c *Core[Held]) continueStream(member *stream, isProbe bool) {
 	}
 	member.sentSize, member.retryTime = size, c.now+retryInterval
 	member.inflightCount++
-	c.effects.Pushes = append(c.effects.Pushes, Push{member.endpoint, start, c.checkpoint})
+	c.effects.Pushes = append(c.effects.Pushes, Push{To: member.endpoint, Start: start, Checkpoint: c.checkpoint})
+}
+
+// queryProgress tells a stream that waits for a slow link from an outage, in which the leader would take more writes than that link carries.
+func (c *Core[Held]) queryProgress(member *stream) {
+	if c.isLeader() && !c.isReachable(member) && c.now >= member.progressQueryTime {
+		member.progressQueryTime = c.now + progressQueryInterval
+		c.effects.Pushes = append(c.effects.Pushes, Push{To: member.endpoint, IsProgressQuery: true})
+	}
 }
 
 // AddAnswer takes the answer to push, or nil if the call failed.
 func (c *Core[Held]) AddAnswer(now time.Duration, push Push, answer *protocol.CosignResponse) {
 	member := findStream(c.streams, push.To)
 	if c.now = now; member == nil {
+		return
+	}
+	if push.IsProgressQuery {
+		if answer != nil {
+			member.congestionExpiry = now + laggingTimeout
+			c.addProgress(member, answer)
+		}
 		return
 	}
 	if member.inflightCount, member.hasFailed = max(0, member.inflightCount-1), answer == nil; member.hasFailed {
@@ -127,14 +148,22 @@ func (c *Core[Held]) AddAnswer(now time.Duration, push Push, answer *protocol.Co
 	if member.inflightCount == 0 {
 		member.replayedSize, member.valuesSize = 0, 0
 	}
-	logSize := c.config.Log.Size()
-	member.replayedSize, member.valuesSize = max(member.replayedSize, min(answer.ReplayedSize, logSize)), max(member.valuesSize, min(answer.ValuesSize, logSize))
-	if member.laggingExpiry = 0; member.replayedSize+maxResentEntries < logSize {
+	c.addProgress(member, answer)
+	if member.laggingExpiry = 0; member.replayedSize+maxResentEntries < c.config.Log.Size() {
 		member.laggingExpiry = now + laggingTimeout
 	}
 	if member.valuesSize < member.replayedSize && push.Start < push.Checkpoint.Size {
 		member.retryTime = min(member.retryTime, now+valueProbeDelay)
 	}
+	if answer.Cosignature != nil {
+		c.addCosignature(member, answer.Cosignature)
+	}
+	c.advance()
+}
+
+func (c *Core[Held]) addProgress(member *stream, answer *protocol.CosignResponse) {
+	logSize := c.config.Log.Size()
+	member.replayedSize, member.valuesSize = max(member.replayedSize, min(answer.ReplayedSize, logSize)), max(member.valuesSize, min(answer.ValuesSize, logSize))
 	if hadValues := c.status.ValuesSize >= c.checkpoint.Size; c.hasQuorumOf(c.isReplaying) {
 		c.status.ReplayedSize = c.findQuorumSize(c.groups[0], func(next *stream) uint64 { return next.replayedSize })
 		c.status.ValuesSize = c.findQuorumSize(c.groups[0], func(next *stream) uint64 { return next.valuesSize })
@@ -142,10 +171,6 @@ func (c *Core[Held]) AddAnswer(now time.Duration, push Push, answer *protocol.Co
 			c.sendAnnouncement() // The other replicas hold the responses to writes until then.
 		}
 	}
-	if answer.Cosignature != nil {
-		c.addCosignature(member, answer.Cosignature)
-	}
-	c.advance()
 }
 
 // findQuorumSize returns the largest size that 2f+1 members of group have reached.
