@@ -1,18 +1,18 @@
-# Anonymous clients can fill the direct lane (open)
+# A full direct lane kept a victim's view from the audit
 
-Known from the project's own list of bounds. The contract takes few direct attestations per block, in order of arrival. After 480 with new keys and new views, another was not on the ledger an epoch later.
-The aggregators' attestation queues can be filled likewise.
+**Found by** the project's own list of bounds.
 
-## Why it is open
+**Symptom.** After 480 attestations with new keys and new views, another was not on the ledger an epoch later. A victim that reached no aggregator got no conviction.
 
-A flooder's attestation looks like a victim's: each has a new key and a checkpoint that the server signed. Preferring views that a committed log does not contain would need proofs on the ledger,
-and the provider, who gains most from the flood, can sign any number of such views. A fix needs identities or a price for clients. None was attempted.
+**Cause.** The contract takes as few as two direct attestations a second, in order of arrival, and aggregators learned their views only from blocks.
 
-A design that was not built: a flood of views that are not on the log prevents `consistent` by itself, so a useful flood has only views on the log. Aggregators can tell those apart, and could adopt the others from the validators' mempools.
-That would end the wait of an accepted attestation, but not the refusals of a full mempool or queue.
+**Fix.** A validator keeps the latest 16,384 distinct views of the direct attestations that it has verified, even if its mempool refuses them. Each aggregator reads up to 4,096 a second from each validator.
+A view on the log costs it one lookup. Any other prevents `consistent` by itself, so a flood of those hides nothing.
 
-A client that is not covered says so and keeps its attestation. It needs the lane only if it reaches no quorum of aggregators.
+**Still open.** The attestation itself waits or is refused, so its client reports it as not covered and keeps it. Enough calls also fill the validators' queue before any verification, and the aggregators' queues.
+No order of service can prefer the victim there: each attestation has a new key and a checkpoint that the server signed, and a validator has no log. That needs identities or a price for clients.
+Raising the lane's capacity would make the ledger's cost grow with the clients.
 
-## Test
+**Cost.** One route, one query a second for each pair of aggregator and validator, and about 4 MB on a validator under a flood.
 
-`TestFloodOfNewKeysAndViewsDelaysNoDirectAttestation` is expected to fail.
+**Tests.** `TestViewThatAFullDirectLaneRefusesConvicts`, `TestQueuedViewsAreDistinctBoundedAndPaged`. `TestFloodOfNewKeysAndViewsDelaysNoDirectAttestation` is the expected failure.

@@ -165,6 +165,9 @@ func (a *aggregator) serve() error {
 	} {
 		a.goroutines.Go(func() { a.stop(run()) })
 	}
+	for validator := range a.node.Genesis.Validators {
+		a.goroutines.Go(func() { a.pollQueuedViews(validator) })
+	}
 	for _, earlier := range a.earlierLogs {
 		a.goroutines.Go(func() { a.runEarlierLog(earlier) })
 	}

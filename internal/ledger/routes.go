@@ -49,6 +49,9 @@ func (v *validator) registerRoutes() {
 	server.Handle(api.RouteRecordTimes, maxQueryBytes, handleQuery(v, func(core *consensus.Core, request *protocol.RecordRequest) (*api.RecordTimes, error) {
 		return core.GetRecordTimes(request.Index)
 	}))
+	server.Handle(api.RouteQueuedViews, maxQueryBytes, handleQuery(v, func(core *consensus.Core, request *api.QueuedViewsRequest) (*api.QueuedViews, error) {
+		return core.GetQueuedViews(request), nil
+	}))
 	server.Handle(api.RouteStatus, maxQueryBytes, inbound.Blocking(v.handleStatus))
 }
 

@@ -60,7 +60,8 @@ type mempool struct {
 	// refusedWrites holds the transactions that a full api.ClassQueued has recently refused, so that a repetition needs no verification.
 	refusedWrites map[transactionID]uint64
 	// isPurged is true if neither a sender's entries nor the tip have changed since purgeSender.
-	isPurged map[api.Admission]bool
+	isPurged    map[api.Admission]bool
+	queuedViews queuedViews
 
 	orphanedCount, reincludedCount uint64
 }

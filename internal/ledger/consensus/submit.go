@@ -103,6 +103,9 @@ func (c *Core) addTransaction(transaction []byte) (*mempoolEntry, error) {
 	if admission.Class < api.ClassQueued && (!m.hasSenderCapacity(entry) || !m.hasClassCapacity(entry)) {
 		c.purgeSender(admission)
 	}
+	if admission.Class == api.ClassQueued {
+		m.queuedViews.addAttestation(transaction, c.slot)
+	}
 	if admission.Class == api.ClassQueued && !m.hasClassCapacity(entry) {
 		if len(m.refusedWrites) < maxRememberedRefusals {
 			m.refusedWrites[id] = entry.writes
