@@ -11,7 +11,7 @@
 | Once every source had timed out, none could cancel another's copy of a page | A source cancels those that have failed at least as often |
 | A page of the ledger's blocks, up to 1 MiB from each validator, had 3 s. A node that was behind repeated it for ever | Each timeout doubles the next, up to 96 s |
 
-In two runs each at 5 Mbit/s, the lag was about 10,000 instead of 56,000, and the `unverified` epochs were 0 and 1 instead of 1 and at least 5. The fixes were not measured separately.
+In two runs each at 5 Mbit/s, the lag was about 10,000 instead of 56,000, and the `unverified` epochs were 0 and 1 instead of 1 and at least 5. At 2 Mbit/s the audit caught up 2 minutes after the last write. The fixes were not measured separately.
 
 **Still open.** Clients without a confirmation upload their receipts, which took over 80% of the link. The replay then gets too little, and [no node can tell](bug-slow-replay-blames-provider.md) that from a provider that delays its log.
 Under `require` at 2 Mbit/s, and at 20 Mbit/s, one run each had no alarm.
