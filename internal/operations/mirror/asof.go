@@ -75,15 +75,15 @@ func (m *Mirror) hasGap() bool {
 	})
 }
 
-// ErrIncomplete means that the mirror has lost entries that it had.
-var ErrIncomplete = errors.New("the mirror has lost a page of entries")
+// ErrIncomplete means that the mirror has lost entries that it had, or has never caught up.
+var ErrIncomplete = errors.New("the mirror lacks saved entries")
 
-// CheckComplete returns ErrIncomplete if a page file is missing.
+// CheckComplete returns ErrIncomplete if a page file is missing, or the first copy was not finished.
 func (m *Mirror) CheckComplete() error {
 	if m.savedSize < m.getMark().saved.Size || m.hasGap() {
 		return fmt.Errorf("%w: %s has none from index %d on", ErrIncomplete, m.pending.path, m.GetHead().Size)
 	}
-	return nil
+	return m.checkTarget()
 }
 
 // fetchSavedMark returns a mark of the latest log. It reads the clock before it asks the validators, because

@@ -100,3 +100,26 @@ func TestUnloadedSuccessorLeavesThePredecessorAsItIs(t *testing.T) {
 		t.Errorf("an export would open generation %d, error %v; expected the one that has records", descriptor.Generation, err)
 	}
 }
+
+func TestMirrorThatNeverCaughtUpIsIncomplete(t *testing.T) {
+	log, options := protocoltest.NewLog(), Options{Path: t.TempDir()}
+	appendValues(log, "key", "revoked")
+	prefix := log.Fork()
+	appendValues(log, "key", "current")
+	// runMirror returns the result of CheckComplete after a run in which all of log is saved.
+	runMirror := func(run func(*Mirror)) error {
+		m, err := newRemote(newLogState(log, 0)).OpenMirror(t.Context(), options, log.LogDescriptor)
+		expectNoError(t, err)
+		run(m)
+		expectNoError(t, m.Close())
+		m = openMirror(t, options)
+		return errors.Join(m.CheckComplete(), m.Close())
+	}
+	if err := runMirror(func(m *Mirror) { expectNoError(t, fetchLog(m, prefix)) }); !errors.Is(err, ErrIncomplete) {
+		t.Errorf("the error for a prefix of the saved log is %v; expected ErrIncomplete", err)
+	}
+	expectNoError(t, runMirror(func(m *Mirror) { expectNoError(t, fetchLog(m, log)) }))
+	expectNoError(t, runMirror(func(m *Mirror) { markSaved(t, m, log) }))
+	appendValues(log, "key", "after as_of")
+	expectNoError(t, runMirror(func(*Mirror) {}))
+}

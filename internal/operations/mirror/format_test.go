@@ -12,6 +12,7 @@ import (
 func TestFormatsMatchTheirFixture(t *testing.T) {
 	formattest.CompareWithFixture(t, map[string]any{
 		"ledger.json": formattest.NewSample[ledgerFile](), "current.json": formattest.NewSample[currentFile](), "page": formattest.NewSample[storedPage](),
+		"target.json": formattest.NewSample[targetFile](),
 	})
 	formattest.RequireLeadingVersion(t, new(storedPage))
 	path := t.TempDir()

@@ -45,11 +45,14 @@ func (r *Remote) OpenMirror(ctx context.Context, options Options, descriptor pro
 		return nil, fmt.Errorf("mirror directory %s: %w", options.Path, err)
 	}
 	m, err := Open(options, descriptor)
-	if err != nil || stored == expected {
-		return m, err
+	if err != nil {
+		return nil, err
 	}
-	if content, err = json.Marshal(expected); err == nil {
+	if content, err = json.Marshal(expected); err == nil && stored != expected {
 		err = durable.ReplaceFile(path, content, 0o600)
+	}
+	if log := r.GetFinalState().FindLog(m.Log.ID); err == nil && log != nil {
+		err = m.storeTarget(log.Progress.Saved.Size)
 	}
 	if err != nil {
 		return nil, errors.Join(err, m.Close())
