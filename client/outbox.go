@@ -65,7 +65,7 @@ func (c *Client) applyOutboxEffects() {
 	}
 	for index := range effects.Events {
 		if o.wakeWatchers(); c.options.OnWriteState != nil {
-			o.events = append(o.events, newWriteStatus(&effects.Events[index]))
+			o.events = append(o.events, c.newWriteStatus(&effects.Events[index]))
 		}
 	}
 	for _, call := range effects.Woken {
@@ -306,17 +306,17 @@ func (c *Client) ListWrites() (statuses []WriteStatus) {
 	defer c.mutex.Unlock()
 	if c.outbox != nil {
 		for write := range c.outbox.ListWrites() {
-			statuses = append(statuses, newWriteStatus(write))
+			statuses = append(statuses, c.newWriteStatus(write))
 		}
 	}
 	return statuses
 }
 
-func newWriteStatus(write *outbox.Status) WriteStatus {
+func (c *Client) newWriteStatus(write *outbox.Status) WriteStatus {
 	status := WriteStatus{
 		Key: write.Write.Key, Version: write.Write.Version, State: WriteState(write.State), ValueHash: write.Write.ValueHash,
 		OperationID: write.Write.OperationID, Receipt: WriteReceipt(write.Receipt), Operation: write.Operation,
-		Confirmed: (write.IsConfirmed && write.State == outbox.Receipted) || write.State == outbox.Saved, Replacement: write.IsReplacement,
+		Confirmed: (write.IsConfirmed && write.State == outbox.Receipted && c.network.hasDurableValue(write)) || write.State == outbox.Saved, Replacement: write.IsReplacement,
 	}
 	if write.Problem != nil {
 		status.Reason = write.Problem.Error()

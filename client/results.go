@@ -77,7 +77,7 @@ type WriteStatus struct {
 	Key     string     `json:"key"`
 	Version uint64     `json:"version"`
 	State   WriteState `json:"state"`
-	// Confirmed says that this Client saw 2f+1 aggregators cosign the receipt's log, or that the write is saved.
+	// Confirmed says that this Client saw 2f+1 aggregators cosign the receipt's log and sign for its values, or that the write is saved.
 	Confirmed bool `json:"confirmed"`
 	// Replacement says that CancelWrite made this write, to take the version of a canceled one.
 	Replacement bool `json:"replacement,omitempty"`

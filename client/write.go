@@ -54,6 +54,7 @@ func (c *Client) WriteBatch(ctx context.Context, mutations []Mutation) []WriteRe
 		commitCtx, cancel := withDefaultTimeout(ctx)
 		commitErr := c.awaitOutboxCommit(commitCtx)
 		cancel()
+		c.confirmCallValues(ctx, call.Results)
 		for position := range call.Results {
 			results[indexes[position]] = c.newWriteResult(&call.Results[position], commitErr)
 		}
@@ -77,7 +78,7 @@ func copyMutation(mutation Mutation) outbox.Mutation {
 
 // newWriteResult converts result. commitErr is that of a commit after its call ended.
 func (c *Client) newWriteResult(result *outbox.Result, commitErr error) WriteResult {
-	converted := WriteResult{WriteStatus: newWriteStatus(&result.Status), Err: result.Err}
+	converted := WriteResult{WriteStatus: c.newWriteStatus(&result.Status), Err: result.Err}
 	if commitErr == nil || result.Err == nil || result.State == "" {
 		return converted
 	}
@@ -86,7 +87,7 @@ func (c *Client) newWriteResult(result *outbox.Result, commitErr error) WriteRes
 		if !isStored && (result.State == outbox.Pending || errors.Is(commitErr, ErrUnavailable)) { // It is sent if the Store recovers.
 			converted.State, converted.Err = "", fmt.Errorf("%w: the write of key %q is not stored yet: %w", ErrUnknownOutcome, converted.Key, commitErr)
 		} else if stored.State == outbox.Pending && result.State != outbox.Pending { // A later client would send it.
-			converted = WriteResult{WriteStatus: newWriteStatus(&stored), Err: fmt.Errorf("%w: %w", ErrUnknownOutcome, commitErr)}
+			converted = WriteResult{WriteStatus: c.newWriteStatus(&stored), Err: fmt.Errorf("%w: %w", ErrUnknownOutcome, commitErr)}
 		}
 	})
 	return converted

@@ -59,9 +59,9 @@ func (c *Client) withdrawWrite(ctx context.Context, id protocol.OperationID) (Wr
 	}
 	if err := c.awaitOutboxCommit(ctx); err != nil {
 		c.changeOutbox(func(o *outboxDriver) { write, _ = o.FindWrite(id) })
-		return newWriteStatus(&write), fmt.Errorf("%w: the cancellation is not stored: %w", ErrUnknownOutcome, err)
+		return c.newWriteStatus(&write), fmt.Errorf("%w: the cancellation is not stored: %w", ErrUnknownOutcome, err)
 	}
-	return newWriteStatus(&write), nil
+	return c.newWriteStatus(&write), nil
 }
 
 // supersedeWrite finds or writes the holder of the version of a withdrawn write.

@@ -129,15 +129,15 @@ func fetchHolder(ctx context.Context, log *auditedLog, checkpoint protocol.Check
 	}.GetFirst(ctx)
 }
 
-// confirmReceipt returns nil if a confirmed log has the entry of the receipt of write.
-func (c *Client) confirmReceipt(ctx context.Context, write WriteStatus) error {
+// confirmReceipt returns a receipt in a confirmed log that has write: its own, or that of a later tick.
+func (c *Client) confirmReceipt(ctx context.Context, write WriteStatus) (WriteReceipt, error) {
 	confirmed, err := c.observeRecords(ctx, ConfirmationRequire, []string{write.Key})
 	if err != nil {
-		return err
+		return WriteReceipt{}, err
 	}
 	current, receipt := &confirmed[0].observation, write.Receipt
 	if record := current.Record(); record != nil && record.OperationID == write.OperationID && record.Version == write.Version && record.ValueHash == write.ValueHash {
-		return nil
+		return WriteReceipt{Log: confirmed[0].log.ID, Head: current.Checkpoint.TreeHead, Index: current.Index, LeafHash: current.Entry.LeafHash()}, nil
 	}
 	poller := progressPoller{log: confirmed[0].log}
 	proofs, err := poller.proveRanges(ctx, current.Checkpoint.TreeHead, []uint64{receipt.Index, receipt.Index + 1})
@@ -145,7 +145,8 @@ func (c *Client) confirmReceipt(ctx context.Context, write WriteStatus) error {
 		err = proofs[0].CheckLeaf(receipt.Index, receipt.LeafHash)
 	}
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrUnconfirmed, err)
+		return WriteReceipt{}, fmt.Errorf("%w: %w", ErrUnconfirmed, err)
 	}
-	return nil
+	receipt.Log, receipt.Head = confirmed[0].log.ID, current.Checkpoint.TreeHead
+	return receipt, nil
 }

@@ -60,7 +60,7 @@ func (c *Client) refreshPendingWrite(ctx context.Context, pending WriteStatus) W
 	_ = c.resolvePreviousReceipts(ctx, pending.Key, pending.Version+1) // Without the validators, the write stays pending.
 	c.changeOutbox(func(o *outboxDriver) {
 		if write, _ := o.FindWrite(pending.OperationID); write.State == outbox.Saved {
-			pending = newWriteStatus(&write)
+			pending = c.newWriteStatus(&write)
 		}
 	})
 	return pending

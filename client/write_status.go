@@ -34,7 +34,7 @@ func (c *Client) enforcePolicy(ctx context.Context, write WriteStatus) (WriteSta
 	if write.State != WriteReceipted || write.Confirmed || c.getPolicy(ctx) != ConfirmationRequire {
 		return write, nil
 	}
-	if err := c.confirmReceipt(ctx, write); err != nil {
+	if err := c.confirmWrite(ctx, write); err != nil {
 		return write, fmt.Errorf("%w: key %q version %d is %s: %w", ErrUnknownOutcome, write.Key, write.Version, write.State, err)
 	}
 	write.Confirmed = true
@@ -76,7 +76,7 @@ func (c *Client) watchWrite(id protocol.OperationID) (WriteStatus, <-chan struct
 	if c.outbox.changed == nil {
 		c.outbox.changed = make(chan struct{})
 	}
-	return newWriteStatus(&write), c.outbox.changed, nil
+	return c.newWriteStatus(&write), c.outbox.changed, nil
 }
 
 // waitOutsideOutbox follows a write that the outbox has forgotten. Its version may have changed since that status, so another holder proves no failure.

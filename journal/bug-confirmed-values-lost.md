@@ -8,7 +8,7 @@
 
 **Fix.** A server holds the response to a write on the confirmed route until 2f+1 aggregators report its value. Aggregators store streamed values right after the replay, and the leader asks for their progress sooner. The tombstone of `--delete-missing-values` has the lost write's operation ID, so that an outbox can write the value again.
 
-**Still open.** The hold does not bind a hostile provider, a writer under `background` or a reader of the value. Only the writer's outbox has such a value.
+That hold bound neither a hostile provider nor a writer under `background`. [Value signatures](#value-signatures-close-it-for-writes) now do.
 
 **Rejected on paper.** Cosigning only entries whose values have arrived would close that, but one value of 16 MiB on a link of 20 Mbit/s would fail every read for 7 s. Refusing the write at the timeout would stop all writes behind one value that the aggregators cannot fetch. A complete fix needs a signed statement about values that both SDKs check.
 
@@ -31,7 +31,7 @@ A server now answers 503 at the timeout if the response could have a confirmatio
 ## A second attempt failed on the real system
 
 This prototype cosigned the prefix up to the synced end of the value journal, and synced that journal after each append. It did not wait for a listing, so a successor's first minutes were unchanged.
-`TestCosignatureCoversValues` passed, and so did package `aggregator`. `TestOverdueSubjectSuspendsUntilItArrives` still failed, because it expects a cosignature while a value is withheld.
+That test passed, and so did package `aggregator`. `TestOverdueSubjectSuspendsUntilItArrives` still failed, because it expects a cosignature while a value is withheld.
 
 Each row is one run of `simulate` for 25 s with 4,000 reads a second under `require`. Other jobs kept the load average of the 32 cores at 190 to 250, so only the order of magnitude counts.
 
@@ -43,9 +43,27 @@ Each row is one run of `simulate` for 25 s with 4,000 reads a second under `requ
 
 Every read waits for every earlier value, and after 250 ms its client turns to the aggregators. So one publisher's ordinary upload stopped all readers, which is worse than a loss that the writer's outbox repairs. The prototype was dropped.
 
-Two designs remain, and neither was built:
+Two designs remained:
 
 - **A second kind of cosignature, on values,** that only a write's confirmation needs. It leaves reads fast. It changes the confirmed routes, the servers' quorums, the edges and both SDKs' stored write states, and a reader can still see a value that is then lost.
 - **The prototype, with a server that gives each value to 2f+1 aggregators before it sequences the write.** That closes every case, but aggregators must store values that no entry names yet, and a busy leader must stream all values again.
 
 Holding the plain write route too was rejected: `background` promises to return at once, and a hostile provider would not hold it.
+
+## Value signatures close it for writes
+
+The first design was built, on routes of its own, so no existing message or stored format changes.
+
+**Fix.** Both SDKs report a write with a value as confirmed only with the signatures of 2f+1 aggregators that have synced the values under its view, or once it is `saved`. `GetConfirmedOperation` stays below a receipted write without them.
+Servers, edges and aggregators relay the queries in batches, so an aggregator signs once per batch. The 2f+1 members that `migrate` asks include an honest signer.
+
+Nodes of earlier releases lack the routes. Counting their 404 as consent would have kept the bug during an upgrade, and behind a proxy, so the client waits for `saved` instead.
+
+**Still open.** A confirmed read can return the value of a write that is never confirmed to its writer. `migrate` cannot tell whether one did, so it must not bring back the key's older value: it stops, and `--delete-missing-values` deletes the key until the writer's outbox restores it.
+An independent, model-run test met that in 2 of 4 kills of all servers during overwrites of 2 MB. Only cosignatures that cover values would end it, and that attempt failed above. `TestCosignatureCoversValues` stays its expected failure.
+Clients of earlier releases have only the server's hold.
+After a migration has made a write pending again, `GetConfirmedOperation` no longer stays below its old number.
+
+**Cost.** A write with a value takes one more round trip to the provider, one from there to the aggregators, and a sync of their value journals. After a restart, a receipted write is listed as unconfirmed until it is saved or awaited.
+
+**Tests.** `TestLongMigrationLosesNoConfirmedValue`, `TestWriteIsNotConfirmedWithoutItsValue`, `TestForgedValueConfirmationConfirmsNoWrite`, `TestSavedWriteNeedsNoValueConfirmation`, `TestValueSignatureCoversOnlyStoredValues`, `values.test.ts`.

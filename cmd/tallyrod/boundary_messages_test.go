@@ -35,6 +35,7 @@ var requestTypes = map[string]wire.Message{
 	protocol.RouteReceipts: new(protocol.ReceiptUpload), protocol.RouteView: new(protocol.ViewQuery), protocol.RouteCosign: new(protocol.CosignRequest),
 	protocol.RouteProgress: new(protocol.ProgressRequest), protocol.RouteBundleProof: new(protocol.BundleProofRequest), protocol.RouteLogProof: new(protocol.LogProofRequest),
 	protocol.RouteBoundary: new(protocol.Hash), protocol.RouteRelayBoundary: new(protocol.Hash), protocol.RouteEdges: new(protocol.Hash),
+	protocol.RouteValues: new(protocol.ValueQuery), protocol.RouteRelayValues: new(protocol.TreeHead),
 	protocol.RouteRetire: new(protocol.Transaction), protocol.RouteSubmit: new(protocol.Transaction), aggregator.RouteGossip: new(audit.Gossip),
 	protocol.RouteRecordProof: new(protocol.RecordRequest), api.RouteRecords: new(protocol.RecordRequest), api.RouteFindRecord: new(api.LabelRequest),
 	api.RouteHeads: new(api.HeadsRequest), api.RouteState: new(protocol.Hash), api.RouteFinal: new(protocol.Hash),

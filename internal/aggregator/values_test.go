@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/protocol"
@@ -31,4 +32,33 @@ func TestWriteWithWithheldValueIsNotSaved(t *testing.T) {
 			t.Errorf("aggregator %d has records %+v; expected the saved value", index, page.Records)
 		}
 	}
+}
+
+func TestValueSignatureCoversOnlyStoredValues(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.startAggregators(0, 1, 2)
+	forked := c.server.forkLog().Observe("key", protocol.Hash{1}).Checkpoint.TreeHead
+	query := protocol.ValueQuery{Views: []protocol.TreeHead{c.server.writeKey("key", "stored").TreeHead, forked, {}}}
+	// waitForViews returns once an answer has the last of expected, and then requires exactly those.
+	waitForViews := func(expected ...protocol.TreeHead) {
+		var answer protocol.ValueAnswer
+		c.waitUntil("a value signature", func() bool {
+			answer = protocol.ValueAnswer{}
+			return c.callAggregator(0, protocol.RouteValues, &query, &answer) == nil && slices.Contains(answer.Views, expected[len(expected)-1])
+		})
+		if _, err := c.getCosigners().VerifyValueAnswer(0, &answer); err != nil || !slices.Equal(answer.Views, expected) {
+			t.Fatalf("the answer has views %v and error %v; expected %v", answer.Views, err, expected)
+		}
+	}
+	waitForViews(query.Views[0])
+	for index := range c.server.modes {
+		c.server.modes[index].Store(int32(modeWithholdingValues))
+	}
+	withheld := c.server.writeKey("key", "withheld").TreeHead
+	query.Views = append(query.Views, withheld)
+	c.waitForCosignature(0, withheld.Size)
+	waitForViews(query.Views[0])
+	c.server.modes[0].Store(int32(modeServing))
+	waitForViews(query.Views[0], withheld)
 }

@@ -103,9 +103,18 @@ func (v *ValueStore) GetStatus() ValueStatus { return v.state.Load().ValueStatus
 func (v *ValueStore) GetSyncedStatus() ValueStatus { return v.synced.Load().ValueStatus }
 
 // Sync makes every earlier change durable.
-func (v *ValueStore) Sync() error {
+func (v *ValueStore) Sync() error { return v.SyncThrough(wire.MaxUint) }
+
+// SyncThrough is Sync, unless the first size entries of the journal are durable already.
+func (v *ValueStore) SyncThrough(size uint64) error {
+	if size <= v.GetSyncedStatus().Size { // An Append may hold the mutex for as long as a blob takes.
+		return nil
+	}
 	v.writerMutex.Lock()
 	defer v.writerMutex.Unlock()
+	if size <= v.GetSyncedStatus().Size {
+		return nil
+	}
 	err := v.database.sync()
 	if err == nil {
 		v.synced.Store(v.state.Load())

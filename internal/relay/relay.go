@@ -1,4 +1,4 @@
-// Package relay forwards clients' attestations, boundary queries and progress queries to the aggregators, in
+// Package relay forwards clients' attestations, and boundary, value and progress queries, to the aggregators, in
 // batches, so that a client needs no connection but the one to its provider. Every answer is signed or proven,
 // so a relay is not trusted. It verifies the answers only to keep a faulty aggregator from spoiling them.
 package relay
@@ -38,7 +38,7 @@ type Options struct {
 	// Dial returns the shared client of an aggregator.
 	Dial func(protocol.Endpoint) (*transport.Client, error)
 	// Prove returns the proof of positions under head, or an error if head is not on the provider's log.
-	// Without it, the relay forwards only attestations and boundary queries.
+	// Without it, the relay forwards only attestations, boundary queries and value queries.
 	Prove    func(ctx context.Context, head protocol.TreeHead, positions []uint64) (protocol.RangeProof, error)
 	Registry prometheus.Registerer
 }
@@ -53,6 +53,7 @@ type Relay struct {
 
 	attestations *batcher[*attestationCall]
 	boundaries   *batcher[*inbound.Call]
+	valueQueries *batcher[valueCall]
 	progress     progressFeed
 	status       statusFeed
 
@@ -67,13 +68,15 @@ func New(server *inbound.Server, options Options) *Relay {
 		options: options, ledgerID: options.Genesis.ID(), log: protocol.NewLog(options.Configuration.Descriptor, protocol.NewSignatureCache(1<<10)),
 		attestations: newBatcher[*attestationCall](fullAttestationCount, maxPendingAttestations),
 		boundaries:   newBatcher[*inbound.Call](maxPendingBoundaries/4, maxPendingBoundaries),
+		valueQueries: newBatcher[valueCall](maxPendingValueQueries/4, maxPendingValueQueries),
 		aggregators:  map[protocol.Endpoint]*routing.Node{},
 		calls: promauto.With(options.Registry).NewCounterVec(
-			prometheus.CounterOpts{Name: "tallyrod_relay_calls_total", Help: "Relayed attestations and boundary queries."}, []string{"route", "result"}),
+			prometheus.CounterOpts{Name: "tallyrod_relay_calls_total", Help: "Relayed attestations, boundary queries and value queries."}, []string{"route", "result"}),
 	}
 	r.SetConfiguration(options.Configuration)
 	server.Handle(protocol.RouteRelayAttest, maxRequestBytes, r.admitAttestation)
 	server.Handle(protocol.RouteRelayBoundary, len(protocol.Hash{}), r.admitBoundaryQuery)
+	server.Handle(protocol.RouteRelayValues, maxRequestBytes, r.admitValueQuery)
 	if options.Prove != nil {
 		server.Handle(protocol.RouteProgress, maxRequestBytes, inbound.BlockingWire(r.answerProgress))
 		server.Handle(protocol.RouteLogStatus, 0, inbound.BlockingWire(r.answerStatus))
@@ -91,6 +94,7 @@ func (r *Relay) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.attestations.run(ctx, attestationInterval, r.relayAttestations) })
 	tasks.Go(func() { r.boundaries.run(ctx, boundaryInterval, r.relayBoundaryQueries) })
+	tasks.Go(func() { r.valueQueries.run(ctx, valueInterval, r.relayValueQueries) })
 	if r.options.Prove != nil {
 		tasks.Go(func() { r.followStatus(ctx) })
 		r.followProgress(ctx)

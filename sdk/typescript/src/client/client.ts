@@ -26,6 +26,7 @@ import { Sender } from "./send.js";
 import { deriveAttestationKey } from "./session.js";
 import { SharedState } from "./state.js";
 import { Tracker } from "./tracker.js";
+import { confirmValue } from "./values.js";
 import { WriteQueue } from "./write-queue.js";
 
 /** After this, `close` returns, and a blocked store closes when it can. */
@@ -149,7 +150,8 @@ export class Client {
       if (!WRITE_STATES.some((known) => known === (write as WriteStatus | undefined)?.state))
         throw new TallyrodError("invalid", "write is not a WriteStatus");
       const call = { scope, isWrite: true, policy: selectPolicy(this.#context.options, confirmation) };
-      return this.#sender.enforcePolicy(call, await this.#tracker.waitForState(scope, write, state));
+      const status = await this.#tracker.waitForState(scope, write, state);
+      return status.confirmed ? status : this.#confirmValue(call, this.#sender.enforcePolicy(call, status));
     };
     return this.#context.scope.run(wait, { signal });
   }
@@ -238,8 +240,12 @@ export class Client {
     );
   }
 
+  async #confirmValue(call: Call, status: Promise<WriteStatus>): Promise<WriteStatus> {
+    return confirmValue(this.#context.network, this.#tracker, call, await status);
+  }
+
   #write(mutation: Mutation, options: CallOptions): Promise<WriteStatus> {
-    return this.#runCall(options, true, (call) => this.#publisher.applyMutation(call, mutation)).finally(() =>
+    return this.#runCall(options, true, (call) => this.#confirmValue(call, this.#publisher.applyMutation(call, mutation))).finally(() =>
       runDetached(this.#tracker.resumeWrites()),
     );
   }
