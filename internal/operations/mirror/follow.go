@@ -46,6 +46,8 @@ type Status struct {
 	AsOf time.Time `json:"as_of,omitzero"`
 	// isVerifying says that the values have not all been read since the start.
 	isVerifying bool
+	// isIncomplete says that Mirror.CheckComplete fails.
+	isIncomplete bool
 }
 
 // Run follows the directory's latest log until ctx ends or the disk fails.
@@ -85,7 +87,7 @@ func (m *Mirror) getStatus(log *contract.LogState) Status {
 	return Status{
 		Generation: m.Log.Generation, AuditedSize: audited.Head.Size, KeyCount: audited.KeyCount, Size: m.GetHead().Size,
 		SavedSize: log.Progress.Saved.Size, PendingBytes: m.pending.byteCount, Convicted: log.Progress.Convicted, AsOf: m.GetAsOf(),
-		DamagedValueCount: m.damagedValueCount.Load(), isVerifying: isVerifying,
+		DamagedValueCount: m.damagedValueCount.Load(), isVerifying: isVerifying, isIncomplete: m.CheckComplete() != nil,
 	}
 }
 

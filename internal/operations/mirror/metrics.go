@@ -47,6 +47,8 @@ func (m *Monitor) NewHandler(maxAge time.Duration) http.Handler {
 			return errors.New("the mirror does not hold the saved log yet")
 		} else if time.Since(asOf) > maxAge {
 			return fmt.Errorf("the mirror may lack writes that were saved since %s", asOf.Format(time.RFC3339))
+		} else if m.getStatus().isIncomplete {
+			return ErrIncomplete
 		} else if m.getStatus().isVerifying {
 			return errors.New("verifying the stored values")
 		} else if count := m.getStatus().DamagedValueCount; count > 0 {

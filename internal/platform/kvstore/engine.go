@@ -66,7 +66,13 @@ func (f *openingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWrit
 	return f.wrapFile(f.FS.ReuseForWrite(oldName, newName, category))
 }
 
-func (f *openingFS) OpenDir(name string) (vfs.File, error) { return f.wrapFile(f.FS.OpenDir(name)) }
+func (f *openingFS) OpenDir(name string) (vfs.File, error) {
+	file, err := f.FS.OpenDir(name)
+	if f.checkError(err) != nil {
+		return nil, err
+	}
+	return engineDirectory{file, f.logger}, nil
+}
 
 func (f *openingFS) Rename(oldName, newName string) error {
 	return f.checkError(f.FS.Rename(oldName, newName))
@@ -85,3 +91,16 @@ func (f openingFile) Write(content []byte) (int, error) {
 }
 
 func (f openingFile) Sync() error { return f.fileSystem.checkError(f.File.Sync()) }
+
+// engineDirectory ends the process at any failed sync, because Pebble panics at that of a marker file.
+type engineDirectory struct {
+	vfs.File
+	logger pebble.Logger
+}
+
+func (d engineDirectory) Sync() error {
+	if err := d.File.Sync(); err != nil {
+		d.logger.Fatalf("%v", err)
+	}
+	return nil
+}

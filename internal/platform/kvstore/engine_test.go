@@ -53,3 +53,15 @@ func TestFailedWriteAfterTheFlushOfAStartEndsTheProcess(t *testing.T) {
 		})), createUsedStore(t, fileSystem, "store"), slog.Default())
 	})
 }
+
+func TestFailedSyncOfAMarkerEndsTheProcess(t *testing.T) {
+	testutil.RequireFatalExit(t, syscall.EIO.Error(), func() {
+		hasMarker := false
+		_, _ = openStore(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if hasMarker = hasMarker || strings.Contains(operation.Path, "marker."); hasMarker && operation.Kind == errorfs.OpFileSync && operation.Path == "store" {
+				return syscall.EIO
+			}
+			return nil
+		})), "store", slog.Default())
+	})
+}
