@@ -11,7 +11,6 @@ import (
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
-	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -20,7 +19,7 @@ const (
 	routeHistory = "/v1/server/history"
 	// routeRetention returns Config.Retention in CBOR.
 	routeRetention = "/v1/server/retention"
-	// backfillTimeout allows for a value of the largest size at 1 MB/s.
+	// backfillTimeout is that of transport.Peer.Download.
 	backfillTimeout = 20 * time.Second
 	// backfillWarningDelay is how long every peer may fail before that is logged.
 	backfillWarningDelay = time.Minute
@@ -130,7 +129,9 @@ func (r *replica) fetchHistory(ctx context.Context, key protocol.PublicKey, requ
 	if peer == nil {
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "replica %s is no longer a peer", key)
 	}
-	ctx, cancel := context.WithTimeout(ctx, backfillTimeout)
-	defer cancel()
-	return page, transport.CallWire(ctx, peer, routeHistory, request, page)
+	response, err := peer.Download(ctx, routeHistory, wire.Encode(request), backfillTimeout)
+	if err != nil {
+		return page, err
+	}
+	return page, wire.Decode(response, page)
 }

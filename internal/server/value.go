@@ -68,12 +68,15 @@ func (r *replica) listPeers() []protocol.PublicKey {
 }
 
 func (r *replica) callPeer(key protocol.PublicKey, route string, request []byte, timeout time.Duration) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(r.ctx, timeout)
-	defer cancel()
 	peer := r.node.Peer(key)
 	if peer == nil {
 		return nil, fmt.Errorf("member %s is not in peers", key)
 	}
+	if route == routeFetchValue {
+		return peer.Download(r.ctx, route, request, timeout)
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, timeout)
+	defer cancel()
 	return peer.Call(ctx, route, request)
 }
 

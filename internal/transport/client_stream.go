@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -38,6 +37,8 @@ type streamPool struct {
 	ctx              context.Context
 	cancel           context.CancelCauseFunc
 	slots            []atomic.Pointer[clientStream]
+	// downloads has the context of each running Peer.Download as a key.
+	downloads sync.Map
 }
 
 func newStreamPool(target target, options ClientOptions, flushInterval time.Duration) *streamPool {
@@ -253,7 +254,7 @@ func (s *clientStream) readResponse(reader *bufio.Reader) error {
 		_, err = reader.Discard(size)
 	} else {
 		result.response.body = allocateBody(size)
-		_, err = io.ReadFull(reader, result.response.body)
+		err = s.pool.readBody(reader, result.response.body)
 	}
 	if err != nil {
 		return err

@@ -138,13 +138,14 @@ func (s *replicatedStore) loadSnapshot(exporter *transport.Peer, audit *director
 	defer stopFetching()
 	route := RouteSnapshot
 	source := newDownload(func(offset uint64) ([]byte, error) {
-		ctx, cancel := context.WithTimeout(fetchCtx, exportIdleTimeout)
+		ctx, cancel := context.WithCancel(fetchCtx)
 		defer cancel()
+		go sendKeepalives(ctx, exporter)
 		request := wire.Encode(&snapshotRequest{offset, audit})
-		chunk, err := exporter.Call(ctx, route, request)
+		chunk, err := exporter.Download(ctx, route, request, exportIdleTimeout)
 		if offset == 0 && protocol.HasCode(err, protocol.CodeNotFound) { // The exporter runs an earlier release.
 			route = RouteSnapshotWithoutBatches
-			return exporter.Call(ctx, route, request)
+			return exporter.Download(ctx, route, request, exportIdleTimeout)
 		}
 		return chunk, err
 	})
@@ -160,6 +161,25 @@ func (s *replicatedStore) loadSnapshot(exporter *transport.Peer, audit *director
 	}
 	s.Node.Logger.Info("loaded a snapshot", "bytes", source.offset, "size", s.Store.Size(), "is_audited", audit != nil, "duration", time.Since(start))
 	return nil
+}
+
+// sendKeepalives keeps an export open until ctx ends, because its exporter cannot see that a chunk is still in transit.
+func sendKeepalives(ctx context.Context, exporter *transport.Peer) {
+	const interval = exportIdleTimeout / 4
+	for wait.Sleep(ctx, interval) == nil {
+		callCtx, cancel := context.WithTimeout(ctx, interval)
+		_, _ = exporter.Call(callCtx, routeSnapshotKeepalive, nil) // The answer follows the chunk, and an earlier release has no such route.
+		cancel()
+	}
+}
+
+func (c *Cluster) answerKeepalive(ctx context.Context, _ []byte) ([]byte, error) {
+	c.exportMutex.Lock()
+	defer c.exportMutex.Unlock()
+	if current := c.exports[inbound.PeerFromContext(ctx)]; current != nil {
+		current.lastUse = time.Now()
+	}
+	return nil, nil
 }
 
 // ErrStoreReplaced says that the Raft state in memory is obsolete, so the cluster must be opened again.

@@ -13,7 +13,6 @@ import (
 	"github.com/tallyrod/tallyrod/internal/platform/durable"
 	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
-	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/internal/transport/framing"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -135,13 +134,14 @@ func (c *Cluster) answerProposals(_ context.Context, request *proposalsRequest) 
 
 // fetchProposals returns the page of the replica with key, which may be this one. It is empty after an error.
 func (c *Cluster) fetchProposals(ctx context.Context, key protocol.PublicKey, request *proposalsRequest) (page proposalsPage) {
-	ctx, cancel := context.WithTimeout(ctx, sequencing.GetRequestTimeout(snapshotChunkBytes))
-	defer cancel()
 	var err error
 	if key == c.options.Node.Key.Public() {
 		page, err = c.readProposals(request)
 	} else if peer := c.options.Node.Peer(key); peer != nil {
-		err = transport.CallWire(ctx, peer, routeProposals, request, &page)
+		var response []byte
+		if response, err = peer.Download(ctx, routeProposals, wire.Encode(request), sequencing.GetRequestTimeout(snapshotChunkBytes)); err == nil {
+			err = wire.Decode(response, &page)
+		}
 	}
 	if err != nil {
 		return nil

@@ -1,6 +1,7 @@
 package sequencing
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -68,5 +69,19 @@ func TestRefusalBehindASignedViewNamesMigration(t *testing.T) {
 	c.requireCheckpoints(protocol.Checkpoint{TreeHead: protocol.TreeHead{Size: 100}})
 	if c.Tick(TimerInterval); !strings.Contains(c.GetStatus().Refusal, "tallyrod migrate") {
 		t.Errorf("refusal is %q; expected it to name the command that recovers the data", c.GetStatus().Refusal)
+	}
+}
+
+func TestReplicaWithoutAClusterIDVerifiesNoTaggedSubmission(t *testing.T) {
+	sender := newTestCore(t, 2, 0)
+	sender.Submit(0, "read", new(Submission))
+	for id, expectedCount := range map[replication.ClusterID]int{{}: 1, {1}: 0} {
+		c := newTestCore(t, 2, 0)
+		for _, pending := range sender.submissions.pending {
+			c.Receive(0, protocol.PublicKey{2}, RouteVerify, id.AppendTag(slices.Clone(pending.encoded)))
+		}
+		if count := len(c.submissions.unverified); count != expectedCount {
+			t.Errorf("with cluster ID %x, %d submissions wait for verification; expected %d", id, count, expectedCount)
+		}
 	}
 }

@@ -201,7 +201,9 @@ func (c *Core[Requests]) Receive(now time.Duration, from protocol.PublicKey, rou
 	}
 	switch route {
 	case RouteVerify:
-		c.enqueue(&c.submissions.unverified, data)
+		if c.cluster.ClusterID != (replication.ClusterID{}) || !isTaggedSubmission(data) {
+			c.enqueue(&c.submissions.unverified, data)
+		}
 	case RoutePropose:
 		c.enqueue(&c.submissions.unproposed, data)
 	case RouteCollect:
@@ -213,6 +215,12 @@ func (c *Core[Requests]) Receive(now time.Duration, from protocol.PublicKey, rou
 	case RouteRoot:
 		c.receiveReport(from, data)
 	}
+}
+
+// isTaggedSubmission recognizes what an empty replica receives before it knows its cluster's ID. That is no corrupt data.
+func isTaggedSubmission(data []byte) bool {
+	tagIndex := len(data) - replication.ClusterTagBytes
+	return tagIndex >= 0 && data[tagIndex] == 0 && new(Submission).decode(data[:tagIndex]) == nil
 }
 
 // TakeEffects returns and clears the pending effects. The error is ErrDiverged; the core must then be
