@@ -31,6 +31,8 @@ type outboxDriver struct {
 	isCommitScheduled bool
 	// progressApplied is not nil while the Store's receipted writes await their first applyProgress, which closes it.
 	progressApplied chan struct{}
+	// uptimeOrigin is the result of readUptimeOrigin at the latest call.
+	uptimeOrigin time.Time
 }
 
 // The caller of each function in this file holds the client's mutex, unless its comment says otherwise.
@@ -40,6 +42,19 @@ func (c *Client) createOutbox() {
 		config := outbox.Config{Limits: outbox.DefaultLimits(), Log: c.log.Log, SigningKey: c.options.SigningKey, Seed: protocol.GenerateHash(), HasStore: c.journal != nil}
 		config.MaxBytes = c.options.MaxOutboxBytes
 		c.outbox = &outboxDriver{Outbox: outbox.New(config), wakeups: map[*outbox.Call]chan struct{}{}, retryStops: map[*outbox.Call]context.CancelFunc{}}
+		c.outbox.uptimeOrigin = c.readUptimeOrigin()
+	}
+}
+
+// readUptimeOrigin returns the wall clock minus the monotonic one, which grows while the device sleeps.
+func (c *Client) readUptimeOrigin() time.Time {
+	return c.options.Clock.Now().Round(0).Add(-routing.ReadUptime())
+}
+
+func (c *Client) detectSuspension() {
+	previous := c.outbox.uptimeOrigin
+	if c.outbox.uptimeOrigin = c.readUptimeOrigin(); c.outbox.uptimeOrigin.Sub(previous) > time.Second {
+		c.outbox.RecordSuspension(routing.ReadUptime())
 	}
 }
 

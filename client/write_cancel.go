@@ -23,7 +23,9 @@ func (c *Client) CancelWrite(ctx context.Context, id protocol.OperationID) (Writ
 	status, err := c.withdrawWrite(ctx, id)
 	var cause error
 	if err == nil && status.State == WriteWithdrawn {
-		cause = c.supersedeWrite(ctx, status)
+		if cause = c.supersedeWrite(ctx, status); errors.Is(cause, ErrUnauthorized) { // A changed registration invalidates the canceled write too.
+			cause = errors.Join(cause, c.inspectWithdrawn(ctx, status.Key))
+		}
 		status, err = c.withdrawWrite(ctx, id)
 	}
 	switch {
@@ -92,9 +94,17 @@ func (c *Client) supersedeWrite(ctx context.Context, withdrawn WriteStatus) erro
 
 // inspectWithdrawn resolves the withdrawn writes of key that a confirmed read decides.
 func (c *Client) inspectWithdrawn(ctx context.Context, key string) error {
-	records, err := c.inspectKeys(ctx, []string{key})
+	keys := []string{key}
+	registrationKey, isDelegable := protocol.GetRegistrationKey(key)
+	if isDelegable {
+		keys = []string{registrationKey, key}
+	}
+	records, err := c.inspectKeys(ctx, keys)
 	if err == nil {
-		c.changeOutbox(func(o *outboxDriver) { o.SupersedeWithdrawn(key, records[key].GetVersion()) })
+		c.changeOutbox(func(o *outboxDriver) {
+			o.FailRevoked(key, records[key].GetVersion(), records[registrationKey].GetVersion())
+			o.SupersedeWithdrawn(key, records[key].GetVersion())
+		})
 	}
 	return err
 }

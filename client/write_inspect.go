@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
 	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
+
+// maxConcurrentHolderQueries lets the search for the retry of a restored write fit a call on a slow link.
+const maxConcurrentHolderQueries = 17
 
 // observedRecord is what a read shows about one key.
 type observedRecord struct {
@@ -78,15 +82,9 @@ func (c *Client) recordHolders(ctx context.Context, observed *observedRecord) (e
 	log, current := observed.log, &observed.observation
 	var versions []uint64
 	c.changeOutbox(func(o *outboxDriver) { versions = o.ListUnresolvedVersions(current.Key, current.Record().Version) })
-	holders := []*protocol.Observation{current}
-	for _, version := range slices.Backward(versions) {
-		holder, err := fetchHolder(ctx, log, current.Checkpoint, current.Key, version)
-		if protocol.HasCode(err, protocol.CodePruned) || protocol.HasCode(err, protocol.CodeNotFound) {
-			break // The entries of lower versions are older.
-		} else if err != nil {
-			return fmt.Errorf("entry of key %q version %d: %w", current.Key, version, err)
-		}
-		holders = append(holders, holder)
+	holders, err := fetchHolders(ctx, log, current, versions)
+	if err != nil {
+		return err
 	}
 	c.changeOutbox(func(o *outboxDriver) {
 		if err = c.checkResponseLog(log); err == nil {
@@ -103,13 +101,40 @@ func (c *Client) recordHolders(ctx context.Context, observed *observedRecord) (e
 	return err
 }
 
+// fetchHolders returns current and then the holders of the ascending versions that the nodes still have, in descending order.
+func fetchHolders(ctx context.Context, log *auditedLog, current *protocol.Observation, versions []uint64) ([]*protocol.Observation, error) {
+	holders := []*protocol.Observation{current}
+	slices.Reverse(versions)
+	for batch := range slices.Chunk(versions, maxConcurrentHolderQueries) {
+		fetched, errs := make([]*protocol.Observation, len(batch)), make([]error, len(batch))
+		var queries sync.WaitGroup
+		for index, version := range batch {
+			queries.Go(func() { fetched[index], errs[index] = fetchHolder(ctx, log, current.Checkpoint, current.Key, version) })
+		}
+		queries.Wait()
+		for index, err := range errs {
+			if isMissingEntry(err) {
+				return holders, nil // The entries of lower versions are older.
+			} else if err != nil {
+				return nil, fmt.Errorf("entry of key %q version %d: %w", current.Key, batch[index], err)
+			}
+			holders = append(holders, fetched[index])
+		}
+	}
+	return holders, nil
+}
+
+func isMissingEntry(err error) bool {
+	return protocol.HasCode(err, protocol.CodePruned) || protocol.HasCode(err, protocol.CodeNotFound)
+}
+
 // fetchHolder returns the entry of key and version with its verified proof under checkpoint.
 func fetchHolder(ctx context.Context, log *auditedLog, checkpoint protocol.Checkpoint, key string, version uint64) (*protocol.Observation, error) {
 	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
 	defer cancel()
 	request := wire.Encode(&protocol.HolderRequest{Key: key, Version: version})
 	return routing.Call[*protocol.Observation]{
-		Nodes: log.listHolders(rand.Uint32()), RoundTrip: &log.network.roundTrip,
+		Nodes: log.listHolders(rand.Uint32()), RoundTrip: &log.network.roundTrip, HedgesToAll: true, // If one node lacks the entry, the others probably do.
 		Attempt: func(ctx context.Context, node *routing.Node) (*protocol.Observation, error) {
 			var held protocol.IndexedEntry
 			if err := node.CallWire(ctx, protocol.RouteHolder, request, &held); err != nil {

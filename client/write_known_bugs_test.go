@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/client/outbox"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -42,7 +43,8 @@ func TestPutWithACachedVersionAppliesAfterPruning(t *testing.T) {
 	f.appendWrite("alice", "alice/key", "second")
 	f.appendWrite("alice", "alice/key", "third")
 	f.pruneHistory()
-	testutil.ExpectFailure(t, getError(c.Put(f.ctx, "alice/key", []byte("fourth"))))
+	time.Sleep(outbox.DefaultLimits().MaxSentVersionAge) // A real node prunes only after a final verdict.
+	expectEqual(t, "version", f.put(c, "alice/key", "fourth").Version, 4)
 }
 
 func TestUnconfirmedConflictFailsNoWriteWithContinueAfterViolation(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"time"
 
@@ -15,8 +16,12 @@ import (
 // writeTimeoutPerByte extends the default timeout of a write by 1 s for each 250 KB, which the servers must replicate and sync.
 const writeTimeoutPerByte = 4 * time.Microsecond
 
+func getWriteTimeout(valueBytes int) time.Duration {
+	return DefaultTimeout + time.Duration(valueBytes)*writeTimeoutPerByte
+}
+
 func withWriteTimeout(ctx context.Context, valueBytes int) (context.Context, context.CancelFunc) {
-	return routing.WithDefaultTimeout(ctx, DefaultTimeout+time.Duration(valueBytes)*writeTimeoutPerByte)
+	return routing.WithDefaultTimeout(ctx, getWriteTimeout(valueBytes))
 }
 
 // runWriteCall submits mutations and performs the call's steps until it is done. cause is why it was detached, or nil.
@@ -25,6 +30,8 @@ func (c *Client) runWriteCall(ctx context.Context, mutations []outbox.Mutation) 
 	for index := range mutations {
 		valueBytes += len(mutations[index].Value)
 	}
+	_, hasDeadline := ctx.Deadline()
+	repeats, isOverdue := repeatedSends{}, false
 	ctx, cancel := withWriteTimeout(ctx, valueBytes)
 	defer cancel()
 	ctx, stopRetries := withRetryStop(ctx)
@@ -42,11 +49,14 @@ func (c *Client) runWriteCall(ctx context.Context, mutations []outbox.Mutation) 
 		var wakeup <-chan struct{}
 		c.changeOutbox(func(o *outboxDriver) {
 			if call == nil {
+				c.detectSuspension()
 				call = o.Submit(mutations, routing.ReadUptime())
 				o.registerCall(call, c.getPolicy(ctx), stopRetries)
 			}
 			if cause == nil && c.closed {
 				cause = ErrClosed
+			} else if cause == nil && isOverdue && !call.IsDone() {
+				cause = fmt.Errorf("%w: the write was repeated for over %s", ErrUnavailable, getWriteTimeout(valueBytes))
 			}
 			if cause != nil {
 				o.Detach(call, cause)
@@ -61,8 +71,25 @@ func (c *Client) runWriteCall(ctx context.Context, mutations []outbox.Mutation) 
 		if len(step.Writes) == 0 {
 			_ = c.awaitOutboxCommit(ctx) // A queued write is stored before its call can end. A failure discards it, and gives it its result.
 		}
+		isOverdue = !hasDeadline && len(step.Writes) > 0 && repeats.recordSend(step, routing.ReadUptime()) > getWriteTimeout(valueBytes)
 		cause = c.performStep(ctx, step, wakeup)
 	}
+}
+
+// repeatedSends times the repetitions of one write. Each large upload postpones the default timeout, so that does not end them.
+type repeatedSends struct {
+	operationID   protocol.OperationID
+	firstRepeatAt time.Duration
+}
+
+// recordSend returns how long the first write of step has been repeated.
+func (r *repeatedSends) recordSend(step *outbox.Step, now time.Duration) time.Duration {
+	if id := step.Writes[0].Write.OperationID; id != r.operationID {
+		*r = repeatedSends{operationID: id}
+		return 0
+	}
+	r.firstRepeatAt = cmp.Or(r.firstRepeatAt, now)
+	return now - r.firstRepeatAt
 }
 
 // prepareWait returns the channel that ends step if it is a wait. The caller holds the mutex.
@@ -151,12 +178,18 @@ func (c *Client) performStep(ctx context.Context, step *outbox.Step, wakeup <-ch
 
 func (c *Client) readForOutbox(ctx context.Context, step *outbox.Step) (err error) {
 	records := make(map[string]*protocol.Write, len(step.Keys))
+	if step.IsOptional {
+		ctx = disableConfirmationRetries(ctx)
+	}
 	if step.IsInspecting() {
 		records, err = c.inspectKeys(ctx, step.Keys)
 	} else {
 		err = c.readRecords(ctx, step.Keys, func(key string, record *protocol.Write, _ *readExchange) { records[key] = record })
 	}
-	if err != nil {
+	if step.IsOptional && errors.Is(err, ErrUnconfirmed) {
+		c.changeOutbox(func(o *outboxDriver) { o.SkipRead(step) })
+		return nil
+	} else if err != nil {
 		records = nil
 	}
 	c.changeOutbox(func(o *outboxDriver) { o.FinishRead(step, records, routing.ReadUptime()) })

@@ -49,6 +49,7 @@ func checkModelSeeds(t *testing.T, hasNonces bool) {
 			}
 		} else {
 			m.checkLossyMigration()
+			m.checkWriteAfterPruning()
 		}
 	}
 }
@@ -468,6 +469,7 @@ func (m *model) inspectWithdrawn(key string) {
 	if m.getVersion(key) > 0 {
 		m.inspectRecord(&m.log[key][m.getVersion(key)-1])
 	}
+	m.FailRevoked(key, m.getVersion(key), m.getVersion(registrationKey))
 	m.SupersedeWithdrawn(key, m.getVersion(key))
 }
 
@@ -490,4 +492,25 @@ func (m *model) checkLossyMigration() {
 	_ = m.commit()
 	m.drain()
 	m.checkOutcomes()
+}
+
+// checkWriteAfterPruning writes a key whose cached version is old, and whose next version is pruned.
+func (m *model) checkWriteAfterPruning() {
+	key := modelKeys[0]
+	m.restart()
+	m.ObserveVersion(key, m.getVersion(key), m.now)
+	for range 2 {
+		next := &operation{Mutation: outbox.Mutation{Key: key}, number: len(m.operations)}
+		d := &driver{call: m.Submit([]outbox.Mutation{next.Mutation}, m.now), operations: []*operation{next}}
+		m.operations, m.drivers = append(m.operations, next), append(m.drivers, d)
+		for stepCount := 0; stepCount < 100 && slices.Contains(m.drivers, d); stepCount++ {
+			m.now += 100 * time.Millisecond
+			m.advanceDriver(d)
+		}
+		m.requiref(next.state == outbox.Receipted, "write %d is %s without a fault", next.number, next.state)
+		for range 2 {
+			m.log[key] = append(m.log[key], protocol.Write{Key: key, Version: m.getVersion(key) + 1, Tombstone: true})
+		}
+		m.prunedVersions[key], m.now = m.getVersion(key), m.now+5*time.Second
+	}
 }

@@ -29,9 +29,12 @@ type Limits struct {
 	// MaxArchivedWrites bounds the outcomes that are kept after their writes have left the outbox.
 	MaxArchivedWrites int
 	MaxKnownVersions  int
-	// VersionLifetime is far shorter than a server retains entries, so a stale version gets a proof of conflict.
-	VersionLifetime  time.Duration
-	MaxRequestWrites int
+	// VersionLifetime is the age up to which a known version lets a write be signed and stored without a read.
+	VersionLifetime time.Duration
+	// MaxSentVersionAge is the age from which a call reads the version again before it sends that write. By then, pruning or
+	// a migration may have removed the entry that would prove a conflict. Each takes longer with the default block interval.
+	MaxSentVersionAge time.Duration
+	MaxRequestWrites  int
 	// MinSplitBytes is the size below which a request is not split after a timeout or an outage.
 	MinSplitBytes int64
 	// MaxRefusals is the number of replicas that may refuse a write before the client backs off.
@@ -44,7 +47,7 @@ type Limits struct {
 func DefaultLimits() Limits {
 	return Limits{
 		MaxBytes: 1 << 30, MaxFinishedWrites: 256, MaxArchivedWrites: 4096, MaxKnownVersions: 4096, VersionLifetime: 10 * time.Minute,
-		MaxRequestWrites: protocol.MaxRequestWrites, MinSplitBytes: 256 << 10,
+		MaxSentVersionAge: 5 * time.Second, MaxRequestWrites: protocol.MaxRequestWrites, MinSplitBytes: 256 << 10,
 		MaxRefusals: 3, MinResendDelay: 250 * time.Millisecond, MaxResendDelay: 8 * time.Second,
 	}
 }
@@ -95,6 +98,8 @@ type Outbox struct {
 	resendOrder []*keyQueue
 	// registrations has only those that name the signing key.
 	versions, registrations versionCache
+	// suspendedAt is the time of the latest RecordSuspension.
+	suspendedAt time.Duration
 
 	nextSequence, operationIDCount, logCount uint64
 

@@ -68,6 +68,14 @@ func (q *keyQueue) getLastPending() *write {
 	return q.pending[len(q.pending)-1]
 }
 
+// findUnsent returns the first pending write if call waits for it and its signature was never sent, and otherwise nil.
+func (q *keyQueue) findUnsent(call *Call) *write {
+	if len(q.pending) == 0 || !q.pending[0].IsQueued || q.pending[0].task == nil || q.pending[0].task.call != call {
+		return nil
+	}
+	return q.pending[0]
+}
+
 // getBaseVersion returns the key's version once all its pending writes have applied.
 func (q *keyQueue) getBaseVersion() uint64 {
 	if last := q.getLastPending(); last != nil {

@@ -260,6 +260,15 @@ func (o *Outbox) stopSending(queue *keyQueue, stopped *write, problem error) {
 	o.retainFinished(stopped)
 }
 
+// FailRevoked fails the withdrawn writes of key that a confirmed read of its registration, and then of key, shows never to apply.
+func (o *Outbox) FailRevoked(key string, keyVersion, registrationVersion uint64) {
+	for _, own := range o.listUnresolved(key) {
+		if own.State == Withdrawn && isRevoked(&own.Write, keyVersion, registrationVersion) {
+			o.setState(own, own.getFailureState(), own.Problem)
+		}
+	}
+}
+
 // SupersedeWithdrawn takes the facts that a confirmed read shows keyVersion, and that no node has the holders of the withdrawn writes below it.
 // A queued write above keyVersion fails, because that read shows no sign that it was sent.
 func (o *Outbox) SupersedeWithdrawn(key string, keyVersion uint64) {

@@ -91,7 +91,7 @@ func (o *Outbox) FailSend(step *Step, err error, now time.Duration) error {
 	return err
 }
 
-// DiscardSend ends a send that did not start, because the store failed with err.
+// DiscardSend ends a send that did not start because of err.
 func (o *Outbox) DiscardSend(step *Step, err error, now time.Duration) {
 	for _, unsent := range step.Writes {
 		if unsent.source.isInFlight = false; unsent.isUnresolved() {
@@ -131,6 +131,13 @@ func (o *Outbox) FinishRead(step *Step, records map[string]*protocol.Write, now 
 	o.recordChanges(step.queues...)
 }
 
+// SkipRead ends an optional read without a result, so its writes keep their versions.
+func (o *Outbox) SkipRead(step *Step) {
+	for _, waiting := range step.waiting {
+		waiting.hasRead = true
+	}
+}
+
 // IsInspecting reports whether a read looks for the outcome of refused writes.
 func (s *Step) IsInspecting() bool { return len(s.Keys) > 0 && len(s.waiting) == 0 }
 
@@ -138,7 +145,7 @@ func (s *Step) IsInspecting() bool { return len(s.Keys) > 0 && len(s.waiting) ==
 func (o *Outbox) checkRegistration(waiting *task, registrationKey string, registration *protocol.Write, now time.Duration) {
 	if signer := o.config.SigningKey.Public(); registration != nil && registration.ValueHash == protocol.HashBytes(signer[:]) {
 		o.registrations.add(registrationKey, registration.Version, now)
-	} else if !waiting.isDone && !o.isOwner() {
+	} else if slices.Contains(waiting.queue.waiting, waiting) && !o.isOwner() {
 		o.failWaiting(waiting, fmt.Errorf("%w: signing key %s is not registered as publisher %q",
 			clienterror.ErrUnauthorized, signer, registrationKey[len(protocol.RegistrationPrefix):]))
 	}
@@ -157,13 +164,19 @@ func (o *Outbox) inspectRefusal(queue *keyQueue, record *protocol.Write, registr
 		o.postponeRetry(queue, now)
 	}
 	switch isTooLarge := protocol.HasCode(refusal, protocol.CodeTooLarge); {
-	case keyVersion < signed.Version && signed.RegistrationVersion > 0 && registrationVersion > signed.RegistrationVersion:
+	case isRevoked(&signed, keyVersion, registrationVersion):
 		o.retryOrFail(queue, refused, fmt.Errorf("%w: the publisher's registration changed before key %q version %d was applied", clienterror.ErrUnauthorized, signed.Key, signed.Version))
 		o.renumberQueued(queue, 0, signed.Version)
 	case keyVersion+1 == signed.Version && o.isForEarlierLog(refused):
 		o.rebindFirstPending(queue, record)
 	case keyVersion < signed.Version && o.isForEarlierLog(refused) && refused.task != nil && refused.IsUnconditional:
 		o.retryOrFail(queue, refused, refusal) // The migration has lost the known version, and the caller cannot wait for its return.
+	case keyVersion > signed.Version && o.isForEarlierLog(refused):
+		o.supersedePending(queue, keyVersion, refusal) // No replica accepts it, and the inspection has asked every node for the entry.
+	case keyVersion < signed.Version && o.blocksOtherSigner(queue):
+		o.failWrite(queue, refused, fmt.Errorf("%w: a later write of key %q has another signer, and only the signing key %s can sign version %d again",
+			clienterror.ErrConflict, signed.Key, signed.Signer, signed.Version))
+		o.renumberQueued(queue, 0, signed.Version)
 	case !isExhausted && !isTooLarge: // Another replica may accept the write, or hold the entry that tells its outcome.
 	case keyVersion > signed.Version:
 		o.supersedePending(queue, keyVersion, refusal)
@@ -176,6 +189,11 @@ func (o *Outbox) inspectRefusal(queue *keyQueue, record *protocol.Write, registr
 	default:
 		o.detachWrite(refused, refusal)
 	}
+}
+
+// isRevoked reports whether the registration of signed has changed before its version was taken. The registration must not be read after the key.
+func isRevoked(signed *protocol.Write, keyVersion, registrationVersion uint64) bool {
+	return keyVersion < signed.Version && signed.RegistrationVersion > 0 && registrationVersion > signed.RegistrationVersion
 }
 
 // supersedePending resolves the pending writes below keyVersion, whose holders no node has.

@@ -135,11 +135,21 @@ func (o *Outbox) reserveBytes(cost int64) error {
 	return nil
 }
 
-// signIfPossible signs pending if the outbox has its signing key. Several signing keys may share one store.
+// canSign reports whether the outbox has the signing key of pending. Several signing keys may share one store.
+func (o *Outbox) canSign(pending *write) bool {
+	return o.config.SigningKey != nil && o.config.SigningKey.Public() == pending.Write.Signer
+}
+
 func (o *Outbox) signIfPossible(pending *write) {
-	if o.config.SigningKey != nil && o.config.SigningKey.Public() == pending.Write.Signer {
+	if o.canSign(pending) {
 		o.config.Log.SignBoundWrite(&pending.Write, o.config.SigningKey)
 	}
+}
+
+// blocksOtherSigner reports whether the first pending write needs a signature that this outbox cannot make, while an unconditional write of its own signer follows.
+func (o *Outbox) blocksOtherSigner(queue *keyQueue) bool {
+	return !queue.pending[0].isSigned() && !o.canSign(queue.pending[0]) &&
+		slices.ContainsFunc(queue.pending, func(later *write) bool { return later.IsUnconditional && o.canSign(later) })
 }
 
 // assignVersion replaces the signature of pending, which must be unsent or proven never to apply.

@@ -15,6 +15,8 @@ type Step struct {
 	// Keys are read without their values, in this order or at one log position. FinishRead must follow.
 	// If IsInspecting returns true, only a confirmed read counts.
 	Keys []string
+	// IsOptional says that the read only checks the versions of signed writes. If it is not confirmed, SkipRead replaces FinishRead.
+	IsOptional bool
 	// Writes go in one request, once all earlier effects are durable and CheckWrites succeeds. FinishSend, FailSend or DiscardSend must follow.
 	Writes []OutgoingWrite
 	// RefusedBy names the replicas to try last for Writes.
@@ -44,10 +46,18 @@ func (o *Outbox) NextStep(call *Call, now time.Duration) *Step {
 		return step
 	}
 	for _, queue := range call.listQueues() {
+		if unsent := queue.findUnsent(call); unsent != nil && unsent.Write.Version <= queue.version {
+			o.retryOrFail(queue, unsent, newConflictError(&unsent.Write))
+			o.recordChanges(queue)
+			return o.NextStep(call, now)
+		}
 		o.signWaiting(queue, call, now)
 	}
 	if call.IsDone() {
 		return nil
+	}
+	if step := o.startVersionRead(call, now); step != nil { // A write that was just signed may have an old version.
+		return step
 	}
 	queues := call.listQueues()
 	if step := o.startRequest(queues, call, now); step != nil {
@@ -106,12 +116,17 @@ func newWaitStep(queues []*keyQueue, now time.Duration) *Step {
 
 // startVersionRead returns the read of the versions and registrations that the tasks of call need, or nil.
 func (o *Outbox) startVersionRead(call *Call, now time.Duration) *Step {
-	step := Step{logCount: o.logCount}
+	step := Step{logCount: o.logCount, IsOptional: true}
 	for _, queue := range call.listQueues() {
+		if unsent := queue.findUnsent(call); unsent != nil && !unsent.task.hasRead {
+			if _, isRecent := o.versions.findWithMaxAge(queue.key, now, min(o.config.MaxSentVersionAge, now-o.suspendedAt)); !isRecent {
+				step.queues, step.waiting = append(step.queues, queue), append(step.waiting, unsent.task)
+			}
+		}
 		if o.decideFirstWaiting(queue, call, now) != decisionRead {
 			continue
 		}
-		step.queues, step.waiting = append(step.queues, queue), append(step.waiting, queue.waiting[0])
+		step.queues, step.waiting, step.IsOptional = append(step.queues, queue), append(step.waiting, queue.waiting[0]), false
 		if _, found := o.findRegistration(queue.key, now); !found {
 			step.addRegistrationKey(queue.key)
 		}

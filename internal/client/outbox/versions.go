@@ -16,11 +16,15 @@ type versionCache struct {
 }
 
 func (c *versionCache) find(key string, now time.Duration) (version uint64, isRecent bool) {
+	return c.findWithMaxAge(key, now, c.lifetime)
+}
+
+func (c *versionCache) findWithMaxAge(key string, now, maxAge time.Duration) (version uint64, isRecent bool) {
 	known, found := c.newer[key]
 	if !found {
 		known, found = c.older[key]
 	}
-	return known.version, found && now-known.seenAt < c.lifetime
+	return known.version, found && now-known.seenAt < maxAge
 }
 
 func (c *versionCache) add(key string, version uint64, now time.Duration) {
@@ -45,3 +49,6 @@ func (o *Outbox) ObserveVersion(key string, version uint64, now time.Duration) {
 		queue.version, queue.isVersionRecent = max(queue.version, version), true
 	}
 }
+
+// RecordSuspension takes the fact that the monotonic clock has stood still, so every known version may be older than it shows.
+func (o *Outbox) RecordSuspension(now time.Duration) { o.suspendedAt = now }

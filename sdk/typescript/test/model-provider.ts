@@ -50,6 +50,8 @@ export class ModelProvider {
   hasNonces = false;
   /** Is added to the latency of each write request. */
   writeDelayMs = 0;
+  /** Is added to the latency of each holder query. */
+  holderDelayMs = 0;
   /** Makes every response unconfirmed, so that a call under "require" retries until it ends. */
   lacksQuorum = false;
   /** Says that the log no longer changes, because the client runs on a restored store. */
@@ -114,7 +116,8 @@ export class ModelProvider {
   }
 
   applyWrite(write: Write): void {
-    if (write.version !== this.getVersion(write.key) + 1 || write.registrationVersion !== this.getVersion(REGISTRATION_KEY)) return;
+    const isAuthorized = write.signer === this.log.descriptor.owner || write.registrationVersion === this.getVersion(REGISTRATION_KEY);
+    if (write.version !== this.getVersion(write.key) + 1 || !isAuthorized) return;
     if (this.isFrozen || !this.log.acceptsBinding(write)) return;
     this.onApply(write);
     this.records.set(write.key, [...this.listRecords(write.key), write]);
@@ -150,6 +153,7 @@ export class ModelProvider {
   /** Is `History.fetchHolder`. */
   async fetchHolder(scope: Scope, _: unknown, key: string, version: number) {
     const [write, log] = [this.#findHolder(key, version), this.log.id];
+    if (this.holderDelayMs > 0) await scope.sleep(this.holderDelayMs);
     await this.#crossNetwork(scope);
     return write && { write, receipt: { log, head: HEAD, index: 1, leafHash: ZERO_HASH } };
   }

@@ -67,12 +67,12 @@ class Model {
     this.#tabs = Array.from({ length: this.provider.drawFault("tabs", 1) ? 3 : 1 }, () => this.openTab());
   }
 
-  openTab(recordsStatuses = true) {
+  openTab(recordsStatuses = true, publicKey = this.provider.publisherKey) {
     const { provider } = this;
     const scope = new Scope();
     const registrationVersion = provider.getVersion(REGISTRATION_KEY);
     const sign = (message: Uint8Array) => sleep(provider.drawInteger(15)).then(() => hexToBytes(hashBytes(message).repeat(2)));
-    const signer = provider.drawFault("missingSigner", 3) ? undefined : { publicKey: provider.publisherKey, sign };
+    const signer = provider.drawFault("missingSigner", 3) ? undefined : { publicKey, sign };
     const store: Omit<Store, "close"> = {
       get: (key) => this.#store.get(key),
       listKeys: (prefix) => this.#store.listKeys(prefix),
@@ -375,7 +375,7 @@ class Model {
 
 /** With `hasNonces`, every seed has successors, each with a write nonce. */
 async function checkSeeds(hasNonces: boolean): Promise<void> {
-  for (let seed = 0; seed < SEED_COUNT; seed++) {
+  for (let seed = 0; seed < 1.2 * SEED_COUNT; seed++) {
     const model = new Model(seed);
     model.provider.hasNonces = hasNonces;
     if (hasNonces) model.provider.faults.push("successor");
@@ -384,6 +384,7 @@ async function checkSeeds(hasNonces: boolean): Promise<void> {
       model.runRandomEvent();
       if (eventCount % 4 === 0) backups.push(await model.createBackup());
       await sleep(model.provider.drawInteger(120));
+      if (seed >= SEED_COUNT && eventCount % 8 === 0) await sleep(5000); // The cached versions need another read.
     }
     const backup = await model.createBackup();
     await model.drainWrites().catch((error: unknown) => model.violations.push(`the last resend fails: ${String(error)}`));
@@ -443,6 +444,74 @@ for (const cachedVersion of [1, 2, 3]) {
       assert.equal(provider.listRecords(key).at(-1)?.binding?.originGeneration, 1);
     }));
 }
+
+function openHealthyModel() {
+  const model = new Model(0);
+  const provider = Object.assign(model.provider, { isHealthy: true, hasNonces: true });
+  const tab = model.openTab(false);
+  const key = "demo/a";
+  const deleteKey = ({ scope: parent, publisher }: Tab, timeoutMs = 10_000) =>
+    parent.run(
+      (scope) =>
+        publisher.applyMutation({ scope, policy: "require", isWrite: true }, { key, value: undefined, expectedVersion: undefined }),
+      { timeoutMs },
+    );
+  const createPendingWrite = async () => {
+    provider.writeDelayMs = 2000;
+    await assert.rejects(deleteKey(tab, 1000), { code: "unknown_outcome" });
+    provider.writeDelayMs = 0;
+    return getStatus(getElement(tab.outbox.listEntries(), 0));
+  };
+  return { model, provider, tab, key, deleteKey, createPendingWrite };
+}
+
+test("a deletion with a cached version applies after pruning", (context) =>
+  runInVirtualTime(context, async () => {
+    const { provider, tab, key, deleteKey } = openHealthyModel();
+    await deleteKey(tab);
+    for (let count = 0; count < 2; count++) provider.writeAsOtherClient(key);
+    await sleep(5000);
+    provider.pruneEntries();
+    assert.equal((await deleteKey(tab)).version, 4);
+  }));
+
+test("the search for a retry fits a call on a slow link", (context) =>
+  runInVirtualTime(context, async () => {
+    const { model, provider, key, deleteKey, createPendingWrite } = openHealthyModel();
+    await createPendingWrite();
+    for (let count = 0; count < 12; count++) provider.writeAsOtherClient(key);
+    provider.holderDelayMs = 1200;
+    assert.equal((await deleteKey(model.openTab(false))).version, 13);
+  }));
+
+test("a write for an earlier log is superseded after one search", (context) =>
+  runInVirtualTime(context, async () => {
+    const { model, provider, key, deleteKey, createPendingWrite } = openHealthyModel();
+    await createPendingWrite();
+    for (let count = 0; count < 2; count++) provider.writeAsOtherClient(key);
+    provider.pruneEntries();
+    provider.generation++;
+    provider.holderDelayMs = 4000;
+    assert.equal((await deleteKey(model.openTab(false))).version, 3);
+  }));
+
+test("a write without a signature blocks no other signer", (context) =>
+  runInVirtualTime(context, async () => {
+    const { model, provider, deleteKey, createPendingWrite } = openHealthyModel();
+    const { operationId } = await createPendingWrite();
+    provider.generation++;
+    const owner = model.openTab(false, provider.log.descriptor.owner);
+    assert.equal((await deleteKey(owner)).version, 1);
+    assert.equal(owner.outbox.getEntry(operationId)?.state, "failed");
+  }));
+
+test("a revoked publisher cancels its write", (context) =>
+  runInVirtualTime(context, async () => {
+    const { provider, tab, createPendingWrite } = openHealthyModel();
+    const write = await createPendingWrite();
+    provider.rotateKey();
+    assert.equal((await tab.publisher.cancelWrite({ scope: tab.scope, policy: "require", isWrite: true }, write)).state, "failed");
+  }));
 
 test("a publisher restores a value that a migration deleted", (context) =>
   runInVirtualTime(context, async () => {

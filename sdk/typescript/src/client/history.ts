@@ -37,7 +37,7 @@ export class History {
     };
     const endpoints = [...network.listAggregators(log), ...network.provider.servers];
     return network.nodes
-      .callAny(scope, { endpoints, route: "/v1/holder", request: encode(HolderRequest, { key, version }), parse })
+      .callAny(scope, { endpoints, hedgesToAll: true, route: "/v1/holder", request: encode(HolderRequest, { key, version }), parse })
       .catch((error: unknown) => {
         if (!MISSING_ENTRY_STATUSES.includes(getHttpStatus(error))) throw error;
         return undefined;

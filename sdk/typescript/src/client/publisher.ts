@@ -21,14 +21,16 @@ import {
 import type { KeyEdit, Outbox } from "./outbox.js";
 import type { Call } from "./policy.js";
 import { checkKey, readItems, readRecord } from "./read.js";
-import { UnknownOutcomeError, type WriteStatus } from "./results.js";
+import { UnconfirmedError, UnknownOutcomeError, type WriteStatus } from "./results.js";
 import type { Sender } from "./send.js";
 import { appendWrite, cancelEntry } from "./write-order.js";
 import type { WriteQueue } from "./write-queue.js";
 
 const MAX_KNOWN_VERSIONS = 4096;
-/** Far shorter than a server retains entries, so a stale version gets a proof of conflict. */
+/** The age up to which a known version lets a write be signed and stored without a read. */
 const KNOWN_VERSION_LIFETIME_MS = 600_000;
+/** The age from which a call reads the version again before it sends that write. Pruning or a migration may have removed the entry that would prove a conflict. */
+const MAX_SENT_VERSION_AGE_MS = 5000;
 /** How long a call that has ended waits to learn whether its write is stored. */
 const COMMIT_GRACE_MS = 2000;
 /** No key has a control character. */
@@ -44,7 +46,7 @@ export interface Mutation {
 /** Turns mutations into signed writes. A mutation gets a new write only after its previous one is proven never to apply. */
 export class Publisher {
   /** The versions of recent keys, and of the registrations that name the signer. */
-  readonly #versions = new BoundedMap<string, { log: Hex; version: number; expiresAt: number }>(MAX_KNOWN_VERSIONS);
+  readonly #versions = new BoundedMap<string, { log: Hex; version: number; seenAt: number }>(MAX_KNOWN_VERSIONS);
 
   constructor(
     private readonly context: Context,
@@ -64,14 +66,15 @@ export class Publisher {
   async cancelWrite(call: Call, write: WriteStatus): Promise<WriteStatus> {
     const { key, operationId } = write;
     const signer = this.#checkMutation({ key, value: undefined, expectedVersion: undefined });
-    const inspectWrite = () => this.sender.inspectWithdrawn(call, key).then(() => this.#loadStatus(call, write));
+    const inspectWrite = () => this.sender.inspectWithdrawn(call, write).then(() => this.#loadStatus(call, write));
     const supersedeWrite = async (version: number) => {
       await this.queue.sendPending(call, key);
       const current = getElement(await readItems(this.exchanger, call, [{ key, knownVersion: 0 }]), 0);
       if (current.version === version - 1) {
         await this.#writeUntilDecided(call, { key, value: current.value, expectedVersion: current.version }, signer).catch(
           (error: unknown) => {
-            if (!hasCode(error, "conflict")) throw error;
+            // A changed registration invalidates the canceled write too.
+            if (!hasCode(error, "conflict") && !hasCode(error, "unauthorized")) throw error;
           },
         );
       }
@@ -166,7 +169,7 @@ export class Publisher {
       const isNext = version === Math.max(last?.write.version ?? 0, entry.knownVersion) + 1 && (entry.isUnconditional || !last);
       progress.isAppended = progress.isDeferred || (isNext && !scope.signal.aborted);
       if (!progress.isAppended) return;
-      appendWrite(entries, entry);
+      appendWrite(entries, entry, this.#findVersion(key, MAX_SENT_VERSION_AGE_MS) !== undefined);
       if (value.length > 0) changes.set(VALUE_PREFIX + operationId, value);
     };
     try {
@@ -184,8 +187,14 @@ export class Publisher {
 
   async #sendEntry(call: Call, entry: OutboxEntry): Promise<WriteStatus> {
     const { key, operationId } = entry.write;
+    const loadRecentVersion = async () =>
+      this.#findVersion(key, MAX_SENT_VERSION_AGE_MS) ??
+      (await this.#readVersion({ ...call, omitsRetries: true }, key).catch((error: unknown) => {
+        if (!(error instanceof UnconfirmedError)) throw error;
+        return 0; // The write keeps its version.
+      }));
     try {
-      const meetsPolicy = await this.queue.sendPending({ ...call, awaitedId: operationId }, key);
+      const meetsPolicy = await this.queue.sendPending({ ...call, awaitedId: operationId, loadRecentVersion }, key);
       const status = await this.#loadStatus(call, getStatus(entry));
       // Another tab may have obtained the receipt. A read that extends its view applies this call's policy.
       if (status.receipt && !meetsPolicy && call.policy !== "require") await readRecord(this.exchanger, call, key);
@@ -245,9 +254,15 @@ export class Publisher {
     let known = this.#findVersion(key);
     if (known !== undefined) known = Math.max(known, this.outbox.getReceiptedVersion(key)); // from a resend or another tab
     if (known !== undefined && known === (expectedVersion ?? known)) return known;
-    const version = (await readRecord(this.exchanger, call, key)).record?.version ?? 0;
+    const version = await this.#readVersion(call, key);
     if (version === (expectedVersion ?? version)) return version;
     throw new TallyrodError("conflict", `key ${JSON.stringify(key)} has version ${version}; expected ${expectedVersion}`);
+  }
+
+  async #readVersion(call: Call, key: string): Promise<number> {
+    const version = (await readRecord(this.exchanger, call, key)).record?.version ?? 0;
+    this.#rememberVersion(key, version);
+    return version;
   }
 
   async #learnRegistrationVersion(call: Call, registrationKey: string, { publicKey }: Signer): Promise<number> {
@@ -260,13 +275,13 @@ export class Publisher {
     return record.version;
   }
 
-  #findVersion(key: string): number | undefined {
+  #findVersion(key: string, maxAgeMs = KNOWN_VERSION_LIFETIME_MS): number | undefined {
     const known = this.#versions.get(key);
     // The wall clock, unlike performance.now, advances while a device sleeps.
-    return known?.log === this.context.network.log.id && known.expiresAt > Date.now() ? known.version : undefined;
+    return known?.log === this.context.network.log.id && Date.now() - known.seenAt < maxAgeMs ? known.version : undefined;
   }
 
   #rememberVersion(key: string, version: number): void {
-    this.#versions.set(key, { log: this.context.network.log.id, version, expiresAt: Date.now() + KNOWN_VERSION_LIFETIME_MS });
+    this.#versions.set(key, { log: this.context.network.log.id, version, seenAt: Date.now() });
   }
 }

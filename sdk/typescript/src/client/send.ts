@@ -16,6 +16,7 @@ import { readRecord } from "./read.js";
 import { UnconfirmedError, UnknownOutcomeError, type WriteReceipt, type WriteStatus } from "./results.js";
 import { logOperation, type Session } from "./session.js";
 import {
+  blocksOtherSigner,
   closeGap,
   failEntry,
   findOwnWrite,
@@ -45,6 +46,8 @@ export function computeResendDelay(failureCount: number): number {
 /** A call whose application waits for the write with `awaitedId`. */
 export interface WriteCall extends Call {
   awaitedId?: Hex;
+  /** Returns a recent version of its key, before that write is first sent. */
+  loadRecentVersion?: () => Promise<number>;
 }
 
 function buildReceipt(log: Log, { size, root }: Checkpoint, index: number, entry: Entry): WriteReceipt {
@@ -95,16 +98,19 @@ export class Sender {
     }
   }
 
-  /** Resolves the withdrawn writes of `key` whose versions are taken, and those that were queued. */
-  async inspectWithdrawn(call: Call, key: string): Promise<void> {
-    const inspection = await this.#inspectKey(call, key);
+  /** Resolves the withdrawn writes of `key` whose versions are taken, those that were queued, and the given one if its registration has changed. */
+  async inspectWithdrawn(call: Call, { key, operationId }: WriteStatus): Promise<void> {
+    const [inspection, isRevoked] = await this.#inspectWrite(
+      call,
+      this.outbox.getEntry(operationId)?.write ?? { key, registrationVersion: 0 },
+    );
     await call.scope.wait(
       this.outbox.updateKey(key, (entries, outcomes) => {
         recordInspection(entries, outcomes, inspection);
         for (const entry of entries.filter(({ state }) => state === "withdrawn")) {
+          const isInvalid = entry.write.signature === NO_SIGNATURE || (isRevoked && entry.write.operationId === operationId);
           if (entry.write.version <= inspection.prunedVersion) entry.state = "superseded";
-          else if (entry.write.signature === NO_SIGNATURE && entry.write.version > inspection.version)
-            failEntry(entry, "canceled", inspection);
+          else if (isInvalid && entry.write.version > inspection.version) failEntry(entry, "canceled", inspection);
         }
       }),
     );
@@ -189,61 +195,72 @@ export class Sender {
   /** Returns the confirmed holders of the unresolved versions of `key` that are not pruned, and then its current record. */
   async #inspectKey(call: WriteCall, key: string): Promise<Inspection> {
     const { record, isConfirmed, tickReceipt } = await this.#readConfirmed(call, key);
-    const holders: Holder[] = [];
+    const holders: Holder[] = record ? [{ write: record, receipt: tickReceipt }] : [];
     if (!isConfirmed) await this.history.waitUntilSaved(call.scope, tickReceipt);
     const version = record?.version ?? 0;
     const listUnresolved = () => this.outbox.listUnreceipted(key).filter(isUnresolved);
     const getLowest = ({ write }: OutboxEntry) => this.outbox.getLowestRestoredVersion(write.operationId);
     const mayBeRetried = (entry: OutboxEntry) => entry.isUnconditional && getLowest(entry) < Infinity;
-    let nextVersion = 0;
-    for (let holder = record && { write: record, receipt: tickReceipt }; holder;) {
-      holders.unshift(holder);
-      nextVersion = 0;
-      for (const entry of listUnresolved()) {
-        const candidate = Math.min(holder.write.version - 1, entry.write.version + (mayBeRetried(entry) ? MAX_RETRY_VERSIONS : 0));
-        if (candidate >= Math.min(entry.write.version, getLowest(entry))) nextVersion = Math.max(nextVersion, candidate);
+    const candidates = new Set<number>();
+    for (const entry of listUnresolved()) {
+      const last = Math.min(version - 1, entry.write.version + (mayBeRetried(entry) ? MAX_RETRY_VERSIONS : 0));
+      for (let candidate = Math.min(entry.write.version, getLowest(entry)); candidate <= last; candidate++) candidates.add(candidate);
+    }
+    let prunedVersion = 0;
+    for (const versions = [...candidates].sort((first, second) => second - first); versions.length > 0 && !prunedVersion;) {
+      const batch = versions.splice(0, MAX_RETRY_VERSIONS + 1);
+      const fetched = await Promise.all(batch.map((candidate) => this.history.fetchHolder(call.scope, tickReceipt.head, key, candidate)));
+      for (const [index, holder] of fetched.entries()) {
+        if (!holder) prunedVersion ||= getElement(batch, index);
+        else if (!prunedVersion) holders.unshift(holder);
       }
-      holder = nextVersion ? await this.history.fetchHolder(call.scope, tickReceipt.head, key, nextVersion) : undefined;
     }
     return {
       holders,
       mayHoldOtherVersion: (entry) =>
-        getLowest(entry) <= nextVersion || (mayBeRetried(entry) && version > entry.write.version + MAX_RETRY_VERSIONS + 1),
+        getLowest(entry) <= prunedVersion || (mayBeRetried(entry) && version > entry.write.version + MAX_RETRY_VERSIONS + 1),
       savedIds: await this.history.findSavedInPreviousLog(
         call.scope,
         listUnresolved().filter(({ write }) => write.version < version),
       ),
       version,
-      prunedVersion: nextVersion,
+      prunedVersion,
       owner: this.context.network.log.descriptor.owner,
       awaitedId: call.awaitedId,
     };
   }
 
+  /** Inspects the key of `write`, and reports whether its registration had changed before. If so, a write that is absent never applies. */
+  async #inspectWrite(call: WriteCall, write: Pick<Write, "key" | "registrationVersion">): Promise<[Inspection, boolean]> {
+    const registrationKey = write.registrationVersion > 0 ? getRegistrationKey(write.key) : undefined;
+    const registration = registrationKey ? await this.#readConfirmed(call, registrationKey) : undefined;
+    const inspection = await this.#inspectKey(call, write.key);
+    if (registration?.isConfirmed === false) await this.history.waitUntilSaved(call.scope, registration.tickReceipt);
+    return [inspection, (registration?.record?.version ?? 0) > write.registrationVersion];
+  }
+
   /** Looks for proof of what became of a write, which only a confirmed log gives. `isExhausted` says that no other replica is left to ask. */
   async #inspectRefusal(call: WriteCall, write: Write, isTooLarge: boolean, isExhausted: boolean): Promise<void> {
-    const { network } = this.context;
+    const { network, options } = this.context;
     const { log } = network;
-    // The registration is read first: a write that is absent after its registration has changed can never be applied.
-    const registrationKey = write.registrationVersion > 0 ? getRegistrationKey(write.key) : undefined;
-    const registrationRead = registrationKey ? await this.#readConfirmed(call, registrationKey) : undefined;
-    const registration = registrationRead?.record;
-    const inspection = await this.#inspectKey(call, write.key);
-    if (registrationRead?.isConfirmed === false) await this.history.waitUntilSaved(call.scope, registrationRead.tickReceipt);
+    const [inspection, isRevoked] = await this.#inspectWrite(call, write);
     const { version } = inspection;
     await call.scope.wait(
       this.outbox.updateKey(write.key, (entries, outcomes) => {
         recordInspection(entries, outcomes, inspection);
         const refused = findFirstPending(entries, write);
         if (!refused) return;
+        const isForEarlierLog = !log.acceptsBinding(write) && log.id === network.log.id;
         // If the migration has lost the known version, a caller cannot wait for its return.
         const canRebind = version + 1 === write.version || (refused.isUnconditional && write.operationId === call.awaitedId);
         if (version > write.version) {
-          if (isExhausted || isTooLarge) supersedePending(entries, outcomes, inspection);
-        } else if (registration && registration.version > write.registrationVersion) stopSending(entries, refused, "failed");
-        else if (canRebind && !log.acceptsBinding(write) && log.id === network.log.id)
-          rebindWrite(entries, outcomes, refused, log, inspection);
-        else if (isTooLarge) stopSending(entries, refused, "withdrawn");
+          if (isExhausted || isTooLarge || isForEarlierLog) supersedePending(entries, outcomes, inspection);
+        } else if (isRevoked) stopSending(entries, refused, "failed");
+        else if (canRebind && isForEarlierLog) rebindWrite(entries, outcomes, refused, log, inspection);
+        else if (blocksOtherSigner(entries, refused, options.signer?.publicKey)) {
+          stopSending(entries, refused, "failed");
+          failEntry(refused, "failed", inspection);
+        } else if (isTooLarge) stopSending(entries, refused, "withdrawn");
         else if (version + 1 < write.version && isExhausted && entries.some(({ state }) => state === "queued")) closeGap(entries, version);
       }),
     );

@@ -53,19 +53,35 @@ function renumberQueued(entries: OutboxEntry[], nextVersion: number): void {
   }
 }
 
-/** Appends a copy of the queued write `entry`, with the next version. If it is the only pending one, it may be sent at once. */
-export function appendWrite(entries: OutboxEntry[], entry: OutboxEntry): void {
+/** Appends a copy of the queued write `entry`, with the next version. If it is the only pending one and `isVersionRecent`, it may be sent at once. */
+export function appendWrite(entries: OutboxEntry[], entry: OutboxEntry, isVersionRecent: boolean): void {
   const last = entries.filter(isPending).at(-1);
   const appended = { ...entry, sequence: (entries.at(-1)?.sequence ?? 0) + 1 };
   entries.push(appended);
   renumberQueued([appended], (last?.write.version ?? 0) + 1);
-  if (!last && appended.state === "queued" && appended.write.signature !== NO_SIGNATURE) appended.state = "pending";
+  if (isVersionRecent && !last && appended.state === "queued" && appended.write.signature !== NO_SIGNATURE) appended.state = "pending";
 }
 
 /** Takes a pending write that has not applied out of the queue, and leaves its version to the next. */
 export function stopSending(entries: OutboxEntry[], stopped: OutboxEntry, state: "failed" | "withdrawn"): void {
   stopped.state = state === "withdrawn" && stopped.state === "queued" ? "canceled" : state;
   renumberQueued(entries.slice(entries.indexOf(stopped)), stopped.write.version);
+}
+
+/** Reports whether the given write lacks a signature that `signer` cannot make, while an unconditional write of `signer` follows it. */
+export function blocksOtherSigner(entries: OutboxEntry[], { write }: OutboxEntry, signer: Hex | undefined): boolean {
+  const isBlocked = (later: OutboxEntry) => isPending(later) && later.isUnconditional && later.write.signer === signer;
+  return write.signature === NO_SIGNATURE && write.signer !== signer && entries.some(isBlocked);
+}
+
+/** Lets the first pending write be sent, if it has `signature`. If it is the only one and `keyVersion` has taken its version, it moves up instead. */
+export function releaseQueued(entries: OutboxEntry[], signature: Hex, keyVersion: number): void {
+  const [first, second] = entries.filter(isPending);
+  if (first?.write.signature !== signature) return;
+  if (first.state === "queued" && !second && keyVersion >= first.write.version) {
+    first.knownVersion = keyVersion;
+    renumberQueued(entries, 0);
+  } else first.state = "pending";
 }
 
 /** Cancels a write. If it `isRestored`, the store may be a backup from before it was sent, so a queued one stays withdrawn, without a signature, until a read. */

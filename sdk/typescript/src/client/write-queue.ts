@@ -8,6 +8,7 @@ import { isPending, NO_SIGNATURE, type OutboxEntry } from "./outbox-entry.js";
 import type { Outbox } from "./outbox.js";
 import type { Call } from "./policy.js";
 import type { Sender, WriteCall } from "./send.js";
+import { releaseQueued } from "./write-order.js";
 
 /** Interrupts a request whose write is no longer to be sent by that caller. */
 const INTERRUPTED = new Error("the write was interrupted");
@@ -66,12 +67,8 @@ export class WriteQueue {
       const [first] = pending;
       if (!first || (awaitedId && !pending.some(({ write }) => write.operationId === awaitedId))) return false;
       if (first.state === "queued" && first.write.signature !== NO_SIGNATURE) {
-        await scope.wait(
-          this.outbox.updateKey(key, (entries) => {
-            const released = entries.find(isPending);
-            if (released?.write.signature === first.write.signature) released.state = "pending";
-          }),
-        );
+        const keyVersion = first.write.operationId === awaitedId ? await call.loadRecentVersion?.() : 0;
+        await scope.wait(this.outbox.updateKey(key, (entries) => releaseQueued(entries, first.write.signature, keyVersion ?? 0)));
       } else if (!this.#needsSignature(first) && (await this.#sendUntilCanceled(call, first)) && first.write.operationId === awaitedId) {
         return true;
       }

@@ -1,0 +1,16 @@
+# A cached version made a write end superseded
+
+**Found by** the project's own list of known issues, for a short `retention`, and by an independent, model-run test of the clients, for a key rotation.
+
+**Symptom.** A client knew a key's version from the last 10 minutes, and another client had written the key twice since. After pruning or a rotation, the first client's deletion ended `superseded` and was never sent again.
+
+**Cause.** The write was sent with a version whose entry no node had. Nothing could then prove that it had not applied.
+
+**Fix.** The write is still signed and stored at once. If its version is 5 s old, the call reads the key before the first send, and signs again if the version is taken. Time in which the device slept counts.
+A read that is not confirmed leaves the write as it is.
+
+**Rejected.** A shorter lifetime of the cache would keep a client without a connection from storing writes. A retry whenever the nodes call the entry pruned would let a provider apply a write twice.
+
+**Cost.** Such a write takes one more round trip, and the servers one more read. A write that is pending across a migration can still end `superseded`, because it may have applied.
+
+**Tests.** `TestPutWithACachedVersionAppliesAfterPruning`, `TestDeletionWithACachedVersionAppliesAfterAMigration`, `TestCachedVersionAgesWhileTheDeviceSleeps` and both model tests.
