@@ -21,8 +21,8 @@ func (c *Client) awaitStore(ctx context.Context, grace time.Duration, useStore f
 	if c.journal == nil {
 		return useStore()
 	}
-	results := make(chan error, 1)
-	go func() { results <- useStore() }()
+	results, done := make(chan error, 1), make(chan struct{})
+	go func() { results <- useStore(); close(done) }()
 	select {
 	case err := <-results:
 		return err
@@ -34,7 +34,7 @@ func (c *Client) awaitStore(ctx context.Context, grace time.Duration, useStore f
 	case <-time.After(grace):
 		if grace >= writeCommitGrace {
 			c.journal.overdueCount.Add(1)
-			go func() { <-results; c.journal.overdueCount.Add(-1) }()
+			go func() { <-done; c.journal.overdueCount.Add(-1) }()
 		}
 		return fmt.Errorf("store the client's state: %w", routing.NewUnavailableError(ctx, nil))
 	}

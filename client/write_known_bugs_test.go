@@ -82,25 +82,24 @@ func TestSavedConflictBlocksNoKeyOnAConvictedLog(t *testing.T) {
 	expectEqual(t, "version", f.put(c, "alice/key", "second").Version, 3)
 }
 
-// A signature names its version, so a writer loses every attempt while another one writes the key once per round trip.
-func TestDeletionAppliesBesideAFasterWriter(t *testing.T) {
-	const maxAttemptCount = 20
+// A server reserves a contended key for an operation ID, so every attempt must have the same one.
+func TestDeletionKeepsItsOperationIDThroughConflicts(t *testing.T) {
+	const conflictCount = 20
 	f := newFixture(t)
-	c := f.newClient(client.Options{ManualResend: true})
-	f.put(c, "alice/key", "first")
-	ctx, cancel := context.WithCancel(f.ctx)
-	defer cancel()
+	var operationIDs sync.Map
+	c := f.newClient(client.Options{ManualResend: true, OnWriteState: func(write client.WriteStatus) { operationIDs.Store(write.OperationID, true) }})
 	var attemptCount atomic.Int64
 	f.intercept(onRoute(protocol.RouteWrite, func(_ context.Context, _ string, answer func() ([]byte, error)) ([]byte, error) {
-		if attemptCount.Add(1) > maxAttemptCount {
-			cancel()
+		if attemptCount.Add(1) <= conflictCount {
+			f.appendWrite("alice", "alice/key", "concurrent")
 		}
-		f.appendWrite("alice", "alice/key", "concurrent")
 		return answer()
 	}), f.servers...)
-	_, err := c.Delete(ctx, "alice/key")
-	expectEqual(t, "the unconditional deletion reports a conflict", errors.Is(err, client.ErrConflict), false)
-	testutil.ExpectFailure(t, err)
+	deletion, err := c.Delete(f.ctx, "alice/key")
+	expectError(t, err, nil)
+	for id := range operationIDs.Range {
+		expectEqual(t, "an attempt has the operation ID of the deletion", id == deletion.OperationID, true)
+	}
 }
 
 func TestBackupFromDuringACallFailsNoAppliedWrite(t *testing.T) {

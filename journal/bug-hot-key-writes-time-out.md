@@ -15,12 +15,15 @@ In the same minute, two runs on 23 cores had 111 and 147 failures, and one of `6
 
 **Cause.** [A key has one write in flight](write-outcomes.md). Each publisher's hottest key gets about one write a second, so its queue grows while a write takes longer than that.
 
-**Options.** None was built.
+**Failed attempt.** Sending the writes of all waiting calls in one request made the test pass. It also failed 15 of the model's 500 seeds: in 6 a write applied after a later one, and in 3 it replaced a version that another client wrote after its call.
+No client can avoid the latter: once the signature of version n + 1 has left, it is valid after whichever write takes version n.
+
+**Options.** Only the last is a fix, and it was not built.
 
 | Option | Objection |
 | --- | --- |
 | Send several writes of a key together again | A put can then apply after another client's revocation, which is worse than a timeout |
 | Send only the latest waiting value | The other calls would report success for writes that no log holds |
-| Sign the predecessor's hash with each write | This would remove the limit. It changes the entry format, the audit and both SDKs |
+| Sign the predecessor's hash with each write | This would remove the limit. It changes the entry format, which released clients could then not read, the audit and both SDKs |
 
 **Test.** `TestConcurrentPutsOfOneKeyCompleteOnASlowCluster` is an expected failure.

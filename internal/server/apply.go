@@ -68,6 +68,7 @@ func (r *replica) startResponses(index uint64, batch *sequencing.Batch, sequence
 	if tick == nil { // The sequencer has failed, and stops the replica.
 		return nil
 	}
+	r.reservations.recordResults(batch.Writes, sequenced.Results, r.writes.Add)
 	previous, keyCount := r.proofs, 0
 	for _, pending := range tick.Submissions {
 		keyCount += pending.Requests.countKeys()

@@ -70,6 +70,7 @@ type replica struct {
 	writeShareMutex sync.Mutex
 	writeShares     *sequencing.ShareQueue[*writeCall]
 	recentSigners   recentSigners
+	reservations    keyReservations
 	// firstChecks verifies this replica's writes, and secondChecks those of others.
 	firstChecks, secondChecks signatureStage
 	// largeAnswers send the responses of signed ticks, which the admission limits bound.

@@ -45,6 +45,7 @@ func (r *replica) admitWrite(call *inbound.Call, takesConfirmation bool) {
 		call.Fail(protocol.Errorf(protocol.CodeInvalid, "write request has no write"))
 	case !r.reserveWrite(write):
 		r.refuseOverload(call)
+	case r.reservations.delayCall(write):
 	default:
 		r.writes.Add(write)
 	}
