@@ -17,6 +17,8 @@ That time now counts as an absence. While the epoch cannot close without it, a f
 **Cost.** One fsync every 2 blocks, outside the core's lock. After such an outage the epoch closes up to 20 blocks later than it did.
 
 **Still open.** Epochs count blocks and forks lose slots. Two 6-block forks with a provider that delays a cheated epoch take 62.5 s. Starved aggregators still delay verdicts.
+Shortening the deferral for a missing view by 6 blocks made that case pass. But an honest provider was then `unverified` if the aggregators caught up at block 94 instead of 100, also without a fork.
+It was not kept: a false alarm is worse than 2.5 s of delay, and each further fork takes another 3 s whatever the deferral is.
 [Unreachable ports](bug-unreachable-aggregator-ports.md) had the same effect.
 
 **Tests.** `TestOutageAtABoundaryExtendsTheWindow`, `TestFullDisksAtABoundaryExtendTheWindow`, `TestViewInAnExtendedWindowPreventsConsistent`. `TestVerdictIsFinalWithinTwoEpochs` is the expected failure.

@@ -15,6 +15,7 @@ A second TLS session inside the proxy's needs a key on a plaintext port, and nes
 **Fix.** Those four routes have a variant whose response the aggregator signs, with the caller's nonce and the log. Nodes use only that variant on a log that this release created, which no earlier release can serve.
 
 **Still open.** On a log of an earlier release, a rolling upgrade needs the unsigned answers of old nodes behind proxies. An impostor can send the same bytes, so no caller can tell them apart. The next migration or key rotation ends that.
+Storing which peers have signed would not protect the callers that need their views: empty disks, old backups and new groups. The ledger knows the validators' release but not the aggregators', and released clients reject another layout of its state.
 
 **Cost.** Four routes, and one signature for each summary, once a second per peer.
 

@@ -39,7 +39,7 @@ var requestTypes = map[string]wire.Message{
 	protocol.RouteRetire: new(protocol.Transaction), protocol.RouteSubmit: new(protocol.Transaction), aggregator.RouteGossip: new(audit.Gossip),
 	protocol.RouteRecordProof: new(protocol.RecordRequest), api.RouteRecords: new(protocol.RecordRequest), api.RouteFindRecord: new(api.LabelRequest),
 	api.RouteHeads: new(api.HeadsRequest), api.RouteState: new(protocol.Hash), api.RouteFinal: new(protocol.Hash),
-	protocol.RouteCommitment: new(protocol.CommitmentRequest), api.RouteRecordTimes: new(protocol.RecordRequest),
+	protocol.RouteCommitment: new(protocol.CommitmentRequest), api.RouteRecordTimes: new(protocol.RecordRequest), api.RouteQueuedViews: new(api.QueuedViewsRequest),
 }
 
 // messageGenerator fills messages with zero, absent, plausible and maximal fields.

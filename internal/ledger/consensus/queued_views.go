@@ -20,7 +20,16 @@ type queuedViews struct {
 	log         protocol.Hash
 	firstCursor uint64
 	views       []protocol.Checkpoint
-	isHeld      map[protocol.TreeHead]bool
+	// arrivalSlots has an element for each of views.
+	arrivalSlots map[protocol.TreeHead]uint64
+}
+
+// removeOldest also applies the mempool's expiry, because an aggregator that starts from a listing needs a proof for each old view.
+func (q *queuedViews) removeOldest(slot uint64) {
+	for len(q.views) > maxQueuedViews || (len(q.views) > 0 && q.arrivalSlots[q.views[0].TreeHead]+maxWaitingSlots < slot) {
+		delete(q.arrivalSlots, q.views[0].TreeHead)
+		q.views, q.firstCursor = q.views[1:], q.firstCursor+1
+	}
 }
 
 // addAttestation takes a transaction that the application has admitted to api.ClassQueued.
@@ -30,23 +39,20 @@ func (q *queuedViews) addAttestation(data []byte, slot uint64) {
 		return
 	}
 	if transaction.Log != q.log {
-		*q = queuedViews{log: transaction.Log, firstCursor: slot * cursorsPerSlot, isHeld: map[protocol.TreeHead]bool{}}
+		*q = queuedViews{log: transaction.Log, firstCursor: slot * cursorsPerSlot, arrivalSlots: map[protocol.TreeHead]uint64{}}
 	}
 	for _, view := range transaction.DirectAttestation.Views {
-		if q.isHeld[view.TreeHead] {
-			continue
-		}
-		if q.views, q.isHeld[view.TreeHead] = append(q.views, view), true; len(q.views) > maxQueuedViews {
-			delete(q.isHeld, q.views[0].TreeHead)
-			q.views, q.firstCursor = q.views[1:], q.firstCursor+1
+		if _, found := q.arrivalSlots[view.TreeHead]; !found {
+			q.views, q.arrivalSlots[view.TreeHead] = append(q.views, view), slot
 		}
 	}
+	q.removeOldest(slot)
 }
 
 // GetQueuedViews returns the page at request.Cursor, or the first page if that cursor is not retained.
 func (c *Core) GetQueuedViews(request *api.QueuedViewsRequest) *api.QueuedViews {
 	q := &c.mempool.queuedViews
-	if request.Log != q.log {
+	if q.removeOldest(c.slot); request.Log != q.log {
 		return new(api.QueuedViews)
 	}
 	viewCount, start := uint64(len(q.views)), request.Cursor-min(request.Cursor, q.firstCursor)

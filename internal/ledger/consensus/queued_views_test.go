@@ -34,4 +34,6 @@ func TestQueuedViewsAreDistinctBoundedAndPaged(t *testing.T) {
 	requirePage(cursor, 0, 0)
 	addView(20, 2)
 	requirePage(cursor, 20, 1)
+	core.slot = 3 + maxWaitingSlots
+	requirePage(0, 0, 0)
 }
