@@ -73,7 +73,7 @@ func (d *delivery) run(ctx context.Context) (err error) {
 		return nil
 	case d.IsObsolete:
 		return errLogDropped
-	case d.SkipsLedger():
+	case d.SkipsPost():
 		return fmt.Errorf("no aggregator quorum: %w", quorumErr)
 	}
 	if err := d.postToLedger(ctx); err != nil {

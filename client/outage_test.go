@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -23,4 +24,22 @@ func TestStatusChecksOfOneEpochAskTheSameValidators(t *testing.T) {
 		}
 	}
 	expectEqual(t, "the validators are reused", reusedCount >= f.genesis.GetValidatorWitnessCount(), true)
+}
+
+func TestSessionEndPostsOneMatchedAttestation(t *testing.T) {
+	const sessionCount = 4
+	f := newFixture(t)
+	c := f.newClient(client.Options{Confirmation: client.ConfirmationWait, ManualAttestation: true})
+	f.intercept(failWith(protocol.CodeUnavailable), f.aggregators[:2]...)
+	f.intercept(onRoute(protocol.RouteSubmit, func(context.Context, string, func() ([]byte, error)) ([]byte, error) { return nil, nil }), f.validators...)
+	canceledCtx, cancel := context.WithCancel(f.ctx)
+	cancel()
+	for _, ctx := range [sessionCount]context.Context{canceledCtx, canceledCtx, canceledCtx, f.ctx} {
+		f.get(c, "key")
+		expectNotCovered(t, getError(c.Attest(ctx)), false)
+	}
+	expectEqual(t, "posts", f.countCalls(protocol.RouteSubmit, f.validators...), 1)
+	expectNotCovered(t, getError(c.Attest(f.ctx)), false)
+	expectEqual(t, "posts after a repetition", f.countCalls(protocol.RouteSubmit, f.validators...), 1+sessionCount)
+	f.intercept(nil, f.aggregators...)
 }

@@ -46,6 +46,8 @@ type Attestation struct {
 	IsNew, IsScheduled bool
 	// isLinking says that the first delivery waits for a LinkQuery.
 	isLinking bool
+	// isSent says that this Core has started a delivery.
+	isSent bool
 	// isCovered says that the attestation stays in the outbox only for its receipts.
 	isCovered bool
 	// deliveryCount counts the running deliveries.
@@ -213,14 +215,16 @@ func (c *Core) startRetries() {
 // StartDeliveries returns a Delivery for every attestation in the outbox. Each needs FinishDelivery.
 func (c *Core) StartDeliveries() (deliveries []*Delivery) {
 	c.retryAt = Never
-	for _, attestation := range c.attestations {
-		deliveries = append(deliveries, c.startDelivery(attestation))
+	for index, attestation := range c.attestations {
+		delivery := c.startDelivery(attestation)
+		delivery.precedesNew = slices.ContainsFunc(c.attestations[index+1:], func(later *Attestation) bool { return later.IsNew && !later.isSent })
+		deliveries = append(deliveries, delivery)
 	}
 	return deliveries
 }
 
 func (c *Core) startDelivery(attestation *Attestation) *Delivery {
-	attestation.isLinking = false
+	attestation.isLinking, attestation.isSent = false, true
 	attestation.deliveryCount++
 	return &Delivery{Attestation: attestation, IsPosted: attestation.Posted, config: &c.config}
 }

@@ -23,7 +23,7 @@ var ErrUnknownConfiguration = errors.New("the aggregators use an unknown configu
 //  1. It sends the attestation to the provider: ReceiveRelayed.
 //  2. It asks the members of GetGroup until IsComplete or a timeout: ReceiveAcknowledgments, which may select another group.
 //  3. It stops if SkipsLedger. If IsPosted, it reads the final contract state: ReceiveFinalState.
-//  4. It submits NewTransaction, and sets IsPosted if a validator accepts that.
+//  4. Unless SkipsPost, it submits NewTransaction, and sets IsPosted if a validator accepts that.
 type Delivery struct {
 	Attestation *Attestation
 	// IsPosted says that a validator has accepted the attestation, which covers nothing.
@@ -45,7 +45,9 @@ type Delivery struct {
 	// hasDeliveredReceipts says that f+1 aggregators have the receipts or do not need them.
 	hasDeliveredReceipts bool
 	// isScheduled is false if the application has requested the delivery.
-	isScheduled   bool
+	isScheduled bool
+	// precedesNew says that the same request delivers a later attestation for the first time.
+	precedesNew   bool
 	config        *Config
 	log           *LogStatus
 	configuration *protocol.LogConfiguration
@@ -180,6 +182,10 @@ func countAggregatorsExcept(acknowledgments []Acknowledgment, isExcluded func(Ac
 // SkipsLedger reports whether the delivery leaves the ledger to a later one. In an outage of the aggregators, every
 // session's retries would otherwise saturate the validators and fill the direct lane, which victims need (journal/datagrams.md).
 func (d *Delivery) SkipsLedger() bool { return d.IsMatched && d.isScheduled }
+
+// SkipsPost limits a session's end to one post of a matched attestation, however many an outage has left in
+// the outbox. That request cannot succeed through the ledger anyway, because no block has its new attestation yet.
+func (d *Delivery) SkipsPost() bool { return d.SkipsLedger() || (d.IsMatched && d.precedesNew) }
 
 // ReceiveFinalState covers the attestation if the final contract state holds it, or if a consistent epoch covers all its views.
 // findPrefixes returns the heads that are proven to be prefixes of saved, at sizes.

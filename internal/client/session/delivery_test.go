@@ -1,10 +1,12 @@
 package session_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -41,4 +43,25 @@ func TestScheduledDeliverySkipsLedgerOnlyIfAnHonestAggregatorMatchesEveryView(t 
 			expectSkip(h.StartDeliveries()[0], false)
 		})
 	}
+}
+
+// An honest aggregator already has the earlier attestations, so the newest could show whether a quorum has returned.
+func TestSessionsInAnOutageSendABoundedNumberOfAttestations(t *testing.T) {
+	h := newHarness(t, manualConfig)
+	var deliveries []*session.Delivery
+	for range 8 {
+		h.readConfirmed()
+		_, err := h.Seal(h.now)
+		expectError(t, err, nil)
+		deliveries = h.StartDeliveries()
+		for _, delivery := range deliveries {
+			delivery.IsMatched = true
+			h.FinishDelivery(h.now, delivery)
+		}
+	}
+	var err error
+	if len(deliveries) > 2 {
+		err = fmt.Errorf("the eighth session sent %d attestations; expected at most 2", len(deliveries))
+	}
+	testutil.ExpectFailure(t, err)
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
@@ -172,7 +173,7 @@ func (c *Core) ProposeBlock(capacity uint64) {
 	if upgrade := c.buildUpgrade(); upgrade != nil && protocol.CountWrites(len(upgrade)) <= capacity && execution.Apply(upgrade) == nil {
 		transactions = append(transactions, upgrade)
 	}
-	choice := c.mempool.selectEntries(execution, capacity-countWrites(transactions))
+	choice := c.mempool.selectEntries(execution, capacity-countWrites(transactions), math.MaxInt)
 	selected, failed := choice.selected, choice.failed
 	var applied []appliedTransaction
 	for _, entry := range selected {

@@ -22,17 +22,19 @@ type selection struct {
 	selected, failed, waiting []*mempoolEntry
 	isSelected                map[*mempoolEntry]bool
 	usedWrites                map[api.Admission]uint64
+	// remainingRefusals is how often the application may still refuse an entry of api.ClassQueued for lack of capacity. At 0 the others wait unexamined.
+	remainingRefusals int
 }
 
 // selectEntries applies entries of at most capacity writes to execution. The first pass takes each class in turn, orphans
 // first, within the senders' quotas. The second pass fills the remaining capacity in order of class and arrival, and
 // retries failures, which may have depended on a later entry.
-func (m *mempool) selectEntries(execution api.Execution, capacity uint64) *selection {
+func (m *mempool) selectEntries(execution api.Execution, capacity uint64, maxRefusals int) *selection {
 	var classes [api.ClassOther + 1][]*mempoolEntry
 	for _, entry := range slices.Concat(m.orphans, m.pending) {
 		classes[entry.admission.Class] = append(classes[entry.admission.Class], entry)
 	}
-	s := &selection{execution: execution, capacity: capacity, isSelected: map[*mempoolEntry]bool{}, usedWrites: map[api.Admission]uint64{}}
+	s := &selection{execution: execution, capacity: capacity, remainingRefusals: maxRefusals, isSelected: map[*mempoolEntry]bool{}, usedWrites: map[api.Admission]uint64{}}
 	quota := m.blockWrites / senderSharesPerBlock
 	s.selectInOrder(classes[api.ClassEvidence], quota)
 	reservedWrites := min(s.capacity, m.getQueuedReserve(classes[api.ClassQueued]))
@@ -63,11 +65,16 @@ func (m *mempool) getQueuedReserve(queued []*mempoolEntry) (writes uint64) {
 
 // applyEntry selects entry if the block and the application have capacity for it. It returns false if it has no effect.
 func (s *selection) applyEntry(entry *mempoolEntry) bool {
-	if entry.writes > s.capacity {
+	isQueued := entry.admission.Class == api.ClassQueued
+	if entry.writes > s.capacity || (isQueued && s.remainingRefusals == 0) {
 		return true
 	}
 	if err := applyTransaction(s.execution, entry.data); err != nil {
-		return protocol.HasCode(err, protocol.CodeOverloaded)
+		isRefused := protocol.HasCode(err, protocol.CodeOverloaded)
+		if isRefused && isQueued {
+			s.remainingRefusals--
+		}
+		return isRefused
 	}
 	s.selected, s.isSelected[entry] = append(s.selected, entry), true
 	s.capacity -= entry.writes

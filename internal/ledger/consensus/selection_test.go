@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -23,7 +24,7 @@ func TestPaddedTransactionsLeaveCapacityForDirectAttestations(t *testing.T) {
 				expected = []*mempoolEntry{{admission: api.Admission{Class: api.ClassQueued}, writes: 5}}
 				m.pending = slices.Concat(padded, expected)
 			}
-			selected := m.selectEntries(acceptingExecution{}, m.blockWrites).selected
+			selected := m.selectEntries(acceptingExecution{}, m.blockWrites, math.MaxInt).selected
 			for _, entry := range expected {
 				if !slices.Contains(selected, entry) {
 					t.Errorf("with padding by %s, the block lacks the entry of class %d and %d writes", name, entry.admission.Class, entry.writes)
@@ -39,7 +40,7 @@ func TestDirectAttestationsLeaveCapacityForTheLargestTransaction(t *testing.T) {
 		for sender := range byte(200) {
 			m.pending = append(m.pending, &mempoolEntry{admission: api.Admission{Class: api.ClassQueued, Sender: [32]byte{sender}}, writes: 1})
 		}
-		if m.pending = append(m.pending, largest); !slices.Contains(m.selectEntries(acceptingExecution{}, blockWrites).selected, largest) {
+		if m.pending = append(m.pending, largest); !slices.Contains(m.selectEntries(acceptingExecution{}, blockWrites, math.MaxInt).selected, largest) {
 			t.Errorf("a block of %d writes lacks the largest transaction", blockWrites)
 		}
 	}

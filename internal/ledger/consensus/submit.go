@@ -15,6 +15,10 @@ const forwardedSlots = 2
 // maxForwardedWaiting bounds the transactions per slot that are forwarded although the next block cannot take them.
 const maxForwardedWaiting = 16
 
+// sweepIntervalSlots is how often a validator examines all waiting direct attestations besides for its own blocks. Those
+// behind a refused one may be redundant or of another log, but anonymous senders decide how many there are.
+const sweepIntervalSlots = 8
+
 var errQueuedClassFull = protocol.Errorf(protocol.CodeOverloaded, "the mempool's queue of direct attestations is full")
 
 // Submit adds a client's transaction to the mempool and forwards it to the next
@@ -57,8 +61,11 @@ func (c *Core) forwardPending() {
 	if len(c.mempool.entries) == 0 {
 		return
 	}
-	capacity := forwardedSlots * c.genesis.Ledger.WritesPerBlock
-	choice := c.mempool.selectEntries(c.beginBlock(c.tree.getTip()), capacity)
+	capacity, maxRefusals := forwardedSlots*c.genesis.Ledger.WritesPerBlock, maxForwardedWaiting
+	if c.slot%sweepIntervalSlots == 0 {
+		maxRefusals = math.MaxInt
+	}
+	choice := c.mempool.selectEntries(c.beginBlock(c.tree.getTip()), capacity, maxRefusals)
 	c.mempool.removeEntries(slices.DeleteFunc(choice.failed, func(entry *mempoolEntry) bool { return entry.admission.Class < api.ClassQueued || entry.isOrphan }))
 	waiting := slices.DeleteFunc(choice.waiting, func(entry *mempoolEntry) bool { return !entry.isLocal })
 	var transactions [][]byte
@@ -133,7 +140,7 @@ func (c *Core) admit(parent *chainBlock, transaction []byte) (api.Admission, err
 // that replays of its old transactions cannot fill its limit.
 func (c *Core) purgeSender(sender api.Admission) {
 	if m := &c.mempool; !m.isPurged[sender] {
-		failed := m.selectEntries(c.beginBlock(c.tree.getTip()), math.MaxUint64).failed
+		failed := m.selectEntries(c.beginBlock(c.tree.getTip()), math.MaxUint64, math.MaxInt).failed
 		m.removeEntries(slices.DeleteFunc(failed, func(entry *mempoolEntry) bool { return entry.admission != sender }))
 		m.isPurged[sender] = true
 	}

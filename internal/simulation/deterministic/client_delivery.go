@@ -112,6 +112,8 @@ func (d *delivery) postToLedger() {
 	}
 	if d.IsCovered {
 		w.countEvent("direct attestation")
+	}
+	if d.IsCovered || d.SkipsPost() {
 		d.finish()
 		return
 	}

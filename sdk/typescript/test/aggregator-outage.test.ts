@@ -1,8 +1,9 @@
 // What a delivery sends to the validators while two aggregators are down.
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { Attester } from "../src/client/attester.js";
 import { Delivery } from "../src/client/delivery.js";
-import { acceptCheckpoint } from "../src/client/session.js";
+import { acceptCheckpoint, sealSession } from "../src/client/session.js";
 import { Acknowledgment, Attestation, hashAttestation, ViewStatus } from "../src/protocol/attestation.js";
 import { bytesToHex } from "../src/protocol/bytes.js";
 import { getElement } from "../src/protocol/check.js";
@@ -22,7 +23,7 @@ function encodeAcknowledgment(key: SeedKey, attestation: Attestation, status: St
   return encode(Acknowledgment, { epoch: 0, statuses: [status], path, signature, requestsReceipts: false, configurationSequence: 0 });
 }
 
-async function countSubmissions(context: TestContext, statuses: Status[], isScheduled: boolean): Promise<number> {
+function startOutage(context: TestContext, statuses: Status[]) {
   const keys = ["01", "02", "03", "04"].map((byte) => new SeedKey(byte.repeat(32)));
   const group = keys.map(({ publicKey }, index) => ({ url: `mock:${index}`, publicKey }));
   let submissionCount = 0;
@@ -38,9 +39,15 @@ async function countSubmissions(context: TestContext, statuses: Status[], isSche
   context.after(() => client.scope.cancel(new Error("the test has ended")));
   client.network.adoptConfigurations([{ ...genesis.log, sequence: 1, aggregatorGroups: [group] }]);
   const checkpoint = { size: 1, root: "01".repeat(32), signature: "02".repeat(64) };
-  await client.state.update(({ session }) => acceptCheckpoint(session, [], checkpoint, { size: 1, hashes: [] }));
+  const addView = () => client.state.update(({ session }) => acceptCheckpoint(session, [], checkpoint, { size: 1, hashes: [] }));
+  return { client, addView, getSubmissionCount: () => submissionCount };
+}
+
+async function countSubmissions(context: TestContext, statuses: Status[], isScheduled: boolean): Promise<number> {
+  const { client, addView, getSubmissionCount } = startOutage(context, statuses);
+  await addView();
   await new Delivery(client, client.scope, getElement(client.state.sealLastWritten(), 0), isScheduled).run().catch(() => undefined);
-  return submissionCount;
+  return getSubmissionCount();
 }
 
 test("an attestation that f + 1 aggregators have matched is posted only on request, and to one validator", async (context) => {
@@ -50,4 +57,18 @@ test("an attestation that f + 1 aggregators have matched is posted only on reque
     countSubmissions(context, ["matched", "unknown"], true),
   ]);
   assert.deepEqual(submissionCounts, [0, 1, getWitnessCount(genesis)]);
+});
+
+test("the end of a session posts one matched attestation, and a repetition posts all", async (context) => {
+  const countPosts = async (hasOperation: boolean) => {
+    const { client, addView, getSubmissionCount } = startOutage(context, ["matched", "matched"]);
+    for (let index = 0; index < 3; index++) {
+      await addView();
+      await client.state.update((current) => sealSession(current));
+    }
+    if (hasOperation) await addView();
+    await assert.rejects(new Attester(client, client.confirmer, () => undefined).linkAndAttest(client.scope), { code: "not_covered" });
+    return getSubmissionCount();
+  };
+  assert.deepEqual(await Promise.all([countPosts(true), countPosts(false)]), [1, 3]);
 });

@@ -102,8 +102,10 @@ export class Attester {
   async #attest(scope: Scope, sealsSession = true, skipsRunning = false, isScheduled = false): Promise<AttestationResult[]> {
     const { state } = this.context;
     const storeErrors: unknown[] = [];
+    let earlierCount = 0;
     const seal = (current: State) => {
-      const isFull = current.attestations.length >= MAX_SEALED_ATTESTATIONS;
+      earlierCount = current.attestations.length;
+      const isFull = earlierCount >= MAX_SEALED_ATTESTATIONS;
       if (sealsSession && !isFull) sealSession(current);
       return { outbox: [...current.attestations], isUnsealed: sealsSession && isFull && current.session.isUnattested };
     };
@@ -112,7 +114,10 @@ export class Attester {
     const { outbox, isUnsealed } = (await waitForStore(state.update(seal))) ?? { outbox: state.sealLastWritten(), isUnsealed: false };
     const skipped = new Set(skipsRunning ? [...this.#runningDeliveries].map(({ attestation }) => attestation.signature) : []);
     const due = outbox.filter(({ attestation }) => !skipped.has(attestation.signature));
-    const outcomes = await Promise.allSettled(due.map((sealed) => this.#deliver(scope, sealed, isScheduled, waitForStore)));
+    const earlier = outbox.length > earlierCount ? outbox.slice(0, earlierCount) : [];
+    const outcomes = await Promise.allSettled(
+      due.map((sealed) => this.#deliver(scope, sealed, isScheduled, earlier.includes(sealed), waitForStore)),
+    );
     if (sealsSession) this.#isSealOverdue = isUnsealed || storeErrors.length > 0;
     const results = outcomes.flatMap((outcome) => (outcome.status === "fulfilled" ? outcome.value : []));
     const failures = outcomes.flatMap((outcome) => (outcome.status === "rejected" ? (outcome.reason as NotCoveredError) : []));
@@ -137,9 +142,10 @@ export class Attester {
     scope: Scope,
     sealed: SealedAttestation,
     isScheduled: boolean,
+    precedesNew: boolean,
     waitForStore: (update: Promise<unknown>) => Promise<unknown>,
   ): Promise<AttestationResult> {
-    const delivery = new Delivery(this.context, scope, sealed, isScheduled);
+    const delivery = new Delivery(this.context, scope, sealed, isScheduled, precedesNew);
     let problem: unknown;
     this.#runningDeliveries.add(sealed);
     const result = await delivery.run().catch((error: unknown) => void (problem = error));

@@ -62,6 +62,8 @@ export class Delivery {
     private readonly sealed: SealedAttestation,
     /** The client stays online and repeats the delivery. */
     private readonly isScheduled = false,
+    /** The same request has signed a later attestation, so it cannot succeed through the ledger. */
+    private readonly precedesNew = false,
   ) {
     this.#attestation = sealed.attestation;
   }
@@ -209,6 +211,7 @@ export class Delivery {
     const epoch = await this.#findCoveringEpoch().catch(() => undefined);
     if (epoch !== undefined) return epoch;
     if (this.isObsolete) throw new TallyrodError("unavailable", `the contract no longer audits log ${this.#attestation.log}`);
+    if (this.#isMatched && this.precedesNew) throw this.quorumError;
     const request = sealDirectAttestation(network.genesis.id, this.#attestation, this.#getKey());
     try {
       await network.callValidators(this.scope, {
