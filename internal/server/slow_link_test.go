@@ -16,22 +16,27 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// startSlowProxy returns the address of a proxy that passes the responses of address at 375 KB/s on each connection, so 8 MiB take 22 s.
-func startSlowProxy(t *testing.T, address string) string {
-	const bytesPerSecond, burstBytes = 375_000, 16 << 10
+// startSlowProxy returns the address of a proxy that passes bytesPerSecond in each direction of each connection to address.
+func startSlowProxy(t *testing.T, address string, bytesPerSecond rate.Limit) string {
+	const burstBytes = 64 << 10
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
+	copySlowly := func(destination, source net.Conn) {
+		for limiter := rate.NewLimiter(bytesPerSecond, burstBytes); limiter.WaitN(t.Context(), burstBytes) == nil; {
+			if _, err := io.CopyN(destination, source, burstBytes); err != nil {
+				return
+			}
+		}
+	}
 	forwardConnection := func(caller net.Conn) {
 		defer caller.Close()
 		target, err := net.Dial("tcp", address)
 		if err != nil {
 			return
 		}
-		go func() { _, _ = io.Copy(target, caller); _ = target.Close() }()
-		for limiter := rate.NewLimiter(bytesPerSecond, burstBytes); err == nil && limiter.WaitN(t.Context(), burstBytes) == nil; {
-			_, err = io.CopyN(caller, target, burstBytes)
-		}
+		go func() { copySlowly(target, caller); _ = target.Close() }()
+		copySlowly(caller, target)
 	}
 	go func() {
 		for caller, err := listener.Accept(); err == nil; caller, err = listener.Accept() {
@@ -39,6 +44,13 @@ func startSlowProxy(t *testing.T, address string) string {
 		}
 	}()
 	return listener.Addr().String()
+}
+
+func limitPeerLinks(t *testing.T, target *testReplica, bytesPerSecond rate.Limit) {
+	target.config.Peers = slices.Clone(target.config.Peers)
+	for index, peer := range target.config.Peers {
+		target.config.Peers[index].Address = startSlowProxy(t, peer.Address, bytesPerSecond)
+	}
 }
 
 func TestLongReplicaDownloadsOverASlowLink(t *testing.T) {
@@ -51,10 +63,7 @@ func TestLongReplicaDownloadsOverASlowLink(t *testing.T) {
 	for _, target := range []*testReplica{fetcher, importer} {
 		waitUntil(t, "the replica has applied the write", func() bool { return target.running.store.Size() > index })
 		c.stop(target)
-		target.config.Peers = slices.Clone(target.config.Peers)
-		for index, peer := range target.config.Peers {
-			target.config.Peers[index].Address = startSlowProxy(t, peer.Address)
-		}
+		limitPeerLinks(t, target, 375_000) // The value takes 22 s.
 	}
 	c.wipeDisk(importer)
 	c.start(fetcher, importer)
@@ -83,4 +92,16 @@ func TestLongReplicaDownloadsOverASlowLink(t *testing.T) {
 		}
 	}
 	testutil.WaitUntil(t, 2*testTimeout, "the snapshot is loaded", func() bool { return importer.running.store.Size() > index })
+}
+
+func TestLongLargeValueIsPinnedOverASlowLink(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	c := newCluster(t, 3, 0)
+	limitPeerLinks(t, c.replicas[0], 850_000) // The value takes 20 s, and its request timeout is 18 s.
+	c.start(c.replicas...)
+	c.waitUntilServing(c.replicas...)
+	write := c.makeOwnerWrite("key", 1, make([]byte, protocol.MaxValueBytes))
+	_, err := c.replicas[0].running.pinOnReplica(c.replicas[1].key, &write, wire.Encode(&write))
+	testutil.RequireNoError(t, err)
 }

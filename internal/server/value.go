@@ -72,7 +72,10 @@ func (r *replica) callPeer(key protocol.PublicKey, route string, request []byte,
 	if peer == nil {
 		return nil, fmt.Errorf("member %s is not in peers", key)
 	}
-	if route == routeFetchValue {
+	switch route {
+	case routePinValue:
+		return peer.Upload(r.ctx, route, request, timeout)
+	case routeFetchValue:
 		return peer.Download(r.ctx, route, request, timeout)
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, timeout)

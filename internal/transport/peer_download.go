@@ -28,6 +28,11 @@ func (p *Peer) Download(ctx context.Context, route string, request []byte, timeo
 	downloads := &p.pool.(*streamPool).downloads
 	downloads.Store(ctx, nil)
 	defer downloads.Delete(ctx)
+	return p.callWithTimeoutCause(ctx, route, request)
+}
+
+// callWithTimeoutCause is Call for a context of WithProgressTimeout, whose own error is only context.Canceled.
+func (p *Peer) callWithTimeoutCause(ctx context.Context, route string, request []byte) ([]byte, error) {
 	response, err := p.Call(ctx, route, request)
 	if err != nil && errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
 		err = context.Cause(ctx)
