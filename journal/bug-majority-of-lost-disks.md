@@ -21,6 +21,9 @@ but no aggregator and no block, and are then restored. Every disk and every answ
 The inode or change time of a file would reveal a copy, but not a volume snapshot, and would refuse a data directory that was only moved. So assumption A5 stays for old disks. The lost batch was never confirmed,
 so no client with the default policy has accepted it.
 
+Only two designs avoid the conviction without detecting the restore, and neither was built. A server could release no checkpoint before 2f + 1 aggregators have it, which abolishes `wait` and `background`.
+The contract could forgive a fork that follows a declared restart, which a dishonest provider would declare after each stale read.
+
 The same holds for an unconfirmed checkpoint that only unreachable nodes have. The check waits 2 s for the ledger after the aggregators have answered, and not longer, because a ledger outage must not stop a restart.
 Those aggregators have followed the ledger since their own start.
 

@@ -8,6 +8,9 @@
 
 **Fix.** The refusal, the warning and the runbook name `tallyrod migrate`. The scenario `hidden_rollback_without_receipts` is restored. It reads the saved writes back from the verified listing that `export` uses, and no check is relaxed.
 
+**Failed attempt.** A replica that had passed its continuity check ignored larger checkpoints. The expected failure then passed, but in that scenario the provider was convicted, which it otherwise is not.
+Clients gained nothing: 452 of 1,320 operations were confirmed, against 463, in one run each. No change of the servers can do better, because an aggregator cosigns nothing while its log lacks a signed view.
+
 **Cost.** None.
 
 **Tests.** `TestRefusalBehindASignedViewNamesMigration`, `TestLongSavedWritesOutliveAHiddenRollbackWithoutReceipts`. `TestServiceResumesAfterASignedViewBeyondTheLog` is the expected failure, which no safe change can make pass.

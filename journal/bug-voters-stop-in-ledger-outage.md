@@ -16,6 +16,7 @@ Its disks are the same, byte for byte, as after a power loss at the time of the 
 A cheating server can offer an old state, but so could one faulty peer, and the recovery still needs the views of 2f peers.
 
 **Still open.** If no aggregator and no server keeps running, they wait for the ledger, for the reason above.
+With real processes, service resumed about a second after the validators' start, with every confirmed write and a `consistent` verdict.
 
 **Cost.** One route between aggregators, and one on the servers. A node of an earlier release has neither.
 
