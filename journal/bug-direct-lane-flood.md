@@ -15,4 +15,4 @@ Raising the lane's capacity would make the ledger's cost grow with the clients.
 
 **Cost.** One route, one query a second for each pair of aggregator and validator, and about 4 MB on a validator under a flood.
 
-**Tests.** `TestViewThatAFullDirectLaneRefusesConvicts`, `TestQueuedViewsAreDistinctBoundedAndPaged`. `TestFloodOfNewKeysAndViewsDelaysNoDirectAttestation` is the expected failure.
+**Tests.** `TestQueuedViewsIncludeThoseOfARefusedAttestation`, `TestViewThatOnlyAValidatorListsConvicts`, `TestQueuedViewsAreDistinctBoundedAndPaged`. `TestFloodOfNewKeysAndViewsDelaysNoDirectAttestation` is the expected failure.

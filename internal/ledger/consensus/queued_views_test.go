@@ -1,12 +1,33 @@
 package consensus
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
+
+func TestQueuedViewsIncludeThoseOfARefusedAttestation(t *testing.T) {
+	t.Parallel()
+	c, log := newContractCluster(t, protocol.FinalityQuorum, 7), protocoltest.NewLog()
+	c.runSlots(4)
+	validator := c.members[0]
+	validator.core.mempool.limits.ClassBlocks = 1
+	var views []protocol.Checkpoint
+	var err error
+	for err == nil {
+		views = append(views, log.AppendTick(protocol.Hash{}))
+		_, err = c.submitDirectAttestation(validator, log, fmt.Sprint("client", len(views)), 0, views[len(views)-1])
+	}
+	page := validator.core.GetQueuedViews(&api.QueuedViewsRequest{Log: log.ID})
+	if !protocol.HasCode(err, protocol.CodeOverloaded) || !slices.Equal(page.Views, views) {
+		t.Fatalf("the validator lists %d of %d views after the error %v", len(page.Views), len(views), err)
+	}
+}
 
 func TestQueuedViewsAreDistinctBoundedAndPaged(t *testing.T) {
 	core, log := new(Core), protocol.Hash{1}
