@@ -9,6 +9,8 @@
 **Fix.** The write is still signed and stored at once. If its version is 5 s old, the call reads the key before the first send, and signs again if the version is taken. Time in which the device slept counts.
 A read that is not confirmed leaves the write as it is.
 
+**Failed attempt.** The first Go version treated a taken version as a conflict, which needs a second read. In the model's seed 10,747 the call timed out there, so a write failed because of the client's own withdrawn one.
+
 **Rejected.** A shorter lifetime of the cache would keep a client without a connection from storing writes. A retry whenever the nodes call the entry pruned would let a provider apply a write twice.
 
 **Cost.** Such a write takes one more round trip, and the servers one more read. A write that is pending across a migration can still end `superseded`, because it may have applied.

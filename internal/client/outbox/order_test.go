@@ -49,3 +49,18 @@ func TestCancelingOneOfTwoOverlappingPutsKeepsTheOther(t *testing.T) {
 	h.resendFor(time.Minute)
 	h.expectEqual("values", h.listValues("key"), "[second]")
 }
+
+// A second read could outlast the call, and the write would then fail because of the client's own withdrawn one.
+func TestUnsentWriteMovesUpWithoutAnotherRead(t *testing.T) {
+	h, results := startWithBlockedWrites(t, "canceled")
+	h.Withdraw(results[0].Write.OperationID)
+	h.ObserveVersion("key", 1, h.now)
+	h.replayReceived()
+	h.now += h.config.MaxSentVersionAge
+	call := h.Submit([]outbox.Mutation{h.newPut("key", "deleted")}, h.now)
+	h.expectError(h.performStep(h.NextStep(call, h.now)), nil)
+	h.now += h.config.VersionLifetime
+	step := h.NextStep(call, h.now)
+	h.expectEqual("writes of the next step", len(step.Writes), 1)
+	h.expectEqual("version", step.Writes[0].Write.Version, 3)
+}

@@ -175,3 +175,10 @@ func (o *Outbox) renumberQueued(queue *keyQueue, firstIndex int, nextVersion uin
 		nextVersion = max(nextVersion, pending.Write.Version+1)
 	}
 }
+
+// renumberUnsent moves the result of findUnsent above the key's known version, which has overtaken it.
+func (o *Outbox) renumberUnsent(queue *keyQueue, unsent *write) {
+	unsent.KnownVersion, unsent.Write.Binding = queue.version, o.config.Log.GetBinding()
+	o.renumberQueued(queue, 0, queue.version+1)
+	o.recordChanges(queue)
+}

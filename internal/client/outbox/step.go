@@ -47,9 +47,7 @@ func (o *Outbox) NextStep(call *Call, now time.Duration) *Step {
 	}
 	for _, queue := range call.listQueues() {
 		if unsent := queue.findUnsent(call); unsent != nil && unsent.Write.Version <= queue.version {
-			o.retryOrFail(queue, unsent, newConflictError(&unsent.Write))
-			o.recordChanges(queue)
-			return o.NextStep(call, now)
+			o.renumberUnsent(queue, unsent)
 		}
 		o.signWaiting(queue, call, now)
 	}
@@ -119,7 +117,7 @@ func (o *Outbox) startVersionRead(call *Call, now time.Duration) *Step {
 	step := Step{logCount: o.logCount, IsOptional: true}
 	for _, queue := range call.listQueues() {
 		if unsent := queue.findUnsent(call); unsent != nil && !unsent.task.hasRead {
-			if _, isRecent := o.versions.findWithMaxAge(queue.key, now, min(o.config.MaxSentVersionAge, now-o.suspendedAt)); !isRecent {
+			if _, isRecent := o.versions.findWithMaxAge(queue.key, now, min(o.config.MaxSentVersionAge, now-o.suspendedAt+time.Nanosecond)); !isRecent {
 				step.queues, step.waiting = append(step.queues, queue), append(step.waiting, unsent.task)
 			}
 		}
