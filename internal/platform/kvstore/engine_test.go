@@ -65,3 +65,7 @@ func TestFailedSyncOfAMarkerEndsTheProcess(t *testing.T) {
 		})), "store", slog.Default())
 	})
 }
+
+func TestFatalErrorIsPrintedAlthoughTheLoggerWritesNothing(t *testing.T) {
+	testutil.RequireFatalExit(t, syscall.EIO.Error(), func() { EngineLogger{slog.New(slog.DiscardHandler)}.Fatalf("%v", syscall.EIO) })
+}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -121,6 +122,9 @@ func (l EngineLogger) Errorf(format string, arguments ...any) {
 
 // Fatalf must not return: Pebble would report the failed commit as a success. A panic would leave its locks held.
 func (l EngineLogger) Fatalf(format string, arguments ...any) {
+	const messageTimeout = 5 * time.Second // Nobody may read standard error.
+	time.AfterFunc(messageTimeout, func() { os.Exit(1) })
 	l.Errorf(format, arguments...)
+	fmt.Fprintln(os.Stderr, "storage error:", fmt.Sprintf(format, arguments...)) // The logger may only have queued its line.
 	os.Exit(1)
 }
