@@ -8,7 +8,7 @@ It sent every scheduled retry of every attestation to over a third of the valida
 an attestation that f + 1 aggregators have matched is posted only on request, at the start or when the page is hidden, and to one validator.
 It stays uncovered until then, or until a quorum returns. `sdk/typescript/test/aggregator-outage.test.ts` shows this.
 
-## Not reproduced: the stop of the ledger
+## First runs, which did not reproduce it
 
 Seven validators and four aggregators shared one core, three servers and three edges another, and the Go clients four. Other work used the same cores, at a load average of 70 to 160.
 Each row is one run for each policy, and no history was checked.
@@ -21,7 +21,38 @@ Each row is one run for each policy, and no history was checked.
 | 1,000 independent, `require` | The same | At least 1.5 a second | Refused during the outage, and served within 20 s of its end |
 | 1,000 independent, `wait` | The same | At least 1.5 a second | Fell behind after 50 s; 5,674 failed. A repeat fell behind too |
 
-The last row is open. The cause was not traced; the suspect is the clients' retries of a growing outbox against the dead aggregators.
+The last row probably shows the load process's limit: in a repetition the outage tripled its CPU time, and it completed every operation while it had enough cores.
+
+## Fixed: the validators' load grew with the outage
+
+**Found by** a model-run repetition with sessions of 5 s, since the load follows the sessions and not the operations.
+
+**Symptom.** The validators' CPU time grew from 12% to 65% of a core in 70 s. Blocks slowed to half their rate, with reorganizations of up to 9 blocks, and stayed slow until the load ended.
+
+**Cause.** There were two. The end of each session posted every attestation that the outage had left in the outbox, which filled the validators' queue.
+Each validator then executed all waiting attestations twice in every slot, on the goroutine of consensus and outside the anonymous callers' time share. That was 38% of its CPU time.
+
+**Fix.** In both SDKs, a call that signs a new attestation posts no earlier matched one. A validator examines the whole queue only for its own blocks and in every eighth slot, and otherwise stops after 16 refusals.
+Stopping always would let the full lane of an earlier log hide the attestations of its successor. The two changes were measured only together.
+
+Validators and aggregators shared one core, servers and edges another, and the independent Go clients had two. Each row is one run of `tallyrod simulate`. Without the fault, the first core was 50% to 60% busy, and 85% in the last row.
+
+| Code | Online clients, operations a second | Fault | Blocks a second | Service |
+| --- | --- | --- | --- | --- |
+| Before | 800 with sessions of 30 s, 470; `wait` and `require` | Two aggregators down for 70 s | 2 | Normal within 15 s of its end |
+| Before | 400 with sessions of 5 s, 330; `wait` | The same | About 1 | Still overloaded 40 s after it, without a verdict. A second run with more client cores was worse |
+| After | The same | The same | At least 1.8 | Normal 20 s after it; 3 operations failed |
+| After | The same under `require` | The same | At least 1.7 | Refused during it, and normal 10 to 20 s after it |
+| After | 660 without UDP and with sessions of 5 s, 490; both policies | Confirmations withheld for 40 s | 2 | None failed |
+
+**Cost.** An earlier matched attestation whose post was lost stays uncovered until a quorum returns, or until a call has nothing new to sign. A redundant attestation can hold its place in the queue for 8 slots instead of one.
+
+**Tests.** `TestSessionEndPostsOneMatchedAttestation`, `TestWaitingAttestationsAreNotExecutedInEverySlot` and `aggregator-outage.test.ts`.
+
+## Still open
+
+Each session still sends its whole outbox to the aggregators, at its start, at its end and every 7.5 s. That causes the peak when they return. `TestSessionsInAnOutageSendABoundedNumberOfAttestations` is the expected failure.
+Sending only the newest until it is covered needs a stored mark of which are matched, since an unmatched one may hold a victim's view. That was not tried.
 The recorded stops had far more clients for each validator, so these runs do not show that they are gone.
 
 Clients without UDP now load the validators without any fault, because each checks the log's status every epoch: 500 of them made about 110 handshakes a second with 7 validators.
