@@ -56,6 +56,11 @@ export class Devnet {
     await runProgram(findProgram("tallyrod"), ["fault", ...faultArguments, "--directory", this.directory]);
   }
 
+  async startDashboard(): Promise<{ url: string; monitoring_url: string }> {
+    const flags = ["--json", "--listen", "127.0.0.1:0", "--config", this.getPath("client.yaml")];
+    return JSON.parse(await this.#startProcess("tallyrod", ["dashboard", ...flags])) as { url: string; monitoring_url: string };
+  }
+
   /** Forks the log, and returns the endpoint overrides that send a client to the cheating server of that branch. */
   async startBranch(...keys: string[]): Promise<Record<string, string>> {
     const branchUrl = await this.#startProcess("sdkfixture", [this.directory, "branch", ...keys]);
