@@ -14,6 +14,8 @@ import type { WriteQueue } from "./write-queue.js";
 
 /** A resend gets the upload time of its values at 16 KiB/s, besides the default timeout. */
 const RESEND_TIMEOUT_MS_PER_BYTE = 0.06;
+/** A repeated resend gets multiples of this, because deciding an earlier write takes many round trips. */
+const RESEND_ROUND_TRIPS = 16;
 /** Leaves half of the client's concurrent requests to the application. */
 const MAX_CONCURRENT_RESENDS = 8;
 const STORE_POLL_INTERVAL_MS = 5000;
@@ -117,18 +119,22 @@ export class Tracker {
   async #resendWrites(key: string): Promise<void> {
     const { scope: parent, options, network } = this.context;
     const listPending = () => this.outbox.listUnreceipted(key).filter(isPending);
-    const resendOnce = () => {
+    const resendOnce = (roundCount: number) => {
+      // The link may be slower or shared. Only the time for bytes and round trips grows, so that a small write soon leaves a dead connection.
+      const factor = 4 ** Math.min(roundCount, 2);
       const timeoutMs = listPending().reduce(
-        (sum, { valueByteCount }) => sum + Math.round(valueByteCount * RESEND_TIMEOUT_MS_PER_BYTE),
+        (sum, { valueByteCount }) => sum + Math.round(factor * valueByteCount * RESEND_TIMEOUT_MS_PER_BYTE),
         // After a violation, an inspection waits until its read is saved.
-        DEFAULT_TIMEOUT_MS + (options.continueAfterViolation ? network.epochMs : 0),
+        DEFAULT_TIMEOUT_MS +
+          Math.round((factor - 1) * RESEND_ROUND_TRIPS * network.nodes.roundTrip.estimateMs) +
+          (options.continueAfterViolation ? network.epochMs : 0),
       );
       return parent.run((scope) => this.queue.resendPending({ scope, policy: "background", isWrite: true }, key), { timeoutMs });
     };
     this.#resendingKeys.add(key);
     for (let roundCount = 0; listPending().length > 0; roundCount++) {
       if (roundCount > 0) await parent.sleep(computeResendDelay(roundCount - 1));
-      await this.#resendSlots.run(resendOnce).catch((error: unknown) => this.#reportError(error));
+      await this.#resendSlots.run(() => resendOnce(roundCount)).catch((error: unknown) => this.#reportError(error));
       this.startLoops();
     }
     this.#resendingKeys.delete(key);

@@ -2,7 +2,7 @@ import type { Scope } from "../concurrency/scope.js";
 import { TallyrodError } from "../errors.js";
 import { BoundedMap } from "../protocol/bounded-map.js";
 import { decodeText, generateRandomHex, type Hex, ZERO_HASH } from "../protocol/bytes.js";
-import { describeError, getElement } from "../protocol/check.js";
+import { describeError, getElement, isFulfilled } from "../protocol/check.js";
 import type { Endpoint } from "../protocol/configuration.js";
 import { hashKey } from "../protocol/hash.js";
 import { type CallPlan, HedgedCall, MAX_DOWNLOAD_MS_PER_BYTE, NodeHealth } from "./hedge.js";
@@ -17,6 +17,10 @@ const MAX_REFUSAL_BYTES = 1024;
 const MAX_SMALL_TRANSFER_BYTES = 14 << 10;
 /** `fetch` reports no upload progress, so a request is given its time at 250 KB/s. */
 const UPLOAD_MS_PER_BYTE = 0.004;
+/** A larger request is copied to another node only after a probe. */
+const MAX_UNPROBED_BYTES = 64 << 10;
+const PROBE_TIMEOUT_MS = 2000;
+const PROBE_INTERVAL_MS = 1000;
 /** Exceeds the largest response to a write. */
 const MAX_WRITE_RESPONSE_BYTES = 512 << 10;
 /** Exceeds what one key without its value adds to the response to a read. */
@@ -68,6 +72,8 @@ export class Nodes {
   /** The cluster replicates each copy of a write, so the hedge delay of reads would multiply the writes just when they are slow. */
   readonly #writeLatency = new RoundTrip();
   readonly #health = new BoundedMap<string, NodeHealth>(512);
+  /** The size of the running large requests, which share the uplink. */
+  #uploadByteCount = 0;
   #currentUrl: string | undefined;
   #rejectedUrl: string | undefined;
 
@@ -228,17 +234,36 @@ export class Nodes {
       }
       return call.parse(response, endpoint);
     };
+    const uploading = new Set<Endpoint>();
+    // A copy would halve the rate of a slow uplink, so it waits while the node of a running upload answers other requests.
+    const attemptUpload: typeof attempt = async (scope, endpoint, onProgress) => {
+      for (const other of uploading) {
+        const isPlausible = () => uploading.has(other) && performance.now() < calledAt + this.#uploadByteCount * MAX_DOWNLOAD_MS_PER_BYTE;
+        while (isPlausible() && (await this.#probeNode(scope, other))) await scope.sleep(PROBE_INTERVAL_MS);
+      }
+      uploading.add(endpoint);
+      this.#uploadByteCount += requestByteCount;
+      return attempt(scope, endpoint, onProgress).finally(() => {
+        uploading.delete(endpoint);
+        this.#uploadByteCount -= requestByteCount;
+      });
+    };
     parent.deadline?.recordUpload(uploadMs);
     return parent.run((scope) =>
       new HedgedCall<T>(scope, {
         ...call,
         roundTrip: this.roundTrip,
         hedgeDelayMs: (call.latency?.isMeasured ? call.latency : this.roundTrip).hedgeDelayMs + uploadMs,
-        attempt: (endpoint, onProgress) => attempt(scope, endpoint, onProgress),
+        attempt: (endpoint, onProgress) => (requestByteCount > MAX_UNPROBED_BYTES ? attemptUpload : attempt)(scope, endpoint, onProgress),
         getHealth: (endpoint) => this.#getHealth(endpoint),
         onSilence: suspend,
       }).run(),
     );
+  }
+
+  #probeNode(parent: Scope, endpoint: Endpoint): Promise<boolean> {
+    const timeoutMs = this.roundTrip.extendTimeout(PROBE_TIMEOUT_MS);
+    return isFulfilled(parent.run((scope) => this.callNode(scope, endpoint, "/v1/edges", new Uint8Array(32)), { timeoutMs }));
   }
 
   #isSuspended(endpoint: Endpoint): boolean {
