@@ -179,7 +179,9 @@ func (c *Client) completeProof(ctx context.Context, file verify.AttestationFile,
 	// An aggregator may learn of a verdict later than this client, but not an epoch later.
 	isVerdictOld := err == nil && progress.DecidedEpochs > covering+1
 	if err == nil && progress.DecidedEpochs <= covering {
-		return nil, fmt.Errorf("%w: epoch %d is not decided", ErrNotFinal, covering)
+		if isVerdictOld = log.isEvicted(ctx); !isVerdictOld {
+			return nil, fmt.Errorf("%w: epoch %d is not decided", ErrNotFinal, covering)
+		}
 	}
 	var missingCount atomic.Int64
 	complete, err := routing.Call[*verify.AttestationFile]{
@@ -205,6 +207,15 @@ func (c *Client) completeProof(ctx context.Context, file verify.AttestationFile,
 		return nil, fmt.Errorf("%w: %d of the %d aggregators that acknowledged the attestation gave no answer, and the others have no proof", ErrUnavailable, unansweredCount, len(aggregators))
 	}
 	return nil, fmt.Errorf("%w: the aggregators no longer retain the attestations of epoch %d: %w", ErrNotFound, covering, err)
+}
+
+// isEvicted reports whether later logs have replaced l in the contract's state, which then has no progress of l.
+func (l *auditedLog) isEvicted(ctx context.Context) bool {
+	if l.network.current.Load() == l {
+		return false
+	}
+	state, err := l.network.startRefresh().wait(ctx)
+	return err == nil && state.final.FindLog(l.ID) == nil
 }
 
 // linkToVerdict completes file with the bundle proof from aggregator and, under a consistent

@@ -30,3 +30,19 @@ func TestDirectlyAttestedOperationCanBeProven(t *testing.T) {
 	})
 	expectError(t, getError(verify.CheckAttestation(f.genesis, must(json.Marshal(must(c.ProveOperation(f.ctx, operation)))))), nil)
 }
+
+func TestEpochOfAnEvictedLogIsNotCalledUndecided(t *testing.T) {
+	f := newFixture(t)
+	options := client.Options{Store: client.NewMemoryStore()}
+	c := f.newClient(options)
+	operation := f.get(c, "key").Operation
+	f.attest(c)
+	configuration, _, _ := f.startReplacements()
+	configuration.Descriptor.Generation = 4
+	f.change(func() {
+		f.state.Logs = []contract.LogState{{ID: configuration.Descriptor.ComputeID(), Configurations: []protocol.LogConfiguration{configuration}}}
+	})
+	f.intercept(onRoute(protocol.RouteProgress, failWith(protocol.CodeNotFound)), f.aggregators...)
+	f.restartProcess()
+	expectError(t, getError(f.newClient(options).ProveOperation(f.ctx, operation)), nil)
+}
