@@ -32,7 +32,7 @@ test("a migration ends the conviction on a running dashboard and in its alert", 
   await waitForText("#identity", /generation 1/);
   await waitForText("#status", /consistent/);
   await waitUntil("no problem", async () => (await listProblems()).length === 0);
-  assert.doesNotMatch(await page.innerText("#convictions"), /conviction-0|stale/);
+  assert.ok(await page.isHidden("#convictions"));
   await page.goto(`${url}/#conviction-0`);
   await waitForText("#selection", /conviction-0[^]*its own signatures/);
 });
