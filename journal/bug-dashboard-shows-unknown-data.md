@@ -11,3 +11,12 @@
 **Cost.** None.
 
 **Tests.** `dashboard.test.ts`: the dashboard shows only what it knows.
+
+## Two further cases
+
+**Found by** an independent, model-run test of the clients and connectors.
+
+Without any server, the page showed "0 reads/s" and "0 ms cosigning lag". It now shows "unknown". For a moment after a migration, it called the successor convicted, because the diagnosis lags behind the ledger's state.
+It now keeps the previous log until the diagnosis has the successor.
+
+**Tests.** `TestLoadIsUnknownWithoutAnyServer`, `TestSnapshotDescribesTheLogOfItsDiagnosis`, "the dashboard shows no load of servers that do not answer", and `dashboard-migration.test.ts`.

@@ -9,6 +9,6 @@
 **Fix.** A copy of a request over 64 KiB waits while the node of the running upload answers a small probe, up to the time of all running uploads at 16 KiB/s.
 The second resend gets 4 times the time for its bytes and round trips, and later ones 16 times, which also covers a probe that waits behind the upload. The two cases now take about 55 s and 125 s.
 
-**Cost.** A large write leaves a silent server 2 s later. After a change of network, a repeated resend can stay longer on dead HTTP/1.1 connections.
+**Cost.** A large write leaves a silent server 2 s later. After a change of network, a repeated resend can stay longer on dead HTTP/1.1 connections. The bundle's ceiling rose from 50,500 to 51,000 bytes.
 
 **Tests.** `sdk/typescript/test/slow-uplink.test.ts`.

@@ -15,7 +15,7 @@ func (e *edge) runBatch(ctx context.Context, b *batch) {
 	defer b.recycle()
 	defer e.releaseKeys(b.reads)
 	confirmation, err := e.fetchBatch(ctx, b)
-	if err != nil {
+	if e.needsProbe.Store(err != nil); err != nil {
 		e.metrics.failedReads.Add(float64(len(b.reads)))
 		for _, read := range b.reads {
 			read.call.Fail(protocol.Errorf(protocol.CodeUnavailable, "no server answered this edge: %v", err))

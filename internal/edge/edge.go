@@ -79,6 +79,8 @@ type edge struct {
 	calls sync.WaitGroup
 
 	isStopping, isRetired atomic.Bool
+	// needsProbe says that the latest batch or probe has failed.
+	needsProbe atomic.Bool
 }
 
 // Run serves until ctx ends. It then refuses new reads and writes, and answers the admitted ones for up to a second.
@@ -185,11 +187,11 @@ func (e *edge) applyUpdate(update rpc.Update) error {
 	return errors.Join(e.setServers(log.LatestConfiguration().Servers), e.configurations.Update(log))
 }
 
-// followEdgeList copies the servers' list of edges. The edge is ready while that succeeds.
+// followEdgeList copies the servers' list of edges. The edge is ready while that and probeServers succeed.
 func (e *edge) followEdgeList(ctx context.Context) error {
 	for digest := (protocol.Hash{}); ctx.Err() == nil; _ = wait.Sleep(ctx, edgeListInterval) {
 		var response protocol.EdgesResponse
-		if err := cmp.Or(e.queryServer(ctx, protocol.RouteEdges, &digest, &response), e.checkServing()); err != nil {
+		if err := cmp.Or(e.queryServer(ctx, protocol.RouteEdges, &digest, &response), e.probeServers(ctx), e.checkServing()); err != nil {
 			e.node.SetNotReady(err.Error())
 			continue
 		}
@@ -200,4 +202,15 @@ func (e *edge) followEdgeList(ctx context.Context) error {
 		e.node.SetReady()
 	}
 	return nil
+}
+
+// probeServers reads one record after a failed batch, because a server without a leader still lists the edges.
+func (e *edge) probeServers(ctx context.Context) error {
+	if !e.needsProbe.Load() {
+		return nil
+	}
+	request := protocol.ReadRequest{Nonce: protocol.GenerateHash(), Queries: []protocol.KeyQuery{{Key: "readiness-probe", KnownVersion: protocol.AnyVersion}}}
+	err := e.queryServer(ctx, protocol.RouteRead, &request, new(protocol.ReadResponse))
+	e.needsProbe.Store(err != nil)
+	return err
 }

@@ -31,6 +31,8 @@ type loadSample struct {
 	CosigningLagMillis float64 `json:"cosigning_lag_ms"`
 	ServerCount        int     `json:"server_count"`
 	ServingServerCount int     `json:"serving_server_count"`
+	// IsUnknown says that no server has answered, so only LedgerWritesPerSecond and the counts are valid.
+	IsUnknown bool `json:"unknown,omitempty"`
 }
 
 // observeNodes updates the diagnosis and the load.
@@ -60,13 +62,14 @@ func (d *dashboard) observeNodes(ctx context.Context, observer diagnosis.Observe
 
 // computeSample leaves out the rates of a server that has restarted or lacks one of the two readings.
 func computeSample(previous, current []diagnosis.Report[server.Status], seconds float64) loadSample {
-	sample := loadSample{ServerCount: len(current)}
+	sample := loadSample{ServerCount: len(current), IsUnknown: true}
 	computeRate := func(after, before uint64) float64 { return float64(after-min(after, before)) / seconds }
 	for _, report := range current {
 		after := report.Status
 		if after == nil {
 			continue
 		}
+		sample.IsUnknown = false
 		sample.CosigningLagMillis = max(sample.CosigningLagMillis, 1000*min(after.CosigningLagSeconds, maxLagSeconds))
 		if after.Reason == "" {
 			sample.ServingServerCount++

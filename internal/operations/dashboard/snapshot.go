@@ -50,6 +50,10 @@ func (d *dashboard) buildSnapshot(ctx context.Context) (*snapshot, error) {
 	if state.audit == nil || state.diagnosis == nil {
 		return nil, errors.New("waiting for more than a third of the validators to answer")
 	}
+	// The diagnosis lags, and must not blame a successor log for its predecessor's problems.
+	if observed := state.observation.Audit; observed != nil && observed.Final.ID != state.audit.Final.ID {
+		state.audit = observed
+	}
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
 	tip, final, age := state.audit.Tip, state.audit.Final, time.Since(state.updateTime)

@@ -27,6 +27,7 @@ const snapshot = {
   verdicts: [consistent],
   convictions: [conviction],
   last_consistent: consistent,
+  load: [{ unknown: true, reads_per_second: 0, writes_per_second: 0, ledger_writes_per_second: 2, cosigning_lag_ms: 0 }],
   chain: { ready_validator_count: 0, orphaned_count: 0, reposted_count: 0 },
 };
 
@@ -67,4 +68,9 @@ test("the dashboard shows only what it knows", async (context) => {
   assert.doesNotMatch(await page.innerText("#delay"), /epoch 5/i);
   assert.match(await page.innerText("#convictions table"), /12, with another record/);
   assert.match(await page.innerText("#selection li:nth-child(2)"), /covers this epoch/);
+});
+
+test("the dashboard shows no load of servers that do not answer", async (context) => {
+  const page = await openDashboard(context);
+  assert.deepEqual(await page.locator("#load strong").allInnerTexts(), ["unknown", "unknown", "2", "unknown"]);
 });

@@ -10,12 +10,12 @@ const loadSeries = {
 
 let snapshot, selection = {};
 
-function createSeries(label, values) {
+function createSeries(label, values, isKnown) {
   const peak = Math.max(1, ...values) * 1.1, recent = values.slice(-averagedSampleCount);
   const points = values.map((value, index) => `${index / Math.max(1, values.length - 1)},${1 - value / peak}`).join(" ");
   return createElement("div", { class: "series" },
     createElement("div", {},
-      createElement("strong", {}, formatNumber(recent.reduce((sum, value) => sum + value / recent.length, 0))), createElement("small", {}, label)),
+      createElement("strong", {}, isKnown ? formatNumber(recent.reduce((sum, value) => sum + value / recent.length, 0)) : "unknown"), createElement("small", {}, label)),
     createShape("svg", { viewBox: "0 0 1 1", preserveAspectRatio: "none", "aria-hidden": true },
       createShape("polygon", { points: `0,1 ${points} 1,1` }), createShape("polyline", { points })));
 }
@@ -29,8 +29,9 @@ function describeConfirmedShare(samples) {
 function renderLoad({ load, diagnosis }) {
   const samples = load ?? [], latest = samples.at(-1);
   setChildren("load-summary", latest && `last ${samples.length} s · ${latest.serving_server_count} of ${latest.server_count} servers serving`);
-  setChildren("load", Object.entries(loadSeries).map(([field, label]) => createSeries(label, samples.map((sample) => sample[field]))),
-    createElement("p", {}, describeConfirmedShare(samples)), createElement("p", { class: "muted" }, `Voter restart: ${diagnosis.restart}.`));
+  const isKnown = (field) => latest && (!latest.unknown || field === "ledger_writes_per_second");
+  setChildren("load", Object.entries(loadSeries).map(([field, label]) => createSeries(label, samples.map((sample) => sample[field]), isKnown(field))),
+    createElement("p", {}, isKnown("confirmed_per_second") ? describeConfirmedShare(samples) : "No server has reported its load."), createElement("p", { class: "muted" }, `Voter restart: ${diagnosis.restart}.`));
 }
 
 async function fetchJSON(path, timeoutMillis) {
