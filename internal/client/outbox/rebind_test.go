@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -84,14 +83,8 @@ func TestReplayedLaterWriteGivesALostWriteNoReceipt(t *testing.T) {
 			h.replayReceived()
 			h.refusingReplicas = map[string]protocol.ErrorCode{"a": protocol.CodeConflict, "b": protocol.CodeConflict, "c": protocol.CodeConflict}
 			h.resendFor(time.Minute)
-			var err error
 			if states := h.listStates(); states[0] == outbox.Receipted {
-				err = fmt.Errorf("the states are %v, but the log has %v", states, h.listValues("key"))
-			}
-			if hasNonce {
-				h.expectError(err, nil)
-			} else {
-				testutil.ExpectFailure(t, err)
+				t.Errorf("the states are %v, but the log has %v", states, h.listValues("key"))
 			}
 		})
 	}
@@ -102,4 +95,16 @@ func TestWritesWithoutAReceiptFollowEachOtherOnASuccessor(t *testing.T) {
 	h.migrateKey(1)
 	h.resendFor(time.Minute)
 	h.expectEqual("values", h.listValues("key"), "[old new deleted]")
+}
+
+func TestMigratedUnconfirmedWriteGivesItsConfirmedPredecessorAReceipt(t *testing.T) {
+	h := newHarness(t)
+	h.put("key", "confirmed")
+	h.policyErr = errTimeout
+	h.put("key", "unconfirmed")
+	h.policyErr = nil
+	h.migrateKey(2)
+	h.refusingReplicas = map[string]protocol.ErrorCode{"a": protocol.CodeConflict, "b": protocol.CodeConflict, "c": protocol.CodeConflict}
+	h.resendFor(time.Minute)
+	h.expectEqual("states", h.listStates(), "[receipted receipted]")
 }

@@ -86,11 +86,12 @@ func (o *Outbox) RecordHolder(holder *protocol.Write, proof Proof, now time.Dura
 	}
 }
 
-// recordPredecessors gives receipt to the confirmed writes that preceded holder in a previous log, if holder was confirmed there too.
+// recordPredecessors gives receipt to the confirmed writes that preceded holder in a previous log, if holder is from the successor's initial state.
 // Any other holder proves nothing about them, because a migration without the aggregators can lose confirmed writes.
+// A successor without a write nonce also accepts a replay of holder.
 func (o *Outbox) recordPredecessors(queue *keyQueue, holder *protocol.Write, receipt Receipt) {
 	index := slices.IndexFunc(queue.pending, func(own *write) bool {
-		return own.IsConfirmed && (own.Write == *holder || o.isMigrationTombstone(holder, own))
+		return (own.Write == *holder && o.isForEarlierLog(own)) || o.isMigrationTombstone(holder, own)
 	})
 	for _, earlier := range slices.Clone(queue.pending[:max(index, 0)]) {
 		if earlier.IsConfirmed {

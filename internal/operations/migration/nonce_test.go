@@ -31,3 +31,15 @@ func checkNamesakes(generation uint64) error {
 func TestMigrationSeparatesClustersWithOneName(t *testing.T) { expectNoError(t, checkNamesakes(1)) }
 
 func TestClustersWithOneNameShareNoWrites(t *testing.T) { testutil.ExpectFailure(t, checkNamesakes(0)) }
+
+// A successor that an earlier release prepared has no write nonce.
+func TestSuccessorOfAnEarlierReleaseRefusesLostWrites(t *testing.T) {
+	descriptor, lost := protocoltest.NewGenesis(1).Log.Descriptor, &protocol.Write{Key: "key", Version: 3, ValueHash: protocol.HashBytes([]byte("revoked"))}
+	protocol.NewLog(descriptor, nil).SignWrite(lost, protocoltest.NewKey("owner"))
+	descriptor.Generation++
+	var err error
+	if successor := protocol.NewLog(descriptor, nil); errors.Join(successor.VerifyWriteSignature(lost), successor.CheckWrite(lost, 2, nil)) == nil {
+		err = errors.New("a write of the previous log is valid in the successor")
+	}
+	testutil.ExpectFailure(t, err)
+}

@@ -427,6 +427,28 @@ for (const origin of ["kept", "restored", "new"]) {
     }));
 }
 
+for (const hasNonces of [true, false]) {
+  test(`a later write gives its predecessor a receipt only if it cannot be a replay, with hasNonces ${hasNonces}`, (context) =>
+    runInVirtualTime(context, async () => {
+      const model = new Model(0);
+      const provider = Object.assign(model.provider, { isHealthy: true, hasNonces });
+      const { scope, publisher, queue, outbox } = model.openTab(false);
+      const [key, call] = ["demo/a", { scope, policy: "require", isWrite: true } satisfies Call];
+      for (const value of ["a", "b"]) await publisher.applyMutation(call, { key, value: Buffer.from(value), expectedVersion: undefined });
+      const later = getElement(provider.listRecords(key), 1);
+      await outbox.updateEntries([later.operationId], (entry) => ({ ...entry, isConfirmed: !hasNonces }));
+      provider.generation++;
+      if (!hasNonces) {
+        provider.records.delete(key);
+        provider.writeAsOtherClient(key);
+        provider.applyWrite(later);
+      }
+      provider.prunedVersions.set(key, 2);
+      await queue.resendPending(call, key);
+      assert.equal(getElement(outbox.listEntries(), 0).state, hasNonces ? "receipted" : "superseded");
+    }));
+}
+
 for (const cachedVersion of [1, 2, 3]) {
   test(`a lost write does not undo the deletion of an idle client that knows version ${cachedVersion}`, (context) =>
     runInVirtualTime(context, async () => {

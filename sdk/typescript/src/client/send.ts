@@ -225,7 +225,7 @@ export class Sender {
       ),
       version,
       prunedVersion,
-      owner: this.context.network.log.descriptor.owner,
+      log: this.context.network.log,
       awaitedId: call.awaitedId,
     };
   }

@@ -21,7 +21,7 @@ export interface Inspection {
   prunedVersion: number;
   /** The unresolved writes that the log of their previous receipt has saved. */
   savedIds: Hex[];
-  owner: Hex;
+  log: Log;
   /** Reports whether `entry` is from a store that may be a backup, and may since have got a version that `holders` lacks. */
   mayHoldOtherVersion: (entry: OutboxEntry) => boolean;
   /** The write whose caller still waits, so that it may replace the current record. */
@@ -147,11 +147,11 @@ export function recordInspection(entries: OutboxEntry[], outcomes: Outcome[], in
   }
   for (const holder of inspection.holders) {
     const { write, receipt } = holder;
-    const lost = write.tombstone && write.signer === inspection.owner ? findLostWrite(entries, write) : undefined;
-    const own = lost ?? findOwnWrite(entries, write, false);
-    // A migration without the aggregators can lose confirmed writes, so only a later one of them shows that the successor has them.
+    const lost = write.tombstone && write.signer === inspection.log.descriptor.owner ? findLostWrite(entries, write) : undefined;
+    const own = lost ?? (inspection.log.acceptsBinding(write) ? undefined : findOwnWrite(entries, write, false));
+    // A migration without the aggregators can lose confirmed writes, so only a later write in the initial state shows that the successor has them.
     for (const entry of entries.filter(isPending)) {
-      if (own?.isConfirmed && entry.isConfirmed && entry.sequence < own.sequence) Object.assign(entry, { state: "receipted", receipt });
+      if (own && entry.isConfirmed && entry.sequence < own.sequence) Object.assign(entry, { state: "receipted", receipt });
     }
     if (lost) restoreLostValue(entries, lost, write.version);
     recordReceipt(entries, outcomes, holder, true, inspection);
