@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -68,7 +69,7 @@ func TestHoldersAreQueriedConcurrently(t *testing.T) {
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-	}), append(f.servers[:len(f.servers):len(f.servers)], f.aggregators...)...)
+	}), slices.Concat(f.servers, f.aggregators)...)
 	ctx, cancel := context.WithTimeout(f.ctx, 2*client.DefaultTimeout)
 	defer cancel()
 	expectError(t, getError(f.newClient(client.Options{Store: backup}).WaitForWrite(ctx, applied, client.WriteReceipted)), nil)
@@ -114,4 +115,24 @@ func TestRepeatedUploadsDoNotProlongAPut(t *testing.T) {
 	expectError(t, runWithWatchdog(4*client.DefaultTimeout, func() error {
 		return getError(c.Put(t.Context(), "alice/key", make([]byte, 64<<10)))
 	}), client.ErrUnavailable)
+}
+
+func TestFailedFirstPollDoesNotFillTheOutbox(t *testing.T) {
+	f := newFixture(t)
+	options, value := client.Options{Store: client.NewMemoryStore(), MaxOutboxBytes: 4000}, string(make([]byte, 3000))
+	first := f.newClient(options)
+	f.put(first, "alice/key", value)
+	expectError(t, first.Close(f.ctx), nil)
+	f.restartProcess()
+	f.change(func() { f.commit(true) })
+	holders := slices.Concat(f.servers, f.aggregators)
+	f.intercept(failWith(protocol.CodeNotFound), slices.Concat(holders, f.validators)...)
+	pollCount := f.countCalls(protocol.RouteProgress, holders...)
+	c := f.newClient(options)
+	waitUntil(t, "the second poll", func() bool { return f.countCalls(protocol.RouteProgress, holders...) > pollCount+len(holders) })
+	f.intercept(onRoute(protocol.RouteProof, func(_ context.Context, _ string, answer func() ([]byte, error)) ([]byte, error) {
+		time.Sleep(300 * time.Millisecond)
+		return answer()
+	}), slices.Concat(holders, f.validators)...)
+	f.put(c, "alice/key", value)
 }

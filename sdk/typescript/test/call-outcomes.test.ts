@@ -92,6 +92,23 @@ test("a saved write needs no confirmation", async (context) => {
   assert.equal((await client.put("saved", "value", { signal: interruption.signal, confirmation: "require" })).state, "saved");
 });
 
+test("a failed first poll does not fill the outbox", async (context) => {
+  const [{ signal }, options, value] = [context, { store: new MemoryStore(), maxOutboxBytes: 4000 }, new Uint8Array(3000)];
+  const first = await openTestClient(context, devnet, options);
+  await first.put("demo/polled", value, { signal });
+  const store = await createBackup(options.store);
+  await waitUntil("a consistent epoch", async () => (await first.listWrites()).length === 0);
+  const outage = { isOver: false };
+  const transport = interceptRequests(async ({ url }, forward) => {
+    if (!outage.isOver) return new Uint8Array();
+    await sleep(url.endsWith("/progress") ? 1000 : 0);
+    return forward();
+  });
+  const client = await openTestClient(context, devnet, { ...options, store, transport, onError: () => (outage.isOver = true) });
+  await waitUntil("a failed poll", () => Promise.resolve(outage.isOver));
+  assert.equal((await client.put("demo/polled", value, { signal })).version, 2);
+});
+
 test("covered writes do not fill the outbox of the next session", async (context) => {
   const [{ signal }, options, value] = [context, { store: new MemoryStore(), maxOutboxBytes: 4000 }, new Uint8Array(3000)];
   const first = await openTestClient(context, devnet, options);
