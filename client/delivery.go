@@ -45,7 +45,14 @@ func newDelivery(c *Client, started *session.Delivery) *delivery {
 }
 
 // run returns nil if the attestation is covered.
-func (d *delivery) run(ctx context.Context) (err error) {
+func (d *delivery) run(ctx context.Context) error {
+	if err := d.performSteps(ctx); !d.WasCovered {
+		return err
+	}
+	return nil
+}
+
+func (d *delivery) performSteps(ctx context.Context) (err error) {
 	network := d.client.network
 	if d.log, err = network.findLog(d.Attestation.Log); err != nil {
 		return err

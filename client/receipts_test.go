@@ -3,6 +3,7 @@ package client_test
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/client"
@@ -66,4 +67,30 @@ func TestStalledReceiptUploadsLeaveTheAttestationCovered(t *testing.T) {
 	f.intercept(onRoute(protocol.RouteView, failWith(protocol.CodeForbidden)), f.aggregators...)
 	expectError(t, c.Close(f.ctx), nil)
 	expectEqual(t, "f+1 aggregators have the receipt", f.countReceiptHolders("key0") >= 2, true)
+}
+
+func TestAttestationThatIsKeptForItsReceiptsStaysCovered(t *testing.T) {
+	f := newFixture(t)
+	var reportCount atomic.Int32
+	options := client.Options{
+		Store: client.NewMemoryStore(), Confirmation: client.ConfirmationWait, ManualAttestation: true,
+		OnAttestation: func(client.AttestationResult) { reportCount.Add(1) },
+	}
+	fork, c := f.startLargerFork(), f.newClient(options)
+	f.change(func() { f.answersViews = false })
+	f.intercept(onRoute(protocol.RouteReceipts, failWith(protocol.CodeForbidden)), f.aggregators...)
+	must(c.Get(client.WithServer(f.ctx, fork.endpoint), "alice/key"))
+	expectError(t, c.Close(f.ctx), nil)
+
+	f.restartProcess()
+	f.intercept(onRoute(protocol.RouteAttest, failWith(protocol.CodeForbidden)), f.aggregators...)
+	expectError(t, f.newClient(options).Close(f.ctx), nil)
+	expectEqual(t, "stored attestations without a quorum", countKeys(options.Store, "attestation/"), 1)
+
+	f.restartProcess()
+	f.intercept(nil, f.aggregators...)
+	expectError(t, f.newClient(options).Close(f.ctx), nil)
+	expectEqual(t, "f+1 aggregators have the receipt", f.countReceiptHolders("alice/key") >= 2, true)
+	expectEqual(t, "reports of coverage or of a post", reportCount.Load(), 1)
+	expectEqual(t, "stored keys", countKeys(options.Store, "attestation/")+countKeys(options.Store, "covered/"), 0)
 }

@@ -139,6 +139,12 @@ func (c *Client) loadSession(stored *session.Stored) error {
 	}); err != nil {
 		return err
 	}
+	if err := scanMessages(store, session.CoveredPrefix, func(hash *protocol.Hash) error {
+		stored.CoveredHashes = append(stored.CoveredHashes, *hash)
+		return nil
+	}); err != nil {
+		return err
+	}
 	return scanMessages(store, session.AttestationPrefix, func(attestation *session.Attestation) error {
 		if len(attestation.Views) == 0 {
 			return fmt.Errorf("attestation %s has no view", attestation.Hash())

@@ -69,6 +69,8 @@ func (a *Attestation) Code(c *wire.Codec) {
 // GetStoreKey returns the attestation's key while it is in the outbox.
 func (a *Attestation) GetStoreKey() string { return AttestationPrefix + a.Hash().String() }
 
+func (a *Attestation) getCoveredKey() string { return CoveredPrefix + a.Hash().String() }
+
 // getKey returns the key of the attestation whose first operation has that number.
 func (c *Config) getKey(firstOperation uint64) *protocol.PrivateKey {
 	if c.Key != nil {
@@ -155,6 +157,9 @@ func (c *Core) AdoptAttestations(now time.Duration, originals []*Attestation) {
 func (c *Core) removeAttestation(attestation *Attestation) {
 	c.attestations = deleteAndRelease(c.attestations, func(other *Attestation) bool { return other == attestation })
 	c.storeMessage(attestation.GetStoreKey, nil)
+	if attestation.isCovered {
+		c.storeMessage(attestation.getCoveredKey, nil)
+	}
 }
 
 // LinkQuery asks for a proof of which Views, left by concurrent requests, are prefixes of the last.
@@ -226,7 +231,7 @@ func (c *Core) StartDeliveries() (deliveries []*Delivery) {
 func (c *Core) startDelivery(attestation *Attestation) *Delivery {
 	attestation.isLinking, attestation.isSent = false, true
 	attestation.deliveryCount++
-	return &Delivery{Attestation: attestation, IsPosted: attestation.Posted, config: &c.config}
+	return &Delivery{Attestation: attestation, IsPosted: attestation.Posted, WasCovered: attestation.isCovered, config: &c.config}
 }
 
 // FinishDelivery ends delivery, and reports whether it is the first to cover its attestation or to post it.
@@ -237,9 +242,12 @@ func (c *Core) FinishDelivery(now time.Duration, delivery *Delivery) (isFirst bo
 	switch {
 	case !slices.Contains(c.attestations, attestation):
 		return false
-	case delivery.IsCovered:
-		c.recordCoverage(attestation, delivery.Acknowledgments)
+	case delivery.IsCovered || delivery.WasCovered:
+		if delivery.IsCovered {
+			c.recordCoverage(attestation, delivery.Acknowledgments)
+		}
 		if c.needsReceiptRetry(delivery) {
+			c.storeMessage(attestation.getCoveredKey, new(attestation.Hash()))
 			c.scheduleRetry(now + c.config.Ledger.EpochDuration()/fallbackDivisor)
 		} else {
 			c.removeAttestation(attestation)

@@ -268,7 +268,8 @@ func (c *Core) startDueQueries(now time.Duration) {
 	for _, view := range s.views {
 		switch {
 		case view.awaitsViewQuery() && now >= view.queryAt && mayQuery:
-			query := &ViewQuery{Cosigners: c.log.GetCosigners(), View: view.checkpoint, view: view, receipts: c.offerReceipts(view)}
+			query := &ViewQuery{Cosigners: c.log.GetCosigners(), View: view.checkpoint, view: view}
+			query.receipts = c.offerReceipts(view, query.Cosigners.ConfigurationSequence)
 			query.FollowsViolation = c.state.Violation != "" && c.config.ContinueAfterViolation
 			query.IsRequired = view.isRequired
 			if view.queryAt = Never; !view.hasRepeats() {
@@ -327,7 +328,7 @@ func (c *Core) FinishViewQuery(now time.Duration, query *ViewQuery, answers []Vi
 	if tally.isConfirmed {
 		c.confirmViews(now, query.View.TreeHead, nil)
 	}
-	c.recordOffer(now, view, tally.hasReceipts || tally.isConfirmed || (c.state.Violation != "" && query.IsComplete(answers)))
+	c.recordOffer(now, query, tally.hasReceipts, tally.isConfirmed || (c.state.Violation != "" && query.IsComplete(answers)))
 	if view.step == stepAggregators {
 		s.lacksQuorum, view.isAdopted, view.step = !tally.hasQuorum, tally.isAdopted, stepStatus
 		view.scheduleRepeat(now)
@@ -345,11 +346,11 @@ func (c *Core) FinishViewQuery(now time.Duration, query *ViewQuery, answers []Vi
 	c.releaseViews()
 }
 
-// recordOffer ends the repeats of the ViewQuery of view if no aggregator needs it any more, and otherwise plans the next.
-func (c *Core) recordOffer(now time.Duration, view *pendingView, isDelivered bool) {
-	if isDelivered {
+// recordOffer ends the repeats of query if no aggregator needs it any more, and otherwise plans the next.
+func (c *Core) recordOffer(now time.Duration, query *ViewQuery, isUploaded, isDecided bool) {
+	if view := query.view; isUploaded || isDecided {
 		view.remainingRepeats = 0
-		c.markDelivered(view)
+		c.markDelivered(query, isUploaded)
 	} else if view.hasRepeats() {
 		view.remainingRepeats--
 		view.scheduleRepeat(now)

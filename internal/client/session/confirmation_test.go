@@ -253,8 +253,8 @@ func TestOfferedReceiptsAreBounded(t *testing.T) {
 	h := newHarness(t, manualConfig)
 	h.config.Limits.MaxOfferedReceipts = 2
 	h.readConfirmed()
-	for _, expected := range [][]string{{"a", "b", "c"}, {"b", "c", "a", "b", "c"}} {
-		for _, key := range []string{"a", "b", "c"} {
+	for _, expected := range [][]string{{"a", "b", "c"}, {"d", "e", "f"}, {"g"}} {
+		for _, key := range expected {
 			h.readKey(session.PolicyBackground, key)
 		}
 		h.advanceClock(4 * time.Second)
@@ -263,6 +263,11 @@ func TestOfferedReceiptsAreBounded(t *testing.T) {
 		}
 		h.answerStatusQuery(session.LogFacts{}, nil)
 	}
+	var attestedKeys []string
+	for _, observation := range h.sealSession()[0].ListUploads(session.Acknowledgment{Statuses: unknownQuorum[:1]})[0].Observations {
+		attestedKeys = append(attestedKeys, observation.Key)
+	}
+	expectEqual(t, "attested keys", fmt.Sprint(attestedKeys), "[f g]")
 }
 
 func TestOlderStatusChangesNothing(t *testing.T) {

@@ -28,6 +28,8 @@ type Delivery struct {
 	Attestation *Attestation
 	// IsPosted says that a validator has accepted the attestation, which covers nothing.
 	IsPosted bool
+	// WasCovered says that an earlier delivery has covered the attestation. This one is for its receipts, so it neither posts nor fails.
+	WasCovered bool
 	// IsCovered says that 2f+1 aggregators or a final block hold the attestation for Epoch.
 	IsCovered bool
 	Epoch     uint64
@@ -185,7 +187,9 @@ func (d *Delivery) SkipsLedger() bool { return d.IsMatched && d.isScheduled }
 
 // SkipsPost limits a session's end to one post of a matched attestation, however many an outage has left in
 // the outbox. That request cannot succeed through the ledger anyway, because no block has its new attestation yet.
-func (d *Delivery) SkipsPost() bool { return d.SkipsLedger() || (d.IsMatched && d.precedesNew) }
+func (d *Delivery) SkipsPost() bool {
+	return d.WasCovered || d.SkipsLedger() || (d.IsMatched && d.precedesNew)
+}
 
 // ReceiveFinalState covers the attestation if the final contract state holds it, or if a consistent epoch covers all its views.
 // findPrefixes returns the heads that are proven to be prefixes of saved, at sizes.

@@ -17,6 +17,9 @@ type receipt struct {
 	offeredView *pendingView
 	// isDelivered says that f+1 aggregators have the receipt or do not need it, and isAttested that an attestation has it.
 	isDelivered, isAttested bool
+	// isUploaded says that f+1 aggregators of the configuration uploadedSequence have accepted the receipt or matched its view.
+	isUploaded       bool
+	uploadedSequence uint64
 }
 
 func (c *Core) addReceipts(view *pendingView, receipts [][]byte) {
@@ -71,21 +74,24 @@ func (c *Core) deleteStoredReceipt(r *receipt) {
 	}
 }
 
-// offerReceipts returns the receipts of view for its ViewQuery.
-func (c *Core) offerReceipts(view *pendingView) (offered [][]byte) {
+// offerReceipts returns the receipts of view for its ViewQuery to the configuration sequence, except those that are uploaded there.
+// A view inherits the receipts of the ended ones, so every read would otherwise upload MaxOfferedReceipts again.
+func (c *Core) offerReceipts(view *pendingView, sequence uint64) (offered [][]byte) {
 	for index := range c.receipts {
-		if r := &c.receipts[index]; r.view == view {
+		if r := &c.receipts[index]; r.view == view && (!r.isUploaded || r.uploadedSequence != sequence) {
 			offered, r.offeredView = append(offered, r.encoded), view
 		}
 	}
 	return offered
 }
 
-// markDelivered makes the receipts that the ViewQuery of view has offered evictable.
-func (c *Core) markDelivered(view *pendingView) {
+// markDelivered makes the receipts that query has offered evictable. isUploaded says that f+1 aggregators have taken them.
+func (c *Core) markDelivered(query *ViewQuery, isUploaded bool) {
 	for index := range c.receipts {
-		if r := &c.receipts[index]; r.offeredView == view {
-			r.isDelivered = true
+		if r := &c.receipts[index]; r.offeredView == query.view {
+			if r.isDelivered = true; isUploaded {
+				r.isUploaded, r.uploadedSequence = true, query.Cosigners.ConfigurationSequence
+			}
 		}
 	}
 }

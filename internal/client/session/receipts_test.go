@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/clienterror"
 	"github.com/tallyrod/tallyrod/internal/client/session"
@@ -108,4 +109,42 @@ func TestReadThatMissesAnUnconfirmedWriteLeavesEvidence(t *testing.T) {
 		err = errors.New("the receipts of the deletion and of the stale read do not contradict each other")
 	}
 	testutil.ExpectFailure(t, err)
+}
+
+func TestReceiptIsOfferedUntilTheAggregatorsInForceHaveIt(t *testing.T) {
+	failUploads := func(h *harness) {
+		query := takeFirst(h.t, &h.collectRequests().ViewQueries)
+		answers := make([]session.ViewAnswer, len(unknownQuorum))
+		for member, status := range unknownQuorum {
+			answers[member] = h.verifyAnswer(query, member, status, nil)
+			answers[member].IsUploadFailed = member > 0
+		}
+		h.FinishViewQuery(h.now, query, answers)
+	}
+	for name, test := range map[string]struct {
+		finishQuery  func(*harness)
+		expectedKeys string
+	}{
+		"uploaded":                        {func(h *harness) { h.answerViewQuery(unknownQuorum...) }, "[second]"},
+		"failed upload":                   {failUploads, "[first second]"},
+		"failed upload after a violation": {func(h *harness) { h.RecordViolation("fork"); failUploads(h) }, "[first second]"},
+		"later configuration": {func(h *harness) {
+			h.answerViewQuery(unknownQuorum...)
+			h.answerStatusQuery(session.LogFacts{}, nil)
+			current := h.genesis.Log
+			current.Sequence = 1
+			h.UpdateLog(h.now, h.GetLog().Merge(session.LogFacts{}, []protocol.LogConfiguration{current}))
+		}, "[first second]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, session.Config{ManualAttestation: true, ContinueAfterViolation: true})
+			h.readKey(session.PolicyWait, "first")
+			if test.finishQuery(h); h.collectRequests().QueryStatus {
+				h.answerStatusQuery(session.LogFacts{}, nil)
+			}
+			h.advanceClock(200 * time.Millisecond)
+			h.readKey(session.PolicyWait, "second")
+			expectEqual(t, "offered keys", fmt.Sprint(h.listOfferedKeys(h.answerViewQuery())), test.expectedKeys)
+		})
+	}
 }

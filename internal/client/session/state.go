@@ -3,6 +3,7 @@ package session
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallyrod/tallyrod/protocol"
@@ -18,6 +19,7 @@ const (
 	VersionPrefix     = "version/"     // + digest of a key: its SeenVersion
 	OperationPrefix   = "operation/"   // + operation number: a leaf of the operation log
 	AttestationPrefix = "attestation/" // + hash: an attestation in the outbox
+	CoveredPrefix     = "covered/"     // + hash: the same hash, if that attestation of the outbox is covered
 	AttestedPrefix    = "attested/"    // + its first operation's number: a covered or obsolete attestation
 )
 
@@ -86,6 +88,8 @@ type Stored struct {
 	Receipts     []Change
 	Attestations []*Attestation
 	Versions     []SeenVersion
+	// CoveredHashes are the values under CoveredPrefix.
+	CoveredHashes []protocol.Hash
 }
 
 // Restore resumes stored state in a new Core, whose log must be that of stored.State.
@@ -116,8 +120,9 @@ func (c *Core) Restore(now time.Duration, stored Stored) {
 	}
 	c.evictReceipts()
 	c.attestations = stored.Attestations
-	if c.config.MaxReceipts < 0 {
-		for _, attestation := range c.attestations {
+	for _, attestation := range c.attestations {
+		attestation.isCovered = slices.Contains(stored.CoveredHashes, attestation.Hash())
+		if c.config.MaxReceipts < 0 {
 			attestation.Receipts = nil
 		}
 	}

@@ -98,6 +98,8 @@ func (c *client) loadStore() (stored session.Stored) {
 			stored.State = decodeMessage[session.State](value)
 		case strings.HasPrefix(key, session.ReceiptPrefix):
 			stored.Receipts = append(stored.Receipts, session.Change{Key: key, Value: value})
+		case strings.HasPrefix(key, session.CoveredPrefix):
+			stored.CoveredHashes = append(stored.CoveredHashes, *decodeMessage[protocol.Hash](value))
 		case strings.HasPrefix(key, session.AttestationPrefix):
 			stored.Attestations = append(stored.Attestations, decodeMessage[session.Attestation](value))
 		}

@@ -8,7 +8,7 @@ const (
 
 // clientMutants each remove one rule of attestation or of the outbox.
 var clientMutants = map[string]mutant{
-	"posted_counts_as_covered":  {Detection, []patch{{sessionPath + "attestation.go", "case delivery.IsCovered:", "case delivery.IsCovered || delivery.IsPosted:"}}},
+	"posted_counts_as_covered":  {Detection, []patch{{sessionPath + "attestation.go", "|| delivery.WasCovered:", "|| delivery.WasCovered || delivery.IsPosted:"}}},
 	"C5_relay_is_trusted":       {Detection, []patch{{sessionPath + "delivery.go", "&d.Attestation.Attestation, response) != nil", "&d.Attestation.Attestation, response) != nil && false"}}},
 	"C5_repeated_member_counts": {Detection, []patch{{sessionPath + "delivery.go", "other.Aggregator == candidate.Aggregator", "false"}}},
 	"writes_share_a_version": {Saved, []patch{

@@ -11,7 +11,7 @@ import { bytesToHex, concatBytes } from "../src/protocol/bytes.js";
 import { getElement } from "../src/protocol/check.js";
 import { decode, encode, list, optional, uint } from "../src/protocol/codec.js";
 import { Endpoint } from "../src/protocol/configuration.js";
-import { Confirmation, ViewAnswer, withConfirmation } from "../src/protocol/confirmation.js";
+import { Confirmation, Cosigners, ViewAnswer, ViewQuery, withConfirmation } from "../src/protocol/confirmation.js";
 import { buildStatement } from "../src/protocol/hash.js";
 import { Log } from "../src/protocol/log.js";
 import { TreeHead } from "../src/protocol/merkle.js";
@@ -191,6 +191,43 @@ test("receipts are kept until f + 1 aggregators have them or match their view", 
   handlers.view = async (_, forward) => encode(ViewAnswer, { ...decode(ViewAnswer, await forward()), confirmation: undefined });
   await next.getMany(keys);
   await waitUntil("the bound of the delivered receipts", async () => (await store.listKeys("receipt/")).length === 64);
+});
+
+test("a later view query omits the receipts that f + 1 aggregators have", async (context) => {
+  const uploads = new Set<string>();
+  const view: Handlers[string] = ({ body }) => {
+    const keys = decode(ViewQuery, body).observations.map(({ key }) => key);
+    if (keys.length > 0) uploads.add(keys.join());
+    const answer = { configurationSequence: 0, signature: "00".repeat(64), confirmation: undefined, evidence: undefined };
+    return Promise.resolve(encode(ViewAnswer, { ...answer, status: "unknown", isStatusNormal: true }));
+  };
+  context.mock.method(Cosigners.prototype, "verifyViewAnswer", () => Promise.resolve());
+  const { client } = await openWithHandlers(context, { ...WITHHOLDING_PROVIDER, view }, { confirmation: "wait" });
+  const keys = ["demo/first", "demo/second", "demo/third"];
+  for (const key of keys) await client.get(key);
+  assert.deepEqual([...uploads], keys);
+});
+
+test("an attestation that is kept for its receipts stays covered, and is reported once", async (context) => {
+  let reportCount = 0;
+  const options = { store: new MemoryStore(), onAttestation: () => reportCount++ };
+  const attest: Handlers[string] = async ({ url, body }) =>
+    encode(Acknowledgment, await signAcknowledgment(devnet, url, decode(Attestation, body), 1, "unknown"));
+  const handlers: Handlers = { ...NO_AGGREGATORS, "relay/attest": failRequest, attest, receipts: failRequest };
+  const { client } = await openWithHandlers(context, handlers, options);
+  await client.get("demo/key");
+  await client.close();
+  const listKeys = async () => [...(await options.store.listKeys("receipt/")), ...(await options.store.listKeys("covered/"))];
+
+  const isolated = await openWithHandlers(context, { ...handlers, attest: failRequest }, options);
+  await isolated.client.attest();
+  await isolated.client.close();
+  assert.deepEqual([isolated.routes.includes("submit"), (await listKeys()).length], [false, 2]);
+
+  const connected = await openWithHandlers(context, { ...handlers, receipts: () => Promise.resolve(new Uint8Array()) }, options);
+  await connected.client.attest();
+  await connected.client.close();
+  assert.deepEqual([reportCount, await listKeys()], [1, []]);
 });
 
 test("the default policy returns no unconfirmed value, unless the client continues after a violation", async (context) => {

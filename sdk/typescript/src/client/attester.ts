@@ -1,6 +1,8 @@
 import { runDetached, type Scope } from "../concurrency/scope.js";
 import type { Acknowledgment } from "../protocol/attestation.js";
+import { BoundedMap } from "../protocol/bounded-map.js";
 import { describeError, getElement, isFulfilled } from "../protocol/check.js";
+import { encode } from "../protocol/codec.js";
 import type { Confirmer } from "./confirmer.js";
 import { type Context, reportError } from "./context.js";
 import { Delivery } from "./delivery.js";
@@ -8,7 +10,16 @@ import { notifyListener } from "./options.js";
 import { ProgressFollower } from "./progress.js";
 import { type AttestationResult, NotCoveredError } from "./results.js";
 import { encodeSchedule, FALLBACK_FRACTION, findSpreadTime, restoreSchedule, type ScheduleState, waitUntilDue } from "./schedule.js";
-import { listReceiptKeys, removeViews, type SealedAttestation, sealSession, type Session, type State } from "./session.js";
+import {
+  Coverage,
+  getCoverageKey,
+  listReceiptKeys,
+  removeViews,
+  type SealedAttestation,
+  sealSession,
+  type Session,
+  type State,
+} from "./session.js";
 
 /** Stops new attestations while so many are undelivered. The session then grows instead. */
 const MAX_SEALED_ATTESTATIONS = 64;
@@ -26,6 +37,8 @@ export class Attester {
   #isSealOverdue = false;
   #isRetryScheduled = false;
   readonly #runningDeliveries = new Set<SealedAttestation>();
+  /** The latest coverage keys, so that only one of two concurrent deliveries reports its attestation. */
+  readonly #reportedKeys = new BoundedMap<string, true>(MAX_SEALED_ATTESTATIONS);
 
   constructor(
     private readonly context: Context,
@@ -166,6 +179,8 @@ export class Attester {
     const { attestation, receipts } = sealed;
     const isOnlyPosted = result !== undefined && result.epoch === undefined;
     const receiptKeys = isOnlyPosted ? [] : await listReceiptKeys(state.store, receipts);
+    const coverageKey = getCoverageKey(attestation);
+    const wasCovered = await state.store.get(coverageKey);
     const isFirst = await state.update((current, changes) => {
       if (attestation.log === current.session.log) checkStatuses(current.session, sealed, acknowledgments);
       const stored = current.attestations.find((other) => other.attestation.signature === attestation.signature);
@@ -178,7 +193,12 @@ export class Attester {
         !current.session.violation &&
         2 * current.attestations.length <= MAX_SEALED_ATTESTATIONS;
       if (needsReceiptRetry) this.#scheduleRetry();
+      if (needsReceiptRetry && result?.epoch !== undefined) {
+        changes.set(coverageKey, encode(Coverage, { ...result, epoch: result.epoch }));
+        return (stored.isPosted = true);
+      }
       if (isOnlyPosted || needsReceiptRetry) return !stored.isPosted && (stored.isPosted = true);
+      if (stored.isPosted) changes.set(coverageKey, undefined);
       current.attestations = current.attestations.filter((other) => other !== stored);
       const areReceiptsShared = current.attestations.some(
         ({ receipts: other }) => other.firstNumber === receipts.firstNumber && other.endNumber === receipts.endNumber,
@@ -187,7 +207,8 @@ export class Attester {
       return true;
     });
     if (!isOnlyPosted) this.confirmer.releaseViews(attestation.views);
-    if (isFirst && result) notifyListener(options.onAttestation, result);
+    if (isFirst && result && !wasCovered && !this.#reportedKeys.has(coverageKey)) notifyListener(options.onAttestation, result);
+    if (!isOnlyPosted) this.#reportedKeys.set(coverageKey, true);
   }
 
   #scheduleRetry(): void {

@@ -203,14 +203,16 @@ export class Confirmer {
   async #offerView(view: PendingView): Promise<AnswerSummary> {
     const { network, state } = this.context;
     const cosigners = network.getCosigners();
+    // A view inherits the receipts of the ended ones, so every read would otherwise upload those again.
+    const offered = view.receipts.filter(({ deliveredSequence }) => deliveredSequence !== cosigners.sequence);
     const summary = await queryAggregators(
       network,
       cosigners,
       view.checkpoint,
-      view.receipts.map(({ observation }) => observation),
+      offered.map(({ observation }) => observation),
       view.isRequired,
     );
-    if (summary.hasReceipts || summary.isConfirmed) for (const receipt of view.receipts) receipt.isDelivered = true;
+    if (summary.hasReceipts || summary.isConfirmed) for (const receipt of offered) receipt.deliveredSequence = cosigners.sequence;
     if (summary.isAdopted || summary.isConfirmed) await network.waitForRecentStatus(network.scope);
     if (!network.findTrustedConfiguration(cosigners.sequence)) summary.isConfirmed = summary.isConflicting = false;
     if (summary.hasEvidence) state.setViolation(view.log, "an aggregator holds valid evidence against it");
@@ -250,7 +252,7 @@ export class Confirmer {
   #removeUnusedReceipts(): void {
     const ended = this.#views.filter(({ step }) => step === "ended");
     const removed = this.#views.filter(({ step }) => step === "confirmed").flatMap(({ receipts }) => receipts);
-    const delivered = ended.flatMap(({ receipts }) => receipts.filter(({ isDelivered }) => isDelivered));
+    const delivered = ended.flatMap(({ receipts }) => receipts.filter(({ deliveredSequence }) => deliveredSequence !== undefined));
     const evicted = new Set(delivered.slice(0, -MAX_UPLOADED_RECEIPTS));
     for (const view of ended) view.receipts = view.receipts.filter((receipt) => !evicted.has(receipt));
     removed.push(...evicted);

@@ -20,7 +20,7 @@ import { RECONFIGURED, RELAY_TIMEOUT_MS, retryIfReconfigured } from "./network.j
 import { ProgressFollower } from "./progress.js";
 import type { AttestationResult } from "./results.js";
 import { fetchBoundary } from "./schedule.js";
-import { deriveAttestationKey, listReceiptKeys, type SealedAttestation, StoredReceipt } from "./session.js";
+import { Coverage, deriveAttestationKey, getCoverageKey, listReceiptKeys, type SealedAttestation, StoredReceipt } from "./session.js";
 
 /** Bounds the wait for one group's acknowledgments. */
 const QUORUM_TIMEOUT_MS = 5000;
@@ -53,6 +53,7 @@ export class Delivery {
   hasDeliveredReceipts = false;
   /** f + 1 aggregators, and so an honest one, have acknowledged the attestation with every view in their logs. The ledger would give the audit no new view. */
   #isMatched = false;
+  #storedCoverage: Uint8Array | undefined;
   readonly #attestation: Attestation;
   readonly #uploads: Promise<unknown>[] = [];
 
@@ -73,12 +74,19 @@ export class Delivery {
     const { client, operations, rejectedCount } = this.#attestation;
     const result = { hash: hashAttestation(this.#attestation), publicKey: client, operationCount: operations.size, rejectedCount };
     this.context.network.prefetchStatus();
+    // A blocked store must not keep the views from the ledger.
+    runDetached(this.context.state.store.get(getCoverageKey(this.#attestation)).then((stored) => (this.#storedCoverage = stored)));
     try {
       this.acknowledgments =
         (await this.#collectFromRelay().catch(() => undefined)) ?? (await retryIfReconfigured(() => this.#collectFromConfigurations()));
       return { ...result, direct: false, epoch: getElement(this.acknowledgments, -1).epoch };
     } catch (quorumError) {
       this.quorumError = quorumError;
+      if (this.#storedCoverage) {
+        const coverage = decode(Coverage, this.#storedCoverage);
+        if (coverage.direct) await isFulfilled(this.#findCoveringEpoch()); // a consistent epoch needs no receipts
+        return { ...result, ...coverage };
+      }
       // In an outage of the aggregators, every session's retries would saturate the validators and fill the direct lane, which victims need.
       if (this.#isMatched && this.isScheduled && this.#attestation.log === this.context.network.log.id)
         throw new TallyrodError("unavailable", `no aggregator quorum (${describeError(quorumError)})`, { cause: quorumError });

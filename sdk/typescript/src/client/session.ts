@@ -43,6 +43,14 @@ export type Session = Infer<typeof Session>;
 const SealedAttestation = struct({ attestation: Attestation, receipts: ReceiptRange, isPosted: bool });
 export type SealedAttestation = Infer<typeof SealedAttestation>;
 
+/** How a sealed attestation is covered that stays stored only for its receipts. */
+export const Coverage = struct({ direct: bool, epoch: uint });
+
+/** Returns the store key of the {@link Coverage} of `attestation`. */
+export function getCoverageKey({ signature }: Attestation): string {
+  return `covered/${signature}`;
+}
+
 /** Everything that the clients of one store share, except receipts and writes. */
 export const State = versioned(
   struct({
@@ -150,8 +158,8 @@ export async function listReceiptKeys(store: Store, { firstNumber, endNumber }: 
 export interface KeptReceipt {
   observation: Observation;
   storeKey: string;
-  /** f + 1 aggregators have it or do not need it. */
-  isDelivered?: boolean;
+  /** The sequence of the configuration in which f + 1 aggregators have it or do not need it. */
+  deliveredSequence?: number;
 }
 
 /** Stores `observation` until its view is confirmed or its attestation is covered. */
