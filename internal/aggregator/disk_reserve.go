@@ -27,7 +27,7 @@ func (a *aggregator) checkDiskReserve() error {
 	reserveBytes := min(maxReserveBytes, usage.TotalBytes/reserveDivisor)
 	a.log.isReserveSpent.Store(usage.AvailBytes < reserveBytes/4)
 	if isLow := usage.AvailBytes < reserveBytes*3/2; !a.log.isDiskLow.Swap(isLow) && isLow {
-		a.node.Logger.Warn("the disk is nearly full, so the servers are asked to accept only deletions", "free_bytes", usage.AvailBytes, "reserve_bytes", reserveBytes)
+		a.node.Logger.Warn("the disk is nearly full, so the servers are asked to refuse puts", "free_bytes", usage.AvailBytes, "reserve_bytes", reserveBytes)
 	}
 	if isFull := usage.AvailBytes < reserveBytes; !a.log.isDiskFull.Swap(isFull) && isFull {
 		a.node.Logger.Error("the disk is nearly full, so the replay and the intake pause", "free_bytes", usage.AvailBytes, "reserve_bytes", reserveBytes)

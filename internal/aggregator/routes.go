@@ -134,6 +134,8 @@ type Status struct {
 	Replayed   protocol.TreeHead  `json:"replayed"`
 	ReplayLag  uint64             `json:"replay_lag_entries"`
 	IsDiskFull bool               `json:"disk_full,omitempty"`
+	// IsDiskLow says that the node asks the servers to refuse puts.
+	IsDiskLow bool `json:"disk_low,omitempty"`
 	// CosignedSize is 0 during a Suspension.
 	CosignedSize uint64           `json:"cosigned_size"`
 	Suspension   audit.Suspension `json:"suspension,omitempty"`
@@ -150,7 +152,7 @@ type Status struct {
 func (a *aggregator) getStatus() Status {
 	log := a.log.Store.GetStatus()
 	status := Status{Status: *a.status.Load(), PublicKey: a.node.Key.Public(), Log: a.identity.ID, Replayed: log.Head, LastVerdict: a.lastVerdict.Load()}
-	status.IsDiskFull = a.log.isDiskFull.Load()
+	status.IsDiskFull, status.IsDiskLow = a.log.isDiskFull.Load(), a.log.isDiskLow.Load()
 	cosigning := a.cosigning.Load()
 	status.CosignedSize, status.Suspension = cosigning.getCosignedSize(), cosigning.suspension
 	knownSize := max(log.Head.Size, log.Checkpoint.Size)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -8,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
@@ -21,10 +24,14 @@ import (
 const (
 	diskPollInterval = 250 * time.Millisecond
 	diskPollTimeout  = 2 * time.Second
+	// While the disks are low, a replica accepts small replacements of current values at this rate.
+	replacementBytesPerSecond = 4 << 10
+	replacementBurstBytes     = 1 << 20
+	entryOverheadBytes        = 256
 )
 
 var errAggregatorDisks = protocol.Errorf(protocol.CodeUnavailable,
-	"the aggregators' disks are nearly full, so only deletions are accepted; delete keys, or have their operators add space")
+	"the aggregators' disks are nearly full, so this put is refused; cancel it before you delete its key; delete other keys, or have their operators add space")
 
 // aggregatorDisks is what a replica knows about the aggregators' free space.
 type aggregatorDisks struct {
@@ -32,10 +39,13 @@ type aggregatorDisks struct {
 	hasWrites atomic.Bool
 	// areLow says that a group has more members with little space than it can do without.
 	areLow atomic.Bool
+	// replacements is set before areLow.
+	replacements *rate.Limiter
 }
 
 // pollAggregatorDisks asks each aggregator on its own, so that a silent one delays no other's answer.
 func (r *replica) pollAggregatorDisks(ctx context.Context) error {
+	r.aggregatorDisks.replacements = rate.NewLimiter(replacementBytesPerSecond, replacementBurstBytes)
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	var pendingKeys, lowKeys sync.Map
@@ -55,7 +65,7 @@ func (r *replica) pollAggregatorDisks(ctx context.Context) error {
 			areLow = areLow || lowCount > len(group)-group.Quorum()
 		}
 		if disks.areLow.Swap(areLow) != areLow {
-			r.node.Logger.Warn("the aggregators' free space has changed", "accepts_only_deletions", areLow)
+			r.node.Logger.Warn("the aggregators' free space has changed", "refuses_puts", areLow)
 		}
 		if !disks.hasWrites.Swap(false) && !areLow {
 			return nil
@@ -86,26 +96,27 @@ func (r *replica) fetchIsDiskLow(ctx context.Context, aggregator protocol.Endpoi
 	return isLow, err
 }
 
-// checkAggregatorSpace returns errAggregatorDisks if the aggregators have no space for write.
-func (r *replica) checkAggregatorSpace(write *protocol.Write) error {
-	if r.aggregatorDisks.hasWrites.Store(true); r.aggregatorDisks.areLow.Load() && r.canGrowDirectory(write) {
-		return errAggregatorDisks
-	}
-	return nil
-}
-
-// canGrowDirectory is false for a write whose version is taken, for the deletion
-// of a current value, and for the keys with which the owner restricts the publishers.
-func (r *replica) canGrowDirectory(write *protocol.Write) bool {
-	if write.Key == directory.QuotaKey || strings.HasPrefix(write.Key, protocol.RegistrationPrefix) {
-		return false
+// checkAggregatorSpace returns errAggregatorDisks if the aggregators have no space for next. It lets the owner restrict the
+// publishers, and refuses no revocation: a deletion waits behind its client's pending put, which must apply or be canceled first.
+func (r *replica) checkAggregatorSpace(next *protocol.WriteWithValue) error {
+	disks, write := &r.aggregatorDisks, &next.Write
+	if disks.hasWrites.Store(true); !disks.areLow.Load() || write.Key == directory.QuotaKey || strings.HasPrefix(write.Key, protocol.RegistrationPrefix) {
+		return nil
 	}
 	var current directory.Lookup
-	if r.store.Read(write.Key, &current) != nil || current.Proof.Record == nil {
-		return true
+	if r.store.Read(write.Key, &current) != nil {
+		return errAggregatorDisks
 	}
-	record := current.Proof.Record
-	return write.Version > record.Version && (!write.Tombstone || record.Tombstone || write.Version > record.Version+1)
+	switch record := cmp.Or(current.Proof.Record, &protocol.Write{Tombstone: true}); {
+	case write.Version <= record.Version:
+		return nil // It gets its receipt or a conflict.
+	case write.Version > record.Version+1:
+	case write.Tombstone, !record.Tombstone && write.ValueHash == record.ValueHash:
+		return nil // It is a deletion or a cancellation.
+	case !record.Tombstone && !isLargeValue(*next) && r.isAuthorized(write) && disks.replacements.AllowN(time.Now(), entryOverheadBytes+len(write.Key)+len(next.Value)):
+		return nil
+	}
+	return errAggregatorDisks
 }
 
 // isRefusedBesideOthers reports whether refusal is errAggregatorDisks and another write of the call has a different result.

@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-func TestOnlyDeletionsAreAcceptedWhileAggregatorDisksAreLow(t *testing.T) {
+func TestGrowthIsRefusedWhileAggregatorDisksAreLow(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 0)
 	target, client, keyCount := c.replicas[0], &session{cluster: c}, 0
@@ -27,6 +28,7 @@ func TestOnlyDeletionsAreAcceptedWhileAggregatorDisksAreLow(t *testing.T) {
 	makeDeletion := func(version uint64) protocol.WriteWithValue { return c.makeOwnerWrite("key", version, nil) }
 	stored := c.makeOwnerWrite("key", 1, []byte("value"))
 	client.requireWrite(target, stored)
+	client.requireWrite(target, c.makeOwnerWrite("replaced", 1, []byte("value")))
 
 	c.aggregators[0].isDiskLow.Store(true)
 	for deadline := time.Now().Add(4 * diskPollInterval); time.Now().Before(deadline); {
@@ -36,8 +38,8 @@ func TestOnlyDeletionsAreAcceptedWhileAggregatorDisksAreLow(t *testing.T) {
 	}
 	c.aggregators[1].isDiskLow.Store(true)
 	waitUntil(t, "a new key is refused", isNewKeyRefused)
-	if !isRefused(c.makeOwnerWrite("key", 2, []byte("value"))) || !isRefused(makeDeletion(3)) {
-		t.Error("a put or a deletion of a future version was accepted")
+	if !isRefused(c.makeOwnerWrite("key", 2, makeLargeValue("value"))) || !isRefused(makeDeletion(3)) {
+		t.Error("a large put or a deletion of a future version was accepted")
 	}
 	client.requireValue(target, "key", []byte("value"))
 	client.requireWrite(target, stored) // A repeated write gets its receipt.
@@ -45,10 +47,41 @@ func TestOnlyDeletionsAreAcceptedWhileAggregatorDisksAreLow(t *testing.T) {
 	if results, err := sendWrites(c.makeOwnerWrite("other", 1, []byte("value")), makeDeletion(2)); err != nil || results[0].Refusal == nil || results[1].Holder == nil {
 		t.Errorf("a put and a deletion in one request have the results %+v and error %v; expected a refusal and a receipt", results, err)
 	}
-	if !isRefused(makeDeletion(3)) {
-		t.Error("the deletion of a deleted key was accepted")
+	client.requireWrite(target, c.makeOwnerWrite("other", 1, nil)) // This cancels the refused put.
+
+	makeReplacement := func(version, content uint64) protocol.WriteWithValue {
+		return c.makeOwnerWrite("replaced", version, fmt.Append(make([]byte, directory.MaxInlineValueBytes-10), content))
+	}
+	version := uint64(2)
+	client.requireWrite(target, makeReplacement(version, version))
+	for next := makeReplacement(version+1, version+1); !isRefused(next); next = makeReplacement(version+1, version+1) {
+		client.requireWrite(target, next)
+		if version++; version*directory.MaxInlineValueBytes > 2*replacementBurstBytes {
+			t.Fatal("the replacements have no limit")
+		}
+	}
+	if isRefused(makeReplacement(version+1, version)) {
+		t.Error("the cancellation of a refused replacement was refused")
 	}
 
 	c.aggregators[1].isDiskLow.Store(false)
 	waitUntil(t, "a new key is accepted", func() bool { return !isNewKeyRefused() })
+}
+
+// See journal/bug-publisher-stops-all-calls.md.
+func TestDeletionAppliesBehindARefusedPut(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	target := c.replicas[0]
+	c.aggregators[0].isDiskLow.Store(true)
+	client := &session{cluster: c}
+	stored := c.makeOwnerWrite("key", 1, []byte("value"))
+	client.requireWrite(target, stored)
+	c.aggregators[1].isDiskLow.Store(true)
+	waitUntil(t, "the replica knows of the low disks", func() bool {
+		client.requireWrite(target, stored)
+		return target.running.aggregatorDisks.areLow.Load()
+	})
+	request := &protocol.WriteRequest{Writes: []protocol.WriteWithValue{c.makeOwnerWrite("key", 2, makeLargeValue("value")), c.makeOwnerWrite("key", 3, nil)}}
+	testutil.ExpectFailure(t, transport.CallWire(t.Context(), target.client, protocol.RouteWrite, request, new(protocol.WriteResponse)))
 }

@@ -132,7 +132,7 @@ func (r *replica) appendValidWrites(valid []protocol.WriteWithValue, call *write
 			call.results[index].Refusal = protocol.Errorf(protocol.CodeInvalid, "write of key %q version %d has an invalid signature", next.Write.Key, next.Write.Version)
 			continue
 		}
-		if call.results[index].Refusal = r.checkAggregatorSpace(&next.Write); call.results[index].Refusal != nil {
+		if call.results[index].Refusal = r.checkAggregatorSpace(&next); call.results[index].Refusal != nil {
 			continue
 		}
 		// Only the committed order decides, but a large value need not be replicated to be refused, and every replica would keep it.

@@ -44,6 +44,7 @@ var (
 	valuesLost          = Kind{"values_lost", Critical, "The provider has lost values", "Lost values"}
 	serverDown          = Kind{"server_down", Warning, "A server does not serve", "Server not serving"}
 	aggregatorDown      = Kind{"aggregator_down", Warning, "An aggregator is down", "Missing aggregators"}
+	diskLow             = Kind{"disk_low", Warning, "An aggregator is low on disk space", "Missing aggregators"}
 	validatorDown       = Kind{"validator_down", Warning, "A validator is down", "Stalled finality"}
 	nodeNotReady        = Kind{"node_not_ready", Warning, "A node is not ready", "Node not ready"}
 	validatorOutdated   = Kind{"validator_outdated", Warning, "A validator needs the upgrade", "Outdated validators"}
@@ -53,7 +54,7 @@ var (
 // Kinds lists every kind, each cause before its consequences.
 var Kinds = []Kind{
 	convicted, ledgerUnreachable, ledgerRefusesWrites, ledgerStalled, noServer, noAggregatorQuorum, unverified, verdictLate, retired,
-	noConfirmation, notSaved, valuesLost, serverDown, aggregatorDown, validatorDown, nodeNotReady, validatorOutdated, clockBehind,
+	noConfirmation, notSaved, valuesLost, serverDown, aggregatorDown, diskLow, validatorDown, nodeNotReady, validatorOutdated, clockBehind,
 }
 
 // Problem is one finding.

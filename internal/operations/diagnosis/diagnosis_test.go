@@ -69,6 +69,7 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 			late, func(o *Observation) { stopNodes(o.AggregatorGroups[0][:2]) }, "Too few aggregators run: no verdict for 60 s", "60 s for bundles",
 		},
 		"one aggregator down": {onTime, func(o *Observation) { stopNodes(o.AggregatorGroups[0][:1]) }, "An aggregator is down", "nobody delays it"},
+		"low disk":            {onTime, func(o *Observation) { o.AggregatorGroups[0][0].Status.IsDiskLow = true }, "An aggregator is low on disk space", "nobody delays it"},
 		"full disk":           {onTime, func(o *Observation) { o.AggregatorGroups[0][0].Status.IsDiskFull = true }, "An aggregator is down", "nobody delays it"},
 		"all servers down":    {onTime, func(o *Observation) { stopNodes(o.Servers) }, "No server serves requests: no commitment for 20 s", "epoch 0"},
 		"no validator ever":   {onTime, func(o *Observation) { o.Audit = nil; stopNodes(o.Validators) }, "The validators are unreachable", "the validators"},

@@ -73,6 +73,15 @@ func (d *Diagnosis) checkAggregators(o *Observation) {
 		} else if len(downURLs) > 0 {
 			d.addProblemf(aggregatorDown, "on another log, out of disk space, unreachable or behind the ledger: %s", downURLs)
 		}
+		var lowURLs urlList
+		for _, report := range group {
+			if report.Status != nil && report.Status.IsDiskLow {
+				lowURLs = append(lowURLs, report.URL)
+			}
+		}
+		if len(lowURLs) > 0 {
+			d.addProblemf(diskLow, "%s; the servers refuse puts while %d members of a group are low", lowURLs, len(group)-getQuorum(group)+1)
+		}
 	}
 	group := o.AggregatorGroups[0]
 	cosigning, _ := splitReports(group, func(status *aggregator.Status) bool { return status.Suspension == "" })
