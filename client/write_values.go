@@ -112,19 +112,31 @@ func (c *Client) requireValues(ctx context.Context, receipt WriteReceipt) error 
 }
 
 // queryValues reports whether the values up to the entry of receipt are confirmed within roundCount rounds. Each asks the provider, and then another aggregator.
+// A slow query stays open beside the later ones, because the round trip may exceed its estimate.
 func (c *Client) queryValues(ctx context.Context, receipt WriteReceipt, roundCount int) bool {
-	log, request := c.network.current.Load(), wire.Encode(&receipt.Head)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	log := c.network.current.Load()
 	isConfirmed := func() bool { return log.ID == receipt.Log && receipt.Index < log.valuesSize.Load() }
+	askRelay := func(relay *routing.Node) {
+		hedgeCtx, endHedge := context.WithTimeout(ctx, c.network.extendRelayTimeout(session.RelayTimeout))
+		go func() {
+			defer endHedge()
+			if c.fetchValueConfirmation(ctx, log, relay, receipt.Head); isConfirmed() {
+				cancel()
+			}
+		}()
+		<-hedgeCtx.Done()
+	}
 	for round, delay := 0, time.Duration(0); round < roundCount && log.ID == receipt.Log && !isConfirmed(); round++ {
 		if wait.Sleep(ctx, delay) != nil || !c.canConfirm() {
 			break
 		}
-		var confirmation protocol.ValueConfirmation
-		if log.callRelay(ctx, session.RelayTimeout, &c.affinity, protocol.RouteRelayValues, request, &confirmation) == nil {
-			c.addValueConfirmation(ctx, log, receipt.Head, &confirmation)
+		if askRelay(log.nodeSet.Load().provider.Load().GetCurrentServer(&c.affinity)); ctx.Err() != nil {
+			break
 		}
-		if !isConfirmed() && c.callValueRelay(ctx, log, round, request, &confirmation) == nil {
-			c.addValueConfirmation(ctx, log, receipt.Head, &confirmation)
+		if members, err := c.network.getNodes(log.status.Load().GetCosigners().Group); err == nil {
+			askRelay(routing.OrderNodes(members, c.affinity.Seed)[round%len(members)])
 		}
 		delay = min(max(2*delay, minValueRetryDelay), maxValueRetryDelay)
 	}
@@ -138,21 +150,15 @@ func (c *Client) canConfirm() bool {
 	return !isClosed && c.GetViolation() == ""
 }
 
-// callValueRelay sends a value query to the member of group 0 at index round of the client's order.
-func (c *Client) callValueRelay(ctx context.Context, log *auditedLog, round int, request []byte, response *protocol.ValueConfirmation) error {
-	members, err := c.network.getNodes(log.status.Load().GetCosigners().Group)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, c.network.roundTrip.ExtendTimeout(session.RelayTimeout))
+// fetchValueConfirmation raises the valuesSize of log if relay returns a valid confirmation of view.
+func (c *Client) fetchValueConfirmation(ctx context.Context, log *auditedLog, relay *routing.Node, view protocol.TreeHead) {
+	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
 	defer cancel()
-	return relayNode{routing.OrderNodes(members, c.affinity.Seed)[round%len(members)]}.callWire(ctx, protocol.RouteRelayValues, request, response)
-}
-
-// addValueConfirmation ignores an invalid confirmation.
-func (c *Client) addValueConfirmation(ctx context.Context, log *auditedLog, view protocol.TreeHead, confirmation *protocol.ValueConfirmation) {
-	if c.network.awaitRecentStatus(ctx) == nil &&
-		log.resolveConfiguration(ctx, &c.affinity, log.status.Load(), confirmation.ConfigurationSequence).AcceptsValues(view, confirmation) {
+	confirmation := new(protocol.ValueConfirmation)
+	if (relayNode{relay}).callWire(ctx, protocol.RouteRelayValues, wire.Encode(&view), confirmation) != nil || c.network.awaitRecentStatus(ctx) != nil {
+		return
+	}
+	if log.resolveConfiguration(ctx, &c.affinity, log.status.Load(), confirmation.ConfigurationSequence).AcceptsValues(view, confirmation) {
 		log.raiseValuesSize(view.Size)
 	}
 }

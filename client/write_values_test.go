@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/client"
@@ -89,5 +90,18 @@ func TestSavedWriteNeedsNoValueConfirmation(t *testing.T) {
 	f := newFixture(t)
 	f.refuseValueQueries(f.nodes...)
 	f.change(func() { f.commitsAtOnce = true })
+	expectEqual(t, "the write is confirmed", f.put(f.newClient(client.Options{Confirmation: client.ConfirmationRequire}), "alice/key", "value").Confirmed, true)
+}
+
+func TestLateValueAnswerConfirmsItsWrite(t *testing.T) {
+	f := newFixture(t)
+	secondQuery := make(chan struct{})
+	markSecondQuery := sync.OnceFunc(func() { close(secondQuery) })
+	f.intercept(editResponse(protocol.RouteRelayValues, func(*protocol.ValueConfirmation) { <-secondQuery }), f.servers...)
+	f.intercept(onRoute(protocol.RouteRelayValues, func(ctx context.Context, route string, answer func() ([]byte, error)) ([]byte, error) {
+		f.refuseValueQueries(f.nodes...)
+		markSecondQuery()
+		return stallCall(ctx, route, answer)
+	}), f.aggregators...)
 	expectEqual(t, "the write is confirmed", f.put(f.newClient(client.Options{Confirmation: client.ConfirmationRequire}), "alice/key", "value").Confirmed, true)
 }

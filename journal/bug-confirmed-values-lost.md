@@ -66,4 +66,18 @@ After a migration has made a write pending again, `GetConfirmedOperation` no lon
 
 **Cost.** A write with a value takes one more round trip to the provider, one from there to the aggregators, and a sync of their value journals. After a restart, a receipted write is listed as unconfirmed until it is saved or awaited.
 
+Three alternating runs of `simulate` for 8 s, with 1,000 writes and 4,000 reads a second under `require`, on 16 cores that other jobs shared:
+
+| | Before | After |
+| --- | --- | --- |
+| Write p50 | 10.9, 13.4, 14.5 ms | 24.9, 19.9, 21.3 ms |
+| Read p50 | 7.8, 9.1, 9.9 ms | 9.5, 7.4, 8.1 ms |
+| CPU of all nodes per operation | 419, 478, 410 µs | 493, 445, 492 µs |
+
 **Tests.** `TestLongMigrationLosesNoConfirmedValue`, `TestWriteIsNotConfirmedWithoutItsValue`, `TestForgedValueConfirmationConfirmsNoWrite`, `TestSavedWriteNeedsNoValueConfirmation`, `TestValueSignatureCoversOnlyStoredValues`, `values.test.ts`.
+
+## An independent, model-run test of that fix found two bugs
+
+**A rerun of `import --wait receipted` exited 0 for a value that no aggregator had.** It counted the key as unchanged after a confirmed read. Under `require` it now waits until such reads are saved, which costs a rerun a few blocks and needs the ledger. `TestLongMigrationLosesNoConfirmedValue` shows it.
+
+**Puts ended with an unknown outcome after the round trip rose from 20 ms to 2.4 s.** Each value query was canceled after about 1 s. In both SDKs it now stays open beside the next ones. `TestLateValueAnswerConfirmsItsWrite` and `values.test.ts` show it.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
+	"github.com/tallyrod/tallyrod/internal/operations/transfer"
 	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -43,6 +44,17 @@ func TestLongMigrationLosesNoConfirmedValue(t *testing.T) {
 	}
 	if confirmed := publisher.GetConfirmedOperation(); confirmed >= withheld.Operation {
 		t.Errorf("operation %d is confirmed; expected less than the write's %d", confirmed, withheld.Operation)
+	}
+	c.writeInputFile("keys.jsonl", []byte(`{"key": "demo/withheld", "value": "`+largeValue+`!"}`))
+	source, err := transfer.OpenSource(t.Context(), transfer.SourceOptions{Path: c.getPath("keys.jsonl")})
+	c.expectNoError(err)
+	defer source.Close()
+	options := transfer.ImportOptions{
+		Client: client.Options{SigningKey: c.cluster.OwnerKey}, ReturnWhenReceipted: true, SavedTimeout: time.Second,
+		StoreAttestations: func(*client.Client) error { return nil },
+	}
+	if result, err := transfer.Import(t.Context(), publisher.Network(), source, options); result.UnchangedCount != 1 || err == nil {
+		t.Errorf("an import of the withheld value returned %+v and error %v; expected an unchanged key that is not saved", result, err)
 	}
 
 	publisher.Network().Close() // No outbox restores a value.

@@ -37,7 +37,7 @@ type ImportOptions struct {
 	// StoreAttestations receives each closed client whose attestation is not covered, possibly concurrently.
 	// If it succeeds, the import continues. If it is nil, the import fails.
 	StoreAttestations func(*client.Client) error
-	// ReturnWhenReceipted skips the wait until every write is saved.
+	// ReturnWhenReceipted skips the wait until every write is saved. Under ConfirmationRequire, the unchanged keys must still be saved.
 	ReturnWhenReceipted bool
 	// SavedTimeout bounds that wait.
 	SavedTimeout time.Duration
@@ -137,8 +137,14 @@ func runPass(ctx context.Context, network *client.Network, source *Source, optio
 		return i.result, errors.Join(i.fetchLogChange(ctx), err)
 	} else if i.refused.ChangeCount > 0 {
 		return i.result, &i.refused
-	} else if err = i.checkSameLog(); err != nil || options.DryRun || options.ReturnWhenReceipted {
+	} else if err = i.checkSameLog(); err != nil || options.DryRun {
 		return i.result, err
+	}
+	if options.ReturnWhenReceipted {
+		// A confirmed read does not show that the aggregators have the value of an unchanged key.
+		if i.lastWrites = nil; len(i.lastReads) == 0 || cmp.Or(options.Client.Confirmation, client.DefaultConfirmation) != client.ConfirmationRequire {
+			return i.result, nil
+		}
 	}
 	options.OnProgress(StageSaving, 0)
 	ctx, cancel := context.WithTimeout(ctx, options.SavedTimeout)

@@ -1,6 +1,7 @@
 // The confirmation of a write's value, on a real devnet.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { decode, encode } from "../src/protocol/codec.js";
 import { ValueConfirmation } from "../src/protocol/confirmation.js";
 import { catchUnknownOutcome, failRequest, interceptRequests, openTestClient } from "./clients.js";
@@ -12,7 +13,7 @@ test(
   async (context) => {
     const devnet = await Devnet.start();
     context.after(() => devnet.stop());
-    const provider = { servesProgress: false, editResponse: (genuine: Uint8Array) => genuine };
+    const provider = { servesProgress: false, delayMs: 0, editResponse: (genuine: Uint8Array) => genuine };
     const responses: Uint8Array[] = [];
     const transport = interceptRequests(async ({ url }, forward) => {
       if (!provider.servesProgress && /\/(progress|final)$/.test(url)) return failRequest();
@@ -20,11 +21,15 @@ test(
       if (!url.endsWith("/relay/values")) return response;
       decode(ValueConfirmation, response); // A refusal becomes a network error.
       responses.push(response);
+      await setTimeout(provider.delayMs);
       return provider.editResponse(response);
     });
     const client = await openTestClient(context, devnet, { transport, confirmation: "require" });
     const first = await client.put("demo/key", "first");
     assert.deepEqual([first.state, first.confirmed], ["receipted", true]);
+    provider.delayMs = 2500; // The client asks the next relay before this one answers.
+    assert.equal((await client.put("demo/key", "late")).confirmed, true);
+    provider.delayMs = 0;
 
     const repeatOneMember = (genuine: Uint8Array) => {
       const confirmation = decode(ValueConfirmation, genuine);
