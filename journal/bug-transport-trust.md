@@ -30,3 +30,7 @@ They use a plaintext connection for one that does not prove the key.
 | Datagrams have no forward secrecy | It needs a handshake, whose cost they exist to avoid. A stolen node key reveals recorded views and receipts, which that node had anyway. The protocol states it |
 | A datagram response may be three times its request | That is the limit that QUIC applies to an unvalidated address |
 | Webhook requests are unsigned | The sender is any follower of the ledger and has no key that a receiver knows. A request is a notice, and its record's proof is what `verify` checks. A receiver can require a secret in its HTTPS URL. A forged request raises a false alarm there, but changes or hides no verdict |
+
+## Returning clients behind a proxy: no bug
+
+The commands and a Node.js client each made 12 sessions on one state directory through nginx 1.22 and HAProxy 2.6, with the documented settings and restarts of the proxy. Every read and write succeeded, in two runs.
