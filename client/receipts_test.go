@@ -1,12 +1,14 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -93,4 +95,22 @@ func TestAttestationThatIsKeptForItsReceiptsStaysCovered(t *testing.T) {
 	expectEqual(t, "f+1 aggregators have the receipt", f.countReceiptHolders("alice/key") >= 2, true)
 	expectEqual(t, "reports of coverage or of a post", reportCount.Load(), 1)
 	expectEqual(t, "stored keys", countKeys(options.Store, "attestation/")+countKeys(options.Store, "covered/"), 0)
+}
+
+// A confirmed read needs no request to an aggregator. The audit needs an unconfirmed one's view and receipt at f+1 of them.
+func TestReadOfAWithheldLogNeedsTwoRequestsPerWitness(t *testing.T) {
+	const maxRequestCount = 4
+	f := newFixture(t)
+	fork, c := f.startLargerFork(), f.newClient(client.Options{Confirmation: client.ConfirmationWait})
+	var requestCount atomic.Int32
+	f.intercept(onRoute(protocol.RouteView, func(_ context.Context, _ string, answer func() ([]byte, error)) ([]byte, error) {
+		requestCount.Add(1)
+		return answer()
+	}), f.aggregators...)
+	must(c.Get(client.WithServer(f.ctx, fork.endpoint), "alice/key"))
+	var err error
+	if count := requestCount.Load(); count > maxRequestCount {
+		err = fmt.Errorf("one read has caused %d requests to the aggregators; expected at most %d", count, maxRequestCount)
+	}
+	testutil.ExpectFailure(t, err)
 }

@@ -21,4 +21,20 @@ The following runs had 60 s of load, 4,000 readers under `wait`, 1,100 operation
 | The slot is released at the quorum; not kept alone | 51,100 | Not within the drain timeout | | Failed |
 | [Uploads void no acknowledgment](bug-stalled-uploads-void-acknowledgments.md); kept | 55,625 | 176 s | 1.48 ms | Failed, with up to 139 s |
 
-No test shows this, because it needs saturated cores.
+The next runs had 800 independent clients online, 470 operations a second for 70 s, and `withhold_log` from 15 s on. The aggregators and validators shared one core, and the clients had two. Each is one run on a busy machine.
+The load generator changes `require` to `wait` at the cheat, so the run with `require` says nothing about that policy's retries.
+
+| Code | Completed of 32,900 | Clients' peak of file descriptors | First failure of G2, whose limit is 60 s | G5 |
+| --- | --- | --- | --- | --- |
+| Unchanged | 22,284 | 20,000, the limit | 62 s | Failed |
+| [Receipts are uploaded once](bug-receipts-uploaded-again.md); kept | 23,697 | 20,000 | 62 s | Failed |
+| Also [stored coverage](bug-coverage-lost-at-restart.md), with `require`; kept | 27,512 | 20,000 | 68 s | Passed |
+| Both, no hedge to TLS while datagrams pass, and 64 datagram calls per node instead of 8; not kept | 24,131 | 20,000 | 61 s | Passed |
+| Both, and a client starts view queries only when its previous one has ended; not kept | 29,719 | 6,904 | None | Passed |
+
+## Still open
+
+The overlap of one client's view queries matters most: without it a session opened 13 connections instead of 50 to 86. But a slow query would then hold a victim's next view beyond its deadline of 1.5 s, and the aggregators stayed saturated.
+Not tried: deferring a query only up to that deadline while another runs, and uploading receipts to f + 1 members first.
+
+`TestReadOfAWithheldLogNeedsTwoRequestsPerWitness` is an expected failure. It shows the 8 requests of one read, not the overload, which needs saturated cores.
