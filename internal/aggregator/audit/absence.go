@@ -15,6 +15,8 @@ type absence struct {
 	wasDiskFull bool
 	// polledHeight is the tip height at a peer's latest poll, or at the end of the recovery.
 	polledHeight uint64
+	// attestedHeight is the tip height at the latest attestation.
+	attestedHeight uint64
 }
 
 // Code implements wire.Message.
@@ -30,8 +32,8 @@ func (c *Core) recordPresence() {
 	if lastHeight > 0 && missedBlocks > protocol.MaxForkDepth {
 		c.extendWindow(lastHeight)
 	}
-	// Each peer polls every 2 blocks, on the port that clients and relays use too.
-	if c.tipHeight > c.absence.polledHeight+protocol.MaxForkDepth {
+	// Each peer polls every 2 blocks, on the port that clients and relays use too. An attestation without those polls shows that only the peers are cut off.
+	if dueHeight := c.absence.polledHeight + protocol.MaxForkDepth; c.tipHeight > dueHeight && c.absence.attestedHeight <= dueHeight {
 		c.extendWindow(c.absence.polledHeight)
 	}
 	if lastHeight > 0 && c.log.IsDiskFull {

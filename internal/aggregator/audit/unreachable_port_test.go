@@ -45,3 +45,14 @@ func TestOneUnreachablePortDelaysNoVerdict(t *testing.T) {
 	c.finishEpoch(0)
 	c.requireOutcomes("unverified:view_unresolved")
 }
+
+func TestPartitionOfPeersExtendsNoWindowThatClientsReach(t *testing.T) {
+	c := newCluster(t, 0)
+	ledger, view := c.genesis.Ledger, c.server.AppendTick(protocol.Hash{})
+	c.runToHeight(ledger.BoundaryHeight(0) / 2)
+	c.members[0].isUnreachable, c.members[1].isUnreachable = true, true
+	c.runBlocks(2 * protocol.MaxForkDepth)
+	c.attestView(view, 0, 1, 2)
+	c.runToHeight(ledger.BoundaryHeight(1))
+	c.requireOutcomes("consistent")
+}

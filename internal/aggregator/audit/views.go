@@ -223,6 +223,7 @@ func (c *Core) GetConfigurationSequence() uint64 {
 // attestation must not be acknowledged. The call may be omitted if CompareView
 // matches every view, because the durable log then stands for them.
 func (c *Core) AcceptViews(views []protocol.Checkpoint) ([]protocol.ViewStatus, error) {
+	c.absence.attestedHeight = c.tipHeight
 	statuses := make([]protocol.ViewStatus, len(views))
 	for index, checkpoint := range views {
 		opened, err := c.openView(checkpoint, c.header.epoch)
