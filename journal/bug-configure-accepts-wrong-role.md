@@ -10,7 +10,7 @@
 
 Under rules version 3 a configuration also has to *start*: a quorum of each group reports to the ledger, and no member acknowledges or cosigns before that is final.
 Until the start the owner may replace the configuration from its own first epoch. The ledger orders the start and the correction, so a skipped set has signed nothing, and the last working set hands over instead.
-Members that stay count as started, so replacing at most f of a group is unchanged. Configurations from earlier rules count as started too.
+Configurations from earlier rules count as started. Two later fixes cover [a pause of finality](bug-takeover-needs-finality.md) and [members that stay](bug-lost-member-counts-as-started.md).
 
 **Failed attempt.** A contract rule let the owner replace a configuration from its own first epoch, once that had stayed open for 3 epochs. An independent, model-run test of that rule had the skipped set confirm a write first.
 After the correction a confirmed read returned the replaced key, every epoch was `consistent`, and `migrate` could not recover a saved write. That is worse than the stall, so the rule was removed.
@@ -19,7 +19,7 @@ After the correction a confirmed read returned the replaced key, every epoch was
 
 **Limits.** A set that loses its quorum after its start is like any set in force that does: it may have confirmed writes, so only its keys or a migration help.
 
-**Cost.** New nodes must run before they are listed. If finality pauses in those k + 12 blocks, confirmations wait for it. After a correction they resume with the first `consistent` verdict.
+**Cost.** New nodes must run before they are listed. After a correction they resume with the first `consistent` verdict.
 
 **Tests.** `TestNewNodesMustHaveTheirRoleKeyAndLog`, `TestCorrectedListRestartsTheAudit`, `TestLongCorrectedListRestoresConfirmationsAndVerdicts`, `TestCorrectedListKeepsTheViewsOfTheLastWorkingGroup`,
 `TestNewAggregatorsSignNothingBeforeTheirStartIsFinal`, `TestConfigurationSavesNothingBeforeItsStart`, `TestStartDelaysNoHandover`, `TestCorrectionCannotSkipAggregatorsOfEarlierRules`.

@@ -1,11 +1,13 @@
-# A list with a lost and an unstarted aggregator cannot be corrected (open)
+# A list with a lost and an unstarted aggregator could not be corrected
 
 **Found by** an independent, model-run test of the fix for [aggregators that never start](bug-configure-accepts-wrong-role.md).
 
 **Symptom.** One member was lost, the owner replaced another, and the new node failed. No epoch closed and nothing was confirmed, also after a corrected list.
 
-**Cause.** A member that stays counts towards the start by a report of any age.
+**Cause.** A member that stayed counted towards the start by a report of any age.
 
-**Still open.** No fix was tried. One needs a start report from each member for each configuration, which is new contract state. Every replacement would then [wait for finality](bug-takeover-needs-finality.md).
+**Fix.** Every member of a changed group reports its start for that configuration. The contract keeps these reports until the configuration has closed an epoch.
 
-**Tests.** `TestListWithALostAndAnUnstartedMemberCanBeCorrected` is the expected failure.
+**Cost.** Each replacement needs a final start or the [commits of the replaced group](bug-takeover-needs-finality.md), also that of one member. It takes one more transaction for each member that stays.
+
+**Tests.** `TestListWithALostAndAnUnstartedMemberCanBeCorrected`.

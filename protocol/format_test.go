@@ -32,7 +32,9 @@ func TestFormatsMatchTheirFixture(t *testing.T) {
 		report.(*protocol.Report).OmitsValues = false
 	}
 	formats["transaction Report"].(*protocol.Transaction).Report.Start = nil
+	formats["transaction Report"].(*protocol.Transaction).Report.Abort = nil
 	delete(formats, "report without values Start")
+	delete(formats, "report without values Abort")
 	formattest.AddVariants[protocol.Evidence](formats, "evidence")
 	formattest.AddVariants[protocol.Record](formats, "record")
 	for _, outcome := range []protocol.Outcome{protocol.Convicted, protocol.Unverified} {

@@ -173,6 +173,8 @@ type Report struct {
 	// Held is a commitment up to which the aggregator has durably replayed a valid log.
 	Held  *TreeHead
 	Start *StartReport
+	// Abort says that a replaced aggregator never commits to the configuration, so that only a final start lets it sign.
+	Abort *StartReport
 	// OmitsValues says that OK or Held covers only the entries. Such a report never makes a write saved.
 	OmitsValues bool
 }
@@ -185,13 +187,13 @@ func (r *Report) Code(c *wire.Codec) {
 	} else {
 		withValues = *r
 	}
-	wire.Union(c, wire.Case(&withValues.OK), wire.Case(&r.Overdue), wire.Case(&withValues.Held), wire.Case(&withoutValues.OK), wire.Case(&withoutValues.Held), wire.Case(&r.Start))
+	wire.Union(c, wire.Case(&withValues.OK), wire.Case(&r.Overdue), wire.Case(&withValues.Held), wire.Case(&withoutValues.OK), wire.Case(&withoutValues.Held), wire.Case(&r.Start), wire.Case(&r.Abort))
 	if c.Decoding() {
 		r.OK, r.Held, r.OmitsValues = cmp.Or(withValues.OK, withoutValues.OK), cmp.Or(withValues.Held, withoutValues.Held), withoutValues != Report{}
 	}
 }
 
-// StartReport says that an aggregator runs and is about to audit under the configuration with Sequence.
+// StartReport names a configuration. As Report.Start, it says that the aggregator runs and is about to audit under it.
 type StartReport struct {
 	Sequence uint64
 }

@@ -114,14 +114,20 @@ func postNodeList(command *cobra.Command, config *client.Config, remote *mirror.
 	defer cancel()
 	getSequence := func(state *contract.State) uint64 { return state.LatestLog().LatestConfiguration().Sequence }
 	// An interrupted run may have left a configuration that a fork can still orphan.
-	view, err := remote.WaitUntil(ctx, func(view *mirror.LedgerView) bool { return getSequence(view.Tip) == getSequence(view.Final) })
+	var abortDeadlineHeight uint64
+	view, err := remote.WaitUntil(ctx, func(view *mirror.LedgerView) bool {
+		// The replaced aggregators abort a configuration once its stall is final. None does if one has committed to it.
+		abortDeadlineHeight = cmp.Or(abortDeadlineHeight, view.TipHeight+remote.Genesis.Ledger.EpochBlocks)
+		awaitsAborts := view.Tip.LatestLog().IsStalled() && !view.Final.LatestLog().IsCorrectable() && view.TipHeight < abortDeadlineHeight
+		return getSequence(view.Tip) == getSequence(view.Final) && !awaitsAborts
+	})
 	if err != nil {
 		return nil, err
 	}
 	log := view.Final.LatestLog()
 	previous, parameters := log.LatestConfiguration(), remote.Genesis.Ledger
 	// A correction replaces the configurations that have not started in time, from the first epoch without a verdict.
-	isCorrection := log.IsStalled() && view.Tip.LatestLog().IsStalled() && !nodes.isListedIn(&log.Configurations[0])
+	isCorrection := log.IsCorrectable() && view.Tip.LatestLog().IsCorrectable() && !nodes.isListedIn(&log.Configurations[0])
 	if nodes.isListedIn(previous) && !isCorrection {
 		return previous, nil
 	} else if log.Retired {
@@ -141,6 +147,9 @@ func postNodeList(command *cobra.Command, config *client.Config, remote *mirror.
 	if err != nil {
 		return nil, fmt.Errorf("nothing was posted, because %w", err)
 	}
+	if log.IsStalled() && !log.IsCorrectable() {
+		printProgress(command, "configuration %d has not started, but stays in force until 2f+1 of each replaced group abort it; if they are down, start them and run the command again", log.Configurations[0].Sequence)
+	}
 	printProgress(command, "posting configuration %d", next.Sequence)
 	final, err := remote.Post(ctx, ownerKey, log.ID,
 		func(state *contract.State) bool { return getSequence(state) >= next.Sequence },
@@ -148,7 +157,7 @@ func postNodeList(command *cobra.Command, config *client.Config, remote *mirror.
 			// The margin makes the configuration final before its first epoch starts, also after a fork.
 			scheduled := next
 			scheduled.FirstEpoch = max(parameters.EpochAt(view.TipHeight+parameters.ConfirmationDepth+protocol.MaxForkDepth), previous.FirstEpoch) + 1
-			if tip := view.Tip.LatestLog(); isCorrection && tip.IsStalled() {
+			if tip := view.Tip.LatestLog(); isCorrection && tip.IsCorrectable() {
 				scheduled.FirstEpoch = tip.NextEpoch
 			}
 			return protocol.Transaction{Configure: &scheduled}

@@ -28,7 +28,7 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 		return err
 	}
 	switch {
-	case transaction.Log == log.ID && log.IsStalled() && configuration.FirstEpoch == log.NextEpoch:
+	case transaction.Log == log.ID && log.IsCorrectable() && configuration.FirstEpoch == log.NextEpoch:
 		log.replaceConfigurations([]protocol.LogConfiguration{configuration})
 	case transaction.Log == log.ID:
 		if earliest := max(currentEpoch, latest.FirstEpoch) + 1; configuration.FirstEpoch < earliest {
@@ -64,10 +64,7 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 func mergeGroups(configurations ...protocol.LogConfiguration) (groups []protocol.AggregatorGroup) {
 	for _, configuration := range configurations {
 		for _, group := range configuration.AggregatorGroups {
-			listed := find(groups, func(other *protocol.AggregatorGroup) bool {
-				return slices.EqualFunc(*other, group, func(left, right protocol.Endpoint) bool { return left.PublicKey == right.PublicKey })
-			})
-			if listed == nil {
+			if listed := findGroup(groups, group); listed == nil {
 				groups = append(groups, group)
 			} else {
 				*listed = group
@@ -75,6 +72,13 @@ func mergeGroups(configurations ...protocol.LogConfiguration) (groups []protocol
 		}
 	}
 	return groups
+}
+
+// findGroup returns the element of groups that has the keys of group, or nil.
+func findGroup(groups []protocol.AggregatorGroup, group protocol.AggregatorGroup) *protocol.AggregatorGroup {
+	return find(groups, func(other *protocol.AggregatorGroup) bool {
+		return slices.EqualFunc(*other, group, func(left, right protocol.Endpoint) bool { return left.PublicKey == right.PublicKey })
+	})
 }
 
 // replaceConfigurations puts the first of next in force.

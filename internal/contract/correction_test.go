@@ -17,6 +17,10 @@ func (c *chain) sealStarts(sequence uint64, members ...int) [][]byte {
 	return c.sealEach(protocol.Transaction{Report: &protocol.Report{Start: &protocol.StartReport{Sequence: sequence}}}, members...)
 }
 
+func (c *chain) sealAborts(sequence uint64, members ...int) [][]byte {
+	return c.sealEach(protocol.Transaction{Report: &protocol.Report{Abort: &protocol.StartReport{Sequence: sequence}}}, members...)
+}
+
 // Aggregators that have closed no epoch may still have confirmed and saved writes.
 func TestCorrectionCannotSkipAggregatorsThatClosedNoEpoch(t *testing.T) {
 	c := newChain(t, 1)
@@ -48,7 +52,14 @@ func TestCorrectedListRestartsTheAudit(t *testing.T) {
 		t.Fatal("configuration 2 has started before configuration 1, so a correction could lose its views")
 	}
 	c.advanceToWindowEnd(5)
-	c.addBlock(c.sealConfiguration(3, 1, c.genesis.Log.AggregatorGroups))
+	correction := c.sealConfiguration(3, 1, c.genesis.Log.AggregatorGroups)
+	c.addBlock(c.sealAborts(1, 0, 1)...)
+	c.expectRefusal("a repeated abort", c.sealAborts(1, 1)[0])
+	c.expectRefusal("an abort by a new aggregator", c.sealAborts(1, 4)[0])
+	c.expectRefusal("an abort of a scheduled configuration", c.sealAborts(2, 2)[0])
+	c.expectRefusal("a correction after 2 of 4 aborts", correction)
+	c.addBlock(c.sealAborts(1, 2)...)
+	c.addBlock(correction)
 	if log := c.getLogState(); len(log.Configurations) != 1 || log.Predecessor.Sequence != 0 || len(log.Predecessor.AggregatorGroups) != 1 {
 		t.Fatalf("configurations are %+v; expected only the first and the corrected one", log.ListConfigurations())
 	}

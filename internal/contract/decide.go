@@ -26,6 +26,7 @@ func (b *block) endLog(log *LogState) {
 		log.Commitments = log.Commitments[1:]
 	}
 	log.compactViews()
+	log.pruneStartVotes()
 	log.extension.isFrozen = log.extension.freezeHeight != 0 && b.height >= log.extension.freezeHeight
 	log.Progress.DecidedEpochs = log.NextEpoch
 	log.Progress.Convicted = log.ConvictionCount > 0

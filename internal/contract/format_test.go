@@ -11,8 +11,10 @@ import (
 func TestFormatsMatchTheirFixture(t *testing.T) {
 	firstRulesState := formattest.NewSample[State]()
 	firstRulesState.Logs[0].extension = logExtension{}
+	secondRulesState := formattest.NewSample[State]()
+	secondRulesState.Logs[0].extension.startVotes = nil
 	formattest.CompareWithFixture(t, map[string]any{
-		"state": firstRulesState, "upgraded state": formattest.NewSample[State](),
+		"state": firstRulesState, "upgraded state": secondRulesState, "state with start votes": formattest.NewSample[State](),
 		"upgrade": formattest.NewSample[api.Upgrade]().EncodeTransaction(), "upgrade statement": api.UpgradeStatement(protocol.Hash{1}, 2),
 		"log status proof": formattest.NewSample[protocol.LogStatusProof](), "log status statement": formattest.NewSample[protocol.LogStatus]().Statement(protocol.Hash{1}),
 	})

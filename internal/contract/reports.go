@@ -12,7 +12,9 @@ func (a audit) applyReport(sender protocol.PublicKey, report *protocol.Report) e
 	lacksValues := report.OmitsValues && (a.isValueHolder(sender, a.NextEpoch) || (report.OK != nil && a.isValueHolder(sender, report.OK.Epoch)))
 	switch {
 	case report.Start != nil:
-		return a.applyStart(sender, report.Start)
+		return a.applyStart(sender, report.Start.Sequence)
+	case report.Abort != nil:
+		return a.applyAbort(sender, report.Abort.Sequence)
 	case report.OmitsValues && !a.HasThirdRules():
 		return errors.New("a report without values needs rules version 3")
 	case report.OK != nil:
@@ -91,7 +93,9 @@ func (a audit) applyHeld(sender protocol.PublicKey, head protocol.TreeHead) erro
 	case a.findCommitment(head) == nil:
 		return a.refuseUnmatched(head, "held report names no recent commitment")
 	}
-	a.editAggregator(sender).Held = head
+	if a.editAggregator(sender).Held = head; a.IsStalled() {
+		a.recordStart(sender, a.Configurations[0].Sequence)
+	}
 	return nil
 }
 

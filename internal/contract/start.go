@@ -7,51 +7,110 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// HasStarted reports whether a quorum of each group of the configuration with sequence, and of those before it, has reported.
-// No correct member signs for a configuration before that is final, so until then the owner can replace it.
-func (l *LogState) HasStarted(sequence uint64) bool {
-	lacksQuorum := func(group protocol.AggregatorGroup) bool {
-		return count(group, func(member *protocol.Endpoint) bool { return l.HasReported(member.PublicKey) }) < group.Quorum()
-	}
-	return !l.HasThirdRules() || !slices.ContainsFunc(l.listReplacements(), func(configuration protocol.LogConfiguration) bool {
-		return configuration.Sequence <= sequence && slices.ContainsFunc(configuration.AggregatorGroups, lacksQuorum)
-	})
+// startVote is an accepted start or abort report. It is kept until its configuration has closed an epoch or is corrected.
+type startVote struct {
+	sender   protocol.PublicKey
+	sequence uint64
+	isAbort  bool
 }
 
-// listReplacements returns the configurations that follow another of this log and have closed no epoch.
-func (l *LogState) listReplacements() []protocol.LogConfiguration {
-	replacements := l.ListConfigurations()[1:]
-	for len(replacements) > 0 && replacements[0].FirstEpoch < l.OpenEpoch {
-		replacements = replacements[1:]
+// Replacement is a configuration that follows another of its log and has closed no epoch.
+type Replacement struct {
+	protocol.LogConfiguration
+	// PreviousGroups are those of the configuration listed before it. Each is in the Predecessor once this one is in force.
+	PreviousGroups []protocol.AggregatorGroup
+}
+
+func (l *LogState) listReplacements() (replacements []Replacement) {
+	configurations := l.ListConfigurations()
+	for index, configuration := range configurations[1:] {
+		if configuration.FirstEpoch >= l.OpenEpoch {
+			replacements = append(replacements, Replacement{configuration, configurations[index].AggregatorGroups})
+		}
 	}
 	return replacements
 }
 
-// HasReported reports whether aggregator has shown that it runs, since it was last listed.
-func (l *LogState) HasReported(aggregator protocol.PublicKey) bool {
-	return l.findAggregator(aggregator) != nil
+// ListUnstarted returns the replacements with a changed group of which no quorum has reported its start.
+func (l *LogState) ListUnstarted() []Replacement {
+	return slices.DeleteFunc(l.listReplacements(), func(replacement Replacement) bool {
+		return !l.HasThirdRules() || !slices.ContainsFunc(replacement.AggregatorGroups, func(group protocol.AggregatorGroup) bool {
+			return findGroup(replacement.PreviousGroups, group) == nil && !hasQuorum(group, replacement.Sequence, l.HasReportedStart)
+		})
+	})
+}
+
+func hasQuorum(group protocol.AggregatorGroup, sequence uint64, hasReported func(protocol.PublicKey, uint64) bool) bool {
+	return count(group, func(member *protocol.Endpoint) bool { return hasReported(member.PublicKey, sequence) }) >= group.Quorum()
+}
+
+// HasStarted reports whether the configuration with sequence and all before it have started.
+func (l *LogState) HasStarted(sequence uint64) bool {
+	return !slices.ContainsFunc(l.ListUnstarted(), func(replacement Replacement) bool { return replacement.Sequence <= sequence })
+}
+
+// HasReportedStart reports whether aggregator has shown that it runs under the replacement with sequence.
+func (l *LogState) HasReportedStart(aggregator protocol.PublicKey, sequence uint64) bool {
+	return slices.Contains(l.extension.startVotes, startVote{sender: aggregator, sequence: sequence})
+}
+
+// HasReportedAbort reports whether aggregator has stated that it never commits to the replacement with sequence.
+func (l *LogState) HasReportedAbort(aggregator protocol.PublicKey, sequence uint64) bool {
+	return slices.Contains(l.extension.startVotes, startVote{sender: aggregator, sequence: sequence, isAbort: true})
 }
 
 // IsStalled reports whether NextEpoch waits for a configuration that has not started.
 func (l *LogState) IsStalled() bool { return !l.HasStarted(l.Configurations[0].Sequence) }
 
-func (l *LogState) applyStart(sender protocol.PublicKey, report *protocol.StartReport) error {
-	configuration := find(l.Configurations, func(listed *protocol.LogConfiguration) bool { return listed.Sequence == report.Sequence })
-	if configuration == nil || !l.HasThirdRules() {
-		return fmt.Errorf("configuration %d awaits no start", report.Sequence)
+// IsCorrectable reports whether the owner may replace the configuration of NextEpoch without a handover from it. Its members sign
+// only after a final start, or after a quorum of a previous group has committed to it, which that group's aborts exclude.
+func (l *LogState) IsCorrectable() bool {
+	return l.IsStalled() && !slices.ContainsFunc(l.Predecessor.AggregatorGroups, func(group protocol.AggregatorGroup) bool {
+		return !hasQuorum(group, l.Configurations[0].Sequence, l.HasReportedAbort)
+	})
+}
+
+func (l *LogState) applyStart(sender protocol.PublicKey, sequence uint64) error {
+	replacement := find(l.listReplacements(), func(listed *Replacement) bool { return listed.Sequence == sequence })
+	if replacement == nil || !l.HasThirdRules() {
+		return fmt.Errorf("configuration %d awaits no start", sequence)
 	}
-	if _, _, found := configuration.FindAggregator(sender); !found || l.HasReported(sender) {
-		return fmt.Errorf("sender %s has no start to report for configuration %d", sender, report.Sequence)
+	if _, _, found := replacement.FindAggregator(sender); !found || l.HasReportedStart(sender, sequence) {
+		return fmt.Errorf("sender %s has no start to report for configuration %d", sender, sequence)
 	}
-	l.editAggregator(sender)
+	l.recordStart(sender, sequence)
 	return nil
+}
+
+func (l *LogState) recordStart(aggregator protocol.PublicKey, sequence uint64) {
+	if !l.HasReportedStart(aggregator, sequence) {
+		l.extension.startVotes = append(l.extension.startVotes, startVote{sender: aggregator, sequence: sequence})
+	}
+}
+
+func (l *LogState) applyAbort(sender protocol.PublicKey, sequence uint64) error {
+	if !l.IsStalled() || l.Configurations[0].Sequence != sequence {
+		return fmt.Errorf("epoch %d does not wait for the start of configuration %d", l.NextEpoch, sequence)
+	}
+	if _, _, found := l.Predecessor.FindAggregator(sender); !found || l.HasReportedAbort(sender, sequence) {
+		return fmt.Errorf("sender %s has no abort to report for configuration %d", sender, sequence)
+	}
+	l.extension.startVotes = append(l.extension.startVotes, startVote{sender: sender, sequence: sequence, isAbort: true})
+	return nil
+}
+
+func (l *LogState) pruneStartVotes() {
+	replacements := l.listReplacements()
+	l.extension.startVotes = slices.DeleteFunc(l.extension.startVotes, func(vote startVote) bool {
+		return !slices.ContainsFunc(replacements, func(replacement Replacement) bool { return replacement.Sequence == vote.sequence })
+	})
 }
 
 // markReplacementsStarted covers the configurations of earlier rules, whose members may have signed without a report.
 func (l *LogState) markReplacementsStarted() {
-	for _, configuration := range l.listReplacements() {
-		for _, member := range slices.Concat(configuration.AggregatorGroups...) {
-			l.editAggregator(member.PublicKey)
+	for _, replacement := range l.listReplacements() {
+		for _, member := range slices.Concat(replacement.AggregatorGroups...) {
+			l.recordStart(member.PublicKey, replacement.Sequence)
 		}
 	}
 }

@@ -124,6 +124,7 @@ func (s *State) clone() *State {
 		log.Slots = slices.Clone(log.Slots)
 		log.Aggregators = slices.Clone(log.Aggregators)
 		log.Views = slices.Clone(log.Views)
+		log.extension.startVotes = slices.Clone(log.extension.startVotes)
 		// These lists are only appended to or resliced.
 		log.LateBundles = slices.Clip(log.LateBundles)
 		log.Commitments = slices.Clip(log.Commitments)

@@ -27,6 +27,7 @@ type logExtension struct {
 	isFrozen bool
 	// directViews are the latest views that direct attestations have opened.
 	directViews []directView
+	startVotes  []startVote
 }
 
 type directView struct {
@@ -73,7 +74,7 @@ func (b *block) applyUpgrade(transaction []byte) error {
 }
 
 // codeAggregators codes Aggregators followed by the extension. Clients decode the state and reject any other layout, so the extension
-// takes the form of further elements with the zero key, which no aggregator can have: one for its scalars, then one per view.
+// takes the form of further elements with the zero key, which no aggregator can have: one for its scalars, one per view, and one of size 0 per start vote.
 func (l *LogState) codeAggregators(c *wire.Codec) {
 	elements := slices.Concat(l.Aggregators, l.extension.listElements())
 	if wire.List(c, &elements, maxListLength); !c.Decoding() {
@@ -87,7 +88,11 @@ func (l *LogState) codeAggregators(c *wire.Codec) {
 	l.Aggregators = slices.Clip(elements[:first])
 	l.extension = logExtension{rulesVersion: scalars.NextLateEpoch, freezeHeight: scalars.Held.Size, isFrozen: scalars.Held.Root[0] == 1}
 	for _, element := range elements[first+1:] {
-		l.extension.directViews = append(l.extension.directViews, directView{head: element.Held, epoch: element.NextLateEpoch})
+		if element.Held.Size == 0 {
+			l.extension.startVotes = append(l.extension.startVotes, startVote{protocol.PublicKey(element.Held.Root), element.NextLateEpoch / 2, element.NextLateEpoch%2 == 1})
+		} else {
+			l.extension.directViews = append(l.extension.directViews, directView{head: element.Held, epoch: element.NextLateEpoch})
+		}
 	}
 	if !slices.Equal(l.extension.listElements(), elements[first:]) {
 		c.Failf("log %s has a malformed extension", l.ID)
@@ -104,6 +109,13 @@ func (e *logExtension) listElements() []AggregatorState {
 	}
 	for _, view := range e.directViews {
 		elements = append(elements, AggregatorState{Held: view.head, NextLateEpoch: view.epoch})
+	}
+	for _, vote := range e.startVotes {
+		element := AggregatorState{Held: protocol.TreeHead{Root: protocol.Hash(vote.sender)}, NextLateEpoch: 2 * vote.sequence}
+		if vote.isAbort {
+			element.NextLateEpoch++
+		}
+		elements = append(elements, element)
 	}
 	return elements
 }

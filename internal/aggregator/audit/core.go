@@ -101,6 +101,7 @@ type Core struct {
 	// Durable state.
 	suspension suspensionState
 	header     header
+	startVotes startVotes
 	views      []*view    // ascending by size, then by root
 	segments   []*segment // ascending by epoch
 	bundles    []*protocol.Bundle
@@ -114,6 +115,7 @@ type Core struct {
 	isRecovered   bool
 	recoveryGroup protocol.AggregatorGroup
 	peerAnswers   map[protocol.PublicKey]peerAnswer
+	startAnswers  map[startAnswerKey]startAnswer
 	// unwrittenViews holds, by size, the overflowed views that are still in effects.
 	unwrittenViews map[uint64]view
 	scan           receiptScan
@@ -137,7 +139,7 @@ type Core struct {
 func New(config Config, stored []effect.Write) (*Core, error) {
 	c := &Core{
 		config: config, limits: config.Limits.WithDefaults(), parameters: config.Genesis.Ledger, ledgerID: config.Genesis.ID(), self: config.Key.Public(),
-		log: config.Log.GetStatus(), peerAnswers: map[protocol.PublicKey]peerAnswer{}, unwrittenViews: map[uint64]view{},
+		log: config.Log.GetStatus(), peerAnswers: map[protocol.PublicKey]peerAnswer{}, startAnswers: map[startAnswerKey]startAnswer{}, unwrittenViews: map[uint64]view{},
 		deadline: deadline{closedHeights: map[uint64]uint64{}, closedOverruns: map[uint64]uint64{}},
 	}
 	c.reconciler = poster.NewReconciler(c.ledgerID, config.Identity.ID, config.Key)

@@ -25,6 +25,8 @@ type member struct {
 	disk map[string][]byte
 	// isReplayStopped stops its log, isMuted drops its gossip and its summaries, and isUnreachable its peers' polls.
 	isReplayStopped, isMuted, isUnreachable bool
+	// isPollingStopped stops its own polls.
+	isPollingStopped bool
 	// effects accumulates the probes and proof requests.
 	effects audit.Effects
 }
@@ -206,7 +208,7 @@ func (c *cluster) runBlocks(count uint64) {
 		for _, m := range c.listRunning() {
 			m.core.UpdateLedger(update)
 			for _, peer := range c.listRunning() {
-				if key := peer.key.Public(); peer != m && !peer.isUnreachable {
+				if key := peer.key.Public(); peer != m && !peer.isUnreachable && !m.isPollingStopped {
 					if summary := peer.core.Summarize(m.core.NeedsCompleteSummary(key)); !peer.isMuted {
 						m.core.ReceiveSummary(key, summary)
 					}

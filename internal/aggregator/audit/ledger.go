@@ -51,6 +51,7 @@ func (c *Core) UpdateLedger(update LedgerUpdate) {
 	c.pruneBundles()
 	c.recordClosedEpochs()
 	c.advanceEpoch()
+	c.updateStartVotes()
 	c.needsReconcile = true
 }
 

@@ -40,6 +40,8 @@ type Summary struct {
 	Views []protocol.Checkpoint
 	// Evidence has the sender's oldest evidence that is not final.
 	Evidence []ViewEvidence
+	// CommittedSequences name the configurations without a final start that the sender never aborts.
+	CommittedSequences []uint64
 }
 
 // Code implements wire.Message.
@@ -52,15 +54,25 @@ func (s *Summary) Code(c *wire.Codec) {
 	wire.List(c, &s.Evidence, 1)
 }
 
+// codeCompleteness also codes CommittedSequences. A summary without them has the layout of earlier releases.
 func (s *Summary) codeCompleteness(c *wire.Codec) {
-	const partial, complete, completeBeforeEpoch = 0, 1, 2
+	const partial, complete, completeBeforeEpoch, commitOffset = 0, 1, 2, 3
 	completeness := partial
 	if s.IsComplete {
 		if completeness = complete; s.OverflowEpoch != nil {
 			completeness = completeBeforeEpoch
 		}
 	}
-	if completeness = c.Count(completeness, completeBeforeEpoch); c.Decoding() {
+	if len(s.CommittedSequences) > 0 {
+		completeness += commitOffset
+	}
+	if completeness = c.Count(completeness, completeBeforeEpoch+commitOffset); completeness >= commitOffset {
+		completeness -= commitOffset
+		if wire.Uints(c, &s.CommittedSequences, protocol.MaxLogConfigurations); len(s.CommittedSequences) == 0 {
+			c.Failf("summary has an empty list of committed sequences")
+		}
+	}
+	if c.Decoding() {
 		if s.IsComplete, s.OverflowEpoch = completeness != partial, nil; completeness == completeBeforeEpoch {
 			s.OverflowEpoch = new(uint64)
 		}
@@ -101,7 +113,7 @@ func (c *Core) ReceiveGossip(gossip *Gossip) {
 // Summarize records and answers a peer's poll, also during recovery. needsAll is the peer's NeedsCompleteSummary.
 func (c *Core) Summarize(needsAll bool) *Summary {
 	c.absence.polledHeight = c.tipHeight
-	summary := &Summary{AcknowledgmentEpoch: c.header.epoch, FinalSequence: c.header.finalSequence, IsComplete: true}
+	summary := &Summary{AcknowledgmentEpoch: c.header.epoch, FinalSequence: c.header.finalSequence, IsComplete: true, CommittedSequences: slices.Clone(c.startVotes.committedSequences)}
 	if checkpoint := c.config.Log.GetStatus().Checkpoint; checkpoint.Size > 0 {
 		summary.Views = append(summary.Views, checkpoint)
 	}
@@ -139,6 +151,7 @@ func (c *Core) NeedsCompleteSummary(peer protocol.PublicKey) bool {
 // ReceiveSummary adopts the answer of peer to a request made since this core was created.
 func (c *Core) ReceiveSummary(peer protocol.PublicKey, summary *Summary) {
 	answer := peerAnswer{header{epoch: summary.AcknowledgmentEpoch, finalSequence: summary.FinalSequence}, summary.OverflowEpoch}
+	c.receiveStartAnswer(peer, answer.header, summary.CommittedSequences)
 	if !summary.IsComplete || !c.NeedsCompleteSummary(peer) || c.isRepeatedAnswer(peer, answer) {
 		c.ReceiveGossip(&Gossip{Views: summary.Views, Evidence: summary.Evidence})
 		return

@@ -32,7 +32,7 @@ func (c *Core) AddCommitment(commitment *protocol.Commitment) {
 }
 
 func (c *Core) listMissingTransactions() []protocol.Transaction {
-	missing := c.listMissingEvidence()
+	missing := append(c.listMissingEvidence(), c.listMissingAbort()...)
 	if !c.isRecovered {
 		return missing
 	}

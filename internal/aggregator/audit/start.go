@@ -1,25 +1,148 @@
 package audit
 
-import "github.com/tallyrod/tallyrod/protocol"
+import (
+	"maps"
+	"slices"
+
+	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// startVotes are a replaced member's durable votes on the configurations whose start is not final. It never casts both for one.
+// A quorum of commits lets the configuration sign without the ledger, and a quorum of aborts lets the owner correct it.
+type startVotes struct {
+	committedSequences []uint64
+	// abortedSequence is the highest aborted one. This node commits to none up to it.
+	abortedSequence uint64
+}
+
+// Code implements wire.Message.
+func (v *startVotes) Code(c *wire.Codec) {
+	wire.Uints(c, &v.committedSequences, protocol.MaxLogConfigurations)
+	c.Uint(&v.abortedSequence)
+}
+
+func (c *Core) putStartVotes() { c.putValue(string(kindStartVotes), &c.startVotes) }
+
+type startAnswerKey struct {
+	peer     protocol.PublicKey
+	sequence uint64
+}
+
+// startAnswer is what a peer's summaries have shown about a configuration whose start is not final.
+type startAnswer struct {
+	// hasReached says that the peer ran in the configuration's first epoch or later.
+	hasReached  bool
+	isCommitted bool
+}
 
 // checkStart returns an error while the owner could still replace the configuration of the acknowledgment epoch
 // without a handover from it. What this node signed meanwhile would then be lost.
 func (c *Core) checkStart() error {
-	if sequence := c.GetConfigurationSequence(); !c.final.HasStarted(sequence) {
-		return protocol.Errorf(protocol.CodeUnavailable, "the start of configuration %d is not final", sequence)
+	for _, unstarted := range c.final.ListUnstarted() {
+		if unstarted.Sequence <= c.GetConfigurationSequence() &&
+			!c.hasStartQuorums(unstarted.PreviousGroups[:1], &unstarted, func(answer startAnswer) bool { return answer.isCommitted }) {
+			return protocol.Errorf(protocol.CodeUnavailable, "the start of configuration %d is not final, and the replaced aggregators have not committed to it", unstarted.Sequence)
+		}
 	}
 	return nil
 }
 
-// listMissingStart reports as late as lets the start be final at the takeover, even
-// after two forks. A group that fails before its report can still be replaced.
-func (c *Core) listMissingStart() []protocol.Transaction {
-	epoch := c.parameters.OpenEpochAt(c.tipHeight + c.parameters.ConfirmationDepth + 2*protocol.MaxForkDepth)
-	for _, configuration := range c.tip.Configurations {
-		_, _, isMember := configuration.FindAggregator(c.self)
-		if isMember && configuration.FirstEpoch <= epoch && !c.tip.HasStarted(configuration.Sequence) && !c.tip.HasReported(c.self) {
-			return []protocol.Transaction{{Report: &protocol.Report{Start: &protocol.StartReport{Sequence: configuration.Sequence}}}}
+// countStartAnswers counts the members of group, this node included, whose answer satisfies matches.
+func (c *Core) countStartAnswers(group protocol.AggregatorGroup, unstarted *contract.Replacement, matches func(startAnswer) bool) (answerCount int) {
+	for _, member := range group {
+		answer := c.startAnswers[startAnswerKey{member.PublicKey, unstarted.Sequence}]
+		if member.PublicKey == c.self {
+			answer = startAnswer{c.header.hasReached(&unstarted.LogConfiguration), slices.Contains(c.startVotes.committedSequences, unstarted.Sequence)}
+		}
+		if matches(answer) {
+			answerCount++
 		}
 	}
-	return nil
+	return answerCount
+}
+
+func (c *Core) hasStartQuorums(groups []protocol.AggregatorGroup, unstarted *contract.Replacement, matches func(startAnswer) bool) bool {
+	return !slices.ContainsFunc(groups, func(group protocol.AggregatorGroup) bool {
+		return c.countStartAnswers(group, unstarted, matches) < group.Quorum()
+	})
+}
+
+// receiveStartAnswer records a peer's summary, and commits to each configuration whose quorums run at its takeover.
+func (c *Core) receiveStartAnswer(peer protocol.PublicKey, peerHeader header, committedSequences []uint64) {
+	if c.final == nil {
+		return
+	}
+	for _, unstarted := range c.final.ListUnstarted() {
+		key, configuration := startAnswerKey{peer, unstarted.Sequence}, &unstarted.LogConfiguration
+		// A new member has its first epoch from its recovery on, so only this node's epoch shows that the takeover is due.
+		isDue, previous := c.header.hasReached(configuration), c.startAnswers[key]
+		c.startAnswers[key] = startAnswer{
+			hasReached:  previous.hasReached || (isDue && peerHeader.hasReached(configuration)),
+			isCommitted: previous.isCommitted || slices.Contains(committedSequences, unstarted.Sequence),
+		}
+		if c.canCommitTo(&unstarted) {
+			c.startVotes.committedSequences = append(c.startVotes.committedSequences, unstarted.Sequence)
+			c.putStartVotes()
+		}
+	}
+}
+
+func (c *Core) canCommitTo(unstarted *contract.Replacement) bool {
+	sequence := unstarted.Sequence
+	hasVoted := sequence <= c.startVotes.abortedSequence || slices.Contains(c.startVotes.committedSequences, sequence) ||
+		c.tip.HasReportedAbort(c.self, sequence) || c.final.HasReportedAbort(c.self, sequence)
+	isVoter := slices.ContainsFunc(unstarted.PreviousGroups[0], func(member protocol.Endpoint) bool { return member.PublicKey == c.self })
+	return isVoter && !hasVoted && c.checkRecovery() == nil &&
+		c.hasStartQuorums(unstarted.AggregatorGroups, unstarted, func(answer startAnswer) bool { return answer.hasReached })
+}
+
+// updateStartVotes forgets the configurations that have finally started or are corrected, and aborts one that has stalled the audit.
+func (c *Core) updateStartVotes() {
+	if c.final.LatestConfiguration().Sequence < c.header.finalSequence {
+		return // The validators lag, so a committed configuration may be unlisted.
+	}
+	unstarted, committedCount := c.final.ListUnstarted(), len(c.startVotes.committedSequences)
+	isDecided := func(sequence uint64) bool {
+		return !slices.ContainsFunc(unstarted, func(replacement contract.Replacement) bool { return replacement.Sequence == sequence })
+	}
+	maps.DeleteFunc(c.startAnswers, func(key startAnswerKey, _ startAnswer) bool { return isDecided(key.sequence) })
+	if c.startVotes.committedSequences = slices.DeleteFunc(c.startVotes.committedSequences, isDecided); len(c.startVotes.committedSequences) < committedCount {
+		c.putStartVotes()
+	}
+	if !c.final.IsStalled() || !c.tip.IsStalled() || unstarted[0].Sequence <= c.startVotes.abortedSequence {
+		return
+	}
+	// This node may have lost its own commit with its disk, so it first hears from a quorum, and any commit prevents its abort.
+	stalled := &unstarted[0]
+	if c.hasStartQuorums(stalled.PreviousGroups, stalled, func(answer startAnswer) bool { return answer.hasReached }) &&
+		c.countStartAnswers(slices.Concat(stalled.PreviousGroups...), stalled, func(answer startAnswer) bool { return answer.isCommitted }) == 0 {
+		c.startVotes.abortedSequence = stalled.Sequence
+		c.putStartVotes()
+	}
+}
+
+// listMissingAbort needs no recovery, because a member that stays recovers from the group that has no quorum.
+func (c *Core) listMissingAbort() []protocol.Transaction {
+	sequence := c.startVotes.abortedSequence
+	if !c.tip.IsStalled() || c.tip.Configurations[0].Sequence != sequence || c.tip.HasReportedAbort(c.self, sequence) {
+		return nil
+	}
+	if _, _, isVoter := c.tip.Predecessor.FindAggregator(c.self); !isVoter {
+		return nil
+	}
+	return []protocol.Transaction{{Report: &protocol.Report{Abort: &protocol.StartReport{Sequence: sequence}}}}
+}
+
+// listMissingStart reports as late as lets the start be final at the takeover, even
+// after two forks. A group that fails before its report can still be replaced.
+func (c *Core) listMissingStart() (missing []protocol.Transaction) {
+	epoch := c.parameters.OpenEpochAt(c.tipHeight + c.parameters.ConfirmationDepth + 2*protocol.MaxForkDepth)
+	for _, unstarted := range c.tip.ListUnstarted() {
+		if _, _, isMember := unstarted.FindAggregator(c.self); isMember && unstarted.FirstEpoch <= epoch && !c.tip.HasReportedStart(c.self, unstarted.Sequence) {
+			missing = append(missing, protocol.Transaction{Report: &protocol.Report{Start: &protocol.StartReport{Sequence: unstarted.Sequence}}})
+		}
+	}
+	return missing
 }

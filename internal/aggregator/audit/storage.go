@@ -18,6 +18,7 @@ const (
 	kindSuspension   = 'c'
 	kindHeader       = 'h'
 	kindSegment      = 's'
+	kindStartVotes   = 't'
 	kindView         = 'v'
 	kindOverflowView = 'x'
 	kindReceipt      = 'y'
@@ -123,6 +124,8 @@ func (c *Core) restoreValue(write effect.Write) error {
 		value = &c.header
 	case kindSuspension:
 		value = &c.suspension
+	case kindStartVotes:
+		value = &c.startVotes
 	case kindView:
 		value = appendNew(&c.views)
 	case kindBundle:

@@ -209,6 +209,8 @@ func describeBody(t *protocol.Transaction) string {
 		return t.Evidence.Kind()
 	case t.Report.Start != nil:
 		return fmt.Sprintf("start(sequence=%d)", t.Report.Start.Sequence)
+	case t.Report.Abort != nil:
+		return fmt.Sprintf("abort(sequence=%d)", t.Report.Abort.Sequence)
 	case t.Report.OK != nil:
 		return fmt.Sprintf("ok(epoch=%d,size=%d)", t.Report.OK.Epoch, t.Report.OK.Commitment.Size)
 	case t.Report.Overdue != nil:
