@@ -4,6 +4,7 @@ import { cp, mkdtemp, readdir, readFile, rm, symlink, truncate, writeFile } from
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { Worker } from "node:worker_threads";
 import { ClassicLevel } from "classic-level";
@@ -11,7 +12,7 @@ import { Client, hasCode, parseGenesis } from "../src/index.js";
 import { openDirectoryStore } from "../src/node.js";
 import { failRequest } from "./clients.js";
 import { runProgram } from "./devnet.js";
-import { vectors } from "./vectors.js";
+import { genesis, vectors } from "./vectors.js";
 
 async function createDirectory(context: TestContext): Promise<string> {
   const path = await mkdtemp(join(tmpdir(), "tallyrod-store-"));
@@ -172,3 +173,27 @@ async function copyWithTruncatedLog(path: string, copyPath: string): Promise<voi
   await cp(path, copyPath, { recursive: true });
   await truncate(join(copyPath, (await readdir(copyPath)).find((name) => name.endsWith(".log")) ?? ""), 10);
 }
+
+/** Opens a client whose store in `path` takes 3 s to close. */
+async function openSlowlyClosingClient(path: string, onStoreClosed?: () => void): Promise<Client> {
+  const store = await openDirectoryStore(path);
+  const close = async () => {
+    await sleep(3000);
+    await store.close();
+    onStoreClosed?.();
+  };
+  return Client.open({ genesis, store: { ...store, close }, transport: failRequest });
+}
+
+test("close waits for a slow store until its deadline", async (context) => {
+  const onStoreClosed = context.mock.fn();
+  await (await openSlowlyClosingClient(await createDirectory(context), onStoreClosed)).close({ signal: new AbortController().signal });
+  assert.equal(onStoreClosed.mock.callCount(), 1);
+});
+
+test("an open waits for a store that outlasted the deadline of close", async (context) => {
+  const path = await createDirectory(context);
+  const client = await openSlowlyClosingClient(path);
+  await assert.rejects(client.close({ signal: AbortSignal.abort() }), { code: "unavailable" });
+  await (await openDirectoryStore(path)).close();
+});

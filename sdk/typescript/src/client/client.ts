@@ -29,7 +29,7 @@ import { Tracker } from "./tracker.js";
 import { confirmValue } from "./values.js";
 import { WriteQueue } from "./write-queue.js";
 
-/** After this, `close` returns, and a blocked store closes when it can. */
+/** `close` waits this long for the store, or until its deadline if that is later. A blocked store then closes when it can. */
 const STORE_CLOSE_TIMEOUT_MS = 2000;
 
 function getLimits({ signal }: CallOptions): ScopeLimits {
@@ -211,20 +211,25 @@ export class Client {
     const { scope, network, state } = this.#context;
     const closeOnce = async () => {
       const closed = new TallyrodError("closed", "client is closed");
+      const limits = getLimits(options);
+      const expiresAt = performance.now() + (limits.timeoutMs ?? 0);
       scope.cancel(closed);
       try {
-        await network.scope.run((closing) => this.#attester.linkAndAttest(closing), getLimits(options));
+        await network.scope.run((closing) => this.#attester.linkAndAttest(closing), limits);
       } catch (error) {
         // A signal that has aborted before the call starts no delivery.
         const isUnsent = hasCode(error, "unavailable") && state.sealLastWritten().length > 0;
         throw isUnsent ? new NotCoveredError("not_covered", !state.store.isVolatile, error) : error;
       } finally {
         network.scope.cancel(closed);
+        state.store.markClosing?.();
         const storeClosing = this.#outbox.close().then(() => state.close());
-        const isBlocked = !(await isFulfilled(
-          new Scope().run((limited) => limited.wait(isFulfilled(storeClosing)), { timeoutMs: STORE_CLOSE_TIMEOUT_MS }),
-        ));
-        if (!isBlocked) await storeClosing;
+        const waitForStore = (storeLimits: ScopeLimits) =>
+          isFulfilled(new Scope().run((limited) => limited.wait(isFulfilled(storeClosing)), storeLimits));
+        const isSettled =
+          (await waitForStore({ timeoutMs: Math.max(STORE_CLOSE_TIMEOUT_MS, expiresAt - performance.now()) })) ||
+          (limits.signal && (await waitForStore(limits)));
+        if (isSettled) await storeClosing;
       }
     };
     return (this.#closing ??= closeOnce());

@@ -1,19 +1,35 @@
 import { mkdir, realpath } from "node:fs/promises";
 import { join } from "node:path";
 import { ClassicLevel } from "classic-level";
+import { Scope } from "../concurrency/scope.js";
 import { Semaphore } from "../concurrency/semaphore.js";
-import { createInvalidError } from "../errors.js";
+import { createInvalidError, TallyrodError } from "../errors.js";
 import { commitChanges, openAndVerify, updateMarker } from "./directory-checksum.js";
 import { lockDirectory } from "./directory-lock.js";
 import type { Store } from "./store.js";
 
 /** An empty database that is opened first. When LevelDB refuses a second open by any thread of a process, it releases that database's file lock. */
 const GUARD_DIRECTORY = "guard";
+const REOPEN_TIMEOUT_MS = 60_000;
+
+/** The stores of this thread that are closing, by real path. Each promise fulfills when that close has ended. */
+const closingStores = new Map<string, Promise<void>>();
+
+async function waitForClosingStore(realPath: string): Promise<void> {
+  const closed = closingStores.get(realPath);
+  if (!closed) return;
+  try {
+    await new Scope().run((scope) => scope.wait(closed), { timeoutMs: REOPEN_TIMEOUT_MS });
+  } catch (cause) {
+    throw new TallyrodError("unavailable", `state directory ${realPath} is still closing after ${REOPEN_TIMEOUT_MS} ms`, { cause });
+  }
+}
 
 /** Opens or creates a LevelDB store in the directory `path`, which one process may have open at a time. */
 export async function openDirectoryStore(path: string): Promise<Store> {
   await mkdir(path, { recursive: true, mode: 0o700 });
   const realPath = await realpath(path);
+  await waitForClosingStore(realPath);
   const createOpenError = (error: unknown) => createInvalidError(`state directory ${path}`, (error as Error).cause ?? error);
   const releaseLock = await lockDirectory(realPath).catch((error: unknown) => Promise.reject(createOpenError(error)));
   const guard = new ClassicLevel(join(realPath, GUARD_DIRECTORY));
@@ -43,6 +59,15 @@ export async function openDirectoryStore(path: string): Promise<Store> {
     await database.close();
     await unlock();
   };
+  let resolveClosed!: () => void;
+  const closed = new Promise<void>((resolve) => (resolveClosed = resolve));
+  const markClosing = () => {
+    if (!closing) closingStores.set(realPath, closed);
+  };
+  const markClosed = () => {
+    if (closingStores.get(realPath) === closed) closingStores.delete(realPath);
+    resolveClosed();
+  };
   return {
     lossReason:
       opened.missingCommitCount > 0
@@ -58,6 +83,10 @@ export async function openDirectoryStore(path: string): Promise<Store> {
           throw error;
         });
       }),
-    close: () => (closing ??= updates.run(closeOnce)),
+    markClosing,
+    close: () => {
+      markClosing();
+      return (closing ??= updates.run(closeOnce).finally(markClosed));
+    },
   };
 }

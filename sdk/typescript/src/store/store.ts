@@ -18,6 +18,8 @@ export interface Store {
    * update, by any client, intervenes, the store calls it again instead. If it throws, nothing changes.
    */
   update(key: string, computeChanges: (value: Uint8Array | undefined) => Changes): Promise<void>;
+  /** Announces that `close` follows the client's pending updates, so that a later open can wait for it. */
+  markClosing?(): void;
   /** Is called once by each client, when it closes. */
   close(): Promise<void>;
 }
