@@ -12,7 +12,7 @@ Found by an independent, model-run test of the network layer. Each of four loads
 The same mistake applied to every refusal over HTTP/2: net/http sends a short body after the handler has returned, without a deadline. Counting the tiles alone would have left one goroutine for each unread 429.
 The limiter therefore flushes inside the handler, and beyond its limit it resets a stream, because a reset needs no window.
 
-The unread tiles still grow a server by about 2.3 GiB, with up to 1,000 connections for 19 s as with up to 5,000 for 70 s. The collector's target is then 2 GiB, so about half is garbage. The rest was not profiled; each of up to 16,384 running requests has a copy buffer of 32 KiB and a goroutine. The other loads grow their process by 90 to 780 MiB.
+The unread tiles needed [a second fix](bug-unread-tile-requests.md). The other loads grow their process by 90 to 780 MiB.
 
 The cost is one more frame for each HTTP/2 response, an allocation for each omitted value over 1 KiB, and a copy of each tile. None was measured.
 

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"runtime"
 	"testing"
 	"time"
 
@@ -157,4 +158,34 @@ func TestUnreadHTTP2RefusalsAreBounded(t *testing.T) {
 		readHTTP2Headers(t, sendHTTP2Headers(t, server, http.MethodGet, "/absent", 0, requestCount), requestCount)
 	}
 	waitUntil(t, "the connections beyond the limit are closed", func() bool { return server.Stats().Connections == maxRequests/requestCount })
+}
+
+// measureLiveBytes returns the size of the reachable heap and of the goroutine stacks.
+func measureLiveBytes() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // The second collection empties each sync.Pool.
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc + stats.StackInuse)
+}
+
+// It is not parallel, because it measures the whole process.
+func TestUnreadMountedResponsesStayUnderAMemoryCap(t *testing.T) {
+	const connCount, requestCount, budget, memoryCap = 60, 100, 16 << 20, 48 << 20
+	for _, responseBytes := range []int{32, 8 << 10, 60 << 10} {
+		t.Run(fmt.Sprint(responseBytes), func(t *testing.T) {
+			server := listenLoopback(t, inbound.ServerOptions{Key: newTestKey(1), MaxResponseBytes: budget, IOTimeout: time.Hour})
+			server.Mount("/tile", http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(make([]byte, responseBytes)) }))
+			startServer(t, server)
+			initialBytes := measureLiveBytes()
+			for range connCount {
+				readHTTP2Headers(t, sendHTTP2Headers(t, server, http.MethodGet, "/tile", 0, requestCount), requestCount)
+			}
+			growthBytes := measureLiveBytes() - initialBytes
+			if t.Logf("live memory grew by %d MiB", growthBytes>>20); growthBytes > memoryCap {
+				t.Errorf("the growth exceeds the cap of %d MiB", memoryCap>>20)
+			}
+			expectEcho(t, newTestClient(t, server.Endpoint(), ClientOptions{}))
+		})
+	}
 }

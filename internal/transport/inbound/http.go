@@ -203,11 +203,15 @@ func (c *serverConn) newProgressReader(source io.Reader, setDeadline func(time.T
 	return &progressReader{source: source, conn: c, setDeadline: setDeadline}
 }
 
+func (c *serverConn) extendDeadline(setDeadline func(time.Time) error) error {
+	c.markActive()
+	return setDeadline(time.Now().Add(c.server.options.IOTimeout))
+}
+
 func (r *progressReader) Read(buffer []byte) (int, error) {
 	if r.remainingBytes <= 0 {
 		r.remainingBytes = framing.SmallMessageBytes
-		r.conn.markActive()
-		if err := r.setDeadline(time.Now().Add(r.conn.server.options.IOTimeout)); err != nil {
+		if err := r.conn.extendDeadline(r.setDeadline); err != nil {
 			return 0, err
 		}
 	}

@@ -7,12 +7,16 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/transport/framing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 const maxConcurrentStreams, maxFrameBytes = 100, 16 << 10
+
+// http2RequestBytes estimates the goroutine, headers and buffers that a request holds until its response is read.
+const http2RequestBytes = 32 << 10
 
 // serveHTTP2 serves a client, such as a browser, that negotiated HTTP/2, until the connection ends.
 func (c *serverConn) serveHTTP2() {
@@ -74,7 +78,7 @@ func (c *serverConn) routeHTTP2Request(writer http.ResponseWriter, request *http
 	case http.MethodGet, http.MethodHead:
 		var found *mount
 		if found, err = c.findMount([]byte(request.URL.Path)); err == nil {
-			err = c.serveHTTP2Mount(found, writer, request)
+			c.serveHTTP2Mount(found, writer, request)
 		}
 	default:
 		err = protocol.Errorf(protocol.CodeInvalid, "unsupported %q request: expected POST or GET", request.Method)
@@ -97,17 +101,30 @@ func (r *bufferedResponse) Header() http.Header            { return r.header }
 func (r *bufferedResponse) WriteHeader(status int)         { r.status = status }
 func (r *bufferedResponse) Write(data []byte) (int, error) { return r.body.Write(data) }
 
-// serveHTTP2Mount counts the response like that of a call.
-func (c *serverConn) serveHTTP2Mount(found *mount, writer http.ResponseWriter, request *http.Request) error {
+// serveHTTP2Mount counts the response like that of a call, plus http2RequestBytes.
+func (c *serverConn) serveHTTP2Mount(found *mount, writer http.ResponseWriter, request *http.Request) {
 	response := &bufferedResponse{header: writer.Header(), status: http.StatusOK}
 	found.handler.ServeHTTP(response, request)
-	if err := c.admitMountResponse(response.body.Len(), writer.Header().Set); err != nil {
-		return err
+	if c.admitMountResponse(response.body.Len(), writer.Header().Set) != nil {
+		writer.Header().Del("Content-Length")
+		writer.WriteHeader(http.StatusTooManyRequests) // A body would hold the request until the client opens its flow-control window.
+		return
 	}
-	countUntilDone(request.Context(), int64(response.body.Len()), &c.getByteCounts().responses, &c.unsentBytes)
+	countUntilDone(request.Context(), int64(response.body.Cap()+http2RequestBytes), &c.getByteCounts().responses, &c.unsentBytes)
 	writer.WriteHeader(response.status)
-	_, _ = io.Copy(writer, c.newProgressReader(&response.body, http.NewResponseController(writer).SetWriteDeadline)) // an error concerns this client alone
-	return nil
+	c.writeHTTP2Body(writer, response.body.Bytes())
+}
+
+// writeHTTP2Body grants one IOTimeout for each framing.SmallMessageBytes of body. Unlike io.Copy, it holds no buffer.
+func (c *serverConn) writeHTTP2Body(writer http.ResponseWriter, body []byte) {
+	for chunk := range slices.Chunk(body, framing.SmallMessageBytes) {
+		if c.extendDeadline(http.NewResponseController(writer).SetWriteDeadline) != nil {
+			return
+		}
+		if _, err := writer.Write(chunk); err != nil {
+			return // The error concerns this client alone.
+		}
+	}
 }
 
 func (c *serverConn) serveHTTP2Post(writer http.ResponseWriter, request *http.Request) error {
@@ -124,12 +141,12 @@ func (c *serverConn) serveHTTP2Post(writer http.ResponseWriter, request *http.Re
 	defer cancel()
 	type result struct {
 		status uint16
-		body   io.Reader
+		body   []byte
 	}
 	results := make(chan result, 1)
 	call.deliverResponse = func(status uint16, body []byte) {
 		countUntilDone(ctx, int64(len(body)), &c.getByteCounts().responses, &c.unsentBytes)
-		results <- result{status, bytes.NewReader(bytes.Clone(body))}
+		results <- result{status, bytes.Clone(body)}
 	}
 	call.route.handler(call)
 	select {
@@ -138,7 +155,7 @@ func (c *serverConn) serveHTTP2Post(writer http.ResponseWriter, request *http.Re
 	case response := <-results:
 		setContentType(writer.Header().Set, response.status)
 		writer.WriteHeader(int(response.status))
-		_, _ = io.Copy(writer, c.newProgressReader(response.body, controller.SetWriteDeadline)) // an error concerns this client alone
+		c.writeHTTP2Body(writer, response.body)
 		return nil
 	}
 }
