@@ -25,10 +25,18 @@ const (
 	deliveryTimeout = 15 * time.Second
 	firstRetryDelay = 250 * time.Millisecond
 	maxRetryDelay   = time.Minute
-	// maxQueuedConvictions wait for an early delivery, and maxEarlyDeliveries of them follow each failed attempt.
+	// maxQueuedConvictions wait for an early delivery, and maxEarlyDeliveries of them follow each attempt.
 	maxQueuedConvictions = 1024
 	maxEarlyDeliveries   = 16
+	// maxBacklogDelay is how long a conviction keeps its order behind entries that the receiver accepts.
+	maxBacklogDelay = 5 * time.Second
 )
+
+// queuedConviction passes accepted entries from dueTime on, and failing ones at any time.
+type queuedConviction struct {
+	*Entry
+	queueTime, dueTime time.Time
+}
 
 // cursor is the durable position of a Webhook.
 type cursor struct {
@@ -44,7 +52,7 @@ type payload struct {
 	Text     string        `json:"text"`
 }
 
-// Webhook posts entries to a URL, each at least once and in order. A conviction is also posted while an earlier entry fails.
+// Webhook posts entries to a URL, each at least once and in order. A conviction is also posted while earlier entries fail or are slow.
 type Webhook struct {
 	// OnRetry, if set, is called after each failed attempt.
 	OnRetry func(entry *Entry, err error, delay time.Duration)
@@ -54,8 +62,8 @@ type Webhook struct {
 	cursorPath  string
 	cursor      cursor
 	client      *http.Client
-	convictions chan *Entry
-	// wakeup ends the pause before a retry.
+	convictions chan queuedConviction
+	// wakeup ends the pause before a retry, and resets the backoff.
 	wakeup chan struct{}
 }
 
@@ -67,7 +75,7 @@ func OpenWebhook(genesis *protocol.Genesis, rawURL, stateDirectory string) (*Web
 	}
 	w := &Webhook{
 		url: rawURL, ledgerID: genesis.ID(), cursor: cursor{FormatVersion: protocol.FormatVersion},
-		convictions: make(chan *Entry, maxQueuedConvictions), wakeup: make(chan struct{}, 1),
+		convictions: make(chan queuedConviction, maxQueuedConvictions), wakeup: make(chan struct{}, 1),
 		// Following a redirect could turn the POST into a GET, which would succeed without the body.
 		client: &http.Client{Timeout: deliveryTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
 	}
@@ -95,45 +103,54 @@ func (w *Webhook) Deliver(ctx context.Context, entry *Entry) error {
 		err := w.post(ctx, entry)
 		if err == nil {
 			w.cursor.NextIndex = entry.Index + 1
-			w.postConvictions(ctx, entry.Index, 0)
-			return w.saveCursor()
+			if err := w.saveCursor(); err != nil {
+				return err
+			}
+			w.postConvictions(ctx, w.cursor.NextIndex, false)
+			return nil
 		}
 		delay := maxDelay - rand.N(maxDelay/2)
 		if w.OnRetry != nil && ctx.Err() == nil {
 			w.OnRetry(entry, err, delay)
 		}
-		w.postConvictions(ctx, entry.Index, maxEarlyDeliveries)
+		w.postConvictions(ctx, entry.Index, true)
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-w.wakeup:
+			maxDelay = firstRetryDelay
+			w.postConvictions(ctx, entry.Index, true)
 		case <-time.After(delay):
 		}
 	}
 }
 
-// QueueConviction lets entry pass the earlier ones that fail. It may run beside Deliver, which must still get entry in its turn.
+// QueueConviction lets entry pass the earlier ones that fail or are slow. It may run beside Deliver, which must still get entry in its turn.
 func (w *Webhook) QueueConviction(entry *Entry) {
-	w.addConviction(entry)
+	now := time.Now()
+	w.addConviction(queuedConviction{Entry: entry, queueTime: now, dueTime: now.Add(maxBacklogDelay)})
 	wait.Notify(w.wakeup)
 }
 
-func (w *Webhook) addConviction(entry *Entry) {
+func (w *Webhook) addConviction(entry queuedConviction) {
 	select {
 	case w.convictions <- entry:
 	default:
 	}
 }
 
-// postConvictions drops the queued convictions up to currentIndex, and posts the first attemptCount others. One that fails moves to the end.
-func (w *Webhook) postConvictions(ctx context.Context, currentIndex uint64, attemptCount int) {
-	var waiting, failed []*Entry
+// postConvictions drops the queued convictions up to currentIndex, and posts up to maxEarlyDeliveries others:
+// any if isRetrying, and otherwise those that are due. One that fails moves to the end.
+func (w *Webhook) postConvictions(ctx context.Context, currentIndex uint64, isRetrying bool) {
+	var waiting, failed []queuedConviction
+	attemptCount := 0
 	for range len(w.convictions) {
 		if entry := <-w.convictions; entry.Index <= currentIndex {
 			continue
-		} else if attemptCount--; attemptCount < 0 {
+		} else if attemptCount == maxEarlyDeliveries || !isRetrying && time.Now().Before(entry.dueTime) {
 			waiting = append(waiting, entry)
-		} else if w.post(ctx, entry) != nil {
+		} else if attemptCount++; w.post(ctx, entry.Entry) != nil {
+			entry.dueTime = time.Now().Add(min(time.Since(entry.queueTime), maxRetryDelay))
 			failed = append(failed, entry)
 		}
 	}
