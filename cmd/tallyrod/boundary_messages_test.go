@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 	"reflect"
@@ -15,6 +16,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/aggregator"
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/internal/ledger/consensus"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/platform/keyfile"
 	"github.com/tallyrod/tallyrod/internal/receipt"
@@ -25,7 +27,7 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// requestTypes has every public route whose request has fields. Datagrams reach the same handlers.
+// requestTypes has every public route. Datagrams reach the same handlers.
 var requestTypes = map[string]wire.Message{
 	protocol.RouteRead: new(protocol.ReadRequest), protocol.RouteConfirmedRead: new(protocol.ReadRequest), receipt.RouteBatch: new(receipt.BatchRequest),
 	protocol.RouteWrite: new(protocol.WriteRequest), protocol.RouteConfirmedWrite: new(protocol.WriteRequest), protocol.RouteConfirmation: new(protocol.TreeHead),
@@ -40,7 +42,24 @@ var requestTypes = map[string]wire.Message{
 	protocol.RouteRecordProof: new(protocol.RecordRequest), api.RouteRecords: new(protocol.RecordRequest), api.RouteFindRecord: new(api.LabelRequest),
 	api.RouteHeads: new(api.HeadsRequest), api.RouteState: new(protocol.Hash), api.RouteFinal: new(protocol.Hash),
 	protocol.RouteCommitment: new(protocol.CommitmentRequest), api.RouteRecordTimes: new(protocol.RecordRequest), api.RouteQueuedViews: new(api.QueuedViewsRequest),
+	aggregator.RouteSummary: new(boolField), aggregator.RouteSummary + signedSuffix: new(boolField), api.RouteStatus: new(uintField),
+	aggregator.RouteFinalState: new(wire.Empty), aggregator.RouteFinalState + signedSuffix: new(wire.Empty),
+	protocol.RouteLargestView: new(wire.Empty), protocol.RouteLargestView + signedSuffix: new(wire.Empty),
+	protocol.RouteStoredView: new(wire.Empty), protocol.RouteStoredView + signedSuffix: new(wire.Empty),
+	protocol.RouteDiskLow: new(wire.Empty), protocol.RouteEpoch: new(wire.Empty), protocol.RouteServerState: new(wire.Empty),
+	protocol.RouteLogStatus: new(wire.Empty), protocol.RouteLedgerID: new(wire.Empty),
 }
+
+// signedSuffix marks the variant of a route whose request starts with a nonce.
+const signedSuffix = "/signed"
+
+type (
+	boolField bool
+	uintField uint64
+)
+
+func (f *boolField) Code(c *wire.Codec) { c.Bool((*bool)(f)) }
+func (f *uintField) Code(c *wire.Codec) { c.Uint((*uint64)(f)) }
 
 // messageGenerator fills messages with zero, absent, plausible and maximal fields.
 type messageGenerator struct {
@@ -95,6 +114,9 @@ func (g *messageGenerator) fillValue(value reflect.Value) {
 				value.Field(index).SetZero()
 			}
 		}
+		if blocks, isBlocks := value.Addr().Interface().(*consensus.Blocks); isBlocks { // A nil element has no encoding.
+			blocks.Blocks = slices.DeleteFunc(blocks.Blocks, func(block *consensus.Block) bool { return block == nil })
+		}
 		if variant := g.IntN(6); g.isSigning {
 			g.signValue(value.Addr().Interface(), variant)
 		}
@@ -111,6 +133,8 @@ func (g *messageGenerator) signValue(value any, variant int) {
 	case *protocol.CommitmentRequest:
 		signed := g.log.SignCommitmentRequest(g.ledgerID, value.Epoch, g.senderKey)
 		value.Aggregator, value.Signature = signed.Aggregator, signed.Signature
+	case *consensus.Vote:
+		value.Signature = g.senderKey.Sign(protocol.VoteStatement(g.ledgerID, value.SourceHeight, value.Target.Hash()))
 	case *protocol.Write:
 		g.log.SignWrite(value, g.senderKey)
 	case *protocol.Attestation:
@@ -137,6 +161,9 @@ func (g messageGenerator) generateMessage(messageType reflect.Type, seed uint64,
 
 // generateRequest returns a request that decodes as the type of example.
 func (g *messageGenerator) generateRequest(route string, example wire.Message) []byte {
+	if unsignedRoute, isSigned := strings.CutSuffix(route, signedSuffix); isSigned {
+		return slices.Concat(g.generateRequest("", new(protocol.Hash)), g.generateRequest(unsignedRoute, example))
+	}
 	for messageType := reflect.TypeOf(example).Elem(); ; {
 		// Most messages do not decode, so only the others are generated again with signatures.
 		seed := g.Uint64()
@@ -144,10 +171,13 @@ func (g *messageGenerator) generateRequest(route string, example wire.Message) [
 			continue
 		}
 		message := g.generateMessage(messageType, seed, true)
-		switch message := message.(type) {
-		case *protocol.Transaction:
-			return message.Seal(g.ledgerID, g.log.ID, drawElement(g, g.senderKey, g.signingKey))
-		case *audit.Gossip:
+		if transaction, isTransaction := message.(*protocol.Transaction); isTransaction {
+			return transaction.Seal(g.ledgerID, g.log.ID, drawElement(g, g.senderKey, g.signingKey))
+		}
+		switch route {
+		case api.RouteStatus:
+			return fmt.Appendf(nil, `{"from_height":%d}`, *message.(*uintField))
+		case aggregator.RouteGossip, aggregator.RouteSummary, aggregator.RouteFinalState:
 			return wire.Encode(aggregator.SealPeerRequest(g.log.ID, g.senderKey, route, message))
 		}
 		return wire.Encode(message)
@@ -178,16 +208,21 @@ func (g messageGenerator) sendRequests(t *testing.T, node *deployment.Node, requ
 	return successCount.Load()
 }
 
-func TestLongNodesSurviveBoundaryMessages(t *testing.T) {
-	testutil.RequireLongTests(t)
-	t.Parallel()
+func loadNodeKey(t *testing.T, node *deployment.Node) *protocol.PrivateKey {
+	key, err := keyfile.Load(filepath.Join(node.Directory, "node.key"))
+	testutil.RequireNoError(t, err)
+	return key
+}
+
+// startBoundaryCluster returns a cluster that holds demo/key, and a generator that signs with an anonymous key.
+func startBoundaryCluster(t *testing.T) (*testDirectory, *devnet.Cluster, messageGenerator) {
 	d := newTestDirectory(t)
 	cluster, err := devnet.Start(t.Context(), devnet.Options{
 		Directory: d.path, Executable: "tallyrod", ValidatorCount: 4, EdgeCount: 1,
 		Settings: deployment.Settings{Plaintext: true, Ledger: deployment.Ledger{BlockInterval: 100 * time.Millisecond}},
 	})
 	testutil.RequireNoError(t, err)
-	defer cluster.Stop()
+	t.Cleanup(cluster.Stop)
 	testutil.RequireNoError(t, cluster.WriteClientFiles(t.Context()))
 	d.runWithCode(0, "value", "put demo/key")
 	callNode := func(node *deployment.Node, route string, request, response wire.Message) error {
@@ -201,10 +236,16 @@ func TestLongNodesSurviveBoundaryMessages(t *testing.T) {
 	var latest protocol.ProofResponse
 	testutil.RequireNoError(t, callNode(cluster.ListNodes(deployment.RoleServer)[0], protocol.RouteProof, new(protocol.ProofRequest), &latest))
 	anonymousKey := protocol.GenerateKey()
-	generator := messageGenerator{
+	return d, cluster, messageGenerator{
 		ledgerID: cluster.Genesis.ID(), log: protocol.NewLog(cluster.Genesis.Log.Descriptor, nil), checkpoint: latest.Checkpoint,
 		signingKey: anonymousKey, senderKey: anonymousKey,
 	}
+}
+
+func TestLongNodesSurviveBoundaryMessages(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	d, cluster, generator := startBoundaryCluster(t)
 	sendToEachRole := func() {
 		for _, role := range []deployment.Role{deployment.RoleEdge, deployment.RoleServer, deployment.RoleAggregator, deployment.RoleValidator} {
 			successCount := generator.sendRequests(t, cluster.ListNodes(role)[0], 100)
@@ -219,8 +260,7 @@ func TestLongNodesSurviveBoundaryMessages(t *testing.T) {
 
 	// The provider and a faulty aggregator sign the next requests, and the audit must still convict.
 	generator.signingKey = cluster.SigningKey
-	generator.senderKey, err = keyfile.Load(filepath.Join(cluster.ListNodes(deployment.RoleAggregator)[3].Directory, "node.key"))
-	testutil.RequireNoError(t, err)
+	generator.senderKey = loadNodeKey(t, cluster.ListNodes(deployment.RoleAggregator)[3])
 	sendToEachRole()
 	follower := d.startProcess("verdicts --follow --json")
 	for outcomes := []protocol.Outcome(nil); !slices.Contains(outcomes, protocol.Convicted); {

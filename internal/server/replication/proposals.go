@@ -28,8 +28,8 @@ func (r *proposalRecorder) Commit(index uint64, proposal, metadata []byte) error
 // ListProposals returns the proposals up to applied that log retains. The first may lack its first fragments.
 func ListProposals(log *raft.MemoryStorage, applied Position) ([]Proposal, error) {
 	base, _ := GetBounds(log)
-	if term, _ := log.Term(applied.Index); term != applied.Term || applied.Index <= base.Index { // The term is 0 if log lacks the index.
-		return nil, nil
+	if term, err := log.Term(applied.Index); err != nil || term != applied.Term || applied.Index <= base.Index {
+		return nil, nil //nolint:nilerr // The error says that log lacks applied.Index.
 	}
 	entries, err := log.Entries(base.Index+1, applied.Index+1, math.MaxUint64)
 	recorder := new(proposalRecorder)

@@ -78,8 +78,36 @@ func (c *Core) receiveRaftMessage(from protocol.PublicKey, data []byte) {
 	}
 }
 
+// isWellFormed reports whether a correct replica can send message. The Raft library panics on some others.
+func (c *Core) isWellFormed(message *raftpb.Message) bool {
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		previous := Position{Term: message.GetLogTerm(), Index: message.GetIndex()}
+		for _, entry := range message.GetEntries() {
+			if entry.GetIndex() != previous.Index+1 || entry.GetTerm() < previous.Term || entry.GetTerm() > message.GetTerm() {
+				return false
+			}
+			previous = Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
+		}
+		return true
+	case raftpb.MsgAppResp: // A leader's log only grows during its term.
+		return !c.isLeader() || message.GetTerm() != c.state.Term || message.GetIndex() <= c.state.Last.Index
+	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp: // Only ReadIndex, which no replica calls, sets a context.
+		return len(message.GetContext()) == 0
+	case raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgSnap, raftpb.MsgTimeoutNow:
+		return true
+	case raftpb.MsgTransferLeader: // A follower would forward it with its term set.
+		return c.isLeader() && message.GetTerm() == c.state.Term
+	default:
+		return false
+	}
+}
+
 // step passes a peer's message to Raft, with the corrections that a lost disk makes necessary.
 func (c *Core) step(message *raftpb.Message) {
+	if !c.isWellFormed(message) {
+		return
+	}
 	isAccepted := true
 	c.fanout.recordSender(message.GetFrom())
 	switch message.GetType() {
