@@ -11,6 +11,6 @@ Through an edge, 10 such requests a second delayed 21 of 25 reads of a local lar
 Taking the slot only at the response was rejected, because healthy servers would then load hundreds of values that nobody reads yet.
 The same runs now delay 0, 2 and 0 reads. Those two came in the outage's first seconds.
 
-**Cost.** More connections to the servers in an outage. Beyond 128 such keys a second on a gateway, or 64 such reads on an edge, others wait again.
+**Cost.** More connections to the servers in an outage. Beyond 128 such keys a second on a gateway, or 64 such reads on an edge, others wait again. The fixed delay [failed reads on a distant edge](bug-distant-edge-fails-large-reads.md).
 
 **Tests.** `TestUnavailableValuesDelayNoOtherKey`, `TestUnavailableValuesBlockNoOtherLargeRead`, `TestDownloadLimiterBoundsOnlyLargeResponses` and `TestBucketOutageDelaysNoLocalValue`.

@@ -20,7 +20,7 @@ const (
 	serverTimeout = 3 * time.Second
 	// maxLargeCalls bounds the concurrent calls of each kind whose response may have protocol.MaxMessageBytes.
 	maxLargeCalls = 16
-	// A large read that has no response after stalledReadDelay lets another start, up to maxLargeReads.
+	// A large read that has no response after stalledReadDelay and the round trips of a new connection lets another start, up to maxLargeReads.
 	stalledReadDelay = 250 * time.Millisecond
 	maxLargeReads    = 256
 	// The public port bounds the bytes of large writes.
@@ -41,21 +41,23 @@ type upstream struct {
 
 // serverPool runs a bounded number of calls of one kind, and fails over between the servers.
 type serverPool struct {
-	balancer *routing.Balancer
-	slots    *semaphore.Weighted
-	seed     *atomic.Uint32
+	balancer  *routing.Balancer
+	slots     *semaphore.Weighted
+	seed      *atomic.Uint32
+	roundTrip *routing.RoundTrip
 	// downloads is nil except for large reads.
 	downloads *transport.DownloadLimiter
 }
 
 func newServerPool(nodes []*routing.Node, maxCallCount int64, options routing.BalancerOptions, seed *atomic.Uint32) *serverPool {
 	options.RoundTrip = new(routing.RoundTrip)
-	return &serverPool{balancer: routing.NewBalancer(nodes, options), slots: semaphore.NewWeighted(maxCallCount), seed: seed}
+	return &serverPool{balancer: routing.NewBalancer(nodes, options), slots: semaphore.NewWeighted(maxCallCount), seed: seed, roundTrip: options.RoundTrip}
 }
 
-func newLargeReadPool(nodes []*routing.Node, options routing.BalancerOptions, seed *atomic.Uint32) *serverPool {
+// newLargeReadPool takes the roundTrip of small reads, which neither a transfer nor a bucket prolongs.
+func newLargeReadPool(nodes []*routing.Node, roundTrip *routing.RoundTrip, options routing.BalancerOptions, seed *atomic.Uint32) *serverPool {
 	pool := newServerPool(nodes, maxLargeReads, options, seed)
-	pool.downloads = transport.NewDownloadLimiter(maxLargeCalls, stalledReadDelay)
+	pool.downloads = transport.NewDownloadLimiter(maxLargeCalls, func() time.Duration { return roundTrip.ExtendTimeout(stalledReadDelay) })
 	return pool
 }
 
@@ -85,7 +87,7 @@ func (e *edge) setServers(endpoints []protocol.Endpoint) error {
 	seed := &e.serverSeed
 	next.batches, next.smallCalls = newServerPool(streamNodes, maxPendingKeys, options, seed), newServerPool(streamNodes, maxSmallCalls, options, seed)
 	next.largeWrites, next.pages = newServerPool(next.httpNodes, maxLargeWrites, options, seed), newServerPool(next.httpNodes, maxLargeCalls, options, seed)
-	next.largeReads = newLargeReadPool(next.httpNodes, options, seed)
+	next.largeReads = newLargeReadPool(next.httpNodes, next.batches.roundTrip, options, seed)
 	if e.upstream.Store(next); previous != nil {
 		previous.close()
 	}

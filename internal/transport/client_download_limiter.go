@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -13,27 +14,34 @@ import (
 	"github.com/tallyrod/tallyrod/internal/transport/framing"
 )
 
+// stallRecheckInterval is how often an operation beyond its stall delay checks whether the transfers have ended.
+const stallRecheckInterval = 10 * time.Millisecond
+
 // DownloadLimiter bounds the concurrent operations whose HTTP responses may be large. One that waits long for
 // its response, as in the outage of a bucket, holds no memory, so it lets another start meanwhile.
 type DownloadLimiter struct {
 	startSlots, responseSlots *semaphore.Weighted
-	stallDelay                time.Duration
+	getStallDelay             func() time.Duration
+	// transferCount counts the operations that hold a response slot.
+	transferCount atomic.Int64
 }
 
-// NewDownloadLimiter admits maxCount operations, besides those that have had no large response within stallDelay. At most maxCount of all receive one.
-func NewDownloadLimiter(maxCount int64, stallDelay time.Duration) *DownloadLimiter {
-	return &DownloadLimiter{semaphore.NewWeighted(maxCount), semaphore.NewWeighted(maxCount), stallDelay}
+// NewDownloadLimiter admits maxCount operations, besides those that have had no large response within getStallDelay(),
+// which must exceed the round trips of a new connection. At most maxCount of all receive one.
+func NewDownloadLimiter(maxCount int64, getStallDelay func() time.Duration) *DownloadLimiter {
+	return &DownloadLimiter{startSlots: semaphore.NewWeighted(maxCount), responseSlots: semaphore.NewWeighted(maxCount), getStallDelay: getStallDelay}
 }
 
 type downloadContextKey struct{}
 
 // download is one admitted operation. Its hedges and retries share one response slot.
 type download struct {
-	limiter    *DownloadLimiter
-	stallTimer *time.Timer
+	limiter          *DownloadLimiter
+	releaseStartSlot func()
 
-	mutex                       sync.Mutex
-	hasResponseSlot, isReleased bool
+	mutex                                         sync.Mutex
+	stallTimer                                    *time.Timer
+	hasLargeResponse, hasResponseSlot, isReleased bool
 }
 
 // Acquire waits until an operation may start, and returns the context of its calls. release must follow unless it fails.
@@ -41,17 +49,35 @@ func (l *DownloadLimiter) Acquire(ctx context.Context) (_ context.Context, relea
 	if err := l.startSlots.Acquire(ctx, 1); err != nil {
 		return nil, nil, err
 	}
-	releaseStartSlot := sync.OnceFunc(func() { l.startSlots.Release(1) })
-	d := &download{limiter: l, stallTimer: time.AfterFunc(l.stallDelay, releaseStartSlot)}
-	return context.WithValue(ctx, downloadContextKey{}, d), func() {
-		d.stallTimer.Stop()
-		releaseStartSlot()
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		if d.isReleased = true; d.hasResponseSlot {
-			l.responseSlots.Release(1)
-		}
-	}, nil
+	d := &download{limiter: l, releaseStartSlot: sync.OnceFunc(func() { l.startSlots.Release(1) })}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.stallTimer = time.AfterFunc(l.getStallDelay(), d.checkStall)
+	return context.WithValue(ctx, downloadContextKey{}, d), d.releaseSlots, nil
+}
+
+// checkStall releases the start slot unless a transfer is running, behind which the response may wait in the link's queue.
+func (d *download) checkStall() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	switch {
+	case d.hasLargeResponse || d.isReleased:
+	case d.limiter.transferCount.Load() > 0:
+		d.stallTimer.Reset(stallRecheckInterval)
+	default:
+		d.releaseStartSlot()
+	}
+}
+
+func (d *download) releaseSlots() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.stallTimer.Stop()
+	d.releaseStartSlot()
+	if d.isReleased = true; d.hasResponseSlot {
+		d.limiter.transferCount.Add(-1)
+		d.limiter.responseSlots.Release(1)
+	}
 }
 
 // admitResponse waits until the response that has begun in reader may be read.
@@ -60,8 +86,8 @@ func admitResponse(ctx context.Context, reader *bufio.Reader) error {
 	if !isLimited || hasSmallBody(reader) {
 		return nil
 	}
-	d.stallTimer.Stop()
 	d.mutex.Lock()
+	d.hasLargeResponse = true
 	hasSlot := d.hasResponseSlot
 	if d.mutex.Unlock(); hasSlot {
 		return nil
@@ -73,6 +99,8 @@ func admitResponse(ctx context.Context, reader *bufio.Reader) error {
 	defer d.mutex.Unlock()
 	if d.hasResponseSlot || d.isReleased {
 		d.limiter.responseSlots.Release(1)
+	} else {
+		d.limiter.transferCount.Add(1)
 	}
 	d.hasResponseSlot = true
 	return nil

@@ -60,7 +60,7 @@ type Handler struct {
 func NewHandler(reader Client, keyPrefix string, logger *slog.Logger) *Handler {
 	h := &Handler{
 		client: reader, keyPrefix: keyPrefix, logger: logger, values: newValueCache(maxIdleBytes, maxActiveBytes),
-		readSlots: transport.NewDownloadLimiter(maxConcurrentReads, stalledReadDelay), waitingSlots: semaphore.NewWeighted(maxWaitingRequests),
+		readSlots: transport.NewDownloadLimiter(maxConcurrentReads, func() time.Duration { return stalledReadDelay }), waitingSlots: semaphore.NewWeighted(maxWaitingRequests),
 		failureLog: rate.Sometimes{Interval: time.Second},
 	}
 	h.reader = sharedReader{read: h.fetchItem, queues: map[string]*readQueue{}}
