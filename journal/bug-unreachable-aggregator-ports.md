@@ -18,3 +18,4 @@ Waiting for it would let the provider's own client delay each cheated epoch by 2
 **Cost.** After such an outage the epoch closes 20 blocks after the first poll. A cut between the aggregators can likewise delay one epoch, until 20 blocks after the first attestation.
 
 **Tests.** `TestUnreachablePublicPortsDelayAVerdictOnlyByTheOutage`, `TestOneUnreachablePortDelaysNoVerdict`, `TestPartitionOfPeersExtendsNoWindowThatClientsReach`. `TestPartitionOfAClientDelaysItsVerdictOnlyByTheOutage` is the expected failure.
+The fix made the harness's muted member milder, since its peers now poll it. `TestViewBelowSnapshotOfAnUnreachableMemberIsComparedByProof` and `TestManyViewsBelowSnapshotOfUnreachableMembersAreNotOverdue` keep the earlier fault, and bound the added delay to 14 blocks.

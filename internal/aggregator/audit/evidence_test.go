@@ -269,12 +269,21 @@ func TestViewsOfEqualSizeConvictWithoutLog(t *testing.T) {
 	}
 }
 
-func TestViewBelowSnapshotIsComparedByProof(t *testing.T) {
+func TestViewBelowSnapshotIsComparedByProof(t *testing.T) { checkViewBelowSnapshot(t, false, 0) }
+
+// maxUnreachableDelayBlocks bounds the delay of a verdict that needs a member which no peer can poll.
+const maxUnreachableDelayBlocks = 14
+
+func TestViewBelowSnapshotOfAnUnreachableMemberIsComparedByProof(t *testing.T) {
+	checkViewBelowSnapshot(t, true, maxUnreachableDelayBlocks)
+}
+
+func checkViewBelowSnapshot(t *testing.T, isUnreachable bool, delayBlocks uint64) {
 	for expected, isOnLog := range map[string]bool{"consistent": true, "convicted": false} {
 		t.Run(expected, func(t *testing.T) {
 			c := newCluster(t, 0)
 			m, branch := c.members[0], c.server.Fork()
-			c.members[3].core, m.isMuted = nil, true
+			c.members[3].core, m.isMuted, m.isUnreachable = nil, true, isUnreachable
 			writeKey(branch, "key", "branch")
 			if isOnLog {
 				c.server = branch
@@ -288,6 +297,7 @@ func TestViewBelowSnapshotIsComparedByProof(t *testing.T) {
 			request := m.effects.ProofRequests[0]
 			m.core.AddProof(request.Checkpoint, new(c.server.Prove(request.Checkpoint.Size, request.Positions...)))
 			c.finishEpoch(0)
+			c.runBlocks(delayBlocks)
 			c.requireOutcomes(expected)
 		})
 	}

@@ -209,8 +209,14 @@ func TestWithheldValuesAreNeitherSavedNorConsistent(t *testing.T) {
 	c.requireOutcomes("unverified:log_withheld", "consistent")
 }
 
+func TestManyViewsBelowSnapshotAreNotOverdue(t *testing.T) { checkManyViewsBelowSnapshot(t, false, 0) }
+
+func TestManyViewsBelowSnapshotOfUnreachableMembersAreNotOverdue(t *testing.T) {
+	checkManyViewsBelowSnapshot(t, true, maxUnreachableDelayBlocks)
+}
+
 // One proof arrives in every third block, so the old views take longer than the deferral bound.
-func TestManyViewsBelowSnapshotAreNotOverdue(t *testing.T) {
+func checkManyViewsBelowSnapshot(t *testing.T, isUnreachable bool, delayBlocks uint64) {
 	c := newCluster(t, 1)
 	var views []protocol.Checkpoint
 	for range 130 {
@@ -219,7 +225,7 @@ func TestManyViewsBelowSnapshotAreNotOverdue(t *testing.T) {
 	c.appendTicks(1)
 	c.members[3].core = nil
 	for _, m := range c.members {
-		m.log.baseSize, m.isMuted = c.server.Size(), true
+		m.log.baseSize, m.isMuted, m.isUnreachable = c.server.Size(), true, isUnreachable
 	}
 	for _, view := range views {
 		c.attestView(view, 0, 1, 2)
@@ -233,6 +239,7 @@ func TestManyViewsBelowSnapshotAreNotOverdue(t *testing.T) {
 			m.effects.ProofRequests = nil
 		}
 	}
+	c.runBlocks(delayBlocks)
 	c.requireOutcomes(slices.Repeat([]string{"consistent"}, 6)...)
 }
 
