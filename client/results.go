@@ -64,8 +64,8 @@ const (
 	// WriteFailed was pending and is proven never to apply: another write took
 	// its version or that of an earlier pending write, its publisher's registration changed first, or it was canceled.
 	WriteFailed WriteState = "failed"
-	// WriteSuperseded was pending for so long that its key has a later version
-	// and the server no longer has the entry that would tell whether it was applied.
+	// WriteSuperseded may or may not have been applied: the entry of a version that it may hold is pruned or beyond
+	// the search. After a restart, those include the lower versions that a queued write could have got.
 	WriteSuperseded WriteState = "superseded"
 	// WriteWithdrawn is no longer sent, because it was canceled or refused as too large. A server that
 	// kept it can apply it until its key has another version, which [Client.CancelWrite] brings about.

@@ -11,4 +11,9 @@ The model tests, which now restore copies from any moment, showed two more cause
 
 **Cost.** Each cancellation of a sent write ends with a confirmed read. A write from an earlier run can be `superseded` although it has failed, because a client cannot tell its store from a copy.
 
+**Still open.** That cost also follows a plain restart, even while the entry of the write's own version is retained or the key is still below it.
+The fix weakened one assertion of both models to accept this: they compare the lowest restored version with the pruned ones, and no longer the write's version. An independent, model-run review found that change unrecorded.
+The SDKs were not changed again. A store and its copy have the same bytes, and the pruned entry is the only record of whether the original applied the write, so `failed` could be false and a resend could apply it twice.
+The old comparison is now an expected failure, in `TestRestartSupersedesOnlyPrunedWrites` and `outbox-model.test.ts`. The TypeScript model took the lowest version from the SDK, and now computes it from the store.
+
 **Tests.** `TestCancellationDuringTheResendOfABackupFailsNoAppliedWrite`, `call-outcomes.test.ts` and both model tests.

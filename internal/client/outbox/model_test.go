@@ -15,6 +15,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/client/clienterror"
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -27,6 +28,21 @@ var (
 
 // TestOutboxMatchesItsModel interleaves the steps of concurrent calls with faults, and compares every report with the log.
 func TestOutboxMatchesItsModel(t *testing.T) { checkModelSeeds(t, false) }
+
+// A client cannot tell its own store from a backup, after which a write may have applied with a lower, pruned version.
+func TestRestartSupersedesOnlyPrunedWrites(t *testing.T) {
+	var err error
+	for seed := uint64(0); seed < 500 && err == nil; seed++ {
+		m := newModel(t, seed)
+		for range 250 {
+			m.runRandomEvent()
+		}
+		m.drain()
+		m.checkOutcomes()
+		err = m.supersededWithoutPruningErr
+	}
+	testutil.ExpectFailure(t, err)
+}
 
 // checkModelSeeds with hasNonces gives every seed successors, each with a write nonce.
 func checkModelSeeds(t *testing.T, hasNonces bool) {
@@ -98,6 +114,8 @@ type model struct {
 	hasNonces bool
 	// isOnBackup says that the client runs on a restored store, and that the log no longer changes.
 	isOnBackup bool
+	// supersededWithoutPruningErr names a write that was superseded although the entry of its latest version was not pruned.
+	supersededWithoutPruningErr error
 
 	signingKey      *protocol.PrivateKey
 	records, values map[uint64][]byte
@@ -399,6 +417,9 @@ func (m *model) recordReport(reported *operation, status *outbox.Status) {
 	case outbox.Receipted, outbox.Saved:
 		m.requiref(reported.applied != nil && *reported.applied == status.Write, "write %d is %s, but not in the log", reported.number, status.State)
 	case outbox.Superseded:
+		if prunedVersion := m.prunedVersions[reported.Key]; status.Write.Version > prunedVersion {
+			m.supersededWithoutPruningErr = fmt.Errorf("seed %d: version %d is superseded, but entries are pruned only up to version %d", m.seed, status.Write.Version, prunedVersion)
+		}
 		firstPossibleVersion := min(status.Write.Version, cmp.Or(reported.lowestRestoredVersion, status.Write.Version))
 		m.requiref(m.isOnBackup || firstPossibleVersion <= m.prunedVersions[reported.Key], "write %d is superseded, but its holder is retained", reported.number)
 		m.requiref(m.isOnBackup || !reported.isSavedInEarlierLog, "write %d is superseded, but an earlier log saved it", reported.number)

@@ -5,7 +5,7 @@ import type { Context } from "../src/client/context.js";
 import type { Exchanger } from "../src/client/exchange.js";
 import type { History } from "../src/client/history.js";
 import { CONFIRMATION_POLICIES } from "../src/client/options.js";
-import { getStatus, isPending } from "../src/client/outbox-entry.js";
+import { decodeEntry, getStatus, isPending, NO_SIGNATURE } from "../src/client/outbox-entry.js";
 import { Outbox } from "../src/client/outbox.js";
 import type { Call } from "../src/client/policy.js";
 import { type Mutation, Publisher } from "../src/client/publisher.js";
@@ -19,6 +19,7 @@ import { getElement, isFulfilled } from "../src/protocol/check.js";
 import { hashBytes } from "../src/protocol/hash.js";
 import type { Write } from "../src/protocol/write.js";
 import { copyStore } from "./copy-store.js";
+import { expectFailure } from "./expected-failure.js";
 import { MAX_VALUE_BYTES, ModelProvider, REGISTRATION_KEY } from "./model-provider.js";
 import { runInVirtualTime, sleep } from "./virtual-time.js";
 
@@ -45,6 +46,8 @@ type Tab = ReturnType<Model["openTab"]>;
 class Model {
   readonly provider: ModelProvider;
   readonly violations: string[] = [];
+  /** The writes that were `superseded` although the entry of their latest version was not pruned. */
+  readonly supersededWithoutPruning: string[] = [];
   readonly trace: string[] = [];
   #store = new MemoryStore();
   readonly #operations: Operation[] = [];
@@ -54,6 +57,7 @@ class Model {
   readonly #canceledIds = new Set<Hex>();
   readonly #failedIds = new Set<Hex>();
   readonly #registrationVersions = new Map<Hex, number>();
+  /** The lowest version that each write may hold if the store that a new tab read was a backup. */
   readonly #lowestRestoredVersions = new Map<Hex, number>();
   #tabs: Tab[];
 
@@ -73,9 +77,18 @@ class Model {
     const registrationVersion = provider.getVersion(REGISTRATION_KEY);
     const sign = (message: Uint8Array) => sleep(provider.drawInteger(15)).then(() => hexToBytes(hashBytes(message).repeat(2)));
     const signer = provider.drawFault("missingSigner", 3) ? undefined : { publicKey, sign };
+    let unreadInitialKeys: Set<string> | undefined;
     const store: Omit<Store, "close"> = {
-      get: (key) => this.#store.get(key),
-      listKeys: (prefix) => this.#store.listKeys(prefix),
+      get: async (key) => {
+        const stored = await this.#store.get(key);
+        if (unreadInitialKeys?.delete(key) && stored) this.#recordRestoredEntry(key, stored);
+        return stored;
+      },
+      listKeys: async (prefix) => {
+        const keys = await this.#store.listKeys(prefix);
+        if (prefix === "write/") unreadInitialKeys ??= new Set(keys);
+        return keys;
+      },
       update: async (key, computeChanges) => {
         await scope.sleep(provider.drawInteger(15));
         if (provider.drawFault("storeError", 8)) throw STORE_ERROR;
@@ -88,10 +101,6 @@ class Model {
       },
     };
     const onWriteState = (status: WriteStatus): void => {
-      this.#lowestRestoredVersions.set(
-        status.operationId,
-        Math.min(outbox.getLowestRestoredVersion(status.operationId), this.#lowestRestoredVersions.get(status.operationId) ?? Infinity),
-      );
       if (recordsStatuses) this.#recordStatus(status);
     };
     const options = { signer, onWriteState };
@@ -344,6 +353,13 @@ class Model {
     return this.provider.listRecords(key).some((record) => record.operationId === operationId);
   }
 
+  #recordRestoredEntry(storeKey: string, stored: Uint8Array): void {
+    const { write, state, knownVersion } = decodeEntry(storeKey, stored);
+    const mayMoveDown = state === "queued" || write.signature === NO_SIGNATURE;
+    const previousBound = this.#lowestRestoredVersions.get(write.operationId) ?? Infinity;
+    this.#lowestRestoredVersions.set(write.operationId, Math.min(previousBound, mayMoveDown ? knownVersion + 1 : write.version));
+  }
+
   #recordStatus(status: WriteStatus): void {
     const { provider } = this;
     const { key, version, operationId, state } = status;
@@ -355,10 +371,9 @@ class Model {
     this.#check(state !== "superseded" || !provider.savedIds.has(operationId), `${name} is superseded, but an earlier log saved it`);
     // A restored store may be a backup from before the write moved down.
     const firstPossibleVersion = Math.min(version, this.#lowestRestoredVersions.get(operationId) ?? Infinity);
-    this.#check(
-      state !== "superseded" || firstPossibleVersion <= (provider.prunedVersions.get(key) ?? 0),
-      `${name} is superseded, but its holder is retained`,
-    );
+    const prunedVersion = provider.prunedVersions.get(key) ?? 0;
+    if (state === "superseded" && version > prunedVersion) this.supersededWithoutPruning.push(name);
+    this.#check(state !== "superseded" || firstPossibleVersion <= prunedVersion, `${name} is superseded, but its holder is retained`);
     if (state !== "failed") return;
     this.#failedIds.add(operationId);
     const operation = this.#findOperation(status);
@@ -374,7 +389,7 @@ class Model {
 }
 
 /** With `hasNonces`, every seed has successors, each with a write nonce. */
-async function checkSeeds(hasNonces: boolean): Promise<void> {
+async function checkSeeds(hasNonces: boolean, checkBeforeBackups?: (model: Model) => void): Promise<void> {
   for (let seed = 0; seed < 1.2 * SEED_COUNT; seed++) {
     const model = new Model(seed);
     model.provider.hasNonces = hasNonces;
@@ -390,6 +405,7 @@ async function checkSeeds(hasNonces: boolean): Promise<void> {
     await model.drainWrites().catch((error: unknown) => model.violations.push(`the last resend fails: ${String(error)}`));
     await model.cancelWaitingCall();
     for (const key of new Set(KEYS)) model.checkLog(key);
+    checkBeforeBackups?.(model);
     await (seed % 2 === 0 ? model.checkCancellationsOnBackup(backup) : model.checkLossyMigration());
     await model.checkWriteBehindRetries();
     for (const earlier of seed % 2 === 0 ? backups : []) await model.checkReportsOnBackup(earlier);
@@ -403,6 +419,15 @@ async function checkSeeds(hasNonces: boolean): Promise<void> {
 test("the outbox matches its model under seeded faults", (context) => runInVirtualTime(context, () => checkSeeds(false)));
 
 test("the outbox matches its model with write nonces", (context) => runInVirtualTime(context, () => checkSeeds(true)));
+
+test("expected failure: a restart supersedes only writes whose entry is pruned", (context) =>
+  runInVirtualTime(context, () =>
+    expectFailure(() =>
+      checkSeeds(false, (model) => {
+        assert.deepEqual(model.supersededWithoutPruning, []);
+      }),
+    ),
+  ));
 
 for (const origin of ["kept", "restored", "new"]) {
   test(`lost writes replace no write of a successor, with a ${origin} predecessor`, (context) =>

@@ -142,7 +142,7 @@ export class Publisher {
       }
       this.#versions.delete(key);
       this.#versions.delete(REGISTRATION_CACHE_PREFIX + (getRegistrationKey(key) ?? ""));
-      if (status.state !== "failed" && status.state !== "withdrawn") throw new UnknownOutcomeError(status, "the key has a later version");
+      if (status.state !== "failed" && status.state !== "withdrawn") throw new UnknownOutcomeError(status, "the write is superseded");
       // Another tab has seen the conflict, or the registration has changed. A new write must not overtake a later one, or undo a cancellation.
       const decision = { isRetried: false };
       const removeIfRetried = (stored: OutboxEntry) => {

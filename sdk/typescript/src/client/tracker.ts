@@ -73,7 +73,7 @@ export class Tracker {
     if (status.state === "dropped") throw new TallyrodError("dropped", `a final commitment contradicts the receipt of ${subject}`);
     if (status.state === "failed")
       throw new TallyrodError("conflict", `${subject} was taken by another write, or its registration changed first`);
-    if (status.state === "superseded") throw new UnknownOutcomeError(status, "the key has a later version");
+    if (status.state === "superseded") throw new UnknownOutcomeError(status, "the write is superseded");
     if (status.state === "withdrawn") throw new TallyrodError("withdrawn", `${subject} was canceled, or refused as too large`);
     return { ...status, confirmed: write.confirmed && status.receipt?.head.root === write.receipt?.head.root };
   }
