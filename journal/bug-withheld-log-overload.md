@@ -32,9 +32,30 @@ The load generator changes `require` to `wait` at the cheat, so the run with `re
 | Both, no hedge to TLS while datagrams pass, and 64 datagram calls per node instead of 8; not kept | 24,131 | 20,000 | 61 s | Passed |
 | Both, and a client starts view queries only when its previous one has ended; not kept | 29,719 | 6,904 | None | Passed |
 
+### Deferring a query only up to its deadline
+
+While one of a client's view queries ran, the next waited until 1.15 to 1.35 s after its oldest operation, and views that extend each other merged meanwhile. A repeat waited up to 1.15 s longer, and the view of a rejected response did not wait.
+Both SDKs had this, with tests in virtual time. It was not kept: G2 still failed and as many connections were opened, while a victim's waiting call could report up to 1.35 s later.
+
+The scenario was the same, with Go clients under `wait`. The rows are in the order of the runs. Other work shared the cores, at load averages of 57 to 113 on 16 cores, which fell to 22 by the end of the last run.
+So the completed operations vary more between runs than between variants. G5 passed in all.
+
+| Code | Completed of 32,900 | Clients' peak of file descriptors | Connections per session | First failure of G2 |
+| --- | --- | --- | --- | --- |
+| Bounded deferral | 15,568 | 19,262 | 67 | 66 s |
+| Unchanged | 24,797 | 20,000 | 71 | 69 s |
+| Bounded deferral | 26,545 | 20,000 | 69 | 71 s |
+| Bounded deferral, but a repeat waits until no query runs | 27,048 | 19,534 | 22 | 64 s |
+| Bounded deferral | 17,025 | 20,000 | 74 | 66 s |
+| Unchanged | 21,836 | 20,000 | 76 | 61 s |
+| Queries start only when the previous one has ended, as a control | 28,612 | 9,145 | 12 | None |
+
+The likely reason is that a client here reads only once in 1.8 s on average, so few views merge within the deadline. The rate of queries then still follows the reads, and not the aggregators' answers.
+
 ## Still open
 
 The overlap of one client's view queries matters most: without it a session opened 13 connections instead of 50 to 86. But a slow query would then hold a victim's next view beyond its deadline of 1.5 s, and the aggregators stayed saturated.
-Not tried: deferring a query only up to that deadline while another runs, and uploading receipts to f + 1 members first.
+Repeats that wait without a bound saved two thirds of the connections in one run, but continuous queries could then starve the repeat of a forked view.
+Not tried: merging a due repeat into a later view that extends it, and uploading receipts to f + 1 members first.
 
 `TestReadOfAWithheldLogNeedsTwoRequestsPerWitness` is an expected failure. It shows the 8 requests of one read, not the overload, which needs saturated cores.
