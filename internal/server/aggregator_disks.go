@@ -40,7 +40,8 @@ type aggregatorDisks struct {
 	// areLow says that a group has more members with little space than it can do without.
 	areLow atomic.Bool
 	// replacements is set before areLow.
-	replacements *rate.Limiter
+	replacements  *rate.Limiter
+	cancellations cancellationLimiter
 }
 
 // pollAggregatorDisks asks each aggregator on its own, so that a silent one delays no other's answer.
@@ -66,6 +67,7 @@ func (r *replica) pollAggregatorDisks(ctx context.Context) error {
 		}
 		if disks.areLow.Swap(areLow) != areLow {
 			r.node.Logger.Warn("the aggregators' free space has changed", "refuses_puts", areLow)
+			disks.cancellations.resetLimits()
 		}
 		if !disks.hasWrites.Swap(false) && !areLow {
 			return nil
@@ -107,13 +109,22 @@ func (r *replica) checkAggregatorSpace(next *protocol.WriteWithValue) error {
 	if r.store.Read(write.Key, &current) != nil {
 		return errAggregatorDisks
 	}
+	byteCount := entryOverheadBytes + len(write.Key)
+	if !isLargeValue(*next) { // An aggregator stores a large value once for all its entries.
+		byteCount += len(next.Value)
+	}
 	switch record := cmp.Or(current.Proof.Record, &protocol.Write{Tombstone: true}); {
 	case write.Version <= record.Version:
 		return nil // It gets its receipt or a conflict.
 	case write.Version > record.Version+1:
+	case write.Tombstone && !record.Tombstone:
+		return nil
 	case write.Tombstone, !record.Tombstone && write.ValueHash == record.ValueHash:
-		return nil // It is a deletion or a cancellation.
-	case !record.Tombstone && !isLargeValue(*next) && r.isAuthorized(write) && disks.replacements.AllowN(time.Now(), entryOverheadBytes+len(write.Key)+len(next.Value)):
+		// It may be a cancellation. An unauthorized one is not charged, because the directory refuses it.
+		if !r.isAuthorized(write) || disks.cancellations.allowWrite(time.Now(), write, byteCount) {
+			return nil
+		}
+	case !record.Tombstone && !isLargeValue(*next) && r.isAuthorized(write) && disks.replacements.AllowN(time.Now(), byteCount):
 		return nil
 	}
 	return errAggregatorDisks

@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,20 +69,74 @@ func TestGrowthIsRefusedWhileAggregatorDisksAreLow(t *testing.T) {
 	waitUntil(t, "a new key is accepted", func() bool { return !isNewKeyRefused() })
 }
 
+func TestUnchangedWritesAreLimitedWhileAggregatorDisksAreLow(t *testing.T) {
+	t.Parallel()
+	for name, value := range map[string][]byte{"put": make([]byte, directory.MaxInlineValueBytes), "deletion": nil} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3, 0)
+			target, client, key := c.replicas[0], &session{cluster: c}, strings.Repeat("k", protocol.MaxKeyBytes)
+			stored := c.makeOwnerWrite(key, 1, value)
+			client.requireWrite(target, stored)
+			reportLowDisks(t, client, stored)
+			for version := uint64(2); int(version)*(len(key)+len(value)) < 2*signerCancellationBurstBytes; version++ {
+				request := &protocol.WriteRequest{Writes: []protocol.WriteWithValue{c.makeOwnerWrite(key, version, value)}}
+				if err := transport.CallWire(t.Context(), target.client, protocol.RouteWrite, request, new(protocol.WriteResponse)); err != nil {
+					if version == 2 || err.Error() != errAggregatorDisks.Error() {
+						t.Fatalf("version %d: %v", version, err)
+					}
+					if value != nil {
+						client.requireWrite(target, c.makeOwnerWrite(key, version, nil))
+					}
+					return
+				}
+			}
+			t.Fatal("the unchanged writes have no limit")
+		})
+	}
+}
+
+func TestCancellationsAreLimitedPerSignerAndInTotal(t *testing.T) {
+	t.Parallel()
+	var limiter cancellationLimiter
+	now := time.Now()
+	allowBurst := func(signer byte, registrationVersion uint64) bool {
+		return limiter.allowWrite(now, &protocol.Write{Signer: protocol.PublicKey{signer}, RegistrationVersion: registrationVersion}, signerCancellationBurstBytes)
+	}
+	for signer := range byte(totalCancellationBurstBytes / signerCancellationBurstBytes) {
+		if !allowBurst(signer, 1) || allowBurst(signer, 1) {
+			t.Fatalf("publisher %d did not get exactly one burst", signer)
+		}
+	}
+	if allowBurst(254, 1) || !allowBurst(255, 0) {
+		t.Error("expected the total limit to refuse a further publisher, and not the owner")
+	}
+	if now = now.Add(time.Hour); !allowBurst(0, 1) {
+		t.Error("a publisher is still refused after an hour")
+	}
+}
+
+// reportLowDisks makes two aggregators report low space, and repeats stored until replica 0 has polled them.
+func reportLowDisks(t *testing.T, client *session, stored protocol.WriteWithValue) {
+	t.Helper()
+	target := client.cluster.replicas[0]
+	client.cluster.aggregators[0].isDiskLow.Store(true)
+	client.cluster.aggregators[1].isDiskLow.Store(true)
+	waitUntil(t, "the replica knows of the low disks", func() bool {
+		client.requireWrite(target, stored)
+		return target.running.aggregatorDisks.areLow.Load()
+	})
+}
+
 // See journal/bug-publisher-stops-all-calls.md.
 func TestDeletionAppliesBehindARefusedPut(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 0)
 	target := c.replicas[0]
-	c.aggregators[0].isDiskLow.Store(true)
 	client := &session{cluster: c}
 	stored := c.makeOwnerWrite("key", 1, []byte("value"))
 	client.requireWrite(target, stored)
-	c.aggregators[1].isDiskLow.Store(true)
-	waitUntil(t, "the replica knows of the low disks", func() bool {
-		client.requireWrite(target, stored)
-		return target.running.aggregatorDisks.areLow.Load()
-	})
+	reportLowDisks(t, client, stored)
 	request := &protocol.WriteRequest{Writes: []protocol.WriteWithValue{c.makeOwnerWrite("key", 2, makeLargeValue("value")), c.makeOwnerWrite("key", 3, nil)}}
 	testutil.ExpectFailure(t, transport.CallWire(t.Context(), target.client, protocol.RouteWrite, request, new(protocol.WriteResponse)))
 }
