@@ -5,30 +5,50 @@ import { Tracker } from "../src/client/tracker.js";
 import type { WriteQueue } from "../src/client/write-queue.js";
 import { Scope } from "../src/concurrency/scope.js";
 import { MemoryStore, type Transport } from "../src/index.js";
+import { ZERO_HASH } from "../src/protocol/bytes.js";
 import { Nodes } from "../src/routing/nodes.js";
 import { assembleClient, waitForAbort } from "./clients.js";
-import { genesis } from "./vectors.js";
 import { runInVirtualTime, sleep } from "./virtual-time.js";
 
-/** Returns the start time of each copy of a write whose upload takes 30 s. `answerOther` handles the other requests. */
-async function listUploadTimes(answerOther: Transport): Promise<number[]> {
-  const startTimes: number[] = [];
-  const transport: Transport = async (request) => {
-    if (!request.url.endsWith("write")) return answerOther(request);
-    startTimes.push(Date.now());
-    await sleep(30_000);
-    return { status: 200, body: [] };
-  };
-  const request = { route: "/v1/write", request: new Uint8Array(1 << 20), isWrite: true };
-  await new Nodes(transport, {}).callServer(new Scope(), { edges: [], servers: genesis.log.servers }, request);
-  return startTimes;
+const answerAtOnce: Transport = () => Promise.resolve({ status: 200, body: [] });
+
+/** Returns the duration of a write of `byteCount` bytes. `answerWrite` handles each of its copies, and `answerOther` the other requests. */
+async function measureWrite(byteCount: number, answerWrite: Transport, answerOther = answerAtOnce): Promise<number> {
+  const transport: Transport = (request) => (request.url.endsWith("write") ? answerWrite : answerOther)(request);
+  const servers = ["a", "b", "c"].map((host) => ({ url: `https://${host}`, publicKey: ZERO_HASH }));
+  const request = { route: "/v1/write", request: new Uint8Array(byteCount), isWrite: true };
+  await new Nodes(transport, {}).callServer(new Scope(), { edges: [], servers }, request);
+  return Date.now();
 }
 
-test("a slow upload is not copied while its server answers", (context) =>
-  runInVirtualTime(context, async () => assert.deepEqual(await listUploadTimes(() => Promise.resolve({ status: 200, body: [] })), [0])));
+test("copies take less than 10 s of a slow uplink while the first server answers", (context) =>
+  runInVirtualTime(context, async () => {
+    let uploadCount = 0;
+    // One upload alone takes 32 s.
+    const shareUplink: Transport = async (request) => {
+      uploadCount++;
+      for (let sentBytes = 0; sentBytes < request.body.length && !request.signal.aborted; sentBytes += 8192 / uploadCount) await sleep(250);
+      uploadCount--;
+      return answerAtOnce(request);
+    };
+    const durationMs = await measureWrite(1 << 20, shareUplink);
+    assert.ok(durationMs < 42_000, `${durationMs} ms`);
+  }));
 
 test("an upload to a silent server is copied within the default timeout", (context) =>
-  runInVirtualTime(context, async () => assert.ok(((await listUploadTimes(waitForAbort))[1] ?? Infinity) < 10_000)));
+  runInVirtualTime(context, async () => {
+    let copyCount = 0;
+    assert.ok((await measureWrite(1 << 20, (request) => (copyCount++ ? answerAtOnce : waitForAbort)(request), waitForAbort)) < 10_000);
+  }));
+
+for (const deadCount of [1, 2]) {
+  test(`an upload leaves ${deadCount} dead connections within its timeout although their servers answer probes`, (context) =>
+    runInVirtualTime(context, async () => {
+      let copyCount = 0;
+      const durationMs = await measureWrite(300_000, (request) => (copyCount++ < deadCount ? waitForAbort : answerAtOnce)(request));
+      assert.ok(durationMs < 10_000, `${durationMs} ms`);
+    }));
+}
 
 for (const valueByteCount of [1, 200_000]) {
   test(`a resend of ${valueByteCount} bytes that needs a minute on a slow link gets that time`, (context) =>

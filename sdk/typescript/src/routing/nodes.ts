@@ -21,6 +21,8 @@ const UPLOAD_MS_PER_BYTE = 0.004;
 const MAX_UNPROBED_BYTES = 64 << 10;
 const PROBE_TIMEOUT_MS = 2000;
 const PROBE_INTERVAL_MS = 1000;
+/** How long successful probes hold back a copy before its trial. */
+const TRIAL_DELAY_MS = 3000;
 /** Exceeds the largest response to a write. */
 const MAX_WRITE_RESPONSE_BYTES = 512 << 10;
 /** Exceeds what one key without its value adds to the response to a read. */
@@ -237,9 +239,25 @@ export class Nodes {
     const uploading = new Set<Endpoint>();
     // A copy would halve the rate of a slow uplink, so it waits while the node of a running upload answers other requests.
     const attemptUpload: typeof attempt = async (scope, endpoint, onProgress) => {
+      let trialAt = performance.now() + TRIAL_DELAY_MS;
       for (const other of uploading) {
         const isPlausible = () => uploading.has(other) && performance.now() < calledAt + this.#uploadByteCount * MAX_DOWNLOAD_MS_PER_BYTE;
-        while (isPlausible() && (await this.#probeNode(scope, other))) await scope.sleep(PROBE_INTERVAL_MS);
+        while (isPlausible() && (await this.#probeNode(scope, other))) {
+          if (performance.now() >= trialAt) {
+            // A probe can succeed on a new connection while the upload's is dead. So the copy gets one trial, with the time that a fast uplink needs.
+            trialAt = Infinity;
+            const runTrial = (trial: Scope) =>
+              attempt(trial, endpoint, onProgress).then(
+                (result) => ({ result }),
+                (error: unknown) => {
+                  if (!trial.signal.aborted) throw error;
+                },
+              );
+            const success = await scope.run(runTrial, { timeoutMs: this.roundTrip.extendTimeout(PROBE_TIMEOUT_MS + uploadMs) });
+            if (success) return success.result;
+          }
+          await scope.sleep(PROBE_INTERVAL_MS);
+        }
       }
       uploading.add(endpoint);
       this.#uploadByteCount += requestByteCount;
