@@ -9,6 +9,6 @@
 **Fix.** A copy that probes have held back for 3 s gets one trial, which lasts for its time at 250 KB/s plus the probe's timeout. If that expires, the copy is aborted and waits as before. The two puts now take 4.6 and 7.5 s.
 
 **Cost.** The trials share a slow uplink: at 256 kbit/s, the run with 1 MiB took 81 s and that with 8 times 200 KB 176 s, against about 55 s and 125 s (one run, on a loaded machine, with the cluster's start).
-With both a dead connection and a slow uplink, only the background resend delivers the write. The browser bundle's ceiling rises by 200 bytes.
+With both a dead connection and a slow uplink, only the background resend delivers the write. The browser bundle's ceiling rises by 100 bytes.
 
 **Tests.** `sdk/typescript/test/slow-uplink.test.ts`.
