@@ -11,6 +11,7 @@ With separate processes and the same outage, a read 4 s after it was in the exte
 
 That alone delayed every verdict by most of an epoch while only the links between the aggregators were cut. The simulator showed it: a mutant whose schedule cuts those links was no longer caught.
 An attestation that arrives while the polls are overdue now stops further extensions until the next poll.
+The first version counted only attestations with an unmatched view, and an independent, model-run test on real processes showed that it had no effect in plain use.
 
 **Still open.** A client and its relays can be cut off from two aggregators that a peer still reaches. The group then sees an attestation at two members only, which any client can cause.
 Waiting for it would let the provider's own client delay each cheated epoch by 20 blocks, beyond the deadline. Two members have that client's view meanwhile, so a cheat is still detected.

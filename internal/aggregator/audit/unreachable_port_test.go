@@ -48,11 +48,14 @@ func TestOneUnreachablePortDelaysNoVerdict(t *testing.T) {
 
 func TestPartitionOfPeersExtendsNoWindowThatClientsReach(t *testing.T) {
 	c := newCluster(t, 0)
-	ledger, view := c.genesis.Ledger, c.server.AppendTick(protocol.Hash{})
+	ledger := c.genesis.Ledger
 	c.runToHeight(ledger.BoundaryHeight(0) / 2)
 	c.members[0].isUnreachable, c.members[1].isUnreachable = true, true
 	c.runBlocks(2 * protocol.MaxForkDepth)
-	c.attestView(view, 0, 1, 2)
+	for _, m := range c.members { // An attestation with matched views needs no other call.
+		_, err := m.core.CheckClient(protocol.PublicKey{})
+		c.requireNoError(err)
+	}
 	c.runToHeight(ledger.BoundaryHeight(1))
 	c.requireOutcomes("consistent")
 }

@@ -177,8 +177,9 @@ func (c *Core) RetainLog() {
 	}
 }
 
-// CheckClient returns the epoch to acknowledge, or an error unless this node serves client now.
+// CheckClient records the arrival of an attestation. It returns the epoch to acknowledge, or an error unless this node serves client now.
 func (c *Core) CheckClient(client protocol.PublicKey) (epoch uint64, err error) {
+	c.absence.attestedHeight = c.tipHeight
 	if err := c.checkRecovery(); err != nil {
 		return 0, err
 	}
@@ -223,7 +224,6 @@ func (c *Core) GetConfigurationSequence() uint64 {
 // attestation must not be acknowledged. The call may be omitted if CompareView
 // matches every view, because the durable log then stands for them.
 func (c *Core) AcceptViews(views []protocol.Checkpoint) ([]protocol.ViewStatus, error) {
-	c.absence.attestedHeight = c.tipHeight
 	statuses := make([]protocol.ViewStatus, len(views))
 	for index, checkpoint := range views {
 		opened, err := c.openView(checkpoint, c.header.epoch)

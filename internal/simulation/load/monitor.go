@@ -68,7 +68,7 @@ func startMonitor(config Config) (*monitor, error) {
 				return
 			}
 			m.updateState(func(state *ledgerState) {
-				m.clockSlots.addTips(heads.Tips, genesis.GetSlot(time.Now()), uint64(genesis.Ledger.ConfirmationDepth))
+				m.clockSlots.addTips(heads.Tips, genesis.GetSlot(time.Now()), genesis.Ledger.ConfirmationDepth)
 				if heads.Tips[0].Height >= state.tip.Height {
 					state.tip = heads.Tips[0]
 				}
