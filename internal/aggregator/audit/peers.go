@@ -113,7 +113,7 @@ func (c *Core) ReceiveGossip(gossip *Gossip) {
 // Summarize records and answers a peer's poll, also during recovery. needsAll is the peer's NeedsCompleteSummary.
 func (c *Core) Summarize(needsAll bool) *Summary {
 	c.absence.polledHeight = c.tipHeight
-	summary := &Summary{AcknowledgmentEpoch: c.header.epoch, FinalSequence: c.header.finalSequence, IsComplete: true, CommittedSequences: slices.Clone(c.startVotes.committedSequences)}
+	summary := &Summary{AcknowledgmentEpoch: c.getSummaryEpoch(), FinalSequence: c.header.finalSequence, IsComplete: true, CommittedSequences: slices.Clone(c.startVotes.committedSequences)}
 	if checkpoint := c.config.Log.GetStatus().Checkpoint; checkpoint.Size > 0 {
 		summary.Views = append(summary.Views, checkpoint)
 	}

@@ -35,6 +35,17 @@ type startAnswer struct {
 	// hasReached says that the peer ran in the configuration's first epoch or later.
 	hasReached  bool
 	isCommitted bool
+	// isAfterLastVerdict says that the peer answered after the verdicts of all earlier epochs were final.
+	isAfterLastVerdict bool
+}
+
+// getSummaryEpoch returns the acknowledgment epoch, except that a new member shows its first epoch only once that is open at its tip.
+// Before that it requests no handover and cannot cosign, so the replaced members must not commit to it.
+func (c *Core) getSummaryEpoch() uint64 {
+	if c.final != nil && c.header.epoch == c.findFirstEpoch() {
+		return min(c.header.epoch, c.parameters.OpenEpochAt(c.tipHeight))
+	}
+	return c.header.epoch
 }
 
 // checkStart returns an error while the owner could still replace the configuration of the acknowledgment epoch
@@ -54,7 +65,7 @@ func (c *Core) countStartAnswers(group protocol.AggregatorGroup, unstarted *cont
 	for _, member := range group {
 		answer := c.startAnswers[startAnswerKey{member.PublicKey, unstarted.Sequence}]
 		if member.PublicKey == c.self {
-			answer = startAnswer{c.header.hasReached(&unstarted.LogConfiguration), slices.Contains(c.startVotes.committedSequences, unstarted.Sequence)}
+			answer = startAnswer{c.header.hasReached(&unstarted.LogConfiguration), slices.Contains(c.startVotes.committedSequences, unstarted.Sequence), unstarted.FirstEpoch <= c.final.NextEpoch}
 		}
 		if matches(answer) {
 			answerCount++
@@ -79,8 +90,9 @@ func (c *Core) receiveStartAnswer(peer protocol.PublicKey, peerHeader header, co
 		// A new member has its first epoch from its recovery on, so only this node's epoch shows that the takeover is due.
 		isDue, previous := c.header.hasReached(configuration), c.startAnswers[key]
 		c.startAnswers[key] = startAnswer{
-			hasReached:  previous.hasReached || (isDue && peerHeader.hasReached(configuration)),
-			isCommitted: previous.isCommitted || slices.Contains(committedSequences, unstarted.Sequence),
+			hasReached:         previous.hasReached || (isDue && peerHeader.hasReached(configuration)),
+			isCommitted:        previous.isCommitted || slices.Contains(committedSequences, unstarted.Sequence),
+			isAfterLastVerdict: previous.isAfterLastVerdict || unstarted.FirstEpoch <= c.final.NextEpoch,
 		}
 		if c.canCommitTo(&unstarted) {
 			c.startVotes.committedSequences = append(c.startVotes.committedSequences, unstarted.Sequence)
@@ -115,8 +127,9 @@ func (c *Core) updateStartVotes() {
 		return
 	}
 	// This node may have lost its own commit with its disk, so it first hears from a quorum, and any commit prevents its abort.
+	// A member that stays and missed the takeover never reaches the first epoch, because it recovers from the unstarted group.
 	stalled := &unstarted[0]
-	if c.hasStartQuorums(stalled.PreviousGroups, stalled, func(answer startAnswer) bool { return answer.hasReached }) &&
+	if c.hasStartQuorums(stalled.PreviousGroups, stalled, func(answer startAnswer) bool { return answer.hasReached || answer.isAfterLastVerdict }) &&
 		c.countStartAnswers(slices.Concat(stalled.PreviousGroups...), stalled, func(answer startAnswer) bool { return answer.isCommitted }) == 0 {
 		c.startVotes.abortedSequence = stalled.Sequence
 		c.putStartVotes()
