@@ -20,16 +20,17 @@ func (r *Remote) listKnownConfigurations(log *contract.LogState) []protocol.LogC
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	replaced := []protocol.LogConfiguration{*log.Predecessor}
-	for sequence := log.Predecessor.Sequence + 1; sequence < log.Configurations[0].Sequence; sequence++ {
-		if configuration := r.configurations[sequence]; configuration != nil {
-			replaced = append(replaced, *configuration)
+	known := slices.Clone(log.Configurations)
+	for sequence := known[0].Sequence; sequence > log.Predecessor.Sequence+1; sequence-- {
+		// FirstEpoch rises with the sequence except at a correction, and a corrected configuration has signed nothing.
+		if configuration := r.configurations[sequence-1]; configuration != nil && configuration.FirstEpoch < known[0].FirstEpoch {
+			known = slices.Insert(known, 0, *configuration)
 		}
 	}
-	return append(replaced, log.Configurations...)
+	return slices.Insert(known, 0, *log.Predecessor)
 }
 
-// FetchConfigurations returns, oldest first, every configuration of log since its last consistent verdict. The aggregators
+// FetchConfigurations returns, oldest first, every uncorrected configuration of log since its last consistent verdict. The aggregators
 // of each may be the only holders of a saved or confirmed write. The networks of r include them afterwards.
 func (r *Remote) FetchConfigurations(ctx context.Context, log *contract.LogState) ([]protocol.LogConfiguration, error) {
 	for sequence := log.Configurations[0].Sequence; log.Predecessor != nil && sequence > log.Predecessor.Sequence+1; sequence-- {
