@@ -137,7 +137,7 @@ func postNodeList(command *cobra.Command, config *client.Config, remote *mirror.
 	if err := next.Validate(); err != nil {
 		return nil, markUsageError(err)
 	}
-	err = cmp.Or(checkPromotions(log, &next), checkNewNodes(ctx, previous, &next, config.EndpointOverrides))
+	err = cmp.Or(checkPromotions(log, &next), checkNewNodes(ctx, listKnownNodes(log, isCorrection), &next, config.EndpointOverrides))
 	if err == nil && !isCorrection {
 		err = checkHandoverOverlap(log, &next)
 	}

@@ -45,6 +45,16 @@ func checkNode(ctx context.Context, endpoint protocol.Endpoint, role deployment.
 	return nil
 }
 
+// listKnownNodes returns the nodes that need not each answer: those of the latest configuration and, for a correction,
+// the aggregators that the unstarted configuration replaced.
+func listKnownNodes(log *contract.LogState, isCorrection bool) *protocol.LogConfiguration {
+	known := *log.LatestConfiguration()
+	if isCorrection {
+		known.AggregatorGroups = slices.Concat(known.AggregatorGroups, log.Predecessor.AggregatorGroups)
+	}
+	return &known
+}
+
 // checkNewNodes checks each node that previous does not list in the same role.
 func checkNewNodes(ctx context.Context, previous, next *protocol.LogConfiguration, endpointOverrides map[string]string) error {
 	check := func(role deployment.Role, known, endpoints []protocol.Endpoint) error {

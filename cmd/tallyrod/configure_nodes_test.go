@@ -64,3 +64,19 @@ func TestUnsafeChangesOfGroupZeroAreRefused(t *testing.T) {
 		t.Error("a replacement of group 0 is accepted during its handover")
 	}
 }
+
+func TestCorrectionMayListAReplacedAggregatorThatIsDown(t *testing.T) {
+	listener := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(listener.Close)
+	newConfiguration := func(name string) *protocol.LogConfiguration {
+		return &protocol.LogConfiguration{AggregatorGroups: []protocol.AggregatorGroup{{{URL: listener.URL, PublicKey: protocoltest.NewKey(name).Public()}}}}
+	}
+	log := &contract.LogState{Predecessor: newConfiguration("replaced"), Configurations: []protocol.LogConfiguration{*newConfiguration("unstarted")}}
+	testutil.RequireNoError(t, checkNewNodes(t.Context(), listKnownNodes(log, true), log.Predecessor, nil))
+	if checkNewNodes(t.Context(), listKnownNodes(log, true), newConfiguration("unknown"), nil) == nil {
+		t.Error("a correction is accepted with a new aggregator that is down")
+	}
+	if checkNewNodes(t.Context(), listKnownNodes(log, false), log.Predecessor, nil) == nil {
+		t.Error("a list that is no correction is accepted with a replaced aggregator that is down")
+	}
+}
