@@ -19,6 +19,8 @@ type outboxDriver struct {
 	wakeups map[*outbox.Call]chan struct{}
 	// retryStops has the function that ends the confirmation retries of each running call under ConfirmationRequire.
 	retryStops map[*outbox.Call]context.CancelFunc
+	// sendStops has the function that ends the request of each running send.
+	sendStops map[*outbox.Step]context.CancelCauseFunc
 	// events wait for OnWriteState. changed, if not nil, is closed at the next event.
 	events                   []WriteStatus
 	changed                  chan struct{}
@@ -42,7 +44,7 @@ func (c *Client) createOutbox() {
 		config := outbox.Config{Limits: outbox.DefaultLimits(), Log: c.log.Log, SigningKey: c.options.SigningKey, Seed: protocol.GenerateHash(), HasStore: c.journal != nil}
 		config.MaxBytes = c.options.MaxOutboxBytes
 		c.outbox = &outboxDriver{Outbox: outbox.New(config), wakeups: map[*outbox.Call]chan struct{}{}, retryStops: map[*outbox.Call]context.CancelFunc{}}
-		c.outbox.uptimeOrigin = c.readUptimeOrigin()
+		c.outbox.uptimeOrigin, c.outbox.sendStops = c.readUptimeOrigin(), map[*outbox.Step]context.CancelCauseFunc{}
 	}
 }
 
@@ -102,6 +104,12 @@ func (o *outboxDriver) registerCall(call *outbox.Call, policy ConfirmationPolicy
 			stopEarlier()
 			delete(o.retryStops, earlier)
 		}
+	}
+}
+
+func (o *outboxDriver) stopIfWithdrawn(step *outbox.Step) {
+	if step.HasWithdrawnWrite() {
+		o.sendStops[step](errSendStopped)
 	}
 }
 

@@ -52,6 +52,9 @@ func (c *Client) withdrawWrite(ctx context.Context, id protocol.OperationID) (Wr
 	c.changeOutbox(func(o *outboxDriver) {
 		if isClosed = c.closed; !isClosed {
 			write, found = o.Withdraw(id)
+			for step := range o.sendStops {
+				o.stopIfWithdrawn(step)
+			}
 		}
 	})
 	if isClosed {

@@ -16,6 +16,8 @@ import (
 // writeTimeoutPerByte extends the default timeout of a write by 1 s for each 250 KB, which the servers must replicate and sync.
 const writeTimeoutPerByte = 4 * time.Microsecond
 
+var errSendStopped = fmt.Errorf("%w: another write of the same request was canceled", ErrUnavailable)
+
 func getWriteTimeout(valueBytes int) time.Duration {
 	return DefaultTimeout + time.Duration(valueBytes)*writeTimeoutPerByte
 }
@@ -205,12 +207,21 @@ func (c *Client) sendWrites(ctx context.Context, step *outbox.Step) error {
 	}
 	ctx, cancel := withWriteTimeout(ctx, valueBytes)
 	defer cancel()
-	result, err := c.exchangeWrites(ctx, request, step.RefusedBy)
+	requestCtx, stopRequest := context.WithCancelCause(ctx)
+	defer stopRequest(nil)
 	c.changeOutbox(func(o *outboxDriver) {
-		if result == nil {
-			err = o.FailSend(step, err, routing.ReadUptime())
-		} else {
+		o.sendStops[step] = stopRequest
+		o.stopIfWithdrawn(step)
+	})
+	result, err := c.exchangeWrites(ctx, requestCtx, request, step.RefusedBy)
+	c.changeOutbox(func(o *outboxDriver) {
+		switch delete(o.sendStops, step); {
+		case result != nil:
 			o.FinishSend(step, *result)
+		case errors.Is(context.Cause(requestCtx), errSendStopped) && errors.Is(err, ErrUnavailable):
+			_, err = o.FailSend(step, errSendStopped, routing.ReadUptime()), nil // The call sends its other writes again.
+		default:
+			err = o.FailSend(step, err, routing.ReadUptime())
 		}
 	})
 	return err
@@ -240,14 +251,17 @@ func (c *Client) loadWriteRequest(ctx context.Context, step *outbox.Step) (reque
 }
 
 // exchangeWrites returns a result if the response is valid, even if an error follows during the wait for its confirmation.
-func (c *Client) exchangeWrites(ctx context.Context, request *protocol.WriteRequest, avoidedURLs []string) (result *outbox.SendResult, err error) {
+// requestCtx derives from ctx, and ends only the request.
+func (c *Client) exchangeWrites(ctx, requestCtx context.Context, request *protocol.WriteRequest, avoidedURLs []string) (result *outbox.SendResult, err error) {
 	call, err := c.startCall(ctx, true)
 	if err != nil {
 		return nil, err
+	} else if requestCtx.Err() != nil {
+		return nil, routing.NewUnavailableError(requestCtx, nil)
 	}
 	request.Views, call.avoidedURLs = call.Views.List(), avoidedURLs
 	response := new(protocol.WriteResponse)
-	_, err = call.exchangeMessages(ctx, protocol.RouteWrite, protocol.RouteConfirmedWrite, request, response, &response.Checkpoint,
+	_, err = call.exchangeMessages(requestCtx, protocol.RouteWrite, protocol.RouteConfirmedWrite, request, response, &response.Checkpoint,
 		func(confirmation *protocol.Confirmation) { call.VerifyWrite(request, response, confirmation) })
 	if err != nil {
 		return nil, err

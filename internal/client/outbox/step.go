@@ -207,6 +207,16 @@ func (o *Outbox) addOutgoing(step *Step, next *write) {
 	step.Writes = append(step.Writes, OutgoingWrite{Record: next.Record, Value: next.value, source: next})
 }
 
+// HasWithdrawnWrite reports whether one of the writes was withdrawn since the step began, so that its request must end.
+func (s *Step) HasWithdrawnWrite() bool {
+	for index := range s.Writes {
+		if s.Writes[index].source.State == Withdrawn {
+			return true
+		}
+	}
+	return false
+}
+
 // CheckWrites returns the store's error if FailCommit has discarded one of the writes since the step began.
 func (s *Step) CheckWrites() error {
 	for index := range s.Writes {
