@@ -1,15 +1,20 @@
 package server
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"slices"
+	"strconv"
 	"testing"
+	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -104,4 +109,47 @@ func TestLongLargeValueIsPinnedOverASlowLink(t *testing.T) {
 	write := c.makeOwnerWrite("key", 1, make([]byte, protocol.MaxValueBytes))
 	_, err := c.replicas[0].running.pinOnReplica(c.replicas[1].key, &write, wire.Encode(&write))
 	testutil.RequireNoError(t, err)
+}
+
+// See journal/bug-slow-copy-outlives-its-pin.md.
+func TestLongPinsLastUntilTheSlowestCopyEnds(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	c := newCluster(t, 3, 0)
+	origin, first, last := c.replicas[0], c.replicas[1], c.replicas[2]
+	if replication.CompareKeys(first.key, last.key) > 0 {
+		first, last = last, first
+	}
+	origin.config.Peers = slices.Clone(origin.config.Peers)
+	for index, peer := range origin.config.Peers {
+		if peer.PublicKey == last.key {
+			origin.config.Peers[index].Address = startSlowProxy(t, peer.Address, 850_000) // The value takes 20 s.
+		}
+	}
+	c.start(c.replicas...)
+	c.waitUntilServing(c.replicas...)
+	var pin directory.Pin
+	write, pinned := c.makeOwnerWrite("key", 1, make([]byte, protocol.MaxValueBytes)), make(chan error, 1)
+	go func() {
+		var err error
+		pin.ExpirySize, err = origin.running.pinOnAllReplicas(&write)
+		pinned <- err
+	}()
+	waitUntil(t, "the first copy is stored", func() bool {
+		_, err := os.Stat(first.running.getPath("directory/blobs/" + write.Write.ValueHash.String()))
+		return err == nil
+	})
+	time.Sleep(3 * time.Second) // The pin takes its expiry from the log's size after the blob's sync.
+	for version := uint64(1); version <= 20; version++ {
+		writes := make([]protocol.WriteWithValue, 128)
+		for index := range writes {
+			writes[index] = c.makeOwnerWrite(strconv.Itoa(index), version, []byte("value"))
+		}
+		retryTimeouts(c, func() ([]protocol.WriteResult, error) { return (&session{cluster: c}).write(first, writes...) })
+	}
+	err := <-pinned
+	if err == nil && !pin.IsUsableAt(origin.running.store.Size()) {
+		err = errors.New("the first pin has less than half of its lifetime left after the last copy")
+	}
+	testutil.ExpectFailure(t, err)
 }
