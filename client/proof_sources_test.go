@@ -1,16 +1,39 @@
 package client_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// The acknowledging group is in neither the genesis file nor the ledger's state.
 func TestReplacedAggregatorsProveAnEarlierOperation(t *testing.T) {
+	expectError(t, proveAfterReplacement(t, client.NewMemoryStore()), nil)
+}
+
+func TestReplacedAggregatorsProveAnOperationOfAnEarlierRelease(t *testing.T) {
+	err := proveAfterReplacement(t, storeWithoutEndpoints{client.NewMemoryStore()})
+	testutil.ExpectFailure(t, err)
+	expectError(t, err, client.ErrNotFound)
+}
+
+// storeWithoutEndpoints omits the aggregators' endpoints, as earlier releases did.
+type storeWithoutEndpoints struct{ client.Store }
+
+func (s storeWithoutEndpoints) Commit(changes []client.Change) error {
+	return s.Store.Commit(slices.DeleteFunc(slices.Clone(changes), func(change client.Change) bool {
+		return strings.HasPrefix(change.Key, "aggregator/")
+	}))
+}
+
+// proveAfterReplacement proves an operation whose acknowledging group is in neither the genesis file nor the ledger's state.
+func proveAfterReplacement(t *testing.T, store client.Store) error {
+	t.Helper()
 	f := newFixture(t)
-	options := client.Options{Store: client.NewMemoryStore()}
+	options := client.Options{Store: store}
 	openUnder := func(configuration protocol.LogConfiguration) *client.Client {
 		f.change(func() {
 			f.state.Logs[0].Configurations = []protocol.LogConfiguration{configuration}
@@ -28,5 +51,5 @@ func TestReplacedAggregatorsProveAnEarlierOperation(t *testing.T) {
 
 	f.restartProcess()
 	configuration.Sequence, configuration.FirstEpoch, configuration.AggregatorGroups = 2, 1, f.genesis.Log.AggregatorGroups
-	expectError(t, getError(openUnder(configuration).ProveOperation(f.ctx, operation)), nil)
+	return getError(openUnder(configuration).ProveOperation(f.ctx, operation))
 }
