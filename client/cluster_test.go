@@ -231,6 +231,9 @@ func answerRead(log *protocoltest.Log, request *protocol.ReadRequest) *protocol.
 	return response
 }
 
+// valueWithoutSpace is the value that the servers refuse with CodeNoSpace.
+const valueWithoutSpace = "value without space"
+
 func applyWrites(log *protocoltest.Log, request *protocol.WriteRequest) *protocol.WriteResponse {
 	response, indexes := new(protocol.WriteResponse), []uint64{}
 	for _, submitted := range request.Writes {
@@ -240,13 +243,17 @@ func applyWrites(log *protocoltest.Log, request *protocol.WriteRequest) *protoco
 		if err == nil {
 			err = submitted.CheckValue()
 		}
+		code := protocol.CodeForbidden
+		if err == nil && string(submitted.Value) == valueWithoutSpace {
+			code, err = protocol.CodeNoSpace, protocol.Errorf(protocol.CodeNoSpace, "no space")
+		}
 		if err == nil {
 			log.Values[write.ValueHash] = submitted.Value
 			log.AppendWrite(write)
 		}
 		result := protocol.WriteResult{Holder: findHolder(log, write.Key, write.Version)}
 		if result.Holder == nil {
-			result.Refusal = &protocol.Refusal{Error: protocol.Error{Code: protocol.CodeForbidden, Message: err.Error()}}
+			result.Refusal = &protocol.Refusal{Error: protocol.Error{Code: code, Message: err.Error()}}
 		} else {
 			indexes = append(indexes, result.Holder.Index)
 		}

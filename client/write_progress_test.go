@@ -136,3 +136,23 @@ func TestFailedFirstPollDoesNotFillTheOutbox(t *testing.T) {
 	}), slices.Concat(holders, f.validators)...)
 	f.put(c, "alice/key", value)
 }
+
+func TestDeletionAppliesBehindARefusedPut(t *testing.T) {
+	f := newFixture(t)
+	c := f.newClient(client.Options{ManualResend: true})
+	f.put(c, "alice/key", "first")
+	var puts []client.WriteStatus
+	for range 2 {
+		put, err := c.Put(f.ctx, "alice/key", []byte(valueWithoutSpace))
+		expectError(t, err, client.ErrUnknownOutcome)
+		expectEqual(t, "state", put.State, client.WritePending)
+		expectEqual(t, "the refusal ends the call", protocol.HasCode(err, protocol.CodeNoSpace), true)
+		puts = append(puts, put)
+	}
+	deletion, err := c.Delete(f.ctx, "alice/key")
+	expectError(t, err, nil)
+	expectEqual(t, "version", deletion.Version, 2)
+	for _, put := range puts {
+		expectError(t, getError(c.WaitForWrite(f.ctx, put, client.WriteReceipted)), client.ErrConflict)
+	}
+}

@@ -11,15 +11,14 @@ While over f members of a group report low space, it refuses the writes that can
 In the same run, the 74th put is refused, reads and deletions succeed, and puts resume 2 epochs after the deletions.
 
 **Failed attempts.** Failing every request with such a write also blocked deletions, because a client sends its pending puts with them.
-Refusing each write inside a verified response kept a Go client's large put going for over 120 s, because each upload postponed its timeout. So the request fails only if all its writes are refused.
+Refusing each write inside a verified response kept a Go client's large put going for over 120 s, because each upload postponed its timeout. A [status that ends the call](bug-refused-put-blocks-deletion.md) removed that.
 
 **Incomplete at first.** An independent, model-run test of the fix showed that a refused put blocked the deletion of its key, which waited behind it, and that its cancellation was refused too. `status` named no problem.
 Cancellations are now accepted, and so are small replacements of current values, at 4 KiB/s on each replica after a burst of 1 MiB. `status` reports `disk_low`.
 
 **Still open.** A dishonest provider ignores the report, and replacements and [cancellations](bug-unchanged-puts-fill-low-disks.md) still add up to 9 KiB/s on each replica. The margin of 512 MiB can also go to values that the aggregators have yet to fetch, or to attestations, which anyone may send.
 A full aggregator cannot tell those causes apart, and blaming the provider made an honest one `unverified`. It confirms nothing, so no stale read reaches a client under `require`, but a cheated epoch's verdict waits.
-A deletion still waits behind a refused put of its key, because versions are consecutive. Accepting that put would undo the limit, and only its client can cancel it; the refusal says so.
 
 **Cost.** One route. Puts stop 512 MiB earlier. Nodes of earlier releases neither ask nor report.
 
-**Tests.** `TestGrowthIsRefusedWhileAggregatorDisksAreLow`, `TestLowDiskIsReportedAndFreesReplacedValues`. `TestFullDisksDoNotDeferACheatedEpoch` and `TestDeletionAppliesBehindARefusedPut` are the expected failures.
+**Tests.** `TestGrowthIsRefusedWhileAggregatorDisksAreLow`, `TestLowDiskIsReportedAndFreesReplacedValues`. `TestFullDisksDoNotDeferACheatedEpoch` is the expected failure.

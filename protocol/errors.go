@@ -11,6 +11,7 @@ import (
 type ErrorCode int
 
 // Refusals. CodeOverloaded and CodeUnavailable may succeed later or on another node.
+// CodeNoSpace refuses a write while the aggregators' disks are nearly full. It is below 500, so that a call does not repeat its upload until its timeout.
 const (
 	CodeInvalid     ErrorCode = 400
 	CodeForbidden   ErrorCode = 403
@@ -18,6 +19,7 @@ const (
 	CodeConflict    ErrorCode = 409
 	CodePruned      ErrorCode = 410
 	CodeTooLarge    ErrorCode = 413
+	CodeNoSpace     ErrorCode = 424
 	CodeOverloaded  ErrorCode = 429
 	CodeInternal    ErrorCode = 500
 	CodeUnavailable ErrorCode = 503

@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -30,8 +29,8 @@ const (
 	entryOverheadBytes        = 256
 )
 
-var errAggregatorDisks = protocol.Errorf(protocol.CodeUnavailable,
-	"the aggregators' disks are nearly full, so this put is refused; cancel it before you delete its key; delete other keys, or have their operators add space")
+var errAggregatorDisks = protocol.Errorf(protocol.CodeNoSpace,
+	"the aggregators' disks are nearly full, so this put is refused; delete keys, or have their operators add space")
 
 // aggregatorDisks is what a replica knows about the aggregators' free space.
 type aggregatorDisks struct {
@@ -128,11 +127,4 @@ func (r *replica) checkAggregatorSpace(next *protocol.WriteWithValue) error {
 		return nil
 	}
 	return errAggregatorDisks
-}
-
-// isRefusedBesideOthers reports whether refusal is errAggregatorDisks and another write of the call has a different result.
-// The call must not fail then, because a client sends its pending puts together with the deletions that free the space.
-func (w *writeCall) isRefusedBesideOthers(refusal error) bool {
-	return errors.Is(refusal, errAggregatorDisks) &&
-		slices.ContainsFunc(w.results, func(result directory.WriteResult) bool { return !errors.Is(result.Refusal, errAggregatorDisks) })
 }

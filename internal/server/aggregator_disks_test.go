@@ -7,10 +7,13 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
+
+func isRefusedForSpace(result protocol.WriteResult) bool {
+	return result.Refusal != nil && result.Refusal.Error == protocol.Error{Code: protocol.CodeNoSpace, Message: errAggregatorDisks.Error()}
+}
 
 func TestGrowthIsRefusedWhileAggregatorDisksAreLow(t *testing.T) {
 	t.Parallel()
@@ -22,8 +25,8 @@ func TestGrowthIsRefusedWhileAggregatorDisksAreLow(t *testing.T) {
 		return response.Results, err
 	}
 	isRefused := func(write protocol.WriteWithValue) bool {
-		_, err := sendWrites(write)
-		return err != nil && err.Error() == errAggregatorDisks.Error()
+		results, err := sendWrites(write)
+		return err == nil && isRefusedForSpace(results[0])
 	}
 	isNewKeyRefused := func() bool { keyCount++; return isRefused(c.makeOwnerWrite(fmt.Sprint(keyCount), 1, []byte("value"))) }
 	makeDeletion := func(version uint64) protocol.WriteWithValue { return c.makeOwnerWrite("key", version, nil) }
@@ -81,9 +84,13 @@ func TestUnchangedWritesAreLimitedWhileAggregatorDisksAreLow(t *testing.T) {
 			reportLowDisks(t, client, stored)
 			for version := uint64(2); int(version)*(len(key)+len(value)) < 2*signerCancellationBurstBytes; version++ {
 				request := &protocol.WriteRequest{Writes: []protocol.WriteWithValue{c.makeOwnerWrite(key, version, value)}}
-				if err := transport.CallWire(t.Context(), target.client, protocol.RouteWrite, request, new(protocol.WriteResponse)); err != nil {
-					if version == 2 || err.Error() != errAggregatorDisks.Error() {
-						t.Fatalf("version %d: %v", version, err)
+				var response protocol.WriteResponse
+				if err := transport.CallWire(t.Context(), target.client, protocol.RouteWrite, request, &response); err != nil {
+					t.Fatalf("version %d: %v", version, err)
+				}
+				if result := response.Results[0]; result.Refusal != nil {
+					if version == 2 || !isRefusedForSpace(result) {
+						t.Fatalf("version %d: %v", version, &result.Refusal.Error)
 					}
 					if value != nil {
 						client.requireWrite(target, c.makeOwnerWrite(key, version, nil))
@@ -126,17 +133,4 @@ func reportLowDisks(t *testing.T, client *session, stored protocol.WriteWithValu
 		client.requireWrite(target, stored)
 		return target.running.aggregatorDisks.areLow.Load()
 	})
-}
-
-// See journal/bug-publisher-stops-all-calls.md.
-func TestDeletionAppliesBehindARefusedPut(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, 0)
-	target := c.replicas[0]
-	client := &session{cluster: c}
-	stored := c.makeOwnerWrite("key", 1, []byte("value"))
-	client.requireWrite(target, stored)
-	reportLowDisks(t, client, stored)
-	request := &protocol.WriteRequest{Writes: []protocol.WriteWithValue{c.makeOwnerWrite("key", 2, makeLargeValue("value")), c.makeOwnerWrite("key", 3, nil)}}
-	testutil.ExpectFailure(t, transport.CallWire(t.Context(), target.client, protocol.RouteWrite, request, new(protocol.WriteResponse)))
 }

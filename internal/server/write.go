@@ -245,7 +245,7 @@ func (r *replica) answerWrite(call *writeCall, frame responseFrame) {
 	for position := range call.results {
 		if result := &call.results[position]; result.Refusal == nil {
 			response.Results[position].Holder, indexes = &result.IndexedEntry, append(indexes, result.Index)
-		} else if refusal, ok := errors.AsType[*protocol.Error](result.Refusal); ok && (refusal.Code < protocol.CodeOverloaded || call.isRefusedBesideOthers(refusal)) {
+		} else if refusal, ok := errors.AsType[*protocol.Error](result.Refusal); ok && refusal.Code < protocol.CodeOverloaded {
 			response.Results[position].Refusal = &protocol.Refusal{Error: *refusal}
 		} else {
 			r.metrics.unavailable.Inc()

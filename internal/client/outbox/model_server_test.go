@@ -19,6 +19,8 @@ type modelServer struct {
 	received       []protocol.Write
 	publisherKey   *protocol.PrivateKey
 	generation     int
+	// hasLowDisks refuses a large value with CodeNoSpace until the faults end, instead of with CodeTooLarge.
+	hasLowDisks bool
 }
 
 func (s *modelServer) getVersion(key string) uint64 { return uint64(len(s.log[key])) }
@@ -104,7 +106,7 @@ func (m *model) serveWrites(d *driver, step *outbox.Step) {
 	for _, sent := range step.Writes {
 		m.tracef("write %d is sent as version %d", m.findOperation(sent.Write.OperationID).number, sent.Write.Version)
 		m.requiref(sent.Write.Signature != protocol.Signature{}, "a write is sent without a signature")
-		if m.received = append(m.received, sent.Write); sent.ValueBytes > modelMaxValueBytes {
+		if m.received = append(m.received, sent.Write); sent.ValueBytes > modelMaxValueBytes && !m.hasLowDisks {
 			failure = protocol.Errorf(protocol.CodeTooLarge, "too large")
 		}
 	}
@@ -117,6 +119,10 @@ func (m *model) serveWrites(d *driver, step *outbox.Step) {
 		response.PolicyErr = clienterror.ErrUnconfirmed
 	}
 	for index := 0; index < len(step.Writes) && failure == nil; index++ {
+		if step.Writes[index].ValueBytes > modelMaxValueBytes && !m.isHealthy {
+			response.Results = append(response.Results, protocol.WriteResult{Refusal: &protocol.Refusal{Error: protocol.Error{Code: protocol.CodeNoSpace}}})
+			continue
+		}
 		response.Results = append(response.Results, m.answerWrite(step.Writes[index].Write, isForged))
 	}
 	d.advance = func() error {

@@ -29,6 +29,20 @@ var (
 // TestOutboxMatchesItsModel interleaves the steps of concurrent calls with faults, and compares every report with the log.
 func TestOutboxMatchesItsModel(t *testing.T) { checkModelSeeds(t, false) }
 
+func TestOutboxMatchesItsModelOnLowDisks(t *testing.T) {
+	for seed := range *modelSeedCount / 2 {
+		m := newModel(t, seed)
+		m.hasLowDisks, m.refusal = true, true
+		for range 250 {
+			m.runRandomEvent()
+		}
+		backup := maps.Clone(m.records)
+		m.drain()
+		m.checkOutcomes()
+		m.checkCancellationsOnBackup(backup)
+	}
+}
+
 // A client cannot tell its own store from a backup, after which a write may have applied with a lower, pruned version.
 func TestRestartSupersedesOnlyPrunedWrites(t *testing.T) {
 	var err error

@@ -177,6 +177,9 @@ func (o *Outbox) inspectRefusal(queue *keyQueue, record *protocol.Write, registr
 		o.failWrite(queue, refused, fmt.Errorf("%w: a later write of key %q has another signer, and only the signing key %s can sign version %d again",
 			clienterror.ErrConflict, signed.Key, signed.Signer, signed.Version))
 		o.renumberQueued(queue, 0, signed.Version)
+	case o.blocksDeletion(queue, keyVersion):
+		o.stopSending(queue, refused, fmt.Errorf("%w: key %q version %d blocks a deletion, and a server has no space for it", ErrWithdrawn, signed.Key, signed.Version))
+		o.renumberQueued(queue, 0, signed.Version)
 	case !isExhausted && !isTooLarge: // Another replica may accept the write, or hold the entry that tells its outcome.
 	case keyVersion > signed.Version:
 		o.supersedePending(queue, keyVersion, refusal)
@@ -187,7 +190,15 @@ func (o *Outbox) inspectRefusal(queue *keyQueue, record *protocol.Write, registr
 	case signed.Version > queue.version+1 && (len(queue.waiting) > 0 || queue.getLastPending().IsQueued):
 		o.closeGap(queue)
 	default:
-		o.detachWrite(refused, refusal)
+		o.detachRefused(queue, refusal)
+	}
+}
+
+// detachRefused ends the call of the first pending write. After CodeNoSpace it
+// also ends that of a later write, whose timeout each repeated upload would postpone.
+func (o *Outbox) detachRefused(queue *keyQueue, refusal error) {
+	if o.detachWrite(queue.pending[0], refusal); protocol.HasCode(refusal, protocol.CodeNoSpace) {
+		o.detachWrite(queue.getLastPending(), refusal)
 	}
 }
 

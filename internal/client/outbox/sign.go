@@ -152,6 +152,14 @@ func (o *Outbox) blocksOtherSigner(queue *keyQueue) bool {
 		slices.ContainsFunc(queue.pending, func(later *write) bool { return later.IsUnconditional && o.canSign(later) })
 }
 
+// blocksDeletion reports whether the first pending write is a put above keyVersion that was refused
+// with CodeNoSpace, and an unconditional deletion that this outbox can sign follows it.
+func (o *Outbox) blocksDeletion(queue *keyQueue, keyVersion uint64) bool {
+	first := queue.pending[0]
+	return !first.Write.Tombstone && keyVersion < first.Write.Version && protocol.HasCode(first.Problem, protocol.CodeNoSpace) &&
+		slices.ContainsFunc(queue.pending, func(later *write) bool { return later.Write.Tombstone && later.IsUnconditional && o.canSign(later) })
+}
+
 // assignVersion replaces the signature of pending, which must be unsent or proven never to apply.
 func (o *Outbox) assignVersion(pending *write, version uint64) {
 	pending.Write.Version, pending.Write.Signature, pending.IsQueued, pending.IsConfirmed = version, protocol.Signature{}, true, false

@@ -1,7 +1,7 @@
 // What a write call reports if its store, its confirmation or its argument is unusual.
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { MemoryStore, type Store, type WriteStatus } from "../src/index.js";
+import { MemoryStore, type Store, type Transport, type WriteStatus } from "../src/index.js";
 import { concatBytes } from "../src/protocol/bytes.js";
 import { failRequest, interceptRequests, loadSigner, openTestClient } from "./clients.js";
 import { copyStore } from "./copy-store.js";
@@ -15,6 +15,16 @@ const withoutConfirmations = interceptRequests(async ({ url }, forward) => {
   if (url.includes("/confirmed-")) return concatBytes(await forward({ url: url.replace("confirmed-", "") }), Uint8Array.of(0));
   return /\/(view|confirmation)$/.test(url) ? failRequest() : forward();
 });
+
+/** Gives the copies of a read or a write the response to the first. */
+function mergeHedgedRequests(transport: Transport): Transport {
+  const responses = new Map<Uint8Array, ReturnType<Transport>>();
+  return (request) => {
+    const response = responses.get(request.body) ?? transport(request);
+    if (/(read|write)$/.test(request.url)) responses.set(request.body, response);
+    return response;
+  };
+}
 
 async function createBackup(store: Store): Promise<Store> {
   const backup = new MemoryStore();
@@ -34,6 +44,22 @@ test("an unconfirmed conflict fails no write before a violation", async (context
   await client.put("demo/conflict", "first", { signal });
   await (await openTestClient(context, devnet)).put("demo/conflict", "other", { signal });
   await assert.rejects(client.put("demo/conflict", "second", { expectedVersion: 1 }), { code: "unknown_outcome" });
+});
+
+// The servers reserve a contended key after two conflicts, so three attempts must fit the timeout of a distant client.
+test("a deletion needs only one read after each confirmed conflict", async (context) => {
+  const [{ signal }, key] = [context, "demo/contended"];
+  const other = await openTestClient(context, devnet);
+  const routes: string[] = [];
+  let attemptCount = 0;
+  const transport = interceptRequests(async ({ url }, forward) => {
+    routes.push(...(/(read|write|holder)$/.exec(url)?.slice(1) ?? []));
+    if (url.endsWith("write") && attemptCount++ < 2) for (const value of "ab") await other.put(key, value, { signal });
+    return forward();
+  });
+  const client = await openTestClient(context, devnet, { transport: mergeHedgedRequests(transport), confirmation: "require" });
+  assert.equal((await client.delete(key, { signal })).version, 5);
+  assert.deepEqual(routes.slice(routes.indexOf("write")), ["write", "read", "write", "read", "write"]);
 });
 
 test("a backup from during a call fails no applied write", async (context) => {

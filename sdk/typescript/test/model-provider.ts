@@ -48,6 +48,8 @@ export class ModelProvider {
   generation = 0;
   /** Is false for the successors that earlier releases prepared. */
   hasNonces = false;
+  /** Refuses a large value with status 424 until the faults end, instead of with 413. */
+  hasLowDisks = false;
   /** Is added to the latency of each write request. */
   writeDelayMs = 0;
   /** Is added to the latency of each holder query. */
@@ -186,7 +188,8 @@ export class ModelProvider {
     const { write, value } = getElement(decode(WriteRequest, request).writes, 0);
     this.received.push(write);
     if (this.drawFault("loss", 3)) throw new TallyrodError("unavailable", "the request was delayed");
-    if (value.length > MAX_VALUE_BYTES) throw new StatusError(413, "proxy", "too large");
+    if (value.length > MAX_VALUE_BYTES && !this.hasLowDisks) throw new StatusError(413, "proxy", "too large");
+    if (value.length > MAX_VALUE_BYTES && !this.isHealthy) return { refusal: { status: 424, message: "no space" } };
     if (!this.drawFault("refusal", 6)) this.applyWrite(write);
     const holder = isForged ? createForeignWrite(write.key, write.version, ZERO_HASH) : this.#findHolder(write.key, write.version);
     const isForbidden = holder?.signature !== write.signature && write.registrationVersion !== this.getVersion(REGISTRATION_KEY);

@@ -420,6 +420,22 @@ test("the outbox matches its model under seeded faults", (context) => runInVirtu
 
 test("the outbox matches its model with write nonces", (context) => runInVirtualTime(context, () => checkSeeds(true)));
 
+test("the outbox matches its model on low disks", (context) =>
+  runInVirtualTime(context, async () => {
+    for (let seed = 0; seed < SEED_COUNT; seed++) {
+      const model = new Model(seed);
+      model.provider.hasLowDisks = true;
+      model.provider.faults.push("refusal");
+      for (let eventCount = 0; eventCount < 60; eventCount++) {
+        model.runRandomEvent();
+        await sleep(model.provider.drawInteger(120));
+      }
+      await model.drainWrites();
+      for (const key of new Set(KEYS)) model.checkLog(key);
+      assert.deepEqual(model.violations, [], [...model.trace, `seed ${seed}:`, ...model.violations].join("\n"));
+    }
+  }));
+
 test("expected failure: a restart supersedes only writes whose entry is pruned", (context) =>
   runInVirtualTime(context, () =>
     expectFailure(() =>
@@ -520,6 +536,32 @@ test("a deletion with a cached version applies after pruning", (context) =>
     await sleep(5000);
     provider.pruneEntries();
     assert.equal((await deleteKey(tab)).version, 4);
+  }));
+
+test("a retry after a slow attempt reads the key only once", (context) =>
+  runInVirtualTime(context, async () => {
+    const { provider, tab, key, deleteKey } = openHealthyModel();
+    provider.writeDelayMs = 6000;
+    const deletion = deleteKey(tab);
+    await sleep(1000);
+    provider.writeDelayMs = 0;
+    provider.writeAsOtherClient(key);
+    const exchanges = context.mock.method(provider, "run");
+    assert.equal((await deletion).version, 2);
+    assert.equal(exchanges.mock.callCount(), 2);
+  }));
+
+test("a deletion applies behind puts that are refused for lack of space", (context) =>
+  runInVirtualTime(context, async () => {
+    const { provider, tab, key, deleteKey } = openHealthyModel();
+    Object.assign(provider, { isHealthy: false, faults: [], hasLowDisks: true });
+    const listStates = () => tab.outbox.listEntries().map((entry) => getStatus(entry).state);
+    const mutation = { key, value: new Uint8Array(MAX_VALUE_BYTES + 1), expectedVersion: undefined };
+    for (let count = 0; count < 2; count++)
+      await assert.rejects(tab.publisher.applyMutation({ scope: tab.scope, policy: "require", isWrite: true }, mutation), /no space/);
+    assert.deepEqual(listStates(), ["pending", "pending"]);
+    assert.equal((await deleteKey(tab)).version, 1);
+    assert.deepEqual(listStates(), ["failed", "failed", "receipted"]);
   }));
 
 test("the search for a retry fits a call on a slow link", (context) =>

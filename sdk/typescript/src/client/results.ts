@@ -38,7 +38,7 @@ export const WRITE_STATES = [
   "dropped", // a final commitment contradicts its receipt
   "failed", // was pending, and is proven never to apply
   "superseded", // was pending for so long that the server no longer has the entry that would tell its outcome
-  "withdrawn", // is no longer sent, because it was canceled or is too large; a server that received it may still apply it
+  "withdrawn", // is no longer sent, because it was canceled, is too large or lacks space; a server that received it may still apply it
 ] as const;
 export type WriteState = (typeof WRITE_STATES)[number];
 

@@ -5,7 +5,7 @@ import { encode } from "../protocol/codec.js";
 import type { Checkpoint, Log } from "../protocol/log.js";
 import { listViews, verifyWrite, WriteRequest, WriteResponse } from "../protocol/receipt.js";
 import { describeVersion, type Entry, getRegistrationKey, hashEntry, hashWrite, type Write } from "../protocol/write.js";
-import { getHttpStatus, StatusError, TOO_LARGE_STATUS } from "../routing/status-error.js";
+import { getHttpStatus, NO_SPACE_STATUS, StatusError, TOO_LARGE_STATUS } from "../routing/status-error.js";
 import type { Context } from "./context.js";
 import type { Exchanger } from "./exchange.js";
 import type { History } from "./history.js";
@@ -16,6 +16,7 @@ import { readRecord } from "./read.js";
 import { UnconfirmedError, UnknownOutcomeError, type WriteReceipt, type WriteStatus } from "./results.js";
 import { logOperation, type Session } from "./session.js";
 import {
+  blocksDeletion,
   blocksOtherSigner,
   closeGap,
   failEntry,
@@ -48,6 +49,8 @@ export interface WriteCall extends Call {
   awaitedId?: Hex;
   /** Returns a recent version of its key, before that write is first sent. */
   loadRecentVersion?: () => Promise<number>;
+  /** The holder in the confirmed response to one attempt. The inspection of that attempt does not fetch it again. */
+  confirmedHolder?: Holder | undefined;
 }
 
 function buildReceipt(log: Log, { size, root }: Checkpoint, index: number, entry: Entry): WriteReceipt {
@@ -75,20 +78,17 @@ export class Sender {
       if (!findFirstPending(outbox.listUnreceipted(write.key), write)) return false;
       if (!value) throw new TallyrodError("invalid", `the store lacks the value of ${describeVersion(write)}`);
       const isSigned = write.signature !== NO_SIGNATURE;
+      const attempt = { ...call };
       const refusal = isSigned
-        ? await this.#submitWrite(call, write, value, avoidedUrls)
+        ? await this.#submitWrite(attempt, write, value, avoidedUrls)
         : new TallyrodError("unavailable", `only a client with the signing key ${write.signer} can sign ${describeVersion(write)}`);
       if (!refusal) return true;
       if (refusal.code === "refused") permanentCount++;
       const isExhausted = permanentCount >= MAX_REFUSALS || !isSigned;
       // Another replica may accept the write while no read is confirmed.
       const isLastReplica = avoidedUrls.length % MAX_REFUSALS === 0;
-      await this.#inspectRefusal(
-        isLastReplica ? call : { ...call, omitsRetries: true },
-        write,
-        getHttpStatus(refusal) === TOO_LARGE_STATUS,
-        isExhausted,
-      ).catch((error: unknown) => {
+      if (!isLastReplica) attempt.omitsRetries = true;
+      await this.#inspectRefusal(attempt, write, getHttpStatus(refusal), isExhausted).catch((error: unknown) => {
         if (!(error instanceof UnconfirmedError) || isLastReplica) throw error;
       });
       if (!findFirstPending(outbox.listUnreceipted(write.key), write)) return false;
@@ -136,8 +136,8 @@ export class Sender {
       logOperation(session, { ...write, isWrite: true, head });
   }
 
-  /** Makes one attempt. Unless that gives a receipt, it returns why, and adds the replica to `avoidedUrls`. */
-  async #submitWrite(call: Call, write: Write, value: Uint8Array, avoidedUrls: string[]): Promise<TallyrodError | undefined> {
+  /** Makes one attempt. Unless that gives a receipt, it returns why, adds the replica to `avoidedUrls`, and sets `call.confirmedHolder`. */
+  async #submitWrite(call: WriteCall, write: Write, value: Uint8Array, avoidedUrls: string[]): Promise<TallyrodError | undefined> {
     let holder: Holder | undefined;
     const storeReceipt = (isConfirmed: boolean, shown = holder) =>
       this.outbox.updateKey(write.key, (entries, outcomes) => shown && recordReceipt(entries, outcomes, shown, isConfirmed));
@@ -163,6 +163,7 @@ export class Sender {
       });
       if (isConfirmed && !this.outbox.getEntry(write.operationId)?.isConfirmed) await call.scope.wait(storeReceipt(true));
       if (holder && hashWrite(holder.write) === hashWrite(write)) return undefined;
+      if (isConfirmed) call.confirmedHolder = holder;
       const { refusal } = getElement(response.results, 0);
       avoidedUrls.push(server.url);
       return refusal
@@ -206,10 +207,15 @@ export class Sender {
       const last = Math.min(version - 1, entry.write.version + (mayBeRetried(entry) ? MAX_RETRY_VERSIONS : 0));
       for (let candidate = Math.min(entry.write.version, getLowest(entry)); candidate <= last; candidate++) candidates.add(candidate);
     }
+    const { confirmedHolder } = call;
+    const fetchHolder = async (candidate: number) =>
+      confirmedHolder?.write.version === candidate && confirmedHolder.receipt.log === tickReceipt.log
+        ? confirmedHolder
+        : this.history.fetchHolder(call.scope, tickReceipt.head, key, candidate);
     let prunedVersion = 0;
     for (const versions = [...candidates].sort((first, second) => second - first); versions.length > 0 && !prunedVersion;) {
       const batch = versions.splice(0, MAX_RETRY_VERSIONS + 1);
-      const fetched = await Promise.all(batch.map((candidate) => this.history.fetchHolder(call.scope, tickReceipt.head, key, candidate)));
+      const fetched = await Promise.all(batch.map(fetchHolder));
       for (const [index, holder] of fetched.entries()) {
         if (!holder) prunedVersion ||= getElement(batch, index);
         else if (!prunedVersion) holders.unshift(holder);
@@ -232,7 +238,8 @@ export class Sender {
 
   /** Inspects the key of `write`, and reports whether its registration had changed before. If so, a write that is absent never applies. */
   async #inspectWrite(call: WriteCall, write: Pick<Write, "key" | "registrationVersion">): Promise<[Inspection, boolean]> {
-    const registrationKey = write.registrationVersion > 0 ? getRegistrationKey(write.key) : undefined;
+    // A confirmed holder decides the write under any registration.
+    const registrationKey = write.registrationVersion > 0 && !call.confirmedHolder ? getRegistrationKey(write.key) : undefined;
     const registration = registrationKey ? await this.#readConfirmed(call, registrationKey) : undefined;
     const inspection = await this.#inspectKey(call, write.key);
     if (registration?.isConfirmed === false) await this.history.waitUntilSaved(call.scope, registration.tickReceipt);
@@ -240,11 +247,12 @@ export class Sender {
   }
 
   /** Looks for proof of what became of a write, which only a confirmed log gives. `isExhausted` says that no other replica is left to ask. */
-  async #inspectRefusal(call: WriteCall, write: Write, isTooLarge: boolean, isExhausted: boolean): Promise<void> {
+  async #inspectRefusal(call: WriteCall, write: Write, httpStatus: number, isExhausted: boolean): Promise<void> {
     const { network, options } = this.context;
     const { log } = network;
     const [inspection, isRevoked] = await this.#inspectWrite(call, write);
     const { version } = inspection;
+    const isTooLarge = httpStatus === TOO_LARGE_STATUS;
     await call.scope.wait(
       this.outbox.updateKey(write.key, (entries, outcomes) => {
         recordInspection(entries, outcomes, inspection);
@@ -260,7 +268,8 @@ export class Sender {
         else if (blocksOtherSigner(entries, refused, options.signer?.publicKey)) {
           stopSending(entries, refused, "failed");
           failEntry(refused, "failed", inspection);
-        } else if (isTooLarge) stopSending(entries, refused, "withdrawn");
+        } else if (isTooLarge || (httpStatus === NO_SPACE_STATUS && blocksDeletion(entries, refused, options.signer?.publicKey)))
+          stopSending(entries, refused, "withdrawn");
         else if (version + 1 < write.version && isExhausted && entries.some(({ state }) => state === "queued")) closeGap(entries, version);
       }),
     );

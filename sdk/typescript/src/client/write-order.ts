@@ -74,6 +74,13 @@ export function blocksOtherSigner(entries: OutboxEntry[], { write }: OutboxEntry
   return write.signature === NO_SIGNATURE && write.signer !== signer && entries.some(isBlocked);
 }
 
+/** Reports whether the given write is a put, and an unconditional deletion of `signer` follows it. */
+export function blocksDeletion(entries: OutboxEntry[], { write }: OutboxEntry, signer: Hex | undefined): boolean {
+  const isBlocked = (later: OutboxEntry) =>
+    isPending(later) && later.isUnconditional && later.write.signer === signer && later.write.tombstone;
+  return !write.tombstone && entries.some(isBlocked);
+}
+
 /** Lets the first pending write be sent, if it has `signature`. If it is the only one and `keyVersion` has taken its version, it moves up instead. */
 export function releaseQueued(entries: OutboxEntry[], signature: Hex, keyVersion: number): void {
   const [first, second] = entries.filter(isPending);

@@ -60,17 +60,20 @@ export class WriteQueue {
   /** Resolves the pending writes of `key`, up to the awaited one if `call` has one. Returns whether a response of `call` was that one's receipt. */
   async sendPending(call: WriteCall, key: string): Promise<boolean> {
     const { scope, awaitedId } = call;
-    for (;;) {
+    for (let wasSent = false; ;) {
       await scope.wait(this.outbox.loadPending(key));
       await scope.wait(this.signQueued(key));
       const pending = this.outbox.listUnreceipted(key).filter(isPending);
       const [first] = pending;
       if (!first || (awaitedId && !pending.some(({ write }) => write.operationId === awaitedId))) return false;
+      const isAwaited = first.write.operationId === awaitedId;
       if (first.state === "queued" && first.write.signature !== NO_SIGNATURE) {
-        const keyVersion = first.write.operationId === awaitedId ? await call.loadRecentVersion?.() : 0;
+        // After a send, the inspection has read the version.
+        const keyVersion = isAwaited && !wasSent ? await call.loadRecentVersion?.() : 0;
         await scope.wait(this.outbox.updateKey(key, (entries) => releaseQueued(entries, first.write.signature, keyVersion ?? 0)));
-      } else if (!this.#needsSignature(first) && (await this.#sendUntilCanceled(call, first)) && first.write.operationId === awaitedId) {
-        return true;
+      } else if (!this.#needsSignature(first)) {
+        wasSent = isAwaited;
+        if ((await this.#sendUntilCanceled(call, first)) && isAwaited) return true;
       }
     }
   }

@@ -2,6 +2,7 @@ import { TallyrodError } from "../errors.js";
 
 /** HTTP statuses with a rule of their own. */
 export const TOO_LARGE_STATUS = 413;
+export const NO_SPACE_STATUS = 424;
 export const OVERLOADED_STATUS = 429;
 
 /** An unsigned HTTP status of a node or a proxy. Its code is `refused` if repeating the request there would get the same. */
