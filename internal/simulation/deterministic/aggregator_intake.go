@@ -27,6 +27,7 @@ func (a *aggregator) acknowledge(sent *attestation) (acknowledgment protocol.Ack
 	if w.recordDelivery(sent, a.index, acknowledgment.Epoch); viewErr != nil {
 		return acknowledgment, false
 	}
+	w.recordSignature(acknowledgment.ConfigurationSequence)
 	if acknowledgment.Epoch < unsignedEpoch {
 		w.failf(Rule, "%s acknowledges for epoch %d after it signed for epoch %d", a.name, acknowledgment.Epoch, unsignedEpoch-1)
 	}

@@ -74,6 +74,9 @@ func (w *world) injectFaults() {
 	if w.getSlot() == w.plan.replacementSlot {
 		w.injectHandoverFaults()
 	}
+	if w.plan.hasFault(faultStalledList) {
+		w.injectStall()
+	}
 	if w.getSlot() == w.plan.listingSlot {
 		for _, a := range w.aggregators {
 			a.loadListing(w.plan.faultSlots - w.getSlot())

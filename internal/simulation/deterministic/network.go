@@ -22,6 +22,8 @@ type process struct {
 	crashDowntimeSlots uint64
 	// resumeMillis is the end of a pause, until which the messages and timers of the process wait.
 	resumeMillis uint64
+	// isRemoved keeps the process from starting again.
+	isRemoved bool
 }
 
 func (p *process) getProcess() *process { return p }
@@ -49,7 +51,7 @@ func (w *world) addProcess(name string, program node) *process {
 }
 
 func (w *world) startProcess(p *process) {
-	if p.crashDowntimeSlots = 0; !p.isRunning {
+	if p.crashDowntimeSlots = 0; !p.isRunning && !p.isRemoved {
 		if !runsNode[*client](p) {
 			w.tracef("%s starts", p.name)
 		}

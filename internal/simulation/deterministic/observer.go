@@ -133,6 +133,9 @@ func (o *observer) extendFinalChain(block *observedBlock) {
 	}
 	w := o.world
 	o.finalChain, o.finalRecords = append(o.finalChain, block), append(o.finalRecords, block.records...)
+	if block.getLog().IsCorrectable() && !block.parent.getLog().IsCorrectable() {
+		w.countEvent("aborted list")
+	}
 	for _, data := range block.records {
 		switch record := decodeRecord(data); {
 		case record.Log != w.identity.ID:
@@ -149,7 +152,11 @@ func (o *observer) extendFinalChain(block *observedBlock) {
 			}
 		case record.Configuration != nil:
 			w.tracef("the replacement from epoch %d is final", record.Configuration.FirstEpoch)
+			if record.Configuration.FirstEpoch <= o.finalConfigurations[len(o.finalConfigurations)-1].FirstEpoch {
+				w.countEvent("corrected list")
+			}
 			o.finalConfigurations = append(o.finalConfigurations, *record.Configuration)
+			w.checkCorrections()
 		case record.Conviction != nil:
 			w.countEvent("evidence " + record.Conviction.Evidence.Kind())
 			if served, _ := record.Conviction.Evidence.Observations(); served != nil && served.Key == recordKey {

@@ -91,6 +91,7 @@ type plan struct {
 	clientsLeave bool
 	bounds
 	clusterPlan
+	correctionPlan
 }
 
 // directedSeedPeriod is the number of consecutive seeds of which four have a schedule that is aimed at one rule.
@@ -149,6 +150,10 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 		p.scheduleHandover(random)
 		return p
 	}
+	if workload == WorkloadCorrection {
+		p.scheduleCorrection(random)
+		return p
+	}
 	if workload == WorkloadAudit {
 		p.applyAuditSchedule(&auditSchedules[random.IntN(len(auditSchedules))], random)
 		return p
@@ -201,11 +206,12 @@ func (p *plan) getValidatorFaultLimit() int { return (p.validatorCount - 1) / 3 
 
 // isServerAccountable reports whether the server is honest and no fault keeps it from the ledger or from more than one aggregator.
 func (p *plan) isServerAccountable() bool {
-	return p.isProviderHonest() && !p.hasClusterFaults() && !slices.ContainsFunc(p.faultKinds, func(kind faultKind) bool { return !kind.isLedgerOnly() })
+	return p.isProviderHonest() && !p.hasClusterFaults() && !slices.ContainsFunc(p.faultKinds, func(kind faultKind) bool { return !kind.isLedgerOnly() && kind != faultStalledList })
 }
 
-func (p *plan) listReplacementKeys() []*protocol.PrivateKey {
-	return slices.Concat(aggregatorKeys[:groupSize-p.replacedCount], aggregatorKeys[groupSize:groupSize+p.replacedCount])
+// listGroupKeys returns the first group with its last replacedCount members replaced.
+func listGroupKeys(replacedCount int) []*protocol.PrivateKey {
+	return slices.Concat(aggregatorKeys[:groupSize-replacedCount], aggregatorKeys[groupSize:groupSize+replacedCount])
 }
 
 func listEndpoints(keys ...*protocol.PrivateKey) (endpoints []protocol.Endpoint) {

@@ -24,6 +24,8 @@ const (
 	WorkloadAudit Workload = "audit"
 	// WorkloadHandover replaces aggregators while finality pauses. No seed selects it by default.
 	WorkloadHandover Workload = "handover"
+	// WorkloadCorrection posts a list whose new members fail, and corrects it. No seed selects it by default.
+	WorkloadCorrection Workload = "correction"
 )
 
 // selectWorkload gives WorkloadAudit, whose runs vary least, one seed in 11.

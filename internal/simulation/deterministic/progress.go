@@ -89,9 +89,13 @@ func (w *world) findMissingConviction() string {
 	if !isConvicted && s.isExposed && w.faults.lostAggregator == nil {
 		return "a commitment to a side branch is not convicted"
 	}
+	replacedCount := w.plan.replacedCount
+	if w.observer.getFinal().getLog().LatestConfiguration().Sequence > 1 {
+		replacedCount = w.plan.correctedCount
+	}
 	// A server that gives every aggregator the side branch withholds its main log.
 	servesMain := !s.cheat.splitsAggregators || slices.ContainsFunc(w.aggregators, func(a *aggregator) bool {
-		return !s.isTargeted[a.index] && slices.Contains(w.plan.listReplacementKeys(), aggregatorKeys[a.index])
+		return !s.isTargeted[a.index] && slices.Contains(listGroupKeys(replacedCount), aggregatorKeys[a.index]) && !a.isRemoved
 	})
 	isExposed := func(view protocol.Checkpoint) bool {
 		return w.isCheated([]protocol.Checkpoint{view}) && ((servesMain && view.Size <= w.main.checkpoint.Size) || !w.plan.hasTactic(tacticRefuseProbes))
@@ -155,7 +159,7 @@ func (w *world) findLaggingNode() string {
 		}
 	}
 	for _, a := range w.aggregators {
-		if final.IsAggregator(aggregatorKeys[a.index].Public(), final.NextEpoch) && !a.core.GetStatus().IsRecovered {
+		if final.IsAggregator(aggregatorKeys[a.index].Public(), final.NextEpoch) && !a.isRemoved && !a.core.GetStatus().IsRecovered {
 			return a.name + " has not recovered"
 		}
 	}
