@@ -125,6 +125,10 @@ func postNodeList(command *cobra.Command, config *client.Config, remote *mirror.
 		return nil, err
 	}
 	log := view.Final.LatestLog()
+	if lacksAborts(log) {
+		printProgress(command, "configuration %d has not started, but stays in force until 2f+1 of each replaced group abort it; if they are down, start them and run the command again. "+
+			"If they run, one has committed to it, so start its aggregators", log.Configurations[0].Sequence)
+	}
 	previous, parameters := log.LatestConfiguration(), remote.Genesis.Ledger
 	// A correction replaces the configurations that have not started in time, from the first epoch without a verdict.
 	isCorrection := log.IsCorrectable() && view.Tip.LatestLog().IsCorrectable() && !nodes.isListedIn(&log.Configurations[0])
@@ -146,9 +150,6 @@ func postNodeList(command *cobra.Command, config *client.Config, remote *mirror.
 	}
 	if err != nil {
 		return nil, fmt.Errorf("nothing was posted, because %w", err)
-	}
-	if log.IsStalled() && !log.IsCorrectable() {
-		printProgress(command, "configuration %d has not started, but stays in force until 2f+1 of each replaced group abort it; if they are down, start them and run the command again", log.Configurations[0].Sequence)
 	}
 	printProgress(command, "posting configuration %d", next.Sequence)
 	final, err := remote.Post(ctx, ownerKey, log.ID,

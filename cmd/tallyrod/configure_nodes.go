@@ -114,8 +114,16 @@ func checkHandoverOverlap(log *contract.LogState, next *protocol.LogConfiguratio
 			listedCount++
 		}
 	}
-	if listedCount < holders.Quorum() {
-		return fmt.Errorf("the handover to configuration %d is incomplete; run the command with its list and --wait handover first", log.LatestConfiguration().Sequence)
+	switch {
+	case listedCount >= holders.Quorum():
+		return nil
+	case lacksAborts(log):
+		return fmt.Errorf("configuration %d has not started, and 2f+1 of each replaced group have not aborted it", log.Configurations[0].Sequence)
 	}
-	return nil
+	return fmt.Errorf("the handover to configuration %d is incomplete; run the command with its list and --wait handover first", log.LatestConfiguration().Sequence)
+}
+
+// lacksAborts reports whether the audit waits for an unstarted configuration that the owner cannot correct yet.
+func lacksAborts(log *contract.LogState) bool {
+	return log.IsStalled() && !log.IsCorrectable() && !log.Retired
 }

@@ -80,3 +80,17 @@ func TestCorrectionMayListAReplacedAggregatorThatIsDown(t *testing.T) {
 		t.Error("a list that is no correction is accepted with a replaced aggregator that is down")
 	}
 }
+
+// The advice to wait for the handover would never succeed.
+func TestRefusalDuringAStallNamesTheAborts(t *testing.T) {
+	genesis, groups := protocoltest.NewGenesis(1), protocoltest.NewGenesis(3).Log.AggregatorGroups
+	application := contract.New(genesis, protocol.NewSignatureCache(16))
+	execution := application.BeginBlock(application.GetGenesisState(), 1)
+	testutil.RequireNoError(t, execution.Apply(protocoltest.SignUpgrade(genesis, contract.LatestRulesVersion)))
+	state, _ := execution.End()
+	log := state.(*contract.State).LatestLog()
+	log.Predecessor, log.Configurations = &genesis.Log, []protocol.LogConfiguration{{Sequence: 1, AggregatorGroups: groups[1:2]}}
+	if err := checkHandoverOverlap(log, &protocol.LogConfiguration{AggregatorGroups: groups[2:]}); !strings.Contains(fmt.Sprint(err), "have not aborted") {
+		t.Errorf("error is %v; expected it to name the missing aborts", err)
+	}
+}

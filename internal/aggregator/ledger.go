@@ -62,13 +62,13 @@ func (a *aggregator) followLedger() error {
 		if view := a.ledgerView.Load(); view != nil && update.Final.Header.Height < view.finalHeader.Height {
 			return // A peer has shown a later final block.
 		}
-		if err := a.applyUpdate(&update); err != nil {
+		if err := a.applyUpdate(&update, false); err != nil {
 			a.stop(err)
 		}
 	})
 }
 
-func (a *aggregator) applyUpdate(update *rpc.Update) (err error) {
+func (a *aggregator) applyUpdate(update *rpc.Update, isRelayed bool) (err error) {
 	view := &ledgerView{tipHeader: update.Tip.Header, finalHeader: update.Final.Header}
 	if update.FinalProof != nil {
 		view.provenFinal = &api.FinalState{Proof: *update.FinalProof, State: update.Final.State}
@@ -83,7 +83,7 @@ func (a *aggregator) applyUpdate(update *rpc.Update) (err error) {
 		return nil
 	}
 	a.node.ReserveCapacity(view.final.Configurations...)
-	event := audit.LedgerUpdate{TipHeight: view.tipHeader.Height, FinalHeight: view.finalHeader.Height, Tip: view.tip, Final: view.final}
+	event := audit.LedgerUpdate{TipHeight: view.tipHeader.Height, FinalHeight: view.finalHeader.Height, Tip: view.tip, Final: view.final, IsRelayed: isRelayed}
 	for _, block := range update.Blocks {
 		event.Transactions = append(event.Transactions, block.Transactions...)
 	}

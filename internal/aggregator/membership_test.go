@@ -162,3 +162,13 @@ func TestNodeWithoutAValueIsNotReadyAndSavesNothing(t *testing.T) {
 	c.waitUntilSaved(view.Size)
 	c.requireValue(0, value)
 }
+
+func TestNodeIsNotReadyWhileItsConfigurationHasNotStarted(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.startAggregators(0, 1, 2)
+	c.configureGroups(c.genesis.Log.AggregatorGroups[0], c.addGroup())
+	c.waitForReadiness(0, reasonAwaitingStart)
+	c.startAggregators(4, 5, 6)
+	c.waitForReadiness(0, "ok")
+}

@@ -47,7 +47,7 @@ func (a *aggregator) startPeerStatePolls() (stop func()) {
 			return
 		}
 		a.node.Logger.Warn("the validators do not answer, so the ledger's final state comes from another node", "height", update.Final.Header.Height)
-		if err := a.applyUpdate(update); err != nil {
+		if err := a.applyUpdate(update, true); err != nil {
 			a.stop(err)
 		}
 	}

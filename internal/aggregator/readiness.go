@@ -4,7 +4,10 @@ import (
 	"fmt"
 )
 
-const reasonRecovering = "recovering: waiting for the ledger and for a quorum of aggregators"
+const (
+	reasonRecovering    = "recovering: waiting for the ledger and for a quorum of aggregators"
+	reasonAwaitingStart = "waiting for the start of its configuration: a quorum of each group must run and reach the validators"
+)
 
 // updateReadiness makes /readyz describe what the disk holds now, so that an operator
 // who replaces one disk after another keeps enough copies of the log, its hashes and its values.
@@ -26,7 +29,10 @@ func (a *aggregator) findNotReadyReason() string {
 	if a.log.isDiskFull.Load() {
 		return errDiskReserve.Error()
 	}
-	return a.findMissingData(view)
+	if reason := a.findMissingData(view); reason != "" || !a.status.Load().IsAwaitingStart {
+		return reason
+	}
+	return reasonAwaitingStart
 }
 
 // findMissingData describes what the disk lacks of the saved log, or returns "".

@@ -132,3 +132,18 @@ func TestOKWithoutValuesNeitherSavesNorEndsAHandover(t *testing.T) {
 	}
 	c.expectOutcomes(protocol.Consistent, protocol.Consistent, protocol.Consistent)
 }
+
+func TestCorrectionNeedsTheAbortsOfEveryReplacedGroup(t *testing.T) {
+	c := newChain(t, 2)
+	c.addBlock(c.sealConfiguration(1, 1, protocoltest.NewGenesis(3).Log.AggregatorGroups[2:]))
+	members := []int{0, 1, 2, 4, 5, 6}
+	c.advanceToWindowEnd(0)
+	c.addBlock(c.sealBundles(0, c.log.Checkpoint(), members...)...)
+	c.addBlock(c.sealProofs(c.log)...)
+	c.addBlock(c.sealEach(protocol.Transaction{Report: &protocol.Report{OK: &protocol.OKReport{Commitment: c.log.Checkpoint().TreeHead}}}, members...)...)
+	correction := c.sealConfiguration(2, 1, c.genesis.Log.AggregatorGroups)
+	c.addBlock(c.sealAborts(1, 0, 1, 2, 3, 4, 5)...)
+	c.expectRefusal("a correction after 2 of 4 aborts of group 1", correction)
+	c.addBlock(c.sealAborts(1, 6)...)
+	c.addBlock(correction)
+}

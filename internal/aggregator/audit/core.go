@@ -111,6 +111,7 @@ type Core struct {
 	log                    LogStatus
 	tip, final             *contract.LogState
 	tipHeight, finalHeight uint64
+	isLedgerRelayed        bool
 
 	isRecovered   bool
 	recoveryGroup protocol.AggregatorGroup
@@ -213,6 +214,8 @@ type Status struct {
 	LargestView protocol.Checkpoint `json:"-"`
 	// HasReceiptBudget says that AddReceipts accepts receipts that contradict nothing yet.
 	HasReceiptBudget bool `json:"-"`
+	// IsAwaitingStart says that the node refuses clients because its configuration is due but has not started.
+	IsAwaitingStart bool `json:"-"`
 }
 
 // GetStatus returns the current status.
@@ -220,6 +223,7 @@ func (c *Core) GetStatus() Status {
 	status := Status{
 		IsRecovered: c.isRecovered, AcknowledgmentEpoch: c.header.epoch, OpenViewCount: len(c.views), OverflowEpochCount: len(c.segments),
 		BundleCount: len(c.bundles), EvidenceCount: len(c.evidence), RepostedCount: c.reconciler.RepostedCount, HasReceiptBudget: c.hasReceiptBudget(),
+		IsAwaitingStart: c.isAwaitingStart(),
 	}
 	if next := c.searchViews(c.log.Size + 1); next < len(c.views) {
 		status.IsLogBehind = c.nowMillis >= c.views[next].addedMillis+probeDelayMillis/2

@@ -27,6 +27,8 @@ type member struct {
 	isReplayStopped, isMuted, isUnreachable bool
 	// isPollingStopped stops its own polls.
 	isPollingStopped bool
+	// isLedgerRelayed gives it only the final state, and drops its transactions.
+	isLedgerRelayed bool
 	// effects accumulates the probes and proof requests.
 	effects audit.Effects
 }
@@ -126,6 +128,9 @@ func (c *cluster) applyEffects(m *member) {
 			delete(m.disk, write.Key)
 		}
 	}
+	if m.isLedgerRelayed {
+		effects.Transactions = nil
+	}
 	for _, sealed := range effects.Transactions {
 		transaction := new(protocol.Transaction)
 		c.requireNoError(wire.Decode(sealed, transaction))
@@ -206,7 +211,11 @@ func (c *cluster) runBlocks(count uint64) {
 		update := audit.LedgerUpdate{Transactions: c.appendBlock(), TipHeight: c.getHeight(), FinalHeight: c.finalHeight}
 		update.Tip, update.Final = c.getState(update.TipHeight), c.getState(update.FinalHeight)
 		for _, m := range c.listRunning() {
-			m.core.UpdateLedger(update)
+			if m.isLedgerRelayed {
+				m.core.UpdateLedger(audit.LedgerUpdate{TipHeight: c.finalHeight, FinalHeight: c.finalHeight, Tip: update.Final, Final: update.Final, IsRelayed: true})
+			} else {
+				m.core.UpdateLedger(update)
+			}
 			for _, peer := range c.listRunning() {
 				if key := peer.key.Public(); peer != m && !peer.isUnreachable && !m.isPollingStopped {
 					if summary := peer.core.Summarize(m.core.NeedsCompleteSummary(key)); !peer.isMuted {

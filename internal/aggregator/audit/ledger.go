@@ -14,6 +14,8 @@ type LedgerUpdate struct {
 	Tip, Final             *contract.LogState
 	// Transactions are those of the blocks first seen since the previous update, on any branch. They are untrusted.
 	Transactions [][]byte
+	// IsRelayed says that the validators have not answered since the start, so the state comes from a peer or a server.
+	IsRelayed bool
 }
 
 // UpdateLedger adopts what the ledger shows, and signs the bundles that are due.
@@ -28,6 +30,7 @@ func (c *Core) UpdateLedger(update LedgerUpdate) {
 		openEpoch = min(c.tip.OpenEpoch, update.Tip.OpenEpoch, c.header.epoch)
 	}
 	c.tip, c.final, c.tipHeight, c.finalHeight = update.Tip, update.Final, update.TipHeight, update.FinalHeight
+	c.isLedgerRelayed = update.IsRelayed
 	if sequence := c.final.LatestConfiguration().Sequence; sequence > c.header.finalSequence {
 		c.header.finalSequence = sequence
 		c.putHeader()

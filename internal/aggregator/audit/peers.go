@@ -30,7 +30,7 @@ func (g *Gossip) Code(c *wire.Codec) {
 // and is how a node recovers.
 type Summary struct {
 	AcknowledgmentEpoch uint64
-	// FinalSequence is that of the latest configuration that the sender knows to be final.
+	// FinalSequence is that of the latest configuration that the sender knows to be final. It may be lower; see getSummarySequence.
 	FinalSequence uint64
 	// IsComplete says that Views stand for every view that the sender holds.
 	IsComplete bool
@@ -113,7 +113,7 @@ func (c *Core) ReceiveGossip(gossip *Gossip) {
 // Summarize records and answers a peer's poll, also during recovery. needsAll is the peer's NeedsCompleteSummary.
 func (c *Core) Summarize(needsAll bool) *Summary {
 	c.absence.polledHeight = c.tipHeight
-	summary := &Summary{AcknowledgmentEpoch: c.getSummaryEpoch(), FinalSequence: c.header.finalSequence, IsComplete: true, CommittedSequences: slices.Clone(c.startVotes.committedSequences)}
+	summary := &Summary{AcknowledgmentEpoch: c.getSummaryEpoch(), FinalSequence: c.getSummarySequence(), IsComplete: true, CommittedSequences: slices.Clone(c.startVotes.committedSequences)}
 	if checkpoint := c.config.Log.GetStatus().Checkpoint; checkpoint.Size > 0 {
 		summary.Views = append(summary.Views, checkpoint)
 	}

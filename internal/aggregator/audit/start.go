@@ -48,6 +48,39 @@ func (c *Core) getSummaryEpoch() uint64 {
 	return c.header.epoch
 }
 
+// getSummarySequence returns the final sequence, except that a new member without validators omits its unstarted configuration.
+// It cannot post a bundle, so a commit would stop the audit and exclude a correction. After the first commit, only further ones help.
+func (c *Core) getSummarySequence() uint64 {
+	if c.final == nil {
+		return 0
+	}
+	for _, unstarted := range c.final.ListUnstarted() {
+		_, _, isMember := unstarted.FindAggregator(c.self)
+		if c.isLedgerRelayed && isMember && !c.isMemberOf(slices.Concat(unstarted.PreviousGroups...)) && !c.hasAnyCommit(&unstarted) {
+			return unstarted.Sequence - 1
+		}
+	}
+	return c.header.finalSequence
+}
+
+func (c *Core) isMemberOf(group protocol.AggregatorGroup) bool {
+	return slices.ContainsFunc(group, func(member protocol.Endpoint) bool { return member.PublicKey == c.self })
+}
+
+func (c *Core) hasAnyCommit(unstarted *contract.Replacement) bool {
+	return c.countStartAnswers(slices.Concat(unstarted.PreviousGroups...), unstarted, func(answer startAnswer) bool { return answer.isCommitted }) > 0
+}
+
+// isAwaitingStart reports whether this node's configuration has reached its first epoch, but may not sign.
+func (c *Core) isAwaitingStart() bool {
+	if c.final == nil {
+		return false
+	}
+	configuration := c.final.ConfigurationAt(c.header.epoch)
+	_, _, isMember := configuration.FindAggregator(c.self)
+	return isMember && configuration.FirstEpoch <= c.parameters.OpenEpochAt(c.tipHeight) && c.checkStart() != nil
+}
+
 // checkStart returns an error while the owner could still replace the configuration of the acknowledgment epoch
 // without a handover from it. What this node signed meanwhile would then be lost.
 func (c *Core) checkStart() error {
@@ -105,8 +138,7 @@ func (c *Core) canCommitTo(unstarted *contract.Replacement) bool {
 	sequence := unstarted.Sequence
 	hasVoted := sequence <= c.startVotes.abortedSequence || slices.Contains(c.startVotes.committedSequences, sequence) ||
 		c.tip.HasReportedAbort(c.self, sequence) || c.final.HasReportedAbort(c.self, sequence)
-	isVoter := slices.ContainsFunc(unstarted.PreviousGroups[0], func(member protocol.Endpoint) bool { return member.PublicKey == c.self })
-	return isVoter && !hasVoted && c.checkRecovery() == nil &&
+	return c.isMemberOf(unstarted.PreviousGroups[0]) && !hasVoted && c.checkRecovery() == nil &&
 		c.hasStartQuorums(unstarted.AggregatorGroups, unstarted, func(answer startAnswer) bool { return answer.hasReached })
 }
 
@@ -129,8 +161,7 @@ func (c *Core) updateStartVotes() {
 	// This node may have lost its own commit with its disk, so it first hears from a quorum, and any commit prevents its abort.
 	// A member that stays and missed the takeover never reaches the first epoch, because it recovers from the unstarted group.
 	stalled := &unstarted[0]
-	if c.hasStartQuorums(stalled.PreviousGroups, stalled, func(answer startAnswer) bool { return answer.hasReached || answer.isAfterLastVerdict }) &&
-		c.countStartAnswers(slices.Concat(stalled.PreviousGroups...), stalled, func(answer startAnswer) bool { return answer.isCommitted }) == 0 {
+	if c.hasStartQuorums(stalled.PreviousGroups, stalled, func(answer startAnswer) bool { return answer.hasReached || answer.isAfterLastVerdict }) && !c.hasAnyCommit(stalled) {
 		c.startVotes.abortedSequence = stalled.Sequence
 		c.putStartVotes()
 	}
