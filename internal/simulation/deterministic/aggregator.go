@@ -40,6 +40,9 @@ type aggregator struct {
 	index    int
 	core     *audit.Core
 	follower *follower
+	// hasFollowedLedger says that the validators have answered since the start. relayedHeight is that of the last final block from a peer.
+	hasFollowedLedger bool
+	relayedHeight     uint64
 	// startMillis is the origin of the core's clock.
 	startMillis uint64
 	selector    *follow.Selector[logSource]
@@ -79,6 +82,7 @@ func (a *aggregator) start() {
 		a.isRunning = false
 	}
 	a.core, a.follower, a.startMillis, a.isRecoveryChecked = core, newFollower(w, a.process), w.nowMillis, false
+	a.hasFollowedLedger, a.relayedHeight = false, 0
 	a.selector, a.peerSources, a.cosigningState = follow.NewSelector[logSource](w.nowMillis, follow.EntryTiming), nil, cosigningState{}
 }
 
@@ -109,8 +113,8 @@ func (a *aggregator) summarizeEpoch(epoch uint64) protocol.BundleSummary {
 
 func (a *aggregator) tick() {
 	w := a.world
-	if update, hasUpdate := a.follower.takeUpdate(); hasUpdate && a.step(func() { a.core.UpdateLedger(update) }) {
-		a.peerSources = a.listPeerSources()
+	if update, hasUpdate := a.follower.takeUpdate(); hasUpdate && update.FinalHeight >= a.relayedHeight && a.step(func() { a.core.UpdateLedger(update) }) {
+		a.peerSources, a.hasFollowedLedger = a.listPeerSources(), true
 		isHidden := func(transaction []byte) bool { return bytes.Equal(transaction, w.cheater.hiddenCommitment) }
 		if w.cheater != nil && slices.ContainsFunc(update.Transactions, isHidden) {
 			w.cheater.isExposed = true
@@ -133,6 +137,7 @@ func (a *aggregator) tick() {
 	status := a.core.GetStatus()
 	if a.isLogBehind = status.IsLogBehind; elapsedSteps%(2*stepsPerSlot) == 0 || !status.IsRecovered {
 		a.pollPeers()
+		a.fetchPeerState()
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -19,6 +20,8 @@ const (
 	stallCrash         stallKind = "crash"
 	stallValidatorsCut stallKind = "no validators"
 	stallPeersCut      stallKind = "no validators and some peers"
+	// stallRelayedState also restarts the members, which then take the final state from their peers.
+	stallRelayedState stallKind = "relayed state"
 )
 
 // correctionPlan describes a list of aggregators that does not start in time, and the owner's reaction.
@@ -40,7 +43,7 @@ func (p *plan) scheduleCorrection(random *rand.Rand) {
 	p.replacedCount, p.replacementSlot, p.retirementSlot, p.faultSlots = 2+random.IntN(groupSize-1), 2+random.Uint64N(epochBlocks), 0, 6*epochBlocks
 	p.cheatSlot, p.replicaRequestRate = 5+random.Uint64N(4*epochBlocks), 0.005
 	p.correctionPlan = correctionPlan{
-		stallKind: drawElement(random, stallRemoval, stallCrash, stallValidatorsCut, stallPeersCut), stalledCount: 2 + random.IntN(p.replacedCount-1),
+		stallKind: drawElement(random, stallRemoval, stallCrash, stallValidatorsCut, stallPeersCut, stallRelayedState), stalledCount: 2 + random.IntN(p.replacedCount-1),
 		stallSlot: 1 + random.Uint64N(p.replacementSlot+epochBlocks/2), stallSlots: epochBlocks + random.Uint64N(4*epochBlocks),
 		correctedCount: drawElement(random, 0, 0, 1, 2), correctionDelaySlots: drawElement[uint64](random, 0, 0, 8, 2*epochBlocks), schedulesSecondList: random.IntN(4) == 0,
 	}
@@ -69,6 +72,9 @@ func (w *world) injectStall() {
 		case stallRemoval, stallCrash:
 			a.isRemoved = p.stallKind == stallRemoval
 			w.crashProcess(a.process, p.stallSlots+w.drawBetween(0, 8))
+		case stallRelayedState:
+			w.crashProcess(a.process, 0)
+			w.cutLinks(a.process, w.network.processes[:len(w.validators)], p.stallSlots)
 		case stallPeersCut:
 			w.cutLinks(a.process, []*process{w.aggregators[0].process, w.aggregators[1].process}, p.stallSlots)
 			fallthrough
@@ -76,6 +82,27 @@ func (w *world) injectStall() {
 			w.cutLinks(a.process, w.network.processes[:len(w.validators)], p.stallSlots+w.drawBetween(0, 8))
 		}
 	}
+}
+
+// fetchPeerState models internal/aggregator's polls for the final state, which end with the validators' first answer.
+func (a *aggregator) fetchPeerState() {
+	w := a.world
+	if w.plan.stallKind != stallRelayedState || a.hasFollowedLedger {
+		return
+	}
+	var summary *audit.Summary
+	peer := drawElement(w.random, w.aggregators...)
+	call(w, a.process, peer.process, func() (*observedBlock, bool) {
+		return peer.follower.final, peer.hasFollowedLedger && peer.servePeer(a, func() { summary = copyMessage(peer.core.Summarize(true)) })
+	}, func(final *observedBlock) {
+		if height := final.header.Height; !a.hasFollowedLedger && height > a.relayedHeight {
+			a.relayedHeight = height
+			a.step(func() {
+				a.core.ReceiveSummary(aggregatorKeys[peer.index].Public(), summary)
+				a.core.UpdateLedger(audit.LedgerUpdate{TipHeight: height, FinalHeight: height, Tip: final.getLog(), Final: final.getLog(), IsRelayed: true})
+			})
+		}
+	})
 }
 
 // recordSignature notes that a correct aggregator has acknowledged or cosigned under the configuration with sequence.

@@ -37,6 +37,7 @@ func forEachMutant(t *testing.T, test func(*testing.T, Workload, mutant)) {
 	}{
 		{WorkloadFaults, quorumMutants}, {WorkloadAdversary, adversaryMutants}, {WorkloadCluster, serverMutants}, {WorkloadFaults, clientMutants},
 		{WorkloadConfirmation, confirmationMutants}, {WorkloadAudit, auditMutants}, {WorkloadHandover, handoverMutants},
+		{WorkloadCorrection, correctionMutants},
 	} {
 		for name, m := range group.mutants {
 			t.Run(string(group.workload)+"/"+name, func(t *testing.T) { test(t, group.workload, m) })
