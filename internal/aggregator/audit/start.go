@@ -138,8 +138,12 @@ func (c *Core) canCommitTo(unstarted *contract.Replacement) bool {
 	sequence := unstarted.Sequence
 	hasVoted := sequence <= c.startVotes.abortedSequence || slices.Contains(c.startVotes.committedSequences, sequence) ||
 		c.tip.HasReportedAbort(c.self, sequence) || c.final.HasReportedAbort(c.self, sequence)
-	return c.isMemberOf(unstarted.PreviousGroups[0]) && !hasVoted && c.checkRecovery() == nil &&
-		c.hasStartQuorums(unstarted.AggregatorGroups, unstarted, func(answer startAnswer) bool { return answer.hasReached })
+	if !c.isMemberOf(unstarted.PreviousGroups[0]) || hasVoted {
+		return false
+	}
+	// Adopting a peer's commit, during recovery too, restores one that this node has lost with its disk.
+	return c.hasAnyCommit(unstarted) ||
+		(c.checkRecovery() == nil && c.hasStartQuorums(unstarted.AggregatorGroups, unstarted, func(answer startAnswer) bool { return answer.hasReached }))
 }
 
 // updateStartVotes forgets the configurations that have finally started or are corrected, and aborts one that has stalled the audit.

@@ -238,3 +238,53 @@ func TestMemberThatMissedTheTakeoverAborts(t *testing.T) {
 		})
 	}
 }
+
+// The new members sign without a final start and stop. Each replaced member recovers before the next loses its disk.
+func TestCommitsOutlastTheReplacementOfOneDiskAfterAnother(t *testing.T) {
+	c := newCluster(t, 0)
+	c.isCensored = isStartOrHeldReport
+	for range c.replaceAllMembers() {
+		c.addMember()
+	}
+	c.runToHeight(c.genesis.Ledger.WindowEndHeight(0) + 3)
+	c.requireSigning(c.members[4:], true)
+	c.members = c.members[:4]
+	for _, isDiskEmpty := range []bool{true, false} {
+		for _, m := range c.members {
+			if isDiskEmpty {
+				clear(m.disk)
+			}
+			c.startMember(m)
+			c.runBlocks(1)
+		}
+	}
+	if c.finishEpoch(2); c.checkCorrectable() == nil {
+		t.Fatal("configuration 1 is aborted after it has signed")
+	}
+}
+
+// Member 0 commits while its peers hear neither it nor the new members, so they abort.
+func TestMemberThatHasAbortedAdoptsNoCommit(t *testing.T) {
+	c := newCluster(t, 0)
+	c.isCensored = isStartOrHeldReport
+	for range c.replaceAllMembers() {
+		c.addMember().isUnreachable = true
+	}
+	committer := c.members[0]
+	committer.isMuted = true
+	c.runToHeight(c.genesis.Ledger.WindowEndHeight(0) + 1)
+	for _, m := range c.members[4:] {
+		committer.core.ReceiveSummary(m.key.Public(), &audit.Summary{AcknowledgmentEpoch: 1, FinalSequence: 1})
+	}
+	c.finishEpoch(1)
+	c.requireNoError(c.checkCorrectable())
+	committer.isMuted = false
+	clear(c.members[1].disk)
+	c.startMember(c.members[1])
+	c.runBlocks(3)
+	for index, m := range c.members[:4] {
+		if sequences := m.core.Summarize(false).CommittedSequences; (len(sequences) > 0) != (m == committer) {
+			t.Errorf("member %d has the commits %v; expected one at member 0 only", index, sequences)
+		}
+	}
+}
