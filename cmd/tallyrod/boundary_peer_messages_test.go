@@ -54,6 +54,7 @@ var serverPeerRequests = map[string]requestBuilder{
 	"/v1/server/serving": joinFields(), "/v1/raft/snapshot-keepalive": joinFields(),
 	"/v1/server/prefix": joinFields(new(protocol.TreeHead)), "/v1/raft/proposals": joinFields(new(uintField), new(uintField), new(uintField)),
 	"/v2/server/pin-value": joinFields(new(protocol.WriteWithValue)), "/v1/server/fetch-value": joinFields(new(protocol.Write)),
+	"/v1/server/renew-pin": joinFields(new(protocol.Write), new(uintField)),
 	"/v1/server/history": func(s *peerSender) []byte {
 		const storageVersion = 1
 		return append([]byte{storageVersion}, joinFields(new(uintField), new(uintField), new(uintField))(s)...)

@@ -55,7 +55,24 @@ func (p *Pin) makeKey(writeID []byte) []byte {
 	return binary.BigEndian.AppendUint64(slices.Concat([]byte(pinPrefix), p.ValueHash[:], writeID), p.ExpirySize)
 }
 
-// runningPins counts the running calls of PinValue by value hash.
+func makePinWriteID(write *protocol.Write) []byte {
+	keyHash := protocol.HashKey(write.Key)
+	return binary.BigEndian.AppendUint64(keyHash[:], write.Version)
+}
+
+// PinRenewal asks a store to keep the pinned value of Write at least until its log has ExpirySize entries.
+type PinRenewal struct {
+	Write      protocol.Write
+	ExpirySize uint64
+}
+
+// Code implements wire.Message.
+func (r *PinRenewal) Code(c *wire.Codec) {
+	r.Write.Code(c)
+	c.Uint(&r.ExpirySize)
+}
+
+// runningPins counts the running calls of PinValue and RenewPin by value hash.
 type runningPins struct {
 	mutex  sync.Mutex
 	counts map[protocol.Hash]int
@@ -72,21 +89,43 @@ func (p *runningPins) addCount(hash protocol.Hash, delta int) {
 // PinValue durably stores the value of write as a blob. It does not block the writer.
 // The pin also ends once the version of write is taken, after which Sequence refuses every reference of that write.
 func (s *Store) PinValue(write *protocol.WriteWithValue) (Pin, error) {
-	keyHash, value := protocol.HashKey(write.Write.Key), write.Value
+	value := write.Value
 	if err := s.reservePinnedBytes(uint64(len(value))); err != nil {
 		return Pin{}, err
 	}
-	pin, writeID := Pin{ValueHash: protocol.HashBytes(value)}, binary.BigEndian.AppendUint64(keyHash[:], write.Write.Version)
+	pin, writeID := Pin{ValueHash: protocol.HashBytes(value)}, makePinWriteID(&write.Write)
 	s.runningPins.addCount(pin.ValueHash, 1)
 	defer s.runningPins.addCount(pin.ValueHash, -1)
 	if err := s.blobs.Put(pin.ValueHash, value); err != nil {
 		return pin, err
 	}
-	pin.ExpirySize = s.Size() + max(minPinEntries, s.pinLifetime.Load())
+	pin.ExpirySize = s.GetPinExpirySize()
 	changes := s.database.newBatch()
 	changes.setBytes(pin.makeKey(writeID), binary.AppendUvarint(nil, uint64(len(value))))
 	return pin, s.database.commit(changes, true)
 }
+
+// RenewPin durably replaces the pins of renewal.Write with one that ends no earlier. Without any, it returns the zero Pin.
+func (s *Store) RenewPin(renewal *PinRenewal) (Pin, error) {
+	pin, writeID := Pin{renewal.Write.ValueHash, max(renewal.ExpirySize, s.GetPinExpirySize())}, makePinWriteID(&renewal.Write)
+	s.runningPins.addCount(pin.ValueHash, 1) // This keeps the blob if the pin that is found expires meanwhile.
+	defer s.runningPins.addCount(pin.ValueHash, -1)
+	var valueLength []byte
+	changes := s.database.newBatch()
+	err := s.database.scan((&Pin{pin.ValueHash, 0}).makeKey(writeID), (&Pin{pin.ValueHash, math.MaxUint64}).makeKey(writeID), func(key, value []byte) error {
+		pin.ExpirySize, valueLength = max(pin.ExpirySize, binary.BigEndian.Uint64(key[len(key)-8:])), slices.Clone(value)
+		changes.delete(key)
+		return nil
+	})
+	if err != nil || changes.pebble.Empty() {
+		return Pin{}, err
+	}
+	changes.setBytes(pin.makeKey(writeID), valueLength)
+	return pin, s.database.commit(changes, true)
+}
+
+// GetPinExpirySize returns the Pin.ExpirySize of a value that is pinned now.
+func (s *Store) GetPinExpirySize() uint64 { return s.Size() + max(minPinEntries, s.pinLifetime.Load()) }
 
 // AdaptPinLifetime takes, once a second, the number of entries that the log has gained.
 func (s *Store) AdaptPinLifetime(entryCount uint64) {

@@ -70,6 +70,34 @@ func TestReferenceIsRefusedOnceItsValueMayBeDeleted(t *testing.T) {
 	requireCode(t, result.Results[0].Refusal, protocol.CodeUnavailable)
 }
 
+func TestRenewedPinKeepsItsValue(t *testing.T) {
+	f := newFixture(t, 1)
+	write := f.makeWrite("acme/large", f.drawBytes(MaxInlineValueBytes+1))
+	requireRenewal := func(store *Store, expirySize uint64, expected Pin) {
+		t.Helper()
+		if pin, err := store.RenewPin(&PinRenewal{write.Write, expirySize}); err != nil || pin != expected {
+			t.Fatalf("a renewal until size %d returns %+v and error %v; expected %+v", expirySize, pin, err, expected)
+		}
+	}
+	requireRenewal(f.store, pinEntries, Pin{})
+	_, err := f.store.PinValue(&write)
+	testutil.RequireNoError(t, err)
+	for _, expirySize := range []uint64{pinEntries, 0} {
+		requireRenewal(f.store, expirySize, Pin{write.Write.ValueHash, pinEntries})
+	}
+	options := f.store.options
+	options.FileSystem = options.FileSystem.(*crashdisk.Disk).CrashClone(vfs.CrashCloneCfg{})
+	store := openStore(t, options)
+	for _, size := range []uint64{0, pinEntries - 1} {
+		testutil.RequireNoError(t, store.deletePins(size))
+		if _, err := store.ReadBlob(&write.Write); err != nil || store.pinnedBytes.Load() != uint64(len(write.Value)) {
+			t.Errorf("at size %d, %d bytes are pinned and a read returns error %v; expected %d bytes", size, store.pinnedBytes.Load(), err, len(write.Value))
+		}
+	}
+	testutil.RequireNoError(t, store.deletePins(pinEntries))
+	requireRenewal(store, pinEntries, Pin{})
+}
+
 func TestReferenceCountsAgainstTheQuota(t *testing.T) {
 	f := newFixture(t, 1)
 	f.sequence(f.makeWrite(QuotaKey, []byte("20 KiB")))

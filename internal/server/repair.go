@@ -66,6 +66,8 @@ func (r *replica) findValueProblem() (reason string) {
 	d := &r.damage
 	if !r.hasVerifiedValues() {
 		return reasonVerifyingValues
+	} else if r.valueFetches.isRunning.Load() {
+		return reasonFetchingValue
 	}
 	d.update(func() {
 		for hash := range d.pending {

@@ -89,8 +89,11 @@ type replica struct {
 	blobBytes, bucketBytes *semaphore.Weighted
 	pageSlots              map[pageClass]*semaphore.Weighted
 	// pinBytes bounds the values that this replica is sending to the others.
-	pinBytes                       *semaphore.Weighted
-	pinFailureTime, pinSuccessTime atomic.Pointer[time.Time]
+	pinBytes *semaphore.Weighted
+	// pinSuccessTime is when every replica last stored a value. pinFailures has a pinFailure by node key.
+	pinSuccessTime atomic.Pointer[time.Time]
+	pinFailures    sync.Map
+	valueFetches   valueFetches
 	// valueSourceIndex selects the peer that requestValue asks first.
 	valueSourceIndex atomic.Uint32
 	damage           valueDamage

@@ -132,7 +132,7 @@ func TestLongPinsLastUntilTheSlowestCopyEnds(t *testing.T) {
 	write, pinned := c.makeOwnerWrite("key", 1, make([]byte, protocol.MaxValueBytes)), make(chan error, 1)
 	go func() {
 		var err error
-		pin.ExpirySize, err = origin.running.pinOnAllReplicas(&write)
+		pin.ExpirySize, err = origin.running.pinValue(&write)
 		pinned <- err
 	}()
 	waitUntil(t, "the first copy is stored", func() bool {
@@ -151,5 +151,8 @@ func TestLongPinsLastUntilTheSlowestCopyEnds(t *testing.T) {
 	if err == nil && !pin.IsUsableAt(origin.running.store.Size()) {
 		err = errors.New("the first pin has less than half of its lifetime left after the last copy")
 	}
-	testutil.ExpectFailure(t, err)
+	testutil.RequireNoError(t, err)
+	if failure, exists := origin.running.pinFailures.Load(first.key); exists {
+		t.Errorf("the reference does not count the first copy: %v", failure.(pinFailure).err)
+	}
 }

@@ -43,7 +43,7 @@ func TestLargeValueBypassesRaftOnlyIfEveryReplicaStoresIt(t *testing.T) {
 	writeValue := func() (isInline bool) {
 		writeCount++
 		key := fmt.Sprint("key-", writeCount)
-		origin.running.pinFailureTime.Store(nil)
+		origin.running.pinFailures.Clear()
 		client.requireWrite(origin, c.makeOwnerWrite(key, 1, makeLargeValue(key)))
 		for _, target := range c.replicas {
 			client.requireValue(target, key, makeLargeValue(key))
