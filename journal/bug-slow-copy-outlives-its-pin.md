@@ -4,10 +4,11 @@
 
 **Symptom.** With five voters, 500 KB/s on each peer connection and about 10 reads a second, a put of 16 MiB ended pending after 233 s with "the stored value expired", in one of two runs. Reads did not pause.
 
-**Cause.** The copies run one after another, and a pin lasts for 4,096 entries on a quiet log. No pin is renewed while the later copies run.
+**Cause.** The copies run one after another, and a pin lasts for 4,096 entries on a quiet log. No pin was renewed while the later copies ran.
 
-**Still open.** No fix has been tried. Renewal without another transfer needs a new request between replicas. Sending the value through Raft instead would [stop other requests](bug-large-put-on-slow-peer-links.md).
+**Fix.** The origin renews each finished copy's pin once a second, on the new peer route `/v1/server/renew-pin`, until the last copy ends. It names the expiry size, so a replica that is behind keeps its copy too.
+The same request is the probe before a transfer, so a retry finds the copies of an earlier attempt. With five voters at 500 KB/s and a log that grew by 9,000 entries, the put took 80 s.
 
-**Cost.** None.
+**Cost.** One sync a second on each replica that waits for the others. No stored format changes.
 
-**Tests.** `TestLongPinsLastUntilTheSlowestCopyEnds` is the expected failure.
+**Tests.** `TestLongPinsLastUntilTheSlowestCopyEnds`, `TestRenewedPinKeepsItsValue`.
