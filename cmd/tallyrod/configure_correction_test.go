@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -44,6 +45,7 @@ func TestLongCorrectedListRestoresConfirmationsAndVerdicts(t *testing.T) {
 		})
 	c.expectNoError(err)
 
+	c.killNode(c.cluster.ListNodes(deployment.RoleAggregator)[3]) // A quorum of the previous list suffices.
 	c.expectContains(c.runCommand("configure original.yaml --config owner.yaml --wait handover"), "Configuration 2 is in force")
 	c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte("after")})
 	c.expectItem(reader, "demo/key", 2, "after")

@@ -288,3 +288,25 @@ func TestMemberThatHasAbortedAdoptsNoCommit(t *testing.T) {
 		}
 	}
 }
+
+// Members 0 and 1 commit, and members 2 and 3 abort, so neither vote has a quorum.
+func TestFinalStartResolvesASplitOfCommitsAndAborts(t *testing.T) {
+	c := newCluster(t, 0)
+	committers := c.replaceAllMembers()[:2]
+	committers[0].isPollingStopped, committers[1].isPollingStopped = true, true
+	c.finishEpoch(1)
+	c.isLedgerRefusing = true
+	for range 4 {
+		c.addMember()
+	}
+	c.runBlocks(3)
+	committers[0].isPollingStopped, committers[1].isPollingStopped = false, false
+	c.finishEpoch(2)
+	if c.requireSigning(c.members[4:], false); c.checkCorrectable() == nil || len(committers[1].core.Summarize(false).CommittedSequences) != 1 {
+		t.Fatal("expected 2 commits and 2 aborts")
+	}
+	c.isLedgerRefusing = false
+	c.finishEpoch(4)
+	c.requireOutcomes(slices.Repeat([]string{"consistent"}, 5)...)
+	c.requireSigning(c.members[4:], true)
+}

@@ -39,7 +39,16 @@ type correctionPlan struct {
 }
 
 // scheduleCorrection keeps the cheat and, for half of the seeds, the faults of WorkloadFaults.
+// Some seeds have those of WorkloadHandover or WorkloadConfirmation instead.
 func (p *plan) scheduleCorrection(random *rand.Rand) {
+	switch variant := random.IntN(16); {
+	case variant == 0:
+		p.scheduleHandover(random)
+	case variant < 4:
+		p.selectConfirmationTactics(random)
+	case variant < 10:
+		p.faultKinds = nil
+	}
 	p.replacedCount, p.replacementSlot, p.retirementSlot, p.faultSlots = 2+random.IntN(groupSize-1), 2+random.Uint64N(epochBlocks), 0, 6*epochBlocks
 	p.cheatSlot, p.replicaRequestRate = 5+random.Uint64N(4*epochBlocks), 0.005
 	p.correctionPlan = correctionPlan{
@@ -50,13 +59,10 @@ func (p *plan) scheduleCorrection(random *rand.Rand) {
 	if p.stallKind == stallRemoval {
 		p.stallSlot, p.correctedCount, p.hasFaultyAggregator, p.isolatesVictim = 1, min(p.correctedCount, 1), false, false
 	}
-	if random.IntN(2) == 0 {
-		p.faultKinds = nil
-	}
 	p.faultKinds = append(p.faultKinds, faultStalledList)
 }
 
-// injectStall runs in each slot. The fault lasts until no final list is unstarted.
+// injectStall runs in each slot. A final list that is unstarted counts as a fault too.
 func (w *world) injectStall() {
 	p := &w.plan
 	if len(w.observer.getFinal().getLog().ListUnstarted()) > 0 {
@@ -66,7 +72,7 @@ func (w *world) injectStall() {
 		return
 	}
 	w.countEvent("stall by " + string(p.stallKind))
-	w.recordFault(p.stallSlots)
+	w.recordFault(max(p.stallSlots, p.replacementSlot+p.finalityPauseSlots))
 	for _, a := range w.aggregators[len(w.aggregators)-p.stalledCount:] {
 		switch p.stallKind {
 		case stallRemoval, stallCrash:
