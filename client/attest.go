@@ -95,8 +95,9 @@ func (c *Client) deliverOutbox(ctx context.Context) ([]AttestationResult, error)
 	return c.deliverAll(ctx, deliveries)
 }
 
-// deliverAll runs each delivery independently, so that one bad view blocks no other.
-func (c *Client) deliverAll(ctx context.Context, deliveries []*session.Delivery) ([]AttestationResult, error) {
+// deliverAll runs the deliveries concurrently, so that one bad view blocks no other.
+func (c *Client) deliverAll(ctx context.Context, started []*session.Delivery) ([]AttestationResult, error) {
+	deliveries := newDeliveries(c, started)
 	// A failing or blocked store must not keep the views from the audit.
 	commitCtx, cancel := context.WithTimeout(ctx, limitTimeout(ctx, attestationCommitGrace, 1.0/4))
 	defer cancel()
@@ -122,12 +123,12 @@ func (c *Client) deliverAll(ctx context.Context, deliveries []*session.Delivery)
 }
 
 // deliverAttestation returns an error unless the attestation is covered, and a result unless no node has accepted it.
-func (c *Client) deliverAttestation(ctx context.Context, started *session.Delivery) (AttestationResult, error) {
-	sentAt, d := c.options.Clock.Now(), newDelivery(c, started)
+func (c *Client) deliverAttestation(ctx context.Context, d *delivery) (AttestationResult, error) {
+	sentAt := c.options.Clock.Now()
 	err := d.run(ctx)
 	var isFirst bool
 	c.updateSession(func(now time.Duration) {
-		if isFirst = c.session.FinishDelivery(now, started); d.IsCovered && c.journal != nil {
+		if isFirst = c.session.FinishDelivery(now, d.Delivery); d.IsCovered && c.journal != nil {
 			c.storeProofSources(d)
 			c.pruneOperations()
 		}

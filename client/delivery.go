@@ -38,10 +38,28 @@ type delivery struct {
 	status *session.LogStatus
 	// releaseSlot ends the delivery's turn in the deliveryLimiter, if it has one. Only its first call counts.
 	releaseSlot func(isOverloaded bool)
+	// probe is the delivery that has this one in Deferred, or nil.
+	probe *delivery
+	// collected is closed when the requests to the aggregators have ended with quorumErr, or could not start because of startErr.
+	collected           chan struct{}
+	quorumErr, startErr error
+}
+
+// newDeliveries returns a delivery for each of started and of their Deferred.
+func newDeliveries(c *Client, started []*session.Delivery) (deliveries []*delivery) {
+	for _, next := range started {
+		probe := newDelivery(c, next)
+		for _, deferred := range next.Deferred {
+			waiting := newDelivery(c, deferred)
+			waiting.probe, deliveries = probe, append(deliveries, waiting)
+		}
+		deliveries = append(deliveries, probe)
+	}
+	return deliveries
 }
 
 func newDelivery(c *Client, started *session.Delivery) *delivery {
-	return &delivery{Delivery: started, client: c, encoded: wire.Encode(&started.Attestation.Attestation), releaseSlot: func(bool) {}}
+	return &delivery{Delivery: started, client: c, encoded: wire.Encode(&started.Attestation.Attestation), releaseSlot: func(bool) {}, collected: make(chan struct{})}
 }
 
 // run returns nil if the attestation is covered.
@@ -52,10 +70,19 @@ func (d *delivery) run(ctx context.Context) error {
 	return nil
 }
 
-func (d *delivery) performSteps(ctx context.Context) (err error) {
+// seekQuorum sets quorumErr, or returns the error that keeps the delivery from starting.
+func (d *delivery) seekQuorum(ctx context.Context) (err error) {
 	network := d.client.network
 	if d.log, err = network.findLog(d.Attestation.Log); err != nil {
 		return err
+	}
+	if probe := d.probe; probe != nil {
+		if <-probe.collected; probe.startErr != nil || probe.quorumErr != nil {
+			d.updateLog()
+			d.InheritFailure(probe.Delivery)
+			d.quorumErr = probe.quorumErr
+			return probe.startErr
+		}
 	}
 	// Without this, a backlog whose deliveries all time out keeps the aggregators overloaded.
 	queueCtx, cancel := routing.WithDefaultTimeout(ctx, network.genesis.Ledger.EpochDuration())
@@ -65,12 +92,20 @@ func (d *delivery) performSteps(ctx context.Context) (err error) {
 	}
 	var releaseOnce sync.Once
 	d.releaseSlot = func(isOverloaded bool) { releaseOnce.Do(func() { network.deliveryLimiter.Release(isOverloaded) }) }
-	quorumErr := errDirectAttestation
-	defer func() { d.releaseSlot(errors.Is(quorumErr, context.DeadlineExceeded)) }()
+	d.quorumErr = errDirectAttestation
 	if d.updateLog(); !d.client.options.DirectAttestation {
-		if quorumErr = d.collectAcknowledgments(ctx); quorumErr == nil {
-			return nil
-		}
+		d.quorumErr = d.collectAcknowledgments(ctx)
+	}
+	return nil
+}
+
+func (d *delivery) performSteps(ctx context.Context) error {
+	d.startErr = d.seekQuorum(ctx)
+	close(d.collected)
+	network, quorumErr := d.client.network, d.quorumErr
+	defer d.releaseSlot(errors.Is(quorumErr, context.DeadlineExceeded))
+	if d.startErr != nil || quorumErr == nil {
+		return d.startErr
 	}
 	if (d.IsPosted && !d.SkipsLedger()) || d.log != network.current.Load() {
 		d.checkLedger(ctx)

@@ -43,3 +43,31 @@ func TestSessionEndPostsOneMatchedAttestation(t *testing.T) {
 	expectEqual(t, "posts after a repetition", f.countCalls(protocol.RouteSubmit, f.validators...), 1+sessionCount)
 	f.intercept(nil, f.aggregators...)
 }
+
+func TestRestartedClientSendsOneMatchedAttestationUntilAQuorumReturns(t *testing.T) {
+	const earlierCount = 5
+	f := newFixture(t)
+	options := client.Options{Store: client.NewMemoryStore()}
+	c := f.newClient(options)
+	f.intercept(failWith(protocol.CodeUnavailable), f.aggregators[:2]...)
+	canceledCtx, cancel := context.WithCancel(f.ctx)
+	cancel()
+	for range earlierCount {
+		f.get(c, "key")
+		expectEqual(t, "a canceled Attest fails", getError(c.Attest(canceledCtx)) != nil, true)
+	}
+	expectNotCovered(t, c.Close(f.ctx), true)
+
+	f.restartProcess()
+	f.change(func() { f.aggregators[2].attestations = nil })
+	c = f.newClient(options)
+	f.get(c, "key")
+	expectNotCovered(t, c.Close(f.ctx), true)
+	expectEqual(t, "sent attestations", len(f.listAttestations(f.aggregators[2])), 2)
+
+	f.restartProcess()
+	f.intercept(nil, f.aggregators...)
+	expectError(t, f.newClient(options).Close(f.ctx), nil)
+	expectEqual(t, "attestations of the returned aggregators", len(f.listAttestations(f.aggregators[:2]...)), earlierCount+1)
+	expectEqual(t, "stored keys", countKeys(options.Store, "attestation/")+countKeys(options.Store, "matched/"), 0)
+}

@@ -139,11 +139,13 @@ func (c *Client) loadSession(stored *session.Stored) error {
 	}); err != nil {
 		return err
 	}
-	if err := scanMessages(store, session.CoveredPrefix, func(hash *protocol.Hash) error {
-		stored.CoveredHashes = append(stored.CoveredHashes, *hash)
-		return nil
-	}); err != nil {
-		return err
+	for prefix, hashes := range map[string]*[]protocol.Hash{session.CoveredPrefix: &stored.CoveredHashes, session.MatchedPrefix: &stored.MatchedHashes} {
+		if err := scanMessages(store, prefix, func(hash *protocol.Hash) error {
+			*hashes = append(*hashes, *hash)
+			return nil
+		}); err != nil {
+			return err
+		}
 	}
 	return scanMessages(store, session.AttestationPrefix, func(attestation *session.Attestation) error {
 		if len(attestation.Views) == 0 {

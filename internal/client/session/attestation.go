@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -50,6 +51,8 @@ type Attestation struct {
 	isSent bool
 	// isCovered says that the attestation stays in the outbox only for its receipts.
 	isCovered bool
+	// isMatched says that a delivery has ended with IsMatched, and that no later one has found a view unmatched instead.
+	isMatched bool
 	// deliveryCount counts the running deliveries.
 	deliveryCount int
 }
@@ -70,6 +73,8 @@ func (a *Attestation) Code(c *wire.Codec) {
 func (a *Attestation) GetStoreKey() string { return AttestationPrefix + a.Hash().String() }
 
 func (a *Attestation) getCoveredKey() string { return CoveredPrefix + a.Hash().String() }
+
+func (a *Attestation) getMatchedKey() string { return MatchedPrefix + a.Hash().String() }
 
 // getKey returns the key of the attestation whose first operation has that number.
 func (c *Config) getKey(firstOperation uint64) *protocol.PrivateKey {
@@ -160,6 +165,16 @@ func (c *Core) removeAttestation(attestation *Attestation) {
 	if attestation.isCovered {
 		c.storeMessage(attestation.getCoveredKey, nil)
 	}
+	c.setMatched(attestation, false)
+}
+
+func (c *Core) setMatched(attestation *Attestation, isMatched bool) {
+	if isMatched && !attestation.isMatched {
+		c.storeMessage(attestation.getMatchedKey, new(attestation.Hash()))
+	} else if !isMatched && attestation.isMatched {
+		c.storeMessage(attestation.getMatchedKey, nil)
+	}
+	attestation.isMatched = isMatched
 }
 
 // LinkQuery asks for a proof of which Views, left by concurrent requests, are prefixes of the last.
@@ -208,16 +223,18 @@ func (c *Core) scheduleRetry(retryAt time.Duration) {
 
 func (c *Core) startRetries() {
 	c.retryAt = Never
+	var deliveries []*Delivery
 	for _, attestation := range c.attestations {
 		if !attestation.isLinking && attestation.deliveryCount == 0 {
 			delivery := c.startDelivery(attestation)
 			delivery.isScheduled = true
-			c.getEffects().Deliveries = append(c.getEffects().Deliveries, delivery)
+			deliveries = append(deliveries, delivery)
 		}
 	}
+	c.getEffects().Deliveries = append(c.getEffects().Deliveries, c.deferMatchedDeliveries(deliveries)...)
 }
 
-// StartDeliveries returns a Delivery for every attestation in the outbox. Each needs FinishDelivery.
+// StartDeliveries returns a Delivery for every attestation in the outbox, or one that has it in Deferred. Each needs FinishDelivery.
 func (c *Core) StartDeliveries() (deliveries []*Delivery) {
 	c.retryAt = Never
 	for index, attestation := range c.attestations {
@@ -225,7 +242,30 @@ func (c *Core) StartDeliveries() (deliveries []*Delivery) {
 		delivery.precedesNew = slices.ContainsFunc(c.attestations[index+1:], func(later *Attestation) bool { return later.IsNew && !later.isSent })
 		deliveries = append(deliveries, delivery)
 	}
-	return deliveries
+	return c.deferMatchedDeliveries(deliveries)
+}
+
+// deferMatchedDeliveries moves the deliveries of each group's matched attestations to Deferred of the newest.
+// Every session in an outage would otherwise send the whole outbox (journal/bug-aggregator-outage-load.md).
+func (c *Core) deferMatchedDeliveries(deliveries []*Delivery) (immediate []*Delivery) {
+	// A restored outbox is in the order of its hashes.
+	slices.SortStableFunc(deliveries, func(a, b *Delivery) int {
+		return cmp.Compare(a.Attestation.FirstOperation, b.Attestation.FirstOperation)
+	})
+	probes := map[int]*Delivery{}
+	for _, delivery := range slices.Backward(deliveries) {
+		if attestation := delivery.Attestation; attestation.isMatched && !attestation.isCovered && attestation.Log == c.log.ID {
+			group := c.log.FindConfiguration(c.log.Epoch).SelectGroup(attestation.Client)
+			if probe := probes[group]; probe != nil {
+				probe.Deferred = slices.Insert(probe.Deferred, 0, delivery)
+				continue
+			}
+			probes[group] = delivery
+		}
+		immediate = append(immediate, delivery)
+	}
+	slices.Reverse(immediate)
+	return immediate
 }
 
 func (c *Core) startDelivery(attestation *Attestation) *Delivery {
@@ -260,6 +300,7 @@ func (c *Core) FinishDelivery(now time.Duration, delivery *Delivery) (isFirst bo
 		return false
 	}
 	c.scheduleRetry(now + c.config.Ledger.EpochDuration()/fallbackDivisor)
+	c.setMatched(attestation, delivery.IsMatched || (attestation.isMatched && !delivery.hasUnmatchedView))
 	if isFirst = delivery.IsPosted && !attestation.Posted; isFirst {
 		attestation.Posted = true
 		c.storeMessage(attestation.GetStoreKey, attestation)

@@ -26,6 +26,9 @@ var ErrUnknownConfiguration = errors.New("the aggregators use an unknown configu
 //  4. Unless SkipsPost, it submits NewTransaction, and sets IsPosted if a validator accepts that.
 type Delivery struct {
 	Attestation *Attestation
+	// Deferred deliver earlier attestations that an honest aggregator has matched. The driver starts them after step 2
+	// of this Delivery, their probe. Unless that has covered its attestation, they take InheritFailure instead of steps 1 and 2.
+	Deferred []*Delivery
 	// IsPosted says that a validator has accepted the attestation, which covers nothing.
 	IsPosted bool
 	// WasCovered says that an earlier delivery has covered the attestation. This one is for its receipts, so it neither posts nor fails.
@@ -46,6 +49,8 @@ type Delivery struct {
 
 	// hasDeliveredReceipts says that f+1 aggregators have the receipts or do not need them.
 	hasDeliveredReceipts bool
+	// hasUnmatchedView says that an aggregator has acknowledged a view that its log lacks.
+	hasUnmatchedView bool
 	// isScheduled is false if the application has requested the delivery.
 	isScheduled bool
 	// precedesNew says that the same request delivers a later attestation for the first time.
@@ -164,11 +169,17 @@ func (d *Delivery) ReceiveAcknowledgments(acknowledgments []Acknowledgment) (has
 		}
 	}
 	d.IsMatched = countAggregatorsExcept(acknowledgments, Acknowledgment.hasUnmatchedView) > faultCount
+	d.hasUnmatchedView = d.hasUnmatchedView || slices.ContainsFunc(acknowledgments, Acknowledgment.hasUnmatchedView)
 	index := slices.IndexFunc(d.log.Configurations, func(next protocol.LogConfiguration) bool { return next.Sequence > d.configuration.Sequence })
 	if index >= 0 {
 		d.configuration = &d.log.Configurations[index]
 	}
 	return index >= 0
+}
+
+// InheritFailure takes the result of the steps 1 and 2 of probe, which has d in Deferred and has found no quorum.
+func (d *Delivery) InheritFailure(probe *Delivery) {
+	d.IsMatched, d.hasUnmatchedView = probe.IsMatched, probe.hasUnmatchedView
 }
 
 func countAggregatorsExcept(acknowledgments []Acknowledgment, isExcluded func(Acknowledgment) bool) int {

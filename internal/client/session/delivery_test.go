@@ -1,12 +1,10 @@
 package session_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/session"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -59,9 +57,48 @@ func TestSessionsInAnOutageSendABoundedNumberOfAttestations(t *testing.T) {
 			h.FinishDelivery(h.now, delivery)
 		}
 	}
-	var err error
 	if len(deliveries) > 2 {
-		err = fmt.Errorf("the eighth session sent %d attestations; expected at most 2", len(deliveries))
+		t.Errorf("the eighth session sent %d attestations; expected at most 2", len(deliveries))
 	}
-	testutil.ExpectFailure(t, err)
+}
+
+func TestUnmatchedAttestationIsNeverDeferred(t *testing.T) {
+	const attestationCount = 3
+	h := newHarness(t, manualConfig)
+	for range attestationCount {
+		h.readConfirmed()
+		_, err := h.Seal(h.now)
+		expectError(t, err, nil)
+	}
+	matched, conflicting := protocol.ViewMatched, protocol.ViewConflicting
+	deliveries := h.StartDeliveries()
+	for _, step := range []struct {
+		name          string
+		statuses      []protocol.ViewStatus
+		expectedCount int
+	}{
+		{"no acknowledgment", nil, attestationCount},
+		{"f matches", []protocol.ViewStatus{matched, protocol.ViewUnknown}, attestationCount},
+		{"f+1 matches", []protocol.ViewStatus{matched, matched}, 1},
+		{"an unanswered probe", nil, 1},
+		{"a conflicting probe", []protocol.ViewStatus{matched, conflicting}, attestationCount},
+	} {
+		var acknowledgments []session.Acknowledgment
+		for member, status := range step.statuses {
+			acknowledgments = append(acknowledgments, session.Acknowledgment{Aggregator: getAggregatorKey(member).Public(), Statuses: []protocol.ViewStatus{status}})
+		}
+		for _, delivery := range deliveries {
+			delivery.SetLog(h.getGenesisStatus())
+			delivery.ReceiveAcknowledgments(acknowledgments)
+			for _, deferred := range delivery.Deferred {
+				expectEqual(t, "the probe is newer", delivery.Attestation.FirstOperation > deferred.Attestation.FirstOperation, true)
+				deferred.InheritFailure(delivery)
+				expectEqual(t, "SkipsPost after "+step.name, deferred.SkipsPost(), false)
+				h.FinishDelivery(h.now, deferred)
+			}
+			h.FinishDelivery(h.now, delivery)
+		}
+		deliveries = h.StartDeliveries()
+		expectEqual(t, "immediate deliveries after "+step.name, len(deliveries), step.expectedCount)
+	}
 }

@@ -20,6 +20,7 @@ const (
 	OperationPrefix   = "operation/"   // + operation number: a leaf of the operation log
 	AttestationPrefix = "attestation/" // + hash: an attestation in the outbox
 	CoveredPrefix     = "covered/"     // + hash: the same hash, if that attestation of the outbox is covered
+	MatchedPrefix     = "matched/"     // + hash: the same hash, if f+1 aggregators have matched that attestation of the outbox
 	AttestedPrefix    = "attested/"    // + its first operation's number: a covered or obsolete attestation
 )
 
@@ -88,8 +89,8 @@ type Stored struct {
 	Receipts     []Change
 	Attestations []*Attestation
 	Versions     []SeenVersion
-	// CoveredHashes are the values under CoveredPrefix.
-	CoveredHashes []protocol.Hash
+	// CoveredHashes and MatchedHashes are the values under CoveredPrefix and MatchedPrefix.
+	CoveredHashes, MatchedHashes []protocol.Hash
 }
 
 // Restore resumes stored state in a new Core, whose log must be that of stored.State.
@@ -122,6 +123,7 @@ func (c *Core) Restore(now time.Duration, stored Stored) {
 	c.attestations = stored.Attestations
 	for _, attestation := range c.attestations {
 		attestation.isCovered = slices.Contains(stored.CoveredHashes, attestation.Hash())
+		attestation.isMatched = slices.Contains(stored.MatchedHashes, attestation.Hash())
 		if c.config.MaxReceipts < 0 {
 			attestation.Receipts = nil
 		}

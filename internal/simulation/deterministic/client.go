@@ -100,6 +100,8 @@ func (c *client) loadStore() (stored session.Stored) {
 			stored.Receipts = append(stored.Receipts, session.Change{Key: key, Value: value})
 		case strings.HasPrefix(key, session.CoveredPrefix):
 			stored.CoveredHashes = append(stored.CoveredHashes, *decodeMessage[protocol.Hash](value))
+		case strings.HasPrefix(key, session.MatchedPrefix):
+			stored.MatchedHashes = append(stored.MatchedHashes, *decodeMessage[protocol.Hash](value))
 		case strings.HasPrefix(key, session.AttestationPrefix):
 			stored.Attestations = append(stored.Attestations, decodeMessage[session.Attestation](value))
 		}
@@ -268,6 +270,7 @@ func (c *client) closeSession() {
 		}
 	}
 	for _, delivery := range deliveries {
+		remainingCount += len(delivery.Deferred)
 		c.deliver(delivery, finish)
 	}
 	finish()

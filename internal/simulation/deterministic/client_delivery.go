@@ -25,7 +25,7 @@ type delivery struct {
 	onFinish func()
 }
 
-func (c *client) deliver(started *session.Delivery, onFinish func()) {
+func (c *client) newDelivery(started *session.Delivery, onFinish func()) *delivery {
 	w, hash := c.world, started.Attestation.Hash()
 	index := slices.IndexFunc(c.attestations, func(recorded *attestation) bool { return recorded.hash == hash })
 	if index < 0 {
@@ -33,6 +33,12 @@ func (c *client) deliver(started *session.Delivery, onFinish func()) {
 	}
 	d := &delivery{Delivery: started, client: c, recorded: c.attestations[index], onFinish: onFinish}
 	d.updateLog()
+	return d
+}
+
+// deliver calls onFinish for started and for each of its Deferred.
+func (c *client) deliver(started *session.Delivery, onFinish func()) {
+	w, d := c.world, c.newDelivery(started, onFinish)
 	collection[*protocol.RelayedAcknowledgments]{
 		nodeCount: 1, firstCount: 1, timeoutMillis: relayTimeoutMillis, isComplete: hasCount[*protocol.RelayedAcknowledgments](1),
 		ask: func(_ int, receive func(*protocol.RelayedAcknowledgments)) {
@@ -47,7 +53,7 @@ func (c *client) deliver(started *session.Delivery, onFinish func()) {
 		}
 		if d.IsCovered {
 			w.countEvent("relayed attestation")
-			d.finish()
+			d.finishCollection()
 		} else {
 			d.collectFromGroup()
 		}
@@ -76,15 +82,31 @@ func (d *delivery) collectFromGroup() {
 			d.collectFromGroup()
 		case d.ReceiveAcknowledgments(acknowledgments):
 			d.collectFromGroup()
-		case d.IsCovered || d.SkipsLedger():
-			d.finish()
-		case d.IsMatched:
-			d.postToLedger()
 		default:
-			c.queryStatus(true, func(error) {})
-			d.postToLedger()
+			d.finishCollection()
 		}
 	})
+}
+
+func (d *delivery) finishCollection() {
+	c := d.client
+	for _, deferred := range d.Deferred {
+		if d.IsCovered {
+			c.deliver(deferred, d.onFinish)
+		} else {
+			deferred.InheritFailure(d.Delivery)
+			c.newDelivery(deferred, d.onFinish).finishCollection()
+		}
+	}
+	switch {
+	case d.IsCovered || d.SkipsLedger():
+		d.finish()
+	case d.IsMatched:
+		d.postToLedger()
+	default:
+		c.queryStatus(true, func(error) {})
+		d.postToLedger()
+	}
 }
 
 func (d *delivery) requestAcknowledgment(aggregator protocol.Endpoint, receive func(session.Acknowledgment)) {

@@ -1,4 +1,4 @@
-// What a delivery sends to the validators while two aggregators are down.
+// What a delivery sends while two aggregators are down.
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { Attester } from "../src/client/attester.js";
@@ -27,9 +27,11 @@ function startOutage(context: TestContext, statuses: Status[]) {
   const keys = ["01", "02", "03", "04"].map((byte) => new SeedKey(byte.repeat(32)));
   const group = keys.map(({ publicKey }, index) => ({ url: `mock:${index}`, publicKey }));
   let submissionCount = 0;
+  const sentSignatures = new Set<string>();
   const client = assembleClient(({ url, body }) => {
     const member = group.findIndex((aggregator) => url === `${aggregator.url}/v1/attest`);
     const status = statuses[member];
+    if (url.endsWith("/attest")) sentSignatures.add(decode(Attestation, body).signature);
     if (status)
       return Promise.resolve({ status: 200, body: [encodeAcknowledgment(getElement(keys, member), decode(Attestation, body), status)] });
     const isSubmission = url.endsWith("/v1/submit");
@@ -40,7 +42,7 @@ function startOutage(context: TestContext, statuses: Status[]) {
   client.network.adoptConfigurations([{ ...genesis.log, sequence: 1, aggregatorGroups: [group] }]);
   const checkpoint = { size: 1, root: "01".repeat(32), signature: "02".repeat(64) };
   const addView = () => client.state.update(({ session }) => acceptCheckpoint(session, [], checkpoint, { size: 1, hashes: [] }));
-  return { client, addView, getSubmissionCount: () => submissionCount };
+  return { client, addView, sentSignatures, getSubmissionCount: () => submissionCount };
 }
 
 async function countSubmissions(context: TestContext, statuses: Status[], isScheduled: boolean): Promise<number> {
@@ -71,4 +73,36 @@ test("the end of a session posts one matched attestation, and a repetition posts
     return getSubmissionCount();
   };
   assert.deepEqual(await Promise.all([countPosts(true), countPosts(false)]), [1, 3]);
+});
+
+test("a later client sends one matched attestation and every unmatched one until a quorum returns", async (context) => {
+  const countSent = async (...sessions: Status[][]) => {
+    const statuses: Status[] = [];
+    const { client, addView, sentSignatures } = startOutage(context, statuses);
+    const runSession = async (current: Status[]) => {
+      statuses.splice(0, Infinity, ...current);
+      sentSignatures.clear();
+      const attester = new Attester(client, client.confirmer, () => undefined);
+      await attester.loadMatchedKeys();
+      await addView();
+      await attester.linkAndAttest(client.scope).finally(() => client.state.update(() => undefined));
+    };
+    for (let index = 0; index < 3; index++) {
+      await addView();
+      await client.state.update((current) => sealSession(current));
+    }
+    for (const current of sessions) await assert.rejects(runSession(current), { code: "not_covered" });
+    const sentCount = sentSignatures.size;
+    await runSession(["matched", "matched", "matched"]);
+    assert.deepEqual([(await client.state.load()).attestations, await client.state.store.listKeys("matched/")], [[], []]);
+    return sentCount;
+  };
+  const matched: Status[] = ["matched", "matched"];
+  const unmatched: Status[] = ["matched", "unknown"];
+  const sentCounts = await Promise.all([
+    countSent(matched, matched),
+    countSent(unmatched, unmatched),
+    countSent(matched, unmatched, unmatched),
+  ]);
+  assert.deepEqual(sentCounts, [2, 5, 6]);
 });

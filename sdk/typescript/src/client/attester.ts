@@ -3,6 +3,8 @@ import type { Acknowledgment } from "../protocol/attestation.js";
 import { BoundedMap } from "../protocol/bounded-map.js";
 import { describeError, getElement, isFulfilled } from "../protocol/check.js";
 import { encode } from "../protocol/codec.js";
+import { type Endpoint, selectGroup } from "../protocol/configuration.js";
+import type { Changes } from "../store/store.js";
 import type { Confirmer } from "./confirmer.js";
 import { type Context, reportError } from "./context.js";
 import { Delivery } from "./delivery.js";
@@ -28,6 +30,8 @@ const MAX_COMPACT_VIEWS = 2;
 /** 1.9 s of a 30 s epoch: the timeout of the proof that links views. */
 const LINK_FRACTION = 1 / 16;
 const SCHEDULE_KEY = "schedule";
+/** With the signature of a sealed attestation: its delivery has ended with {@link Delivery.isMatched}. */
+const MATCHED_PREFIX = "matched/";
 
 /** Signs sessions and delivers them, on request and on the SDK's schedule. */
 export class Attester {
@@ -39,6 +43,8 @@ export class Attester {
   readonly #runningDeliveries = new Set<SealedAttestation>();
   /** The latest coverage keys, so that only one of two concurrent deliveries reports its attestation. */
   readonly #reportedKeys = new BoundedMap<string, true>(MAX_SEALED_ATTESTATIONS);
+  /** The keys under {@link MATCHED_PREFIX}. A blocked store must not delay a delivery, so they are read only once. */
+  readonly #matchedKeys = new BoundedMap<string, true>(MAX_SEALED_ATTESTATIONS);
 
   constructor(
     private readonly context: Context,
@@ -46,6 +52,11 @@ export class Attester {
     /** Is called before each attestation in the background. */
     private readonly onSchedule: () => void,
   ) {}
+
+  /** Reads which attestations earlier clients of the store have found matched. */
+  async loadMatchedKeys(): Promise<void> {
+    for (const key of await this.context.state.store.listKeys(MATCHED_PREFIX)) this.#matchedKeys.set(key, true);
+  }
 
   /** Attests at the next epoch boundary, unless that is already scheduled. */
   scheduleAttestation(): void {
@@ -113,7 +124,7 @@ export class Attester {
 
   /** Seals the session if `sealsSession` is set, and delivers the outbox. `skipsRunning` omits the attestations that are being delivered. */
   async #attest(scope: Scope, sealsSession = true, skipsRunning = false, isScheduled = false): Promise<AttestationResult[]> {
-    const { state } = this.context;
+    const { state, network } = this.context;
     const storeErrors: unknown[] = [];
     let earlierCount = 0;
     const seal = (current: State) => {
@@ -128,9 +139,17 @@ export class Attester {
     const skipped = new Set(skipsRunning ? [...this.#runningDeliveries].map(({ attestation }) => attestation.signature) : []);
     const due = outbox.filter(({ attestation }) => !skipped.has(attestation.signature));
     const earlier = outbox.length > earlierCount ? outbox.slice(0, earlierCount) : [];
-    const outcomes = await Promise.allSettled(
-      due.map((sealed) => this.#deliver(scope, sealed, isScheduled, earlier.includes(sealed), waitForStore)),
-    );
+    // Each group's newest matched attestation is the probe of the others. Every session in an outage would otherwise send the whole outbox.
+    const probes = new Map<Endpoint[] | false, Delivery>();
+    const starters = due.map((sealed) => {
+      const { log, client, signature } = sealed.attestation;
+      const delivery = new Delivery(this.context, scope, sealed, isScheduled, earlier.includes(sealed));
+      const group =
+        this.#matchedKeys.has(MATCHED_PREFIX + signature) && log === network.log.id && selectGroup(network.configuration, client);
+      if (group) probes.set(group, delivery);
+      return () => this.#deliver(sealed, delivery, probes.get(group), waitForStore);
+    });
+    const outcomes = await Promise.allSettled(starters.map((startDelivery) => startDelivery()));
     if (sealsSession) this.#isSealOverdue = isUnsealed || storeErrors.length > 0;
     const results = outcomes.flatMap((outcome) => (outcome.status === "fulfilled" ? outcome.value : []));
     const failures = outcomes.flatMap((outcome) => (outcome.status === "rejected" ? (outcome.reason as NotCoveredError) : []));
@@ -152,21 +171,33 @@ export class Attester {
 
   /** Returns the result of a covered attestation. For any other, it throws a {@link NotCoveredError}. */
   async #deliver(
-    scope: Scope,
     sealed: SealedAttestation,
-    isScheduled: boolean,
-    precedesNew: boolean,
+    delivery: Delivery,
+    probe: Delivery | undefined,
     waitForStore: (update: Promise<unknown>) => Promise<unknown>,
   ): Promise<AttestationResult> {
-    const delivery = new Delivery(this.context, scope, sealed, isScheduled, precedesNew);
     let problem: unknown;
     this.#runningDeliveries.add(sealed);
-    const result = await delivery.run().catch((error: unknown) => void (problem = error));
+    const result = await delivery.run(probe).catch((error: unknown) => void (problem = error));
     this.#runningDeliveries.delete(sealed);
     if (result || delivery.isObsolete) await waitForStore(this.#recordDelivery(sealed, delivery, result));
+    if (delivery.hasUnmatchedView && !delivery.isMatched) this.#setMatched(sealed, false);
     if (result?.epoch !== undefined) return result;
+    if (delivery.isMatched) this.#setMatched(sealed, true);
     problem ??= `no aggregator quorum (${describeError(delivery.quorumError)}); a validator accepted it, but no final block holds it`;
     throw new NotCoveredError("not_covered", !delivery.isObsolete && !this.context.state.store.isVolatile, problem);
+  }
+
+  #setMatched({ attestation: { signature } }: SealedAttestation, isMatched: boolean): void {
+    const key = MATCHED_PREFIX + signature;
+    const wasMatched = this.#matchedKeys.delete(key);
+    if (isMatched) this.#matchedKeys.set(key, true);
+    if (isMatched === wasMatched) return;
+    const storeKey = ({ attestations }: State, changes: Changes) => {
+      const isSealed = attestations.some(({ attestation }) => attestation.signature === signature);
+      changes.set(key, isMatched && isSealed ? Uint8Array.of(1) : undefined);
+    };
+    runDetached(this.context.state.update(storeKey));
   }
 
   /** Updates the outbox. `result` is undefined for an attestation that nothing can cover any more. */
@@ -199,6 +230,7 @@ export class Attester {
       }
       if (isOnlyPosted || needsReceiptRetry) return !stored.isPosted && (stored.isPosted = true);
       if (stored.isPosted) changes.set(coverageKey, undefined);
+      changes.set(MATCHED_PREFIX + attestation.signature, undefined);
       current.attestations = current.attestations.filter((other) => other !== stored);
       const areReceiptsShared = current.attestations.some(
         ({ receipts: other }) => other.firstNumber === receipts.firstNumber && other.endNumber === receipts.endNumber,

@@ -87,6 +87,7 @@ export class Client {
     try {
       const { session, attestations } = await state.open();
       await client.#tracker.resumeWrites();
+      if (attestations.length > 0) await client.#attester.loadMatchedKeys();
       if (session.isUnattested || attestations.length > 0) client.#attester.attestInBackground();
     } catch (error) {
       await state.close();

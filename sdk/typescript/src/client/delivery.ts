@@ -52,7 +52,10 @@ export class Delivery {
   /** f + 1 aggregators have the receipts or do not need them. */
   hasDeliveredReceipts = false;
   /** f + 1 aggregators, and so an honest one, have acknowledged the attestation with every view in their logs. The ledger would give the audit no new view. */
-  #isMatched = false;
+  isMatched = false;
+  /** An aggregator has acknowledged a view that its log lacks. */
+  hasUnmatchedView = false;
+  #collection: Promise<Acknowledgment[]> | undefined;
   #storedCoverage: Uint8Array | undefined;
   readonly #attestation: Attestation;
   readonly #uploads: Promise<unknown>[] = [];
@@ -69,31 +72,41 @@ export class Delivery {
     this.#attestation = sealed.attestation;
   }
 
-  /** Fails with `unavailable` if neither an aggregator quorum nor the ledger took the attestation. */
-  async run(): Promise<AttestationResult> {
+  /**
+   * Fails with `unavailable` if neither an aggregator quorum nor the ledger took the attestation.
+   * It asks the aggregators only after `probe` has found a quorum, and otherwise shares its failure.
+   */
+  async run(probe: Delivery = this): Promise<AttestationResult> {
     const { client, operations, rejectedCount } = this.#attestation;
     const result = { hash: hashAttestation(this.#attestation), publicKey: client, operationCount: operations.size, rejectedCount };
     this.context.network.prefetchStatus();
     // A blocked store must not keep the views from the ledger.
     runDetached(this.context.state.store.get(getCoverageKey(this.#attestation)).then((stored) => (this.#storedCoverage = stored)));
     try {
-      this.acknowledgments =
-        (await this.#collectFromRelay().catch(() => undefined)) ?? (await retryIfReconfigured(() => this.#collectFromConfigurations()));
+      await probe.#collectOnce();
+      this.acknowledgments = await this.#collectOnce();
       return { ...result, direct: false, epoch: getElement(this.acknowledgments, -1).epoch };
     } catch (quorumError) {
       this.quorumError = quorumError;
+      if (!(await isFulfilled(probe.#collectOnce()))) [this.isMatched, this.hasUnmatchedView] = [probe.isMatched, probe.hasUnmatchedView];
       if (this.#storedCoverage) {
         const coverage = decode(Coverage, this.#storedCoverage);
         if (coverage.direct) await isFulfilled(this.#findCoveringEpoch()); // a consistent epoch needs no receipts
         return { ...result, ...coverage };
       }
       // In an outage of the aggregators, every session's retries would saturate the validators and fill the direct lane, which victims need.
-      if (this.#isMatched && this.isScheduled && this.#attestation.log === this.context.network.log.id)
+      if (this.isMatched && this.isScheduled && this.#attestation.log === this.context.network.log.id)
         throw new TallyrodError("unavailable", `no aggregator quorum (${describeError(quorumError)})`, { cause: quorumError });
       return { ...result, direct: true, epoch: await this.#deliverDirectly() };
     } finally {
       await isFulfilled(this.scope.wait(Promise.all(this.#uploads)));
     }
+  }
+
+  #collectOnce(): Promise<Acknowledgment[]> {
+    return (this.#collection ??= this.#collectFromRelay()
+      .catch(() => undefined)
+      .then((relayed) => relayed ?? retryIfReconfigured(() => this.#collectFromConfigurations())));
   }
 
   /** Counts only the acknowledgments that match every view, because the aggregators otherwise need the receipts. */
@@ -151,10 +164,11 @@ export class Delivery {
     const quorum = getQuorum(group);
     const receiptHolders = new Set<Endpoint>();
     const matchingMembers = new Set<Endpoint>();
-    this.#isMatched = false;
+    this.isMatched = false;
     const parse = async (response: Uint8Array, aggregator: Endpoint) => {
       const acknowledgment = await this.#parseAcknowledgment(response, aggregator, knownSequence);
-      if (areAllMatched(acknowledgment)) this.#isMatched = matchingMembers.add(aggregator).size > group.length - quorum;
+      if (areAllMatched(acknowledgment)) this.isMatched = matchingMembers.add(aggregator).size > group.length - quorum;
+      else this.hasUnmatchedView = true;
       const deliverReceipts = async () => {
         // requestsReceipts is ignored: it is unsigned, and a provider can clear it by attesting the view first.
         if (areAllMatched(acknowledgment) || (await this.#uploadReceipts(aggregator)))
@@ -219,14 +233,14 @@ export class Delivery {
     const epoch = await this.#findCoveringEpoch().catch(() => undefined);
     if (epoch !== undefined) return epoch;
     if (this.isObsolete) throw new TallyrodError("unavailable", `the contract no longer audits log ${this.#attestation.log}`);
-    if (this.#isMatched && this.precedesNew) throw this.quorumError;
+    if (this.isMatched && this.precedesNew) throw this.quorumError;
     const request = sealDirectAttestation(network.genesis.id, this.#attestation, this.#getKey());
     try {
       await network.callValidators(this.scope, {
         route: "/v1/submit",
         request,
         parse: () => undefined,
-        ...(this.#isMatched && { neededCount: 1 }),
+        ...(this.isMatched && { neededCount: 1 }),
       });
     } catch (error) {
       if (this.sealed.isPosted) return undefined;
