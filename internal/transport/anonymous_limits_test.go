@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"os"
 	"runtime"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,7 +24,7 @@ import (
 )
 
 // sendHTTP2Headers starts requestCount requests on a new connection. It sends no body and accepts no response body.
-func sendHTTP2Headers(t *testing.T, server *inbound.Server, method, path string, bodyBytes, requestCount int) *http2.Framer {
+func sendHTTP2Headers(t *testing.T, server *inbound.Server, method, path string, bodyBytes, requestCount int, extraFields ...[2]string) *http2.Framer {
 	t.Helper()
 	conn, err := tls.Dial("tcp", server.Address(), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{framing.ProtocolHTTP2}})
 	testutil.RequireNoError(t, err)
@@ -35,7 +37,7 @@ func sendHTTP2Headers(t *testing.T, server *inbound.Server, method, path string,
 	encoder := hpack.NewEncoder(&block)
 	for index := range requestCount {
 		block.Reset()
-		for _, field := range [][2]string{{":method", method}, {":scheme", "https"}, {":authority", "test"}, {":path", path}, {"content-length", fmt.Sprint(bodyBytes)}} {
+		for _, field := range append([][2]string{{":method", method}, {":scheme", "https"}, {":authority", "test"}, {":path", path}, {"content-length", fmt.Sprint(bodyBytes)}}, extraFields...) {
 			testutil.RequireNoError(t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
 		}
 		testutil.RequireNoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: uint32(2*index + 1), BlockFragment: block.Bytes(), EndHeaders: true, EndStream: bodyBytes == 0}))
@@ -188,4 +190,65 @@ func TestUnreadMountedResponsesStayUnderAMemoryCap(t *testing.T) {
 			expectEcho(t, newTestClient(t, server.Endpoint(), ClientOptions{}))
 		})
 	}
+}
+
+// Small responses are sent beyond MaxResponseBytes, so only the number of requests bounds them. It is not parallel either.
+func TestUnreadSmallResponsesStayUnderAMemoryCap(t *testing.T) {
+	const maxRequests, maxBytesPerRequest = 400, 64 << 10
+	var shortFields [][2]string
+	for index := range 200 {
+		shortFields = append(shortFields, [2]string{fmt.Sprint("x", index), "v"})
+	}
+	var trailerNames []string
+	for index := range int64(2100) {
+		trailerNames = append(trailerNames, strconv.FormatInt(index, 36))
+	}
+	for name, test := range map[string]struct {
+		path                    string
+		fields                  [][2]string
+		connCount, requestCount int
+	}{
+		"response":    {"/small", nil, 40, 100},
+		"long path":   {"/" + strings.Repeat("%01", 2500), nil, 16, 100},
+		"many fields": {"/small", shortFields, 16, 100},
+		"trailers":    {"/small", [][2]string{{"trailer", strings.Join(trailerNames, ",")}}, maxRequests / 2, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			server := listenLoopback(t, inbound.ServerOptions{Key: newTestKey(1), MaxConnections: maxRequests, MaxResponseBytes: 1 << 20, IOTimeout: time.Hour})
+			server.Handle("/small", 1, func(call *inbound.Call) { call.Respond(make([]byte, framing.SmallMessageBytes)) })
+			startServer(t, server)
+			initialBytes := measureLiveBytes()
+			for range test.connCount {
+				framer := sendHTTP2Headers(t, server, http.MethodPost, test.path, 0, test.requestCount, test.fields...)
+				for responseCount := 0; responseCount < test.requestCount; {
+					frame, err := framer.ReadFrame()
+					if err != nil { // The server has closed a connection beyond the limit.
+						break
+					}
+					if frame.Header().Type == http2.FrameHeaders {
+						responseCount++
+					}
+				}
+			}
+			waitUntil(t, "the live memory is under the cap", func() bool {
+				bytesPerRequest := (measureLiveBytes() - initialBytes) / maxRequests
+				t.Logf("live memory grew by %d KiB for each permitted request", bytesPerRequest>>10)
+				return bytesPerRequest <= maxBytesPerRequest
+			})
+			expectEcho(t, newTestClient(t, server.Endpoint(), ClientOptions{}))
+		})
+	}
+}
+
+func TestResetHTTP2RequestBuffersNoBody(t *testing.T) {
+	t.Parallel()
+	body, sender := io.Pipe()
+	go func() { _, _ = io.Copy(io.Discard, body) }()
+	defer func() {
+		if _, err := sender.Write([]byte{0}); recover() == nil || err == nil {
+			t.Error("a request beyond the limit was not reset with its body closed")
+		}
+		_ = sender.Close()
+	}()
+	inbound.NewHTTP2Limiter(0, time.Hour).ServeRequest(nil, nil, nil, &http.Request{Body: body})
 }

@@ -7,6 +7,10 @@ import (
 	"time"
 )
 
+// trailersPerRequest is the number of announced trailers that hold as much memory as a request. net/http
+// keeps a map of their names until the stream is closed, and one header field can announce thousands.
+const trailersPerRequest = 256
+
 // HTTP2Limiter bounds the HTTP/2 requests of one port, each of which holds a goroutine and buffers until its
 // client has read the response. A further request closes a connection that has more, or else is reset.
 type HTTP2Limiter struct {
@@ -25,10 +29,12 @@ func NewHTTP2Limiter(maxRequestCount int, flushTimeout time.Duration) *HTTP2Limi
 
 // ServeRequest calls handler and sends its response. socket is the request's connection beneath TLS.
 func (l *HTTP2Limiter) ServeRequest(socket net.Conn, handler http.Handler, writer http.ResponseWriter, request *http.Request) {
-	if !l.admitRequest(socket) {
+	weight := 1 + (len(request.Trailer)+trailersPerRequest-1)/trailersPerRequest
+	if !l.admitRequest(socket, weight) {
+		_ = request.Body.Close()    // net/http would buffer it until the reset is written, which the client can prevent.
 		panic(http.ErrAbortHandler) // Unlike a response, a reset does not wait for the client's flow control.
 	}
-	defer l.releaseRequest(socket)
+	defer l.releaseRequest(socket, weight)
 	handler.ServeHTTP(writer, request)
 	// net/http would flush after the return, where nothing counts the request. An error concerns this client alone.
 	controller := http.NewResponseController(writer)
@@ -36,9 +42,14 @@ func (l *HTTP2Limiter) ServeRequest(socket net.Conn, handler http.Handler, write
 	_ = controller.Flush()
 }
 
-func (l *HTTP2Limiter) admitRequest(socket net.Conn) bool {
+// admitRequest counts a request as weight requests.
+func (l *HTTP2Limiter) admitRequest(socket net.Conn, weight int) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if weight > 1 && l.requestCount+weight > l.maxRequestCount {
+		_ = socket.Close() // An unwritten reset would keep the trailers.
+		return false
+	}
 	if l.requestCount >= l.maxRequestCount {
 		victim, sampleCount := socket, 0
 		for other, count := range l.requestCounts { // starts at a random element
@@ -56,19 +67,19 @@ func (l *HTTP2Limiter) admitRequest(socket net.Conn) bool {
 		l.requestCount -= l.requestCounts[victim]
 		delete(l.requestCounts, victim)
 	}
-	l.requestCount++
-	l.requestCounts[socket]++
+	l.requestCount += weight
+	l.requestCounts[socket] += weight
 	return true
 }
 
-func (l *HTTP2Limiter) releaseRequest(socket net.Conn) {
+func (l *HTTP2Limiter) releaseRequest(socket net.Conn, weight int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.requestCounts[socket] == 0 { // It was evicted.
 		return
 	}
-	l.requestCount--
-	if l.requestCounts[socket]--; l.requestCounts[socket] == 0 {
+	l.requestCount -= weight
+	if l.requestCounts[socket] -= weight; l.requestCounts[socket] == 0 {
 		delete(l.requestCounts, socket)
 	}
 }
