@@ -49,10 +49,29 @@ Validators and aggregators shared one core, servers and edges another, and the i
 
 **Tests.** `TestSessionEndPostsOneMatchedAttestation`, `TestWaitingAttestationsAreNotExecutedInEverySlot` and `aggregator-outage.test.ts`.
 
+## Fixed: each session sent its whole outbox
+
+**Symptom.** The aggregators' load grew with the outage, and the overload outlasted it.
+
+**Cause.** A session sent every uncovered attestation at its start, at its end and every 7.5 s.
+
+**Fix.** Both SDKs store a key under `matched/` for an attestation that f + 1 aggregators have matched. The newest of these in each group is the probe, and the others are sent only once it has a quorum.
+Otherwise they share its result and take the ledger's steps as before. Leaving those out too would keep posted attestations in the outbox until it is full.
+An attestation without the key never waits, because it may hold a victim's view. A probe with an unmatched view and at most f matches removes the keys. The oldest would be a wrong probe: other aggregators could match it and lack the later views.
+
+The scenario had 400 clients with sessions of 5 s under `wait`, and two aggregators down for 70 s, on the same cores as above. Each row is one run, at a load average of over 200.
+
+| Code | Failed of 33,000 operations | Read p99 | Clients' peak of file descriptors | Service after the outage |
+| --- | --- | --- | --- | --- |
+| Before | 614 | 31 s | 20,000, the limit | Overloaded until the load ended, 20 s later |
+| After | 0 | 6.3 s | 9,420 | Normal within 10 s |
+
+**Cost.** When a quorum returns, the earlier attestations follow one delivery later. The TypeScript bundle grew by 290 bytes.
+
+**Tests.** `TestSessionsInAnOutageSendABoundedNumberOfAttestations`, `TestUnmatchedAttestationIsNeverDeferred`, `TestRestartedClientSendsOneMatchedAttestationUntilAQuorumReturns` and `aggregator-outage.test.ts`.
+
 ## Still open
 
-Each session still sends its whole outbox to the aggregators, at its start, at its end and every 7.5 s. That causes the peak when they return. `TestSessionsInAnOutageSendABoundedNumberOfAttestations` is the expected failure.
-Sending only the newest until it is covered needs a stored mark of which are matched, since an unmatched one may hold a victim's view. That was not tried.
 The recorded stops had far more clients for each validator, so these runs do not show that they are gone.
 
 Clients without UDP now load the validators without any fault, because each checks the log's status every epoch: 500 of them made about 110 handshakes a second with 7 validators.
