@@ -47,6 +47,48 @@ func TestPutWithACachedVersionAppliesAfterPruning(t *testing.T) {
 	expectEqual(t, "version", f.put(c, "alice/key", "fourth").Version, 4)
 }
 
+// See journal/bug-cached-version-drops-write.md.
+func TestPutWithARecentVersionAppliesAfterPruning(t *testing.T) {
+	f := newFixture(t)
+	c := f.newClient(client.Options{})
+	f.put(c, "alice/key", "first")
+	// The entries are pruned after the put has chosen its version, however slow the test runs.
+	pruneVersion := sync.OnceFunc(func() {
+		f.appendWrite("alice", "alice/key", "second")
+		f.appendWrite("alice", "alice/key", "third")
+		f.pruneHistory()
+	})
+	f.intercept(onRoute(protocol.RouteWrite, func(context.Context, string, func() ([]byte, error)) ([]byte, error) {
+		pruneVersion()
+		return nil, protocol.Errorf(protocol.CodeUnavailable, "injected failure")
+	}), f.servers...)
+	status, err := c.Put(f.ctx, "alice/key", []byte("fourth"))
+	if err != nil {
+		expectEqual(t, "state", status.State, client.WriteSuperseded)
+	}
+	testutil.ExpectFailure(t, err)
+}
+
+// The same store and responses occur if the queued write never applied, which is why TestRestartSupersedesOnlyPrunedWrites fails.
+func TestBackupFailsNoWriteThatAppliedWithAPrunedVersion(t *testing.T) {
+	f := newFixture(t)
+	store, backup := client.NewMemoryStore(), client.NewMemoryStore()
+	original := f.newClient(client.Options{Store: store, ManualResend: true})
+	writes := f.createPendingWrites(original, "alice/key", "canceled", "queued")
+	expectError(t, store.Scan("", func(key string, value []byte) error { return backup.Commit([]client.Change{{Key: key, Value: value}}) }), nil)
+	expectError(t, getError(original.CancelWrite(f.ctx, writes[0].OperationID)), nil)
+	original.ResendWritesAndWait(f.ctx, time.Minute)
+	applied := f.get(original, "alice/key")
+	expectEqual(t, "value", string(applied.Value), "queued")
+	expectEqual(t, "version", applied.Version, 1)
+	f.pruneHistory()
+	f.appendWrite("alice", "alice/key", "later")
+
+	restored := f.newClient(client.Options{Store: backup})
+	status, _ := restored.WaitForWrite(f.ctx, writes[1], client.WriteReceipted)
+	expectEqual(t, "state", status.State, client.WriteSuperseded)
+}
+
 func TestUnconfirmedConflictFailsNoWriteWithContinueAfterViolation(t *testing.T) {
 	f := newFixture(t)
 	checkUnconfirmedConflict(f)

@@ -16,4 +16,13 @@ The fix weakened one assertion of both models to accept this: they compare the l
 The SDKs were not changed again. A store and its copy have the same bytes, and the pruned entry is the only record of whether the original applied the write, so `failed` could be false and a resend could apply it twice.
 The old comparison is now an expected failure, in `TestRestartSupersedesOnlyPrunedWrites` and `outbox-model.test.ts`. The TypeScript model took the lowest version from the SDK, and now computes it from the store.
 
-**Tests.** `TestCancellationDuringTheResendOfABackupFailsNoAppliedWrite`, `call-outcomes.test.ts` and both model tests.
+**No safe fix.** A store has the pending write A with version 1, and B queued with version 2. Entry 1 is pruned, and another client holds version 2.
+Either A applied and B never did, or the store is a copy whose original canceled A and applied B as version 1. The store and every retained entry look alike in both cases, so only an unknown outcome is true in both. An identity of the file would not help, because a snapshot of its disk keeps that.
+
+| Attempt in Go | Seeds of 5,000 with such a write | Result |
+| --- | --- | --- |
+| None | 54 | |
+| Consider only the write's own version | 0 | Reports the applied B as `failed`. The model's seeds missed that, so both SDKs now have a test of this history |
+| Exclude each version whose confirmed holder this run has seen | 46 | Reverted: most cases remain, and the exclusions would have to survive a migration that reassigns versions |
+
+**Tests.** `TestBackupFailsNoWriteThatAppliedWithAPrunedVersion`, `TestCancellationDuringTheResendOfABackupFailsNoAppliedWrite`, `call-outcomes.test.ts` and both model tests.

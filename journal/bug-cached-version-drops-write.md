@@ -15,4 +15,7 @@ A read that is not confirmed leaves the write as it is.
 
 **Cost.** Such a write takes one more round trip, and the servers one more read. A write that is pending across a migration can still end `superseded`, because it may have applied.
 
+**Still open.** The entry can be pruned after the client has chosen the version: during an outage that outlasts the retention, or within those 5 s if epochs and retention are that short. The provider then has the signature, so the rejected retry is the only remedy.
+The fix added a wait of 5 s to its test, which hid this case. `TestPutWithARecentVersionAppliesAfterPruning` and `outbox-model.test.ts` keep it as an expected failure.
+
 **Tests.** `TestPutWithACachedVersionAppliesAfterPruning`, `TestDeletionWithACachedVersionAppliesAfterAMigration`, `TestCachedVersionAgesWhileTheDeviceSleeps` and both model tests.

@@ -11,4 +11,6 @@
 **Cost.** The trials share a slow uplink: at 256 kbit/s, the run with 1 MiB took 81 s and that with 8 times 200 KB 176 s, against about 55 s and 125 s (one run, on a loaded machine, with the cluster's start).
 With both a dead connection and a slow uplink, only the background resend delivers the write. The browser bundle's ceiling rises by 100 bytes.
 
+**Still open.** `fetch` cannot tell a slow upload from a dead connection, so a slow one is copied too. The fix had removed the assertion against that, which is now an expected failure.
+
 **Tests.** `sdk/typescript/test/slow-uplink.test.ts`.

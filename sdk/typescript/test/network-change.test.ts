@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { type AddressInfo, connect, createServer, type Socket } from "node:net";
 import { after, test, type TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { Scope } from "../src/concurrency/scope.js";
 import { getElement } from "../src/protocol/check.js";
 import { createNodeTransport } from "../src/routing/node-transport.js";
@@ -49,6 +50,12 @@ for (const [protocol, bodyBytes] of Object.entries({ "HTTP/2": 1, "HTTP/1.1": 10
     await Promise.all(Array.from({ length: 4 }, () => sendInvalidWrite(20_000)));
     silenceConnections();
     await assert.rejects(sendInvalidWrite(2000));
+    assert.equal(await sendInvalidWrite(20_000), 400);
+    if (protocol !== "HTTP/2") return;
+    // After an early abort, only a ping with a timeout of 10 s detects the dead connection.
+    silenceConnections();
+    await assert.rejects(sendInvalidWrite(100));
+    await setTimeout(10_100);
     assert.equal(await sendInvalidWrite(20_000), 400);
   });
 }

@@ -538,6 +538,30 @@ test("a deletion with a cached version applies after pruning", (context) =>
     assert.equal((await deleteKey(tab)).version, 4);
   }));
 
+test("expected failure: a deletion with a recent version applies after pruning", (context) =>
+  runInVirtualTime(context, async () => {
+    const { provider, tab, key, deleteKey } = openHealthyModel();
+    await deleteKey(tab);
+    for (let count = 0; count < 2; count++) provider.writeAsOtherClient(key);
+    provider.pruneEntries();
+    await expectFailure(() => assert.doesNotReject(deleteKey(tab), /superseded/));
+  }));
+
+test("a backup fails no write that applied with a pruned version", (context) =>
+  runInVirtualTime(context, async () => {
+    const { model, provider, tab, key, createPendingWrite } = openHealthyModel();
+    const canceled = await createPendingWrite();
+    await createPendingWrite();
+    const { operationId } = getElement(tab.outbox.listEntries(), 1).write;
+    const backup = await model.createBackup();
+    await tab.publisher.cancelWrite({ scope: tab.scope, policy: "require", isWrite: true }, canceled);
+    assert.equal(getElement(provider.listRecords(key), 0).operationId, operationId);
+    provider.pruneEntries();
+    provider.writeAsOtherClient(key);
+    await model.checkReportsOnBackup(backup);
+    assert.deepEqual(model.violations, []);
+  }));
+
 test("a retry after a slow attempt reads the key only once", (context) =>
   runInVirtualTime(context, async () => {
     const { provider, tab, key, deleteKey } = openHealthyModel();

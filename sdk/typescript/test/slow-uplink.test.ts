@@ -8,6 +8,7 @@ import { MemoryStore, type Transport } from "../src/index.js";
 import { ZERO_HASH } from "../src/protocol/bytes.js";
 import { Nodes } from "../src/routing/nodes.js";
 import { assembleClient, waitForAbort } from "./clients.js";
+import { expectFailure } from "./expected-failure.js";
 import { runInVirtualTime, sleep } from "./virtual-time.js";
 
 const answerAtOnce: Transport = () => Promise.resolve({ status: 200, body: [] });
@@ -20,6 +21,18 @@ async function measureWrite(byteCount: number, answerWrite: Transport, answerOth
   await new Nodes(transport, {}).callServer(new Scope(), { edges: [], servers }, request);
   return Date.now();
 }
+
+test("expected failure: a slow upload is not copied while its server answers", (context) =>
+  runInVirtualTime(context, async () => {
+    const startTimes: number[] = [];
+    await measureWrite(1 << 20, async (request) => {
+      startTimes.push(Date.now());
+      await sleep(30_000);
+      return answerAtOnce(request);
+    });
+    assert.ok(startTimes.length <= 3, `uploads start at ${startTimes.join()} ms; expected at most one trial for each other server`);
+    await expectFailure(() => assert.deepEqual(startTimes, [0]));
+  }));
 
 test("copies take less than 10 s of a slow uplink while the first server answers", (context) =>
   runInVirtualTime(context, async () => {
