@@ -153,7 +153,12 @@ func (m *mockCluster) listHandlers(node *mockNode) map[string]mockHandler {
 			m.readNonces[request.Nonce] = true
 			return answerRead(getLog(), request), nil
 		}),
-		protocol.RouteWrite: handleMessage(func(request *protocol.WriteRequest) (wire.Message, error) { return applyWrites(getLog(), request), nil }),
+		protocol.RouteWrite: handleMessage(func(request *protocol.WriteRequest) (wire.Message, error) {
+			if string(request.Writes[0].Value) == valueWithoutSpace {
+				return nil, protocol.Errorf(protocol.CodeNoSpace, "no space")
+			}
+			return applyWrites(getLog(), request), nil
+		}),
 		protocol.RouteHolder: handleMessage(func(request *protocol.HolderRequest) (wire.Message, error) {
 			if holder := findHolder(getLog(), request.Key, request.Version); holder != nil {
 				return holder, nil
@@ -243,17 +248,13 @@ func applyWrites(log *protocoltest.Log, request *protocol.WriteRequest) *protoco
 		if err == nil {
 			err = submitted.CheckValue()
 		}
-		code := protocol.CodeForbidden
-		if err == nil && string(submitted.Value) == valueWithoutSpace {
-			code, err = protocol.CodeNoSpace, protocol.Errorf(protocol.CodeNoSpace, "no space")
-		}
 		if err == nil {
 			log.Values[write.ValueHash] = submitted.Value
 			log.AppendWrite(write)
 		}
 		result := protocol.WriteResult{Holder: findHolder(log, write.Key, write.Version)}
 		if result.Holder == nil {
-			result.Refusal = &protocol.Refusal{Error: protocol.Error{Code: code, Message: err.Error()}}
+			result.Refusal = &protocol.Refusal{Error: protocol.Error{Code: protocol.CodeForbidden, Message: err.Error()}}
 		} else {
 			indexes = append(indexes, result.Holder.Index)
 		}

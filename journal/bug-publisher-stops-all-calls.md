@@ -11,7 +11,7 @@ While over f members of a group report low space, it refuses the writes that can
 In the same run, the 74th put is refused, reads and deletions succeed, and puts resume 2 epochs after the deletions.
 
 **Failed attempts.** Failing every request with such a write also blocked deletions, because a client sends its pending puts with them.
-Refusing each write inside a verified response kept a Go client's large put going for over 120 s, because each upload postponed its timeout. A [status that ends the call](bug-refused-put-blocks-deletion.md) removed that.
+Refusing each write inside a verified response kept a Go client's large put going for over 120 s, because each upload postponed its timeout. So the request fails only if all its writes are refused.
 
 **Incomplete at first.** An independent, model-run test of the fix showed that a refused put blocked the deletion of its key, which waited behind it, and that its cancellation was refused too. `status` named no problem.
 Cancellations are now accepted, and so are small replacements of current values, at 4 KiB/s on each replica after a burst of 1 MiB. `status` reports `disk_low`.

@@ -11,10 +11,6 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-func isRefusedForSpace(result protocol.WriteResult) bool {
-	return result.Refusal != nil && result.Refusal.Error == protocol.Error{Code: protocol.CodeNoSpace, Message: errAggregatorDisks.Error()}
-}
-
 func TestGrowthIsRefusedWhileAggregatorDisksAreLow(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 0)
@@ -25,8 +21,8 @@ func TestGrowthIsRefusedWhileAggregatorDisksAreLow(t *testing.T) {
 		return response.Results, err
 	}
 	isRefused := func(write protocol.WriteWithValue) bool {
-		results, err := sendWrites(write)
-		return err == nil && isRefusedForSpace(results[0])
+		_, err := sendWrites(write)
+		return protocol.HasCode(err, protocol.CodeNoSpace) && err.Error() == errAggregatorDisks.Error()
 	}
 	isNewKeyRefused := func() bool { keyCount++; return isRefused(c.makeOwnerWrite(fmt.Sprint(keyCount), 1, []byte("value"))) }
 	makeDeletion := func(version uint64) protocol.WriteWithValue { return c.makeOwnerWrite("key", version, nil) }
@@ -84,13 +80,9 @@ func TestUnchangedWritesAreLimitedWhileAggregatorDisksAreLow(t *testing.T) {
 			reportLowDisks(t, client, stored)
 			for version := uint64(2); int(version)*(len(key)+len(value)) < 2*signerCancellationBurstBytes; version++ {
 				request := &protocol.WriteRequest{Writes: []protocol.WriteWithValue{c.makeOwnerWrite(key, version, value)}}
-				var response protocol.WriteResponse
-				if err := transport.CallWire(t.Context(), target.client, protocol.RouteWrite, request, &response); err != nil {
-					t.Fatalf("version %d: %v", version, err)
-				}
-				if result := response.Results[0]; result.Refusal != nil {
-					if version == 2 || !isRefusedForSpace(result) {
-						t.Fatalf("version %d: %v", version, &result.Refusal.Error)
+				if err := transport.CallWire(t.Context(), target.client, protocol.RouteWrite, request, new(protocol.WriteResponse)); err != nil {
+					if version == 2 || err.Error() != errAggregatorDisks.Error() {
+						t.Fatalf("version %d: %v", version, err)
 					}
 					if value != nil {
 						client.requireWrite(target, c.makeOwnerWrite(key, version, nil))

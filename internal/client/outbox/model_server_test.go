@@ -1,6 +1,8 @@
 package outbox_test
 
 import (
+	"slices"
+
 	"github.com/tallyrod/tallyrod/internal/client/clienterror"
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -109,6 +111,9 @@ func (m *model) serveWrites(d *driver, step *outbox.Step) {
 		if m.received = append(m.received, sent.Write); sent.ValueBytes > modelMaxValueBytes && !m.hasLowDisks {
 			failure = protocol.Errorf(protocol.CodeTooLarge, "too large")
 		}
+	}
+	if m.hasLowDisks && !m.isHealthy && !slices.ContainsFunc(step.Writes, func(sent outbox.OutgoingWrite) bool { return sent.ValueBytes <= modelMaxValueBytes }) {
+		failure = protocol.Errorf(protocol.CodeNoSpace, "no space")
 	}
 	if m.drawFault(m.loss, 3) {
 		failure = errTimeout

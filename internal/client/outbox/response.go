@@ -69,23 +69,25 @@ func (w *OutgoingWrite) isUnresolved() bool {
 // goes on, and otherwise the cause with which its driver detaches it.
 // One write may be the reason for err, so the writes of the request are next sent in halves.
 func (o *Outbox) FailSend(step *Step, err error, now time.Duration) error {
-	isTooLarge, cost := protocol.HasCode(err, protocol.CodeTooLarge), int64(0)
+	isTooLarge, lacksSpace, cost := protocol.HasCode(err, protocol.CodeTooLarge), protocol.HasCode(err, protocol.CodeNoSpace), int64(0)
 	for index := range step.Writes {
 		sent := &step.Writes[index]
 		sent.source.isInFlight = false
 		if cost += sent.getCost(); sent.isUnresolved() {
-			sent.source.isRefused, sent.source.Problem = isTooLarge && len(step.Writes) == 1, err
+			sent.source.isRefused, sent.source.Problem = lacksSpace || (isTooLarge && len(step.Writes) == 1), err
 		}
 	}
 	for _, queue := range step.queues {
 		if queue.isSending = false; len(step.Writes) > 1 && (clienterror.IsPermanentRefusal(err) || cost > o.config.MinSplitBytes) {
 			queue.maxRequestBytes = cost / 2
 		}
-		if !isTooLarge {
+		if lacksSpace {
+			queue.permanentRefusalCount = o.config.MaxRefusals // The driver has already asked the other replicas.
+		} else if !isTooLarge {
 			o.postponeRetry(queue, now)
 		}
 	}
-	if o.recordChanges(step.queues...); isTooLarge {
+	if o.recordChanges(step.queues...); isTooLarge || lacksSpace {
 		return nil
 	}
 	return err

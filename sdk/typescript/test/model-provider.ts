@@ -189,7 +189,7 @@ export class ModelProvider {
     this.received.push(write);
     if (this.drawFault("loss", 3)) throw new TallyrodError("unavailable", "the request was delayed");
     if (value.length > MAX_VALUE_BYTES && !this.hasLowDisks) throw new StatusError(413, "proxy", "too large");
-    if (value.length > MAX_VALUE_BYTES && !this.isHealthy) return { refusal: { status: 424, message: "no space" } };
+    if (value.length > MAX_VALUE_BYTES && !this.isHealthy) throw new StatusError(424, "server", "no space");
     if (!this.drawFault("refusal", 6)) this.applyWrite(write);
     const holder = isForged ? createForeignWrite(write.key, write.version, ZERO_HASH) : this.#findHolder(write.key, write.version);
     const isForbidden = holder?.signature !== write.signature && write.registrationVersion !== this.getVersion(REGISTRATION_KEY);

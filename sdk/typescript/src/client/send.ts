@@ -84,11 +84,12 @@ export class Sender {
         : new TallyrodError("unavailable", `only a client with the signing key ${write.signer} can sign ${describeVersion(write)}`);
       if (!refusal) return true;
       if (refusal.code === "refused") permanentCount++;
-      const isExhausted = permanentCount >= MAX_REFUSALS || !isSigned;
+      const httpStatus = getHttpStatus(refusal);
+      const isExhausted = permanentCount >= MAX_REFUSALS || !isSigned || httpStatus === NO_SPACE_STATUS;
       // Another replica may accept the write while no read is confirmed.
       const isLastReplica = avoidedUrls.length % MAX_REFUSALS === 0;
       if (!isLastReplica) attempt.omitsRetries = true;
-      await this.#inspectRefusal(attempt, write, getHttpStatus(refusal), isExhausted).catch((error: unknown) => {
+      await this.#inspectRefusal(attempt, write, httpStatus, isExhausted).catch((error: unknown) => {
         if (!(error instanceof UnconfirmedError) || isLastReplica) throw error;
       });
       if (!findFirstPending(outbox.listUnreceipted(write.key), write)) return false;
@@ -170,7 +171,7 @@ export class Sender {
         ? new StatusError(refusal.status, server.url, refusal.message)
         : new TallyrodError("unavailable", `${server.url} shows another write with ${describeVersion(write)}`);
     } catch (error) {
-      if (getHttpStatus(error) !== TOO_LARGE_STATUS) throw error;
+      if (![TOO_LARGE_STATUS, NO_SPACE_STATUS].includes(getHttpStatus(error))) throw error;
       return error as StatusError;
     }
   }
