@@ -562,6 +562,26 @@ test("a backup fails no write that applied with a pruned version", (context) =>
     assert.deepEqual(model.violations, []);
   }));
 
+test("a reopened client cancels a queued write in one call after 100 later versions", (context) =>
+  runInVirtualTime(context, async () => {
+    const { model, provider, tab, key, createPendingWrite } = openHealthyModel();
+    for (let count = 0; count < 2; count++) await createPendingWrite();
+    for (let count = 0; count < 100; count++) provider.writeAsOtherClient(key);
+    const [{ scope, publisher }, queued] = [model.openTab(false), getStatus(getElement(tab.outbox.listEntries(), 1))];
+    assert.equal((await publisher.cancelWrite({ scope, policy: "require", isWrite: true }, queued)).state, "failed");
+  }));
+
+test("expected failure: a reopened client decides the write of an ended call after 100 later versions", (context) =>
+  runInVirtualTime(context, async () => {
+    const { model, provider, key, createPendingWrite } = openHealthyModel();
+    const { operationId } = await createPendingWrite();
+    await sleep(1000);
+    for (let count = 0; count < 100; count++) provider.writeAsOtherClient(key);
+    const { scope, queue, outbox } = model.openTab(false);
+    await queue.resendPending({ scope, policy: "require", isWrite: true }, key);
+    await expectFailure(() => assert.equal(outbox.getEntry(operationId)?.state, "failed"));
+  }));
+
 test("a retry after a slow attempt reads the key only once", (context) =>
   runInVirtualTime(context, async () => {
     const { provider, tab, key, deleteKey } = openHealthyModel();

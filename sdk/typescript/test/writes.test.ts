@@ -109,6 +109,27 @@ test("with failing write requests", { concurrency: 4, timeout: 150_000 }, async 
     await assert.rejects(client.cancelWrite(await client.put("demo/canceled", "later")), { code: "conflict" });
   });
 
+  for (const isRequestRunning of [false, true]) {
+    addTest(`another tab stops sending a withdrawn write, with isRequestRunning ${isRequestRunning}`, async (context) => {
+      const [store, key] = [new MemoryStore(), `demo/withdrawn-${isRequestRunning}`];
+      const [sending, canceling] = [await openBlockedClient(context, { store }), await openBlockedClient(context, { store })];
+      const isWithdrawn = () => canceling.events.some(({ state }) => state === "withdrawn");
+      const requests: { isLate: boolean }[] = [];
+      sending.network.sendWrite = (request) => {
+        if (!decode(WriteRequest, request.body).writes[0]?.write.tombstone) requests.push({ isLate: isWithdrawn() });
+        return isRequestRunning ? waitForAbort(request) : failRequest();
+      };
+      const put = assert.rejects(sending.client.put(key, "value", { signal: AbortSignal.timeout(60_000) }), { code: "withdrawn" });
+      await waitUntil("a request to each server", () => requests.length >= 3);
+      const interruption = new AbortController();
+      const cancellation = assert.rejects(canceling.client.cancelWrite(getElement(sending.events, 0), interruption));
+      await put;
+      interruption.abort();
+      await cancellation;
+      assert.equal(requests.filter(({ isLate }) => isLate).length, 0);
+    });
+  }
+
   addTest("a client reports the pending writes that it finds, and one that hangs delays no other key", async (context) => {
     const store = new MemoryStore();
     const first = await openBlockedClient(context, { store });

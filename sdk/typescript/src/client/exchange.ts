@@ -10,7 +10,7 @@ import { type Frontier, ProvenRanges } from "../protocol/merkle.js";
 import { type Observation, verifyObservation } from "../protocol/observation.js";
 import { MAX_VIEWS, type Receipt, type View } from "../protocol/receipt.js";
 import { Reader } from "../protocol/stream.js";
-import type { ServerRequest } from "../routing/nodes.js";
+import type { AttemptHook, ServerRequest } from "../routing/nodes.js";
 import type { Confirmer, PendingView } from "./confirmer.js";
 import type { Context } from "./context.js";
 import { EdgeFinder } from "./edges.js";
@@ -36,7 +36,7 @@ const SUCCESSOR_TIMEOUT_MS = 10_000;
 const UNKNOWN_COSIGNERS_TIMEOUT_MS = 1000;
 
 /** One request to the server, and what to do with its receipt. A function that runs in a transaction may run again if another tab intervenes. */
-export interface Exchange<Response extends Receipt> {
+export interface Exchange<Response extends Receipt> extends AttemptHook {
   kind: "read" | "write";
   request: Uint8Array<ArrayBuffer>;
   /** The URLs of replicas to try last. */

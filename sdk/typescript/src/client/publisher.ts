@@ -66,7 +66,13 @@ export class Publisher {
   async cancelWrite(call: Call, write: WriteStatus): Promise<WriteStatus> {
     const { key, operationId } = write;
     const signer = this.#checkMutation({ key, value: undefined, expectedVersion: undefined });
-    const inspectWrite = () => this.sender.inspectWithdrawn(call, write).then(() => this.#loadStatus(call, write));
+    // One inspection searches a bounded number of versions, and moves a queued write above them.
+    const inspectWrite = async (): Promise<WriteStatus> => {
+      const { version } = await this.#loadStatus(call, write);
+      await this.sender.inspectWithdrawn(call, write);
+      const status = await this.#loadStatus(call, write);
+      return status.state === "withdrawn" && status.version > version ? inspectWrite() : status;
+    };
     const supersedeWrite = async (version: number) => {
       await this.queue.sendPending(call, key);
       const current = getElement(await readItems(this.exchanger, call, [{ key, knownVersion: 0 }]), 0);
@@ -86,7 +92,6 @@ export class Publisher {
         if (canceled) cancelEntry(entries, canceled, this.outbox.getLowestRestoredVersion(operationId) < Infinity);
       }),
     );
-    this.queue.stopSending(operationId);
     await call.scope.wait(this.queue.signQueued(key));
     let status = await this.#loadStatus(call, write);
     if (status.state === "withdrawn") {

@@ -5,6 +5,7 @@ import { encode } from "../protocol/codec.js";
 import type { Checkpoint, Log } from "../protocol/log.js";
 import { listViews, verifyWrite, WriteRequest, WriteResponse } from "../protocol/receipt.js";
 import { describeVersion, type Entry, getRegistrationKey, hashEntry, hashWrite, type Write } from "../protocol/write.js";
+import type { AttemptHook } from "../routing/nodes.js";
 import { getHttpStatus, NO_SPACE_STATUS, StatusError, TOO_LARGE_STATUS } from "../routing/status-error.js";
 import type { Context } from "./context.js";
 import type { Exchanger } from "./exchange.js";
@@ -45,7 +46,7 @@ export function computeResendDelay(failureCount: number): number {
 }
 
 /** A call whose application waits for the write with `awaitedId`. */
-export interface WriteCall extends Call {
+export interface WriteCall extends Call, AttemptHook {
   awaitedId?: Hex;
   /** Returns a recent version of its key, before that write is first sent. */
   loadRecentVersion?: () => Promise<number>;
@@ -149,6 +150,7 @@ export class Sender {
           kind: "write",
           request: encode(WriteRequest, request),
           avoidedUrls,
+          beforeAttempt: call.beforeAttempt,
           verify: (log, receipt) => verifyWrite(log, views, request, receipt),
           observe: ({ checkpoint, proof, results }) =>
             results

@@ -1,10 +1,10 @@
-import type { Scope } from "../concurrency/scope.js";
+import { runDetached, type Scope } from "../concurrency/scope.js";
 import { KeyedMutex } from "../concurrency/semaphore.js";
-import type { Hex } from "../protocol/bytes.js";
+import { isFulfilled } from "../protocol/check.js";
 import { hashWrite } from "../protocol/write.js";
 import { signWrite } from "../signer.js";
 import type { Context } from "./context.js";
-import { isPending, NO_SIGNATURE, type OutboxEntry } from "./outbox-entry.js";
+import { getPendingPrefix, isFinished, isPending, NO_SIGNATURE, type OutboxEntry } from "./outbox-entry.js";
 import type { Outbox } from "./outbox.js";
 import type { Call } from "./policy.js";
 import type { Sender, WriteCall } from "./send.js";
@@ -16,9 +16,8 @@ const INTERRUPTED = new Error("the write was interrupted");
 /** Sends the pending writes of each key in order, one at a time. */
 export class WriteQueue {
   readonly #mutex = new KeyedMutex();
-  /** The scopes of the running resends by key, and of all running sends by operation ID. */
+  /** The scopes of the running resends by key. */
   readonly #resends = new Map<string, Scope>();
-  readonly #sends = new Map<Hex, Scope>();
   /** Ends the confirmation retries of each call under "require", whose key it maps to. */
   readonly #retryStops = new Map<AbortController, string>();
 
@@ -37,11 +36,6 @@ export class WriteQueue {
     else for (const [earlier, earlierKey] of this.#retryStops) if (earlierKey === key) earlier.abort();
     this.#resends.get(key)?.cancel(INTERRUPTED);
     return this.#mutex.run(key, task, call.scope).finally(() => this.#retryStops.delete(retryStop));
-  }
-
-  /** Ends the retries of a write that is no longer pending. */
-  stopSending(operationId: Hex): void {
-    this.#sends.get(operationId)?.cancel(INTERRUPTED);
   }
 
   /** Sends the pending writes of `key` in the background, unless a call works on that key. */
@@ -94,17 +88,22 @@ export class WriteQueue {
     return state === "queued" && write.signature === NO_SIGNATURE && write.signer === this.context.options.signer?.publicKey;
   }
 
+  /** Any tab may withdraw the write. Each request first checks the store, and a running one ends once this tab's index shows that. */
   #sendUntilCanceled(call: WriteCall, entry: OutboxEntry): Promise<boolean> {
-    const { operationId } = entry.write;
+    const { outbox } = this;
+    const { key, operationId } = entry.write;
+    const isStopped = () => isFinished(outbox.getEntry(operationId) ?? entry);
     return call.scope.run(async (scope) => {
-      this.#sends.set(operationId, scope);
+      const stopIfWithdrawn = async () => {
+        if (!(await this.context.state.store.get(getPendingPrefix(key) + operationId))) await outbox.loadEntries();
+        if (isStopped()) scope.cancel(INTERRUPTED);
+      };
+      runDetached(outbox.changes.waitUntil(scope, isStopped).then(() => scope.cancel(INTERRUPTED)));
       try {
-        return await this.sender.sendWrite({ ...call, scope }, entry);
+        return await this.sender.sendWrite({ ...call, scope, beforeAttempt: () => isFulfilled(scope.wait(stopIfWithdrawn())) }, entry);
       } catch (error) {
         if (call.scope.signal.aborted || scope.signal.reason !== INTERRUPTED) throw error;
         return false;
-      } finally {
-        this.#sends.delete(operationId);
       }
     });
   }

@@ -32,8 +32,14 @@ const MIN_STALLED_COUNT = 2;
 const MIN_STALL_DELAY_MS = 750;
 const MAX_STALL_DELAY_MS = 4000;
 
+/** Lets a caller end its call between two attempts. */
+export interface AttemptHook {
+  /** Precedes each request to a node. It may cancel the call's scope, and must not throw. */
+  beforeAttempt?: (() => Promise<unknown>) | undefined;
+}
+
 /** One request that any of several nodes can answer. */
-export interface NodeCall<T> extends CallPlan<T> {
+export interface NodeCall<T> extends CallPlan<T>, AttemptHook {
   route: string;
   request?: Uint8Array<ArrayBuffer>;
   /** Decodes and verifies a response. If it throws, the node has failed. */
@@ -54,7 +60,7 @@ export interface Provider {
 }
 
 /** A read or a write for any replica of a log. */
-export interface ServerRequest {
+export interface ServerRequest extends AttemptHook {
   route: string;
   request: Uint8Array<ArrayBuffer>;
   isWrite: boolean;
@@ -146,7 +152,7 @@ export class Nodes {
   async callServer(
     scope: Scope,
     provider: Provider,
-    { route, request, isWrite, recordCount = 0, avoidedUrls, excludedUrls }: ServerRequest,
+    { route, request, isWrite, recordCount = 0, avoidedUrls, excludedUrls, beforeAttempt }: ServerRequest,
   ): Promise<{ encoded: Uint8Array; server: Endpoint }> {
     const servers = this.#orderServers(provider, avoidedUrls);
     const included = servers.filter(({ url }) => !excludedUrls?.includes(url));
@@ -154,6 +160,7 @@ export class Nodes {
       endpoints: included.length > 0 ? included : servers,
       route,
       request,
+      beforeAttempt,
       parse: (encoded, server) => ({ encoded, server }),
       latency: isWrite ? this.#writeLatency : this.roundTrip,
       maxResponseBytes: isWrite || recordCount > 0 ? MAX_WRITE_RESPONSE_BYTES + recordCount * MAX_RECORD_BYTES : Infinity,
@@ -222,6 +229,7 @@ export class Nodes {
         if (byteCount > maxByteCount) scope.deadline?.recordDownload((byteCount - maxByteCount) * MAX_DOWNLOAD_MS_PER_BYTE);
         maxByteCount = Math.max(maxByteCount, byteCount);
       };
+      if (call.beforeAttempt) await call.beforeAttempt();
       const response = await this.callNode(scope, endpoint, call.route, call.request, recordProgress)
         .catch((error: unknown) => {
           const status = getHttpStatus(error);
