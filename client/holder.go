@@ -23,7 +23,9 @@ type holderQuery struct {
 
 // findHolder returns the status that any node proves. Without a view, it fails with errHolderNotSaved for an entry beyond saved.
 func (q holderQuery) findHolder(ctx context.Context) (WriteStatus, error) {
-	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout/4)
+	const minTimeout = DefaultTimeout / 4
+	// The extension leaves half of the caller's time to the read that follows a failure.
+	ctx, cancel := context.WithTimeout(ctx, max(minTimeout, limitTimeout(ctx, q.log.network.roundTrip.ExtendTimeout(minTimeout), 0.5)))
 	defer cancel()
 	return routing.Call[WriteStatus]{
 		Nodes: q.log.listHolders(rand.Uint32()), RoundTrip: &q.log.network.roundTrip, Attempt: q.proveHolder,
