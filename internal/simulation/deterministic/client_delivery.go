@@ -76,6 +76,10 @@ func (d *delivery) collectFromGroup() {
 			}
 		},
 	}.run(w, c.process, func(acknowledgments []session.Acknowledgment) {
+		if d.HasDistantOutlier(acknowledgments) && w.faults.hasEnded {
+			// This stands for the BoundaryQuery of the production driver, which may fail during faults.
+			d.CurrentEpoch = max(d.CurrentEpoch, w.genesis.Ledger.EpochAt(w.observer.getFinal().header.Height))
+		}
 		switch {
 		case c.status.GetSequence() > d.sequence:
 			d.updateLog()
