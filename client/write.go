@@ -56,7 +56,11 @@ func (c *Client) WriteBatch(ctx context.Context, mutations []Mutation) []WriteRe
 		cancel()
 		c.confirmCallValues(ctx, call.Results)
 		for position := range call.Results {
-			results[indexes[position]] = c.newWriteResult(&call.Results[position], commitErr)
+			result := c.newWriteResult(&call.Results[position], commitErr)
+			if result.Err == nil && result.State == WriteReceipted && c.getPolicy(ctx) == ConfirmationRequire {
+				result.Confirmed = call.Results[position].IsConfirmed // confirmCallValues has checked its value, perhaps before a successor log began.
+			}
+			results[indexes[position]] = result
 		}
 		if valid, indexes = valid[count:], indexes[count:]; errors.Is(cause, ErrUnavailable) {
 			for _, index := range indexes {

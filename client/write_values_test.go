@@ -105,3 +105,42 @@ func TestLateValueAnswerConfirmsItsWrite(t *testing.T) {
 	}), f.aggregators...)
 	expectEqual(t, "the write is confirmed", f.put(f.newClient(client.Options{Confirmation: client.ConfirmationRequire}), "alice/key", "value").Confirmed, true)
 }
+
+func TestConfirmedWriteOfABatchStaysConfirmedAcrossAMigration(t *testing.T) {
+	f := newFixture(t)
+	c := f.newClient(client.Options{Confirmation: client.ConfirmationRequire, ManualResend: true})
+	// The second write loses its version, and its retry waits for a read.
+	causeConflict := sync.OnceFunc(func() {
+		f.appendWrite("alice", "alice/second", "concurrent")
+		f.intercept(onRoute(protocol.RouteRead, failWith(protocol.CodeUnavailable)), f.servers...)
+	})
+	f.intercept(onRoute(protocol.RouteWrite, func(_ context.Context, _ string, answer func() ([]byte, error)) ([]byte, error) {
+		causeConflict()
+		return answer()
+	}), f.servers...)
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	results := make(chan []client.WriteResult, 1)
+	go func() {
+		results <- c.WriteBatch(ctx, []client.Mutation{{Key: "alice/first", Value: []byte("value")}, {Key: "alice/second", Value: []byte("value")}})
+	}()
+	waitUntil(t, "the batch has its first response", func() bool {
+		writes := c.ListWrites()
+		return len(writes) == 2 && writes[0].State == client.WriteReceipted
+	})
+	expectError(t, getError(c.WaitForWrite(f.ctx, c.ListWrites()[0], client.WriteReceipted)), nil)
+	f.refuseValueQueries(f.nodes...) // This also ends the failures of reads.
+	waitUntil(t, "the second write has a receipt", func() bool { return c.ListWrites()[1].State == client.WriteReceipted })
+	queryCount := f.countCalls(protocol.RouteRelayValues, f.aggregators...)
+	waitUntil(t, "the batch asks for its values", func() bool {
+		return f.countCalls(protocol.RouteRelayValues, f.aggregators...) > queryCount+1 || len(results) > 0
+	})
+	f.prepareSuccessor(f.copyState())()
+	f.intercept(failWith(protocol.CodeUnavailable), f.servers...)
+	f.get(c, "alice/first")
+	cancel()
+	writes := <-results
+	expectError(t, writes[0].Err, nil)
+	expectEqual(t, "the first write is confirmed", writes[0].Confirmed, true)
+	expectError(t, writes[1].Err, client.ErrUnknownOutcome)
+}
