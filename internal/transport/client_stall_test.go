@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
@@ -9,18 +10,24 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
+
+// newStalledClient returns a session's client of a node that answers nothing.
+func newStalledClient(t *testing.T, dialCount *atomic.Int64) *Client {
+	return newTestClient(t, protocol.Endpoint{URL: "http://127.0.0.1:1"}, ClientOptions{PrefersOneConnection: true, Dial: func(context.Context, string) (net.Conn, error) {
+		dialCount.Add(1)
+		local, remote := net.Pipe()
+		go func() { _, _ = io.Copy(io.Discard, remote) }()
+		return local, nil
+	}})
+}
 
 func TestSessionOpensFewConnectionsToAStalledNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var dialCount atomic.Int64
-		client := newTestClient(t, protocol.Endpoint{URL: "http://127.0.0.1:1"}, ClientOptions{PrefersOneConnection: true, Dial: func(context.Context, string) (net.Conn, error) {
-			dialCount.Add(1)
-			local, remote := net.Pipe()
-			go func() { _, _ = io.Copy(io.Discard, remote) }()
-			return local, nil
-		}})
+		client := newStalledClient(t, &dialCount)
 		for range 6 {
 			go func() { _, _ = client.Call(context.WithoutCancel(t.Context()), protocol.RouteRead, nil) }()
 			time.Sleep(600 * time.Millisecond)
@@ -32,4 +39,24 @@ func TestSessionOpensFewConnectionsToAStalledNode(t *testing.T) {
 			t.Error("no further connection was opened, although both may be dead")
 		}
 	})
+}
+
+// Without datagrams, each view query that times out loses its connection. The next one's handshake prolongs the overload.
+func TestUnansweredViewQueriesOpenFewConnections(t *testing.T) {
+	const queryCount, queryTimeout, maxDialCount = 30, 2 * time.Second, 10
+	var dialCount atomic.Int64
+	synctest.Test(t, func(t *testing.T) {
+		client := newStalledClient(t, &dialCount)
+		for range queryCount {
+			ctx, cancel := context.WithTimeout(t.Context(), queryTimeout)
+			_, _ = client.Call(ctx, protocol.RouteView, nil)
+			<-ctx.Done()
+			cancel()
+		}
+	})
+	var err error
+	if dialCount.Load() > maxDialCount {
+		err = fmt.Errorf("%d queries opened %d connections; expected at most %d", queryCount, dialCount.Load(), maxDialCount)
+	}
+	testutil.ExpectFailure(t, err)
 }
