@@ -84,3 +84,19 @@ func (a *aggregator) lacksRequiredValue(epoch uint64) bool {
 	discardedIndex := a.world.main.discardedIndex
 	return discardedIndex > 0 && a.follower.tip.getLog().GetRequiredSize(epoch) > discardedIndex
 }
+
+// checkRefusedReceipts requires that no refused receipt misses a write that the aggregator has replayed.
+// Every quorum has a correct member that has replayed a confirmed write, so its victim needs only one session.
+func (a *aggregator) checkRefusedReceipts(refused []protocol.Observation) {
+	for index := range refused {
+		receipt := &refused[index]
+		// Until its backfill ends, a log can prove only its latest state.
+		if receipt.Key != recordKey || a.log.size == 0 || (a.log.firstHashSize > 0 && receipt.Index+1 < a.log.size) {
+			continue
+		}
+		replayed := a.log.branch.records[a.log.branch.getOffset(min(receipt.Index, a.log.size-1))]
+		if version := receipt.Record().GetVersion(); version < replayed.GetVersion() {
+			a.world.failf(Conviction, "%s refuses a receipt of version %d at index %d, although its log has version %d there", a.name, version, receipt.Index, replayed.Version)
+		}
+	}
+}

@@ -48,7 +48,11 @@ func (a *aggregator) takeReceipts(receipts *audit.Receipts) bool {
 
 func (a *aggregator) addReceipts(receipts *audit.Receipts) bool {
 	var err error
-	return a.step(func() { err = a.core.AddReceipts(receipts) }) && err == nil
+	return a.step(func() {
+		if err = a.core.AddReceipts(receipts); err != nil {
+			a.checkRefusedReceipts(receipts.Observations)
+		}
+	}) && err == nil
 }
 
 // newUpload returns verified receipts.

@@ -40,6 +40,8 @@ type sessionRecord struct {
 	// queriedSize is that of the largest view whose query has ended.
 	queriedSize     uint64
 	hasLackedQuorum bool
+	// hasFailedUpload says that an aggregator has acknowledged an attestation without accepting its receipts.
+	hasFailedUpload bool
 }
 
 func (w *world) newSessionRecord() sessionRecord {

@@ -3,6 +3,7 @@ package deterministic
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/client/session"
@@ -68,28 +69,47 @@ func (d *delivery) updateLog() {
 func (d *delivery) collectFromGroup() {
 	c, w, group := d.client, d.client.world, d.GetGroup()
 	c.side = w.drawSide()
+	uploads := c.newUploadTracker(quorumTimeoutMillis)
 	collection[session.Acknowledgment]{
 		nodeCount: groupSize, firstCount: aggregatorQuorum, timeoutMillis: quorumTimeoutMillis, isComplete: d.IsComplete,
 		ask: func(index int, receive func(session.Acknowledgment)) {
 			if c.canReach(index) {
-				d.requestAcknowledgment(group[index], receive)
+				d.requestAcknowledgment(group[index], uploads, receive)
 			}
 		},
 	}.run(w, c.process, func(acknowledgments []session.Acknowledgment) {
-		if d.HasDistantOutlier(acknowledgments) && w.faults.hasEnded {
-			// This stands for the BoundaryQuery of the production driver, which may fail during faults.
-			d.CurrentEpoch = max(d.CurrentEpoch, w.genesis.Ledger.EpochAt(w.observer.getFinal().header.Height))
-		}
-		switch {
-		case c.status.GetSequence() > d.sequence:
-			d.updateLog()
-			d.collectFromGroup()
-		case d.ReceiveAcknowledgments(acknowledgments):
-			d.collectFromGroup()
-		default:
-			d.finishCollection()
-		}
+		uploads.awaitResults(acknowledgments, func() {
+			d.updateCurrentEpoch(acknowledgments, func() { d.receiveAcknowledgments(acknowledgments) })
+		})
 	})
+}
+
+// updateCurrentEpoch queries the boundary if acknowledgments have a distant outlier, and then calls finish.
+func (d *delivery) updateCurrentEpoch(acknowledgments []session.Acknowledgment, finish func()) {
+	if !d.HasDistantOutlier(acknowledgments) {
+		finish()
+		return
+	}
+	d.client.world.countEvent("distant outlier")
+	d.client.queryBoundary(&session.BoundaryQuery{Log: d.client.status, Timeout: quorumTimeoutMillis * time.Millisecond / 2}, func(boundary *session.Boundary) {
+		if boundary != nil {
+			d.CurrentEpoch = max(d.CurrentEpoch, boundary.Epoch)
+		}
+		finish()
+	})
+}
+
+func (d *delivery) receiveAcknowledgments(acknowledgments []session.Acknowledgment) {
+	c := d.client
+	switch {
+	case c.status.GetSequence() > d.sequence:
+		d.updateLog()
+		d.collectFromGroup()
+	case d.ReceiveAcknowledgments(acknowledgments):
+		d.collectFromGroup()
+	default:
+		d.finishCollection()
+	}
 }
 
 func (d *delivery) finishCollection() {
@@ -113,7 +133,7 @@ func (d *delivery) finishCollection() {
 	}
 }
 
-func (d *delivery) requestAcknowledgment(aggregator protocol.Endpoint, receive func(session.Acknowledgment)) {
+func (d *delivery) requestAcknowledgment(aggregator protocol.Endpoint, uploads *uploadTracker, receive func(session.Acknowledgment)) {
 	c, w := d.client, d.client.world
 	target := w.findMember(aggregator.PublicKey)
 	w.requestAcknowledgment(c.process, aggregator.PublicKey, d.recorded, false, func(response protocol.Acknowledgment) {
@@ -125,7 +145,7 @@ func (d *delivery) requestAcknowledgment(aggregator protocol.Endpoint, receive f
 			return
 		}
 		for _, upload := range d.ListUploads(acknowledgment) {
-			c.uploadReceipts(target, *upload, audit.ListViewsNeedingReceipts(d.recorded.Views, response.Statuses))
+			c.uploadReceipts(target, *upload, audit.ListViewsNeedingReceipts(d.recorded.Views, response.Statuses), uploads.addUpload(aggregator.PublicKey))
 		}
 		receive(acknowledgment)
 	})

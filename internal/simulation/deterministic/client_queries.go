@@ -67,8 +67,10 @@ func (c *client) startQueries(effects *session.Effects) {
 	for _, query := range effects.ViewQueries {
 		c.queryView(query)
 	}
-	if effects.BoundaryQuery != nil {
-		c.queryBoundary(effects.BoundaryQuery)
+	if query := effects.BoundaryQuery; query != nil {
+		c.queryBoundary(query, func(boundary *session.Boundary) {
+			c.update(func() { c.core.FinishBoundaryQuery(c.world.getNow(), query, boundary) })
+		})
 	}
 	for _, query := range effects.LinkQueries {
 		c.world.scheduleOn(c.process, stepMillis, func() { c.update(func() { c.finishLinkQuery(query) }) })
@@ -155,7 +157,7 @@ func (c *client) queryView(query *session.ViewQuery) {
 					return
 				}
 				for _, request := range query.ListReceiptRequests(answer) {
-					c.uploadReceipts(target, protocol.ReceiptUpload{Observations: request.Observations}, []protocol.Checkpoint{query.View})
+					c.uploadReceipts(target, protocol.ReceiptUpload{Observations: request.Observations}, []protocol.Checkpoint{query.View}, func(bool) {})
 				}
 				receive(answer)
 			})
@@ -167,7 +169,7 @@ func (c *client) queryView(query *session.ViewQuery) {
 }
 
 // uploadReceipts repeats an upload that the aggregator has no budget for.
-func (c *client) uploadReceipts(target member, upload protocol.ReceiptUpload, views []protocol.Checkpoint) {
+func (c *client) uploadReceipts(target member, upload protocol.ReceiptUpload, views []protocol.Checkpoint, finish func(isAccepted bool)) {
 	w := c.world
 	collection[bool]{
 		nodeCount: 1, firstCount: 1, timeoutMillis: uploadTimeoutMillis, isComplete: hasCount[bool](1),
@@ -176,10 +178,11 @@ func (c *client) uploadReceipts(target member, upload protocol.ReceiptUpload, vi
 				return true, target.takeReceipts(w.newUpload(upload.AttestationHash, views, upload.Observations))
 			}, receive)
 		},
-	}.run(w, c.process, func([]bool) {})
+	}.run(w, c.process, func(acceptances []bool) { finish(len(acceptances) > 0) })
 }
 
-func (c *client) queryBoundary(query *session.BoundaryQuery) {
+// queryBoundary calls finish with nil unless a quorum answers.
+func (c *client) queryBoundary(query *session.BoundaryQuery, finish func(*session.Boundary)) {
 	w, group := c.world, query.Log.FindConfiguration(query.Log.Epoch).AggregatorGroups[0]
 	collection[protocol.EpochResponse]{
 		nodeCount: groupSize, firstCount: aggregatorQuorum, timeoutMillis: uint64(query.Timeout.Milliseconds()), isComplete: hasCount[protocol.EpochResponse](aggregatorQuorum),
@@ -194,7 +197,7 @@ func (c *client) queryBoundary(query *session.BoundaryQuery) {
 			boundary = new(session.SelectBoundary(&w.genesis.Ledger, answers))
 			c.mergeStatus(session.LogFacts{Epoch: boundary.Epoch}, nil)
 		}
-		c.update(func() { c.core.FinishBoundaryQuery(w.getNow(), query, boundary) })
+		finish(boundary)
 	})
 }
 

@@ -76,6 +76,9 @@ var adversaryMutants = map[string]mutant{
 	"lag_discards_receipts": {Conviction, []patch{
 		{auditPath + "receipts.go", "selected := c.selectReceipt(upload.Observations)", "if c.log.IsLagging {\nreturn true\n}\nselected := c.selectReceipt(upload.Observations)"},
 	}},
+	"budget_refuses_convicting_receipts": {Conviction, []patch{
+		{auditPath + "receipts.go", "\tc.refreshLog()\n", "\tc.refreshLog()\nif !c.hasReceiptBudget() {\nreturn nil, ErrReceiptBudget\n}\n"},
+	}},
 	"full_table_evicts_receipts": {Conviction, []patch{
 		{auditPath + "receipts.go", "c.storeUpload(upload.Receipts)", ""}, {auditPath + "receipts.go", "c.storeUpload(c.receipts.uploads[0].Receipts)", ""},
 	}},

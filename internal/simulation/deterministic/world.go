@@ -130,8 +130,9 @@ type world struct {
 }
 
 // Run simulates seed.
-func Run(seed uint64, options Options) Result {
-	w := newWorld(seed, options)
+func Run(seed uint64, options Options) Result { return newWorld(seed, options).run() }
+
+func (w *world) run() Result {
 	if w.plan.schedule != nil {
 		defer w.cluster.stopSchedule()
 	}
