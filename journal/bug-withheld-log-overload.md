@@ -52,10 +52,26 @@ So the completed operations vary more between runs than between variants. G5 pas
 
 The likely reason is that a client here reads only once in 1.8 s on average, so few views merge within the deadline. The rate of queries then still follows the reads, and not the aggregators' answers.
 
+### Fewer requests
+
+Four prototypes in the Go SDK ran for 50 s, with `withhold_log` from 10 s on. None was kept, because the aggregators saturated in every run.
+The full load is the one above, and it saturated the clients' cores too. With half of it, four busy loops shared the aggregators' core.
+Each cell is one run at a load average of 70 to 240, which was stopped before its history was checked.
+
+| Code | Failed of 23,500 at full load | Failed of 11,750 at half |
+| --- | --- | --- |
+| Unchanged | 7,851, and 9,961 in a repetition | 30 |
+| Receipts go to f + 1 members, and to the others only if those have not taken them within 1 s | 9,588 | 96 |
+| A due repeat merges into a later view that extends it | 5,634 | 54 |
+| Members are asked in turn, and f + 1 `unknown` answers with receipts end the query | 9,019 | 479 |
+| Dials to one aggregator or validator are 2 s apart, doubling up to 16 s | 9,649 | |
+
+The clients reached the limit of file descriptors in every run at full load. Merging may help, but its gain is no larger than the difference between the unchanged runs.
+Ending at f + 1 needs only the 4 requests that the expected failure asks for, so meeting that count alone would not end the overload.
+
 ## Still open
 
 The overlap of one client's view queries matters most: without it a session opened 13 connections instead of 50 to 86. But a slow query would then hold a victim's next view beyond its deadline of 1.5 s, and the aggregators stayed saturated.
 Repeats that wait without a bound saved two thirds of the connections in one run, but continuous queries could then starve the repeat of a forked view.
-Not tried: merging a due repeat into a later view that extends it, and uploading receipts to f + 1 members first.
 
 `TestReadOfAWithheldLogNeedsTwoRequestsPerWitness` is an expected failure. It shows the 8 requests of one read, not the overload, which needs saturated cores.
