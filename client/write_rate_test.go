@@ -31,3 +31,30 @@ func TestConcurrentPutsOfOneKeyCompleteOnASlowCluster(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, puts.Wait())
 }
+
+func TestBackloggedPutStartsNoRequestThatItMustCancel(t *testing.T) {
+	const timeout, writeLatency = 3 * time.Second, 2600 * time.Millisecond
+	f := newFixture(t)
+	c := f.newClient(client.Options{ManualResend: true})
+	f.put(c, "alice/key", "first")
+	requestStarted, markStarted := context.WithCancel(f.ctx)
+	f.intercept(onRoute(protocol.RouteWrite, func(_ context.Context, _ string, answer func() ([]byte, error)) ([]byte, error) {
+		markStarted()
+		time.Sleep(writeLatency)
+		return answer()
+	}), f.servers...)
+	var puts errgroup.Group
+	puts.Go(func() error { return getError(c.Put(f.ctx, "alice/key", []byte("earlier"))) })
+	<-requestStarted.Done()
+	ctx, cancel := context.WithTimeout(f.ctx, timeout)
+	defer cancel()
+	puts.Go(func() error {
+		time.Sleep(writeLatency / 2)
+		return getError(c.Put(f.ctx, "alice/key", []byte("later")))
+	})
+	status, err := c.Put(ctx, "alice/key", []byte("backlogged"))
+	expectError(t, err, client.ErrUnavailable)
+	expectEqual(t, "state of the backlogged put", status.State, "")
+	expectError(t, puts.Wait(), nil)
+	expectEqual(t, "version", f.get(c, "alice/key").Version, 3)
+}

@@ -63,7 +63,10 @@ func (c *Client) runWriteCall(ctx context.Context, mutations []outbox.Mutation) 
 			if cause != nil {
 				o.Detach(call, cause)
 			} else {
-				step = o.NextStep(call, routing.ReadUptime())
+				now := routing.ReadUptime()
+				deadline, _ := ctx.Deadline() // withWriteTimeout has set one.
+				o.ShedBacklog(call, now, time.Until(deadline))
+				step = o.NextStep(call, now)
 				wakeup = c.prepareWait(call, step)
 			}
 		})

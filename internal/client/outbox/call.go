@@ -34,8 +34,9 @@ type Call struct {
 	// Results has one element per mutation. It is complete once the call is done.
 	Results []Result
 
-	tasks     []task
-	doneCount int
+	tasks       []task
+	doneCount   int
+	submittedAt time.Duration
 }
 
 // IsDone reports whether every mutation has its result.
@@ -54,6 +55,8 @@ type task struct {
 	result *Result
 	queue  *keyQueue
 	write  *write
+	// initialVersion is the queue's version at the submission.
+	initialVersion uint64
 	// hasRead says that the queue's version is from a read by the task's own call.
 	hasRead, isDone bool
 }
@@ -75,12 +78,12 @@ func CountSubmittable(mutations []Mutation) int {
 
 // Submit puts each mutation behind the unresolved writes of its key. See CountSubmittable.
 func (o *Outbox) Submit(mutations []Mutation, now time.Duration) *Call {
-	call := &Call{Results: make([]Result, len(mutations)), tasks: make([]task, len(mutations))}
+	call := &Call{Results: make([]Result, len(mutations)), tasks: make([]task, len(mutations)), submittedAt: now}
 	for index, mutation := range mutations {
 		queue := o.getQueue(mutation.Key)
 		version, isRecent := o.versions.find(mutation.Key, now)
 		queue.version, queue.isVersionRecent, queue.retryAt = max(queue.version, version), isRecent, 0
-		call.tasks[index] = task{Mutation: mutation, call: call, result: &call.Results[index], queue: queue}
+		call.tasks[index] = task{Mutation: mutation, call: call, result: &call.Results[index], queue: queue, initialVersion: queue.version}
 		queue.waiting = append(queue.waiting, &call.tasks[index])
 	}
 	return call

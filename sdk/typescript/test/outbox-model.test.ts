@@ -663,3 +663,24 @@ test("a publisher restores a value that a migration deleted", (context) =>
     const restored = provider.listRecords(key).at(-1);
     assert.deepEqual([restored?.version, restored?.valueHash, restored?.operationId], [3, lost.valueHash, lost.operationId]);
   }));
+
+/** Deletes one key at a rate that the provider takes, except for 15 s. The last calls must all succeed. */
+async function checkRecoveryFromBacklog(hasDefaultTimeout: boolean): Promise<void> {
+  const { provider, tab, key } = openHealthyModel();
+  const mutation = { key, value: undefined, expectedVersion: undefined };
+  const results: Promise<boolean>[] = [];
+  for (const startedAt = Date.now(); Date.now() - startedAt < 80_000;) {
+    provider.writeDelayMs = Date.now() - startedAt < 15_000 ? 1000 : 40;
+    const limits = { timeoutMs: 10_000, isExtensible: hasDefaultTimeout };
+    results.push(
+      isFulfilled(tab.scope.run((scope) => tab.publisher.applyMutation({ scope, policy: "require", isWrite: true }, mutation), limits)),
+    );
+    await sleep(results.length % 4 === 0 ? 500 : 100);
+  }
+  assert.equal((await Promise.all(results)).slice(-30).filter(Boolean).length, 30);
+}
+
+test("the backlog of a key ends with its cause", (context) => runInVirtualTime(context, () => checkRecoveryFromBacklog(true)));
+
+test("the backlog of a key ends with its cause if the calls have signals", (context) =>
+  runInVirtualTime(context, () => expectFailure(() => checkRecoveryFromBacklog(false))));

@@ -59,7 +59,7 @@ export class Publisher {
   /** Returns once the write is receipted. */
   async applyMutation(call: Call, mutation: Mutation): Promise<WriteStatus> {
     const signer = this.#checkMutation(mutation);
-    return this.queue.runExclusively(call, mutation.key, () => this.#writeUntilDecided(call, mutation, signer));
+    return this.queue.runUnlessBacklogged(call, mutation.key, () => this.#writeUntilDecided(call, mutation, signer));
   }
 
   /** Stops sending a write. If a server may hold it, its version goes to the next write of the key, or else to a copy of the current value. */

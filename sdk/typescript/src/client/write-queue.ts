@@ -1,5 +1,6 @@
 import { runDetached, type Scope } from "../concurrency/scope.js";
 import { KeyedMutex } from "../concurrency/semaphore.js";
+import { TallyrodError } from "../errors.js";
 import { isFulfilled } from "../protocol/check.js";
 import { hashWrite } from "../protocol/write.js";
 import { signWrite } from "../signer.js";
@@ -12,6 +13,10 @@ import { releaseQueued } from "./write-order.js";
 
 /** Interrupts a request whose write is no longer to be sent by that caller. */
 const INTERRUPTED = new Error("the write was interrupted");
+/** The number of writes, at the key's rate during a call's wait, for which the call's remaining time must suffice. */
+const MIN_REMAINING_WRITES = 4;
+/** Bounds that time to a fifth of the call's timeout. */
+const MIN_COUNTED_WRITES = 4 * MIN_REMAINING_WRITES;
 
 /** Sends the pending writes of each key in order, one at a time. */
 export class WriteQueue {
@@ -36,6 +41,24 @@ export class WriteQueue {
     else for (const [earlier, earlierKey] of this.#retryStops) if (earlierKey === key) earlier.abort();
     this.#resends.get(key)?.cancel(INTERRUPTED);
     return this.#mutex.run(key, task, call.scope).finally(() => this.#retryStops.delete(retryStop));
+  }
+
+  /**
+   * Is {@link runExclusively}, but fails a call that has too little time left and delays later ones. It would cancel its request and leave them one more
+   * pending write. A key whose version has not advanced has an outage instead of a backlog, so its calls still make pending writes.
+   */
+  runUnlessBacklogged<T>(call: Call, key: string, task: () => Promise<T>): Promise<T> {
+    const [startedAt, initialVersion] = [performance.now(), this.outbox.getReceiptedVersion(key)];
+    return this.runExclusively(call, key, () => {
+      const writeCount = this.#mutex.hasWaiters(key) ? this.outbox.getReceiptedVersion(key) - initialVersion : 0;
+      const writeMs = (performance.now() - startedAt) / Math.max(writeCount, MIN_COUNTED_WRITES);
+      if (writeCount > 0 && (call.scope.deadline?.remainingMs ?? Infinity) < MIN_REMAINING_WRITES * writeMs)
+        throw new TallyrodError(
+          "unavailable",
+          `key ${JSON.stringify(key)} was not written, because its earlier writes used most of the timeout`,
+        );
+      return task();
+    });
   }
 
   /** Sends the pending writes of `key` in the background, unless a call works on that key. */

@@ -11,12 +11,17 @@ export class Deadline {
     onExpiry: () => void,
   ) {
     const checkExpiry = () => {
-      const remainingMs = this.#expiresAt - performance.now();
+      const { remainingMs } = this;
       if (remainingMs >= 1) this.#timer = setTimeout(checkExpiry, remainingMs);
       else onExpiry();
     };
     this.#expiresAt = this.#latestExpiresAt = performance.now() + timeoutMs;
     this.#timer = setTimeout(checkExpiry, timeoutMs);
+  }
+
+  /** The time until the expiry, unless a transfer postpones it. */
+  get remainingMs(): number {
+    return this.#expiresAt - performance.now();
   }
 
   /** Restarts the timeout after a part of a download, as far as `allowedMs` for that part permits. */

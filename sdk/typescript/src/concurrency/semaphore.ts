@@ -12,6 +12,11 @@ export class Semaphore {
     return this.#runningCount === 0;
   }
 
+  /** Whether a task waits. */
+  get hasWaiters(): boolean {
+    return this.#waiters.size > 0;
+  }
+
   /** Runs `task` when there is capacity. Canceling `scope` ends the wait, but not the task. */
   async run<T>(task: () => Promise<T>, scope?: Scope): Promise<T> {
     if (this.#runningCount < this.capacity) this.#runningCount++;
@@ -48,6 +53,11 @@ export class KeyedMutex {
   /** Reports whether a task of `key` runs. */
   isLocked(key: string): boolean {
     return this.#mutexes.has(key);
+  }
+
+  /** Reports whether a task of `key` waits. */
+  hasWaiters(key: string): boolean {
+    return this.#mutexes.get(key)?.hasWaiters ?? false;
   }
 
   /** Is {@link Semaphore.run} among the tasks of `key`. */

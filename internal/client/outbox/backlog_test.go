@@ -1,0 +1,34 @@
+package outbox_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/client/outbox"
+)
+
+func TestOnlyABacklogShedsMutations(t *testing.T) {
+	for _, test := range []struct {
+		name                                   string
+		remainingTime                          time.Duration
+		isOutage, hasLaterCall, isExpectedShed bool
+	}{
+		{"backlog", time.Second, false, true, true},
+		{"enough time", 3 * time.Second, false, true, false},
+		{"last call", time.Second, false, false, false},
+		{"outage", time.Second, true, true, false},
+	} {
+		h := newHarness(t)
+		h.put("key", "first")
+		submit := func(value string) *outbox.Call { return h.Submit([]outbox.Mutation{h.newPut("key", value)}, h.now) }
+		endAt, earlier, call := h.now+10*time.Second, submit("earlier"), submit("backlogged")
+		if test.hasLaterCall {
+			submit("later")
+		}
+		h.isBlocked = test.isOutage
+		h.finishCall(earlier)
+		if h.ShedBacklog(call, endAt, test.remainingTime); call.IsDone() != test.isExpectedShed {
+			t.Errorf("%s: IsDone is %t; expected %t", test.name, call.IsDone(), test.isExpectedShed)
+		}
+	}
+}
