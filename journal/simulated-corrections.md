@@ -6,7 +6,7 @@
 A new check, in every workload, fails if a correct aggregator signs under a list that a final correction replaces.
 
 **Results.** A first version passed 1,500 seeds with 847 corrections. The final plans passed seeds 2000 to 4499, with 1,582 aborted lists and 1,290 corrections. No seed showed a bug in the product.
-Seeds 980 and 1302 failed the check of progress because of the simulated client: it lacked the query for the current epoch that both SDKs make after a distant acknowledgment. It now learns that epoch once the faults have ended.
+Seeds 980 and 1302 failed the check of progress because of the simulated client: it lacked the query for the current epoch that both SDKs make after a distant acknowledgment. It now [makes that query](bug-simulated-deliveries.md).
 
 | Mutant | Caught by |
 | --- | --- |
