@@ -52,7 +52,7 @@ func (r *replica) appendBatches(proposals []replication.Proposal, batches []*seq
 	}
 	results, err := r.store.SequenceAll(inputs, directory.Commit{Metadata: proposals[len(proposals)-1].Metadata})
 	r.quota.appliedSize = r.store.Size()
-	r.valueFetches.isRunning.Store(false)
+	r.isFetchingValue.Store(false)
 	for index := 0; index < len(batches) && err == nil; index++ {
 		err = r.startResponses(proposals[index].Index, batches[index], &results[index])
 	}

@@ -42,9 +42,8 @@ func (r *replica) ConfirmHead(exporter protocol.PublicKey, head protocol.TreeHea
 func (r *replica) replaceOutdatedStore(ctx context.Context) error {
 	var previous protocol.TreeHead
 	return wait.Repeat(ctx, time.Second, func() error {
-		isFetching := r.valueFetches.isRunning.Load() && !r.valueFetches.hasFailed.Load()
 		own, missing := r.store.GetStatus().Head, r.sequencer.getStatus().MissingHead
-		isCatchingUp := own != previous || isFetching
+		isCatchingUp := own != previous || r.isFetchingValue.Load()
 		if previous = own; missing.Size <= own.Size || isCatchingUp {
 			return nil
 		}

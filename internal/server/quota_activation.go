@@ -136,12 +136,6 @@ func (r *replica) isQuotaEnforced(raftIndex uint64) bool {
 	return r.cluster.GetStatus().ClusterID != (replication.ClusterID{}) || raftIndex >= r.quota.startIndex.Load()
 }
 
-// mayHaveFirstReleasePeer reports whether the activation has yet to show that every replica is upgraded.
-func (r *replica) mayHaveFirstReleasePeer() bool {
-	start := r.quota.startIndex.Load()
-	return r.cluster.GetStatus().ClusterID == (replication.ClusterID{}) && (start == quotaStartUnknown || start == quotaStartPending)
-}
-
 // activateQuota submits the activation once every peer is upgraded.
 func (r *replica) activateQuota(ctx context.Context) error {
 	return wait.Repeat(ctx, time.Second, func() error {

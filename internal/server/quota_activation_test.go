@@ -55,18 +55,9 @@ func TestQuotaAppliesOnlyAfterTheLastReplicaIsUpgraded(t *testing.T) {
 	c.start(c.replicas...)
 	c.waitUntilServing(c.replicas...)
 	client.requireWrite(origin, c.makeWrite(publisher, 1, "acme/first", 1, make([]byte, 2048)))
-	c.setFaults(c.replicas[2], netfault.Faults{BlockedInboundRoutes: []string{routePinValue}})
-	large := c.makeOwnerWrite("large", 1, makeValueAboveRaftLimit("value"))
-	if _, err := origin.running.pinValue(&large); err == nil {
-		t.Error("a value got a reference, although a replica that lacks it may run the first release")
-	}
 
 	isUpgraded.Store(true)
 	waitUntil(t, "the quota is activated", func() bool { return origin.running.quota.startIndex.Load() != quotaStartPending })
-	waitUntil(t, "a majority suffices for a reference", func() bool {
-		_, err := origin.running.pinValue(&large)
-		return err == nil
-	})
 	c.stop(origin)
 	c.wipeDisk(origin)
 	c.start(origin)

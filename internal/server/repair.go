@@ -66,7 +66,7 @@ func (r *replica) findValueProblem() (reason string) {
 	d := &r.damage
 	if !r.hasVerifiedValues() {
 		return reasonVerifyingValues
-	} else if r.valueFetches.isRunning.Load() {
+	} else if r.isFetchingValue.Load() {
 		return reasonFetchingValue
 	}
 	d.update(func() {

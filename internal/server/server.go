@@ -93,7 +93,8 @@ type replica struct {
 	// pinSuccessTime is when every replica last stored a value. pinFailures has a pinFailure by node key.
 	pinSuccessTime atomic.Pointer[time.Time]
 	pinFailures    sync.Map
-	valueFetches   valueFetches
+	// isFetchingValue is true from a call of fetchValue until the store has applied the batch, which includes the value's sync.
+	isFetchingValue atomic.Bool
 	// valueSourceIndex selects the peer that requestValue asks first.
 	valueSourceIndex atomic.Uint32
 	damage           valueDamage

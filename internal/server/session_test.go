@@ -80,8 +80,7 @@ func retryTimeouts[Result any](c *testCluster, request func() (Result, error)) (
 		if isRefusal && *isStrict {
 			return refusal.Message != errDelegated.Error()
 		}
-		return !isRefusal || (refusal.Message != sequencing.ErrTimeout.Error() && refusal.Message != sequencing.RefusalNoLeader &&
-			refusal.Message != errDelegated.Error() && refusal.Message != errTooFewCopies.Error())
+		return !isRefusal || (refusal.Message != sequencing.ErrTimeout.Error() && refusal.Message != sequencing.RefusalNoLeader && refusal.Message != errDelegated.Error())
 	})
 	testutil.RequireNoError(c, err)
 	return result

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
@@ -97,18 +96,9 @@ func (r *replica) requestValue(write *protocol.Write) (value []byte, errs []erro
 	return nil, errs
 }
 
-// valueFetches is the progress of fetchValue.
-type valueFetches struct {
-	// isRunning is true from a call until the store has applied the batch, which includes the value's sync.
-	isRunning atomic.Bool
-	// hasFailed says that the latest call has asked every peer without success.
-	hasFailed atomic.Bool
-}
-
-// fetchValue implements directory.Batch.FetchValue, for a replica that was not reached when the value was pinned, or has lost its disk since.
+// fetchValue implements directory.Batch.FetchValue, for a replica that has joined or lost its disk since the value was pinned.
 func (r *replica) fetchValue(write *protocol.Write) ([]byte, error) {
-	r.valueFetches.hasFailed.Store(false)
-	r.valueFetches.isRunning.Store(true)
+	r.isFetchingValue.Store(true)
 	for ; r.ctx.Err() == nil; _ = wait.Sleep(r.ctx, fetchRetryDelay) {
 		value, errs := r.requestValue(write)
 		if value != nil {
@@ -122,7 +112,6 @@ func (r *replica) fetchValue(write *protocol.Write) ([]byte, error) {
 			r.node.Logger.Error("every replica has lost a committed value; continuing without it", "key", write.Key, "version", write.Version)
 			return nil, protocol.Errorf(protocol.CodePruned, "no replica has the value of key %q version %d", write.Key, write.Version)
 		}
-		r.valueFetches.hasFailed.Store(true)
 		r.node.Logger.Warn("no replica provides a committed value", "key", write.Key, "version", write.Version, "error", errors.Join(errs...))
 	}
 	return nil, r.ctx.Err()

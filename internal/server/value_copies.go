@@ -19,12 +19,9 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// A value in a batch delays every request behind it. So the replicas store a large value first, and the batch
-// has only a reference (journal/large-values.md).
+// A value in a batch delays every request behind it. So every replica stores a large value first, and the batch
+// has only a reference. If any replica fails to, the value goes through Raft instead (journal/large-values.md).
 const (
-	// If a replica fails to store a value of up to maxRaftValueBytes, that goes through Raft, which saves the replica
-	// a round trip for each value when it catches up. A larger one needs only a majority of the voters.
-	maxRaftValueBytes = 512 << 10
 	// pinSuspension follows a replica's failure, so that an unresponsive one does not delay every large write.
 	pinSuspension = 10 * time.Second
 	// maxConcurrentPinBytes of one value are in transfer at a time, or its copies for a third of the replicas.
@@ -33,8 +30,6 @@ const (
 	probeTimeout       = 500 * time.Millisecond
 	pinRenewalInterval = time.Second
 )
-
-var errTooFewCopies = protocol.Errorf(protocol.CodeUnavailable, "no majority of the voters has stored a large value of the request; retry later")
 
 // pinFailure is the latest failure of a replica to store a value.
 type pinFailure struct {
@@ -51,8 +46,8 @@ type valueCopy struct {
 	err error
 }
 
-// replaceLargeValues replaces each large value of content that enough replicas have stored with a reference. After an error, content must not be submitted.
-func (r *replica) replaceLargeValues(content *sequencing.Submission) error {
+// replaceLargeValues replaces each large value of content that every replica has stored with a reference.
+func (r *replica) replaceLargeValues(content *sequencing.Submission) {
 	for index := range content.Writes {
 		write := &content.Writes[index]
 		if !isLargeValue(*write) {
@@ -61,34 +56,21 @@ func (r *replica) replaceLargeValues(content *sequencing.Submission) error {
 		if expirySize, err := r.pinValue(write); err == nil {
 			content.References = append(content.References, valueref.Reference{WriteIndex: uint64(index), ValueBytes: uint64(len(write.Value)), ExpirySize: expirySize})
 			write.Value = nil
-		} else if errors.Is(err, errTooFewCopies) {
-			return err
 		}
 	}
-	return nil
 }
 
-// pinValue copies the value of write to every replica that takes it. After any error but errTooFewCopies, the value goes through Raft.
+// pinValue copies the value of write to every replica. After an error, the value goes through Raft.
 func (r *replica) pinValue(write *protocol.WriteWithValue) (expirySize uint64, err error) {
 	if err := r.pinBytes.Acquire(r.ctx, int64(len(write.Value))); err != nil {
 		return 0, err
 	}
 	defer r.pinBytes.Release(int64(len(write.Value)))
-	copies, needsAllCopies := r.listValueCopies(), len(write.Value) <= maxRaftValueBytes || r.mayHaveFirstReleasePeer()
-	probeReplicas := func(timeout time.Duration) {
-		r.renewPins(copies, &write.Write, timeout, func(*valueCopy) bool { return true })
+	copies, successTime := r.listValueCopies(), r.pinSuccessTime.Load()
+	if joinCopyErrors(copies) == nil && (successTime == nil || time.Since(*successTime) > probeTimeout) {
+		r.renewPins(copies, &write.Write, probeTimeout, func(*valueCopy) bool { return true })
 	}
-	successTime := r.pinSuccessTime.Load()
-	if r.checkCopies(copies, needsAllCopies) == nil && (!needsAllCopies || successTime == nil || time.Since(*successTime) > probeTimeout) {
-		probeReplicas(probeTimeout)
-	}
-	if errors.Is(r.checkCopies(copies, needsAllCopies), errTooFewCopies) { // The write needs a suspended or distant replica.
-		for _, next := range copies {
-			next.err = nil
-		}
-		probeReplicas(sequencing.RequestTimeout)
-	}
-	if err := r.checkCopies(copies, needsAllCopies); err != nil {
+	if err := joinCopyErrors(copies); err != nil {
 		return 0, err
 	}
 	r.transferValue(copies, write)
@@ -102,10 +84,10 @@ func (r *replica) pinValue(write *protocol.WriteWithValue) (expirySize uint64, e
 			r.recordCopyResult(next, fmt.Errorf("its copy expires at log size %d; the log has size %d", next.pin.ExpirySize, logSize))
 		}
 	}
-	if r.checkCopies(copies, true) == nil {
+	if err = joinCopyErrors(copies); err == nil {
 		r.pinSuccessTime.Store(new(time.Now()))
 	}
-	return expirySize, r.checkCopies(copies, needsAllCopies)
+	return expirySize, err
 }
 
 // listValueCopies returns an element for each replica. That of a suspended replica has an error.
@@ -125,28 +107,15 @@ func (r *replica) listValueCopies() (copies []*valueCopy) {
 func (r *replica) recordCopyResult(target *valueCopy, err error) {
 	if target.err = err; err != nil {
 		r.pinFailures.Store(target.key, pinFailure{time.Now(), err})
-		r.node.Logger.Warn("a replica did not store a large value; it gets such values with or after their batch", "replica", target.key, "duration", pinSuspension, "error", err)
+		r.node.Logger.Warn("a replica did not store a large value; such values go through the Raft log", "replica", target.key, "duration", pinSuspension, "error", err)
 	}
 }
 
-// checkCopies returns nil if the copies without an error suffice for a reference.
-func (r *replica) checkCopies(copies []*valueCopy, needsAllCopies bool) error {
-	var errs []error
-	voters, voterCount, isPinLimitReached := r.cluster.GetStatus().Membership.Voters, 0, false
+func joinCopyErrors(copies []*valueCopy) (err error) {
 	for _, next := range copies {
-		if errs = append(errs, next.err); next.err == nil && slices.Contains(voters, next.key) {
-			voterCount++
-		}
-		needsAllCopies = needsAllCopies || protocol.HasCode(next.err, protocol.CodeNotFound) // An earlier release lacks the routes.
-		isPinLimitReached = isPinLimitReached || protocol.HasCode(next.err, protocol.CodeOverloaded)
+		err = errors.Join(err, next.err)
 	}
-	switch hasMajority := voterCount > len(voters)/2; {
-	case needsAllCopies, isPinLimitReached && !hasMajority:
-		return errors.Join(errs...)
-	case !hasMajority:
-		return errTooFewCopies
-	}
-	return nil
+	return err
 }
 
 // transferValue stores the value of write where copies have no pin, and renews the others' pins until that has ended.

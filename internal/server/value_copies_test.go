@@ -2,7 +2,8 @@ package server
 
 import (
 	"bytes"
-	"os"
+	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,87 +11,71 @@ import (
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/server/cluster"
 	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-func makeValueAboveRaftLimit(pattern string) []byte {
-	return bytes.Repeat([]byte(pattern), maxRaftValueBytes/len(pattern)+1)
-}
-
-// See journal/bug-large-put-on-slow-peer-links.md.
-func TestLargeValueBypassesRaftWhileAReplicaIsDown(t *testing.T) {
+// A peer cannot provide a value that it has moved to an unavailable bucket. See journal/bug-missed-value-blocks-a-voter.md.
+func TestReturningVoterServesWithoutFetchingAMissedValue(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 0)
-	client, holders, stopped, value := &session{cluster: c}, c.replicas[:2], c.replicas[2], makeValueAboveRaftLimit("value")
+	client, holders, stopped, value := &session{cluster: c}, c.replicas[:2], c.replicas[2], bytes.Repeat([]byte("value"), 120_000)
 	c.stop(stopped)
 	client.requireWrite(holders[0], c.makeOwnerWrite("key", 1, value))
 	for _, target := range holders {
-		if _, err := os.Stat(getBlobPath(target, value)); err != nil || isInRaftLog(t, target, value[:4096]) {
-			t.Fatalf("%s has the value in its Raft log, or lacks its blob; error %v", target.config.DataDirectory, err)
-		}
 		c.setFaults(target, netfault.Faults{BlockedInboundRoutes: []string{routeFetchValue}})
 	}
 	c.start(stopped)
-	waitUntil(t, "the replica requests the value", func() bool {
-		return c.setFaults(holders[0], netfault.Faults{BlockedInboundRoutes: []string{routeFetchValue}}) > 1
-	})
-	if !c.getStatus(stopped).LacksValues {
-		t.Error("a replica that waits for a committed value does not report lacks_values")
-	}
-	c.stop(holders[0])
-	c.wipeDisk(holders[0])
-	c.setFaults(holders[1], netfault.Faults{})
 	c.waitUntilServing(stopped)
+	c.stop(holders[0])
 	client.requireValue(stopped, "key", value)
 }
 
-// slowFetchFilter delays each request for a value, and counts those for a snapshot.
-type slowFetchFilter struct {
+// failingFetchFilter fails the requests for a value for at least 4 s, and counts those for a snapshot.
+type failingFetchFilter struct {
 	node.TrafficFilter
-	snapshotCount *atomic.Int32
+	fetchCount, snapshotCount *atomic.Int32
 }
 
-func (f slowFetchFilter) FilterOutbound(key protocol.PublicKey, route string) error {
+func (f failingFetchFilter) FilterOutbound(key protocol.PublicKey, route string) error {
+	const peerCount = 2
 	switch route {
 	case routeFetchValue:
-		time.Sleep(4 * time.Second)
+		if f.fetchCount.Add(1) <= int32(peerCount*4*time.Second/fetchRetryDelay) {
+			return errors.New("injected connection failure")
+		}
 	case cluster.RouteSnapshot, cluster.RouteSnapshotWithoutBatches:
 		f.snapshotCount.Add(1)
 	}
 	return f.TrafficFilter.FilterOutbound(key, route)
 }
 
-func TestSlowFetchOfAValueStartsNoSnapshot(t *testing.T) {
+func TestFailedFetchOfAValueStartsNoSnapshot(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 0)
-	client, origin, stopped, value := &session{cluster: c}, c.replicas[0], c.replicas[2], makeValueAboveRaftLimit("value")
-	c.stop(stopped)
-	client.requireWrite(origin, c.makeOwnerWrite("key", 1, value))
+	client, origin, restored := &session{cluster: c}, c.replicas[0], c.replicas[2]
+	c.stop(restored)
+	restore := c.backUpDisks(restored)
+	c.start(restored)
+	c.waitUntilServing(c.replicas...)
+	key, writeCount := "", 0
+	waitUntil(t, "a value bypasses the Raft log", func() bool {
+		key, writeCount = fmt.Sprint("key-", writeCount), writeCount+1
+		origin.running.pinFailures.Clear()
+		client.requireWrite(origin, c.makeOwnerWrite(key, 1, makeLargeValue(key)))
+		return !isInRaftLog(t, origin, makeLargeValue(key)) && !isInRaftLog(t, c.replicas[1], makeLargeValue(key))
+	})
 	c.largestView.Store(new(origin.running.sequencer.getCheckpoint()))
-	var snapshotCount atomic.Int32
-	stopped.config.SetTrafficFilter(func(n *node.Node) node.TrafficFilter { return slowFetchFilter{netfault.NewFilter(n), &snapshotCount} })
-	c.start(stopped)
-	c.waitUntilServing(stopped)
+	c.stop(restored)
+	restore()
+	var fetchCount, snapshotCount atomic.Int32
+	restored.config.SetTrafficFilter(func(n *node.Node) node.TrafficFilter {
+		return failingFetchFilter{netfault.NewFilter(n), &fetchCount, &snapshotCount}
+	})
+	c.start(restored)
+	waitUntil(t, "the replica reports lacks_values during a fetch", func() bool { return fetchCount.Load() > 0 && c.getStatus(restored).LacksValues })
+	c.waitUntilServing(restored)
+	client.requireValue(restored, key, makeLargeValue(key))
 	if count := snapshotCount.Load(); count > 0 {
 		t.Fatalf("a replica that lacked one value requested %d snapshots", count)
 	}
-	client.requireValue(stopped, "key", value)
-}
-
-func TestLargeValueNeedsAMajorityOfTheVoters(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, 1)
-	client, origin, write := &session{cluster: c}, c.replicas[0], c.makeOwnerWrite("key", 1, makeValueAboveRaftLimit("value"))
-	for _, target := range c.replicas[1:3] {
-		c.setFaults(target, netfault.Faults{BlockedInboundRoutes: []string{routePinValue}})
-	}
-	if results, err := client.write(origin, write); !protocol.HasCode(err, protocol.CodeUnavailable) {
-		t.Fatalf("a value on one voter and one read replica has results %+v and error %v; expected CodeUnavailable", results, err)
-	}
-	// A copy arrives after its call has timed out. The retry needs no second transfer, and ignores the suspension.
-	_, err := c.replicas[1].running.store.PinValue(&write)
-	testutil.RequireNoError(t, err)
-	client.requireWrite(origin, write)
-	client.requireValue(c.replicas[2], "key", write.Value)
 }

@@ -95,7 +95,8 @@ func (r *replica) startPart(call *writeCall) {
 // submitPart submits the next part of call, after the transfer of its large values.
 func (r *replica) submitPart(call *writeCall) {
 	requests, content := requestGroup{writes: []*writeCall{call}}, &sequencing.Submission{Writes: r.appendValidWrites(nil, call)}
-	if err := cmp.Or(r.replaceLargeValues(content), r.ledger.checkRetirement(true)); err != nil {
+	r.replaceLargeValues(content)
+	if err := r.ledger.checkRetirement(true); err != nil {
 		r.failRequests(&requests, err)
 		return
 	}

@@ -5,11 +5,11 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// Reference stands for a value that at least a majority of the voters stored before its write was submitted.
+// Reference stands for a value that every replica stored before its write was submitted.
 type Reference struct {
 	// WriteIndex is the index of the write in its submission or batch.
 	WriteIndex, ValueBytes uint64
-	// ExpirySize is the log size until which those replicas keep the value.
+	// ExpirySize is the log size until which every replica keeps the value.
 	ExpirySize uint64
 }
 
