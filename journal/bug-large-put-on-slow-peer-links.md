@@ -10,22 +10,16 @@
 
 **Rejected.** A fixed timeout for that rate would make each large write wait 66 s for a replica with a frozen disk. With a lower rate, one slow read replica would make large puts time out.
 
-**Second fix.** While a replica was down or slower than that, the value still went through Raft. Now one over 512 KiB needs only a majority of the voters, and gets 503 without one.
-A receipt still needs the roots of most voters, and none applies a reference without its value, so as many disks have an acknowledged value as through Raft.
-The first release would skip a reference. A cluster ID or the quota's activation shows that no replica runs it, not even one that is down.
+**Failed attempt.** A value over 512 KiB needed only a majority of the voters, and a returning replica fetched it. That removed the pause, but was reverted, because it [stopped the cluster after ordinary faults](bug-missed-value-blocks-a-voter.md) on any link.
 
 | One of three voters killed, 750 KB/s, a put of 16 MiB | Put | Longest pause of reads | Traffic between the servers | The voter is ready after its restart |
 | --- | --- | --- | --- | --- |
-| Before, one run | 118 s | 51 s | 205 MB | Not within 100 s |
-| After, three runs on a busy machine | 22 to 25 s | 0.1 to 1.1 s | 18 MB | 23 to 32 s |
+| Through Raft, one run | 118 s | 51 s | 205 MB | Not within 100 s |
+| With a majority, three runs on a busy machine | 22 to 25 s | 0.1 to 1.1 s | 18 MB | 23 to 32 s |
 
-**Failed attempts.** The returning replica's log stood still during the fetch, so it took its store for an outdated one and loaded a snapshot too. Exempting only the download left the same mistake during a slow sync:
-the replica reported ready while it loaded the snapshot, and a kill of another voter stopped reads for 20 s. A fetch now counts as progress until its batch is applied, unless every peer has failed.
-
-**Still open.** Values go through Raft during a rolling upgrade, and those of up to 512 KiB while a replica is down. Every request waits behind a submission with many MiB of them, and its origin sends it again after 1 s for each MiB.
-The origin cannot tell a slow transfer between two other replicas from a lost one. A later resend would delay every large write that loses a message by as much, and leave the first pause. A majority for the smaller values would cost a returning replica a round trip for each 32 KiB.
+**Still open.** While a replica is down, runs an earlier release or is slower than that, the value goes through Raft, and every request waits behind it. Its origin sends it again after 1 s for each MiB.
+The origin cannot tell a slow transfer between two other replicas from a lost one. A later resend would delay every large write that loses a message by as much, and leave the first pause.
 
 **Cost.** Beside a replica that receives 256 KiB/s to 1 MiB/s, a large put now waits for that replica.
-A returning replica fetches the values that it missed one at a time, and waits for a bucket to which its peers have moved them.
 
-**Tests.** `TestLongLargeValueIsPinnedOverASlowLink`, `TestLargeValueBypassesRaftWhileAReplicaIsDown`, `TestLargeValueNeedsAMajorityOfTheVoters`, `TestSlowFetchOfAValueStartsNoSnapshot`. `TestLargeSubmissionCrossesASlowLinkOnce` is the expected failure.
+**Tests.** `TestLongLargeValueIsPinnedOverASlowLink`. `TestLargeSubmissionCrossesASlowLinkOnce` is the expected failure.

@@ -1,7 +1,7 @@
 # Large values outside the ordered path
 
 **Decision.** Every replica syncs a value over 32 KiB before its write is submitted, and the batch has a reference that expires at a log size.
-If any replica does not store it, the value goes through Raft as before, unless it has over 512 KiB: then [a majority suffices](bug-large-put-on-slow-peer-links.md). The code is in `server/value_copies.go` and `directory/pin.go`.
+If any replica does not store it, the value goes through Raft as before. The code is in `server/value_copies.go` and `directory/pin.go`.
 
 **Problem.** A value of 16 MiB crossed the network two or three times, was synced to the Raft log, and was then hashed and synced again by the apply loop. Every tick waited behind each step.
 Beside such a publisher the others' read p99 was 622 ms against 13 ms alone on one machine, and 890 against 38 ms on seven. No rate limit can hide one value.
@@ -11,7 +11,7 @@ Beside such a publisher the others' read p99 was 622 ms against 13 ms alone on o
 | Option | Outcome |
 | --- | --- |
 | Chunks in the Raft log, between the other batches | Rejected by reasoning. Partial values become replicated state, which snapshots, compaction and a damaged log must all preserve |
-| A majority of the voters stores the value | Rejected at first, and later built for values over 512 KiB. A replica that is down may run the release, which would skip the submission and diverge, and each returning replica would fetch every value inside its apply loop |
+| A majority of the voters stores the value | Rejected by reasoning, and again [after an attempt](bug-missed-value-blocks-a-voter.md). A replica that is down may run the release, which would skip the submission and diverge, and each returning replica would fetch every value inside its apply loop |
 | All replicas store it, or else Raft carries it | Chosen. It also needs no version negotiation: an old replica answers 404. The cost is the old latency while any replica is down |
 | Expiry by time | Rejected: a delayed submission could commit after every copy was deleted. A log size is the same on all replicas, so a late reference is refused on all |
 

@@ -1,0 +1,15 @@
+# A missed large value blocked a returning voter
+
+**Found by** an independent, model-run test of an unreleased [fix for slow links](bug-large-put-on-slow-peer-links.md), with which a value over 512 KiB needed only a majority of the voters.
+
+**Symptom.** A voter that had missed one value of 600 KB applied nothing during a bucket outage, so small reads stopped when another voter was killed.
+After any failed fetch, even from one connection reset, it replaced its store and restarted. Two intact voters then served nothing until the third returned.
+
+**Cause.** The voter fetched the value in its apply loop, and its peers had moved it to the bucket. Its log did not grow meanwhile, which counted as an outdated store once every peer had failed.
+
+**Fix.** The majority rule is reverted: a value that any replica does not store goes through Raft. Applying the write without its value was not tried.
+A replica that has joined or lost its disk can still need a fetch, and waits for the bucket then. No running fetch counts as an outdated store now. The replacement had to wait for its end anyway.
+
+**Cost.** The pause on slow links is open again.
+
+**Tests.** `TestReturningVoterServesWithoutFetchingAMissedValue`, `TestFailedFetchOfAValueStartsNoSnapshot`.
