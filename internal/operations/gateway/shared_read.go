@@ -101,7 +101,8 @@ func (r *sharedReader) runQueue(ctx context.Context, key string, queue *readQueu
 		read.item, read.err = r.read(ctx, key)
 		next := r.takeNextRead(key, queue)
 		close(read.done)
-		if next != nil && errors.Is(read.err, context.DeadlineExceeded) {
+		// ErrRetired is the timeout of the wait for a successor log.
+		if next != nil && (errors.Is(read.err, context.DeadlineExceeded) || errors.Is(read.err, client.ErrRetired)) {
 			next.previousErr = read.err
 			close(next.previousTimedOut)
 		}
