@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -107,4 +108,21 @@ func TestMigratedUnconfirmedWriteGivesItsConfirmedPredecessorAReceipt(t *testing
 	h.refusingReplicas = map[string]protocol.ErrorCode{"a": protocol.CodeConflict, "b": protocol.CodeConflict, "c": protocol.CodeConflict}
 	h.resendFor(time.Minute)
 	h.expectEqual("states", h.listStates(), "[receipted receipted]")
+}
+
+func TestMigratedWithdrawnWriteGivesItsConfirmedPredecessorAReceipt(t *testing.T) {
+	h := newHarness(t)
+	h.put("key", "confirmed")
+	h.put("key", "canceled")
+	h.migrateKey(2)
+	status, _ := h.Withdraw(h.log["key"][1].OperationID)
+	h.expectEqual("state of the canceled write", status.State, "withdrawn")
+	h.commit()
+	h.refusingReplicas = map[string]protocol.ErrorCode{"a": protocol.CodeConflict, "b": protocol.CodeConflict, "c": protocol.CodeConflict}
+	h.resendFor(time.Minute)
+	var err error
+	if states := fmt.Sprint(h.listStates()); states != "[receipted receipted]" {
+		err = fmt.Errorf("the states are %s; expected both to be receipted", states)
+	}
+	testutil.ExpectFailure(t, err)
 }

@@ -63,6 +63,14 @@ for (const deadCount of [1, 2]) {
     }));
 }
 
+test("expected failure: an upload leaves a dead connection to every server within its timeout", (context) =>
+  runInVirtualTime(context, async () => {
+    let copyCount = 0;
+    const answerLate: Transport = (request) => Promise.race([waitForAbort(request), sleep(60_000).then(() => answerAtOnce(request))]);
+    const durationMs = await measureWrite(300_000, (request) => (copyCount++ < 3 ? answerLate : answerAtOnce)(request));
+    await expectFailure(() => assert.ok(durationMs < 10_000, `${durationMs} ms`));
+  }));
+
 for (const valueByteCount of [1, 200_000]) {
   test(`a resend of ${valueByteCount} bytes that needs a minute on a slow link gets that time`, (context) =>
     runInVirtualTime(context, async () => {
