@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -24,6 +26,8 @@ const (
 	// maxListingRelaxations is how often the bounds may be relaxed, each time by listingRelaxationFactor.
 	maxListingRelaxations   = 3
 	listingRelaxationFactor = 4
+	// catchUpInterval is the delay between loads of the new entries during a listing, which may outlast their retention.
+	catchUpInterval = 500 * time.Millisecond
 )
 
 // Listing replaces the content of a store with the records of another node. Writes may continue meanwhile.
@@ -34,6 +38,8 @@ type Listing struct {
 	WithValues bool
 	// MinimumSize is a trusted log size that the loaded state must reach.
 	MinimumSize uint64
+	// GetSavedSize, if set, returns the current saved size. An aggregator may have pruned the entries below it.
+	GetSavedSize func() uint64
 	// IsInitialState loads the state of a successor log before its first entry.
 	IsInitialState bool
 	// IsAtMinimumSize loads the state at exactly MinimumSize, which only an aggregator provides, and only for the saved head.
@@ -120,7 +126,7 @@ func (l *Listing) countListedBytes(response wire.Message) (byteCount int) {
 	return byteCount
 }
 
-// loadFrom takes the records, then the entries that were appended while it did, and
+// loadFrom takes the records and the entries that are appended meanwhile, and
 // verifies the result against the state root of the last of those. slack multiplies the bounds.
 func (l *Listing) loadFrom(ctx context.Context, endpoint protocol.Endpoint, slack int) error {
 	loader, err := l.Store.NewLoader()
@@ -128,25 +134,38 @@ func (l *Listing) loadFrom(ctx context.Context, endpoint protocol.Endpoint, slac
 		return err
 	}
 	defer loader.Close()
+	shared := &sharedLoader{Loader: loader}
 	source := l.newPacedSource(ctx, endpoint, slack)
 	if l.IsInitialState {
-		if err := l.loadRecords(loader, source, slack); err != nil {
+		if err := l.loadRecords(shared, source, slack); err != nil {
 			return err
 		}
 		return loader.FinishInitialState(nil)
 	}
 	before, err := l.fetchCheckpoint(source)
-	if err == nil {
-		err = l.loadRecords(loader, source, slack)
-	}
 	if err != nil {
 		return err
 	}
 	start := before.Size
 	if servers, _ := l.ListSources(); l.IsAtMinimumSize || (l.WithValues && !slices.Contains(servers, endpoint)) {
 		start = l.MinimumSize // An aggregator lists a key's previous record until the value of the latest has arrived.
+		if l.GetSavedSize != nil && !l.IsAtMinimumSize {
+			start = max(start, min(l.GetSavedSize(), before.Size))
+		}
 	}
-	last, err := l.loadEntries(loader, source, start)
+	followCtx, stopFollowing := context.WithCancel(ctx)
+	followedSize := make(chan uint64, 1)
+	go func() { followedSize <- l.followEntries(followCtx, shared, endpoint, start) }()
+	err = l.loadRecords(shared, source, slack)
+	stopFollowing()
+	size := <-followedSize
+	if err = cmp.Or(shared.err, err); err == nil && !l.IsAtMinimumSize {
+		size, err = l.loadEntries(shared, source, start, size)
+	}
+	if err != nil {
+		return err
+	}
+	last, err := fetchLastEntry(source, size)
 	if err != nil {
 		return err
 	}
@@ -175,7 +194,7 @@ func (l *Listing) fetchCheckpoint(source Source) (protocol.Checkpoint, error) {
 	return response.Checkpoint, nil
 }
 
-func (l *Listing) loadRecords(loader *directory.Loader, source Source, slack int) error {
+func (l *Listing) loadRecords(loader *sharedLoader, source Source, slack int) error {
 	maxRecordCount, recordCount := l.MinimumSize+MaxUnsavedRecords, int64(0)
 	if l.Log.Generation > 0 {
 		maxRecordCount *= uint64(slack * slack) // The initial records have no entries.
@@ -188,30 +207,42 @@ func (l *Listing) loadRecords(loader *directory.Loader, source Source, slack int
 		for index := range writes {
 			writes[index] = &page.Records[index].Write
 		}
-		return l.storeChecked(writes, func() error { return loader.AddRecords(page) })
+		return l.storeChecked(loader, writes, func() error { return loader.AddRecords(page) })
 	})
 }
 
-// loadEntries loads the entries from start up to the source's latest checkpoint, or up to its first entry without a value. It returns the last one.
-func (l *Listing) loadEntries(loader *directory.Loader, source Source, start uint64) (*Page, error) {
+// followEntries loads new entries from start until ctx ends, and returns the size that it has reached.
+func (l *Listing) followEntries(ctx context.Context, loader *sharedLoader, endpoint protocol.Endpoint, start uint64) uint64 {
+	size := start
+	for !l.IsAtMinimumSize && wait.Sleep(ctx, catchUpInterval) == nil {
+		size, _ = l.loadEntries(loader, l.NewSource(ctx, endpoint), start, size) // A failed request is repeated, and loader keeps any other error.
+	}
+	return size
+}
+
+// loadEntries loads the entries from size up to the source's latest checkpoint, or up to its first entry without a value,
+// and returns the new size, also with an error. start is the index of the listing's first entry.
+func (l *Listing) loadEntries(loader *sharedLoader, source Source, start, size uint64) (uint64, error) {
 	checkpoint, err := l.fetchCheckpoint(source)
 	if err != nil {
-		return nil, err
+		return size, err
 	}
-	if l.IsAtMinimumSize {
-		checkpoint.Size = start
-	} else if checkpoint.Size > start+maxReplayedBacklog {
-		return nil, SourceErrorf("its log grew by %d entries during the listing; the limit is %d", checkpoint.Size-start, maxReplayedBacklog)
+	if checkpoint.Size > start+maxReplayedBacklog {
+		return size, SourceErrorf("its log grew by %d entries during the listing; the limit is %d", checkpoint.Size-start, maxReplayedBacklog)
 	}
-	size := start
-	err = source.VisitEntries(start, checkpoint.Size, l.WithValues, func(page *protocol.EntriesResponse, entryCount int) error {
+	err = source.VisitEntries(size, checkpoint.Size, l.WithValues, func(page *protocol.EntriesResponse, entryCount int) error {
 		size += uint64(entryCount)
 		writes := slices.DeleteFunc(DecodeWrites(page.Entries[:entryCount]), func(write *protocol.Write) bool { return write == nil })
-		return l.storeChecked(writes, func() error { return loader.AddEntries(page, entryCount) })
+		return l.storeChecked(loader, writes, func() error { return loader.AddEntries(page, entryCount) })
 	})
 	if err != nil && (size == 0 || !errors.Is(err, errNoEntry)) {
-		return nil, err
+		return size, err
 	}
+	return size, nil
+}
+
+// fetchLastEntry returns the entry at index size-1, with its proof.
+func fetchLastEntry(source Source, size uint64) (*Page, error) {
 	var response protocol.EntriesResponse
 	if err := source(protocol.RouteEntries, &protocol.EntriesRequest{Start: size - 1}, &response); err != nil {
 		return nil, err
@@ -228,14 +259,28 @@ func (l *Listing) loadEntries(loader *directory.Loader, source Source, start uin
 	return last, nil
 }
 
+// sharedLoader serializes the concurrent loads of records and entries.
+type sharedLoader struct {
+	*directory.Loader
+	mutex sync.Mutex
+	// err is the first error of storeChecked, after which the content is unusable.
+	err error
+}
+
 // storeChecked runs store and CheckWrites in parallel.
-func (l *Listing) storeChecked(writes []*protocol.Write, store func() error) error {
+func (l *Listing) storeChecked(loader *sharedLoader, writes []*protocol.Write, store func() error) (err error) {
+	loader.mutex.Lock()
+	defer loader.mutex.Unlock()
+	if loader.err != nil {
+		return loader.err
+	}
+	defer func() { loader.err = err }()
 	if l.CheckWrites == nil {
 		return store()
 	}
 	checked := make(chan error, 1)
 	go func() { checked <- l.CheckWrites(writes) }()
-	err := store()
+	err = store()
 	if refusal := <-checked; refusal != nil {
 		return SourceError{refusal}
 	}
