@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
@@ -30,7 +29,6 @@ func (p *provider) checkListing(listing Listing) {
 // holds the second page until those entries are fetched, or until its timeout, and then prunes them.
 func (p *provider) newPruningServer() answerFunction {
 	var hasServedEntries, hasCaughtUp wait.Value[bool]
-	appendOnce := sync.OnceFunc(func() { p.appendBatch(p.makeWrite("key0", 64), p.makeWrite("late", 64)) })
 	return func(ctx context.Context, request wire.Message) (wire.Message, error) {
 		answer, err := p.answerRequest(ctx, request)
 		switch request := request.(type) {
@@ -39,11 +37,12 @@ func (p *provider) newPruningServer() answerFunction {
 		case *protocol.ProofRequest: // The next catch-up shows that the previous one has ended.
 			hasCaughtUp.Store(hasServedEntries.Load())
 		case *protocol.RecordsRequest:
-			if appendOnce(); !request.After.IsZero() {
+			if !request.After.IsZero() {
 				_, err = hasCaughtUp.Until(ctx, func(isDone bool) bool { return isDone })
 				p.saveAndPrune()
 				return new(protocol.RecordsResponse), err
 			}
+			p.appendBatch(p.makeWrite("key0", 64), p.makeWrite("late", 64))
 		}
 		return answer, err
 	}
