@@ -10,6 +10,6 @@ After any failed fetch, even from one connection reset, it replaced its store an
 **Fix.** The majority rule is reverted: a value that any replica does not store goes through Raft. Applying the write without its value was not tried.
 A replica that has joined or lost its disk can still need a fetch, and waits for the bucket then. No running fetch counts as an outdated store now. The replacement had to wait for its end anyway.
 
-**Cost.** The pause on slow links is open again.
+**Cost.** The pause on slow links is open again. At 4 MB/s, a voter that had missed 16 MiB recovered its Raft log in about a minute in one run, and not within 60 s in another. That took 57 s before the majority rule, and under 25 s with it. The cause of this delay is not known.
 
 **Tests.** `TestReturningVoterServesWithoutFetchingAMissedValue`, `TestFailedFetchOfAValueStartsNoSnapshot`.
