@@ -87,6 +87,16 @@ func (c *Client) supersedeWrite(ctx context.Context, withdrawn WriteStatus) erro
 		if err := c.checkMutation(Mutation{Key: item.Key}); err != nil {
 			return err
 		}
+		// An unconfirmed value may be that of a write which lost its version. A signed copy would be valid in the audited log.
+		if !item.Confirmed {
+			durable, err := c.observeDurableRecords(ctx, []string{item.Key})
+			if err != nil {
+				return err
+			}
+			if record := durable[0].observation.Record(); record.GetVersion() != item.Version || (record != nil && record.ValueHash != item.ValueHash) {
+				break
+			}
+		}
 		call, _ := c.runWriteCall(ctx, []outbox.Mutation{replacement})
 		if err := call.Results[0].Err; err != nil && !errors.Is(err, ErrConflict) {
 			return err

@@ -2,8 +2,9 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { MemoryStore, type Store, type Transport, type WriteStatus } from "../src/index.js";
+import { sendWithNode } from "../src/node.js";
 import { concatBytes } from "../src/protocol/bytes.js";
-import { failRequest, interceptRequests, loadSigner, openTestClient } from "./clients.js";
+import { catchUnknownOutcome, failRequest, interceptRequests, loadSigner, openTestClient } from "./clients.js";
 import { copyStore } from "./copy-store.js";
 import { Devnet, waitUntil } from "./devnet.js";
 import { sleep } from "./virtual-time.js";
@@ -95,6 +96,25 @@ test("a backup from during a call cancels no applied write", async (context) => 
   const restored = await openTestClient(context, devnet, { store: backups[0], transport: withoutWrites });
   await assert.rejects(restored.cancelWrite(applied, { signal }), { code: "conflict" });
 });
+
+// The value could be that of a write which lost its version, and a signed copy would be valid in the audited log.
+for (const confirmation of ["wait", "background"] as const) {
+  test(`a cancellation under ${confirmation} copies only a confirmed value`, async (context) => {
+    const [{ signal }, key, interruption] = [context, `demo/copied-${confirmation}`, new AbortController()];
+    const other = await openTestClient(context, devnet);
+    await other.put(key, "first", { signal });
+    let send = withoutConfirmations;
+    const transport: Transport = (request) =>
+      Buffer.from(request.body).includes("canceled") ? (interruption.abort(), failRequest()) : send(request);
+    const client = await openTestClient(context, devnet, { transport, confirmation });
+    const { write } = await catchUnknownOutcome(client.put(key, "canceled", interruption));
+    await assert.rejects(client.cancelWrite(write, { signal }), { code: "unknown_outcome" });
+    assert.equal((await other.get(key, { signal })).version, 1);
+    send = sendWithNode;
+    assert.equal((await client.cancelWrite(write, { signal })).state, "failed");
+    assert.equal((await other.get(key, { signal })).version, 2);
+  });
+}
 
 test("a put that retries its confirmation blocks no write under wait", async (context) => {
   const client = await openTestClient(context, devnet, { transport: withoutConfirmations, confirmation: "wait" });

@@ -76,7 +76,8 @@ export class Publisher {
     const supersedeWrite = async (version: number) => {
       await this.queue.sendPending(call, key);
       const current = getElement(await readItems(this.exchanger, call, [{ key, knownVersion: 0 }]), 0);
-      if (current.version === version - 1) {
+      // An unconfirmed value may be that of a write which lost its version. A signed copy would be valid in the audited log.
+      if (current.version === version - 1 && (current.confirmed || (await this.sender.isDurableRecord(call, current)))) {
         await this.#writeUntilDecided(call, { key, value: current.value, expectedVersion: current.version }, signer).catch(
           (error: unknown) => {
             // A changed registration invalidates the canceled write too.

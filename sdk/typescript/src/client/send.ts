@@ -14,7 +14,7 @@ import { isPending, NO_SIGNATURE, type OutboxEntry, VALUE_PREFIX } from "./outbo
 import type { Outbox } from "./outbox.js";
 import type { Call } from "./policy.js";
 import { readRecord } from "./read.js";
-import { UnconfirmedError, UnknownOutcomeError, type WriteReceipt, type WriteStatus } from "./results.js";
+import { type Item, UnconfirmedError, UnknownOutcomeError, type WriteReceipt, type WriteStatus } from "./results.js";
 import { logOperation, type Session } from "./session.js";
 import {
   blocksDeletion,
@@ -116,6 +116,13 @@ export class Sender {
         }
       }),
     );
+  }
+
+  /** Reports whether a confirmed or saved read shows the record of an item as the current one. */
+  async isDurableRecord(call: Call, { key, version, valueHash }: Item): Promise<boolean> {
+    const { record, isConfirmed, tickReceipt } = await this.#readConfirmed(call, key);
+    if (!isConfirmed) await this.history.waitUntilSaved(call.scope, tickReceipt);
+    return record ? record.version === version && record.valueHash === valueHash : version === 0;
   }
 
   /** Returns `status` as confirmed if it is. Under the policy "require", it proves an unconfirmed receipt under a confirmed head, or throws. */
