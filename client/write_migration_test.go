@@ -44,7 +44,9 @@ func TestLostWriteDoesNotUndoTheDeletionOfAnIdleClient(t *testing.T) {
 			successor, idle := f.copyState(), f.newClient(client.Options{})
 			f.put(idle, "alice/other", "value") // Only a client that has written caches versions.
 			var lost client.WriteStatus
-			for index, writer := range []*client.Client{idle, f.newClient(client.Options{}), f.newClient(options)} {
+			// A background resend could restore version 2 before the deletion, which would then rightly have version 3.
+			firstWriter := f.newClient(client.Options{ManualResend: true})
+			for index, writer := range []*client.Client{idle, firstWriter, f.newClient(options)} {
 				if index > 0 {
 					lost = f.put(writer, "alice/key", "lost")
 				}
@@ -57,6 +59,9 @@ func TestLostWriteDoesNotUndoTheDeletionOfAnIdleClient(t *testing.T) {
 			deletion, err := idle.Delete(f.ctx, "alice/key")
 			expectError(t, err, nil)
 			expectEqual(t, "version of the deletion", deletion.Version, 2)
+			f.get(firstWriter, "key")
+			firstWriter.ResendWrites()
+			expectError(t, getError(firstWriter.WaitForWrite(f.ctx, firstWriter.ListWrites()[0], client.WriteReceipted)), client.ErrConflict)
 
 			f.restartProcess()
 			returned := f.newClient(options)
