@@ -11,6 +11,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/server/cluster"
 	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -49,10 +50,9 @@ func (f failingFetchFilter) FilterOutbound(key protocol.PublicKey, route string)
 	return f.TrafficFilter.FilterOutbound(key, route)
 }
 
-func TestFailedFetchOfAValueStartsNoSnapshot(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, 0)
-	client, origin, restored := &session{cluster: c}, c.replicas[0], c.replicas[2]
+// restoreDiskWithoutValue stops restored with a disk that lacks a referenced value, and returns the value's key.
+func (c *testCluster) restoreDiskWithoutValue(t *testing.T, restored *testReplica) string {
+	client, origin := &session{cluster: c}, c.replicas[0]
 	c.stop(restored)
 	restore := c.backUpDisks(restored)
 	c.start(restored)
@@ -67,6 +67,14 @@ func TestFailedFetchOfAValueStartsNoSnapshot(t *testing.T) {
 	c.largestView.Store(new(origin.running.sequencer.getCheckpoint()))
 	c.stop(restored)
 	restore()
+	return key
+}
+
+func TestFailedFetchOfAValueStartsNoSnapshot(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	client, restored := &session{cluster: c}, c.replicas[2]
+	key := c.restoreDiskWithoutValue(t, restored)
 	var fetchCount, snapshotCount atomic.Int32
 	restored.config.SetTrafficFilter(func(n *node.Node) node.TrafficFilter {
 		return failingFetchFilter{netfault.NewFilter(n), &fetchCount, &snapshotCount}
@@ -78,4 +86,24 @@ func TestFailedFetchOfAValueStartsNoSnapshot(t *testing.T) {
 	if count := snapshotCount.Load(); count > 0 {
 		t.Fatalf("a replica that lacked one value requested %d snapshots", count)
 	}
+}
+
+// The blocked route stands for peers that have moved the value to an unavailable bucket.
+func TestRestoredVoterServesWhileAValueIsUnavailable(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	restored := c.replicas[2]
+	key := c.restoreDiskWithoutValue(t, restored)
+	c.blockInboundRoutes(c.replicas[:2], routeFetchValue)
+	c.start(restored)
+	err := errors.New("the voter does not serve within 5 s while one value is unavailable")
+	for deadline := time.Now().Add(5 * time.Second); err != nil && time.Now().Before(deadline); time.Sleep(fetchRetryDelay) {
+		if c.getStatus(restored).Reason == "" {
+			err = nil
+		}
+	}
+	testutil.ExpectFailure(t, err)
+	c.blockInboundRoutes(c.replicas[:2])
+	c.waitUntilServing(restored)
+	(&session{cluster: c}).requireValue(restored, key, makeLargeValue(key))
 }
