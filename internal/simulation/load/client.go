@@ -261,6 +261,9 @@ func (c *Client) recordAttestation(result client.AttestationResult, isRestored b
 		recorder.Record(&history.DirectPost{Client: c.ID, Observed: recorder.Now()})
 		return
 	}
+	if c.isIndependentReader() && c.device.registerCoverage(result.Hash) {
+		return
+	}
 	attestation := &history.Attestation{
 		Client: c.ID, Epoch: result.Epoch, Signed: recorder.ConvertTime(result.SignedAt),
 		Invoked: recorder.ConvertTime(result.SentAt), Returned: recorder.Now(),

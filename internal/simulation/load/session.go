@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/simulation/history"
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // sessionWorkers sessions of a shard are opened at once before the load.
@@ -29,6 +31,22 @@ type device struct {
 	mutex sync.RWMutex
 	// network is nil between sessions.
 	network *client.Network
+	// coveredHashes has the hashes of the recorded attestations that were not reported again. coveredMutex guards it.
+	coveredMutex  sync.Mutex
+	coveredHashes []protocol.Hash
+}
+
+// registerCoverage reports whether this is the second report of the attestation with that hash. A session that ends as in a
+// crash may not have stored the coverage, so a later one delivers the same attestation again. A third report counts as new.
+func (d *device) registerCoverage(hash protocol.Hash) (isRedelivery bool) {
+	d.coveredMutex.Lock()
+	defer d.coveredMutex.Unlock()
+	if index := slices.Index(d.coveredHashes, hash); index >= 0 {
+		d.coveredHashes = slices.Delete(d.coveredHashes, index, index+1)
+		return true
+	}
+	d.coveredHashes = append(d.coveredHashes, hash)
+	return false
 }
 
 func (g *Generator) hasIndependentClients() bool {
