@@ -161,6 +161,20 @@ func TestHeartbeatsKeepLongPollOpen(t *testing.T) {
 	}
 }
 
+// The call starts after the stream's write has failed, and before the stream is canceled.
+func TestFailedWriteOfAStreamIsNoOverload(t *testing.T) {
+	conn, peer := net.Pipe()
+	testutil.RequireNoError(t, peer.Close())
+	stream := &clientStream{ctx: t.Context(), writer: framing.NewFrameWriter(0, new(atomic.Int64)), waiters: map[uint64]chan callResult{}}
+	stream.startCall("/first", nil)
+	if err := stream.writer.Run(t.Context(), conn, time.Minute); !errors.Is(err, io.ErrClosedPipe) {
+		t.Fatalf("Run returned %v; expected %v", err, io.ErrClosedPipe)
+	}
+	if err := stream.startCall("/second", nil).result.err; protocol.HasCode(err, protocol.CodeOverloaded) {
+		t.Fatal(err)
+	}
+}
+
 func FuzzClientFrames(f *testing.F) {
 	header := framing.FrameHeader{Kind: framing.FrameResponse, CallID: 1, Argument: framing.StatusOK, PayloadBytes: 2}.Encode()
 	f.Add(append(header[:], "ok"...))

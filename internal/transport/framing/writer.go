@@ -123,9 +123,8 @@ func (w *FrameWriter) addQueuedBytes(delta int64) {
 }
 
 // Run writes queued frames and heartbeats to conn until ctx ends or a write
-// fails. A write fails when one chunk is not accepted within timeout.
+// fails. A write fails when one chunk is not accepted within timeout. The caller must then call Close.
 func (w *FrameWriter) Run(ctx context.Context, conn net.Conn, timeout time.Duration) error {
-	defer w.Close()
 	w.setConn(conn)
 	defer w.setConn(nil)
 	heartbeat := time.NewTicker(heartbeatInterval)

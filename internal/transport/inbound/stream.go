@@ -44,6 +44,7 @@ func (c *serverConn) serveStream() {
 	c.markStream()
 	server.goroutines.Go(func() {
 		_ = c.stream.Run(c.ctx, c.Conn, timeout)
+		c.stream.Close()
 		c.cancel()
 	})
 	c.streamSource = streamSource{idle: framing.IdleTimeoutReader{Conn: c.Conn, Timeout: timeout}, progress: *c.newProgressReader(c.Conn, c.SetReadDeadline)}
