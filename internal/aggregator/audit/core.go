@@ -117,6 +117,8 @@ type Core struct {
 	recoveryGroup protocol.AggregatorGroup
 	peerAnswers   map[protocol.PublicKey]peerAnswer
 	startAnswers  map[startAnswerKey]startAnswer
+	// minCommitSequence is the lowest configuration that this process may commit to. It is nil until a validator answers.
+	minCommitSequence *uint64
 	// unwrittenViews holds, by size, the overflowed views that are still in effects.
 	unwrittenViews map[uint64]view
 	scan           receiptScan

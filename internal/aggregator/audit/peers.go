@@ -42,6 +42,8 @@ type Summary struct {
 	Evidence []ViewEvidence
 	// CommittedSequences name the configurations without a final start that the sender never aborts.
 	CommittedSequences []uint64
+	// PeerCommitSequences name those for which the sender only knows of another member's commit.
+	PeerCommitSequences []uint64
 }
 
 // Code implements wire.Message.
@@ -54,9 +56,9 @@ func (s *Summary) Code(c *wire.Codec) {
 	wire.List(c, &s.Evidence, 1)
 }
 
-// codeCompleteness also codes CommittedSequences. A summary without them has the layout of earlier releases.
+// codeCompleteness also codes CommittedSequences and PeerCommitSequences. A summary without them has the layout of earlier releases.
 func (s *Summary) codeCompleteness(c *wire.Codec) {
-	const partial, complete, completeBeforeEpoch, commitOffset = 0, 1, 2, 3
+	const partial, complete, completeBeforeEpoch, commitOffset, peerCommitOffset = 0, 1, 2, 3, 6
 	completeness := partial
 	if s.IsComplete {
 		if completeness = complete; s.OverflowEpoch != nil {
@@ -66,12 +68,21 @@ func (s *Summary) codeCompleteness(c *wire.Codec) {
 	if len(s.CommittedSequences) > 0 {
 		completeness += commitOffset
 	}
-	if completeness = c.Count(completeness, completeBeforeEpoch+commitOffset); completeness >= commitOffset {
-		completeness -= commitOffset
-		if wire.Uints(c, &s.CommittedSequences, protocol.MaxLogConfigurations); len(s.CommittedSequences) == 0 {
+	if len(s.PeerCommitSequences) > 0 {
+		completeness += peerCommitOffset
+	}
+	completeness = c.Count(completeness, completeBeforeEpoch+commitOffset+peerCommitOffset)
+	codeSequences := func(offset int, sequences *[]uint64) {
+		if completeness < offset {
+			return
+		}
+		completeness -= offset
+		if wire.Uints(c, sequences, protocol.MaxLogConfigurations); len(*sequences) == 0 {
 			c.Failf("summary has an empty list of committed sequences")
 		}
 	}
+	codeSequences(peerCommitOffset, &s.PeerCommitSequences)
+	codeSequences(commitOffset, &s.CommittedSequences)
 	if c.Decoding() {
 		if s.IsComplete, s.OverflowEpoch = completeness != partial, nil; completeness == completeBeforeEpoch {
 			s.OverflowEpoch = new(uint64)
@@ -114,6 +125,7 @@ func (c *Core) ReceiveGossip(gossip *Gossip) {
 func (c *Core) Summarize(needsAll bool) *Summary {
 	c.absence.polledHeight = c.tipHeight
 	summary := &Summary{AcknowledgmentEpoch: c.getSummaryEpoch(), FinalSequence: c.getSummarySequence(), IsComplete: true, CommittedSequences: slices.Clone(c.startVotes.committedSequences)}
+	summary.PeerCommitSequences = slices.Clone(c.startVotes.peerCommitSequences)
 	if checkpoint := c.config.Log.GetStatus().Checkpoint; checkpoint.Size > 0 {
 		summary.Views = append(summary.Views, checkpoint)
 	}
@@ -151,7 +163,7 @@ func (c *Core) NeedsCompleteSummary(peer protocol.PublicKey) bool {
 // ReceiveSummary adopts the answer of peer to a request made since this core was created.
 func (c *Core) ReceiveSummary(peer protocol.PublicKey, summary *Summary) {
 	answer := peerAnswer{header{epoch: summary.AcknowledgmentEpoch, finalSequence: summary.FinalSequence}, summary.OverflowEpoch}
-	c.receiveStartAnswer(peer, answer.header, summary.CommittedSequences)
+	c.receiveStartAnswer(peer, answer.header, summary)
 	if !summary.IsComplete || !c.NeedsCompleteSummary(peer) || c.isRepeatedAnswer(peer, answer) {
 		c.ReceiveGossip(&Gossip{Views: summary.Views, Evidence: summary.Evidence})
 		return

@@ -15,12 +15,19 @@ type startVotes struct {
 	committedSequences []uint64
 	// abortedSequence is the highest aborted one. This node commits to none up to it.
 	abortedSequence uint64
+	// peerCommitSequences have a peer's commit that this node could not adopt. They prevent aborts, but count towards no quorum.
+	peerCommitSequences []uint64
 }
 
 // Code implements wire.Message.
 func (v *startVotes) Code(c *wire.Codec) {
 	wire.Uints(c, &v.committedSequences, protocol.MaxLogConfigurations)
 	c.Uint(&v.abortedSequence)
+	wire.Uints(c, &v.peerCommitSequences, protocol.MaxLogConfigurations)
+}
+
+func (v *startVotes) countCommits() int {
+	return len(v.committedSequences) + len(v.peerCommitSequences)
 }
 
 func (c *Core) putStartVotes() { c.putValue(string(kindStartVotes), &c.startVotes) }
@@ -35,6 +42,8 @@ type startAnswer struct {
 	// hasReached says that the peer ran in the configuration's first epoch or later.
 	hasReached  bool
 	isCommitted bool
+	// hasPeerCommit says that the peer has stored another member's commit.
+	hasPeerCommit bool
 	// isAfterLastVerdict says that the peer answered after the verdicts of all earlier epochs were final.
 	isAfterLastVerdict bool
 }
@@ -68,7 +77,7 @@ func (c *Core) isMemberOf(group protocol.AggregatorGroup) bool {
 }
 
 func (c *Core) hasAnyCommit(unstarted *contract.Replacement) bool {
-	return c.countStartAnswers(slices.Concat(unstarted.PreviousGroups...), unstarted, func(answer startAnswer) bool { return answer.isCommitted }) > 0
+	return c.countStartAnswers(slices.Concat(unstarted.PreviousGroups...), unstarted, func(answer startAnswer) bool { return answer.isCommitted || answer.hasPeerCommit }) > 0
 }
 
 // isAwaitingStart reports whether this node's configuration has reached its first epoch, but may not sign.
@@ -98,7 +107,12 @@ func (c *Core) countStartAnswers(group protocol.AggregatorGroup, unstarted *cont
 	for _, member := range group {
 		answer := c.startAnswers[startAnswerKey{member.PublicKey, unstarted.Sequence}]
 		if member.PublicKey == c.self {
-			answer = startAnswer{c.header.hasReached(&unstarted.LogConfiguration), slices.Contains(c.startVotes.committedSequences, unstarted.Sequence), unstarted.FirstEpoch <= c.final.NextEpoch}
+			answer = startAnswer{
+				hasReached:         c.header.hasReached(&unstarted.LogConfiguration),
+				isCommitted:        slices.Contains(c.startVotes.committedSequences, unstarted.Sequence),
+				hasPeerCommit:      slices.Contains(c.startVotes.peerCommitSequences, unstarted.Sequence),
+				isAfterLastVerdict: unstarted.FirstEpoch <= c.final.NextEpoch,
+			}
 		}
 		if matches(answer) {
 			answerCount++
@@ -114,7 +128,7 @@ func (c *Core) hasStartQuorums(groups []protocol.AggregatorGroup, unstarted *con
 }
 
 // receiveStartAnswer records a peer's summary, and commits to each configuration whose quorums run at its takeover.
-func (c *Core) receiveStartAnswer(peer protocol.PublicKey, peerHeader header, committedSequences []uint64) {
+func (c *Core) receiveStartAnswer(peer protocol.PublicKey, peerHeader header, summary *Summary) {
 	if c.final == nil {
 		return
 	}
@@ -124,21 +138,46 @@ func (c *Core) receiveStartAnswer(peer protocol.PublicKey, peerHeader header, co
 		isDue, previous := c.header.hasReached(configuration), c.startAnswers[key]
 		c.startAnswers[key] = startAnswer{
 			hasReached:         previous.hasReached || (isDue && peerHeader.hasReached(configuration)),
-			isCommitted:        previous.isCommitted || slices.Contains(committedSequences, unstarted.Sequence),
+			isCommitted:        previous.isCommitted || slices.Contains(summary.CommittedSequences, unstarted.Sequence),
+			hasPeerCommit:      previous.hasPeerCommit || slices.Contains(summary.PeerCommitSequences, unstarted.Sequence),
 			isAfterLastVerdict: previous.isAfterLastVerdict || unstarted.FirstEpoch <= c.final.NextEpoch,
 		}
 		if c.canCommitTo(&unstarted) {
 			c.startVotes.committedSequences = append(c.startVotes.committedSequences, unstarted.Sequence)
 			c.putStartVotes()
+		} else if c.needsPeerCommit(&unstarted) {
+			c.startVotes.peerCommitSequences = append(c.startVotes.peerCommitSequences, unstarted.Sequence)
+			c.putStartVotes()
 		}
 	}
 }
 
+// needsPeerCommit reports whether a commit is only in this node's memory. It must outlast the replacement of each disk in turn.
+func (c *Core) needsPeerCommit(unstarted *contract.Replacement) bool {
+	isStored := slices.Contains(c.startVotes.committedSequences, unstarted.Sequence) || slices.Contains(c.startVotes.peerCommitSequences, unstarted.Sequence)
+	return !isStored && c.isMemberOf(unstarted.PreviousGroups[0]) && c.hasAnyCommit(unstarted)
+}
+
+// raiseMinCommitSequence excludes each configuration that an earlier process of this node may have aborted. The disk can be
+// empty or a backup, and the abort in a mempool, but only the configuration of the final NextEpoch is ever aborted.
+// The validators' first tip counts too, because that process may have seen a later final block. A relayed state can have any age.
+func (c *Core) raiseMinCommitSequence() {
+	if c.isLedgerRelayed {
+		return
+	}
+	if c.minCommitSequence == nil {
+		c.minCommitSequence = new(c.tip.Configurations[0].Sequence + 1)
+	}
+	*c.minCommitSequence = max(*c.minCommitSequence, c.final.Configurations[0].Sequence+1)
+}
+
+func (c *Core) mayHaveAborted(sequence uint64) bool {
+	return c.minCommitSequence == nil || sequence < *c.minCommitSequence || sequence <= c.startVotes.abortedSequence || c.tip.HasReportedAbort(c.self, sequence)
+}
+
 func (c *Core) canCommitTo(unstarted *contract.Replacement) bool {
 	sequence := unstarted.Sequence
-	hasVoted := sequence <= c.startVotes.abortedSequence || slices.Contains(c.startVotes.committedSequences, sequence) ||
-		c.tip.HasReportedAbort(c.self, sequence) || c.final.HasReportedAbort(c.self, sequence)
-	if !c.isMemberOf(unstarted.PreviousGroups[0]) || hasVoted {
+	if !c.isMemberOf(unstarted.PreviousGroups[0]) || c.mayHaveAborted(sequence) || slices.Contains(c.startVotes.committedSequences, sequence) {
 		return false
 	}
 	// Adopting a peer's commit, during recovery too, restores one that this node has lost with its disk.
@@ -148,15 +187,18 @@ func (c *Core) canCommitTo(unstarted *contract.Replacement) bool {
 
 // updateStartVotes forgets the configurations that have finally started or are corrected, and aborts one that has stalled the audit.
 func (c *Core) updateStartVotes() {
+	c.raiseMinCommitSequence()
 	if c.final.LatestConfiguration().Sequence < c.header.finalSequence {
 		return // The validators lag, so a committed configuration may be unlisted.
 	}
-	unstarted, committedCount := c.final.ListUnstarted(), len(c.startVotes.committedSequences)
+	unstarted, committedCount := c.final.ListUnstarted(), c.startVotes.countCommits()
 	isDecided := func(sequence uint64) bool {
 		return !slices.ContainsFunc(unstarted, func(replacement contract.Replacement) bool { return replacement.Sequence == sequence })
 	}
 	maps.DeleteFunc(c.startAnswers, func(key startAnswerKey, _ startAnswer) bool { return isDecided(key.sequence) })
-	if c.startVotes.committedSequences = slices.DeleteFunc(c.startVotes.committedSequences, isDecided); len(c.startVotes.committedSequences) < committedCount {
+	c.startVotes.committedSequences = slices.DeleteFunc(c.startVotes.committedSequences, isDecided)
+	c.startVotes.peerCommitSequences = slices.DeleteFunc(c.startVotes.peerCommitSequences, isDecided)
+	if c.startVotes.countCommits() < committedCount {
 		c.putStartVotes()
 	}
 	if !c.final.IsStalled() || !c.tip.IsStalled() || unstarted[0].Sequence <= c.startVotes.abortedSequence {

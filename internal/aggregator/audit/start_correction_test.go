@@ -2,11 +2,13 @@ package audit_test
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -289,24 +291,207 @@ func TestMemberThatHasAbortedAdoptsNoCommit(t *testing.T) {
 	}
 }
 
-// Members 0 and 1 commit, and members 2 and 3 abort, so neither vote has a quorum.
-func TestFinalStartResolvesASplitOfCommitsAndAborts(t *testing.T) {
-	c := newCluster(t, 0)
-	committers := c.replaceAllMembers()[:2]
-	committers[0].isPollingStopped, committers[1].isPollingStopped = true, true
-	c.finishEpoch(1)
-	c.isLedgerRefusing = true
-	for range 4 {
+// runTakeoverWithoutVotes replaces all members with ones that no peer reaches, and whose starts and bundles no block includes.
+func (c *cluster) runTakeoverWithoutVotes() {
+	c.isCensored = func(transaction *protocol.Transaction) bool {
+		return isStartOrHeldReport(transaction) || (transaction.Bundle != nil && transaction.Bundle.Epoch > 0)
+	}
+	for range c.replaceAllMembers() {
 		c.addMember()
 	}
-	c.runBlocks(3)
-	committers[0].isPollingStopped, committers[1].isPollingStopped = false, false
-	c.finishEpoch(2)
-	if c.requireSigning(c.members[4:], false); c.checkCorrectable() == nil || len(committers[1].core.Summarize(false).CommittedSequences) != 1 {
-		t.Fatal("expected 2 commits and 2 aborts")
+	c.runBlocks(20)
+	for _, m := range c.members[4:] {
+		m.isUnreachable = true
 	}
-	c.isLedgerRefusing = false
+	c.runToHeight(c.genesis.Ledger.WindowEndHeight(0) + 2)
+}
+
+func (c *cluster) deliverSummaries(senders []*member, receivers ...*member) {
+	for _, m := range receivers {
+		for _, sender := range senders {
+			m.core.ReceiveSummary(sender.key.Public(), sender.core.Summarize(true))
+		}
+		c.applyEffects(m)
+	}
+}
+
+// commitWhileMuted lets only committers hear the new members.
+func (c *cluster) commitWhileMuted(committers ...*member) {
+	for _, m := range committers {
+		m.isMuted = true
+	}
+	c.deliverSummaries(c.members[4:], committers...)
+}
+
+func (c *cluster) reconnectMembers() {
+	for _, m := range c.members {
+		m.isMuted, m.isUnreachable = false, false
+	}
+}
+
+func (c *cluster) checkNewMemberServes() error {
+	_, err := c.members[4].core.CheckClient(protocol.PublicKey{})
+	return err
+}
+
+func (c *cluster) checkExclusiveQuorums() error {
+	if c.checkNewMemberServes() == nil && c.checkCorrectable() == nil {
+		return errors.New("configuration 1 signs although it can be corrected")
+	}
+	return nil
+}
+
+// splitVotes makes members 0 and 1 commit, and members 2 and 3 abort, so neither vote has a quorum.
+func (c *cluster) splitVotes() {
+	c.runTakeoverWithoutVotes()
+	c.commitWhileMuted(c.members[:2]...)
+	c.finishEpoch(1)
+	c.reconnectMembers()
+	c.finishEpoch(2)
+	for index, m := range c.members[:4] {
+		if isCommitted := len(m.core.Summarize(false).CommittedSequences) > 0; isCommitted != (index < 2) || isCommitted == c.getState(c.finalHeight).HasReportedAbort(m.key.Public(), 1) {
+			c.Fatalf("member %d has the wrong vote; expected 2 commits and 2 aborts", index)
+		}
+	}
+}
+
+func TestFinalStartResolvesASplitOfCommitsAndAborts(t *testing.T) {
+	c := newCluster(t, 0)
+	c.splitVotes()
+	if c.requireSigning(c.members[4:], false); c.checkCorrectable() == nil {
+		t.Fatal("configuration 1 can be corrected after 2 aborts")
+	}
+	c.isCensored = nil
 	c.finishEpoch(4)
 	c.requireOutcomes(slices.Repeat([]string{"consistent"}, 5)...)
 	c.requireSigning(c.members[4:], true)
+}
+
+func TestSplitVotesAllowSigningOrACorrection(t *testing.T) {
+	c := newCluster(t, 0)
+	c.splitVotes()
+	err := c.checkCorrectable()
+	if err != nil {
+		err = c.checkNewMemberServes()
+	}
+	testutil.ExpectFailure(t, err)
+}
+
+// Member 0 commits and the others abort. Members 1 and 2 lose their aborts, which no block has included.
+func TestMemberThatLostItsAbortDoesNotCommit(t *testing.T) {
+	for _, name := range []string{"empty disk", "backup", "earlier relayed state", "earlier final state", "validators catch up"} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 0)
+			c.runTakeoverWithoutVotes()
+			c.commitWhileMuted(c.members[0])
+			c.isCensored = func(transaction *protocol.Transaction) bool {
+				return isStartOrHeldReport(transaction) || (transaction.Report != nil && transaction.Report.Abort != nil)
+			}
+			backups, height := []map[string][]byte{maps.Clone(c.members[1].disk), maps.Clone(c.members[2].disk)}, c.finalHeight
+			if c.finishEpoch(1); c.countReports(func(report *protocol.Report) bool { return report.Abort != nil }) < 3 {
+				t.Fatal("the replaced members have not sent their aborts")
+			}
+			c.reconnectMembers()
+			for index, m := range c.members[1:3] {
+				if clear(m.disk); name == "backup" {
+					m.disk = backups[index]
+				}
+				c.startMember(m)
+				update := audit.LedgerUpdate{TipHeight: height, FinalHeight: height, Tip: c.getState(height), Final: c.getState(height)}
+				switch name {
+				case "earlier relayed state":
+					update.IsRelayed = true
+					m.core.UpdateLedger(update)
+				case "earlier final state":
+					update.TipHeight, update.Tip = c.getHeight(), c.getState(c.getHeight())
+					m.core.UpdateLedger(update)
+				case "validators catch up":
+					m.core.UpdateLedger(update)
+					c.showHeight(m, c.finalHeight)
+				}
+				c.deliverSummaries(c.members[:1], m)
+				if c.runBlocks(3); len(m.core.Summarize(false).CommittedSequences) > 0 {
+					t.Errorf("member %d has committed after its abort", index+1)
+				}
+			}
+			c.requireSigning(c.members[4:], false)
+			c.isCensored = nil
+			c.finishEpoch(3)
+			c.requireSigning(c.members[4:], true)
+		})
+	}
+}
+
+// After the stall no member can commit again, so only the stored commits of peers prevent the aborts.
+func TestPeerCommitsOutlastTheReplacementOfDisksAfterTheStall(t *testing.T) {
+	c := newCluster(t, 0)
+	c.runTakeoverWithoutVotes()
+	c.reconnectMembers()
+	c.runBlocks(2)
+	c.requireSigning(c.members[4:], true)
+	c.members = c.members[:4]
+	c.finishEpoch(1)
+	for _, m := range c.members {
+		clear(m.disk)
+		c.startMember(m)
+		c.runBlocks(1)
+	}
+	clear(c.members[0].disk)
+	for _, m := range c.members {
+		c.startMember(m)
+	}
+	if c.finishEpoch(2); c.countReports(func(report *protocol.Report) bool { return report.Abort != nil }) > 0 {
+		t.Fatal("a member aborts configuration 1 after it has signed")
+	}
+}
+
+// The validators that members 1 and 2 reach have no block since the stall.
+func TestMemberThatLostItsAbortDoesNotCommitWithLaggingValidators(t *testing.T) {
+	c := newCluster(t, 0)
+	c.runTakeoverWithoutVotes()
+	c.commitWhileMuted(c.members[0])
+	height := c.finalHeight
+	c.finishEpoch(1)
+	for _, m := range c.members[1:3] {
+		clear(m.disk)
+		c.startMember(m)
+		c.showHeight(m, height)
+		c.deliverSummaries(c.members[:1], m)
+	}
+	c.deliverSummaries(c.members[:3], c.members[4:]...)
+	testutil.ExpectFailure(t, c.checkExclusiveQuorums())
+}
+
+// Only the new members hear the commits of members 0 to 2, of which 0 and 1 then lose their disks.
+func TestMemberThatLostACommitUnknownToItsGroupDoesNotAbort(t *testing.T) {
+	c := newCluster(t, 0)
+	c.runTakeoverWithoutVotes()
+	for index, m := range c.members[:3] {
+		c.commitWhileMuted(m)
+		if c.deliverSummaries([]*member{m}, c.members[4:]...); index < 2 {
+			clear(m.disk)
+			c.startMember(m)
+			m.isMuted = false
+			c.runBlocks(1)
+		}
+	}
+	c.finishEpoch(1)
+	testutil.ExpectFailure(t, c.checkExclusiveQuorums())
+}
+
+// Members 0 and 1 lose their commits after the stall, so they cannot exclude that they aborted.
+func TestRestartedNewMemberSignsAfterReplacedMembersLoseTheirDisks(t *testing.T) {
+	c := newCluster(t, 0)
+	c.runTakeoverWithoutVotes()
+	c.reconnectMembers()
+	c.finishEpoch(1)
+	c.requireSigning(c.members[4:], true)
+	for _, m := range c.members[:2] {
+		clear(m.disk)
+		c.startMember(m)
+		c.runBlocks(1)
+	}
+	c.startMember(c.members[4])
+	c.runBlocks(3)
+	testutil.ExpectFailure(t, c.checkNewMemberServes())
 }

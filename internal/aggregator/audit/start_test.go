@@ -206,3 +206,14 @@ func TestSummaryKeepsItsCommittedSequences(t *testing.T) {
 		}
 	}
 }
+
+func TestSummaryKeepsItsPeerCommitSequences(t *testing.T) {
+	for _, summary := range []audit.Summary{{}, {IsComplete: true, OverflowEpoch: new(uint64(7)), CommittedSequences: []uint64{4}}} {
+		summary.PeerCommitSequences = []uint64{3}
+		var decoded audit.Summary
+		err := wire.Decode(wire.Encode(&summary), &decoded)
+		if err != nil || !slices.Equal(decoded.PeerCommitSequences, summary.PeerCommitSequences) || !slices.Equal(decoded.CommittedSequences, summary.CommittedSequences) || decoded.IsComplete != summary.IsComplete {
+			t.Fatalf("decoded %+v with error %v; expected %+v", decoded, err, summary)
+		}
+	}
+}
