@@ -10,6 +10,9 @@
 
 **Failed attempt.** Loading the entries between pages still failed, after 73 s, because one page took longer than the retention.
 
+**Regression.** An independent, model-run test of that fix found that an export over 105 KB/s failed beside 70 KB/s of writes, because the entries kept the records below their minimum rate.
+After such a timeout, the last round now loads the records alone and then the entries. That attempt must end within the retention. `TestListingSucceedsIfEntriesTakeMostOfItsLink` shows it.
+
 **Cost.** Up to 4 small requests a second during a listing with few writes.
 
 **Tests.** `TestListingOutlastsTheRetention`, `TestListingOfAnAggregatorStartsAtTheCurrentSavedSize`, `TestListingFailsIfAConcurrentlyLoadedEntryIsRefused`.

@@ -30,6 +30,9 @@ const (
 	catchUpInterval = 500 * time.Millisecond
 )
 
+// errSharedLink marks a timeout of the records that the concurrent load of entries may have caused.
+var errSharedLink = errors.New("new entries shared the link")
+
 // Listing replaces the content of a store with the records of another node. Writes may continue meanwhile.
 type Listing struct {
 	*Network
@@ -67,7 +70,10 @@ func (l *Listing) Load(ctx context.Context) error {
 	for round, slack := 0, 1; round <= maxListingRelaxations; round, slack = round+1, slack*listingRelaxationFactor {
 		var abandoned []protocol.Endpoint
 		for _, endpoint := range endpoints {
-			err := l.loadFrom(ctx, endpoint, slack)
+			err := l.loadFrom(ctx, endpoint, slack, !l.IsAtMinimumSize)
+			if round == maxListingRelaxations && errors.Is(err, errSharedLink) {
+				err = l.loadFrom(ctx, endpoint, slack, false)
+			}
 			if err == nil {
 				l.Logger.Info("loaded the directory from a listing", "url", endpoint.URL, "log_size", l.Store.Size())
 			}
@@ -128,7 +134,8 @@ func (l *Listing) countListedBytes(response wire.Message) (byteCount int) {
 
 // loadFrom takes the records and the entries that are appended meanwhile, and
 // verifies the result against the state root of the last of those. slack multiplies the bounds.
-func (l *Listing) loadFrom(ctx context.Context, endpoint protocol.Endpoint, slack int) error {
+// Unless isConcurrent is set, the entries follow the records.
+func (l *Listing) loadFrom(ctx context.Context, endpoint protocol.Endpoint, slack int, isConcurrent bool) error {
 	loader, err := l.Store.NewLoader()
 	if err != nil {
 		return err
@@ -155,10 +162,17 @@ func (l *Listing) loadFrom(ctx context.Context, endpoint protocol.Endpoint, slac
 	}
 	followCtx, stopFollowing := context.WithCancel(ctx)
 	followedSize := make(chan uint64, 1)
-	go func() { followedSize <- l.followEntries(followCtx, shared, endpoint, start) }()
+	if isConcurrent {
+		go func() { followedSize <- l.followEntries(followCtx, shared, endpoint, start) }()
+	} else {
+		followedSize <- start
+	}
 	err = l.loadRecords(shared, source, slack)
 	stopFollowing()
 	size := <-followedSize
+	if size > start && errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("%w; %w", err, errSharedLink)
+	}
 	if err = cmp.Or(shared.err, err); err == nil && !l.IsAtMinimumSize {
 		size, err = l.loadEntries(shared, source, start, size)
 	}
@@ -214,7 +228,7 @@ func (l *Listing) loadRecords(loader *sharedLoader, source Source, slack int) er
 // followEntries loads new entries from start until ctx ends, and returns the size that it has reached.
 func (l *Listing) followEntries(ctx context.Context, loader *sharedLoader, endpoint protocol.Endpoint, start uint64) uint64 {
 	size := start
-	for !l.IsAtMinimumSize && wait.Sleep(ctx, catchUpInterval) == nil {
+	for wait.Sleep(ctx, catchUpInterval) == nil {
 		size, _ = l.loadEntries(loader, l.NewSource(ctx, endpoint), start, size) // A failed request is repeated, and loader keeps any other error.
 	}
 	return size

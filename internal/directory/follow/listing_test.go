@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
@@ -72,6 +73,32 @@ func TestListingFailsIfAConcurrentlyLoadedEntryIsRefused(t *testing.T) {
 	if err := listing.Load(t.Context()); !errors.Is(err, errRefused) {
 		t.Errorf("Load returned %v; expected %v", err, errRefused)
 	}
+}
+
+// The records of each round time out after a concurrent load of entries. The last round then loads them alone.
+func TestListingSucceedsIfEntriesTakeMostOfItsLink(t *testing.T) {
+	t.Parallel()
+	p := newProvider(t)
+	p.appendWrites(20)
+	var attemptCount atomic.Int64
+	var hasServedEntries, hasCaughtUp wait.Value[bool]
+	p.checkListing(Listing{Network: newNetwork(func(ctx context.Context, request wire.Message) (wire.Message, error) {
+		switch request.(type) {
+		case *protocol.EntriesRequest:
+			hasServedEntries.Store(true)
+		case *protocol.ProofRequest:
+			hasCaughtUp.Store(hasServedEntries.Load())
+		case *protocol.RecordsRequest:
+			if attemptCount.Add(1) <= maxListingRelaxations+1 {
+				hasServedEntries.Store(false)
+				hasCaughtUp.Store(false)
+				p.appendWrites(1)
+				_, err := hasCaughtUp.Until(ctx, func(isDone bool) bool { return isDone })
+				return nil, errors.Join(err, context.DeadlineExceeded)
+			}
+		}
+		return p.answerRequest(ctx, request)
+	})})
 }
 
 func TestListingOfAnAggregatorStartsAtTheCurrentSavedSize(t *testing.T) {
