@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io/fs"
 	"math"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -293,8 +294,13 @@ func (v *ValueStore) DropReplacedDamage(savedSize uint64) error {
 func (v *ValueStore) FindDamagedValue() (damaged DamagedValue, found bool) {
 	v.damage.mutex.Lock()
 	defer v.damage.mutex.Unlock()
+	// The first key of a map iteration is not uniformly distributed.
+	skipCount := rand.IntN(max(1, len(v.damage.values)))
 	for damaged := range v.damage.values {
-		return damaged, true
+		if skipCount == 0 {
+			return damaged, true
+		}
+		skipCount--
 	}
 	return damaged, false
 }
