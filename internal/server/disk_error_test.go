@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -31,4 +32,37 @@ func TestFullDiskDuringASnapshotStopsTheReplica(t *testing.T) {
 	c.start(target)
 	c.waitUntilReady(target)
 	client.requireValue(target, "key", value)
+}
+
+// injectRaftWriteErrors gives each write to the Raft log of a stopped target the result of getError.
+func injectRaftWriteErrors(target *testReplica, getError func() error) {
+	target.config.fileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWriteAt && strings.Contains(operation.Path, "/raft/") {
+			return getError()
+		}
+		return nil
+	}))
+}
+
+func TestRaftLogErrorDuringAFetchStopsTheReplica(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	target := c.replicas[2]
+	c.restoreDiskWithoutValue(t, target)
+	c.blockInboundRoutes(c.replicas[:2], routeFetchValue)
+	c.waitUntilServing(c.replicas[:2]...)
+	var hasFailed atomic.Bool
+	injectRaftWriteErrors(target, func() error {
+		if hasFailed.Load() {
+			return syscall.EIO
+		}
+		return nil
+	})
+	c.start(target)
+	waitUntil(t, "the replica fetches the value", target.running.isFetchingValue.Load)
+	hasFailed.Store(true)
+	(&session{cluster: c}).requireWrite(c.replicas[0], c.makeOwnerWrite("key", 1, []byte("value")))
+	if err := c.waitForExit(target); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("the replica exited with %v; expected EIO", err)
+	}
 }

@@ -139,7 +139,11 @@ func (r *replica) serve(ctx context.Context) (err error) {
 	if r.node, err = node.Open(r.config.Config, "server"); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, r.close()) }()
+	defer func() {
+		if err = errors.Join(err, r.close()); err == nil && r.ctx != nil && errors.Is(context.Cause(r.ctx), cluster.ErrStoreReplaced) {
+			err = cluster.ErrStoreReplaced
+		}
+	}()
 	stopRefusing := r.node.PublicServer.RefuseConnections() // Verifying a large store takes many seconds.
 	err = r.open(ctx)
 	if stopRefusing(); err != nil {
@@ -243,12 +247,18 @@ func (r *replica) run(callerCtx context.Context) error {
 		}
 		return nil
 	})
-	for _, task := range []func(context.Context) error{
-		r.node.Serve, r.cluster.Run, r.sequencer.run, r.runRounds, r.runLargeAnswers, r.confirmer.runTimer, r.confirmer.streamLog, r.ledger.run,
+	for _, task := range append(r.cluster.ListLoops(),
+		r.node.Serve, r.sequencer.run, r.runRounds, r.runLargeAnswers, r.confirmer.runTimer, r.confirmer.streamLog, r.ledger.run,
 		r.enforceRetention, r.reloadMembership, r.uploadValues, r.backfillLog, r.relay.Run, r.runDownloads, r.firstChecks.run, r.secondChecks.run,
 		r.verifyValues, r.repairValues, r.replaceOutdatedStore, r.activateQuota, r.expirePins, r.pollAggregatorDisks,
-	} {
-		group.Go(func() error { return task(ctx) })
+	) {
+		group.Go(func() error {
+			if err := task(ctx); !errors.Is(err, cluster.ErrStoreReplaced) {
+				return err
+			}
+			stop(cluster.ErrStoreReplaced) // The group keeps only its first error, and a disk error may follow.
+			return nil
+		})
 	}
 	err := errors.Join(group.Wait(), r.proofs.waitForCompletion(), r.slowCalls.Wait())
 	if cause := context.Cause(ctx); err == nil && errors.Is(cause, directory.ErrCorrupt) {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
@@ -149,17 +148,18 @@ func Open(options Options) (c *Cluster, err error) {
 	return c, nil
 }
 
-// Run recovers and then takes part in the group until ctx ends or the disk fails.
-func (c *Cluster) Run(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return wait.Repeat(ctx, c.tickInterval, c.tick) })
-	group.Go(func() error { return c.appends.Consume(ctx, c.persist) })
-	group.Go(func() error { return c.runTasks(ctx) })
-	group.Go(func() error { return wait.Repeat(ctx, time.Second, c.compact) })
-	return group.Wait()
+// ListLoops returns the functions that recover and then take part in the group until their context ends or the disk fails.
+// The caller runs them concurrently. The first error must stop the StateMachine and ReplaceStore too, because the apply loop waits for both.
+func (c *Cluster) ListLoops() []func(context.Context) error {
+	return []func(context.Context) error{
+		func(ctx context.Context) error { return wait.Repeat(ctx, c.tickInterval, c.tick) },
+		func(ctx context.Context) error { return c.appends.Consume(ctx, c.persist) },
+		c.runTasks,
+		func(ctx context.Context) error { return wait.Repeat(ctx, time.Second, c.compact) },
+	}
 }
 
-// Close releases the log and any snapshots. Run and the peer server must have returned.
+// Close releases the log and any snapshots. The loops and the peer server must have returned.
 func (c *Cluster) Close() error {
 	c.closeExports(0)
 	return c.log.Close()
