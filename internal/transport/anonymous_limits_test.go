@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -162,9 +163,28 @@ func TestUnreadHTTP2RefusalsAreBounded(t *testing.T) {
 	waitUntil(t, "the connections beyond the limit are closed", func() bool { return server.Stats().Connections == maxRequests/requestCount })
 }
 
+// removeStoppedTimers frees the closed streams and connections that only a stopped timer references.
+// The runtime keeps such timers until they exceed a quarter of their processor's timers.
+func removeStoppedTimers() {
+	var workers sync.WaitGroup
+	for range 2 * runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			var timers [512]*time.Timer
+			for index := range timers {
+				timers[index] = time.AfterFunc(time.Hour, func() {})
+			}
+			for _, timer := range timers {
+				timer.Stop()
+			}
+		})
+	}
+	workers.Wait()
+}
+
 // measureLiveBytes returns the size of the reachable heap and of the goroutine stacks.
 func measureLiveBytes() int64 {
 	var stats runtime.MemStats
+	removeStoppedTimers()
 	runtime.GC()
 	runtime.GC() // The second collection empties each sync.Pool.
 	runtime.ReadMemStats(&stats)
@@ -192,16 +212,20 @@ func TestUnreadMountedResponsesStayUnderAMemoryCap(t *testing.T) {
 	}
 }
 
+func makeTrailerField() [2]string {
+	var trailerNames []string
+	for index := range int64(2100) {
+		trailerNames = append(trailerNames, strconv.FormatInt(index, 36))
+	}
+	return [2]string{"trailer", strings.Join(trailerNames, ",")}
+}
+
 // Small responses are sent beyond MaxResponseBytes, so only the number of requests bounds them. It is not parallel either.
 func TestUnreadSmallResponsesStayUnderAMemoryCap(t *testing.T) {
 	const maxRequests, maxBytesPerRequest = 400, 64 << 10
 	var shortFields [][2]string
 	for index := range 200 {
 		shortFields = append(shortFields, [2]string{fmt.Sprint("x", index), "v"})
-	}
-	var trailerNames []string
-	for index := range int64(2100) {
-		trailerNames = append(trailerNames, strconv.FormatInt(index, 36))
 	}
 	for name, test := range map[string]struct {
 		path                    string
@@ -211,7 +235,7 @@ func TestUnreadSmallResponsesStayUnderAMemoryCap(t *testing.T) {
 		"response":    {"/small", nil, 40, 100},
 		"long path":   {"/" + strings.Repeat("%01", 2500), nil, 16, 100},
 		"many fields": {"/small", shortFields, 16, 100},
-		"trailers":    {"/small", [][2]string{{"trailer", strings.Join(trailerNames, ",")}}, maxRequests / 2, 1},
+		"trailers":    {"/small", [][2]string{makeTrailerField()}, maxRequests / 2, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			server := listenLoopback(t, inbound.ServerOptions{Key: newTestKey(1), MaxConnections: maxRequests, MaxResponseBytes: 1 << 20, IOTimeout: time.Hour})
@@ -238,6 +262,25 @@ func TestUnreadSmallResponsesStayUnderAMemoryCap(t *testing.T) {
 			expectEcho(t, newTestClient(t, server.Endpoint(), ClientOptions{}))
 		})
 	}
+}
+
+// It is not parallel either.
+func TestCanceledHTTP2RequestsHoldNoTrailers(t *testing.T) {
+	const requestCount, maxBytesPerConn = 30, 160 << 10 // The trailers of one request take about 230 KiB.
+	server := listenLoopback(t, inbound.ServerOptions{Key: newTestKey(1), IOTimeout: time.Hour})
+	startServer(t, server)
+	initialBytes := measureLiveBytes()
+	for range requestCount {
+		framer := sendHTTP2Headers(t, server, http.MethodPost, "/echo", 10, 1, makeTrailerField())
+		waitUntil(t, "the request is admitted", func() bool { return server.Stats().RequestBytes > 0 })
+		testutil.RequireNoError(t, framer.WriteRSTStream(1, http2.ErrCodeCancel))
+		waitUntil(t, "the request has ended", func() bool { return server.Stats().RequestBytes == 0 })
+	}
+	waitUntil(t, "the live memory is under the cap", func() bool {
+		bytesPerConn := (measureLiveBytes() - initialBytes) / requestCount
+		t.Logf("live memory grew by %d KiB for each connection", bytesPerConn>>10)
+		return bytesPerConn <= maxBytesPerConn
+	})
 }
 
 func TestResetHTTP2RequestBuffersNoBody(t *testing.T) {
