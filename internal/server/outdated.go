@@ -50,7 +50,7 @@ func (r *replica) replaceOutdatedStore(ctx context.Context) error {
 		for _, peer := range r.listPeers() {
 			// The peer may not have applied the end of its Raft log yet.
 			if head := r.fetchPrefix(peer, missing); head == missing || (own.Size < head.Size && head.Size < missing.Size && r.fetchPrefix(peer, own) == own) {
-				if err := r.cluster.ReplaceStore(ctx, peer); err != nil {
+				if err := r.cluster.ReplaceStore(ctx, peer, own); err != nil {
 					return err
 				}
 			}

@@ -97,6 +97,20 @@ func TestOutdatedVotersContinueFromANewerDisk(t *testing.T) {
 	client.requireValue(outdated[0], "key", []byte("value"))
 }
 
+func TestStoreThatHasAdvancedIsNotReplaced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	target, client := c.replicas[0], &session{cluster: c}
+	voter := target.running
+	outdatedHead := voter.store.GetStatus().Head
+	client.requireWrite(target, c.makeOwnerWrite("key", 1, []byte("value")))
+	waitUntil(t, "the store advances", func() bool { return voter.store.GetStatus().Head != outdatedHead })
+	if err := voter.cluster.ReplaceStore(t.Context(), voter.listPeers()[0], outdatedHead); err != nil {
+		t.Fatalf("ReplaceStore with an earlier head: %v; expected nil", err)
+	}
+	client.requireValue(target, "key", []byte("value"))
+}
+
 func TestUnlinkedSnapshotNeedsASecondReplica(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 0)

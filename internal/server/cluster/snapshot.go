@@ -185,10 +185,14 @@ func (c *Cluster) answerKeepalive(ctx context.Context, _ []byte) ([]byte, error)
 // ErrStoreReplaced says that the Raft state in memory is obsolete, so the cluster must be opened again.
 var ErrStoreReplaced = errors.New("the outdated store was replaced with that of a peer; restarting")
 
-// ReplaceStore loads a snapshot of exporter, which need not lead. It returns ErrStoreReplaced, or nil if the transfer fails.
-func (c *Cluster) ReplaceStore(ctx context.Context, exporter protocol.PublicKey) error {
+// ReplaceStore loads a snapshot of exporter, which need not lead. It returns ErrStoreReplaced,
+// or nil if the transfer fails or the store has advanced beyond outdatedHead.
+func (c *Cluster) ReplaceStore(ctx context.Context, exporter protocol.PublicKey, outdatedHead protocol.TreeHead) error {
 	c.storeMutex.Lock()
 	defer c.storeMutex.Unlock()
+	if c.options.Store.GetStatus().Head != outdatedHead { // A slow task may have held storeMutex.
+		return nil
+	}
 	store := &replicatedStore{Options: c.options, ctx: ctx, agreed: c.agreed}
 	if metadata, err := store.finishImport(store.importVerified(exporter)); metadata == nil {
 		return err
