@@ -18,7 +18,7 @@ export type ErrorCode =
   | "refused"
   /** Too few nodes answered before the timeout or the abort, or a response lacks its confirmation. A later call may succeed. */
   | "unavailable"
-  /** The client has stopped sending the write, which was canceled or is too large. A server that received it may still apply it. */
+  /** The client has stopped sending the write, which was canceled, is too large or lacks space. A server that received it may still apply it. */
   | "withdrawn"
   /** Neither 2f + 1 aggregators nor a final block hold an attestation. */
   | "not_covered"

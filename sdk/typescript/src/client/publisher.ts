@@ -159,7 +159,7 @@ export class Publisher {
       if (status.state === "failed") await call.scope.wait(outbox.updateEntries([status.operationId], removeIfRetried));
       if (decision.isRetried) continue;
       if (status.state === "withdrawn" || outbox.getEntry(status.operationId)?.state === "canceled")
-        throw new TallyrodError("withdrawn", `${describeVersion(status)} was canceled, or a server or a proxy refuses it as too large`);
+        throw new TallyrodError("withdrawn", `${describeVersion(status)} was canceled, or refused as too large or for lack of space`);
       throw new TallyrodError("conflict", `another write holds ${describeVersion(status)}, or its registration changed first`);
     }
   }

@@ -74,7 +74,8 @@ export class Tracker {
     if (status.state === "failed")
       throw new TallyrodError("conflict", `${subject} was taken by another write, or its registration changed first`);
     if (status.state === "superseded") throw new UnknownOutcomeError(status, "the write is superseded");
-    if (status.state === "withdrawn") throw new TallyrodError("withdrawn", `${subject} was canceled, or refused as too large`);
+    if (status.state === "withdrawn")
+      throw new TallyrodError("withdrawn", `${subject} was canceled, or refused as too large or for lack of space`);
     return { ...status, confirmed: write.confirmed && status.receipt?.head.root === write.receipt?.head.root };
   }
 
