@@ -10,6 +10,7 @@ import (
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -155,4 +156,15 @@ func TestDeletionAppliesBehindARefusedPut(t *testing.T) {
 	for _, put := range puts {
 		expectError(t, getError(c.WaitForWrite(f.ctx, put, client.WriteReceipted)), client.ErrConflict)
 	}
+}
+
+// See journal/bug-refused-put-blocks-deletion.md.
+func TestConditionalDeletionAppliesBehindARefusedPut(t *testing.T) {
+	f := newFixture(t)
+	c := f.newClient(client.Options{ManualResend: true})
+	f.put(c, "alice/key", "first")
+	put, err := c.Put(f.ctx, "alice/key", []byte(valueWithoutSpace))
+	expectEqual(t, "the put is refused with CodeNoSpace", protocol.HasCode(err, protocol.CodeNoSpace), true)
+	result := c.WriteBatch(f.ctx, []client.Mutation{{Key: "alice/key", Delete: true, Conditional: true, ExpectedVersion: put.Version}})[0]
+	testutil.ExpectFailure(t, result.Err)
 }
