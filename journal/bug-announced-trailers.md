@@ -14,7 +14,7 @@
 **Cause.** Responses of up to 16 KiB are always sent, so only the number of requests bounds them. net/http turns the `Trailer` field into a map, which it keeps until the stream is closed.
 By its source, a request beyond the limit also keeps that map and its body until the reset is written, which a caller delays by not reading its socket.
 
-**Fix.** On the nodes and the gateway, each 256 announced trailers count as another request, and such a request beyond the limit closes its connection. The body of a reset request is discarded.
+**Fix.** On the nodes and the gateway, each [128](bug-canceled-requests-hold-trailers.md) announced trailers count as another request, and such a request beyond the limit closes its connection. The body of a reset request is discarded.
 The limit by count now implies one in bytes, which [limits.md](../docs/limits.md) states.
 
 Counting each request against the limit of unsent responses was rejected: a refusal holds nearly as much as a small response, and 10,000 small requests would then exclude all large responses.
