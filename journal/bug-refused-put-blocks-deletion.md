@@ -15,6 +15,8 @@ At first, a Go put behind a refused one took 35 s, because each upload postponed
 
 **Rejected.** Status 413 would need no change to the clients, but a short lack of space would withdraw every pending put, also those that restore a value after a migration.
 
-**Cost.** One more status. A refused call ends with an unknown outcome once the replicas have refused it, and no longer retries until its timeout. Clients of earlier releases, and a conditional deletion, still need the cancellation.
+**Cost.** One more status. A refused call ends with an unknown outcome once the replicas have refused it, and no longer retries until its timeout.
+
+**Still open.** Clients of earlier releases, and a conditional deletion, need the cancellation. `TestConditionalDeletionAppliesBehindARefusedPut` is the expected failure for the latter.
 
 **Tests.** `TestDeletionAppliesBehindARefusedPut`, `TestOutboxMatchesItsModelOnLowDisks` and `outbox-model.test.ts`. The first replaces a server test that sent the put and the deletion in one request, which no current client does, and checked only that the request succeeded.
