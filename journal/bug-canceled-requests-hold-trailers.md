@@ -8,7 +8,7 @@
 
 **Fix.** The nodes and the gateway clear the deadlines of a canceled request. The same connection holds 96 KiB, with its client's memory.
 
-The intermittent failure, 80 KiB against a cap of 64, probably had another cause: the runtime keeps stopped timers, and so their streams, until they expire or exceed a quarter of a processor's timers.
+The intermittent failure, 80 KiB against a cap of 64, had [another cause](bug-closed-connections-hold-streams.md). The first guess was wrong: the runtime keeps stopped timers, and so their streams, until they expire or exceed a quarter of a processor's timers.
 Beside 2,400 running timers the test measured 61 to 69 KiB and failed once in three runs; with the stopped ones removed, 57 to 60. The memory tests now remove them before they measure. What they can hold on a node under attack was not measured.
 
 **Cost.** To leave room for them, each 128 trailers count as a request instead of each 256.

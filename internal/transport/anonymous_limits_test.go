@@ -12,7 +12,6 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -166,19 +165,15 @@ func TestUnreadHTTP2RefusalsAreBounded(t *testing.T) {
 // removeStoppedTimers frees the closed streams and connections that only a stopped timer references.
 // The runtime keeps such timers until they exceed a quarter of their processor's timers.
 func removeStoppedTimers() {
-	var workers sync.WaitGroup
-	for range 2 * runtime.GOMAXPROCS(0) {
-		workers.Go(func() {
-			var timers [512]*time.Timer
-			for index := range timers {
-				timers[index] = time.AfterFunc(time.Hour, func() {})
-			}
-			for _, timer := range timers {
-				timer.Stop()
-			}
-		})
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // This moves all timers to one processor.
+	var timers [512]*time.Timer
+	for index := range timers {
+		timers[index] = time.AfterFunc(time.Hour, func() {})
 	}
-	workers.Wait()
+	for _, timer := range timers {
+		timer.Stop()
+	}
+	runtime.Gosched()
 }
 
 // measureLiveBytes returns the size of the reachable heap and of the goroutine stacks.
@@ -262,6 +257,28 @@ func TestUnreadSmallResponsesStayUnderAMemoryCap(t *testing.T) {
 			expectEcho(t, newTestClient(t, server.Endpoint(), ClientOptions{}))
 		})
 	}
+}
+
+// It is not parallel either.
+func TestClosedHTTP2ConnectionsHoldNoTrailers(t *testing.T) {
+	const connCount, maxBytesPerConn = 200, 40 << 10
+	server := listenLoopback(t, inbound.ServerOptions{Key: newTestKey(1), MaxConnections: 100, IOTimeout: time.Hour})
+	server.Handle("/small", 1, func(call *inbound.Call) { call.Respond([]byte("unread")) })
+	startServer(t, server)
+	initialBytes := measureLiveBytes()
+	for range connCount {
+		framer := sendHTTP2Headers(t, server, http.MethodPost, "/small", 0, 1, makeTrailerField())
+		for { // Five requests reach the limit, and the server closes the other connections.
+			if frame, err := framer.ReadFrame(); err != nil || frame.Header().Type == http2.FrameHeaders {
+				break
+			}
+		}
+	}
+	waitUntil(t, "the live memory is under the cap", func() bool {
+		bytesPerConn := (measureLiveBytes() - initialBytes) / connCount
+		t.Logf("live memory grew by %d KiB for each closed connection", bytesPerConn>>10)
+		return bytesPerConn <= maxBytesPerConn
+	})
 }
 
 // It is not parallel either.

@@ -79,9 +79,10 @@ func (s *Server) Close() { _ = s.listener.Close() }
 func (s *Server) Serve(ctx context.Context, handler http.Handler) error {
 	server := &http.Server{
 		Handler: limitRequests(handler), ConnContext: addConnToContext, TLSConfig: s.tlsConfig, MaxHeaderBytes: maxHeaderBytes,
-		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
+		ReadTimeout: readTimeout, WriteTimeout: writeTimeout,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
+	inbound.SetIdleTimeout(server, idleTimeout)
 	failure := make(chan error, 1)
 	go func() {
 		if s.tlsConfig != nil {

@@ -23,7 +23,7 @@ func (c *serverConn) serveHTTP2() {
 	timeout := c.server.options.IOTimeout
 	server := &http.Server{
 		Handler: http.HandlerFunc(c.serveHTTP2Request), ErrorLog: log.New(io.Discard, "", 0),
-		ReadTimeout: timeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: maxHTTPHeaderBytes,
+		ReadTimeout: timeout, MaxHeaderBytes: maxHTTPHeaderBytes,
 		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams, MaxReadFrameSize: maxFrameBytes, WriteByteTimeout: timeout},
 		BaseContext: func(net.Listener) context.Context { return c.ctx },
 		ConnState: func(_ net.Conn, state http.ConnState) {
@@ -32,6 +32,7 @@ func (c *serverConn) serveHTTP2() {
 			}
 		},
 	}
+	SetIdleTimeout(server, httpIdleTimeout)
 	_ = server.Serve(&singleConnListener{conn: c}) // it always returns the listener's error
 	// That does not wait for its handlers, but Server.Serve must.
 	c.http2Handlers.Lock()
