@@ -6,8 +6,8 @@
 
 **Cause.** A commit index alone is not synced, so after a SIGKILL both it and the store may end before saved entries that the Raft log holds. `applyRemainingEntries` applies a voter's entries only up to the stored commit index,
 and the outdated leader cannot commit the rest. [The outdated voters ask for that store](bug-newer-disk-not-accepted.md), and `newLinkVerifier` rightly refuses a snapshot that is shorter than the saved log.
-An in-process cluster with this state constructed refused the snapshot in all 21 completed runs. The Raft logs of the failed rounds were not inspected.
+The test constructs this state. The Raft logs of the failed rounds were not inspected.
 
 **Still open.** No fix was tried. The returned voter would have to apply the entries beyond its commit index that lead to the saved head.
 
-**Tests.** None. A draft hung in its setup in 1 of 10 runs with the race detector.
+**Tests.** `TestOutdatedVotersAcceptANewerDiskWithUnappliedSavedEntries`, an expected failure.
