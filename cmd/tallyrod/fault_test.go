@@ -60,6 +60,7 @@ func pollEntries(t *testing.T, server protocol.Endpoint) {
 }
 
 func TestLedgerAndNetworkFaults(t *testing.T) {
+	testutil.RequireLongTests(t) // Beside other tests on 2 cores, its flood may fill no block.
 	checkFaults(t,
 		faultCase{"fork --depth 6", "reorganized 6 blocks"},
 		faultCase{"outage --duration 500ms", "took no write"},
