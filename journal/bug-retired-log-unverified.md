@@ -1,13 +1,9 @@
-# Old aggregators made a retired log unverified
+# A retired log was unverified although its servers ran
 
-**Found by** the project's own records, and reproduced by an independent, model-run test.
+**Found by** the request record of an independent, model-run test, once, on `b54f6b6`. Its earlier runs passed this check.
 
-**Symptom.** After a key rotation, the old servers stopped before the old aggregators. Every further epoch was `unverified` with `commitment_missing`.
+**Symptom.** Two `migrate` commands raced during a ledger outage of 5 s and a 6-block fork, with 200 ms blocks on a busy machine. The retired log's epochs 1 and 2 were `unverified` with `commitment_missing`, while its honest servers still ran. The checker found no lost write.
 
-**Cause.** The contract required a commitment in each epoch, also of a retired log.
+**Cause.** Not traced.
 
-**Fix.** Under rules version 3 a retired log's latest commitment stands for every epoch. A view beyond it still prevents `consistent`.
-
-**Cost.** None known.
-
-**Tests.** `TestRetiredLogNeedsNoFurtherCommitment`.
+**Still open.** No fix was tried, and no test shows it.
