@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
-	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/internal/net/routing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/client/routing"
+	"github.com/tallyrod/tallyrod/internal/net/routing"
 )
 
 // A call waits this much longer than its context for the Store, so that a commit on a working disk is not left running.

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/client/session"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/net/routing"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/client/routing"
+	"github.com/tallyrod/tallyrod/internal/net/routing"
 )
 
 // sharedFetch makes one request on behalf of all the clients of a Network. The zero value is ready.

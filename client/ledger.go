@@ -6,11 +6,11 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/net/routing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

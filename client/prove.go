@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/internal/net/routing"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 	"github.com/tallyrod/tallyrod/verify"

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/internal/net/routing"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

@@ -3,8 +3,8 @@ package client
 import (
 	"context"
 
-	"github.com/tallyrod/tallyrod/internal/client/routing"
 	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/internal/net/routing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

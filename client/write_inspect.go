@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
-	"github.com/tallyrod/tallyrod/internal/client/routing"
+	"github.com/tallyrod/tallyrod/internal/net/routing"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

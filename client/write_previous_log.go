@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
-	"github.com/tallyrod/tallyrod/internal/client/routing"
+	"github.com/tallyrod/tallyrod/internal/net/routing"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

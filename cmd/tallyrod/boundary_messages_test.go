@@ -17,12 +17,12 @@ import (
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/ledger/consensus"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/platform/keyfile"
 	"github.com/tallyrod/tallyrod/internal/receipt"
 	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
-	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
 	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
-	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

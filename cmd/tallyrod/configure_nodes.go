@@ -12,8 +12,8 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/aggregator"
 	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
-	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

@@ -12,13 +12,13 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/aggregator"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/platform/durable"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/server"
 	"github.com/tallyrod/tallyrod/internal/simulation/report"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
-	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
-	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

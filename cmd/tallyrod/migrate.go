@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/migration"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
-	"github.com/tallyrod/tallyrod/internal/operations/migration"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 )

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/migration"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
-	"github.com/tallyrod/tallyrod/internal/operations/migration"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/internal/operations/transfer"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/migration"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
-	"github.com/tallyrod/tallyrod/internal/operations/migration"
 )
 
 func (c *ownerCluster) listAggregatorBlobs() []string {

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
-	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

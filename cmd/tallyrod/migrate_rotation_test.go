@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/migration"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
-	"github.com/tallyrod/tallyrod/internal/operations/migration"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"

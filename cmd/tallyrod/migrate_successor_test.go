@@ -8,11 +8,11 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
-	"github.com/tallyrod/tallyrod/internal/transport"
 )
 
 // startSuccessorNodes returns when each of nodes is ready.

@@ -17,13 +17,13 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/internal/migration"
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
-	"github.com/tallyrod/tallyrod/internal/operations/migration"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/internal/simulation/cheat"
 	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
-	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

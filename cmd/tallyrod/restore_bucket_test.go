@@ -8,10 +8,10 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
-	"github.com/tallyrod/tallyrod/internal/platform/objectstore/s3test"
 	"github.com/tallyrod/tallyrod/internal/server"
 	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/store/objectstore/s3test"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

@@ -15,14 +15,14 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/aggregator"
-	"github.com/tallyrod/tallyrod/internal/directory"
-	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
-	"github.com/tallyrod/tallyrod/internal/platform/objectstore/s3test"
 	"github.com/tallyrod/tallyrod/internal/server"
 	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/store/directory"
+	"github.com/tallyrod/tallyrod/internal/store/follow"
+	"github.com/tallyrod/tallyrod/internal/store/objectstore/s3test"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyrod/tallyrod/internal/platform/node"
-	"github.com/tallyrod/tallyrod/internal/platform/objectstore"
+	"github.com/tallyrod/tallyrod/internal/store/objectstore"
 )
 
 // Config is the content of an aggregator's YAML file. Only the fields of

@@ -9,9 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
-	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

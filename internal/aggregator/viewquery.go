@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
-	"github.com/tallyrod/tallyrod/internal/transport/inbound"
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

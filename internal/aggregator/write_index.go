@@ -6,7 +6,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
-	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/net/admission"
 	"github.com/tallyrod/tallyrod/internal/receipt"
-	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -44,7 +44,7 @@ func (e *edge) fetchBatch(ctx context.Context, b *batch) (*protocol.Confirmation
 		return nil, err
 	}
 	e.metrics.batchDuration.Observe(time.Since(start).Seconds())
-	e.shares.RecordLatency(time.Since(e.startTime), sequencing.KindReads, time.Since(start))
+	e.shares.RecordLatency(time.Since(e.startTime), admission.KindReads, time.Since(start))
 	b.encoded = encoded
 	response := &b.response
 	confirmed, message := protocol.ConfirmedResponse{Receipt: response}, wire.Message(response)

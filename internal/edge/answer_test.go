@@ -6,13 +6,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/tallyrod/tallyrod/internal/client/routing"
+	"github.com/tallyrod/tallyrod/internal/net/admission"
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
+	"github.com/tallyrod/tallyrod/internal/net/routing"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/receipt"
-	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
-	"github.com/tallyrod/tallyrod/internal/transport"
-	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -30,7 +30,7 @@ func TestBatchOfAnotherLogIsNotCached(t *testing.T) {
 	for generation := range uint64(2) {
 		descriptor := oldLog.LogDescriptor
 		descriptor.Generation = generation
-		e := &edge{log: protocol.NewLog(descriptor, nil), metrics: newMetrics(prometheus.NewRegistry()), shares: sequencing.NewShareController(0, defaultTickInterval)}
+		e := &edge{log: protocol.NewLog(descriptor, nil), metrics: newMetrics(prometheus.NewRegistry()), shares: admission.NewShareController(0, defaultTickInterval)}
 		balancer := routing.NewBalancer([]*routing.Node{routing.NewNode(connection)}, routing.BalancerOptions{RoundTrip: new(routing.RoundTrip)})
 		e.upstream.Store(&upstream{batches: &serverPool{balancer: balancer, slots: semaphore.NewWeighted(1), seed: &e.serverSeed}})
 		if _, err := e.fetchBatch(t.Context(), new(batch)); (err == nil) != (generation == 0) {

@@ -16,6 +16,8 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/net/admission"
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/platform/edgelist"
 	"github.com/tallyrod/tallyrod/internal/platform/logconfig"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
@@ -24,8 +26,6 @@ import (
 	"github.com/tallyrod/tallyrod/internal/receipt"
 	"github.com/tallyrod/tallyrod/internal/relay"
 	"github.com/tallyrod/tallyrod/internal/server/queue"
-	"github.com/tallyrod/tallyrod/internal/server/sequencing"
-	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -68,7 +68,7 @@ type edge struct {
 	serverSeed atomic.Uint32
 
 	reads     *queue.Queue[*readCall]
-	shares    *sequencing.ShareController
+	shares    *admission.ShareController
 	startTime time.Time
 	// pendingKeys counts the keys of the reads that wait for a batch or its answer.
 	pendingKeys    quota.Quota
@@ -89,7 +89,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return node.ConfigError{Err: fmt.Errorf("tick_interval is %s; expected 0 to 1s", config.TickInterval)}
 	}
 	config.TickInterval = cmp.Or(config.TickInterval, defaultTickInterval)
-	e := &edge{config: config, reads: queue.New[*readCall](), shares: sequencing.NewShareController(0, config.TickInterval), startTime: time.Now()}
+	e := &edge{config: config, reads: queue.New[*readCall](), shares: admission.NewShareController(0, config.TickInterval), startTime: time.Now()}
 	if e.node, err = node.Open(config.Config, "edge"); err != nil {
 		return err
 	}

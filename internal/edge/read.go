@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/net/admission"
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/receipt"
-	"github.com/tallyrod/tallyrod/internal/server/sequencing"
-	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -20,7 +20,7 @@ const (
 	maxDeferredTicks = 4
 )
 
-var sharedPendingKeys = int64(sequencing.SharedKeysPerCore * runtime.GOMAXPROCS(0))
+var sharedPendingKeys = int64(admission.SharedKeysPerCore * runtime.GOMAXPROCS(0))
 
 // readCall is an admitted read.
 type readCall struct {
@@ -53,11 +53,11 @@ func (e *edge) releaseKeys(reads []*readCall) {
 }
 
 // takeDueReads limits each connection to a server's default share, from which the servers exempt an edge's batches.
-func (e *edge) takeDueReads(shares *sequencing.ShareQueue[*readCall], now time.Duration) []*readCall {
+func (e *edge) takeDueReads(shares *admission.ShareQueue[*readCall], now time.Duration) []*readCall {
 	arrivals := e.reads.Take()
-	demands := make([]sequencing.Demand, len(arrivals))
+	demands := make([]admission.Demand, len(arrivals))
 	for index, read := range arrivals {
-		demands[index] = sequencing.NewReadDemand(read.call.GetConnectionID(), len(read.Request.Queries))
+		demands[index] = admission.NewReadDemand(read.call.GetConnectionID(), len(read.Request.Queries))
 	}
 	due, refused := shares.Advance(now, true, arrivals, demands)
 	e.releaseKeys(refused)
@@ -90,7 +90,7 @@ func (e *edge) runTicks(ctx context.Context) error {
 		return err
 	}
 	defer timer.Close()
-	shares := sequencing.NewShareQueue[*readCall](e.shares)
+	shares := admission.NewShareQueue[*readCall](e.shares)
 	for public := e.node.PublicServer; ctx.Err() == nil && err == nil; {
 		start := time.Now()
 		e.serverSeed.Store(rand.Uint32())

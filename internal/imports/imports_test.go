@@ -13,8 +13,8 @@ import (
 const modulePrefix = "github.com/tallyrod/tallyrod/"
 
 var (
-	inputOutput  = []string{"os", "net/http", "syscall", "log/slog", "internal/transport", "internal/platform/node", "internal/platform/durable", "internal/platform/wait"}
-	nodeOnly     = []string{"github.com/cockroachdb/pebble", "github.com/prometheus", "go.etcd.io/raft", "internal/platform/node", "internal/directory"}
+	inputOutput  = []string{"os", "net/http", "syscall", "log/slog", "internal/net/transport", "internal/net/inbound", "internal/net/framing", "internal/net/datagram", "internal/platform/node", "internal/platform/durable", "internal/platform/wait"}
+	nodeOnly     = []string{"github.com/cockroachdb/pebble", "github.com/prometheus", "go.etcd.io/raft", "internal/platform/node", "internal/store/directory"}
 	testingTools = []string{"testing", "internal/simulation", "internal/ledger/ledgertest"}
 )
 
@@ -32,17 +32,17 @@ var rules = []struct {
 	{
 		"server cores are pure",
 		[]string{"internal/server/replication", "internal/server/sequencing", "internal/server/cosigning"},
-		append([]string{"github.com/cockroachdb/pebble", "github.com/prometheus", "internal/directory"}, inputOutput...),
+		append([]string{"github.com/cockroachdb/pebble", "github.com/prometheus", "internal/store/directory"}, inputOutput...),
 	},
 	{"ledger is independent of the contract", []string{"internal/ledger", "internal/ledger/rpc"}, []string{"internal/contract"}},
 	{"SDK links no node", []string{"client", "mobile"}, nodeOnly},
-	{"SDK links no HTTP server", []string{"client", "mobile"}, []string{"internal/transport/inbound"}},
+	{"SDK links no HTTP server", []string{"client", "mobile"}, []string{"internal/net/inbound"}},
 	{
 		"production code cannot cheat",
-		[]string{"client", "verify", "internal/ledger", "internal/server", "internal/edge", "internal/aggregator", "internal/operations/deployment", "internal/operations/migration", "internal/operations/transfer"},
+		[]string{"client", "verify", "internal/ledger", "internal/server", "internal/edge", "internal/aggregator", "internal/operations/deployment", "internal/migration", "internal/operations/transfer"},
 		testingTools,
 	},
-	{"an edge stores no directory", []string{"internal/edge"}, []string{"internal/directory", "github.com/cockroachdb/pebble", "client"}},
+	{"an edge stores no directory", []string{"internal/edge"}, []string{"internal/store/directory", "internal/server/sequencing", "github.com/cockroachdb/pebble", "client"}},
 	{"server and aggregator are independent", []string{"internal/server"}, []string{"internal/aggregator", "client"}},
 	{"aggregator and server are independent", []string{"internal/aggregator"}, []string{"internal/server", "client"}},
 }

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/consensus"
+	"github.com/tallyrod/tallyrod/internal/net/framing"
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
-	"github.com/tallyrod/tallyrod/internal/transport"
-	"github.com/tallyrod/tallyrod/internal/transport/framing"
-	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/transport/inbound"
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

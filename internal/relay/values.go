@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/transport/inbound"
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

@@ -3,8 +3,9 @@ package server
 import (
 	"runtime"
 
+	"github.com/tallyrod/tallyrod/internal/net/admission"
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
-	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -23,7 +24,7 @@ const (
 )
 
 var (
-	sharedPendingKeys = int64(sequencing.SharedKeysPerCore * runtime.GOMAXPROCS(0))
+	sharedPendingKeys = int64(admission.SharedKeysPerCore * runtime.GOMAXPROCS(0))
 
 	errOverloaded       = protocol.Errorf(protocol.CodeOverloaded, "this replica has too many unanswered requests")
 	errAppliedElsewhere = protocol.Errorf(protocol.CodeUnavailable, "the versions of this request were written while it waited; send it again")

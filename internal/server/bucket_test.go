@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/platform/objectstore"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/store/objectstore"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

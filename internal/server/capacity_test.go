@@ -18,10 +18,10 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/client"
-	"github.com/tallyrod/tallyrod/internal/directory"
-	"github.com/tallyrod/tallyrod/internal/directory/trie"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/store/directory"
+	"github.com/tallyrod/tallyrod/internal/store/trie"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

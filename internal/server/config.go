@@ -11,12 +11,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/memory"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
-	"github.com/tallyrod/tallyrod/internal/platform/objectstore"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/server/replication"
+	"github.com/tallyrod/tallyrod/internal/store/directory"
+	"github.com/tallyrod/tallyrod/internal/store/objectstore"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

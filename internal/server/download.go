@@ -8,9 +8,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/net/admission"
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
-	"github.com/tallyrod/tallyrod/internal/transport/inbound"
+	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -36,8 +37,8 @@ type download struct {
 }
 
 // getDemand has one flow for each power of two of the size, because a downloader opens a connection for each request.
-func (d *download) getDemand() sequencing.Demand {
-	return sequencing.Demand{Connection: d.call.GetConnectionID(), Flow: uint64(bits.Len(uint(d.valueBytes))), Cost: 1 + d.valueBytes/downloadBytesPerCost}
+func (d *download) getDemand() admission.Demand {
+	return admission.Demand{Connection: d.call.GetConnectionID(), Flow: uint64(bits.Len(uint(d.valueBytes))), Cost: 1 + d.valueBytes/downloadBytesPerCost}
 }
 
 // getLimit leaves half of maxDownloadBytes to the downloads that hold little.
@@ -65,7 +66,7 @@ func (r *replica) queueDownload(read *readCall, suffix []byte) {
 
 // runDownloads starts each download when its share allows.
 func (r *replica) runDownloads(ctx context.Context) error {
-	shares := sequencing.NewShareQueue[*download](r.shares)
+	shares := admission.NewShareQueue[*download](r.shares)
 	shares.IsObsolete = func(d *download) bool { return d.call.Context().Err() != nil }
 	for {
 		var nextShare <-chan time.Time

@@ -23,13 +23,13 @@ import (
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/ledger"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/platform/keyfile"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
-	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

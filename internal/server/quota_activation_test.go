@@ -9,12 +9,12 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -75,7 +75,7 @@ func TestStoreOfTheFirstReleaseAwaitsTheQuotaActivation(t *testing.T) {
 	descriptor := protocol.LogDescriptor{Directory: "test", Owner: protocol.NewKeyFromSeed([32]byte{1}).Public(), ServerKey: protocol.NewKeyFromSeed([32]byte{2}).Public()}
 	r := &replica{node: &node.Node{Logger: slog.New(slog.DiscardHandler)}, log: protocol.NewLog(descriptor, nil)}
 	r.config.DataDirectory, r.config.CacheBytes = t.TempDir(), 64<<20
-	archive, err := zip.OpenReader("../directory/testdata/released-store.zip")
+	archive, err := zip.OpenReader("../store/directory/testdata/released-store.zip")
 	testutil.RequireNoError(t, err)
 	defer archive.Close()
 	released, err := fs.Sub(archive, "store")

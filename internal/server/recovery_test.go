@@ -18,11 +18,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
-	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/server/cluster"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

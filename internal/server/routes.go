@@ -9,13 +9,13 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/receipt"
 	"github.com/tallyrod/tallyrod/internal/server/cosigning"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/server/tiles"
-	"github.com/tallyrod/tallyrod/internal/transport/inbound"
+	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

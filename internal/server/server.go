@@ -17,20 +17,21 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/net/admission"
 	"github.com/tallyrod/tallyrod/internal/platform/durable"
 	"github.com/tallyrod/tallyrod/internal/platform/edgelist"
 	"github.com/tallyrod/tallyrod/internal/platform/keyfile"
 	"github.com/tallyrod/tallyrod/internal/platform/logconfig"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
-	"github.com/tallyrod/tallyrod/internal/platform/objectstore"
 	"github.com/tallyrod/tallyrod/internal/platform/quota"
 	"github.com/tallyrod/tallyrod/internal/relay"
 	"github.com/tallyrod/tallyrod/internal/server/cluster"
 	"github.com/tallyrod/tallyrod/internal/server/queue"
 	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
+	"github.com/tallyrod/tallyrod/internal/store/directory"
+	"github.com/tallyrod/tallyrod/internal/store/objectstore"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -64,11 +65,11 @@ type replica struct {
 
 	reads  *queue.Queue[*readCall]
 	writes *queue.Queue[*writeCall]
-	shares *sequencing.ShareController
+	shares *admission.ShareController
 	// readShares and writeShares follow reads and writes. Only runRounds uses readShares.
-	readShares      *sequencing.ShareQueue[*readCall]
+	readShares      *admission.ShareQueue[*readCall]
 	writeShareMutex sync.Mutex
-	writeShares     *sequencing.ShareQueue[*writeCall]
+	writeShares     *admission.ShareQueue[*writeCall]
 	recentSigners   recentSigners
 	reservations    keyReservations
 	// firstChecks verifies this replica's writes, and secondChecks those of others.
@@ -191,8 +192,8 @@ func (r *replica) open(ctx context.Context) error {
 	r.relay = relay.New(r.node.PublicServer, relay.Options{
 		Genesis: r.node.Genesis, Configuration: configuration, Dial: r.node.Dial, Prove: r.proveUnderHead, Registry: r.node.Registry,
 	})
-	r.shares = sequencing.NewShareController(r.config.ShareRate, r.config.TickInterval)
-	r.readShares, r.writeShares = sequencing.NewShareQueue[*readCall](r.shares), sequencing.NewShareQueue[*writeCall](r.shares)
+	r.shares = admission.NewShareController(r.config.ShareRate, r.config.TickInterval)
+	r.readShares, r.writeShares = admission.NewShareQueue[*readCall](r.shares), admission.NewShareQueue[*writeCall](r.shares)
 	r.writeShares.IsObsolete = r.isAppliedElsewhere
 	r.slowCalls.SetLimit(maxSlowCalls)
 	r.metrics = newMetrics(r)

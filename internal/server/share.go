@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/net/admission"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -14,8 +15,8 @@ import (
 const publisherFlowBit = 1 << 63
 
 // takeDueRequests adds arrivals to queue, and returns the requests to submit now and those to refuse.
-func takeDueRequests[Request any](r *replica, queue *sequencing.ShareQueue[Request], arrivals []Request, getDemand func(Request) sequencing.Demand) (due, refused []Request) {
-	now, demands := time.Since(r.sequencer.startTime), make([]sequencing.Demand, len(arrivals))
+func takeDueRequests[Request any](r *replica, queue *admission.ShareQueue[Request], arrivals []Request, getDemand func(Request) admission.Demand) (due, refused []Request) {
+	now, demands := time.Since(r.sequencer.startTime), make([]admission.Demand, len(arrivals))
 	for index, request := range arrivals {
 		demands[index] = getDemand(request)
 	}
@@ -27,7 +28,7 @@ func takeDueRequests[Request any](r *replica, queue *sequencing.ShareQueue[Reque
 
 // recordLatency takes an answered tick.
 func (r *replica) recordLatency(tick signedTick) {
-	now, kind, latency := time.Since(r.sequencer.startTime), sequencing.KindReads, time.Duration(math.MaxInt64)
+	now, kind, latency := time.Since(r.sequencer.startTime), admission.KindReads, time.Duration(math.MaxInt64)
 	for _, pending := range tick.Submissions {
 		if requests := &pending.Requests; len(requests.reads)+len(requests.writes) > 0 && now-pending.SubmitTime < latency {
 			kind, latency = requests.getKind(), now-pending.SubmitTime
@@ -38,14 +39,14 @@ func (r *replica) recordLatency(tick signedTick) {
 	}
 }
 
-func (g *requestGroup) getKind() sequencing.SubmissionKind {
+func (g *requestGroup) getKind() admission.SubmissionKind {
 	switch {
 	case len(g.writes) == 0:
-		return sequencing.KindReads
+		return admission.KindReads
 	case g.writes[0].isLarge():
-		return sequencing.KindLargeWrites
+		return admission.KindLargeWrites
 	}
-	return sequencing.KindSmallWrites
+	return admission.KindSmallWrites
 }
 
 func (w *writeCall) isLarge() bool {
@@ -53,10 +54,10 @@ func (w *writeCall) isLarge() bool {
 }
 
 // getDemand exempts a registered node: the batch of an edge has the reads of many clients.
-func (read *readCall) getDemand() sequencing.Demand {
-	demand := sequencing.Demand{Connection: read.call.GetConnectionID(), Flow: read.call.GetConnectionID()}
+func (read *readCall) getDemand() admission.Demand {
+	demand := admission.Demand{Connection: read.call.GetConnectionID(), Flow: read.call.GetConnectionID()}
 	if !read.call.IsFromRegisteredNode() {
-		demand = sequencing.NewReadDemand(demand.Connection, read.keyCount)
+		demand = admission.NewReadDemand(demand.Connection, read.keyCount)
 	}
 	return demand
 }
@@ -83,9 +84,9 @@ func (s *recentSigners) addWrite(signer protocol.PublicKey) (writeCount int) {
 // getWriteDemand charges a request to the signer of its first write, however many connections that publisher opens.
 // Anybody can copy a write from the log, so one that is applied already counts for the connection. So do a signer's
 // first single small writes in each signerWindow, which are not worth a lookup. The caller holds writeShareMutex.
-func (r *replica) getWriteDemand(call *writeCall) sequencing.Demand {
+func (r *replica) getWriteDemand(call *writeCall) admission.Demand {
 	connection, first := call.call.GetConnectionID(), &call.request.Writes[0].Write
-	demand := sequencing.Demand{Connection: connection, Flow: connection, Cost: sequencing.GetWriteCost(len(call.request.Writes), len(call.call.Request))}
+	demand := admission.Demand{Connection: connection, Flow: connection, Cost: sequencing.GetWriteCost(len(call.request.Writes), len(call.call.Request))}
 	demand.IsLarge = call.isLarge()
 	if slices.Contains(call.isValid, false) || (demand.Cost == sequencing.GetWriteCost(1, 0) && r.recentSigners.addWrite(first.Signer) <= maxUnchargedWrites) {
 		return demand

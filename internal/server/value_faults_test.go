@@ -13,13 +13,13 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/tallyrod/tallyrod/internal/directory"
-	"github.com/tallyrod/tallyrod/internal/platform/objectstore"
 	"github.com/tallyrod/tallyrod/internal/server/cluster"
 	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/store/directory"
+	"github.com/tallyrod/tallyrod/internal/store/objectstore"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

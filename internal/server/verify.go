@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
+	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/receipt"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
-	"github.com/tallyrod/tallyrod/internal/transport/inbound"
+	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

@@ -12,7 +12,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/ledger/ledgertest"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
-	"github.com/tallyrod/tallyrod/internal/transport/inbound"
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

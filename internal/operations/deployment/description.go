@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/transport/framing"
+	"github.com/tallyrod/tallyrod/internal/net/framing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
-	"github.com/tallyrod/tallyrod/internal/directory/follow"
+	"github.com/tallyrod/tallyrod/internal/store/follow"
 )
 
 // unsavedTimeout bounds how long CatchUp with limitsUnsaved takes unsaved entries, of which a server can sign any number.

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/directory/follow"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/store/follow"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

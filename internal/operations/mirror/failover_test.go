@@ -7,9 +7,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/store/follow"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

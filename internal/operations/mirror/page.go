@@ -3,7 +3,7 @@ package mirror
 import (
 	"fmt"
 
-	"github.com/tallyrod/tallyrod/internal/directory/follow"
+	"github.com/tallyrod/tallyrod/internal/store/follow"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/platform/durable"
+	"github.com/tallyrod/tallyrod/internal/store/follow"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

@@ -9,9 +9,9 @@ import (
 	"path/filepath"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
-	"github.com/tallyrod/tallyrod/internal/directory"
-	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/platform/durable"
+	"github.com/tallyrod/tallyrod/internal/store/directory"
+	"github.com/tallyrod/tallyrod/internal/store/follow"
 )
 
 // A migration that cannot extend the mirror entry by entry continues in a recovery copy: a store without values, loaded from

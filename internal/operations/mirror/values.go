@@ -3,10 +3,10 @@ package mirror
 import (
 	"path/filepath"
 
-	"github.com/tallyrod/tallyrod/internal/directory"
-	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/effect"
 	"github.com/tallyrod/tallyrod/internal/platform/kvstore"
+	"github.com/tallyrod/tallyrod/internal/store/directory"
+	"github.com/tallyrod/tallyrod/internal/store/follow"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

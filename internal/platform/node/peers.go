@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

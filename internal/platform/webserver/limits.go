@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/transport/inbound"
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
 )
 
 const (

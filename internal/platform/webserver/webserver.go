@@ -14,8 +14,8 @@ import (
 
 	"golang.org/x/net/netutil"
 
-	"github.com/tallyrod/tallyrod/internal/transport/framing"
-	"github.com/tallyrod/tallyrod/internal/transport/inbound"
+	"github.com/tallyrod/tallyrod/internal/net/framing"
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/directory"
 	"github.com/tallyrod/tallyrod/internal/server/replication"
+	"github.com/tallyrod/tallyrod/internal/store/directory"
 )
 
 // exportRetentionFactor multiplies the retained log while a follower loads a snapshot that it must continue from.

@@ -9,11 +9,11 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tallyrod/tallyrod/internal/directory"
+	"github.com/tallyrod/tallyrod/internal/net/framing"
 	"github.com/tallyrod/tallyrod/internal/platform/durable"
 	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
-	"github.com/tallyrod/tallyrod/internal/transport/framing"
+	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

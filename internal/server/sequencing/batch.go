@@ -6,7 +6,7 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"github.com/tallyrod/tallyrod/internal/valueref"
+	"github.com/tallyrod/tallyrod/internal/store/valueref"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

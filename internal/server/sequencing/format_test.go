@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/formattest"
-	"github.com/tallyrod/tallyrod/internal/valueref"
+	"github.com/tallyrod/tallyrod/internal/store/valueref"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/valueref"
+	"github.com/tallyrod/tallyrod/internal/store/valueref"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

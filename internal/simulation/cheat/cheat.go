@@ -12,13 +12,13 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/simulation/check"
 	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
 	"github.com/tallyrod/tallyrod/internal/simulation/history"
 	"github.com/tallyrod/tallyrod/internal/simulation/load"
 	"github.com/tallyrod/tallyrod/internal/simulation/report"
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
-	"github.com/tallyrod/tallyrod/internal/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

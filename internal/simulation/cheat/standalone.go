@@ -5,8 +5,8 @@ import (
 
 	"github.com/goccy/go-yaml"
 
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
-	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

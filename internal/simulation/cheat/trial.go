@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/simulation/history"
 	"github.com/tallyrod/tallyrod/internal/simulation/load"
 	"github.com/tallyrod/tallyrod/internal/simulation/report"
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
-	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/simulation/history"
 	"github.com/tallyrod/tallyrod/internal/simulation/load"
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
-	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

@@ -8,9 +8,9 @@ import (
 	"strings"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
-	"github.com/tallyrod/tallyrod/internal/directory/follow"
 	"github.com/tallyrod/tallyrod/internal/effect"
 	"github.com/tallyrod/tallyrod/internal/ledger/consensus"
+	"github.com/tallyrod/tallyrod/internal/store/follow"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

@@ -1,7 +1,7 @@
 package deterministic
 
 import (
-	"github.com/tallyrod/tallyrod/internal/directory/follow"
+	"github.com/tallyrod/tallyrod/internal/store/follow"
 )
 
 const (

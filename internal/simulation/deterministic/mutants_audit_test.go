@@ -3,7 +3,7 @@ package deterministic
 const (
 	decidePath   = "internal/contract/decide.go"
 	finalityPath = "internal/ledger/consensus/finality.go"
-	selectorPath = "internal/directory/follow/selector.go"
+	selectorPath = "internal/store/follow/selector.go"
 	votePath     = "internal/ledger/consensus/vote.go"
 	auditPath    = "internal/aggregator/audit/"
 )

@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/server"
 	"github.com/tallyrod/tallyrod/internal/simulation/ledgerfault"
-	"github.com/tallyrod/tallyrod/internal/transport"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
-	"github.com/tallyrod/tallyrod/internal/transport"
-	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 )
 
 // routeDisk is a control route: the time of one operation, the number of delayed operations.

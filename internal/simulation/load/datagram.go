@@ -5,7 +5,7 @@ import (
 	"errors"
 	"net"
 
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 )
 
 func (d *device) dialDatagrams(ctx context.Context, address string) (net.Conn, error) {

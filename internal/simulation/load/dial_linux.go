@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/simulation/history"
-	"github.com/tallyrod/tallyrod/internal/transport"
 )
 
 // dialAsClient gives each client its own loopback source address. From a single one, connect

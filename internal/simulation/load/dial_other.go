@@ -6,8 +6,8 @@ import (
 	"context"
 	"net"
 
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/simulation/history"
-	"github.com/tallyrod/tallyrod/internal/transport"
 )
 
 func dialAsClient(ctx context.Context, address string, _ history.ClientID) (net.Conn, error) {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/client"
-	"github.com/tallyrod/tallyrod/internal/transport/inbound"
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/client"
-	"github.com/tallyrod/tallyrod/internal/transport"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

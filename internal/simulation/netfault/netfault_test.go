@@ -7,11 +7,11 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/ledgertest"
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/platform/keyfile"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
-	"github.com/tallyrod/tallyrod/internal/transport"
-	"github.com/tallyrod/tallyrod/internal/transport/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 

@@ -1,0 +1,154 @@
+package migration
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/tallyrod/tallyrod/internal/operations/mirror"
+	"github.com/tallyrod/tallyrod/internal/store/follow"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// branch is consecutive pages of entries, without values.
+type branch []*follow.Page
+
+func (b branch) contains(head protocol.TreeHead) bool {
+	return slices.ContainsFunc(b, func(page *follow.Page) bool { return page.Contains(head) })
+}
+
+// visitRange visits the entries from index start up to end.
+func (b branch) visitRange(start, end uint64, visit func(*follow.Page) error) error {
+	for _, page := range b {
+		if max(start, page.Start.Size) >= min(end, page.End.Size) {
+			continue
+		}
+		page, err := page.Slice(start, end)
+		if err == nil {
+			err = visit(page)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b branch) getSize() uint64 { return b[len(b)-1].End.Size }
+
+// findCommonSize returns the size of the longest prefix that b shares with other, which starts at the same head.
+func (b branch) findCommonSize(other branch) uint64 {
+	start := b[0].Start.Size
+	return start + uint64(sort.Search(int(b.getSize()-start), func(offset int) (differs bool) {
+		index := start + uint64(offset)
+		_ = b.visitRange(index, index+1, func(page *follow.Page) error { // Every slice of a verified page is valid.
+			differs = !other.contains(page.End)
+			return nil
+		})
+		return differs
+	}))
+}
+
+// rankedBranch is a branch beyond the saved head.
+type rankedBranch struct {
+	branch
+	// The entries below preferredSize may have been confirmed, or are in the mirror's store. They win against all later ones of any branch.
+	preferredSize uint64
+}
+
+// fetchBranch returns the entries of head from index start on, from the nodes that have them.
+func fetchBranch(ctx context.Context, failover mirror.Failover, start uint64, head protocol.TreeHead) (branch, error) {
+	if head.Size-start > follow.MaxUnsavedRecords {
+		return nil, fmt.Errorf("it has %d entries from index %d; the limit is %d", head.Size-start, start, follow.MaxUnsavedRecords)
+	}
+	var pages branch
+	err := failover.Run(ctx, func(source *mirror.PacedSource) error {
+		for start < head.Size {
+			page, err := fetchBranchPage(source.Source, start, head)
+			if err != nil {
+				return follow.SourceError{Err: err}
+			}
+			source.AddPage(page)
+			pages, start = append(pages, page), page.End.Size
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("no node provided the entries from index %d of the head of size %d and root %s:\n%w", start, head.Size, head.Root, err)
+	}
+	return pages, nil
+}
+
+// fetchBranchPage returns at least one entry from index start on that is proven to be under head.
+func fetchBranchPage(source follow.Source, start uint64, head protocol.TreeHead) (*follow.Page, error) {
+	var response protocol.EntriesResponse
+	if err := source(protocol.RouteEntries, &protocol.EntriesRequest{Start: start}, &response); err != nil {
+		return nil, err
+	} else if len(response.Entries) == 0 {
+		return nil, fmt.Errorf("it has no entry at index %d", start)
+	}
+	response.Values = nil
+	page, err := follow.NewPage(start, response)
+	if err == nil {
+		page, err = page.Slice(start, head.Size)
+	}
+	if err != nil || page.End == head {
+		return page, err
+	}
+	prefix, err := source.FetchPrefix(page.End.Size, head)
+	if err == nil && prefix != page.End {
+		return nil, fmt.Errorf("its entries from index %d are on another branch", start)
+	}
+	return page, err
+}
+
+// fetchBranches returns the entries from saved up to each of heads, the longest branch first. A confirmed
+// write is on one log with saved, so a head that does not extend saved adds none. It also returns the heads that no node can serve.
+func fetchBranches(ctx context.Context, network *follow.Network, saved protocol.TreeHead, heads []protocol.TreeHead) (branches []branch, problems map[protocol.TreeHead]error) {
+	problems = map[protocol.TreeHead]error{}
+	for _, head := range slices.SortedFunc(slices.Values(heads), func(left, right protocol.TreeHead) int { return cmp.Compare(right.Size, left.Size) }) {
+		if head.Size <= saved.Size || slices.ContainsFunc(branches, func(known branch) bool { return known.contains(head) }) {
+			continue
+		}
+		if pages, err := fetchBranch(ctx, mirror.Failover{Network: network}, saved.Size, head); err != nil {
+			problems[head] = err
+		} else if saved.Size == 0 || pages.contains(saved) {
+			branches = append(branches, pages)
+		}
+	}
+	return branches, problems
+}
+
+// findConfirmableSize returns the size of the longest prefix of b that group may have confirmed. Of its 2f+1 cosigners, f+1 are
+// honest and have it under their last head. So a prefix was not confirmed if the last heads of 2f+1 members lack it.
+func findConfirmableSize(b branch, group protocol.AggregatorGroup, commonSizes []uint64) uint64 {
+	if len(commonSizes) < group.Quorum() {
+		return b.getSize()
+	}
+	slices.Sort(commonSizes)
+	return commonSizes[group.Quorum()-1]
+}
+
+// rankBranches finds the entries of the result of fetchBranches that one of configurations may have confirmed.
+func rankBranches(branches []branch, problems map[protocol.TreeHead]error, configurations []protocol.LogConfiguration, lastHeads []protocol.LastHead) (ranked []rankedBranch) {
+	for _, b := range branches {
+		commonSizes := map[uint64][]uint64{} // by configuration sequence
+		for _, last := range lastHeads {
+			var size uint64
+			if index := slices.IndexFunc(branches, func(other branch) bool { return other.contains(last.Head) }); index >= 0 {
+				size = min(last.Head.Size, b.findCommonSize(branches[index]))
+			} else if problems[last.Head] != nil {
+				size = last.Head.Size - 1 // It may differ from b in its last entry alone.
+			}
+			commonSizes[last.ConfigurationSequence] = append(commonSizes[last.ConfigurationSequence], size)
+		}
+		var preferredSize uint64
+		for _, configuration := range configurations {
+			preferredSize = max(preferredSize, findConfirmableSize(b, configuration.AggregatorGroups[0], commonSizes[configuration.Sequence]))
+		}
+		ranked = append(ranked, rankedBranch{b, preferredSize})
+	}
+	return ranked
+}

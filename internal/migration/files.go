@@ -1,0 +1,93 @@
+package migration
+
+import (
+	"bufio"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/tallyrod/tallyrod/internal/operations/deployment"
+	"github.com/tallyrod/tallyrod/internal/platform/durable"
+	"github.com/tallyrod/tallyrod/internal/store/directory"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// checkOutput finds, before the retirement, what would keep writeFiles from completing the nodes' directories.
+func (m *migration) checkOutput() error {
+	for _, n := range m.successor.Nodes {
+		for _, path := range []string{n.ConfigPath(), filepath.Join(n.Directory, deployment.GenesisFileName)} {
+			if _, err := os.Stat(path); err != nil {
+				return fmt.Errorf("%w; use another --output-directory", err)
+			}
+		}
+	}
+	path := m.getPath(".link-check")
+	err := durable.ReplaceFile(path, nil, 0o600)
+	if err == nil {
+		err = errors.Join(os.RemoveAll(path+"-copy"), os.Link(path, path+"-copy"), os.RemoveAll(path+"-copy"), os.Remove(path))
+	}
+	return err
+}
+
+// writeFiles writes everything but the summary that it returns.
+func (m *migration) writeFiles(state *replayedState) (_ *Summary, err error) {
+	summary := &Summary{
+		FormatVersion: protocol.FormatVersion, Descriptor: m.successor.BuildLogConfiguration().Descriptor,
+		AuditedSize: state.base.Store.Size(), Saved: state.saved, WriteCounts: map[Outcome]int{},
+	}
+	summary.Descriptor.WriteNonce = deriveWriteNonce(m.successor.Genesis.ID(), summary.Descriptor.Generation)
+	if summary.Descriptor.InitialStateRoot, err = state.ComputeRoot(); err != nil {
+		return nil, err
+	}
+	store, err := state.CreateSuccessor(summary.Descriptor)
+	if err != nil {
+		return nil, err
+	}
+	path := m.successor.ListNodes(deployment.RoleServer)[0].InitialStatePath()
+	err = durable.StreamFile(path, 0o600, func(file *os.File) error {
+		return writeInitialState(store.VisitRecords, directory.NewInitialStateWriter(file, true)) // An aggregator needs the order of a listing.
+	})
+	if err := errors.Join(err, store.Close()); err != nil {
+		return nil, err
+	}
+	return summary, errors.Join(m.linkInitialState(path), m.writeLaterWrites(state.laterWrites, summary))
+}
+
+// deriveWriteNonce returns a number from 1 to 2^48. The ledger ID distinguishes clusters that share a name and an owner.
+func deriveWriteNonce(ledgerID protocol.Hash, generation uint64) uint64 {
+	digest := protocol.HashBytes(protocol.Statement("write nonce", &ledgerID, protocol.Uint(generation)))
+	return 1 + binary.BigEndian.Uint64(digest[:])>>16
+}
+
+func writeInitialState(visitRecords func(withValues bool, visit func(*protocol.RecordsResponse) error) error, output *directory.InitialStateWriter) error {
+	return errors.Join(visitRecords(true, func(page *protocol.RecordsResponse) error { return output.WritePage(*page) }), output.Finish())
+}
+
+// linkInitialState gives every other server and aggregator the file at path.
+func (m *migration) linkInitialState(path string) error {
+	for _, n := range m.successor.Nodes {
+		if n.InitialStatePath() != path && n.Role != deployment.RoleEdge {
+			if err := errors.Join(os.RemoveAll(n.InitialStatePath()), os.Link(path, n.InitialStatePath()), durable.SyncDirectory(os.Open, n.Directory)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (m *migration) writeLaterWrites(writes []LaterWrite, summary *Summary) error {
+	return durable.StreamFile(m.getPath(LaterWritesFileName), 0o600, func(file *os.File) error {
+		output := bufio.NewWriter(file)
+		encoder := json.NewEncoder(output)
+		for _, write := range writes {
+			summary.WriteCounts[write.Outcome]++
+			if err := encoder.Encode(write); err != nil {
+				return err
+			}
+		}
+		return output.Flush()
+	})
+}

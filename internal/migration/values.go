@@ -1,0 +1,228 @@
+package migration
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tallyrod/tallyrod/internal/operations/mirror"
+	"github.com/tallyrod/tallyrod/internal/store/follow"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// recordBytes is the typical size of a record without its value.
+const recordBytes = 200
+
+// missingValue is a record whose value the mirror lacked.
+type missingValue struct {
+	*protocol.Write
+	keyHash protocol.Hash
+	// isSuperseded says that a node has listed a later version of the key.
+	isFetched, isSuperseded bool
+}
+
+// valueDownload fetches values into the mirror. Each is verified by its hash, so any node may provide any of them.
+type valueDownload struct {
+	state *replayedState
+	// missing is in the order of a listing.
+	missing        []missingValue
+	remainingCount int
+	// unavailableErr is the last error of the current source that leaves open whether it has a value.
+	unavailableErr error
+}
+
+// fetchMissingValues asks the nodes for the values that the mirror lacks. If some remain, it returns them with a *mirror.IncompleteError.
+func (s *replayedState) fetchMissingValues(ctx context.Context, network *follow.Network) ([]missingValue, error) {
+	records, err := s.ListMissingValues()
+	if err != nil || len(records) == 0 {
+		return nil, err
+	}
+	d := &valueDownload{state: s, missing: make([]missingValue, len(records)), remainingCount: len(records)}
+	for index, record := range records {
+		d.missing[index] = missingValue{Write: record, keyHash: protocol.HashKey(record.Key)}
+	}
+	slices.SortFunc(d.missing, func(left, right missingValue) int { return compareKeyHash(left, right.keyHash) })
+	err = mirror.Failover{Network: network}.Run(ctx, func(source *mirror.PacedSource) error {
+		d.unavailableErr = nil
+		if err := d.fetchEntries(source); err != nil {
+			return err
+		} else if err := d.fetchRecords(source); err != nil || d.remainingCount == 0 {
+			return err
+		}
+		return cmp.Or(d.unavailableErr, follow.SourceErrorf("it lacks %d values", d.remainingCount))
+	})
+	return slices.DeleteFunc(d.missing, func(value missingValue) bool { return value.isFetched }), err
+}
+
+func compareKeyHash(value missingValue, keyHash protocol.Hash) int {
+	return bytes.Compare(value.keyHash[:], keyHash[:])
+}
+
+// findMissing returns nil unless the value of key is still missing.
+func (d *valueDownload) findMissing(key string) *missingValue {
+	if index, found := slices.BinarySearchFunc(d.missing, protocol.HashKey(key), compareKeyHash); found && !d.missing[index].isFetched {
+		return &d.missing[index]
+	}
+	return nil
+}
+
+// storeValues stores the missing values among records, which are unverified. The other current records count as progress of source too.
+func (d *valueDownload) storeValues(source *mirror.PacedSource, records []protocol.WriteWithValue) error {
+	var fetched []protocol.WriteWithValue
+	isCounted := map[string]bool{}
+	for _, record := range records {
+		missing := d.findMissing(record.Write.Key)
+		if missing != nil && record.Write.Version > missing.Version {
+			missing.isSuperseded = true
+		}
+		current, err := d.state.ReadRecord(record.Write.Key)
+		if err != nil {
+			return err
+		} else if current == nil || isCounted[current.Key] || (!current.Tombstone && protocol.HashBytes(record.Value) != current.ValueHash) {
+			continue
+		}
+		isCounted[current.Key] = true
+		if source.AddProgress(recordBytes + len(record.Value)); missing != nil {
+			missing.isFetched, fetched = true, append(fetched, protocol.WriteWithValue{Write: *current, Value: record.Value})
+		}
+	}
+	if d.remainingCount -= len(fetched); len(fetched) == 0 {
+		source.AddProgress(mirror.RequestCreditBytes)
+	}
+	return d.state.base.AddValues(fetched)
+}
+
+// fetchEntries requests the values of the later writes by their index, since those are adjacent in the log.
+func (d *valueDownload) fetchEntries(source *mirror.PacedSource) error {
+	writes := slices.DeleteFunc(slices.Clone(d.state.laterWrites), func(later LaterWrite) bool {
+		missing := d.findMissing(later.Key)
+		return missing == nil || missing.ValueHash != later.ValueHash
+	})
+	for position, skippedCount := 0, 0; position < len(writes); position++ {
+		if d.findMissing(writes[position].Key) == nil {
+			continue
+		}
+		var page protocol.EntriesResponse
+		switch err := source.Source(protocol.RouteEntries, &protocol.EntriesRequest{Start: *writes[position].Index, WithValues: true}, &page); {
+		case errors.Is(err, context.DeadlineExceeded):
+			return err
+		case protocol.HasCode(err, protocol.CodePruned): // fetchRecords covers the writes that this search skips.
+			position, skippedCount = position+skippedCount, 2*skippedCount+1
+		case len(page.Entries) == 0 && !d.lacksFirstValue(source, err):
+			return nil
+		}
+		if err := d.storeValues(source, mirror.ListValues(&page)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fetchRecords requests the page of the listing that starts at each missing record.
+func (d *valueDownload) fetchRecords(source *mirror.PacedSource) error {
+	var listedThrough protocol.Hash
+	for index := range d.missing {
+		missing := &d.missing[index]
+		if missing.isFetched || compareKeyHash(*missing, listedThrough) <= 0 {
+			continue
+		}
+		var page protocol.RecordsResponse
+		switch err := source.Source(protocol.RouteRecords, &protocol.RecordsRequest{After: mirror.DecrementHash(missing.keyHash), WithValues: true}, &page); {
+		case err != nil && !d.lacksFirstValue(source, err):
+			return d.unavailableErr
+		case err == nil && len(page.Records) == 0:
+			return nil
+		case err == nil:
+			listedThrough = protocol.HashKey(page.Records[len(page.Records)-1].Write.Key)
+		}
+		if err := d.storeValues(source, page.Records); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lacksFirstValue is PacedSource.ConcernsFirstValue. It sets unavailableErr unless err is nil or the node's answer that it lacks the value.
+func (d *valueDownload) lacksFirstValue(source *mirror.PacedSource, err error) bool {
+	if err == nil {
+		return false
+	}
+	isServing := source.ConcernsFirstValue(err)
+	if !mirror.IsAnswer(err) {
+		d.unavailableErr = err
+	} else if !isServing || protocol.HasCode(err, protocol.CodePruned) { // A listing gets CodePruned only during a compaction.
+		d.unavailableErr = follow.SourceError{Err: protocol.Errorf(protocol.CodeUnavailable, "%v", err)}
+	}
+	return isServing
+}
+
+// MissingValuesError lists the keys whose latest value the nodes lack.
+type MissingValuesError struct {
+	Keys []string
+	// answers has the result of each node.
+	answers error
+}
+
+func (e *MissingValuesError) Error() string {
+	return fmt.Sprintf("neither the mirror nor any node has the latest value of %s, unless a node that did not answer has it:\n%v", describeKeys(e.Keys), e.answers)
+}
+
+func describeKeys(keys []string) string {
+	const maxListedKeys = 20
+	return fmt.Sprintf("%d keys, among them %q", len(keys), keys[:min(len(keys), maxListedKeys)])
+}
+
+// completeValues gives every record of state its value, or deletes it if DeleteMissingValues allows that.
+// A value is missing only if 2f+1 aggregators of each configuration have answered that they lack it.
+func (m *migration) completeValues(ctx context.Context, network *follow.Network, state *replayedState) error {
+	remaining, err := state.fetchMissingValues(ctx, network)
+	incomplete, isIncomplete := errors.AsType[*mirror.IncompleteError](err)
+	if !isIncomplete {
+		return err
+	}
+	if state.isTrial && !slices.ContainsFunc(remaining, func(value missingValue) bool { return !value.isSuperseded }) {
+		return nil // The log still takes writes, and the nodes have dropped the replaced values.
+	}
+	if !m.WithoutAggregators && !includesQuorums(m.configurations, incomplete.Answered) {
+		return fmt.Errorf("%w whether they have %d values that the mirror lacks:\n%w", ErrNoQuorum, len(remaining), err)
+	}
+	keys, err := state.deleteMissingValues(m.OwnerKey)
+	if err == nil && !m.DeleteMissingValues {
+		return &MissingValuesError{keys, incomplete}
+	}
+	return err
+}
+
+// deleteMissingValues deletes each record whose value is missing, and returns those keys, sorted.
+// The tombstone has the record's operation ID and binding, so that an outbox that still has the value restores it.
+// That of a registration does not: the owner cannot revoke a publisher that is not registered, so no outbox may register it again.
+func (s *replayedState) deleteMissingValues(ownerKey *protocol.PrivateKey) (keys []string, err error) {
+	missing, err := s.ListMissingValues()
+	versions := map[string]uint64{}
+	for _, record := range missing {
+		tombstone := &protocol.Write{Key: record.Key, Version: record.Version + 1, Tombstone: true, Binding: record.Binding, OperationID: record.OperationID}
+		if strings.HasPrefix(record.Key, protocol.RegistrationPrefix) {
+			_, _ = rand.Read(tombstone.OperationID[:]) // It never fails.
+		}
+		s.base.Log.SignBoundWrite(tombstone, ownerKey)
+		versions[record.Key], keys, err = record.Version, append(keys, record.Key), errors.Join(err, s.SetRecord(tombstone))
+	}
+	for index := range s.laterWrites {
+		if later := &s.laterWrites[index]; later.Outcome == OutcomeReplayed && versions[later.Key] == later.Version {
+			later.Outcome = OutcomeValueMissing
+			delete(versions, later.Key)
+		}
+	}
+	for _, record := range missing {
+		if versions[record.Key] > 0 { // a record of the mirror's store
+			s.laterWrites = append(s.laterWrites, LaterWrite{Key: record.Key, Version: record.Version, ValueHash: record.ValueHash, Saved: !s.listed[record.Hash()], Outcome: OutcomeValueMissing})
+		}
+	}
+	slices.Sort(keys)
+	return keys, err
+}

@@ -1,0 +1,204 @@
+package inbound
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync/atomic"
+
+	"github.com/tallyrod/tallyrod/internal/net/framing"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// Handler starts one call. It runs on the connection's goroutine, in arrival
+// order, and must not block. It must arrange for [Call.Respond] or [Call.Fail]
+// to be called; until then the call counts against the server's limits. A
+// message from [Peer.Send] needs no response.
+type Handler func(call *Call)
+
+// Call is one request that awaits its response. Its methods may be called from
+// any goroutine. Only the first Respond or Fail has an effect.
+type Call struct {
+	// Request belongs to the handler. It is never reused, so it may be retained
+	// and aliased for any time.
+	Request []byte
+	// WrapResponse, if the handler sets it, replaces the argument of Respond.
+	WrapResponse func(response []byte) []byte
+
+	conn           *serverConn
+	route          *route
+	id             uint64
+	announcedBytes int
+	reservedBytes  atomic.Int64
+	byteCounts     *byteCounts // has reservedBytes
+	oneWay         bool
+	blocking       bool
+	finished       atomic.Bool
+	isOverloaded   atomic.Bool
+	// deliverResponse, if set, takes the response in place of conn.
+	deliverResponse func(status uint16, body []byte)
+}
+
+// Peer returns the authenticated key of the caller on a peer server, and the
+// zero key on a public server.
+func (c *Call) Peer() protocol.PublicKey { return c.conn.peer }
+
+// Context ends when the server stops or notices that the connection is closed.
+// It does not end when the caller merely abandons the call.
+func (c *Call) Context() context.Context { return c.conn.ctx }
+
+// Respond completes the call. It copies response and never blocks. If the
+// caller has a backlog of unread responses it receives CodeOverloaded instead.
+func (c *Call) Respond(response []byte) {
+	if !c.finish() {
+		return
+	}
+	if c.WrapResponse != nil {
+		response = c.WrapResponse(response)
+	}
+	if err := c.checkResponse(len(response)); err != nil {
+		c.sendResponse(encodeError(err))
+		return
+	}
+	c.sendResponse(framing.StatusOK, response)
+}
+
+func (c *Call) sendResponse(status uint16, body []byte) {
+	if c.deliverResponse != nil {
+		c.deliverResponse(status, body)
+		return
+	}
+	c.conn.sendResponse(c.id, status, body)
+}
+
+// Fail completes the call with err. The caller receives the code of the
+// *protocol.Error that err wraps, CodeUnavailable for a context error, and
+// otherwise CodeInternal.
+func (c *Call) Fail(err error) {
+	if c.finish() {
+		status, body := encodeError(err)
+		c.isOverloaded.Store(status == uint16(protocol.CodeOverloaded))
+		c.sendResponse(status, body)
+	}
+}
+
+// finish releases the call's reservation and reports whether a response is due.
+func (c *Call) finish() bool {
+	if c.finished.Swap(true) {
+		return false
+	}
+	c.conn.releaseCall()
+	c.releaseRequestBytes()
+	return !c.oneWay
+}
+
+func (c *Call) checkResponse(size int) error {
+	server := c.conn.server
+	if size > framing.MaxMessageBytes {
+		return protocol.Errorf(protocol.CodeTooLarge, "response of %d bytes on route %s exceeds the limit of %d", size, c.route.name, framing.MaxMessageBytes)
+	}
+	if err := c.AdmitResponse(size); err != nil {
+		return err
+	}
+	return server.filterCall(c.conn.peer, c.route.name)
+}
+
+// initialRequestBytes is the most that a request reserves before any of its body has arrived.
+const initialRequestBytes = 1 << 10
+
+// readRequest reads until EOF or limit bytes, and returns the count of bytes consumed.
+func (c *Call) readRequest(reader io.Reader, limit int) (int, error) {
+	c.announcedBytes = limit
+	if buffered, isBuffered := reader.(*bufio.Reader); isBuffered && buffered.Buffered() >= limit {
+		return c.fillRequest(reader, limit)
+	}
+	server := c.conn.server
+	if server.options.PeersOnly || c.conn.isRegistered.Load() {
+		return c.fillRequest(reader, framing.SmallMessageBytes)
+	}
+	body := server.uploads.addUpload(c, reader)
+	count, err := c.fillRequest(body, initialRequestBytes)
+	if server.uploads.removeUpload(body) {
+		return count, net.ErrClosed
+	}
+	return count, err
+}
+
+// fillRequest makes the buffer and its reservation grow from initialBytes with the bytes received.
+func (c *Call) fillRequest(reader io.Reader, initialBytes int) (int, error) {
+	for len(c.Request) < c.announcedBytes {
+		filled := len(c.Request)
+		size := min(c.announcedBytes, max(initialBytes, 4*filled))
+		if err := c.reserveRequestBytes(size); err != nil {
+			return filled, err
+		}
+		grown := make([]byte, size)
+		copy(grown, c.Request)
+		count, err := io.ReadFull(reader, grown[filled:])
+		c.Request = grown[:filled+count]
+		if err != nil {
+			return len(c.Request), err
+		}
+	}
+	return len(c.Request), nil
+}
+
+// Blocking adapts a function that may block, such as a long poll, by running
+// each call on its own goroutine. ctx is [Call.Context], so the function must
+// set its own timeout. [Server.Serve] waits for it to return.
+func Blocking(handle func(ctx context.Context, request []byte) ([]byte, error)) Handler {
+	return func(call *Call) {
+		call.blocking = true
+		call.conn.server.goroutines.Go(func() {
+			response, err := handle(context.WithValue(call.Context(), callContextKey{}, call), call.Request)
+			if err != nil {
+				call.Fail(err)
+				return
+			}
+			call.Respond(response)
+		})
+	}
+}
+
+type callContextKey struct{}
+
+// PeerFromContext returns [Call.Peer] inside a [Blocking] or [BlockingCBOR] function.
+func PeerFromContext(ctx context.Context) (peer protocol.PublicKey) {
+	if call, found := ctx.Value(callContextKey{}).(*Call); found {
+		peer = call.Peer()
+	}
+	return peer
+}
+
+// IsFromRegisteredNode returns [Call.IsFromRegisteredNode] inside a [Blocking] function.
+func IsFromRegisteredNode(ctx context.Context) bool {
+	call, found := ctx.Value(callContextKey{}).(*Call)
+	return found && call.IsFromRegisteredNode()
+}
+
+// IsFromEdge reports, inside a [Blocking] function, whether the caller has proven a key of [Server.SetEdges].
+func IsFromEdge(ctx context.Context) bool {
+	call, found := ctx.Value(callContextKey{}).(*Call)
+	return found && call.conn.isEdge.Load()
+}
+
+// GetRegisteredKey returns [Call.GetRegisteredKey] inside a [Blocking] function.
+func GetRegisteredKey(ctx context.Context) (key protocol.PublicKey) {
+	if call, found := ctx.Value(callContextKey{}).(*Call); found {
+		key = call.GetRegisteredKey()
+	}
+	return key
+}
+
+// encodeError returns the status and body that represent err on the wire.
+func encodeError(err error) (status uint16, body []byte) {
+	code, message := protocol.CodeInternal, err.Error()
+	if refusal, ok := errors.AsType[*protocol.Error](err); ok && refusal.Code >= 400 && refusal.Code <= 599 {
+		code = refusal.Code
+	} else if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		code = protocol.CodeUnavailable
+	}
+	return uint16(code), []byte(message[:min(len(message), framing.MaxErrorBytes)])
+}

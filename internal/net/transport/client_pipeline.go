@@ -1,0 +1,148 @@
+package transport
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/net/framing"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// With PrefersOneConnection, a short call sends its request behind those of other short calls on the only connection, and
+// reads its response in turn (journal/pipelining.md). Every route is idempotent, so it is sent again if that turn does not come.
+
+const (
+	// pipelineMargin exceeds the time for which a server holds a response for its confirmation.
+	pipelineMargin = protocol.MaxConfirmationHold + 100*time.Millisecond
+	// maxBlockingBytes is the size of a response at which the calls behind it go to another connection.
+	maxBlockingBytes = 64 << 10
+)
+
+// isShortCall is false for long polls and large requests.
+func isShortCall(route string, request []byte) bool {
+	switch route {
+	case protocol.RouteRead, protocol.RouteConfirmedRead, protocol.RouteWrite, protocol.RouteConfirmedWrite, protocol.RouteConfirmation,
+		protocol.RouteRelayAttest, protocol.RouteRelayBoundary, protocol.RouteRelayValues, protocol.RouteEdges, protocol.RouteProof:
+		return len(request) <= maxStartedBytes
+	}
+	return false
+}
+
+// startPipeline lets short calls follow the one that has just sent its request on conn.
+func (p *connPool) startPipeline(conn *httpConn) {
+	if !p.prefersOneConn {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	conn.acceptsPipelinedCalls, conn.shortCallTime = true, time.Now()
+	p.sendPipelinedCalls()
+}
+
+// redirectPipelinedCalls is called while conn receives a large response.
+func (p *connPool) redirectPipelinedCalls(conn *httpConn) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	conn.shortCallTime = time.Time{}
+	if p.recallPipelinedCalls(conn) {
+		p.dialForWaiters()
+	}
+}
+
+// The caller of each method below holds the mutex.
+
+// getQueueLimit returns how many short calls may wait for the only connection. A proxy answers
+// them one after another, so a long queue is faster than a handshake only at a distance.
+func (p *connPool) getQueueLimit() int {
+	if len(p.open) > 0 && p.dialDuration < queueMargin {
+		return maxQueuedCalls
+	}
+	return framing.MaxPipelinedCalls - 1
+}
+
+func (p *connPool) isQueueTooLong() bool {
+	count := p.waiters.Len()
+	return count > p.getQueueLimit() || count > maxQueuedCalls && p.waiters.Back().Value.(*connWaiter).request == nil
+}
+
+// sendPipelinedCalls sends the requests of the waiting short calls, if there is one connection and it accepts them.
+func (p *connPool) sendPipelinedCalls() {
+	if len(p.open) != 1 || p.waiters.Len() == 0 {
+		return
+	}
+	conn := slices.Collect(maps.Keys(p.open))[0]
+	for next := p.waiters.Front(); next != nil && conn.acceptsPipelinedCalls && len(conn.pipelinedCalls) < p.getQueueLimit(); {
+		waiting := next.Value.(*connWaiter)
+		if next = next.Next(); waiting.request != nil && conn.countPipelinedBytes()+len(waiting.request) <= maxStartedBytes {
+			p.sendPipelinedCall(conn, waiting)
+		}
+	}
+}
+
+func (c *httpConn) countPipelinedBytes() (byteCount int) {
+	for _, sent := range c.pipelinedCalls {
+		byteCount += sent.byteCount
+	}
+	return byteCount
+}
+
+// pipelinedCall is a pipelined request. Its response is discarded if waiter is nil.
+type pipelinedCall struct {
+	waiter    *connWaiter
+	byteCount int
+	timer     *time.Timer
+}
+
+func (p *connPool) sendPipelinedCall(conn *httpConn, waiting *connWaiter) {
+	p.waiters.Remove(waiting.element)
+	sent := &pipelinedCall{waiter: waiting, byteCount: len(waiting.request)}
+	waiting.pipelinedCall, conn.pipelinedCalls = sent, append(conn.pipelinedCalls, sent)
+	if _, err := conn.stream.Conn.Write(waiting.request); err != nil {
+		// A canceled call's deadline fails only some writes, and the later responses would go to the wrong calls.
+		_ = conn.socket.Close()
+	} else {
+		wait.Notify(waiting.sent)
+	}
+	sent.timer = time.AfterFunc(p.dialDuration+pipelineMargin, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if sent.waiter != nil && p.recallPipelinedCalls(conn) {
+			p.dialForWaiters()
+		}
+	})
+}
+
+// recallPipelinedCalls makes the pipelined calls of conn wait for a connection again, and reports whether there were any.
+func (p *connPool) recallPipelinedCalls(conn *httpConn) (hasRecalled bool) {
+	conn.acceptsPipelinedCalls = false
+	for _, sent := range slices.Backward(conn.pipelinedCalls) {
+		if waiting := sent.detachWaiter(); waiting != nil {
+			waiting.element, hasRecalled = p.waiters.PushFront(waiting), true
+		}
+	}
+	return hasRecalled
+}
+
+// passToPipelinedCall gives conn to the call whose response is next, and returns false if there is none.
+func (p *connPool) passToPipelinedCall(conn *httpConn) bool {
+	if len(conn.pipelinedCalls) == 0 {
+		return false
+	}
+	waiting := conn.pipelinedCalls[0].detachWaiter()
+	if conn.pipelinedCalls = slices.Delete(conn.pipelinedCalls, 0, 1); waiting != nil {
+		waiting.leases <- connLease{conn: conn, isSent: true}
+	} else {
+		go p.discardResponse(conn)
+	}
+	return true
+}
+
+func (f *pipelinedCall) detachWaiter() (waiting *connWaiter) {
+	if waiting, f.waiter = f.waiter, nil; waiting != nil {
+		waiting.pipelinedCall = nil
+	}
+	f.timer.Stop()
+	return waiting
+}
