@@ -64,7 +64,7 @@ func (r *ReadResponse) sortProofs(request *ReadRequest) []keyProof {
 }
 
 // OmitSharedNodes clears each sibling in the state proofs that another of them holds or determines, so that
-// no trie node is sent twice. VerifyRead restores them. Clients of the first release need complete proofs.
+// no trie node is sent twice. VerifyRead restores them.
 func (r *ReadResponse) OmitSharedNodes(request *ReadRequest) {
 	proofs := r.sortProofs(request)
 	for index := 1; index < len(proofs); index++ {

@@ -12,7 +12,7 @@ import (
 // Limits of one request.
 const (
 	MaxViews = 16
-	// MaxRequestKeys bounds a read, and MaxReadKeys one leaf of it. A server of the first release takes only one leaf.
+	// MaxRequestKeys bounds a read, and MaxReadKeys one leaf of it.
 	MaxRequestKeys   = 1024
 	MaxReadKeys      = 64
 	MaxRequestWrites = 128

@@ -42,16 +42,16 @@ var requestTypes = map[string]wire.Message{
 	protocol.RouteRecordProof: new(protocol.RecordRequest), api.RouteRecords: new(protocol.RecordRequest), api.RouteFindRecord: new(api.LabelRequest),
 	api.RouteHeads: new(api.HeadsRequest), api.RouteState: new(protocol.Hash), api.RouteFinal: new(protocol.Hash),
 	protocol.RouteCommitment: new(protocol.CommitmentRequest), api.RouteRecordTimes: new(protocol.RecordRequest), api.RouteQueuedViews: new(api.QueuedViewsRequest),
-	aggregator.RouteSummary: new(boolField), aggregator.RouteSummary + signedSuffix: new(boolField), api.RouteStatus: new(uintField),
-	aggregator.RouteFinalState: new(wire.Empty), aggregator.RouteFinalState + signedSuffix: new(wire.Empty),
-	protocol.RouteLargestView: new(wire.Empty), protocol.RouteLargestView + signedSuffix: new(wire.Empty),
-	protocol.RouteStoredView: new(wire.Empty), protocol.RouteStoredView + signedSuffix: new(wire.Empty),
-	protocol.RouteDiskLow: new(wire.Empty), protocol.RouteEpoch: new(wire.Empty), protocol.RouteServerState: new(wire.Empty),
+	aggregator.RouteSummary: new(boolField), api.RouteStatus: new(uintField),
+	aggregator.RouteFinalState: new(wire.Empty),
+	protocol.RouteLargestView:  new(wire.Empty),
+	protocol.RouteStoredView:   new(wire.Empty),
+	protocol.RouteDiskLow:      new(wire.Empty), protocol.RouteEpoch: new(wire.Empty), protocol.RouteServerState: new(wire.Empty),
 	protocol.RouteLogStatus: new(wire.Empty), protocol.RouteLedgerID: new(wire.Empty),
 }
 
-// signedSuffix marks the variant of a route whose request starts with a nonce.
-const signedSuffix = "/signed"
+// signedRoutes take a request that starts with a nonce.
+var signedRoutes = []string{aggregator.RouteSummary, aggregator.RouteFinalState, protocol.RouteLargestView, protocol.RouteStoredView}
 
 type (
 	boolField bool
@@ -161,9 +161,13 @@ func (g messageGenerator) generateMessage(messageType reflect.Type, seed uint64,
 
 // generateRequest returns a request that decodes as the type of example.
 func (g *messageGenerator) generateRequest(route string, example wire.Message) []byte {
-	if unsignedRoute, isSigned := strings.CutSuffix(route, signedSuffix); isSigned {
-		return slices.Concat(g.generateRequest("", new(protocol.Hash)), g.generateRequest(unsignedRoute, example))
+	if slices.Contains(signedRoutes, route) {
+		return slices.Concat(g.generateBody("", new(protocol.Hash)), g.generateBody(route, example))
 	}
+	return g.generateBody(route, example)
+}
+
+func (g *messageGenerator) generateBody(route string, example wire.Message) []byte {
 	for messageType := reflect.TypeOf(example).Elem(); ; {
 		// Most messages do not decode, so only the others are generated again with signatures.
 		seed := g.Uint64()

@@ -50,7 +50,7 @@ var validatorPeerRequests = map[string]requestBuilder{"/v1/ledger/message": (*pe
 
 // serverPeerRequests lists the fields of each request whose type is unexported.
 var serverPeerRequests = map[string]requestBuilder{
-	"/v1/server/final-state": joinFields(), "/v1/server/retention": joinFields(), "/v1/server/quota-start": joinFields(),
+	"/v1/server/final-state": joinFields(), "/v1/server/retention": joinFields(),
 	"/v1/server/serving": joinFields(), "/v1/raft/snapshot-keepalive": joinFields(),
 	"/v1/server/prefix": joinFields(new(protocol.TreeHead)), "/v1/raft/proposals": joinFields(new(uintField), new(uintField), new(uintField)),
 	"/v2/server/pin-value": joinFields(new(protocol.WriteWithValue)), "/v1/server/fetch-value": joinFields(new(protocol.Write)),
@@ -59,8 +59,8 @@ var serverPeerRequests = map[string]requestBuilder{
 		const storageVersion = 1
 		return append([]byte{storageVersion}, joinFields(new(uintField), new(uintField), new(uintField))(s)...)
 	},
-	raftcluster.RouteSnapshot: (*peerSender).generateSnapshotRequest, raftcluster.RouteSnapshotWithoutBatches: (*peerSender).generateSnapshotRequest,
-	cosigning.RouteQuorum: joinFields(new(protocol.Hash), new(boolField), new(uintField), new(uintField), new(uintField), new(cosignaturesField)),
+	raftcluster.RouteSnapshot: (*peerSender).generateSnapshotRequest,
+	cosigning.RouteQuorum:     joinFields(new(protocol.Hash), new(boolField), new(uintField), new(uintField), new(uintField), new(cosignaturesField)),
 
 	replication.RouteRecovery: (*peerSender).generateRecoveryRequest, replication.RouteReport: addClusterTag(joinFields(new(boolField), new(boolField))),
 	replication.RouteRaft: addClusterTag(func(s *peerSender) []byte {

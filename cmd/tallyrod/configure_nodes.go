@@ -25,8 +25,7 @@ func checkNode(ctx context.Context, endpoint protocol.Endpoint, role deployment.
 	defer cancel()
 	var status struct {
 		PublicKey protocol.PublicKey `json:"public_key"`
-		// Log is absent for a server of an earlier release.
-		Log protocol.Hash `json:"log"`
+		Log       protocol.Hash      `json:"log"`
 		// Only an aggregator has AcknowledgmentEpoch, and only a server has Term.
 		AcknowledgmentEpoch *uint64 `json:"acknowledgment_epoch"`
 		Term                *uint64 `json:"term"`
@@ -39,7 +38,7 @@ func checkNode(ctx context.Context, endpoint protocol.Endpoint, role deployment.
 		return fmt.Errorf("the node at %s does not have the role %s", endpoint.URL, role)
 	case status.PublicKey != endpoint.PublicKey && !endpoint.PublicKey.IsZero():
 		return fmt.Errorf("the node at %s has key %s; expected %s", endpoint.URL, status.PublicKey, endpoint.PublicKey)
-	case status.Log != logID && !status.Log.IsZero():
+	case status.Log != logID:
 		return fmt.Errorf("the node at %s belongs to log %s; expected %s. Check its genesis file and generation", endpoint.URL, status.Log, logID)
 	}
 	return nil

@@ -150,7 +150,7 @@ func (c *cluster) checkWithheldEntries(waitsForVerdict bool) {
 	view = c.server.writeKey("key", "third")
 	epoch := c.sendAttestation(c.newAttestation(1, view), 0, 1, 2).Epoch
 	var largest protocol.LargestViewResponse
-	if c.requireNoError(c.callAggregator(0, protocol.RouteLargestView, emptyMessage, &largest)); largest.View.Size < view.Size {
+	if c.requireNoError(c.callSignedRoute(0, protocol.RouteLargestView, emptyMessage, &largest)); largest.View.Size < view.Size {
 		c.Errorf("the largest view has size %d; expected at least %d", largest.View.Size, view.Size)
 	}
 	c.waitUntil("an overdue report", func() bool { return c.getStatus(0).Overdue != 0 })

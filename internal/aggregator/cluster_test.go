@@ -126,6 +126,17 @@ func (c *cluster) waitUntil(description string, isDone func() bool) {
 	testutil.WaitUntilInContext(c.ctx, c, description, isDone)
 }
 
+// callSignedRoute adds a nonce to request, and skips the signature of response.
+func (c *cluster) callSignedRoute(index int, route string, request, response wire.Message) error {
+	return c.callAggregator(index, route, protocol.Layout(func(c *wire.Codec) {
+		new(protocol.Hash).Code(c)
+		request.Code(c)
+	}), protocol.Layout(func(c *wire.Codec) {
+		new(protocol.Signature).Code(c)
+		response.Code(c)
+	}))
+}
+
 // getPath returns the body of a GET, or nothing if the aggregator does not listen.
 func (c *cluster) getPath(index int, path string) string {
 	address := c.configs[index].ListenAddress

@@ -41,5 +41,5 @@ func TestImpostorHidesNoViews(t *testing.T) {
 }
 
 func TestImpostorHidesNoViewsOfAnEarlierReleasesLog(t *testing.T) {
-	testutil.ExpectFailure(t, checkImpostorSummary(t, "test"))
+	testutil.RequireNoError(t, checkImpostorSummary(t, "test"))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // newClusterInLedgerOutage returns four running aggregators whose validators have stopped.
@@ -42,7 +43,7 @@ func TestRestartedAggregatorCosignsDuringALedgerOutage(t *testing.T) {
 			for _, index := range test.restarted {
 				c.waitUntil("a cosignature", func() bool { return c.getStatus(index).CosignedSize >= view.Size })
 				var largest protocol.LargestViewResponse
-				if c.requireNoError(c.callAggregator(index, protocol.RouteLargestView, emptyMessage, &largest)); largest.View.Size < view.Size {
+				if c.requireNoError(c.callSignedRoute(index, protocol.RouteLargestView, emptyMessage, &largest)); largest.View.Size < view.Size {
 					t.Errorf("aggregator %d names a view of size %d to the voters; expected at least %d", index, largest.View.Size, view.Size)
 				}
 			}
@@ -53,7 +54,7 @@ func TestRestartedAggregatorCosignsDuringALedgerOutage(t *testing.T) {
 func TestPeerStateMustBeProvenAndHaveTheStoredConfigurations(t *testing.T) {
 	c := newClusterInLedgerOutage(t)
 	fetchState := func(sender string) (final api.FinalState, err error) {
-		err = c.callAggregator(0, RouteFinalState, SealPeerRequest(c.server.log.ID, protocoltest.NewKey(sender), RouteFinalState, emptyMessage), &final)
+		err = c.callSignedRoute(0, RouteFinalState, SealPeerRequest(c.server.log.ID, protocoltest.NewKey(sender), RouteFinalState, emptyMessage), &final)
 		return final, err
 	}
 	if _, err := fetchState("client"); !protocol.HasCode(err, protocol.CodeForbidden) {
@@ -73,7 +74,7 @@ func TestPeerStateMustBeProvenAndHaveTheStoredConfigurations(t *testing.T) {
 
 func TestAllAggregatorsRecoverDuringALedgerOutage(t *testing.T) {
 	c, final := newClusterInLedgerOutage(t), new(api.FinalState)
-	c.requireNoError(c.callAggregator(0, RouteFinalState, SealPeerRequest(c.server.log.ID, protocoltest.NewKey("aggregator1"), RouteFinalState, emptyMessage), final))
+	c.requireNoError(c.callSignedRoute(0, RouteFinalState, SealPeerRequest(c.server.log.ID, protocoltest.NewKey("aggregator1"), RouteFinalState, emptyMessage), final))
 	c.server.finalState.Store(final)
 	for _, stop := range c.stops {
 		stop()
@@ -86,7 +87,9 @@ func TestAllAggregatorsRecoverDuringALedgerOutage(t *testing.T) {
 	c.runAggregators(0, 1, 2, 3)
 	for index := range 4 {
 		var largest protocol.LargestViewResponse
-		c.waitUntil("the recovery", func() bool { return c.callAggregator(index, protocol.RouteLargestView, emptyMessage, &largest) == nil })
+		c.waitUntil("the recovery", func() bool {
+			return c.callSignedRoute(index, protocol.RouteLargestView, emptyMessage, &largest) == nil
+		})
 		if largest.View.Size < view.Size {
 			t.Errorf("aggregator %d names a view of size %d to the voters; expected at least %d", index, largest.View.Size, view.Size)
 		}
@@ -107,10 +110,10 @@ func TestWholeSiteRecoversDuringALedgerOutage(t *testing.T) {
 	}
 	c.runAggregators(0, 1, 2, 3)
 	for index := range 4 {
-		c.requireNoError(c.callAggregator(index, protocol.RouteStoredView, emptyMessage, new(protocol.LargestViewResponse)))
+		c.requireNoError(c.callSignedRoute(index, protocol.RouteStoredView, emptyMessage, new(protocol.LargestViewResponse)))
 	}
 	c.requireNoError(wait.Sleep(c.ctx, 3*peerStateInterval))
-	_, err := c.clients[0].Call(c.ctx, protocol.RouteLargestView, nil)
+	_, err := c.clients[0].Call(c.ctx, protocol.RouteLargestView, wire.Encode(new(protocol.Hash)))
 	testutil.ExpectFailure(t, err)
 }
 
@@ -128,7 +131,7 @@ func TestNewMemberWithoutValidatorsOmitsItsConfigurationFromItsSummary(t *testin
 	c.waitUntil("the state of a peer", func() bool { return c.getStatus(4).Progress.ConfigurationSequence == 1 })
 	var summary audit.Summary
 	request := SealPeerRequest(c.server.log.ID, protocoltest.NewKey("aggregator0"), RouteSummary, codeFlag(new(false)))
-	if c.requireNoError(c.callAggregator(4, RouteSummary, request, &summary)); summary.FinalSequence != 0 {
+	if c.requireNoError(c.callSignedRoute(4, RouteSummary, request, &summary)); summary.FinalSequence != 0 {
 		t.Errorf("the summary has the final sequence %d; expected 0", summary.FinalSequence)
 	}
 }

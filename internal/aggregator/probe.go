@@ -98,20 +98,13 @@ func (a *aggregator) requestCommitment() {
 	}
 }
 
-// fetchCommitment shows the ledger's epoch to a server that lacks it. The first request is empty, because earlier releases accept no other.
+// fetchCommitment shows the ledger's epoch to a server that lacks it.
 func (a *aggregator) fetchCommitment(ctx context.Context, server protocol.Endpoint) (*protocol.Commitment, error) {
 	view, genesis := a.ledgerView.Load(), a.node.Genesis
-	epoch := genesis.Ledger.EpochAt(view.tipHeader.Height)
-	var commitment, renewed protocol.Commitment
-	err := a.callNode(ctx, server, protocol.RouteCommitment, emptyMessage, &commitment)
-	if protocol.HasCode(err, protocol.CodeUnavailable) || (err == nil && commitment.Epoch < epoch) {
-		request := a.identity.SignCommitmentRequest(genesis.ID(), epoch, a.node.Key)
-		if view.provenFinal != nil {
-			request.Final = &view.provenFinal.Proof
-		}
-		if a.callNode(ctx, server, protocol.RouteCommitment, &request, &renewed) == nil {
-			return &renewed, nil
-		}
+	request := a.identity.SignCommitmentRequest(genesis.ID(), genesis.Ledger.EpochAt(view.tipHeader.Height), a.node.Key)
+	if view.provenFinal != nil {
+		request.Final = &view.provenFinal.Proof
 	}
-	return &commitment, err
+	commitment := new(protocol.Commitment)
+	return commitment, a.callNode(ctx, server, protocol.RouteCommitment, &request, commitment)
 }

@@ -112,7 +112,7 @@ func (s *mockServer) registerRoutes(listener *inbound.Server, mode *atomic.Int32
 		request.WithValues = request.WithValues && replicaMode(mode.Load()) != modeWithholdingValues
 		return s.store.AnswerRecords(request)
 	}))
-	handleCommitment := handleMock(s, mode, func(*wire.Empty) (wire.Message, error) {
+	handleCommitment := handleMock(s, mode, func(*protocol.CommitmentRequest) (wire.Message, error) {
 		return new(s.log.SignCommitment(s.genesis.ID(), s.commitmentEpoch.Load(), s.log.Checkpoint(), protocoltest.NewKey("server"))), nil
 	})
 	listener.Handle(protocol.RouteCommitment, protocol.MaxCommitmentRequestBytes, func(call *inbound.Call) {

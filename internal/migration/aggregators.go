@@ -76,11 +76,7 @@ func (m *migration) checkAggregators(ctx context.Context, logID protocol.Hash) e
 }
 
 func (m *migration) waitForRecovery(ctx context.Context, member protocol.Endpoint, logID protocol.Hash) error {
-	var status struct {
-		aggregator.Status
-		// CosignedSize is absent in the first release, which lacks protocol.RouteRetire.
-		CosignedSize *uint64 `json:"cosigned_size"`
-	}
+	var status aggregator.Status
 	err := wait.Until(ctx, retryInterval, func() (bool, error) {
 		content, err := m.remote.FetchPath(ctx, member, aggregator.StatusPath)
 		if err == nil {
@@ -91,9 +87,7 @@ func (m *migration) waitForRecovery(ctx context.Context, member protocol.Endpoin
 		}
 		return status.IsRecovered, err
 	})
-	if status.Log == logID && status.CosignedSize == nil {
-		return errors.New("it runs the first release, which cannot retire a log; upgrade it")
-	} else if err != nil && status.Log == logID {
+	if err != nil && status.Log == logID {
 		return fmt.Errorf("it has not recovered its views from its peers: %w", err)
 	}
 	return err

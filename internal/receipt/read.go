@@ -40,7 +40,7 @@ func (r *Read) Decode(encoded []byte) error {
 	return nil
 }
 
-// CompleteResponse adds the range proof to a response that has all other fields, and may clear siblings of its state proofs.
+// CompleteResponse adds the range proof to a response that has all other fields, and clears the shared siblings of its state proofs.
 // valueBytes is the size of its values, loaded or not.
 func (r *Read) CompleteResponse(response *protocol.ReadResponse, valueBytes int, readNode protocol.NodeReader) (err error) {
 	if valueBytes > protocol.MaxValueBytes {
@@ -50,9 +50,7 @@ func (r *Read) CompleteResponse(response *protocol.ReadResponse, valueBytes int,
 	if err := CheckViews(&r.Request.Views, size); err != nil {
 		return err
 	}
-	if r.TakesConfirmation || len(r.Request.Queries) > protocol.MaxReadKeys { // No client of the first release sends either.
-		response.OmitSharedNodes(&r.Request)
-	}
+	response.OmitSharedNodes(&r.Request)
 	response.Proof, err = r.Request.Views.ProveReusing(response.Proof, size, []uint64{size - 1}, readNode)
 	return err
 }

@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -128,10 +127,4 @@ func (r *replica) checkAggregatorSpace(next *protocol.WriteWithValue) error {
 		return nil
 	}
 	return errAggregatorDisks
-}
-
-// lacksSpaceForAllWrites reports whether each result is errAggregatorDisks. The request must then fail, or a Go client of an earlier release
-// repeats a large upload without end. Otherwise it must not, because a client sends its pending puts together with the deletions that free the space.
-func (w *writeCall) lacksSpaceForAllWrites() bool {
-	return !slices.ContainsFunc(w.results, func(result directory.WriteResult) bool { return !errors.Is(result.Refusal, errAggregatorDisks) })
 }

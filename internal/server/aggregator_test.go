@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallyrod/tallyrod/internal/net/inbound"
+	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
@@ -35,9 +36,6 @@ func (c *testCluster) startAuditNodes() {
 		mock := &mockAggregator{member: index, key: protocoltest.NewKey(fmt.Sprint("aggregator", index))}
 		server, err := inbound.Listen("127.0.0.1:0", inbound.ServerOptions{Key: mock.key})
 		testutil.RequireNoError(c, err)
-		server.Handle(protocol.RouteLargestView, 0, func(call *inbound.Call) {
-			call.Respond(wire.Encode(&protocol.LargestViewResponse{View: c.largestView.Load()}))
-		})
 		server.Handle(protocol.RouteDiskLow, 0, func(call *inbound.Call) {
 			call.Respond(wire.Encode(protocol.Layout(func(c *wire.Codec) { c.Bool(new(mock.isDiskLow.Load())) })))
 		})
@@ -50,6 +48,9 @@ func (c *testCluster) startAuditNodes() {
 	c.Cleanup(running.Wait)
 	for index, server := range servers {
 		c.aggregators[index].cosigners = protocol.NewCosigners(c.genesis.ID(), c.log, &c.genesis.Log)
+		(&node.Node{Key: c.aggregators[index].key, PublicServer: server}).HandleSigned(c.log, protocol.RouteLargestView, 0, func(call *inbound.Call) {
+			call.Respond(wire.Encode(&protocol.LargestViewResponse{View: c.largestView.Load()}))
+		})
 		running.Go(func() { _ = server.Serve(c.Context()) })
 	}
 }

@@ -44,14 +44,10 @@ func (r *replica) appendBatches(proposals []replication.Proposal, batches []*seq
 		for _, err := range batch.Skipped {
 			r.node.Logger.Error("skipped a corrupt submission", "error", err)
 		}
-		if err := r.updateQuotaStart(proposals[index].Index, batch); err != nil {
-			return err
-		}
 		inputs[index] = r.makeStoreBatch(proposals[index].Index, batch)
 		inputs[index].BeforeUpdate = r.proofs.waitForStateRead
 	}
 	results, err := r.store.SequenceAll(inputs, directory.Commit{Metadata: proposals[len(proposals)-1].Metadata})
-	r.quota.appliedSize = r.store.Size()
 	r.isFetchingValue.Store(false)
 	for index := 0; index < len(batches) && err == nil; index++ {
 		err = r.startResponses(proposals[index].Index, batches[index], &results[index])
@@ -145,6 +141,6 @@ func (r *replica) DecodeBatch(proposal replication.Proposal) (directory.Batch, e
 func (r *replica) makeStoreBatch(raftIndex uint64, batch *sequencing.Batch) directory.Batch {
 	return directory.Batch{
 		TimestampMillis: batch.TimestampMillis, Writes: batch.Writes, ReadsRoot: batch.ReadsRoot,
-		References: batch.References, FetchValue: r.fetchValue, IgnoresQuota: !r.isQuotaEnforced(raftIndex),
+		References: batch.References, FetchValue: r.fetchValue, IgnoresQuota: r.quotaStart.exemptsBatch(raftIndex, batch),
 	}
 }

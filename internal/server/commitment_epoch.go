@@ -77,6 +77,9 @@ func (l *ledgerFollower) selectCommitmentEpoch(encodedRequest []byte) (epoch uin
 		if err := protocol.DecodeRequest(encodedRequest, &request); err != nil {
 			return 0, err
 		}
+		if view != nil && request.Epoch <= epoch {
+			return epoch, nil
+		}
 		if err := l.relayedEpochs.addRequest(genesis, l.replica.log, configurations, &request); err != nil {
 			return 0, err
 		}

@@ -52,7 +52,6 @@ func (r *replica) registerRoutes() {
 	peers.Handle(routeHistory, maxQueryBytes, inbound.BlockingWire(r.answerHistory))
 	peers.Handle(routeRetention, 0, inbound.Blocking(r.answerRetention))
 	peers.Handle(routePrefix, maxQueryBytes, inbound.BlockingWire(r.answerPrefix))
-	peers.Handle(routeQuotaStart, 0, inbound.BlockingWire(r.answerQuotaStart))
 	peers.Handle(routeFinalState, 0, inbound.BlockingWire(r.ledger.answerFinalState))
 }
 

@@ -58,7 +58,7 @@ type replica struct {
 	advertiser *edgelist.Advertiser
 	edges      atomic.Pointer[protocol.EdgeList]
 	tickSizes  tickSizes
-	quota      quotaActivation
+	quotaStart quotaStart
 	// bucket and values are nil without Config.ObjectStorage.
 	bucket *objectstore.Bucket
 	values *objectstore.Values
@@ -204,8 +204,7 @@ func (r *replica) open(ctx context.Context) error {
 func (r *replica) openStore(ctx context.Context) (err error) {
 	options := directory.Options{Path: r.getPath("directory"), FileSystem: r.config.fileSystem, Log: r.log, CacheBytes: r.config.CacheBytes}
 	options.GetAgreedSize = r.agreedSize.Load
-	// The first release ignored the quota, also in the batches that this store has yet to apply.
-	options.BeforeConversion = func() error { return r.storeQuotaStart(quotaStartPending) }
+	options.BeforeConversion = r.exemptStoredBatches
 	if r.config.ObjectStorage != nil {
 		if r.bucket, err = objectstore.NewBucket(*r.config.ObjectStorage, r.log.ID, r.node.Registry); err != nil {
 			return node.ConfigError{Err: fmt.Errorf("object_storage: %w", err)}
@@ -251,7 +250,7 @@ func (r *replica) run(callerCtx context.Context) error {
 	for _, task := range append(r.cluster.ListLoops(),
 		r.node.Serve, r.sequencer.run, r.runRounds, r.runLargeAnswers, r.confirmer.runTimer, r.confirmer.streamLog, r.ledger.run,
 		r.enforceRetention, r.reloadMembership, r.uploadValues, r.backfillLog, r.relay.Run, r.runDownloads, r.firstChecks.run, r.secondChecks.run,
-		r.verifyValues, r.repairValues, r.replaceOutdatedStore, r.activateQuota, r.expirePins, r.pollAggregatorDisks,
+		r.verifyValues, r.repairValues, r.replaceOutdatedStore, r.expirePins, r.pollAggregatorDisks,
 	) {
 		group.Go(func() error {
 			if err := task(ctx); !errors.Is(err, cluster.ErrStoreReplaced) {

@@ -6,12 +6,10 @@ import (
 	"os"
 	"testing"
 
-	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/server/cluster"
 	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
-	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
@@ -73,8 +71,8 @@ func TestAgreedStoreIsExportedAfterARestartWithoutItsRaftLog(t *testing.T) {
 	client.requireValue(followers[1], "key", []byte("value"))
 }
 
-// A restarted voter has no agreed root. Earlier releases refuse the frames of batches.
-func TestOnlyAnImporterThatAsksGetsBatches(t *testing.T) {
+// A restarted voter has no agreed root.
+func TestSnapshotWithoutAnAgreedRootHasBatches(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 0)
 	exporter := c.replicas[0]
@@ -82,33 +80,13 @@ func TestOnlyAnImporterThatAsksGetsBatches(t *testing.T) {
 	c.start(exporter)
 	c.waitUntilListening(exporter)
 	peer := c.dialAsPeer(c.replicas[1], exporter)
-	for route, expectsBatches := range map[string]bool{"/v1/raft/snapshot": false, cluster.RouteSnapshot: true} {
-		stream, err := peer.Call(t.Context(), route, wire.Append([]byte{0, 1}, new(directory.Audit))) // offset 0, with an audit
-		testutil.RequireNoError(t, err)
-		var frameTypes []byte
-		for ; len(stream) > 0; stream = stream[9+binary.BigEndian.Uint32(stream[1:])+binary.BigEndian.Uint32(stream[5:]):] {
-			frameTypes = append(frameTypes, stream[0])
-		}
-		if !bytes.HasSuffix(frameTypes, []byte("ec")) || bytes.ContainsAny(frameTypes, "tur") != expectsBatches {
-			t.Errorf("%s has frames %q; expected a link, and batches: %t", route, frameTypes, expectsBatches)
-		}
+	stream, err := peer.Call(t.Context(), cluster.RouteSnapshot, wire.Append([]byte{0, 1}, new(directory.Audit))) // offset 0, with an audit
+	testutil.RequireNoError(t, err)
+	var frameTypes []byte
+	for ; len(stream) > 0; stream = stream[9+binary.BigEndian.Uint32(stream[1:])+binary.BigEndian.Uint32(stream[5:]):] {
+		frameTypes = append(frameTypes, stream[0])
 	}
-}
-
-// earlierExporterFilter removes the snapshot route that earlier releases lack.
-type earlierExporterFilter struct{ node.TrafficFilter }
-
-func (f earlierExporterFilter) FilterInbound(key protocol.PublicKey, route string) error {
-	if route == cluster.RouteSnapshot {
-		return protocol.Errorf(protocol.CodeNotFound, "unknown route %q", route)
+	if !bytes.HasSuffix(frameTypes, []byte("ec")) || !bytes.ContainsAny(frameTypes, "tur") {
+		t.Errorf("the snapshot has frames %q; expected a link and batches", frameTypes)
 	}
-	return f.TrafficFilter.FilterInbound(key, route)
-}
-
-func TestSnapshotOfAnEarlierReleaseIsLoaded(t *testing.T) {
-	t.Parallel()
-	// A read replica starts from a snapshot.
-	startCluster(t, 3, 1, func(config *Config) {
-		config.SetTrafficFilter(func(n *node.Node) node.TrafficFilter { return earlierExporterFilter{netfault.NewFilter(n)} })
-	})
 }

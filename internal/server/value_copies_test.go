@@ -44,7 +44,7 @@ func (f failingFetchFilter) FilterOutbound(key protocol.PublicKey, route string)
 		if f.fetchCount.Add(1) <= int32(peerCount*4*time.Second/fetchRetryDelay) {
 			return errors.New("injected connection failure")
 		}
-	case cluster.RouteSnapshot, cluster.RouteSnapshotWithoutBatches:
+	case cluster.RouteSnapshot:
 		f.snapshotCount.Add(1)
 	}
 	return f.TrafficFilter.FilterOutbound(key, route)

@@ -240,10 +240,6 @@ func (r *replica) findHolders(call *writeCall, size uint64) {
 // answerWrite refuses a single write only for a cause that holds on every replica. A local cause fails
 // the whole call, so that the client repeats it elsewhere; the writes that were applied get their receipts there.
 func (r *replica) answerWrite(call *writeCall, frame responseFrame) {
-	if call.lacksSpaceForAllWrites() {
-		call.call.Fail(errAggregatorDisks)
-		return
-	}
 	response := protocol.WriteResponse{Checkpoint: frame.checkpoint, Results: make([]protocol.WriteResult, len(call.results))}
 	indexes := make([]uint64, 0, len(call.results))
 	for position := range call.results {

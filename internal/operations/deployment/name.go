@@ -4,16 +4,16 @@ import (
 	"crypto/rand"
 	"fmt"
 	"regexp"
-
-	"github.com/tallyrod/tallyrod/internal/platform/node"
 )
 
 // A write's signature names only the directory's name and owner. If two clusters shared both, anyone could submit
 // the public writes of one to the other, such as a key that was revoked later. So each cluster's name has a random suffix.
 var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{0,63}$`)
 
+var uniqueSuffixPattern = regexp.MustCompile(`\.[0-9a-f]{16}$`)
+
 // HasUniqueName reports whether the directory's name has a random suffix, which earlier releases did not add.
-func HasUniqueName(name string) bool { return node.UniqueSuffixPattern.MatchString(name) }
+func HasUniqueName(name string) bool { return uniqueSuffixPattern.MatchString(name) }
 
 // makeUniqueName replaces the suffix of name or adds one, within 64 bytes. It leaves an invalid name for the genesis file to refuse.
 func makeUniqueName(name string) string {
@@ -22,5 +22,5 @@ func makeUniqueName(name string) string {
 	}
 	var suffix [8]byte
 	_, _ = rand.Read(suffix[:]) // It never fails.
-	return fmt.Sprintf("%.47s.%x", node.UniqueSuffixPattern.ReplaceAllString(name, ""), suffix)
+	return fmt.Sprintf("%.47s.%x", uniqueSuffixPattern.ReplaceAllString(name, ""), suffix)
 }

@@ -3,35 +3,26 @@ package node
 import (
 	"context"
 	"fmt"
-	"regexp"
 	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/net/inbound"
-	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // A public port may present any public authority's certificate, as a proxy does, so TLS does not prove the node's key.
-// A response that the caller cannot verify otherwise is therefore signed. On the signed variant of a route,
+// A response that the caller cannot verify otherwise is therefore signed. On such a route,
 // the request starts with a nonce, and the response with the node's signature.
 
-const (
-	signedRouteSuffix = "/signed"
-	nonceBytes        = len(protocol.Hash{})
-)
-
-// UniqueSuffixPattern matches the random suffix of a directory's name, which earlier releases did not add.
-var UniqueSuffixPattern = regexp.MustCompile(`\.[0-9a-f]{16}$`)
+const nonceBytes = len(protocol.Hash{})
 
 func makeResponseStatement(log *protocol.Log, route string, request, response []byte) []byte {
 	return protocol.Statement("response"+route, &log.ID, new(protocol.HashBytes(request)), new(protocol.HashBytes(response)))
 }
 
-// HandleSigned registers handler on the public port for route, and for its variant that [Node.CallSigned] uses.
+// HandleSigned registers handler on the public port for route, which callers reach with [Node.CallSigned].
 func (n *Node) HandleSigned(log *protocol.Log, route string, maxRequestBytes int, handler inbound.Handler) {
-	n.PublicServer.Handle(route, maxRequestBytes, handler)
-	n.PublicServer.Handle(route+signedRouteSuffix, nonceBytes+maxRequestBytes, func(call *inbound.Call) {
+	n.PublicServer.Handle(route, nonceBytes+maxRequestBytes, func(call *inbound.Call) {
 		request := call.Request
 		if len(request) < nonceBytes {
 			call.Fail(protocol.Errorf(protocol.CodeInvalid, "request has %d bytes; expected a nonce of %d", len(request), nonceBytes))
@@ -47,18 +38,14 @@ func (n *Node) HandleSigned(log *protocol.Log, route string, maxRequestBytes int
 }
 
 // CallSigned calls route at endpoint, a node of log, and accepts only a response that its key has signed for this call.
-// It relies on TLS alone if an earlier release has created log, because a node of that release signs no response.
 func (n *Node) CallSigned(ctx context.Context, log *protocol.Log, endpoint protocol.Endpoint, route string, request, response wire.Message) error {
 	client, err := n.Dial(endpoint)
 	if err != nil {
 		return err
 	}
-	if log.WriteNonce == 0 && !UniqueSuffixPattern.MatchString(log.Directory) {
-		return transport.CallWire(ctx, client, route, request, response)
-	}
 	nonce := protocol.GenerateHash()
 	encoded := slices.Concat(nonce[:], wire.Encode(request))
-	signed, err := client.Call(ctx, route+signedRouteSuffix, encoded)
+	signed, err := client.Call(ctx, route, encoded)
 	if err != nil {
 		return err
 	}

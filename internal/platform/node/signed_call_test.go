@@ -12,16 +12,13 @@ import (
 
 // Plaintext stands for a connection that does not prove the node's key, as one with a public authority's certificate.
 func TestSignedCallAcceptsOnlyTheNodesFreshResponse(t *testing.T) {
-	for name, test := range map[string]struct {
-		descriptor protocol.LogDescriptor
-		isSigned   bool
-	}{
-		"new cluster":     {protocol.LogDescriptor{Directory: "test.0123456789abcdef"}, true},
-		"new successor":   {protocol.LogDescriptor{Directory: "test", Generation: 1, WriteNonce: 7}, true},
-		"earlier release": {protocol.LogDescriptor{Directory: "test", Generation: 1}, false},
+	for name, descriptor := range map[string]protocol.LogDescriptor{
+		"new cluster":     {Directory: "test.0123456789abcdef"},
+		"new successor":   {Directory: "test", Generation: 1, WriteNonce: 7},
+		"earlier release": {Directory: "test", Generation: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			config, log := newTestConfig(t, 1, false), protocol.NewLog(test.descriptor, nil)
+			config, log := newTestConfig(t, 1, false), protocol.NewLog(descriptor, nil)
 			config.Plaintext = true
 			n, err := Open(config, "aggregator")
 			testutil.RequireNoError(t, err)
@@ -45,16 +42,16 @@ func TestSignedCallAcceptsOnlyTheNodesFreshResponse(t *testing.T) {
 					t.Errorf("%s: response is %s with error %v; expected acceptance %t", description, response, err, isAccepted)
 				}
 			}
-			otherLog := test.descriptor
+			otherLog := descriptor
 			otherLog.Generation++
 			expectEcho("the node", log, n.Key.Public(), "/echo", true)
-			expectEcho("another key", log, newTestKey(2).Public(), "/echo", !test.isSigned)
-			expectEcho("another log", protocol.NewLog(otherLog, nil), n.Key.Public(), "/echo", !test.isSigned)
+			expectEcho("another key", log, newTestKey(2).Public(), "/echo", false)
+			expectEcho("another log", protocol.NewLog(otherLog, nil), n.Key.Public(), "/echo", false)
 			expectEcho("the first response", log, n.Key.Public(), "/replay", true)
-			expectEcho("its replay", log, n.Key.Public(), "/replay", !test.isSigned)
+			expectEcho("its replay", log, n.Key.Public(), "/replay", false)
 			client, err := n.Dial(n.PublicServer.Endpoint())
 			testutil.RequireNoError(t, err)
-			if _, err := client.Call(t.Context(), "/echo"+signedRouteSuffix, wire.Encode(new(wire.Empty))); !protocol.HasCode(err, protocol.CodeInvalid) {
+			if _, err := client.Call(t.Context(), "/echo", wire.Encode(new(wire.Empty))); !protocol.HasCode(err, protocol.CodeInvalid) {
 				t.Errorf("a request without a nonce returned %v; expected CodeInvalid", err)
 			}
 		})

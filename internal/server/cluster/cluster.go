@@ -29,10 +29,8 @@ import (
 
 const (
 	// RouteSnapshot exports a store with the batches that no quorum has agreed on.
-	RouteSnapshot = "/v1/raft/snapshot-with-batches"
-	// RouteSnapshotWithoutBatches is the route of earlier releases, which refuse those frames.
-	RouteSnapshotWithoutBatches = "/v1/raft/snapshot"
-	routeSnapshotKeepalive      = "/v1/raft/snapshot-keepalive"
+	RouteSnapshot          = "/v1/raft/snapshot"
+	routeSnapshotKeepalive = "/v1/raft/snapshot-keepalive"
 )
 
 // StateMachine turns committed proposals into changes of the store.
@@ -140,11 +138,7 @@ func Open(options Options) (c *Cluster, err error) {
 	peers.Handle(replication.RouteRecovery, 64<<10, inbound.Blocking(c.answerRecovery))
 	peers.Handle(routeProposals, 1<<10, inbound.BlockingWire(c.answerProposals))
 	peers.Handle(routeSnapshotKeepalive, 0, inbound.Blocking(c.answerKeepalive))
-	for _, route := range []string{RouteSnapshot, RouteSnapshotWithoutBatches} {
-		peers.Handle(route, 1<<10, inbound.Blocking(func(ctx context.Context, request []byte) ([]byte, error) {
-			return c.answerSnapshot(ctx, request, route == RouteSnapshot)
-		}))
-	}
+	peers.Handle(RouteSnapshot, 1<<10, inbound.Blocking(c.answerSnapshot))
 	return c, nil
 }
 

@@ -136,18 +136,11 @@ func (s *replicatedStore) loadSnapshot(exporter *transport.Peer, audit *director
 	start := time.Now()
 	fetchCtx, stopFetching := context.WithCancel(s.ctx)
 	defer stopFetching()
-	route := RouteSnapshot
 	source := newDownload(func(offset uint64) ([]byte, error) {
 		ctx, cancel := context.WithCancel(fetchCtx)
 		defer cancel()
 		go sendKeepalives(ctx, exporter)
-		request := wire.Encode(&snapshotRequest{offset, audit})
-		chunk, err := exporter.Download(ctx, route, request, exportIdleTimeout)
-		if offset == 0 && protocol.HasCode(err, protocol.CodeNotFound) { // The exporter runs an earlier release.
-			route = RouteSnapshotWithoutBatches
-			return exporter.Download(ctx, route, request, exportIdleTimeout)
-		}
-		return chunk, err
+		return exporter.Download(ctx, RouteSnapshot, wire.Encode(&snapshotRequest{offset, audit}), exportIdleTimeout)
 	})
 	offered, stream, err := directory.PeekSnapshotStatus(source)
 	if err != nil {
@@ -168,7 +161,7 @@ func sendKeepalives(ctx context.Context, exporter *transport.Peer) {
 	const interval = exportIdleTimeout / 4
 	for wait.Sleep(ctx, interval) == nil {
 		callCtx, cancel := context.WithTimeout(ctx, interval)
-		_, _ = exporter.Call(callCtx, routeSnapshotKeepalive, nil) // The answer follows the chunk, and an earlier release has no such route.
+		_, _ = exporter.Call(callCtx, routeSnapshotKeepalive, nil) // The answer follows the chunk.
 		cancel()
 	}
 }
@@ -258,14 +251,14 @@ func (e *export) close() {
 }
 
 // answerSnapshot returns the chunk of a snapshotRequest.
-func (c *Cluster) answerSnapshot(ctx context.Context, encoded []byte, acceptsBatches bool) ([]byte, error) {
+func (c *Cluster) answerSnapshot(ctx context.Context, encoded []byte) ([]byte, error) {
 	var request snapshotRequest
 	if err := wire.Decode(encoded, &request); err != nil {
 		return nil, err
 	}
 	peer, offset := inbound.PeerFromContext(ctx), request.offset
 	if offset == 0 {
-		if err := c.startExport(ctx, peer, request.audit, acceptsBatches); err != nil {
+		if err := c.startExport(ctx, peer, request.audit); err != nil {
 			return nil, err
 		}
 	}
@@ -285,7 +278,7 @@ func (c *Cluster) answerSnapshot(ctx context.Context, encoded []byte, acceptsBat
 	return chunk[:count], err
 }
 
-func (c *Cluster) startExport(ctx context.Context, peer protocol.PublicKey, audit *directory.Audit, acceptsBatches bool) error {
+func (c *Cluster) startExport(ctx context.Context, peer protocol.PublicKey, audit *directory.Audit) error {
 	snapshot, err := c.options.Store.NewSnapshot()
 	if err != nil {
 		return err
@@ -294,7 +287,7 @@ func (c *Cluster) startExport(ctx context.Context, peer protocol.PublicKey, audi
 	if len(status.Metadata) == 0 {
 		return errors.Join(errors.New("this replica has no state to export"), snapshot.Close())
 	}
-	if err := c.prepareExport(ctx, snapshot, audit, acceptsBatches); err != nil {
+	if err := c.prepareExport(ctx, snapshot, audit); err != nil {
 		return errors.Join(err, snapshot.Close())
 	}
 	reader, writer := io.Pipe()
@@ -314,7 +307,7 @@ func (c *Cluster) startExport(ctx context.Context, peer protocol.PublicKey, audi
 }
 
 // prepareExport waits until a quorum has agreed on the head of snapshot. Failing that, it attaches the batches since the last agreement.
-func (c *Cluster) prepareExport(ctx context.Context, snapshot *directory.Snapshot, audit *directory.Audit, acceptsBatches bool) error {
+func (c *Cluster) prepareExport(ctx context.Context, snapshot *directory.Snapshot, audit *directory.Audit) error {
 	machine, status, start := c.options.StateMachine, snapshot.GetStatus(), time.Now()
 	refusal := wait.Until(ctx, sequencing.TimerInterval, func() (bool, error) {
 		return machine.GetSequencingStatus().CheckExport(status.Head.Size, time.Since(start))
@@ -324,7 +317,7 @@ func (c *Cluster) prepareExport(ctx context.Context, snapshot *directory.Snapsho
 	}
 	applied, err := replication.DecodeApplied(status.Metadata)
 	isAttached := false
-	if err == nil && acceptsBatches {
+	if err == nil {
 		agreedSize := max(machine.GetSequencingStatus().AgreedSize, c.agreed.getSize())
 		isAttached, err = snapshot.AttachBatches(audit, agreedSize, c.listBatches(ctx, applied.Position))
 	}

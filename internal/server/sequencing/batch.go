@@ -1,6 +1,7 @@
 package sequencing
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -37,9 +38,6 @@ type Submission struct {
 	Writes     []protocol.WriteWithValue
 	References []valueref.Reference
 }
-
-// quotaActivationSequence marks the submission with which an upgraded cluster starts to enforce the quota. No other gets that far.
-const quotaActivationSequence = wire.MaxUint
 
 // referencesMarker, in place of the number of writes, precedes the references and that number.
 const referencesMarker = MaxSubmissionWrites + 1
@@ -112,29 +110,36 @@ func measureSubmission(encoded []byte) writeVolume {
 	return volume
 }
 
+// batchFormatVersion is that of new batches. Version 1 has the same layout, but may predate the quota.
+const batchFormatVersion = 2
+
 // encodedBatch is one proposal.
 type encodedBatch struct {
+	// FormatVersion defaults to batchFormatVersion.
+	FormatVersion   uint64 `sample:"-"`
 	TimestampMillis uint64
 	Submissions     [][]byte
 }
 
 // Code implements wire.Message.
 func (b *encodedBatch) Code(c *wire.Codec) {
-	c.Version(protocol.FormatVersion)
+	b.FormatVersion = cmp.Or(b.FormatVersion, batchFormatVersion)
+	if c.Uint(&b.FormatVersion); b.FormatVersion == 0 || b.FormatVersion > batchFormatVersion {
+		c.Failf("format version %d is not supported; this release reads versions 1 to %d", b.FormatVersion, batchFormatVersion)
+	}
 	c.Uint(&b.TimestampMillis)
 	wire.Slice(c, &b.Submissions, maxBatchSubmissions, func(c *wire.Codec, encoded *[]byte) { wire.Bytes(c, encoded, MaxEncodedSubmissionBytes) })
 }
 
 // Batch is the content of a committed proposal. The log gains its valid writes and one tick.
 type Batch struct {
+	FormatVersion   uint64
 	TimestampMillis uint64
 	Writes          []protocol.WriteWithValue
 	References      []valueref.Reference
 	// ReadsTree has the submissions' roots as its leaves. ReadsRoot is its root, or zero without reads.
 	ReadsTree protocol.BatchTree
 	ReadsRoot protocol.Hash
-	// ActivatesQuota says that a submission is from SubmitQuotaActivation.
-	ActivatesQuota bool
 	// Skipped has the error of each corrupt submission. If the leader damaged it, every
 	// replica skips it and its origin resends it. Otherwise this replica is outvoted.
 	Skipped []error
@@ -155,7 +160,7 @@ func DecodeBatch(proposal []byte) (*Batch, error) {
 	if err := wire.DecodeShared(proposal, &committed); err != nil {
 		return nil, err
 	}
-	batch := &Batch{TimestampMillis: committed.TimestampMillis, byteCount: len(proposal)}
+	batch := &Batch{FormatVersion: committed.FormatVersion, TimestampMillis: committed.TimestampMillis, byteCount: len(proposal)}
 	var readsRoots []protocol.Hash
 	var writes [][]protocol.WriteWithValue
 	writeCount := 0
@@ -165,7 +170,6 @@ func DecodeBatch(proposal []byte) (*Batch, error) {
 			batch.Skipped = append(batch.Skipped, err)
 			continue
 		}
-		batch.ActivatesQuota = batch.ActivatesQuota || next.Sequence == quotaActivationSequence
 		batch.parts = append(batch.parts, batchPart{next.submissionHeader, writeCount, len(readsRoots)})
 		for _, reference := range next.References {
 			reference.WriteIndex += uint64(writeCount)

@@ -13,8 +13,14 @@ import (
 func TestFormatsMatchTheirFixture(t *testing.T) {
 	plain, referencing := formattest.NewSample[Submission](), formattest.NewSample[Submission]()
 	plain.References, referencing.References[0].WriteIndex = nil, 0
-	formattest.CompareWithFixture(t, map[string]any{"batch": formattest.NewSample[encodedBatch](), "submission": plain.Encode(), "submission with references": referencing.Encode()})
-	formattest.RequireLeadingVersion(t, new(encodedBatch))
+	batch, firstBatch := formattest.NewSample[encodedBatch](), formattest.NewSample[encodedBatch]()
+	firstBatch.FormatVersion = 1
+	formattest.CompareWithFixture(t, map[string]any{"batch": firstBatch, "batch of version 2": batch, "submission": plain.Encode(), "submission with references": referencing.Encode()})
+	for version, isSupported := range []bool{false, true, true, false} {
+		if _, err := DecodeBatch([]byte{byte(version), 0, 0}); (err == nil) != isSupported {
+			t.Errorf("a batch of format version %d has error %v; expected support %t", version, err, isSupported)
+		}
+	}
 }
 
 func FuzzSubmissionDecoding(f *testing.F) {

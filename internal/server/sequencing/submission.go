@@ -78,12 +78,6 @@ func (c *Core[Requests]) Submit(now time.Duration, requests Requests, content *S
 	c.sendSubmission(s.pending[content.Sequence])
 }
 
-// SubmitQuotaActivation sends the submission for Batch.ActivatesQuota once. It may be lost.
-func (c *Core[Requests]) SubmitQuotaActivation(now time.Duration) {
-	c.now = now
-	c.sendToLeader((&Submission{submissionHeader: submissionHeader{c.config.Key, quotaActivationSequence}}).Encode())
-}
-
 // ReportUndelivered says that message could not be sent. The writes that its recipient has yet to verify go to another replica.
 func (c *Core[Requests]) ReportUndelivered(now time.Duration, message Message) {
 	for _, pending := range c.submissions.pending {

@@ -120,7 +120,7 @@ func (p *provider) registerRoutes(listener *inbound.Server) {
 	})
 	handleRoute(listener, protocol.RouteRelayAttest, p.forgeAcknowledgments)
 	handleRoute(listener, protocol.RouteRelayBoundary, p.relayBoundary)
-	handleRoute(listener, protocol.RouteCommitment, func(context.Context, *wire.Empty) (wire.Message, error) {
+	handleRoute(listener, protocol.RouteCommitment, func(context.Context, *protocol.CommitmentRequest) (wire.Message, error) {
 		p.Lock()
 		defer p.Unlock()
 		return new(p.signCommitment(p.cluster.getEpoch(), p.public.size)), nil
