@@ -93,7 +93,7 @@ func checkQuorums(ctx context.Context, configuration *protocol.LogConfiguration,
 func checkPromotions(log *contract.LogState, next *protocol.LogConfiguration) error {
 	for _, member := range next.AggregatorGroups[0] {
 		for _, earlier := range log.Configurations {
-			if group, _, found := earlier.FindAggregator(member.PublicKey); found && group > 0 && !log.HasThirdRules() {
+			if group, _, found := earlier.FindAggregator(member.PublicKey); found && group > 0 && !log.HasRulesVersion(3) {
 				return fmt.Errorf("moving the aggregator at %s to group 0 needs rules version 3; upgrade the validators first", member.URL)
 			}
 		}

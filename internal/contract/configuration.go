@@ -19,7 +19,7 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 		return fmt.Errorf("configuration has sequence %d; expected %d", configuration.Sequence, latest.Sequence+1)
 	case descriptor.Directory != latest.Descriptor.Directory || descriptor.Owner != latest.Descriptor.Owner || transaction.Log != descriptor.ComputeID():
 		return errors.New("configuration names another directory, owner or log")
-	case descriptor.WriteNonce != 0 && !log.HasThirdRules():
+	case descriptor.WriteNonce != 0 && !log.HasRulesVersion(3):
 		return errors.New("a log with a write nonce needs rules version 3")
 	case configuration.FirstEpoch > currentEpoch+MaxPendingEpochs:
 		return fmt.Errorf("first_epoch is %d; expected at most %d", configuration.FirstEpoch, currentEpoch+MaxPendingEpochs)
@@ -37,7 +37,7 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 		if len(log.Configurations) == b.limits.Configurations {
 			return fmt.Errorf("%d configurations are already scheduled", b.limits.Configurations-1)
 		}
-		if groupCount := len(mergeGroups(log.ListConfigurations()...)); log.HasThirdRules() && groupCount > protocol.MaxAggregatorGroups {
+		if groupCount := len(mergeGroups(log.ListConfigurations()...)); log.HasRulesVersion(3) && groupCount > protocol.MaxAggregatorGroups {
 			return fmt.Errorf("%d aggregator groups would await a handover; expected at most %d, so wait for a consistent epoch", groupCount, protocol.MaxAggregatorGroups)
 		}
 		log.Configurations = append(log.Configurations, configuration)
@@ -86,7 +86,7 @@ func (l *LogState) replaceConfigurations(next []protocol.LogConfiguration) {
 	replaced := l.Configurations[0]
 	if l.Configurations = next; l.Predecessor == nil {
 		l.Predecessor = &replaced
-	} else if l.HasThirdRules() && replaced.FirstEpoch < l.NextEpoch {
+	} else if l.HasRulesVersion(3) && replaced.FirstEpoch < l.NextEpoch {
 		predecessor, groups := *l.Predecessor, mergeGroups(*l.Predecessor, replaced)
 		predecessor.AggregatorGroups = groups[:min(len(groups), protocol.MaxAggregatorGroups)] // Only earlier rules scheduled more.
 		l.Predecessor = &predecessor
@@ -94,7 +94,7 @@ func (l *LogState) replaceConfigurations(next []protocol.LogConfiguration) {
 	l.Aggregators = slices.DeleteFunc(l.Aggregators, func(aggregator AggregatorState) bool { return !l.isRegistered(aggregator.Key) })
 	for index := range l.Aggregators {
 		aggregator := &l.Aggregators[index]
-		if group, _, found := replaced.FindAggregator(aggregator.Key); l.HasThirdRules() && (!found || group > 0) && l.isValueHolder(aggregator.Key, l.NextEpoch) {
+		if group, _, found := replaced.FindAggregator(aggregator.Key); l.HasRulesVersion(3) && (!found || group > 0) && l.isValueHolder(aggregator.Key, l.NextEpoch) {
 			aggregator.Held = protocol.TreeHead{} // It may cover no values.
 		}
 	}

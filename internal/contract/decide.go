@@ -147,7 +147,7 @@ func (l *LogState) retireEpoch(verdict *protocol.Verdict) {
 		}
 	}
 	verdict.LedgerWrites, verdict.HashCount, l.LedgerWrites, l.HashCount = l.LedgerWrites, l.HashCount, 0, 0
-	if l.HasThirdRules() {
+	if l.HasRulesVersion(3) {
 		l.updateSaved() // The ok reports may omit the values.
 	} else {
 		l.raiseSaved(verdict.Audited)
@@ -155,7 +155,7 @@ func (l *LogState) retireEpoch(verdict *protocol.Verdict) {
 	l.Progress.ConsistentSize = max(l.Progress.ConsistentSize, min(verdict.Audited.Size, l.Progress.Saved.Size))
 	l.RequiredSize = l.GetRequiredSize(epoch)
 	l.NextEpoch++
-	if verdict.Outcome == protocol.Consistent && (!l.HasThirdRules() || l.findHeldHead(l.Configurations[0].AggregatorGroups[0]).Size >= l.Progress.Saved.Size) {
+	if verdict.Outcome == protocol.Consistent && (!l.HasRulesVersion(3) || l.findHeldHead(l.Configurations[0].AggregatorGroups[0]).Size >= l.Progress.Saved.Size) {
 		l.Predecessor = nil
 	}
 	l.Slots = slices.DeleteFunc(l.Slots, func(slot Slot) bool { return slot.Epoch == epoch })

@@ -55,7 +55,7 @@ func TestSecondRulesAreUnchanged(t *testing.T) {
 	if c.exchangeGroups(); c.getLogState().Progress.Saved != head {
 		t.Fatal("a block of rules version 2 has another result than in the release that stored it")
 	}
-	if c.addBlock(protocoltest.SignUpgrade(c.genesis, 3)); !c.getLogState().HasThirdRules() {
+	if c.addBlock(protocoltest.SignUpgrade(c.genesis, 3)); !c.getLogState().HasRulesVersion(3) {
 		t.Fatal("rules version 3 is not active after its upgrade")
 	}
 }

@@ -134,7 +134,7 @@ func (l *LogState) findCommitment(head protocol.TreeHead) *AcceptedCommitment {
 // HasCommitmentFor reports whether the server has committed in epoch or later. The servers of a retired log
 // may stop, so its latest commitment stands for every epoch. A view beyond it still prevents a consistent verdict.
 func (l *LogState) HasCommitmentFor(epoch uint64) bool {
-	return len(l.Commitments) > 0 && (l.CommitmentEpoch >= epoch || (l.Retired && l.HasThirdRules()))
+	return len(l.Commitments) > 0 && (l.CommitmentEpoch >= epoch || (l.Retired && l.HasRulesVersion(3)))
 }
 
 // GetRequiredSize returns the least commitment size that covers every view opened through epoch.

@@ -15,7 +15,7 @@ func (a audit) applyReport(sender protocol.PublicKey, report *protocol.Report) e
 		return a.applyStart(sender, report.Start.Sequence)
 	case report.Abort != nil:
 		return a.applyAbort(sender, report.Abort.Sequence)
-	case report.OmitsValues && !a.HasThirdRules():
+	case report.OmitsValues && !a.HasRulesVersion(3):
 		return errors.New("a report without values needs rules version 3")
 	case report.OK != nil:
 		return a.applyOK(sender, report.OK, !lacksValues)

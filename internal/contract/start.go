@@ -34,7 +34,7 @@ func (l *LogState) listReplacements() (replacements []Replacement) {
 // ListUnstarted returns the replacements with a changed group of which no quorum has reported its start.
 func (l *LogState) ListUnstarted() []Replacement {
 	return slices.DeleteFunc(l.listReplacements(), func(replacement Replacement) bool {
-		return !l.HasThirdRules() || !slices.ContainsFunc(replacement.AggregatorGroups, func(group protocol.AggregatorGroup) bool {
+		return !l.HasRulesVersion(3) || !slices.ContainsFunc(replacement.AggregatorGroups, func(group protocol.AggregatorGroup) bool {
 			return findGroup(replacement.PreviousGroups, group) == nil && !hasQuorum(group, replacement.Sequence, l.HasReportedStart)
 		})
 	})
@@ -72,7 +72,7 @@ func (l *LogState) IsCorrectable() bool {
 
 func (l *LogState) applyStart(sender protocol.PublicKey, sequence uint64) error {
 	replacement := find(l.listReplacements(), func(listed *Replacement) bool { return listed.Sequence == sequence })
-	if replacement == nil || !l.HasThirdRules() {
+	if replacement == nil || !l.HasRulesVersion(3) {
 		return fmt.Errorf("configuration %d awaits no start", sequence)
 	}
 	if _, _, found := replacement.FindAggregator(sender); !found || l.HasReportedStart(sender, sequence) {

@@ -14,8 +14,9 @@ import (
 const (
 	firstRulesVersion = 1
 	// Version 2 restricts commitments and direct attestations, and freezes superseded logs.
-	// LatestRulesVersion adds reports without values and write nonces, keeps every replaced group, replaces one that never starts, and lets a retired log stop committing.
-	LatestRulesVersion = 3
+	// Version 3 adds reports without values and write nonces, keeps every replaced group, replaces one that never starts, and lets a retired log stop committing.
+	// LatestRulesVersion schedules a new list of aggregators only after its members have reported their start.
+	LatestRulesVersion = 4
 )
 
 // logExtension is the state that rules after the first add to a log. It is zero under the first rules.
@@ -37,8 +38,10 @@ type directView struct {
 
 func (l *LogState) isUpgraded() bool { return l.extension.rulesVersion > firstRulesVersion }
 
-// HasThirdRules reports whether rules version 3 or a later one applies to the next block.
-func (l *LogState) HasThirdRules() bool { return l.extension.rulesVersion >= 3 }
+// HasRulesVersion reports whether version or a later one applies to the next block.
+func (l *LogState) HasRulesVersion(version uint64) bool {
+	return max(firstRulesVersion, l.extension.rulesVersion) >= version
+}
 
 // GetRulesVersion returns the version of the rules for the next block.
 func (s *State) GetRulesVersion() uint64 {
@@ -58,12 +61,15 @@ func (b *block) applyUpgrade(transaction []byte) error {
 	if active := b.state.GetRulesVersion(); upgrade.RulesVersion <= active || upgrade.RulesVersion > LatestRulesVersion {
 		return fmt.Errorf("upgrade to rules version %d; version %d is active and %d is the latest", upgrade.RulesVersion, active, LatestRulesVersion)
 	}
+	if log := b.state.LatestLog(); upgrade.RulesVersion >= 4 && !log.HasRulesVersion(4) && !log.Retired && len(log.ListConfigurations()) > 1 {
+		return errPrematuref("upgrade to rules version %d; the handover to configuration %d is pending", upgrade.RulesVersion, log.LatestConfiguration().Sequence)
+	}
 	if err := upgrade.Verify(b.genesis, b.cache); err != nil {
 		return fmt.Errorf("upgrade to rules version %d: %w", upgrade.RulesVersion, err)
 	}
 	for index := range b.state.Logs {
 		extension := &b.state.Logs[index].extension
-		if !b.state.Logs[index].HasThirdRules() && upgrade.RulesVersion >= 3 {
+		if !b.state.Logs[index].HasRulesVersion(3) && upgrade.RulesVersion >= 3 {
 			b.state.Logs[index].markReplacementsStarted()
 		}
 		if extension.rulesVersion = upgrade.RulesVersion; index+1 < len(b.state.Logs) && extension.freezeHeight == 0 {

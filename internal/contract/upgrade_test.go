@@ -32,3 +32,16 @@ func TestUpgradeNeedsAQuorumAndAKnownLaterVersion(t *testing.T) {
 		t.Fatalf("the state decodes as %+v, with error %v", decoded, err)
 	}
 }
+
+func TestFourthRulesWaitForAPendingHandover(t *testing.T) {
+	c := newChainWithFirstRules(t, 1)
+	c.addBlock(protocoltest.SignUpgrade(c.genesis, 3), c.sealConfiguration(1, 1, c.genesis.Log.AggregatorGroups))
+	upgrade := protocoltest.SignUpgrade(c.genesis, 4)
+	c.expectRefusal("an upgrade with a scheduled configuration", upgrade)
+	c.runHonestEpoch(0)
+	c.expectRefusal("an upgrade with a predecessor", upgrade)
+	c.runHonestEpoch(1)
+	if c.addBlock(upgrade); !c.getLogState().HasRulesVersion(4) {
+		t.Fatal("rules version 4 is not active after its upgrade")
+	}
+}

@@ -110,7 +110,7 @@ func (a audit) applyEvidence(evidence *protocol.Evidence) error {
 	if a.HasConviction(violationID) {
 		return errors.New("the violation is already recorded")
 	}
-	if !a.HasThirdRules() && evidence.NeedsBindings() {
+	if !a.HasRulesVersion(3) && evidence.NeedsBindings() {
 		return errors.New("evidence with a write nonce needs rules version 3")
 	}
 	if err := a.log.VerifyEvidence(evidence); err != nil {

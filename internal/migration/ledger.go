@@ -25,14 +25,14 @@ func (m *migration) withLedgerTimeout(ctx context.Context, transactionName strin
 
 // waitForRules returns once the contract accepts a successor with a write nonce.
 func (m *migration) waitForRules(ctx context.Context) error {
-	if m.remote.GetFinalState().LatestLog().HasThirdRules() {
+	if m.remote.GetFinalState().LatestLog().HasRulesVersion(3) {
 		return nil
 	}
 	m.OnStep("waiting for the validators to activate rules version 3")
 	ctx, cancel := context.WithTimeoutCause(ctx, rpc.GetFinalityTimeout(m.remote.Genesis),
 		errors.New("a successor log needs rules version 3, which is not active; upgrade all validators, and run the command again"))
 	defer cancel()
-	_, err := m.remote.WaitUntil(ctx, func(view *mirror.LedgerView) bool { return view.Final.LatestLog().HasThirdRules() })
+	_, err := m.remote.WaitUntil(ctx, func(view *mirror.LedgerView) bool { return view.Final.LatestLog().HasRulesVersion(3) })
 	return err
 }
 

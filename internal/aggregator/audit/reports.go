@@ -38,7 +38,7 @@ func (c *Core) listMissingTransactions() []protocol.Transaction {
 	}
 	missing = slices.Concat(missing, c.listMissingStart(), c.listMissingBundles())
 	held := c.findCommitmentWithin(min(c.log.Size, c.log.ValuesSize))
-	proofs, omitsValues := c.listMissingProofs(), c.log.OmitsValues && c.tip.HasThirdRules()
+	proofs, omitsValues := c.listMissingProofs(), c.log.OmitsValues && c.tip.HasRulesVersion(3)
 	missing = append(missing, proofs...)
 	if held.Size > c.tip.GetAggregator(c.self).Held.Size && c.tip.IsAggregator(c.self, c.tip.NextEpoch) {
 		missing = append(missing, protocol.Transaction{Report: &protocol.Report{Held: &held, OmitsValues: omitsValues}})
@@ -68,7 +68,7 @@ func (c *Core) listMissingTransactions() []protocol.Transaction {
 
 // getProvidedSize returns the size up to which the server withholds neither entries nor values from this node.
 func (c *Core) getProvidedSize() uint64 {
-	if c.log.IsReceivingValues && c.tip.HasThirdRules() {
+	if c.log.IsReceivingValues && c.tip.HasRulesVersion(3) {
 		return c.log.Size
 	}
 	return min(c.log.Size, c.log.ValuesSize)
