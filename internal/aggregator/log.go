@@ -17,6 +17,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/internal/store/follow"
 	"github.com/tallyrod/tallyrod/internal/store/objectstore"
+	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -65,13 +66,13 @@ func (a *aggregator) openLog(path string) error {
 	a.log = &replayedLog{Store: store, ledgerView: &a.ledgerView, self: a.node.Key.Public()}
 	a.log.hasBacklog.Store(true)
 	a.log.size.Store(store.Size())
-	var shareBlobs func(directory.BlobStore) directory.SharedBlobStore
+	var shareBlobs func(values.BlobStore) values.SharedBlobStore
 	if a.config.ObjectStorage != nil {
 		bucket, err := objectstore.NewBucket(*a.config.ObjectStorage, a.identity.ID, a.node.Registry)
 		if err != nil {
 			return node.ConfigError{Err: fmt.Errorf("object_storage: %w", err)}
 		}
-		shareBlobs = func(local directory.BlobStore) directory.SharedBlobStore {
+		shareBlobs = func(local values.BlobStore) values.SharedBlobStore {
 			a.log.sharedValues = bucket.NewValues(a.ctx, local)
 			return a.log.sharedValues
 		}

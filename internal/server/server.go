@@ -32,6 +32,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/internal/store/objectstore"
+	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -209,7 +210,7 @@ func (r *replica) openStore(ctx context.Context) (err error) {
 		if r.bucket, err = objectstore.NewBucket(*r.config.ObjectStorage, r.log.ID, r.node.Registry); err != nil {
 			return node.ConfigError{Err: fmt.Errorf("object_storage: %w", err)}
 		}
-		options.ShareBlobs = func(local directory.BlobStore) directory.SharedBlobStore {
+		options.ShareBlobs = func(local values.BlobStore) values.SharedBlobStore {
 			r.values = r.bucket.NewValues(ctx, local)
 			r.values.RunIfMovable = r.runIfValueIsSaved
 			return r.values

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -108,7 +109,7 @@ func (s *Store) AnswerEntries(request *protocol.EntriesRequest, checkpoint proto
 }
 
 // buildEntriesPage takes the entries from scan, which works like scanEntries.
-func (v signedView) buildEntriesPage(blobs BlobStore, request *protocol.EntriesRequest,
+func (v signedView) buildEntriesPage(blobs values.BlobStore, request *protocol.EntriesRequest,
 	scan func(begin, end uint64, visit func(uint64, *storedEntry) error) error,
 ) (*protocol.EntriesResponse, error) {
 	response := &protocol.EntriesResponse{Checkpoint: v.checkpoint}
@@ -153,14 +154,14 @@ func (s *Store) AnswerRecords(request *protocol.RecordsRequest) (*protocol.Recor
 		return nil, err
 	}
 	blobs := s.blobs
-	if shared, isShared := blobs.(SharedBlobStore); isShared { // A restore takes a listed value as stored.
+	if shared, isShared := blobs.(values.SharedBlobStore); isShared { // A restore takes a listed value as stored.
 		blobs = uncachedBlobs{shared}
 	}
 	return s.buildRecordsPage(blobs, request, func(*storedRecord) (bool, error) { return true, nil })
 }
 
 // buildRecordsPage lists each record for which substitute, which may change it, returns true.
-func (s *Store) buildRecordsPage(blobs BlobStore, request *protocol.RecordsRequest, substitute func(*storedRecord) (bool, error)) (*protocol.RecordsResponse, error) {
+func (s *Store) buildRecordsPage(blobs values.BlobStore, request *protocol.RecordsRequest, substitute func(*storedRecord) (bool, error)) (*protocol.RecordsResponse, error) {
 	const registrationBytes = 256 // apart from the publisher's name, which is part of the record's key
 	listed, response, byteCount := s.current.Load(), new(protocol.RecordsResponse), 0
 	var values []pageValue

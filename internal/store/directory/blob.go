@@ -1,149 +1,25 @@
 package directory
 
 import (
-	"errors"
-	"fmt"
-	"io"
-	"io/fs"
-	"math/rand/v2"
-	"slices"
-	"strings"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallyrod/tallyrod/internal/platform/durable"
+	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // MaxInlineValueBytes is the size of the largest value kept in the database. Larger ones are blobs.
 const MaxInlineValueBytes = 32 << 10
 
-// BlobStore holds large values under their SHA-256. It belongs to one Store,
-// which checks the hash of what it reads. Calls may be concurrent.
-type BlobStore interface {
-	// Put is durable when it returns. It replaces any blob with this hash atomically.
-	Put(hash protocol.Hash, value []byte) error
-	Get(hash protocol.Hash) ([]byte, error)
-	// Delete succeeds if the blob is absent.
-	Delete(hash protocol.Hash) error
-	List() ([]protocol.Hash, error)
-}
-
-// SharedBlobStore moves blobs from the local disk to storage that all replicas share. A snapshot omits those.
-type SharedBlobStore interface {
-	BlobStore
-	// GetLocation identifies the shared storage.
-	GetLocation() string
-	// GetLocal is Get, but returns fs.ErrNotExist for a blob that has been moved.
-	GetLocal(hash protocol.Hash) ([]byte, error)
-	// GetStored is Get without a cache. If it succeeds, the local disk or the shared storage has the blob.
-	GetStored(hash protocol.Hash) ([]byte, error)
-	// IsShared reports whether the shared storage has the blob. It returns protocol.CodeUnavailable if that does not answer.
-	IsShared(hash protocol.Hash) (bool, error)
-}
-
-// uncachedBlobs is a SharedBlobStore whose Get is GetStored.
-type uncachedBlobs struct{ SharedBlobStore }
+// uncachedBlobs is a values.SharedBlobStore whose Get is GetStored.
+type uncachedBlobs struct{ values.SharedBlobStore }
 
 func (b uncachedBlobs) Get(hash protocol.Hash) ([]byte, error) { return b.GetStored(hash) }
 
 // openBlobStore opens the blobs of the store at storePath. share is Options.ShareBlobs. A failed Put fails every later sync of database.
-func openBlobStore(database *database, fileSystem vfs.FS, storePath string, share func(BlobStore) SharedBlobStore) (BlobStore, error) {
-	local, err := openFileBlobStore(database, fileSystem, fileSystem.PathJoin(storePath, "blobs"))
+func openBlobStore(database *database, fileSystem vfs.FS, storePath string, share func(values.BlobStore) values.SharedBlobStore) (values.BlobStore, error) {
+	local, err := values.OpenFiles(fileSystem, fileSystem.PathJoin(storePath, "blobs"), func(err error) { database.blobFailure.CompareAndSwap(nil, &err) })
 	if err != nil || share == nil {
 		return local, err
 	}
 	return share(local), nil
-}
-
-const (
-	temporarySuffix = ".tmp"
-	// blobSyncBytes are synced at a time, because a sync of the log waits for all data that the disk is writing.
-	blobSyncBytes = 256 << 10
-)
-
-// fileBlobStore keeps one file per blob in one directory.
-type fileBlobStore struct {
-	fileSystem vfs.FS
-	path       string
-	database   *database
-}
-
-func openFileBlobStore(database *database, fileSystem vfs.FS, path string) (*fileBlobStore, error) {
-	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
-		return nil, err
-	}
-	names, err := fileSystem.List(path)
-	for _, name := range names {
-		if strings.HasSuffix(name, temporarySuffix) {
-			err = errors.Join(err, fileSystem.Remove(fileSystem.PathJoin(path, name)))
-		}
-	}
-	return &fileBlobStore{fileSystem, path, database}, errors.Join(err, durable.SyncDirectory(fileSystem.OpenDir, fileSystem.PathDir(path)))
-}
-
-func (b *fileBlobStore) getPath(hash protocol.Hash) string {
-	return b.fileSystem.PathJoin(b.path, hash.String())
-}
-
-func (b *fileBlobStore) Put(hash protocol.Hash, value []byte) (err error) {
-	defer func() {
-		if err != nil {
-			b.database.blobFailure.CompareAndSwap(nil, new(fmt.Errorf("write blob %s: %w", hash, err)))
-		}
-	}()
-	temporaryPath := fmt.Sprintf("%s.%x%s", b.getPath(hash), rand.Uint64(), temporarySuffix)
-	file, err := b.fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	var buffer []byte
-	for chunk := range slices.Chunk(value, blobSyncBytes) {
-		buffer = append(buffer[:0], chunk...) // A vfs.File may modify the slice that it writes.
-		_, err = file.Write(buffer)
-		if err = errors.Join(err, file.SyncData()); err != nil {
-			break
-		}
-	}
-	if err := errors.Join(err, file.Close()); err != nil {
-		return errors.Join(err, b.fileSystem.Remove(temporaryPath))
-	}
-	if err := b.fileSystem.Rename(temporaryPath, b.getPath(hash)); err != nil {
-		return err
-	}
-	return durable.SyncDirectory(b.fileSystem.OpenDir, b.path)
-}
-
-func (b *fileBlobStore) Get(hash protocol.Hash) (value []byte, err error) {
-	file, err := b.fileSystem.Open(b.getPath(hash))
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	value = make([]byte, min(info.Size(), protocol.MaxValueBytes))
-	_, err = io.ReadFull(file, value)
-	return value, err
-}
-
-func (b *fileBlobStore) Delete(hash protocol.Hash) error {
-	if err := b.fileSystem.Remove(b.getPath(hash)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
-}
-
-func (b *fileBlobStore) List() ([]protocol.Hash, error) {
-	names, err := b.fileSystem.List(b.path)
-	hashes := make([]protocol.Hash, 0, len(names))
-	for _, name := range names {
-		var hash protocol.Hash
-		if hash.UnmarshalText([]byte(name)) == nil {
-			hashes = append(hashes, hash)
-		}
-	}
-	return hashes, err
 }

@@ -4,14 +4,15 @@ import (
 	"errors"
 	"io/fs"
 
+	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // isBlobDamaged reports whether blobs lacks the value with hash. It reads a local blob, and only
 // looks up one in shared storage. An error means that the result is unknown.
-func isBlobDamaged(blobs BlobStore, hash protocol.Hash) (bool, error) {
+func isBlobDamaged(blobs values.BlobStore, hash protocol.Hash) (bool, error) {
 	read := blobs.Get
-	shared, hasSharedStorage := blobs.(SharedBlobStore)
+	shared, hasSharedStorage := blobs.(values.SharedBlobStore)
 	if hasSharedStorage {
 		read = shared.GetLocal
 	}

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -26,12 +27,12 @@ type blobLoadError struct {
 func (e blobLoadError) Unwrap() error { return e.error }
 
 // loadPageValues returns the checked values of the leading items, and the error of the first item that it cannot load.
-func loadPageValues(blobs BlobStore, items []pageValue) ([]protocol.Bytes, error) {
-	values, errs := make([]protocol.Bytes, len(items)), make([]error, len(items))
-	_, isShared := blobs.(SharedBlobStore)
+func loadPageValues(blobs values.BlobStore, items []pageValue) ([]protocol.Bytes, error) {
+	loaded, errs := make([]protocol.Bytes, len(items)), make([]error, len(items))
+	_, isShared := blobs.(values.SharedBlobStore)
 	var hasFailed atomic.Bool
 	loadItem := func(index int) error {
-		if values[index], errs[index] = loadValue(blobs, items[index].write, items[index].stored); errs[index] != nil {
+		if loaded[index], errs[index] = loadValue(blobs, items[index].write, items[index].stored); errs[index] != nil {
 			hasFailed.Store(true)
 		}
 		return errs[index]
@@ -51,10 +52,10 @@ func loadPageValues(blobs BlobStore, items []pageValue) ([]protocol.Bytes, error
 	_ = loads.Wait() // errs has the errors in the page's order.
 	for index, err := range errs {
 		if err != nil && items[index].stored.isBlob() {
-			return values[:index], blobLoadError{err, items[index].write.ValueHash}
+			return loaded[:index], blobLoadError{err, items[index].write.ValueHash}
 		} else if err != nil {
-			return values[:index], err
+			return loaded[:index], err
 		}
 	}
-	return values, nil
+	return loaded, nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/store/trie"
 	"github.com/tallyrod/tallyrod/internal/store/valueref"
+	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -195,7 +196,7 @@ func (s *Store) deletePins(size uint64) error {
 		return err
 	}
 	err = s.database.commit(changes, true) // The sync also makes size and those versions durable.
-	if _, isShared := s.blobs.(SharedBlobStore); err != nil || isShared {
+	if _, isShared := s.blobs.(values.SharedBlobStore); err != nil || isShared {
 		return err
 	}
 	return s.deleteUnusedBlobs(released)

@@ -26,7 +26,7 @@ func makeReferencingBatch(write protocol.WriteWithValue, expirySize uint64, fetc
 
 func TestReferenceHasTheEffectOfItsValue(t *testing.T) {
 	inline, pinned, fetching := newFixture(t, 1), newFixture(t, 1).store, newFixture(t, 1).store
-	write := inline.makeWrite("acme/large", inline.drawBytes(3*blobSyncBytes+1))
+	write := inline.makeWrite("acme/large", inline.drawBytes(768<<10+1))
 	_, err := inline.store.Sequence(Batch{Writes: []protocol.WriteWithValue{write}}, Commit{})
 	testutil.RequireNoError(t, err)
 

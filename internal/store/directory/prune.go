@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -106,7 +107,7 @@ func (s *Store) deleteUnusedBlobs(hashes []protocol.Hash) error {
 }
 
 // deleteBlobIfUnreferenced must be called by the writer.
-func (k keyspace) deleteBlobIfUnreferenced(database *database, blobs BlobStore, hash protocol.Hash) error {
+func (k keyspace) deleteBlobIfUnreferenced(database *database, blobs values.BlobStore, hash protocol.Hash) error {
 	isReferenced, begin := false, k.makeHashKey(kindBlobReference, &hash)
 	_, end := k.getKindBounds(kindBlobReference)
 	err := database.scan(begin, end, func(key, _ []byte) error {

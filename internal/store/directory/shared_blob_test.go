@@ -7,11 +7,12 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// emptySharedStorage is a SharedBlobStore whose uploads have all failed.
-type emptySharedStorage struct{ BlobStore }
+// emptySharedStorage is a values.SharedBlobStore whose uploads have all failed.
+type emptySharedStorage struct{ values.BlobStore }
 
 func (emptySharedStorage) GetLocation() string                            { return "bucket" }
 func (s emptySharedStorage) GetStored(hash protocol.Hash) ([]byte, error) { return s.Get(hash) }
@@ -26,7 +27,7 @@ func TestSnapshotDoesNotTakeALostLocalBlobAsUploaded(t *testing.T) {
 	f.sequence(write)
 	testutil.RequireNoError(t, f.store.blobs.Delete(write.Write.ValueHash))
 	options := makeOptions()
-	options.ShareBlobs = func(local BlobStore) SharedBlobStore { return emptySharedStorage{local} }
+	options.ShareBlobs = func(local values.BlobStore) values.SharedBlobStore { return emptySharedStorage{local} }
 	importer := openStore(t, options)
 	snapshot, err := f.store.NewSnapshot()
 	testutil.RequireNoError(t, err)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -26,7 +27,7 @@ const (
 	frameState     = 's'
 	framePair      = 'p' // a database key without its keyspace, and its value
 	frameBlob      = 'b' // no key
-	frameShared    = 'h' // no key; the location of a SharedBlobStore that holds a blob
+	frameShared    = 'h' // no key; the location of a values.SharedBlobStore that holds a blob
 	frameLinkStart = 'a' // no key; a linkStart, or nothing if there is no link
 	frameLinkLeaf  = 'l' // a key hash, and its record's hash in the audited state; or no key, and the record of the next leaf
 	frameLinkEntry = 'e' // no key; the next entry of the link
@@ -315,7 +316,7 @@ func (t *staging) importFrames(reader *frameReader, link *linkVerifier) error {
 		case frameType == frameBlob:
 			err = t.store.blobs.Put(protocol.HashBytes(value), value)
 		case frameType == frameShared:
-			if shared, isShared := t.store.blobs.(SharedBlobStore); !isShared || shared.GetLocation() != string(value) {
+			if shared, isShared := t.store.blobs.(values.SharedBlobStore); !isShared || shared.GetLocation() != string(value) {
 				err = fmt.Errorf("the snapshot's values are in object storage at %q, which this node is not configured to use", value)
 			}
 		case frameType == framePair && len(key) > 0 && (key[0] == kindRotation || (key[0] == kindSegment && isSegmentReference(value))):

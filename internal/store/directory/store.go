@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -34,7 +35,7 @@ type Options struct {
 	// CacheBytes bounds the record and value cache. The default is DefaultCacheBytes, or the minimum with OmitValues.
 	CacheBytes int
 	// ShareBlobs, if set, is given the files under Path that hold values above MaxInlineValueBytes. The store uses its result instead.
-	ShareBlobs func(local BlobStore) SharedBlobStore
+	ShareBlobs func(local values.BlobStore) values.SharedBlobStore
 	// BeforeConversion, if set, runs before Open converts a store of the first release. Its error fails Open.
 	BeforeConversion func() error
 	// GetAgreedSize, if set, returns the log size from which the store keeps the replaced records for Snapshot.AttachBatches.
@@ -77,7 +78,7 @@ type Status struct {
 type Store struct {
 	options     Options
 	database    *database
-	blobs       BlobStore
+	blobs       values.BlobStore
 	current     atomic.Pointer[dataset]
 	runningPins runningPins
 	// pinnedBytes counts the values of the pins that the last deletePins kept, and of all later ones.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 
+	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -26,7 +27,7 @@ func (s *Store) storeValue(write *protocol.Write, value []byte) (storedValue, er
 }
 
 // putValue returns the stored form of a checked value, after putting a large one in blobs.
-func putValue(blobs BlobStore, write *protocol.Write, value []byte) (storedValue, error) {
+func putValue(blobs values.BlobStore, write *protocol.Write, value []byte) (storedValue, error) {
 	stored := storedValue{length: uint64(len(value))}
 	if !stored.isBlob() {
 		stored.inline = value
@@ -37,7 +38,7 @@ func putValue(blobs BlobStore, write *protocol.Write, value []byte) (storedValue
 }
 
 // loadValue returns the value that write signs, checked against its hash.
-func loadValue(blobs BlobStore, write *protocol.Write, stored storedValue) ([]byte, error) {
+func loadValue(blobs values.BlobStore, write *protocol.Write, stored storedValue) ([]byte, error) {
 	value := stored.inline
 	if stored.isBlob() {
 		var err error
@@ -58,7 +59,7 @@ func loadValue(blobs BlobStore, write *protocol.Write, stored storedValue) ([]by
 
 // loadUnsharedBlob returns a checked blob for another replica, or else the location of the shared storage that has it.
 func (s *Store) loadUnsharedBlob(hash protocol.Hash) (blob []byte, location string, err error) {
-	if shared, isShared := s.blobs.(SharedBlobStore); isShared {
+	if shared, isShared := s.blobs.(values.SharedBlobStore); isShared {
 		if _, err := shared.GetLocal(hash); errors.Is(err, fs.ErrNotExist) {
 			return nil, shared.GetLocation(), nil
 		}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -53,7 +54,7 @@ func (s *valueState) Code(c *wire.Codec) {
 type ValueStore struct {
 	log      *Store
 	database *database
-	blobs    BlobStore
+	blobs    values.BlobStore
 	deferred *deferredRecords
 	damage   valueDamage
 	// writerMutex serializes changes.
@@ -63,7 +64,7 @@ type ValueStore struct {
 }
 
 // OpenValues opens or creates the values of log at path. A new store starts with a listing. shareBlobs is as in Options.
-func OpenValues(log *Store, path string, shareBlobs func(local BlobStore) SharedBlobStore) (_ *ValueStore, err error) {
+func OpenValues(log *Store, path string, shareBlobs func(local values.BlobStore) values.SharedBlobStore) (_ *ValueStore, err error) {
 	v := &ValueStore{log: log, damage: valueDamage{values: map[DamagedValue]uint64{}}}
 	if v.database, err = openDatabase(path, &log.options, valueCacheBytes); err != nil {
 		return nil, err

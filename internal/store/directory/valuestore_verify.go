@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -80,7 +81,7 @@ func (v *ValueStore) Verify(ctx context.Context, savedSize uint64) error {
 // verifyLocalBlobs lets a store that opens during an outage of shared storage hold new entries, as a running one does.
 // A value that is not local counts as damaged if its write is not saved, so that no first claim of it is unverified.
 func (v *ValueStore) verifyLocalBlobs(ctx context.Context, savedSize uint64) error {
-	shared, hasSharedStorage := v.blobs.(SharedBlobStore)
+	shared, hasSharedStorage := v.blobs.(values.SharedBlobStore)
 	if !hasSharedStorage || v.IsIntact(math.MaxUint64) {
 		return nil
 	}

@@ -12,13 +12,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
-	"github.com/tallyrod/tallyrod/internal/store/directory"
+	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // memoryBlobs is a local disk.
 type memoryBlobs struct {
-	directory.BlobStore
+	values.BlobStore
 	values map[protocol.Hash][]byte
 }
 

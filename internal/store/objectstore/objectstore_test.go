@@ -19,6 +19,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/internal/store/objectstore"
 	"github.com/tallyrod/tallyrod/internal/store/objectstore/s3test"
+	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -60,7 +61,7 @@ func newFixture(t *testing.T, server *s3test.Server, prefix string) *fixture {
 	testutil.RequireNoError(t, err)
 	f.store, err = directory.Open(directory.Options{
 		Path: "store", FileSystem: vfs.NewMem(), Log: testLog, CacheBytes: 1 << 20,
-		ShareBlobs: func(local directory.BlobStore) directory.SharedBlobStore {
+		ShareBlobs: func(local values.BlobStore) values.SharedBlobStore {
 			f.values = f.bucket.NewValues(t.Context(), local)
 			return f.values
 		},

@@ -19,7 +19,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
-	"github.com/tallyrod/tallyrod/internal/store/directory"
+	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -36,11 +36,11 @@ var ErrLostValue = errors.New("the value is lost")
 
 var errWrongValue = errors.New("wrong content")
 
-// Values is a directory.SharedBlobStore. It writes to the local disk only, so
+// Values is a values.SharedBlobStore. It writes to the local disk only, so
 // the bucket never delays a batch; UploadPending moves the values to the bucket.
 type Values struct {
 	// BlobStore is the local disk, which holds the values that are not uploaded yet.
-	directory.BlobStore
+	values.BlobStore
 	// RunIfMovable calls action unless the value with hash must stay on the local disk. By default none must. Set it before the first upload.
 	RunIfMovable func(hash protocol.Hash, action func() error) error
 
@@ -57,7 +57,7 @@ type Values struct {
 }
 
 // NewValues returns the values in local and in the bucket. Its requests end with ctx.
-func (b *Bucket) NewValues(ctx context.Context, local directory.BlobStore) *Values {
+func (b *Bucket) NewValues(ctx context.Context, local values.BlobStore) *Values {
 	v := &Values{BlobStore: local, bucket: b, ctx: ctx, pendingReads: semaphore.NewWeighted(maxPendingReads)}
 	v.RunIfMovable = func(_ protocol.Hash, action func() error) error { return action() }
 	v.cache, _ = simplelru.NewLRU(math.MaxInt, func(_ protocol.Hash, value []byte) { v.cacheBytes -= cap(value) }) // It fails only for a size below 1.
@@ -73,13 +73,13 @@ func makeValueObject(hash protocol.Hash) object {
 	}}
 }
 
-// GetLocation implements directory.SharedBlobStore.
+// GetLocation implements values.SharedBlobStore.
 func (v *Values) GetLocation() string { return v.bucket.location }
 
-// GetLocal implements directory.SharedBlobStore.
+// GetLocal implements values.SharedBlobStore.
 func (v *Values) GetLocal(hash protocol.Hash) ([]byte, error) { return v.BlobStore.Get(hash) }
 
-// IsShared implements directory.SharedBlobStore.
+// IsShared implements values.SharedBlobStore.
 func (v *Values) IsShared(hash protocol.Hash) (bool, error) {
 	if _, wasCorrupt := v.corruptHashes.Load(hash); wasCorrupt {
 		_, err := v.downloadToCache(hash)
@@ -125,7 +125,7 @@ func (v *Values) Get(hash protocol.Hash) ([]byte, error) {
 	return v.joinDownload(hash)
 }
 
-// GetStored implements directory.SharedBlobStore. It writes a cached value whose object is lost to the local disk, from which it is uploaded again.
+// GetStored implements values.SharedBlobStore. It writes a cached value whose object is lost to the local disk, from which it is uploaded again.
 func (v *Values) GetStored(hash protocol.Hash) ([]byte, error) {
 	if value, err := v.GetLocal(hash); !errors.Is(err, fs.ErrNotExist) {
 		return value, err
