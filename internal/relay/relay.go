@@ -77,9 +77,9 @@ func New(server *inbound.Server, options Options) *Relay {
 	server.Handle(protocol.RouteRelayAttest, maxRequestBytes, r.admitAttestation)
 	server.Handle(protocol.RouteRelayBoundary, len(protocol.Hash{}), r.admitBoundaryQuery)
 	server.Handle(protocol.RouteRelayValues, maxRequestBytes, r.admitValueQuery)
+	server.Handle(protocol.RouteLogStatus, 0, inbound.BlockingWire(r.answerStatus))
 	if options.Prove != nil {
 		server.Handle(protocol.RouteProgress, maxRequestBytes, inbound.BlockingWire(r.answerProgress))
-		server.Handle(protocol.RouteLogStatus, 0, inbound.BlockingWire(r.answerStatus))
 	}
 	return r
 }
@@ -95,8 +95,8 @@ func (r *Relay) Run(ctx context.Context) error {
 	tasks.Go(func() { r.attestations.run(ctx, attestationInterval, r.relayAttestations) })
 	tasks.Go(func() { r.boundaries.run(ctx, boundaryInterval, r.relayBoundaryQueries) })
 	tasks.Go(func() { r.valueQueries.run(ctx, valueInterval, r.relayValueQueries) })
+	tasks.Go(func() { r.followStatus(ctx) })
 	if r.options.Prove != nil {
-		tasks.Go(func() { r.followStatus(ctx) })
 		r.followProgress(ctx)
 	}
 	tasks.Wait()

@@ -10,6 +10,11 @@ import (
 )
 
 func TestSecondRelayedChangeOfMembersNeedsTheValidators(t *testing.T) {
+	t.Run("after a status check", func(t *testing.T) { testRelayedChanges(t, session.LogFacts{IsChecked: true}) })
+	t.Run("with only the genesis file", func(t *testing.T) { testRelayedChanges(t, session.LogFacts{}) })
+}
+
+func testRelayedChanges(t *testing.T, initial session.LogFacts) {
 	genesis := protocoltest.NewGenesis(1)
 	replaceMember := func(configuration protocol.LogConfiguration, member int) *protocol.LogStatus {
 		group := slices.Clone(configuration.AggregatorGroups[0])
@@ -19,7 +24,10 @@ func TestSecondRelayedChangeOfMembersNeedsTheValidators(t *testing.T) {
 	}
 	first := replaceMember(genesis.Log, 3)
 	second := replaceMember(first.Configurations[0], 1)
-	status := session.NewLogStatus(genesis.ID(), []protocol.LogConfiguration{genesis.Log}, nil).Merge(session.LogFacts{IsChecked: true}, nil)
+	status := session.NewLogStatus(genesis.ID(), []protocol.LogConfiguration{genesis.Log}, nil).Merge(initial, nil)
+	if _, isAccepted := status.AcceptRelayed(second); isAccepted {
+		t.Fatal("a relayed change of 2 of 4 members is accepted")
+	}
 	facts, isAccepted := status.AcceptRelayed(first)
 	if !isAccepted {
 		t.Fatal("the first relayed change is refused")

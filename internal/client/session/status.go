@@ -122,7 +122,7 @@ func (s *LogStatus) AcceptsBoundaries(nonce protocol.Hash, relayed *protocol.Rel
 }
 
 // AcceptRelayed returns the facts of a proven status if it may come from the provider, which could hide a later one. Each group
-// must keep 2f+1 members that the validators have shown, so that each of its quorums has an honest one of those.
+// must keep 2f+1 members that the validators or the genesis file have shown, so that each of its quorums has an honest one of those.
 // A second change of members needs the validators, or a chain of relayed changes could replace them all.
 func (s *LogStatus) AcceptRelayed(status *protocol.LogStatus) (facts LogFacts, isAccepted bool) {
 	known, facts := &s.Configurations[len(s.Configurations)-1], NewLogFacts(status, false)
@@ -138,7 +138,7 @@ func (s *LogStatus) AcceptRelayed(status *protocol.LogStatus) (facts LogFacts, i
 			facts.HasRelayedMembers = facts.HasRelayedMembers || sharedCount < len(group)
 		}
 	}
-	return facts, !facts.HasRelayedMembers || (s.IsChecked && !s.HasRelayedMembers)
+	return facts, !facts.HasRelayedMembers || ((s.IsChecked || s.GetSequence() == 0) && !s.HasRelayedMembers)
 }
 
 func countSharedMembers(first, second protocol.AggregatorGroup) (sharedCount int) {

@@ -374,7 +374,10 @@ test("the provider relays a configuration only if it keeps a quorum of the aggre
     await network.resolveConfiguration(network.scope, sequence);
     return network.configuration.sequence === sequence;
   };
-  assert.equal(await isAdopted(replaceMembers(1)), false, "before any status check");
+  assert.equal(await isAdopted(replaceMembers(2)), false, "no quorum of the genesis file remains");
+  assert.equal(await isAdopted(replaceMembers(1)), true, "before any status check");
+  assert.equal(await isAdopted(replaceMembers(2)), false, "a second change before any status check");
+  network = openNetwork();
   assert.equal(await isAdopted(group), true, "the same members");
   await network.checkStatus();
   assert.equal(await isAdopted(replaceMembers(2)), false, "no quorum remains");

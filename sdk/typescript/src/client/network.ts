@@ -368,7 +368,7 @@ export class Network {
   }
 
   /**
-   * The provider could hide a later status, so each group must keep 2f + 1 members that the validators have shown.
+   * The provider could hide a later status, so each group must keep 2f + 1 members that the validators or the genesis file have shown.
    * A second change of members needs the validators, or a chain of relayed changes could replace them all.
    */
   async #fetchRelayedStatus(): Promise<void> {
@@ -379,7 +379,8 @@ export class Network {
         new Log(next.descriptor).id === this.log.id ? countReplacedMembers(this.configuration, next) : Infinity,
       ),
     );
-    const areMembersChecked = this.isStatusChecked && this.#checkedSequence === this.configuration.sequence;
+    const { sequence } = this.configuration;
+    const areMembersChecked = sequence === 0 || (this.isStatusChecked && this.#checkedSequence === sequence);
     if (replacedCount === Infinity || (replacedCount > 0 && !areMembersChecked)) return;
     this.#adoptStatus(status);
     if (areMembersChecked && replacedCount === 0) this.#checkedSequence = this.configuration.sequence;
