@@ -29,6 +29,7 @@ const (
 
 type aggregator struct {
 	configurations *logconfig.Cache
+	takeovers      *logconfig.Takeovers
 	config         Config
 	node           *node.Node
 	cache          *protocol.SignatureCache
@@ -136,6 +137,7 @@ func (a *aggregator) open() error {
 	a.cosigning.Store(readCosigningState(a.core))
 	a.intake, a.metrics = newIntake(a), newMetrics(a)
 	a.registerRoutes()
+	a.takeovers = logconfig.NewTakeovers(a.node, a.ledger, a.configurations.ListConfigurations())
 	a.relay = relay.New(a.node.PublicServer, relay.Options{Genesis: a.node.Genesis, Configuration: configuration, Dial: a.node.Dial, Registry: a.node.Registry})
 	a.node.SetNotReady(reasonRecovering)
 	return a.checkDiskReserve()
@@ -160,7 +162,7 @@ func (a *aggregator) serve() error {
 		func() error { return a.node.Serve(a.ctx) },
 		func() error { return a.relay.Run(a.ctx) },
 		func() error { return a.writes.runLookups(a.ctx) },
-		a.runTicks, a.runSyncs, a.runCosigning, a.followLedger, a.followRecords, a.followLog, a.pollPeers, a.runRetention,
+		a.runTicks, a.runSyncs, a.runCosigning, a.followLedger, a.followTakeovers, a.followRecords, a.followLog, a.pollPeers, a.runRetention,
 		a.intake.runVerification, a.intake.runWaiting, a.intake.runCommits,
 	} {
 		a.goroutines.Go(func() { a.stop(run()) })
@@ -183,6 +185,7 @@ func (a *aggregator) runTicks() error {
 		a.log.recordTick(time.Now())
 		if view := a.ledgerView.Load(); view != nil {
 			a.relay.SetConfiguration(view.final.ConfigurationAt(a.status.Load().AcknowledgmentEpoch))
+			a.relay.SetFinalSequence(view.final.LatestConfiguration().Sequence)
 		}
 		if a.step(func(*audit.Core) {}) {
 			a.updateReadiness()

@@ -58,21 +58,23 @@ func (a *aggregator) followLedger() error {
 	stopPeerStatePolls := sync.OnceFunc(a.startPeerStatePolls())
 	defer stopPeerStatePolls()
 	return a.ledger.Follow(a.ctx, func(update rpc.Update) {
-		stopPeerStatePolls()
-		if view := a.ledgerView.Load(); view != nil && update.Final.Header.Height < view.finalHeader.Height {
-			return // A peer has shown a later final block.
+		if !update.IsRelayed {
+			stopPeerStatePolls()
 		}
-		if err := a.applyUpdate(&update, false); err != nil {
+		if err := a.applyUpdate(&update); err != nil {
 			a.stop(err)
 		}
 	})
 }
 
-func (a *aggregator) applyUpdate(update *rpc.Update, isRelayed bool) (err error) {
-	view := &ledgerView{tipHeader: update.Tip.Header, finalHeader: update.Final.Header}
-	if update.FinalProof != nil {
-		view.provenFinal = &api.FinalState{Proof: *update.FinalProof, State: update.Final.State}
-	}
+// followTakeovers leaves the first state to startPeerStatePolls, which takes the sender's views with it.
+func (a *aggregator) followTakeovers() error {
+	a.waitForLedger()
+	return a.takeovers.Run(a.ctx)
+}
+
+func (a *aggregator) applyUpdate(update *rpc.Update) (err error) {
+	view := &ledgerView{tipHeader: update.Tip.Header, finalHeader: update.Final.Header, provenFinal: update.GetProvenFinal()}
 	if view.tip, err = a.decodeLogState(&update.Tip); err != nil {
 		return err
 	}
@@ -83,7 +85,7 @@ func (a *aggregator) applyUpdate(update *rpc.Update, isRelayed bool) (err error)
 		return nil
 	}
 	a.node.ReserveCapacity(view.final.Configurations...)
-	event := audit.LedgerUpdate{TipHeight: view.tipHeader.Height, FinalHeight: view.finalHeader.Height, Tip: view.tip, Final: view.final, IsRelayed: isRelayed}
+	event := audit.LedgerUpdate{TipHeight: view.tipHeader.Height, FinalHeight: view.finalHeader.Height, Tip: view.tip, Final: view.final, IsRelayed: update.IsRelayed}
 	for _, block := range update.Blocks {
 		event.Transactions = append(event.Transactions, block.Transactions...)
 	}
@@ -92,6 +94,7 @@ func (a *aggregator) applyUpdate(update *rpc.Update, isRelayed bool) (err error)
 		view.peers = core.ListPeers()
 		a.ledgerView.Store(view)
 	})
+	a.takeovers.SetFinalState(view.provenFinal, view.final.ListActiveConfigurations(a.node.Genesis.Ledger, view.finalHeader.Height))
 	return a.configurations.Update(view.final)
 }
 

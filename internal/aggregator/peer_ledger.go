@@ -35,24 +35,15 @@ func (a *aggregator) handleFinalState(_ context.Context, request *peerRequest) (
 	return nil, errNoLedger
 }
 
-// startPeerStatePolls applies the final states of the peers and the servers until stop returns. Only then may the caller use applyUpdate.
+// startPeerStatePolls gives the final states of the peers and the servers to the ledger's follower, until stop returns.
 func (a *aggregator) startPeerStatePolls() (stop func()) {
 	ctx, cancel := context.WithCancel(a.ctx)
 	var polls sync.WaitGroup
-	var mutex sync.Mutex
-	applyIfLater := func(update *rpc.Update) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if view := a.ledgerView.Load(); view != nil && view.finalHeader.Height >= update.Final.Header.Height {
-			return
-		}
-		a.node.Logger.Warn("the validators do not answer, so the ledger's final state comes from another node", "height", update.Final.Header.Height)
-		if err := a.applyUpdate(update, true); err != nil {
-			a.stop(err)
-		}
-	}
+	logRelayedState := sync.OnceFunc(func() {
+		a.node.Logger.Warn("the validators do not answer, so the ledger's final state comes from another node")
+	})
 	stored, isPolled := a.configurations.ListConfigurations(), map[protocol.PublicKey]bool{a.node.Key.Public(): true}
-	startPolls := func(sources []protocol.Endpoint, interval time.Duration, fetchState func(context.Context, protocol.Endpoint, []protocol.LogConfiguration) *rpc.Update) {
+	startPolls := func(sources []protocol.Endpoint, interval time.Duration, fetchState func(context.Context, protocol.Endpoint, []protocol.LogConfiguration) *api.FinalState) {
 		for _, source := range sources {
 			if isPolled[source.PublicKey] {
 				continue
@@ -60,8 +51,8 @@ func (a *aggregator) startPeerStatePolls() (stop func()) {
 			isPolled[source.PublicKey] = true
 			polls.Go(func() {
 				for wait.Sleep(ctx, interval) == nil {
-					if update := fetchState(ctx, source, stored); update != nil {
-						applyIfLater(update)
+					if final := fetchState(ctx, source, stored); final != nil && a.ledger.AddFinalState(final) == nil {
+						logRelayedState()
 					}
 				}
 			})
@@ -76,47 +67,41 @@ func (a *aggregator) startPeerStatePolls() (stop func()) {
 
 // fetchPeerState returns the verified final block of peer, or nil. It adopts the views of peer
 // first, because the restarted nodes could otherwise complete their recovery among themselves.
-func (a *aggregator) fetchPeerState(ctx context.Context, peer protocol.Endpoint, stored []protocol.LogConfiguration) *rpc.Update {
+func (a *aggregator) fetchPeerState(ctx context.Context, peer protocol.Endpoint, stored []protocol.LogConfiguration) *api.FinalState {
 	var final api.FinalState
 	var summary audit.Summary
-	if a.callPeer(ctx, peer, RouteFinalState, emptyMessage, &final) != nil {
+	if a.callPeer(ctx, peer, RouteFinalState, emptyMessage, &final) != nil || !a.isUsableState(&final, stored) {
 		return nil
 	}
-	update := a.verifyPeerState(&final, stored)
-	if update == nil || a.status.Load().IsRecovered {
-		return update
+	if a.status.Load().IsRecovered {
+		return &final
 	}
 	if a.callPeer(ctx, peer, RouteSummary, codeFlag(new(true)), &summary) != nil {
 		return nil
 	}
 	a.receiveSummary(peer.PublicKey, &summary)
-	return update
+	return &final
 }
 
 // fetchServerState is fetchPeerState for a server, which is asked only until this node has recovered.
-func (a *aggregator) fetchServerState(ctx context.Context, server protocol.Endpoint, stored []protocol.LogConfiguration) *rpc.Update {
+func (a *aggregator) fetchServerState(ctx context.Context, server protocol.Endpoint, stored []protocol.LogConfiguration) *api.FinalState {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	var state api.ServerState
 	if a.status.Load().IsRecovered || a.callNode(ctx, server, protocol.RouteServerState, emptyMessage, &state) != nil {
 		return nil
 	}
-	update := a.verifyPeerState(&state.Final, stored)
-	if update == nil || a.identity.VerifyCheckpoint(state.Checkpoint) != nil || !a.step(func(core *audit.Core) { core.AdoptView(state.Checkpoint) }) {
+	if !a.isUsableState(&state.Final, stored) || a.identity.VerifyCheckpoint(state.Checkpoint) != nil || !a.step(func(core *audit.Core) { core.AdoptView(state.Checkpoint) }) {
 		return nil
 	}
-	return update
+	return &state.Final
 }
 
-// verifyPeerState returns nil unless final is proven, and its configurations are no older than stored.
-func (a *aggregator) verifyPeerState(final *api.FinalState, stored []protocol.LogConfiguration) *rpc.Update {
+// isUsableState reports whether final is proven, and its configurations are no older than stored.
+func (a *aggregator) isUsableState(final *api.FinalState, stored []protocol.LogConfiguration) bool {
 	if final.Verify(a.node.Genesis, a.cache) != nil {
-		return nil
+		return false
 	}
-	block := rpc.BlockState{Header: final.Proof.Header, Hash: final.Proof.Header.Hash(), State: final.State}
-	log, err := a.decodeLogState(&block)
-	if err != nil || log == nil || log.ConfigurationAt(log.OpenEpoch).Sequence < stored[0].Sequence || log.LatestConfiguration().Sequence < stored[len(stored)-1].Sequence {
-		return nil
-	}
-	return &rpc.Update{Tip: block, Final: block, FinalProof: &final.Proof}
+	log, err := a.decodeLogState(&rpc.BlockState{Header: final.Proof.Header, State: final.State})
+	return err == nil && log != nil && log.ConfigurationAt(log.OpenEpoch).Sequence >= stored[0].Sequence && log.LatestConfiguration().Sequence >= stored[len(stored)-1].Sequence
 }

@@ -64,10 +64,10 @@ func TestPeerStateMustBeProvenAndHaveTheStoredConfigurations(t *testing.T) {
 	c.requireNoError(err)
 	a := &aggregator{node: &node.Node{Genesis: c.genesis}, identity: c.server.log.Log}
 	stored := []protocol.LogConfiguration{c.genesis.Log, {Sequence: 1}}
-	if a.verifyPeerState(&final, stored[:1]) == nil || a.verifyPeerState(&final, stored) != nil {
+	if !a.isUsableState(&final, stored[:1]) || a.isUsableState(&final, stored) {
 		t.Error("expected the state to be accepted only while no later configuration is stored")
 	}
-	if final.Proof.Header.Height++; a.verifyPeerState(&final, stored[:1]) != nil {
+	if final.Proof.Header.Height++; a.isUsableState(&final, stored[:1]) {
 		t.Error("a state with a forged header was accepted")
 	}
 }

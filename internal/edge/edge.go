@@ -56,6 +56,7 @@ type Config struct {
 
 type edge struct {
 	configurations *logconfig.Cache
+	takeovers      *logconfig.Takeovers
 	config         Config
 	node           *node.Node
 	log            *protocol.Log
@@ -112,7 +113,7 @@ func (e *edge) open(ctx context.Context) (err error) {
 		return err
 	}
 	configurations := e.configurations.ListConfigurations()
-	e.log = protocol.NewLog(configurations[0].Descriptor, nil)
+	e.log, e.takeovers = protocol.NewLog(configurations[0].Descriptor, nil), logconfig.NewTakeovers(e.node, e.ledger, configurations)
 	public := e.node.PublicServer
 	public.EnableDirectWrites()
 	e.metrics, e.advertiser = newMetrics(e.node.Registry), edgelist.NewAdvertiser(public)
@@ -131,7 +132,7 @@ func (e *edge) serve(callerCtx context.Context) error {
 	ctx, stop := context.WithCancel(context.WithoutCancel(callerCtx))
 	defer stop()
 	group, ctx := errgroup.WithContext(ctx)
-	for _, task := range []func(context.Context) error{e.node.Serve, e.relay.Run, e.runTicks, e.followLedger, e.followEdgeList} {
+	for _, task := range []func(context.Context) error{e.node.Serve, e.relay.Run, e.runTicks, e.followLedger, e.takeovers.Run, e.followEdgeList} {
 		group.Go(func() error { return task(ctx) })
 	}
 	select {
@@ -182,7 +183,9 @@ func (e *edge) applyUpdate(update rpc.Update) error {
 		return nil
 	}
 	e.isRetired.Store(state.LatestLog().ID != log.ID)
-	e.relay.SetConfiguration(log.ConfigurationAt(e.node.Genesis.Ledger.OpenEpochAt(update.Tip.Header.Height)))
+	parameters, finalHeight := e.node.Genesis.Ledger, update.Final.Header.Height
+	e.takeovers.SetFinalState(update.GetProvenFinal(), log.ListActiveConfigurations(parameters, finalHeight))
+	e.relay.SetConfiguration(log.FindAcknowledgingConfiguration(parameters, update.Tip.Header.Height, finalHeight))
 	e.relay.SetFinalSequence(log.LatestConfiguration().Sequence)
 	return errors.Join(e.setServers(log.LatestConfiguration().Servers), e.configurations.Update(log))
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,9 +42,10 @@ var errRetired = protocol.Errorf(protocol.CodeUnavailable, "the directory owner 
 
 // ledgerFollower follows the ledger on every replica, and posts on the leader.
 type ledgerFollower struct {
-	replica  *replica
-	client   *rpc.Client
-	ledgerID protocol.Hash
+	replica   *replica
+	client    *rpc.Client
+	takeovers *logconfig.Takeovers
+	ledgerID  protocol.Hash
 	// initial is the log's configuration at the start of the process.
 	initial *protocol.LogConfiguration
 	// view is nil until the ledger has answered.
@@ -57,7 +59,7 @@ type ledgerFollower struct {
 	// Only run uses the remaining fields.
 	configurations *logconfig.Cache
 	committer      *sequencing.Committer
-	submissions    sync.WaitGroup
+	tasks          sync.WaitGroup
 }
 
 func newLedgerFollower(r *replica, client *rpc.Client, configurations *logconfig.Cache) *ledgerFollower {
@@ -65,11 +67,13 @@ func newLedgerFollower(r *replica, client *rpc.Client, configurations *logconfig
 	return &ledgerFollower{
 		replica: r, client: client, ledgerID: ledgerID, configurations: configurations, initial: &configurations.ListConfigurations()[0],
 		storedConfigurations: configurations.ListConfigurations(), committer: sequencing.NewCommitter(r.node.Genesis, r.log, r.signingKey),
+		takeovers: logconfig.NewTakeovers(r.node, client, configurations.ListConfigurations()),
 	}
 }
 
 func (l *ledgerFollower) run(ctx context.Context) error {
-	defer l.submissions.Wait()
+	defer l.tasks.Wait()
+	l.tasks.Go(func() { _ = l.takeovers.Run(ctx) })
 	_ = l.client.FollowStates(ctx, func(update rpc.Update) { // It returns when ctx ends.
 		if err := l.handleUpdate(ctx, update); err != nil {
 			l.replica.node.Logger.Error("cannot process a ledger update", "height", update.Tip.Header.Height, "error", err)
@@ -85,15 +89,14 @@ func (l *ledgerFollower) handleUpdate(ctx context.Context, update rpc.Update) er
 	if err := errors.Join(tipErr, finalErr); err != nil {
 		return err
 	}
-	view := &ledgerView{update.Tip.Header.Height, update.Final.Header.Height, tip.FindLog(r.log.ID), final.FindLog(r.log.ID), tip.LatestLog().ID != r.log.ID, nil}
-	if update.FinalProof != nil {
-		view.provenFinal = &api.FinalState{Proof: *update.FinalProof, State: update.Final.State}
-	}
+	view := &ledgerView{update.Tip.Header.Height, update.Final.Header.Height, tip.FindLog(r.log.ID), final.FindLog(r.log.ID), tip.LatestLog().ID != r.log.ID, update.GetProvenFinal()}
 	if view.tip == nil || view.final == nil {
 		return nil
 	}
-	r.setConfigurations(view.final.Configurations)
-	r.relay.SetConfiguration(view.final.ConfigurationAt(r.node.Genesis.Ledger.OpenEpochAt(view.tipHeight)))
+	active := view.final.ListActiveConfigurations(r.node.Genesis.Ledger, view.finalHeight)
+	l.takeovers.SetFinalState(view.provenFinal, active)
+	r.setConfigurations(active, view.final.ListConfigurations()...)
+	r.relay.SetConfiguration(view.final.FindAcknowledgingConfiguration(r.node.Genesis.Ledger, view.tipHeight, view.finalHeight))
 	r.relay.SetFinalSequence(view.final.LatestConfiguration().Sequence)
 	var postsCommitments bool
 	r.sequencer.update(func(core *sequencingCore, _ time.Duration) { postsCommitments = core.SetLedger(view.tip) })
@@ -103,10 +106,10 @@ func (l *ledgerFollower) handleUpdate(ctx context.Context, update rpc.Update) er
 	return errors.Join(l.post(ctx, view), l.configurations.Update(view.final))
 }
 
-// setConfigurations takes the log's final configurations: the one in force, then the scheduled ones.
-func (r *replica) setConfigurations(configurations []protocol.LogConfiguration) {
-	r.node.ReserveCapacity(append([]protocol.LogConfiguration{{Servers: *r.edges.Load()}}, configurations...)...)
-	r.confirmer.update(func(core *cosigningCore, _ time.Duration) { core.SetConfigurations(configurations) })
+// setConfigurations takes the final configurations from the one that cosigns on. The nodes of others only get reserved capacity.
+func (r *replica) setConfigurations(active []protocol.LogConfiguration, others ...protocol.LogConfiguration) {
+	r.node.ReserveCapacity(slices.Concat([]protocol.LogConfiguration{{Servers: *r.edges.Load()}}, active, others)...)
+	r.confirmer.update(func(core *cosigningCore, _ time.Duration) { core.SetConfigurations(active) })
 }
 
 // post submits the commitment and the cross-checks that the tip lacks.
@@ -117,7 +120,7 @@ func (l *ledgerFollower) post(ctx context.Context, view *ledgerView) error {
 		return err
 	}
 	r.metrics.commitments.Add(float64(l.committer.SignedCount - previousCount))
-	l.submissions.Go(func() {
+	l.tasks.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, submitTimeout)
 		defer cancel()
 		for _, transaction := range transactions {

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/net/routing"
 	"github.com/tallyrod/tallyrod/internal/net/transport"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -50,6 +51,8 @@ type Client struct {
 	ownsConns  bool
 
 	recordTimes recordTimesCache
+	// relayedFinal is the highest argument of AddFinalState, or nil.
+	relayedFinal wait.Value[*api.FinalState]
 }
 
 // NewClient returns a client without connecting.

@@ -54,6 +54,16 @@ type Update struct {
 	// comes no later than the first Tip that contains it, unless the validators
 	// had pruned it. The first Update has all retained blocks.
 	Blocks []api.SeenBlock
+	// IsRelayed says that only Client.AddFinalState has caused this Update.
+	IsRelayed bool
+}
+
+// GetProvenFinal returns Final with its proof, or nil at height 0.
+func (u *Update) GetProvenFinal() *api.FinalState {
+	if u.FinalProof == nil {
+		return nil
+	}
+	return &api.FinalState{Proof: *u.FinalProof, State: u.Final.State}
 }
 
 // startPollers long-polls every validator until ctx ends. handle runs on the
@@ -147,12 +157,7 @@ func (c *Client) follow(ctx context.Context, first api.HeadsRequest, handle func
 	reports := make(chan headsReport, len(c.validators))
 	c.startPollers(ctx, &pollers, first, func(validator int, heads *api.Heads) { sendOrCancel(ctx, reports, headsReport{validator, heads}) })
 	for {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case report := <-reports:
-			f.addReport(report)
-		}
+		relayed, relayedChanged := c.relayedFinal.Watch()
 		for range len(reports) {
 			f.addReport(<-reports)
 		}
@@ -160,11 +165,38 @@ func (c *Client) follow(ctx context.Context, first api.HeadsRequest, handle func
 		if f.mismatch != nil {
 			return f.mismatch
 		}
-		if f.update.Final.Hash != (protocol.Hash{}) && f.update.Tip.Hash != (protocol.Hash{}) && (hasNewFinal || hasNewTip || len(f.update.Blocks) > 0) {
+		hasChanged := hasNewFinal || hasNewTip || len(f.update.Blocks) > 0
+		if f.update.IsRelayed = !hasChanged; relayed != nil && relayed.Proof.Header.Height > f.update.Final.Header.Height {
+			f.setFinal(relayed.Proof.Header, relayed)
+			if hasChanged = true; f.update.Tip.Hash == (protocol.Hash{}) {
+				f.update.Tip = f.update.Final
+			}
+		}
+		if f.update.Final.Hash != (protocol.Hash{}) && f.update.Tip.Hash != (protocol.Hash{}) && hasChanged {
 			handle(f.update)
 			f.update.Blocks, f.undeliveredBytes = nil, 0
 		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-relayedChanged:
+		case report := <-reports:
+			f.addReport(report)
+		}
 	}
+}
+
+// AddFinalState verifies a final block that another node than a validator has sent. Every follower of c adopts it unless it has a later one.
+func (c *Client) AddFinalState(final *api.FinalState) error {
+	if err := final.Verify(c.genesis, c.cache); err != nil {
+		return err
+	}
+	c.relayedFinal.Update(func(known **api.FinalState) {
+		if *known == nil || final.Proof.Header.Height > (*known).Proof.Header.Height {
+			*known = final
+		}
+	})
+	return nil
 }
 
 func (f *follower) addReport(report headsReport) {
@@ -185,7 +217,6 @@ func (f *follower) refreshFinal(ctx context.Context) bool {
 	if witnesses == nil || (f.update.Final.Hash != protocol.Hash{} && header.Height <= f.update.Final.Header.Height) {
 		return false
 	}
-	hash := header.Hash()
 	final, err := callWitnesses(ctx, f.client, witnesses, func(ctx context.Context, validator int) (*api.FinalState, error) {
 		return f.client.fetchFinalState(ctx, validator, &header)
 	})
@@ -195,14 +226,18 @@ func (f *follower) refreshFinal(ctx context.Context) bool {
 		}
 		return false
 	}
-	f.update.Final = BlockState{Header: header, Hash: hash, State: final.State}
+	f.setFinal(header, final)
+	return true
+}
+
+func (f *follower) setFinal(header protocol.Header, final *api.FinalState) {
+	f.update.Final = BlockState{Header: header, Hash: header.Hash(), State: final.State}
 	if header.Height > 0 {
 		f.update.FinalProof = &final.Proof
 	}
 	if f.update.Tip.Hash != (protocol.Hash{}) && f.update.Tip.Header.Height <= header.Height {
 		f.update.Tip = f.update.Final
 	}
-	return true
 }
 
 // refreshTip reports whether the tip has changed.

@@ -1,0 +1,20 @@
+package contract
+
+import (
+	"slices"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// ListActiveConfigurations returns the configuration that cosigns, and then the scheduled ones. l must be the state of the final block at
+// finalHeight, whose proof therefore both stops the old members and starts the new ones. A configuration takes over at the block
+// that normally becomes final when the window before its first epoch ends, which is when the acknowledgments move too.
+func (l *LogState) ListActiveConfigurations(parameters protocol.LedgerParameters, finalHeight uint64) []protocol.LogConfiguration {
+	active := l.ConfigurationAt(parameters.OpenEpochAt(finalHeight + parameters.ConfirmationDepth))
+	return l.Configurations[slices.IndexFunc(l.Configurations, func(listed protocol.LogConfiguration) bool { return listed.Sequence == active.Sequence }):]
+}
+
+// FindAcknowledgingConfiguration returns the configuration that takes attestations. l must be the state of the final block at finalHeight.
+func (l *LogState) FindAcknowledgingConfiguration(parameters protocol.LedgerParameters, tipHeight, finalHeight uint64) *protocol.LogConfiguration {
+	return l.ConfigurationAt(parameters.OpenEpochAt(max(tipHeight, finalHeight+parameters.ConfirmationDepth)))
+}
