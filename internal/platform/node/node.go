@@ -57,7 +57,7 @@ type Node struct {
 
 	mutex                sync.RWMutex
 	peers                map[protocol.PublicKey]*transport.Peer
-	clients, httpClients []*transport.Client
+	clients, httpClients, uploadClients []*transport.Client
 }
 
 // ConfigError says that a node cannot start with its configuration. Every error of [Open] is one, except that of a full or failed disk.
@@ -185,7 +185,7 @@ func (n *Node) Close() error {
 	for _, peer := range n.peers {
 		peer.Close()
 	}
-	for _, client := range slices.Concat(n.clients, n.httpClients) {
+	for _, client := range slices.Concat(n.clients, n.httpClients, n.uploadClients) {
 		client.Close()
 	}
 	if n.lock == nil {

@@ -82,6 +82,11 @@ func (n *Node) DialHTTP(endpoint protocol.Endpoint) (*transport.Client, error) {
 	return n.dial(&n.httpClients, endpoint, transport.ClientOptions{MaxConnections: 4})
 }
 
+// DialForUploads is Dial for large requests, which have a stream of their own. Its heartbeats tell a slow link from a dead one.
+func (n *Node) DialForUploads(endpoint protocol.Endpoint) (*transport.Client, error) {
+	return n.dial(&n.uploadClients, endpoint, transport.ClientOptions{Stream: true, MaxConnections: 1})
+}
+
 func (n *Node) dial(clients *[]*transport.Client, endpoint protocol.Endpoint, options transport.ClientOptions) (*transport.Client, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

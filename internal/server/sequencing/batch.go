@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/store/valueref"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -39,24 +40,38 @@ type Submission struct {
 	References []valueref.Reference
 }
 
-// referencesMarker, in place of the number of writes, precedes the references and that number.
-const referencesMarker = MaxSubmissionWrites + 1
+// A marker, in place of the number of writes, precedes the references and that number. After certificatesMarker, the references' certificates follow them.
+const (
+	referencesMarker = MaxSubmissionWrites + 1 + iota
+	certificatesMarker
+)
+
+// getMarker returns the number of writes if there is no reference.
+func (s *Submission) getMarker() uint64 {
+	switch {
+	case slices.ContainsFunc(s.References, func(next valueref.Reference) bool { return len(next.Certificate) > 0 }):
+		return certificatesMarker
+	case len(s.References) > 0:
+		return referencesMarker
+	}
+	return uint64(len(s.Writes))
+}
 
 // codePrefix codes everything before the first write, and returns the number of writes.
 func (s *Submission) codePrefix(c *wire.Codec) (writeCount int) {
 	s.Origin.Code(c)
 	c.Uint(&s.Sequence)
 	s.ReadsRoot.Code(c)
-	count := uint64(len(s.Writes))
-	if len(s.References) > 0 {
-		count = referencesMarker
-	}
+	count := s.getMarker()
 	if c.Uint(&count); count <= MaxSubmissionWrites {
 		return int(count)
 	}
 	wire.List(c, &s.References, MaxSubmissionWrites)
+	for index := 0; index < len(s.References) && count == certificatesMarker; index++ {
+		wire.Bytes(c, &s.References[index].Certificate, api.MaxCertificateBytes)
+	}
 	writeCount = c.Count(len(s.Writes), MaxSubmissionWrites)
-	if count != referencesMarker || len(s.References) == 0 || slices.ContainsFunc(s.References, func(next valueref.Reference) bool { return next.WriteIndex >= uint64(writeCount) }) {
+	if count != s.getMarker() || slices.ContainsFunc(s.References, func(next valueref.Reference) bool { return next.WriteIndex >= uint64(writeCount) }) {
 		c.Failf("submission of %d writes has marker %d and references %v", writeCount, count, s.References)
 	}
 	return writeCount
@@ -110,8 +125,8 @@ func measureSubmission(encoded []byte) writeVolume {
 	return volume
 }
 
-// batchFormatVersion is that of new batches. Version 1 has the same layout, but may predate the quota.
-const batchFormatVersion = 2
+// batchFormatVersion is that of new batches. Version 2 has no certificates, and version 1 may also predate the quota.
+const batchFormatVersion = 3
 
 // encodedBatch is one proposal.
 type encodedBatch struct {

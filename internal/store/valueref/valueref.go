@@ -5,15 +5,17 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// Reference stands for a value that every replica stored before its write was submitted.
+// Reference stands for a value that was staged before its write was submitted.
 type Reference struct {
 	// WriteIndex is the index of the write in its submission or batch.
 	WriteIndex, ValueBytes uint64
-	// ExpirySize is the log size until which every replica keeps the value.
+	// ExpirySize is the log size until which the holders keep the value.
 	ExpirySize uint64
+	// Certificate is an encoded api.Certificate. It is empty in a batch of an earlier release.
+	Certificate []byte `sample:"-"`
 }
 
-// Code implements wire.Message.
+// Code implements wire.Message. It omits Certificate.
 func (r *Reference) Code(c *wire.Codec) {
 	c.Uint(&r.WriteIndex)
 	c.Uint(&r.ValueBytes)
