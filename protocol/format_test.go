@@ -33,6 +33,8 @@ func TestFormatsMatchTheirFixture(t *testing.T) {
 	}
 	formats["transaction Report"].(*protocol.Transaction).Report.Start = nil
 	formats["transaction Report"].(*protocol.Transaction).Report.Abort = nil
+	formats["transaction Report"].(*protocol.Transaction).Report.ProposalStart = nil
+	delete(formats, "report without values ProposalStart")
 	delete(formats, "report without values Start")
 	delete(formats, "report without values Abort")
 	formattest.AddVariants[protocol.Evidence](formats, "evidence")

@@ -171,10 +171,11 @@ type Report struct {
 	OK      *OKReport
 	Overdue *OverdueReport
 	// Held is a commitment up to which the aggregator has durably replayed a valid log.
-	Held  *TreeHead
-	Start *StartReport
-	// Abort says that a replaced aggregator never commits to the configuration, so that only a final start lets it sign.
-	Abort *StartReport
+	Held *TreeHead
+	// Start and Abort occur only in blocks of rules version 3.
+	Start, Abort *StartReport
+	// ProposalStart is the ID of a proposed configuration. It says that the aggregator runs, and holds the saved log with the values that it needs.
+	ProposalStart *Hash
 	// OmitsValues says that OK or Held covers only the entries. Such a report never makes a write saved.
 	OmitsValues bool
 }
@@ -187,13 +188,14 @@ func (r *Report) Code(c *wire.Codec) {
 	} else {
 		withValues = *r
 	}
-	wire.Union(c, wire.Case(&withValues.OK), wire.Case(&r.Overdue), wire.Case(&withValues.Held), wire.Case(&withoutValues.OK), wire.Case(&withoutValues.Held), wire.Case(&r.Start), wire.Case(&r.Abort))
+	wire.Union(c, wire.Case(&withValues.OK), wire.Case(&r.Overdue), wire.Case(&withValues.Held), wire.Case(&withoutValues.OK), wire.Case(&withoutValues.Held),
+		wire.Case(&r.Start), wire.Case(&r.Abort), wire.Case(&r.ProposalStart))
 	if c.Decoding() {
 		r.OK, r.Held, r.OmitsValues = cmp.Or(withValues.OK, withoutValues.OK), cmp.Or(withValues.Held, withoutValues.Held), withoutValues != Report{}
 	}
 }
 
-// StartReport names a configuration. As Report.Start, it says that the aggregator runs and is about to audit under it.
+// StartReport names a scheduled configuration.
 type StartReport struct {
 	Sequence uint64
 }

@@ -39,7 +39,7 @@ func (b *block) classify(transaction *protocol.Transaction) api.Admission {
 		return api.Admission{Class: api.ClassEvidence, Sender: log.ID}
 	case transaction.DirectAttestation != nil && log == b.state.LatestLog():
 		return api.Admission{Class: api.ClassQueued, Sender: sender}
-	case transaction.DirectAttestation != nil || !log.isRegistered(sender):
+	case transaction.DirectAttestation != nil || (!log.isRegistered(sender) && !log.NeedsStart(sender)):
 		// A lane per log keeps these apart from unrelated traffic.
 		return api.Admission{Class: api.ClassOther, Sender: log.ID}
 	case transaction.Evidence != nil:

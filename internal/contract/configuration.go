@@ -31,14 +31,11 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 	case transaction.Log == log.ID && log.IsCorrectable() && configuration.FirstEpoch == log.NextEpoch:
 		log.replaceConfigurations([]protocol.LogConfiguration{configuration})
 	case transaction.Log == log.ID:
-		if earliest := max(currentEpoch, latest.FirstEpoch) + 1; configuration.FirstEpoch < earliest {
+		if earliest := log.GetEarliestFirstEpoch(currentEpoch); configuration.FirstEpoch < earliest {
 			return fmt.Errorf("first_epoch is %d; expected at least %d", configuration.FirstEpoch, earliest)
 		}
-		if len(log.Configurations) == b.limits.Configurations {
-			return fmt.Errorf("%d configurations are already scheduled", b.limits.Configurations-1)
-		}
-		if groupCount := len(mergeGroups(log.ListConfigurations()...)); log.HasRulesVersion(3) && groupCount > protocol.MaxAggregatorGroups {
-			return fmt.Errorf("%d aggregator groups would await a handover; expected at most %d, so wait for a consistent epoch", groupCount, protocol.MaxAggregatorGroups)
+		if err := b.checkScheduleCapacity(log); err != nil {
+			return err
 		}
 		log.Configurations = append(log.Configurations, configuration)
 	default:
@@ -48,7 +45,7 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 		if earliest := b.genesis.Ledger.OpenEpochAt(b.height); configuration.FirstEpoch < earliest {
 			return fmt.Errorf("first_epoch is %d; expected at least %d", configuration.FirstEpoch, earliest)
 		}
-		log.Retired = true
+		log.Retired, log.extension.proposal = true, nil
 		if log.isUpgraded() {
 			log.extension.freezeHeight = b.height + getFreezeDelay(b.genesis.Ledger)
 		}
@@ -57,6 +54,16 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 		b.state.Logs = appendBounded(b.state.Logs, successor, b.limits.Logs)
 	}
 	b.state.ConfigurationIndex = b.emit(transaction.Log, protocol.Record{Configuration: &configuration})
+	return nil
+}
+
+func (b *block) checkScheduleCapacity(log *LogState) error {
+	if len(log.Configurations) == b.limits.Configurations {
+		return fmt.Errorf("%d configurations are already scheduled", b.limits.Configurations-1)
+	}
+	if groupCount := len(mergeGroups(log.ListConfigurations()...)); log.HasRulesVersion(3) && groupCount > protocol.MaxAggregatorGroups {
+		return fmt.Errorf("%d aggregator groups would await a handover; expected at most %d, so wait for a consistent epoch", groupCount, protocol.MaxAggregatorGroups)
+	}
 	return nil
 }
 
@@ -107,6 +114,6 @@ func (l *LogState) applyRetirement(sender protocol.PublicKey) error {
 	if l.Retired {
 		return errors.New("the log is already retired")
 	}
-	l.Retired = true
+	l.Retired, l.extension.proposal = true, nil
 	return nil
 }

@@ -6,7 +6,7 @@
 // closed and decided at the end of a block.
 //
 // In reading order: state.go has the state, and contract.go dispatches a transaction
-// to views.go, direct.go, commitments.go, reports.go, start.go, configuration.go or upgrade.go.
+// to views.go, direct.go, commitments.go, reports.go, configuration.go, proposal.go or upgrade.go.
 // decide.go ends the block. admission.go, query.go, status.go and label.go change no state.
 package contract
 
@@ -168,6 +168,7 @@ func (b *block) execute(transaction *protocol.Transaction, byteCount int) error 
 
 // End implements api.Execution.
 func (b *block) End() (api.State, [][]byte) {
+	b.scheduleProposal(b.state.LatestLog())
 	for index := range b.state.Logs {
 		b.endLog(&b.state.Logs[index])
 	}

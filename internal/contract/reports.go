@@ -11,6 +11,8 @@ func (a audit) applyReport(sender protocol.PublicKey, report *protocol.Report) e
 	// Held of group 0 must cover the values. A transaction stays valid, so that also concerns one signed in another group.
 	lacksValues := report.OmitsValues && (a.isValueHolder(sender, a.NextEpoch) || (report.OK != nil && a.isValueHolder(sender, report.OK.Epoch)))
 	switch {
+	case report.ProposalStart != nil:
+		return a.applyProposalStart(sender, *report.ProposalStart)
 	case report.Start != nil:
 		return a.applyStart(sender, report.Start.Sequence)
 	case report.Abort != nil:

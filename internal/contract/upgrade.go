@@ -29,6 +29,7 @@ type logExtension struct {
 	// directViews are the latest views that direct attestations have opened.
 	directViews []directView
 	startVotes  []startVote
+	proposal    *Proposal
 }
 
 type directView struct {
@@ -79,8 +80,12 @@ func (b *block) applyUpgrade(transaction []byte) error {
 	return nil
 }
 
+// proposalPartBytes follow their count in the root of one element.
+const proposalPartBytes = 31
+
 // codeAggregators codes Aggregators followed by the extension. Clients decode the state and reject any other layout, so the extension
-// takes the form of further elements with the zero key, which no aggregator can have: one for its scalars, one per view, and one of size 0 per start vote.
+// takes the form of further elements with the zero key, which no aggregator can have: one for its scalars, one per view,
+// and those of size 0: one per start vote, and with the number 0, the proposal in parts. Earlier clients ignore the last two kinds.
 func (l *LogState) codeAggregators(c *wire.Codec) {
 	elements := slices.Concat(l.Aggregators, l.extension.listElements())
 	if wire.List(c, &elements, maxListLength); !c.Decoding() {
@@ -93,12 +98,19 @@ func (l *LogState) codeAggregators(c *wire.Codec) {
 	scalars := elements[first]
 	l.Aggregators = slices.Clip(elements[:first])
 	l.extension = logExtension{rulesVersion: scalars.NextLateEpoch, freezeHeight: scalars.Held.Size, isFrozen: scalars.Held.Root[0] == 1}
+	var encodedProposal []byte
 	for _, element := range elements[first+1:] {
-		if element.Held.Size == 0 {
+		switch part := element.Held.Root; {
+		case element.Held.Size == 0 && element.NextLateEpoch == 0:
+			encodedProposal = append(encodedProposal, part[1:][:min(part[0], proposalPartBytes)]...)
+		case element.Held.Size == 0:
 			l.extension.startVotes = append(l.extension.startVotes, startVote{protocol.PublicKey(element.Held.Root), element.NextLateEpoch / 2, element.NextLateEpoch%2 == 1})
-		} else {
+		default:
 			l.extension.directViews = append(l.extension.directViews, directView{head: element.Held, epoch: element.NextLateEpoch})
 		}
+	}
+	if proposal := new(Proposal); encodedProposal != nil && wire.Decode(encodedProposal, proposal) == nil {
+		l.extension.proposal = proposal
 	}
 	if !slices.Equal(l.extension.listElements(), elements[first:]) {
 		c.Failf("log %s has a malformed extension", l.ID)
@@ -122,6 +134,13 @@ func (e *logExtension) listElements() []AggregatorState {
 			element.NextLateEpoch++
 		}
 		elements = append(elements, element)
+	}
+	if e.proposal != nil {
+		for part := range slices.Chunk(wire.Encode(e.proposal), proposalPartBytes) {
+			root := protocol.Hash{byte(len(part))}
+			copy(root[1:], part)
+			elements = append(elements, AggregatorState{Held: protocol.TreeHead{Root: root}})
+		}
 	}
 	return elements
 }
