@@ -7,9 +7,22 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/net/transport"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
 )
+
+// isRefusedForSpace sends write, which must either apply or be refused with errAggregatorDisks.
+func isRefusedForSpace(t *testing.T, client *transport.Client, write protocol.WriteWithValue) bool {
+	t.Helper()
+	var response protocol.WriteResponse
+	testutil.RequireNoError(t, transport.CallWire(t.Context(), client, protocol.RouteWrite, &protocol.WriteRequest{Writes: []protocol.WriteWithValue{write}}, &response))
+	refusal := response.Results[0].Refusal
+	if refusal != nil && (refusal.Error.Code != protocol.CodeNoSpace || refusal.Error.Error() != errAggregatorDisks.Error()) {
+		t.Fatalf("version %d has refusal %+v; expected a lack of space", write.Write.Version, refusal)
+	}
+	return refusal != nil
+}
 
 func TestGrowthIsRefusedWhileAggregatorDisksAreLow(t *testing.T) {
 	t.Parallel()
@@ -20,10 +33,7 @@ func TestGrowthIsRefusedWhileAggregatorDisksAreLow(t *testing.T) {
 		err := transport.CallWire(t.Context(), target.client, protocol.RouteWrite, &protocol.WriteRequest{Writes: writes}, &response)
 		return response.Results, err
 	}
-	isRefused := func(write protocol.WriteWithValue) bool {
-		_, err := sendWrites(write)
-		return protocol.HasCode(err, protocol.CodeNoSpace) && err.Error() == errAggregatorDisks.Error()
-	}
+	isRefused := func(write protocol.WriteWithValue) bool { return isRefusedForSpace(t, target.client, write) }
 	isNewKeyRefused := func() bool { keyCount++; return isRefused(c.makeOwnerWrite(fmt.Sprint(keyCount), 1, []byte("value"))) }
 	makeDeletion := func(version uint64) protocol.WriteWithValue { return c.makeOwnerWrite("key", version, nil) }
 	stored := c.makeOwnerWrite("key", 1, []byte("value"))
@@ -79,10 +89,9 @@ func TestUnchangedWritesAreLimitedWhileAggregatorDisksAreLow(t *testing.T) {
 			client.requireWrite(target, stored)
 			reportLowDisks(t, client, stored)
 			for version := uint64(2); int(version)*(len(key)+len(value)) < 2*signerCancellationBurstBytes; version++ {
-				request := &protocol.WriteRequest{Writes: []protocol.WriteWithValue{c.makeOwnerWrite(key, version, value)}}
-				if err := transport.CallWire(t.Context(), target.client, protocol.RouteWrite, request, new(protocol.WriteResponse)); err != nil {
-					if version == 2 || err.Error() != errAggregatorDisks.Error() {
-						t.Fatalf("version %d: %v", version, err)
+				if isRefusedForSpace(t, target.client, c.makeOwnerWrite(key, version, value)) {
+					if version == 2 {
+						t.Fatal("the first unchanged write was refused")
 					}
 					if value != nil {
 						client.requireWrite(target, c.makeOwnerWrite(key, version, nil))
